@@ -24,6 +24,7 @@ A declaration cannot be taken back.`,
 	Setup: func(fs *cli.Flags) cli.Action {
 		dir, h := fs.Dir("council"), fs.Host()
 		replace := fs.Bool("replace", false, "give up the origin that this member has declared, if operators are split; then restore once more")
+		unchecked := fs.Bool("unchecked", false, "take a backup that cannot prove itself, and so vouch that nobody has altered it")
 		var without []string
 		listFlag(fs, &without, "without", "do not wait for the gateway at this `URL`, which is lost for good", anyText)
 		return networkAction(fs, func(ctx context.Context, n *record.Network) error {
@@ -36,7 +37,11 @@ A declaration cannot be taken back.`,
 			if err != nil {
 				return fmt.Errorf("%w\nAn epoch could get two directories without it. If it is lost for good, name it with --without", err)
 			}
-			origin, err := council.ReadOrigin(fs.Arg(0), n, published)
+			read := council.ReadOrigin
+			if *unchecked {
+				read = council.ReadUncheckedOrigin
+			}
+			origin, err := read(fs.Arg(0), n, published)
 			if err != nil {
 				return fmt.Errorf("%s: %w", fs.Arg(0), err)
 			}

@@ -90,10 +90,7 @@ func (m *machine) Verify(entry []byte) error { return state.Verify(m.network.Loa
 
 func (m *machine) Members() (version uint64, keys []ledger.Key) {
 	roster := m.network.Load().Roster()
-	for _, member := range roster.Members {
-		keys = append(keys, ledger.Key(member.ConsensusKey))
-	}
-	return uint64(roster.Version), keys
+	return uint64(roster.Version), consensusKeys(roster)
 }
 
 func (m *machine) Apply(block [32]byte, entries [][]byte) []byte {

@@ -7,13 +7,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"example.com/hopscotch/internal/council/ledger"
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/proto/keyspace/placement"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
@@ -37,54 +35,7 @@ var (
 	errDeclared = errors.New("waiting for a threshold of members to declare the same restore, which cannot be taken back")
 )
 
-// ReadBackup returns the state in a copy of a member's data directory, of the newest era that it has.
-func ReadBackup(data string, n *record.Network) (*state.State, error) {
-	dir, rosters := filepath.Join(data, filepath.Base(ledgerDir)), n.Rosters(0)
-	for last := range slices.Backward(rosters) {
-		known, err := record.NewNetwork(rosters[0], rosters[1:last+1]...)
-		if err != nil {
-			return nil, err
-		}
-		if _, err := os.Stat(filepath.Join(dir, chain(known))); err == nil {
-			m := &machine{known: known, applied: func(*state.Effects) {}}
-			_, err := ledger.Export(dir, chain(known), m)
-			return m.state, err
-		}
-	}
-	return nil, errors.New("it is not a copy of the data directory of a member of this council")
-}
-
-// ReadOrigin makes an origin from a copy of a data directory, or checks one that
-// another operator has made, against all that the council has published.
-func ReadOrigin(path string, n *record.Network, published []*placement.Table) ([]byte, error) {
-	if info, err := os.Stat(path); err == nil && info.IsDir() {
-		s, err := ReadBackup(path, n)
-		if err != nil {
-			return nil, err
-		}
-		if _, err := s.Recall(n, published); err != nil {
-			return nil, err
-		}
-		var origin bytes.Buffer
-		err = s.Save(&origin)
-		return origin.Bytes(), err
-	}
-	origin, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	s, err := state.Load(n, origin)
-	if err != nil {
-		return nil, err
-	}
-	lacked, err := s.Recall(n, published)
-	if lacked {
-		err = errors.New("the gateways have a roster or a directory that it lacks: if the restore has not passed already, make a new origin from the copy")
-	}
-	return origin, err
-}
-
-// Declare signs, for the member in dir, the roster that begins the next era from an origin.
+// Declare signs, for the member in dir, the roster that begins the next era from an origin file.
 // Two rosters of one version could both pass, so it signs a second only if told to replace the first.
 func Declare(dir string, seed record.Seed, n *record.Network, origin []byte, replace bool) (*record.Roster, error) {
 	next := *n.Roster()
@@ -92,6 +43,7 @@ func Declare(dir string, seed record.Seed, n *record.Network, origin []byte, rep
 	if !listed {
 		return nil, fmt.Errorf("the key in %s is not on the council: check --dir", dir)
 	}
+	origin, _ = splitOrigin(origin)
 	s, err := state.Load(n, origin)
 	if err != nil {
 		return nil, err

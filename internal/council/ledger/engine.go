@@ -56,8 +56,9 @@ type engine struct {
 	informed atomic.Bool // it hears enough members
 	wentBack atomic.Bool
 
-	opened       int64        // the height at which it was opened
-	savedOutside atomic.Int64 // the highest of its blocks whose checkpoint has been saved outside
+	seals        map[string][]seal // as on the disk
+	opened       int64             // the height at which it was opened
+	savedOutside atomic.Int64      // the highest of its blocks whose checkpoint has been saved outside
 
 	weight   int           // bytes of blocks since the last snapshot, with a minimum for each
 	progress time.Time     // when step last saw a new block, or warned the operator

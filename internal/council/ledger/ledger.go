@@ -5,6 +5,7 @@
 //   - pool.go: a fair quota of waiting entries for each member
 //   - catchup.go, snapshot.go: fetching the blocks or the snapshot that a member lacks
 //   - checkpoint.go, signer.go: the rules that stop a member with an old disk from answering, or voting twice
+//   - backup.go: the signatures by which a copy of a disk proves itself
 //   - witness.go: whose word a member takes, after a start, that its disk is not old
 //
 // It trusts that fewer than a third of the members are faulty. It does not trust

@@ -51,6 +51,7 @@ type status struct {
 	Base, Height int64  // the first and the last of its blocks
 	Tip, Lacking []byte // checkpoints: its own last, and one that its chain lacks
 	Snapshots    []snapshot
+	Seals        [][]byte // its signature on each of those
 	// The last vote, and the last precommit for a block, that it holds from the
 	// asker at the height being decided.
 	YourVotes [2][]byte

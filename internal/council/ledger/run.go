@@ -63,7 +63,7 @@ func (c *chain) run(ctx context.Context) (err error) {
 	if err := e.open(ctx, fail); err != nil {
 		return err
 	}
-	e.opened = e.height.Load()
+	e.opened, e.seals = e.height.Load(), readSeals(c.dir)
 	c.engine.Store(e)
 	defer c.engine.Store(nil)
 	return e.run(ctx, fail)
@@ -101,6 +101,7 @@ func (e *engine) run(ctx context.Context, end func(error)) error {
 		end(nil)
 	})
 	for stamped := (time.Time{}); ; {
+		e.keepSeals()
 		e.informed.Store(e.hearsEnough())
 		if time.Since(stamped) > host.StampEvery && e.Ready() {
 			stamped = time.Now()
@@ -225,6 +226,9 @@ func (e *engine) describe(s *status, asker Key) {
 	s.Unsure = !e.sure.Load() // first, so that the checkpoints below include those that made it sure
 	s.Chain, s.Ready, s.Base, s.Height = e.Chain, e.Ready(), e.blocks.Base(), e.height.Load()
 	s.Tip, s.Lacking, s.Snapshots = e.tip(), encodeCommit(e.lacking()), snapshots(e.dir)
+	for _, snap := range s.Snapshots {
+		s.Seals = append(s.Seals, e.seal(snap))
+	}
 	rs := e.round.Load()
 	s.Eager = rs.Height == s.Height+1 && (rs.Round > 0 || rs.Step >= cstypes.RoundStepPropose)
 	index, _ := rs.Validators.GetByAddress(asker.comet().Address())

@@ -120,6 +120,11 @@ func loadSnapshot(dir string, m Machine) (*sm.State, *types.Commit, error) {
 	} else if got != newest {
 		return nil, nil, errors.Join(errors.New("removed a damaged snapshot"), f.Close(), os.Remove(f.Name()))
 	}
+	return readSnapshot(f, m)
+}
+
+// readSnapshot loads what takeSnapshot wrote into m.
+func readSnapshot(f io.Reader, m Machine) (*sm.State, *types.Commit, error) {
 	var statePB cmtstate.State
 	var commitPB cmtproto.Commit
 	_, stateErr := protoio.NewDelimitedReader(f, maxBlock).ReadMsg(&statePB)
@@ -184,7 +189,7 @@ func (c *chain) begin() (bool, error) {
 }
 
 // Export brings m to the state after the last block of a chain in dir, which is a
-// copy of a member's Config.Dir, and returns that block's height.
+// copy of a member's Config.Dir, and returns that block's height. It checks no signature: see Extract.
 func Export(dir, chain string, m Machine) (height int64, err error) {
 	defer recoverError(&err)
 	dir = filepath.Join(dir, chain)

@@ -36,6 +36,16 @@ func (s *State) Recall(published *record.Network, tables []*placement.Table) (la
 	return lacked, nil
 }
 
+// Tables returns the directories that are issued and not long past, in no order.
+func (s *State) Tables() (tables []*placement.Table) {
+	for epoch := range s.directories {
+		if table := s.Table(epoch); table != nil {
+			tables = append(tables, table)
+		}
+	}
+	return tables
+}
+
 // BeginEra turns an origin into the first state of the era that a roster declares.
 // Nobody knows what the lost history did, so the state supposes the worst: every
 // older voucher was spent, and every free seat of every home was given away.

@@ -1,0 +1,167 @@
+package council
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"example.com/hopscotch/internal/council/ledger"
+	"example.com/hopscotch/internal/council/state"
+	"example.com/hopscotch/internal/proto/keyspace/placement"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
+)
+
+// An origin file has the origin, and then the proof from which each operator makes it again: a
+// ledger.Extract of the backup, its length as a u64, and proofMark. Whoever supplies
+// it can choose how old a state is restored, and nothing else.
+const proofMark = "hopscotch proof"
+
+// splitOrigin returns the parts of an origin file. One that was made unchecked has no proof.
+func splitOrigin(file []byte) (origin, proof []byte) {
+	rest, marked := bytes.CutSuffix(file, []byte(proofMark))
+	end := len(rest) - 8
+	if !marked || end < 0 || binary.BigEndian.Uint64(rest[end:]) > uint64(end) {
+		return file, nil
+	}
+	start := end - int(binary.BigEndian.Uint64(rest[end:]))
+	return rest[:start], rest[start:end]
+}
+
+// newestEra returns the network as it last was in the newest era whose chain is held.
+func newestEra(n *record.Network, held func(chain string) bool) (*record.Network, error) {
+	rosters := n.Rosters(0)
+	for last := range slices.Backward(rosters) {
+		known, err := record.NewNetwork(rosters[0], rosters[1:last+1]...)
+		if err != nil || held(chain(known)) {
+			return known, err
+		}
+	}
+	return nil, errors.New("it is not a copy of the data directory of a member of this council")
+}
+
+// openBackup returns the ledger's folder in a copy of a member's data directory, and the newest era in that.
+func openBackup(data string, n *record.Network) (dir string, known *record.Network, err error) {
+	dir = filepath.Join(data, filepath.Base(ledgerDir))
+	known, err = newestEra(n, func(chain string) bool {
+		_, err := os.Stat(filepath.Join(dir, chain))
+		return err == nil
+	})
+	return dir, known, err
+}
+
+// ReadBackup returns the state in a copy of a member's data directory, of the newest era that it has. It checks nothing.
+func ReadBackup(data string, n *record.Network) (*state.State, error) {
+	dir, known, err := openBackup(data, n)
+	if err != nil {
+		return nil, err
+	}
+	m := &machine{known: known, applied: func(*state.Effects) {}}
+	_, err = ledger.Export(dir, chain(known), m)
+	return m.state, err
+}
+
+// ReadOrigin makes an origin file from a copy of a data directory, or checks one that another
+// operator has made. It must be a state that the council once had, with all that it has published since.
+func ReadOrigin(path string, n *record.Network, published []*placement.Table) ([]byte, error) {
+	x := new(ledger.Extract)
+	if isDir(path) {
+		dir, known, err := openBackup(path, n)
+		if err == nil {
+			x, err = ledger.ReadExtract(dir, chain(known), consensusKeys(n.Roster()))
+		}
+		if err != nil {
+			return nil, err
+		}
+		origin, err := originFrom(x, n, published)
+		proof := wire.Marshal(x)
+		return slices.Concat(origin, proof, binary.BigEndian.AppendUint64(nil, uint64(len(proof))), []byte(proofMark)), err
+	}
+	file, claimed, err := readOriginFile(path, n, published)
+	if err != nil {
+		return nil, err
+	}
+	origin, proof := splitOrigin(file)
+	if wire.Unmarshal(proof, x) != nil {
+		return nil, ledger.ErrUnsealed
+	}
+	var certified []*placement.Table // which may be of earlier epochs than the gateways now give
+	for _, table := range claimed.Tables() {
+		if verified, err := new(table.Directory()).Verify(n); err == nil {
+			certified = append(certified, verified)
+		}
+	}
+	own, err := originFrom(x, n, certified)
+	if err == nil && !bytes.Equal(own, origin) {
+		err = errors.New("it is not what its backup gives: trust neither it nor whoever made it")
+	}
+	return file, err
+}
+
+// ReadUncheckedOrigin is ReadOrigin for a backup that cannot prove itself. The operators vouch for it.
+func ReadUncheckedOrigin(path string, n *record.Network, published []*placement.Table) ([]byte, error) {
+	if !isDir(path) {
+		file, _, err := readOriginFile(path, n, published)
+		return file, err
+	}
+	s, err := ReadBackup(path, n)
+	if err != nil {
+		return nil, err
+	}
+	return recall(s, n, published)
+}
+
+// readOriginFile returns a file and its state, if that has all that the council has published.
+func readOriginFile(path string, n *record.Network, published []*placement.Table) ([]byte, *state.State, error) {
+	file, err := os.ReadFile(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	origin, _ := splitOrigin(file)
+	s, err := state.Load(n, origin)
+	if err != nil {
+		return nil, nil, err
+	}
+	lacked, err := s.Recall(n, published)
+	if lacked {
+		err = errors.New("the gateways have a roster or a directory that it lacks: if the restore has not passed already, make a new origin from the copy")
+	}
+	return file, s, err
+}
+
+func originFrom(x *ledger.Extract, n *record.Network, published []*placement.Table) ([]byte, error) {
+	known, err := newestEra(n, func(chain string) bool { return chain == x.Chain })
+	if err != nil {
+		return nil, err
+	}
+	m := &machine{known: known, applied: func(*state.Effects) {}}
+	if err := x.Replay(consensusKeys(n.Roster()), m); err != nil {
+		return nil, err
+	}
+	return recall(m.state, n, published)
+}
+
+// recall turns a backup's state into an origin.
+func recall(s *state.State, n *record.Network, published []*placement.Table) ([]byte, error) {
+	if _, err := s.Recall(n, published); err != nil {
+		return nil, err
+	}
+	var origin bytes.Buffer
+	err := s.Save(&origin)
+	return origin.Bytes(), err
+}
+
+func consensusKeys(r *record.Roster) (keys []ledger.Key) {
+	for _, member := range r.Members {
+		keys = append(keys, ledger.Key(member.ConsensusKey))
+	}
+	return keys
+}
+
+func isDir(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.IsDir()
+}
