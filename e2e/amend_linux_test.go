@@ -47,6 +47,15 @@ func (n *network) amend(link string, voters []*member, changes ...string) (file 
 	return file
 }
 
+// candidate starts a council member that has yet to be added, and returns it and its descriptor.
+func (n *network) candidate() (m *member, descriptor string) {
+	m = n.newMember("council", "listen", "consensus")
+	descriptor = save(n.t, "keygen", "council", "--dir", m.Dir, "--addr", m.Addrs["listen"], "--consensus-addr", m.Addrs["consensus"])
+	m.Args = append(m.Args, "--network", n.file(), "--listen", m.Addrs["listen"], "--consensus-listen", m.Addrs["consensus"])
+	n.run(m)
+	return m, descriptor
+}
+
 func fingerprint(t *testing.T, m *member) string {
 	descriptor, err := founding.ParseDescriptor(read(t, m.Dir, "descriptor.json"))
 	check(t, err)
@@ -59,12 +68,10 @@ func TestReplacingCouncilMembersKeepsIdentities(t *testing.T) {
 	firstWallet := read(t, n.client.Dir, "data", "wallet")
 	// After two, those who gave the client its key fall short of a threshold.
 	for range 2 {
-		old, successor := sitting[0], n.newMember("council", "listen", "consensus")
-		descriptor := save(t, "keygen", "council", "--dir", successor.Dir, "--addr", successor.Addrs["listen"], "--consensus-addr", successor.Addrs["consensus"])
+		old := sitting[0]
+		successor, descriptor := n.candidate()
 		n.kill(old)
-		file := n.amend(link, sitting[1:], "--add", descriptor, "--remove", fingerprint(t, old))
-		successor.Args = append(successor.Args, "--network", file)
-		n.run(successor)
+		n.amend(link, sitting[1:], "--add", descriptor, "--remove", fingerprint(t, old))
 		n.healthy(successor)
 		sitting = append(sitting[1:], successor)
 	}

@@ -152,15 +152,10 @@ func TestOneServerGrowsIntoAFullNetworkAndKeepsItsUsers(t *testing.T) {
 		voters := slices.Concat(first[:1], sitting)
 		var added []*member
 		for range count {
-			m := s.newMember("council", "listen", "consensus")
-			changes = append(changes, "--add", save(t, "keygen", "council", "--dir", m.Dir, "--addr", m.Addrs["listen"], "--consensus-addr", m.Addrs["consensus"]))
-			added = append(added, m)
+			m, descriptor := s.candidate()
+			changes, added = append(changes, "--add", descriptor), append(added, m)
 		}
 		file = s.amend(s.users, voters, changes...)
-		for _, m := range added {
-			m.Args = append(m.Args, "--network", file)
-		}
-		s.run(added...)
 		s.healthy(added...)
 		s.browse(s.client)
 		sitting = append(sitting, added...)

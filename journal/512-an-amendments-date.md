@@ -9,7 +9,7 @@ that had fallen due. A replaced council counts only up to `since + ahead + 1`, a
 **Fix,** under the [second rules](500-the-second-rules.md).
 
 - An amendment is dated when it is ready to be signed, after the block has moved the time.
-- From then on the old council drafts no directory that the date would void. It gives no grants for those epochs either. The date itself cannot move,
+- From then on the old council drafts no directory that the date would void. So it signs no grant or voucher for those epochs either. The date itself cannot move,
   since signatures on two rosters of one version would then exist.
 - When a roster is adopted, a directory whose header no longer verifies is signed again, with the same content. So the amendment that brings in
   the second rules mends a network that has void directories.
@@ -20,6 +20,3 @@ that had fallen due. A replaced council counts only up to `since + ahead + 1`, a
 `TestTheSecondRulesSignVoidDirectoriesAgain`, `TestAMirrorReplacesAVoidHeader`.
 
 **Cost.** One byte in a snapshot that has an amendment under way. A mirror verifies its 14 headers at each refresh.
-
-**What remains.** If the council stops for over three days between dating a change of members and signing it, a voucher that it signs in the block or two
-before the roster passes is void. That was not tested.

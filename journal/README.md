@@ -256,6 +256,10 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 
 - [500](500-the-second-rules.md) The switch for the council's new rules, and tests that are expected to fail.
 - [512](512-an-amendments-date.md) Bug 12: an amendment is dated when it is signed, and voids no directory.
+- [520](520-every-new-member-pledges.md) Bug 20: the old sharing stays until every member of the new roster has its share.
+- [521](521-a-mistyped-member.md) Bug 21: no member is seated before the others have reached it.
+- [522](522-a-stuck-amendment.md) Bug 22: an amendment that is stuck says so, and can be replaced.
+- [561](561-an-approval-by-root.md) Bug 61: `approve` and `restore` have their effect, or say why not.
 - [504](504-an-upload-lost-its-middle.md) Bug 4: the HTTP proxy dropped 256 KiB of an upload if the site answered early.
 - [505](505-a-broken-stream-looked-whole.md) Bug 5: a broken transfer looked like a clean end of file.
 - [573](573-a-half-close-gave-502.md) Bug 73: a half-close after a plain HTTP request cancelled it.

@@ -49,8 +49,8 @@ func swap(w *world) {
 		}
 		stopWatching()
 		leaver.signal(syscall.SIGKILL)
+		newcomer.signal(syscall.SIGKILL) // so that it catches up amid the faults below
 		sitting = append(sitting[1:], newcomer)
-		newcomer.args = append(newcomer.args, "--network", file)
 		for _, m := range sitting {
 			m.args[len(m.args)-1] = file
 		}
@@ -105,7 +105,7 @@ func (w *world) watchForAWhile(ids []*identity) (stop func()) {
 	}
 }
 
-// replace has some members approve a newcomer in a leaver's place, and returns the new network file.
+// replace starts a newcomer, has some members approve it in a leaver's place, and returns the new network file.
 func (w *world) replace(leaver, newcomer *member, approvers []*member) (file string, passed bool) {
 	save := func(suffix, content string) string {
 		path := filepath.Join(w.dir, newcomer.name+suffix)
@@ -115,6 +115,8 @@ func (w *world) replace(leaver, newcomer *member, approvers []*member) (file str
 	descriptor := save(".descriptor", w.say("keygen", "council", "--dir", newcomer.dir, "--addr", newcomer.addr, "--consensus-addr", newcomer.ips[0]+":7101"))
 	old := w.say("fetch", w.link)
 	before := save(".before.json", old)
+	newcomer.args = append(newcomer.args, "--listen", newcomer.addr, "--consensus-listen", newcomer.ips[0]+":7101", "--network", before)
+	w.start(newcomer)
 	var removed string
 	for line := range strings.Lines(w.say("show", "--network", before)) {
 		if strings.Contains(line, leaver.addr) {

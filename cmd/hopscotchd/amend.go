@@ -6,11 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 
 	"example.com/hopscotch/cmd/internal/cli"
 	"example.com/hopscotch/internal/council"
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/server/directory"
 	"example.com/hopscotch/internal/server/founding"
 )
 
@@ -34,6 +38,7 @@ run "hopscotchd approve". Identities survive it.
 		countFlag(fs, &nodeEffort, "node-effort", "make each of the 16 searches in a node's puzzle take `N` hashes")
 		countFlag(fs, &minNodes, "min-nodes", "fill a directory up to `N` nodes with unproven ones, if need be")
 		countFlag(fs, &minRevision, "min-revision", "tell clients and relays of a protocol revision below `N` that they are too old")
+		unchanged := fs.Bool("unchanged", false, "draft it even if it changes nothing, to take the place of one that is stuck")
 		return networkAction(fs, func(_ context.Context, n *record.Network) error {
 			params := n.Params()
 			params.ClientEffort = cmp.Or(clientEffort, params.ClientEffort)
@@ -41,7 +46,7 @@ run "hopscotchd approve". Identities survive it.
 			params.MinNodes = cmp.Or(minNodes, params.MinNodes)
 			params.MinRevision = cmp.Or(minRevision, params.MinRevision)
 			next, err := founding.Amend(n, params, add, remove)
-			if err != nil {
+			if err != nil && !(*unchanged && errors.Is(err, founding.ErrUnchanged)) {
 				return err
 			}
 			fmt.Fprintln(os.Stderr, describeAmendment(n, next))
@@ -55,11 +60,13 @@ var approveCommand = cli.Command{
 	Arg:     "AMENDMENT",
 	Summary: "have your council member vote for an amendment",
 	Help: `Says what an amendment changes and, with --yes, has the council member that runs in
---dir vote for it. "hopscotchd fetch" shows when it has passed.`,
+--dir vote for it. "hopscotchd fetch" shows when it has passed. A change of members
+waits until all those that it lists are running, and reach one another. Until then
+/healthz says what it waits for, and approving another amendment replaces it.`,
 	Setup: func(fs *cli.Flags) cli.Action {
-		dir := fs.Dir("council")
+		dir, h := fs.Dir("council"), fs.Host()
 		yes := fs.Bool("yes", false, "vote for it, rather than only show it")
-		return networkAction(fs, func(_ context.Context, n *record.Network) error {
+		return networkAction(fs, func(ctx context.Context, n *record.Network) error {
 			next, err := cli.ParseFile(fs.Arg(0), founding.ParseAmendment, `draft an amendment with "hopscotchd amend"`)
 			if err != nil {
 				return err
@@ -81,15 +88,45 @@ var approveCommand = cli.Command{
 			if !*yes {
 				return errors.New("not approved: check the fingerprints with their owners, then run this again with --yes")
 			}
+			// The member would ignore an approval for a version that it already has.
+			directory.NewSource(directory.Config{Dir: filepath.Join(*dir, "data"), Network: n, Clock: h.NewClock()}) // which adds its rosters to n
+			if passed := n.Rosters(next.Version); len(passed) > 0 {
+				if len(founding.Changes(&passed[0], &next)) > 0 {
+					return fmt.Errorf("another roster %d has passed: fetch the network file, and draft the amendment again", next.Version)
+				}
+				fmt.Println("It has passed already.")
+				return nil
+			}
+			if err := checkGateways(ctx, n, next, h); err != nil {
+				return err
+			}
+			if err := cli.BecomeOwner(*dir); err != nil {
+				return err
+			}
 			if err := council.Approve(*dir, n, next); err != nil {
 				return err
 			}
 			fmt.Printf("Approved. It passes a few seconds after %d members have approved it.\n", n.Roster().Threshold)
+			if !slices.Equal(next.Members, n.Roster().Members) {
+				fmt.Println("Every member that it lists must be running too, the new ones included. If it does not pass, see this member's /healthz.")
+			}
 			return nil
 		})
 	},
 }
 
+// checkGateways refuses an amendment that removes a gateway, and lists none that works.
+// Clients that had heard of it could never hear of its correction.
+func checkGateways(ctx context.Context, n *record.Network, next record.Roster, h *host.Host) error {
+	if !slices.ContainsFunc(n.Roster().Gateways, func(g record.Gateway) bool { return !slices.Contains(next.Gateways, g) }) {
+		return nil
+	}
+	if _, err := founding.Fetch(ctx, record.Link{Network: n.ID(), Gateways: next.Gateways}, h.Dial); err != nil {
+		return fmt.Errorf("not approved, since it would leave users no gateway that answers here. Start a new one first, and check its descriptor: %w", errors.Unwrap(err))
+	}
+	return nil
+}
+
 func describeAmendment(n *record.Network, next record.Roster) string {
-	return fmt.Sprintf("roster %d would differ in:\n%s", next.Version, strings.Join(founding.Changes(n.Roster(), &next), "\n"))
+	return fmt.Sprintf("roster %d would differ in:\n%s", next.Version, cmp.Or(strings.Join(founding.Changes(n.Roster(), &next), "\n"), "nothing"))
 }

@@ -45,6 +45,9 @@ A declaration cannot be taken back.`,
 			if err != nil {
 				return fmt.Errorf("%s: %w", fs.Arg(0), err)
 			}
+			if err := cli.BecomeOwner(*dir); err != nil {
+				return err
+			}
 			next, err := council.Declare(*dir, seed, n, origin, *replace)
 			if err != nil {
 				return err

@@ -37,6 +37,9 @@ var waveRoom = admission.Room{Jobs: 80_000, Wait: 8 * time.Second}
 
 // answer handles one request, from a client (through a gateway), a node, a portal or another member.
 func (m *member) answer(ctx context.Context, from netip.AddrPort, req *message.RawRequest) message.Reply {
+	if req.Kind == message.KindHandover { // which has its own bounds, and no gateway to wait for it
+		return m.answerHandover(ctx, req)
+	}
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
 	place := m.waiting.Take(quota.Owner{string(rune(req.Kind))}, cancel)

@@ -70,8 +70,14 @@ func (m *member) publishMetrics() {
 func (m *member) blockAge() time.Duration { return time.Since(*m.machine.blockAt.Load()) }
 
 func (m *member) health() error {
+	if err := m.unread.Load(); err != nil && *err != nil {
+		return *err
+	}
 	if m.declared.Load() != nil {
 		return errDeclared
+	}
+	if _, listed := m.Network.Roster().MemberByKey(m.signer.Key()); !listed {
+		return errors.New("this key is not on the council: a new member joins once an amendment lists it, and the sitting members' /healthz says what holds that up")
 	}
 	if m.ledger.Status().WentBack {
 		return errWentBack
@@ -88,12 +94,7 @@ func (m *member) health() error {
 	if m.blockAge() > stalledAfter {
 		return errors.New("the council is stalled: see that over two thirds of its members are up")
 	}
-	var hasShares bool
-	m.machine.view(func(s *state.State) { hasShares = s.Key().Share(m.Seed) != nil && s.TagKey().Share(m.Seed) != nil })
-	if !hasShares {
-		return errors.New("this member has no share of the council's keys: if that lasts, another member cheated it, and only a change of members deals them again")
-	}
-	return nil
+	return m.checkHandover()
 }
 
 func (m *member) publishLedger() {

@@ -1,8 +1,10 @@
 package council
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -96,15 +98,40 @@ func Approve(dir string, n *record.Network, next record.Roster) error {
 	if err != nil {
 		return fmt.Errorf("that cannot be the next roster: %w", err)
 	}
+	if !n.Roster().HasSecondRules() && !slices.Equal(next.Members, n.Roster().Members) {
+		return errors.New("under the council's first rules a change of members can end the network: update every member, and first pass an amendment that changes nothing else")
+	}
 	return host.WriteJSON(filepath.Join(dir, amendmentFile), next, 0o600)
 }
 
 // readRoster returns the roster in one of the operator's files, if that is yet to pass.
-func readRoster(dir, name string, n *record.Network) *record.Roster {
-	file, _ := os.ReadFile(filepath.Join(dir, name))
-	next := new(record.Roster)
-	if json.Unmarshal(file, next) != nil || next.Version <= n.Roster().Version {
-		return nil
+// It fails if there is such a file, and it cannot be read.
+func readRoster(dir, name string, n *record.Network) (*record.Roster, error) {
+	path, next := filepath.Join(dir, name), new(record.Roster)
+	file, err := os.ReadFile(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
 	}
-	return next
+	if err == nil {
+		err = json.Unmarshal(file, next)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("cannot read %s (%w): give it to the member's user, or run the command that wrote it again", name, err)
+	}
+	if next.Version <= n.Roster().Version {
+		return nil, nil
+	}
+	return next, nil
+}
+
+// readOperatorFiles takes in what the operator has approved and declared.
+func (m *member) readOperatorFiles() {
+	approved, approvedErr := readRoster(m.Dir, amendmentFile, m.Network)
+	declared, declaredErr := readRoster(m.Dir, declarationFile, m.Network)
+	if declaredErr != nil { // its signature may have been given out, so the member must answer nothing
+		declared = new(record.Roster)
+	}
+	m.unread.Store(new(cmp.Or(declaredErr, approvedErr)))
+	m.approved.Store(approved)
+	m.declared.Store(declared)
 }

@@ -56,7 +56,11 @@ func Declare(dir string, seed record.Seed, n *record.Network, origin []byte, rep
 		return nil, err
 	}
 	next.Version, next.Era, next.Origin = next.Version+1, next.Era+1, hash
-	if earlier := readRoster(dir, declarationFile, n); earlier != nil && earlier.Origin != next.Origin && !replace {
+	earlier, err := readRoster(dir, declarationFile, n)
+	if err != nil && !replace {
+		return nil, fmt.Errorf("%w. It may have declared another origin: see --replace, and the operating guide", err)
+	}
+	if earlier != nil && earlier.Origin != next.Origin && !replace {
 		return nil, fmt.Errorf("this member has declared origin %v, which may yet pass: see --replace, and the operating guide", earlier.Origin)
 	}
 	next.Signatures = []record.Vote{{Member: self.ID, Signature: seed.Signer().Sign(next.Statement(n.ID()))}}
@@ -87,8 +91,7 @@ func (m *member) followRosters(ctx context.Context) {
 	var asked time.Time
 	for ; ctx.Err() == nil; host.Sleep(ctx, askWhenStopped) {
 		m.noteKeys()
-		m.approved.Store(readRoster(m.Dir, amendmentFile, m.Network))
-		m.declared.Store(readRoster(m.Dir, declarationFile, m.Network))
+		m.readOperatorFiles()
 		_, well := m.id()
 		if well {
 			m.takeGoAhead() // it was not needed, and must not excuse a later start
@@ -96,7 +99,7 @@ func (m *member) followRosters(ctx context.Context) {
 		if well && time.Since(asked) < askWhenWell {
 			continue
 		}
-		if next := m.declared.Load(); next != nil {
+		if next := m.declared.Load(); next != nil && len(next.Signatures) > 0 {
 			m.gatherSignatures(ctx, *next)
 		}
 		m.source.FetchRosters(ctx)

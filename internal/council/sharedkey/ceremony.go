@@ -21,8 +21,9 @@ const (
 	respond              // Items name the dealers that gave the sender no good share
 	justify              // Items are the shares that were complained of, in the clear
 	confirm              // Sharing is the result, or empty if there is none
-	// late is the respond phase for a holder that was away, as a new member always is. Its complaints
-	// drop those dealers if enough others remain, and the result is confirmed again.
+	// late is the phase of a finished ceremony. Under the first rules a holder may have been away, as a new
+	// member always was, and responds now. Its complaints drop those dealers if enough others remain, and
+	// the result is confirmed again.
 	late
 )
 
@@ -188,6 +189,14 @@ func (y *ceremony) withPending() []Packet {
 
 // advance ends a phase if it is due, and reports whether the ceremony can still succeed.
 func (y *ceremony) advance(current *record.Roster, now time.Time) bool {
+	// Only its holder can tell that a share is bad, and once the hostile fall silent every
+	// honest share is needed. So no holder can be done without, however long it takes.
+	if y.Phase == respond && current.HasSecondRules() {
+		if !slices.ContainsFunc(y.Holders, func(m record.Member) bool { return !y.spoke(m.ID, respond) }) {
+			y.Phase++
+		}
+		return true
+	}
 	quorum := len(y.said(y.Phase)) >= int(current.Threshold)
 	if y.Deadline.UnixMilli() == 0 && (quorum || y.Phase == confirm) {
 		y.Deadline = now.Add(patience)

@@ -85,7 +85,12 @@ func (k *Key) Duty(id uint16, seed record.Seed) *Packet {
 	return nil
 }
 
-// Add takes a packet from a member of the current roster.
+// AwaitsResponse reports whether the ceremony under way is waiting for a holder to check its share.
+func (k *Key) AwaitsResponse(id uint16) bool {
+	return k.next != nil && k.next.holds(id) && k.next.awaits(id, respond)
+}
+
+// Add takes a packet from a member of the current roster, or the response of a member of the next.
 func (k *Key) Add(current *record.Roster, from uint16, p Packet) {
 	p.from = from
 	if k.held != nil && p.Session == k.held.Session {
@@ -95,15 +100,21 @@ func (k *Key) Add(current *record.Roster, from uint16, p Packet) {
 	}
 }
 
-// Advance starts and steps ceremonies: first one that deals the key to the current roster, and then
-// one for the next roster, which may be nil. The name must be unique to this key.
+// Advance starts and steps ceremonies: one that deals the key to the current roster, and one for the
+// next roster, which may be nil. The name must be unique to this key. The second rules put the next
+// roster first, since it may be there to remove a member that the other ceremony is waiting for.
+// A key that has not been made is then left for that roster to make.
 func (k *Key) Advance(name record.Hash, current, upcoming *record.Roster, now time.Time) {
 	if k.next != nil && k.next.Result != nil && k.next.heldBy(current) {
 		k.held, k.next = k.next, nil
 	}
 	wanted := current
-	if k.held.serves(current) && upcoming != nil {
+	if upcoming != nil && (k.held.serves(current) || current.HasSecondRules()) {
 		wanted = upcoming
+	}
+	if current.HasSecondRules() && (k.held.serves(wanted) || k.held == nil && upcoming != nil) {
+		k.next = nil
+		return
 	}
 	if k.SharedWith(wanted) {
 		return

@@ -17,8 +17,9 @@ import (
 
 func seedOf(id uint16) record.Seed { return record.Seed{1, byte(id)} }
 
+// rosterOf returns a roster under the first rules, which an older network has. See dealing_test.go for the second.
 func rosterOf(ids ...uint16) *record.Roster {
-	r := &record.Roster{Threshold: record.Threshold(len(ids)), Extension: record.SecondRules}
+	r := &record.Roster{Threshold: record.Threshold(len(ids))}
 	for _, id := range ids {
 		r.Members = append(r.Members, record.Member{ID: id, Peer: seedOf(id).Peer("m:1"), ShareKey: ShareKey(seedOf(id))})
 	}
@@ -57,6 +58,8 @@ func (c *council) block(up ...uint16) {
 	for _, id := range up {
 		if _, sits := c.sitting.Member(id); sits {
 			said[id] = c.Duty(id, seedOf(id))
+		} else if c.sitting.HasSecondRules() && c.AwaitsResponse(id) {
+			said[id] = c.sentDealing().Response(id, seedOf(id))
 		}
 	}
 	for _, id := range up {

@@ -35,9 +35,12 @@ func (s *State) advanceKeys() {
 	if !s.Founded() {
 		return
 	}
-	era := s.network.EraID()
+	era, upcoming := s.network.EraID(), s.amendment
+	if s.network.Roster().HasSecondRules() && !s.changesMembers() {
+		upcoming = nil
+	}
 	for i := range s.keys {
-		s.keys[i].Advance(record.Sum("shared key", era[:], []byte{byte(i)}), s.network.Roster(), s.amendment, s.now)
+		s.keys[i].Advance(record.Sum("shared key", era[:], []byte{byte(i)}), s.network.Roster(), upcoming, s.now)
 	}
 }
 

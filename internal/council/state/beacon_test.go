@@ -46,11 +46,19 @@ func newCouncilUnder(t testing.TB, size int, rules record.Extension) *table {
 	return x
 }
 
-// together puts some members' reports in one block.
+// together puts some members' reports in one block, with their pledges and those of any newcomers that are up.
 func (x *table) together(amend func(*MemberReport), ids ...int) {
 	var block []Entry
 	for _, id := range ids {
 		block = append(block, x.memberReport(id, amend))
+	}
+	if h := x.Handover(); h != nil {
+		for _, m := range x.Awaited() {
+			id := int(m.ID)
+			if sits := len(x.seated(id)) > 0; sits && h.Dealt && slices.Contains(ids, id) || !sits && !slices.Contains(x.unstarted, id) {
+				block = append(block, Entry{Pledge: must(h.Pledge(x.network.EraID(), seedOf("member", id)))})
+			}
+		}
 	}
 	x.apply(block...)
 }
@@ -103,6 +111,11 @@ func TestEverySizeOfCouncilDraws(t *testing.T) {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			t.Parallel()
 			x := newCouncil(t, size)
+			for x.Key().Public() == nil || x.TagKey().Public() == nil { // which takes every member
+				if x.together(nil, upTo(size)...); x.Height() > 20 {
+					t.Fatal("the keys are not made")
+				}
+			}
 			x.settle(admit(0, 8), upTo(int(record.Threshold(size)))...)
 			if x.header(0).Beacon == x.header(2).Beacon {
 				t.Error("two epochs have one beacon")
@@ -236,7 +249,7 @@ func TestShareForAnotherKeyIsNotHeldAgainstItsMember(t *testing.T) {
 	lost.time = lost.time.Add(time.Second)
 	lost.keys = [keyCount]sharedkey.Key{}
 	for _, y := range []*table{lost, x} {
-		y.settle(nil, 1, 2, 3)
+		y.settle(nil, 1, 2, 3, 4)
 		y.together(admit(0, 8), 1, 2, 3)
 	}
 	if lost.sharingID() == x.sharingID() {

@@ -12,13 +12,14 @@ import (
 	"example.com/hopscotch/internal/proto/wire"
 )
 
-// An Entry is one item in a block. It has exactly one of the first three fields.
+// An Entry is one item in a block. It has exactly one of the pointers.
 type Entry struct {
 	MemberReport *MemberReport
 	HomeRequest  *message.HomeRequest
 	PortalEvents *control.Signed // holds control.Events
 	// KeepOffer lets a complaint bring a successor, but not spend its voucher.
 	KeepOffer bool
+	Pledge    *Pledge // under the second rules
 }
 
 func (e *Entry) Code(c *wire.Codec) {
@@ -27,8 +28,14 @@ func (e *Entry) Code(c *wire.Codec) {
 	wire.Option(c, &e.HomeRequest)
 	wire.Option(c, &e.PortalEvents)
 	c.Bool(&e.KeepOffer)
+	if c.Reading() && c.More() { // other entries keep the bytes that they have under the first rules
+		e.Pledge = new(Pledge)
+	}
+	if e.Pledge != nil {
+		e.Pledge.Code(c)
+	}
 	fields := 0
-	for _, set := range []bool{e.MemberReport != nil, e.HomeRequest != nil, e.PortalEvents != nil} {
+	for _, set := range []bool{e.MemberReport != nil, e.HomeRequest != nil, e.PortalEvents != nil, e.Pledge != nil} {
 		if set {
 			fields++
 		}
@@ -59,6 +66,11 @@ func Verify(n *record.Network, raw []byte) error {
 		return nil
 	case e.HomeRequest != nil:
 		return verifyHomeRequest(n, e.HomeRequest)
+	case e.Pledge != nil: // whether its signer is in the amendment depends on the state, so Apply checks that
+		if !n.Roster().HasSecondRules() || !e.Pledge.From.Verify(e.Pledge.statement(n.EraID()), e.Pledge.Signature) {
+			return record.ErrForged
+		}
+		return nil
 	}
 	if _, ok := n.Roster().Portal(e.PortalEvents.From); !ok {
 		return ErrUnlisted

@@ -9,18 +9,11 @@ import (
 
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
-	"example.com/hopscotch/internal/proto/wire"
 )
 
 // A change of roster, or amendment, takes three steps. A threshold of members approve it, the
 // keys are dealt to its members, and then a threshold ratify it by signing it.
-
-// A handover is what the second rules keep of an amendment's progress.
-type handover struct {
-	Final bool // it has its date, and is being signed
-}
-
-func (h *handover) Code(c *wire.Codec) { c.Bool(&h.Final) }
+// The second rules add a step before the last: see handover.go.
 
 // checkMembers reports what a roster lacks for its members to work together.
 func checkMembers(r record.Roster) error {
@@ -61,13 +54,18 @@ func Proposal(n *record.Network, next record.Roster) (record.Roster, error) {
 // AwaitsApproval reports whether a member's approval of a proposal would count, and has not yet.
 func (s *State) AwaitsApproval(id uint16, next record.Roster) bool {
 	next, err := Proposal(s.network, next)
-	return err == nil && s.amendment == nil && (s.members[id] == nil || s.members[id].Approves != next.Hash())
+	return err == nil && !s.amendmentIsFinal() && (s.members[id] == nil || s.members[id].Approves != next.Hash())
 }
 
-// approve records an approval, and fixes the amendment once a threshold approve the same one.
+// amendmentIsFinal reports whether there is an amendment that no other can replace.
+func (s *State) amendmentIsFinal() bool {
+	return s.amendment != nil && (s.progress.Final || !s.network.Roster().HasSecondRules())
+}
+
+// approve records an approval. The roster that a threshold approve becomes the amendment.
 func (s *State) approve(m *member, next record.Roster) {
 	next, err := Proposal(s.network, next)
-	if err != nil || s.amendment != nil {
+	if err != nil || s.amendmentIsFinal() {
 		return
 	}
 	m.Approves = next.Hash()
@@ -77,29 +75,11 @@ func (s *State) approve(m *member, next record.Roster) {
 			approvals++
 		}
 	}
-	if approvals >= int(s.network.Roster().Threshold) {
-		if s.amendment = &next; !s.network.Roster().HasSecondRules() {
+	if isNew := s.amendment == nil || s.amendment.Hash() != m.Approves; isNew && approvals >= int(s.network.Roster().Threshold) {
+		if s.amendment, s.progress = &next, (progress{}); !s.network.Roster().HasSecondRules() {
 			next.Since = max(next.Since, s.Epoch())
 		}
 	}
-}
-
-// advanceAmendment dates the amendment once it is ready to be signed. The date cannot be
-// changed after that, since two rosters of one version might then both be signed.
-func (s *State) advanceAmendment() {
-	if next := s.amendment; next != nil && s.network.Roster().HasSecondRules() && !s.handover.Final && s.sharedWith(next) {
-		next.Since, s.handover.Final = max(next.Since, s.Epoch()), true
-	}
-}
-
-func (s *State) sharedWith(r *record.Roster) bool {
-	return s.Key().SharedWith(r) && s.TagKey().SharedWith(r)
-}
-
-// leftToSuccessors reports whether the roster that is being signed would void what this
-// council certified for an epoch: see Network.Certified.
-func (s *State) leftToSuccessors(epoch uint32) bool {
-	return s.handover.Final && uint64(epoch) > uint64(s.amendment.Since)+uint64(s.amendment.Params.Ahead)+1
 }
 
 func (s *State) ratify(from record.Member, sig record.Signature) {
@@ -125,15 +105,15 @@ func (s *State) awaitsRatifying(id uint16) bool {
 		return false
 	}
 	if s.network.Roster().HasSecondRules() {
-		return s.handover.Final
+		return s.progress.Final
 	}
-	return s.sharedWith(next)
+	return s.Key().SharedWith(next) && s.TagKey().SharedWith(next)
 }
 
 // adopt moves on to the next roster. Whatever was still being agreed starts again,
 // so that those who have left have no part in it.
 func (s *State) adopt(next *record.Roster) error {
-	s.amendment, s.handover = nil, handover{}
+	s.amendment, s.progress = nil, progress{}
 	if err := s.network.Extend(*next); err != nil {
 		return err
 	}

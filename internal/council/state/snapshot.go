@@ -87,7 +87,7 @@ func (s *State) code(c *wire.Codec, known *record.Network) {
 	c.Time(&s.now)
 	s.secret.Code(c)
 	if wire.Option(c, &s.amendment); s.amendment != nil && s.network.Roster().HasSecondRules() {
-		s.handover.Code(c)
+		s.progress.Code(c)
 	}
 	for i := range s.keys {
 		s.keys[i].Code(c)

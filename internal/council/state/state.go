@@ -30,8 +30,8 @@ type State struct {
 	// until a threshold of members have each put something in.
 	secret      record.Seed
 	members     map[uint16]*member
-	amendment   *record.Roster // approved, and being signed
-	handover    handover       // how far the amendment has got
+	amendment   *record.Roster // approved, and yet to pass
+	progress    progress       // of the amendment
 	nodes       map[record.Key]*node
 	keys        [keyCount]sharedkey.Key
 	directories map[uint32]*directory
@@ -127,11 +127,12 @@ func (s *State) Apply(block record.Hash, raw [][]byte) (*Effects, []byte) {
 			reported[report.Member] = s.applyMemberReport(report)
 		}
 	}
+	s.applyPledges(entries)
 	s.advance(block)
 	for i, e := range entries {
 		homeless := e.HomeRequest != nil && !s.hasHome(e.HomeRequest.Identity)
 		switch {
-		case e.MemberReport != nil, effects.Outcomes[i].Refused:
+		case e.MemberReport != nil, e.Pledge != nil, effects.Outcomes[i].Refused:
 		case !s.Founded(), OfferIsTooOld(s.network, e.HomeRequest):
 			effects.Outcomes[i].Retry = time.Second
 		case e.HomeRequest != nil && e.HomeRequest.Complaint != nil:

@@ -37,6 +37,8 @@ type table struct {
 	t       testing.TB
 	genesis *genesis.Genesis
 	time    time.Time
+
+	unstarted []int // newcomers that are not up
 }
 
 func newTable(t testing.TB) *table { return newTableOf(t, 20) }

@@ -48,7 +48,10 @@ func (r *Registry) serveHealth(w http.ResponseWriter, _ *http.Request) {
 	_, checks := r.snapshot()
 	var failures []string
 	for _, name := range slices.Sorted(maps.Keys(checks)) {
-		if err := checks[name](); err != nil {
+		err := checks[name]()
+		if public, ok := err.(Public); ok { // not one that wraps it, which may say more
+			failures = append(failures, name+": "+string(public))
+		} else if err != nil {
 			failures = append(failures, name+": "+Scrub(err.Error()))
 		}
 	}

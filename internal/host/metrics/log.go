@@ -37,7 +37,10 @@ func holdsIPv6(s string) bool {
 
 // Public marks a log value that must not be scrubbed, such as a gateway's own
 // address. Never use it for the address of a client, a relay or an ingress.
+// As the error of a health check, it is shown as it is.
 type Public string
+
+func (p Public) Error() string { return string(p) }
 
 // ScrubAttr is for [slog.HandlerOptions.ReplaceAttr], which is given the message too.
 // It takes out IP addresses, and the value of any attribute named "region". It is the

@@ -46,6 +46,7 @@ const (
 
 	// Between members.
 	KindDeclaration Kind = 48
+	KindHandover    Kind = 56
 )
 
 // MaxBody bounds any request or reply. Only a whole directory comes near it.

@@ -151,6 +151,9 @@ func Found(params record.Params, descriptors []Descriptor) (*record.Network, err
 	return record.NewNetwork(r)
 }
 
+// ErrUnchanged comes with an amendment that is sound, and changes nothing.
+var ErrUnchanged = errors.New("the amendment changes nothing")
+
 // Amend drafts the network's next roster. Those to remove are named by their
 // fingerprints. A council that has the first set of rules is given the second.
 func Amend(n *record.Network, params record.Params, add []Descriptor, remove []string) (record.Roster, error) {
@@ -168,7 +171,7 @@ func Amend(n *record.Network, params record.Params, add []Descriptor, remove []s
 	}
 	next.Since, next.Extension = n.Roster().Since, cmp.Or(n.Roster().Extension, record.SecondRules)
 	if len(Changes(n.Roster(), &next)) == 0 {
-		return next, errors.New("the amendment changes nothing")
+		return next, ErrUnchanged
 	}
 	return next, n.Follows(next)
 }

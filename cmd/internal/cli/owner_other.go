@@ -1,0 +1,6 @@
+//go:build !unix
+
+package cli
+
+// BecomeOwner does nothing here, where a new file takes its directory's permissions.
+func BecomeOwner(string) error { return nil }
