@@ -178,7 +178,7 @@ func (n *node) lookup(q *message.Lookup) message.Reply {
 	defer n.mu.Unlock()
 	now := n.now()
 	reply := n.replica.Lookup(q, now)
-	if reply.Status != message.OK {
+	if len(reply.Body) == 0 {
 		return reply
 	}
 	if wait := n.fairness.admit(q.RegionSecret, now.Up); wait > 0 {

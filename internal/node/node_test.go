@@ -80,7 +80,7 @@ func TestLookupsNeedAMajority(t *testing.T) {
 	r := newShard(t)
 	r.Save(r.registration, r.Nodes...)
 	r.stop(r.Nodes[:3]...)
-	r.Eventually("a lookup with three replicas down", func() bool { return r.Lookup(0, 0).Done() })
+	r.Eventually("a lookup with three replicas down", func() bool { got := r.Lookup(0, 0); return got.Majority && len(got.Entries) == 1 })
 	r.stop(r.Nodes[3])
 	if got := r.Lookup(0, 0); got.Majority || got.RetryAfter <= 0 {
 		t.Errorf("with four down: %+v", got)
@@ -153,13 +153,18 @@ func TestADamagedDiskCatchesUpBeforeAnswering(t *testing.T) {
 				t.Fatal(err)
 			}
 			r.StartNodes(r.Nodes[0])
-			for range 30 {
-				if _, answered := r.answer(r.Nodes[0]); answered {
-					t.Fatal("it answered having heard only three of the others")
+			mustWait := func(why string) {
+				for range 30 {
+					if _, answered := r.answer(r.Nodes[0]); answered {
+						t.Fatal("it answered having heard " + why)
+					}
+					time.Sleep(100 * time.Millisecond)
 				}
-				time.Sleep(100 * time.Millisecond)
 			}
+			mustWait("only three of the others")
 			r.StartNodes(r.Nodes[1])
+			mustWait("a fourth whose disk may be old")
+			r.StartNodes(r.Nodes[2:4]...)
 			r.mustHave(r.Nodes[0])
 		})
 	}

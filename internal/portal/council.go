@@ -27,6 +27,7 @@ type member struct {
 	record.Member
 	relays map[record.Key]control.RelayState // nil until it has answered a poll
 	polled time.Time                         // when it last did
+	polls  int                               // how often it has
 	broken bool                              // a poll has failed since
 }
 
@@ -184,6 +185,7 @@ func (p *portal) learn(m *member, changes *control.Changes) (work int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	m.polled, m.broken = time.Now(), false
+	m.polls++
 	if changes.All || m.relays == nil {
 		m.relays = map[record.Key]control.RelayState{}
 	}

@@ -138,12 +138,14 @@ func (a *attachment) serveStream(ctx context.Context, purpose uplink.Purpose, st
 	case purpose == uplink.Register:
 		stream.SetDeadline(time.Now().Add(uplink.Timeout))
 		var w uplink.Write
-		if uplink.Receive(stream, &w, uplink.MaxWrite) == nil && a.acceptRegistration(w.Registration) {
+		if uplink.Receive(stream, &w, uplink.MaxWrite) == nil && a.acceptRegistration(&w) {
 			a.count.writes.Inc()
 			uplink.Send(stream, a.forwarder.Deliver(ctx, &w.Batch))
 		}
 	case purpose == uplink.PrivateSeat:
 		a.servePrivateSeat(ctx, stream)
+	case purpose == uplink.Confirm:
+		a.serveConfirm(ctx, stream)
 	case purpose == uplink.Time:
 		stream.SetDeadline(time.Now().Add(uplink.Timeout))
 		uplink.Send(stream, new(timebound.Exactly(a.clock.Now())))
@@ -164,8 +166,8 @@ func (a *attachment) serveClient(stream net.Conn) {
 }
 
 // acceptRegistration reports whether to carry a registration to its replicas. It queues a copy for the council.
-func (a *attachment) acceptRegistration(raw []byte) bool {
-	reg, err := record.ParseRegistration(raw)
+func (a *attachment) acceptRegistration(w *uplink.Write) bool {
+	reg, err := record.ParseRegistration(w.Registration)
 	if err != nil || reg.Grant.Relay != a.relay.key {
 		return false
 	}
@@ -177,8 +179,8 @@ func (a *attachment) acceptRegistration(raw []byte) bool {
 	if !a.mayRegister(a.relay, reg.Grant) {
 		return reg.Sealed == nil // a withdrawal does no harm
 	}
-	if out := &a.outbox; len(out.registrations) < maxUnsent {
-		out.registrations = append(out.registrations, raw)
+	if out := &a.outbox; !w.Repeat && len(out.registrations) < maxUnsent {
+		out.registrations = append(out.registrations, w.Registration)
 		host.Wake(out.news)
 	}
 	return true

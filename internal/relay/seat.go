@@ -19,6 +19,7 @@ type seat struct {
 	endorsements []record.Vote
 	sealed       *record.Sealed // the same in every renewal, so that a client opens it once
 	shard        *keyspace.Shard
+	taken        time.Time          // by the machine's clock
 	release      context.CancelFunc // has it stop at once
 	leave        context.CancelFunc // has it withdraw
 	withdrawn    chan struct{}      // closed once there is nothing left to withdraw
@@ -26,6 +27,7 @@ type seat struct {
 	// The rest belongs to keep.
 	sequence   uint64
 	savedUntil time.Time      // the latest expiry that a majority has saved
+	shownUntil time.Time      // the latest in a record from before a restart, which may have been saved
 	pending    *pendingWrite  // the newest record; nil if another is needed at once
 	sentOn     *uplink.Uplink // the last that it was sent through
 }
@@ -70,16 +72,12 @@ func (s *seat) step(ctx context.Context, u *uplink.Uplink, now time.Time, leavin
 	if pending.superseded {
 		return s.network.Params().Lease
 	}
-	retryDue := !pending.complete() && !time.Now().Before(pending.retryAt)
+	retryDue := !time.Now().Before(pending.nextWrite())
 	if newUplink := s.sentOn != u; newUplink || retryDue { // A new portal needs its own copy.
 		s.write(ctx, u)
 		return 0
 	}
-	pause := pending.renewAt.Sub(now)
-	if !pending.complete() {
-		pause = min(pause, time.Until(pending.retryAt))
-	}
-	return pause
+	return min(pending.renewAt.Sub(now), time.Until(pending.nextWrite()))
 }
 
 // signIfDue signs a new record, if the last will no longer do.
@@ -89,9 +87,13 @@ func (s *seat) signIfDue(now time.Time, leaving bool) error {
 	if now.After(from) {
 		from = now
 	}
+	least := s.savedUntil // A saved lease is never shortened, even if the clock was set back.
+	if s.shownUntil.After(least) {
+		least = s.shownUntil
+	}
 	if pending := s.pending; pending != nil && pending.entry.Withdrawn() == leaving && now.Before(pending.renewAt) {
 		// If the clock was ahead when it was signed, replicas will refuse it.
-		signedTooEarly := !leaving && !pending.saved() && pending.entry.Admissible(p, from) != nil
+		signedTooEarly := !leaving && !pending.saved() && pending.entry.Expires().After(least) && pending.entry.Admissible(p, from) != nil
 		if !signedTooEarly {
 			return nil
 		}
@@ -100,8 +102,8 @@ func (s *seat) signIfDue(now time.Time, leaving bool) error {
 	// before a restart. If it does not, the replicas reply with the number to exceed.
 	s.sequence = max(s.sequence+1, uint64(max(now.UnixMilli(), 0)))
 	r := record.Registration{Grant: s.grant, Endorsements: s.endorsements, Sequence: s.sequence, Expires: from.Add(p.Lease), Sealed: s.sealed}
-	if r.Expires.Before(s.savedUntil) { // A saved lease is never shortened, even if the clock was set back.
-		r.Expires = s.savedUntil
+	if r.Expires.Before(least) {
+		r.Expires = least
 	}
 	renewAt := from.Add(randomFraction(p.Lease, 0.25, 0.55))
 	if leaving || !r.Expires.Before(end) {

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/uplink"
@@ -88,7 +89,7 @@ func (in *instance) newSeat(network *record.Network, offer *uplink.Seat) (*seat,
 	}
 	return &seat{
 		instance: in, network: network, grant: g, endorsements: offer.Endorsements, sealed: sealed, shard: shard,
-		withdrawn: make(chan struct{}),
+		taken: time.Now(), withdrawn: make(chan struct{}),
 	}, nil
 }
 

@@ -2,11 +2,15 @@ package relay
 
 import (
 	"context"
+	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/uplink"
 )
 
@@ -15,29 +19,47 @@ const (
 	writeDeadline = 3 * time.Second
 	// maxRepairRetry spaces the tries at a replica that stays down.
 	maxRepairRetry = 20 * time.Second
+	// A saved record is sent to every replica again at this interval, since one that has restarted cannot
+	// call the relay. With very many seats it is less often, to stay within the portal's limit on writes.
+	checkEvery = 20 * time.Second
+	checkGap   = 200 * time.Millisecond // for each seat
 )
 
 // A pendingWrite is a signed record on its way to a shard's replicas.
+//
+// It is saved once a majority have held it at the same moment: whoever then loses it must meet it in catching
+// up. Acknowledgements that are merely added up do not show that, since the first may have been lost before
+// the last was given. So a majority must acknowledge one batch, and each an earlier one in the same run.
 type pendingWrite struct {
 	entry   *record.Entry
 	shard   *keyspace.Shard
 	renewAt time.Time // by the network's clock
 
-	acknowledged map[record.Key]bool
-	superseded   bool // a successor now holds the seat
+	runs         map[record.Key]message.Run // in which each replica last acknowledged it
+	acknowledged map[record.Key]bool        // those that count
+	took         int                        // how many acknowledged the last batch, whether or not they count
+	catchingUp   map[record.Key]message.Run // those that said so to the last batch
+	failed       bool                       // some batch got no majority
+	superseded   bool                       // a successor now holds the seat
+	copied       *uplink.Uplink             // whose portal has it, for the council
 	retry        backoff
 	retryAt      time.Time
+	checkAt      time.Time
 }
 
 func newPendingWrite(entry *record.Entry, shard *keyspace.Shard, renewAt time.Time) *pendingWrite {
-	return &pendingWrite{entry: entry, shard: shard, renewAt: renewAt, acknowledged: make(map[record.Key]bool)}
+	return &pendingWrite{
+		entry: entry, shard: shard, renewAt: renewAt,
+		runs: make(map[record.Key]message.Run), acknowledged: make(map[record.Key]bool), catchingUp: make(map[record.Key]message.Run),
+	}
 }
 
 func (pending *pendingWrite) saved() bool {
 	return len(pending.acknowledged) >= pending.shard.Majority()
 }
+
 func (pending *pendingWrite) complete() bool {
-	return len(pending.acknowledged) == len(pending.shard.Replicas())
+	return len(pending.acknowledged) == len(pending.shard.Replicas()) && len(pending.catchingUp) == 0
 }
 
 // settled reports whether a relay that is leaving may stop writing. Once a majority
@@ -49,57 +71,112 @@ func (pending *pendingWrite) settled() bool {
 	return pending.superseded || (pending.entry.Withdrawn() && pending.saved())
 }
 
-// write sends the pending record to the replicas that lack it. Each request is sealed
-// here to its replica, so the portal cannot forge an acknowledgement.
+// nextWrite returns when the record is next to be sent.
+func (pending *pendingWrite) nextWrite() time.Time {
+	if !pending.saved() || !pending.complete() && pending.retryAt.Before(pending.checkAt) {
+		return pending.retryAt
+	}
+	return pending.checkAt
+}
+
+// write sends the pending record to the replicas that may lack it. The request is sealed
+// here to each replica, so the portal cannot forge an acknowledgement.
 func (s *seat) write(ctx context.Context, u *uplink.Uplink) {
 	pending, p := s.pending, s.network.Params()
-	w := &uplink.Write{
-		Registration: pending.entry.Bytes(),
-		Batch:        message.Batch{Epoch: s.grant.Epoch, Linger: writeLinger, Deadline: writeDeadline},
+	wasSaved, checking := pending.saved(), !time.Now().Before(pending.checkAt)
+	if checking {
+		pending.checkAt = time.Now().Add(max(checkEvery, time.Duration(len(s.instance.seats.all()))*checkGap))
 	}
-	var replyKeys []*message.ReplyKey
+	var replicas []record.Peer
 	for _, replica := range s.shard.Replicas() {
-		if pending.acknowledged[replica.Key] {
-			continue
-		}
-		// A replica with an unusable key is as good as down.
-		if sealedRequest, replyKey, err := message.Seal(s.network.ID(), replica.Box, &message.Store{Registration: w.Registration}); err == nil {
-			w.Batch.SealedRequests = append(w.Batch.SealedRequests, message.Addressed{To: replica.Key, SealedRequest: sealedRequest})
-			replyKeys = append(replyKeys, replyKey)
+		if _, behind := pending.catchingUp[replica.Key]; !wasSaved || checking || behind || !pending.acknowledged[replica.Key] {
+			replicas = append(replicas, replica)
 		}
 	}
-	w.Batch.Want = uint8(len(replyKeys))
-	if !pending.saved() {
-		w.Batch.Want = uint8(s.shard.Majority() - len(pending.acknowledged))
+	store := &message.Store{Registration: pending.entry.Bytes(), Assurance: s.assurance(ctx, u)}
+	w := &uplink.Write{
+		Registration: store.Registration, Repeat: pending.copied == u,
+		Batch: message.Batch{Epoch: s.grant.Epoch, Linger: writeLinger, Deadline: writeDeadline},
+	}
+	replyKeys := w.Batch.Seal(s.network.ID(), store, replicas)
+	// The portal cannot tell a useless reply from an acknowledgement, so after a failure it waits for all.
+	if w.Batch.Want = uint8(len(replicas)); !wasSaved && !pending.failed {
+		w.Batch.Want = uint8(s.shard.Majority())
 	}
 
 	var delivered message.Delivered
 	s.sentOn = u
-	if err := u.Call(ctx, uplink.Register, w, &delivered); err != nil || len(delivered.Outcomes) != len(replyKeys) {
+	if err := u.Call(ctx, uplink.Register, w, &delivered); err != nil || len(delivered.Outcomes) != len(replicas) {
 		delivered.Outcomes = nil
+	} else {
+		pending.copied = u
 	}
+	if !wasSaved {
+		clear(pending.acknowledged)
+	}
+	clear(pending.catchingUp)
+	pending.took = 0
 	var (
 		hint          time.Duration
 		mustSignAgain bool
+		tooEarly      int
 	)
 	for i, outcome := range delivered.Outcomes {
-		reply, err := replyKeys[i].Open(outcome.Reply)
-		hint = max(hint, outcome.RetryAfter, reply.RetryAfter)
-		if err == nil {
-			mustSignAgain = s.handleReply(w.Batch.SealedRequests[i].To, reply) || mustSignAgain
+		hint = max(hint, outcome.RetryAfter)
+		if replyKeys[i] == nil { // A replica with an unusable key is as good as down.
+			continue
+		}
+		if reply, err := replyKeys[i].Open(delivered.Reply(i)); err == nil {
+			hint = max(hint, reply.RetryAfter)
+			mustSignAgain = s.handleReply(replicas[i].Key, reply) || mustSignAgain
+			if errors.Is(pending.entry.Admissible(p, reply.Time), record.ErrEarly) {
+				tooEarly++
+			}
 		}
 	}
 	s.callHook()
 
 	limit := maxRetry
-	if pending.saved() {
+	switch {
+	case pending.saved():
 		s.savedUntil = pending.entry.Expires()
 		limit = min(p.Lease/4, maxRepairRetry)
+		if wasSaved && checking && store.Assurance == nil && len(pending.catchingUp) > 0 {
+			limit, hint = minRetry, 0 // They are waiting for an assurance.
+		}
+	case pending.took >= s.shard.Majority():
+		hint = 0 // One more batch should save it.
+	case tooEarly >= s.shard.Majority() && pending.entry.Expires().Equal(s.shownUntil):
+		// That lease was signed by a fast clock, and cannot have been saved.
+		s.shownUntil, mustSignAgain = time.Time{}, true
+	default:
+		pending.failed = true
 	}
 	pending.retryAt = time.Now().Add(max(pending.retry.next(limit), min(hint, limit)))
 	if mustSignAgain {
 		s.pending = nil
 	}
+}
+
+// assurance returns the relay's word for the pending record, if some replicas are catching up and it can give that.
+func (s *seat) assurance(ctx context.Context, u *uplink.Uplink) *message.Assurance {
+	pending, p := s.pending, s.network.Params()
+	aboutToBeSaved := !pending.saved() && pending.took >= s.shard.Majority()
+	if len(pending.catchingUp) == 0 || aboutToBeSaved {
+		return nil
+	}
+	// A private relay has its region to itself. In any other, the lease of an earlier
+	// relay must have ended, and only the council knows that there is no later one.
+	if !s.grant.Private() {
+		follows := s.grant.Term > 1 && time.Since(s.taken) < p.Lease+p.Slack()
+		var inService uplink.InService
+		if follows || u.Call(ctx, uplink.Confirm, &s.grant, &inService) != nil || !bool(inService) {
+			return nil
+		}
+	}
+	v := &message.Assurance{Runs: slices.Collect(maps.Values(pending.catchingUp))}
+	v.Signature = s.instance.Signer.Sign(v.Statement(s.network.ID(), pending.entry.Digest()))
+	return v
 }
 
 // handleReply takes in one replica's answer, and reports whether it showed a record of
@@ -108,24 +185,36 @@ func (s *seat) handleReply(replica record.Key, reply message.Reply) (mustSignAga
 	pending := s.pending
 	var stored message.Stored
 	if reply.Decode(&stored) != nil {
+		if run := new(message.Run); reply.Status == message.Retry && wire.UnmarshalPrefix(reply.Body, run) == nil {
+			pending.catchingUp[replica] = *run
+		}
 		return false
 	}
 	if stored.Newer == nil || record.Digest(stored.Newer) == pending.entry.Digest() {
-		pending.acknowledged[replica] = true
+		if run, before := pending.runs[replica]; before && run == stored.Run || pending.saved() {
+			pending.acknowledged[replica] = true
+		}
+		pending.runs[replica] = stored.Run
+		pending.took++
 		return false
 	}
 	newer, err := record.VerifyRegistration(s.network, stored.Newer)
 	if err != nil || !newer.Supersedes(pending.entry) {
 		return false
 	}
-	switch g := newer.Grant(); {
-	case g == s.grant:
-		s.sequence = max(s.sequence, newer.Sequence())
-		return true
-	case g.Epoch == s.grant.Epoch && g.Region == s.grant.Region && g.Seat == s.grant.Seat:
-		pending.superseded = true
+	g := newer.Grant()
+	sameSeat := g.Epoch == s.grant.Epoch && g.Region == s.grant.Region && g.Seat == s.grant.Seat
+	// A private relay has no successor: that is its own record, from another address.
+	moved := sameSeat && g.Private() && !pending.entry.Withdrawn()
+	if g != s.grant && !moved {
+		pending.superseded = pending.superseded || sameSeat
+		return false
 	}
-	return false
+	s.sequence = max(s.sequence, newer.Sequence())
+	if !newer.Withdrawn() && newer.Expires().After(s.shownUntil) {
+		s.shownUntil = newer.Expires()
+	}
+	return true
 }
 
 func (s *seat) callHook() {

@@ -176,10 +176,18 @@ func (s *Seat) Code(c *wire.Codec) {
 type Write struct {
 	Registration []byte
 	Batch        message.Batch
+	Repeat       bool // the council needs no copy, since this portal has had the registration before
 }
 
 func (w *Write) Code(c *wire.Codec) {
 	c.Version()
 	c.Bytes(&w.Registration, record.MaxRegistration)
-	w.Batch.Code(c)
+	if w.Batch.Code(c); c.More() {
+		c.Bool(&w.Repeat)
+	}
 }
+
+// InService says whether a threshold of the council, asked afresh, still give a relay a grant.
+type InService bool
+
+func (s *InService) Code(c *wire.Codec) { c.Bool((*bool)(s)) }

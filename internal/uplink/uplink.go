@@ -43,6 +43,7 @@ const (
 	Time                       // answered by a timebound.Span
 	CapReached                 // like Leave, because the relay's monthly cap is used up
 	PrivateSeat                // a message.PrivateRequest, answered by a Seat
+	Confirm                    // a record.Grant, answered by InService
 )
 
 // ClientGroups has a random ID for each of a client's network, site and address. The portal

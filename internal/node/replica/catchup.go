@@ -1,47 +1,59 @@
 package replica
 
 import (
-	"time"
+	"slices"
 
 	"example.com/hopscotch/internal/proto/keyspace"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
 )
 
-// A node cannot tell whether its disk is up to date, so after every start it catches up:
-// it fetches from the shard's other replicas before it answers or acknowledges anything.
-
-// catchUpGrace is how long a replica waits for its remaining peers, if it has synced
-// with enough of them but some were catching up too. Those may have lost the same registration.
-const catchUpGrace = 2 * time.Second
+// A node cannot tell whether its disk is up to date, so after every start it catches up before it
+// answers or acknowledges anything. It does so for a whole shard by fetching from the other
+// replicas, or for one region when that region's relay gives its word for its registration.
 
 // catchUp is the progress of one store's catching up.
 type catchUp struct {
-	enough bool          // it has synced with a majority of the others
-	at     time.Duration // when it may answer, as Now.Up
-	mark   Mark          // covers all that was fetched, which must be written first
+	enough  bool                   // it has synced with enough of the others
+	mark    Mark                   // covers all that was fetched, which must be written first
+	assured map[record.Region]bool // at most one for each entry
 }
 
-// ready reports whether the store holds every unexpired registration that this
-// node may ever have acknowledged for it, whatever became of the disk.
-func (r *Replica) ready(s *store, now Now) bool {
-	p, age := r.network.Params(), now.Up-s.opened
-	sitOut := p.Lease + 2*p.Slack()
+// missedNothing reports whether nothing that was acknowledged before the store was opened can matter now.
+func (s *store) missedNothing(p record.Params, now Now) bool {
+	age, sitOut := now.Up-s.opened, p.Lease+2*p.Slack()
 	switch {
 	case len(s.peers) == 0:
 		return true
 	case now.Time.Add(-age).Before(p.OpensAt(s.epoch()).Add(-p.Slack())):
 		return true // Nothing could be acknowledged before the store was opened.
-	case age > sitOut && now.Time.After(p.Start(s.epoch()).Add(sitOut)):
-		return true // Whatever was acknowledged before then has expired.
 	}
-	return s.catchUp.enough && now.Up >= s.catchUp.at && r.Tried(s.catchUp.mark)
+	return age > sitOut && now.Time.After(p.Start(s.epoch()).Add(sitOut)) // It has all expired.
+}
+
+// ready reports whether the store holds every saved, unexpired registration that this node may ever
+// have acknowledged for it, whatever became of the disk, save private ones for which it has no room.
+func (r *Replica) ready(s *store, now Now) bool {
+	return s.missedNothing(r.network.Params(), now) || s.catchUp.enough && r.Tried(s.catchUp.mark)
+}
+
+// knows is ready for one region, with no exception.
+func (r *Replica) knows(s *store, region record.Region, now Now) bool {
+	switch {
+	case s.catchUp.assured[region], s.missedNothing(r.network.Params(), now):
+		return true
+	case s.private < maxPrivate:
+		return r.ready(s, now)
+	}
+	// It may have had no room for this region's private registration, and so may any peer that it heard.
+	held := s.region(region)
+	heardAll := !slices.ContainsFunc(s.peers, func(p *peer) bool { return !p.heard })
+	return r.ready(s, now) && len(held) > 0 && (heardAll || !held[0].Grant().Private())
 }
 
 // heard records a completed exchange with a peer, which may end the catching up.
-func (r *Replica) heard(s *store, from *peer, peerReady bool, now Now) {
+func (r *Replica) heard(s *store, from *peer, peerReady bool) {
 	from.heard, from.caughtUp = true, from.caughtUp || peerReady
-	if s.catchUp.enough && now.Up >= s.catchUp.at {
-		return
-	}
 	heard, caughtUp := 0, 0
 	for _, p := range s.peers {
 		if p.heard {
@@ -51,16 +63,27 @@ func (r *Replica) heard(s *store, from *peer, peerReady bool, now Now) {
 			caughtUp++
 		}
 	}
-	// A saved registration is missing from at most a minority of the shard, so
-	// one peer more than a minority must have it.
+	// A saved registration is missing from at most a minority of the shard, so one peer more than
+	// a minority must have it. Peers that are catching up may have lost it too, and are no
+	// witnesses. But once every peer has been heard, there is no other copy to wait for.
 	size := len(s.peers) + 1
 	needed := size - keyspace.Majority(size) + 1
-	switch {
-	case caughtUp >= needed || heard == len(s.peers):
-		s.catchUp = catchUp{true, now.Up, r.disk.latest}
-	case s.catchUp.enough:
-		s.catchUp.mark = r.disk.latest
-	case heard >= needed:
-		s.catchUp = catchUp{true, now.Up + catchUpGrace, r.disk.latest}
+	if !s.catchUp.enough && (caughtUp >= needed || heard == len(s.peers)) {
+		s.catchUp.enough, s.catchUp.mark = true, r.disk.latest
+	}
+}
+
+// takeAssurance ends the catching up for e's region, if its relay has given its word for it since the
+// store was opened. Only the relay writes its seat, so the disk can have held nothing newer.
+func (r *Replica) takeAssurance(s *store, e *record.Entry, v *message.Assurance, now Now) {
+	g := e.Grant()
+	if v == nil || !slices.Contains(v.Runs, s.run) || s.catchUp.assured[g.Region] {
+		return
+	}
+	contradicts := func(held *record.Entry) bool {
+		return held.Digest() != e.Digest() && (held.Grant().Seat == g.Seat || !held.Withdrawn() && now.Time.Before(held.Expires()))
+	}
+	if !slices.ContainsFunc(s.region(g.Region), contradicts) && g.Relay.Verify(v.Statement(r.network.ID(), e.Digest()), v.Signature) {
+		s.catchUp.assured[g.Region] = true
 	}
 }

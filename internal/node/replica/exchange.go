@@ -20,6 +20,8 @@ const (
 	repairDelay = time.Second
 	repairGap   = 500 * time.Millisecond
 	maxBackoff  = 4 * time.Second
+	// askAgain is how often a replica that is catching up asks a peer whether that has finished.
+	askAgain = time.Second
 )
 
 // A peer is another replica of a store's shard.
@@ -60,7 +62,7 @@ func (r *Replica) Due(now Now) (due []*Exchange, pending bool) {
 		}
 		ready := r.ready(s, now)
 		for _, p := range slices.Clone(s.peers) {
-			urgent := !ready && !p.heard
+			urgent := !ready && !p.caughtUp
 			if inSync := p.told == s.version && !p.ahead; inSync && !urgent {
 				continue
 			}
@@ -93,7 +95,7 @@ func (r *Replica) Continue(x *Exchange, reply message.Reply, err error, now Now)
 		err = r.copyIn(got.Records[i], now)
 	}
 	if err == errNoPrivateRoom {
-		err = nil // The public registrations came first, so none of them is lacking.
+		err = nil // All else came first, so only private relays that it does not hold are lacking.
 	} else if err == nil && len(got.Records) == syncBatch {
 		// Go on only if the batch had news, or a peer could send old records for ever.
 		if x.store.version != x.version {
@@ -110,7 +112,11 @@ func (r *Replica) Continue(x *Exchange, reply message.Reply, err error, now Now)
 		return false
 	}
 	p.failures, p.told = 0, max(p.told, x.version)
-	r.heard(x.store, p, got.Ready, now)
+	// A peer may be ready only because of what its clock says.
+	witness := got.Ready && reply.Time.Sub(now.Time).Abs() <= r.network.Params().Slack()
+	if r.heard(x.store, p, witness); !witness {
+		p.retryAt = now.Up + askAgain
+	}
 	return false
 }
 
@@ -126,11 +132,15 @@ func (r *Replica) Sync(from record.Key, q *Sync, now Now) message.Reply {
 		return message.Decline(message.Refused, "not a replica of that shard")
 	}
 	p := s.peers[i]
-	p.retryAt = 0 // It is evidently back.
+	if p.failures > 0 {
+		p.retryAt = 0 // It is evidently back.
+	}
 	p.ahead = p.ahead || slices.ContainsFunc(q.Summaries, s.lacks)
 	newer := s.newerThan(q.Summaries)
 	if len(newer) == 0 {
 		p.failures, p.told = 0, s.version
 	}
-	return message.Answer(&Synced{Ready: r.ready(s, now), Records: newer})
+	reply := message.Answer(&Synced{Ready: r.ready(s, now), Records: newer})
+	reply.Time = now.Time
+	return reply
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/node/replica"
+	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/record/recordtest"
@@ -75,5 +76,55 @@ func TestAShardFullOfPrivateRelaysStillCatchesUp(t *testing.T) {
 	}
 	if after := nodes[0].Status(now); after.Registrations != before+1 || after.PeersMissing > 0 {
 		t.Errorf("it should have fetched the public registration, and finished; it had %d, and now %+v", before, after)
+	}
+}
+
+// A replica whose room for private relays is full restarts on an old disk. Its peers have a withdrawal that
+// it lacks, a saved registration that it has no room for, and many more that sort before both.
+func TestAFullShardMissesNoWithdrawalAndDeniesNothing(t *testing.T) {
+	council := recordtest.New(recordtest.Roster(1, time.Unix(1e9, 0)))
+	table, relay, p := council.Table(1, record.Replicas), recordtest.Seed("relay").Signer(), council.Params()
+	epoch, _ := table.Header().Verify(council.Network)
+	proof, _ := table.Proof(0)
+	shard, _ := epoch.Shard(proof)
+	now := replica.Now{Time: p.Start(1)}
+	store := func(node *replica.Replica, region record.Region, sequence uint64, sealed *record.Sealed) (taken bool) {
+		r := record.Registration{Grant: record.Grant{Epoch: 1, Region: region, Relay: relay.Key()}, Sequence: sequence, Expires: now.Time.Add(p.Lease), Sealed: sealed}
+		r.Endorsements = council.Votes(record.Statement(council.ID(), "grant", &r.Grant))
+		before := node.Status(now).Registrations
+		node.Store(&message.Store{Registration: r.Sign(council.ID(), relay)}, now)
+		return node.Status(now).Registrations > before
+	}
+	early := func(i uint32) (region record.Region) { binary.BigEndian.PutUint32(region[8:], i); return region }
+	var nodes [2]*replica.Replica // the second stands for every peer
+	for i := range nodes {
+		nodes[i] = replica.New(council.Network, shard.Replicas()[i].Key, record.VerifyRegistration)
+		nodes[i].AddShard(shard, now)
+	}
+	withdrawn, unheld := keyspace.RegionSecret{1}, keyspace.RegionSecret{2}
+	store(nodes[0], withdrawn.Region(), 1, new(record.Sealed))
+	store(nodes[1], withdrawn.Region(), 2, nil)
+	store(nodes[1], unheld.Region(), 1, new(record.Sealed))
+	for i := range uint32(40) {
+		store(nodes[1], early(i), 1, nil)
+	}
+	for i := uint32(40); store(nodes[0], early(i), 1, nil); i++ {
+	}
+
+	due, _ := nodes[0].Due(now)
+	for _, x := range due {
+		for nodes[0].Continue(x, nodes[1].Sync(shard.Replicas()[0].Key, x.Request, now), nil, now) {
+		}
+	}
+	nodes[0].Wrote(nodes[0].Unsaved(), nil)
+	var found message.Found
+	if err := nodes[0].Lookup(&message.Lookup{Epoch: 1, RegionSecret: withdrawn}, now).Decode(&found); err != nil || len(found.Records) != 1 {
+		t.Fatalf("got %d records, %v", len(found.Records), err)
+	}
+	if r, _ := record.ParseRegistration(found.Records[0]); r.Sealed != nil {
+		t.Error("it shows a relay that has withdrawn")
+	}
+	if reply := nodes[0].Lookup(&message.Lookup{Epoch: 1, RegionSecret: unheld}, now); reply.Status != message.Retry {
+		t.Errorf("of a registration that it had no room for, it said %+v", reply)
 	}
 }

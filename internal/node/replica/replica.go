@@ -16,6 +16,7 @@ import (
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
 )
 
 // Now is a reading of the node's two clocks.
@@ -83,11 +84,16 @@ const retryHint = time.Second
 
 var (
 	wrongEpoch = message.Decline(message.WrongEpoch, "not an epoch that this node serves now")
-	catchingUp = message.Later(retryHint, "the node is catching up")
 
 	errFull          = errors.New("the node holds as many registrations as it can")
 	errNoPrivateRoom = errors.New("the node holds as many private relays as it can")
 )
+
+func catchingUp(body wire.Coder) message.Reply {
+	reply := message.Later(retryHint, "the node is catching up")
+	reply.Body = wire.Marshal(body)
+	return reply
+}
 
 // absent declines a request about a shard that this node does not serve.
 func (r *Replica) absent(epoch uint32) message.Reply {
@@ -106,8 +112,6 @@ func (r *Replica) Lookup(q *message.Lookup, now Now) message.Reply {
 		return wrongEpoch
 	case s == nil:
 		return r.absent(q.Epoch)
-	case !r.ready(s, now):
-		return catchingUp
 	}
 	var found message.Found
 	for seat := range uint8(record.Seats) {
@@ -116,6 +120,9 @@ func (r *Replica) Lookup(q *message.Lookup, now Now) message.Reply {
 		}
 	}
 	reply := message.Answer(&found)
+	if !r.knows(s, region, now) {
+		reply = catchingUp(&found) // The client can at least dial these.
+	}
 	reply.Common = len(reply.Body) // the other replicas are likely to send the same
 	return reply
 }
@@ -140,11 +147,12 @@ func (r *Replica) Store(q *message.Store, now Now) (reply message.Reply, mark Ma
 		return message.Later(retryHint, err.Error()), 0
 	case err != nil:
 		return message.Decline(message.Refused, err.Error()), 0
-	case !r.ready(s, now):
-		// It is kept, but not acknowledged: a newer one may have been lost with the disk.
-		return catchingUp, 0
 	}
-	var stored message.Stored
+	if r.takeAssurance(s, e, q.Assurance, now); !r.knows(s, grant.Region, now) {
+		// It is kept, but not acknowledged: a newer one may have been lost with the disk.
+		return catchingUp(&s.run), 0
+	}
+	stored := message.Stored{Run: s.run}
 	held := s.entries[slotOf(grant)]
 	if held.Digest() != e.Digest() {
 		stored.Newer = held.Bytes()
@@ -192,10 +200,13 @@ func (r *Replica) put(s *store, e *record.Entry, now Now) error {
 	switch {
 	case ok && !e.Supersedes(old.Entry):
 		return nil
-	case !ok && len(s.entries) >= maxSlots:
+	case ok:
+	case e.Grant().Private() && s.private >= maxPrivate:
+		return errNoPrivateRoom
+	case len(s.entries) >= maxSlots:
 		return errFull
-	case !ok && len(s.entries) >= maxSlots/2 && e.Grant().Private():
-		return errNoPrivateRoom // Private relays can choose their shard, so they must not be able to fill it.
+	case e.Grant().Private():
+		s.private++
 	}
 	s.entries[slot] = entry{e, r.disk.nextMark()}
 	s.changed(now)

@@ -153,11 +153,12 @@ func TestCatchingUp(t *testing.T) {
 		wait                     time.Duration
 		ready                    bool
 	}{
-		"three others are too few":   {reachable: []int{1, 2, 3}, wait: 9 * time.Minute},
-		"four are enough":            {reachable: []int{1, 2, 3, 4}, ready: true},
-		"unless one has restarted":   {alsoRestarted: []int{2}, reachable: []int{1, 2, 3, 4}},
-		"until the grace has passed": {alsoRestarted: []int{2}, reachable: []int{1, 2, 3, 4}, wait: 3 * time.Second, ready: true},
-		"or all have been heard":     {alsoRestarted: []int{2, 3, 4, 5, 6}, reachable: []int{1, 2, 3, 4, 5, 6}, ready: true},
+		"three others are too few": {reachable: []int{1, 2, 3}, wait: 9 * time.Minute},
+		"four are enough":          {reachable: []int{1, 2, 3, 4}, ready: true},
+		"unless one has restarted": {alsoRestarted: []int{2}, reachable: []int{1, 2, 3, 4}},
+		"however long ago":         {alsoRestarted: []int{2}, reachable: []int{1, 2, 3, 4}, wait: 9 * time.Minute},
+		"and no fifth is heard":    {alsoRestarted: []int{2}, reachable: []int{1, 2, 3, 4, 5}, ready: true},
+		"or all have been heard":   {alsoRestarted: []int{2, 3, 4, 5, 6}, reachable: []int{1, 2, 3, 4, 5, 6}, ready: true},
 	} {
 		r := newShard(t)
 		for home := range homes {

@@ -7,17 +7,24 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/proto/keyspace"
+	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 )
 
-// maxSlots bounds one shard's registrations. Varnia has about 25 in each.
-const maxSlots = 4096
+const (
+	// maxSlots bounds one shard's registrations. Varnia has about 25 in each.
+	maxSlots = 4096
+	// maxPrivate bounds those of private relays. They can choose their shard, so they must not be able to fill it.
+	maxPrivate = maxSlots / 2
+)
 
 // A store holds one shard's registrations for one epoch.
 type store struct {
 	shard   *keyspace.Shard
 	opened  time.Duration // as Now.Up
+	run     message.Run
 	entries map[Slot]entry
+	private int    // how many of them are private relays'
 	version uint64 // rises with each change
 
 	peers      []*peer       // in the order in which they are repaired
@@ -32,6 +39,9 @@ type entry struct {
 
 func newStore(shard *keyspace.Shard, self int, now Now) *store {
 	s := &store{shard: shard, opened: now.Up, entries: make(map[Slot]entry)}
+	s.catchUp.assured = make(map[record.Region]bool)
+	seed := record.NewSeed()
+	s.run = message.Run(seed[:])
 	// Each replica starts with its successor, so that pairs meet only once.
 	for _, p := range slices.Concat(shard.Replicas()[self+1:], shard.Replicas()[:self]) {
 		s.peers = append(s.peers, &peer{Peer: p})
@@ -54,6 +64,16 @@ func (s *store) changed(now Now) {
 	}
 }
 
+// region returns what the store holds for a region, expired or not.
+func (s *store) region(region record.Region) (held []*record.Entry) {
+	for seat := range uint8(record.Seats) {
+		if e, ok := s.entries[Slot{region, seat}]; ok {
+			held = append(held, e.Entry)
+		}
+	}
+	return held
+}
+
 func (s *store) lacks(summary Summary) bool {
 	held, ok := s.entries[summary.Slot]
 	return !ok || summary.supersedes(summaryOf(held.Entry))
@@ -71,7 +91,7 @@ func (s *store) summaries() []Summary {
 }
 
 // newerThan returns up to syncBatch records that whoever holds the listed ones lacks.
-// Private relays' come last, since the asker may have no room for them.
+// Private relays that are new to the asker come last, since it may have no room for them.
 func (s *store) newerThan(listed []Summary) (records [][]byte) {
 	var private [][]byte
 	theirs := make(map[Slot]Summary, len(listed))
@@ -79,10 +99,11 @@ func (s *store) newerThan(listed []Summary) (records [][]byte) {
 		theirs[summary.Slot] = summary
 	}
 	for _, mine := range s.summaries() {
-		if other, ok := theirs[mine.Slot]; ok && !mine.supersedes(other) {
+		other, known := theirs[mine.Slot]
+		if known && !mine.supersedes(other) {
 			continue
 		}
-		if e := s.entries[mine.Slot]; e.Grant().Private() {
+		if e := s.entries[mine.Slot]; e.Grant().Private() && !known {
 			private = append(private, e.Bytes())
 		} else {
 			records = append(records, e.Bytes())

@@ -3,8 +3,8 @@
 // network, disk or clock: times are passed in.
 //
 // It trusts no single replica. Each registration is verified by its signatures, and it
-// takes a majority to show that there are no others, or to set a retry hint. Replicas
-// are never trusted with the time, which the caller must supply.
+// takes a majority to show that there are no others, or to set a retry hint, and one more
+// to show that there are none at all. Replicas are never trusted with the time, which the caller must supply.
 package lookup
 
 import (
@@ -15,6 +15,7 @@ import (
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timebound"
+	"example.com/hopscotch/internal/proto/wire"
 )
 
 const (
@@ -55,10 +56,17 @@ func New(n *record.Network, shard *keyspace.Shard, regionSecret keyspace.RegionS
 	}
 }
 
+// ample is how many replicas it takes to include two of any majority, and so one
+// that has what was saved even if another lies.
+func (t *Tally) ample() int {
+	size, majority := len(t.replicas), t.shard.Majority()
+	return min(size-majority+2, size)
+}
+
 // Next returns which of the shard's replicas to ask next, and how many answers are worth
-// waiting for: at first a majority and one to spare, and then all who have not replied.
+// waiting for: at first a majority and one more, and then all who have not replied.
 func (t *Tally) Next() (replicas []int, want int) {
-	want = t.shard.Majority()
+	want = t.ample()
 	for _, i := range t.order {
 		if t.replicas[i].counts {
 			want--
@@ -69,7 +77,7 @@ func (t *Tally) Next() (replicas []int, want int) {
 		}
 	}
 	t.begun = true
-	if want <= 0 { // A majority has found nothing, so wait for all the rest.
+	if want <= 0 { // They have found nothing, so wait for all the rest.
 		want = len(replicas)
 	}
 	return replicas, min(want, len(replicas))
@@ -86,9 +94,10 @@ func (t *Tally) Add(replica int, reply message.Reply, sent, received time.Time) 
 	if reply.Status == message.Retry {
 		r.hint = max(reply.RetryAfter, time.Millisecond)
 	}
+	// A replica that is catching up does not count, but its records verify by themselves.
 	var found message.Found
-	if reply.Decode(&found) == nil {
-		r.counts = t.results.add(found.Records)
+	if wire.UnmarshalPrefix(reply.Body, &found) == nil {
+		r.counts = t.results.add(found.Records) && reply.Status == message.OK
 	}
 }
 
@@ -149,14 +158,14 @@ func (t *Tally) Result(now time.Time, span timebound.Span) Result {
 	// An entry that may or may not have expired is not returned, and so the
 	// result cannot claim to be complete.
 	judged := current && len(result.Entries) == len(result.Candidates)
-	result.Majority = judged && counted >= majority
+	result.Majority = judged && counted >= majority && (len(result.Entries) > 0 || counted >= t.ample())
 	contradicted := reported.Known() && !reported.Meets(span, params.Slack())
 	vague := !span.Known() || span.Latest.Sub(span.Earliest) > params.Slack()
 	result.Unsure = !result.Majority && (contradicted || (vague && !judged))
 
 	elsewhere := reported.Known() && !params.Current(epoch, reported.Earliest)
 	wrongEpoch := result.Stale || (elsewhere && !span.Known())
-	found := counted >= majority && len(result.Candidates) > 0
+	found := counted >= t.ample() && len(result.Candidates) > 0
 	result.settled = wrongEpoch || found
 	return result
 }

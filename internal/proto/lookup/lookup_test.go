@@ -39,6 +39,14 @@ func refusing(hint time.Duration) replica {
 	}
 }
 
+func catchingUp(records ...[]byte) replica {
+	return func() message.Reply {
+		reply := holding(0, records...)()
+		reply.Status, reply.RetryAfter = message.Retry, time.Second
+		return reply
+	}
+}
+
 // run makes a lookup from a phone whose clock is a day slow.
 func run(t *testing.T, shard *keyspace.Shard, replicas []replica, first int) (result lookup.Result, asked int) {
 	t.Helper()
@@ -103,7 +111,11 @@ func TestLookup(t *testing.T) {
 		{name: "a successor comes first", replicas: of(7, holding(0, live, successor)), want: [][]byte{successor, live}, majority: true},
 		{name: "one relay a seat", replicas: of(4, holding(0, usurper), good, good, good), want: [][]byte{usurper}, majority: true},
 		{name: "expired", replicas: of(7, holding(0, expired)), majority: true},
-		{name: "three turn back the clock", replicas: of(3, holding(-time.Hour, expired), empty, empty, empty, empty), majority: true},
+		{name: "two turn back the clock", replicas: of(5, empty, holding(-time.Hour, expired), holding(-time.Hour, expired)), majority: true},
+		{name: "three turn back the clock", replicas: of(3, holding(-time.Hour, expired), empty, empty, empty, empty)},
+		{name: "four say none, and one may be lying", replicas: of(4, empty)},
+		{name: "only a fifth shows the withdrawal", replicas: of(4, good, holding(0, withdrawn)), majority: true},
+		{name: "four are catching up", replicas: of(4, catchingUp(live), empty, empty, empty), want: [][]byte{live}},
 		{name: "three turn it back, and one is honest", replicas: of(3, holding(-time.Hour, expired), empty)},
 		{name: "three put it forward", replicas: of(4, good, of(3, holding(time.Hour))[:3]...), want: [][]byte{live}, majority: true},
 		{name: "forgers do not count", replicas: of(3, good, holding(0, altered), holding(0, elsewhere), holding(0, nextEpoch)), want: [][]byte{live}},

@@ -7,7 +7,7 @@ import (
 )
 
 // Lookup asks a replica for a region's registrations, withdrawals included.
-// The answer is Found.
+// The answer is Found. One that is catching up says Retry, with a Found of what it has so far.
 type Lookup struct {
 	Epoch        uint32
 	RegionSecret keyspace.RegionSecret
@@ -31,17 +31,56 @@ func codeRecords(c *wire.Codec, records *[][]byte) {
 
 // Store asks a replica to save a registration, or a council member to keep a
 // copy. The answer is Stored. From a replica it means that this registration,
-// or one that supersedes it, has been synced to disk.
-type Store struct{ Registration []byte }
+// or one that supersedes it, has been synced to disk. One that is catching up
+// says Retry, with its Run as the body.
+type Store struct {
+	Registration []byte
+	Assurance    *Assurance
+}
 
-func (*Store) Kind() Kind           { return KindStore }
-func (s *Store) Code(c *wire.Codec) { c.Bytes(&s.Registration, record.MaxRegistration) }
+func (*Store) Kind() Kind { return KindStore }
+
+func (s *Store) Code(c *wire.Codec) {
+	if c.Bytes(&s.Registration, record.MaxRegistration); c.More() {
+		wire.Option(c, &s.Assurance)
+	}
+}
+
+// A Run is drawn at random by a replica each time that it starts. Within one run it forgets nothing.
+type Run [16]byte
+
+func (r *Run) Code(c *wire.Codec) { c.Fixed(r[:]) }
+
+// An Assurance is a relay's word, given since some runs began, that a registration is its
+// newest and that its region has no other. Those replicas have then caught up for that region.
+type Assurance struct {
+	Runs      []Run
+	Signature record.Signature
+}
+
+func (a *Assurance) Code(c *wire.Codec) {
+	wire.List(c, &a.Runs, record.Replicas)
+	a.Signature.Code(c)
+}
+
+// Statement is what the relay signs, for the registration with that digest.
+func (a *Assurance) Statement(network, registration record.Hash) []byte {
+	return record.Statement(network, "assurance", wire.Func(func(c *wire.Codec) {
+		registration.Code(c)
+		wire.List(c, &a.Runs, record.Replicas)
+	}))
+}
 
 // Stored acknowledges a Store.
 type Stored struct {
 	// Newer is the registration that holds the seat instead, if there is one.
 	// A relay that lost its disk learns its last sequence number from it.
 	Newer []byte
+	Run   Run
 }
 
-func (s *Stored) Code(c *wire.Codec) { c.Bytes(&s.Newer, record.MaxRegistration) }
+func (s *Stored) Code(c *wire.Codec) {
+	if c.Bytes(&s.Newer, record.MaxRegistration); c.More() {
+		s.Run.Code(c)
+	}
+}

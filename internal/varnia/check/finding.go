@@ -102,24 +102,30 @@ func (j *judge) checkFound(e *history.Lookup, w write, nodes []member) bool {
 		j.held("P1")
 		return true
 	}
-	attacking := count(nodes, func(m member) bool { return j.attacking(m, e.End) })
-	well := j.countWell(nodes, w.Start, e.End)
-	switch holders, certain := j.holders(w, e, len(nodes)); {
-	case certain:
-	case attacking > 0 && well < majority(len(nodes)), !slices.ContainsFunc(holders, func(m member) bool { return j.up(m, e.End) }):
-		j.apart("P1")
-		return false
-	case e.Start.Before(j.savedSince(w).Add(findIn)):
-		return false // repair may still be under way
+	if !j.excused(e, w, nodes) {
+		j.violated("P1", "a complete lookup missed a saved, unexpired registration", w.Write, w.record, e, j.describeShard(nodes, w.Start, e.End))
 	}
-	j.violated("P1", "a complete lookup missed a saved, unexpired registration", w.Write, w.record, e, j.describeShard(nodes, w.Start, e.End))
 	return false
+}
+
+// excused reports whether no lookup could be sure to show a saved write. Bugs 86 and 87 are counted apart.
+func (j *judge) excused(e *history.Lookup, w write, nodes []member) bool {
+	attacking := count(nodes, func(m member) bool { return j.attacking(m, e.End) })
+	wiped := count(nodes, func(m member) bool { return j.fault(m, w.Start, e.End, wiping...) != nil })
+	switch holders, certain := j.holders(w, e, len(nodes)); {
+	case certain, attacking == 1 && wiped == 0 && len(j.found(e)) == 0: // It takes five to say "none".
+		return false
+	case attacking > 0 && j.countWell(nodes, w.Start, e.End) < majority(len(nodes)), len(holders) == 0:
+		j.apart("P1")
+		return true
+	}
+	return attacking > 0 && e.Start.Before(j.savedSince(w).Add(findIn)) // repair may still be under way
 }
 
 // holders returns the honest replicas that acknowledged w's record before a
 // lookup, and have kept their disks. It is certain to be found if a majority of
-// honest ones acknowledged it, since any two majorities meet, and so many still
-// hold it that whoever lost it must have met one in catching up.
+// honest ones acknowledged it, since any two majorities meet, and one
+// still holds it, for whom those that lost it must wait.
 func (j *judge) holders(w write, e *history.Lookup, size int) (holders []member, certain bool) {
 	acked := map[member]bool{}
 	start, _ := j.during(e, w.Relay)
@@ -134,12 +140,15 @@ func (j *judge) holders(w write, e *history.Lookup, size int) (holders []member,
 			}
 		}
 	}
-	return holders, len(acked) >= majority(size) && len(holders) >= size-majority(size)
+	return holders, len(acked) >= majority(size) && len(holders) > 0
 }
 
 // savedSince is when the unbroken chain of renewals that leads to w was first saved.
 func (j *judge) savedSince(w write) time.Time {
 	since := w.End
+	if w.record.withdrawn {
+		return since
+	}
 	for _, o := range slices.Backward(j.writes[w.record.place]) {
 		if o.saved && o.record.relay == w.record.relay && !o.record.withdrawn && o.End.Before(since) && o.record.expires.After(since) {
 			since = o.End
@@ -154,13 +163,10 @@ func (j *judge) checkWithdrawn(e *history.Lookup, p place, nodes []member) {
 		if start, _ := j.during(e, w.Relay); !w.record.withdrawn || !w.saved || w.End.After(start) {
 			continue
 		}
-		if _, certain := j.holders(w, e, len(nodes)); !certain {
-			continue
-		}
 		stale := slices.ContainsFunc(j.found(e), func(g *registration) bool {
 			return g.relay == w.record.relay && g.sequence < w.record.sequence
 		})
-		j.require("P1", !stale, "a complete lookup returned a relay whose withdrawal was saved", w.Write, w.record, e)
+		j.require("P1", !stale || j.excused(e, w, nodes), "a complete lookup returned a relay whose withdrawal was saved", w.Write, w.record, e)
 	}
 }
 

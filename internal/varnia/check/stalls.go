@@ -63,7 +63,7 @@ func (j *judge) checkStall(s stall) {
 		if shards == nil {
 			continue
 		}
-		short := slices.IndexFunc(shards, func(nodes []member) bool { return !j.ready(nodes, a, b) })
+		short := slices.IndexFunc(shards, func(nodes []member) bool { return !j.able(j.Bytes(e.Secret), nodes, a, b) })
 		if short < 0 {
 			claim := fmt.Sprintf("a client that could reach a majority got no answer from %s to %s", j.clock(a), j.clock(b))
 			j.violated("P1", claim, s.first, s.last, j.describeShard(shards[0], a.Add(-j.net.lease), b))
@@ -88,14 +88,30 @@ func (j *judge) shardsOver(secret []byte, a, b time.Time) (shards [][]member) {
 	return shards
 }
 
-// ready reports whether a majority of a shard was able to answer from a to b. A
-// replica that has restarted needs a majority of the others, or a lease's wait.
+// able reports whether a shard could safely complete a home's lookups from a to b. A bare majority
+// cannot show that there is no relay. Replicas that are not ready can still go by the relay's word.
+func (j *judge) able(secret []byte, nodes []member, a, b time.Time) bool {
+	need, well := majority(len(nodes)), j.countWell(nodes, a, b)
+	if j.ready(nodes, a, b) && (well > need || well == len(nodes)) {
+		return true
+	}
+	allWell := func(role scenario.Role) bool { return j.countWell(j.byRole[role], a, b) == len(j.byRole[role]) }
+	return well >= need && slices.ContainsFunc(j.writes[j.epochs[j.net.epochAt(a)].placeOf(secret)], func(w write) bool {
+		withdrew, ok := j.withdrew[seated{w.record.place, w.record.relay}]
+		live := w.saved && !w.record.withdrawn && w.End.Before(a) && w.record.expires.After(b) && (!ok || withdrew.After(b))
+		assures := w.record.term == 1 && j.well(w.Relay, w.Start, b) && allWell(scenario.Portal) && allWell(scenario.Council)
+		return live && (j.ready(nodes, a, b) || assures)
+	})
+}
+
+// ready reports whether a majority of a shard had caught up from a to b. A replica that has
+// restarted needs a majority of others that have not, or all the others, or a lease's wait.
 func (j *judge) ready(nodes []member, a, b time.Time) bool {
 	need := majority(len(nodes))
 	settled := func(m member) bool {
 		return j.well(m, a, b) && j.fault(m, a.Add(-j.net.lease-j.net.slack()), a, restarting...) == nil
 	}
-	return j.countWell(nodes, a, b) > need || count(nodes, settled) >= need
+	return j.countWell(nodes, a, b) == len(nodes) || count(nodes, settled) >= need
 }
 
 // checkRenewals tests that a relay which never failed is registered, in every
@@ -111,7 +127,7 @@ func (j *judge) checkRenewals() {
 			a = j.Run.Start
 		}
 		disturbed := func(m member) bool { return !j.well(m, a, e.End) && !j.longGone(m, a) }
-		if !e.Complete || nodes == nil || j.homeAt[p] == nil || !j.ready(nodes, a, e.End) ||
+		if !e.Complete || nodes == nil || j.homeAt[p] == nil || !j.ready(nodes, a, e.End) && j.countWell(nodes, a, e.End) <= majority(len(nodes)) ||
 			j.countWell(portals, a, e.End) == 0 || slices.ContainsFunc(portals, disturbed) {
 			continue
 		}

@@ -4,11 +4,13 @@ import (
 	"slices"
 	"time"
 
+	"example.com/hopscotch/internal/node/replica"
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/lookup"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timebound"
+	"example.com/hopscotch/internal/proto/wire"
 )
 
 const (
@@ -106,6 +108,8 @@ func (w *world) judge(s *search, result lookup.Result) {
 		}
 		switch {
 		case s.started <= heal+recovery || result.Stale:
+		case w.unwitnessed(s.started) && !w.assured(s):
+			w.Unwitnessed++
 		case !s.retry && w.expiring(s):
 			// An entry whose expiry is in doubt is neither returned nor denied.
 			// Once the doubt has passed there must be a majority.
@@ -122,11 +126,32 @@ func (w *world) judge(s *search, result lookup.Result) {
 	w.Checked++
 	switch {
 	case found >= owed.Sequence(), found == 0 && w.withdrawnSince(owed):
-	case owed.excused:
-		w.Excused++
 	default:
 		w.violation("P1: home %d saved %d at %v, but a majority showed %d", s.home, owed.Sequence(), owed.savedAt, found)
 	}
+}
+
+// unwitnessed reports whether replicas that have restarted could not yet tell, at some moment, that their disks were
+// not old: a hostile one may have kept silent, and under a majority of honest ones had been up for a lease.
+func (w *world) unwitnessed(at time.Duration) bool {
+	witnesses := 0
+	for _, n := range w.nodes {
+		if n.liar == nil && (n.started <= 0 || at-n.started > lease+2*w.params.Slack()+replica.StepTimeout) {
+			witnesses++
+		}
+	}
+	return w.nodes[0].liar != nil && witnesses < keyspace.Majority(record.Replicas)
+}
+
+// assured reports whether a relay has had the time, since the heal, to give its word for a live record.
+func (w *world) assured(s *search) bool {
+	before := s.started - checkEvery - time.Second
+	for _, wr := range slices.Backward(w.writes) {
+		if wr.home == s.home && wr.Grant().Epoch == s.epoch && wr.sentAt < before {
+			return w.assures() && wr.Expires().After(w.time()) && w.params.EpochAt(w.params.Genesis.Add(before)) == s.epoch
+		}
+	}
+	return false
 }
 
 // expiring reports whether one of a region's leases is ending by some honest clock.
@@ -141,7 +166,7 @@ func (w *world) checkRepair() {
 	epoch := w.params.EpochAt(w.time())
 	for home := range homes {
 		owed := w.owed(home, epoch, w.now-10*time.Second)
-		if owed == nil || owed.excused {
+		if owed == nil {
 			continue
 		}
 		for _, n := range w.nodes {
@@ -155,7 +180,8 @@ func (w *world) checkRepair() {
 // holds returns the sequence number that a node would show for a region.
 func (n *node) holds(regionSecret keyspace.RegionSecret, epoch uint32) uint64 {
 	var found message.Found
-	if n.replica.Lookup(&message.Lookup{Epoch: epoch, RegionSecret: regionSecret}, n.now()).Decode(&found) != nil || len(found.Records) == 0 {
+	reply := n.replica.Lookup(&message.Lookup{Epoch: epoch, RegionSecret: regionSecret}, n.now())
+	if wire.Unmarshal(reply.Body, &found) != nil || len(found.Records) == 0 {
 		return 0
 	}
 	return n.w.verified[record.Digest(found.Records[0])].Sequence()

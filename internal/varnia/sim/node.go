@@ -29,7 +29,6 @@ type node struct {
 	writing *replica.Snapshot // not yet synced
 	full    int               // faults now filling the disk
 	waiting []waiter
-	amnesia bool // it has lost its disk, and not yet caught up and saved
 }
 
 // A waiter is a reply that may have to wait for the disk.
@@ -112,9 +111,6 @@ func (n *node) tick() {
 			n.w.Exchanges++
 			n.step(x)
 		}
-	}
-	if n.amnesia && !catchingUp && n.full == 0 && n.writing == nil && n.skew.Abs() < n.w.params.Slack() {
-		n.amnesia = false
 	}
 	if pending {
 		n.w.after(replica.Tick, n.task(n.tick))

@@ -7,20 +7,27 @@ import (
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/varnia/standin"
 )
+
+const checkEvery = 20 * time.Second
 
 // A write is a registration that a relay has begun to send.
 type write struct {
 	*record.Entry
 	home    int
+	sentAt  time.Duration
 	acks    []*node // honest nodes alone
 	void    []*node // those that lost their disks before it was saved
 	saved   bool
 	savedAt time.Duration
-	excused bool
 }
 
 func (w *world) planRelay(home int) {
+	if w.assures() {
+		w.after(checkEvery, func() { w.check(home) })
+	}
 	for _, c := range w.script[home] {
 		entry := c.renew
 		switch w.rand.IntN(8) {
@@ -29,7 +36,7 @@ func (w *world) planRelay(home int) {
 		case 1:
 			entry = c.withdraw
 		}
-		w.after(c.at, func() { w.write(&write{Entry: entry, home: home}) })
+		w.after(c.at, func() { w.write(&write{Entry: entry, home: home, sentAt: w.now}) })
 	}
 }
 
@@ -70,16 +77,44 @@ func (w *world) acknowledged(wr *write, n *node) {
 	}
 }
 
-// diskLost applies the two conditions of P1 that concern lost disks.
+// diskLost voids a node's acknowledgements of what is not yet saved, as a relay does.
 func (w *world) diskLost(n *node) {
-	n.amnesia = true
-	second := slices.ContainsFunc(w.nodes, func(o *node) bool { return o != n && o.amnesia })
 	for _, wr := range w.writes {
 		if !wr.saved {
 			wr.void = append(wr.void, n)
-		} else if second {
-			wr.excused = true
 		}
+	}
+}
+
+// assures reports whether relays stay up after they write, and so can help replicas to catch up.
+func (w *world) assures() bool { return w.seed%4 >= 2 }
+
+// newest returns a relay's last write for an epoch, or nil.
+func (w *world) newest(home int, epoch uint32) *write {
+	for _, wr := range slices.Backward(w.writes) {
+		if wr.home == home && wr.Grant().Epoch == epoch {
+			return wr
+		}
+	}
+	return nil
+}
+
+// check sends a relay's newest record to the replicas that are catching up, and then its word for it.
+func (w *world) check(home int) {
+	w.after(checkEvery, func() { w.check(home) })
+	epoch := w.params.EpochAt(w.time())
+	for _, n := range w.nodes {
+		wr := w.newest(home, epoch)
+		if wr == nil || n.replica == nil || n.replica.Status(n.now()).CatchingUp == 0 {
+			continue
+		}
+		w.call(portal, w.Nodes[n.index], &message.Store{Registration: wr.Bytes()}, 3*time.Second, func(reply message.Reply, err error) {
+			a, wr := &message.Assurance{Runs: make([]message.Run, 1)}, w.newest(home, epoch)
+			if err == nil && reply.Status == message.Retry && wire.Unmarshal(reply.Body, &a.Runs[0]) == nil {
+				a.Signature = standin.Seed("relay", home).Signer().Sign(a.Statement(w.Network.ID(), wr.Digest()))
+				w.call(portal, w.Nodes[n.index], &message.Store{Registration: wr.Bytes(), Assurance: a}, 3*time.Second, func(message.Reply, error) {})
+			}
+		})
 	}
 }
 

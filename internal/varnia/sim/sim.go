@@ -50,11 +50,10 @@ type Result struct {
 	Lookups       int
 	Hinted        int // lookups that got no majority
 	Checked       int // lookups that had to find a saved registration
-	// Excused counts those that missed one after two of its replicas had been
-	// without their disks at once, which no majority rule can survive.
-	Excused    int
-	Exchanges  int
-	Violations []string
+	// Unwitnessed counts those that had to be refused, long after the heal, since any answer might have been wrong.
+	Unwitnessed int
+	Exchanges   int
+	Violations  []string
 }
 
 // Add adds o to r.
@@ -64,7 +63,7 @@ func (r *Result) Add(o Result) {
 	r.Lookups += o.Lookups
 	r.Hinted += o.Hinted
 	r.Checked += o.Checked
-	r.Excused += o.Excused
+	r.Unwitnessed += o.Unwitnessed
 	r.Exchanges += o.Exchanges
 	r.Violations = append(r.Violations, o.Violations...)
 }
