@@ -100,7 +100,7 @@ func Run(ctx context.Context, cfg Config) error {
 		answer = cfg.Wrap(answer)
 	}
 	bounds := serverBounds
-	bounds.OnShed = n.counts.shed.Inc
+	bounds.OnShed, bounds.IsPeer = n.counts.shed.Inc, n.isPeer
 	n.Log.Info("node started", "key", n.self.Key, "listen", metrics.Public(addr))
 	return rpc.Serve(ctx, ln, bounds, rpc.SealedRequests(cfg.Network, cfg.Seed.Box(), n.clock.Now, answer))
 }
@@ -136,6 +136,20 @@ func newNode(cfg Config, addr string) *node {
 }
 
 func (n *node) now() replica.Now { return replica.Now{Time: n.clock.Now(), Up: time.Since(n.started)} }
+
+// isPeer reports whether an address is that of a replica of one of the node's shards.
+func (n *node) isPeer(ip netip.Addr) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, shard := range n.replica.Shards() {
+		for _, p := range shard.Replicas() {
+			if addr, err := netip.ParseAddrPort(p.Addr); err == nil && addr.Addr().Unmap() == ip.Unmap() {
+				return true
+			}
+		}
+	}
+	return false
+}
 
 // change runs f with the replica locked, and has whatever it changed saved.
 func (n *node) change(f func(*replica.Replica, replica.Now)) {

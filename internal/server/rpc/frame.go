@@ -90,7 +90,7 @@ const smallBody = 4 << 10
 var errNoRoom = errors.New("rpc: no room for the frame")
 
 // readBody reads size bytes, committing memory only as they arrive. It asks
-// room before each growth; if refused, it skips the rest and returns errNoRoom.
+// room before each growth; if refused, it returns errNoRoom and leaves the rest unread.
 func readBody(r io.Reader, size int, room func(bytes int) bool) ([]byte, error) {
 	body := make([]byte, min(size, smallBody))
 	for have := 0; ; {
@@ -103,9 +103,6 @@ func readBody(r io.Reader, size int, room func(bytes int) bool) ([]byte, error) 
 		}
 		more := min(size-have, 3*have)
 		if !room(more) {
-			if _, err := io.CopyN(io.Discard, r, int64(size-have)); err != nil {
-				return nil, err
-			}
 			return nil, errNoRoom
 		}
 		body = append(body, make([]byte, more)...)

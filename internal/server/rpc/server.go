@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"io"
 	"net"
 	"net/netip"
 	"sync"
@@ -27,9 +28,12 @@ type ServerConfig struct {
 	MaxConns    int            // open connections [1024]
 	MaxInFlight int            // handlers running, long polls included [1024]
 	MaxRequest  int            // bytes in one request [1 MiB]
-	MaxBuffered int            // bytes in large requests, and again in unsent replies [16 MiB]
+	MaxBuffered int            // bytes in large requests that are arriving, again in those that have, and in unsent replies [16 MiB]
 	Room        admission.Room // for requests that wait for a processor [the usual]
 	OnShed      func()         // if set, called for each request that is shed unread
+
+	// IsPeer, if set, names the addresses whose large requests strangers must not crowd out.
+	IsPeer func(netip.Addr) bool
 }
 
 const (
@@ -47,6 +51,7 @@ type server struct {
 	handler                   Handler
 	gate                      admission.Gate
 	inFlight, inbound, unsent budget
+	arriving                  *quota.Pool
 	tasks                     sync.WaitGroup
 }
 
@@ -58,6 +63,7 @@ func Serve(ctx context.Context, ln net.Listener, cfg ServerConfig, h Handler) er
 	s.inFlight.limit = cmp.Or(cfg.MaxInFlight, 1024)
 	s.inbound.limit = cmp.Or(cfg.MaxBuffered, 16<<20)
 	s.unsent.limit = s.inbound.limit
+	s.arriving = quota.NewPool(int64(s.inbound.limit))
 
 	s.gate.MakeRoom(cfg.Room)
 	defer s.gate.Wait()
@@ -107,21 +113,13 @@ func (c *caller) next(ctx context.Context, r *bufio.Reader) error {
 	if h.size > r.Buffered() {
 		c.conn.SetReadDeadline(time.Now().Add(bodyTimeout))
 	}
-	held := 0
-	request, err := readBody(r, h.size, func(n int) bool {
-		ok := c.inbound.take(n, c.share())
-		if ok {
-			held += n
-		}
-		return ok
-	})
-	if err != nil {
-		c.inbound.give(held)
-		if err != errNoRoom {
-			return err
-		}
+	request, err := c.readRequest(r, h.size)
+	held := max(h.size-smallBody, 0)
+	if err == errNoRoom || err == nil && held > 0 && !c.inbound.take(held, c.share()) {
 		c.shed(h.id)
 		return nil
+	} else if err != nil {
+		return err
 	}
 	run := func() {
 		defer c.inbound.give(held)
@@ -133,6 +131,41 @@ func (c *caller) next(ctx context.Context, r *bufio.Reader) error {
 	}
 	c.gate.Submit(admission.Priority{Known: c.conn.Proven(), Owner: c.owner, Rank: uint16(h.id >> rankShift)}, run, refuse)
 	return nil
+}
+
+// readRequest reads a request's body. The sender chooses how long a large one takes to arrive, so when room
+// is short, whoever holds the most loses a request. Its connection stays open, since others may share it.
+func (c *caller) readRequest(r io.Reader, size int) ([]byte, error) {
+	if size <= smallBody {
+		return readBody(r, size, nil)
+	}
+	var mu sync.Mutex
+	var ended, evicted bool
+	group := "stranger"
+	if c.IsPeer != nil && c.IsPeer(c.from.Addr()) {
+		group = "peer"
+	}
+	claim := c.arriving.Open(append(quota.Owner{group}, c.owner...), func() {
+		mu.Lock()
+		defer mu.Unlock()
+		if evicted = !ended; evicted {
+			c.conn.SetReadDeadline(time.Now())
+		}
+	})
+	rest := &io.LimitedReader{R: r, N: int64(size)}
+	body, err := readBody(rest, size, func(n int) bool { return claim.Grow(int64(n)) })
+	claim.Close()
+	mu.Lock()
+	ended = true
+	mu.Unlock()
+	if !evicted && err != errNoRoom {
+		return body, err
+	}
+	c.conn.SetReadDeadline(time.Now().Add(bodyTimeout))
+	if _, err := io.CopyN(io.Discard, r, rest.N); err != nil {
+		return nil, err
+	}
+	return nil, errNoRoom
 }
 
 func (c *caller) shed(id uint64) {
