@@ -279,6 +279,15 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [523](523-copies-of-every-disk.md) Bug 23: members and portals notice that their data is a copy.
 - [527](527-an-altered-backup.md) Bug 27: a backup proves itself to every operator.
 - [501](501-old-disks.md) Bug 1: a restarted member is no witness, and answers wait until a portal has saved their checkpoint.
+- [506](506-an-acknowledgement-outlived-its-disk.md) Bug 6: an acknowledgement outlived its disk.
+- [507](507-two-lost-disks.md) Bug 7: two lost disks hid a saved write.
+- [508](508-private-registrations-in-a-large-shard.md) Bug 8: a restart deleted private registrations from a large shard.
+- [533](533-a-shortened-lease.md) Bug 33: a restarted relay shortened its saved lease.
+- [534](534-one-liar-said-none.md) Bug 34: one lying replica hid a saved registration.
+- [537](537-a-restarted-majority.md) Bug 37: with three replicas down, a restart stopped lookups for 11 minutes.
+- [539](539-a-stranger-held-the-room.md) Bug 39: a stranger kept a restarted replica from catching up.
+- [586](586-a-liar-hides-a-withdrawal.md) Bug 86: a liar and a partition hide a withdrawal or a successor (open).
+- [587](587-every-copy-is-lost.md) Bug 87: a write is lost with every disk that had it (open).
 
 ## Old words
 

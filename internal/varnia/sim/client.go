@@ -108,7 +108,7 @@ func (w *world) judge(s *search, result lookup.Result) {
 		}
 		switch {
 		case s.started <= heal+recovery || result.Stale:
-		case w.unwitnessed(s.started) && !w.assured(s):
+		case w.unwitnessed(s) && !w.assured(s):
 			w.Unwitnessed++
 		case !s.retry && w.expiring(s):
 			// An entry whose expiry is in doubt is neither returned nor denied.
@@ -131,12 +131,15 @@ func (w *world) judge(s *search, result lookup.Result) {
 	}
 }
 
-// unwitnessed reports whether replicas that have restarted could not yet tell, at some moment, that their disks were
+// unwitnessed reports whether replicas that have restarted could not yet tell that their disks were
 // not old: a hostile one may have kept silent, and under a majority of honest ones had been up for a lease.
-func (w *world) unwitnessed(at time.Duration) bool {
-	witnesses := 0
+func (w *world) unwitnessed(s *search) bool {
+	p, witnesses := w.params, 0
 	for _, n := range w.nodes {
-		if n.liar == nil && (n.started <= 0 || at-n.started > lease+2*w.params.Slack()+replica.StepTimeout) {
+		// A lease that is written before its epoch runs from that epoch's start.
+		beforeAny := p.Genesis.Add(n.started).Before(p.OpensAt(s.epoch).Add(-2 * p.Slack()))
+		waited := s.started - max(n.started, p.Start(s.epoch).Sub(p.Genesis))
+		if n.liar == nil && (beforeAny || waited > lease+2*p.Slack()+replica.StepTimeout) {
 			witnesses++
 		}
 	}

@@ -1,0 +1,16 @@
+# 507: Two lost disks hid a saved write
+
+**How it showed.** Two of the four holders came back on empty or old disks, while the other two were out of reach. Two seconds later a majority said "none", or returned a withdrawn relay.
+
+**Cause.** After a grace of 2 s, a replica counted peers that were themselves catching up.
+
+**Fix.** There is no grace. A replica needs four peers that have caught up, or all six, and asks again each second. An undamaged file earns no trust, since an old disk has one too. A peer whose clock is over the slack away
+is no witness either: with a slow clock, an empty replica believes that the epoch has not opened. [537](537-a-restarted-majority.md) wins back most of the availability.
+
+**Tests.** `TestBugTwoLostDisksHideASavedWrite`, `TestBugTwoLostDisksMakeAMajoritySayNone`, `TestAReplicaWithASlowClockIsNoWitness`; on processes, `TestBugTwoOldDisksUndoAWithdrawal` and `TestBugTwoEmptyDisksLoseARegistration`.
+The seeded simulation excuses no lost disk any more, and Varnia's checker only the loss of every copy. `TestCatchingUp` and `TestADamagedDiskCatchesUpBeforeAnswering` demanded an answer on the word of a restarted peer, and now forbid it.
+
+**Cost.** If any replica is down or mute, and under four are left that have not just restarted, the rest wait for each region's relay, or for 11 minutes. The simulation and both checkers allow that wait, and only where no relay can end it.
+In the simulation that is about one lookup in a thousand.
+
+**What remains.** [Bug 87](587-every-copy-is-lost.md).

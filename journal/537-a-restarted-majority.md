@@ -1,0 +1,18 @@
+# 537: With three replicas down, a restart stopped lookups for 11 minutes
+
+**How it showed.** Three replicas were down, and the others restarted with their disks. Each waited for a fourth peer, or for a lease.
+
+**Cause.** Only peers could show that a disk was current. Trusting an undamaged file, as the review proposed, brings back [bug 7](507-two-lost-disks.md).
+
+**Fix.** A relay is the only writer of its seat. It now sends its record to all replicas every 20 s. One that is catching up answers with its run, and the relay signs an assurance for that run: this record is my newest, and
+the region has no other. The replica then answers for that region. Only the council knows that there is no successor, so the portal first confirms the grant by fresh polls. A successor waits until its predecessor's lease must have ended.
+A replica that is catching up also sends what it holds beside its Retry, for the client to dial.
+
+**Tests.** `TestBugARestartWithThreeReplicasDownStopsLookupsForALease`, `TestOnlyItsRelaysFreshWordOpensARegion`, `TestNoAssuranceWithoutTheCouncil`, and `TestBugARestartedMajorityAnswersNothing` on processes.
+`TestBugAMajorityIsUpButSilentForMinutes` had no relay, and took any answer from an empty replica. It now has a relay, keeps its 30 s, and forbids an answer before the assurance or without the record.
+
+**Cost.** One batch for each seat every 20 s, where there was one in about four minutes. Replicas answer it from memory, and the council gets no copy. A relay with over 100 seats checks less often.
+
+**What remains.** Lookups are still refused for up to 11 minutes if the relay is dead, cut off, old, or a successor that took its seat or restarted within a lease, or if the council is down. No rule can answer them: a run in which nothing
+was written looks the same as one in which a withdrawal or a successor was saved at the three absent replicas and at one whose disk is old.
+The assurance is the relay's word. With a lost disk and a partition as well, a hostile relay that has been replaced can hide its successor. A home's first relay that returns can likewise hide the last minutes of a dead successor's lease.
