@@ -108,8 +108,13 @@ func (j *judge) able(secret []byte, nodes []member, a, b time.Time) bool {
 // restarted needs a majority of others that have not, or all the others, or a lease's wait.
 func (j *judge) ready(nodes []member, a, b time.Time) bool {
 	need := majority(len(nodes))
+	wait := j.net.lease + 2*j.net.slack()
+	since := a.Add(-wait)
+	if start := j.net.start(j.net.epochAt(b)); start.After(since) && start.Before(a) { // Its first leases were written before it began.
+		since = start.Add(-wait)
+	}
 	settled := func(m member) bool {
-		return j.well(m, a, b) && j.fault(m, a.Add(-j.net.lease-j.net.slack()), a, restarting...) == nil
+		return j.well(m, a, b) && j.fault(m, since, a, restarting...) == nil
 	}
 	return j.countWell(nodes, a, b) == len(nodes) || count(nodes, settled) >= need
 }
