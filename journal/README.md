@@ -262,6 +262,11 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [561](561-an-approval-by-root.md) Bug 61: `approve` and `restore` have their effect, or say why not.
 - [504](504-an-upload-lost-its-middle.md) Bug 4: the HTTP proxy dropped 256 KiB of an upload if the site answered early.
 - [505](505-a-broken-stream-looked-whole.md) Bug 5: a broken transfer looked like a clean end of file.
+- [557](557-closed-connections-kept-memory.md) Bug 57: a connection that had closed kept its memory and its place at a relay for minutes.
+- [559](559-a-finished-session-held-bytes.md) Bug 59: a redial or a hang-up lost the bytes of a session that counted as finished.
+- [566](566-a-read-deadline-stalled-a-download.md) Bug 66: a read after its deadline stalled a stream for ever.
+- [567](567-stop-hung.md) Bug 67: `Stop` and SIGTERM waited for minutes while uploads were stalled.
+- [571](571-a-cancelled-dial-kept-the-client-awake.md) Bug 71: a cancelled dial leaked a stream, and the client was never dormant again.
 - [573](573-a-half-close-gave-502.md) Bug 73: a half-close after a plain HTTP request cancelled it.
 - [503](503-compressed-certificates.md) Bug 3: compressed certificates, bounded with the ClientHello unchanged.
 - [516](516-a-gateways-memory.md) Bug 16: a gateway charges by bytes.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/libp2p/go-yamux/v5"
@@ -60,7 +61,7 @@ func (c *Client) Use(conn *Conn, expectFreeze bool) {
 	}
 	c.lastUse = time.Now()
 	kept := c.disconnectAll()
-	c.present = &session{portal: conn.portal, stream: resumable.New()}
+	c.present = newSession(conn.portal)
 	if i := slices.IndexFunc(kept, func(s *session) bool { return s.portal == conn.portal }); i >= 0 {
 		c.present = kept[i]
 		kept = slices.Delete(kept, i, i+1)
@@ -144,6 +145,10 @@ func (c *Client) Open(ctx context.Context, target string) (*Stream, error) {
 	c.mu.Lock()
 	s := c.present
 	c.lastUse = time.Now()
+	if s != nil { // Under the lock, or the session might be found finished just before it has the stream.
+		s.unsent.Add(1)
+		defer s.unsent.Add(-1)
+	}
 	c.mu.Unlock()
 	if s == nil || s.status().State == Down {
 		return nil, ErrDown
@@ -240,6 +245,27 @@ type session struct {
 	portal portalID
 	stream *resumable.Stream
 	mux    *yamux.Session // nil before the first start
+
+	opening chan struct{} // full while yamux is opening a stream
+	unsent  atomic.Int64  // streams that are being opened, and ends of streams that are still in yamux's queue
+}
+
+func newSession(portal portalID) *session {
+	return &session{portal: portal, stream: resumable.New(), opening: make(chan struct{}, 1)}
+}
+
+// A muxConn is what yamux is given. Each Write is one frame, in the order of yamux's queue.
+type muxConn struct {
+	*resumable.Stream
+	unsent *atomic.Int64
+}
+
+func (c muxConn) Write(frame []byte) (int, error) {
+	const flagFIN = 4 // in the u16 after the version and the type
+	if frame[3]&flagFIN != 0 {
+		defer c.unsent.Add(-1)
+	}
+	return c.Stream.Write(frame)
 }
 
 // start opens the session on conn, or resumes it there. The caller must call conn.Run.
@@ -250,7 +276,7 @@ func (s *session) start(conn *resumable.Conn) {
 	}
 	rand.Read(s.id[:])
 	s.stream.Connect(context.Background(), s.id, conn)
-	s.mux, _ = yamux.Client(s.stream, MuxConfig(0, maxStreamWindow), nil) // The config is valid.
+	s.mux, _ = yamux.Client(muxConn{s.stream, &s.unsent}, MuxConfig(0, maxStreamWindow), nil) // The config is valid.
 }
 
 func (s *session) status() Status {
@@ -267,25 +293,56 @@ func (s *session) status() Status {
 	return status
 }
 
-// finished reports whether closing the session would lose nothing.
+// finished reports whether closing the session would lose nothing. A stream that both ends have
+// finished writing no longer counts: what it has received can still be read, and the portal delivers the rest.
 func (s *session) finished() bool {
-	noStreams := s.mux.NumStreams() == 0
+	// A stream is in one count or the other, from before it is opened until its end is in the send buffer.
+	quiet := s.unsent.Load() == 0 && s.mux.NumStreams() == 0 && s.unsent.Load() == 0
 	status := s.stream.Status()
-	return status.Err != nil || noStreams && status.Unacked == 0
+	return status.Err != nil || quiet && status.Unacked == 0
 }
 
+// open returns when ctx ends, but does not tell yamux, which would count the stream for ever.
 func (s *session) open(ctx context.Context, target string) (*Stream, error) {
 	if len(target) > maxTarget {
 		return nil, fmt.Errorf("a destination may have %d bytes at most", maxTarget)
 	}
-	raw, err := s.mux.OpenStream(ctx)
-	if err != nil {
+	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	stream := NewStream(raw)
-	if _, err := stream.Write(append([]byte{byte(len(target))}, target...)); err != nil {
-		stream.Abort()
-		return nil, err
+	select {
+	case s.opening <- struct{}{}:
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
-	return stream, nil
+	var stream *MuxStream
+	opened := make(chan error)
+	go func() { // It ends with the session, at the latest.
+		defer func() { <-s.opening }()
+		raw, err := s.mux.OpenStream(context.Background())
+		if err == nil {
+			stream = NewMuxStream(raw)
+			err = ctx.Err()
+		}
+		if err == nil {
+			_, err = stream.Write(append([]byte{byte(len(target))}, target...))
+		}
+		select {
+		case opened <- err:
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+		if err != nil && stream != nil {
+			stream.Abort()
+		}
+	}()
+	select {
+	case err := <-opened:
+		if err != nil {
+			return nil, err
+		}
+		return newStream(stream, s), nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }

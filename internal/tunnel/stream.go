@@ -1,84 +1,152 @@
 package tunnel
 
 import (
-	"errors"
 	"io"
 	"net"
-	"os"
 	"sync"
+	"sync/atomic"
 	"time"
-
-	"github.com/libp2p/go-yamux/v5"
-
-	"example.com/hopscotch/internal/tunnel/resumable"
 )
 
-// MuxConfig returns yamux's settings for an end that accepts so many streams at once,
-// and lets the receive window of a stream that is read quickly grow to maxWindow.
-func MuxConfig(incoming, maxWindow uint32) *yamux.Config {
-	c := yamux.DefaultConfig()
-	c.MaxIncomingStreams = incoming
-	c.MaxStreamWindowSize = maxWindow
-	c.ReadBufSize = 0         // the resumable stream is a buffer
-	c.EnableKeepAlive = false // and has pings of its own
-	c.MeasureRTTInterval = time.Hour
-	c.LogOutput = io.Discard
-	return c
-}
+// closeWait is how long closing a stream waits for room to tell the portal. After that it is told in the background.
+const closeWait = 100 * time.Millisecond
 
-// A Stream is one connection within a session. A stream that broke gives its
-// reader an error, never a clean end.
+// A Stream is one connection within a session, as the client has it. A stream that broke gives its
+// reader an error, never a clean end. The caller must close or abort it.
+//
+// It keeps yamux from seeing read deadlines, which make it lose window updates, and keeps
+// callers from waiting for yamux's queue, which stays full while there is no connection.
 type Stream struct {
-	net.Conn // raw, for its addresses and deadlines
-	raw      *yamux.Stream
+	mux *MuxStream
 
-	writing sync.Mutex
-	sent    uint64
+	in      net.Conn // one end of a pipe, which receive fills
+	readErr error    // set before the other end is closed
+
+	writing  sync.Mutex
+	cutShort bool // Close has interrupted a Write
+
+	sendEnd func() error // only its first call does anything
+	closing atomic.Bool
+	closed  chan struct{}
 }
 
-// NewStream wraps one of a session's yamux streams.
-func NewStream(raw *yamux.Stream) *Stream { return &Stream{Conn: raw, raw: raw} }
+func newStream(mux *MuxStream, session *session) *Stream {
+	in, out := net.Pipe()
+	s := &Stream{mux: mux, in: in, closed: make(chan struct{})}
+	s.sendEnd = sync.OnceValue(func() error {
+		session.unsent.Add(1) // until muxConn has seen it
+		err := mux.CloseWrite()
+		if err != nil {
+			session.unsent.Add(-1)
+		}
+		return err
+	})
+	go s.receive(out)
+	return s
+}
+
+// receive returns once the stream has been read to its end, or closed.
+func (s *Stream) receive(out net.Conn) {
+	defer out.Close()
+	for buf := make([]byte, 1<<10); s.readErr == nil; {
+		var n int
+		if n, s.readErr = s.mux.Read(buf); n > 0 {
+			_, s.readErr = out.Write(buf[:n])
+		}
+		if n == len(buf) && n < CopyBufferSize { // Most streams carry little.
+			buf = make([]byte, CopyBufferSize)
+		}
+	}
+}
 
 func (s *Stream) Read(p []byte) (int, error) {
-	n, err := s.raw.Read(p)
-	return n, streamError(err)
+	n, err := s.in.Read(p)
+	switch {
+	case err != nil && s.closing.Load():
+		err = net.ErrClosed
+	case err == io.EOF:
+		err = s.readErr
+	}
+	return n, WithoutAddress(err)
 }
 
 func (s *Stream) Write(p []byte) (int, error) {
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	written := 0
-	for written < len(p) {
-		n, err := s.raw.Write(p[written:min(len(p), written+resumable.NextWriteSize(s.sent))])
-		written, s.sent = written+n, s.sent+uint64(n)
-		if err != nil {
-			return written, streamError(err)
-		}
+	if s.closing.Load() {
+		return 0, net.ErrClosed
 	}
-	return written, nil
+	n, err := s.mux.Write(p)
+	if err != nil && s.closing.Load() {
+		s.cutShort, err = true, net.ErrClosed
+	}
+	return n, err
 }
 
-// CloseWrite ends the sending half of the stream.
-func (s *Stream) CloseWrite() error { return streamError(s.raw.CloseWrite()) }
+// CloseWrite ends the sending half of the stream. Like Write it may wait, until the stream is closed.
+func (s *Stream) CloseWrite() error {
+	if s.closing.Load() {
+		return net.ErrClosed
+	}
+	sent := make(chan error, 1)
+	go func() { sent <- s.sendEnd() }()
+	select {
+	case err := <-sent:
+		return err
+	case <-s.closed:
+		return net.ErrClosed
+	}
+}
 
-// Close lets the other end read all that was written, and fails its writes.
+// Close lets the other end read all that was written, and fails its writes. If it interrupts a Write, it is Abort.
 func (s *Stream) Close() error {
-	s.raw.CloseWrite()
-	return s.raw.Reset()
+	s.end(true)
+	return nil
 }
 
-// Abort breaks the stream both ways.
-func (s *Stream) Abort() { s.raw.Reset() }
+// Abort breaks the stream both ways, unless it has been closed.
+func (s *Stream) Abort() { s.end(false) }
 
-// Refuse breaks the stream, and tells the client why.
-func (s *Stream) Refuse(why Refusal) { s.raw.ResetWithError(uint32(why)) }
+func (s *Stream) end(cleanly bool) {
+	if s.closing.Swap(true) {
+		return
+	}
+	close(s.closed)
+	s.in.Close()
+	s.mux.SetWriteDeadline(time.Unix(1, 0)) // long past
+	told := make(chan struct{})
+	go func() { // It ends with the session, at the latest.
+		defer close(told)
+		s.writing.Lock()
+		whole := cleanly && !s.cutShort
+		s.writing.Unlock()
+		if whole {
+			s.sendEnd()
+		}
+		s.mux.Abort()
+	}()
+	select {
+	case <-told:
+	case <-time.After(closeWait):
+	}
+}
 
-func streamError(err error) error {
-	if reset, ok := errors.AsType[*yamux.StreamError](err); ok && reset.ErrorCode != 0 {
-		return Refusal(reset.ErrorCode)
+func (s *Stream) LocalAddr() net.Addr  { return s.mux.LocalAddr() }
+func (s *Stream) RemoteAddr() net.Addr { return s.mux.RemoteAddr() }
+
+func (s *Stream) SetDeadline(t time.Time) error {
+	s.SetReadDeadline(t)
+	return s.SetWriteDeadline(t)
+}
+
+func (s *Stream) SetReadDeadline(t time.Time) error {
+	s.in.SetReadDeadline(t) // This fails only once Read has nothing to wait for.
+	return nil
+}
+
+func (s *Stream) SetWriteDeadline(t time.Time) error {
+	if s.closing.Load() {
+		return net.ErrClosed
 	}
-	if err == yamux.ErrTimeout {
-		return os.ErrDeadlineExceeded
-	}
-	return err
+	return s.mux.SetWriteDeadline(t)
 }

@@ -82,11 +82,11 @@ func (s *Server) chargeMemory() {
 	}
 }
 
-// buffered estimates the bytes that the session has buffered. One that has ended
+// buffered estimates the bytes that the session has buffered. One that has been evicted
 // is about to free them.
 func (s *session) buffered() int64 {
 	status := s.stream.Status()
-	if status.Err != nil {
+	if status.Err == resumable.ErrEvicted {
 		return 0
 	}
 	// yamux does not say what it holds, so we count what went in and has not come
@@ -105,16 +105,16 @@ func (s *session) buffered() int64 {
 // A meteredStream keeps its session's counts up to date, and waits for its share
 // of the portal's rate. It has one reader at a time.
 type meteredStream struct {
-	*tunnel.Stream
+	*tunnel.MuxStream
 	ctx     context.Context
 	session *session
 	drained bool // Read has returned io.EOF, so the stream no longer counts as busy
 }
 
-func (s *session) meter(ctx context.Context, stream *tunnel.Stream) *meteredStream {
+func (s *session) meter(ctx context.Context, stream *tunnel.MuxStream) *meteredStream {
 	s.streams.Add(1)
 	s.busy.Add(1)
-	return &meteredStream{Stream: stream, ctx: ctx, session: s}
+	return &meteredStream{MuxStream: stream, ctx: ctx, session: s}
 }
 
 func (m *meteredStream) Read(p []byte) (int, error) {
@@ -122,7 +122,7 @@ func (m *meteredStream) Read(p []byte) (int, error) {
 		return 0, io.EOF
 	}
 	m.session.busy.Add(-1)
-	n, err := m.Stream.Read(p)
+	n, err := m.MuxStream.Read(p)
 	m.session.passed.Add(int64(n))
 	m.drained = err == io.EOF
 	if !m.drained {
@@ -140,7 +140,7 @@ func (m *meteredStream) Write(p []byte) (int, error) {
 	if err := m.session.server.rate.Wait(m.ctx, *m.session.owner.Load(), len(p)); err != nil {
 		return 0, err
 	}
-	return m.Stream.Write(p)
+	return m.MuxStream.Write(p)
 }
 
 // release takes the stream out of the counts, after its last Read.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/libp2p/go-yamux/v5"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timebound"
@@ -29,6 +30,8 @@ const (
 	streamWindow = 256 << 10
 	// exitTimeout bounds reading a stream's target and connecting to it.
 	exitTimeout = 30 * time.Second
+	// drainTimeout is how long targets have to take what a session's streams still hold when it ends.
+	drainTimeout = 10 * time.Minute
 )
 
 // A session is the portal's end of one client's resumable stream.
@@ -101,7 +104,7 @@ func (s *session) chargeTo(owner quota.Owner) {
 	s.memory.Move(owner)
 }
 
-// serve accepts the client's streams until the session or ctx ends.
+// serve accepts the client's streams until the session ends, and lets them drain. It returns at once if ctx ends.
 func (s *session) serve(ctx context.Context) {
 	defer s.slot.Close()
 	defer s.sockets.Close()
@@ -115,25 +118,43 @@ func (s *session) serve(ctx context.Context) {
 	})()
 	streams, cancel := context.WithCancel(ctx)
 	defer cancel()
+	released := make(chan struct{}, 1)
 	for {
 		raw, err := mux.AcceptStream()
 		if err != nil {
+			s.drain(ctx, released)
 			return
 		}
 		// A stream that its client has reset no longer counts in yamux, but may
 		// still be dialing or draining.
 		if s.streams.Load() >= 2*maxStreams || !s.sockets.Grow(1) {
-			tunnel.NewStream(raw).Refuse(tunnel.ErrNoRoom)
+			tunnel.NewMuxStream(raw).Refuse(tunnel.ErrNoRoom)
 			continue
 		}
-		stream := s.meter(streams, tunnel.NewStream(raw))
+		stream := s.meter(streams, tunnel.NewMuxStream(raw))
 		s.server.running.Go(func() {
 			if err := s.serveStream(streams, stream); err != nil {
 				stream.Refuse(refusalFor(err))
 			}
 			stream.release()
 			s.sockets.Shrink(1)
+			host.Wake(released)
 		})
+	}
+}
+
+// drain waits for the streams of a session that has ended. A client hangs up once the portal has its bytes, which
+// a slow target may not have taken yet. Streams that the client had not finished fail at their next read.
+// Their sockets and memory are still charged, as a session's without a connection.
+func (s *session) drain(ctx context.Context, released <-chan struct{}) {
+	s.slot.Close()
+	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
+	defer cancel()
+	for s.streams.Load() > 0 && ctx.Err() == nil {
+		select {
+		case <-released:
+		case <-ctx.Done():
+		}
 	}
 }
 

@@ -1,0 +1,14 @@
+# 559: A finished session held bytes
+
+**How it showed.** A program that half-closed and read slowly got 131,072 bytes of 250,000 after a redial. An upload that had been written and closed reached a slow site only in part, after an idle hang-up.
+
+**Cause.** yamux stops counting a stream once both ends have finished writing, and the client then closes the session. Reading what had arrived failed, because yamux could no longer ask for more. And the portal reset every destination when a session ended.
+
+**Fix.** A stream that has arrived whole can be read whole, whatever becomes of its session: a read that returns bytes returns no error. At the portal the streams of an ended session drain for up to ten minutes.
+Their sockets and memory are still charged, and they are among the first to be evicted. A session also does not count as finished while a stream is being opened, or while a stream's end is in yamux's queue, which it cannot show.
+
+**Tests.** `TestBugAnUnreadDownloadDiesWithItsFinishedSession`, `TestBugAnIdleHangUpCutsOffAClosedUpload`.
+
+**Cost.** A destination that takes nothing, or does not close, holds its socket for some minutes after its client has gone. It already did so while the client stayed.
+
+**What remains.** A site that is ten minutes behind, or whose stream is evicted, is reset.
