@@ -267,6 +267,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [566](566-a-read-deadline-stalled-a-download.md) Bug 66: a read after its deadline stalled a stream for ever.
 - [567](567-stop-hung.md) Bug 67: `Stop` and SIGTERM waited for minutes while uploads were stalled.
 - [571](571-a-cancelled-dial-kept-the-client-awake.md) Bug 71: a cancelled dial leaked a stream, and the client was never dormant again.
+- [572](572-a-lost-first-hello.md) Bug 72: a session's streams broke if its first `Hello` was lost.
 - [573](573-a-half-close-gave-502.md) Bug 73: a half-close after a plain HTTP request cancelled it.
 - [503](503-compressed-certificates.md) Bug 3: compressed certificates, bounded with the ClientHello unchanged.
 - [516](516-a-gateways-memory.md) Bug 16: a gateway charges by bytes.

@@ -61,7 +61,7 @@ func (c *Client) Use(conn *Conn, expectFreeze bool) {
 	}
 	c.lastUse = time.Now()
 	kept := c.disconnectAll()
-	c.present = newSession(conn.portal)
+	c.present = newSession(conn)
 	if i := slices.IndexFunc(kept, func(s *session) bool { return s.portal == conn.portal }); i >= 0 {
 		c.present = kept[i]
 		kept = slices.Delete(kept, i, i+1)
@@ -250,8 +250,13 @@ type session struct {
 	unsent  atomic.Int64  // streams that are being opened, and ends of streams that are still in yamux's queue
 }
 
-func newSession(portal portalID) *session {
-	return &session{portal: portal, stream: resumable.New(), opening: make(chan struct{}, 1)}
+func newSession(conn *Conn) *session {
+	s := &session{portal: conn.portal, stream: resumable.New(), opening: make(chan struct{}, 1)}
+	rand.Read(s.id[:])
+	if staple := conn.TLS.OCSPResponse(); len(staple) > len(Generation{}) { // An older portal sends only the Vacancy.
+		copy(s.id[:len(Generation{})], staple[1:])
+	}
+	return s
 }
 
 // A muxConn is what yamux is given. Each Write is one frame, in the order of yamux's queue.
@@ -270,13 +275,10 @@ func (c muxConn) Write(frame []byte) (int, error) {
 
 // start opens the session on conn, or resumes it there. The caller must call conn.Run.
 func (s *session) start(conn *resumable.Conn) {
-	if s.mux != nil {
-		s.stream.Connect(context.Background(), s.id, conn)
-		return
-	}
-	rand.Read(s.id[:])
 	s.stream.Connect(context.Background(), s.id, conn)
-	s.mux, _ = yamux.Client(muxConn{s.stream, &s.unsent}, MuxConfig(0, maxStreamWindow), nil) // The config is valid.
+	if s.mux == nil {
+		s.mux, _ = yamux.Client(muxConn{s.stream, &s.unsent}, MuxConfig(0, maxStreamWindow), nil) // The config is valid.
+	}
 }
 
 func (s *session) status() Status {

@@ -238,3 +238,35 @@ func TestClosingThePortalEndsItsSessions(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// The portal has acted on a session and ended it, and its client has heard nothing.
+func TestAnUnansweredRequestIsNotRepeated(t *testing.T) {
+	w := newWorld(t)
+	server := w.portal(1)
+	var silent atomic.Bool
+	first, stop := w.relay(server, func(c net.Conn) net.Conn {
+		return &meddler{Conn: c, spoil: func(c net.Conn, p []byte) {
+			if !silent.Load() {
+				c.Write(p)
+			}
+		}}
+	})
+	second, _ := w.relay(server, nil)
+	var requests atomic.Int32
+	conn := w.dial(first)
+	silent.Store(true)
+	c := tunnel.Over(conn)
+	defer c.Close()
+	stream := must(c.Open(w.ctx, w.listen(func(net.Conn) { requests.Add(1) })))
+	w.eventually("the request arrives", func() bool { return requests.Load() == 1 })
+	stop()
+	w.eventually("another session takes its place", func() bool { return w.refusal(second) == nil })
+	other := w.session(second)
+	w.checkEcho(other, 10)
+	other.Close()
+	w.eventually("the portal is empty", func() bool { return server.Sessions() == 0 })
+	c.Use(w.dial(second), false)
+	if _, err := io.ReadAll(stream); err == nil || requests.Load() != 1 {
+		t.Errorf("the stream ended with %v, after %d requests", err, requests.Load())
+	}
+}

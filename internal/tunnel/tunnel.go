@@ -45,3 +45,7 @@ const (
 	PortalFull
 	NotInService
 )
+
+// A Generation follows the [Vacancy], and is the start of the ID of a session that is opened on that connection.
+// It is random, and tells the portal whether it would still remember such a session if that had ended.
+type Generation [4]byte

@@ -11,7 +11,8 @@ const Version = 1
 // A Hello is the client's first message on a connection. Numbers here and in frames are
 // big-endian, and offsets count a stream's bytes from its beginning.
 //
-// With Turn zero it opens a session, and otherwise resumes one. Frames follow at once.
+// With Turn zero it opens a session, and otherwise resumes one, or opens it if the
+// portal is sure that the first Hello never came. Frames follow at once.
 type Hello struct {
 	Version  uint8
 	Session  SessionID

@@ -87,6 +87,7 @@ type Server struct {
 
 	mu       sync.Mutex
 	sessions map[resumable.SessionID]*session
+	ended    endedSessions
 }
 
 // New returns a server, which runs until it is closed.
@@ -101,7 +102,7 @@ func New(cfg Config) (*Server, error) {
 		return nil, fmt.Errorf("making the portal's certificate: %w", err)
 	}
 	s := &Server{
-		cfg: cfg, cert: der, sessions: map[resumable.SessionID]*session{},
+		cfg: cfg, cert: der, sessions: map[resumable.SessionID]*session{}, ended: endedSessions{newGeneration(), newGeneration()},
 		handshakes: quota.NewPool(maxHandshakes),
 		slots:      quota.NewPool(int64(cmp.Or(cfg.MaxSessions, 100_000))),
 		sockets:    quota.NewPool(int64(cmp.Or(cfg.MaxSockets, 100_000))),
@@ -155,7 +156,10 @@ func (s *Server) handshake(raw net.Conn, conn *resumable.Conn, from Origin) *ses
 }
 
 func (s *Server) tlsConfig(vacancy tunnel.Vacancy) *tls.Config {
-	cert := tls.Certificate{Certificate: [][]byte{s.cert}, PrivateKey: s.cfg.Key, OCSPStaple: []byte{byte(vacancy)}}
+	s.mu.Lock()
+	staple := append([]byte{byte(vacancy)}, s.ended.newer.tag[:]...)
+	s.mu.Unlock()
+	cert := tls.Certificate{Certificate: [][]byte{s.cert}, PrivateKey: s.cfg.Key, OCSPStaple: staple}
 	return &tls.Config{
 		Certificates:                []tls.Certificate{cert},
 		MinVersion:                  tls.VersionTLS13,
@@ -176,8 +180,10 @@ func (s *Server) readHello(conn *resumable.Conn, from Origin) *session {
 		return nil
 	case from.NotInService, h.Turn == 0 && from.Portal:
 		return nil
-	case h.Turn == 0:
-		return s.open(h.Session, conn, from)
+	case !from.Portal: // A later turn may open a session too, if the first was lost.
+		if session := s.open(h, conn, from); session != nil || h.Turn == 0 {
+			return session
+		}
 	}
 	s.mu.Lock()
 	session := s.sessions[h.Session]
@@ -189,15 +195,16 @@ func (s *Server) readHello(conn *resumable.Conn, from Origin) *session {
 	return nil
 }
 
-// open starts a session on conn. It returns nil if the ID is in use.
-func (s *Server) open(id resumable.SessionID, conn *resumable.Conn, from Origin) *session {
+// open starts a session on conn. It returns nil if the ID is in use, or may have been.
+func (s *Server) open(h resumable.Hello, conn *resumable.Conn, from Origin) *session {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.ctx.Err() != nil || s.sessions[id] != nil {
+	id := h.Session
+	if s.ctx.Err() != nil || s.sessions[id] != nil || !s.ended.mayOpen(h) {
 		return nil
 	}
 	ctx, end := context.WithCancelCause(s.ctx)
-	session := s.newSession(conn, from, func() { end(resumable.ErrEvicted) })
+	session := s.newSession(h.Turn, conn, from, func() { end(resumable.ErrEvicted) })
 	s.sessions[id] = session
 	s.running.Go(func() {
 		session.serve(ctx)
@@ -205,6 +212,7 @@ func (s *Server) open(id resumable.SessionID, conn *resumable.Conn, from Origin)
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		delete(s.sessions, id)
+		s.ended.add(id)
 	})
 	return session
 }

@@ -58,14 +58,14 @@ type session struct {
 	passed  atomic.Int64 // of the bytes that yamux has read, those it no longer holds
 }
 
-func (s *Server) newSession(conn *resumable.Conn, from Origin, evict func()) *session {
+func (s *Server) newSession(turn uint32, conn *resumable.Conn, from Origin, evict func()) *session {
 	owner := from.owner()
 	created := &session{
 		server: s, stream: resumable.New(), conn: conn, direct: true, lastRelay: from, evict: evict, datagrams: newDatagramLimits(),
 		slot: s.slots.Open(owner, evict), sockets: s.sockets.Open(owner, evict), memory: s.memory.Open(owner, evict),
 	}
 	created.owner.Store(&owner)
-	created.stream.Accept(resumable.Hello{}, conn)
+	created.stream.Accept(resumable.Hello{Turn: turn}, conn)
 	if !created.slot.Grow(1) {
 		created.stream.Fail(resumable.ErrEvicted)
 	}

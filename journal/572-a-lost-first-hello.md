@@ -1,0 +1,15 @@
+# 572: A lost first Hello
+
+**How it showed.** A relay was blocked just after its handshake. The client resumed through another, the portal did not know the session, and the first requests were reset.
+
+**Cause.** Only turn 0 could open a session. The client cannot simply send it again: the portal may have acted on the first and since ended the session, and a request would be repeated.
+
+**Fix.** The portal opens an unknown session at a later turn, if it is sure that it never had it. It remembers the IDs of ended sessions, for two generations of at least 16,384 and a minute each.
+The handshake gives the present generation's random tag, and the client begins its session's ID with that. So an ID shows whether the portal's memory reaches back far enough, with no trust in the client's clock. A restarted portal has other tags.
+
+**Tests.** `TestBugStreamsBreakIfTheFirstHelloIsLost`, `TestAnUnansweredRequestIsNotRepeated`, `TestAnEndedSessionIsNeverOpenedAgain`.
+
+**Cost.** Four bytes are appended to the staple. An ID has 96 secret bits in place of 128. The portal keeps about a megabyte of IDs, or two minutes' worth in a flood. A client that watches the tag learns roughly how many sessions end there.
+If either end is older, it behaves as before.
+
+**What remains.** If the next relay leads to another portal, the streams still break, with an error. A handover can only resume, since a session that began there would be charged to no relay.
