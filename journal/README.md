@@ -264,6 +264,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [505](505-a-broken-stream-looked-whole.md) Bug 5: a broken transfer looked like a clean end of file.
 - [557](557-closed-connections-kept-memory.md) Bug 57: a connection that had closed kept its memory and its place at a relay for minutes.
 - [559](559-a-finished-session-held-bytes.md) Bug 59: a redial or a hang-up lost the bytes of a session that counted as finished.
+- [565](565-a-handover-began-again-at-each-redial.md) Bug 65: after a move, each redial downloaded dead bytes first.
 - [566](566-a-read-deadline-stalled-a-download.md) Bug 66: a read after its deadline stalled a stream for ever.
 - [567](567-stop-hung.md) Bug 67: `Stop` and SIGTERM waited for minutes while uploads were stalled.
 - [571](571-a-cancelled-dial-kept-the-client-awake.md) Bug 71: a cancelled dial leaked a stream, and the client was never dormant again.

@@ -35,10 +35,12 @@ type Client struct {
 	earlier []*session // at other portals, oldest first; see handover.go
 	lastUse time.Time  // when a connection was given, or a stream was opened or seen to be open
 	closed  bool
+
+	stopHandovers func()
 }
 
 // NewClient returns a client that is [Down].
-func NewClient() *Client { return &Client{changed: make(chan struct{}, 1)} }
+func NewClient() *Client { return &Client{changed: make(chan struct{}, 1), stopHandovers: func() {}} }
 
 // Over returns a new client that uses conn.
 func Over(conn *Conn) *Client {
@@ -60,6 +62,29 @@ func (c *Client) Use(conn *Conn, expectFreeze bool) {
 		return
 	}
 	c.lastUse = time.Now()
+	// Handovers go on if the session that carries them does. New ones would have to wait behind all that the old ones had sent.
+	moves := c.present == nil || c.present.portal != conn.portal || c.present.finished()
+	if moves {
+		c.moveTo(conn)
+	}
+	attached := &resumable.Conn{Transport: conn.TLS, Closer: conn, Timing: conn.timing, LateAfter: conn.lateAfter, Changed: c.changed}
+	if expectFreeze {
+		attached.Timing.FirstPing = min(attached.Timing.FirstPing, attached.LateAfter/8)
+	}
+	c.present.latest.Store(&pace{conn.timing, conn.lateAfter})
+	c.present.start(attached)
+	c.running.Go(attached.Run)
+	if moves {
+		c.startHandovers()
+	}
+	for _, s := range c.earlier {
+		s.stream.Retime(conn.timing, conn.lateAfter)
+	}
+	host.Wake(c.changed)
+}
+
+// moveTo makes the session at conn's portal the present one, and leaves all without a connection. The caller holds mu.
+func (c *Client) moveTo(conn *Conn) {
 	kept := c.disconnectAll()
 	c.present = newSession(conn)
 	if i := slices.IndexFunc(kept, func(s *session) bool { return s.portal == conn.portal }); i >= 0 {
@@ -70,18 +95,16 @@ func (c *Client) Use(conn *Conn, expectFreeze bool) {
 		kept[0].mux.Close()
 	}
 	c.earlier = kept
+}
 
-	attached := &resumable.Conn{Transport: conn.TLS, Closer: conn, Timing: conn.timing, LateAfter: conn.lateAfter, Changed: c.changed}
-	if expectFreeze {
-		attached.Timing.FirstPing = min(attached.Timing.FirstPing, attached.LateAfter/8)
-	}
-	c.present.start(attached)
-	c.running.Go(attached.Run)
+// startHandovers reaches each earlier session through the present one. The caller holds mu.
+func (c *Client) startHandovers() {
+	ctx, stop := context.WithCancel(context.Background())
+	c.stopHandovers = stop
 	for _, s := range c.earlier {
-		h := handover{session: s, through: c.present, lateAfter: conn.lateAfter, timing: conn.timing}
-		c.running.Go(func() { h.run(attached.Context()) })
+		h := handover{session: s, through: c.present}
+		c.running.Go(func() { h.run(ctx) })
 	}
-	host.Wake(c.changed)
 }
 
 // sessions returns all sessions, oldest first. The caller holds mu.
@@ -95,7 +118,8 @@ func (c *Client) sessions() []*session {
 // disconnectAll takes each session off its connection, and returns those that are still
 // of use. The caller holds mu.
 func (c *Client) disconnectAll() (kept []*session) {
-	for _, s := range slices.Backward(c.sessions()) { // The present one goes first, which stops the handovers.
+	c.stopHandovers()
+	for _, s := range slices.Backward(c.sessions()) {
 		finished := s.finished()
 		s.stream.Disconnect()
 		if finished {
@@ -210,6 +234,7 @@ func (c *Client) CloseIfIdle(idle time.Duration) bool {
 	for _, s := range c.sessions() {
 		c.running.Go(func() { s.mux.Close() })
 	}
+	c.stopHandovers()
 	c.present, c.earlier = nil, nil
 	return true
 }
@@ -230,6 +255,7 @@ func (c *Client) Forget(removed func(operator record.Key) bool) {
 func (c *Client) Close() error {
 	c.mu.Lock()
 	c.closed = true
+	c.stopHandovers()
 	sessions := c.sessions()
 	c.mu.Unlock()
 	for _, s := range sessions {
@@ -244,10 +270,17 @@ type session struct {
 	id     resumable.SessionID
 	portal portalID
 	stream *resumable.Stream
-	mux    *yamux.Session // nil before the first start
+	mux    *yamux.Session       // nil before the first start
+	latest atomic.Pointer[pace] // new for each connection through a relay
 
 	opening chan struct{} // full while yamux is opening a stream
 	unsent  atomic.Int64  // streams that are being opened, and ends of streams that are still in yamux's queue
+}
+
+// A pace is how a connection is timed.
+type pace struct {
+	timing    resumable.Timing
+	lateAfter time.Duration
 }
 
 func newSession(conn *Conn) *session {

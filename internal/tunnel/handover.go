@@ -21,6 +21,10 @@ const (
 	// handoverTimeoutFactor is how long the old portal has to answer, as a multiple of the time
 	// after which an answer is late. Its streams are then broken, so that applications can retry.
 	handoverTimeoutFactor = 6
+	// maxAhead is the most that a portal can have queued for its client: the window, and yamux's queue.
+	maxAhead = 2 * resumable.Window
+	// trickle is less than any line delivers while an answer is awaited, if there is a queue.
+	trickle = 1 << 10
 	// handoverPause is the least wait between tries. It doubles up to maxHandoverPause.
 	handoverPause, maxHandoverPause = 125 * time.Millisecond, 4 * time.Second
 	// finishedCheckInterval is how often an earlier session is checked for open streams.
@@ -28,20 +32,17 @@ const (
 )
 
 // A handover keeps an earlier session attached through the present one.
-type handover struct {
-	session, through *session
-	lateAfter        time.Duration
-	timing           resumable.Timing
-}
+type handover struct{ session, through *session }
 
-// run returns when ctx ends, as it does with the client's connection, or when it has
-// closed the session.
+// run returns when ctx ends, as it does when another session becomes the present one,
+// or when it has closed the session.
 func (h handover) run(ctx context.Context) {
 	for pause := handoverPause; !h.session.finished(); pause = min(2*pause, maxHandoverPause) {
+		before := h.through.latest.Load()
 		err := h.try(ctx)
 		oldPortalFailed := err != nil && !errors.Is(err, ErrNoRoom) && !errors.Is(err, ErrRelayFull)
 		// Give the session up only if the connection to the new portal works, and so is not to blame.
-		if oldPortalFailed && h.through.status().State == Up && ctx.Err() == nil {
+		if oldPortalFailed && h.through.status().State == Up && h.through.latest.Load() == before && ctx.Err() == nil {
 			break
 		}
 		if !host.Sleep(ctx, pause+rand.N(pause)) {
@@ -60,13 +61,18 @@ func (h handover) try(ctx context.Context) error {
 	}
 	defer stream.Close()
 	defer context.AfterFunc(ctx, stream.Abort)()
-	stream.SetDeadline(time.Now().Add(handoverTimeoutFactor * h.lateAfter))
+	shaking, shaken := context.WithCancel(ctx)
+	go func() {
+		if h.awaitSilence(shaking) {
+			stream.Abort()
+		}
+	}()
 	inner, _, err := handshakeWithPortal(&noRoomReader{Conn: stream}, h.session.portal.operator)
-	if err != nil {
+	if shaken(); err != nil {
 		return err
 	}
-	stream.SetDeadline(time.Time{})
-	conn := &resumable.Conn{Transport: inner, Closer: stream, Timing: h.timing, LateAfter: h.lateAfter}
+	pace := h.through.latest.Load()
+	conn := &resumable.Conn{Transport: inner, Closer: stream, Timing: pace.timing, LateAfter: pace.lateAfter}
 	if !h.session.stream.Connect(ctx, h.session.id, conn) {
 		return nil
 	}
@@ -77,4 +83,21 @@ func (h handover) try(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// awaitSilence returns true once the old portal's answer is overdue, and false if ctx ends first. Time counts only
+// while the present session works, and is not delivering bytes that the answer could be waiting behind.
+func (h handover) awaitSilence(ctx context.Context) bool {
+	start := h.through.stream.Status().Consumed
+	for {
+		pace, before := h.through.latest.Load(), h.through.stream.Status().Consumed
+		if !host.Sleep(ctx, handoverTimeoutFactor*pace.lateAfter) {
+			return false
+		}
+		now := h.through.stream.Status().Consumed
+		works := h.through.status().State == Up && h.through.latest.Load() == pace
+		if h.session.finished() || works && (now-before < trickle || now-start > maxAhead) {
+			return true
+		}
+	}
 }

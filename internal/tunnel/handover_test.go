@@ -7,9 +7,11 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/proto/record"
@@ -219,5 +221,18 @@ func TestAHandoverGivesASybilNothing(t *testing.T) {
 	throughAPortal := m.routeFor(m.portals[2], tunnelserver.Origin{Portal: true})
 	if _, err := m.heedless(throughAPortal, resumable.Hello{Version: resumable.Version}); err == nil || m.portals[2].Sessions() > 0 {
 		t.Error("a session was opened through another portal")
+	}
+}
+
+// A hostile client keeps a handover open, and then has the session that carries it handed over in turn.
+func TestAHandoverEndsWhenItsSessionIsHandedOver(t *testing.T) {
+	m := newMesh(t, 3)
+	c, _ := m.start()
+	nested := must(c.Open(m.ctx, tunnel.PortalTarget+string([]byte{2, 31: 0})))
+	m.eventually("the stream is passed on", func() bool { return m.passing.Load() == 1 })
+	m.move(c, 1)
+	nested.SetReadDeadline(time.Now().Add(30 * time.Second)) // before the far portal would give up
+	if _, err := nested.Read(make([]byte, 1)); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("a handover within a handover got %v", err)
 	}
 }

@@ -99,6 +99,13 @@ func (s *Stream) Disconnect() {
 	s.conn.lose()
 }
 
+// Retime changes how a client's present connection is timed, when that has come to pass through another relay.
+func (s *Stream) Retime(timing Timing, lateAfter time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.conn.Timing, s.conn.LateAfter = timing, lateAfter
+}
+
 // expireUnlessResumed ends the stream if lost is not replaced in time. The caller holds mu.
 func (s *Stream) expireUnlessResumed(lost *Conn) {
 	if s.err != nil {

@@ -41,8 +41,9 @@ type session struct {
 
 	mu        sync.Mutex
 	conn      *resumable.Conn // the latest
-	direct    bool            // conn came from a relay, and not from another portal
-	lastRelay Origin          // of the latest direct connection; the session is charged to it
+	direct    context.Context // lasts while connections come from relays, and not from another portal
+	endDirect func()
+	lastRelay Origin // of the latest direct connection; the session is charged to it
 
 	// If any of the three claims is revoked, the session is evicted.
 	slot, sockets, memory *quota.Claim
@@ -61,9 +62,10 @@ type session struct {
 func (s *Server) newSession(turn uint32, conn *resumable.Conn, from Origin, evict func()) *session {
 	owner := from.owner()
 	created := &session{
-		server: s, stream: resumable.New(), conn: conn, direct: true, lastRelay: from, evict: evict, datagrams: newDatagramLimits(),
+		server: s, stream: resumable.New(), conn: conn, lastRelay: from, evict: evict, datagrams: newDatagramLimits(),
 		slot: s.slots.Open(owner, evict), sockets: s.sockets.Open(owner, evict), memory: s.memory.Open(owner, evict),
 	}
+	created.direct, created.endDirect = context.WithCancel(context.Background())
 	created.owner.Store(&owner)
 	created.stream.Accept(resumable.Hello{Turn: turn}, conn)
 	if !created.slot.Grow(1) {
@@ -79,9 +81,10 @@ func (s *session) resume(h resumable.Hello, conn *resumable.Conn, from Origin) b
 	if !s.stream.Accept(h, conn) {
 		return false
 	}
-	s.conn, s.direct = conn, !from.Portal
-	if s.direct {
-		s.lastRelay = from
+	if s.conn = conn; from.Portal {
+		s.endDirect()
+	} else if s.lastRelay = from; s.direct.Err() != nil {
+		s.direct, s.endDirect = context.WithCancel(context.Background())
 	}
 	s.chargeTo(s.lastRelay.owner())
 	return true
@@ -174,7 +177,7 @@ func (s *session) serveStream(ctx context.Context, stream *meteredStream) error 
 		return nil
 	}
 	if key, ok := strings.CutPrefix(target, tunnel.PortalTarget); ok && len(key) == len(record.Key{}) {
-		return s.passToPortal(stream, record.Key([]byte(key)))
+		return s.passToPortal(ctx, stream, record.Key([]byte(key)))
 	}
 	dial := s.server.cfg.Dial
 	target, udp := strings.CutSuffix(target, tunnel.UDPSuffix)
@@ -220,17 +223,19 @@ func (s *Server) tellTime(stream io.WriteCloser) {
 	binary.Write(stream, binary.BigEndian, answer)
 }
 
-// passToPortal joins a client's stream to another portal, for as long as the client's present
-// connection lasts. That connection must come from a relay. Otherwise a client could nest
-// sessions, and have portals carry the same bytes many times.
-func (s *session) passToPortal(stream net.Conn, portal record.Key) error {
+// passToPortal joins a client's stream to another portal, for as long as the client's connections
+// come from relays. Otherwise a client could nest sessions, and have portals carry the same bytes many times.
+func (s *session) passToPortal(ctx context.Context, stream net.Conn, portal record.Key) error {
 	s.mu.Lock()
-	direct, conn := s.direct, s.conn
+	direct := s.direct
 	s.mu.Unlock()
-	if !direct || s.server.cfg.Pass == nil {
+	if direct.Err() != nil || s.server.cfg.Pass == nil {
 		return tunnel.ErrNotAllowed
 	}
-	return s.server.cfg.Pass(conn.Context(), portal, *s.owner.Load(), stream)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(direct, cancel)()
+	return s.server.cfg.Pass(ctx, portal, *s.owner.Load(), stream)
 }
 
 func refusalFor(err error) tunnel.Refusal {

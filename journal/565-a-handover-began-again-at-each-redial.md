@@ -1,0 +1,12 @@
+# 565: A handover began again at each redial
+
+**How it showed.** After a move to another portal, 30 connections on a frozen line carried 263,880 bytes, of which the download got none. On a slow line one redial broke the download.
+
+**Cause.** A handover ended with the client's connection, but the session that carried it was resumed. That still delivered all that the dead handover had queued, up to 256 KiB, and the next handover's handshake waited behind it. If that took long, the client blamed the old portal.
+
+**Fix.** A handover lasts as long as the session that carries it is the present one. The portal ends it when that session is itself resumed through another portal, so sessions still cannot nest. The old portal's time to answer
+counts only while the carrying session works, and is not delivering bytes that the answer could be behind. At a redial the inner connection takes the new relay's timing, so that it does not link the two relays.
+
+**Tests.** `TestBugAHandoverMakesNoProgressOnAFrozenLine`, in which the download now gets 205,824 bytes, as it does at an unchanged portal; `TestBugARedialOnASlowLineBreaksAHandedOverDownload`; `TestAHandoverEndsWhenItsSessionIsHandedOver`.
+
+**Cost.** While other downloads run, a silent old portal is given up later: after 4 MiB, or two minutes. With an older portal in between, a handover ends with each connection, as before.
