@@ -23,6 +23,7 @@ type relayInfo struct {
 	changedAt  time.Time               // when the ledger last changed its state, portal or seats
 	askedAt    time.Time               // when its portal was last asked to watch it
 	responsive control.ResponsiveRelay // the portal's latest answer
+	turnedAway time.Time               // when its portal last said that it is overloaded, and tells the relay's clients to wait
 	// Copies of its registrations, so that a client that gets a new relay needs no lookup.
 	// The slice is replaced and never changed, so it may be read without a lock.
 	registrations []*record.Entry

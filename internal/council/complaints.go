@@ -33,6 +33,8 @@ const (
 	restartWait = 5 * time.Second
 	// recheckInterval is how often a waiting complaint is checked again, if there is no news of its home.
 	recheckInterval = 500 * time.Millisecond
+	// turnedAwayLife is how long a portal's word that it is overloaded stands. Such a portal's reports may be late.
+	turnedAwayLife = 5 * time.Second
 	// complaintsEach bounds one identity's complaints in progress, with room for a client's
 	// retries. A hostile relay can keep all the complaints of its home waiting, and they
 	// would otherwise take the places of everyone else's.
@@ -78,6 +80,9 @@ func records(seated []seatedRelay) (records [][]byte) {
 func (r seatedRelay) registering() bool {
 	return r.record == nil && time.Since(r.changedAt) < registrationWait
 }
+
+// toldToWait reports whether the relay's portal is overloaded, and turns its clients away.
+func (r seatedRelay) toldToWait() bool { return time.Since(r.turnedAway) < turnedAwayLife }
 
 // newsOf returns the notifier that fires when one of a home's relays changes, registers or answers
 // its portal. Homes share a fixed number of notifiers, so a waiter may be woken for nothing.
@@ -196,6 +201,9 @@ func (m *member) check(home record.Home, complaint *message.Complaint, arrived t
 			m.watch(r.Relay)
 		}
 	}
+	if slices.ContainsFunc(seated, seatedRelay.toldToWait) {
+		return &message.Decision{Result: message.Stalled}
+	}
 	if i := slices.IndexFunc(seated, alive); i >= 0 && len(untried) == 0 {
 		since := seated[i].responsive.Since
 		blocked := !since.After(complaint.Time) && since.Before(arrived) // The second test is for a client whose clock is ahead.
@@ -206,7 +214,7 @@ func (m *member) check(home record.Home, complaint *message.Complaint, arrived t
 		return &message.Decision{Result: message.Alive}
 	}
 	switch unheard, allSilent := m.unheard(seated); {
-	case unheard && allSilent:
+	case unheard && allSilent, m.allSilent(): // This answer moves nobody, so it need not wait for a ledger that is slow.
 		return &message.Decision{Result: message.Stalled}
 	case unheard:
 		return &message.Decision{Result: message.Unheard}

@@ -131,3 +131,24 @@ func TestAnOfferThatWasGivenAwayStaysOutOfTheLedger(t *testing.T) {
 		t.Errorf("the result was %d, and ordered is %v", d.Result, m.ordered(offer))
 	}
 }
+
+func TestBugAnOverloadedPortalsWaitCostsNoVoucher(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, testParams())
+	g := w.found(7, 40, clients(100))
+	m, portal, relay := w.members[0], seedOf("portal", 0), g.Relays[g.Homes[0]]
+	w.keepReporting(portal)
+	w.get(m, w.signed(portal, responsive(relay, time.Now().Add(-time.Minute), time.Minute)), nil)
+	result := func(by record.Seed, q *message.HomeRequest) message.CheckResult {
+		var d message.Decision
+		w.get(m, w.signed(by, &control.Report{TurnedAway: []record.Key{relay}}), nil)
+		w.get(m, q, &d)
+		return d.Result
+	}
+	if got := result(seedOf("portal", 1), w.complaint(0, relay)); got != message.Blocked {
+		t.Errorf("on another portal's word, the result is %d", got)
+	}
+	if got := result(portal, w.offerAt(0, relay, time.Now())); got != message.Stalled {
+		t.Errorf("on its own portal's word, the result is %d", got)
+	}
+}

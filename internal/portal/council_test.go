@@ -33,6 +33,7 @@ type council struct {
 	reports    []report
 	responsive []control.ResponsiveRelay // as member 1 was told
 	stalled    map[record.Key]bool       // as each portal last said
+	turnedAway map[record.Key]bool
 	copies     map[uint16]map[record.Hash]bool
 	// lie may change a member's answer to a poll.
 	lie       func(member uint16, c *control.Changes)
@@ -236,6 +237,9 @@ func (c *council) report(member uint16, signed *control.Signed, q *control.Repor
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.stalled[signed.From] = q.Stalled
+	for _, key := range q.TurnedAway {
+		c.turnedAway[key] = true
+	}
 	for _, raw := range q.Registrations {
 		c.copies[member][record.Digest(raw)] = true
 	}

@@ -53,6 +53,9 @@ func (p *portal) serveIngress(ctx context.Context, v visitor) {
 	if hasToken {
 		p.mu.Lock()
 		welcome = p.hasRoom(v.Relay, contact)
+		if hello.IfSpare && (p.overloaded || !p.conditions.quorum) {
+			welcome = uplink.Decision{Outcome: uplink.Busy}
+		}
 		p.mu.Unlock()
 		welcome.Portal, welcome.Enrollers = p.signer.Key(), p.Siblings
 		welcome.Seen = addrOf(v.RemoteAddr())

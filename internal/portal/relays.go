@@ -45,6 +45,9 @@ type relay struct {
 	port          port
 	probeAt       time.Time // when a probe is due
 
+	turnedAway bool      // the portal is overloaded, and has lately refused one of its clients
+	shed       time.Time // when it was last asked to try a sibling
+
 	attachment uint64        // see control.Event
 	refused    bool          // a member says that it is not enrolled, though it was offered twice
 	reportAt   time.Time     // before which it is not reported again

@@ -25,6 +25,11 @@ func (p *portal) report(ctx context.Context) {
 		p.mu.Lock()
 		n := min(len(out.registrations), control.MaxRegistrations)
 		q := &control.Report{Responsive: slices.Collect(maps.Values(out.responsive)), Registrations: out.registrations[:n]}
+		for r := range p.watched {
+			if r.turnedAway {
+				q.TurnedAway = append(q.TurnedAway, r.key)
+			}
+		}
 		clear(out.responsive)
 		if out.registrations = out.registrations[n:]; len(out.registrations) > 0 {
 			host.Wake(out.news)

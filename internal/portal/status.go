@@ -92,7 +92,7 @@ func (a *attachment) status() *uplink.Status {
 	current := a.conditions
 	status.Failing, status.Timed = r.port == closed, a.clock.IsSet()
 	status.Final = r.confirmed() && current.quorum && status.Timed && current.directories == [2]bool{true, true}
-	status.Seats = a.seats(r)
+	status.Seats, status.TrySibling = a.seats(r), time.Since(r.shed) < shedWait
 	return status
 }
 

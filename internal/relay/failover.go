@@ -3,8 +3,10 @@ package relay
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -31,6 +33,9 @@ const (
 	// returnAfter is how long a relay stays with a portal that does not know it,
 	// before it tries the last one that did.
 	returnAfter = 5 * time.Second
+
+	// siblingEvery bounds how often a portal can have its relay try the others.
+	siblingEvery = 30 * time.Second
 )
 
 var errRecovered = errors.New("the old uplink was heard again")
@@ -51,6 +56,7 @@ type attacher struct {
 	silenceLimit time.Duration // the silence that starts a failover
 	falseAlarmAt time.Time     // when that last proved too short
 	returnAt     time.Time     // when to try the last portal that knew the relay
+	siblingAt    time.Time     // before which it does not leave a portal that is only overloaded
 }
 
 // stayAttached keeps an uplink until ctx ends or the address changes. It closes a silent
@@ -68,9 +74,10 @@ func (in *instance) stayAttached(ctx context.Context) error {
 				a.silenceLimit = uplink.Quiet
 			}
 			a.saveOrReturn(ctx)
+			a.leaveIfOverloaded(ctx)
 			continue
 		}
-		switch err := a.attach(ctx, a.uplink, a.candidates()); {
+		switch err := a.attach(ctx, a.uplink, a.candidates(), false); {
 		case errors.Is(err, errAddressChanged):
 			return err
 		case errors.Is(err, errNoToken):
@@ -98,8 +105,22 @@ func (a *attacher) saveOrReturn(ctx context.Context) {
 	case a.knownToPortal.Load() || last.enroller == a.portal.enroller:
 		a.saved.update(func(s *savedState) { s.Enroller, s.Ingress = a.portal.enroller, a.portal.ingress })
 	case time.Now().After(a.returnAt) && a.uplink.Silence() < a.silenceLimit:
-		a.attach(ctx, nil, []portalAddr{last, {enroller: last.enroller}})
+		a.attach(ctx, nil, []portalAddr{last, {enroller: last.enroller}}, false)
 		a.returnAt = time.Now().Add(returnAfter)
+	}
+}
+
+// leaveIfOverloaded tries one of the other portals, if this one has asked for that.
+func (a *attacher) leaveIfOverloaded(ctx context.Context) {
+	select {
+	case <-a.trySibling:
+	default:
+		return
+	}
+	others := slices.DeleteFunc(a.enrollers(), func(enroller string) bool { return enroller == a.portal.enroller })
+	if len(others) > 0 && time.Now().After(a.siblingAt) {
+		a.siblingAt = time.Now().Add(siblingEvery)
+		a.attach(ctx, nil, []portalAddr{{enroller: others[rand.IntN(len(others))]}}, true) // If it fails, the relay stays.
 	}
 }
 
@@ -132,7 +153,7 @@ func (a *attacher) candidates() (portals []portalAddr) {
 }
 
 // attach replaces the uplink. It returns errRecovered if old, which may be nil, is heard first.
-func (a *attacher) attach(ctx context.Context, old *uplink.Uplink, portals []portalAddr) error {
+func (a *attacher) attach(ctx context.Context, old *uplink.Uplink, portals []portalAddr, ifSpare bool) error {
 	token := a.saved.read().Token
 	if token == nil {
 		return errNoToken
@@ -141,7 +162,7 @@ func (a *attacher) attach(ctx context.Context, old *uplink.Uplink, portals []por
 	if first.err != nil {
 		return first.err
 	}
-	u, seen, err := a.startUplink(ctx, first.conn, token)
+	u, seen, err := a.startUplink(ctx, first.conn, token, ifSpare)
 	if err != nil {
 		first.conn.Close()
 		return err
@@ -159,11 +180,11 @@ func (a *attacher) attach(ctx context.Context, old *uplink.Uplink, portals []por
 }
 
 // startUplink presents the token to an ingress. It also returns the address that the portal sees.
-func (in *instance) startUplink(ctx context.Context, conn net.Conn, token []byte) (_ *uplink.Uplink, seen netip.Addr, _ error) {
+func (in *instance) startUplink(ctx context.Context, conn net.Conn, token []byte, ifSpare bool) (_ *uplink.Uplink, seen netip.Addr, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, attachTimeout)
 	defer cancel()
 	var d uplink.Decision
-	attach := &uplink.Attach{Token: token, MaxClients: in.Caps.users(), Rosters: in.rosterCount(), Private: in.Private != nil}
+	attach := &uplink.Attach{Token: token, MaxClients: in.Caps.users(), Rosters: in.rosterCount(), Private: in.Private != nil, IfSpare: ifSpare}
 	if err := uplink.Exchange(ctx, conn, attach, &d); err != nil {
 		return nil, seen, err
 	}

@@ -35,7 +35,8 @@ type instance struct {
 	secret            record.Seed // that the Identity derives from
 	addressFromPortal bool        // a portal reported the address, so it may change
 	addressChanged    chan struct{}
-	knownToPortal     atomic.Bool // the present portal has heard of this relay from the council
+	trySibling        chan struct{} // the portal is overloaded
+	knownToPortal     atomic.Bool   // the present portal has heard of this relay from the council
 	seats             *seats
 	groups            grouper
 
@@ -54,6 +55,7 @@ type instance struct {
 func newInstance(r *relay, secret record.Seed, addr netip.AddrPort, fromPortal bool) *instance {
 	in := &instance{relay: r, secret: secret, Identity: NewIdentity(secret, addr, r.Carrier, r.Domain), addressFromPortal: fromPortal}
 	in.addressChanged, in.revoked = make(chan struct{}, 1), make(chan struct{}, 1)
+	in.trySibling = make(chan struct{}, 1)
 	in.seats = &seats{instance: in, held: make(map[record.Grant]*seat)}
 	return in
 }
@@ -210,6 +212,9 @@ func (in *instance) applyStatus(ctx context.Context, status *uplink.Status) erro
 		in.lastStatus.Store(status)
 		in.told.Notify()
 		return nil
+	}
+	if status.TrySibling {
+		host.Wake(in.trySibling)
 	}
 	if status.Final {
 		in.seats.releaseUnlisted(status.Seats)

@@ -114,6 +114,7 @@ type Attach struct {
 	MaxClients uint32 // the most users that seating should give the relay; 0 for no cap
 	Rosters    uint32 // how many versions of the roster it has
 	Private    bool   // it is not to be enrolled with the council
+	IfSpare    bool   // it has a portal, and wants this one only if that is not overloaded too
 }
 
 func (a *Attach) Code(c *wire.Codec) {
@@ -123,6 +124,9 @@ func (a *Attach) Code(c *wire.Codec) {
 	c.U32(&a.Rosters)
 	if c.More() {
 		c.Bool(&a.Private)
+	}
+	if c.More() {
+		c.Bool(&a.IfSpare)
 	}
 }
 
@@ -142,6 +146,8 @@ type Status struct {
 	Failing bool   // the portal's probes have found the relay's public port closed
 	Seats   []Seat // for this epoch and, in its last lease, the next
 	Final   bool   // the council has confirmed Seats, so the relay has no others
+	// TrySibling says that the portal is overloaded, so the relay should move if another is not.
+	TrySibling bool
 }
 
 func (status *Status) Code(c *wire.Codec) {
@@ -154,6 +160,9 @@ func (status *Status) Code(c *wire.Codec) {
 	c.Bool(&status.Failing)
 	wire.List(c, &status.Seats, MaxSeats)
 	c.Bool(&status.Final)
+	if c.More() {
+		c.Bool(&status.TrySibling)
+	}
 }
 
 // A Seat is a grant, with all that is needed to register under it.

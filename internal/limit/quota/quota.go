@@ -73,6 +73,20 @@ func (p *Pool) Held() int64 {
 	return p.root.Value.held
 }
 
+// SharesIfNearlyFull returns what each of the widest groups holds, or nil if over an eighth of the pool is free.
+func (p *Pool) SharesIfNearlyFull() map[string]int64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.limit-p.root.Value.held > p.limit/8 {
+		return nil
+	}
+	shares := map[string]int64{}
+	for _, a := range p.root.Value.ranking {
+		shares[a.Name] += a.Value.held
+	}
+	return shares
+}
+
 // A Claim is one holding, which is evicted whole or not at all.
 type Claim struct {
 	pool *Pool

@@ -52,6 +52,7 @@ func (s *Server) vacancy(from Origin) tunnel.Vacancy {
 		return tunnel.NotInService
 	case from.Portal: // Its session has a slot already.
 	case !s.slots.HasRoom(from.owner()), !s.sockets.HasRoom(from.owner()):
+		s.noteRefusal(from)
 		return tunnel.PortalFull
 	}
 	return tunnel.HasRoom

@@ -17,6 +17,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -84,6 +85,7 @@ type Server struct {
 
 	handshakes, slots, sockets, memory *quota.Pool
 	rate                               *quota.Rate
+	refusals                           sync.Map // by relay, the time of the last
 
 	mu       sync.Mutex
 	sessions map[resumable.SessionID]*session
@@ -137,6 +139,7 @@ func (s *Server) handshake(raw net.Conn, conn *resumable.Conn, from Origin) *ses
 	slot := s.handshakes.Take(from.owner(), cancel)
 	defer context.AfterFunc(ctx, func() { raw.Close() })()
 	if slot == nil {
+		s.noteRefusal(from)
 		raw.Write([]byte{tunnel.NoRoom})
 		return nil
 	}
@@ -146,6 +149,7 @@ func (s *Server) handshake(raw net.Conn, conn *resumable.Conn, from Origin) *ses
 		admitting, cancel := context.WithTimeout(ctx, admitTimeout)
 		defer cancel()
 		if !s.cfg.Admit(admitting, from.owner(), !from.NotInService) {
+			s.noteRefusal(from)
 			raw.Write([]byte{tunnel.NoRoom})
 			raw.Close() // before TLS can spend a write on an alert
 			return nil, tunnel.ErrRelayFull
@@ -208,6 +212,9 @@ func (s *Server) open(h resumable.Hello, conn *resumable.Conn, from Origin) *ses
 	s.sessions[id] = session
 	s.running.Go(func() {
 		session.serve(ctx)
+		if idle := slices.Contains(*session.owner.Load(), quota.Idle); !idle && context.Cause(ctx) == resumable.ErrEvicted {
+			s.noteRefusal(session.origin())
+		}
 		end(nil)
 		s.mu.Lock()
 		defer s.mu.Unlock()

@@ -99,6 +99,13 @@ func (s *session) disconnected(conn *resumable.Conn) {
 	}
 }
 
+// origin returns who is charged for the session.
+func (s *session) origin() Origin {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.lastRelay
+}
+
 // chargeTo moves all that the session holds to another owner. The caller holds mu.
 func (s *session) chargeTo(owner quota.Owner) {
 	s.owner.Store(&owner)

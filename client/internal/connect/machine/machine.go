@@ -18,7 +18,7 @@
 //  4. A relay that is full, or whose connections deliver nothing, is retried with backoff.
 //  5. Whatever the council says, the client leaves a home that has carried nothing for 40 s.
 //     The 40 s restart if the home gets a new relay, the line fails, the move fails, or
-//     the council reports that every portal has stalled.
+//     the council reports that every portal has stalled, or that the relay's is overloaded.
 //  6. If moves keep failing to help, they are spaced further apart: see package reach.
 //  7. The previous home's relay is still dialled, so a mistaken move costs only its voucher.
 //  8. A dormant client does nothing until it is woken. Then, as after a change of network, it
@@ -187,6 +187,10 @@ func (e Tunnel) apply(m *Machine) {
 		m.endSearch()
 	case e.Full != nil:
 		m.rest(m.conn.via, e.Full)
+		if m.search == nil {
+			m.beginSearch()
+			m.search.evicted, m.search.relayAnswers = true, m.conn.via != m.former
+		}
 	case wasUp && !m.conn.settled:
 		m.noteEarlyStall(e)
 	}

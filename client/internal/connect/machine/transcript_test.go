@@ -15,6 +15,7 @@ import (
 	"example.com/hopscotch/client/internal/connect/machine"
 	"example.com/hopscotch/client/internal/wallet"
 	"example.com/hopscotch/internal/carrier/kinds"
+	"example.com/hopscotch/internal/tunnel"
 )
 
 var update = flag.Bool("update", false, "rewrite what the transcripts say happened")
@@ -33,6 +34,7 @@ var update = flag.Bool("update", false, "rewrite what the transcripts say happen
 //	private              the home is a private relay's
 //	open                 the app is opened, on what it last saved
 //	sleep, wake          the tunnel is closed for lack of use, or is wanted again
+//	evict                the portal ends the session for lack of room
 //	changed              the client is told that its network has changed
 //	run D                time passes
 //	hide PATTERN         leaves out the lines that match, from here on
@@ -122,6 +124,9 @@ func (w *world) command(t *testing.T, verb string, args []string) {
 	case "sleep":
 		w.conn, w.gatewayOpen = nil, false
 		w.step(machine.Sleep{})
+	case "evict":
+		w.conn = nil
+		w.step(machine.Tunnel{Answered: true, Full: tunnel.ErrPortalFull})
 	case "wake":
 		w.step(machine.Wake{})
 	case "changed":

@@ -149,6 +149,9 @@ type Report struct {
 	// Events are signed under Network.EraID, for the ledger. The portal sees in its
 	// polls whether they got there.
 	Events *Signed
+	// TurnedAway has the relays that were asked about lately, and whose clients the
+	// portal tells to wait because it is overloaded.
+	TurnedAway []record.Key
 }
 
 func (*Report) Kind() message.Kind { return message.KindReport }
@@ -158,6 +161,9 @@ func (r *Report) Code(c *wire.Codec) {
 	wire.List(c, &r.Responsive, MaxRelays)
 	c.Blobs(&r.Registrations, MaxRegistrations, record.MaxRegistration)
 	wire.Option(c, &r.Events)
+	if c.More() {
+		wire.List(c, &r.TurnedAway, MaxRelays)
+	}
 }
 
 // Events correct the council wherever its record of a portal's relays is out of date.

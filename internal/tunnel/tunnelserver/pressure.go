@@ -1,0 +1,47 @@
+package tunnelserver
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/hopscotch/internal/limit/quota"
+)
+
+const (
+	// refusalLife is longer than a client that was turned away waits before it dials again.
+	refusalLife = 15 * time.Second
+	// A relay that holds 1/nearShare of what the largest does would be among the next to be refused.
+	nearShare = 4
+)
+
+// noteRefusal records that a client was turned away, or evicted, for lack of room. Only
+// relays that have a share to themselves count, which bounds the record.
+func (s *Server) noteRefusal(from Origin) {
+	if len(from.Relay) == 1 && !from.Portal {
+		s.refusals.Store(from.Relay[0], time.Now())
+	}
+}
+
+// Pressure names the relays that have lately had a client refused. Pressed has those too,
+// and any whose share of a limit that is nearly reached is close to the largest.
+func (s *Server) Pressure() (refused, pressed map[string]bool) {
+	refused = map[string]bool{}
+	for relay, at := range s.refusals.Range {
+		if time.Since(at.(time.Time)) < refusalLife {
+			refused[relay.(string)] = true
+		} else {
+			s.refusals.CompareAndDelete(relay, at)
+		}
+	}
+	pressed = maps.Clone(refused)
+	for _, pool := range []*quota.Pool{s.slots, s.sockets} {
+		if shares := pool.SharesIfNearlyFull(); len(shares) > 0 {
+			largest := slices.Max(slices.Collect(maps.Values(shares)))
+			for relay, held := range shares {
+				pressed[relay] = pressed[relay] || nearShare*held >= largest
+			}
+		}
+	}
+	return refused, pressed
+}
