@@ -243,7 +243,7 @@ func (p *portal) agreedOn(key record.Key) *control.RelayState {
 // agree updates r.agreed. While the members disagree, it keeps its last value.
 func (p *portal) agree(r *relay) {
 	if agreed := p.agreedOn(r.key); agreed != nil && (r.agreed == nil || *agreed != *r.agreed) {
-		r.agreed = agreed
+		r.agreed, r.agreedAt = agreed, time.Now()
 		r.dropped = r.dropped && !(r.enrolledHere() && r.confirmed())
 		host.Wake(r.statusChanged)
 		host.Wake(p.changed)

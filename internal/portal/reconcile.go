@@ -11,6 +11,7 @@ import (
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/uplink"
 )
 
 // conditions are the portal-wide state that goes into every relay's status message. When they
@@ -71,7 +72,8 @@ func (p *portal) reviewAll(ctx context.Context, now time.Time) (events control.E
 			host.Wake(r.statusChanged)
 		}
 		p.review(ctx, r, now)
-		if change, differs := p.news(r, now); differs && r.mayReport(now) {
+		change, differs := p.news(r, now)
+		if differs && (change != control.Attached || p.stillHere(r, now)) && r.mayReport(now) {
 			if e := p.event(r, change, now); e.Asked {
 				awaited = append(awaited, e)
 			} else {
@@ -157,6 +159,30 @@ func (p *portal) news(r *relay, now time.Time) (_ control.Change, differs bool) 
 		return 0, false
 	}
 	return control.Attached, !r.enrolledHere() || !r.confirmed()
+}
+
+// stillHere reports whether the portal may claim r. An uplink that its relay has left looks well until
+// it is pinged. So one that a sibling may have must have been heard just now, and since the council
+// last spoke of it. If it has not, it is pinged.
+func (p *portal) stillHere(r *relay, now time.Time) bool {
+	mayBeElsewhere := r.agreed == nil || !p.conditions.quorum || r.enrolled() && !r.enrolledHere()
+	if heard := r.uplink.Heard(); !mayBeElsewhere || heard.After(r.agreedAt) && now.Sub(heard) < uplink.Quiet {
+		return true
+	}
+	if now.Before(r.reportAt) {
+		return false
+	}
+	if u, answered := r.uplink, r.uplink.Ping(); answered != r.pinged {
+		r.pinged = answered
+		p.tasks.Go(func() {
+			select {
+			case <-answered:
+				host.Wake(p.changed)
+			case <-u.Done():
+			}
+		})
+	}
+	return false
 }
 
 // mayReport reports whether r may be reported on now, and doubles the wait before the next

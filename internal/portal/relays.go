@@ -54,9 +54,11 @@ type relay struct {
 	rereport   time.Duration // the last wait between two reports
 	reports    *rate.Limiter // unlike the above, it outlasts an attachment
 
-	agreed  *control.RelayState // nil until a threshold of members say the same
-	grants  []grant
-	dropped bool // the portal has found it gone, and dropped its grants, and the council has not yet taken it back
+	agreedAt time.Time           // when agreed last changed
+	pinged   <-chan struct{}     // see stillHere
+	agreed   *control.RelayState // nil until a threshold of members say the same
+	grants   []grant
+	dropped  bool // the portal has found it gone, and dropped its grants, and the council has not yet taken it back
 }
 
 func (r *relay) heard() bool   { return r.uplink.Silence() < uplink.Quiet }
