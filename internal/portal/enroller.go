@@ -63,7 +63,7 @@ func addrOf(a net.Addr) netip.AddrPort {
 // serveEnroller answers one relay's application for a token. Other portals connect here too.
 func (p *portal) serveEnroller(ctx context.Context, v visitor) {
 	if peer := p.peer(v.Relay); peer != nil {
-		p.servePeer(v, peer)
+		p.servePeer(ctx, v, peer)
 		return
 	}
 	var a uplink.Application

@@ -29,6 +29,9 @@ func (w *world) askedGone() bool {
 	return slices.ContainsFunc(w.council.reported(control.Gone), func(r report) bool { return r.Asked })
 }
 
+// secondLook is how long a sibling takes to confirm that a relay is gone.
+const secondLook = 1750 * time.Millisecond
+
 func TestDemandedProbe(t *testing.T) {
 	inWorld(t, func(w *world) {
 		r := w.serve(w.newRelay(1), 7)
@@ -39,7 +42,7 @@ func TestDemandedProbe(t *testing.T) {
 		w.isolate(r.ip)
 		time.Sleep(time.Second) // a client must first have found it silent
 		w.council.askProbe(w.portals[0].key, r.key)
-		w.await("a silent relay's decision", 1300*time.Millisecond, w.askedGone)
+		w.await("a silent relay's decision", 1300*time.Millisecond+secondLook, w.askedGone)
 
 		w.setCut(nil)
 		w.await("its return", 10*time.Second, func() bool { return !w.council.state(r.key).gone })
@@ -56,7 +59,7 @@ func TestDieOffIsReportedPromptly(t *testing.T) {
 		}
 		w.isolate(dead...)
 		w.council.askProbe(w.portals[0].key, relays[0].key) // one complaint, of one of them
-		w.await("half the relays to be reported", 3*time.Second, func() bool { return len(w.council.reported(control.Gone)) >= 10 })
+		w.await("half the relays to be reported", 3*time.Second+secondLook, func() bool { return len(w.council.reported(control.Gone)) >= 10 })
 		time.Sleep(20 * time.Second)
 		for i, r := range relays {
 			if gone := w.council.state(r.key).gone; gone != (i < 10) {
@@ -395,7 +398,6 @@ func TestGoneRelayLosesItsGrants(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
 				p := w.portals[0]
-				w.portals[1].crash()
 				r := w.serve(w.newRelay(1), 7)
 				snapshot := func() string {
 					dir := w.TempDir()
@@ -407,8 +409,9 @@ func TestGoneRelayLosesItsGrants(t *testing.T) {
 				time.Sleep(3 * time.Second)
 				before := snapshot()
 				r.crash()
-				w.await("the report", 3*time.Second, func() bool { return w.council.state(r.key).gone })
+				w.await("the report", 3*time.Second+secondLook, func() bool { return w.council.state(r.key).gone })
 				atReport := snapshot()
+				w.portals[1].crash()
 				w.council.locked(func() { w.council.relays[r.key].homes = nil })
 				p.crash()
 				p.Dir = atReport
@@ -477,7 +480,7 @@ func TestNoMemberIsBelievedOrAwaited(t *testing.T) {
 					w.Errorf("status: %+v", s)
 				}
 				r.crash()
-				w.await("the report", 2*time.Second, func() bool { return w.council.state(r.key).gone })
+				w.await("the report", 2*time.Second+secondLook, func() bool { return w.council.state(r.key).gone })
 			})
 		})
 	}

@@ -102,7 +102,7 @@ func (r *relay) unendorse(remove func(g *grant, member uint16) bool) {
 
 // lose notes that r has gone or withdrawn, drops its grants, and has it reported.
 func (p *portal) lose(r *relay, how health) {
-	r.health, r.judged = how, time.Now()
+	r.health, r.judged, r.doubt = how, time.Now(), nil
 	r.grants, r.dropped, r.attachment = nil, true, rand.Uint64()
 	p.unsaved[r.key] = true
 	p.reportSoon(r)

@@ -136,7 +136,7 @@ func (p *portal) pass(ctx context.Context, to record.Key, owner quota.Owner, str
 }
 
 // servePeer is the other end of keepUplinkTo. A peer has one such uplink at a time.
-func (p *portal) servePeer(v visitor, peer *peer) {
+func (p *portal) servePeer(ctx context.Context, v visitor, peer *peer) {
 	owner := quota.Owner{string(v.Relay[:])}
 	t, unread, err := p.openUplink(v, owner, new(uplink.Lag))
 	defer unread.Close()
@@ -148,6 +148,10 @@ func (p *portal) servePeer(v visitor, peer *peer) {
 		old.Close()
 	}
 	p.serveStreams(t, func(purpose uplink.Purpose, stream net.Conn) {
+		if purpose == uplink.Witness {
+			p.serveWitness(ctx, v.Relay, stream)
+			return
+		}
 		stillListed := p.peer(v.Relay) != nil
 		if groups, err := uplink.ReadClientGroups(stream); err == nil && purpose == uplink.Forward && stillListed {
 			p.tunnels.Serve(stream, tunnelserver.Origin{Relay: owner, Client: groups.Owner(), Portal: true})

@@ -180,6 +180,29 @@ func (s *Seat) Code(c *wire.Codec) {
 	s.Shard.Code(c)
 }
 
+// A Look asks a sibling to dial a relay that its own portal cannot reach.
+type Look struct {
+	Contact record.Contact
+	Wait    time.Duration // for the relay's answer
+}
+
+func (l *Look) Code(c *wire.Codec) {
+	c.Version()
+	l.Contact.Code(c)
+	c.Duration(&l.Wait)
+}
+
+// A Sighting answers a Look. One that is not known counts as Unsure.
+type Sighting uint8
+
+const (
+	Unsure Sighting = iota
+	Reached
+	NotReached
+)
+
+func (s *Sighting) Code(c *wire.Codec) { wire.OpenEnum(c, s) }
+
 // A Write asks the portal to pass a registration's sealed requests on to its replicas,
 // and to give the council a copy. With no sealed requests it does only the second.
 type Write struct {

@@ -44,6 +44,7 @@ const (
 	CapReached                 // like Leave, because the relay's monthly cap is used up
 	PrivateSeat                // a message.PrivateRequest, answered by a Seat
 	Confirm                    // a record.Grant, answered by InService
+	Witness                    // from a sibling portal: a Look, answered by a Sighting
 )
 
 // ClientGroups has a random ID for each of a client's network, site and address. The portal

@@ -159,3 +159,12 @@ func TestRestoreTakesEveryDiskAndReturnsOne(t *testing.T) {
 		t.Errorf("the members' last faults are %v", kinds)
 	}
 }
+
+func TestSeverCutsTheWayThatItIsTold(t *testing.T) {
+	for way, want := range map[scenario.Way][2]bool{"": {true, true}, scenario.Out: {true, false}, scenario.In: {false, true}} {
+		victim, far := []Fault{{Kind: scenario.Sever, Until: Never, Way: way, Side: 1}}, []Fault{{Kind: scenario.Sever, Until: Never, Way: way, Side: -1}}
+		if got := [2]bool{Cut(victim, far, 0), Cut(far, victim, 0)}; got != want {
+			t.Errorf("way %q: out and in are cut: %v", way, got)
+		}
+	}
+}

@@ -43,7 +43,7 @@ block_delay = "wave"
 %[4]s`
 
 // Random returns a scenario of 6 to 12 faults on any roles, which may overlap.
-// Some also have a one-way partition of whole sites, a restore, slow lines, a
+// Some also have a one-way partition of whole sites, partial cuts, a restore, slow lines, a
 // lost carrier or frozen lines.
 func Random(seed int64) []byte {
 	rng := rand.New(rand.NewPCG(uint64(seed), 0))
@@ -67,6 +67,9 @@ func Random(seed int64) []byte {
 	// On a slow line the page that is fetched in a freeze may take a minute by itself.
 	if rare.IntN(3) == 0 && lines == "" {
 		events.WriteString(randomFilter(rare, scenario.Freeze))
+	}
+	for cuts := rand.New(rand.NewPCG(uint64(seed), 2)); cuts.IntN(2) == 0; {
+		events.WriteString(randomCut(cuts))
 	}
 	irreplaceable := restored
 	for range 6 + rng.IntN(7) {
@@ -107,6 +110,16 @@ func randomSites(rng *rand.Rand) string {
 	at := rng.IntN(lastStart)
 	return fmt.Sprintf(`  { at = "%ds", do = %q, role = "servers", pick = "site", share = %v, lasts = "%ds" },`+"\n",
 		at, pick(rng, scenario.PartitionIn, scenario.PartitionOut), pick(rng, 0.15, 0.3, 0.5), 1+rng.IntN(randomSeconds-calmSeconds-at))
+}
+
+// randomCut takes some of one server's links to another role, in one direction or both.
+func randomCut(rng *rand.Rand) string {
+	ends := pick(rng, [][2]scenario.Role{
+		{scenario.Portal, scenario.Relay}, {scenario.Portal, scenario.Relay}, {scenario.Portal, scenario.Council},
+		{scenario.Portal, scenario.Node}, {scenario.Gateway, scenario.Node}, {scenario.Gateway, scenario.Council},
+	}...)
+	return fmt.Sprintf(`  { at = "%ds", do = "sever", role = %q, count = 1, from = %q, from_share = %v, lasts = "%ds"%s },`+"\n",
+		rng.IntN(lastStart), ends[0], ends[1], pick(rng, 0.3, 0.6, 0.9), 1+rng.IntN(longestFault), pick(rng, "", `, way = "in"`, `, way = "out"`))
 }
 
 // randomFilter has the largest ISPs block a carrier, or freeze connections.

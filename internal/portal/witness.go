@@ -1,0 +1,198 @@
+package portal
+
+import (
+	"context"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/limit/quota"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/tunnel/tunnelserver"
+	"example.com/hopscotch/internal/uplink"
+)
+
+// A portal that has lost its paths to some relays sees just what it would if they had died. But
+// those relays can serve again through a sibling. So the detector's verdict stands only once a
+// sibling has failed to reach the relay too, or the relay has had time to fail over.
+// A hostile sibling can thus delay a decision, or not, and do no more.
+const (
+	// A sibling dials witnessDials times, witnessGap apart. It waits for witnessWait, and
+	// longer if the relay's link was slow.
+	witnessDials = 3
+	witnessGap   = 300 * time.Millisecond
+	witnessWait  = 1500 * time.Millisecond
+	maxWitness   = witnessWait + 3*uplink.MaxLag
+	// witnessSlack is how much longer its answer may take. A later one is stale.
+	witnessSlack = 2 * time.Second
+	// failoverHold covers the 25 s for which an idle relay may not notice that its portal is silent, and its move.
+	failoverHold = 30 * time.Second
+	// isolationHold replaces it at a portal that hears hardly any relays. That is more likely
+	// to be cut off than to have lost them, but it cannot stay stalled for ever if it has.
+	isolationHold = time.Hour
+)
+
+// A doubt is a verdict that no sibling has confirmed. It is void once the relay is heard.
+type doubt struct {
+	since   time.Time // the first verdict
+	asking  bool
+	reached bool // by a sibling
+}
+
+// lastHeard returns when r last gave any sign of life.
+func (r *relay) lastHeard() time.Time {
+	if heard := r.uplink.Heard(); heard.After(r.shookHands) {
+		return heard
+	}
+	return r.shookHands
+}
+
+// doubted returns the doubt about r, or nil if there is none.
+func (r *relay) doubted() *doubt {
+	if d := r.doubt; d != nil && (!r.enrolledHere() || r.lastHeard().After(d.since) || r.attached.After(d.since)) {
+		r.doubt = nil
+	}
+	return r.doubt
+}
+
+// awaitsWitness reports whether some verdict has gone unconfirmed for longer than a sibling takes.
+func (p *portal) awaitsWitness() bool {
+	for _, r := range p.relays {
+		if d := r.doubted(); d != nil && time.Since(d.since) > maxWitness {
+			return true
+		}
+	}
+	return false
+}
+
+// siblings returns the operator's other portals.
+func (p *portal) siblings() (siblings []*peer) {
+	for _, listed := range p.Network.Roster().Portals {
+		if peer := p.peer(listed.Key); peer != nil && listed.Operator == p.operatorKey {
+			siblings = append(siblings, peer)
+		}
+	}
+	return siblings
+}
+
+// confirm acts on the detector's verdicts. It judges again any relay that is not lost
+// at once, so a verdict recurs until it stands. The caller holds p.mu.
+func (p *portal) confirm(ctx context.Context, silent []*relay, isolated bool) {
+	if len(silent) == 0 {
+		return
+	}
+	siblings, now := p.siblings(), time.Now()
+	var hold time.Duration
+	if isolated {
+		hold = isolationHold
+	} else if len(siblings) > 0 {
+		hold = failoverHold
+	}
+	var ask []*relay
+	for _, r := range silent {
+		if r.doubted() == nil {
+			r.doubt = &doubt{since: now}
+		}
+		switch {
+		case r.contact == nil, now.Sub(r.doubt.since) >= hold: // A founding relay that never came has no path to lose.
+			p.lose(r, gone)
+		case !r.doubt.reached && len(siblings) > 0:
+			ask = append(ask, r)
+		}
+	}
+	if len(ask) > 0 {
+		p.askSiblings(ctx, siblings, ask)
+	}
+}
+
+// askSiblings loses those relays that some sibling fails to reach, and none reaches. Verdicts take effect in
+// the order in which they were given, or a successor could be drawn from among the dead. The caller holds p.mu.
+func (p *portal) askSiblings(ctx context.Context, siblings []*peer, relays []*relay) {
+	began, wait := time.Now(), witnessWait
+	doubts, sightings := make([]*doubt, len(relays)), make([][]uplink.Sighting, len(relays))
+	for _, r := range relays {
+		wait = max(wait, witnessWait+3*r.lag.Worst())
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait+witnessSlack)
+	var asking sync.WaitGroup
+	for i, r := range relays {
+		q := &uplink.Look{Contact: *r.contact, Wait: wait}
+		doubts[i], r.doubt.asking, sightings[i] = r.doubt, true, make([]uplink.Sighting, len(siblings))
+		for j, sibling := range siblings {
+			asking.Go(func() {
+				var saw uplink.Sighting
+				if u := sibling.to.Load(); u.Silence() < uplink.Quiet && u.Call(ctx, uplink.Witness, q, &saw) == nil {
+					sightings[i][j] = saw
+				}
+			})
+		}
+	}
+	earlier, done := p.witnessed, make(chan struct{})
+	p.witnessed, p.lookedFor = done, p.lookedFor+len(relays)
+	p.tasks.Go(func() {
+		defer close(done)
+		asking.Wait()
+		if cancel(); earlier != nil {
+			<-earlier
+		}
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.lookedFor -= len(relays)
+		fresh := time.Since(began) < maxWitness+2*witnessSlack // or the portal has been paused
+		for i, r := range relays {
+			d := doubts[i]
+			d.asking, d.reached = false, slices.Contains(sightings[i], uplink.Reached)
+			if fresh && r.doubted() == d && r.health != withdrawn && !d.reached && slices.Contains(sightings[i], uplink.NotReached) {
+				p.lose(r, gone)
+			}
+		}
+	})
+}
+
+// serveWitness dials a relay for a sibling.
+func (p *portal) serveWitness(ctx context.Context, from record.Key, stream net.Conn) {
+	stream.SetDeadline(time.Now().Add(uplink.Timeout))
+	var q uplink.Look
+	if listed, _ := p.Network.Roster().Portal(from); listed.Operator == p.operatorKey && uplink.Receive(stream, &q, uplink.MaxHello) == nil {
+		uplink.Send(stream, new(p.look(ctx, quota.Owner{"sibling", string(from[:])}, &q)))
+	}
+}
+
+func (p *portal) look(ctx context.Context, owner quota.Owner, q *uplink.Look) uplink.Sighting {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	place := p.probes.Take(owner, stop)
+	if place == nil {
+		return uplink.Unsure
+	}
+	defer place.Close()
+	if !isPublic(q.Contact.Addr.Addr()) && isPublic(p.AdvertiseEnroller.Addr()) {
+		return uplink.Unsure
+	}
+	began, wait := time.Now(), min(max(q.Wait, witnessWait), maxWitness)
+	dialling, cancel := context.WithTimeout(ctx, wait)
+	reached := make(chan struct{}, 1)
+	var dials sync.WaitGroup
+	defer dials.Wait()
+	defer cancel()
+	for i := range witnessDials {
+		dials.Go(func() {
+			due := i == 0 || host.Sleep(dialling, time.Duration(i)*witnessGap)
+			if due && tunnelserver.Handshake(dialling, p.dialer(p.ingress), p.route(&q.Contact)) == nil {
+				host.Wake(reached)
+			}
+		})
+	}
+	select {
+	case <-reached:
+		return uplink.Reached
+	case <-dialling.Done():
+	}
+	// Silence is no evidence at a portal that is in trouble itself, or whose timestamps the relay may refuse.
+	if ctx.Err() != nil || p.stalled.Load() || !p.clock.IsSet() || time.Since(began) > wait+witnessWait/2 {
+		return uplink.Unsure
+	}
+	return uplink.NotReached
+}
