@@ -255,6 +255,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 ## The reviews' bugs
 
 - [500](500-the-second-rules.md) The switch for the council's new rules, and tests that are expected to fail.
+- [570](570-the-minute-and-a-slow-handshake.md) Bug 70: a slow handshake no longer holds a client past the minute.
 - [547](547-a-second-look.md) Bug 47: a relay is gone only if a sibling cannot reach it either, or it has had time to fail over.
 - [548](548-a-relay-taken-back.md) Bug 48: a portal claims a relay from its sibling only if it has just heard it.
 - [544](544-a-portals-wait.md) Bug 44: an overloaded portal's "wait" costs no voucher, and its relays try a sibling.

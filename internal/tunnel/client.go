@@ -67,7 +67,7 @@ func (c *Client) Use(conn *Conn, expectFreeze bool) {
 	if moves {
 		c.moveTo(conn)
 	}
-	attached := &resumable.Conn{Transport: conn.TLS, Closer: conn, Timing: conn.timing, LateAfter: conn.lateAfter, Changed: c.changed}
+	attached := &resumable.Conn{Transport: conn.TLS, Closer: conn, Timing: conn.timing, LateAfter: conn.lateAfter, LateLimit: conn.LateLimit, Changed: c.changed}
 	if expectFreeze {
 		attached.Timing.FirstPing = min(attached.Timing.FirstPing, attached.LateAfter/8)
 	}
@@ -143,8 +143,9 @@ const (
 // A Status describes a client's latest connection.
 type Status struct {
 	State     State
-	Answered  bool   // the portal has sent something since the handshake
-	Delivered uint64 // bytes that are known to have got through, both ways together
+	Answered  bool          // the portal has sent something since the handshake
+	Delivered uint64        // bytes that are known to have got through, both ways together
+	Owed      time.Duration // for which an answer has been awaited; zero if none is
 	// Err says why it is Down. It is a [*FullError] if the portal needed the room.
 	Err error
 }
@@ -159,7 +160,7 @@ func (c *Client) Status() Status {
 	return c.present.status()
 }
 
-// Changed is signalled, for one reader, when the Status may have changed in more than Delivered.
+// Changed is signalled, for one reader, when the Status may have changed in more than Delivered and Owed.
 func (c *Client) Changed() <-chan struct{} { return c.changed }
 
 // Open opens a stream to target, a "host:port" that the portal resolves. It does not
@@ -316,7 +317,7 @@ func (s *session) start(conn *resumable.Conn) {
 
 func (s *session) status() Status {
 	stream := s.stream.Status()
-	status := Status{State: Up, Answered: stream.Answered, Delivered: stream.Delivered}
+	status := Status{State: Up, Answered: stream.Answered, Delivered: stream.Delivered, Owed: stream.Owed}
 	switch {
 	case stream.Err == resumable.ErrEvicted:
 		status.State, status.Err = Down, ErrPortalFull

@@ -48,7 +48,10 @@ const lateMargin = 400 * time.Millisecond
 // A Conn is a connection through a relay to a portal that has proved its key.
 // Give it to [Client.Use] within a minute, or close it.
 type Conn struct {
-	TLS       *tls.Conn // to the portal
+	TLS *tls.Conn // to the portal
+	// LateLimit, if set before Use, bounds how long an answer may take before it is late.
+	// That otherwise follows from how long the dial took, which the relay chooses.
+	LateLimit time.Duration
 	raw       net.Conn
 	portal    portalID
 	lateAfter time.Duration

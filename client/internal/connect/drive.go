@@ -13,6 +13,7 @@ import (
 	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/host/line"
 	"example.com/hopscotch/internal/proto/ladder"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
@@ -92,7 +93,7 @@ func (c *Client) watchLink() {
 func (c *Client) stepTunnel() {
 	s := c.tunnel.Status()
 	full, _ := errors.AsType[*tunnel.FullError](s.Err)
-	c.step(machine.Tunnel{State: s.State, Answered: s.Answered, Delivered: s.Delivered, Full: full})
+	c.step(machine.Tunnel{State: s.State, Answered: s.Answered, Delivered: s.Delivered, Owed: s.Owed, Full: full})
 }
 
 // step gives the machine an event, and starts whatever it asks for.
@@ -116,6 +117,7 @@ func (c *Client) do(action machine.Action, spare *wallet.Spare) {
 	case machine.Dial:
 		c.start(a.ID, func(ctx context.Context) { c.dial(ctx, a) })
 	case machine.Use:
+		c.dialled.LateLimit = line.Patience(c.servers.Line().Read().RTT)
 		c.tunnel.Use(c.dialled, a.ExpectFreeze)
 		c.dialled, c.needsMoreEffort = nil, false
 	case machine.OpenGateway:

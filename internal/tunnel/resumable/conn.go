@@ -1,6 +1,7 @@
 package resumable
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"sync"
@@ -23,6 +24,7 @@ type Conn struct {
 	Timing    Timing
 	// These are set only at a client, which is the end that pings.
 	LateAfter time.Duration // how long an answer may take
+	LateLimit time.Duration // if not zero, the most that it may take after false alarms
 	Changed   chan struct{} // signalled when Lost, Late or Answered changes in the Status; may be nil
 
 	stream          *Stream
@@ -237,9 +239,16 @@ func (c *Conn) resetSilenceDeadlines() {
 func (c *Conn) expectAnswer() {
 	if c.giveUpAt.IsZero() {
 		c.pingAt = time.Time{}
-		c.setDeadline(&c.lateAt, c.LateAfter+c.leeway)
+		c.setDeadline(&c.lateAt, min(c.LateAfter+c.leeway, cmp.Or(c.LateLimit, clientTimeout)))
 		c.setDeadline(&c.giveUpAt, clientTimeout)
 	}
+}
+
+func (c *Conn) owed() time.Duration {
+	if !c.atClient() || c.giveUpAt.IsZero() {
+		return 0
+	}
+	return clientTimeout - time.Until(c.giveUpAt)
 }
 
 // scheduleAck acknowledges at once if much has been read, and otherwise after a delay.

@@ -191,9 +191,10 @@ type Status struct {
 	Unread, Unacked int
 
 	Lost      bool
-	Late      bool   // at a client, an answer is overdue
-	Answered  bool   // a frame has arrived on this connection
-	Delivered uint64 // bytes known to have got through on it, both ways together
+	Late      bool          // at a client, an answer is overdue
+	Answered  bool          // a frame has arrived on this connection
+	Delivered uint64        // bytes known to have got through on it, both ways together
+	Owed      time.Duration // at a client, how long it has waited for an answer; zero if it awaits none
 }
 
 // Status returns the present status.
@@ -203,7 +204,7 @@ func (s *Stream) Status() Status {
 	c := s.conn
 	return Status{
 		Err: s.err, Consumed: s.in.start, Unread: s.in.len(), Unacked: s.out.len(),
-		Lost: c.lost(), Late: c.late, Answered: c.answered, Delivered: s.delivered() - c.deliveredBefore,
+		Lost: c.lost(), Late: c.late, Answered: c.answered, Delivered: s.delivered() - c.deliveredBefore, Owed: c.owed(),
 	}
 }
 

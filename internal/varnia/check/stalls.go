@@ -170,10 +170,11 @@ func (j *judge) calm(a, b time.Time) bool {
 }
 
 // checkAsks tests that nobody is left waiting through a calm minute. Dead relays
-// are no excuse, nor is a lost carrier. It does not apply where the censor can spoil the living.
+// are no excuse, nor is a lost carrier. Where the censor can spoil the living, each relay gets its minute.
 func (j *judge) checkAsks() {
 	const enough = 2 * findIn
 	if len(j.Blocked) > 0 || j.scenario.Censor.Relays > 0 || j.scenario.Censor.Uses(scenario.KnockOut) {
+		j.checkMinute()
 		return
 	}
 	for i := range j.Asks {

@@ -65,6 +65,7 @@ type (
 		State     tunnel.State
 		Answered  bool
 		Delivered uint64
+		Owed      time.Duration     // for which an answer has been awaited
 		Full      *tunnel.FullError // if the portal ended the session because it is full
 	}
 	// Reached says how far a dial has come.

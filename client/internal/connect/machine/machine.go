@@ -43,6 +43,8 @@ const (
 	// leastProgress bytes, and "empty" if not.
 	goodLife      = 15 * time.Second
 	leastProgress = 1 << 10
+	// From overtime after the deadline, a connection that has carried nothing must answer promptly.
+	overtime = 10 * time.Second
 	// After frozenCuts connections in a row are cut short, the line counts as frozen: see Machine.frozen.
 	frozenCuts = 2
 	// frozenLife is how long it still does after the last of them. A frozen line waits long
@@ -96,7 +98,8 @@ type connection struct {
 	via     *candidate
 	began   time.Time
 	up      bool
-	settled bool // it has carried something, or its stall has been counted against its relay
+	owed    time.Duration // as the tunnel last said
+	settled bool          // it has carried something, or its stall has been counted against its relay
 }
 
 // New returns a Machine that begins a search at its first step.
@@ -124,6 +127,8 @@ func (m *Machine) Step(now Now, event Event) (actions []Action, next time.Time) 
 		next = Never
 	case !m.conn.up:
 		next = m.runSearch()
+	case m.past(m.deadline):
+		next = now.Time.Add(portalLeg) // to see whether it owes an answer
 	case m.deadline != Never || m.failures.Failing(now.Date):
 		next = now.Time.Add(goodLife / 3) // to see whether the connection has carried something
 	default:
@@ -178,9 +183,12 @@ func (e Tunnel) apply(m *Machine) {
 		return
 	}
 	wasUp := m.conn.up
-	m.conn.up = e.State == tunnel.Up
+	m.conn.up, m.conn.owed = e.State == tunnel.Up, e.Owed
 	if wasUp || m.conn.up {
 		m.noteDelivery(e)
+	}
+	if m.conn.up && m.past(m.deadline.Add(overtime)) && e.Owed > 3*m.now.Line.RTT+portalLeg {
+		m.conn.up = false // However slow its handshake was, the minute leaves it no longer.
 	}
 	switch {
 	case m.conn.up:
@@ -233,7 +241,7 @@ func (m *Machine) searchAfresh(relayWorked bool) {
 // noteDelivery clears the failures that the connection's traffic has disproved.
 func (m *Machine) noteDelivery(e Tunnel) {
 	c := m.conn.via
-	life := m.now.Time.Sub(m.conn.began) - 3*m.now.Line.RTT // A stall takes that long to notice.
+	life := m.now.Time.Sub(m.conn.began) - max(e.Owed, 3*m.now.Line.RTT) // The silence at its end does not count.
 	carried := e.Delivered > reach.ThawBytes || (e.Answered && life > goodLife)
 	if carried {
 		c.cuts, m.stalledEarly, m.deadline, m.conn.settled = 0, false, Never, true
