@@ -299,6 +299,10 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [539](539-a-stranger-held-the-room.md) Bug 39: a stranger kept a restarted replica from catching up.
 - [586](586-a-liar-hides-a-withdrawal.md) Bug 86: a liar and a partition hide a withdrawal or a successor (open).
 - [587](587-every-copy-is-lost.md) Bug 87: a write is lost with every disk that had it (open).
+- [502](502-one-form-of-each-block.md) Bug 2: only one form of a block reaches consensus, and no log stops a member twice.
+- [525](525-forgotten-votes.md) Bug 25: a member that has forgotten its votes sits out the blocks on which it may have voted.
+- [528](528-lost-logs.md) Bug 28: the signer keeps its votes, its lock and the locked block, so a lost log stalls nothing.
+- [529](529-a-damaged-database.md) Bug 29: a damaged database is fetched again or repaired, and a council of one never goes back in silence.
 
 ## Old words
 

@@ -43,7 +43,7 @@ func (e *engine) PrepareProposal(_ context.Context, r *abci.RequestPreparePropos
 func (e *engine) ProcessProposal(_ context.Context, r *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
 	if err := e.pool.verifyAll(r.Txs); err != nil {
 		e.cfg.Log.Warn("a member proposed an invalid entry", "height", r.Height, "err", err)
-	} else if !e.signer.lockedAgainst(r.Height, r.Hash) && e.mayVote(r.Height, 0, r.Hash) {
+	} else if e.mayVote(r.Height, 0, r.Hash) {
 		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil
 	}
 	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
@@ -71,12 +71,24 @@ func (e *engine) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBlock) 
 	}
 
 	// Do not wait for a proposer that is down, or each of its turns would cost a whole timeout.
-	timing, proposer := e.config.Consensus, Key(before.NextValidators.GetProposer().PubKey.Bytes())
-	timing.TimeoutPropose, timing.TimeoutProposeDelta = proposeTimeout, proposeGrowth
-	if s := e.heardInEra()[proposer]; proposer != e.self && (s == nil || !s.Ready) {
-		timing.TimeoutPropose, timing.TimeoutProposeDelta = 0, proposeTimeout
-	}
+	proposer := Key(before.NextValidators.GetProposer().PubKey.Bytes())
+	s := e.heardInEra()[proposer]
+	e.proposerDown = proposer != e.self && (s == nil || !s.Ready)
+	e.pace()
 	return response, nil
+}
+
+// pace fits CometBFT's timeouts to the distance between members. They are guarded by its
+// lock, so it may be called only while CometBFT calls, or before it starts.
+func (e *engine) pace() {
+	timing, trip := e.config.Consensus, e.lag()/lagTrips
+	timing.TimeoutPropose, timing.TimeoutProposeDelta = proposeTimeout+2*trip, proposeGrowth+trip/2
+	if e.proposerDown {
+		timing.TimeoutPropose, timing.TimeoutProposeDelta = 0, timing.TimeoutPropose
+	}
+	timing.TimeoutPrevote, timing.TimeoutPrevoteDelta = voteGrowth+trip/2, voteGrowth+trip/4
+	timing.TimeoutPrecommit, timing.TimeoutPrecommitDelta = voteGrowth/10+trip/4, voteGrowth+trip/4
+	e.pool.lag.Store(int64(lagTrips * trip))
 }
 
 // snapshotBefore takes a snapshot just before a block is applied. That block has fixed

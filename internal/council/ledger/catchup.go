@@ -45,7 +45,7 @@ func (e *engine) catchUp(ctx context.Context) {
 			return
 		}
 		if len(sources) > 0 {
-			err := e.get(ctx, sources[0], fmt.Sprintf(blocksPath, own+1), 2*snapshotBytes, fetchTimeout, e.takeBlocks)
+			err := e.get(ctx, sources[0], fmt.Sprintf(blocksPath, own+1), 2*snapshotBytes, fetchTimeout+e.lag(), e.takeBlocks)
 			e.cfg.Log.Debug("fetched blocks", "from", own+1, "to", e.height.Load(), "end", err)
 		}
 	}
@@ -66,7 +66,7 @@ func (e *engine) serveCatchUp(w http.ResponseWriter, r *http.Request, asker Key)
 	}
 	for _, s := range snapshots(e.dir) {
 		if r.URL.Path == "/"+s.name() && s.Height <= last {
-			_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(s.timeout()))
+			_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(s.timeout() + e.lagOf(asker)))
 			http.ServeFile(w, r, filepath.Join(e.dir, s.name()))
 		}
 	}
@@ -144,7 +144,7 @@ func (c *chain) fetchSnapshot(ctx context.Context, beyond int64) bool {
 		return false
 	}
 	c.cfg.Log.Info("fetching a snapshot", "height", best.Height, "bytes", best.Size)
-	err := c.get(ctx, from, "/"+best.name(), best.Size, best.timeout(), func(r io.Reader) error {
+	err := c.get(ctx, from, "/"+best.name(), best.Size, best.timeout()+c.lag(), func(r io.Reader) error {
 		return saveSnapshot(c.dir, best, func(w io.Writer) error {
 			_, err := io.Copy(w, r)
 			return err

@@ -1,14 +1,14 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,14 +24,12 @@ import (
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/store"
 	"github.com/cometbft/cometbft/types"
-	"github.com/syndtr/goleveldb/leveldb"
-
-	"example.com/hopscotch/internal/host"
 )
 
 const (
 	proposeTimeout = 500 * time.Millisecond
 	proposeGrowth  = 250 * time.Millisecond // with each round
+	voteGrowth     = 100 * time.Millisecond
 	// votingPower is the same for every member. If it were 1, the median by which CometBFT times a block
 	// rounds down to a hostile member's vote, and no later block would be valid.
 	votingPower = 2
@@ -49,6 +47,8 @@ type engine struct {
 	consensus *consensus.State
 	pool      *pool
 	signer    *signer
+	linking   sync.Mutex // is held to add a peer
+	lastVotes sync.Map   // of each p2p.ID, the last vote of its own that it sent
 
 	height   atomic.Int64                       // of the last block applied
 	round    atomic.Pointer[cstypes.RoundState] // as at the last step
@@ -60,9 +60,15 @@ type engine struct {
 	opened       int64             // the height at which it was opened
 	savedOutside atomic.Int64      // the highest of its blocks whose checkpoint has been saved outside
 
-	weight   int           // bytes of blocks since the last snapshot, with a minimum for each
-	progress time.Time     // when step last saw a new block, or warned the operator
-	saved    *types.Commit // the checkpoint that step last wrote
+	proposerDown bool          // the first of the next block
+	weight       int           // bytes of blocks since the last snapshot, with a minimum for each
+	progress     time.Time     // when step last saw a new block, or warned the operator
+	saved        *types.Commit // the checkpoint that step last wrote
+
+	signedUpTo     int64 // a height that its votes show to be decided, from when it was opened
+	recovery       recovery
+	stepSince      time.Time // when unstick last saw CometBFT take a step
+	prevotesWereIn bool      // it has since seen a quorum's prevotes
 }
 
 func settings(dir string) *config.Config {
@@ -73,10 +79,7 @@ func settings(dir string) *config.Config {
 	c.Mempool.CacheSize, c.Mempool.Size = 0, MaxMembers*quotaBytes/entryOverhead // the pool has its own bounds
 	c.BlockSync.AdaptiveSync = true                                              // so consensus does not wait for block sync
 	k := c.Consensus
-	k.WalPath, k.TimeoutCommit, k.CreateEmptyBlocks, k.BlockTimeTolerance = "wal", 0, false, 0
-	k.TimeoutPropose, k.TimeoutProposeDelta = proposeTimeout, proposeGrowth
-	k.TimeoutPrevote, k.TimeoutPrevoteDelta = 100*time.Millisecond, 100*time.Millisecond
-	k.TimeoutPrecommit, k.TimeoutPrecommitDelta = 10*time.Millisecond, 100*time.Millisecond
+	k.WalPath, k.TimeoutCommit, k.CreateEmptyBlocks, k.BlockTimeTolerance = logFile, 0, false, 0
 	k.PeerGossipSleepDuration, k.PeerQueryMaj23SleepDuration = 5*time.Millisecond, 250*time.Millisecond
 	return c
 }
@@ -102,17 +105,38 @@ func (e *engine) open(ctx context.Context, fail func(error)) error {
 		return err
 	}
 	e.height.Store(state.LastBlockHeight)
-	if err := e.openStores(*state, commit); err != nil {
+	e.config, e.pool, e.signer = settings(e.dir), newPool(e.cfg.Machine), newSigner(e.chain)
+	own := e.signer.record()
+	if e.signedUpTo = own.Height - 1; own.Lock != nil && len(e.cfg.Peers()) == 1 {
+		e.signedUpTo++ // its own precommit was a quorum
+	}
+	if err := e.replay(ctx, *state, commit, fail); err != nil {
+		if ctx.Err() == nil {
+			err = e.mendDatabase(err)
+		}
+		return cmp.Or(err, context.Canceled)
+	}
+	if e.height.Load() < e.signedUpTo {
+		e.sure.Store(false) // its database has lost blocks
+	}
+	e.db.fail = fail
+	e.repaired.Store(false)
+	return e.readLog(func() error { return markLog(e.config.Consensus.WalFile(), e.height.Load()) })
+}
+
+// replay makes the CometBFT node, from a snapshot's state and the database.
+func (e *engine) replay(ctx context.Context, state sm.State, commit *types.Commit, fail func(error)) (err error) {
+	defer recoverError(&err)
+	if err := e.openStores(state, commit); err != nil {
 		return err
 	}
-	e.config, e.pool, e.signer = settings(e.dir), newPool(e.cfg.Machine), newSigner(e.chain)
 	databases := func(c *config.DBContext) (dbm.DB, error) {
 		if c.ID == "evidence" {
 			return dbm.NewMemDB(), nil
 		}
-		return e.db, nil
+		return &e.db, nil
 	}
-	e.comet, err = cmtnode.NewNodeWithContext(ctx, e.config, e.signer, &p2p.NodeKey{PrivKey: e.signer.Key.PrivKey},
+	e.comet, err = cmtnode.NewNodeWithContext(ctx, e.config, e.signer, &p2p.NodeKey{PrivKey: e.signer.key},
 		proxy.NewConnSyncLocalClientCreator(e), func() (*types.GenesisDoc, error) { return e.genesis(), nil }, databases,
 		cmtnode.DefaultMetricsProvider(e.config.Instrumentation), cometLog{cmtlog.NewNopLogger(), e.chain, fail},
 		cmtnode.CustomReactors(map[string]p2p.Reactor{"MEMPOOL": e.pool}))
@@ -129,72 +153,9 @@ func (e *engine) open(ctx context.Context, fail func(error)) error {
 	}
 	e.blocks, e.consensus, e.pool.mempool = e.comet.BlockStore(), parts.ConsensusState.(*consensus.State), e.comet.Mempool()
 	e.round.Store(e.consensus.GetRoundState())
-	return markLog(e.config.Consensus.WalFile(), e.height.Load())
-}
-
-// openStores opens the database, and starts it afresh from a snapshot's state
-// unless it holds the block after that.
-func (e *engine) openStores(state sm.State, commit *types.Commit) (err error) {
-	if e.db, err = openDatabase(e.dir); err != nil {
-		return err
-	}
-	continues := store.NewBlockStore(e.db).LoadBlockMeta(state.LastBlockHeight+1) != nil
-	if !continues {
-		if err := errors.Join(e.db.DB.Close(), os.RemoveAll(filepath.Join(e.dir, "blocks.db"))); err != nil {
-			return err
-		}
-		if e.db, err = openDatabase(e.dir); err != nil {
-			return err
-		}
-	}
-	e.blocks, e.states = store.NewBlockStore(e.db), sm.NewStore(e.db, sm.StoreOptions{})
-	if continues || state.LastBlockHeight == 0 {
-		return nil
-	}
-	return errors.Join(e.blocks.SaveSeenCommit(commit.Height, commit), e.states.Bootstrap(state), e.states.SetOfflineStateSyncHeight(commit.Height))
-}
-
-// markLog makes sure that CometBFT's write-ahead log marks the end of that height.
-// It recovers its votes and locks only from such a mark, and has written none after
-// a snapshot was fetched, or if it crashed just after saving the block.
-func markLog(path string, height int64) error {
-	wal, err := consensus.NewWAL(path)
-	if err != nil {
-		return err
-	}
-	defer wal.Group().Close()
-	r, found, err := wal.SearchForEndHeight(height, &consensus.WALSearchOptions{IgnoreDataCorruptionErrors: true})
-	if found {
-		return r.Close()
-	} else if err != nil {
-		return err
-	}
-	// All that the log holds is of decided heights, and its end may be torn.
-	return errors.Join(os.Truncate(path, 0), wal.WriteSync(consensus.EndHeightMessage{Height: height}), host.SyncDir(filepath.Dir(path)))
-}
-
-// A database holds both blocks and CometBFT's state, so that a copy has them in step.
-type database struct{ dbm.DB }
-
-func openDatabase(dir string) (database, error) {
-	db, err := dbm.NewGoLevelDB("blocks", dir)
-	if err != nil {
-		return database{}, err
-	}
-	return database{db}, nil
-}
-
-// Close is left to whoever opened the database.
-func (database) Close() error { return nil }
-
-// Get finds nothing once the database is closed. CometBFT does not wait for its
-// gossip to end, and would panic at an error.
-func (db database) Get(key []byte) ([]byte, error) {
-	value, err := db.DB.Get(key)
-	if errors.Is(err, leveldb.ErrClosed) {
-		return nil, nil
-	}
-	return value, err
+	e.signer.state, e.signer.called = &e.consensus.RoundState, e.pace
+	e.addGate()
+	return nil
 }
 
 // recoverError turns a panic, by which CometBFT reports a bad disk, into an error.

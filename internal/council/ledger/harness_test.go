@@ -145,14 +145,15 @@ type council struct {
 }
 
 type member struct {
-	key     int
-	dir     string
-	lax     bool
-	addr    atomic.Pointer[string]
-	cut     atomic.Bool
-	ledger  atomic.Pointer[Ledger]
-	machine atomic.Pointer[list]
-	stop    func()
+	key      int
+	dir      string
+	lax      bool
+	oldLinks bool
+	addr     atomic.Pointer[string]
+	cut      atomic.Bool
+	ledger   atomic.Pointer[Ledger]
+	machine  atomic.Pointer[list]
+	stop     func()
 	// route, if set, says which member this one reaches when it dials another.
 	route func(to int) int
 	// knownEra, if set, is the newest that it has heard of.
@@ -191,7 +192,7 @@ func (c *council) start(which ...int) {
 		machine := &list{size: c.size, lax: m.lax}
 		machine.Load(strings.NewReader(""))
 		l, err := New(Config{
-			Dir: m.dir, Key: testKey(m.key), Machine: machine, snapshotBlocks: c.every,
+			Dir: m.dir, Key: testKey(m.key), Machine: machine, snapshotBlocks: c.every, oldLinks: m.oldLinks,
 			Era: func() Era { return *cmp.Or(m.knownEra.Load(), c.era.Load()) },
 			Peers: func() (peers []Peer) {
 				keys := machine.peers()

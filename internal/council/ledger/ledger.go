@@ -1,10 +1,11 @@
 // Package ledger replicates a deterministic state machine among members that do not trust
 // one another. It runs CometBFT for consensus, and adds what that leaves out:
 //
-//   - links.go: connections through the host's dialer, and a status that members poll from one another
+//   - links.go, peer.go: connections through the host's dialer, and a status that members poll from one another
 //   - pool.go: a fair quota of waiting entries for each member
-//   - catchup.go, snapshot.go: fetching the blocks or the snapshot that a member lacks
-//   - checkpoint.go, signer.go: the rules that stop a member with an old disk from answering, or voting twice
+//   - catchup.go, snapshot.go, database.go: fetching the blocks or the snapshot that a member lacks
+//   - gate.go, log.go, unstick.go: what keeps other members, or a bad log, from stopping CometBFT
+//   - checkpoint.go, signer.go, forgot.go: the rules that stop a member with an old disk from answering, or voting twice
 //   - backup.go: the signatures by which a copy of a disk proves itself
 //   - witness.go: whose word a member takes, after a start, that its disk is not old
 //
@@ -101,7 +102,8 @@ type Config struct {
 	// It is told whether this member's own data is a copy, or was fetched from others.
 	Outside func(copied bool) error
 
-	snapshotBlocks int // the most blocks between snapshots, if a test wants fewer
+	snapshotBlocks int  // the most blocks between snapshots, if a test wants fewer
+	oldLinks       bool // if a test wants a member that has not been updated
 }
 
 // A Ledger is one member's part in the replication.
@@ -111,8 +113,10 @@ type Ledger struct {
 	cert     tls.Certificate
 	client   *http.Transport // takes a member's key, in hex, for a host's name
 	statuses sync.Map        // the last *status from each Key
+	pollMu   sync.Mutex      // is held to change one
 	serving  sync.Map        // each Key that is being sent blocks or a snapshot
 	chain    atomic.Pointer[chain]
+	repaired atomic.Bool // it has tried to repair its database, which is not done twice in a row
 }
 
 // New returns a Ledger that is idle until Run.

@@ -108,8 +108,18 @@ func TestOldAndEmptyDisks(t *testing.T) {
 	}
 }
 
-// A member votes in a height that cannot be decided, and loses its disk. It is
-// needed at that same height, so it cannot sit it out.
+// abstains checks that a member which has lost its disk neither signs nor answers, though it runs.
+func (c *council) abstains(i int) {
+	c.t.Helper()
+	m := c.members[i]
+	c.await("it runs", func() bool { return m.node() != nil })
+	if within(2*statusLife, func() bool { return m.ledger.Load().Ready() || m.node() != nil && !m.node().signer.record().Forgot }) {
+		c.t.Fatal("it takes part, though a member that it cannot hear may hold its vote")
+	}
+}
+
+// A member votes in a height that cannot be decided, and loses its disk. It is needed
+// at that same height, but only the last member can say that it did not vote again.
 func TestForgottenVotes(t *testing.T) {
 	c := started(t, 4)
 	c.members[0].cut.Store(true)
@@ -124,8 +134,20 @@ func TestForgottenVotes(t *testing.T) {
 	c.setDisk(3, "")
 	c.start(3)
 	c.members[1].cut.Store(false)
+	c.abstains(3)
+	c.members[0].cut.Store(false)
+	c.agree(c.all()...)
+	c.stop(0)
 	c.agree(1, 2, 3)
 	c.honest()
+}
+
+// mute stops a running member from voting on the next block, as if it had signed in a much later round.
+func (c *council) mute(i int) {
+	e := c.members[i].node()
+	if err := e.signer.resumeAfter(step{e.height.Load() + 1, 1 << 20, proposing}, nil); err != nil {
+		c.t.Fatal(err)
+	}
 }
 
 // count avoids VoteSet.List, which takes no lock.
@@ -177,7 +199,11 @@ func TestForgottenVoteComesBack(t *testing.T) {
 			c.await("the others precommit", func() bool {
 				return count(c.members[order[1]].node().consensus.GetRoundState().Votes.Precommits(0)) == 2
 			})
+			// The last answers polls, but has no vote to give.
+			c.mute(order[3])
 			c.start(order[0])
+			c.abstains(order[0])
+			c.members[order[3]].cut.Store(false)
 			c.agree(order[:3]...)
 			c.honest()
 		})
@@ -188,7 +214,6 @@ func TestForgottenVoteComesBack(t *testing.T) {
 // again in the middle of the next.
 func TestTwoCrashes(t *testing.T) {
 	c := started(t, 4)
-	c.rest()
 	c.stop(c.all()...)
 	for _, m := range c.members[:4] {
 		os.Truncate(filepath.Join(m.dir, "test", "wal"), 0)
@@ -331,6 +356,33 @@ func TestRandomFaults(t *testing.T) {
 	c.agree(c.all()...)
 }
 
+// A round trip takes longer than a brisk poll, or CometBFT's own handshake, may.
+func TestFarApart(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{4, 7} {
+		t.Run(fmt.Sprint(size, " members"), func(t *testing.T) {
+			t.Parallel()
+			c := newCouncil(t, size)
+			c.delay = 1600 * time.Millisecond
+			c.start(c.all()...)
+			c.await("it has begun", func() bool { return c.members[0].ledger.Load().Status().Height > 0 })
+			c.agree(c.all()...)
+			c.honest()
+		})
+	}
+}
+
+func TestLinksToMembersThatAreNotUpdated(t *testing.T) {
+	t.Parallel()
+	c := newCouncil(t, 4)
+	c.members[0].oldLinks, c.members[1].oldLinks = true, true
+	c.start(c.all()...)
+	c.agree(c.all()...)
+	c.await("all are linked", func() bool {
+		return !slices.ContainsFunc(c.members[:4], func(m *member) bool { return m.node().comet.Switch().Peers().Size() < 3 })
+	})
+}
+
 func TestReplaceMember(t *testing.T) {
 	c := started(t, 4)
 	c.advance(0, 25)
@@ -411,7 +463,7 @@ func FuzzStatus(f *testing.F) {
 		}
 		s.YourVotes[1] = data
 		signer := newSigner(c)
-		if signer.learnOwnVotes(map[Key]*status{{}: &s}); signer.LastSignState.Height != 0 {
+		if signer.learnOwnVotes(map[Key]*status{{}: &s}); signer.record().Height != 0 {
 			t.Error("a vote was taken without a signature")
 		}
 	})

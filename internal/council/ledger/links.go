@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -13,6 +14,7 @@ import (
 	"log"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
 	"sync"
 	"time"
@@ -27,8 +29,9 @@ import (
 // Members talk over TLS 1.3, each showing its own key. A connection carries
 // either CometBFT's link between two members, dialled by the lesser key, or HTTP.
 const (
-	protocolLink = "hopscotch-link/2"
-	protocolHTTP = "http/1.1"
+	protocolLink    = "hopscotch-link/3"
+	protocolOldLink = "hopscotch-link/2" // with CometBFT's own handshake and encryption inside
+	protocolHTTP    = "http/1.1"
 
 	// connectionsEach is what one member may hold open: its link, a poll and a fetch, and
 	// as many again that are dying. With no limit it could push out everyone else's.
@@ -36,10 +39,15 @@ const (
 
 	statusPath = "/status"
 
+	// Timeouts are for members that are close. Each is lengthened by lagTrips of the round trips to its member.
 	dialTimeout  = 4 * time.Second
 	pollInterval = 250 * time.Millisecond
 	statusLife   = 2 * time.Second
 	maxStatus    = 64 << 10
+
+	lagTrips = 4 // so that a packet may be lost and sent again
+	// longPoll is how long a member may take to answer, from the dial on.
+	longPoll = 40 * time.Second
 )
 
 // A status is a member's answer to another's poll.
@@ -53,11 +61,15 @@ type status struct {
 	Snapshots    []snapshot
 	Seals        [][]byte // its signature on each of those
 	// The last vote, and the last precommit for a block, that it holds from the
-	// asker at the height being decided.
+	// asker at the height being decided. If it holds none, the last vote before that.
 	YourVotes [2][]byte
+	Signed    standing
 
 	asked, answered time.Time
+	trip            time.Duration // the round trip to that member lately
 }
+
+func (s *status) lag() time.Duration { return min(lagTrips*s.trip, longPoll/2) }
 
 // certificate wraps key as TLS wants it. Only the key in it is ever checked.
 func certificate(key ed25519.PrivateKey) (tls.Certificate, error) {
@@ -108,22 +120,28 @@ func (k Key) is(p Peer) bool { return p.Key == k }
 
 func (l *Ledger) isMember(key Key) bool { return slices.ContainsFunc(l.members(), key.is) }
 
+func (l *Ledger) linkProtocols() []string {
+	if l.cfg.oldLinks {
+		return []string{protocolOldLink}
+	}
+	return []string{protocolLink, protocolOldLink}
+}
+
 // serve answers the other members until ctx ends.
 func (l *Ledger) serve(ctx context.Context, ln net.Listener) {
 	var open connections
+	link := func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
+		if e := l.chain.Load().engine.Load(); e != nil && e.started.Load() && open.take(conn) {
+			e.link(ctx, conn)
+		}
+	}
 	server := &http.Server{
 		Handler: http.HandlerFunc(l.answer), ErrorLog: log.New(io.Discard, "", 0), ConnState: open.track,
-		ReadTimeout: dialTimeout, WriteTimeout: fetchTimeout, MaxHeaderBytes: 4096,
-		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){
-			protocolLink: func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
-				if e := l.chain.Load().engine.Load(); e != nil && e.started.Load() && open.take(conn) {
-					e.link(ctx, conn)
-				}
-			},
-		},
+		ReadTimeout: longPoll / 2, WriteTimeout: longPoll / 2, MaxHeaderBytes: 4096,
+		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){protocolLink: link, protocolOldLink: link},
 	}
 	context.AfterFunc(ctx, func() { server.Close() })
-	_ = server.Serve(tls.NewListener(listener.New(ln, 8*MaxMembers), l.tlsConfig(l.isMember, protocolLink, protocolHTTP)))
+	_ = server.Serve(tls.NewListener(listener.New(ln, 8*MaxMembers), l.tlsConfig(l.isMember, append(l.linkProtocols(), protocolHTTP)...)))
 }
 
 // connections counts the connections that each member has open at the listener.
@@ -159,6 +177,7 @@ func (p *connections) track(conn net.Conn, state http.ConnState) {
 // Errors are ignored, since the member will ask again.
 func (l *Ledger) answer(w http.ResponseWriter, r *http.Request) {
 	e, asker := l.chain.Load().engine.Load(), peerKey(*r.TLS)
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(fetchTimeout + l.lagOf(asker)))
 	switch {
 	case !l.isMember(asker): // it has been voted out since it connected
 		w.WriteHeader(http.StatusForbidden)
@@ -173,14 +192,18 @@ func (l *Ledger) answer(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (l *Ledger) dial(ctx context.Context, to Peer, protocol string) (*tls.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+// timeoutKey carries a request's timeout to its dial, whose context has lost the deadline.
+type timeoutKey struct{}
+
+func (l *Ledger) dial(ctx context.Context, to Peer, protocols ...string) (*tls.Conn, error) {
+	timeout, _ := ctx.Value(timeoutKey{}).(time.Duration)
+	ctx, cancel := context.WithTimeout(ctx, max(timeout, dialTimeout+l.lagOf(to.Key)))
 	defer cancel()
 	raw, err := l.cfg.Host.Dial(ctx, to.Addr)
 	if err != nil {
 		return nil, err
 	}
-	conn := tls.Client(raw, l.tlsConfig(func(k Key) bool { return k == to.Key }, protocol))
+	conn := tls.Client(raw, l.tlsConfig(func(k Key) bool { return k == to.Key }, protocols...))
 	if err := conn.HandshakeContext(ctx); err != nil {
 		raw.Close()
 		return nil, err
@@ -199,7 +222,7 @@ func (l *Ledger) dialHTTP(ctx context.Context, _, addr string) (net.Conn, error)
 
 // get asks a member for a path, and passes its answer to read, within bounds of size and time.
 func (l *Ledger) get(ctx context.Context, from Key, path string, limit int64, timeout time.Duration, read func(io.Reader) error) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(context.WithValue(ctx, timeoutKey{}, timeout), timeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("https://%x%s", from, path), nil)
 	if err != nil {
@@ -231,23 +254,79 @@ func (l *Ledger) eachPeer(ctx context.Context, f func(Peer)) {
 	}
 }
 
+// pollAll polls each member briskly, so that a dead connection is soon replaced. But one poll at a time
+// is left to wait for long, in case the member is only far away. Its answer makes the others more patient.
 func (l *Ledger) pollAll(ctx context.Context) {
 	defer l.client.CloseIdleConnections()
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	var waiting sync.Map
 	l.eachPeer(ctx, func(p Peer) {
-		s := &status{asked: time.Now()}
-		if l.get(ctx, p.Key, statusPath, maxStatus, statusLife, func(r io.Reader) error { return json.NewDecoder(r).Decode(s) }) != nil {
-			l.statuses.Delete(p.Key)
+		timeout := statusLife + l.lagOf(p.Key)
+		if _, taken := waiting.LoadOrStore(p.Key, true); taken {
+			l.poll(ctx, p.Key, timeout)
 			return
 		}
-		s.answered = time.Now()
-		l.statuses.Store(p.Key, s)
+		done := make(chan struct{})
+		wg.Go(func() {
+			defer close(done)
+			defer waiting.Delete(p.Key)
+			l.poll(ctx, p.Key, longPoll)
+		})
+		host.Await(ctx, timeout, done, nil)
 	})
+}
+
+func (l *Ledger) poll(ctx context.Context, from Key, timeout time.Duration) {
+	s, began := new(status), time.Now()
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { s.asked = time.Now() }})
+	err := l.get(ctx, from, statusPath, maxStatus, timeout, func(r io.Reader) error {
+		data, err := io.ReadAll(r) // to the end, or the connection would not be used again
+		return cmp.Or(err, json.Unmarshal(data, s))
+	})
+	l.pollMu.Lock()
+	defer l.pollMu.Unlock()
+	last := l.lastStatus(from)
+	switch {
+	case err == nil && (last == nil || last.asked.Before(s.asked)):
+		s.answered = time.Now()
+		if s.trip = s.answered.Sub(s.asked); last != nil {
+			s.trip = (s.trip + min(last.trip, 3*s.trip)) / 2
+		}
+		l.statuses.Store(from, s)
+	case err != nil && last != nil && last.answered.Before(began) && time.Since(began) < timeout: // it is down, and not just slow
+		l.statuses.Delete(from)
+	}
+}
+
+func (l *Ledger) lastStatus(key Key) *status {
+	s, _ := l.statuses.Load(key)
+	last, _ := s.(*status)
+	return last
+}
+
+// lagOf returns what to add to a timeout for one member.
+func (l *Ledger) lagOf(key Key) time.Duration {
+	if s := l.lastStatus(key); s != nil {
+		return s.lag()
+	}
+	return 0
+}
+
+// lag returns what to add to a timeout for a quorum. Members that are not needed for one cannot raise it.
+func (l *Ledger) lag() time.Duration {
+	lags := []time.Duration{0}
+	for _, s := range l.heard() {
+		lags = append(lags, s.lag())
+	}
+	slices.Sort(lags)
+	return lags[min(2*len(l.cfg.Peers())/3, len(lags)-1)]
 }
 
 // freshStatus returns a member's last status, or nil unless that is fresh.
 func (l *Ledger) freshStatus(key Key) *status {
-	if s, ok := l.statuses.Load(key); ok && time.Since(s.(*status).answered) < statusLife {
-		return s.(*status)
+	if s := l.lastStatus(key); s != nil && time.Since(s.answered) < statusLife+s.lag() {
+		return s
 	}
 	return nil
 }
@@ -273,28 +352,52 @@ func (e *engine) mayLink(key Key) bool {
 func (e *engine) linkAll(ctx context.Context) {
 	e.eachPeer(ctx, func(p Peer) {
 		if string(e.self[:]) < string(p.Key[:]) && e.mayLink(p.Key) {
-			if conn, err := e.dial(ctx, p, protocolLink); err == nil {
+			if conn, err := e.dial(ctx, p, e.linkProtocols()...); err == nil {
 				e.link(ctx, conn)
 			}
 		}
 	})
 }
 
-// link gives CometBFT a connection to a member, for as long as that member answers
-// polls. CometBFT takes only connections that it has made itself, so at both ends
-// it dials a loopback port that accepts once. Another process that connected
-// first would gain nothing, since CometBFT's own handshake checks the member's key again.
+// link gives CometBFT a connection to a member, for as long as that member is heard on it, and is of this era.
 func (e *engine) link(ctx context.Context, conn *tls.Conn) {
 	defer conn.NetConn().Close()
-	key := peerKey(conn.ConnectionState())
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	key, began := peerKey(conn.ConnectionState()), time.Now()
 	id, links := p2p.PubKeyToID(key.comet()), e.comet.Switch()
+	if conn.ConnectionState().NegotiatedProtocol == protocolLink {
+		defer e.removePeer(e.addPeer(id, conn, cancel))
+	} else if local := e.addOldPeer(id, conn, cancel); local != nil {
+		defer local.Close()
+	}
+	// CometBFT would take two minutes to notice that a connection has died.
+	for host.Sleep(ctx, pollInterval+e.lagOf(key)/(2*lagTrips)) && e.isMember(key) && e.started.Load() {
+		if s := e.freshStatus(key); s != nil && s.Chain != e.Chain && s.asked.After(began) {
+			return
+		}
+		if peer := links.Peers().Get(id); peer != nil {
+			if peer.Status().RecvMonitor.Idle > dialTimeout+e.lagOf(key) {
+				return
+			}
+			peer.TrySend(envelope())
+		}
+	}
+}
+
+// addOldPeer links to a member that has not been updated. CometBFT makes its handshake only on connections
+// of its own, so at both ends it dials a loopback port that accepts once. Another process that connected
+// first would gain nothing, since that handshake checks the member's key again.
+func (e *engine) addOldPeer(id p2p.ID, conn net.Conn, ended func()) io.Closer {
+	links := e.comet.Switch()
 	if old := links.Peers().Get(id); old != nil {
 		links.StopPeerGracefully(old)
 	}
 	ln, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		e.cfg.Log.Error("cannot link to a member without a loopback address", "err", err)
-		return
+		ended()
+		return nil
 	}
 	go func() {
 		defer ln.Close()
@@ -302,24 +405,14 @@ func (e *engine) link(ctx context.Context, conn *tls.Conn) {
 	}()
 	local, err := ln.Accept()
 	if err != nil {
-		return
+		ended()
+		return nil
 	}
-	defer local.Close()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	for _, ends := range [][2]net.Conn{{local, conn}, {conn, local}} {
 		go func() {
-			defer cancel()
+			defer ended()
 			_, _ = io.Copy(ends[0], ends[1])
 		}()
 	}
-	// CometBFT would take two minutes to notice that a connection has died.
-	for host.Sleep(ctx, pollInterval) && e.mayLink(key) {
-		if peer := links.Peers().Get(id); peer != nil {
-			if peer.Status().RecvMonitor.Idle > dialTimeout {
-				return
-			}
-			peer.TrySend(envelope())
-		}
-	}
+	return local
 }

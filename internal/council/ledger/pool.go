@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cometbft/cometbft/mempool"
@@ -36,6 +37,7 @@ type pool struct {
 	p2p.BaseReactor
 	machine Machine
 	mempool mempool.Mempool
+	lag     atomic.Int64 // added to entryLife, when blocks are slow
 
 	mu      sync.Mutex
 	waiting map[types.TxKey]waiting
@@ -142,7 +144,11 @@ func (p *pool) holds(entry types.Tx) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	w, ok := p.waiting[id]
-	return ok && w.version == version && time.Since(w.since) < entryLife
+	return ok && w.version == version && !p.expired(w)
+}
+
+func (p *pool) expired(w waiting) bool {
+	return time.Since(w.since) >= entryLife+time.Duration(p.lag.Load())
 }
 
 func (p *pool) verify(entry []byte) error {
@@ -177,7 +183,7 @@ func (p *pool) applied(height int64, entries [][]byte) {
 		p.forget(id)
 	}
 	for id, w := range p.waiting {
-		if time.Since(w.since) >= entryLife {
+		if p.expired(w) {
 			p.forget(id)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	cstypes "github.com/cometbft/cometbft/consensus/types"
+	"github.com/cometbft/cometbft/p2p"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
@@ -36,6 +37,7 @@ func (c *chain) run(ctx context.Context) (err error) {
 		return err
 	}
 	removeAll(filepath.Join(c.dir, partialName))
+	removeAll(filepath.Join(c.dir, "."+signedFile+".*")) // left by a crash
 	for quiet := time.Now(); len(snapshots(c.dir)) == 0; {
 		if began, err := c.begin(); began || err != nil {
 			return err
@@ -77,9 +79,10 @@ func (e *engine) run(ctx context.Context, end func(error)) error {
 			return err
 		}
 	}
-	e.signer.learnOwnVotes(e.heardInEra())
-	// Starting the node itself would only add its listeners.
-	if err := e.comet.Switch().Start(); err != nil {
+	if err := errors.Join(e.signer.learnOwnVotes(e.heardInEra()), e.recall()); err != nil {
+		return err
+	}
+	if err := e.startConsensus(); err != nil {
 		return err
 	}
 	e.started.Store(true)
@@ -102,12 +105,14 @@ func (e *engine) run(ctx context.Context, end func(error)) error {
 	})
 	for stamped := (time.Time{}); ; {
 		e.keepSeals()
-		e.informed.Store(e.hearsEnough())
+		e.informed.Store(e.hearsEnough() && !e.signer.record().Forgot && e.height.Load() >= e.signedUpTo)
 		if time.Since(stamped) > host.StampEvery && e.Ready() {
 			stamped = time.Now()
 			_ = host.Stamp(e.stamp()) // or else the last one stands
 		}
-		e.unstick()
+		if err := errors.Join(e.recall(), e.unstick()); err != nil {
+			return err
+		}
 		if err := e.step(ctx); err != nil {
 			return err
 		}
@@ -159,33 +164,6 @@ func (e *engine) hearsEnough() bool {
 	return len(holders) >= min(witnesses(members), members-1)
 }
 
-// unstick gets CometBFT past the two places where it could wait for ever.
-func (e *engine) unstick() {
-	now := e.consensus.GetRoundState()
-	last := e.round.Swap(now)
-	// CometBFT starts no block until it has an entry, but another member's entry may never have reached it.
-	eager := e.lacking() != nil
-	for _, s := range e.heardInEra() {
-		eager = eager || s.Eager && s.Height == now.Height-1
-	}
-	if eager && now.Step <= cstypes.RoundStepNewRound {
-		e.pool.wake()
-	}
-
-	// CometBFT leaves the prevote step only when a vote arrives, and relies on its own for that. If it
-	// had forgotten its own, another member has sent that back too early. A nil precommit is always safe.
-	stuck := func(rs *cstypes.RoundState) bool {
-		return rs.Height == now.Height && rs.Round == now.Round && rs.Step == cstypes.RoundStepPrevote && rs.Votes.Prevotes(rs.Round).HasTwoThirdsAny()
-	}
-	address := e.signer.GetAddress()
-	if index, _ := now.Validators.GetByAddress(address); index >= 0 && stuck(last) && stuck(now) {
-		vote := &types.Vote{Type: cmtproto.PrecommitType, Height: now.Height, Round: now.Round, ValidatorAddress: address, ValidatorIndex: index}
-		if _, err := types.SignAndCheckVote(vote, e.signer, e.Chain, false); err == nil {
-			_, _ = e.consensus.AddVote(vote, "") // which only queues it
-		}
-	}
-}
-
 // warnNotReady tells the operator why this member is not ready.
 func (e *engine) warnNotReady(own int64, lacking *types.Commit) {
 	gone := lacking != nil
@@ -197,8 +175,17 @@ func (e *engine) warnNotReady(own int64, lacking *types.Commit) {
 			"block", lacking.Height, "height", own, "silent", e.silent())
 		return
 	}
+	if own < e.signedUpTo && len(e.cfg.Peers()) == 1 {
+		e.wentBack.Store(true)
+		e.cfg.Log.Error("the database has lost blocks that this council decided, so its operator must restore it", "block", e.signedUpTo, "height", own)
+		return
+	}
 	if why := e.unsure(); why != nil {
 		e.cfg.Log.Warn("this member cannot tell yet whether its disk is old", "why", metrics.Public(why.Error()), "silent", e.silent())
+		return
+	}
+	if e.signer.record().Forgot {
+		e.cfg.Log.Warn("this member has lost the record of its votes, and signs nothing until more members are up", "silent", e.silent())
 		return
 	}
 	e.cfg.Log.Warn("not caught up; see that the silent members are up, and that the network file is the newest", "silent", e.silent())
@@ -229,8 +216,14 @@ func (e *engine) describe(s *status, asker Key) {
 	for _, snap := range s.Snapshots {
 		s.Seals = append(s.Seals, e.seal(snap))
 	}
+	// A lock is large, and matters only at a height that is not decided yet.
+	own := e.signer.record()
+	s.Signed = own.standing(own.Height > s.Height)
 	rs := e.round.Load()
 	s.Eager = rs.Height == s.Height+1 && (rs.Round > 0 || rs.Step >= cstypes.RoundStepPropose)
+	if vote, ok := e.lastVotes.Load(p2p.PubKeyToID(asker.comet())); ok {
+		s.YourVotes[0], _ = vote.(*cmtproto.Vote).Marshal()
+	}
 	index, _ := rs.Validators.GetByAddress(asker.comet().Address())
 	for round := int32(0); index >= 0 && round <= rs.Votes.Round(); round++ {
 		for _, vote := range []*types.Vote{rs.Votes.Prevotes(round).GetByIndex(index), rs.Votes.Precommits(round).GetByIndex(index)} {

@@ -1,0 +1,215 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+)
+
+// A member has forgotten if the signer's file is missing or damaged, or if another member shows it a
+// later vote of its own. It then signs nothing and answers nobody until recall finds that safe.
+
+// learnOwnVotes takes in the votes that others hold from this member.
+func (s *signer) learnOwnVotes(statuses map[Key]*status) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var votes []*types.Vote
+	for _, status := range statuses {
+		votes = append(votes, decodeVote(status.YourVotes[0]), decodeVote(status.YourVotes[1]))
+		if tip := decodeCommit(status.Tip); tip != nil {
+			own := func(sig types.CommitSig) bool { return slices.Equal(sig.ValidatorAddress, s.key.PubKey().Address()) }
+			if i := slices.IndexFunc(tip.Signatures, own); i >= 0 {
+				votes = append(votes, tip.GetVote(int32(i)))
+			}
+		}
+	}
+	r, learned := s.signed, false
+	for _, v := range votes {
+		if v == nil || v.Height < r.Height {
+			continue
+		}
+		// Of the steps before its last, a file that has not forgotten knows all that matters.
+		if _, known := r.voteAt(stepOf(v)); known || !r.Forgot && !r.before(stepOf(v)) || v.Verify(s.chain.Chain, s.key.PubKey()) != nil {
+			continue
+		}
+		r.Forgot, r.Whole, learned = true, false, true
+		r = r.with(ballot{stepOf(v), v.BlockID})
+	}
+	if !learned {
+		return nil
+	}
+	return s.save(r)
+}
+
+// resume lets a signer that has forgotten sign again, from that height on.
+func (s *signer) resume(height int64) error { return s.resumeAfter(step{Height: height}, nil) }
+
+// resumeAfter lets it sign what follows a step, as if it had taken those locks.
+func (s *signer) resumeAfter(last step, locks []*lock) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r := s.signed
+	r.Forgot = false
+	r = r.reach(last)
+	for _, l := range locks {
+		if l.Height == r.Height && (r.Lock == nil || r.Lock.before(l.step)) {
+			r = r.reach(l.step)
+			r.Lock = l
+		}
+	}
+	r.Whole = r.Whole && r.Kind == 0
+	return s.save(r)
+}
+
+// A standing is what a member has itself signed at its last height.
+type standing struct {
+	Last   step
+	Rounds int32    // one more than the last in which it prevoted a block
+	Lock   [][]byte // the prevotes on which it is locked
+	Forgot bool
+}
+
+func (r signed) standing(withLock bool) standing {
+	s := standing{Last: r.step, Forgot: r.Forgot}
+	for _, b := range r.Votes {
+		if !b.Block.IsZero() {
+			s.Rounds = max(s.Rounds, b.Round+1)
+		}
+	}
+	if withLock && r.Lock != nil {
+		s.Lock = r.Lock.Prevotes
+	}
+	return s
+}
+
+// provenLock returns the lock that some votes justify, or nil unless they are a quorum's prevotes for a block.
+func (c *chain) provenLock(votes [][]byte, now *cstypes.RoundState) *lock {
+	var set *types.VoteSet
+	for _, data := range votes[:min(len(votes), MaxMembers)] {
+		if v := decodeVote(data); v != nil {
+			if set == nil {
+				set = types.NewVoteSet(c.Chain, now.Height, v.Round, cmtproto.PrevoteType, now.Validators)
+			}
+			_, _ = set.AddVote(v) // a bad one does not count
+		}
+	}
+	if block, ok := set.TwoThirdsMajority(); ok && !block.IsZero() {
+		return &lock{ballot: ballot{step{now.Height, set.GetRound(), precommitting}, block}, Prevotes: votes}
+	}
+	return nil
+}
+
+// A recovery is the progress of a member that has forgotten.
+type recovery struct {
+	horizon int64     // the last height at which it can have signed; zero until that is known
+	height  int64     // being decided
+	since   time.Time // when that last changed, or a member was last silent
+	// doubted is how many rounds of that height it may have precommitted a block in, or -1 until all have answered.
+	doubted int32
+}
+
+// recall lets a member that has forgotten sign again, in one of three ways:
+//
+//   - It has only just been seated, so there was nothing to forget.
+//   - The council has got beyond every height at which it can have signed. Its lost disk was then just a crash.
+//   - The council cannot get that far without it, and every other member is answering: see rejoin.
+func (e *engine) recall() error {
+	if !e.signer.record().Forgot {
+		return nil
+	}
+	heard, members, decided := e.heardInEra(), len(e.cfg.Peers()), e.height.Load()
+	if err := e.signer.learnOwnVotes(heard); err != nil {
+		return err
+	}
+	for _, s := range heard {
+		if tip := decodeCommit(s.Tip); tip != nil && tip.Height > decided && e.witnessed(tip) {
+			decided = tip.Height
+		}
+	}
+	now, r := e.consensus.GetRoundState(), &e.recovery
+	// It signed at a height only after a quorum had voted at the one before, and so had the block before
+	// that. An honest member of that quorum is among any quorum of the others.
+	if r.horizon == 0 && len(heard) > 2*members/3 {
+		r.horizon = decided + 2
+	}
+	if now.Height != r.height || len(heard) < members-1 {
+		r.height, r.since, r.doubted = now.Height, time.Now(), -1
+	}
+	switch {
+	case r.horizon > 0 && now.Height > r.horizon:
+	case now.Height <= decided || e.lacking() != nil && e.lacking().Height > now.Height:
+		return nil
+	case e.justSeated(now) && e.signer.record().Height == 0:
+	case len(heard) >= members-1 && (members <= 3 || time.Since(r.since) > statusLife+e.lag()):
+		return e.rejoin(now, heard)
+	default:
+		return nil
+	}
+	return e.signer.resume(now.Height)
+}
+
+// rejoin takes a member that has forgotten back into a height at which it may have voted. The danger is a
+// precommit that only a hostile member holds, and that could yet decide a block. An honest member prevoted that
+// block in the same round, and one must precommit it there too. So this member helps the others past all
+// such rounds with precommits for nothing, which bind nobody, and then takes the latest of their locks.
+func (e *engine) rejoin(now *cstypes.RoundState, heard map[Key]*status) error {
+	r := &e.recovery
+	if r.doubted < 0 {
+		r.doubted = 0
+		for _, s := range heard {
+			if s.Signed.Last.Height == now.Height {
+				r.doubted = max(r.doubted, s.Signed.Rounds)
+			}
+		}
+	}
+	if r.doubted == 0 {
+		return e.signer.resume(now.Height)
+	}
+	if now.Round < r.doubted {
+		if !e.started.Load() {
+			return nil
+		}
+		return e.supply(now, cmtproto.PrecommitType, e.signer.pass)
+	}
+	last := step{now.Height, r.doubted - 1, precommitting}
+	var locks []*lock
+	for _, s := range heard {
+		if s.Signed.Forgot {
+			continue
+		}
+		if s.Signed.Last.before(last) || s.Signed.Last.Height > now.Height {
+			return nil
+		}
+		if l := e.provenLock(s.Signed.Lock, now); l != nil {
+			locks = append(locks, l)
+		}
+	}
+	return e.signer.resumeAfter(last, locks)
+}
+
+// pass signs a precommit for nothing, for a signer that has forgotten, unless it has learned of another.
+func (s *signer) pass(v *types.Vote, _ *cstypes.RoundState) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	b, given := s.signed.voteAt(stepOf(v))
+	if b.Height < s.signed.Height {
+		return errBound
+	}
+	if !s.chain.mayVote(b.Height, b.Round, b.Block.Hash) {
+		return errBehind
+	}
+	if !given {
+		if err := s.save(s.signed.with(b)); err != nil {
+			return err
+		}
+	}
+	return s.sign(v, b)
+}
+
+// justSeated reports whether this member had no vote on the last block, if there was one.
+func (e *engine) justSeated(now *cstypes.RoundState) bool {
+	return !now.LastValidators.HasAddress(e.self.comet().Address())
+}
