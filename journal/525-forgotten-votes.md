@@ -7,10 +7,14 @@
 **Fix.** In `ledger/forgot.go`. A member has *forgotten* if its file `signed` is missing or damaged, or if another member shows it a later vote of its own. That fact, and the votes and lock that it relearns, are saved. It signs nothing and answers nobody until one of these holds:
 
 1. A quorum of the *other* members has answered, and the council is two blocks past the highest that they had. It cannot have signed there, so the lost disk was only a crash. It asks for those blocks itself.
-2. The council cannot get that far without it, and *every* other member is answering, and has said what it holds of its votes.
+2. The council cannot get that far without it, and *every* other member is answering. A precommit of its own that only a hostile member holds could still decide a block, but only if an honest member prevoted that block in the same round, and precommits it there.
+   So it helps the others past all rounds in which any has prevoted a block, with precommits for nothing, which bind nobody. Then it takes the latest lock that any can prove with a quorum's prevotes.
 3. It has only just been seated, or the era has only just begun.
 
-**Tests.** `TestBugAMemberWithAnEmptyDiskSignsTwice`, `TestAMemberThatHasForgottenSitsOut` (seven members; an empty disk and an old one), and `TestSigner`, which restarts twice.
+**Tests.** `TestBugAMemberWithAnEmptyDiskSignsTwice`, `TestAMemberThatHasForgottenSitsOut` (seven members; an empty disk and an old one), `TestMembersThatHaveForgottenKeepTheOthersLock` (four and seven), and `TestSigner`, which restarts twice.
 `TestForgottenVotes` and `TestForgottenVoteComesBack` demanded that it vote while a member is unheard. They now demand that it does not, and that it does once that member is back.
 
 **Cost.** Two empty blocks. A lost disk counts as a member that is down until a quorum of the others is up: with four members, one that is down and one with a lost disk stop the council until the first returns, or the operators restore it. The member logs why.
+
+**What remains.** In the second way it may sign a harmless second vote, if only a hostile member holds the first. And a snapshot of its disk that leaves no trace is taken for current, unless a member that it hears holds a later vote of its own.
+No rule can do better and still bear a crash: a member that stopped when the snapshot was taken, and one that went on to vote with members now out of reach, start alike and hear the same.
