@@ -4,14 +4,14 @@
 
 **Cause.** It voted once over a third of the members had answered, and kept a relearned lock only in memory. It also enforced that lock by prevoting for nothing, which helps to unlock the others.
 
-**Fix.** In `ledger/forgot.go`. A member has *forgotten* if its file `signed` is missing or damaged, or if another member shows it a later vote of its own. That fact, and the votes and lock that it relearns, are saved. It signs nothing and answers nobody until one of these holds:
+**Fix.** In `ledger/forgot.go`. A member has *forgotten* if its file `signed` is missing, damaged or a copy, or if another member shows it a later vote of its own. That fact, and the votes and lock that it relearns, are saved. It signs nothing and answers nobody until one of these holds:
 
 1. A quorum of the *other* members has answered, and the council is two blocks past the highest that they had. It cannot have signed there, so the lost disk was only a crash. It asks for those blocks itself.
 2. The council cannot get that far without it, and *every* other member is answering. A precommit of its own that only a hostile member holds could still decide a block, but only if an honest member prevoted that block in the same round, and precommits it there.
    So it helps the others past all rounds in which any has prevoted a block, with precommits for nothing, which bind nobody. Then it takes the latest lock that any can prove with a quorum's prevotes.
 3. It has only just been seated, or the era has only just begun.
 
-**Tests.** `TestBugAMemberWithAnEmptyDiskSignsTwice`, `TestAMemberThatHasForgottenSitsOut` (seven members; an empty disk and an old one), `TestMembersThatHaveForgottenKeepTheOthersLock` (four and seven), and `TestSigner`, which restarts twice.
+**Tests.** `TestBugAMemberWithAnEmptyDiskSignsTwice`, `TestAMemberThatHasForgottenSitsOut` (seven members; an empty disk, a copy and a snapshot), `TestMembersThatHaveForgottenKeepTheOthersLock` (four and seven), and `TestSigner`, which restarts twice.
 `TestForgottenVotes` and `TestForgottenVoteComesBack` demanded that it vote while a member is unheard. They now demand that it does not, and that it does once that member is back.
 
 **Cost.** Two empty blocks. A lost disk counts as a member that is down until a quorum of the others is up: with four members, one that is down and one with a lost disk stop the council until the first returns, or the operators restore it. The member logs why.

@@ -9,7 +9,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 )
 
-// A member has forgotten if the signer's file is missing or damaged, or if another member shows it a
+// A member has forgotten if the signer's file is missing, damaged or a copy, or if another member shows it a
 // later vote of its own. It then signs nothing and answers nobody until recall finds that safe.
 
 // learnOwnVotes takes in the votes that others hold from this member.

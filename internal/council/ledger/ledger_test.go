@@ -113,7 +113,10 @@ func (c *council) abstains(i int) {
 	c.t.Helper()
 	m := c.members[i]
 	c.await("it runs", func() bool { return m.node() != nil })
-	if within(2*statusLife, func() bool { return m.ledger.Load().Ready() || m.node() != nil && !m.node().signer.record().Forgot }) {
+	if within(2*statusLife, func() bool {
+		e := m.node()
+		return m.ledger.Load().Ready() || e != nil && e.started.Load() && !e.signer.record().Forgot
+	}) {
 		c.t.Fatal("it takes part, though a member that it cannot hear may hold its vote")
 	}
 }

@@ -17,6 +17,8 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
+
+	"example.com/hopscotch/internal/host"
 )
 
 func fourAndSeven(t *testing.T, test func(*testing.T, *council)) {
@@ -170,18 +172,23 @@ func TestLogsAreLostUnderLoad(t *testing.T) {
 // It waits for a quorum of the others, however long, and takes no part in the blocks on which it may have voted.
 func TestAMemberThatHasForgottenSitsOut(t *testing.T) {
 	t.Parallel()
-	for _, disk := range []string{"empty", "old"} {
+	for _, disk := range []string{"empty", "a copy", "a snapshot"} {
 		t.Run(disk, func(t *testing.T) {
 			c := started(t, 7)
 			c.stop(5, 6)
-			old := map[string]string{"old": c.copyDisk(6)}[disk]
+			old := c.copyDisk(6)
 			c.start(6)
 			c.agree(6)
 			c.stop(4) // so that these blocks have its votes
 			c.advance(6, 3)
 			c.stop(6)
 			last := c.members[6].machine.Load().entries()
-			c.setDisk(6, old)
+			switch c.setDisk(6, old); disk {
+			case "empty":
+				c.setDisk(6, "")
+			case "a snapshot": // which only its votes betray
+				host.Stamp(c.file(6, "stamp"))
+			}
 			before := c.members[0].node().height.Load()
 			c.start(6)
 			c.abstains(6)

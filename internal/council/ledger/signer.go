@@ -98,6 +98,7 @@ func newSigner(c *chain) *signer {
 		return s
 	}
 	s.signed = file.signed
+	s.signed.Forgot = file.Forgot || host.Copied(c.stamp())
 	var last cmtproto.CanonicalVote
 	if file.Kind > proposing && len(file.SignBytes) > 0 && protoio.UnmarshalDelimited(file.SignBytes, &last) == nil {
 		b := ballot{step: file.step}
