@@ -29,6 +29,7 @@ type member struct {
 	polled time.Time                         // when it last did
 	polls  int                               // how often it has
 	broken bool                              // a poll has failed since
+	trip   time.Duration                     // how long it took to answer its last Report; zero if none
 }
 
 // followCouncil polls every member, and starts again whenever the roster changes.
@@ -73,6 +74,25 @@ func (p *portal) hasQuorum(now time.Time) bool {
 		}
 	}
 	return inTouch >= int(p.Network.Roster().Threshold)
+}
+
+// noteTrip tells the detector how far away a threshold of the council are, now that one member has answered.
+func (p *portal) noteTrip(id uint16, trip time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	var trips []time.Duration
+	for _, m := range p.members {
+		if m.ID == id {
+			m.trip = trip
+		}
+		if m.trip > 0 {
+			trips = append(trips, m.trip)
+		}
+	}
+	if threshold := int(p.Network.Roster().Threshold); len(trips) >= threshold {
+		slices.Sort(trips)
+		p.detector.SetCouncilTrip(trips[threshold-1])
+	}
 }
 
 // ask sends a signed request to one member, and decodes its answer.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/message/control"
@@ -47,7 +48,11 @@ func (p *portal) broadcast(ctx context.Context, q *control.Report) {
 	q.Stalled = p.stalled.Load()
 	for _, m := range p.Network.Roster().Members {
 		p.tasks.Go(func() {
-			for q, wait := q, memberRetry; p.ask(ctx, m.Peer, q, nil) != nil; wait *= 2 {
+			for q, wait := q, memberRetry; ; wait *= 2 {
+				if began := time.Now(); p.ask(ctx, m.Peer, q, nil) == nil {
+					p.noteTrip(m.ID, time.Since(began))
+					return
+				}
 				if len(q.Registrations) == 0 || wait > lastResend || !host.Sleep(ctx, wait) {
 					return
 				}

@@ -119,6 +119,9 @@ func (w *sim) between(low, high time.Duration) time.Duration {
 func newSim(seed uint64, f flaw) *sim {
 	w := &sim{Rand: rand.New(rand.NewPCG(seed, 0)), flaw: f, swamp: func() time.Duration { return 0 }}
 	w.detector = liveness.New[int](w.Rand)
+	if f == farCouncil {
+		w.detector.SetCouncilTrip(time.Hour)
+	}
 	newHost := func() *host {
 		whole := func(time.Duration, bool) bool { return false }
 		return &host{rtt: w.between(20*ms, 280*ms), dies: never, gone: never, owed: never, cut: whole}
