@@ -189,7 +189,7 @@ type Region struct {
 }
 
 // Lookup makes one verified lookup. If too few servers answer, or no relay is
-// registered, it returns a *RetryError together with any relays that did verify.
+// registered, it returns a *RetryError and no relays.
 func (c *Client) Lookup(ctx context.Context) (Region, error) {
 	l, err := c.inner.Lookup(ctx)
 	region := Region{Relays: []Relay{}}

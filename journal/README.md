@@ -303,6 +303,9 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [525](525-forgotten-votes.md) Bug 25: a member that has forgotten its votes sits out the blocks on which it may have voted.
 - [528](528-lost-logs.md) Bug 28: the signer keeps its votes, its lock and the locked block, so a lost log stalls nothing.
 - [529](529-a-damaged-database.md) Bug 29: a damaged database is fetched again or repaired, and a council of one never goes back in silence.
+- [509](509-a-lease-is-judged-last.md) Bug 9: a lookup returned entries that had expired
+- [510](510-a-refused-lookup-returns-nothing.md) Bug 10: a refused lookup returned a relay that had withdrawn
+- [538](538-a-lookup-without-a-trusted-time.md) Bug 38: a client that had rebooted, or whose clock had jumped, completed no lookup without the council
 
 ## Old words
 

@@ -89,6 +89,19 @@ func (c *Clock) Sync(samples []timebound.Sample, quorum int, slack time.Duration
 	return told.Known()
 }
 
+// Advance takes one server's word for the time, and reports whether it gave any.
+// That sets a clock which was not set. Otherwise it can only put the span forward.
+func (c *Clock) Advance(sample timebound.Sample) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := c.host.read()
+	told := timebound.Agree([]timebound.Sample{sample}, 1, 0, now.Steady)
+	if told.Known() {
+		c.estimate = c.estimate.At(now).Advanced(told)
+	}
+	return told.Known()
+}
+
 // MaxSavedClock bounds what Save returns.
 const MaxSavedClock = 128
 
@@ -122,6 +135,9 @@ func (c *Clock) Restore(saved []byte) {
 	defer c.mu.Unlock()
 	c.estimate = s.Estimate
 }
+
+// Wall returns the date according to the machine alone.
+func (c *Clock) Wall() time.Time { return c.host.Now().Round(0) }
 
 // Skew returns how far the wall clock is ahead of the network's time.
 func (c *Clock) Skew() time.Duration { return c.host.Now().Sub(c.Now()) }

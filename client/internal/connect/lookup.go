@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"example.com/hopscotch/client/internal/connect/machine"
@@ -23,11 +21,14 @@ import (
 // checkInEvery is how often, in epochs, a client tells the council that its identity is still in use.
 const checkInEvery = 28
 
+// maxDialForTime leaves most of P1's 30 s for the rest of a lookup.
+const maxDialForTime = 15 * time.Second
+
 // ErrNoIdentity is the result of a lookup by a client that has never connected.
 var ErrNoIdentity = errors.New("this client has no identity yet: connect first")
 
 // Lookup makes one verified lookup. Unless a majority of replicas answered and
-// there is a relay, it returns an error, together with the relays that did verify.
+// there is a relay, it returns an error and no relays.
 func (c *Client) Lookup(ctx context.Context) (discover.Result, error) {
 	id := c.snapshot().Identity
 	if id == nil {
@@ -41,12 +42,11 @@ func (c *Client) Lookup(ctx context.Context) (discover.Result, error) {
 func (c *Client) lookup(ctx context.Context, id *wallet.Identity, early func([]record.Relay)) (discover.Result, error) {
 	start := time.Now()
 	r, err := c.servers.Lookup(ctx, id, early)
-	clockSet := r.Unsure && c.askPortalTime(ctx, c.tunnel)
-	if r.Unsure && !clockSet && early == nil { // Otherwise the caller is already dialling these relays.
-		clockSet = c.dialForTime(ctx, r.Candidates)
-	}
-	if clockSet {
-		r, err = c.servers.Lookup(ctx, id, early)
+	if r.Unsure && ctx.Err() == nil {
+		if !c.askPortalTime(ctx, c.tunnel) && early == nil { // Otherwise the caller is already dialling these relays.
+			c.dialForTime(ctx, r.Candidates)
+		}
+		r, err = c.servers.LookupUnaided(ctx, id, early)
 	}
 	if c.cfg.OnLookup != nil {
 		c.cfg.OnLookup(id, r, err, time.Since(start))
@@ -54,8 +54,8 @@ func (c *Client) lookup(ctx context.Context, id *wallet.Identity, early func([]r
 	return r, err
 }
 
-// askPortalTime sets the clock from the portal at the end of a tunnel. One portal is
-// trusted for that, since it has proved that it belongs to an operator in the roster.
+// askPortalTime sets the clock from the portal at the end of a tunnel, which has proved that it
+// belongs to an operator in the roster. It is only one server, so it cannot put the clock back.
 func (c *Client) askPortalTime(ctx context.Context, t *tunnel.Client) bool {
 	if t.Status().State != tunnel.Up {
 		return false
@@ -64,29 +64,33 @@ func (c *Client) askPortalTime(ctx context.Context, t *tunnel.Client) bool {
 	defer cancel()
 	sent := host.Steady()
 	said, err := t.Time(ctx)
-	return err == nil && c.clock.Sync([]timebound.Sample{{Said: said, Sent: sent, Received: host.Steady()}}, 1, 0)
+	return err == nil && c.clock.Advance(timebound.Sample{Said: said, Sent: sent, Received: host.Steady()})
 }
 
 // dialForTime tries the relays found and then those known, until the portal behind one has told the time.
-func (c *Client) dialForTime(ctx context.Context, found []record.Relay) bool {
-	return slices.ContainsFunc(append(wallet.Remember(found), c.snapshot().Relays...), func(relay wallet.Relay) bool {
-		ctx, cancel := context.WithTimeout(ctx, 2*line.Patience(c.servers.Line().RTT()))
-		defer cancel()
+// They share one time limit, so that blocked relays cannot keep the lookup from going on without them.
+func (c *Client) dialForTime(ctx context.Context, found []record.Relay) {
+	ctx, cancel := context.WithTimeout(ctx, min(line.Patience(c.servers.Line().RTT()), maxDialForTime))
+	defer cancel()
+	var attempts sync.WaitGroup
+	tried := map[record.Key]bool{}
+	for _, relay := range append(wallet.Remember(found), c.snapshot().Relays...) {
+		if tried[relay.Key] {
+			continue
+		}
 		// A relay silently ignores a dial whose timestamp is wrong, and this clock is in doubt.
 		// So each of the dialer's guesses is tried, a second apart.
-		var attempts sync.WaitGroup
-		var told atomic.Bool
+		first := len(tried)
+		tried[relay.Key] = true
 		for i := range carrier.Timestamps {
 			attempts.Go(func() {
-				defer cancel()
-				if host.Sleep(ctx, time.Duration(i)*time.Second) && c.askTimeThrough(ctx, relay, i+1) {
-					told.Store(true)
+				if host.Sleep(ctx, time.Duration(first+i)*time.Second) && c.askTimeThrough(ctx, relay, i+1) {
+					cancel()
 				}
 			})
 		}
-		attempts.Wait()
-		return told.Load()
-	})
+	}
+	attempts.Wait()
 }
 
 func (c *Client) askTimeThrough(ctx context.Context, relay wallet.Relay, attempt int) bool {
@@ -151,7 +155,7 @@ func (c *Client) refresh() error {
 	}
 	err := c.servers.Prefetch(c.ctx)
 	c.tunnel.Forget(c.servers.Network().Removed)
-	c.found(id, l.Relays, l.Majority)
+	c.found(id, l.Candidates, l.Majority)
 	c.save()
 	return errors.Join(lookupErr, err)
 }

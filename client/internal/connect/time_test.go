@@ -7,7 +7,12 @@ import (
 
 	"example.com/hopscotch/client/internal/discover"
 	"example.com/hopscotch/client/internal/wallet"
+	"example.com/hopscotch/internal/limit/admission"
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record/recordtest"
+	"example.com/hopscotch/internal/proto/timebound"
+	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/tunnel/tunnelserver"
 )
 
 // edit changes a saved wallet.
@@ -62,6 +67,79 @@ func TestAnEclipsedPhoneThatIsBehindGetsNoExpiredEntry(t *testing.T) {
 		if retry, ok := errors.AsType[*discover.RetryError](l.Err); !ok || retry.After <= 0 || len(l.Relays) > 0 {
 			t.Errorf("with %s down: got %+v", down, l)
 		}
+	}
+}
+
+// eclipse has every replica, and the gateways if they lie too, turn the time back to when an expired lease was live.
+func (w *world) eclipse(behind time.Duration, gatewaysLie bool) {
+	w.records[1] = [][]byte{w.relays[1][0].Register(time.Now().Add(behind + 5*time.Minute))}
+	w.replica = func(reply message.Reply) message.Reply {
+		reply.Time = time.Now().Add(behind)
+		return reply
+	}
+	w.gateway = func(_ int, b []byte) []byte {
+		var reply message.Reply
+		if wire.Unmarshal(b, &reply); gatewaysLie {
+			reply.Time = time.Now().Add(behind)
+		}
+		return wire.Marshal(&reply)
+	}
+	w.silenceCouncil()
+}
+
+func TestOnePortalCannotPutTheTimeBack(t *testing.T) {
+	t.Parallel()
+	const behind = -20 * time.Minute
+	w := newWorld(t)
+	d := w.knowingTheTime(0)
+	liar, _ := tunnelserver.New(tunnelserver.Config{
+		Admit: new(admission.Gate).AdmitOwner, Key: recordtest.Seed("%s", "operator").Signer().Private(), Dial: dialOrEcho,
+		Time: func() timebound.Span { return timebound.Exactly(time.Now().Add(behind)) },
+	})
+	t.Cleanup(liar.Close)
+	w.portal.Store(liar)
+	w.with(func() { w.eclipse(behind, true) })
+	if l := w.lookup(w.open(d, 0)); l.Err == nil || len(l.Relays) > 0 {
+		t.Errorf("got %+v", l)
+	}
+}
+
+// Without the council or a portal, it takes the machine, the replicas and the gateway together to put the time back.
+func TestAnUnaidedLookupBelievesNoTwoOfItsThreeClocks(t *testing.T) {
+	t.Parallel()
+	const behind = -20 * time.Minute
+	for name, test := range map[string]struct {
+		disk        func(*world) *disk
+		gatewaysLie bool
+	}{
+		"the machine was paused, and its wall clock then stepped": {disk: func(w *world) *disk { return w.knowingTheTime(-behind) }},
+		"the machine has restarted, with the right date":          {disk: (*world).restarted, gatewaysLie: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t)
+			d := test.disk(w)
+			w.with(func() {
+				w.eclipse(behind, test.gatewaysLie)
+				w.relays[1][0].stop()
+			})
+			if l := w.lookup(w.open(d, 0)); l.Err == nil || len(l.Relays) > 0 {
+				t.Errorf("got %+v", l)
+			}
+		})
+	}
+}
+
+func TestARestartedMachineCompletesALookupUnaided(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	d := w.restarted()
+	w.with(func() {
+		w.blocked[w.relays[1][0].Contact.Addr.String()] = true
+		w.silenceCouncil()
+	})
+	if l := w.lookup(w.open(d, 0)); l.Err != nil || len(l.Relays) != 1 {
+		t.Errorf("got %+v", l)
 	}
 }
 

@@ -3,7 +3,6 @@ package discover
 import (
 	"context"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -28,11 +27,11 @@ var lookupTimings = [maxRounds]timing{
 // maxEpochTries bounds how often one lookup starts again, as it learns more about the time.
 const maxEpochTries = 4
 
-// A Result is the outcome of a lookup. Its relays have verified even if it failed.
+// A Result is the outcome of a lookup.
 type Result struct {
 	Shard  *keyspace.Shard // nil if it got no further than asking for that
-	Relays []record.Relay  // certainly unexpired, the newest first
-	// Candidates are the Relays, and those that may have expired, for all the clock can tell. The latter
+	Relays []record.Relay  // certainly unexpired, the newest first; none without a Majority
+	// Candidates are the Relays, and those that may have expired or been withdrawn. The latter
 	// may be dialled, but a lookup never returns them (P2 in docs/promises.md).
 	Candidates []record.Relay
 	Majority   bool // Relays has every registration that was saved
@@ -43,23 +42,37 @@ type Result struct {
 // An epochLookup is a lookup in one epoch.
 type epochLookup struct {
 	Result
-	id    *wallet.Identity
-	tally *lookup.Tally // nil without a Shard
-	state lookup.Result
-	err   error // why the replicas could not be asked
+	id      *wallet.Identity
+	tally   *lookup.Tally // nil without a Shard
+	state   lookup.Result
+	unaided bool  // nobody who is trusted with the time could settle it
+	err     error // why the replicas could not be asked
 }
 
 // Lookup finds the relays of an identity's home. Unless a majority of replicas
 // answered and there are some, it also returns an error.
 // Early, if not nil, is given the candidates as they verify.
 func (c *Client) Lookup(ctx context.Context, id *wallet.Identity, early func([]record.Relay)) (Result, error) {
+	return c.lookup(ctx, id, early, false)
+}
+
+// LookupUnaided is for when a Lookup was Unsure, and the portals have been tried too. It does not ask the
+// council the time again. If the clock still leaves it in doubt, it goes by [lookup.Tally.Corroborated].
+func (c *Client) LookupUnaided(ctx context.Context, id *wallet.Identity, early func([]record.Relay)) (Result, error) {
+	return c.lookup(ctx, id, early, true)
+}
+
+func (c *Client) lookup(ctx context.Context, id *wallet.Identity, early func([]record.Relay), unaided bool) (Result, error) {
 	// The council is asked the time at most once, and only if it is needed.
-	councilSetsClock := sync.OnceValue(func() bool { return c.askTime(ctx) })
+	councilSetsClock := sync.OnceValue(func() bool { return !unaided && c.askTime(ctx) })
 	var l *epochLookup
 	epoch := c.Epoch()
 	for range maxEpochTries {
-		l = c.lookupIn(ctx, epoch, id, early)
+		l = c.lookupIn(ctx, epoch, id, early, unaided)
 		next, reported := c.epochToAsk(), c.reportedEpoch()
+		if unaided { // The span may be too wide to name an epoch.
+			next = reported
+		}
 		// If the shard could not be had, the client's clock may be in the wrong epoch.
 		unsure := l.Unsure || (l.Shard == nil && reported != epoch)
 		stoppedEarly := false
@@ -83,6 +96,10 @@ func (c *Client) Lookup(ctx context.Context, id *wallet.Identity, early func([]r
 	}
 	l.Unsure = l.Unsure && !councilSetsClock()
 
+	// Leases are judged last: nothing that can wait comes between this and returning them.
+	if l.Majority {
+		l.evaluate(c)
+	}
 	switch {
 	case l.Majority && len(l.Relays) > 0:
 		return l.Result, nil
@@ -93,6 +110,9 @@ func (c *Client) Lookup(ctx context.Context, id *wallet.Identity, early func([]r
 	case l.err != nil:
 		return l.Result, l.err
 	case l.Unsure:
+		if unaided {
+			c.gateways.demoteFirst() // It may be this gateway that disputes the time.
+		}
 		return l.Result, &RetryError{l.state.RetryAfter, NoTime}
 	}
 	c.updateRosters(ctx)     // a record that did not verify may be signed under a newer roster
@@ -110,8 +130,8 @@ func (c *Client) reportedEpoch() uint32 {
 	return c.network.Params().EpochAt(c.gateways.reportedTime(c.clock.Now()))
 }
 
-func (c *Client) lookupIn(ctx context.Context, epoch uint32, id *wallet.Identity, early func([]record.Relay)) *epochLookup {
-	l := &epochLookup{id: id}
+func (c *Client) lookupIn(ctx context.Context, epoch uint32, id *wallet.Identity, early func([]record.Relay), unaided bool) *epochLookup {
+	l := &epochLookup{id: id, unaided: unaided}
 	if l.Shard, l.err = c.Shard(ctx, epoch, id.Home.Secret); l.err != nil {
 		l.Unsure = !c.clock.IsSet()
 		return l
@@ -119,7 +139,7 @@ func (c *Client) lookupIn(ctx context.Context, epoch uint32, id *wallet.Identity
 	replicas := l.Shard.Replicas()
 	request := &message.Lookup{Epoch: epoch, RegionSecret: l.Shard.Epoch().RegionSecret(id.Home.Secret)}
 	l.tally = lookup.New(c.network, l.Shard, request.RegionSecret, rand.Perm(len(replicas)))
-	for number := 0; number < maxRounds && !l.state.Done() && l.err == nil; number++ {
+	for number := 0; number < maxRounds && !l.done() && l.err == nil; number++ {
 		asks, want := l.tally.Next()
 		if len(asks) == 0 {
 			break
@@ -145,15 +165,33 @@ func (c *Client) lookupIn(ctx context.Context, epoch uint32, id *wallet.Identity
 	return l
 }
 
+// done reports whether to ask no more replicas. An unaided lookup needs a majority even to learn the time.
+func (l *epochLookup) done() bool {
+	return l.state.Done() && !(l.unaided && l.state.ReplicaTime.IsZero())
+}
+
 // evaluate updates the Result from the replies so far, and the present state of the clock.
 func (l *epochLookup) evaluate(c *Client) {
 	if l.tally == nil {
 		return
 	}
-	l.state = l.tally.Result(host.Steady(), c.clock.Span())
+	now, span := host.Steady(), c.clock.Span()
+	l.state = l.tally.Result(now, span)
+	if l.unaided && l.state.Unsure {
+		if !span.Known() {
+			span = timebound.Exactly(c.clock.Wall())
+		}
+		gateway := timebound.Exactly(c.gateways.reportedTime(time.Time{}))
+		if span = l.tally.Corroborated(now, span, gateway); span.Known() {
+			l.state = l.tally.Result(now, span)
+		}
+	}
 	l.Majority, l.Unsure = l.state.Majority, l.state.Unsure
 	l.Candidates = unseal(l.id, l.state.Candidates)
-	l.Relays = slices.DeleteFunc(slices.Clone(l.Candidates), func(r record.Relay) bool { return !slices.Contains(l.state.Entries, r.Entry) })
+	l.Relays = nil
+	if l.Majority { // Fewer replicas may all have missed a withdrawal.
+		l.Relays = l.Candidates
+	}
 }
 
 // unseal decrypts the contacts in an identity's entries. It skips any that its relay sealed wrongly.

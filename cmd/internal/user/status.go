@@ -92,7 +92,7 @@ Keep the addresses to yourself: a censor who learns one can block it.`,
 			}
 			defer c.Close()
 			region, err := c.Lookup(ctx)
-			if _, retry := errors.AsType[*client.RetryError](err); err == nil || retry && len(region.Relays) > 0 {
+			if err == nil {
 				printRegion(region, *asJSON)
 			}
 			return err

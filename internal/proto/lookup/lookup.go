@@ -4,7 +4,8 @@
 //
 // It trusts no single replica. Each registration is verified by its signatures, and it
 // takes a majority to show that there are no others, or to set a retry hint, and one more
-// to show that there are none at all. Replicas are never trusted with the time, which the caller must supply.
+// to show that there are none at all. The caller supplies the time. A majority of replicas
+// can put a lease in doubt, but not prolong it.
 package lookup
 
 import (
@@ -130,7 +131,7 @@ func (r Result) Done() bool { return r.settled }
 // time is within span.
 func (t *Tally) Result(now time.Time, span timebound.Span) Result {
 	params, epoch, majority := t.network.Params(), t.shard.Epoch().Number(), t.shard.Majority()
-	var heard []timebound.Sample
+	heard := t.times()
 	var hints []time.Duration
 	counted := 0
 	for _, r := range t.replicas {
@@ -140,7 +141,6 @@ func (t *Tally) Result(now time.Time, span timebound.Span) Result {
 		if r.sample == nil {
 			continue
 		}
-		heard = append(heard, *r.sample)
 		// A replica whose clock is wrong may have dropped live records.
 		onTime := !span.Known() || r.sample.At(now).Meets(span, params.Slack())
 		if onTime && r.counts {
@@ -149,7 +149,12 @@ func (t *Tally) Result(now time.Time, span timebound.Span) Result {
 	}
 
 	result := Result{RetryAfter: min(Hint(hints, majority), MaxHint)}
-	result.Entries, result.Candidates = t.results.live(span)
+	// The span may be behind, after a pause that the machine did not notice. So a lease
+	// must still be running by a majority of the replicas' clocks too.
+	widened := span.Reaching(timebound.Latest(heard, majority, now))
+	result.Entries, result.Candidates = t.results.live(widened)
+	liveBySpan, _ := t.results.live(span)
+	outrun := len(result.Entries) < len(liveBySpan)
 	current := span.Past(params.Start(epoch).Add(-params.Slack())) && span.Before(params.End(epoch).Add(-Margin))
 	result.Stale = span.Known() && !current
 	reported := timebound.Agree(heard, majority, params.Slack(), now)
@@ -161,13 +166,38 @@ func (t *Tally) Result(now time.Time, span timebound.Span) Result {
 	result.Majority = judged && counted >= majority && (len(result.Entries) > 0 || counted >= t.ample())
 	contradicted := reported.Known() && !reported.Meets(span, params.Slack())
 	vague := !span.Known() || span.Latest.Sub(span.Earliest) > params.Slack()
-	result.Unsure = !result.Majority && (contradicted || (vague && !judged))
+	result.Unsure = !result.Majority && (contradicted || outrun || (vague && !judged))
 
 	elsewhere := reported.Known() && !params.Current(epoch, reported.Earliest)
 	wrongEpoch := result.Stale || (elsewhere && !span.Known())
-	found := counted >= t.ample() && len(result.Candidates) > 0
+	found := counted >= t.ample() && len(result.Candidates) > 0 && !outrun // those yet to answer may outvote a fast clock
 	result.settled = wrongEpoch || found
 	return result
+}
+
+// times returns what the replicas that have replied said of the time.
+func (t *Tally) times() (heard []timebound.Sample) {
+	for _, r := range t.replicas {
+		if r.sample != nil {
+			heard = append(heard, *r.sample)
+		}
+	}
+	return heard
+}
+
+// Corroborated returns a span for a caller whose own leaves the Result Unsure, and who can reach
+// nobody who is trusted with the time. It is the time of a majority of the replicas, if the machine's
+// clocks allow that and the gateway does not dispute it, and it ends no earlier than any of the three
+// says. Otherwise it is the zero Span. So all three must be behind for it to be.
+//
+// Own is the caller's span or, if it has none, its wall clock. Gateway is zero if that has no time.
+func (t *Tally) Corroborated(now time.Time, own, gateway timebound.Span) timebound.Span {
+	slack := t.network.Params().Slack()
+	reported := timebound.Agree(t.times(), t.shard.Majority(), slack, now)
+	if !reported.Known() || !reported.Meets(own, slack) || gateway.Known() && !reported.Meets(gateway, slack) {
+		return timebound.Span{}
+	}
+	return reported.Reaching(own.Earliest).Reaching(gateway.Latest)
 }
 
 // Hint returns the longest wait that at least quorum of the hints ask for.

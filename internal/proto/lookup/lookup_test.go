@@ -79,6 +79,7 @@ func TestLookup(t *testing.T) {
 	relay := council.Seat(1, 1, regionSecret.Region(), 0, 1)
 	expired := relay.Register(now.Add(-time.Minute))
 	justExpired := relay.Register(now.Add(-time.Second))
+	ending := relay.Register(now.Add(time.Second))
 	older := relay.Register(now.Add(time.Minute))
 	live := relay.Register(now.Add(2 * time.Minute))
 	withdrawn := relay.Withdraw(params.End(1))
@@ -121,7 +122,10 @@ func TestLookup(t *testing.T) {
 		{name: "forgers do not count", replicas: of(3, good, holding(0, altered), holding(0, elsewhere), holding(0, nextEpoch)), want: [][]byte{live}},
 		{name: "all turn back the clock", replicas: of(7, holding(-time.Hour, expired))},
 		{name: "all turn it back a little", replicas: of(7, holding(-params.Slack()/2, justExpired)), majority: true},
-		{name: "all say that the epoch is over", replicas: of(7, holding(params.Epoch, live)), want: [][]byte{live}},
+		{name: "all say that the epoch is over", replicas: of(7, holding(params.Epoch, live))},
+		{name: "three put it a little forward", replicas: of(4, holding(0, ending), of(3, holding(params.Slack()/2, ending))[:3]...), want: [][]byte{ending}, majority: true},
+		{name: "four put it a little forward", replicas: of(3, holding(0, ending), of(4, holding(params.Slack()/2, ending))[:4]...)},
+		{name: "one puts it a little back, and three are down", replicas: of(3, holding(params.Slack()/2, ending), holding(0, ending))},
 		{name: "three ask for an hour", replicas: of(3, refusing(time.Hour), refusing(2*time.Second)), hint: 2 * time.Second},
 		{name: "all ask for an hour", replicas: of(7, refusing(time.Hour)), hint: lookup.MaxHint},
 		{name: "one asks for an hour", replicas: of(1, refusing(time.Hour)), hint: lookup.DefaultHint},

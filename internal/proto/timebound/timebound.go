@@ -3,7 +3,7 @@
 // local clock cannot make an expired one look valid. It has no network, disk or clock.
 //
 // It trusts the machine to measure elapsed time, but not to know the date. The caller
-// chooses which servers to believe, and never chooses nodes or gateways.
+// chooses which servers to believe, and never lets nodes or gateways set its clock.
 package timebound
 
 import (
@@ -38,6 +38,14 @@ func (s Span) Meets(o Span, slack time.Duration) bool {
 
 // Clamp returns the time in s that is nearest to t.
 func (s Span) Clamp(t time.Time) time.Time { return earlier(later(t, s.Earliest), s.Latest) }
+
+// Reaching returns s, prolonged if need be so that it ends no earlier than t. The zero Span stays unknown.
+func (s Span) Reaching(t time.Time) Span {
+	if s.Known() {
+		s.Latest = later(s.Latest, t)
+	}
+	return s
+}
 
 func (s *Span) Code(c *wire.Codec) {
 	c.Time(&s.Earliest)
@@ -81,6 +89,22 @@ func Agree(samples []Sample, quorum int, slack time.Duration, now time.Time) Spa
 	latest := group[quorum-1].Latest
 	// Honest clocks differ a little, so the ends may cross.
 	return Span{earlier(earliest, latest), later(earliest, latest)}
+}
+
+// Latest returns the earliest time that a quorum of samples say has not passed, whether or not
+// they agree. So fewer than quorum cannot put it back. It is zero if there are too few.
+func Latest(samples []Sample, quorum int, now time.Time) time.Time {
+	var ends []time.Time
+	for _, w := range samples {
+		if w.Said.Known() {
+			ends = append(ends, w.At(now).Latest)
+		}
+	}
+	if len(ends) < quorum {
+		return time.Time{}
+	}
+	slices.SortFunc(ends, time.Time.Compare)
+	return ends[quorum-1]
 }
 
 // largestAgreeing returns the most spans that all meet one another. Spans do so if
@@ -131,6 +155,11 @@ func (e Estimate) At(now Reading) Estimate {
 // bounds are discarded even if they were tighter, so that a machine that has
 // mismeasured elapsed time is corrected.
 func (e Estimate) Told(span Span) Estimate { return Estimate{e.Reading, span.Clamp(e.Guess), span} }
+
+// Advanced is Told for the word of a single server, which may put neither bound back.
+func (e Estimate) Advanced(span Span) Estimate {
+	return e.Told(Span{later(span.Earliest, e.Span.Earliest), later(span.Latest, e.Span.Latest)})
+}
 
 func earlier(a, b time.Time) time.Time {
 	if a.Before(b) {

@@ -56,7 +56,10 @@ func (j *judge) flaw(e *history.Lookup, f history.Found) string {
 	if v.err != nil {
 		return v.err.Error()
 	}
-	g := v.value
+	g, returned := v.value, e.End
+	if e.Council { // Its relays are only dialled, and Start is when they were judged.
+		returned = e.Start
+	}
 	switch {
 	case d == nil:
 		return "was judged by a directory that " + j.headers[e.Header].err.Error()
@@ -66,7 +69,7 @@ func (j *judge) flaw(e *history.Lookup, f history.Found) string {
 		return "is for another region or epoch"
 	case g.withdrawn:
 		return "is a withdrawal"
-	case g.expires.Add(j.net.slack()).Before(e.Start):
+	case g.expires.Before(returned):
 		return "had expired"
 	case j.net.start(g.epoch).After(e.End.Add(j.net.slack())):
 		return "is for an epoch that had not begun"

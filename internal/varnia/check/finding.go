@@ -53,6 +53,8 @@ func (j *judge) checkFinding() {
 			for _, w := range j.owed(e, p) {
 				missed = !j.checkFound(e, w, nodes) || missed
 			}
+		}
+		if e.Complete || len(e.Found) > 0 {
 			j.checkWithdrawn(e, p, nodes)
 		}
 		if e.Client.Role != history.Sybil {

@@ -1,0 +1,23 @@
+# 509: A lookup returned entries that had expired
+
+**How it showed.** A lookup returned a relay whose lease had ended: up to a slack before, if the client's span was a little behind; as long before as a
+pause of its machine, if one replica replayed the record; while a gateway stalled it; or after one portal had put its clock back.
+
+**Cause.** Leases were judged by the client's span alone, though every reply carries a time. They were judged before the lookup's last requests. A portal's word replaced the span.
+
+**Fix.**
+- An entry is returned only if its lease is still running by the span and by a majority of the replicas' clocks (`timebound.Latest`). Three liars cannot put that time back, nor forward
+  once the other four have answered. If only the replicas put a lease in doubt, the client asks the rest of them, and then the council.
+- Only a complete lookup returns relays ([510](510-a-refused-lookup-returns-nothing.md)), and it judges them as its last step.
+- A portal can put neither end of a span back (`Clock.Advance`).
+
+Replicas still serve a record for a slack after its end. If they stopped at the end, a fast one would say "none" of a live lease.
+
+**Tests.** Five `TestBug` tests with `ExpiredEntry` or `EntryThatExpired` in their names, `TestOnePortalCannotPutTheTimeBack`, and three more cases of `TestLookup`. One old case of that,
+"all say that the epoch is over", wanted an entry that had expired by every replica's clock, and now wants none. Varnia's checker allows no slack, and goes by the lookup's end. Outsider's allows none either.
+
+**Cost.** No bytes. A lookup in the last round trip of a lease may be refused, and then asks the council the time. Only the council can now narrow a span from above, so one grows
+by 9 s a day until that is next asked, which is at least weekly.
+
+**What remains.** A machine that was paused and did not notice, in a region with four hostile replicas, sees exactly what it would have seen before the pause. Only a fresh word from the council in every
+lookup could tell the two apart, and P1 must hold without the council.

@@ -1,0 +1,11 @@
+# 510: A refused lookup returned a relay that had withdrawn
+
+**How it showed.** A client reached only the three replicas that had missed a saved withdrawal. `hopscotch lookup` printed the relay, beside its error.
+
+**Cause.** A refused lookup returned whatever had verified. A signature shows that a record was once true; only a majority shows that nothing has replaced it.
+
+**Fix.** `Result.Relays` is empty unless the lookup is complete. The client still dials what it finds, as `Candidates`.
+
+**Tests.** `TestBugARefusedLookupReturnsAWithdrawnRelay`, and `TestBugAnIncompleteLookupReturnsAWithdrawnRelay` on real processes. Varnia's checker now tests withdrawals in every lookup that returns a relay.
+
+**Cost.** `Client.Lookup` returns no relays with a `RetryError`, and `hopscotch lookup` prints none when it fails. Connecting is no slower.
