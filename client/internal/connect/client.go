@@ -151,6 +151,23 @@ func (c *Client) Close() error {
 	return nil
 }
 
+// enter makes a caller's work part of the Client's: Close ends the context returned, and waits for leave.
+func (c *Client) enter(ctx context.Context) (_ context.Context, leave func(), _ error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.ctx.Err() != nil {
+		return nil, nil, ErrClosed
+	}
+	c.wg.Add(1)
+	ctx, cancel := context.WithCancel(ctx)
+	stop := context.AfterFunc(c.ctx, cancel)
+	return ctx, func() {
+		stop()
+		cancel()
+		c.wg.Done()
+	}, nil
+}
+
 // Connect returns once the tunnel is up. From its first call until Close the
 // Client keeps trying, even if ctx ends.
 func (c *Client) Connect(ctx context.Context) error {

@@ -34,7 +34,16 @@ func (c *Client) Lookup(ctx context.Context) (discover.Result, error) {
 	if id == nil {
 		return discover.Result{}, ErrNoIdentity
 	}
-	return c.lookup(ctx, id, nil)
+	ctx, leave, err := c.enter(ctx)
+	if err != nil {
+		return discover.Result{}, err
+	}
+	defer leave()
+	r, err := c.lookup(ctx, id, nil)
+	if err != nil && c.ctx.Err() != nil {
+		err = ErrClosed
+	}
+	return r, err
 }
 
 // lookup calls early, if that is not nil, with the relays worth dialling as soon as

@@ -40,6 +40,7 @@ type Gateways struct {
 
 	mu     sync.Mutex
 	routes []*route // the preferred first
+	closed bool
 }
 
 // A report is the time and the newest roster's version, according to the last gateway
@@ -95,10 +96,20 @@ func (g *Gateways) setRoutes(listed []record.Gateway) {
 // Close ends every connection and every request.
 func (g *Gateways) Close() {
 	g.mu.Lock()
-	g.list = func() []record.Gateway { return nil }
+	g.list, g.closed = func() []record.Gateway { return nil }, true
 	g.setRoutes(nil)
 	g.mu.Unlock()
 	g.workers.Wait()
+}
+
+// start runs work in a goroutine that Close waits for. If Close has begun it reports false instead.
+func (g *Gateways) start(work func()) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !g.closed {
+		g.workers.Go(work)
+	}
+	return !g.closed
 }
 
 // paths lists the ways to try for one request: the guards through the tunnel, and then

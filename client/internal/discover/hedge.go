@@ -83,10 +83,13 @@ func (g *Gateways) hedge(ctx context.Context, body []byte, t timing, accept func
 	for ctx.Err() == nil {
 		a, wait := h.step(time.Now(), g.line.Read())
 		if a != nil {
-			g.workers.Go(func() {
+			started := g.start(func() {
 				a.err = a.run(ctx, body, t.most)
 				ended <- a
 			})
+			if !started {
+				return g.giveUp(h)
+			}
 			continue
 		}
 		if wait <= 0 {

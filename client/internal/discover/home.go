@@ -52,11 +52,9 @@ func (c *Client) RequestHome(ctx context.Context, req HomeRequest) (Answer, erro
 	wantsRelays := req.Offer != nil || req.Complaint != nil
 	// Relays are verified against the epoch's header, so that is fetched at the same time.
 	guessedEpoch, headerFetched := c.Epoch(), make(chan struct{})
-	c.gateways.workers.Go(func() {
+	fetching := wantsRelays && c.gateways.start(func() {
 		defer close(headerFetched)
-		if wantsRelays {
-			c.Header(ctx, guessedEpoch)
-		}
+		c.Header(ctx, guessedEpoch)
 	})
 
 	t := c.newHomeTally(req)
@@ -75,7 +73,7 @@ func (c *Client) RequestHome(ctx context.Context, req HomeRequest) (Answer, erro
 	if len(answer.Records) == 0 {
 		return answer, err
 	}
-	if c.Epoch() == guessedEpoch { // The council's replies may have corrected the clock.
+	if fetching && c.Epoch() == guessedEpoch { // The council's replies may have corrected the clock.
 		<-headerFetched
 	}
 	if answer.Epoch, _ = c.Header(ctx, c.Epoch()); answer.Epoch != nil {
