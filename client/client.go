@@ -165,6 +165,7 @@ func (c *Client) SetOnBattery(on bool) { c.inner.SetOnBattery(on) }
 // Invite gives away a spare voucher, as a link with the network's newest gateways. The first
 // Client to be given that link connects without a puzzle, and its relay is unknown to all others
 // who have seen the link. If there is no spare, Invite connects and waits for a puzzle.
+// A spare from an earlier run is given only once the council has confirmed that it is unspent.
 //
 // Effort is the least that the voucher is to be worth, in ordinary puzzles. Use 1, or
 // while a flood of puzzles keeps newcomers waiting 16, 64 or 256.
@@ -174,6 +175,15 @@ func (c *Client) Invite(ctx context.Context, effort int) (link string, err error
 		return "", err
 	}
 	return invitation.String(), nil
+}
+
+// LastInvitation returns the link that Invite last returned, or "" if that was over a day
+// ago. It is for when a crash has kept the link from the user, and gives nothing more away.
+func (c *Client) LastInvitation() (link string) {
+	if invitation := c.inner.LastInvitation(); invitation != nil {
+		return invitation.String()
+	}
+	return ""
 }
 
 // A Relay is a verified registration.

@@ -305,6 +305,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [529](529-a-damaged-database.md) Bug 29: a damaged database is fetched again or repaired, and a council of one never goes back in silence.
 - [509](509-a-lease-is-judged-last.md) Bug 9: a lookup returned entries that had expired
 - [510](510-a-refused-lookup-returns-nothing.md) Bug 10: a refused lookup returned a relay that had withdrawn
+- [515](515-an-invitation-is-unspent-and-its-key-saved.md) Bug 15: invitations were spent for keys that were never saved, or carried spent vouchers
 - [518](518-close-during-a-lookup.md) Bug 18: `Close` during `Lookup` panicked
 - [538](538-a-lookup-without-a-trusted-time.md) Bug 38: a client that had rebooted, or whose clock had jumped, completed no lookup without the council
 

@@ -145,6 +145,10 @@ func (c *Client) Invite(effort int) (string, error) {
 	return c.inner.Invite(context.Background(), effort)
 }
 
+// LastInvitation returns the link that Invite last returned, or "" if that was over a day ago.
+// Use it if the app may have been killed before it showed that.
+func (c *Client) LastInvitation() string { return c.inner.LastInvitation() }
+
 // NetworkChanged should be called when the phone comes online or changes networks.
 // The Client then reconnects at once, and open connections continue.
 func (c *Client) NetworkChanged() { c.inner.NetworkChanged() }

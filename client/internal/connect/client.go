@@ -71,7 +71,7 @@ type Client struct {
 	wg     sync.WaitGroup
 
 	saving, notifying sync.Mutex    // keep saves, and calls of OnStatus, in order
-	inviting          sync.Mutex    // held by the call of Invite that is being served
+	inviting          chan struct{} // filled by the call of Invite that is being served
 	changed           host.Notifier // after each update
 
 	mu        sync.Mutex
@@ -80,10 +80,14 @@ type Client struct {
 	started   bool
 	onBattery bool
 	driver
-	needsMoreEffort  bool         // the council has no home for vouchers of the effort that the client has
-	invitationEffort int          // of the voucher that Invite is waiting for, or 0
-	view             machine.View // as of the machine's last step
-	puzzleStatus     Status       // of the puzzle being solved, if any
+	needsMoreEffort  bool                 // the council has no home for vouchers of the effort that the client has
+	invitationEffort int                  // of the voucher that Invite is waiting for, or 0
+	unspent          map[record.Seed]bool // spares that no earlier run can have spent, by their seeds
+	drawn            record.Seed          // of the last puzzle that this run began
+	offerSaved       record.Seed          // of the last spare whose mark as Offered was saved
+	unsaved          *wallet.Spare        // an invitation's, which may not be redeemed until its seed is on the disk
+	view             machine.View         // as of the machine's last step
+	puzzleStatus     Status               // of the puzzle being solved, if any
 	status           Status
 }
 
@@ -105,6 +109,7 @@ func New(cfg Config) (*Client, error) {
 	cfg.PuzzleCap = cmp.Or(cfg.PuzzleCap, ladder.DailyCap)
 	cfg.DormantAfter = cmp.Or(cfg.DormantAfter, 30*time.Second)
 	c := &Client{cfg: cfg, clock: cfg.Host.NewClock(), tunnel: tunnel.NewClient(), wallet: w, view: machine.View{Phase: machine.Idle}}
+	c.inviting, c.unspent = make(chan struct{}, 1), map[record.Seed]bool{}
 	c.clock.Restore(w.Clock)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	if network != nil {
@@ -261,16 +266,24 @@ func (c *Client) snapshot() wallet.Wallet {
 	return *c.wallet
 }
 
-// save writes the wallet out. If the disk fails the client carries on, and its Status
-// says so. Nothing is lost: the voucher in the old wallet still redeems to the same home.
-func (c *Client) save() {
+// save writes the wallet out, and is saveOrFail for those who carry on if the disk fails.
+// That loses nothing: the voucher in the old wallet still redeems to the same home.
+func (c *Client) save() { c.saveOrFail() }
+
+// saveOrFail returns nil once the wallet, as it was at the call, is durable. After an
+// error the disk may hold it or an older one, and the Status says what went wrong.
+func (c *Client) saveOrFail() error {
 	c.saving.Lock()
 	defer c.saving.Unlock()
 	w := c.snapshot()
 	w.Rosters, w.Gateways, w.Clock = c.servers.Network().Rosters(0), c.servers.Guards(), c.clock.Save()
-	problem := ""
-	if err := c.cfg.Store.Save(w.Encode()); err != nil {
+	if c.clock.Span().Past(w.GaveUntil) {
+		w.Gave = nil
+	}
+	problem, err := "", c.cfg.Store.Save(w.Encode())
+	if err != nil {
 		problem = err.Error()
 	}
 	c.update(func() { c.status.SaveError = problem })
+	return err
 }

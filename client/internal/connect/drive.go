@@ -27,7 +27,6 @@ type driver struct {
 	alarm   *time.Timer // fires at the machine's next deadline
 	running map[machine.ID]context.CancelFunc
 	dialled *tunnel.Conn // the new connection, during the step that may Use it
-	offered record.Seed  // of the last voucher that was offered to the council, which may have spent it
 }
 
 // run is the goroutine that wakes the machine, until the Client is closed.
@@ -35,9 +34,7 @@ func (c *Client) run() {
 	if !c.bootstrap() {
 		return
 	}
-	if c.cfg.Invitation != nil {
-		c.acceptInvitation(c.cfg.Invitation)
-	}
+	accepted := c.cfg.Invitation == nil || c.acceptInvitation(c.cfg.Invitation)
 	c.update(func() {
 		if c.cfg.Link != nil {
 			c.wallet.UsePrivate(c.cfg.Private)
@@ -47,6 +44,9 @@ func (c *Client) run() {
 			alarm:   time.NewTimer(0), running: map[machine.ID]context.CancelFunc{},
 		}
 	})
+	if !accepted {
+		c.wg.Go(c.keepAccepting)
+	}
 	c.wg.Go(c.solvePuzzles)
 	c.wg.Go(c.keepFresh)
 	c.wg.Go(c.sleepWhenIdle)
@@ -139,12 +139,13 @@ func (c *Client) do(action machine.Action, spare *wallet.Spare) {
 	case machine.Complain:
 		req := discover.HomeRequest{Identity: id, Complaint: &message.Complaint{Time: a.FailedAt, Tried: a.Tried, Hasty: a.Hasty}}
 		if a.Offer && spare.Given == nil { // An invitation cannot be offered with a complaint. A Move spends it.
-			req.Offer, req.Avoid, c.offered = spare, c.avoid(a.Avoid), spare.Seed
+			req.Offer, req.Avoid = spare, c.avoid(a.Avoid)
+			c.wallet.MarkOffered(spare.Seed)
 		}
 		c.start(a.ID, func(ctx context.Context) { c.complain(ctx, a.ID, req) })
 	case machine.Move:
 		req := discover.HomeRequest{Identity: id, Offer: spare, Avoid: c.avoid(a.Avoid)}
-		c.offered = spare.Seed
+		c.wallet.MarkOffered(spare.Seed)
 		c.start(a.ID, func(ctx context.Context) { c.move(ctx, a.ID, req) })
 	case machine.Cancel:
 		if cancel, ok := c.running[a.ID]; ok {

@@ -4,8 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
 
+	"example.com/hopscotch/client/internal/connect/machine"
+	"example.com/hopscotch/client/internal/discover"
 	"example.com/hopscotch/client/internal/wallet"
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/ladder"
 	"example.com/hopscotch/internal/proto/record"
 )
@@ -18,75 +24,211 @@ const (
 	InvitationInvalid InvitationFault = "invalid" // it has expired, or the council never signed it
 )
 
+const (
+	// maxSpentCheck is how long Invite keeps asking the council whether a voucher has been spent.
+	maxSpentCheck = 30 * time.Second
+	// keepGiven is how long the last invitation can be shown again. Whoever takes the device meanwhile has it too.
+	keepGiven = 24 * time.Hour
+	// maxOfferSave is how long a disk that hangs may hold up a move.
+	maxOfferSave = 2 * time.Second
+)
+
 // Invite takes a voucher of at least some effort out of the wallet, and returns it as an
 // invitation. If there is none, the client connects and solves a puzzle first.
+// If it returns an error, the voucher is still the client's.
 func (c *Client) Invite(ctx context.Context, effort int) (record.Invitation, error) {
 	if effort = max(effort, 1); effort != ladder.Effort(ladder.Rung(effort)) {
 		return record.Invitation{}, errors.New("the effort must be 1, 16, 64 or 256: any other buys no more than the one below it")
 	}
-	c.inviting.Lock()
-	defer c.inviting.Unlock()
-	defer c.update(func() { c.invitationEffort = 0 })
-	c.update(func() { c.invitationEffort = effort })
-	var spare *wallet.Spare
-	var hopeless error
-	err := c.await(ctx, func() bool {
-		switch spare = c.spareToGive(effort); {
-		case spare != nil:
-			c.dropSpare(*spare)
-		case c.status.TooOld:
-			hopeless = errTooOld
-		case c.wallet.Work.Left(c.clock.Now(), c.cfg.PuzzleCap, true) == 0:
-			hopeless = errCapReached
-		default:
-			c.begin()
-			return false
-		}
-		c.invitationEffort = 0
-		return true
-	})
-	if spare == nil {
-		return record.Invitation{}, cmp.Or(err, hopeless)
+	ctx, leave, err := c.enter(ctx)
+	if err != nil {
+		return record.Invitation{}, err
 	}
-	// If the voucher stayed on the disk, this client could spend it after a restart, before the friend does.
-	if c.save(); c.Status().SaveError != "" {
-		c.update(func() { c.wallet.AddSpare(*spare) })
-		return record.Invitation{}, errors.New("cannot save the wallet, so no voucher was taken from it: " + c.Status().SaveError)
+	defer leave()
+	spare, err := c.give(ctx, effort)
+	if err != nil && c.ctx.Err() != nil {
+		return record.Invitation{}, ErrClosed
+	} else if err != nil {
+		return record.Invitation{}, err
 	}
-	return record.Invitation{Link: c.servers.Network().NewestLink(), Seed: spare.Seed, Voucher: spare.Voucher}, nil
+	return c.invitation(spare), nil
 }
 
-// spareToGive returns the cheapest voucher that has the effort, or nil. It prefers the
-// newest, since an earlier run may have offered the oldest to the council. The lock must be held.
+// LastInvitation returns what Invite last returned, for a day, or nil. A crash may have kept it from the user.
+func (c *Client) LastInvitation() *record.Invitation {
+	w := c.snapshot()
+	if w.Gave == nil || c.clock.Span().Past(w.GaveUntil) {
+		return nil
+	}
+	return new(c.invitation(*w.Gave))
+}
+
+func (c *Client) invitation(s wallet.Spare) record.Invitation {
+	return record.Invitation{Link: c.servers.Network().NewestLink(), Seed: s.Seed, Voucher: s.Voucher}
+}
+
+// give serves one call of Invite at a time. When it returns a voucher, that is no longer a spare on the disk.
+func (c *Client) give(ctx context.Context, effort int) (wallet.Spare, error) {
+	select {
+	case c.inviting <- struct{}{}:
+		defer func() { <-c.inviting }()
+	case <-ctx.Done():
+		return wallet.Spare{}, ctx.Err()
+	}
+	before := c.snapshot()
+	spare, err := c.takeSpare(ctx, effort)
+	if err != nil {
+		return spare, err
+	}
+	// If the voucher stayed on the disk, this client could spend it after a restart, before the friend does.
+	if err = c.saveOrFail(); err != nil {
+		err = fmt.Errorf("cannot save the wallet, so no voucher was taken from it: %w", err)
+	}
+	if err = cmp.Or(err, ctx.Err()); err != nil {
+		c.update(func() {
+			c.wallet.AddSpare(spare)
+			c.wallet.Gave, c.wallet.GaveUntil, c.unspent[spare.Seed] = before.Gave, before.GaveUntil, true
+		})
+		c.save()
+	}
+	return spare, err
+}
+
+// takeSpare waits for a voucher that is certainly unspent, and moves it to the wallet's Gave.
+func (c *Client) takeSpare(ctx context.Context, effort int) (wallet.Spare, error) {
+	defer c.update(func() { c.invitationEffort = 0 })
+	c.update(func() { c.invitationEffort = effort })
+	for ctx.Err() == nil {
+		var spare *wallet.Spare
+		var taken bool
+		var hopeless error
+		err := c.await(ctx, func() bool {
+			switch spare = c.spareToGive(effort); {
+			case spare != nil && !c.unspent[spare.Seed]:
+			case spare != nil:
+				c.dropSpare(*spare)
+				c.wallet.Gave, c.wallet.GaveUntil = spare, c.clock.Now().Add(keepGiven)
+				c.invitationEffort, taken = 0, true
+			case c.status.TooOld:
+				hopeless = errTooOld
+			case c.wallet.Work.Left(c.clock.Now(), c.cfg.PuzzleCap, true) == 0:
+				hopeless = errCapReached
+			default:
+				c.begin()
+				return false
+			}
+			return true
+		})
+		if taken {
+			return *spare, nil
+		}
+		if err = cmp.Or(err, hopeless); err == nil {
+			err = c.checkSpent(ctx, spare.Seed)
+		}
+		if err != nil {
+			return wallet.Spare{}, err
+		}
+	}
+	return wallet.Spare{}, ctx.Err()
+}
+
+// checkSpent asks the council whether a spare has bought an identity, and notes the answer.
+// An earlier run whose disk was full may have offered it, and left no mark.
+func (c *Client) checkSpent(ctx context.Context, seed record.Seed) error {
+	for began := time.Now(); ; {
+		_, err := c.servers.RequestHome(ctx, discover.HomeRequest{Identity: &wallet.Identity{Seed: seed}})
+		switch {
+		case err == nil:
+			c.update(func() { c.wallet.MarkOffered(seed) })
+			return nil
+		case errors.Is(err, discover.ErrUnknown):
+			c.update(func() { c.unspent[seed] = true })
+			return nil
+		case time.Since(began) > maxSpentCheck:
+			return fmt.Errorf("cannot confirm that the voucher is unspent, so it was not taken: %w", err)
+		case !host.Sleep(ctx, failure(err).RetryAfter):
+			return ctx.Err()
+		}
+	}
+}
+
+// saveOffer saves the mark on a spare that is about to be offered, since the council may spend it after
+// this run has ended. If the disk fails, the user gets online all the same, and checkSpent is relied on.
+func (c *Client) saveOffer(ctx context.Context, seed record.Seed) {
+	c.mu.Lock()
+	saved := c.offerSaved == seed
+	c.mu.Unlock()
+	if saved {
+		return
+	}
+	ctx, done := context.WithTimeout(ctx, maxOfferSave)
+	c.wg.Go(func() {
+		defer done()
+		if c.saveOrFail() == nil {
+			c.update(func() { c.offerSaved = seed })
+		}
+	})
+	<-ctx.Done()
+}
+
+// spareToGive returns the cheapest voucher that has the effort and has not been offered,
+// or nil. It prefers the newest, which will last the longest. The lock must be held.
 func (c *Client) spareToGive(effort int) (best *wallet.Spare) {
 	if c.servers == nil {
 		return nil
 	}
 	spares, efforts := c.validSpares()
 	for i, s := range spares {
-		if s.Given == nil && s.Seed != c.offered && efforts[i] >= effort && (best == nil || efforts[i] <= c.effortOf(*best)) {
+		if s.Given == nil && !s.Offered && efforts[i] >= effort && (best == nil || efforts[i] <= c.effortOf(*best)) {
 			best = &spares[i]
 		}
 	}
 	return best
 }
 
-// acceptInvitation adds an invitation's voucher to the wallet, unless an earlier run has. The key
-// that it will be redeemed for is saved first, or a crash could leave it spent for a key that is lost.
-func (c *Client) acceptInvitation(i *record.Invitation) {
+// acceptInvitation adds an invitation's voucher to the wallet, unless an earlier run has. It is not used until
+// the key that it will be redeemed for is saved, or a crash could leave it spent for a key that is lost.
+// It reports false if it must be called again, for want of a disk or of the council.
+func (c *Client) acceptInvitation(i *record.Invitation) (settled bool) {
+	// Members never refuse a later era, so a client that took a forged one would wait for ever.
+	// But the era may also come from a restore that this client has not heard of.
+	laterEra := func() bool { return i.Voucher.Era > c.servers.Network().Roster().Era }
+	if laterEra() && !c.servers.ConfirmRoster(c.ctx) && laterEra() {
+		return false
+	}
 	c.update(func() {
-		spare := wallet.Spare{Seed: record.NewSeed(), Voucher: i.Voucher, Given: &i.Seed}
 		switch w := c.wallet; {
 		case w.Invited == i.Voucher.Key && (w.Identity != nil || len(w.Spares) > 0):
-		case !c.validIn(c.earliestEpoch(), i.Voucher), i.Voucher.Era > c.servers.Network().Roster().Era:
-			// Members never refuse a later era, so a client that took a forged one would wait for ever.
+		case !c.validIn(c.earliestEpoch(), i.Voucher), laterEra():
 			c.status.Invitation = InvitationInvalid
 		default:
-			w.Invited = i.Voucher.Key
-			w.AddSpare(spare)
+			w.Invited, c.unsaved = i.Voucher.Key, &wallet.Spare{Seed: record.NewSeed(), Voucher: i.Voucher, Given: &i.Seed}
+			w.AddSpare(*c.unsaved)
 		}
 	})
-	c.save()
+	err := c.saveOrFail()
+	c.update(func() {
+		if err == nil {
+			c.unsaved = nil
+		}
+		settled = c.unsaved == nil
+	})
+	return settled
+}
+
+// keepAccepting calls acceptInvitation until that is settled. Meanwhile the client goes on as if it had no invitation.
+func (c *Client) keepAccepting() {
+	var backoff machine.Backoff
+	for host.Sleep(c.ctx, backoff.After(time.Second, rand.Int64N)) {
+		if c.acceptInvitation(c.cfg.Invitation) {
+			c.update(func() {
+				if c.spare() != nil {
+					c.step(machine.GotVoucher{})
+				}
+			})
+			return
+		}
+	}
 }
 
 // noteRefusal says why the council has refused a voucher, if that came in an invitation. The lock must be held.

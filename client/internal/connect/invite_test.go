@@ -3,6 +3,7 @@ package connect_test
 import (
 	"context"
 	"errors"
+	"maps"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -126,4 +127,104 @@ func TestAnInvitationThatIsGivenUpEndsItsPuzzle(t *testing.T) {
 		t.Fatal(err)
 	}
 	wantUnsolved()
+}
+
+// answerCheckIns has members say Unknown, as real ones do, to the check-in of a key that has no home.
+func (w *world) answerCheckIns() {
+	known := maps.Clone(w.homes)
+	w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
+		var q message.HomeRequest
+		if req.Kind == message.KindHome && req.Decode(&q) == nil && q.Voucher == nil && q.Complaint == nil && known[q.Identity] == 0 {
+			delete(w.homes, q.Identity)
+			return message.Decline(message.Unknown, "")
+		}
+		return reply
+	}
+}
+
+func TestASpareFromAnEarlierRunIsGivenOnlyIfUnspent(t *testing.T) {
+	t.Parallel()
+	for _, spent := range []bool{false, true} {
+		w := newWorld(t)
+		d := w.withOneSpare()
+		saved, _ := wallet.Decode(d.saved)
+		w.with(func() {
+			if spent { // by a run whose disk was full
+				w.homes[saved.Spares[0].Voucher.Key] = 2
+				w.seat(2)
+			}
+			w.answerCheckIns()
+		})
+		invitation, err := w.open(d, 0).Invite(w.context(), 1)
+		if given := invitation.Seed == saved.Spares[0].Seed; err != nil || given == spent {
+			t.Errorf("spent: %v, given: %v, error: %v", spent, given, err)
+		}
+	}
+}
+
+// The council may spend it later, so its word that it has not is not enough.
+func TestAnOfferIsSavedBeforeItIsSent(t *testing.T) {
+	t.Parallel()
+	w, d := newWorld(t), new(disk)
+	w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
+		if req.Kind == message.KindHome {
+			b, _ := d.Load()
+			if saved, _ := wallet.Decode(b); saved.Identity == nil && (len(saved.Spares) != 1 || !saved.Spares[0].Offered) {
+				t.Error("the voucher is not marked on the disk")
+			}
+		}
+		return reply
+	}
+	w.dial(w.open(d, 0))
+}
+
+func TestAnInvitationSurvivesACrashBeforeItIsShown(t *testing.T) {
+	t.Parallel()
+	w, d := newWorld(t), new(disk)
+	s := w.open(d, 0)
+	made, err := s.Invite(w.context(), 1)
+	b, _ := d.Load()
+	if again := w.open(&disk{saved: b}, 0).LastInvitation(); err != nil || again == nil || again.String() != made.String() {
+		t.Errorf("got %v, and then %v", err, again)
+	}
+}
+
+func TestAnInvitationIsUsedOnceThereIsRoomOnTheDisk(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	invitation, err := w.open(new(disk), 0).Invite(w.context(), 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	d := &disk{err: errors.New("the disk is full")}
+	s := w.openInvited(invitation, d)
+	go s.Connect(w.context())
+	w.eventually("a warning", func() bool { return s.Status().SaveError != "" })
+	d.Lock()
+	d.err = nil
+	d.Unlock()
+	w.dial(s)
+}
+
+func TestAnInvitationFromAfterARestoreIsGood(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	stranded := w.restarted()
+	w.with(func() {
+		next := *w.council.Roster()
+		next.Version, next.Era = 1, 1
+		next.Signatures = w.council.Votes(next.Statement(w.council.ID()))
+		if err := w.council.Extend(next); err != nil {
+			t.Error(err)
+		}
+	})
+	invitation, err := w.open(new(disk), 0).Invite(w.context(), 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := w.openInvited(invitation, stranded)
+	w.dial(s)
+	if got := s.Status().Invitation; got != "" {
+		t.Errorf("the user was told %q", got)
+	}
 }

@@ -54,7 +54,7 @@ func (c *Client) validSpares() (spares []wallet.Spare, efforts []int) {
 	}
 	epoch := c.earliestEpoch()
 	for _, s := range c.wallet.Spares {
-		if c.validIn(epoch, s.Voucher) {
+		if c.validIn(epoch, s.Voucher) && (c.unsaved == nil || s.Seed != c.unsaved.Seed) {
 			spares, efforts = append(spares, s), append(efforts, c.effortOf(s))
 		}
 	}
@@ -72,6 +72,7 @@ func (c *Client) spare() *wallet.Spare {
 
 func (c *Client) dropSpare(spent wallet.Spare) {
 	c.wallet.Spares = slices.DeleteFunc(slices.Clone(c.wallet.Spares), func(s wallet.Spare) bool { return s.Seed == spent.Seed })
+	delete(c.unspent, spent.Seed)
 }
 
 // userIsWaiting reports whether the user is offline for lack of a voucher, or of one with more effort.
@@ -187,6 +188,9 @@ func (c *Client) getVoucher(ctx context.Context, effort int, waiting bool) error
 			begun := p.Voucher.Epoch - min(p.Voucher.Epoch, network.Params().Ahead+1)
 			w.Spares = slices.DeleteFunc(slices.Clone(w.Spares), func(s wallet.Spare) bool { return !c.validIn(begun, s.Voucher) })
 			w.AddSpare(p.Spare)
+			if p.Seed == c.drawn { // An earlier run that could not save may have finished and spent any other.
+				c.unspent[p.Seed] = true
+			}
 			w.Puzzle, w.SpareDue = nil, c.nextSpareTime()
 			c.puzzleStatus = Status{}
 			c.step(machine.GotVoucher{})
@@ -218,6 +222,7 @@ func (c *Client) choosePuzzle(multiple int) (wallet.Puzzle, error) {
 	}
 	seed := record.NewSeed()
 	voucher := record.Voucher{Key: seed.Signer().Key(), Epoch: challenge.Number(), Effort: effort, Era: roster.Era}
+	c.update(func() { c.drawn = seed })
 	return wallet.Puzzle{Spare: wallet.Spare{Seed: seed, Voucher: voucher}, Beacon: challenge.Beacon()}, nil
 }
 

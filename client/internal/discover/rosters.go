@@ -103,7 +103,7 @@ func (c *Client) WatchLink(ctx context.Context, link record.Link, report func(Li
 	for ctx.Err() == nil {
 		patience := line.Patience(c.Line().RTT())
 		_, unlisted := c.checkLink(link)
-		if len(unlisted) == 0 || c.confirmRoster(ctx, patience) {
+		if len(unlisted) == 0 || c.ConfirmRoster(ctx) {
 			fault, _ := c.checkLink(link)
 			report(fault)
 			return
@@ -120,9 +120,9 @@ func (c *Client) WatchLink(ctx context.Context, link record.Link, report func(Li
 	}
 }
 
-// confirmRoster reports whether the council confirms, in time, that the client has its newest roster.
-func (c *Client) confirmRoster(ctx context.Context, patience time.Duration) bool {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+// ConfirmRoster fetches any new rosters, and reports whether the council confirms, in time, that the client has its newest.
+func (c *Client) ConfirmRoster(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, line.Patience(c.Line().RTT()))
 	defer cancel()
 	for ok := true; ok; ok = host.Sleep(ctx, time.Second) {
 		if c.askTime(ctx) && !c.rosterIsStale() {

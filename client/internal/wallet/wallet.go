@@ -43,6 +43,9 @@ type Wallet struct {
 	Clock []byte // from host.Clock.Save
 
 	Invited record.Key // of the voucher in the last invitation that it took
+	// Gave is the voucher in the last invitation that it made, in case the link never reached the user.
+	Gave      *Spare
+	GaveUntil time.Time // when to forget that
 	// Private says that Identity came from a private relay's link. The council does not
 	// know it. The client's own, if it has one, waits in Parked.
 	Private bool
@@ -88,6 +91,16 @@ type Spare struct {
 	Voucher record.Voucher
 	// Given is the seed of the voucher's key, if it came in an invitation. Otherwise that is Seed.
 	Given *record.Seed
+	// Offered says that the council may have spent it. It still buys this client a home, but is never given away.
+	Offered bool
+}
+
+// MarkOffered sets Offered in the spare that has a seed.
+func (w *Wallet) MarkOffered(seed record.Seed) {
+	w.Spares = slices.Clone(w.Spares)
+	for i, s := range w.Spares {
+		w.Spares[i].Offered = s.Offered || s.Seed == seed
+	}
 }
 
 // AddSpare adds a voucher, in place of the oldest if there are too many.
@@ -165,6 +178,13 @@ func (w *Wallet) Code(c *wire.Codec) {
 	if c.More() {
 		c.Bool(&w.Private)
 		wire.Option(c, &w.Parked)
+	}
+	if c.More() {
+		for i := range w.Spares {
+			c.Bool(&w.Spares[i].Offered)
+		}
+		wire.Option(c, &w.Gave)
+		c.Time(&w.GaveUntil)
 	}
 }
 

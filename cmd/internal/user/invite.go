@@ -24,14 +24,19 @@ var inviteCommand = cli.Command{
 	Help: `Prints a link, and on a terminal its QR code, for "hopscotch connect". It works for
 the first person who uses it, so send it privately. They get a relay of their own:
 neither of you learns the other's. If you have no spare voucher, this waits for
-a puzzle to be solved. Each run gives away another voucher.
+a puzzle to be solved. Each run gives away another voucher. If one is cut short,
+--again shows whatever link it made.
 
 If a flood of puzzles keeps newcomers waiting, try --effort 16, and then 64 or 256.
 That can take hours, and counts towards the --puzzle-cap that you need if you are blocked.`,
 	Setup: func(fs *cli.Flags) cli.Action {
 		dir, h, show := fs.Dir("client"), fs.Host(), linkPrinter(fs)
 		effort := fs.Int("effort", 1, "give a voucher that is worth `N` ordinary puzzles: 1, 16, 64 or 256")
+		again := fs.Bool("again", false, "give nothing away, and show the last link, if it was made within a day")
 		return func(ctx context.Context) error {
+			if *again {
+				return showAgain(*dir, h, show)
+			}
 			fmt.Fprintln(os.Stderr, "Taking a spare voucher. If there is none, a puzzle must be solved first.")
 			invite := askRunningClient
 			if !cli.DirInUse(*dir) {
@@ -68,6 +73,19 @@ func linkPrinter(fs *cli.Flags) func(link string) error {
 		picture, err := code.PNG(-6) // pixels to a module
 		return errors.Join(err, os.WriteFile(*png, picture, 0o600))
 	}
+}
+
+func showAgain(dir string, h *host.Host, show func(link string) error) error {
+	c, err := openClient(dir, client.ReadOnly(clientStore(dir)), h)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	link := c.LastInvitation()
+	if link == "" {
+		return errors.New("no invitation has been made in the last day")
+	}
+	return show(link)
 }
 
 func inviteAlone(ctx context.Context, dir string, h *host.Host, effort int) (string, error) {
