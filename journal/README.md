@@ -273,6 +273,9 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [567](567-stop-hung.md) Bug 67: `Stop` and SIGTERM waited for minutes while uploads were stalled.
 - [571](571-a-cancelled-dial-kept-the-client-awake.md) Bug 71: a cancelled dial leaked a stream, and the client was never dormant again.
 - [572](572-a-lost-first-hello.md) Bug 72: a session's streams broke if its first `Hello` was lost.
+- [535](535-no-gateway-holds-a-request.md) Bug 35: one slow gateway parked a request for 24 minutes
+- [536](536-the-last-round-waits-for-all.md) Bug 36: one instant useless reply cut off distant servers
+- [543](543-a-hint-is-never-zero.md) Bug 43: a gateway could leave a refusal with no retry hint
 - [573](573-a-half-close-gave-502.md) Bug 73: a half-close after a plain HTTP request cancelled it.
 - [503](503-compressed-certificates.md) Bug 3: compressed certificates, bounded with the ClientHello unchanged.
 - [516](516-a-gateways-memory.md) Bug 16: a gateway charges by bytes.

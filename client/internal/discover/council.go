@@ -100,7 +100,7 @@ func (c *Client) askCouncil(ctx context.Context, roster *record.Roster, q counci
 		}
 	}
 	c.updateRosters(ctx)
-	c.gateways.demoteFirst() // the gateways may be withholding answers
+	c.gateways.rotate()
 	return &RetryError{lookup.DefaultHint, NoCouncil}
 }
 

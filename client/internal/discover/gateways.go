@@ -165,6 +165,14 @@ func (g *Gateways) demoteFirst() {
 	}
 }
 
+// rotate follows a query whose rounds have all failed, since gateways may be withholding answers. Another
+// must then get the last round. With few gateways the rounds themselves have seen to that.
+func (g *Gateways) rotate() {
+	if len(g.order()) > maxRounds {
+		g.demoteFirst()
+	}
+}
+
 // reportedTime returns the present time according to the last gateway to answer, or else fallback.
 func (g *Gateways) reportedTime(fallback time.Time) time.Time {
 	if r := g.report.Load(); !r.time.IsZero() {

@@ -23,6 +23,11 @@ const (
 	maxBusy = 2
 	// maxGatewayHint is the longest wait that a gateway can ask for.
 	maxGatewayHint = 4 * time.Second
+	// maxAlone is the longest that one attempt goes unhedged. The line's round trip would
+	// not do as a bound, since one slow handshake can be all that is known of it.
+	maxAlone = 5 * time.Second
+	// retryEvery is how often the paths that failed are tried again, while a slow one is waited for.
+	retryEvery = 2 * time.Second
 )
 
 // A timing says how long the servers behind a gateway take over a request.
@@ -34,7 +39,8 @@ type timing struct {
 // An attempt is a request sent on one path.
 type attempt struct {
 	path
-	number int // of the attempts before it
+	number int  // of the attempts that were open when it began
+	retry  bool // it is not of the paths first listed, and is never waited for
 	began  time.Time
 	sentAt atomic.Pointer[time.Time] // nil until it has connected
 
@@ -62,7 +68,11 @@ func (g *Gateways) send(ctx context.Context, request message.Request, t timing, 
 // A hedging is the state of one call of hedge.
 type hedging struct {
 	timing   timing
+	paths    func() []path
 	untried  []path
+	retrying bool          // untried has been filled again
+	retryAt  time.Time     // when it may next be
+	quickest time.Duration // of the answers
 	open     []*attempt
 	begun    int
 	answered bool            // some gateway has answered, even if its answer was not accepted
@@ -70,22 +80,28 @@ type hedging struct {
 }
 
 // hedge tries one path, and adds the next whenever all open attempts are late, until accept
-// takes an answer. It tries no path twice. With no body, an attempt only connects. Accept runs
-// on the caller's goroutine, and returns a *gatewayhttp.BusyError to pass on a hint.
+// takes an answer. With no body, an attempt only connects. Accept runs on the caller's
+// goroutine, and returns a *gatewayhttp.BusyError to pass on a hint.
+//
+// A slow gateway looks like a slow line, so it is waited for while none has answered. But
+// the others are tried again meanwhile, or it could hold the request long after they are back.
 //
 // The gateway that works becomes the first choice. If none does, the first choice goes
 // last, so that a few hostile gateways cannot keep a client from all the rest.
 func (g *Gateways) hedge(ctx context.Context, body []byte, t timing, accept func(*attempt) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	h := &hedging{timing: t, untried: g.paths()}
-	ended := make(chan *attempt, len(h.untried))
+	h := &hedging{timing: t, paths: g.paths, untried: g.paths()}
+	ended := make(chan *attempt)
 	for ctx.Err() == nil {
 		a, wait := h.step(time.Now(), g.line.Read())
 		if a != nil {
 			started := g.start(func() {
 				a.err = a.run(ctx, body, t.most)
-				ended <- a
+				select {
+				case ended <- a:
+				case <-ctx.Done():
+				}
 			})
 			if !started {
 				return g.giveUp(h)
@@ -111,28 +127,41 @@ func (g *Gateways) hedge(ctx context.Context, body []byte, t timing, accept func
 // before calling it again, or zero if it is time to give up.
 func (h *hedging) step(now time.Time, reading line.Reading) (due *attempt, wait time.Duration) {
 	wait = time.Second // the reading may change
-	if len(h.untried) == 0 || len(h.hints) >= maxBusy {
-		// Until some gateway answers, the line may just be slow. After that the others get a time limit.
-		for _, a := range h.open {
-			if !h.answered || now.Sub(a.began) < h.timing.most+line.Patience(reading.RTT) {
-				return nil, wait
+	if h.retrying || len(h.untried) == 0 || len(h.hints) >= maxBusy {
+		// Once some gateway has answered, that shows the line's speed, and the others get a time limit.
+		limit := h.timing.most + line.Patience(min(reading.RTT, h.quickest))
+		awaited := slices.ContainsFunc(h.open, func(a *attempt) bool {
+			if h.answered {
+				return now.Sub(a.began) < limit
 			}
+			return !a.retry
+		})
+		if !awaited {
+			return nil, 0
 		}
-		return nil, 0
+		if len(h.untried) == 0 && !h.answered && !now.Before(h.retryAt) {
+			h.retrying, h.untried = true, slices.DeleteFunc(h.paths(), func(p path) bool {
+				return slices.ContainsFunc(h.open, func(a *attempt) bool { return a.path == p })
+			})
+		}
+		if len(h.untried) == 0 || len(h.hints) >= maxBusy {
+			return nil, wait
+		}
 	}
 	wanted := 1
 	if h.timing.urgent && !h.answered {
 		wanted = reading.Copies()
 	}
 	for _, a := range h.open {
-		if left := a.lateAt(h.timing, reading).Sub(now); left > 0 {
+		if left := min(a.lateAt(h.timing, reading).Sub(now), maxAlone<<a.number-now.Sub(a.began)); left > 0 {
 			wanted, wait = wanted-1, min(wait, left)
 		}
 	}
 	if wanted <= 0 {
 		return nil, wait
 	}
-	due = &attempt{path: h.untried[0], number: h.begun, began: now}
+	due = &attempt{path: h.untried[0], number: min(len(h.open), maxGateways), retry: h.retrying, began: now}
+	h.retryAt = now.Add(retryEvery)
 	h.untried, h.open, h.begun = h.untried[1:], append(h.open, due), h.begun+1
 	return due, 0
 }
@@ -143,16 +172,19 @@ func (g *Gateways) finish(h *hedging, a *attempt, accept func(*attempt) error) b
 	if a.reply.Time.UnixMilli() > 0 { // A gateway that has just started sends no time.
 		g.report.Store(&report{a.reply.Time, a.received, a.reply.Roster})
 	}
-	err := a.err
+	err, took := a.err, time.Since(a.began)
 	if err == nil {
-		h.answered, err = true, accept(a)
+		err = accept(a)
 	}
 	busy, isBusy := errors.AsType[*gatewayhttp.BusyError](err)
+	if (a.err == nil || isBusy) && (!h.answered || took < h.quickest) {
+		h.answered, h.quickest = true, took
+	}
 	switch {
 	case err == nil:
 		g.promote(a.route.gateway.URL)
 	case isBusy:
-		h.answered, h.hints = true, append(h.hints, min(busy.RetryAfter, maxGatewayHint))
+		h.hints = append(h.hints, min(busy.RetryAfter, maxGatewayHint))
 	case a.err != nil && a.path == a.route.direct:
 		g.demote(a.route.gateway.URL)
 	}

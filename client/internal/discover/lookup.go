@@ -115,8 +115,8 @@ func (c *Client) lookup(ctx context.Context, id *wallet.Identity, early func([]r
 		}
 		return l.Result, &RetryError{l.state.RetryAfter, NoTime}
 	}
-	c.updateRosters(ctx)     // a record that did not verify may be signed under a newer roster
-	c.gateways.demoteFirst() // or the gateways may be withholding answers
+	c.updateRosters(ctx) // a record that did not verify may be signed under a newer roster
+	c.gateways.rotate()
 	return l.Result, &RetryError{l.state.RetryAfter, NoQuorum}
 }
 

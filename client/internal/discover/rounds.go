@@ -16,7 +16,7 @@ const (
 	maxRounds = 3
 
 	// Once a gateway has enough replies it waits a little for more, in case some are false.
-	// Later rounds wait long enough that a hostile server cannot end them by replying first.
+	// It cannot tell which are, so in the last round it is told to wait for every server.
 	shortLinger = 10 * time.Millisecond
 	longLinger  = 250 * time.Millisecond
 )
@@ -33,7 +33,7 @@ type round struct {
 
 	// Its outcome.
 	bytes     int  // of the requests and their answers
-	delivered bool // some gateway passed it on, and no server was said to be busy
+	delivered bool // some gateway passed it on, and most of the servers were not said to be busy
 }
 
 // sendRound tries gateways until one returns a genuine reply or, after the first round,
@@ -44,6 +44,9 @@ func (c *Client) sendRound(ctx context.Context, r *round, take func(int, message
 	if r.number > 0 {
 		batch.Linger = longLinger
 	}
+	if r.number == maxRounds-1 {
+		batch.Want = uint8(len(r.servers))
+	}
 	replyKeys := batch.Seal(c.network.ID(), r.request, r.servers)
 
 	c.gateways.promoteNth(r.number)
@@ -53,10 +56,10 @@ func (c *Client) sendRound(ctx context.Context, r *round, take func(int, message
 		if err := a.reply.Decode(&d); err != nil {
 			return err
 		}
-		genuine, failure := false, errIncomplete
+		genuine, failure, busy := false, errIncomplete, 0
 		for i, outcome := range d.Outcomes[:min(len(d.Outcomes), len(replyKeys))] {
 			if outcome.Delivery == message.Busy {
-				failure = &gatewayhttp.BusyError{RetryAfter: outcome.RetryAfter}
+				busy, failure = busy+1, &gatewayhttp.BusyError{RetryAfter: outcome.RetryAfter}
 			}
 			if outcome.Delivery != message.Answered || replyKeys[i] == nil {
 				continue
@@ -66,7 +69,8 @@ func (c *Client) sendRound(ctx context.Context, r *round, take func(int, message
 				take(i, reply, timebound.Sample{Said: timebound.Exactly(reply.Time), Sent: a.sent, Received: a.received})
 			}
 		}
-		r.delivered = r.delivered || failure == errIncomplete
+		// Any server can say at once that it is busy, so it takes most of them to end the query.
+		r.delivered = r.delivered || 2*busy <= len(r.servers)
 		// Later rounds ask servers that were silent before, so silence is not held against the gateway.
 		if genuine || r.number > 0 && r.delivered {
 			return nil

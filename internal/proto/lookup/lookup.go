@@ -26,6 +26,8 @@ const (
 
 	// DefaultHint is the wait when no majority has asked for another.
 	DefaultHint = time.Second
+	// MinHint keeps a caller that obeys hints from spinning, whoever chose them.
+	MinHint = 250 * time.Millisecond
 	// MaxHint is the longest that a lookup can be put off, so that with jitter
 	// it is still back within the 30 s of P1.
 	MaxHint = 15 * time.Second
@@ -200,10 +202,10 @@ func (t *Tally) Corroborated(now time.Time, own, gateway timebound.Span) timebou
 	return reported.Reaching(own.Earliest).Reaching(gateway.Latest)
 }
 
-// Hint returns the longest wait that at least quorum of the hints ask for.
+// Hint returns the longest wait that at least quorum of the hints ask for, and at least MinHint.
 func Hint(hints []time.Duration, quorum int) time.Duration {
 	if len(hints) < quorum {
 		return DefaultHint
 	}
-	return slices.Sorted(slices.Values(hints))[len(hints)-quorum]
+	return max(slices.Sorted(slices.Values(hints))[len(hints)-quorum], MinHint)
 }

@@ -1,0 +1,16 @@
+# 535: One slow gateway parked a request for 24 minutes
+
+**How it showed.** A gateway sent a trickle, and each of the others failed once. The client waited for the slow one, long after the others were back.
+
+**Cause.** `hedge` tried no path twice, and waited for an open attempt as long as the line might need. The gateway chose how long that was, by the speed of its own handshake.
+
+**Fix.** A slow gateway cannot be told from a slow line, so it is still waited for, but never alone. Every request of a client's goes through this code.
+
+- While none has answered, the paths that failed are tried again every 2 s. Those tries do not prolong the request.
+- An attempt is hedged after 5 s at most, whatever the round trip is thought to be. That doubles for each attempt already open.
+- Once one has answered, the others' time limit goes by the time that it took.
+
+**Tests.** `TestBugOneGatewayParksALookup` and `TestAGatewayCannotChooseHowLongItIsWaitedFor`.
+
+**Cost.** While one gateway hangs, up to three more dials in 2 s. They go to the client's first four gateways, and one that fails moves to the end of its list. So more gateways may see its address, but only
+those that the next request would have tried. On a line where a handshake takes over 5 s, a second one begins sooner than it did.

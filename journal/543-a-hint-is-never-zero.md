@@ -1,0 +1,11 @@
+# 543: A gateway could leave a refusal with no retry hint
+
+**How it showed.** "The network is busy: retry after 0s". An application that obeyed would spin.
+
+**Cause.** Hints had an upper bound but no lower one, and of two gateways' the shorter counts.
+
+**Fix.** Every hint that a client passes on, from gateways, replicas or members, is at least 250 ms (`lookup.MinHint`).
+
+**Test.** `TestBugAGatewayCanLeaveARefusalWithoutAHint`.
+
+**Cost.** None: the shipped client already waited that long.
