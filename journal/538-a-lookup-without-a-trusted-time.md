@@ -8,11 +8,11 @@
 
 - the time on which a majority of the replicas agree;
 - the machine's: that time must be within the slack of the span or, if there is none, of the wall clock;
-- the gateway's, if it gives one.
+- that of a gateway which carried the replies, if it gives one. If it alone disagrees, the next gateway is tried.
 
 They must agree, and a lease is judged by the latest. This time is used for that lookup alone, and never sets the clock. The gateway's part is what keeps a phone that is behind, in an eclipsed region, from an expired entry.
 
-**Tests.** `TestBugAJumpedClockCompletesNoLookupWithoutTheCouncil`, `TestBugARebootedClientFindsNothingWithoutTheCouncil` on real processes, `TestARestartedMachineCompletesALookupUnaided` and
+**Tests.** `TestBugAJumpedClockCompletesNoLookupWithoutTheCouncil`, `TestBugARebootedClientFindsNothingWithoutTheCouncil` on real processes, `TestARestartedMachineCompletesALookupUnaided`, `TestOneGatewayCannotStopAnUnaidedLookup` and
 `TestAnUnaidedLookupBelievesNoTwoOfItsThreeClocks`. `TestAnEclipsedPhoneThatIsBehindGetsNoExpiredEntry` passes unchanged. `deadline-no-verdict.toml` is now a trial.
 
 **Cost.** Such a lookup is made twice, and waits for the council and for its blocked relays: 8 s for the relays on a quick line, and 15 s at most. A connecting client does not wait for the relays. And there is the first case below, which used to be a refusal.

@@ -2,6 +2,7 @@ package connect_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -140,6 +141,31 @@ func TestARestartedMachineCompletesALookupUnaided(t *testing.T) {
 	})
 	if l := w.lookup(w.open(d, 0)); l.Err != nil || len(l.Relays) != 1 {
 		t.Errorf("got %+v", l)
+	}
+}
+
+func TestOneGatewayCannotStopAnUnaidedLookup(t *testing.T) {
+	t.Parallel()
+	for liar := range 2 {
+		t.Run(fmt.Sprint(liar), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t)
+			d := w.restarted()
+			w.with(func() {
+				w.blocked[w.relays[1][0].Contact.Addr.String()] = true
+				w.silenceCouncil()
+				w.gateway = func(n int, b []byte) []byte {
+					var reply message.Reply
+					if wire.Unmarshal(b, &reply); n == liar {
+						reply.Time = time.Now().Add(time.Hour)
+					}
+					return wire.Marshal(&reply)
+				}
+			})
+			if l := w.lookup(w.open(d, 0)); l.Err != nil || len(l.Relays) != 1 {
+				t.Errorf("got %+v", l)
+			}
+		})
 	}
 }
 

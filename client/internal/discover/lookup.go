@@ -42,37 +42,27 @@ type Result struct {
 // An epochLookup is a lookup in one epoch.
 type epochLookup struct {
 	Result
-	id      *wallet.Identity
-	tally   *lookup.Tally // nil without a Shard
-	state   lookup.Result
-	unaided bool  // nobody who is trusted with the time could settle it
-	err     error // why the replicas could not be asked
+	id    *wallet.Identity
+	tally *lookup.Tally // nil without a Shard
+	state lookup.Result
+	err   error // why the replicas could not be asked
+
+	unaided      bool               // nobody who is trusted with the time could settle it
+	gatewayTimes []timebound.Sample // of those that carried its rounds
+	disputed     bool               // only they keep it from going by the replicas' time
 }
 
 // Lookup finds the relays of an identity's home. Unless a majority of replicas
 // answered and there are some, it also returns an error.
 // Early, if not nil, is given the candidates as they verify.
 func (c *Client) Lookup(ctx context.Context, id *wallet.Identity, early func([]record.Relay)) (Result, error) {
-	return c.lookup(ctx, id, early, false)
-}
-
-// LookupUnaided is for when a Lookup was Unsure, and the portals have been tried too. It does not ask the
-// council the time again. If the clock still leaves it in doubt, it goes by [lookup.Tally.Corroborated].
-func (c *Client) LookupUnaided(ctx context.Context, id *wallet.Identity, early func([]record.Relay)) (Result, error) {
-	return c.lookup(ctx, id, early, true)
-}
-
-func (c *Client) lookup(ctx context.Context, id *wallet.Identity, early func([]record.Relay), unaided bool) (Result, error) {
 	// The council is asked the time at most once, and only if it is needed.
-	councilSetsClock := sync.OnceValue(func() bool { return !unaided && c.askTime(ctx) })
+	councilSetsClock := sync.OnceValue(func() bool { return c.askTime(ctx) })
 	var l *epochLookup
 	epoch := c.Epoch()
 	for range maxEpochTries {
-		l = c.lookupIn(ctx, epoch, id, early, unaided)
+		l = c.lookupIn(ctx, epoch, id, early, false)
 		next, reported := c.epochToAsk(), c.reportedEpoch()
-		if unaided { // The span may be too wide to name an epoch.
-			next = reported
-		}
 		// If the shard could not be had, the client's clock may be in the wrong epoch.
 		unsure := l.Unsure || (l.Shard == nil && reported != epoch)
 		stoppedEarly := false
@@ -95,7 +85,32 @@ func (c *Client) lookup(ctx context.Context, id *wallet.Identity, early func([]r
 		epoch = next
 	}
 	l.Unsure = l.Unsure && !councilSetsClock()
+	return c.conclude(ctx, l)
+}
 
+// LookupUnaided is for when a Lookup was Unsure, and the portals have been tried too. It does not ask the
+// council the time again. If the clock still leaves it in doubt, it goes by [lookup.Tally.Corroborated].
+func (c *Client) LookupUnaided(ctx context.Context, id *wallet.Identity, early func([]record.Relay)) (Result, error) {
+	var l *epochLookup
+	epoch := c.Epoch()
+	for range maxEpochTries {
+		l = c.lookupIn(ctx, epoch, id, early, true)
+		next := c.reportedEpoch() // The span may be too wide to name one.
+		if !l.state.ReplicaTime.IsZero() {
+			next = c.network.Params().EpochAt(l.state.ReplicaTime.Add(lookup.Margin))
+		}
+		if l.Majority || ctx.Err() != nil || next == epoch && !l.disputed {
+			break
+		}
+		if epoch = next; l.disputed {
+			c.gateways.demoteFirst()
+		}
+	}
+	return c.conclude(ctx, l)
+}
+
+// conclude returns a lookup's outcome.
+func (c *Client) conclude(ctx context.Context, l *epochLookup) (Result, error) {
 	// Leases are judged last: nothing that can wait comes between this and returning them.
 	if l.Majority {
 		l.evaluate(c)
@@ -110,9 +125,6 @@ func (c *Client) lookup(ctx context.Context, id *wallet.Identity, early func([]r
 	case l.err != nil:
 		return l.Result, l.err
 	case l.Unsure:
-		if unaided {
-			c.gateways.demoteFirst() // It may be this gateway that disputes the time.
-		}
 		return l.Result, &RetryError{l.state.RetryAfter, NoTime}
 	}
 	c.updateRosters(ctx) // a record that did not verify may be signed under a newer roster
@@ -156,7 +168,7 @@ func (c *Client) lookupIn(ctx context.Context, epoch uint32, id *wallet.Identity
 		if !r.delivered {
 			l.err = err
 		}
-		l.Bytes += r.bytes
+		l.Bytes, l.gatewayTimes = l.Bytes+r.bytes, append(l.gatewayTimes, r.gatewayTimes...)
 		l.evaluate(c)
 		if early != nil && len(l.Candidates) > 0 {
 			early(l.Candidates)
@@ -181,16 +193,28 @@ func (l *epochLookup) evaluate(c *Client) {
 		if !span.Known() {
 			span = timebound.Exactly(c.clock.Wall())
 		}
-		gateway := timebound.Exactly(c.gateways.reportedTime(time.Time{}))
-		if span = l.tally.Corroborated(now, span, gateway); span.Known() {
-			l.state = l.tally.Result(now, span)
-		}
+		l.corroborate(now, span)
 	}
 	l.Majority, l.Unsure = l.state.Majority, l.state.Unsure
 	l.Candidates = unseal(l.id, l.state.Candidates)
 	l.Relays = nil
 	if l.Majority { // Fewer replicas may all have missed a withdrawal.
 		l.Relays = l.Candidates
+	}
+}
+
+// corroborate judges by the replicas' time, if own and one of the gateways bear it out.
+// To need all of them would let one that lies stop every lookup.
+func (l *epochLookup) corroborate(now time.Time, own timebound.Span) {
+	l.disputed = l.tally.Corroborated(now, own, timebound.Span{}).Known()
+	for _, sample := range l.gatewayTimes {
+		var gateway timebound.Span
+		if sample.Said.Known() {
+			gateway = sample.At(now)
+		}
+		if span := l.tally.Corroborated(now, own, gateway); span.Known() && !l.state.Majority {
+			l.state, l.disputed = l.tally.Result(now, span), false
+		}
 	}
 }
 

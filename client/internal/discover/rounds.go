@@ -34,6 +34,8 @@ type round struct {
 	// Its outcome.
 	bytes     int  // of the requests and their answers
 	delivered bool // some gateway passed it on, and most of the servers were not said to be busy
+
+	gatewayTimes []timebound.Sample // of the gateways that returned a genuine reply
 }
 
 // sendRound tries gateways until one returns a genuine reply or, after the first round,
@@ -68,6 +70,9 @@ func (c *Client) sendRound(ctx context.Context, r *round, take func(int, message
 				genuine = true
 				take(i, reply, timebound.Sample{Said: timebound.Exactly(reply.Time), Sent: a.sent, Received: a.received})
 			}
+		}
+		if genuine {
+			r.gatewayTimes = append(r.gatewayTimes, timebound.Sample{Said: timebound.Exactly(a.reply.Time), Sent: a.sent, Received: a.received})
 		}
 		// Any server can say at once that it is busy, so it takes most of them to end the query.
 		r.delivered = r.delivered || 2*busy <= len(r.servers)
