@@ -7,7 +7,7 @@ pause of its machine, if one replica replayed the record; while a gateway stalle
 
 **Fix.**
 - An entry is returned only if its lease is still running by the span and by a majority of the replicas' clocks (`timebound.Latest`). Three liars cannot put that time back, nor forward
-  once the other four have answered. If only the replicas put a lease in doubt, the client asks the rest of them, and then the council.
+  once the other four have answered. If only the replicas put a lease in doubt, the client asks the rest of them, and then the council. At the end of an epoch it looks in the next instead, or it would be refused there.
 - Only a complete lookup returns relays ([510](510-a-refused-lookup-returns-nothing.md)), and it judges them as its last step.
 - A portal can put neither end of a span back (`Clock.Advance`).
 

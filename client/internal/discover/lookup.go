@@ -62,7 +62,7 @@ func (c *Client) Lookup(ctx context.Context, id *wallet.Identity, early func([]r
 	epoch := c.Epoch()
 	for range maxEpochTries {
 		l = c.lookupIn(ctx, epoch, id, early, false)
-		next, reported := c.epochToAsk(), c.reportedEpoch()
+		next, reported := c.epochToAsk(l), c.reportedEpoch()
 		// If the shard could not be had, the client's clock may be in the wrong epoch.
 		unsure := l.Unsure || (l.Shard == nil && reported != epoch)
 		stoppedEarly := false
@@ -74,7 +74,7 @@ func (c *Client) Lookup(ctx context.Context, id *wallet.Identity, early func([]r
 			// Judged by the right time, the replies may now make a majority, or may no longer.
 			wasDone := l.state.Done()
 			l.evaluate(c)
-			next, stoppedEarly = c.epochToAsk(), wasDone && !l.state.Done()
+			next, stoppedEarly = c.epochToAsk(l), wasDone && !l.state.Done()
 		default:
 			next, l.Unsure = reported, true
 		}
@@ -96,7 +96,9 @@ func (c *Client) LookupUnaided(ctx context.Context, id *wallet.Identity, early f
 	for range maxEpochTries {
 		l = c.lookupIn(ctx, epoch, id, early, true)
 		next := c.reportedEpoch() // The span may be too wide to name one.
-		if !l.state.ReplicaTime.IsZero() {
+		if l.state.Stale && !l.Unsure {
+			next = c.network.Params().EpochAt(l.state.Latest.Add(lookup.Margin))
+		} else if !l.state.ReplicaTime.IsZero() {
 			next = c.network.Params().EpochAt(l.state.ReplicaTime.Add(lookup.Margin))
 		}
 		if l.Majority || ctx.Err() != nil || next == epoch && !l.disputed {
@@ -109,12 +111,8 @@ func (c *Client) LookupUnaided(ctx context.Context, id *wallet.Identity, early f
 	return c.conclude(ctx, l)
 }
 
-// conclude returns a lookup's outcome.
+// conclude returns a lookup's outcome. If that has relays, nothing has been waited for since their leases were judged.
 func (c *Client) conclude(ctx context.Context, l *epochLookup) (Result, error) {
-	// Leases are judged last: nothing that can wait comes between this and returning them.
-	if l.Majority {
-		l.evaluate(c)
-	}
 	switch {
 	case l.Majority && len(l.Relays) > 0:
 		return l.Result, nil
@@ -133,8 +131,8 @@ func (c *Client) conclude(ctx context.Context, l *epochLookup) (Result, error) {
 }
 
 // epochToAsk returns the present epoch, or the next if that may be about to begin.
-func (c *Client) epochToAsk() uint32 {
-	return c.network.Params().EpochAt(c.clock.Span().Latest.Add(lookup.Margin))
+func (c *Client) epochToAsk(l *epochLookup) uint32 {
+	return c.network.Params().EpochAt(c.clock.Span().Reaching(l.state.Latest).Latest.Add(lookup.Margin))
 }
 
 // reportedEpoch returns the present epoch according to a gateway, or by the client's clock if none has answered.
@@ -172,6 +170,7 @@ func (c *Client) lookupIn(ctx context.Context, epoch uint32, id *wallet.Identity
 		l.evaluate(c)
 		if early != nil && len(l.Candidates) > 0 {
 			early(l.Candidates)
+			l.evaluate(c) // That may have taken time.
 		}
 	}
 	return l

@@ -117,6 +117,8 @@ type Result struct {
 	Unsure bool
 	// Stale says that the epoch is over or has not begun, or may be.
 	Stale bool
+	// Latest is the latest that the time may be, and so names the epoch to look in if this one is Stale.
+	Latest time.Time
 	// ReplicaTime is the time according to a majority, or zero. It is
 	// unverified, so it only guides which epoch to look in.
 	ReplicaTime time.Time
@@ -155,9 +157,13 @@ func (t *Tally) Result(now time.Time, span timebound.Span) Result {
 	// must still be running by a majority of the replicas' clocks too.
 	widened := span.Reaching(timebound.Latest(heard, majority, now))
 	result.Entries, result.Candidates = t.results.live(widened)
+	// Every lease ends with its epoch, and the next epoch's replicas answer a slack early.
+	if result.Latest = span.Latest; widened.Latest.Sub(span.Latest) <= params.Slack() {
+		result.Latest = widened.Latest
+	}
+	current := span.Past(params.Start(epoch).Add(-params.Slack())) && result.Latest.Before(params.End(epoch).Add(-Margin))
 	liveBySpan, _ := t.results.live(span)
-	outrun := len(result.Entries) < len(liveBySpan)
-	current := span.Past(params.Start(epoch).Add(-params.Slack())) && span.Before(params.End(epoch).Add(-Margin))
+	outrun := current && len(result.Entries) < len(liveBySpan)
 	result.Stale = span.Known() && !current
 	reported := timebound.Agree(heard, majority, params.Slack(), now)
 	result.ReplicaTime = reported.Earliest

@@ -176,3 +176,20 @@ func TestEntriesAreJudgedByTheCallersTime(t *testing.T) {
 		}
 	}
 }
+
+func TestReplicasThatAreALittleAheadSendALookupToTheNextEpoch(t *testing.T) {
+	table := council.Table(1, record.Replicas)
+	epoch, _ := table.Header().Verify(council.Network)
+	proof, _ := table.Proof(0)
+	shard, _ := epoch.Shard(proof)
+	end := params.End(1)
+	answer := holding(end.Sub(now), council.Seat(1, 1, regionSecret.Region(), 0, 1).Register(end))
+	tally := lookup.New(council.Network, shard, regionSecret, []int{0, 1, 2, 3, 4, 5, 6})
+	for i := range record.Replicas {
+		tally.Add(i, answer(), now, now)
+	}
+	r := tally.Result(now, timebound.Exactly(end.Add(-time.Second)))
+	if len(r.Entries) > 0 || !r.Stale || r.Unsure || params.EpochAt(r.Latest) != 2 {
+		t.Errorf("got %+v", r)
+	}
+}
