@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -49,6 +50,9 @@ func (c *chain) run(ctx context.Context) (err error) {
 		}
 		if c.fetchSnapshot(ctx, -1) || !host.Sleep(ctx, stepInterval) || c.Era != c.cfg.Era() {
 			return nil
+		}
+		if !slices.ContainsFunc(c.cfg.Peers(), c.self.is) {
+			quiet = time.Now() // it is waiting to be seated, which calls for no restore
 		}
 		if time.Since(quiet) > patience {
 			quiet = time.Now()
