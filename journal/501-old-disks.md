@@ -20,7 +20,7 @@ and `TestAGrantIsUsedOnlyOnceItsCheckpointIsSaved`. On real processes: `TestBugT
 
 **Cost.** A redemption or a move takes one more round trip to the nearest portal, and a synced write there. A grant takes the write. With no portal, no new identity is told its home, and a member that
 has restarted tells nobody theirs. A portal that cannot write uses no new grant. If two thirds of the members restart together while any portal is down, or is hostile and silent, the council
-waits for it or for its operators, and `/healthz` names it. No block or snapshot changes. Members' statuses gain a field. Until members and portals are all updated, the old ones vouch as they did.
+waits for it or for its operators, and `/healthz` names it. No block or snapshot changes. Members' statuses gain a field. Varnia writes `go-ahead` as an operator would, when a member restarts on its own disk beside a portal that is dead for good. Until members and portals are all updated, the old ones vouch as they did.
 
 **What remains.** A hostile portal can claim to have saved what it has not, which reopens the moment until an honest one has. A directory is served without waiting for a portal, so one issued in the last half second
 before most members go back can be issued again; the two differ only if the nodes changed in between. For portals that go back too, see [523](523-copies-of-every-disk.md).

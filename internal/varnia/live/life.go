@@ -129,6 +129,7 @@ func (l *life) reconcile(t time.Duration) {
 	state := plan.StateAt(l.member.Faults, t)
 	l.check(l.body.adjust(state))
 	if !l.up && !state.Down {
+		l.vouchForDisk(t)
 		l.check(l.body.start())
 		l.up = true
 	}
