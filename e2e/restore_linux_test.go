@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
+	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/keyspace/placement"
@@ -98,4 +100,37 @@ func TestRestoringACopyFromBeforeAnAmendment(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// The council is lost before any gateway has fetched its newest directory.
+func TestARestoreRecallsADirectoryFromItsDraft(t *testing.T) {
+	n := startDemo(t, "--epoch", "20s")
+	sitting, gateways, network := n.all("council"), n.all("gateway"), n.rosters()
+	kept, backup, file := sitting[1], filepath.Join(t.TempDir(), "data"), filepath.Join(t.TempDir(), "network.json")
+	n.kill(kept)
+	check(t, os.CopyFS(backup, os.DirFS(filepath.Join(kept.Dir, "data"))))
+	last := n.errands().Epoch() + network.Params().Ahead + 1
+	var lost placement.Directory
+	eventually(t, "a directory is issued that the copy lacks", func() error {
+		return n.ask(network.Roster().Members[0].Peer, &control.AskDirectory{Epoch: last}).Decode(&lost)
+	})
+	n.kill(slices.Concat(gateways, sitting[:1], sitting[2:])...)
+	for _, g := range gateways {
+		os.Remove(filepath.Join(g.Dir, "data", fmt.Sprint("directory-", last)))
+	}
+	n.run(gateways...)
+	check(t, os.WriteFile(file, network.File(), 0o600))
+	for _, m := range sitting[1:3] {
+		eventually(t, "an operator declares the restore", func() error {
+			_, err := hopscotch(t, "restore", "--dir", m.Dir, "--network", file, backup)
+			return err
+		})
+		backup = filepath.Join(kept.Dir, "origin")
+	}
+	origins, _ := filepath.Glob(filepath.Join(sitting[2].Dir, "data", "ledger", "origin-*"))
+	s, err := state.Load(network, read(t, origins[len(origins)-1]))
+	check(t, err)
+	if !slices.ContainsFunc(s.Drafts(), func(d *placement.Table) bool { return d.Header().Same(lost.Header) }) {
+		t.Error("the origin does not have that directory")
+	}
 }

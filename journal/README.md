@@ -291,6 +291,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [568](568-an-interrupted-founding.md) Bug 68: an interrupted founding begins again.
 - [584](584-go-env-w.md) Bug 84: a release ignores `go env -w`.
 - [523](523-copies-of-every-disk.md) Bug 23: members and portals notice that their data is a copy.
+- [526](526-drafts-of-directories.md) Bug 26: gateways save the draft of a directory before the council signs it.
 - [527](527-an-altered-backup.md) Bug 27: a backup proves itself to every operator.
 - [501](501-old-disks.md) Bug 1: a restarted member is no witness, and answers wait until a portal has saved their checkpoint.
 - [506](506-an-acknowledgement-outlived-its-disk.md) Bug 6: an acknowledgement outlived its disk.

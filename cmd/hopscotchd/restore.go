@@ -8,6 +8,7 @@ import (
 	"example.com/hopscotch/cmd/internal/cli"
 	"example.com/hopscotch/internal/council"
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/proto/keyspace/placement"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/server/directory"
 )
@@ -34,6 +35,10 @@ A declaration cannot be taken back.`,
 			}
 			source := directory.NewSource(directory.Config{Dir: filepath.Join(*dir, "data"), Network: n, Clock: h.NewClock(), Dial: h.Dial})
 			published, err := source.Published(ctx, without)
+			var drafts placement.Drafts
+			if err == nil {
+				drafts, err = source.Drafted(ctx, without, published)
+			}
 			if err != nil {
 				return fmt.Errorf("%w\nAn epoch could get two directories without it. If it is lost for good, name it with --without", err)
 			}
@@ -41,7 +46,7 @@ A declaration cannot be taken back.`,
 			if *unchecked {
 				read = council.ReadUncheckedOrigin
 			}
-			origin, err := read(fs.Arg(0), n, published)
+			origin, err := read(fs.Arg(0), n, published, drafts...)
 			if err != nil {
 				return fmt.Errorf("%s: %w", fs.Arg(0), err)
 			}

@@ -75,6 +75,8 @@ func (m *member) answer(ctx context.Context, from netip.AddrPort, req *message.R
 		return m.enrollers(req)
 	case message.KindDeclaration:
 		return m.declaration()
+	case message.KindDrafts, message.KindDraft:
+		return m.offerDrafts(req)
 	case message.KindPing:
 		return message.Answer(nil)
 	case message.KindDirectory:

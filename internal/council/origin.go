@@ -16,9 +16,16 @@ import (
 )
 
 // An origin file has the origin, and then the proof from which each operator makes it again: a
-// ledger.Extract of the backup, its length as a u64, and proofMark. Whoever supplies
+// ledger.Extract of the backup and any drafts, their length as a u64, and proofMark. Whoever supplies
 // it can choose how old a state is restored, and nothing else.
 const proofMark = "hopscotch proof"
+
+func proofOf(x *ledger.Extract, drafts *placement.Drafts) wire.Coder {
+	return wire.Func(func(c *wire.Codec) {
+		x.Code(c)
+		drafts.Code(c)
+	})
+}
 
 // splitOrigin returns the parts of an origin file. One that was made unchecked has no proof.
 func splitOrigin(file []byte) (origin, proof []byte) {
@@ -66,7 +73,7 @@ func ReadBackup(data string, n *record.Network) (*state.State, error) {
 
 // ReadOrigin makes an origin file from a copy of a data directory, or checks one that another
 // operator has made. It must be a state that the council once had, with all that it has published since.
-func ReadOrigin(path string, n *record.Network, published []*placement.Table) ([]byte, error) {
+func ReadOrigin(path string, n *record.Network, published []*placement.Table, drafts ...placement.Draft) ([]byte, error) {
 	x := new(ledger.Extract)
 	if isDir(path) {
 		dir, known, err := openBackup(path, n)
@@ -76,16 +83,17 @@ func ReadOrigin(path string, n *record.Network, published []*placement.Table) ([
 		if err != nil {
 			return nil, err
 		}
-		origin, err := originFrom(x, n, published)
-		proof := wire.Marshal(x)
+		origin, err := originFrom(x, n, published, drafts...)
+		proof := wire.Marshal(proofOf(x, (*placement.Drafts)(&drafts)))
 		return slices.Concat(origin, proof, binary.BigEndian.AppendUint64(nil, uint64(len(proof))), []byte(proofMark)), err
 	}
-	file, claimed, err := readOriginFile(path, n, published)
+	file, claimed, err := readOriginFile(path, n, published, drafts...)
 	if err != nil {
 		return nil, err
 	}
 	origin, proof := splitOrigin(file)
-	if wire.Unmarshal(proof, x) != nil {
+	var drafted placement.Drafts
+	if wire.Unmarshal(proof, proofOf(x, &drafted)) != nil {
 		return nil, ledger.ErrUnsealed
 	}
 	var certified []*placement.Table // which may be of earlier epochs than the gateways now give
@@ -94,7 +102,7 @@ func ReadOrigin(path string, n *record.Network, published []*placement.Table) ([
 			certified = append(certified, verified)
 		}
 	}
-	own, err := originFrom(x, n, certified)
+	own, err := originFrom(x, n, certified, drafted...)
 	if err == nil && !bytes.Equal(own, origin) {
 		err = errors.New("it is not what its backup gives: trust neither it nor whoever made it")
 	}
@@ -102,20 +110,20 @@ func ReadOrigin(path string, n *record.Network, published []*placement.Table) ([
 }
 
 // ReadUncheckedOrigin is ReadOrigin for a backup that cannot prove itself. The operators vouch for it.
-func ReadUncheckedOrigin(path string, n *record.Network, published []*placement.Table) ([]byte, error) {
+func ReadUncheckedOrigin(path string, n *record.Network, published []*placement.Table, drafts ...placement.Draft) ([]byte, error) {
 	if !isDir(path) {
-		file, _, err := readOriginFile(path, n, published)
+		file, _, err := readOriginFile(path, n, published, drafts...)
 		return file, err
 	}
 	s, err := ReadBackup(path, n)
 	if err != nil {
 		return nil, err
 	}
-	return recall(s, n, published)
+	return recall(s, n, published, drafts...)
 }
 
 // readOriginFile returns a file and its state, if that has all that the council has published.
-func readOriginFile(path string, n *record.Network, published []*placement.Table) ([]byte, *state.State, error) {
+func readOriginFile(path string, n *record.Network, published []*placement.Table, drafts ...placement.Draft) ([]byte, *state.State, error) {
 	file, err := os.ReadFile(path)
 	if err != nil {
 		return nil, nil, err
@@ -125,14 +133,14 @@ func readOriginFile(path string, n *record.Network, published []*placement.Table
 	if err != nil {
 		return nil, nil, err
 	}
-	lacked, err := s.Recall(n, published)
+	lacked, err := s.Recall(n, published, drafts...)
 	if lacked {
 		err = errors.New("the gateways have a roster or a directory that it lacks: if the restore has not passed already, make a new origin from the copy")
 	}
 	return file, s, err
 }
 
-func originFrom(x *ledger.Extract, n *record.Network, published []*placement.Table) ([]byte, error) {
+func originFrom(x *ledger.Extract, n *record.Network, published []*placement.Table, drafts ...placement.Draft) ([]byte, error) {
 	known, err := newestEra(n, func(chain string) bool { return chain == x.Chain })
 	if err != nil {
 		return nil, err
@@ -141,12 +149,12 @@ func originFrom(x *ledger.Extract, n *record.Network, published []*placement.Tab
 	if err := x.Replay(consensusKeys(n.Roster()), m); err != nil {
 		return nil, err
 	}
-	return recall(m.state, n, published)
+	return recall(m.state, n, published, drafts...)
 }
 
 // recall turns a backup's state into an origin.
-func recall(s *state.State, n *record.Network, published []*placement.Table) ([]byte, error) {
-	if _, err := s.Recall(n, published); err != nil {
+func recall(s *state.State, n *record.Network, published []*placement.Table, drafts ...placement.Draft) ([]byte, error) {
+	if _, err := s.Recall(n, published, drafts...); err != nil {
 		return nil, err
 	}
 	var origin bytes.Buffer

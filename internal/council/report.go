@@ -54,6 +54,7 @@ func (m *member) composeReport() (report *state.MemberReport) {
 	}
 	m.machine.view(func(s *state.State) {
 		report = s.Duties(id, m.Seed)
+		report.Headers = slices.DeleteFunc(report.Headers, func(v state.HeaderVote) bool { return !m.mayIssue(s, v.Epoch) })
 		if !s.Founded() {
 			return
 		}

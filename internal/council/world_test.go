@@ -21,6 +21,7 @@ import (
 	"example.com/hopscotch/internal/host/hosttest"
 	"example.com/hopscotch/internal/host/metrics"
 	"example.com/hopscotch/internal/proto/bls"
+	"example.com/hopscotch/internal/proto/keyspace/placement"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/puzzle"
@@ -48,6 +49,8 @@ type world struct {
 	carry func(net.Conn) net.Conn
 	// unwatched is set by a test that keeps the checkpoints itself: see watch.
 	unwatched bool
+	// drafts, if set, are those that the gateway shows. Otherwise it keeps none, and nobody waits for it.
+	drafts atomic.Pointer[placement.Drafts]
 }
 
 type testMember struct {
@@ -76,7 +79,7 @@ func newWorldOf(t testing.TB, size, portals int, p record.Params) *world {
 	w := &world{t: t}
 	roster := record.Roster{
 		Extension: record.SecondRules,
-		Params:    p, Threshold: record.Threshold(size), Gateways: []record.Gateway{{URL: "https://gateway.example/"}},
+		Params:    p, Threshold: record.Threshold(size), Gateways: []record.Gateway{w.startGateway()},
 	}
 	for i := range portals {
 		roster.Portals = append(roster.Portals, record.Portal{Key: keyOf("portal", i), Operator: keyOf("operator", i/4)})

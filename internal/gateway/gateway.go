@@ -67,6 +67,7 @@ type gateway struct {
 	network     *record.Network
 	clock       *host.Clock
 	mirror      *directory.Mirror
+	drafts      *directory.DraftKeeper
 	forwarder   *forward.Forwarder
 	answer      Answerer
 	gate        admission.Gate
@@ -101,6 +102,7 @@ func Run(ctx context.Context, cfg Config) error {
 	server := g.httpServer(running, secure)
 	tasks.Go(func() { g.mirror.Run(running) })
 	tasks.Go(func() { g.mirror.WatchRosters(running) })
+	tasks.Go(func() { g.drafts.Run(running) })
 	tasks.Go(func() {
 		<-running.Done()
 		server.Close()
@@ -137,6 +139,7 @@ func newGateway(cfg Config, client *rpc.Client) *gateway {
 	g.mirror = directory.Open(directory.Config{
 		Dir: filepath.Join(cfg.Dir, "data"), Network: cfg.Network, Clock: g.clock, Client: client, Dial: cfg.Host.Dial, Log: cfg.Log,
 	})
+	g.drafts = g.mirror.KeepDrafts()
 	g.forwarder = forward.New(cfg.Network, g.mirror.Table, client.Pool, cmp.Or(cfg.MaxRequests, 4096))
 	g.answer = g.dispatch
 	if cfg.Wrap != nil {

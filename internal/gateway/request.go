@@ -116,8 +116,10 @@ func (g *gateway) dispatch(ctx context.Context, req *message.RawRequest) message
 	switch {
 	case req.Kind == message.KindBatch && req.Decode(&batch) == nil:
 		return message.Answer(g.forwarder.Deliver(ctx, &batch))
-	case req.Kind == message.KindDirectory && !g.directories.Allow():
+	case (req.Kind == message.KindDirectory || req.Kind == message.KindDraft) && !g.directories.Allow():
 		return message.Later(5*time.Second, "too many are asking for whole directories")
+	case req.Kind == message.KindDrafts || req.Kind == message.KindDraft:
+		return directory.AnswerDrafts(g.drafts.Drafts(), req)
 	}
 	return directory.Answer(g.network, g.mirror.Table, req)
 }

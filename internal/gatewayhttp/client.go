@@ -75,7 +75,7 @@ func (c *Client) Close() { c.stop() }
 // is arriving. If the gateway is overloaded the error is a *BusyError.
 func (c *Client) Ask(ctx context.Context, r message.Request) (reply message.Reply, err error) {
 	limit := maxReply
-	if r.Kind() == message.KindDirectory {
+	if r.Kind() == message.KindDirectory || r.Kind() == message.KindDraft {
 		limit += message.MaxBody
 	}
 	b, err := c.post(ctx, wire.Marshal(message.Encode(r)), message.MaxDeadline, limit)

@@ -53,8 +53,8 @@ func (c *chain) unsure() error {
 
 // ShowSaved is Show for a checkpoint that one of those outside has on its disk.
 func (l *Ledger) ShowSaved(checkpoint []byte) {
+	l.Show(checkpoint)
 	c, commit := l.chain.Load(), decodeCommit(checkpoint)
-	c.noteCheckpoint(commit)
 	e := c.engine.Load()
 	if e == nil || commit == nil {
 		return

@@ -47,6 +47,16 @@ func (s *State) Table(epoch uint32) *placement.Table {
 	return nil
 }
 
+// Drafts returns the directories that are drawn and not yet issued, in no order.
+func (s *State) Drafts() (tables []*placement.Table) {
+	for _, d := range s.directories {
+		if d.Drawn && !d.Issued && d.table != nil {
+			tables = append(tables, d.table)
+		}
+	}
+	return tables
+}
+
 // Beacon returns the beacon of a recent or coming epoch whose directory is issued.
 func (s *State) Beacon(epoch uint32) (record.Hash, bool) {
 	if d := s.directories[epoch]; d != nil && d.Issued {

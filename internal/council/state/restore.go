@@ -15,8 +15,8 @@ import (
 // member loads it and calls BeginEra.
 
 // Recall adds to a state from a backup what the council has published since, and others
-// still use: later rosters, and signed directories. It reports whether the state lacked any.
-func (s *State) Recall(published *record.Network, tables []*placement.Table) (lacked bool, err error) {
+// still use: later rosters, signed directories, and the drafts of any that it may have signed. It reports whether the state lacked any.
+func (s *State) Recall(published *record.Network, tables []*placement.Table, drafts ...placement.Draft) (lacked bool, err error) {
 	if r := published.Roster(); !s.Key().CanPassTo(r) || !s.TagKey().CanPassTo(r) {
 		return false, errors.New("too few of its members are still on the council to pass on the council's key: use a newer copy")
 	}
@@ -30,6 +30,17 @@ func (s *State) Recall(published *record.Network, tables []*placement.Table) (la
 		epoch := table.Header().Epoch
 		if _, issued := s.Beacon(epoch); !issued && epoch >= s.Epoch() {
 			s.directories[epoch] = issuedDirectory(table)
+			lacked = true
+		}
+	}
+	for _, draft := range drafts {
+		table, err := draft.Verify(published)
+		if err != nil {
+			return false, err
+		}
+		epoch := draft.Header.Epoch
+		if d := s.directories[epoch]; epoch >= s.Epoch() && (d == nil || !d.Issued && !d.Header.Same(draft.Header)) {
+			s.directories[epoch] = &directory{Directory: table.Directory(), Drawn: true, table: table}
 			lacked = true
 		}
 	}

@@ -25,6 +25,8 @@ const (
 	KindNodeShards Kind = 3
 	KindDirectory  Kind = 4
 	KindBatch      Kind = 5 // to a gateway or a portal
+	KindDrafts     Kind = 6
+	KindDraft      Kind = 7
 
 	// To nodes. The council takes KindPing too.
 	KindPing     Kind = 16

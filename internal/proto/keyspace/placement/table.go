@@ -36,6 +36,15 @@ func (d *Directory) Verify(n *record.Network) (*Table, error) {
 	if _, err := d.Header.Verify(n); err != nil {
 		return nil, err
 	}
+	t, err := d.table()
+	if err != nil {
+		return nil, err
+	}
+	return t.Signed(d.Header.Signatures), nil
+}
+
+// table checks that the nodes are exactly those that the header was made from, and returns them unsigned.
+func (d *Directory) table() (*Table, error) {
 	t, err := NewTable(d.Header.Epoch, d.Header.Beacon, d.Nodes, record.Params{Prefix4: d.Prefix4, Prefix6: d.Prefix6})
 	if err != nil {
 		return nil, err
@@ -44,7 +53,7 @@ func (d *Directory) Verify(n *record.Network) (*Table, error) {
 		return nil, fmt.Errorf("nodes of epoch %d: %w", h.Epoch, record.ErrForged)
 	}
 	t.directory.Header.Extension = d.Header.Extension
-	return t.Signed(d.Header.Signatures), nil
+	return t, nil
 }
 
 // A Table is a directory with its shards and their tree computed, ready to make proofs. It never changes.

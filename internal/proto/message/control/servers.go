@@ -80,3 +80,15 @@ type AskDirectory struct{ Epoch uint32 }
 
 func (*AskDirectory) Kind() message.Kind   { return message.KindDirectory }
 func (a *AskDirectory) Code(c *wire.Codec) { c.U32(&a.Epoch) }
+
+// AskDrafts asks a member for its drafts, or a gateway for those that it has saved. The answer is placement.Drafts, without their nodes.
+type AskDrafts struct{}
+
+func (*AskDrafts) Kind() message.Kind { return message.KindDrafts }
+func (*AskDrafts) Code(*wire.Codec)   {}
+
+// AskDraft asks for a whole one. The answer is a placement.Draft.
+type AskDraft struct{ Epoch uint32 }
+
+func (*AskDraft) Kind() message.Kind   { return message.KindDraft }
+func (a *AskDraft) Code(c *wire.Codec) { c.U32(&a.Epoch) }

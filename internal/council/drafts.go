@@ -1,0 +1,122 @@
+package council
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/internal/council/ledger"
+	"example.com/hopscotch/internal/council/state"
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/proto/keyspace/placement"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/server/directory"
+)
+
+// A restore learns from the gateways what the council has published. So that it can learn all of
+// that, a member signs a directory only once the gateways have saved its draft. It waits for all of
+// them, since any one may lie, but after an eighth of an epoch it makes do with one.
+
+// drafts returns the directories that are drawn and not yet issued.
+func (m *member) drafts() (drafts placement.Drafts) {
+	m.machine.view(func(s *state.State) {
+		for _, table := range s.Drafts() {
+			drafts = append(drafts, placement.Draft{Era: s.Network().Roster().Era, Directory: table.Directory()})
+		}
+	})
+	return drafts
+}
+
+// offerDrafts answers a gateway.
+func (m *member) offerDrafts(req *message.RawRequest) message.Reply {
+	id, ready := m.id()
+	if !ready {
+		return m.failed(ledger.ErrNotReady)
+	}
+	drafts := m.drafts()
+	if len(drafts) > 0 && req.Kind == message.KindDraft && !m.directoryRate.AllowN(time.Now(), int(drafts[0].Header.Shards)) {
+		return m.busy()
+	}
+	for i, d := range drafts {
+		drafts[i].Header.Signatures = []record.Vote{{Member: id, Signature: m.signer.Sign(d.Statement(m.Network.ID()))}}
+	}
+	return directory.AnswerDrafts(drafts, req)
+}
+
+// A pendingDraft is what a member knows of a draft that it has yet to sign.
+type pendingDraft struct {
+	placement.Draft
+	since time.Time
+	saved map[string]bool // by the gateway's URL
+}
+
+// awaitGateways keeps m.savedDrafts current, until ctx ends.
+func (m *member) awaitGateways(ctx context.Context) {
+	var pending []pendingDraft
+	for host.Sleep(ctx, dutyInterval) {
+		before := pending
+		pending = nil
+		for _, d := range m.drafts() {
+			if i := slices.IndexFunc(before, func(p pendingDraft) bool { return p.Same(&d) }); i >= 0 {
+				pending = append(pending, before[i])
+			} else {
+				pending = append(pending, pendingDraft{d, time.Now(), map[string]bool{}})
+			}
+		}
+		roster := m.Network.Roster()
+		asked := m.askGateways(ctx, roster.Gateways, pending)
+		var saved placement.Drafts
+		for _, p := range pending {
+			all := !slices.ContainsFunc(roster.Gateways, func(g record.Gateway) bool { return !p.saved[g.URL] })
+			if all || len(p.saved) > 0 && time.Since(p.since) > roster.Params.Epoch/8 {
+				saved = append(saved, p.Draft)
+			}
+		}
+		if m.savedDrafts.Store(&saved); asked {
+			host.Sleep(ctx, dutyInterval)
+		}
+	}
+}
+
+// askGateways notes which drafts each gateway has saved, and reports whether any had to be asked.
+func (m *member) askGateways(ctx context.Context, gateways []record.Gateway, pending []pendingDraft) (asked bool) {
+	ctx, cancel := context.WithTimeout(ctx, min(max(m.Network.Params().Epoch/8, time.Second), answerTimeout))
+	defer cancel()
+	var wg sync.WaitGroup
+	var mu sync.Mutex
+	lacking := slices.DeleteFunc(slices.Clone(gateways), func(g record.Gateway) bool {
+		return !slices.ContainsFunc(pending, func(p pendingDraft) bool { return !p.saved[g.URL] })
+	})
+	for _, g := range lacking {
+		wg.Go(func() {
+			held, err := m.source.DraftsAt(ctx, g)
+			mu.Lock()
+			defer mu.Unlock()
+			for _, p := range pending {
+				if errors.Is(err, directory.ErrKeepsNoDrafts) || err == nil && slices.ContainsFunc(held, func(d placement.Draft) bool { return d.Same(&p.Draft) }) {
+					p.saved[g.URL] = true
+				}
+			}
+		})
+	}
+	wg.Wait()
+	return len(lacking) > 0
+}
+
+// mayIssue reports whether this member may sign an epoch's directory. A network's first do not wait,
+// since it may have no gateway yet. Nor does one that is needed within an epoch, in case it has lost them all.
+func (m *member) mayIssue(s *state.State, epoch uint32) bool {
+	if _, begun := s.Beacon(s.Epoch() - 1); !begun || epoch <= s.Epoch()+1 {
+		return true
+	}
+	if !s.Network().Roster().HasSecondRules() { // before which too few members may offer drafts
+		return true
+	}
+	saved := m.savedDrafts.Load()
+	return saved != nil && slices.ContainsFunc(s.Drafts(), func(t *placement.Table) bool {
+		return t.Header().Epoch == epoch && slices.ContainsFunc(*saved, func(d placement.Draft) bool { return d.Header.Same(t.Header()) })
+	})
+}

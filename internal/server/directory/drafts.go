@@ -1,0 +1,198 @@
+package directory
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/proto/keyspace/placement"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
+)
+
+const (
+	draftFile     = "draft-%d" // by epoch
+	draftInterval = time.Second
+)
+
+// A DraftKeeper is a gateway's copy of the council's drafts, from the present epoch's on. It
+// shows only what is on its disk, since members sign on the strength of that.
+type DraftKeeper struct {
+	source *Source
+
+	mu     sync.Mutex
+	drafts map[uint32]placement.Draft
+}
+
+// KeepDrafts returns a DraftKeeper with the files that it finds and can verify. Call Run to keep it current.
+func (m *Mirror) KeepDrafts() *DraftKeeper {
+	k := &DraftKeeper{source: m.source, drafts: map[uint32]placement.Draft{}}
+	files, _ := os.ReadDir(k.source.Dir)
+	for _, file := range files {
+		var epoch uint32
+		var d placement.Draft
+		if _, err := fmt.Sscanf(file.Name(), draftFile, &epoch); err == nil && wire.Unmarshal(k.source.load(file.Name()), &d) == nil {
+			if _, err := d.Verify(k.source.Network); err == nil && d.Header.Epoch == epoch {
+				k.drafts[epoch] = d
+			}
+		}
+	}
+	return k
+}
+
+// Drafts returns all that it has.
+func (k *DraftKeeper) Drafts() placement.Drafts {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return slices.Collect(maps.Values(k.drafts))
+}
+
+// Run saves each draft that a threshold of members offer, until ctx ends.
+func (k *DraftKeeper) Run(ctx context.Context) {
+	for host.Sleep(ctx, draftInterval) {
+		for _, d := range k.offered(ctx) {
+			k.mu.Lock()
+			held, has := k.drafts[d.Header.Epoch]
+			k.mu.Unlock()
+			if (!has || held.Era <= d.Era && !held.Same(&d)) && d.Certified(k.source.Network) {
+				k.fetch(ctx, d)
+			}
+		}
+		k.mu.Lock()
+		outdated := Outdated(k.source.Config, k.drafts)
+		maps.DeleteFunc(k.drafts, func(epoch uint32, _ placement.Draft) bool { return slices.Contains(outdated, epoch) })
+		k.mu.Unlock()
+		for _, epoch := range outdated {
+			os.Remove(filepath.Join(k.source.Dir, fmt.Sprintf(draftFile, epoch)))
+		}
+	}
+}
+
+// offered returns the headers of the members' drafts, each with one unverified signature from every member that has it.
+func (k *DraftKeeper) offered(ctx context.Context) (all []placement.Draft) {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	answered := 0
+	for a := range k.source.Client.AskAll(ctx, k.source.Client.Council(), &control.AskDrafts{}) {
+		var own placement.Drafts
+		if a.Err != nil || a.Reply.Decode(&own) != nil {
+			continue
+		}
+		if answered++; answered == int(k.source.Network.Roster().Threshold) {
+			defer time.AfterFunc(draftInterval, cancel).Stop()
+		}
+		var counted []uint32
+		for _, d := range own {
+			if len(d.Header.Signatures) != 1 || slices.Contains(counted, d.Header.Epoch) {
+				continue
+			}
+			counted = append(counted, d.Header.Epoch)
+			if i := slices.IndexFunc(all, func(o placement.Draft) bool { return o.Same(&d) }); i >= 0 {
+				all[i].Header.Signatures = append(all[i].Header.Signatures, d.Header.Signatures...)
+			} else {
+				all = append(all, placement.Draft{Era: d.Era, Directory: placement.Directory{Header: d.Header}})
+			}
+		}
+	}
+	return all
+}
+
+// fetch gets the nodes of a certified draft, and saves it.
+func (k *DraftKeeper) fetch(ctx context.Context, d placement.Draft) {
+	take := func(reply message.Reply) error {
+		var whole placement.Draft
+		if err := reply.Decode(&whole); err != nil {
+			return err
+		}
+		d.Nodes, d.Prefix4, d.Prefix6 = whole.Nodes, whole.Prefix4, whole.Prefix6
+		_, err := d.Verify(k.source.Network)
+		return err
+	}
+	if k.source.Fetch(ctx, &control.AskDraft{Epoch: d.Header.Epoch}, 1, take) > 0 && k.source.save(fmt.Sprintf(draftFile, d.Header.Epoch), wire.Marshal(&d)) {
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		k.drafts[d.Header.Epoch] = d
+	}
+}
+
+// AnswerDrafts answers AskDrafts or AskDraft. The second is costly, so limit its rate.
+func AnswerDrafts(drafts placement.Drafts, req *message.RawRequest) message.Reply {
+	var one control.AskDraft
+	if req.Kind == message.KindDraft && req.Decode(&one) == nil {
+		if i := slices.IndexFunc(drafts, func(d placement.Draft) bool { return d.Header.Epoch == one.Epoch }); i >= 0 {
+			return message.Answer(&drafts[i])
+		}
+		return message.Decline(message.WrongEpoch, "no draft for that epoch here")
+	}
+	slices.SortFunc(drafts, func(a, b placement.Draft) int { return int(b.Header.Epoch) - int(a.Header.Epoch) })
+	drafts = drafts[:min(len(drafts), placement.MaxDrafts)]
+	for i := range drafts {
+		drafts[i].Nodes = nil
+	}
+	return message.Answer(&drafts)
+}
+
+// ErrKeepsNoDrafts means that a gateway is of a version from before drafts.
+var ErrKeepsNoDrafts = errors.New("the gateway keeps no drafts")
+
+// DraftsAt returns the unverified headers of the drafts that a gateway has. Any goroutine may call it.
+func (s *Source) DraftsAt(ctx context.Context, g record.Gateway) (drafts placement.Drafts, err error) {
+	reply, err := s.askGateway(ctx, g, &control.AskDrafts{})
+	if err != nil {
+		return nil, err
+	} else if reply.Status == message.Refused {
+		return nil, ErrKeepsNoDrafts
+	}
+	err = reply.Decode(&drafts)
+	return drafts, err
+}
+
+// Drafted is Published for drafts, and is called after it. It returns that of the latest era for each epoch not yet published.
+func (s *Source) Drafted(ctx context.Context, without []string, published []*placement.Table) (placement.Drafts, error) {
+	drafts := map[uint32]placement.Draft{}
+	for _, g := range s.Network.Roster().Gateways {
+		if slices.Contains(without, g.URL) {
+			continue
+		}
+		if err := s.collectDrafts(ctx, g, published, drafts); err != nil && !errors.Is(err, ErrKeepsNoDrafts) {
+			return nil, fmt.Errorf("gateway %s: %w", g.URL, err)
+		}
+	}
+	return slices.Collect(maps.Values(drafts)), nil
+}
+
+func (s *Source) collectDrafts(ctx context.Context, g record.Gateway, published []*placement.Table, drafts map[uint32]placement.Draft) error {
+	ctx, cancel := context.WithTimeout(ctx, collectTimeout)
+	defer cancel()
+	headers, err := s.DraftsAt(ctx, g)
+	for _, h := range headers {
+		epoch := h.Header.Epoch
+		issued := slices.ContainsFunc(published, func(t *placement.Table) bool { return t.Header().Epoch == epoch })
+		if held, has := drafts[epoch]; issued || has && held.Era >= h.Era || epoch < s.Network.Params().EpochAt(s.Clock.Now()) || !h.Certified(s.Network) {
+			continue
+		}
+		reply, err := s.askGateway(ctx, g, &control.AskDraft{Epoch: epoch})
+		for err == nil && reply.Status == message.Retry && host.Sleep(ctx, time.Second) {
+			reply, err = s.askGateway(ctx, g, &control.AskDraft{Epoch: epoch})
+		}
+		var whole placement.Draft
+		if err := errors.Join(err, reply.Decode(&whole)); err != nil {
+			return err
+		}
+		h.Nodes, h.Prefix4, h.Prefix6 = whole.Nodes, whole.Prefix4, whole.Prefix6
+		if _, err := h.Verify(s.Network); err != nil {
+			return err
+		}
+		drafts[epoch] = h
+	}
+	return err
+}
