@@ -21,4 +21,6 @@ They must agree, and a lease is judged by the latest. This time is used for that
 
 1. Everyone is right, at time T. Or it is later, the machine's clock is behind, and four hostile replicas and a hostile gateway replay T. P1 needs the entry in the first run, and P2 forbids it in the second.
    The client returns it. To be wrong takes all of those faults at once, and gives a genuine, old registration of the client's own home, which it would have dialled anyway.
+   This is bug 88, with what remains of [509](509-a-lease-is-judged-last.md): `TestBugAnEclipsedClientThatIsBehindIsGivenAnExpiredEntry`.
 2. The machine's clocks exclude the time that the replicas give. Either they are wrong, after a reboot or a pause that nobody noticed, or the replicas and the gateway are lying. The client refuses, with a hint, and dials what it found.
+   This is bug 89: `TestBugARestartedClientWithAWrongDateCompletesNoLookupUnaided`.

@@ -312,6 +312,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [515](515-an-invitation-is-unspent-and-its-key-saved.md) Bug 15: invitations were spent for keys that were never saved, or carried spent vouchers
 - [518](518-close-during-a-lookup.md) Bug 18: `Close` during `Lookup` panicked
 - [538](538-a-lookup-without-a-trusted-time.md) Bug 38: a client that had rebooted, or whose clock had jumped, completed no lookup without the council
+- [588](588-behind-and-eclipsed.md) Bug 88: a client whose clock is behind, in an eclipsed region, can be given an expired entry
+- [589](589-restarted-with-a-wrong-date.md) Bug 89: a client that has restarted with a wrong date completes no lookup without the council or a portal
 
 ## Old words
 

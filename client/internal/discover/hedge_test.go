@@ -1,18 +1,14 @@
 package discover
 
 import (
-	"context"
 	"fmt"
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/gateway"
 	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host/line"
-	"example.com/hopscotch/internal/node"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
-	"example.com/hopscotch/internal/server/rpc"
 )
 
 // One gateway's slow handshake can be the only measure of the line, and its trickle keeps the line looking busy.
@@ -56,31 +52,17 @@ func TestNoGatewayAlwaysHasTheLastRound(t *testing.T) {
 	}
 }
 
-func TestOneBusyReplicaDoesNotCutOffADistantOne(t *testing.T) {
-	o := newOverlay(t)
-	far := o.NodeConfig(o.Nodes[3])
-	far.Wrap = func(honest rpc.Answerer) rpc.Answerer { return distant(1100*time.Millisecond, honest) }
-	o.Start(far.Listen, func(ctx context.Context) error { return node.Run(ctx, far) })
-	o.save(2, 9*time.Minute)
-	o.Stop(o.Nodes[4].Addr, o.Nodes[5].Addr, o.Nodes[6].Addr)
-	cfg := o.GatewayConfig()
-	cfg.Wrap = func(honest gateway.Answerer) gateway.Answerer {
-		return func(ctx context.Context, req *message.RawRequest) message.Reply {
-			reply := honest(ctx, req)
-			var batch message.Batch
-			var d message.Delivered
-			if req.Kind != message.KindBatch || req.Decode(&batch) != nil || reply.Decode(&d) != nil {
-				return reply
-			}
-			for i, to := range batch.SealedRequests {
-				if to.To == o.Nodes[6].Key {
-					d.Outcomes[i] = message.Outcome{Delivery: message.Busy, RetryAfter: time.Second}
-				}
-			}
-			reply.Body = message.Answer(&d).Body
-			return reply
-		}
+// The query must go on to the rounds that wait longer.
+func TestOneBusyServerEndsNoQuery(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, 1)
+	w.tamper = func(_ int, outcomes []message.Outcome) {
+		clear(outcomes)
+		outcomes[0] = message.Outcome{Delivery: message.Busy, RetryAfter: time.Second}
 	}
-	o.StartGateway(cfg)
-	o.awaitLookup()
+	members := w.Roster().Members
+	r := &round{number: 1, request: &message.Ping{}, want: 1, servers: []record.Peer{members[0].Peer, members[1].Peer}}
+	if err := w.client.sendRound(t.Context(), r, nil); err != nil || !r.delivered {
+		t.Errorf("got %v", err)
+	}
 }
