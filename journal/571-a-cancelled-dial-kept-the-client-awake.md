@@ -4,8 +4,9 @@
 
 **Cause.** yamux registers a stream before it looks at the context, and does not remove it if that has ended.
 
-**Fix.** yamux is given no context. A session opens one stream at a time, in a goroutine, which resets the stream if its caller has gone.
+**Fix.** yamux is given no context. A stream is opened in a goroutine, of which a session has 256 at most, and is reset if its caller has gone (`host.Finish`).
+An uplink leaked in the same way when its queue was full, and has the same fix.
 
-**Tests.** `TestBugACancelledDialKeepsTheClientAwakeForEver`, `TestNothingWaitsForAFullQueue`.
+**Tests.** `TestBugACancelledDialKeepsTheClientAwakeForEver`, `TestNothingWaitsForAFullQueue`, `TestAnOpeningThatIsGivenUpLeavesNoStream`.
 
-**Cost.** One short goroutine for each dial.
+**Cost.** One short goroutine for each dial, and for each stream of an uplink.

@@ -23,6 +23,9 @@ import (
 // because yamux v5.1.0 fails to grant the sender part of each enlargement (journal 194).
 const maxStreamWindow = 2 * resumable.Window
 
+// maxOpening bounds the streams that a session is opening at once, for callers that may have gone.
+const maxOpening = 256
+
 // A Client is the client's end of the tunnel. The caller gives it a new connection whenever
 // the last one fails, and its open streams continue over that, even if it leads to another
 // portal. Without a connection they wait for up to two minutes. It is safe for concurrent use.
@@ -274,7 +277,7 @@ type session struct {
 	mux    *yamux.Session       // nil before the first start
 	latest atomic.Pointer[pace] // new for each connection through a relay
 
-	opening chan struct{} // full while yamux is opening a stream
+	opening chan struct{} // holds one for each stream that yamux is opening
 	unsent  atomic.Int64  // streams that are being opened, and ends of streams that are still in yamux's queue
 }
 
@@ -285,7 +288,7 @@ type pace struct {
 }
 
 func newSession(conn *Conn) *session {
-	s := &session{portal: conn.portal, stream: resumable.New(), opening: make(chan struct{}, 1)}
+	s := &session{portal: conn.portal, stream: resumable.New(), opening: make(chan struct{}, maxOpening)}
 	rand.Read(s.id[:])
 	if staple := conn.TLS.OCSPResponse(); len(staple) > len(Generation{}) { // An older portal sends only the Vacancy.
 		copy(s.id[:len(Generation{})], staple[1:])
@@ -343,42 +346,19 @@ func (s *session) open(ctx context.Context, target string) (*Stream, error) {
 	if len(target) > maxTarget {
 		return nil, fmt.Errorf("a destination may have %d bytes at most", maxTarget)
 	}
-	if err := ctx.Err(); err != nil {
-		return nil, err
-	}
-	select {
-	case s.opening <- struct{}{}:
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	var stream *MuxStream
-	opened := make(chan error)
-	go func() { // It ends with the session, at the latest.
-		defer func() { <-s.opening }()
+	return host.Finish(ctx, s.opening, func() (*Stream, error) {
 		raw, err := s.mux.OpenStream(context.Background())
-		if err == nil {
-			stream = NewMuxStream(raw)
-			err = ctx.Err()
-		}
-		if err == nil {
-			_, err = stream.Write(append([]byte{byte(len(target))}, target...))
-		}
-		select {
-		case opened <- err:
-		case <-ctx.Done():
-			err = ctx.Err()
-		}
-		if err != nil && stream != nil {
-			stream.Abort()
-		}
-	}()
-	select {
-	case err := <-opened:
 		if err != nil {
 			return nil, err
 		}
-		return newStream(stream, s), nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
+		stream := newStream(NewMuxStream(raw), s)
+		if err = ctx.Err(); err == nil {
+			_, err = stream.Write(append([]byte{byte(len(target))}, target...))
+		}
+		if err != nil {
+			stream.Abort()
+			return nil, err
+		}
+		return stream, nil
+	}, (*Stream).Abort)
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/libp2p/go-yamux/v5"
 
 	"example.com/hopscotch/internal/carrier"
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/proto/wire"
 )
@@ -70,6 +71,7 @@ type Uplink struct {
 	shape   carrier.Shape
 	lag     *Lag                         // notes the round trips of pings
 	wrap    func(*yamux.Stream) net.Conn // for each stream
+	opening chan struct{}                // holds one for each stream that yamux is opening
 	pending atomic.Pointer[ping]
 }
 
@@ -106,7 +108,7 @@ func start(conn net.Conn, end muxFunc, shape carrier.Shape, lag *Lag, wrap func(
 	if err != nil {
 		return nil, err
 	}
-	u := &Uplink{mux: mux, conn: timed, shape: shape, lag: lag, wrap: wrap}
+	u := &Uplink{mux: mux, conn: timed, shape: shape, lag: lag, wrap: wrap, opening: make(chan struct{}, config.AcceptBacklog)}
 	u.Ping() // to learn the lag
 	go u.keepAlive()
 	return u, nil
@@ -118,8 +120,10 @@ func (u *Uplink) OpenForward(ctx context.Context, groups ClientGroups) (net.Conn
 	return u.open(ctx, opening)
 }
 
+// open returns when ctx ends, but does not tell yamux, which would keep the stream for as long as the uplink lasts.
 func (u *Uplink) open(ctx context.Context, opening []byte) (net.Conn, error) {
-	stream, err := u.mux.OpenStream(ctx)
+	stream, err := host.Finish(ctx, u.opening, func() (*yamux.Stream, error) { return u.mux.OpenStream(context.Background()) },
+		func(unwanted *yamux.Stream) { unwanted.Reset() })
 	if err != nil {
 		return nil, err
 	}
