@@ -9,4 +9,8 @@ counts only while the carrying session works, and is not delivering bytes that t
 
 **Tests.** `TestBugAHandoverMakesNoProgressOnAFrozenLine`, in which the download now gets 205,824 bytes, as it does at an unchanged portal; `TestBugARedialOnASlowLineBreaksAHandedOverDownload`; `TestAHandoverEndsWhenItsSessionIsHandedOver`.
 
+The new trial `frozen-lines-long` freezes lines for 360 s. In one valid run each, on a busy machine, the crowd's p99 was 354 s just before this fix and 112 s after it. It and `frozen-lines-small` now have terms for connecting and for waits.
+
 **Cost.** While other downloads run, a silent old portal is given up later: after 4 MiB, or two minutes. With an older portal in between, a handover ends with each connection, as before.
+
+**What remains.** People on frozen lines still pay for moves that do not help: 120 in that run, against 185. The deadline ignores bytes that arrive over several connections. The large `frozen-lines` has not been run again.
