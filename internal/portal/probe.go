@@ -70,6 +70,7 @@ func (p *portal) probe(ctx context.Context, r *relay) {
 			r.setPort(open)
 			r.probeAt = now.Add(p.probeGap(r))
 		case probing.Err() != nil: // the probe was evicted, which says nothing of the port
+		case p.overloaded && r.port == open: // nor does one that the portal may have refused
 		case !r.enrolledHere(): // it is not enrolled, so a mistake costs nothing
 			r.setPort(closed)
 		case r.port != closed:

@@ -127,7 +127,9 @@ func (p *portal) review(ctx context.Context, r *relay, now time.Time) {
 	if heardSinceDecision {
 		r.startAfresh()
 	}
-	if r.health == present && r.responds(now) && !now.Before(r.probeAt) {
+	// An overloaded portal would refuse its own probe, and hold that against the relay.
+	canWait := p.overloaded && r.enrolled() && r.port == open
+	if r.health == present && r.responds(now) && !now.Before(r.probeAt) && !canWait {
 		p.probe(ctx, r)
 	}
 	if p.needsTag(r) {
