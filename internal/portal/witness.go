@@ -103,13 +103,13 @@ func (p *portal) confirm(ctx context.Context, silent []*relay, isolated bool) {
 		}
 	}
 	if len(ask) > 0 {
-		p.askSiblings(ctx, siblings, ask)
+		p.askSiblings(ctx, siblings, ask, isolated)
 	}
 }
 
 // askSiblings loses those relays that some sibling fails to reach, and none reaches. Verdicts take effect in
 // the order in which they were given, or a successor could be drawn from among the dead. The caller holds p.mu.
-func (p *portal) askSiblings(ctx context.Context, siblings []*peer, relays []*relay) {
+func (p *portal) askSiblings(ctx context.Context, siblings []*peer, relays []*relay, isolated bool) {
 	began, wait := time.Now(), witnessWait
 	doubts, sightings := make([]*doubt, len(relays)), make([][]uplink.Sighting, len(relays))
 	for _, r := range relays {
@@ -144,7 +144,9 @@ func (p *portal) askSiblings(ctx context.Context, siblings []*peer, relays []*re
 		for i, r := range relays {
 			d := doubts[i]
 			d.asking, d.reached = false, slices.Contains(sightings[i], uplink.Reached)
-			if fresh && r.doubted() == d && r.health != withdrawn && !d.reached && slices.Contains(sightings[i], uplink.NotReached) {
+			// If two portals that reach each other have both lost nearly all their relays, none can fail over.
+			missed := slices.Contains(sightings[i], uplink.NotReached) || isolated && slices.Contains(sightings[i], uplink.HearsFew)
+			if fresh && r.doubted() == d && r.health != withdrawn && !d.reached && missed {
 				p.lose(r, gone)
 			}
 		}
@@ -191,7 +193,12 @@ func (p *portal) look(ctx context.Context, owner quota.Owner, q *uplink.Look) up
 	case <-dialling.Done():
 	}
 	// Silence is no evidence at a portal that is in trouble itself, or whose timestamps the relay may refuse.
-	if ctx.Err() != nil || p.stalled.Load() || !p.clock.IsSet() || time.Since(began) > wait+witnessWait/2 {
+	switch {
+	case ctx.Err() != nil || !p.clock.IsSet() || time.Since(began) > wait+witnessWait/2:
+		return uplink.Unsure
+	case p.isolated.Load():
+		return uplink.HearsFew
+	case p.stalled.Load():
 		return uplink.Unsure
 	}
 	return uplink.NotReached

@@ -199,6 +199,7 @@ const (
 	Unsure Sighting = iota
 	Reached
 	NotReached
+	HearsFew // not reached, by a portal that hears hardly any of its own relays
 )
 
 func (s *Sighting) Code(c *wire.Codec) { wire.OpenEnum(c, s) }
