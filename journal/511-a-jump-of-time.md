@@ -16,3 +16,6 @@ one 1,000 epochs later, and now uses a nearer one.
 **The cost.** One pass over the identities at each jump. Spent vouchers are remembered for longer, never shorter.
 
 **What remains.** Vouchers expire by the calendar, so a jump of over four weeks voids spare ones. Directories of the far future stay on disk until their time.
+
+**Beside it: check-ins.** A member answered a check-in at once, and did not record it under a backlog or if its entry was lost. An occasional user could so be forgotten a month after
+using the network. The answer now waits for the ledger, unless the state has one for this epoch (`TestACheckInIsAnsweredOnlyOnceItIsRecorded`). It costs a block's wait, in the background.

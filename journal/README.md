@@ -284,6 +284,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [511](511-a-jump-of-time.md) Bug 11: a jump of time is nobody's absence
 - [513](513-a-list-that-shrinks-slowly.md) Bug 13: the list of nodes shrinks as slowly as it grows
 - [514](514-a-home-in-a-small-network.md) Bug 14: a small network always has a home for a newcomer
+- [524](524-a-pause-or-a-step.md) Bug 24: a pause does not put the time back
 - [530](530-a-long-stop.md) Bug 30: a long stop is not a founding
 - [551](551-an-address-that-came-later.md) Bug 51: the exit lists its addresses each time.
 - [560](560-two-keygens.md) Bug 60: a key is never replaced.
@@ -314,6 +315,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [538](538-a-lookup-without-a-trusted-time.md) Bug 38: a client that had rebooted, or whose clock had jumped, completed no lookup without the council
 - [588](588-behind-and-eclipsed.md) Bug 88: a client whose clock is behind, in an eclipsed region, can be given an expired entry
 - [589](589-restarted-with-a-wrong-date.md) Bug 89: a client that has restarted with a wrong date completes no lookup without the council or a portal
+- [545](545-late-moves.md) Bug 45: a late move is no evidence of a block
+- [546](546-a-portal-without-the-council.md) Bug 46: a relay that still has grants is not replaced for its portal's silence
 
 ## Old words
 

@@ -165,7 +165,7 @@ func TestTheTimeCatchesUpAfterMachinesWerePaused(t *testing.T) {
 			}
 			allowed := time.Second
 			if 2*paused > members {
-				allowed = 101 * pause
+				allowed += pause
 			}
 			keepInStep(clocks, members, clockInterval, allowed)
 			for i, c := range clocks {

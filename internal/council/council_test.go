@@ -306,7 +306,7 @@ func TestEpochsGoOnWithWrongClocks(t *testing.T) {
 			return w.ask(m, &control.AskDirectory{Epoch: w.epoch() + 1}).Status == message.OK
 		})
 		w.directory(m, w.epoch()+1)
-		m.skew.Store(int64(10 * time.Minute))
+		m.skew.Store(int64(-10 * time.Minute))
 	}
 
 	seed, brief, stop := w.node(1, "10.0.1.1:1")
@@ -385,5 +385,26 @@ func TestOneSolutionHoldsOneCallBack(t *testing.T) {
 	defer must(mute.Accept()).Close()
 	if reply := must(w.client.Ask(t.Context(), m.Peer, request)); !strings.Contains(reply.Reason, "already trying") {
 		t.Errorf("got status %d (%s) for a replay", reply.Status, reply.Reason)
+	}
+}
+
+func TestACheckInIsAnsweredOnlyOnceItIsRecorded(t *testing.T) {
+	t.Parallel()
+	p := testParams()
+	p.Epoch, p.Lease = 2*time.Second, time.Second
+	w := newWorld(t, 4, p)
+	w.found(7, 40, clients(100))
+	m := w.members[0]
+	w.await("the first epoch is over", func() bool {
+		reply := w.ask(m, &control.AskDirectory{Epoch: p.Ahead + 1})
+		return reply.Status == message.OK
+	})
+	w.await("a check-in is answered", func() bool { return w.ask(m, w.homeRequest(seedOf("client", 0), nil, nil)).Status == message.OK })
+
+	// It still hears over a third of the members, but nothing is decided.
+	w.members[2].stop()
+	w.members[3].stop()
+	if reply, err := w.askOnce(m, w.homeRequest(seedOf("client", 1), nil, nil)); err == nil && reply.Status == message.OK {
+		t.Error("a check-in that cannot be recorded is confirmed")
 	}
 }

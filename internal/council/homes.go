@@ -3,6 +3,7 @@ package council
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -15,13 +16,8 @@ import (
 	"example.com/hopscotch/internal/proto/wire"
 )
 
-const (
-	// checkInBacklog is the number of waiting entries above which check-ins are not
-	// recorded. A client checks in several times before it is taken to be idle.
-	checkInBacklog = 1024
-	// declineLife is how long a request that the ledger turned down is not submitted again.
-	declineLife = time.Second
-)
+// declineLife is how long a request that the ledger turned down is not submitted again.
+const declineLife = time.Second
 
 // vouch signs a voucher whose puzzle has been solved.
 func (m *member) vouch(ctx context.Context, req *message.RawRequest) message.Reply {
@@ -93,7 +89,9 @@ func (m *member) homeRequest(ctx context.Context, req *message.RawRequest) messa
 		if err := q.Verify(m.Network.ID()); err != nil {
 			return m.failed(err)
 		}
-		m.checkIn(q)
+		if err := m.checkIn(ctx, q); err != nil {
+			return m.failed(err)
+		}
 	case q.Voucher == nil:
 		return message.Decline(message.Unknown, "no such identity: redeem a voucher")
 	case q.Voucher.Expired(m.Network.Params(), epoch):
@@ -156,13 +154,21 @@ func (m *member) unredeemed(q *message.HomeRequest, outcome state.Outcome) messa
 	return message.Later(max(outcome.Retry, time.Second), "no home can be given just now")
 }
 
-// checkIn records that an identity is in use, once an epoch at most.
-func (m *member) checkIn(q *message.HomeRequest) {
-	recorded := m.checkIns.within(q.Identity, m.Network.Params().Epoch)
-	if q.Voucher != nil || recorded || m.ledger.Status().Waiting >= checkInBacklog {
-		return
+// checkIn records that an identity is in use, once an epoch at most. That is in the ledger when it
+// returns nil: a client that has been answered does not check in again for a week.
+func (m *member) checkIn(ctx context.Context, q *message.HomeRequest) error {
+	var needed bool
+	m.machine.view(func(s *state.State) { needed = s.Seating().NeedsCheckIn(q.Identity) })
+	if !needed || q.Voucher != nil {
+		return nil
 	}
-	if m.ledger.Submit(wire.Marshal(&state.Entry{HomeRequest: q})) == nil {
-		m.checkIns.note(q.Identity)
+	defer m.inProgress.Add(q.Identity, -1)
+	if m.inProgress.Add(q.Identity, 1) > complaintsEach {
+		return ledger.ErrFull
 	}
+	outcome, err := m.decide(ctx, &state.Entry{HomeRequest: q})
+	if err == nil && outcome != (state.Outcome{}) {
+		err = errors.New("the check-in came too late for its epoch")
+	}
+	return err
 }

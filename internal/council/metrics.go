@@ -82,6 +82,9 @@ func (m *member) health() error {
 	if m.ledger.Status().WentBack {
 		return errWentBack
 	}
+	if m.clock.doubt.Load() != nil {
+		return errors.New("most members' clocks have jumped: if they are wrong, mend them now, since the council will soon believe them")
+	}
 	if why := m.ledger.Status().Unsure; why != nil {
 		return why
 	}

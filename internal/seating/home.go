@@ -85,6 +85,9 @@ func (s *State) reseat(h *home) {
 // takes its place. Of those that can be seated now, it is the one that served longest
 // before it went, since the clients are likeliest to know that one already.
 func (s *State) chooseServing(h *home) (serving *relay) {
+	if s.mayStillServe(h) {
+		return nil
+	}
 	rank := func(r *relay) int64 {
 		if h.seatOf(r) < 0 && h.freeSeat() < 0 {
 			return -1
@@ -105,6 +108,12 @@ func (s *State) chooseServing(h *home) (serving *relay) {
 		s.markChanged(serving)
 	}
 	return serving
+}
+
+// mayStillServe reports whether h's relay is gone only by its portal's silence, and has grants
+// left. It may well be working, so no other takes its place until they have run out.
+func (s *State) mayStillServe(h *home) bool {
+	return !s.firstRules && len(h.held) > 0 && h.last().absence == orphaned && h.seatOf(h.last()) >= 0
 }
 
 // Used records that a relay has registered for a home, so that its clients may know it.

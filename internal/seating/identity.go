@@ -35,6 +35,9 @@ type Redemption struct {
 	// verified; zero for a newcomer. One that is unknown, or has moved
 	// already, counts as a newcomer.
 	From Key
+	// Unchecked is set unless the mover has said which relays it tried, and was found to have tried
+	// the one in service, while that answered its portal.
+	Unchecked bool
 	// Avoid has the carriers that seem not to work for the client, the worst first.
 	// Its home has another if that can be arranged.
 	Avoid []Carrier
@@ -67,7 +70,8 @@ func (s *State) Redeem(v Redemption) (id HomeID, hint time.Duration) {
 	case h == nil: // there are no relays to be had, so a costlier voucher would not help
 		return 0, 2 * time.Second
 	case from != nil:
-		s.leave(from, s.identities.find(shorten(v.From)))
+		s.suspect(from, v.Unchecked)
+		s.drop(from, s.identities.find(shorten(v.From)))
 	}
 	if handedOver {
 		s.handOver(voucher, v.Identity)
@@ -129,16 +133,6 @@ func (s *State) join(h *home, key Key) {
 func (s *State) addUsers(h *home, n int) {
 	h.users += n
 	s.users += n
-}
-
-// leave takes a mover out of h. Paying to leave a live relay counts as
-// evidence that it is blocked.
-func (s *State) leave(h *home, who *identity) {
-	if h.served() && !s.silent[h.last().Portal] {
-		h.left++
-		h.last().maybeBlocked = true
-	}
-	s.drop(h, who)
 }
 
 // drop takes an identity out of h.

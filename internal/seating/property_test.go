@@ -116,6 +116,7 @@ func (w *witness) actions() map[string]func(*rapid.T) {
 func (w *witness) redeem(t *rapid.T) {
 	v := Redemption{Identity: key('i', len(w.identities)), From: rapid.SampledFrom(w.identities).Draw(t, "from"), Effort: rapid.SampledFrom([]int{1, 1, 1, 16, 256}).Draw(t, "effort")}
 	v.Avoid = rapid.SampledFrom([][]Carrier{nil, nil, {1}, {2, 1}}).Draw(t, "avoid")
+	v.Unchecked = rapid.Bool().Draw(t, "unchecked")
 	if rapid.IntRange(0, 4).Draw(t, "again") == 0 {
 		v.Identity = rapid.SampledFrom(w.identities[1:]).Draw(t, "who")
 	}

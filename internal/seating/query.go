@@ -39,6 +39,12 @@ func (s *State) HomeOf(identity Key) (id HomeID, ok bool) {
 	return who.home, who.home != 0
 }
 
+// NeedsCheckIn reports whether a check-in would put off the day on which an identity is forgotten.
+func (s *State) NeedsCheckIn(identity Key) bool {
+	who := s.identities.get(shorten(identity))
+	return who.home != 0 && who.inHome() && (who.status == idle || uint64(who.seen) < s.epoch)
+}
+
 // A Seat is a relay's right to register for a home in one epoch.
 type Seat struct {
 	Home   HomeID

@@ -62,7 +62,7 @@ func (s *State) refill(h *home) bool {
 	common := s.set.DoubtfulRefills.Of(s.usable())
 	tooDoubtful := doubtful > 1 && s.doubt.left(common, s.now) == 0
 	overBudget := h.refills.left(s.set.Refills, s.now) == 0
-	if h.freeSeat() < 0 || overBudget || tooDoubtful {
+	if h.freeSeat() < 0 || overBudget || tooDoubtful || s.mayStillServe(h) {
 		return false
 	}
 	r := s.successor(h)

@@ -156,7 +156,7 @@ func (s *State) SetSilent(portals map[Key]bool) { s.silent = portals }
 // Heard records that a portal is alive, as any report from it does. A portal
 // that has nothing to report must still be heard in every epoch: after
 // Settings.Orphan epochs of silence its relays count as gone until it speaks.
-// Epochs in which the council itself stood still do not count.
+// Epochs in which the council itself stood still, or heard no portal, do not count.
 func (s *State) Heard(portal Key) {
 	wasLost := s.lost(portal)
 	s.heard[portal] = s.epochsSeen
@@ -224,6 +224,12 @@ func (s *State) lose(r *relay, how absence, refillNow bool) {
 
 // sweepRelays orphans the relays of lost portals, and forgets those long gone.
 func (s *State) sweepRelays() {
+	// If no portal was heard, it may be the council that was cut off.
+	if !s.firstRules && !slices.Contains(slices.Collect(maps.Values(s.heard)), s.epochsSeen-1) {
+		for portal := range s.heard {
+			s.heard[portal]++
+		}
+	}
 	maps.DeleteFunc(s.heard, func(portal Key, _ uint64) bool { return s.lost(portal) })
 	for _, r := range slices.Backward(s.relays.values) {
 		switch {

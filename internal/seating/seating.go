@@ -27,14 +27,15 @@
 //     One that returns after it was replaced does not register unless its successor goes.
 //  8. A home gets no successor once a quarter of its people have paid to leave it (it is retired),
 //     since an informer is probably among the rest. Nor does one that was restored from a backup.
-//     It keeps its relay until its last identity has gone.
+//     It keeps its relay until its last identity has gone. Leaving a dead relay does not count (see suspect).
 //  9. A successor has its predecessor's carrier if it can, and then its operator. Small homes
 //     of one rung and about one age may share a successor.
 //  10. Proven relays that no client has known are drawn first (see RelayState for the order): an operator
 //     at random, then one of its wide prefixes (/16s), then a relay. If the reserve is empty, homes
 //     share the relays in service.
 //  11. The relays of a silent portal (one that has stopped reporting to the council) are neither
-//     drawn nor replaced. After some epochs they count as gone.
+//     drawn nor replaced. After some epochs they count as gone, and get no more grants. They are
+//     replaced once those that they have are used up.
 //  12. An address holds one relay. A prefix, a wide prefix, a portal and an operator may each
 //     hold only so many.
 //  13. An identity that stops checking in ceases to count as load, and is later forgotten.
@@ -104,6 +105,8 @@ type State struct {
 	waiting   []wait // homes without a relay, in order of due time
 	rungs     [ladder.Rungs]rung
 
+	suspicions []suspicion
+
 	identities orderedMap[shortKey, identity]
 	users      int // identities that count towards load
 }
@@ -138,6 +141,7 @@ func (s *State) Advance(now int64, seed [32]byte) {
 			s.updateState(r)
 		}
 	}
+	s.weighSuspicions(s.now - before)
 	s.refillDue()
 	if step := s.set.Warmup.Milliseconds(); s.now/step != before/step {
 		for rung := range s.rungs {

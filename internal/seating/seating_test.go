@@ -393,6 +393,13 @@ func TestOrphans(t *testing.T) {
 	if n.state(r.Key) != Gone {
 		t.Fatal("a long-dead portal kept its relays")
 	}
+	for granted := n.homes.get(home).seats[0].until; n.epoch <= granted; {
+		if len(n.homes.get(home).held) > 1 {
+			t.Fatal("a relay that still has grants was replaced")
+		}
+		n.Heard(other)
+		n.Advance(n.now+testEpoch.Milliseconds(), Key{})
+	}
 	successor, _ := n.relayOf(home)
 	n.Heard(r.Portal)
 	n.must(n.Withdraw(successor.Key, successor.Portal))

@@ -69,6 +69,16 @@ func (s *State) code(codec *wire.Codec, pooled *[MaybeBlocked + 1][]*relay) {
 		wire.ListOf(codec, &s.rungs[i].open, openPerWidth*s.set.Width, c.homeRef)
 		c.bucket(&s.rungs[i].credit)
 	}
+	if len(s.suspicions) > 0 || c.Reading() && c.More() { // The first rules have none.
+		wire.ListOf(codec, &s.suspicions, maxSuspicions, func(x *suspicion) {
+			c.U64((*uint64)(&x.home))
+			c.Fixed(x.relay[:])
+			c.long(&x.wait)
+		})
+		if len(s.suspicions) == 0 {
+			c.Fail("an empty list of suspicions is left out")
+		}
+	}
 }
 
 // codeMap codes the entries of an orderedMap, in order.

@@ -52,7 +52,7 @@ func (s *State) applyHomeRequest(c *message.HomeRequest) Outcome {
 	if c.Invited() {
 		redemption.Given = new(seating.Key(v.Key))
 	} else if c.From != nil {
-		redemption.From = *c.From
+		redemption.From, redemption.Unchecked = *c.From, c.Complaint == nil
 	}
 	for _, carrier := range c.Avoid {
 		redemption.Avoid = append(redemption.Avoid, seating.Carrier(carrier))

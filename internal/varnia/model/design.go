@@ -100,6 +100,11 @@ func (c council) gone(r seating.Relay, withdrawn, asked bool) {
 }
 
 func (c council) redeem(who, from identity, effort int, avoid []seating.Carrier) (homeID, time.Duration) {
+	if old, ok := c.state.HomeOf(keyOf(from)); ok { // Relays register at once in the model.
+		for _, r := range c.state.Seated(old) {
+			c.state.Used(old, r.Key)
+		}
+	}
 	h, hint := c.state.Redeem(seating.Redemption{Identity: keyOf(who), From: keyOf(from), Effort: effort, Avoid: avoid})
 	return c.number(h), hint
 }

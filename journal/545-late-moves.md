@@ -1,0 +1,19 @@
+# 545: A late move is no evidence of a block
+
+**How it showed.** People left a dead relay at their deadline, while the council was slow. It applied their moves just after the refill, counted them
+against a successor that nobody had tried, and retired four homes of five.
+
+**The cause.** Any move counted against whichever relay was in service when it was applied.
+
+**The fix,** under the second rules (`internal/seating/evidence.go`):
+- No move counts against a successor that has not registered.
+- A move without a complaint names no relay. It does not count within two minutes of the home's relay going, returning or being replaced.
+- Otherwise it counts after 15 s in which the council ran, unless the relay is reported gone or its portal falls silent. So it may also come before the report.
+
+Such moves must count in the end: people who had no spare voucher leave a blocked relay in that way. A move with a complaint counts at once, as before.
+
+**The tests.** `TestBugLeavingADeadRelayRetiresTheHomeOfItsSuccessor` and `TestOnlyMovesFromAWorkingRelayCount`. The model now records that its relays register, and its figures are unchanged.
+
+**The cost.** Real evidence from plain moves comes 15 s later, and is lost in a successor's first two minutes. A snapshot ends with the moves that wait, if there are any.
+
+**What remains.** A move that is already on its way still spends its voucher, though a free successor has come. Only a request that names the relays tried could keep it.
