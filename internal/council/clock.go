@@ -126,6 +126,7 @@ func (c *clock) adjust(others []timedReading, roster *record.Roster, decided tim
 	case kept.Known() && kept.Latest.Before(now) && steady.Sub(c.stepped) < shortDoubt: // The others have yet to step.
 	case kept.Known() && (!set || kept.Clamp(now).Sub(now).Abs() > clockTolerance):
 		now = kept.Clamp(now)
+		c.lead.Store(0) // It was of another time, and is measured again.
 	case !set:
 		// Most members have restarted, so the time begins again from their wall clocks.
 		fresh, ok := timebound.Agree(samples(reading.best), roster.Majority(), slack, steady), false

@@ -132,3 +132,13 @@ func TestTheLeadSurvivesARestart(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOldLeadDoesNotOutvoteTheOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		wrong := -time.Hour
+		clocks := append(clocksOffBy(3, &wrong), clockOffBy(wrong))
+		clocks[3].lead.Store(int64(2 * time.Hour))
+		keepInStep(clocks, 4, clockInterval, shortDoubt+5*time.Second)
+		tell(t, clocks, 0)
+	})
+}
