@@ -308,6 +308,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [525](525-forgotten-votes.md) Bug 25: a member that has forgotten its votes sits out the blocks on which it may have voted.
 - [528](528-lost-logs.md) Bug 28: the signer keeps its votes, its lock and the locked block, so a lost log stalls nothing.
 - [529](529-a-damaged-database.md) Bug 29: a damaged database is fetched again or repaired, and a council of one never goes back in silence.
+- [531](531-members-far-apart.md) Bug 31: timeouts follow the round trip. Members 5 s apart decide, but with heavy loss not within the minute.
 - [509](509-a-lease-is-judged-last.md) Bug 9: a lookup returned entries that had expired
 - [510](510-a-refused-lookup-returns-nothing.md) Bug 10: a refused lookup returned a relay that had withdrawn
 - [515](515-an-invitation-is-unspent-and-its-key-saved.md) Bug 15: invitations were spent for keys that were never saved, or carried spent vouchers

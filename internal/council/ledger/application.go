@@ -82,13 +82,13 @@ func (e *engine) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBlock) 
 // lock, so it may be called only while CometBFT calls, or before it starts.
 func (e *engine) pace() {
 	timing, trip := e.config.Consensus, e.lag()/lagTrips
-	timing.TimeoutPropose, timing.TimeoutProposeDelta = proposeTimeout+2*trip, proposeGrowth+trip/2
+	timing.TimeoutPropose, timing.TimeoutProposeDelta = proposeTimeout+lagTrips*trip, proposeGrowth+trip
 	if e.proposerDown {
 		timing.TimeoutPropose, timing.TimeoutProposeDelta = 0, timing.TimeoutPropose
 	}
-	timing.TimeoutPrevote, timing.TimeoutPrevoteDelta = voteGrowth+trip/2, voteGrowth+trip/4
-	timing.TimeoutPrecommit, timing.TimeoutPrecommitDelta = voteGrowth/10+trip/4, voteGrowth+trip/4
-	e.pool.lag.Store(int64(lagTrips * trip))
+	timing.TimeoutPrevote, timing.TimeoutPrevoteDelta = voteGrowth+2*trip, voteGrowth+trip/2
+	timing.TimeoutPrecommit, timing.TimeoutPrecommitDelta = voteGrowth/10+trip/2, voteGrowth+trip/2
+	e.pool.lag.Store(int64(2 * lagTrips * trip))
 }
 
 // snapshotBefore takes a snapshot just before a block is applied. That block has fixed

@@ -361,7 +361,6 @@ func TestRandomFaults(t *testing.T) {
 
 // A round trip takes longer than a brisk poll, or CometBFT's own handshake, may.
 func TestFarApart(t *testing.T) {
-	t.Parallel()
 	for _, size := range []int{4, 7} {
 		t.Run(fmt.Sprint(size, " members"), func(t *testing.T) {
 			t.Parallel()

@@ -21,8 +21,8 @@ import (
 	"example.com/hopscotch/internal/host"
 )
 
+// Tests with seven members run apart from the rest, which they would starve of processors.
 func fourAndSeven(t *testing.T, test func(*testing.T, *council)) {
-	t.Parallel()
 	for _, size := range []int{4, 7} {
 		t.Run(fmt.Sprint(size, " members"), func(t *testing.T) { test(t, started(t, size)) })
 	}
@@ -97,7 +97,6 @@ func TestALogThatPanicsIsDropped(t *testing.T) {
 
 // Some have precommitted a block that nobody has saved. All lose their logs, and as many as may stay down.
 func TestALockOutlivesEveryLog(t *testing.T) {
-	t.Parallel()
 	for _, tc := range [][2]int{{1, 1}, {4, 1}, {4, 3}, {7, 3}} {
 		size, locked := tc[0], tc[1]
 		t.Run(fmt.Sprint(locked, " of ", size), func(t *testing.T) {
@@ -171,7 +170,6 @@ func TestLogsAreLostUnderLoad(t *testing.T) {
 
 // It waits for a quorum of the others, however long, and takes no part in the blocks on which it may have voted.
 func TestAMemberThatHasForgottenSitsOut(t *testing.T) {
-	t.Parallel()
 	for _, disk := range []string{"empty", "a copy", "a snapshot"} {
 		t.Run(disk, func(t *testing.T) {
 			c := started(t, 7)

@@ -16,6 +16,8 @@ const (
 	// Counting checks, and not time, keeps a pause of this process from being blamed on the server.
 	checkEvery      = time.Second
 	maxSilentChecks = 5
+	// A far server gets more checks for each that its dial lasted, since one lost packet silences it for some round trips.
+	checksPerTrip = 4
 
 	// redialWait is how long a server that was down has to answer a new connection.
 	// After that, further calls fail at once until it does.
@@ -28,6 +30,7 @@ const (
 type link struct {
 	out    outbox
 	began  time.Time
+	trip   time.Duration   // how long the dial took
 	dialed chan struct{}   // closed once the dial has succeeded or failed
 	live   context.Context // ends with the link
 	hangUp context.CancelFunc
@@ -118,7 +121,7 @@ func (l *link) checkAlive() {
 	case 1:
 		l.lastID++
 		l.out.send(kindPing, l.lastID, nil)
-	case maxSilentChecks:
+	case maxSilentChecks + checksPerTrip*int(l.trip/checkEvery):
 		l.down.Store(true)
 		l.hangUp()
 	}

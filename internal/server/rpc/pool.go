@@ -131,7 +131,7 @@ func (p *Pool) run(addr string, l *link) {
 		p.end(l)
 		return
 	}
-	l.out.conn = conn
+	l.out.conn, l.trip = conn, min(time.Since(l.began), dialTimeout)
 	context.AfterFunc(l.live, l.out.close)
 	if l.down.Load() { // The callers may have left, and later ones fail until the server is heard.
 		l.start(kindPing, 0, nil, waiter{done: make(chan result, 1)})

@@ -1,0 +1,35 @@
+# 531: Members far apart
+
+**How it showed.** Members 0.8 s apart never found one another after a restart, and members 2 s apart decided nothing, with every one of them up.
+
+**Cause.** Fixed timeouts. A poll had 2 s for three round trips, and a link lived only while polls succeeded. Behind those were more: 3 s for CometBFT's own handshake, 2 s for a portal's round, and 5 s of silence on a connection to a server.
+[312](312-no-standby.md) made them all long, and dead connections then outlived the fault.
+
+**Fix.** Timeouts stay short for those who are near, and follow the measured round trip.
+
+- Polls stay brisk, but one at a time may wait 40 s. Its answer lengthens that member's timeouts by four round trips, up to 20 s.
+- Consensus's timeouts, and an entry's life in the pool, follow the round trip to a quorum. A hostile member that is not needed for one cannot raise them.
+- `hopscotch-link/3` gives CometBFT the TLS connection itself (`ledger/peer.go`), with no second handshake, and no padding of each message to a kilobyte. A member that has not been updated gets `/2`, as before.
+- A portal's round that lacks only the council's answers may last four of the council's round trips longer.
+- A connection to a server bears four more seconds of silence for each that its dial took.
+
+**Tests.** `TestBugMembersThatStartFarApartNeverDecide`, `TestBugMembersOverTwoSecondsApartNeverDecide`, `TestFarApart` (3.2 s; four members and seven), `TestLinksToMembersThatAreNotUpdated`,
+`TestAFarCouncilDoesNotStopDecisions`, `TestPatienceWithTheCouncilCostsNoRelay`, `TestAFarServerMayBeSilentForLonger`, and the trials `overload-far-council` and `overload-late-council`.
+
+One run each, on a busy machine:
+
+| between members | the crowd's p99, before | after | a block takes |
+|---|---|---|---|
+| 0.8 s, and a restart | 82 s | 7 s | |
+| 2.2 s, four members | 84 s | 20 s | |
+| 2.2 s, seven | | 23 s | |
+| 2.2 s, 4% lost, seven | | | 5 to 10 s |
+| 2.2 s, 10% lost | | | 8 to 13 s |
+| 5 s | | 52 s | 11 s |
+| 5 s, 10% lost (`overload-slow-council`) | 92 s | **91 s** | **two minutes** |
+
+**Cost.** A far member that dies is missed up to 20 s later, and so is a far server, up to 16 s. A link to a near member that falls silent now ends after 4 s, not 2.
+
+**What remains.** The last row. That council decides, but `slow-council` still misses the minute, so `overload-slow-council` is marked as showing this bug. Each lost packet holds up its TCP connection for ten seconds or more,
+a block needs four such crossings, and a successor needs a block and several exchanges with the portal. Longer timeouts and fewer packets did not get it under a minute. Sending votes as repeated datagrams might; that was not tried.
+Members that need over 40 s to connect and answer, about 13 s apart, are still not heard.
