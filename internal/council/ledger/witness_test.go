@@ -2,8 +2,11 @@ package ledger
 
 import (
 	"errors"
+	"path/filepath"
 	"testing"
 	"time"
+
+	"example.com/hopscotch/internal/host"
 )
 
 // Two members forget a block that a third missed, while the fourth, which has it, is down.
@@ -15,22 +18,22 @@ func TestRestartedMembersAreNoWitnesses(t *testing.T) {
 			c.stop(0, 1)
 			disks := []string{c.copyDisk(0), c.copyDisk(1)}
 			c.start(0, 1)
-			c.agree(c.all()...)
-			c.rest()
+			for _, m := range c.members[:4] { // with no new block, whose votes would give the old disks away
+				c.await("it is ready", m.ledger.Load().Ready)
+			}
 			c.members[3].cut.Store(true)
 			before := c.members[3].node().height.Load()
 			c.decide(2, "forgotten")
-			var checkpoint []byte
-			c.await("it has the checkpoint", func() bool {
-				checkpoint = encodeCommit(c.members[2].node().blocks.LoadSeenCommit(before + 1))
-				return checkpoint != nil
-			})
+			checkpoint := c.members[2].ledger.Load().Checkpoint()
 			c.stop(0, 1)
 			c.members[2].cut.Store(true)
 
 			c.outside.Store(new(errors.New("not heard")))
 			for i, disk := range disks {
 				c.setDisk(i, disk)
+				if err := host.Stamp(filepath.Join(c.members[i].dir, "test", "stamp")); err != nil { // as a snapshot, which leaves no trace
+					t.Fatal(err)
+				}
 			}
 			c.start(0, 1)
 			if shown {
@@ -41,7 +44,8 @@ func TestRestartedMembersAreNoWitnesses(t *testing.T) {
 			c.members[3].cut.Store(false)
 			for end := time.Now().Add(3 * statusLife); time.Now().Before(end); time.Sleep(stepInterval) {
 				c.members[3].node().pool.add("", before, []byte("rival"))
-				if c.members[3].node().height.Load() > before {
+				// A block that was under way when it was cut off may yet be decided, which is no fork.
+				if m := c.members[3].machine.Load(); m.holds("rival") && !m.holds("forgotten") {
 					t.Fatal("another block was decided in its place")
 				}
 			}
