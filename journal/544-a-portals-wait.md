@@ -13,7 +13,7 @@
 - An overloaded portal asks the relays that it refuses to try a sibling, a few at a time. A sibling that is overloaded too declines.
 
 **The tests.** `TestBugAFullPortalTellsTheCouncil`, `TestBugRelaysLeaveAFullPortalForOneWithRoom`, `TestBugAnOverloadedPortalsWaitCostsNoVoucher` and the transcript `5-portal-overloaded`.
-`TestARelayThatFillsItsPortalKeepsNobodyWaiting` is the attack. One run of the trial each:
+`TestARelayThatFillsItsPortalKeepsNobodyWaiting` is the attack, and `overload-late-then-stalled` has a late council and paused portals, in which nobody moved. One run of the trial each:
 
 | | mistaken moves | the crowd's p50 and p99 | `recovery` violated |
 |---|---|---|---|

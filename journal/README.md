@@ -255,6 +255,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 ## The reviews' bugs
 
 - [500](500-the-second-rules.md) The switch for the council's new rules, and tests that are expected to fail.
+- [550](550-a-busy-portal.md) Bug 50: a busy portal goes on deciding; a starved one still does not.
 - [570](570-the-minute-and-a-slow-handshake.md) Bug 70: a slow handshake no longer holds a client past the minute.
 - [547](547-a-second-look.md) Bug 47: a relay is gone only if a sibling cannot reach it either, or it has had time to fail over.
 - [548](548-a-relay-taken-back.md) Bug 48: a portal claims a relay from its sibling only if it has just heard it.

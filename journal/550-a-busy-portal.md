@@ -1,0 +1,32 @@
+# 550: A short portal kept itself overloaded
+
+**Partly fixed.** The overload now ends with its cause. But a starved portal still reports no death, and people pay meanwhile.
+
+**How it showed.** After 16 s with too few processors, portals went back to an amount that is otherwise enough, and reported no dead relay for the next 110 s.
+
+**The cause.** A failed round began every suspect's count again, and raised it to sixteen in a row, which a busy portal never gets. So the dead stayed suspects, the rounds went on, and their handshakes kept the portal busy.
+
+**The fix.** The four changes of [journal 410](410-servers-short-of-processors.md) are merged, and there are three more:
+
+- At a busy portal, a failed round that follows a good one takes only one from the count.
+- Six rounds are enough there, if they have taken 8 s. The sixteen were meant to last four.
+- An overloaded portal puts off routine probes, and holds no failed one against a relay. It may have refused the probe itself.
+
+The fix of [bug 44](544-a-portals-wait.md) keeps those who are refused meanwhile from paying.
+
+**Tried, and dropped.** With rounds of up to 4 s at a busy portal, the trial had 300 moves. But the simulation of a swamped portal with hostile controls then found a sound relay gone.
+
+**The tests.** `TestBugABusyPortalNeverDecides`, `TestABusyPortalDecidesSoonAfterAShortage`, and those of journal 410. The swamped simulations pass with 150 seeds.
+These are single runs on a shared machine, where a calm portal used 0.11 to 0.17 of a core. The figures from before are the review's, from another machine.
+
+| | online p99 | moves | mistaken | the dead are reported |
+|---|---|---|---|---|
+| `overload-short-portal`, before | 68 s | 558 | 2 | |
+| after (without the rule of six rounds) | 12 s | 233 | 0 | during the limit |
+| `overload-short-portal-briefly`, before | 104 s | 808 | 7 | once the limit was lifted |
+| after | 45 s | 379 | 0 | about 20 s after the shortage |
+
+**The cost.** A busy portal decides on fewer rounds, though over more time, and a sibling must still confirm it. Someone who keeps a portal busy, and runs over a third of its relays, can delay its decisions.
+
+**What remains.** `overload-short-portal-briefly` still misses its terms of 30 s and 300 moves. While answers take over 2 s no round is good, so some users of dead relays reach their deadline, and pay
+(`TestBugAStarvedPortalReportsNoDeath`, an expected failure). The trials' `cores` still depend on the machine.
