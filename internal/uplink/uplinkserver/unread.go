@@ -32,9 +32,9 @@ const (
 	// so it is charged for the most frames that have waited at once, beyond freeFrames, until the stream closes.
 	frameCost  = 96
 	freeFrames = 64
-	// maxStreamCost is more than a full window of ordinary frames costs. A stream that passes it is reset, so that
+	// maxStreamCost is more than a full window costs, in frames of over 400 bytes. A stream that passes it is reset, so that
 	// a client which sends tiny ones loses its connection, and does not get its relay's uplink closed.
-	maxStreamCost = 448 << 10
+	maxStreamCost = 2*maxFrame + 96<<10
 )
 
 var errUnread = errors.New("the uplink holds more than its share of unread bytes")
@@ -105,8 +105,8 @@ func (c *countedConn) charge(h []byte) bool {
 		b, cost = c.backlog(stream), openingCost
 	case length == 0:
 		return true
-	case stream%2 == 0 && stream > c.ownEnded: // The portal may be opening it.
-		b = c.backlog(stream)
+	case b == nil && stream%2 == 0 && stream > c.ownEnded: // The portal may be opening it, or may never.
+		b, cost = c.backlog(stream), openingCost
 	case b == nil: // yamux drops it.
 		return true
 	}

@@ -2,6 +2,7 @@ package uplinkserver
 
 import (
 	"context"
+	"encoding/binary"
 	"io"
 	"net"
 	"testing"
@@ -117,4 +118,43 @@ func TestAnswersToThePortalAreChargedToo(t *testing.T) {
 			t.Errorf("%d bytes were charged, and %d after closing", held, pool.Held())
 		}
 	})
+}
+
+// A relay sends a byte on each of many streams that the portal might be about to open.
+func TestStreamsThatWereNeverOpenedAreCharged(t *testing.T) {
+	const limit = 1 << 20
+	var frames []byte
+	for id := range uint32(limit / 64) {
+		frames = append(binary.BigEndian.AppendUint32(append(frames, 0, typeData, 0, 0), 2+2*id), 0, 0, 0, 1, 'x')
+	}
+	near, far := net.Pipe()
+	defer near.Close()
+	go io.Copy(io.Discard, near)
+	portal, err := PortalEnd(far, carrier.Shape{}, new(uplink.Lag), quota.NewPool(limit).Open(nil, nil))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer portal.Close()
+	if _, err := near.Write(frames); err == nil {
+		t.Error("the portal keeps a record of each, and they are more than its limit")
+	}
+}
+
+// A frame's buffer may be twice its size, and a relay's frames are often one packet each.
+func TestAWholeWindowOfOrdinaryFramesMayWait(t *testing.T) {
+	for _, size := range []int{513, 1100, 8<<10 + 41} {
+		synctest.Test(t, func(t *testing.T) {
+			relay, portal := uplinkPair(t, quota.NewPool(1<<20))
+			sender, _ := relay.OpenForward(t.Context(), uplink.ClientGroups{})
+			stream, _ := portal.Accept()
+			frames := (maxFrame - openingSize) / size
+			for range frames {
+				sender.Write(make([]byte, size))
+			}
+			synctest.Wait()
+			if _, err := io.ReadFull(stream, make([]byte, openingSize+frames*size)); err != nil {
+				t.Errorf("frames of %d bytes: %v", size, err)
+			}
+		})
+	}
 }
