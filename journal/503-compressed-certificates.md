@@ -18,3 +18,5 @@ such connections, so `line.TLSServer` now ends one that sends 24 KiB with no dat
 
 **Cost.** A handshake is decrypted twice, and a chain unpacked twice. A site with a chain over 64 KiB, or one that renegotiates, cannot be a front.
 No real CDN was tried: the test's compressed chain is our own.
+
+**Attacked.** The guard was compared with uTLS's reading of records and messages, and no difference was found that gets a chain past it. But one record could make it unpack hundreds: see [592](592-many-chains-in-one-record.md). The council's listener may keep 256 KiB for each connection, but has few.

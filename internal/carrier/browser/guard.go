@@ -52,6 +52,7 @@ type guard struct {
 
 	record   []byte // what has been checked, and not yet read
 	messages []byte // an unfinished message, which may span records and a change of key
+	hadChain bool
 	suite    uint16
 	aead     cipher.AEAD
 	iv       []byte
@@ -135,8 +136,11 @@ func (g *guard) check(content []byte) error {
 			if !body.Skip(2+32) || !body.ReadUint8LengthPrefixed(&session) || !body.ReadUint16(&g.suite) {
 				return errMalformed
 			}
-		case kind == messageCompressedCertificate && !unpacksSmall(body):
-			return errChain
+		case kind == messageCompressedCertificate:
+			if g.hadChain || !unpacksSmall(body) { // One record can hold hundreds, before uTLS has seen the first.
+				return errChain
+			}
+			g.hadChain = true
 		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"net"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/andybalholm/brotli"
 	utls "github.com/refraction-networking/utls"
@@ -139,5 +140,17 @@ func TestOnlySmallChainsAreUnpacked(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// All other handshakes wait while a chain is unpacked.
+func TestOnlyOneChainIsUnpacked(t *testing.T) {
+	message := compressed(make([]byte, maxChain-4), 0)
+	if err := new(guard).check(message); err != nil {
+		t.Fatal(err)
+	}
+	began := time.Now()
+	if new(guard).check(bytes.Repeat(message, 16<<10/len(message))) == nil {
+		t.Errorf("all were unpacked, in %v", time.Since(began))
 	}
 }
