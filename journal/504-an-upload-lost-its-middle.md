@@ -12,3 +12,5 @@ the rest of the body cannot be taken for another request. The same goes for byte
 **Cost.** After an early answer the program makes a new connection to the proxy.
 
 **What remains.** If the site's *whole* answer comes early, Go's Transport stops sending the body. The site then sees a body that broke off.
+
+**Attacked.** Refusals of four forms, and a failed dial, were sent to uploads that had paused or were waiting for `100 Continue`. All arrived whole (`TestAnEarlyAnswerEndsWithoutTheRestOfTheUpload`). If the site hangs up with no answer, the 502 waits until the program sends more or closes.

@@ -17,3 +17,5 @@ The outside check no longer excuses a killed client.
 **Cost.** Two system calls for each socket. A site that answers and then resets, as some do to refuse an upload, more often seems only to have reset, since a reset discards what is still unread.
 
 **What remains.** An egress through another SOCKS proxy is only as faithful as that proxy. It has been run on Linux alone.
+
+**Attacked.** By reading, each path that closes a program's or a site's socket was followed, and none ends cleanly with bytes missing.

@@ -9,3 +9,5 @@
 **Test.** `TestBugTheExitReachesAnAddressThatCameLater`. **Cost.** 27 µs for each connection, on a machine with few addresses.
 
 **Remains.** An address that a router forwards to the machine is not on any interface. The portal knows it only if a flag advertises it.
+
+**Attacked.** By reading: the supplied systemd units allow the listing. Where it is forbidden, only the addresses that flags name are hidden, as before.

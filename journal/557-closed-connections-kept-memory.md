@@ -9,3 +9,5 @@
 **Tests.** `TestBugAClosedConnectionKeepsARelaysMemory`. With `bug_live.sh abandoned` the relay's peak stayed at 30 MiB, and it was left with 3 sockets.
 
 **Cost.** None found. What the client sent last may be dropped, and its session sends that again.
+
+**Attacked.** `TestScriptAbandonedConnections` repeats that case on real processes, and is no longer marked.

@@ -11,4 +11,6 @@ Their sockets and memory are still charged, and they are among the first to be e
 
 **Cost.** A destination that takes nothing, or does not close, holds its socket for some minutes after its client has gone. It already did so while the client stayed.
 
-**What remains.** A site that is ten minutes behind, or whose stream is evicted, is reset.
+**What remains.** A site that is ten minutes behind, or whose stream is evicted, is reset. So is one that has sent its end or more bytes, and then takes nothing for two to four minutes.
+
+**Attacked.** By reading, a draining session stays among those that are charged and evicted. What escaped the charge did so in any session: see [593](593-tiny-frames-in-a-session.md).

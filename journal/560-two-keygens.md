@@ -8,3 +8,5 @@
 claims the name first; a crash there can leave an empty key, which was never reported, and which is refused as damaged.
 
 **Test.** `TestBugTwoKeygensAtOnceLoseAKey`. **Cost.** None.
+
+**Attacked.** By reading only. Nothing was found.

@@ -9,3 +9,5 @@
 **Test.** `TestBugAReadDeadlineStallsADownloadForEver`.
 
 **Cost.** At the client, one more copy of each byte, and for each stream a goroutine and a buffer of 1 or 16 KiB.
+
+**Attacked.** It was read against yamux's handling of ends, resets and a full queue, and nothing was found.

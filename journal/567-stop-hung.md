@@ -10,3 +10,5 @@ A `Close` that interrupts a `Write` is a reset.
 **Tests.** `TestBugStopHangsWhileUploadsAreStalled`, `TestNothingWaitsForAFullQueue`, `TestAnUploadThatCloseInterruptsIsNoCleanEnd`.
 
 **Cost.** A goroutine for each stream that is closed during a stall, until the session moves on or ends.
+
+**Attacked.** It was read against yamux's handling of ends, resets and a full queue, and nothing was found.

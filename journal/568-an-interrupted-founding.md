@@ -8,3 +8,5 @@
 A network that has run and lost `members.json` is still refused. The demo shares the code.
 
 **Test.** `TestBugAnInterruptedFoundingNeverStarts`. **Cost.** None. A directory that an older program left in that state must be deleted.
+
+**Attacked.** By reading only. Nothing was found.

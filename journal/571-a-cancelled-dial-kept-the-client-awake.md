@@ -10,3 +10,5 @@ An uplink leaked in the same way when its queue was full, and has the same fix.
 **Tests.** `TestBugACancelledDialKeepsTheClientAwakeForEver`, `TestNothingWaitsForAFullQueue`, `TestAnOpeningThatIsGivenUpLeavesNoStream`.
 
 **Cost.** One short goroutine for each dial, and for each stream of an uplink.
+
+**Attacked.** It was read against yamux's handling of ends, resets and a full queue, and nothing was found.

@@ -9,3 +9,5 @@
 **Tests.** `TestBugAHalfCloseCancelsAPlainRequest`, `TestAProgramThatResetsEndsItsPlainRequest`.
 
 **Cost.** A full close looks the same as a half-close. So a request whose program has closed lasts until the site answers, or two to four minutes.
+
+**Attacked.** By reading, with pipelined requests and with a reset after the half-close. Nothing was found.

@@ -319,6 +319,10 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [589](589-restarted-with-a-wrong-date.md) Bug 89: a client that has restarted with a wrong date completes no lookup without the council or a portal
 - [545](545-late-moves.md) Bug 45: a late move is no evidence of a block
 - [546](546-a-portal-without-the-council.md) Bug 46: a relay that still has grants is not replaced for its portal's silence
+- [591](591-streams-that-were-never-opened.md) Bug 91: a relay's bytes on streams that were never opened cost it nothing
+- [592](592-many-chains-in-one-record.md) Bug 92: one record made the guard unpack hundreds of chains
+- [593](593-tiny-frames-in-a-session.md) Bug 93: tiny frames, and data after a stream's end, were not charged to a session
+- [596](596-a-padded-hello.md) Bug 96: a padded ClientHello stayed in a gateway's memory
 
 ## Old words
 

@@ -39,7 +39,6 @@ func TestScriptCertificateAtAClient(t *testing.T) {
 
 func TestScriptAbandonedConnections(t *testing.T) {
 	t.Parallel()
-	knownbug.Racy(t, 57)
 	script(t, "abandoned")
 }
 

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"bufio"
+	"context"
 	"io"
 	"net"
 	"net/http"
@@ -73,5 +74,47 @@ func TestAProgramThatResetsEndsItsPlainRequest(t *testing.T) {
 	case <-ended:
 	case <-time.After(time.Minute):
 		t.Error("the request goes on")
+	}
+}
+
+// A program that is refused stops its upload, or never begins it, and waits for the end of the answer.
+func TestAnEarlyAnswerEndsWithoutTheRestOfTheUpload(t *testing.T) {
+	const refusal = "HTTP/1.1 413 No\r\n"
+	answers := map[string]string{
+		"chunked": refusal + "Transfer-Encoding: chunked\r\n\r\n2\r\nno\r\n0\r\n\r\n", "sized": refusal + "Content-Length: 2\r\n\r\nno",
+		"empty": refusal + "Content-Length: 0\r\n\r\n", "to the end": refusal + "\r\nno", "no site": "",
+	}
+	uploads := map[string]string{
+		"expecting": "Expect: 100-continue\r\nContent-Length: 100000\r\n\r\n", "sized": "Content-Length: 100000\r\n\r\nsome",
+		"chunked": "Transfer-Encoding: chunked\r\n\r\n4\r\nsome\r\n",
+	}
+	for kind, answer := range answers {
+		for way, upload := range uploads {
+			t.Run(kind+"/"+way, func(t *testing.T) {
+				t.Parallel()
+				dial := toSite(t, func(conn net.Conn) {
+					http.ReadRequest(bufio.NewReader(conn))
+					io.WriteString(conn, answer)
+					tunnel.CloseWrite(conn)
+					io.Copy(io.Discard, conn)
+				})
+				if kind == "no site" {
+					dial = func(context.Context, string, string) (net.Conn, error) { return nil, tunnel.ErrRefused }
+				}
+				conn := dialProxy(t, serve(t, Proxy{Dial: dial}), "PUT http://site.invalid/ HTTP/1.1\r\nHost: x\r\n"+upload)
+				conn.SetDeadline(time.Now().Add(time.Minute))
+				in := bufio.NewReader(conn)
+				got, err := http.ReadResponse(in, nil)
+				if err == nil && got.StatusCode == http.StatusContinue {
+					got, err = http.ReadResponse(in, nil)
+				}
+				if err != nil {
+					t.Fatal(err)
+				}
+				if body, err := io.ReadAll(got.Body); err != nil || (got.StatusCode == http.StatusBadGateway) != (answer == "") {
+					t.Errorf("got %s, %q and %v", got.Status, body, err)
+				}
+			})
+		}
 	}
 }

@@ -290,8 +290,8 @@ type pace struct {
 func newSession(conn *Conn) *session {
 	s := &session{portal: conn.portal, stream: resumable.New(), opening: make(chan struct{}, maxOpening)}
 	rand.Read(s.id[:])
-	if staple := conn.TLS.OCSPResponse(); len(staple) > len(Generation{}) { // An older portal sends only the Vacancy.
-		copy(s.id[:len(Generation{})], staple[1:])
+	if staple := conn.TLS.OCSPResponse(); len(staple) > 0 { // An older portal sends only the Vacancy.
+		copy(s.id[:len(Generation{})+len(Ticket{})], staple[1:])
 	}
 	return s
 }

@@ -49,3 +49,7 @@ const (
 // A Generation follows the [Vacancy], and is the start of the ID of a session that is opened on that connection.
 // It is random, and tells the portal whether it would still remember such a session if that had ended.
 type Generation [4]byte
+
+// A Ticket follows the [Generation], there and in the ID. It is random, and new for each handshake. If the first
+// Hello is lost and the client comes back through another portal, it shows which relay the session began through.
+type Ticket [8]byte

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/libp2p/go-yamux/v5"
+
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/tunnel"
@@ -34,8 +36,8 @@ type Origin struct {
 	Client quota.Owner // within the relay's share, as the relay reports it
 	// NotInService lets a connection show that the path works, and gives it no session.
 	NotInService bool
-	// Portal says that Relay is another portal. Its connections can only resume sessions,
-	// and those are still charged to their last relay, so changing portal gains no extra share.
+	// Portal says that Relay is another portal. Its connections can only resume sessions that began through
+	// a relay, and those are still charged to their last relay, so changing portal gains no extra share.
 	Portal bool
 }
 
@@ -100,7 +102,7 @@ func (s *session) buffered() int64 {
 	}
 	inMux := max(0, int64(status.Consumed)-s.passed.Load())
 	inStreams := max(0, s.streams.Load()-freeStreams)*streamCost + s.writing.Load()*stalledCost
-	return inMux + int64(status.Unread+status.Unacked) + inStreams
+	return inMux + s.frames.cost.Load() + int64(status.Unread+status.Unacked) + inStreams
 }
 
 // A meteredStream keeps its session's counts up to date, and waits for its share
@@ -109,13 +111,14 @@ type meteredStream struct {
 	*tunnel.MuxStream
 	ctx     context.Context
 	session *session
+	backlog *backlog
 	drained bool // Read has returned io.EOF, so the stream no longer counts as busy
 }
 
-func (s *session) meter(ctx context.Context, stream *tunnel.MuxStream) *meteredStream {
+func (s *session) meter(ctx context.Context, raw *yamux.Stream) *meteredStream {
 	s.streams.Add(1)
 	s.busy.Add(1)
-	return &meteredStream{MuxStream: stream, ctx: ctx, session: s}
+	return &meteredStream{MuxStream: tunnel.NewMuxStream(raw), ctx: ctx, session: s, backlog: s.frames.take(raw.StreamID())}
 }
 
 func (m *meteredStream) Read(p []byte) (int, error) {
@@ -125,6 +128,7 @@ func (m *meteredStream) Read(p []byte) (int, error) {
 	m.session.busy.Add(-1)
 	n, err := m.MuxStream.Read(p)
 	m.session.passed.Add(int64(n))
+	m.backlog.noteRead(n)
 	m.drained = err == io.EOF
 	if !m.drained {
 		m.session.busy.Add(1)
@@ -146,6 +150,7 @@ func (m *meteredStream) Write(p []byte) (int, error) {
 
 // release takes the stream out of the counts, after its last Read.
 func (m *meteredStream) release() {
+	m.backlog.release()
 	m.session.streams.Add(-1)
 	if !m.drained {
 		m.session.busy.Add(-1)

@@ -85,6 +85,7 @@ type Server struct {
 
 	handshakes, slots, sockets, memory *quota.Pool
 	rate                               *quota.Rate
+	offers                             offers
 	refusals                           sync.Map // by relay, the time of the last
 
 	mu       sync.Mutex
@@ -110,6 +111,7 @@ func New(cfg Config) (*Server, error) {
 		sockets:    quota.NewPool(int64(cmp.Or(cfg.MaxSockets, 100_000))),
 		memory:     quota.NewPool(cmp.Or(cfg.MaxBuffered, 1<<30)),
 		rate:       quota.NewRate(cfg.MaxRate),
+		offers:     offers{room: quota.NewPool(maxOffers)},
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.running.Go(s.chargeMemory)
@@ -144,6 +146,7 @@ func (s *Server) handshake(raw net.Conn, conn *resumable.Conn, from Origin) *ses
 		return nil
 	}
 	defer slot.Close()
+	var ticket tunnel.Ticket
 	// Admission comes after the ClientHello, or a client could be admitted now and cause the work later.
 	conn.Transport = line.TLSServer(raw, &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
 		admitting, cancel := context.WithTimeout(ctx, admitTimeout)
@@ -154,14 +157,24 @@ func (s *Server) handshake(raw net.Conn, conn *resumable.Conn, from Origin) *ses
 			raw.Close() // before TLS can spend a write on an alert
 			return nil, tunnel.ErrRelayFull
 		}
-		return s.tlsConfig(s.vacancy(from)), nil
+		vacancy := s.vacancy(from)
+		if vacancy == tunnel.HasRoom && !from.Portal {
+			ticket = s.offers.add(from)
+		} else {
+			rand.Read(ticket[:])
+		}
+		return s.tlsConfig(vacancy, ticket), nil
 	}})
-	return s.readHello(conn, from)
+	session := s.readHello(conn, from)
+	if session != nil {
+		s.offers.take(ticket)
+	}
+	return session
 }
 
-func (s *Server) tlsConfig(vacancy tunnel.Vacancy) *tls.Config {
+func (s *Server) tlsConfig(vacancy tunnel.Vacancy, ticket tunnel.Ticket) *tls.Config {
 	s.mu.Lock()
-	staple := append([]byte{byte(vacancy)}, s.ended.newer.tag[:]...)
+	staple := slices.Concat([]byte{byte(vacancy)}, s.ended.newer.tag[:], ticket[:])
 	s.mu.Unlock()
 	cert := tls.Certificate{Certificate: [][]byte{s.cert}, PrivateKey: s.cfg.Key, OCSPStaple: staple}
 	return &tls.Config{
@@ -184,8 +197,14 @@ func (s *Server) readHello(conn *resumable.Conn, from Origin) *session {
 		return nil
 	case from.NotInService, h.Turn == 0 && from.Portal:
 		return nil
-	case !from.Portal: // A later turn may open a session too, if the first was lost.
-		if session := s.open(h, conn, from); session != nil || h.Turn == 0 {
+	}
+	// A later turn may open a session too, if the first was lost.
+	relay, known := from, true
+	if from.Portal {
+		relay, known = s.offers.take(ticketOf(h.Session))
+	}
+	if known {
+		if session := s.open(h, conn, relay, !from.Portal); session != nil || h.Turn == 0 {
 			return session
 		}
 	}
@@ -199,8 +218,8 @@ func (s *Server) readHello(conn *resumable.Conn, from Origin) *session {
 	return nil
 }
 
-// open starts a session on conn. It returns nil if the ID is in use, or may have been.
-func (s *Server) open(h resumable.Hello, conn *resumable.Conn, from Origin) *session {
+// open starts a session on conn, which is direct if it came from a relay. It returns nil if the ID is in use, or may have been.
+func (s *Server) open(h resumable.Hello, conn *resumable.Conn, from Origin, direct bool) *session {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	id := h.Session
@@ -209,6 +228,9 @@ func (s *Server) open(h resumable.Hello, conn *resumable.Conn, from Origin) *ses
 	}
 	ctx, end := context.WithCancelCause(s.ctx)
 	session := s.newSession(h.Turn, conn, from, func() { end(resumable.ErrEvicted) })
+	if !direct {
+		session.endDirect()
+	}
 	s.sessions[id] = session
 	s.running.Go(func() {
 		session.serve(ctx)

@@ -38,6 +38,7 @@ const (
 type session struct {
 	server *Server
 	stream *resumable.Stream
+	frames *frameCounter // over stream
 
 	mu        sync.Mutex
 	conn      *resumable.Conn // the latest
@@ -65,6 +66,7 @@ func (s *Server) newSession(turn uint32, conn *resumable.Conn, from Origin, evic
 		server: s, stream: resumable.New(), conn: conn, lastRelay: from, evict: evict, datagrams: newDatagramLimits(),
 		slot: s.slots.Open(owner, evict), sockets: s.sockets.Open(owner, evict), memory: s.memory.Open(owner, evict),
 	}
+	created.frames = &frameCounter{Conn: created.stream, open: map[uint32]*backlog{}}
 	created.direct, created.endDirect = context.WithCancel(context.Background())
 	created.owner.Store(&owner)
 	created.stream.Accept(resumable.Hello{Turn: turn}, conn)
@@ -119,7 +121,7 @@ func (s *session) serve(ctx context.Context) {
 	defer s.slot.Close()
 	defer s.sockets.Close()
 	defer s.memory.Close()
-	mux, _ := yamux.Server(s.stream, tunnel.MuxConfig(maxStreams, streamWindow), nil) // The config is valid.
+	mux, _ := yamux.Server(s.frames, tunnel.MuxConfig(maxStreams, streamWindow), s.frames.newBacklog) // The config is valid.
 	defer s.stream.Close()
 	defer mux.Close()
 	defer context.AfterFunc(ctx, func() {
@@ -141,7 +143,7 @@ func (s *session) serve(ctx context.Context) {
 			tunnel.NewMuxStream(raw).Refuse(tunnel.ErrNoRoom)
 			continue
 		}
-		stream := s.meter(streams, tunnel.NewMuxStream(raw))
+		stream := s.meter(streams, raw)
 		s.server.running.Go(func() {
 			if err := s.serveStream(streams, stream); err != nil {
 				stream.Refuse(refusalFor(err))
