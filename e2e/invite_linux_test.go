@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -42,6 +43,9 @@ func TestAnInvitationWorksOnce(t *testing.T) {
 	if scanned := scan(t, picture); scanned != link {
 		t.Fatalf("the QR code says %q, and not %q", scanned, link)
 	}
+	if again := strings.TrimSpace(string(read(t, save(t, "invite", "--dir", n.client.Dir, "--again")))); again != link {
+		t.Errorf("--again shows %q, and not %q", again, link)
+	}
 	parsed, err := record.ParseUserLink(link)
 	check(t, err)
 	for _, spare := range n.wallet().Spares {
@@ -72,7 +76,16 @@ func TestAnInvitationWorksOnce(t *testing.T) {
 		t.Error("the friend took the invitation again")
 	}
 
+	// A wallet that is put back from a copy has the voucher again, and must not give it again.
+	n.end(syscall.SIGKILL, n.client)
+	if again := strings.TrimSpace(string(read(t, save(t, "invite", "--dir", n.client.Dir, "--again")))); again != link {
+		t.Errorf("after a kill --again shows %q, and not %q", again, link)
+	}
+	_, err = n.errands().RequestHome(t.Context(), clienttest.HomeRequest{Identity: &clienttest.Identity{Seed: kept.Seed}})
+	if !errors.Is(err, clienttest.ErrRefused) {
+		t.Errorf("the council does not say that the voucher is spent: %v", err)
+	}
+
 	// A client that is not running can invite too.
-	n.end(syscall.SIGTERM, n.client)
 	n.browse(n.unableToSolve(strings.TrimSpace(string(read(t, save(t, "invite", "--dir", n.client.Dir, "--effort", "16"))))))
 }

@@ -21,5 +21,7 @@ and a good invitation was called invalid by a client that had not heard of a res
 was offered but not spent can no longer be given, so an invitation may need a puzzle. A friend with a full disk waits for room, or solves a puzzle. Whoever takes the inviter's device has the last
 invitation, until the first save after its day. The wallet gains fields at its end.
 
-**What remains.** A wallet that is put back from a copy holds vouchers that have since been given away, and only spending one shows that a friend has used it. If the disk was full at an offer, and a hostile gateway
-holds the request back until after a restart and an `Invite`, the friend is told that the invitation was used. Neither loses a home.
+**Attacked** with a wallet that is put back from a copy. It gave away a voucher that a friend had already used, since members said Unknown to its key. They now say Refused, to that key's holder alone, and the voucher is not given
+(`TestACopiedWalletDoesNotGiveAVoucherThatAFriendHasUsed`, `TestAnInvitationWorksOnce`). The cost is that whoever has seen an invitation can watch for when it is used. `invite --again` was run beside a running client, and after a kill.
+
+**What remains** is [bug 99](599-an-offer-that-left-no-trace.md).

@@ -133,12 +133,12 @@ func (c *Client) takeSpare(ctx context.Context, effort int) (wallet.Spare, error
 }
 
 // checkSpent asks the council whether a spare has bought an identity, and notes the answer.
-// An earlier run whose disk was full may have offered it, and left no mark.
+// An earlier run whose disk was full may have offered it, and left no mark. If the wallet is a copy, a friend may have used it.
 func (c *Client) checkSpent(ctx context.Context, seed record.Seed) error {
 	for began := time.Now(); ; {
 		_, err := c.servers.RequestHome(ctx, discover.HomeRequest{Identity: &wallet.Identity{Seed: seed}})
 		switch {
-		case err == nil:
+		case err == nil, errors.Is(err, discover.ErrRefused):
 			c.update(func() { c.wallet.MarkOffered(seed) })
 			return nil
 		case errors.Is(err, discover.ErrUnknown):

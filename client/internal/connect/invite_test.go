@@ -162,6 +162,25 @@ func TestASpareFromAnEarlierRunIsGivenOnlyIfUnspent(t *testing.T) {
 	}
 }
 
+func TestACopiedWalletDoesNotGiveAVoucherThatAFriendHasUsed(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	d := w.withOneSpare()
+	saved, _ := wallet.Decode(d.saved)
+	w.with(func() {
+		w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
+			var q message.HomeRequest
+			if req.Kind == message.KindHome && req.Decode(&q) == nil && q.Identity == saved.Spares[0].Voucher.Key {
+				return message.Decline(message.Refused, "")
+			}
+			return reply
+		}
+	})
+	if invitation, err := w.open(d, 0).Invite(w.context(), 1); err != nil || invitation.Seed == saved.Spares[0].Seed {
+		t.Errorf("it was given again, or: %v", err)
+	}
+}
+
 // The council may spend it later, so its word that it has not is not enough.
 func TestAnOfferIsSavedBeforeItIsSent(t *testing.T) {
 	t.Parallel()

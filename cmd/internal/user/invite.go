@@ -25,7 +25,7 @@ var inviteCommand = cli.Command{
 the first person who uses it, so send it privately. They get a relay of their own:
 neither of you learns the other's. If you have no spare voucher, this waits for
 a puzzle to be solved. Each run gives away another voucher. If one is cut short,
---again shows whatever link it made.
+--again shows the last link that was made, which may be an earlier run's.
 
 If a flood of puzzles keeps newcomers waiting, try --effort 16, and then 64 or 256.
 That can take hours, and counts towards the --puzzle-cap that you need if you are blocked.`,
@@ -85,6 +85,7 @@ func showAgain(dir string, h *host.Host, show func(link string) error) error {
 	if link == "" {
 		return errors.New("no invitation has been made in the last day")
 	}
+	fmt.Fprintln(os.Stderr, "This is the last link that was made. If you have already sent it to someone, make another.")
 	return show(link)
 }
 
