@@ -9,15 +9,19 @@ pause of its machine, if one replica replayed the record; while a gateway stalle
 - An entry is returned only if its lease is still running by the span and by a majority of the replicas' clocks (`timebound.Latest`). Three liars cannot put that time back, nor forward
   once the other four have answered. If only the replicas put a lease in doubt, the client asks the rest of them, and then the council. At the end of an epoch it looks in the next instead, or it would be refused there.
 - Only a complete lookup returns relays ([510](510-a-refused-lookup-returns-nothing.md)), and it judges them as its last step.
-- A portal can put neither end of a span back (`Clock.Advance`).
+- A portal can only prolong a span (`Clock.Advance`, [598](598-a-portal-only-prolongs-a-span.md)).
 
 Replicas still serve a record for a slack after its end. If they stopped at the end, a fast one would say "none" of a live lease.
 
 **Tests.** Five `TestBug` tests with `ExpiredEntry` or `EntryThatExpired` in their names, `TestOnePortalCannotPutTheTimeBack`, and three more cases of `TestLookup`. One old case of that,
 "all say that the epoch is over", wanted an entry that had expired by every replica's clock, and now wants none. Varnia's checker allows no slack, and goes by the lookup's end. Outsider's allows none either.
 
-**Cost.** No bytes. A lookup in the last round trip of a lease may be refused, and then asks the council the time. Only the council can now narrow a span from above, so one grows
-by 9 s a day until that is next asked, which is at least weekly.
+**Cost.** No bytes. A lookup in the last round trip of a lease may be refused, and then asks the council the time. Only the council can now narrow a span, so one grows
+by 9 s a day at each end until that is next asked, which is at least weekly.
 
-**What remains.** A machine that was paused and did not notice, in a region with four hostile replicas, sees exactly what it would have seen before the pause. Only a fresh word from the council in every
+**What remains.** A machine that was paused and did not notice, in a region with four hostile replicas and behind a hostile gateway, sees exactly what it would have seen before the pause. Only a fresh word from the council in every
 lookup could tell the two apart, and P1 must hold without the council.
+
+**Attacked.** Honest gateways' times were ignored ([597](597-every-gateway-or-none.md)), and a portal could still put a span forward ([598](598-a-portal-only-prolongs-a-span.md)). Contacts were decrypted after leases were judged, which on a starved machine
+could outlast the margin; they are now judged again afterwards. A round that was held up for over a slack made the replicas' clocks look fast, and so caused a refusal near the end of a lease or an epoch. Such a lookup is now
+made once more (`TestRepliesThatLookLateAreAskedForAgain`). Outsider's check goes by when a lookup began, so no delay can make it fail a right answer.

@@ -9,3 +9,5 @@
 **Tests.** `TestBugARefusedLookupReturnsAWithdrawnRelay`, and `TestBugAnIncompleteLookupReturnsAWithdrawnRelay` on real processes. Varnia's checker now tests withdrawals in every lookup that returns a relay.
 
 **Cost.** `Client.Lookup` returns no relays with a `RetryError`, and `hopscotch lookup` prints none when it fails. Connecting is no slower.
+
+**Checked.** Its `TestBug` tests fail without the fix. A second reading of the fix found no way round it.

@@ -9,3 +9,5 @@
 **Tests.** `TestBugClosingDuringALookupPanics`, `TestBugCloseDuringALookupPanics` and `TestCloseEndsALookup`.
 
 **Cost.** None.
+
+**Checked.** Its `TestBug` tests fail without the fix. A second reading of the fix found no way round it.

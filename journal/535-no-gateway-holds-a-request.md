@@ -14,3 +14,6 @@
 
 **Cost.** While one gateway hangs, up to three more dials in 2 s. They go to the client's first four gateways, and one that fails moves to the end of its list. So more gateways may see its address, but only
 those that the next request would have tried. On a line where a handshake takes over 5 s, a second one begins sooner than it did.
+
+**Checked.** Its `TestBug` tests fail without the fix. Two and three slow gateways delayed a lookup by 3 s at most. Four still parked it for 24 minutes, since no fifth was ever tried. One more now is, whenever all have held the request for 15 s.
+So on a very slow line more gateways may see the client's address. Each further slow or blocked gateway adds to the wait, which can then pass 30 s: it was 31 s with one slow and six blocked.

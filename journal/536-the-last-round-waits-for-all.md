@@ -14,3 +14,5 @@ A relay's writes follow the same rule: after a batch that got no majority, the p
 **Tests.** `TestBugJunkFromOneReplicaCutsOffADistantOne`, `TestBugJunkFromOneMemberCutsOffADistantOne`, `TestOneBusyServerEndsNoQuery` and `TestNoGatewayAlwaysHasTheLastRound`.
 
 **Cost.** A query that reaches its third round while some server is mute waits out that round: 2 s for replicas, and 10 s for the council. The first two rounds are as they were.
+
+**Checked.** Its `TestBug` tests fail without the fix. A second reading of the fix found no way round it.

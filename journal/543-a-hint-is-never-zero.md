@@ -9,3 +9,5 @@
 **Test.** `TestBugAGatewayCanLeaveARefusalWithoutAHint`.
 
 **Cost.** None: the shipped client already waited that long.
+
+**Checked.** Its `TestBug` tests fail without the fix. A second reading of the fix found no way round it.

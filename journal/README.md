@@ -317,6 +317,9 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [538](538-a-lookup-without-a-trusted-time.md) Bug 38: a client that had rebooted, or whose clock had jumped, completed no lookup without the council
 - [588](588-behind-and-eclipsed.md) Bug 88: a client whose clock is behind, in an eclipsed region, can be given an expired entry
 - [589](589-restarted-with-a-wrong-date.md) Bug 89: a client that has restarted with a wrong date completes no lookup without the council or a portal
+- [597](597-every-gateway-or-none.md) Bug 97: a lookup took one gateway's word for the time, and ignored an honest one's
+- [598](598-a-portal-only-prolongs-a-span.md) Bug 98: one portal could stop a client's lookups while the council was down
+- [599](599-an-offer-that-left-no-trace.md) Bug 99: an invitation can carry a voucher that was given or offered without a trace
 - [545](545-late-moves.md) Bug 45: a late move is no evidence of a block
 - [546](546-a-portal-without-the-council.md) Bug 46: a relay that still has grants is not replaced for its portal's silence
 - [591](591-streams-that-were-never-opened.md) Bug 91: a relay's bytes on streams that were never opened cost it nothing

@@ -90,7 +90,7 @@ func (c *Clock) Sync(samples []timebound.Sample, quorum int, slack time.Duration
 }
 
 // Advance takes one server's word for the time, and reports whether it gave any.
-// That sets a clock which was not set. Otherwise it can only put the span forward.
+// That sets a clock which was not set. Otherwise it can only prolong the span.
 func (c *Clock) Advance(sample timebound.Sample) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -64,7 +64,7 @@ func (c *Client) lookup(ctx context.Context, id *wallet.Identity, early func([]r
 }
 
 // askPortalTime sets the clock from the portal at the end of a tunnel, which has proved that it
-// belongs to an operator in the roster. It is only one server, so it cannot put the clock back.
+// belongs to an operator in the roster. It is only one server, so it cannot narrow the span.
 func (c *Client) askPortalTime(ctx context.Context, t *tunnel.Client) bool {
 	if t.Status().State != tunnel.Up {
 		return false

@@ -1,15 +1,19 @@
 package connect_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"example.com/hopscotch/client/internal/connect"
 	"example.com/hopscotch/client/internal/discover"
 	"example.com/hopscotch/client/internal/wallet"
 	"example.com/hopscotch/internal/limit/admission"
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/record/recordtest"
 	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/proto/wire"
@@ -144,28 +148,156 @@ func TestARestartedMachineCompletesALookupUnaided(t *testing.T) {
 	}
 }
 
-func TestOneGatewayCannotStopAnUnaidedLookup(t *testing.T) {
+// setGatewayTimes has each gateway give the time that said returns.
+func (w *world) setGatewayTimes(said func(n int) time.Time) {
+	w.gateway = func(n int, b []byte) []byte {
+		var reply message.Reply
+		wire.Unmarshal(b, &reply)
+		reply.Time = said(n)
+		return wire.Marshal(&reply)
+	}
+}
+
+// All seven replicas and the other gateway replay the past, and the machine's clocks allow that.
+func TestAnUnaidedLookupNeedsTheWordOfEveryGateway(t *testing.T) {
 	t.Parallel()
-	for liar := range 2 {
-		t.Run(fmt.Sprint(liar), func(t *testing.T) {
-			t.Parallel()
-			w := newWorld(t)
-			d := w.restarted()
-			w.with(func() {
-				w.blocked[w.relays[1][0].Contact.Addr.String()] = true
-				w.silenceCouncil()
-				w.gateway = func(n int, b []byte) []byte {
-					var reply message.Reply
-					if wire.Unmarshal(b, &reply); n == liar {
-						reply.Time = time.Now().Add(time.Hour)
+	const behind = -20 * time.Minute
+	for _, machine := range []string{"was paused and then stepped", "has restarted behind"} {
+		for _, honest := range []string{"is up", "has no time", "is down"} {
+			t.Run(fmt.Sprintf("the machine %s, the honest gateway %s", machine, honest), func(t *testing.T) {
+				t.Parallel()
+				w := newWorld(t)
+				d, clockError := w.knowingTheTime(-behind), time.Duration(0)
+				if machine == "has restarted behind" {
+					d.edit(t, func(saved *wallet.Wallet) { saved.Clock = nil })
+					clockError = behind
+				}
+				w.with(func() {
+					w.eclipse(behind, true)
+					w.relays[1][0].stop()
+					w.setGatewayTimes(func(n int) time.Time {
+						if n == 0 {
+							return time.Now().Add(behind)
+						} else if honest == "has no time" {
+							return time.UnixMilli(0)
+						}
+						return time.Now()
+					})
+					if timed := w.gateway; honest == "is down" {
+						w.gateway = func(n int, b []byte) []byte { return timed(n, b)[:len(b)*(1-n)] }
 					}
-					return wire.Marshal(&reply)
+				})
+				if l := w.lookup(w.open(d, clockError)); l.Err == nil || len(l.Relays) > 0 {
+					t.Errorf("got %+v", l)
 				}
 			})
-			if l := w.lookup(w.open(d, 0)); l.Err != nil || len(l.Relays) != 1 {
-				t.Errorf("got %+v", l)
+		}
+	}
+}
+
+// The machine has no way to notice its pause, but the gateways were not paused.
+func TestHonestGatewaysSaveAPausedClientInAnEclipsedRegion(t *testing.T) {
+	t.Parallel()
+	const behind = -20 * time.Minute
+	for _, councilIsUp := range []bool{true, false} {
+		w := newWorld(t)
+		d := w.knowingTheTime(-behind)
+		w.with(func() {
+			w.eclipse(behind, false)
+			if w.relays[1][0].stop(); councilIsUp {
+				w.member = nil
 			}
 		})
+		l := w.lookup(w.open(d, behind))
+		if retry, ok := errors.AsType[*discover.RetryError](l.Err); !ok || retry.After <= 0 || len(l.Relays) > 0 {
+			t.Errorf("the council is up: %v; got %+v", councilIsUp, l)
+		}
+	}
+}
+
+func TestAGatewayThatSaysALeaseHasEndedStopsNoLookup(t *testing.T) {
+	t.Parallel()
+	for name, liars := range map[string][]int{"the first, with no council": {0}, "the second, with no council": {1}, "both": {0, 1}} {
+		w := newWorld(t)
+		d := w.knowingTheTime(0)
+		w.with(func() {
+			if w.relays[1][0].stop(); len(liars) == 1 {
+				w.silenceCouncil()
+			}
+			w.setGatewayTimes(func(n int) time.Time {
+				if slices.Contains(liars, n) {
+					return time.Now().Add(24 * time.Hour)
+				}
+				return time.Now()
+			})
+		})
+		if l := w.lookup(w.open(d, 0)); l.Err != nil || len(l.Relays) != 1 {
+			t.Errorf("%s: got %+v", name, l)
+		}
+	}
+}
+
+func TestOnePortalCannotPutTheTimeForward(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	d, told := w.knowingTheTime(0), make(chan struct{}, 1)
+	liar, _ := tunnelserver.New(tunnelserver.Config{
+		Admit: new(admission.Gate).AdmitOwner, Key: recordtest.Seed("%s", "operator").Signer().Private(), Dial: dialOrEcho,
+		Time: func() timebound.Span {
+			select {
+			case told <- struct{}{}:
+			default:
+			}
+			return timebound.Exactly(time.Now().AddDate(1, 0, 0))
+		},
+	})
+	t.Cleanup(liar.Close)
+	w.portal.Store(liar)
+	w.with(w.silenceCouncil)
+	looked := make(chan error, 1)
+	w.dial(w.openConfig(connect.Config{OnLookup: func(_ *wallet.Identity, _ discover.Result, err error, _ time.Duration) {
+		if len(told) > 0 && !errors.Is(err, context.Canceled) {
+			select {
+			case looked <- err:
+			default:
+			}
+		}
+	}}, d, 0))
+	if err := <-looked; err != nil {
+		t.Error(err)
+	}
+}
+
+// The portal cannot move the span's start into the present epoch. The replicas can then, whatever a gateway says.
+func TestAPausedClientLearnsTheTimeFromAPortalAndTheReplicas(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	d := w.knowingTheTime(2 * time.Hour)
+	w.with(func() {
+		w.silenceCouncil()
+		w.setGatewayTimes(func(n int) time.Time { return time.Now().Add(time.Duration(n) * time.Minute) })
+	})
+	if l := w.lookup(w.open(d, 0)); l.Err != nil || len(l.Relays) != 1 {
+		t.Errorf("got %+v", l)
+	}
+}
+
+// A reply to a request that was held up looks as if its replica's clock were fast.
+func TestRepliesThatLookLateAreAskedForAgain(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	d := w.knowingTheTime(0)
+	w.with(func() {
+		asked := 0
+		w.replica = func(reply message.Reply) message.Reply {
+			if asked++; asked <= record.Replicas {
+				reply.Time = time.Now().Add(10 * time.Minute)
+			}
+			return reply
+		}
+	})
+	if l := w.lookup(w.open(d, 0)); l.Err != nil {
+		t.Error(l.Err)
 	}
 }
 

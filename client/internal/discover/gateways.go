@@ -129,6 +129,22 @@ func (g *Gateways) paths() []path {
 	return append(tunnelled, direct...)
 }
 
+// everyGateway lists one path to each gateway.
+func (g *Gateways) everyGateway() (paths []path) {
+	tunnelUp := g.tunnel != nil && g.tunnel.Up()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.setRoutes(g.list())
+	for _, r := range g.routes {
+		if tunnelUp {
+			paths = append(paths, r.tunnelled)
+		} else {
+			paths = append(paths, r.direct)
+		}
+	}
+	return paths
+}
+
 // order returns the gateways' URLs, the preferred first.
 func (g *Gateways) order() (urls []string) {
 	g.mu.Lock()
@@ -162,6 +178,13 @@ func (g *Gateways) promoteNth(n int) {
 func (g *Gateways) demoteFirst() {
 	if urls := g.order(); len(urls) > 0 {
 		g.demote(urls[0])
+	}
+}
+
+// makeRoom brings the next gateway among those that a request may try, if there are more.
+func (g *Gateways) makeRoom() {
+	if len(g.order()) > maxGateways {
+		g.demoteFirst()
 	}
 }
 

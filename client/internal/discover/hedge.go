@@ -28,6 +28,8 @@ const (
 	maxAlone = 5 * time.Second
 	// retryEvery is how often the paths that failed are tried again, while a slow one is waited for.
 	retryEvery = 2 * time.Second
+	// maxHeld is how long the first gateways may all hold a request before one more is tried.
+	maxHeld = 15 * time.Second
 )
 
 // A timing says how long the servers behind a gateway take over a request.
@@ -65,10 +67,33 @@ func (g *Gateways) send(ctx context.Context, request message.Request, t timing, 
 	return g.hedge(ctx, wire.Marshal(message.Encode(request)), t, accept)
 }
 
+// poll sends a request to every gateway at once, through the tunnel if that is up. It returns nil unless all answer.
+func (g *Gateways) poll(ctx context.Context, request message.Request) (answers []*attempt) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	body, paths := wire.Marshal(message.Encode(request)), g.everyGateway()
+	ended := make(chan *attempt, len(paths))
+	for _, p := range paths {
+		a := &attempt{path: p}
+		if !g.start(func() { a.err = a.run(ctx, body, 0); ended <- a }) {
+			return nil
+		}
+	}
+	for range paths {
+		a := <-ended
+		if a.err != nil {
+			return nil
+		}
+		answers = append(answers, a)
+	}
+	return answers
+}
+
 // A hedging is the state of one call of hedge.
 type hedging struct {
 	timing   timing
 	paths    func() []path
+	makeRoom func() // brings another gateway into paths, if there is one
 	untried  []path
 	retrying bool          // untried has been filled again
 	retryAt  time.Time     // when it may next be
@@ -91,7 +116,7 @@ type hedging struct {
 func (g *Gateways) hedge(ctx context.Context, body []byte, t timing, accept func(*attempt) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	h := &hedging{timing: t, paths: g.paths, untried: g.paths()}
+	h := &hedging{timing: t, paths: g.paths, makeRoom: g.makeRoom, untried: g.paths()}
 	ended := make(chan *attempt)
 	for ctx.Err() == nil {
 		a, wait := h.step(time.Now(), g.line.Read())
@@ -143,6 +168,9 @@ func (h *hedging) step(now time.Time, reading line.Reading) (due *attempt, wait 
 			h.retrying, h.untried = true, slices.DeleteFunc(h.paths(), func(p path) bool {
 				return slices.ContainsFunc(h.open, func(a *attempt) bool { return a.path == p })
 			})
+			if len(h.untried) == 0 && now.Sub(h.open[len(h.open)-1].began) > maxHeld {
+				h.makeRoom()
+			}
 		}
 		if len(h.untried) == 0 || len(h.hints) >= maxBusy {
 			return nil, wait

@@ -8,6 +8,7 @@ import (
 
 	"example.com/hopscotch/client/internal/wallet"
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/host/line"
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/lookup"
 	"example.com/hopscotch/internal/proto/message"
@@ -26,6 +27,9 @@ var lookupTimings = [maxRounds]timing{
 
 // maxEpochTries bounds how often one lookup starts again, as it learns more about the time.
 const maxEpochTries = 4
+
+// maxPoll is the longest that a lookup waits for every gateway to tell the time.
+const maxPoll = 10 * time.Second
 
 // A Result is the outcome of a lookup.
 type Result struct {
@@ -47,9 +51,16 @@ type epochLookup struct {
 	state lookup.Result
 	err   error // why the replicas could not be asked
 
-	unaided      bool               // nobody who is trusted with the time could settle it
+	basis
 	gatewayTimes []timebound.Sample // of those that carried its rounds
-	disputed     bool               // only they keep it from going by the replicas' time
+	disputed     bool               // they alone say that a lease has ended
+}
+
+// A basis is what a lookup knows of the time, beyond the client's span.
+type basis struct {
+	confirmed bool // the council has just set the clock
+	// allGateways is nil unless the council and the portals have been tried. It returns [Client.gatewayTimes].
+	allGateways func() []timebound.Sample
 }
 
 // Lookup finds the relays of an identity's home. Unless a majority of replicas
@@ -58,27 +69,31 @@ type epochLookup struct {
 func (c *Client) Lookup(ctx context.Context, id *wallet.Identity, early func([]record.Relay)) (Result, error) {
 	// The council is asked the time at most once, and only if it is needed.
 	councilSetsClock := sync.OnceValue(func() bool { return c.askTime(ctx) })
-	var l *epochLookup
-	epoch := c.Epoch()
+	l, epoch := new(epochLookup), c.Epoch()
 	for range maxEpochTries {
-		l = c.lookupIn(ctx, epoch, id, early, false)
+		l = c.lookupIn(ctx, epoch, id, early, l.basis)
 		next, reported := c.epochToAsk(l), c.reportedEpoch()
 		// If the shard could not be had, the client's clock may be in the wrong epoch.
 		unsure := l.Unsure || (l.Shard == nil && reported != epoch)
-		stoppedEarly := false
+		again := false
 		switch {
 		case !unsure:
 		case !c.clock.IsSet() && reported != epoch: // This finds a relay to dial even if the council is down.
 			next = reported
 		case councilSetsClock():
 			// Judged by the right time, the replies may now make a majority, or may no longer.
-			wasDone := l.state.Done()
+			wasDone, repeated := l.state.Done(), l.confirmed
+			l.confirmed = true
 			l.evaluate(c)
-			next, stoppedEarly = c.epochToAsk(l), wasDone && !l.state.Done()
+			// If they still leave it in doubt they may only have been slow, which makes their times look late.
+			next, again = c.epochToAsk(l), l.Unsure && !repeated || wasDone && !l.state.Done()
+		case l.disputed:
+			c.gateways.demoteFirst()
+			again = true
 		default:
 			next, l.Unsure = reported, true
 		}
-		worthRepeating := next != epoch || stoppedEarly
+		worthRepeating := next != epoch || again
 		if l.Majority || ctx.Err() != nil || !worthRepeating {
 			break
 		}
@@ -92,9 +107,10 @@ func (c *Client) Lookup(ctx context.Context, id *wallet.Identity, early func([]r
 // council the time again. If the clock still leaves it in doubt, it goes by [lookup.Tally.Corroborated].
 func (c *Client) LookupUnaided(ctx context.Context, id *wallet.Identity, early func([]record.Relay)) (Result, error) {
 	var l *epochLookup
+	unaided := basis{allGateways: sync.OnceValue(func() []timebound.Sample { return c.gatewayTimes(ctx) })}
 	epoch := c.Epoch()
 	for range maxEpochTries {
-		l = c.lookupIn(ctx, epoch, id, early, true)
+		l = c.lookupIn(ctx, epoch, id, early, unaided)
 		next := c.reportedEpoch() // The span may be too wide to name one.
 		if l.state.Stale && !l.Unsure {
 			next = c.network.Params().EpochAt(l.state.Latest.Add(lookup.Margin))
@@ -140,8 +156,8 @@ func (c *Client) reportedEpoch() uint32 {
 	return c.network.Params().EpochAt(c.gateways.reportedTime(c.clock.Now()))
 }
 
-func (c *Client) lookupIn(ctx context.Context, epoch uint32, id *wallet.Identity, early func([]record.Relay), unaided bool) *epochLookup {
-	l := &epochLookup{id: id, unaided: unaided}
+func (c *Client) lookupIn(ctx context.Context, epoch uint32, id *wallet.Identity, early func([]record.Relay), b basis) *epochLookup {
+	l := &epochLookup{id: id, basis: b}
 	if l.Shard, l.err = c.Shard(ctx, epoch, id.Home.Secret); l.err != nil {
 		l.Unsure = !c.clock.IsSet()
 		return l
@@ -178,7 +194,7 @@ func (c *Client) lookupIn(ctx context.Context, epoch uint32, id *wallet.Identity
 
 // done reports whether to ask no more replicas. An unaided lookup needs a majority even to learn the time.
 func (l *epochLookup) done() bool {
-	return l.state.Done() && !(l.unaided && l.state.ReplicaTime.IsZero())
+	return l.state.Done() && !(l.allGateways != nil && l.state.ReplicaTime.IsZero())
 }
 
 // evaluate updates the Result from the replies so far, and the present state of the clock.
@@ -186,41 +202,60 @@ func (l *epochLookup) evaluate(c *Client) {
 	if l.tally == nil {
 		return
 	}
-	now, span := host.Steady(), c.clock.Span()
-	l.state = l.tally.Result(now, span)
-	if l.unaided && l.state.Unsure {
-		if !span.Known() {
-			span = timebound.Exactly(c.clock.Wall())
-		}
-		l.corroborate(now, span)
+	// Decrypting takes time, so the leases are judged again after it.
+	for range 2 {
+		l.judge(c)
+		l.Candidates = unseal(l.id, l.state.Candidates, l.Candidates...)
 	}
-	l.Majority, l.Unsure = l.state.Majority, l.state.Unsure
-	l.Candidates = unseal(l.id, l.state.Candidates)
-	l.Relays = nil
+	l.Majority, l.Unsure, l.Relays = l.state.Majority && !l.disputed, l.state.Unsure || l.disputed, nil
 	if l.Majority { // Fewer replicas may all have missed a withdrawal.
 		l.Relays = l.Candidates
 	}
 }
 
-// corroborate judges by the replicas' time, if own and one of the gateways bear it out.
-// To need all of them would let one that lies stop every lookup.
-func (l *epochLookup) corroborate(now time.Time, own timebound.Span) {
-	l.disputed = l.tally.Corroborated(now, own, timebound.Span{}).Known()
-	for _, sample := range l.gatewayTimes {
-		var gateway timebound.Span
-		if sample.Said.Known() {
-			gateway = sample.At(now)
-		}
-		if span := l.tally.Corroborated(now, own, gateway); span.Known() && !l.state.Majority {
-			l.state, l.disputed = l.tally.Result(now, span), false
+// judge sets state and disputed.
+func (l *epochLookup) judge(c *Client) {
+	now, span := host.Steady(), c.clock.Span()
+	l.state = l.tally.Result(now, span)
+	if l.allGateways != nil && l.state.Unsure {
+		if narrowed := l.tally.Narrowed(now, span, c.clock.Now()); narrowed.Known() {
+			span, l.state = narrowed, l.tally.Result(now, narrowed)
+		} else if l.tally.Bears(now, c.ownTime()) { // Only then is it worth showing its address to every gateway.
+			gateways := l.allGateways()
+			now = host.Steady()
+			if span = l.tally.Corroborated(now, c.ownTime(), gateways); span.Known() {
+				l.state = l.tally.Result(now, span)
+			}
 		}
 	}
+	l.disputed = l.state.Majority && !l.confirmed && l.tally.Disputed(now, span, l.gatewayTimes)
+}
+
+// ownTime returns the client's span or, if it has none, its wall clock.
+func (c *Client) ownTime() timebound.Span {
+	if span := c.clock.Span(); span.Known() {
+		return span
+	}
+	return timebound.Exactly(c.clock.Wall())
+}
+
+// gatewayTimes asks every gateway the time. It returns nil unless all answer, since the one that
+// does not may be the only honest one.
+func (c *Client) gatewayTimes(ctx context.Context) []timebound.Sample {
+	ctx, cancel := context.WithTimeout(ctx, min(line.Patience(c.Line().RTT()), maxPoll))
+	defer cancel()
+	var times []timebound.Sample
+	for _, a := range c.gateways.poll(ctx, &message.AskUpdate{Roster: c.network.Roster().Version + 1}) {
+		times = append(times, timebound.Sample{Said: timebound.Exactly(a.reply.Time), Sent: a.sent, Received: a.received})
+	}
+	return times
 }
 
 // unseal decrypts the contacts in an identity's entries. It skips any that its relay sealed wrongly.
-func unseal(id *wallet.Identity, entries []*record.Entry) (relays []record.Relay) {
+// Those that are known cost no time.
+func unseal(id *wallet.Identity, entries []*record.Entry, known ...record.Relay) (relays []record.Relay) {
 	for _, entry := range entries {
-		if relay, err := entry.Open(id.Key); err == nil {
+		if relay, err := entry.Open(id.Key, known...); err == nil {
 			relays = append(relays, relay)
 		}
 	}

@@ -165,7 +165,7 @@ func (t *Tally) Result(now time.Time, span timebound.Span) Result {
 	liveBySpan, _ := t.results.live(span)
 	outrun := current && len(result.Entries) < len(liveBySpan)
 	result.Stale = span.Known() && !current
-	reported := timebound.Agree(heard, majority, params.Slack(), now)
+	reported := t.reported(now)
 	result.ReplicaTime = reported.Earliest
 
 	// An entry that may or may not have expired is not returned, and so the
@@ -193,19 +193,58 @@ func (t *Tally) times() (heard []timebound.Sample) {
 	return heard
 }
 
-// Corroborated returns a span for a caller whose own leaves the Result Unsure, and who can reach
-// nobody who is trusted with the time. It is the time of a majority of the replicas, if the machine's
-// clocks allow that and the gateway does not dispute it, and it ends no earlier than any of the three
-// says. Otherwise it is the zero Span. So all three must be behind for it to be.
-//
-// Own is the caller's span or, if it has none, its wall clock. Gateway is zero if that has no time.
-func (t *Tally) Corroborated(now time.Time, own, gateway timebound.Span) timebound.Span {
-	slack := t.network.Params().Slack()
-	reported := timebound.Agree(t.times(), t.shard.Majority(), slack, now)
-	if !reported.Known() || !reported.Meets(own, slack) || gateway.Known() && !reported.Meets(gateway, slack) {
+// reported returns the time on which a majority of the replicas agree, or the zero Span.
+func (t *Tally) reported(now time.Time) timebound.Span {
+	return timebound.Agree(t.times(), t.shard.Majority(), t.network.Params().Slack(), now)
+}
+
+// Bears reports whether a majority of the replicas agree on a time that is within the slack of span.
+func (t *Tally) Bears(now time.Time, span timebound.Span) bool {
+	reported := t.reported(now)
+	return span.Known() && reported.Known() && reported.Meets(span, t.network.Params().Slack())
+}
+
+// Narrowed is for a caller whose span leaves the Result Unsure, and who can reach no council. If the replicas' time
+// is at the end of that span, and so is the guess that a portal gave, it returns that end. This prolongs no lease.
+// Otherwise it returns the zero Span.
+func (t *Tally) Narrowed(now time.Time, span timebound.Span, guess time.Time) timebound.Span {
+	if !t.Bears(now, timebound.Exactly(span.Latest)) || !t.Bears(now, timebound.Exactly(guess)) {
 		return timebound.Span{}
 	}
-	return reported.Reaching(own.Earliest).Reaching(gateway.Latest)
+	return t.reported(now).Reaching(span.Latest)
+}
+
+// Corroborated is for one whose span cannot be Narrowed. It returns the replicas' time, if the machine's
+// clocks and every gateway bear that out, ending no earlier than any of them says. Otherwise it
+// returns the zero Span. So one honest gateway keeps it from being behind.
+//
+// Own is the caller's span or, if it has none, its wall clock. Gateways has all of the roster's, or none.
+func (t *Tally) Corroborated(now time.Time, own timebound.Span, gateways []timebound.Sample) timebound.Span {
+	if len(gateways) == 0 || !t.Bears(now, own) {
+		return timebound.Span{}
+	}
+	span := t.reported(now).Reaching(own.Earliest)
+	for _, g := range gateways {
+		if !g.Said.Known() || !t.Bears(now, g.At(now)) {
+			return timebound.Span{}
+		}
+		span = span.Reaching(g.At(now).Latest)
+	}
+	return span
+}
+
+// Disputed reports whether all the gateways that carried the replies say that span is over a slack behind, and that
+// a lease which is live by it has ended. Either they lie, or the machine has lost time and the region is eclipsed.
+func (t *Tally) Disputed(now time.Time, span timebound.Span, gateways []timebound.Sample) bool {
+	entries, _ := t.results.live(span)
+	for _, g := range gateways {
+		said := g.At(now)
+		ended := slices.ContainsFunc(entries, func(e *record.Entry) bool { return said.Past(e.Expires()) })
+		if !g.Said.Known() || !ended || !said.Past(span.Latest.Add(t.network.Params().Slack())) {
+			return false
+		}
+	}
+	return len(gateways) > 0
 }
 
 // Hint returns the longest wait that at least quorum of the hints ask for, and at least MinHint.

@@ -156,9 +156,14 @@ func (e Estimate) At(now Reading) Estimate {
 // mismeasured elapsed time is corrected.
 func (e Estimate) Told(span Span) Estimate { return Estimate{e.Reading, span.Clamp(e.Guess), span} }
 
-// Advanced is Told for the word of a single server, which may put neither bound back.
+// Advanced is Told for the word of a single server. If there is a span already, that server can
+// only prolong it: the span must still hold the time if the server lies, in either direction.
 func (e Estimate) Advanced(span Span) Estimate {
-	return e.Told(Span{later(span.Earliest, e.Span.Earliest), later(span.Latest, e.Span.Latest)})
+	if !e.Span.Known() {
+		return e.Told(span)
+	}
+	e.Guess = span.Clamp(e.Guess)
+	return e.Told(e.Span.Reaching(span.Latest))
 }
 
 func earlier(a, b time.Time) time.Time {
