@@ -11,3 +11,6 @@ council keeps the bugs that those rules mend. No later roster can switch them of
 fails once the child passes. `KNOWNBUG=run go test ...` runs such tests as ordinary ones.
 
 The budgets of lines are gone, so that they hold back no fix.
+
+**Attacked.** 12,000 random blocks were applied by 02eded9, with amendments, jumps of time, dying nodes and relays, and complaints. The new program gave the same digest and snapshot
+after each. With seating's switch forced on, all 24 histories differed. A network of old processes was also updated a member at a time, and switched.

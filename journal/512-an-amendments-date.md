@@ -20,3 +20,5 @@ that had fallen due. A replaced council counts only up to `since + ahead + 1`, a
 `TestTheSecondRulesSignVoidDirectoriesAgain`, `TestAMirrorReplacesAVoidHeader`.
 
 **Cost.** One byte in a snapshot that has an amendment under way. A mirror verifies its 14 headers at each refresh.
+
+**Attacked.** The tests still fail with the date fixed at the approval. Reading the paths through a restore and a replaced amendment found no other way to void a header.

@@ -32,3 +32,7 @@ rules, whose code remains. Tests that founded a council with members absent, or 
 - A network with the first rules must [move to the second](../docs/operating.md#from-the-first-rules-to-the-second) before `approve` accepts a change of members.
 
 **What remains.** A member that was left without a share under the first rules gets one only at the next change of members.
+
+A backup from before a change of members has only the old sharing. After restoring it, a threshold of the old members must be among those that deal, hostile or not. So take new backups after each change.
+
+**Attacked.** 17,000 handovers with forged holders, dealers and packets did not crash a newcomer. Slow dealers broke the fix twice: see [594](594-a-slow-founder.md) and [605](605-a-leaver-outran-a-slow-dealer.md).

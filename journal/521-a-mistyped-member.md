@@ -16,3 +16,5 @@ that removes a gateway, unless one of those that it lists answers.
 **Cost.** Two connections between each pair of members, in each direction. A member must be able to reach a gateway in order to approve the removal of another.
 
 **What remains.** A council of two or three stops if any member is lost *after* it has pledged, as it always would.
+
+**Attacked.** A real change of address could not pass: see [595](595-a-member-could-not-move.md). Pledges can be replayed only for the very same roster, if a threshold approve it again.

@@ -15,3 +15,5 @@ When an amendment has been under way for 30 s, `/healthz` says that it is stuck,
 **Cost.** Members are unhealthy while an amendment is stuck, though they serve as before.
 
 **What remains.** A network that is already stuck under the first rules cannot pass the amendment that brings in the second. Only a restore clears that.
+
+**Attacked,** by reading. A block applies approvals before pledges, and signing opens only at its end, so a replacement cannot race the last pledge.

@@ -265,6 +265,9 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [521](521-a-mistyped-member.md) Bug 21: no member is seated before the others have reached it.
 - [522](522-a-stuck-amendment.md) Bug 22: an amendment that is stuck says so, and can be replaced.
 - [561](561-an-approval-by-root.md) Bug 61: `approve` and `restore` have their effect, or say why not.
+- [594](594-a-slow-founder.md) Bug 94: a slow founder and a hostile one ended the council's keys.
+- [595](595-a-member-could-not-move.md) Bug 95: a member could not move to another address.
+- [605](605-a-leaver-outran-a-slow-dealer.md) Bug 105: a hostile leaver outran a slow dealer, and kept its seat.
 - [504](504-an-upload-lost-its-middle.md) Bug 4: the HTTP proxy dropped 256 KiB of an upload if the site answered early.
 - [505](505-a-broken-stream-looked-whole.md) Bug 5: a broken transfer looked like a clean end of file.
 - [557](557-closed-connections-kept-memory.md) Bug 57: a connection that had closed kept its memory and its place at a relay for minutes.

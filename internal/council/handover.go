@@ -19,14 +19,15 @@ import (
 )
 
 // A change of members waits for a pledge from each member of the next roster: see state.Handover.
-// One that sits already makes its own. A newcomer is asked by every sitting member.
+// One that sits already makes its own. A newcomer is asked by every sitting member. So is one that has
+// moved, since the ledger looks for it at its old address until the amendment has passed.
 
 const (
 	handoverInterval = 500 * time.Millisecond
 	reachTimeout     = 15 * time.Second
 	pledgeTimeout    = 2 * reachTimeout
 	// stuckAfter is how long an amendment is under way before the member's health says so.
-	// A ceremony waits a third of that for a dealer that is down.
+	// A ceremony waits a third of that for a leaver that is down.
 	stuckAfter = 30 * time.Second
 )
 
@@ -90,7 +91,7 @@ func (m *member) gatherPledges(ctx context.Context) {
 		}
 		for _, p := range awaited {
 			// A sitting member's responses go in its reports.
-			if _, sits := m.Network.Roster().MemberByKey(p.Key); sits && (p.Key != m.signer.Key() || !h.Dealt) {
+			if own := p.Key == m.signer.Key(); own && !h.Dealt || !own && m.sitsAsListed(p) {
 				continue
 			}
 			if _, was := busy.LoadOrStore(p, true); !was {
@@ -101,6 +102,11 @@ func (m *member) gatherPledges(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// sitsAsListed reports whether a member of the next roster is neither new nor moving.
+func (m *member) sitsAsListed(p record.Member) bool {
+	return slices.Contains(m.Network.Roster().Members, p)
 }
 
 func (m *member) submitPledge(ctx context.Context, from record.Member, h *state.Handover) (err error) {
@@ -130,14 +136,11 @@ func (m *member) askPledge(ctx context.Context, from record.Member, h *state.Han
 	return pledge, reply.Decode(pledge)
 }
 
-// answerHandover gives a newcomer's pledge to a sitting member.
+// answerHandover gives a sitting member the pledge of one that is new, or has moved.
 func (m *member) answerHandover(ctx context.Context, req *message.RawRequest) message.Reply {
 	var signed control.Signed
 	if err := req.Decode(&signed); err != nil {
 		return m.failed(err)
-	}
-	if _, sits := m.Network.Roster().MemberByKey(m.signer.Key()); sits {
-		return message.Decline(message.Refused, "a member pledges only to what its own state shows")
 	}
 	if _, listed := m.Network.Roster().MemberByKey(signed.From); !listed {
 		return message.Later(time.Second, "the asker is not in the newest roster that the newcomer has")
@@ -145,6 +148,9 @@ func (m *member) answerHandover(ctx context.Context, req *message.RawRequest) me
 	var h state.Handover
 	if err := signed.Verify(m.Network.Recipient(m.signer.Key()), &h); err != nil {
 		return m.failed(err)
+	}
+	if self, _ := h.Next.MemberByKey(m.signer.Key()); m.sitsAsListed(self) {
+		return message.Decline(message.Refused, "a member that stays where it is pledges only to what its own state shows")
 	}
 	defer m.inProgress.Add(signed.From, -1)
 	if m.inProgress.Add(signed.From, 1) > 1 {

@@ -142,6 +142,8 @@ func (y *ceremony) awaits(id uint16, in phase) bool {
 	return true
 }
 
+func (y *ceremony) awaitsDealer(id uint16) bool { return y.awaits(id, deal) || y.awaits(id, justify) }
+
 func (y *ceremony) add(current *record.Roster, p Packet) {
 	if p.Pending != y.Pending || !y.awaits(p.from, p.Phase) {
 		return
@@ -188,13 +190,19 @@ func (y *ceremony) withPending() []Packet {
 }
 
 // advance ends a phase if it is due, and reports whether the ceremony can still succeed.
-func (y *ceremony) advance(current *record.Roster, now time.Time) bool {
+func (y *ceremony) advance(current, to *record.Roster, now time.Time) bool {
 	// Only its holder can tell that a share is bad, and once the hostile fall silent every
 	// honest share is needed. So no holder can be done without, however long it takes.
 	if y.Phase == respond && current.HasSecondRules() {
 		if !slices.ContainsFunc(y.Holders, func(m record.Member) bool { return !y.spoke(m.ID, respond) }) {
 			y.Phase++
 		}
+		return true
+	}
+	// Nor is a dealer that stays given up, since it is needed later anyway. The library would leave a founder
+	// without a share if its deal or justification came too late, and a hostile leaver could outrun a slow one.
+	stays := func(m record.Member) bool { return y.awaitsDealer(m.ID) && slices.Contains(to.Members, m) }
+	if current.HasSecondRules() && slices.ContainsFunc(current.Members, stays) {
 		return true
 	}
 	quorum := len(y.said(y.Phase)) >= int(current.Threshold)

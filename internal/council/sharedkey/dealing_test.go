@@ -36,8 +36,8 @@ func (c *council) sentDealing() *Dealing {
 func TestNoKeyIsMadeWhileAFounderIsAway(t *testing.T) {
 	t.Parallel()
 	c := secondCouncil(t, span(1, 4)...)
-	c.hostile[1] = all(cheat(4), in(justify, mute))
-	if c.blocks(30, 1, 2, 3); c.Sharing() != nil || !c.AwaitsResponse(4) {
+	c.hostile[1] = all(cheat(4), in(justify, func(p *Packet) { p.Items = nil }))
+	if c.blocks(30, 1, 2, 3); c.Sharing() != nil || !c.AwaitsDealer(4) {
 		t.Fatal("the ceremony did not wait")
 	}
 	c.finish(span(1, 4)...)

@@ -90,6 +90,9 @@ func (k *Key) AwaitsResponse(id uint16) bool {
 	return k.next != nil && k.next.holds(id) && k.next.awaits(id, respond)
 }
 
+// AwaitsDealer reports whether the ceremony under way lacks a sitting member's deal or justification.
+func (k *Key) AwaitsDealer(id uint16) bool { return k.next != nil && k.next.awaitsDealer(id) }
+
 // Add takes a packet from a member of the current roster, or the response of a member of the next.
 func (k *Key) Add(current *record.Roster, from uint16, p Packet) {
 	p.from = from
@@ -120,7 +123,7 @@ func (k *Key) Advance(name record.Hash, current, upcoming *record.Roster, now ti
 		return
 	}
 	relevant := k.next != nil && k.next.heldBy(wanted) && slices.Equal(k.next.Old, k.Sharing())
-	if !relevant || !k.next.advance(current, now) {
+	if !relevant || !k.next.advance(current, wanted, now) {
 		k.next = begin(name, k.held, wanted, now)
 	}
 }

@@ -106,7 +106,7 @@ func (s *State) dealt() bool {
 // Amendment returns the roster that has been approved and is yet to pass, or nil.
 func (s *State) Amendment() *record.Roster { return s.amendment }
 
-// Awaited returns the members whose response or pledge is holding up a
+// Awaited returns the members whose deal, response or pledge is holding up a
 // change of members, or else the making or dealing of the keys.
 func (s *State) Awaited() []record.Member {
 	roster, pledging := s.network.Roster(), false
@@ -120,7 +120,8 @@ func (s *State) Awaited() []record.Member {
 		if pledging {
 			return slices.Contains(s.progress.Pledged, m.ID)
 		}
-		return !s.Key().AwaitsResponse(m.ID) && !s.TagKey().AwaitsResponse(m.ID)
+		stays := slices.Contains(s.network.Roster().Members, m)
+		return !slices.ContainsFunc(s.keys[:], func(k sharedkey.Key) bool { return k.AwaitsResponse(m.ID) || stays && k.AwaitsDealer(m.ID) })
 	})
 }
 
