@@ -28,14 +28,12 @@ func TestRestoringACopyFromBeforeAnAmendment(t *testing.T) {
 	n.run(kept)
 	n.healthy(kept)
 
-	old, successor := sitting[0], n.newMember("council", "listen", "consensus")
-	descriptor := save(t, "keygen", "council", "--dir", successor.Dir, "--addr", successor.Addrs["listen"], "--consensus-addr", successor.Addrs["consensus"])
+	old := sitting[0]
+	successor, descriptor := n.candidate()
 	n.kill(old)
 	file := n.amend(n.link(), sitting[1:], "--add", descriptor, "--remove", fingerprint(t, old))
 	amended, err := record.ParseNetwork(read(t, file))
 	check(t, err)
-	successor.Args = append(successor.Args, "--network", file)
-	n.run(successor)
 	n.healthy(successor)
 	sitting = append(sitting[1:], successor)
 

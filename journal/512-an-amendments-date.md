@@ -21,4 +21,4 @@ that had fallen due. A replaced council counts only up to `since + ahead + 1`, a
 
 **Cost.** One byte in a snapshot that has an amendment under way. A mirror verifies its 14 headers at each refresh.
 
-**Attacked.** The tests still fail with the date fixed at the approval. Reading the paths through a restore and a replaced amendment found no other way to void a header.
+**Attacked.** The tests still fail with the date fixed at the approval. The one on running members must remove their saved clocks for that, or they see no outage. Reading the paths through a restore and a replaced amendment found no other way to void a header.
