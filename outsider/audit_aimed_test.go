@@ -425,17 +425,17 @@ func (s *stage) bareStream(p *proc, seed uint64, up, socks, abort bool) {
 // Bare streams run both ways while each party on their path is killed, stopped or cut off, and while their senders reset them.
 func TestAuditResets(t *testing.T) {
 	audit(t, plan{2 * time.Minute, 4, 7, 14, seedOr(36)}, func(s *stage) {
-		user, h, _ := s.settled()
+		user, _, _ := s.settled()
 		for i := range uint64(16) {
 			seed := s.seed<<16 + i<<12
 			s.every(sec/2, func() { seed++; s.bareStream(user, seed, i&1 == 0, i&2 == 0, i >= 12) })
 		}
 		for round := range 18 {
 			time.Sleep(2*sec + s.upTo(2*sec))
-			who := [][]*proc{{user}, s.of("portal"), s.some(1, slices.DeleteFunc(s.of("relay"), func(r *proc) bool { return r != s.serving(h) }))}[round%3]
+			found := s.lookUp(user)
+			who := [][]*proc{{user}, s.of("portal"), slices.DeleteFunc(s.of("relay"), func(r *proc) bool { return !found.lists(r) })}[round%3]
 			during(s.upTo(3*sec), s.hurt([]string{"kill", "term", "cut", "kill", "term", "stop"}[round/3], who...))
 			s.expect("D16 nobody waits a calm minute", s.online(user, 60*sec), "round %d: %+v", round, user.status())
-			h = s.homeOf(user)
 		}
 	})
 }
