@@ -329,6 +329,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [592](592-many-chains-in-one-record.md) Bug 92: one record made the guard unpack hundreds of chains
 - [593](593-tiny-frames-in-a-session.md) Bug 93: tiny frames, and data after a stream's end, were not charged to a session
 - [596](596-a-padded-hello.md) Bug 96: a padded ClientHello stayed in a gateway's memory
+- [620](620-a-relay-stops-late.md) Bug 120: a relay that cannot withdraw takes over 5 s to stop
 
 ## Old words
 
