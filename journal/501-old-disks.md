@@ -11,7 +11,7 @@ Portals got a checkpoint only after the client had its answer, and saved it up t
 1. *Answers wait for a portal.* A new identity is told its home only once some portal has shown a checkpoint that covers it. A portal shows only what it has synced, and saves the
    checkpoint that comes with a grant before it uses the grant. Polls return at once while a home waits.
 2. *Real witnesses.* After a start a member is unsure, and neither votes nor answers. It becomes sure when it hears over a third of the members that are sure themselves, or every
-   portal. Since any one portal may hold the only proof, no fewer will do. One that begins an era is sure. The operator can vouch for the disk with the file `go-ahead`.
+   portal. Since any one portal may hold the only proof, no fewer will do. One that begins an era is sure, but see [608](608-an-era-begun-twice.md). The operator can vouch for the disk with the file `go-ahead`.
 3. At the height of a checkpoint that a whole quorum signed, a member signs for no other block.
 
 **Tests.** `TestBugAVoucherIsSpentTwiceAfterARollback`, `TestAHomeIsGivenOnlyOnceAPortalHasSavedIt`, `TestARestartedCouncilWaitsForEveryPortal`, `TestRestartedMembersAreNoWitnesses`
@@ -22,5 +22,8 @@ and `TestAGrantIsUsedOnlyOnceItsCheckpointIsSaved`. On real processes: `TestBugT
 has restarted tells nobody theirs. A portal that cannot write uses no new grant. If two thirds of the members restart together while any portal is down, or is hostile and silent, the council
 waits for it or for its operators, and `/healthz` names it. No block or snapshot changes. Members' statuses gain a field. Varnia writes `go-ahead` as an operator would, when a member restarts on its own disk beside a portal that is dead for good. Until members and portals are all updated, the old ones vouch as they did.
 
-**What remains.** A hostile portal can claim to have saved what it has not, which reopens the moment until an honest one has. A directory is served without waiting for a portal, so one issued in the last half second
+**What remains.** A hostile portal can claim to have saved what it has not, which hides all that was confirmed until an honest one has: [bug 109](609-a-portals-false-word.md). A directory is served without waiting for a portal, so one issued in the last half second
 before most members go back can be issued again; the two differ only if the nodes changed in between. For portals that go back too, see [523](523-copies-of-every-disk.md).
+
+**Attacked** with altered checkpoints, a hostile witness, and disks from before an era or an amendment, which gave bugs [106](606-part-of-a-checkpoint.md), [107](607-a-hostile-witness.md), [108](608-an-era-begun-twice.md) and [119](619-witnesses-of-an-old-roster.md).
+`TestRestartedMembersAreNoWitnesses` once failed on a height. The restart in it makes empty blocks, which the laggard may rightly get too, so it now compares the blocks themselves.

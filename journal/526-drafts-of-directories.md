@@ -17,3 +17,5 @@ one more small question a second. Requests 6 and 7 are new. A gateway that does 
 
 **What remains.** A network's first directories, and one for the present epoch or the next, are signed at once, or a network without a gateway could never go on. That happens only at the founding and after three days without the council or without gateways. If an honest gateway has been out of
 reach for 45 minutes, a hostile one can be the only holder. Rosters have no drafts: one that passed in the last 2 s before the loss can get a rival.
+
+**Attacked** through those exceptions, which are now bugs [110](610-a-directory-without-a-draft.md) and [111](611-rival-rosters.md).

@@ -13,3 +13,6 @@ covered the members named in the snapshot itself.
 **Cost.** `origin` holds the state twice, and up to 128 MiB of blocks. Operators must all have this version to restore. A status has two more signatures. A backup by an earlier version has none, and needs `--unchecked` from every operator, so take new ones.
 
 **What remains.** The supplier can choose an older state of the council's own.
+
+**Attacked,** by reading the parsing of `origin`, the seals, and the supplier's choice of drafts and directories, which gave nothing. But blocks are believed on the votes of their own time. So a supplier who holds the keys of over two thirds of an earlier
+council, as the founder of a one-server network does, can forge blocks after a snapshot of that time that the present members have sealed. Such a supplier has had the council's keys already.

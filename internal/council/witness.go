@@ -82,6 +82,7 @@ func (m *member) awaitWitness(ctx context.Context, identity record.Key) error {
 
 // takeCheckpoint takes the checkpoint in a poll whose signature has been checked.
 func (m *member) takeCheckpoint(portal record.Key, req *message.RawRequest, q *control.Poll) {
+	roster := m.Network.Roster() // first, since the checkpoint is verified by this one or a later
 	m.ledger.ShowSaved(q.Checkpoint)
 	m.unsaved.mu.Lock()
 	maps.DeleteFunc(m.unsaved.heights, func(_ record.Key, height int64) bool { return m.ledger.Saved(height) })
@@ -91,7 +92,7 @@ func (m *member) takeCheckpoint(portal record.Key, req *message.RawRequest, q *c
 	// A poll from before this member started may be a replay, with an old checkpoint.
 	var signed control.Signed
 	if req.Decode(&signed) == nil && m.clock.Now().Sub(signed.Time) < time.Since(m.started) {
-		m.portal(portal).shown.Store(&showing{era: m.Network.Roster().Era, doubtful: q.Doubtful})
+		m.portal(portal).shown.Store(&showing{era: roster.Era, doubtful: q.Doubtful, newer: q.Roster > roster.Version})
 	}
 }
 
@@ -99,6 +100,7 @@ func (m *member) takeCheckpoint(portal record.Key, req *message.RawRequest, q *c
 type showing struct {
 	era      uint32
 	doubtful bool
+	newer    bool // it knew a roster that this member did not, and whose members and portals may be others
 }
 
 // hearsPortals returns nil once every portal has shown its checkpoint since this member
@@ -111,6 +113,8 @@ func (m *member) hearsPortals(copied bool) error {
 	for _, p := range roster.Portals {
 		if s := m.portal(p.Key).shown.Load(); s == nil || s.era != roster.Era {
 			unheard = append(unheard, p.Key.String())
+		} else if s.newer {
+			unheard = append(unheard, p.Key.String()+" (which has a newer roster: fetch the newest network file)")
 		} else if s.doubtful && copied {
 			unproven = true
 		}

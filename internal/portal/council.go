@@ -135,6 +135,7 @@ func (p *portal) poll(ctx context.Context, m *member) {
 	stamp, stamped := file+".stamp", time.Time{}
 	q.Doubtful = len(q.Checkpoint) == 0 || host.Copied(stamp)
 	for ctx.Err() == nil {
+		q.Roster = p.Network.Roster().Version
 		present, _ := p.epochs()
 		last := present + p.Network.Params().Ahead
 		delete(heights, present-1)

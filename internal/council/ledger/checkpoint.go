@@ -30,6 +30,7 @@ type chain struct {
 
 	mu     sync.Mutex
 	wanted *types.Commit // the highest checkpoint not yet found in the chain
+	votes  atomic.Int32  // how many members signed it
 	forked bool          // the chain has another block in its place
 }
 
@@ -37,7 +38,9 @@ type chain struct {
 func (l *Ledger) enterEra(era Era) {
 	c := &chain{Ledger: l, Era: era, dir: filepath.Join(l.cfg.Dir, era.Chain)}
 	saved, _ := os.ReadFile(filepath.Join(c.dir, checkpointFile)) // there is seldom one
-	c.wanted = decodeCommit(saved)
+	if c.wanted = decodeCommit(saved); c.wanted != nil {
+		c.votes.Store(int32(c.signers(c.wanted, c.peerKeys())))
+	}
 	l.chain.Store(c)
 }
 
@@ -60,15 +63,21 @@ func (c *chain) noteCheckpoint(commit *types.Commit) {
 	}
 	// Signatures are checked outside the lock, which every answer needs.
 	reached, forked := c.compare(commit)
-	lacking := c.lacking()
-	nothingNew := reached || lacking != nil && lacking.Height >= commit.Height
-	if !forked && (nothingNew || !c.witnessed(commit)) {
+	lacking, members := c.lacking(), c.peerKeys()
+	// Anyone can leave votes out, and mayVote heeds only a whole quorum's. So at one height, more votes are news.
+	nothingNew := lacking != nil && (lacking.Height > commit.Height || lacking.Height == commit.Height && int(c.votes.Load()) > 2*len(members)/3)
+	if !forked && (reached || nothingNew) {
+		return
+	}
+	votes := c.signers(commit, members)
+	if !forked && votes < witnesses(len(members)) {
 		return
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !c.forked && (forked || c.wanted == nil || commit.Height > c.wanted.Height) {
+	if !c.forked && (forked || c.wanted == nil || commit.Height > c.wanted.Height || commit.Height == c.wanted.Height && votes > int(c.votes.Load())) {
 		c.wanted, c.forked = commit, forked
+		c.votes.Store(int32(votes))
 	}
 }
 
@@ -102,10 +111,22 @@ func (c *chain) compare(commit *types.Commit) (reached, forked bool) {
 // witnessed reports whether an honest member signed a commit. A quorum of the
 // roster would be too much to ask, since this member's roster may be old.
 func (c *chain) witnessed(commit *types.Commit) bool {
-	peers, signers := c.cfg.Peers(), 0
-	for _, p := range peers {
+	members := c.peerKeys()
+	return c.signers(commit, members) >= witnesses(len(members))
+}
+
+func (c *chain) peerKeys() (keys []crypto.PubKey) {
+	for _, p := range c.cfg.Peers() {
+		keys = append(keys, p.Key.comet())
+	}
+	return keys
+}
+
+// signers returns how many of these members signed a commit, in whatever order it lists them.
+func (c *chain) signers(commit *types.Commit, members []crypto.PubKey) (signers int) {
+	for _, key := range members {
 		for i, sig := range commit.Signatures {
-			if key := p.Key.comet(); sig.BlockIDFlag == types.BlockIDFlagCommit && string(sig.ValidatorAddress) == string(key.Address()) {
+			if sig.BlockIDFlag == types.BlockIDFlagCommit && string(sig.ValidatorAddress) == string(key.Address()) {
 				if key.VerifySignature(commit.VoteSignBytes(c.Chain, int32(i)), sig.Signature) {
 					signers++
 				}
@@ -113,7 +134,7 @@ func (c *chain) witnessed(commit *types.Commit) bool {
 			}
 		}
 	}
-	return signers >= witnesses(len(peers))
+	return signers
 }
 
 // mayVote reports whether no checkpoint forbids a signature at that height. One
@@ -135,7 +156,14 @@ func (c *chain) mayVote(height int64, round int32, block []byte) bool {
 // decided reports whether a quorum of the members of its time signed a commit.
 func (e *engine) decided(commit *types.Commit) bool {
 	members, err := e.states.LoadValidators(commit.Height)
-	return err == nil && members.VerifyCommitLight(e.Chain, commit.BlockID, commit.Height, commit) == nil
+	if err != nil {
+		return false
+	}
+	var keys []crypto.PubKey
+	for _, v := range members.Validators {
+		keys = append(keys, v.PubKey)
+	}
+	return e.signers(commit, keys) > 2*len(keys)/3
 }
 
 func (k Key) comet() crypto.PubKey { return ed25519.PubKey(k[:]) }

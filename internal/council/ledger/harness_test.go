@@ -398,7 +398,10 @@ func (c *council) setDisk(i int, from string) {
 
 func (c *council) copyDisk(i int) string {
 	dir := c.t.TempDir()
-	if err := os.CopyFS(dir, os.DirFS(c.members[i].dir)); err != nil {
+	err := os.CopyFS(dir, os.DirFS(c.members[i].dir))
+	if running := c.members[i].addr.Load() != nil; running && errors.Is(err, os.ErrNotExist) {
+		return c.copyDisk(i) // a temporary file was renamed meanwhile
+	} else if err != nil {
 		c.t.Fatal(err)
 	}
 	return dir

@@ -150,13 +150,23 @@ func originPath(dir string, hash [32]byte) string {
 // Machine saved, or nil for its initial state. Only a member that holds an era's
 // origin can begin it, so members that have lost their disks never do so again.
 func Found(dir string, state []byte) error {
-	return host.WriteFile(originPath(dir, [32]byte{}), state, 0o600)
+	return writeOrigin(dir, [32]byte{}, state)
 }
 
 // AddOrigin leaves in dir the state from which a later era begins, and returns its name.
 func AddOrigin(dir string, state []byte) ([32]byte, error) {
 	hash := sha256.Sum256(state)
-	return hash, host.WriteFile(originPath(dir, hash), state, 0o600)
+	return hash, writeOrigin(dir, hash, state)
+}
+
+// originStamp shows whether an origin has come from a backup. Its era may then have begun long ago.
+const originStamp = "stamp"
+
+func writeOrigin(dir string, hash [32]byte, state []byte) error {
+	if err := host.Stamp(filepath.Join(dir, originStamp)); err != nil {
+		return err
+	}
+	return host.WriteFile(originPath(dir, hash), state, 0o600)
 }
 
 // begin turns the era's origin into the first snapshot, and deletes it. It reports whether
@@ -177,13 +187,17 @@ func (c *chain) begin() (bool, error) {
 		if err != nil {
 			return true, err
 		}
-		if err := host.Stamp(c.stamp()); err != nil {
+		copied, stamp := host.Copied(filepath.Join(c.cfg.Dir, originStamp)), host.Stamp
+		if copied {
+			stamp = host.SpoilStamp
+		}
+		if err := stamp(c.stamp()); err != nil {
 			return true, err
 		}
 		if err := c.takeSnapshot(state, new(types.Commit)); err != nil {
 			return true, err
 		}
-		c.sure.Store(true)
+		c.sure.Store(!copied)
 	}
 	return true, os.Remove(path)
 }

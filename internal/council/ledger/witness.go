@@ -10,11 +10,12 @@ import (
 // A member that has started cannot tell whether its disk is old, so its word is no evidence for
 // another. It is unsure, and neither votes nor answers, until it has taken in the checkpoints of
 //
-//   - enough members that are sure themselves to include one from every quorum, or
+//   - enough members that are sure themselves to include one from every quorum (an honest one, if its data is a copy), or
 //   - all those outside the council who keep checkpoints (Config.Outside).
 //
 // The second is enough because the caller gives out nothing that must last until one of those
-// outside has saved a checkpoint that covers it: see Saved. A member that begins an era has nothing to forget.
+// outside has saved a checkpoint that covers it: see Saved. A member that begins an era has
+// nothing to forget, unless its origin is a copy.
 
 // isSure reports whether this member has been told, since it started, of all that it may have forgotten.
 func (e *engine) isSure() bool {
@@ -29,8 +30,13 @@ func (e *engine) isSure() bool {
 			sure++
 		}
 	}
-	if sure < witnesses(len(e.cfg.Peers())) && e.cfg.Outside != nil {
-		if why := e.cfg.Outside(host.Copied(e.stamp())); why != nil {
+	members, copied := len(e.cfg.Peers()), host.Copied(e.stamp())
+	enough := witnesses(members)
+	if copied { // It has probably forgotten, so the one from each quorum must be honest too.
+		enough += (members - 1) / 3
+	}
+	if sure < enough && e.cfg.Outside != nil {
+		if why := e.cfg.Outside(copied && sure < witnesses(members)); why != nil {
 			e.doubt.Store(&why)
 			return false
 		}

@@ -36,6 +36,9 @@ type Poll struct {
 
 	// Doubtful says that the portal has no checkpoint from this member, or only one from a copy of its disk.
 	Doubtful bool
+	// Roster is the version of the portal's newest. A member with an earlier one may be
+	// unable to verify the checkpoint, and may not know of every portal.
+	Roster uint32
 }
 
 // A Cursor gives the height up to which the portal has a member's grants for an epoch.
@@ -52,6 +55,9 @@ func (p *Poll) Code(c *wire.Codec) {
 	wire.List(c, &p.Epochs, maxEpochs)
 	if c.More() {
 		c.Bool(&p.Doubtful)
+	}
+	if c.More() {
+		c.U32(&p.Roster)
 	}
 }
 
