@@ -1,11 +1,12 @@
-# 596: Bug 96, a padded ClientHello
+# 596: Bug 96, long handshake messages at a gateway
 
-**How it showed.** After a ClientHello of 63 KB and one request, a gateway kept 110 KB for the connection, against 18 KB, and charged nothing. That is over 700 MiB more on its 8,192 connections.
+**How it showed.** After a ClientHello of 63 KB and one request, a gateway kept 110 KB for the connection, against 18 KB, and charged nothing.
+And 250 KB of an unfinished handshake message, sent right behind some HTTP/2 requests, went uncharged in 7 tries of 10. On 8,192 connections that would be 2 GiB.
 
-**Cause.** TLS never frees the buffer of a handshake message, but [516](516-a-gateways-memory.md) forgave all that a connection had sent once it made a request.
+**Cause.** [516](516-a-gateways-memory.md) forgives all that a connection has sent whenever a request has been read. Under TLS it cannot tell which bytes were the request's.
 
-**Fix.** The first request is forgiven only its body and 16 KiB. The rest stays charged until the connection closes.
+**Fix.** A gateway uses `line.TLSServer`, as a portal does, which ends a connection that sends 24 KiB with no data in it. Package http is given the decrypted stream, and knows HTTP/2 by its preface.
 
-**Test.** `TestBugALongHandshakeIsForgivenAfterOneRequest`.
+**Tests.** `TestBugAGatewayKeepsAPaddedHello`, `TestBugAGatewayKeepsAHandshakeMessageThatFollowsARequest`.
 
-**Cost.** A front that begins a connection with many large requests at once keeps a charge. It matters only when the 128 MiB are used up, and that connection is then closed early.
+**Cost.** Plain HTTP that is sent to the TLS port is closed without Go's explanation. Each connection can still keep up to 24 KiB of a message uncharged.

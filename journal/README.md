@@ -337,6 +337,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [610](610-a-directory-without-a-draft.md) Bug 110: a directory that no honest gateway holds can get a rival
 - [611](611-rival-rosters.md) Bug 111: a roster that no gateway holds can get a rival
 - [619](619-witnesses-of-an-old-roster.md) Bug 119: members that went back to an old roster waited for too few portals
+- [596](596-a-padded-hello.md) Bug 96: long handshake messages stayed in a gateway's memory
 
 ## Old words
 

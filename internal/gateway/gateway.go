@@ -10,7 +10,6 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"fmt"
 	"io"
 	"log"
@@ -99,7 +98,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer tasks.Wait()
 	running, cancel := context.WithCancel(ctx)
 	defer cancel()
-	server := g.httpServer(running, secure)
+	server := g.httpServer(running)
 	tasks.Go(func() { g.mirror.Run(running) })
 	tasks.Go(func() { g.mirror.WatchRosters(running) })
 	tasks.Go(func() { g.drafts.Run(running) })
@@ -111,10 +110,14 @@ func Run(ctx context.Context, cfg Config) error {
 	if cfg.Plain {
 		err = server.Serve(entrance)
 	} else {
-		secure.GetConfigForClient = g.admitHello
-		admitted := &admittedListener{Listener: entrance, conns: make(chan net.Conn), closed: make(chan struct{})}
+		// Package http is not told of the TLS, which is rationed. It knows HTTP/2 by its preface.
+		server.Protocols = new(http.Protocols)
+		server.Protocols.SetHTTP1(true)
+		server.Protocols.SetUnencryptedHTTP2(true)
+		secure.GetConfigForClient, secure.NextProtos = g.admitHello, []string{"h2", "http/1.1"}
+		admitted := &admittedListener{Listener: entrance, secure: secure, conns: make(chan net.Conn), closed: make(chan struct{})}
 		tasks.Go(func() { g.admitConnections(admitted) })
-		err = server.ServeTLS(admitted, "", "")
+		err = server.Serve(admitted)
 	}
 	if ctx.Err() != nil {
 		return nil
@@ -154,11 +157,10 @@ func newGateway(cfg Config, client *rpc.Client) *gateway {
 // since slow clients are evicted as soon as their places are needed.
 const slowestClient = time.Minute
 
-func (g *gateway) httpServer(ctx context.Context, secure *tls.Config) *http.Server {
+func (g *gateway) httpServer(ctx context.Context) *http.Server {
 	return &http.Server{
 		Handler:        g,
-		TLSConfig:      secure,
-		ReadTimeout:    slowestClient, // for the TLS handshake too
+		ReadTimeout:    slowestClient,
 		WriteTimeout:   2 * slowestClient,
 		IdleTimeout:    75 * time.Second,
 		MaxHeaderBytes: 8 << 10,

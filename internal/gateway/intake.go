@@ -8,13 +8,9 @@ import (
 	"example.com/hopscotch/internal/limit/quota"
 )
 
-// maxIntake bounds what all connections have sent since their last whole requests. TLS would keep 256 KiB of an
-// unfinished message for each, even after its handshake. The connection that has sent most is closed to make
-// room, so one that sends a handshake and an ordinary request is safe.
-const maxIntake = maxConns * ordinaryIntake
-
-// ordinaryIntake is room for a handshake, and for a request's headers.
-const ordinaryIntake = 16 << 10
+// maxIntake bounds what all connections have sent since their last whole requests. The connection that has sent
+// most is closed to make room, so one that sends a handshake and an ordinary request is safe.
+const maxIntake = maxConns * 16 << 10
 
 var errIntake = errors.New("the connection has sent too much without finishing a request")
 
@@ -36,7 +32,6 @@ type intakeConn struct {
 	net.Conn
 	claim *quota.Claim
 	held  atomic.Int64
-	asked atomic.Bool
 }
 
 func (c *intakeConn) Read(p []byte) (int, error) {
@@ -49,16 +44,8 @@ func (c *intakeConn) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// settle is called when a request has been read, with the size of its body. TLS never frees
-// the buffer of a long handshake message, so what is unexplained by the first request stays charged.
-func (c *intakeConn) settle(size int) {
-	first := !c.asked.Swap(true)
-	held := c.held.Swap(0)
-	if first {
-		held = min(held, int64(size)+ordinaryIntake)
-	}
-	c.claim.Shrink(held)
-}
+// settle is called when a request has been read.
+func (c *intakeConn) settle() { c.claim.Shrink(c.held.Swap(0)) }
 
 func (c *intakeConn) Close() error {
 	c.claim.Close()

@@ -29,7 +29,7 @@ func TestTheConnectionThatSentMostWithoutARequestIsClosed(t *testing.T) {
 		return near, accepted.(*intakeConn)
 	}
 	_, front := send(9_500)
-	front.settle(0)
+	front.settle()
 	hoarder, _ := send(9_000)
 	send(2_000)
 	if _, err := hoarder.Read(make([]byte, 1)); err != io.EOF || intake.pool.Held() != 2_000 {
@@ -37,23 +37,5 @@ func TestTheConnectionThatSentMostWithoutARequestIsClosed(t *testing.T) {
 	}
 	if _, err := front.Write([]byte{0}); err != nil {
 		t.Errorf("a connection that had finished its request: %v", err)
-	}
-}
-
-// A ClientHello may be padded to 64 KiB, and TLS keeps that buffer for as long as the connection lasts.
-func TestBugALongHandshakeIsForgivenAfterOneRequest(t *testing.T) {
-	for _, c := range []struct{ handshake, body, least, most int }{{3_000, maxRequest, 0, 0}, {64_000, 100, 40_000, 64_000}} {
-		pool := quota.NewPool(maxIntake)
-		near, far := net.Pipe()
-		defer near.Close()
-		conn := &intakeConn{Conn: far, claim: pool.Open(nil, nil)}
-		for _, size := range []int{c.handshake + c.body, c.body, c.body} {
-			go near.Write(make([]byte, size))
-			io.ReadFull(conn, make([]byte, size))
-			conn.settle(c.body)
-		}
-		if held := int(pool.Held()); held < c.least || held > c.most {
-			t.Errorf("after a handshake of %d bytes, %d are charged", c.handshake, held)
-		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/gatewayhttp"
+	"example.com/hopscotch/internal/host/line"
 	"example.com/hopscotch/internal/limit/admission"
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/server/listener"
@@ -43,9 +44,9 @@ type caller struct {
 type callerKey struct{}
 
 func withCaller(ctx context.Context, conn net.Conn) context.Context {
-	t, secure := conn.(*tls.Conn)
+	t, secure := conn.(secureConn)
 	if secure {
-		conn = t.NetConn()
+		conn = t.raw
 	}
 	return context.WithValue(ctx, callerKey{}, &caller{conn: conn.(*listener.Conn), priority: priorityOf(conn, true), secure: secure})
 }
@@ -61,9 +62,16 @@ func (g *gateway) turnAway(w http.ResponseWriter, c *caller) {
 	w.WriteHeader(http.StatusServiceUnavailable)
 }
 
-// An admittedListener accepts the connections that have passed the gate.
+// A secureConn is TLS over raw. Its handshake is part of the first Read.
+type secureConn struct {
+	net.Conn
+	raw net.Conn
+}
+
+// An admittedListener accepts the connections that have passed the gate, and puts TLS on them.
 type admittedListener struct {
 	net.Listener
+	secure *tls.Config
 	conns  chan net.Conn
 	closed chan struct{}
 }
@@ -71,7 +79,8 @@ type admittedListener struct {
 func (l *admittedListener) Accept() (net.Conn, error) {
 	select {
 	case conn := <-l.conns:
-		return conn, nil
+		conn.SetDeadline(time.Now().Add(slowestClient)) // until package http knows the protocol, and sets its own
+		return secureConn{line.TLSServer(conn, l.secure), conn}, nil
 	case <-l.closed:
 		return nil, net.ErrClosed
 	}

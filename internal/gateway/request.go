@@ -40,6 +40,7 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	received := time.Now()
 	c := r.Context().Value(callerKey{}).(*caller)
+	c.conn.Conn.(*intakeConn).settle()
 	if !g.gate.Admit(r.Context(), c.priority) {
 		g.turnAway(w, c)
 		return
@@ -97,7 +98,6 @@ func (g *gateway) receive(w http.ResponseWriter, r *http.Request, req *message.R
 	if err != nil {
 		return gatewayhttp.Padding{}, err
 	}
-	r.Context().Value(callerKey{}).(*caller).conn.Conn.(*intakeConn).settle(len(body))
 	body, padding := gatewayhttp.Unpad(body)
 	return padding, wire.Unmarshal(body, req)
 }

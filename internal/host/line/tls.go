@@ -28,7 +28,7 @@ func (c *rationed) Read(p []byte) (int, error) {
 	if c.taken >= maxUnproductive {
 		return 0, errUnproductive
 	}
-	n, err := c.Conn.Read(p)
+	n, err := c.Conn.Read(p[:min(len(p), maxUnproductive-c.taken)])
 	c.taken += n
 	return n, err
 }
