@@ -19,3 +19,6 @@ one 1,000 epochs later, and now uses a nearer one.
 
 **Beside it: check-ins.** A member answered a check-in at once, and did not record it under a backlog or if its entry was lost. An occasional user could so be forgotten a month after
 using the network. The answer now waits for the ledger, unless the state has one for this epoch (`TestACheckInIsAnsweredOnlyOnceItIsRecorded`). It costs a block's wait, in the background.
+
+**Attacked.** Since 524 a mere restart makes no jump, so both live tests passed without this fix. Each now has a case with a reboot, which checks that the time jumps.
+A restore after a jump was then run on real processes, and found [614](614-a-restore-undoes-a-jump.md).

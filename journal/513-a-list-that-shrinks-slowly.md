@@ -10,7 +10,8 @@ After five epochs it had forgotten them all, and the first node back became the 
 - At most a sixteenth of the list is forgotten in an epoch, and always one.
 - Nobody is forgotten if fewer than `MinNodes` would be left. A dead node that is kept for that reason leaves room in its prefix for a replacement.
 
-So hiding nodes from the council at most doubles the censor's share at once.
+So hiding nodes from the council at most doubles the censor's share at once, if the list has at least twice `MinNodes`, and 14. A shorter list is still made up
+to that many with nodes that are not on it, which may all be the censor's: up to three of seven, with a list of seven or eight.
 
 **The tests.** `TestBugAShortOutageLeavesOneShardForThreeEpochs`, `TestBugTheFirstNodeBackBecomesTheOnlyReplica` (real processes),
 `TestALongOutageShrinksTheListSlowly` and `TestTheLastNodesAreKeptUntilTheyAreReplaced`. `TestAnOutageCostsNoPlaces` and `TestANetworkThatLostItsNodesGrowsAgain`
@@ -20,3 +21,5 @@ demanded that seven strangers hold every region as soon as the listed nodes were
 With 1,000 nodes of which 900 die, that lasts about 30 epochs. A dead node also holds its wide prefix's place for longer, when many die together.
 
 **What remains.** A flood that goes on for weeks is a death, as far as the council can see. The censor's share then rises at the rate at which the list changes.
+
+**Attacked.** Every changed test fails with the fix taken out. Reading the classes against a censor that hides the other nodes found only the limit for short lists, above.

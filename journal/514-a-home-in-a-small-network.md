@@ -6,7 +6,7 @@
 same end: restarts use up a rung's credit, and a relay that someone has paid to leave is never shared.
 
 **The fix.** Under the second rules, in a network of up to 1,024 relays, a voucher that would be turned away joins a closed home whose relay is in service
-(`lastResort`). A rung with credit could have shared that relay anyway. One without credit gets only its newest home, if that never had another relay, so
+(`lastResort`). That costs the rung credit, and one without credit gets only its newest home, so
 rule 3 still bounds what is revealed. A retired home is never joined, nor one that has lost a relay within the hour. A mover is not put on a relay that others have left.
 
 **The tests.** `TestBugRestartsLeaveASmallNetworkNoHomeForNewcomers`, `TestBugCleanRestartsCloseAOneServerNetwork` and `TestASmallNetworkAlwaysHasAHomeForANewcomer`.
@@ -15,3 +15,5 @@ The property test forbade joining any closed home. It now allows that only where
 **The cost.** Such a newcomer shares its home's later successors with older users, perhaps of another rung.
 
 **What remains.** If every home of a full relay is retired, or has just been refilled, a newcomer is still told to wait.
+
+**Attacked.** A chain of moves walked through every relay: see [612](612-closed-homes-cost-credit.md).

@@ -23,4 +23,7 @@ looks like. It now steps them back by as much.
 really are ahead for longer, leases end early once, vouchers age by the step, and the time stays ahead.
 
 **What remains.** A council that is paused or rebooted, and whose wall clocks then hide some of the time lost, sees just what it would after a shorter absence.
-It is behind until they are set. Portals that ran on could tell it, and do not. If it had a lead that is less than the time lost, it loses the lead, since that looks like clocks being mended.
+It is behind until they are set. Portals that ran on could tell it, and do not: `TestBugAWallClockThatHidesAStopPutsTheTimeBack` shows that, and is marked as expected to fail.
+Nobody can tell if they stopped too, as on one server. To believe them would let portals put the time forward for good, and no share of them is assumed honest, so it has not been built. If it had a lead that is less than the time lost, it loses the lead, since that looks like clocks being mended.
+
+**Attacked.** One liar could move the time by way of the lead ([613](613-a-liar-and-the-lead.md)), and the saved time outlived a restore ([614](614-a-restore-undoes-a-jump.md)).

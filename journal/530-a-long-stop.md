@@ -10,3 +10,5 @@
 It now removes them itself, and checks the same as before.
 
 **The cost.** None. A network that is stuck already needs a seventh node once, as before.
+
+**Attacked.** The changed test still fails with the fix taken out.

@@ -17,3 +17,6 @@ Such moves must count in the end: people who had no spare voucher leave a blocke
 **The cost.** Real evidence from plain moves comes 15 s later, and is lost in a successor's first two minutes. A snapshot ends with the moves that wait, if there are any.
 
 **What remains.** A move that is already on its way still spends its voucher, though a free successor has come. Only a request that names the relays tried could keep it.
+
+**Attacked.** By reading: a censor that makes any of a home's relays go and return every two minutes, even a standby, keeps plain moves from counting. Complaints still count.
+It gains a successor that it could also have had by knocking the relay out before blocking it, within the same budget.

@@ -13,3 +13,5 @@ until its seat has run out, when it cannot be registered any more. Epochs in whi
 `TestAStandbyDoesNotJoinARelayThatMayStillServe`. `TestOrphans` expected a successor after five epochs, and now demands none until the grants have run out.
 
 **The cost.** Those whose relay really died with its portal, and did not fail over, pay a voucher for four and a half days instead of one.
+
+**Attacked.** `TestNoSilenceOfAllPortalsReplacesARelay` passed without the fix, because all the relays had been forgotten by then. It now demands that none is.

@@ -325,6 +325,9 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [599](599-an-offer-that-left-no-trace.md) Bug 99: an invitation can carry a voucher that was given or offered without a trace
 - [545](545-late-moves.md) Bug 45: a late move is no evidence of a block
 - [546](546-a-portal-without-the-council.md) Bug 46: a relay that still has grants is not replaced for its portal's silence
+- [612](612-closed-homes-cost-credit.md) Bug 112: joining a closed home costs the rung credit.
+- [613](613-a-liar-and-the-lead.md) Bug 113: a liar cannot show a step of the wall clocks.
+- [614](614-a-restore-undoes-a-jump.md) Bug 114: a restore undoes a jump of time.
 - [591](591-streams-that-were-never-opened.md) Bug 91: a relay's bytes on streams that were never opened cost it nothing
 - [592](592-many-chains-in-one-record.md) Bug 92: one record made the guard unpack hundreds of chains
 - [593](593-tiny-frames-in-a-session.md) Bug 93: tiny frames, and data after a stream's end, were not charged to a session

@@ -47,6 +47,8 @@ type clock struct {
 	// were wrong. A pause or a stop then shows only in that it shrinks.
 	lead    atomic.Int64
 	stepped time.Time // when it last followed a step of the wall clocks
+
+	era atomic.Uint32 // in which the time was kept: see restoring
 }
 
 // A reading is what a member tells the others of its clocks. Network is zero
@@ -85,7 +87,12 @@ type timedReading struct {
 // keepTime adjusts the clock until ctx ends.
 func (m *member) keepTime(ctx context.Context) {
 	for host.Sleep(ctx, clockInterval) {
-		if !m.clock.IsSet() && !m.ledger.Status().Loaded { // A first time is judged against the state's.
+		declared, roster := m.declared.Load() != nil, m.Network.Roster()
+		if declared || roster.Era != m.clock.era.Load() {
+			m.clock.restoring(roster)
+		}
+		// A first time is judged against the state's, which a restore is about to replace.
+		if !m.clock.IsSet() && (declared || !m.ledger.Status().Loaded) {
 			continue
 		}
 		var others []timedReading
@@ -97,8 +104,17 @@ func (m *member) keepTime(ctx context.Context) {
 		}
 		var decided time.Time
 		m.machine.view(func(s *state.State) { decided = s.Now() })
-		m.clock.adjust(others, m.Network.Roster(), decided)
+		m.clock.adjust(others, roster, decided)
 	}
+}
+
+// restoring gives up a time that is ahead of the wall clock, since a restore is how operators undo a jump.
+func (c *clock) restoring(roster *record.Roster) {
+	if -c.Skew() > roster.Params.Slack() {
+		c.Forget()
+		c.doubt.Store(nil)
+	}
+	c.era.Store(roster.Era)
 }
 
 // adjust takes one step, given the others' readings and the state's time.
@@ -149,7 +165,7 @@ func (c *clock) adjust(others []timedReading, roster *record.Roster, decided tim
 		now = decided // epochs never run backwards
 	}
 	if walls.Known() {
-		now = c.follow(walls, now, slack)
+		now = c.follow(walls, own.Wall, now, slack)
 	} else if own.Wall.Sub(now) <= clockTolerance { // Too few wall clocks are heard to judge by, so its own decides whether a doubt stays.
 		c.doubt.Store(nil)
 	}
@@ -171,9 +187,9 @@ func reachedBy(samples []timebound.Sample, quorum int, steady time.Time) time.Ti
 	return times[len(times)-quorum]
 }
 
-// follow returns the time to take, given that of the wall clocks. If they have stepped forward, either
+// follow returns the time to take, given the wall clocks and its own. If they have stepped forward, either
 // they are wrong or most members were paused. It waits for them to be mended, and then believes them.
-func (c *clock) follow(walls timebound.Span, now time.Time, slack time.Duration) time.Time {
+func (c *clock) follow(walls timebound.Span, own, now time.Time, slack time.Duration) time.Time {
 	step, least := walls.Earliest.Sub(now), clockTolerance
 	if lead := time.Duration(c.lead.Load()); lead > 0 && now.Sub(walls.Latest) > slack {
 		step, least = min(step+lead, farLeap), slack
@@ -189,7 +205,8 @@ func (c *clock) follow(walls timebound.Span, now time.Time, slack time.Duration)
 		now, c.stepped = now.Add(step), time.Now()
 	}
 	c.doubt.Store(nil)
-	c.lead.Store(int64(max(0, now.Sub(walls.Earliest))))
+	// A liar can widen the span, so its ends would show a step where no clock has made one.
+	c.lead.Store(int64(max(0, now.Sub(walls.Clamp(own)))))
 	return now
 }
 
@@ -225,11 +242,13 @@ func (c *clock) waited(d time.Duration) bool {
 type savedTime struct {
 	steady []byte
 	lead   uint64
+	era    uint32
 }
 
 func (s *savedTime) Code(c *wire.Codec) {
 	c.Bytes(&s.steady, host.MaxSavedClock)
 	c.U64(&s.lead)
+	c.U32(&s.era)
 }
 
 // load takes up what keepSaved wrote. Without it, the time comes from the others or the wall clocks.
@@ -238,24 +257,26 @@ func (c *clock) load(path string) {
 	if data, _ := os.ReadFile(path); wire.Unmarshal(data, &saved) == nil {
 		c.Restore(saved.steady)
 		c.lead.Store(max(0, int64(saved.lead)))
+		c.era.Store(saved.era)
 	}
 }
 
 // keepSaved saves the clock whenever it has strayed from the saved one, until ctx ends.
 func (c *clock) keepSaved(ctx context.Context, path string) {
-	onDisk, lead := c.host.NewClock(), int64(0)
+	onDisk, last := c.host.NewClock(), savedTime{}
 	for host.Sleep(ctx, clockInterval) {
-		strayed := max(onDisk.Now().Sub(c.Now()).Abs(), time.Duration(c.lead.Load()-lead).Abs()) > clockTolerance
-		if !c.IsSet() || onDisk.IsSet() && !strayed {
+		strayed := max(onDisk.Now().Sub(c.Now()).Abs(), time.Duration(c.lead.Load()-int64(last.lead)).Abs()) > clockTolerance
+		era := c.era.Load() // before the time, which may be given up as the era changes
+		if !c.IsSet() || onDisk.IsSet() && !strayed && era == last.era {
 			continue
 		}
-		saved := savedTime{c.Save(), uint64(c.lead.Load())}
+		saved := savedTime{c.Save(), uint64(c.lead.Load()), era}
 		if host.WriteFile(path, wire.Marshal(&saved), 0o600) != nil {
 			host.Sleep(ctx, time.Second)
 			continue
 		}
 		onDisk.Set(c.Now())
-		lead = int64(saved.lead)
+		last = saved
 	}
 }
 

@@ -142,3 +142,30 @@ func TestAnOldLeadDoesNotOutvoteTheOthers(t *testing.T) {
 		tell(t, clocks, 0)
 	})
 }
+
+// The network's time is ahead of the wall clocks, and one member of four is down. A liar answers slowly and
+// shows an early wall clock, and then the right one, as if that had stepped forward.
+func TestBugOneLiarMovesTheTimeByTheLead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		roster := &record.Roster{Params: record.Params{Lease: 20 * time.Second}, Members: make([]record.Member, 4), Threshold: 3}
+		wrong := -time.Hour
+		clocks, silent := clocksOffBy(2, &wrong), 0
+		for tick := range 6000 {
+			time.Sleep(clockInterval)
+			for i, c := range clocks {
+				now := time.Now()
+				liar := timedReading{c.read(), now, now}
+				if tick%60 == 0 {
+					liar.Wall, liar.after = liar.Wall.Add(-4*time.Second), now.Add(-3*time.Second)
+				}
+				c.adjust([]timedReading{{clocks[1-i].read(), now, now}, liar}, roster, time.Time{})
+			}
+			if clocks[0].confirmed().IsZero() {
+				silent++
+			}
+		}
+		if ahead := time.Until(clocks[0].Now()); ahead > clockTolerance || silent > 0 {
+			t.Errorf("in ten minutes the time has gained %v, and none was given for %v", ahead, time.Duration(silent)*clockInterval)
+		}
+	})
+}

@@ -68,6 +68,13 @@ func (c *Clock) Set(t time.Time) {
 	c.estimate = timebound.Unconfirmed(c.host.read()).Told(timebound.Exactly(t.Round(0)))
 }
 
+// Forget makes the clock as it was before it was set.
+func (c *Clock) Forget() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.estimate = timebound.Unconfirmed(c.host.read())
+}
+
 // Shift moves the time by d. Unlike Now followed by Set, it loses nothing to a pause of the process.
 func (c *Clock) Shift(d time.Duration) {
 	c.mu.Lock()

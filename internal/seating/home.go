@@ -4,9 +4,9 @@ import "slices"
 
 type home struct {
 	id       HomeID
-	rung     int   // on which it was opened
+	rung     int   // on which it was opened, or a cheaper one that has joined since
 	open     bool  // it takes new identities
-	closedIn int64 // the epoch in which it was closed; negative for founders
+	closedIn int64 // the epoch in which it was closed or last joined; negative for founders
 	queued   bool  // in State.waiting
 
 	identities int // identities that are remembered and have not left

@@ -153,20 +153,26 @@ func (s *State) relayInNeed(w wish, best fit) *relay {
 // lastResort finds a closed home for a voucher that would otherwise be turned away from a small
 // network. Each restart of a relay closes a home, so a few relays soon hold all the homes that they may.
 //
-// A rung with credit could have shared any relay in service, so any such home will do. One
-// without may reveal nothing new, and has only its newest home, if that never had another relay.
+// Rule 3 holds: it takes one from the rung's credit, as a new home would, unless the relay is that of the
+// rung's newest home. Without credit there is only that home, which was paid for with its successors.
 func (s *State) lastResort(rung int, w wish) *home {
 	if s.firstRules || len(s.relays.values) > searchDepth {
 		return nil
 	}
 	homes := slices.Clone(s.homes.values)
-	slices.SortFunc(homes, func(a, b *home) int { return cmp.Compare(b.id.Serial(), a.id.Serial()) })
+	slices.SortFunc(homes, func(a, b *home) int {
+		return cmp.Or(cmp.Compare(s.age(a), s.age(b)), cmp.Compare(b.id.Serial(), a.id.Serial()))
+	})
+	var paidFor *relay
+	newest := slices.IndexFunc(homes, func(h *home) bool { return h.rung == rung })
+	if newest >= 0 && homes[newest].served() {
+		paidFor = homes[newest].last()
+	}
 	if s.Credit(rung) == 0 {
-		i := slices.IndexFunc(homes, func(h *home) bool { return h.rung == rung })
-		if i < 0 || homes[i].term > 1 {
+		if paidFor == nil {
 			return nil
 		}
-		homes = homes[i : i+1]
+		homes = homes[newest : newest+1]
 	}
 	barred := impossible | silentPortal
 	if len(w.leaving) > 0 { // A mover keeps its voucher, sooner than spend it on a relay that others have left.
@@ -181,9 +187,15 @@ func (s *State) lastResort(rung int, w wish) *home {
 	if len(homes) == 0 {
 		return nil
 	}
-	return slices.MinFunc(homes, func(a, b *home) int {
+	h := slices.MinFunc(homes, func(a, b *home) int {
 		return cmp.Or(cmp.Compare(s.fit(a, size, w), s.fit(b, size, w)), cmp.Compare(a.last().load(), b.last().load()), cmp.Compare(len(a.held), len(b.held)))
 	})
+	if h.last() != paidFor {
+		s.rungs[rung].credit.take(s.overdraft(rung), s.now)
+	}
+	// It is now as likely to hold a Sybil as a new home, and must share no successor with older or costlier ones.
+	h.rung, h.closedIn = min(h.rung, rung), int64(s.epoch)
+	return h
 }
 
 // openAhead opens up to n homes ahead of need, as far as the credit and the reserve go.

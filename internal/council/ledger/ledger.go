@@ -185,7 +185,7 @@ func (l *Ledger) Crowded() bool {
 
 // Status is how a Ledger is doing.
 type Status struct {
-	Loaded   bool // the machine has the state that is on the disk
+	Loaded   bool // the machine has the present era's state from the disk
 	Ready    bool
 	WentBack bool  // its chain contradicts a checkpoint, or no member that it hears has that block
 	Unsure   error // what it has yet to be told since it started
@@ -198,7 +198,7 @@ type Status struct {
 func (l *Ledger) Status() Status {
 	s := Status{Ready: l.Ready(), Unsure: l.chain.Load().unsure(), Linked: len(l.heard())}
 	if e := l.chain.Load().engine.Load(); e != nil {
-		s.Loaded = true
+		s.Loaded = e.Era == l.cfg.Era()
 		s.WentBack, s.Height, s.Waiting = e.wentBack.Load(), e.height.Load(), e.comet.Mempool().Size()
 	}
 	return s

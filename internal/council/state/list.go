@@ -90,7 +90,7 @@ func (s *State) growList() {
 // gain no place on the list by that.
 //
 // A directory has at least half of the list, however few are up. So whoever hides the others
-// from the council at most doubles its share.
+// from the council at most doubles its share, unless half of the list is too short.
 func (s *State) directoryNodes() (peers []record.Peer) {
 	least := int(s.network.Params().MinNodes)
 	if len(s.directories) == 0 && len(s.nodes) < least {
