@@ -439,3 +439,22 @@ func TestAuditResets(t *testing.T) {
 		}
 	})
 }
+
+// Lookups begin in an epoch's last moments, and some of those whom they ask are paused until it has ended.
+func TestAuditLastMoments(t *testing.T) {
+	audit(t, plan{6 * sec, 4, 7, 4, seedOr(37)}, func(s *stage) {
+		user := s.connect(s.link)
+		s.homeOf(user)
+		for range 20 {
+			s.beforeEpochEnds(sec)
+			var wg sync.WaitGroup
+			for i := range time.Duration(12) {
+				wg.Go(func() { time.Sleep(i * sec / 12); s.lookUp(user) })
+			}
+			time.Sleep(s.upTo(sec))
+			slow := [][]*proc{s.some(3, s.of("node")), s.of("node"), s.of("gateway"), s.of("council"), nil}[s.rng.IntN(5)]
+			during(sec+s.upTo(sec), s.hurt("stop", slow...))
+			wg.Wait()
+		}
+	})
+}
