@@ -333,6 +333,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [593](593-tiny-frames-in-a-session.md) Bug 93: tiny frames, and data after a stream's end, were not charged to a session
 - [596](596-a-padded-hello.md) Bug 96: a padded ClientHello stayed in a gateway's memory
 - [620](620-a-relay-stops-late.md) Bug 120: a relay that cannot withdraw takes over 5 s to stop
+- [624](624-none-for-an-epoch-to-come.md) Bug 124: a lookup says "none" for an epoch that has not begun
 - [606](606-part-of-a-checkpoint.md) Bug 106: part of a checkpoint hid the whole, and old disks forked
 - [607](607-a-hostile-witness.md) Bug 107: a hostile member and a laggard vouched for old disks
 - [608](608-an-era-begun-twice.md) Bug 108: a disk from before an era began it again

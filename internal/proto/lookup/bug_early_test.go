@@ -1,0 +1,34 @@
+package lookup_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/knownbug"
+	"example.com/hopscotch/internal/proto/lookup"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/timebound"
+)
+
+// A client whose span reaches into the next epoch asks only that epoch's replicas. A relay that has not
+// written to them still has a lease in the present epoch, so their "none" says nothing yet.
+func TestBugAnEpochThatHasNotBegunSaysNone(t *testing.T) {
+	knownbug.Open(t, 124)
+	table := council.Table(1, record.Replicas)
+	epoch, _ := table.Header().Verify(council.Network)
+	proof, _ := table.Proof(0)
+	shard, _ := epoch.Shard(proof)
+
+	present := params.Start(1).Add(-params.Slack() / 2)
+	tally := lookup.New(council.Network, shard, regionSecret, []int{0, 1, 2, 3, 4, 5, 6})
+	for i := range record.Replicas {
+		reply := message.Answer(&message.Found{})
+		reply.Time = present
+		tally.Add(i, reply, present, present)
+	}
+	span := timebound.Exactly(present).Reaching(params.Start(1).Add(time.Second))
+	if r := tally.Result(present, span); r.Majority {
+		t.Errorf("the lookup is complete and empty, %v before its epoch begins", params.Slack()/2)
+	}
+}
