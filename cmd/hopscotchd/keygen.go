@@ -50,12 +50,17 @@ confirm its fingerprint by another channel. The key never leaves this machine.
 				}
 			}
 			// Only a key that has never been used may found a network.
-			if _, err := os.Stat(cli.KeyFile(*dir)); role == "council" && errors.Is(err, os.ErrNotExist) {
+			_, err := os.Stat(cli.KeyFile(*dir))
+			newMember := role == "council" && errors.Is(err, os.ErrNotExist)
+			if newMember {
 				if err := council.AllowFounding(*dir, nil); err != nil {
 					return err
 				}
 			}
 			seed, err := cli.EnsureKey(cli.KeyFile(*dir))
+			if err == nil && newMember {
+				err = council.NoteNewKey(*dir, seed)
+			}
 			if err != nil {
 				return err
 			}

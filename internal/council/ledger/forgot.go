@@ -1,12 +1,18 @@
 package ledger
 
 import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+
+	"example.com/hopscotch/internal/host"
 )
 
 // A member has forgotten if the signer's file is missing, damaged or a copy, or if another member shows it a
@@ -51,6 +57,9 @@ func (s *signer) resume(height int64) error { return s.resumeAfter(step{Height: 
 func (s *signer) resumeAfter(last step, locks []*lock) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if err := s.chain.use(); err != nil {
+		return err
+	}
 	r := s.signed
 	r.Forgot = false
 	r = r.reach(last)
@@ -113,7 +122,7 @@ type recovery struct {
 
 // recall lets a member that has forgotten sign again, in one of three ways:
 //
-//   - It has only just been seated, so there was nothing to forget.
+//   - It has never signed, so there was nothing to forget: see unused.
 //   - The council has got beyond every height at which it can have signed. Its lost disk was then just a crash.
 //   - The council cannot get that far without it, and every other member is answering: see rejoin.
 func (e *engine) recall() error {
@@ -142,7 +151,7 @@ func (e *engine) recall() error {
 	case r.horizon > 0 && now.Height > r.horizon:
 	case now.Height <= decided || e.lacking() != nil && e.lacking().Height > now.Height:
 		return nil
-	case e.justSeated(now) && e.signer.record().Height == 0:
+	case e.unused(now) && e.signer.record().Height == 0:
 	case len(heard) >= members-1 && (members <= 3 || time.Since(r.since) > statusLife+e.lag()):
 		return e.rejoin(now, heard)
 	default:
@@ -157,6 +166,11 @@ func (e *engine) recall() error {
 // such rounds with precommits for nothing, which bind nobody, and then takes the latest of their locks.
 func (e *engine) rejoin(now *cstypes.RoundState, heard map[Key]*status) error {
 	r := &e.recovery
+	for _, s := range heard {
+		if s.Signed.Last.Height > now.Height {
+			return nil // this height is decided, though that member has not shown the votes
+		}
+	}
 	if r.doubted < 0 {
 		r.doubted = 0
 		for _, s := range heard {
@@ -177,10 +191,10 @@ func (e *engine) rejoin(now *cstypes.RoundState, heard map[Key]*status) error {
 	last := step{now.Height, r.doubted - 1, precommitting}
 	var locks []*lock
 	for _, s := range heard {
-		if s.Signed.Forgot {
-			continue
+		if s.Signed.Forgot || s.Signed.Last.Height == 0 {
+			continue // it cannot tell, or has not been updated to
 		}
-		if s.Signed.Last.before(last) || s.Signed.Last.Height > now.Height {
+		if s.Signed.Last.before(last) {
 			return nil
 		}
 		if l := e.provenLock(s.Signed.Lock, now); l != nil {
@@ -209,7 +223,38 @@ func (s *signer) pass(v *types.Vote, _ *cstypes.RoundState) error {
 	return s.sign(v, b)
 }
 
-// justSeated reports whether this member had no vote on the last block, if there was one.
-func (e *engine) justSeated(now *cstypes.RoundState) bool {
-	return !now.LastValidators.HasAddress(e.self.comet().Address())
+// A member cannot tell from the others that it is new, since those who hold its first vote may be out of
+// reach. So its disk says so, with stamps that no copy keeps, and that are removed before it first signs.
+
+// NoteNewKey leaves in dir the proof that a key, which has only just been made, has signed nothing.
+func NoteNewKey(dir string, key Key) error { return host.Stamp(unusedPath(dir, key)) }
+
+// unusedPath names the stamp for a key or an origin.
+func unusedPath(dir string, name [32]byte) string {
+	return filepath.Join(dir, fmt.Sprintf("unused-%x", name))
+}
+
+// unused reports whether the disk shows that this member has not signed in this era. An origin's stamp does
+// not say whose key it was for, and can be made again, so it counts only if the member had no vote on the last block.
+func (e *engine) unused(now *cstypes.RoundState) bool {
+	stamped := func(name [32]byte) bool {
+		_, err := os.Stat(unusedPath(e.cfg.Dir, name))
+		return err == nil && !host.Copied(unusedPath(e.cfg.Dir, name))
+	}
+	justSeated := !now.LastValidators.HasAddress(e.self.comet().Address())
+	return stamped(e.self) || justSeated && (stamped(e.Origin) || stamped([32]byte{}))
+}
+
+// use durably removes those stamps.
+func (c *chain) use() error {
+	for _, name := range [][32]byte{c.self, c.Origin, {}} {
+		err := os.Remove(unusedPath(c.cfg.Dir, name))
+		if err == nil {
+			err = host.SyncDir(c.cfg.Dir)
+		}
+		if err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
 }

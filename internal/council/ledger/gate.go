@@ -6,6 +6,7 @@ import (
 	"io"
 	"sync"
 
+	"github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/p2p"
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -54,6 +55,9 @@ func (g *gate) Receive(e p2p.Envelope) {
 			g.engine.lastVotes.Store(e.Src.ID(), m.Vote) // for its sender, who checks it
 		}
 	case *cmtcons.BlockPart:
+		if e.ChannelID != consensus.DataChannel || m.Round < 0 {
+			return // consensus would drop it, and with it the parts from others that it sets free
+		}
 		for _, part := range g.take(e.Src.ID(), m) {
 			pb, _ := part.ToProto() // which fails only for nil
 			e.Message = &cmtcons.BlockPart{Height: m.Height, Round: m.Round, Part: *pb}

@@ -222,7 +222,9 @@ func (e *engine) describe(s *status, asker Key) {
 	}
 	// A lock is large, and matters only at a height that is not decided yet.
 	own := e.signer.record()
-	s.Signed = own.standing(own.Height > s.Height)
+	if !e.cfg.oldLinks {
+		s.Signed = own.standing(own.Height > s.Height)
+	}
 	rs := e.round.Load()
 	s.Eager = rs.Height == s.Height+1 && (rs.Round > 0 || rs.Step >= cstypes.RoundStepPropose)
 	if vote, ok := e.lastVotes.Load(p2p.PubKeyToID(asker.comet())); ok {

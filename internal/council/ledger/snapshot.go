@@ -163,7 +163,7 @@ func AddOrigin(dir string, state []byte) ([32]byte, error) {
 const originStamp = "stamp"
 
 func writeOrigin(dir string, hash [32]byte, state []byte) error {
-	if err := host.Stamp(filepath.Join(dir, originStamp)); err != nil {
+	if err := errors.Join(host.Stamp(filepath.Join(dir, originStamp)), host.Stamp(unusedPath(dir, hash))); err != nil {
 		return err
 	}
 	return host.WriteFile(originPath(dir, hash), state, 0o600)
