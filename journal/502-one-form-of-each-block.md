@@ -14,3 +14,5 @@
 **Cost.** One more decoding, encoding and check of votes for each block. A member passes on no part of a block until it has all of it. The gate holds at most one block, 4 MiB, for each member. No format changes.
 
 **What remains.** While a quorum has yet to update, it can decide a block in another form. An updated member refuses that block, and waits until the others have pruned it and offer a snapshot. A hostile member can still make the log grow to CometBFT's limit of 1 GB, which slows one start.
+
+**Attacked.** A hostile member could make the gate lose the parts of an honest block: [617](617-a-hostile-last-part.md). Reading found no second form that passes, and no way past the bound on memory.

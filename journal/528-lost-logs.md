@@ -13,3 +13,5 @@ A locked member prevotes its block, and never for nothing: in this library a quo
 **Cost.** Each block is written once more, in the same synced write as its precommit. The file `signed` keeps its old fields, and an old one is read.
 
 **What remains.** An old file has only its last vote. So during the one height at which a member is updated, a lock from an earlier round is still only in its log.
+
+**Attacked.** Real processes, four and seven and beside older members, were all killed under load and lost their logs. Each time they went on.

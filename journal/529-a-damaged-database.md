@@ -17,3 +17,5 @@ LevelDB also drops a damaged part of its own log without a word. So no member an
 **Cost.** A start reads the whole database, some 200 MB at most. `blocks.damaged` stays until the operator deletes it.
 
 **What remains.** A council of one whose blocks are really destroyed must be restored from a backup.
+
+**Attacked.** Real processes, four and seven and beside older members, were killed under load and lost their databases' manifests. Each fetched its blocks again.

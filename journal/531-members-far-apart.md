@@ -33,3 +33,5 @@ One run each, on a busy machine:
 **What remains.** The last row. That council decides, but `slow-council` still misses the minute, so `overload-slow-council` is marked as showing this bug. Each lost packet holds up its TCP connection for ten seconds or more,
 a block needs four such crossings, and a successor needs a block and several exchanges with the portal. Longer timeouts and fewer packets did not get it under a minute. Sending votes as repeated datagrams might; that was not tried.
 Members that need over 40 s to connect and answer, about 13 s apart, are still not heard.
+
+**Attacked.** Older programs linked to updated ones, as real processes. By reading only: a member that answers slowly lengthens the timeouts for itself alone, unless no quorum is heard without it.

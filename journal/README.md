@@ -311,6 +311,10 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [502](502-one-form-of-each-block.md) Bug 2: only one form of a block reaches consensus, and no log stops a member twice.
 - [525](525-forgotten-votes.md) Bug 25: a member that has forgotten its votes sits out the blocks on which it may have voted.
 - [528](528-lost-logs.md) Bug 28: the signer keeps its votes, its lock and the locked block, so a lost log stalls nothing.
+- [615](615-only-its-disk-shows-a-member-is-new.md) Bug 115: a member that lost its disk at its first block voted on it again.
+- [616](616-a-new-member-that-comes-late.md) Bug 116: a new member that had missed its first block would not vote while another was down.
+- [617](617-a-hostile-last-part.md) Bug 117: a hostile member made the gate lose an honest block.
+- [618](618-lost-disks-beside-old-members.md) Bug 118: two lost disks stalled a council that was partly updated.
 - [529](529-a-damaged-database.md) Bug 29: a damaged database is fetched again or repaired, and a council of one never goes back in silence.
 - [531](531-members-far-apart.md) Bug 31: timeouts follow the round trip. Members 5 s apart decide, but with heavy loss not within the minute.
 - [509](509-a-lease-is-judged-last.md) Bug 9: a lookup returned entries that had expired
