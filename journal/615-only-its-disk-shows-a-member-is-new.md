@@ -9,6 +9,6 @@ A member that rejoins also waits while any other says that it has signed at a la
 
 **Test.** `TestBugANewMemberWithAnEmptyDiskSignsTwice`.
 
-**Cost.** A member whose folder was copied after `keygen`, or made by an older version, counts as one with a lost disk: it first votes when a quorum of the others is up, or all of them. So does one that took no part in a restore.
+**Cost.** A member whose folder was copied after `keygen`, or made by an older version, counts as one with a lost disk: it first votes when a quorum of the others is up, or all of them.
 
 **What remains.** The stamp of an origin is made again if `restore` is run again with the old network file. It therefore counts only for a member's first block.

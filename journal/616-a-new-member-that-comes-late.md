@@ -1,13 +1,12 @@
 # 616: A new member that comes late
 
-**How it showed.** A council of four decided a few blocks before its new member had caught up, and then another member went down. Three sound members decided nothing.
+**How it showed.** A council of four decided a few blocks before its new member had caught up, and then another member went down. Three sound members decided nothing. The same befell a member that had missed a restore.
 
 **Cause.** After its first block, [525](525-forgotten-votes.md) took a member that had never signed for one that had lost its disk.
 
 **Fix.** When `keygen` makes a key it leaves a stamp that names that key ([615](615-only-its-disk-shows-a-member-is-new.md)). A member that has it votes as soon as it has caught up, at any height. The stamp is of no use to another key that is put in the folder.
+A member makes the same stamp when it first enters an era, if its folder for another era is no copy.
 
-**Test.** `TestBugANewMemberThatComesLateDoesNotVote`.
+**Tests.** `TestBugANewMemberThatComesLateDoesNotVote`, `TestBugAMemberThatMissedARestoreDoesNotVote`.
 
 **Cost.** One more small file, until the first vote.
-
-**What remains.** A member that missed a restore has no such proof for the new era, and needs a quorum of the others once.

@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/cometbft/cometbft/consensus"
@@ -60,6 +61,38 @@ func TestBugANewMemberThatComesLateDoesNotVote(t *testing.T) {
 	c.abstains(4)
 	if c.members[4].node().unused(c.members[4].node().consensus.GetRoundState()) {
 		t.Error("its key still counts as new")
+	}
+}
+
+// A member is down while the others restore the council and go on. It is then needed, and may vote unless its disk is a copy.
+func TestBugAMemberThatMissedARestoreDoesNotVote(t *testing.T) {
+	c := started(t, 4)
+	c.await("its disk is stamped", func() bool { return genuine(c.file(3, stampFile)) })
+	c.stop(c.all()...)
+	backup, era := c.copyDisk(3), Era{Chain: "next"}
+	var origin bytes.Buffer
+	c.members[0].machine.Load().Save(&origin)
+	for _, m := range c.members[:3] {
+		var err error
+		if era.Origin, err = AddOrigin(m.dir, origin.Bytes()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	c.era.Store(&era)
+	c.start(0, 1, 2)
+	c.agree(0, 1, 2)
+	c.stop(0)
+	c.start(3)
+	c.agree(1, 2, 3)
+
+	for _, lose := range []func(){func() { os.RemoveAll(filepath.Join(c.members[3].dir, era.Chain)) }, func() { c.setDisk(3, backup) }} {
+		c.stop(3)
+		lose()
+		c.start(3)
+		c.await("it runs", func() bool { return c.members[3].node() != nil })
+		if genuine(unusedPath(c.members[3].dir, publicKey(3))) {
+			t.Error("it counts as new again")
+		}
 	}
 }
 

@@ -229,6 +229,30 @@ func (s *signer) pass(v *types.Vote, _ *cstypes.RoundState) error {
 // NoteNewKey leaves in dir the proof that a key, which has only just been made, has signed nothing.
 func NoteNewKey(dir string, key Key) error { return host.Stamp(unusedPath(dir, key)) }
 
+// makeDir makes the era's folder. A disk that lacks it, and was current in another era, has signed nothing in
+// this one. The other era's stamp is spent on that proof, in case this folder is later lost alone.
+func (c *chain) makeDir() error {
+	if _, err := os.Stat(c.dir); errors.Is(err, os.ErrNotExist) {
+		eras, _ := os.ReadDir(c.cfg.Dir) // without them there is no proof
+		for _, era := range eras {
+			if stamp := filepath.Join(c.cfg.Dir, era.Name(), stampFile); genuine(stamp) {
+				if err := host.Stamp(unusedPath(c.cfg.Dir, c.self)); err != nil {
+					return err
+				}
+				if err := host.SpoilStamp(stamp); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return host.MakeDir(c.dir)
+}
+
+func genuine(stamp string) bool {
+	_, err := os.Stat(stamp)
+	return err == nil && !host.Copied(stamp)
+}
+
 // unusedPath names the stamp for a key or an origin.
 func unusedPath(dir string, name [32]byte) string {
 	return filepath.Join(dir, fmt.Sprintf("unused-%x", name))
@@ -237,10 +261,7 @@ func unusedPath(dir string, name [32]byte) string {
 // unused reports whether the disk shows that this member has not signed in this era. An origin's stamp does
 // not say whose key it was for, and can be made again, so it counts only if the member had no vote on the last block.
 func (e *engine) unused(now *cstypes.RoundState) bool {
-	stamped := func(name [32]byte) bool {
-		_, err := os.Stat(unusedPath(e.cfg.Dir, name))
-		return err == nil && !host.Copied(unusedPath(e.cfg.Dir, name))
-	}
+	stamped := func(name [32]byte) bool { return genuine(unusedPath(e.cfg.Dir, name)) }
 	justSeated := !now.LastValidators.HasAddress(e.self.comet().Address())
 	return stamped(e.self) || justSeated && (stamped(e.Origin) || stamped([32]byte{}))
 }

@@ -46,8 +46,10 @@ func (e *engine) isSure() bool {
 	return true
 }
 
+const stampFile = "stamp"
+
 // stamp names the file that shows whether the era's folder is still the one that this member was last sure of.
-func (c *chain) stamp() string { return filepath.Join(c.dir, "stamp") }
+func (c *chain) stamp() string { return filepath.Join(c.dir, stampFile) }
 
 // unsure returns what this member is waiting to be told, or nil.
 func (c *chain) unsure() error {
