@@ -14,3 +14,5 @@ there is a majority. That alone would let the old programs pass, so the test goe
 **Cost.** Every write takes two batches, 50 to 100 ms apart. The second is answered from memory, and clients can find the record after the first. A batch now carries the record once for all replicas, not seven times.
 
 **What remains.** An old node sends no run, so the relay cannot see it restart between two batches.
+
+**Attacked.** Losses before, between and after the two batches were traced, and the case on processes was run again: nothing broke. The judge ignored a replica that acknowledged again after losing its disk, and now counts it.

@@ -10,7 +10,10 @@ is no witness either: with a slow clock, an empty replica believes that the epoc
 **Tests.** `TestBugTwoLostDisksHideASavedWrite`, `TestBugTwoLostDisksMakeAMajoritySayNone`, `TestAReplicaWithASlowClockIsNoWitness`; on processes, `TestBugTwoOldDisksUndoAWithdrawal` and `TestBugTwoEmptyDisksLoseARegistration`.
 The seeded simulation excuses no lost disk any more, and Varnia's checker only the loss of every copy. `TestCatchingUp` and `TestADamagedDiskCatchesUpBeforeAnswering` demanded an answer on the word of a restarted peer, and now forbid it.
 
-**Cost.** If any replica is down or mute, and under four are left that have not just restarted, the rest wait for each region's relay, or for 11 minutes. The simulation and both checkers allow that wait, and only where no relay can end it.
+**Cost.** If any replica is down or mute, and under four are left that have not just restarted, the rest wait for each region's relay, or for 11 minutes. That breaks P1, and is [bug 100](600-restarted-replicas-with-no-relay.md).
 In the simulation that is about one lookup in a thousand.
 
 **What remains.** [Bug 87](587-every-copy-is-lost.md).
+
+**Attacked.** A liar among the four witnesses brought back the false "none": [bug 103](603-a-lying-witness.md). A node that has just made its key has lost nothing, and no longer waits, so a network can be founded with a node down
+(`TestANewKeyHasNothingToCatchUpOn`). A node of an earlier version still catches up by the old rule, and is believed as a witness.

@@ -13,3 +13,5 @@ for a region that it lacks. For a private one that it holds, it first hears all 
 **Cost.** In a shard that is full of private relays, a restarted replica refuses lookups of empty regions for 11 minutes.
 
 **What remains.** Whoever fills a shard's private half keeps new private relays from being saved there for that epoch.
+
+**Attacked.** By reading only: the count of private registrations rises only with a new slot, and no slot is removed within an epoch. Nothing was found.

@@ -10,3 +10,5 @@ Beside it: a private relay took its own record from an earlier address for a suc
 **Tests.** `TestBugARestartedRelayShortensItsSavedLease` and `TestALiarCannotHoldARelayToALeaseThatIsTooLong`.
 
 **Cost.** None.
+
+**Attacked.** By reading only: a shown expiry must be signed by the relay itself, and only a majority can have it dropped. Nothing was found.

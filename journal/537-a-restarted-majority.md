@@ -13,6 +13,7 @@ A replica that is catching up also sends what it holds beside its Retry, for the
 
 **Cost.** One batch for each seat every 20 s, where there was one in about four minutes. Replicas answer it from memory, and the council gets no copy. A relay with over 100 seats checks less often.
 
-**What remains.** Lookups are still refused for up to 11 minutes if the relay is dead, cut off, old, or a successor that took its seat or restarted within a lease, or if the council is down. No rule can answer them: a run in which nothing
-was written looks the same as one in which a withdrawal or a successor was saved at the three absent replicas and at one whose disk is old.
-The assurance is the relay's word. With a lost disk and a partition as well, a hostile relay that has been replaced can hide its successor. A home's first relay that returns can likewise hide the last minutes of a dead successor's lease.
+**What remains.** [Bug 100](600-restarted-replicas-with-no-relay.md).
+
+**Attacked.** The assurance was the relay's word alone, which gave two wrong answers: [bug 102](602-a-replaced-relays-assurance.md) and [bug 104](604-a-returning-relays-assurance.md). The portal now decides, and signs.
+By count, not by measurement: a relay has at most 32 seats, so the checks use under 2 of the 20 requests a second that a portal allows it, and a few times that while replicas are down or catching up. A node has no limit on writes that change nothing.

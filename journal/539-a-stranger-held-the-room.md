@@ -10,3 +10,6 @@ On a node, the addresses of its shards' replicas are one group and all strangers
 **Tests.** `TestBugAStrangerKeepsARestartedReplicaFromCatchingUp` and `TestManyStrangersLeaveRoomForAPeer`.
 
 **Cost.** Requests that have arrived have a budget of their own, so the bound is 1 MiB higher on a node, and 64 MiB on a member.
+
+**Attacked.** By reading only: an eviction cannot move the deadline of a later request, or lose the place in the stream. A peer that dials from another address than its listed one counts as a stranger.
+Hostile peers can hold an honest one to an equal share, which is less than a Sync needs only in a shard of over a thousand registrations.

@@ -308,6 +308,11 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [539](539-a-stranger-held-the-room.md) Bug 39: a stranger kept a restarted replica from catching up.
 - [586](586-a-liar-hides-a-withdrawal.md) Bug 86: a liar and a partition hide a withdrawal or a successor (open).
 - [587](587-every-copy-is-lost.md) Bug 87: a write is lost with every disk that had it (open).
+- [600](600-restarted-replicas-with-no-relay.md) Bug 100: restarted replicas refuse lookups where no relay can assure them (open).
+- [601](601-a-vacant-home-is-refused.md) Bug 101: a vacant home's lookups are refused while under five replicas can say "none" (open).
+- [602](602-a-replaced-relays-assurance.md) Bug 102: a replaced relay's assurance hid its successor.
+- [603](603-a-lying-witness.md) Bug 103: a lying witness and a lost disk made five replicas say "none".
+- [604](604-a-returning-relays-assurance.md) Bug 104: a returning relay's assurance hid a successor's lease.
 - [502](502-one-form-of-each-block.md) Bug 2: only one form of a block reaches consensus, and no log stops a member twice.
 - [525](525-forgotten-votes.md) Bug 25: a member that has forgotten its votes sits out the blocks on which it may have voted.
 - [528](528-lost-logs.md) Bug 28: the signer keeps its votes, its lock and the locked block, so a lost log stalls nothing.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"os"
 	"runtime"
 
 	"example.com/hopscotch/cmd/internal/cli"
@@ -53,7 +54,12 @@ probation before it is given regions.`,
 		fs.Required = []string{"listen"}
 		fs.Address(&cfg.Listen, "listen", "accept requests on `ADDR`, such as 192.0.2.1:7000")
 		fs.Address(&cfg.Advertise, "advertise", "the public `IP:PORT`, if it is not --listen")
-		return serverAction(fs, cli.EnsureKey, func(ctx context.Context, s server) error {
+		ensureKey := func(path string) (record.Seed, error) {
+			_, err := os.Stat(path) // The directory is locked by now.
+			cfg.NewKey = errors.Is(err, os.ErrNotExist)
+			return cli.EnsureKey(path)
+		}
+		return serverAction(fs, ensureKey, func(ctx context.Context, s server) error {
 			// A node is a guest on a volunteer's machine. The runtime's caches
 			// grow with its cores, and two serve more than a node's budget.
 			runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 2))

@@ -33,6 +33,7 @@ import (
 type Config struct {
 	Dir     string // it writes only under Dir/data
 	Seed    record.Seed
+	NewKey  bool // Seed was made by this process, and has never been used
 	Network *record.Network
 	Host    *host.Host
 	Log     *slog.Logger
@@ -129,6 +130,9 @@ func newNode(cfg Config, addr string) *node {
 		epochs:  make(map[uint32]bool),
 	}
 	n.replica = replica.New(cfg.Network, n.self.Key, record.VerifyRegistration)
+	if cfg.NewKey {
+		n.replica.FirstRun()
+	}
 	n.sources = directory.Config{
 		Dir: filepath.Join(cfg.Dir, "data"), Network: cfg.Network, Clock: n.clock, Client: n.client, Dial: cfg.Host.Dial, Log: cfg.Log,
 	}

@@ -46,6 +46,7 @@ type enrolled struct {
 	portal record.Key
 	gone   bool
 	homes  []uint32
+	shares bool   // other relays have seats in its homes
 	until  uint32 // if not 0, the last epoch that it is seated for
 }
 
@@ -228,7 +229,7 @@ func (c *council) endorse(from line, key record.Key, epoch uint32) (endorsed []c
 			Relay: key, Commitment: r.Commitment, Operator: operator.Signer().Key(),
 			Home: recordtest.Home(uint64(home)).Name(), Council: recordtest.Key(),
 		}
-		endorsed = append(endorsed, control.Endorsed{Grant: g, Endorsement: g.Endorse(c.ID(), from.member, recordtest.MemberSeed(from.member).Signer())})
+		endorsed = append(endorsed, control.Endorsed{Grant: g, Sole: !r.shares, Endorsement: g.Endorse(c.ID(), from.member, recordtest.MemberSeed(from.member).Signer())})
 	}
 	return endorsed
 }

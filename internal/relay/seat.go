@@ -19,7 +19,6 @@ type seat struct {
 	endorsements []record.Vote
 	sealed       *record.Sealed // the same in every renewal, so that a client opens it once
 	shard        *keyspace.Shard
-	taken        time.Time          // by the machine's clock
 	release      context.CancelFunc // has it stop at once
 	leave        context.CancelFunc // has it withdraw
 	withdrawn    chan struct{}      // closed once there is nothing left to withdraw

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/uplink"
@@ -89,7 +88,7 @@ func (in *instance) newSeat(network *record.Network, offer *uplink.Seat) (*seat,
 	}
 	return &seat{
 		instance: in, network: network, grant: g, endorsements: offer.Endorsements, sealed: sealed, shard: shard,
-		taken: time.Now(), withdrawn: make(chan struct{}),
+		withdrawn: make(chan struct{}),
 	}, nil
 }
 

@@ -160,21 +160,19 @@ func (s *seat) write(ctx context.Context, u *uplink.Uplink) {
 
 // assurance returns the relay's word for the pending record, if some replicas are catching up and it can give that.
 func (s *seat) assurance(ctx context.Context, u *uplink.Uplink) *message.Assurance {
-	pending, p := s.pending, s.network.Params()
+	pending := s.pending
 	aboutToBeSaved := !pending.saved() && pending.took >= s.shard.Majority()
 	if len(pending.catchingUp) == 0 || aboutToBeSaved {
 		return nil
 	}
-	// A private relay has its region to itself. In any other, the lease of an earlier
-	// relay must have ended, and only the council knows that there is no later one.
-	if !s.grant.Private() {
-		follows := s.grant.Term > 1 && time.Since(s.taken) < p.Lease+p.Slack()
-		var inService uplink.InService
-		if follows || u.Call(ctx, uplink.Confirm, &s.grant, &inService) != nil || !bool(inService) {
+	v := &message.Assurance{Runs: slices.Collect(maps.Values(pending.catchingUp))}
+	if !s.grant.Private() { // Only the council knows of the region's other relays.
+		var confirmed uplink.Confirmed
+		if u.Call(ctx, uplink.Confirm, &message.Claim{Grant: s.grant, Runs: v.Runs}, &confirmed) != nil || confirmed.By == nil {
 			return nil
 		}
+		v.Portal = confirmed.By
 	}
-	v := &message.Assurance{Runs: slices.Collect(maps.Values(pending.catchingUp))}
 	v.Signature = s.instance.Signer.Sign(v.Statement(s.network.ID(), pending.entry.Digest()))
 	return v
 }

@@ -2,6 +2,7 @@ package seating
 
 import (
 	"iter"
+	"slices"
 
 	"example.com/hopscotch/internal/proto/ladder"
 )
@@ -51,6 +52,7 @@ type Seat struct {
 	Number int // below K
 	Term   uint32
 	Unused bool // see State.Used
+	Sole   bool // no other relay can register for the home, nor could in this epoch
 }
 
 // Seats returns a relay's seats in an epoch from the current one to
@@ -64,7 +66,8 @@ func (s *State) Seats(key Key, epoch uint64) []Seat {
 	var seats []Seat
 	for _, h := range r.homes {
 		if i := h.seatOf(r); i >= 0 && epoch <= h.seats[i].until && !h.standsBy(r) {
-			seats = append(seats, Seat{h.id, i, h.seats[i].term, h.seats[i].unused})
+			shared := h.restored || slices.ContainsFunc(h.seats[:], func(st seat) bool { return st.relay != nil && st.relay != r })
+			seats = append(seats, Seat{h.id, i, h.seats[i].term, h.seats[i].unused, !shared})
 		}
 	}
 	return seats

@@ -597,3 +597,22 @@ func TestASmallNetworkAlwaysHasAHomeForANewcomer(t *testing.T) {
 		}
 	}
 }
+
+func TestASuccessorEndsASoleSeat(t *testing.T) {
+	n := found(t, 10, 1)
+	id := n.oldestHomes(1)[0]
+	sole := func(r RelayStatus) bool {
+		seats := n.Seats(r.Key, n.epoch)
+		return seats[slices.IndexFunc(seats, func(s Seat) bool { return s.Home == id })].Sole
+	}
+	first, _ := n.relayOf(id)
+	if !sole(first) {
+		t.Error("a new home's relay is not its only one")
+	}
+	n.kill(id)
+	n.Refill(id)
+	successor, _ := n.relayOf(id)
+	if sole(successor) || sole(first) {
+		t.Error("one of two relays that have seats is the only one")
+	}
+}

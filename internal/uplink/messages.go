@@ -220,7 +220,7 @@ func (w *Write) Code(c *wire.Codec) {
 	}
 }
 
-// InService says whether a threshold of the council, asked afresh, still give a relay a grant.
-type InService bool
+// Confirmed has the portal's signature of a relay's message.Claim, if the council bears that out.
+type Confirmed struct{ By *message.Confirmation }
 
-func (s *InService) Code(c *wire.Codec) { c.Bool((*bool)(s)) }
+func (v *Confirmed) Code(c *wire.Codec) { wire.Option(c, &v.By) }

@@ -44,7 +44,7 @@ const (
 	Time                       // answered by a timebound.Span
 	CapReached                 // like Leave, because the relay's monthly cap is used up
 	PrivateSeat                // a message.PrivateRequest, answered by a Seat
-	Confirm                    // a record.Grant, answered by InService
+	Confirm                    // a message.Claim, answered by Confirmed
 	Witness                    // from a sibling portal: a Look, answered by a Sighting
 )
 

@@ -107,7 +107,7 @@ func (s *State) Grants(portal record.Key, relays []record.Key, epoch uint32) (gr
 		for _, seat := range s.seating.Seats(key, uint64(epoch)) {
 			home := Home(s.secret, uint64(seat.Home))
 			region, _ := s.Region(home, epoch)
-			grants = append(grants, control.Endorsed{Grant: record.Grant{
+			grants = append(grants, control.Endorsed{Sole: seat.Sole, Grant: record.Grant{
 				Epoch: epoch, Region: region, Seat: uint8(seat.Number), Term: seat.Term, Relay: key,
 				Commitment: s.relays[key].Commitment, Operator: r.Operator, Home: home.Name(), Council: s.Key().Sharing().Key(),
 			}})

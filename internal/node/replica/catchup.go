@@ -10,11 +10,12 @@ import (
 
 // A node cannot tell whether its disk is up to date, so after every start it catches up before it
 // answers or acknowledges anything. It does so for a whole shard by fetching from the other
-// replicas, or for one region when that region's relay gives its word for its registration.
+// replicas, or for one region when that region's relay and portal give their word.
 
 // catchUp is the progress of one store's catching up.
 type catchUp struct {
 	enough  bool                   // it has synced with enough of the others
+	ample   bool                   // and with one more, in case a witness lied
 	mark    Mark                   // covers all that was fetched, which must be written first
 	assured map[record.Region]bool // at most one for each entry
 }
@@ -24,6 +25,8 @@ func (s *store) missedNothing(p record.Params, now Now) bool {
 	age, sitOut := now.Up-s.opened, p.Lease+2*p.Slack()
 	switch {
 	case len(s.peers) == 0:
+		return true
+	case s.first:
 		return true
 	case now.Time.Add(-age).Before(p.OpensAt(s.epoch()).Add(-p.Slack())):
 		return true // Nothing could be acknowledged before the store was opened.
@@ -35,6 +38,11 @@ func (s *store) missedNothing(p record.Params, now Now) bool {
 // have acknowledged for it, whatever became of the disk, save private ones for which it has no room.
 func (r *Replica) ready(s *store, now Now) bool {
 	return s.missedNothing(r.network.Params(), now) || s.catchUp.enough && r.Tried(s.catchUp.mark)
+}
+
+// sure is ready even if one peer withheld what it had.
+func (r *Replica) sure(s *store, now Now) bool {
+	return s.missedNothing(r.network.Params(), now) || s.catchUp.ample && r.ready(s, now)
 }
 
 // knows is ready for one region, with no exception.
@@ -52,15 +60,18 @@ func (r *Replica) knows(s *store, region record.Region, now Now) bool {
 }
 
 // heard records a completed exchange with a peer, which may end the catching up.
-func (r *Replica) heard(s *store, from *peer, peerReady bool) {
-	from.heard, from.caughtUp = true, from.caughtUp || peerReady
-	heard, caughtUp := 0, 0
+func (r *Replica) heard(s *store, from *peer, peerReady, peerSure bool) {
+	from.heard, from.caughtUp, from.sure = true, from.caughtUp || peerReady, from.sure || peerSure
+	heard, caughtUp, sure := 0, 0, 0
 	for _, p := range s.peers {
 		if p.heard {
 			heard++
 		}
 		if p.caughtUp {
 			caughtUp++
+		}
+		if p.sure {
+			sure++
 		}
 	}
 	// A saved registration is missing from at most a minority of the shard, so one peer more than
@@ -71,10 +82,12 @@ func (r *Replica) heard(s *store, from *peer, peerReady bool) {
 	if !s.catchUp.enough && (caughtUp >= needed || heard == len(s.peers)) {
 		s.catchUp.enough, s.catchUp.mark = true, r.disk.latest
 	}
+	s.catchUp.ample = sure > needed || heard == len(s.peers)
 }
 
 // takeAssurance ends the catching up for e's region, if its relay has given its word for it since the
-// store was opened. Only the relay writes its seat, so the disk can have held nothing newer.
+// store was opened. Only the relay writes its seat, so the disk can have held nothing newer. But
+// a relay keeps its grant when it is replaced, so it takes a portal to say that the other seats are empty.
 func (r *Replica) takeAssurance(s *store, e *record.Entry, v *message.Assurance, now Now) {
 	g := e.Grant()
 	if v == nil || !slices.Contains(v.Runs, s.run) || s.catchUp.assured[g.Region] {
@@ -83,7 +96,10 @@ func (r *Replica) takeAssurance(s *store, e *record.Entry, v *message.Assurance,
 	contradicts := func(held *record.Entry) bool {
 		return held.Digest() != e.Digest() && (held.Grant().Seat == g.Seat || !held.Withdrawn() && now.Time.Before(held.Expires()))
 	}
-	if !slices.ContainsFunc(s.region(g.Region), contradicts) && g.Relay.Verify(v.Statement(r.network.ID(), e.Digest()), v.Signature) {
+	if slices.ContainsFunc(s.region(g.Region), contradicts) || !g.Relay.Verify(v.Statement(r.network.ID(), e.Digest()), v.Signature) {
+		return
+	}
+	if claim := (message.Claim{Grant: g, Runs: v.Runs}); g.Private() || claim.ConfirmedBy(r.network, v.Portal) {
 		s.catchUp.assured[g.Region] = true
 	}
 }

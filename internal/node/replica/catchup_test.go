@@ -23,9 +23,7 @@ func (r *shard) runOf(i int, raw []byte) (run message.Run) {
 
 // assure stores a record, with the word of some home's relay.
 func (r *shard) assure(i int, run message.Run, raw []byte, signer int) message.Reply {
-	a := &message.Assurance{Runs: []message.Run{run}}
-	a.Signature = standin.Seed("relay", signer).Signer().Sign(a.Statement(r.Network.ID(), record.Digest(raw)))
-	reply, _ := r.replicas[i].Store(&message.Store{Registration: raw, Assurance: a}, r.now)
+	reply, _ := r.replicas[i].Store(&message.Store{Registration: raw, Assurance: r.Assure(signer, raw, run)}, r.now)
 	return reply
 }
 
@@ -65,6 +63,40 @@ func TestOnlyItsRelaysFreshWordOpensARegion(t *testing.T) {
 	}
 }
 
+func TestAPublicRelaysWordNeedsItsPortals(t *testing.T) {
+	r := newShard(t)
+	reg, _ := record.ParseRegistration(r.register(0, 1))
+	private := reg.Grant
+	reg.Grant.Term = 1
+	reg.Endorsements = []record.Vote{reg.Grant.Endorse(r.Network.ID(), 1, standin.Seed("council", 0).Signer())}
+	raw := reg.Sign(r.Network.ID(), standin.Seed("relay", 0).Signer())
+	r.restart(0)
+	run := r.runOf(0, raw)
+	confirm := func(g record.Grant, run message.Run, role string) *message.Confirmation {
+		return (&message.Claim{Grant: g, Runs: []message.Run{run}}).Confirm(r.Network.ID(), standin.Seed(role, 0).Signer())
+	}
+	opens := func(v *message.Confirmation) bool {
+		a := r.Assure(0, raw, run)
+		a.Portal = v
+		r.replicas[0].Store(&message.Store{Registration: raw, Assurance: a}, r.now)
+		_, answered := r.lookup(0, 0)
+		return answered
+	}
+	for why, v := range map[string]*message.Confirmation{
+		"no portal's word":           nil,
+		"a stranger's word":          confirm(reg.Grant, run, "relay"),
+		"the word for another run":   confirm(reg.Grant, message.Run{}, "portal"),
+		"the word for another grant": confirm(private, run, "portal"),
+	} {
+		if opens(v) {
+			t.Fatalf("it answered on %s", why)
+		}
+	}
+	if !opens(confirm(reg.Grant, run, "portal")) {
+		t.Error("it did not take the portal's word")
+	}
+}
+
 // With its clock put back to before the epoch, an empty replica believes that it has missed nothing.
 func TestAReplicaWithASlowClockIsNoWitness(t *testing.T) {
 	r := newShard(t)
@@ -93,6 +125,7 @@ func TestAReplicaWithASlowClockIsNoWitness(t *testing.T) {
 
 func TestAPeerIsAskedAgainUntilItHasCaughtUp(t *testing.T) {
 	r := newShard(t)
+	r.store(4, r.register(0, 1))
 	r.restart(0)
 	r.restart(1)
 	r.exchange(0, 1, 2, 3, 4)
@@ -101,6 +134,12 @@ func TestAPeerIsAskedAgainUntilItHasCaughtUp(t *testing.T) {
 	r.exchange(0, 1, 2, 3, 4)
 	if _, answered := r.lookup(0, 0); !answered {
 		t.Error("four of its peers have caught up, and it has not")
+	}
+	r.wait(5 * time.Second)
+	r.exchange(1, 2, 3, 4, 5, 6)
+	r.exchange(0, 1, 2, 3, 4, 5)
+	if _, answered := r.lookup(0, 1); !answered {
+		t.Error("five of its peers are sure, and it refuses a vacant home")
 	}
 }
 
@@ -123,5 +162,51 @@ func TestBugAWriteIsLostWithEveryDiskThatHadIt(t *testing.T) {
 	}
 	if none > 4 {
 		t.Errorf("%d of 7 replicas answer that there is no such registration", none)
+	}
+}
+
+// A to D save a write. B withholds it, C and D are cut off, and the others lose their disks.
+func TestBugALyingWitnessMakesFiveSayNone(t *testing.T) {
+	for _, lost := range [][]int{{0}, {0, 2}} {
+		r := newShard(t)
+		for _, i := range []int{0, 2, 3} { // B, which is 1, acts as if it had never had it.
+			r.store(i, r.register(0, 1))
+		}
+		for _, i := range lost {
+			r.restart(i)
+		}
+		reachable := append([]int{1, 4, 5, 6}, lost...)
+		for range 5 {
+			for _, i := range lost {
+				r.exchange(i, reachable...)
+			}
+			r.wait(2 * time.Second)
+		}
+		for _, i := range lost {
+			if records, answered := r.lookup(i, 0); answered && len(records) == 0 {
+				t.Errorf("after the loss of %v, %d is a fifth to say that there is no relay", lost, i)
+			}
+		}
+		r.wait(5 * time.Second)
+		r.exchange(0, 1, 2, 3, 4, 5, 6)
+		if _, answered := r.lookup(0, 1); !answered {
+			t.Error("it has heard every peer, and still refuses a vacant home")
+		}
+	}
+}
+
+// A network is founded with one node down. The others have new keys, and so can have lost nothing.
+func TestANewKeyHasNothingToCatchUpOn(t *testing.T) {
+	r := newShard(t)
+	r.replicas[0] = replica.New(r.Network, r.Nodes[0].Key, record.VerifyRegistration)
+	r.replicas[0].FirstRun()
+	r.replicas[0].AddShard(r.Shard(1, 0), r.now)
+	if _, answered := r.lookup(0, 0); !answered {
+		t.Error("it waits for its peers")
+	}
+	r.replicas[0].DropEpoch(1)
+	r.replicas[0].AddShard(r.Shard(1, 0), r.now)
+	if _, answered := r.lookup(0, 0); answered {
+		t.Error("it answered for an epoch that it had forgotten")
 	}
 }

@@ -31,6 +31,7 @@ type peer struct {
 	ahead    bool   // it may have something that the store lacks
 	heard    bool   // an exchange with it has finished since the store was opened
 	caughtUp bool   // it had itself caught up, at such an exchange
+	sure     bool   // and even if one of its witnesses lied
 	busy     bool   // an exchange is under way
 	failures int    // in a row
 	retryAt  time.Duration
@@ -60,9 +61,9 @@ func (r *Replica) Due(now Now) (due []*Exchange, pending bool) {
 		if !s.active(r.network.Params(), now) {
 			continue
 		}
-		ready := r.ready(s, now)
+		ready, sure := r.ready(s, now), r.sure(s, now)
 		for _, p := range slices.Clone(s.peers) {
-			urgent := !ready && !p.caughtUp
+			urgent := !ready && !p.caughtUp || !sure && !p.sure
 			if inSync := p.told == s.version && !p.ahead; inSync && !urgent {
 				continue
 			}
@@ -114,7 +115,7 @@ func (r *Replica) Continue(x *Exchange, reply message.Reply, err error, now Now)
 	p.failures, p.told = 0, max(p.told, x.version)
 	// A peer may be ready only because of what its clock says.
 	witness := got.Ready && reply.Time.Sub(now.Time).Abs() <= r.network.Params().Slack()
-	if r.heard(x.store, p, witness); !witness {
+	if r.heard(x.store, p, witness, witness && !got.Unsure); !p.sure {
 		p.retryAt = now.Up + askAgain
 	}
 	return false
@@ -140,7 +141,7 @@ func (r *Replica) Sync(from record.Key, q *Sync, now Now) message.Reply {
 	if len(newer) == 0 {
 		p.failures, p.told = 0, s.version
 	}
-	reply := message.Answer(&Synced{Ready: r.ready(s, now), Records: newer})
+	reply := message.Answer(&Synced{Ready: r.ready(s, now), Unsure: !r.sure(s, now), Records: newer})
 	reply.Time = now.Time
 	return reply
 }

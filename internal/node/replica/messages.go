@@ -65,10 +65,14 @@ func (s *Sync) Code(c *wire.Codec) {
 // Synced answers Sync.
 type Synced struct {
 	Ready   bool     // the sender has caught up
+	Unsure  bool     // but one lying peer could have kept something from it
 	Records [][]byte // newer than the summaries; if there are syncBatch, there may be more
 }
 
 func (s *Synced) Code(c *wire.Codec) {
 	c.Bool(&s.Ready)
 	c.Blobs(&s.Records, syncBatch, record.MaxRegistration)
+	if c.More() {
+		c.Bool(&s.Unsure)
+	}
 }

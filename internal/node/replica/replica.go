@@ -35,6 +35,9 @@ type Replica struct {
 	verify  Verifier
 	stores  []*store
 	disk    diskState
+
+	firstRun  bool
+	forgotten uint32 // it has dropped no epoch from this one on
 }
 
 // New returns a Replica that serves no shard yet.
@@ -42,18 +45,24 @@ func New(network *record.Network, self record.Key, verify Verifier) *Replica {
 	return &Replica{network: network, self: self, verify: verify}
 }
 
+// FirstRun says that the node's key was made in this run, so that nothing has ever been acknowledged under it.
+func (r *Replica) FirstRun() { r.firstRun = true }
+
 // AddShard starts serving a shard. It ignores one that does not list this node.
 func (r *Replica) AddShard(shard *keyspace.Shard, now Now) {
 	self := slices.IndexFunc(shard.Replicas(), func(p record.Peer) bool { return p.Key == r.self })
 	if self < 0 || r.storeOf(shard.Epoch().Number(), shard.Index()) != nil {
 		return
 	}
-	r.stores = append(r.stores, newStore(shard, self, now))
+	s := newStore(shard, self, now)
+	s.first = r.firstRun && s.epoch() >= r.forgotten
+	r.stores = append(r.stores, s)
 	r.disk.nextMark()
 }
 
 // DropEpoch forgets an epoch's shards and registrations.
 func (r *Replica) DropEpoch(epoch uint32) {
+	r.forgotten = max(r.forgotten, epoch+1)
 	r.stores = slices.DeleteFunc(r.stores, func(s *store) bool { return s.epoch() == epoch })
 }
 
@@ -114,13 +123,16 @@ func (r *Replica) Lookup(q *message.Lookup, now Now) message.Reply {
 		return r.absent(q.Epoch)
 	}
 	var found message.Found
+	vacant := true
 	for seat := range uint8(record.Seats) {
 		if e, ok := s.entries[Slot{region, seat}]; ok && now.Time.Before(e.Expires().Add(p.Slack())) {
 			found.Records = append(found.Records, e.Bytes())
+			vacant = vacant && (e.Withdrawn() || !now.Time.Before(e.Expires()))
 		}
 	}
 	reply := message.Answer(&found)
-	if !r.knows(s, region, now) {
+	// A client takes five replicas' word for "none", since one may lie. That one must not have misled another of them.
+	if !r.knows(s, region, now) || vacant && !r.sure(s, now) && !s.catchUp.assured[region] {
 		reply = catchingUp(&found) // The client can at least dial these.
 	}
 	reply.Common = len(reply.Body) // the other replicas are likely to send the same

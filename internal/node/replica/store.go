@@ -22,6 +22,7 @@ const (
 type store struct {
 	shard   *keyspace.Shard
 	opened  time.Duration // as Now.Up
+	first   bool          // the node has never had this store before
 	run     message.Run
 	entries map[Slot]entry
 	private int    // how many of them are private relays'

@@ -21,3 +21,16 @@ func TestBugOneLyingReplicaHidesAWithdrawal(t *testing.T) {
 		t.Error("a complete lookup returned a relay whose withdrawal was saved")
 	}
 }
+
+// The client hears just what it would if one of the four were hiding a registration that the other three have.
+func TestBugAVacantHomeIsRefusedWithThreeReplicasDown(t *testing.T) {
+	knownbug.Open(t, 101)
+	table := council.Table(1, record.Replicas)
+	epoch, _ := table.Header().Verify(council.Network)
+	proof, _ := table.Proof(0)
+	shard, _ := epoch.Shard(proof)
+	none := holding(0)
+	if result, _ := run(t, shard, []replica{none, nil, nil, nil, none, none, none}, 0); !result.Majority {
+		t.Error("a majority answered, and the lookup was refused")
+	}
+}

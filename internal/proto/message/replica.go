@@ -51,16 +51,54 @@ type Run [16]byte
 
 func (r *Run) Code(c *wire.Codec) { c.Fixed(r[:]) }
 
-// An Assurance is a relay's word, given since some runs began, that a registration is its
-// newest and that its region has no other. Those replicas have then caught up for that region.
+// An Assurance says, since some runs began, that a registration is its relay's newest and that its region has
+// no other. The relay signs the first and its portal the second. Those replicas have then caught up for that region.
 type Assurance struct {
 	Runs      []Run
 	Signature record.Signature
+	Portal    *Confirmation // nil for a private relay, which has its region to itself
 }
 
 func (a *Assurance) Code(c *wire.Codec) {
 	wire.List(c, &a.Runs, record.Replicas)
 	a.Signature.Code(c)
+	wire.Option(c, &a.Portal)
+}
+
+// A Claim is that no other relay can have a live lease in a grant's region, now that some runs have begun.
+type Claim struct {
+	Grant record.Grant
+	Runs  []Run
+}
+
+func (q *Claim) Code(c *wire.Codec) {
+	q.Grant.Code(c)
+	wire.List(c, &q.Runs, record.Replicas)
+}
+
+// Confirm signs q as a portal.
+func (q *Claim) Confirm(network record.Hash, portal record.Signer) *Confirmation {
+	return &Confirmation{portal.Key(), portal.Sign(record.Statement(network, "confirmation", q))}
+}
+
+// ConfirmedBy reports whether a portal of the grant's operator signed q. V may be nil.
+func (q *Claim) ConfirmedBy(n *record.Network, v *Confirmation) bool {
+	if v == nil {
+		return false
+	}
+	portal, listed := n.Roster().Portal(v.Portal)
+	return listed && portal.Operator == q.Grant.Operator && v.Portal.Verify(record.Statement(n.ID(), "confirmation", q), v.Signature)
+}
+
+// A Confirmation is a portal's signature of a Claim.
+type Confirmation struct {
+	Portal    record.Key
+	Signature record.Signature
+}
+
+func (v *Confirmation) Code(c *wire.Codec) {
+	v.Portal.Code(c)
+	v.Signature.Code(c)
 }
 
 // Statement is what the relay signs, for the registration with that digest.

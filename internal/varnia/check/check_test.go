@@ -279,3 +279,41 @@ func TestARunThatBeginsUnsettledIsVoid(t *testing.T) {
 		}
 	}
 }
+
+// A stall with a well majority is always a breach. It is put down to an open bug only if that bug forces it.
+func TestOnlyAForcedRefusalIsPutDownToAnOpenBug(t *testing.T) {
+	restart := func(s *story, from int, who ...member) { s.fail(scenario.Restart, from, from+1, who...) }
+	for name, c := range map[string]struct {
+		spoil     func(s *story, n []member)
+		relayDead bool
+		from, bug int
+	}{
+		"three are down":             {func(s *story, n []member) { s.fail(scenario.Pause, 5, 900, n[4:]...) }, true, 100, 0},
+		"and the home is vacant":     {func(s *story, n []member) { s.fail(scenario.Pause, 5, 900, n[4:]...) }, true, 700, bugVacantWaits},
+		"vacant, with two down":      {func(s *story, n []member) { s.fail(scenario.Pause, 5, 900, n[5:]...) }, true, 700, 0},
+		"three down, then a restart": {func(s *story, n []member) { s.fail(scenario.Pause, 5, 900, n[4:]...); restart(s, 50, n[0]) }, true, 100, bugRestarted},
+		"but the relay is well":      {func(s *story, n []member) { s.fail(scenario.Pause, 5, 900, n[4:]...); restart(s, 50, n[0]) }, false, 100, 0},
+		"a restart, then three down": {func(s *story, n []member) { restart(s, 10, n[0]); s.fail(scenario.Pause, 50, 900, n[4:]...) }, true, 100, 0},
+		"restarts in turn, one down": {func(s *story, n []member) {
+			s.fail(scenario.Pause, 5, 900, n[6])
+			for i := range 6 {
+				restart(s, 10+30*i, n[i])
+			}
+		}, true, 200, 0},
+	} {
+		s := newStory(t)
+		s.Writes[0].Relay = relay(0)
+		if c.spoil(s, s.holders(7)); c.relayDead {
+			s.fail(scenario.Pause, 5, 900, relay(0))
+		}
+		s.refuse(c.from, c.from+60, time.Second)
+		s.Sort()
+		r, err := Judge(&s.History)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if p := r.Promises["P1"]; c.bug == 0 && p.Violations != 1 || c.bug != 0 && (p.Violations > 0 || p.OpenBugs[c.bug] != 1) {
+			t.Errorf("%s: want bug %d, got\n%v", name, c.bug, r)
+		}
+	}
+}

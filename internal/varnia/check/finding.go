@@ -110,18 +110,24 @@ func (j *judge) checkFound(e *history.Lookup, w write, nodes []member) bool {
 	return false
 }
 
-// excused reports whether no lookup could be sure to show a saved write. Bugs 86 and 87 are counted apart.
+// excused reports whether a lookup's miss of a saved write has a known cause, and if so counts it.
 func (j *judge) excused(e *history.Lookup, w write, nodes []member) bool {
 	attacking := count(nodes, func(m member) bool { return j.attacking(m, e.End) })
-	wiped := count(nodes, func(m member) bool { return j.fault(m, w.Start, e.End, wiping...) != nil })
 	switch holders, certain := j.holders(w, e, len(nodes)); {
-	case certain, attacking == 1 && wiped == 0 && len(j.found(e)) == 0: // It takes five to say "none".
+	case certain:
 		return false
-	case attacking > 0 && j.countWell(nodes, w.Start, e.End) < majority(len(nodes)), len(holders) == 0:
+	case attacking >= majority(len(nodes)):
 		j.apart("P1")
-		return true
+	case len(holders) == 0:
+		j.brokenBy("P1", bugAllCopies)
+	case attacking == 0, attacking == 1 && len(j.found(e)) == 0: // It takes five to say "none".
+		return false
+	case j.countWell(nodes, w.Start, e.End) < majority(len(nodes)), e.Start.Before(j.savedSince(w).Add(findIn)): // before repair
+		j.brokenBy("P1", bugLiarHides)
+	default:
+		return false
 	}
-	return attacking > 0 && e.Start.Before(j.savedSince(w).Add(findIn)) // repair may still be under way
+	return true
 }
 
 // holders returns the honest replicas that acknowledged w's record before a

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -53,7 +54,7 @@ func (j *judge) checkStalls() {
 
 // checkStall looks for 30 seconds of a stall in which nothing stood in the client's way.
 func (j *judge) checkStall(s stall) {
-	e, eclipsed := s.first, false
+	e, eclipsed, bug := s.first, false, 0
 	for a := e.Start; !a.Add(findIn).After(s.end()); a = a.Add(time.Second) {
 		b := a.Add(findIn)
 		if !j.well(e.Client, a, b) || j.countWell(j.byRole[scenario.Gateway], a, b) == 0 {
@@ -63,15 +64,23 @@ func (j *judge) checkStall(s stall) {
 		if shards == nil {
 			continue
 		}
-		short := slices.IndexFunc(shards, func(nodes []member) bool { return !j.able(j.Bytes(e.Secret), nodes, a, b) })
-		if short < 0 {
+		if short := slices.IndexFunc(shards, func(nodes []member) bool { return j.countWell(nodes, a, b) < majority(len(nodes)) }); short >= 0 {
+			eclipsed = eclipsed || slices.ContainsFunc(shards[short], func(m member) bool { return j.attacking(m, b) })
+			continue
+		}
+		bug = 0
+		for _, nodes := range shards {
+			bug = cmp.Or(bug, j.refusedBy(j.Bytes(e.Secret), nodes, a, b))
+		}
+		if bug == 0 {
 			claim := fmt.Sprintf("a client that could reach a majority got no answer from %s to %s", j.clock(a), j.clock(b))
 			j.violated("P1", claim, s.first, s.last, j.describeShard(shards[0], a.Add(-j.net.lease), b))
 			return
 		}
-		eclipsed = eclipsed || slices.ContainsFunc(shards[short], func(m member) bool { return j.attacking(m, b) })
 	}
-	if eclipsed {
+	if bug != 0 {
+		j.brokenBy("P1", bug)
+	} else if eclipsed {
 		j.apart("P1")
 	}
 }
@@ -88,35 +97,68 @@ func (j *judge) shardsOver(secret []byte, a, b time.Time) (shards [][]member) {
 	return shards
 }
 
-// able reports whether a shard could safely complete a home's lookups from a to b. A bare majority
-// cannot show that there is no relay. Replicas that are not ready can still go by the relay's word.
-func (j *judge) able(secret []byte, nodes []member, a, b time.Time) bool {
-	need, well := majority(len(nodes)), j.countWell(nodes, a, b)
-	if j.ready(nodes, a, b) && (well > need || well == len(nodes)) {
-		return true
-	}
+// refusedBy returns the open bug for which a shard with a well majority must refuse a home's lookups from a to b, or 0.
+func (j *judge) refusedBy(secret []byte, nodes []member, a, b time.Time) int {
+	p := j.epochs[j.net.epochAt(a)].placeOf(secret)
 	allWell := func(role scenario.Role) bool { return j.countWell(j.byRole[role], a, b) == len(j.byRole[role]) }
-	return well >= need && slices.ContainsFunc(j.writes[j.epochs[j.net.epochAt(a)].placeOf(secret)], func(w write) bool {
-		withdrew, ok := j.withdrew[seated{w.record.place, w.record.relay}]
-		live := w.saved && !w.record.withdrawn && w.End.Before(a) && w.record.expires.After(b) && (!ok || withdrew.After(b))
-		assures := w.record.term == 1 && j.well(w.Relay, w.Start, b) && allWell(scenario.Portal) && allWell(scenario.Council)
-		return live && (j.ready(nodes, a, b) || assures)
-	})
+	sole := j.homeAt[p] != nil && len(j.homeAt[p].tenants) == 1 && len(j.restores) == 0
+	var live, assured bool
+	for _, w := range j.writes[p] {
+		withdrew, ok := j.withdrew[seated{p, w.record.relay}]
+		if w.saved && !w.record.withdrawn && w.End.Before(a) && w.record.expires.After(a) && (!ok || withdrew.After(b)) && j.renewed(w, b) {
+			live = true
+			assured = assured || sole && w.record.term <= 1 && j.well(w.Relay, w.Start, b) && allWell(scenario.Portal) && allWell(scenario.Council)
+		}
+	}
+	switch ready, sure := j.caughtUp(nodes, a, b); {
+	case ready < majority(len(nodes)) && !assured:
+		return bugRestarted
+	case !live && sure < min(majority(len(nodes))+1, len(nodes)):
+		return bugVacantWaits
+	}
+	return 0
 }
 
-// ready reports whether a majority of a shard had caught up from a to b. A replica that has
-// restarted needs a majority of others that have not, or all the others, or a lease's wait.
-func (j *judge) ready(nodes []member, a, b time.Time) bool {
-	need := majority(len(nodes))
-	wait := j.net.lease + 2*j.net.slack()
+// renewed reports whether w, or an unbroken chain of its relay's saved renewals, lasts until after t.
+func (j *judge) renewed(w write, t time.Time) bool {
+	until := w.record.expires
+	for _, o := range j.writes[w.record.place] {
+		if o.saved && o.record.relay == w.record.relay && !o.record.withdrawn && o.End.Before(until) && o.record.expires.After(until) {
+			until = o.record.expires
+		}
+	}
+	return until.After(t)
+}
+
+// caughtUp counts the replicas that were well from a to b and had caught up, and those of them that could say "none". One that
+// has restarted needs a lease's wait, or a while with all its peers, or with a majority that had caught up; for "none", one more.
+func (j *judge) caughtUp(nodes []member, a, b time.Time) (ready, sure int) {
+	const while = 10 * time.Second
+	need, wait := majority(len(nodes)), j.net.lease+2*j.net.slack()
 	since := a.Add(-wait)
 	if start := j.net.start(j.net.epochAt(b)); start.After(since) && start.Before(a) { // Its first leases were written before it began.
 		since = start.Add(-wait)
 	}
-	settled := func(m member) bool {
-		return j.well(m, a, b) && j.fault(m, since, a, restarting...) == nil
+	behind, unsure := map[member]bool{}, map[member]bool{}
+	tally := func(from, to time.Time) (well []member, ready, sure int) {
+		well = slices.DeleteFunc(slices.Clone(nodes), func(m member) bool { return !j.well(m, from, to) })
+		return well, count(well, func(m member) bool { return !behind[m] }), count(well, func(m member) bool { return !unsure[m] })
 	}
-	return j.countWell(nodes, a, b) == len(nodes) || count(nodes, settled) >= need
+	restarts := slices.ContainsFunc(nodes, func(m member) bool { return j.fault(m, since, a, restarting...) != nil })
+	for t := since; restarts && t.Before(a.Add(while/2)); t = t.Add(while / 2) {
+		for _, m := range nodes {
+			if j.fault(m, t, t.Add(while), restarting...) != nil {
+				behind[m], unsure[m] = true, true
+			}
+		}
+		well, ready, sure := tally(t, t.Add(while))
+		for _, m := range well {
+			behind[m] = behind[m] && len(well) < len(nodes) && ready < need
+			unsure[m] = unsure[m] && len(well) < len(nodes) && sure <= need
+		}
+	}
+	_, ready, sure = tally(a, b)
+	return ready, sure
 }
 
 // checkRenewals tests that a relay which never failed is registered, in every
@@ -132,7 +174,11 @@ func (j *judge) checkRenewals() {
 			a = j.Run.Start
 		}
 		disturbed := func(m member) bool { return !j.well(m, a, e.End) && !j.longGone(m, a) }
-		if !e.Complete || nodes == nil || j.homeAt[p] == nil || !j.ready(nodes, a, e.End) && j.countWell(nodes, a, e.End) <= majority(len(nodes)) ||
+		settled := func(m member) bool {
+			return j.well(m, a, e.End) && j.fault(m, a.Add(-j.net.lease-j.net.slack()), a, restarting...) == nil
+		}
+		need := majority(len(nodes))
+		if !e.Complete || nodes == nil || j.homeAt[p] == nil || j.countWell(nodes, a, e.End) <= need && count(nodes, settled) < need ||
 			j.countWell(portals, a, e.End) == 0 || slices.ContainsFunc(portals, disturbed) {
 			continue
 		}

@@ -26,6 +26,8 @@ type search struct {
 	epoch   uint32
 	started time.Duration
 	retry   bool // it follows a hint, and may not get another
+	// answering is how many honest replicas had caught up for the region when it began.
+	answering int
 
 	span func() timebound.Span // what the client knows of the time
 	end  func(lookup.Result)
@@ -49,6 +51,12 @@ func (w *world) start(s *search) {
 
 func (w *world) begin(s *search) {
 	s.started = w.now
+	q := &message.Lookup{Epoch: s.epoch, RegionSecret: w.RegionSecret(s.epoch, s.home)}
+	for _, n := range w.nodes {
+		if n.liar == nil && n.replica != nil && n.replica.Lookup(q, n.now()).Status != message.Retry {
+			s.answering++
+		}
+	}
 	s.Tally = lookup.New(w.Network, w.shards[s.epoch], w.RegionSecret(s.epoch, s.home), w.rand.Perm(record.Replicas))
 	w.round(s, rounds)
 }
@@ -106,10 +114,12 @@ func (w *world) judge(s *search, result lookup.Result) {
 		if w.Hinted++; result.RetryAfter <= 0 {
 			w.violation("P4: no majority and no hint")
 		}
-		switch {
+		switch majority := keyspace.Majority(record.Replicas); {
 		case s.started <= heal+recovery || result.Stale:
-		case w.unwitnessed(s) && !w.assured(s):
-			w.Unwitnessed++
+		case s.answering < majority && w.unwitnessed(s, majority) && !w.assured(s):
+			w.Bug100++
+		case s.answering <= majority && len(result.Candidates) == 0 && w.unwitnessed(s, majority+1):
+			w.Bug101++
 		case !s.retry && w.expiring(s):
 			// An entry whose expiry is in doubt is neither returned nor denied.
 			// Once the doubt has passed there must be a majority.
@@ -132,8 +142,8 @@ func (w *world) judge(s *search, result lookup.Result) {
 }
 
 // unwitnessed reports whether replicas that have restarted could not yet tell that their disks were
-// not old: a hostile one may have kept silent, and under a majority of honest ones had been up for a lease.
-func (w *world) unwitnessed(s *search) bool {
+// not old: a hostile one may have kept silent, and too few honest ones had been up for a lease.
+func (w *world) unwitnessed(s *search, need int) bool {
 	p, witnesses := w.params, 0
 	for _, n := range w.nodes {
 		// A lease that is written before its epoch runs from that epoch's start.
@@ -143,7 +153,7 @@ func (w *world) unwitnessed(s *search) bool {
 			witnesses++
 		}
 	}
-	return w.nodes[0].liar != nil && witnesses < keyspace.Majority(record.Replicas)
+	return w.nodes[0].liar != nil && witnesses < need
 }
 
 // assured reports whether a relay has had the time, since the heal, to give its word for a live record.

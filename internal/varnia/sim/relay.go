@@ -8,7 +8,6 @@ import (
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
-	"example.com/hopscotch/internal/varnia/standin"
 )
 
 const checkEvery = 20 * time.Second
@@ -109,9 +108,9 @@ func (w *world) check(home int) {
 			continue
 		}
 		w.call(portal, w.Nodes[n.index], &message.Store{Registration: wr.Bytes()}, 3*time.Second, func(reply message.Reply, err error) {
-			a, wr := &message.Assurance{Runs: make([]message.Run, 1)}, w.newest(home, epoch)
-			if err == nil && reply.Status == message.Retry && wire.Unmarshal(reply.Body, &a.Runs[0]) == nil {
-				a.Signature = standin.Seed("relay", home).Signer().Sign(a.Statement(w.Network.ID(), wr.Digest()))
+			var run message.Run
+			if wr := w.newest(home, epoch); err == nil && reply.Status == message.Retry && wire.Unmarshal(reply.Body, &run) == nil {
+				a := w.Assure(home, wr.Bytes(), run)
 				w.call(portal, w.Nodes[n.index], &message.Store{Registration: wr.Bytes(), Assurance: a}, 3*time.Second, func(message.Reply, error) {})
 			}
 		})

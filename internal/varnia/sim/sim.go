@@ -50,10 +50,10 @@ type Result struct {
 	Lookups       int
 	Hinted        int // lookups that got no majority
 	Checked       int // lookups that had to find a saved registration
-	// Unwitnessed counts those that had to be refused, long after the heal, since any answer might have been wrong.
-	Unwitnessed int
-	Exchanges   int
-	Violations  []string
+	// These count breaches of P1's 30 s whose cause is an open bug.
+	Bug100, Bug101 int
+	Exchanges      int
+	Violations     []string
 }
 
 // Add adds o to r.
@@ -63,7 +63,8 @@ func (r *Result) Add(o Result) {
 	r.Lookups += o.Lookups
 	r.Hinted += o.Hinted
 	r.Checked += o.Checked
-	r.Unwitnessed += o.Unwitnessed
+	r.Bug100 += o.Bug100
+	r.Bug101 += o.Bug101
 	r.Exchanges += o.Exchanges
 	r.Violations = append(r.Violations, o.Violations...)
 }

@@ -36,7 +36,7 @@ type Council struct {
 // NewCouncil founds a network whose members and nodes are at the given
 // addresses, with the seeds of roles "council" and "node".
 func NewCouncil(p record.Params, members, nodes []string, gateway record.Gateway) (*Council, error) {
-	roster := record.Roster{Params: p, Threshold: record.Threshold(len(members)), Gateways: []record.Gateway{gateway}, Portals: []record.Portal{{}}}
+	roster := record.Roster{Params: p, Threshold: record.Threshold(len(members)), Gateways: []record.Gateway{gateway}, Portals: []record.Portal{{Key: Seed("portal", 0).Signer().Key()}}}
 	for i, addr := range members {
 		roster.Members = append(roster.Members, record.Member{ID: uint16(i + 1), Peer: Seed("council", i).Peer(addr)})
 	}
@@ -109,6 +109,14 @@ func (c *Council) Withdraw(home int, sequence uint64, epoch uint32) []byte {
 	r := c.granted(home, epoch)
 	r.Sequence, r.Expires = sequence, c.Network.Params().End(epoch)
 	return r.Sign(c.Network.ID(), Seed("relay", home).Signer())
+}
+
+// Assure returns the word of a home's relay, and of the portal, for a registration.
+func (c *Council) Assure(home int, registration []byte, run message.Run) *message.Assurance {
+	claim := message.Claim{Grant: must(record.ParseRegistration(registration)).Grant, Runs: []message.Run{run}}
+	a := &message.Assurance{Runs: claim.Runs, Portal: claim.Confirm(c.Network.ID(), Seed("portal", 0).Signer())}
+	a.Signature = Seed("relay", home).Signer().Sign(a.Statement(c.Network.ID(), record.Digest(registration)))
+	return a
 }
 
 func (c *Council) granted(home int, epoch uint32) *record.Registration {
