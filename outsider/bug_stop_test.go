@@ -5,14 +5,11 @@ package main
 import (
 	"testing"
 	"time"
-
-	"outsider/knownbug"
 )
 
-// A relay gives its withdrawals the whole of the 5 s within which it is to have stopped.
+// A relay gave its withdrawals the whole of the 5 s within which it is to have stopped.
 func TestBugARelayThatCannotWithdrawStopsLate(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, 120)
 	t.Run("trigger", func(t *testing.T) {
 		audit(t, shipped, func(s *stage) {
 			_, _, relay := s.settled()

@@ -23,8 +23,8 @@ const (
 	failoverWait = 3 * time.Second
 	// uplinkRecheck is how often a silent uplink is checked, by those that wait for it.
 	uplinkRecheck = 150 * time.Millisecond
-	// leaveTimeout bounds a withdrawal.
-	leaveTimeout = 5 * time.Second
+	// leaveTimeout bounds a withdrawal, and leaves a second of the 5 within which a relay stops.
+	leaveTimeout = 4 * time.Second
 )
 
 // An instance is a relay at one public address. If the address changes, the relay
