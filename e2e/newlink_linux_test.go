@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -17,6 +18,8 @@ func TestARelayWithANewLinkCallsNobodyElse(t *testing.T) {
 	newKey := filepath.Join(n.dir, "new-operator.key")
 	n.moreDescriptors = []string{save(t, "keygen", "portal", "--dir", filepath.Join(n.dir, "new-portal"), "--operator-key", newKey)}
 	n.portalFlags = []string{"--sibling", "127.0.2.1:7200"}
+	check(t, os.MkdirAll(filepath.Join(n.dir, "council"), 0o700))
+	check(t, os.WriteFile(filepath.Join(n.dir, "council", "go-ahead"), nil, 0o600)) // The new portal starts later.
 	n.found("127.0.0.1")
 	status := func() []byte {
 		out, _ := hopscotch(t, "status", "--dir", filepath.Join(n.dir, "relay"))

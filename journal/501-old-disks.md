@@ -11,7 +11,7 @@ Portals got a checkpoint only after the client had its answer, and saved it up t
 1. *Answers wait for a portal.* A new identity is told its home only once some portal has shown a checkpoint that covers it. A portal shows only what it has synced, and saves the
    checkpoint that comes with a grant before it uses the grant. Polls return at once while a home waits.
 2. *Real witnesses.* After a start a member is unsure, and neither votes nor answers. It becomes sure when it hears over a third of the members that are sure themselves, or every
-   portal. Since any one portal may hold the only proof, no fewer will do. One that begins an era is sure, but see [608](608-an-era-begun-twice.md). The operator can vouch for the disk with the file `go-ahead`.
+   portal. Since any one portal may hold the only proof, no fewer will do. That goes for [one that begins an era](608-an-era-begun-twice.md) too. The operator can vouch for the disk with the file `go-ahead`.
 3. At the height of a checkpoint that a whole quorum signed, a member signs for no other block.
 
 **Tests.** `TestBugAVoucherIsSpentTwiceAfterARollback`, `TestAHomeIsGivenOnlyOnceAPortalHasSavedIt`, `TestARestartedCouncilWaitsForEveryPortal`, `TestRestartedMembersAreNoWitnesses`

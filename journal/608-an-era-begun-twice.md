@@ -1,13 +1,12 @@
 # 608: A disk from before an era began it again
 
-**How it showed.** A member's data was backed up after `keygen` and before its first start. Put back later with no portal in reach, it founded the network again, and told a confirmed identity that it had none. Data from between `restore` and the next start did the same for that era.
+**How it showed.** A member's data was backed up after `keygen` and before its first start. Put back later with no portal in reach, it founded the network again, and told a confirmed identity that it had none. Data from between `restore` and the next start takes the same path.
 
 **Cause.** A member that begins an era was sure at once, and made itself a new stamp, whatever disk the origin had come on.
 
-**Fix.** An origin gets a [stamp](523-copies-of-every-disk.md) when it is written. If that is a copy, the member begins the era as one whose data is a copy, and waits for witnesses.
+**Fix.** Beginning an era is a start like any other: the member [waits for witnesses](501-old-disks.md). An origin gets a [stamp](523-copies-of-every-disk.md) when it is written, and if that is a copy, so is the era's data. The stamp alone would have missed snapshots.
 
-**Tests.** `TestBugABackupBeginsAnEraAgain`. `TestBugASnapshotBeginsAnEraAgain` is marked as open.
+**Tests.** `TestBugABackupBeginsAnEraAgain` and `TestBugASnapshotBeginsAnEraAgain`.
 
-**Cost.** If most founders' directories were copied to their servers after `keygen`, they need `go-ahead`.
-
-**What remains.** A snapshot from that moment leaves no trace, so the bug is open for snapshots. Taking `sure` out of `begin` makes that test pass. But every founding and every restore must then wait for all portals, or for `go-ahead`, and the tests and trials that found or restore a network beside an absent portal have yet to be given one.
+**Cost.** A founding or a restore waits for every portal in the roster, or for `go-ahead`, and `/healthz` names those that are missing. If most founders' directories were copied to their servers after `keygen`, they need `go-ahead` too.
+`TestARelayWithANewLinkCallsNobodyElse`, which starts a listed portal late, writes that file, and so does Varnia after a restore beside a portal that is dead for good.

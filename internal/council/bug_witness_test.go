@@ -40,7 +40,7 @@ func (m *testMember) snapshot() (putBack func()) {
 
 // beginsAgain keeps a member's data from before its first start, has it confirm an identity, and
 // puts that data back while no portal is in reach.
-func beginsAgain(t *testing.T, wait time.Duration, keep func(*world, *testMember) (putBack func())) {
+func beginsAgain(t *testing.T, keep func(*world, *testMember) (putBack func())) {
 	w := newWorld(t, 1, testParams())
 	w.install(7, 40, clients(100))
 	m, newcomer := w.members[0], seedOf("newcomer", 0)
@@ -50,14 +50,14 @@ func beginsAgain(t *testing.T, wait time.Duration, keep func(*world, *testMember
 	putBack()
 	w.unwatched = true
 	w.start(m)
-	if reply, ok := w.answersWithin(wait, m, w.homeRequest(newcomer, nil, nil)); ok {
+	if reply, ok := w.answersWithin(4*time.Second, m, w.homeRequest(newcomer, nil, nil)); ok {
 		t.Errorf("a confirmed identity is told %q", reply.Reason)
 	}
 }
 
 func TestBugABackupBeginsAnEraAgain(t *testing.T) {
 	t.Parallel()
-	beginsAgain(t, 4*time.Second, func(w *world, m *testMember) func() {
+	beginsAgain(t, func(w *world, m *testMember) func() {
 		backup := w.backUp(m)
 		return func() { m.putBack(backup) }
 	})
@@ -65,8 +65,7 @@ func TestBugABackupBeginsAnEraAgain(t *testing.T) {
 
 func TestBugASnapshotBeginsAnEraAgain(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, 108)
-	beginsAgain(t, time.Minute, func(_ *world, m *testMember) func() { return m.snapshot() })
+	beginsAgain(t, func(_ *world, m *testMember) func() { return m.snapshot() })
 }
 
 // After the backup the council added a portal, which alone saw an identity confirmed. The others have learnt of that roster from a gateway.

@@ -125,7 +125,7 @@ func (m *member) hearsPortals(copied bool) error {
 	if unproven {
 		return ErrCopied
 	}
-	return fmt.Errorf(`most members have restarted, and wait for these portals to show that their disks are not old: %s. `+
+	return fmt.Errorf(`most members have just started, and wait for these portals to show that their disks are not old: %s. `+
 		`Start them, or see "After a restart" in the operating guide`, strings.Join(unheard, " "))
 }
 

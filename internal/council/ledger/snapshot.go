@@ -187,8 +187,8 @@ func (c *chain) begin() (bool, error) {
 		if err != nil {
 			return true, err
 		}
-		copied, stamp := host.Copied(filepath.Join(c.cfg.Dir, originStamp)), host.Stamp
-		if copied {
+		stamp := host.Stamp
+		if host.Copied(filepath.Join(c.cfg.Dir, originStamp)) {
 			stamp = host.SpoilStamp
 		}
 		if err := stamp(c.stamp()); err != nil {
@@ -197,7 +197,6 @@ func (c *chain) begin() (bool, error) {
 		if err := c.takeSnapshot(state, new(types.Commit)); err != nil {
 			return true, err
 		}
-		c.sure.Store(!copied)
 	}
 	return true, os.Remove(path)
 }

@@ -14,8 +14,8 @@ import (
 //   - all those outside the council who keep checkpoints (Config.Outside).
 //
 // The second is enough because the caller gives out nothing that must last until one of those
-// outside has saved a checkpoint that covers it: see Saved. A member that begins an era has
-// nothing to forget, unless its origin is a copy.
+// outside has saved a checkpoint that covers it: see Saved. A member that begins an era
+// is no exception, since its disk may be from before it first did so.
 
 // isSure reports whether this member has been told, since it started, of all that it may have forgotten.
 func (e *engine) isSure() bool {

@@ -78,11 +78,15 @@ func (l *life) awaitOperator(t time.Duration) {
 }
 
 // vouchForDisk plays a member's operator by "After a restart" in docs/operating.md. If a portal is lost
-// for good, and the member comes back at t on its own disk, it is told not to wait for that portal.
+// for good, and the member comes back at t on its own disk or from a restore, it is told not to wait for that portal.
 func (l *life) vouchForDisk(t time.Duration) {
 	ownDisk := func(f plan.Fault) bool { return f.Kind == scenario.Restart && f.Until == t }
 	lost := func(portal *plan.Member) bool { return killed(portal, t) }
-	if l.member.Role == scenario.Council && slices.ContainsFunc(l.member.Faults, ownDisk) && slices.ContainsFunc(l.Members(scenario.Portal), lost) {
+	restored := func(f plan.Fault) bool {
+		return f.Until == t && slices.ContainsFunc(l.restores, func(r *restore) bool { return f.From <= r.at && r.at <= t })
+	}
+	known := slices.ContainsFunc(l.member.Faults, ownDisk) || slices.ContainsFunc(l.member.Faults, restored)
+	if l.member.Role == scenario.Council && known && slices.ContainsFunc(l.Members(scenario.Portal), lost) {
 		_ = os.WriteFile(filepath.Join(l.dirOf(l.member), "go-ahead"), nil, 0o600) // the disk may be full
 	}
 }
