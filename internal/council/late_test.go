@@ -65,6 +65,7 @@ func TestALateCheckpointStillShowsARestore(t *testing.T) {
 			w.judgesNothing(first, w.homeRequest(spender, spent, nil))
 			w.declare(backups[first.ID], members...)
 			w.awaitEra(first, 1)
+			defer w.playPortal(held[1], members...)() // for which the new era waits
 			if reply := w.ask(first, w.homeRequest(spender, spent, nil)); reply.Status != message.Refused {
 				t.Errorf("a voucher that had bought home %d got status %d", lost.ID, reply.Status)
 			}

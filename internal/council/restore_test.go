@@ -21,17 +21,17 @@ import (
 // handBack plays both portals, which give each member its last checkpoint and take a new one.
 func (w *world) handBack(checkpoints map[uint16][]byte) {
 	members := w.members[:len(w.members)-1]
-	for _, m := range members {
-		w.await("the member listens", func() bool {
-			_, err := w.askOnce(m, w.signed(seedOf("portal", 1), &control.Poll{Checkpoint: checkpoints[m.ID]}))
-			return err == nil
-		})
-	}
-	for _, m := range members {
-		var notices control.Changes
-		w.get(m, w.signed(seedOf("portal", 0), &control.Poll{Checkpoint: checkpoints[m.ID]}), &notices)
-		checkpoints[m.ID] = notices.Checkpoint
-	}
+	answered := map[uint16]bool{}
+	w.await("every member answers", func() bool { // Portals keep polling, since a poll from the moment of a member's start may not count.
+		for _, m := range members {
+			var notices control.Changes
+			w.askOnce(m, w.signed(seedOf("portal", 1), &control.Poll{Checkpoint: checkpoints[m.ID]}))
+			if reply, err := w.askOnce(m, w.signed(seedOf("portal", 0), &control.Poll{Checkpoint: checkpoints[m.ID]})); err == nil && reply.Decode(&notices) == nil {
+				checkpoints[m.ID], answered[m.ID] = notices.Checkpoint, true
+			}
+		}
+		return len(answered) == len(members)
+	})
 }
 
 func (w *world) stopAll() {
