@@ -79,7 +79,9 @@ func TestRestartedMembersAreNoWitnesses(t *testing.T) {
 				c.members[1].ledger.Load().ShowSaved(encodeCommit(lost))
 				c.outside.Store(nil)
 			}
-			c.noRival(lost, 3*statusLife)
+			if c.noRival(lost, 3*statusLife); !shown && c.members[3].machine.Load().holds("rival") {
+				t.Fatal("the council went on without the forgotten block")
+			}
 			c.bringBack(lost)
 		})
 	}
