@@ -256,6 +256,12 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 
 - [500](500-the-second-rules.md) The switch for the council's new rules, and tests that are expected to fail.
 - [550](550-a-busy-portal.md) Bug 50: a busy portal goes on deciding; a starved one still does not.
+- [532](532-an-unsaved-directory.md) Bug 32: a directory whose write failed is written again.
+- [540](540-a-junk-directory.md) Bug 40: a junk directory is refused before its nodes are placed.
+- [552](552-a-write-goes-to-its-replicas.md) Bug 52: a relay's write goes only to its own replicas.
+- [556](556-the-councils-month.md) Bug 56: only the council's date begins a new month.
+- [562](562-health-and-the-disk.md) Bug 62: `/healthz` reports a failing disk and a wrong key.
+- [576](576-an-association-has-an-owner.md) Bug 76: an app without the password cannot take a UDP association.
 - [570](570-the-minute-and-a-slow-handshake.md) Bug 70: a slow handshake no longer holds a client past the minute.
 - [547](547-a-second-look.md) Bug 47: a relay is gone only if a sibling cannot reach it either, or it has had time to fail over.
 - [548](548-a-relay-taken-back.md) Bug 48: a portal claims a relay from its sibling only if it has just heard it.

@@ -79,7 +79,13 @@ HTTPS with a key of its own, or plain HTTP for a web server on the same machine.
 		fs.Required = []string{"listen"}
 		fs.Address(&cfg.Listen, "listen", "accept requests on `ADDR`, such as :443")
 		fs.BoolVar(&cfg.Plain, "plain", false, "serve HTTP without TLS")
-		return serverAction(fs, cli.EnsureKey, func(ctx context.Context, s server) error {
+		readKey := func(path string) (record.Seed, error) {
+			if cfg.Plain {
+				return cli.EnsureKey(path)
+			}
+			return cli.ReadKey(path) // The roster may pin it, and then a new one is of no use.
+		}
+		return serverAction(fs, readKey, func(ctx context.Context, s server) error {
 			cfg.Dir, cfg.Seed, cfg.Network, cfg.Host, cfg.Log, cfg.Metrics = s.Dir, s.seed, s.network, s.Host, s.Log, s.Metrics
 			return gateway.Run(ctx, cfg)
 		})

@@ -150,6 +150,10 @@ func newGateway(cfg Config, client *rpc.Client) *gateway {
 	}
 	cfg.Metrics.ExactFunc("gateway_epochs_ahead", "Future epochs whose directory is at hand.", func() float64 { return float64(g.mirror.Ahead()) })
 	cfg.Metrics.Check("gateway", g.mirror.Check)
+	if !cfg.Plain {
+		pin := Pin(cfg.Seed)
+		cfg.Metrics.Check("key", func() error { return checkPin(cfg.Network.Roster().Gateways, pin) })
+	}
 	return g
 }
 

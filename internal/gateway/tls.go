@@ -7,6 +7,8 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
+	"slices"
 	"time"
 
 	"example.com/hopscotch/internal/proto/record"
@@ -23,6 +25,15 @@ func ownKey(seed record.Seed) *ecdsa.PrivateKey {
 			return key
 		}
 	}
+}
+
+// checkPin fails if clients would refuse a gateway's key under every entry of the roster.
+// An entry without a pin may be that of its front, which needs no particular key.
+func checkPin(listed []record.Gateway, pin record.Hash) error {
+	if slices.ContainsFunc(listed, func(g record.Gateway) bool { return g.Pin == pin || g.Pin == record.Hash{} }) {
+		return nil
+	}
+	return errors.New("the roster pins no gateway to this key, so clients refuse it: restore the key from a backup, or ask the council to add this one")
 }
 
 // Pin returns the roster's pin for a gateway that clients reach directly.

@@ -52,5 +52,5 @@ func (n *node) health() error {
 	if n.diskErr != nil {
 		return fmt.Errorf("cannot write to disk: %w", n.diskErr)
 	}
-	return nil
+	return n.source.CheckDisk()
 }

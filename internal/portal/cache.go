@@ -1,8 +1,10 @@
 package portal
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"os"
@@ -58,21 +60,32 @@ func (p *portal) keepCache(ctx context.Context) {
 			p.Log.Warn("cannot write the cache of grants; check the disk", "err", err)
 		}
 		failing = err != nil
+		if failing {
+			err = fmt.Errorf("grants are not saved, and a dead relay is not reported until its own can be removed: %w", err)
+		}
+		p.disk.Note("grants", err)
 	}
 }
 
 // save brings some relays' files up to date. When it returns nil, none of their
 // grants that was dropped before the call is on the disk.
-func (p *portal) save(keys []record.Key) error {
-	for _, key := range keys {
-		if err := p.saveRelay(key); err != nil {
-			return err
-		}
-	}
+// It tries them all, since on a full disk a removal works where a write does not.
+func (p *portal) save(keys []record.Key) (err error) {
 	if len(keys) == 0 {
 		return nil
 	}
-	return ignoreMissing(host.SyncDir(p.cacheDir()))
+	for _, key := range keys {
+		err = cmp.Or(err, p.saveRelay(key))
+	}
+	unsynced := ignoreMissing(host.SyncDir(p.cacheDir()))
+	if unsynced != nil {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		for _, key := range keys {
+			p.unsaved[key] = true
+		}
+	}
+	return cmp.Or(err, unsynced)
 }
 
 func (p *portal) saveRelay(key record.Key) (err error) {
@@ -87,7 +100,10 @@ func (p *portal) saveRelay(key record.Key) (err error) {
 	p.mu.Unlock()
 	path := filepath.Join(p.cacheDir(), key.String())
 	if data == nil {
-		err = ignoreMissing(os.Remove(path))
+		if _, err = os.Lstat(path); err == nil { // A read-only disk refuses to remove even what is not there.
+			err = os.Remove(path)
+		}
+		err = ignoreMissing(err)
 	} else {
 		err = host.WriteFile(path, data, 0o600)
 	}

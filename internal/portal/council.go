@@ -131,6 +131,7 @@ func pause(ctx context.Context, err error) {
 func (p *portal) poll(ctx context.Context, m *member) {
 	file := filepath.Join(p.Dir, "data", fmt.Sprint("checkpoint-", m.ID))
 	q, heights := new(control.Poll), map[uint32]uint64{} // by epoch, up to which it has given its grants
+	defer p.disk.Note(file, nil)
 	q.Checkpoint = p.readCheckpoint(ctx, file)
 	stamp, stamped := file+".stamp", time.Time{}
 	q.Doubtful = len(q.Checkpoint) == 0 || host.Copied(stamp)
@@ -181,7 +182,7 @@ func (p *portal) poll(ctx context.Context, m *member) {
 func (p *portal) readCheckpoint(ctx context.Context, file string) []byte {
 	for {
 		checkpoint, err := os.ReadFile(file)
-		if err == nil || errors.Is(err, os.ErrNotExist) {
+		if p.disk.Note(file, ignoreMissing(err)); ignoreMissing(err) == nil {
 			return checkpoint
 		}
 		p.Log.Warn("cannot read the council's checkpoint; check the disk", "err", err)
@@ -197,7 +198,8 @@ func (p *portal) saveCheckpoint(file string, next *control.Poll, checkpoint []by
 	if len(checkpoint) == 0 || bytes.Equal(checkpoint, next.Checkpoint) {
 		return true
 	}
-	if err := host.WriteFile(file, checkpoint, 0o600); err != nil {
+	err := host.WriteFile(file, checkpoint, 0o600)
+	if p.disk.Note(file, err); err != nil {
 		p.Log.Warn("cannot save the council's checkpoint, so no new grant is used; check the disk", "err", err)
 		return false
 	}

@@ -77,6 +77,7 @@ func (p *portal) serveEnroller(ctx context.Context, v visitor) {
 	if d.Outcome == uplink.Admitted {
 		d.Token, d.Ingress = p.operator.Tokens.Seal(v.Relay, *a.Contact), uplinkserver.Ingress(p.Seed, p.AdvertiseIngress)
 	}
+	d.Guessed = !p.clock.IsSet() // before the time is read, since it may be set in between
 	d.Seen, d.Time = seen, p.clock.Now()
 	uplink.Send(v, &d)
 }

@@ -3,12 +3,14 @@ package portal
 import (
 	"context"
 	"net"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/limit/quota"
+	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timebound"
@@ -171,20 +173,42 @@ func (a *attachment) serveClient(stream net.Conn) {
 // acceptRegistration reports whether to carry a registration to its replicas. It queues a copy for the council.
 func (a *attachment) acceptRegistration(w *uplink.Write) bool {
 	reg, err := record.ParseRegistration(w.Registration)
-	if err != nil || reg.Grant.Relay != a.relay.key {
+	if err != nil || reg.Grant.Relay != a.relay.key || !a.forReplicas(&w.Batch, reg.Grant) {
 		return false
 	}
 	if reg.Grant.Private() {
 		return a.private // The council has no use for a copy.
 	}
+	withdrawal := false
+	if reg.Sealed == nil {
+		_, err := reg.Verify(a.Network)
+		withdrawal = err == nil
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if !a.mayRegister(a.relay, reg.Grant) {
-		return reg.Sealed == nil // a withdrawal does no harm
+		return withdrawal // a relay may give up any seat that it once had
 	}
 	if out := &a.outbox; !w.Repeat && len(out.registrations) < maxUnsent {
 		out.registrations = append(out.registrations, w.Registration)
 		host.Wake(out.news)
+	}
+	return true
+}
+
+// forReplicas reports whether a batch goes only to the replicas of a grant's region, and once
+// to each. The portal cannot see what is in it, so this is what bounds the work that it can cause.
+func (p *portal) forReplicas(b *message.Batch, g record.Grant) bool {
+	table := p.mirror.Table(g.Epoch)
+	if table == nil || b.Epoch != g.Epoch {
+		return false
+	}
+	shard, seen := keyspace.ShardOf(g.Region, table.Header().Shards), map[record.Key]bool{}
+	for _, request := range b.SealedRequests {
+		if seen[request.To] || !slices.Contains(table.ShardsOf(request.To), shard) {
+			return false
+		}
+		seen[request.To] = true
 	}
 	return true
 }

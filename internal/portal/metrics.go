@@ -34,6 +34,7 @@ func (p *portal) publish(reg *metrics.Registry) {
 		return 0
 	})
 	reg.Check("directory", p.mirror.Check)
+	reg.Check("disk", p.disk.Check)
 	reg.Check("roster", func() error {
 		if listed, _ := p.Network.Roster().Portal(p.signer.Key()); listed.Operator != p.operatorKey {
 			return errors.New("the roster does not list this portal under its operator's key: ask the council to add it")

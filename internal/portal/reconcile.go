@@ -45,14 +45,15 @@ func (p *portal) reportEvents(ctx context.Context, events control.Events) {
 	// A gone relay's grants are deleted from the disk first. Otherwise, after a restart of the
 	// portal, it could come back and register beside its successor.
 	var lost []record.Key
+	isLoss := func(e control.Event) bool { return e.Change == control.Gone || e.Change == control.Withdrawn }
 	for _, e := range events {
-		if e.Change == control.Gone || e.Change == control.Withdrawn {
+		if isLoss(e) {
 			lost = append(lost, e.Relay)
 		}
 	}
 	if err := p.save(lost); err != nil {
 		p.Log.Error("cannot report relays gone until their grants can be removed from the cache; check the disk", "err", err)
-		return
+		events = slices.DeleteFunc(events, isLoss)
 	}
 	for batch := range slices.Chunk(events, control.MaxEvents) {
 		p.broadcast(ctx, &control.Report{Events: control.Sign(p.Network.EraID(), p.signer, p.clock.Now(), &batch)})

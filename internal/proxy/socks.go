@@ -43,7 +43,7 @@ func (p Proxy) serveSOCKS(ctx context.Context, conn net.Conn) {
 	}
 	conn.SetDeadline(time.Time{})
 	if command == commandAssociate {
-		p.associate(ctx, conn)
+		p.associate(ctx, conn, target)
 		return
 	}
 	stream, err := p.dial(ctx, "tcp", target)

@@ -3,10 +3,12 @@ package proxy
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"io"
 	"net"
 	"net/netip"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -30,7 +32,7 @@ const (
 type association struct {
 	proxy   Proxy
 	socket  *net.UDPConn
-	program netip.AddrPort // its port is that of the first datagram
+	program netip.AddrPort // a port of 0 gives way to that of the first datagram
 	running sync.WaitGroup
 }
 
@@ -54,21 +56,42 @@ func (l *flowList) remove(f *flow) {
 }
 
 // associate carries datagrams for as long as the connection that asked for that is open.
-func (p Proxy) associate(ctx context.Context, control net.Conn) {
+//
+// A datagram has no password. So where one is needed, only the port that the request names may
+// send. If it names none, the socket is at a secret address, which only the reply tells.
+func (p Proxy) associate(ctx context.Context, control net.Conn, named string) {
 	local, remote := control.LocalAddr().(*net.TCPAddr), control.RemoteAddr().(*net.TCPAddr)
-	socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: local.IP, Zone: local.Zone})
+	at, port := &net.UDPAddr{IP: local.IP, Zone: local.Zone}, 0
+	if p.Password != "" {
+		_, digits, _ := net.SplitHostPort(named)
+		if port, _ = strconv.Atoi(digits); port == 0 {
+			if !local.IP.IsLoopback() || local.IP.To4() == nil {
+				reply(control, generalFailure)
+				return
+			}
+			at.IP = secretLoopback()
+		}
+	}
+	socket, err := net.ListenUDP("udp", at)
 	if err != nil {
 		reply(control, generalFailure)
 		return
 	}
 	replyFrom(control, succeeded, socket.LocalAddr().(*net.UDPAddr).AddrPort())
-	a := &association{proxy: p, socket: socket, program: netip.AddrPortFrom(remote.AddrPort().Addr().Unmap(), 0)}
+	a := &association{proxy: p, socket: socket, program: netip.AddrPortFrom(remote.AddrPort().Addr().Unmap(), uint16(port))}
 	ctx, cancel := context.WithCancel(ctx)
 	a.running.Go(func() { a.readProgram(ctx) })
 	io.Copy(io.Discard, control)
 	cancel()
 	socket.Close()
 	a.running.Wait()
+}
+
+// secretLoopback draws one of 16 million loopback addresses. Apple's systems have none of them.
+func secretLoopback() net.IP {
+	var b [3]byte
+	rand.Read(b[:])
+	return net.IPv4(127, 1+b[0]%254, b[1], b[2])
 }
 
 // readProgram passes each of the program's datagrams to its flow, until the socket is closed.

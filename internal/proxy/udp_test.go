@@ -89,3 +89,28 @@ func TestDatagramsLeaveStreamsForTCP(t *testing.T) {
 		}
 	}
 }
+
+func TestWithAPasswordOnlyTheNamedPortMaySend(t *testing.T) {
+	targets := make(chan string, 2)
+	addr := serve(t, Proxy{Password: "p", Dial: func(_ context.Context, _, target string) (net.Conn, error) {
+		targets <- target
+		return nil, io.EOF
+	}})
+	var sockets [2]*net.UDPConn // another app's, and the program's
+	for i := range sockets {
+		sockets[i], _ = net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+		defer sockets[i].Close()
+	}
+	named := binary.BigEndian.AppendUint16(nil, sockets[1].LocalAddr().(*net.UDPAddr).AddrPort().Port())
+	control := dialProxy(t, addr, "\x05\x01\x02\x01\x01u\x01p\x05\x03\x00\x01\x00\x00\x00\x00"+string(named))
+	said := make([]byte, 14)
+	if _, err := io.ReadFull(control, said); err != nil || said[5] != succeeded {
+		t.Fatal(said, err)
+	}
+	for i, socket := range sockets {
+		socket.WriteToUDP([]byte{0, 0, 0, 1, 192, 0, 2, 1, 0, byte(i), 'x'}, &net.UDPAddr{IP: said[8:12], Port: int(binary.BigEndian.Uint16(said[12:]))})
+	}
+	if target := <-targets; target != "192.0.2.1:1" {
+		t.Errorf("the other app sent to %s", target)
+	}
+}

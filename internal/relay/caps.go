@@ -71,8 +71,8 @@ func (c Caps) users() uint32 {
 type meter struct {
 	caps       Caps
 	saved      *store
-	now        func() time.Time
-	capReached chan struct{} // signalled when the month's bytes run out
+	now        func() time.Time // zero while the date is unknown
+	capReached chan struct{}    // signalled when the month's bytes run out
 	total      *metrics.Count
 	history    *history
 
@@ -102,13 +102,17 @@ func newMeter(caps Caps, saved *store, now func() time.Time, reg *metrics.Regist
 	return m
 }
 
-// thisMonth starts the count afresh if the month has changed.
+// thisMonth starts the count afresh if a later month has begun. A count that bears a month
+// still to come was dated by a wrong clock, and is taken for this month's.
 func (m *meter) thisMonth() string {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if month := m.now().UTC().Format("2006-01"); month != m.month {
+	if now := m.now(); !now.IsZero() {
+		month := now.UTC().Format("2006-01")
+		if m.month != "" && month > m.month {
+			m.monthBytes.Store(0)
+		}
 		m.month = month
-		m.monthBytes.Store(0)
 	}
 	return m.month
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/uplink"
 )
@@ -16,6 +17,25 @@ func (r *relay) networkTime() time.Time {
 		return time.Time{}
 	}
 	return r.clock.Now()
+}
+
+// date returns the time by which traffic is counted. It is zero until a portal has given
+// the council's time, since a wrong date would erase the counts.
+func (r *relay) date() time.Time {
+	if !r.calendar.IsSet() {
+		return time.Time{}
+	}
+	return r.calendar.Now()
+}
+
+// askDate asks one enroller after another until the date is known.
+func (r *relay) askDate(ctx context.Context) {
+	for _, enroller := range r.enrollers() {
+		if r.calendar.IsSet() {
+			return
+		}
+		_, _ = r.callEnroller(ctx, enroller, record.NewSeed().Signer(), &uplink.Application{}) // The caller tries again.
+	}
 }
 
 // setClockProvisionally sets the clock by a portal's, unless one has already given the council's
@@ -48,6 +68,7 @@ func (in *instance) checkClock(ctx context.Context, u *uplink.Uplink, status *up
 	}
 	if status.Timed {
 		in.timed.Store(true)
+		in.calendar.Set(in.clock.Now())
 	}
 	return fresh
 }

@@ -75,6 +75,9 @@ func (r *relay) callEnroller(ctx context.Context, enroller string, self record.S
 		return nil, err
 	}
 	r.setClockProvisionally(d.Time)
+	if !d.Guessed {
+		r.calendar.Set(d.Time)
+	}
 	return d, nil
 }
 

@@ -43,10 +43,16 @@ func (h *history) arrive(address string) (leave func()) {
 
 // update adds to today all that has happened since the last update. Total gives the bytes carried
 // since the relay started. It returns how many people are connected, and keptDays days, oldest first.
+// If now is zero the date is unknown, and no day is changed or dropped.
 func (h *history) update(now time.Time, total func() int64) (people int64, days []day) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	days = make([]day, keptDays)
+	if now.IsZero() {
+		kept := h.days[max(len(h.days)-keptDays, 0):]
+		copy(days[keptDays-len(kept):], kept)
+		return int64(len(h.connections)), days
+	}
 	for i := range days {
 		days[i].Date = now.UTC().AddDate(0, 0, i+1-keptDays).Format(time.DateOnly)
 		if old := slices.IndexFunc(h.days, func(d day) bool { return d.Date == days[i].Date }); old >= 0 {

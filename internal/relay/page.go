@@ -9,7 +9,7 @@ import (
 // page returns the volunteer's status page. Like the Status, it holds no address.
 func (r *relay) page() statuspage.Page {
 	status := r.reporter.read()
-	people, days := r.meter.history.update(r.clock.Now(), r.meter.total.Value)
+	people, days := r.meter.history.update(r.date(), r.meter.total.Value)
 	today := days[keptDays-1]
 	p := statuspage.Page{
 		Title:  "Hopscotch relay",

@@ -94,6 +94,7 @@ var (
 type relay struct {
 	Config
 	clock    *host.Clock
+	calendar *host.Clock    // set only to the council's time: see date
 	timed    atomic.Bool    // a portal has given it the council's time
 	local    netip.AddrPort // that it listens on
 	saved    *store
@@ -116,9 +117,9 @@ func Run(ctx context.Context, cfg Config) error {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
-	r := &relay{Config: cfg, clock: cfg.Host.NewClock(), local: local.AddrPort()}
+	r := &relay{Config: cfg, clock: cfg.Host.NewClock(), calendar: cfg.Host.NewClock(), local: local.AddrPort()}
 	r.saved = loadStore(cfg.Dir, cfg.Link, cfg.Log)
-	r.meter = newMeter(cfg.Caps, r.saved, r.clock.Now, cfg.Metrics)
+	r.meter = newMeter(cfg.Caps, r.saved, r.date, cfg.Metrics)
 	r.reporter = newReporter(r)
 	if cfg.Page {
 		defer statuspage.Serve(cfg.Dir, r.page)()
@@ -172,7 +173,9 @@ func (r *relay) serve(ctx context.Context) error {
 // awaitNextMonth returns when the monthly cap allows traffic again.
 func (r *relay) awaitNextMonth(ctx context.Context) {
 	r.reporter.set(Resting, "this month's cap on bytes is used up; the relay starts again on the 1st, or when you raise the cap", 0)
-	for r.meter.spent() && host.Sleep(ctx, time.Minute) {
+	retry := new(backoff)
+	for r.askDate(ctx); r.meter.spent() && host.Sleep(ctx, retry.next(time.Minute)); {
+		r.askDate(ctx)
 	}
 }
 

@@ -84,6 +84,8 @@ type Decision struct {
 	Portal    record.Key // from an ingress
 	Enrollers []string   // of the operator's other portals
 	Private   bool       // the ingress takes the relay as a private one
+
+	Guessed bool // from an enroller: the council has not confirmed Time
 }
 
 func (d *Decision) Code(c *wire.Codec) {
@@ -101,6 +103,9 @@ func (d *Decision) Code(c *wire.Codec) {
 	codeEnrollers(c, &d.Enrollers)
 	if c.More() {
 		c.Bool(&d.Private)
+	}
+	if c.More() {
+		c.Bool(&d.Guessed)
 	}
 }
 

@@ -111,10 +111,14 @@ func askForUDP(control net.Conn, user *url.Userinfo) (via netip.AddrPort, err er
 	if err == nil && (status != socksSucceeded || size == 0) {
 		return via, carrier.ErrNoSocket
 	}
-	// Only the reply's port is used, so that it cannot redirect datagrams to another host.
-	port := binary.BigEndian.Uint16(exchange(nil, size+2)[size:])
+	// The reply must not redirect datagrams to another host. So its address is used only
+	// if both that and the proxy's are this machine's.
+	bound := exchange(nil, size+2)
 	proxy := control.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
-	return netip.AddrPortFrom(proxy, port), err
+	if ip, _ := netip.AddrFromSlice(bound[:size]); user != nil && ip.Is4() && ip.IsLoopback() && proxy.IsLoopback() {
+		proxy = ip
+	}
+	return netip.AddrPortFrom(proxy, binary.BigEndian.Uint16(bound[size:])), err
 }
 
 func appendSOCKSAddr(b []byte, addr netip.AddrPort) []byte {

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -59,14 +60,16 @@ func (k *DraftKeeper) Drafts() placement.Drafts {
 // Run saves each draft that a threshold of members offer, until ctx ends.
 func (k *DraftKeeper) Run(ctx context.Context) {
 	for host.Sleep(ctx, draftInterval) {
+		var unsaved error
 		for _, d := range k.offered(ctx) {
 			k.mu.Lock()
 			held, has := k.drafts[d.Header.Epoch]
 			k.mu.Unlock()
 			if (!has || held.Era <= d.Era && !held.Same(&d)) && d.Certified(k.source.Network) {
-				k.fetch(ctx, d)
+				unsaved = cmp.Or(k.fetch(ctx, d), unsaved)
 			}
 		}
+		k.source.disk.Note("drafts", unsaved)
 		k.mu.Lock()
 		outdated := Outdated(k.source.Config, k.drafts)
 		maps.DeleteFunc(k.drafts, func(epoch uint32, _ placement.Draft) bool { return slices.Contains(outdated, epoch) })
@@ -106,8 +109,8 @@ func (k *DraftKeeper) offered(ctx context.Context) (all []placement.Draft) {
 	return all
 }
 
-// fetch gets the nodes of a certified draft, and saves it.
-func (k *DraftKeeper) fetch(ctx context.Context, d placement.Draft) {
+// fetch gets the nodes of a certified draft, and saves it. Only the disk's errors are returned.
+func (k *DraftKeeper) fetch(ctx context.Context, d placement.Draft) error {
 	take := func(reply message.Reply) error {
 		var whole placement.Draft
 		if err := reply.Decode(&whole); err != nil {
@@ -117,11 +120,16 @@ func (k *DraftKeeper) fetch(ctx context.Context, d placement.Draft) {
 		_, err := d.Verify(k.source.Network)
 		return err
 	}
-	if k.source.Fetch(ctx, &control.AskDraft{Epoch: d.Header.Epoch}, 1, take) > 0 && k.source.save(fmt.Sprintf(draftFile, d.Header.Epoch), wire.Marshal(&d)) {
-		k.mu.Lock()
-		defer k.mu.Unlock()
-		k.drafts[d.Header.Epoch] = d
+	if k.source.Fetch(ctx, &control.AskDraft{Epoch: d.Header.Epoch}, 1, take) == 0 {
+		return nil
 	}
+	if err := k.source.write(fmt.Sprintf(draftFile, d.Header.Epoch), wire.Marshal(&d)); err != nil {
+		return err
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.drafts[d.Header.Epoch] = d
+	return nil
 }
 
 // AnswerDrafts answers AskDrafts or AskDraft. The second is costly, so limit its rate.

@@ -76,8 +76,8 @@ func (m *Mirror) compare(h keyspace.Header) {
 	}
 }
 
-// Check is a health check: it reports whether the present directory is cached,
-// and whether every directory is the only one for its epoch.
+// Check is a health check: it reports whether the present directory is cached, whether
+// every directory is the only one for its epoch, and whether all are on the disk.
 func (m *Mirror) Check() error {
 	if m.Ahead() < 0 {
 		return m.source.WhyNoDirectory()
@@ -85,7 +85,7 @@ func (m *Mirror) Check() error {
 	if h := m.forked.Load(); h != nil && m.Table(h.Epoch) != nil {
 		return ErrForked
 	}
-	return nil
+	return m.source.CheckDisk()
 }
 
 // Ahead returns for how many epochs after this one the Mirror can do without
@@ -100,6 +100,7 @@ func (m *Mirror) Ahead() int {
 
 // Run keeps the directories, the rosters and the clock current until ctx ends.
 func (m *Mirror) Run(ctx context.Context) {
+	defer m.source.saveAgain()
 	Follow(ctx, min(m.source.Network.Params().Epoch/4, 30*time.Second), func() bool {
 		// It asks about every epoch, in order to compare those that it has.
 		offered, headers := m.source.Refresh(ctx, func(uint32) bool { return false })
@@ -145,7 +146,8 @@ func (m *Mirror) WatchRosters(ctx context.Context) {
 }
 
 // fetch saves a directory before it serves it: after the loss of the council,
-// the mirrors' disks are the only record of what was issued.
+// the mirrors' disks are the only record of what was issued. If the disk fails, lookups
+// must still go on: the directory is served, and each refresh tries to save it again.
 func (m *Mirror) fetch(ctx context.Context, epoch uint32) (ok bool) {
 	take := func(reply message.Reply) error {
 		t, err := verifyDirectory(m.source.Network, epoch, reply.Body)
@@ -182,7 +184,9 @@ func (m *Mirror) prune(remove func(path string) error) {
 	}
 	m.mu.Unlock()
 	for _, epoch := range outdated {
-		remove(filepath.Join(m.source.Dir, fmt.Sprintf(directoryFile, epoch)))
+		name := fmt.Sprintf(directoryFile, epoch)
+		m.source.abandon(name)
+		remove(filepath.Join(m.source.Dir, name))
 	}
 }
 

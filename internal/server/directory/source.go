@@ -51,6 +51,10 @@ type Source struct {
 	saved      uint32     // the newest roster on disk
 	clockSaved time.Time  // what the clock showed when it was last saved
 
+	writing sync.Mutex        // guards unsaved, and is held while those files are written
+	unsaved map[string][]byte // by name, the files whose last write failed
+	disk    host.Faults
+
 	// What the last Refresh found.
 	councilAnswered, anyOffered atomic.Bool
 }
@@ -58,7 +62,7 @@ type Source struct {
 // NewSource returns a Source, after adding any cached rosters to cfg.Network. It
 // restores the clock, so that a server can restart while the council is down.
 func NewSource(cfg Config) *Source {
-	s := &Source{Config: cfg}
+	s := &Source{Config: cfg, unsaved: map[string][]byte{}}
 	cfg.Clock.Restore(s.load(clockFile))
 	if cached, err := record.ParseNetwork(s.load(rostersFile)); err == nil && cached.ID() == cfg.Network.ID() {
 		if cfg.Network.Extend(cached.Rosters(0)...) == nil {
@@ -74,13 +78,53 @@ func (s *Source) load(name string) []byte {
 	return content
 }
 
-func (s *Source) save(name string, content []byte) (ok bool) {
+// write makes one attempt at a file, which is durable if the result is nil.
+func (s *Source) write(name string, content []byte) error {
 	err := host.WriteFile(filepath.Join(s.Dir, name), content, 0o600)
 	if err != nil {
 		s.Log.Warn("cannot write to the cache; check the disk", "file", name, "err", err)
 	}
-	return err == nil
+	return err
 }
+
+// save reports whether a file is durable. If not, CheckDisk fails until saveAgain has written it.
+func (s *Source) save(name string, content []byte) (ok bool) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	return s.saveLocked(name, content)
+}
+
+func (s *Source) saveLocked(name string, content []byte) (ok bool) {
+	err := s.write(name, content)
+	if s.disk.Note(name, err); err != nil {
+		s.unsaved[name] = content
+		return false
+	}
+	delete(s.unsaved, name)
+	return true
+}
+
+// saveAgain writes the files that could not be saved, and stops at the first that still cannot.
+func (s *Source) saveAgain() {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	for name, content := range s.unsaved {
+		if !s.saveLocked(name, content) {
+			return
+		}
+	}
+}
+
+// abandon gives up saving a file that is no longer wanted.
+func (s *Source) abandon(name string) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	delete(s.unsaved, name)
+	s.disk.Note(name, nil)
+}
+
+// CheckDisk is a health check: it fails while any file is unsaved. Any goroutine may call it.
+func (s *Source) CheckDisk() error { return s.disk.Check() }
 
 // SaveRosters saves any new rosters. Any goroutine may call it.
 func (s *Source) SaveRosters() {
@@ -95,6 +139,7 @@ func (s *Source) SaveRosters() {
 // furthest issued, it returns in order those that the caller lacks and some server
 // offers. It also returns the offered headers, which have not been verified.
 func (s *Source) Refresh(ctx context.Context, have func(epoch uint32) bool) (offered []uint32, headers []keyspace.Header) {
+	s.saveAgain()
 	defer s.SaveRosters()
 	p := s.Network.Params()
 	now := p.EpochAt(s.Clock.Now())

@@ -26,7 +26,7 @@ func Place(nodes []record.Peer, beacon record.Hash, p record.Params) [][]int {
 
 	size := min(record.Replicas, len(nodes))
 	quota := leastQuota(wide, size)
-	shards := make([][]int, (len(nodes)+record.Replicas-1)/record.Replicas)
+	shards := make([][]int, shardsFor(len(nodes)))
 	waiting := slices.Clone(order)
 	for r := range shards {
 		shard := make([]int, 0, size)
@@ -62,6 +62,8 @@ func Place(nodes []record.Peer, beacon record.Hash, p record.Params) [][]int {
 	}
 	return shards
 }
+
+func shardsFor(nodes int) int { return (nodes + record.Replicas - 1) / record.Replicas }
 
 // leastQuota returns the fewest nodes from each prefix with which a shard can be filled.
 func leastQuota(prefixes []netip.Prefix, size int) int {

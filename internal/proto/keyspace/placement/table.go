@@ -45,11 +45,15 @@ func (d *Directory) Verify(n *record.Network) (*Table, error) {
 
 // table checks that the nodes are exactly those that the header was made from, and returns them unsigned.
 func (d *Directory) table() (*Table, error) {
+	// Placing can take time that grows with the square of the nodes, and only the header is signed.
+	if shardsFor(len(d.Nodes)) != int(d.Header.Shards) {
+		return nil, fmt.Errorf("nodes of epoch %d: %w", d.Header.Epoch, record.ErrForged)
+	}
 	t, err := NewTable(d.Header.Epoch, d.Header.Beacon, d.Nodes, record.Params{Prefix4: d.Prefix4, Prefix6: d.Prefix6})
 	if err != nil {
 		return nil, err
 	}
-	if h := t.directory.Header; h.Root != d.Header.Root || h.Shards != d.Header.Shards {
+	if h := t.directory.Header; h.Root != d.Header.Root {
 		return nil, fmt.Errorf("nodes of epoch %d: %w", h.Epoch, record.ErrForged)
 	}
 	t.directory.Header.Extension = d.Header.Extension
