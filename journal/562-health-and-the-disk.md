@@ -9,6 +9,7 @@ with the roster.
 **The fix.** `host.Faults` keeps the last error of each file, and gateways, portals and nodes fail their health check while there is any. A portal
 that cannot remove grants holds back only its reports of lost relays, and its health says so. It tries every file, so a full disk does not hold up
 removals. A gateway with its own TLS does not start without its key, and is unhealthy if every listed gateway is pinned to another.
+A relay that cannot save its count of bytes is unhealthy too, and tries again each minute: see `TestACountThatWasNotSavedIsSavedLater`.
 
 **The test.** `TestBugHealthIsOKWithAFullDisk`, `TestBugAPortalThatCannotReportDeadRelaysSaysOK`, `TestBugAGatewayThatLostItsKeySaysOK`,
 `TestAKeyThatNoClientWouldAcceptIsUnhealthy`.

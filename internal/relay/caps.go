@@ -125,7 +125,7 @@ func (m *meter) spent() bool {
 func (m *meter) save() {
 	month, bytes := m.thisMonth(), m.monthBytes.Load()
 	_, days := m.history.update(m.now(), m.total.Value)
-	if saved := m.saved.read(); saved.Bytes != bytes || saved.Month != month {
+	if saved := m.saved.read(); saved.Bytes != bytes || saved.Month != month || m.saved.disk.Check() != nil {
 		m.saved.update(func(s *savedState) { s.Month, s.Bytes, s.Days = month, bytes, days })
 	}
 }

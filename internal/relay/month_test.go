@@ -1,8 +1,13 @@
 package relay
 
 import (
+	"log/slog"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
+
+	"example.com/hopscotch/internal/uplink"
 )
 
 func TestOnlyALaterMonthErasesTheCount(t *testing.T) {
@@ -17,5 +22,20 @@ func TestOnlyALaterMonthErasesTheCount(t *testing.T) {
 	}
 	if now = now.Add(time.Hour); m.spent() {
 		t.Error("it waits for the fast clock's month to end")
+	}
+}
+
+func TestACountThatWasNotSavedIsSavedLater(t *testing.T) {
+	dir, log := t.TempDir(), slog.New(slog.DiscardHandler)
+	saved := loadStore(dir, uplink.Link{}, log)
+	m := newMeter(Caps{}, saved, func() time.Time { return time.Unix(2e9, 0) }, nil)
+	os.WriteFile(filepath.Join(dir, "data"), nil, 0o600) // in place of the directory
+	m.monthBytes.Store(100)
+	if m.save(); saved.disk.Check() == nil {
+		t.Error("the failure does not show")
+	}
+	os.Remove(filepath.Join(dir, "data"))
+	if m.save(); saved.disk.Check() != nil || loadStore(dir, uplink.Link{}, log).read().Bytes != 100 {
+		t.Error("it was not saved once the disk was mended")
 	}
 }

@@ -32,6 +32,7 @@ type savedState struct {
 type store struct {
 	path string // empty for none
 	log  *slog.Logger
+	disk host.Faults
 
 	mu    sync.Mutex
 	state savedState
@@ -74,7 +75,8 @@ func (st *store) update(change func(*savedState)) {
 	if st.path == "" {
 		return
 	}
-	if err := host.WriteJSON(st.path, st.state, 0o600); err != nil {
+	err := host.WriteJSON(st.path, st.state, 0o600)
+	if st.disk.Note(st.path, err); err != nil {
 		st.log.Warn("cannot save the relay's state; check that the disk has room", "err", err)
 	}
 }

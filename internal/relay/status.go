@@ -104,6 +104,7 @@ type reporter struct {
 func newReporter(r *relay) *reporter {
 	rep := &reporter{relay: r}
 	r.Metrics.Check("relay", rep.health)
+	r.Metrics.Check("disk", r.saved.disk.Check)
 	r.Metrics.ExactFunc("relay_homes", "Homes that this relay serves.", func() float64 { return float64(rep.read().Homes) })
 	rep.set(Connecting, "looking for a portal", 0)
 	return rep
