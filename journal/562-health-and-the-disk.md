@@ -10,6 +10,7 @@ with the roster.
 that cannot remove grants holds back only its reports of lost relays, and its health says so. It tries every file, so a full disk does not hold up
 removals. A gateway with its own TLS does not start without its key, and is unhealthy if every listed gateway is pinned to another.
 A relay that cannot save its count of bytes is unhealthy too, and tries again each minute: see `TestACountThatWasNotSavedIsSavedLater`.
+A council member with a full disk was already unhealthy, but said that it was cut off. It now names the error: see `TestAFullDiskIsNamedAndThenForgotten`.
 
 **The test.** `TestBugHealthIsOKWithAFullDisk`, `TestBugAPortalThatCannotReportDeadRelaysSaysOK`, `TestBugAGatewayThatLostItsKeySaysOK`,
 `TestAKeyThatNoClientWouldAcceptIsUnhealthy`.

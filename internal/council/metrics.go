@@ -2,6 +2,7 @@ package council
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"strconv"
 	"time"
@@ -84,6 +85,9 @@ func (m *member) health() error {
 	}
 	if m.clock.doubt.Load() != nil {
 		return errors.New("most members' clocks have jumped: if they are wrong, mend them now, since the council will soon believe them")
+	}
+	if err := m.ledger.Status().Stopped; err != nil {
+		return fmt.Errorf("the ledger stopped; check that its disk works and has room: %w", err)
 	}
 	if why := m.ledger.Status().Unsure; why != nil {
 		return why

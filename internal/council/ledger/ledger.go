@@ -116,7 +116,13 @@ type Ledger struct {
 	pollMu   sync.Mutex      // is held to change one
 	serving  sync.Map        // each Key that is being sent blocks or a snapshot
 	chain    atomic.Pointer[chain]
-	repaired atomic.Bool // it has tried to repair its database, which is not done twice in a row
+	repaired atomic.Bool             // it has tried to repair its database, which is not done twice in a row
+	stopped  atomic.Pointer[failure] // the latest
+}
+
+type failure struct {
+	err error
+	at  time.Time
 }
 
 // New returns a Ledger that is idle until Run.
@@ -142,6 +148,7 @@ func (l *Ledger) Run(ctx context.Context, ln net.Listener) {
 		}
 		if err := l.chain.Load().run(ctx); err != nil && !errors.Is(err, context.Canceled) {
 			l.cfg.Log.Error("the ledger stopped and will be reopened; check that its disk works and has room", "err", err)
+			l.stopped.Store(&failure{err, time.Now()})
 			host.Sleep(ctx, reopenDelay)
 		}
 	}
@@ -189,6 +196,7 @@ type Status struct {
 	Ready    bool
 	WentBack bool  // its chain contradicts a checkpoint, or no member that it hears has that block
 	Unsure   error // what it has yet to be told since it started
+	Stopped  error // why it had to be reopened in the last minute, if it is not ready
 	Height   int64
 	Linked   int // other members heard lately
 	Waiting  int // entries
@@ -197,6 +205,9 @@ type Status struct {
 // Status returns how the Ledger is doing.
 func (l *Ledger) Status() Status {
 	s := Status{Ready: l.Ready(), Unsure: l.chain.Load().unsure(), Linked: len(l.heard())}
+	if f := l.stopped.Load(); f != nil && !s.Ready && time.Since(f.at) < time.Minute {
+		s.Stopped = f.err
+	}
 	if e := l.chain.Load().engine.Load(); e != nil {
 		s.Loaded = e.Era == l.cfg.Era()
 		s.WentBack, s.Height, s.Waiting = e.wentBack.Load(), e.height.Load(), e.comet.Mempool().Size()
