@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -66,6 +67,18 @@ func (g *gateway) turnAway(w http.ResponseWriter, c *caller) {
 type secureConn struct {
 	net.Conn
 	raw net.Conn
+}
+
+// Read answers HTTP without TLS in the bytes of any Go server, so that a scan does not single gateways out.
+func (c secureConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if bad, ok := errors.AsType[tls.RecordHeaderError](err); ok && bad.Conn != nil {
+		if slices.Contains([]string{"GET /", "HEAD ", "POST ", "PUT /", "OPTIO"}, string(bad.RecordHeader[:])) {
+			c.raw.Write([]byte("HTTP/1.0 400 Bad Request\r\n\r\nClient sent an HTTP request to an HTTPS server.\n"))
+			c.raw.Close()
+		}
+	}
+	return n, err
 }
 
 // An admittedListener accepts the connections that have passed the gate, and puts TLS on them.
