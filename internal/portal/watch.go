@@ -1,6 +1,7 @@
 package portal
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -33,6 +34,8 @@ type watch struct {
 	since    time.Time // the first sign of life of the present responsive run
 	heard    time.Time // the last
 	due      time.Time // a sign of life after this begins a new run
+	deaf     time.Time // since when it has ignored a ping; zero if it does not
+	nextDial time.Time // when it may next be dialled for that
 }
 
 // startWatching starts or prolongs the watch on relays that clients have complained of.
@@ -63,10 +66,31 @@ func (p *portal) pingWatched(r *relay, now time.Time) {
 	}
 }
 
+// cannotHear reports whether a relay that ignores its pings may not be getting them, because
+// the path to it is cut one way. A handshake at its public port shows that the path works.
+func (p *portal) cannotHear(ctx context.Context, r *relay, now time.Time) bool {
+	w := p.watched[r]
+	if !r.uplink.Deaf() {
+		w.deaf = time.Time{}
+		return false
+	}
+	if w.deaf.IsZero() {
+		w.deaf = now
+	}
+	if r.shookHands.After(w.deaf) {
+		return false
+	}
+	if !now.Before(w.nextDial) {
+		w.nextDial = now.Add(r.uplink.Pace(handshakeTimeout))
+		p.handshake(ctx, r, func(bool) {})
+	}
+	return true
+}
+
 // reportResponsive tells the council of each watched relay that has been heard since the last
 // call. A lost report is not repeated, since the next one says as much. No relay counts as
 // responsive before caughtUp. The caller holds p.mu.
-func (p *portal) reportResponsive(now, caughtUp time.Time) {
+func (p *portal) reportResponsive(ctx context.Context, now, caughtUp time.Time) {
 	networkNow := p.clock.Now()
 	for r, w := range p.watched {
 		if now.After(w.until) || r.health == withdrawn {
@@ -74,6 +98,9 @@ func (p *portal) reportResponsive(now, caughtUp time.Time) {
 			continue
 		}
 		p.pingWatched(r, now)
+		if p.cannotHear(ctx, r, now) {
+			continue
+		}
 		heard := r.uplink.Heard()
 		// A relay that answers only at its public port, or sends data but ignores pings, will never be
 		// found gone. It counts as responsive, so that its users can pay to leave it.

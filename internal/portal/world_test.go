@@ -93,7 +93,10 @@ func ipOf(addr string) netip.Addr { return netip.MustParseAddrPort(addr).Addr() 
 var runApart func(*testing.T)
 
 // inWorld runs a test once the servers have settled.
-func inWorld(t *testing.T, test func(*world)) {
+func inWorld(t *testing.T, test func(*world)) { inWorldOf(t, 2, test) }
+
+// inWorldOf is inWorld with one portal or two.
+func inWorldOf(t *testing.T, portals int, test func(*world)) {
 	t.Parallel()
 	if runApart != nil {
 		runApart(t)
@@ -105,15 +108,16 @@ func inWorld(t *testing.T, test func(*world)) {
 		p := &w.roster.Params
 		p.Epoch, p.Lease, p.Ahead, p.PuzzleKiB, p.ClientEffort = epoch, lease, 4, puzzle.Cheap.MemoryKiB, puzzle.Cheap.Effort
 		w.roster.Portals = nil
-		for i := range w.portals {
+		for i := range portals {
 			w.roster.Portals = append(w.roster.Portals, record.Portal{Key: portalSeed(i).Signer().Key(), Operator: operator.Signer().Key()})
 		}
 		w.startCouncil()
 		w.startNodes()
 		w.startEcho()
 		for i := range w.portals {
-			w.portals[i] = w.newPortal(i)
-			w.portals[i].start()
+			if w.portals[i] = w.newPortal(i); i < portals {
+				w.portals[i].start()
+			}
 		}
 		w.client = rpc.NewClient(w.network(), rpc.PoolConfig{Dial: w.host(clientIP).Dial})
 		t.Cleanup(w.client.Close)
