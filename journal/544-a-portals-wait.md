@@ -25,3 +25,7 @@ A relay that moves breaks its clients' connections, which resume, and it shows i
 
 **What remains.** A censor that keeps a third of a portal's relays at their limit keeps the refused ones' users from moving, for as long as it does so. If no member answers in the last 20 s of the deadline, the client still moves:
 that looks the same as a hostile relay's "wait" while the council is kept from it. So do the users of a relay that is at its own cap.
+
+**Attacked.** Two relays at an otherwise empty portal are each other's witnesses: [bug 121](621-two-relays-at-an-empty-portal.md). The threshold also misses a portal that is truly full, if under a third of its relays carry most of
+its users (`TestBugAFullPortalWithFewBusyRelaysTellsNobody`). Asking every refused relay to move would mend that where a sibling has room, but then a client that fills the portal could break its relay's connections every minute.
+That test, and `TestBugAWaitThatNoMemberConfirmsCostsAVoucher` for the two cases above, are expected failures.

@@ -21,3 +21,6 @@ Varnia's `sever` can now cut one way, and half of the random schedules have such
 
 **What remains.** A relay that no portal of its operator can reach is replaced, though the paths may heal: at once if the operator has one portal, and after 30 s if the others are down. It serves nobody meanwhile.
 No rule can do better than wait longer, since a run in which it died looks the same to every other party.
+
+**Attacked.** The lone portal's case is `TestBugALonePortalReplacesRelaysAfterAPartialCut`, an expected failure: four relays of eight are reported after 1.4 s. A lone portal still meets the old limits in `TestDemandedProbe` and `TestDieOffIsReportedPromptly`.
+Deaths with the sibling down showed [bug 122](622-a-death-that-no-sibling-confirms.md), and a random schedule's one-way cuts showed [bug 123](623-a-one-way-cut.md).

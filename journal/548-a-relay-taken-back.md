@@ -12,3 +12,5 @@ That also holds while the portal is out of touch with the council, and so cannot
 **The cost.** A ping, and its round trip, before a report that has to be repeated. A relay that has just attached has just been heard, so a failover takes no longer.
 
 **What remains.** A consent never expires, so a stolen portal can still claim a relay that once attached to it.
+
+**Attacked.** `internal/portal/testdata/bug_failover.sh` was run once on real processes. The four relays failed over within 3 s, and the council never counted one as gone.

@@ -30,3 +30,5 @@ These are single runs on a shared machine, where a calm portal used 0.11 to 0.17
 
 **What remains.** `overload-short-portal-briefly` still misses its terms of 30 s and 300 moves. While answers take over 2 s no round is good, so some users of dead relays reach their deadline, and pay
 (`TestBugAStarvedPortalReportsNoDeath`, an expected failure). The trials' `cores` still depend on the machine.
+
+**Attacked,** by reading only. No way was found for a busy portal's shorter count to pass over the sibling's look. A lone portal has no such look, and rests on the simulations.

@@ -17,3 +17,5 @@ Varnia's checker now has a rule for the minute, which blocks and hostile relays 
 **The cost.** A client whose portal takes over 8 s to answer now dials again meanwhile. It keeps the old connection if that answers first.
 
 **What remains.** A relay that answers for over 15 s in every 40 is still kept, as the promise says.
+
+**Attacked,** by reading only. Repeated evictions and stale silences gave no way past the minute. Relays that fill their portal do: [bug 121](621-two-relays-at-an-empty-portal.md).

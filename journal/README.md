@@ -266,6 +266,9 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [547](547-a-second-look.md) Bug 47: a relay is gone only if a sibling cannot reach it either, or it has had time to fail over.
 - [548](548-a-relay-taken-back.md) Bug 48: a portal claims a relay from its sibling only if it has just heard it.
 - [544](544-a-portals-wait.md) Bug 44: an overloaded portal's "wait" costs no voucher, and its relays try a sibling.
+- [621](621-two-relays-at-an-empty-portal.md) Bug 121: two hostile relays at an empty portal keep their users (open)
+- [622](622-a-death-that-no-sibling-confirms.md) Bug 122: a death that no sibling confirms is reported too late (open)
+- [623](623-a-one-way-cut.md) Bug 123: a one-way cut made sound relays look blocked
 - [512](512-an-amendments-date.md) Bug 12: an amendment is dated when it is signed, and voids no directory.
 - [520](520-every-new-member-pledges.md) Bug 20: the old sharing stays until every member of the new roster has its share.
 - [521](521-a-mistyped-member.md) Bug 21: no member is seated before the others have reached it.

@@ -32,8 +32,18 @@ func (w *world) askedGone() bool {
 // secondLook is how long a sibling takes to confirm that a relay is gone.
 const secondLook = 1750 * time.Millisecond
 
+// aloneAndWithSibling runs a test at a lone portal, which must decide with no allowance, and at one that asks a sibling.
+func aloneAndWithSibling(t *testing.T, test func(w *world, allowance time.Duration)) {
+	t.Parallel()
+	t.Run("alone", func(t *testing.T) { inWorldOf(t, 1, func(w *world) { test(w, 0) }) })
+	t.Run("with a sibling", func(t *testing.T) { inWorld(t, func(w *world) { test(w, secondLook) }) })
+}
+
 func TestDemandedProbe(t *testing.T) {
-	inWorld(t, func(w *world) {
+	aloneAndWithSibling(t, func(w *world, allowance time.Duration) {
+		if allowance == 0 {
+			w.enrol(w.newRelay(2)) // A lone portal does not report its only relay: see bug 122.
+		}
 		r := w.serve(w.newRelay(1), 7)
 		time.Sleep(3 * time.Second)
 		w.council.askProbe(w.portals[0].key, r.key)
@@ -42,7 +52,7 @@ func TestDemandedProbe(t *testing.T) {
 		w.isolate(r.ip)
 		time.Sleep(time.Second) // a client must first have found it silent
 		w.council.askProbe(w.portals[0].key, r.key)
-		w.await("a silent relay's decision", 1300*time.Millisecond+secondLook, w.askedGone)
+		w.await("a silent relay's decision", 1300*time.Millisecond+allowance, w.askedGone)
 
 		w.setCut(nil)
 		w.await("its return", 10*time.Second, func() bool { return !w.council.state(r.key).gone })
@@ -51,7 +61,7 @@ func TestDemandedProbe(t *testing.T) {
 }
 
 func TestDieOffIsReportedPromptly(t *testing.T) {
-	inWorld(t, func(w *world) {
+	aloneAndWithSibling(t, func(w *world, allowance time.Duration) {
 		relays := w.enrolMany(20)
 		var dead []netip.Addr
 		for _, r := range relays[:10] {
@@ -59,7 +69,7 @@ func TestDieOffIsReportedPromptly(t *testing.T) {
 		}
 		w.isolate(dead...)
 		w.council.askProbe(w.portals[0].key, relays[0].key) // one complaint, of one of them
-		w.await("half the relays to be reported", 3*time.Second+secondLook, func() bool { return len(w.council.reported(control.Gone)) >= 10 })
+		w.await("half the relays to be reported", 3*time.Second+allowance, func() bool { return len(w.council.reported(control.Gone)) >= 10 })
 		time.Sleep(20 * time.Second)
 		for i, r := range relays {
 			if gone := w.council.state(r.key).gone; gone != (i < 10) {
