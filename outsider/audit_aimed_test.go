@@ -311,7 +311,8 @@ func TestAuditSiblings(t *testing.T) {
 		dead    bool
 		trouble func(s *stage, relay, own, sibling []*proc) []func()
 	}{
-		"unheard": {false, func(s *stage, relay, own, _ []*proc) []func() { return []func(){s.oneWay(relay, own)} }},
+		"unheard":    {false, func(s *stage, relay, own, _ []*proc) []func() { return []func(){s.oneWay(relay, own)} }},
+		"unanswered": {false, func(s *stage, relay, own, _ []*proc) []func() { return []func(){s.oneWay(own, relay)} }},
 		"unheard-and-apart": {false, func(s *stage, relay, own, sibling []*proc) []func() {
 			return []func(){s.reset(own, sibling), s.apart(relay, own)}
 		}},
