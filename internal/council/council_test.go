@@ -396,7 +396,8 @@ func TestACheckInIsAnsweredOnlyOnceItIsRecorded(t *testing.T) {
 	w.found(7, 40, clients(100))
 	m := w.members[0]
 	w.await("the first epoch is over", func() bool {
-		reply := w.ask(m, &control.AskDirectory{Epoch: p.Ahead + 1})
+		// Directories of past epochs are dropped, and a slow start may outlast several of these.
+		reply := w.ask(m, &control.AskDirectory{Epoch: max(p.Ahead+1, w.epoch())})
 		return reply.Status == message.OK
 	})
 	w.await("a check-in is answered", func() bool { return w.ask(m, w.homeRequest(seedOf("client", 0), nil, nil)).Status == message.OK })
