@@ -312,9 +312,9 @@ func (c *council) await(what string, done func() bool) {
 // decide submits an entry through one member until that member has applied it.
 func (c *council) decide(via int, entry string) {
 	c.t.Helper()
-	m := c.members[via]
-	c.await(entry+" is decided", func() bool {
-		m.ledger.Load().Submit([]byte(entry))
+	m, data := c.members[via], []byte(entry)
+	c.await(fmt.Sprintf("%.40s is decided", entry), func() bool {
+		m.ledger.Load().Submit(data)
 		return m.machine.Load().holds(entry)
 	})
 	c.saved.Store(entry, true)
