@@ -14,4 +14,4 @@
 
 **Cost.** During such an attack, a slow download of a directory is cut once 64 MiB of later replies are waiting, and so is any other slow transfer.
 
-**Attacked.** Long handshake messages got around the third bound: see [596](596-a-padded-hello.md). By reading, strangers who fill the 128 MiB with even shares can have a connection closed that has more than 16 KiB under way, as a busy front may.
+**Attacked.** Long handshake messages got around the third bound: see [596](596-a-padded-hello.md). Strangers who fill the 128 MiB with even shares keep larger requests out: see [628](628-a-full-intake.md).

@@ -16,4 +16,5 @@
 those that the next request would have tried. On a line where a handshake takes over 5 s, a second one begins sooner than it did.
 
 **Checked.** Its `TestBug` tests fail without the fix. Two and three slow gateways delayed a lookup by 3 s at most. Four still parked it for 24 minutes, since no fifth was ever tried. One more now is, whenever all have held the request for 15 s.
-So on a very slow line more gateways may see the client's address. Each further slow or blocked gateway adds to the wait, which can then pass 30 s: it was 31 s with one slow and six blocked.
+So on a very slow line more gateways may see the client's address. Each further slow or blocked gateway adds to the wait, which can then pass 30 s: see [625](625-many-slow-gateways.md).
+Four could still park a client that had a tunnel: see [626](626-gateways-that-refuse-the-tunnel.md).

@@ -11,3 +11,5 @@ Only two honest members had shares.
 **Test.** `TestBugASlowFounderAndAHostileOneEndTheKeys`. In `TestNoKeyIsMadeWhileAFounderIsAway` the cheat now sends an empty justification, since its silence cannot be told from an honest member's delay.
 
 **Cost.** None that is new: the same members could already hold a ceremony up, by giving no response.
+
+**Attacked.** Its test, 605's and the changed one all fail without the rule. By reading, a member that has no share still speaks in both phases, and so is not waited for in vain.

@@ -10,3 +10,5 @@ could be left with no link by which to give its own response and pledge.
 **Test.** `TestBugAMemberCannotMove`.
 
 **Cost.** A member that moves counts as down until the amendment has passed. A council of three or fewer can spare nobody, so it [replaces the member](../docs/operating.md#add-or-remove-a-server) by one with a new key instead.
+
+**Attacked,** by reading. A hostile member can now get a sitting one to answer a forged handover, but the pledge names all of its bytes, and so counts for nothing.

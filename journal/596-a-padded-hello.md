@@ -10,3 +10,5 @@ And 250 KB of an unfinished handshake message, sent right behind some HTTP/2 req
 **Tests.** `TestBugAGatewayKeepsAPaddedHello`, `TestBugAGatewayKeepsAHandshakeMessageThatFollowsARequest`.
 
 **Cost.** Plain HTTP that is sent to the TLS port is closed without Go's explanation. Each connection can still keep up to 24 KiB of a message uncharged.
+
+**Attacked.** Both tests fail with a plain `tls.Server`. Under TLS 1.2 and 1.3, with HTTP/1.1 and HTTP/2, 200 bodies of up to 60 KB at once were all read, also behind a hello with 4 KB of padding.

@@ -14,3 +14,5 @@
 
 **Cost.** An unaided lookup shows the client's address to every gateway, waits up to 10 s for them, and is refused if one is blocked, down or lying. The client still dials what it found. A gateway that lies can make each lookup
 through it ask the council the time.
+
+**Attacked,** by reading. A delay on the way to a gateway only makes its time later. No wrong answer was found beyond bug 88.

@@ -12,3 +12,4 @@ If it lied, the lookup goes on as after a jump of the wall clock ([538](538-a-lo
 **Cost.** A client that has been paused into another epoch asks the council the time even after a portal has told it. While the council is down, each of its lookups is made twice.
 
 **What remains.** A client that has just restarted has no span, and takes the first portal's word ([589](589-restarted-with-a-wrong-date.md)).
+With one gateway that lies or is down, a portal still stops lookups: see [627](627-a-portal-and-a-gateway.md).

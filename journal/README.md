@@ -287,6 +287,10 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [571](571-a-cancelled-dial-kept-the-client-awake.md) Bug 71: a cancelled dial leaked a stream, and the client was never dormant again.
 - [572](572-a-lost-first-hello.md) Bug 72: a session's streams broke if its first `Hello` was lost.
 - [535](535-no-gateway-holds-a-request.md) Bug 35: one slow gateway parked a request for 24 minutes
+- [625](625-many-slow-gateways.md) Bug 125: six slow gateways, or one slow and six blocked, hold a request for over 30 s
+- [626](626-gateways-that-refuse-the-tunnel.md) Bug 126: four slow gateways parked a request by refusing its tunnel
+- [627](627-a-portal-and-a-gateway.md) Bug 127: a lying portal and one gateway stop lookups while the council is down
+- [628](628-a-full-intake.md) Bug 128: idle strangers keep large requests out of a gateway
 - [536](536-the-last-round-waits-for-all.md) Bug 36: one instant useless reply cut off distant servers
 - [543](543-a-hint-is-never-zero.md) Bug 43: a gateway could leave a refusal with no retry hint
 - [573](573-a-half-close-gave-502.md) Bug 73: a half-close after a plain HTTP request cancelled it.

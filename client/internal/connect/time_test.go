@@ -11,6 +11,7 @@ import (
 	"example.com/hopscotch/client/internal/connect"
 	"example.com/hopscotch/client/internal/discover"
 	"example.com/hopscotch/client/internal/wallet"
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/limit/admission"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
@@ -239,7 +240,21 @@ func TestAGatewayThatSaysALeaseHasEndedStopsNoLookup(t *testing.T) {
 
 func TestOnePortalCannotPutTheTimeForward(t *testing.T) {
 	t.Parallel()
+	newWorld(t).wantLookupDespiteALyingPortal(t, func() {})
+}
+
+// The client's clocks are right and have not jumped, but the portal has put them in doubt.
+func TestBugAPortalAndAGatewayStopLookups(t *testing.T) {
+	t.Parallel()
+	knownbug.Open(t, 127)
 	w := newWorld(t)
+	w.wantLookupDespiteALyingPortal(t, func() {
+		w.setGatewayTimes(func(n int) time.Time { return time.Now().Add(time.Duration(n) * time.Hour) })
+	})
+}
+
+// wantLookupDespiteALyingPortal silences the council, and calls fault with the world locked.
+func (w *world) wantLookupDespiteALyingPortal(t *testing.T, fault func()) {
 	d, told := w.knowingTheTime(0), make(chan struct{}, 1)
 	liar, _ := tunnelserver.New(tunnelserver.Config{
 		Admit: new(admission.Gate).AdmitOwner, Key: recordtest.Seed("%s", "operator").Signer().Private(), Dial: dialOrEcho,
@@ -254,6 +269,7 @@ func TestOnePortalCannotPutTheTimeForward(t *testing.T) {
 	t.Cleanup(liar.Close)
 	w.portal.Store(liar)
 	w.with(w.silenceCouncil)
+	w.with(fault)
 	looked := make(chan error, 1)
 	w.dial(w.openConfig(connect.Config{OnLookup: func(_ *wallet.Identity, _ discover.Result, err error, _ time.Duration) {
 		if len(told) > 0 && !errors.Is(err, context.Canceled) {

@@ -62,6 +62,8 @@ type path struct {
 	route *route
 }
 
+func (p path) isDirect() bool { return p == p.route.direct }
+
 // NewGateways returns a set that must be closed. Before each request it calls list
 // for the current gateways. The tunnel may be nil.
 func NewGateways(meter *line.Meter, tunnel Tunnel, list func() []record.Gateway) *Gateways {

@@ -165,11 +165,13 @@ func (h *hedging) step(now time.Time, reading line.Reading) (due *attempt, wait 
 			return nil, 0
 		}
 		if len(h.untried) == 0 && !h.answered && !now.Before(h.retryAt) {
-			h.retrying, h.untried = true, slices.DeleteFunc(h.paths(), func(p path) bool {
-				return slices.ContainsFunc(h.open, func(a *attempt) bool { return a.path == p })
-			})
-			if len(h.untried) == 0 && now.Sub(h.open[len(h.open)-1].began) > maxHeld {
-				h.makeRoom()
+			h.retrying, h.untried = true, slices.DeleteFunc(h.paths(), h.isOpen)
+		}
+		if !h.answered && !now.Before(h.retryAt) && h.allHeld(now) {
+			h.makeRoom()
+			if fresh := slices.DeleteFunc(h.directPaths(), h.isOpen); len(fresh) > 0 {
+				h.untried = append(fresh, slices.DeleteFunc(h.untried, path.isDirect)...)
+				return h.begin(now), 0
 			}
 		}
 		if len(h.untried) == 0 || len(h.hints) >= maxBusy {
@@ -188,10 +190,32 @@ func (h *hedging) step(now time.Time, reading line.Reading) (due *attempt, wait 
 	if wanted <= 0 {
 		return nil, wait
 	}
-	due = &attempt{path: h.untried[0], number: min(len(h.open), maxGateways), retry: h.retrying, began: now}
+	return h.begin(now), 0
+}
+
+// begin opens an attempt on the first untried path.
+func (h *hedging) begin(now time.Time) *attempt {
+	due := &attempt{path: h.untried[0], number: min(len(h.open), maxGateways), retry: h.retrying, began: now}
 	h.retryAt = now.Add(retryEvery)
 	h.untried, h.open, h.begun = h.untried[1:], append(h.open, due), h.begun+1
-	return due, 0
+	return due
+}
+
+func (h *hedging) isOpen(p path) bool {
+	return slices.ContainsFunc(h.open, func(a *attempt) bool { return a.path == p })
+}
+
+func (h *hedging) directPaths() []path {
+	return slices.DeleteFunc(h.paths(), func(p path) bool { return !p.isDirect() })
+}
+
+// allHeld reports whether each gateway that may be tried has held its direct attempt for maxHeld. The paths
+// through the tunnel do not count: a gateway can fail those as often as it likes, and keep its place.
+func (h *hedging) allHeld(now time.Time) bool {
+	held := func(a *attempt) bool { return now.Sub(a.began) > maxHeld }
+	return slices.ContainsFunc(h.open, held) && !slices.ContainsFunc(h.directPaths(), func(p path) bool {
+		return !slices.ContainsFunc(h.open, func(a *attempt) bool { return a.path == p && held(a) })
+	})
 }
 
 // finish takes the outcome of an attempt, and reports whether it was accepted.
@@ -213,7 +237,7 @@ func (g *Gateways) finish(h *hedging, a *attempt, accept func(*attempt) error) b
 		g.promote(a.route.gateway.URL)
 	case isBusy:
 		h.hints = append(h.hints, min(busy.RetryAfter, maxGatewayHint))
-	case a.err != nil && a.path == a.route.direct:
+	case a.err != nil && a.isDirect():
 		g.demote(a.route.gateway.URL)
 	}
 	return err == nil
