@@ -49,6 +49,12 @@ func overloadCouncil() {
 	}
 
 	defer start(w.Members(scenario.Gateway)[0]).end()
+	// The council answers a newcomer only once a portal has saved its checkpoint.
+	portal, operator := filepath.Join(dir, "portal"), filepath.Join(dir, "operator.key")
+	check(host.WriteFile(filepath.Join(portal, "key"), must(w.SeedOf(w.Members(scenario.Portal)[0]).MarshalText()), 0o600))
+	check(host.WriteFile(operator, must(w.Operator().MarshalText()), 0o600))
+	defer spawn(binary, "portal", "--dir", portal, "--network", network, "--operator-key", operator,
+		"--enroller", freeAddr(), "--ingress", freeAddr(), "--egress", "127.0.0.1").end()
 	os.Setenv("GOMAXPROCS", "1")
 	defer os.Unsetenv("GOMAXPROCS")
 	var members []process
