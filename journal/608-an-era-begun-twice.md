@@ -10,3 +10,5 @@
 
 **Cost.** A founding or a restore waits for every portal in the roster, or for `go-ahead`, and `/healthz` names those that are missing. If most founders' directories were copied to their servers after `keygen`, they need `go-ahead` too.
 `TestARelayWithANewLinkCallsNobodyElse`, which starts a listed portal late, writes that file, and so does Varnia after a restore beside a portal that is dead for good.
+
+**Attacked.** On real processes, the demo and `standalone` found a network unaided, and `standalone` restarts, notices a copy and is restored as the operating guide says.

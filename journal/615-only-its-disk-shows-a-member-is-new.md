@@ -11,4 +11,4 @@ A member that rejoins also waits while any other says that it has signed at a la
 
 **Cost.** A member whose folder was copied after `keygen`, or made by an older version, counts as one with a lost disk: it first votes when a quorum of the others is up, or all of them.
 
-**What remains.** The stamp of an origin is made again if `restore` is run again with the old network file. It therefore counts only for a member's first block.
+**Attacked.** The stamp of an origin was made again if `restore` was run again with the old network file: see [635](635-restoring-a-member-again.md).

@@ -362,6 +362,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [609](609-a-portals-false-word.md) Bug 109: a hostile portal can hide a rollback
 - [610](610-a-directory-without-a-draft.md) Bug 110: a directory that no honest gateway holds can get a rival
 - [611](611-rival-rosters.md) Bug 111: a roster that no gateway holds can get a rival
+- [629](629-a-former-founder-forges-a-backup.md) Bug 129: a former sole founder could forge the blocks of a backup
+- [635](635-restoring-a-member-again.md) Bug 135: a member that was restored again voted twice
 - [619](619-witnesses-of-an-old-roster.md) Bug 119: members that went back to an old roster waited for too few portals
 - [596](596-a-padded-hello.md) Bug 96: long handshake messages stayed in a gateway's memory
 

@@ -3,6 +3,7 @@ package council
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
@@ -51,7 +52,11 @@ func Declare(dir string, seed record.Seed, n *record.Network, origin []byte, rep
 	if noted, err := os.ReadFile(filepath.Join(dir, keysFile)); err == nil && !bytes.Equal(noted, publicKeys(s)) {
 		return nil, fmt.Errorf("the backup does not have the council's keys, which are in %s: trust neither it nor whoever made it", keysFile)
 	}
-	hash, err := ledger.AddOrigin(filepath.Join(dir, ledgerDir), origin)
+	add := ledger.AddOrigin
+	if earlier, _ := readRoster(dir, declarationFile, n); earlier != nil && earlier.Origin == sha256.Sum256(origin) {
+		add = ledger.PutBackOrigin // The declaration outlasts the data.
+	}
+	hash, err := add(filepath.Join(dir, ledgerDir), origin)
 	if err != nil {
 		return nil, err
 	}

@@ -102,9 +102,9 @@ func TestRestore(t *testing.T) {
 		copies      int // of the members get their old data back; the rest have none
 		checkpoints bool
 	}{
-		"from one copy":                    {1, true},
-		"from one copy, with no portal up": {1, false},
-		"every disk old":                   {4, true},
+		"from one copy": {1, true},
+		"from one copy, and the portals have lost their checkpoints": {1, false},
+		"every disk old": {4, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -131,6 +131,9 @@ func TestRestore(t *testing.T) {
 			for i, m := range w.members[:4] {
 				if m.wipe(); i < c.copies {
 					m.putBack(backups[i])
+				}
+				if !c.checkpoints {
+					m.checkpoint = nil
 				}
 			}
 			w.declare(backups[0], w.members[:3]...)
@@ -162,6 +165,30 @@ func TestRestore(t *testing.T) {
 				t.Error("a home of the lost history was given out again")
 			}
 		})
+	}
+}
+
+// A member that declares again after losing its data may have voted in that era. If all have, they still begin it.
+func TestBugDeclaringAgainMakesAMemberNew(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, testParams())
+	w.found(7, 40, clients(100))
+	members, first := w.members[:4], w.members[0]
+	homeRequest := w.homeRequest(seedOf("client", 5), nil, nil)
+	home := w.home(first, homeRequest)
+	w.stopAll()
+	backup := w.backUp(first)
+	w.declare(backup, members...)
+	for _, m := range members {
+		m.wipe()
+		w.declare(backup, m)
+		if stamps := must(filepath.Glob(filepath.Join(m.dir, ledgerDir, "unused-*"))); len(stamps) > 0 {
+			t.Fatal("it counts as having signed nothing")
+		}
+	}
+	w.start(members...)
+	if w.awaitEra(first, 1); w.home(first, homeRequest) != home {
+		t.Error("an identity did not survive")
 	}
 }
 

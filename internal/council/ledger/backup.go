@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/cometbft/cometbft/crypto"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/store"
 	"github.com/cometbft/cometbft/types"
@@ -26,7 +27,7 @@ import (
 const sealsFile = "seals"
 
 // ErrUnsealed says that a backup cannot be shown to be the council's.
-var ErrUnsealed = errors.New("too few members have signed its snapshot: it has been altered, or is from before an update or a change of most members")
+var ErrUnsealed = errors.New("too few members have signed its snapshot or its last block: it has been altered, or is from before an update or a change of most members")
 
 // A seal is a member's signature on the name of a snapshot.
 type seal struct {
@@ -114,6 +115,15 @@ func (x *Extract) isSealed(members []Key) bool {
 	return len(signers) >= witnesses(len(members))
 }
 
+// isVouched is isSealed for a block.
+func (x *Extract) isVouched(commit *types.Commit, members []Key) bool {
+	var keys []crypto.PubKey
+	for _, key := range members {
+		keys = append(keys, key.comet())
+	}
+	return (&chain{Era: Era{Chain: x.Chain}}).signers(commit, keys) >= witnesses(len(members))
+}
+
 // ReadExtract reads from dir, a copy of a member's Config.Dir, the newest snapshot that enough of
 // these members have signed, and every block after it.
 func ReadExtract(dir, chain string, members []Key) (_ *Extract, err error) {
@@ -158,7 +168,8 @@ func (x *Extract) readBlocks(dir string, atLeast int64) error {
 }
 
 // Replay brings m to the state after the last block. It fails unless the council once had that very
-// state, provided that fewer than a third of these members, and of those of that time, are hostile.
+// state, provided that fewer than a third of these members, and of those who decided that block, are hostile.
+// Earlier members may have turned since, so one of these must vouch for that block, and with it for all before.
 func (x *Extract) Replay(members []Key, m Machine) (err error) {
 	defer recoverError(&err)
 	if !x.isSealed(members) || len(x.commits) != len(x.blocks) {
@@ -168,15 +179,20 @@ func (x *Extract) Replay(members []Key, m Machine) (err error) {
 	if err != nil {
 		return err
 	}
-	voters, next := state.Validators, state.NextValidators
+	voters, next, before := state.Validators, state.NextValidators, state.LastBlockID.Hash
 	for i, data := range x.blocks {
 		var pb cmtproto.Block
 		height, commit := state.LastBlockHeight+1+int64(i), decodeCommit(x.commits[i])
 		_ = pb.Unmarshal(data)                  // what is cut short will not pass
 		block, err := types.BlockFromProto(&pb) // which checks the entries against the header
-		if err != nil || commit == nil || !block.HashesTo(commit.BlockID.Hash) || voters.VerifyCommitLight(x.Chain, commit.BlockID, height, commit) != nil {
+		if err != nil || commit == nil || !block.HashesTo(commit.BlockID.Hash) || !bytes.Equal(block.LastBlockID.Hash, before) ||
+			voters.VerifyCommitLight(x.Chain, commit.BlockID, height, commit) != nil {
 			return fmt.Errorf("block %d is not one that the council decided", height)
 		}
+		if i == len(x.blocks)-1 && !x.isVouched(commit, members) {
+			return ErrUnsealed
+		}
+		before = block.Hash()
 		m.Apply([32]byte(block.Hash()), block.Txs.ToSliceOfBytes())
 		var seated []*types.Validator
 		_, keys := m.Members()

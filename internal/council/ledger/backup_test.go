@@ -2,8 +2,11 @@ package ledger
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"slices"
 	"testing"
+
+	"github.com/cometbft/cometbft/types"
 
 	"example.com/hopscotch/internal/proto/wire"
 )
@@ -53,5 +56,68 @@ func TestAnExtractProvesItself(t *testing.T) {
 		} else if name != "" && err == nil {
 			t.Errorf("%s: it was accepted", name)
 		}
+	}
+}
+
+// A council of one grows to four, who seal the snapshot from which they start. The founder
+// supplies a backup with that snapshot, and with blocks that it has decided alone on a copy of its disk.
+func TestBugAFormerSoleFounderForgesABackup(t *testing.T) {
+	t.Parallel()
+	c := newCouncil(t, 1)
+	c.every = 1000
+	c.start(0)
+	c.advance(0, 2)
+	c.stop(0)
+	alone := c.copyDisk(0)
+
+	c.start(0, 1, 2, 3)
+	c.decide(0, "members 0 4")
+	c.advance(0, 2) // the first of which it still decides alone
+	c.agree(0, 1, 2, 3)
+	members := publicKeys()[:4]
+	c.await("the four have sealed a snapshot", func() bool {
+		for _, seals := range readSeals(c.file(0, "")) {
+			return len(seals) == 4
+		}
+		return false
+	})
+	c.stop(0, 1, 2, 3)
+	genuine, err := ReadExtract(c.members[0].dir, "test", members)
+	if err != nil {
+		t.Fatal(err)
+	}
+
+	c.setSnapshot(0, alone)
+	c.start(0)
+	c.decide(0, "forged")
+	c.decide(0, "members 0 4")
+	c.stop(0)
+	forged, err := ReadExtract(c.members[0].dir, "test", members[:1])
+	if err != nil {
+		t.Fatal(err)
+	}
+	forged.seals = genuine.seals
+	if got := (&list{size: 1}); forged.Replay(members, got) == nil && got.holds("forged") {
+		t.Error("a council of four would restore an entry that only one of them has seen")
+	}
+	if err := genuine.Replay(members, &list{size: 1}); err != nil {
+		t.Errorf("the true backup: %v", err)
+	}
+
+	// Nor can it put one block of its own before those that the four have signed.
+	block, _, err := decodeBlock(genuine.blocks[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	block.Data, block.DataHash = types.Data{Txs: types.Txs{[]byte("forged")}}, nil
+	commit := decodeCommit(genuine.commits[0])
+	commit.BlockID.Hash = block.Hash()
+	commit.Signatures[0].Signature = ed25519.Sign(testKey(0), commit.VoteSignBytes("test", 0))
+	pb, _ := block.ToProto()
+	genuine.blocks[0], _ = pb.Marshal()
+	genuine.commits[0] = encodeCommit(commit)
+	got := &list{size: 1}
+	if err := genuine.Replay(members, got); err == nil || !got.holds("forged") {
+		t.Errorf("the block after a forged one must be what fails: %v", err)
 	}
 }

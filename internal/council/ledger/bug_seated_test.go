@@ -20,7 +20,28 @@ import (
 // A member votes on its first block and loses its disk. The only member that shows that vote is then out of reach.
 func TestBugANewMemberWithAnEmptyDiskSignsTwice(t *testing.T) {
 	t.Parallel()
-	c := newCouncil(t, 4)
+	losesItsFirstVote(t, newCouncil(t, 4), func(string) {})
+}
+
+// The same after a restore, where its operator gives it the origin again.
+func TestBugAMemberThatIsRestoredAgainSignsTwice(t *testing.T) {
+	t.Parallel()
+	c, era := newCouncil(t, 4), Era{Chain: "test"}
+	for _, m := range c.members[:4] {
+		var err error
+		if era.Origin, err = AddOrigin(m.dir, nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	c.era.Store(&era)
+	losesItsFirstVote(t, c, func(dir string) {
+		if _, err := PutBackOrigin(dir, nil); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
+
+func losesItsFirstVote(t *testing.T, c *council, rebuild func(dir string)) {
 	const forgetful, mute, other, holder = 0, 1, 2, 3
 	c.start(mute)
 	c.await("it has begun", func() bool { return c.members[mute].node() != nil })
@@ -32,6 +53,7 @@ func TestBugANewMemberWithAnEmptyDiskSignsTwice(t *testing.T) {
 	})
 	c.stop(forgetful, mute, holder)
 	c.setDisk(forgetful, "")
+	rebuild(c.members[forgetful].dir)
 	os.Remove(c.file(mute, logFile))
 
 	c.start(forgetful, mute, other)

@@ -159,6 +159,12 @@ func AddOrigin(dir string, state []byte) ([32]byte, error) {
 	return hash, writeOrigin(dir, hash, state)
 }
 
+// PutBackOrigin is AddOrigin for a member that was given this origin before, and so may have voted in its era.
+func PutBackOrigin(dir string, state []byte) ([32]byte, error) {
+	hash := sha256.Sum256(state)
+	return hash, host.WriteFile(originPath(dir, hash), state, 0o600)
+}
+
 // originStamp shows whether an origin has come from a backup. Its era may then have begun long ago.
 const originStamp = "stamp"
 
