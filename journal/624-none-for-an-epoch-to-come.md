@@ -5,6 +5,10 @@
 **Cause.** The client's span reached into the next epoch, so it asked only that epoch's replicas, which answer a slack early. The relay had not yet written to them, and their "none" counted as complete.
 With the shipped lease this hides at most a lease's last 30 s, and only of a relay that has not written ahead.
 
+**Fix.** A "none" is complete only once the whole of the client's span is in its epoch. Until then the lookup is refused with a hint.
+
 **Test.** `TestBugAnEpochThatHasNotBegunSaysNone`.
 
-**What remains.** It is open. A "none" should count only once the whole span is in its epoch. Until then the client could ask in the epoch before, or refuse.
+**Cost.** Around each epoch's start, for the width of the client's span and 250 ms, a home with no relay is told to retry. If that span is wider than the slack, the client asks the council the time.
+
+**What remains.** In those moments a lookup that finds one relay in the next epoch is complete, though a second may have a last lease in the present one.

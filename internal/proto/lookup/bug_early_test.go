@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/lookup"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
@@ -14,7 +13,6 @@ import (
 // A client whose span reaches into the next epoch asks only that epoch's replicas. A relay that has not
 // written to them still has a lease in the present epoch, so their "none" says nothing yet.
 func TestBugAnEpochThatHasNotBegunSaysNone(t *testing.T) {
-	knownbug.Open(t, 124)
 	table := council.Table(1, record.Replicas)
 	epoch, _ := table.Header().Verify(council.Network)
 	proof, _ := table.Proof(0)
@@ -30,5 +28,8 @@ func TestBugAnEpochThatHasNotBegunSaysNone(t *testing.T) {
 	span := timebound.Exactly(present).Reaching(params.Start(1).Add(time.Second))
 	if r := tally.Result(present, span); r.Majority {
 		t.Errorf("the lookup is complete and empty, %v before its epoch begins", params.Slack()/2)
+	}
+	if begun := params.Start(1).Add(time.Millisecond); !tally.Result(begun, timebound.Exactly(begun)).Majority {
+		t.Error("the epoch has begun, and the lookup is still refused")
 	}
 }

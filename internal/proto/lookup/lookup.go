@@ -171,6 +171,8 @@ func (t *Tally) Result(now time.Time, span timebound.Span) Result {
 	// An entry that may or may not have expired is not returned, and so the
 	// result cannot claim to be complete.
 	judged := current && len(result.Entries) == len(result.Candidates)
+	// Nor can "none", while the epoch before may still be running, with its leases.
+	judged = judged && (len(result.Entries) > 0 || span.Past(params.Start(epoch)))
 	result.Majority = judged && counted >= majority && (len(result.Entries) > 0 || counted >= t.ample())
 	contradicted := reported.Known() && !reported.Meets(span, params.Slack())
 	vague := !span.Known() || span.Latest.Sub(span.Earliest) > params.Slack()
