@@ -23,3 +23,5 @@ With 1,000 nodes of which 900 die, that lasts about 30 epochs. A dead node also 
 **What remains.** A flood that goes on for weeks is a death, as far as the council can see. The censor's share then rises at the rate at which the list changes.
 
 **Attacked.** Every changed test fails with the fix taken out. Reading the classes against a censor that hides the other nodes found only the limit for short lists, above.
+
+The limit for short lists has a marked test: [bug 133](633-a-short-list-of-nodes.md).

@@ -12,3 +12,5 @@ It tells its peers that it is unsure, by a flag at the end of its answer, so tha
 **Cost.** It widens [bug 101](601-a-vacant-home-is-refused.md). Homes that have a relay wait no longer than before.
 
 **What remains.** A replica that was misled can still show an earlier relay: [bug 86](586-a-liar-hides-a-withdrawal.md).
+
+**Attacked.** By reading only: two misled replicas, a new key, and a dropped epoch. No way round was found. A peer of an earlier version sends no flag, and so counts as sure.

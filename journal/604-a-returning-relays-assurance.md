@@ -11,3 +11,5 @@ The relay has no rule of its own any more, so its restart no longer begins the w
 
 **Cost.** One byte for each grant, at the end of a poll's answer. The council's state is as it was. A member of an earlier version sends none, and so counts as saying that the home is shared.
 A portal that restarts waits a lease before it confirms for such homes.
+
+**Attacked.** By reading only: seats that are freed early, a restore, and a portal's restart. No way round was found.

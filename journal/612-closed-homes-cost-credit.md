@@ -13,3 +13,5 @@ whoever joined it as it opened would have had those too. The home then counts as
 **The cost.** Movers in such a network wait for credit, as they do in a large one.
 
 **What remains.** A cheap voucher can still enter a costly rung's closed home there, at the rate of its credit.
+
+**Attacked.** By reading only: when a rung's newest home dissolves or passes to a cheaper rung, the one before it becomes free to join. The first needs all its people gone, and the second costs credit.

@@ -10,3 +10,5 @@ and the honest members gave no time for nearly seven.
 **The test.** `TestBugOneLiarMovesTheTimeByTheLead`.
 
 **The cost.** While the time is ahead, a pause is made up short by up to a one-way delay between members.
+
+**Attacked.** A member whose own wall clock is slow could still be shown a step: [bug 130](630-a-liar-and-a-slow-wall-clock.md).

@@ -12,3 +12,5 @@ The saved time names its era.
 **The cost.** If so many give up their time that too few are left to vouch for one, the new era waits until a majority's wall clocks agree.
 
 **What remains.** The time cannot go back before the backup's. A liar, together with an honest member that has yet to hear of the restore, can vouch for the old time: so every operator should declare.
+
+**Attacked.** It also gives up a right time if the wall clock is slow: [bug 131](631-a-restore-and-a-slow-wall-clock.md).

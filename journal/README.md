@@ -365,6 +365,11 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [629](629-a-former-founder-forges-a-backup.md) Bug 129: a former sole founder could forge the blocks of a backup
 - [635](635-restoring-a-member-again.md) Bug 135: a member that was restored again voted twice
 - [619](619-witnesses-of-an-old-roster.md) Bug 119: members that went back to an old roster waited for too few portals
+- [630](630-a-liar-and-a-slow-wall-clock.md) Bug 130: a liar and one slow wall clock move the time by the lead
+- [631](631-a-restore-and-a-slow-wall-clock.md) Bug 131: a restore takes the time of a slow wall clock
+- [632](632-a-hostile-operators-assurance.md) Bug 132: a hostile operator's assurance hides a successor
+- [633](633-a-short-list-of-nodes.md) Bug 133: hiding a short list of nodes seats unlisted ones
+- [634](634-a-relay-that-keeps-returning.md) Bug 134: a relay that keeps going and returning keeps its home from retiring
 - [596](596-a-padded-hello.md) Bug 96: long handshake messages stayed in a gateway's memory
 
 ## Old words

@@ -132,7 +132,8 @@ func (c *clock) adjust(others []timedReading, roster *record.Roster, decided tim
 	slack, networks := roster.Params.Slack(), samples(func(r reading) time.Time { return r.Network })
 	// A wrong wall clock does not affect the network's time, so one honest member's reading of that is enough.
 	kept := timebound.Agree(networks, roster.HonestAmong(), slack, steady)
-	walls := timebound.Agree(samples(func(r reading) time.Time { return r.Wall }), roster.Majority(), slack, steady)
+	wallClocks := samples(func(r reading) time.Time { return r.Wall })
+	walls := timebound.Agree(wallClocks, roster.Majority(), slack, steady)
 
 	now, set := before, c.IsSet()
 	if !set {
@@ -165,7 +166,9 @@ func (c *clock) adjust(others []timedReading, roster *record.Roster, decided tim
 		now = decided // epochs never run backwards
 	}
 	if walls.Known() {
-		now = c.follow(walls, own.Wall, now, slack)
+		// If its own wall clock is slow, it goes by a time that an honest one has reached, which a liar cannot put back.
+		wall := timebound.Exactly(own.Wall).Reaching(reachedBy(wallClocks, roster.HonestAmong(), steady)).Latest
+		now = c.follow(walls, wall, now, slack)
 	} else if own.Wall.Sub(now) <= clockTolerance { // Too few wall clocks are heard to judge by, so its own decides whether a doubt stays.
 		c.doubt.Store(nil)
 	}
@@ -187,9 +190,9 @@ func reachedBy(samples []timebound.Sample, quorum int, steady time.Time) time.Ti
 	return times[len(times)-quorum]
 }
 
-// follow returns the time to take, given the wall clocks and its own. If they have stepped forward, either
+// follow returns the time to take, given the wall clocks and an honest reading of them. If they have stepped forward, either
 // they are wrong or most members were paused. It waits for them to be mended, and then believes them.
-func (c *clock) follow(walls timebound.Span, own, now time.Time, slack time.Duration) time.Time {
+func (c *clock) follow(walls timebound.Span, honest, now time.Time, slack time.Duration) time.Time {
 	step, least := walls.Earliest.Sub(now), clockTolerance
 	if lead := time.Duration(c.lead.Load()); lead > 0 && now.Sub(walls.Latest) > slack {
 		step, least = min(step+lead, farLeap), slack
@@ -206,7 +209,7 @@ func (c *clock) follow(walls timebound.Span, own, now time.Time, slack time.Dura
 	}
 	c.doubt.Store(nil)
 	// A liar can widen the span, so its ends would show a step where no clock has made one.
-	c.lead.Store(int64(max(0, now.Sub(walls.Clamp(own)))))
+	c.lead.Store(int64(max(0, now.Sub(walls.Clamp(honest)))))
 	return now
 }
 

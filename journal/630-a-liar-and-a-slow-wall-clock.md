@@ -1,0 +1,14 @@
+# 630: A liar and one slow wall clock moved the time
+
+**How it showed.** The network's time was ahead of the wall clocks, and one honest member's was a minute further behind. In ten minutes one liar moved every member's time forward by six and a half.
+
+**Cause.** The fix of [bug 113](613-a-liar-and-the-lead.md) measures the lead from a member's own wall clock. One that is before the span fell back on the span's early end, which a liar can move.
+That member then saw a step, the liar repeated its time, and the two were enough to take the rest along.
+
+**Fix.** A member measures from the later of its own wall clock and the time that more than the tolerated number of liars have reached on theirs.
+
+**Test.** `TestBugALiarAndASlowWallClockMoveTheTimeByTheLead`.
+
+**Cost.** None is known.
+
+**What remains.** By reading, in a council of seven two liars can still do it if three honest wall clocks are over a slack behind the other two.
