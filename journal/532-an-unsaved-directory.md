@@ -14,3 +14,5 @@ once it is saved, and its failure now shows in the health check too.
 **The cost.** A second copy in memory of each unsaved directory, until it is saved or outdated.
 
 **What remains.** A server that stops before its disk is mended must fetch the directory again.
+
+**Attacked.** A start with a stale file of rosters lost sound directories: see bug 136. The order of retried writes was only read.

@@ -12,3 +12,6 @@
 
 **What remains.** Junk of the true length is still placed. Scaled from the times above, that is about half a second for 10,000 nodes, and it grows
 with the square.
+
+**Attacked.** Junk of the true length, in one and six prefixes and with impossible prefix lengths, took at most 0.4 s to place for 10,000 nodes, and 4 s
+for 30,000.

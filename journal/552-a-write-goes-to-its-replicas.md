@@ -13,3 +13,5 @@ that the relay does not hold must verify.
 
 **What remains.** The requests are sealed, so a relay can still send one request of any kind to each of those replicas, 20 times a second. A private
 relay, or any while the council is down, can name any region.
+
+**Attacked.** By reading only: the batch that a relay builds passes the new check, and no way was found to reach a server that is not a replica.

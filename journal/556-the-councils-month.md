@@ -16,3 +16,6 @@ month resets the count; one that bears a future month is taken for this month's.
 time.
 
 **What remains.** A hostile portal can lie about the date. An older portal does not say that its time is a guess.
+
+**Attacked.** Bytes carried before the date was known were forgotten: see bug 137. From reading, an older portal's wrong clock erases the count
+whether it is fast or slow, since a slow one moves the count's month back.

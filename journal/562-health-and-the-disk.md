@@ -19,3 +19,5 @@ A council member with a full disk was already unhealthy, but said that it was cu
 
 **What remains.** A read-only portal still does not report a dead relay, since after a restart its grants would seat it beside its successor. Its
 users then spend a voucher. A fault shows only at the next write. A damaged key goes unnoticed if some gateway has no pin.
+
+**Attacked.** The report that a read-only portal holds back is now bug 138.

@@ -5,7 +5,7 @@
 **The cause.** The association went to the first socket that sent to it.
 
 **The fix.** With a password, only the port that the request names may send. Many programs name port 0. Their socket is then bound to a random address
-in 127.0.0.0/8, which only the reply tells, so a sweep has 16 million times as far to go. Our own SOCKS client follows such a reply if it has logged
+in 127.0.0.0/8, which only the reply tells, so a sweep has 16 million addresses to try. Our own SOCKS client follows such a reply if it has logged
 in to a proxy on the loopback.
 
 **The test.** `TestBugAnAppWithoutThePasswordSendsUDPThroughTheTunnel`, `TestWithAPasswordOnlyTheNamedPortMaySend`.
@@ -15,3 +15,5 @@ has not been tried on a phone.
 
 **What remains.** For port 0 this is a secret of 24 bits, which need last only until the first datagram. An app that can list sockets, as before
 Android 10, can read it.
+
+**Attacked.** The secret address can be read from the system's list, or searched for: see bug 139.

@@ -370,6 +370,10 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [632](632-a-hostile-operators-assurance.md) Bug 132: a hostile operator's assurance hides a successor
 - [633](633-a-short-list-of-nodes.md) Bug 133: hiding a short list of nodes seats unlisted ones
 - [634](634-a-relay-that-keeps-returning.md) Bug 134: a relay that keeps going and returning keeps its home from retiring
+- [636](636-a-doubtful-directory-is-kept.md) Bug 136: a mirror with stale rosters deleted sound directories
+- [637](637-bytes-before-the-date.md) Bug 137: a relay forgot what it carried before it knew the date
+- [638](638-a-read-only-portal.md) Bug 138: a read-only portal reports no dead relay
+- [639](639-the-secret-address-can-be-found.md) Bug 139: an app that finds the secret address takes a UDP association
 - [596](596-a-padded-hello.md) Bug 96: long handshake messages stayed in a gateway's memory
 
 ## Old words

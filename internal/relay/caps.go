@@ -85,12 +85,14 @@ type meter struct {
 
 	mu    sync.Mutex
 	month string
+	// The count that was loaded, until the date is first known. What is carried meanwhile may be a later month's.
+	loaded *int64
 }
 
 func newMeter(caps Caps, saved *store, now func() time.Time, reg *metrics.Registry) *meter {
 	state := saved.read()
 	m := &meter{
-		caps: caps, saved: saved, now: now, month: state.Month, capReached: make(chan struct{}, 1),
+		caps: caps, saved: saved, now: now, month: state.Month, loaded: &state.Bytes, capReached: make(chan struct{}, 1),
 		total: reg.Counter("relay_bytes_total", "Bytes forwarded, both ways."),
 	}
 	m.monthBytes.Store(state.Bytes)
@@ -110,9 +112,9 @@ func (m *meter) thisMonth() string {
 	if now := m.now(); !now.IsZero() {
 		month := now.UTC().Format("2006-01")
 		if m.month != "" && month > m.month {
-			m.monthBytes.Store(0)
+			m.monthBytes.Add(-*cmp.Or(m.loaded, new(m.monthBytes.Load())))
 		}
-		m.month = month
+		m.month, m.loaded = month, nil
 	}
 	return m.month
 }

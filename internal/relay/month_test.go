@@ -39,3 +39,19 @@ func TestACountThatWasNotSavedIsSavedLater(t *testing.T) {
 		t.Error("it was not saved once the disk was mended")
 	}
 }
+
+// A relay starts in a new month while the council is down, and serves before it learns the date.
+func TestBugBytesCarriedBeforeTheDateIsKnownAreForgotten(t *testing.T) {
+	var now time.Time
+	m := newMeter(Caps{MonthlyBytes: 100}, &store{state: savedState{Month: "2030-01", Bytes: 10}}, func() time.Time { return now }, nil)
+	m.monthBytes.Add(80)
+	m.spent()
+	now = time.Date(2030, time.February, 2, 0, 0, 0, 0, time.UTC)
+	if m.spent(); m.monthBytes.Load() != 80 {
+		t.Errorf("it has carried 80 bytes this month, and counts %d", m.monthBytes.Load())
+	}
+	now = now.AddDate(0, 1, 0)
+	if m.spent(); m.monthBytes.Load() != 0 {
+		t.Errorf("the next month begins at %d", m.monthBytes.Load())
+	}
+}

@@ -32,27 +32,52 @@ type Mirror struct {
 	source *Source
 	forked atomic.Pointer[keyspace.Header] // the latest second header for an epoch
 
+	// The epochs of files that did not verify, each with the newest roster at the time. Such a file
+	// may lack only a later roster, and be the last copy. Only Open and Run use this.
+	doubtful map[uint32]uint32
+
 	mu     sync.RWMutex
 	tables map[uint32]*placement.Table
 }
 
 // Open returns a Mirror with the files that it finds and can verify. Call Run to keep it current.
 func Open(cfg Config) *Mirror {
-	m := &Mirror{source: NewSource(cfg), tables: make(map[uint32]*placement.Table)}
+	m := &Mirror{source: NewSource(cfg), doubtful: map[uint32]uint32{}, tables: make(map[uint32]*placement.Table)}
 	files, _ := os.ReadDir(cfg.Dir)
 	for _, file := range files {
 		var epoch uint32
 		if _, err := fmt.Sscanf(file.Name(), directoryFile, &epoch); err != nil {
 			continue
 		}
-		content := m.source.load(file.Name())
-		if t, err := verifyDirectory(cfg.Network, epoch, content); err == nil {
-			m.tables[epoch] = t
-		} else if content != nil { // One that cannot be opened may yet be sound.
+		if file.Name() == fmt.Sprintf(directoryFile, epoch) {
+			m.load(epoch)
+		} else { // left by a write that did not finish
 			os.Remove(filepath.Join(cfg.Dir, file.Name()))
 		}
 	}
 	return m
+}
+
+// load serves an epoch's file if it verifies. Otherwise the file stays until it is replaced or outdated.
+func (m *Mirror) load(epoch uint32) {
+	m.doubtful[epoch] = m.source.Network.Roster().Version
+	if t, err := verifyDirectory(m.source.Network, epoch, m.source.load(fmt.Sprintf(directoryFile, epoch))); err == nil {
+		delete(m.doubtful, epoch)
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.tables[epoch] = t
+	}
+}
+
+// reconsider tries the doubtful files again if a roster has come since.
+func (m *Mirror) reconsider() {
+	for epoch, roster := range m.doubtful {
+		if m.Table(epoch) != nil {
+			delete(m.doubtful, epoch)
+		} else if roster != m.source.Network.Roster().Version {
+			m.load(epoch)
+		}
+	}
 }
 
 // Table returns an epoch's directory, or nil.
@@ -104,6 +129,7 @@ func (m *Mirror) Run(ctx context.Context) {
 	Follow(ctx, min(m.source.Network.Params().Epoch/4, 30*time.Second), func() bool {
 		// It asks about every epoch, in order to compare those that it has.
 		offered, headers := m.source.Refresh(ctx, func(uint32) bool { return false })
+		m.reconsider()
 		for _, h := range headers {
 			m.compare(h)
 		}
@@ -183,7 +209,11 @@ func (m *Mirror) prune(remove func(path string) error) {
 		delete(m.tables, epoch)
 	}
 	m.mu.Unlock()
+	if m.source.Clock.IsSet() { // An unverified file must not outdate another.
+		outdated = append(outdated, Outdated(m.source.Config, m.doubtful)...)
+	}
 	for _, epoch := range outdated {
+		delete(m.doubtful, epoch)
 		name := fmt.Sprintf(directoryFile, epoch)
 		m.source.abandon(name)
 		remove(filepath.Join(m.source.Dir, name))

@@ -1,0 +1,15 @@
+# 636: A directory that does not verify is kept
+
+**How it showed.** A mirror that started without its latest roster, because that file was lost or could not be written, deleted every directory that
+the new council had signed. After the loss of the council those may be the last copies.
+
+**The cause.** `directory.Open` took a failure to verify for damage.
+
+**The fix.** Such a file is not served, but stays. It is tried again after each new roster, and goes only when it is replaced, or outdated by a
+confirmed clock.
+
+**The test.** `TestBugAMirrorWithStaleRostersDeletesSoundDirectories`.
+
+**The cost.** A damaged file stays on the disk for longer.
+
+**What remains.** A gateway's drafts were never deleted in this way, but those that it cannot verify as it starts are read again only at its next start.
