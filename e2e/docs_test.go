@@ -75,3 +75,25 @@ func TestDocsIndexListsEveryJournalEntry(t *testing.T) {
 		}
 	}
 }
+
+func TestDocsKnownIssuesAreTheMarkedBugs(t *testing.T) {
+	numbers := func(pattern string, text []byte) (found []string) {
+		for _, match := range regexp.MustCompile(pattern).FindAllSubmatch(text, -1) {
+			found = append(found, string(match[1]))
+		}
+		return found
+	}
+	marked := numbers(`(?m)^bug = (\d+)`, read(t, "../internal/varnia/trial/terms.toml"))
+	check(t, filepath.WalkDir("..", func(path string, _ os.DirEntry, err error) error {
+		if strings.HasSuffix(path, "_test.go") {
+			marked = append(marked, numbers(`knownbug\.(?:Open|Racy)\(t, (\d+)\)`, read(t, path))...)
+		}
+		return err
+	}))
+	listed := numbers(`(?m)^\| (\d+) \|`, read(t, "../README.md"))
+	slices.Sort(marked)
+	slices.Sort(listed)
+	if marked = slices.Compact(marked); !slices.Equal(marked, listed) {
+		t.Errorf("tests mark the bugs %v, and the README lists %v", marked, listed)
+	}
+}
