@@ -255,126 +255,125 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 ## The reviews' bugs
 
 - [500](500-the-second-rules.md) The switch for the council's new rules, and tests that are expected to fail.
-- [550](550-a-busy-portal.md) Bug 50: a busy portal goes on deciding; a starved one still does not.
-- [532](532-an-unsaved-directory.md) Bug 32: a directory whose write failed is written again.
-- [540](540-a-junk-directory.md) Bug 40: a junk directory is refused before its nodes are placed.
-- [552](552-a-write-goes-to-its-replicas.md) Bug 52: a relay's write goes only to its own replicas.
-- [556](556-the-councils-month.md) Bug 56: only the council's date begins a new month.
-- [562](562-health-and-the-disk.md) Bug 62: `/healthz` reports a failing disk and a wrong key.
-- [576](576-an-association-has-an-owner.md) Bug 76: an app without the password cannot take a UDP association.
-- [570](570-the-minute-and-a-slow-handshake.md) Bug 70: a slow handshake no longer holds a client past the minute.
-- [547](547-a-second-look.md) Bug 47: a relay is gone only if a sibling cannot reach it either, or it has had time to fail over.
-- [548](548-a-relay-taken-back.md) Bug 48: a portal claims a relay from its sibling only if it has just heard it.
-- [544](544-a-portals-wait.md) Bug 44: an overloaded portal's "wait" costs no voucher, and its relays try a sibling.
-- [621](621-two-relays-at-an-empty-portal.md) Bug 121: two hostile relays at an empty portal keep their users (open)
-- [622](622-a-death-that-no-sibling-confirms.md) Bug 122: a death that no sibling confirms is reported too late (open)
-- [623](623-a-one-way-cut.md) Bug 123: a one-way cut made sound relays look blocked
-- [512](512-an-amendments-date.md) Bug 12: an amendment is dated when it is signed, and voids no directory.
-- [520](520-every-new-member-pledges.md) Bug 20: the old sharing stays until every member of the new roster has its share.
-- [521](521-a-mistyped-member.md) Bug 21: no member is seated before the others have reached it.
-- [522](522-a-stuck-amendment.md) Bug 22: an amendment that is stuck says so, and can be replaced.
-- [561](561-an-approval-by-root.md) Bug 61: `approve` and `restore` have their effect, or say why not.
-- [594](594-a-slow-founder.md) Bug 94: a slow founder and a hostile one ended the council's keys.
-- [595](595-a-member-could-not-move.md) Bug 95: a member could not move to another address.
-- [605](605-a-leaver-outran-a-slow-dealer.md) Bug 105: a hostile leaver outran a slow dealer, and kept its seat.
+- [501](501-old-disks.md) Bug 1: a restarted member is no witness, and answers wait until a portal has saved their checkpoint.
+- [502](502-one-form-of-each-block.md) Bug 2: only one form of a block reaches consensus, and no log stops a member twice.
+- [503](503-compressed-certificates.md) Bug 3: compressed certificates, bounded with the ClientHello unchanged.
 - [504](504-an-upload-lost-its-middle.md) Bug 4: the HTTP proxy dropped 256 KiB of an upload if the site answered early.
 - [505](505-a-broken-stream-looked-whole.md) Bug 5: a broken transfer looked like a clean end of file.
-- [557](557-closed-connections-kept-memory.md) Bug 57: a connection that had closed kept its memory and its place at a relay for minutes.
-- [559](559-a-finished-session-held-bytes.md) Bug 59: a redial or a hang-up lost the bytes of a session that counted as finished.
-- [565](565-a-handover-began-again-at-each-redial.md) Bug 65: after a move, each redial downloaded dead bytes first.
-- [566](566-a-read-deadline-stalled-a-download.md) Bug 66: a read after its deadline stalled a stream for ever.
-- [567](567-stop-hung.md) Bug 67: `Stop` and SIGTERM waited for minutes while uploads were stalled.
-- [571](571-a-cancelled-dial-kept-the-client-awake.md) Bug 71: a cancelled dial leaked a stream, and the client was never dormant again.
-- [572](572-a-lost-first-hello.md) Bug 72: a session's streams broke if its first `Hello` was lost.
-- [535](535-no-gateway-holds-a-request.md) Bug 35: one slow gateway parked a request for 24 minutes
-- [625](625-many-slow-gateways.md) Bug 125: six slow gateways, or one slow and six blocked, hold a request for over 30 s
-- [626](626-gateways-that-refuse-the-tunnel.md) Bug 126: four slow gateways parked a request by refusing its tunnel
-- [627](627-a-portal-and-a-gateway.md) Bug 127: a lying portal and one gateway stop lookups while the council is down
-- [628](628-a-full-intake.md) Bug 128: idle strangers keep large requests out of a gateway
-- [536](536-the-last-round-waits-for-all.md) Bug 36: one instant useless reply cut off distant servers
-- [543](543-a-hint-is-never-zero.md) Bug 43: a gateway could leave a refusal with no retry hint
-- [573](573-a-half-close-gave-502.md) Bug 73: a half-close after a plain HTTP request cancelled it.
-- [503](503-compressed-certificates.md) Bug 3: compressed certificates, bounded with the ClientHello unchanged.
-- [516](516-a-gateways-memory.md) Bug 16: a gateway charges by bytes.
-- [517](517-unread-frames.md) Bug 17: a portal charges what yamux keeps.
-- [519](519-an-oversize-datagram.md) Bug 19: an oversize datagram on Windows.
-- [511](511-a-jump-of-time.md) Bug 11: a jump of time is nobody's absence
-- [513](513-a-list-that-shrinks-slowly.md) Bug 13: the list of nodes shrinks as slowly as it grows
-- [514](514-a-home-in-a-small-network.md) Bug 14: a small network always has a home for a newcomer
-- [524](524-a-pause-or-a-step.md) Bug 24: a pause does not put the time back
-- [530](530-a-long-stop.md) Bug 30: a long stop is not a founding
-- [551](551-an-address-that-came-later.md) Bug 51: the exit lists its addresses each time.
-- [560](560-two-keygens.md) Bug 60: a key is never replaced.
-- [564](564-a-page-that-answered-strangers.md) Bug 64: the status page writes nothing to strangers.
-- [568](568-an-interrupted-founding.md) Bug 68: an interrupted founding begins again.
-- [584](584-go-env-w.md) Bug 84: a release ignores `go env -w`.
-- [523](523-copies-of-every-disk.md) Bug 23: members and portals notice that their data is a copy.
-- [526](526-drafts-of-directories.md) Bug 26: gateways save the draft of a directory before the council signs it.
-- [527](527-an-altered-backup.md) Bug 27: a backup proves itself to every operator.
-- [501](501-old-disks.md) Bug 1: a restarted member is no witness, and answers wait until a portal has saved their checkpoint.
 - [506](506-an-acknowledgement-outlived-its-disk.md) Bug 6: an acknowledgement outlived its disk.
 - [507](507-two-lost-disks.md) Bug 7: two lost disks hid a saved write.
 - [508](508-private-registrations-in-a-large-shard.md) Bug 8: a restart deleted private registrations from a large shard.
+- [509](509-a-lease-is-judged-last.md) Bug 9: a lookup returned entries that had expired
+- [510](510-a-refused-lookup-returns-nothing.md) Bug 10: a refused lookup returned a relay that had withdrawn
+- [511](511-a-jump-of-time.md) Bug 11: a jump of time is nobody's absence
+- [512](512-an-amendments-date.md) Bug 12: an amendment is dated when it is signed, and voids no directory.
+- [513](513-a-list-that-shrinks-slowly.md) Bug 13: the list of nodes shrinks as slowly as it grows
+- [514](514-a-home-in-a-small-network.md) Bug 14: a small network always has a home for a newcomer
+- [515](515-an-invitation-is-unspent-and-its-key-saved.md) Bug 15: invitations were spent for keys that were never saved, or carried spent vouchers
+- [516](516-a-gateways-memory.md) Bug 16: a gateway charges by bytes.
+- [517](517-unread-frames.md) Bug 17: a portal charges what yamux keeps.
+- [518](518-close-during-a-lookup.md) Bug 18: `Close` during `Lookup` panicked
+- [519](519-an-oversize-datagram.md) Bug 19: an oversize datagram on Windows.
+- [520](520-every-new-member-pledges.md) Bug 20: the old sharing stays until every member of the new roster has its share.
+- [521](521-a-mistyped-member.md) Bug 21: no member is seated before the others have reached it.
+- [522](522-a-stuck-amendment.md) Bug 22: an amendment that is stuck says so, and can be replaced.
+- [523](523-copies-of-every-disk.md) Bug 23: members and portals notice that their data is a copy.
+- [524](524-a-pause-or-a-step.md) Bug 24: a pause does not put the time back
+- [525](525-forgotten-votes.md) Bug 25: a member that has forgotten its votes sits out the blocks on which it may have voted.
+- [526](526-drafts-of-directories.md) Bug 26: gateways save the draft of a directory before the council signs it.
+- [527](527-an-altered-backup.md) Bug 27: a backup proves itself to every operator.
+- [528](528-lost-logs.md) Bug 28: the signer keeps its votes, its lock and the locked block, so a lost log stalls nothing.
+- [529](529-a-damaged-database.md) Bug 29: a damaged database is fetched again or repaired, and a council of one never goes back in silence.
+- [530](530-a-long-stop.md) Bug 30: a long stop is not a founding
+- [531](531-members-far-apart.md) Bug 31: timeouts follow the round trip. Members 5 s apart decide, but with heavy loss not within the minute.
+- [532](532-an-unsaved-directory.md) Bug 32: a directory whose write failed is written again.
 - [533](533-a-shortened-lease.md) Bug 33: a restarted relay shortened its saved lease.
 - [534](534-one-liar-said-none.md) Bug 34: one lying replica hid a saved registration.
+- [535](535-no-gateway-holds-a-request.md) Bug 35: one slow gateway parked a request for 24 minutes
+- [536](536-the-last-round-waits-for-all.md) Bug 36: one instant useless reply cut off distant servers
 - [537](537-a-restarted-majority.md) Bug 37: with three replicas down, a restart stopped lookups for 11 minutes.
+- [538](538-a-lookup-without-a-trusted-time.md) Bug 38: a client that had rebooted, or whose clock had jumped, completed no lookup without the council
 - [539](539-a-stranger-held-the-room.md) Bug 39: a stranger kept a restarted replica from catching up.
+- [540](540-a-junk-directory.md) Bug 40: a junk directory is refused before its nodes are placed.
+- [543](543-a-hint-is-never-zero.md) Bug 43: a gateway could leave a refusal with no retry hint
+- [544](544-a-portals-wait.md) Bug 44: an overloaded portal's "wait" costs no voucher, and its relays try a sibling.
+- [545](545-late-moves.md) Bug 45: a late move is no evidence of a block
+- [546](546-a-portal-without-the-council.md) Bug 46: a relay that still has grants is not replaced for its portal's silence
+- [547](547-a-second-look.md) Bug 47: a relay is gone only if a sibling cannot reach it either, or it has had time to fail over.
+- [548](548-a-relay-taken-back.md) Bug 48: a portal claims a relay from its sibling only if it has just heard it.
+- [550](550-a-busy-portal.md) Bug 50: a busy portal goes on deciding; a starved one still does not.
+- [551](551-an-address-that-came-later.md) Bug 51: the exit lists its addresses each time.
+- [552](552-a-write-goes-to-its-replicas.md) Bug 52: a relay's write goes only to its own replicas.
+- [556](556-the-councils-month.md) Bug 56: only the council's date begins a new month.
+- [557](557-closed-connections-kept-memory.md) Bug 57: a connection that had closed kept its memory and its place at a relay for minutes.
+- [559](559-a-finished-session-held-bytes.md) Bug 59: a redial or a hang-up lost the bytes of a session that counted as finished.
+- [560](560-two-keygens.md) Bug 60: a key is never replaced.
+- [561](561-an-approval-by-root.md) Bug 61: `approve` and `restore` have their effect, or say why not.
+- [562](562-health-and-the-disk.md) Bug 62: `/healthz` reports a failing disk and a wrong key.
+- [564](564-a-page-that-answered-strangers.md) Bug 64: the status page writes nothing to strangers.
+- [565](565-a-handover-began-again-at-each-redial.md) Bug 65: after a move, each redial downloaded dead bytes first.
+- [566](566-a-read-deadline-stalled-a-download.md) Bug 66: a read after its deadline stalled a stream for ever.
+- [567](567-stop-hung.md) Bug 67: `Stop` and SIGTERM waited for minutes while uploads were stalled.
+- [568](568-an-interrupted-founding.md) Bug 68: an interrupted founding begins again.
+- [570](570-the-minute-and-a-slow-handshake.md) Bug 70: a slow handshake no longer holds a client past the minute.
+- [571](571-a-cancelled-dial-kept-the-client-awake.md) Bug 71: a cancelled dial leaked a stream, and the client was never dormant again.
+- [572](572-a-lost-first-hello.md) Bug 72: a session's streams broke if its first `Hello` was lost.
+- [573](573-a-half-close-gave-502.md) Bug 73: a half-close after a plain HTTP request cancelled it.
+- [576](576-an-association-has-an-owner.md) Bug 76: an app without the password cannot take a UDP association.
+- [584](584-go-env-w.md) Bug 84: a release ignores `go env -w`.
 - [586](586-a-liar-hides-a-withdrawal.md) Bug 86: a liar and a partition hide a withdrawal or a successor (open).
 - [587](587-every-copy-is-lost.md) Bug 87: a write is lost with every disk that had it (open).
+- [588](588-behind-and-eclipsed.md) Bug 88: a client whose clock is behind, in an eclipsed region, can be given an expired entry
+- [589](589-restarted-with-a-wrong-date.md) Bug 89: a client that has restarted with a wrong date completes no lookup without the council or a portal
+- [591](591-streams-that-were-never-opened.md) Bug 91: a relay's bytes on streams that were never opened cost it nothing
+- [592](592-many-chains-in-one-record.md) Bug 92: one record made the guard unpack hundreds of chains
+- [593](593-tiny-frames-in-a-session.md) Bug 93: tiny frames, and data after a stream's end, were not charged to a session
+- [594](594-a-slow-founder.md) Bug 94: a slow founder and a hostile one ended the council's keys.
+- [595](595-a-member-could-not-move.md) Bug 95: a member could not move to another address.
+- [596](596-a-padded-hello.md) Bug 96: long handshake messages stayed in a gateway's memory
+- [597](597-every-gateway-or-none.md) Bug 97: a lookup took one gateway's word for the time, and ignored an honest one's
+- [598](598-a-portal-only-prolongs-a-span.md) Bug 98: one portal could stop a client's lookups while the council was down
+- [599](599-an-offer-that-left-no-trace.md) Bug 99: an invitation can carry a voucher that was given or offered without a trace
 - [600](600-restarted-replicas-with-no-relay.md) Bug 100: restarted replicas refuse lookups where no relay can assure them (open).
 - [601](601-a-vacant-home-is-refused.md) Bug 101: a vacant home's lookups are refused while under five replicas can say "none" (open).
 - [602](602-a-replaced-relays-assurance.md) Bug 102: a replaced relay's assurance hid its successor.
 - [603](603-a-lying-witness.md) Bug 103: a lying witness and a lost disk made five replicas say "none".
 - [604](604-a-returning-relays-assurance.md) Bug 104: a returning relay's assurance hid a successor's lease.
-- [502](502-one-form-of-each-block.md) Bug 2: only one form of a block reaches consensus, and no log stops a member twice.
-- [525](525-forgotten-votes.md) Bug 25: a member that has forgotten its votes sits out the blocks on which it may have voted.
-- [528](528-lost-logs.md) Bug 28: the signer keeps its votes, its lock and the locked block, so a lost log stalls nothing.
-- [615](615-only-its-disk-shows-a-member-is-new.md) Bug 115: a member that lost its disk at its first block voted on it again.
-- [616](616-a-new-member-that-comes-late.md) Bug 116: a new member that had missed its first block would not vote while another was down.
-- [617](617-a-hostile-last-part.md) Bug 117: a hostile member made the gate lose an honest block.
-- [618](618-lost-disks-beside-old-members.md) Bug 118: two lost disks stalled a council that was partly updated.
-- [529](529-a-damaged-database.md) Bug 29: a damaged database is fetched again or repaired, and a council of one never goes back in silence.
-- [531](531-members-far-apart.md) Bug 31: timeouts follow the round trip. Members 5 s apart decide, but with heavy loss not within the minute.
-- [509](509-a-lease-is-judged-last.md) Bug 9: a lookup returned entries that had expired
-- [510](510-a-refused-lookup-returns-nothing.md) Bug 10: a refused lookup returned a relay that had withdrawn
-- [515](515-an-invitation-is-unspent-and-its-key-saved.md) Bug 15: invitations were spent for keys that were never saved, or carried spent vouchers
-- [518](518-close-during-a-lookup.md) Bug 18: `Close` during `Lookup` panicked
-- [538](538-a-lookup-without-a-trusted-time.md) Bug 38: a client that had rebooted, or whose clock had jumped, completed no lookup without the council
-- [588](588-behind-and-eclipsed.md) Bug 88: a client whose clock is behind, in an eclipsed region, can be given an expired entry
-- [589](589-restarted-with-a-wrong-date.md) Bug 89: a client that has restarted with a wrong date completes no lookup without the council or a portal
-- [597](597-every-gateway-or-none.md) Bug 97: a lookup took one gateway's word for the time, and ignored an honest one's
-- [598](598-a-portal-only-prolongs-a-span.md) Bug 98: one portal could stop a client's lookups while the council was down
-- [599](599-an-offer-that-left-no-trace.md) Bug 99: an invitation can carry a voucher that was given or offered without a trace
-- [545](545-late-moves.md) Bug 45: a late move is no evidence of a block
-- [546](546-a-portal-without-the-council.md) Bug 46: a relay that still has grants is not replaced for its portal's silence
-- [612](612-closed-homes-cost-credit.md) Bug 112: joining a closed home costs the rung credit.
-- [613](613-a-liar-and-the-lead.md) Bug 113: a liar cannot show a step of the wall clocks.
-- [614](614-a-restore-undoes-a-jump.md) Bug 114: a restore undoes a jump of time.
-- [591](591-streams-that-were-never-opened.md) Bug 91: a relay's bytes on streams that were never opened cost it nothing
-- [592](592-many-chains-in-one-record.md) Bug 92: one record made the guard unpack hundreds of chains
-- [593](593-tiny-frames-in-a-session.md) Bug 93: tiny frames, and data after a stream's end, were not charged to a session
-- [596](596-a-padded-hello.md) Bug 96: a padded ClientHello stayed in a gateway's memory
-- [620](620-a-relay-stops-late.md) Bug 120: a relay that cannot withdraw takes over 5 s to stop
-- [624](624-none-for-an-epoch-to-come.md) Bug 124: a lookup says "none" for an epoch that has not begun
+- [605](605-a-leaver-outran-a-slow-dealer.md) Bug 105: a hostile leaver outran a slow dealer, and kept its seat.
 - [606](606-part-of-a-checkpoint.md) Bug 106: part of a checkpoint hid the whole, and old disks forked
 - [607](607-a-hostile-witness.md) Bug 107: a hostile member and a laggard vouched for old disks
 - [608](608-an-era-begun-twice.md) Bug 108: a disk from before an era began it again
 - [609](609-a-portals-false-word.md) Bug 109: a hostile portal can hide a rollback
 - [610](610-a-directory-without-a-draft.md) Bug 110: a directory that no honest gateway holds can get a rival
 - [611](611-rival-rosters.md) Bug 111: a roster that no gateway holds can get a rival
-- [629](629-a-former-founder-forges-a-backup.md) Bug 129: a former sole founder could forge the blocks of a backup
-- [635](635-restoring-a-member-again.md) Bug 135: a member that was restored again voted twice
+- [612](612-closed-homes-cost-credit.md) Bug 112: joining a closed home costs the rung credit.
+- [613](613-a-liar-and-the-lead.md) Bug 113: a liar cannot show a step of the wall clocks.
+- [614](614-a-restore-undoes-a-jump.md) Bug 114: a restore undoes a jump of time.
+- [615](615-only-its-disk-shows-a-member-is-new.md) Bug 115: a member that lost its disk at its first block voted on it again.
+- [616](616-a-new-member-that-comes-late.md) Bug 116: a new member that had missed its first block would not vote while another was down.
+- [617](617-a-hostile-last-part.md) Bug 117: a hostile member made the gate lose an honest block.
+- [618](618-lost-disks-beside-old-members.md) Bug 118: two lost disks stalled a council that was partly updated.
 - [619](619-witnesses-of-an-old-roster.md) Bug 119: members that went back to an old roster waited for too few portals
+- [620](620-a-relay-stops-late.md) Bug 120: a relay that cannot withdraw takes over 5 s to stop
+- [621](621-two-relays-at-an-empty-portal.md) Bug 121: two hostile relays at an empty portal keep their users (open)
+- [622](622-a-death-that-no-sibling-confirms.md) Bug 122: a death that no sibling confirms is reported too late (open)
+- [623](623-a-one-way-cut.md) Bug 123: a one-way cut made sound relays look blocked
+- [624](624-none-for-an-epoch-to-come.md) Bug 124: a lookup says "none" for an epoch that has not begun
+- [625](625-many-slow-gateways.md) Bug 125: six slow gateways, or one slow and six blocked, hold a request for over 30 s
+- [626](626-gateways-that-refuse-the-tunnel.md) Bug 126: four slow gateways parked a request by refusing its tunnel
+- [627](627-a-portal-and-a-gateway.md) Bug 127: a lying portal and one gateway stop lookups while the council is down
+- [628](628-a-full-intake.md) Bug 128: idle strangers keep large requests out of a gateway
+- [629](629-a-former-founder-forges-a-backup.md) Bug 129: a former sole founder could forge the blocks of a backup
 - [630](630-a-liar-and-a-slow-wall-clock.md) Bug 130: a liar and one slow wall clock move the time by the lead
 - [631](631-a-restore-and-a-slow-wall-clock.md) Bug 131: a restore takes the time of a slow wall clock
 - [632](632-a-hostile-operators-assurance.md) Bug 132: a hostile operator's assurance hides a successor
 - [633](633-a-short-list-of-nodes.md) Bug 133: hiding a short list of nodes seats unlisted ones
 - [634](634-a-relay-that-keeps-returning.md) Bug 134: a relay that keeps going and returning keeps its home from retiring
+- [635](635-restoring-a-member-again.md) Bug 135: a member that was restored again voted twice
 - [636](636-a-doubtful-directory-is-kept.md) Bug 136: a mirror with stale rosters deleted sound directories
 - [637](637-bytes-before-the-date.md) Bug 137: a relay forgot what it carried before it knew the date
 - [638](638-a-read-only-portal.md) Bug 138: a read-only portal reports no dead relay
 - [639](639-the-secret-address-can-be-found.md) Bug 139: an app that finds the secret address takes a UDP association
-- [596](596-a-padded-hello.md) Bug 96: long handshake messages stayed in a gateway's memory
 
 ## Old words
 
