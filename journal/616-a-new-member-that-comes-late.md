@@ -10,3 +10,5 @@ A member makes the same stamp when it first enters an era, if its folder for ano
 **Tests.** `TestBugANewMemberThatComesLateDoesNotVote`, `TestBugAMemberThatMissedARestoreDoesNotVote`.
 
 **Cost.** One more small file, until the first vote.
+
+**Attacked.** `TestTheWayOutOfASplit` stalled now and then, because the council's tests made keys without the stamp that `keygen` leaves, and a founder could miss the first block. They now leave it: see `TestAFounderThatComesLateVotes`. Varnia and the benchmarks still do not.

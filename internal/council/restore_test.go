@@ -378,3 +378,16 @@ func TestAnOriginWithOtherKeysIsRefused(t *testing.T) {
 	}
 	w.declare(backup, honest)
 }
+
+// A founder that misses the first blocks is needed at once, as can happen to any test that stops a member.
+func TestAFounderThatComesLateVotes(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, testParams())
+	w.install(7, 40, clients(100))
+	w.start(w.members[:3]...)
+	w.home(w.members[0], w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil))
+	w.home(w.members[1], w.homeRequest(seedOf("newcomer", 1), w.voucher(keyOf("newcomer", 1)), nil))
+	w.members[0].stop()
+	w.start(w.members[3])
+	w.home(w.members[3], w.homeRequest(seedOf("newcomer", 2), w.voucher(keyOf("newcomer", 2)), nil))
+}

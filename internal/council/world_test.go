@@ -90,7 +90,7 @@ func newWorldOf(t testing.TB, size, portals int, p record.Params) *world {
 		if w.members = append(w.members, m); i < size {
 			roster.Members = append(roster.Members, m.Member)
 		}
-		if err := AllowFounding(m.dir, nil); err != nil {
+		if err := errors.Join(AllowFounding(m.dir, nil), NoteNewKey(m.dir, m.seed)); err != nil { // as keygen does
 			t.Fatal(err)
 		}
 		t.Cleanup(func() { m.stop() })
