@@ -12,3 +12,4 @@ all that it had carried since, and so could carry nearly twice its cap.
 **The cost.** If the month ends while the date is unknown, some of its bytes count towards the next.
 
 **What remains.** A second restart before the date is known makes the bytes so far part of the loaded count.
+That is [bug 143](643-a-second-restart-before-the-date.md).

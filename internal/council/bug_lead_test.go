@@ -57,3 +57,31 @@ func TestBugARestoreTakesTheTimeOfASlowWallClock(t *testing.T) {
 		}
 	})
 }
+
+// In a council of seven, two liars and two slow wall clocks are a majority. The liars side with those and the other three by turns.
+func TestBugTwoLiarsAndTwoSlowWallClocksMoveTheTime(t *testing.T) {
+	knownbug.Open(t, 141)
+	synctest.Test(t, func(t *testing.T) {
+		roster := &record.Roster{Params: record.Params{Lease: 20 * time.Second}, Members: make([]record.Member, 7), Threshold: 5}
+		wrong, slower := -time.Hour, -time.Hour-time.Minute
+		clocks := append(clocksOffBy(3, &wrong), clocksOffBy(2, &slower)...)
+		for tick := range 6000 {
+			time.Sleep(clockInterval)
+			for i, c := range clocks {
+				now := time.Now()
+				liar := timedReading{c.read(), now, now}
+				if liar.Wall = now.Add(wrong); tick%400 == 0 {
+					liar.Wall = now.Add(slower)
+				}
+				others := []timedReading{liar, liar}
+				for _, other := range slices.Delete(slices.Clone(clocks), i, i+1) {
+					others = append(others, timedReading{other.read(), now, now})
+				}
+				c.adjust(others, roster, time.Time{})
+			}
+		}
+		if ahead := time.Until(clocks[0].Now()); ahead > clockTolerance {
+			t.Errorf("the time has gained %v in ten minutes", ahead)
+		}
+	})
+}

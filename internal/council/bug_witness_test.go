@@ -172,3 +172,21 @@ func TestBugARestoreGivesARosterARival(t *testing.T) {
 		t.Errorf("two rosters of version %d are certified", next.Version)
 	}
 }
+
+// A member's machine is lost, and only its key is put back. It may have voted on the first block of the era that it declares again.
+func TestBugAMemberThatLostItsDeclarationIsNew(t *testing.T) {
+	knownbug.Open(t, 142)
+	w := newWorld(t, 4, testParams())
+	w.found(7, 40, clients(100))
+	m := w.members[0]
+	w.home(m, w.homeRequest(seedOf("client", 5), nil, nil))
+	w.stopAll()
+	backup := w.backUp(m)
+	w.declare(backup, m)
+	m.wipe()
+	os.Remove(filepath.Join(m.dir, declarationFile))
+	w.declare(backup, m)
+	if stamps := must(filepath.Glob(filepath.Join(m.dir, ledgerDir, "unused-*"))); len(stamps) > 0 {
+		t.Error("it counts as having signed nothing")
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/uplink"
 )
 
@@ -53,5 +54,20 @@ func TestBugBytesCarriedBeforeTheDateIsKnownAreForgotten(t *testing.T) {
 	now = now.AddDate(0, 1, 0)
 	if m.spent(); m.monthBytes.Load() != 0 {
 		t.Errorf("the next month begins at %d", m.monthBytes.Load())
+	}
+}
+
+// It starts in a new month, and restarts again before it has learned the date.
+func TestBugASecondRestartForgetsUndatedBytes(t *testing.T) {
+	knownbug.Open(t, 143)
+	var now time.Time
+	saved := &store{state: savedState{Month: "2030-01", Bytes: 10}}
+	m := newMeter(Caps{MonthlyBytes: 100}, saved, func() time.Time { return now }, nil)
+	m.monthBytes.Add(80)
+	m.save()
+	m = newMeter(m.caps, saved, m.now, nil)
+	now = time.Date(2030, time.February, 2, 0, 0, 0, 0, time.UTC)
+	if m.spent(); m.monthBytes.Load() < 80 {
+		t.Errorf("it has carried 80 bytes this month, and counts %d", m.monthBytes.Load())
 	}
 }

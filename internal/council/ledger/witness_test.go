@@ -53,7 +53,8 @@ func (c *council) noRival(lost *types.Commit, wait time.Duration) {
 	}
 }
 
-// bringBack lets member 2 back in, and requires that all get its history.
+// bringBack lets member 2 back in, and requires that all get its history, unless the others have already gone on.
+// So it is only for members that were shown no more than the first lost block, which may be an empty one.
 func (c *council) bringBack(lost *types.Commit) {
 	for _, m := range c.members[:2] {
 		m.ledger.Load().Show(c.members[2].ledger.Load().Checkpoint())
@@ -75,14 +76,19 @@ func TestRestartedMembersAreNoWitnesses(t *testing.T) {
 			c.setSnapshot(1, disks[1])
 			c.start(0, 1)
 			if shown {
-				c.members[0].ledger.Load().ShowSaved(encodeCommit(lost))
-				c.members[1].ledger.Load().ShowSaved(encodeCommit(lost))
+				checkpoint := c.members[2].ledger.Load().Checkpoint()
+				c.members[0].ledger.Load().ShowSaved(checkpoint)
+				c.members[1].ledger.Load().ShowSaved(checkpoint)
 				c.outside.Store(nil)
 			}
-			if c.noRival(lost, 3*statusLife); !shown && c.members[3].machine.Load().holds("rival") {
+			if c.noRival(lost, 3*statusLife); c.members[3].machine.Load().holds("rival") {
 				t.Fatal("the council went on without the forgotten block")
 			}
-			c.bringBack(lost)
+			for _, m := range c.members[:2] {
+				m.ledger.Load().Show(c.members[2].ledger.Load().Checkpoint())
+			}
+			c.members[2].cut.Store(false)
+			c.agree(c.all()...)
 		})
 	}
 }

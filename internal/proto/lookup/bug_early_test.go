@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/lookup"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
@@ -31,5 +32,32 @@ func TestBugAnEpochThatHasNotBegunSaysNone(t *testing.T) {
 	}
 	if begun := params.Start(1).Add(time.Millisecond); !tally.Result(begun, timebound.Exactly(begun)).Majority {
 		t.Error("the epoch has begun, and the lookup is still refused")
+	}
+}
+
+// The same, but one of the home's two relays has written ahead. The other has a lease in the present epoch alone.
+func TestBugAnEpochThatHasNotBegunHidesASecondRelay(t *testing.T) {
+	knownbug.Open(t, 140)
+	present := params.Start(1).Add(-params.Slack() / 2)
+	span := timebound.Exactly(present).Reaching(params.Start(1).Add(time.Second))
+	look := func(number uint32, span timebound.Span, records ...[]byte) lookup.Result {
+		table := council.Table(number, record.Replicas)
+		epoch, _ := table.Header().Verify(council.Network)
+		proof, _ := table.Proof(0)
+		shard, _ := epoch.Shard(proof)
+		tally := lookup.New(council.Network, shard, regionSecret, []int{0, 1, 2, 3, 4, 5, 6})
+		for i := range record.Replicas {
+			reply := message.Answer(&message.Found{Records: records})
+			reply.Time = present
+			tally.Add(i, reply, present, present)
+		}
+		return tally.Result(present, span)
+	}
+	region := regionSecret.Region()
+	saved := look(0, timebound.Exactly(present),
+		council.Seat(1, 0, region, 0, 1).Register(params.End(0)), council.Seat(1, 0, region, 1, 2).Register(params.End(0)))
+	early := look(1, span, council.Seat(1, 1, region, 0, 1).Register(params.Start(1).Add(time.Minute)))
+	if early.Majority && len(early.Entries) < len(saved.Entries) {
+		t.Errorf("%d relays have saved leases, and a complete lookup finds %d", len(saved.Entries), len(early.Entries))
 	}
 }
