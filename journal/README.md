@@ -378,6 +378,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [641](641-two-liars-and-two-slow-clocks.md) Bug 141: two liars and two slow wall clocks of seven move the time
 - [642](642-a-lost-declaration.md) Bug 142: a member that lost its declaration is made new by a restore
 - [643](643-a-second-restart-before-the-date.md) Bug 143: a second restart before the date is known loses a relay's count
+- [644](644-a-backup-before-the-seals.md) Bug 144: a member has its first seals before it answers.
 
 ## Old words
 

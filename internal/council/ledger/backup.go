@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"os"
 	"path/filepath"
@@ -60,7 +61,8 @@ func readSeals(dir string) (seals map[string][]seal) {
 }
 
 // keepSeals adds to the disk the seals that this member lacks for its snapshots. What it cannot write, it tries again.
-func (e *engine) keepSeals() {
+// It reports whether the era's first seals are still on their way, so that a backup could not prove itself yet.
+func (e *engine) keepSeals() (awaited bool) {
 	heard, next, added := e.heardInEra(), map[string][]seal{}, false
 	for _, snap := range snapshots(e.dir) {
 		seals := slices.Clone(e.seals[snap.name()])
@@ -83,6 +85,12 @@ func (e *engine) keepSeals() {
 	if added && host.WriteJSON(filepath.Join(e.dir, sealsFile), next, 0o600) == nil {
 		e.seals = next
 	}
+	first := snapshots(e.dir)
+	if len(first) != 1 || first[0].Height != 0 || len(next[first[0].name()]) >= witnesses(len(e.cfg.Peers())) {
+		return false
+	}
+	// A member seals nothing while it is unsure. One of an older version never does, and never says so.
+	return slices.ContainsFunc(slices.Collect(maps.Values(heard)), func(s *status) bool { return s.Unsure })
 }
 
 // An Extract is what a copy of a member's disk has of one chain, in a form that anyone can check.

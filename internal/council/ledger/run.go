@@ -108,8 +108,8 @@ func (e *engine) run(ctx context.Context, end func(error)) error {
 		end(nil)
 	})
 	for stamped := (time.Time{}); ; {
-		e.keepSeals()
-		e.informed.Store(e.hearsEnough() && !e.signer.record().Forgot && e.height.Load() >= e.signedUpTo)
+		awaitsSeals := e.keepSeals() && !e.informed.Load()
+		e.informed.Store(e.hearsEnough() && !awaitsSeals && !e.signer.record().Forgot && e.height.Load() >= e.signedUpTo)
 		if time.Since(stamped) > host.StampEvery && e.Ready() {
 			stamped = time.Now()
 			_ = host.Stamp(e.stamp()) // or else the last one stands
