@@ -212,6 +212,7 @@ func TestAuditStaleAssurances(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			audit(t, shipped, func(s *stage) {
+				s.alsoShows(100) // No answer can be right, so it is refused.
 				user, h, first := s.settled()
 				nodes, portals := s.of("node"), s.of("portal")
 				s.copyDisks(slices.Concat(nodes, portals, []*proc{first})...)
