@@ -326,6 +326,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [587](587-every-copy-is-lost.md) Bug 87: a write is lost with every disk that had it (open).
 - [588](588-behind-and-eclipsed.md) Bug 88: a client whose clock is behind, in an eclipsed region, can be given an expired entry
 - [589](589-restarted-with-a-wrong-date.md) Bug 89: a client that has restarted with a wrong date completes no lookup without the council or a portal
+- [590](590-snapshots-that-leave-no-trace.md) Bug 90, open: snapshots that leave no trace.
 - [591](591-streams-that-were-never-opened.md) Bug 91: a relay's bytes on streams that were never opened cost it nothing
 - [592](592-many-chains-in-one-record.md) Bug 92: one record made the guard unpack hundreds of chains
 - [593](593-tiny-frames-in-a-session.md) Bug 93: tiny frames, and data after a stream's end, were not charged to a session
