@@ -14,6 +14,9 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"example.com/hopscotch/internal/carrier/web/webtest"
 )
@@ -131,12 +134,42 @@ func newIsolatedNetwork(t *testing.T) *isolatedNetwork {
 	need(t, "ip")
 	n := &isolatedNetwork{network: newNetwork(t)}
 	check(t, build())
-	runtime.LockOSThread() // for good, so that the thread ends with the test
-	if err := syscall.Unshare(syscall.CLONE_NEWNET); err != nil {
-		t.Skipf("needs root, to make network namespaces: %v", err)
-	}
+	isolate(t)
 	n.shell(0, "ip link set lo up")
 	return n
+}
+
+// isolate moves the test's thread into a new network namespace, and back when the test ends.
+// The thread must outlive the test: Linux would kill whatever other tests had spawned from it.
+func isolate(t *testing.T) {
+	runtime.LockOSThread()
+	t.Cleanup(runtime.UnlockOSThread)
+	home, err := os.Open("/proc/thread-self/ns/net")
+	check(t, err)
+	t.Cleanup(func() { home.Close() })
+	if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
+		t.Skipf("needs root, to make network namespaces: %v", err)
+	}
+	t.Cleanup(func() {
+		if err := unix.Setns(int(home.Fd()), unix.CLONE_NEWNET); err != nil {
+			panic(err) // No other test may run on this thread.
+		}
+	})
+}
+
+func TestAnIsolatedTestEndsNoOtherTestsProcess(t *testing.T) {
+	var other *process
+	t.Run("on the thread that spawned it", func(inner *testing.T) {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		other = spawn(t, filepath.Join(t.TempDir(), "log"), nil, "sleep", "infinity")
+		isolate(inner)
+	})
+	select {
+	case <-other.exited:
+		t.Error("the process ended with the isolated test")
+	case <-time.After(200 * time.Millisecond):
+	}
 }
 
 // found starts all the servers, with the portal at the given address.
