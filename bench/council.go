@@ -59,7 +59,7 @@ func overloadCouncil() {
 	defer os.Unsetenv("GOMAXPROCS")
 	var members []process
 	for _, m := range w.Members(scenario.Council) {
-		check(w.Install(filepath.Join(dir, m.Name())))
+		check(w.Install(m, filepath.Join(dir, m.Name())))
 		members = append(members, start(m))
 		defer members[len(members)-1].end()
 	}

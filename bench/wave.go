@@ -149,6 +149,7 @@ func (w *wave) runMember(i int, stop <-chan struct{}) {
 		seeds = append(seeds, standin.Seed("council", i))
 	}
 	check(council.AllowFounding(dir, must(w.genesis.Saved(w.network, seeds))))
+	check(council.NoteNewKey(dir, seeds[i]))
 	check(host.WriteFile(filepath.Join(dir, "key"), must(seeds[i].MarshalText()), 0o600))
 	network := filepath.Join(dir, "network")
 	check(os.WriteFile(network, w.network.File(), 0o600))

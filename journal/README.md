@@ -382,6 +382,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [643](643-a-second-restart-before-the-date.md) Bug 143: a second restart before the date is known loses a relay's count
 - [644](644-a-backup-before-the-seals.md) Bug 144: a member has its first seals before it answers.
 - [645](645-a-test-that-ended-another.md) Bug 145: a test that ended another test's network
+- [649](649-faults-of-varnia.md) Bug 149: faults of Varnia itself.
 
 ## Old words
 

@@ -184,12 +184,15 @@ func (w *World) PortalOf(m *plan.Member) *plan.Member {
 }
 
 // Install gives a council member its first state. The World must come from Found.
-func (w *World) Install(dir string) error {
+func (w *World) Install(m *plan.Member, dir string) error {
 	saved, err := w.genesis.Saved(w.Network, w.councilSeeds())
 	if err != nil {
 		return err
 	}
-	return council.AllowFounding(dir, saved)
+	if err := council.AllowFounding(dir, saved); err != nil {
+		return err
+	}
+	return council.NoteNewKey(dir, w.SeedOf(m)) // as keygen does
 }
 
 // saved is a World as one process hands it to the others on its machine.

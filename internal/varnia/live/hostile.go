@@ -2,6 +2,7 @@ package live
 
 import (
 	"context"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"slices"
@@ -63,8 +64,27 @@ func (c *country) censorHost(n int) *host.Host {
 		if err != nil {
 			return nil, err
 		}
-		return dialOver(ctx, c.bareLink(to), &host.Host{Bind: c.CensorSource(n)}, network, addr)
+		from := &host.Host{Bind: c.CensorSource(n)}
+		if !from.Bind.IsValid() {
+			from.DialUDPFunc = dialFromCensorPort
+		}
+		return dialOver(ctx, c.bareLink(to), from, network, addr)
 	}).host()
+}
+
+// The censor's ports lie above the members' and below those that systems choose.
+const firstCensorPort, censorPorts = 16384, 16384
+
+// dialFromCensorPort is for a censor that shares the clients' address. On a port that
+// a client has just left, what a relay still sends there would look like an answer.
+func dialFromCensorPort(ctx context.Context, addr string) (conn net.Conn, err error) {
+	for range 16 {
+		from := net.Dialer{LocalAddr: &net.UDPAddr{Port: firstCensorPort + rand.IntN(censorPorts)}}
+		if conn, err = from.DialContext(ctx, "udp", addr); err == nil {
+			break
+		}
+	}
+	return conn, err
 }
 
 func (c *country) runCensor(ctx context.Context, _ plan.Portion) error {

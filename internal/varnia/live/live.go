@@ -178,7 +178,7 @@ func (cfg *Config) found() (*founding.World, error) {
 	}
 	for _, m := range w.Members(scenario.Council) {
 		if m.Machine == cfg.Machine {
-			if err := w.Install(memberDir(cfg.State, m)); err != nil {
+			if err := w.Install(m, memberDir(cfg.State, m)); err != nil {
 				return nil, err
 			}
 		}

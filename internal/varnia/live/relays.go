@@ -44,6 +44,9 @@ func (c *country) runRelays(ctx context.Context, portion plan.Portion) error {
 		lives.Go(func() {
 			// Founders arrive over the middle of the warm-up, once portals are there.
 			span := c.Warmup - onlineLead(c.Scenario)
+			if c.Layout.Machines() == 1 {
+				span = min(span, 80*time.Second) // A portal gives a founder a minute.
+			}
 			if c.sleepUntil(ctx, -c.Warmup+span/4+span/4*time.Duration(i)/time.Duration(len(relays))) {
 				c.live(ctx, r.Member, &routine{dir: cfg.Dir, run: func(ctx context.Context) error { return runRelay(ctx, cfg) }})
 			}

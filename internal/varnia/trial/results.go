@@ -24,6 +24,11 @@ func (t *trial) judge(reportJSON []byte) error {
 	if t.terms.Bug == 0 {
 		return errors.Join(t.report.Err(), missed)
 	}
+	for _, name := range slices.Sorted(maps.Keys(t.report.Promises)) {
+		if t.report.Promises[name].Violations > 0 && !slices.Contains(t.terms.Breaks, name) {
+			return t.report.Err() // The known bug is no excuse for it.
+		}
+	}
 	// A broken promise counts even in a void run, and a missed limit does not.
 	broken := slices.ContainsFunc(slices.Collect(maps.Keys(t.report.Promises)), func(name string) bool {
 		return t.report.Promises[name].Violations > 0

@@ -21,6 +21,7 @@ type terms struct {
 	Flags       []string
 	Size        int
 	Bug         int
+	Breaks      []string
 	Most, Least map[string]float64
 }
 

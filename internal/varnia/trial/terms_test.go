@@ -61,3 +61,13 @@ func TestATrialOfAKnownBugMustFailWithoutBeingVoid(t *testing.T) {
 		}
 	}
 }
+
+func TestAKnownBugExcusesOnlyThePromisesThatItNames(t *testing.T) {
+	for promise, skipped := range map[string]bool{"recovery": true, "P2": false} {
+		broken := &report.Report{Promises: map[string]*report.Promise{promise: {Violations: 1}}}
+		marked := &trial{terms: terms{Bug: 1, Breaks: []string{"recovery"}}, report: broken}
+		if err := marked.judge([]byte("{}")); (err == nil) != skipped {
+			t.Errorf("with %s broken: %v", promise, err)
+		}
+	}
+}
