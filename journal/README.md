@@ -320,6 +320,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [571](571-a-cancelled-dial-kept-the-client-awake.md) Bug 71: a cancelled dial leaked a stream, and the client was never dormant again.
 - [572](572-a-lost-first-hello.md) Bug 72: a session's streams broke if its first `Hello` was lost.
 - [573](573-a-half-close-gave-502.md) Bug 73: a half-close after a plain HTTP request cancelled it.
+- [574](574-certificates-and-a-wrong-date.md) Bug 74: a wrong date no longer makes a device refuse certificates.
 - [576](576-an-association-has-an-owner.md) Bug 76: an app without the password cannot take a UDP association.
 - [584](584-go-env-w.md) Bug 84: a release ignores `go env -w`.
 - [586](586-a-liar-hides-a-withdrawal.md) Bug 86: a liar and a partition hide a withdrawal or a successor (open).

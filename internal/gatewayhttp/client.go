@@ -54,6 +54,7 @@ type Client struct {
 	stop    context.CancelFunc
 	dials   singleflight.Group
 	dialing atomic.Pointer[Dial]
+	passed  atomic.Pointer[time.Time]
 
 	mu    sync.Mutex
 	conns []*conn
@@ -64,8 +65,13 @@ func New(g record.Gateway, dial Dialer) *Client {
 	c := &Client{gateway: g, dial: dial}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.dialing.Store(new(Dial))
+	c.passed.Store(new(time.Time))
 	return c
 }
+
+// SetPassed gives a time that has certainly come. It limits which expired certificates
+// a front may show: see [browser.Trusting].
+func (c *Client) SetPassed(t time.Time) { c.passed.Store(&t) }
 
 // Close ends all dials and connections, and fails the requests on them.
 func (c *Client) Close() { c.stop() }

@@ -166,15 +166,13 @@ func (c *Client) connect() (*conn, error) {
 var errWrongKey = errors.New("the server does not hold the key that the network lists for it")
 
 func (c *Client) tlsConfig() *utls.Config {
-	cfg := &utls.Config{ServerName: c.gateway.ServerName()}
-	if c.gateway.Pin != [32]byte{} {
-		cfg.InsecureSkipVerify = true
-		cfg.VerifyConnection = func(s utls.ConnectionState) error {
-			if len(s.PeerCertificates) == 0 || sha256.Sum256(s.PeerCertificates[0].RawSubjectPublicKeyInfo) != c.gateway.Pin {
-				return errWrongKey
-			}
-			return nil
-		}
+	if c.gateway.Pin == [32]byte{} {
+		return browser.Trusting(c.gateway.ServerName(), nil, *c.passed.Load())
 	}
-	return cfg
+	return &utls.Config{ServerName: c.gateway.ServerName(), InsecureSkipVerify: true, VerifyConnection: func(s utls.ConnectionState) error {
+		if len(s.PeerCertificates) == 0 || sha256.Sum256(s.PeerCertificates[0].RawSubjectPublicKeyInfo) != c.gateway.Pin {
+			return errWrongKey
+		}
+		return nil
+	}}
 }

@@ -120,7 +120,11 @@ func New(cfg Config) (*Client, error) {
 }
 
 func (c *Client) discovery(network *record.Network) discover.Config {
-	return discover.Config{Host: c.cfg.Host, Clock: c.clock, Tunnel: gatewayTunnel{c.tunnel}, Network: network, Guards: c.wallet.Gateways}
+	cfg := discover.Config{Host: c.cfg.Host, Clock: c.clock, Tunnel: gatewayTunnel{c.tunnel}, Network: network, Guards: c.wallet.Gateways}
+	if id := c.wallet.Identity; id != nil {
+		cfg.Begun = id.CheckedIn
+	}
+	return cfg
 }
 
 // chooseNetwork returns nil if the network has yet to be fetched.

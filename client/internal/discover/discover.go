@@ -58,6 +58,7 @@ type Config struct {
 	Tunnel  Tunnel      // may be nil
 	Network *record.Network
 	Guards  []string // from [Client.Guards] in an earlier run
+	Begun   uint32   // an epoch in which an earlier run heard from the council, or 0
 	// Gateways, if not nil, replaces Host, Tunnel and the roster's gateways. Clients may share it.
 	Gateways *Gateways
 }
@@ -82,6 +83,7 @@ func New(cfg Config) *Client {
 		listed := func() []record.Gateway { return c.network.Roster().Gateways }
 		c.gateways = NewGateways(line.NewMeter(cfg.Host.Dial), cfg.Tunnel, listed)
 	}
+	c.gateways.notePassed(c.network.Params().Start(cfg.Begun))
 	for _, url := range slices.Backward(cfg.Guards) {
 		c.gateways.promote(url)
 	}
@@ -129,6 +131,8 @@ func (c *Client) Header(ctx context.Context, number uint32) (*keyspace.Epoch, er
 		return nil, err
 	}
 	c.headers[number%2].Store(epoch)
+	params := c.network.Params()
+	c.gateways.notePassed(params.Start(number - min(number, params.Ahead))) // It was signed no earlier.
 	return epoch, nil
 }
 

@@ -41,6 +41,7 @@ type Gateways struct {
 	mu     sync.Mutex
 	routes []*route // the preferred first
 	closed bool
+	passed time.Time // see notePassed
 }
 
 // A report is the time and the newest roster's version, according to the last gateway
@@ -92,6 +93,20 @@ func (g *Gateways) setRoutes(listed []record.Gateway) {
 			r.tunnelled = path{gatewayhttp.New(r.gateway, throughTunnel), r}
 			g.routes = append(g.routes, r)
 		}
+	}
+	for _, r := range g.routes {
+		r.direct.SetPassed(g.passed)
+		r.tunnelled.SetPassed(g.passed)
+	}
+}
+
+// notePassed records a time that has come, by which fronts' certificates are judged. It must have the
+// council's word. One portal, which can set the clock, could otherwise cut the client off from the council.
+func (g *Gateways) notePassed(t time.Time) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if t.After(g.passed) {
+		g.passed = t
 	}
 }
 

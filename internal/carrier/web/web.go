@@ -23,9 +23,9 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
-
-	utls "github.com/refraction-networking/utls"
+	"time"
 
 	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/carrier/browser"
@@ -91,7 +91,9 @@ func (c Carrier) upgrade(ctx context.Context, raw net.Conn, flight carrier.Fligh
 	if err != nil {
 		return nil, err
 	}
-	secured, err := browser.Handshake(ctx, raw, &utls.Config{ServerName: flight.Name, RootCAs: c.Roots}, browser.WebSocket)
+	// A timestamp that has not passed is of no use anyway, since the relay ignores the flight.
+	passed := slices.MaxFunc([]time.Time{flight.Seen, flight.Timestamp}, time.Time.Compare)
+	secured, err := browser.Handshake(ctx, raw, browser.Trusting(flight.Name, c.Roots, passed), browser.WebSocket)
 	if err != nil {
 		return nil, err
 	}

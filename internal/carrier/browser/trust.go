@@ -1,0 +1,50 @@
+package browser
+
+import (
+	"crypto/x509"
+	"errors"
+	"slices"
+	"time"
+
+	utls "github.com/refraction-networking/utls"
+)
+
+// written is a time that had passed when this program was written. Move it forward now and then.
+var written = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// Trusting returns a configuration that checks a server's name and chain as a browser does, except
+// that this machine's date may be wrong. The chain must be valid by that date, or at some time
+// after passed, which the caller knows to have come and may be zero. Nil roots are the system's.
+//
+// So the key of a certificate that has expired since passed is enough to pose as the server.
+func Trusting(name string, roots *x509.CertPool, passed time.Time) *utls.Config {
+	return &utls.Config{ServerName: name, InsecureSkipVerify: true, VerifyConnection: func(s utls.ConnectionState) error {
+		return verify(s.PeerCertificates, name, roots, later(passed, written))
+	}}
+}
+
+func verify(chain []*x509.Certificate, name string, roots *x509.CertPool, passed time.Time) (err error) {
+	if name == "" || len(chain) == 0 {
+		return errors.New("the server has no name, or no certificate")
+	}
+	options := x509.VerifyOptions{DNSName: name, Roots: roots, Intermediates: x509.NewCertPool()}
+	issued := later(passed, chain[0].NotBefore)
+	allIssued := issued // An authority's certificate may be newer than the server's.
+	for _, c := range chain[1:] {
+		options.Intermediates.AddCert(c)
+		allIssued = later(allIssued, c.NotBefore)
+	}
+	for _, options.CurrentTime = range slices.Compact([]time.Time{time.Now(), issued, allIssued}) {
+		if _, err = chain[0].Verify(options); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
