@@ -2,8 +2,10 @@ package proxy
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log"
 	"net"
@@ -18,6 +20,14 @@ import (
 // originIdleTimeout is how long a connection to a web server is kept for another request.
 const originIdleTimeout = 30 * time.Second
 
+const (
+	// maxFirstHead bounds what is read of a request before the password is known to be right.
+	maxFirstHead = 32 << 10
+
+	challenge     = `Basic realm="proxy"`
+	needsPassword = "This proxy needs its password."
+)
+
 // noLog keeps package http from logging destinations.
 var noLog = log.New(io.Discard, "", 0)
 
@@ -27,12 +37,13 @@ func (p Proxy) newTransport() *http.Transport {
 }
 
 // serveHTTP serves one connection's requests, and returns once it is closed.
-func (p Proxy) serveHTTP(ctx context.Context, conn bufferedConn, origins http.RoundTripper) {
+func (p Proxy) serveHTTP(ctx context.Context, conn bufferedConn, origins http.RoundTripper, admitted func()) {
 	// A web page can make its browser send a request for a path to this port. Any answer
 	// would tell that page, which may be the censor's, that the user runs a proxy.
-	if asksForPath(conn.in) {
+	if asksForPath(conn.in) || p.Password != "" && !p.login(&conn) {
 		return
 	}
+	admitted()
 	conn.SetDeadline(time.Time{})
 	serving, done := context.WithCancel(ctx)
 	defer done()
@@ -43,8 +54,8 @@ func (p Proxy) serveHTTP(ctx context.Context, conn bufferedConn, origins http.Ro
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			switch {
 			case !p.admits(proxyPassword(r)):
-				w.Header().Set("Proxy-Authenticate", `Basic realm="proxy"`)
-				http.Error(w, "This proxy needs its password.", http.StatusProxyAuthRequired)
+				w.Header().Set("Proxy-Authenticate", challenge)
+				http.Error(w, needsPassword, http.StatusProxyAuthRequired)
 			case r.Method == http.MethodConnect && r.URL.Port() != "":
 				p.connect(ctx, w, r)
 			case r.URL.Scheme == "http":
@@ -55,6 +66,32 @@ func (p Proxy) serveHTTP(ctx context.Context, conn bufferedConn, origins http.Ro
 		}),
 	}
 	server.Serve(&soleListener{conn: program, closed: serving.Done()})
+}
+
+// login reports whether a connection's first request has the password, and if so leaves that to be read again.
+// An http.Server would let a stranger keep its connection, and a megabyte of headers.
+func (p Proxy) login(conn *bufferedConn) bool {
+	var head []byte
+	for !bytes.HasSuffix(head, []byte("\n\r\n")) && !bytes.HasSuffix(head, []byte("\n\n")) {
+		b, err := conn.in.ReadByte()
+		if err != nil || len(head) == maxFirstHead {
+			return false
+		}
+		head = append(head, b)
+	}
+	r, err := http.ReadRequest(bufio.NewReader(bytes.NewReader(head)))
+	if err != nil {
+		return false
+	}
+	if p.admits(proxyPassword(r)) {
+		conn.in = bufio.NewReader(io.MultiReader(bytes.NewReader(head), conn.in))
+		return true
+	}
+	fmt.Fprintf(conn, "HTTP/1.1 407 Proxy Authentication Required\r\nProxy-Authenticate: %s\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s",
+		challenge, len(needsPassword), needsPassword)
+	conn.CloseWrite()
+	io.Copy(io.Discard, conn) // Closing with a body unread would be a reset, which can overtake the answer.
+	return false
 }
 
 // asksForPath reports, without consuming it, whether a request is not a proxy's. Its method may have any length.

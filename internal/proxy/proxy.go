@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,7 +21,9 @@ import (
 )
 
 const (
-	maxConns         = 1024
+	maxConns = 1024
+	// maxStrangers bounds the connections that have yet to give the password. They have places of their own.
+	maxStrangers     = 512
 	handshakeTimeout = 30 * time.Second
 	// dialTimeout is how long a program is kept waiting for a tunnel.
 	dialTimeout = 2 * time.Minute
@@ -41,7 +44,9 @@ type Proxy struct {
 	// Password, if not empty, must be given by each program, with any user name.
 	Password string
 
-	flows *flowList // set by Serve
+	// These are set by Serve.
+	flows     *flowList
+	strangers *strangerList
 }
 
 // Serve accepts connections until ctx ends. It then closes ln and every
@@ -52,18 +57,27 @@ func (p Proxy) Serve(ctx context.Context, ln net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { ln.Close() })
-	p.flows = new(flowList)
+	p.flows, p.strangers = new(flowList), new(strangerList)
 	origins := p.newTransport()
 	defer origins.CloseIdleConnections()
 
-	slots := make(chan struct{}, maxConns)
+	places := maxConns
+	if p.Password != "" {
+		places += maxStrangers
+	}
+	slots := make(chan struct{}, places)
 	for {
 		slots <- struct{}{}
 		conn, err := ln.Accept()
 		switch {
 		case err == nil:
+			if p.Password != "" {
+				p.strangers.add(conn)
+			}
 			conns.Go(func() {
-				p.serve(ctx, conn, origins)
+				admitted := func() { p.strangers.remove(conn) }
+				p.serve(ctx, conn, origins, admitted)
+				p.strangers.remove(conn)
 				<-slots
 			})
 		case ctx.Err() != nil:
@@ -72,13 +86,48 @@ func (p Proxy) Serve(ctx context.Context, ln net.Listener) error {
 			return fmt.Errorf("serving the proxy: %w", err)
 		default: // Most likely it is out of file descriptors, which is temporary.
 			<-slots
+			p.strangers.halve()
 			time.Sleep(50 * time.Millisecond)
 		}
 	}
 }
 
-// serve tells the protocols apart by their first byte.
-func (p Proxy) serve(ctx context.Context, raw net.Conn, origins http.RoundTripper) {
+// A strangerList has the connections that have yet to give the password, the oldest first.
+// A program gives it at once, so the oldest are closed to make room.
+type strangerList struct {
+	mu    sync.Mutex
+	conns []net.Conn
+}
+
+func (l *strangerList) add(conn net.Conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.conns = append(l.conns, conn)
+	l.keep(maxStrangers)
+}
+
+func (l *strangerList) remove(conn net.Conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.conns = slices.DeleteFunc(l.conns, func(other net.Conn) bool { return other == conn })
+}
+
+func (l *strangerList) halve() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.keep(len(l.conns) / 2)
+}
+
+// keep closes all but the newest n. It is called with the lock held.
+func (l *strangerList) keep(n int) {
+	for len(l.conns) > n {
+		l.conns[0].Close()
+		l.conns = slices.Delete(l.conns, 0, 1)
+	}
+}
+
+// serve tells the protocols apart by their first byte. It calls admitted once the program has given any password needed.
+func (p Proxy) serve(ctx context.Context, raw net.Conn, origins http.RoundTripper, admitted func()) {
 	raw = tunnel.Guard(raw)
 	defer func() {
 		if ctx.Err() != nil {
@@ -92,9 +141,9 @@ func (p Proxy) serve(ctx context.Context, raw net.Conn, origins http.RoundTrippe
 	switch first, err := conn.in.Peek(1); {
 	case err != nil:
 	case first[0] == version:
-		p.serveSOCKS(ctx, conn)
+		p.serveSOCKS(ctx, conn, admitted)
 	case 'A' <= first[0] && first[0] <= 'Z':
-		p.serveHTTP(ctx, conn, origins)
+		p.serveHTTP(ctx, conn, origins, admitted)
 	}
 }
 

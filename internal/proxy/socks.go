@@ -36,11 +36,12 @@ const (
 
 var errUnsupported = errors.New("not a SOCKS5 request that this proxy takes")
 
-func (p Proxy) serveSOCKS(ctx context.Context, conn net.Conn) {
+func (p Proxy) serveSOCKS(ctx context.Context, conn net.Conn, admitted func()) {
 	command, target, err := p.handshake(conn)
 	if err != nil {
 		return
 	}
+	admitted()
 	conn.SetDeadline(time.Time{})
 	if command == commandAssociate {
 		p.associate(ctx, conn, target)
