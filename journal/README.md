@@ -321,7 +321,14 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [572](572-a-lost-first-hello.md) Bug 72: a session's streams broke if its first `Hello` was lost.
 - [573](573-a-half-close-gave-502.md) Bug 73: a half-close after a plain HTTP request cancelled it.
 - [574](574-certificates-and-a-wrong-date.md) Bug 74: a wrong date no longer makes a device refuse certificates.
+- [575](575-a-pause-is-not-work.md) Bug 75: a pause during a puzzle is not counted as work.
 - [576](576-an-association-has-an-owner.md) Bug 76: an app without the password cannot take a UDP association.
+- [577](577-strangers-have-places-of-their-own.md) Bug 77: an app without the password takes none of the proxy's places.
+- [579](579-too-old-and-still-asking.md) Bug 79: a newcomer that is too old goes on fetching rosters.
+- [580](580-a-link-is-judged-by-every-roster.md) Bug 80: a link is judged before its gateway is dialled, and again by every roster.
+- [581](581-stamps-count-towards-the-cap.md) Bug 81: stamps count towards the cap on puzzles, and a cap of 0 is 0.
+- [582](582-a-newcomer-hears-of-a-new-network.md) Bug 82: networkChanged also wakes a newcomer.
+- [583](583-a-stale-puzzle-is-dropped.md) Bug 83: a puzzle that is too old to be accepted is dropped.
 - [584](584-go-env-w.md) Bug 84: a release ignores `go env -w`.
 - [586](586-a-liar-hides-a-withdrawal.md) Bug 86: a liar and a partition hide a withdrawal or a successor (open).
 - [587](587-every-copy-is-lost.md) Bug 87: a write is lost with every disk that had it (open).

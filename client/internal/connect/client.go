@@ -79,6 +79,10 @@ type Client struct {
 	wallet    *wallet.Wallet   // its parts are replaced, never modified in place
 	started   bool
 	onBattery bool
+
+	onNetwork    context.Context // see presentNetwork
+	leaveNetwork context.CancelFunc
+
 	driver
 	needsMoreEffort  bool                 // the council has no home for vouchers of the effort that the client has
 	invitationEffort int                  // of the voucher that Invite is waiting for, or 0
@@ -88,6 +92,7 @@ type Client struct {
 	unsaved          *wallet.Spare        // an invitation's, which may not be redeemed until its seed is on the disk
 	view             machine.View         // as of the machine's last step
 	puzzleStatus     Status               // of the puzzle being solved, if any
+	linkJudged       bool                 // what is wrong with the link may be shown
 	status           Status
 }
 
@@ -112,6 +117,7 @@ func New(cfg Config) (*Client, error) {
 	c.inviting, c.unspent = make(chan struct{}, 1), map[record.Seed]bool{}
 	c.clock.Restore(w.Clock)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.onNetwork, c.leaveNetwork = context.WithCancel(c.ctx)
 	if network != nil {
 		c.servers = discover.New(c.discovery(network))
 	}

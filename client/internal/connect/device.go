@@ -1,6 +1,7 @@
 package connect
 
 import (
+	"context"
 	"math/rand/v2"
 
 	"example.com/hopscotch/client/internal/connect/machine"
@@ -30,13 +31,23 @@ func (c *Client) sleepWhenIdle() {
 func (c *Client) wake() { c.update(func() { c.step(machine.Wake{}) }) }
 
 // NetworkChanged gives up the connection to the relay, and makes another unless the client is dormant.
+// It also ends any wait that is only because no gateway could be reached.
 func (c *Client) NetworkChanged() {
 	c.update(func() {
+		c.leaveNetwork()
+		c.onNetwork, c.leaveNetwork = context.WithCancel(c.ctx)
 		if c.machine != nil {
 			c.tunnel.Disconnect()
 			c.step(machine.NetworkChanged{})
 		}
 	})
+}
+
+// presentNetwork returns a context that ends at the next call of NetworkChanged, or at Close.
+func (c *Client) presentNetwork() context.Context {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.onNetwork
 }
 
 // SetOnBattery says whether puzzles that can wait should do so.

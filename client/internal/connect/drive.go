@@ -71,21 +71,22 @@ func (c *Client) bootstrap() bool {
 	var backoff machine.Backoff
 	for c.servers == nil && c.ctx.Err() == nil {
 		c.update(func() { c.view = machine.View{Phase: machine.Starting} })
-		servers, err := discover.Bootstrap(c.ctx, c.discovery(nil), *c.cfg.Link)
+		network := c.presentNetwork() // A dial on a network that has gone may take long to fail.
+		servers, err := discover.Bootstrap(network, c.discovery(nil), *c.cfg.Link)
 		if f := failure(err); f == nil {
 			c.update(func() { c.servers = servers })
-		} else if c.ctx.Err() == nil {
+		} else if network.Err() == nil {
 			wait := backoff.After(f.RetryAfter, rand.Int64N)
 			c.update(func() { c.view = machine.View{Phase: machine.Waiting, Reason: f.Reason, RetryAt: time.Now().Add(wait)} })
-			host.Sleep(c.ctx, wait)
+			host.Sleep(network, wait)
 		}
 	}
 	return c.ctx.Err() == nil
 }
 
 func (c *Client) watchLink() {
-	c.servers.WatchLink(c.ctx, *c.cfg.Link, func(fault discover.LinkFault) {
-		c.update(func() { c.status.Link = fault })
+	c.servers.WatchLink(c.ctx, *c.cfg.Link, func() {
+		c.update(func() { c.linkJudged = true })
 		c.save()
 	})
 }

@@ -219,7 +219,7 @@ func (c *Client) acceptInvitation(i *record.Invitation) (settled bool) {
 // keepAccepting calls acceptInvitation until that is settled. Meanwhile the client goes on as if it had no invitation.
 func (c *Client) keepAccepting() {
 	var backoff machine.Backoff
-	for host.Sleep(c.ctx, backoff.After(time.Second, rand.Int64N)) {
+	for host.Sleep(c.presentNetwork(), backoff.After(time.Second, rand.Int64N)) || c.ctx.Err() == nil {
 		if c.acceptInvitation(c.cfg.Invitation) {
 			c.update(func() {
 				if c.spare() != nil {

@@ -6,11 +6,14 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/hopscotch/client/internal/connect/machine"
 	"example.com/hopscotch/client/internal/discover"
 	"example.com/hopscotch/client/internal/wallet"
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/line"
 	"example.com/hopscotch/internal/proto/ladder"
 	"example.com/hopscotch/internal/proto/puzzle"
@@ -20,10 +23,16 @@ import (
 // progressEvery is how often the progress of a puzzle is saved and reported.
 const progressEvery = time.Second
 
+// workStep is how often the time spent on a puzzle is counted.
+const workStep = 250 * time.Millisecond
+
+// tooOldHint is how long a client that is too old waits before it asks again whether that is still so.
+const tooOldHint = 20 * time.Second
+
 // errCapReached ends a puzzle when the day's time for them is used up.
 var errCapReached = errors.New("today's time for puzzles is used up; raise the cap to go on")
 
-// errNotWanted ends an invitation's puzzle when nobody waits for it any more, or the user needs another first.
+// errNotWanted ends a puzzle when nobody waits for it any more, the user needs another first, or it has grown too old.
 var errNotWanted = errors.New("the puzzle is no longer wanted")
 
 // errTooOld takes the place of a puzzle, whose voucher the council would not accept from this program.
@@ -92,7 +101,7 @@ func (c *Client) wantedEffort() int {
 		return bid
 	case c.invitationEffort > 0 && c.spareToGive(c.invitationEffort) == nil:
 		return c.invitationEffort
-	case c.wallet.Private: // It needs no spares.
+	case c.wallet.Private, c.servers.Network().TooOld(): // It has no use for spares.
 	case (c.up() || c.view.Dormant) && !c.clock.Now().Before(c.wallet.SpareDue) && !c.waitsForCharger():
 		return climb.NextSpare(epoch, efforts)
 	}
@@ -125,6 +134,7 @@ func (c *Client) solvePuzzles() {
 			c.awaitFor(line.Patience(c.servers.Line().RTT()), func() bool { return c.up() || c.userIsWaiting() })
 			continue
 		}
+		network := c.presentNetwork()
 		ctx, stop := context.WithCancelCause(c.ctx)
 		if forFriend { // It may take hours, which a user who is blocked meanwhile must not wait out.
 			c.wg.Go(func() {
@@ -140,16 +150,28 @@ func (c *Client) solvePuzzles() {
 			continue
 		}
 		f := failure(err)
-		wait := backoff.After(f.RetryAfter, rand.Int64N)
-		if errors.Is(err, errCapReached) {
-			wait = ladder.Tomorrow(c.clock.Now()).Sub(c.clock.Now())
+		if errors.Is(err, errTooOld) {
+			f.RetryAfter = tooOldHint
+		}
+		wait, capped := backoff.After(f.RetryAfter, rand.Int64N), errors.Is(err, errCapReached)
+		tomorrow := ladder.Tomorrow(c.clock.Now())
+		if capped {
+			wait = tomorrow.Sub(c.clock.Now())
 		} else if !waiting {
 			wait *= 10 // A spare is not urgent.
 		}
 		c.update(func() {
 			c.puzzleStatus = Status{Phase: machine.Waiting, Reason: f.Reason, RetryAt: time.Now().Add(wait)}
 		})
-		c.awaitFor(wait, func() bool { return !waiting && c.anyoneIsWaiting() })
+		over := func() bool {
+			return !waiting && c.anyoneIsWaiting() || f.Offline && network.Err() != nil || capped && !ladder.Tomorrow(c.clock.Now()).Equal(tomorrow)
+		}
+		if capped { // A timer stands still while the device sleeps, so the clock must say when it is tomorrow.
+			for c.ctx.Err() == nil && !c.awaitFor(min(wait+time.Second, time.Minute), over) {
+			}
+		} else {
+			c.awaitFor(wait, over)
+		}
 		c.update(func() { c.puzzleStatus = Status{} })
 	}
 }
@@ -176,7 +198,9 @@ func (c *Client) getVoucher(ctx context.Context, effort int, waiting bool) error
 	err = c.servers.Vouch(c.ctx, &p.Voucher, p.Solution)
 	if retry, ok := errors.AsType[*discover.RetryError](err); ok && retry.Cause == discover.NoCouncil {
 		// A busy council checks the solutions with the best stamps first.
-		p.Solution = puzzle.Solver{Pace: c.cfg.Pace}.Strengthen(c.ctx, seed, price, p.Solution)
+		c.work(ctx, waiting, func(ctx context.Context, _ func() time.Duration) {
+			p.Solution = puzzle.Solver{Pace: c.cfg.Pace}.Strengthen(ctx, seed, price, p.Solution)
+		})
 	}
 	defer c.save()
 	c.update(func() {
@@ -205,16 +229,24 @@ func (c *Client) getVoucher(ctx context.Context, effort int, waiting bool) error
 
 // choosePuzzle returns the puzzle that was interrupted, if it is still worth finishing, or a new one.
 func (c *Client) choosePuzzle(multiple int) (wallet.Puzzle, error) {
+	wasTooOld := c.servers.Network().TooOld()
 	challenge, err := c.servers.Challenge(c.ctx)
 	if c.servers.Network().TooOld() {
 		err = errTooOld
+	} else if wasTooOld { // The wallet's spares count again.
+		c.update(func() {
+			if c.spare() != nil {
+				c.step(machine.GotVoucher{})
+				err = errNotWanted
+			}
+		})
 	}
 	if err != nil {
 		return wallet.Puzzle{}, err
 	}
 	roster := c.servers.Network().Roster()
 	effort := uint32(min(uint64(multiple)*uint64(roster.Params.ClientEffort), puzzle.MaxEffort))
-	if p := c.snapshot().Puzzle; p != nil && c.validIn(challenge.Number()+1, p.Voucher) {
+	if p := c.snapshot().Puzzle; p != nil && c.validIn(challenge.Number()+1, p.Voucher) && (p.Solution != nil || !p.Voucher.Stale(challenge.Number())) {
 		// Finishing a harder one could take far longer than a new one.
 		if p.Voucher.Effort == effort || (p.Voucher.Effort > effort && p.Solution != nil) {
 			return *p, nil
@@ -228,33 +260,70 @@ func (c *Client) choosePuzzle(multiple int) (wallet.Puzzle, error) {
 
 // solve finds p's solution within the day's cap, and saves its progress as it goes.
 func (c *Client) solve(ctx context.Context, p *wallet.Puzzle, seed []byte, price puzzle.Price, waiting bool) (err error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, c.snapshot().Work.Left(c.clock.Now(), c.cfg.PuzzleCap, waiting), errCapReached)
-	defer cancel()
-	start := time.Now()
-	saved := start
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	saved := time.Now()
 	save := func() {
-		c.update(func() {
-			c.wallet.Puzzle = new(*p)
-			c.wallet.Work.Add(c.clock.Now(), time.Since(saved))
-		})
+		c.update(func() { c.wallet.Puzzle = new(*p) })
 		saved = time.Now()
 		c.save()
 	}
 	defer save()
 	c.update(func() { c.puzzleStatus = Status{Phase: machine.Solving} })
-	solver := puzzle.Solver{Resume: p.Progress, Pace: c.cfg.Pace, Progress: func(at puzzle.Progress) {
-		p.Progress = slices.Clone(at.State)
-		if time.Since(saved) < progressEvery {
-			return
+	c.work(ctx, waiting, func(ctx context.Context, worked func() time.Duration) {
+		solver := puzzle.Solver{Resume: p.Progress, Pace: c.cfg.Pace, Progress: func(at puzzle.Progress) {
+			p.Progress = slices.Clone(at.State)
+			if time.Since(saved) < progressEvery {
+				return
+			}
+			if p.Voucher.Stale(c.servers.Epoch()) { // The app may have been frozen for days.
+				stop(errNotWanted)
+			}
+			left := worked() / time.Duration(max(at.Hashes, 1)) * time.Duration(at.Left)
+			c.update(func() {
+				c.puzzleStatus = Status{Phase: machine.Solving, PuzzleDone: float64(at.Solved) / puzzle.Searches, PuzzleLeft: left.Round(time.Second)}
+			})
+			save()
+		}}
+		if p.Solution, err = solver.Solve(ctx, seed, price); err != nil {
+			err = cmp.Or(context.Cause(ctx), err)
 		}
-		left := time.Since(start) / time.Duration(max(at.Hashes, 1)) * time.Duration(at.Left)
+	})
+	return err
+}
+
+// work runs search, which can ask how long it has worked, and counts that towards the day's cap.
+// At the cap search's context ends, with the cause errCapReached.
+//
+// The time is counted in short steps. One that ends late shows that the process was
+// frozen, as a phone's apps often are, and counts for no more than two.
+func (c *Client) work(ctx context.Context, waiting bool, search func(ctx context.Context, worked func() time.Duration)) {
+	ctx, stop := context.WithCancelCause(ctx)
+	var total atomic.Int64
+	last := time.Now()
+	count := func() (left time.Duration) {
+		now := time.Now()
+		spent := min(now.Sub(last), 2*workStep)
+		last = now
+		total.Add(int64(spent))
 		c.update(func() {
-			c.puzzleStatus = Status{Phase: machine.Solving, PuzzleDone: float64(at.Solved) / puzzle.Searches, PuzzleLeft: left.Round(time.Second)}
+			c.wallet.Work.Add(c.clock.Now(), spent)
+			left = c.wallet.Work.Left(c.clock.Now(), c.cfg.PuzzleCap, waiting)
 		})
-		save()
-	}}
-	if p.Solution, err = solver.Solve(ctx, seed, price); err != nil {
-		return cmp.Or(context.Cause(ctx), err)
+		if left == 0 {
+			stop(errCapReached)
+		}
+		return left
 	}
-	return nil
+	left := count()
+	var counting sync.WaitGroup
+	defer counting.Wait()
+	defer stop(nil)
+	counting.Go(func() {
+		for ctx.Err() == nil {
+			host.Sleep(ctx, min(left, workStep))
+			left = count()
+		}
+	})
+	search(ctx, func() time.Duration { return time.Duration(total.Load()) })
 }

@@ -52,24 +52,22 @@ func (c *Client) askUpdate(ctx context.Context, g *Gateways, ask message.AskUpda
 	})
 }
 
-// fetchRosters asks g's gateways for new rosters, until one has any. It reports whether
-// one had, and whether any answered.
-func (c *Client) fetchRosters(ctx context.Context, g *Gateways) (grew, answered bool) {
+// fetchRosters asks g's gateways for new rosters, until one has any. It reports whether one had.
+func (c *Client) fetchRosters(ctx context.Context, g *Gateways) bool {
 	have := c.network.Roster().Version
 	err := c.askUpdate(ctx, g, message.AskUpdate{}, func(*message.Update) error {
-		answered = true
 		if c.network.Roster().Version == have {
 			return errIncomplete
 		}
 		return nil
 	})
-	return err == nil, answered
+	return err == nil
 }
 
 // updateRosters tries to fetch new rosters, if a gateway or the council has said that there are any.
 func (c *Client) updateRosters(ctx context.Context) {
 	for c.rosterIsStale() || c.gateways.report.Load().roster > c.network.Roster().Version {
-		if grew, _ := c.fetchRosters(ctx, c.gateways); !grew {
+		if !c.fetchRosters(ctx, c.gateways) {
 			return
 		}
 	}
@@ -91,31 +89,35 @@ const (
 	LinkUnsigned LinkFault = "unsigned" // it names one that no roster known to the client has listed
 )
 
-// WatchLink checks a link against the rosters, and calls report with what is wrong with
-// it, or "", each time that it learns more. It returns once the answer is final or ctx ends.
+// WatchLink fetches the rosters that a link is to be judged by. It calls report once CheckLink's answer
+// should be shown, and again whenever it has fetched more. It returns when it can do no more, or ctx ends.
 //
 // A gateway that no known roster lists is either new or a forger's. The council's replies
 // name the newest roster, so they settle which. If the listed gateways cannot reach the
 // council or supply that roster, the unlisted gateway is asked for rosters, and for nothing
 // else. That reveals the client's address to it, but it is how someone whose gateways
-// are all blocked gets back in with a fresh link.
-func (c *Client) WatchLink(ctx context.Context, link record.Link, report func(LinkFault)) {
-	for ctx.Err() == nil {
-		patience := line.Patience(c.Line().RTT())
-		_, unlisted := c.checkLink(link)
-		if len(unlisted) == 0 || c.ConfirmRoster(ctx) {
-			fault, _ := c.checkLink(link)
-			report(fault)
+// are all blocked gets back in with a fresh link. So report is called first.
+func (c *Client) WatchLink(ctx context.Context, link record.Link, report func()) {
+	for reported := false; ctx.Err() == nil; reported = true {
+		_, unlisted := c.CheckLink(link)
+		confirmed := len(unlisted) > 0 && c.ConfirmRoster(ctx)
+		if _, unlisted = c.CheckLink(link); confirmed || len(unlisted) == 0 {
+			report()
 			return
 		}
-		g := NewGateways(c.Line(), c.gateways.tunnel, func() []record.Gateway { return unlisted })
-		grew, answered := c.fetchRosters(ctx, g)
-		g.Close()
-		if fault, _ := c.checkLink(link); answered {
-			report(fault)
+		if ctx.Err() != nil {
+			return
 		}
-		if !grew {
-			host.Sleep(ctx, patience)
+		if !reported {
+			report()
+		}
+		g := NewGateways(c.Line(), c.gateways.tunnel, func() []record.Gateway { return unlisted })
+		grew := c.fetchRosters(ctx, g)
+		g.Close()
+		if grew {
+			report()
+		} else {
+			host.Sleep(ctx, line.Patience(c.Line().RTT()))
 		}
 	}
 }
@@ -132,8 +134,8 @@ func (c *Client) ConfirmRoster(ctx context.Context) bool {
 	return false
 }
 
-// checkLink returns what is wrong with a link, and the link's gateways that no roster has listed.
-func (c *Client) checkLink(link record.Link) (fault LinkFault, unlisted []record.Gateway) {
+// CheckLink returns what is wrong with a link by the rosters now known, and the link's gateways that no roster has listed.
+func (c *Client) CheckLink(link record.Link) (fault LinkFault, unlisted []record.Gateway) {
 	for _, g := range link.Gateways {
 		switch now, ever := c.network.Listed(g); {
 		case !ever:

@@ -108,8 +108,9 @@ func (c *connection) run(ctx context.Context, p cli.Process) error {
 	defer ln.Close()
 	reporter, sockets := progress.NewReporter(p.Dir, ln.Addr().String(), c.printer(p)), socksudp.Sockets(p.Host)
 	user, err := client.New(client.Config{
-		Link: c.link, Store: clientStore(p.Dir), PuzzleCap: c.puzzleCap, OnStatus: reporter.Status,
-		Dial: sockets.DialTCP, DialUDP: sockets.DialUDP, Now: p.Host.Now,
+		Link: c.link, Store: clientStore(p.Dir), OnStatus: reporter.Status,
+		PuzzleCap: max(c.puzzleCap, time.Nanosecond), // Zero would mean the default.
+		Dial:      sockets.DialTCP, DialUDP: sockets.DialUDP, Now: p.Host.Now,
 	})
 	if err != nil {
 		return err

@@ -11,7 +11,7 @@ import (
 
 // challengeLife is the number of epochs for which a beacon is a fresh enough
 // challenge, so that an interrupted puzzle can resume.
-const challengeLife = 8
+const challengeLife = record.ChallengeLife
 
 // A directory goes through three steps: its nodes are fixed, its beacon is drawn,
 // and its header is signed.

@@ -161,5 +161,5 @@ func (w Work) Left(now time.Time, limit time.Duration, waiting bool) time.Durati
 	if !waiting {
 		limit /= 4
 	}
-	return max(0, limit-w.Spent(now))
+	return max(0, limit-w.Spent(now)).Truncate(time.Millisecond) // Less could not be counted.
 }

@@ -39,6 +39,12 @@ func (v *Voucher) Puzzle(network, beacon Hash) []byte {
 	return seed[:]
 }
 
+// ChallengeLife is the number of epochs after its own for which a beacon is a fresh enough challenge for a puzzle.
+const ChallengeLife = 8
+
+// Stale reports whether it is too late, in an epoch, to have v's puzzle checked.
+func (v *Voucher) Stale(epoch uint32) bool { return int64(epoch)-int64(v.Epoch) > ChallengeLife }
+
 // Expired reports whether v can no longer be redeemed in an epoch.
 func (v *Voucher) Expired(p Params, epoch uint32) bool {
 	return uint64(epoch) >= uint64(v.Epoch)+uint64(p.VoucherLife)
