@@ -262,12 +262,13 @@ func (c *Client) choosePuzzle(multiple int) (wallet.Puzzle, error) {
 func (c *Client) solve(ctx context.Context, p *wallet.Puzzle, seed []byte, price puzzle.Price, waiting bool) (err error) {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	saved := time.Now()
+	var saved time.Time
 	save := func() {
 		c.update(func() { c.wallet.Puzzle = new(*p) })
 		saved = time.Now()
 		c.save()
 	}
+	save()
 	defer save()
 	c.update(func() { c.puzzleStatus = Status{Phase: machine.Solving} })
 	c.work(ctx, waiting, func(ctx context.Context, worked func() time.Duration) {
