@@ -16,4 +16,4 @@ has not been tried on a phone.
 **What remains.** For port 0 this is a secret of 24 bits, which need last only until the first datagram. An app that can list sockets, as before
 Android 10, can read it.
 
-**Attacked.** The secret address can be read from the system's list, or searched for: see bug 139.
+**Attacked.** The secret address can be read from the system's list, or searched for: see bug 139, whose fix also asks that the sender be in the same process.

@@ -383,7 +383,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [636](636-a-doubtful-directory-is-kept.md) Bug 136: a mirror with stale rosters deleted sound directories
 - [637](637-bytes-before-the-date.md) Bug 137: a relay forgot what it carried before it knew the date
 - [638](638-a-read-only-portal.md) Bug 138: a read-only portal reports no dead relay
-- [639](639-the-secret-address-can-be-found.md) Bug 139: an app that finds the secret address takes a UDP association
+- [639](639-the-secret-address-can-be-found.md) Bug 139: an app that finds the secret address cannot take a UDP association
 - [640](640-a-second-relay-before-the-epoch.md) Bug 140: a lookup in an epoch that has not begun misses a second relay
 - [641](641-two-liars-and-two-slow-clocks.md) Bug 141: two liars and two slow wall clocks of seven move the time
 - [642](642-a-lost-declaration.md) Bug 142: a member that lost its declaration is made new by a restore

@@ -1,23 +1,38 @@
 package proxy
 
 import (
+	"bufio"
 	"context"
 	"encoding/binary"
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"os"
+	"os/exec"
 	"regexp"
 	"strconv"
+	"syscall"
 	"testing"
-
-	"example.com/hopscotch/internal/knownbug"
 )
 
 // The program names port 0. Another app reads the socket's address from the system's list, and sends first.
 // The test tells it the port, so that it sends nothing to other tests' sockets.
 func TestBugAnAppThatListsSocketsTakesAUDPAssociation(t *testing.T) {
-	knownbug.Open(t, 139)
+	datagram := func(mark byte) []byte { return []byte{0, 0, 0, 1, 192, 0, 2, 1, 0, mark, 'x'} }
+	send := func(to string, mark byte) {
+		socket, _ := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+		t.Cleanup(func() { socket.Close() })
+		if _, err := socket.WriteToUDPAddrPort(datagram(mark), netip.MustParseAddrPort(to)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if to := os.Getenv("OTHER_APP_SENDS_TO"); to != "" { // This process is the other app.
+		send(to, 0)
+		os.Stdout.WriteString("!")
+		io.Copy(io.Discard, os.Stdin)
+		return
+	}
 	targets := make(chan string, 2)
 	addr := serve(t, Proxy{Password: "p", Dial: func(_ context.Context, _, target string) (net.Conn, error) {
 		targets <- target
@@ -29,10 +44,19 @@ func TestBugAnAppThatListsSocketsTakesAUDPAssociation(t *testing.T) {
 		t.Fatal(said, err)
 	}
 	port := int(binary.BigEndian.Uint16(said[12:]))
-	send := func(ip net.IP, mark byte) {
-		socket, _ := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
-		t.Cleanup(func() { socket.Close() })
-		socket.WriteToUDP([]byte{0, 0, 0, 1, 192, 0, 2, 1, 0, mark, 'x'}, &net.UDPAddr{IP: ip, Port: port})
+	secret := fmt.Sprint(net.IP(said[8:12]), ":", port)
+	otherAppSends := func() {
+		app := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+		app.Env = append(os.Environ(), "OTHER_APP_SENDS_TO="+secret)
+		stdin, _ := app.StdinPipe()
+		stdout, _ := app.StdoutPipe()
+		if err := app.Start(); err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { stdin.Close(); app.Wait() })
+		if said, _ := bufio.NewReader(stdout).ReadByte(); said != '!' {
+			t.Fatal("the other app did not send")
+		}
 	}
 	found := false
 	for range 100 { // The list can skip a socket while others come and go.
@@ -41,15 +65,42 @@ func TestBugAnAppThatListsSocketsTakesAUDPAssociation(t *testing.T) {
 			word, _ := strconv.ParseUint(string(match[1]), 16, 32)
 			if ip := net.IP(binary.NativeEndian.AppendUint32(nil, uint32(word))); !found && ip.Equal(said[8:12]) {
 				found = true
-				send(ip, 0)
+				otherAppSends()
 			}
 		}
 	}
 	if !found {
 		t.Skip("this system does not list sockets")
 	}
-	send(said[8:12], 1)
+	send(secret, 1)
 	if target := <-targets; target != "192.0.2.1:1" {
 		t.Errorf("the other app sent to %s", target)
+	}
+}
+
+func TestOnlyAnAddressThatThisProcessAloneHoldsIsItsOwn(t *testing.T) {
+	reuse := func(_, _ string, c syscall.RawConn) error {
+		return c.Control(func(fd uintptr) { syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1) })
+	}
+	for _, c := range []struct {
+		network, bind string
+		config        net.ListenConfig
+		own           bool
+	}{
+		{"udp4", "127.0.0.9:0", net.ListenConfig{}, true},
+		{"udp4", ":0", net.ListenConfig{}, true},
+		{"udp", ":0", net.ListenConfig{}, true},
+		{"udp4", "127.0.0.8:0", net.ListenConfig{}, false},
+		{"udp4", "127.0.0.9:0", net.ListenConfig{Control: reuse}, false},
+	} {
+		socket, err := c.config.ListenPacket(t.Context(), c.network, c.bind)
+		if err != nil {
+			t.Fatal(err)
+		}
+		from := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.9"), socket.LocalAddr().(*net.UDPAddr).AddrPort().Port())
+		if isOwnSocket(from) != c.own {
+			t.Errorf("with %s %s, own is %v", c.network, c.bind, !c.own)
+		}
+		socket.Close()
 	}
 }

@@ -58,14 +58,15 @@ func (l *flowList) remove(f *flow) {
 // associate carries datagrams for as long as the connection that asked for that is open.
 //
 // A datagram has no password. So where one is needed, only the port that the request names may
-// send. If it names none, the socket is at a secret address, which only the reply tells.
+// send. If it names none, the socket is at a secret address, which only the reply tells. That can
+// be found, so the sender must also be in this process, as a phone's tun2socks usually is.
 func (p Proxy) associate(ctx context.Context, control net.Conn, named string) {
 	local, remote := control.LocalAddr().(*net.TCPAddr), control.RemoteAddr().(*net.TCPAddr)
 	at, port := &net.UDPAddr{IP: local.IP, Zone: local.Zone}, 0
 	if p.Password != "" {
 		_, digits, _ := net.SplitHostPort(named)
 		if port, _ = strconv.Atoi(digits); port == 0 {
-			if !local.IP.IsLoopback() || local.IP.To4() == nil {
+			if !local.IP.IsLoopback() || local.IP.To4() == nil || !knowsOwnSockets {
 				reply(control, generalFailure)
 				return
 			}
@@ -116,7 +117,7 @@ func (a *association) readProgram(ctx context.Context) {
 
 func (a *association) isProgram(from netip.AddrPort) bool {
 	from = netip.AddrPortFrom(from.Addr().Unmap(), from.Port())
-	if a.program.Port() == 0 && from.Addr() == a.program.Addr() {
+	if a.program.Port() == 0 && from.Addr() == a.program.Addr() && (a.proxy.Password == "" || isOwnSocket(from)) {
 		a.program = from
 	}
 	return from == a.program
