@@ -22,8 +22,20 @@ looks like. It now steps them back by as much.
 **The cost.** Up to 30 s without the council's time after a pause, and ten minutes without the council after a reboot that follows a stop of over three days. If most wall clocks
 really are ahead for longer, leases end early once, vouchers age by the step, and the time stays ahead.
 
-**What remains.** A council that is paused or rebooted, and whose wall clocks then hide some of the time lost, sees just what it would after a shorter absence.
-It is behind until they are set. Portals that ran on could tell it, and do not: `TestBugAWallClockThatHidesAStopPutsTheTimeBack` shows that, and is marked as expected to fail.
-Nobody can tell if they stopped too, as on one server. To believe them would let portals put the time forward for good, and no share of them is assumed honest, so it has not been built. If it had a lead that is less than the time lost, it loses the lead, since that looks like clocks being mended.
+**When the wall clocks hide it.** A council that is paused or rebooted, and whose wall clocks then hide some of the time lost, sees just what it would after a shorter absence. Portals that ran on know better.
+- Each portal keeps a floor under the time, which a council that has lost time cannot put back, and gives it in every `Poll`. The floor holds for one era.
+- A member steps at once to a time that **every** portal has reached. After a reboot it hears them all before it answers, so it has stepped by then.
+- No share of the portals is assumed honest, so one that is stops any lie. If none is, they can put a member's time forward by three days in all, each time that it starts. They already know every relay then.
+
+`TestBugAWallClockThatHidesAStopPutsTheTimeBack` shows it. See also `clock_portals_test.go`, `TestWhatTheTimeHasReachedOutlastsACouncilThatLosesIt` and `TestPollsSayWhatTheTimeHasReached`.
+It costs eight bytes in each poll, and works once all portals are updated. A member still gives the old time until it has heard them.
+
+**What remains.** The time stays behind until the wall clocks are set, if they hide the loss and some portal cannot vouch for it: it is down, it has restarted too, or it lies. No rule mends that.
+- *No portal ran on,* as on one server. In one run all were away for a minute, and their clocks are right. In the other they were away for an hour, and their clocks are 59 minutes slow. Every reading is the same.
+- *Some portals say an hour later, and another does not.* In one run those are honest, and the council has lost an hour. In the other they lie, and it has lost nothing. To believe them would let any one stolen portal
+  age every voucher and begin new epochs at will, by waiting until the others restart or keeping them away.
+
+`TestBugAStopThatNoPortalSawPutsTheTimeBack` shows the first, and is marked as expected to fail. A loss of over three days is made up by three days at each start.
+If the council had a lead that is less than the time lost, and no portal ran on, it loses the lead, since that looks like clocks being mended.
 
 **Attacked.** One liar could move the time by way of the lead ([613](613-a-liar-and-the-lead.md)), and the saved time outlived a restore ([614](614-a-restore-undoes-a-jump.md)).

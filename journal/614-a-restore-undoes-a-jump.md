@@ -13,4 +13,4 @@ The saved time names its era.
 
 **What remains.** The time cannot go back before the backup's. A liar, together with an honest member that has yet to hear of the restore, can vouch for the old time: so every operator should declare.
 
-**Attacked.** It also gives up a right time if the wall clock is slow: [bug 131](631-a-restore-and-a-slow-wall-clock.md).
+**Attacked.** It also gave up a right time if the wall clock was slow, so it now needs `--set-time-back`: [bug 131](631-a-restore-and-a-slow-wall-clock.md).

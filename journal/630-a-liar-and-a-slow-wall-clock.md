@@ -11,4 +11,4 @@ That member then saw a step, the liar repeated its time, and the two were enough
 
 **Cost.** None is known.
 
-**What remains.** In a council of seven, two liars can still do it if two honest wall clocks are over a slack behind the rest: see [bug 141](641-two-liars-and-two-slow-clocks.md).
+**Attacked.** In a council of seven, two liars could still do it if two honest wall clocks were over a slack behind the rest. The fix of [bug 141](641-two-liars-and-two-slow-clocks.md) replaces this one.

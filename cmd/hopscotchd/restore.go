@@ -26,6 +26,7 @@ A declaration cannot be taken back.`,
 		dir, h := fs.Dir("council"), fs.Host()
 		replace := fs.Bool("replace", false, "give up the origin that this member has declared, if operators are split; then restore once more")
 		unchecked := fs.Bool("unchecked", false, "take a backup that cannot prove itself, and so vouch that nobody has altered it")
+		timeBack := fs.Bool("set-time-back", false, "undo a jump of the network's time, and so vouch that this machine's clock is right")
 		var without []string
 		listFlag(fs, &without, "without", "do not wait for the gateway at this `URL`, which is lost for good", anyText)
 		return networkAction(fs, func(ctx context.Context, n *record.Network) error {
@@ -51,6 +52,9 @@ A declaration cannot be taken back.`,
 				return fmt.Errorf("%s: %w", fs.Arg(0), err)
 			}
 			if err := cli.BecomeOwner(*dir); err != nil {
+				return err
+			}
+			if err := council.SetTimeBack(*dir, n, *timeBack); err != nil {
 				return err
 			}
 			next, err := council.Declare(*dir, seed, n, origin, *replace)

@@ -6,7 +6,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/record"
 )
 
@@ -42,7 +41,6 @@ func TestBugALiarAndASlowWallClockMoveTheTimeByTheLead(t *testing.T) {
 
 // The network's time is right, and the wall clock of a council of one has stepped back when its operator restores.
 func TestBugARestoreTakesTheTimeOfASlowWallClock(t *testing.T) {
-	knownbug.Open(t, 131)
 	synctest.Test(t, func(t *testing.T) {
 		roster := &record.Roster{Params: record.Params{Lease: 20 * time.Second}, Members: make([]record.Member, 1), Threshold: 1, Era: 1}
 		wrong, backedUp := -time.Hour, time.Now().Add(-90*time.Minute)
@@ -60,7 +58,6 @@ func TestBugARestoreTakesTheTimeOfASlowWallClock(t *testing.T) {
 
 // In a council of seven, two liars and two slow wall clocks are a majority. The liars side with those and the other three by turns.
 func TestBugTwoLiarsAndTwoSlowWallClocksMoveTheTime(t *testing.T) {
-	knownbug.Open(t, 141)
 	synctest.Test(t, func(t *testing.T) {
 		roster := &record.Roster{Params: record.Params{Lease: 20 * time.Second}, Members: make([]record.Member, 7), Threshold: 5}
 		wrong, slower := -time.Hour, -time.Hour-time.Minute

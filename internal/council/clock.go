@@ -3,7 +3,10 @@ package council
 import (
 	"context"
 	"os"
+	"path/filepath"
 	"slices"
+	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +23,8 @@ const (
 	clockTolerance = 500 * time.Millisecond
 	// The network's time creeps towards the wall clocks by 1%. It never steps back with them.
 	clockSlew = clockInterval / 100
+	// Wall clocks that are far behind may be slow. Once it has given back what it took from them, it creeps only enough to undo drift.
+	driftSlew = clockInterval / 5000
 	// A step forward cannot be taken back, so the wall clocks must insist on it for shortDoubt.
 	// After farLeap the directories have run out anyway, and a mistake is likelier: that takes longDoubt.
 	shortDoubt = 30 * time.Second
@@ -36,6 +41,8 @@ const (
 //   - A pause loses time, and nothing gains it. So it steps forward to any time that an honest member has reached.
 //   - If the wall clocks step forward, it tells nobody the time until they are mended or it has followed them.
 //     That may have been a pause, and leases had better end early than late.
+//   - No member's clocks need show a pause or a reboot. So it also steps to a time that every portal has reached.
+//   - It goes back only at a restore, and only if its operator asks.
 //
 // Majorities are of the whole roster, so a minority cannot move the time by being most of those that are up.
 type clock struct {
@@ -43,31 +50,56 @@ type clock struct {
 	host *host.Host
 
 	doubt atomic.Pointer[time.Time] // since when it has been waiting for the wall clocks to be mended, or nil
-	// lead is how far the network's time was ahead of the wall clocks, as it stays for long after they
-	// were wrong. A pause or a stop then shows only in that it shrinks.
-	lead    atomic.Int64
-	stepped time.Time // when it last followed a step of the wall clocks
+	// lead is how far the network's time was ahead of this member's wall clock, as it stays for
+	// long after the clocks were wrong. A pause or a stop then shows only in that it shrinks.
+	lead atomic.Int64
+	// gained is how far it has stepped on the word of other clocks, and not crept back.
+	gained atomic.Int64
+	era    atomic.Uint32 // in which the time was kept: see restoring
 
-	era atomic.Uint32 // in which the time was kept: see restoring
+	mu       sync.Mutex // is held to change the time, and guards the rest
+	stepped  time.Time  // when it last followed the wall clocks or the portals
+	measured time.Time  // when the lead was last measured
+	portals  map[record.Key]portalTime
+	granted  time.Duration // how far the portals have moved the time
+	backAt   uint32        // the era for which the operator has had the time set back
+}
+
+// A portalTime is what a portal last said that the time had reached, and in which era.
+type portalTime struct {
+	era uint32
+	timebound.Floor
 }
 
 // A reading is what a member tells the others of its clocks. Network is zero
 // until the member has set it.
-type reading struct{ Wall, Network time.Time }
+type reading struct {
+	Wall, Network time.Time
+	Lead          time.Duration
+}
 
 func (r *reading) Code(c *wire.Codec) {
 	c.Time(&r.Wall)
 	c.Time(&r.Network)
+	if c.More() && (c.Reading() || r.Lead > 0) {
+		c.Duration(&r.Lead)
+	}
 }
 
 func (c *clock) read() (r reading) {
 	if r.Wall = c.host.Now(); c.IsSet() {
-		r.Network = c.Now()
+		r.Network, r.Lead = c.Now(), time.Duration(c.lead.Load())
 	}
 	return r
 }
 
-func (c *clock) note() []byte { return wire.Marshal(new(c.read())) }
+func (m *member) note() []byte {
+	r := m.clock.read()
+	if !m.Network.Roster().HasSecondRules() {
+		r.Lead = 0 // or members that have not been updated would drop the note
+	}
+	return wire.Marshal(&r)
+}
 
 // confirmed returns the time to put in replies, from which everyone else takes
 // theirs. It is zero until the member has compared clocks with the others, and while it is in doubt.
@@ -89,6 +121,9 @@ func (m *member) keepTime(ctx context.Context) {
 	for host.Sleep(ctx, clockInterval) {
 		declared, roster := m.declared.Load() != nil, m.Network.Roster()
 		if declared || roster.Era != m.clock.era.Load() {
+			if era := timeBackEra(m.Dir); era > m.clock.era.Load() && (era == roster.Era || declared && era == roster.Era+1) {
+				m.clock.giveUp(era, roster.Params.Slack())
+			}
 			m.clock.restoring(roster)
 		}
 		// A first time is judged against the state's, which a restore is about to replace.
@@ -98,7 +133,7 @@ func (m *member) keepTime(ctx context.Context) {
 		var others []timedReading
 		for _, note := range m.ledger.Notes() {
 			var r reading
-			if wire.Unmarshal(note.Data, &r) == nil {
+			if wire.UnmarshalPrefix(note.Data, &r) == nil {
 				others = append(others, timedReading{r, note.After, note.At})
 			}
 		}
@@ -108,17 +143,81 @@ func (m *member) keepTime(ctx context.Context) {
 	}
 }
 
-// restoring gives up a time that is ahead of the wall clock, since a restore is how operators undo a jump.
-func (c *clock) restoring(roster *record.Roster) {
-	if -c.Skew() > roster.Params.Slack() {
+// SetTimeBack records whether the member in dir is to go back to its wall clock, at the restore that
+// its operator is about to declare. Only they can tell a time that has jumped from a clock that is slow.
+func SetTimeBack(dir string, n *record.Network, back bool) error {
+	var era uint32
+	if back {
+		era = n.Roster().Era + 1
+	} else if timeBackEra(dir) == 0 {
+		return nil
+	}
+	return host.WriteFile(filepath.Join(dir, timeBackFile), strconv.AppendUint(nil, uint64(era), 10), 0o600)
+}
+
+// timeBackEra returns the era that SetTimeBack recorded, or zero.
+func timeBackEra(dir string) uint32 {
+	text, _ := os.ReadFile(filepath.Join(dir, timeBackFile))
+	era, _ := strconv.ParseUint(string(text), 10, 32)
+	return uint32(era)
+}
+
+// giveUp forgets a time that is ahead of the wall clock, and what the portals said before an era.
+func (c *clock) giveUp(era uint32, slack time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.backAt = era; -c.Skew() > slack {
 		c.Forget()
 		c.doubt.Store(nil)
+		c.lead.Store(0)
 	}
-	c.era.Store(roster.Era)
+}
+
+// restoring carries the time into a roster's era. The member answers nothing until then.
+func (c *clock) restoring(roster *record.Roster) { c.era.Store(roster.Era) }
+
+// hear takes the time that a portal has reached, and steps to it at once if all have.
+func (c *clock) hear(portal record.Key, reached time.Time, roster *record.Roster) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if reached.UnixMilli() <= 0 {
+		return
+	}
+	if c.portals == nil {
+		c.portals = map[record.Key]portalTime{}
+	}
+	c.portals[portal] = portalTime{roster.Era, timebound.Floor{Reached: reached, Steady: time.Now()}}
+	if c.IsSet() && roster.Era == c.era.Load() {
+		if step := c.behindPortals(c.Now(), roster, roster.Era); step > 0 {
+			c.Shift(step)
+			c.gain(step)
+			c.stepped = time.Now()
+		}
+	}
+}
+
+// behindPortals returns the step from now to the time that every portal has reached, by what they have said since an
+// era. One honest portal is thus enough to stop a lie. In case there is none, the steps add up to farLeap at most.
+func (c *clock) behindPortals(now time.Time, roster *record.Roster, since uint32) time.Duration {
+	step := farLeap - c.granted
+	for _, p := range roster.Portals {
+		said := c.portals[p.Key]
+		if said.era < max(since, c.backAt) {
+			return 0
+		}
+		step = min(step, said.At(time.Now()).Sub(now))
+	}
+	if len(roster.Portals) == 0 || step <= clockTolerance {
+		return 0
+	}
+	c.granted += step
+	return step
 }
 
 // adjust takes one step, given the others' readings and the state's time.
 func (c *clock) adjust(others []timedReading, roster *record.Roster, decided time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	steady, own, before := time.Now(), c.read(), c.Now()
 	if time.Since(steady) > clockInterval { // it was paused, so those readings are not of one moment
 		return
@@ -132,8 +231,7 @@ func (c *clock) adjust(others []timedReading, roster *record.Roster, decided tim
 	slack, networks := roster.Params.Slack(), samples(func(r reading) time.Time { return r.Network })
 	// A wrong wall clock does not affect the network's time, so one honest member's reading of that is enough.
 	kept := timebound.Agree(networks, roster.HonestAmong(), slack, steady)
-	wallClocks := samples(func(r reading) time.Time { return r.Wall })
-	walls := timebound.Agree(wallClocks, roster.Majority(), slack, steady)
+	walls := timebound.Agree(samples(func(r reading) time.Time { return r.Wall }), roster.Majority(), slack, steady)
 
 	now, set := before, c.IsSet()
 	if !set {
@@ -153,11 +251,14 @@ func (c *clock) adjust(others []timedReading, roster *record.Roster, decided tim
 		if !fresh.Known() {
 			return
 		}
-		if now, ok = c.resume(fresh.Clamp(now), decided, slack); !ok {
+		// The lead was measured from its own wall clock, which may be slower than the others'.
+		wall := fresh.Clamp(now)
+		if now, ok = c.resume(wall, time.Duration(c.lead.Load())-max(0, wall.Sub(own.Wall)), decided, slack); !ok {
 			return
 		}
+		now = now.Add(c.behindPortals(now, roster, 0))
 	case walls.Known():
-		now = now.Add(min(max(walls.Clamp(own.Wall).Sub(now), -clockSlew), clockSlew))
+		now = now.Add(c.creep(walls.Clamp(own.Wall).Sub(now), slack))
 	}
 	if reached := reachedBy(networks, roster.HonestAmong(), steady); reached.After(now.Add(clockTolerance)) {
 		now = reached
@@ -166,13 +267,45 @@ func (c *clock) adjust(others []timedReading, roster *record.Roster, decided tim
 		now = decided // epochs never run backwards
 	}
 	if walls.Known() {
-		// If its own wall clock is slow, it goes by a time that an honest one has reached, which a liar cannot put back.
-		wall := timebound.Exactly(own.Wall).Reaching(reachedBy(wallClocks, roster.HonestAmong(), steady)).Latest
-		now = c.follow(walls, wall, now, slack)
+		led := reachedBy(samples(func(r reading) time.Time { return r.Wall.Add(r.Lead) }), roster.Majority(), steady)
+		now = c.follow(walls, led, now, slack)
 	} else if own.Wall.Sub(now) <= clockTolerance { // Too few wall clocks are heard to judge by, so its own decides whether a doubt stays.
 		c.doubt.Store(nil)
 	}
+	if step := now.Sub(before); set && step > clockTolerance {
+		c.gain(step)
+	} else if !set && decided.UnixMilli() > 0 { // It cannot know how much of the time since its last block has really passed.
+		c.gain(max(now.Sub(own.Wall), now.Sub(decided)))
+	}
+	c.measure(now.Sub(own.Wall), slack)
 	c.Shift(now.Sub(before))
+}
+
+// creep returns one step towards wall clocks that are ahead by gap.
+func (c *clock) creep(gap, slack time.Duration) time.Duration {
+	if gap >= -slack {
+		return min(max(gap, -clockSlew), clockSlew)
+	}
+	if c.gained.Load() == 0 {
+		return -driftSlew
+	}
+	c.gain(-clockSlew)
+	return -clockSlew
+}
+
+func (c *clock) gain(d time.Duration) {
+	const most = 100 * 365 * 24 * time.Hour // so that the sum cannot overflow
+	c.gained.Store(int64(min(max(time.Duration(c.gained.Load())+min(d, most), 0), most)))
+}
+
+// measure takes how far the time is ahead of the member's own wall clock, which no liar can move. If that clock has
+// stepped forward and is still behind, the old lead stands for longDoubt, to show the step until the others' do too.
+func (c *clock) measure(lead, slack time.Duration) {
+	stepped := lead > slack && time.Duration(c.lead.Load())-lead > slack
+	if !stepped || time.Since(c.measured) > longDoubt && c.doubt.Load() == nil {
+		c.lead.Store(int64(max(0, lead)))
+		c.measured = time.Now()
+	}
 }
 
 // reachedBy returns the latest time that a quorum of samples have reached, or zero.
@@ -190,12 +323,12 @@ func reachedBy(samples []timebound.Sample, quorum int, steady time.Time) time.Ti
 	return times[len(times)-quorum]
 }
 
-// follow returns the time to take, given the wall clocks and an honest reading of them. If they have stepped forward, either
-// they are wrong or most members were paused. It waits for them to be mended, and then believes them.
-func (c *clock) follow(walls timebound.Span, honest, now time.Time, slack time.Duration) time.Time {
+// follow returns the time to take, given the wall clocks, and the time that most of them reach with their leads. If they have
+// stepped forward, either they are wrong or most members were paused. It waits for them to be mended, and then believes them.
+func (c *clock) follow(walls timebound.Span, led, now time.Time, slack time.Duration) time.Time {
 	step, least := walls.Earliest.Sub(now), clockTolerance
-	if lead := time.Duration(c.lead.Load()); lead > 0 && now.Sub(walls.Latest) > slack {
-		step, least = min(step+lead, farLeap), slack
+	if now.Sub(walls.Latest) > slack {
+		step, least = min(led.Sub(now), farLeap), slack
 	}
 	if step > least {
 		wait := min(step, shortDoubt)
@@ -208,20 +341,18 @@ func (c *clock) follow(walls timebound.Span, honest, now time.Time, slack time.D
 		now, c.stepped = now.Add(step), time.Now()
 	}
 	c.doubt.Store(nil)
-	// A liar can widen the span, so its ends would show a step where no clock has made one.
-	c.lead.Store(int64(max(0, now.Sub(walls.Clamp(honest)))))
 	return now
 }
 
 // resume returns the time from which a council goes on after a restart, given that of its wall
 // clocks. If that is before the last block, or long after it, it waits for them to be mended.
-func (c *clock) resume(wall, decided time.Time, slack time.Duration) (now time.Time, ok bool) {
+func (c *clock) resume(wall time.Time, lead time.Duration, decided time.Time, slack time.Duration) (now time.Time, ok bool) {
 	if decided.UnixMilli() <= 0 {
 		return wall, true
 	}
 	away := wall.Sub(decided)
 	if away < -slack {
-		away = min(away+time.Duration(c.lead.Load()), farLeap)
+		away = min(away+max(0, lead), farLeap)
 	}
 	if (away < -slack || away >= farLeap) && !c.waited(longDoubt) {
 		return now, false
@@ -230,9 +361,8 @@ func (c *clock) resume(wall, decided time.Time, slack time.Duration) (now time.T
 		away = longDoubt // at least
 	}
 	c.doubt.Store(nil)
-	now = decided.Add(away)
-	c.lead.Store(int64(max(0, now.Sub(wall))))
-	return now, true
+	c.lead.Store(0) // It is measured again.
+	return decided.Add(away), true
 }
 
 // waited begins to doubt the wall clocks, unless it does already, and reports whether that has lasted for d.
@@ -246,12 +376,16 @@ type savedTime struct {
 	steady []byte
 	lead   uint64
 	era    uint32
+	gained time.Duration
 }
 
 func (s *savedTime) Code(c *wire.Codec) {
 	c.Bytes(&s.steady, host.MaxSavedClock)
 	c.U64(&s.lead)
 	c.U32(&s.era)
+	if c.More() {
+		c.Duration(&s.gained)
+	}
 }
 
 // load takes up what keepSaved wrote. Without it, the time comes from the others or the wall clocks.
@@ -261,6 +395,7 @@ func (c *clock) load(path string) {
 		c.Restore(saved.steady)
 		c.lead.Store(max(0, int64(saved.lead)))
 		c.era.Store(saved.era)
+		c.gain(saved.gained)
 	}
 }
 
@@ -273,7 +408,7 @@ func (c *clock) keepSaved(ctx context.Context, path string) {
 		if !c.IsSet() || onDisk.IsSet() && !strayed && era == last.era {
 			continue
 		}
-		saved := savedTime{c.Save(), uint64(c.lead.Load()), era}
+		saved := savedTime{c.Save(), uint64(c.lead.Load()), era, time.Duration(c.gained.Load())}
 		if host.WriteFile(path, wire.Marshal(&saved), 0o600) != nil {
 			host.Sleep(ctx, time.Second)
 			continue

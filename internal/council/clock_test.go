@@ -116,7 +116,7 @@ func TestLiarsDoNotMoveTheTime(t *testing.T) {
 			c.Set(time.Now())
 			for range 1000 { // it hears nobody but the two liars, who stay just beside it
 				time.Sleep(clockInterval)
-				told := timedReading{reading{c.Now().Add(lie), c.Now().Add(lie)}, time.Now(), time.Now()}
+				told := timedReading{reading{Wall: c.Now().Add(lie), Network: c.Now().Add(lie)}, time.Now(), time.Now()}
 				c.adjust([]timedReading{told, told}, roster, time.Time{})
 			}
 			if off := time.Until(c.Now()); off.Abs() > time.Millisecond {
@@ -139,7 +139,7 @@ func TestAPauseWithinAStepDoesNotMoveTheTime(t *testing.T) {
 			}}
 			c := &clock{Clock: h.NewClock(), host: h}
 			c.Set(time.Now())
-			other := timedReading{reading{time.Now(), time.Now()}, time.Now(), time.Now()}
+			other := timedReading{reading{Wall: time.Now(), Network: time.Now()}, time.Now(), time.Now()}
 			roster := &record.Roster{Params: record.Params{Lease: 20 * time.Second}, Members: make([]record.Member, 4), Threshold: 3}
 			reads = -1
 			c.adjust([]timedReading{other, other, other}, roster, time.Time{})

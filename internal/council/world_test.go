@@ -166,6 +166,7 @@ func (w *world) watch(ctx context.Context, m *testMember) {
 	q, portals := &control.Poll{Checkpoint: m.checkpoint}, len(known.Roster().Portals)
 	for i := 0; ctx.Err() == nil; {
 		var changes control.Changes
+		q.Reached = time.Now() // The portals ran on, and the network began at the true time.
 		reply, err := client.Ask(ctx, m.Peer, control.Sign(known.Recipient(m.Key), seedOf("portal", i).Signer(), time.Now().Add(ahead), q))
 		if err == nil && reply.Time.UnixMilli() > 0 {
 			ahead = time.Until(reply.Time)

@@ -34,3 +34,14 @@ func TestAGrantIsUsedOnlyOnceItsCheckpointIsSaved(t *testing.T) {
 		w.await("a registration", 3*time.Second, func() bool { return w.listed(7) })
 	})
 }
+
+func TestPollsSayWhatTheTimeHasReached(t *testing.T) {
+	inWorld(t, func(w *world) {
+		time.Sleep(time.Minute)
+		w.council.locked(func() {
+			if behind := time.Since(w.council.reached); behind < 0 || behind > 2*time.Second {
+				w.Errorf("they are %v behind", behind)
+			}
+		})
+	})
+}

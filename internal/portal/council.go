@@ -99,7 +99,11 @@ func (p *portal) noteTrip(id uint16, trip time.Duration) {
 func (p *portal) ask(ctx context.Context, to record.Peer, q message.Request, answer wire.Coder) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	reply, err := p.client.Ask(ctx, to, control.Sign(p.Network.Recipient(to.Key), p.signer, p.clock.Now(), q))
+	recipient := p.Network.Recipient(to.Key)
+	if poll, ok := q.(*control.Poll); ok { // after the recipient, so that no era's time is signed for a later era
+		poll.Reached = p.mirror.Reached(p.Network.Roster().Era)
+	}
+	reply, err := p.client.Ask(ctx, to, control.Sign(recipient, p.signer, p.clock.Now(), q))
 	if err != nil {
 		return err
 	}

@@ -23,6 +23,7 @@ import (
 // A council is one shared state behind several members, which seats whom a test
 // tells it to and records what portals say.
 type council struct {
+	reached time.Time // as the last poll said
 	recordtest.Council
 
 	mu         sync.Mutex
@@ -175,6 +176,7 @@ func (c *council) evaluate(member uint16, q *control.AskTag) *control.TagPart {
 func (c *council) poll(ctx context.Context, from line, q *control.Poll) *control.Changes {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.reached = q.Reached
 	if news := c.news.Next(); q.Since > uint64(len(c.log)) && len(c.asked[from]) == 0 {
 		c.mu.Unlock()
 		host.Await(ctx, 500*time.Millisecond, news, nil)

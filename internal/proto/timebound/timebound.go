@@ -121,6 +121,19 @@ func largestAgreeing(spans []Span, slack time.Duration) (group []Span) {
 	return group
 }
 
+// A Floor is a time that the network's had reached at one steady reading. The zero Floor says nothing.
+type Floor struct{ Reached, Steady time.Time }
+
+// At returns a time that the network's has reached by a later reading, or zero. The council
+// may run its time slow by 1%, to meet its wall clocks, so a floor rises by 2% less than a clock.
+func (f Floor) At(now time.Time) time.Time {
+	if f.Reached.UnixMilli() <= 0 {
+		return time.Time{}
+	}
+	passed := now.Sub(f.Steady)
+	return f.Reached.Add(passed - passed/50)
+}
+
 // A Reading is what a machine's two clocks show at one moment.
 type Reading struct {
 	Steady time.Time // never jumps; only differences mean anything

@@ -168,3 +168,31 @@ func TestAMirrorSavesOnlyWhatItHasVerified(t *testing.T) {
 		t.Error("the file cannot be read back")
 	}
 }
+
+func TestWhatTheTimeHasReachedOutlastsACouncilThatLosesIt(t *testing.T) {
+	o := standin.NewOverlay(t, 1, time.Hour, time.Minute)
+	var lost atomic.Int64
+	o.StartCouncil(func(ctx context.Context, from netip.AddrPort, req *message.RawRequest) message.Reply {
+		reply := o.Answer(ctx, from, req)
+		reply.Time = time.Now().Add(-time.Duration(lost.Load()))
+		return reply
+	})
+	h := new(host.Host)
+	s := directory.NewSource(directory.Config{Dir: t.TempDir(), Network: o.Network, Clock: h.NewClock(), Client: o.Client, Dial: h.Dial, Log: slog.New(slog.DiscardHandler)})
+	if !s.Reached(0).IsZero() {
+		t.Error("it vouches for its wall clock")
+	}
+	for _, by := range []time.Duration{0, time.Hour} {
+		lost.Store(int64(by))
+		o.Eventually("the council's time", func() bool {
+			s.Refresh(t.Context(), func(uint32) bool { return true })
+			return s.Clock.IsSet() && (s.Clock.Skew()-by).Abs() < time.Minute
+		})
+		if behind := time.Since(s.Reached(0)); behind < 0 || behind > time.Minute {
+			t.Errorf("after the council lost %v, it is %v behind", by, behind)
+		}
+	}
+	if !s.Reached(1).IsZero() {
+		t.Error("it vouches for an era in which it was told no time")
+	}
+}

@@ -40,6 +40,9 @@ type Mirror struct {
 	tables map[uint32]*placement.Table
 }
 
+// Reached is [Source.Reached].
+func (m *Mirror) Reached(era uint32) time.Time { return m.source.Reached(era) }
+
 // Open returns a Mirror with the files that it finds and can verify. Call Run to keep it current.
 func Open(cfg Config) *Mirror {
 	m := &Mirror{source: NewSource(cfg), doubtful: map[uint32]uint32{}, tables: make(map[uint32]*placement.Table)}

@@ -18,6 +18,7 @@ import (
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/server/rpc"
 )
 
@@ -54,6 +55,8 @@ type Source struct {
 	writing sync.Mutex        // guards unsaved, and is held while those files are written
 	unsaved map[string][]byte // by name, the files whose last write failed
 	disk    host.Faults
+
+	reached atomic.Pointer[eraFloor] // nil until the council has given a time
 
 	// What the last Refresh found.
 	councilAnswered, anyOffered atomic.Bool
@@ -170,6 +173,37 @@ func (s *Source) WhyNoDirectory() error {
 	return errors.New(lack + "most of the council has not answered; check that it is up, and reachable from here")
 }
 
+// An eraFloor is a floor that holds within one era, since a restore may set the time back.
+type eraFloor struct {
+	era uint32
+	timebound.Floor
+}
+
+// Reached returns a time that the network's has reached in an era, or zero. Unlike the
+// clock, it does not go back with a council that has lost time. Any goroutine may call it.
+func (s *Source) Reached(era uint32) time.Time {
+	if f := s.reached.Load(); f != nil && f.era == era {
+		return f.At(host.Steady())
+	}
+	return time.Time{}
+}
+
+// askCouncil polls the members, which may set the clock back. So it first notes what the clock had reached.
+func (s *Source) askCouncil(ctx context.Context, q message.Request) (answers []rpc.Answer, timed bool) {
+	era := s.Network.Roster().Era
+	raise := func() {
+		latest := slices.MaxFunc([]time.Time{s.Reached(era), s.Clock.Span().Earliest}, time.Time.Compare)
+		s.reached.Store(&eraFloor{era, timebound.Floor{Reached: latest, Steady: host.Steady()}})
+	}
+	if !s.Reached(era).IsZero() {
+		raise()
+	}
+	if answers, timed = s.Client.Poll(ctx, q, s.Clock); timed {
+		raise()
+	}
+	return answers, timed
+}
+
 // askForUpdates asks the whole council, and gateways too if too few members answer.
 func (s *Source) askForUpdates(ctx context.Context, q *message.AskUpdate) (headers []keyspace.Header) {
 	take := func(reply message.Reply) error {
@@ -177,7 +211,7 @@ func (s *Source) askForUpdates(ctx context.Context, q *message.AskUpdate) (heade
 		headers = append(headers, more...)
 		return err
 	}
-	answers, timed := s.Client.Poll(ctx, q, s.Clock)
+	answers, timed := s.askCouncil(ctx, q)
 	due := s.Clock.Now().Sub(s.clockSaved).Abs() >= s.Network.Params().Lease
 	if timed && due && s.save(clockFile, s.Clock.Save()) {
 		s.clockSaved = s.Clock.Now()

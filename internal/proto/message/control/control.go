@@ -39,6 +39,9 @@ type Poll struct {
 	// Roster is the version of the portal's newest. A member with an earlier one may be
 	// unable to verify the checkpoint, and may not know of every portal.
 	Roster uint32
+	// Reached is a time that the network's has reached, by what the council has told the portal
+	// in this era and the portal has counted since. It is zero if the portal has been told none.
+	Reached time.Time
 }
 
 // A Cursor gives the height up to which the portal has a member's grants for an epoch.
@@ -58,6 +61,9 @@ func (p *Poll) Code(c *wire.Codec) {
 	}
 	if c.More() {
 		c.U32(&p.Roster)
+	}
+	if c.More() {
+		c.Time(&p.Reached)
 	}
 }
 
