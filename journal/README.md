@@ -330,6 +330,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [582](582-a-newcomer-hears-of-a-new-network.md) Bug 82: networkChanged also wakes a newcomer.
 - [583](583-a-stale-puzzle-is-dropped.md) Bug 83: a puzzle that is too old to be accepted is dropped.
 - [584](584-go-env-w.md) Bug 84: a release ignores `go env -w`.
+- [585](585-a-relay-that-a-restore-unseated.md) Bug 85: a client leaves a relay that stays out of service, once its home is vacant or forgotten.
 - [586](586-a-liar-hides-a-withdrawal.md) Bug 86: a liar and a partition hide a withdrawal or a successor (open).
 - [587](587-every-copy-is-lost.md) Bug 87: a write is lost with every disk that had it (open).
 - [588](588-behind-and-eclipsed.md) Bug 88: a client whose clock is behind, in an eclipsed region, can be given an expired entry

@@ -40,7 +40,13 @@ type candidate struct {
 	restUntil time.Time         // it is not dialled before this
 	full      *tunnel.FullError // why it is resting; nil if that is because its connections were empty
 	rests     Backoff
+
+	// When it first and last said, in this search and with no other answer between, that it is not in service.
+	unseatedFirst, unseatedLast time.Time
 }
+
+// unseated reports whether the relay has been out of service for longer than it takes to fail over or to be seated again.
+func (c *candidate) unseated() bool { return c.unseatedLast.Sub(c.unseatedFirst) >= recheckDelay }
 
 // tries records a relay's dials since the search began, or since the relay last
 // rested. Dials are made in rounds, each once the last is overdue.
@@ -150,6 +156,11 @@ func (m *Machine) rest(c *candidate, full *tunnel.FullError) {
 		hint = full.RetryAfter
 	}
 	m.reset(c)
+	if c.unseatedLast = m.now.Time; full != tunnel.ErrNotInService {
+		c.unseatedFirst, c.unseatedLast = time.Time{}, time.Time{}
+	} else if c.unseatedFirst.IsZero() {
+		c.unseatedFirst = m.now.Time
+	}
 	c.restUntil, c.full = m.now.Time.Add(c.rests.After(hint, m.random)), full
 }
 

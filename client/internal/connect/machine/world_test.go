@@ -37,6 +37,7 @@ const (
 	busy   = "busy" // with complaints, but it redeems
 	mute   = "mute" // to complaints, but it redeems
 	down   = "down"
+	forgot = "forgot" // the client's identity, as after a restore
 )
 
 var results = map[string]message.CheckResult{
@@ -453,6 +454,11 @@ func (w *world) judge(a machine.Complain, reply func(func())) {
 	switch _, scripted := results[w.council]; {
 	case scripted:
 		answer(w.council)
+	case w.council == forgot:
+		reply(func() {
+			w.say("  the council knows no such identity")
+			w.end(a.ID, machine.Done{ID: a.ID, Failure: &machine.Failure{Reason: "unknown", Unknown: true}})
+		})
 	case w.council == mute:
 		w.after(20*time.Second, func() { reply(func() { w.fail(a.ID, "the council did not answer") }) })
 	case w.council != honest:
