@@ -29,6 +29,8 @@ really are ahead for longer, leases end early once, vouchers age by the step, an
 
 `TestBugAWallClockThatHidesAStopPutsTheTimeBack` shows it. See also `clock_portals_test.go`, `TestWhatTheTimeHasReachedOutlastsACouncilThatLosesIt` and `TestPollsSayWhatTheTimeHasReached`.
 It costs eight bytes in each poll, and works once all portals are updated. A member still gives the old time until it has heard them.
+On real processes, four members were stopped for 40 s and started as after a reboot, with clocks 39 s slow. They had made that up by the time that they were healthy.
+If the wall clocks stay slow, the time then creeps towards them by 1%, which revives no lease.
 
 **What remains.** The time stays behind until the wall clocks are set, if they hide the loss and some portal cannot vouch for it: it is down, it has restarted too, or it lies. No rule mends that.
 - *No portal ran on,* as on one server. In one run all were away for a minute, and their clocks are right. In the other they were away for an hour, and their clocks are 59 minutes slow. Every reading is the same.
