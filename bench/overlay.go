@@ -69,7 +69,7 @@ func (o *overlay) register(home int) {
 		dir := filepath.Join(o.dir, fmt.Sprint(i))
 		if slices.Contains(replicas, peer) && os.Mkdir(dir, 0o700) == nil {
 			o.running.Go(func() {
-				check(node.Run(o.ctx, node.Config{Dir: dir, Seed: standin.Seed("node", i), Network: o.Network, Host: o.host, Listen: peer.Addr}))
+				check(node.Run(o.ctx, node.Config{Dir: dir, Seed: standin.Seed("node", i), NewKey: true, Network: o.Network, Host: o.host, Listen: peer.Addr}))
 			})
 		}
 	}

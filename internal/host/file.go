@@ -38,6 +38,11 @@ func CreateFile(path string, data []byte, perm fs.FileMode) error {
 
 // write syncs the data under a temporary name, and has move give it its own.
 func write(path string, data []byte, perm fs.FileMode, move func(tmp, path string) error) error {
+	return writeMade(path, func(string) []byte { return data }, perm, move)
+}
+
+// writeMade is write for content that depends on the new file itself.
+func writeMade(path string, content func(tmp string) []byte, perm fs.FileMode, move func(tmp, path string) error) error {
 	dir := filepath.Dir(path)
 	if err := MakeDir(dir); err != nil {
 		return err
@@ -46,7 +51,7 @@ func write(path string, data []byte, perm fs.FileMode, move func(tmp, path strin
 	if err != nil {
 		return err
 	}
-	_, err = tmp.Write(data)
+	_, err = tmp.Write(content(tmp.Name()))
 	if err = errors.Join(err, tmp.Chmod(perm), tmp.Sync(), tmp.Close()); err == nil {
 		err = move(tmp.Name(), path)
 	}

@@ -1,9 +1,12 @@
 package host
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"errors"
 	"io/fs"
 	"os"
+	"slices"
 	"time"
 )
 
@@ -35,4 +38,22 @@ func SpoilStamp(path string) error { return WriteFile(path, []byte("spoilt"), 0o
 func Copied(path string) bool {
 	held, err := os.ReadFile(path)
 	return !errors.Is(err, fs.ErrNotExist) && (err != nil || string(held) != birth(path))
+}
+
+// WriteStamped is WriteFile for a private file that is its own stamp: a digest of data, and of the moment of its creation, follows data.
+func WriteStamped(path string, data []byte) error {
+	return writeMade(path, func(tmp string) []byte { return slices.Concat(data, seal(tmp, data)) }, 0o600, os.Rename)
+}
+
+// Original reports whether the file at path, which holds content, is just as WriteStamped made it: no copy, and undamaged.
+func Original(path string, content []byte) bool {
+	n := len(content) - sha256.Size
+	return n >= 0 && bytes.Equal(content[n:], seal(path, content[:n]))
+}
+
+func seal(path string, data []byte) []byte {
+	h := sha256.New()
+	h.Write([]byte(birth(path) + "\n"))
+	h.Write(data)
+	return h.Sum(nil)
 }

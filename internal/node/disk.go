@@ -35,9 +35,19 @@ var notSaved = message.Later(2*diskRetry, "the node cannot write to its disk jus
 const replicaFile = "replica"
 
 // snapshotFile is that file's format.
-type snapshotFile [][]byte
+type snapshotFile replica.Snapshot
 
-func (f *snapshotFile) Code(c *wire.Codec) { c.Blobs((*[][]byte)(f), 1<<20, 1<<15) }
+func (f *snapshotFile) Code(c *wire.Codec) {
+	if c.Blobs(&f.Items, 1<<20, 1<<15); c.More() {
+		f.Intact.Code(c)
+	}
+}
+
+// NoteNewKey prepares dir for a node whose key was made elsewhere, and has never been used.
+// Otherwise it would take itself for one that has lost its disk.
+func NoteNewKey(dir string) error {
+	return host.WriteStamped(filepath.Join(dir, "data", replicaFile), wire.Marshal(new(snapshotFile)))
+}
 
 // store answers only once the registration is on disk.
 func (n *node) store(ctx context.Context, q *message.Store) (reply message.Reply) {
@@ -64,15 +74,18 @@ func (n *node) store(ctx context.Context, q *message.Store) (reply message.Reply
 
 // restore reads the disk. Catching up replaces whatever is missing or damaged.
 func (n *node) restore() {
-	var items snapshotFile
-	data, err := os.ReadFile(filepath.Join(n.sources.Dir, replicaFile))
+	var saved snapshotFile
+	path := filepath.Join(n.sources.Dir, replicaFile)
+	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return
 	}
-	err = errors.Join(err, wire.Unmarshal(data, &items))
+	err = errors.Join(err, wire.UnmarshalPrefix(data, &saved))
 	n.change(func(r *replica.Replica, now replica.Now) {
-		if bad := r.Restore(items, now); bad > 0 || err != nil {
+		if bad := r.Restore(saved.Items, now); bad > 0 || err != nil {
 			n.Log.Warn("some saved data is unusable; it will be fetched again", "items", bad, "err", err)
+		} else if host.Original(path, data) {
+			r.KeptDisk(saved.Intact)
 		}
 		for _, shard := range r.Shards() {
 			n.epochs[shard.Epoch().Number()] = true
@@ -100,7 +113,7 @@ func (n *node) unsaved() *replica.Snapshot {
 }
 
 func (n *node) write(w *replica.Snapshot) error {
-	err := host.WriteFile(filepath.Join(n.sources.Dir, replicaFile), wire.Marshal((*snapshotFile)(&w.Items)), 0o600)
+	err := host.WriteStamped(filepath.Join(n.sources.Dir, replicaFile), wire.Marshal((*snapshotFile)(w)))
 
 	n.mu.Lock()
 	defer n.mu.Unlock()

@@ -18,6 +18,9 @@ func (n *node) repair(ctx context.Context) {
 	for ctx.Err() == nil {
 		n.mu.Lock()
 		due, pending := n.replica.Due(n.now())
+		if n.clock.IsSet() && n.replica.Mend(n.now()) {
+			host.Wake(n.toSave)
+		}
 		n.mu.Unlock()
 		for _, x := range due {
 			exchanges.Go(func() { n.exchange(ctx, x) })

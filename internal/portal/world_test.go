@@ -155,9 +155,17 @@ func (w *world) stopCouncil() {
 	}
 }
 
+func (w *world) newNodeDir() string {
+	dir := w.TempDir()
+	if err := node.NoteNewKey(dir); err != nil {
+		w.Fatal(err)
+	}
+	return dir
+}
+
 func (w *world) startNodes() {
 	for i, peer := range w.council.table(0).Directory().Nodes {
-		cfg := node.Config{Dir: w.TempDir(), Seed: recordtest.NodeSeed(i), Network: w.network(), Host: w.host(ipOf(peer.Addr)), Listen: peer.Addr}
+		cfg := node.Config{Dir: w.newNodeDir(), Seed: recordtest.NodeSeed(i), Network: w.network(), Host: w.host(ipOf(peer.Addr)), Listen: peer.Addr}
 		w.nodes[i] = w.process(ipOf(peer.Addr), func(ctx context.Context) error { return node.Run(ctx, cfg) })
 		w.nodes[i].start()
 	}

@@ -21,12 +21,11 @@ type catchUp struct {
 }
 
 // missedNothing reports whether nothing that was acknowledged before the store was opened can matter now.
-func (s *store) missedNothing(p record.Params, now Now) bool {
+func (r *Replica) missedNothing(s *store, now Now) bool {
+	p := r.network.Params()
 	age, sitOut := now.Up-s.opened, p.Lease+2*p.Slack()
 	switch {
-	case len(s.peers) == 0:
-		return true
-	case s.first:
+	case s.first, len(s.peers) == 0 && r.intact.covers(s):
 		return true
 	case now.Time.Add(-age).Before(p.OpensAt(s.epoch()).Add(-p.Slack())):
 		return true // Nothing could be acknowledged before the store was opened.
@@ -37,18 +36,18 @@ func (s *store) missedNothing(p record.Params, now Now) bool {
 // ready reports whether the store holds every saved, unexpired registration that this node may ever
 // have acknowledged for it, whatever became of the disk, save private ones for which it has no room.
 func (r *Replica) ready(s *store, now Now) bool {
-	return s.missedNothing(r.network.Params(), now) || s.catchUp.enough && r.Tried(s.catchUp.mark)
+	return r.missedNothing(s, now) || s.catchUp.enough && r.Tried(s.catchUp.mark)
 }
 
 // sure is ready even if one peer withheld what it had.
 func (r *Replica) sure(s *store, now Now) bool {
-	return s.missedNothing(r.network.Params(), now) || s.catchUp.ample && r.ready(s, now)
+	return r.missedNothing(s, now) || s.catchUp.ample && r.ready(s, now)
 }
 
 // knows is ready for one region, with no exception.
 func (r *Replica) knows(s *store, region record.Region, now Now) bool {
 	switch {
-	case s.catchUp.assured[region], s.missedNothing(r.network.Params(), now):
+	case s.catchUp.assured[region], r.missedNothing(s, now):
 		return true
 	case s.private < maxPrivate:
 		return r.ready(s, now)
@@ -60,10 +59,17 @@ func (r *Replica) knows(s *store, region record.Region, now Now) bool {
 }
 
 // heard records a completed exchange with a peer, which may end the catching up.
-func (r *Replica) heard(s *store, from *peer, peerReady, peerSure bool) {
+func (r *Replica) heard(s *store, from *peer, peerReady, peerSure, peerIntact bool) {
 	from.heard, from.caughtUp, from.sure = true, from.caughtUp || peerReady, from.sure || peerSure
-	heard, caughtUp, sure := 0, 0, 0
+	from.intact = from.intact || peerSure || peerIntact
+	heard, caughtUp, sure, lost := 0, 0, 0, 0
+	if !r.intact.covers(s) {
+		lost++
+	}
 	for _, p := range s.peers {
+		if !p.intact {
+			lost++
+		}
 		if p.heard {
 			heard++
 		}
@@ -76,13 +82,14 @@ func (r *Replica) heard(s *store, from *peer, peerReady, peerSure bool) {
 	}
 	// A saved registration is missing from at most a minority of the shard, so one peer more than
 	// a minority must have it. Peers that are catching up may have lost it too, and are no
-	// witnesses. But once every peer has been heard, there is no other copy to wait for.
+	// witnesses. But once every peer has been heard, it is enough that a majority have kept their disks.
 	size := len(s.peers) + 1
 	needed := size - keyspace.Majority(size) + 1
-	if !s.catchUp.enough && (caughtUp >= needed || heard == len(s.peers)) {
+	all := heard == len(s.peers)
+	if !s.catchUp.enough && (caughtUp >= needed || all && lost < needed) {
 		s.catchUp.enough, s.catchUp.mark = true, r.disk.latest
 	}
-	s.catchUp.ample = sure > needed || heard == len(s.peers)
+	s.catchUp.ample = sure > needed || all && (lost == 0 || lost+1 < needed)
 }
 
 // takeAssurance ends the catching up for e's region, if its relay has given its word for it since the

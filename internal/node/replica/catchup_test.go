@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/node/replica"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
@@ -143,9 +142,8 @@ func TestAPeerIsAskedAgainUntilItHasCaughtUp(t *testing.T) {
 	}
 }
 
-// No copy is left, and the shard looks just as it would if those four had restarted and nothing had been saved.
+// No copy is left, so the four that had it must wait for its relay, or for its lease to end.
 func TestBugAWriteIsLostWithEveryDiskThatHadIt(t *testing.T) {
-	knownbug.Open(t, 87)
 	r := newShard(t)
 	for i := range 4 {
 		r.store(i, r.register(0, 1))
@@ -162,6 +160,65 @@ func TestBugAWriteIsLostWithEveryDiskThatHadIt(t *testing.T) {
 	}
 	if none > 4 {
 		t.Errorf("%d of 7 replicas answer that there is no such registration", none)
+	}
+}
+
+// silent fails the test if a replica says that home 0 has no relay, once all have heard each other.
+func (r *shard) silent(t *testing.T, replicas ...int) {
+	t.Helper()
+	for range 3 {
+		for i := range 7 {
+			r.exchange(i, 0, 1, 2, 3, 4, 5, 6)
+		}
+		r.wait(5 * time.Second)
+	}
+	for _, i := range replicas {
+		if records, answered := r.lookup(i, 0); answered && len(records) == 0 {
+			t.Errorf("replica %d says that there is no relay", i)
+		}
+	}
+}
+
+func TestALostDiskIsMadeGoodOnlyByCatchingUp(t *testing.T) {
+	r := newShard(t)
+	for i := range 4 {
+		r.store(i, r.register(0, 1))
+		r.restart(i)
+		r.reboot(i) // Its new file is whole, but lacks what the old one had.
+	}
+	r.silent(t, 0, 1, 2, 3)
+
+	r.wait(r.params.Lease + 3*r.params.Slack())
+	for i := range 7 {
+		r.reboot(i)
+	}
+	r.exchange(0, 0, 1, 2, 3, 4, 5, 6)
+	if _, answered := r.lookup(0, 0); !answered {
+		t.Error("a lease has passed, and the disks still count as lost")
+	}
+}
+
+// B acknowledged too, and acts as if it had not.
+func TestThreeLostDisksAndALiarMakeNoFifthToSayNone(t *testing.T) {
+	r := newShard(t)
+	for _, i := range []int{0, 2, 3} {
+		r.store(i, r.register(0, 1))
+		r.restart(i)
+	}
+	r.silent(t, 0, 2, 3)
+}
+
+// The shard was off for so long that its disks have no store for the present epoch.
+func TestAKeptDiskLacksNothingOfALaterEpoch(t *testing.T) {
+	r := newShard(t)
+	for i := range 7 {
+		r.replicas[i] = replica.New(r.Network, r.Nodes[i].Key, record.VerifyRegistration)
+		r.replicas[i].Mend(replica.Now{Time: r.params.Start(0)})
+		r.reboot(i)
+	}
+	r.exchange(0, 0, 1, 2, 3, 4, 5, 6)
+	if _, answered := r.lookup(0, 0); !answered {
+		t.Error("it waits")
 	}
 }
 

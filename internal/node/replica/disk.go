@@ -33,8 +33,9 @@ func (d *diskState) nextMark() Mark {
 // A Snapshot is all that a Replica holds. The caller must replace the last one with it
 // atomically, sync it, and then pass it to Wrote. Only one write may be under way.
 type Snapshot struct {
-	Items [][]byte
-	mark  Mark
+	Items  [][]byte
+	Intact Intact
+	mark   Mark
 }
 
 // Unsaved returns the snapshot to write next, or nil if all is saved.
@@ -42,7 +43,7 @@ func (r *Replica) Unsaved() *Snapshot {
 	if r.disk.saved == r.disk.latest {
 		return nil
 	}
-	w := &Snapshot{mark: r.disk.latest}
+	w := &Snapshot{Intact: r.intact.clone(), mark: r.disk.latest}
 	for _, s := range r.stores {
 		shards := &control.NodeShards{Header: s.shard.Epoch().Header(), Shards: []keyspace.Proof{s.shard.Proof()}}
 		w.Items = append(w.Items, wire.Append([]byte{tagShard}, shards))

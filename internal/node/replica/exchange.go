@@ -32,6 +32,7 @@ type peer struct {
 	heard    bool   // an exchange with it has finished since the store was opened
 	caughtUp bool   // it had itself caught up, at such an exchange
 	sure     bool   // and even if one of its witnesses lied
+	intact   bool   // it was sure, or had kept its disk
 	busy     bool   // an exchange is under way
 	failures int    // in a row
 	retryAt  time.Duration
@@ -115,7 +116,7 @@ func (r *Replica) Continue(x *Exchange, reply message.Reply, err error, now Now)
 	p.failures, p.told = 0, max(p.told, x.version)
 	// A peer may be ready only because of what its clock says.
 	witness := got.Ready && reply.Time.Sub(now.Time).Abs() <= r.network.Params().Slack()
-	if r.heard(x.store, p, witness, witness && !got.Unsure); !p.sure {
+	if r.heard(x.store, p, witness, witness && !got.Unsure, !got.Lost); !p.sure {
 		p.retryAt = now.Up + askAgain
 	}
 	return false
@@ -141,7 +142,7 @@ func (r *Replica) Sync(from record.Key, q *Sync, now Now) message.Reply {
 	if len(newer) == 0 {
 		p.failures, p.told = 0, s.version
 	}
-	reply := message.Answer(&Synced{Ready: r.ready(s, now), Unsure: !r.sure(s, now), Records: newer})
+	reply := message.Answer(&Synced{Ready: r.ready(s, now), Unsure: !r.sure(s, now), Lost: !r.intact.covers(s), Records: newer})
 	reply.Time = now.Time
 	return reply
 }

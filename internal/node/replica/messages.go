@@ -66,6 +66,7 @@ func (s *Sync) Code(c *wire.Codec) {
 type Synced struct {
 	Ready   bool     // the sender has caught up
 	Unsure  bool     // but one lying peer could have kept something from it
+	Lost    bool     // it may have lost what it acknowledged, and has not made that good
 	Records [][]byte // newer than the summaries; if there are syncBatch, there may be more
 }
 
@@ -74,5 +75,8 @@ func (s *Synced) Code(c *wire.Codec) {
 	c.Blobs(&s.Records, syncBatch, record.MaxRegistration)
 	if c.More() {
 		c.Bool(&s.Unsure)
+	}
+	if c.More() {
+		c.Bool(&s.Lost)
 	}
 }

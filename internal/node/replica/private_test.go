@@ -101,6 +101,7 @@ func TestAFullShardMissesNoWithdrawalAndDeniesNothing(t *testing.T) {
 		nodes[i] = replica.New(council.Network, shard.Replicas()[i].Key, record.VerifyRegistration)
 		nodes[i].AddShard(shard, now)
 	}
+	nodes[1].KeptDisk(replica.Intact{})
 	withdrawn, unheld := keyspace.RegionSecret{1}, keyspace.RegionSecret{2}
 	store(nodes[0], withdrawn.Region(), 1, new(record.Sealed))
 	store(nodes[1], withdrawn.Region(), 2, nil)

@@ -4,8 +4,8 @@
 // replicas, to repair missed writes and to catch up after a restart. It has no network,
 // disk or clock, so the same code runs in a node and in the seeded simulation.
 //
-// It trusts the council's and the relays' signatures. It does not trust its own disk,
-// which may be old or empty. Another replica can withhold records, but cannot forge them.
+// It trusts the council's and the relays' signatures. Its own disk may be old or
+// empty, and is never its only witness among seven. Another replica can withhold records, but cannot forge them.
 package replica
 
 import (
@@ -36,17 +36,21 @@ type Replica struct {
 	stores  []*store
 	disk    diskState
 
+	intact    Intact
 	firstRun  bool
 	forgotten uint32 // it has dropped no epoch from this one on
 }
 
 // New returns a Replica that serves no shard yet.
 func New(network *record.Network, self record.Key, verify Verifier) *Replica {
-	return &Replica{network: network, self: self, verify: verify}
+	return &Replica{network: network, self: self, verify: verify, intact: Intact{from: never}}
 }
 
 // FirstRun says that the node's key was made in this run, so that nothing has ever been acknowledged under it.
-func (r *Replica) FirstRun() { r.firstRun = true }
+func (r *Replica) FirstRun() {
+	r.firstRun, r.intact = true, Intact{}
+	r.disk.nextMark()
+}
 
 // AddShard starts serving a shard. It ignores one that does not list this node.
 func (r *Replica) AddShard(shard *keyspace.Shard, now Now) {
@@ -63,6 +67,7 @@ func (r *Replica) AddShard(shard *keyspace.Shard, now Now) {
 // DropEpoch forgets an epoch's shards and registrations.
 func (r *Replica) DropEpoch(epoch uint32) {
 	r.forgotten = max(r.forgotten, epoch+1)
+	r.intact.dropEpoch(epoch)
 	r.stores = slices.DeleteFunc(r.stores, func(s *store) bool { return s.epoch() == epoch })
 }
 

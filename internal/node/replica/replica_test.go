@@ -50,6 +50,16 @@ func (r *shard) restart(i int) {
 	}
 }
 
+// reboot restarts a replica with the disk that it last wrote.
+func (r *shard) reboot(i int) {
+	r.replicas[i].Mend(r.now)
+	r.replicas[i].AddShard(r.Shard(3+uint32(len(r.replicas[i].Shards())), 0), r.now) // so that there is something to write
+	disk := r.replicas[i].Unsaved()
+	r.restart(i)
+	r.replicas[i].Restore(disk.Items, r.now)
+	r.replicas[i].KeptDisk(disk.Intact)
+}
+
 // exchange runs whatever replica i has due, reaching only some of its peers.
 func (r *shard) exchange(i int, reachable ...int) (started int) {
 	due, _ := r.replicas[i].Due(r.now)
@@ -150,19 +160,25 @@ func TestCatchingUp(t *testing.T) {
 	const homes = 70 // more than two steps can carry
 	for name, test := range map[string]struct {
 		alsoRestarted, reachable []int
+		rebooted                 []int
 		wait                     time.Duration
 		ready                    bool
 	}{
-		"three others are too few": {reachable: []int{1, 2, 3}, wait: 9 * time.Minute},
-		"four are enough":          {reachable: []int{1, 2, 3, 4}, ready: true},
-		"unless one has restarted": {alsoRestarted: []int{2}, reachable: []int{1, 2, 3, 4}},
-		"however long ago":         {alsoRestarted: []int{2}, reachable: []int{1, 2, 3, 4}, wait: 9 * time.Minute},
-		"and no fifth is heard":    {alsoRestarted: []int{2}, reachable: []int{1, 2, 3, 4, 5}, ready: true},
-		"or all have been heard":   {alsoRestarted: []int{2, 3, 4, 5, 6}, reachable: []int{1, 2, 3, 4, 5, 6}, ready: true},
+		"three others are too few":  {reachable: []int{1, 2, 3}, wait: 9 * time.Minute},
+		"four are enough":           {reachable: []int{1, 2, 3, 4}, ready: true},
+		"unless one has restarted":  {alsoRestarted: []int{2}, reachable: []int{1, 2, 3, 4}},
+		"however long ago":          {alsoRestarted: []int{2}, reachable: []int{1, 2, 3, 4}, wait: 9 * time.Minute},
+		"and no fifth is heard":     {alsoRestarted: []int{2}, reachable: []int{1, 2, 3, 4, 5}, ready: true},
+		"or all have been heard":    {alsoRestarted: []int{2, 3}, rebooted: []int{1, 4, 5, 6}, reachable: []int{1, 2, 3, 4, 5, 6}, ready: true},
+		"and four kept their disks": {alsoRestarted: []int{2, 3, 4}, rebooted: []int{1, 5, 6}, reachable: []int{1, 2, 3, 4, 5, 6}},
+		"a kept disk is no witness": {rebooted: []int{1, 2, 3, 4, 5, 6}, reachable: []int{1, 2, 3, 4, 5}},
 	} {
 		r := newShard(t)
 		for home := range homes {
 			r.store(1, r.register(home, 1))
+		}
+		for _, i := range test.rebooted {
+			r.reboot(i)
 		}
 		for _, i := range append(test.alsoRestarted, 0) {
 			r.restart(i)

@@ -123,7 +123,6 @@ func (j *judge) apart(promise string) { j.report.Promises[promise].Apart++ }
 // The open bugs that the checker can tell from any other breach. The README describes them.
 const (
 	bugLiarHides   = 86
-	bugAllCopies   = 87
 	bugRestarted   = 100
 	bugVacantWaits = 101
 )

@@ -113,13 +113,11 @@ func (j *judge) checkFound(e *history.Lookup, w write, nodes []member) bool {
 // excused reports whether a lookup's miss of a saved write has a known cause, and if so counts it.
 func (j *judge) excused(e *history.Lookup, w write, nodes []member) bool {
 	attacking := count(nodes, func(m member) bool { return j.attacking(m, e.End) })
-	switch holders, certain := j.holders(w, e, len(nodes)); {
-	case certain:
+	switch {
+	case j.certain(w, e, len(nodes)):
 		return false
 	case attacking >= majority(len(nodes)):
 		j.apart("P1")
-	case len(holders) == 0:
-		j.brokenBy("P1", bugAllCopies)
 	case attacking == 0, attacking == 1 && len(j.found(e)) == 0: // It takes five to say "none".
 		return false
 	case j.countWell(nodes, w.Start, e.End) < majority(len(nodes)), e.Start.Before(j.savedSince(w).Add(findIn)): // before repair
@@ -130,25 +128,20 @@ func (j *judge) excused(e *history.Lookup, w write, nodes []member) bool {
 	return true
 }
 
-// holders returns the honest replicas that acknowledged w's record before a
-// lookup, and have kept their disks. It is certain to be found if a majority of
-// honest ones acknowledged it, since any two majorities meet, and one
-// still holds it, for whom those that lost it must wait.
-func (j *judge) holders(w write, e *history.Lookup, size int) (holders []member, certain bool) {
+// certain reports whether a majority of honest replicas acknowledged w's record before a lookup.
+// It must then be found, since any two majorities meet, and those
+// that have lost it must wait for one that has not, or refuse.
+func (j *judge) certain(w write, e *history.Lookup, size int) bool {
 	acked := map[member]bool{}
 	start, _ := j.during(e, w.Relay)
 	for _, o := range j.writes[w.record.place] {
 		for _, key := range o.Acks {
-			m := j.byKey[key]
-			if o.Record != w.Record || o.End.After(start) || acked[m] || j.attacking(m, e.End) {
-				continue
-			}
-			if acked[m] = true; j.fault(m, o.Start, e.End, wiping...) == nil {
-				holders = append(holders, m)
+			if m := j.byKey[key]; o.Record == w.Record && !o.End.After(start) && !j.attacking(m, e.End) {
+				acked[m] = true
 			}
 		}
 	}
-	return holders, len(acked) >= majority(size) && len(holders) > 0
+	return len(acked) >= majority(size)
 }
 
 // savedSince is when the unbroken chain of renewals that leads to w was first saved.

@@ -131,7 +131,8 @@ func (j *judge) renewed(w write, t time.Time) bool {
 }
 
 // caughtUp counts the replicas that were well from a to b and had caught up, and those of them that could say "none". One that
-// has restarted needs a lease's wait, or a while with all its peers, or with a majority that had caught up; for "none", one more.
+// has restarted needs a lease's wait, or a while with a majority that had caught up, or with all its peers if a majority
+// have kept their disks; for "none", one more.
 func (j *judge) caughtUp(nodes []member, a, b time.Time) (ready, sure int) {
 	const while = 10 * time.Second
 	need, wait := majority(len(nodes)), j.net.lease+2*j.net.slack()
@@ -139,7 +140,7 @@ func (j *judge) caughtUp(nodes []member, a, b time.Time) (ready, sure int) {
 	if start := j.net.start(j.net.epochAt(b)); start.After(since) && start.Before(a) { // Its first leases were written before it began.
 		since = start.Add(-wait)
 	}
-	behind, unsure := map[member]bool{}, map[member]bool{}
+	behind, unsure, lost := map[member]bool{}, map[member]bool{}, map[member]bool{}
 	tally := func(from, to time.Time) (well []member, ready, sure int) {
 		well = slices.DeleteFunc(slices.Clone(nodes), func(m member) bool { return !j.well(m, from, to) })
 		return well, count(well, func(m member) bool { return !behind[m] }), count(well, func(m member) bool { return !unsure[m] })
@@ -150,11 +151,13 @@ func (j *judge) caughtUp(nodes []member, a, b time.Time) (ready, sure int) {
 			if j.fault(m, t, t.Add(while), restarting...) != nil {
 				behind[m], unsure[m] = true, true
 			}
+			lost[m] = lost[m] && unsure[m] || j.fault(m, t, t.Add(while), wiping...) != nil
 		}
 		well, ready, sure := tally(t, t.Add(while))
+		all, kept := len(well) == len(nodes), count(nodes, func(m member) bool { return !lost[m] })
 		for _, m := range well {
-			behind[m] = behind[m] && len(well) < len(nodes) && ready < need
-			unsure[m] = unsure[m] && len(well) < len(nodes) && sure <= need
+			behind[m] = behind[m] && !(all && kept >= need) && ready < need
+			unsure[m] = unsure[m] && !(all && kept >= min(need+1, len(nodes))) && sure <= need
 		}
 	}
 	_, ready, sure = tally(a, b)

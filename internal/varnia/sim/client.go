@@ -142,18 +142,21 @@ func (w *world) judge(s *search, result lookup.Result) {
 }
 
 // unwitnessed reports whether replicas that have restarted could not yet tell that their disks were
-// not old: a hostile one may have kept silent, and too few honest ones had been up for a lease.
+// not old: too few honest ones had been up for a lease, and a hostile one may have kept silent or too few had kept their disks.
 func (w *world) unwitnessed(s *search, need int) bool {
-	p, witnesses := w.params, 0
+	p, witnesses, kept := w.params, 0, 0
 	for _, n := range w.nodes {
 		// A lease that is written before its epoch runs from that epoch's start.
 		beforeAny := p.Genesis.Add(n.started).Before(p.OpensAt(s.epoch).Add(-2 * p.Slack()))
 		waited := s.started - max(n.started, p.Start(s.epoch).Sub(p.Genesis))
 		if n.liar == nil && (beforeAny || waited > lease+2*p.Slack()+replica.StepTimeout) {
 			witnesses++
+			kept++
+		} else if !n.lost {
+			kept++
 		}
 	}
-	return w.nodes[0].liar != nil && witnesses < need
+	return witnesses < need && (w.nodes[0].liar != nil || kept < need)
 }
 
 // assured reports whether a relay has had the time, since the heal, to give its word for a live record.

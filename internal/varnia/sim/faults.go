@@ -101,6 +101,7 @@ func (w *world) restart(name string, hit []int, lasts time.Duration, damage func
 		}
 		if n.crash(); damage != nil {
 			damage(n)
+			n.intact, n.lost = nil, true
 			w.diskLost(n)
 		}
 		w.after(lasts, n.start)

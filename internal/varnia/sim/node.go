@@ -25,6 +25,8 @@ type node struct {
 	skew    time.Duration
 
 	disk    [][]byte
+	intact  *replica.Intact   // nil if the disk is not the one that was last written
+	lost    bool              // it has lost a disk, and has not been up for a lease since
 	past    [][][]byte        // every earlier state of the disk
 	writing *replica.Snapshot // not yet synced
 	full    int               // faults now filling the disk
@@ -48,7 +50,7 @@ var (
 )
 
 func newNode(w *world, index int, isHostile bool) *node {
-	n := &node{w: w, index: index, skew: w.upTo(w.params.Slack()/2) - w.params.Slack()/4}
+	n := &node{w: w, index: index, intact: new(replica.Intact), skew: w.upTo(w.params.Slack()/2) - w.params.Slack()/4}
 	if isHostile {
 		c := hostile.Conduct{Behaviours: behaviours, Seed: w.rand.Int64()}
 		if w.rand.IntN(2) == 0 {
@@ -85,7 +87,9 @@ func (n *node) task(f func()) func() {
 
 func (n *node) start() {
 	n.replica, n.started = replica.New(n.w.Network, n.w.Nodes[n.index].Key, n.w.verify), n.w.now
-	n.replica.Restore(n.disk, n.now())
+	if n.replica.Restore(n.disk, n.now()); n.intact != nil {
+		n.replica.KeptDisk(*n.intact)
+	}
 	for _, shard := range n.w.shards {
 		n.replica.AddShard(shard, n.now())
 	}
@@ -100,10 +104,12 @@ func (n *node) crash() {
 	if n.writing != nil {
 		n.tear(n.writing)
 	}
+	n.lost = n.lost && n.w.now-n.started < 3*lease
 	n.replica, n.writing, n.waiting = nil, nil, nil
 }
 
 func (n *node) tick() {
+	n.replica.Mend(n.now())
 	due, pending := n.replica.Due(n.now())
 	catchingUp := n.replica.Status(n.now()).CatchingUp > 0
 	for _, x := range due {
@@ -225,4 +231,6 @@ func (n *node) tear(w *replica.Snapshot) {
 	}
 }
 
-func (n *node) apply(w *replica.Snapshot) { n.past, n.disk = append(n.past, n.disk), w.Items }
+func (n *node) apply(w *replica.Snapshot) {
+	n.past, n.disk, n.intact = append(n.past, n.disk), w.Items, &w.Intact
+}

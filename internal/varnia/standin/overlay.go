@@ -42,6 +42,11 @@ func NewOverlay(t testing.TB, nodes int, epoch, lease time.Duration) *Overlay {
 	p.Epoch, p.Lease, p.PuzzleKiB, p.NodeEffort = epoch, lease, 8, 2
 	g := record.Gateway{URL: "https://gateway.example/", Addr: o.reserve(1)[0], Pin: gateway.Pin(Seed("gateway", 0))}
 	o.Council = must(NewCouncil(p, o.reserve(4), o.reserve(nodes), g))
+	for _, p := range o.Nodes {
+		if err := node.NoteNewKey(o.NodeConfig(p).Dir); err != nil {
+			t.Fatal(err)
+		}
+	}
 	o.Client = rpc.NewClient(o.Network, rpc.PoolConfig{Dial: new(host.Host).Dial})
 	o.Front = gatewayhttp.New(g, new(host.Host).Dial)
 	t.Cleanup(func() {
