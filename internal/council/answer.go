@@ -67,6 +67,8 @@ func (m *member) answer(ctx context.Context, from netip.AddrPort, req *message.R
 		return m.tag(req)
 	case message.KindPrivate:
 		return m.private(req)
+	case message.KindClaim:
+		return m.claim(req)
 	case message.KindPoll:
 		return m.poll(ctx, req)
 	case message.KindReport:

@@ -76,7 +76,7 @@ func (c *relayCache) update(relay record.Key, change func(*relayInfo)) {
 }
 
 // expire forgets what is too old to matter, and what a portal with a wrong clock dated in the future.
-func (c *relayCache) expire(now time.Time) {
+func (c *relayCache) expire(now time.Time, keepChanges time.Duration) {
 	for i := range c {
 		c[i].mu.Lock()
 		for key, r := range c[i].relays {
@@ -85,7 +85,7 @@ func (c *relayCache) expire(now time.Time) {
 				r.responsive = control.ResponsiveRelay{}
 			}
 			c[i].relays[key] = r
-			if len(r.registrations) == 0 && r.responsive.Heard.IsZero() && time.Since(r.changedAt) > restartWait {
+			if len(r.registrations) == 0 && r.responsive.Heard.IsZero() && time.Since(r.changedAt) > keepChanges {
 				delete(c[i].relays, key)
 			}
 		}
@@ -95,7 +95,7 @@ func (c *relayCache) expire(now time.Time) {
 
 func (m *member) expireRelays(ctx context.Context) {
 	for host.Sleep(ctx, min(expireInterval, m.Network.Params().Lease)) {
-		m.relays.expire(m.clock.Now())
+		m.relays.expire(m.clock.Now(), max(restartWait, changesKept(m.Network.Params())))
 	}
 }
 

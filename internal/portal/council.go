@@ -27,7 +27,6 @@ type member struct {
 	record.Member
 	relays map[record.Key]control.RelayState // nil until it has answered a poll
 	polled time.Time                         // when it last did
-	polls  int                               // how often it has, and its grants were taken
 	broken bool                              // a poll has failed since
 	trip   time.Duration                     // how long it took to answer its last Report; zero if none
 }
@@ -172,10 +171,6 @@ func (p *portal) poll(ctx context.Context, m *member) {
 		work := len(changes.Asked) + p.learn(m, &changes)
 		if q.Since = changes.Height; !saved {
 			host.Sleep(ctx, diskRetry)
-		} else {
-			p.mu.Lock()
-			m.polls++
-			p.mu.Unlock()
 		}
 		host.Sleep(ctx, time.Duration(work)*restPerRelay) // or a hostile member could keep the portal busy
 	}

@@ -47,8 +47,8 @@ type enrolled struct {
 	portal record.Key
 	gone   bool
 	homes  []uint32
-	shares bool   // other relays have seats in its homes
-	until  uint32 // if not 0, the last epoch that it is seated for
+	shared time.Time // until when other relays may have leases in its homes
+	until  uint32    // if not 0, the last epoch that it is seated for
 }
 
 type line struct {
@@ -136,6 +136,7 @@ func (c *council) answerer(member uint16) rpc.Answerer {
 			news     control.Report
 			tag      control.AskTag
 			enroller control.Enroller
+			claim    message.Claim
 		)
 		recipient := c.Recipient(recordtest.MemberSeed(member).Signer().Key())
 		switch {
@@ -148,6 +149,8 @@ func (c *council) answerer(member uint16) rpc.Answerer {
 			return message.Answer(c.exchange(enroller))
 		case signed.Verify(recipient, &poll) == nil:
 			return message.Answer(c.poll(ctx, line{member, signed.From}, &poll))
+		case signed.Verify(recipient, &claim) == nil:
+			return c.confirm(line{member, signed.From}, &claim)
 		case signed.Verify(recipient, &tag) == nil:
 			return message.Answer(c.evaluate(member, &tag))
 		case signed.Verify(recipient, &news) == nil:
@@ -231,9 +234,19 @@ func (c *council) endorse(from line, key record.Key, epoch uint32) (endorsed []c
 			Relay: key, Commitment: r.Commitment, Operator: operator.Signer().Key(),
 			Home: recordtest.Home(uint64(home)).Name(), Council: recordtest.Key(),
 		}
-		endorsed = append(endorsed, control.Endorsed{Grant: g, Sole: !r.shares, Endorsement: g.Endorse(c.ID(), from.member, recordtest.MemberSeed(from.member).Signer())})
+		endorsed = append(endorsed, control.Endorsed{Grant: g, Endorsement: g.Endorse(c.ID(), from.member, recordtest.MemberSeed(from.member).Signer())})
 	}
 	return endorsed
+}
+
+func (c *council) confirm(from line, q *message.Claim) message.Reply {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	granted := slices.ContainsFunc(c.endorse(from, q.Grant.Relay, q.Grant.Epoch), func(e control.Endorsed) bool { return e.Grant == q.Grant })
+	if !granted || time.Now().Before(c.relays[q.Grant.Relay].shared) {
+		return message.Decline(message.Refused, "")
+	}
+	return message.Answer(new(q.Confirm(c.ID(), from.member, recordtest.MemberSeed(from.member).Signer())))
 }
 
 func (c *council) report(member uint16, signed *control.Signed, q *control.Report) {

@@ -20,7 +20,6 @@ import (
 type grant struct {
 	record.Grant
 	endorsements []record.Vote
-	tenures      []tenure // at most one for each member; not saved
 }
 
 func (g *grant) Code(c *wire.Codec) {
@@ -89,9 +88,7 @@ func (r *relay) endorse(e control.Endorsed) {
 	if i < 0 {
 		i, r.grants = len(r.grants), append(r.grants, grant{Grant: e.Grant})
 	}
-	g, by := &r.grants[i], e.Endorsement.Member
-	g.endorsements = append(g.endorsements, e.Endorsement)
-	g.tenures = append(slices.DeleteFunc(g.tenures, func(t tenure) bool { return t.member == by }), tenure{by, time.Now(), e.Sole})
+	r.grants[i].endorsements = append(r.grants[i].endorsements, e.Endorsement)
 }
 
 // unendorse removes some endorsements, and the grants that are left with none.

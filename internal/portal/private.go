@@ -32,25 +32,14 @@ func (a *attachment) servePrivateSeat(ctx context.Context, stream net.Conn) {
 	if !a.private || uplink.Receive(stream, &q, uplink.MaxHello) != nil || q.Relay != a.relay.key || !a.relay.reports.Allow() {
 		return
 	}
-	table, roster := a.mirror.Table(q.Epoch), a.Network.Roster()
+	table := a.mirror.Table(q.Epoch)
 	if table == nil {
 		return
 	}
 	seat := uplink.Seat{Grant: q.Grant(table.Header().Beacon), Header: table.Header()}
 	seat.Shard, _ = table.Proof(keyspace.ShardOf(seat.Grant.Region, seat.Header.Shards))
-	votes := make(chan record.Vote, len(roster.Members))
-	for _, m := range roster.Members {
-		a.tasks.Go(func() {
-			var vote record.Vote // which counts for nothing if the request fails
-			a.ask(ctx, m.Peer, &q, &vote)
-			votes <- vote
-		})
-	}
-	for range roster.Members {
-		seat.Endorsements = append(seat.Endorsements, <-votes)
-		if seat.Grant.Verify(a.Network, seat.Endorsements) == nil {
-			uplink.Send(stream, &seat)
-			return
-		}
+	seat.Endorsements = a.collect(ctx, &q, func(votes []record.Vote) bool { return seat.Grant.Verify(a.Network, votes) == nil })
+	if seat.Endorsements != nil {
+		uplink.Send(stream, &seat)
 	}
 }

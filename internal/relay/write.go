@@ -167,11 +167,9 @@ func (s *seat) assurance(ctx context.Context, u *uplink.Uplink) *message.Assuran
 	}
 	v := &message.Assurance{Runs: slices.Collect(maps.Values(pending.catchingUp))}
 	if !s.grant.Private() { // Only the council knows of the region's other relays.
-		var confirmed uplink.Confirmed
-		if u.Call(ctx, uplink.Confirm, &message.Claim{Grant: s.grant, Runs: v.Runs}, &confirmed) != nil || confirmed.By == nil {
+		if u.Call(ctx, uplink.Confirm, &message.Claim{Grant: s.grant, Runs: v.Runs}, &v.Council) != nil || len(v.Council) == 0 {
 			return nil
 		}
-		v.Portal = confirmed.By
 	}
 	v.Signature = s.instance.Signer.Sign(v.Statement(s.network.ID(), pending.entry.Digest()))
 	return v

@@ -15,6 +15,7 @@ import (
 const (
 	MaxHello  = 1 << 10  // bytes in a Hello, an Application or an Attach
 	MaxWrite  = 64 << 10 // bytes in a Write
+	maxStore  = 4 << 10  // bytes in its sealed Store, with an assurance by the largest council
 	MaxAnswer = 4 << 20  // bytes in anything that a portal sends
 
 	MaxEnrollers = 32
@@ -220,12 +221,7 @@ type Write struct {
 func (w *Write) Code(c *wire.Codec) {
 	c.Version()
 	c.Bytes(&w.Registration, record.MaxRegistration)
-	if w.Batch.Code(c); c.More() {
+	if w.Batch.CodeWithin(c, maxStore); c.More() {
 		c.Bool(&w.Repeat)
 	}
 }
-
-// Confirmed has the portal's signature of a relay's message.Claim, if the council bears that out.
-type Confirmed struct{ By *message.Confirmation }
-
-func (v *Confirmed) Code(c *wire.Codec) { wire.Option(c, &v.By) }

@@ -44,7 +44,7 @@ const (
 	Time                       // answered by a timebound.Span
 	CapReached                 // like Leave, because the relay's monthly cap is used up
 	PrivateSeat                // a message.PrivateRequest, answered by a Seat
-	Confirm                    // a message.Claim, answered by Confirmed
+	Confirm                    // a message.Claim, answered by a message.Confirmation, which is empty if the council does not bear it out
 	Witness                    // from a sibling portal: a Look, answered by a Sighting
 )
 

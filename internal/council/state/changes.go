@@ -107,11 +107,26 @@ func (s *State) Grants(portal record.Key, relays []record.Key, epoch uint32) (gr
 		for _, seat := range s.seating.Seats(key, uint64(epoch)) {
 			home := Home(s.secret, uint64(seat.Home))
 			region, _ := s.Region(home, epoch)
-			grants = append(grants, control.Endorsed{Sole: seat.Sole, Grant: record.Grant{
+			grants = append(grants, control.Endorsed{Grant: record.Grant{
 				Epoch: epoch, Region: region, Seat: uint8(seat.Number), Term: seat.Term, Relay: key,
 				Commitment: s.relays[key].Commitment, Operator: r.Operator, Home: home.Name(), Council: s.Key().Sharing().Key(),
 			}})
 		}
 	}
 	return grants
+}
+
+// InService reports whether g's relay is alive at a portal and serves in the seat that g names,
+// and whether no other relay has a seat in that home.
+func (s *State) InService(portal record.Key, g record.Grant) (serves, sole bool) {
+	r, known := s.seating.Relay(g.Relay)
+	if !known || r.Portal != portal || r.State == seating.Gone || !s.Grantable(g.Epoch) {
+		return false, false
+	}
+	for _, seat := range s.seating.Seats(g.Relay, uint64(g.Epoch)) {
+		if region, _ := s.Region(Home(s.secret, uint64(seat.Home)), g.Epoch); region == g.Region {
+			return seat.Number == int(g.Seat) && seat.Term == g.Term && s.relays[g.Relay].Commitment == g.Commitment, seat.Sole
+		}
+	}
+	return false, false
 }

@@ -10,7 +10,7 @@ import (
 
 // A node cannot tell whether its disk is up to date, so after every start it catches up before it
 // answers or acknowledges anything. It does so for a whole shard by fetching from the other
-// replicas, or for one region when that region's relay and portal give their word.
+// replicas, or for one region when that region's relay and the council give their word.
 
 // catchUp is the progress of one store's catching up.
 type catchUp struct {
@@ -94,7 +94,7 @@ func (r *Replica) heard(s *store, from *peer, peerReady, peerSure, peerIntact bo
 
 // takeAssurance ends the catching up for e's region, if its relay has given its word for it since the
 // store was opened. Only the relay writes its seat, so the disk can have held nothing newer. But
-// a relay keeps its grant when it is replaced, so it takes a portal to say that the other seats are empty.
+// a relay keeps its grant when it is replaced, so it takes the council to say that the other seats are empty.
 func (r *Replica) takeAssurance(s *store, e *record.Entry, v *message.Assurance, now Now) {
 	g := e.Grant()
 	if v == nil || !slices.Contains(v.Runs, s.run) || s.catchUp.assured[g.Region] {
@@ -106,7 +106,7 @@ func (r *Replica) takeAssurance(s *store, e *record.Entry, v *message.Assurance,
 	if slices.ContainsFunc(s.region(g.Region), contradicts) || !g.Relay.Verify(v.Statement(r.network.ID(), e.Digest()), v.Signature) {
 		return
 	}
-	if claim := (message.Claim{Grant: g, Runs: v.Runs}); g.Private() || claim.ConfirmedBy(r.network, v.Portal) {
+	if claim := (message.Claim{Grant: g, Runs: v.Runs}); g.Private() || claim.ConfirmedBy(r.network, v.Council) {
 		s.catchUp.assured[g.Region] = true
 	}
 }

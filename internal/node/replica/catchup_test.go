@@ -62,7 +62,7 @@ func TestOnlyItsRelaysFreshWordOpensARegion(t *testing.T) {
 	}
 }
 
-func TestAPublicRelaysWordNeedsItsPortals(t *testing.T) {
+func TestAPublicRelaysWordNeedsTheCouncils(t *testing.T) {
 	r := newShard(t)
 	reg, _ := record.ParseRegistration(r.register(0, 1))
 	private := reg.Grant
@@ -71,28 +71,29 @@ func TestAPublicRelaysWordNeedsItsPortals(t *testing.T) {
 	raw := reg.Sign(r.Network.ID(), standin.Seed("relay", 0).Signer())
 	r.restart(0)
 	run := r.runOf(0, raw)
-	confirm := func(g record.Grant, run message.Run, role string) *message.Confirmation {
-		return (&message.Claim{Grant: g, Runs: []message.Run{run}}).Confirm(r.Network.ID(), standin.Seed(role, 0).Signer())
+	confirm := func(g record.Grant, run message.Run, role string) message.Confirmation {
+		return message.Confirmation{(&message.Claim{Grant: g, Runs: []message.Run{run}}).Confirm(r.Network.ID(), 1, standin.Seed(role, 0).Signer())}
 	}
-	opens := func(v *message.Confirmation) bool {
+	opens := func(v message.Confirmation) bool {
 		a := r.Assure(0, raw, run)
-		a.Portal = v
+		a.Council = v
 		r.replicas[0].Store(&message.Store{Registration: raw, Assurance: a}, r.now)
 		_, answered := r.lookup(0, 0)
 		return answered
 	}
-	for why, v := range map[string]*message.Confirmation{
-		"no portal's word":           nil,
+	for why, v := range map[string]message.Confirmation{
+		"its portal's word":          confirm(reg.Grant, run, "portal"),
+		"no other word":              nil,
 		"a stranger's word":          confirm(reg.Grant, run, "relay"),
-		"the word for another run":   confirm(reg.Grant, message.Run{}, "portal"),
-		"the word for another grant": confirm(private, run, "portal"),
+		"the word for another run":   confirm(reg.Grant, message.Run{}, "council"),
+		"the word for another grant": confirm(private, run, "council"),
 	} {
 		if opens(v) {
 			t.Fatalf("it answered on %s", why)
 		}
 	}
-	if !opens(confirm(reg.Grant, run, "portal")) {
-		t.Error("it did not take the portal's word")
+	if !opens(confirm(reg.Grant, run, "council")) {
+		t.Error("it did not take the council's word")
 	}
 }
 

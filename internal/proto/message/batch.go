@@ -57,13 +57,16 @@ type Addressed struct {
 
 func (*Batch) Kind() Kind { return KindBatch }
 
-func (b *Batch) Code(c *wire.Codec) {
+func (b *Batch) Code(c *wire.Codec) { b.CodeWithin(c, MaxSharedPayload) }
+
+// CodeWithin is Code with another limit on SharedPayload.
+func (b *Batch) CodeWithin(c *wire.Codec, maxShared int) {
 	c.U32(&b.Epoch)
 	c.U8(&b.Want)
 	c.Duration(&b.Linger)
 	c.Duration(&b.Deadline)
 	wire.List(c, &b.SealedRequests, MaxSealedRequests)
-	c.Bytes(&b.SharedPayload, MaxSharedPayload)
+	c.Bytes(&b.SharedPayload, maxShared)
 }
 
 func (a *Addressed) Code(c *wire.Codec) {

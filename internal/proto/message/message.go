@@ -45,6 +45,7 @@ const (
 	KindEnroller Kind = 44
 	KindTag      Kind = 40
 	KindPrivate  Kind = 45
+	KindClaim    Kind = 47
 
 	// Between members.
 	KindDeclaration Kind = 48

@@ -52,17 +52,17 @@ type Run [16]byte
 func (r *Run) Code(c *wire.Codec) { c.Fixed(r[:]) }
 
 // An Assurance says, since some runs began, that a registration is its relay's newest and that its region has
-// no other. The relay signs the first and its portal the second. Those replicas have then caught up for that region.
+// no other. The relay signs the first and the council the second. Those replicas have then caught up for that region.
 type Assurance struct {
 	Runs      []Run
 	Signature record.Signature
-	Portal    *Confirmation // nil for a private relay, which has its region to itself
+	Council   Confirmation // empty for a private relay, which has its region to itself
 }
 
 func (a *Assurance) Code(c *wire.Codec) {
 	wire.List(c, &a.Runs, record.Replicas)
 	a.Signature.Code(c)
-	wire.Option(c, &a.Portal)
+	a.Council.Code(c)
 }
 
 // A Claim is that no other relay can have a live lease in a grant's region, now that some runs have begun.
@@ -76,30 +76,22 @@ func (q *Claim) Code(c *wire.Codec) {
 	wire.List(c, &q.Runs, record.Replicas)
 }
 
-// Confirm signs q as a portal.
-func (q *Claim) Confirm(network record.Hash, portal record.Signer) *Confirmation {
-	return &Confirmation{portal.Key(), portal.Sign(record.Statement(network, "confirmation", q))}
+func (*Claim) Kind() Kind { return KindClaim }
+
+// Confirm signs q as a council member, which is the answer to it.
+func (q *Claim) Confirm(network record.Hash, member uint16, signer record.Signer) record.Vote {
+	return record.Vote{Member: member, Signature: signer.Sign(record.Statement(network, "confirmation", q))}
 }
 
-// ConfirmedBy reports whether a portal of the grant's operator signed q. V may be nil.
-func (q *Claim) ConfirmedBy(n *record.Network, v *Confirmation) bool {
-	if v == nil {
-		return false
-	}
-	portal, listed := n.Roster().Portal(v.Portal)
-	return listed && portal.Operator == q.Grant.Operator && v.Portal.Verify(record.Statement(n.ID(), "confirmation", q), v.Signature)
+// ConfirmedBy reports whether enough of the council signed q.
+func (q *Claim) ConfirmedBy(n *record.Network, v Confirmation) bool {
+	return n.Certified(q.Grant.Epoch, record.Statement(n.ID(), "confirmation", q), v)
 }
 
-// A Confirmation is a portal's signature of a Claim.
-type Confirmation struct {
-	Portal    record.Key
-	Signature record.Signature
-}
+// A Confirmation is members' signatures of a Claim.
+type Confirmation []record.Vote
 
-func (v *Confirmation) Code(c *wire.Codec) {
-	v.Portal.Code(c)
-	v.Signature.Code(c)
-}
+func (v *Confirmation) Code(c *wire.Codec) { wire.List(c, (*[]record.Vote)(v), record.MaxMembers) }
 
 // Statement is what the relay signs, for the registration with that digest.
 func (a *Assurance) Statement(network, registration record.Hash) []byte {

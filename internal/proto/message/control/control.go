@@ -92,13 +92,6 @@ func (n *Changes) Code(c *wire.Codec) {
 	wire.List(c, &n.Relays, MaxRelays)
 	wire.List(c, &n.Grants, maxEpochs)
 	wire.List(c, &n.Asked, MaxRelays)
-	for _, g := range n.Grants {
-		for i := range g.Endorsed {
-			if c.More() {
-				c.Bool(&g.Endorsed[i].Sole)
-			}
-		}
-	}
 }
 
 // RelayStatus is what one member says of a relay.
@@ -149,7 +142,6 @@ func (g *Grants) Code(c *wire.Codec) {
 type Endorsed struct {
 	Grant       record.Grant
 	Endorsement record.Vote
-	Sole        bool // no other relay has a seat in the home; it is sent at the end of Changes
 }
 
 func (e *Endorsed) Code(c *wire.Codec) {

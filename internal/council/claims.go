@@ -1,0 +1,83 @@
+package council
+
+import (
+	"time"
+
+	"example.com/hopscotch/internal/council/ledger"
+	"example.com/hopscotch/internal/council/state"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
+)
+
+// Each portal has this many claims judged. A restart of many nodes brings one from each of its relays' seats.
+const claimsPerSecond, claimsBurst = 500, 4096
+
+const otherLease = "another relay may still have a lease in that region"
+
+// claim signs that no other relay can have a live lease in a grant's region. Any successor's grant was endorsed
+// by a threshold, so a threshold of these signatures includes one by an honest member that would know of it.
+func (m *member) claim(req *message.RawRequest) message.Reply {
+	var q message.Claim
+	portal, err := m.fromPortal(req, &q)
+	if err != nil {
+		return m.failed(err)
+	}
+	if !m.portal(portal.Key).claimBudget.Allow() {
+		return m.busy()
+	}
+	id, ready := m.id()
+	if !ready {
+		return m.failed(ledger.ErrNotReady)
+	}
+	var serves, sole bool
+	var height uint64
+	m.machine.view(func(s *state.State) {
+		serves, sole = s.InService(portal.Key, q.Grant)
+		height = s.Height()
+	})
+	if !serves {
+		return message.Decline(message.Refused, "that relay does not serve in that seat")
+	}
+	if !sole && !m.outlasted(q.Grant, height) {
+		return message.Later(time.Second, otherLease)
+	}
+	return message.Answer(new(q.Confirm(m.Network.ID(), id, m.signer)))
+}
+
+// A following says how far a member has noted the changes to relays, and since when it has missed none.
+type following struct {
+	since  time.Time
+	height uint64
+}
+
+// noteFollowed is called once the changes of a block have been noted, or after a whole state has been loaded.
+func (m *member) noteFollowed(loaded bool) {
+	f := following{since: time.Now()}
+	if before := m.following.Load(); before != nil && !loaded {
+		f.since = before.since
+	}
+	m.machine.view(func(s *state.State) { f.height = s.Height() })
+	m.following.Store(&f)
+}
+
+// outlasted reports whether g's relay, which is in service at some height, has been so for longer than any other's lease can last.
+func (m *member) outlasted(g record.Grant, height uint64) bool {
+	f := m.following.Load()
+	if f == nil || f.height < height {
+		return false
+	}
+	age := min(time.Since(f.since), time.Since(m.relays.get(g.Relay).changedAt), changesKept(m.Network.Params()))
+	return outlasts(m.Network.Params(), g.Epoch, m.clock.Now(), age)
+}
+
+// outlasts reports whether every lease in an epoch has ended that was written over age ago.
+func outlasts(p record.Params, epoch uint32, now time.Time, age time.Duration) bool {
+	if now.Add(-age).Before(p.OpensAt(epoch).Add(-p.Slack())) {
+		return true
+	}
+	wait := p.Lease + p.Slack()
+	return age > wait && now.After(p.Start(epoch).Add(wait)) // An epoch's first leases run from its start.
+}
+
+// changesKept is the greatest age that outlasts needs to tell from any greater.
+func changesKept(p record.Params) time.Duration { return 2*p.Lease + 4*p.Slack() }

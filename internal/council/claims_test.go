@@ -1,0 +1,73 @@
+package council
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/record"
+)
+
+func TestAMemberConfirmsOnlyARelayThatIsAloneInItsRegion(t *testing.T) {
+	t.Parallel()
+	p := testParams()
+	p.Lease = 20 * time.Minute // so that none ends during the test
+	w := newWorld(t, 1, p)
+	w.found(7, 40, clients(100))
+	m, portal := w.members[0], seedOf("portal", 0)
+	w.keepReporting(portal)
+	first := w.grants(m, portal)[0].Grant
+	claim := func(by record.Seed, g record.Grant) message.Request {
+		return w.signed(by, &message.Claim{Grant: g, Runs: []message.Run{{1}}})
+	}
+	var vote record.Vote
+	w.get(m, claim(portal, first), &vote)
+	if !(&message.Claim{Grant: first, Runs: []message.Run{{1}}}).ConfirmedBy(w.network, []record.Vote{vote}) {
+		t.Error("its signature does not verify")
+	}
+	otherSeat := first
+	otherSeat.Seat++
+	w.expect(m, claim(portal, otherSeat), message.Refused)
+	w.expect(m, claim(seedOf("portal", 1), first), message.Refused)
+
+	w.report(m, portal, control.Event{Change: control.Withdrawn, Relay: first.Relay})
+	var successor record.Grant
+	w.await("a successor", func() bool {
+		grants := w.grants(m, portal)
+		i := slices.IndexFunc(grants, func(e control.Endorsed) bool { return e.Grant.Region == first.Region })
+		if i >= 0 {
+			successor = grants[i].Grant
+		}
+		return i >= 0
+	})
+	w.expect(m, claim(portal, first), message.Refused)
+	w.await("the successor is told to wait", func() bool {
+		reply, err := w.askOnce(m, claim(portal, successor))
+		if err == nil && reply.Status == message.OK {
+			t.Fatal("it confirmed a successor while the first relay's lease may be running")
+		}
+		return reply.Reason == otherLease
+	})
+}
+
+func TestASuccessorOutlastsEveryEarlierLease(t *testing.T) {
+	p := record.DefaultParams(time.Unix(1e9, 0))
+	wait := p.Lease + p.Slack()
+	for _, test := range []struct {
+		into, age time.Duration // of epoch 1
+		want      bool
+	}{
+		{time.Hour, wait, false},
+		{time.Hour, wait + 1, true},
+		{wait, wait + time.Minute, false}, // A lease from just before the epoch runs from its start.
+		{wait, changesKept(p), true},
+		{0, wait + p.Slack(), false},
+		{0, wait + p.Slack() + 1, true},
+	} {
+		if outlasts(p, 1, p.Start(1).Add(test.into), test.age) != test.want {
+			t.Errorf("%+v", test)
+		}
+	}
+}
