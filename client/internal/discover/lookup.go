@@ -28,6 +28,9 @@ var lookupTimings = [maxRounds]timing{
 // maxEpochTries bounds how often one lookup starts again, as it learns more about the time.
 const maxEpochTries = 4
 
+// maxEarly is the longest that a lookup waits for its epoch to begin, rather than being refused.
+const maxEarly = 2 * time.Second
+
 // maxPoll is the longest that a lookup waits for every gateway to tell the time.
 const maxPoll = 10 * time.Second
 
@@ -85,6 +88,7 @@ func (c *Client) Lookup(ctx context.Context, id *wallet.Identity, early func([]r
 			wasDone, repeated := l.state.Done(), l.confirmed
 			l.confirmed = true
 			l.evaluate(c)
+			l.awaitEpoch(ctx, c)
 			// If they still leave it in doubt they may only have been slow, which makes their times look late.
 			next, again = c.epochToAsk(l), l.Unsure && !repeated || wasDone && !l.state.Done()
 		case l.disputed:
@@ -189,7 +193,15 @@ func (c *Client) lookupIn(ctx context.Context, epoch uint32, id *wallet.Identity
 			l.evaluate(c) // That may have taken time.
 		}
 	}
+	l.awaitEpoch(ctx, c)
 	return l
+}
+
+// awaitEpoch waits out the last moments before the epoch has certainly begun, and judges the replies again.
+func (l *epochLookup) awaitEpoch(ctx context.Context, c *Client) {
+	for l.state.Early > 0 && l.state.Early <= maxEarly && host.Sleep(ctx, l.state.Early+time.Millisecond) {
+		l.evaluate(c)
+	}
 }
 
 // done reports whether to ask no more replicas. An unaided lookup needs a majority even to learn the time.

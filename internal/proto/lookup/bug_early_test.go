@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/lookup"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
@@ -37,7 +36,6 @@ func TestBugAnEpochThatHasNotBegunSaysNone(t *testing.T) {
 
 // The same, but one of the home's two relays has written ahead. The other has a lease in the present epoch alone.
 func TestBugAnEpochThatHasNotBegunHidesASecondRelay(t *testing.T) {
-	knownbug.Open(t, 140)
 	present := params.Start(1).Add(-params.Slack() / 2)
 	span := timebound.Exactly(present).Reaching(params.Start(1).Add(time.Second))
 	look := func(number uint32, span timebound.Span, records ...[]byte) lookup.Result {

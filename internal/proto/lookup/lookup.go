@@ -117,6 +117,8 @@ type Result struct {
 	Unsure bool
 	// Stale says that the epoch is over or has not begun, or may be.
 	Stale bool
+	// Early is how long it is until the epoch has certainly begun, if it is about to. There is no Majority before then.
+	Early time.Duration
 	// Latest is the latest that the time may be, and so names the epoch to look in if this one is Stale.
 	Latest time.Time
 	// ReplicaTime is the time according to a majority, or zero. It is
@@ -171,12 +173,14 @@ func (t *Tally) Result(now time.Time, span timebound.Span) Result {
 	// An entry that may or may not have expired is not returned, and so the
 	// result cannot claim to be complete.
 	judged := current && len(result.Entries) == len(result.Candidates)
-	// Nor can "none", while the epoch before may still be running, with its leases.
-	judged = judged && (len(result.Entries) > 0 || span.Past(params.Start(epoch)))
+	// Nor can any, while the epoch before may still be running, with its leases.
+	if current && !span.Past(params.Start(epoch)) {
+		judged, result.Early = false, params.Start(epoch).Sub(span.Earliest)
+	}
 	result.Majority = judged && counted >= majority && (len(result.Entries) > 0 || counted >= t.ample())
 	contradicted := reported.Known() && !reported.Meets(span, params.Slack())
 	vague := !span.Known() || span.Latest.Sub(span.Earliest) > params.Slack()
-	result.Unsure = !result.Majority && (contradicted || outrun || (vague && !judged))
+	result.Unsure = !result.Majority && (contradicted || outrun || (vague && !judged) || result.Early > params.Slack()/2)
 
 	elsewhere := reported.Known() && !params.Current(epoch, reported.Earliest)
 	wrongEpoch := result.Stale || (elsewhere && !span.Known())
