@@ -96,7 +96,10 @@ func (r *Replica) Continue(x *Exchange, reply message.Reply, err error, now Now)
 	for i := 0; err == nil && i < len(got.Records); i++ {
 		err = r.copyIn(got.Records[i], now)
 	}
-	if err == errNoPrivateRoom {
+	if err == errNoPrivateRoom && len(x.store.entries) > len(x.Request.Summaries) {
+		x.ask() // What it has taken in since it asked may be superseded by the rest of this batch.
+		return true
+	} else if err == errNoPrivateRoom {
 		err = nil // All else came first, so only private relays that it does not hold are lacking.
 	} else if err == nil && len(got.Records) == syncBatch {
 		// Go on only if the batch had news, or a peer could send old records for ever.

@@ -129,3 +129,48 @@ func TestAFullShardMissesNoWithdrawalAndDeniesNothing(t *testing.T) {
 		t.Errorf("of a registration that it had no room for, it said %+v", reply)
 	}
 }
+
+// A replica asks all its peers at once. One sends it a private relay's old record and fills its room, and
+// another has that relay's withdrawal behind a record for which there is then no room.
+func TestBugAShardThatFillsWhileCatchingUpMissesAWithdrawal(t *testing.T) {
+	council := recordtest.New(recordtest.Roster(1, time.Unix(1e9, 0)))
+	table, relay, p := council.Table(1, record.Replicas), recordtest.Seed("relay").Signer(), council.Params()
+	epoch, _ := table.Header().Verify(council.Network)
+	proof, _ := table.Proof(0)
+	shard, _ := epoch.Shard(proof)
+	now := replica.Now{Time: p.Start(1)}
+	store := func(node *replica.Replica, region record.Region, sequence uint64, sealed *record.Sealed) {
+		r := record.Registration{Grant: record.Grant{Epoch: 1, Region: region, Relay: relay.Key()}, Sequence: sequence, Expires: now.Time.Add(p.Lease), Sealed: sealed}
+		r.Endorsements = council.Votes(record.Statement(council.ID(), "grant", &r.Grant))
+		node.Store(&message.Store{Registration: r.Sign(council.ID(), relay)}, now)
+	}
+	early := func(i uint32) (region record.Region) { binary.BigEndian.PutUint32(region[8:], i); return region }
+	var nodes [3]*replica.Replica // the third stands for every other peer
+	for i := range nodes {
+		if nodes[i] = replica.New(council.Network, shard.Replicas()[i].Key, record.VerifyRegistration); i > 0 {
+			nodes[i].FirstRun()
+		}
+		nodes[i].AddShard(shard, now)
+	}
+	withdrawn := keyspace.RegionSecret{1}
+	store(nodes[1], withdrawn.Region(), 1, new(record.Sealed))
+	store(nodes[2], withdrawn.Region(), 2, nil)
+	store(nodes[2], early(0), 1, nil)
+	for i := range uint32(2047) {
+		store(nodes[0], early(1+i), 1, nil)
+	}
+
+	due, _ := nodes[0].Due(now)
+	for i, x := range due {
+		for nodes[0].Continue(x, nodes[min(1+i, 2)].Sync(shard.Replicas()[0].Key, x.Request, now), nil, now) {
+		}
+	}
+	nodes[0].Wrote(nodes[0].Unsaved(), nil)
+	var found message.Found
+	if err := nodes[0].Lookup(&message.Lookup{Epoch: 1, RegionSecret: withdrawn}, now).Decode(&found); err != nil || len(found.Records) != 1 {
+		t.Fatalf("got %d records, %v", len(found.Records), err)
+	}
+	if r, _ := record.ParseRegistration(found.Records[0]); r.Sealed != nil {
+		t.Error("it shows a relay that has withdrawn")
+	}
+}
