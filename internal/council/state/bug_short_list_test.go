@@ -4,13 +4,11 @@ import (
 	"slices"
 	"testing"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/record"
 )
 
 // What is left of bug 13. The censor's nodes are not on the list, and it hides those that are from the council.
 func TestBugHidingAShortListSeatsUnlistedNodes(t *testing.T) {
-	knownbug.Open(t, 133)
 	for _, listed := range []int{2 * record.Replicas, record.Replicas} {
 		x := newTable(t)
 		for _, n := range x.nodes {

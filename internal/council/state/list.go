@@ -90,17 +90,24 @@ func (s *State) growList() {
 // gain no place on the list by that.
 //
 // A directory has at least half of the list, however few are up. So whoever hides the others
-// from the council at most doubles its share, unless half of the list is too short.
-func (s *State) directoryNodes() (peers []record.Peer) {
-	least := int(s.network.Params().MinNodes)
-	if len(s.directories) == 0 && len(s.nodes) < least {
+// from the council at most doubles its share. Nor does it gain a place for a node
+// that is not listed, since those come after all that are.
+func (s *State) directoryNodes() []record.Peer {
+	if len(s.directories) == 0 && len(s.nodes) < int(s.network.Params().MinNodes) {
 		return nil
 	}
-	taken, chosen := tally{}, map[*node]bool{}
-	places := 0
-	if s.network.Roster().HasSecondRules() {
-		places = s.places()
+	if !s.network.Roster().HasSecondRules() {
+		return s.chooseNodes(0, 0)
 	}
+	places := s.places()
+	// The first choice gives the size alone, so that nodes that are down never make a directory larger than it need be.
+	return s.chooseNodes(places, len(s.chooseNodes(places, (places+1)/2)))
+}
+
+// chooseNodes returns a directory's nodes, from a list of so many places. At least listed of them are on it, if it has so many.
+func (s *State) chooseNodes(places, listed int) (peers []record.Peer) {
+	least := int(s.network.Params().MinNodes)
+	taken, chosen := tally{}, map[*node]bool{}
 	// The best class comes first. Each of the others only makes up a shortfall.
 	classes := []struct {
 		fit  func(*node) bool
@@ -108,7 +115,7 @@ func (s *State) directoryNodes() (peers []record.Peer) {
 	}{
 		{func(n *node) bool { return n.Listed && s.proven(n) }, len(s.nodes)},
 		{func(n *node) bool { return n.Listed && !n.Down }, max(least, record.Replicas, places*3/4)},
-		{func(n *node) bool { return n.Listed }, (places + 1) / 2},
+		{func(n *node) bool { return n.Listed }, listed},
 		{s.proven, max(least, record.Replicas)},
 		{func(n *node) bool { return !n.Down }, min(least, record.Replicas)},
 		{func(*node) bool { return true }, min(least, record.Replicas)},
