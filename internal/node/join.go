@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"example.com/hopscotch/internal/proto/message"
@@ -18,6 +19,10 @@ type membership struct {
 	join      control.Join // with a solution, while one is waiting to be accepted
 	nextEpoch uint32       // in which to check in
 	state     string       // as last logged
+}
+
+func (n *node) notAdmitted() error {
+	return fmt.Errorf("not admitted yet, which takes a puzzle: if this lasts, check that the council can reach the node at %s, or correct that with --advertise", n.self.Addr)
 }
 
 // stayListed joins if need be, and checks in once an epoch until ctx ends.
@@ -48,6 +53,9 @@ func (m *membership) checkIn(ctx context.Context) bool {
 	case reply.Decode(&joined) != nil:
 		m.report("the council will not list this node; check its address and clock", "reason", reply.Reason)
 		m.join.Solution = nil
+		if reply.Status == message.Refused {
+			m.setUnlisted(fmt.Errorf("the council will not list this node: %q", reply.Reason))
+		}
 		return reply.Status == message.Refused
 	case joined.Probation:
 		m.report("admitted, and on probation or waiting for a place: keep the node running")
@@ -55,7 +63,14 @@ func (m *membership) checkIn(ctx context.Context) bool {
 		m.report("admitted, and listed")
 	}
 	m.join.Solution, m.nextEpoch = nil, epoch+1
+	m.setUnlisted(nil)
 	return true
+}
+
+func (n *node) setUnlisted(why error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.unlisted = why
 }
 
 // ask returns a reply whose status enough members gave for one to be honest,
@@ -80,6 +95,7 @@ func (m *membership) ask(ctx context.Context) message.Reply {
 
 func (m *membership) solve(ctx context.Context) (err error) {
 	m.report("solving the puzzle that admits a node")
+	m.setUnlisted(m.notAdmitted())
 	m.join.Solution, err = puzzle.Solve(ctx, m.join.Puzzle(m.Network.ID()), m.price())
 	return err
 }

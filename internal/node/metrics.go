@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -45,12 +46,12 @@ func (n *node) health() error {
 		return n.source.WhyNoDirectory()
 	}
 	if n.status().CatchingUp > 0 {
-		return errors.New("catching up with the other replicas")
+		return errors.New("catching up with the other replicas: if too many are down or have lost their disks, this takes a lease")
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.diskErr != nil {
 		return fmt.Errorf("cannot write to disk: %w", n.diskErr)
 	}
-	return n.source.CheckDisk()
+	return cmp.Or(n.source.CheckDisk(), n.unlisted)
 }

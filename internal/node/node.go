@@ -67,6 +67,7 @@ type node struct {
 	fairness fairness
 	written  host.Notifier // fires after each write to disk
 	diskErr  error
+	unlisted error           // nil if the council last said that it has admitted the node at its address
 	epochs   map[uint32]bool // those for which it knows its shards, or that it has none
 }
 
@@ -129,6 +130,7 @@ func newNode(cfg Config, addr string) *node {
 		toSync:  make(chan struct{}, 1),
 		epochs:  make(map[uint32]bool),
 	}
+	n.unlisted = n.notAdmitted()
 	n.replica = replica.New(cfg.Network, n.self.Key, record.VerifyRegistration)
 	if cfg.NewKey {
 		n.replica.FirstRun()

@@ -16,22 +16,31 @@ import (
 // followShards keeps the clock, the rosters and the node's shards current until ctx ends.
 func (n *node) followShards(ctx context.Context, source *directory.Source) {
 	p := n.Network.Params()
+	whole := map[uint32]bool{} // the epochs for which an honest member has told it its shards
 	directory.Follow(ctx, min(p.Epoch/2, 5*time.Minute), func() bool {
 		fetched := true
-		offered, _ := source.Refresh(ctx, n.knows)
+		// What it has only from other sources, or from its disk, it asks for again as the epoch comes near.
+		done := func(epoch uint32) bool {
+			now := p.EpochAt(n.clock.Now())
+			return whole[epoch] || n.knows(epoch) && epoch != now && epoch != now+1
+		}
+		offered, _ := source.Refresh(ctx, done)
 		for _, epoch := range offered {
-			n.fetchShards(ctx, source, epoch)
+			if n.fetchShards(ctx, source, epoch) {
+				whole[epoch] = true
+			}
 			fetched = fetched && n.knows(epoch)
 		}
 		n.change(func(r *replica.Replica, _ replica.Now) {
 			for _, epoch := range directory.Outdated(n.sources, n.epochs) {
 				delete(n.epochs, epoch)
+				delete(whole, epoch)
 				r.DropEpoch(epoch)
 			}
 		})
 		host.Wake(n.toSync)
 		epoch := p.EpochAt(n.clock.Now())
-		return fetched && n.knows(epoch) && n.knows(epoch+1) && n.clock.IsSet()
+		return fetched && whole[epoch] && whole[epoch+1] && n.clock.IsSet()
 	})
 }
 
@@ -41,9 +50,9 @@ func (n *node) knows(epoch uint32) bool {
 	return n.epochs[epoch]
 }
 
-// fetchShards asks several sources, since any one of them could leave a shard out.
-func (n *node) fetchShards(ctx context.Context, source *directory.Source, epoch uint32) {
-	taken := source.Fetch(ctx, &control.AskNodeShards{Epoch: epoch, Node: n.self.Key}, n.Network.Roster().HonestAmong(), func(reply message.Reply) (err error) {
+// fetchShards asks several sources, since any one of them could leave a shard out. It reports whether none can be missing.
+func (n *node) fetchShards(ctx context.Context, source *directory.Source, epoch uint32) bool {
+	taken, whole := source.FetchWhole(ctx, &control.AskNodeShards{Epoch: epoch, Node: n.self.Key}, func(reply message.Reply) (err error) {
 		var shards control.NodeShards
 		if err := reply.Decode(&shards); err != nil {
 			return err
@@ -57,9 +66,10 @@ func (n *node) fetchShards(ctx context.Context, source *directory.Source, epoch 
 	})
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	// If it was given no shard, and by too few sources to include an honest one, it asks again next time.
+	// If it was given no shard, and by few sources, it knows nothing yet.
 	if taken >= n.Network.Roster().HonestAmong() ||
 		slices.ContainsFunc(n.replica.Shards(), func(shard *keyspace.Shard) bool { return shard.Epoch().Number() == epoch }) {
 		n.epochs[epoch] = true
 	}
+	return whole
 }

@@ -242,14 +242,27 @@ func (s *Source) takeUpdate(reply message.Reply) ([]keyspace.Header, error) {
 // Fetch asks one source after another until take has accepted want replies or
 // none is left, and returns how many it accepted. Take must verify them.
 func (s *Source) Fetch(ctx context.Context, q message.Request, want int, take func(message.Reply) error) int {
-	var askers []asker
-	for _, member := range shuffled(s.Client.Council()) {
-		askers = append(askers, func(ctx context.Context) (message.Reply, error) { return s.Client.Ask(ctx, member, q) })
+	return race(ctx, append(s.members(q), s.gateways(q)...), want, take)
+}
+
+// FetchWhole is for an answer from which a source could leave something out, so that take must add up the replies.
+// It reports whether they include an honest member's. If not, it has asked all members and some gateways,
+// any number of which may be hostile, and taken is how many of those replied.
+func (s *Source) FetchWhole(ctx context.Context, q message.Request, take func(message.Reply) error) (taken int, whole bool) {
+	if need := s.Network.Roster().HonestAmong(); s.councilAnswered.Load() && race(ctx, s.members(q), need, take) == need {
+		return need, true
 	}
-	return race(ctx, append(askers, s.gateways(q)...), want, take)
+	return s.Fetch(ctx, q, len(s.Client.Council())+maxGateways, take), false
 }
 
 type asker func(context.Context) (message.Reply, error)
+
+func (s *Source) members(q message.Request) (askers []asker) {
+	for _, member := range shuffled(s.Client.Council()) {
+		askers = append(askers, func(ctx context.Context) (message.Reply, error) { return s.Client.Ask(ctx, member, q) })
+	}
+	return askers
+}
 
 func (s *Source) gateways(q message.Request) (askers []asker) {
 	for _, g := range shuffled(s.Network.Roster().Gateways) {
