@@ -24,4 +24,4 @@ With 1,000 nodes of which 900 die, that lasts about 30 epochs. A dead node also 
 
 **Attacked.** Every changed test fails with the fix taken out. Reading the classes against a censor that hides the other nodes found only the limit for short lists, above.
 
-The limit for short lists has a marked test: [bug 133](633-a-short-list-of-nodes.md).
+The limit for short lists was mended as [bug 133](633-a-short-list-of-nodes.md).

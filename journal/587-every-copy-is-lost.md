@@ -1,13 +1,18 @@
-# 587: A write is lost with every disk that had it (open)
+# 587: A write was lost with every disk that had it
 
-This is what is left of [bug 7](507-two-lost-disks.md). `TestBugAWriteIsLostWithEveryDiskThatHadIt` shows it.
+**How it showed.** Four replicas saved a write, and all four lost their disks before repair had copied it. Each then heard all six peers, and answered without it. A shard of one node did so at once.
 
-Four replicas save a write, and all four lose their disks before repair has copied it. Each then hears all six peers, and answers without it.
+**Cause.** A replica that had heard everybody took it that no copy was left to wait for. It could not tell a lost disk from a power cut, after which it must answer.
 
-**No copy is left to find.** With old disks, every replica sees just what it would if the four had restarted and nothing had been written. Refusing for a lease after any four restart would avoid the wrong answer,
-but would stop every shard of a small network for 11 minutes at each reboot, and a new network at its founding.
+**Fix.** The replica's file ends with a digest of its content and its own birth time, so an empty, damaged or copied one is noticed, as in [523](523-copies-of-every-disk.md). Hearing all six now ends the wait only if
+a majority have kept their disks, and lets a replica say "none" only if five have. A lone node must have kept its own. Otherwise they wait for each region's relay, or until the lost leases have ended.
+The file says which stores are whole, so a second restart does not make a lost disk good. A kept disk is never enough by itself among seven.
 
-So this is a choice between a wrong answer and a wait, and no proof that there is no fix. One is left to try: drop the rule of all six, now that a relay's assurance and a new key each end the wait. It would widen
-[bug 100](600-restarted-replicas-with-no-relay.md) to every reboot. Nor must every copy be gone: if the four lose their disks in turn, one can hear each peer while the only copy is with another.
+**Tests.** `TestBugAWriteIsLostWithEveryDiskThatHadIt`, `TestBugCopiesOfEveryDiskHideASavedWrite`, `TestALostDiskIsMadeGoodOnlyByCatchingUp`, `TestThreeLostDisksAndALiarMakeNoFifthToSayNone` and `TestAKeptDiskLacksNothingOfALaterEpoch`.
+`TestCatchingUp` demanded an answer after six lost disks, and now forbids one after four. Varnia's checker no longer excuses the loss of every copy. It, the audit and the simulation count the new refusals under bugs 100 and 101.
 
-A relay that is running sends its record again within 20 s. A withdrawal is lost for good, and the record before it is shown until its lease ends.
+**Cost.** After four disks of a shard are lost or copied together, its regions wait for their relays, or for 11 minutes ([600](600-restarted-replicas-with-no-relay.md)). After three, vacant homes do ([601](601-a-vacant-home-is-refused.md)).
+A file from an earlier version counts as lost. So a one-server network's node is unhealthy for 11 minutes after it is first upgraded, and after a move or a restore, though clients dial the relays that it holds. Nodes that are upgraded one at a time do not wait.
+The file has about 40 more bytes, of which an earlier version warns, and `Synced` has one more. A peer of an earlier version counts as having kept its disk.
+
+**What remains.** The write itself is gone until its relay sends it again, within 20 s. Snapshots that keep birth times are [bug 146](646-snapshots-of-every-replica.md).

@@ -3,10 +3,15 @@
 This is what is left of [bug 37](537-a-restarted-majority.md), and the fix of [bug 7](507-two-lost-disks.md) widened it. `TestBugARestartWithThreeDownAndNoRelayStopsLookups` shows it, and on processes
 `TestBugARestartedMajorityWithoutItsRelayAnswersNothing`.
 
-A replica is down or mute, and under four of the rest have caught up since they last started. A client reaches a majority, and is refused for up to 11 minutes, which breaks P1. The relay's assurance ends that, unless the relay is
+A replica is down or mute, or four have [lost their disks](587-every-copy-is-lost.md), and under four of the rest have caught up since they last started. A client reaches a majority, and is refused for up to 11 minutes, which breaks P1. The relay's assurance ends that, unless the relay is
 dead, cut off or of an earlier version, the council is down, or another relay may still have a lease in the home. The client dials the relays that the replicas hold meanwhile.
 
 **No fix keeps both halves of P1.** In one run A, E, F and G hold a live registration, A restarts, and the others and the relay are cut off. In another, A to D also saved a withdrawal or a successor, and A's disk is from before it.
 Everyone whom the client reaches sees the same in both. The first needs an answer, and in the second that answer is wrong.
+
+The birth time that shows a copied disk does not tell them apart, since A's may be a snapshot. A wrong answer is worse than a wait, so it is refused.
+
+**No other case is refused.** If at most three are down or restarted, the other four are witnesses. With four or more, just those may have saved the later write. The relay can rule out its own later writes, and only the council a successor's,
+so each is needed. An earlier relay's lease may have been renewed at those four, so it must be waited out. Members count that wait from their own start, which can make it up to a lease longer than it need be.
 
 **In the checkers.** The audit reports these refusals as broken B1 and D3, with this number. Varnia and the simulation count them under it. Each does so only where the faults leave under four replicas that could have caught up.

@@ -1,10 +1,16 @@
-# 632: A hostile operator's assurance hides a successor
+# 632: A hostile operator's assurance hid a successor
 
 **How it showed.** A to D saved a successor. A lost its disk, and B, C and D went down. The replaced relay sent the other four an assurance that its own operator's portal had signed falsely.
 For two minutes all 116 lookups were complete without the successor (B1, U2).
 
-**Cause.** Since [bug 102](602-a-replaced-relays-assurance.md) a replica takes one portal's word that the council has borne a claim out.
+**Cause.** Since [bug 102](602-a-replaced-relays-assurance.md) a replica took one portal's word that the council had borne a claim out.
 
-**Test.** `TestBugAHostileOperatorHidesASuccessor`.
+**Fix.** A threshold of members sign the claim themselves, and the portal only collects their signatures. Two thresholds share an honest member, so one of the signers would know of any successor.
+The wait of [604](604-a-returning-relays-assurance.md) moved from the portal to each member, and a poll no longer says whether a seat is sole. The council's state is as it was.
 
-**What remains.** It is open, and no fix has been tried. A threshold of members could sign the claim themselves, at the cost of a new request to the council for each assurance.
+**Tests.** `TestBugAHostileOperatorHidesASuccessor`, in which one fewer than a threshold now sign too; `TestAMemberConfirmsOnlyARelayThatIsAloneInItsRegion`, `TestASuccessorOutlastsEveryEarlierLease` and `TestAnAssuranceByTheLargestCouncilFitsAWrite`.
+
+**Cost.** Each assurance takes a request to every member, and carries 330 bytes of signatures in place of 97. A relay's write may have 4 KiB where it had 2. A portal passes on four claims a second from a relay, and a member judges 500 from a portal.
+There is no assurance until a threshold of members have been upgraded. A member that restarts waits a lease before it signs for a home that has had another relay; a portal no longer does.
+
+**What remains.** A replaced relay that registers again of its own accord ([668](668-a-replaced-relay-registers.md)) can be left out of an assured region.

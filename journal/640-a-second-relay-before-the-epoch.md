@@ -1,9 +1,11 @@
-# 640: A lookup in an epoch that has not begun misses a second relay
+# 640: A lookup in an epoch that had not begun missed a second relay
 
 **How it showed.** A home had two relays with saved leases, and only one had written to the next epoch. A client whose span reached into that epoch got a complete lookup with one relay.
 
-**Cause.** The fix of [bug 124](624-none-for-an-epoch-to-come.md) holds back only an empty answer.
+**Cause.** The fix of [bug 124](624-none-for-an-epoch-to-come.md) held back only an empty answer.
 
-**Test.** `TestBugAnEpochThatHasNotBegunHidesASecondRelay`.
+**Fix.** No lookup is complete until the whole of the client's span is in its epoch. If that is at most 2 s away, the client waits and judges the replies again. If it is over half a slack away, the client asks the time.
 
-**What remains.** It is open, and no fix has been tried. It hides at most a lease's last 30 s. Holding back every answer until the epoch has begun would refuse all lookups in those moments; asking both epochs would not.
+**Tests.** `TestBugAnEpochThatHasNotBegunHidesASecondRelay` and `TestALookupWaitsAMomentForItsEpoch`.
+
+**Cost.** At each epoch's start, lookups wait for the width of the client's span and 250 ms. A client whose span is wider than 2 s is told to retry for that long. It dials the relays that it has found meanwhile.

@@ -332,7 +332,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [584](584-go-env-w.md) Bug 84: a release ignores `go env -w`.
 - [585](585-a-relay-that-a-restore-unseated.md) Bug 85: a client leaves a relay that stays out of service, once its home is vacant or forgotten.
 - [586](586-a-liar-hides-a-withdrawal.md) Bug 86: a liar and a partition hide a withdrawal or a successor (open).
-- [587](587-every-copy-is-lost.md) Bug 87: a write is lost with every disk that had it (open).
+- [587](587-every-copy-is-lost.md) Bug 87: a write was lost with every disk that had it.
 - [588](588-behind-and-eclipsed.md) Bug 88: a client whose clock is behind, in an eclipsed region, can be given an expired entry
 - [589](589-restarted-with-a-wrong-date.md) Bug 89: a client that has restarted with a wrong date completes no lookup without the council or a portal
 - [590](590-snapshots-that-leave-no-trace.md) Bug 90, open: snapshots that leave no trace.
@@ -391,7 +391,12 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [643](643-a-second-restart-before-the-date.md) Bug 143: a second restart before the date is known loses a relay's count
 - [644](644-a-backup-before-the-seals.md) Bug 144: a member has its first seals before it answers.
 - [645](645-a-test-that-ended-another.md) Bug 145: a test that ended another test's network
+- [646](646-snapshots-of-every-replica.md) Bug 146: snapshots of every replica that had a write (open)
 - [649](649-faults-of-varnia.md) Bug 149: faults of Varnia itself.
+- [668](668-a-replaced-relay-registers.md) Bug 168: a replaced relay registers beside its successor (open)
+- [669](669-a-node-is-told-that-it-has-no-shards.md) Bug 169: hostile sources kept a node from its shards
+- [670](670-a-shard-that-fills.md) Bug 170: a shard that filled while catching up missed a withdrawal
+- [671](671-a-node-at-the-wrong-address.md) Bug 171: a node that the council could not reach said `ok`
 
 ## Old words
 
