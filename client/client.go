@@ -164,8 +164,8 @@ func (c *Client) SetOnBattery(on bool) { c.inner.SetOnBattery(on) }
 
 // Invite gives away a spare voucher, as a link with the network's newest gateways. The first
 // Client to be given that link connects without a puzzle, and its relay is unknown to all others
-// who have seen the link. If there is no spare, Invite connects and waits for a puzzle.
-// A spare from an earlier run is given only once the council has confirmed that it is unspent.
+// who have seen the link. Only a spare that this Client has earned since it was opened is certainly
+// unspent. If there is none, Invite connects and waits for a puzzle, and older spares are kept.
 //
 // Effort is the least that the voucher is to be worth, in ordinary puzzles. Use 1, or
 // while a flood of puzzles keeps newcomers waiting 16, 64 or 256.

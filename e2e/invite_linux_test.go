@@ -76,14 +76,13 @@ func TestAnInvitationWorksOnce(t *testing.T) {
 		t.Error("the friend took the invitation again")
 	}
 
-	// A wallet that is put back from a copy has the voucher again, and must not give it again.
 	n.end(syscall.SIGKILL, n.client)
 	if again := strings.TrimSpace(string(read(t, save(t, "invite", "--dir", n.client.Dir, "--again")))); again != link {
 		t.Errorf("after a kill --again shows %q, and not %q", again, link)
 	}
 	_, err = n.errands().RequestHome(t.Context(), clienttest.HomeRequest{Identity: &clienttest.Identity{Seed: kept.Seed}})
-	if !errors.Is(err, clienttest.ErrRefused) {
-		t.Errorf("the council does not say that the voucher is spent: %v", err)
+	if !errors.Is(err, clienttest.ErrUnknown) {
+		t.Errorf("whoever has seen the link can watch for its use: %v", err)
 	}
 
 	// A client that is not running can invite too.

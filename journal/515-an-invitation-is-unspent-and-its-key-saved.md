@@ -24,4 +24,4 @@ invitation, until the first save after its day. The wallet gains fields at its e
 **Attacked** with a wallet that is put back from a copy. It gave away a voucher that a friend had already used, since members said Unknown to its key. They now say Refused, to that key's holder alone, and the voucher is not given
 (`TestACopiedWalletDoesNotGiveAVoucherThatAFriendHasUsed`, `TestAnInvitationWorksOnce`). The cost is that whoever has seen an invitation can watch for when it is used. `invite --again` was run beside a running client, and after a kill.
 
-**What remains** is [bug 99](599-an-offer-that-left-no-trace.md).
+**Since then** [599](599-an-offer-that-left-no-trace.md) has replaced the mark and the question to the council with one rule.

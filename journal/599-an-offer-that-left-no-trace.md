@@ -1,11 +1,17 @@
-# 599: An invitation can carry a voucher that was given or offered without a trace
+# 599: An invitation could carry a voucher that was given or offered without a trace
 
-**Open.** It is what remains of [515](515-an-invitation-is-unspent-and-its-key-saved.md). The friend may be told that the invitation has been used, and must solve a puzzle. Nobody loses a home.
+**How it showed.** A wallet that was put back from a copy gave a voucher to a second friend. A client whose disk was full offered a voucher, a gateway held the request back, and after a restart `Invite` gave that voucher away.
 
-- A wallet that is put back from a copy gives a voucher again, if the first friend has not used it yet.
-- A client whose disk is full offers a voucher, and a hostile gateway holds the request back until after a restart and an `Invite`.
+**Cause.** [515](515-an-invitation-is-unspent-and-its-key-saved.md) trusted a mark in the wallet, and the council's word. In these runs both are as if the voucher had never been touched.
 
-In each, the wallet and the council are exactly as they would be if the voucher had never been touched, and then `Invite` must give it. The second would end if a client sent no offer that it could not save, but a full disk
-would then keep a blocked user offline. Both would end if every invitation took a new puzzle, but giving away a spare is the feature.
+**Fix.** `Invite` gives only a voucher whose key this run drew, and which this run has not offered. Without one it solves a puzzle, and the user keeps the older spares.
+So the mark in the wallet, the save before an offer and the question to the council are all gone. Members again say Unknown to the key of a used invitation, so nobody can watch for its use.
 
-**Tests.** `TestBugACopiedWalletGivesOneVoucherTwice` and `TestBugAVoucherWhoseOfferWasWithheldIsGivenAway`, which are expected to fail.
+**Tests.** `TestBugACopiedWalletGivesOneVoucherTwice`, `TestBugAVoucherWhoseOfferWasWithheldIsGivenAway`, `TestASpareFromThisRunIsGivenAtOnce` and `TestAnEarlierRunsPuzzleIsNotSolvedForAFriend`.
+`TestASpareFromAnEarlierRunIsKept` replaces a test that demanded the gift in a run that looks the same as the bug's. `TestAVoucherThatHasBeenOfferedIsNotGiven` replaces the test of the mark.
+
+**Cost.** A client that has just started, or is not running, solves a puzzle before it invites, within the day's cap. It would have solved one afterwards, to replace the spare. An invitation's puzzle is not
+resumed after a restart, so one of 256 needs hours in one run.
+
+**What remains.** A copy of the wallet may spend, for its own user, a voucher that was given after the copy was made. It buys one home, and whoever is second is told so or uses another, as with any invitation.
+A copy of a running program's memory cannot know that it is one.

@@ -344,7 +344,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [596](596-a-padded-hello.md) Bug 96: long handshake messages stayed in a gateway's memory
 - [597](597-every-gateway-or-none.md) Bug 97: a lookup took one gateway's word for the time, and ignored an honest one's
 - [598](598-a-portal-only-prolongs-a-span.md) Bug 98: one portal could stop a client's lookups while the council was down
-- [599](599-an-offer-that-left-no-trace.md) Bug 99: an invitation can carry a voucher that was given or offered without a trace
+- [599](599-an-offer-that-left-no-trace.md) Bug 99: an invitation could carry a voucher that was given or offered without a trace
 - [600](600-restarted-replicas-with-no-relay.md) Bug 100: restarted replicas refuse lookups where no relay can assure them (open).
 - [601](601-a-vacant-home-is-refused.md) Bug 101: a vacant home's lookups are refused while under five replicas can say "none" (open).
 - [602](602-a-replaced-relays-assurance.md) Bug 102: a replaced relay's assurance hid its successor.

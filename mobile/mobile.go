@@ -137,7 +137,7 @@ func (c *Client) Status() *Status {
 }
 
 // Invite returns a link that lets one friend connect without a puzzle. It gives away a spare voucher,
-// and waits for a puzzle if there is none, so do not call it on the main thread. Stop ends that wait.
+// and waits for a puzzle if it has earned none since Start, so do not call it on the main thread. Stop ends that wait.
 // Effort is 1, or while a flood of puzzles keeps newcomers waiting 16, 64 or 256.
 func (c *Client) Invite(effort int) (string, error) {
 	c.inviting.Lock()

@@ -227,7 +227,7 @@ func (m *member) check(home record.Home, complaint *message.Complaint, arrived t
 func (m *member) maySpend(q *message.HomeRequest) bool {
 	v := q.Voucher
 	offered := v != nil && q.From != nil && !state.OfferIsTooOld(m.machine.network.Load(), q)
-	return offered && !v.Expired(m.Network.Params(), m.epoch()) && v.Era == m.era() && !m.spentForAnother(q.Voucher.Key, q.Identity)
+	return offered && !v.Expired(m.Network.Params(), m.epoch()) && v.Era == m.era() && !m.spentForAnother(q)
 }
 
 // unheard reports whether the portals of these relays are silent, and whether all portals are. The

@@ -62,11 +62,11 @@ func (m *member) homeOf(identity record.Key) (home record.Home, ok bool) {
 	return home, ok
 }
 
-// spentForAnother reports whether a voucher is spent, though an identity has no home.
-func (m *member) spentForAnother(voucher, identity record.Key) (spent bool) {
+// spentForAnother reports whether a request's voucher is spent, though its identity has no home.
+func (m *member) spentForAnother(q *message.HomeRequest) (spent bool) {
 	m.machine.view(func(s *state.State) {
-		_, known := s.HomeOf(identity)
-		spent = !known && s.Seating().Spent(voucher)
+		_, known := s.HomeOf(q.Identity)
+		spent = !known && s.Seating().Spent(q.Voucher.Key)
 	})
 	return spent
 }
@@ -92,8 +92,6 @@ func (m *member) homeRequest(ctx context.Context, req *message.RawRequest) messa
 		if err := m.checkIn(ctx, q); err != nil {
 			return m.failed(err)
 		}
-	case q.Voucher == nil && m.spentForAnother(q.Identity, q.Identity) && q.Verify(m.Network.ID()) == nil:
-		return message.Decline(message.Refused, "this key's voucher was spent as an invitation") // so it is not given twice
 	case q.Voucher == nil:
 		return message.Decline(message.Unknown, "no such identity: redeem a voucher")
 	case q.Voucher.Expired(m.Network.Params(), epoch):
@@ -102,7 +100,7 @@ func (m *member) homeRequest(ctx context.Context, req *message.RawRequest) messa
 		return m.otherEra(q.Voucher)
 	case state.OfferIsTooOld(m.machine.network.Load(), q): // It would never be spent, so it could fill the ledger.
 		return message.Later(time.Second, "the client is too old to be given a home: fetch the newest roster")
-	case m.spentForAnother(q.Voucher.Key, q.Identity): // The signatures come first, so that only the voucher's holders are told.
+	case m.spentForAnother(q): // The signatures come first, so that only the voucher's holders are told.
 		return m.failed(cmp.Or(q.Verify(m.Network.ID()), record.ErrExpired))
 	case m.declined.within(q.Voucher.Key, declineLife):
 		return m.busy()

@@ -86,9 +86,8 @@ type Client struct {
 	driver
 	needsMoreEffort  bool                 // the council has no home for vouchers of the effort that the client has
 	invitationEffort int                  // of the voucher that Invite is waiting for, or 0
-	unspent          map[record.Seed]bool // spares that no earlier run can have spent, by their seeds
+	unspent          map[record.Seed]bool // spares that this run began and has not offered, by their seeds
 	drawn            record.Seed          // of the last puzzle that this run began
-	offerSaved       record.Seed          // of the last spare whose mark as Offered was saved
 	unsaved          *wallet.Spare        // an invitation's, which may not be redeemed until its seed is on the disk
 	view             machine.View         // as of the machine's last step
 	puzzleStatus     Status               // of the puzzle being solved, if any

@@ -141,12 +141,12 @@ func (c *Client) do(action machine.Action, spare *wallet.Spare) {
 		req := discover.HomeRequest{Identity: id, Complaint: &message.Complaint{Time: a.FailedAt, Tried: a.Tried, Hasty: a.Hasty}}
 		if a.Offer && spare.Given == nil { // An invitation cannot be offered with a complaint. A Move spends it.
 			req.Offer, req.Avoid = spare, c.avoid(a.Avoid)
-			c.wallet.MarkOffered(spare.Seed)
+			delete(c.unspent, spare.Seed)
 		}
 		c.start(a.ID, func(ctx context.Context) { c.complain(ctx, a.ID, req) })
 	case machine.Move:
 		req := discover.HomeRequest{Identity: id, Offer: spare, Avoid: c.avoid(a.Avoid)}
-		c.wallet.MarkOffered(spare.Seed)
+		delete(c.unspent, spare.Seed)
 		c.start(a.ID, func(ctx context.Context) { c.move(ctx, a.ID, req) })
 	case machine.Cancel:
 		if cancel, ok := c.running[a.ID]; ok {

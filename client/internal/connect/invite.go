@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"example.com/hopscotch/client/internal/connect/machine"
-	"example.com/hopscotch/client/internal/discover"
 	"example.com/hopscotch/client/internal/wallet"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/ladder"
@@ -24,17 +23,11 @@ const (
 	InvitationInvalid InvitationFault = "invalid" // it has expired, or the council never signed it
 )
 
-const (
-	// maxSpentCheck is how long Invite keeps asking the council whether a voucher has been spent.
-	maxSpentCheck = 30 * time.Second
-	// keepGiven is how long the last invitation can be shown again. Whoever takes the device meanwhile has it too.
-	keepGiven = 24 * time.Hour
-	// maxOfferSave is how long a disk that hangs may hold up a move.
-	maxOfferSave = 2 * time.Second
-)
+// keepGiven is how long the last invitation can be shown again. Whoever takes the device meanwhile has it too.
+const keepGiven = 24 * time.Hour
 
 // Invite takes a voucher of at least some effort out of the wallet, and returns it as an
-// invitation. If there is none, the client connects and solves a puzzle first.
+// invitation. If this run has earned none, the client connects and solves a puzzle first.
 // If it returns an error, the voucher is still the client's.
 func (c *Client) Invite(ctx context.Context, effort int) (record.Invitation, error) {
 	if effort = max(effort, 1); effort != ladder.Effort(ladder.Rung(effort)) {
@@ -95,91 +88,50 @@ func (c *Client) give(ctx context.Context, effort int) (wallet.Spare, error) {
 }
 
 // takeSpare waits for a voucher that is certainly unspent, and moves it to the wallet's Gave.
-func (c *Client) takeSpare(ctx context.Context, effort int) (wallet.Spare, error) {
+func (c *Client) takeSpare(ctx context.Context, effort int) (taken wallet.Spare, _ error) {
 	defer c.update(func() { c.invitationEffort = 0 })
 	c.update(func() { c.invitationEffort = effort })
-	for ctx.Err() == nil {
-		var spare *wallet.Spare
-		var taken bool
-		var hopeless error
-		err := c.await(ctx, func() bool {
-			switch spare = c.spareToGive(effort); {
-			case spare != nil && !c.unspent[spare.Seed]:
-			case spare != nil:
-				c.dropSpare(*spare)
-				c.wallet.Gave, c.wallet.GaveUntil = spare, c.clock.Now().Add(keepGiven)
-				c.invitationEffort, taken = 0, true
-			case c.status.TooOld:
-				hopeless = errTooOld
-			case c.wallet.Work.Left(c.clock.Now(), c.cfg.PuzzleCap, true) == 0:
-				hopeless = errCapReached
-			default:
-				c.begin()
-				return false
-			}
-			return true
-		})
-		if taken {
-			return *spare, nil
+	var hopeless error
+	err := c.await(ctx, func() bool {
+		switch spare := c.spareToGive(effort); {
+		case ctx.Err() != nil:
+			hopeless = ctx.Err()
+		case spare != nil:
+			c.dropSpare(*spare)
+			c.wallet.Gave, c.wallet.GaveUntil = spare, c.clock.Now().Add(keepGiven)
+			c.invitationEffort, taken = 0, *spare
+		case c.status.TooOld:
+			hopeless = errTooOld
+		case c.wallet.Work.Left(c.clock.Now(), c.cfg.PuzzleCap, true) == 0:
+			hopeless = errCapReached
+		default:
+			c.begin()
+			return false
 		}
-		if err = cmp.Or(err, hopeless); err == nil {
-			err = c.checkSpent(ctx, spare.Seed)
-		}
-		if err != nil {
-			return wallet.Spare{}, err
-		}
-	}
-	return wallet.Spare{}, ctx.Err()
-}
-
-// checkSpent asks the council whether a spare has bought an identity, and notes the answer.
-// An earlier run whose disk was full may have offered it, and left no mark. If the wallet is a copy, a friend may have used it.
-func (c *Client) checkSpent(ctx context.Context, seed record.Seed) error {
-	for began := time.Now(); ; {
-		_, err := c.servers.RequestHome(ctx, discover.HomeRequest{Identity: &wallet.Identity{Seed: seed}})
-		switch {
-		case err == nil, errors.Is(err, discover.ErrRefused):
-			c.update(func() { c.wallet.MarkOffered(seed) })
-			return nil
-		case errors.Is(err, discover.ErrUnknown):
-			c.update(func() { c.unspent[seed] = true })
-			return nil
-		case time.Since(began) > maxSpentCheck:
-			return fmt.Errorf("cannot confirm that the voucher is unspent, so it was not taken: %w", err)
-		case !host.Sleep(ctx, failure(err).RetryAfter):
-			return ctx.Err()
-		}
-	}
-}
-
-// saveOffer saves the mark on a spare that is about to be offered, since the council may spend it after
-// this run has ended. If the disk fails, the user gets online all the same, and checkSpent is relied on.
-func (c *Client) saveOffer(ctx context.Context, seed record.Seed) {
-	c.mu.Lock()
-	saved := c.offerSaved == seed
-	c.mu.Unlock()
-	if saved {
-		return
-	}
-	ctx, done := context.WithTimeout(ctx, maxOfferSave)
-	c.wg.Go(func() {
-		defer done()
-		if c.saveOrFail() == nil {
-			c.update(func() { c.offerSaved = seed })
-		}
+		return true
 	})
-	<-ctx.Done()
+	return taken, cmp.Or(err, hopeless)
 }
 
-// spareToGive returns the cheapest voucher that has the effort and has not been offered,
+// resumes reports whether to go on solving a saved puzzle. A friend cannot be given one that an earlier run began.
+func (c *Client) resumes(p *wallet.Puzzle) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return p.Seed == c.drawn || c.invitationEffort == 0 || c.userIsWaiting()
+}
+
+// spareToGive returns the cheapest voucher that has the effort and is certainly unspent,
 // or nil. It prefers the newest, which will last the longest. The lock must be held.
+//
+// Only this run's are certain. The wallet may be a copy, or older than an offer that could not be saved,
+// and the council does not know of an invitation or an offer that has yet to reach it.
 func (c *Client) spareToGive(effort int) (best *wallet.Spare) {
 	if c.servers == nil {
 		return nil
 	}
 	spares, efforts := c.validSpares()
 	for i, s := range spares {
-		if s.Given == nil && !s.Offered && efforts[i] >= effort && (best == nil || efforts[i] <= c.effortOf(*best)) {
+		if c.unspent[s.Seed] && efforts[i] >= effort && (best == nil || efforts[i] <= c.effortOf(*best)) {
 			best = &spares[i]
 		}
 	}

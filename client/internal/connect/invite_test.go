@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -142,24 +143,57 @@ func (w *world) answerCheckIns() {
 	}
 }
 
-func TestASpareFromAnEarlierRunIsGivenOnlyIfUnspent(t *testing.T) {
+// Whatever the council says now, an offer or an invitation may be on its way there.
+func TestASpareFromAnEarlierRunIsKept(t *testing.T) {
 	t.Parallel()
-	for _, spent := range []bool{false, true} {
-		w := newWorld(t)
-		d := w.withOneSpare()
-		saved, _ := wallet.Decode(d.saved)
-		w.with(func() {
-			if spent { // by a run whose disk was full
-				w.homes[saved.Spares[0].Voucher.Key] = 2
-				w.seat(2)
-			}
-			w.answerCheckIns()
-		})
-		invitation, err := w.open(d, 0).Invite(w.context(), 1)
-		if given := invitation.Seed == saved.Spares[0].Seed; err != nil || given == spent {
-			t.Errorf("spent: %v, given: %v, error: %v", spent, given, err)
-		}
+	w := newWorld(t)
+	d := w.withOneSpare()
+	before, _ := wallet.Decode(d.saved)
+	w.with(w.answerCheckIns)
+	s := w.open(d, 0)
+	invitation, err := s.Invite(w.context(), 1)
+	s.Close()
+	after, _ := wallet.Decode(d.saved)
+	old := before.Spares[0].Seed
+	kept := after.Identity.Seed == old || slices.ContainsFunc(after.Spares, func(s wallet.Spare) bool { return s.Seed == old })
+	if err != nil || invitation.Seed == old || !kept {
+		t.Errorf("it was given or lost, or: %v", err)
 	}
+}
+
+func TestASpareFromThisRunIsGivenAtOnce(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	d := w.restarted()
+	d.edit(t, func(saved *wallet.Wallet) { saved.SpareDue = time.Time{} })
+	s := w.open(d, 0)
+	w.dial(s)
+	w.eventually("a spare", func() bool { return s.Status().Spares == 1 })
+	w.with(w.silenceCouncil)
+	if _, err := s.Invite(w.context(), 1); err != nil {
+		t.Error(err)
+	}
+}
+
+// A copy of the wallet may have finished the same puzzle.
+func TestAnEarlierRunsPuzzleIsNotSolvedForAFriend(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	d := w.withOneSpare()
+	var begun wallet.Spare
+	d.edit(t, func(saved *wallet.Wallet) {
+		begun = wallet.Spare{Seed: record.NewSeed(), Voucher: record.Voucher{Epoch: worldEpoch, Effort: puzzle.Cheap.Effort}}
+		begun.Voucher.Key = begun.Seed.Signer().Key()
+		saved.Puzzle, saved.SpareDue = &wallet.Puzzle{Spare: begun, Beacon: w.table.Header().Beacon}, time.Now().Add(time.Hour)
+	})
+	if _, err := w.open(d, 0).Invite(w.context(), 1); err != nil {
+		t.Fatal(err)
+	}
+	w.with(func() {
+		if slices.ContainsFunc(w.vouched, func(v record.Voucher) bool { return v.Key == begun.Voucher.Key }) {
+			t.Error("the friend waited for it")
+		}
+	})
 }
 
 func TestACopiedWalletDoesNotGiveAVoucherThatAFriendHasUsed(t *testing.T) {
@@ -181,20 +215,30 @@ func TestACopiedWalletDoesNotGiveAVoucherThatAFriendHasUsed(t *testing.T) {
 	}
 }
 
-// The council may spend it later, so its word that it has not is not enough.
-func TestAnOfferIsSavedBeforeItIsSent(t *testing.T) {
+// The council may spend it later.
+func TestAVoucherThatHasBeenOfferedIsNotGiven(t *testing.T) {
 	t.Parallel()
-	w, d := newWorld(t), new(disk)
+	w, offered := newWorld(t), map[record.Key]bool{}
 	w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
-		if req.Kind == message.KindHome {
-			b, _ := d.Load()
-			if saved, _ := wallet.Decode(b); saved.Identity == nil && (len(saved.Spares) != 1 || !saved.Spares[0].Offered) {
-				t.Error("the voucher is not marked on the disk")
-			}
+		var q message.HomeRequest
+		if req.Kind == message.KindHome && req.Decode(&q) == nil && q.Voucher != nil {
+			offered[q.Voucher.Key] = true
+			return message.Later(time.Second, "")
 		}
 		return reply
 	}
-	w.dial(w.open(d, 0))
+	s := w.open(new(disk), 0)
+	go s.Connect(w.context())
+	var first map[record.Key]bool
+	w.eventually("an offer", func() bool {
+		w.with(func() { first = maps.Clone(offered) })
+		return len(first) > 0
+	})
+	ctx, cancel := context.WithTimeout(w.context(), 3*time.Second)
+	defer cancel()
+	if invitation, _ := s.Invite(ctx, 1); first[invitation.Voucher.Key] {
+		t.Error("it was given")
+	}
 }
 
 func TestAnInvitationSurvivesACrashBeforeItIsShown(t *testing.T) {

@@ -123,9 +123,6 @@ func (c *Client) found(id *wallet.Identity, relays []record.Relay, all bool) {
 
 // requestHome sends a home request, and passes its outcome to OnHomeRequest.
 func (c *Client) requestHome(ctx context.Context, req discover.HomeRequest) (discover.Answer, error) {
-	if req.Offer != nil {
-		c.saveOffer(ctx, req.Offer.Seed)
-	}
 	start := time.Now()
 	answer, err := c.servers.RequestHome(ctx, req)
 	if c.cfg.OnHomeRequest != nil {

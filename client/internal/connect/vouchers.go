@@ -246,7 +246,7 @@ func (c *Client) choosePuzzle(multiple int) (wallet.Puzzle, error) {
 	}
 	roster := c.servers.Network().Roster()
 	effort := uint32(min(uint64(multiple)*uint64(roster.Params.ClientEffort), puzzle.MaxEffort))
-	if p := c.snapshot().Puzzle; p != nil && c.validIn(challenge.Number()+1, p.Voucher) && (p.Solution != nil || !p.Voucher.Stale(challenge.Number())) {
+	if p := c.snapshot().Puzzle; p != nil && c.validIn(challenge.Number()+1, p.Voucher) && (p.Solution != nil || !p.Voucher.Stale(challenge.Number()) && c.resumes(p)) {
 		// Finishing a harder one could take far longer than a new one.
 		if p.Voucher.Effort == effort || (p.Voucher.Effort > effort && p.Solution != nil) {
 			return *p, nil

@@ -91,16 +91,6 @@ type Spare struct {
 	Voucher record.Voucher
 	// Given is the seed of the voucher's key, if it came in an invitation. Otherwise that is Seed.
 	Given *record.Seed
-	// Offered says that the council may have spent it. It still buys this client a home, but is never given away.
-	Offered bool
-}
-
-// MarkOffered sets Offered in the spare that has a seed.
-func (w *Wallet) MarkOffered(seed record.Seed) {
-	w.Spares = slices.Clone(w.Spares)
-	for i, s := range w.Spares {
-		w.Spares[i].Offered = s.Offered || s.Seed == seed
-	}
 }
 
 // AddSpare adds a voucher, in place of the oldest if there are too many.
@@ -180,9 +170,6 @@ func (w *Wallet) Code(c *wire.Codec) {
 		wire.Option(c, &w.Parked)
 	}
 	if c.More() {
-		for i := range w.Spares {
-			c.Bool(&w.Spares[i].Offered)
-		}
 		wire.Option(c, &w.Gave)
 		c.Time(&w.GaveUntil)
 	}

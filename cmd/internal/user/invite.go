@@ -23,8 +23,9 @@ var inviteCommand = cli.Command{
 	Summary: "give a friend one of your spare vouchers, so that they need no puzzle",
 	Help: `Prints a link, and on a terminal its QR code, for "hopscotch connect". It works for
 the first person who uses it, so send it privately. They get a relay of their own:
-neither of you learns the other's. If you have no spare voucher, this waits for
-a puzzle to be solved. Each run gives away another voucher. If one is cut short,
+neither of you learns the other's. Unless your client is running and has earned a
+spare since it started, this waits for a puzzle to be solved. Each run gives away
+another voucher. If one is cut short, its puzzle begins again, and
 --again shows the last link that was made, which may be an earlier run's.
 
 If a flood of puzzles keeps newcomers waiting, try --effort 16, and then 64 or 256.
@@ -37,7 +38,7 @@ That can take hours, and counts towards the --puzzle-cap that you need if you ar
 			if *again {
 				return showAgain(*dir, h, show)
 			}
-			fmt.Fprintln(os.Stderr, "Taking a spare voucher. If there is none, a puzzle must be solved first.")
+			fmt.Fprintln(os.Stderr, "Taking a spare voucher. If there is no new one, a puzzle must be solved first.")
 			invite := askRunningClient
 			if !cli.DirInUse(*dir) {
 				invite = func(ctx context.Context, dir string, effort int) (string, error) {
