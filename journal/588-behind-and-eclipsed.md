@@ -1,11 +1,23 @@
 # 588: A client whose clock is behind, in an eclipsed region, can be given an expired entry
 
-**Open.** It is what remains of [509](509-a-lease-is-judged-last.md). It takes four hostile replicas, and a machine that is behind.
+**Open** only for a client that hears neither the council nor any honest gateway. It is what remains of [509](509-a-lease-is-judged-last.md). It takes four hostile replicas, and a machine that is behind and cannot know it.
 
-- If the machine was paused and cannot know it, or has restarted and a hostile portal has set its clock, it also takes one gateway that lies or has no time. For a lease that ended under a slack ago it takes none.
-  With the council away, the run looks the same as one in which the time is right, another gateway lies, and P1 demands the entry. With the council up, to ask it the time in every lookup would tell them apart. That is not done,
-  since every lookup would then load the council, and wait for it when it is down.
-- If the machine has restarted, or its wall clock has been put right, it takes every gateway in the roster, with the council and the portals kept away. That is outside the threat model's assumptions, but was refused before
-  [538](538-a-lookup-without-a-trusted-time.md), which shows that the run looks the same as one in which P1 demands the entry.
+**How it showed.** One hostile gateway was enough, or none if the lease had ended under a slack ago, though the council was up and would have told the time.
 
-**Test.** `TestBugAnEclipsedClientThatIsBehindIsGivenAnExpiredEntry`, which is expected to fail.
+**Cause.** The council was asked only if something contradicted the span, and only the gateways that carried the lookup were heard.
+
+**Fix.** `Lookup` first asks the council the time (`CheckTime`). If the usual gateways bring no answer in 4 s, it asks through all of them. If the council is still silent, it returns
+no relay whose lease has ended by any gateway that gave a time. The lookups of a connecting client return nothing to anyone, and a doubtful relay is dialled anyway, so those do not ask.
+
+**Test.** `TestBugAnHonestWordDoesNotSaveAPausedClient`. `TestAGatewayThatSaysALeaseHasEndedStopsNoLookup` demanded an answer in a run that looks the same as its second case.
+Those cases of it are now `TestBugAGatewayStopsLookupsWhileTheCouncilIsDown`, of [bug 127](627-a-portal-and-a-gateway.md).
+
+**Cost.** Each `Lookup` takes one more round trip, and a ping of every member. While the council is down it takes up to 10 s more, shows the client's address to every gateway unless there is a tunnel,
+and is refused if one gateway says that the lease has ended. A wrong answer is worse than that refusal.
+
+**What remains has no fix.** In one run the time is T, everyone is honest, and the council and some gateways are down. In the other it is later, the machine's clocks still say T, the council and the honest gateways
+are cut off, and four replicas and the other gateways replay the first run. The client gets the same bytes at the same readings of its clocks. P1 demands the entry in the first, and P2 forbids it in the second.
+To refuse both would end all lookups whenever the council is down. A pause that begins after the time was checked is the same case. `TestBugAnEclipsedClientThatIsBehindIsGivenAnExpiredEntry` is expected to fail.
+
+**The assumptions do not excuse it.** With [597](597-every-gateway-or-none.md) the threat model's first assumption came to say that one gateway is *honest*. Every promise rests on those assumptions, so that weakened P2 and P6, which had held
+however many gateways lied. The word is gone again, and a run in which they all lie is this bug.

@@ -1,9 +1,14 @@
-# 627: A lying portal and one gateway stop lookups while the council is down
+# 627: While the council is down, a gateway that lies can have lookups refused
 
-**Open.** It is what remains of [598](598-a-portal-only-prolongs-a-span.md). A connected client's clocks are right, and have not jumped. Its portal says that it is a year later, which prolongs its span.
-Until the council is back, each lookup then needs every gateway's time ([597](597-every-gateway-or-none.md)). So one gateway that lies, is down or is blocked has it refused. No wrong answer is given.
+**Open, with no fix.** The client's clocks are right. The council is down, and someone says that the lease has ended. The lookup is refused with a hint, and its relays are still dialled. No wrong answer is given.
 
-**Why it stays.** The run looks the same as one in which the machine was paused, the portal is honest, and the replicas and the other gateways replay the past. To answer would widen [bug 88](588-behind-and-eclipsed.md).
-Letting other operators' portals outvote the liar was not tried.
+- For `Lookup`, one gateway's word is enough ([588](588-behind-and-eclipsed.md)).
+- For the lookups of a connected client it takes its portal, which prolongs the span ([598](598-a-portal-only-prolongs-a-span.md)), and one gateway that lies, is down or is blocked.
 
-**Test.** `TestBugAPortalAndAGatewayStopLookups`, which is expected to fail.
+**Two runs.** In the first it is T, and those who say that it is later are lying. In the second it is later: the machine was paused, and four replicas and the other gateways replay T.
+The one who speaks up, or is cut off, is the only honest gateway. The client gets the same bytes in both. P1 demands the entry in the first, and P2 forbids it in the second. Never to be wrong comes first.
+
+**Other portals cannot outvote the liar.** Nothing bounds how many portals are hostile, so in the second run they replay T too. Nor does it help that the portal and the gateway in the test name different times, since they could agree.
+
+**Tests.** `TestBugAPortalAndAGatewayStopLookups` and `TestBugAGatewayStopsLookupsWhileTheCouncilIsDown` are expected to fail. `TestBugAnHonestWordDoesNotSaveAPausedClient` and
+`TestAnUnaidedLookupNeedsTheWordOfEveryGateway` are the second run, and `TestAGatewayStopsNoLookupOfAConnectingClient` shows that people still get online.

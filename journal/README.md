@@ -334,6 +334,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [586](586-a-liar-hides-a-withdrawal.md) Bug 86: a liar and a partition hide a withdrawal or a successor (open).
 - [587](587-every-copy-is-lost.md) Bug 87: a write was lost with every disk that had it.
 - [588](588-behind-and-eclipsed.md) Bug 88: a client whose clock is behind, in an eclipsed region, can be given an expired entry
+- [587](587-every-copy-is-lost.md) Bug 87: a write is lost with every disk that had it (open).
+- [588](588-behind-and-eclipsed.md) Bug 88: a client that is behind and eclipsed, and hears no council or honest gateway, can be given an expired entry
 - [589](589-restarted-with-a-wrong-date.md) Bug 89: a client that has restarted with a wrong date completes no lookup without the council or a portal
 - [590](590-snapshots-that-leave-no-trace.md) Bug 90, open: snapshots that leave no trace.
 - [591](591-streams-that-were-never-opened.md) Bug 91: a relay's bytes on streams that were never opened cost it nothing
@@ -372,7 +374,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [624](624-none-for-an-epoch-to-come.md) Bug 124: a lookup says "none" for an epoch that has not begun
 - [625](625-many-slow-gateways.md) Bug 125: six slow gateways, or one slow and six blocked, hold a request for over 30 s
 - [626](626-gateways-that-refuse-the-tunnel.md) Bug 126: four slow gateways parked a request by refusing its tunnel
-- [627](627-a-portal-and-a-gateway.md) Bug 127: a lying portal and one gateway stop lookups while the council is down
+- [627](627-a-portal-and-a-gateway.md) Bug 127: while the council is down, a gateway that lies can have lookups refused
 - [628](628-a-full-intake.md) Bug 128: idle strangers keep large requests out of a gateway
 - [629](629-a-former-founder-forges-a-backup.md) Bug 129: a former sole founder could forge the blocks of a backup
 - [630](630-a-liar-and-a-slow-wall-clock.md) Bug 130: a liar and one slow wall clock move the time by the lead

@@ -39,26 +39,39 @@ func (c *Client) Lookup(ctx context.Context) (discover.Result, error) {
 		return discover.Result{}, err
 	}
 	defer leave()
-	r, err := c.lookup(ctx, id, nil)
+	start := time.Now()
+	doubts := c.servers.CheckTime(ctx)
+	r, err := doubts.Apply(c.find(ctx, id, nil))
+	c.noteLookup(id, r, err, start)
 	if err != nil && c.ctx.Err() != nil {
 		err = ErrClosed
 	}
 	return r, err
 }
 
-// lookup calls early, if that is not nil, with the relays worth dialling as soon as
-// they have verified. If the council cannot say the time, a portal is asked.
+// lookup is for relays that will only be dialled. An expired one costs just the dial, so it spares the council a question.
 func (c *Client) lookup(ctx context.Context, id *wallet.Identity, early func([]record.Relay)) (discover.Result, error) {
 	start := time.Now()
+	r, err := c.find(ctx, id, early)
+	c.noteLookup(id, r, err, start)
+	return r, err
+}
+
+func (c *Client) noteLookup(id *wallet.Identity, r discover.Result, err error, start time.Time) {
+	if c.cfg.OnLookup != nil {
+		c.cfg.OnLookup(id, r, err, time.Since(start))
+	}
+}
+
+// find calls early, if that is not nil, with the relays worth dialling as soon as
+// they have verified. If the council cannot say the time, a portal is asked.
+func (c *Client) find(ctx context.Context, id *wallet.Identity, early func([]record.Relay)) (discover.Result, error) {
 	r, err := c.servers.Lookup(ctx, id, early)
 	if r.Unsure && ctx.Err() == nil {
 		if !c.askPortalTime(ctx, c.tunnel) && early == nil { // Otherwise the caller is already dialling these relays.
 			c.dialForTime(ctx, r.Candidates)
 		}
 		r, err = c.servers.LookupUnaided(ctx, id, early)
-	}
-	if c.cfg.OnLookup != nil {
-		c.cfg.OnLookup(id, r, err, time.Since(start))
 	}
 	return r, err
 }

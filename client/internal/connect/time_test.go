@@ -216,24 +216,68 @@ func TestHonestGatewaysSaveAPausedClientInAnEclipsedRegion(t *testing.T) {
 	}
 }
 
+// aDayAhead has some gateways say that it is a day later.
+func (w *world) aDayAhead(liars ...int) {
+	w.setGatewayTimes(func(n int) time.Time {
+		if slices.Contains(liars, n) {
+			return time.Now().Add(24 * time.Hour)
+		}
+		return time.Now()
+	})
+}
+
 func TestAGatewayThatSaysALeaseHasEndedStopsNoLookup(t *testing.T) {
 	t.Parallel()
-	for name, liars := range map[string][]int{"the first, with no council": {0}, "the second, with no council": {1}, "both": {0, 1}} {
+	for _, liars := range [][]int{{0}, {1}, {0, 1}} {
 		w := newWorld(t)
 		d := w.knowingTheTime(0)
 		w.with(func() {
-			if w.relays[1][0].stop(); len(liars) == 1 {
-				w.silenceCouncil()
-			}
-			w.setGatewayTimes(func(n int) time.Time {
-				if slices.Contains(liars, n) {
-					return time.Now().Add(24 * time.Hour)
-				}
-				return time.Now()
-			})
+			w.relays[1][0].stop()
+			w.aDayAhead(liars...)
 		})
 		if l := w.lookup(w.open(d, 0)); l.Err != nil || len(l.Relays) != 1 {
-			t.Errorf("%s: got %+v", name, l)
+			t.Errorf("liars %v: got %+v", liars, l)
+		}
+	}
+}
+
+// Its relays are only dialled, so a gateway's word need not be believed.
+func TestAGatewayStopsNoLookupOfAConnectingClient(t *testing.T) {
+	t.Parallel()
+	for liar := range 2 {
+		w, looked := newWorld(t), make(chan error, 1)
+		d := w.knowingTheTime(0)
+		d.edit(t, func(saved *wallet.Wallet) { saved.Relays = nil })
+		w.with(func() {
+			w.silenceCouncil()
+			w.aDayAhead(liar)
+		})
+		s := w.openConfig(connect.Config{OnLookup: func(_ *wallet.Identity, _ discover.Result, err error, _ time.Duration) {
+			select {
+			case looked <- err:
+			default:
+			}
+		}}, d, 0)
+		if w.dial(s); <-looked != nil {
+			t.Errorf("gateway %d had its lookup refused", liar)
+		}
+	}
+}
+
+// The client sees what it does in TestBugAnHonestWordDoesNotSaveAPausedClient, when the council is down.
+func TestBugAGatewayStopsLookupsWhileTheCouncilIsDown(t *testing.T) {
+	t.Parallel()
+	knownbug.Open(t, 127)
+	for liar := range 2 {
+		w := newWorld(t)
+		d := w.knowingTheTime(0)
+		w.with(func() {
+			w.relays[1][0].stop()
+			w.silenceCouncil()
+			w.aDayAhead(liar)
+		})
+		if l := w.lookup(w.open(d, 0)); l.Err != nil || len(l.Relays) != 1 {
+			t.Errorf("gateway %d: %v", liar, l.Err)
 		}
 	}
 }

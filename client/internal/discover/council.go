@@ -51,10 +51,7 @@ func (c *Client) askCouncil(ctx context.Context, roster *record.Roster, q counci
 	)
 	for number := 0; number < maxRounds && len(pending) > 0; number++ {
 		asked := slices.Clone(pending)
-		r := &round{number: number, request: request, want: min(max(1, q.missing(number, false)), len(asked)), timing: q.timing}
-		for _, m := range asked {
-			r.servers = append(r.servers, m.Peer)
-		}
+		r := &round{number: number, request: request, want: min(max(1, q.missing(number, false)), len(asked)), timing: q.timing, servers: peers(asked)}
 		err := c.sendRound(ctx, r, func(i int, reply message.Reply, time timebound.Sample) {
 			m := asked[i]
 			if q.fixedEpoch && reply.Status == message.WrongEpoch {

@@ -12,6 +12,7 @@ import (
 	"example.com/hopscotch/internal/host/line"
 	"example.com/hopscotch/internal/proto/lookup"
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/proto/wire"
 )
 
@@ -67,26 +68,25 @@ func (g *Gateways) send(ctx context.Context, request message.Request, t timing, 
 	return g.hedge(ctx, wire.Marshal(message.Encode(request)), t, accept)
 }
 
-// poll sends a request to every gateway at once, through the tunnel if that is up. It returns nil unless all answer.
-func (g *Gateways) poll(ctx context.Context, request message.Request) (answers []*attempt) {
+// poll sends a request to every gateway at once, through the tunnel if that is up. It gives take each
+// attempt as it ends, until that returns false. It reports whether take had them all and wanted more.
+func (g *Gateways) poll(ctx context.Context, request message.Request, work time.Duration, take func(*attempt) bool) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	body, paths := wire.Marshal(message.Encode(request)), g.everyGateway()
 	ended := make(chan *attempt, len(paths))
 	for _, p := range paths {
 		a := &attempt{path: p}
-		if !g.start(func() { a.err = a.run(ctx, body, 0); ended <- a }) {
-			return nil
+		if !g.start(func() { a.err = a.run(ctx, body, work); ended <- a }) {
+			return false
 		}
 	}
 	for range paths {
-		a := <-ended
-		if a.err != nil {
-			return nil
+		if !take(<-ended) {
+			return false
 		}
-		answers = append(answers, a)
 	}
-	return answers
+	return true
 }
 
 // A hedging is the state of one call of hedge.
@@ -271,6 +271,11 @@ func (a *attempt) run(ctx context.Context, body []byte, work time.Duration) erro
 		return &gatewayhttp.BusyError{RetryAfter: a.reply.RetryAfter}
 	}
 	return err
+}
+
+// sample returns the time in a reply that the attempt brought.
+func (a *attempt) sample(reply message.Reply) timebound.Sample {
+	return timebound.Sample{Said: timebound.Exactly(reply.Time), Sent: a.sent, Received: a.received}
 }
 
 // lateAt returns when to start another attempt alongside this one. Each late attempt makes it

@@ -257,8 +257,12 @@ func (c *Client) gatewayTimes(ctx context.Context) []timebound.Sample {
 	ctx, cancel := context.WithTimeout(ctx, min(line.Patience(c.Line().RTT()), maxPoll))
 	defer cancel()
 	var times []timebound.Sample
-	for _, a := range c.gateways.poll(ctx, &message.AskUpdate{Roster: c.network.Roster().Version + 1}) {
-		times = append(times, timebound.Sample{Said: timebound.Exactly(a.reply.Time), Sent: a.sent, Received: a.received})
+	all := c.gateways.poll(ctx, &message.AskUpdate{Roster: c.network.Roster().Version + 1}, 0, func(a *attempt) bool {
+		times = append(times, a.sample(a.reply))
+		return a.err == nil
+	})
+	if !all {
+		return nil
 	}
 	return times
 }

@@ -68,11 +68,11 @@ func (c *Client) sendRound(ctx context.Context, r *round, take func(int, message
 			}
 			if reply, err := replyKeys[i].Open(d.Reply(i)); err == nil {
 				genuine = true
-				take(i, reply, timebound.Sample{Said: timebound.Exactly(reply.Time), Sent: a.sent, Received: a.received})
+				take(i, reply, a.sample(reply))
 			}
 		}
 		if genuine {
-			r.gatewayTimes = append(r.gatewayTimes, timebound.Sample{Said: timebound.Exactly(a.reply.Time), Sent: a.sent, Received: a.received})
+			r.gatewayTimes = append(r.gatewayTimes, a.sample(a.reply))
 		}
 		// Any server can say at once that it is busy, so it takes most of them to end the query.
 		r.delivered = r.delivered || 2*busy <= len(r.servers)
