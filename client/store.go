@@ -32,8 +32,11 @@ func (d Dir) Load() ([]byte, error) {
 	return b, err
 }
 
-// Save implements Store.
-func (d Dir) Save(b []byte) error { return host.WriteFile(d.file(), b, 0o600) }
+// Save implements Store. It also removes the old wallets that crashes have left in temporary files.
+func (d Dir) Save(b []byte) error {
+	host.RemoveLeftovers(d.file())
+	return host.WriteFile(d.file(), b, 0o600)
+}
 
 // ReadOnly returns a Store that loads from s and saves nothing, so that one
 // Client can make a Lookup while another is connected.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 )
 
 // WriteFile replaces the named file, making its directory if need be. When it
@@ -47,7 +48,7 @@ func writeMade(path string, content func(tmp string) []byte, perm fs.FileMode, m
 	if err := MakeDir(dir); err != nil {
 		return err
 	}
-	tmp, err := os.CreateTemp(dir, "."+filepath.Base(path)+".*")
+	tmp, err := os.CreateTemp(dir, tempPrefix(path)+"*")
 	if err != nil {
 		return err
 	}
@@ -60,6 +61,20 @@ func writeMade(path string, content func(tmp string) []byte, perm fs.FileMode, m
 		return err
 	}
 	return SyncDir(dir)
+}
+
+func tempPrefix(path string) string { return "." + filepath.Base(path) + "." }
+
+// RemoveLeftovers removes the temporary files of writes to path that a crash cut short. No such write
+// may be in progress. That is durable once the next write has returned nil.
+func RemoveLeftovers(path string) {
+	dir := filepath.Dir(path)
+	entries, _ := os.ReadDir(dir)
+	for _, e := range entries {
+		if number, ok := strings.CutPrefix(e.Name(), tempPrefix(path)); ok && number != "" && strings.Trim(number, "0123456789") == "" {
+			os.Remove(filepath.Join(dir, e.Name()))
+		}
+	}
 }
 
 // MakeDir makes a private directory and its parents, so that they survive a

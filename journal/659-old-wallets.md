@@ -1,0 +1,13 @@
+# 659: Crashes left old wallets in temporary files
+
+**How it showed.** A client that was killed while it saved left a whole wallet beside the real one, for ever. Whoever took the device had an old identity and its relays too.
+
+**Cause.** Each write takes a new temporary name, and nothing removed those of a dead process.
+
+**Fix.** Each save of the wallet first removes them. A load does not, since `lookup` may read beside a running client.
+
+**Test.** `TestBugCrashesLeaveOldWallets`.
+
+**Cost.** A save lists its directory.
+
+**What remains.** The last crash's file stays until the next save. Servers do not call `host.RemoveLeftovers`, so a crash in one of their writes still leaves a file.
