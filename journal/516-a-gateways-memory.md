@@ -14,4 +14,4 @@
 
 **Cost.** During such an attack, a slow download of a directory is cut once 64 MiB of later replies are waiting, and so is any other slow transfer.
 
-**Attacked.** Long handshake messages got around the third bound: see [596](596-a-padded-hello.md). Strangers who fill the 128 MiB with even shares keep larger requests out: see [628](628-a-full-intake.md).
+**Attacked.** Long handshake messages got around the third bound: see [596](596-a-padded-hello.md). Strangers who fill the 128 MiB with even shares kept larger requests out: see [628](628-a-full-intake.md).

@@ -1,9 +1,11 @@
-# 628: Idle strangers keep large requests out of a gateway
+# 628: Idle strangers kept large requests out of a gateway
 
-**Open.** The third bound of [516](516-a-gateways-memory.md) caused it. Strangers open 8,191 connections, send 16 KiB of a request on each, and wait. The 128 MiB are then all but full, and any connection
-that sends more than 16 KiB before a request is whole has sent most, and is closed. That is a home request for a large council, or a front with several requests under way, all of which are lost.
-Smaller requests on connections of their own are served. The strangers must send their bytes again about once a minute.
+**How it showed.** Strangers opened 8,191 connections, sent 16 KiB of a request on each, and waited. Any connection that then sent more before a request was whole was closed: a home request for a large council, or a busy front.
 
-**Not tried.** Each connection could have 16 KiB uncharged, and the oldest charge beyond that could make room. An attack would then need a high rate, but the bound on memory would rise.
+**Cause.** The third bound of [516](516-a-gateways-memory.md) closed the connection that had sent most, however quickly.
 
-**Test.** `TestBugIdleStrangersKeepLargeRequestsOutOfAGateway`, which is expected to fail. It runs the intake at its real size, without sockets.
+**Fix.** A connection that has sent up to 8 KiB is never closed for room. Among those that have sent more, the one that did so first is (`quota.Queue`). The bound is still 128 MiB.
+
+**Tests.** `TestBugIdleStrangersKeepLargeRequestsOutOfAGateway` and `TestStrangersMustOutrunARequestToCutIt`. They run the intake at its real size, without sockets.
+
+**Cost.** Strangers who send 64 MiB while a request of over 8 KiB is arriving can cut it. Up to 16 KiB used to be safe.

@@ -3,14 +3,18 @@ package gateway
 import (
 	"errors"
 	"net"
-	"sync/atomic"
+	"sync"
 
 	"example.com/hopscotch/internal/limit/quota"
 )
 
-// maxIntake bounds what all connections have sent since their last whole requests. The connection that has sent
-// most is closed to make room, so one that sends a handshake and an ordinary request is safe.
-const maxIntake = maxConns * 16 << 10
+const (
+	// maxIntake bounds what all connections have sent since their last whole requests.
+	maxIntake = maxConns * 16 << 10
+	// smallIntake holds a handshake and an ordinary request, and is never closed to make room. Of the connections that
+	// have sent more, the one that did so first is. So to cut a request, strangers must send half of maxIntake while it arrives.
+	smallIntake = maxIntake / maxConns / 2
+)
 
 var errIntake = errors.New("the connection has sent too much without finishing a request")
 
@@ -31,21 +35,42 @@ func (l intakeListener) Accept() (net.Conn, error) {
 type intakeConn struct {
 	net.Conn
 	claim *quota.Claim
-	held  atomic.Int64
+
+	mu   sync.Mutex
+	held int64
 }
 
 func (c *intakeConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
-	if n > 0 && !c.claim.Grow(int64(n)) {
+	if n > 0 && !c.charge(int64(n)) {
 		c.Close()
 		return 0, errIntake
 	}
-	c.held.Add(int64(n))
 	return n, err
 }
 
+func (c *intakeConn) charge(n int64) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.held <= smallIntake && c.held+n > smallIntake {
+		c.claim.Move(quota.Owner{quota.Queue})
+	}
+	if !c.claim.Grow(n) {
+		return false
+	}
+	c.held += n
+	return true
+}
+
 // settle is called when a request has been read.
-func (c *intakeConn) settle() { c.claim.Shrink(c.held.Swap(0)) }
+func (c *intakeConn) settle() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.claim.Shrink(c.held); c.held > smallIntake {
+		c.claim.Move(nil)
+	}
+	c.held = 0
+}
 
 func (c *intakeConn) Close() error {
 	c.claim.Close()

@@ -23,6 +23,10 @@ type Owner []string
 // It is for what is kept only in case it is wanted again.
 const Idle = "idle"
 
+// Queue names a group that is also evicted first, and whose members make room for one another, the oldest first.
+// It is for what an honest holder soon gives back.
+const Queue = "queue"
+
 // Levels is the length of the Owner of an address.
 const Levels = 3
 
@@ -213,7 +217,7 @@ func victim(a *account, n int64) *account {
 		return found
 	}
 	rival := a.Parent.Value.ranking[0]
-	if evictable := rival.Name == Idle || rival.Value.held > a.Value.held+n; rival == a || !evictable {
+	if evictable := rival.Name == Idle || rival.Name == Queue || a.Parent.Name == Queue || rival.Value.held > a.Value.held+n; rival == a || !evictable {
 		return nil
 	}
 	for len(rival.Value.ranking) > 0 {
@@ -233,6 +237,10 @@ func (r ranking) Less(i, j int) bool {
 	switch {
 	case a.Name == Idle || b.Name == Idle:
 		return a.Name == Idle
+	case a.Name == Queue || b.Name == Queue:
+		return a.Name == Queue
+	case a.Parent.Name == Queue:
+		return a.Value.since < b.Value.since
 	case a.Value.held != b.Value.held:
 		return a.Value.held > b.Value.held
 	case a.Parent.Name == Idle: // the longest idle is the least likely to be wanted
