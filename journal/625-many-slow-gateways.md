@@ -1,10 +1,14 @@
-# 625: Many slow or blocked gateways hold a request for over 30 s
+# 625: Many slow or blocked gateways held a request for over 30 s
 
-**Open.** It is what remains of [535](535-no-gateway-holds-a-request.md). With an honest gateway last in the client's list, a lookup takes 51 s behind six that answer slowly,
-and 52 s behind one with a slow handshake and six that are blocked. P1 allows 30 s. The answer is right when it comes.
+**How it showed.** With an honest gateway last in the client's list, a lookup took 51 s behind six that answered slowly, and 52 s behind one with a slow handshake and six that were blocked.
 
-**Cause.** A request tries four gateways at a time, since each learns the client's address. Another takes the place of one that has failed, or is added once all have held the request for 15 s.
+**Cause.** Beyond the first four, gateways were added one at a time ([535](535-no-gateway-holds-a-request.md)).
 
-**Not tried.** Asking all that remain after 15 s would meet the limit, but would show every gateway the address of each client on a very slow line.
+**Fix.** Once requests have been held up for 15 s, the number of gateways that one may try doubles every 2 s. Delays add up over requests that follow one another, until one is answered within 5 s,
+so gateways cannot take 14 s over each. It does not begin while nothing arrives on the line.
 
-**Tests.** `TestBugSixSlowGatewaysHoldALookup` and `TestBugOneSlowGatewayAndSixBlockedHoldALookup`, which are expected to fail.
+**Tests.** `TestBugSixSlowGatewaysHoldALookup` and `TestBugOneSlowGatewayAndSixBlockedHoldALookup` now take 17 s and 15 s. `TestNoNumberOfSlowGatewaysHoldsALookup` puts 63 before the honest one, and takes 21 to 29 s.
+
+**Cost.** Four slow gateways, or a line so slow that each request takes over 5 s, show the client's address to every gateway, and add their handshakes to that line.
+
+**What remains.** A client that hears nothing at all still tries four at a time, since it looks the same as one that is offline, and must not then dial them all. Gateways that fail it promptly are left one for each retry, as before.

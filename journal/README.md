@@ -372,10 +372,10 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [622](622-a-death-that-no-sibling-confirms.md) Bug 122: a death that no sibling confirms is reported too late (open)
 - [623](623-a-one-way-cut.md) Bug 123: a one-way cut made sound relays look blocked
 - [624](624-none-for-an-epoch-to-come.md) Bug 124: a lookup says "none" for an epoch that has not begun
-- [625](625-many-slow-gateways.md) Bug 125: six slow gateways, or one slow and six blocked, hold a request for over 30 s
+- [625](625-many-slow-gateways.md) Bug 125: six slow gateways, or one slow and six blocked, held a request for over 30 s
 - [626](626-gateways-that-refuse-the-tunnel.md) Bug 126: four slow gateways parked a request by refusing its tunnel
 - [627](627-a-portal-and-a-gateway.md) Bug 127: while the council is down, a gateway that lies can have lookups refused
-- [628](628-a-full-intake.md) Bug 128: idle strangers keep large requests out of a gateway
+- [628](628-a-full-intake.md) Bug 128: idle strangers kept large requests out of a gateway
 - [629](629-a-former-founder-forges-a-backup.md) Bug 129: a former sole founder could forge the blocks of a backup
 - [630](630-a-liar-and-a-slow-wall-clock.md) Bug 130: a liar and one slow wall clock move the time by the lead
 - [631](631-a-restore-and-a-slow-wall-clock.md) Bug 131: a restore takes the time of a slow wall clock
@@ -399,6 +399,9 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [669](669-a-node-is-told-that-it-has-no-shards.md) Bug 169: hostile sources kept a node from its shards
 - [670](670-a-shard-that-fills.md) Bug 170: a shard that filled while catching up missed a withdrawal
 - [671](671-a-node-at-the-wrong-address.md) Bug 171: a node that the council could not reach said `ok`
+- [659](659-old-wallets.md) Bug 159: crashes left old wallets in temporary files
+- [660](660-a-connected-client-shows-its-address.md) Bug 160: a connected client showed its address to gateways
+- [661](661-two-suspects-about-invitations.md) Bug 161: an inviter's crash, and an invitation after a restore: already fixed
 
 ## Old words
 

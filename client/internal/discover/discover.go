@@ -85,7 +85,7 @@ func New(cfg Config) *Client {
 	}
 	c.gateways.notePassed(c.network.Params().Start(cfg.Begun))
 	for _, url := range slices.Backward(cfg.Guards) {
-		c.gateways.promote(url)
+		c.gateways.reorder(false, url, 0)
 	}
 	return c
 }
@@ -103,12 +103,17 @@ func (c *Client) Line() *line.Meter { return c.gateways.line }
 func (c *Client) Epoch() uint32 { return c.network.Params().EpochAt(c.clock.Now()) }
 
 // Connect returns once a request would not have to wait for a handshake, so that
-// the caller can decide at the last moment what to ask.
-func (c *Client) Connect(ctx context.Context) error { return c.gateways.connect(ctx) }
+// the caller can decide at the last moment what to ask. It is for a client whose relay has failed.
+func (c *Client) Connect(ctx context.Context) error {
+	if ctx.Err() == nil {
+		c.gateways.distrustTunnel()
+	}
+	return c.gateways.connect(ctx)
+}
 
 // Guards returns the URLs of the gateways that the next run should try first.
 func (c *Client) Guards() []string {
-	urls := c.gateways.order()
+	urls := c.gateways.urls(false)
 	return urls[:min(guards, len(urls))]
 }
 

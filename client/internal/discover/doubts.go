@@ -45,6 +45,7 @@ func (c *Client) CheckTime(ctx context.Context) (doubts Doubts) {
 			}
 		}
 		if c.clock.Sync(times, roster.HonestAmong(), roster.Params.Slack()) {
+			c.gateways.promote(a.route.gateway.URL)
 			doubts = nil
 			return false
 		}

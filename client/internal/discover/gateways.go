@@ -21,6 +21,8 @@ const (
 	guards = 2
 	// maxGateways is how many one request may try, if the guards are late or fail.
 	maxGateways = 4
+	// hideAgain is how long after the tunnel has failed a request the direct paths are still used beside it.
+	hideAgain = time.Minute
 )
 
 // A Tunnel reaches the gateways through the client's relay, hidden from the censor.
@@ -42,6 +44,13 @@ type Gateways struct {
 	routes []*route // the preferred first
 	closed bool
 	passed time.Time // see notePassed
+	// hidden, if not nil, is the order in which to try them through the tunnel. It is kept
+	// apart so that failures there do not change which gateways see the client's address.
+	hidden       []*route
+	tunnelFailed time.Time
+	// waited is for how long the latest requests have been held up in all, as of waitedAt.
+	waited   time.Duration
+	waitedAt time.Time
 }
 
 // A report is the time and the newest roster's version, according to the last gateway
@@ -82,6 +91,7 @@ func (g *Gateways) setRoutes(listed []record.Gateway) {
 		if removed {
 			r.direct.Close()
 			r.tunnelled.Close()
+			g.hidden = nil
 		}
 		return removed
 	})
@@ -91,7 +101,7 @@ func (g *Gateways) setRoutes(listed []record.Gateway) {
 			r := &route{gateway: listed[i]}
 			r.direct = path{gatewayhttp.New(r.gateway, g.line.Dial), r}
 			r.tunnelled = path{gatewayhttp.New(r.gateway, throughTunnel), r}
-			g.routes = append(g.routes, r)
+			g.routes, g.hidden = append(g.routes, r), nil
 		}
 	}
 	for _, r := range g.routes {
@@ -129,60 +139,84 @@ func (g *Gateways) start(work func()) bool {
 	return !g.closed
 }
 
-// paths lists the ways to try for one request: the guards through the tunnel, and then
-// up to maxGateways directly.
-func (g *Gateways) paths() []path {
-	tunnelUp := g.tunnel != nil && g.tunnel.Up()
+func (g *Gateways) tunnelUp() bool { return g.tunnel != nil && g.tunnel.Up() }
+
+// hiding reports whether requests are to go through the tunnel alone.
+func (g *Gateways) hiding() bool {
+	up := g.tunnelUp()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return up && time.Since(g.tunnelFailed) > hideAgain
+}
+
+// distrustTunnel notes that the tunnel does not work, if it seems to be up.
+func (g *Gateways) distrustTunnel() {
+	if g.tunnelUp() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.tunnelFailed = time.Now()
+	}
+}
+
+// ranking returns the order for hidden requests, or for the others. The lock must be held.
+func (g *Gateways) ranking(hidden bool) []*route {
+	if !hidden {
+		return g.routes
+	}
+	if g.hidden == nil {
+		g.hidden = slices.Clone(g.routes)
+	}
+	return g.hidden
+}
+
+// paths lists the ways to try first, for a request that is not hidden.
+func (g *Gateways) paths() []path { return g.pathsTo(maxGateways, false) }
+
+// pathsTo lists the ways to the first n gateways: through the tunnel if the request is
+// hidden, and otherwise directly, after the guards through any tunnel.
+func (g *Gateways) pathsTo(n int, hidden bool) []path {
+	tunnelUp := g.tunnelUp()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.setRoutes(g.list())
 	var tunnelled, direct []path
-	for i, r := range g.routes[:min(maxGateways, len(g.routes))] {
-		if tunnelUp && i < guards {
+	for i, r := range g.ranking(hidden)[:min(n, len(g.routes))] {
+		if hidden || tunnelUp && i < guards {
 			tunnelled = append(tunnelled, r.tunnelled)
 		}
-		direct = append(direct, r.direct)
+		if !hidden {
+			direct = append(direct, r.direct)
+		}
 	}
 	return append(tunnelled, direct...)
 }
 
 // everyGateway lists one path to each gateway.
-func (g *Gateways) everyGateway() (paths []path) {
-	tunnelUp := g.tunnel != nil && g.tunnel.Up()
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.setRoutes(g.list())
-	for _, r := range g.routes {
-		if tunnelUp {
-			paths = append(paths, r.tunnelled)
-		} else {
-			paths = append(paths, r.direct)
-		}
-	}
-	return paths
-}
+func (g *Gateways) everyGateway() []path { return g.pathsTo(record.MaxGateways, g.tunnelUp()) }
 
-// order returns the gateways' URLs, the preferred first.
-func (g *Gateways) order() (urls []string) {
+// order returns the gateways' URLs, the one that is preferred at present first.
+func (g *Gateways) order() []string { return g.urls(g.hiding()) }
+
+func (g *Gateways) urls(hidden bool) (urls []string) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	for _, r := range g.routes {
+	for _, r := range g.ranking(hidden) {
 		urls = append(urls, r.gateway.URL)
 	}
 	return urls
 }
 
 // promote makes a gateway the first choice, and demote makes it the last.
-func (g *Gateways) promote(url string) { g.reorder(url, 0) }
-func (g *Gateways) demote(url string)  { g.reorder(url, record.MaxGateways) }
+func (g *Gateways) promote(url string) { g.reorder(g.hiding(), url, 0) }
+func (g *Gateways) demote(url string)  { g.reorder(g.hiding(), url, record.MaxGateways) }
 
-func (g *Gateways) reorder(url string, to int) {
+func (g *Gateways) reorder(hidden bool, url string, to int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if i := slices.IndexFunc(g.routes, func(r *route) bool { return r.gateway.URL == url }); i >= 0 {
-		r := g.routes[i]
-		g.routes = slices.Delete(g.routes, i, i+1)
-		g.routes = slices.Insert(g.routes, min(to, len(g.routes)), r)
+	routes := g.ranking(hidden)
+	if i := slices.IndexFunc(routes, func(r *route) bool { return r.gateway.URL == url }); i >= 0 {
+		r := routes[i]
+		copy(routes, slices.Insert(slices.Delete(slices.Clone(routes), i, i+1), min(to, len(routes)-1), r))
 	}
 }
 
@@ -195,13 +229,6 @@ func (g *Gateways) promoteNth(n int) {
 func (g *Gateways) demoteFirst() {
 	if urls := g.order(); len(urls) > 0 {
 		g.demote(urls[0])
-	}
-}
-
-// makeRoom brings the next gateway among those that a request may try, if there are more.
-func (g *Gateways) makeRoom() {
-	if len(g.order()) > maxGateways {
-		g.demoteFirst()
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"example.com/hopscotch/internal/host/line"
 	"example.com/hopscotch/internal/proto/lookup"
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/proto/wire"
 )
@@ -29,8 +30,11 @@ const (
 	maxAlone = 5 * time.Second
 	// retryEvery is how often the paths that failed are tried again, while a slow one is waited for.
 	retryEvery = 2 * time.Second
-	// maxHeld is how long the first gateways may all hold a request before one more is tried.
+	// maxHeld is how long requests may be held up before more gateways are tried: twice as many
+	// after each retryEvery, so that a lookup reaches the last of them within P1's 30 s.
 	maxHeld = 15 * time.Second
+	// maxHidden is how long a request goes unanswered through the tunnel before it is sent directly.
+	maxHidden = 10 * time.Second
 )
 
 // A timing says how long the servers behind a gateway take over a request.
@@ -62,6 +66,9 @@ func (g *Gateways) connect(ctx context.Context) error {
 // send sends a request until accept takes an answer. It connects first, so that a
 // slow line carries the request only once, even if connecting takes several dials.
 func (g *Gateways) send(ctx context.Context, request message.Request, t timing, accept func(*attempt) error) error {
+	if t.urgent && ctx.Err() == nil { // The person has no working relay.
+		g.distrustTunnel()
+	}
 	if err := g.connect(ctx); err != nil {
 		return err
 	}
@@ -89,22 +96,62 @@ func (g *Gateways) poll(ctx context.Context, request message.Request, work time.
 	return true
 }
 
-// A hedging is the state of one call of hedge.
+// A hedging is the state of one call of race.
 type hedging struct {
 	timing   timing
-	paths    func() []path
-	makeRoom func() // brings another gateway into paths, if there is one
+	hidden   bool      // it goes through the tunnel alone
+	endAt    time.Time // when a hidden one is given up, unless it has been answered
+	paths    func(n int, hidden bool) []path
+	width    int       // how many gateways it may try
+	widenAt  time.Time // when to double that; zero for never
+	slowAt   time.Time // it is not doubled before this, whatever earlier requests took
+	tried    []path
+	rush     int // how many of the untried to begin at once
 	untried  []path
 	retrying bool          // untried has been filled again
 	retryAt  time.Time     // when it may next be
 	quickest time.Duration // of the answers
 	open     []*attempt
-	begun    int
 	answered bool            // some gateway has answered, even if its answer was not accepted
 	hints    []time.Duration // of those that said "busy"
 }
 
-// hedge tries one path, and adds the next whenever all open attempts are late, until accept
+// hedge sends a body, or only connects, by race. A client that has a tunnel shows its
+// address to no gateway, unless none answers through the tunnel or that goes down.
+func (g *Gateways) hedge(ctx context.Context, body []byte, t timing, accept func(*attempt) error) error {
+	began, prompt := time.Now(), maxAlone+t.most
+	// Delays add up, or gateways could hold each of a lookup's requests for nearly maxHeld.
+	g.mu.Lock()
+	heldSince := began
+	if began.Sub(g.waitedAt) < maxAlone {
+		heldSince = began.Add(-g.waited)
+	}
+	g.mu.Unlock()
+	var h *hedging
+	defer func() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.waited, g.waitedAt = time.Since(heldSince), time.Now()
+		// If all were tried, the quickest has become the first choice.
+		if body != nil && h.answered && (time.Since(began) < prompt || h.width >= len(g.routes)) {
+			g.waited = 0
+		}
+	}()
+
+	if g.hiding() {
+		h = &hedging{timing: t, paths: g.pathsTo, width: maxGateways, untried: g.pathsTo(record.MaxGateways, true)}
+		h.hidden, h.widenAt, h.endAt = true, began.Add(prompt), began.Add(maxHidden+t.most)
+		if err := g.race(ctx, h, body, accept); err == nil || ctx.Err() != nil || h.answered && g.hiding() {
+			return err
+		}
+		g.distrustTunnel()
+	}
+	h = &hedging{timing: t, paths: g.pathsTo, width: maxGateways, untried: g.paths()}
+	h.widenAt, h.slowAt = heldSince.Add(maxHeld), time.Now().Add(prompt)
+	return g.race(ctx, h, body, accept)
+}
+
+// race tries one path, and adds the next whenever all open attempts are late, until accept
 // takes an answer. With no body, an attempt only connects. Accept runs on the caller's
 // goroutine, and returns a *gatewayhttp.BusyError to pass on a hint.
 //
@@ -113,16 +160,18 @@ type hedging struct {
 //
 // The gateway that works becomes the first choice. If none does, the first choice goes
 // last, so that a few hostile gateways cannot keep a client from all the rest.
-func (g *Gateways) hedge(ctx context.Context, body []byte, t timing, accept func(*attempt) error) error {
+func (g *Gateways) race(ctx context.Context, h *hedging, body []byte, accept func(*attempt) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	h := &hedging{timing: t, paths: g.paths, makeRoom: g.makeRoom, untried: g.paths()}
 	ended := make(chan *attempt)
 	for ctx.Err() == nil {
+		if h.hidden && (!g.hiding() || !h.answered && time.Now().After(h.endAt)) {
+			return &RetryError{lookup.DefaultHint, Offline}
+		}
 		a, wait := h.step(time.Now(), g.line.Read())
 		if a != nil {
 			started := g.start(func() {
-				a.err = a.run(ctx, body, t.most)
+				a.err = a.run(ctx, body, h.timing.most)
 				select {
 				case ended <- a:
 				case <-ctx.Done():
@@ -152,6 +201,13 @@ func (g *Gateways) hedge(ctx context.Context, body []byte, t timing, accept func
 // before calling it again, or zero if it is time to give up.
 func (h *hedging) step(now time.Time, reading line.Reading) (due *attempt, wait time.Duration) {
 	wait = time.Second // the reading may change
+	if h.widen(now, reading); h.rush > 0 {
+		h.rush--
+		return h.begin(now), 0
+	}
+	if h.hidden && h.answered && len(h.tried) >= maxGateways {
+		h.untried = nil
+	}
 	if h.retrying || len(h.untried) == 0 || len(h.hints) >= maxBusy {
 		// Once some gateway has answered, that shows the line's speed, and the others get a time limit.
 		limit := h.timing.most + line.Patience(min(reading.RTT, h.quickest))
@@ -165,14 +221,7 @@ func (h *hedging) step(now time.Time, reading line.Reading) (due *attempt, wait 
 			return nil, 0
 		}
 		if len(h.untried) == 0 && !h.answered && !now.Before(h.retryAt) {
-			h.retrying, h.untried = true, slices.DeleteFunc(h.paths(), h.isOpen)
-		}
-		if !h.answered && !now.Before(h.retryAt) && h.allHeld(now) {
-			h.makeRoom()
-			if fresh := slices.DeleteFunc(h.directPaths(), h.isOpen); len(fresh) > 0 {
-				h.untried = append(fresh, slices.DeleteFunc(h.untried, path.isDirect)...)
-				return h.begin(now), 0
-			}
+			h.retrying, h.untried = true, slices.DeleteFunc(h.paths(h.width, h.hidden), h.isOpen)
 		}
 		if len(h.untried) == 0 || len(h.hints) >= maxBusy {
 			return nil, wait
@@ -197,7 +246,10 @@ func (h *hedging) step(now time.Time, reading line.Reading) (due *attempt, wait 
 func (h *hedging) begin(now time.Time) *attempt {
 	due := &attempt{path: h.untried[0], number: min(len(h.open), maxGateways), retry: h.retrying, began: now}
 	h.retryAt = now.Add(retryEvery)
-	h.untried, h.open, h.begun = h.untried[1:], append(h.open, due), h.begun+1
+	h.untried, h.open = h.untried[1:], append(h.open, due)
+	if !h.wasTried(due.path) {
+		h.tried = append(h.tried, due.path)
+	}
 	return due
 }
 
@@ -205,17 +257,22 @@ func (h *hedging) isOpen(p path) bool {
 	return slices.ContainsFunc(h.open, func(a *attempt) bool { return a.path == p })
 }
 
-func (h *hedging) directPaths() []path {
-	return slices.DeleteFunc(h.paths(), func(p path) bool { return !p.isDirect() })
-}
+func (h *hedging) wasTried(p path) bool { return slices.Contains(h.tried, p) }
 
-// allHeld reports whether each gateway that may be tried has held its direct attempt for maxHeld. The paths
-// through the tunnel do not count: a gateway can fail those as often as it likes, and keep its place.
-func (h *hedging) allHeld(now time.Time) bool {
-	held := func(a *attempt) bool { return now.Sub(a.began) > maxHeld }
-	return slices.ContainsFunc(h.open, held) && !slices.ContainsFunc(h.directPaths(), func(p path) bool {
-		return !slices.ContainsFunc(h.open, func(a *attempt) bool { return a.path == p && held(a) })
-	})
+// widen doubles the gateways that may be tried, if that is due. It does not begin while
+// the line is silent, or every client that was offline for a moment would dial them all.
+func (h *hedging) widen(now time.Time, reading line.Reading) {
+	lineWorks := h.width > maxGateways || now.Sub(reading.Heard) < maxHeld
+	due := func() bool { return !h.widenAt.IsZero() && !now.Before(h.widenAt) && h.width < record.MaxGateways }
+	if !due() || now.Before(h.slowAt) || !lineWorks || len(h.hints) >= maxBusy {
+		return
+	}
+	for due() {
+		h.width, h.widenAt = 2*h.width, h.widenAt.Add(retryEvery)
+	}
+	fresh := slices.DeleteFunc(h.paths(h.width, h.hidden), h.wasTried)
+	rest := slices.DeleteFunc(h.untried, func(p path) bool { return slices.Contains(fresh, p) })
+	h.untried, h.rush = append(fresh, rest...), len(fresh)
 }
 
 // finish takes the outcome of an attempt, and reports whether it was accepted.
@@ -253,7 +310,7 @@ func (g *Gateways) giveUp(h *hedging) error {
 		cause = NotReady
 	}
 	// One of them may be lying, so the shorter hint counts.
-	return &RetryError{lookup.Hint(h.hints, min(maxBusy, h.begun)), cause}
+	return &RetryError{lookup.Hint(h.hints, min(maxBusy, len(h.tried))), cause}
 }
 
 func (a *attempt) run(ctx context.Context, body []byte, work time.Duration) error {
