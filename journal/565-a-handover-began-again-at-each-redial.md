@@ -13,6 +13,6 @@ The new trial `frozen-lines-long` freezes lines for 360 s. In one valid run each
 
 **Cost.** While other downloads run, a silent old portal is given up later: after 4 MiB, or two minutes. With an older portal in between, a handover ends with each connection, as before.
 
-**What remains.** People on frozen lines still pay for moves that do not help: 120 in that run, against 185. The deadline ignores bytes that arrive over several connections. The large `frozen-lines` has not been run again.
+**What remains.** People on frozen lines still pay for moves that do not help: 120 in that run, against 185. The deadline ignores bytes that arrive over several connections: see [662](662-a-frozen-line-costs-one-move.md). The large `frozen-lines` has not been run again.
 
 **Attacked.** By reading, no order of redials and moves leaves a handover inside another. A session that a handover opens ([572](572-a-lost-first-hello.md)) is tested for that too.

@@ -402,6 +402,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [659](659-old-wallets.md) Bug 159: crashes left old wallets in temporary files
 - [660](660-a-connected-client-shows-its-address.md) Bug 160: a connected client showed its address to gateways
 - [661](661-two-suspects-about-invitations.md) Bug 161: an inviter's crash, and an invitation after a restore: already fixed
+- [662](662-a-frozen-line-costs-one-move.md) Bug 162: a client on a frozen line pays for a move that does not help
 
 ## Old words
 
