@@ -40,8 +40,11 @@ func (c *Client) Lookup(ctx context.Context) (discover.Result, error) {
 	}
 	defer leave()
 	start := time.Now()
-	doubts := c.servers.CheckTime(ctx)
-	r, err := doubts.Apply(c.find(ctx, id, nil))
+	var r discover.Result
+	doubts, err := c.servers.CheckTime(ctx)
+	if err == nil {
+		r, err = doubts.Apply(c.find(ctx, id, nil))
+	}
 	c.noteLookup(id, r, err, start)
 	if err != nil && c.ctx.Err() != nil {
 		err = ErrClosed

@@ -18,14 +18,18 @@ type Doubts []timebound.Sample
 // CheckTime comes before a lookup whose relays will be returned, and not just dialled. A machine cannot tell that
 // it was paused, so the council is asked the time however good the span looks. If the usual gateways
 // bring no answer, all are tried, since any may be the only honest one.
-func (c *Client) CheckTime(ctx context.Context) (doubts Doubts) {
+func (c *Client) CheckTime(ctx context.Context) (doubts Doubts, _ error) {
+	// Connecting is outside the time limit, which a slow line or a useless tunnel would otherwise use up.
+	if err := c.gateways.connect(ctx); err != nil {
+		return nil, err
+	}
 	limit := min(line.Patience(c.Line().RTT()), maxPoll)
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	usual, cancelUsual := context.WithTimeout(ctx, limit/2)
 	defer cancelUsual()
 	if c.askTime(usual) {
-		return nil
+		return nil, nil
 	}
 
 	roster := c.network.Roster()
@@ -54,7 +58,7 @@ func (c *Client) CheckTime(ctx context.Context) (doubts Doubts) {
 		}
 		return true
 	})
-	return doubts
+	return doubts, nil
 }
 
 // Apply passes on the outcome of a lookup, but refuses it if one of its leases has ended by any of the times.

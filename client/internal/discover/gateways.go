@@ -192,7 +192,10 @@ func (g *Gateways) pathsTo(n int, hidden bool) []path {
 }
 
 // everyGateway lists one path to each gateway.
-func (g *Gateways) everyGateway() []path { return g.pathsTo(record.MaxGateways, g.tunnelUp()) }
+func (g *Gateways) everyGateway() []path {
+	hidden := g.hiding()
+	return slices.DeleteFunc(g.pathsTo(record.MaxGateways, hidden), func(p path) bool { return p.isDirect() == hidden })
+}
 
 // order returns the gateways' URLs, the one that is preferred at present first.
 func (g *Gateways) order() []string { return g.urls(g.hiding()) }

@@ -75,7 +75,7 @@ func (g *Gateways) send(ctx context.Context, request message.Request, t timing, 
 	return g.hedge(ctx, wire.Marshal(message.Encode(request)), t, accept)
 }
 
-// poll sends a request to every gateway at once, through the tunnel if that is up. It gives take each
+// poll sends a request to every gateway at once, through the tunnel if that works. It gives take each
 // attempt as it ends, until that returns false. It reports whether take had them all and wanted more.
 func (g *Gateways) poll(ctx context.Context, request message.Request, work time.Duration, take func(*attempt) bool) bool {
 	ctx, cancel := context.WithCancel(ctx)
