@@ -97,7 +97,14 @@ type ListenConfig struct {
 
 	// Leeway is how far a timestamp may be ahead of Now: see [ReplayFilter].
 	Leeway time.Duration
+
+	// Meter, if not nil, is called for each flight that is admitted. The listener then
+	// pays for every packet that it sends to that peer, from its answer on.
+	Meter func(peer net.Addr) Pay
 }
+
+// Pay returns nil once so many bytes may be sent. After an error they must not be.
+type Pay func(ctx context.Context, bytes int) error
 
 // Sockets are a carrier's only way to the network, so that a proxy, or a
 // test's border, can be put underneath. A carrier that needs a field that is

@@ -48,8 +48,11 @@ const (
 	minLarge = 560
 	maxLarge = 1256
 
-	// packetCost is about what one more packet costs in headers.
-	packetCost = 72
+	// PacketCost is about what one more packet costs in headers.
+	PacketCost = 72
+
+	// A later packet's padding is less than this, unless it is padded to the small size.
+	maxPadding = 128
 
 	// maxPieces is the most small packets that are sent in place of a large one.
 	maxPieces = 3
@@ -77,7 +80,7 @@ func (s Shape) Sizer(side Side) *Sizer {
 		small:   minSmall + r.IntN(maxSmall-minSmall),
 		large:   minLarge + r.IntN(maxLarge-minLarge),
 		early:   16 + r.IntN(16),
-		padding: r.IntN(128),
+		padding: r.IntN(maxPadding),
 	}
 }
 
@@ -92,12 +95,15 @@ func (z *Sizer) Next(need int) int {
 	case !isEarly:
 		return need + z.padding
 	}
-	pieces := 1 + (need-packetCost-1)/(z.small-packetCost)
+	pieces := 1 + (need-PacketCost-1)/(z.small-PacketCost)
 	if pieces <= maxPieces && pieces*z.small < z.large {
 		return z.small
 	}
 	return z.large
 }
+
+// MostSent returns the most that a later packet of need bytes takes of a line, whatever the shape.
+func MostSent(need int) int { return max(need+maxPadding, maxSmall) + PacketCost }
 
 // Plan returns the sizes of the packets that will carry need bytes, and by how
 // much those must be padded to fill them.

@@ -11,14 +11,15 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/metrics"
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/uplink"
 )
 
-// Caps limit what a volunteer gives. Zero means no limit. Bytes are those
-// forwarded, both ways together; each passes the volunteer's line twice.
+// Caps limit what a volunteer gives. Zero means no limit. Bytes are those that the relay sends
+// to clients, and for them to its portal, with their padding. About as many come in.
 type Caps struct {
 	Rate         int64 // bytes a second
 	MonthlyBytes int64 // in a calendar month, UTC
@@ -26,7 +27,7 @@ type Caps struct {
 }
 
 // DefaultCaps are for a volunteer who sets none. They suit a home line or the cheapest rented
-// server, and bear 610 users. Whoever wants to use up the month's bytes needs over a day.
+// server, and bear 610 users.
 var DefaultCaps = Caps{Rate: 5e6, MonthlyBytes: 500e9}
 
 const (
@@ -41,6 +42,17 @@ const (
 	maxBacklogs = 512
 	// handshakeBytes is more than a handshake or a probe needs.
 	handshakeBytes = 8 << 10
+	// Connections take turns by turnBytes, so that datagrams get the same share as large records.
+	turnBytes = 2 << 10
+
+	// A frame on an uplink has frameBytes of headers. It takes streamFrames to open and close a stream.
+	frameBytes, streamFrames = 48, 3
+
+	// Half of a monthly cap is kept back, and given out evenly over reserveSpan. That is a day more
+	// than any month, so no user can use the cap up, which would reveal the relay's successor.
+	reserveSpan = 32 * 24 * time.Hour
+	// Under leastPaced that would be too slow to use, and people would pay to leave. Such a relay rests instead.
+	leastPaced = 20e9
 )
 
 func (c Caps) validate() error {
@@ -67,7 +79,30 @@ func (c Caps) users() uint32 {
 	return uint32(users)
 }
 
-// A meter counts what a relay forwards, and holds it to its caps.
+// reserveRate returns the bytes a second that are kept back for the rest of the month, or 0 for none.
+func (c Caps) reserveRate() int64 {
+	if c.MonthlyBytes < leastPaced {
+		return 0
+	}
+	return c.MonthlyBytes / 2 / int64(reserveSpan.Seconds())
+}
+
+// A pace is a limit on rate. Handshakes do not wait behind downloads, or a relay at its cap would
+// fail its probes. They have their own limit, a part of the rate, and are also charged to the whole.
+type pace struct{ whole, handshakes *quota.Rate }
+
+func (p pace) wait(ctx context.Context, client quota.Owner, bytes int, handshake bool) error {
+	if !handshake {
+		return p.whole.Wait(ctx, client, bytes)
+	}
+	err := p.handshakes.Wait(ctx, client, bytes)
+	if err == nil {
+		p.whole.Charge(bytes)
+	}
+	return err
+}
+
+// A meter counts what a relay sends, and holds it to its caps.
 type meter struct {
 	caps       Caps
 	saved      *store
@@ -77,9 +112,7 @@ type meter struct {
 	history    *history
 
 	clients, backlogs *quota.Pool
-	// Handshakes do not wait behind downloads, or a relay at its cap would fail its probes.
-	// They have their own limit, a quarter of the rate, and are also charged to the whole.
-	rate, handshakes *quota.Rate
+	rate, reserve     pace // the second holds as well while only the reserve is left
 
 	monthBytes atomic.Int64
 
@@ -93,13 +126,14 @@ func newMeter(caps Caps, saved *store, now func() time.Time, reg *metrics.Regist
 	state := saved.read()
 	m := &meter{
 		caps: caps, saved: saved, now: now, month: state.Month, loaded: &state.Bytes, capReached: make(chan struct{}, 1),
-		total: reg.Counter("relay_bytes_total", "Bytes forwarded, both ways."),
+		total: reg.Counter("relay_bytes_total", "Bytes sent to clients, and for them to the portal."),
 	}
 	m.monthBytes.Store(state.Bytes)
 	m.history = &history{connections: make(map[string]int), days: state.Days}
 	m.clients = quota.NewPool(int64(min(cmp.Or(caps.Clients, maxClients), maxClients)))
 	m.backlogs = quota.NewPool(maxBacklogs)
-	m.rate, m.handshakes = quota.NewRate(caps.Rate), quota.NewRate(caps.Rate/4)
+	m.rate = pace{quota.NewRate(caps.Rate), quota.NewRate(caps.Rate / 4)}
+	m.reserve = pace{quota.NewRate(caps.reserveRate()), quota.NewRate(caps.reserveRate() / 2)}
 	reg.GaugeFunc("relay_clients", "Clients connected.", m.clients.Held)
 	return m
 }
@@ -124,6 +158,21 @@ func (m *meter) spent() bool {
 	return m.caps.MonthlyBytes > 0 && m.monthBytes.Load() >= m.caps.MonthlyBytes
 }
 
+// onReserve reports whether all that is left is what was kept back for the rest of the month.
+// While the date is unknown, that may be the whole month.
+func (m *meter) onReserve() bool {
+	rate := m.caps.reserveRate()
+	if rate == 0 || m.monthBytes.Load() < m.caps.MonthlyBytes/2 {
+		return false
+	}
+	m.thisMonth()
+	span := reserveSpan
+	if now := m.now().UTC(); !now.IsZero() {
+		span = time.Date(now.Year(), now.Month()+1, 2, 0, 0, 0, 0, time.UTC).Sub(now)
+	}
+	return m.caps.MonthlyBytes-m.monthBytes.Load() <= rate*int64(span.Seconds())
+}
+
 func (m *meter) save() {
 	month, bytes := m.thisMonth(), m.monthBytes.Load()
 	_, days := m.history.update(m.now(), m.total.Value)
@@ -140,12 +189,52 @@ func ownerOf(remote string) quota.Owner {
 
 func (m *meter) hasRoom(remote string) bool { return m.clients.HasRoom(ownerOf(remote)) }
 
-// A meteredConn is a client's connection, counted and slowed to its share of the cap.
+// forPeer is [carrier.ListenConfig.Meter].
+func (m *meter) forPeer(peer net.Addr) carrier.Pay { return m.account(ownerOf(peer.String())) }
+
+// account returns the way to pay for one direction of one connection.
+func (m *meter) account(client quota.Owner) carrier.Pay {
+	var paid atomic.Int64
+	return func(ctx context.Context, bytes int) error {
+		for ; bytes > 0; bytes -= turnBytes {
+			turn := min(bytes, turnBytes)
+			if err := m.pay(ctx, client, turn, paid.Add(int64(turn)) < handshakeBytes+turnBytes); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+// pay waits until the caps allow some bytes. It counts them only then, so a client that hangs up uses none.
+func (m *meter) pay(ctx context.Context, client quota.Owner, bytes int, handshake bool) error {
+	if m.onReserve() {
+		if err := m.reserve.wait(ctx, client, bytes, handshake); err != nil {
+			return err
+		}
+	}
+	if err := m.rate.wait(ctx, client, bytes, handshake); err != nil {
+		return err
+	}
+	m.total.Add(int64(bytes))
+	if used := m.monthBytes.Add(int64(bytes)); m.caps.MonthlyBytes > 0 && used >= m.caps.MonthlyBytes {
+		host.Wake(m.capReached)
+		return errCapReached
+	}
+	return nil
+}
+
+// uplinkCost returns the most that is sent to pass on one read of n bytes. Each has a padded record of its own.
+func uplinkCost(n int) int { return carrier.MostSent(n + frameBytes) }
+
+// A meteredConn is a client's connection. It pays for what it reads, since that goes
+// on to the portal. The listener pays for what it writes.
 type meteredConn struct {
 	net.Conn
 	ctx     context.Context
-	meter   *meter
+	history *history
 	client  quota.Owner
+	pay     carrier.Pay
 	backlog *quota.Claim // holds one unit while a Write waits
 	evict   func()       // ends the connection
 	moved   atomic.Int64
@@ -153,9 +242,13 @@ type meteredConn struct {
 
 func (c *meteredConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
-	if n > 0 && err == nil {
-		err = c.pay(n)
+	if n == 0 {
+		return 0, err
 	}
+	if err := c.pay(c.ctx, uplinkCost(n)); err != nil {
+		return 0, err
+	}
+	c.note(n)
 	return n, err
 }
 
@@ -165,32 +258,15 @@ func (c *meteredConn) Write(p []byte) (int, error) {
 		return 0, net.ErrClosed
 	}
 	defer c.backlog.Shrink(1)
-	if err := c.pay(len(p)); err != nil {
-		return 0, err
-	}
+	c.note(len(p))
 	return c.Conn.Write(p)
 }
 
-// pay counts bytes, and waits until the cap on rate allows them.
-func (c *meteredConn) pay(bytes int) error {
-	m, n := c.meter, int64(bytes)
-	m.total.Add(n)
-	if used := m.monthBytes.Add(n); m.caps.MonthlyBytes > 0 && used >= m.caps.MonthlyBytes {
-		host.Wake(m.capReached)
-		return errCapReached
+// note counts the connection as a person's, once it has shown that it is not a probe.
+func (c *meteredConn) note(bytes int) {
+	if moved := c.moved.Add(int64(bytes)); moved >= handshakeBytes && moved-int64(bytes) < handshakeBytes {
+		context.AfterFunc(c.ctx, c.history.arrive(c.client[quota.Levels-1]))
 	}
-	moved := c.moved.Add(n)
-	if moved < handshakeBytes {
-		err := m.handshakes.Wait(c.ctx, c.client, bytes)
-		if err == nil {
-			m.rate.Charge(bytes)
-		}
-		return err
-	}
-	if moved-n < handshakeBytes { // It has just shown that it is not a probe.
-		context.AfterFunc(c.ctx, m.history.arrive(c.client[quota.Levels-1]))
-	}
-	return m.rate.Wait(c.ctx, c.client, bytes)
 }
 
 // A verifyingConn calls verified when its client has answered, and so has shown

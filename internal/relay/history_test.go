@@ -21,9 +21,10 @@ func TestHistoryCountsPeopleButKeepsNoAddress(t *testing.T) {
 		m := start()
 		ctx, hangUp := context.WithCancel(t.Context())
 		for remote, bytes := range map[string]int{"192.0.2.1:1": 9000, "192.0.2.1:2": 9000, "192.0.2.2:1": 9000, "192.0.2.99:1": 1500} {
-			conn := &meteredConn{ctx: ctx, meter: m, client: ownerOf(remote)}
-			conn.pay(bytes)
-			conn.pay(bytes)
+			conn := &meteredConn{ctx: ctx, history: m.history, client: ownerOf(remote)}
+			conn.note(bytes)
+			conn.note(bytes)
+			m.account(conn.client)(ctx, 2*bytes)
 		}
 		if people, _ := m.history.update(time.Now(), m.total.Value); people != 2 {
 			t.Errorf("two households and a probe count as %d", people)

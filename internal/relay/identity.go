@@ -54,11 +54,16 @@ func webKey(seed record.Seed, domain string) *carrier.Key {
 // Listen returns the relay's listener, for package tunnel to serve. See
 // [carrier.ListenConfig] for now.
 func (id Identity) Listen(sockets carrier.Sockets, addr string, now func() time.Time) (net.Listener, error) {
+	return id.listen(carrier.ListenConfig{Sockets: sockets, Addr: addr, Now: now})
+}
+
+func (id Identity) listen(cfg carrier.ListenConfig) (net.Listener, error) {
 	c, err := kinds.Kind(id.Contact.Carrier).Carrier()
 	if err != nil {
 		return nil, err
 	}
-	return c.Listen(carrier.ListenConfig{Sockets: sockets, Addr: addr, Key: id.listener, Now: now, Leeway: timestampLeeway})
+	cfg.Key, cfg.Leeway = id.listener, timestampLeeway
+	return c.Listen(cfg)
 }
 
 // Application returns what the relay sends to an operator's enrollers. The token may be nil.

@@ -137,6 +137,10 @@ func (in *instance) forward(ctx context.Context, conn net.Conn) {
 	groups := in.groups.add(client)
 	defer in.groups.remove(client)
 
+	pay := in.meter.account(client)
+	if pay(ctx, streamFrames*uplinkCost(0)) != nil {
+		return
+	}
 	opening, cancel := context.WithTimeout(ctx, failoverWait)
 	defer cancel()
 	u, err := in.awaitUplink(opening)
@@ -154,7 +158,7 @@ func (in *instance) forward(ctx context.Context, conn net.Conn) {
 		conn.Close()
 		stream.Close()
 	})()
-	tunnel.Join(&meteredConn{Conn: conn, ctx: ctx, meter: in.meter, client: client, backlog: backlog, evict: evict}, stream)
+	tunnel.Join(&meteredConn{Conn: conn, ctx: ctx, history: in.meter.history, client: client, pay: pay, backlog: backlog, evict: evict}, stream)
 }
 
 // awaitUplink waits for an uplink that is not silent.

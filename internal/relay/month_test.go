@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"example.com/hopscotch/internal/knownbug"
@@ -70,4 +71,31 @@ func TestBugASecondRestartForgetsUndatedBytes(t *testing.T) {
 	if m.spent(); m.monthBytes.Load() < 80 {
 		t.Errorf("it has carried 80 bytes this month, and counts %d", m.monthBytes.Load())
 	}
+}
+
+// A user takes all that it can, all month. What it takes in a second stands for the minutes or hours that follow.
+func TestBugOneUserUsesUpTheMonthlyCap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		now := time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
+		m := newMeter(DefaultCaps, new(store), func() time.Time { return now }, nil)
+		pay := m.account(ownerOf("192.0.2.1:1"))
+		take := func() (bytes int64) {
+			for began := time.Now(); time.Since(began) < time.Second; bytes += 1000 {
+				pay(t.Context(), 1000)
+			}
+			return bytes
+		}
+		for now.Month() == time.January {
+			take() // any burst
+			taken := take()
+			seconds := min(5e9/taken, 6*3600)
+			if m.monthBytes.Add(taken * seconds); m.spent() || taken < 80e3 {
+				t.Fatalf("at %v it carries %d bytes a second, and has used %d GB", now, taken, m.monthBytes.Load()/1e9)
+			}
+			now = now.Add(time.Duration(seconds) * time.Second)
+		}
+		if m.onReserve() {
+			t.Error("it is still slow in the next month")
+		}
+	})
 }

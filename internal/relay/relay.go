@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/metrics"
@@ -163,7 +164,7 @@ func (r *relay) serve(ctx context.Context) error {
 		return err
 	}
 	in := newInstance(r, secret, addr, fromPortal)
-	ln, err := in.Identity.Listen(r.Host.Sockets(), r.Listen, r.networkTime)
+	ln, err := in.listen(carrier.ListenConfig{Sockets: r.Host.Sockets(), Addr: r.Listen, Now: r.networkTime, Meter: r.meter.forPeer})
 	if err != nil {
 		return fmt.Errorf("cannot listen; choose another address or port with --listen: %w", err)
 	}

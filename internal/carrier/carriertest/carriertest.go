@@ -14,6 +14,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -48,6 +49,7 @@ func Run(t *testing.T, s Subject) {
 		"RefusesAReplayedAnswer":      refusesAReplayedAnswer,
 		"RefusesAnImpostor":           refusesAnImpostor,
 		"ServesWrongClocks":           servesWrongClocks,
+		"SendsOnlyWhatIsPaidFor":      sendsOnlyWhatIsPaidFor,
 		"EndsWithItsPeer":             endsWithItsPeer,
 		"HidesWhatItCarries":          hidesWhatItCarries,
 	} {
@@ -324,6 +326,36 @@ func servesWrongClocks(w *world) {
 		})
 	}
 	all.Wait()
+}
+
+func sendsOnlyWhatIsPaidFor(w *world) {
+	var paid atomic.Int64
+	var allowed atomic.Bool
+	pay := func(_ context.Context, bytes int) error {
+		if !allowed.Load() {
+			return errors.New("nothing is left")
+		}
+		paid.Add(int64(bytes))
+		return nil
+	}
+	w.adjust = func(cfg *carrier.ListenConfig) { cfg.Meter = func(net.Addr) carrier.Pay { return pay } }
+	w.start()
+	route := w.route(w.addr)
+	allowed.Store(true)
+	dialed, accepted := w.pair(route, []byte{1})
+	for range 100 {
+		accepted.Write([]byte{2})
+		w.expect(dialed, []byte{2})
+	}
+	if paid.Load() < 100*(112+carrier.PacketCost) {
+		w.Errorf("it paid %d bytes for a hundred padded packets", paid.Load())
+	}
+	allowed.Store(false)
+	ctx, cancel := context.WithTimeout(w.ctx, quiet)
+	defer cancel()
+	if _, err := w.dial(ctx, route, nil); err == nil {
+		w.Error("it answered without paying")
+	}
 }
 
 func hidesWhatItCarries(w *world) {

@@ -37,6 +37,7 @@ type world struct {
 	addr    string
 	ln      net.Listener
 	streams chan net.Conn
+	adjust  func(*carrier.ListenConfig) // if not nil, at each start
 }
 
 func newWorld(t *testing.T, s Subject) *world {
@@ -60,6 +61,9 @@ func (w *world) start() {
 		w.ln.Close()
 	}
 	cfg := carrier.ListenConfig{Sockets: SystemSockets(), Addr: w.addr, Key: w.key, Now: time.Now}
+	if w.adjust != nil {
+		w.adjust(&cfg)
+	}
 	ln, err := w.Carrier.Listen(cfg)
 	// A program that another test is starting holds the old socket until its exec.
 	for errors.Is(err, syscall.EADDRINUSE) && w.ctx.Err() == nil {

@@ -19,6 +19,7 @@
 package stream
 
 import (
+	"context"
 	"crypto/ecdh"
 	"crypto/sha512"
 	"encoding/binary"
@@ -49,6 +50,9 @@ const (
 
 	// maxExtra bounds the padding that a handshake message has beyond a record's.
 	maxExtra = 512
+
+	// answerTimeout is how long an answer may wait to be paid for. No dialer waits much longer.
+	answerTimeout = 10 * time.Second
 
 	// maxMessage bounds either handshake message.
 	maxMessage = MaxPrefix + frameOverhead + helloSize + carrier.MaxFirst + maxExtra + maxPadding
@@ -131,6 +135,9 @@ type Server struct {
 	secret carrier.Secret
 	static noise.DHKey
 	admit  func(carrier.FlightID, time.Time) bool
+	meter  func(net.Addr) carrier.Pay
+
+	pending context.Context // ends when the peer is dropped, so a listener has a copy for each
 }
 
 func newServer(cfg carrier.ListenConfig) *Server {
@@ -149,15 +156,20 @@ func newServer(cfg carrier.ListenConfig) *Server {
 		secret: cfg.Key.Secret,
 		static: noise.DHKey{Private: private.Bytes(), Public: private.PublicKey().Bytes()},
 		admit:  admit,
+		meter:  cfg.Meter,
+
+		pending: context.Background(),
 	}
 }
 
 // An Admitted is a first flight that may be answered.
 type Admitted struct {
 	Shape carrier.Shape
+	// Head is how many bytes the carrier will put before the answer. They are paid for with it.
+	Head int
 
 	noise  *noise.HandshakeState
-	secret carrier.Secret
+	server *Server
 	first  []byte
 }
 
@@ -189,7 +201,7 @@ func (s *Server) Admit(r io.Reader) (*Admitted, error) {
 	if !s.admit(h.ID, time.Unix(0, h.Timestamp)) {
 		return nil, errRefused
 	}
-	return &Admitted{Shape: h.Shape, noise: state, secret: s.secret, first: first[:h.Length]}, nil
+	return &Admitted{Shape: h.Shape, noise: state, server: s, first: first[:h.Length]}, nil
 }
 
 // Answer ends the handshake on conn. It never closes conn.
@@ -200,7 +212,17 @@ func (a *Admitted) Answer(conn net.Conn, prefix []byte) (*Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	framed := frame(a.secret, carrier.Listening, prefix, message)
+	framed := frame(a.server.secret, carrier.Listening, prefix, message)
+	if a.server.meter != nil {
+		paid := newPaidConn(conn, a.server.meter(conn.RemoteAddr()))
+		waiting, cancel := context.WithTimeout(a.server.pending, answerTimeout)
+		defer cancel()
+		defer context.AfterFunc(waiting, paid.giveUp)()
+		if err := paid.pay(waiting, a.Head); err != nil {
+			return nil, err
+		}
+		conn = paid
+	}
 	if err := WritePackets(conn, Cut(framed, sizes)); err != nil {
 		return nil, err
 	}

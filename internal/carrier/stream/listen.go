@@ -51,7 +51,9 @@ func (l *listener) acceptFrom(ctx context.Context, socket net.Listener) {
 		pending, done := l.TrackPending(raw.RemoteAddr())
 		started := l.Go(func(context.Context) {
 			defer done()
-			conn, err := RunHandshake(pending, raw, func() (*Conn, error) { return l.handshake(l.server, raw) })
+			server := *l.server
+			server.pending = pending
+			conn, err := RunHandshake(pending, raw, func() (*Conn, error) { return l.handshake(&server, raw) })
 			if err == nil {
 				l.Deliver(pending, conn)
 			}
@@ -80,4 +82,29 @@ func RunHandshake(ctx context.Context, raw net.Conn, handshake func() (*Conn, er
 		return nil, err
 	}
 	return conn, nil
+}
+
+// A paidConn pays for each packet before it writes it. That wait ends at Close, and not at a deadline.
+type paidConn struct {
+	net.Conn
+	pay    carrier.Pay
+	ctx    context.Context
+	giveUp context.CancelFunc
+}
+
+func newPaidConn(conn net.Conn, pay carrier.Pay) *paidConn {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &paidConn{conn, pay, ctx, cancel}
+}
+
+func (c *paidConn) Write(p []byte) (int, error) {
+	if err := c.pay(c.ctx, len(p)+carrier.PacketCost); err != nil {
+		return 0, err
+	}
+	return c.Conn.Write(p)
+}
+
+func (c *paidConn) Close() error {
+	c.giveUp()
+	return c.Conn.Close()
 }

@@ -7,6 +7,7 @@ import (
 	"net"
 	"runtime"
 	"sync"
+	"time"
 
 	"github.com/apernet/quic-go"
 
@@ -17,6 +18,9 @@ import (
 // QUIC's queues may grow thirtyfold when it gets to them, and cannot be taken back.
 const readsInTurn = 32
 
+// A datagram that cannot be paid for within payTimeout is lost, as at a full router.
+const payTimeout = 5 * time.Second
+
 // A listener sorts datagrams into flows. The flows are bounded by the limit on
 // pending peers, and beyond that by how many streams its caller keeps open.
 type listener struct {
@@ -25,6 +29,7 @@ type listener struct {
 	secret carrier.Secret
 	cert   tls.Certificate
 	filter *carrier.ReplayFilter
+	meter  func(net.Addr) carrier.Pay
 
 	intake sync.Mutex // route holds it for each datagram, and freeMemory to stop all intake
 
@@ -75,14 +80,16 @@ func (l *listener) route(d datagram, from net.Addr) {
 func (l *listener) start(d datagram, from net.Addr) *flow {
 	f := newFlow(d.flow, l.secret, d.open.shape, carrier.Listening)
 	f.local, f.remote = l.Addr(), from
-	f.send = func(datagram []byte) { l.socket.WriteTo(datagram, from) }
+	f.send = l.sender(f)
 	l.mu.Lock()
 	l.flows[f.id] = f
 	l.mu.Unlock()
 	pending, done := l.TrackPending(from)
 	l.Go(func(ctx context.Context) {
 		transport := &quic.Transport{Conn: f, DisableVersionNegotiationPackets: true}
+		stop := context.AfterFunc(pending, func() { f.Close() }) // A flow that is dropped must not wait to pay.
 		c, ok := l.handshake(pending, transport, f, d.open.shape)
+		stop()
 		done()
 		if ok {
 			f.verified.Store(true)
@@ -96,6 +103,22 @@ func (l *listener) start(d datagram, from net.Addr) *flow {
 		transport.Close()
 	})
 	return f
+}
+
+// sender returns a flow's way to the socket. Acknowledgements and packets that are sent
+// again are paid for like the rest, since the peer decides how many there are.
+func (l *listener) sender(f *flow) func(datagram []byte) {
+	if l.meter == nil {
+		return func(datagram []byte) { l.socket.WriteTo(datagram, f.remote) }
+	}
+	pay := l.meter(f.remote)
+	return func(datagram []byte) {
+		ctx, cancel := context.WithTimeout(f.alive, payTimeout)
+		defer cancel()
+		if pay(ctx, len(datagram)+carrier.PacketCost) == nil {
+			l.socket.WriteTo(datagram, f.remote)
+		}
+	}
 }
 
 // handshake delivers a flow's stream, and reports whether the handshake then ended,

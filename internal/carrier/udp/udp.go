@@ -123,6 +123,7 @@ func (Carrier) Listen(cfg carrier.ListenConfig) (net.Listener, error) {
 		secret:   cfg.Key.Secret,
 		cert:     cert,
 		filter:   cfg.NewReplayFilter(),
+		meter:    cfg.Meter,
 		flows:    map[carrier.FlightID]*flow{},
 	}
 	l.Go(l.readDatagrams)

@@ -46,6 +46,7 @@ func acceptUpgrade(server *stream.Server, raw net.Conn) (*stream.Conn, error) {
 	padding := flight.Shape.Rand("the response's head").IntN(maxHeadPadding) + rand.IntN(maxHeadPadding/16)
 	response := fmt.Appendf(nil, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n"+
 		"Sec-WebSocket-Accept: %s\r\nX-Padding: %s\r\n\r\n", acceptKey(req.Header.Get("Sec-WebSocket-Key")), strings.Repeat("0", padding))
+	flight.Head = len(response)
 	return flight.Answer(&upgraded{Conn: raw, in: after(head, raw), head: response, remote: clientAddr(req, raw)}, nil)
 }
 
