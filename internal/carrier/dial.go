@@ -3,6 +3,7 @@ package carrier
 import (
 	"context"
 	"fmt"
+	"math"
 	"net"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 // by less than this still gets through at its first flight.
 const backdating = time.Minute
 
-// Timestamps is how many attempts it takes to try every timestamp.
+// Timestamps is how many attempts it takes to try the likeliest timestamps.
 const Timestamps = 3
 
 // A Dialer opens streams to listeners.
@@ -70,13 +71,44 @@ func (f Flight) DialTCP(ctx context.Context, sockets Sockets) (net.Conn, error) 
 
 // timestamp returns this attempt's timestamp.
 func (d Dialer) timestamp(seen time.Time) time.Time {
-	list := guesses(d.Now(), seen)
+	n := max(d.Attempt-1, 0)
 	if d.Span != nil {
 		if span := d.Span(); span.Known() {
-			list = certainTimestamps(span, seen)
+			return certainTimestamps(span, seen)[n%Timestamps]
 		}
 	}
-	return list[max(d.Attempt-1, 0)%len(list)]
+	now := d.Now()
+	if n < 2*Timestamps || seen.IsZero() {
+		return guesses(now, seen)[n%Timestamps]
+	}
+	// Each has failed twice. Perhaps the listener has restarted, and our clock is wrong too.
+	switch n -= 2 * Timestamps; n % 4 {
+	case 0:
+		return seen
+	case 2:
+		return now
+	}
+	return search(now, seen, n/2)
+}
+
+// search returns the nth guess at a time since the listener started, when only seen is known to have passed.
+// The guesses step ever further before now, after seen and after now. Each pass falls between the earlier ones.
+func search(now, seen time.Time, n int) time.Time {
+	const first, ratio, steps, goldenRatio = 5 * time.Minute, 4, 8, 0.618
+	for pass := 0.0; ; pass++ {
+		_, shift := math.Modf(pass * goldenRatio)
+		for step := range steps {
+			by := time.Duration(float64(first) * math.Pow(ratio, float64(step)-shift))
+			for i, guess := range []time.Time{now.Add(-by), seen.Add(by), now.Add(by)} {
+				if useless := i != 1 && !guess.After(seen); useless {
+					continue
+				}
+				if n--; n < 0 {
+					return guess
+				}
+			}
+		}
+	}
 }
 
 // certainTimestamps returns the timestamps of a dialer that has been told the time. The first

@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/timebound"
 )
 
@@ -53,6 +54,41 @@ func TestLeewayOpensNoFlightToAReplay(t *testing.T) {
 		time.Sleep(cfg.Leeway + 1)
 		if cfg.NewReplayFilter().Admit(id, ahead) {
 			t.Error("it was answered again after a restart")
+		}
+	})
+}
+
+// The relay was last seen a day ago. Attempts are 5 s apart, as a client's are.
+func TestBugAWrongClockNeverFindsARestartedListener(t *testing.T) {
+	const day = 24 * time.Hour
+	for _, uptime := range []time.Duration{20 * time.Hour, 3 * time.Hour, 10 * time.Minute} {
+		for _, skew := range []time.Duration{-9000 * day, -day / 2, -4 * time.Hour, 10 * time.Minute, 3 * time.Hour, day, 9000 * day} {
+			synctest.Test(t, func(t *testing.T) {
+				filter := newFilter(time.Now)
+				time.Sleep(uptime)
+				began, d := time.Now(), Dialer{Now: func() time.Time { return time.Now().Add(skew) }}
+				for d.Attempt = 1; !filter.Admit(NewFlightID(), d.timestamp(began.Add(-day))); d.Attempt++ {
+					if time.Sleep(5 * time.Second); time.Since(began) > 2*time.Hour {
+						t.Fatalf("up for %v, with a clock %v out: it is not reached", uptime, skew)
+					}
+				}
+				t.Logf("up for %v, with a clock %v out: %v", uptime, skew, time.Since(began))
+			})
+		}
+	}
+}
+
+// Only timestamps of the last ten minutes will do, and the dialer knows only that they lie after yesterday.
+func TestBugALostDateFindsAJustRestartedListenerSlowly(t *testing.T) {
+	knownbug.Open(t, 78)
+	synctest.Test(t, func(t *testing.T) {
+		filter := newFilter(time.Now)
+		time.Sleep(10 * time.Minute)
+		began, d := time.Now(), Dialer{Now: func() time.Time { return time.Unix(0, 0) }}
+		for d.Attempt = 1; !filter.Admit(NewFlightID(), d.timestamp(began.Add(-24*time.Hour))); d.Attempt++ {
+			if time.Sleep(5 * time.Second); time.Since(began) > time.Minute {
+				t.Fatal("it is not reached within a minute")
+			}
 		}
 	})
 }

@@ -33,16 +33,17 @@ func NewFlightID() (id FlightID) {
 // before that run ended, so no later run admits it. [Dialer] picks a timestamp that fits.
 //
 // Clocks differ a little even when they have been set, so a listener may allow timestamps
-// that are slightly ahead. Such a flight could be answered twice only if a restart took
-// less than that leeway, which must therefore be small.
+// that are slightly ahead. It answers those only once their time has come: see [ReplayFilter.Early].
 //
-// It assumes that the listener's clock is not set back across a restart by
-// more than the restart took. It cannot tell a copy from the original: if the
+// A clock that is behind dates the start too early, so a listener whose clock may be
+// must give [ListenConfig.NotBefore]. The filter cannot tell a copy from the original: if the
 // copy arrives first, that is the one that is answered.
 type ReplayFilter struct {
-	now     func() time.Time
-	leeway  time.Duration
-	started time.Time // only its monotonic reading is used
+	now       func() time.Time
+	leeway    time.Duration
+	lag       func() time.Duration
+	notBefore func() time.Time
+	started   time.Time // only its monotonic reading is used
 
 	mu        sync.Mutex
 	start     time.Time // by the network's time
@@ -60,7 +61,10 @@ const never = math.MinInt64
 
 // NewReplayFilter returns the filter for a listener that has just bound its address.
 func (cfg ListenConfig) NewReplayFilter() *ReplayFilter {
-	return &ReplayFilter{now: cfg.Now, leeway: cfg.Leeway, started: time.Now(), start: cfg.Now(), seen: map[FlightID]struct{}{}, forgotten: never}
+	return &ReplayFilter{
+		now: cfg.Now, leeway: cfg.Leeway, lag: cfg.Lag, notBefore: cfg.NotBefore,
+		started: time.Now(), start: cfg.Now(), seen: map[FlightID]struct{}{}, forgotten: never,
+	}
 }
 
 // Admit reports whether an authentic flight may be answered.
@@ -73,6 +77,10 @@ func (f *ReplayFilter) Admit(id FlightID, timestamp time.Time) bool {
 		f.start = corrected
 	}
 	inThisRun := !now.IsZero() && !timestamp.Before(f.start) && !timestamp.After(now.Add(f.leeway))
+	if f.notBefore != nil {
+		floor := f.notBefore()
+		inThisRun = inThisRun && !floor.IsZero() && !timestamp.Before(floor)
+	}
 	if _, replayed := f.seen[id]; replayed {
 		return false
 	}
@@ -83,6 +91,16 @@ func (f *ReplayFilter) Admit(id FlightID, timestamp time.Time) bool {
 	}
 	f.remember(seenFlight{id, timestamp.UnixNano()})
 	return true
+}
+
+// Early returns how long the answer to an admitted flight must wait. If it went before the flight's
+// timestamp, a listener that restarted at once would take the flight for one of its own run.
+func (f *ReplayFilter) Early(timestamp time.Time) time.Duration {
+	early := timestamp.Sub(f.now())
+	if f.lag != nil {
+		early -= f.lag()
+	}
+	return min(max(early, 0), f.leeway)
 }
 
 // IsNew reports whether an authentic flight is not remembered, whatever its timestamp.

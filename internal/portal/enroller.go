@@ -79,6 +79,9 @@ func (p *portal) serveEnroller(ctx context.Context, v visitor) {
 	}
 	d.Guessed = !p.clock.IsSet() // before the time is read, since it may be set in between
 	d.Seen, d.Time = seen, p.clock.Now()
+	if d.Guessed && d.Outcome == uplink.Admitted {
+		d.IngressTime = p.ingressTime().UnixNano()
+	}
 	uplink.Send(v, &d)
 }
 

@@ -2,6 +2,7 @@ package portal
 
 import (
 	"context"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"time"
@@ -31,14 +32,15 @@ type attachment struct {
 	rosters       uint32 // how many the relay has; belongs to sendStatus
 }
 
-// ingressTime returns the clock for the ingress's replay filter. A wall clock that is
-// behind would accept handshakes that were recorded before a restart, so it is used
-// only once the council has had a moment to correct it.
+// ingressTime returns the clock for the ingress's replay filter. A wall clock that is behind would
+// accept handshakes that were recorded before a restart. So until the council has told the time, this
+// counts from a random moment of the two centuries before 1970, which relays learn at the enroller.
 func ingressTime(clock *host.Clock) func() time.Time {
-	opened := time.Now()
+	const year = 365 * 24 * time.Hour
+	opened, origin := time.Now(), time.Unix(0, 0).Add(-year-rand.N(200*year))
 	return func() time.Time {
-		if !clock.IsSet() && time.Since(opened) < startupWait {
-			return time.Time{}
+		if !clock.IsSet() {
+			return origin.Add(time.Since(opened))
 		}
 		return clock.Now()
 	}
@@ -61,6 +63,7 @@ func (p *portal) serveIngress(ctx context.Context, v visitor) {
 		p.mu.Unlock()
 		welcome.Portal, welcome.Enrollers = p.signer.Key(), p.Siblings
 		welcome.Seen = addrOf(v.RemoteAddr())
+		welcome.Guessed = !p.clock.IsSet() // before the time is read, since it may be set in between
 		welcome.Time = p.clock.Now()
 	}
 	if hello.Private && welcome.Outcome == uplink.Admitted {

@@ -1,7 +1,9 @@
 package relay
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"example.com/hopscotch/internal/host"
@@ -10,8 +12,7 @@ import (
 	"example.com/hopscotch/internal/uplink"
 )
 
-// networkTime returns zero until a portal has told the time. A machine that
-// starts with a slow clock would otherwise answer replays from its last run.
+// networkTime returns zero until a portal has told the time.
 func (r *relay) networkTime() time.Time {
 	if !r.clock.IsSet() {
 		return time.Time{}
@@ -38,13 +39,35 @@ func (r *relay) askDate(ctx context.Context) {
 	}
 }
 
-// setClockProvisionally sets the clock by a portal's, unless one has already given the council's
-// time. The message took time to arrive, so the clock is never ahead of the portal's.
-func (r *relay) setClockProvisionally(said time.Time) {
+// takeTime sets the clock by a portal's, unless one has already given the council's time. The
+// decision was asked for at sent, and took time to arrive, so the clock is never ahead of the portal's.
+func (r *relay) takeTime(d *uplink.Decision, sent time.Time) {
 	if !r.timed.Load() {
-		r.clock.Set(said)
+		r.clock.Set(d.Time)
+		r.lag.Store(int64(time.Since(sent)))
+	}
+	// A portal's own clock is believed only if this machine's agrees.
+	switch wall := r.clock.Wall(); {
+	case !d.Guessed:
+		r.open(d.Time)
+	case r.notBefore().IsZero() && wall.Sub(d.Time).Abs() <= timestampLeeway+time.Since(sent):
+		r.open(slices.MaxFunc([]time.Time{wall, d.Time}, time.Time.Compare))
 	}
 }
+
+// open lets the listener answer flights dated from said, which a portal told this process.
+// However long that took to arrive, it is later than any flight that an earlier process answered.
+func (r *relay) open(said time.Time) {
+	for old := r.opened.Load(); old == nil || said.Before(*old); old = r.opened.Load() {
+		r.opened.CompareAndSwap(old, &said)
+	}
+}
+
+// notBefore is [carrier.ListenConfig.NotBefore].
+func (r *relay) notBefore() time.Time { return *cmp.Or(r.opened.Load(), new(time.Time)) }
+
+// noTime tells the volunteer why notBefore is zero.
+const noTime = "the portal cannot reach the council, and its clock differs from this machine's, so the relay cannot safely answer anyone yet; check this machine's date"
 
 // checkClock asks the portal for the time if a status message suggests that the relay's clock
 // is wrong. The message's own time is not enough, since it may have been delayed. Replicas'
@@ -63,11 +86,13 @@ func (in *instance) checkClock(ctx context.Context, u *uplink.Uplink, status *up
 		}
 		w.Received = host.Steady()
 		in.clock.Sync([]timebound.Sample{w}, 1, 0)
+		in.lag.Store(int64(w.Received.Sub(w.Sent)))
 		in.changed.Notify()
 		fresh = w.Said.Earliest.Sub(status.Time) <= uplink.MaxStatusDelay+w.Received.Sub(w.Sent)
 	}
 	if status.Timed {
 		in.timed.Store(true)
+		in.open(status.Time)
 		in.calendar.Set(in.clock.Now())
 	}
 	return fresh

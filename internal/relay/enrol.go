@@ -70,11 +70,11 @@ func (r *relay) callEnroller(ctx context.Context, enroller string, self record.S
 		return nil, err
 	}
 	defer conn.Close()
-	d := new(uplink.Decision)
+	d, sent := new(uplink.Decision), time.Now()
 	if err := uplink.Exchange(ctx, conn, a, d); err != nil {
 		return nil, err
 	}
-	r.setClockProvisionally(d.Time)
+	r.takeTime(d, sent)
 	if !d.Guessed {
 		r.calendar.Set(d.Time)
 	}
@@ -110,6 +110,9 @@ func (in *instance) refusalIn(d *uplink.Decision) error {
 	case uplink.Solve:
 		return errNoToken
 	case uplink.Unreachable:
+		if in.notBefore().IsZero() {
+			return &refusal{Connecting, noTime}
+		}
 		return &refusal{Unreachable, closedPortAdvice(in.Contact)}
 	case uplink.Busy:
 		return &refusal{Connecting, "the portal is busy; trying again"}

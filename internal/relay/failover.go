@@ -185,6 +185,7 @@ func (in *instance) startUplink(ctx context.Context, conn net.Conn, token []byte
 	defer cancel()
 	var d uplink.Decision
 	attach := &uplink.Attach{Token: token, MaxClients: in.Caps.users(), Rosters: in.rosterCount(), Private: in.Private != nil, IfSpare: ifSpare}
+	sent := time.Now()
 	if err := uplink.Exchange(ctx, conn, attach, &d); err != nil {
 		return nil, seen, err
 	}
@@ -194,7 +195,7 @@ func (in *instance) startUplink(ctx context.Context, conn net.Conn, token []byte
 	if d.Private != attach.Private { // An older portal would enrol it as a public relay.
 		return nil, seen, &refusal{Connecting, "the portal is too old to take a private relay"}
 	}
-	in.setClockProvisionally(d.Time)
+	in.takeTime(&d, sent)
 	in.saved.update(func(s *savedState) { s.Siblings = d.Enrollers })
 	consent := in.Signer.Sign(message.Consent(in.Link.Network, d.Portal))
 	if err := uplink.Send(conn, &consent); err != nil {
@@ -258,7 +259,7 @@ func (in *instance) dialIngress(ctx context.Context, portal portalAddr, token []
 		if err != nil {
 			return dialed{err: err}
 		}
-		portal.ingress, timestamp = d.Ingress, d.Time
+		portal.ingress, timestamp = d.Ingress, d.ForIngress()
 	}
 	conn, err := in.dial(ctx, portal.ingress, in.Signer, timestamp)
 	return dialed{portal, conn, err}

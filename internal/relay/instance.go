@@ -230,6 +230,9 @@ func (in *instance) applyStatus(ctx context.Context, status *uplink.Status) erro
 	}
 	homes := in.seats.homes()
 	state, reason := describe(status, homes, in.Contact)
+	if in.notBefore().IsZero() {
+		state, reason = Connecting, noTime
+	}
 	if network.TooOld() {
 		reason = "this version of Hopscotch is too old for the network, so please update it; " + reason
 	}

@@ -95,9 +95,11 @@ var (
 type relay struct {
 	Config
 	clock    *host.Clock
-	calendar *host.Clock    // set only to the council's time: see date
-	timed    atomic.Bool    // a portal has given it the council's time
-	local    netip.AddrPort // that it listens on
+	calendar *host.Clock               // set only to the council's time: see date
+	timed    atomic.Bool               // a portal has given it the council's time
+	lag      atomic.Int64              // how far clock may be behind, as a time.Duration
+	opened   atomic.Pointer[time.Time] // see open
+	local    netip.AddrPort            // that it listens on
 	saved    *store
 	meter    *meter
 	reporter *reporter
@@ -164,7 +166,10 @@ func (r *relay) serve(ctx context.Context) error {
 		return err
 	}
 	in := newInstance(r, secret, addr, fromPortal)
-	ln, err := in.listen(carrier.ListenConfig{Sockets: r.Host.Sockets(), Addr: r.Listen, Now: r.networkTime, Meter: r.meter.forPeer})
+	ln, err := in.listen(carrier.ListenConfig{
+		Sockets: r.Host.Sockets(), Addr: r.Listen, Meter: r.meter.forPeer,
+		Now: r.networkTime, Lag: func() time.Duration { return time.Duration(r.lag.Load()) }, NotBefore: r.notBefore,
+	})
 	if err != nil {
 		return fmt.Errorf("cannot listen; choose another address or port with --listen: %w", err)
 	}

@@ -86,7 +86,17 @@ type Decision struct {
 	Enrollers []string   // of the operator's other portals
 	Private   bool       // the ingress takes the relay as a private one
 
-	Guessed bool // from an enroller: the council has not confirmed Time
+	Guessed bool // the council has not confirmed Time
+	// IngressTime, from an enroller whose time is Guessed, is what its ingress goes by meanwhile, in Unix nanoseconds.
+	IngressTime int64
+}
+
+// ForIngress returns the timestamp with which to dial the ingress that an enroller has named.
+func (d *Decision) ForIngress() time.Time {
+	if d.IngressTime != 0 {
+		return time.Unix(0, d.IngressTime)
+	}
+	return d.Time
 }
 
 func (d *Decision) Code(c *wire.Codec) {
@@ -107,6 +117,11 @@ func (d *Decision) Code(c *wire.Codec) {
 	}
 	if c.More() {
 		c.Bool(&d.Guessed)
+	}
+	if c.More() {
+		bits := uint64(d.IngressTime)
+		c.U64(&bits)
+		d.IngressTime = int64(bits)
 	}
 }
 

@@ -66,6 +66,9 @@ type Client struct {
 	clock  *host.Clock
 	tunnel *tunnel.Client
 
+	loaded     time.Time                // when the wallet was, by host.Steady
+	loadedSeen map[record.Key]time.Time // its relays' Seen at that time
+
 	ctx    context.Context
 	cancel context.CancelFunc
 	wg     sync.WaitGroup
@@ -115,6 +118,10 @@ func New(cfg Config) (*Client, error) {
 	c := &Client{cfg: cfg, clock: cfg.Host.NewClock(), tunnel: tunnel.NewClient(), wallet: w, view: machine.View{Phase: machine.Idle}}
 	c.inviting, c.unspent = make(chan struct{}, 1), map[record.Seed]bool{}
 	c.clock.Restore(w.Clock)
+	c.loaded, c.loadedSeen = host.Steady(), map[record.Key]time.Time{}
+	for _, relay := range w.Relays {
+		c.loadedSeen[relay.Key] = relay.Seen
+	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.onNetwork, c.leaveNetwork = context.WithCancel(c.ctx)
 	if network != nil {

@@ -211,6 +211,12 @@ func (c *Client) dialRelay(ctx context.Context, relay wallet.Relay, attempt int,
 	dialer := carrier.Dialer{Sockets: c.servers.Line().Sockets(c.cfg.Host.Sockets()), Now: c.clock.Now, Span: c.clock.Span, Attempt: attempt}
 	route := tunnel.RouteTo(relay.Contact, relay.Operator)
 	route.Seen = relay.Seen
+	// Time since the wallet was loaded has certainly passed since then too, so this comes
+	// in the end to a relay that has restarted, however wrong the device's clock.
+	if loaded := c.loadedSeen[relay.Key]; !loaded.IsZero() && loaded.Equal(relay.Seen) && !c.clock.Span().Known() {
+		since := host.Steady().Sub(c.loaded)
+		route.Seen = loaded.Add(since - since/1000) // This clock may run a little fast.
+	}
 	return tunnel.Dial(ctx, dialer, route, reached)
 }
 

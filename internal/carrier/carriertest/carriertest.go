@@ -34,24 +34,25 @@ type Subject struct {
 // Run runs every test on the subject.
 func Run(t *testing.T, s Subject) {
 	for name, test := range map[string]func(*world){
-		"CarriesBytes":                carriesBytes,
-		"CarriesManyStreams":          carriesManyStreams,
-		"CloseDelivers":               closeDelivers,
-		"ReadsGoOnAfterADeadline":     readsGoOnAfterADeadline,
-		"ClosingWakesCallers":         closingWakesCallers,
-		"UsesOnlyItsSockets":          usesOnlyItsSockets,
-		"IgnoresScanners":             ignoresScanners,
-		"IgnoresAWrongSecret":         ignoresAWrongSecret,
-		"OutlastsIdleScanners":        outlastsIdleScanners,
-		"IgnoresReplays":              ignoresReplays,
-		"IgnoresReplaysAfterARestart": ignoresReplaysAfterARestart,
-		"AnswersOneOfARace":           answersOneOfARace,
-		"RefusesAReplayedAnswer":      refusesAReplayedAnswer,
-		"RefusesAnImpostor":           refusesAnImpostor,
-		"ServesWrongClocks":           servesWrongClocks,
-		"SendsOnlyWhatIsPaidFor":      sendsOnlyWhatIsPaidFor,
-		"EndsWithItsPeer":             endsWithItsPeer,
-		"HidesWhatItCarries":          hidesWhatItCarries,
+		"CarriesBytes":                 carriesBytes,
+		"CarriesManyStreams":           carriesManyStreams,
+		"CloseDelivers":                closeDelivers,
+		"ReadsGoOnAfterADeadline":      readsGoOnAfterADeadline,
+		"ClosingWakesCallers":          closingWakesCallers,
+		"UsesOnlyItsSockets":           usesOnlyItsSockets,
+		"IgnoresScanners":              ignoresScanners,
+		"IgnoresAWrongSecret":          ignoresAWrongSecret,
+		"OutlastsIdleScanners":         outlastsIdleScanners,
+		"IgnoresReplays":               ignoresReplays,
+		"IgnoresReplaysAfterARestart":  ignoresReplaysAfterARestart,
+		"AnswersOneOfARace":            answersOneOfARace,
+		"RefusesAReplayedAnswer":       refusesAReplayedAnswer,
+		"RefusesAnImpostor":            refusesAnImpostor,
+		"ServesWrongClocks":            servesWrongClocks,
+		"SendsOnlyWhatIsPaidFor":       sendsOnlyWhatIsPaidFor,
+		"AnswersNoFlightBeforeItsTime": answersNoFlightBeforeItsTime,
+		"EndsWithItsPeer":              endsWithItsPeer,
+		"HidesWhatItCarries":           hidesWhatItCarries,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -355,6 +356,20 @@ func sendsOnlyWhatIsPaidFor(w *world) {
 	defer cancel()
 	if _, err := w.dial(ctx, route, nil); err == nil {
 		w.Error("it answered without paying")
+	}
+}
+
+// A listener that restarted before the flight's time would answer it again.
+func answersNoFlightBeforeItsTime(w *world) {
+	w.adjust = func(cfg *carrier.ListenConfig) { cfg.Leeway = 2 * time.Second }
+	w.start()
+	flight := carrier.Flight{Route: w.route(w.addr)}
+	flight.Timestamp = time.Now().Add(time.Second)
+	conn, err := w.Carrier.Dial(w.ctx, SystemSockets(), flight)
+	w.check(err)
+	defer conn.Close()
+	if early := time.Until(flight.Timestamp); early > 10*time.Millisecond {
+		w.Errorf("it answered %v early", early)
 	}
 }
 

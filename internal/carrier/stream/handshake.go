@@ -135,6 +135,7 @@ type Server struct {
 	secret carrier.Secret
 	static noise.DHKey
 	admit  func(carrier.FlightID, time.Time) bool
+	early  func(time.Time) time.Duration
 	meter  func(net.Addr) carrier.Pay
 
 	pending context.Context // ends when the peer is dropped, so a listener has a copy for each
@@ -156,6 +157,7 @@ func newServer(cfg carrier.ListenConfig) *Server {
 		secret: cfg.Key.Secret,
 		static: noise.DHKey{Private: private.Bytes(), Public: private.PublicKey().Bytes()},
 		admit:  admit,
+		early:  filter.Early,
 		meter:  cfg.Meter,
 
 		pending: context.Background(),
@@ -200,6 +202,13 @@ func (s *Server) Admit(r io.Reader) (*Admitted, error) {
 	}
 	if !s.admit(h.ID, time.Unix(0, h.Timestamp)) {
 		return nil, errRefused
+	}
+	if early := s.early(time.Unix(0, h.Timestamp)); early > 0 {
+		select {
+		case <-time.After(early):
+		case <-s.pending.Done():
+			return nil, s.pending.Err()
+		}
 	}
 	return &Admitted{Shape: h.Shape, noise: state, server: s, first: first[:h.Length]}, nil
 }

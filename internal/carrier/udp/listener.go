@@ -86,6 +86,11 @@ func (l *listener) start(d datagram, from net.Addr) *flow {
 	l.mu.Unlock()
 	pending, done := l.TrackPending(from)
 	l.Go(func(ctx context.Context) {
+		select {
+		case <-time.After(l.filter.Early(d.open.timestamp)):
+		case <-pending.Done():
+			f.Close()
+		}
 		transport := &quic.Transport{Conn: f, DisableVersionNegotiationPackets: true}
 		stop := context.AfterFunc(pending, func() { f.Close() }) // A flow that is dropped must not wait to pay.
 		c, ok := l.handshake(pending, transport, f, d.open.shape)
@@ -108,14 +113,14 @@ func (l *listener) start(d datagram, from net.Addr) *flow {
 // sender returns a flow's way to the socket. Acknowledgements and packets that are sent
 // again are paid for like the rest, since the peer decides how many there are.
 func (l *listener) sender(f *flow) func(datagram []byte) {
-	if l.meter == nil {
-		return func(datagram []byte) { l.socket.WriteTo(datagram, f.remote) }
+	pay := func(context.Context, int) error { return nil }
+	if l.meter != nil {
+		pay = l.meter(f.remote)
 	}
-	pay := l.meter(f.remote)
 	return func(datagram []byte) {
 		ctx, cancel := context.WithTimeout(f.alive, payTimeout)
 		defer cancel()
-		if pay(ctx, len(datagram)+carrier.PacketCost) == nil {
+		if pay(ctx, len(datagram)+carrier.PacketCost) == nil && f.alive.Err() == nil {
 			l.socket.WriteTo(datagram, f.remote)
 		}
 	}
