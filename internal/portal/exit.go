@@ -67,6 +67,7 @@ func within(prefixes []netip.Prefix, ip netip.Addr) bool {
 type exit struct {
 	policy    ExitPolicy
 	own       []netip.Addr
+	ingress   map[netip.AddrPort]string // where the ingress listens, by each address at which a stranger finds it
 	isGateway func(target string) bool
 	resolve   func(ctx context.Context, name string) ([]netip.Addr, error)
 	dial      tunnelserver.DialFunc
@@ -98,7 +99,11 @@ func (e *exit) open(ctx context.Context, target string) (net.Conn, error) {
 
 // connect dials addr, unless it is one of the portal's own. Then it waits until ctx ends, as if
 // nothing were there. A prompt refusal would let a client find the ingress by scanning near the egress.
+// The ingress's own port takes connections from everyone else, so it must take the exit's too.
 func (e *exit) connect(ctx context.Context, addr netip.AddrPort) (net.Conn, error) {
+	if local, ok := e.ingress[addr]; ok {
+		return e.dial(ctx, local)
+	}
 	if e.hides(addr) {
 		<-ctx.Done()
 		return nil, ctx.Err()
