@@ -7,7 +7,7 @@ import "sync/atomic"
 //
 // Headers and acknowledgements never come out, so an eighth of the stream's bytes,
 // in either direction, is subtracted too. A peer can hide buffered bytes behind eight
-// times as much real traffic, which is why a listener also measures its heap.
+// times as much real traffic, which is why a listener also measures its heap, and a dialer has a [hoard].
 type backlog struct{ unread, read atomic.Int64 }
 
 // add counts a packet, and reports whether the flow is within its allowance.

@@ -80,6 +80,7 @@ func dialQUIC(ctx context.Context, transport *quic.Transport, f *flow, flight ca
 	}
 	cfg := quicConfig(dialerPacket)
 	cfg.MaxIncomingStreams = 1
+	cfg.Tracer = (&hoard{flow: f}).trace
 	cfg.KeepAlivePeriod = flight.Shape.KeepAlive()
 	qc, err := transport.Dial(ctx, f.remote, &tls.Config{
 		NextProtos: names,
