@@ -118,14 +118,14 @@ type meter struct {
 
 	mu    sync.Mutex
 	month string
-	// The count that was loaded, until the date is first known. What is carried meanwhile may be a later month's.
+	// What was loaded as that month's for certain, until the date is first known. What is carried meanwhile may be a later month's.
 	loaded *int64
 }
 
 func newMeter(caps Caps, saved *store, now func() time.Time, reg *metrics.Registry) *meter {
 	state := saved.read()
 	m := &meter{
-		caps: caps, saved: saved, now: now, month: state.Month, loaded: &state.Bytes, capReached: make(chan struct{}, 1),
+		caps: caps, saved: saved, now: now, month: state.Month, loaded: new(state.Bytes - state.Undated), capReached: make(chan struct{}, 1),
 		total: reg.Counter("relay_bytes_total", "Bytes sent to clients, and for them to the portal."),
 	}
 	m.monthBytes.Store(state.Bytes)
@@ -174,10 +174,14 @@ func (m *meter) onReserve() bool {
 }
 
 func (m *meter) save() {
-	month, bytes := m.thisMonth(), m.monthBytes.Load()
+	m.thisMonth()
+	m.mu.Lock()
+	month, bytes := m.month, m.monthBytes.Load()
+	undated := bytes - *cmp.Or(m.loaded, &bytes)
+	m.mu.Unlock()
 	_, days := m.history.update(m.now(), m.total.Value)
-	if saved := m.saved.read(); saved.Bytes != bytes || saved.Month != month || m.saved.disk.Check() != nil {
-		m.saved.update(func(s *savedState) { s.Month, s.Bytes, s.Days = month, bytes, days })
+	if saved := m.saved.read(); saved.Bytes != bytes || saved.Month != month || saved.Undated != undated || m.saved.disk.Check() != nil {
+		m.saved.update(func(s *savedState) { s.Month, s.Bytes, s.Undated, s.Days = month, bytes, undated, days })
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/uplink"
 )
 
@@ -60,7 +59,6 @@ func TestBugBytesCarriedBeforeTheDateIsKnownAreForgotten(t *testing.T) {
 
 // It starts in a new month, and restarts again before it has learned the date.
 func TestBugASecondRestartForgetsUndatedBytes(t *testing.T) {
-	knownbug.Open(t, 143)
 	var now time.Time
 	saved := &store{state: savedState{Month: "2030-01", Bytes: 10}}
 	m := newMeter(Caps{MonthlyBytes: 100}, saved, func() time.Time { return now }, nil)

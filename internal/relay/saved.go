@@ -25,6 +25,7 @@ type savedState struct {
 	Siblings []string        `json:"siblings,omitempty"`
 	Month    string          `json:"month,omitempty"`
 	Bytes    int64           `json:"bytes,omitempty"`
+	Undated  int64           `json:"undated,omitempty"` // of Bytes, carried since Month was last known to be the present one
 	Days     []day           `json:"days,omitempty"`
 }
 
@@ -57,7 +58,7 @@ func loadStore(dir string, link uplink.Link, log *slog.Logger) *store {
 	case saved.Link == st.state.Link:
 		st.state = saved
 	default:
-		st.state.Month, st.state.Bytes, st.state.Days = saved.Month, saved.Bytes, saved.Days
+		st.state.Month, st.state.Bytes, st.state.Undated, st.state.Days = saved.Month, saved.Bytes, saved.Undated, saved.Days
 	}
 	return st
 }
