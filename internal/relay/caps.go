@@ -144,7 +144,7 @@ func (m *meter) thisMonth() string {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if now := m.now(); !now.IsZero() {
-		month := now.UTC().Format("2006-01")
+		month := monthOf(now)
 		if m.month != "" && month > m.month {
 			m.monthBytes.Add(-*cmp.Or(m.loaded, new(m.monthBytes.Load())))
 		}

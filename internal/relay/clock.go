@@ -29,6 +29,16 @@ func (r *relay) date() time.Time {
 	return r.calendar.Now()
 }
 
+// takeDate believes an enroller that has the council's time. An older one does not say
+// whether it has, so this machine's clock must agree on the month.
+func (r *relay) takeDate(d *uplink.Decision) {
+	if !d.Guessed && (!d.Unsure || monthOf(d.Time) == monthOf(r.clock.Wall())) {
+		r.calendar.Set(d.Time)
+	}
+}
+
+func monthOf(t time.Time) string { return t.UTC().Format("2006-01") }
+
 // askDate asks one enroller after another until the date is known.
 func (r *relay) askDate(ctx context.Context) {
 	for _, enroller := range r.enrollers() {

@@ -75,9 +75,7 @@ func (r *relay) callEnroller(ctx context.Context, enroller string, self record.S
 		return nil, err
 	}
 	r.takeTime(d, sent)
-	if !d.Guessed {
-		r.calendar.Set(d.Time)
-	}
+	r.takeDate(d)
 	return d, nil
 }
 

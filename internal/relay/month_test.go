@@ -8,6 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/uplink"
 )
 
@@ -96,4 +98,25 @@ func TestBugOneUserUsesUpTheMonthlyCap(t *testing.T) {
 			t.Error("it is still slow in the next month")
 		}
 	})
+}
+
+// Such a portal's Decision ends before time_is_guessed, and its time may be only its wall clock's.
+func TestBugAnOlderPortalsDateErasesTheCount(t *testing.T) {
+	now := time.Date(2030, time.January, 15, 0, 0, 0, 0, time.UTC)
+	h := &host.Host{NowFunc: func() time.Time { return now }}
+	for _, months := range []int{-2, 0, 2} {
+		r := &relay{clock: h.NewClock(), calendar: h.NewClock()}
+		m := newMeter(Caps{MonthlyBytes: 100}, &store{state: savedState{Month: "2030-01", Bytes: 100}}, r.date, nil)
+		var d uplink.Decision
+		encoded := wire.Marshal(&uplink.Decision{Time: now.AddDate(0, months, 0)})
+		if err := wire.Unmarshal(encoded[:len(encoded)-9], &d); err != nil {
+			t.Fatal(err)
+		}
+		r.takeDate(&d)
+		m.spent()
+		believed := r.calendar.IsSet()
+		if r.takeDate(&uplink.Decision{Time: now}); !m.spent() || believed != (months == 0) {
+			t.Errorf("%d months out: it was believed: %v, and the count is %d", months, believed, m.monthBytes.Load())
+		}
+	}
 }

@@ -87,6 +87,7 @@ type Decision struct {
 	Private   bool       // the ingress takes the relay as a private one
 
 	Guessed bool // the council has not confirmed Time
+	Unsure  bool // not sent: the portal is too old to say whether it is Guessed
 	// IngressTime, from an enroller whose time is Guessed, is what its ingress goes by meanwhile, in Unix nanoseconds.
 	IngressTime int64
 }
@@ -117,6 +118,8 @@ func (d *Decision) Code(c *wire.Codec) {
 	}
 	if c.More() {
 		c.Bool(&d.Guessed)
+	} else {
+		d.Unsure = true
 	}
 	if c.More() {
 		bits := uint64(d.IngressTime)
