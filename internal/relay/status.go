@@ -76,8 +76,8 @@ func describe(status *uplink.Status, homes int, contact record.Contact) (State, 
 func closedPortAdvice(c record.Contact) string {
 	kind := kinds.Kind(c.Carrier)
 	if kind == kinds.Web {
-		return fmt.Sprintf("the portal cannot reach the relay through https://%s:%d: check that the web server has a valid "+
-			"certificate, and the lines that the relay printed when it started", c.Name, c.Addr.Port())
+		return fmt.Sprintf("the portal cannot reach the relay through your web site, at port %d: check that the web server has a valid "+
+			"certificate, and the lines that the relay printed when it started", c.Addr.Port())
 	}
 	return fmt.Sprintf("the portal cannot reach %s port %d from outside: allow it in your firewall, and forward it to this machine "+
 		"in your router; if the outside address or port differs, give it with --advertise", strings.ToUpper(kind.String()), c.Addr.Port())
