@@ -8,6 +8,9 @@ import (
 	"sync"
 )
 
+// oldestFew is how many pending peers are considered for dropping.
+const oldestFew = 64
+
 // A Listener is the part of a carrier's net.Listener that all have in common.
 // It owns the carrier's goroutines, and bounds the peers that have yet to
 // finish a handshake.
@@ -38,7 +41,8 @@ func NewListener(addr net.Addr, key *Key, unblock func() error) *Listener {
 	// Under a flood of 3,000 connections a second, this gives a client 2 s to resend a
 	// lost packet. A UDP flow needs less room, since it is counted only once
 	// it has shown the secret, and it costs ten times the memory.
-	least := 6144
+	// Strangers must also leave over half of the process's files for everything else.
+	least := min(6144, max(MaxOpenFiles()/3, 2*oldestFew))
 	if addr != nil && addr.Network() == "udp" {
 		least = 384
 	}
@@ -83,7 +87,6 @@ func (l *Listener) TrackPending(from net.Addr) (ctx context.Context, done func()
 // victim returns, of the oldest few peers, the one whose /24 or /48 has the most pending. So a
 // flood from a few networks evicts its own connections, and not a client on a slow line.
 func (l *Listener) victim() *pendingPeer {
-	const oldestFew = 64
 	place := l.pending.Front()
 	victim := place.Value.(*pendingPeer)
 	for range oldestFew {

@@ -130,7 +130,7 @@ func newMeter(caps Caps, saved *store, now func() time.Time, reg *metrics.Regist
 	}
 	m.monthBytes.Store(state.Bytes)
 	m.history = &history{connections: make(map[string]int), days: state.Days}
-	m.clients = quota.NewPool(int64(min(cmp.Or(caps.Clients, maxClients), maxClients)))
+	m.clients = quota.NewPool(int64(min(cmp.Or(caps.Clients, maxClients), maxClients, carrier.MaxOpenFiles()/2)))
 	m.backlogs = quota.NewPool(maxBacklogs)
 	m.rate = pace{quota.NewRate(caps.Rate), quota.NewRate(caps.Rate / 4)}
 	m.reserve = pace{quota.NewRate(caps.reserveRate()), quota.NewRate(caps.reserveRate() / 2)}
