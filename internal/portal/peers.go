@@ -8,6 +8,8 @@ package portal
 import (
 	"context"
 	"net"
+	"net/netip"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -58,11 +60,21 @@ func (p *portal) findPeers(ctx context.Context) {
 	}
 }
 
+// mayDial keeps a hostile portal from having this one call into its operator's own network. An address that
+// is not public is dialled only by a portal that has one too, for a sibling or in a wholly private network.
+func (p *portal) mayDial(e control.Enroller) bool {
+	roster := p.Network.Roster()
+	listed, _ := roster.Portal(e.Portal)
+	onInternet := slices.ContainsFunc(roster.Members, func(m record.Member) bool {
+		addr, err := netip.ParseAddrPort(m.Addr)
+		return err != nil || isPublic(addr.Addr().Unmap())
+	})
+	return isPublic(e.Addr.Addr()) || !isPublic(p.AdvertiseEnroller.Addr()) && (listed.Operator == p.operatorKey || !onInternet)
+}
+
 func (p *portal) learnEnroller(ctx context.Context, e control.Enroller) {
-	// A hostile portal must not have this one call into its operator's own network.
-	mayDial := isPublic(e.Addr.Addr()) || !isPublic(p.AdvertiseEnroller.Addr())
 	peer := p.peer(e.Portal)
-	if peer == nil || !mayDial {
+	if peer == nil || !p.mayDial(e) {
 		return
 	}
 	old := peer.enroller.Load()
