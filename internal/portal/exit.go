@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -173,7 +174,7 @@ func (e *exit) exempt(addr netip.AddrPort) bool {
 // resolver returns a function that looks names up, keeping to the addresses
 // that the egress can reach. Queries to a remote name server leave from the
 // egress too: a client that runs the name server sees where they come from.
-func resolver(egress netip.Addr) func(context.Context, string) ([]netip.Addr, error) {
+func resolver(egress netip.Addr, guard *resolverGuard) func(context.Context, string) ([]netip.Addr, error) {
 	family := "ip"
 	if egress.Is4() {
 		family = "ip4"
@@ -181,15 +182,7 @@ func resolver(egress netip.Addr) func(context.Context, string) ([]netip.Addr, er
 		family = "ip6"
 	}
 	r := &net.Resolver{PreferGo: true, Dial: func(ctx context.Context, network, server string) (net.Conn, error) {
-		var d net.Dialer
-		to, err := netip.ParseAddrPort(server)
-		if from := netip.AddrPortFrom(egress, 0); err == nil && egress.IsValid() && !to.Addr().IsLoopback() {
-			d.LocalAddr = net.TCPAddrFromAddrPort(from)
-			if network == "udp" {
-				d.LocalAddr = net.UDPAddrFromAddrPort(from)
-			}
-		}
-		return d.DialContext(ctx, network, server)
+		return dialNameServer(ctx, egress, guard, network, server)
 	}}
 	return func(ctx context.Context, name string) ([]netip.Addr, error) {
 		if ip, err := netip.ParseAddr(name); err == nil {
@@ -197,4 +190,72 @@ func resolver(egress netip.Addr) func(context.Context, string) ([]netip.Addr, er
 		}
 		return r.LookupNetIP(ctx, family, name)
 	}
+}
+
+func dialNameServer(ctx context.Context, egress netip.Addr, guard *resolverGuard, network, server string) (net.Conn, error) {
+	var d net.Dialer
+	to, err := netip.ParseAddrPort(server)
+	if err == nil && to.Addr().IsLoopback() {
+		if err := guard.mayAskLocal(); err != nil {
+			return nil, err
+		}
+	} else {
+		guard.refused.Store(false)
+	}
+	if from := netip.AddrPortFrom(egress, 0); err == nil && egress.IsValid() && !to.Addr().IsLoopback() {
+		d.LocalAddr = net.TCPAddrFromAddrPort(from)
+		if network == "udp" {
+			d.LocalAddr = net.UDPAddrFromAddrPort(from)
+		}
+	}
+	return d.DialContext(ctx, network, server)
+}
+
+var errResolverShowsIngress = errors.New("clients' names are not looked up, since this machine's own name server would ask from the ingress; " +
+	"make the egress the machine's default address, or put a remote name server in /etc/resolv.conf")
+
+// A resolverGuard keeps a name server on this machine from showing the ingress. That sends its
+// own queries from the default address, which the portal cannot choose.
+type resolverGuard struct {
+	secret  netip.Addr // the ingress, or zero if clients or volunteers know that address anyway
+	refused atomic.Bool
+}
+
+func (cfg *Config) newResolverGuard(ingress netip.Addr) *resolverGuard {
+	if !cfg.Egress.IsValid() || ingress == cfg.Egress || ingress == cfg.AdvertiseEnroller.Addr() {
+		return new(resolverGuard)
+	}
+	return &resolverGuard{secret: ingress}
+}
+
+// mayAskLocal looks each time, since routes change.
+func (g *resolverGuard) mayAskLocal() error {
+	if !g.secret.IsValid() {
+		return nil
+	}
+	anywhere := "192.0.2.1:53"
+	if g.secret.Is6() {
+		anywhere = "[2001:db8::1]:53"
+	}
+	route, err := net.Dial("udp", anywhere)                               // This sends nothing.
+	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) { // A client can cause that.
+		return err
+	}
+	if err != nil { // With no route, the name server reaches nobody either.
+		return nil
+	}
+	defer route.Close()
+	shows := addrOf(route.LocalAddr()).Addr().Unmap() == g.secret
+	if g.refused.Store(shows); shows {
+		return errResolverShowsIngress
+	}
+	return nil
+}
+
+// check is a health check.
+func (g *resolverGuard) check() error {
+	if g.refused.Load() {
+		return errResolverShowsIngress
+	}
+	return nil
 }
