@@ -336,7 +336,9 @@ func sendsOnlyWhatIsPaidFor(w *world) {
 		if !allowed.Load() {
 			return errors.New("nothing is left")
 		}
-		paid.Add(int64(bytes))
+		if paid.Add(int64(bytes)) == int64(bytes) {
+			time.Sleep(100 * time.Millisecond) // An answer that waits must still be good.
+		}
 		return nil
 	}
 	w.adjust = func(cfg *carrier.ListenConfig) { cfg.Meter = func(net.Addr) carrier.Pay { return pay } }

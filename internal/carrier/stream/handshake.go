@@ -51,9 +51,6 @@ const (
 	// maxExtra bounds the padding that a handshake message has beyond a record's.
 	maxExtra = 512
 
-	// answerTimeout is how long an answer may wait to be paid for. No dialer waits much longer.
-	answerTimeout = 10 * time.Second
-
 	// maxMessage bounds either handshake message.
 	maxMessage = MaxPrefix + frameOverhead + helloSize + carrier.MaxFirst + maxExtra + maxPadding
 )
@@ -222,18 +219,18 @@ func (a *Admitted) Answer(conn net.Conn, prefix []byte) (*Conn, error) {
 		return nil, err
 	}
 	framed := frame(a.server.secret, carrier.Listening, prefix, message)
+	var pay carrier.Pay
 	if a.server.meter != nil {
-		paid := newPaidConn(conn, a.server.meter(conn.RemoteAddr()))
-		waiting, cancel := context.WithTimeout(a.server.pending, answerTimeout)
-		defer cancel()
-		defer context.AfterFunc(waiting, paid.giveUp)()
-		if err := paid.pay(waiting, a.Head); err != nil {
+		pay = a.server.meter(conn.RemoteAddr())
+		if err := payForAnswer(a.server.pending, conn, pay, a.Head+len(framed)+len(sizes)*carrier.PacketCost); err != nil {
 			return nil, err
 		}
-		conn = paid
 	}
 	if err := WritePackets(conn, Cut(framed, sizes)); err != nil {
 		return nil, err
+	}
+	if pay != nil {
+		conn = newPaidConn(conn, pay)
 	}
 	return newConn(conn, a.noise, toListener, toDialer, sizer, a.first), nil
 }

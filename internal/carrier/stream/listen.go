@@ -14,6 +14,9 @@ import (
 // file descriptors.
 const acceptPause = 10 * time.Millisecond
 
+// watchAfter is how long an answer waits to be paid for before its dialer is watched.
+const watchAfter = 50 * time.Millisecond
+
 // A HandshakeFunc is a carrier's side of a handshake with one peer. It must write
 // nothing until the server has admitted the peer, and must not close raw.
 type HandshakeFunc func(server *Server, raw net.Conn) (*Conn, error)
@@ -82,6 +85,26 @@ func RunHandshake(ctx context.Context, raw net.Conn, handshake func() (*Conn, er
 		return nil, err
 	}
 	return conn, nil
+}
+
+// payForAnswer gives up if the dialer does, so that those who still wait are answered sooner.
+// A dialer has nothing to say before its answer, so any end to a read means that.
+func payForAnswer(ctx context.Context, conn net.Conn, pay carrier.Pay, bytes int) error {
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	watched := make(chan struct{})
+	watch := time.AfterFunc(watchAfter, func() {
+		conn.Read(make([]byte, 1))
+		giveUp()
+		close(watched)
+	})
+	err := pay(ctx, bytes)
+	if !watch.Stop() {
+		conn.SetReadDeadline(time.Unix(1, 0))
+		<-watched
+		conn.SetReadDeadline(time.Time{})
+	}
+	return err
 }
 
 // A paidConn pays for each packet before it writes it. That wait ends at Close, and not at a deadline.
