@@ -11,5 +11,5 @@ all that it had carried since, and so could carry nearly twice its cap.
 
 **The cost.** If the month ends while the date is unknown, some of its bytes count towards the next.
 
-**What remains.** A second restart before the date is known makes the bytes so far part of the loaded count.
-That is [bug 143](643-a-second-restart-before-the-date.md).
+**Attacked.** A second restart before the date was known made the bytes so far part of the loaded count.
+That was [bug 143](643-a-second-restart-before-the-date.md).

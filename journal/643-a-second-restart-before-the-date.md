@@ -1,9 +1,5 @@
-# 643: A second restart before the date is known loses a relay's count
-
-**How it showed.** A relay started in a new month without the date, carried bytes, and restarted. When it learned the date it forgot them, and so could pass its monthly cap.
-
-**Cause.** The fix of [bug 137](637-bytes-before-the-date.md) tells the undated bytes from the old month's only in memory.
+**Fix.** The relay saves how many of its bytes are undated. A new month takes away only the others.
 
 **Test.** `TestBugASecondRestartForgetsUndatedBytes`.
 
-**What remains.** It is open, and no fix has been tried. The excess is less than one cap. Saving the undated bytes apart would close it.
+**Cost.** One more field in `relay.json`. Older files load as they did.

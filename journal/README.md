@@ -302,11 +302,16 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [546](546-a-portal-without-the-council.md) Bug 46: a relay that still has grants is not replaced for its portal's silence
 - [547](547-a-second-look.md) Bug 47: a relay is gone only if a sibling cannot reach it either, or it has had time to fail over.
 - [548](548-a-relay-taken-back.md) Bug 48: a portal claims a relay from its sibling only if it has just heard it.
+- [549](549-handshakes-and-the-month.md) Bug 49: a user's handshakes or downloads no longer get a relay replaced, unless its line is flooded or its cap is tiny.
 - [550](550-a-busy-portal.md) Bug 50: a busy portal goes on deciding; a starved one still does not.
 - [551](551-an-address-that-came-later.md) Bug 51: the exit lists its addresses each time.
 - [552](552-a-write-goes-to-its-replicas.md) Bug 52: a relay's write goes only to its own replicas.
+- [553](553-the-ingress-through-the-exit.md) Bug 53: the exit reaches the ingress's port, as any stranger does.
+- [554](554-a-start-that-is-never-too-early.md) Bug 54: a relay or ingress answers no flight of its last run, though clocks lag.
+- [555](555-the-caps-count-what-is-sent.md) Bug 55: the caps count padded packets, not payload.
 - [556](556-the-councils-month.md) Bug 56: only the council's date begins a new month.
 - [557](557-closed-connections-kept-memory.md) Bug 57: a connection that had closed kept its memory and its place at a relay for minutes.
+- [558](558-count-the-frames.md) Bug 58: a udp dialer holds at most 12,000 unread frames.
 - [559](559-a-finished-session-held-bytes.md) Bug 59: a redial or a hang-up lost the bytes of a session that counted as finished.
 - [560](560-two-keygens.md) Bug 60: a key is never replaced.
 - [561](561-an-approval-by-root.md) Bug 61: `approve` and `restore` have their effect, or say why not.
@@ -329,6 +334,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [581](581-stamps-count-towards-the-cap.md) Bug 81: stamps count towards the cap on puzzles, and a cap of 0 is 0.
 - [582](582-a-newcomer-hears-of-a-new-network.md) Bug 82: networkChanged also wakes a newcomer.
 - [583](583-a-stale-puzzle-is-dropped.md) Bug 83: a puzzle that is too old to be accepted is dropped.
+- [578](578-a-search-for-the-time.md) Bug 78: a client with a wrong clock searches for a timestamp that its restarted relay takes.
 - [584](584-go-env-w.md) Bug 84: a release ignores `go env -w`.
 - [585](585-a-relay-that-a-restore-unseated.md) Bug 85: a client leaves a relay that stays out of service, once its home is vacant or forgotten.
 - [586](586-a-liar-hides-a-withdrawal.md) Bug 86: a liar and a partition hide a withdrawal or a successor (open).
@@ -390,7 +396,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [640](640-a-second-relay-before-the-epoch.md) Bug 140: a lookup in an epoch that has not begun misses a second relay
 - [641](641-two-liars-and-two-slow-clocks.md) Bug 141: two liars and two slow wall clocks of seven move the time
 - [642](642-a-lost-declaration.md) Bug 142: a member that lost its declaration is made new by a restore
-- [643](643-a-second-restart-before-the-date.md) Bug 143: a second restart before the date is known loses a relay's count
+- [643](643-a-second-restart-before-the-date.md) Bug 143: a second restart before the date is known no longer loses a relay's count.
 - [644](644-a-backup-before-the-seals.md) Bug 144: a member has its first seals before it answers.
 - [645](645-a-test-that-ended-another.md) Bug 145: a test that ended another test's network
 - [646](646-snapshots-of-every-replica.md) Bug 146: snapshots of every replica that had a write (open)
@@ -403,6 +409,11 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [660](660-a-connected-client-shows-its-address.md) Bug 160: a connected client showed its address to gateways
 - [661](661-two-suspects-about-invitations.md) Bug 161: an inviter's crash, and an invitation after a restore: already fixed
 - [662](662-a-frozen-line-costs-one-move.md) Bug 162: a client on a frozen line pays for a move that does not help
+- [663](663-private-addresses-of-other-operators.md) Bug 163: a portal dials no private address on another operator's word.
+- [664](664-a-local-name-server.md) Bug 164: a portal asks no local name server that would show its ingress.
+- [665](665-descriptors.md) Bug 165: strangers and clients cannot use up a relay's descriptors.
+- [666](666-a-domain-in-the-log.md) Bug 166: a web relay's status does not name its domain.
+- [667](667-an-older-portals-date.md) Bug 167: an older portal's wrong date does not erase a relay's monthly count.
 
 ## Old words
 

@@ -37,7 +37,7 @@ type Config struct {
 	Enroller string
 
 	// Carrier is the relay's disguise. Zero means web if there is a Domain, and
-	// otherwise tcp. A client can overload udp, so that is never the default.
+	// otherwise tcp. A client can fill a udp relay's memory, so that is never the default.
 	Carrier kinds.Kind
 	// Domain is that of the volunteer's web server, if the relay is behind one.
 	Domain string

@@ -1,0 +1,19 @@
+# 554: A start that is never dated too early
+
+**How it showed.** After a quick restart, or one while its portal's clock was behind, a relay or ingress answered recorded flights again.
+
+**The cause.** A listener admits timestamps from its own start, and dated that by a clock that could be behind: by the delay of the portal's message, or by the error of a wall clock that nobody had confirmed.
+
+**The fix.** Nothing here rests on a disk, which may be old or empty.
+
+- A relay admits nothing dated before the first time that a portal told this process. That was said after the last process ended, however long it took to arrive.
+- It takes a portal's unconfirmed time for that only if its own wall clock agrees within 2 s and the round trip. Otherwise it answers nobody, and tells its volunteer why. An ingress now says whether its time is confirmed, as an enroller did.
+- A flight that is dated ahead, within the leeway, is answered only when its time has come, less the clock's possible lag.
+- An ingress never goes by a wall clock. Until it has the council's time it counts from a random moment before 1970, which its enroller gives to admitted relays. So relays can still attach while the council is down.
+
+**The tests.** `TestBugARelayAnswersAFlightTwiceAfterAQuickRestart`, `TestBugFlightsAreAnsweredTwiceWhenAPortalStartsBehind`, `TestARelayBelievesAPortalsOwnClockOnlyIfItsOwnAgrees`, and `AnswersNoFlightBeforeItsTime` for each carrier.
+
+**The cost.** `Decision` gains eight bytes. A portal has no time only after a reboot or a lost disk while the council is down. Until the council is back, relays must then come through its enroller, older relays cannot attach to it,
+and a relay that restarts with a clock that differs from the portal's serves nobody. A relay whose clock has drifted behind answers up to half a second later.
+
+**What remains.** With no council, a portal and a relay that are behind by the same amount, as on one machine, are believed. So are an older portal's wall clock, and a council whose time has gone back.
