@@ -414,6 +414,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [665](665-descriptors.md) Bug 165: strangers and clients cannot use up a relay's descriptors.
 - [666](666-a-domain-in-the-log.md) Bug 166: a web relay's status does not name its domain.
 - [667](667-an-older-portals-date.md) Bug 167: an older portal's wrong date does not erase a relay's monthly count.
+- [672](672-refused-at-the-ingress.md) Bug 172: a relay that its ingress refuses tries a sibling.
 
 ## Old words
 

@@ -52,6 +52,7 @@ type attacher struct {
 	uplink    *uplink.Uplink
 	portal    portalAddr // at the other end of uplink
 	receiving sync.WaitGroup
+	refusedAt string // the enroller of the portal that refused it last, since it was last attached
 
 	silenceLimit time.Duration // the silence that starts a failover
 	falseAlarmAt time.Time     // when that last proved too short
@@ -149,7 +150,10 @@ func (a *attacher) candidates() (portals []portalAddr) {
 	for _, enroller := range enrollers {
 		portals = append(portals, portalAddr{enroller: enroller})
 	}
-	return portals
+	// The first to answer is the only one that is asked, so one that has refused must not stay first.
+	refused := func(p portalAddr) bool { return p.enroller == a.refusedAt }
+	others := slices.DeleteFunc(slices.Clone(portals), refused)
+	return append(others, slices.DeleteFunc(portals, func(p portalAddr) bool { return !refused(p) })...)
 }
 
 // attach replaces the uplink. It returns errRecovered if old, which may be nil, is heard first.
@@ -164,10 +168,14 @@ func (a *attacher) attach(ctx context.Context, old *uplink.Uplink, portals []por
 	}
 	u, seen, err := a.startUplink(ctx, first.conn, token, ifSpare)
 	if err != nil {
+		if errors.As(err, new(*refusal)) && !ifSpare {
+			a.refusedAt = first.portal.enroller
+		}
 		first.conn.Close()
 		return err
 	}
 	a.detach()
+	a.refusedAt = ""
 	a.uplink, a.portal, a.returnAt = u, first.portal, time.Now().Add(returnAfter)
 	a.knownToPortal.Store(false)
 	a.current.Store(u)
