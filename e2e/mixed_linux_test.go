@@ -70,6 +70,12 @@ func (n *network) passAmendment(voters []*member, change func(*record.Roster)) {
 func (n *network) survivesItsRelay() {
 	n.t.Helper()
 	n.browse(n.client)
+	eventually(n.t, "the client has saved its identity", func() error { // It connects without waiting for its disk.
+		if n.wallet().Identity == nil {
+			return errors.New("it has none")
+		}
+		return nil
+	})
 	home := n.wallet().Identity.Home
 	n.kill(n.relay())
 	n.browse(n.client)
