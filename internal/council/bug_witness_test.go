@@ -38,6 +38,14 @@ func (m *testMember) snapshot() (putBack func()) {
 	}
 }
 
+// copyOf is snapshot for a backup, which leaves a trace when it is put back.
+func (w *world) copyOf(m *testMember) (putBack func()) {
+	backup := w.backUp(m)
+	return func() { m.putBack(backup) }
+}
+
+func (w *world) snapshotOf(m *testMember) (putBack func()) { return m.snapshot() }
+
 // beginsAgain keeps a member's data from before its first start, has it confirm an identity, and
 // puts that data back while no portal is in reach.
 func beginsAgain(t *testing.T, keep func(*world, *testMember) (putBack func())) {
@@ -57,15 +65,12 @@ func beginsAgain(t *testing.T, keep func(*world, *testMember) (putBack func())) 
 
 func TestBugABackupBeginsAnEraAgain(t *testing.T) {
 	t.Parallel()
-	beginsAgain(t, func(w *world, m *testMember) func() {
-		backup := w.backUp(m)
-		return func() { m.putBack(backup) }
-	})
+	beginsAgain(t, (*world).copyOf)
 }
 
 func TestBugASnapshotBeginsAnEraAgain(t *testing.T) {
 	t.Parallel()
-	beginsAgain(t, func(_ *world, m *testMember) func() { return m.snapshot() })
+	beginsAgain(t, (*world).snapshotOf)
 }
 
 // After the backup the council added a portal, which alone saw an identity confirmed. The others have learnt of that roster from a gateway.
@@ -76,7 +81,7 @@ func TestBugAnOldRosterNamesTooFewWitnesses(t *testing.T) {
 	m, newcomer := w.members[0], seedOf("newcomer", 1)
 	w.home(m, w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil))
 	m.stop()
-	backup, old := w.backUp(m), m.checkpoint
+	putBack, old := m.snapshot(), m.checkpoint
 
 	w.start(m)
 	next := *w.network.Roster()
@@ -89,7 +94,7 @@ func TestBugAnOldRosterNamesTooFewWitnesses(t *testing.T) {
 	})
 	w.home(m, w.homeRequest(newcomer, w.voucher(newcomer.Signer().Key()), nil))
 
-	m.putBack(backup)
+	putBack()
 	os.Remove(filepath.Join(m.dir, amendmentFile))
 	w.unwatched = true
 	w.start(m)
@@ -106,25 +111,37 @@ func TestBugAnOldRosterNamesTooFewWitnesses(t *testing.T) {
 	}
 }
 
-// The honest portal is cut off while a voucher is spent. The other shows each checkpoint, and later an old one.
 func TestBugAHostilePortalHidesARollback(t *testing.T) {
 	t.Parallel()
+	hidesARollback(newWorld(t, 1, testParams()), (*world).copyOf)
+}
+
+// No honest portal or gateway has seen the lost history, and the disk shows nothing.
+func TestBugAHostilePortalHidesASnapshot(t *testing.T) {
+	t.Parallel()
 	knownbug.Open(t, 109)
-	w := newWorld(t, 1, testParams())
+	hidesARollback(newWorld(t, 1, testParams()), (*world).snapshotOf)
+}
+
+// The honest portal is cut off while a voucher is spent. The other shows each checkpoint, and later an old one.
+func hidesARollback(w *world, keep func(*world, *testMember) (putBack func())) {
 	w.found(7, 40, clients(100))
 	m, inviter := w.members[0], seedOf("inviter", 0).Signer()
 	w.home(m, w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil))
 	m.stop()
-	backup, old, voucher := w.backUp(m), m.checkpoint, w.voucher(inviter.Key())
+	putBack, old, voucher := keep(w, m), m.checkpoint, w.voucher(inviter.Key())
 
 	w.start(m) // After the start only one portal polls.
 	w.home(m, w.homeRequest(seedOf("friend", 0), voucher, &inviter))
-	m.putBack(backup)
+	putBack()
 	m.checkpoint = old
 	w.start(m)
+	if _, ok := w.answersWithin(time.Minute, m, w.homeRequest(seedOf("friend", 0), nil, nil)); !ok {
+		return // It waits for its operator.
+	}
 	w.keepReporting(seedOf("portal", 0))
 	if reply, _ := w.answersWithin(time.Minute, m, w.homeRequest(seedOf("friend", 1), voucher, &inviter)); reply.Status == message.OK && reply.Body != nil {
-		t.Error("one voucher has bought two identities")
+		w.t.Error("one voucher has bought two identities")
 	}
 }
 

@@ -26,7 +26,7 @@ import (
 const goAheadAfter = 3 * time.Second
 
 // ErrCopied is the health of a member that will wait for its operator, unless enough others have kept their disks.
-var ErrCopied = errors.New(`this member's data has been copied or lost, and so has a portal's, so the council may have gone back. ` +
+var ErrCopied = errors.New(`this member's data has been copied or lost, and too few others can vouch for it, so the council may have gone back. ` +
 	`Start any member that is down. If all were put back from a backup, see "hopscotchd restore --help". If they were only moved, see "After a restart" in the operating guide`)
 
 var errUnsaved = errors.New("no portal has saved the council's checkpoint yet")
@@ -105,11 +105,12 @@ type showing struct {
 
 // hearsPortals returns nil once every portal has shown its checkpoint since this member
 // started, or the operator has said to go ahead without. A portal that may have forgotten proves
-// nothing, which matters if there is a sign that this member has forgotten too.
-func (m *member) hearsPortals(copied bool) error {
+// nothing, which matters if there is a sign that this member has forgotten too. And a portal may lie,
+// so against such a sign their word is not enough without another member's.
+func (m *member) hearsPortals(copied, alone bool) error {
 	roster := m.Network.Roster()
 	var unheard []string
-	var unproven bool
+	unproven := copied && alone
 	for _, p := range roster.Portals {
 		if s := m.portal(p.Key).shown.Load(); s == nil || s.era != roster.Era {
 			unheard = append(unheard, p.Key.String())

@@ -205,7 +205,7 @@ func (c *council) start(which ...int) {
 				return peers
 			},
 			Former:  func(key Key) string { return fmt.Sprint(slices.Index(publicKeys(), key)) },
-			Outside: func(bool) error { return *cmp.Or(c.outside.Load(), new(error)) },
+			Outside: func(_, _ bool) error { return *cmp.Or(c.outside.Load(), new(error)) },
 			Note:    func() []byte { return nil },
 			Host: &host.Host{DialFunc: func(ctx context.Context, addr string) (net.Conn, error) {
 				return c.dial(ctx, m, int(addr[0]-'0'))

@@ -99,8 +99,8 @@ type Config struct {
 
 	// Outside, if anyone outside the council keeps checkpoints, returns nil once they have all
 	// shown theirs since this member started. Until then it tells the operator who has not.
-	// It is told whether this member's own data is a copy, or was fetched from others.
-	Outside func(copied bool) error
+	// It is told whether this member's own data is a copy, or was fetched from others, and whether it hears no member that is sure.
+	Outside func(copied, alone bool) error
 
 	snapshotBlocks int  // the most blocks between snapshots, if a test wants fewer
 	oldLinks       bool // if a test wants a member that has not been updated

@@ -36,7 +36,7 @@ func (e *engine) isSure() bool {
 		enough += (members - 1) / 3
 	}
 	if sure < enough && e.cfg.Outside != nil {
-		if why := e.cfg.Outside(copied && sure < witnesses(members)); why != nil {
+		if why := e.cfg.Outside(copied && sure < witnesses(members), sure == 0); why != nil {
 			e.doubt.Store(&why)
 			return false
 		}
