@@ -24,9 +24,10 @@ once a threshold have done so, and every unspent voucher is then void.
 A declaration cannot be taken back.`,
 	Setup: func(fs *cli.Flags) cli.Action {
 		dir, h := fs.Dir("council"), fs.Host()
-		replace := fs.Bool("replace", false, "give up the origin that this member has declared, if operators are split; then restore once more")
+		replace := fs.Bool("replace", false, "give up what this member has declared, or an amendment that was being signed, which can split the network; then restore once more")
 		unchecked := fs.Bool("unchecked", false, "take a backup that cannot prove itself, and so vouch that nobody has altered it")
 		timeBack := fs.Bool("set-time-back", false, "undo a jump of the network's time, and so vouch that this machine's clock is right")
+		again := fs.Bool("again", false, "take a backup from before the last restore, and so give up all that the council has done since")
 		var without []string
 		listFlag(fs, &without, "without", "do not wait for the gateway at this `URL`, which is lost for good", anyText)
 		return networkAction(fs, func(ctx context.Context, n *record.Network) error {
@@ -40,8 +41,15 @@ A declaration cannot be taken back.`,
 			if err == nil {
 				drafts, err = source.Drafted(ctx, without, published)
 			}
+			var amendment *record.Roster
+			if err == nil {
+				amendment, err = source.DraftedRoster(ctx, without)
+			}
 			if err != nil {
 				return fmt.Errorf("%w\nAn epoch could get two directories without it. If it is lost for good, name it with --without", err)
+			}
+			if council.Superseded(fs.Arg(0), n) && !*again {
+				return fmt.Errorf("the council has been restored since %s was copied, and a member joins era %d by being started. If that era is lost too, and has no backup, add --again", fs.Arg(0), n.Roster().Era)
 			}
 			read := council.ReadOrigin
 			if *unchecked {
@@ -54,6 +62,16 @@ A declaration cannot be taken back.`,
 			if err := cli.BecomeOwner(*dir); err != nil {
 				return err
 			}
+			shared := filepath.Join(*dir, "origin")
+			if amendment != nil && !*replace {
+				if err := council.DeclareAmendment(*dir, seed, n, origin, *amendment); err != nil {
+					return err
+				}
+				fmt.Printf("NOT RESTORED YET: the council was lost while it signed roster %d, which must pass first. This member has signed it.\n", amendment.Version)
+				fmt.Printf("The others need %s as their BACKUP. Guard it like a key.\n", shared)
+				fmt.Printf("It passes once %d members have done the same, and are running. Then begin again, from the copy.\n", n.Roster().Threshold)
+				return host.WriteFile(shared, origin, 0o600)
+			}
 			if err := council.SetTimeBack(*dir, n, *timeBack); err != nil {
 				return err
 			}
@@ -61,7 +79,6 @@ A declaration cannot be taken back.`,
 			if err != nil {
 				return err
 			}
-			shared := filepath.Join(*dir, "origin")
 			fmt.Printf("Declared era %d, from origin %v.\n", next.Era, next.Origin)
 			fmt.Printf("It begins once %d members have declared the same, and are running. Until then this one answers nothing.\n", next.Threshold)
 			fmt.Printf("The others need %s as their BACKUP. Guard it like a key.\n", shared)

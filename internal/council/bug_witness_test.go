@@ -1,17 +1,21 @@
 package council
 
 import (
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/keyspace/placement"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/server/directory"
 )
 
 // answersWithin returns a member's first reply that is no hint, if there is one in time.
@@ -148,7 +152,6 @@ func hidesARollback(w *world, keep func(*world, *testMember) (putBack func())) {
 // The council comes back after a long stop, and its gateway saves nothing. A restore could not recall what it signs now.
 func TestBugADirectoryIsSignedThoughNoGatewayHasItsDraft(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, 110)
 	p := testParams()
 	p.Genesis = p.Genesis.Add(-time.Duration(p.Ahead+2) * p.Epoch)
 	w := newWorld(t, 1, p)
@@ -159,51 +162,191 @@ func TestBugADirectoryIsSignedThoughNoGatewayHasItsDraft(t *testing.T) {
 	}
 }
 
-// The council is lost just after an amendment, which no gateway has fetched.
-func TestBugARestoreGivesARosterARival(t *testing.T) {
+// One gateway is cut off, and the other says that it needs no waiting for.
+func TestBugAHostileGatewayAloneHoldsADraft(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, 111)
-	w := newWorld(t, 1, testParams())
-	w.drafts.Store(new(placement.Drafts))
-	w.found(7, 40, clients(100))
-	m, first := w.members[0], *w.network.Roster()
-	w.home(m, w.homeRequest(seedOf("client", 5), nil, nil))
-	m.stop()
-	backup := w.backUp(m)
-
-	w.start(m)
-	next := first
-	next.Version++
-	must(0, Approve(m.dir, w.network, next))
-	var lost message.Update
-	for end := time.Now().Add(time.Minute); len(lost.Rosters) == 0; time.Sleep(100 * time.Millisecond) {
-		if w.get(m, &message.AskUpdate{Roster: next.Version}, &lost); time.Now().After(end) {
-			return // It waits for the gateway.
-		}
-	}
-	m.wipe()
-	rival, err := Declare(m.dir, m.seed, w.network, w.origin(backup), false)
-	if err == nil && rival.Version == next.Version {
-		must(record.NewNetwork(first, *rival))
-		must(record.NewNetwork(first, lost.Rosters[0]))
-		t.Errorf("two rosters of version %d are certified", next.Version)
+	knownbug.Open(t, 110)
+	p := testParams()
+	p.Genesis = p.Genesis.Add(-time.Duration(p.Ahead+2) * p.Epoch)
+	w := newWorldOf(t, 1, 2, p, absentGateway)
+	w.found(7, 40, nil)
+	if reply, ok := w.answersWithin(time.Minute, w.members[0], &control.AskDirectory{Epoch: w.epoch()}); ok && reply.Status == message.OK {
+		t.Error("it has certified a directory of which no honest gateway knows")
 	}
 }
 
-// A member's machine is lost, and only its key is put back. It may have voted on the first block of the era that it declares again.
+var absentGateway = record.Gateway{URL: "https://absent.example/", Addr: "absent:443"}
+
+// keepDeposits gives the gateway a real vault in dir, and the rosters that the test now has. It fetches no more.
+func (w *world) keepDeposits(dir string) {
+	rosters := w.network.Rosters(0)
+	cfg := w.sourceConfig(dir, must(record.NewNetwork(rosters[0], rosters[1:]...)))
+	directory.NewSource(cfg).SaveRosters()
+	w.vault.Store(new(directory.Open(cfg).Vault().Answer))
+}
+
+func (w *world) sourceConfig(dir string, n *record.Network) directory.Config {
+	return directory.Config{Dir: dir, Network: n, Clock: new(host.Host).NewClock(), Dial: w.dial, Log: slog.New(slog.DiscardHandler)}
+}
+
+// takeNoDeposits is for a gateway that is down.
+func (w *world) takeNoDeposits() {
+	w.vault.Store(new(func(*message.RawRequest) message.Reply { return message.Later(time.Second, "") }))
+}
+
+// rosterWithin returns the roster that a member publishes after the test's newest, if it does so in time.
+func (w *world) rosterWithin(wait time.Duration, m *testMember) *record.Roster {
+	for end := time.Now().Add(wait); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		var update message.Update
+		if w.get(m, &message.AskUpdate{Roster: w.network.Roster().Version + 1}, &update); len(update.Rosters) > 0 {
+			return &update.Rosters[0]
+		}
+	}
+	return nil
+}
+
+// The council is lost just after an amendment, which no gateway has fetched.
+func TestBugARestoreGivesARosterARival(t *testing.T) {
+	t.Parallel()
+	w, vault := newWorld(t, 4, testParams()), t.TempDir()
+	w.takeNoDeposits()
+	w.found(7, 40, clients(100))
+	members, first, homeRequest := w.members[:4], w.members[0], w.homeRequest(seedOf("client", 5), nil, nil)
+	home := w.home(first, homeRequest)
+	first.stop()
+	backup := w.backUp(first)
+
+	next, sitting := *w.network.Roster(), members[1:]
+	next.Version++
+	for _, m := range sitting {
+		must(0, Approve(m.dir, w.network, next))
+	}
+	if w.rosterWithin(5*time.Second, sitting[0]) != nil {
+		t.Fatal("it has certified a roster of which no gateway knows")
+	}
+	w.keepDeposits(vault)
+	lost := w.rosterWithin(time.Minute, sitting[0])
+	if lost == nil {
+		t.Fatal("the amendment does not pass")
+	}
+	for _, m := range members {
+		m.wipe()
+		os.Remove(filepath.Join(m.dir, amendmentFile))
+	}
+
+	w.keepDeposits(vault) // from its disk
+	draft := must(directory.NewSource(w.sourceConfig(t.TempDir(), w.network)).DraftedRoster(t.Context(), nil))
+	if draft == nil {
+		t.Fatal("the restore does not learn of it")
+	}
+	for _, m := range members[:3] {
+		must(0, DeclareAmendment(m.dir, m.seed, w.network, w.origin(backup), *draft))
+	}
+	if _, err := Declare(first.dir, first.seed, w.network, w.origin(backup), false); err == nil {
+		t.Error("a member signs its rival too")
+	}
+	w.start(members...)
+	for _, m := range members {
+		if passed := w.rosterWithin(time.Minute, m); passed == nil || passed.Hash() != lost.Hash() {
+			t.Fatalf("roster %d has become %v", next.Version, passed)
+		}
+	}
+	must(0, w.network.Extend(*lost))
+	w.declare(backup, members...)
+	w.awaitEra(first, 1)
+	if w.keepDeposits(vault); w.home(first, homeRequest) != home {
+		t.Error("an identity did not survive")
+	}
+}
+
+// Otherwise a network that has lost its gateways could never list others.
+func TestAnAmendmentCanPassWithoutAGateway(t *testing.T) {
+	t.Parallel()
+	for _, replaced := range []bool{true, false} {
+		w := newWorld(t, 1, testParams())
+		w.takeNoDeposits()
+		w.found(7, 40, clients(100))
+		m, next := w.members[0], *w.network.Roster()
+		if next.Version++; replaced {
+			next.Gateways = []record.Gateway{absentGateway}
+		}
+		must(0, Approve(m.dir, w.network, next))
+		w.await("it passes", func() bool {
+			if !replaced {
+				must(0, os.WriteFile(filepath.Join(m.dir, goAheadFile), nil, 0o600))
+			}
+			return w.rosterWithin(time.Second, m) != nil
+		})
+	}
+}
+
+// A member's machine is lost, and only its key is put back. Its operator's restore asks the gateways, and would
+// make it new unless they knew of the era. So it must not have voted before they did.
 func TestBugAMemberThatLostItsDeclarationIsNew(t *testing.T) {
-	knownbug.Open(t, 142)
-	w := newWorld(t, 4, testParams())
+	t.Parallel()
+	w, vault := newWorld(t, 4, testParams()), t.TempDir()
+	w.keepDeposits(vault)
+	w.found(7, 40, clients(100))
+	members, first, homeRequest := w.members[:4], w.members[0], w.homeRequest(seedOf("client", 5), nil, nil)
+	w.home(first, homeRequest)
+	w.stopAll()
+	backup, origin := w.backUp(first), filepath.Join(t.TempDir(), "origin")
+	must(0, os.WriteFile(origin, must(ReadOrigin(backup, w.network, nil)), 0o600))
+	w.declare(backup, members...)
+	w.start(members...)
+	w.awaitEra(first, 1)
+	w.judgesNothing(first, homeRequest)
+	for _, m := range members {
+		if signed := must(filepath.Glob(filepath.Join(m.dir, ledgerDir, chain(w.network), "signed"))); len(signed) > 0 {
+			t.Fatal("it may vote in an era of which no gateway knows")
+		}
+	}
+
+	w.keepDeposits(vault)
+	w.home(first, homeRequest)
+	if _, err := ReadOrigin(origin, w.network, nil); err == nil || !Superseded(backup, w.network) {
+		t.Error("the same restore can be declared again")
+	}
+}
+
+// The member's disk and the portals' go back together, and leave no trace. The gateway's does not.
+func TestAGatewayShowsThatMembersAndPortalsWentBack(t *testing.T) {
+	t.Parallel()
+	w, vault := newWorld(t, 1, testParams()), t.TempDir()
+	w.keepDeposits(vault)
+	w.found(7, 40, clients(100))
+	m, newcomer := w.members[0], seedOf("newcomer", 1)
+	w.home(m, w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil))
+	m.stop()
+	height := must(ReadBackup(w.backUp(m), w.network)).Height()
+	putBack, old := m.snapshot(), m.checkpoint
+
+	w.start(m)
+	w.home(m, w.homeRequest(newcomer, w.voucher(newcomer.Signer().Key()), nil))
+	w.await("the gateway has a later checkpoint", func() bool {
+		var held control.Deposit
+		data, _ := os.ReadFile(filepath.Join(vault, "deposit-1"))
+		return wire.Unmarshal(data, &held) == nil && held.Height > height
+	})
+	putBack()
+	m.checkpoint = old
+	w.takeNoDeposits()
+	w.start(m)
+	w.judgesNothing(m, w.homeRequest(newcomer, nil, nil))
+	w.keepDeposits(vault)
+	if reply, ok := w.answersWithin(5*time.Second, m, w.homeRequest(newcomer, nil, nil)); ok {
+		t.Errorf("a confirmed identity is told %q", reply.Reason)
+	}
+}
+
+func TestARestartedCouncilOutlastsOneGateway(t *testing.T) {
+	t.Parallel()
+	w := newWorldOf(t, 1, 2, testParams(), absentGateway)
+	w.keepDeposits(t.TempDir())
 	w.found(7, 40, clients(100))
 	m := w.members[0]
-	w.home(m, w.homeRequest(seedOf("client", 5), nil, nil))
-	w.stopAll()
-	backup := w.backUp(m)
-	w.declare(backup, m)
-	m.wipe()
-	os.Remove(filepath.Join(m.dir, declarationFile))
-	w.declare(backup, m)
-	if stamps := must(filepath.Glob(filepath.Join(m.dir, ledgerDir, "unused-*"))); len(stamps) > 0 {
-		t.Error("it counts as having signed nothing")
-	}
+	w.home(m, w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil))
+	m.stop()
+	w.start(m)
+	w.home(m, w.homeRequest(seedOf("newcomer", 0), nil, nil))
 }

@@ -18,7 +18,13 @@ import (
 
 // A restore learns from the gateways what the council has published. So that it can learn all of
 // that, a member signs a directory only once the gateways have saved its draft. It waits for all of
-// them, since any one may lie, but after an eighth of an epoch it makes do with one.
+// them, since any one may lie, but after an eighth of an epoch it makes do with one, and sooner if the
+// directory is needed soon.
+
+// undraftedAfter is how long no gateway has saved a draft before the member's health says so.
+const undraftedAfter = 10 * time.Minute
+
+var errUndrafted = errors.New("no gateway saves the council's drafts, so it issues no directory: start one, and check that members can reach it")
 
 // drafts returns the directories that are drawn and not yet issued.
 func (m *member) drafts() (drafts placement.Drafts) {
@@ -51,6 +57,7 @@ type pendingDraft struct {
 	placement.Draft
 	since time.Time
 	saved map[string]bool // by the gateway's URL
+	first time.Time       // when one had
 }
 
 // awaitGateways keeps m.savedDrafts current, until ctx ends.
@@ -63,18 +70,25 @@ func (m *member) awaitGateways(ctx context.Context) {
 			if i := slices.IndexFunc(before, func(p pendingDraft) bool { return p.Same(&d) }); i >= 0 {
 				pending = append(pending, before[i])
 			} else {
-				pending = append(pending, pendingDraft{d, time.Now(), map[string]bool{}})
+				pending = append(pending, pendingDraft{Draft: d, since: time.Now(), saved: map[string]bool{}})
 			}
 		}
 		roster := m.Network.Roster()
 		asked := m.askGateways(ctx, roster.Gateways, pending)
 		var saved placement.Drafts
-		for _, p := range pending {
+		for i, p := range pending {
+			if len(p.saved) == 0 {
+				continue
+			}
+			if p.first.IsZero() {
+				pending[i].first = time.Now()
+			}
 			all := !slices.ContainsFunc(roster.Gateways, func(g record.Gateway) bool { return !p.saved[g.URL] })
-			if all || len(p.saved) > 0 && time.Since(p.since) > roster.Params.Epoch/8 {
+			if all || time.Since(p.since) > roster.Params.Epoch/8 || m.isUrgent(p.Header.Epoch) && time.Since(pending[i].first) > gatewayPatience {
 				saved = append(saved, p.Draft)
 			}
 		}
+		m.undrafted.Store(roster.HasSecondRules() && slices.ContainsFunc(pending, func(p pendingDraft) bool { return len(p.saved) == 0 && time.Since(p.since) > undraftedAfter }))
 		if m.savedDrafts.Store(&saved); asked {
 			host.Sleep(ctx, dutyInterval)
 		}
@@ -106,12 +120,17 @@ func (m *member) askGateways(ctx context.Context, gateways []record.Gateway, pen
 	return len(lacking) > 0
 }
 
-// mayIssue reports whether this member may sign an epoch's directory. A network's first do not wait,
-// since it may have no gateway yet. Nor does one that is needed within an epoch, in case it has lost them all.
+// isUrgent reports whether a directory is needed within an epoch, or is among a network's first.
+func (m *member) isUrgent(epoch uint32) (urgent bool) {
+	m.machine.view(func(s *state.State) {
+		_, begun := s.Beacon(s.Epoch() - 1)
+		urgent = !begun || epoch <= s.Epoch()+1
+	})
+	return urgent
+}
+
+// mayIssue reports whether this member may sign an epoch's directory.
 func (m *member) mayIssue(s *state.State, epoch uint32) bool {
-	if _, begun := s.Beacon(s.Epoch() - 1); !begun || epoch <= s.Epoch()+1 {
-		return true
-	}
 	if !s.Network().Roster().HasSecondRules() { // before which too few members may offer drafts
 		return true
 	}

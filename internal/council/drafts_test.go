@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/proto/keyspace/placement"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
@@ -16,12 +17,18 @@ import (
 	"example.com/hopscotch/internal/proto/wire"
 )
 
-// startGateway plays a gateway that knows of nothing but w.drafts.
+// startGateway plays a gateway that knows of nothing but w.drafts and w.vault.
 func (w *world) startGateway() record.Gateway {
-	server := httptest.NewUnstartedServer(http.HandlerFunc(func(out http.ResponseWriter, _ *http.Request) {
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(out http.ResponseWriter, in *http.Request) {
+		var req message.RawRequest
+		body, _ := io.ReadAll(in.Body)
+		body, _ = gatewayhttp.Unpad(body)
+		wire.Unmarshal(body, &req)
 		reply := message.Decline(message.Refused, "")
-		if drafts := w.drafts.Load(); drafts != nil {
+		if drafts := w.drafts.Load(); drafts != nil && req.Kind == message.KindDrafts {
 			reply = message.Answer(drafts)
+		} else if vault := w.vault.Load(); vault != nil && (req.Kind == message.KindDeposit || req.Kind == message.KindRosterDrafts) {
+			reply = (*vault)(&req)
 		}
 		out.Write(wire.Marshal(&reply))
 	}))

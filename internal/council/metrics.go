@@ -101,6 +101,9 @@ func (m *member) health() error {
 	if m.blockAge() > stalledAfter {
 		return errors.New("the council is stalled: see that over two thirds of its members are up")
 	}
+	if m.undrafted.Load() {
+		return errUndrafted
+	}
 	return m.checkHandover()
 }
 

@@ -60,6 +60,12 @@ func openBackup(data string, n *record.Network) (dir string, known *record.Netwo
 	return dir, known, err
 }
 
+// Superseded reports whether path is a copy of a data directory from before the newest restore.
+func Superseded(path string, n *record.Network) bool {
+	_, known, err := openBackup(path, n)
+	return err == nil && known.Roster().Era < n.Roster().Era
+}
+
 // ReadBackup returns the state in a copy of a member's data directory, of the newest era that it has. It checks nothing.
 func ReadBackup(data string, n *record.Network) (*state.State, error) {
 	dir, known, err := openBackup(data, n)

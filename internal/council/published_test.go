@@ -6,8 +6,8 @@ func TestFoundingOutlastsAMuteGateway(t *testing.T) {
 	t.Parallel()
 	p := testParams()
 	p.MinNodes, p.Lease = 1, p.Epoch // far longer than the test waits
-	w := newWorld(t, 4, p)
-	mute := must(w.listen(w.network.Roster().Gateways[0].DialAddr()))
+	w := newWorldOf(t, 4, 2, p, absentGateway)
+	mute := must(w.listen(absentGateway.DialAddr()))
 	defer mute.Close()
 	w.start(w.members[:4]...)
 	seed, join, _ := w.node(0, "10.0.0.1:1")

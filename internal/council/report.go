@@ -55,6 +55,9 @@ func (m *member) composeReport() (report *state.MemberReport) {
 	m.machine.view(func(s *state.State) {
 		report = s.Duties(id, m.Seed)
 		report.Headers = slices.DeleteFunc(report.Headers, func(v state.HeaderVote) bool { return !m.mayIssue(s, v.Epoch) })
+		if report.Ratify != nil && !m.mayRatify(id, *s.Amendment()) {
+			report.Ratify = nil
+		}
 		if !s.Founded() {
 			return
 		}

@@ -72,6 +72,30 @@ func Declare(dir string, seed record.Seed, n *record.Network, origin []byte, rep
 	return &next, host.WriteJSON(filepath.Join(dir, declarationFile), next, 0o600)
 }
 
+// DeclareAmendment is Declare for an amendment that the lost history may have signed. It must pass before
+// any restore, which would otherwise be its rival. The origin is only checked, and must be made again afterwards.
+func DeclareAmendment(dir string, seed record.Seed, n *record.Network, origin []byte, next record.Roster) error {
+	self, listed := n.Roster().MemberByKey(seed.Signer().Key())
+	if !listed {
+		return fmt.Errorf("the key in %s is not on the council: check --dir", dir)
+	}
+	origin, _ = splitOrigin(origin)
+	s, err := state.Load(n, origin)
+	if err != nil {
+		return err
+	}
+	if !s.Key().CanPassTo(&next) || !s.TagKey().CanPassTo(&next) {
+		return errors.New("an amendment may have passed that keeps too few of the backup's members: use a newer copy, or see --replace, and the operating guide")
+	}
+	if earlier, err := readRoster(dir, declarationFile, n); err != nil {
+		return err
+	} else if earlier != nil && earlier.Hash() != next.Hash() {
+		return errors.New("an amendment may have passed, and this member has declared its rival: see --replace, and the operating guide")
+	}
+	next.Signatures = []record.Vote{{Member: self.ID, Signature: seed.Signer().Sign(next.Statement(n.ID()))}}
+	return host.WriteJSON(filepath.Join(dir, declarationFile), next, 0o600)
+}
+
 // publicKeys returns the council's two keys as text, or nil until both are made.
 func publicKeys(s *state.State) []byte {
 	if s.Key().Public() == nil || s.TagKey().Public() == nil {
@@ -98,8 +122,8 @@ func (m *member) followRosters(ctx context.Context) {
 		m.noteKeys()
 		m.readOperatorFiles()
 		_, well := m.id()
-		if well {
-			m.takeGoAhead() // it was not needed, and must not excuse a later start
+		if well && m.takeGoAhead() { // which must not excuse a later start
+			m.deposits.excused.Store(m.deposits.draft.Load())
 		}
 		if well && time.Since(asked) < askWhenWell {
 			continue
@@ -124,7 +148,11 @@ func (m *member) gatherSignatures(ctx context.Context, next record.Roster) {
 		}
 		next.Signatures = append(next.Signatures, vote)
 		if m.Network.Extend(next) == nil {
-			m.Log.Warn("the council has been restored from a backup", "era", next.Era)
+			if next.Era == m.Network.Rosters(next.Version - 1)[0].Era {
+				m.Log.Warn(`the lost amendment has passed: now run "hopscotchd restore" again`, "version", next.Version)
+			} else {
+				m.Log.Warn("the council has been restored from a backup", "era", next.Era)
+			}
 			return
 		}
 	}

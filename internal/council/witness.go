@@ -103,11 +103,11 @@ type showing struct {
 	newer    bool // it knew a roster that this member did not, and whose members and portals may be others
 }
 
-// hearsPortals returns nil once every portal has shown its checkpoint since this member
-// started, or the operator has said to go ahead without. A portal that may have forgotten proves
+// hearsWitnesses returns nil once every portal, and the gateways, have shown their checkpoints since this
+// member started, or the operator has said to go ahead without. A portal that may have forgotten proves
 // nothing, which matters if there is a sign that this member has forgotten too. And a portal may lie,
 // so against such a sign their word is not enough without another member's.
-func (m *member) hearsPortals(copied, alone bool) error {
+func (m *member) hearsWitnesses(copied, alone bool) error {
 	roster := m.Network.Roster()
 	var unheard []string
 	unproven := copied && alone
@@ -120,11 +120,14 @@ func (m *member) hearsPortals(copied, alone bool) error {
 			unproven = true
 		}
 	}
-	if len(unheard) == 0 && !unproven || time.Since(m.started) > goAheadAfter && m.takeGoAhead() {
+	if len(unheard) == 0 && !unproven && m.hearsGateways() || time.Since(m.started) > goAheadAfter && m.takeGoAhead() {
 		return nil
 	}
 	if unproven {
 		return ErrCopied
+	}
+	if len(unheard) == 0 {
+		return errNoGateway
 	}
 	return fmt.Errorf(`most members have just started, and wait for these portals to show that their disks are not old: %s. `+
 		`Start them, or see "After a restart" in the operating guide`, strings.Join(unheard, " "))

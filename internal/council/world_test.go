@@ -51,6 +51,8 @@ type world struct {
 	unwatched bool
 	// drafts, if set, are those that the gateway shows. Otherwise it keeps none, and nobody waits for it.
 	drafts atomic.Pointer[placement.Drafts]
+	// vault, if set, answers at the gateway for the members' deposits. Otherwise it keeps none either.
+	vault atomic.Pointer[func(*message.RawRequest) message.Reply]
 }
 
 type testMember struct {
@@ -75,11 +77,11 @@ func testParams() record.Params {
 func newWorld(t testing.TB, size int, p record.Params) *world { return newWorldOf(t, size, 2, p) }
 
 // newWorldOf has four portals to an operator.
-func newWorldOf(t testing.TB, size, portals int, p record.Params) *world {
+func newWorldOf(t testing.TB, size, portals int, p record.Params, moreGateways ...record.Gateway) *world {
 	w := &world{t: t}
 	roster := record.Roster{
 		Extension: record.SecondRules,
-		Params:    p, Threshold: record.Threshold(size), Gateways: []record.Gateway{w.startGateway()},
+		Params:    p, Threshold: record.Threshold(size), Gateways: append([]record.Gateway{w.startGateway()}, moreGateways...),
 	}
 	for i := range portals {
 		roster.Portals = append(roster.Portals, record.Portal{Key: keyOf("portal", i), Operator: keyOf("operator", i/4)})

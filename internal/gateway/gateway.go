@@ -67,6 +67,7 @@ type gateway struct {
 	clock       *host.Clock
 	mirror      *directory.Mirror
 	drafts      *directory.DraftKeeper
+	vault       *directory.Vault
 	forwarder   *forward.Forwarder
 	answer      Answerer
 	gate        admission.Gate
@@ -142,7 +143,7 @@ func newGateway(cfg Config, client *rpc.Client) *gateway {
 	g.mirror = directory.Open(directory.Config{
 		Dir: filepath.Join(cfg.Dir, "data"), Network: cfg.Network, Clock: g.clock, Client: client, Dial: cfg.Host.Dial, Log: cfg.Log,
 	})
-	g.drafts = g.mirror.KeepDrafts()
+	g.drafts, g.vault = g.mirror.KeepDrafts(), g.mirror.Vault()
 	g.forwarder = forward.New(cfg.Network, g.mirror.Table, client.Pool, cmp.Or(cfg.MaxRequests, 4096))
 	g.answer = g.dispatch
 	if cfg.Wrap != nil {

@@ -120,6 +120,8 @@ func (g *gateway) dispatch(ctx context.Context, req *message.RawRequest) message
 		return message.Later(5*time.Second, "too many are asking for whole directories")
 	case req.Kind == message.KindDrafts || req.Kind == message.KindDraft:
 		return directory.AnswerDrafts(g.drafts.Drafts(), req)
+	case req.Kind == message.KindDeposit || req.Kind == message.KindRosterDrafts:
+		return g.vault.Answer(req)
 	}
 	return directory.Answer(g.network, g.mirror.Table, req)
 }

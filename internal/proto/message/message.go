@@ -28,6 +28,10 @@ const (
 	KindDrafts     Kind = 6
 	KindDraft      Kind = 7
 
+	// To gateways.
+	KindDeposit      Kind = 8
+	KindRosterDrafts Kind = 9
+
 	// To nodes. The council takes KindPing too.
 	KindPing     Kind = 16
 	KindLookup   Kind = 17

@@ -48,9 +48,9 @@ const (
 // that, from gateways. It is for one goroutine, except where a method says otherwise.
 type Source struct {
 	Config
-	saving     sync.Mutex // guards saved
-	saved      uint32     // the newest roster on disk
-	clockSaved time.Time  // what the clock showed when it was last saved
+	saving     sync.Mutex    // is held to change saved
+	saved      atomic.Uint32 // the newest roster on disk
+	clockSaved time.Time     // what the clock showed when it was last saved
 
 	writing sync.Mutex        // guards unsaved, and is held while those files are written
 	unsaved map[string][]byte // by name, the files whose last write failed
@@ -69,7 +69,7 @@ func NewSource(cfg Config) *Source {
 	cfg.Clock.Restore(s.load(clockFile))
 	if cached, err := record.ParseNetwork(s.load(rostersFile)); err == nil && cached.ID() == cfg.Network.ID() {
 		if cfg.Network.Extend(cached.Rosters(0)...) == nil {
-			s.saved = cached.Roster().Version
+			s.saved.Store(cached.Roster().Version)
 		}
 	}
 	return s
@@ -133,8 +133,8 @@ func (s *Source) CheckDisk() error { return s.disk.Check() }
 func (s *Source) SaveRosters() {
 	s.saving.Lock()
 	defer s.saving.Unlock()
-	if version := s.Network.Roster().Version; version != s.saved && s.save(rostersFile, s.Network.File()) {
-		s.saved = version
+	if version := s.Network.Roster().Version; version != s.saved.Load() && s.save(rostersFile, s.Network.File()) {
+		s.saved.Store(version)
 	}
 }
 
@@ -167,7 +167,7 @@ func (s *Source) WhyNoDirectory() error {
 	case s.anyOffered.Load():
 		return errors.New(lack + "it is being issued or fetched")
 	case s.councilAnswered.Load():
-		return fmt.Errorf(lack+"the council answers, but has issued none; it waits until %d of its members are up, and at first until %d nodes have joined",
+		return fmt.Errorf(lack+"the council answers, but has issued none; it waits until %d of its members are up and reach a gateway, and at first until %d nodes have joined",
 			s.Network.Roster().Threshold, s.Network.Params().MinNodes)
 	}
 	return errors.New(lack + "most of the council has not answered; check that it is up, and reachable from here")

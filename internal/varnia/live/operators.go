@@ -155,8 +155,9 @@ func (m *machine) rostersIn(data string) *record.Network {
 // declare runs "hopscotchd restore" until it works, or is too late. It waits for every
 // gateway that is honest and will return.
 func (m *machine) declare(ctx context.Context, member *plan.Member, backup string) {
+	var again []string
 	for ctx.Err() == nil {
-		args := append([]string{"restore", "--bind", member.Source.String()}, m.commonFlags(member)...)
+		args := slices.Concat([]string{"restore", "--bind", member.Source.String()}, m.commonFlags(member), again)
 		for i, g := range m.Members(scenario.Gateway) {
 			if g.Hostile || killed(g, m.now()) {
 				args = append(args, "--without", m.Network.Roster().Gateways[i].URL)
@@ -169,6 +170,9 @@ func (m *machine) declare(ctx context.Context, member *plan.Member, backup strin
 		}
 		if err == nil || strings.Contains(string(said), "passed already") {
 			return
+		}
+		if strings.Contains(string(said), "add --again") { // The plan has left no copy of the newest era.
+			again = []string{"--again"}
 		}
 		m.sleepUntil(ctx, m.now()+time.Second)
 	}

@@ -1,0 +1,47 @@
+package control
+
+import (
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
+)
+
+// A Deposit is what a council member leaves with a gateway, in case the council loses its disks.
+// It is Signed. The answer is the Deposit that the gateway then has on its disk for that member.
+type Deposit struct {
+	Roster uint32 // the version that the gateway must have saved first
+
+	// The votes for the member's last block, if it is ready. A gateway keeps the latest.
+	Era        uint32
+	Height     uint64
+	Checkpoint []byte
+
+	// The amendment that the member is about to sign, with only its signature on DraftStatement.
+	Draft *record.Roster
+}
+
+func (*Deposit) Kind() message.Kind { return message.KindDeposit }
+
+func (d *Deposit) Code(c *wire.Codec) {
+	c.U32(&d.Roster)
+	c.U32(&d.Era)
+	c.U64(&d.Height)
+	c.Bytes(&d.Checkpoint, maxCheckpoint)
+	wire.Option(c, &d.Draft)
+}
+
+// DraftStatement says that no other roster may take this one's version. Only a restore acts on it.
+func DraftStatement(network record.Hash, next *record.Roster) []byte {
+	return record.Statement(network, "roster draft", new(next.Hash()))
+}
+
+// AskRosterDrafts asks a gateway for the drafts of one version in its deposits. The answer is RosterDrafts.
+type AskRosterDrafts struct{ Version uint32 }
+
+func (*AskRosterDrafts) Kind() message.Kind   { return message.KindRosterDrafts }
+func (a *AskRosterDrafts) Code(c *wire.Codec) { c.U32(&a.Version) }
+
+// RosterDrafts has at most one from each member.
+type RosterDrafts []record.Roster
+
+func (l *RosterDrafts) Code(c *wire.Codec) { wire.List(c, (*[]record.Roster)(l), record.MaxMembers) }

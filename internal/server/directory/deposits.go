@@ -1,0 +1,167 @@
+package directory
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
+)
+
+const (
+	depositFile = "deposit-%d" // by member
+	// DepositInterval is the least time between one member's deposits.
+	DepositInterval = time.Second
+)
+
+// A Vault keeps the members' deposits at a gateway. It shows only what is on its disk. A checkpoint
+// is shown to its own member alone, since the times of blocks tell when clients ask.
+type Vault struct {
+	source *Source
+	boxes  sync.Map // a *box for the ID of each member that has been in the roster
+}
+
+type box struct {
+	file    string
+	writing sync.Mutex
+	writes  *rate.Limiter
+	held    atomic.Pointer[control.Deposit]
+}
+
+// Vault returns the deposits that are kept beside a mirror's files.
+func (m *Mirror) Vault() *Vault { return &Vault{source: m.source} }
+
+// open returns a member's box, and first reads its file if need be.
+func (v *Vault) open(member uint16) (*box, error) {
+	if found, ok := v.boxes.Load(member); ok {
+		return found.(*box), nil
+	}
+	b, held := &box{file: fmt.Sprintf(depositFile, member), writes: rate.NewLimiter(rate.Every(DepositInterval), 4)}, new(control.Deposit)
+	data, err := os.ReadFile(filepath.Join(v.source.Dir, b.file))
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, errors.New("the gateway cannot read its disk")
+	}
+	if wire.Unmarshal(data, held) != nil {
+		held = new(control.Deposit) // as after a lost disk
+	}
+	b.held.Store(held)
+	found, _ := v.boxes.LoadOrStore(member, b)
+	return found.(*box), nil
+}
+
+// Answer answers a Deposit or AskRosterDrafts.
+func (v *Vault) Answer(req *message.RawRequest) message.Reply {
+	var signed control.Signed
+	var d control.Deposit
+	var ask control.AskRosterDrafts
+	var answer wire.Coder
+	var err error
+	switch {
+	case req.Kind == message.KindRosterDrafts && req.Decode(&ask) == nil:
+		answer, err = v.drafts(ask.Version)
+	case req.Decode(&signed) == nil && signed.Verify(v.source.Network.ID(), &d) == nil:
+		answer, err = v.keep(signed.From, &d)
+	default: // A refusal would say that this gateway is too old to keep deposits.
+		err = record.ErrForged
+	}
+	if err != nil {
+		return message.Later(time.Second, err.Error())
+	}
+	return message.Answer(answer)
+}
+
+// keep returns what is durable, which includes all that is newer in d. So a replay, or a member that has gone back, erases nothing.
+func (v *Vault) keep(from record.Key, d *control.Deposit) (*control.Deposit, error) {
+	member, listed := v.source.Network.Roster().MemberByKey(from)
+	if !listed || v.source.saved.Load() < d.Roster {
+		return nil, errors.New("the gateway has not saved that member's roster yet")
+	}
+	b, err := v.open(member.ID)
+	if err != nil {
+		return nil, err
+	}
+	if !b.writing.TryLock() { // or a slow disk would gather requests
+		return nil, errors.New("a deposit is being saved")
+	}
+	defer b.writing.Unlock()
+	next, news := *b.held.Load(), false
+	if cmp.Or(cmp.Compare(d.Era, next.Era), cmp.Compare(d.Height, next.Height)) > 0 {
+		next.Era, next.Height, next.Checkpoint, news = d.Era, d.Height, d.Checkpoint, true
+	}
+	if d.Draft != nil && (next.Draft == nil || d.Draft.Version > next.Draft.Version) {
+		next.Draft, news = d.Draft, true
+	}
+	if !news {
+		return &next, nil
+	}
+	if !b.writes.Allow() {
+		return nil, errors.New("too many deposits")
+	}
+	err = v.source.write(b.file, wire.Marshal(&next))
+	if v.source.disk.Note("deposits", err); err != nil {
+		return nil, errors.New("the gateway cannot write to its disk")
+	}
+	b.held.Store(&next)
+	return &next, nil
+}
+
+func (v *Vault) drafts(version uint32) (*control.RosterDrafts, error) {
+	var drafts control.RosterDrafts
+	for _, member := range v.source.Network.Roster().Members {
+		b, err := v.open(member.ID)
+		if err != nil {
+			return nil, err
+		}
+		if d := b.held.Load().Draft; d != nil && d.Version == version {
+			drafts = append(drafts, *d)
+		}
+	}
+	return &drafts, nil
+}
+
+// DraftedRoster is called after Published. It returns the amendment that the council may have signed
+// after that, or nil: one that an honest member has drafted.
+func (s *Source) DraftedRoster(ctx context.Context, without []string) (*record.Roster, error) {
+	ctx, cancel := context.WithTimeout(ctx, collectTimeout)
+	defer cancel()
+	roster, signers := s.Network.Roster(), map[record.Hash][]uint16{}
+	for _, g := range roster.Gateways {
+		if slices.Contains(without, g.URL) {
+			continue
+		}
+		var drafts control.RosterDrafts
+		reply, err := s.askGateway(ctx, g, &control.AskRosterDrafts{Version: roster.Version + 1})
+		if err == nil && reply.Status != message.Refused { // by a version that keeps none
+			err = reply.Decode(&drafts)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("gateway %s: %w", g.URL, err)
+		}
+		for _, d := range drafts {
+			if len(d.Signatures) != 1 || s.Network.Follows(d) != nil {
+				continue
+			}
+			vote, hash := d.Signatures[0], d.Hash()
+			by, listed := roster.Member(vote.Member)
+			if listed && !slices.Contains(signers[hash], by.ID) && by.Key.Verify(control.DraftStatement(s.Network.ID(), &d), vote.Signature) {
+				signers[hash] = append(signers[hash], by.ID)
+			}
+			if len(signers[hash]) == roster.HonestAmong() {
+				return &d, nil
+			}
+		}
+	}
+	return nil, nil
+}
