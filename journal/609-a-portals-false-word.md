@@ -1,12 +1,16 @@
-# 609: A hostile portal can hide a rollback (open)
+# 609: A hostile portal could hide a rollback (narrowed)
 
-**How it shows.** The honest portals are cut off, and a hostile one shows each new checkpoint, so homes are given. Most members then go back. It shows an old checkpoint, as the honest ones must, and a voucher is spent twice.
+**How it showed.** The honest portals are cut off, and a hostile one shows each new checkpoint, so homes are given. The members are then put back from backups. It shows an old checkpoint, as the honest ones must, and a voucher is spent twice.
 
-**Cause.** [One portal's word](501-old-disks.md) that it has saved a checkpoint is enough, since roster and threat model put no bound on how many are hostile.
+**Cause.** [One portal's word](501-old-disks.md) that it has saved a checkpoint is enough, since nothing bounds how many are hostile. And members that knew their data to be [copies](523-copies-of-every-disk.md) let the portals' word outweigh that.
 
-**What could be done.** Take a run in which one portal is honest and the rest are dead, and one in which it is hostile and the rest are cut off. The members hear the same in both. So while they go by portals, they must either trust it or give no home
-whenever a portal is down. Waiting for a majority of operators would narrow the bug, and stop a network of two whenever either is down. Gateways as further witnesses would narrow it too, as for [bug 90](523-copies-of-every-disk.md). Neither has been built.
+**Fix.** A member whose data is a copy does not go on by the portals' word alone. It also needs a member that is sure, or its operator. And [gateways now hold checkpoints too](590-snapshots-that-leave-no-trace.md).
 
-A hostile portal alone can do no such harm. It cannot forge a checkpoint, and its silence holds up only a council of which most members have restarted, until `go-ahead`.
+**Test.** `TestBugAHostilePortalHidesARollback`. It now passes if the member answers nothing for its minute, where it used to demand an answer to a poll. `TestBugAnOldRosterNamesTooFewWitnesses` now goes back by a snapshot, or this rule would hide the one that it tests.
 
-**Test.** `TestBugAHostilePortalHidesARollback`, marked as open.
+**Cost.** If every member's data is moved at once, as on one server, one operator must write `go-ahead`, even if the portals stayed put.
+
+**What remains,** as `TestBugAHostilePortalHidesASnapshot` shows. No honest portal or gateway has seen any of the lost history, and either the disks show no trace, or the members that kept theirs had missed it or lie.
+
+No fix exists while one portal must be enough. In the first run portal P is honest, and the other witnesses are dead, so a home must be given on its word. In the second P is hostile and they are cut off, and the members hear the same.
+Both councils now restart with all in reach, the first after a stop at some height and the second by going back to it. The honest witnesses show the same old checkpoints, and P shows that height's. The first must go on, and the second must not.

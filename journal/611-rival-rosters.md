@@ -1,10 +1,15 @@
-# 611: A roster that no gateway holds can get a rival (open)
+# 611: A roster that no gateway held could get a rival
 
-**How it shows.** An amendment passes, and the council is lost before any gateway has fetched it. The restore signs another roster of that version. Whoever has the first cannot follow the second.
+**How it showed.** An amendment passed, and the council was lost before any gateway had fetched it. The restore signed another roster of that version. Whoever had the first could not follow the second.
 
-**Cause.** Members publish a roster at once, and a restore recalls only what gateways have. Only directories have [drafts](526-drafts-of-directories.md).
+**Cause.** Members published a roster at once, and a restore recalls only what gateways have.
 
-**What could be done.** Members could wait to ratify until gateways have saved a draft of the roster. A restore would then have to finish that amendment before it begins its era, without a ledger, and perhaps without the keys that were dealt for it. That has not been built.
-Until it is, operators who restore soon after an amendment should look for it in the `network.json` of every member, portal and node, and give the newest to `restore`.
+**Fix.** Write ahead, as for [directories](526-drafts-of-directories.md). Once an amendment can no longer be replaced, each member signs it as a draft, puts that in its [deposits](590-snapshots-that-leave-no-trace.md), and ratifies only when every gateway has saved it, or five seconds after the first.
+If a roster has passed, over a third of the members have therefore left drafts. `restore` asks for them. If it finds so many, it has the member sign that amendment in place of a restore, and members gather those signatures as they would a restore's. The operators then restore.
 
-**Test.** `TestBugARestoreGivesARosterARival`, marked as open.
+**Tests.** `TestBugARestoreGivesARosterARival`, which now has four members and a gateway's real vault, and follows the restore to its end; `TestAnAmendmentCanPassWithoutAGateway` and `TestAVault`.
+
+**Cost.** An amendment takes about a second longer, or six while a gateway is down. With all down it waits for one, or for `go-ahead`. A restore in that rare case has two rounds. Request 9 is new. No block or snapshot changes.
+
+**What remains.** An amendment that replaces every gateway waits only five seconds for them, since they may all be lost. A hostile gateway can be the only holder: see [610](610-a-directory-without-a-draft.md).
+If the amendment keeps too few of the backup's members to pass on the keys, operators must find a newer backup, or sign a rival knowingly with `--replace`.

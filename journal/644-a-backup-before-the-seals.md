@@ -12,4 +12,4 @@ are unsure. For up to a quarter of a second a member then answered clients, whil
 **Remains.** If the others are of an older version, or the seals cannot be written, such a backup still needs `--unchecked`.
 
 **Attacked,** by reading, which found no deadlock. In a rolling update of a network that has under 2,048 blocks, a hostile member that keeps saying that it is unsure can stop the first updated member
-from answering, though not from voting, until over a third have been updated.
+from answering, though not from voting, until over a third have been updated: [bug 157](657-a-liar-and-the-first-seals.md).

@@ -343,7 +343,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [587](587-every-copy-is-lost.md) Bug 87: a write is lost with every disk that had it (open).
 - [588](588-behind-and-eclipsed.md) Bug 88: a client that is behind and eclipsed, and hears no council or honest gateway, can be given an expired entry
 - [589](589-restarted-with-a-wrong-date.md) Bug 89: a client that has restarted with a wrong date completes no lookup without the council or a portal
-- [590](590-snapshots-that-leave-no-trace.md) Bug 90, open: snapshots that leave no trace.
+- [590](590-snapshots-that-leave-no-trace.md) Bug 90, narrowed: gateways keep checkpoints too.
 - [591](591-streams-that-were-never-opened.md) Bug 91: a relay's bytes on streams that were never opened cost it nothing
 - [592](592-many-chains-in-one-record.md) Bug 92: one record made the guard unpack hundreds of chains
 - [593](593-tiny-frames-in-a-session.md) Bug 93: tiny frames, and data after a stream's end, were not charged to a session
@@ -362,9 +362,9 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [606](606-part-of-a-checkpoint.md) Bug 106: part of a checkpoint hid the whole, and old disks forked
 - [607](607-a-hostile-witness.md) Bug 107: a hostile member and a laggard vouched for old disks
 - [608](608-an-era-begun-twice.md) Bug 108: a disk from before an era began it again
-- [609](609-a-portals-false-word.md) Bug 109: a hostile portal can hide a rollback
-- [610](610-a-directory-without-a-draft.md) Bug 110: a directory that no honest gateway holds can get a rival
-- [611](611-rival-rosters.md) Bug 111: a roster that no gateway holds can get a rival
+- [609](609-a-portals-false-word.md) Bug 109, narrowed: portals alone do not vouch for copied data.
+- [610](610-a-directory-without-a-draft.md) Bug 110, narrowed: no directory is signed until a gateway has its draft.
+- [611](611-rival-rosters.md) Bug 111: rosters have drafts too.
 - [612](612-closed-homes-cost-credit.md) Bug 112: joining a closed home costs the rung credit.
 - [613](613-a-liar-and-the-lead.md) Bug 113: a liar cannot show a step of the wall clocks.
 - [614](614-a-restore-undoes-a-jump.md) Bug 114: a restore undoes a jump of time.
@@ -397,6 +397,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [641](641-two-liars-and-two-slow-clocks.md) Bug 141: two liars and two slow wall clocks of seven move the time
 - [642](642-a-lost-declaration.md) Bug 142: a member that lost its declaration is made new by a restore
 - [643](643-a-second-restart-before-the-date.md) Bug 143: a second restart before the date is known no longer loses a relay's count.
+- [642](642-a-lost-declaration.md) Bug 142: nobody votes in an era that no gateway knows.
+- [643](643-a-second-restart-before-the-date.md) Bug 143: a second restart before the date is known loses a relay's count
 - [644](644-a-backup-before-the-seals.md) Bug 144: a member has its first seals before it answers.
 - [645](645-a-test-that-ended-another.md) Bug 145: a test that ended another test's network
 - [646](646-snapshots-of-every-replica.md) Bug 146: snapshots of every replica that had a write (open)
@@ -415,6 +417,9 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [666](666-a-domain-in-the-log.md) Bug 166: a web relay's status does not name its domain.
 - [667](667-an-older-portals-date.md) Bug 167: an older portal's wrong date does not erase a relay's monthly count.
 - [672](672-refused-at-the-ingress.md) Bug 172: a relay that its ingress refuses tries a sibling.
+- [656](656-a-second-restore.md) Bug 156: a second restore of one copy must be asked for.
+- [657](657-a-liar-and-the-first-seals.md) Bug 157: a liar cannot prolong the wait for seals.
+- [658](658-a-late-redemption.md) Bug 158: a late redemption is a check-in.
 
 ## Old words
 

@@ -390,6 +390,16 @@ func TestOneSolutionHoldsOneCallBack(t *testing.T) {
 
 func TestACheckInIsAnsweredOnlyOnceItIsRecorded(t *testing.T) {
 	t.Parallel()
+	checksIn(t, false)
+}
+
+// The answer to a redemption was lost, and the client asks again in a later epoch. It takes this answer for a check-in.
+func TestBugARepeatedRedemptionIsNotRecorded(t *testing.T) {
+	t.Parallel()
+	checksIn(t, true)
+}
+
+func checksIn(t *testing.T, withVoucher bool) {
 	p := testParams()
 	p.Epoch, p.Lease = 2*time.Second, time.Second
 	w := newWorld(t, 4, p)
@@ -405,7 +415,11 @@ func TestACheckInIsAnsweredOnlyOnceItIsRecorded(t *testing.T) {
 	// It still hears over a third of the members, but nothing is decided.
 	w.members[2].stop()
 	w.members[3].stop()
-	if reply, err := w.askOnce(m, w.homeRequest(seedOf("client", 1), nil, nil)); err == nil && reply.Status == message.OK {
+	var voucher *record.Voucher
+	if withVoucher {
+		voucher = w.voucher(keyOf("client", 1))
+	}
+	if reply, err := w.askOnce(m, w.homeRequest(seedOf("client", 1), voucher, nil)); err == nil && reply.Status == message.OK {
 		t.Error("a check-in that cannot be recorded is confirmed")
 	}
 }

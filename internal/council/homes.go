@@ -158,8 +158,11 @@ func (m *member) unredeemed(q *message.HomeRequest, outcome state.Outcome) messa
 // returns nil: a client that has been answered does not check in again for a week.
 func (m *member) checkIn(ctx context.Context, q *message.HomeRequest) error {
 	var needed bool
-	m.machine.view(func(s *state.State) { needed = s.Seating().NeedsCheckIn(q.Identity) })
-	if !needed || q.Voucher != nil {
+	m.machine.view(func(s *state.State) {
+		// A redemption comes to every member, and is often repeated. Only a late one is a check-in.
+		needed = s.Seating().NeedsCheckIn(q.Identity) && (q.Voucher == nil || !s.Seating().SeenThisEpoch(q.Identity))
+	})
+	if !needed {
 		return nil
 	}
 	defer m.inProgress.Add(q.Identity, -1)

@@ -46,6 +46,11 @@ func (s *State) NeedsCheckIn(identity Key) bool {
 	return who.home != 0 && who.inHome() && (who.status == idle || uint64(who.seen) < s.epoch)
 }
 
+// SeenThisEpoch reports whether an identity was made, or has checked in, in the present epoch.
+func (s *State) SeenThisEpoch(identity Key) bool {
+	return uint64(s.identities.get(shorten(identity)).seen) >= s.epoch
+}
+
 // A Seat is a relay's right to register for a home in one epoch.
 type Seat struct {
 	Home   HomeID

@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"os"
 	"path/filepath"
@@ -90,7 +89,14 @@ func (e *engine) keepSeals() (awaited bool) {
 		return false
 	}
 	// A member seals nothing while it is unsure. One of an older version never does, and never says so.
-	return slices.ContainsFunc(slices.Collect(maps.Values(heard)), func(s *status) bool { return s.Unsure })
+	sure, members := 0, len(e.cfg.Peers())
+	for _, s := range heard {
+		if !s.Unsure {
+			sure++
+		}
+	}
+	// If the honest among the sure would be enough, they are of that kind, and only a liar may be left to wait for.
+	return sure < len(heard) && 1+sure-(members-1)/3 < witnesses(members)
 }
 
 // An Extract is what a copy of a member's disk has of one chain, in a form that anyone can check.

@@ -3,8 +3,12 @@ package ledger
 import (
 	"bytes"
 	"crypto/ed25519"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/cometbft/cometbft/types"
 
@@ -119,5 +123,31 @@ func TestBugAFormerSoleFounderForgesABackup(t *testing.T) {
 	got := &list{size: 1}
 	if err := genuine.Replay(members, got); err == nil || !got.holds("forged") {
 		t.Errorf("the block after a forged one must be what fails: %v", err)
+	}
+}
+
+// The first member to be updated gets no seal from the others. One of them keeps saying that it is about to give one.
+func TestBugALiarKeepsAMemberWaitingForSeals(t *testing.T) {
+	for _, size := range []int{4, 7} {
+		var peers []Peer
+		for i := range size {
+			peers = append(peers, Peer{Key: publicKey(i)})
+		}
+		l := &Ledger{cfg: Config{Key: testKey(0), Peers: func() []Peer { return peers }}, self: publicKey(0)}
+		e := &engine{chain: &chain{Ledger: l, Era: Era{Chain: "test"}, dir: t.TempDir()}}
+		e.sure.Store(true)
+		if err := os.WriteFile(filepath.Join(e.dir, snapshot{0, 1, strings.Repeat("0", 64)}.name()), []byte{0}, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		liars := (size - 1) / 3
+		for unsure, waits := range map[int]bool{liars: false, liars + 1: true} {
+			for i := 1; i < size; i++ {
+				now := time.Now().Add(time.Hour) // so that it stays fresh
+				l.statuses.Store(publicKey(i), &status{Chain: "test", Unsure: i <= unsure, asked: now, answered: now})
+			}
+			if e.keepSeals() != waits {
+				t.Errorf("with %d of %d unsure, waiting is %v", unsure, size, !waits)
+			}
+		}
 	}
 }

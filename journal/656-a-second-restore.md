@@ -1,0 +1,11 @@
+# 656: Bug 156, a second restore of one copy
+
+**How it showed.** An operator ran the same `restore` again after it had passed. It declared another era without asking. On one server that passed at once, and discarded every identity that had been issued in between.
+
+**Cause.** `restore` fetches the newest rosters, and declares whatever era follows them.
+
+**Fix.** It refuses a copy that has nothing of the newest era, unless it is given `--again`. An `origin` from before was refused already.
+
+**Test.** `TestBugASecondRestoreOfOneCopyDoesNotAsk`, on real processes.
+
+**Cost.** One more flag, for operators who lose the council twice with no backup in between. Varnia gives it when it is asked for.

@@ -1,0 +1,11 @@
+# 658: Bug 158, a repeated redemption was not recorded as a check-in
+
+**How it showed.** By reading, beside the check-ins that [511](511-a-jump-of-time.md) mended. A client lost the answer to its redemption, and asked again weeks later. It took that answer for a check-in, but the council counted from the first request, and so could forget it that much too soon.
+
+**Cause.** A request with a voucher was never recorded as a check-in, since one redemption comes to every member.
+
+**Fix.** It is recorded like any other, unless the identity was made or has checked in during this epoch.
+
+**Test.** `TestBugARepeatedRedemptionIsNotRecorded`.
+
+**Cost.** A redemption that is repeated in a later epoch waits for a block.
