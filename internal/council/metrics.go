@@ -81,7 +81,7 @@ func (m *member) health() error {
 		return errors.New("this key is not on the council: a new member joins once an amendment lists it, and the sitting members' /healthz says what holds that up")
 	}
 	if m.ledger.Status().WentBack {
-		return errWentBack
+		return ErrWentBack
 	}
 	if m.clock.doubt.Load() != nil {
 		return errors.New("most members' clocks have jumped: if they are wrong, mend them now, since the council will soon believe them")

@@ -32,7 +32,7 @@ const (
 
 // What a member that has stopped tells its operator.
 var (
-	errWentBack = errors.New(`the council once decided a block that no member in reach has, and stays stopped. Start any member that is down. If all have lost it, see "hopscotchd restore --help"`)
+	ErrWentBack = errors.New(`the council once decided a block that no member in reach has, and stays stopped. Start any member that is down. If all have lost it, see "hopscotchd restore --help"`)
 	errDeclared = errors.New("waiting for a threshold of members to declare the same restore, which cannot be taken back")
 )
 

@@ -40,6 +40,11 @@ Leave this running, and do one of these:
       touch DIR/council/go-ahead
 The links will stay the same.`
 
+const wentBack = `STOPPED: the council has forgotten some of what it has given out.
+Leave this running, copy DIR/council/data to COPY, and run:
+      hopscotchd restore --dir DIR/council --network DIR/network.json COPY
+The links will stay the same.`
+
 // Standalone prints a line that begins "ready" once every role is healthy.
 var Standalone = cli.Command{
 	Name:    "standalone",
@@ -111,7 +116,10 @@ func (s *standalone) main(ctx context.Context) error {
 			}
 			return err
 		}
-		awaitHealth(ctx, running, sync.OnceFunc(func() { _ = announce(putBack) }))
+		awaitHealth(ctx, running, map[error]func(){
+			council.ErrCopied:   sync.OnceFunc(func() { _ = announce(putBack) }),
+			council.ErrWentBack: sync.OnceFunc(func() { _ = announce(wentBack) }),
+		})
 		return announce("ready.")
 	})
 }
@@ -194,8 +202,8 @@ func localAddress(public netip.Addr) (netip.Addr, error) {
 }
 
 // awaitHealth returns once each process has passed its health check, or ctx has ended.
-// It calls copied whenever the council says that it waits for its operator.
-func awaitHealth(ctx context.Context, processes []*process, copied func()) {
+// Whenever one gives a reason that is in stopped, it calls that.
+func awaitHealth(ctx context.Context, processes []*process, stopped map[error]func()) {
 	web := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: 5 * time.Second}
 	explain := rate.NewLimiter(rate.Every(20*time.Second), 1)
 	explain.Allow()
@@ -208,8 +216,10 @@ func awaitHealth(ctx context.Context, processes []*process, copied func()) {
 					break
 				}
 			}
-			if strings.Contains(string(why), council.ErrCopied.Error()) {
-				copied()
+			for reason, tell := range stopped {
+				if strings.Contains(string(why), reason.Error()) {
+					tell()
+				}
 			}
 			if explain.Allow() {
 				fmt.Printf("Waiting for the %s: %s", p.Role, why)
