@@ -19,3 +19,5 @@ one more small question a second. Requests 6 and 7 are new. A gateway that does 
 reach for 45 minutes, a hostile one can be the only holder. Rosters have no drafts: one that passed in the last 2 s before the loss can get a rival.
 
 **Attacked** through those exceptions, which are now bugs [110](610-a-directory-without-a-draft.md) and [111](611-rival-rosters.md).
+
+**With seven members,** on real processes: `TestAuditRestoreOfSeven` passes. A node dies after the backup, the gateways have only drafts of the newest directories, and no epoch gets a second.

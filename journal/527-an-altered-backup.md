@@ -16,3 +16,5 @@ covered the members named in the snapshot itself.
 
 **Attacked,** by reading the parsing of `origin`, the seals, and the supplier's choice of drafts and directories, which gave nothing. But blocks were believed on the votes of their own time. So a supplier who holds the keys of over two thirds of an earlier
 council, as the founder of a one-server network does, could forge blocks after a snapshot of that time that the present members have sealed. That is bug 129, fixed in [629](629-a-former-founder-forges-a-backup.md).
+
+**With seven members,** on real processes: `TestAuditRestoreOfSeven` passes. An altered snapshot and an altered `origin` are refused, and five operators then restore from the true ones.

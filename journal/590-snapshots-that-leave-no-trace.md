@@ -4,13 +4,13 @@
 
 **Cause.** Copies are noticed by their files' birth times ([523](523-copies-of-every-disk.md)), which such a snapshot keeps. Every witness had then forgotten too.
 
-**Fix.** Gateways are witnesses as well. Each member leaves a signed *deposit* at every gateway, at most once a second, with its last checkpoint. The gateway syncs it, never replaces it by an older one, and returns it to that member alone:
-a public checkpoint would tell the censor when blocks are made, and so when clients ask. A member that must [wait for the portals](501-old-disks.md) also waits for every gateway, or for five seconds after the first. One that answers later can still stop it.
+**Fix.** Gateways are witnesses as well. Each member leaves a signed *deposit* at every gateway, about once a second while there are new blocks, with its last checkpoint. The gateway syncs it, never replaces it by an older one, and returns it to that member alone:
+a public checkpoint would tell the censor when blocks are made, and so when clients ask. A member that must [wait for the portals](501-old-disks.md) also waits for every gateway, or for five seconds after the first. One that answers later can still stop it, and `standalone` then says so.
 A founding waits for none. The same deposit mends [111](611-rival-rosters.md) and [142](642-a-lost-declaration.md).
 
 **Tests.** `TestBugASnapshotOfMembersAndPortalsSpendsAVoucherTwice`, on real processes; `TestAGatewayShowsThatMembersAndPortalsWentBack`, `TestARestartedCouncilOutlastsOneGateway` and `TestAVault`.
 
-**Cost.** A council of which most members restart needs one gateway in reach, or `go-ahead`, and takes 5 s longer while another is down. Each gateway makes up to one synced write a second for each member, and it and its front learn when blocks are made, to within a second.
+**Cost.** A council of which most members restart needs one gateway in reach, or `go-ahead`, and takes 5 s longer while another is down. Each gateway makes up to one synced write a second for each member, and it and its front learn when blocks are made.
 Request 8 is new, and a gateway that does not know it is not waited for.
 
 **What remains.** Answers do not wait for gateways. So a rollback of members and portals goes unnoticed if no honest gateway in reach has any block of the lost history: it lasted about a second, or they were cut off, or they went back too.

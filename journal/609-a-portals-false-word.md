@@ -8,7 +8,7 @@
 
 **Test.** `TestBugAHostilePortalHidesARollback`. It now passes if the member answers nothing for its minute, where it used to demand an answer to a poll. `TestBugAnOldRosterNamesTooFewWitnesses` now goes back by a snapshot, or this rule would hide the one that it tests.
 
-**Cost.** If every member's data is moved at once, as on one server, one operator must write `go-ahead`, even if the portals stayed put.
+**Cost.** If every member's data is moved at once, as on one server, one operator must write `go-ahead`, even if the portals stayed put. `TestBugAnApprovalByRootIsIgnoredInSilence`, which copies its member, now does.
 
 **What remains,** as `TestBugAHostilePortalHidesASnapshot` shows. No honest portal or gateway has seen any of the lost history, and either the disks show no trace, or the members that kept theirs had missed it or lie.
 

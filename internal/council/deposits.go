@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/message"
@@ -91,6 +93,7 @@ func (m *member) depositAt(ctx context.Context, g record.Gateway) {
 	client := gatewayhttp.New(g, m.Host.Dial)
 	defer client.Close()
 	var held control.Deposit
+	pace := rate.NewLimiter(rate.Every(directory.DepositInterval), directory.DepositBurst)
 	for ; ctx.Err() == nil; host.Sleep(ctx, dutyInterval) {
 		era, roster := m.Network.EraID(), m.Network.Roster() // in this order, so that the roster is not of an earlier era
 		if _, listed := roster.MemberByKey(m.signer.Key()); !listed || !slices.Contains(roster.Gateways, g) {
@@ -110,8 +113,9 @@ func (m *member) depositAt(ctx context.Context, g record.Gateway) {
 		if _, heard := m.deposits.eras.from(g, era); heard && d.Draft == nil && (d.Height == 0 || d.Era == held.Era && d.Height == held.Height) {
 			continue
 		}
-		m.deposit(ctx, client, g, era, d, &held)
-		host.Sleep(ctx, directory.DepositInterval-dutyInterval)
+		if pace.Allow() {
+			m.deposit(ctx, client, g, era, d, &held)
+		}
 	}
 }
 

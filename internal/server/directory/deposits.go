@@ -22,8 +22,9 @@ import (
 
 const (
 	depositFile = "deposit-%d" // by member
-	// DepositInterval is the least time between one member's deposits.
+	// A member makes one deposit in each DepositInterval, or a few more after a pause.
 	DepositInterval = time.Second
+	DepositBurst    = 4
 )
 
 // A Vault keeps the members' deposits at a gateway. It shows only what is on its disk. A checkpoint
@@ -48,7 +49,7 @@ func (v *Vault) open(member uint16) (*box, error) {
 	if found, ok := v.boxes.Load(member); ok {
 		return found.(*box), nil
 	}
-	b, held := &box{file: fmt.Sprintf(depositFile, member), writes: rate.NewLimiter(rate.Every(DepositInterval), 4)}, new(control.Deposit)
+	b, held := &box{file: fmt.Sprintf(depositFile, member), writes: rate.NewLimiter(rate.Every(DepositInterval), 2*DepositBurst)}, new(control.Deposit)
 	data, err := os.ReadFile(filepath.Join(v.source.Dir, b.file))
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, errors.New("the gateway cannot read its disk")
