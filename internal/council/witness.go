@@ -110,7 +110,7 @@ type showing struct {
 func (m *member) hearsWitnesses(copied, alone bool) error {
 	roster := m.Network.Roster()
 	var unheard []string
-	unproven := copied && alone
+	var unproven bool
 	for _, p := range roster.Portals {
 		if s := m.portal(p.Key).shown.Load(); s == nil || s.era != roster.Era {
 			unheard = append(unheard, p.Key.String())
@@ -120,6 +120,7 @@ func (m *member) hearsWitnesses(copied, alone bool) error {
 			unproven = true
 		}
 	}
+	unproven = unproven || copied && alone && len(unheard) == 0 // until then a portal may show that it has gone back
 	if len(unheard) == 0 && !unproven && m.hearsGateways() || time.Since(m.started) > goAheadAfter && m.takeGoAhead() {
 		return nil
 	}
