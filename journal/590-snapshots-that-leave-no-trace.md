@@ -9,6 +9,7 @@ a public checkpoint would tell the censor when blocks are made, and so when clie
 A founding waits for none. The same deposit mends [111](611-rival-rosters.md) and [142](642-a-lost-declaration.md).
 
 **Tests.** `TestBugASnapshotOfMembersAndPortalsSpendsAVoucherTwice`, on real processes; `TestAGatewayShowsThatMembersAndPortalsWentBack`, `TestARestartedCouncilOutlastsOneGateway` and `TestAVault`.
+Outsider's `unnoticed` demanded that members say that they wait for the portals. A member may now say instead that the council has gone back, since the gateways have shown it.
 
 **Cost.** A council of which most members restart needs one gateway in reach, or `go-ahead`, and takes 5 s longer while another is down. Each gateway makes up to one synced write a second for each member, and it and its front learn when blocks are made.
 Request 8 is new, and a gateway that does not know it is not waited for.

@@ -147,7 +147,7 @@ func rollBack(w *world, declared bool) {
 	}
 	w.require(!w.redeemAgain(first, "with the portals cut off"), "a spent voucher is not accepted with the portals cut off")
 	for _, m := range council {
-		w.require(declared || says(m, "wait for these portals"), "%s says that it waits for the portals", m.name)
+		w.require(declared || says(m, "wait for these portals", "once decided a block"), "%s says that it waits for the portals, or that the gateways have proof", m.name)
 	}
 	w.faultAll(council, "kill", 12*sec)
 	cut.Wait()
@@ -214,10 +214,10 @@ func undeclared(w *world) {
 // saysWentBack reports whether, within a minute, a member's health tells its operator to restore.
 func saysWentBack(m *member) bool { return says(m, "hopscotchd restore --help") }
 
-func says(m *member, words string) bool {
+func says(m *member, anyOf ...string) bool {
 	for end := time.Now().Add(time.Minute); time.Now().Before(end); time.Sleep(sec / 2) {
 		health, _ := exec.Command("curl", "-s", "--noproxy", "*", "http://"+m.ips[0]+":9700/healthz").Output()
-		if strings.Contains(string(health), words) {
+		if slices.ContainsFunc(anyOf, func(words string) bool { return strings.Contains(string(health), words) }) {
 			return true
 		}
 	}
