@@ -11,15 +11,17 @@ signatures and authorities are checked as before. That time is never before 2026
   portal can set it, and could then keep a client with a wrong date from the council that would correct it;
 - for a `web` relay, its last registration, or the flight's timestamp if that is later. So a portal, which knows the time, still finds an expired certificate.
 
-Servers fetch through the same code, so a node with a wrong date also gets its directory.
+Servers go by the council's time, or else by their date ([673](673-who-may-accept-an-expired-certificate.md)).
 
 **The test.** `TestBugAClientWithASlowClockReachesNoGatewayBehindACDN`, `TestACertificateIsRefusedForItsDatesOnlyIfItIsKnownToHaveExpired`, `TestTheSitesCertificateIsNotJudgedByTheDate`.
 
 **The cost.** Whoever is on the path, and holds the key of an expired certificate for the name, can pose as the server, even to a device whose date is right. A domain's
-former owner may have one. Against a newcomer or a server it may have expired at any time since 2026 began. Against a client in regular use it must have expired in about the last
+former owner may have one. Against a newcomer it may have expired at any time since 2026 began. Against a client in regular use it must have expired in about the last
 week (front) or since the last lookup (`web`). A false front learns what a front does, and that this address runs Hopscotch; it cannot falsify an answer. A false site learns the relay's
 path and one first flight, which confirm the relay, but cannot complete the carrier's handshake. A browser would refuse these certificates, so going on also tells us from one.
 
 A newcomer cannot do better. With a date a year fast and an honest front, it sees what it would with a right date and a stolen key a year old.
 
 **What remains.** The date of 2026 should be moved forward at releases. The systems' own verifiers, on Apple's and Windows, were not tried.
+
+**Attacked.** Servers, and clients that had been told the time or given a new link, accepted more than a wrong date can explain: see [673](673-who-may-accept-an-expired-certificate.md).

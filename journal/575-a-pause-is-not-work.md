@@ -12,3 +12,5 @@ The wait for the next day had the opposite fault: it was a timer, which stands s
 **The test.** `TestBugAPauseDuringAPuzzleUsesUpTheDaysCap`. Nothing tests a device's sleep.
 
 **The cost.** Each freeze is charged up to half a second. A process that gets no processor for longer than that is not charged for the rest. A puzzle is now also saved as it begins, which is one more write. Not tried on a phone.
+
+**Attacked.** The meter was read for ways to pass the cap or to stall at it, and none was found. The test could fail on a slow machine: see [676](676-a-test-that-needed-a-fast-machine.md).

@@ -12,3 +12,5 @@ request ends its connection. That request's head is read before package http is 
 **The cost.** A program that waits for a 407 connects twice. One whose first head is over 32 KiB is refused. Without a password nothing changes.
 
 **What remains.** An app that opens 512 connections while a program logs in closes that one. It must go on doing so at full speed, and could as well use up the phone's processors or ports.
+
+**Attacked.** A flood from two processes does close logins: see [675](675-a-flood-closes-a-login.md).

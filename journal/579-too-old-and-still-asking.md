@@ -12,3 +12,5 @@ A connected client that is too old no longer wakes to seek spares. It gets its r
 **The test.** `TestBugANewcomerThatIsTooOldStopsFetchingRosters`.
 
 **The cost.** Each member answers those pings, for as long as an old client is left running with no relay.
+
+**Attacked.** The code was read for a wait that nothing ends, and for a puzzle begun while the client is too old. None was found. No new schedule was run.

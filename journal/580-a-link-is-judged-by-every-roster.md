@@ -12,3 +12,5 @@ at that moment, so a new roster raises or clears it.
 **The cost.** An honest link to a new gateway, given to a client whose old gateways are blocked, shows the warning until that gateway has supplied its roster.
 
 **What remains.** A newcomer has no roster to judge by. To it a silent forger and a blocked honest gateway look the same, and it says that no gateway can be reached.
+
+**Attacked.** The code was read for a way to have an unlisted gateway dialled before the warning. None was found. No new schedule was run.

@@ -10,3 +10,5 @@ in `client.Config` zero is still the default, as it says. Less than a millisecon
 **The test.** `TestBugStampsAreSoughtPastThePuzzleCap`, `TestBugAPuzzleCapOfZeroIsFourHours`.
 
 **The cost.** A client at its cap keeps its place in a busy council's queue, and cannot improve it. Stamps use time that puzzles could have had. Whoever gave 0 to get the default must drop the flag.
+
+**Attacked.** The code was read for hashing outside the meter. None was found. No new schedule was run.

@@ -10,3 +10,5 @@ reached. The council's own hints to a puzzle still hold.
 **The test.** `TestBugANewcomerIgnoresNetworkChanged`, `TestNetworkChangedEndsAPuzzlesWaitForAGateway`.
 
 **The cost.** A first fetch that was under way is begun again.
+
+**Attacked.** The code was read for a lost call, and for a loop that spins. None was found. No new schedule was run.

@@ -12,3 +12,5 @@ only once a signed header shows the later epoch. A solved one is still offered, 
 **The cost.** A client whose clock is fast, and which cannot hear the council, may drop a puzzle as many epochs early as headers are signed ahead.
 
 **What remains.** A puzzle can still grow too old in its last minutes. Spares get a quarter of the cap, so by default one that needs over three hours is never finished in the background. It is when someone waits for it.
+
+**Attacked.** The code was read for a wrong clock that drops and restarts puzzles without end. None was found. No new schedule was run.

@@ -420,6 +420,10 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [656](656-a-second-restore.md) Bug 156: a second restore of one copy must be asked for.
 - [657](657-a-liar-and-the-first-seals.md) Bug 157: a liar cannot prolong the wait for seals.
 - [658](658-a-late-redemption.md) Bug 158: a late redemption is a check-in.
+- [673](673-who-may-accept-an-expired-certificate.md) Bug 173: servers, and clients that knew the time, accepted expired certificates
+- [674](674-a-tun2socks-in-its-own-process.md) Bug 174: a tun2socks in its own process gets no UDP (open)
+- [675](675-a-flood-closes-a-login.md) Bug 175: a flood of strangers closes a login to the phone's proxy (open)
+- [676](676-a-test-that-needed-a-fast-machine.md) Bug 176: the test of a paused puzzle needed a fast machine
 
 ## Old words
 

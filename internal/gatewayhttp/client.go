@@ -65,12 +65,11 @@ func New(g record.Gateway, dial Dialer) *Client {
 	c := &Client{gateway: g, dial: dial}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.dialing.Store(new(Dial))
-	c.passed.Store(new(time.Time))
 	return c
 }
 
-// SetPassed gives a time that has certainly come. It limits which expired certificates
-// a front may show: see [browser.Trusting].
+// SetPassed gives a time that has certainly come, or zero. A front's certificate may then have expired by this
+// machine's date, if not by that time: see [browser.Trusting]. Until it is called the date is believed.
 func (c *Client) SetPassed(t time.Time) { c.passed.Store(&t) }
 
 // Close ends all dials and connections, and fails the requests on them.

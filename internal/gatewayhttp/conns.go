@@ -1,6 +1,7 @@
 package gatewayhttp
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -167,7 +168,7 @@ var errWrongKey = errors.New("the server does not hold the key that the network 
 
 func (c *Client) tlsConfig() *utls.Config {
 	if c.gateway.Pin == [32]byte{} {
-		return browser.Trusting(c.gateway.ServerName(), nil, *c.passed.Load())
+		return browser.Trusting(c.gateway.ServerName(), nil, *cmp.Or(c.passed.Load(), new(time.Now())))
 	}
 	return &utls.Config{ServerName: c.gateway.ServerName(), InsecureSkipVerify: true, VerifyConnection: func(s utls.ConnectionState) error {
 		if len(s.PeerCertificates) == 0 || sha256.Sum256(s.PeerCertificates[0].RawSubjectPublicKeyInfo) != c.gateway.Pin {

@@ -37,6 +37,15 @@ type councilQuery struct {
 	fixedEpoch bool
 }
 
+// syncClock sets the clock from members' times if an honest one must be among those that agree, and reports whether it did.
+func (c *Client) syncClock(roster *record.Roster, times []timebound.Sample) bool {
+	agreed := c.clock.Sync(times, roster.HonestAmong(), roster.Params.Slack())
+	if agreed {
+		c.gateways.notePassed(c.clock.Span().Earliest)
+	}
+	return agreed
+}
+
 // askCouncil sends a query to every member, and again to those still needed, until it is
 // settled. Every reply also carries the member's time and its roster's version.
 func (c *Client) askCouncil(ctx context.Context, roster *record.Roster, q councilQuery) error {
@@ -82,7 +91,7 @@ func (c *Client) askCouncil(ctx context.Context, roster *record.Roster, q counci
 		}
 		// A request may be refused only because the clock was wrong, so it is retried once that is set.
 		refusalIsFinal := timed || number == maxRounds-1
-		timed = c.clock.Sync(slices.Collect(maps.Values(times)), honest, roster.Params.Slack())
+		timed = c.syncClock(roster, slices.Collect(maps.Values(times)))
 		switch refusals := statuses[message.Refused] + statuses[message.Unknown]; {
 		case q.missing(number+1, timed) == 0:
 			return nil

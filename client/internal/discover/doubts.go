@@ -48,7 +48,7 @@ func (c *Client) CheckTime(ctx context.Context) (doubts Doubts, _ error) {
 				}
 			}
 		}
-		if c.clock.Sync(times, roster.HonestAmong(), roster.Params.Slack()) {
+		if c.syncClock(roster, times) {
 			c.gateways.promote(a.route.gateway.URL)
 			doubts = nil
 			return false

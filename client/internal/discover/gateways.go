@@ -44,6 +44,7 @@ type Gateways struct {
 	routes []*route // the preferred first
 	closed bool
 	passed time.Time // see notePassed
+	noted  time.Time // when, by host.Steady
 	// hidden, if not nil, is the order in which to try them through the tunnel. It is kept
 	// apart so that failures there do not change which gateways see the client's address.
 	hidden       []*route
@@ -77,7 +78,7 @@ func (p path) isDirect() bool { return p == p.route.direct }
 // NewGateways returns a set that must be closed. Before each request it calls list
 // for the current gateways. The tunnel may be nil.
 func NewGateways(meter *line.Meter, tunnel Tunnel, list func() []record.Gateway) *Gateways {
-	g := &Gateways{line: meter, tunnel: tunnel, list: list}
+	g := &Gateways{line: meter, tunnel: tunnel, list: list, noted: host.Steady()}
 	g.report.Store(new(report))
 	g.setRoutes(list())
 	return g
@@ -105,8 +106,8 @@ func (g *Gateways) setRoutes(listed []record.Gateway) {
 		}
 	}
 	for _, r := range g.routes {
-		r.direct.SetPassed(g.passed)
-		r.tunnelled.SetPassed(g.passed)
+		r.direct.SetPassed(g.passedByNow())
+		r.tunnelled.SetPassed(g.passedByNow())
 	}
 }
 
@@ -115,9 +116,21 @@ func (g *Gateways) setRoutes(listed []record.Gateway) {
 func (g *Gateways) notePassed(t time.Time) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if t.After(g.passed) {
-		g.passed = t
+	if t.After(g.passedByNow()) {
+		g.passed, g.noted = t, host.Steady()
 	}
+}
+
+// passedByNow adds the time that has gone by since notePassed. The lock must be held.
+func (g *Gateways) passedByNow() time.Time { return g.passed.Add(host.Steady().Sub(g.noted)) }
+
+// beside returns a set of other gateways, which must be closed. It has g's line, tunnel and knowledge of the time.
+func (g *Gateways) beside(others []record.Gateway) *Gateways {
+	set := NewGateways(g.line, g.tunnel, func() []record.Gateway { return others })
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	set.notePassed(g.passedByNow())
+	return set
 }
 
 // Close ends every connection and every request.

@@ -111,7 +111,7 @@ func (c *Client) WatchLink(ctx context.Context, link record.Link, report func())
 		if !reported {
 			report()
 		}
-		g := NewGateways(c.Line(), c.gateways.tunnel, func() []record.Gateway { return unlisted })
+		g := c.gateways.beside(unlisted)
 		grew := c.fetchRosters(ctx, g)
 		g.Close()
 		if grew {

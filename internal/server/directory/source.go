@@ -274,6 +274,9 @@ func (s *Source) gateways(q message.Request) (askers []asker) {
 func (s *Source) askGateway(ctx context.Context, g record.Gateway, q message.Request) (message.Reply, error) {
 	c := gatewayhttp.New(g, s.Dial)
 	defer c.Close()
+	if span := s.Clock.Span(); span.Known() {
+		c.SetPassed(span.Earliest)
+	}
 	return c.Ask(ctx, q)
 }
 
