@@ -8,11 +8,12 @@ knows no such identity. Either is a reason to leave at once. But a client pays o
 So only the deadline of 40 s let it go. That restarts if the relay is learnt during the search. On such a line the last dial, the move and the new connection add 10 to 25 s.
 
 The history of that run was not kept, and four more runs had nobody in that state. The cause was found in the client's simulation, on the trial's lines, where such clients spend their time in much the same shares.
+The trial `restore-unseats` then showed it on real processes: 13% of the second crowd waited over 30 s, and p99 was 51 s. With the fix none did, and p99 was 22 s. That is one run of each.
 
 **Fix.** A relay that has said that it is not in service, and says so again ten seconds or more later, has failed for long enough, if the council has said that the home is vacant or the identity unknown.
 It also no longer holds up a move at the deadline with one more dial. It is still never called blocked.
 
-**Tests.** `TestBugARelayThatARestoreUnseatedHoldsItsClientForAMinute`, and the transcripts `4-unseated-and-gone` and `4-unseated-for-a-while`.
+**Tests.** `TestBugARelayThatARestoreUnseatedHoldsItsClientForAMinute`, and the transcripts `4-unseated-and-gone` and `4-unseated-for-a-while`, and that trial.
 
 | 1,000 simulated clients, and a vacant home | over a minute, before | worst | after | worst |
 |---|---|---|---|---|
