@@ -296,6 +296,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [538](538-a-lookup-without-a-trusted-time.md) Bug 38: a client that had rebooted, or whose clock had jumped, completed no lookup without the council
 - [539](539-a-stranger-held-the-room.md) Bug 39: a stranger kept a restarted replica from catching up.
 - [540](540-a-junk-directory.md) Bug 40: a junk directory is refused before its nodes are placed.
+- [541](541-grants-from-relays.md) Bug 41: a portal that has lost its disk gets its grants from its relays
+- [542](542-portals-supply-gateways.md) Bug 42: portals give directories to gateways that have lost them
 - [543](543-a-hint-is-never-zero.md) Bug 43: a gateway could leave a refusal with no retry hint
 - [544](544-a-portals-wait.md) Bug 44: an overloaded portal's "wait" costs no voucher, and its relays try a sibling.
 - [545](545-late-moves.md) Bug 45: a late move is no evidence of a block
@@ -424,6 +426,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [674](674-a-tun2socks-in-its-own-process.md) Bug 174: a tun2socks in its own process gets no UDP (open)
 - [675](675-a-flood-closes-a-login.md) Bug 175: a flood of strangers closes a login to the phone's proxy (open)
 - [676](676-a-test-that-needed-a-fast-machine.md) Bug 176: the test of a paused puzzle needed a fast machine
+- [647](647-backups-of-a-replaced-relay.md) Bug 147: a portal with an empty disk takes the backups of a relay that was replaced
 
 ## Old words
 

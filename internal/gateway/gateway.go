@@ -68,6 +68,7 @@ type gateway struct {
 	mirror      *directory.Mirror
 	drafts      *directory.DraftKeeper
 	vault       *directory.Vault
+	offers      *directory.Offers
 	forwarder   *forward.Forwarder
 	answer      Answerer
 	gate        admission.Gate
@@ -144,6 +145,7 @@ func newGateway(cfg Config, client *rpc.Client) *gateway {
 		Dir: filepath.Join(cfg.Dir, "data"), Network: cfg.Network, Clock: g.clock, Client: client, Dial: cfg.Host.Dial, Log: cfg.Log,
 	})
 	g.drafts, g.vault = g.mirror.KeepDrafts(), g.mirror.Vault()
+	g.offers = g.mirror.TakeOffers()
 	g.forwarder = forward.New(cfg.Network, g.mirror.Table, client.Pool, cmp.Or(cfg.MaxRequests, 4096))
 	g.answer = g.dispatch
 	if cfg.Wrap != nil {

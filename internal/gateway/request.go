@@ -122,6 +122,8 @@ func (g *gateway) dispatch(ctx context.Context, req *message.RawRequest) message
 		return directory.AnswerDrafts(g.drafts.Drafts(), req)
 	case req.Kind == message.KindDeposit || req.Kind == message.KindRosterDrafts:
 		return g.vault.Answer(req)
+	case req.Kind == message.KindOfferRoster || req.Kind == message.KindOfferDirectory:
+		return g.offers.Answer(req)
 	}
 	return directory.Answer(g.network, g.mirror.Table, req)
 }

@@ -35,6 +35,8 @@ func (p *portal) cacheDir() string { return filepath.Join(p.Dir, "data", "grants
 
 // loadCache reads the files that are sound, and removes the others.
 func (p *portal) loadCache() {
+	_, err := os.Lstat(p.informedFile())
+	p.informed = !errors.Is(err, fs.ErrNotExist)
 	files, _ := os.ReadDir(p.cacheDir())
 	for _, file := range files {
 		var key record.Key
@@ -55,7 +57,7 @@ func (p *portal) keepCache(ctx context.Context) {
 		p.mu.Lock()
 		keys := slices.Collect(maps.Keys(p.unsaved))
 		p.mu.Unlock()
-		err := p.save(keys)
+		err := cmp.Or(p.saveInformed(), p.save(keys))
 		if err != nil && !failing {
 			p.Log.Warn("cannot write the cache of grants; check the disk", "err", err)
 		}

@@ -69,6 +69,7 @@ func (p *portal) learnGrants(m *member, said *control.Grants) (work int) {
 // regranted notes that r's grants for an epoch have changed.
 func (p *portal) regranted(r *relay, epoch uint32) {
 	p.unsaved[r.key] = true
+	host.Wake(r.grantsChanged)
 	if epoch <= p.conditions.firm {
 		host.Wake(r.statusChanged)
 	}
@@ -105,6 +106,7 @@ func (p *portal) lose(r *relay, how health) {
 	r.health, r.judged, r.doubt = how, time.Now(), nil
 	r.grants, r.dropped, r.attachment = nil, true, rand.Uint64()
 	p.unsaved[r.key] = true
+	host.Wake(r.grantsChanged)
 	p.reportSoon(r)
 }
 

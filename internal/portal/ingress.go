@@ -28,6 +28,7 @@ type attachment struct {
 	private       bool
 	unread        *quota.Claim
 	statusChanged chan struct{}
+	grantsChanged chan struct{}
 	writes        *rate.Limiter
 	rosters       uint32 // how many the relay has; belongs to sendStatus
 }
@@ -90,13 +91,16 @@ func (p *portal) serveIngress(ctx context.Context, v visitor) {
 	defer t.Close()
 	a := &attachment{
 		portal: p, uplink: t, lag: lag, consent: consent, unread: unread, statusChanged: make(chan struct{}, 1), rosters: hello.Rosters,
-		writes: rate.NewLimiter(writesPerSecond, writeBurst), private: hello.Private,
+		writes: rate.NewLimiter(writesPerSecond, writeBurst), private: hello.Private, grantsChanged: make(chan struct{}, 1),
 	}
 	if !a.attach(ctx, v.Relay, contact, hello.MaxClients) {
 		return
 	}
 	defer a.detach()
 	p.tasks.Go(func() { a.sendStatus(ctx) })
+	if !a.private {
+		p.tasks.Go(func() { a.backUpGrants(ctx) })
+	}
 	p.serveStreams(t, func(purpose uplink.Purpose, stream net.Conn) { a.serveStream(ctx, purpose, stream) })
 }
 
@@ -120,7 +124,7 @@ func (a *attachment) attach(ctx context.Context, key record.Key, contact record.
 		return false
 	}
 	a.relay, r.uplink, r.statusChanged, r.maxClients = r, a.uplink, a.statusChanged, maxClients
-	r.lag, r.consent, r.private = a.lag, a.consent, a.private
+	r.lag, r.consent, r.private, r.grantsChanged = a.lag, a.consent, a.private, a.grantsChanged
 	r.attached = time.Now()
 	r.startAfresh()
 	a.review(ctx, r, time.Now())
@@ -132,7 +136,7 @@ func (a *attachment) detach() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if r := a.relay; r.uplink == a.uplink {
-		r.uplink, r.statusChanged = nil, nil
+		r.uplink, r.statusChanged, r.grantsChanged = nil, nil, nil
 		r.probeAt = time.Now().Add(recheckProbe) // by when it should have found a sibling
 		r.place.Close()
 	}

@@ -51,6 +51,9 @@ func (p *portal) reportEvents(ctx context.Context, events control.Events) {
 			lost = append(lost, e.Relay)
 		}
 	}
+	if len(lost) > 0 {
+		_ = p.saveInformed() // A full disk must not hold up the report, and keepCache tries again.
+	}
 	if err := p.save(lost); err != nil {
 		p.Log.Error("cannot report relays gone until their grants can be removed from the cache; check the disk", "err", err)
 		events = slices.DeleteFunc(events, isLoss)
@@ -103,7 +106,7 @@ func (p *portal) updateConditions(now time.Time) (changed bool) {
 	if current.quorum != before.quorum {
 		p.Log.Info("contact with the council has changed", "reachable", current.quorum)
 	}
-	p.conditions = current
+	p.conditions, p.informed = current, p.informed || current.quorum
 	return current != before
 }
 

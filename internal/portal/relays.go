@@ -31,6 +31,7 @@ type relay struct {
 	place         *quota.Claim   // of that uplink, in portal.uplinks
 	lag           *uplink.Lag    // of its last uplink, and of probes since
 	statusChanged chan struct{}  // wakes that uplink's sendStatus
+	grantsChanged chan struct{}  // and its backUpGrants
 	attached      time.Time
 	maxClients    uint32
 	private       bool // it last attached as a private relay

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/uplink"
@@ -26,6 +27,7 @@ func (a *attachment) sendStatus(ctx context.Context) {
 	for repeats := 0; ; {
 		status := a.status()
 		if told.update(status) {
+			host.Wake(a.grantsChanged) // They may have been confirmed.
 			repeats, due = 0, time.Time{}
 		}
 		if sent := time.Now(); !sent.Before(due) {

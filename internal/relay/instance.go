@@ -39,6 +39,9 @@ type instance struct {
 	knownToPortal     atomic.Bool   // the present portal has heard of this relay from the council
 	seats             *seats
 	groups            grouper
+	// The backups are kept in memory alone. A relay that has been down has probably
+	// been replaced, which a portal with an empty disk could not know.
+	backups uplink.Backups // belongs to receiveStatus
 
 	current atomic.Pointer[uplink.Uplink] // nil before the first
 	changed host.Notifier                 // when the uplink is replaced, or the clock is corrected
@@ -183,7 +186,8 @@ func (in *instance) receiveStatus(ctx context.Context, u *uplink.Uplink) {
 			return
 		}
 		purpose, err := uplink.ReadPurpose(stream)
-		if err == nil && purpose != uplink.SendStatus { // one of a later revision
+		if err == nil && purpose != uplink.SendStatus {
+			in.serveBackups(purpose, stream)
 			stream.Close()
 			continue
 		}
@@ -201,6 +205,24 @@ func (in *instance) receiveStatus(ctx context.Context, u *uplink.Uplink) {
 		}
 		if err := in.applyStatus(ctx, &status); err != nil {
 			in.reporter.set(Connecting, "the portal's status message does not fit the link; ask its operator for a current one: "+err.Error(), 0)
+		}
+	}
+}
+
+// serveBackups takes the portal's backups, or gives them back. It ignores a purpose of a later revision.
+func (in *instance) serveBackups(purpose uplink.Purpose, stream net.Conn) {
+	stream.SetDeadline(time.Now().Add(uplink.Timeout))
+	switch purpose {
+	case uplink.BackUp:
+		var backups uplink.Backups
+		if uplink.Receive(stream, &backups, uplink.MaxAnswer) == nil {
+			in.backups = backups
+		}
+	case uplink.Recall:
+		for _, b := range in.backups {
+			if uplink.Send(stream, &b) != nil {
+				return
+			}
 		}
 	}
 }

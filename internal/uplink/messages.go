@@ -19,8 +19,10 @@ const (
 	MaxAnswer = 4 << 20  // bytes in anything that a portal sends
 
 	MaxEnrollers = 32
-	MaxSeats     = 512 // in a Status
-	MaxRosters   = 16  // in a Status
+	MaxSeats     = 512      // in a Status
+	MaxRosters   = 16       // in a Status
+	MaxBackups   = 80       // one for each epoch
+	MaxBackup    = 48 << 10 // bytes
 	maxReason    = 200
 	maxSignature = 64
 )
@@ -203,6 +205,16 @@ func (s *Seat) Code(c *wire.Codec) {
 	s.Header.Code(c)
 	s.Shard.Code(c)
 }
+
+// A Backup is a relay's grants for one epoch, which only the portal that sealed them can read.
+type Backup []byte
+
+func (b *Backup) Code(c *wire.Codec) { c.Bytes((*[]byte)(b), MaxBackup) }
+
+// Backups are all of a relay's.
+type Backups []Backup
+
+func (b *Backups) Code(c *wire.Codec) { wire.List(c, (*[]Backup)(b), MaxBackups) }
 
 // A Look asks a sibling to dial a relay that its own portal cannot reach.
 type Look struct {

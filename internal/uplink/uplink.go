@@ -46,6 +46,8 @@ const (
 	PrivateSeat                // a message.PrivateRequest, answered by a Seat
 	Confirm                    // a message.Claim, answered by a message.Confirmation, which is empty if the council does not bear it out
 	Witness                    // from a sibling portal: a Look, answered by a Sighting
+	BackUp                     // from the portal: Backups, for the relay to hold in place of any others
+	Recall                     // from the portal: answered by each of those in a message of its own
 )
 
 // ClientGroups has a random ID for each of a client's network, site and address. The portal
@@ -194,6 +196,27 @@ func (u *Uplink) Done() <-chan struct{} { return u.mux.CloseChan() }
 
 // Close closes the uplink and all its streams.
 func (u *Uplink) Close() { u.mux.Close() }
+
+// Recall asks a relay for its backups, and passes each to take, until that returns false.
+func (u *Uplink) Recall(ctx context.Context, take func([]byte) bool) error {
+	ctx, cancel := context.WithTimeout(ctx, Timeout)
+	defer cancel()
+	stream, err := u.open(ctx, []byte{byte(Recall)})
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	defer context.AfterFunc(ctx, func() { stream.Close() })()
+	for range MaxBackups {
+		var b Backup
+		if err := Receive(stream, &b, MaxWrite); err == io.EOF {
+			break
+		} else if err != nil || !take(b) {
+			return err
+		}
+	}
+	return ctx.Err()
+}
 
 // Send writes a message: its length in four bytes, and its encoding.
 func Send(w io.Writer, m wire.Coder) error {

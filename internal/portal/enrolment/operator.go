@@ -35,7 +35,10 @@ func NewOperator(seed record.Seed) *Operator {
 // council and on its disk, so that it can find its relays again.
 func ContactBackups(portal record.Seed) *Sealer { return newSealer(portal.Derive("contact backups")) }
 
-// A Sealer seals relays' contacts under a key.
+// GrantBackups returns what seals the grants that one portal leaves with their relays.
+func GrantBackups(portal record.Seed) *Sealer { return newSealer(portal.Derive("grant backups")) }
+
+// A Sealer seals relays' contacts or grants under a key.
 type Sealer struct {
 	seed record.Seed
 	aead cipher.AEAD
@@ -52,7 +55,11 @@ func newSealer(seed record.Seed) *Sealer {
 
 // Seal seals a relay's contact, to the same bytes every time.
 func (s *Sealer) Seal(relay record.Key, contact record.Contact) []byte {
-	plain := wire.Marshal(&contact)
+	return s.SealBytes(relay, wire.Marshal(&contact))
+}
+
+// SealBytes is Seal for anything else.
+func (s *Sealer) SealBytes(relay record.Key, plain []byte) []byte {
 	unique := s.seed.Derive("nonce", relay[:], plain)
 	nonce := unique[:s.aead.NonceSize():s.aead.NonceSize()]
 	return s.aead.Seal(nonce, nonce, plain, relay[:])
@@ -60,12 +67,18 @@ func (s *Sealer) Seal(relay record.Key, contact record.Contact) []byte {
 
 // Open returns a contact, if it was sealed for that relay.
 func (s *Sealer) Open(relay record.Key, sealed []byte) (contact record.Contact, ok bool) {
+	plain, ok := s.OpenBytes(relay, sealed)
+	return contact, ok && wire.Unmarshal(plain, &contact) == nil
+}
+
+// OpenBytes reverses SealBytes.
+func (s *Sealer) OpenBytes(relay record.Key, sealed []byte) (plain []byte, ok bool) {
 	size := s.aead.NonceSize()
 	if len(sealed) < size {
-		return contact, false
+		return nil, false
 	}
 	plain, err := s.aead.Open(nil, sealed[:size], sealed[size:], relay[:])
-	return contact, err == nil && wire.Unmarshal(plain, &contact) == nil
+	return plain, err == nil
 }
 
 // Puzzle returns the seed that a relay must solve for on one day, counted from 1970.

@@ -31,6 +31,9 @@ const (
 	// To gateways.
 	KindDeposit      Kind = 8
 	KindRosterDrafts Kind = 9
+	// From portals to gateways.
+	KindOfferRoster    Kind = 12
+	KindOfferDirectory Kind = 13
 
 	// To nodes. The council takes KindPing too.
 	KindPing     Kind = 16

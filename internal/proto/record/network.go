@@ -17,6 +17,8 @@ import (
 type Network struct {
 	id Hash
 
+	extending sync.Mutex // held while rosters are verified, which readers need not wait for
+
 	mu    sync.RWMutex
 	chain []*Roster // only ever appended to
 }
@@ -133,8 +135,8 @@ func (n *Network) Rosters(from uint32) (list []Roster) {
 
 // Extend verifies and adds rosters, in order. It skips the versions that it already has.
 func (n *Network) Extend(rosters ...Roster) error {
-	n.mu.Lock()
-	defer n.mu.Unlock()
+	n.extending.Lock()
+	defer n.extending.Unlock()
 	for _, r := range rosters {
 		if int64(r.Version) < int64(len(n.chain)) {
 			continue
@@ -146,7 +148,9 @@ func (n *Network) Extend(rosters ...Roster) error {
 		if err != nil {
 			return fmt.Errorf("roster %d: %w", r.Version, err)
 		}
+		n.mu.Lock()
 		n.chain = append(n.chain, next)
+		n.mu.Unlock()
 	}
 	return nil
 }

@@ -36,6 +36,8 @@ type Mirror struct {
 	// may lack only a later roster, and be the last copy. Only Open and Run use this.
 	doubtful map[uint32]uint32
 
+	keeping sync.Mutex // held while a directory is added, so that the one served is the one saved
+
 	mu     sync.RWMutex
 	tables map[uint32]*placement.Table
 }
@@ -151,11 +153,7 @@ func (m *Mirror) Run(ctx context.Context) {
 // a later roster has voided. The new council signs that one again.
 func (m *Mirror) lacks(epoch uint32) bool {
 	t := m.Table(epoch)
-	if t == nil {
-		return true
-	}
-	_, err := t.Header().Verify(m.source.Network)
-	return err != nil
+	return t == nil || !m.source.certified(t.Header())
 }
 
 // WatchRosters asks the council for later rosters far more often than Run does, until ctx ends.
@@ -174,20 +172,29 @@ func (m *Mirror) WatchRosters(ctx context.Context) {
 	}
 }
 
-// fetch saves a directory before it serves it: after the loss of the council,
+// keep saves a directory before it serves it: after the loss of the council,
 // the mirrors' disks are the only record of what was issued. If the disk fails, lookups
 // must still go on: the directory is served, and each refresh tries to save it again.
+func (m *Mirror) keep(t *placement.Table) {
+	m.keeping.Lock()
+	defer m.keeping.Unlock()
+	epoch := t.Header().Epoch
+	if !m.lacks(epoch) {
+		return
+	}
+	m.source.save(fmt.Sprintf(directoryFile, epoch), wire.Marshal(new(t.Directory()))) // without any unsigned bytes that followed it
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.tables[epoch] = t
+}
+
 func (m *Mirror) fetch(ctx context.Context, epoch uint32) (ok bool) {
 	take := func(reply message.Reply) error {
 		t, err := verifyDirectory(m.source.Network, epoch, reply.Body)
-		if err != nil {
-			return err
+		if err == nil {
+			m.keep(t)
 		}
-		m.source.save(fmt.Sprintf(directoryFile, epoch), wire.Marshal(new(t.Directory()))) // without any unsigned bytes that followed it
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		m.tables[epoch] = t
-		return nil
+		return err
 	}
 	return m.source.Fetch(ctx, &control.AskDirectory{Epoch: epoch}, 1, take) > 0
 }

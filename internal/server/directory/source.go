@@ -138,15 +138,25 @@ func (s *Source) SaveRosters() {
 	}
 }
 
+// window returns the epochs from the previous one to the furthest that may have been issued.
+func (s *Source) window() (first, end uint32) {
+	p := s.Network.Params()
+	now := p.EpochAt(s.Clock.Now())
+	return max(now, 1) - 1, now + p.Ahead + 2
+}
+
+func (s *Source) certified(h keyspace.Header) bool {
+	_, err := h.Verify(s.Network)
+	return err == nil
+}
+
 // Refresh updates the clock and the rosters. Of the epochs from the previous one to the
 // furthest issued, it returns in order those that the caller lacks and some server
 // offers. It also returns the offered headers, which have not been verified.
 func (s *Source) Refresh(ctx context.Context, have func(epoch uint32) bool) (offered []uint32, headers []keyspace.Header) {
 	s.saveAgain()
 	defer s.SaveRosters()
-	p := s.Network.Params()
-	now := p.EpochAt(s.Clock.Now())
-	first, end := max(now, 1)-1, now+p.Ahead+2
+	first, end := s.window()
 	for first < end && have(first) {
 		first++
 	}

@@ -81,6 +81,34 @@ type AskDirectory struct{ Epoch uint32 }
 func (*AskDirectory) Kind() message.Kind   { return message.KindDirectory }
 func (a *AskDirectory) Code(c *wire.Codec) { c.U32(&a.Epoch) }
 
+// OfferRoster gives a gateway the roster that follows its newest.
+type OfferRoster struct{ Roster record.Roster }
+
+func (*OfferRoster) Kind() message.Kind   { return message.KindOfferRoster }
+func (o *OfferRoster) Code(c *wire.Codec) { o.Roster.Code(c) }
+
+// MaxOfferedNodes fit in a request to a gateway, however long their addresses.
+const MaxOfferedNodes = 128
+
+// OfferDirectory gives a gateway the next part of a directory. A portal signs it.
+type OfferDirectory struct {
+	Header           keyspace.Header
+	Prefix4, Prefix6 uint8
+	From, Total      uint32 // the nodes before this part, and in all
+	Nodes            []record.Peer
+}
+
+func (*OfferDirectory) Kind() message.Kind { return message.KindOfferDirectory }
+
+func (o *OfferDirectory) Code(c *wire.Codec) {
+	o.Header.Code(c)
+	c.U8(&o.Prefix4)
+	c.U8(&o.Prefix6)
+	c.U32(&o.From)
+	c.U32(&o.Total)
+	wire.List(c, &o.Nodes, MaxOfferedNodes)
+}
+
 // AskDrafts asks a member for its drafts, or a gateway for those that it has saved. The answer is placement.Drafts, without their nodes.
 type AskDrafts struct{}
 

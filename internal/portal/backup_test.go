@@ -1,0 +1,86 @@
+package portal_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/knownbug"
+)
+
+// loseGrants restarts a portal with nothing but its directories, which a gateway would give it.
+func (w *world) loseGrants(p *testPortal) {
+	p.crash()
+	empty, mirror := w.TempDir(), filepath.Join("data", "mirror")
+	if err := os.CopyFS(filepath.Join(empty, mirror), os.DirFS(filepath.Join(p.Dir, mirror))); err != nil {
+		w.Fatal(err)
+	}
+	p.Dir = empty
+	time.Sleep(3 * time.Second) // for its relays to move to a sibling
+	p.start()
+}
+
+func TestAnEmptyPortalGetsGrantsBackFromItsRelays(t *testing.T) {
+	for name, portals := range map[string]int{"alone": 1, "with a sibling": 2} {
+		t.Run(name, func(t *testing.T) {
+			inWorldOf(t, portals, func(w *world) {
+				w.serve(w.newRelay(1), 7)
+				time.Sleep(3 * time.Second)
+				w.stopCouncil()
+				w.loseGrants(w.portals[0])
+				time.Sleep(epoch)
+				w.loseGrants(w.portals[0])
+				time.Sleep(lease)
+				w.staysListed(7, epoch)
+			})
+		})
+	}
+}
+
+// A relay is cut off and replaced, and returns with its backups once the council is down.
+func returnsWithBackups(t *testing.T, fault func(*world, *testRelay)) {
+	inWorld(t, func(w *world) {
+		r := w.serve(w.newRelay(1), 7)
+		time.Sleep(3 * time.Second)
+		w.isolate(r.ip)
+		w.council.askProbe(w.portals[0].key, r.key)
+		w.await("the report", 5*time.Second+secondLook, func() bool { return w.council.state(r.key).gone })
+		w.stopCouncil()
+		fault(w, r)
+		time.Sleep(epoch)
+		w.setCut(nil)
+		for range epoch / time.Second {
+			if time.Sleep(time.Second); w.listed(7) {
+				w.Fatal("it registered again")
+			}
+		}
+	})
+}
+
+func TestAReplacedRelaysBackupsAreNotTaken(t *testing.T) {
+	for name, fault := range map[string]func(*world, *testRelay){
+		"by its portal": func(w *world, _ *testRelay) { w.portals[1].crash() },
+		"by its portal, restarted": func(w *world, _ *testRelay) {
+			w.portals[1].crash()
+			w.portals[0].crash()
+			w.portals[0].start()
+		},
+		"by an empty sibling": func(w *world, _ *testRelay) {
+			w.portals[0].crash()
+			w.loseGrants(w.portals[1])
+		},
+		"by its empty portal, if the relay was down": func(w *world, r *testRelay) {
+			r.crash()
+			r.start()
+			w.loseGrants(w.portals[0])
+		},
+	} {
+		t.Run(name, func(t *testing.T) { returnsWithBackups(t, fault) })
+	}
+}
+
+func TestBugAnEmptyPortalSeatsAReplacedRelay(t *testing.T) {
+	knownbug.Open(t, 147)
+	returnsWithBackups(t, func(w *world, _ *testRelay) { w.loseGrants(w.portals[0]) })
+}
