@@ -318,11 +318,13 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [560](560-two-keygens.md) Bug 60: a key is never replaced.
 - [561](561-an-approval-by-root.md) Bug 61: `approve` and `restore` have their effect, or say why not.
 - [562](562-health-and-the-disk.md) Bug 62: `/healthz` reports a failing disk and a wrong key.
+- [563](563-a-copy-of-a-revoked-link.md) Bug 63: a copy of the keys no longer revives a revoked link
 - [564](564-a-page-that-answered-strangers.md) Bug 64: the status page writes nothing to strangers.
 - [565](565-a-handover-began-again-at-each-redial.md) Bug 65: after a move, each redial downloaded dead bytes first.
 - [566](566-a-read-deadline-stalled-a-download.md) Bug 66: a read after its deadline stalled a stream for ever.
 - [567](567-stop-hung.md) Bug 67: `Stop` and SIGTERM waited for minutes while uploads were stalled.
 - [568](568-an-interrupted-founding.md) Bug 68: an interrupted founding begins again.
+- [569](569-the-last-relays-address.md) Bug 69: a network with no usable relay does not keep a gone relay's address for it
 - [570](570-the-minute-and-a-slow-handshake.md) Bug 70: a slow handshake no longer holds a client past the minute.
 - [571](571-a-cancelled-dial-kept-the-client-awake.md) Bug 71: a cancelled dial leaked a stream, and the client was never dormant again.
 - [572](572-a-lost-first-hello.md) Bug 72: a session's streams broke if its first `Hello` was lost.
@@ -427,6 +429,12 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [675](675-a-flood-closes-a-login.md) Bug 175: a flood of strangers closes a login to the phone's proxy (open)
 - [676](676-a-test-that-needed-a-fast-machine.md) Bug 176: the test of a paused puzzle needed a fast machine
 - [647](647-backups-of-a-replaced-relay.md) Bug 147: a portal with an empty disk takes the backups of a relay that was replaced
+- [650](650-private-grants-ahead.md) Bug 150: a private relay outlasts the council as long as any other
+- [651](651-an-unreadable-link-key.md) Bug 151: a private relay that cannot read its new key stops
+- [652](652-one-member-asks-for-pings.md) Bug 152: one member can no longer have every relay pinged
+- [653](653-one-member-spends-a-voucher.md) Bug 153: one member can spend an offered voucher
+- [654](654-a-budget-for-directories.md) Bug 154: a few requests no longer use up a server's budget for directories
+- [655](655-links-in-the-process-list.md) Bug 155: secret links are blanked in the process list
 
 ## Old words
 

@@ -13,6 +13,7 @@ import (
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/proto/keyspace/placement"
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/puzzle"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
@@ -78,11 +79,15 @@ func (m *member) answer(ctx context.Context, from netip.AddrPort, req *message.R
 	case message.KindDeclaration:
 		return m.declaration()
 	case message.KindDrafts, message.KindDraft:
-		return m.offerDrafts(req)
+		return m.offerDrafts(ctx, from, req)
 	case message.KindPing:
 		return message.Answer(nil)
 	case message.KindDirectory:
-		if t := m.table(m.epoch()); t != nil && !m.directoryRate.AllowN(time.Now(), int(t.Header().Shards)) {
+		var q control.AskDirectory
+		if err := req.Decode(&q); err != nil {
+			return m.failed(err)
+		}
+		if t := m.table(q.Epoch); t != nil && !m.directories.Take(ctx, from, int(t.Header().Shards)) {
 			return m.busy()
 		}
 	}

@@ -3,6 +3,7 @@ package council
 import (
 	"context"
 	"errors"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -37,13 +38,13 @@ func (m *member) drafts() (drafts placement.Drafts) {
 }
 
 // offerDrafts answers a gateway.
-func (m *member) offerDrafts(req *message.RawRequest) message.Reply {
+func (m *member) offerDrafts(ctx context.Context, from netip.AddrPort, req *message.RawRequest) message.Reply {
 	id, ready := m.id()
 	if !ready {
 		return m.failed(ledger.ErrNotReady)
 	}
 	drafts := m.drafts()
-	if len(drafts) > 0 && req.Kind == message.KindDraft && !m.directoryRate.AllowN(time.Now(), int(drafts[0].Header.Shards)) {
+	if len(drafts) > 0 && req.Kind == message.KindDraft && !m.directories.Take(ctx, from, int(drafts[0].Header.Shards)) {
 		return m.busy()
 	}
 	for i, d := range drafts {

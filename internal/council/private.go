@@ -28,7 +28,7 @@ func (m *member) private(req *message.RawRequest) message.Reply {
 	var grantable bool
 	m.machine.view(func(s *state.State) {
 		beacon, _ = s.Beacon(q.Epoch)
-		grantable = s.Grantable(q.Epoch) && q.Epoch <= s.Epoch()+1
+		grantable = s.Grantable(q.Epoch)
 	})
 	id, ready := m.id()
 	if !grantable || !ready {

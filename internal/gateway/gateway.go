@@ -20,8 +20,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/line"
 	"example.com/hopscotch/internal/host/metrics"
@@ -58,8 +56,10 @@ type Config struct {
 type Answerer func(context.Context, *message.RawRequest) message.Reply
 
 const (
-	maxConns   = 8192  // from clients or the front
-	maxServers = 11000 // nodes and council members that a gateway keeps connections to
+	maxConns = 8192 // from clients or the front
+	// directoryCost lets a hundred whole directories be sent at once.
+	directoryCost = quota.MaxPiece / 100
+	maxServers    = 11000 // nodes and council members that a gateway keeps connections to
 )
 
 type gateway struct {
@@ -73,7 +73,7 @@ type gateway struct {
 	answer      Answerer
 	gate        admission.Gate
 	transfers   *quota.Pool // for requests and replies that wait for their clients
-	directories *rate.Limiter
+	directories *directory.Budget
 
 	served, shed, junk *metrics.Count
 	latency            *metrics.Histogram
@@ -92,7 +92,10 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	client := rpc.NewClient(cfg.Network, rpc.PoolConfig{Dial: cfg.Host.Dial, MaxConns: maxServers})
 	defer client.Close()
-	g := newGateway(cfg, client)
+	// Members share directories among connections. So the mirror has its own, apart from clients' requests.
+	own := rpc.NewClient(cfg.Network, rpc.PoolConfig{Dial: cfg.Host.Dial})
+	defer own.Close()
+	g := newGateway(cfg, client, own)
 	entrance := listener.New(intakeListener{line.CorkAll(ln), quota.NewPool(maxIntake)}, maxConns)
 	cfg.Metrics.GaugeFunc("gateway_connections", "Connections open.", func() int64 { return int64(entrance.Len()) })
 
@@ -127,7 +130,7 @@ func Run(ctx context.Context, cfg Config) error {
 	return err
 }
 
-func newGateway(cfg Config, client *rpc.Client) *gateway {
+func newGateway(cfg Config, client, own *rpc.Client) *gateway {
 	requests := func(outcome string) *metrics.Count {
 		return cfg.Metrics.Counter("gateway_requests_total", "Requests received.", "outcome", outcome)
 	}
@@ -135,14 +138,14 @@ func newGateway(cfg Config, client *rpc.Client) *gateway {
 		network:     cfg.Network,
 		clock:       cfg.Host.NewClock(),
 		transfers:   quota.NewPool(maxTransfers),
-		directories: rate.NewLimiter(10, 100),
+		directories: directory.NewBudget(10 * directoryCost),
 		served:      requests("served"),
 		shed:        requests("shed"),
 		junk:        requests("junk"),
 		latency:     cfg.Metrics.Histogram("gateway_request_seconds", "Time from reading a request to having its reply."),
 	}
 	g.mirror = directory.Open(directory.Config{
-		Dir: filepath.Join(cfg.Dir, "data"), Network: cfg.Network, Clock: g.clock, Client: client, Dial: cfg.Host.Dial, Log: cfg.Log,
+		Dir: filepath.Join(cfg.Dir, "data"), Network: cfg.Network, Clock: g.clock, Client: own, Dial: cfg.Host.Dial, Log: cfg.Log,
 	})
 	g.drafts, g.vault = g.mirror.KeepDrafts(), g.mirror.Vault()
 	g.offers = g.mirror.TakeOffers()

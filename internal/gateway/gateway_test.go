@@ -65,6 +65,20 @@ func TestDirectoriesSurviveARestartWithNoCouncil(t *testing.T) {
 	awaitShard(t, o, last)
 }
 
+func TestBugEmptyRequestsUseUpTheBudgetForDirectories(t *testing.T) {
+	o := newOverlay(t)
+	o.StartCouncil(o.Answer)
+	o.StartGateway(o.GatewayConfig())
+	awaitShard(t, o, 0)
+	for range 300 {
+		var reply message.Reply
+		b, err := o.Front.Post(t.Context(), wire.Marshal(&message.RawRequest{Kind: message.KindDirectory}), time.Second)
+		if err == nil && wire.Unmarshal(b, &reply) == nil && reply.Status == message.Retry {
+			t.Fatal(reply.Reason)
+		}
+	}
+}
+
 func TestAFullGatewayHintsAndThenCutsASlowPostShort(t *testing.T) {
 	o := newOverlay(t)
 	cfg, entered := o.GatewayConfig(), make(chan struct{})

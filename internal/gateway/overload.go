@@ -52,6 +52,14 @@ func withCaller(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, callerKey{}, &caller{conn: conn.(*listener.Conn), priority: priorityOf(conn, true), secure: secure})
 }
 
+// callerOf returns the address of the connection that a request came on.
+func callerOf(ctx context.Context) (from netip.AddrPort) {
+	if c, ok := ctx.Value(callerKey{}).(*caller); ok {
+		from, _ = netip.ParseAddrPort(c.conn.RemoteAddr().String())
+	}
+	return from
+}
+
 // turnAway answers a request with a retry hint. A gateway that serves plain HTTP never
 // hangs up, since its connections are its front's, and the front should limit the rate.
 func (g *gateway) turnAway(w http.ResponseWriter, c *caller) {

@@ -11,6 +11,7 @@ import (
 	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/server/directory"
 )
@@ -116,7 +117,7 @@ func (g *gateway) dispatch(ctx context.Context, req *message.RawRequest) message
 	switch {
 	case req.Kind == message.KindBatch && req.Decode(&batch) == nil:
 		return message.Answer(g.forwarder.Deliver(ctx, &batch))
-	case (req.Kind == message.KindDirectory || req.Kind == message.KindDraft) && !g.directories.Allow():
+	case asksForWhole(req) && !g.directories.Take(ctx, callerOf(ctx), directoryCost):
 		return message.Later(5*time.Second, "too many are asking for whole directories")
 	case req.Kind == message.KindDrafts || req.Kind == message.KindDraft:
 		return directory.AnswerDrafts(g.drafts.Drafts(), req)
@@ -126,4 +127,10 @@ func (g *gateway) dispatch(ctx context.Context, req *message.RawRequest) message
 		return g.offers.Answer(req)
 	}
 	return directory.Answer(g.network, g.mirror.Table, req)
+}
+
+// asksForWhole reports whether a request is a well-formed one for a whole directory or draft.
+func asksForWhole(req *message.RawRequest) bool {
+	return req.Kind == message.KindDirectory && req.Decode(new(control.AskDirectory)) == nil ||
+		req.Kind == message.KindDraft && req.Decode(new(control.AskDraft)) == nil
 }

@@ -137,6 +137,7 @@ func (c *council) answerer(member uint16) rpc.Answerer {
 			tag      control.AskTag
 			enroller control.Enroller
 			claim    message.Claim
+			private  message.PrivateRequest
 		)
 		recipient := c.Recipient(recordtest.MemberSeed(member).Signer().Key())
 		switch {
@@ -153,6 +154,11 @@ func (c *council) answerer(member uint16) rpc.Answerer {
 			return c.confirm(line{member, signed.From}, &claim)
 		case signed.Verify(recipient, &tag) == nil:
 			return message.Answer(c.evaluate(member, &tag))
+		case signed.Verify(recipient, &private) == nil:
+			if t := c.table(private.Epoch); t != nil {
+				g := private.Grant(t.Header().Beacon)
+				return message.Answer(new(g.Endorse(c.ID(), member, recordtest.MemberSeed(member).Signer())))
+			}
 		case signed.Verify(recipient, &news) == nil:
 			c.report(member, &signed, &news)
 			return message.Answer(nil)

@@ -43,7 +43,8 @@ type relay struct {
 	heardOnUplink time.Time // when it was last heard on its uplink, or the portal was out of touch, roughly
 	shookHands    time.Time // when it last answered a handshake at its public port
 	asked         time.Time // when a client last complained of it; zero once it has answered
-	doubt         *doubt    // read it through doubted
+	askers        []asker
+	doubt         *doubt // read it through doubted
 	port          port
 	probeAt       time.Time // when a probe is due
 

@@ -38,16 +38,29 @@ type watch struct {
 	nextDial time.Time // when it may next be dialled for that
 }
 
+// An asker is a member that has asked for a relay to be watched.
+type asker struct {
+	member uint16
+	at     time.Time
+}
+
 // startWatching starts or prolongs the watch on relays that clients have complained of.
 // Only the uplink counts here, and not the public port. Otherwise a client could flood
 // that port to have the relay replaced, and so learn another without paying.
-func (p *portal) startWatching(keys []record.Key) {
+//
+// A complaint goes to every member. So enough must ask to include an honest one, or else one
+// member could have every relay pinged, which would mark them all to their providers.
+func (p *portal) startWatching(member uint16, keys []record.Key) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
 	for _, key := range keys {
 		r := p.relays[key]
 		if r == nil {
+			continue
+		}
+		r.askers = slices.DeleteFunc(r.askers, func(a asker) bool { return a.member == member || now.Sub(a.at) > watchLife })
+		if r.askers = append(r.askers, asker{member, now}); len(r.askers) < p.Network.Roster().HonestAmong() {
 			continue
 		}
 		if p.watched[r] == nil {

@@ -44,3 +44,23 @@ func TestARelayIsResponsiveOnlyWhileItIsWatchedAndAnswers(t *testing.T) {
 		w.nobodyGone()
 	})
 }
+
+func TestBugOneMemberHasEveryRelayPinged(t *testing.T) {
+	inWorld(t, func(w *world) {
+		serving, reserve := w.serve(w.newRelay(1), 7), w.enrol(w.newRelay(2))[0]
+		liars := uint16(1)
+		w.council.locked(func() {
+			w.council.lie = func(member uint16, c *control.Changes) {
+				if member <= liars {
+					c.Asked = append(c.Asked, serving.key, reserve.key)
+				}
+			}
+		})
+		time.Sleep(10 * time.Second)
+		if n := len(w.council.reported(alive)); n > 0 {
+			w.Errorf("on one member's word, relays were pinged %d times", n)
+		}
+		w.council.locked(func() { liars++ })
+		w.await("a watch on the word of two", 2*time.Second, func() bool { return len(w.council.reported(alive)) > 0 })
+	})
+}

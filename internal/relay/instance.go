@@ -49,7 +49,8 @@ type instance struct {
 	// Only for a private relay:
 	revoked    chan struct{}
 	lastStatus atomic.Pointer[uplink.Status]
-	told       host.Notifier // of that
+	granted    atomic.Pointer[privateSeats]
+	told       host.Notifier // of either
 
 	mu      sync.Mutex
 	network *record.Network
@@ -77,6 +78,7 @@ func (in *instance) run(ctx context.Context, ln net.Listener) error {
 	tasks.Go(func() { end(in.stayAttached(life)) })
 	if in.Private != nil {
 		tasks.Go(func() { in.keepPrivateSeats(life) })
+		tasks.Go(func() { in.fetchPrivateSeats(life) })
 		tasks.Go(func() { in.watchSecret(life) })
 	}
 

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/uplink"
 )
 
@@ -29,6 +31,12 @@ func privateKeys(network record.Hash, secret record.Seed) (record.Home, bls.Key,
 
 func networkLinkPath(dir string) string { return filepath.Join(dir, "data", "network-link") }
 
+// HasPrivateLink reports whether dir has the data of a private relay that has reached a portal.
+func HasPrivateLink(dir string) bool {
+	_, err := os.Stat(networkLinkPath(dir))
+	return err == nil
+}
+
 // PrivateLink returns the link of the private relay in dir. It fails until that has reached a portal.
 func PrivateLink(dir string, secret record.Seed) (record.PrivateLink, error) {
 	text, _ := os.ReadFile(networkLinkPath(dir))
@@ -40,10 +48,10 @@ func PrivateLink(dir string, secret record.Seed) (record.PrivateLink, error) {
 	return record.PrivateLink{Link: link, Secret: home.Secret, Key: key}, nil
 }
 
-// watchSecret has the instance stop once the volunteer has replaced the secret.
+// watchSecret has the instance stop once the volunteer has replaced the secret, or may have.
 func (in *instance) watchSecret(ctx context.Context) {
 	for host.Sleep(ctx, time.Second) {
-		if secret, err := in.Private(); err == nil && secret != in.secret {
+		if secret, err := in.Private(); err != nil || secret != in.secret {
 			host.Wake(in.revoked)
 		}
 	}
@@ -52,9 +60,9 @@ func (in *instance) watchSecret(ctx context.Context) {
 // keepPrivateSeats holds a seat for this epoch and, in its last lease, the next.
 func (in *instance) keepPrivateSeats(ctx context.Context) {
 	var written string
-	for retry := new(backoff); ; {
+	for {
 		told, wait := in.told.Next(), maxEnrolRetry
-		if status, u := in.lastStatus.Load(), in.current.Load(); status != nil && u.Silence() < uplink.Quiet {
+		if u := in.current.Load(); in.granted.Load() != nil && u.Silence() < uplink.Quiet {
 			network, _ := in.addRosters(nil)
 			if link := network.NewestLink().String(); link != written && host.WriteFile(networkLinkPath(in.Dir), []byte(link), 0o600) == nil {
 				written = link
@@ -62,12 +70,10 @@ func (in *instance) keepPrivateSeats(ctx context.Context) {
 			p, now := network.Params(), in.clock.Now()
 			state, reason := Serving, `it is private, and serves only those who have the link that "hopscotch share" prints`
 			wait = min(wait, p.Lease/4)
-			if in.takePrivateSeat(ctx, u, network, p.EpochAt(now)) && in.takePrivateSeat(ctx, u, network, p.EpochAt(now.Add(p.Lease))) {
-				*retry = backoff{}
-			} else {
-				reason, wait = reason+"; until the council answers, only those who already know its address can reach it", time.Second+retry.next(wait)
+			if !in.takePrivateSeat(ctx, network, p.EpochAt(now)) || !in.takePrivateSeat(ctx, network, p.EpochAt(now.Add(p.Lease))) {
+				reason += "; until the council answers, only those who already know its address can reach it"
 			}
-			if status.Failing {
+			if in.lastStatus.Load().Failing {
 				state, reason = Unreachable, closedPortAdvice(in.Contact)
 			}
 			in.reporter.set(state, reason, 1)
@@ -78,18 +84,90 @@ func (in *instance) keepPrivateSeats(ctx context.Context) {
 	}
 }
 
-// takePrivateSeat reports whether the relay holds its seat for an epoch, having asked for it if need be.
-func (in *instance) takePrivateSeat(ctx context.Context, u *uplink.Uplink, network *record.Network, epoch uint32) bool {
-	for _, s := range in.seats.all() {
-		if s.grant.Epoch == epoch {
-			return true
+// takePrivateSeat reports whether the relay holds its seat for an epoch.
+func (in *instance) takePrivateSeat(ctx context.Context, network *record.Network, epoch uint32) bool {
+	granted := *in.granted.Load()
+	if i := granted.index(epoch); i >= 0 {
+		return in.seats.take(ctx, network, &granted[i]) == nil
+	}
+	return slices.ContainsFunc(in.seats.all(), func(s *seat) bool { return s.grant.Epoch == epoch })
+}
+
+// privateSeats are those that a private relay has been granted, one for each epoch.
+type privateSeats []uplink.Seat
+
+func (s *privateSeats) Code(c *wire.Codec) {
+	c.Version()
+	wire.List(c, (*[]uplink.Seat)(s), uplink.MaxSeats)
+}
+
+func (s privateSeats) index(epoch uint32) int {
+	return slices.IndexFunc(s, func(seat uplink.Seat) bool { return seat.Grant.Epoch == epoch })
+}
+
+// fetchPrivateSeats asks for seats as far ahead as the council grants them, and saves
+// them, so that the relay can do without the council for as long as any other.
+func (in *instance) fetchPrivateSeats(ctx context.Context) {
+	var held privateSeats
+	file := filepath.Join(in.Dir, "data", "private-seats")
+	if saved, _ := os.ReadFile(file); wire.Unmarshal(saved, &held) != nil {
+		held = nil
+	}
+	var checked *record.Roster
+	for retry, tried, unsaved := new(backoff), false, false; ctx.Err() == nil; {
+		told, u := in.told.Next(), in.current.Load()
+		if in.lastStatus.Load() == nil || u.Silence() >= uplink.Quiet {
+			host.Await(ctx, time.Second, told, nil)
+			continue
+		}
+		network, _ := in.addRosters(nil)
+		p, roster := network.Params(), network.Roster()
+		present := p.EpochAt(in.clock.Now())
+		held = slices.DeleteFunc(slices.Clone(held), func(s uplink.Seat) bool {
+			return in.timed.Load() && s.Grant.Epoch < present || roster != checked && !in.isPrivateSeat(network, &s)
+		})
+		checked = roster
+		if tried || held.index(present) >= 0 { // or the volunteer would be told that the council does not answer
+			in.granted.Store(new(held))
+			in.told.Notify()
+		}
+		told, tried = in.told.Next(), true
+		if unsaved {
+			err := host.WriteFile(file, wire.Marshal(&held), 0o600)
+			in.saved.disk.Note(file, err)
+			unsaved = err != nil
+		}
+
+		wanted := present
+		for held.index(wanted) >= 0 {
+			wanted++
+		}
+		var offer uplink.Seat
+		switch wait := min(maxEnrolRetry, p.Lease/4); {
+		case wanted > present+p.Ahead:
+			host.Sleep(ctx, wait)
+		case u.Call(ctx, uplink.PrivateSeat, in.privateRequest(network, wanted), &offer) == nil && offer.Grant.Epoch == wanted && in.isPrivateSeat(network, &offer):
+			held, unsaved, *retry = append(slices.Clone(held), offer), true, backoff{}
+		default:
+			host.Await(ctx, time.Second+retry.next(wait), told, nil)
 		}
 	}
+}
+
+func (in *instance) privateRequest(network *record.Network, epoch uint32) *message.PrivateRequest {
 	owner := in.secret.Signer()
 	q := &message.PrivateRequest{Owner: owner.Key(), Epoch: epoch, Relay: in.Signer.Key(), Commitment: in.Contact.Commitment(), Operator: in.Link.Operator}
 	_, q.SealingKey, _ = privateKeys(network.ID(), in.secret)
 	q.Signature = owner.Sign(q.Statement(network.ID()))
-	var offer uplink.Seat
-	// Under any grant but the one asked for, the contact would be encrypted to someone else.
-	return u.Call(ctx, uplink.PrivateSeat, q, &offer) == nil && offer.Grant == q.Grant(offer.Header.Beacon) && in.seats.take(ctx, network, &offer) == nil
+	return q
+}
+
+// isPrivateSeat reports whether a seat verifies, and is one that the relay would
+// ask for. Under any other grant, the contact would be encrypted to someone else.
+func (in *instance) isPrivateSeat(network *record.Network, s *uplink.Seat) bool {
+	if s.Grant != in.privateRequest(network, s.Grant.Epoch).Grant(s.Header.Beacon) {
+		return false
+	}
+	_, err := in.newSeat(network, s)
+	return err == nil
 }

@@ -75,8 +75,11 @@ func (s *State) checkLimits(e Relay) error {
 // may, even if its place is taken: it would otherwise count as gone while its clients
 // could use it, and they would be given a second working relay.
 func (s *State) mayReturn(r *relay) bool {
-	if s.keepsPlace(r) || len(r.homes) > 0 {
+	if len(r.homes) > 0 {
 		return true
+	}
+	if s.keepsPlace(r) {
+		return s.firstRules || !s.liveAt(r.Address)
 	}
 	return !s.addressTaken(r.Relay) && !s.crowded(r.Relay, r.operator)
 }
@@ -88,7 +91,16 @@ func (s *State) keepsPlace(r *relay) bool {
 	return r.absence == present || s.now-r.goneAt < s.set.Probation.Milliseconds()
 }
 
+func (s *State) liveAt(address Key) bool {
+	return slices.ContainsFunc(s.addresses[address], func(r *relay) bool { return r.absence == present })
+}
+
+// addressTaken reports whether another relay keeps the one place at e's address. A network
+// with no usable relay cannot wait for a gone one's to come free. The prefix's limit still holds.
 func (s *State) addressTaken(e Relay) bool {
+	if !s.firstRules && s.usable() == 0 {
+		return s.liveAt(e.Address)
+	}
 	return slices.ContainsFunc(s.addresses[e.Address], s.keepsPlace)
 }
 

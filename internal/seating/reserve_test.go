@@ -89,6 +89,37 @@ func TestGoneRelayKeepsItsPlaceForAProbation(t *testing.T) {
 	}
 }
 
+func TestTheLastRelaysAddressIsFreeAtOnce(t *testing.T) {
+	for _, firstRules := range []bool{true, false} {
+		n := found(t, 0, 0)
+		n.SetFirstRules(firstRules)
+		old, next := relayAt(100, 1, 1, 1), relayAt(101, 1, 1, 1)
+		n.must(n.Enrol(old))
+		n.pass(n.set.Probation * 2)
+		n.must(n.Withdraw(old.Key, old.Portal))
+		if err := n.Enrol(next); errors.Is(err, ErrCrowded) != firstRules {
+			t.Fatalf("under the first rules: %v; the new relay: %v", firstRules, err)
+		}
+		if err := n.Enrol(old); errors.Is(err, ErrCrowded) == firstRules {
+			t.Fatalf("under the first rules: %v; the old relay: %v", firstRules, err)
+		}
+	}
+}
+
+func TestAnEmptyNetworkTakesOnlyAPrefixesWorthOfKeys(t *testing.T) {
+	n := found(t, 0, 0)
+	taken := 0
+	for i := range 2 * n.set.PerPrefix {
+		if r := relayAt(100+i, 1, 1, 1); n.Enrol(r) == nil {
+			taken++
+			n.must(n.Withdraw(r.Key, r.Portal))
+		}
+	}
+	if taken != n.set.PerPrefix {
+		t.Errorf("%d keys passed through one address", taken)
+	}
+}
+
 func TestANetworkIsDrawnAsOftenAsASingleRelay(t *testing.T) {
 	n := found(t, 40, 1000) // which leaves about ten in reserve
 	widePrefixes := n.tally[InReserve] + 1

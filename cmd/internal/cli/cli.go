@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"unsafe"
 )
 
 // A Program is a set of commands.
@@ -52,7 +53,19 @@ func Usagef(format string, args ...any) error { return usageError{fmt.Errorf(for
 func (p Program) Main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
-	os.Exit(p.run(ctx, os.Args[1:]))
+	os.Exit(p.run(ctx, hideSecrets(os.Args[1:])))
+}
+
+// hideSecrets returns a copy of the process's arguments, and blanks the secret links in the originals. On Unix
+// those are the very bytes that the process list shows to every user of the machine. Elsewhere it has no effect.
+func hideSecrets(args []string) (copied []string) {
+	for _, arg := range args {
+		copied = append(copied, strings.Clone(arg))
+		if strings.Contains(arg, "-invite://") || strings.Contains(arg, "-private://") {
+			copy(unsafe.Slice(unsafe.StringData(arg), len(arg)), strings.Repeat("x", len(arg)))
+		}
+	}
+	return copied
 }
 
 func (p Program) run(ctx context.Context, args []string) (status int) {

@@ -3,6 +3,7 @@
 package user
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -40,7 +41,8 @@ resolve names (socks5h:// or http:// to curl), or your provider will see them.
 The first run solves a puzzle for about half a minute; if it is interrupted it
 resumes. Later runs need no link. With a friend's hopscotch-invite:// link
 there is no puzzle. After a hopscotch-private:// link it uses only that friend's
-relay, until you give it a link of another kind.
+relay, until you give it a link of another kind. Keep both kinds from others on
+this machine: "link LINK" in a --config file never shows in the process list.
 "hopscotch status" prints the address of a status page.
 
 --direct bank.example,192.168.0.0/16 keeps those, and all names below that
@@ -55,12 +57,13 @@ It is also a pluggable transport. In torrc:
   Bridge hopscotch ADDR FINGERPRINT`,
 	Setup: func(fs *cli.Flags) cli.Action {
 		c := &connection{socks: "127.0.0.1:1080"}
+		link := fs.String("link", "", "the `LINK`, for a config file or the environment, where other users cannot see it")
 		fs.Address(&c.socks, "socks", "offer the proxy on `ADDR`")
 		fs.Func("direct", "reach this `LIST` of domains and networks without the tunnel; may be repeated", c.direct.Add)
 		fs.DurationVar(&c.puzzleCap, "puzzle-cap", ladder.DailyCap, "spend at most this `TIME` on puzzles in a day")
 		run := fs.Process("client", c.run)
 		return func(ctx context.Context) (err error) {
-			if c.link = fs.Arg(0); !pt.Managed(os.Getenv) {
+			if c.link = cmp.Or(fs.Arg(0), *link); !pt.Managed(os.Getenv) {
 				return run(ctx)
 			}
 			if c.tor, err = pt.Greet(os.Getenv, os.Stdout); err != nil {

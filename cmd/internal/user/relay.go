@@ -12,7 +12,6 @@ import (
 	"example.com/hopscotch/cmd/internal/cli"
 	relaysite "example.com/hopscotch/deploy/relay-site"
 	"example.com/hopscotch/internal/carrier/kinds"
-	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/uplink"
 )
@@ -55,10 +54,12 @@ is. Before you start, read docs/volunteering.md for what you carry and risk.`,
 				return err
 			}
 			if _, err := os.Stat(privateKeyFile(p.Dir)); *private || !os.IsNotExist(err) {
-				if _, err := cli.EnsureKey(privateKeyFile(p.Dir)); err != nil {
+				if isKept, err := preparePrivate(p.Dir); err != nil {
 					return err
+				} else if !isKept {
+					p.Log.Warn(notTheKeptLink)
 				}
-				cfg.Private = func() (record.Seed, error) { return cli.ReadKey(privateKeyFile(p.Dir)) }
+				cfg.Private = keyReader(keyInUseFile(p.Dir))
 			}
 			cfg.Dir, cfg.Host, cfg.Log, cfg.Metrics = p.Dir, p.Host, p.Log, p.Metrics
 			if err := cfg.Complete(); err != nil {

@@ -6,14 +6,80 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"example.com/hopscotch/cmd/internal/cli"
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/relay"
 )
 
-// privateKeyFile holds the secret behind a private relay's link. A relay that has one is private.
+// The secret behind a private relay's link is in two files. The relay goes by the one in data,
+// which a copy of the keys leaves out, because such a copy may date from before a revocation.
+
+// privateKeyFile is the one to back up. A relay that has one is private.
 func privateKeyFile(dir string) string { return filepath.Join(dir, "private-link-key") }
+
+func keyInUseFile(dir string) string { return filepath.Join(dir, "data", "private-link-key") }
+
+const notTheKeptLink = `this relay's link is not the one in private-link-key, which may have been revoked since that file was copied: ` +
+	`if it has not, "hopscotch share --restore" brings it back; otherwise run "hopscotch share --revoke"`
+
+// useKey makes it durable that the relay goes by a secret.
+func useKey(dir string, secret record.Seed) error {
+	return host.WriteFile(keyInUseFile(dir), fmt.Appendf(nil, "%x\n", secret[:]), 0o600)
+}
+
+// preparePrivate gives a private relay a secret to go by, if it has none. It reports whether that is the one in privateKeyFile.
+func preparePrivate(dir string) (isKept bool, err error) {
+	kept, keptErr := cli.ReadKey(privateKeyFile(dir))
+	if errors.Is(keptErr, os.ErrNotExist) {
+		kept = record.NewSeed()
+		if err := useKey(dir, kept); err != nil {
+			return false, err
+		}
+		return true, host.CreateFile(privateKeyFile(dir), fmt.Appendf(nil, "%x\n", kept[:]), 0o600)
+	}
+	inUse, err := keyInUse(dir)
+	if errors.Is(err, os.ErrNotExist) {
+		inUse, err = record.NewSeed(), keptErr
+	}
+	if _, missing := os.Stat(keyInUseFile(dir)); err == nil && missing != nil {
+		err = useKey(dir, inUse)
+	}
+	return keptErr == nil && inUse == kept, err
+}
+
+// keyInUse reads the secret that the relay goes by. An older version had only privateKeyFile.
+func keyInUse(dir string) (record.Seed, error) {
+	secret, err := cli.ReadKey(keyInUseFile(dir))
+	if errors.Is(err, os.ErrNotExist) && relay.HasPrivateLink(dir) {
+		return cli.ReadKey(privateKeyFile(dir))
+	}
+	return secret, err
+}
+
+// keyReader returns what reads the secret in a file. That fails only if the file may have
+// changed since it was last read, so a shortage of descriptors does not stop the relay.
+func keyReader(path string) func() (record.Seed, error) {
+	var (
+		mu     sync.Mutex
+		last   os.FileInfo
+		secret record.Seed
+	)
+	return func() (record.Seed, error) {
+		mu.Lock()
+		defer mu.Unlock()
+		info, _ := os.Stat(path)
+		read, err := cli.ReadKey(path)
+		if err == nil {
+			last, secret = info, read
+		} else if last == nil || info == nil || !os.SameFile(last, info) || !last.ModTime().Equal(info.ModTime()) {
+			return record.Seed{}, fmt.Errorf("the relay cannot tell whether its link has been revoked, so it stops: %w", err)
+		}
+		return secret, nil
+	}
+}
 
 var shareCommand = cli.Command{
 	Name:    "share",
@@ -23,21 +89,45 @@ QR code. Whoever has it can use the relay, and learns your address wherever you 
 
 --revoke cuts off all who have the old link, but they still know your present address.
 It prints a new link, which works once the relay has solved another puzzle.
-Behind a web site, restart the relay and use the new lines that it prints.`,
+Behind a web site, restart the relay and use the new lines that it prints.
+
+A relay that has lost its data, or is rebuilt from a copy of its keys, cannot tell
+whether the link in that copy was revoked, so it takes a new one. --restore brings
+back the link in the copy. Use it only if you have not revoked that link.`,
 	Setup: func(fs *cli.Flags) cli.Action {
 		dir, show := fs.Dir("relay"), linkPrinter(fs)
 		revoke := fs.Bool("revoke", false, "replace the link with a new one")
+		restore := fs.Bool("restore", false, "go back to the link in private-link-key, if you have not revoked it")
 		return func(context.Context) error {
-			secret, err := cli.ReadKey(privateKeyFile(*dir))
-			if errors.Is(err, os.ErrNotExist) {
+			kept, keptErr := cli.ReadKey(privateKeyFile(*dir))
+			if errors.Is(keptErr, os.ErrNotExist) {
 				return fmt.Errorf(`there is no private relay in %s: start one with "hopscotch relay --private LINK"`, *dir)
 			}
-			if err == nil && *revoke {
-				secret = record.NewSeed()
-				err = overwriteKey(privateKeyFile(*dir), secret)
+			var err error
+			switch {
+			case *revoke && *restore:
+				return cli.Usagef("give --revoke or --restore, not both")
+			case *revoke:
+				kept = record.NewSeed()
+				if err = replaceKey(*dir, kept); err == nil {
+					err = overwriteKey(privateKeyFile(*dir), kept)
+				}
+			case *restore:
+				if err = keptErr; err == nil {
+					err = replaceKey(*dir, kept)
+				}
 			}
 			if err != nil {
 				return err
+			}
+			secret, err := keyInUse(*dir)
+			if errors.Is(err, os.ErrNotExist) {
+				return errors.New("the relay has no link until it has been started")
+			} else if err != nil {
+				return err
+			}
+			if secret != kept {
+				fmt.Fprintln(os.Stderr, "Note: "+notTheKeptLink)
 			}
 			link, err := relay.PrivateLink(*dir, secret)
 			if err != nil {
@@ -48,8 +138,15 @@ Behind a web site, restart the relay and use the new lines that it prints.`,
 	},
 }
 
-// overwriteKey writes in place, so that the file keeps its owner. If root made a new one, a relay
-// that runs as another user could not read it, and would go on serving the old link.
+// replaceKey is useKey for a command that root may run. The relay could not read a file of root's.
+func replaceKey(dir string, secret record.Seed) error {
+	if err := cli.BecomeOwner(dir); err != nil {
+		return err
+	}
+	return useKey(dir, secret)
+}
+
+// overwriteKey writes in place, so that the file keeps its owner. If it is torn, the secret in use is not.
 func overwriteKey(path string, key record.Seed) error {
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)
 	if err != nil {

@@ -3,6 +3,7 @@ package state
 import (
 	"testing"
 
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
@@ -43,6 +44,15 @@ func TestAComplaintOfADeadRelayCannotBeTurnedOnItsSuccessor(t *testing.T) {
 	id, _ := x.seating.HomeOf(keyOf("client", 0))
 	if seated := x.seating.Seated(id); len(seated) != 2 || x.seating.Counts().Identities != before {
 		t.Errorf("a voucher was taken, or the home has %+v", seated)
+	}
+}
+
+// The relay has died, and its portal has not yet said so. Honest members wait for its word, and then give a successor for nothing.
+func TestBugOneMemberSpendsAnOfferedVoucher(t *testing.T) {
+	knownbug.Open(t, 153)
+	x := newTable(t)
+	if x.complain(0, x.genesis.Relays[x.genesis.Homes[0]]) {
+		t.Error("the voucher was spent, though no portal had said that the relay answers")
 	}
 }
 

@@ -1,0 +1,15 @@
+# 569: A network with no usable relay does not keep a gone relay's address for it
+
+**How it showed.** The operator of a one-server network changed its relay's carrier. The new relay was turned away for six hours, and nobody got online.
+
+**The cause.** A gone relay keeps its address's one place for a probation, so that nobody can pass keys through it faster than they can be proven.
+
+**The fix.** Under the [second rules](500-the-second-rules.md), while the network has no usable relay, only a live one holds an address. The gone one cannot
+then return beside its successor, unless a home still holds it, as before. The prefix's limit still counts gone relays, so at most eight keys pass in a probation.
+
+**The tests.** `TestBugChangingTheOnlyRelaysCarrierStopsTheNetwork`, `TestTheLastRelaysAddressIsFreeAtOnce`, `TestAnEmptyNetworkTakesOnlyAPrefixesWorthOfKeys`.
+
+**The cost.** An existing network must switch to the second rules.
+
+**What remains.** Where other relays are usable, a changed relay still waits out the six hours before its probation, and its users are given one of those. A
+relay that is killed, and so does not withdraw, holds its address until its portal reports it gone.

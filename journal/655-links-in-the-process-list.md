@@ -1,0 +1,13 @@
+# 655: Secret links are blanked in the process list
+
+**How it showed.** For as long as `hopscotch connect` ran, `ps` showed its invitation or private link to every user of the machine.
+
+**The cause.** The link could only be given as an argument.
+
+**The fix.** The program writes over such an argument as it starts. `connect` also takes `--link`, and so a config file or `HOPSCOTCH_LINK`.
+
+**The test.** `TestBugSecretLinksShowInTheProcessList`, on Linux. Other systems were not tried.
+
+**The cost.** One use of package `unsafe`.
+
+**What remains.** An argument still shows for the first moment, in the shell's history, and on Windows. A config file avoids all three.
