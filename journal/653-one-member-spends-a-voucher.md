@@ -11,6 +11,6 @@ member puts the request in a block first. The state still counts the relay as al
 
 **What is left to try.** The portal could sign its word for all members, and the entry carry it. The state would then spend a voucher only with such a word from after the client's
 failure, or if it counts the portal as silent or the home as vacant. That changes the portal's report and the ledger's entries, so all portals must be updated before the
-rule starts. It does not stop a hostile portal. Having the state count members' entries needs no portal, but multiplies the entries in a wave of blocks.
+rule starts. The word must be fresh, so members would pick different ones, and one move would become several entries. Having the state count members' entries needs no portal, and has the same cost. Neither has been built.
 
 **The test.** `TestBugOneMemberSpendsAnOfferedVoucher`.

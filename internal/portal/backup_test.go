@@ -38,6 +38,20 @@ func TestAnEmptyPortalGetsGrantsBackFromItsRelays(t *testing.T) {
 	}
 }
 
+func TestARelayThatLostItsDiskFindsItsGrants(t *testing.T) {
+	inWorld(t, func(w *world) {
+		r := w.serve(w.newRelay(1), 7)
+		time.Sleep(3 * time.Second)
+		w.stopCouncil()
+		r.crash()
+		r.Enroller = enrollerOf(1)
+		time.Sleep(lease)
+		r.start()
+		w.await("a registration", 30*time.Second, func() bool { return w.listed(7) })
+		w.staysListed(7, 2*epoch)
+	})
+}
+
 // A relay is cut off and replaced, and returns with its backups once the council is down.
 func returnsWithBackups(t *testing.T, fault func(*world, *testRelay)) {
 	inWorld(t, func(w *world) {

@@ -57,7 +57,9 @@ type attacher struct {
 	silenceLimit time.Duration // the silence that starts a failover
 	falseAlarmAt time.Time     // when that last proved too short
 	returnAt     time.Time     // when to try the last portal that knew the relay
-	siblingAt    time.Time     // before which it does not leave a portal that is only overloaded
+	// visited has the enrollers of the portals that did not know a relay which has just enrolled. It is otherwise nil.
+	visited   map[string]bool
+	siblingAt time.Time // before which it does not leave a portal that is only overloaded
 }
 
 // stayAttached keeps an uplink until ctx ends or the address changes. It closes a silent
@@ -74,6 +76,7 @@ func (in *instance) stayAttached(ctx context.Context) error {
 			if time.Since(a.falseAlarmAt) > falseAlarmMemory {
 				a.silenceLimit = uplink.Quiet
 			}
+			a.seekGrants(ctx)
 			a.saveOrReturn(ctx)
 			a.leaveIfOverloaded(ctx)
 			continue
@@ -85,6 +88,7 @@ func (in *instance) stayAttached(ctx context.Context) error {
 			if err := in.enrol(ctx); err != nil {
 				return err
 			}
+			a.visited = map[string]bool{}
 			continue
 		case errors.Is(err, errRecovered):
 			// More handshakes would add to the load that made the uplink slow.
@@ -107,6 +111,22 @@ func (a *attacher) saveOrReturn(ctx context.Context) {
 		a.saved.update(func(s *savedState) { s.Enroller, s.Ingress = a.portal.enroller, a.portal.ingress })
 	case time.Now().After(a.returnAt) && a.uplink.Silence() < a.silenceLimit:
 		a.attach(ctx, nil, []portalAddr{last, {enroller: last.enroller}}, false)
+		a.returnAt = time.Now().Add(returnAfter)
+	}
+}
+
+// seekGrants visits each of the other portals once, while the council is down. A relay
+// that has just enrolled may have lost its disk, and with it the name of the one that has its grants.
+func (a *attacher) seekGrants(ctx context.Context) {
+	if a.knownToPortal.Load() || a.Private != nil {
+		a.visited = nil
+	}
+	if a.visited == nil || !a.stranger.Load() || time.Now().Before(a.returnAt) {
+		return
+	}
+	a.visited[a.portal.enroller] = true
+	if left := slices.DeleteFunc(a.enrollers(), func(enroller string) bool { return a.visited[enroller] }); len(left) > 0 {
+		a.attach(ctx, nil, []portalAddr{{enroller: left[rand.IntN(len(left))]}}, false)
 		a.returnAt = time.Now().Add(returnAfter)
 	}
 }
@@ -178,6 +198,7 @@ func (a *attacher) attach(ctx context.Context, old *uplink.Uplink, portals []por
 	a.refusedAt = ""
 	a.uplink, a.portal, a.returnAt = u, first.portal, time.Now().Add(returnAfter)
 	a.knownToPortal.Store(false)
+	a.stranger.Store(false)
 	a.current.Store(u)
 	a.changed.Notify()
 	a.receiving.Go(func() { a.receiveStatus(ctx, u) })

@@ -37,6 +37,7 @@ type instance struct {
 	addressChanged    chan struct{}
 	trySibling        chan struct{} // the portal is overloaded
 	knownToPortal     atomic.Bool   // the present portal has heard of this relay from the council
+	stranger          atomic.Bool   // see uplink.Status
 	seats             *seats
 	groups            grouper
 	// The backups are kept in memory alone. A relay that has been down has probably
@@ -236,6 +237,7 @@ func (in *instance) applyStatus(ctx context.Context, status *uplink.Status) erro
 		return err
 	}
 	in.knownToPortal.Store(len(status.Seats) > 0 || status.Final)
+	in.stranger.Store(status.Stranger)
 	if in.Private != nil { // It takes no seat but its own, whatever a portal offers.
 		in.lastStatus.Store(status)
 		in.told.Notify()

@@ -174,6 +174,8 @@ type Status struct {
 	Final   bool   // the council has confirmed Seats, so the relay has no others
 	// TrySibling says that the portal is overloaded, so the relay should move if another is not.
 	TrySibling bool
+	// Stranger says that the portal has lost the council, and has no grants for the relay though a sibling may.
+	Stranger bool
 }
 
 func (status *Status) Code(c *wire.Codec) {
@@ -188,6 +190,9 @@ func (status *Status) Code(c *wire.Codec) {
 	c.Bool(&status.Final)
 	if c.More() {
 		c.Bool(&status.TrySibling)
+	}
+	if c.More() {
+		c.Bool(&status.Stranger)
 	}
 }
 
