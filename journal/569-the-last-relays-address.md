@@ -7,9 +7,11 @@
 **The fix.** Under the [second rules](500-the-second-rules.md), while the network has no usable relay, only a live one holds an address. The gone one cannot
 then return beside its successor, unless a home still holds it, as before. The prefix's limit still counts gone relays, so at most eight keys pass in a probation.
 
-**The tests.** `TestBugChangingTheOnlyRelaysCarrierStopsTheNetwork`, `TestTheLastRelaysAddressIsFreeAtOnce`, `TestAnEmptyNetworkTakesOnlyAPrefixesWorthOfKeys`.
+That passed on a quiet machine, and failed on a busy one, where the old relay still held its address: its withdrawal can be lost as the server stops. A portal waits an hour to report its last
+relay gone, in case it has lost the path. It now does not if another relay is heard at that very address, and has passed its probe.
+
+**The tests.** `TestTheLastRelayIsGoneOnceAnotherAnswersAtItsAddress`, `TestBugChangingTheOnlyRelaysCarrierStopsTheNetwork`, `TestTheLastRelaysAddressIsFreeAtOnce`, `TestAnEmptyNetworkTakesOnlyAPrefixesWorthOfKeys`.
 
 **The cost.** An existing network must switch to the second rules.
 
-**What remains.** Where other relays are usable, a changed relay still waits out the six hours before its probation, and its users are given one of those. A
-relay that is killed, and so does not withdraw, holds its address until its portal reports it gone.
+**What remains.** Where other relays are usable, a changed relay still waits out the six hours before its probation, and its users are given one of those.

@@ -40,6 +40,7 @@ type council struct {
 	lie       func(member uint16, c *control.Changes)
 	asked     map[line][]record.Key
 	enrollers control.Enrollers
+	full      bool // it enrols no more relays
 }
 
 type enrolled struct {
@@ -285,7 +286,7 @@ func (c *council) apply(portal record.Key, at time.Time, events control.Events) 
 		c.reports = append(c.reports, report{e, portal, at})
 		c.notify(e.Relay)
 		if c.relays[e.Relay] == nil {
-			if e.Change == control.Attached && c.inPrefix(e.Tags.Prefix) >= perPrefix {
+			if e.Change == control.Attached && (c.full || c.inPrefix(e.Tags.Prefix) >= perPrefix) {
 				continue
 			}
 			c.relays[e.Relay] = &enrolled{portal: portal}

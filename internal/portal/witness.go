@@ -90,6 +90,13 @@ func (p *portal) confirm(ctx context.Context, silent []*relay, isolated bool) {
 	} else if len(siblings) > 0 {
 		hold = failoverHold
 	}
+	// Another relay that is heard and reached at the same address shows that the path there is sound.
+	reached := map[string]bool{}
+	for _, r := range p.relays {
+		if isolated && r.heard() && r.port == open {
+			reached[p.hostOf(r)] = true
+		}
+	}
 	var ask []*relay
 	for _, r := range silent {
 		if r.doubted() == nil {
@@ -97,6 +104,8 @@ func (p *portal) confirm(ctx context.Context, silent []*relay, isolated bool) {
 		}
 		switch {
 		case r.contact == nil, now.Sub(r.doubt.since) >= hold: // A founding relay that never came has no path to lose.
+			p.lose(r, gone)
+		case !r.heard() && reached[p.hostOf(r)]:
 			p.lose(r, gone)
 		case !r.doubt.reached && len(siblings) > 0:
 			ask = append(ask, r)

@@ -1,0 +1,23 @@
+package portal_test
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+)
+
+// The only relay's withdrawal is lost, and it starts again on another port.
+func TestTheLastRelayIsGoneOnceAnotherAnswersAtItsAddress(t *testing.T) {
+	inWorldOf(t, 1, func(w *world) {
+		old := w.serve(w.newRelay(1), 7)
+		old.crash()
+		w.portals[0].crash()
+		w.portals[0].start()
+		time.Sleep(time.Minute)
+		w.nobodyGone()
+		next := w.newRelayAt(netip.AddrPortFrom(old.ip, 444))
+		w.council.locked(func() { w.council.full = true })
+		next.start()
+		w.await("the report", 15*time.Second, func() bool { return w.council.state(old.key).gone })
+	})
+}
