@@ -23,9 +23,19 @@
 **The cost.** A field is appended to each of `Report`, `Status` and `Attach`. The ledger's rules are unchanged. Someone whose relay is really blocked waits 40 s and not 2 s, if an overloaded portal is refusing that relay's other clients.
 A relay that moves breaks its clients' connections, which resume, and it shows itself at a sibling's enroller, as in any failover.
 
-**What remains.** A censor that keeps a third of a portal's relays at their limit keeps the refused ones' users from moving, for as long as it does so. If no member answers in the last 20 s of the deadline, the client still moves:
-that looks the same as a hostile relay's "wait" while the council is kept from it. So do the users of a relay that is at its own cap.
+**Attacked, and mended.** Two relays at an otherwise empty portal were each other's witnesses: [bug 121](621-two-relays-at-an-empty-portal.md). And three more rules close what the first fix left:
 
-**Attacked.** Two relays at an otherwise empty portal are each other's witnesses: [bug 121](621-two-relays-at-an-empty-portal.md). The threshold also misses a portal that is truly full, if under a third of its relays carry most of
-its users (`TestBugAFullPortalWithFewBusyRelaysTellsNobody`). Asking every refused relay to move would mend that where a sibling has room, but then a client that fills the portal could break its relay's connections every minute.
-That test, and `TestBugAWaitThatNoMemberConfirmsCostsAVoucher` for the two cases above, are expected failures.
+- A portal that is full asks any refused relay to move if a sibling says that it has room, though it does not count as overloaded (`TestBugAFullPortalWithFewBusyRelaysTellsNobody`).
+  So a client that fills a portal through one relay can break that relay's connections every 30 s. They resume.
+- A member answers a plain move with Retry while the portal's word stands. So a client whose complaints were lost or late does not pay at its deadline (`TestBugAMoveFromAnOverloadedPortalCostsAVoucher`).
+  Someone whose relay is really blocked now waits for as long as its overloaded portal refuses that relay's other clients.
+- A move names the relays that said that there is no room, in the request's extension. Under the second rules, leaving such a relay does not count against the home
+  (`TestBugLeavingAFullRelayRetiresItsHome`, `TestAMoveNamesTheRelaysThatWereFull`). The relay is still marked, and is given to no more homes. Moves of older clients count as before.
+  A censor that keeps a relay at its cap, and does not block it, now empties the home without retiring it.
+
+**What remains.** A client still pays after 40 s of "no room" that no portal vouches for to the member that takes its move. Its relay is at its own cap; or it is one of a few that fill their portal, and no sibling has room; or that member does not hear the portal.
+Each has a twin. In one run a sound relay has many honest users, and room after 50 s. In the other a hostile relay opens as many sessions itself, says the same to its client, and never has room.
+Sessions are anonymous, so the client, the portal and the council see the same for any length of time. The first run forbids a voucher, and in the second nothing else frees the client.
+A longer deadline only moves the line. `TestBugAWaitThatNoMemberConfirmsCostsAVoucher` and `TestBugFewBusyRelaysHaveNowhereToGo` are expected failures.
+
+A censor that keeps a third of a portal's relays at their limit, and a sibling full too, keeps the refused ones' users from moving for as long as it does so.

@@ -21,4 +21,4 @@ Such moves must count in the end: people who had no spare voucher leave a blocke
 **Attacked.** By reading: a censor that makes any of a home's relays go and return every two minutes, even a standby, keeps plain moves from counting. Complaints still count.
 It gains a successor that it could also have had by knocking the relay out before blocking it, within the same budget.
 
-That remainder has a marked test: [bug 134](634-a-relay-that-keeps-returning.md).
+That has since been bounded: [bug 134](634-a-relay-that-keeps-returning.md).

@@ -19,8 +19,14 @@ Varnia's `sever` can now cut one way, and half of the random schedules have such
 - A sibling learns the contact of each relay that falls silent, and some of those return. It would also have learnt of any that had failed over.
 - If over nine tenths of a lone portal's relays really die, none is replaced for an hour, unless others enrol.
 
-**What remains.** A relay that no portal of its operator can reach is replaced, though the paths may heal: at once if the operator has one portal, and after 30 s if the others are down. It serves nobody meanwhile.
-No rule can do better than wait longer, since a run in which it died looks the same to every other party.
-
-**Attacked.** The lone portal's case is `TestBugALonePortalReplacesRelaysAfterAPartialCut`, an expected failure: four relays of eight are reported after 1.4 s. A lone portal still meets the old limits in `TestDemandedProbe` and `TestDieOffIsReportedPromptly`.
+**Attacked.** A lone portal still meets the old limits in `TestDemandedProbe` and `TestDieOffIsReportedPromptly`, if the dead relays' machines refuse it.
 Deaths with the sibling down showed [bug 122](622-a-death-that-no-sibling-confirms.md), and a random schedule's one-way cuts showed [bug 123](623-a-one-way-cut.md).
+
+**A portal with no sibling** reported four relays of eight 1.4 s after a partial cut (`TestBugALonePortalReplacesRelaysAfterAPartialCut`). It now holds its verdict for 20 s, in case the path heals.
+It does not wait if the relay's machine refuses its connections, since the path then works. So a relay that has crashed is replaced as soon as before, and one whose machine is silent after 21 s in place of 1 s
+(`TestALonePortalReportsADeathInTime`). A firewall can refuse too, so a refusal counts neither where the relay could fail over nor for nearly all of many relays (`TestAFirewallsRefusalsReplaceNoRelay`).
+
+**What remains.** A relay that no portal of its operator can reach for longer than that is replaced, though the paths may heal. It serves nobody meanwhile. So is one at once, if its only portal's firewall refuses for it.
+In one run the relay's machine is switched off, and an honest client complains. In the other its path to the portal is cut for a minute, and the same complaint comes from a client that is hostile, or cut off from it too.
+The portal and the council see the same. The first run needs a successor before the client pays at 40 s, and the second forbids one. Making that client wait would keep a dead relay's users offline for as long as any cut may last.
+`TestBugALonePortalReplacesRelaysAfterALongCut` is an expected failure.

@@ -1,6 +1,6 @@
 # 550: A short portal kept itself overloaded
 
-**Partly fixed.** The overload now ends with its cause. But a starved portal still reports no death, and people pay meanwhile.
+**Partly fixed.** The overload now ends with its cause. A starved portal decides, slowly, and most people no longer pay meanwhile. The trial still misses its terms.
 
 **How it showed.** After 16 s with too few processors, portals went back to an amount that is otherwise enough, and reported no dead relay for the next 110 s.
 
@@ -28,7 +28,17 @@ These are single runs on a shared machine, where a calm portal used 0.11 to 0.17
 
 **The cost.** A busy portal decides on fewer rounds, though over more time, and a sibling must still confirm it. Someone who keeps a portal busy, and runs over a third of its relays, can delay its decisions.
 
-**What remains.** `overload-short-portal-briefly` still misses its terms of 30 s and 300 moves. While answers take over 2 s no round is good, so some users of dead relays reach their deadline, and pay
-(`TestBugAStarvedPortalReportsNoDeath`, an expected failure). The trials' `cores` still depend on the machine.
+**Two more rules.** While answers took over 2 s no round was good (`TestBugAStarvedPortalReportsNoDeath`). A busy portal's rounds may now last 3 s. The late ones have a count of their own, which must reach eight,
+so a sound relay's answers would have to be lost for over 16 s. The swamped simulations pass with 200 seeds. And members put off moves while the decision is late: see [bug 122](622-a-death-that-no-sibling-confirms.md).
+
+These are single runs of `overload-short-portal-briefly` on four cores of a slower and busier machine than the above. About 230 of the moves are from blocked relays.
+
+| | worst p99 | moves |
+|---|---|---|
+| without those two | 72 s | 840 |
+| with them | 83 s | 385 |
+
+**What remains.** The trial still misses its terms of 30 s and 300 moves, and keeps its mark. In that run one portal had its first good round 5 s after the shortage. Eight rounds later it was stopped for over 2 s,
+which began the count again, so its dead were reported 46 s after they died. Taking such a pause for load is left to try. The trials' `cores` still depend on the machine.
 
 **Attacked,** by reading only. No way was found for a busy portal's shorter count to pass over the sibling's look. A lone portal has no such look, and rests on the simulations.

@@ -1,17 +1,17 @@
 # 621: Two relays at an empty portal keep their users
 
-**Open.** It came with the fix of [bug 44](544-a-portals-wait.md).
+It came with the fix of [bug 44](544-a-portals-wait.md).
 
 **How it showed.** Two hostile relays attach to a portal that has no others, as one has after a restart. They fill it, and ignore its request to try the sibling. The council then answers their users with Stalled for as long as they go on, and nobody moves.
 
 **The cause.** A refusal counts while a third of the portal's other relays are pressed. Relays choose their portal, so they can choose their witnesses.
 
-**What was weighed.** None of these was built.
+**The fix.** A portal stops speaking for a relay that could have moved: it was first asked over 50 s ago, and every sibling has said for that long that it has room. That is a new kind of stream between siblings.
+The relay is remembered for ten minutes, so it gains nothing by leaving and coming back. A least number of witnesses, or a plain limit on time, would have made the users of a portal that is truly full pay.
 
-- A least number of witnesses, or a least share of the operator's relays. A small portal that is truly full would then have its users pay, which is bug 44 again.
-- A limit on how long a relay is vouched for. That has the same fault in a long overload.
-- Vouching only while no sibling has room. That needs a new message between portals, and a memory of relays that leave and come back, since one answer in 40 s holds a client. It is the one to try.
+**The tests.** `TestBugTwoRelaysAtAnEmptyPortalKeepTheirUsers`, `TestARelayThatWouldNotMoveIsRemembered`, and `TestRelaysWithNowhereToGoKeepTheirUsers` for the honest case.
 
-The fix of bug 44 stays: that one spent vouchers and retired homes with no attacker. This one only delays, and ends when three honest relays are in service at the portal.
+**The cost.** Two small calls a second to each sibling, while a relay is refused or remembered. Such a pair still holds its users for up to 90 s.
+The users of an honest relay pay if it cannot reach a sibling that has room, or if the portal names no `sibling` for it to try.
 
-**The test.** `TestBugTwoRelaysAtAnEmptyPortalKeepTheirUsers`, an expected failure.
+**What remains.** While a sibling is down, full or too old to answer, the pair looks just like two honest relays with nowhere to go, and is believed.

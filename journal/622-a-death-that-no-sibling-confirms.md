@@ -1,6 +1,6 @@
 # 622: A death that no sibling confirms is reported too late
 
-**Open.** It came with the fix of [bug 47](547-a-second-look.md).
+**Partly fixed.** It came with the fix of [bug 47](547-a-second-look.md).
 
 **How it showed.** A dead relay's users pay to leave after 40 s. In simulation, with a client complaining, a death was reported after:
 
@@ -14,7 +14,18 @@ The last row is the rule's figure; those runs ended after 100 s. It also holds f
 
 **The cause.** With no second look, a portal cannot tell a death from a lost path, and one that hears no relay cannot tell it from being cut off. The runs look the same, and one needs a successor while the other forbids it.
 
-**What was weighed.** Counting the 30 s from the first silence would save 2 to 9 s, but an idle relay on a slow link needs those to fail over. A shorter hold for a portal with few relays brings back the case of `TestBugPortalCutOffFromAllRelaysReportsTheLastThree` for longer cuts.
-Another operator's portal could look, but it would learn the relay's address.
+**The fix.**
 
-**The test.** `TestBugADeathThatNoSiblingConfirmsIsReportedTooLate`, an expected failure.
+- A refused connection shows that the path works and the relay is not there. At a portal with three relays or fewer, such a relay is held for 30 s and not an hour, or for 20 s if there is no sibling.
+- A portal tells the council of each relay on which its decision is [late](../docs/protocol-relay.md#6-when-a-relay-is-gone). Members then put off moves from its homes, until 15 s after the decision, so the clients learn of the successor first.
+  That covers the second row, and a portal that is [starved](550-a-busy-portal.md).
+
+Counting the 30 s from the first silence would have saved 2 to 9 s, but an idle relay on a slow link needs those to fail over. Another operator's portal could look, but it would learn the relay's address.
+
+**The tests.** `TestBugADeathThatNoSiblingConfirmsIsReportedTooLate`, `TestBugTheCouncilIsNotToldThatADecisionIsLate`, `TestBugAMoveThatALateDecisionOvertakesCostsAVoucher` and `TestNoRelayStaysUndecided`.
+
+**The cost.** A list is appended to `Report`. If no decision comes, the relay's users pay after 60 s to 80 s, where they paid after 40 s or less. A hostile relay can gain that time once, while its portal has stalled or has no sibling up.
+A small portal whose own firewall refuses all of its connections to relays for that long has them replaced.
+
+**What remains.** If the machine of a portal's last relay falls silent, and no sibling is up, the hour stands, and its users pay. In one run it was switched off. In the other the portal's ingress is cut off,
+and whoever complains is hostile or cut off too. The portal and the council see the same, and the second run forbids a successor. `TestBugTheLastRelayDiesWithoutAWitnessOrARefusal` is an expected failure.

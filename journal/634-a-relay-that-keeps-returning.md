@@ -4,7 +4,11 @@
 
 **Cause.** Since [bug 45](545-late-moves.md) such a move does not count within two minutes of a relay's going or returning, however often that happens.
 
-**Test.** `TestBugARelayThatKeepsReturningIsNeverRetired`.
+**The fix,** under the second rules. That excuse has a budget like that of successors: four at once, and one more every four epochs. One lasts two minutes, and is spent only when someone moves without a complaint.
+The two minutes after a successor is seated need none, since successors have their own budget.
 
-**What remains.** It is open, and no fix has been tried. Complaints still count, and the budget of refills bounds the successors that a censor learns.
-Counting these moves would bring back bug 45 for an honest relay on a poor line, unless the move named the relay that was tried.
+**The tests.** `TestBugARelayThatKeepsReturningIsNeverRetired` and `TestAHomeHasFourExcusesAndEarnsMore`.
+
+**The cost.** A snapshot ends with the homes that have used an excuse. A censor can still hide eight minutes of such moves.
+They do count against an honest relay from the fifth outage in a day after which someone's move arrives late. That needs a home that got no successor, or a slow council, each time.
+Such a relay looks just like the censor's victim.

@@ -306,6 +306,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [548](548-a-relay-taken-back.md) Bug 48: a portal claims a relay from its sibling only if it has just heard it.
 - [549](549-handshakes-and-the-month.md) Bug 49: a user's handshakes or downloads no longer get a relay replaced, unless its line is flooded or its cap is tiny.
 - [550](550-a-busy-portal.md) Bug 50: a busy portal goes on deciding; a starved one still does not.
+- [550](550-a-busy-portal.md) Bug 50: a busy portal goes on deciding, and a starved one does so slowly.
 - [551](551-an-address-that-came-later.md) Bug 51: the exit lists its addresses each time.
 - [552](552-a-write-goes-to-its-replicas.md) Bug 52: a relay's write goes only to its own replicas.
 - [553](553-the-ingress-through-the-exit.md) Bug 53: the exit reaches the ingress's port, as any stranger does.
@@ -378,8 +379,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [618](618-lost-disks-beside-old-members.md) Bug 118: two lost disks stalled a council that was partly updated.
 - [619](619-witnesses-of-an-old-roster.md) Bug 119: members that went back to an old roster waited for too few portals
 - [620](620-a-relay-stops-late.md) Bug 120: a relay that cannot withdraw takes over 5 s to stop
-- [621](621-two-relays-at-an-empty-portal.md) Bug 121: two hostile relays at an empty portal keep their users (open)
-- [622](622-a-death-that-no-sibling-confirms.md) Bug 122: a death that no sibling confirms is reported too late (open)
+- [621](621-two-relays-at-an-empty-portal.md) Bug 121: two hostile relays at an empty portal lose their users if they do not move
+- [622](622-a-death-that-no-sibling-confirms.md) Bug 122: a death that no sibling confirms costs no voucher, unless the last relay falls silent
 - [623](623-a-one-way-cut.md) Bug 123: a one-way cut made sound relays look blocked
 - [624](624-none-for-an-epoch-to-come.md) Bug 124: a lookup says "none" for an epoch that has not begun
 - [625](625-many-slow-gateways.md) Bug 125: six slow gateways, or one slow and six blocked, held a request for over 30 s
@@ -406,6 +407,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [644](644-a-backup-before-the-seals.md) Bug 144: a member has its first seals before it answers.
 - [645](645-a-test-that-ended-another.md) Bug 145: a test that ended another test's network
 - [646](646-snapshots-of-every-replica.md) Bug 146: snapshots of every replica that had a write (open)
+- [648](648-a-stale-cache.md) Bug 148: a stale cache seats a replaced relay while the council is down (open)
 - [649](649-faults-of-varnia.md) Bug 149: faults of Varnia itself.
 - [668](668-a-replaced-relay-registers.md) Bug 168: a replaced relay registers beside its successor (open)
 - [669](669-a-node-is-told-that-it-has-no-shards.md) Bug 169: hostile sources kept a node from its shards

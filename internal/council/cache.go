@@ -24,6 +24,7 @@ type relayInfo struct {
 	askedAt    time.Time               // when its portal was last asked to watch it
 	responsive control.ResponsiveRelay // the portal's latest answer
 	turnedAway time.Time               // when its portal last said that it is overloaded, and tells the relay's clients to wait
+	undecided  time.Time               // when its portal last said that its decision is late; zero once it has been heard
 	// Copies of its registrations, so that a client that gets a new relay needs no lookup.
 	// The slice is replaced and never changed, so it may be read without a lock.
 	registrations []*record.Entry

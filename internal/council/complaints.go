@@ -35,6 +35,9 @@ const (
 	recheckInterval = 500 * time.Millisecond
 	// turnedAwayLife is how long a portal's word that it is overloaded stands. Such a portal's reports may be late.
 	turnedAwayLife = 5 * time.Second
+	// undecidedLife is how long its word stands that a decision is late. That outlasts the decision, so
+	// that a client which is trying to move complains again first, and learns of the successor.
+	undecidedLife = 15 * time.Second
 	// complaintsEach bounds one identity's complaints in progress, with room for a client's
 	// retries. A hostile relay can keep all the complaints of its home waiting, and they
 	// would otherwise take the places of everyone else's.
@@ -82,7 +85,7 @@ func (r seatedRelay) registering() bool {
 }
 
 // toldToWait reports whether the relay's portal is overloaded, and turns its clients away.
-func (r seatedRelay) toldToWait() bool { return time.Since(r.turnedAway) < turnedAwayLife }
+func (r relayInfo) toldToWait() bool { return time.Since(r.turnedAway) < turnedAwayLife }
 
 // newsOf returns the notifier that fires when one of a home's relays changes, registers or answers
 // its portal. Homes share a fixed number of notifiers, so a waiter may be woken for nothing.

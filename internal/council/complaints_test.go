@@ -152,3 +152,36 @@ func TestBugAnOverloadedPortalsWaitCostsNoVoucher(t *testing.T) {
 		t.Errorf("on its own portal's word, the result is %d", got)
 	}
 }
+
+// The client's complaints were lost, so at its deadline it asks for a move.
+func TestBugAMoveFromAnOverloadedPortalCostsAVoucher(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, testParams())
+	g := w.found(7, 40, clients(100))
+	m, portal, spare := w.members[0], seedOf("portal", 0), seedOf("spare", 0)
+	w.keepReporting(portal)
+	w.home(m, w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil)) // so the council is able to give homes
+	move := w.homeRequest(spare, w.voucher(spare.Signer().Key()), new(seedOf("client", 0).Signer()))
+	reported := time.Now()
+	w.get(m, w.signed(portal, &control.Report{TurnedAway: []record.Key{g.Relays[g.Homes[0]]}}), nil)
+	if w.home(m, move); time.Since(reported) < turnedAwayLife {
+		t.Error("the voucher was spent while the portal's word stood")
+	}
+}
+
+// The portal is starved, or its sibling is down, so it finds the relay gone only after the client has begun to move.
+func TestBugAMoveThatALateDecisionOvertakesCostsAVoucher(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, testParams())
+	g := w.found(7, 40, clients(100))
+	m, portal, spare, relay := w.members[0], seedOf("portal", 0), seedOf("spare", 0), g.Relays[g.Homes[0]]
+	w.keepReporting(portal)
+	w.home(m, w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil)) // so the council is able to give homes
+	move := w.homeRequest(spare, w.voucher(spare.Signer().Key()), new(seedOf("client", 0).Signer()))
+	reported := time.Now()
+	w.get(m, w.signed(portal, &control.Report{Undecided: []record.Key{relay}}), nil)
+	w.report(m, portal, control.Event{Change: control.Gone, Relay: relay, Asked: true})
+	if w.home(m, move); time.Since(reported) < undecidedLife {
+		t.Error("the voucher was spent before the client could learn of the successor")
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/hopscotch/internal/council/ledger"
@@ -14,6 +15,7 @@ import (
 	"example.com/hopscotch/internal/proto/puzzle"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/seating"
 )
 
 // declineLife is how long a request that the ledger turned down is not submitted again.
@@ -104,6 +106,11 @@ func (m *member) homeRequest(ctx context.Context, req *message.RawRequest) messa
 		return m.failed(cmp.Or(q.Verify(m.Network.ID()), record.ErrExpired))
 	case m.declined.within(q.Voucher.Key, declineLife):
 		return m.busy()
+	case m.moveShouldWait(q):
+		if err := q.Verify(m.Network.ID()); err != nil {
+			return m.failed(err)
+		}
+		return message.Later(time.Second, "the server behind your relay is in trouble, and may yet give you service without a voucher")
 	default:
 		// The ledger verifies the home request before it can have an outcome.
 		outcome, err := m.decide(ctx, &state.Entry{HomeRequest: q})
@@ -122,6 +129,22 @@ func (m *member) homeRequest(ctx context.Context, req *message.RawRequest) messa
 		return m.failed(err)
 	}
 	return decision.Reply()
+}
+
+// moveShouldWait reports whether a request leaves a home for its portal's trouble, and not its relay's:
+// that portal is overloaded, or is late in deciding whether the relay is gone.
+func (m *member) moveShouldWait(q *message.HomeRequest) (wait bool) {
+	if q.From == nil || q.Invited() {
+		return false
+	}
+	m.machine.view(func(s *state.State) {
+		home, known := s.Seating().HomeOf(*q.From)
+		wait = known && slices.ContainsFunc(s.Seating().Seated(home), func(r seating.RelayStatus) bool {
+			info := m.relays.get(r.Key)
+			return info.toldToWait() || time.Since(info.undecided) < undecidedLife
+		})
+	})
+	return wait
 }
 
 // giveHome answers a verified request with the home, and this member's part of the home's key.

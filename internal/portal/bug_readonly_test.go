@@ -4,17 +4,20 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"example.com/hopscotch/internal/knownbug"
 )
 
 func TestBugAReadOnlyPortalReportsNoDeadRelay(t *testing.T) {
-	knownbug.Open(t, 138)
-	reportsADeadRelay(t, func(grants string) {
-		os.RemoveAll(grants)
-		os.WriteFile(grants, nil, 0o600) // Even root can now remove nothing under it.
-	})
+	reportsADeadRelay(t, breakDir)
+}
+
+func breakDir(dir string) {
+	synctest.Wait() // or the portal could make it again meanwhile
+	os.RemoveAll(dir)
+	os.WriteFile(dir, nil, 0o600) // Even root can now write or remove nothing under it.
 }
 
 func TestAPortalWithASoundDiskReportsADeadRelay(t *testing.T) { reportsADeadRelay(t, func(string) {}) }
@@ -29,5 +32,45 @@ func reportsADeadRelay(t *testing.T, harm func(grants string)) {
 		time.Sleep(time.Second)
 		w.council.askProbe(w.portals[0].key, r.key)
 		w.await("the report", 30*time.Second, func() bool { return w.council.state(r.key).gone })
+	})
+}
+
+// Such a portal uses no new grant, so a successor there would never register.
+func TestRelaysLeaveAPortalWhoseDiskFails(t *testing.T) {
+	inWorld(t, func(w *world) {
+		spare, r := w.enrol(w.newRelay(2))[0], w.serve(w.newRelay(1), 7)
+		breakDir(filepath.Join(w.portals[0].Dir, "data"))
+		w.council.seat(spare.key, 8)
+		for _, r := range []*testRelay{r, spare} {
+			w.await("the move", 25*time.Second, func() bool { return w.council.state(r.key).portal == w.portals[1].key })
+		}
+		w.await("the successor", 5*time.Second, func() bool { return w.listed(8) })
+		w.staysListed(7, epoch)
+		w.nobodyGone()
+	})
+}
+
+// A relay is replaced, but a portal's disk still has its grants: the disk was read-only or is an old one,
+// or it was the sibling that found the relay gone. That portal starts while the council is down.
+func TestBugAStaleCacheSeatsAReplacedRelay(t *testing.T) {
+	knownbug.Open(t, 148)
+	inWorld(t, func(w *world) {
+		r := w.serve(w.newRelay(1), 7)
+		time.Sleep(3 * time.Second)
+		w.portals[0].crash()
+		w.await("the failover", 10*time.Second, func() bool { return w.council.state(r.key).portal == w.portals[1].key })
+		r.crash()
+		w.await("the report", time.Minute, func() bool { return w.council.state(r.key).gone })
+		w.council.locked(func() { w.council.relays[r.key].homes = nil })
+		w.stopCouncil()
+		w.portals[1].crash()
+		time.Sleep(lease)
+		w.portals[0].start()
+		r.start()
+		for range 30 {
+			if time.Sleep(time.Second); w.listed(7) {
+				w.Fatal("it registered again")
+			}
+		}
 	})
 }

@@ -19,7 +19,7 @@ import (
 
 // The cache has a file for each relay that has grants, so that a portal which restarts
 // while the council is down can still seat its relays. Losing a file is harmless, but a
-// deletion must be durable: see reportEvents.
+// deletion should be durable: see reportEvents.
 
 const saveEvery = 2 * time.Second
 
@@ -63,7 +63,7 @@ func (p *portal) keepCache(ctx context.Context) {
 		}
 		failing = err != nil
 		if failing {
-			err = fmt.Errorf("grants are not saved, and a dead relay is not reported until its own can be removed: %w", err)
+			err = fmt.Errorf("grants are neither saved nor removed: %w", err)
 		}
 		p.disk.Note("grants", err)
 	}

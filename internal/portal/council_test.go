@@ -35,6 +35,7 @@ type council struct {
 	responsive []control.ResponsiveRelay // as member 1 was told
 	stalled    map[record.Key]bool       // as each portal last said
 	turnedAway map[record.Key]bool
+	undecided  map[record.Key]time.Time // when it was last said
 	copies     map[uint16]map[record.Hash]bool
 	// lie may change a member's answer to a poll.
 	lie       func(member uint16, c *control.Changes)
@@ -262,6 +263,9 @@ func (c *council) report(member uint16, signed *control.Signed, q *control.Repor
 	c.stalled[signed.From] = q.Stalled
 	for _, key := range q.TurnedAway {
 		c.turnedAway[key] = true
+	}
+	for _, key := range q.Undecided {
+		c.undecided[key] = time.Now()
 	}
 	for _, raw := range q.Registrations {
 		c.copies[member][record.Digest(raw)] = true

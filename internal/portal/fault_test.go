@@ -32,17 +32,22 @@ func (w *world) askedGone() bool {
 // secondLook is how long a sibling takes to confirm that a relay is gone.
 const secondLook = 1750 * time.Millisecond
 
-// aloneAndWithSibling runs a test at a lone portal, which must decide with no allowance, and at one that asks a sibling.
+// aloneAndWithSibling runs a test at a lone portal, which must decide with no allowance if it is refused, and at one that asks a sibling.
 func aloneAndWithSibling(t *testing.T, test func(w *world, allowance time.Duration)) {
 	t.Parallel()
-	t.Run("alone", func(t *testing.T) { inWorldOf(t, 1, func(w *world) { test(w, 0) }) })
+	t.Run("alone", func(t *testing.T) {
+		inWorldOf(t, 1, func(w *world) {
+			w.resets.Store(true)
+			test(w, 0)
+		})
+	})
 	t.Run("with a sibling", func(t *testing.T) { inWorld(t, func(w *world) { test(w, secondLook) }) })
 }
 
 func TestDemandedProbe(t *testing.T) {
 	aloneAndWithSibling(t, func(w *world, allowance time.Duration) {
 		if allowance == 0 {
-			w.enrol(w.newRelay(2)) // A lone portal does not report its only relay: see bug 122.
+			w.enrol(w.newRelay(2)) // A lone portal is slower to report its only relay: see bug 122.
 		}
 		r := w.serve(w.newRelay(1), 7)
 		time.Sleep(3 * time.Second)

@@ -58,7 +58,7 @@ func (p *portal) serveIngress(ctx context.Context, v visitor) {
 	if hasToken {
 		p.mu.Lock()
 		welcome = p.hasRoom(v.Relay, contact)
-		if hello.IfSpare && (p.overloaded || !p.conditions.quorum) {
+		if hello.IfSpare && !p.isSpare() {
 			welcome = uplink.Decision{Outcome: uplink.Busy}
 		}
 		p.mu.Unlock()

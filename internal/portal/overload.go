@@ -1,42 +1,83 @@
 package portal
 
 import (
+	"context"
 	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
 	"time"
 
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/uplink"
 )
 
 // A portal that is short of room or processors tells clients to wait. That is no fault of their
-// relay's, so it tells the council, which then spends no voucher on leaving that relay. It also
-// asks relays to try a sibling.
+// relay's, so it asks the relay to try a sibling. It also tells the council, which then spends no
+// voucher on leaving that relay.
 //
 // A hostile relay can have its own clients refused, by taking all of its share, and must not keep
-// them by that. So a refusal counts only while a third of the other relays are pressed as well.
+// them by that. So the council is told only while a third of the other relays are pressed as well,
+// and not of a relay that could have moved.
 const (
 	loadEvery = 500 * time.Millisecond
-	// Each time one in shedShare of the refused relays is asked to move, and at least one.
-	// It has shedWait to do so, and is not asked again for shedAgain.
+	// Each time one in shedShare of the relays that should move is asked to, and at least one. It has
+	// shedWait to do so, and is not asked again for shedAgain, by when a relay is willing to try again.
 	shedShare = 100
 	shedWait  = 5 * time.Second
-	shedAgain = time.Minute
+	shedAgain = 35 * time.Second
+	// shedPatience is enough for a relay to be asked twice, and to move.
+	shedPatience = 50 * time.Second
+	// shedMemory is how long a relay that was asked is remembered, in case it leaves and comes back.
+	shedMemory = 10 * time.Minute
+	roomWait   = 2 * time.Second // for a sibling to say whether it has room
+	// diskPatience keeps a passing fault of the disk from moving any relay.
+	diskPatience = 15 * time.Second
 )
 
+// siblingRoom is what the siblings have just said of their room. It is empty while no relay needs any.
+type siblingRoom struct {
+	asking   bool
+	some     bool      // one of them has room
+	allSince time.Time // since when all have had; a relay tries one at random
+}
+
+// couldHaveMoved reports whether r has long been asked to move, while any sibling would have taken it.
+func (p *portal) couldHaveMoved(r *relay, now time.Time) bool {
+	long := func(since time.Time) bool { return !since.IsZero() && now.Sub(since) > shedPatience }
+	return long(r.firstShed) && long(p.room.allSince)
+}
+
 // reviewLoad finds whether the portal is overloaded, and which relays' clients that turns away. The caller holds p.mu.
-func (p *portal) reviewLoad(now time.Time) {
-	refused, pressed := p.tunnels.Pressure()
-	var turnedAway []*relay
-	inService, underPressure := 0, 0
+func (p *portal) reviewLoad(ctx context.Context, now time.Time) {
+	refused, pressed, full := p.tunnels.Pressure()
+	// A portal that cannot save uses no new grant, so all of its relays are better off elsewhere.
+	if p.disk.Check() == nil || p.diskWorked.IsZero() {
+		p.diskWorked = now
+	}
+	diskFails := now.Sub(p.diskWorked) > diskPatience
+	var turnedAway, others []*relay
+	inService, underPressure, remembers := 0, 0, false
 	for _, r := range p.relays {
-		if r.turnedAway = false; len(refused) == 0 || r.uplink == nil || !p.inService(r) {
+		if r.turnedAway = false; now.Sub(r.shed) > shedMemory {
+			r.firstShed = time.Time{}
+		}
+		remembers = remembers || !r.firstShed.IsZero()
+		if r.uplink == nil {
 			continue
 		}
-		inService++
-		if pressed[string(r.key[:])] {
+		serves := len(refused) > 0 && p.inService(r)
+		if serves {
+			inService++
+		}
+		if serves && pressed[string(r.key[:])] {
 			underPressure++
 		}
-		if refused[string(r.key[:])] {
+		if serves && refused[string(r.key[:])] {
 			turnedAway = append(turnedAway, r)
+		} else if diskFails && r.enrolledHere() {
+			others = append(others, r)
 		}
 	}
 	// A relay can choose a portal that has no others, unless there is only one.
@@ -45,17 +86,80 @@ func (p *portal) reviewLoad(now time.Time) {
 	if overloaded && !p.overloaded {
 		p.Log.Warn("the portal is overloaded, and tells clients to wait; raise its limits, or add a portal")
 	}
-	if p.overloaded = overloaded; !overloaded {
-		return
+	p.overloaded = overloaded
+	for _, r := range turnedAway {
+		r.turnedAway = overloaded && !p.couldHaveMoved(r, now)
 	}
-	toShed := 1 + len(turnedAway)/shedShare
-	for _, i := range rand.Perm(len(turnedAway)) {
-		r := turnedAway[i]
-		r.turnedAway = true
-		// Without the council a sibling would not have the relay's grants.
-		if toShed > 0 && p.conditions.quorum && now.Sub(r.shed) > shedAgain {
-			r.shed, toShed = now, toShed-1
+	switch {
+	case p.room.asking:
+	case len(turnedAway) > 0 || diskFails || remembers:
+		p.askForRoom(ctx)
+	default:
+		p.room = siblingRoom{}
+	}
+	switch {
+	case !p.conditions.quorum: // A sibling would not have the relays' grants.
+	case p.room.some && (full || diskFails): // A burst of handshakes passes, and moves would only add to it.
+		shed(append(turnedAway, others...), now)
+	case overloaded: // whatever the siblings have said, since an old one cannot say
+		shed(turnedAway, now)
+	}
+}
+
+// shed asks a few of some relays to try a sibling.
+func shed(relays []*relay, now time.Time) {
+	toShed := 1 + len(relays)/shedShare
+	for _, i := range rand.Perm(len(relays)) {
+		if r := relays[i]; toShed > 0 && now.Sub(r.shed) > shedAgain {
+			if r.shed, toShed = now, toShed-1; r.firstShed.IsZero() {
+				r.firstShed = now
+			}
 			host.Wake(r.statusChanged)
 		}
+	}
+}
+
+// isSpare reports whether the portal would take a relay that has another. The caller holds p.mu.
+func (p *portal) isSpare() bool {
+	return !p.overloaded && p.conditions.quorum && p.disk.Check() == nil
+}
+
+// askForRoom brings p.room up to date. A sibling that does not answer has none. The caller holds p.mu.
+func (p *portal) askForRoom(ctx context.Context) {
+	siblings := p.siblings()
+	p.room.asking = true
+	p.tasks.Go(func() {
+		ctx, cancel := context.WithTimeout(ctx, roomWait)
+		defer cancel()
+		said := make([]uplink.Spare, len(siblings))
+		var asking sync.WaitGroup
+		for i, sibling := range siblings {
+			asking.Go(func() {
+				var spare uplink.Spare
+				if u := sibling.to.Load(); u.Silence() < uplink.Quiet && u.Call(ctx, uplink.Room, nil, &spare) == nil {
+					said[i] = spare
+				}
+			})
+		}
+		asking.Wait()
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.room.asking, p.room.some = false, slices.Contains(said, true)
+		if !p.room.some || slices.Contains(said, false) {
+			p.room.allSince = time.Time{}
+		} else if p.room.allSince.IsZero() {
+			p.room.allSince = time.Now()
+		}
+	})
+}
+
+// serveRoom tells a sibling whether the portal would take its relays.
+func (p *portal) serveRoom(from record.Key, stream net.Conn) {
+	stream.SetDeadline(time.Now().Add(uplink.Timeout))
+	if listed, _ := p.Network.Roster().Portal(from); listed.Operator == p.operatorKey {
+		p.mu.Lock()
+		spare := uplink.Spare(p.isSpare() && p.uplinks.Held() < int64(p.MaxRelays))
+		p.mu.Unlock()
+		uplink.Send(stream, &spare)
 	}
 }

@@ -160,8 +160,12 @@ func (p *portal) servePeer(ctx context.Context, v visitor, peer *peer) {
 		old.Close()
 	}
 	p.serveStreams(t, func(purpose uplink.Purpose, stream net.Conn) {
-		if purpose == uplink.Witness {
+		switch purpose {
+		case uplink.Witness:
 			p.serveWitness(ctx, v.Relay, stream)
+			return
+		case uplink.Room:
+			p.serveRoom(v.Relay, stream)
 			return
 		}
 		stillListed := p.peer(v.Relay) != nil

@@ -97,15 +97,15 @@ func (p *portal) carries(ctx context.Context, contact *record.Contact, mayBeFull
 	return err == nil || mayBeFull && errors.Is(err, tunnel.ErrRelayFull)
 }
 
-// provesKey reports whether whoever answers at a contact's address holds its key.
+// provesKey returns nil if whoever answers at a contact's address holds its key.
 // It notes the path's round trip in lag.
-func (p *portal) provesKey(ctx context.Context, from *host.Host, contact *record.Contact, lag *uplink.Lag) (proved bool) {
+func (p *portal) provesKey(ctx context.Context, from *host.Host, contact *record.Contact, lag *uplink.Lag) error {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	began, dialer := time.Now(), p.dialer(from)
 	// This is no sign of life yet, since a frozen relay's kernel gets so far.
 	dialer.Answered = func() { lag.Note(time.Since(began)) }
-	return tunnelserver.Handshake(ctx, dialer, p.route(contact)) == nil
+	return tunnelserver.Handshake(ctx, dialer, p.route(contact))
 }
 
 func (p *portal) route(contact *record.Contact) tunnel.Route {

@@ -42,12 +42,12 @@ func (p *portal) reconcile(ctx context.Context) {
 }
 
 func (p *portal) reportEvents(ctx context.Context, events control.Events) {
-	// A gone relay's grants are deleted from the disk first. Otherwise, after a restart of the
-	// portal, it could come back and register beside its successor.
+	// A gone relay's grants are deleted from the disk first. Otherwise, after a restart of the portal
+	// without the council, it could come back and register beside its successor. If that fails it is
+	// reported all the same, or its users would pay to leave it, and keepCache goes on trying.
 	var lost []record.Key
-	isLoss := func(e control.Event) bool { return e.Change == control.Gone || e.Change == control.Withdrawn }
 	for _, e := range events {
-		if isLoss(e) {
+		if e.Change == control.Gone || e.Change == control.Withdrawn {
 			lost = append(lost, e.Relay)
 		}
 	}
@@ -55,8 +55,7 @@ func (p *portal) reportEvents(ctx context.Context, events control.Events) {
 		_ = p.saveInformed() // A full disk must not hold up the report, and keepCache tries again.
 	}
 	if err := p.save(lost); err != nil {
-		p.Log.Error("cannot report relays gone until their grants can be removed from the cache; check the disk", "err", err)
-		events = slices.DeleteFunc(events, isLoss)
+		p.Log.Error("cannot remove gone relays' grants from the cache; mend the disk, and restart only while the council is up", "err", err)
 	}
 	for batch := range slices.Chunk(events, control.MaxEvents) {
 		p.broadcast(ctx, &control.Report{Events: control.Sign(p.Network.EraID(), p.signer, p.clock.Now(), &batch)})
@@ -112,7 +111,7 @@ func (p *portal) updateConditions(now time.Time) (changed bool) {
 
 // review does whatever is due for one relay.
 func (p *portal) review(ctx context.Context, r *relay, now time.Time) {
-	if r.enrolledHere() || r.uplink != nil || !p.conditions.quorum {
+	if r.enrolledHere() || r.uplink != nil || !p.conditions.quorum || !r.firstShed.IsZero() {
 		r.wanted = now
 	}
 	grantsMayMatter := r.agreed == nil && len(r.grants) > 0

@@ -42,6 +42,7 @@ type relay struct {
 	judged        time.Time // when it was found gone, or withdrew
 	heardOnUplink time.Time // when it was last heard on its uplink, or the portal was out of touch, roughly
 	shookHands    time.Time // when it last answered a handshake at its public port
+	refusedAt     time.Time // when its machine last refused one
 	asked         time.Time // when a client last complained of it; zero once it has answered
 	askers        []asker
 	doubt         *doubt // read it through doubted
@@ -50,6 +51,7 @@ type relay struct {
 
 	turnedAway bool      // the portal is overloaded, and has lately refused one of its clients
 	shed       time.Time // when it was last asked to try a sibling
+	firstShed  time.Time // and first, unless that was long ago
 
 	attachment uint64        // see control.Event
 	refused    bool          // a member says that it is not enrolled, though it was offered twice

@@ -26,7 +26,11 @@ func (p *portal) report(ctx context.Context) {
 		p.mu.Lock()
 		n := min(len(out.registrations), control.MaxRegistrations)
 		q := &control.Report{Responsive: slices.Collect(maps.Values(out.responsive)), Registrations: out.registrations[:n]}
-		for r := range p.watched {
+		hasSibling := len(p.siblings()) > 0
+		for r, w := range p.watched {
+			if w.undecided(r, p.stalled.Load(), hasSibling) {
+				q.Undecided = append(q.Undecided, r.key)
+			}
 			if r.turnedAway {
 				q.TurnedAway = append(q.TurnedAway, r.key)
 			}

@@ -25,10 +25,15 @@ const (
 	// maxBacklog bounds how long a portal that was paused may fail clients while it answers
 	// pings: all of them have been dialling it, and it must work through their handshakes.
 	maxBacklog = 10 * time.Second
+	// A decision is late after lateDecision, which no relay can bring about while its portal and a sibling are well.
+	// After lastDecision the relay's clients are better off paying than waiting.
+	lateDecision = 20 * time.Second
+	lastDecision = 45 * time.Second
 )
 
 // A watch is what the portal has seen of one relay since a complaint.
 type watch struct {
+	began    time.Time
 	until    time.Time
 	nextPing time.Time
 	since    time.Time // the first sign of life of the present responsive run
@@ -42,6 +47,14 @@ type watch struct {
 type asker struct {
 	member uint16
 	at     time.Time
+}
+
+// undecided reports whether r has been silent throughout the watch, and only the portal's own
+// trouble, or its siblings', keeps it from being reported. Its clients would then pay for a successor that is due.
+func (w *watch) undecided(r *relay, stalled, hasSibling bool) bool {
+	age, d := time.Since(w.began), r.doubted()
+	silent := r.health == present && !r.lastHeard().After(w.began) && (d == nil || !d.reached)
+	return silent && age < lastDecision && (stalled || hasSibling && age > lateDecision)
 }
 
 // startWatching starts or prolongs the watch on relays that clients have complained of.
@@ -64,7 +77,7 @@ func (p *portal) startWatching(member uint16, keys []record.Key) {
 			continue
 		}
 		if p.watched[r] == nil {
-			p.watched[r] = &watch{heard: now}
+			p.watched[r] = &watch{began: now, heard: now}
 		}
 		r.asked, p.watched[r].until = now, now.Add(watchLife)
 		p.pingWatched(r, now)

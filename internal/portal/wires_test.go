@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -26,9 +27,10 @@ type wires struct {
 	cut       func(from, to netip.Addr) bool
 	healed    chan struct{}
 	port      uint16
-	slow      sync.Map // netip.Addr to the time.Duration added to what it sends and receives
-	lossy     sync.Map // a set of netip.Addr
-	flooded   sync.Map // a set of netip.Addr that take no new connections
+	slow      sync.Map    // netip.Addr to the time.Duration added to what it sends and receives
+	lossy     sync.Map    // a set of netip.Addr
+	flooded   sync.Map    // a set of netip.Addr that take no new connections
+	resets    atomic.Bool // a cut refuses new connections, as a machine does that has rebooted
 }
 
 func newWires() *wires {
@@ -103,7 +105,9 @@ func (w *wires) dial(ctx context.Context, ip netip.Addr, addr string) (net.Conn,
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
-		if !lost {
+		if lost && w.resets.Load() {
+			return nil, syscall.ECONNREFUSED
+		} else if !lost {
 			break
 		}
 	}

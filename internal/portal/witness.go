@@ -29,7 +29,10 @@ const (
 	witnessSlack = 2 * time.Second
 	// failoverHold covers the 25 s for which an idle relay may not notice that its portal is silent, and its move.
 	failoverHold = 30 * time.Second
-	// isolationHold replaces it at a portal that hears hardly any relays. That is more likely
+	// healHold replaces it at a portal that has no sibling. The path may heal, so it is
+	// as long as still leaves time for a successor before the relay's clients pay to leave.
+	healHold = 20 * time.Second
+	// isolationHold replaces either at a portal that hears hardly any relays. That is more likely
 	// to be cut off than to have lost them, but it cannot stay stalled for ever if it has.
 	isolationHold = time.Hour
 )
@@ -77,23 +80,34 @@ func (p *portal) siblings() (siblings []*peer) {
 	return siblings
 }
 
+// hold returns how long a verdict on r must last, if no sibling confirms it.
+//
+// A refused connection shows that the path to r's machine works, and that r is not there. But a firewall
+// refuses too, so that is not taken for the death of many relays at once, nor where r could fail over.
+func (r *relay) hold(now time.Time, hasSibling, isolated, few bool) time.Duration {
+	refuses := now.Sub(r.refusedAt) < handshakeTimeout
+	switch {
+	case isolated && !(few && refuses):
+		return isolationHold
+	case hasSibling:
+		return failoverHold
+	case isolated || !refuses:
+		return healHold
+	}
+	return 0
+}
+
 // confirm acts on the detector's verdicts. It judges again any relay that is not lost
 // at once, so a verdict recurs until it stands. The caller holds p.mu.
-func (p *portal) confirm(ctx context.Context, silent []*relay, isolated bool) {
+func (p *portal) confirm(ctx context.Context, silent []*relay, isolated, few bool) {
 	if len(silent) == 0 {
 		return
 	}
 	siblings, now := p.siblings(), time.Now()
-	var hold time.Duration
-	if isolated {
-		hold = isolationHold
-	} else if len(siblings) > 0 {
-		hold = failoverHold
-	}
 	// Another relay that is heard and reached at the same address shows that the path there is sound.
 	reached := map[string]bool{}
 	for _, r := range p.relays {
-		if isolated && r.heard() && r.port == open {
+		if (isolated || len(siblings) == 0) && r.heard() && r.port == open {
 			reached[p.hostOf(r)] = true
 		}
 	}
@@ -103,7 +117,7 @@ func (p *portal) confirm(ctx context.Context, silent []*relay, isolated bool) {
 			r.doubt = &doubt{since: now}
 		}
 		switch {
-		case r.contact == nil, now.Sub(r.doubt.since) >= hold: // A founding relay that never came has no path to lose.
+		case r.contact == nil, now.Sub(r.doubt.since) >= r.hold(now, len(siblings) > 0, isolated, few): // A founding relay that never came has no path to lose.
 			p.lose(r, gone)
 		case !r.heard() && reached[p.hostOf(r)]:
 			p.lose(r, gone)

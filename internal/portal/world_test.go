@@ -131,7 +131,7 @@ func (w *world) network() *record.Network { return recordtest.New(w.roster).Netw
 func (w *world) startCouncil() {
 	w.council = &council{
 		Council: recordtest.New(w.roster), asked: make(map[line][]record.Key), tables: make(map[uint32]*placement.Table),
-		stalled: make(map[record.Key]bool), turnedAway: make(map[record.Key]bool),
+		stalled: make(map[record.Key]bool), turnedAway: make(map[record.Key]bool), undecided: make(map[record.Key]time.Time),
 		relays: make(map[record.Key]*enrolled), copies: make(map[uint16]map[record.Hash]bool),
 	}
 	for i, m := range w.roster.Members {

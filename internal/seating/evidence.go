@@ -27,7 +27,7 @@ type suspicion struct {
 }
 
 // suspect notes that someone has paid to leave h.
-func (s *State) suspect(h *home, unchecked bool) {
+func (s *State) suspect(h *home, unchecked bool, full []Key) {
 	if !h.served() || s.silent[h.last().Portal] {
 		return
 	}
@@ -36,7 +36,9 @@ func (s *State) suspect(h *home, unchecked bool) {
 	switch {
 	case s.firstRules:
 		blame(h, r)
-	case untried, unchecked && s.now-s.changedAt(h) < staleMove.Milliseconds():
+	case slices.Contains(full, r.Key): // It is not blocked, but it is no relay to give to more people.
+		blame(nil, r)
+	case untried, unchecked && s.excuseMove(h):
 	case unchecked && len(s.suspicions) < maxSuspicions:
 		s.suspicions = append(s.suspicions, suspicion{h.id, r.Key, reportWait.Milliseconds()})
 	default:
@@ -44,25 +46,34 @@ func (s *State) suspect(h *home, unchecked bool) {
 	}
 }
 
-// blame counts a move against a relay, and against its home unless that has been dissolved.
+// blame counts a move against a relay, and against its home if that is given.
 func blame(h *home, r *relay) {
 	if r.maybeBlocked = true; h != nil {
 		h.left++
 	}
 }
 
-// changedAt returns when one of h's relays last went, returned or was replaced.
-func (s *State) changedAt(h *home) int64 {
-	at := -staleMove.Milliseconds()
-	if h.term > 1 {
-		at = h.refills.at
+// excuseMove reports whether an Unchecked move may be about one of h's relays that was away.
+//
+// A censor can make a relay go and return at will, so that excuse has a budget like that of
+// successors. A token lasts for staleMove, and is spent only when someone moves.
+func (s *State) excuseMove(h *home) bool {
+	lately := func(at int64) bool { return s.now-at < staleMove.Milliseconds() }
+	wentOrReturned := func(r *relay) bool {
+		return r.goneAt > 0 && lately(max(r.goneAt, r.provenAt-s.set.Probation.Milliseconds()))
 	}
-	for _, r := range h.held {
-		if r.goneAt > 0 {
-			at = max(at, r.goneAt, r.provenAt-s.set.Probation.Milliseconds())
-		}
+	switch {
+	case h.term > 1 && lately(h.refills.at):
+		return true
+	case !slices.ContainsFunc(h.held, wentOrReturned):
+		return false
+	case h.excuses.debt > 0 && lately(h.excuses.at):
+		return true
+	case h.excuses.left(s.set.Refills, s.now) == 0:
+		return false
 	}
-	return at
+	h.excuses.take(s.set.Refills, s.now)
+	return true
 }
 
 // weighSuspicions drops those whose relay has gone or whose portal is silent, and counts those that have waited.

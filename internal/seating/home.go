@@ -16,6 +16,7 @@ type home struct {
 
 	held    []*relay // all its relays that may yet return; the last is, or was, in service
 	refills bucket
+	excuses bucket // see excuseMove
 	seats   [K]seat
 	term    uint32 // rises each time that a seat is given
 	// restored is set if the home comes from a backup. Its free seats may have

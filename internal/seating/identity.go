@@ -38,6 +38,8 @@ type Redemption struct {
 	// Unchecked is set unless the mover has said which relays it tried, and was found to have tried
 	// the one in service, while that answered its portal.
 	Unchecked bool
+	// Full has the relays that the mover reached, and that had no room for it.
+	Full []Key
 	// Avoid has the carriers that seem not to work for the client, the worst first.
 	// Its home has another if that can be arranged.
 	Avoid []Carrier
@@ -70,7 +72,7 @@ func (s *State) Redeem(v Redemption) (id HomeID, hint time.Duration) {
 	case h == nil: // there are no relays to be had, so a costlier voucher would not help
 		return 0, 2 * time.Second
 	case from != nil:
-		s.suspect(from, v.Unchecked)
+		s.suspect(from, v.Unchecked, v.Full)
 		s.drop(from, s.identities.find(shorten(v.From)))
 	}
 	if handedOver {

@@ -69,15 +69,39 @@ func (s *State) code(codec *wire.Codec, pooled *[MaybeBlocked + 1][]*relay) {
 		wire.ListOf(codec, &s.rungs[i].open, openPerWidth*s.set.Width, c.homeRef)
 		c.bucket(&s.rungs[i].credit)
 	}
-	if len(s.suspicions) > 0 || c.Reading() && c.More() { // The first rules have none.
-		wire.ListOf(codec, &s.suspicions, maxSuspicions, func(x *suspicion) {
-			c.U64((*uint64)(&x.home))
-			c.Fixed(x.relay[:])
-			c.long(&x.wait)
-		})
-		if len(s.suspicions) == 0 {
-			c.Fail("an empty list of suspicions is left out")
+	c.evidence()
+}
+
+// evidence codes the moves that wait, and the homes that have excused any. The first rules have neither.
+func (c coder) evidence() {
+	s := c.s
+	var excused []*home
+	for _, h := range s.homes.values {
+		if h.excuses.debt > 0 {
+			excused = append(excused, h)
 		}
+	}
+	if len(s.suspicions)+len(excused) == 0 && !(c.Reading() && c.More()) {
+		return
+	}
+	wire.ListOf(c.Codec, &s.suspicions, maxSuspicions, func(x *suspicion) {
+		c.U64((*uint64)(&x.home))
+		c.Fixed(x.relay[:])
+		c.long(&x.wait)
+	})
+	last := -1
+	wire.ListOf(c.Codec, &excused, len(s.homes.values), func(p **home) {
+		if c.homeRef(p); *p == nil {
+			return
+		}
+		i := int(s.homes.index[(*p).id])
+		if c.bucket(&(*p).excuses); (*p).excuses.debt <= 0 || i <= last {
+			c.Fail("only homes that have excused a move are listed, in order")
+		}
+		last = i
+	})
+	if len(s.suspicions)+len(excused) == 0 {
+		c.Fail("evidence that is empty is left out")
 	}
 }
 

@@ -245,6 +245,11 @@ const (
 
 func (s *Sighting) Code(c *wire.Codec) { wire.OpenEnum(c, s) }
 
+// Spare says whether a portal would take a relay that attaches with IfSpare.
+type Spare bool
+
+func (s *Spare) Code(c *wire.Codec) { c.Bool((*bool)(s)) }
+
 // A Write asks the portal to pass a registration's sealed requests on to its replicas,
 // and to give the council a copy. With no sealed requests it does only the second.
 type Write struct {

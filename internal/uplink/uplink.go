@@ -48,6 +48,7 @@ const (
 	Witness                    // from a sibling portal: a Look, answered by a Sighting
 	BackUp                     // from the portal: Backups, for the relay to hold in place of any others
 	Recall                     // from the portal: answered by each of those in a message of its own
+	Room                       // from a sibling portal: answered by Spare
 )
 
 // ClientGroups has a random ID for each of a client's network, site and address. The portal

@@ -145,7 +145,7 @@ func (c *Client) do(action machine.Action, spare *wallet.Spare) {
 		}
 		c.start(a.ID, func(ctx context.Context) { c.complain(ctx, a.ID, req) })
 	case machine.Move:
-		req := discover.HomeRequest{Identity: id, Offer: spare, Avoid: c.avoid(a.Avoid)}
+		req := discover.HomeRequest{Identity: id, Offer: spare, Avoid: c.avoid(a.Avoid), Full: a.Full}
 		delete(c.unspent, spare.Seed)
 		c.start(a.ID, func(ctx context.Context) { c.move(ctx, a.ID, req) })
 	case machine.Cancel:

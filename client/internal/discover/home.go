@@ -24,7 +24,8 @@ const usualCouncilDelay = 700 * time.Millisecond
 type HomeRequest struct {
 	Identity *wallet.Identity
 	Offer    *wallet.Spare
-	Avoid    []uint8 // the carriers that a new home should preferably not use, the worst first
+	Avoid    []uint8      // the carriers that a new home should preferably not use, the worst first
+	Full     []record.Key // the relays that are being left for lack of room, which is no evidence of a block
 	// Complaint says that the Identity's relays do not work. The Offer is then spent only
 	// if the home has no other relay to give. Its Time is by time.Now, and is converted
 	// to the network's time when sent.
@@ -124,6 +125,7 @@ func (c *Client) newHomeTally(req HomeRequest) *homeTally {
 // identity that is being left. An invitation's voucher signs in the place of that identity.
 func (t *homeTally) request(now time.Time) message.Request {
 	m := message.HomeRequest{Epoch: t.roster.Params.EpochAt(now), ReplyKey: t.box.Key(), Avoid: t.req.Avoid}
+	m.SetFull(t.req.Full)
 	var from *record.Signer
 	if t.req.Offer != nil {
 		m.Voucher = &t.req.Offer.Voucher

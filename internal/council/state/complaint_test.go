@@ -2,6 +2,7 @@ package state
 
 import (
 	"testing"
+	"time"
 
 	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/message"
@@ -92,5 +93,36 @@ func TestTheStateSpendsNoVoucherOfAClientThatIsTooOld(t *testing.T) {
 	effects, _ := x.Apply(record.Hash{}, [][]byte{wire.Marshal(&e)})
 	if _, spent := x.HomeOf(e.HomeRequest.Identity); spent || effects.Outcomes[0].Retry == 0 {
 		t.Errorf("spent: %v, with the outcome %+v", spent, effects.Outcomes[0])
+	}
+}
+
+// A relay is at its own cap, so half of its people pay to leave it at their deadline. Then it dies.
+func TestBugLeavingAFullRelayRetiresItsHome(t *testing.T) {
+	for name, c := range map[string]struct{ named, retired bool }{"it was full": {true, false}, "another was (control)": {false, true}} {
+		x := newTableOf(t, 200)
+		id, _ := x.seating.HomeOf(keyOf("client", 0))
+		relay, full := x.genesis.Relays[x.genesis.Homes[0]], []record.Key{keyOf("another", 0)}
+		if c.named {
+			full = append(full, relay)
+		}
+		var people []int
+		for i := range 200 {
+			if home, _ := x.seating.HomeOf(keyOf("client", i)); home == id {
+				people = append(people, i)
+			}
+		}
+		for _, i := range people[:len(people)/2] {
+			e := x.homeRequest(i)
+			e.HomeRequest.SetFull(full)
+			e.HomeRequest.Sign(x.network.ID(), seedOf("newcomer", i).Signer(), new(seedOf("client", i).Signer()))
+			x.apply(e)
+		}
+		for range 5 {
+			x.reach(x.time.Add(5 * time.Second))
+		}
+		x.apply(x.report(0, x.time, control.Event{Change: control.Gone, Relay: relay}))
+		if retired := !x.seating.Refill(id); retired != c.retired {
+			t.Errorf("%s: the home of %d is retired: %v", name, len(people), retired)
+		}
 	}
 }

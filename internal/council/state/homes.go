@@ -53,6 +53,9 @@ func (s *State) applyHomeRequest(c *message.HomeRequest) Outcome {
 		redemption.Given = new(seating.Key(v.Key))
 	} else if c.From != nil {
 		redemption.From, redemption.Unchecked = *c.From, c.Complaint == nil
+		for _, relay := range c.Full() {
+			redemption.Full = append(redemption.Full, relay)
+		}
 	}
 	for _, carrier := range c.Avoid {
 		redemption.Avoid = append(redemption.Avoid, seating.Carrier(carrier))

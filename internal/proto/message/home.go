@@ -46,7 +46,7 @@ type HomeRequest struct {
 	ReplyKey record.BoxKey
 	// Revision is the client's. The council spends no voucher for one that is too old.
 	Revision  uint32
-	Extension record.Extension
+	Extension record.Extension // begins with the relays that were full: see SetFull
 	Voucher   *record.Voucher
 	// Avoid numbers the carriers that seem not to work for the client, the worst first.
 	Avoid []uint8
@@ -75,6 +75,31 @@ func (k *Complaint) Code(c *wire.Codec) {
 	c.Time(&k.Time)
 	wire.List(c, &k.Tried, MaxTried)
 	c.Bool(&k.Hasty)
+}
+
+// SetFull names the relays that a moving client has reached, and that had no room for it.
+func (m *HomeRequest) SetFull(relays []record.Key) {
+	if relays = relays[:min(len(relays), record.Seats)]; len(relays) == 0 {
+		return
+	}
+	field := []byte{byte(len(relays))}
+	for _, key := range relays {
+		field = append(field, key[:]...)
+	}
+	m.Extension = record.Extension(field)
+}
+
+// Full returns what SetFull was given. An extension that is too short for its count names none.
+func (m *HomeRequest) Full() (relays []record.Key) {
+	const size = len(record.Key{})
+	field := []byte(m.Extension)
+	if len(field) == 0 || len(field) < 1+size*int(field[0]) {
+		return nil
+	}
+	for i := range int(field[0]) {
+		relays = append(relays, record.Key(field[1+size*i:]))
+	}
+	return relays
 }
 
 // Invited reports whether the voucher's key hands the voucher over to the identity.

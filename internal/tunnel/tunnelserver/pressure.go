@@ -24,8 +24,8 @@ func (s *Server) noteRefusal(from Origin) {
 }
 
 // Pressure names the relays that have lately had a client refused. Pressed has those too,
-// and any whose share of a limit that is nearly reached is close to the largest.
-func (s *Server) Pressure() (refused, pressed map[string]bool) {
+// and any whose share of a limit that is nearly reached is close to the largest. Full says that there is such a limit.
+func (s *Server) Pressure() (refused, pressed map[string]bool, full bool) {
 	refused = map[string]bool{}
 	for relay, at := range s.refusals.Range {
 		if time.Since(at.(time.Time)) < refusalLife {
@@ -37,11 +37,12 @@ func (s *Server) Pressure() (refused, pressed map[string]bool) {
 	pressed = maps.Clone(refused)
 	for _, pool := range []*quota.Pool{s.slots, s.sockets} {
 		if shares := pool.SharesIfNearlyFull(); len(shares) > 0 {
+			full = true
 			largest := slices.Max(slices.Collect(maps.Values(shares)))
 			for relay, held := range shares {
 				pressed[relay] = pressed[relay] || nearShare*held >= largest
 			}
 		}
 	}
-	return refused, pressed
+	return refused, pressed, full
 }

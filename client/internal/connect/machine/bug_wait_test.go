@@ -2,7 +2,9 @@ package machine_test
 
 import (
 	"testing"
+	"time"
 
+	"example.com/hopscotch/client/internal/connect/machine"
 	"example.com/hopscotch/internal/knownbug"
 )
 
@@ -13,5 +15,24 @@ func TestBugAWaitThatNoMemberConfirmsCostsAVoucher(t *testing.T) {
 			knownbug.Open(t, 44)
 			play(t, "relay full\n"+fault+"open\nrun 50s\nset A works\nrun 30s\nwant online\nwant paid 0\n")
 		})
+	}
+}
+
+func TestAMoveNamesTheRelaysThatWereFull(t *testing.T) {
+	for state, want := range map[string]int{full: 1, unseated: 0, swallows: 0} {
+		w, moves := newWorld(1), 0
+		w.command(t, "relay", []string{state})
+		w.command(t, "council", []string{mute})
+		w.onAction = func(a machine.Action) {
+			if move, ok := a.(machine.Move); ok {
+				if moves++; len(move.Full) != want {
+					t.Errorf("%s: the move names %d relays", state, len(move.Full))
+				}
+			}
+		}
+		w.launch()
+		if w.run(time.Minute); moves != 1 {
+			t.Errorf("%s: %d moves", state, moves)
+		}
 	}
 }

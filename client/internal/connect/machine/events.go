@@ -47,6 +47,7 @@ type (
 	Move struct {
 		ID    ID
 		Avoid []uint8
+		Full  []record.Key // the relays that last said that there is no room, and so are not blocked
 	}
 	// Cancel ends a dial or a request.
 	Cancel struct{ ID ID }

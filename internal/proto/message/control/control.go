@@ -164,6 +164,9 @@ type Report struct {
 	// TurnedAway has the relays that were asked about lately, and whose clients the
 	// portal tells to wait because it is overloaded.
 	TurnedAway []record.Key
+	// Undecided has the relays that have been silent since they were asked about, and
+	// on which the portal's decision is late. Their clients should not pay to leave yet.
+	Undecided []record.Key
 }
 
 func (*Report) Kind() message.Kind { return message.KindReport }
@@ -175,6 +178,9 @@ func (r *Report) Code(c *wire.Codec) {
 	wire.Option(c, &r.Events)
 	if c.More() {
 		wire.List(c, &r.TurnedAway, MaxRelays)
+	}
+	if c.More() {
+		wire.List(c, &r.Undecided, MaxRelays)
 	}
 }
 
