@@ -123,8 +123,9 @@ func TestAPortalHasOnlyAFewPollsInProgress(t *testing.T) {
 	w.found(7, 40, nil)
 	m, portal := w.members[0], seedOf("portal", 0)
 	var changes control.Changes
-	w.get(m, w.signed(portal, &control.Poll{}), &changes)
 	w.await("a poll is turned away", func() bool {
+		// Polls that have news are answered at once, and on two processors three are then seldom in progress.
+		w.get(m, w.signed(portal, &control.Poll{}), &changes)
 		var polls sync.WaitGroup
 		var busy atomic.Bool
 		for range 20 {
