@@ -11,6 +11,7 @@ func TestTheLastRelayIsGoneOnceAnotherAnswersAtItsAddress(t *testing.T) {
 	inWorldOf(t, 1, func(w *world) {
 		old := w.serve(w.newRelay(1), 7)
 		old.crash()
+		defer w.listen(old.ip, old.Config.Listen).Close() // Its old port is silent. A refusal would be enough by itself.
 		w.portals[0].crash()
 		w.portals[0].start()
 		time.Sleep(time.Minute)
