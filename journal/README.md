@@ -430,6 +430,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [674](674-a-tun2socks-in-its-own-process.md) Bug 174: a tun2socks in its own process gets no UDP (open)
 - [675](675-a-flood-closes-a-login.md) Bug 175: a flood of strangers closes a login to the phone's proxy (open)
 - [676](676-a-test-that-needed-a-fast-machine.md) Bug 176: the test of a paused puzzle needed a fast machine
+- [682](682-a-script-signals-a-stranger.md) Bug 182: a test script signalled processes that were not its own.
+- [693](693-a-restarted-portal-finds-no-other.md) Bug 193: a portal that restarts while the council is down finds no other portal (open).
 - [647](647-backups-of-a-replaced-relay.md) Bug 147: a portal with an empty disk takes the backups of a relay that was replaced
 - [650](650-private-grants-ahead.md) Bug 150: a private relay outlasts the council as long as any other
 - [651](651-an-unreadable-link-key.md) Bug 151: a private relay that cannot read its new key stops
