@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 func TestAStampShowsACopy(t *testing.T) {
@@ -32,5 +34,24 @@ func TestAStampShowsACopy(t *testing.T) {
 		if Copied(path) != want {
 			t.Errorf("after %q, copied is %v", script, !want)
 		}
+	}
+}
+
+// This is all that shows a copy on a file system without birth times.
+func TestBugACopyThatReusesAnInodePassesForTheOriginal(t *testing.T) {
+	dir, seen := t.TempDir(), map[string]bool{}
+	if _, _, err := unix.NameToHandleAt(unix.AT_FDCWD, dir, 0); err != nil {
+		t.Skip("files have no handles here:", err)
+	}
+	path := filepath.Join(dir, "file")
+	for range 20 {
+		if err := WriteFile(path, nil, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		id := incarnation(path)
+		if seen[id] || id != incarnation(path) {
+			t.Fatalf("%q is not this file's alone", id)
+		}
+		seen[id] = true
 	}
 }
