@@ -3,11 +3,14 @@ package council
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/record/recordtest"
 )
 
 func TestAMemberConfirmsOnlyARelayThatIsAloneInItsRegion(t *testing.T) {
@@ -70,4 +73,29 @@ func TestASuccessorOutlastsEveryEarlierLease(t *testing.T) {
 			t.Errorf("%+v", test)
 		}
 	}
+}
+
+func TestAMemberWaitsALeaseFromItsStartAndFromEachChangeToTheRelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := recordtest.New(recordtest.Roster(4, time.Now())).Network
+		m := &member{Config: Config{Network: network}, clock: &clock{Clock: new(host.Host).NewClock()}}
+		p, g := network.Params(), record.Grant{Epoch: 1}
+		time.Sleep(time.Until(p.Start(1).Add(time.Hour)))
+		if m.outlasted(g, 0) {
+			t.Error("it has followed no block, and did not wait")
+		}
+		for _, event := range []func(){
+			func() { m.following.Store(&following{since: time.Now(), height: 5}) },
+			func() { m.relays.update(g.Relay, func(r *relayInfo) { r.changedAt = time.Now() }) },
+		} {
+			event()
+			time.Sleep(p.Lease + p.Slack())
+			m.relays.expire(time.Now(), changesKept(p))
+			early := m.outlasted(g, 5)
+			time.Sleep(time.Second)
+			if due, unnoted := m.outlasted(g, 5), m.outlasted(g, 6); early || !due || unnoted {
+				t.Errorf("confirmed early: %v, when due: %v, before it had noted a block's changes: %v", early, due, unnoted)
+			}
+		}
+	})
 }

@@ -42,11 +42,13 @@ func (n *node) health() error {
 	if !n.clock.IsSet() {
 		return errors.New("the time is not confirmed: check that most of the council is up, and reachable from here")
 	}
-	if !n.knows(n.Network.Params().EpochAt(n.clock.Now())) {
+	p := n.Network.Params()
+	if !n.knows(p.EpochAt(n.clock.Now())) {
 		return n.source.WhyNoDirectory()
 	}
 	if n.status().CatchingUp > 0 {
-		return errors.New("catching up with the other replicas: if too many are down or have lost their disks, this takes a lease")
+		return fmt.Errorf("catching up: if too many replicas are down or have lost or copied their data, as after moving a one-server network, "+
+			"this takes about %v. Clients can dial the relays that it holds meanwhile", p.Lease+2*p.Slack())
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()

@@ -82,14 +82,15 @@ func (r *Replica) heard(s *store, from *peer, peerReady, peerSure, peerIntact bo
 	}
 	// A saved registration is missing from at most a minority of the shard, so one peer more than
 	// a minority must have it. Peers that are catching up may have lost it too, and are no
-	// witnesses. But once every peer has been heard, it is enough that a majority have kept their disks.
+	// witnesses. But once every peer has been heard, it is enough that no majority have lost their disks.
 	size := len(s.peers) + 1
-	needed := size - keyspace.Majority(size) + 1
+	majority := keyspace.Majority(size)
+	needed := size - majority + 1
 	all := heard == len(s.peers)
-	if !s.catchUp.enough && (caughtUp >= needed || all && lost < needed) {
+	if !s.catchUp.enough && (caughtUp >= needed || all && lost < majority) {
 		s.catchUp.enough, s.catchUp.mark = true, r.disk.latest
 	}
-	s.catchUp.ample = sure > needed || all && (lost == 0 || lost+1 < needed)
+	s.catchUp.ample = sure > needed || all && (lost == 0 || lost+1 < majority)
 }
 
 // takeAssurance ends the catching up for e's region, if its relay has given its word for it since the

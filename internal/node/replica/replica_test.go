@@ -23,9 +23,11 @@ type shard struct {
 	replicas []*replica.Replica
 }
 
-func newShard(t testing.TB) *shard {
+func newShard(t testing.TB) *shard { return newShardOf(t, record.Replicas) }
+
+func newShardOf(t testing.TB, size int) *shard {
 	var nodes []string
-	for i := range record.Replicas {
+	for i := range size {
 		nodes = append(nodes, fmt.Sprintf("127.0.%d.1:1", i))
 	}
 	p := record.DefaultParams(time.Unix(1e9, 0))

@@ -131,8 +131,8 @@ func (j *judge) renewed(w write, t time.Time) bool {
 }
 
 // caughtUp counts the replicas that were well from a to b and had caught up, and those of them that could say "none". One that
-// has restarted needs a lease's wait, or a while with a majority that had caught up, or with all its peers if a majority
-// have kept their disks; for "none", one more.
+// has restarted needs a lease's wait, or a while with a majority that had caught up, or with all its peers unless a majority
+// have lost their disks; for "none", one more.
 func (j *judge) caughtUp(nodes []member, a, b time.Time) (ready, sure int) {
 	const while = 10 * time.Second
 	need, wait := majority(len(nodes)), j.net.lease+2*j.net.slack()
@@ -154,10 +154,10 @@ func (j *judge) caughtUp(nodes []member, a, b time.Time) (ready, sure int) {
 			lost[m] = lost[m] && unsure[m] || j.fault(m, t, t.Add(while), wiping...) != nil
 		}
 		well, ready, sure := tally(t, t.Add(while))
-		all, kept := len(well) == len(nodes), count(nodes, func(m member) bool { return !lost[m] })
+		all, gone := len(well) == len(nodes), count(nodes, func(m member) bool { return lost[m] })
 		for _, m := range well {
-			behind[m] = behind[m] && !(all && kept >= need) && ready < need
-			unsure[m] = unsure[m] && !(all && kept >= min(need+1, len(nodes))) && sure <= need
+			behind[m] = behind[m] && !(all && gone < need) && ready < need
+			unsure[m] = unsure[m] && !(all && gone < max(need-1, 1)) && sure <= need
 		}
 	}
 	_, ready, sure = tally(a, b)

@@ -1,0 +1,76 @@
+package replica_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/proto/record"
+)
+
+// meet has every replica hear all the others, until nothing more can come of it.
+func (r *shard) meet() {
+	for range 3 {
+		for i := range r.replicas {
+			r.exchange(i, 0, 1, 2, 3, 4, 5, 6)
+		}
+		r.wait(5 * time.Second)
+	}
+}
+
+// A whole shard restarts. It must refuse just where every honest replica that saved a write may have lost it.
+func TestBugAShardOfEvenSizeWaitsForNothing(t *testing.T) {
+	for size := 2; size <= record.Replicas; size++ {
+		for lost := range size {
+			r, majority := newShardOf(t, size), size/2+1
+			for i := range size {
+				if r.store(i, r.register(0, 1)); i < lost {
+					r.restart(i)
+				} else {
+					r.reboot(i)
+				}
+			}
+			r.meet()
+			if _, answered := r.lookup(0, 0); answered != (lost < majority) {
+				t.Errorf("%d of %d disks lost: answered is %v", lost, size, answered)
+			}
+			if _, none := r.lookup(0, 1); none != (lost+1 < majority || lost == 0) {
+				t.Errorf("%d of %d disks lost: said none is %v", lost, size, none)
+			}
+		}
+	}
+}
+
+// Within one lease, every disk is lost in turn and catches up. Then the power fails.
+func TestDisksThatHaveCaughtUpCountAsKept(t *testing.T) {
+	r := newShard(t)
+	for i := range 7 {
+		r.store(i, r.register(0, 1))
+	}
+	for i := range 7 {
+		r.restart(i)
+		r.meet()
+	}
+	for i := range 7 {
+		r.reboot(i)
+	}
+	r.meet()
+	for home, want := range []int{1, 0} {
+		if records, answered := r.lookup(0, home); !answered || len(records) != want {
+			t.Errorf("home %d: answered is %v, with %d records", home, answered, len(records))
+		}
+	}
+}
+
+// B acknowledged too, and acts as if it had not. Having heard it must not make the three lost disks good.
+func TestALiarMakesNoLostDiskGood(t *testing.T) {
+	r := newShard(t)
+	for _, i := range []int{0, 2, 3} {
+		r.store(i, r.register(0, 1))
+		r.restart(i)
+	}
+	r.meet()
+	for i := range 7 {
+		r.reboot(i)
+	}
+	r.silent(t, 0, 1, 2, 3, 4, 5, 6)
+}
