@@ -13,4 +13,7 @@ The wait of [604](604-a-returning-relays-assurance.md) moved from the portal to 
 **Cost.** Each assurance takes a request to every member, and carries 330 bytes of signatures in place of 97. A relay's write may have 4 KiB where it had 2. A portal passes on four claims a second from a relay, and a member judges 500 from a portal.
 There is no assurance until a threshold of members have been upgraded. A member that restarts waits a lease before it signs for a home that has had another relay; a portal no longer does.
 
-**What remains.** A replaced relay that registers again of its own accord ([668](668-a-replaced-relay-registers.md)) can be left out of an assured region.
+**What remains.** A replaced relay that registers again of its own accord ([681](681-one-replica-spreads-a-lease.md)) can be left out of an assured region.
+
+**Attacked.** On one server, with a node that needed assurances, the relay stayed healthy and a newcomer connected when the member or the portal was of an earlier version. The relay kept writing while the member was paused.
+No test covered a member's own wait, which `TestAMemberWaitsALeaseFromItsStartAndFromEachChangeToTheRelay` now does. By reading, 125 hostile relays in service can use up one portal's claims, which leaves its others to [wait](600-restarted-replicas-with-no-relay.md).

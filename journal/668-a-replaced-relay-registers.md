@@ -1,11 +1,16 @@
-# 668: A replaced relay registers beside its successor (open)
+# 668: A replaced relay registered beside its successor
 
-**How it shows.** A relay is cut off, found gone and replaced. It comes back through a sibling portal that cannot reach the council, and renews under the grant that it kept. All are honest. Whoever joins the home then learns two working relays (P5),
-until that portal hears the council or the relay's grants run out. `TestBugAReplacedRelayRegistersBesideItsSuccessor` shows it.
+**How it showed.** A relay was cut off, found gone and replaced. It came back through a sibling portal that could not reach the council, and renewed under the grant that it had kept. All were honest. Whoever joined the home then learnt two working relays (P5),
+until that portal heard the council or the relay's grants ran out.
 
 **Cause.** A portal that is alone must carry any grant, or relays could not fail over while the council is down. It and the relay cannot tell that from a partition. Only the replicas see the successor.
 
-No answer is wrong: both leases are genuine, and P3's bound holds. A hostile relay can do this without a portal, but reveals only its own address, which it can publish anyway.
+**Fix.** A relay marks its writes as unconfirmed until the council has confirmed its seats on its present uplink. Replicas give such a write no new lease while another seat's is live and ends after the writer's last.
+Terms only break ties: a first relay that is put back in service has the lower one. Withdrawals, and repeats of a record, are taken as before.
 
-**Left to try.** A relay could mark the writes that no council has confirmed, and replicas refuse those where another seat has a higher term and a later record. That was not built. Keeping only the highest term is no fix:
-a first relay that is put back in service has the lower one, and a saved lease must be found until it ends.
+**Tests.** `TestBugAReplacedRelayRegistersBesideItsSuccessor` and `TestAnUnconfirmedWriteNeverJoinsTheRelayThatTookOver`. The first one's successor now renews: it used to lapse, after which the home has only one relay and needs it. It still fails without the fix.
+
+**Cost.** One byte in a `Store`. It takes both an upgraded relay and upgraded nodes. A relay in service that attaches anew without the council cannot renew while another of its home's relays, hostile or of an earlier version, renews
+under a grant that it kept. To the replicas that looks just like this bug. Its saved lease runs to its end, and its clients can still dial it.
+
+**What remains.** [Bug 181](681-one-replica-spreads-a-lease.md). A hostile relay need not mark its writes, but reveals only its own address, which it can publish anyway.

@@ -409,7 +409,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [646](646-snapshots-of-every-replica.md) Bug 146: snapshots of every replica that had a write (open)
 - [648](648-a-stale-cache.md) Bug 148: a stale cache seats a replaced relay while the council is down (open)
 - [649](649-faults-of-varnia.md) Bug 149: faults of Varnia itself.
-- [668](668-a-replaced-relay-registers.md) Bug 168: a replaced relay registers beside its successor (open)
+- [668](668-a-replaced-relay-registers.md) Bug 168: a replaced relay registered beside its successor
 - [669](669-a-node-is-told-that-it-has-no-shards.md) Bug 169: hostile sources kept a node from its shards
 - [670](670-a-shard-that-fills.md) Bug 170: a shard that filled while catching up missed a withdrawal
 - [671](671-a-node-at-the-wrong-address.md) Bug 171: a node that the council could not reach said `ok`
@@ -432,6 +432,9 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [676](676-a-test-that-needed-a-fast-machine.md) Bug 176: the test of a paused puzzle needed a fast machine
 - [682](682-a-script-signals-a-stranger.md) Bug 182: a test script signalled processes that were not its own.
 - [693](693-a-restarted-portal-finds-no-other.md) Bug 193: a portal that restarts while the council is down finds no other portal (open).
+- [677](677-a-shard-of-even-size.md) Bug 177: a shard of even size waited for nothing
+- [678](678-a-copy-that-reuses-an-inode.md) Bug 178: without birth times, a copy could pass for the original
+- [681](681-one-replica-spreads-a-lease.md) Bug 181: one replica spreads a replaced relay's lease (open)
 - [647](647-backups-of-a-replaced-relay.md) Bug 147: a portal with an empty disk takes the backups of a relay that was replaced
 - [650](650-private-grants-ahead.md) Bug 150: a private relay outlasts the council as long as any other
 - [651](651-an-unreadable-link-key.md) Bug 151: a private relay that cannot read its new key stops

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/relay"
@@ -14,7 +13,6 @@ import (
 
 // A relay is cut off, found gone and replaced. It comes back through a sibling that has lost the council. All are honest.
 func TestBugAReplacedRelayRegistersBesideItsSuccessor(t *testing.T) {
-	knownbug.Racy(t, 168)
 	inWorld(t, func(w *world) {
 		r := w.serve(w.newRelay(1), savedHome)
 		// The second portal loses the council, and the relay loses some portals.
@@ -29,16 +27,27 @@ func TestBugAReplacedRelayRegistersBesideItsSuccessor(t *testing.T) {
 		cut(w.portals[:]...)
 		w.await("its death", time.Minute, func() bool { return w.council.state(r.key).gone })
 		number := w.roster.Params.EpochAt(time.Now())
-		successor := w.council.Seat(savedHome, number, regionSecret(savedHome, number).Region(), 1, 2).Register(time.Now().Add(lease))
-		for _, node := range w.council.table(number).Directory().Nodes {
-			if reply := (&shardWorld{world: w}).store(node, &message.Store{Registration: successor}); reply.Status != message.OK {
-				t.Fatalf("the successor was not saved: %+v", reply)
+		end := w.roster.Params.End(number)
+		successor := w.council.Seat(savedHome, number, regionSecret(savedHome, number).Region(), 1, 2)
+		var expires time.Time
+		renew := func() {
+			expires = time.Now().Add(min(lease, time.Until(end)))
+			q := &message.Store{Registration: successor.Register(expires)}
+			for _, node := range w.council.table(number).Directory().Nodes {
+				if reply := (&shardWorld{world: w}).store(node, q); reply.Status != message.OK {
+					t.Fatalf("the successor was not saved: %+v", reply)
+				}
 			}
 		}
+		renew()
 
 		_, before := r.now()
 		cut(w.portals[0])
-		time.Sleep(time.Until(w.roster.Params.End(number)))
+		for expires.Before(end) {
+			time.Sleep(lease / 3)
+			renew()
+		}
+		time.Sleep(time.Until(end))
 		if _, writes := r.now(); slices.ContainsFunc(writes[len(before):], func(o relay.Write) bool {
 			reg, _ := record.ParseRegistration(o.Registration)
 			return o.Saved && !o.Withdrawal && reg.Grant.Epoch == number

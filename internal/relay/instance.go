@@ -44,8 +44,9 @@ type instance struct {
 	// been replaced, which a portal with an empty disk could not know.
 	backups uplink.Backups // belongs to receiveStatus
 
-	current atomic.Pointer[uplink.Uplink] // nil before the first
-	changed host.Notifier                 // when the uplink is replaced, or the clock is corrected
+	current     atomic.Pointer[uplink.Uplink] // nil before the first
+	confirmedOn atomic.Pointer[uplink.Uplink] // the last on which the council confirmed its seats
+	changed     host.Notifier                 // when the uplink is replaced, or the clock is corrected
 
 	// Only for a private relay:
 	revoked    chan struct{}
@@ -206,7 +207,7 @@ func (in *instance) receiveStatus(ctx context.Context, u *uplink.Uplink) {
 			in.addRosters(status.Rosters)
 			continue
 		}
-		if err := in.applyStatus(ctx, &status); err != nil {
+		if err := in.applyStatus(ctx, u, &status); err != nil {
 			in.reporter.set(Connecting, "the portal's status message does not fit the link; ask its operator for a current one: "+err.Error(), 0)
 		}
 	}
@@ -231,7 +232,7 @@ func (in *instance) serveBackups(purpose uplink.Purpose, stream net.Conn) {
 }
 
 // applyStatus takes the rosters and seats in a status message, and tells the volunteer the state.
-func (in *instance) applyStatus(ctx context.Context, status *uplink.Status) error {
+func (in *instance) applyStatus(ctx context.Context, u *uplink.Uplink, status *uplink.Status) error {
 	network, err := in.addRosters(status.Rosters)
 	if err != nil {
 		return err
@@ -248,6 +249,7 @@ func (in *instance) applyStatus(ctx context.Context, status *uplink.Status) erro
 	}
 	if status.Final {
 		in.seats.releaseUnlisted(status.Seats)
+		in.confirmedOn.Store(u)
 	}
 	for i := range status.Seats {
 		if err := in.seats.take(ctx, network, &status.Seats[i]); err != nil {

@@ -93,7 +93,7 @@ func (s *seat) write(ctx context.Context, u *uplink.Uplink) {
 			replicas = append(replicas, replica)
 		}
 	}
-	store := &message.Store{Registration: pending.entry.Bytes(), Assurance: s.assurance(ctx, u)}
+	store := &message.Store{Registration: pending.entry.Bytes(), Assurance: s.assurance(ctx, u), Unconfirmed: s.instance.confirmedOn.Load() != u}
 	w := &uplink.Write{
 		Registration: store.Registration, Repeat: pending.copied == u,
 		Batch: message.Batch{Epoch: s.grant.Epoch, Linger: writeLinger, Deadline: writeDeadline},

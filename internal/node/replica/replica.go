@@ -158,6 +158,9 @@ func (r *Replica) Store(q *message.Store, now Now) (reply message.Reply, mark Ma
 	if s == nil {
 		return r.absent(grant.Epoch), 0
 	}
+	if q.Unconfirmed && s.replaced(claim, now) {
+		return message.Later(retryHint, "another relay has registered in that region since"), 0
+	}
 	e, err := r.admit(s, claim, q.Registration, now)
 	switch {
 	case err == errFull, err == errNoPrivateRoom, errors.Is(err, record.ErrEarly):

@@ -75,6 +75,25 @@ func (s *store) region(region record.Region) (held []*record.Entry) {
 	return held
 }
 
+// replaced reports whether reg would give its relay a new lease, though another relay has taken over its region: that one's
+// lease is live and ends after this one's last. Terms only break a tie, since an earlier relay can be put back in service.
+func (s *store) replaced(reg *record.Registration, now Now) bool {
+	own, held := s.entries[slotOf(reg.Grant)]
+	held = held && !own.Withdrawn()
+	if reg.Sealed == nil || held && !reg.Expires.After(own.Expires()) {
+		return false
+	}
+	return slices.ContainsFunc(s.region(reg.Grant.Region), func(other *record.Entry) bool {
+		if other.Grant().Seat == reg.Grant.Seat || other.Withdrawn() || !now.Time.Before(other.Expires()) {
+			return false
+		}
+		if held && !other.Expires().Equal(own.Expires()) {
+			return other.Expires().After(own.Expires())
+		}
+		return other.Grant().Term > reg.Grant.Term
+	})
+}
+
 func (s *store) lacks(summary Summary) bool {
 	held, ok := s.entries[summary.Slot]
 	return !ok || summary.supersedes(summaryOf(held.Entry))

@@ -36,6 +36,8 @@ func codeRecords(c *wire.Codec, records *[][]byte) {
 type Store struct {
 	Registration []byte
 	Assurance    *Assurance
+	// Unconfirmed says that the relay's present portal has not had the council confirm its seats, so it may have been replaced.
+	Unconfirmed bool
 }
 
 func (*Store) Kind() Kind { return KindStore }
@@ -43,6 +45,9 @@ func (*Store) Kind() Kind { return KindStore }
 func (s *Store) Code(c *wire.Codec) {
 	if c.Bytes(&s.Registration, record.MaxRegistration); c.More() {
 		wire.Option(c, &s.Assurance)
+	}
+	if c.More() {
+		c.Bool(&s.Unconfirmed)
 	}
 }
 
