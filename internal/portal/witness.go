@@ -41,7 +41,8 @@ const (
 type doubt struct {
 	since   time.Time // the first verdict
 	asking  bool
-	reached bool // by a sibling
+	reached bool      // by a sibling
+	sound   time.Time // since when a neighbour has answered: see pathIsSound
 }
 
 // lastHeard returns when r last gave any sign of life.
@@ -104,11 +105,10 @@ func (p *portal) confirm(ctx context.Context, silent []*relay, isolated, few boo
 		return
 	}
 	siblings, now := p.siblings(), time.Now()
-	// Another relay that is heard and reached at the same address shows that the path there is sound.
-	reached := map[string]bool{}
+	neighbours := map[string][]*relay{}
 	for _, r := range p.relays {
 		if (isolated || len(siblings) == 0) && r.heard() && r.port == open {
-			reached[p.hostOf(r)] = true
+			neighbours[p.hostOf(r)] = append(neighbours[p.hostOf(r)], r)
 		}
 	}
 	var ask []*relay
@@ -119,7 +119,7 @@ func (p *portal) confirm(ctx context.Context, silent []*relay, isolated, few boo
 		switch {
 		case r.contact == nil, now.Sub(r.doubt.since) >= r.hold(now, len(siblings) > 0, isolated, few): // A founding relay that never came has no path to lose.
 			p.lose(r, gone)
-		case !r.heard() && reached[p.hostOf(r)]:
+		case !r.heard() && r.doubt.pathIsSound(neighbours[p.hostOf(r)], now):
 			p.lose(r, gone)
 		case !r.doubt.reached && len(siblings) > 0:
 			ask = append(ask, r)
@@ -128,6 +128,22 @@ func (p *portal) confirm(ctx context.Context, silent []*relay, isolated, few boo
 	if len(ask) > 0 {
 		p.askSiblings(ctx, siblings, ask, isolated)
 	}
+}
+
+// pathIsSound reports whether other relays at a silent one's address have been answering for longer than a
+// handshake may take. It pings them, since an idle relay counts as heard though its path is lost.
+func (d *doubt) pathIsSound(neighbours []*relay, now time.Time) bool {
+	answers := false
+	for _, r := range neighbours {
+		r.uplink.Ping()
+		answers = answers || r.uplink.Heard().After(d.since)
+	}
+	if !answers {
+		d.sound = time.Time{}
+	} else if d.sound.IsZero() {
+		d.sound = now
+	}
+	return answers && now.Sub(d.sound) > handshakeTimeout
 }
 
 // askSiblings loses those relays that some sibling fails to reach, and none reaches. Verdicts take effect in
