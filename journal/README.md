@@ -441,6 +441,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [652](652-one-member-asks-for-pings.md) Bug 152: one member can no longer have every relay pinged
 - [653](653-one-member-spends-a-voucher.md) Bug 153: one member can spend an offered voucher
 - [654](654-a-budget-for-directories.md) Bug 154: a few requests no longer use up a server's budget for directories
+- [683](683-an-idle-neighbour.md) Bug 183: an idle neighbour does not show that the path to a relay is sound
+- [695](695-backups-sent-again.md) Bug 195: one member can no longer have backups of grants sent again
 - [655](655-links-in-the-process-list.md) Bug 155: secret links are blanked in the process list
 
 ## Old words

@@ -78,11 +78,11 @@ func (a *attachment) backUpGrants(ctx context.Context) {
 	})
 	for !a.isInformed() && a.uplink.Recall(ctx, a.restoreGrants) != nil && host.Sleep(ctx, time.Second) {
 	}
-	var sent map[endorsed]bool
+	var sent endorsers
 	// A member can change what is granted at will, while it is needed for a threshold.
 	often := rate.NewLimiter(rate.Every(a.Network.Params().Lease/4), 8)
 	for host.Sleep(ctx, a.uplink.Pace(backupGather)) {
-		if byEpoch, held, sure := a.grantsToBackUp(); sure && (sent == nil || !maps.Equal(held, sent)) && often.Wait(ctx) == nil {
+		if byEpoch, held, sure := a.grantsToBackUp(); sure && sent.update(held) && often.Wait(ctx) == nil {
 			var backups uplink.Backups
 			for _, grants := range byEpoch {
 				if b := a.grantBackups.SealBytes(a.relay.key, wire.Marshal(&grants)); len(b) <= uplink.MaxBackup && len(backups) < uplink.MaxBackups {
@@ -91,30 +91,42 @@ func (a *attachment) backUpGrants(ctx context.Context) {
 			}
 			// An older relay closes the stream. If it fails otherwise, so will the uplink.
 			_ = a.uplink.Call(ctx, uplink.BackUp, &backups, nil)
-			sent = held
 		}
 		host.Await(ctx, a.Network.Params().Lease, a.grantsChanged, nil)
 	}
 }
 
-// An endorsed is one member's word for one grant, whatever the bytes of its signature.
-type endorsed struct {
-	grant  record.Grant
-	member uint16
+// endorsers are the members that endorse each grant. Like a gist, they leave out signatures
+// and ignore withdrawn endorsements, so that one member cannot cause endless messages.
+type endorsers map[record.Grant]map[uint16]bool
+
+// update takes in what is held now, and reports whether that has news.
+func (e *endorsers) update(held endorsers) (news bool) {
+	if *e == nil || !maps.EqualFunc(*e, held, func(_, _ map[uint16]bool) bool { return true }) {
+		*e = held
+		return true
+	}
+	for g, members := range *e {
+		known := len(members)
+		maps.Copy(members, held[g])
+		news = news || len(members) > known
+	}
+	return news
 }
 
 // grantsToBackUp returns the relay's grants that have a threshold of endorsements. It is not
 // sure of them while the relay may hold better ones, from before this portal last heard of it.
-func (a *attachment) grantsToBackUp() (byEpoch map[uint32]cached, held map[endorsed]bool, sure bool) {
+func (a *attachment) grantsToBackUp() (byEpoch map[uint32]cached, held endorsers, sure bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	r := a.relay
-	byEpoch, held = map[uint32]cached{}, map[endorsed]bool{}
+	byEpoch, held = map[uint32]cached{}, endorsers{}
 	for _, g := range r.grants {
 		if len(g.endorsements) >= int(a.Network.Roster().Threshold) {
 			byEpoch[g.Epoch] = append(byEpoch[g.Epoch], grant{Grant: g.Grant, endorsements: slices.Clone(g.endorsements)})
+			held[g.Grant] = map[uint16]bool{}
 			for _, vote := range g.endorsements {
-				held[endorsed{g.Grant, vote.Member}] = true
+				held[g.Grant][vote.Member] = true
 			}
 		}
 	}
