@@ -8,6 +8,8 @@
 
 **The test.** `TestBugALocalNameServerShowsTheIngress`.
 
-**The cost.** On such a machine clients reach no site by name until the operator makes the egress the default address, or names a remote server. That holds even for a local server that only forwards, or is bound to the egress, since the portal cannot tell. Check before updating.
+**The cost.** On such a machine the portal [does not start](691-a-portal-with-no-names.md) until the operator makes the egress the default address, or names a remote server. That holds even for a local server that only forwards, or is bound to the egress, since the portal cannot tell. Check before updating.
 
-**What remains.** A name server that is reached at another of the machine's addresses is not recognised.
+**What remains.** A forwarder on another machine that shares the ingress's public address, as behind one NAT, is not recognised.
+
+**Tried against it.** That found bugs 191 and [192](692-a-name-server-at-another-own-address.md). `standalone` and a container with one address are not affected, since their ingress is their egress, and nor is `demo`, whose ingress is never the default address.

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -195,12 +196,8 @@ func resolver(egress netip.Addr, guard *resolverGuard) func(context.Context, str
 func dialNameServer(ctx context.Context, egress netip.Addr, guard *resolverGuard, network, server string) (net.Conn, error) {
 	var d net.Dialer
 	to, err := netip.ParseAddrPort(server)
-	if err == nil && to.Addr().IsLoopback() {
-		if err := guard.mayAskLocal(); err != nil {
-			return nil, err
-		}
-	} else {
-		guard.refused.Store(false)
+	if err := guard.mayAsk(to.Addr()); err != nil {
+		return nil, err
 	}
 	if from := netip.AddrPortFrom(egress, 0); err == nil && egress.IsValid() && !to.Addr().IsLoopback() {
 		d.LocalAddr = net.TCPAddrFromAddrPort(from)
@@ -211,7 +208,7 @@ func dialNameServer(ctx context.Context, egress netip.Addr, guard *resolverGuard
 	return d.DialContext(ctx, network, server)
 }
 
-var errResolverShowsIngress = errors.New("clients' names are not looked up, since this machine's own name server would ask from the ingress; " +
+var errResolverShowsIngress = errors.New("clients' names cannot be looked up, since this machine's own name server would ask from the ingress; " +
 	"make the egress the machine's default address, or put a remote name server in /etc/resolv.conf")
 
 // A resolverGuard keeps a name server on this machine from showing the ingress. That sends its
@@ -228,28 +225,50 @@ func (cfg *Config) newResolverGuard(ingress netip.Addr) *resolverGuard {
 	return &resolverGuard{secret: ingress}
 }
 
-// mayAskLocal looks each time, since routes change.
-func (g *resolverGuard) mayAskLocal() error {
+// mayAsk looks each time, since routes and addresses change.
+func (g *resolverGuard) mayAsk(server netip.Addr) error {
 	if !g.secret.IsValid() {
 		return nil
 	}
-	anywhere := "192.0.2.1:53"
-	if g.secret.Is6() {
-		anywhere = "[2001:db8::1]:53"
-	}
-	route, err := net.Dial("udp", anywhere)                               // This sends nothing.
+	shows, err := g.shows(server.Unmap().WithZone(""))
 	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) { // A client can cause that.
 		return err
 	}
-	if err != nil { // With no route, the name server reaches nobody either.
-		return nil
-	}
-	defer route.Close()
-	shows := addrOf(route.LocalAddr()).Addr().Unmap() == g.secret
 	if g.refused.Store(shows); shows {
 		return errResolverShowsIngress
 	}
 	return nil
+}
+
+// shows reports whether the ingress is the default address, and server is on this machine.
+func (g *resolverGuard) shows(server netip.Addr) (bool, error) {
+	anywhere := "192.0.2.1:53"
+	if g.secret.Is6() {
+		anywhere = "[2001:db8::1]:53"
+	}
+	route, err := net.Dial("udp", anywhere) // This sends nothing.
+	if err != nil {
+		return false, err // With no route, the name server reaches nobody either.
+	}
+	defer route.Close()
+	if addrOf(route.LocalAddr()).Addr().Unmap() != g.secret {
+		return false, nil
+	}
+	own, err := interfaceAddresses()
+	return server.IsLoopback() || server.IsUnspecified() || slices.Contains(own, server), err
+}
+
+// mayAskAny fails if no server that a resolv.conf names may be asked. If it names none, this machine's is meant.
+func (g *resolverGuard) mayAskAny(resolvConf []byte) error {
+	err := g.mayAsk(netip.IPv6Loopback())
+	for line := range strings.Lines(string(resolvConf)) {
+		if words := strings.Fields(line); err != nil && len(words) > 1 && words[0] == "nameserver" {
+			if server, bad := netip.ParseAddr(words[1]); bad == nil {
+				err = g.mayAsk(server)
+			}
+		}
+	}
+	return err
 }
 
 // check is a health check.

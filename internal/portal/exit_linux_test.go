@@ -1,9 +1,13 @@
 package portal
 
 import (
+	"context"
+	"errors"
 	"net"
 	"net/netip"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
 	"strconv"
 	"syscall"
@@ -11,6 +15,8 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/record/recordtest"
 )
 
 // A public network's broadcast address looks public, but leads to the portal's own machine and all its neighbours.
@@ -41,17 +47,22 @@ func TestNoDatagramIsBroadcast(t *testing.T) {
 	}
 }
 
-// A name server on the machine asks a client's own from the default address, which is the first.
-func TestBugALocalNameServerShowsTheIngress(t *testing.T) {
+// twoAddresses gives the test a machine of its own, whose default address is the first.
+func twoAddresses(t *testing.T) (first, second netip.Addr) {
 	runtime.LockOSThread() // for good, so that the thread ends with the test
 	if err := syscall.Unshare(syscall.CLONE_NEWNET); err != nil {
 		t.Skipf("needs root, to make a network namespace: %v", err)
 	}
-	first, second := netip.MustParseAddr("203.0.113.2"), netip.MustParseAddr("198.51.100.2")
 	script := "ip link set lo up && ip address add 203.0.113.2 dev lo && ip address add 198.51.100.2 dev lo && ip route add default dev lo src 203.0.113.2"
 	if out, err := exec.Command("sh", "-c", script).CombinedOutput(); err != nil {
 		t.Skipf("needs ip: %s", out)
 	}
+	return netip.MustParseAddr("203.0.113.2"), netip.MustParseAddr("198.51.100.2")
+}
+
+// A name server on the machine asks a client's own from the default address, which is the first.
+func TestBugALocalNameServerShowsTheIngress(t *testing.T) {
+	first, second := twoAddresses(t)
 	for _, c := range []struct {
 		ingress, egress netip.Addr
 		asked           bool
@@ -63,6 +74,59 @@ func TestBugALocalNameServerShowsTheIngress(t *testing.T) {
 		}
 		if err == nil {
 			conn.Close()
+		}
+	}
+}
+
+func TestBugANameServerAtAnotherOwnAddressShowsTheIngress(t *testing.T) {
+	ingress, egress := twoAddresses(t)
+	guard := (&Config{Egress: egress}).newResolverGuard(ingress)
+	for server, asked := range map[string]bool{"198.51.100.2:53": false, "0.0.0.0:53": false, "192.0.2.53:53": true} {
+		conn, err := dialNameServer(t.Context(), egress, guard, "udp", server)
+		if (err == nil) != asked {
+			t.Errorf("%s: got %v", server, err)
+		}
+		if err == nil {
+			conn.Close()
+		}
+	}
+}
+
+// The machine has systemd-resolved, and its operator has made the default address the ingress.
+func TestBugAPortalThatCanLookUpNoNameStarts(t *testing.T) {
+	first, second := twoAddresses(t)
+	conf := filepath.Join(t.TempDir(), "resolv.conf")
+	if err := errors.Join(
+		os.WriteFile(conf, nil, 0o600), syscall.Unshare(syscall.CLONE_NEWNS),
+		syscall.Mount("", "/", "", syscall.MS_REC|syscall.MS_PRIVATE, ""),
+	); err != nil {
+		t.Skipf("needs a mount namespace: %v", err)
+	}
+	if err := syscall.Mount(conf, "/etc/resolv.conf", "", syscall.MS_BIND, ""); err != nil {
+		t.Skipf("needs a resolv.conf to cover: %v", err)
+	}
+	ended, end := context.WithCancel(t.Context())
+	end()
+	const local = "nameserver 127.0.0.53\n"
+	for _, c := range []struct {
+		ingress, egress netip.Addr
+		conf, bridge    string
+		starts          bool
+	}{
+		{first, second, local, "", false},
+		{first, second, "# nameserver 192.0.2.53\n", "", false},
+		{first, second, local + "nameserver 192.0.2.53\n" + local, "", true},
+		{first, second, local, "192.0.2.9:9001", true},
+		{second, first, local, "", true},
+		{first, first, "nameserver 127.0.0.11\n", "", true}, // as in a container, or standalone
+	} {
+		os.WriteFile(conf, []byte(c.conf), 0o600)
+		err := Run(ended, Config{
+			Dir: t.TempDir(), Seed: record.NewSeed(), Operator: record.NewSeed(), Network: recordtest.New(recordtest.Roster(1, time.Now())).Network,
+			Host: new(host.Host), Enroller: "127.0.0.1:0", Ingress: netip.AddrPortFrom(c.ingress, 0).String(), Egress: c.egress, Exit: ExitPolicy{Bridge: c.bridge},
+		})
+		if errors.Is(err, errResolverShowsIngress) == c.starts {
+			t.Errorf("%+v: got %v", c, err)
 		}
 	}
 }
