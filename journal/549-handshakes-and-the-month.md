@@ -31,3 +31,5 @@ At a low cap a crowd reconnects more slowly, and one that waits for its answer c
   look the same to every portal: neither gets a packet through. The second needs a successor. A relay whose `--max-rate` is above its line's speed can be brought to that state by downloads. `TestScriptHandshakesAtASlowRelay` stays marked.
 - *A monthly cap under 20 GB.* Its even rate, under 3.6 kB/s, carries no session, so such a relay still rests when the cap is used up. A censor's download and an honest user's look the same. After the honest one the home needs a successor,
   or all its users pay to leave a relay that cannot serve them. `TestBugOneUserUsesUpASmallMonthlyCap` is marked.
+
+**Tried against it.** The unit tests fail when the meter or the reserve is taken out. The marked live case does not show in every run, and is marked as such.

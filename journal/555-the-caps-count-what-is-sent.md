@@ -12,3 +12,5 @@ Connections take turns by 2 KiB, so that datagrams get the same share as large r
 **The cost.** A cap buys less payload: about 2% less in large records, about 15% over `udp`, and far less in keystrokes. These are computed, not measured. The status page shows the larger count.
 
 **What remains.** The kernel's own TCP acknowledgements and repeats are not counted, nor is anything that arrives.
+
+**Tried against it.** `SendsOnlyWhatIsPaidFor` fails for `tcp` and `udp` when the listener's meter is taken out.

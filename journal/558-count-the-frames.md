@@ -11,3 +11,5 @@
 **The cost.** QUIC now builds a log event for each of a dialer's packets; the time was not measured. A flow that is wrongly ended is dialled again, and its session resumes.
 
 **What remains.** Frames of 128 bytes or more each keep a whole buffer, so by arithmetic a flow can still hold about 20 MiB.
+
+**Tried against it.** Honest streams were sent over a line that lost a fifth of its packets, in writes of 40 to 16,000 bytes. While the dialer read, at most 5,138 frames were held. When it read nothing for 20 s, writes of 1,300 bytes or more reached 9,930, and writes of 200 or fewer did end the flow.

@@ -9,3 +9,5 @@
 **The test.** `TestBugAnotherOperatorNamesAPrivateAddress`.
 
 **The cost.** Two operators that share a private network under a public council must advertise public enrollers, or streams end when a client moves between them.
+
+**Tried against it.** The test fails when the rule is taken out.

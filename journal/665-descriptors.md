@@ -11,3 +11,5 @@
 **The cost.** Under a limit of 18,432 a flood evicts slow clients sooner, and under 7,680 a relay takes fewer clients.
 
 **What remains.** A portal has two listeners and gives half its files to the exit, so it needs a limit of over 32,768.
+
+**Tried against it.** The test fails when the rule is taken out.

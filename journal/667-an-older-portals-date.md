@@ -11,3 +11,5 @@
 **The cost.** A resting relay whose clock is in the wrong month goes on resting while all its enrollers are older ones.
 
 **What remains.** A hostile portal can still lie about the date. It gains nothing by that, since it can fill the relay's uplink with its own messages, which no cap counts.
+
+**Tried against it.** The test fails when the rule is taken out.

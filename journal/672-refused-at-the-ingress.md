@@ -9,3 +9,5 @@
 **The test.** `TestBugARefusedRelayTriesNoSibling`.
 
 **The cost.** Such a relay shows itself at a sibling's enroller, as in any failover. If two portals refuse it only at their ingresses, it can take longer to come to a third.
+
+**Tried against it.** The test fails when the rule is taken out.

@@ -423,6 +423,10 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [666](666-a-domain-in-the-log.md) Bug 166: a web relay's status does not name its domain.
 - [667](667-an-older-portals-date.md) Bug 167: an older portal's wrong date does not erase a relay's monthly count.
 - [672](672-refused-at-the-ingress.md) Bug 172: a relay that its ingress refuses tries a sibling.
+- [690](690-an-answer-that-went-early.md) Bug 190: a relay answers no flight before its own clock has reached the timestamp.
+- [691](691-a-portal-with-no-names.md) Bug 191: a portal that could look up no name does not start.
+- [692](692-a-name-server-at-another-own-address.md) Bug 192: a name server at any of the portal's own addresses counts as local.
+- [694](694-a-live-case-without-its-download.md) Bug 194: the live case of abandoned connections has its download again.
 - [656](656-a-second-restore.md) Bug 156: a second restore of one copy must be asked for.
 - [657](657-a-liar-and-the-first-seals.md) Bug 157: a liar cannot prolong the wait for seals.
 - [658](658-a-late-redemption.md) Bug 158: a late redemption is a check-in.

@@ -98,9 +98,6 @@ type ListenConfig struct {
 	// Leeway is how far a timestamp may be ahead of Now: see [ReplayFilter].
 	Leeway time.Duration
 
-	// Lag, if not nil, tells how far Now may be behind.
-	Lag func() time.Duration
-
 	// NotBefore, if not nil, tells a time by which every earlier run of the listener had
 	// certainly ended, or the zero time while none is known. See [ReplayFilter].
 	NotBefore func() time.Time

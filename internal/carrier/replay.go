@@ -41,7 +41,6 @@ func NewFlightID() (id FlightID) {
 type ReplayFilter struct {
 	now       func() time.Time
 	leeway    time.Duration
-	lag       func() time.Duration
 	notBefore func() time.Time
 	started   time.Time // only its monotonic reading is used
 
@@ -62,7 +61,7 @@ const never = math.MinInt64
 // NewReplayFilter returns the filter for a listener that has just bound its address.
 func (cfg ListenConfig) NewReplayFilter() *ReplayFilter {
 	return &ReplayFilter{
-		now: cfg.Now, leeway: cfg.Leeway, lag: cfg.Lag, notBefore: cfg.NotBefore,
+		now: cfg.Now, leeway: cfg.Leeway, notBefore: cfg.NotBefore,
 		started: time.Now(), start: cfg.Now(), seen: map[FlightID]struct{}{}, forgotten: never,
 	}
 }
@@ -96,11 +95,7 @@ func (f *ReplayFilter) Admit(id FlightID, timestamp time.Time) bool {
 // Early returns how long the answer to an admitted flight must wait. If it went before the flight's
 // timestamp, a listener that restarted at once would take the flight for one of its own run.
 func (f *ReplayFilter) Early(timestamp time.Time) time.Duration {
-	early := timestamp.Sub(f.now())
-	if f.lag != nil {
-		early -= f.lag()
-	}
-	return min(max(early, 0), f.leeway)
+	return min(max(timestamp.Sub(f.now()), 0), f.leeway)
 }
 
 // IsNew reports whether an authentic flight is not remembered, whatever its timestamp.

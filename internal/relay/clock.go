@@ -54,11 +54,10 @@ func (r *relay) askDate(ctx context.Context) {
 func (r *relay) takeTime(d *uplink.Decision, sent time.Time) {
 	if !r.timed.Load() {
 		r.clock.Set(d.Time)
-		r.lag.Store(int64(time.Since(sent)))
 	}
-	// A portal's own clock is believed only if this machine's agrees.
+	// A portal's own clock is believed only if this machine's agrees. An older portal may have no other.
 	switch wall := r.clock.Wall(); {
-	case !d.Guessed:
+	case !d.Guessed && !d.Unsure:
 		r.open(d.Time)
 	case r.notBefore().IsZero() && wall.Sub(d.Time).Abs() <= timestampLeeway+time.Since(sent):
 		r.open(slices.MaxFunc([]time.Time{wall, d.Time}, time.Time.Compare))
@@ -77,7 +76,7 @@ func (r *relay) open(said time.Time) {
 func (r *relay) notBefore() time.Time { return *cmp.Or(r.opened.Load(), new(time.Time)) }
 
 // noTime tells the volunteer why notBefore is zero.
-const noTime = "the portal cannot reach the council, and its clock differs from this machine's, so the relay cannot safely answer anyone yet; check this machine's date"
+const noTime = "the portal cannot confirm the time, and its clock differs from this machine's, so the relay cannot safely answer anyone yet; check this machine's date"
 
 // checkClock asks the portal for the time if a status message suggests that the relay's clock
 // is wrong. The message's own time is not enough, since it may have been delayed. Replicas'
@@ -96,7 +95,6 @@ func (in *instance) checkClock(ctx context.Context, u *uplink.Uplink, status *up
 		}
 		w.Received = host.Steady()
 		in.clock.Sync([]timebound.Sample{w}, 1, 0)
-		in.lag.Store(int64(w.Received.Sub(w.Sent)))
 		in.changed.Notify()
 		fresh = w.Said.Earliest.Sub(status.Time) <= uplink.MaxStatusDelay+w.Received.Sub(w.Sent)
 	}

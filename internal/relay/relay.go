@@ -97,7 +97,6 @@ type relay struct {
 	clock    *host.Clock
 	calendar *host.Clock               // set only to the council's time: see date
 	timed    atomic.Bool               // a portal has given it the council's time
-	lag      atomic.Int64              // how far clock may be behind, as a time.Duration
 	opened   atomic.Pointer[time.Time] // see open
 	local    netip.AddrPort            // that it listens on
 	saved    *store
@@ -168,7 +167,7 @@ func (r *relay) serve(ctx context.Context) error {
 	in := newInstance(r, secret, addr, fromPortal)
 	ln, err := in.listen(carrier.ListenConfig{
 		Sockets: r.Host.Sockets(), Addr: r.Listen, Meter: r.meter.forPeer,
-		Now: r.networkTime, Lag: func() time.Duration { return time.Duration(r.lag.Load()) }, NotBefore: r.notBefore,
+		Now: r.networkTime, NotBefore: r.notBefore,
 	})
 	if err != nil {
 		return fmt.Errorf("cannot listen; choose another address or port with --listen: %w", err)
