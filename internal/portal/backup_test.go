@@ -96,5 +96,8 @@ func TestAReplacedRelaysBackupsAreNotTaken(t *testing.T) {
 
 func TestBugAnEmptyPortalSeatsAReplacedRelay(t *testing.T) {
 	knownbug.Open(t, 147)
-	returnsWithBackups(t, func(w *world, _ *testRelay) { w.loseGrants(w.portals[0]) })
+	returnsWithBackups(t, func(w *world, _ *testRelay) {
+		w.portals[1].crash() // or the relay may return to that one, which knows better
+		w.loseGrants(w.portals[0])
+	})
 }
