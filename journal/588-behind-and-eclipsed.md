@@ -21,3 +21,6 @@ To refuse both would end all lookups whenever the council is down. A pause that 
 
 **The assumptions do not excuse it.** With [597](597-every-gateway-or-none.md) the threat model's first assumption came to say that one gateway is *honest*. Every promise rests on those assumptions, so that weakened P2 and P6, which had held
 however many gateways lied. The word is gone again, and a run in which they all lie is this bug.
+
+**Attacked,** by reading. The two runs also need the portals to be silent, or to replay T. `Lookup` does not refuse on the word of one portal or one replica, so an honest one does not save a client whose gateways all lie.
+Believing them would narrow this bug, and give each of them the power that a gateway has in [627](627-a-portal-and-a-gateway.md).

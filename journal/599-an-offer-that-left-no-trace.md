@@ -15,3 +15,5 @@ resumed after a restart, so one of 256 needs hours in one run.
 
 **What remains.** A copy of the wallet may spend, for its own user, a voucher that was given after the copy was made. It buys one home, and whoever is second is told so or uses another, as with any invitation.
 A copy of a running program's memory cannot know that it is one.
+
+**Attacked,** by reading, and not broken. An invitation's puzzle counts towards the cap like any other. A client that has reached the cap now cannot invite until the next day, unless this run has earned a spare.

@@ -12,3 +12,5 @@ so gateways cannot take 14 s over each. It does not begin while nothing arrives 
 **Cost.** Four slow gateways, or a line so slow that each request takes over 5 s, show the client's address to every gateway, and add their handshakes to that line.
 
 **What remains.** A client that hears nothing at all still tries four at a time, since it looks the same as one that is offline, and must not then dial them all. Gateways that fail it promptly are left one for each retry, as before.
+
+**Attacked** with a line that comes back, which broke it ([685](685-a-line-that-comes-back.md)). Overload was only read: two gateways that say "busy" stop the doubling, but gateways that are all merely slow for 15 s each get a copy of the request.

@@ -12,3 +12,6 @@ The one who speaks up, or is cut off, is the only honest gateway. The client get
 
 **Tests.** `TestBugAPortalAndAGatewayStopLookups` and `TestBugAGatewayStopsLookupsWhileTheCouncilIsDown` are expected to fail. `TestBugAnHonestWordDoesNotSaveAPausedClient` and
 `TestAnUnaidedLookupNeedsTheWordOfEveryGateway` are the second run, and `TestAGatewayStopsNoLookupOfAConnectingClient` shows that people still get online.
+
+**No rule was found that keeps both.** A gateway cannot be asked for proof: a council that is down signs nothing, and what a portal or a relay signs may be a lie too. The client's steady clock is what the pause has stopped.
+Nor can a gateway that has rebooted keep quiet, since it may be the only honest one. So one whose clock is fast by a lease has the same effect as a liar, until the council is back.

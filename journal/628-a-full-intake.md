@@ -9,3 +9,5 @@
 **Tests.** `TestBugIdleStrangersKeepLargeRequestsOutOfAGateway` and `TestStrangersMustOutrunARequestToCutIt`. They run the intake at its real size, without sockets.
 
 **Cost.** Strangers who send 64 MiB while a request of over 8 KiB is arriving can cut it. Up to 16 KiB used to be safe.
+
+**Attacked,** by reading the order of eviction and the moves between groups, and not broken.

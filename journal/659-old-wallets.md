@@ -11,3 +11,5 @@
 **Cost.** A save lists its directory.
 
 **What remains.** The last crash's file stays until the next save. Servers do not call `host.RemoveLeftovers`, so a crash in one of their writes still leaves a file.
+
+**Attacked,** by reading, and not broken.

@@ -9,6 +9,8 @@ or no gateway answers through it in 10 s beyond the request's deadline. After th
 
 **Tests.** `TestBugAConnectedClientShowsItsAddressWhileTheCouncilIsDown`, `TestATunnelThatReachesNoGatewayStopsNoRequest`, and two cases of `TestNoNumberOfSlowGatewaysHoldsALookup`.
 
-**Cost.** A portal that drops connections to gateways delays a request by 10 s, once a minute. A hostile gateway that answers, with a portal that hides all the others, can keep news from the client until its tunnel next goes down.
+**Cost.** A portal that drops connections to gateways delays a request by 10 s, once a minute.
 
 **What remains.** A relay or portal can make a client go directly, as it could by failing. A client with no tunnel still tries one gateway after another while the council is down, since that looks the same as gateways that withhold its answers.
+
+**Attacked** with a portal that forges "busy", or hides all but a hostile gateway, which broke it ([684](684-a-portal-hides-the-honest-gateways.md)).

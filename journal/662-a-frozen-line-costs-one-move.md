@@ -12,3 +12,5 @@ The client gets the same bytes in both, and the council sees a relay that answer
 and `TestAFewKilobytesBuyARelayNoMoreTime` and `TestNoRelayAndNoAnswerHoldsItForAMinute` demand it. A later first move would be just as wasted on a line that stays frozen. So the client tries once, and waits 16 minutes before it tries again.
 
 **Test.** `TestBugAFrozenLineCostsOneVoucher`, which is expected to fail. Its control is the second run. The large `frozen-lines` has not been run again.
+
+**Checked.** The two runs hold, since the client can try no second relay without paying.

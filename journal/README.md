@@ -415,6 +415,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [671](671-a-node-at-the-wrong-address.md) Bug 171: a node that the council could not reach said `ok`
 - [659](659-old-wallets.md) Bug 159: crashes left old wallets in temporary files
 - [660](660-a-connected-client-shows-its-address.md) Bug 160: a connected client showed its address to gateways
+- [684](684-a-portal-hides-the-honest-gateways.md) Bug 184: a portal could keep a connected client from every honest gateway
+- [685](685-a-line-that-comes-back.md) Bug 185: a client whose line came back dialled every gateway
 - [661](661-two-suspects-about-invitations.md) Bug 161: an inviter's crash, and an invitation after a restore: already fixed
 - [662](662-a-frozen-line-costs-one-move.md) Bug 162: a client on a frozen line pays for a move that does not help
 - [663](663-private-addresses-of-other-operators.md) Bug 163: a portal dials no private address on another operator's word.

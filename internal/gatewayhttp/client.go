@@ -39,7 +39,10 @@ const BusyAlert = "\x15\x03\x03\x00\x02\x02\x50"
 type Dialer = line.Dialer
 
 // BusyError says that the gateway, or its front, refused the request because of overload.
-type BusyError struct{ RetryAfter time.Duration }
+type BusyError struct {
+	RetryAfter time.Duration
+	Unproven   bool // it did not come inside TLS, so anyone on the way may have caused it
+}
 
 func (e *BusyError) Error() string {
 	return fmt.Sprintf("the gateway is busy; retry after %v", e.RetryAfter)
@@ -143,7 +146,7 @@ func (c *Client) exchange(ctx context.Context, cn *conn, body []byte, limit int)
 func interpret(resp *http.Response, reply []byte) ([]byte, error) {
 	switch code := resp.StatusCode; {
 	case code == http.StatusServiceUnavailable || code == http.StatusTooManyRequests:
-		return nil, &BusyError{busyWait}
+		return nil, &BusyError{RetryAfter: busyWait}
 	case code != http.StatusOK:
 		return nil, fmt.Errorf("the gateway answered %d %s", code, http.StatusText(code))
 	}

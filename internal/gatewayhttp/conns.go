@@ -76,7 +76,7 @@ func (c *Client) reserve(ctx context.Context) (*conn, error) {
 		}
 		if len(c.conns) >= maxConns {
 			c.mu.Unlock()
-			return nil, &BusyError{busyWait}
+			return nil, &BusyError{RetryAfter: busyWait, Unproven: true}
 		}
 		dialed := c.dials.DoChan("", c.addConn)
 		c.mu.Unlock()
@@ -95,7 +95,7 @@ func (c *Client) reserve(ctx context.Context) (*conn, error) {
 func (c *Client) addConn() (any, error) {
 	cn, err := c.connect()
 	if isBusyAlert(err) {
-		return nil, &BusyError{busyWait}
+		return nil, &BusyError{RetryAfter: busyWait, Unproven: true}
 	} else if err != nil {
 		return nil, err
 	}

@@ -2,8 +2,11 @@ package discover
 
 import (
 	"context"
+	"io"
 	"net"
 	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -62,4 +65,99 @@ func TestATunnelThatReachesNoGatewayStopsNoRequest(t *testing.T) {
 	if _, err := w.client.Header(t.Context(), 0); err != nil {
 		t.Error(err)
 	}
+}
+
+// A narrowTunnel has a portal that lets only one gateway be reached. It refuses the others, or forges their alert for "busy".
+type narrowTunnel struct {
+	only   string // a URL
+	forges bool
+}
+
+func (*narrowTunnel) Up() bool { return true }
+
+func (t *narrowTunnel) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	if strings.HasSuffix(t.only, addr) {
+		return new(net.Dialer).DialContext(ctx, "tcp", addr)
+	} else if !t.forges {
+		return nil, net.ErrClosed
+	}
+	near, far := net.Pipe()
+	go io.Copy(io.Discard, far)
+	go far.Write([]byte{21, 3, 3, 0, 2, 2, 80})
+	return near, nil
+}
+
+// The client's second guard is honest, and can be reached directly.
+func TestBugAPortalKeepsAClientFromHonestGateways(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		forges bool
+		passOn int // how many members' replies the first guard passes on, or -1 if the portal hides that one too
+	}{
+		"it says that all are busy":                       {true, -1},
+		"it lets through one that withholds every reply":  {false, 0},
+		"it lets through one that withholds all but one":  {false, 1},
+		"it does that, and says that the others are busy": {true, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w, tunnel := newWorld(t, 4, 7), &narrowTunnel{forges: test.forges}
+			dialled := w.connectedBy(t, tunnel)
+			guards := w.client.Guards()
+			if test.passOn >= 0 {
+				tunnel.only = guards[0]
+				w.tamper = func(nth int, outcomes []message.Outcome) {
+					if nth == 0 && len(outcomes) == 4 {
+						clear(outcomes[test.passOn:])
+					} else if nth == 0 {
+						clear(outcomes)
+					}
+				}
+			}
+			for failures := 0; !w.client.askTime(t.Context()); failures++ {
+				if failures == 7 {
+					t.Fatal("it never hears the council")
+				}
+			}
+			wantOnly(t, guards, dialled)
+		})
+	}
+}
+
+// A gateway that ignores portals must not get the address that way.
+func TestOnlyGuardsAreDialledForBeingOutOfATunnelsReach(t *testing.T) {
+	t.Parallel()
+	w, tunnel := newWorld(t, 4, 7), new(narrowTunnel)
+	w.tamper = func(_ int, outcomes []message.Outcome) { clear(outcomes) }
+	dialled := w.connectedBy(t, tunnel)
+	guards := w.client.Guards()
+	tunnel.only = guards[0]
+	for range 8 {
+		w.client.askTime(t.Context())
+	}
+	wantOnly(t, guards[1:], dialled)
+	if n := len(w.client.gateways.everyGateway()); n != 7 {
+		t.Errorf("a poll would ask %d gateways of 7", n)
+	}
+}
+
+func wantOnly(t *testing.T, urls []string, dialled *sync.Map) {
+	t.Helper()
+	for addr := range dialled.Range {
+		if !slices.Contains(urls, "https://"+addr.(string)) {
+			t.Errorf("it showed its address to %s", addr)
+		}
+	}
+}
+
+// connectedBy gives the world a client that has a tunnel, and returns the addresses that it dials directly.
+func (w *world) connectedBy(t *testing.T, tunnel Tunnel) *sync.Map {
+	dialled := new(sync.Map)
+	h := &host.Host{DialFunc: func(ctx context.Context, addr string) (net.Conn, error) {
+		dialled.Store(addr, true)
+		return new(net.Dialer).DialContext(ctx, "tcp", addr)
+	}}
+	w.client = New(Config{Host: h, Clock: h.NewClock(), Tunnel: tunnel, Network: w.Network})
+	t.Cleanup(w.client.Close)
+	return dialled
 }

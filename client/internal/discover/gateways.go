@@ -23,6 +23,8 @@ const (
 	maxGateways = 4
 	// hideAgain is how long after the tunnel has failed a request the direct paths are still used beside it.
 	hideAgain = time.Minute
+	// bypassFor is how long a guard is dialled directly, once it has been missed. It outlasts any wait before a retry.
+	bypassFor = 20 * time.Minute
 )
 
 // A Tunnel reaches the gateways through the client's relay, hidden from the censor.
@@ -66,6 +68,9 @@ type report struct {
 type route struct {
 	gateway           record.Gateway
 	direct, tunnelled path
+
+	missed   atomic.Bool // it has not answered the last request that was sent through the tunnel
+	bypassed time.Time   // see bypassMissed; under the lock of Gateways
 }
 
 type path struct {
@@ -186,28 +191,44 @@ func (g *Gateways) ranking(hidden bool) []*route {
 func (g *Gateways) paths() []path { return g.pathsTo(maxGateways, false) }
 
 // pathsTo lists the ways to the first n gateways: through the tunnel if the request is
-// hidden, and otherwise directly, after the guards through any tunnel.
+// hidden, and otherwise directly, after the guards through any tunnel. One that is bypassed keeps its place, but is dialled.
 func (g *Gateways) pathsTo(n int, hidden bool) []path {
 	tunnelUp := g.tunnelUp()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.setRoutes(g.list())
-	var tunnelled, direct []path
+	var first, direct []path
 	for i, r := range g.ranking(hidden)[:min(n, len(g.routes))] {
 		if hidden || tunnelUp && i < guards {
-			tunnelled = append(tunnelled, r.tunnelled)
+			if time.Since(r.bypassed) < bypassFor {
+				first = append(first, r.direct)
+				continue
+			}
+			first = append(first, r.tunnelled)
 		}
 		if !hidden {
 			direct = append(direct, r.direct)
 		}
 	}
-	return append(tunnelled, direct...)
+	return append(first, direct...)
 }
 
 // everyGateway lists one path to each gateway.
 func (g *Gateways) everyGateway() []path {
 	hidden := g.hiding()
-	return slices.DeleteFunc(g.pathsTo(record.MaxGateways, hidden), func(p path) bool { return p.isDirect() == hidden })
+	return slices.DeleteFunc(g.pathsTo(record.MaxGateways, hidden), func(p path) bool { return !hidden && !p.isDirect() })
+}
+
+// bypassMissed follows a failure. The portal may be letting only hostile gateways answer, so a guard that was missed
+// is dialled directly for a while. No other is, or a gateway could learn the client's address by ignoring portals.
+func (g *Gateways) bypassMissed() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, r := range g.routes[:min(guards, len(g.routes))] {
+		if r.missed.Swap(false) {
+			r.bypassed = time.Now()
+		}
+	}
 }
 
 // order returns the gateways' URLs, the one that is preferred at present first.
@@ -251,6 +272,7 @@ func (g *Gateways) demoteFirst() {
 // rotate follows a query whose rounds have all failed, since gateways may be withholding answers. Another
 // must then get the last round. With few gateways the rounds themselves have seen to that.
 func (g *Gateways) rotate() {
+	g.bypassMissed()
 	if len(g.order()) > maxRounds {
 		g.demoteFirst()
 	}

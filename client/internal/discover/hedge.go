@@ -170,6 +170,9 @@ func (g *Gateways) race(ctx context.Context, h *hedging, body []byte, accept fun
 		}
 		a, wait := h.step(time.Now(), g.line.Read())
 		if a != nil {
+			if body != nil && !a.isDirect() {
+				a.route.missed.Store(true) // until it answers
+			}
 			started := g.start(func() {
 				a.err = a.run(ctx, body, h.timing.most)
 				select {
@@ -261,10 +264,13 @@ func (h *hedging) wasTried(p path) bool { return slices.Contains(h.tried, p) }
 
 // widen doubles the gateways that may be tried, if that is due. It does not begin while
 // the line is silent, or every client that was offline for a moment would dial them all.
+// Nor does it as soon as the line is back, before the first gateways have had time to answer.
 func (h *hedging) widen(now time.Time, reading line.Reading) {
-	lineWorks := h.width > maxGateways || now.Sub(reading.Heard) < maxHeld
+	if h.width <= maxGateways && now.Sub(reading.Heard) >= maxHeld {
+		h.slowAt = now.Add(maxAlone)
+	}
 	due := func() bool { return !h.widenAt.IsZero() && !now.Before(h.widenAt) && h.width < record.MaxGateways }
-	if !due() || now.Before(h.slowAt) || !lineWorks || len(h.hints) >= maxBusy {
+	if !due() || now.Before(h.slowAt) || len(h.hints) >= maxBusy {
 		return
 	}
 	for due() {
@@ -286,6 +292,9 @@ func (g *Gateways) finish(h *hedging, a *attempt, accept func(*attempt) error) b
 		err = accept(a)
 	}
 	busy, isBusy := errors.AsType[*gatewayhttp.BusyError](err)
+	if !a.isDirect() {
+		a.route.missed.Store(a.err != nil && (!isBusy || busy.Unproven))
+	}
 	if (a.err == nil || isBusy) && (!h.answered || took < h.quickest) {
 		h.answered, h.quickest = true, took
 	}
@@ -304,6 +313,7 @@ func (g *Gateways) giveUp(h *hedging) error {
 	if !h.answered {
 		return &RetryError{lookup.DefaultHint, Offline}
 	}
+	g.bypassMissed()
 	g.demoteFirst()
 	cause := Busy
 	if len(h.hints) == 0 { // None said so: they lack a directory, or cannot reach the servers behind them.

@@ -1,0 +1,16 @@
+# 684: A portal could keep a connected client from every honest gateway
+
+**How it showed.** A portal forged the gateways' alert for "busy", or let through only a gateway that withheld the council's replies. Every request of the client then failed for as long as its tunnel stayed up,
+so it earned no spare voucher and `Lookup` was refused, though a direct path was open.
+
+**Cause.** Any answer through the tunnel showed that the tunnel worked ([660](660-a-connected-client-shows-its-address.md)). The alert comes before TLS, and a useless answer shows nothing about the other gateways.
+
+**Fix.** When a request or a query fails, each of the client's two guards that was asked through the tunnel and gave no answer inside TLS is dialled directly for the next 20 minutes.
+The guards already know its address. No other gateway is dialled, or it could learn the address by ignoring portals.
+
+**Tests.** `TestBugAPortalKeepsAClientFromHonestGateways` and `TestOnlyGuardsAreDialledForBeingOutOfATunnelsReach`.
+
+**Cost.** If requests fail while a guard is down or overloaded, the censor sees connections to that guard, and the guard can tie those requests to the address.
+
+**What remains.** The client is told to retry at least once, and perhaps once for each gateway before a guard has its turn. If neither guard is both honest and reachable, a portal and a hostile gateway still keep it from the rest until its tunnel goes down.
+That looks the same as a council that is down, and hostile gateways that ignore portals to learn its address.
