@@ -4,7 +4,7 @@
 
 **Cause.** Copies are noticed by their files' birth times ([523](523-copies-of-every-disk.md)), which such a snapshot keeps. Every witness had then forgotten too.
 
-**Fix.** Gateways are witnesses as well. Each member leaves a signed *deposit* at every gateway, about once a second while there are new blocks, with its last checkpoint. The gateway syncs it, never replaces it by an older one, and returns it to that member alone:
+**Fix.** Gateways are witnesses as well. Each member leaves a signed *deposit* at every gateway, about once a second while there are new blocks, with its last checkpoint. The gateway syncs it, never replaces it by an older one, and returns it only for a deposit that the member has signed:
 a public checkpoint would tell the censor when blocks are made, and so when clients ask. A member that must [wait for the portals](501-old-disks.md) also waits for every gateway, or for five seconds after the first. One that answers later can still stop it, and `standalone` then says so.
 A founding waits for none. The same deposit mends [111](611-rival-rosters.md) and [142](642-a-lost-declaration.md).
 
@@ -19,3 +19,5 @@ For a snapshot of every server no fix exists, as [523](523-copies-of-every-disk.
 
 Nor does one for the second signature, `TestBugASnapshotOfAMemberSignsTwice`, which is still expected to fail. In the first run a member crashes before it votes, and another is dead. In the second it votes, only that other member hears it, and it goes back to the same disk while that one is cut off.
 It and the rest hear the same. The first must vote, or one crash and one restart would stop a council of four for good, and the second must not. Only a witness for every vote could tell, and nothing could then be decided without that witness.
+
+**Attacked.** A gateway cannot forge a checkpoint, an old one proves nothing, and a member can fill only one file of 64 KiB there. Members were updated one at a time beside gateways of the older version. Two faults were found: [687](687-a-checkpoint-as-an-era-begins.md) and [688](688-replayed-deposits.md).

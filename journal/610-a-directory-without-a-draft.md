@@ -14,3 +14,5 @@
 
 No fix exists while one gateway must be enough. In the first run gateway G is honest and the other is down for three days, so the directory must be signed. In the second G is hostile and the other is cut off, and the members hear the same.
 The council is then lost, and G denies the draft. A restore now hears just what it would if the council had been lost before it drew that directory, when it must issue one. It could only leave every epoch that it cannot recall without lookups, up to three days of them after each restore.
+
+**Attacked.** The argument is about a trade, not an impossibility. Members make do with one gateway after an eighth of an epoch, long before the three days that force it, and a gateway of the older version, which keeps nothing, counts as that one.

@@ -450,6 +450,9 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [683](683-an-idle-neighbour.md) Bug 183: an idle neighbour does not show that the path to a relay is sound
 - [695](695-backups-sent-again.md) Bug 195: one member can no longer have backups of grants sent again
 - [655](655-links-in-the-process-list.md) Bug 155: secret links are blanked in the process list
+- [687](687-a-checkpoint-as-an-era-begins.md) Bug 187: a checkpoint shown as an era began was dropped
+- [688](688-replayed-deposits.md) Bug 188: replayed deposits kept a draft from an honest gateway
+- [689](689-replacing-every-gateway.md) Bug 189: an amendment that replaced every gateway did not wait for them
 
 ## Old words
 

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"example.com/hopscotch/internal/host"
@@ -349,4 +350,22 @@ func TestARestartedCouncilOutlastsOneGateway(t *testing.T) {
 	m.stop()
 	w.start(m)
 	w.home(m, w.homeRequest(seedOf("newcomer", 0), nil, nil))
+}
+
+// The keys took long to pass on, which gave the gateways no time with the draft.
+func TestBugAnAmendmentThatReplacesEveryGatewayDoesNotWait(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, testParams())
+	m, next := &member{Config: Config{Network: w.network}, signer: w.members[0].seed.Signer()}, *w.network.Roster()
+	next.Version, next.Gateways = 1, []record.Gateway{absentGateway}
+	synctest.Test(t, func(t *testing.T) {
+		m.handover.follow(&next)
+		time.Sleep(time.Minute)
+		if m.mayRatify(1, next) {
+			t.Error("it signs before it has sent its draft")
+		}
+		if time.Sleep(2 * gatewayPatience); !m.mayRatify(1, next) {
+			t.Error("it waits for gateways that may be lost")
+		}
+	})
 }

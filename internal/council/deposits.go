@@ -34,8 +34,14 @@ var errNoGateway = errors.New(`most members have just started, and wait for a ga
 
 type deposits struct {
 	eras, drafts receipts
-	draft        atomic.Pointer[record.Roster] // signed as one
-	excused      atomic.Pointer[record.Roster] // a draft for which the operator has said to go ahead
+	draft        atomic.Pointer[rosterDraft]
+	excused      atomic.Pointer[rosterDraft] // one for which the operator has said to go ahead
+}
+
+// A rosterDraft is an amendment that this member has signed as a draft.
+type rosterDraft struct {
+	record.Roster
+	since time.Time
 }
 
 // receipts holds the latest receipt of one kind from each gateway that has been in the roster, by URL.
@@ -107,7 +113,7 @@ func (m *member) depositAt(ctx context.Context, g record.Gateway) {
 		}
 		if draft := m.deposits.draft.Load(); draft != nil {
 			if _, saved := m.deposits.drafts.from(g, draft.Hash()); !saved && draft.Version > roster.Version {
-				d.Draft = draft
+				d.Draft = &draft.Roster
 			}
 		}
 		if _, heard := m.deposits.eras.from(g, era); heard && d.Draft == nil && (d.Height == 0 || d.Era == held.Era && d.Height == held.Height) {
@@ -151,11 +157,11 @@ func (m *member) mayRatify(id uint16, next record.Roster) bool {
 	hash, draft := next.Hash(), m.deposits.draft.Load()
 	if draft == nil || draft.Hash() != hash {
 		next.Signatures = []record.Vote{{Member: id, Signature: m.signer.Sign(control.DraftStatement(m.Network.ID(), &next))}}
-		draft = &next
+		draft = &rosterDraft{next, time.Now()}
 		m.deposits.draft.Store(draft)
 	}
 	gateways := m.Network.Roster().Gateways
 	stays := func(g record.Gateway) bool { return slices.Contains(next.Gateways, g) }
-	allLost := !slices.ContainsFunc(gateways, stays) && m.handover.follow(&next) > gatewayPatience // which may be why it replaces them
+	allLost := !slices.ContainsFunc(gateways, stays) && time.Since(draft.since) > gatewayPatience // which may be why it replaces them
 	return m.deposits.drafts.suffice(gateways, hash) || allLost || m.deposits.excused.Load() == draft
 }

@@ -34,14 +34,21 @@ type chain struct {
 	forked bool          // the chain has another block in its place
 }
 
-// enterEra switches to an era.
-func (l *Ledger) enterEra(era Era) {
+// current returns the chain of the newest era that this member knows of, and first switches to it if need be.
+func (l *Ledger) current() *chain {
+	l.entering.Lock()
+	defer l.entering.Unlock()
+	era := l.cfg.Era()
+	if c := l.chain.Load(); c != nil && c.Era == era {
+		return c
+	}
 	c := &chain{Ledger: l, Era: era, dir: filepath.Join(l.cfg.Dir, era.Chain)}
 	saved, _ := os.ReadFile(filepath.Join(c.dir, checkpointFile)) // there is seldom one
 	if c.wanted = decodeCommit(saved); c.wanted != nil {
 		c.votes.Store(int32(c.signers(c.wanted, c.peerKeys())))
 	}
 	l.chain.Store(c)
+	return c
 }
 
 // Checkpoint returns the votes that decided this member's last block, or nil.
@@ -55,7 +62,7 @@ func (l *Ledger) Checkpoint() []byte {
 // Show takes a checkpoint from anybody, and ignores it unless it is of this era
 // and an honest member signed it. From then on this member does not answer until
 // its chain has that block, and does not vote below it.
-func (l *Ledger) Show(checkpoint []byte) { l.chain.Load().noteCheckpoint(decodeCommit(checkpoint)) }
+func (l *Ledger) Show(checkpoint []byte) { l.current().noteCheckpoint(decodeCommit(checkpoint)) }
 
 func (c *chain) noteCheckpoint(commit *types.Commit) {
 	if commit == nil {

@@ -117,3 +117,18 @@ func TestAMemberThatMissedARestoreDoesNotAnswer(t *testing.T) {
 	late.knownEra.Store(nil)
 	c.agree(c.all()...)
 }
+
+// The member has just learnt of the era. Whoever shows the checkpoint then counts as heard, and need not show it again.
+func TestBugACheckpointIsDroppedAsItsEraBegins(t *testing.T) {
+	c, checkpoint := wentBack(t, 5)
+	m := c.members[1]
+	m.knownEra.Store(&Era{Chain: "earlier", Origin: [32]byte{1}})
+	c.start(1)
+	m.knownEra.Store(nil)
+	l := m.ledger.Load()
+	l.Show(checkpoint)
+	c.await("it enters the era", func() bool { return l.Status().Loaded })
+	if l.chain.Load().lacking() == nil {
+		t.Error("it has no sign that its disk is old")
+	}
+}

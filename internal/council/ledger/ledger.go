@@ -115,6 +115,7 @@ type Ledger struct {
 	statuses sync.Map        // the last *status from each Key
 	pollMu   sync.Mutex      // is held to change one
 	serving  sync.Map        // each Key that is being sent blocks or a snapshot
+	entering sync.Mutex      // is held to change chain
 	chain    atomic.Pointer[chain]
 	repaired atomic.Bool             // it has tried to repair its database, which is not done twice in a row
 	stopped  atomic.Pointer[failure] // the latest
@@ -130,7 +131,7 @@ func New(cfg Config) (_ *Ledger, err error) {
 	cfg.snapshotBlocks = cmp.Or(cfg.snapshotBlocks, 2048)
 	l := &Ledger{cfg: cfg, self: Key(cfg.Key.Public().(ed25519.PublicKey))}
 	l.client = &http.Transport{DialTLSContext: l.dialHTTP, MaxResponseHeaderBytes: 4096}
-	l.enterEra(cfg.Era())
+	l.current()
 	l.cert, err = certificate(cfg.Key)
 	return l, err
 }
@@ -143,10 +144,7 @@ func (l *Ledger) Run(ctx context.Context, ln net.Listener) {
 	wg.Go(func() { l.serve(ctx, ln) })
 	wg.Go(func() { l.pollAll(ctx) })
 	for host.Sleep(ctx, stepInterval) {
-		if era := l.cfg.Era(); era != l.chain.Load().Era {
-			l.enterEra(era)
-		}
-		if err := l.chain.Load().run(ctx); err != nil && !errors.Is(err, context.Canceled) {
+		if err := l.current().run(ctx); err != nil && !errors.Is(err, context.Canceled) {
 			l.cfg.Log.Error("the ledger stopped and will be reopened; check that its disk works and has room", "err", err)
 			l.stopped.Store(&failure{err, time.Now()})
 			host.Sleep(ctx, reopenDelay)

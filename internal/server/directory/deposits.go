@@ -28,7 +28,7 @@ const (
 )
 
 // A Vault keeps the members' deposits at a gateway. It shows only what is on its disk. A checkpoint
-// is shown to its own member alone, since the times of blocks tell when clients ask.
+// is shown only for a deposit that its member has signed, since the times of blocks tell when clients ask.
 type Vault struct {
 	source *Source
 	boxes  sync.Map // a *box for the ID of each member that has been in the roster
@@ -93,29 +93,37 @@ func (v *Vault) keep(from record.Key, d *control.Deposit) (*control.Deposit, err
 	if err != nil {
 		return nil, err
 	}
+	if held := b.held.Load(); merge(held, d) == held {
+		return held, nil
+	}
 	if !b.writing.TryLock() { // or a slow disk would gather requests
 		return nil, errors.New("a deposit is being saved")
 	}
 	defer b.writing.Unlock()
-	next, news := *b.held.Load(), false
-	if cmp.Or(cmp.Compare(d.Era, next.Era), cmp.Compare(d.Height, next.Height)) > 0 {
-		next.Era, next.Height, next.Checkpoint, news = d.Era, d.Height, d.Checkpoint, true
-	}
-	if d.Draft != nil && (next.Draft == nil || d.Draft.Version > next.Draft.Version) {
-		next.Draft, news = d.Draft, true
-	}
-	if !news {
-		return &next, nil
-	}
-	if !b.writes.Allow() {
+	held := b.held.Load()
+	next := merge(held, d)
+	// Another gateway can use up the rate, by passing on what it was sent. So a draft does not count: there is one for each roster.
+	if next.Draft == held.Draft && !b.writes.Allow() {
 		return nil, errors.New("too many deposits")
 	}
-	err = v.source.write(b.file, wire.Marshal(&next))
+	err = v.source.write(b.file, wire.Marshal(next))
 	if v.source.disk.Note("deposits", err); err != nil {
 		return nil, errors.New("the gateway cannot write to its disk")
 	}
-	b.held.Store(&next)
-	return &next, nil
+	b.held.Store(next)
+	return next, nil
+}
+
+// merge returns held itself, unless d has something newer.
+func merge(held, d *control.Deposit) *control.Deposit {
+	next, result := *held, held
+	if cmp.Or(cmp.Compare(d.Era, held.Era), cmp.Compare(d.Height, held.Height)) > 0 {
+		next.Era, next.Height, next.Checkpoint, result = d.Era, d.Height, d.Checkpoint, &next
+	}
+	if d.Draft != nil && d.Draft.Version == d.Roster+1 && (held.Draft == nil || d.Draft.Version > held.Draft.Version) {
+		next.Draft, result = d.Draft, &next
+	}
+	return result
 }
 
 func (v *Vault) drafts(version uint32) (*control.RosterDrafts, error) {
