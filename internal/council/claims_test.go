@@ -18,10 +18,11 @@ func TestAMemberConfirmsOnlyARelayThatIsAloneInItsRegion(t *testing.T) {
 	p := testParams()
 	p.Lease = 20 * time.Minute // so that none ends during the test
 	w := newWorld(t, 1, p)
-	w.found(7, 40, clients(100))
+	g := w.found(7, 40, clients(100))
 	m, portal := w.members[0], seedOf("portal", 0)
 	w.keepReporting(portal)
-	first := w.grants(m, portal)[0].Grant
+	all, inUse := w.grants(m, portal), g.Relays[g.Homes[0]] // They come in any order, and an empty home gets no successor.
+	first := all[slices.IndexFunc(all, func(e control.Endorsed) bool { return e.Grant.Relay == inUse })].Grant
 	claim := func(by record.Seed, g record.Grant) message.Request {
 		return w.signed(by, &message.Claim{Grant: g, Runs: []message.Run{{1}}})
 	}
