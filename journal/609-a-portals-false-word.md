@@ -14,3 +14,5 @@
 
 No fix exists while one portal must be enough. In the first run portal P is honest, and the other witnesses are dead, so a home must be given on its word. In the second P is hostile and they are cut off, and the members hear the same.
 Both councils now restart with all in reach, the first after a stop at some height and the second by going back to it. The honest witnesses show the same old checkpoints, and P shows that height's. The first must go on, and the second must not.
+
+**Attacked.** The test fails without the rule, and a one-server network still moves and restores as the guide says. The argument is about a trade: waiting for every portal would close the gap, and let any one of them stop all newcomers.

@@ -13,3 +13,5 @@ If a roster has passed, over a third of the members have therefore left drafts. 
 
 **What remains.** An amendment that replaces every gateway waits only five seconds for them, since they may all be lost. A hostile gateway can be the only holder: see [610](610-a-directory-without-a-draft.md).
 If the amendment keeps too few of the backup's members to pass on the keys, operators must find a newer backup, or sign a rival knowingly with `--replace`.
+
+**Attacked.** A one-server network was restored through "NOT RESTORED YET" on real processes, and both rounds passed. Two faults were found: [688](688-replayed-deposits.md) and [689](689-replacing-every-gateway.md).

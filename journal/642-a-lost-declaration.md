@@ -15,3 +15,5 @@ It now requires that nobody can vote until the gateway has the roster, and that 
 **Cost.** A new era begins up to three seconds later, or eight while a gateway is down.
 
 **What remains.** As for all that a restore recalls, an honest gateway must have been in reach ([610](610-a-directory-without-a-draft.md)), and have kept its disk. `go-ahead` skips the wait.
+
+**Attacked.** The test fails without the wait for gateways.

@@ -9,3 +9,5 @@
 **Test.** `TestBugASecondRestoreOfOneCopyDoesNotAsk`, on real processes.
 
 **Cost.** One more flag, for operators who lose the council twice with no backup in between. Varnia gives it when it is asked for.
+
+**Attacked.** The same command, run again after a restore on one server, was refused, and the member stayed healthy.

@@ -9,3 +9,5 @@
 **Test.** `TestBugARepeatedRedemptionIsNotRecorded`.
 
 **Cost.** A redemption that is repeated in a later epoch waits for a block.
+
+**Attacked.** The test fails without the fix.
