@@ -28,7 +28,7 @@ A relay that moves breaks its clients' connections, which resume, and it shows i
 - A portal that is full asks any refused relay to move if a sibling says that it has room, though it does not count as overloaded (`TestBugAFullPortalWithFewBusyRelaysTellsNobody`).
   So a client that fills a portal through one relay can break that relay's connections every 30 s. They resume.
 - A member answers a plain move with Retry while the portal's word stands. So a client whose complaints were lost or late does not pay at its deadline (`TestBugAMoveFromAnOverloadedPortalCostsAVoucher`).
-  Someone whose relay is really blocked now waits for as long as its overloaded portal refuses that relay's other clients.
+  Someone whose relay is really blocked now waits longer too. That had no limit: see [bug 196](696-a-move-put-off-without-end.md).
 - A move names the relays that said that there is no room, in the request's extension. Under the second rules, leaving such a relay does not count against the home
   (`TestBugLeavingAFullRelayRetiresItsHome`, `TestAMoveNamesTheRelaysThatWereFull`). The relay is still marked, and is given to no more homes. Moves of older clients count as before.
   A censor that keeps a relay at its cap, and does not block it, now empties the home without retiring it.
@@ -38,4 +38,6 @@ Each has a twin. In one run a sound relay has many honest users, and room after 
 Sessions are anonymous, so the client, the portal and the council see the same for any length of time. The first run forbids a voucher, and in the second nothing else frees the client.
 A longer deadline only moves the line. `TestBugAWaitThatNoMemberConfirmsCostsAVoucher` and `TestBugFewBusyRelaysHaveNowhereToGo` are expected failures.
 
-A censor that keeps a third of a portal's relays at their limit, and a sibling full too, keeps the refused ones' users from moving for as long as it does so.
+A censor that keeps a third of a portal's relays at their limit, and a sibling full too, keeps the refused ones' users from moving for as long as it does so, unless it blocks those relays as well.
+
+**Attacked again.** Besides bug 196 nothing broke. Each test fails without its rule, and `trapped` passes.

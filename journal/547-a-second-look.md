@@ -20,6 +20,7 @@ Varnia's `sever` can now cut one way, and half of the random schedules have such
 - If over nine tenths of a lone portal's relays really die, none is replaced for an hour, unless others enrol.
 
 **Attacked.** A lone portal still meets the old limits in `TestDemandedProbe` and `TestDieOffIsReportedPromptly`, if the dead relays' machines refuse it.
+Those tests once had silent relays, which look just like a cut that heals. They keep that case too, with 22 s more.
 Deaths with the sibling down showed [bug 122](622-a-death-that-no-sibling-confirms.md), and a random schedule's one-way cuts showed [bug 123](623-a-one-way-cut.md).
 
 **A portal with no sibling** reported four relays of eight 1.4 s after a partial cut (`TestBugALonePortalReplacesRelaysAfterAPartialCut`). It now holds its verdict for 20 s, in case the path heals.
@@ -30,3 +31,5 @@ It does not wait if the relay's machine refuses its connections, since the path 
 In one run the relay's machine is switched off, and an honest client complains. In the other its path to the portal is cut for a minute, and the same complaint comes from a client that is hostile, or cut off from it too.
 The portal and the council see the same. The first run needs a successor before the client pays at 40 s, and the second forbids one. Making that client wait would keep a dead relay's users offline for as long as any cut may last.
 `TestBugALonePortalReplacesRelaysAfterALongCut` is an expected failure.
+
+**Attacked again.** The tests fail with no hold, with one of 30 s, and if every refusal is believed. `overload-portal-loses-paths` passes.

@@ -15,3 +15,6 @@ The relay is remembered for ten minutes, so it gains nothing by leaving and comi
 The users of an honest relay pay if it cannot reach a sibling that has room, or if the portal names no `sibling` for it to try.
 
 **What remains.** While a sibling is down, full or too old to answer, the pair looks just like two honest relays with nowhere to go, and is believed.
+
+**Attacked.** The tests fail without the limit, the memory or the question to the siblings. By reading, the 50 s begin again whenever a sibling misses one answer or is overloaded for a moment,
+so a censor that can overload a sibling need do so only once in that time.

@@ -29,3 +29,5 @@ A small portal whose own firewall refuses all of its connections to relays for t
 
 **What remains.** If the machine of a portal's last relay falls silent, and no sibling is up, the hour stands, and its users pay. In one run it was switched off. In the other the portal's ingress is cut off,
 and whoever complains is hostile or cut off too. The portal and the council see the same, and the second run forbids a successor. `TestBugTheLastRelayDiesWithoutAWitnessOrARefusal` is an expected failure.
+
+**Attacked.** A portal that lies could keep a relay undecided for ever: [bug 196](696-a-move-put-off-without-end.md). No way was found for a relay to renew that at an honest portal, since a watch lasts while its clients complain.

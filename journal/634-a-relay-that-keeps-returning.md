@@ -12,3 +12,5 @@ The two minutes after a successor is seated need none, since successors have the
 **The cost.** A snapshot ends with the homes that have used an excuse. A censor can still hide eight minutes of such moves.
 They do count against an honest relay from the fifth outage in a day after which someone's move arrives late. That needs a home that got no successor, or a slow council, each time.
 Such a relay looks just like the censor's victim.
+
+**Attacked.** Both tests fail without the budget. No way round it was found by reading, other than keeping the relay full: see [bug 44](544-a-portals-wait.md).

@@ -16,3 +16,5 @@ its successor.
 **The cost.** There is one more way to reach bug 148. A relay that moves breaks its clients' connections, which resume, and it does not come back when the disk is mended.
 
 **What remains.** With no sibling, a successor at such a portal registers only once the disk is mended.
+
+**Attacked.** Each test fails without its rule. No new fault was found by reading.

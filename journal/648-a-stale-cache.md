@@ -8,7 +8,11 @@ The seat is still its own, and everyone in the home was entitled to its address.
 **The cause.** Without the council a portal goes by its cache, which cannot show what happened since it was written.
 
 **Why there is no fix.** In one run the relay was replaced while the portal was down. In the other the council stopped first, so it was not, and it is its home's only relay.
-The disk is the same, the relay was out of touch in both, and the council and the sibling are down. The replicas hold the successor's registration, but give it only to the home's clients.
-The first run forbids the grants, and in the second `recovery` demands them.
+The disk is the same, the relay was out of touch in both, and the council and the sibling are down. The first run forbids the grants, and in the second `recovery` demands them.
+
+The replicas can tell those runs apart, if they hold the successor's registration. But they cannot hide the older term for that. In a third run the successor died just before the council stopped,
+and the relay was given its home again, with the term that it had. The successor's registration is still live, so all looks as in the first run until that is renewed.
+
+**Left to try.** A replica could hide a relay once a higher term has been renewed after it. That would shorten the time to about one renewal, and would not close the gap.
 
 **The test.** `TestBugAStaleCacheSeatsAReplacedRelay`, an expected failure.

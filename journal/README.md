@@ -473,3 +473,4 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 | homeful, sealed home | vouchers per home, closed home |
 | spare relay, suspect relay (in seating) | exposed, maybe blocked |
 | seeker, errand, atlas, courier | packages `connect`, `discover`, `directory`, `forward` |
+- [696](696-a-move-put-off-without-end.md) Bug 196: a portal's word puts off a move for a minute at most

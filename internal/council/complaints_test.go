@@ -3,6 +3,7 @@ package council
 import (
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -183,5 +184,59 @@ func TestBugAMoveThatALateDecisionOvertakesCostsAVoucher(t *testing.T) {
 	w.report(m, portal, control.Event{Change: control.Gone, Relay: relay, Asked: true})
 	if w.home(m, move); time.Since(reported) < undecidedLife {
 		t.Error("the voucher was spent before the client could learn of the successor")
+	}
+}
+
+// The relay is blocked or dead, but its portal's word is renewed without end: the portal lies, or a censor keeps it overloaded.
+func TestBugAPortalsWordPutsOffAMoveWithoutEnd(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, testParams())
+	g := w.found(7, 40, clients(200))
+	m, portal := w.members[0], seedOf("portal", 0)
+	w.keepReporting(portal)
+	w.home(m, w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil)) // so the council is able to give homes
+	relay := []record.Key{g.Relays[g.Homes[0]]}
+	var people []int
+	for i, home := range g.Homes {
+		if home == g.Homes[0] {
+			people = append(people, i)
+		}
+	}
+	// putOff has the portal give its word, and one of the home's people ask to move. Only a lapsed word lets it off early.
+	putOff := func(word *control.Report, person int, full []record.Key) (did, lapsed bool) {
+		spare, from := seedOf("spare", person), new(seedOf("client", people[person]).Signer())
+		move := w.homeRequest(spare, w.voucher(spare.Signer().Key()), from)
+		move.SetFull(full)
+		move.Sign(w.network.ID(), spare.Signer(), from)
+		for {
+			said := time.Now()
+			w.get(m, w.signed(portal, word), nil)
+			reply, err := w.askOnce(m, move)
+			if did := err == nil && strings.Contains(reply.Reason, "in trouble"); did || err == nil && reply.Status == message.OK {
+				return did, time.Since(said) >= turnedAwayLife
+			} else if err == nil && reply.Status != message.Retry {
+				t.Fatal(reply.Reason)
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+	}
+	overloaded, undecided := &control.Report{TurnedAway: relay}, &control.Report{Undecided: relay}
+	full := [][]record.Key{relay, nil, relay}
+	var left [3]bool
+	for person := range left {
+		did, lapsed := putOff(overloaded, person, full[person])
+		if left[person] = !did; !did && !lapsed {
+			t.Error("a first move was not put off")
+		}
+	}
+	time.Sleep(time.Minute)
+	if did, _ := putOff(undecided, 2, relay); did {
+		t.Error("after a minute, an undecided portal still keeps its relay's people")
+	}
+	if did, _ := putOff(overloaded, 1, nil); did {
+		t.Error("after a minute, an overloaded portal still keeps someone whom it has not refused")
+	}
+	if did, lapsed := putOff(overloaded, 0, relay); !did && !lapsed && !left[0] {
+		t.Error("someone whom it does refuse has paid")
 	}
 }

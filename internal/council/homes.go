@@ -15,7 +15,13 @@ import (
 	"example.com/hopscotch/internal/proto/puzzle"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
-	"example.com/hopscotch/internal/seating"
+)
+
+// A portal's word alone puts off one identity's move for maxPutOff, once in putOffMemory.
+// That is as long as an honest portal's decision can be late.
+const (
+	maxPutOff    = time.Minute
+	putOffMemory = time.Hour
 )
 
 // declineLife is how long a request that the ledger turned down is not submitted again.
@@ -106,12 +112,18 @@ func (m *member) homeRequest(ctx context.Context, req *message.RawRequest) messa
 		return m.failed(cmp.Or(q.Verify(m.Network.ID()), record.ErrExpired))
 	case m.declined.within(q.Voucher.Key, declineLife):
 		return m.busy()
-	case m.moveShouldWait(q):
-		if err := q.Verify(m.Network.ID()); err != nil {
-			return m.failed(err)
-		}
-		return message.Later(time.Second, "the server behind your relay is in trouble, and may yet give you service without a voucher")
 	default:
+		if wait, confirmed := m.moveShouldWait(q); wait {
+			if err := q.Verify(m.Network.ID()); err != nil {
+				return m.failed(err)
+			}
+			if !m.putOff.within(*q.From, putOffMemory) {
+				m.putOff.note(*q.From)
+			}
+			if confirmed || m.putOff.within(*q.From, maxPutOff) {
+				return message.Later(time.Second, "the server behind your relay is in trouble, and may yet give you service without a voucher")
+			}
+		}
 		// The ledger verifies the home request before it can have an outcome.
 		outcome, err := m.decide(ctx, &state.Entry{HomeRequest: q})
 		if err != nil {
@@ -132,19 +144,22 @@ func (m *member) homeRequest(ctx context.Context, req *message.RawRequest) messa
 }
 
 // moveShouldWait reports whether a request leaves a home for its portal's trouble, and not its relay's:
-// that portal is overloaded, or is late in deciding whether the relay is gone.
-func (m *member) moveShouldWait(q *message.HomeRequest) (wait bool) {
+// that portal is overloaded, or is late in deciding whether the relay is gone. The client has confirmed
+// that if it was itself told that there is no room. Otherwise its relay may be blocked, or the portal may lie.
+func (m *member) moveShouldWait(q *message.HomeRequest) (wait, confirmed bool) {
 	if q.From == nil || q.Invited() {
-		return false
+		return false, false
 	}
 	m.machine.view(func(s *state.State) {
-		home, known := s.Seating().HomeOf(*q.From)
-		wait = known && slices.ContainsFunc(s.Seating().Seated(home), func(r seating.RelayStatus) bool {
-			info := m.relays.get(r.Key)
-			return info.toldToWait() || time.Since(info.undecided) < undecidedLife
-		})
+		if home, known := s.Seating().HomeOf(*q.From); known {
+			for _, r := range s.Seating().Seated(home) {
+				info := m.relays.get(r.Key)
+				wait = wait || info.toldToWait() || time.Since(info.undecided) < undecidedLife
+				confirmed = confirmed || info.toldToWait() && slices.Contains(q.Full(), r.Key)
+			}
+		}
 	})
-	return wait
+	return wait, confirmed
 }
 
 // giveHome answers a verified request with the home, and this member's part of the home's key.

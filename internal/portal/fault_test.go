@@ -32,6 +32,9 @@ func (w *world) askedGone() bool {
 // secondLook is how long a sibling takes to confirm that a relay is gone.
 const secondLook = 1750 * time.Millisecond
 
+// mayHeal is how long a lone portal holds its verdict on a silent relay, and the rounds that then repeat it.
+const mayHeal = 22 * time.Second
+
 // aloneAndWithSibling runs a test at a lone portal, which must decide with no allowance if it is refused, and at one that asks a sibling.
 func aloneAndWithSibling(t *testing.T, test func(w *world, allowance time.Duration)) {
 	t.Parallel()
@@ -41,12 +44,13 @@ func aloneAndWithSibling(t *testing.T, test func(w *world, allowance time.Durati
 			test(w, 0)
 		})
 	})
+	t.Run("alone, and the dead are silent", func(t *testing.T) { inWorldOf(t, 1, func(w *world) { test(w, mayHeal) }) })
 	t.Run("with a sibling", func(t *testing.T) { inWorld(t, func(w *world) { test(w, secondLook) }) })
 }
 
 func TestDemandedProbe(t *testing.T) {
 	aloneAndWithSibling(t, func(w *world, allowance time.Duration) {
-		if allowance == 0 {
+		if allowance != secondLook {
 			w.enrol(w.newRelay(2)) // A lone portal is slower to report its only relay: see bug 122.
 		}
 		r := w.serve(w.newRelay(1), 7)
@@ -56,11 +60,19 @@ func TestDemandedProbe(t *testing.T) {
 
 		w.isolate(r.ip)
 		time.Sleep(time.Second) // a client must first have found it silent
+		held := allowance == mayHeal
+		if held { // The client goes on complaining.
+			w.complainOf(r, 19*time.Second)
+			allowance -= 19 * time.Second
+		}
 		w.council.askProbe(w.portals[0].key, r.key)
 		w.await("a silent relay's decision", 1300*time.Millisecond+allowance, w.askedGone)
 
 		w.setCut(nil)
 		w.await("its return", 10*time.Second, func() bool { return !w.council.state(r.key).gone })
+		if held { // Its lease has run out meanwhile.
+			w.await("its registration", 5*time.Second, func() bool { return w.listed(7) })
+		}
 		w.staysListed(7, 2*epoch)
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -292,5 +293,21 @@ func TestLiarsAloneSettleNoResult(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestAMoveCarriesItsFullRelaysToTheCouncil(t *testing.T) {
+	w := newWorld(t, 4, 1)
+	full := make([]record.Key, record.Seats)
+	for i := range full {
+		full[i][0] = byte(i + 1)
+	}
+	sent := w.client.newHomeTally(HomeRequest{Identity: &wallet.Identity{Seed: identity}, Full: full}).request(time.Now())
+	var got message.HomeRequest
+	if err := wire.Unmarshal(wire.Marshal(sent), &got); err != nil || got.Verify(w.ID()) != nil || !slices.Equal(got.Full(), full) {
+		t.Fatalf("a member reads %v: %v", got.Full(), err)
+	}
+	if got.SetFull(full[:1]); got.Verify(w.ID()) == nil {
+		t.Error("the list is not signed")
 	}
 }
