@@ -23,3 +23,5 @@ It also no longer holds up a move at the deadline with one more dial. It is stil
 **Cost.** If a vacant home's relay comes back, and takes over ten seconds to be seated again, its clients may now pay. They had 40 s. Those of a silent relay pay at once, as before.
 
 **What remains.** A relay that says "not in service" while the council calls it alive keeps its client to the deadline, like any that carries nothing. With enough lost packets on such a line, the move then ends after the minute: 4 in 1,000, by up to 4 s.
+
+**Attacked.** A client could leave on the council's word of ten seconds before, though its home had a successor by then: [bug 180](680-an-old-word-that-a-home-is-vacant.md), whose fix adds 7 s to the worst waits above.

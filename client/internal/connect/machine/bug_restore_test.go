@@ -31,3 +31,21 @@ func TestBugARelayThatARestoreUnseatedHoldsItsClientForAMinute(t *testing.T) {
 		}
 	}
 }
+
+// The home is vacant at first, and then gets a successor. The old relay goes on saying that it is not in service.
+func TestBugAnOldWordThatTheHomeIsVacantSpendsAVoucher(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(1000) {
+		w := newWorld(seed)
+		w.rtt, w.councilDelay, w.council = 100*time.Millisecond+w.upTo(2*time.Second), w.upTo(time.Second), "vacant"
+		w.fresh = []string{unseated}
+		w.saved.Relays = append(w.saved.Relays, w.seat(kinds.TCP).Relay)
+		w.launch()
+		w.run(9 * time.Second)
+		w.council = honest
+		w.seat(kinds.TCP)
+		if w.run(30 * time.Second); w.paid > 0 || !w.online() {
+			t.Fatalf("seed %d: it paid %d\n%s", seed, w.paid, strings.Join(w.log, "\n"))
+		}
+	}
+}

@@ -45,8 +45,12 @@ type candidate struct {
 	unseatedFirst, unseatedLast time.Time
 }
 
-// unseated reports whether the relay has been out of service for longer than it takes to fail over or to be seated again.
-func (c *candidate) unseated() bool { return c.unseatedLast.Sub(c.unseatedFirst) >= recheckDelay }
+// unseatedBy reports whether the relay has been out of service for longer than it takes to fail over or to be seated again.
+// The council must have spoken that late too, since the home may have got a successor since its first word.
+func (c *candidate) unseatedBy(councilSpoke time.Time) bool {
+	due := c.unseatedFirst.Add(recheckDelay)
+	return !c.unseatedLast.Before(due) && !councilSpoke.Before(due)
+}
 
 // tries records a relay's dials since the search began, or since the relay last
 // rested. Dials are made in rounds, each once the last is overdue.
