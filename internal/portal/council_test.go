@@ -38,10 +38,11 @@ type council struct {
 	undecided  map[record.Key]time.Time // when it was last said
 	copies     map[uint16]map[record.Hash]bool
 	// lie may change a member's answer to a poll.
-	lie       func(member uint16, c *control.Changes)
-	asked     map[line][]record.Key
-	enrollers control.Enrollers
-	full      bool // it enrols no more relays
+	lie        func(member uint16, c *control.Changes)
+	asked      map[line][]record.Key
+	enrollers  control.Enrollers
+	full       bool // it enrols no more relays
+	undeciding bool // it answers polls, but applies no events
 }
 
 type enrolled struct {
@@ -276,7 +277,7 @@ func (c *council) report(member uint16, signed *control.Signed, q *control.Repor
 		}
 		c.reports = append(c.reports, report{control.Event{Change: alive, Relay: word.Relay}, signed.From, signed.Time})
 	}
-	if events := new(control.Events); q.Events != nil && q.Events.Verify(c.EraID(), events) == nil {
+	if events := new(control.Events); q.Events != nil && !c.undeciding && q.Events.Verify(c.EraID(), events) == nil {
 		c.apply(q.Events.From, q.Events.Time, *events)
 	}
 }

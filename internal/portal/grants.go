@@ -9,6 +9,7 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/keyspace"
+	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
@@ -113,7 +114,11 @@ func (p *portal) lose(r *relay, how health) {
 // alone reports whether the portal must judge r's grants without the council.
 func (p *portal) alone(r *relay) bool {
 	councilDown := !p.conditions.quorum && p.conditions.started
-	answerOverdue := !r.confirmed() && time.Since(r.attached) > confirmWait
+	wait := confirmWait
+	if r.enrolledHere() && r.agreed.State == message.Serving && !r.dropped { // It has only attached again, and a short lease must not lapse meanwhile.
+		wait = min(wait, p.Network.Params().Lease/8)
+	}
+	answerOverdue := !r.confirmed() && time.Since(r.attached) > wait
 	return councilDown || answerOverdue
 }
 
