@@ -16,3 +16,5 @@ The two tests of bug 114 demanded that every restore take the wall clock's time,
 
 **What remains.** An operator who gives the flag with a slow clock gets that clock's time. A council that has also rebooted has no time to keep, which is [bug 24](524-a-pause-or-a-step.md):
 its portals can tell it only if they poll before the era changes.
+
+**Attacked.** Its tests drove the clock alone, and passed with a member that gave up its time at every restore. `TestARestoreKeepsTheTime` restores a running member, and does not.

@@ -13,3 +13,5 @@ If that clock steps forward, the old lead stands for ten minutes. A step counts 
 Until a network has those, a pause while its time is ahead shows only to its portals. The same holds if the wall clocks are stepped over ten minutes apart.
 
 **What remains.** Liars and honest members whose clocks do step forward can be a majority, and move the time once by that step. That is over a third of the council.
+
+**Attacked.** In its test and those of bugs 113 and 130, liars that also claim a lead of 1,000 hours move nothing.

@@ -413,6 +413,9 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [669](669-a-node-is-told-that-it-has-no-shards.md) Bug 169: hostile sources kept a node from its shards
 - [670](670-a-shard-that-fills.md) Bug 170: a shard that filled while catching up missed a withdrawal
 - [671](671-a-node-at-the-wrong-address.md) Bug 171: a node that the council could not reach said `ok`
+- [679](679-portals-that-lie-about-the-time.md) Bug 179: portals that lied could move the time without limit
+- [680](680-an-old-word-that-a-home-is-vacant.md) Bug 180: a client paid to leave a home that had been given a successor
+- [686](686-a-short-lease-and-a-new-uplink.md) Bug 186: a short lease lapsed while a relay's new uplink was unrecorded
 - [659](659-old-wallets.md) Bug 159: crashes left old wallets in temporary files
 - [660](660-a-connected-client-shows-its-address.md) Bug 160: a connected client showed its address to gateways
 - [684](684-a-portal-hides-the-honest-gateways.md) Bug 184: a portal could keep a connected client from every honest gateway

@@ -198,8 +198,12 @@ func (c *clock) hear(portal record.Key, reached time.Time, roster *record.Roster
 
 // behindPortals returns the step from now to the time that every portal has reached, by what they have said since an
 // era. One honest portal is thus enough to stop a lie. In case there is none, the steps add up to farLeap at most.
+// Each member and each start could add as much again, so they also end farLeap past the wall clock, unless that is plainly wrong.
 func (c *clock) behindPortals(now time.Time, roster *record.Roster, since uint32) time.Duration {
 	step := farLeap - c.granted
+	if lead := now.Sub(c.Wall()); lead < 2*farLeap {
+		step = min(step, farLeap-max(lead, 0))
+	}
 	for _, p := range roster.Portals {
 		said := c.portals[p.Key]
 		if said.era < max(since, c.backAt) {

@@ -138,3 +138,35 @@ func TestTheTimeCreepsBackOnlyByWhatItGained(t *testing.T) {
 		})
 	}
 }
+
+// The only portal lies to a few members at a time, whom the rest follow. Then they restart one by one, as for backups.
+func TestBugALyingPortalMovesTheTimeWithoutLimit(t *testing.T) {
+	for _, members := range []int{1, 4, 7} {
+		synctest.Test(t, func(t *testing.T) {
+			roster, clocks := rosterWithPortals(members, 1), clocksOffBy(members, new(time.Duration))
+			for round := range 12 {
+				for i := range roster.HonestAmong() {
+					c := clocks[(round*roster.HonestAmong()+i)%members]
+					c.hear(roster.Portals[0].Key, c.Now().Add(1000*time.Hour), roster)
+				}
+				keepInStep(clocks, members, clockInterval, time.Second)
+				old := clocks[round%members]
+				started := &clock{Clock: old.Clock, host: old.host}
+				started.lead.Store(old.lead.Load())
+				started.gained.Store(old.gained.Load())
+				clocks[round%members] = started
+			}
+			tell(t, clocks, farLeap)
+		})
+	}
+}
+
+// A machine has lost its date in a reboot. That is no reason to disbelieve the portals.
+func TestPortalsGiveTheTimeToAMemberWithoutADate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		roster, clocks := rosterWithPortals(1, 1), clocksOffBy(1, new(-20*365*24*time.Hour))
+		clocks[0].Shift(-time.Hour)
+		clocks[0].hear(roster.Portals[0].Key, time.Now(), roster)
+		tell(t, clocks, 0)
+	})
+}

@@ -195,4 +195,15 @@ func TestWhatTheTimeHasReachedOutlastsACouncilThatLosesIt(t *testing.T) {
 	if !s.Reached(1).IsZero() {
 		t.Error("it vouches for an era in which it was told no time")
 	}
+
+	// It also outlasts the process, though the saved clock is now the council's, an hour behind.
+	cfg := s.Config
+	cfg.Clock = h.NewClock()
+	if s = directory.NewSource(cfg); !s.Clock.IsSet() {
+		t.Skip("this system does not tell one boot from another")
+	}
+	s.Refresh(t.Context(), func(uint32) bool { return true })
+	if behind := time.Since(s.Reached(0)); behind < 0 || behind > time.Minute || !s.Reached(1).IsZero() {
+		t.Errorf("after a restart it is %v behind, and says %v of the next era", behind, s.Reached(1))
+	}
 }

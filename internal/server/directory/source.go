@@ -19,6 +19,7 @@ import (
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timebound"
+	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/server/rpc"
 )
 
@@ -35,6 +36,7 @@ type Config struct {
 const (
 	rostersFile    = "network.json"
 	clockFile      = "clock"
+	floorFile      = "reached"
 	directoryFile  = "directory-%d" // by epoch
 	fetchTimeout   = 30 * time.Second
 	fetchHedge     = 500 * time.Millisecond // before one more server is asked
@@ -51,6 +53,7 @@ type Source struct {
 	saving     sync.Mutex    // is held to change saved
 	saved      atomic.Uint32 // the newest roster on disk
 	clockSaved time.Time     // what the clock showed when it was last saved
+	eraSaved   uint32        // and in which era
 
 	writing sync.Mutex        // guards unsaved, and is held while those files are written
 	unsaved map[string][]byte // by name, the files whose last write failed
@@ -67,6 +70,7 @@ type Source struct {
 func NewSource(cfg Config) *Source {
 	s := &Source{Config: cfg, unsaved: map[string][]byte{}}
 	cfg.Clock.Restore(s.load(clockFile))
+	s.restoreFloor()
 	if cached, err := record.ParseNetwork(s.load(rostersFile)); err == nil && cached.ID() == cfg.Network.ID() {
 		if cfg.Network.Extend(cached.Rosters(0)...) == nil {
 			s.saved.Store(cached.Roster().Version)
@@ -189,6 +193,45 @@ type eraFloor struct {
 	timebound.Floor
 }
 
+// A savedFloor has a clock that was set to the floor, so that it shows how long ago that was, until the machine restarts.
+type savedFloor struct {
+	era     uint32
+	reached time.Time
+	clock   []byte
+}
+
+func (f *savedFloor) Code(c *wire.Codec) {
+	c.U32(&f.era)
+	c.Time(&f.reached)
+	c.Bytes(&f.clock, host.MaxSavedClock)
+}
+
+// saveTime saves the clock and the floor, now and then. The floor is raised to the clock, so it is
+// written only once that is durable: a clock from before a restore must not meet a floor from after it.
+func (s *Source) saveTime() {
+	era := s.reached.Load().era
+	due := era != s.eraSaved || s.Clock.Now().Sub(s.clockSaved).Abs() >= s.Network.Params().Lease
+	if !due || !s.save(clockFile, s.Clock.Save()) {
+		return
+	}
+	s.clockSaved, s.eraSaved = s.Clock.Now(), era
+	reached, since := s.Reached(era), new(host.Host).NewClock()
+	since.Set(reached)
+	s.save(floorFile, wire.Marshal(&savedFloor{era, reached, since.Save()}))
+}
+
+func (s *Source) restoreFloor() {
+	var f savedFloor
+	since := new(host.Host).NewClock()
+	if wire.Unmarshal(s.load(floorFile), &f) != nil {
+		return
+	}
+	if since.Restore(f.clock); since.IsSet() {
+		passed := since.Now().Sub(f.reached)
+		s.reached.Store(&eraFloor{f.era, timebound.Floor{Reached: f.reached, Steady: host.Steady().Add(-passed)}})
+	}
+}
+
 // Reached returns a time that the network's has reached in an era, or zero. Unlike the
 // clock, it does not go back with a council that has lost time. Any goroutine may call it.
 func (s *Source) Reached(era uint32) time.Time {
@@ -222,9 +265,8 @@ func (s *Source) askForUpdates(ctx context.Context, q *message.AskUpdate) (heade
 		return err
 	}
 	answers, timed := s.askCouncil(ctx, q)
-	due := s.Clock.Now().Sub(s.clockSaved).Abs() >= s.Network.Params().Lease
-	if timed && due && s.save(clockFile, s.Clock.Save()) {
-		s.clockSaved = s.Clock.Now()
+	if timed {
+		s.saveTime()
 	}
 	majority := len(answers) > len(s.Client.Council())/2
 	s.councilAnswered.Store(majority)
