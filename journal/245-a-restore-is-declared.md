@@ -31,6 +31,6 @@ between the copy's last and the lost history's, and never asked again. `rewind`,
 - That `restore` had found a voucher with two homes. It "showed the same puzzle again" by solving afresh, which in a new era is another puzzle. It now shows the old solution.
 - That six trials fit on eight cores. Two were void, with P1 violated, and the batch was stopped. Three fit.
 
-**Left.** [What no design can notice](../docs/promises.md#what-no-design-can-notice). A declaration could at first be taken back, and an origin could hold any keys:
+**Left.** [What no design can notice](../docs/promises.md#disks-that-go-back). A declaration could at first be taken back, and an origin could hold any keys:
 see [247](247-a-declaration-is-for-good.md).
 Varnia plays the operators only when the council is on one machine.

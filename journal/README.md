@@ -305,7 +305,6 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [547](547-a-second-look.md) Bug 47: a relay is gone only if a sibling cannot reach it either, or it has had time to fail over.
 - [548](548-a-relay-taken-back.md) Bug 48: a portal claims a relay from its sibling only if it has just heard it.
 - [549](549-handshakes-and-the-month.md) Bug 49: a user's handshakes or downloads no longer get a relay replaced, unless its line is flooded or its cap is tiny.
-- [550](550-a-busy-portal.md) Bug 50: a busy portal goes on deciding; a starved one still does not.
 - [550](550-a-busy-portal.md) Bug 50: a busy portal goes on deciding, and a starved one does so slowly.
 - [551](551-an-address-that-came-later.md) Bug 51: the exit lists its addresses each time.
 - [552](552-a-write-goes-to-its-replicas.md) Bug 52: a relay's write goes only to its own replicas.
@@ -344,8 +343,6 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [585](585-a-relay-that-a-restore-unseated.md) Bug 85: a client leaves a relay that stays out of service, once its home is vacant or forgotten.
 - [586](586-a-liar-hides-a-withdrawal.md) Bug 86: a liar and a partition hide a withdrawal or a successor (open).
 - [587](587-every-copy-is-lost.md) Bug 87: a write was lost with every disk that had it.
-- [588](588-behind-and-eclipsed.md) Bug 88: a client whose clock is behind, in an eclipsed region, can be given an expired entry
-- [587](587-every-copy-is-lost.md) Bug 87: a write is lost with every disk that had it (open).
 - [588](588-behind-and-eclipsed.md) Bug 88: a client that is behind and eclipsed, and hears no council or honest gateway, can be given an expired entry
 - [589](589-restarted-with-a-wrong-date.md) Bug 89: a client that has restarted with a wrong date completes no lookup without the council or a portal
 - [590](590-snapshots-that-leave-no-trace.md) Bug 90, narrowed: gateways keep checkpoints too.
@@ -400,10 +397,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [639](639-the-secret-address-can-be-found.md) Bug 139: an app that finds the secret address cannot take a UDP association
 - [640](640-a-second-relay-before-the-epoch.md) Bug 140: a lookup in an epoch that has not begun misses a second relay
 - [641](641-two-liars-and-two-slow-clocks.md) Bug 141: two liars and two slow wall clocks of seven move the time
-- [642](642-a-lost-declaration.md) Bug 142: a member that lost its declaration is made new by a restore
 - [643](643-a-second-restart-before-the-date.md) Bug 143: a second restart before the date is known no longer loses a relay's count.
 - [642](642-a-lost-declaration.md) Bug 142: nobody votes in an era that no gateway knows.
-- [643](643-a-second-restart-before-the-date.md) Bug 143: a second restart before the date is known loses a relay's count
 - [644](644-a-backup-before-the-seals.md) Bug 144: a member has its first seals before it answers.
 - [645](645-a-test-that-ended-another.md) Bug 145: a test that ended another test's network
 - [646](646-snapshots-of-every-replica.md) Bug 146: snapshots of every replica that had a write (open)
