@@ -9,3 +9,5 @@
 **Test.** `TestBugAShardOfEvenSizeWaitsForNothing` tries every size from two to seven with every number of lost disks short of all, and forbids both a needless refusal and an unsafe answer.
 
 **Cost.** None.
+
+**Attacked.** By counting: at sizes 2, 4 and 6 every majority still has a kept disk, and for "none" one besides a liar's. The test fails without the fix.

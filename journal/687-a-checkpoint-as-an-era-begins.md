@@ -9,3 +9,5 @@
 **Test.** `TestBugACheckpointIsDroppedAsItsEraBegins`.
 
 **Cost.** None.
+
+**Attacked.** By reading: a portal's checkpoint takes the same path, and the old era's engine stops answering as soon as the era changes. The test fails without the fix.

@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **What remains.** Whoever has seen one deposit, such as a former gateway or a front, can replay it and read that member's latest checkpoint, and so go on learning when blocks are made. A limit on a deposit's age would end that, but a wrong clock could then keep a council from restarting.
+That breaks no row of the [list of promises](../docs/promise-list.md): a checkpoint names no client, region or relay, and a former gateway no longer sees the addresses to match its times with.
+
+**Attacked.** By reading: a replay cannot erase a draft or hold the lock for long, and a hostile member gains one write for each roster. The test fails without the fix.

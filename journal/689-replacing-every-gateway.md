@@ -9,3 +9,5 @@
 **Test.** `TestBugAnAmendmentThatReplacesEveryGatewayDoesNotWait`.
 
 **Cost.** Up to five seconds more, if those gateways are indeed lost.
+
+**Attacked.** Only by reading, and by removing the fix, which fails the test.

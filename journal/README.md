@@ -451,6 +451,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [687](687-a-checkpoint-as-an-era-begins.md) Bug 187: a checkpoint shown as an era began was dropped
 - [688](688-replayed-deposits.md) Bug 188: replayed deposits kept a draft from an honest gateway
 - [689](689-replacing-every-gateway.md) Bug 189: an amendment that replaced every gateway did not wait for them
+- [697](697-a-fast-date-at-a-member.md) Bug 197: a member or portal with a fast date could not reach a gateway
 
 ## Old words
 

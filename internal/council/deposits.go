@@ -129,6 +129,7 @@ func (m *member) depositAt(ctx context.Context, g record.Gateway) {
 func (m *member) deposit(ctx context.Context, client *gatewayhttp.Client, g record.Gateway, era record.Hash, d, held *control.Deposit) {
 	ctx, cancel := context.WithTimeout(ctx, pledgeTimeout)
 	defer cancel()
+	m.source.TellTime(client)
 	reply, err := client.Ask(ctx, control.Sign(m.Network.ID(), m.signer, m.clock.Now(), d))
 	var answer control.Deposit
 	if err == nil && reply.Status == message.Refused { // by a version that keeps none, and is not waited for

@@ -24,6 +24,7 @@ func (m *Mirror) Supply(ctx context.Context, g record.Gateway, portal record.Sig
 	s := m.source
 	c := gatewayhttp.New(g, s.Dial)
 	defer c.Close()
+	s.TellTime(c)
 	offer := func(q message.Request) error {
 		reply, err := c.Ask(ctx, q)
 		return errors.Join(err, reply.Decode(nil))

@@ -28,6 +28,7 @@ type Config struct {
 	Dir     string             // for the cache, which may be lost or damaged at no risk
 	Network *record.Network    // extended as new rosters arrive
 	Clock   *host.Clock        // set from the council's answers, and from the cache
+	Member  *host.Clock        // at a member, its own view of the network's time, which is only read
 	Client  *rpc.Client        // for the council
 	Dial    gatewayhttp.Dialer // for gateways, when the council cannot help
 	Log     *slog.Logger
@@ -326,10 +327,21 @@ func (s *Source) gateways(q message.Request) (askers []asker) {
 func (s *Source) askGateway(ctx context.Context, g record.Gateway, q message.Request) (message.Reply, error) {
 	c := gatewayhttp.New(g, s.Dial)
 	defer c.Close()
-	if span := s.Clock.Span(); span.Known() {
-		c.SetPassed(span.Earliest)
-	}
+	s.TellTime(c)
 	return c.Ask(ctx, q)
+}
+
+// TellTime gives c the council's time, if that is known, so that a fast date refuses no valid certificate. Any goroutine may call it.
+func (s *Source) TellTime(c *gatewayhttp.Client) {
+	for _, clock := range []*host.Clock{s.Member, s.Clock} {
+		if clock == nil {
+			continue
+		}
+		if span := clock.Span(); span.Known() {
+			c.SetPassed(span.Earliest)
+			return
+		}
+	}
 }
 
 func shuffled[T any](list []T) []T {
