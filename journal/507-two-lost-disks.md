@@ -13,7 +13,7 @@ The seeded simulation excuses no lost disk any more, and Varnia's checker only t
 **Cost.** If any replica is down or mute, and under four are left that have not just restarted, the rest wait for each region's relay, or for 11 minutes. That breaks P1, and is [bug 100](600-restarted-replicas-with-no-relay.md).
 In the simulation that is about one lookup in a thousand.
 
-**What remains.** [Bug 87](587-every-copy-is-lost.md).
+**What remains.** [Bug 146](646-snapshots-of-every-replica.md), which is the rest of [bug 87](587-every-copy-is-lost.md).
 
 **Attacked.** A liar among the four witnesses brought back the false "none": [bug 103](603-a-lying-witness.md). A node that has just made its key has lost nothing, and no longer waits, so a network can be founded with a node down
 (`TestANewKeyHasNothingToCatchUpOn`). A node of an earlier version still catches up by the old rule, and is believed as a witness.

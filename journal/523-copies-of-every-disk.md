@@ -15,7 +15,7 @@ believed, so take new backups.
 
 **What remains.** A snapshot of a whole disk, or a folder that was only renamed, keeps its dates. If *every* server goes back so, no fix exists: take one run in which all are stopped for an hour, and one in which they run for that hour and go back.
 Each server then has the same disk and the same clock, and hears the same from every other. The first must go on, and the second must not. If only the members and portals go back so, gateways could tell, if they kept checkpoints and
-answers waited for them. That is [bug 90](590-snapshots-that-leave-no-trace.md): `TestBugASnapshotOfMembersAndPortalsSpendsAVoucherTwice`. Off Linux no copy is noticed, and on a file system without dates of birth the file's [handle](678-a-copy-that-reuses-an-inode.md) is compared.
+answers waited for them. They now keep them, which narrows [bug 90](590-snapshots-that-leave-no-trace.md). Off Linux no copy is noticed, and on a file system without dates of birth the file's [handle](678-a-copy-that-reuses-an-inode.md) is compared.
 
 **Attacked,** by reading. A copy is noticed only if the members' data *and* a portal's both show it, so snapshots of either are enough for bug 90. A backup made of hard links, or kept in an image's lower layer, keeps its dates as a snapshot does.
 A backup from before an era began got a fresh stamp: [608](608-an-era-begun-twice.md).

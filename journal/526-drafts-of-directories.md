@@ -15,9 +15,9 @@ Leaving unrecalled epochs without a directory would be simpler. But every restor
 **Cost.** A directory comes some two seconds later, or 45 minutes later while a gateway is down, out of 78 hours. While members reach no gateway, the directories in hand run down to two. Gateways keep each directory twice, and ask each member
 one more small question a second. Requests 6 and 7 are new. A gateway that does not know them is not waited for.
 
-**What remains.** A network's first directories, and one for the present epoch or the next, are signed at once, or a network without a gateway could never go on. That happens only at the founding and after three days without the council or without gateways. If an honest gateway has been out of
+**What remained.** A network's first directories, and one for the present epoch or the next, are signed at once, or a network without a gateway could never go on. That happens only at the founding and after three days without the council or without gateways. If an honest gateway has been out of
 reach for 45 minutes, a hostile one can be the only holder. Rosters have no drafts: one that passed in the last 2 s before the loss can get a rival.
 
-**Attacked** through those exceptions, which are now bugs [110](610-a-directory-without-a-draft.md) and [111](611-rival-rosters.md).
+**Attacked** through those exceptions, which became bugs [110](610-a-directory-without-a-draft.md) and [111](611-rival-rosters.md). Only the hostile holder is left.
 
 **With seven members,** on real processes: `TestAuditRestoreOfSeven` passes. A node dies after the backup, the gateways have only drafts of the newest directories, and no epoch gets a second.

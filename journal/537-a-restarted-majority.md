@@ -15,5 +15,5 @@ A replica that is catching up also sends what it holds beside its Retry, for the
 
 **What remains.** [Bug 100](600-restarted-replicas-with-no-relay.md).
 
-**Attacked.** The assurance was the relay's word alone, which gave two wrong answers: [bug 102](602-a-replaced-relays-assurance.md) and [bug 104](604-a-returning-relays-assurance.md). The portal now decides, and signs.
+**Attacked.** The assurance was the relay's word alone, which gave two wrong answers: [bug 102](602-a-replaced-relays-assurance.md) and [bug 104](604-a-returning-relays-assurance.md). The portal then decided and signed, and since [bug 132](632-a-hostile-operators-assurance.md) the council does.
 By count, not by measurement: a relay has at most 32 seats, so the checks use under 2 of the 20 requests a second that a portal allows it, and a few times that while replicas are down or catching up. A node has no limit on writes that change nothing.

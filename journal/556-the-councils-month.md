@@ -15,7 +15,7 @@ month resets the count; one that bears a future month is taken for this month's.
 **The cost.** One byte in `Decision`. A resting relay calls an enroller when it starts, and goes on resting until it finds one that has the council's
 time.
 
-**What remains.** A hostile portal can lie about the date. An older portal does not say that its time is a guess.
+**What remains.** A hostile portal can lie about the date.
 
 **Attacked.** Bytes carried before the date was known were forgotten: see bug 137. From reading, an older portal's wrong clock erases the count
-whether it is fast or slow, since a slow one moves the count's month back.
+whether it is fast or slow, since a slow one moves the count's month back. That was fixed as [bug 167](667-an-older-portals-date.md).

@@ -17,7 +17,6 @@ A council member with a full disk was already unhealthy, but said that it was cu
 
 **The cost.** A gateway with its own TLS needs `keygen` first, even behind a CDN. Among pinned gateways, a new one is unhealthy until it is listed.
 
-**What remains.** A read-only portal still does not report a dead relay, since after a restart its grants would seat it beside its successor. Its
-users then spend a voucher. A fault shows only at the next write. A damaged key goes unnoticed if some gateway has no pin.
+**What remains.** A fault shows only at the next write. A damaged key goes unnoticed if some gateway has no pin.
 
-**Attacked.** The report that a read-only portal holds back is now bug 138.
+**Attacked.** A read-only portal did not report a dead relay, so its users spent a voucher. That was fixed as [bug 138](638-a-read-only-portal.md).

@@ -13,7 +13,7 @@ in to a proxy on the loopback.
 **The cost.** With a password, a program that names port 0 loses UDP if it ignores the reply's address, or runs on Apple's systems or over IPv6. It
 has not been tried on a phone.
 
-**What remains.** For port 0 this is a secret of 24 bits, which need last only until the first datagram. An app that can list sockets, as before
+**What remained.** For port 0 this is a secret of 24 bits, which need last only until the first datagram. An app that can list sockets, as before
 Android 10, can read it.
 
 **Attacked.** The secret address can be read from the system's list, or searched for: see bug 139, whose fix also asks that the sender be in the same process.

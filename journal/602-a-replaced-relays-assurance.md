@@ -10,6 +10,6 @@
 
 **Cost.** 97 bytes and one more signature for each assurance. A node learns which portal signed, which the sender's address already told it.
 
-**What remains.** The replaced relay's own operator can sign falsely. With a lost disk and a partition as well, that hides a successor, as a liar does in [bug 86](586-a-liar-hides-a-withdrawal.md).
+**What remained.** The replaced relay's own operator can sign falsely. With a lost disk and a partition as well, that hides a successor, as a liar does in [bug 86](586-a-liar-hides-a-withdrawal.md).
 
 **Attacked.** That remainder was [bug 132](632-a-hostile-operators-assurance.md), since which members sign in place of the portal.

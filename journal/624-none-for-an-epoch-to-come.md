@@ -11,5 +11,5 @@ With the shipped lease this hides at most a lease's last 30 s, and only of a rel
 
 **Cost.** Around each epoch's start, for the width of the client's span and 250 ms, a home with no relay is told to retry. If that span is wider than the slack, the client asks the council the time.
 
-**What remains.** In those moments a lookup that finds one relay in the next epoch is complete, though a second may have a last lease in the present one.
-That is [bug 140](640-a-second-relay-before-the-epoch.md).
+**What remained.** In those moments a lookup that finds one relay in the next epoch is complete, though a second may have a last lease in the present one.
+That was fixed as [bug 140](640-a-second-relay-before-the-epoch.md).

@@ -10,5 +10,5 @@
 
 **Cost.** Such a member first votes when a quorum of the others is up, or all of them.
 
-**What remains.** The stamp is still made again if `restore.json` was lost too, or was replaced by another origin's in between. It counts only for the era's first block.
-That is [bug 142](642-a-lost-declaration.md).
+**What remained.** The stamp is still made again if `restore.json` was lost too, or was replaced by another origin's in between. It counts only for the era's first block.
+That was fixed as [bug 142](642-a-lost-declaration.md).
