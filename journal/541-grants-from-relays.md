@@ -18,3 +18,6 @@ change of seats and epoch. Two more goroutines for each uplink. And [bug 147](64
 **What remains.** A relay that restarts while its portal is losing its disk has nothing to give. A sibling takes no backups, so the relays of a portal
 that never returns keep only the seats that they hold. The sibling cannot tell a dead portal from one that is beyond a partition, with the council, and has
 had the relay replaced. That takes one partition, where bug 147 takes three faults.
+
+**Tried against it.** The test on real processes fails before the fix. The sending of backups had [a bug of its own](695-backups-sent-again.md). By reading: a hostile relay cannot open its backups, or use them under
+another key or at another portal. Their number and sizes tell it for how many epochs ahead it is granted, and for how many homes. It can keep them on disk, and offer old ones, which is bug 147.

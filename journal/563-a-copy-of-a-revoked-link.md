@@ -14,3 +14,5 @@ and in `hopscotch share`. The volunteer, who does know, can bring the copy's lin
 
 **What remains.** A snapshot that includes `data` still brings its link back. So does an update, if an older program revoked the link after this one had run. Closing that
 would take a list of revoked links in the council's state, which anyone could grow.
+
+**Tried against it.** The test fails before the fix. The handling of the two files was read, but not attacked beyond its own tests.

@@ -15,3 +15,5 @@ relay gone, in case it has lost the path. It now does not if another relay is he
 **The cost.** An existing network must switch to the second rules.
 
 **What remains.** Where other relays are usable, a changed relay still waits out the six hours before its probation, and its users are given one of those.
+
+**Tried against it.** The test on real processes fails before the fix, and passed 12 runs of 12 under the race detector on two busy cores. The portal's rule could have a sound relay replaced: see [bug 183](683-an-idle-neighbour.md).

@@ -12,4 +12,9 @@ portal with an old disk could do the same before.
 before the crash, by a relay that has not yet registered. With the council down and the disk gone, every party that is up has seen the same. The first run
 needs the relay registered, and the second needs it not to be. Refusing both leaves every home of that portal without a registration, which is worse.
 
+**A second look** found no fix either. The council's word is the only order between a relay and its successor, and here nobody who is up need have it. The fix of bug 41 stays: without it, one lost disk in an
+outage takes every one of that portal's relays from its users. With it, the same faults and one more show a home a relay that was its own, under a grant that the council signed and still counts against P3.
+
+The mark that a portal has heard the council is a new file. So a portal whose disk was too full for that, and which restarts in an outage, acts as if it had lost the disk.
+
 **The test.** `TestBugAnEmptyPortalSeatsAReplacedRelay`.

@@ -1,16 +1,20 @@
-# 653: One member can spend an offered voucher
+# 653: One member can no longer spend an offered voucher
 
-**Open.**
+**How it showed.** A client's relay dies, and the client complains and offers a voucher. Honest members wait for the portal, and then give a successor for nothing. A hostile
+member put the request in a block first. The state still counted the relay as alive, so it spent the voucher, and counted the move as evidence of a block.
 
-**How it shows.** A client's relay dies, and the client complains and offers a voucher. Honest members wait for the portal, and then give a successor for nothing. A hostile
-member puts the request in a block first. The state still counts the relay as alive, so it spends the voucher, and counts the move as evidence of a block.
+**The cause.** The portal's word that a relay answers goes to each member's memory, and not into the ledger. So the state could not check it.
 
-**The cause.** The portal's word that a relay answers goes to each member's memory, and not into the ledger. So the state cannot check it.
+**The fix.** Under the [second rules](500-the-second-rules.md), a member that would spend an offer first names the voucher in its next report, which it sends at once. The state spends an offer only if
+enough members to include an honest one have given that consent within 30 s. The request itself is still one entry. A successor needs no consent, and waits for none. Nor does a
+move in a council so small that it trusts each member.
 
-**The harm.** One voucher for each client that offers one, having failed to reach its relay. The client does get a working home. Enough such moves retire the old one.
+Carrying the portal's signed word in the entry would have needed every portal updated, and made several entries of one move.
 
-**What is left to try.** The portal could sign its word for all members, and the entry carry it. The state would then spend a voucher only with such a word from after the client's
-failure, or if it counts the portal as silent or the home as vacant. That changes the portal's report and the ledger's entries, so all portals must be updated before the
-rule starts. The word must be fresh, so members would pick different ones, and one move would become several entries. Having the state count members' entries needs no portal, and has the same cost. Neither has been built.
+**The tests.** `TestBugOneMemberSpendsAnOfferedVoucher`, `TestAnOfferNeedsAnHonestMembersFreshConsent`, `TestConsentsAreSignedAndBounded`, `TestAnOfferIsSpentOnceTwoOfFourMembersFindABlock`. Two older tests of the state
+now have all members consent first, so that they still try the rule about untried relays.
 
-**The test.** `TestBugOneMemberSpendsAnOfferedVoucher`.
+**The cost.** A move that follows a complaint takes at least one more block, and each member checks its signatures once more. Reports and snapshots gain a list. That holds at most 32,768 vouchers for each
+member, or 1.3 MB, which allows about 1,000 such moves a second. A member that alone finds a block holds the complaint for 5 s, and then gives a hint.
+
+**What remains.** A network under the first rules keeps the bug until it switches.

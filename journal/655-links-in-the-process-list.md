@@ -11,3 +11,6 @@
 **The cost.** One use of package `unsafe`.
 
 **What remains.** An argument still shows for the first moment, in the shell's history, and on Windows. A config file avoids all three.
+
+**Tried against it.** The write needs memory that is writable, and that nothing else reads. In Go 1.26's source, arguments on Linux and macOS point into the process's first stack, and on Windows they are copies on the heap.
+Both are writable, and only `Main` reads them. The test passes under the race detector, which also checks pointers. A test that put such a link in `os.Args` as a constant would crash.

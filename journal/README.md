@@ -443,7 +443,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [650](650-private-grants-ahead.md) Bug 150: a private relay outlasts the council as long as any other
 - [651](651-an-unreadable-link-key.md) Bug 151: a private relay that cannot read its new key stops
 - [652](652-one-member-asks-for-pings.md) Bug 152: one member can no longer have every relay pinged
-- [653](653-one-member-spends-a-voucher.md) Bug 153: one member can spend an offered voucher
+- [653](653-one-member-spends-a-voucher.md) Bug 153: one member can no longer spend an offered voucher
 - [654](654-a-budget-for-directories.md) Bug 154: a few requests no longer use up a server's budget for directories
 - [683](683-an-idle-neighbour.md) Bug 183: an idle neighbour does not show that the path to a relay is sound
 - [695](695-backups-sent-again.md) Bug 195: one member can no longer have backups of grants sent again

@@ -9,6 +9,7 @@ import (
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/seating"
 )
 
@@ -143,10 +144,11 @@ func (m *member) complaint(ctx context.Context, q *message.HomeRequest) message.
 func (m *member) settle(ctx context.Context, home record.Home, q *message.HomeRequest) (*message.Decision, error) {
 	arrived := m.clock.Now()
 	submitted := map[submission]bool{}
+	var consented time.Time
 	for {
-		news := m.newsOf(home.ID).Next()
+		news, block := m.newsOf(home.ID).Next(), m.machine.blocks.Next()
 		if next, moved := m.homeOf(q.Identity); q.From != nil && moved { // the offered voucher has been spent
-			if len(submitted) > 0 { // The ledger has just verified this request, so the departure is new.
+			if len(submitted) > 0 || !consented.IsZero() { // This request has just been verified, so the departure is new.
 				m.leftHomes.note(home.ID)
 			} else if err := q.Verify(m.Network.ID()); err != nil {
 				return nil, err
@@ -157,20 +159,49 @@ func (m *member) settle(ctx context.Context, home record.Home, q *message.HomeRe
 		// A relay that has only just gone may be restarting. Its home may get a successor at once,
 		// which costs the client nothing, but the voucher is not spent until restartWait has passed.
 		tooSoon := d != nil && d.Result == message.Vacant && slices.ContainsFunc(q.Complaint.Tried, m.justChanged)
-		payingToLeave := d != nil && d.Result == message.Blocked && m.maySpend(q)
-		needsLedger := payingToLeave || (d != nil && d.Result == message.Vacant)
+		vacant := d != nil && d.Result == message.Vacant
+		payingToLeave := (vacant && !tooSoon || d != nil && d.Result == message.Blocked) && m.maySpend(q)
+		needsConsent := payingToLeave && m.lacksConsent(q)
+		keepOffer := tooSoon || needsConsent
+		needsLedger := vacant || payingToLeave && !needsConsent
 		switch {
-		case needsLedger && !submitted[submission{d.Result, tooSoon}] && !m.declinedLately(home, q):
-			if err := m.submitComplaint(ctx, home, q, tooSoon); err != nil {
+		case needsLedger && !submitted[submission{d.Result, keepOffer}] && !m.declinedLately(home, q):
+			if err := m.submitComplaint(ctx, home, q, keepOffer); err != nil {
 				return nil, err
 			}
-			submitted[submission{d.Result, tooSoon}] = true
+			submitted[submission{d.Result, keepOffer}] = true
+		case needsConsent:
+			if time.Since(consented) > resubmitAfter {
+				if err := m.consent(q); err != nil {
+					return nil, err
+				}
+				consented = time.Now()
+			}
+			if !host.Await(ctx, recheckInterval, news, block) {
+				return nil, ctx.Err()
+			}
 		case d != nil && !tooSoon:
 			return d, nil
 		case !host.Await(ctx, recheckInterval, news, nil):
 			return nil, ctx.Err()
 		}
 	}
+}
+
+// lacksConsent reports whether too few members have said that a request's offer should be spent.
+func (m *member) lacksConsent(q *message.HomeRequest) (lacks bool) {
+	m.machine.view(func(s *state.State) { lacks = !s.MaySpendOffer(q.Voucher.Key) })
+	return lacks
+}
+
+// consent has this member's next report say that a request's offer should be spent, if it is genuine.
+func (m *member) consent(q *message.HomeRequest) error {
+	if err := m.machine.Verify(wire.Marshal(&state.Entry{HomeRequest: q})); err != nil {
+		return err
+	}
+	m.consents.add(q.Voucher.Key)
+	host.Wake(m.toReport)
+	return nil
 }
 
 // A submission is the reason for which a complaint went to the ledger. It goes only once for each reason.

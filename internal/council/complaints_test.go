@@ -59,6 +59,26 @@ func TestAVoucherIsSpentOnlyIfTheRelayWasResponsiveWhenTheClientFailed(t *testin
 	expect("it is hasty, and someone has left", hasty, message.Blocked)
 }
 
+func TestAnOfferIsSpentOnceTwoOfFourMembersFindABlock(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, testParams())
+	g := w.found(7, 40, clients(100))
+	portal, relay := seedOf("portal", 0), g.Relays[g.Homes[0]]
+	w.keepReporting(portal)
+	w.home(w.members[0], w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil)) // so the council is able to give homes
+	offer := w.offerAt(0, relay, time.Now())
+	findsABlock := func(m *testMember) (moved bool) {
+		var d message.Decision
+		w.get(m, w.signed(portal, responsive(relay, time.Now().Add(-time.Hour), time.Minute)), nil)
+		reply, err := w.askOnce(m, offer)
+		return err == nil && reply.Decode(&d) == nil && d.Result == message.HasHome
+	}
+	if findsABlock(w.members[0]) || w.members[0].ordered(offer) {
+		t.Fatal("one member was enough")
+	}
+	w.await("the move", func() bool { return findsABlock(w.members[1]) || findsABlock(w.members[0]) })
+}
+
 // The relay was responsive until a moment ago, and may have died since.
 func TestAnOldWordSettlesNoComplaint(t *testing.T) {
 	t.Parallel()

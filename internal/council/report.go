@@ -40,7 +40,7 @@ func (m *member) sendReports(ctx context.Context) {
 				due = m.nextReportTime(now)
 			}
 		}
-		if !host.Await(ctx, pause, block, nil) {
+		if !host.Await(ctx, pause, block, m.toReport) {
 			return
 		}
 	}
@@ -64,6 +64,9 @@ func (m *member) composeReport() (report *state.MemberReport) {
 		report.Admit = slices.DeleteFunc(m.admit.take(state.MaxAdmit), func(peer record.Peer) bool { return s.Attested(id, peer) })
 		report.Used = slices.DeleteFunc(m.used.take(state.MaxSightings), func(seat state.Seat) bool { return !s.Unused(seat) })
 		report.Up, report.Down = m.up.take(state.MaxSightings), m.down.take(state.MaxSightings)
+		report.Consents = slices.DeleteFunc(m.consents.take(state.MaxSightings), func(voucher record.Key) bool {
+			return s.Consented(id, voucher) || s.MaySpendOffer(voucher)
+		})
 		if silent := m.silentPortals(s, id); !slices.Equal(silent, s.SilentTo(id)) {
 			report.Silent = &silent
 		}

@@ -1,10 +1,10 @@
 package state
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
@@ -21,8 +21,14 @@ func (x *table) complain(client int, tried ...record.Key) (spent bool) {
 	return spent
 }
 
+// consent has some members say that a founding client's offer should be spent.
+func (x *table) consent(client int, members ...int) {
+	x.say(func(t *MemberReport) { t.Consents = []record.Key{keyOf("newcomer", client)} }, members...)
+}
+
 func TestAComplaintSpendsAVoucherOnlyIfNothingIsLeftToTry(t *testing.T) {
 	x := newTable(t)
+	x.consent(0, 1, 2, 3, 4)
 	if x.complain(0) {
 		t.Fatal("spent, though the home's relay was not tried")
 	}
@@ -36,6 +42,7 @@ func TestAComplaintOfADeadRelayCannotBeTurnedOnItsSuccessor(t *testing.T) {
 	x := newTable(t)
 	relay := x.genesis.Relays[x.genesis.Homes[0]]
 	x.apply(x.report(0, x.time, control.Event{Change: control.Gone, Relay: relay}))
+	x.consent(0, 1, 2, 3, 4)
 	before := x.seating.Counts().Identities
 	for range 2 { // once to bring the successor, and once more after that
 		if x.complain(0, relay) {
@@ -50,10 +57,50 @@ func TestAComplaintOfADeadRelayCannotBeTurnedOnItsSuccessor(t *testing.T) {
 
 // The relay has died, and its portal has not yet said so. Honest members wait for its word, and then give a successor for nothing.
 func TestBugOneMemberSpendsAnOfferedVoucher(t *testing.T) {
-	knownbug.Open(t, 153)
 	x := newTable(t)
 	if x.complain(0, x.genesis.Relays[x.genesis.Homes[0]]) {
 		t.Error("the voucher was spent, though no portal had said that the relay answers")
+	}
+}
+
+func TestAnOfferNeedsAnHonestMembersFreshConsent(t *testing.T) {
+	x := newTable(t)
+	relay := x.genesis.Relays[x.genesis.Homes[0]]
+	x.consent(0, 1)
+	x.consent(1, 1, 2, 3)
+	x.reach(x.time.Add(consentLife))
+	x.consent(0, 4, 4)
+	x.consent(1, 2, 3)
+	if x.complain(0, relay) {
+		t.Fatal("the liar's consent was enough")
+	}
+	saved := x.saved()
+	if x.State = must(Load(x.network, saved)); !bytes.Equal(x.saved(), saved) {
+		t.Error("the snapshot has changed")
+	}
+	if x.consent(0, 2); !x.complain(0, relay) {
+		t.Error("two members' consent was not enough")
+	}
+}
+
+func TestConsentsAreSignedAndBounded(t *testing.T) {
+	x := newTable(t)
+	var e Entry
+	for i := range maxConsents/MaxSightings + 1 {
+		e = x.memberReport(4, func(t *MemberReport) {
+			for j := range MaxSightings {
+				t.Consents = append(t.Consents, record.Key{byte(i), byte(j), byte(j >> 8)})
+			}
+		})
+		x.apply(e)
+	}
+	if held := len(x.members[4].consents); held != maxConsents {
+		t.Errorf("the state holds %d", held)
+	}
+	for _, altered := range [][]record.Key{nil, {{1}}} {
+		if e.MemberReport.Consents = altered; Verify(x.network, wire.Marshal(&e)) == nil {
+			t.Errorf("the consents can be changed to %v", altered)
+		}
 	}
 }
 

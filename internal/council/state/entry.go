@@ -28,6 +28,9 @@ func (e *Entry) Code(c *wire.Codec) {
 	wire.Option(c, &e.HomeRequest)
 	wire.Option(c, &e.PortalEvents)
 	c.Bool(&e.KeepOffer)
+	if e.MemberReport != nil {
+		e.MemberReport.codeConsents(c)
+	}
 	if c.Reading() && c.More() { // other entries keep the bytes that they have under the first rules
 		e.Pledge = new(Pledge)
 	}
@@ -60,7 +63,8 @@ func Verify(n *record.Network, raw []byte) error {
 		if !ok {
 			return ErrUnlisted
 		}
-		if !m.Key.Verify(e.MemberReport.statement(n.EraID()), e.MemberReport.Signature) {
+		tooNew := len(e.MemberReport.Consents) > 0 && !n.Roster().HasSecondRules()
+		if tooNew || !m.Key.Verify(e.MemberReport.statement(n.EraID()), e.MemberReport.Signature) {
 			return record.ErrForged
 		}
 		return nil

@@ -73,7 +73,7 @@ func (s *State) mayBeSpent(v *record.Voucher) bool {
 }
 
 // applyComplaint gives the complainant's home a successor if it needs one. It spends the
-// offered voucher only if the home then has no live relay that the client has not tried.
+// offered voucher only if the home then has no live relay that the client has not tried, and members consent.
 // The state applies this rule itself, so that no member can use a complaint about a dead
 // relay to move the client away from a working successor.
 //
@@ -95,6 +95,9 @@ func (s *State) applyComplaint(c *message.HomeRequest, keepOffer bool) Outcome {
 	}
 	if keepOffer || slices.ContainsFunc(s.seating.Seated(id), untried) {
 		return Outcome{}
+	}
+	if !s.MaySpendOffer(c.Voucher.Key) {
+		return Outcome{Retry: time.Second}
 	}
 	return s.applyHomeRequest(c)
 }

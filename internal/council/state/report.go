@@ -35,6 +35,8 @@ type MemberReport struct {
 	Approve *record.Roster    // what its operator wants as the next roster
 	Ratify  *record.Signature // on the next roster, once that is approved
 
+	Consents []record.Key // offered vouchers that it would spend; these come last in an Entry
+
 	Signature record.Signature
 }
 
@@ -63,7 +65,19 @@ func (report *MemberReport) Code(c *wire.Codec) {
 }
 
 func (report *MemberReport) statement(era record.Hash) []byte {
-	return record.Statement(era, "member report", wire.Func(report.body))
+	return record.Statement(era, "member report", wire.Func(func(c *wire.Codec) {
+		report.body(c)
+		report.codeConsents(c)
+	}))
+}
+
+// codeConsents adds no bytes if there are none, as under the first rules.
+func (report *MemberReport) codeConsents(c *wire.Codec) {
+	if len(report.Consents) > 0 || c.Reading() && c.More() {
+		if wire.List(c, &report.Consents, MaxSightings); len(report.Consents) == 0 {
+			c.Fail("an empty list of consents is left out")
+		}
+	}
 }
 
 // Sign signs the report as its member, for one era: see Network.EraID.
@@ -73,7 +87,7 @@ func (report *MemberReport) Sign(era record.Hash, signer record.Signer) {
 
 // Idle reports whether the report tells nothing but the time.
 func (report *MemberReport) Idle() bool {
-	listed := len(report.Admit) + len(report.Up) + len(report.Down) + len(report.Used) + len(report.BeaconParts) + len(report.Headers)
+	listed := len(report.Admit) + len(report.Up) + len(report.Down) + len(report.Used) + len(report.BeaconParts) + len(report.Headers) + len(report.Consents)
 	return listed == 0 && report.Silent == nil && report.Keys == [keyCount]*sharedkey.Packet{} && report.Approve == nil && report.Ratify == nil
 }
 
@@ -136,6 +150,7 @@ func (s *State) applyMemberReport(report *MemberReport) bool {
 	for _, seat := range report.Used {
 		s.seating.Used(seat.Home, seat.Relay)
 	}
+	s.applyConsents(m, report.Consents)
 	if report.Silent != nil {
 		m.Silent = *report.Silent
 	}

@@ -97,6 +97,9 @@ func (s *State) code(c *wire.Codec, known *record.Network) {
 	codeMap(c, s.nodes, compareBytes, codeKey)
 	codeMap(c, s.directories, cmp.Compare[uint32], c.U32)
 	codeMap(c, s.relays, compareBytes, codeKey)
+	if s.network.Roster().HasSecondRules() && c.More() {
+		s.codeConsents(c)
+	}
 }
 
 func compareBytes[T ~[32]byte](a, b T) int { return bytes.Compare(a[:], b[:]) }

@@ -51,6 +51,8 @@ type member struct {
 	Approves   record.Hash   // the next roster
 	Candidates []record.Hash // nodes that it has attested in this epoch, and that are not yet admitted
 	Silent     Portals       // that it does not hear
+
+	consents map[record.Key]*consent // by voucher
 }
 
 // New returns the state in which a network begins.
