@@ -14,7 +14,8 @@ Carrying the portal's signed word in the entry would have needed every portal up
 **The tests.** `TestBugOneMemberSpendsAnOfferedVoucher`, `TestAnOfferNeedsAnHonestMembersFreshConsent`, `TestConsentsAreSignedAndBounded`, `TestAnOfferIsSpentOnceTwoOfFourMembersFindABlock`. Two older tests of the state
 now have all members consent first, so that they still try the rule about untried relays.
 
-**The cost.** A move that follows a complaint takes at least one more block, and each member checks its signatures once more. Reports and snapshots gain a list. That holds at most 32,768 vouchers for each
+**The cost.** A move that follows a complaint takes at least one more block, and each member checks its signatures once more. In one run each of `bench wave -n 600`, with seven members on three busy cores,
+the median move went from 0.9 s to 1.2 s, and p99 from 1.7 s to 1.8 s. Successors took as long as before. Reports and snapshots gain a list. That holds at most 32,768 vouchers for each
 member, or 1.3 MB, which allows about 1,000 such moves a second. A member that alone finds a block holds the complaint for 5 s, and then gives a hint.
 
 **What remains.** A network under the first rules keeps the bug until it switches.
