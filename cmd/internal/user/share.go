@@ -25,8 +25,19 @@ func keyInUseFile(dir string) string { return filepath.Join(dir, "data", "privat
 const notTheKeptLink = `this relay's link is not the one in private-link-key, which may have been revoked since that file was copied: ` +
 	`if it has not, "hopscotch share --restore" brings it back; otherwise run "hopscotch share --revoke"`
 
+// passedFile is there if data has known a secret as the one in privateKeyFile, and has gone on to another.
+func passedFile(dir string, secret record.Seed) string {
+	name := secret.Derive("a link that was passed over")
+	return filepath.Join(dir, "data", fmt.Sprintf("passed-link-%x", name[:16]))
+}
+
 // useKey makes it durable that the relay goes by a secret.
 func useKey(dir string, secret record.Seed) error {
+	if kept, err := cli.ReadKey(privateKeyFile(dir)); err == nil && kept != secret {
+		if err := host.WriteFile(passedFile(dir, kept), nil, 0o600); err != nil {
+			return err
+		}
+	}
 	return host.WriteFile(keyInUseFile(dir), fmt.Appendf(nil, "%x\n", secret[:]), 0o600)
 }
 
@@ -44,7 +55,11 @@ func preparePrivate(dir string) (isKept bool, err error) {
 	if errors.Is(err, os.ErrNotExist) {
 		inUse, err = record.NewSeed(), keptErr
 	}
-	if _, missing := os.Stat(keyInUseFile(dir)); err == nil && missing != nil {
+	_, missing := os.Stat(keyInUseFile(dir))
+	if _, unknown := os.Stat(passedFile(dir, kept)); keptErr == nil && inUse != kept && errors.Is(unknown, os.ErrNotExist) {
+		inUse, missing = record.NewSeed(), unknown // Data is older than that file, so its link has been revoked.
+	}
+	if err == nil && missing != nil {
 		err = useKey(dir, inUse)
 	}
 	return keptErr == nil && inUse == kept, err

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"example.com/hopscotch/cmd/internal/cli"
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/record"
 )
 
@@ -68,4 +69,32 @@ func TestAKeyThatHasChangedMustBeRead(t *testing.T) {
 	if _, err := read(); err == nil {
 		t.Error("it went on with the old secret")
 	}
+}
+
+// Only data goes back, to before a revocation. The other file shows that, since data has never known its key.
+func TestBugOldDataRevivesARevokedLink(t *testing.T) {
+	dir, old := t.TempDir(), filepath.Join(t.TempDir(), "data")
+	revoked := startPrivate(t, dir, true)
+	os.CopyFS(old, os.DirFS(filepath.Join(dir, "data")))
+	run(t.Context(), shareCommand, "--dir", dir, "--revoke")
+	latest := startPrivate(t, dir, true)
+
+	os.RemoveAll(filepath.Join(dir, "data"))
+	os.CopyFS(filepath.Join(dir, "data"), os.DirFS(old))
+	os.Chmod(keyInUseFile(dir), 0o600)
+	if taken := startPrivate(t, dir, false); taken == revoked || startPrivate(t, dir, false) != taken {
+		t.Error("it should take a new link, and keep it")
+	}
+	run(t.Context(), shareCommand, "--dir", dir, "--restore")
+	if startPrivate(t, dir, true) != latest {
+		t.Error("--restore did not bring the latest link back")
+	}
+}
+
+func TestBugLostDataLocksFriendsOut(t *testing.T) {
+	knownbug.Open(t, 200)
+	dir := t.TempDir()
+	startPrivate(t, dir, true)
+	os.RemoveAll(filepath.Join(dir, "data"))
+	startPrivate(t, dir, true)
 }
