@@ -12,7 +12,7 @@ and in `hopscotch share`. The volunteer, who does know, can bring the copy's lin
 
 **The cost.** After a private relay loses `data`, its friends are locked out until the volunteer runs one command. An existing relay keeps its link.
 
-**What remains.** A snapshot that includes `data` still brings its link back. So does an update, if an older program revoked the link after this one had run. Closing that
+**What remains.** A snapshot of the whole directory still brings its link back. One of `data` alone did too: [bug 199](699-old-data-revives-a-link.md). Closing that
 would take a list of revoked links in the council's state, which anyone could grow.
 
 **Tried against it.** The test fails before the fix. The handling of the two files was read, but not attacked beyond its own tests.

@@ -473,3 +473,6 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 | spare relay, suspect relay (in seating) | exposed, maybe blocked |
 | seeker, errand, atlas, courier | packages `connect`, `discover`, `directory`, `forward` |
 - [696](696-a-move-put-off-without-end.md) Bug 196: a portal's word puts off a move for a minute at most
+- [699](699-old-data-revives-a-link.md) Bug 199: old data brought a revoked link back.
+- [700](700-lost-data-locks-friends-out.md) Bug 200: a private relay that loses its data locks its friends out (open).
+- [701](701-a-portal-is-heard-late.md) Bug 201: a dead relay costs a voucher if its portal is heard a moment late (open).

@@ -15,6 +15,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"outsider/knownbug"
 )
 
 // Only A to D save a successor or a withdrawal, and no relay can write again. Some of those then lose their disks, and all seven restart twice.
@@ -107,31 +109,51 @@ func TestAuditLateReports(t *testing.T) {
 	}{"back": {false, ""}, "back-old-portal": {false, "kill-old"}, "dead": {true, ""}, "dead-empty-portal": {true, "kill-empty"}} {
 		t.Run(name, func(t *testing.T) {
 			audit(t, plan{2 * time.Minute, 4, 7, 10, seedOr(45)}, func(s *stage) {
-				user, h, relay := s.settled()
-				own := s.portalOf(relay)
-				time.Sleep(16 * sec) // for the portals to find each other
-				away := s.hurt("kill", user)
-				heal := s.apart(s.of("portal"), s.of("council"))
-				back := s.hurt(s.pick("kill", "stop", "cut"), relay)
-				time.Sleep(35 * sec)
-				if s.copyDisks(own); !c.dead {
-					back()
-					time.Sleep(35 * sec)
-				}
-				if c.portal != "" {
-					s.hurt(c.portal, own)()
-				}
-				during(s.upTo(2*sec), heal, away)
-				s.expect("D17 a client is served again within a minute", s.online(user, 60*sec), "%+v", user.status())
-				s.busyUser(user)
-				time.Sleep(20 * sec)
-				if !c.dead {
-					s.expect("D15 no sound relay is replaced after a portal's fault", s.serving(h) == relay, "%s keeps its seat", relay.name)
-				}
-				s.expect("D18 a voucher is spent only with cause", bytes.Equal(walletOf(user).secret, h.secret), "the client keeps its home")
+				s.alsoShows(201)
+				s.reportLate(c.dead, c.portal, 0)
 			})
 		})
 	}
+}
+
+// The relay's portal is heard again a little after its sibling, and a complaint falls in between.
+func TestBugADeadRelayCostsAVoucherAsItsPortalReturns(t *testing.T) {
+	t.Parallel()
+	knownbug.Racy(t, 201)
+	t.Run("trigger", func(t *testing.T) {
+		audit(t, plan{2 * time.Minute, 4, 7, 10, 1}, func(s *stage) { s.reportLate(true, "", 3*sec) })
+	})
+}
+
+// reportLate keeps the portals from the council while a relay is silent. Its own portal may then have another fault, or stay away for longer.
+func (s *stage) reportLate(dead bool, fault string, longer time.Duration) {
+	user, h, relay := s.settled()
+	own, council := s.portalOf(relay), s.of("council")
+	time.Sleep(16 * sec) // for the portals to find each other
+	away := s.hurt("kill", user)
+	heal := s.apart(s.of("portal"), council)
+	back := s.hurt(s.pick("kill", "stop", "cut"), relay)
+	time.Sleep(35 * sec)
+	if s.copyDisks(own); !dead {
+		back()
+		time.Sleep(35 * sec)
+	}
+	if fault != "" {
+		s.hurt(fault, own)()
+	}
+	if time.Sleep(s.upTo(2 * sec)); longer > 0 {
+		go during(longer, s.apart([]*proc{own}, council))
+	}
+	during(0, heal, away)
+	s.expect("D17 a client is served again within a minute", s.online(user, 60*sec), "%+v", user.status())
+	s.busyUser(user)
+	time.Sleep(20 * sec)
+	promise := "D18 a dead relay is replaced free" + byBug(201)
+	if !dead {
+		promise = "D18 a passing fault costs no voucher"
+		s.expect("D15 no sound relay is replaced after a portal's fault", s.serving(h) == relay, "%s keeps its seat", relay.name)
+	}
+	s.expect(promise, bytes.Equal(walletOf(user).secret, h.secret), "the client keeps its home")
 }
 
 // meter counts the bytes of the packets that match, until the schedule ends.
