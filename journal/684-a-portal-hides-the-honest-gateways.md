@@ -14,3 +14,5 @@ The guards already know its address. No other gateway is dialled, or it could le
 
 **What remains.** The client is told to retry at least once, and perhaps once for each gateway before a guard has its turn. If neither guard is both honest and reachable, a portal and a hostile gateway still keep it from the rest until its tunnel goes down.
 That looks the same as a council that is down, and hostile gateways that ignore portals to learn its address.
+
+**Attacked.** With the direct paths blocked, the bypass cut the client off: see [698](698-a-bypass-that-hid-the-tunnel.md).

@@ -9,3 +9,5 @@
 **The test.** `TestBugAPortalThatCanLookUpNoNameStarts`.
 
 **The cost.** An update stops such a portal until its operator changes the default address or `/etc/resolv.conf`. If either goes wrong while it runs, only `/healthz` says so.
+
+**Attacked.** With a default route and a name server at 127.0.0.53 or 127.0.0.11, the portals of `demo` and `standalone` start. A portal is refused only if its ingress is the default address and is neither its egress nor its enroller. No other test starts one like that.

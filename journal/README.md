@@ -476,3 +476,4 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [699](699-old-data-revives-a-link.md) Bug 199: old data brought a revoked link back.
 - [700](700-lost-data-locks-friends-out.md) Bug 200: a private relay that loses its data locks its friends out (open).
 - [701](701-a-portal-is-heard-late.md) Bug 201: a dead relay costs a voucher if its portal is heard a moment late (open).
+- [698](698-a-bypass-that-hid-the-tunnel.md) Bug 198: a guard that is dialled directly is still tried through the tunnel

@@ -161,3 +161,52 @@ func (w *world) connectedBy(t *testing.T, tunnel Tunnel) *sync.Map {
 	t.Cleanup(w.client.Close)
 	return dialled
 }
+
+// A busyTunnel is honest, and leads to gateways that are overloaded until they are let be.
+type busyTunnel struct{ over atomic.Bool }
+
+func (*busyTunnel) Up() bool { return true }
+
+func (t *busyTunnel) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	if t.over.Load() {
+		return new(net.Dialer).DialContext(ctx, "tcp", addr)
+	}
+	return (&narrowTunnel{forges: true}).Dial(ctx, addr)
+}
+
+// The censor has blocked the gateways since the client connected, so only the tunnel leads to them.
+func TestBugABusyMomentKeepsAClientFromBlockedGuards(t *testing.T) {
+	t.Parallel()
+	for _, gateways := range []int{1, 2} {
+		w, tunnel := newWorld(t, 4, gateways), new(busyTunnel)
+		h := &host.Host{DialFunc: func(context.Context, string) (net.Conn, error) { return nil, net.ErrClosed }}
+		w.client = New(Config{Host: h, Clock: h.NewClock(), Tunnel: tunnel, Network: w.Network})
+		t.Cleanup(w.client.Close)
+		if w.client.askTime(t.Context()) {
+			t.Fatal("the gateways were not busy")
+		}
+		tunnel.over.Store(true)
+		if !w.client.askTime(t.Context()) {
+			t.Errorf("with %d gateways, it does not hear the council", gateways)
+		}
+		if paths := w.client.gateways.everyGateway(); len(paths) != gateways || !slices.ContainsFunc(paths, func(p path) bool { return !p.isDirect() }) {
+			t.Errorf("with %d gateways, a poll would not use the tunnel", gateways)
+		}
+	}
+}
+
+// Two "busy" answers end a request. A guard that is asked both ways must not supply both.
+func TestAGuardThatIsBusyBothWaysCountsOnce(t *testing.T) {
+	t.Parallel()
+	w, tunnel := newWorld(t, 4, 2), &narrowTunnel{forges: true}
+	h := &host.Host{DialFunc: tunnel.Dial}
+	w.client = New(Config{Host: h, Clock: h.NewClock(), Tunnel: tunnel, Network: w.Network})
+	t.Cleanup(w.client.Close)
+	g := w.client.gateways
+	tunnel.only = g.routes[1].gateway.URL
+	g.routes[0].missed.Store(true)
+	g.bypassMissed()
+	if err := g.connect(t.Context()); err != nil {
+		t.Error(err)
+	}
+}

@@ -191,7 +191,8 @@ func (g *Gateways) ranking(hidden bool) []*route {
 func (g *Gateways) paths() []path { return g.pathsTo(maxGateways, false) }
 
 // pathsTo lists the ways to the first n gateways: through the tunnel if the request is
-// hidden, and otherwise directly, after the guards through any tunnel. One that is bypassed keeps its place, but is dialled.
+// hidden, and otherwise directly, after the guards through any tunnel. One that is bypassed keeps its place,
+// and is dialled before the tunnel is tried. The censor may leave no way to it but that.
 func (g *Gateways) pathsTo(n int, hidden bool) []path {
 	tunnelUp := g.tunnelUp()
 	g.mu.Lock()
@@ -201,7 +202,7 @@ func (g *Gateways) pathsTo(n int, hidden bool) []path {
 	for i, r := range g.ranking(hidden)[:min(n, len(g.routes))] {
 		if hidden || tunnelUp && i < guards {
 			if time.Since(r.bypassed) < bypassFor {
-				first = append(first, r.direct)
+				first = append(first, r.direct, r.tunnelled)
 				continue
 			}
 			first = append(first, r.tunnelled)
@@ -216,7 +217,15 @@ func (g *Gateways) pathsTo(n int, hidden bool) []path {
 // everyGateway lists one path to each gateway.
 func (g *Gateways) everyGateway() []path {
 	hidden := g.hiding()
-	return slices.DeleteFunc(g.pathsTo(record.MaxGateways, hidden), func(p path) bool { return !hidden && !p.isDirect() })
+	paths := slices.DeleteFunc(g.pathsTo(record.MaxGateways, hidden), func(p path) bool { return !hidden && !p.isDirect() })
+	return slices.CompactFunc(paths, func(a, b path) bool { return a.route == b.route })
+}
+
+// endBypass follows a gateway's answer through the tunnel.
+func (g *Gateways) endBypass(r *route) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	r.bypassed = time.Time{}
 }
 
 // bypassMissed follows a failure. The portal may be letting only hostile gateways answer, so a guard that was missed

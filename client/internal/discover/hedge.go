@@ -114,6 +114,7 @@ type hedging struct {
 	open     []*attempt
 	answered bool            // some gateway has answered, even if its answer was not accepted
 	hints    []time.Duration // of those that said "busy"
+	busy     []*route        // which those are, since one may be asked by both paths
 }
 
 // hedge sends a body, or only connects, by race. A client that has a tunnel shows its
@@ -294,6 +295,9 @@ func (g *Gateways) finish(h *hedging, a *attempt, accept func(*attempt) error) b
 	busy, isBusy := errors.AsType[*gatewayhttp.BusyError](err)
 	if !a.isDirect() {
 		a.route.missed.Store(a.err != nil && (!isBusy || busy.Unproven))
+		if a.err == nil && a.sentAt.Load() != nil {
+			g.endBypass(a.route)
+		}
 	}
 	if (a.err == nil || isBusy) && (!h.answered || took < h.quickest) {
 		h.answered, h.quickest = true, took
@@ -302,7 +306,9 @@ func (g *Gateways) finish(h *hedging, a *attempt, accept func(*attempt) error) b
 	case err == nil:
 		g.promote(a.route.gateway.URL)
 	case isBusy:
-		h.hints = append(h.hints, min(busy.RetryAfter, maxGatewayHint))
+		if !slices.Contains(h.busy, a.route) {
+			h.busy, h.hints = append(h.busy, a.route), append(h.hints, min(busy.RetryAfter, maxGatewayHint))
+		}
 	case a.err != nil && a.isDirect():
 		g.demote(a.route.gateway.URL)
 	}
@@ -320,7 +326,11 @@ func (g *Gateways) giveUp(h *hedging) error {
 		cause = NotReady
 	}
 	// One of them may be lying, so the shorter hint counts.
-	return &RetryError{lookup.Hint(h.hints, min(maxBusy, len(h.tried))), cause}
+	asked := map[*route]bool{}
+	for _, p := range h.tried {
+		asked[p.route] = true
+	}
+	return &RetryError{lookup.Hint(h.hints, min(maxBusy, len(asked))), cause}
 }
 
 func (a *attempt) run(ctx context.Context, body []byte, work time.Duration) error {
