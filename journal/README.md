@@ -333,12 +333,12 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [575](575-a-pause-is-not-work.md) Bug 75: a pause during a puzzle is not counted as work.
 - [576](576-an-association-has-an-owner.md) Bug 76: an app without the password cannot take a UDP association.
 - [577](577-strangers-have-places-of-their-own.md) Bug 77: an app without the password takes none of the proxy's places.
+- [578](578-a-search-for-the-time.md) Bug 78: a client with a wrong clock searches for a timestamp that its restarted relay takes.
 - [579](579-too-old-and-still-asking.md) Bug 79: a newcomer that is too old goes on fetching rosters.
 - [580](580-a-link-is-judged-by-every-roster.md) Bug 80: a link is judged before its gateway is dialled, and again by every roster.
 - [581](581-stamps-count-towards-the-cap.md) Bug 81: stamps count towards the cap on puzzles, and a cap of 0 is 0.
 - [582](582-a-newcomer-hears-of-a-new-network.md) Bug 82: networkChanged also wakes a newcomer.
 - [583](583-a-stale-puzzle-is-dropped.md) Bug 83: a puzzle that is too old to be accepted is dropped.
-- [578](578-a-search-for-the-time.md) Bug 78: a client with a wrong clock searches for a timestamp that its restarted relay takes.
 - [584](584-go-env-w.md) Bug 84: a release ignores `go env -w`.
 - [585](585-a-relay-that-a-restore-unseated.md) Bug 85: a client leaves a relay that stays out of service, once its home is vacant or forgotten.
 - [586](586-a-liar-hides-a-withdrawal.md) Bug 86: a liar and a partition hide a withdrawal or a successor (open).
@@ -397,24 +397,25 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [639](639-the-secret-address-can-be-found.md) Bug 139: an app that finds the secret address cannot take a UDP association
 - [640](640-a-second-relay-before-the-epoch.md) Bug 140: a lookup in an epoch that has not begun misses a second relay
 - [641](641-two-liars-and-two-slow-clocks.md) Bug 141: two liars and two slow wall clocks of seven move the time
-- [643](643-a-second-restart-before-the-date.md) Bug 143: a second restart before the date is known no longer loses a relay's count.
 - [642](642-a-lost-declaration.md) Bug 142: nobody votes in an era that no gateway knows.
+- [643](643-a-second-restart-before-the-date.md) Bug 143: a second restart before the date is known no longer loses a relay's count.
 - [644](644-a-backup-before-the-seals.md) Bug 144: a member has its first seals before it answers.
 - [645](645-a-test-that-ended-another.md) Bug 145: a test that ended another test's network
 - [646](646-snapshots-of-every-replica.md) Bug 146: snapshots of every replica that had a write (open)
+- [647](647-backups-of-a-replaced-relay.md) Bug 147: a portal with an empty disk takes the backups of a relay that was replaced
 - [648](648-a-stale-cache.md) Bug 148: a stale cache seats a replaced relay while the council is down (open)
 - [649](649-faults-of-varnia.md) Bug 149: faults of Varnia itself.
-- [668](668-a-replaced-relay-registers.md) Bug 168: a replaced relay registered beside its successor
-- [669](669-a-node-is-told-that-it-has-no-shards.md) Bug 169: hostile sources kept a node from its shards
-- [670](670-a-shard-that-fills.md) Bug 170: a shard that filled while catching up missed a withdrawal
-- [671](671-a-node-at-the-wrong-address.md) Bug 171: a node that the council could not reach said `ok`
-- [679](679-portals-that-lie-about-the-time.md) Bug 179: portals that lied could move the time without limit
-- [680](680-an-old-word-that-a-home-is-vacant.md) Bug 180: a client paid to leave a home that had been given a successor
-- [686](686-a-short-lease-and-a-new-uplink.md) Bug 186: a short lease lapsed while a relay's new uplink was unrecorded
+- [650](650-private-grants-ahead.md) Bug 150: a private relay outlasts the council as long as any other
+- [651](651-an-unreadable-link-key.md) Bug 151: a private relay that cannot read its new key stops
+- [652](652-one-member-asks-for-pings.md) Bug 152: one member can no longer have every relay pinged
+- [653](653-one-member-spends-a-voucher.md) Bug 153: one member can no longer spend an offered voucher
+- [654](654-a-budget-for-directories.md) Bug 154: a few requests no longer use up a server's budget for directories
+- [655](655-links-in-the-process-list.md) Bug 155: secret links are blanked in the process list
+- [656](656-a-second-restore.md) Bug 156: a second restore of one copy must be asked for.
+- [657](657-a-liar-and-the-first-seals.md) Bug 157: a liar cannot prolong the wait for seals.
+- [658](658-a-late-redemption.md) Bug 158: a late redemption is a check-in.
 - [659](659-old-wallets.md) Bug 159: crashes left old wallets in temporary files
 - [660](660-a-connected-client-shows-its-address.md) Bug 160: a connected client showed its address to gateways
-- [684](684-a-portal-hides-the-honest-gateways.md) Bug 184: a portal could keep a connected client from every honest gateway
-- [685](685-a-line-that-comes-back.md) Bug 185: a client whose line came back dialled every gateway
 - [661](661-two-suspects-about-invitations.md) Bug 161: an inviter's crash, and an invitation after a restore: already fixed
 - [662](662-a-frozen-line-costs-one-move.md) Bug 162: a client on a frozen line pays for a move that does not help
 - [663](663-private-addresses-of-other-operators.md) Bug 163: a portal dials no private address on another operator's word.
@@ -422,35 +423,34 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [665](665-descriptors.md) Bug 165: strangers and clients cannot use up a relay's descriptors.
 - [666](666-a-domain-in-the-log.md) Bug 166: a web relay's status does not name its domain.
 - [667](667-an-older-portals-date.md) Bug 167: an older portal's wrong date does not erase a relay's monthly count.
+- [668](668-a-replaced-relay-registers.md) Bug 168: a replaced relay registered beside its successor
+- [669](669-a-node-is-told-that-it-has-no-shards.md) Bug 169: hostile sources kept a node from its shards
+- [670](670-a-shard-that-fills.md) Bug 170: a shard that filled while catching up missed a withdrawal
+- [671](671-a-node-at-the-wrong-address.md) Bug 171: a node that the council could not reach said `ok`
 - [672](672-refused-at-the-ingress.md) Bug 172: a relay that its ingress refuses tries a sibling.
-- [690](690-an-answer-that-went-early.md) Bug 190: a relay answers no flight before its own clock has reached the timestamp.
-- [691](691-a-portal-with-no-names.md) Bug 191: a portal that could look up no name does not start.
-- [692](692-a-name-server-at-another-own-address.md) Bug 192: a name server at any of the portal's own addresses counts as local.
-- [694](694-a-live-case-without-its-download.md) Bug 194: the live case of abandoned connections has its download again.
-- [656](656-a-second-restore.md) Bug 156: a second restore of one copy must be asked for.
-- [657](657-a-liar-and-the-first-seals.md) Bug 157: a liar cannot prolong the wait for seals.
-- [658](658-a-late-redemption.md) Bug 158: a late redemption is a check-in.
 - [673](673-who-may-accept-an-expired-certificate.md) Bug 173: servers, and clients that knew the time, accepted expired certificates
 - [674](674-a-tun2socks-in-its-own-process.md) Bug 174: a tun2socks in its own process gets no UDP (open)
 - [675](675-a-flood-closes-a-login.md) Bug 175: a flood of strangers closes a login to the phone's proxy (open)
 - [676](676-a-test-that-needed-a-fast-machine.md) Bug 176: the test of a paused puzzle needed a fast machine
-- [682](682-a-script-signals-a-stranger.md) Bug 182: a test script signalled processes that were not its own.
-- [693](693-a-restarted-portal-finds-no-other.md) Bug 193: a portal that restarts while the council is down finds no other portal (open).
 - [677](677-a-shard-of-even-size.md) Bug 177: a shard of even size waited for nothing
 - [678](678-a-copy-that-reuses-an-inode.md) Bug 178: without birth times, a copy could pass for the original
+- [679](679-portals-that-lie-about-the-time.md) Bug 179: portals that lied could move the time without limit
+- [680](680-an-old-word-that-a-home-is-vacant.md) Bug 180: a client paid to leave a home that had been given a successor
 - [681](681-one-replica-spreads-a-lease.md) Bug 181: one replica spreads a replaced relay's lease (open)
-- [647](647-backups-of-a-replaced-relay.md) Bug 147: a portal with an empty disk takes the backups of a relay that was replaced
-- [650](650-private-grants-ahead.md) Bug 150: a private relay outlasts the council as long as any other
-- [651](651-an-unreadable-link-key.md) Bug 151: a private relay that cannot read its new key stops
-- [652](652-one-member-asks-for-pings.md) Bug 152: one member can no longer have every relay pinged
-- [653](653-one-member-spends-a-voucher.md) Bug 153: one member can no longer spend an offered voucher
-- [654](654-a-budget-for-directories.md) Bug 154: a few requests no longer use up a server's budget for directories
+- [682](682-a-script-signals-a-stranger.md) Bug 182: a test script signalled processes that were not its own.
 - [683](683-an-idle-neighbour.md) Bug 183: an idle neighbour does not show that the path to a relay is sound
-- [695](695-backups-sent-again.md) Bug 195: one member can no longer have backups of grants sent again
-- [655](655-links-in-the-process-list.md) Bug 155: secret links are blanked in the process list
+- [684](684-a-portal-hides-the-honest-gateways.md) Bug 184: a portal could keep a connected client from every honest gateway
+- [685](685-a-line-that-comes-back.md) Bug 185: a client whose line came back dialled every gateway
+- [686](686-a-short-lease-and-a-new-uplink.md) Bug 186: a short lease lapsed while a relay's new uplink was unrecorded
 - [687](687-a-checkpoint-as-an-era-begins.md) Bug 187: a checkpoint shown as an era began was dropped
 - [688](688-replayed-deposits.md) Bug 188: replayed deposits kept a draft from an honest gateway
 - [689](689-replacing-every-gateway.md) Bug 189: an amendment that replaced every gateway did not wait for them
+- [690](690-an-answer-that-went-early.md) Bug 190: a relay answers no flight before its own clock has reached the timestamp.
+- [691](691-a-portal-with-no-names.md) Bug 191: a portal that could look up no name does not start.
+- [692](692-a-name-server-at-another-own-address.md) Bug 192: a name server at any of the portal's own addresses counts as local.
+- [693](693-a-restarted-portal-finds-no-other.md) Bug 193: a portal that restarts while the council is down finds no other portal (open).
+- [694](694-a-live-case-without-its-download.md) Bug 194: the live case of abandoned connections has its download again.
+- [695](695-backups-sent-again.md) Bug 195: one member can no longer have backups of grants sent again
 - [697](697-a-fast-date-at-a-member.md) Bug 197: a member or portal with a fast date could not reach a gateway
 
 ## Old words
