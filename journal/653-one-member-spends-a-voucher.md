@@ -19,3 +19,6 @@ the median move went from 0.9 s to 1.2 s, and p99 from 1.7 s to 1.8 s. Successor
 member, or 1.3 MB, which allows about 1,000 such moves a second. A member that alone finds a block holds the complaint for 5 s, and then gives a hint.
 
 **What remains.** A network under the first rules keeps the bug until it switches.
+
+**Attacked.** With one of four members down, offers for a blocked relay and for a vacant home were each spent within a second, and the fourth caught up. By reading, no way was found for members to diverge, or for
+one that has not been updated to disagree about an entry. Repeated offers could crowd out others' consents: [703](703-repeated-consents.md). A consent names only the voucher, so for its 30 s it also covers a later offer of that voucher.

@@ -13,3 +13,5 @@ A wall clock that is six days or more behind the time is plainly wrong, as after
 **Cost.** Portals make up no more than three days that the wall clocks hide, however often the members start, and nothing while the time leads those by three to six days. Setting the clocks makes up the rest.
 
 **What remains.** If every portal lies, leases end early, and vouchers, absent relays and idle identities age by up to three days. Replace the portals before a restore with `--set-time-back`, or they do it again.
+
+**Attacked.** By reading, no way was found past the three days with sound wall clocks. A damaged cache could make an honest portal lie: [702](702-a-damaged-floor.md).

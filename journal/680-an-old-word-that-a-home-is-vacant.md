@@ -11,3 +11,5 @@
 **Cost.** One more complaint. In 585's simulation the worst waits for a vacant home rose from 38 and 45 s to 45 and 52 s. For a forgotten identity the worst is 56 s. None of 4,000 is over a minute.
 
 **What remains.** As with any vacant home, a successor may be seated between the council's last answer and the move.
+
+**Attacked.** By reading, no break was found.

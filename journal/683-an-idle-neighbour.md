@@ -12,3 +12,5 @@ pings a relay that is not enrolled. The same rule could strike as a long cut hea
 **The cost.** A changed relay whose withdrawal was lost, and whose old port is silent, gives up its address some 5 s later.
 
 **What remains.** Two machines behind one address look like one. If the relay's is off for about 7 s while the other answers, a portal without siblings reports it gone, where it would have waited 20 s or more.
+
+**Attacked.** Eleven cuts of 3 to 21 s, six of them healed for a moment in the middle, had no relay reported gone.

@@ -13,3 +13,5 @@ The history has no attachments, but the five had very likely found their uplinks
 **Cost.** With a short lease, a portal goes by its cache sooner for such a relay.
 
 **What remains.** A relay that fails over to a sibling while the council is slow still waits up to 10 s, so a lease of under 30 s can lapse then. The sibling does not have its grants.
+
+**Attacked.** By reading, no break was found.

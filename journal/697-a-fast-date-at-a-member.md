@@ -10,3 +10,5 @@ and a portal's offers. If gateways have no pin, members whose date was beyond th
 **Test.** `TestBugAServerWithAFastDateCannotReachAGateway`, which also shows that a certificate that has really expired is still refused.
 
 **Cost.** None.
+
+**Attacked.** By reading, a wrong time at a member cannot make it refuse a certificate that is valid by its date.

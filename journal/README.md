@@ -452,7 +452,14 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [693](693-a-restarted-portal-finds-no-other.md) Bug 193: a portal that restarts while the council is down finds no other portal (open).
 - [694](694-a-live-case-without-its-download.md) Bug 194: the live case of abandoned connections has its download again.
 - [695](695-backups-sent-again.md) Bug 195: one member can no longer have backups of grants sent again
+- [696](696-a-move-put-off-without-end.md) Bug 196: a portal's word puts off a move for a minute at most
 - [697](697-a-fast-date-at-a-member.md) Bug 197: a member or portal with a fast date could not reach a gateway
+- [698](698-a-bypass-that-hid-the-tunnel.md) Bug 198: a guard that is dialled directly is still tried through the tunnel
+- [699](699-old-data-revives-a-link.md) Bug 199: old data brought a revoked link back.
+- [700](700-lost-data-locks-friends-out.md) Bug 200: a private relay that loses its data locks its friends out (open).
+- [701](701-a-portal-is-heard-late.md) Bug 201: a dead relay costs a voucher if its portal is heard a moment late (open).
+- [702](702-a-damaged-floor.md) Bug 202: a portal's damaged cache cannot move the time
+- [703](703-repeated-consents.md) Bug 203: repeated offers take no place from other consents
 
 ## Old words
 
@@ -473,8 +480,3 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 | homeful, sealed home | vouchers per home, closed home |
 | spare relay, suspect relay (in seating) | exposed, maybe blocked |
 | seeker, errand, atlas, courier | packages `connect`, `discover`, `directory`, `forward` |
-- [696](696-a-move-put-off-without-end.md) Bug 196: a portal's word puts off a move for a minute at most
-- [699](699-old-data-revives-a-link.md) Bug 199: old data brought a revoked link back.
-- [700](700-lost-data-locks-friends-out.md) Bug 200: a private relay that loses its data locks its friends out (open).
-- [701](701-a-portal-is-heard-late.md) Bug 201: a dead relay costs a voucher if its portal is heard a moment late (open).
-- [698](698-a-bypass-that-hid-the-tunnel.md) Bug 198: a guard that is dialled directly is still tried through the tunnel

@@ -192,6 +192,7 @@ func (s *Source) WhyNoDirectory() error {
 type eraFloor struct {
 	era uint32
 	timebound.Floor
+	restored bool // The clock too may be from the cache, where nothing shows damage to it.
 }
 
 // A savedFloor has a clock that was set to the floor, so that it shows how long ago that was, until the machine restarts.
@@ -199,16 +200,23 @@ type savedFloor struct {
 	era     uint32
 	reached time.Time
 	clock   []byte
+	sum     record.Hash
+}
+
+// checksum shows damage, and a floor from another network. The council could not take back a step to either.
+func (f savedFloor) checksum(network record.Hash) record.Hash {
+	f.sum = network
+	return record.Sum("saved floor", wire.Marshal(&f))
 }
 
 func (f *savedFloor) Code(c *wire.Codec) {
 	c.U32(&f.era)
 	c.Time(&f.reached)
 	c.Bytes(&f.clock, host.MaxSavedClock)
+	f.sum.Code(c)
 }
 
-// saveTime saves the clock and the floor, now and then. The floor is raised to the clock, so it is
-// written only once that is durable: a clock from before a restore must not meet a floor from after it.
+// saveTime saves the clock and the floor, now and then.
 func (s *Source) saveTime() {
 	era := s.reached.Load().era
 	due := era != s.eraSaved || s.Clock.Now().Sub(s.clockSaved).Abs() >= s.Network.Params().Lease
@@ -218,18 +226,20 @@ func (s *Source) saveTime() {
 	s.clockSaved, s.eraSaved = s.Clock.Now(), era
 	reached, since := s.Reached(era), new(host.Host).NewClock()
 	since.Set(reached)
-	s.save(floorFile, wire.Marshal(&savedFloor{era, reached, since.Save()}))
+	f := savedFloor{era: era, reached: reached, clock: since.Save()}
+	f.sum = f.checksum(s.Network.ID())
+	s.save(floorFile, wire.Marshal(&f))
 }
 
 func (s *Source) restoreFloor() {
 	var f savedFloor
 	since := new(host.Host).NewClock()
-	if wire.Unmarshal(s.load(floorFile), &f) != nil {
+	if wire.Unmarshal(s.load(floorFile), &f) != nil || f.sum != f.checksum(s.Network.ID()) {
 		return
 	}
 	if since.Restore(f.clock); since.IsSet() {
 		passed := since.Now().Sub(f.reached)
-		s.reached.Store(&eraFloor{f.era, timebound.Floor{Reached: f.reached, Steady: host.Steady().Add(-passed)}})
+		s.reached.Store(&eraFloor{era: f.era, Floor: timebound.Floor{Reached: f.reached, Steady: host.Steady().Add(-passed)}, restored: true})
 	}
 }
 
@@ -247,9 +257,9 @@ func (s *Source) askCouncil(ctx context.Context, q message.Request) (answers []r
 	era := s.Network.Roster().Era
 	raise := func() {
 		latest := slices.MaxFunc([]time.Time{s.Reached(era), s.Clock.Span().Earliest}, time.Time.Compare)
-		s.reached.Store(&eraFloor{era, timebound.Floor{Reached: latest, Steady: host.Steady()}})
+		s.reached.Store(&eraFloor{era: era, Floor: timebound.Floor{Reached: latest, Steady: host.Steady()}})
 	}
-	if !s.Reached(era).IsZero() {
+	if !s.Reached(era).IsZero() && !s.reached.Load().restored {
 		raise()
 	}
 	if answers, timed = s.Client.Poll(ctx, q, s.Clock); timed {
