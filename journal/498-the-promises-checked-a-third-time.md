@@ -14,10 +14,10 @@ Nine cores were full for most of it, but the audit's own timer was never over 24
 | One with no data took a new link, so three schedules did not finish | [Bug 200](700-lost-data-locks-friends-out.md), open. Their volunteer now runs `share --restore`. They then showed only bugs 200 and 101 |
 | Downloads were reset after portals had restarted without the council | [Bug 193](693-a-restarted-portal-finds-no-other.md), open |
 | A client paid for a dead relay as its portal returned | [Bug 201](701-a-portal-is-heard-late.md), open |
-| Lookups were refused in seven runs | Open bug 100. **`TestAuditRollingLosses` now fails,** and was left as it is. Four disks were lost within 12 s, and lookups were refused for the remaining four minutes, though the first had answered again and two had never been lost. That is a cost of [bug 87](587-every-copy-is-lost.md)'s fix |
-| In `TestAuditRestoreOfSeven`, the second operator was refused the first one's origin, in three runs of three | A gateway had gained a directory in between, by reading from a portal ([bug 42](542-portals-supply-gateways.md)). The refusal is safe, and says to make a new origin; **that way out was not tried.** The schedule is about directories that no gateway has, so it now stops the portals, and passed |
-| A `tcp` relay sent 40.33 MB under a monthly cap of 40 | **Not explained.** The count includes TCP's acknowledgements and repeats, which the guide puts on top of the cap, but they were not counted apart. Three other runs sent 38.7 to under 40 MB. The limit is unchanged |
-| Three clients paid in `TestAuditIdleClients` | The schedule was wrong: they shared the relay that it had blocked. All who do may now pay, and it passed with the same seed |
+| Lookups were refused in seven runs | Open bug 100. **`TestAuditRollingLosses` now shows it,** and is marked so. Its later rounds then check little. Four disks were lost within 12 s, and lookups were refused for the remaining four minutes, though the first had answered again and two had never been lost. That is a cost of [bug 87](587-every-copy-is-lost.md)'s fix |
+| In `TestAuditRestoreOfSeven`, the second operator was refused the first one's origin, in three runs of three | A gateway had gained a directory in between, by reading from a portal ([bug 42](542-portals-supply-gateways.md)). That is [bug 204](704-an-origin-with-a-draft.md), since fixed |
+| A `tcp` relay sent 40.33 MB under a monthly cap of 40 | [Bug 205](705-a-crash-forgets-the-count.md), open: it was killed as it rested, and served again. Three other runs sent 38.7 to under 40 MB. The limit is unchanged |
+| Three clients paid in `TestAuditIdleClients` | The schedule was wrong: they shared the relay that it had blocked. All who do may now pay, unless it is also dead |
 
 After a pause of 40 s, members gave the old time for up to half a second, as [524](524-a-pause-or-a-step.md) says that they may. No lookup was wrong.
 

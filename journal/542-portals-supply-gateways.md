@@ -16,4 +16,4 @@ directory of 10,000 nodes takes 79 requests, one after another. A hostile portal
 **What remains.** If every gateway and every portal loses its disk while the council is down, nobody has the directories. A roster of over 64 KiB,
 which takes some 900 portals, cannot be offered; the gateway's operator must then give it the newest network file.
 
-**Tried against it.** The test on real processes fails before the fix. The offers were read, but not attacked beyond their own tests.
+**Tried against it.** The test on real processes fails before the fix. The offers were read, but not attacked beyond their own tests. One that came in the middle of a restore caused [bug 204](704-an-origin-with-a-draft.md).

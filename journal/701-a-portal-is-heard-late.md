@@ -8,3 +8,4 @@
 **Left to try.** No fix has been tried. Members could go on answering Stalled for a few seconds after the first portal returns, or put off moves from a portal that has only just returned, as in [bug 122](622-a-death-that-no-sibling-confirms.md).
 
 **The test.** `TestBugADeadRelayCostsAVoucherAsItsPortalReturns`, in `outsider`. It depends on timing, so a pass proves nothing.
+Until this is fixed, `TestAuditLateReports` counts every voucher that a dead relay costs under this number, so it would not fail for another cause.

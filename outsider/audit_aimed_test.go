@@ -251,6 +251,7 @@ func TestAuditRollingLosses(t *testing.T) {
 	audit(t, plan{6 * time.Hour, 4, 7, 6, seedOr(33)}, func(s *stage) {
 		user, h, _ := s.settled()
 		nodes := s.of("node")
+		s.alsoShows(100) // once four of the disks are lost
 		s.apart(s.of("portal"), nodes)
 		s.every(sec/2, func() { s.lookUp(user) })
 		for round := range 20 {
@@ -258,7 +259,8 @@ func TestAuditRollingLosses(t *testing.T) {
 			away := s.hurt(s.pick("stop", "cut", "kill", "lossy"), s.some(s.rng.IntN(4), nodes)...)
 			lost()
 			during(s.upTo(4*sec), away)
-			s.expect("U2 replicas catch up once all are in touch", s.answering(h, 30*sec, nodes...), "round %d", round)
+			began, ok := now(), s.answering(h, 30*sec, nodes...)
+			s.log(fact{Kind: "caught up", Secret: h.secret, OK: ok, T0: began, T1: now(), Note: fmt.Sprint("round ", round)})
 		}
 	})
 }

@@ -1,11 +1,14 @@
 package council
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"io"
 	"log"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -61,5 +64,40 @@ func TestADirectoryIsSignedOnlyOnceAGatewayHasItsDraft(t *testing.T) {
 	w.drafts.Store(&drafts)
 	if !drafts[0].Certified(w.network) || !w.directory(m, epoch).Header().Same(drafts[0].Header) {
 		t.Error("the directory is not the one that was drafted")
+	}
+}
+
+// A portal gives a gateway the directory after the first operator has run restore, and before the second does.
+func TestBugAnOriginWithADirectorysDraftIsRefused(t *testing.T) {
+	t.Parallel()
+	p := testParams()
+	p.Genesis = p.Genesis.Add(-p.Epoch)
+	w := newWorld(t, 1, p)
+	w.drafts.Store(new(placement.Drafts))
+	w.found(7, 40, clients(100))
+	m := w.members[0]
+	w.await("the member offers a draft", func() bool {
+		var drafts placement.Drafts
+		w.get(m, &control.AskDrafts{}, &drafts)
+		return len(drafts) == 1
+	})
+	w.home(m, w.homeRequest(seedOf("client", 0), nil, nil))
+	m.stop()
+	backup, path := w.backUp(m), filepath.Join(t.TempDir(), "origin")
+	file := must(ReadOrigin(backup, w.network, nil))
+	must(0, os.WriteFile(path, file, 0o600))
+
+	signed := func(table *placement.Table) []*placement.Table {
+		vote := record.Vote{Member: m.ID, Signature: m.seed.Signer().Sign(new(table.Header()).Statement(w.network.ID()))}
+		return []*placement.Table{table.Signed([]record.Vote{vote})}
+	}
+	draft := must(ReadBackup(backup, w.network)).Drafts()[0]
+	if got, err := ReadOrigin(path, w.network, signed(draft)); err != nil || !bytes.Equal(got, file) {
+		t.Errorf("the gateways have the directory that it has drafted: %v", err)
+	}
+	h := draft.Header()
+	other := must(placement.NewTable(h.Epoch, h.Beacon, draft.Directory().Nodes[1:], p))
+	if _, err := ReadOrigin(path, w.network, signed(other)); err == nil {
+		t.Error("it was taken, though the gateways have another directory for that epoch")
 	}
 }

@@ -139,6 +139,10 @@ func readOriginFile(path string, n *record.Network, published []*placement.Table
 	if err != nil {
 		return nil, nil, err
 	}
+	// A gateway may have gained a directory since the file was made. Its draft will do, since the new era signs the same one.
+	published = slices.DeleteFunc(slices.Clone(published), func(t *placement.Table) bool {
+		return slices.ContainsFunc(s.Drafts(), func(draft *placement.Table) bool { return draft.Header().Same(t.Header()) })
+	})
 	lacked, err := s.Recall(n, published, drafts...)
 	if lacked {
 		err = errors.New("the gateways have a roster or a directory that it lacks: if the restore has not passed already, make a new origin from the copy")

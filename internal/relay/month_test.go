@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"context"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/uplink"
 )
@@ -40,6 +42,39 @@ func TestACountThatWasNotSavedIsSavedLater(t *testing.T) {
 	os.Remove(filepath.Join(dir, "data"))
 	if m.save(); saved.disk.Check() != nil || loadStore(dir, uplink.Link{}, log).read().Bytes != 100 {
 		t.Error("it was not saved once the disk was mended")
+	}
+}
+
+func TestBugACrashEndsARelaysRest(t *testing.T) {
+	dir, log := t.TempDir(), slog.New(slog.DiscardHandler)
+	h := new(host.Host)
+	r := &relay{Config: Config{Dir: dir, Log: log}, saved: loadStore(dir, uplink.Link{}, log), clock: h.NewClock(), calendar: h.NewClock()}
+	r.calendar.Set(time.Date(2030, time.January, 15, 0, 0, 0, 0, time.UTC))
+	r.meter = newMeter(Caps{MonthlyBytes: 100}, r.saved, r.date, nil)
+	r.reporter = &reporter{relay: r}
+	r.meter.monthBytes.Store(100)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	r.awaitNextMonth(ctx)
+	if !newMeter(r.meter.caps, loadStore(dir, uplink.Link{}, log), r.date, nil).spent() {
+		t.Error("it rests, but would serve again after a crash")
+	}
+}
+
+// Each life is shorter than the minute between saves.
+func TestBugCrashesForgetTheMonthsCount(t *testing.T) {
+	knownbug.Open(t, 205)
+	dir, log := t.TempDir(), slog.New(slog.DiscardHandler)
+	const month = 100_000
+	sent := 0
+	for range 3 {
+		m := newMeter(Caps{MonthlyBytes: month}, loadStore(dir, uplink.Link{}, log), func() time.Time { return time.Unix(2e9, 0) }, nil)
+		if m.account(ownerOf("192.0.2.1:1"))(t.Context(), month/2) == nil {
+			sent += month / 2
+		}
+	}
+	if sent > month {
+		t.Errorf("it sent %d bytes under a cap of %d", sent, month)
 	}
 }
 

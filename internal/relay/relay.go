@@ -177,6 +177,7 @@ func (r *relay) serve(ctx context.Context) error {
 
 // awaitNextMonth returns when the monthly cap allows traffic again.
 func (r *relay) awaitNextMonth(ctx context.Context) {
+	r.meter.save() // or a crash would end the rest
 	r.reporter.set(Resting, "this month's cap on bytes is used up; the relay starts again on the 1st, or when you raise the cap", 0)
 	retry := new(backoff)
 	for r.askDate(ctx); r.meter.spent() && host.Sleep(ctx, retry.next(time.Minute)); {
