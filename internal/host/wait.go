@@ -11,6 +11,9 @@ func Sleep(ctx context.Context, d time.Duration) bool { return Await(ctx, d, nil
 
 // Await is a Sleep that also ends at a signal on either channel, each of which may be nil.
 func Await(ctx context.Context, d time.Duration, one, other <-chan struct{}) bool {
+	if d <= 0 { // Under synctest, timers that are due at once can crash the race detector: see journal 706.
+		return ctx.Err() == nil
+	}
 	select {
 	case <-one:
 	case <-other:
