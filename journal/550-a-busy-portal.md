@@ -44,4 +44,5 @@ which began the count again, so its dead were reported 46 s after they died. Tak
 **Attacked,** by reading only. No way was found for a busy portal's shorter count to pass over the sibling's look. A lone portal has no such look, and rests on the simulations.
 
 **Attacked again.** `TestBugAStarvedPortalReportsNoDeath` fails without the slow rounds. On a very busy machine `overload-short-portal` misses its terms too, with the two rules or without.
-Run side by side, the worst p99 was 73 s with them and 71 s without, and there were 357 moves against 473. An earlier run with them had 62 s and 237. No promise was broken. It has not been run on a quiet machine since.
+Run side by side, the worst p99 was 73 s with them and 71 s without, and there were 357 moves against 473. An earlier run with them had 62 s and 237. No promise was broken.
+On 16 cores of a quieter machine, whose control passed, it missed them too: 71 s and 384 moves at 921f2e9b, and 71 s and 366 at 8a3e0040. So it is marked as well. Its terms are unchanged.
