@@ -3,6 +3,8 @@
 **How it showed.** Two members of four came back on disks one second old, beside one that had missed a block. They decided another in its place, denied a confirmed
 identity and spent its voucher again.
 
+**Found by** the reviews of the promises and of the council, at 02eded9. The review of known faults listed it too.
+
 **Cause.** A member was content with over a third of the others, since one of them must have voted on every block. It counted members that had themselves just restarted.
 Portals got a checkpoint only after the client had its answer, and saved it up to 2 s later. A member that lacked a checkpoint could still sign any block at that very height.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** One hostile proposer sent a block in two forms with one hash. Whoever got the second panicked when the others voted for the first, and again at every start, as it replayed its write-ahead log.
 
+**Found by** the review of the council, at 02eded9.
+
 **Cause.** A block's hash covers neither its encoding, nor the height, round and block named by the votes for the last one. CometBFT v0.39.4 compares the block that it holds with a quorum's vote by hash alone, and caches its verdict on a block by hash too.
 
 **Fix.** From outside the library, in two layers.

@@ -2,6 +2,8 @@
 
 **How it showed.** One puzzle and 83 kB killed a portal that had 8 GiB. Anyone on the path to a gateway took a client to 388 MiB.
 
+**Found by** the review of portals and relays, at 02eded9.
+
 **Cause.** Chromium's ClientHello offers brotli for certificates. uTLS v1.8.2 allocates the length that the server names, up to 16 MiB, and parses
 it as millions of empty certificates, before it knows who the server is.
 

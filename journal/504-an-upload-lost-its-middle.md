@@ -2,6 +2,8 @@
 
 **How it showed.** curl sent 5,000,000 bytes in chunks to an `http://` site that sent its header first. The site stored 4,737,855, and both ends saw success.
 
+**Found by** the review of the client, at 02eded9.
+
 **Cause.** When an answer begins, package http reads and discards up to 256 KiB of the request's body. The proxy was still passing that body on.
 
 **Fix.** The handler asks for full duplex (`internal/proxy/plain.go`). If the answer begins before the body has ended, it is the connection's last, so

@@ -4,6 +4,8 @@
 CONNECT, when the client was stopped; and a client or portal that was killed. Two more were found by reading: a connection that had been upgraded, as to a WebSocket,
 and a stream whose write at the portal was cancelled while it waited for its share of the rate.
 
+**Found by** the review of the client, at 02eded9.
+
 **Cause.** A clean end was the default, and every path of failure had to remember to reset. And the kernel reports a reset only once, to the first call that meets it.
 
 **Fix.** A reset is the default. `tunnel.Guard` sets a linger time of zero on each program's and each destination's socket, and lifts it only in a deliberate `Close`.

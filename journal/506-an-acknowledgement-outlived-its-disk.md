@@ -2,6 +2,8 @@
 
 **How it showed.** A acknowledged a write, lost its disk, and caught up from six peers that lacked it. B, C and D then acknowledged. The relay counted four, and A, E, F and G said "none".
 
+**Found by** the reviews of lookups and of the promises, at 02eded9.
+
 **Cause.** The relay added up acknowledgements over all its tries, and never asked a replica again.
 
 **Fix.** Each acknowledgement names the replica's run, which is random at every start. A write is saved when a majority acknowledge one batch, and each of them an earlier batch in the same run. They all held it

@@ -2,6 +2,8 @@
 
 **How it showed.** Two of the four holders came back on empty or old disks, while the other two were out of reach. Two seconds later a majority said "none", or returned a withdrawn relay.
 
+**Found by** the reviews of lookups and of the promises, at 02eded9. The review of known faults listed it too.
+
 **Cause.** After a grace of 2 s, a replica counted peers that were themselves catching up.
 
 **Fix.** There is no grace. A replica needs four peers that have caught up, or all six, and asks again each second. An undamaged file earns no trust, since an old disk has one too. A peer whose clock is over the slack away

@@ -2,6 +2,8 @@
 
 **How it showed.** In a shard of over 2,048 registrations, a clean restart dropped saved private ones, and their renewals were refused.
 
+**Found by** the review of lookups, at 02eded9. The review of known faults listed it too.
+
 **Cause.** The limit on private registrations counted public ones too, so what fitted depended on the order of arrival, and a disk is read in another order. Also, a full replica stopped fetching at the first record that had no room.
 It missed the withdrawals behind that one, and called itself caught up.
 

@@ -3,6 +3,8 @@
 **How it showed.** A lookup returned a relay whose lease had ended: up to a slack before, if the client's span was a little behind; as long before as a
 pause of its machine, if one replica replayed the record; while a gateway stalled it; or after one portal had put its clock back.
 
+**Found by** the reviews of lookups and of the promises, at 02eded9. The review of known faults listed it too.
+
 **Cause.** Leases were judged by the client's span alone, though every reply carries a time. They were judged before the lookup's last requests. A portal's word replaced the span.
 
 **Fix.**

@@ -3,6 +3,8 @@
 **How it showed.** One start with the clock months ahead erased every identity within four epochs. A restore then left the network dead, because
 gateways, portals and nodes held directories of the far future, and dropped each present one as it arrived.
 
+**Found by** the reviews of the council and of the operator's tools, at 02eded9.
+
 **The cause.** Silence was counted by the calendar. `directory.Outdated` took the newest directory for the present, even against a confirmed clock.
 
 **The fix.** Under the second rules, epochs that the council skips count neither towards an identity's silence nor towards a gone relay's absence. That

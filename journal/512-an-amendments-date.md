@@ -3,6 +3,8 @@
 **How it showed.** Operators approved a change of members while the council was down for some epochs. Three days later whole epochs had no valid
 directory, and no member reported a fault.
 
+**Found by** the review of the council, at 02eded9.
+
 **Cause.** A roster's `since` was fixed when the last approval was applied, before that block had moved the time. The old council then issued the directories
 that had fallen due. A replaced council counts only up to `since + ahead + 1`, and an issued directory was never signed again.
 

@@ -3,6 +3,8 @@
 **How it showed.** After an hour in which the council could not reach the nodes, three directories had seven nodes of 350, which could all be the censor's.
 After five epochs it had forgotten them all, and the first node back became the only replica of every region.
 
+**Found by** the reviews of the council and of the promises, at 02eded9.
+
 **The cause.** Silence was taken for evidence, however many nodes were silent. `MinNodes` applied only to the first directory.
 
 **The fix,** under the second rules:

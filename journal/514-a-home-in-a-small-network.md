@@ -2,6 +2,8 @@
 
 **How it showed.** After eight clean restarts with a new user between each, a one-server network admitted nobody.
 
+**Found by** the review of the operator's tools, at 02eded9.
+
 **The cause.** A stop closes the relay's open home for good, and a relay holds eight homes at most. More relays only postponed it. Two more ways led to the
 same end: restarts use up a rung's credit, and a relay that someone has paid to leave is never shared.
 

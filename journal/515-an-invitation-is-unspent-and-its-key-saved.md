@@ -4,6 +4,8 @@
 that the move had spent. A call of `Invite` that was given up hung, and then took a voucher. Two more were suspected: a crash between saving the wallet and printing the link lost the voucher,
 and a good invitation was called invalid by a client that had not heard of a restore.
 
+**Found by** the reviews of the client and of the promises, at 02eded9. The review of known faults listed it too.
+
 **Cause.** A failed save was ignored. That a voucher had been offered was known only in memory. `Invite` waited on a mutex.
 
 **Fix.**

@@ -2,6 +2,8 @@
 
 **How it showed.** 54 kB of requests for directories, whose replies were never read, made a gateway hold 1 GiB.
 
+**Found by** the review of lookups, at 02eded9. The review of known faults listed it too.
+
 **Cause.** Waiting replies were bounded by number, and not by size. So were batches in progress, and unfinished handshakes.
 
 **Fix.** All three are now charged by bytes.

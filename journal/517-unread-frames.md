@@ -2,6 +2,8 @@
 
 **How it showed.** With any token, a relay made a portal hold 792 MiB against a bound of 256, by using stream IDs twice, or 642 MiB by frames of one byte.
 
+**Found by** the review of portals and relays, at 02eded9.
+
 **Cause.** The portal counted payload, by stream ID. yamux keeps a buffer rounded up to a power of two for each frame, and a place in a list that never shrinks.
 Streams that the portal opened were not counted at all.
 

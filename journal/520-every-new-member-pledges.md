@@ -3,6 +3,8 @@
 **How it showed.** One hostile member of four dealt the newcomer a bad share while a dead member was replaced, and then fell silent. Two honest members had shares, and three
 were needed. No directory could ever be made again. The same could be done to a founder that started late.
 
+**Found by** the review of the council, at 02eded9. The review of known faults listed it too.
+
 **Cause.** Only its holder can tell that a share is bad. The ceremony went on without absent holders, a newcomer was always absent, and the old sharing was dropped as soon
 as the roster was signed. [251](251-a-dealer-and-an-absent-member.md) let the absent complain later, but that needs a dealer to spare.
 

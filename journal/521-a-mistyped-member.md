@@ -3,6 +3,8 @@
 **How it showed.** A one-server network added a second member with a wrong digit in `--consensus-addr`. The amendment passed in 3 s. From then on nothing could be
 decided without a member that could not be reached, not even the correction.
 
+**Found by** the review of the operator's tools, at 02eded9.
+
 **Cause.** Nothing checked that the next council could decide before the last gave way to it.
 
 **Fix,** under the [second rules](500-the-second-rules.md). A member gives its [pledge](520-every-new-member-pledges.md) only after it has reached every other member of the next

@@ -3,6 +3,8 @@
 **How it showed.** An amendment was approved, and its keys could not be dealt. The council went on, said that it was well, and could never again change a member, a
 gateway or a portal.
 
+**Found by** the review of the council, at 02eded9.
+
 **Cause.** Approvals were ignored while there was an amendment, and only its passing cleared it.
 
 **Fix,** under the [second rules](500-the-second-rules.md). A threshold of approvals replace the amendment, until its last [pledge](520-every-new-member-pledges.md) is in. No honest member

@@ -2,6 +2,8 @@
 
 **How it showed.** The one-server backup of the guide, once put back, made spent vouchers good again, and every role said `ok`. With four members, one client saw eight relays in an epoch, and epochs got two directories.
 
+**Found by** the reviews of the operator's tools and of the promises, at 02eded9.
+
 **Cause.** The only proof of a rollback was the portals' checkpoints, and they went back too. A portal with an old checkpoint, or none, vouched for any disk.
 
 **Fix.** Members and portals keep a *stamp*, a file that holds its own date of birth, and make it again every 5 s. No copy has that date. A portal whose stamp is a copy, or that has no checkpoint from a member, says so in its

@@ -3,6 +3,8 @@
 **How it showed.** After most members' machines were paused for 90 s, the network's time was behind for hours, so expired leases counted as live. A start
 with a slow clock did the same, by the length of the stop.
 
+**Found by** the review of the council, at 02eded9. The review of known faults listed it too.
+
 **The cause.** Members took the time of the largest group, and only ever crept towards their wall clocks.
 
 **The fix.** A pause loses time and nothing gains it, so every doubt is settled forwards.

@@ -2,6 +2,8 @@
 
 **How it showed.** A member lost its disk in the middle of a block, and signed another vote at the same step, because the one member that held the first was out of reach. A lock that it had relearned was also forgotten at its next start.
 
+**Found by** the review of the council, at 02eded9. The review of known faults listed it too.
+
 **Cause.** It voted once over a third of the members had answered, and kept a relearned lock only in memory. It also enforced that lock by prevoting for nothing, which helps to unlock the others.
 
 **Fix.** In `ledger/forgot.go`. A member has *forgotten* if its file `signed` is missing, damaged or a copy, or if another member shows it a later vote of its own. That fact, and the votes and lock that it relearns, are saved. It signs nothing and answers nobody until one of these holds:

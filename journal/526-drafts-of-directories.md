@@ -2,6 +2,8 @@
 
 **How it showed.** The council was lost after it had issued a directory and before a gateway had fetched it. The restored council certified another for that epoch, of other nodes.
 
+**Found by** the review of the council, at 02eded9.
+
 **Cause.** Members signed and served a directory at once, and a restore recalls only what gateways have.
 
 **Fix.** Write ahead. Members offer each drawn directory as a *draft*, signed under another label on which nobody acts. Gateways ask every second, and save a draft that a threshold have signed. Under the [second rules](500-the-second-rules.md)

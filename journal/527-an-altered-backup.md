@@ -2,6 +2,8 @@
 
 **How it showed.** Whoever supplied the backup for a restore could put keys of their own into any home, and so learn every seated relay without a puzzle.
 
+**Found by** the review of the council, at 02eded9.
+
 **Cause.** A snapshot was checked only against its own name, and blocks not at all. The other operators saw only the origin that the first had made.
 
 **Fix.** Each member signs the names of its snapshots, which include their hashes, and keeps the others' signatures beside them. `restore` takes the newest snapshot that over a third of the *present* members have signed, and checks each later

@@ -2,6 +2,8 @@
 
 **How it showed.** Members crashed in the middle of a block, and over a third lost their write-ahead logs. All came back, and nothing was decided again. `TestTwoCrashes` had been made to wait for a quiet moment.
 
+**Found by** the review of known faults, at 02eded9, which went through what the journal, the docs and the history admitted.
+
 **Cause.** CometBFT's signer remembers one step. It refused another vote at that step, and nobody had the first any more. Worse, the lock was only in the log, so a member that lost it could vote against its own precommit.
 
 **Fix.** `ledger/signer.go` replaces that signer. Its file holds every vote of the present height, and the lock, with the locked block and the quorum's prevotes for it. Signatures are deterministic, so a vote can be given again.

@@ -2,6 +2,8 @@
 
 **How it showed.** After a crash while the database was made or deleted, or any damage to it, a member tried to open it every 2 s for ever.
 
+**Found by** the reviews of the council and of the operator's tools, at 02eded9.
+
 **Cause.** It was deleted in place, and damage was taken for a passing error.
 
 **Fix.** In `ledger/database.go`. The database is renamed before it is deleted, and read through at each start. If it will not open or replay, though the disk takes writes:

@@ -2,6 +2,8 @@
 
 **How it showed.** A council with six nodes that had stopped for over 21 epochs issued no directory. Nodes that joined then skipped probation and the list.
 
+**Found by** the review of the operator's tools, at 02eded9.
+
 **The cause.** Having no directory meant "not yet opened", and the old ones were forgotten before the new ones were drafted.
 
 **The fix.** Under the second rules the new ones are drafted first. Since [513](513-a-list-that-shrinks-slowly.md) there are always nodes to draft them from.

@@ -2,6 +2,8 @@
 
 **How it showed.** Members 0.8 s apart never found one another after a restart, and members 2 s apart decided nothing, with every one of them up.
 
+**Found by** the review of overload, at 02eded9. The review of known faults listed it too.
+
 **Cause.** Fixed timeouts. A poll had 2 s for three round trips, and a link lived only while polls succeeded. Behind those were more: 3 s for CometBFT's own handshake, 2 s for a portal's round, and 5 s of silence on a connection to a server.
 [312](312-no-standby.md) made them all long, and dead connections then outlived the fault.
 

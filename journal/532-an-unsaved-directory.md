@@ -3,6 +3,8 @@
 **How it showed.** A gateway or portal whose disk failed for a moment served directories that it never saved. After a restart without the council it
 had none.
 
+**Found by** the review of lookups, at 02eded9.
+
 **The cause.** `Mirror.fetch` ignored the result of the write, and a directory that it held was not fetched again.
 
 **The fix.** A `Source` keeps every file whose write failed: directories, rosters and the clock. It writes them again at each refresh, and a mirror

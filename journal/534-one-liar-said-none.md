@@ -2,6 +2,8 @@
 
 **How it showed.** A acknowledged a write with B, C and D, and then denied it. A client that reached A, E, F and G was told that there was no relay.
 
+**Found by** the review of lookups, at 02eded9.
+
 **Cause.** Two majorities of seven may share only the liar.
 
 **Fix.** A lookup that has found no relay is complete only when five replicas count. One that has found a relay also waits for five, and is content with four only when its rounds are over. So one liar hides nothing from a client that reaches five, unless a disk is lost too.

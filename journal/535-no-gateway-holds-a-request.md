@@ -2,6 +2,8 @@
 
 **How it showed.** A gateway sent a trickle, and each of the others failed once. The client waited for the slow one, long after the others were back.
 
+**Found by** the review of lookups, at 02eded9.
+
 **Cause.** `hedge` tried no path twice, and waited for an open attempt as long as the line might need. The gateway chose how long that was, by the speed of its own handshake.
 
 **Fix.** A slow gateway cannot be told from a slow line, so it is still waited for, but never alone. Every request of a client's goes through this code.

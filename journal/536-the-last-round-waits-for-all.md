@@ -2,6 +2,8 @@
 
 **How it showed.** One replica or member replied at once with junk, or with Retry. No lookup or home request succeeded if it needed a server over 250 ms away.
 
+**Found by** the review of lookups, at 02eded9.
+
 **Cause.** A gateway cannot read replies, so it counted that one towards `Want`, and stopped waiting. The client asked the same server again in every round.
 
 **Fix.** The last round waits for every server, until its deadline. Lookups, homes, vouchers and the time all use these rounds. Two more ways to keep a client from that round are closed:

@@ -2,6 +2,8 @@
 
 **How it showed.** Three replicas were down, and the others restarted with their disks. Each waited for a fourth peer, or for a lease.
 
+**Found by** the reviews of lookups and of the promises, at 02eded9. The review of known faults listed it too.
+
 **Cause.** Only peers could show that a disk was current. Trusting an undamaged file, as the review proposed, brings back [bug 7](507-two-lost-disks.md).
 
 **Fix.** A relay is the only writer of its seat. It now sends its record to all replicas every 20 s. One that is catching up answers with its run, and the relay signs an assurance for that run: this record is my newest, and

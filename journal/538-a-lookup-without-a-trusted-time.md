@@ -2,6 +2,8 @@
 
 **How it showed.** With the council down and its relay blocked, such a client was told "retry" for ever, though all seven replicas answered. Each try took 32 s.
 
+**Found by** the reviews of lookups and of the promises, at 02eded9. The review of known faults listed it too.
+
 **Cause.** It had no span, or a very wide one, and only the council or a portal could give it another.
 
 **Fix.** The client still asks both first. Its relays now share one time limit, where each had its own. If the lookup is still in doubt it is made again, and goes by three clocks together (`Tally.Corroborated`):

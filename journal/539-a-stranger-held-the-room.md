@@ -2,6 +2,8 @@
 
 **How it showed.** A stranger began a few large requests at each node and never finished them. Every large Sync was then shed.
 
+**Found by** the review of lookups, at 02eded9.
+
 **Cause.** Requests over 4 KB shared one budget, first come first served, and held it for as long as their senders chose.
 
 **Fix.** Requests that are still arriving are charged to their senders' networks, and the largest holder loses one when room is short. It is answered "busy", and its connection stays open, since a gateway's carries many people's requests.

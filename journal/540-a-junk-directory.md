@@ -2,6 +2,8 @@
 
 **How it showed.** One answer from a hostile member held a mirror for 21 to 92 s.
 
+**Found by** the review of lookups, at 02eded9.
+
 **The cause.** The nodes, which are not signed, were placed before anything was compared. With few prefixes that takes quadratic time.
 
 **The fix.** The number of nodes must fit the signed number of shards first. Drafts go through the same check.

@@ -2,6 +2,8 @@
 
 **How it showed.** With the council down, portals restarted with empty disks. Their relays were unregistered from the next epoch on.
 
+**Found by** the review of the promises, at 02eded9. The review of known faults listed it too.
+
 **The cause.** Future grants were only on the disk of the relay's portal. A relay must not have them, or it could register after it was replaced.
 
 **The fix.** Each relay holds its grants, sealed under its own portal's key. That portal takes them back only while its disk has never been in touch

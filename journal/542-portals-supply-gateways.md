@@ -2,6 +2,8 @@
 
 **How it showed.** With the council down, every gateway restarted with an empty disk. No lookup completed until the council was back.
 
+**Found by** the review of the promises, at 02eded9.
+
 **The cause.** Gateways asked only members and one another. Portals have every directory, but a gateway has no address for them.
 
 **The fix.** A portal that lacks the council asks each gateway every 5 s what it has, and offers it the missing rosters and directories. Both carry the

@@ -2,6 +2,8 @@
 
 **How it showed.** "The network is busy: retry after 0s". An application that obeyed would spin.
 
+**Found by** the review of lookups, at 02eded9.
+
 **Cause.** Hints had an upper bound but no lower one, and of two gateways' the shorter counts.
 
 **Fix.** Every hint that a client passes on, from gateways, replicas or members, is at least 250 ms (`lookup.MinHint`).

@@ -2,6 +2,8 @@
 
 **How it showed.** In `overload-full-portal` one portal restarts, its relays move to the other, and that one is full. Nothing is blocked, yet 303 people paid to leave sound relays, and the homes that a quarter left were retired.
 
+**Found by** the review of overload, at 02eded9. The review of known faults listed it too.
+
 **The cause.** A portal that refused clients still called their relay responsive, so the council answered Blocked, and at 40 s the client moved. Nothing took relays back to the empty portal either.
 
 **The fix.** The client cannot believe "wait", since a hostile relay can say it, or can make its portal say it by filling its own share. So the word goes round the relay:

@@ -3,6 +3,8 @@
 **How it showed.** People left a dead relay at their deadline, while the council was slow. It applied their moves just after the refill, counted them
 against a successor that nobody had tried, and retired four homes of five.
 
+**Found by** the review of overload, at 02eded9.
+
 **The cause.** Any move counted against whichever relay was in service when it was applied.
 
 **The fix,** under the second rules (`internal/seating/evidence.go`):

@@ -3,6 +3,8 @@
 **How it showed.** A portal that could not reach the council for a day had all its relays replaced, though they went on serving. If no portal was heard for
 that long, the first one back had all the others' relays replaced.
 
+**Found by** the reviews of overload and of the promises, at 02eded9.
+
 **The cause.** A silent portal's relays counted as gone after four epochs, but it holds their grants for thirteen.
 
 **The fix,** under the second rules. They still count as gone after four epochs, which ends their grants. But neither a successor nor a standby takes such a relay's place

@@ -2,6 +2,8 @@
 
 **How it showed.** Cut off from 36 of its 40 relays, a portal reported them all gone within two seconds, though they still reached their clients and its sibling. One with three relays reported all of them, and a single remaining relay could vouch for one that had lost the rest.
 
+**Found by** the review of overload, at 02eded9.
+
 **The cause.** Controls are drawn from the relays that still answer, so the survivors always vouch for the portal. From one place, lost paths and deaths look the same.
 
 **The fix** (`internal/portal/witness.go`). The detector's verdict stands only once a sibling has failed to reach the relay too. If a sibling reaches it, or none can say, the relay gets 30 s to fail over, which an idle one needs.

@@ -2,6 +2,8 @@
 
 **How it showed.** The paths between twelve relays and their portal broke, and they moved to the sibling. The two portals then claimed them in turn, and the old one reported ten gone while they served.
 
+**Found by** the review of portals and relays, at 02eded9.
+
 **The cause.** An uplink counts as heard until it owes an answer, and an idle one owes none for up to 25 s. The old portal saw a relay that it heard but the council had elsewhere, and reported it attached, with the consent that it had kept.
 
 **The fix.** A portal claims a relay that a sibling may have only if it has heard it in the last 1.5 s, and since the council last spoke of it. Otherwise it pings, and reports when the answer comes.

@@ -3,6 +3,8 @@
 **How it showed.** A user sent handshakes to a relay that can send 1 Mbit/s. The relay filled its own line with answers, its portal found it gone, and the home got a successor for nothing.
 A user who downloaded the whole monthly cap got one too.
 
+**Found by** the review of portals and relays, at 02eded9. The review of known faults listed it too.
+
 **The cause.** No cap counted answers to handshakes, or QUIC's acknowledgements and repeats. And the rate took no account of what was left of the month.
 
 **The fix.**

@@ -2,6 +2,8 @@
 
 **Partly fixed.** The overload now ends with its cause. A starved portal decides, slowly, and most people no longer pay meanwhile. The trial still misses its terms.
 
+**Found by** the review of overload, at 02eded9. The review of known faults listed it too.
+
 **How it showed.** After 16 s with too few processors, portals went back to an amount that is otherwise enough, and reported no dead relay for the next 110 s.
 
 **The cause.** A failed round began every suspect's count again, and raised it to sixteen in a row, which a busy portal never gets. So the dead stayed suspects, the rounds went on, and their handshakes kept the portal busy.

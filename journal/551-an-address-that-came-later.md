@@ -2,6 +2,8 @@
 
 **How it showed.** A client reached a service on the portal's own machine, at an address that was added after the portal started.
 
+**Found by** the review of portals and relays, at 02eded9.
+
 **Cause.** The portal listed its addresses once.
 
 **Fix.** The exit also lists them for each connection and UDP target. If it cannot, for lack of descriptors, it treats the target as its own.

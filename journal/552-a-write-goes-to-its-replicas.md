@@ -2,6 +2,8 @@
 
 **How it showed.** A relay that was never enrolled had a member send the portal 23 directories with one write.
 
+**Found by** the review of portals and relays, at 02eded9.
+
 **The cause.** An unsigned withdrawal passed, and the portal forwarded whatever batch came with any write.
 
 **The fix.** Every batch, a private relay's too, may go only to the replicas of its grant's region and epoch, once to each. A withdrawal from a seat

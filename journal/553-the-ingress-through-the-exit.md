@@ -2,6 +2,8 @@
 
 **How it showed.** Among hosts whose port was open and silent, the ingress alone timed out through the tunnel.
 
+**Found by** the review of portals and relays, at 02eded9.
+
 **The cause.** The exit treats all the portal's own addresses as silent, but that port takes connections from everyone else.
 
 **The fix.** The exit connects to the ingress's own port, by the address that it listens on or the one that it advertises.

@@ -2,6 +2,8 @@
 
 **How it showed.** After a quick restart, or one while its portal's clock was behind, a relay or ingress answered recorded flights again.
 
+**Found by** the review of portals and relays, at 02eded9. The review of known faults listed it too.
+
 **The cause.** A listener admits timestamps from its own start, and dated that by a clock that could be behind: by the delay of the portal's message, or by the error of a wall clock that nobody had confirmed.
 
 **The fix.** Nothing here rests on a disk, which may be old or empty.

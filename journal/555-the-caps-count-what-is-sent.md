@@ -2,6 +2,8 @@
 
 **How it showed.** A user who sent records of one byte made a relay send 450 times what its caps counted.
 
+**Found by** the review of portals and relays, at 02eded9.
+
 **The cause.** The caps counted payload, but each read leaves for the portal in a padded record of its own, and a client chooses the padding of what is sent to it.
 
 **The fix.** Towards a client, the listener pays for each packet as it is, with 72 bytes for headers. Towards the portal, each read costs the most that its record can be, and each connection three small records more.

@@ -2,6 +2,8 @@
 
 **How it showed.** A relay that started with its clock in another month forgot what it had carried, and allowed the whole cap again.
 
+**Found by** the reviews of portals and relays and of the operator's tools, at 02eded9.
+
 **The cause.** The count was reset whenever the month's name differed, by a clock that nobody had confirmed. The daily counts were dropped in the same
 way.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A hostile relay forwarded a download, and then sent a million frames of one byte behind a gap. Its client held 162 MiB for that flow.
 
+**Found by** the review of portals and relays, at 02eded9. The review of known faults listed it too.
+
 **The cause.** The only bound at a dialer was on bytes of packets, but QUIC's cost is by the frame. Real traffic also raised that bound.
 
 **The fix.** A dialer sees each frame through QUIC's logging interface, and ends a flow that has over 12,000 unread. The largest window holds about 6,000 full ones.

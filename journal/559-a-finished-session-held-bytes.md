@@ -2,6 +2,8 @@
 
 **How it showed.** A program that half-closed and read slowly got 131,072 bytes of 250,000 after a redial. An upload that had been written and closed reached a slow site only in part, after an idle hang-up.
 
+**Found by** the review of the client, at 02eded9.
+
 **Cause.** yamux stops counting a stream once both ends have finished writing, and the client then closes the session. Reading what had arrived failed, because yamux could no longer ask for more. And the portal reset every destination when a session ended.
 
 **Fix.** A stream that has arrived whole can be read whole, whatever becomes of its session: a read that returns bytes returns no error. At the portal the streams of an ended session drain for up to ten minutes.

@@ -3,6 +3,8 @@
 **How it showed.** The guide's `runuser ... approve` could not read its files in root's home. Run as root it printed "Approved", and nothing happened. After
 `restore` the member went on admitting users in the old era.
 
+**Found by** the review of the operator's tools, at 02eded9.
+
 **Cause.** Root's file was unreadable to the member, which took any error for the absence of a file.
 
 **Fix.**

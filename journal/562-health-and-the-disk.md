@@ -3,6 +3,8 @@
 **How it showed.** A gateway or portal that could not write said `ok`. Such a portal reported no dead relay. A gateway that lost its key made another,
 and said `ok`.
 
+**Found by** the reviews of the promises and of the operator's tools, at 02eded9.
+
 **The cause.** Failed writes were only logged. One grant that could not be removed dropped the portal's whole report. A gateway never compared its key
 with the roster.
 

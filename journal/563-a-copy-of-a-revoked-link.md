@@ -2,6 +2,8 @@
 
 **How it showed.** A volunteer copied the keys as the guide says, revoked the link, and rebuilt the machine from the copy. The revoked link led to the new address.
 
+**Found by** the review of the operator's tools, at 02eded9.
+
 **The cause.** The link derived from a file in the copy, and nothing else recorded a revocation.
 
 **The fix.** The relay goes by `data/private-link-key`, which the copy leaves out. One that finds only the copy's file cannot tell whether that link was

@@ -2,6 +2,8 @@
 
 **How it showed.** After a move to another portal, 30 connections on a frozen line carried 263,880 bytes, of which the download got none. On a slow line one redial broke the download.
 
+**Found by** the review of the client, at 02eded9. The review of known faults listed it too.
+
 **Cause.** A handover ended with the client's connection, but the session that carried it was resumed. That still delivered all that the dead handover had queued, up to 256 KiB, and the next handover's handshake waited behind it. If that took long, the client blamed the old portal.
 
 **Fix.** A handover lasts as long as the session that carries it is the present one. The portal ends it when that session is itself resumed through another portal, so sessions still cannot nest. The old portal's time to answer

@@ -2,6 +2,8 @@
 
 **How it showed.** `standalone`, stopped in its first tenth of a second, never started again, and advised a backup that could not exist.
 
+**Found by** the review of the operator's tools, at 02eded9.
+
 **Cause.** `network.json` was written before `members.json`, and its presence alone forbade founding.
 
 **Fix.** A file named `founding` is written first, and removed before any process runs. While it is there, founding begins again with the same keys.

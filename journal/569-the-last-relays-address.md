@@ -2,6 +2,8 @@
 
 **How it showed.** The operator of a one-server network changed its relay's carrier. The new relay was turned away for six hours, and nobody got online.
 
+**Found by** the review of the operator's tools, at 02eded9.
+
 **The cause.** A gone relay keeps its address's one place for a probation, so that nobody can pass keys through it faster than they can be proven.
 
 **The fix.** Under the [second rules](500-the-second-rules.md), while the network has no usable relay, only a live one holds an address. The gone one cannot

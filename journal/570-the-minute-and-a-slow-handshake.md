@@ -2,6 +2,8 @@
 
 **How it showed.** A relay that held its portal's handshake back for 38 s, and then passed nothing, was left after 77 s. One that took 16 s, and then passed one frame, was never left.
 
+**Found by** the review of the client, at 02eded9.
+
 **The cause.** An answer was late only after as long as the dial had taken, which the relay chooses. The deadline was not looked at meanwhile, and that silence counted towards the 15 s for which a connection must answer.
 
 **The fix.**

@@ -2,6 +2,8 @@
 
 **How it showed.** After some dials whose contexts had ended, the client never became dormant.
 
+**Found by** the review of the client, at 02eded9.
+
 **Cause.** yamux registers a stream before it looks at the context, and does not remove it if that has ended.
 
 **Fix.** yamux is given no context. A stream is opened in a goroutine, of which a session has 256 at most, and is reset if its caller has gone (`host.Finish`).

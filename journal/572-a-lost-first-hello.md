@@ -2,6 +2,8 @@
 
 **How it showed.** A relay was blocked just after its handshake. The client resumed through another, the portal did not know the session, and the first requests were reset.
 
+**Found by** the review of the client, at 02eded9.
+
 **Cause.** Only turn 0 could open a session. The client cannot simply send it again: the portal may have acted on the first and since ended the session, and a request would be repeated.
 
 **Fix.** The portal opens an unknown session at a later turn, if it is sure that it never had it. It remembers the IDs of ended sessions, for two generations of at least 16,384 and a minute each.

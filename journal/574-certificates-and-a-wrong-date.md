@@ -2,6 +2,8 @@
 
 **How it showed.** A device whose date was outside a certificate's life reached no gateway behind a CDN, and no `web` relay.
 
+**Found by** the review of devices, at 02eded9.
+
 **The cause.** TLS judged certificates by the device's date.
 
 **The fix.** A chain is accepted if it is valid by that date, or at some time after the latest that is known to have passed (`browser.Trusting`). Names,

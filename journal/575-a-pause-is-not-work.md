@@ -2,6 +2,8 @@
 
 **How it showed.** A client that was frozen during a puzzle, as a phone's apps are, used up the day's cap, and stayed offline until midnight.
 
+**Found by** the review of devices, at 02eded9.
+
 **The cause.** All the time that passed was counted, and a timeout for the cap ran on too.
 
 **The fix.** The time is counted every quarter of a second, and a step that ends late counts for at most two. The cap is checked against that sum. This does not

@@ -2,6 +2,8 @@
 
 **How it showed.** An app swept the loopback's ports, took over a new association, and learned the exit.
 
+**Found by** the review of devices, at 02eded9. The review of known faults listed it too.
+
 **The cause.** The association went to the first socket that sent to it.
 
 **The fix.** With a password, only the port that the request names may send. Many programs name port 0. Their socket is then bound to a random address

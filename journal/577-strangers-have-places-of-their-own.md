@@ -2,6 +2,8 @@
 
 **How it showed.** An app with no password opened 1,024 connections, and the phone's proxy answered nobody else.
 
+**Found by** the review of devices, at 02eded9.
+
 **The cause.** Places were given before the password was checked, and an HTTP connection was kept after a 407.
 
 **The fix.** With a password, connections that have yet to give it have 512 places of their own, and one more closes the oldest. If descriptors run out, half of them are closed. A 407 to a first

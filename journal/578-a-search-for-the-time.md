@@ -2,6 +2,8 @@
 
 **How it showed.** A phone was off while its relay restarted. With a clock ten minutes out and the gateways blocked, it never reached that relay.
 
+**Found by** the review of devices, at 02eded9.
+
 **The cause.** A relay admits only timestamps from its own run, and the dialer tried only its own clock and the time of the last registration, for ever.
 
 **The fix.** The relay accepts nothing more, so [bug 54](554-a-start-that-is-never-too-early.md) stays fixed. A client that has not been told the time does two things.

@@ -2,6 +2,8 @@
 
 **How it showed.** After a mistaken `min_revision` was taken back, a newcomer stayed out until the next epoch.
 
+**Found by** the review of devices, at 02eded9.
+
 **The cause.** With its clock set and its header cached, it sent nothing, so nothing told it of the new roster.
 
 **The fix.** A client that is too old, and whose user is waiting, pings the council every 20 to 30 s. The replies name the newest roster, and a gateway cannot alter them. Asking the

@@ -2,6 +2,8 @@
 
 **How it showed.** A forger's gateway that said nothing was dialled again and again, with no warning. A removed gateway that hid its removal from a newcomer was never reported.
 
+**Found by** the review of devices, at 02eded9.
+
 **The cause.** The warning waited for the forger's answer, and the first clean verdict was final.
 
 **The fix.** The warning is shown before an unlisted gateway is dialled. From then on, or from the first verdict, the status is worked out from the rosters that the client has

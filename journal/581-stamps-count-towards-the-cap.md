@@ -2,6 +2,8 @@
 
 **How it showed.** While the council was busy or down, the search for better stamps went past `--puzzle-cap`, uncounted. `--puzzle-cap 0` gave four hours.
 
+**Found by** the review of devices, at 02eded9.
+
 **The cause.** Only solving was counted. The flag's 0 was passed to the library, where it means the default.
 
 **The fix.** All hashing goes through the one meter of [575](575-a-pause-is-not-work.md). At the cap the solution is still sent, with the stamp that it has. The flag's 0 now means none;

@@ -2,6 +2,8 @@
 
 **How it showed.** A puzzle that had been interrupted for over eight epochs was finished, refused, and begun again.
 
+**Found by** the review of devices, at 02eded9.
+
 **The cause.** The client went by the life of a voucher, and not that of a challenge.
 
 **The fix.** The council and the client share `record.ChallengeLife`. An unsolved puzzle that is older is not resumed, and is stopped if it grows so old while it runs, as when the app is frozen. It is replaced

@@ -3,6 +3,8 @@
 **How it showed.** Once, in the trial `found-920428860`, on lines with round trips of 1.3 to 2.3 s. Just after a restore someone waited 64 s: 25 s connecting, 18 s told that the relay was not in service, and 15 s checking.
 They left at their deadline.
 
+**Found by** the review of known faults, at 02eded9, which went through what the journal, the docs and the history admitted.
+
 **Cause.** A restore undoes the seatings that followed the backup. A client that had learnt such a relay still dials it, and its portal answers that it is not in service. The council says that the home is vacant, or that it
 knows no such identity. Either is a reason to leave at once. But a client pays only when each of its relays has failed for long enough, and one that answers "not in service" never had.
 So only the deadline of 40 s let it go. That restarts if the relay is learnt during the search. On such a line the last dial, the move and the new connection add 10 to 25 s.

@@ -2,6 +2,8 @@
 
 This is what is left of [bug 34](534-one-liar-said-none.md). `TestBugOneLyingReplicaHidesAWithdrawal` shows it.
 
+**Found by** someone unnamed. Who found it was not recorded.
+
 **No fix keeps P1's majority.** In one run B, C and D are down, and A, E, F and G hold a live registration, which the client must find. In another, A to D saved its withdrawal or a successor, B, C and D are cut off, and A shows
 the old record. The client, E, F and G see the same in both. Saving at five, or always reading five, would tell them apart, but then three replicas could not be down.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** Four replicas saved a write, and all four lost their disks before repair had copied it. Each then heard all six peers, and answered without it. A shard of one node did so at once.
 
+**Found by** someone unnamed. Who found it was not recorded.
+
 **Cause.** A replica that had heard everybody took it that no copy was left to wait for. It could not tell a lost disk from a power cut, after which it must answer.
 
 **Fix.** The replica's file ends with a digest of its content and its own birth time, so an empty, damaged or copied one is noticed, as in [523](523-copies-of-every-disk.md). Hearing all six now ends the wait only if

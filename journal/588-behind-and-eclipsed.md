@@ -2,6 +2,8 @@
 
 **Open** only for a client that hears neither the council nor any honest gateway. It is what remains of [509](509-a-lease-is-judged-last.md). It takes four hostile replicas, and a machine that is behind and cannot know it.
 
+**Found by** someone unnamed. Who found it was not recorded.
+
 **How it showed.** One hostile gateway was enough, or none if the lease had ended under a slack ago, though the council was up and would have told the time.
 
 **Cause.** The council was asked only if something contradicted the span, and only the gateways that carried the lookup were heard.

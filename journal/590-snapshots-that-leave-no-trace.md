@@ -2,6 +2,8 @@
 
 **How it showed.** The members and the portals went back together, by snapshots of whole disks. A voucher was then spent twice. One member that goes back so can also sign a block twice.
 
+**Found by** someone unnamed. Who found it was not recorded.
+
 **Cause.** Copies are noticed by their files' birth times ([523](523-copies-of-every-disk.md)), which such a snapshot keeps. Every witness had then forgotten too.
 
 **Fix.** Gateways are witnesses as well. Each member leaves a signed *deposit* at every gateway, about once a second while there are new blocks, with its last checkpoint. The gateway syncs it, never replaces it by an older one, and returns it only for a deposit that the member has signed:

@@ -3,6 +3,8 @@
 **How it showed.** An attack on the fix of [bug 20](520-every-new-member-pledges.md). One founder of four started over ten seconds late, so its deal missed its phase. The hostile one did
 not complain of that, confirmed the key, and took no part in dealing it again. The network opened, and stopped for good when the hostile one fell silent. A late justification did the same.
 
+**Found by** an attack on the fix of [bug 20](520-every-new-member-pledges.md).
+
 **Cause.** In making a key, the library counts a member's own deal and justification, whatever the transcript has. That founder responded, as the fix asked, and yet computed another key.
 Only two honest members had shares.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** The fix of [bug 21](521-a-mistyped-member.md) caused it. A member of four moved to another address with its key, and the amendment that listed it there never passed.
 
+**Found by** an attack on the fix of [bug 21](521-a-mistyped-member.md).
+
 **Cause.** The others must reach it at its new addresses before they pledge. But until the amendment has passed the ledger dials its old one, and links are dialled by the lesser key. So it
 could be left with no link by which to give its own response and pledge.
 

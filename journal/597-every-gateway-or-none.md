@@ -3,6 +3,8 @@
 **How it showed.** With the council and the portals away, four hostile replicas and one gateway gave an expired entry to a machine that had restarted behind, or had been paused and then stepped. Before
 [538](538-a-lookup-without-a-trusted-time.md) that was refused. And a paused machine in an eclipsed region got one through an honest gateway, whose reply showed that the lease had ended, with the council up.
 
+**Found by** attacks on the fixes of [bug 9](509-a-lease-is-judged-last.md) and [bug 38](538-a-lookup-without-a-trusted-time.md).
+
 **Cause.** An unaided lookup tried gateways until one agreed or had no time, so the hostile one decided. Other lookups did not read the gateway's time.
 
 **Fix.**

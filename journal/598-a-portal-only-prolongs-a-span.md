@@ -2,6 +2,8 @@
 
 **How it showed.** A portal said that it was a year later. Every lease then seemed over, so the client neither returned nor dialled what it found. Since [509](509-a-lease-is-judged-last.md) no other portal could undo that.
 
+**Found by** an attack on the fix of [bug 9](509-a-lease-is-judged-last.md).
+
 **Cause.** One server's word put the span's earliest time forward.
 
 **Fix.** Once there is a span, a portal moves only its latest time, and the guess. So the span still holds the time. If the portal was right, the replicas say so, and the lookup goes by the span's end (`Tally.Narrowed`).

@@ -2,6 +2,8 @@
 
 **How it showed.** A wallet that was put back from a copy gave a voucher to a second friend. A client whose disk was full offered a voucher, a gateway held the request back, and after a restart `Invite` gave that voucher away.
 
+**Found by** someone unnamed. Who found it was not recorded.
+
 **Cause.** [515](515-an-invitation-is-unspent-and-its-key-saved.md) trusted a mark in the wallet, and the council's word. In these runs both are as if the voucher had never been touched.
 
 **Fix.** `Invite` gives only a voucher whose key this run drew, and which this run has not offered. Without one it solves a puzzle, and the user keeps the older spares.

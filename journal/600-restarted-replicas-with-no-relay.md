@@ -3,6 +3,8 @@
 This is what is left of [bug 37](537-a-restarted-majority.md), and the fix of [bug 7](507-two-lost-disks.md) widened it. `TestBugARestartWithThreeDownAndNoRelayStopsLookups` shows it, and on processes
 `TestBugARestartedMajorityWithoutItsRelayAnswersNothing`.
 
+**Found by** someone unnamed. Who found it was not recorded.
+
 A replica is down or mute, or four have [lost their disks](587-every-copy-is-lost.md), and under four of the rest have caught up since they last started. A client reaches a majority, and is refused for up to 11 minutes, which breaks P1. The relay's assurance ends that, unless the relay is
 dead, cut off or of an earlier version, the council is down, or another relay may still have a lease in the home. The client dials the relays that the replicas hold meanwhile.
 

@@ -2,6 +2,8 @@
 
 The fixes of [bug 34](534-one-liar-said-none.md) and [bug 103](603-a-lying-witness.md) caused this. `TestBugAVacantHomeIsRefusedWithThreeReplicasDown` shows it.
 
+**Found by** someone unnamed. Who found it was not recorded.
+
 With three replicas down, a lookup of a home that has no live registration is refused for as long as they stay down. With two down, it is refused for up to 11 minutes after another restarts, and with one down, after two restart together. So it is after three lose their disks together.
 No saved registration is missed, but the client goes over 30 s without a complete lookup while a majority is well.
 

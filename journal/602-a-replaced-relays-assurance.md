@@ -2,6 +2,8 @@
 
 **How it showed.** A to D saved a successor. A lost its disk, and B, C and D went down. The replaced relay, which was hostile, sent an assurance straight to the other four, and every lookup was complete without the successor.
 
+**Found by** an attack on the fix of [bug 37](537-a-restarted-majority.md).
+
 **Cause.** In the fix of [bug 37](537-a-restarted-majority.md) the portal's check was only advice to the relay, and a relay keeps its grant when it is replaced.
 
 **Fix.** The portal signs the grant and the replicas' runs once the council has borne the claim out. A replica takes a public relay's assurance only with that signature, from a portal of the grant's operator.

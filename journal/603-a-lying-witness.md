@@ -2,6 +2,8 @@
 
 **How it showed.** A to D saved a write. A lost its disk, C and D were cut off, and B withheld the record. A caught up from B, E, F and G, and those five then said that there was no relay.
 
+**Found by** attacks on the fixes of [bug 7](507-two-lost-disks.md) and [bug 34](534-one-liar-said-none.md).
+
 **Cause.** Five replicas outvote one liar only if it speaks once. Four witnesses may include just one holder.
 
 **Fix.** A replica that has caught up from four witnesses answers only for regions in which it holds a live registration. For the rest it needs five that are themselves sure, all six, the relay's assurance, or a lease's wait.

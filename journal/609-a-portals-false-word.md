@@ -2,6 +2,8 @@
 
 **How it showed.** The honest portals are cut off, and a hostile one shows each new checkpoint, so homes are given. The members are then put back from backups. It shows an old checkpoint, as the honest ones must, and a voucher is spent twice.
 
+**Found by** someone unnamed. Who found it was not recorded.
+
 **Cause.** [One portal's word](501-old-disks.md) that it has saved a checkpoint is enough, since nothing bounds how many are hostile. And members that knew their data to be [copies](523-copies-of-every-disk.md) let the portals' word outweigh that.
 
 **Fix.** A member whose data is a copy does not go on by the portals' word alone. It also needs a member that is sure, or its operator. And [gateways now hold checkpoints too](590-snapshots-that-leave-no-trace.md).

@@ -2,6 +2,8 @@
 
 **How it showed.** A directory was signed though no gateway had its [draft](526-drafts-of-directories.md). Had the council been lost before one fetched it, a restore would have certified another for that epoch.
 
+**Found by** an attack on the fix of [bug 26](526-drafts-of-directories.md).
+
 **Cause.** Members did not wait for gateways in a network's first epoch, after an epoch without a directory, or for the present epoch and the next.
 
 **Fix.** Those exceptions are gone: no directory is signed until a gateway has its draft. In those cases the other gateways are awaited for five seconds, and not for an eighth of an epoch.

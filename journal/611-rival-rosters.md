@@ -2,6 +2,8 @@
 
 **How it showed.** An amendment passed, and the council was lost before any gateway had fetched it. The restore signed another roster of that version. Whoever had the first could not follow the second.
 
+**Found by** an attack on the fix of [bug 26](526-drafts-of-directories.md).
+
 **Cause.** Members published a roster at once, and a restore recalls only what gateways have.
 
 **Fix.** Write ahead, as for [directories](526-drafts-of-directories.md). Once an amendment can no longer be replaced, each member signs it as a draft, puts that in its [deposits](590-snapshots-that-leave-no-trace.md), and ratifies only when every gateway has saved it, or five seconds after the first.

@@ -2,6 +2,8 @@
 
 **How it showed.** In a network of 60 relays, each with eight homes after many restarts, a chain of 100 moves revealed all 60. The rungs had credit for 34.
 
+**Found by** an attack on the fix of [bug 14](514-a-home-in-a-small-network.md).
+
 **The cause.** The fix of [514](514-a-home-in-a-small-network.md) let a rung with any credit join closed homes, and took none of it. The home also kept its rung and age,
 so it went on sharing successors with old or costly homes, though it might now hold a Sybil.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A server's time had jumped an hour ahead. Its operator mended the clock and restored a backup from before, and the time stayed ahead.
 
+**Found by** attacks on the fixes of [bug 11](511-a-jump-of-time.md) and [bug 24](524-a-pause-or-a-step.md).
+
 **The cause.** Since [524](524-a-pause-or-a-step.md) a member keeps its time in `data/time`, and nothing took it away. Members that were not stopped had always kept theirs.
 
 **The fix.** When a restore is declared, and again when the era changes, a member gives up a time that is ahead of its wall clock. It takes no other until it has the new era's state.

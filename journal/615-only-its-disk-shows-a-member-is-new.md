@@ -2,6 +2,8 @@
 
 **How it showed.** A member voted on its first block, lost its disk, and voted on that block again while the holder of its vote was out of reach. That is bug 25, for the first block of an era or of a new member.
 
+**Found by** an attack on the fix of [bug 25](525-forgotten-votes.md).
+
 **Cause.** [525](525-forgotten-votes.md) let a member without a record sign at once if it had no vote on the block before. That is as true after a lost disk as before.
 
 **Fix.** In `ledger/forgot.go`. `keygen` and `restore` leave a stamp, `unused-...`, beside the origin. No copy keeps it, and it is durably removed before the first signature. A member without one has forgotten, like any other.

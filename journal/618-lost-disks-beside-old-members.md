@@ -2,6 +2,8 @@
 
 **How it showed.** On real processes, three of four members were updated, and two of those lost their disks. All four were up, and the council stayed stalled.
 
+**Found by** an attack on the fix of [bug 25](525-forgotten-votes.md).
+
 **Cause.** To rejoin a block ([525](525-forgotten-votes.md)), a member waits until each of the others says that it has passed certain rounds. An older member's status never says so.
 
 **Fix.** It does not wait for a member whose status has no such field.

@@ -2,6 +2,8 @@
 
 **How it showed.** In a storm on a starved machine, a relay that was cut off from its portal ended 6.4 s after SIGTERM. The promise is 5 s.
 
+**Found by** the outside check.
+
 **Cause.** `leaveTimeout` was itself 5 s, and the relay closes its listener and saves its status only afterwards. So whenever its withdrawals cannot be saved it is late, usually by a few milliseconds.
 
 **Test.** `TestBugARelayThatCannotWithdrawStopsLate`, on real processes.

@@ -2,6 +2,8 @@
 
 It came with the fix of [bug 44](544-a-portals-wait.md).
 
+**Found by** an attack on the fix of [bug 44](544-a-portals-wait.md).
+
 **How it showed.** Two hostile relays attach to a portal that has no others, as one has after a restart. They fill it, and ignore its request to try the sibling. The council then answers their users with Stalled for as long as they go on, and nobody moves.
 
 **The cause.** A refusal counts while a third of the portal's other relays are pressed. Relays choose their portal, so they can choose their witnesses.

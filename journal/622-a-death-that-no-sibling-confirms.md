@@ -2,6 +2,8 @@
 
 **Partly fixed.** It came with the fix of [bug 47](547-a-second-look.md).
 
+**Found by** an attack on the fix of [bug 47](547-a-second-look.md).
+
 **How it showed.** A dead relay's users pay to leave after 40 s. In simulation, with a client complaining, a death was reported after:
 
 | | round trip 0.04 s | 0.34 s | 0.84 s |

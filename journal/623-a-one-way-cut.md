@@ -2,6 +2,8 @@
 
 **How it showed.** The random schedule of seed 10 had 85 mistaken moves. Eighty fell between 48 s and 65 s, when one portal could send nothing to most relays, and the other was partitioned. Most were offers that the council took, as it does for a block.
 
+**Found by** a random schedule of faults, in an attack on the fix of [bug 47](547-a-second-look.md).
+
 **The cause.** Such a relay goes on passing its clients' first messages to the portal, and answers no ping. The portal took it for one that [ignores its pings](222-what-broke-the-deadline.md), and called it responsive so that its users could pay to leave.
 
 **The fix.** Such a relay is responsive only once it has answered a handshake at its public port, which shows that the path to it works. Until then the portal says nothing of it, and complaints wait.

@@ -2,6 +2,8 @@
 
 **How it showed.** With an honest gateway last in the client's list, a lookup took 51 s behind six that answered slowly, and 52 s behind one with a slow handshake and six that were blocked.
 
+**Found by** someone unnamed. Who found it was not recorded.
+
 **Cause.** Beyond the first four, gateways were added one at a time ([535](535-no-gateway-holds-a-request.md)).
 
 **Fix.** Once requests have been held up for 15 s, the number of gateways that one may try doubles every 2 s. Delays add up over requests that follow one another, until one is answered within 5 s,

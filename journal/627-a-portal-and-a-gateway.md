@@ -5,6 +5,8 @@
 - For `Lookup`, one gateway's word is enough ([588](588-behind-and-eclipsed.md)).
 - For the lookups of a connected client it takes its portal, which prolongs the span ([598](598-a-portal-only-prolongs-a-span.md)), and one gateway that lies, is down or is blocked.
 
+**Found by** someone unnamed. Who found it was not recorded.
+
 **Two runs.** In the first it is T, and those who say that it is later are lying. In the second it is later: the machine was paused, and four replicas and the other gateways replay T.
 The one who speaks up, or is cut off, is the only honest gateway. The client gets the same bytes in both. P1 demands the entry in the first, and P2 forbids it in the second. Never to be wrong comes first.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** Strangers opened 8,191 connections, sent 16 KiB of a request on each, and waited. Any connection that then sent more before a request was whole was closed: a home request for a large council, or a busy front.
 
+**Found by** an attack on the fix of [bug 16](516-a-gateways-memory.md).
+
 **Cause.** The third bound of [516](516-a-gateways-memory.md) closed the connection that had sent most, however quickly.
 
 **Fix.** A connection that has sent up to 8 KiB is never closed for room. Among those that have sent more, the one that did so first is (`quota.Queue`). The bound is still 128 MiB.

@@ -2,6 +2,8 @@
 
 **How it showed.** The network's time was ahead of the wall clocks, and one honest member's was a minute further behind. In ten minutes one liar moved every member's time forward by six and a half.
 
+**Found by** an attack on the fix of [bug 113](613-a-liar-and-the-lead.md).
+
 **Cause.** The fix of [bug 113](613-a-liar-and-the-lead.md) measures the lead from a member's own wall clock. One that is before the span fell back on the span's early end, which a liar can move.
 That member then saw a step, the liar repeated its time, and the two were enough to take the rest along.
 

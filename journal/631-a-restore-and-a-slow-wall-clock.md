@@ -2,6 +2,8 @@
 
 **How it showed.** A council of one had the right time, and its wall clock had stepped back an hour. After a restore of an older backup it gave a time that was an hour behind, so expired leases counted as live (B4).
 
+**Found by** an attack on the fix of [bug 114](614-a-restore-undoes-a-jump.md).
+
 **Cause.** In the fix of [bug 114](614-a-restore-undoes-a-jump.md) a member gives up any time that is ahead of its wall clock. It cannot tell a time that jumped forward from a wall clock that stepped back.
 
 A second cause was behind it. The time crept towards any wall clocks by 1%, so it followed a step back after all, in a hundred times its length.

@@ -3,6 +3,8 @@
 **How it showed.** A to D saved a successor. A lost its disk, and B, C and D went down. The replaced relay sent the other four an assurance that its own operator's portal had signed falsely.
 For two minutes all 116 lookups were complete without the successor (B1, U2).
 
+**Found by** an attack on the fix of [bug 102](602-a-replaced-relays-assurance.md).
+
 **Cause.** Since [bug 102](602-a-replaced-relays-assurance.md) a replica took one portal's word that the council had borne a claim out.
 
 **Fix.** A threshold of members sign the claim themselves, and the portal only collects their signatures. Two thresholds share an honest member, so one of the signers would know of any successor.

@@ -2,6 +2,8 @@
 
 **How it showed.** Seven listed nodes were hidden from the council. Three that had only just come took three of a directory's seven places, without their probation (D38). With a list of 14 they took none.
 
+**Found by** an attack on the fix of [bug 13](513-a-list-that-shrinks-slowly.md).
+
 **Cause.** Since [bug 13](513-a-list-that-shrinks-slowly.md) listed nodes that are down filled a directory only to half of the list. Any node that was up made that up to seven.
 
 **Fix,** under the second rules. A node that is not listed enters a directory only after every listed one, up or down. Where there is no such node, a directory is as it was.

@@ -2,6 +2,8 @@
 
 **How it showed.** A home's relay went and returned every 100 s. Of its 34 people 17 paid to leave, without a complaint. None of those moves counted, and the home did not retire (D55).
 
+**Found by** an attack on the fix of [bug 45](545-late-moves.md).
+
 **Cause.** Since [bug 45](545-late-moves.md) such a move does not count within two minutes of a relay's going or returning, however often that happens.
 
 **The fix,** under the second rules. That excuse has a budget like that of successors: four at once, and one more every four epochs. One lasts two minutes, and is spent only when someone moves without a complaint.

@@ -2,6 +2,8 @@
 
 **How it showed.** A member voted on the first block after a restore, and lost its `data`. Its operator ran the same `restore` again, and it was ready to vote on that block afresh while the holder of its vote was out of reach.
 
+**Found by** an attack on the fix of [bug 115](615-only-its-disk-shows-a-member-is-new.md).
+
 **Cause.** Each `restore` left the stamp by which a member knows that it has signed nothing (bug 115).
 
 **Fix.** `restore.json` outlasts the data. If it already declares this origin, `Declare` puts the origin back without the stamp, and the member counts as one that has forgotten.

@@ -3,6 +3,8 @@
 **How it showed.** A relay that starts in a new month while the council is down can serve without knowing the date. When it learned the date it forgot
 all that it had carried since, and so could carry nearly twice its cap.
 
+**Found by** an attack on the fix of [bug 56](556-the-councils-month.md).
+
 **The cause.** The fix of bug 56 put off the reset, which then erased the new month's bytes with the old.
 
 **The fix.** That first reset takes away only the count that was loaded from the disk.

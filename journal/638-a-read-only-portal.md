@@ -3,6 +3,8 @@
 **How it showed.** A portal that could not remove a dead relay's grants from its disk did not report the relay. Its health check said so, but the relay
 was not replaced, and its users spent a voucher. This is the rest of bug 62.
 
+**Found by** an attack on the fix of [bug 62](562-health-and-the-disk.md).
+
 **The cause.** A portal that restarts while the council is down seats relays from its cache. A relay that it had reported could then register beside
 its successor.
 

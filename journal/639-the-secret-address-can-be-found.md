@@ -3,6 +3,8 @@
 **How it shows.** A program names port 0, and another app reads the socket's address from the system's list, as it can before Android 10. If it sends
 first, the association is its own. This is the rest of bug 76.
 
+**Found by** an attack on the fix of [bug 76](576-an-association-has-an-owner.md).
+
 An app that cannot list sockets can learn the port by failing to bind it, and then try every address. Scaled from 500,000 datagrams, that takes about
 150 s on one busy core. So an association that is left unused is at risk there too.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** The network's time was ahead of the wall clocks, and two of five honest members' were a minute further behind. Two liars sided with those and with the other three by turns, and each turn moved the time forward by that minute.
 
+**Found by** an attack on the fix of [bug 130](630-a-liar-and-a-slow-wall-clock.md).
+
 **Cause.** The four are a majority, so the span of the wall clocks is theirs. The honest reading of [bug 130](630-a-liar-and-a-slow-wall-clock.md) is clamped to that span before the lead is measured, and the span's return then looks like a step.
 
 **Fix.** The lead is no longer measured from anything that others say, which also replaces the rules of bugs 113 and 130. Each member measures its own from its own wall clock, and adds it to its note.

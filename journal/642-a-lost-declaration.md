@@ -2,6 +2,8 @@
 
 **How it showed.** A member lost `restore.json` with its data, as it does with its machine. The same `restore`, run again, left the stamp that lets it vote on the era's first block without asking what it has signed.
 
+**Found by** someone unnamed. Who found it was not recorded.
+
 **Cause.** The fix of [bug 135](635-restoring-a-member-again.md) knows a second declaration only by that file. `restore` also asks the gateways, but a member could vote before they had the era's roster.
 
 **Fix.** A gateway takes a [deposit](590-snapshots-that-leave-no-trace.md) only once it has saved the member's roster, and no member votes in a new era until gateways have taken one, from it or from members that vouch for it. So once anyone has voted,

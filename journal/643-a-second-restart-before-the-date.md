@@ -2,4 +2,6 @@
 
 **Test.** `TestBugASecondRestartForgetsUndatedBytes`.
 
+**Found by** an attack on the fix of [bug 137](637-bytes-before-the-date.md).
+
 **Cost.** One more field in `relay.json`. Older files load as they did.

@@ -2,6 +2,8 @@
 
 **How it showed.** `TestAnAlteredOriginIsRefused` failed once in CI: an honest backup was refused as unsigned.
 
+**Found by** CI.
+
 **Cause.** It came with [527](527-an-altered-backup.md). A member seals nothing until it is sure of its disk, and members that start together first hear that the others
 are unsure. For up to a quarter of a second a member then answered clients, while a copy of its disk could not prove itself.
 

@@ -2,6 +2,8 @@
 
 This is what is left of [bug 87](587-every-copy-is-lost.md). `TestBugSnapshotsOfEveryDiskHideASavedWrite` shows it.
 
+**Found by** someone unnamed. Who found it was not recorded.
+
 Every replica that holds a write goes back to before it, by a snapshot of the whole disk, which keeps birth times. One such snapshot is enough if the other three lost their disks. Once all seven have heard each other they answer without it, until the relay writes again or the lease ends.
 On systems other than Linux a plain copy does the same.
 

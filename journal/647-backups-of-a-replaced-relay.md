@@ -2,6 +2,8 @@
 
 **Open.** It is the price of [bug 41](541-grants-from-relays.md)'s fix.
 
+**Found by** someone unnamed. Who found it was not recorded.
+
 **How it shows.** A relay is cut off, without stopping, and is replaced. The council goes down, and the relay's portal loses its disk. If the relay
 returns only now, it registers beside its successor until the portal reaches the council. A hostile relay can wait for that moment.
 

@@ -3,6 +3,8 @@
 **How it shows.** A portal crashes, and its relay fails over. The sibling later finds the relay gone, and it is replaced. Then the council stops, the first portal starts, and the relay returns to it.
 It is given its old grants, and registers beside its successor until the council is back. An old disk has the same effect, and so has a [read-only](638-a-read-only-portal.md) one.
 
+**Found by** someone unnamed. Who found it was not recorded.
+
 The seat is still its own, and everyone in the home was entitled to its address. But a client that never looked it up can now learn it while the successor works.
 
 **The cause.** Without the council a portal goes by its cache, which cannot show what happened since it was written.

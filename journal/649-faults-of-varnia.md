@@ -8,4 +8,6 @@ Each made a run's verdict wrong, though the shipped programs did nothing wrong.
 | `long-warmup --warmup 280s` reported P5 23 times, with no fault | Founding relays started over a minute after the portals, which rightly replaced them | On one machine they all start within 40 s. Runs on many machines are unchanged, and keep the fault | That run now breaks no promise |
 | A trial marked for a known bug passed whichever promise it broke | The mark excused everything | It excuses missed limits, and only the promises that `breaks` names | `TestAKnownBugExcusesOnlyThePromisesThatItNames` |
 
+**Found by** someone unnamed. Who found it was not recorded.
+
 Founding members are also given the note that `keygen` leaves with a new key, so that they start as real ones do. **Cost.** None to the shipped programs.

@@ -2,6 +2,8 @@
 
 **How it showed.** With the council down, a private relay had no registration from the next epoch on. Friends who did not know its address were told that it was switched off or revoked.
 
+**Found by** the review of known faults at 02eded9, which listed it as a suspect.
+
 **The cause.** Members endorsed a private grant for one epoch ahead at most, and the relay asked only in the last lease.
 
 **The fix.** Members endorse every epoch that they grant to other relays. The relay asks for them all, saves them in `data/private-seats`, and takes each when it is due. It

@@ -2,6 +2,8 @@
 
 **How it showed.** A relay whose key had been replaced by one that it could not read went on serving the revoked link. `share --revoke` also wrote over the only copy of the key.
 
+**Found by** the review of known faults at 02eded9, which listed it as a suspect.
+
 **The cause.** The relay took an error for no change.
 
 **The fix.** If the file has changed or gone and cannot be read, the relay withdraws, and stops with the reason. A file that is unchanged need not be read, so

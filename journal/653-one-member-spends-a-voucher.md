@@ -3,6 +3,8 @@
 **How it showed.** A client's relay dies, and the client complains and offers a voucher. Honest members wait for the portal, and then give a successor for nothing. A hostile
 member put the request in a block first. The state still counted the relay as alive, so it spent the voucher, and counted the move as evidence of a block.
 
+**Found by** the review of known faults at 02eded9, which listed it as a suspect.
+
 **The cause.** The portal's word that a relay answers goes to each member's memory, and not into the ledger. So the state could not check it.
 
 **The fix.** Under the [second rules](500-the-second-rules.md), a member that would spend an offer first names the voucher in its next report, which it sends at once. The state spends an offer only if

@@ -2,6 +2,8 @@
 
 **How it showed.** Ten empty requests a second made a gateway refuse whole directories to everyone. With 10,000 nodes, 35 would do the same to a member.
 
+**Found by** the review of the council at 02eded9, which listed it as a suspect.
+
 **The cause.** There was one budget for all callers, and it was charged before the request was read.
 
 **The fix.** A malformed request for a directory costs nothing. Others wait for up to 4 s, and take turns by network, address and connection. A gateway's mirror has connections

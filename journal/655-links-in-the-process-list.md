@@ -2,6 +2,8 @@
 
 **How it showed.** For as long as `hopscotch connect` ran, `ps` showed its invitation or private link to every user of the machine.
 
+**Found by** the review of the operator's tools at 02eded9, which listed it as a suspect.
+
 **The cause.** The link could only be given as an argument.
 
 **The fix.** The program writes over such an argument as it starts. `connect` also takes `--link`, and so a config file or `HOPSCOTCH_LINK`.

@@ -2,6 +2,8 @@
 
 **How it showed.** A client that was killed while it saved left a whole wallet beside the real one, for ever. Whoever took the device had an old identity and its relays too.
 
+**Found by** the review of the client at 02eded9, which listed it as a suspect.
+
 **Cause.** Each write takes a new temporary name, and nothing removed those of a dead process.
 
 **Fix.** Each save of the wallet first removes them. A load does not, since `lookup` may read beside a running client.

@@ -2,6 +2,8 @@
 
 **How it showed.** With the council down, a client whose tunnel worked dialled gateways directly, and in time all of them. Its failures also changed the two that it would dial at its next start.
 
+**Found by** the review of known faults at 02eded9, which listed it as a suspect.
+
 **Cause.** Every request had the direct paths behind those through the tunnel, and took them whenever an answer was late or useless. Both kinds of path shared one order.
 
 **Fix.** While the tunnel is up a request goes through it alone, to any gateway, in an order of its own. It goes directly only if the tunnel goes down, the client has given its relay up,

@@ -2,6 +2,8 @@
 
 Both were real at 02eded9, and ended with [515](515-an-invitation-is-unspent-and-its-key-saved.md).
 
+**Found by** the review of known faults at 02eded9, which listed it as a suspect.
+
 **An inviter's crash loses a voucher.** One write moves the voucher from the spares to the last invitation. Before it, the voucher is still a spare. After it, `invite --again` shows the link for a day, or until another is made.
 `TestAnInvitationSurvivesACrashBeforeItIsShown` shows that, and so does `TestAnInvitationWorksOnce` after a kill.
 

@@ -3,6 +3,8 @@
 **Open, with no fix that keeps the minute.** It is what remains of [565](565-a-handover-began-again-at-each-redial.md). In one valid run of `frozen-lines-long` at 779fd210, 122 people in 195 asks paid for a move,
 and every move was mistaken. Nobody paid twice. The p99 was 78 s, and everyone connected.
 
+**Found by** a run of `frozen-lines-long`.
+
 **Cause.** The 40 s run on while connections are cut short, however many bytes they add up to.
 
 **Two runs.** In one the line cuts every connection after 16 KB, and a move is wasted. In the other the relay does so, or the censor does it only to that relay's address or carrier, and a move ends the trouble.

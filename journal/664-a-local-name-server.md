@@ -2,6 +2,8 @@
 
 **How it showed.** By reading. A name server on the portal's machine sends its queries from the default address. If that is the ingress, a client that looks up a name of its own sees it.
 
+**Found by** the review of portals and relays at 02eded9, which listed it as a suspect.
+
 **The cause.** The portal chooses the source only of its own queries.
 
 **The fix.** Before each query to a loopback name server, the portal asks the kernel for the default address. If that is the ingress, and not also the egress or the enroller, it does not ask, and `/healthz` says what to change.

@@ -2,6 +2,8 @@
 
 **How it showed.** By reading. With a hard limit under 6,144 open files, no stranger was ever evicted, so idle connections could take every file for good. The relay could then neither accept a client nor dial its portal.
 
+**Found by** the review of portals and relays at 02eded9, which listed it as a suspect.
+
 **The cause.** The bounds on strangers and on clients took no account of that limit.
 
 **The fix.** Strangers have a third to four ninths of the files at most, and clients half.

@@ -2,6 +2,8 @@
 
 **How it showed.** An older enroller that had not heard the council gave its wall clock's date. If that was in another month, the relay's count was erased, at once or when the true date came.
 
+**Found by** an attack on the fix of [bug 56](556-the-councils-month.md).
+
 **The cause.** Its `Decision` ends before `time_is_guessed`, which was then read as false.
 
 **The fix.** Such a date is believed only if the relay's own clock is in the same month.

@@ -3,6 +3,8 @@
 **How it showed.** A relay was cut off, found gone and replaced. It came back through a sibling portal that could not reach the council, and renewed under the grant that it had kept. All were honest. Whoever joined the home then learnt two working relays (P5),
 until that portal heard the council or the relay's grants ran out.
 
+**Found by** the review of known faults at 02eded9, which listed it as a suspect.
+
 **Cause.** A portal that is alone must carry any grant, or relays could not fail over while the council is down. It and the relay cannot tell that from a partition. Only the replicas see the successor.
 
 **Fix.** A relay marks its writes as unconfirmed until the council has confirmed its seats on its present uplink. Replicas give such a write no new lease while another seat's is live and ends after the writer's last.

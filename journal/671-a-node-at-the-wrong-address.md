@@ -2,6 +2,8 @@
 
 **How it showed.** A node with a wrong `--advertise` was never admitted, and `/healthz` said `ok`.
 
+**Found by** someone unnamed. Who found it was not recorded.
+
 **Cause.** The check covered the clock, the shards and the disk. A node with no shards passed it.
 
 **Fix.** A node is unhealthy until the council has said, in this run, that it is admitted at its address, and again if the council refuses it. The page names the address, or the council's reason.

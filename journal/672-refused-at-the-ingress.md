@@ -2,6 +2,8 @@
 
 **How it showed.** A relay restarted, and its place at a full portal had been taken. It asked that portal for ever, though a sibling had room.
 
+**Found by** someone unnamed. Who found it was not recorded.
+
 **The cause.** A relay asks only the first ingress that answers its handshake, and its saved one always came first.
 
 **The fix.** The portal that refused it last is dialled last.

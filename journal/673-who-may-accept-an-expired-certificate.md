@@ -3,6 +3,8 @@
 **How it showed.** After [574](574-certificates-and-a-wrong-date.md), a front's certificate that had expired at any time since 2026 began was accepted by every server and operator's command, and by a client
 that dialled a new link's gateway. A client also ignored the time that the council had just told it, and the time that had gone by since.
 
+**Found by** an attack on the fix of [bug 74](574-certificates-and-a-wrong-date.md).
+
 **The cause.** Accepting them was the default, and few callers narrowed it.
 
 **The fix.** The default is to believe the date: a certificate may be too new for it, but not too old. A server that has the council's time uses that. A client counts the council's time as having passed,

@@ -2,6 +2,8 @@
 
 **How it shows.** An app gives the port and the password to a tun2socks, as the guide says. If that is a separate process and names port 0, its datagrams are dropped in silence, and so its DNS queries too.
 
+**Found by** an attack on the fix of [bug 139](639-the-secret-address-can-be-found.md).
+
 **The cause.** The fix of [639](639-the-secret-address-can-be-found.md) admits only the proxy's own process. That fix stays, because the bug before it let another app use the tunnel and learn its exit.
 Its owner's user is what marks a socket as the app's, and from Android 10 an app cannot look that up.
 

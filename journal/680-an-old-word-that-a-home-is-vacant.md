@@ -2,6 +2,8 @@
 
 **How it showed.** A client's relay was not in service, and the council said that the home was vacant. The home got a successor some seconds later, but the client spent a voucher without asking again.
 
+**Found by** an attack on the fix of [bug 85](585-a-relay-that-a-restore-unseated.md).
+
 **Cause.** The ten seconds of [585](585-a-relay-that-a-restore-unseated.md) ran from the relay's first answer, and the ten until the next complaint ran from the council's. The first usually ended sooner.
 
 **Fix.** The council too must have spoken ten seconds or more after the relay's first answer.

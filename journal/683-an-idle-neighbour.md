@@ -2,6 +2,8 @@
 
 **How it showed.** A portal lost its path to a relay's address for 12 s. A second relay was attached from that address. The first was reported gone at once, and so replaced.
 
+**Found by** someone unnamed. Who found it was not recorded.
+
 **The cause.** [Bug 69](569-the-last-relays-address.md)'s fix took a neighbour that is heard as proof of the path. But an uplink counts as heard while nothing is awaited from it, and nobody
 pings a relay that is not enrolled. The same rule could strike as a long cut healed, if the neighbour came back first.
 

@@ -3,6 +3,8 @@
 **How it showed.** A portal forged the gateways' alert for "busy", or let through only a gateway that withheld the council's replies. Every request of the client then failed for as long as its tunnel stayed up,
 so it earned no spare voucher and `Lookup` was refused, though a direct path was open.
 
+**Found by** an attack on the fix of [bug 160](660-a-connected-client-shows-its-address.md).
+
 **Cause.** Any answer through the tunnel showed that the tunnel worked ([660](660-a-connected-client-shows-its-address.md)). The alert comes before TLS, and a useless answer shows nothing about the other gateways.
 
 **Fix.** When a request or a query fails, each of the client's two guards that was asked through the tunnel and gave no answer inside TLS is dialled directly for the next 20 minutes.

@@ -3,6 +3,8 @@
 **How it showed.** Once, in the trial `restore-wrong-clocks`, on a starved machine: a relay that had never failed was not registered for a few seconds (`recovery`).
 Its history shows five relays whose writes all waited until the council was back from a restart, while the others' took under a second.
 
+**Found by** the trial `restore-wrong-clocks`.
+
 **Cause.** A portal carries no registration of a relay that has just attached until the council records that, or for up to 10 s. A relay renews with as little as 45% of its lease left, which in that trial is under 7 s.
 The history has no attachments, but the five had very likely found their uplinks slow and made new ones. With the shipped lease of ten minutes the wait is harmless.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A [deposit](590-snapshots-that-leave-no-trace.md) names no gateway. So on a busy network a hostile one could pass on those that it was sent, and use up the member's rate of writes at the others. They then declined its [draft of an amendment](611-rival-rosters.md), and after five seconds the member made do with the hostile one alone.
 
+**Found by** attacks on the fixes of [bug 90](590-snapshots-that-leave-no-trace.md) and [bug 111](611-rival-rosters.md).
+
 **Cause.** Drafts counted against that rate.
 
 **Fix.** They no longer do. A gateway keeps only a draft of the roster after the one that the deposit names, which it must have saved, so a member gains one write for each roster. A deposit with nothing new takes no lock.

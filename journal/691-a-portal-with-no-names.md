@@ -2,6 +2,8 @@
 
 **How it showed.** On a machine with a local name server, such as systemd-resolved, and the ingress as its default address, a portal started, logged nothing and was healthy. Its clients connected, and reached no site by name.
 
+**Found by** someone unnamed. Who found it was not recorded.
+
 **The cause.** The guard of [bug 164](664-a-local-name-server.md) spoke only at `/healthz`, and only after a client had asked.
 
 **The fix.** Such a portal does not start, and says what to change. Its relays then go to a sibling. One that sends everything to a Tor bridge needs no names, and starts.

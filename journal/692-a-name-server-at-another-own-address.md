@@ -2,6 +2,8 @@
 
 **How it showed.** The guard of [bug 164](664-a-local-name-server.md) let queries go to a name server at 0.0.0.0, or at the machine's second address. That asks from the ingress just the same.
 
+**Found by** someone unnamed. Who found it was not recorded.
+
 **The cause.** Only loopback addresses counted as local.
 
 **The fix.** All the machine's addresses count.

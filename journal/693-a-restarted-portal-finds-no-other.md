@@ -3,6 +3,8 @@
 **How it shows.** With the council down, both portals restarted. 25 s later the relays lost their disks, and some came back at the other portal. Their users' downloads were reset, though the portals that held them were well (D31).
 Each reader got an error, and new connections worked. It lasts until the portal reaches a member. `TestAuditFetchingAgain` found it, and `TestBugARestartedPortalHandsNothingOverWithoutTheCouncil` shows it with a kept disk.
 
+**Found by** the outside check.
+
 **Cause.** A portal learns the other portals' enrollers only from members, and keeps them only in memory. With no uplink to another portal it can pass no handover there. It cannot ask a sibling for a second look or for room either.
 `--sibling` gives addresses, but not whose they are.
 

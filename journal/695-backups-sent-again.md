@@ -2,6 +2,8 @@
 
 **How it showed.** A member that kept withdrawing and restoring its endorsement made the portal send a relay its backups again and again, at the volunteer's cost.
 
+**Found by** someone unnamed. Who found it was not recorded.
+
 **The cause.** [Bug 41](541-grants-from-relays.md)'s fix sent them on any change of endorsers.
 
 **The fix.** As with status messages, they go only when the grants change, or one gains an endorser that it has not had.

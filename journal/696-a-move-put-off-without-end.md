@@ -2,6 +2,8 @@
 
 It came with the fixes of bugs [44](544-a-portals-wait.md) and [122](622-a-death-that-no-sibling-confirms.md).
 
+**Found by** attacks on the fixes of [bug 44](544-a-portals-wait.md) and [bug 122](622-a-death-that-no-sibling-confirms.md).
+
 **How it showed.** A member answered a move with Retry for as long as the portal called the relay refused or undecided. So a stolen portal could keep everyone in its homes from moving, even if their relays were dead.
 So could a censor, with no portal of its own, that blocked a relay, kept that portal and its sibling overloaded, and had its own sessions at that relay refused.
 

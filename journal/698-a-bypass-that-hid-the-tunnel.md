@@ -3,6 +3,8 @@
 **How it showed.** A connected client could reach its gateways only through its tunnel. They were overloaded for one request. Every later request failed, though the tunnel and the gateways were well.
 On a network with one or two gateways that lasted 20 minutes.
 
+**Found by** an attack on the fix of [bug 184](684-a-portal-hides-the-honest-gateways.md).
+
 **Cause.** [684](684-a-portal-hides-the-honest-gateways.md) dialled a missed guard directly *instead of* through the tunnel. An honest gateway's alert for "busy" counts as a miss, since it comes before TLS.
 
 **Fix.** Such a guard is dialled first, and then tried through the tunnel. Its answer there ends the bypass. A gateway that says "busy" on both paths counts once, so one liar cannot end a request.

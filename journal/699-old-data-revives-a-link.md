@@ -2,6 +2,8 @@
 
 It came with the fix of [bug 63](563-a-copy-of-a-revoked-link.md).
 
+**Found by** the outside check.
+
 **How it showed.** In `TestAuditPrivateRelays`, a private relay restarted with a `data` from before a revocation. It warned, but served the revoked link, and that friend learnt its new address (D25).
 
 **Cause.** The relay went by the key in `data`, whenever that differed from `private-link-key`. It did not know which of the two was older.

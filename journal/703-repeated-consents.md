@@ -3,6 +3,8 @@
 **How it showed.** By reading. An offer that is made to one member alone is never spent, so it can be made again and again, and each waiting complaint queues its [consent](653-one-member-spends-a-voucher.md) every 1.5 s.
 A report took the first 512 of the queue, repeats included, and the next report waits for a block. By estimate, some hundreds of identities and vouchers could keep the queue full, so that honest offers were given hints. A wave of honest ones repeats too.
 
+**Found by** an attack on the fix of [bug 153](653-one-member-spends-a-voucher.md).
+
 **Cause.** The bound was on what was queued, and not on what the state lacked.
 
 **Fix.** A report goes through the whole queue, and takes the first 512 different consents that the state lacks. The rest go back, once each. Nothing changes in how blocks are applied.

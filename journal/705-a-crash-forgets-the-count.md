@@ -2,6 +2,8 @@
 
 **How it showed.** In `TestAuditCaps` a relay sent 40.33 MB under a cap of 40 (D47). Its log shows that it rested, was killed six seconds later, served again, and rested again.
 
+**Found by** the outside check.
+
 **Cause.** The count is saved once a minute and at a clean stop. A crash forgets what was sent since.
 
 **Fix, in part.** A relay saves the count as it begins to rest, so no later crash ends the rest. `TestBugACrashEndsARelaysRest`. It costs one write.
