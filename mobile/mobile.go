@@ -38,6 +38,8 @@ type Config struct {
 	// Port is the proxy's, on 127.0.0.1. Zero picks a free one.
 	Port int
 	// Direct lists domains and networks to reach without the tunnel, separated by commas or white space.
+	// It is for sites that refuse foreign addresses, and is empty because each then sees the user's own. Gain not measured;
+	// journal 430.
 	Direct string
 }
 

@@ -81,6 +81,8 @@ func scan() {
 			fmt.Printf("%-34s LIKE NOTHING ELSE:\n%s\n", t.name, report)
 		}
 	}
+	// Adds another scanner's opinion. Unset, since the repository ships none; set it if you have one. Gain not measured; no
+	// journal entry.
 	if scanner := os.Getenv("BORDER_SCANNER"); scanner != "" {
 		out, err := exec.Command(scanner, addrs...).CombinedOutput()
 		fmt.Printf("\n%s%s ended with error %v\n", out, scanner, err)

@@ -42,6 +42,8 @@ const maxHeld = 1 << 18
 
 func main() {
 	rtt := flag.Duration("rtt", 150*time.Millisecond, "the round trip")
+	// Zero, so that delay is measured alone; set it for a rough line. At 1% a crowd's p99 went from 1.97 s to 2.10 s
+	// (journal 323).
 	loss := flag.Float64("loss", 0, "the `share` of packets lost, each way")
 	iptables := flag.String("iptables", "iptables", "the `program` that sets the rules")
 	flag.Parse()

@@ -37,7 +37,11 @@ run "hopscotchd approve". Identities survive it.
 		countFlag(fs, &clientEffort, "client-effort", "make each of the 16 searches in a client's puzzle take `N` hashes")
 		countFlag(fs, &nodeEffort, "node-effort", "make each of the 16 searches in a node's puzzle take `N` hashes")
 		countFlag(fs, &minNodes, "min-nodes", "fill a directory up to `N` nodes with unproven ones, if need be")
+		// Keeps old clients from paying for homes that they cannot use; raise it before an eighth of the relays have a carrier
+		// that they lack. Unset, since it shuts out newcomers who cannot update. Gain not measured; journal 400.
 		countFlag(fs, &minRevision, "min-revision", "tell clients and relays of a protocol revision below `N` that they are too old")
+		// Gives an empty amendment, to displace one that /healthz calls stuck. Off, since an empty one is otherwise a mistake.
+		// Gain not measured; journal 522.
 		unchanged := fs.Bool("unchanged", false, "draft it even if it changes nothing, to take the place of one that is stuck")
 		return networkAction(fs, func(_ context.Context, n *record.Network) error {
 			params := n.Params()
@@ -65,6 +69,8 @@ waits until all those that it lists are running, and reach one another. Until th
 /healthz says what it waits for, and approving another amendment replaces it.`,
 	Setup: func(fs *cli.Flags) cli.Action {
 		dir, h := fs.Dir("council"), fs.Host()
+		// Casts the vote. Off, so that an operator first reads what would change; give it after that. Gain not measured; no
+		// journal entry.
 		yes := fs.Bool("yes", false, "vote for it, rather than only show it")
 		return networkAction(fs, func(ctx context.Context, n *record.Network) error {
 			next, err := cli.ParseFile(fs.Arg(0), founding.ParseAmendment, `draft an amendment with "hopscotchd amend"`)

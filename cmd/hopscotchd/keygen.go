@@ -31,7 +31,11 @@ confirm its fingerprint by another channel. The key never leaves this machine.
 		fs.Address(&addr, "addr", "council: its public `ADDR`; gateway: the one to dial, if not the front's")
 		fs.Address(&consensus, "consensus-addr", "council: the `ADDR` at which other members reach it")
 		url := fs.String("url", "", "gateway: the `URL` that clients send requests to")
+		// Shows the censor a CDN's name in place of the gateway's. Unset, since it needs a CDN that allows that; set it whenever
+		// there is one. The gain against blocking was not measured. Journal 191 has a front's padding.
 		front := fs.String("front", "", "gateway: the `NAME` that the censor sees, if not the URL's")
+		// Lets a gateway do without a CDN or a certificate. Off, since a censor can then block it by address; use it only where
+		// there is no CDN. Gain not measured; journal 360 only mentions it.
 		pin := fs.Bool("pin", false, "gateway: clients reach it directly and check its own key, not a certificate")
 		operatorKey := addOperatorKeyFlag(fs)
 		return func(context.Context) error {

@@ -32,6 +32,8 @@ one gateway and one portal. It holds no secret. Each party should read it with
 		countFlag(fs, &params.MinNodes, "min-nodes", "the first directory waits for `N` nodes")
 		countFlag(fs, &params.NodeProbation, "node-probation", "later nodes must stay up for `N` epochs")
 		countFlag(fs, &params.NodesPerPrefix, "nodes-per-prefix", "admit at most `N` nodes from one prefix")
+		// Lets a test run many relays on one address. Off, since a censor blocks whole addresses, and it also loosens the limits
+		// on nodes. Never use it for a real network. Gain not measured; journal 141.
 		fs.BoolVar(&params.SharedHosts, "shared-hosts", false, "let relays share an IP address; only for tests")
 		return func(context.Context) error {
 			if params.Epoch < 3*time.Second {

@@ -24,11 +24,21 @@ once a threshold have done so, and every unspent voucher is then void.
 A declaration cannot be taken back.`,
 	Setup: func(fs *cli.Flags) cli.Action {
 		dir, h := fs.Dir("council"), fs.Host()
+		// The way out when members have declared different origins. Off, since signing twice lets a hostile member pass both;
+		// use it only when no origin can reach a threshold. Gain not measured; journal 247 and 611.
 		replace := fs.Bool("replace", false, "give up what this member has declared, or an amendment that was being signed, which can split the network; then restore once more")
+		// Restores a backup that has no proof, such as an earlier version's. Off, since an altered one would pass too; use it
+		// only for a copy that you have kept yourself. Gain not measured; journal 527 and 629.
 		unchecked := fs.Bool("unchecked", false, "take a backup that cannot prove itself, and so vouch that nobody has altered it")
+		// Undoes a jump of the network's time. Off, since a slow clock here would make expired leases live; use it after a jump,
+		// once this clock is right. Gain not measured; journal 614 and 631.
 		timeBack := fs.Bool("set-time-back", false, "undo a jump of the network's time, and so vouch that this machine's clock is right")
+		// Allows a second restore of one backup. Off, since a repeated command would discard every identity issued since; use it
+		// if the council is lost again with no newer backup. Gain not measured; journal 656.
 		again := fs.Bool("again", false, "take a backup from before the last restore, and so give up all that the council has done since")
 		var without []string
+		// Lets a restore go on without a gateway. Empty, since that gateway may hold the only copy of a directory or roster;
+		// name only one that is lost for good. Gain not measured; journal 245 and 526 say why gateways are asked.
 		listFlag(fs, &without, "without", "do not wait for the gateway at this `URL`, which is lost for good", anyText)
 		return networkAction(fs, func(ctx context.Context, n *record.Network) error {
 			seed, err := cli.ReadKey(cli.KeyFile(*dir))

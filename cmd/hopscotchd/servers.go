@@ -78,6 +78,8 @@ HTTPS with a key of its own, or plain HTTP for a web server on the same machine.
 		var cfg gateway.Config
 		fs.Required = []string{"listen"}
 		fs.Address(&cfg.Listen, "listen", "accept requests on `ADDR`, such as :443")
+		// Lets nginx or the like hold the certificate. Off, since the port then has no TLS; use it only on loopback, behind such
+		// a server. Gain not measured; journal 360 only mentions it.
 		fs.BoolVar(&cfg.Plain, "plain", false, "serve HTTP without TLS")
 		readKey := func(path string) (record.Seed, error) {
 			if cfg.Plain {
@@ -125,10 +127,18 @@ Clients may reach any public address but the portal's own.`,
 		fs.Address(&cfg.Ingress, "ingress", "accept admitted relays on this secret `ADDR`")
 		fs.Address(&cfg.AdvertiseIngress, "advertise", "the `ADDR` that relays dial, if it is not --ingress")
 		fs.TextVar(&cfg.Egress, "egress", netip.Addr{}, "reach everything but relays from this `IP`")
+		// Relays fail over to a sibling, which also checks a relay before it is reported gone. Empty, since only the operator
+		// knows them; list them all. In a test, failover from a killed portal took 0.47 s (journal 041, 547).
 		listFlag(fs, &cfg.Siblings, "sibling", "the enroller `ADDR` of another portal of yours, for relays to fail over to", anyText)
+		// These two let clients reach private or own addresses. Empty, since that is inside the firewall. Use --allow-port for a
+		// gateway on this machine, and --allow only for a network that all may use. Gain not measured; journal 420.
 		listFlag(fs, &cfg.Exit.Allow, "allow", "let clients reach this private `PREFIX`, such as 10.0.0.0/8", netip.ParsePrefix)
 		listFlag(fs, &cfg.Exit.AllowPorts, "allow-port", "let clients reach this one private or own `IP:PORT`", netip.ParseAddrPort)
+		// Keeps abuse such as spam off the egress. Empty, since the policy is the operator's; the guide sets 25, as most should.
+		// Gain not measured; no journal entry.
 		listFlag(fs, &cfg.Exit.DenyPorts, "deny-port", "keep clients from this `PORT`, such as 25", parseNumber)
+		// Keeps abuse complaints from naming the egress. Off, since clients then reach only Tor, and have no UDP; set it if you
+		// cannot run an exit. Gain not measured; journal 431 has only its effect on UDP.
 		fs.Address(&cfg.Exit.Bridge, "tor-bridge", "send all traffic to the Tor bridge at `ADDR`, and nowhere else")
 		fs.Func("enroller-puzzle", "the price of enrolling a relay, as `EFFORT,KIB` (default that of a client's puzzle)", func(s string) error {
 			if _, err := fmt.Sscanf(s, "%d,%d", &cfg.Price.Effort, &cfg.Price.MemoryKiB); err != nil {
@@ -137,10 +147,14 @@ Clients may reach any public address but the portal's own.`,
 			return cfg.Price.Validate()
 		})
 		fs.IntVar(&cfg.MaxRelays, "max-relays", 8192, "hold at most `N` relays")
+		// Lets volunteers serve only their friends, through relays that no voucher can draw. Zero, since anyone who solves the
+		// puzzle can take a place; set it, on every sibling, if volunteers ask. Gain not measured; journal 426.
 		fs.IntVar(&cfg.MaxPrivate, "private-relays", 0, "let `N` of them be private, and serve only their volunteers' friends")
 		fs.IntVar(&cfg.MaxSessions, "max-sessions", 100_000, "hold at most `N` clients' sessions")
 		fs.IntVar(&cfg.MaxSockets, "max-sockets", 0, "hold at most `N` connections to destinations (default 100000, or half the limit on open files)")
 		fs.IntVar(&cfg.MaxBufferedMiB, "max-buffered", 1024, "buffer at most `MiB` for all sessions together")
+		// Makes the portal share its line fairly. Off, since it cannot know the line's speed; set it wherever the line may fill.
+		// The rate's own gain was not measured; journal 130 has the fair shares.
 		fs.Size(&cfg.MaxRate, "max-rate", "carry at most `SIZE` a second, shared fairly; set it a little under the line's speed")
 		return serverAction(fs, cli.ReadKey, func(ctx context.Context, s server) (err error) {
 			if cfg.Operator, err = cli.ReadKey(*operatorKey); err != nil {

@@ -27,7 +27,11 @@ func addLiveFlags(flags *flag.FlagSet) *live.Config {
 	flags.StringVar(&cfg.Hopscotch, "hopscotch", "", "live: the hopscotchd `binary` (default: built from this module)")
 	flags.StringVar(&cfg.HostileCouncil, "hostile-council", "", "live: the `binary` that the censor's council members run")
 	flags.StringVar(&cfg.State, "state", "", "live: keep members' disks in `DIR` (default: a temporary one, removed afterwards)")
+	// Puts the puzzle in newcomers' waits: it was 29.7 s of a median of 31.5 s (journal 072). Off, since it takes the
+	// processors that the run needs; use it to time newcomers, or to test attacks on vouchers.
 	flags.BoolVar(&cfg.RealPuzzle, "real-puzzle", false, "live: clients solve the shipped puzzle, at a phone's speed")
+	// Brings overload within the generator's reach: seven members on one core served about 50 moves a second (journal 071).
+	// Off, since it spoils every other figure; use it to test overload.
 	flags.Func("starve", "live: give the processes of a `list` of roles one processor among them all", func(list string) error {
 		for word := range strings.SplitSeq(list, ",") {
 			role := scenario.Role(word)
@@ -54,11 +58,15 @@ func addLiveFlags(flags *flag.FlagSet) *live.Config {
 		cfg.Layout.Port = uint16(port)
 		return err
 	})
+	// Keeps the busiest servers off the crowd's machines. Off, since it needs hosts to spare; use it when some are larger than
+	// the rest. Gain not measured; journal 043 and 406 have runs with it.
 	flags.IntVar(&cfg.Layout.Large, "large", 0, "live: keep the first `N` hosts for the council, gateways, portals and the censor")
 	flags.Func("start", "live: `time` zero on all machines, in Unix seconds or RFC 3339", func(text string) (err error) {
 		cfg.Start, err = parseTime(text)
 		return err
 	})
+	// Tests with the kernel's own TCP. Off, since it needs a real slow network or bench/delay, and changed little: a p99 of
+	// 1.45 s, against 1.48 s imitated (journal 323). Use it to check the imitation, or to time large pages.
 	flags.Func("outside", "live: leave a `list` of server_rtt, client_rtt and loss to the real network", func(list string) error {
 		o := &cfg.Outside
 		for word := range strings.SplitSeq(list, ",") {

@@ -17,12 +17,16 @@ import (
 // modelFlags adds the flags that only a model understands.
 func modelFlags(flags *flag.FlagSet) *model.Options {
 	opt := settingsFlag(flags)
+	// For comparing designs only, so off. With 5,000 identities a censor knew at most 11.5% of the relays in Hopscotch, 40% in
+	// the ring, and 93% when they rotate (journal 407).
 	flags.StringVar((*string)(&opt.Design), "baseline", "", "model another design: ring, or rotating (new relays every epoch)")
 	return opt
 }
 
 func settingsFlag(flags *flag.FlagSet) *model.Options {
 	opt := &model.Options{}
+	// Tries other settings of seating, as in journal 021 and 104. Off, so that a model shows what is shipped; use it before
+	// changing one. It has no gain of its own to measure.
 	flags.Func("settings", "change seating's settings in a model, as `JSON` such as '{\"Reserve\": 1500}'", func(text string) error {
 		opt.Tune = func(set *seating.Settings) error {
 			decoder := json.NewDecoder(strings.NewReader(text))

@@ -72,10 +72,17 @@ func threatFlags(flags *flag.FlagSet, t *model.Threat) (numbers []*float64) {
 	number(&t.PerDay, "per-day", "puzzles that it buys a day")
 	number(&t.BuyingDays, "buying-days", "days for which it buys")
 	number(&t.Silent, "silent-days", "days before it starts to block")
+	// These five strategies are off so that the default is the plainest censor; turn on those that you fear. The figures are
+	// the model's shares of relays known (journal 407). At 5,000 puzzles a day, grinding took the mean from 3.3% to 8.8%.
 	flags.BoolVar(&t.Grind, "grind", false, "it buys on every rung, and not only on the first")
+	// In a tenth of Varnia, as above, it took grinding's 8.8% to 9.3%, and at 200,000 puzzles a day 16.0% to 76.3%
+	// (journal 305, 407).
 	flags.BoolVar(&t.Squat, "squat", false, "it buys in bursts, to have homes to itself")
+	// Not measured alone. With two other strategies, 5,000 identities peaked at 6.8%, against 11.6% (journal 407).
 	flags.BoolVar(&t.Ride, "ride", false, "it spends three fifths of its puzzles inside the crowds that it causes")
+	// It took the peak for 5,000 identities from 11.6% to 37.0% (journal 303, 407).
 	flags.BoolVar(&t.Follow, "follow", false, "it follows blocked users at the border")
+	// It took that peak to 23.2% with a minute, and to 35.9% with 12 hours (journal 407).
 	flags.DurationVar(&t.KnockFor, "knock-for", time.Duration(0), "it can silence the relays that it knows for this long")
 	return numbers
 }

@@ -21,6 +21,8 @@ func runPromises(ctx context.Context, args []string) (err error) {
 	flags.IntVar(&cfg.Council, "council", 0, "council members, unless a trial's terms give a number (default: by size)")
 	flags.IntVar(&cfg.Jobs, "jobs", max(1, runtime.NumCPU()*5/8), "small runs at once; too many void them all")
 	flags.StringVar(&cfg.Programs, "programs", "", "use the programs in `DIR` rather than compile them")
+	// Compiles once for many machines. Off, since it runs no trial; use it before a run with --machines. Gain not measured; no
+	// journal entry.
 	flags.BoolVar(&cfg.CompileOnly, "compile", false, "only compile, into the --programs directory")
 	flags.IntVar(&cfg.Machines, "machines", 1, "share the trials among this many machines")
 	flags.IntVar(&cfg.Machine, "index", 0, "this machine's place among them, from 0")

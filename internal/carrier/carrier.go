@@ -93,6 +93,7 @@ type ListenConfig struct {
 
 	// IgnoreTimestamps is for a stream listener whose dialers cannot know the time. It
 	// then refuses only the replays that it remembers, and a restart forgets all.
+	// So it is off but at an enroller, where a relay whose clock is hours out learns the time. Gain not measured; journal 180.
 	IgnoreTimestamps bool
 
 	// Leeway is how far a timestamp may be ahead of Now: see [ReplayFilter].

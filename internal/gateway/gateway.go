@@ -44,6 +44,7 @@ type Config struct {
 
 	Listen string
 	// Plain serves HTTP without TLS, for a front on the same machine.
+	// It is off because anywhere else the port would be unprotected. See --plain in cmd/hopscotchd.
 	Plain bool
 
 	MaxRequests int // batches in progress at once; 4096 if zero

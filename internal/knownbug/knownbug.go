@@ -19,6 +19,8 @@ import (
 	"time"
 )
 
+// KNOWNBUG=run shows how a marked test fails. It is unset so that open bugs do not fail CI; set it while fixing one. Gain
+// not measured; journal 500.
 const variable = "KNOWNBUG"
 
 // Open marks a test that shows an open bug. The test is skipped if it fails, and fails if it

@@ -10,6 +10,9 @@ import (
 	"example.com/hopscotch/internal/knownbug"
 )
 
+// The tag "live" adds these attacks on real processes. It is off because they are slow and need root; give it after changing
+// a portal or a relay. Gain not measured; journal 503, 549 and 557 have the bugs that they show.
+
 // script runs a case of testdata/bug_live.sh, against real processes.
 func script(t *testing.T, args ...string) {
 	if _, err := exec.LookPath("tc"); err != nil || exec.Command("unshare", "--net", "true").Run() != nil {

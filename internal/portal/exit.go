@@ -20,6 +20,7 @@ import (
 // An ExitPolicy says where clients may go. The zero policy allows every public
 // address but the portal's own. The roster's gateways get no exemption from it:
 // whoever controls a gateway's name could point that at the operator's network.
+// Every field is off by default. Their flags in cmd/hopscotchd/servers.go say why, and when to set them.
 type ExitPolicy struct {
 	// Allow lists private, loopback or own addresses that clients may reach
 	// all the same.

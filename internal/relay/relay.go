@@ -36,6 +36,8 @@ type Config struct {
 	// Enroller, if set, is the enroller to try first. Otherwise one is drawn from the link.
 	Enroller string
 
+	// Domain, Private and Caps.Clients are off by default. Their flags in cmd/internal/user/relay.go say why.
+
 	// Carrier is the relay's disguise. Zero means web if there is a Domain, and
 	// otherwise tcp. A client can fill a udp relay's memory, so that is never the default.
 	Carrier kinds.Kind

@@ -25,10 +25,14 @@ import (
 func (fs *Flags) Host() *host.Host {
 	h := new(host.Host)
 	fs.TextVar(&h.Bind, "bind", netip.Addr{}, "make outgoing connections from this `IP`")
+	// Gets out of a network that allows only a proxy. Off, since the proxy sees every address that is dialled; set it only if
+	// you need and trust one. Gain not measured; no journal entry.
 	fs.Func("proxy", "make outgoing connections through this SOCKS5 `URL`; udp relays need one that carries UDP too", func(s string) (err error) {
 		h.Proxy, err = host.ParseProxy(s)
 		return err
 	})
+	// Lets a test move one process's clock. Unset, since it makes the clock wrong; never set it in service. Gain not measured;
+	// no journal entry.
 	if file := os.Getenv("HOPSCOTCH_CLOCK_OFFSET_FILE"); file != "" {
 		h.NowFunc = offsetClock(file)
 	}
@@ -80,9 +84,13 @@ type Process struct {
 func (fs *Flags) Process(role string, run func(context.Context, Process) error) Action {
 	dir, h := fs.Dir(role), fs.Host()
 	var monitor string
+	// Shows the role's health and counts. Off, since it opens a port with no password; set it, on a private address, wherever
+	// something monitors the role. Gain not measured; journal 421.
 	fs.Address(&monitor, "metrics", "serve /metrics and /healthz on this private `ADDR`")
 	level := new(slog.LevelVar)
 	fs.TextVar(level, "log-level", level, "log from this `LEVEL` up: debug, info, warn or error")
+	// Shows addresses and regions, for debugging. Off, since a seized log would expose people; use it only on a test network.
+	// Gain not measured; no journal entry.
 	unsafe := fs.Bool("unsafe-logging", false, "leave addresses and regions in the log, which endangers people")
 	return func(ctx context.Context) error {
 		lock, err := LockDir(*dir)

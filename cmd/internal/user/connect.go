@@ -59,6 +59,8 @@ It is also a pluggable transport. In torrc:
 		c := &connection{socks: "127.0.0.1:1080"}
 		link := fs.String("link", "", "the `LINK`, for a config file or the environment, where other users cannot see it")
 		fs.Address(&c.socks, "socks", "offer the proxy on `ADDR`")
+		// Lets sites that refuse foreign addresses, such as banks, work. Empty, since each listed site sees the user's own
+		// address; list only those that need it. Gain not measured; journal 430.
 		fs.Func("direct", "reach this `LIST` of domains and networks without the tunnel; may be repeated", c.direct.Add)
 		fs.DurationVar(&c.puzzleCap, "puzzle-cap", ladder.DailyCap, "spend at most this `TIME` on puzzles in a day")
 		run := fs.Process("client", c.run)

@@ -33,6 +33,8 @@ That can take hours, and counts towards the --puzzle-cap that you need if you ar
 	Setup: func(fs *cli.Flags) cli.Action {
 		dir, h, show := fs.Dir("client"), fs.Host(), linkPrinter(fs)
 		effort := fs.Int("effort", 1, "give a voucher that is worth `N` ordinary puzzles: 1, 16, 64 or 256")
+		// Recovers a link that was lost, without giving a second voucher. Off, since a link works for one person only; use it
+		// after a run was cut short. Gain not measured; journal 515.
 		again := fs.Bool("again", false, "give nothing away, and show the last link, if it was made within a day")
 		return func(ctx context.Context) error {
 			if *again {

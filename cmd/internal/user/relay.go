@@ -36,15 +36,25 @@ is. Before you start, read docs/volunteering.md for what you carry and risk.`,
 		link := fs.String("link", "", "the `LINK`, for a config file or the environment")
 		fs.Address(&cfg.Listen, "listen", "accept clients on `ADDR`; with port 0, on one of the relay's own choosing")
 		fs.TextVar(&cfg.Advertise, "advertise", netip.AddrPort{}, "the public `IP:PORT`, if the relay cannot find it; connections must leave from that IP too")
+		// At 150 ms and 1% loss, udp carried about 40 Mbit/s, where a kernel's CUBIC gave 1.2 and tcp on BBR 42.6. It is not the
+		// default, since it costs far more memory and processor time. Choose it on a fast line whose kernel lacks BBR, or if TCP
+		// is blocked (journal 152).
 		fs.Func("carrier", "use the disguise `KIND`: tcp (the default), or udp, which needs a fast line and 256 MiB", func(name string) (err error) {
 			cfg.Carrier, err = kinds.Parse(name)
 			return err
 		})
+		// A scanner then sees only the volunteer's site: to nmap, the same as with no relay (journal 154). Off, since it needs a
+		// site with a certificate; set it if you have one.
 		fs.StringVar(&cfg.Domain, "domain", "", "hide behind your nginx or Caddy site `NAME`, and print the lines to add to it")
 		fs.BoolVar(&cfg.MapPort, "map-port", true, "ask a home router to forward the port, by UPnP")
 		fs.Size(&cfg.Caps.Rate, "max-rate", "carry at most `SIZE` a second; \"none\" for no cap (default 5MB)")
 		fs.Size(&cfg.Caps.MonthlyBytes, "max-monthly", "carry at most `SIZE` a month, which your line sees twice; \"none\" for no cap (default 500GB)")
+		// Bounds the load on a small machine. Off, since the other caps already do, and low caps cost service: in a model of a
+		// siege with every relay capped at 100, 83.9% of asks held, against 99.75% at 230 (journal 307). Set it only if the
+		// machine cannot bear more.
 		fs.IntVar(&cfg.Caps.Clients, "max-clients", 0, "serve at most `N` people at once")
+		// No voucher can then draw the relay, so the censor cannot buy its address. Off, since it then helps no stranger; use it
+		// to serve only friends. Gain not measured; journal 426.
 		private := fs.Bool("private", false, "from now on serve only those who have the link that \"hopscotch share\" prints, if the operator allows it")
 		return fs.Process("relay", func(ctx context.Context, p cli.Process) (err error) {
 			if cfg.Link, err = uplink.ParseLink(cmp.Or(fs.Arg(0), *link)); err != nil {

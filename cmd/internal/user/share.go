@@ -111,7 +111,11 @@ whether the link in that copy was revoked, so it takes a new one. --restore brin
 back the link in the copy. Use it only if you have not revoked that link.`,
 	Setup: func(fs *cli.Flags) cli.Action {
 		dir, show := fs.Dir("relay"), linkPrinter(fs)
+		// Shuts out whoever has the old link. Off, since that is every friend too; use it when the link has leaked. Gain not
+		// measured; journal 426 and 651.
 		revoke := fs.Bool("revoke", false, "replace the link with a new one")
+		// Gives friends their old link back. Off, since a copy cannot show that its link was revoked since; use it after losing
+		// the data, if you know that it was not. Gain not measured; journal 563 and 700.
 		restore := fs.Bool("restore", false, "go back to the link in private-link-key, if you have not revoked it")
 		return func(context.Context) error {
 			kept, keptErr := cli.ReadKey(privateKeyFile(*dir))

@@ -16,6 +16,8 @@ type Extension string
 
 // SecondRules is the extension of a roster whose council applies blocks by the second set of
 // rules. A network is founded with it, and an older one gets it by an amendment.
+// It mends the council's old bugs. An older network starts without it, since members that are not updated would disagree;
+// amend once all are. Gain not measured; journal 500.
 const SecondRules Extension = "\x02"
 
 // HasSecondRules reports whether the council applies blocks by the second set of rules, which

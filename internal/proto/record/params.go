@@ -31,6 +31,7 @@ type Params struct {
 	Prefix6        uint8  `json:"prefix6"`          // the same for IPv6
 	// SharedHosts tells relays apart by port as well as by IP address. A censor
 	// blocks whole addresses, so this is for test networks only.
+	// It lets those run many relays on one machine. Gain not measured; journal 141.
 	SharedHosts bool `json:"shared_hosts"`
 
 	MinRevision uint32 `json:"min_revision"` // clients and relays of an older Revision are told to update

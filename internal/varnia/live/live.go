@@ -33,6 +33,8 @@ type Config struct {
 	Start time.Time
 	// Warmup is how long before time zero members start. Zero suits the scenario.
 	Warmup time.Duration
+	// RealPuzzle, Starve and Outside are off by default. Their flags in cmd/varnia/live.go say why.
+
 	// RealPuzzle has clients solve the shipped puzzle, at a phone's speed.
 	RealPuzzle bool
 	// Starve lists roles whose processes all share one processor, which brings

@@ -10,6 +10,7 @@ import (
 )
 
 // A Threat is a network and a censor's budget. Times are in days.
+// Its strategies are off by default. Their flags in cmd/varnia/predict.go say what each gains the censor.
 type Threat struct {
 	Days       float64
 	From       float64 // the day from which the peak and the mean are taken
