@@ -15,6 +15,6 @@ Terms only break ties: a first relay that is put back in service has the lower o
 **Cost.** One byte in a `Store`. It takes both an upgraded relay and upgraded nodes. A relay in service that attaches anew without the council cannot renew while another of its home's relays, hostile or of an earlier version, renews
 under a grant that it kept. To the replicas that looks just like this bug. Its saved lease runs to its end, and its clients can still dial it.
 
-**What remains.** [Bug 181](681-one-replica-spreads-a-lease.md). A hostile relay need not mark its writes, but reveals only its own address, which it can publish anyway.
+**What remains.** [Bug 181](681-one-replica-spreads-a-lease.md) did, and has been fixed. A hostile relay need not mark its writes, but reveals only its own address, which it can publish anyway.
 
 **Attacked.** A replaced relay did not get into the next epoch's empty region through such a portal, as it held no seat there. One that returns before its successor first registers does get a lease, which runs to its end beside the successor's, like one from before it was cut off.

@@ -437,7 +437,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [678](678-a-copy-that-reuses-an-inode.md) Bug 178: without birth times, a copy could pass for the original
 - [679](679-portals-that-lie-about-the-time.md) Bug 179: portals that lied could move the time without limit
 - [680](680-an-old-word-that-a-home-is-vacant.md) Bug 180: a client paid to leave a home that had been given a successor
-- [681](681-one-replica-spreads-a-lease.md) Bug 181: one replica spreads a replaced relay's lease (open)
+- [681](681-one-replica-spreads-a-lease.md) Bug 181: one replica spread a replaced relay's lease
 - [682](682-a-script-signals-a-stranger.md) Bug 182: a test script signalled processes that were not its own.
 - [683](683-an-idle-neighbour.md) Bug 183: an idle neighbour does not show that the path to a relay is sound
 - [684](684-a-portal-hides-the-honest-gateways.md) Bug 184: a portal could keep a connected client from every honest gateway

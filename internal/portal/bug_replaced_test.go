@@ -56,3 +56,57 @@ func TestBugAReplacedRelayRegistersBesideItsSuccessor(t *testing.T) {
 		}
 	})
 }
+
+// As above, but repair is cut, and some replicas have missed the successor or act as if they had. Whatever one of them
+// is shown, it can spread. In the last case four saved the successor, of which one lies.
+func TestBugOneReplicaSpreadsAReplacedRelaysLease(t *testing.T) {
+	for name, test := range map[string]struct {
+		holders int
+		renews  bool
+	}{"control, there is no successor": {0, true}, "one missed it": {6, false}, "three missed it and one lies": {3, false}} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				r := w.serve(w.newRelay(1), savedHome)
+				isNode := func(ip netip.Addr) bool {
+					return slices.ContainsFunc(w.nodes[:], func(n *process) bool { return n.ip == ip })
+				}
+				cut := func(portals ...*testPortal) {
+					oneWay := func(a, b netip.Addr) bool {
+						member := slices.ContainsFunc(w.roster.Members, func(m record.Member) bool { return ipOf(m.Addr) == b })
+						return a == w.portals[1].ip && member || isNode(a) && isNode(b) ||
+							a == r.ip && slices.ContainsFunc(portals, func(p *testPortal) bool { return p.ip == b })
+					}
+					w.setCut(func(from, to netip.Addr) bool { return oneWay(from, to) || oneWay(to, from) })
+				}
+				time.Sleep(time.Until(w.roster.Params.Start(1).Add(-3 * time.Second)))
+				cut(w.portals[:]...)
+				w.await("its death", time.Minute, func() bool { return w.council.state(r.key).gone })
+				number := w.roster.Params.EpochAt(time.Now())
+				end, nodes := w.roster.Params.End(number), w.council.table(number).Directory().Nodes
+				successor := w.council.Seat(savedHome, number, regionSecret(savedHome, number).Region(), 1, 2)
+				returned := time.Now()
+				cut(w.portals[0])
+				for ; time.Until(end) > time.Second; time.Sleep(min(lease/3, time.Until(end)-time.Second)) {
+					q := &message.Store{Registration: successor.Register(time.Now().Add(min(lease, time.Until(end))))}
+					for _, node := range nodes[:test.holders] {
+						if reply := (&shardWorld{world: w}).store(node, q); reply.Status != message.OK {
+							w.Fatalf("the successor was not saved: %+v", reply)
+						}
+					}
+				}
+
+				var found message.Found
+				reply, err := w.client.Ask(w.Context(), nodes[nodeG], &message.Lookup{Epoch: number, RegionSecret: regionSecret(savedHome, number)})
+				if err != nil || reply.Decode(&found) != nil {
+					w.Fatal(reply, err)
+				}
+				if renewed := slices.ContainsFunc(found.Records, func(raw []byte) bool {
+					e, _ := record.VerifyRegistration(w.council.Network, raw)
+					return e.Grant().Relay == r.key && e.Expires().After(returned.Add(lease))
+				}); renewed != test.renews {
+					w.Errorf("the last replica has a new lease of the relay's: %v", renewed)
+				}
+			})
+		})
+	}
+}

@@ -83,6 +83,11 @@ func (pending *pendingWrite) nextWrite() time.Time {
 // here to each replica, so the portal cannot forge an acknowledgement.
 func (s *seat) write(ctx context.Context, u *uplink.Uplink) {
 	pending, p := s.pending, s.network.Params()
+	unconfirmed := s.instance.confirmedOn.Load() != u
+	if unconfirmed && !s.mayShow(ctx, u) {
+		s.sentOn, pending.failed, pending.retryAt = u, true, time.Now().Add(pending.retry.next(maxRetry))
+		return
+	}
 	wasSaved, checking := pending.saved(), !time.Now().Before(pending.checkAt)
 	if checking {
 		pending.checkAt = time.Now().Add(max(checkEvery, time.Duration(len(s.instance.seats.all()))*checkGap))
@@ -93,7 +98,7 @@ func (s *seat) write(ctx context.Context, u *uplink.Uplink) {
 			replicas = append(replicas, replica)
 		}
 	}
-	store := &message.Store{Registration: pending.entry.Bytes(), Assurance: s.assurance(ctx, u), Unconfirmed: s.instance.confirmedOn.Load() != u}
+	store := &message.Store{Registration: pending.entry.Bytes(), Assurance: s.assurance(ctx, u), Unconfirmed: unconfirmed}
 	w := &uplink.Write{
 		Registration: store.Registration, Repeat: pending.copied == u,
 		Batch: message.Batch{Epoch: s.grant.Epoch, Linger: writeLinger, Deadline: writeDeadline},
@@ -156,6 +161,54 @@ func (s *seat) write(ctx context.Context, u *uplink.Uplink) {
 	if mustSignAgain {
 		s.pending = nil
 	}
+}
+
+// mayShow reports whether a relay that may have been replaced can let anyone see the pending record. One replica
+// or portal that had it could spread it, so the replicas are first asked with a copy that has no signature.
+func (s *seat) mayShow(ctx context.Context, u *uplink.Uplink) bool {
+	pending, replicas := s.pending, s.shard.Replicas()
+	if alreadyOut := len(pending.runs) > 0; alreadyOut || pending.entry.Withdrawn() || s.grant.Private() {
+		return true
+	}
+	unsigned := wire.Marshal(&record.Registration{Grant: s.grant, Expires: pending.entry.Expires(), Sealed: s.sealed})
+	w := &uplink.Write{
+		Registration: unsigned, Repeat: true,
+		Batch: message.Batch{Epoch: s.grant.Epoch, Want: uint8(s.shard.Majority()), Linger: writeLinger, Deadline: writeDeadline},
+	}
+	if pending.failed {
+		w.Batch.Want = uint8(len(replicas))
+	}
+	replyKeys := w.Batch.Seal(s.network.ID(), &message.Store{Registration: unsigned, Unconfirmed: true, Asking: true}, replicas)
+	var delivered message.Delivered
+	if u.Call(ctx, uplink.Register, w, &delivered) != nil || len(delivered.Outcomes) != len(replicas) {
+		return false
+	}
+	agreed, needed := 0, s.shard.Majority()
+	for i, key := range replyKeys {
+		if key == nil {
+			continue
+		}
+		var stored message.Stored
+		switch reply, err := key.Open(delivered.Reply(i)); {
+		case err != nil:
+		case reply.Status == message.Refused, reply.Decode(&stored) == nil && stored.Newer == nil:
+			agreed++
+		case s.isRival(stored.Newer):
+			// A majority may include just one that saved the successor, and that one may lie.
+			needed = min(len(replicas)-s.shard.Majority()+2, len(replicas))
+		}
+	}
+	return agreed >= needed
+}
+
+// isRival reports whether raw is the live registration of another relay in the seat's region.
+func (s *seat) isRival(raw []byte) bool {
+	e, err := record.VerifyRegistration(s.network, raw)
+	if err != nil {
+		return false
+	}
+	g := e.Grant()
+	return g.Epoch == s.grant.Epoch && g.Region == s.grant.Region && g.Seat != s.grant.Seat && !e.Withdrawn() && s.instance.clock.Now().Before(e.Expires())
 }
 
 // assurance returns the relay's word for the pending record, if some replicas are catching up and it can give that.

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/varnia/standin"
@@ -55,6 +54,11 @@ func TestAnUnconfirmedWriteNeverJoinsTheRelayThatTookOver(t *testing.T) {
 			reply, _ := r.replicas[0].Store(&message.Store{Registration: r.seated(raw, test.writer), Unconfirmed: true}, r.now)
 			return reply.Status == message.OK
 		}
+		var advice message.Stored
+		asking := &message.Store{Registration: r.seated(r.register(0, 10), test.writer), Asking: true}
+		if reply, _ := r.replicas[0].Store(asking, r.now); reply.Decode(&advice) != nil || (advice.Newer == nil) != test.taken {
+			t.Errorf("%+v: it was advised otherwise", test)
+		}
 		if send(r.register(0, 10)) != test.taken {
 			t.Errorf("%+v: it went the other way", test)
 		}
@@ -64,20 +68,10 @@ func TestAnUnconfirmedWriteNeverJoinsTheRelayThatTookOver(t *testing.T) {
 	}
 }
 
-// What is left of bug 168. The last replica missed the successor, or is hostile and acts as if it had.
-func TestBugOneReplicaSpreadsAReplacedRelaysLease(t *testing.T) {
-	knownbug.Open(t, 181)
+func TestAReplicaThatIsCatchingUpClearsNoRelay(t *testing.T) {
 	r := newShard(t)
-	for i := range 6 {
-		r.store(i, r.seated(r.register(0, 1), 2))
-	}
-	for _, each := range r.replicas {
-		each.Store(&message.Store{Registration: r.seated(r.register(0, 1), 1), Unconfirmed: true}, r.now)
-	}
-	for range 4 { // Repair goes to one peer at a time.
-		r.meet()
-	}
-	if records, _ := r.lookup(0, 0); len(records) > 1 {
-		t.Error("the home has two working relays")
+	r.restart(0)
+	if reply, _ := r.replicas[0].Store(&message.Store{Registration: r.register(0, 1), Asking: true}, r.now); reply.Status != message.Retry {
+		t.Errorf("it said %+v", reply)
 	}
 }

@@ -155,10 +155,13 @@ func (r *Replica) Store(q *message.Store, now Now) (reply message.Reply, mark Ma
 		return wrongEpoch, 0
 	}
 	s := r.storeFor(grant.Epoch, grant.Region)
+	if q.Asking {
+		return r.advise(s, claim, now), 0
+	}
 	if s == nil {
 		return r.absent(grant.Epoch), 0
 	}
-	if q.Unconfirmed && s.replaced(claim, now) {
+	if q.Unconfirmed && s.replacedBy(claim, now) != nil {
 		return message.Later(retryHint, "another relay has registered in that region since"), 0
 	}
 	e, err := r.admit(s, claim, q.Registration, now)
@@ -178,6 +181,20 @@ func (r *Replica) Store(q *message.Store, now Now) (reply message.Reply, mark Ma
 		stored.Newer = held.Bytes()
 	}
 	return message.Answer(&stored), held.mark
+}
+
+// advise tells a relay whether it has been replaced. S may be nil. It never refuses, since that is how an older replica says no.
+func (r *Replica) advise(s *store, claim *record.Registration, now Now) message.Reply {
+	if s == nil {
+		return message.Later(retryHint, "the region is not in this node's shards")
+	}
+	if other := s.replacedBy(claim, now); other != nil {
+		return message.Answer(&message.Stored{Newer: other.Bytes()})
+	}
+	if !r.knows(s, claim.Grant.Region, now) {
+		return catchingUp(&s.run)
+	}
+	return message.Answer(new(message.Stored))
 }
 
 // admit checks a registration from its relay, and keeps it if it is the newest.

@@ -75,23 +75,24 @@ func (s *store) region(region record.Region) (held []*record.Entry) {
 	return held
 }
 
-// replaced reports whether reg would give its relay a new lease, though another relay has taken over its region: that one's
-// lease is live and ends after this one's last. Terms only break a tie, since an earlier relay can be put back in service.
-func (s *store) replaced(reg *record.Registration, now Now) bool {
+// replacedBy returns the relay that has taken over reg's region, if reg would give its own a new lease: that one's lease
+// is live and ends after this one's last. Terms only break a tie, since an earlier relay can be put back in service.
+func (s *store) replacedBy(reg *record.Registration, now Now) *record.Entry {
 	own, held := s.entries[slotOf(reg.Grant)]
 	held = held && !own.Withdrawn()
 	if reg.Sealed == nil || held && !reg.Expires.After(own.Expires()) {
-		return false
+		return nil
 	}
-	return slices.ContainsFunc(s.region(reg.Grant.Region), func(other *record.Entry) bool {
-		if other.Grant().Seat == reg.Grant.Seat || other.Withdrawn() || !now.Time.Before(other.Expires()) {
-			return false
-		}
+	for _, other := range s.region(reg.Grant.Region) {
+		tookOver := other.Grant().Term > reg.Grant.Term
 		if held && !other.Expires().Equal(own.Expires()) {
-			return other.Expires().After(own.Expires())
+			tookOver = other.Expires().After(own.Expires())
 		}
-		return other.Grant().Term > reg.Grant.Term
-	})
+		if tookOver && other.Grant().Seat != reg.Grant.Seat && !other.Withdrawn() && now.Time.Before(other.Expires()) {
+			return other
+		}
+	}
+	return nil
 }
 
 func (s *store) lacks(summary Summary) bool {

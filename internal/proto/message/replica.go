@@ -38,6 +38,9 @@ type Store struct {
 	Assurance    *Assurance
 	// Unconfirmed says that the relay's present portal has not had the council confirm its seats, so it may have been replaced.
 	Unconfirmed bool
+	// Asking says that Registration has no signature, and only asks whether its relay has been replaced. Stored.Newer is then
+	// the registration of the relay that took over, if one has. An older replica refuses it as a forgery.
+	Asking bool
 }
 
 func (*Store) Kind() Kind { return KindStore }
@@ -48,6 +51,9 @@ func (s *Store) Code(c *wire.Codec) {
 	}
 	if c.More() {
 		c.Bool(&s.Unconfirmed)
+	}
+	if c.More() {
+		c.Bool(&s.Asking)
 	}
 }
 
