@@ -488,3 +488,6 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [700](700-lost-data-locks-friends-out.md) Bug 200: a private relay that loses its data locks its friends out (open).
 - [701](701-a-portal-is-heard-late.md) Bug 201: a dead relay costs a voucher if its portal is heard a moment late (open).
 - [698](698-a-bypass-that-hid-the-tunnel.md) Bug 198: a guard that is dialled directly is still tried through the tunnel
+- [720](720-a-full-disk-keeps-grants.md) Bug 220: a portal with a full disk seated a replaced relay.
+- [721](721-a-failover-to-a-full-disk.md) Bug 221: a relay that failed over to a full disk gave up its seat.
+- [722](722-a-disk-that-hangs.md) Bug 222: a disk that hangs was taken for a sound one.

@@ -113,7 +113,8 @@ func (n *node) unsaved() *replica.Snapshot {
 }
 
 func (n *node) write(w *replica.Snapshot) error {
-	err := host.WriteStamped(filepath.Join(n.sources.Dir, replicaFile), wire.Marshal((*snapshotFile)(w)))
+	data := wire.Marshal((*snapshotFile)(w))
+	err := n.disk.Try(func() error { return host.WriteStamped(filepath.Join(n.sources.Dir, replicaFile), data) })
 
 	n.mu.Lock()
 	defer n.mu.Unlock()

@@ -3,6 +3,7 @@ package portal
 import (
 	"context"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -62,10 +63,15 @@ func (p *portal) isInformed() bool {
 
 // saveInformed makes it durable that the portal has been in touch with the council, if it has.
 func (p *portal) saveInformed() error {
-	if _, err := os.Lstat(p.informedFile()); err == nil || !p.isInformed() {
+	if !p.isInformed() {
 		return nil
 	}
-	return host.WriteFile(p.informedFile(), nil, 0o600)
+	return p.disk.Try(func() error {
+		if _, err := os.Lstat(p.informedFile()); err == nil {
+			return nil
+		}
+		return host.WriteFile(p.informedFile(), nil, 0o600)
+	})
 }
 
 // backUpGrants keeps the relay's backups current for as long as the uplink lasts.
@@ -130,7 +136,8 @@ func (a *attachment) grantsToBackUp() (byEpoch map[uint32]cached, held endorsers
 			}
 		}
 	}
-	return byEpoch, held, r.confirmed() || r.dropped || a.alone(r) && len(held) > 0
+	current := r.confirmed() || r.dropped || a.alone(r) && len(held) > 0
+	return byEpoch, held, current && !a.withholds(r, math.MaxUint32)
 }
 
 // restoreGrants takes one backup as if it were the relay's file in the cache. It reports whether to read another.
@@ -149,7 +156,7 @@ func (a *attachment) restoreGrants(backup []byte) bool {
 		for _, vote := range g.endorsements {
 			// What a member has said since the start replaces the cache, and it will not say it again.
 			if !slices.ContainsFunc(a.members, func(m *member) bool { return m.ID == vote.Member && m.relays != nil }) {
-				r.endorse(control.Endorsed{Grant: g.Grant, Endorsement: vote})
+				r.endorse(control.Endorsed{Grant: g.Grant, Endorsement: vote}, false)
 			}
 		}
 		a.regranted(r, g.Epoch)

@@ -79,7 +79,7 @@ func (p *portal) save(keys []record.Key) (err error) {
 	for _, key := range keys {
 		err = cmp.Or(err, p.saveRelay(key))
 	}
-	unsynced := ignoreMissing(host.SyncDir(p.cacheDir()))
+	unsynced := p.disk.Try(func() error { return ignoreMissing(host.SyncDir(p.cacheDir())) })
 	if unsynced != nil {
 		p.mu.Lock()
 		defer p.mu.Unlock()
@@ -101,14 +101,16 @@ func (p *portal) saveRelay(key record.Key) (err error) {
 	delete(p.unsaved, key)
 	p.mu.Unlock()
 	path := filepath.Join(p.cacheDir(), key.String())
-	if data == nil {
-		if _, err = os.Lstat(path); err == nil { // A read-only disk refuses to remove even what is not there.
+	err = p.disk.Try(func() error {
+		if data != nil {
+			return host.WriteFile(path, data, 0o600)
+		}
+		_, err := os.Lstat(path)
+		if err == nil { // A read-only disk refuses to remove even what is not there.
 			err = os.Remove(path)
 		}
-		err = ignoreMissing(err)
-	} else {
-		err = host.WriteFile(path, data, 0o600)
-	}
+		return ignoreMissing(err)
+	})
 	if err != nil {
 		p.mu.Lock()
 		defer p.mu.Unlock()

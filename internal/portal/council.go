@@ -129,7 +129,7 @@ func pause(ctx context.Context, err error) {
 //
 // It saves the member's last checkpoint, and shows it in the next poll. That is how a council
 // that has gone back to old disks finds out. It shows only what is on its disk, since members
-// answer on the strength of that, and it uses no grant whose checkpoint is not. The portal need
+// answer on the strength of that, and it hands out no grant whose checkpoint is not. The portal need
 // not verify a checkpoint, since each member is only shown its own.
 func (p *portal) poll(ctx context.Context, m *member) {
 	file := filepath.Join(p.Dir, "data", fmt.Sprint("checkpoint-", m.ID))
@@ -159,16 +159,16 @@ func (p *portal) poll(ctx context.Context, m *member) {
 		unasked := func(g control.Grants) bool { return g.Epoch < present || g.Epoch > last }
 		changes.Grants = slices.DeleteFunc(changes.Grants[:min(len(changes.Grants), len(q.Epochs))], unasked)
 		saved := p.saveCheckpoint(file, q, changes.Checkpoint)
-		if !saved {
-			changes.Grants = nil
-		} else if time.Since(stamped) > host.StampEvery && len(changes.Checkpoint) > 0 { // A member answers only when it is sure.
+		if saved && time.Since(stamped) > host.StampEvery && len(changes.Checkpoint) > 0 { // A member answers only when it is sure.
 			stamped, q.Doubtful = time.Now(), false
-			_ = host.Stamp(stamp) // or else the last one stands
+			_ = p.disk.Try(func() error { return host.Stamp(stamp) }) // or else the last one stands
 		}
 		for _, grants := range changes.Grants {
-			heights[grants.Epoch] = changes.Height
+			if saved { // or else they are asked for again
+				heights[grants.Epoch] = changes.Height
+			}
 		}
-		work := len(changes.Asked) + p.learn(m, &changes)
+		work := len(changes.Asked) + p.learn(m, &changes, saved)
 		if q.Since = changes.Height; !saved {
 			host.Sleep(ctx, diskRetry)
 		}
@@ -197,7 +197,7 @@ func (p *portal) saveCheckpoint(file string, next *control.Poll, checkpoint []by
 	if len(checkpoint) == 0 || bytes.Equal(checkpoint, next.Checkpoint) {
 		return true
 	}
-	err := host.WriteFile(file, checkpoint, 0o600)
+	err := p.disk.Try(func() error { return host.WriteFile(file, checkpoint, 0o600) })
 	if p.disk.Note(file, err); err != nil {
 		p.Log.Warn("cannot save the council's checkpoint, so no new grant is used; check the disk", "err", err)
 		return false
@@ -207,7 +207,7 @@ func (p *portal) saveCheckpoint(file string, next *control.Poll, checkpoint []by
 }
 
 // learn applies one member's answer to a poll, and returns how many relays it looked at.
-func (p *portal) learn(m *member, changes *control.Changes) (work int) {
+func (p *portal) learn(m *member, changes *control.Changes, saved bool) (work int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	m.polled, m.broken = time.Now(), false
@@ -228,7 +228,7 @@ func (p *portal) learn(m *member, changes *control.Changes) (work int) {
 		work += len(p.relays)
 	}
 	for _, grants := range changes.Grants {
-		work += p.learnGrants(m, &grants)
+		work += p.learnGrants(m, &grants, saved)
 	}
 	return work
 }

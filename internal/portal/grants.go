@@ -21,6 +21,16 @@ import (
 type grant struct {
 	record.Grant
 	endorsements []record.Vote
+	// withheld are endorsements whose checkpoint could not be saved. They go to no relay and no disk,
+	// but show that a grant stands, if the relay has it from another portal.
+	withheld []record.Vote
+}
+
+// backers returns how many members endorse g.
+func (g *grant) backers() int { return len(g.endorsements) + len(g.withheld) }
+
+func votedBy(votes []record.Vote, member uint16) bool {
+	return slices.ContainsFunc(votes, func(v record.Vote) bool { return v.Member == member })
 }
 
 func (g *grant) Code(c *wire.Codec) {
@@ -37,8 +47,14 @@ func (p *portal) epochs() (present, firm uint32) {
 }
 
 // learnGrants replaces one member's endorsements for an epoch, and returns how many
-// relays it looked at.
-func (p *portal) learnGrants(m *member, said *control.Grants) (work int) {
+// relays it looked at. Unless the member's checkpoint is saved, those that are new are withheld.
+func (p *portal) learnGrants(m *member, said *control.Grants, saved bool) (work int) {
+	had := map[record.Grant]bool{}
+	for _, e := range said.Endorsed {
+		if r := p.relays[e.Grant.Relay]; r != nil && !saved {
+			had[e.Grant] = slices.ContainsFunc(r.grants, func(g grant) bool { return g.Grant == e.Grant && votedBy(g.endorsements, m.ID) })
+		}
+	}
 	if said.All {
 		said.Relays = slices.Collect(maps.Keys(p.relays))
 	}
@@ -60,7 +76,7 @@ func (p *portal) learnGrants(m *member, said *control.Grants) (work int) {
 		// The council may be about to replace a relay that was found gone, so a member
 		// that does not know of its return must not bring the grants back.
 		if !r.dropped || m.relays[r.key].Attachment == r.attachment {
-			r.endorse(e)
+			r.endorse(e, !saved && !had[e.Grant])
 			p.regranted(r, said.Epoch)
 		}
 	}
@@ -77,10 +93,10 @@ func (p *portal) regranted(r *relay, epoch uint32) {
 }
 
 // endorse adds an endorsement, unless its member has given r too many for the epoch.
-func (r *relay) endorse(e control.Endorsed) {
-	given := 0
+func (r *relay) endorse(e control.Endorsed, withhold bool) {
+	given, by := 0, e.Endorsement.Member
 	for _, g := range r.grants {
-		if g.Epoch == e.Grant.Epoch && slices.ContainsFunc(g.endorsements, func(v record.Vote) bool { return v.Member == e.Endorsement.Member }) {
+		if g.Epoch == e.Grant.Epoch && (votedBy(g.endorsements, by) || votedBy(g.withheld, by)) {
 			if given++; g.Grant == e.Grant || given == maxGrants { // a repeat, or one too many
 				return
 			}
@@ -90,16 +106,29 @@ func (r *relay) endorse(e control.Endorsed) {
 	if i < 0 {
 		i, r.grants = len(r.grants), append(r.grants, grant{Grant: e.Grant})
 	}
-	r.grants[i].endorsements = append(r.grants[i].endorsements, e.Endorsement)
+	if g := &r.grants[i]; withhold {
+		g.withheld = append(g.withheld, e.Endorsement)
+	} else {
+		g.endorsements = append(g.endorsements, e.Endorsement)
+	}
 }
 
 // unendorse removes some endorsements, and the grants that are left with none.
 func (r *relay) unendorse(remove func(g *grant, member uint16) bool) {
 	for i := range r.grants {
 		g := &r.grants[i]
-		g.endorsements = slices.DeleteFunc(g.endorsements, func(e record.Vote) bool { return remove(g, e.Member) })
+		removed := func(e record.Vote) bool { return remove(g, e.Member) }
+		g.endorsements, g.withheld = slices.DeleteFunc(g.endorsements, removed), slices.DeleteFunc(g.withheld, removed)
 	}
-	r.grants = slices.DeleteFunc(r.grants, func(g grant) bool { return len(g.endorsements) == 0 })
+	r.grants = slices.DeleteFunc(r.grants, func(g grant) bool { return g.backers() == 0 })
+}
+
+// withholds reports whether r has a grant, up to some epoch, that stands but may not be handed to it.
+func (p *portal) withholds(r *relay, last uint32) bool {
+	threshold := int(p.Network.Roster().Threshold)
+	return slices.ContainsFunc(r.grants, func(g grant) bool {
+		return g.Epoch <= last && len(g.endorsements) < threshold && g.backers() >= threshold
+	})
 }
 
 // lose notes that r has gone or withdrawn, drops its grants, and has it reported.
@@ -125,7 +154,7 @@ func (p *portal) alone(r *relay) bool {
 // mayRegister reports whether the portal will carry a registration under g.
 func (p *portal) mayRegister(r *relay, g record.Grant) bool {
 	granted := slices.ContainsFunc(r.grants, func(held grant) bool {
-		return held.Grant == g && len(held.endorsements) >= int(p.Network.Roster().Threshold)
+		return held.Grant == g && held.backers() >= int(p.Network.Roster().Threshold)
 	})
 	if r.confirmed() {
 		return granted

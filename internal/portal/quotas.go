@@ -42,7 +42,7 @@ func (p *portal) origin(r *relay, client uplink.ClientGroups) tunnelserver.Origi
 func (p *portal) inService(r *relay) bool {
 	present, _ := p.epochs()
 	granted := slices.ContainsFunc(r.grants, func(g grant) bool {
-		return g.Epoch >= present && len(g.endorsements) >= int(p.Network.Roster().Threshold)
+		return g.Epoch >= present && g.backers() >= int(p.Network.Roster().Threshold)
 	})
 	return granted || r.agreed != nil && r.agreed.State == message.Serving
 }

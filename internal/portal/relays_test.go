@@ -27,7 +27,7 @@ func TestAMemberCannotFillThePortalWithGrantsForMadeUpRelays(t *testing.T) {
 				Grant: record.Grant{Relay: key, Term: term}, Endorsement: record.Vote{Member: m.ID},
 			})
 		}
-		p.learn(m, &control.Changes{Relays: []control.RelayStatus{status}, Grants: []control.Grants{grants}})
+		p.learn(m, &control.Changes{Relays: []control.RelayStatus{status}, Grants: []control.Grants{grants}}, true)
 		if p.relays[key] == nil {
 			return 0
 		}
@@ -45,7 +45,7 @@ func TestAMemberCannotFillThePortalWithGrantsForMadeUpRelays(t *testing.T) {
 func TestARelayThatAMemberNamesManyTimesIsLookedAtOnce(t *testing.T) {
 	r := &relay{statusChanged: make(chan struct{}, 100), grants: []grant{{endorsements: []record.Vote{{Member: 2}}}}}
 	p := &portal{relays: map[record.Key]*relay{r.key: r}, unsaved: map[record.Key]bool{}}
-	p.learnGrants(&member{Member: record.Member{ID: 1}}, &control.Grants{Relays: slices.Repeat([]record.Key{r.key}, 100)})
+	p.learnGrants(&member{Member: record.Member{ID: 1}}, &control.Grants{Relays: slices.Repeat([]record.Key{r.key}, 100)}, true)
 	if len(r.statusChanged) != 1 {
 		t.Errorf("it was looked at %d times", len(r.statusChanged))
 	}

@@ -93,7 +93,7 @@ func (a *attachment) status() *uplink.Status {
 	status.State, status.Reason = r.state()
 	current := a.conditions
 	status.Failing, status.Timed = r.port == closed, a.clock.IsSet()
-	status.Final = r.confirmed() && current.quorum && status.Timed && current.directories == [2]bool{true, true}
+	status.Final = r.confirmed() && current.quorum && status.Timed && current.directories == [2]bool{true, true} && !a.withholds(r, current.firm)
 	status.Seats, status.TrySibling = a.seats(r), time.Since(r.shed) < shedWait
 	status.Stranger = !current.quorum && current.settled && current.directories[0] && !r.confirmed() && len(r.grants) == 0
 	return status

@@ -75,7 +75,7 @@ func (k *DraftKeeper) Run(ctx context.Context) {
 		maps.DeleteFunc(k.drafts, func(epoch uint32, _ placement.Draft) bool { return slices.Contains(outdated, epoch) })
 		k.mu.Unlock()
 		for _, epoch := range outdated {
-			os.Remove(filepath.Join(k.source.Dir, fmt.Sprintf(draftFile, epoch)))
+			k.source.remove(filepath.Join(k.source.Dir, fmt.Sprintf(draftFile, epoch)))
 		}
 	}
 }

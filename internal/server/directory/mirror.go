@@ -144,7 +144,7 @@ func (m *Mirror) Run(ctx context.Context) {
 				fetched = false
 			}
 		}
-		m.prune(os.Remove)
+		m.prune(m.source.remove)
 		return fetched && m.Ahead() > 0 && m.source.Clock.IsSet()
 	})
 }

@@ -88,11 +88,16 @@ func (s *Source) load(name string) []byte {
 
 // write makes one attempt at a file, which is durable if the result is nil.
 func (s *Source) write(name string, content []byte) error {
-	err := host.WriteFile(filepath.Join(s.Dir, name), content, 0o600)
+	err := s.disk.Try(func() error { return host.WriteFile(filepath.Join(s.Dir, name), content, 0o600) })
 	if err != nil {
 		s.Log.Warn("cannot write to the cache; check the disk", "file", name, "err", err)
 	}
 	return err
+}
+
+// remove makes one attempt to remove a file that is outdated.
+func (s *Source) remove(path string) error {
+	return s.disk.Try(func() error { return os.Remove(path) })
 }
 
 // save reports whether a file is durable. If not, CheckDisk fails until saveAgain has written it.
