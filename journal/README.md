@@ -457,7 +457,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [698](698-a-bypass-that-hid-the-tunnel.md) Bug 198: a guard that is dialled directly is still tried through the tunnel
 - [699](699-old-data-revives-a-link.md) Bug 199: old data brought a revoked link back.
 - [700](700-lost-data-locks-friends-out.md) Bug 200: a private relay that loses its data locks its friends out (open).
-- [701](701-a-portal-is-heard-late.md) Bug 201: a dead relay costs a voucher if its portal is heard a moment late (open).
+- [701](701-a-portal-is-heard-late.md) Bug 201: a dead relay cost a voucher if its portal was heard a moment late.
 - [702](702-a-damaged-floor.md) Bug 202: a portal's damaged cache cannot move the time
 - [703](703-repeated-consents.md) Bug 203: repeated offers take no place from other consents
 
@@ -486,7 +486,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [706](706-a-sleep-of-no-time.md) Bug 206: a sleep of no time crashed the race detector.
 - [699](699-old-data-revives-a-link.md) Bug 199: old data brought a revoked link back.
 - [700](700-lost-data-locks-friends-out.md) Bug 200: a private relay that loses its data locks its friends out (open).
-- [701](701-a-portal-is-heard-late.md) Bug 201: a dead relay costs a voucher if its portal is heard a moment late (open).
+- [701](701-a-portal-is-heard-late.md) Bug 201: a dead relay cost a voucher if its portal was heard a moment late.
 - [698](698-a-bypass-that-hid-the-tunnel.md) Bug 198: a guard that is dialled directly is still tried through the tunnel
 - [720](720-a-full-disk-keeps-grants.md) Bug 220: a portal with a full disk seated a replaced relay.
 - [721](721-a-failover-to-a-full-disk.md) Bug 221: a relay that failed over to a full disk gave up its seat.

@@ -15,8 +15,6 @@ import (
 	"sync"
 	"testing"
 	"time"
-
-	"outsider/knownbug"
 )
 
 // Only A to D save a successor or a withdrawal, and no relay can write again. Some of those then lose their disks, and all seven restart twice.
@@ -109,7 +107,6 @@ func TestAuditLateReports(t *testing.T) {
 	}{"back": {false, ""}, "back-old-portal": {false, "kill-old"}, "dead": {true, ""}, "dead-empty-portal": {true, "kill-empty"}} {
 		t.Run(name, func(t *testing.T) {
 			audit(t, plan{2 * time.Minute, 4, 7, 10, seedOr(45)}, func(s *stage) {
-				s.alsoShows(201)
 				s.reportLate(c.dead, c.portal, 0)
 			})
 		})
@@ -119,7 +116,6 @@ func TestAuditLateReports(t *testing.T) {
 // The relay's portal is heard again a little after its sibling, and a complaint falls in between.
 func TestBugADeadRelayCostsAVoucherAsItsPortalReturns(t *testing.T) {
 	t.Parallel()
-	knownbug.Racy(t, 201)
 	t.Run("trigger", func(t *testing.T) {
 		audit(t, plan{2 * time.Minute, 4, 7, 10, 1}, func(s *stage) { s.reportLate(true, "", 3*sec) })
 	})
@@ -148,7 +144,7 @@ func (s *stage) reportLate(dead bool, fault string, longer time.Duration) {
 	s.expect("D17 a client is served again within a minute", s.online(user, 60*sec), "%+v", user.status())
 	s.busyUser(user)
 	time.Sleep(20 * sec)
-	promise := "D18 a dead relay is replaced free" + byBug(201)
+	promise := "D18 a dead relay is replaced free"
 	if !dead {
 		promise = "D18 a passing fault costs no voucher"
 		s.expect("D15 no sound relay is replaced after a portal's fault", s.serving(h) == relay, "%s keeps its seat", relay.name)

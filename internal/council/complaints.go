@@ -264,11 +264,11 @@ func (m *member) maySpend(q *message.HomeRequest) bool {
 	return offered && !v.Expired(m.Network.Params(), m.epoch()) && v.Era == m.era() && !m.spentForAnother(q)
 }
 
-// unheard reports whether the portals of these relays are silent, and whether all portals are. The
-// state must say so too, or it would count a move from these relays as evidence of a block.
+// unheard reports whether the portals of these relays are silent, and whether all portals are, or were just now.
+// The state must say so too, or it would count a move from these relays as evidence of a block.
 func (m *member) unheard(seated []seatedRelay) (these, all bool) {
 	m.machine.view(func(s *state.State) {
-		all = s.Seating().AllSilent()
+		all = s.Seating().AllSilent() || m.silenceOfAll.within(returnWait)
 		these = !slices.ContainsFunc(seated, func(r seatedRelay) bool {
 			return !s.Seating().Silent(r.Portal) || !m.portal(r.Portal).silent()
 		})

@@ -144,8 +144,8 @@ func (m *member) homeRequest(ctx context.Context, req *message.RawRequest) messa
 }
 
 // moveShouldWait reports whether a request leaves a home for its portal's trouble, and not its relay's:
-// that portal is overloaded, or is late in deciding whether the relay is gone. The client has confirmed
-// that if it was itself told that there is no room. Otherwise its relay may be blocked, or the portal may lie.
+// that portal is overloaded, is just returning, or is late in deciding whether the relay is gone. The client has
+// confirmed that if it was itself told that there is no room. Otherwise its relay may be blocked, or the portal may lie.
 func (m *member) moveShouldWait(q *message.HomeRequest) (wait, confirmed bool) {
 	if q.From == nil || q.Invited() {
 		return false, false
@@ -154,7 +154,7 @@ func (m *member) moveShouldWait(q *message.HomeRequest) (wait, confirmed bool) {
 		if home, known := s.Seating().HomeOf(*q.From); known {
 			for _, r := range s.Seating().Seated(home) {
 				info := m.relays.get(r.Key)
-				wait = wait || info.toldToWait() || time.Since(info.undecided) < undecidedLife
+				wait = wait || info.toldToWait() || time.Since(info.undecided) < undecidedLife || m.awaitsPortal(s, seatedRelay{Relay: r.Relay, relayInfo: info})
 				confirmed = confirmed || info.toldToWait() && slices.Contains(q.Full(), r.Key)
 			}
 		}

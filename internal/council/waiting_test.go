@@ -18,10 +18,13 @@ import (
 )
 
 // ordered reports whether a request is in any of the files of a member's ledger.
-func (m *testMember) ordered(q *message.HomeRequest) (found bool) {
+func (m *testMember) ordered(q *message.HomeRequest) bool { return m.holds(q.Signature[:]) }
+
+// holds reports whether some bytes are on the member's disk.
+func (m *testMember) holds(data []byte) (found bool) {
 	filepath.WalkDir(m.dir, func(path string, _ fs.DirEntry, _ error) error {
 		content, _ := os.ReadFile(path)
-		found = found || bytes.Contains(content, q.Signature[:])
+		found = found || bytes.Contains(content, data)
 		return nil
 	})
 	return found

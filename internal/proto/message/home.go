@@ -192,7 +192,7 @@ const (
 	Unheard
 	// HasHome: the home request's identity has a home, and any voucher is spent.
 	HasHome
-	// Stalled: its relay's portal is silent, and so is every other; or that portal is overloaded,
+	// Stalled: its relay's portal is silent, and so is every other, or was just now; or that portal is overloaded,
 	// and tells clients to wait. The fault is not the relay's.
 	Stalled
 	// Blocked: a relay was answering its portal while the client failed to reach it, but no voucher was spent.
