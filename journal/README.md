@@ -449,7 +449,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [690](690-an-answer-that-went-early.md) Bug 190: a relay answers no flight before its own clock has reached the timestamp.
 - [691](691-a-portal-with-no-names.md) Bug 191: a portal that could look up no name does not start.
 - [692](692-a-name-server-at-another-own-address.md) Bug 192: a name server at any of the portal's own addresses counts as local.
-- [693](693-a-restarted-portal-finds-no-other.md) Bug 193: a portal that restarts while the council is down finds no other portal (open).
+- [693](693-a-restarted-portal-finds-no-other.md) Bug 193: a portal that restarted while the council was down found no other portal.
 - [694](694-a-live-case-without-its-download.md) Bug 194: the live case of abandoned connections has its download again.
 - [695](695-backups-sent-again.md) Bug 195: one member can no longer have backups of grants sent again
 - [696](696-a-move-put-off-without-end.md) Bug 196: a portal's word puts off a move for a minute at most

@@ -88,7 +88,6 @@ func TestAuditFetchingAgain(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			withoutTheCouncil(t, func(s *stage) {
-				s.alsoShows(193)
 				for _, role := range turns {
 					during(s.upTo(2*sec), s.hurt("kill-empty", s.of(role)...))
 					time.Sleep(25 * sec)

@@ -1,16 +1,14 @@
 package portal_test
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
-
-	"example.com/hopscotch/internal/knownbug"
 )
 
-// Portals learn one another's enrollers only from the council, and keep them only in memory.
 // TestAStreamOutlivesAMoveToAnotherPortal has each of the two faults alone.
 func TestBugARestartedPortalHandsNothingOverWithoutTheCouncil(t *testing.T) {
-	knownbug.Open(t, 193)
 	inWorld(t, func(w *world) {
 		err := w.moveBetweenPortals(func() {
 			w.stopCouncil()
@@ -22,4 +20,49 @@ func TestBugARestartedPortalHandsNothingOverWithoutTheCouncil(t *testing.T) {
 			w.Error(err)
 		}
 	})
+}
+
+// Each case leaves the portals one way to find each other. The test's stream begins at the first, and moves to the second.
+func TestPortalsFindEachOtherWithoutTheCouncil(t *testing.T) {
+	for name, c := range map[string]struct{ restart, forget, siblings [2]bool }{
+		"by their disks":                 {restart: [2]bool{true, true}},
+		"by the second's word":           {restart: [2]bool{true, true}, forget: [2]bool{true, false}},
+		"by the first's, which stays up": {restart: [2]bool{false, true}, forget: [2]bool{false, true}},
+		"by the first's --sibling":       {restart: [2]bool{true, true}, forget: [2]bool{true, true}, siblings: [2]bool{true, false}},
+		"by the second's --sibling":      {restart: [2]bool{true, true}, forget: [2]bool{true, true}, siblings: [2]bool{false, true}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				first, second := w.serveAtEachPortal()
+				time.Sleep(3 * time.Second)
+				w.stopCouncil()
+				first.crash() // or they would fail over
+				second.crash()
+				for i, p := range w.portals {
+					if c.restart[i] {
+						p.crash()
+					}
+				}
+				for i, p := range w.portals {
+					if !c.restart[i] {
+						continue
+					}
+					if c.forget[i] {
+						os.WriteFile(filepath.Join(p.Dir, "data", "enrollers"), []byte("damaged"), 0o600)
+					}
+					if !c.siblings[i] {
+						p.Siblings = nil
+					}
+					p.start()
+				}
+				time.Sleep(time.Second)
+				first.start()
+				second.start()
+				time.Sleep(20 * time.Second)
+				if err := w.moveBetween(first, second, func() {}); err != nil {
+					w.Error(err)
+				}
+			})
+		})
+	}
 }

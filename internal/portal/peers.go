@@ -3,7 +3,7 @@ package portal
 // When a client moves to a relay of another portal, its open connections stay at the old portal,
 // and it reaches them through the new one: see package tunnel. So each portal keeps an uplink to
 // every other's enroller, on which it acts as a relay. Portals learn the enrollers' addresses
-// through the council, and clients never learn them.
+// as enrollers.go says, and clients never learn them.
 
 import (
 	"context"
@@ -43,23 +43,6 @@ func (p *portal) peer(key record.Key) *peer {
 	return known.(*peer)
 }
 
-// findPeers tells each member where this portal's enroller is, and learns the others' from them.
-func (p *portal) findPeers(ctx context.Context) {
-	for wait := firstPeerWait; host.Sleep(ctx, wait); wait = min(2*wait, lastPeerWait) {
-		own := control.SignEnroller(p.Network.ID(), p.signer, p.AdvertiseEnroller, p.clock.Now())
-		for _, m := range p.Network.Roster().Members {
-			p.tasks.Go(func() {
-				var enrollers control.Enrollers
-				if p.ask(ctx, m.Peer, own, &enrollers) == nil {
-					for _, d := range enrollers {
-						p.learnEnroller(ctx, d)
-					}
-				}
-			})
-		}
-	}
-}
-
 // mayDial keeps a hostile portal from having this one call into its operator's own network. An address that
 // is not public is dialled only by a portal that has one too, for a sibling or in a wholly private network.
 func (p *portal) mayDial(e control.Enroller) bool {
@@ -72,19 +55,6 @@ func (p *portal) mayDial(e control.Enroller) bool {
 	return isPublic(e.Addr.Addr()) || !isPublic(p.AdvertiseEnroller.Addr()) && (listed.Operator == p.operatorKey || !onInternet)
 }
 
-func (p *portal) learnEnroller(ctx context.Context, e control.Enroller) {
-	peer := p.peer(e.Portal)
-	if peer == nil || !p.mayDial(e) {
-		return
-	}
-	old := peer.enroller.Load()
-	news := old == nil || old.Addr != e.Addr && e.Time.After(old.Time)
-	stored := news && e.Verify(p.Network.ID()) && peer.enroller.CompareAndSwap(old, &e)
-	if stored && old == nil {
-		p.tasks.Go(func() { p.keepUplinkTo(ctx, peer) })
-	}
-}
-
 func (p *portal) keepUplinkTo(ctx context.Context, peer *peer) {
 	for wait := time.Duration(0); host.Sleep(ctx, wait); wait = min(2*wait+firstPeerWait, lastPeerWait) {
 		t, err := p.dialPeer(ctx, peer.enroller.Load())
@@ -93,6 +63,7 @@ func (p *portal) keepUplinkTo(ctx context.Context, peer *peer) {
 		}
 		opened, stop := time.Now(), context.AfterFunc(ctx, t.Close)
 		peer.to.Store(t)
+		p.tasks.Go(func() { p.introduce(ctx, t) })
 		t.Accept() // A peer never opens a stream, so this returns when the uplink ends.
 		t.Close()
 		if stop(); time.Since(opened) > lastPeerWait {
@@ -101,15 +72,19 @@ func (p *portal) keepUplinkTo(ctx context.Context, peer *peer) {
 	}
 }
 
-// dialPeer dials from the egress, so that a peer learns no address that a client could not.
 func (p *portal) dialPeer(ctx context.Context, e *control.Enroller) (*uplink.Uplink, error) {
-	ctx, cancel := context.WithTimeout(ctx, uplink.Timeout)
-	defer cancel()
 	listed, ok := p.Network.Roster().Portal(e.Portal)
 	if !ok {
 		return nil, tunnel.ErrNotAllowed
 	}
-	conn, err := uplink.Dial(ctx, p.egress, uplink.Enroller(p.Network.ID(), listed.Operator, e.Addr.String()), p.signer, p.clock.Now())
+	return p.dialEnroller(ctx, listed.Operator, e.Addr.String())
+}
+
+// dialEnroller dials from the egress, so that a peer learns no address that a client could not.
+func (p *portal) dialEnroller(ctx context.Context, operator record.Key, addr string) (*uplink.Uplink, error) {
+	ctx, cancel := context.WithTimeout(ctx, uplink.Timeout)
+	defer cancel()
+	conn, err := uplink.Dial(ctx, p.egress, uplink.Enroller(p.Network.ID(), operator, addr), p.signer, p.clock.Now())
 	if err != nil {
 		return nil, err
 	}
@@ -159,8 +134,14 @@ func (p *portal) servePeer(ctx context.Context, v visitor, peer *peer) {
 	if old := peer.from.Swap(t); old != nil {
 		old.Close()
 	}
+	var introduced atomic.Bool // The answer may be long, so an uplink gets only one.
 	p.serveStreams(t, func(purpose uplink.Purpose, stream net.Conn) {
 		switch purpose {
+		case uplink.Introduce:
+			if !introduced.Swap(true) {
+				p.serveIntroduction(ctx, stream)
+			}
+			return
 		case uplink.Witness:
 			p.serveWitness(ctx, v.Relay, stream)
 			return

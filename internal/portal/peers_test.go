@@ -13,8 +13,18 @@ import (
 // moveBetweenPortals opens a stream at the first portal, lets something happen, and
 // moves the client to the second. It returns what becomes of the stream.
 func (w *world) moveBetweenPortals(meanwhile func()) error {
-	second := w.newRelay(2)
+	first, second := w.serveAtEachPortal()
+	return w.moveBetween(first, second, meanwhile)
+}
+
+func (w *world) serveAtEachPortal() (first, second *testRelay) {
+	second = w.newRelay(2)
 	second.Link.Enrollers = []string{enrollerOf(1)}
+	w.serve(second, 8)
+	return w.serve(w.newRelay(1), 7), second
+}
+
+func (w *world) moveBetween(first, second *testRelay, meanwhile func()) error {
 	client := tunnel.NewClient()
 	defer client.Close()
 	use := func(r *testRelay) {
@@ -24,8 +34,7 @@ func (w *world) moveBetweenPortals(meanwhile func()) error {
 		}
 		client.Use(conn, false)
 	}
-	w.serve(second, 8)
-	use(w.serve(w.newRelay(1), 7))
+	use(first)
 	stream, err := client.Open(context.Background(), echoAddr)
 	if err != nil {
 		w.Fatal(err)

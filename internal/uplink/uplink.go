@@ -49,6 +49,7 @@ const (
 	BackUp                     // from the portal: Backups, for the relay to hold in place of any others
 	Recall                     // from the portal: answered by each of those in a message of its own
 	Room                       // from a sibling portal: answered by Spare
+	Introduce                  // from another portal: its control.Enroller, answered by control.Enrollers
 )
 
 // ClientGroups has a random ID for each of a client's network, site and address. The portal

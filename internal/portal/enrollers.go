@@ -1,0 +1,126 @@
+package portal
+
+// Each portal signs where its enroller is, so the others can take that word from anyone. They get it from
+// members. For a restart while the council is down, they also keep it on disk, and pass it to one another.
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/uplink"
+)
+
+// enrollerSlack is how far ahead an enroller's time may be before it counts as wrong.
+const enrollerSlack = time.Minute
+
+func (p *portal) enrollersFile() string { return filepath.Join(p.Dir, "data", "enrollers") }
+
+func (p *portal) ownEnroller() *control.Enroller {
+	return control.SignEnroller(p.Network.ID(), p.signer, p.AdvertiseEnroller, p.clock.Now())
+}
+
+// peersEnrollers returns those that are known, in the roster's order.
+func (p *portal) peersEnrollers() (known control.Enrollers) {
+	for _, listed := range p.Network.Roster().Portals {
+		if peer := p.peer(listed.Key); peer != nil && peer.enroller.Load() != nil {
+			known = append(known, *peer.enroller.Load())
+		}
+	}
+	return known
+}
+
+// keepEnrollers loads the saved enrollers, and saves them whenever they have changed. A file that is
+// lost or damaged costs only time, so a failed write is just tried again.
+func (p *portal) keepEnrollers(ctx context.Context) {
+	saved, _ := os.ReadFile(p.enrollersFile())
+	var loaded control.Enrollers
+	if wire.Unmarshal(saved, &loaded) == nil {
+		p.learnEnrollers(ctx, loaded...)
+	}
+	for host.Sleep(ctx, saveEvery) {
+		known := p.peersEnrollers()
+		if data := wire.Marshal(&known); len(known) > 0 && !bytes.Equal(data, saved) && host.WriteFile(p.enrollersFile(), data, 0o600) == nil {
+			saved = data
+		}
+	}
+}
+
+// findPeers tells each member where this portal's enroller is, and learns the others' from them.
+// If it has no council and knows no sibling's, it asks at the addresses that its operator gave.
+func (p *portal) findPeers(ctx context.Context) {
+	for wait := firstPeerWait; host.Sleep(ctx, wait); wait = min(2*wait, lastPeerWait) {
+		own := p.ownEnroller()
+		for _, m := range p.Network.Roster().Members {
+			p.tasks.Go(func() {
+				var enrollers control.Enrollers
+				if p.ask(ctx, m.Peer, own, &enrollers) == nil {
+					p.learnEnrollers(ctx, enrollers...)
+				}
+			})
+		}
+		p.mu.Lock()
+		alone := !p.conditions.quorum
+		p.mu.Unlock()
+		// Once one is known, this would close the uplink to it.
+		if alone && !slices.ContainsFunc(p.siblings(), func(s *peer) bool { return s.enroller.Load() != nil }) {
+			for _, addr := range p.Siblings {
+				p.tasks.Go(func() {
+					if t, err := p.dialEnroller(ctx, p.operatorKey, addr); err == nil {
+						defer t.Close()
+						p.introduce(ctx, t)
+					}
+				})
+			}
+		}
+	}
+}
+
+// introduce tells a peer where this portal's enroller is, and learns those that it knows. An older one closes the stream.
+func (p *portal) introduce(ctx context.Context, t *uplink.Uplink) {
+	var enrollers control.Enrollers
+	if t.Call(ctx, uplink.Introduce, p.ownEnroller(), &enrollers) == nil {
+		p.learnEnrollers(ctx, enrollers...)
+	}
+}
+
+func (p *portal) serveIntroduction(ctx context.Context, stream net.Conn) {
+	stream.SetDeadline(time.Now().Add(uplink.Timeout))
+	var e control.Enroller
+	if uplink.Receive(stream, &e, uplink.MaxHello) == nil {
+		p.learnEnrollers(ctx, e)
+		uplink.Send(stream, new(append(p.peersEnrollers(), *p.ownEnroller())))
+	}
+}
+
+func (p *portal) learnEnrollers(ctx context.Context, enrollers ...control.Enroller) {
+	for _, e := range enrollers {
+		peer := p.peer(e.Portal)
+		if peer == nil || !p.mayDial(e) {
+			continue
+		}
+		old := peer.enroller.Load()
+		news := old == nil || old.Addr != e.Addr && supersedes(e.Time, old.Time, p.clock.Now())
+		stored := news && e.Verify(p.Network.ID()) && peer.enroller.CompareAndSwap(old, &e)
+		if stored && old == nil {
+			p.tasks.Go(func() { p.keepUplinkTo(ctx, peer) })
+		}
+	}
+}
+
+// supersedes orders two enrollers by when they were signed. One that a fast clock signed
+// comes first, or it would stay on every peer's disk however often its portal moved.
+func supersedes(signed, other, now time.Time) bool {
+	ahead := func(t time.Time) bool { return t.Sub(now) > enrollerSlack }
+	if ahead(signed) != ahead(other) {
+		return ahead(other)
+	}
+	return signed.After(other)
+}
