@@ -3,7 +3,7 @@
 **How it showed.** With the council down, both portals restarted. 25 s later the relays lost their disks, and some came back at the other portal. Their users' downloads were reset, though the portals that held them were well (D31).
 Each reader got an error, and new connections worked. It lasted until the portal reached a member.
 
-**Found by** the check of the promises, in `TestAuditFetchingAgain`.
+**Found by** the outside check, in `TestAuditFetchingAgain`.
 
 **Cause.** A portal learnt the other portals' enrollers only from members, and kept them only in memory. With no uplink to another portal it could pass no handover there, nor ask for a second look or for room.
 

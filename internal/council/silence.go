@@ -54,6 +54,5 @@ func (m *member) awaitsPortal(s *state.State, r seatedRelay) bool {
 	if m.clock.Now().Sub(r.responsive.Heard) < reportGap || !p.silence.within(undecidedLife) {
 		return false
 	}
-	othersReturned := m.silenceOfAll.within(returnWait) && !s.Seating().AllSilent()
-	return othersReturned || !s.Seating().Silent(r.Portal) || !p.silent()
+	return m.silenceOfAll.within(returnWait) || !s.Seating().Silent(r.Portal) || !p.silent()
 }
