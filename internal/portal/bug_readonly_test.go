@@ -3,11 +3,14 @@ package portal_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"example.com/hopscotch/internal/knownbug"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/relay"
 )
 
 func TestBugAReadOnlyPortalReportsNoDeadRelay(t *testing.T) {
@@ -72,5 +75,49 @@ func TestBugAStaleCacheSeatsAReplacedRelay(t *testing.T) {
 				w.Fatal("it registered again")
 			}
 		}
+	})
+}
+
+// The same, but its successor is registered. Each epoch's region begins empty, so the replicas there know of no successor yet.
+func TestBugAStaleCacheGivesALeaseInEachEpoch(t *testing.T) {
+	inWorld(t, func(w *world) {
+		r, p := w.serve(w.newRelay(1), 7), w.roster.Params
+		time.Sleep(3 * time.Second)
+		w.portals[0].crash()
+		w.await("the failover", 10*time.Second, func() bool { return w.council.state(r.key).portal == w.portals[1].key })
+		r.crash()
+		w.await("the report", time.Minute, func() bool { return w.council.state(r.key).gone })
+		time.Sleep(time.Until(p.Start(2)))
+		w.stopCouncil()
+		w.portals[1].crash()
+		successor := func(number uint32) (register func(expires time.Time)) {
+			seat := w.council.Seat(7, number, regionSecret(7, number).Region(), 1, 2)
+			return func(expires time.Time) {
+				q := &message.Store{Registration: seat.Register(expires)}
+				for _, node := range w.council.table(number).Directory().Nodes {
+					if reply := (&shardWorld{world: w}).store(node, q); reply.Status != message.OK {
+						w.Fatalf("the successor was not saved: %+v", reply)
+					}
+				}
+			}
+		}
+		renew := successor(2)
+		renew(time.Now().Add(lease))
+		_, before := r.now()
+		w.portals[0].start()
+		r.start()
+		for time.Until(p.Start(3)) > lease {
+			renew(time.Now().Add(lease))
+			time.Sleep(lease / 6)
+		}
+		renew(p.End(2))
+		time.Sleep(time.Until(p.Start(3).Add(-lease * 35 / 100))) // as late as a relay may be
+		successor(3)(p.Start(3).Add(lease))
+		time.Sleep(time.Until(p.Start(3).Add(lease / 2)))
+		if _, writes := r.now(); slices.ContainsFunc(writes[len(before):], func(o relay.Write) bool { return o.Saved }) {
+			w.Error("it has a new lease, so whoever joins the home learns two working relays")
+		}
+		// It did hold the seats, and takes them once the successor has lapsed.
+		w.await("its return", 2*lease, func() bool { e := w.lookUp(7); return e != nil && e.Grant().Relay == r.key })
 	})
 }

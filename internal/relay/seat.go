@@ -3,6 +3,8 @@ package relay
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"example.com/hopscotch/internal/host"
@@ -22,6 +24,7 @@ type seat struct {
 	release      context.CancelFunc // has it stop at once
 	leave        context.CancelFunc // has it withdraw
 	withdrawn    chan struct{}      // closed once there is nothing left to withdraw
+	leased       atomic.Int64       // savedUntil in Unix seconds, for the other seats
 
 	// The rest belongs to keep.
 	sequence   uint64
@@ -42,20 +45,33 @@ func (s *seat) keep(ctx context.Context, leaving bool) {
 	p := s.network.Params()
 	// Relays start at random times in the last lease of the previous epoch, to spread the load.
 	begin := p.Start(s.grant.Epoch).Add(-randomFraction(p.Lease, 0.35, 0.95))
+	lateBegin := p.Start(s.grant.Epoch).Add(-randomFraction(p.Lease, 0.05, 0.2))
 	for ctx.Err() == nil {
 		changed := s.instance.changed.Next()
 		now := s.instance.clock.Now()
 		pause := begin.Sub(now)
+		if pause <= 0 && now.Before(lateBegin) && s.mayBeReplaced(now) {
+			pause = lateBegin.Sub(now)
+		}
 		epochOver, withdrawn := !now.Before(p.End(s.grant.Epoch)), leaving && s.pending.settled()
 		if epochOver || withdrawn {
 			return
 		}
 		if pause <= 0 || leaving || s.pending != nil {
 			pause = s.step(ctx, s.instance.current.Load(), now, leaving)
+			s.leased.Store(s.savedUntil.Unix())
 		}
 		// Timers stop while a machine is suspended, so no wait is long.
 		host.Await(ctx, min(pause, p.Lease/4), changed, nil)
 	}
+}
+
+// mayBeReplaced reports whether neither the council nor a lease shows that the relay still serves the seat's
+// home. It then lets any successor register first, since replicas cannot know of one in a region that is empty.
+func (s *seat) mayBeReplaced(now time.Time) bool {
+	serves := func(other *seat) bool { return other.grant.Home == s.grant.Home && other.leased.Load() > now.Unix() }
+	confirmed := s.instance.confirmedOn.Load() == s.instance.current.Load()
+	return !confirmed && !s.grant.Private() && !slices.ContainsFunc(s.instance.seats.all(), serves)
 }
 
 // step does what is due, and returns how long it is until more will be.
