@@ -18,7 +18,7 @@ A relay that lost its own disk during the outage could come back at a sibling, a
 change of seats and epoch. Two more goroutines for each uplink. And [bug 147](647-backups-of-a-replaced-relay.md).
 
 **What remains.** A relay that restarts while its portal is losing its disk has nothing to give. A sibling takes no backups, so the relays of a portal
-that never returns keep only the seats that they hold. The sibling cannot tell a dead portal from one that is beyond a partition, with the council, and has
+that never returns keep only the seats that they hold ([bug 213](713-a-portal-that-never-returns.md)). The sibling cannot tell a dead portal from one that is beyond a partition, with the council, and has
 had the relay replaced. That takes one partition, where bug 147 takes three faults.
 
 **Tried against it.** The test on real processes fails before the fix. The sending of backups had [a bug of its own](695-backups-sent-again.md). By reading: a hostile relay cannot open its backups, or use them under

@@ -18,4 +18,4 @@ There is no assurance until a threshold of members have been upgraded. A member 
 **What remains.** A replaced relay that registers again of its own accord ([681](681-one-replica-spreads-a-lease.md)) can be left out of an assured region.
 
 **Attacked.** On one server, with a node that needed assurances, the relay stayed healthy and a newcomer connected when the member or the portal was of an earlier version. The relay kept writing while the member was paused.
-No test covered a member's own wait, which `TestAMemberWaitsALeaseFromItsStartAndFromEachChangeToTheRelay` now does. By reading, 125 hostile relays in service can use up one portal's claims, which leaves its others to [wait](600-restarted-replicas-with-no-relay.md).
+No test covered a member's own wait, which `TestAMemberWaitsALeaseFromItsStartAndFromEachChangeToTheRelay` now does. By reading, 125 hostile relays in service could use up one portal's claims: that is [bug 212](712-a-portals-claims.md).

@@ -460,6 +460,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [701](701-a-portal-is-heard-late.md) Bug 201: a dead relay cost a voucher if its portal was heard a moment late.
 - [702](702-a-damaged-floor.md) Bug 202: a portal's damaged cache cannot move the time
 - [703](703-repeated-consents.md) Bug 203: repeated offers take no place from other consents
+- [712](712-a-portals-claims.md) Bug 212: hostile relays could use up a portal's claims.
+- [713](713-a-portal-that-never-returns.md) Bug 213: without the council, a dead portal's relays lose their seats (open).
 
 ## Old words
 

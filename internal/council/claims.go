@@ -9,9 +9,6 @@ import (
 	"example.com/hopscotch/internal/proto/record"
 )
 
-// Each portal has this many claims judged. A restart of many nodes brings one from each of its relays' seats.
-const claimsPerSecond, claimsBurst = 500, 4096
-
 const otherLease = "another relay may still have a lease in that region"
 
 // claim signs that no other relay can have a live lease in a grant's region. Any successor's grant was endorsed

@@ -101,3 +101,16 @@ func TestBugAnEmptyPortalSeatsAReplacedRelay(t *testing.T) {
 		w.loseGrants(w.portals[0])
 	})
 }
+
+// Its grants for later epochs are on the dead portal's disk, and in backups that only that portal can open.
+func TestBugTheRelaysOfADeadPortalLoseTheirSeats(t *testing.T) {
+	knownbug.Open(t, 213)
+	inWorld(t, func(w *world) {
+		w.serve(w.newRelay(1), 7)
+		time.Sleep(3 * time.Second)
+		w.stopCouncil()
+		w.portals[0].crash()
+		time.Sleep(lease)
+		w.staysListed(7, 2*epoch)
+	})
+}

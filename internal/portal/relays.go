@@ -59,6 +59,7 @@ type relay struct {
 	rereport   time.Duration // the last wait between two reports
 	reports    *rate.Limiter // unlike the above, it outlasts an attachment
 	claims     *rate.Limiter
+	claimShare *rate.Limiter // see mayClaim
 
 	agreedAt time.Time           // when agreed last changed
 	pinged   <-chan struct{}     // see stillHere
@@ -87,7 +88,7 @@ func (p *portal) entry(key record.Key) *relay {
 	if r == nil {
 		r = &relay{key: key, since: time.Now(), heardOnUplink: time.Now(), lag: new(uplink.Lag), agreed: p.agreedOn(key)}
 		r.reports = rate.NewLimiter(rate.Every(eventEvery), eventBurst)
-		r.claims = rate.NewLimiter(claimsPerSecond, claimsBurst)
+		r.claims, r.claimShare = rate.NewLimiter(claimsPerSecond, claimsBurst), rate.NewLimiter(claimsPerSecond, claimShareBurst)
 		p.relays[key] = r
 	}
 	r.wanted = time.Now()
