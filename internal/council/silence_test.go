@@ -39,6 +39,7 @@ func TestBugAPortalThatIsHeardLateCostsAVoucher(t *testing.T) {
 	w.await("the ledger has all portals as silent", func() bool { return m.holds(wire.Marshal(&all)) })
 
 	first := time.Now()
+	w.home(m, w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil)) // so that has been applied
 	w.keepReporting(seedOf("portal", 0))
 	var moving sync.WaitGroup
 	defer moving.Wait()
