@@ -128,7 +128,7 @@ func (a *attachment) grantsToBackUp() (byEpoch map[uint32]cached, held endorsers
 	r := a.relay
 	byEpoch, held = map[uint32]cached{}, endorsers{}
 	for _, g := range r.grants {
-		if len(g.endorsements) >= int(a.Network.Roster().Threshold) {
+		if a.usable(g) {
 			byEpoch[g.Epoch] = append(byEpoch[g.Epoch], grant{Grant: g.Grant, endorsements: slices.Clone(g.endorsements)})
 			held[g.Grant] = map[uint16]bool{}
 			for _, vote := range g.endorsements {

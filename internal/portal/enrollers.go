@@ -47,7 +47,9 @@ func (p *portal) keepEnrollers(ctx context.Context) {
 	}
 	for host.Sleep(ctx, saveEvery) {
 		known := p.peersEnrollers()
-		if data := wire.Marshal(&known); len(known) > 0 && !bytes.Equal(data, saved) && host.WriteFile(p.enrollersFile(), data, 0o600) == nil {
+		data := wire.Marshal(&known)
+		write := func() error { return host.WriteFile(p.enrollersFile(), data, 0o600) }
+		if len(known) > 0 && !bytes.Equal(data, saved) && p.disk.Try(write) == nil {
 			saved = data
 		}
 	}

@@ -26,8 +26,22 @@ type grant struct {
 	withheld []record.Vote
 }
 
-// backers returns how many members endorse g.
-func (g *grant) backers() int { return len(g.endorsements) + len(g.withheld) }
+// usable reports whether g may be handed to its relay.
+func (p *portal) usable(g grant) bool { return p.enough(g.Epoch, g.endorsements) }
+
+// stands reports whether the council endorses g, though the portal may have to withhold it.
+func (p *portal) stands(g grant) bool {
+	return p.enough(g.Epoch, slices.Concat(g.endorsements, g.withheld))
+}
+
+// enough reports whether some endorsements make a grant. While the council answers, that takes a threshold
+// of it. Otherwise those of an earlier council will do, as they do for replicas: it may be the last that was heard.
+func (p *portal) enough(epoch uint32, votes []record.Vote) bool {
+	if roster := p.Network.Roster(); p.conditions.quorum && p.conditions.roster == roster.Version && !p.newCouncil {
+		return len(votes) >= int(roster.Threshold)
+	}
+	return p.Network.CertifiedWith(func(record.Key, []byte, record.Signature) bool { return true }, epoch, nil, votes)
+}
 
 func votedBy(votes []record.Vote, member uint16) bool {
 	return slices.ContainsFunc(votes, func(v record.Vote) bool { return v.Member == member })
@@ -120,14 +134,13 @@ func (r *relay) unendorse(remove func(g *grant, member uint16) bool) {
 		removed := func(e record.Vote) bool { return remove(g, e.Member) }
 		g.endorsements, g.withheld = slices.DeleteFunc(g.endorsements, removed), slices.DeleteFunc(g.withheld, removed)
 	}
-	r.grants = slices.DeleteFunc(r.grants, func(g grant) bool { return g.backers() == 0 })
+	r.grants = slices.DeleteFunc(r.grants, func(g grant) bool { return len(g.endorsements)+len(g.withheld) == 0 })
 }
 
 // withholds reports whether r has a grant, up to some epoch, that stands but may not be handed to it.
 func (p *portal) withholds(r *relay, last uint32) bool {
-	threshold := int(p.Network.Roster().Threshold)
 	return slices.ContainsFunc(r.grants, func(g grant) bool {
-		return g.Epoch <= last && len(g.endorsements) < threshold && g.backers() >= threshold
+		return g.Epoch <= last && len(g.withheld) > 0 && !p.usable(g) && p.stands(g)
 	})
 }
 
@@ -153,9 +166,7 @@ func (p *portal) alone(r *relay) bool {
 
 // mayRegister reports whether the portal will carry a registration under g.
 func (p *portal) mayRegister(r *relay, g record.Grant) bool {
-	granted := slices.ContainsFunc(r.grants, func(held grant) bool {
-		return held.Grant == g && held.backers() >= int(p.Network.Roster().Threshold)
-	})
+	granted := slices.ContainsFunc(r.grants, func(held grant) bool { return held.Grant == g && p.stands(held) })
 	if r.confirmed() {
 		return granted
 	}
@@ -166,7 +177,6 @@ func (p *portal) mayRegister(r *relay, g record.Grant) bool {
 
 // seats returns the grants that r may use now.
 func (p *portal) seats(r *relay) (seats []uplink.Seat) {
-	roster := p.Network.Roster()
 	awaitsCouncil := !r.confirmed() && !p.alone(r)
 	awaitsTime := !p.clock.IsSet() && !p.conditions.settled
 	if awaitsCouncil || awaitsTime {
@@ -174,7 +184,7 @@ func (p *portal) seats(r *relay) (seats []uplink.Seat) {
 	}
 	present, firm := p.epochs()
 	for _, g := range r.grants {
-		usable := g.Epoch >= present && g.Epoch <= firm && len(g.endorsements) >= int(roster.Threshold)
+		usable := g.Epoch >= present && g.Epoch <= firm && p.usable(g)
 		table := p.mirror.Table(g.Epoch)
 		if !usable || table == nil || len(seats) == uplink.MaxSeats {
 			continue

@@ -41,9 +41,7 @@ func (p *portal) origin(r *relay, client uplink.ClientGroups) tunnelserver.Origi
 // cached on disk, so this works without the council.
 func (p *portal) inService(r *relay) bool {
 	present, _ := p.epochs()
-	granted := slices.ContainsFunc(r.grants, func(g grant) bool {
-		return g.Epoch >= present && g.backers() >= int(p.Network.Roster().Threshold)
-	})
+	granted := slices.ContainsFunc(r.grants, func(g grant) bool { return g.Epoch >= present && p.stands(g) })
 	return granted || r.agreed != nil && r.agreed.State == message.Serving
 }
 
