@@ -1,15 +1,28 @@
-# 646: Snapshots of every replica that had a write (open)
+# 646: Snapshots of every replica that had a write (narrowed)
 
-This is what is left of [bug 87](587-every-copy-is-lost.md). `TestBugSnapshotsOfEveryDiskHideASavedWrite` shows it.
+This is what is left of [bug 87](587-every-copy-is-lost.md).
+
+**How it showed.** Every replica that holds a write goes back to before it, by a snapshot of the whole disk, which keeps birth times. One such snapshot is enough if the other three lost their disks. Once all seven had heard each other they answered without it,
+for up to 20 s if the relay was there to write again, and otherwise until the lease ended. On systems other than Linux a plain copy does the same.
 
 **Found by** someone unnamed. Who found it was not recorded.
 
-Every replica that holds a write goes back to before it, by a snapshot of the whole disk, which keeps birth times. One such snapshot is enough if the other three lost their disks. Once all seven have heard each other they answer without it, until the relay writes again or the lease ends.
-On systems other than Linux a plain copy does the same.
+**Cause.** The replicas believed their disks at once, though the relay and the council might know better.
+
+**Fix, in part.** A replica that has no four caught-up witnesses holds its answers for 22 s after it starts. Every relay that can reach it writes again in that time. Meanwhile it fetches the members' copies of its shard's
+registrations, which include withdrawals and those of dead relays. A relay's assurance still opens its region sooner.
+
+**Tests.** `TestBugSnapshotsHideAWriteThatOthersKnow`, `TestDisksAloneAreBelievedOnlyAfterTheHold`, `TestAReplicaWithWitnessesHasNoHold` and `TestAMemberGivesAShardsCopiesOnlyToItsReplicas`.
+Tests that demanded an answer from disks at once, or watched for a wrong one for under 22 s, now let that time pass first.
+
+**Cost.** When four or more of a shard restart together, or a one-server network does, lookups are refused for up to 22 s of P1's 30, and those nodes are unhealthy for as long. Clients dial the relays that they hold meanwhile.
+There is one new request, which each member serves 50 times a second at most. An older member refuses it.
+
+**What remains,** as `TestBugSnapshotsOfEveryDiskHideASavedWrite` shows. The write is still hidden if nobody brings it within the 22 s: the relay is gone, cut off, or has over 100 seats and so writes less often; and the members are out of reach, busy, or have no copy.
+They keep copies in memory alone, have none of private relays', and send 240 for a shard. A snapshot from before a node ever served a shard has no hold, or every founding would wait. One that includes memory does not even restart the replica.
 
 **No fix keeps both halves of P1.** In one run all seven hold a registration and lose power, and the relay and the council stay away. In another they also saved its withdrawal, and come back on snapshots from before that.
-Every node and client sees the same in both. The first needs an answer within 30 s, and in the second that answer is wrong.
-That shows only that one of the two must give way. Here it is the right answer, whereas [600](600-restarted-replicas-with-no-relay.md) gives up the wait. While the council is up it may know of the withdrawal, and the replicas do not ask it.
+Nobody who saw the withdrawal is heard, so every node and client sees the same in both, for as long as it cares to wait. The first needs an answer within 30 s, and in the second that answer is wrong.
 
 **Tried.** Without the rule of all six, the second run is refused. So is the first: no node ever answers from its disk after a power cut, and disks serve for nothing. That failed `TestAllRestartWithNoCouncilOrGatewayAndWrongClocks`,
-and `TestEverythingSurvivesKillingEveryone` demands the same. It would still leave snapshots that include memory, after which a replica does not even restart. To make that choice, have `restore` in `internal/node/disk.go` never call `KeptDisk`.
+and `TestEverythingSurvivesKillingEveryone` demands the same. It would still leave snapshots that include memory. To make that choice, have `restore` in `internal/node/disk.go` never call `KeptDisk`.

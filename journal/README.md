@@ -402,7 +402,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [643](643-a-second-restart-before-the-date.md) Bug 143: a second restart before the date is known no longer loses a relay's count.
 - [644](644-a-backup-before-the-seals.md) Bug 144: a member has its first seals before it answers.
 - [645](645-a-test-that-ended-another.md) Bug 145: a test that ended another test's network
-- [646](646-snapshots-of-every-replica.md) Bug 146: snapshots of every replica that had a write (open)
+- [646](646-snapshots-of-every-replica.md) Bug 146: snapshots of every replica that had a write (narrowed)
 - [647](647-backups-of-a-replaced-relay.md) Bug 147: a portal with an empty disk takes the backups of a relay that was replaced
 - [648](648-a-stale-cache.md) Bug 148: a stale cache seats a replaced relay while the council is down (open)
 - [649](649-faults-of-varnia.md) Bug 149: faults of Varnia itself.

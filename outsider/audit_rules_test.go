@@ -47,7 +47,7 @@ func TestAuditKeptDisks(t *testing.T) {
 				rest()
 				s.keepLookingUp(user, 10*sec)
 				s.hurt("kill", nodes...)()
-				s.keepLookingUp(user, 15*sec)
+				s.keepLookingUp(user, 26*sec) // Disks alone are believed only after 22 s.
 				if c.lost == 3 {
 					s.expect("U2 replicas catch up once all are in touch", s.lookUp(user).lists(s.serving(h)), "one disk has the successor")
 				}

@@ -70,6 +70,8 @@ func (m *member) answer(ctx context.Context, from netip.AddrPort, req *message.R
 		return m.private(req)
 	case message.KindClaim:
 		return m.claim(req)
+	case message.KindCopies:
+		return m.copies(ctx, from, req)
 	case message.KindPoll:
 		return m.poll(ctx, req)
 	case message.KindReport:

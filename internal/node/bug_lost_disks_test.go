@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/knownbug"
+	"example.com/hopscotch/internal/node/replica"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/varnia/standin"
 )
@@ -48,7 +49,7 @@ func TestBugCopiesOfEveryDiskHideASavedWrite(t *testing.T) {
 	for name, size := range map[string]int{"seven nodes": record.Replicas, "one node": 1} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			goBack(t, size, 3*time.Second, func(from, to string) error {
+			goBack(t, size, replica.Hold+3*time.Second, func(from, to string) error {
 				content, _ := os.ReadFile(from)
 				return os.WriteFile(to, content, 0o600)
 			})
@@ -56,7 +57,7 @@ func TestBugCopiesOfEveryDiskHideASavedWrite(t *testing.T) {
 	}
 }
 
-// A link keeps the very file, as a snapshot of the whole disk does.
+// A link keeps the very file, as a snapshot of the whole disk does. No relay is there to write again, and no member has a copy.
 func TestBugSnapshotsOfEveryDiskHideASavedWrite(t *testing.T) {
 	knownbug.Open(t, 146)
 	goBack(t, record.Replicas, time.Minute, os.Link)

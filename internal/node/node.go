@@ -95,6 +95,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer cancel()
 	tasks.Go(func() { n.save(ctx) })
 	tasks.Go(func() { n.repair(ctx) })
+	tasks.Go(func() { n.fetchCopies(ctx) })
 	tasks.Go(func() { n.followShards(ctx, n.source) })
 	tasks.Go(func() { n.stayListed(ctx) })
 

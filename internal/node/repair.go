@@ -2,13 +2,19 @@ package node
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/node/replica"
+	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/record"
 )
+
+// askCopiesEvery leaves time for several tries within replica.Hold.
+const askCopiesEvery = 2 * time.Second
 
 // repair runs the replica's exchanges until ctx ends. The replica starts at
 // most one for each peer of each shard.
@@ -40,4 +46,49 @@ func (n *node) exchange(ctx context.Context, x *replica.Exchange) {
 		cancel()
 		n.change(func(r *replica.Replica, now replica.Now) { more = r.Continue(x, reply, err, now) })
 	}
+}
+
+// fetchCopies asks the council for its copies of each shard that is behind, until every member has given them or it has caught up.
+func (n *node) fetchCopies(ctx context.Context) {
+	unheard := map[*keyspace.Shard][]record.Peer{}
+	for host.Sleep(ctx, askCopiesEvery) {
+		n.mu.Lock()
+		behind := n.replica.Behind(n.now())
+		n.mu.Unlock()
+		left := make([][]record.Peer, len(behind))
+		var asks sync.WaitGroup
+		for i, shard := range behind {
+			members, asked := unheard[shard]
+			if !asked {
+				members = n.client.Council()
+			}
+			asks.Go(func() { left[i] = n.askCopies(ctx, shard, members) })
+		}
+		asks.Wait()
+		clear(unheard)
+		for i, shard := range behind {
+			unheard[shard] = left[i]
+		}
+	}
+}
+
+// askCopies returns the members that did not give theirs.
+func (n *node) askCopies(ctx context.Context, shard *keyspace.Shard, members []record.Peer) (left []record.Peer) {
+	ctx, cancel := context.WithTimeout(ctx, replica.StepTimeout)
+	defer cancel()
+	left = slices.Clone(members)
+	q := control.Sign(n.Network.ID(), n.signer, n.clock.Now(), &control.AskCopies{Epoch: shard.Epoch().Number(), Shard: shard.Index()})
+	for a := range n.client.AskAll(ctx, members, q) {
+		var copies control.Copies
+		if a.Err != nil || a.Reply.Decode(&copies) != nil {
+			continue
+		}
+		n.change(func(r *replica.Replica, now replica.Now) {
+			if r.TakeCopies(copies.Records, now) == nil {
+				left = slices.DeleteFunc(left, func(p record.Peer) bool { return p.Key == a.From.Key })
+			}
+		})
+		host.Wake(n.toSync)
+	}
+	return left
 }

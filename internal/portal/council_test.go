@@ -36,7 +36,7 @@ type council struct {
 	stalled    map[record.Key]bool       // as each portal last said
 	turnedAway map[record.Key]bool
 	undecided  map[record.Key]time.Time // when it was last said
-	copies     map[uint16]map[record.Hash]bool
+	copies     map[uint16]map[record.Hash][]byte
 	// lie may change a member's answer to a poll.
 	lie        func(member uint16, c *control.Changes)
 	asked      map[line][]record.Key
@@ -140,6 +140,7 @@ func (c *council) answerer(member uint16) rpc.Answerer {
 			tag      control.AskTag
 			enroller control.Enroller
 			claim    message.Claim
+			copies   control.AskCopies
 			private  message.PrivateRequest
 		)
 		recipient := c.Recipient(recordtest.MemberSeed(member).Signer().Key())
@@ -149,6 +150,10 @@ func (c *council) answerer(member uint16) rpc.Answerer {
 		case req.Kind == message.KindJoin:
 			return message.Answer(&control.Joined{})
 		case req.Decode(&signed) != nil:
+		case signed.Verify(c.ID(), &copies) == nil:
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			return message.Answer(&control.Copies{Records: slices.Collect(maps.Values(c.copies[member]))})
 		case signed.Verify(recipient, &enroller) == nil:
 			return message.Answer(c.exchange(enroller))
 		case signed.Verify(recipient, &poll) == nil:
@@ -269,7 +274,7 @@ func (c *council) report(member uint16, signed *control.Signed, q *control.Repor
 		c.undecided[key] = time.Now()
 	}
 	for _, raw := range q.Registrations {
-		c.copies[member][record.Digest(raw)] = true
+		c.copies[member][record.Digest(raw)] = raw
 	}
 	for _, word := range q.Responsive {
 		if member == 1 {

@@ -132,7 +132,7 @@ func (w *world) startCouncil() {
 	w.council = &council{
 		Council: recordtest.New(w.roster), asked: make(map[line][]record.Key), tables: make(map[uint32]*placement.Table),
 		stalled: make(map[record.Key]bool), turnedAway: make(map[record.Key]bool), undecided: make(map[record.Key]time.Time),
-		relays: make(map[record.Key]*enrolled), copies: make(map[uint16]map[record.Hash]bool),
+		relays: make(map[record.Key]*enrolled), copies: make(map[uint16]map[record.Hash][]byte),
 	}
 	for i, m := range w.roster.Members {
 		w.members[i] = w.startMember(m)
@@ -141,7 +141,7 @@ func (w *world) startCouncil() {
 
 func (w *world) startMember(m record.Member) *process {
 	p := w.process(ipOf(m.Addr), func(ctx context.Context) error {
-		w.council.locked(func() { w.council.copies[m.ID] = make(map[record.Hash]bool) })
+		w.council.locked(func() { w.council.copies[m.ID] = make(map[record.Hash][]byte) })
 		handler := rpc.SealedRequests(w.council.Network, recordtest.MemberSeed(m.ID).Box(), time.Now, w.council.answerer(m.ID))
 		return rpc.Serve(ctx, w.listen(ipOf(m.Addr), m.Addr), rpc.ServerConfig{}, handler)
 	})

@@ -19,9 +19,8 @@ const (
 	writeDeadline = 3 * time.Second
 	// maxRepairRetry spaces the tries at a replica that stays down.
 	maxRepairRetry = 20 * time.Second
-	// A saved record is sent to every replica again at this interval, since one that has restarted cannot
-	// call the relay. With very many seats it is less often, to stay within the portal's limit on writes.
-	checkEvery = 20 * time.Second
+	// With very many seats a saved record is sent again less often than checkEvery, to stay within the portal's limit on writes.
+	checkEvery = message.StoreEvery
 	checkGap   = 200 * time.Millisecond // for each seat
 )
 

@@ -74,3 +74,32 @@ func TestALiarMakesNoLostDiskGood(t *testing.T) {
 	}
 	r.silent(t, 0, 1, 2, 3, 4, 5, 6)
 }
+
+func TestDisksAloneAreBelievedOnlyAfterTheHold(t *testing.T) {
+	for size := 1; size <= record.Replicas; size++ {
+		r := newShardOf(t, size)
+		for i := range size {
+			r.store(i, r.register(0, 1))
+			r.replicas[i].Mend(r.now)
+			disk := r.replicas[i].Unsaved()
+			r.restartAt(i, r.now)
+			r.replicas[i].Restore(disk.Items, r.now)
+			r.replicas[i].KeptDisk(disk.Intact)
+		}
+		for _, want := range []bool{false, true} {
+			r.meet() // takes 15 s
+			if _, answered := r.lookup(0, 0); answered != want || want == (len(r.replicas[0].Behind(r.now)) > 0) {
+				t.Errorf("of %d: answered is %v, and %d shards are behind", size, answered, len(r.replicas[0].Behind(r.now)))
+			}
+		}
+	}
+}
+
+func TestAReplicaWithWitnessesHasNoHold(t *testing.T) {
+	r := newShard(t)
+	r.restartAt(0, r.now)
+	r.exchange(0, 1, 2, 3, 4, 5, 6)
+	if _, answered := r.lookup(0, 0); !answered {
+		t.Error("it waits")
+	}
+}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/message"
@@ -12,12 +13,17 @@ import (
 // answers or acknowledges anything. It does so for a whole shard by fetching from the other
 // replicas, or for one region when that region's relay and the council give their word.
 
+// Hold is how long a store that has only restarted disks to go by waits before it answers. They may all be snapshots from
+// before a write. Meanwhile each relay sends its newest record again, and the council is asked for its copies.
+const Hold = message.StoreEvery + 2*time.Second
+
 // catchUp is the progress of one store's catching up.
 type catchUp struct {
-	enough  bool                   // it has synced with enough of the others
-	ample   bool                   // and with one more, in case a witness lied
-	mark    Mark                   // covers all that was fetched, which must be written first
-	assured map[record.Region]bool // at most one for each entry
+	enough    bool                   // it has synced with enough of the others
+	witnessed bool                   // enough of them had caught up themselves, so it need not Hold
+	ample     bool                   // and with one more, in case a witness lied
+	mark      Mark                   // covers all that was fetched, which must be written first
+	assured   map[record.Region]bool // at most one for each entry
 }
 
 // missedNothing reports whether nothing that was acknowledged before the store was opened can matter now.
@@ -25,7 +31,7 @@ func (r *Replica) missedNothing(s *store, now Now) bool {
 	p := r.network.Params()
 	age, sitOut := now.Up-s.opened, p.Lease+2*p.Slack()
 	switch {
-	case s.first, len(s.peers) == 0 && r.intact.covers(s):
+	case s.first, len(s.peers) == 0 && r.intact.covers(s) && r.held(s, now):
 		return true
 	case now.Time.Add(-age).Before(p.OpensAt(s.epoch()).Add(-p.Slack())):
 		return true // Nothing could be acknowledged before the store was opened.
@@ -36,7 +42,30 @@ func (r *Replica) missedNothing(s *store, now Now) bool {
 // ready reports whether the store holds every saved, unexpired registration that this node may ever
 // have acknowledged for it, whatever became of the disk, save private ones for which it has no room.
 func (r *Replica) ready(s *store, now Now) bool {
-	return r.missedNothing(s, now) || s.catchUp.enough && r.Tried(s.catchUp.mark)
+	return r.missedNothing(s, now) || s.catchUp.enough && r.Tried(s.catchUp.mark) && (s.catchUp.witnessed || r.held(s, now))
+}
+
+// held reports whether the store's Hold is over. The founders of a network have none.
+func (r *Replica) held(s *store, now Now) bool { return r.unused || now.Up-s.opened >= Hold }
+
+// Behind returns the shards that its peers have had a second to bring up to date, and have not. Pass the council's copies of them to TakeCopies.
+func (r *Replica) Behind(now Now) (shards []*keyspace.Shard) {
+	for _, s := range r.stores {
+		if s.active(r.network.Params(), now) && now.Up-s.opened >= askAgain && !r.ready(s, now) {
+			shards = append(shards, s.shard)
+		}
+	}
+	return shards
+}
+
+// TakeCopies keeps those of some registrations that are the newest. It stops at one that it cannot take.
+func (r *Replica) TakeCopies(records [][]byte, now Now) error {
+	for _, raw := range records {
+		if err := r.copyIn(raw, now); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // sure is ready even if one peer withheld what it had.
@@ -90,6 +119,7 @@ func (r *Replica) heard(s *store, from *peer, peerReady, peerSure, peerIntact bo
 	if !s.catchUp.enough && (caughtUp >= needed || all && lost < majority) {
 		s.catchUp.enough, s.catchUp.mark = true, r.disk.latest
 	}
+	s.catchUp.witnessed = caughtUp >= needed
 	s.catchUp.ample = sure > needed || all && (lost == 0 || lost+1 < majority)
 }
 

@@ -41,7 +41,9 @@ func (v *Intact) dropEpoch(epoch uint32) {
 }
 
 // KeptDisk says that all of the last snapshot has been restored, from the very file that was written.
-func (r *Replica) KeptDisk(v Intact) { r.intact = v.clone() }
+func (r *Replica) KeptDisk(v Intact) {
+	r.intact, r.unused = v.clone(), v.from == 0 && len(r.stores) == 0
+}
 
 // Mend notes what a lost disk has since made good, and reports whether there is more to save.
 // That is for good, so now.Time must have been confirmed.

@@ -112,6 +112,7 @@ func TestAFullShardMissesNoWithdrawalAndDeniesNothing(t *testing.T) {
 	for i := uint32(40); store(nodes[0], early(i), 1, nil); i++ {
 	}
 
+	now.Up += replica.Hold
 	due, _ := nodes[0].Due(now)
 	for _, x := range due {
 		for nodes[0].Continue(x, nodes[1].Sync(shard.Replicas()[0].Key, x.Request, now), nil, now) {

@@ -45,10 +45,15 @@ func newShardOf(t testing.TB, size int) *shard {
 
 func (r *shard) wait(d time.Duration) { r.now = replica.Now{Time: r.now.Time.Add(d), Up: r.now.Up + d} }
 
+// restart starts a replica with no disk, a Hold ago, so that no refusal is owed to that.
 func (r *shard) restart(i int) {
+	r.restartAt(i, replica.Now{Time: r.now.Time.Add(-replica.Hold), Up: r.now.Up - replica.Hold})
+}
+
+func (r *shard) restartAt(i int, now replica.Now) {
 	r.replicas[i] = replica.New(r.Network, r.Nodes[i].Key, record.VerifyRegistration)
 	for epoch := range uint32(3) {
-		r.replicas[i].AddShard(r.Shard(epoch, 0), r.now)
+		r.replicas[i].AddShard(r.Shard(epoch, 0), now)
 	}
 }
 

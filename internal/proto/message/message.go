@@ -53,6 +53,7 @@ const (
 	KindTag      Kind = 40
 	KindPrivate  Kind = 45
 	KindClaim    Kind = 47
+	KindCopies   Kind = 51
 
 	// Between members.
 	KindDeclaration Kind = 48

@@ -1,6 +1,8 @@
 package message
 
 import (
+	"time"
+
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
@@ -28,6 +30,9 @@ func (f *Found) Code(c *wire.Codec) { codeRecords(c, &f.Records) }
 func codeRecords(c *wire.Codec, records *[][]byte) {
 	c.Blobs(records, record.Seats, record.MaxRegistration)
 }
+
+// StoreEvery is how often a relay sends a saved record to every replica again, since one that has restarted cannot call it.
+const StoreEvery = 20 * time.Second
 
 // Store asks a replica to save a registration, or a council member to keep a
 // copy. The answer is Stored. From a replica it means that this registration,

@@ -75,6 +75,24 @@ func (n *NodeShards) Code(c *wire.Codec) {
 	wire.List(c, &n.Shards, 1024)
 }
 
+// AskCopies, sent Signed by a replica of a shard, asks a member for its copies of that shard's registrations. The answer is Copies.
+type AskCopies struct{ Epoch, Shard uint32 }
+
+func (*AskCopies) Kind() message.Kind { return message.KindCopies }
+
+func (a *AskCopies) Code(c *wire.Codec) {
+	c.U32(&a.Epoch)
+	c.U32(&a.Shard)
+}
+
+// MaxCopies keeps Copies within what a node reads.
+const MaxCopies = 240
+
+// Copies are registrations, withdrawals first. They do not prove that there are no others.
+type Copies struct{ Records [][]byte }
+
+func (v *Copies) Code(c *wire.Codec) { c.Blobs(&v.Records, MaxCopies, record.MaxRegistration) }
+
 // AskDirectory asks for a whole directory. The answer is a placement.Directory.
 type AskDirectory struct{ Epoch uint32 }
 
