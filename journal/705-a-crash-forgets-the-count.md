@@ -1,13 +1,16 @@
-# 705: A crash forgets part of a relay's monthly count (narrowed)
+# 705: A crash forgot part of a relay's monthly count
 
 **How it showed.** In `TestAuditCaps` a relay sent 40.33 MB under a cap of 40 (D47). Its log shows that it rested, was killed six seconds later, served again, and rested again.
 
 **Found by** the outside check.
 
-**Cause.** The count is saved once a minute and at a clean stop. A crash forgets what was sent since.
+**Cause.** The count was saved once a minute and at a clean stop. A crash forgot what was sent since: 300 MB at the default rate.
 
-**Fix, in part.** A relay saves the count as it begins to rest, so no later crash ends the rest. `TestBugACrashEndsARelaysRest`. It costs one write.
+**Fix.** A relay with a monthly cap sends nothing until a count that includes it is on disk. It saves a step ahead: as much as it has sent since it started, but no more than a thousandth of the cap, and at least 64 KiB.
+So a relay that crashes again and again does not use its cap up, which would reveal a successor ([549](549-handshakes-and-the-month.md)). It saves the exact count as it stops or begins to rest.
 
-**What remains,** as `TestBugCrashesForgetTheMonthsCount` shows. Each crash while it serves still adds up to a minute of traffic to the month: 300 MB at the default rate. A relay that never lives for a minute counts nothing.
+**Tests.** `TestBugCrashesForgetTheMonthsCount`, `TestBugACrashEndsARelaysRest` and `TestTheSavedCountIsAStepAhead`.
 
-**Left to try.** Save the count ahead of use, in small steps. Each crash would then waste a step of the cap, and using the cap up reveals a successor ([549](549-handshakes-and-the-month.md)). A relay whose disk is full would have to stop, or go over.
+**Cost.** A crash wastes the rest of a step. Traffic waits for one write at each step: about a thousand a month, and a dozen after each start. A disk that hangs now stops it.
+
+**What remains.** A relay whose disk refuses writes goes on, and is unhealthy: to stop would get it a needless successor. Its count then lasts only until it restarts, as it does if the disk is lost.

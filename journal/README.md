@@ -484,7 +484,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 | seeker, errand, atlas, courier | packages `connect`, `discover`, `directory`, `forward` |
 - [696](696-a-move-put-off-without-end.md) Bug 196: a portal's word puts off a move for a minute at most
 - [704](704-an-origin-with-a-draft.md) Bug 204: a restore refused an origin that had a directory's draft.
-- [705](705-a-crash-forgets-the-count.md) Bug 205: a crash forgets part of a relay's monthly count (narrowed).
+- [705](705-a-crash-forgets-the-count.md) Bug 205: a crash forgot part of a relay's monthly count.
 - [706](706-a-sleep-of-no-time.md) Bug 206: a sleep of no time crashed the race detector.
 - [699](699-old-data-revives-a-link.md) Bug 199: old data brought a revoked link back.
 - [700](700-lost-data-locks-friends-out.md) Bug 200: a private relay that loses its data locks its friends out (open).

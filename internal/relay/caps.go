@@ -7,6 +7,7 @@ import (
 	"math"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -53,6 +54,10 @@ const (
 	reserveSpan = 32 * 24 * time.Hour
 	// Under leastPaced that would be too slow to use, and people would pay to leave. Such a relay rests instead.
 	leastPaced = 20e9
+
+	// The count is saved a step ahead of use, and a crash wastes the rest of that step. It is as much as the relay has
+	// sent since it started, so that crashing again and again cannot use the cap up, but within these bounds.
+	leastStep, stepsPerMonth = 64 << 10, 1000
 )
 
 func (c Caps) validate() error {
@@ -115,6 +120,8 @@ type meter struct {
 	rate, reserve     pace // the second holds as well while only the reserve is left
 
 	monthBytes atomic.Int64
+	covered    atomic.Int64 // monthBytes may rise to this before it must be saved again
+	saving     sync.Mutex
 
 	mu    sync.Mutex
 	month string
@@ -148,6 +155,9 @@ func (m *meter) thisMonth() string {
 		if m.month != "" && month > m.month {
 			m.monthBytes.Add(-*cmp.Or(m.loaded, new(m.monthBytes.Load())))
 		}
+		if month != m.month {
+			m.covered.Store(0)
+		}
 		m.month, m.loaded = month, nil
 	}
 	return m.month
@@ -173,15 +183,50 @@ func (m *meter) onReserve() bool {
 	return m.caps.MonthlyBytes-m.monthBytes.Load() <= rate*int64(span.Seconds())
 }
 
+// save writes the exact count, for when the relay has stopped sending.
 func (m *meter) save() {
+	m.saving.Lock()
+	defer m.saving.Unlock()
+	m.covered.Store(0)
+	m.write(0)
+}
+
+// checkpoint is save for while it is sending, and leaves the count as far ahead as it was.
+func (m *meter) checkpoint() {
+	m.saving.Lock()
+	defer m.saving.Unlock()
+	m.write(0)
+}
+
+// cover returns once no crash can forget the bytes that have been counted, unless the disk fails.
+// The relay then goes on and is unhealthy, since to stop would reveal its successor.
+func (m *meter) cover() {
+	if m.caps.MonthlyBytes == 0 || m.monthBytes.Load() <= m.covered.Load() {
+		return
+	}
+	m.saving.Lock()
+	defer m.saving.Unlock()
+	if m.monthBytes.Load() > m.covered.Load() {
+		m.write(max(min(m.total.Value(), m.caps.MonthlyBytes/stepsPerMonth), leastStep))
+	}
+}
+
+// write saves a count that is some bytes ahead. The caller holds saving.
+func (m *meter) write(ahead int64) {
 	m.thisMonth()
 	m.mu.Lock()
-	month, bytes := m.month, m.monthBytes.Load()
+	month, bytes := m.month, max(m.monthBytes.Load()+ahead, m.covered.Load())
 	undated := bytes - *cmp.Or(m.loaded, &bytes)
 	m.mu.Unlock()
 	_, days := m.history.update(m.now(), m.total.Value)
-	if saved := m.saved.read(); saved.Bytes != bytes || saved.Month != month || saved.Undated != undated || m.saved.disk.Check() != nil {
+	saved := m.saved.read()
+	if saved.Bytes != bytes || saved.Month != month || saved.Undated != undated || !slices.Equal(saved.Days, days) || m.saved.disk.Check() != nil {
 		m.saved.update(func(s *savedState) { s.Month, s.Bytes, s.Undated, s.Days = month, bytes, undated, days })
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.month == month {
+		m.covered.Store(bytes)
 	}
 }
 
@@ -225,6 +270,7 @@ func (m *meter) pay(ctx context.Context, client quota.Owner, bytes int, handshak
 		host.Wake(m.capReached)
 		return errCapReached
 	}
+	m.cover()
 	return nil
 }
 

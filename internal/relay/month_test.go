@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/knownbug"
+	"example.com/hopscotch/internal/host/metrics"
 	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/uplink"
 )
@@ -63,7 +63,6 @@ func TestBugACrashEndsARelaysRest(t *testing.T) {
 
 // Each life is shorter than the minute between saves.
 func TestBugCrashesForgetTheMonthsCount(t *testing.T) {
-	knownbug.Open(t, 205)
 	dir, log := t.TempDir(), slog.New(slog.DiscardHandler)
 	const month = 100_000
 	sent := 0
@@ -75,6 +74,32 @@ func TestBugCrashesForgetTheMonthsCount(t *testing.T) {
 	}
 	if sent > month {
 		t.Errorf("it sent %d bytes under a cap of %d", sent, month)
+	}
+}
+
+// A crash at any moment leaves a count that is no less than was sent, and not much more. A clean stop leaves it exact.
+func TestTheSavedCountIsAStepAhead(t *testing.T) {
+	now, saved := time.Date(2030, time.January, 15, 0, 0, 0, 0, time.UTC), new(store)
+	caps := Caps{MonthlyBytes: 1e9}
+	m := newMeter(caps, saved, func() time.Time { return now }, metrics.New())
+	pay := m.account(ownerOf("192.0.2.1:1"))
+	for range 2 {
+		for sent := int64(1000); sent < 5e6; sent += 1000 {
+			if pay(t.Context(), 1000); sent%7000 == 0 {
+				m.checkpoint()
+			}
+			after := newMeter(caps, saved, m.now, nil)
+			after.thisMonth()
+			if waste := after.monthBytes.Load() - sent; waste < 0 || waste > min(max(m.total.Value(), leastStep), 1e6) {
+				t.Fatalf("in %v, after %d bytes, a crash would waste %d", now.Month(), sent, waste)
+			}
+		}
+		now = now.AddDate(0, 1, 0)
+		m.thisMonth()
+	}
+	pay(t.Context(), 1000)
+	if m.save(); saved.read().Bytes != 1000 {
+		t.Errorf("it stopped after 1000 bytes, and saved %d", saved.read().Bytes)
 	}
 }
 

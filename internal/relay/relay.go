@@ -131,6 +131,7 @@ func Run(ctx context.Context, cfg Config) error {
 
 	var tasks sync.WaitGroup
 	defer r.reporter.set(Stopped, "the relay is not running", 0)
+	defer r.meter.save()
 	defer tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -189,9 +190,8 @@ func (r *relay) awaitNextMonth(ctx context.Context) {
 
 // saveUsage saves and publishes the month's count of bytes each minute.
 func (r *relay) saveUsage(ctx context.Context) {
-	defer r.meter.save()
 	for host.Sleep(ctx, time.Minute) {
-		r.meter.save()
+		r.meter.checkpoint()
 		r.reporter.publish()
 	}
 }

@@ -24,7 +24,7 @@ type savedState struct {
 	Seen     netip.Addr      `json:"seen,omitzero"`      // the address that portals last saw
 	Siblings []string        `json:"siblings,omitempty"`
 	Month    string          `json:"month,omitempty"`
-	Bytes    int64           `json:"bytes,omitempty"`
+	Bytes    int64           `json:"bytes,omitempty"`   // a step ahead, while the relay is sending
 	Undated  int64           `json:"undated,omitempty"` // of Bytes, carried since Month was last known to be the present one
 	Days     []day           `json:"days,omitempty"`
 }
