@@ -1,6 +1,6 @@
 # 588: A client whose clock is behind, in an eclipsed region, can be given an expired entry
 
-**Open** only for a client that hears neither the council nor any honest gateway. It is what remains of [509](509-a-lease-is-judged-last.md). It takes four hostile replicas, and a machine that is behind and cannot know it.
+**Open** only for a client that hears neither the council nor any honest gateway or portal. It is what remains of [509](509-a-lease-is-judged-last.md). It takes four hostile replicas, and a machine that is behind and cannot know it.
 
 **Found by** someone unnamed. Who found it was not recorded.
 
@@ -24,5 +24,10 @@ To refuse both would end all lookups whenever the council is down. A pause that 
 **The assumptions do not excuse it.** With [597](597-every-gateway-or-none.md) the threat model's first assumption came to say that one gateway is *honest*. Every promise rests on those assumptions, so that weakened P2 and P6, which had held
 however many gateways lied. The word is gone again, and a run in which they all lie is this bug.
 
-**Attacked,** by reading. The two runs also need the portals to be silent, or to replay T. `Lookup` does not refuse on the word of one portal or one replica, so an honest one does not save a client whose gateways all lie.
-Believing them would narrow this bug, and give each of them the power that a gateway has in [627](627-a-portal-and-a-gateway.md).
+**Portals.** An attack by reading found that an honest portal did not save a client whose gateways all lie, though they cannot silence it. Now, when the council is silent, `Lookup` also asks a portal, through its tunnel or the
+relays that it has found or knows. It refuses a lease that has ended by the first to answer. The test is `TestBugAnHonestPortalDoesNotSaveAnEclipsedClient`. In the two runs above, no relay can be reached, or its portal replays T too.
+While the council is down, each `Lookup` is now made twice and dials a relay, which takes 8 s more on a quick line if that is blocked. A lying portal can have it refused ([627](627-a-portal-and-a-gateway.md)).
+
+**One replica is not believed.** That would close no run. A replica's reply comes only through a gateway, and every gateway that is heard in the second run is hostile, so it drops the three honest replies as it does the council's.
+One whose clock is right has already saved the client. That leaves a gateway that is just as far behind by accident. Against that, anyone can run a node, and a single one could stop the lookups of all its regions
+for as long as the council is down, which the brief forbids.

@@ -2,7 +2,7 @@
 
 **Open, with no fix.** The client's clocks are right. The council is down, and someone says that the lease has ended. The lookup is refused with a hint, and its relays are still dialled. No wrong answer is given.
 
-- For `Lookup`, one gateway's word is enough ([588](588-behind-and-eclipsed.md)).
+- For `Lookup`, the word of one gateway, or of the portal that it reaches, is enough ([588](588-behind-and-eclipsed.md)).
 - For the lookups of a connected client it takes its portal, which prolongs the span ([598](598-a-portal-only-prolongs-a-span.md)), and one gateway that lies, is down or is blocked.
 
 **Found by** someone unnamed. Who found it was not recorded.

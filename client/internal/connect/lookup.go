@@ -43,7 +43,7 @@ func (c *Client) Lookup(ctx context.Context) (discover.Result, error) {
 	var r discover.Result
 	doubts, err := c.servers.CheckTime(ctx)
 	if err == nil {
-		r, err = doubts.Apply(c.find(ctx, id, nil))
+		r, err = doubts.Apply(c.find(ctx, id, nil, doubts))
 	}
 	c.noteLookup(id, r, err, start)
 	if err != nil && c.ctx.Err() != nil {
@@ -55,7 +55,7 @@ func (c *Client) Lookup(ctx context.Context) (discover.Result, error) {
 // lookup is for relays that will only be dialled. An expired one costs just the dial, so it spares the council a question.
 func (c *Client) lookup(ctx context.Context, id *wallet.Identity, early func([]record.Relay)) (discover.Result, error) {
 	start := time.Now()
-	r, err := c.find(ctx, id, early)
+	r, err := c.find(ctx, id, early, nil)
 	c.noteLookup(id, r, err, start)
 	return r, err
 }
@@ -68,11 +68,12 @@ func (c *Client) noteLookup(id *wallet.Identity, r discover.Result, err error, s
 
 // find calls early, if that is not nil, with the relays worth dialling as soon as
 // they have verified. If the council cannot say the time, a portal is asked.
-func (c *Client) find(ctx context.Context, id *wallet.Identity, early func([]record.Relay)) (discover.Result, error) {
+// With doubts that is so however good the clock looks, since a portal is the one witness that gateways cannot silence.
+func (c *Client) find(ctx context.Context, id *wallet.Identity, early func([]record.Relay), doubts *discover.Doubts) (discover.Result, error) {
 	r, err := c.servers.Lookup(ctx, id, early)
-	if r.Unsure && ctx.Err() == nil {
-		if !c.askPortalTime(ctx, c.tunnel) && early == nil { // Otherwise the caller is already dialling these relays.
-			c.dialForTime(ctx, r.Candidates)
+	if (r.Unsure || doubts != nil && len(r.Relays) > 0) && ctx.Err() == nil {
+		if !c.askPortalTime(ctx, c.tunnel, doubts) && early == nil { // Otherwise the caller is already dialling these relays.
+			c.dialForTime(ctx, r.Candidates, doubts)
 		}
 		r, err = c.servers.LookupUnaided(ctx, id, early)
 	}
@@ -81,7 +82,7 @@ func (c *Client) find(ctx context.Context, id *wallet.Identity, early func([]rec
 
 // askPortalTime sets the clock from the portal at the end of a tunnel, which has proved that it
 // belongs to an operator in the roster. It is only one server, so it cannot narrow the span.
-func (c *Client) askPortalTime(ctx context.Context, t *tunnel.Client) bool {
+func (c *Client) askPortalTime(ctx context.Context, t *tunnel.Client, doubts *discover.Doubts) bool {
 	if t.Status().State != tunnel.Up {
 		return false
 	}
@@ -89,12 +90,17 @@ func (c *Client) askPortalTime(ctx context.Context, t *tunnel.Client) bool {
 	defer cancel()
 	sent := host.Steady()
 	said, err := t.Time(ctx)
-	return err == nil && c.clock.Advance(timebound.Sample{Said: said, Sent: sent, Received: host.Steady()})
+	received := host.Steady()
+	if err != nil || !said.Known() {
+		return false
+	}
+	doubts.Add(timebound.Sample{Said: timebound.Exactly(said.Earliest), Sent: sent, Received: received})
+	return c.clock.Advance(timebound.Sample{Said: said, Sent: sent, Received: received})
 }
 
 // dialForTime tries the relays found and then those known, until the portal behind one has told the time.
 // They share one time limit, so that blocked relays cannot keep the lookup from going on without them.
-func (c *Client) dialForTime(ctx context.Context, found []record.Relay) {
+func (c *Client) dialForTime(ctx context.Context, found []record.Relay, doubts *discover.Doubts) {
 	ctx, cancel := context.WithTimeout(ctx, min(line.Patience(c.servers.Line().RTT()), maxDialForTime))
 	defer cancel()
 	var attempts sync.WaitGroup
@@ -109,7 +115,7 @@ func (c *Client) dialForTime(ctx context.Context, found []record.Relay) {
 		tried[relay.Key] = true
 		for i := range carrier.Timestamps {
 			attempts.Go(func() {
-				if host.Sleep(ctx, time.Duration(first+i)*time.Second) && c.askTimeThrough(ctx, relay, i+1) {
+				if host.Sleep(ctx, time.Duration(first+i)*time.Second) && c.askTimeThrough(ctx, relay, i+1, doubts) {
 					cancel()
 				}
 			})
@@ -118,14 +124,14 @@ func (c *Client) dialForTime(ctx context.Context, found []record.Relay) {
 	attempts.Wait()
 }
 
-func (c *Client) askTimeThrough(ctx context.Context, relay wallet.Relay, attempt int) bool {
+func (c *Client) askTimeThrough(ctx context.Context, relay wallet.Relay, attempt int, doubts *discover.Doubts) bool {
 	conn, err := c.dialRelay(ctx, relay, attempt, nil)
 	if err != nil {
 		return false
 	}
 	t := tunnel.Over(conn)
 	defer t.Close()
-	return c.askPortalTime(ctx, t)
+	return c.askPortalTime(ctx, t, doubts)
 }
 
 // found gives the machine an identity's relays, unless the client has moved since.
@@ -168,7 +174,7 @@ func (c *Client) keepFresh() {
 // refresh updates the clock, the home's relays and the rosters, and checks in if that is due.
 func (c *Client) refresh() error {
 	id := c.snapshot().Identity
-	c.askPortalTime(c.ctx, c.tunnel)
+	c.askPortalTime(c.ctx, c.tunnel, nil)
 	l, lookupErr := c.lookup(c.ctx, id, nil)
 	if !c.snapshot().Private && c.servers.Epoch() >= id.CheckedIn+checkInEvery {
 		answer, err := c.requestHome(c.ctx, discover.HomeRequest{Identity: id})

@@ -70,6 +70,7 @@ type world struct {
 }
 
 type relay struct {
+	longUp bool // it acts as if it had started before any dialer's timestamp
 	*recordtest.Relay
 	key  *carrier.Key
 	stop context.CancelFunc
@@ -154,7 +155,7 @@ func (w *world) seat(id uint64) {
 
 // startRelay runs a relay of a home until it is stopped, and returns its address.
 func (w *world) startRelay(r *relay, id uint64, addr string) netip.AddrPort {
-	listener, err := tcp.Carrier{}.Listen(carrier.ListenConfig{Sockets: carriertest.SystemSockets(), Addr: addr, Key: r.key, Now: time.Now, Leeway: 2 * time.Second})
+	listener, err := tcp.Carrier{}.Listen(carrier.ListenConfig{Sockets: carriertest.SystemSockets(), Addr: addr, Key: r.key, Now: time.Now, Leeway: 2 * time.Second, IgnoreTimestamps: r.longUp})
 	if err != nil {
 		w.t.Error(err)
 		return netip.AddrPort{}

@@ -2,6 +2,7 @@ package discover
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"example.com/hopscotch/internal/host"
@@ -12,13 +13,26 @@ import (
 	"example.com/hopscotch/internal/proto/timebound"
 )
 
-// Doubts are the times that gateways gave, when none of them brought the council's.
-type Doubts []timebound.Sample
+// Doubts are the times that gateways and portals gave, when no gateway brought the council's. They are nil if one did.
+// It is safe for concurrent use.
+type Doubts struct {
+	mu    sync.Mutex
+	times []timebound.Sample
+}
+
+// Add notes that it is at least as late as someone says.
+func (d *Doubts) Add(sample timebound.Sample) {
+	if d != nil && sample.Said.Known() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.times = append(d.times, sample)
+	}
+}
 
 // CheckTime comes before a lookup whose relays will be returned, and not just dialled. A machine cannot tell that
 // it was paused, so the council is asked the time however good the span looks. If the usual gateways
 // bring no answer, all are tried, since any may be the only honest one.
-func (c *Client) CheckTime(ctx context.Context) (doubts Doubts, _ error) {
+func (c *Client) CheckTime(ctx context.Context) (doubts *Doubts, _ error) {
 	// Connecting is outside the time limit, which a slow line or a useless tunnel would otherwise use up.
 	if err := c.gateways.connect(ctx); err != nil {
 		return nil, err
@@ -32,6 +46,7 @@ func (c *Client) CheckTime(ctx context.Context) (doubts Doubts, _ error) {
 		return nil, nil
 	}
 
+	doubts = new(Doubts)
 	roster := c.network.Roster()
 	batch := &message.Batch{Want: uint8(roster.Threshold), Linger: longLinger, Deadline: time.Second}
 	replyKeys := batch.Seal(c.network.ID(), &message.Ping{}, peers(roster.Members))
@@ -53,17 +68,20 @@ func (c *Client) CheckTime(ctx context.Context) (doubts Doubts, _ error) {
 			doubts = nil
 			return false
 		}
-		if said := a.sample(a.reply); said.Said.Known() {
-			doubts = append(doubts, said)
-		}
+		doubts.Add(a.sample(a.reply))
 		return true
 	})
 	return doubts, nil
 }
 
 // Apply passes on the outcome of a lookup, but refuses it if one of its leases has ended by any of the times.
-func (d Doubts) Apply(r Result, err error) (Result, error) {
-	for _, sample := range d {
+func (d *Doubts) Apply(r Result, err error) (Result, error) {
+	if d == nil {
+		return r, err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, sample := range d.times {
 		said := sample.At(host.Steady())
 		for _, relay := range r.Relays {
 			if !said.Before(relay.Expires()) {
