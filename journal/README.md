@@ -458,6 +458,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [699](699-old-data-revives-a-link.md) Bug 199: old data brought a revoked link back.
 - [700](700-lost-data-locks-friends-out.md) Bug 200: a private relay that loses its data locks its friends out (open).
 - [701](701-a-portal-is-heard-late.md) Bug 201: a dead relay cost a voucher if its portal was heard a moment late.
+- [714](714-a-snapshot-revives-a-link.md) Bug 214: a copy or snapshot of a private relay's directory brings back a revoked link (narrowed).
+- [701](701-a-portal-is-heard-late.md) Bug 201: a dead relay costs a voucher if its portal is heard a moment late (open).
 - [702](702-a-damaged-floor.md) Bug 202: a portal's damaged cache cannot move the time
 - [703](703-repeated-consents.md) Bug 203: repeated offers take no place from other consents
 - [712](712-a-portals-claims.md) Bug 212: hostile relays could use up a portal's claims.

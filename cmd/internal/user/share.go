@@ -22,6 +22,9 @@ func privateKeyFile(dir string) string { return filepath.Join(dir, "private-link
 
 func keyInUseFile(dir string) string { return filepath.Join(dir, "data", "private-link-key") }
 
+// stampFile shows whether data has been put back from a copy, which may be from before a revocation.
+func stampFile(dir string) string { return filepath.Join(dir, "data", "private-link-stamp") }
+
 const notTheKeptLink = `this relay's link is not the one in private-link-key, which may have been revoked since that file was copied: ` +
 	`if it has not, "hopscotch share --restore" brings it back; otherwise run "hopscotch share --revoke"`
 
@@ -38,7 +41,10 @@ func useKey(dir string, secret record.Seed) error {
 			return err
 		}
 	}
-	return host.WriteFile(keyInUseFile(dir), fmt.Appendf(nil, "%x\n", secret[:]), 0o600)
+	if err := host.WriteFile(keyInUseFile(dir), fmt.Appendf(nil, "%x\n", secret[:]), 0o600); err != nil {
+		return err
+	}
+	return host.Stamp(stampFile(dir))
 }
 
 // preparePrivate gives a private relay a secret to go by, if it has none. It reports whether that is the one in privateKeyFile.
@@ -59,8 +65,13 @@ func preparePrivate(dir string) (isKept bool, err error) {
 	if _, unknown := os.Stat(passedFile(dir, kept)); keptErr == nil && inUse != kept && errors.Is(unknown, os.ErrNotExist) {
 		inUse, missing = record.NewSeed(), unknown // Data is older than that file, so its link has been revoked.
 	}
+	if host.Copied(stampFile(dir)) {
+		inUse, missing = record.NewSeed(), os.ErrNotExist
+	}
 	if err == nil && missing != nil {
 		err = useKey(dir, inUse)
+	} else if _, none := os.Stat(stampFile(dir)); err == nil && none != nil {
+		_ = host.Stamp(stampFile(dir)) // An older version made none. A full disk must not stop the relay, so the next start tries again.
 	}
 	return keptErr == nil && inUse == kept, err
 }
@@ -108,7 +119,9 @@ Behind a web site, restart the relay and use the new lines that it prints.
 
 A relay that has lost its data, or is rebuilt from a copy of its keys, cannot tell
 whether the link in that copy was revoked, so it takes a new one. --restore brings
-back the link in the copy. Use it only if you have not revoked that link.`,
+back the link in the copy. Use it only if you have not revoked that link.
+On Linux the same goes for a copy of its whole directory. A snapshot of the disk
+goes unnoticed: if it is from before a revocation, revoke again before starting.`,
 	Setup: func(fs *cli.Flags) cli.Action {
 		dir, show := fs.Dir("relay"), linkPrinter(fs)
 		// Shuts out whoever has the old link. Off, since that is every friend too; use it when the link has leaked. Gain not

@@ -2,8 +2,11 @@ package user
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
+	"runtime"
 	"testing"
+	"time"
 
 	"example.com/hopscotch/cmd/internal/cli"
 	"example.com/hopscotch/internal/knownbug"
@@ -82,6 +85,7 @@ func TestBugOldDataRevivesARevokedLink(t *testing.T) {
 	os.RemoveAll(filepath.Join(dir, "data"))
 	os.CopyFS(filepath.Join(dir, "data"), os.DirFS(old))
 	os.Chmod(keyInUseFile(dir), 0o600)
+	os.Remove(stampFile(dir)) // or that would show it too
 	if taken := startPrivate(t, dir, false); taken == revoked || startPrivate(t, dir, false) != taken {
 		t.Error("it should take a new link, and keep it")
 	}
@@ -97,4 +101,52 @@ func TestBugLostDataLocksFriendsOut(t *testing.T) {
 	startPrivate(t, dir, true)
 	os.RemoveAll(filepath.Join(dir, "data"))
 	startPrivate(t, dir, true)
+}
+
+// goesBack revokes a link, and puts the whole directory back to before that. It returns the secret that was revoked.
+func goesBack(t *testing.T, dir, backUp, putBack string) record.Seed {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux shows a copy")
+	}
+	shell := func(script string) {
+		time.Sleep(20 * time.Millisecond) // files are dated by a coarse clock
+		if out, err := exec.Command("sh", "-ec", script, "sh", dir, dir+".backup").CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+	}
+	revoked := startPrivate(t, dir, true)
+	shell(backUp)
+	run(t.Context(), shareCommand, "--dir", dir, "--revoke")
+	shell(putBack)
+	return revoked
+}
+
+func TestBugACopyOfTheWholeDirectoryRevivesARevokedLink(t *testing.T) {
+	for _, putBack := range []string{`rm -r "$1"; mv "$2" "$1"`, `cp -a "$2/." "$1"`} {
+		dir := filepath.Join(t.TempDir(), "relay")
+		revoked := goesBack(t, dir, `cp -a "$1" "$2"`, putBack)
+		if taken := startPrivate(t, dir, false); taken == revoked || startPrivate(t, dir, false) != taken {
+			t.Errorf("after %s it should take a new link, and keep it", putBack)
+		}
+		run(t.Context(), shareCommand, "--dir", dir, "--restore")
+		if startPrivate(t, dir, true) != revoked {
+			t.Error("--restore did not bring the copy's link back")
+		}
+	}
+}
+
+// A link keeps the very file, as a snapshot of the whole disk does. The other key is written in place, so that is copied.
+func TestBugASnapshotRevivesARevokedLink(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("it needs GNU cp")
+	}
+	knownbug.Open(t, 214)
+	dir := filepath.Join(t.TempDir(), "relay")
+	revoked := goesBack(t, dir, `mkdir "$2"; cp -al "$1/data" "$2"; cp -a "$1/private-link-key" "$2"`, `rm -r "$1"; mv "$2" "$1"`)
+	if _, err := preparePrivate(dir); err != nil {
+		t.Fatal(err)
+	}
+	if secret, _ := keyInUse(dir); secret == revoked {
+		t.Error("it goes by the revoked link")
+	}
 }
