@@ -15,7 +15,7 @@ registrations, which include withdrawals and those of dead relays. A relay's ass
 **Tests.** `TestBugSnapshotsHideAWriteThatOthersKnow`, `TestDisksAloneAreBelievedOnlyAfterTheHold`, `TestAReplicaWithWitnessesHasNoHold` and `TestAMemberGivesAShardsCopiesOnlyToItsReplicas`.
 Tests that demanded an answer from disks at once, or watched for a wrong one for under 22 s, now let that time pass first.
 
-**Cost.** When four or more of a shard restart together, or a one-server network does, lookups are refused for up to 22 s of P1's 30, and those nodes are unhealthy for as long. Clients dial the relays that they hold meanwhile.
+**Cost.** When four or more of a shard restart together, or a one-server network does, lookups are refused for up to 22 s of P1's 30, and those nodes are unhealthy for as long. Clients dial the relays that they hold meanwhile, so `standalone` does not wait for it.
 There is one new request, which each member serves 50 times a second at most. An older member refuses it.
 
 **What remains,** as `TestBugSnapshotsOfEveryDiskHideASavedWrite` shows. The write is still hidden if nobody brings it within the 22 s: the relay is gone, cut off, or has over 100 seats and so writes less often; and the members are out of reach, busy, or have no copy.

@@ -38,6 +38,9 @@ func (n *node) status() replica.Status {
 	return n.replica.Status(n.now())
 }
 
+// ErrHolding is the health of a one-server network's node that is otherwise well.
+var ErrHolding = fmt.Errorf("for %v after a start it answers only for the relays that have written since", replica.Hold)
+
 func (n *node) health() error {
 	if !n.clock.IsSet() {
 		return errors.New("the time is not confirmed: check that most of the council is up, and reachable from here")
@@ -46,7 +49,8 @@ func (n *node) health() error {
 	if !n.knows(p.EpochAt(n.clock.Now())) {
 		return n.source.WhyNoDirectory()
 	}
-	if n.status().CatchingUp > 0 {
+	status := n.status()
+	if status.CatchingUp > status.Holding {
 		return fmt.Errorf("catching up: if too many replicas are down or have lost or copied their data, as after moving a one-server network, "+
 			"this takes about %v. Clients can dial the relays that it holds meanwhile", p.Lease+2*p.Slack())
 	}
@@ -55,5 +59,8 @@ func (n *node) health() error {
 	if n.diskErr != nil {
 		return fmt.Errorf("cannot write to disk: %w", n.diskErr)
 	}
-	return cmp.Or(n.source.CheckDisk(), n.unlisted)
+	if err := cmp.Or(n.source.CheckDisk(), n.unlisted); err != nil || status.Holding == 0 {
+		return err
+	}
+	return ErrHolding
 }

@@ -19,6 +19,7 @@ import (
 	"example.com/hopscotch/cmd/internal/cli"
 	"example.com/hopscotch/internal/council"
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/node"
 	"example.com/hopscotch/internal/proto/puzzle"
 )
 
@@ -201,7 +202,7 @@ func localAddress(public netip.Addr) (netip.Addr, error) {
 	return public, cli.Usagef("%v is not this server's address", public)
 }
 
-// awaitHealth returns once each process has passed its health check, or ctx has ended.
+// awaitHealth returns once each process has passed its health check, or ctx has ended. A node that only holds serves users, and so passes.
 // Whenever one gives a reason that is in stopped, it calls that.
 func awaitHealth(ctx context.Context, processes []*process, stopped map[error]func()) {
 	web := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: 5 * time.Second}
@@ -212,7 +213,7 @@ func awaitHealth(ctx context.Context, processes []*process, stopped map[error]fu
 			why := []byte("it is not running\n")
 			if resp, err := web.Get("http://" + p.Addrs["metrics"] + "/healthz"); err == nil {
 				why, _ = io.ReadAll(resp.Body)
-				if resp.Body.Close(); resp.StatusCode == http.StatusOK {
+				if resp.Body.Close(); resp.StatusCode == http.StatusOK || strings.TrimSpace(string(why)) == "node: "+node.ErrHolding.Error() {
 					break
 				}
 			}

@@ -255,6 +255,7 @@ func (r *Replica) put(s *store, e *record.Entry, now Now) error {
 type Status struct {
 	Shards        int
 	CatchingUp    int // shards in which it does not answer yet
+	Holding       int // those of them that it alone serves, and that wait only for the Hold
 	PeersMissing  int // whose last exchange failed
 	Registrations int
 }
@@ -269,6 +270,9 @@ func (r *Replica) Status(now Now) (st Status) {
 		st.Registrations += len(s.entries)
 		if !r.ready(s, now) {
 			st.CatchingUp++
+			if len(s.peers) == 0 && r.intact.covers(s) {
+				st.Holding++
+			}
 		}
 		for _, p := range s.peers {
 			st.PeersMissing += min(p.failures, 1)
