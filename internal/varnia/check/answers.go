@@ -106,10 +106,14 @@ func (j *judge) checkSeats() {
 		addrs []netip.AddrPort
 		proof []any
 	}
-	all := map[term]*learned{}
+	all, fresh, known := map[term]*learned{}, map[term][]any{}, map[history.Key]map[netip.AddrPort]bool{}
 	for i := range j.Lookups {
 		e := &j.Lookups[i]
 		for _, f := range e.Found {
+			if during := (term{e.Identity, j.net.epochAt(e.End)}); !known[e.Identity][f.Addr] {
+				addTo(known, e.Identity, f.Addr)
+				fresh[during] = append(fresh[during], e)
+			}
 			t := term{e.Identity, uint32(e.Epoch)}
 			if v := j.records[f.Record]; v.err == nil {
 				t.epoch = v.value.epoch
@@ -126,6 +130,11 @@ func (j *judge) checkSeats() {
 	for _, l := range all {
 		most = max(most, len(l.addrs))
 		j.require("P3", len(l.addrs) <= k, "an identity learned more than k relays in one epoch", l.proof...)
+	}
+	for _, lookups := range fresh {
+		if len(lookups) > k {
+			j.violated("P3", "an identity learned more than k new relays during one epoch, from the records of several", lookups...)
+		}
 	}
 	j.report.Figures["most_relays_learned_in_an_epoch"] = number(most)
 

@@ -173,6 +173,21 @@ func TestDecisions(t *testing.T) {
 			s.fail(scenario.Pause, 10, 70, s.holders(4)...)
 			s.refuse(10, 90, time.Second)
 		}},
+		"stalled under mild faults": {func(s *story) {
+			s.fail(scenario.Degrade, 5, 70, gateway, client(0))
+			s.fail(scenario.DiskFull, 5, 70, s.holders(7)...)
+			s.fail(scenario.Split, 5, 70, s.holders(4)...)
+			s.refuse(10, 50, time.Second)
+		}, []string{"P1"}, false},
+		"stalled without a directory": {func(s *story) {
+			s.Add(history.Joined{At: genesis, Who: councillor})
+			const nextWeek = 7 * 24 * 3600
+			s.refuse(nextWeek, nextWeek+40, time.Second)
+		}, []string{"P1"}, false},
+		"missed in the lease's last second": {
+			func(s *story) { s.fail(scenario.Pause, 5, 8, relay(0)); s.Add(s.lookup(0, 599)) }, []string{"P1"}, false},
+		"refilled for a slow line": {
+			func(s *story) { s.fail(scenario.Degrade, 5, 8, relay(0)); s.save(0, 9, s.registration(0, 6, 1)) }, []string{"P5"}, false},
 		"expired": {func(s *story) { s.Add(s.lookup(0, 640, 0)) }, []string{"P2"}, false},
 		"altered": {func(s *story) {
 			raw := slices.Clone(s.Bytes(s.Lookups[0].Found[0].Record))
@@ -184,6 +199,14 @@ func TestDecisions(t *testing.T) {
 		"six relays": {func(s *story) {
 			s.fail(scenario.Pause, 5, 8, relay(0), relay(6), relay(7), relay(8), relay(9))
 			s.Add(s.lookup(0, 9, 0, 6, 7, 8, 9, 10))
+		}, []string{"P3"}, false},
+		"six relays from two epochs' records": {func(s *story) {
+			e := s.lookup(0, 9, 6, 7, 8, 9, 10)
+			for i := range e.Found {
+				e.Found[i].Record = s.Intern([]byte("of another epoch"))
+			}
+			e.Greedy, e.Complete, e.Epoch = true, false, 1
+			s.Add(e)
 		}, []string{"P3"}, false},
 		"a sixth seat": {
 			func(s *story) { s.fail(scenario.Pause, 5, 8, relay(0)); s.save(0, 9, s.registration(0, 6, k)) }, []string{"P3"}, false},
@@ -293,7 +316,20 @@ func TestOnlyAForcedRefusalIsPutDownToAnOpenBug(t *testing.T) {
 		"vacant, with two down":      {func(s *story, n []member) { s.fail(scenario.Pause, 5, 900, n[5:]...) }, true, 700, 0},
 		"three down, then a restart": {func(s *story, n []member) { s.fail(scenario.Pause, 5, 900, n[4:]...); restart(s, 50, n[0]) }, true, 100, bugRestarted},
 		"but the relay is well":      {func(s *story, n []member) { s.fail(scenario.Pause, 5, 900, n[4:]...); restart(s, 50, n[0]) }, false, 100, 0},
-		"a restart, then three down": {func(s *story, n []member) { restart(s, 10, n[0]); s.fail(scenario.Pause, 50, 900, n[4:]...) }, true, 100, 0},
+		"and so is a threshold": {func(s *story, n []member) {
+			away := member{Role: scenario.Council, Index: 1}
+			s.Add(history.Joined{At: genesis, Who: away})
+			s.fail(scenario.Pause, 5, 900, n[4], n[5], n[6], away)
+			restart(s, 50, n[0])
+		}, false, 100, 0},
+		"four disks are lost together": {func(s *story, n []member) { s.fail(scenario.RestartEmpty, 10, 11, n[:4]...) }, true, 100, bugRestarted},
+		"or in turn": {func(s *story, n []member) {
+			for i := range 4 {
+				s.fail(scenario.RestartEmpty, 10+8*i, 11+8*i, n[i])
+			}
+		}, true, 100, 0},
+		"four restart beside a full disk": {func(s *story, n []member) { s.fail(scenario.DiskFull, 5, 900, n[6]); restart(s, 50, n[:4]...) }, true, 100, 0},
+		"a restart, then three down":      {func(s *story, n []member) { restart(s, 10, n[0]); s.fail(scenario.Pause, 50, 900, n[4:]...) }, true, 100, 0},
 		"restarts in turn, one down": {func(s *story, n []member) {
 			s.fail(scenario.Pause, 5, 900, n[6])
 			for i := range 6 {
@@ -303,6 +339,7 @@ func TestOnlyAForcedRefusalIsPutDownToAnOpenBug(t *testing.T) {
 	} {
 		s := newStory(t)
 		s.Writes[0].Relay = relay(0)
+		s.Add(history.Joined{At: genesis, Who: councillor})
 		if c.spoil(s, s.holders(7)); c.relayDead {
 			s.fail(scenario.Pause, 5, 900, relay(0))
 		}

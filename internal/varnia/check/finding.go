@@ -76,6 +76,10 @@ func (j *judge) checkFinding() {
 // owed returns, for each relay that a lookup should find, the first write by
 // which it was saved until after the lookup's end.
 func (j *judge) owed(e *history.Lookup, p place) (owed []write) {
+	ended := e.End
+	if len(j.Clocks) > 0 { // Leases go by another machine's clock.
+		ended = ended.Add(maxClockDifference)
+	}
 	for _, w := range j.writes[p] {
 		start, end := j.during(e, w.Relay)
 		if w.End.After(start) {
@@ -83,7 +87,7 @@ func (j *judge) owed(e *history.Lookup, p place) (owed []write) {
 		}
 		withdrew, ok := j.withdrew[seated{p, w.record.relay}]
 		leaving := ok && !withdrew.After(end) && !j.returned(w, end)
-		if w.saved && !w.record.withdrawn && !leaving && w.record.expires.After(e.End.Add(j.net.slack())) &&
+		if w.saved && !w.record.withdrawn && !leaving && w.record.expires.After(ended) &&
 			!slices.ContainsFunc(owed, func(o write) bool { return o.record.relay == w.record.relay }) {
 			owed = append(owed, w)
 		}

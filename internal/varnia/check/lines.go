@@ -18,7 +18,7 @@ var filtering = []scenario.Kind{scenario.BlockCarrier, scenario.Freeze}
 func (w *world) filtered(client, relay member, a, b time.Time, kind scenario.Kind) bool {
 	return slices.ContainsFunc(w.filters[client], func(f *history.Fault) bool {
 		hits := kind == scenario.Freeze || w.joined[relay] != nil && w.joined[relay].Carrier == f.Carrier
-		return f.Kind == kind && hits && !f.From.After(b) && !until(f).Before(a)
+		return f.Kind == kind && hits && overlaps(f, a, b)
 	})
 }
 

@@ -11,22 +11,23 @@ import (
 // freeMoves is how many relays in a row a client leaves before it begins to keep them longer.
 const freeMoves = 4
 
+// spoilt reports whether, by an ask's end, the censor may have blocked, run or knocked out a relay in one of that client's homes.
+func (j *judge) spoilt(e *history.Ask, moves []history.Redeemed) bool {
+	theirs := func(t *tenant) bool {
+		return t.since.Before(e.End) && (j.attacking(t.who, e.End) || listed(j.blocked, j.address(t.who), e.End))
+	}
+	in := func(id uint64) bool { return j.homes[id] != nil && slices.ContainsFunc(j.homes[id].tenants, theirs) }
+	return j.scenario.Censor.Uses(scenario.KnockOut) || in(e.Home) ||
+		slices.ContainsFunc(moves, func(m history.Redeemed) bool { return m.Start.Before(e.End) && in(m.Home) })
+}
+
 // checkMinute tests that no relay holds a client for a minute in which the servers are calm.
 // It applies whatever the censor blocks, and whichever relays are its own.
-func (j *judge) checkMinute() {
-	moves := map[member][]history.Redeemed{}
-	for _, e := range j.Redeemed {
-		if e.Voucher != "" {
-			moves[e.Client] = append(moves[e.Client], e)
-		}
-	}
-	for i := range j.Asks {
-		e := &j.Asks[i]
-		for a := e.Due; e.Client.Role == scenario.Client && a.Add(e.Puzzle+time.Minute).Before(e.End); a = a.Add(time.Second) {
-			if j.kept(e, moves[e.Client], a, a.Add(e.Puzzle+time.Minute)) {
-				j.violated(recovery, "someone stayed for a minute with a relay that carried nothing", e)
-				break
-			}
+func (j *judge) checkMinute(e *history.Ask, moves []history.Redeemed) {
+	for a := e.Due; e.Client.Role == scenario.Client && a.Add(e.Puzzle+time.Minute).Before(e.End); a = a.Add(time.Second) {
+		if j.kept(e, moves, a, a.Add(e.Puzzle+time.Minute)) {
+			j.violated(recovery, "someone stayed for a minute with a relay that carried nothing", e)
+			return
 		}
 	}
 }

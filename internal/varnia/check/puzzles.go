@@ -150,7 +150,7 @@ func (j *judge) silences(t *tenant, portalsToo bool) []span {
 		for _, f := range j.faults[m] {
 			// Anyone can flood a relay, so that must not earn its home another.
 			flooded := f.Kind == scenario.JunkFlood && m == t.who
-			if f.Kind != scenario.DiskFull && !flooded {
+			if !slices.Contains(mild, f.Kind) && !flooded {
 				spans = append(spans, span{f.From, until(f)})
 			}
 		}

@@ -62,9 +62,16 @@ func (j *judge) checkStall(s stall) {
 		}
 		shards := j.shardsOver(j.Bytes(e.Secret), a, b)
 		if shards == nil {
+			if j.spotless(a, b) {
+				j.violated("P1", fmt.Sprintf("a client got no directory from %s to %s", j.clock(a), j.clock(b)), s.first, s.last)
+				return
+			}
 			continue
 		}
-		if short := slices.IndexFunc(shards, func(nodes []member) bool { return j.countWell(nodes, a, b) < majority(len(nodes)) }); short >= 0 {
+		isShort := func(nodes []member) bool {
+			return count(nodes, func(m member) bool { return j.reachable(m, a, b) }) < majority(len(nodes))
+		}
+		if short := slices.IndexFunc(shards, isShort); short >= 0 {
 			eclipsed = eclipsed || slices.ContainsFunc(shards[short], func(m member) bool { return j.attacking(m, b) })
 			continue
 		}
@@ -85,6 +92,17 @@ func (j *judge) checkStall(s stall) {
 	}
 }
 
+// spotless reports whether any shard at all could have answered from a to b, and its directory been had.
+func (j *judge) spotless(a, b time.Time) bool {
+	restarted := func(m member) bool { return j.fault(m, j.Run.Start, a, restarting...) != nil }
+	return j.allWell(scenario.Node, a, b) && !slices.ContainsFunc(j.byRole[scenario.Node], restarted) &&
+		j.countWell(j.byRole[scenario.Council], a, b) >= j.net.threshold
+}
+
+func (j *judge) allWell(role scenario.Role, a, b time.Time) bool {
+	return j.countWell(j.byRole[role], a, b) == len(j.byRole[role])
+}
+
 // shardsOver returns a home's replicas in each epoch from a to b, or nil if some are unknown.
 func (j *judge) shardsOver(secret []byte, a, b time.Time) (shards [][]member) {
 	for epoch := j.net.epochAt(a); epoch <= j.net.epochAt(b); epoch++ {
@@ -100,14 +118,16 @@ func (j *judge) shardsOver(secret []byte, a, b time.Time) (shards [][]member) {
 // refusedBy returns the open bug for which a shard with a well majority must refuse a home's lookups from a to b, or 0.
 func (j *judge) refusedBy(secret []byte, nodes []member, a, b time.Time) int {
 	p := j.epochs[j.net.epochAt(a)].placeOf(secret)
-	allWell := func(role scenario.Role) bool { return j.countWell(j.byRole[role], a, b) == len(j.byRole[role]) }
-	sole := j.homeAt[p] != nil && len(j.homeAt[p].tenants) == 1 && len(j.restores) == 0
+	// The council vouches at once for a relay that has had its home to itself so far.
+	sole := j.homeAt[p] != nil && count(j.homeAt[p].tenants, func(t *tenant) bool { return t.since.Before(b.Add(findIn)) }) == 1 &&
+		!slices.ContainsFunc(j.restores, func(r restore) bool { return r.lost.Before(b) }) &&
+		j.allWell(scenario.Portal, a, b) && j.countWell(j.byRole[scenario.Council], a, b) >= j.net.threshold
 	var live, assured bool
 	for _, w := range j.writes[p] {
 		withdrew, ok := j.withdrew[seated{p, w.record.relay}]
 		if w.saved && !w.record.withdrawn && w.End.Before(a) && w.record.expires.After(a) && (!ok || withdrew.After(b)) && j.renewed(w, b) {
 			live = true
-			assured = assured || sole && w.record.term <= 1 && j.well(w.Relay, w.Start, b) && allWell(scenario.Portal) && allWell(scenario.Council)
+			assured = assured || sole && w.record.term <= 1 && j.well(w.Relay, w.Start, b)
 		}
 	}
 	switch ready, sure := j.caughtUp(nodes, a, b); {
@@ -130,37 +150,37 @@ func (j *judge) renewed(w write, t time.Time) bool {
 	return until.After(t)
 }
 
-// caughtUp counts the replicas that were well from a to b and had caught up, and those of them that could say "none". One that
+// caughtUp counts the replicas that were in reach from a to b and had caught up, and those of them that could say "none". One that
 // has restarted needs a lease's wait, or a while with a majority that had caught up, or with all its peers unless a majority
 // have lost their disks; for "none", one more.
 func (j *judge) caughtUp(nodes []member, a, b time.Time) (ready, sure int) {
-	const while = 10 * time.Second
+	const while = 5 * time.Second
 	need, wait := majority(len(nodes)), j.net.lease+2*j.net.slack()
 	since := a.Add(-wait)
 	if start := j.net.start(j.net.epochAt(b)); start.After(since) && start.Before(a) { // Its first leases were written before it began.
 		since = start.Add(-wait)
 	}
 	behind, unsure, lost := map[member]bool{}, map[member]bool{}, map[member]bool{}
-	tally := func(from, to time.Time) (well []member, ready, sure int) {
-		well = slices.DeleteFunc(slices.Clone(nodes), func(m member) bool { return !j.well(m, from, to) })
+	tally := func(is func(member, time.Time, time.Time) bool, from, to time.Time) (well []member, ready, sure int) {
+		well = slices.DeleteFunc(slices.Clone(nodes), func(m member) bool { return !is(m, from, to) })
 		return well, count(well, func(m member) bool { return !behind[m] }), count(well, func(m member) bool { return !unsure[m] })
 	}
 	restarts := slices.ContainsFunc(nodes, func(m member) bool { return j.fault(m, since, a, restarting...) != nil })
-	for t := since; restarts && t.Before(a.Add(while/2)); t = t.Add(while / 2) {
+	for t := since; restarts && t.Before(a.Add(while)); t = t.Add(time.Second) {
 		for _, m := range nodes {
 			if j.fault(m, t, t.Add(while), restarting...) != nil {
 				behind[m], unsure[m] = true, true
 			}
 			lost[m] = lost[m] && unsure[m] || j.fault(m, t, t.Add(while), wiping...) != nil
 		}
-		well, ready, sure := tally(t, t.Add(while))
+		well, ready, sure := tally(j.well, t, t.Add(while))
 		all, gone := len(well) == len(nodes), count(nodes, func(m member) bool { return lost[m] })
 		for _, m := range well {
 			behind[m] = behind[m] && !(all && gone < need) && ready < need
 			unsure[m] = unsure[m] && !(all && gone < max(need-1, 1)) && sure <= need
 		}
 	}
-	_, ready, sure = tally(a, b)
+	_, ready, sure = tally(j.reachable, a, b)
 	return ready, sure
 }
 
@@ -204,14 +224,25 @@ func (j *judge) longGone(m member, t time.Time) bool {
 	return j.fault(m, t, t, scenario.Kill) != nil
 }
 
-// calm reports whether, from a to b, nothing was wrong with any gateway, portal,
-// node or council member, save that a few may have been killed earlier.
+// calm reports whether, from a to b, nothing was wrong with any gateway, portal, node or council
+// member, save that a few may have been killed earlier, and that nodes may fail which every shard can spare.
 func (j *judge) calm(a, b time.Time) bool {
 	for role, need := range map[scenario.Role]int{
 		scenario.Gateway: 1, scenario.Portal: 1, scenario.Council: j.net.threshold, scenario.Node: majority(replicas),
 	} {
 		disturbed := func(m member) bool { return j.fault(m, a, b) != nil && !j.longGone(m, a) }
-		if j.countWell(j.byRole[role], a, b) < need || slices.ContainsFunc(j.byRole[role], disturbed) {
+		if j.countWell(j.byRole[role], a, b) < need ||
+			slices.ContainsFunc(j.byRole[role], disturbed) && (role != scenario.Node || !j.shardsAreAmple(a, b)) {
+			return false
+		}
+	}
+	return true
+}
+
+// shardsAreAmple reports whether, from a to b, every shard had enough well replicas even to say "none".
+func (j *judge) shardsAreAmple(a, b time.Time) bool {
+	for id, nodes := range j.shards {
+		if id.epoch >= j.net.epochAt(a) && id.epoch <= j.net.epochAt(b) && j.countWell(nodes, a, b) <= majority(len(nodes)) {
 			return false
 		}
 	}
@@ -219,15 +250,21 @@ func (j *judge) calm(a, b time.Time) bool {
 }
 
 // checkAsks tests that nobody is left waiting through a calm minute. Dead relays
-// are no excuse, nor is a lost carrier. Where the censor can spoil the living, each relay gets its minute.
+// are no excuse, nor is a lost carrier. Where the censor has spoilt the living, each relay gets its minute.
 func (j *judge) checkAsks() {
 	const enough = 2 * findIn
-	if len(j.Blocked) > 0 || j.scenario.Censor.Relays > 0 || j.scenario.Censor.Uses(scenario.KnockOut) {
-		j.checkMinute()
-		return
+	moves := map[member][]history.Redeemed{}
+	for _, e := range j.Redeemed {
+		if e.Voucher != "" {
+			moves[e.Client] = append(moves[e.Client], e)
+		}
 	}
 	for i := range j.Asks {
 		e, stuck := &j.Asks[i], false
+		if j.spoilt(e, moves[e.Client]) {
+			j.checkMinute(e, moves[e.Client])
+			continue
+		}
 		for a := e.Due.Add(e.Puzzle); !stuck && a.Add(enough).Before(e.End); a = a.Add(5 * time.Second) {
 			stuck = j.well(e.Client, a, a.Add(enough)) && j.calm(a, a.Add(enough)) && j.hasWayOut(e.Client, a, a.Add(enough))
 		}

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/hopscotch/internal/node/replica"
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/lookup"
 	"example.com/hopscotch/internal/proto/message"
@@ -28,6 +27,8 @@ type search struct {
 	retry   bool // it follows a hint, and may not get another
 	// answering is how many honest replicas had caught up for the region when it began.
 	answering int
+	// ready and sure are how many must have, by the fault log, and how many of those must be able to say "none".
+	ready, sure int
 
 	span func() timebound.Span // what the client knows of the time
 	end  func(lookup.Result)
@@ -44,6 +45,7 @@ func (w *world) lookUp(home int) { w.start(&search{home: home}) }
 // start begins a lookup by a client that knows the time.
 func (w *world) start(s *search) {
 	s.epoch = w.params.EpochAt(w.time())
+	s.ready, s.sure = w.caughtUp(s.epoch)
 	s.span = func() timebound.Span { return timebound.Exactly(w.time()) }
 	s.end = func(result lookup.Result) { w.judge(s, result) }
 	w.begin(s)
@@ -103,8 +105,7 @@ func (w *world) judge(s *search, result lookup.Result) {
 		sent := slices.ContainsFunc(w.writes, func(wr *write) bool {
 			return wr.home == s.home && wr.Grant().Epoch == s.epoch && wr.Digest() == e.Digest()
 		})
-		// Honest clocks, from which the client takes its time, differ this much.
-		if !sent || e.Withdrawn() || w.time().Sub(e.Expires()) > w.params.Slack()/4 {
+		if !sent || e.Withdrawn() || !e.Expires().After(w.time()) {
 			w.violation("P2: home %d was given an entry that is forged, withdrawn or expired", s.home)
 		}
 		found = e.Sequence()
@@ -116,9 +117,9 @@ func (w *world) judge(s *search, result lookup.Result) {
 		}
 		switch majority := keyspace.Majority(record.Replicas); {
 		case s.started <= heal+recovery || result.Stale:
-		case s.answering < majority && w.unwitnessed(s, majority) && !w.assured(s):
+		case s.answering < majority && s.ready < majority && !w.assured(s):
 			w.Bug100++
-		case s.answering <= majority && len(result.Candidates) == 0 && w.unwitnessed(s, majority+1):
+		case s.answering <= majority && len(result.Candidates) == 0 && s.sure <= majority:
 			w.Bug101++
 		case !s.retry && w.expiring(s):
 			// An entry whose expiry is in doubt is neither returned nor denied.
@@ -130,7 +131,7 @@ func (w *world) judge(s *search, result lookup.Result) {
 		return
 	}
 	owed := w.owed(s.home, s.epoch, s.started)
-	if owed == nil || owed.Expires().Sub(w.time()) < 2*w.params.Slack() {
+	if owed == nil || !owed.Expires().After(w.time()) {
 		return
 	}
 	w.Checked++
@@ -139,24 +140,6 @@ func (w *world) judge(s *search, result lookup.Result) {
 	default:
 		w.violation("P1: home %d saved %d at %v, but a majority showed %d", s.home, owed.Sequence(), owed.savedAt, found)
 	}
-}
-
-// unwitnessed reports whether replicas that have restarted could not yet tell that their disks were
-// not old: too few honest ones had been up for a lease, and a hostile one may have kept silent or too few had kept their disks.
-func (w *world) unwitnessed(s *search, need int) bool {
-	p, witnesses, kept := w.params, 0, 0
-	for _, n := range w.nodes {
-		// A lease that is written before its epoch runs from that epoch's start.
-		beforeAny := p.Genesis.Add(n.started).Before(p.OpensAt(s.epoch).Add(-2 * p.Slack()))
-		waited := s.started - max(n.started, p.Start(s.epoch).Sub(p.Genesis))
-		if n.liar == nil && (beforeAny || waited > lease+2*p.Slack()+replica.StepTimeout) {
-			witnesses++
-			kept++
-		} else if !n.lost {
-			kept++
-		}
-	}
-	return witnesses < need && (w.nodes[0].liar != nil || kept < need)
 }
 
 // assured reports whether a relay has had the time, since the heal, to give its word for a live record.

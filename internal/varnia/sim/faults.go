@@ -101,7 +101,10 @@ func (w *world) restart(name string, hit []int, lasts time.Duration, damage func
 		}
 		if n.crash(); damage != nil {
 			damage(n)
-			n.intact, n.lost = nil, true
+			n.intact = nil
+			for e := range n.standing {
+				n.standing[e].lost = true
+			}
 			w.diskLost(n)
 		}
 		w.after(lasts, n.start)

@@ -26,11 +26,13 @@ type node struct {
 
 	disk    [][]byte
 	intact  *replica.Intact   // nil if the disk is not the one that was last written
-	lost    bool              // it has lost a disk, and has not been up for a lease since
 	past    [][][]byte        // every earlier state of the disk
 	writing *replica.Snapshot // not yet synced
 	full    int               // faults now filling the disk
 	waiting []waiter
+
+	standing [duration/epoch + 1]standing
+	troubled time.Duration // when it was last seen to be under a fault
 }
 
 // A waiter is a reply that may have to wait for the disk.
@@ -104,7 +106,10 @@ func (n *node) crash() {
 	if n.writing != nil {
 		n.tear(n.writing)
 	}
-	n.lost = n.lost && n.w.now-n.started < 3*lease
+	for e, s := range n.standing {
+		n.standing[e] = standing{lost: s.lost}
+	}
+	n.troubled = n.w.now
 	n.replica, n.writing, n.waiting = nil, nil, nil
 }
 

@@ -83,6 +83,7 @@ type world struct {
 
 	nodes  []*node
 	links  [places][places]link
+	parted [places][places]time.Duration // when each link was last seen to be faulty
 	writes []*write
 }
 
@@ -98,6 +99,7 @@ func Run(seed uint64, flaw Flaw, trace io.Writer) Result {
 	}
 	w.planFaults()
 	w.planLookups()
+	w.followCatchingUp()
 	w.play()
 	w.checkRepair()
 	return w.Result
