@@ -12,9 +12,21 @@
 
 **Cost.** A founding, and the first directories after a long stop, take about two seconds more. If members reach no gateway for three days, the directories run out, and with them the grants of those who are connected. Their `/healthz` says so ten minutes after the first draft is held up.
 
-**What remains,** as `TestBugAHostileGatewayAloneHoldsADraft` shows. While every honest gateway is out of reach, members make do with a hostile one. That holds for [rosters](611-rival-rosters.md) and [new eras](642-a-lost-declaration.md) too.
+**Attacked.** Members made do with one gateway after an eighth of an epoch, though the directory was not needed for three days, and ratified an amendment five seconds after one had it.
+A gateway of the older version, which keeps nothing, counted as that one. An answer also counted for as long as the member ran, even if the gateway had lost its disk since.
 
-No fix exists while one gateway must be enough. In the first run gateway G is honest and the other is down for three days, so the directory must be signed. In the second G is hostile and the other is cut off, and the members hear the same.
+**Second fix.** A directory waits for every gateway, all in one round of questions, unless it is for the present epoch or the next. Only then is one enough, five seconds after the first. That holds at a founding too.
+An older gateway is not waited for, since it fetches what is signed, but it no longer excuses any other before then.
+An amendment waits for every gateway that it keeps, until operators write `go-ahead`, or for three days, after which it would hold up directories. `/healthz` names the gateways in both cases.
+
+**Its tests.** `TestBugOneGatewaysWordIsTakenBeforeItMustBe`, `TestBugOneGatewaysWordPassesAnAmendment` and `TestHealthNamesAGatewayThatHoldsUpADirectory`.
+`TestFoundingOutlastsAMuteGateway` demanded the furthest directory beside a mute gateway, which is this bug. It now demands the two that are needed, and the furthest is the test of bug 207.
+
+**Its cost.** While any gateway is down or withholds its word, the directories in hand run down: [bug 207](707-a-dead-gateway-runs-the-directories-down.md). An amendment must remove a dead gateway, or have `go-ahead`.
+
+**What remains,** as `TestBugAHostileGatewayAloneHoldsADraft` shows. Members make do with a hostile gateway if every honest one is out of reach from when a directory is drawn until the council is lost, and it was needed meanwhile.
+That takes three days, or five seconds at a founding, after a stop of three days, and for a [new era](642-a-lost-declaration.md), without which the network stays stopped.
+For a [roster](611-rival-rosters.md) it takes three days, `go-ahead`, or an amendment that removes every honest gateway.
+
+No fix exists while one dead gateway must not stop a network. In the first run gateway G is honest and the other is dead, so the directory must be signed when its epoch comes. In the second G is hostile and the other is cut off, and the members hear the same.
 The council is then lost, and G denies the draft. A restore now hears just what it would if the council had been lost before it drew that directory, when it must issue one. It could only leave every epoch that it cannot recall without lookups, up to three days of them after each restore.
-
-**Attacked.** The argument is about a trade, not an impossibility. Members make do with one gateway after an eighth of an epoch, long before the three days that force it, and a gateway of the older version, which keeps nothing, counts as that one.

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -163,16 +164,106 @@ func TestBugADirectoryIsSignedThoughNoGatewayHasItsDraft(t *testing.T) {
 	}
 }
 
+// besideAnAbsentGateway founds a council that has every directory still to sign. Its other gateway says that it has
+// saved every draft, or that it keeps none.
+func besideAnAbsentGateway(t *testing.T, keepsDrafts bool) (*world, *testMember) {
+	p := testParams()
+	p.Genesis = p.Genesis.Add(-time.Duration(p.Ahead+2) * p.Epoch)
+	w := newWorldOf(t, 1, 2, p, absentGateway)
+	if keepsDrafts {
+		w.drafts.Store(new(placement.Drafts))
+	}
+	w.found(7, 40, nil)
+	if keepsDrafts {
+		w.await("the member offers its drafts", func() bool {
+			var drafts placement.Drafts
+			w.get(w.members[0], &control.AskDrafts{}, &drafts)
+			w.drafts.Store(&drafts)
+			return len(drafts) == int(p.Ahead)+1
+		})
+	}
+	return w, w.members[0]
+}
+
 // One gateway is cut off, and the other says that it needs no waiting for.
 func TestBugAHostileGatewayAloneHoldsADraft(t *testing.T) {
 	t.Parallel()
 	knownbug.Open(t, 110)
-	p := testParams()
-	p.Genesis = p.Genesis.Add(-time.Duration(p.Ahead+2) * p.Epoch)
-	w := newWorldOf(t, 1, 2, p, absentGateway)
-	w.found(7, 40, nil)
-	if reply, ok := w.answersWithin(time.Minute, w.members[0], &control.AskDirectory{Epoch: w.epoch()}); ok && reply.Status == message.OK {
+	w, m := besideAnAbsentGateway(t, false)
+	if reply, ok := w.answersWithin(time.Minute, m, &control.AskDirectory{Epoch: w.epoch()}); ok && reply.Status == message.OK {
 		t.Error("it has certified a directory of which no honest gateway knows")
+	}
+}
+
+func TestBugOneGatewaysWordIsTakenBeforeItMustBe(t *testing.T) {
+	t.Parallel()
+	for name, keepsDrafts := range map[string]bool{"it says that it has the drafts": true, "it keeps none": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w, m := besideAnAbsentGateway(t, keepsDrafts)
+			w.directory(m, w.epoch())
+			w.directory(m, w.epoch()+1)
+			if _, ok := w.answersWithin(2*time.Second, m, &control.AskDirectory{Epoch: w.epoch() + 2}); ok {
+				t.Error("it has certified a directory that could wait for the other gateway")
+			}
+		})
+	}
+}
+
+// That is the price: if the council now stops, lookups do not go on for as many epochs as they should.
+func TestBugADeadGatewayRunsTheDirectoriesDown(t *testing.T) {
+	t.Parallel()
+	knownbug.Open(t, 207)
+	w, m := besideAnAbsentGateway(t, true)
+	w.directory(m, w.epoch()+1)
+	if _, ok := w.answersWithin(5*time.Second, m, &control.AskDirectory{Epoch: w.epoch() + w.network.Params().Ahead}); !ok {
+		t.Error("the furthest directory is not issued")
+	}
+}
+
+func TestHealthNamesAGatewayThatHoldsUpADirectory(t *testing.T) {
+	roster := &record.Roster{Extension: record.SecondRules, Gateways: []record.Gateway{{URL: "https://present.example/"}, absentGateway}}
+	p := &pendingDraft{since: time.Now(), lacking: []string{absentGateway.URL}}
+	if err := heldUp(roster, []*pendingDraft{p}); err != nil {
+		t.Errorf("at once: %v", err)
+	}
+	p.since = p.since.Add(-2 * undraftedAfter)
+	if err := heldUp(roster, []*pendingDraft{p}); err == nil || !strings.Contains(err.Error(), absentGateway.URL) {
+		t.Errorf("later: %v", err)
+	}
+}
+
+func TestBugOneGatewaysWordPassesAnAmendment(t *testing.T) {
+	t.Parallel()
+	w := newWorldOf(t, 1, 2, testParams(), absentGateway)
+	next := *w.network.Roster()
+	next.Version = 1
+	present, without := next.Gateways[0], next
+	without.Gateways = next.Gateways[:1]
+	for name, c := range map[string]struct {
+		next record.Roster
+		then func(*member)
+	}{
+		"the other saves it":      {next, func(m *member) { m.deposits.drafts.note(absentGateway, next.Hash()) }},
+		"its operator says so":    {next, func(m *member) { m.deposits.excused.Store(m.deposits.draft.Load()) }},
+		"directories need it":     {next, func(*member) { time.Sleep(time.Duration(next.Params.Ahead) * next.Params.Epoch) }},
+		"the other is to be gone": {without, nil},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			time.Sleep(time.Until(next.Params.Genesis))
+			m := &member{Config: Config{Network: w.network}, signer: w.members[0].seed.Signer(), clock: clocksOffBy(1, new(time.Duration))[0]}
+			m.mayRatify(1, c.next)
+			m.deposits.drafts.note(present, c.next.Hash())
+			if time.Sleep(time.Minute); c.then != nil {
+				if m.mayRatify(1, c.next) {
+					t.Errorf("it signs before %s", name)
+				}
+				c.then(m)
+			}
+			if !m.mayRatify(1, c.next) {
+				t.Errorf("it does not sign, though %s", name)
+			}
+		})
 	}
 }
 

@@ -164,5 +164,19 @@ func (m *member) mayRatify(id uint16, next record.Roster) bool {
 	gateways := m.Network.Roster().Gateways
 	stays := func(g record.Gateway) bool { return slices.Contains(next.Gateways, g) }
 	allLost := !slices.ContainsFunc(gateways, stays) && time.Since(draft.since) > gatewayPatience // which may be why it replaces them
-	return m.deposits.drafts.suffice(gateways, hash) || allLost || m.deposits.excused.Load() == draft
+	if allLost || m.deposits.excused.Load() == draft {
+		return true
+	}
+	// The gateways that stay are all awaited, until that would hold up a directory: see State.leftToSuccessors.
+	return m.deposits.drafts.suffice(gateways, hash) && (len(m.lackingDraft(&next)) == 0 || m.epoch() >= next.Since+next.Params.Ahead)
+}
+
+// lackingDraft returns the URLs of the gateways that an amendment keeps, and that have given no receipt for it.
+func (m *member) lackingDraft(next *record.Roster) (urls []string) {
+	for _, g := range m.Network.Roster().Gateways {
+		if _, saved := m.deposits.drafts.from(g, next.Hash()); !saved && slices.Contains(next.Gateways, g) {
+			urls = append(urls, g.URL)
+		}
+	}
+	return urls
 }

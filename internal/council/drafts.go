@@ -5,12 +5,14 @@ import (
 	"errors"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"example.com/hopscotch/internal/council/ledger"
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/host/metrics"
 	"example.com/hopscotch/internal/proto/keyspace/placement"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
@@ -19,11 +21,15 @@ import (
 
 // A restore learns from the gateways what the council has published. So that it can learn all of
 // that, a member signs a directory only once the gateways have saved its draft. It waits for all of
-// them, since any one may lie, but after an eighth of an epoch it makes do with one, and sooner if the
-// directory is needed soon.
+// them, since any one may lie. It makes do with one only for the present epoch and the next, or a
+// dead gateway would stop the network.
 
-// undraftedAfter is how long no gateway has saved a draft before the member's health says so.
-const undraftedAfter = 10 * time.Minute
+const (
+	// undraftedAfter is how long a draft is held up before the member's health says so.
+	undraftedAfter = 10 * time.Minute
+	// draftsAskedEvery is the longest pause between questions about a draft that can wait.
+	draftsAskedEvery = time.Minute
+)
 
 var errUndrafted = errors.New("no gateway saves the council's drafts, so it issues no directory: start one, and check that members can reach it")
 
@@ -56,78 +62,92 @@ func (m *member) offerDrafts(ctx context.Context, from netip.AddrPort, req *mess
 // A pendingDraft is what a member knows of a draft that it has yet to sign.
 type pendingDraft struct {
 	placement.Draft
-	since time.Time
-	saved map[string]bool // by the gateway's URL
-	first time.Time       // when one had
+	since   time.Time
+	lacking []string  // the URLs of the gateways that did not show it when last asked
+	first   time.Time // when one did
+	cleared bool      // it may be signed
 }
 
-// awaitGateways keeps m.savedDrafts current, until ctx ends.
+// awaitGateways keeps m.savedDrafts and m.undrafted current, until ctx ends.
 func (m *member) awaitGateways(ctx context.Context) {
-	var pending []pendingDraft
+	var pending []*pendingDraft
+	var asked time.Time
 	for host.Sleep(ctx, dutyInterval) {
 		before := pending
 		pending = nil
 		for _, d := range m.drafts() {
-			if i := slices.IndexFunc(before, func(p pendingDraft) bool { return p.Same(&d) }); i >= 0 {
+			if i := slices.IndexFunc(before, func(p *pendingDraft) bool { return p.Same(&d) }); i >= 0 {
 				pending = append(pending, before[i])
 			} else {
-				pending = append(pending, pendingDraft{Draft: d, since: time.Now(), saved: map[string]bool{}})
+				pending = append(pending, &pendingDraft{Draft: d, since: time.Now()})
 			}
 		}
 		roster := m.Network.Roster()
-		asked := m.askGateways(ctx, roster.Gateways, pending)
+		due := slices.ContainsFunc(pending, func(p *pendingDraft) bool {
+			return !p.cleared && (m.isNeeded(p.Header.Epoch) || time.Since(asked) > min(time.Since(p.since)/8, draftsAskedEvery))
+		})
+		if due {
+			m.askGateways(ctx, roster.Gateways, pending)
+			asked = time.Now()
+		}
 		var saved placement.Drafts
-		for i, p := range pending {
-			if len(p.saved) == 0 {
-				continue
-			}
-			if p.first.IsZero() {
-				pending[i].first = time.Now()
-			}
-			all := !slices.ContainsFunc(roster.Gateways, func(g record.Gateway) bool { return !p.saved[g.URL] })
-			if all || time.Since(p.since) > roster.Params.Epoch/8 || m.isUrgent(p.Header.Epoch) && time.Since(pending[i].first) > gatewayPatience {
+		for _, p := range pending {
+			if p.cleared {
 				saved = append(saved, p.Draft)
 			}
 		}
-		m.undrafted.Store(roster.HasSecondRules() && slices.ContainsFunc(pending, func(p pendingDraft) bool { return len(p.saved) == 0 && time.Since(p.since) > undraftedAfter }))
-		if m.savedDrafts.Store(&saved); asked {
+		m.undrafted.Store(new(heldUp(roster, pending)))
+		if m.savedDrafts.Store(&saved); due {
 			host.Sleep(ctx, dutyInterval)
 		}
 	}
 }
 
-// askGateways notes which drafts each gateway has saved, and reports whether any had to be asked.
-func (m *member) askGateways(ctx context.Context, gateways []record.Gateway, pending []pendingDraft) (asked bool) {
+// askGateways clears the drafts that enough gateways show. It asks them all each time, since an earlier answer may have outlived its disk.
+func (m *member) askGateways(ctx context.Context, gateways []record.Gateway, pending []*pendingDraft) {
 	ctx, cancel := context.WithTimeout(ctx, min(max(m.Network.Params().Epoch/8, time.Second), answerTimeout))
 	defer cancel()
 	var wg sync.WaitGroup
-	var mu sync.Mutex
-	lacking := slices.DeleteFunc(slices.Clone(gateways), func(g record.Gateway) bool {
-		return !slices.ContainsFunc(pending, func(p pendingDraft) bool { return !p.saved[g.URL] })
-	})
-	for _, g := range lacking {
-		wg.Go(func() {
-			held, err := m.source.DraftsAt(ctx, g)
-			mu.Lock()
-			defer mu.Unlock()
-			for _, p := range pending {
-				if errors.Is(err, directory.ErrKeepsNoDrafts) || err == nil && slices.ContainsFunc(held, func(d placement.Draft) bool { return d.Same(&p.Draft) }) {
-					p.saved[g.URL] = true
-				}
-			}
-		})
+	held, errs := make([]placement.Drafts, len(gateways)), make([]error, len(gateways))
+	for i, g := range gateways {
+		wg.Go(func() { held[i], errs[i] = m.source.DraftsAt(ctx, g) })
 	}
 	wg.Wait()
-	return len(lacking) > 0
+	for _, p := range pending {
+		p.lacking = nil
+		for i, g := range gateways {
+			shown := errs[i] == nil && slices.ContainsFunc(held[i], func(d placement.Draft) bool { return d.Same(&p.Draft) })
+			if !shown && !errors.Is(errs[i], directory.ErrKeepsNoDrafts) { // An older version fetches the directory as soon as it is signed.
+				p.lacking = append(p.lacking, g.URL)
+			}
+		}
+		if len(p.lacking) == len(gateways) {
+			continue
+		}
+		if p.first.IsZero() {
+			p.first = time.Now()
+		}
+		p.cleared = p.cleared || len(p.lacking) == 0 || m.isNeeded(p.Header.Epoch) && time.Since(p.first) > gatewayPatience
+	}
 }
 
-// isUrgent reports whether a directory is needed within an epoch, or is among a network's first.
-func (m *member) isUrgent(epoch uint32) (urgent bool) {
-	m.machine.view(func(s *state.State) {
-		_, begun := s.Beacon(s.Epoch() - 1)
-		urgent = !begun || epoch <= s.Epoch()+1
-	})
-	return urgent
+// isNeeded reports whether a directory is for the present epoch or the next, to which relays write ahead.
+func (m *member) isNeeded(epoch uint32) (needed bool) {
+	m.machine.view(func(s *state.State) { needed = epoch <= s.Epoch()+1 })
+	return needed
+}
+
+// heldUp tells the operator which gateways have long kept a directory from being signed.
+func heldUp(roster *record.Roster, pending []*pendingDraft) error {
+	i := slices.IndexFunc(pending, func(p *pendingDraft) bool { return !p.cleared && time.Since(p.since) > undraftedAfter })
+	switch {
+	case i < 0 || !roster.HasSecondRules():
+		return nil
+	case len(pending[i].lacking) == len(roster.Gateways):
+		return errUndrafted
+	}
+	return metrics.Public("the council holds directories back until they are needed, since these gateways do not save its drafts: " +
+		strings.Join(pending[i].lacking, " ") + ". Start them, or remove them by an amendment")
 }
 
 // mayIssue reports whether this member may sign an epoch's directory.

@@ -207,8 +207,8 @@ func (m *member) checkHandover() (err error) {
 		switch age := m.handover.follow(next); {
 		case next != nil && age > stuckAfter:
 			why := "too few of the present members deal the keys or sign. Start those that are down"
-			if draft := m.deposits.draft.Load(); draft != nil && draft.Hash() == next.Hash() && !m.deposits.drafts.suffice(s.Network().Roster().Gateways, next.Hash()) {
-				why = `no gateway has saved it. Start one, or see "Add or remove a server" in the operating guide`
+			if draft, lacking := m.deposits.draft.Load(), m.lackingDraft(next); draft != nil && draft.Hash() == next.Hash() && len(lacking) > 0 {
+				why = "these gateways have not saved it: " + strings.Join(lacking, " ") + `. Start them, or see "Add or remove a server" in the operating guide`
 			}
 			if len(awaited) > 0 {
 				why = "it waits for " + m.handover.describe(awaited) + ". Mend that, or approve another amendment in its place"

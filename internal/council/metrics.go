@@ -101,8 +101,8 @@ func (m *member) health() error {
 	if m.blockAge() > stalledAfter {
 		return errors.New("the council is stalled: see that over two thirds of its members are up")
 	}
-	if m.undrafted.Load() {
-		return errUndrafted
+	if why := m.undrafted.Load(); why != nil && *why != nil {
+		return *why
 	}
 	return m.checkHandover()
 }
