@@ -54,6 +54,11 @@ func (m *member) join(ctx context.Context, from netip.AddrPort, req *message.Raw
 	if err := signed.Verify(m.Network.ID(), &q); err != nil || q.Node.Key != signed.From {
 		return m.failed(record.ErrForged)
 	}
+	var admitted, probation bool
+	m.machine.view(func(s *state.State) { admitted, probation = s.Node(q.Node) })
+	if admitted {
+		return message.Answer(&control.Joined{Probation: probation, Unreachable: !m.reaches(ctx, q.Node, signed.Time)})
+	}
 	if reply, settled := m.settledReply(q.Node); settled {
 		return reply
 	}
@@ -90,6 +95,20 @@ func (m *member) join(ctx context.Context, from netip.AddrPort, req *message.Raw
 			return message.Later(time.Second, "too few council members have reached the node so far")
 		}
 	}
+}
+
+// reaches calls back a node that checks in, for the sake of its health alone: the list goes by pings that it cannot foresee.
+// What may be a replay gets the result of the last of those.
+func (m *member) reaches(ctx context.Context, peer record.Peer, asked time.Time) (reached bool) {
+	defer m.inProgress.Add(peer.Key, -1)
+	if m.inProgress.Add(peer.Key, 1) > 1 || m.timely(asked) != nil {
+		id, _ := m.id()
+		m.machine.view(func(s *state.State) { reached = s.Believes(id, peer.Key, true) })
+		return reached
+	}
+	err := ping(ctx, m.callBacks, peer)
+	_, busy := errors.AsType[*rpc.BusyError](err)
+	return err == nil || busy
 }
 
 // settledReply returns the answer to a Join, if no puzzle could change it.

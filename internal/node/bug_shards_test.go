@@ -90,3 +90,30 @@ func TestBugANodeThatTheCouncilCannotReachSaysOK(t *testing.T) {
 	reachable.Store(true)
 	o.Eventually("health", func() bool { return health().Code == http.StatusOK })
 }
+
+func TestBugANodeWhoseAddressStopsWorkingSaysOK(t *testing.T) {
+	t.Parallel()
+	o := standin.NewOverlay(t, 1, 8*time.Second, 2*time.Second)
+	var unreachable atomic.Bool
+	o.StartCouncil(func(ctx context.Context, from netip.AddrPort, req *message.RawRequest) message.Reply {
+		if req.Kind == message.KindJoin {
+			return message.Answer(&control.Joined{Unreachable: unreachable.Load()})
+		}
+		return o.Answer(ctx, from, req)
+	})
+	cfg := o.NodeConfig(o.Nodes[0])
+	cfg.Seed, cfg.Metrics = record.NewSeed(), metrics.New()
+	o.Start(cfg.Listen, func(ctx context.Context) error { return node.Run(ctx, cfg) })
+	says := func(words string) func() bool {
+		return func() bool {
+			w := httptest.NewRecorder()
+			cfg.Metrics.Handler().ServeHTTP(w, httptest.NewRequest("GET", "/healthz", nil))
+			return strings.HasPrefix(w.Body.String(), words)
+		}
+	}
+	o.Eventually("health", says("ok"))
+	unreachable.Store(true)
+	o.Eventually("advice about its address", says("node: the council cannot reach"))
+	unreachable.Store(false)
+	o.Eventually("health again", says("ok"))
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"example.com/hopscotch/internal/host/metrics"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/puzzle"
@@ -16,30 +17,25 @@ const joinTimeout = 10 * time.Second
 // A membership is the node's effort to get on the council's list of nodes, and stay there.
 type membership struct {
 	*node
-	join      control.Join // with a solution, while one is waiting to be accepted
-	nextEpoch uint32       // in which to check in
-	state     string       // as last logged
+	join  control.Join // with a solution, while one is waiting to be accepted
+	state string       // as last logged
 }
 
 func (n *node) notAdmitted() error {
 	return fmt.Errorf("not admitted yet, which takes a puzzle: if this lasts, check that the council can reach the node at %s, or correct that with --advertise", n.self.Addr)
 }
 
-// stayListed joins if need be, and checks in once an epoch until ctx ends.
+// stayListed joins if need be, and then checks in until ctx ends. Members call back each time, since only they can tell that its address still works.
 func (n *node) stayListed(ctx context.Context) {
 	m := &membership{node: n, join: control.Join{Node: n.self}}
-	p := n.Network.Params()
-	directory.Follow(ctx, min(p.Epoch/4, 10*time.Minute), func() bool {
-		return n.clock.IsSet() && (p.EpochAt(n.clock.Now()) < m.nextEpoch || m.checkIn(ctx))
-	})
+	directory.Follow(ctx, min(n.Network.Params().Epoch/4, 10*time.Minute), func() bool { return n.clock.IsSet() && m.checkIn(ctx) })
 }
 
 // checkIn asks the council to list the node, and solves a puzzle if the council does not
 // know it. It returns false if it should be called again soon.
 func (m *membership) checkIn(ctx context.Context) bool {
-	epoch := m.Network.Params().EpochAt(m.clock.Now())
 	if m.join.Solution == nil {
-		m.join.Epoch = epoch
+		m.join.Epoch = m.Network.Params().EpochAt(m.clock.Now())
 	}
 	reply := m.ask(ctx)
 	if reply.Status == message.Unknown && m.join.Solution == nil && m.solve(ctx) == nil {
@@ -57,12 +53,17 @@ func (m *membership) checkIn(ctx context.Context) bool {
 			m.setUnlisted(fmt.Errorf("the council will not list this node: %q", reply.Reason))
 		}
 		return reply.Status == message.Refused
+	case joined.Unreachable:
+		m.report("admitted, but the council cannot reach it: check its address, and that the port is open")
+		m.join.Solution = nil
+		m.setUnlisted(metrics.Public(fmt.Sprintf("the council cannot reach the node at %s: open that port, or correct the address with --advertise", m.self.Addr)))
+		return false
 	case joined.Probation:
 		m.report("admitted, and on probation or waiting for a place: keep the node running")
 	default:
 		m.report("admitted, and listed")
 	}
-	m.join.Solution, m.nextEpoch = nil, epoch+1
+	m.join.Solution = nil
 	m.setUnlisted(nil)
 	return true
 }
@@ -73,19 +74,25 @@ func (n *node) setUnlisted(why error) {
 	n.unlisted = why
 }
 
-// ask returns a reply whose status enough members gave for one to be honest,
+// ask returns a reply whose verdict enough members gave for one to be honest,
 // or else a retry hint.
 func (m *membership) ask(ctx context.Context) message.Reply {
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
-	// Only success ends the wait early, since a member that lags may wrongly call the node unknown.
-	decision, votes := message.Later(0, ""), make(map[message.Status]int)
+	type verdict struct {
+		status      message.Status
+		unreachable bool
+	}
+	// Only success ends the wait early, since a member that lags may wrongly call the node unknown, and one may be cut off from it.
+	decision, votes := message.Later(0, ""), make(map[verdict]int)
 	for a := range m.client.AskAll(ctx, m.client.Council(), control.Sign(m.Network.ID(), m.signer, m.clock.Now(), &m.join)) {
 		if a.Err != nil || a.Reply.Status == message.Retry {
 			continue
 		}
-		if votes[a.Reply.Status]++; votes[a.Reply.Status] >= m.Network.Roster().HonestAmong() {
-			if decision = a.Reply; decision.Status == message.OK {
+		var joined control.Joined
+		v := verdict{a.Reply.Status, a.Reply.Decode(&joined) != nil || joined.Unreachable}
+		if votes[v]++; votes[v] >= m.Network.Roster().HonestAmong() {
+			if decision = a.Reply; !v.unreachable {
 				break
 			}
 		}

@@ -68,7 +68,7 @@ type node struct {
 	written  host.Notifier // fires after each write to disk
 	diskErr  error
 	disk     host.Faults     // only to give up on a write that hangs
-	unlisted error           // nil if the council last said that it has admitted the node at its address
+	unlisted error           // nil if the council last said that it has admitted the node, and reaches it
 	epochs   map[uint32]bool // those for which it knows its shards, or that it has none
 }
 

@@ -39,10 +39,16 @@ func (j *Join) Puzzle(network record.Hash) []byte {
 
 // Joined says that a node is admitted.
 type Joined struct {
-	Probation bool // it is on probation, or waiting for a place on the list
+	Probation   bool // it is on probation, or waiting for a place on the list
+	Unreachable bool // this member has called it back, and had no answer at its address
 }
 
-func (j *Joined) Code(c *wire.Codec) { c.Bool(&j.Probation) }
+func (j *Joined) Code(c *wire.Codec) {
+	c.Bool(&j.Probation)
+	if c.More() {
+		c.Bool(&j.Unreachable)
+	}
+}
 
 // AskDeclaration asks a council member for its signature on the roster with which
 // its operator has declared a restore. The answer is a record.Vote.
