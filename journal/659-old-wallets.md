@@ -12,6 +12,6 @@
 
 **Cost.** A save lists its directory.
 
-**What remains.** The last crash's file stays until the next save. Servers do not call `host.RemoveLeftovers`, so a crash in one of their writes still leaves a file.
+**What remains.** The last crash's file stays until the next save. For servers, see [709](709-a-servers-temporary-files.md).
 
 **Attacked,** by reading, and not broken.

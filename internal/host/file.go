@@ -44,6 +44,14 @@ func write(path string, data []byte, perm fs.FileMode, move func(tmp, path strin
 
 // writeMade is write for content that depends on the new file itself.
 func writeMade(path string, content func(tmp string) []byte, perm fs.FileMode, move func(tmp, path string) error) error {
+	err := writeOnce(path, content, perm, move)
+	if errors.Is(err, fs.ErrNotExist) { // as when an operator's command writes while the server starts, and sweeps
+		err = writeOnce(path, content, perm, move)
+	}
+	return err
+}
+
+func writeOnce(path string, content func(tmp string) []byte, perm fs.FileMode, move func(tmp, path string) error) error {
 	dir := filepath.Dir(path)
 	if err := MakeDir(dir); err != nil {
 		return err
@@ -71,10 +79,36 @@ func RemoveLeftovers(path string) {
 	dir := filepath.Dir(path)
 	entries, _ := os.ReadDir(dir)
 	for _, e := range entries {
-		if number, ok := strings.CutPrefix(e.Name(), tempPrefix(path)); ok && number != "" && strings.Trim(number, "0123456789") == "" {
+		if targetOf(e.Name()) == filepath.Base(path) {
 			os.Remove(filepath.Join(dir, e.Name()))
 		}
 	}
+}
+
+// Sweep is RemoveLeftovers for a role's whole directory, as it starts. Outside the folder data, the user may keep
+// other files, so it takes only the leftovers of files that are there.
+func Sweep(dir string) {
+	fs.WalkDir(os.DirFS(filepath.Join(dir, "data")), ".", func(path string, e fs.DirEntry, err error) error {
+		if err == nil && e.Type().IsRegular() && targetOf(e.Name()) != "" {
+			os.Remove(filepath.Join(dir, "data", path))
+		}
+		return nil
+	})
+	entries, _ := os.ReadDir(dir)
+	for _, e := range entries {
+		if info, err := os.Stat(filepath.Join(dir, targetOf(e.Name()))); err == nil && info.Mode().IsRegular() && e.Type().IsRegular() {
+			os.Remove(filepath.Join(dir, e.Name()))
+		}
+	}
+}
+
+// targetOf returns the name that a temporary file was to take, or "" for any other file.
+func targetOf(name string) string {
+	prefix := strings.TrimRight(name, "0123456789")
+	if target := strings.Trim(prefix, "."); prefix != name && prefix == tempPrefix(target) {
+		return target
+	}
+	return ""
 }
 
 // MakeDir makes a private directory and its parents, so that they survive a

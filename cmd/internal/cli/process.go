@@ -121,7 +121,7 @@ func (fs *Flags) Process(role string, run func(context.Context, Process) error) 
 const lockFile = "lock"
 
 // LockDir keeps two processes from sharing one key and disk. The operating
-// system drops the lock however its holder ends.
+// system drops the lock however its holder ends. What a crash of the last holder left half written is removed.
 func LockDir(dir string) (*flock.Flock, error) {
 	if dir == "" {
 		return nil, Usagef("say where to keep keys and state with --dir DIR")
@@ -139,6 +139,7 @@ func LockDir(dir string) (*flock.Flock, error) {
 	case err != nil:
 		return nil, fmt.Errorf("cannot use the directory; choose another with --dir: %w", err)
 	}
+	host.Sweep(dir)
 	return lock, nil
 }
 
