@@ -14,7 +14,7 @@ The guards already know its address. No other gateway is dialled, or it could le
 
 **Cost.** If requests fail while a guard is down or overloaded, the censor sees connections to that guard, and the guard can tie those requests to the address.
 
-**What remains.** The client is told to retry at least once, and perhaps once for each gateway before a guard has its turn. If neither guard is both honest and reachable, a portal and a hostile gateway still keep it from the rest until its tunnel goes down.
-That looks the same as a council that is down, and hostile gateways that ignore portals to learn its address.
+**What remains.** The client is told to retry at least once, and perhaps once for each gateway before a guard has its turn. Those are refusals with a hint, which P4 allows, and they end.
+If neither guard is both honest and reachable, a portal and a hostile gateway still keep it from the rest until its tunnel goes down: [bug 210](710-a-client-with-no-good-guard.md).
 
 **Attacked.** With the direct paths blocked, the bypass cut the client off: see [698](698-a-bypass-that-hid-the-tunnel.md).

@@ -15,5 +15,7 @@ The history has no attachments, but the five had very likely found their uplinks
 **Cost.** With a short lease, a portal goes by its cache sooner for such a relay.
 
 **What remains.** A relay that fails over to a sibling while the council is slow still waits up to 10 s, so a lease of under 30 s can lapse then. The sibling does not have its grants.
+That breaks no promise. P1 holds a registration only until it expires. `recovery` binds once the portals have been well for 30 s, and a relay moves to a sibling only when it, its portal or the path between them has failed or is overloaded.
+If it only loses its connection, the test passes with a sibling too. Leases are that short only where epochs are under 90 s, as in tests.
 
 **Attacked.** By reading, no break was found.

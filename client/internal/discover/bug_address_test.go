@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/message"
 )
 
@@ -208,5 +209,60 @@ func TestAGuardThatIsBusyBothWaysCountsOnce(t *testing.T) {
 	g.bypassMissed()
 	if err := g.connect(t.Context()); err != nil {
 		t.Error(err)
+	}
+}
+
+// The only honest gateway is a guard that was busy for a moment, and that the censor blocks.
+func TestBugAPollMissesABypassedGuardThatIsBlocked(t *testing.T) {
+	t.Parallel()
+	for name, dial := range map[string]func(context.Context, string) (net.Conn, error){
+		"by resets": func(context.Context, string) (net.Conn, error) { return nil, net.ErrClosed },
+		"by drops":  func(ctx context.Context, _ string) (net.Conn, error) { <-ctx.Done(); return nil, ctx.Err() },
+	} {
+		w, h := newWorld(t, 4, 2), &host.Host{DialFunc: dial}
+		w.client = New(Config{Host: h, Clock: h.NewClock(), Tunnel: new(openTunnel), Network: w.Network})
+		t.Cleanup(w.client.Close)
+		g := w.client.gateways
+		g.routes[0].missed.Store(true)
+		g.bypassMissed()
+		answers := 0
+		g.poll(t.Context(), &message.AskUpdate{}, 0, func(a *attempt) bool {
+			answers++
+			if a.err != nil {
+				t.Errorf("blocked %s, a gateway is missed: %v", name, a.err)
+			}
+			return true
+		})
+		if answers != 2 {
+			t.Errorf("blocked %s, two gateways count as %d", name, answers)
+		}
+	}
+}
+
+// The client's first guard is hostile and its second is down. Five other gateways are honest, and can be reached directly.
+func TestBugAPortalHidesEveryGatewayButTheGuards(t *testing.T) {
+	t.Parallel()
+	knownbug.Open(t, 210)
+	w, tunnel := newWorld(t, 4, 7), new(narrowTunnel)
+	var guards []string
+	h := &host.Host{DialFunc: func(ctx context.Context, addr string) (net.Conn, error) {
+		if strings.HasSuffix(guards[1], addr) {
+			return nil, net.ErrClosed
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", addr)
+	}}
+	w.client = New(Config{Host: h, Clock: h.NewClock(), Tunnel: tunnel, Network: w.Network})
+	t.Cleanup(w.client.Close)
+	guards = w.client.Guards()
+	tunnel.only = guards[0]
+	w.tamper = func(nth int, outcomes []message.Outcome) {
+		if nth == 0 {
+			clear(outcomes)
+		}
+	}
+	for failures := 0; !w.client.askTime(t.Context()); failures++ {
+		if failures == 7 {
+			t.Fatal("it never hears the council")
+		}
 	}
 }

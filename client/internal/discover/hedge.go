@@ -75,22 +75,32 @@ func (g *Gateways) send(ctx context.Context, request message.Request, t timing, 
 	return g.hedge(ctx, wire.Marshal(message.Encode(request)), t, accept)
 }
 
-// poll sends a request to every gateway at once, through the tunnel if that works. It gives take each
-// attempt as it ends, until that returns false. It reports whether take had them all and wanted more.
+// poll sends a request to every gateway at once, through the tunnel if that works. It gives take one attempt for
+// each gateway as it ends, until that returns false. It reports whether take had them all and wanted more.
 func (g *Gateways) poll(ctx context.Context, request message.Request, work time.Duration, take func(*attempt) bool) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	body, paths := wire.Marshal(message.Encode(request)), g.everyGateway()
-	ended := make(chan *attempt, len(paths))
+	for _, p := range paths {
+		if p.isDirect() && g.hiding() { // It is bypassed, and the censor may block that path.
+			paths = append(paths, p.route.tunnelled)
+		}
+	}
+	ended, open := make(chan *attempt, len(paths)), map[*route]int{}
 	for _, p := range paths {
 		a := &attempt{path: p}
-		if !g.start(func() { a.err = a.run(ctx, body, work); ended <- a }) {
+		if open[p.route]++; !g.start(func() { a.err = a.run(ctx, body, work); ended <- a }) {
 			return false
 		}
 	}
-	for range paths {
-		if !take(<-ended) {
-			return false
+	for len(open) > 0 {
+		a := <-ended
+		if a.err != nil && open[a.route] > 1 {
+			open[a.route]--
+		} else if open[a.route] > 0 {
+			if delete(open, a.route); !take(a) {
+				return false
+			}
 		}
 	}
 	return true
