@@ -38,3 +38,5 @@ rules, whose code remains. Tests that founded a council with members absent, or 
 A backup from before a change of members has only the old sharing. After restoring it, a threshold of the old members must be among those that deal, hostile or not. So take new backups after each change.
 
 **Attacked.** 17,000 handovers with forged holders, dealers and packets did not crash a newcomer. Slow dealers broke the fix twice: see [594](594-a-slow-founder.md) and [605](605-a-leaver-outran-a-slow-dealer.md).
+
+**With four members and with seven,** on real processes: `TestAuditReplacingAMember` and `TestAuditPledges` pass. A dead member is replaced, a third of the council is then killed, and the next directory is drawn with the newcomer's share. No shipped program deals a bad share, so the hostile dealer is in the state's tests alone.

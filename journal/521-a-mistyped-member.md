@@ -20,3 +20,5 @@ that removes a gateway, unless one of those that it lists answers.
 **What remains.** A council of two or three stops if any member is lost *after* it has pledged, as it always would.
 
 **Attacked.** A real change of address could not pass: see [595](595-a-member-could-not-move.md). Pledges can be replayed only for the very same roster, if a threshold approve it again.
+
+**With four members and with seven,** on real processes: `TestAuditReplacingAMember` passes. The mistyped member is not seated, `/healthz` names its address, newcomers are served meanwhile, and the correction passes.

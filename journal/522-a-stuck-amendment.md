@@ -19,3 +19,5 @@ When an amendment has been under way for 30 s, `/healthz` says that it is stuck,
 **What remains.** A network that is already stuck under the first rules cannot pass the amendment that brings in the second. Only a restore clears that.
 
 **Attacked,** by reading. A block applies approvals before pledges, and signing opens only at its end, so a replacement cannot race the last pledge.
+
+**With four members and with seven,** on real processes: `TestAuditPledges` and `TestAuditReplacingAMember` pass. In each a stuck amendment is replaced.

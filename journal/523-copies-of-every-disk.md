@@ -21,3 +21,5 @@ answers waited for them. They now keep them, which narrows [bug 90](590-snapshot
 
 **Attacked,** by reading. A copy is noticed only if the members' data *and* a portal's both show it, so snapshots of either are enough for bug 90. A backup made of hard links, or kept in an image's lower layer, keeps its dates as a snapshot does.
 A backup from before an era began got a fresh stamp: [608](608-an-era-begun-twice.md).
+
+**With four members and with seven,** on real processes: `TestBugARollbackShowsMoreThanFiveRelays` and `TestBugARollbackCertifiesASecondDirectory` pass, and so do their controls.

@@ -44,3 +44,5 @@ If the council had a lead that is less than the time lost, and no portal ran on,
 
 **Attacked.** One liar could move the time by way of the lead ([613](613-a-liar-and-the-lead.md)), and the saved time outlived a restore ([614](614-a-restore-undoes-a-jump.md)).
 The portals' three days came again with each member and each start ([679](679-portals-that-lie-about-the-time.md)). A portal forgot its floor when its process restarted; a saved floor is behind by up to 2% of a lease. A portal's wall clock has no part in the floor.
+
+**With four members and with seven,** on real processes: all three cases of `TestAuditLostTime` pass. What remains, above, is not among them.

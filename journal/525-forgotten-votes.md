@@ -23,3 +23,5 @@ No rule can do better and still bear a crash: a member that stopped when the sna
 
 **Attacked.** On real processes with four and seven members, and beside older members: empty and old disks, a damaged `signed`, half the disks lost at once, and one lost while a member is down.
 That and reading found [615](615-only-its-disk-shows-a-member-is-new.md), [616](616-a-new-member-that-comes-late.md) and [618](618-lost-disks-beside-old-members.md).
+
+**With four members and with seven,** on real processes: `TestAuditForgottenVotes` passes.

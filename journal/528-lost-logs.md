@@ -17,3 +17,5 @@ A locked member prevotes its block, and never for nothing: in this library a quo
 **What remains.** An old file has only its last vote. So during the one height at which a member is updated, a lock from an earlier round is still only in its log.
 
 **Attacked.** Real processes, four and seven and beside older members, were all killed under load and lost their logs. Each time they went on.
+
+**With four members and with seven,** on real processes: `TestAuditDamagedLedgers` passes. Twice every member is killed under load, and loses its log.

@@ -21,3 +21,5 @@ LevelDB also drops a damaged part of its own log without a word. So no member an
 **What remains.** A council of one whose blocks are really destroyed must be restored from a backup.
 
 **Attacked.** Real processes, four and seven and beside older members, were killed under load and lost their databases' manifests. Each fetched its blocks again.
+
+**With four members and with seven,** on real processes: `TestAuditDamagedLedgers` passes. Four times a third of the members are killed under load, and lose their databases' `MANIFEST` or `CURRENT`.

@@ -14,3 +14,5 @@ It now removes them itself, and checks the same as before.
 **The cost.** None. A network that is stuck already needs a seventh node once, as before.
 
 **Attacked.** The changed test still fails with the fix taken out.
+
+**With four members and with seven,** on real processes: `TestAuditALongStop` passes. One node of seven has been dead for eight epochs when the council stops for 24. It then issues directories, and serves a newcomer.

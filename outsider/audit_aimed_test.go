@@ -267,7 +267,7 @@ func TestAuditRollingLosses(t *testing.T) {
 
 // A change of members that one of them cannot pledge to does not pass, whoever crashes, and can be withdrawn for good.
 func TestAuditPledges(t *testing.T) {
-	audit(t, plan{30 * sec, 4, 7, 8, seedOr(34)}, func(s *stage) {
+	audit(t, plan{30 * sec, councilSize(), 7, 8, seedOr(34)}, func(s *stage) {
 		const promise = "D39 a change of members waits for every pledge"
 		users, council, d := s.crowd(1), s.of("council"), s.program("")
 		save := func(name string, args ...string) string {
@@ -275,14 +275,14 @@ func TestAuditPledges(t *testing.T) {
 			return name
 		}
 		approve := func(amendment string) {
-			for _, m := range council[:3] {
+			for _, m := range council[:len(council)*2/3+1] {
 				shell(d, "approve", "--dir", m.dir, "--network", s.networkFile(), "--yes", amendment)
 			}
 		}
 		fifth := s.add("council")
 		descriptor := save("fifth", "keygen", "council", "--dir", fifth.dir, "--addr", fifth.addr, "--consensus-addr", fifth.ips[0]+":7101")
 		fifth.args = append(fifth.args, "--listen", fifth.addr, "--consensus-listen", fifth.ips[0]+":7101", "--network", s.networkFile())
-		heal := s.oneWay([]*proc{fifth}, council[3:])
+		heal := s.oneWay([]*proc{fifth}, council[len(council)-1:])
 		s.start(fifth)
 		seated := func() bool { time.Sleep(sec / 2); return strings.Contains(shell(d, "fetch", s.link), fifth.addr) }
 		before := shell(d, "fetch", s.link)

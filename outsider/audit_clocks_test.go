@@ -73,7 +73,7 @@ func TestAuditLostTime(t *testing.T) {
 		rebooted bool
 	}{"paused": {0, false}, "paused-and-slow": {-lost, false}, "rebooted-and-slow": {-lost, true}} {
 		t.Run(name, func(t *testing.T) {
-			auditOf(skewable, t, plan{10 * time.Minute, 4, 7, 6, seedOr(40)}, func(s *stage) {
+			auditOf(skewable, t, plan{10 * time.Minute, councilSize(), 7, 6, seedOr(40)}, func(s *stage) {
 				user, h, relay := s.settled()
 				council := s.of("council")
 				time.Sleep(6 * sec) // for all to save their clocks
