@@ -14,7 +14,18 @@
 
 **What remains,** as `TestBugAHostilePortalHidesASnapshot` shows. No honest portal or gateway has seen any of the lost history, and either the disks show no trace, or the members that kept theirs had missed it or lie.
 
-No fix exists while one portal must be enough. In the first run portal P is honest, and the other witnesses are dead, so a home must be given on its word. In the second P is hostile and they are cut off, and the members hear the same.
-Both councils now restart with all in reach, the first after a stop at some height and the second by going back to it. The honest witnesses show the same old checkpoints, and P shows that height's. The first must go on, and the second must not.
+No rule closes it, at either of the two places where a rule could act.
 
-**Attacked.** The test fails without the rule, and a one-server network still moves and restores as the guide says. The argument is about a trade: waiting for every portal would close the gap, and let any one of them stop all newcomers.
+- *At the restart.* Take any history in which a home was given that no honest witness has saved. In one run the council stopped before that home. In the other it gave it and went back, and the witnesses that saved it deny that.
+  Disks, clocks and all that is heard are the same, since to a witness that is cut off a running council looks like a stopped one. The first must go on, or no council survives a power cut unattended, and the second must not.
+- *At the answer.* So a home must wait until an honest witness has it. Any witness may lie, so it must wait for all. Take a rule that ever goes on without a portal H. In one run H is dead, and the others are honest.
+  In the other H is cut off, and the others are hostile. The members hear the same, however long they wait. The first must be answered: when a portal dies its own users may need new homes, and nobody could join.
+  Adding the gateways to those awaited changes only who must be dead or hostile. And where no witness is honest, as with one stolen portal and one hostile gateway, even waiting for all does not help.
+
+So the only rule that closes the gap for a network with an honest witness stops every newcomer and every move while any one portal is down or chooses to be silent, until operators remove it. Surviving a portal is a promised feature, so that is no fix.
+Unlike a [directory](610-a-directory-without-a-draft.md), a home has no days to spare: a person is waiting for it.
+
+Two rules would narrow it, and were weighed but not built. A home could wait a second for the other portals. That helps only if the disks go back by under a round trip, since honest portals in reach save every block anyway, and one dead portal would add that second to every move.
+Or a restart could need the operator if some portal was unheard when the disk was last written. But any power cut that takes a portal first would then stop the network, and the test's snapshot, which is from before the cut, would still pass for current.
+
+**Attacked.** The test fails without the rule, and a one-server network still moves and restores as the guide says.

@@ -367,7 +367,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [607](607-a-hostile-witness.md) Bug 107: a hostile member and a laggard vouched for old disks
 - [608](608-an-era-begun-twice.md) Bug 108: a disk from before an era began it again
 - [609](609-a-portals-false-word.md) Bug 109, narrowed: portals alone do not vouch for copied data.
-- [610](610-a-directory-without-a-draft.md) Bug 110, narrowed: no directory is signed until a gateway has its draft.
+- [610](610-a-directory-without-a-draft.md) Bug 110, narrowed: a directory or an amendment waits for every gateway, for as long as it can.
 - [611](611-rival-rosters.md) Bug 111: rosters have drafts too.
 - [612](612-closed-homes-cost-credit.md) Bug 112: joining a closed home costs the rung credit.
 - [613](613-a-liar-and-the-lead.md) Bug 113: a liar cannot show a step of the wall clocks.
@@ -489,6 +489,11 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [704](704-an-origin-with-a-draft.md) Bug 204: a restore refused an origin that had a directory's draft.
 - [705](705-a-crash-forgets-the-count.md) Bug 205: a crash forgot part of a relay's monthly count.
 - [706](706-a-sleep-of-no-time.md) Bug 206: a sleep of no time crashed the race detector.
+- [707](707-a-dead-gateway-runs-the-directories-down.md) Bug 207: a gateway that stays down runs the directories down (open).
+- [708](708-a-node-that-nobody-reaches.md) Bug 208: a node whose address had stopped working said `ok`.
+- [709](709-a-servers-temporary-files.md) Bug 209: a server's crash left old state in a temporary file.
+- [710](710-a-client-with-no-good-guard.md) Bug 210: a portal can keep a client that has no good guard from the other gateways (open).
+- [711](711-a-poll-misses-a-blocked-guard.md) Bug 211: a poll missed a bypassed guard that the censor blocks.
 - [699](699-old-data-revives-a-link.md) Bug 199: old data brought a revoked link back.
 - [700](700-lost-data-locks-friends-out.md) Bug 200: a private relay that loses its data locks its friends out (open).
 - [701](701-a-portal-is-heard-late.md) Bug 201: a dead relay cost a voucher if its portal was heard a moment late.
