@@ -21,6 +21,7 @@ An amendment waits for every gateway that it keeps, until operators write `go-ah
 
 **Its tests.** `TestBugOneGatewaysWordIsTakenBeforeItMustBe`, `TestBugOneGatewaysWordPassesAnAmendment` and `TestHealthNamesAGatewayThatHoldsUpADirectory`.
 `TestFoundingOutlastsAMuteGateway` demanded the furthest directory beside a mute gateway, which is this bug. It now demands the two that are needed, and the furthest is the test of bug 207.
+`TestRestoringACopyFromBeforeAnAmendment` demanded the same after its restore, to show that the new member signs. It now starts its dead gateway just before that step.
 
 **Its cost.** While any gateway is down or withholds its word, the directories in hand run down: [bug 207](707-a-dead-gateway-runs-the-directories-down.md). An amendment must remove a dead gateway, or have `go-ahead`.
 
