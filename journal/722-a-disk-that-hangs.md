@@ -6,7 +6,7 @@
 
 **Cause.** The fixes of [562](562-health-and-the-disk.md) and [638](638-a-read-only-portal.md) act on a write's error, and a write that hangs has none. The loops that report relays, follow the council and keep the time all waited for it.
 
-**Fix.** `host.Faults.Try` gives up on a change after 15 s, and fails every later one at once until that one ends, so none is overtaken. Portals, gateways and nodes write through it, and treat the result as they do a full disk.
+**Fix.** `host.Faults.Try` gives up on a change after 15 s, and fails every later one at once until that one ends, so none is overtaken. Portals, gateways, nodes and relays write through it, and treat the result as they do a full disk.
 
 **Tests.** `TestBugAPortalWhoseDiskHangsSaysOKAndReportsNoDeath` and `TestAChangeThatHangsFailsAndIsNotOvertaken`.
 

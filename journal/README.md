@@ -502,3 +502,4 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [721](721-a-failover-to-a-full-disk.md) Bug 221: a relay that failed over to a full disk gave up its seat.
 - [722](722-a-disk-that-hangs.md) Bug 222: a disk that hangs was taken for a sound one.
 - [723](723-a-new-council-is-down.md) Bug 223: relays lost their seats if the council was down just after it had changed.
+- [730](730-a-slow-disk-stalls-a-relay.md) Bug 230: a slow disk stalled a relay's traffic.

@@ -58,6 +58,8 @@ const (
 	// The count is saved a step ahead of use, and a crash wastes the rest of that step. It is as much as the relay has
 	// sent since it started, so that crashing again and again cannot use the cap up, but within these bounds.
 	leastStep, stepsPerMonth = 64 << 10, 1000
+	// Traffic waits no longer for any one write, or a slow disk would look like a block.
+	savePatience = 250 * time.Millisecond
 )
 
 func (c Caps) validate() error {
@@ -122,6 +124,8 @@ type meter struct {
 	monthBytes atomic.Int64
 	covered    atomic.Int64 // monthBytes may rise to this before it must be saved again
 	saving     sync.Mutex
+	writing    atomic.Pointer[time.Time] // since when, or nil
+	written    host.Notifier
 
 	mu    sync.Mutex
 	month string
@@ -186,7 +190,6 @@ func (m *meter) onReserve() bool {
 // save writes the exact count, for when the relay has stopped sending.
 func (m *meter) save() {
 	m.saving.Lock()
-	defer m.saving.Unlock()
 	m.covered.Store(0)
 	m.write(0)
 }
@@ -194,25 +197,35 @@ func (m *meter) save() {
 // checkpoint is save for while it is sending, and leaves the count as far ahead as it was.
 func (m *meter) checkpoint() {
 	m.saving.Lock()
-	defer m.saving.Unlock()
 	m.write(0)
 }
 
-// cover returns once no crash can forget the bytes that have been counted, unless the disk fails.
-// The relay then goes on and is unhealthy, since to stop would reveal its successor.
-func (m *meter) cover() {
-	if m.caps.MonthlyBytes == 0 || m.monthBytes.Load() <= m.covered.Load() {
-		return
-	}
-	m.saving.Lock()
-	defer m.saving.Unlock()
-	if m.monthBytes.Load() > m.covered.Load() {
-		m.write(max(min(m.total.Value(), m.caps.MonthlyBytes/stepsPerMonth), leastStep))
+// cover returns once no crash can forget the bytes that have been counted, unless the disk fails or is slow.
+// The relay then goes on, since to stop would reveal its successor.
+func (m *meter) cover(ctx context.Context) {
+	uncovered := func() bool { return m.caps.MonthlyBytes > 0 && m.monthBytes.Load() > m.covered.Load() }
+	for uncovered() {
+		written, wait := m.written.Next(), savePatience
+		if !uncovered() {
+			return
+		}
+		if m.saving.TryLock() { // The last save waits for this lock, and so for the goroutine.
+			go m.write(max(min(m.total.Value(), m.caps.MonthlyBytes/stepsPerMonth), leastStep))
+		} else if since := m.writing.Load(); since != nil {
+			wait -= time.Since(*since)
+		}
+		if wait <= 0 || !host.Await(ctx, wait, written, nil) {
+			return
+		}
 	}
 }
 
-// write saves a count that is some bytes ahead. The caller holds saving.
+// write saves a count that is some bytes ahead. The caller has locked saving, and write unlocks it.
 func (m *meter) write(ahead int64) {
+	m.writing.Store(new(time.Now()))
+	defer m.written.Notify()
+	defer m.saving.Unlock()
+	defer m.writing.Store(nil)
 	m.thisMonth()
 	m.mu.Lock()
 	month, bytes := m.month, max(m.monthBytes.Load()+ahead, m.covered.Load())
@@ -270,7 +283,7 @@ func (m *meter) pay(ctx context.Context, client quota.Owner, bytes int, handshak
 		host.Wake(m.capReached)
 		return errCapReached
 	}
-	m.cover()
+	m.cover(ctx)
 	return nil
 }
 

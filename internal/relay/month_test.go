@@ -62,7 +62,9 @@ func TestBugACrashEndsARelaysRest(t *testing.T) {
 }
 
 // Each life is shorter than the minute between saves.
-func TestBugCrashesForgetTheMonthsCount(t *testing.T) {
+func TestBugCrashesForgetTheMonthsCount(t *testing.T) { synctest.Test(t, crashesForgetNothing) }
+
+func crashesForgetNothing(t *testing.T) {
 	dir, log := t.TempDir(), slog.New(slog.DiscardHandler)
 	const month = 100_000
 	sent := 0
@@ -78,7 +80,9 @@ func TestBugCrashesForgetTheMonthsCount(t *testing.T) {
 }
 
 // A crash at any moment leaves a count that is no less than was sent, and not much more. A clean stop leaves it exact.
-func TestTheSavedCountIsAStepAhead(t *testing.T) {
+func TestTheSavedCountIsAStepAhead(t *testing.T) { synctest.Test(t, savedCountIsAStepAhead) }
+
+func savedCountIsAStepAhead(t *testing.T) {
 	now, saved := time.Date(2030, time.January, 15, 0, 0, 0, 0, time.UTC), new(store)
 	caps := Caps{MonthlyBytes: 1e9}
 	m := newMeter(caps, saved, func() time.Time { return now }, metrics.New())
@@ -178,5 +182,28 @@ func TestBugAnOlderPortalsDateErasesTheCount(t *testing.T) {
 		if r.takeDate(&uplink.Decision{Time: now}); !m.spent() || believed != (months == 0) {
 			t.Errorf("%d months out: it was believed: %v, and the count is %d", months, believed, m.monthBytes.Load())
 		}
+	}
+}
+
+func TestBugASlowDiskStallsARelaysTraffic(t *testing.T) {
+	saved := new(store)
+	m := newMeter(Caps{MonthlyBytes: 1e9}, saved, time.Now, metrics.New())
+	pay, paid := m.account(ownerOf("192.0.2.1:1")), make(chan struct{})
+	saved.mu.Lock() // as during a write
+	go func() {
+		for range 1000 {
+			pay(t.Context(), 1000)
+		}
+		close(paid)
+	}()
+	select {
+	case <-paid:
+	case <-time.After(time.Minute):
+		t.Error("the traffic waits for the disk")
+	}
+	saved.mu.Unlock()
+	<-paid
+	if m.save(); saved.read().Bytes != 1e6 {
+		t.Errorf("it saved %d bytes", saved.read().Bytes)
 	}
 }

@@ -64,7 +64,8 @@ func (in *instance) keepPrivateSeats(ctx context.Context) {
 		told, wait := in.told.Next(), maxEnrolRetry
 		if u := in.current.Load(); in.granted.Load() != nil && u.Silence() < uplink.Quiet {
 			network, _ := in.addRosters(nil)
-			if link := network.NewestLink().String(); link != written && host.WriteFile(networkLinkPath(in.Dir), []byte(link), 0o600) == nil {
+			link := network.NewestLink().String()
+			if link != written && in.saved.disk.Try(func() error { return host.WriteFile(networkLinkPath(in.Dir), []byte(link), 0o600) }) == nil {
 				written = link
 			}
 			p, now := network.Params(), in.clock.Now()
@@ -133,7 +134,8 @@ func (in *instance) fetchPrivateSeats(ctx context.Context) {
 		}
 		told, tried = in.told.Next(), true
 		if unsaved {
-			err := host.WriteFile(file, wire.Marshal(&held), 0o600)
+			data := wire.Marshal(&held)
+			err := in.saved.disk.Try(func() error { return host.WriteFile(file, data, 0o600) })
 			in.saved.disk.Note(file, err)
 			unsaved = err != nil
 		}

@@ -76,7 +76,8 @@ func (st *store) update(change func(*savedState)) {
 	if st.path == "" {
 		return
 	}
-	err := host.WriteJSON(st.path, st.state, 0o600)
+	state := st.state // whose slices are replaced, and never altered
+	err := st.disk.Try(func() error { return host.WriteJSON(st.path, state, 0o600) })
 	if st.disk.Note(st.path, err); err != nil {
 		st.log.Warn("cannot save the relay's state; check that the disk has room", "err", err)
 	}

@@ -157,7 +157,8 @@ func (rep *reporter) write() {
 	if rep.Dir == "" {
 		return
 	}
-	if err := host.WriteJSON(statusPath(rep.Dir), rep.status, 0o600); err != nil {
+	status := rep.status
+	if err := rep.saved.disk.Try(func() error { return host.WriteJSON(statusPath(rep.Dir), status, 0o600) }); err != nil {
 		rep.Log.Debug("cannot save the status", "err", err)
 	}
 }
