@@ -170,6 +170,7 @@ func Amend(n *record.Network, params record.Params, add []Descriptor, remove []s
 		return next, err
 	}
 	next.Since, next.Extension = n.Roster().Since, cmp.Or(n.Roster().Extension, record.SecondRules)
+	next.Era, next.Origin = n.Roster().Era, n.Roster().Origin
 	if len(Changes(n.Roster(), &next)) == 0 {
 		return next, ErrUnchanged
 	}
