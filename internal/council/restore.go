@@ -69,7 +69,7 @@ func Declare(dir string, seed record.Seed, n *record.Network, origin []byte, rep
 		return nil, fmt.Errorf("this member has declared origin %v, which may yet pass: see --replace, and the operating guide", earlier.Origin)
 	}
 	next.Signatures = []record.Vote{{Member: self.ID, Signature: seed.Signer().Sign(next.Statement(n.ID()))}}
-	return &next, host.WriteJSON(filepath.Join(dir, declarationFile), next, 0o600)
+	return &next, saveDeclaration(dir, n, next)
 }
 
 // DeclareAmendment is Declare for an amendment that the lost history may have signed. It must pass before
@@ -93,7 +93,24 @@ func DeclareAmendment(dir string, seed record.Seed, n *record.Network, origin []
 		return errors.New("an amendment may have passed, and this member has declared its rival: see --replace, and the operating guide")
 	}
 	next.Signatures = []record.Vote{{Member: self.ID, Signature: seed.Signer().Sign(next.Statement(n.ID()))}}
+	return saveDeclaration(dir, n, next)
+}
+
+// saveDeclaration makes next durable, and before it the rosters that it follows. The member may have
+// lost those with its data, and the gateways that it still knows may all have been replaced.
+func saveDeclaration(dir string, n *record.Network, next record.Roster) error {
+	if err := host.WriteFile(filepath.Join(dir, rostersFile), n.File(), 0o600); err != nil {
+		return err
+	}
 	return host.WriteJSON(filepath.Join(dir, declarationFile), next, 0o600)
+}
+
+// addDeclaredRosters adds those that saveDeclaration has kept, as far as they verify.
+func (cfg *Config) addDeclaredRosters() {
+	file, _ := os.ReadFile(filepath.Join(cfg.Dir, rostersFile))
+	if kept, err := record.ParseNetwork(file); err == nil && kept.ID() == cfg.Network.ID() {
+		cfg.Network.Extend(kept.Rosters(0)...)
+	}
 }
 
 // publicKeys returns the council's two keys as text, or nil until both are made.
@@ -129,6 +146,9 @@ func (m *member) followRosters(ctx context.Context) {
 			continue
 		}
 		if next := m.declared.Load(); next != nil && len(next.Signatures) > 0 {
+			if next.Version > m.Network.Roster().Version+1 {
+				m.addDeclaredRosters()
+			}
 			m.gatherSignatures(ctx, *next)
 		}
 		m.source.FetchRosters(ctx)
