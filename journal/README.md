@@ -505,3 +505,4 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [730](730-a-slow-disk-stalls-a-relay.md) Bug 230: a slow disk stalled a relay's traffic.
 - [715](715-no-amendment-after-a-restore.md) Bug 215: a restored network could not be amended.
 - [716](716-a-restore-with-an-old-network-file.md) Bug 216: a restore never began if the members' network file was old.
+- [717](717-the-proxy-alters-a-request.md) Bug 217: the HTTP proxy altered a request.

@@ -6,11 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"net/http/httptrace"
 	"net/http/httputil"
+	"strings"
 	"sync/atomic"
+
+	"golang.org/x/net/http/httpguts"
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/tunnel"
@@ -31,11 +35,11 @@ func (p Proxy) forward(ctx context.Context, program *programConn, origins http.R
 		abandon()
 	})()
 	var site net.Conn
+	body := &watchedBody{ReadCloser: r.Body, request: r, trailer: http.Header{}}
 	r = r.WithContext(httptrace.WithClientTrace(wanted, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { site = got.Conn }}))
 
 	// Without full duplex, package http throws away part of the body when the answer begins.
 	http.NewResponseController(w).EnableFullDuplex()
-	body := &watchedBody{ReadCloser: r.Body}
 	r.Body = body
 	prepareHeader := func() {
 		if r.ContentLength != 0 && !body.ended.Load() { // The rest may never be read, and must not be taken for a request.
@@ -45,8 +49,12 @@ func (p Proxy) forward(ctx context.Context, program *programConn, origins http.R
 	}
 	plain := httputil.ReverseProxy{
 		Transport: origins, FlushInterval: -1, ErrorLog: noLog,
-		// ReverseProxy drops the parts of a query that it cannot parse.
-		Rewrite: func(r *httputil.ProxyRequest) { r.Out.URL.RawQuery = r.In.URL.RawQuery },
+		Rewrite: func(r *httputil.ProxyRequest) {
+			keepTarget(r)
+			keepForwarded(r)
+			maps.Copy(body.trailer, r.Out.Trailer)
+			r.Out.Trailer = body.trailer
+		},
 		ModifyResponse: func(answer *http.Response) error {
 			if _, isConn := answer.Body.(io.Writer); isConn && answer.StatusCode == http.StatusSwitchingProtocols {
 				program.midAnswer.Store(false)
@@ -65,6 +73,29 @@ func (p Proxy) forward(ctx context.Context, program *programConn, origins http.R
 	program.midAnswer.Store(true)
 	plain.ServeHTTP(w, r) // It panics if the answer breaks off, and package http then closes the connection.
 	program.midAnswer.Store(false)
+}
+
+// keepTarget asks for exactly what the program did. ReverseProxy drops the parts of a query that it cannot
+// parse. And if a path has a byte that should have been escaped, package url decodes all of its escapes.
+func keepTarget(r *httputil.ProxyRequest) {
+	in, out := r.In.URL, r.Out.URL
+	out.RawQuery = in.RawQuery
+	if in.RawPath == "" || in.RawPath == in.EscapedPath() {
+		return
+	}
+	out.Opaque = in.RawPath
+	if strings.HasPrefix(in.RawPath, "//") { // It would be taken for a host, so the whole URL is sent.
+		out.Opaque = "//" + in.Host + in.RawPath
+	}
+}
+
+// keepForwarded puts back the headers that ReverseProxy drops, unless they were meant for this hop.
+func keepForwarded(r *httputil.ProxyRequest) {
+	for _, name := range []string{"Forwarded", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto"} {
+		if values, ok := r.In.Header[name]; ok && !httpguts.HeaderValuesContainsToken(r.In.Header["Connection"], name) {
+			r.Out.Header[name] = values
+		}
+	}
 }
 
 // switchProtocols joins a program to a site that has agreed to an upgrade, such as
@@ -86,12 +117,15 @@ func (p Proxy) switchProtocols(ctx context.Context, w http.ResponseWriter, answe
 // A watchedBody is a request's body that notes when all of it has been read.
 type watchedBody struct {
 	io.ReadCloser
-	ended atomic.Bool
+	ended   atomic.Bool
+	request *http.Request // as the server has it, which gains its trailer at the end of the body
+	trailer http.Header   // the site's copy, which only the body's reader may touch
 }
 
 func (b *watchedBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
 	if err == io.EOF {
+		maps.Copy(b.trailer, b.request.Trailer)
 		b.ended.Store(true)
 	}
 	return n, err
