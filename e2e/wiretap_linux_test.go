@@ -25,6 +25,7 @@ type wiretap struct {
 // A flow is one connection, or the datagrams between two sockets.
 type flow struct {
 	from, to netip.Addr
+	udp      bool
 	up, down bytes.Buffer
 }
 
@@ -65,7 +66,7 @@ func (w *wiretap) serve(ctx context.Context, conn net.Conn) {
 	if b[4] != 127 {
 		return
 	}
-	f, blocked := w.open(from, netip.AddrFrom4([4]byte(b[4:])))
+	f, blocked := w.open(from, netip.AddrFrom4([4]byte(b[4:])), false)
 	if blocked {
 		io.Copy(io.Discard, conn)
 		return
@@ -79,10 +80,10 @@ func (w *wiretap) serve(ctx context.Context, conn net.Conn) {
 	w.carry(far, conn, f.to, &f.up)
 }
 
-func (w *wiretap) open(from, to netip.Addr) (_ *flow, blocked bool) {
+func (w *wiretap) open(from, to netip.Addr, udp bool) (_ *flow, blocked bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	f := &flow{from: from, to: to}
+	f := &flow{from: from, to: to, udp: udp}
 	w.flows = append(w.flows, f)
 	return f, w.blocked[to]
 }
@@ -105,7 +106,7 @@ func (w *wiretap) serveUDP(ctx context.Context, control net.Conn, from netip.Add
 		return
 	}
 	to := netip.AddrPortFrom(netip.AddrFrom4([4]byte(first[4:])), uint16(first[8])<<8|uint16(first[9]))
-	f, _ := w.open(from, to.Addr())
+	f, _ := w.open(from, to.Addr(), true)
 	far, err := (&host.Host{Bind: from}).Sockets().DialUDP(ctx, to.String())
 	if err != nil {
 		return

@@ -506,3 +506,4 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [715](715-no-amendment-after-a-restore.md) Bug 215: a restored network could not be amended.
 - [716](716-a-restore-with-an-old-network-file.md) Bug 216: a restore never began if the members' network file was old.
 - [717](717-the-proxy-alters-a-request.md) Bug 217: the HTTP proxy altered a request.
+- [718](718-invite-behind-a-proxy.md) Bug 218: `invite --proxy` paid to leave a sound udp relay.

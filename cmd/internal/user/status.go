@@ -12,6 +12,7 @@ import (
 	"example.com/hopscotch/client"
 	"example.com/hopscotch/cmd/internal/cli"
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/host/socksudp"
 	"example.com/hopscotch/internal/progress"
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/statuspage"
@@ -105,7 +106,8 @@ func openClient(dir string, store client.Store, h *host.Host) (*client.Client, e
 	if saved, err := store.Load(); err == nil && len(saved) == 0 {
 		return nil, fmt.Errorf("there is no identity in %s: run \"hopscotch connect LINK\" first", dir)
 	}
-	return client.New(client.Config{Store: store, Dial: h.Dial, DialUDP: h.Sockets().DialUDP, Now: h.Now})
+	sockets := socksudp.Sockets(h) // as for "connect", or a relay that it reaches would seem blocked
+	return client.New(client.Config{Store: store, Dial: sockets.DialTCP, DialUDP: sockets.DialUDP, Now: h.Now})
 }
 
 func printRegion(region client.Region, asJSON bool) {
