@@ -46,9 +46,13 @@ func Join(a, b net.Conn) error {
 			}
 			return second.readErr
 		case <-time.After(HalfOpenIdle):
-			if !moved.Swap(false) {
-				abort()
+			if moved.Swap(false) {
+				continue
 			}
+			if first.whole { // A reset would throw away what the kernel still holds for a slow reader.
+				first.dst.Close()
+			}
+			abort()
 		}
 	}
 }

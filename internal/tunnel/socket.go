@@ -20,6 +20,7 @@ func Guard(conn net.Conn) net.Conn {
 		return conn
 	}
 	tcp.SetLinger(0)
+	limitUnsent(tcp)
 	return &socket{Conn: tcp, tcp: tcp}
 }
 

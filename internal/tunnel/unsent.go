@@ -1,0 +1,20 @@
+//go:build linux || darwin
+
+package tunnel
+
+import (
+	"net"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxUnsent does not count the bytes in flight, so it does not limit a long path.
+const maxUnsent = 128 << 10
+
+// limitUnsent makes writes keep pace with the reader, which is how [Join] sees that it moves.
+// The kernel would otherwise take megabytes, which last a slow reader longer than [HalfOpenIdle].
+func limitUnsent(conn *net.TCPConn) {
+	if raw, err := conn.SyscallConn(); err == nil {
+		raw.Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsent) })
+	}
+}
