@@ -25,6 +25,7 @@ import (
 type driver struct {
 	machine *machine.Machine
 	alarm   *time.Timer // fires at the machine's next deadline
+	due     time.Time   // which is this
 	running map[machine.ID]context.CancelFunc
 	dialled *tunnel.Conn // the new connection, during the step that may Use it
 }
@@ -103,11 +104,12 @@ func (c *Client) step(event machine.Event) {
 		return
 	}
 	spare := c.spare() // Read once, so that the machine and its actions agree even if it expires now.
-	now := machine.Now{Time: time.Now(), Date: c.clock.Now(), Line: c.servers.Line().Read(), Voucher: spare != nil, Private: c.wallet.Private}
+	now := machine.Now{Time: time.Now(), Date: c.clock.Now(), Due: c.due, Line: c.servers.Line().Read(), Voucher: spare != nil, Private: c.wallet.Private}
 	actions, next := c.machine.Step(now, event)
 	for _, action := range actions {
 		c.do(action, spare)
 	}
+	c.due = next
 	c.alarm.Reset(time.Until(next))
 	c.view = c.machine.View()
 }

@@ -20,6 +20,7 @@
 //  5. Whatever the council says, the client leaves a home that has carried nothing for 40 s.
 //     The 40 s restart if the home gets a new relay, the line fails, the move fails, or
 //     the council reports that every portal has stalled, or that the relay's is overloaded.
+//     Time for which the client was itself paused does not count, and nor do dials from before.
 //  6. If moves keep failing to help, they are spaced further apart: see package reach.
 //  7. The previous home's relay is still dialled, so a mistaken move costs only its voucher.
 //  8. A dormant client does nothing until it is woken. Then, as after a change of network, it
@@ -46,6 +47,8 @@ const (
 	leastProgress = 1 << 10
 	// From overtime after the deadline, a connection that has carried nothing must answer promptly.
 	overtime = 10 * time.Second
+	// A step that is leastPause overdue shows that the process was paused, as a phone's apps often are.
+	leastPause = 3 * time.Second
 	// After frozenCuts connections in a row are cut short, the line counts as frozen: see Machine.frozen.
 	frozenCuts = 2
 	// frozenLife is how long it still does after the last of them. A frozen line waits long
@@ -63,6 +66,7 @@ var Never = time.Unix(1<<40, 0)
 type Now struct {
 	Time    time.Time // by the monotonic clock, as are all times here but dates
 	Date    time.Time // by the network's clock
+	Due     time.Time // the next that the last step returned, or zero
 	Line    line.Reading
 	Voucher bool // the wallet has a valid one
 	Private bool // the home is a private relay's: see rule 9
@@ -122,6 +126,9 @@ func (m *Machine) Step(now Now, event Event) (actions []Action, next time.Time) 
 		now.Line.Heard = now.Time
 	}
 	m.now, m.actions = now, nil
+	if late := now.Time.Sub(now.Due); !now.Due.IsZero() && late >= leastPause {
+		m.resume(late)
+	}
 	event.apply(m)
 	switch {
 	case m.dormant:
@@ -137,6 +144,15 @@ func (m *Machine) Step(now Now, event Event) (actions []Action, next time.Time) 
 	}
 	m.noteFiltering()
 	return m.actions, next
+}
+
+// resume holds nothing against a relay that the client was not there to hear.
+func (m *Machine) resume(pause time.Duration) {
+	m.endSearch()
+	m.conn.settled = true
+	if m.deadline != Never {
+		m.deadline = latest(m.deadline.Add(pause), m.now.Time.Add(overtime))
+	}
 }
 
 func (m *Machine) do(a Action) { m.actions = append(m.actions, a) }

@@ -77,6 +77,7 @@ type world struct {
 	saved   wallet.Paths
 	reading line.Reading
 	wakes   int // names the latest deadline
+	due     time.Time
 	view    machine.View
 	solving bool
 	open    map[machine.ID]machine.Action
@@ -171,7 +172,7 @@ func (w *world) stallPortals(stalled bool) {
 // launch opens the app on what it last saved.
 func (w *world) launch() {
 	clear(w.open)
-	w.queue, w.solving = nil, false
+	w.queue, w.solving, w.due = nil, false, time.Time{}
 	w.conn, w.gatewayOpen, w.view = nil, false, machine.View{}
 	w.reading = line.Reading{RTT: 200 * time.Millisecond}
 	w.machine = machine.New(len(w.home) > 0, w.saved, w.random.Int64N)
@@ -187,8 +188,8 @@ func (w *world) stepTunnel() {
 }
 
 func (w *world) step(e machine.Event) {
-	actions, next := w.machine.Step(machine.Now{Time: w.now, Date: w.now, Line: w.reading, Voucher: w.vouchers > 0, Private: w.private}, e)
-	if !next.After(w.now) {
+	actions, next := w.machine.Step(machine.Now{Time: w.now, Date: w.now, Due: w.due, Line: w.reading, Voucher: w.vouchers > 0, Private: w.private}, e)
+	if w.due = next; !next.After(w.now) {
 		panic("the next deadline has passed")
 	}
 	for _, a := range actions {
