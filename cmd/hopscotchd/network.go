@@ -81,13 +81,14 @@ var linkCommand = cli.Command{
 	Summary: "print the link for users, or a portal's link for volunteers",
 	Help: `Prints the link that users give to "hopscotch connect". With --enroller and
 --operator-key it prints the one that volunteers give to "hopscotch relay".
+The users' link names the four gateways that were listed last.
 Neither holds a secret. For a QR code, pipe it to qrencode.`,
 	Setup: func(fs *cli.Flags) cli.Action {
 		var enrollers []string
 		listFlag(fs, &enrollers, "enroller", "the public enroller `ADDR` of a portal of yours", anyText)
 		operatorKey := addOperatorKeyFlag(fs)
 		return networkAction(fs, func(_ context.Context, n *record.Network) error {
-			link := n.Link().String()
+			link := n.NewestLink().String()
 			if len(enrollers) > 0 || *operatorKey != "" {
 				if err := fs.Require("operator-key"); err != nil {
 					return err
