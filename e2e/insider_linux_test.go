@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"time"
 
 	"example.com/hopscotch/client/clienttest"
 	"example.com/hopscotch/internal/host"
@@ -20,6 +21,8 @@ func (n *network) seed(m *member) (seed record.Seed) {
 }
 
 func (n *network) wallet() *clienttest.Wallet {
+	// A client is online before a slow disk has its first identity.
+	holdsWithin(10*time.Second, func() bool { return savedWallet(n.client).Identity != nil })
 	w, err := clienttest.DecodeWallet(read(n.t, n.client.Dir, "data", "wallet"))
 	check(n.t, err)
 	return w
