@@ -24,4 +24,7 @@ func TestBugInviteSendsNoUDPThroughItsProxy(t *testing.T) {
 		}
 		return nil
 	})
+	if said, err := hopscotch(t, "status", "--dir", user.Dir); err == nil {
+		t.Errorf("no proxy is running, and status says: %s", said)
+	}
 }

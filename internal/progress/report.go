@@ -34,12 +34,17 @@ func reportFile(dir string) string { return filepath.Join(dir, "status.json") }
 
 // writeReport replaces the report in the client's directory. It neither syncs nor fails: a full
 // disk must not stop the client, and no report is better than an old one.
-func (r *Reporter) writeReport(s client.Status) {
-	file := reportFile(r.dir)
-	data, err := json.Marshal(Report{Running: true, SOCKS: r.socks, Status: s})
+func writeReport(dir string, r Report) {
+	file := reportFile(dir)
+	data, err := json.Marshal(r)
 	if err != nil || os.WriteFile(file+".new", data, 0o600) != nil || os.Rename(file+".new", file) != nil {
 		os.Remove(file)
 	}
+}
+
+// ReportStopped is for a process that holds a client's directory, and offers no proxy. It would otherwise seem to be the last client.
+func ReportStopped(dir string) {
+	writeReport(dir, Report{Status: client.Status{Phase: Stopped}})
 }
 
 // ReadReport returns the last report written in dir. The file stays after its client

@@ -16,6 +16,7 @@ import (
 	"example.com/hopscotch/client"
 	"example.com/hopscotch/cmd/internal/cli"
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/progress"
 )
 
 var inviteCommand = cli.Command{
@@ -98,6 +99,7 @@ func inviteAlone(ctx context.Context, dir string, h *host.Host, effort int) (str
 		return "", err
 	}
 	defer lock.Close()
+	progress.ReportStopped(dir)
 	c, err := openClient(dir, clientStore(dir), h)
 	if err != nil {
 		return "", err

@@ -70,7 +70,7 @@ func readStatus(dir string) (status fmt.Stringer, running bool, err error) {
 	if (running && err != nil) || errors.Is(err, os.ErrPermission) {
 		return nil, false, fmt.Errorf("cannot read the status; is this its user, and is there room on the disk? %w", err)
 	}
-	if !running {
+	if running = running && r.Running; !running {
 		r = progress.Report{Status: client.Status{Phase: progress.Stopped}}
 	}
 	return r, running, nil
