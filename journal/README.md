@@ -511,3 +511,4 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [724](724-a-pause-after-a-blip.md) Bug 224: a pause soon after a blip cost a voucher.
 - [725](725-a-link-without-the-new-gateway.md) Bug 225: the new link never named a fifth gateway.
 - [728](728-status-while-invite-runs.md) Bug 228: `status` said "Connected" while only `invite` ran.
+- [726](726-one-server-signs-a-rival-roster.md) Bug 226: one server's restore signs a rival roster (open).

@@ -39,11 +39,15 @@ Leave this running, and do one of these:
       hopscotchd restore --dir DIR/council --network DIR/network.json COPY
   - If you have only moved it, and the original never ran after it was copied, run:
       touch DIR/council/go-ahead
+If the network was amended or restored after this state was saved, give restore
+a network file that was fetched since then instead.
 The links will stay the same.`
 
 const wentBack = `STOPPED: the council has forgotten some of what it has given out.
 Leave this running, copy DIR/council/data to COPY, and run:
       hopscotchd restore --dir DIR/council --network DIR/network.json COPY
+If the network was amended or restored after this state was saved, give restore
+a network file that was fetched since then instead.
 The links will stay the same.`
 
 // Standalone prints a line that begins "ready" once every role is healthy.

@@ -1,0 +1,105 @@
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/knownbug"
+	"example.com/hopscotch/internal/proto/record"
+)
+
+// backUpWhole copies every role's directory. The function that it returns puts them back, restores the council
+// with a network file, or with the server's own if that is "", and returns the file of the new era.
+func (s *standalone) backUpWhole() (restore func(file string, flags ...string) string) {
+	t := s.t
+	roles, backup := s.all("council", "gateway", "node", "portal", "relay"), t.TempDir()
+	s.stop()
+	for _, m := range roles {
+		check(t, exec.Command("cp", "-a", m.Dir, backup).Run())
+	}
+	s.start()
+	return func(file string, flags ...string) string {
+		s.stop()
+		for _, m := range roles {
+			check(t, os.RemoveAll(m.Dir))
+			check(t, exec.Command("cp", "-a", filepath.Join(backup, m.Role), m.Dir).Run())
+		}
+		s.start()
+		if file == "" {
+			file = filepath.Join(s.dir, "network.json")
+		}
+		data := filepath.Join(t.TempDir(), "data")
+		check(t, exec.Command("cp", "-a", filepath.Join(backup, "council", "data"), data).Run())
+		eventually(t, "the restore is declared", func() error {
+			_, err := hopscotch(t, append(append([]string{"restore", "--dir", roles[0].Dir, "--network", file}, flags...), data)...)
+			return err
+		})
+		var declared record.Roster
+		check(t, json.Unmarshal(read(t, roles[0].Dir, "restore.json"), &declared))
+		eventually(t, "the gateway has the new era", func() error {
+			file = save(t, "fetch", s.users)
+			return contains(read(t, file), fmt.Sprintf(`"era": %d`, declared.Era))
+		})
+		s.healthy(roles[0])
+		return file
+	}
+}
+
+// On one server the gateway goes back with the council, so nothing there knows of an amendment that followed the backup.
+func TestBugOneServersRestoreSignsARivalRoster(t *testing.T) {
+	run := func(t *testing.T, kept bool) {
+		s := startOneServer(t)
+		restore := s.backUpWhole()
+		file := s.amend(s.users, s.all("council"), "--client-effort", "2")
+		users, err := record.ParseNetwork(read(t, file))
+		check(t, err)
+		if !kept {
+			file = ""
+		}
+		restored, err := record.ParseNetwork(read(t, restore(file)))
+		check(t, err)
+		if err := users.Extend(restored.Rosters(0)...); err != nil || users.Roster().Era != 1 {
+			t.Errorf("whoever has the amendment cannot learn of the new era: %v", err)
+		}
+	}
+	t.Run("control, the newest network file was kept elsewhere", func(t *testing.T) { run(t, true) })
+	t.Run("it was not", func(t *testing.T) {
+		knownbug.Open(t, 226)
+		run(t, false)
+	})
+}
+
+// Nor does anything there know of an earlier restore from the same backup.
+func TestBugOneServersSecondRestoreSpendsAVoucherTwice(t *testing.T) {
+	run := func(t *testing.T, kept bool) {
+		s := startOneServer(t)
+		restore := s.backUpWhole()
+		file := restore("")
+		inviter := s.newcomer(s.users)
+		s.browse(inviter)
+		s.end(syscall.SIGTERM, inviter)
+		invitation := strings.TrimSpace(string(read(t, save(t, "invite", "--dir", inviter.Dir))))
+		s.browse(s.unableToSolve(invitation))
+		if kept {
+			restore(file, "--again")
+			s.browse(s.newcomer(s.users))
+		} else {
+			restore("")
+		}
+		if onlineWithin(map[bool]time.Duration{true: 5 * time.Second, false: patience}[kept], s.unableToSolve(invitation)) {
+			t.Error("one voucher has bought two identities")
+		}
+	}
+	t.Run("control, the newest network file was kept elsewhere", func(t *testing.T) { run(t, true) })
+	t.Run("it was not", func(t *testing.T) {
+		knownbug.Open(t, 227)
+		run(t, false)
+	})
+}
