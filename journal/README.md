@@ -512,3 +512,4 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [725](725-a-link-without-the-new-gateway.md) Bug 225: the new link never named a fifth gateway.
 - [728](728-status-while-invite-runs.md) Bug 228: `status` said "Connected" while only `invite` ran.
 - [726](726-one-server-signs-a-rival-roster.md) Bug 226: one server's restore signs a rival roster (open).
+- [727](727-one-server-uses-an-era-again.md) Bug 227: one server's second restore uses an era again (open).
