@@ -513,3 +513,4 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [728](728-status-while-invite-runs.md) Bug 228: `status` said "Connected" while only `invite` ran.
 - [726](726-one-server-signs-a-rival-roster.md) Bug 226: one server's restore signs a rival roster (open).
 - [727](727-one-server-uses-an-era-again.md) Bug 227: one server's second restore uses an era again (open).
+- [729](729-a-fair-share-seems-a-stall.md) Bug 229: users of a relay at its cap on rate pay to leave it (open).
