@@ -41,10 +41,20 @@ These are single runs of `overload-short-portal-briefly` on four cores of a slow
 | with them | 83 s | 385 |
 
 **What remains.** The trial still misses its terms of 30 s and 300 moves, and keeps its mark. In that run one portal had its first good round 5 s after the shortage. Eight rounds later it was stopped for over 2 s,
-which began the count again, so its dead were reported 46 s after they died. Taking such a pause for load is left to try. The trials' `cores` still depend on the machine.
+which began the count again, so its dead were reported 46 s after they died. The trials' `cores` still depend on the machine.
 
 **Attacked,** by reading only. No way was found for a busy portal's shorter count to pass over the sibling's look. A lone portal has no such look, and rests on the simulations.
 
 **Attacked again.** `TestBugAStarvedPortalReportsNoDeath` fails without the slow rounds. On a very busy machine `overload-short-portal` misses its terms too, with the two rules or without.
 Run side by side, the worst p99 was 73 s with them and 71 s without, and there were 357 moves against 473. An earlier run with them had 62 s and 237. No promise was broken.
 On 16 cores of a quieter machine, whose control passed, it missed them too: 71 s and 384 moves at 921f2e9b, and 71 s and 366 at 8a3e0040. So it is marked as well. Its terms are unchanged.
+
+**A pause taken for load.** A portal that was busy already now takes a gap of up to 6 s for load: the round fails, but takes only one from the count. `TestBugAStarvedPortalsPausesBeginTheCountAgain` fails without that.
+The simulations of a portal that pauses or is swamped find no sound relay gone in 150 seeds, also with hostile controls. These are single runs on four cores of a very busy machine, and none broke a promise or had a mistaken move.
+
+| | worst p99 without | with | moves without | with |
+|---|---|---|---|---|
+| `overload-short-portal-briefly` | 54 s, 65 s | 44 s, 62 s | 311, 256 | 254, 255 |
+| `overload-short-portal` | 38 s | 43 s | 236 | 236 |
+
+The differences are within those between runs. Both trials still miss their 30 s, and keep their marks. A portal that gets no answer in time cannot tell the dead from the sound, and we have no other rule to try that would not risk those.
