@@ -22,7 +22,7 @@ import (
 // These tests run this revision of the protocol beside the next, as it is imagined in
 // internal/varnia/trial/builds/future.toml. The test's own process is of this revision.
 
-const futureField = "a field of revision 2"
+const futureField = "a field of revision 3"
 
 var compileFuture = sync.OnceValue(func() error {
 	builds, err := trial.Builds()
@@ -175,7 +175,7 @@ func TestNewProgramsWorkInAnOlderNetwork(t *testing.T) {
 func TestAClientThatIsTooOldIsToldAndKeepsItsVoucher(t *testing.T) {
 	n, oldRelays := startFutureDemo(t)
 	spare := n.buyVoucher()
-	n.passAmendment(n.all("council")[1:], func(r *record.Roster) { r.Params.MinRevision = 2 })
+	n.passAmendment(n.all("council")[1:], func(r *record.Roster) { r.Params.MinRevision = record.Revision + 1 })
 
 	// Those that are running are told, and carry on as far as they can.
 	n.says(n.client, "too old for the network")

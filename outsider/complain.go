@@ -18,7 +18,7 @@ func toss() bool { return mrand.IntN(2) == 0 }
 
 // offering returns the home request with which from offers spare's voucher.
 func (n *roster) offering(spare, from *identity, k complaint) []byte {
-	body := cat(keyOf(spare.seed), u32(n.epochAt(now())), boxOf(spare.seed), revision1, u8(1), spare.voucher, count(0), u8(1), keyOf(from.seed),
+	body := cat(keyOf(spare.seed), u32(n.epochAt(now())), boxOf(spare.seed), ourRevision, u8(1), spare.voucher, count(0), u8(1), keyOf(from.seed),
 		u8(1), u64(k.Time), count(len(k.Tried)), cat(k.Tried...), u8(0))
 	return cat(body, u8(1), n.sign(from.seed, "home request", body), n.sign(spare.seed, "home request", body))
 }

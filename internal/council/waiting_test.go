@@ -42,7 +42,7 @@ func TestAnOfferThatIsTooOldStaysOutOfTheLedger(t *testing.T) {
 	}
 
 	old := w.homeRequest(sybil, w.voucher(sybil.Signer().Key()), nil)
-	old.Revision--
+	old.Revision = w.network.Params().MinRevision - 1
 	encoded := wire.Marshal(old)
 	signed := encoded[:len(encoded)-1-len(old.Signature)] // all but the absent FromSignature, and the Signature
 	old.Signature = sybil.Signer().Sign(record.Statement(w.network.ID(), "home request", wire.Func(func(c *wire.Codec) { c.Fixed(signed) })))

@@ -136,7 +136,7 @@ func TestEverySignatureOfAHomeRequestCounts(t *testing.T) {
 func TestTheStateSpendsNoVoucherOfAClientThatIsTooOld(t *testing.T) {
 	x := newTable(t)
 	e := x.homeRequest(0)
-	e.HomeRequest.Revision-- // Apply leaves signatures to Verify.
+	e.HomeRequest.Revision = 0 // Apply leaves signatures to Verify.
 	effects, _ := x.Apply(record.Hash{}, [][]byte{wire.Marshal(&e)})
 	if _, spent := x.HomeOf(e.HomeRequest.Identity); spent || effects.Outcomes[0].Retry == 0 {
 		t.Errorf("spent: %v, with the outcome %+v", spent, effects.Outcomes[0])

@@ -8,7 +8,7 @@ import (
 
 // Revision numbers the protocol that this program speaks. It rises with each release
 // that adds a field, a kind or a carrier. docs/protocol.md has the rules for adding them.
-const Revision = 1
+const Revision = 2
 
 // An Extension holds the fields that later revisions add to a signed record. A program
 // keeps those that it reads, so the signature covers them.

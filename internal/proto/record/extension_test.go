@@ -92,3 +92,12 @@ func TestALinkMayHaveMoreFields(t *testing.T) {
 		t.Error("a link that was cut short among its new fields was accepted")
 	}
 }
+
+// The programs from before the second rules are revision 1.
+func TestBugNoRosterCanRetireTheFirstPrograms(t *testing.T) {
+	r := recordtest.Roster(4, time.Now())
+	r.Params.MinRevision = 2
+	if recordtest.New(r).Network.TooOld() {
+		t.Error("a roster that tells them to update says the same to this program")
+	}
+}
