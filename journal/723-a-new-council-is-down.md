@@ -6,10 +6,12 @@
 
 **Cause.** A portal counted endorsements against the newest threshold, and dropped those of leavers at once. Replicas and clients accept an earlier council's for the epochs that it could have issued.
 
-**Fix.** While it hears no threshold of the present council, a portal goes by the replicas' rule. It keeps leavers' endorsements until it has heard one, and then drops them, since nobody can take them back.
+**Fix.** A grant that was usable when the members changed, or is in the cache, stays usable until a present member refuses it or a threshold of them endorse it. Its leavers' endorsements are then dropped, since nobody can take them back.
 
 **Tests.** `TestBugGrantsEndWhenANewCouncilIsDown`, and `TestLeaversKeepNoGrantAlive`.
 
-**Cost.** A portal that is cut off during a change can hand out a grant that only an earlier council endorsed. Replicas accepted those already.
+**Cost.** None was found.
 
-**What remains.** If the two councils have over 16 members between them, leavers are dropped at once, as before.
+**What remains.** One member that refuses a grant, or more than 16 endorsements on it, leaves it to the new threshold, as before.
+
+**Attacked.** The first version of the fix caused [bug 237](737-a-refused-grant-returns.md).

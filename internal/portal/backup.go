@@ -159,6 +159,14 @@ func (a *attachment) restoreGrants(backup []byte) bool {
 				r.endorse(control.Endorsed{Grant: g.Grant, Endorsement: vote}, false)
 			}
 		}
+		if i := slices.IndexFunc(r.grants, func(held grant) bool { return held.Grant == g.Grant }); i >= 0 {
+			a.inherit(&r.grants[i])
+			for _, m := range a.members {
+				if m.relays != nil {
+					a.settle(r, m.ID, g.Epoch)
+				}
+			}
+		}
 		a.regranted(r, g.Epoch)
 	}
 	return true

@@ -44,6 +44,9 @@ func (p *portal) loadCache() {
 		path := filepath.Join(p.cacheDir(), file.Name())
 		data, _ := os.ReadFile(path)
 		if key.UnmarshalText([]byte(file.Name())) == nil && wire.Unmarshal(data, &grants) == nil {
+			for i := range grants {
+				p.inherit(&grants[i])
+			}
 			p.entry(key).grants = grants
 		} else {
 			os.Remove(path)
@@ -95,8 +98,10 @@ func (p *portal) saveRelay(key record.Key) (err error) {
 	defer p.saving.Unlock()
 	var data []byte
 	p.mu.Lock()
-	if r := p.relays[key]; r != nil && len(r.grants) > 0 {
-		data = wire.Marshal((*cached)(&r.grants))
+	if r := p.relays[key]; r != nil {
+		if usable := slices.DeleteFunc(slices.Clone(r.grants), func(g grant) bool { return !p.usable(g) }); len(usable) > 0 {
+			data = wire.Marshal((*cached)(&usable))
+		}
 	}
 	delete(p.unsaved, key)
 	p.mu.Unlock()

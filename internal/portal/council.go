@@ -47,47 +47,21 @@ func (p *portal) followCouncil(ctx context.Context) {
 	}
 }
 
-// setMembers switches to a roster's members.
+// setMembers switches to a roster's members. They will say all that they endorse, so of the grants only the usable are kept.
 func (p *portal) setMembers(term context.Context, roster *record.Roster) []*member {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.members, p.rosterLife = nil, term
+	for _, r := range p.relays {
+		r.grants = slices.DeleteFunc(r.grants, func(g grant) bool { return !p.usable(g) })
+		for i := range r.grants {
+			r.grants[i].inherited, r.grants[i].withheld = true, nil
+		}
+	}
+	p.members, p.threshold, p.rosterLife = nil, int(roster.Threshold), term
 	for _, m := range roster.Members {
 		p.members = append(p.members, &member{Member: m, broken: true})
 	}
-	if p.newCouncil = true; p.countEndorsers() > record.MaxMembers {
-		p.dropLeavers() // or a grant could have more endorsements than it can carry
-	}
 	return p.members
-}
-
-// countEndorsers returns how many members, present or former, may have endorsed a grant that is held.
-func (p *portal) countEndorsers() int {
-	ids := map[uint16]bool{}
-	for _, m := range p.members {
-		ids[m.ID] = true
-	}
-	for _, r := range p.relays {
-		for _, g := range r.grants {
-			for _, vote := range slices.Concat(g.endorsements, g.withheld) {
-				ids[vote.Member] = true
-			}
-		}
-	}
-	return len(ids)
-}
-
-// dropLeavers drops the endorsements of former members, who can no longer take them back.
-func (p *portal) dropLeavers() {
-	for _, r := range p.relays {
-		r.unendorse(func(g *grant, id uint16) bool {
-			left := !slices.ContainsFunc(p.members, func(m *member) bool { return m.ID == id })
-			if left {
-				p.regranted(r, g.Epoch)
-			}
-			return left
-		})
-	}
 }
 
 // hasQuorum reports whether a threshold of members are answering polls.
@@ -237,10 +211,6 @@ func (p *portal) learn(m *member, changes *control.Changes, saved bool) (work in
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	m.polled, m.broken = time.Now(), false
-	if p.newCouncil && p.hasQuorum(m.polled) {
-		p.newCouncil = false
-		p.dropLeavers()
-	}
 	if changes.All || m.relays == nil {
 		m.relays = map[record.Key]control.RelayState{}
 	}

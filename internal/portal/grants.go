@@ -24,23 +24,45 @@ type grant struct {
 	// withheld are endorsements whose checkpoint could not be saved. They go to no relay and no disk,
 	// but show that a grant stands, if the relay has it from another portal.
 	withheld []record.Vote
+	// inherited says that it was usable before the portal began to poll the present members, and that none has
+	// refused it since. It then stays usable, with the endorsements of any who have left: the new council may be down.
+	inherited bool
 }
 
 // usable reports whether g may be handed to its relay.
-func (p *portal) usable(g grant) bool { return p.enough(g.Epoch, g.endorsements) }
+func (p *portal) usable(g grant) bool { return g.inherited || p.enough(g.endorsements) }
 
 // stands reports whether the council endorses g, though the portal may have to withhold it.
 func (p *portal) stands(g grant) bool {
-	return p.enough(g.Epoch, slices.Concat(g.endorsements, g.withheld))
+	return g.inherited || p.enough(slices.Concat(g.endorsements, g.withheld))
 }
 
-// enough reports whether some endorsements make a grant. While the council answers, that takes a threshold
-// of it. Otherwise those of an earlier council will do, as they do for replicas: it may be the last that was heard.
-func (p *portal) enough(epoch uint32, votes []record.Vote) bool {
-	if roster := p.Network.Roster(); p.conditions.quorum && p.conditions.roster == roster.Version && !p.newCouncil {
-		return len(votes) >= int(roster.Threshold)
+// enough reports whether a threshold of the present members cast some votes.
+func (p *portal) enough(votes []record.Vote) bool {
+	cast := 0
+	for _, m := range p.members {
+		if votedBy(votes, m.ID) {
+			cast++
+		}
 	}
-	return p.Network.CertifiedWith(func(record.Key, []byte, record.Signature) bool { return true }, epoch, nil, votes)
+	return cast > 0 && cast >= p.threshold
+}
+
+// inherit takes on a grant that came from the cache or from backups, where only usable ones are put.
+func (p *portal) inherit(g *grant) {
+	g.inherited = p.Network.CertifiedWith(func(record.Key, []byte, record.Signature) bool { return true }, g.Epoch, nil, g.endorsements)
+}
+
+// disinherit leaves g to the present members. Those who have left could never take their endorsements back.
+func (p *portal) disinherit(g *grant) {
+	left := func(v record.Vote) bool {
+		return !slices.ContainsFunc(p.members, func(m *member) bool { return m.ID == v.Member })
+	}
+	g.inherited, g.endorsements = false, slices.DeleteFunc(g.endorsements, left)
+}
+
+func (g *grant) backedBy(member uint16) bool {
+	return votedBy(g.endorsements, member) || votedBy(g.withheld, member)
 }
 
 func votedBy(votes []record.Vote, member uint16) bool {
@@ -76,7 +98,7 @@ func (p *portal) learnGrants(m *member, said *control.Grants, saved bool) (work 
 	for _, key := range said.Relays {
 		if r := p.relays[key]; r != nil && len(r.grants) > 0 && !done[r] {
 			done[r] = true
-			r.unendorse(func(g *grant, by uint16) bool { return by == m.ID && g.Epoch == said.Epoch })
+			r.unendorse(m.ID, said.Epoch)
 			p.regranted(r, said.Epoch)
 		}
 	}
@@ -91,8 +113,12 @@ func (p *portal) learnGrants(m *member, said *control.Grants, saved bool) (work 
 		// that does not know of its return must not bring the grants back.
 		if !r.dropped || m.relays[r.key].Attachment == r.attachment {
 			r.endorse(e, !saved && !had[e.Grant])
+			done[r] = true
 			p.regranted(r, said.Epoch)
 		}
+	}
+	for r := range done {
+		p.settle(r, m.ID, said.Epoch)
 	}
 	return len(said.Relays) + len(said.Endorsed)
 }
@@ -110,7 +136,7 @@ func (p *portal) regranted(r *relay, epoch uint32) {
 func (r *relay) endorse(e control.Endorsed, withhold bool) {
 	given, by := 0, e.Endorsement.Member
 	for _, g := range r.grants {
-		if g.Epoch == e.Grant.Epoch && (votedBy(g.endorsements, by) || votedBy(g.withheld, by)) {
+		if g.Epoch == e.Grant.Epoch && g.backedBy(by) {
 			if given++; g.Grant == e.Grant || given == maxGrants { // a repeat, or one too many
 				return
 			}
@@ -127,12 +153,25 @@ func (r *relay) endorse(e control.Endorsed, withhold bool) {
 	}
 }
 
-// unendorse removes some endorsements, and the grants that are left with none.
-func (r *relay) unendorse(remove func(g *grant, member uint16) bool) {
+// unendorse removes one member's endorsements for an epoch.
+func (r *relay) unendorse(member uint16, epoch uint32) {
+	removed := func(e record.Vote) bool { return e.Member == member }
 	for i := range r.grants {
-		g := &r.grants[i]
-		removed := func(e record.Vote) bool { return remove(g, e.Member) }
-		g.endorsements, g.withheld = slices.DeleteFunc(g.endorsements, removed), slices.DeleteFunc(g.withheld, removed)
+		if g := &r.grants[i]; g.Epoch == epoch {
+			g.endorsements, g.withheld = slices.DeleteFunc(g.endorsements, removed), slices.DeleteFunc(g.withheld, removed)
+		}
+	}
+}
+
+// settle follows a member's answer for an epoch. A grant that it refused, or that needs no leavers now, is left
+// to the present members. One that nobody endorses is dropped.
+func (p *portal) settle(r *relay, member uint16, epoch uint32) {
+	for i := range r.grants {
+		if g := &r.grants[i]; g.inherited && g.Epoch == epoch {
+			if !g.backedBy(member) || p.enough(g.endorsements) || len(g.endorsements) > record.MaxMembers {
+				p.disinherit(g)
+			}
+		}
 	}
 	r.grants = slices.DeleteFunc(r.grants, func(g grant) bool { return len(g.endorsements)+len(g.withheld) == 0 })
 }

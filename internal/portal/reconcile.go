@@ -68,7 +68,7 @@ func (p *portal) reviewAll(ctx context.Context, now time.Time) (events control.E
 	changed := p.updateConditions(now)
 	for _, r := range p.relays {
 		if changed && p.clock.IsSet() { // a wrong wall clock must not cost the cache
-			r.unendorse(func(g *grant, _ uint16) bool { return g.Epoch < p.conditions.present })
+			r.grants = slices.DeleteFunc(r.grants, func(g grant) bool { return g.Epoch < p.conditions.present })
 			r.reportAt = time.Time{} // the council may be back
 		}
 		if awaitsCouncil := p.conditions.quorum && !r.confirmed(); changed || awaitsCouncil {

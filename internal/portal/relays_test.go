@@ -50,3 +50,52 @@ func TestARelayThatAMemberNamesManyTimesIsLookedAtOnce(t *testing.T) {
 		t.Errorf("it was looked at %d times", len(r.statusChanged))
 	}
 }
+
+// A council of one grew to four. The founder is down when the others take a grant back, and then one of those stops too.
+func TestBugARefusedGrantReturnsWhenTheQuorumGoes(t *testing.T) {
+	council := recordtest.New(recordtest.Roster(1, time.Now()))
+	open := func(dir string) *portal {
+		p := &portal{Config: Config{Network: council.Network, Dir: dir}, relays: map[record.Key]*relay{}, unsaved: map[record.Key]bool{}}
+		p.loadCache()
+		return p
+	}
+	p, key := open(t.TempDir()), record.Key{1}
+	r, g := p.entry(key), record.Grant{Relay: key, Council: recordtest.Key()}
+	r.contact = new(record.Contact)
+	say := func(m *member, endorses bool) {
+		said := control.Grants{Relays: []record.Key{key}}
+		if endorses {
+			said.Endorsed = []control.Endorsed{{Grant: g, Endorsement: record.Vote{Member: m.ID}}}
+		}
+		p.learnGrants(m, &said, true)
+	}
+	say(p.setMembers(t.Context(), council.Roster())[0], true)
+
+	grown := recordtest.Roster(4, time.Now())
+	grown.Version, grown.Params = 1, council.Params()
+	grown.Signatures = council.Votes(grown.Statement(council.ID()))
+	if err := council.Extend(grown); err != nil {
+		t.Fatal(err)
+	}
+	members := p.setMembers(t.Context(), council.Roster())
+	usable := func(p *portal) bool {
+		return p.relays[key] != nil && slices.ContainsFunc(p.relays[key].grants, p.usable)
+	}
+	afterRestart := func() *portal {
+		if err := p.save([]record.Key{key}); err != nil {
+			t.Fatal(err)
+		}
+		again := open(p.Dir)
+		again.setMembers(t.Context(), council.Roster())
+		return again
+	}
+	if say(members[0], true); !usable(p) || !usable(afterRestart()) {
+		t.Error("the grant is lost while only the founder is up")
+	}
+	for _, m := range members[1:] {
+		say(m, false)
+	}
+	if usable(p) || usable(afterRestart()) {
+		t.Error("the founder's endorsement outweighs the council's refusal")
+	}
+}
