@@ -54,3 +54,11 @@ and that use varied by half on one machine ([550](550-a-busy-portal.md)). Either
 ## `bug_live.sh`
 
 A pipe hid its attackers' exit status, so one that gave up halfway let the case pass. Each must now run, and finish.
+
+## Trials that failed meanwhile
+
+These ran at f58c71d8 and 81231bd6, on seven shared cores. All 18 broken builds were caught. No trial had a wrong answer, and no term was changed.
+
+- `restore-last-seats` broke no promise, but in two runs of two no home reached its fifth relay. That takes a chain of successors which every die-off hits, and they are drawn at random. In one run of 02eded9 a single home did. It will fail often until it is replaced.
+- On full cores `frozen-lines-small` had a p50 of 82 s against 70, and `fake-relays` a newcomers' p99 of 10.65 s against 10. The first had 45 s on quiet cores.
+- `online`, `found-773356548` (twice), `overload-wave` and `rough-country` were void, since the load fell behind. `online` and one run of `found-773356548` also had waits over P1's 30 s, and `online` over the minute. Both passed on quiet cores, where the latter's slowest lookup took 24 s.
