@@ -81,7 +81,8 @@ func TestRestoringACopyFromBeforeAnAmendment(t *testing.T) {
 		t.Error("an epoch has two directories")
 	}
 
-	n.kill(kept)       // Nothing can now pass without the new member.
+	n.kill(kept) // Nothing can now pass without the new member.
+	n.browse(n.client)
 	n.run(gateways[1]) // or a directory so far ahead would wait until it is needed
 	issued(last + 1)
 	n.healthy(gateways[0])

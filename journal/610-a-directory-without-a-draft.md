@@ -25,6 +25,8 @@ An amendment waits for every gateway that it keeps, until operators write `go-ah
 
 **Its cost.** While any gateway is down or withholds its word, the directories in hand run down: [bug 207](707-a-dead-gateway-runs-the-directories-down.md). An amendment must remove a dead gateway, or have `go-ahead`.
 
+**Attacked again,** on real processes, with killed, paused, frozen and old gateways, `go-ahead` and restores. No rival directory came of it, but the wait caused [bug 243](743-an-abandoned-amendment-passes.md).
+
 **What remains,** as `TestBugAHostileGatewayAloneHoldsADraft` shows. Members make do with a hostile gateway if every honest one is out of reach from when a directory is drawn until the council is lost, and it was needed meanwhile.
 That takes three days, or five seconds at a founding, after a stop of three days, and for a [new era](642-a-lost-declaration.md), without which the network stays stopped.
 For a [roster](611-rival-rosters.md) it takes three days, `go-ahead`, or an amendment that removes every honest gateway.

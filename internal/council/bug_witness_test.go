@@ -460,3 +460,23 @@ func TestBugAnAmendmentThatReplacesEveryGatewayDoesNotWait(t *testing.T) {
 		}
 	})
 }
+
+func TestBugAnAmendmentThatWaitsForAGatewayCannotBeGivenUp(t *testing.T) {
+	t.Parallel()
+	w := newWorldOf(t, 1, 2, testParams(), absentGateway)
+	w.found(7, 40, clients(100))
+	m, first := w.members[0], *w.network.Roster()
+	first.Version++
+	second := first
+	first.Portals, second.Gateways = first.Portals[:1], first.Gateways[:1]
+	must(0, Approve(m.dir, w.network, first))
+	if w.rosterWithin(10*time.Second, m) != nil {
+		t.Fatal("it passed while a gateway was down")
+	}
+	must(0, Approve(m.dir, w.network, second))
+	var passed *record.Roster
+	w.await("the second passes", func() bool { passed = w.rosterWithin(time.Second, m); return passed != nil })
+	if len(passed.Portals) != len(second.Portals) {
+		t.Error("the first passed")
+	}
+}

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/message"
@@ -34,8 +35,18 @@ var errNoGateway = errors.New(`most members have just started, and wait for a ga
 
 type deposits struct {
 	eras, drafts receipts
+	approvals    receipts // show only that a gateway has answered since
+	approval     atomic.Pointer[approval]
 	draft        atomic.Pointer[rosterDraft]
 	excused      atomic.Pointer[rosterDraft] // one for which the operator has said to go ahead
+}
+
+// An approval is the latest that this member's operator has given.
+type approval struct {
+	hash    record.Hash
+	version uint32
+	since   time.Time
+	excused atomic.Bool // The operator has said to go ahead.
 }
 
 // A rosterDraft is an amendment that this member has signed as a draft.
@@ -116,7 +127,11 @@ func (m *member) depositAt(ctx context.Context, g record.Gateway) {
 				d.Draft = &draft.Roster
 			}
 		}
-		if _, heard := m.deposits.eras.from(g, era); heard && d.Draft == nil && (d.Height == 0 || d.Era == held.Era && d.Height == held.Height) {
+		_, heard := m.deposits.eras.from(g, era)
+		if a := m.deposits.approval.Load(); a != nil && heard {
+			_, heard = m.deposits.approvals.from(g, a.hash)
+		}
+		if heard && d.Draft == nil && (d.Height == 0 || d.Era == held.Era && d.Height == held.Height) {
 			continue
 		}
 		if pace.Allow() {
@@ -130,6 +145,7 @@ func (m *member) deposit(ctx context.Context, client *gatewayhttp.Client, g reco
 	ctx, cancel := context.WithTimeout(ctx, pledgeTimeout)
 	defer cancel()
 	m.source.TellTime(client)
+	approval := m.deposits.approval.Load()
 	reply, err := client.Ask(ctx, control.Sign(m.Network.ID(), m.signer, m.clock.Now(), d))
 	var answer control.Deposit
 	if err == nil && reply.Status == message.Refused { // by a version that keeps none, and is not waited for
@@ -137,7 +153,9 @@ func (m *member) deposit(ctx context.Context, client *gatewayhttp.Client, g reco
 	} else if err != nil || reply.Decode(&answer) != nil {
 		return
 	}
-	*held = answer
+	if *held = answer; approval != nil {
+		m.deposits.approvals.note(g, approval.hash)
+	}
 	m.ledger.Show(held.Checkpoint)
 	if reply.Roster <= d.Roster { // or this member may be unable to verify that checkpoint
 		m.deposits.eras.note(g, era)
@@ -153,6 +171,28 @@ func (m *member) hearsGateways() bool {
 	return roster.Era == 0 && m.ledger.Status().Height == 0 || m.deposits.eras.suffice(roster.Gateways, m.Network.EraID())
 }
 
+// holdsApproval returns the URLs of the gateways for which the operator's approval of next must wait, and for how long it has.
+// They will be awaited once it can no longer be called off, so they are heard first. Nothing holds up one that would replace another.
+func (m *member) holdsApproval(s *state.State, next *record.Roster) (urls []string, age time.Duration) {
+	hash, a := next.Hash(), m.deposits.approval.Load()
+	if a == nil || a.hash != hash {
+		a = &approval{hash: hash, version: next.Version, since: time.Now()}
+		m.deposits.approval.Store(a)
+	}
+	if s.Amendment() != nil || a.excused.Load() {
+		return nil, 0
+	}
+	return m.lacking(&m.deposits.approvals, next), time.Since(a.since)
+}
+
+// excuseGateways takes the operator's word to go ahead with the present amendment.
+func (m *member) excuseGateways() {
+	m.deposits.excused.Store(m.deposits.draft.Load())
+	if a := m.deposits.approval.Load(); a != nil {
+		a.excused.Store(true)
+	}
+}
+
 // mayRatify drafts an amendment that can no longer be replaced, and reports whether this member may now sign it.
 func (m *member) mayRatify(id uint16, next record.Roster) bool {
 	hash, draft := next.Hash(), m.deposits.draft.Load()
@@ -163,18 +203,20 @@ func (m *member) mayRatify(id uint16, next record.Roster) bool {
 	}
 	gateways := m.Network.Roster().Gateways
 	stays := func(g record.Gateway) bool { return slices.Contains(next.Gateways, g) }
-	allLost := !slices.ContainsFunc(gateways, stays) && time.Since(draft.since) > gatewayPatience // which may be why it replaces them
-	if allLost || m.deposits.excused.Load() == draft {
+	allLost := !slices.ContainsFunc(gateways, stays) // which may be why it replaces them
+	a := m.deposits.approval.Load()
+	excusedEarlier := a != nil && a.version == next.Version && a.excused.Load()
+	if (allLost || excusedEarlier) && time.Since(draft.since) > gatewayPatience || m.deposits.excused.Load() == draft {
 		return true
 	}
 	// The gateways that stay are all awaited, until that would hold up a directory: see State.leftToSuccessors.
-	return m.deposits.drafts.suffice(gateways, hash) && (len(m.lackingDraft(&next)) == 0 || m.epoch() >= next.Since+next.Params.Ahead)
+	return m.deposits.drafts.suffice(gateways, hash) && (len(m.lacking(&m.deposits.drafts, &next)) == 0 || m.epoch() >= next.Since+next.Params.Ahead)
 }
 
-// lackingDraft returns the URLs of the gateways that an amendment keeps, and that have given no receipt for it.
-func (m *member) lackingDraft(next *record.Roster) (urls []string) {
+// lacking returns the URLs of the gateways that an amendment keeps, and that have given no receipt for it.
+func (m *member) lacking(r *receipts, next *record.Roster) (urls []string) {
 	for _, g := range m.Network.Roster().Gateways {
-		if _, saved := m.deposits.drafts.from(g, next.Hash()); !saved && slices.Contains(next.Gateways, g) {
+		if _, saved := r.from(g, next.Hash()); !saved && slices.Contains(next.Gateways, g) {
 			urls = append(urls, g.URL)
 		}
 	}

@@ -101,10 +101,13 @@ func (m *member) health() error {
 	if m.blockAge() > stalledAfter {
 		return errors.New("the council is stalled: see that over two thirds of its members are up")
 	}
-	if why := m.undrafted.Load(); why != nil && *why != nil {
+	if err := m.checkHandover(); err != nil {
+		return err
+	}
+	if why := m.undrafted.Load(); why != nil {
 		return *why
 	}
-	return m.checkHandover()
+	return nil
 }
 
 func (m *member) publishLedger() {

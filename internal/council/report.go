@@ -69,7 +69,9 @@ func (m *member) composeReport() (report *state.MemberReport) {
 			report.Silent = &silent
 		}
 		if next := m.approved.Load(); next != nil && s.AwaitsApproval(id, *next) {
-			report.Approve = next
+			if unheard, _ := m.holdsApproval(s, next); len(unheard) == 0 {
+				report.Approve = next
+			}
 		}
 	})
 	return report

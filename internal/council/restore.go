@@ -140,7 +140,7 @@ func (m *member) followRosters(ctx context.Context) {
 		m.readOperatorFiles()
 		_, well := m.id()
 		if well && m.takeGoAhead() { // which must not excuse a later start
-			m.deposits.excused.Store(m.deposits.draft.Load())
+			m.excuseGateways()
 		}
 		if well && time.Since(asked) < askWhenWell {
 			continue
