@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -11,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/record"
 )
 
@@ -58,22 +58,25 @@ func TestBugOneServersRestoreSignsARivalRoster(t *testing.T) {
 		s := startOneServer(t)
 		restore := s.backUpWhole()
 		file := s.amend(s.users, s.all("council"), "--client-effort", "2")
-		users, err := record.ParseNetwork(read(t, file))
-		check(t, err)
+		user := s.newcomer(s.users)
+		s.browse(user)
+		s.end(syscall.SIGTERM, user)
 		if !kept {
 			file = ""
 		}
 		restored, err := record.ParseNetwork(read(t, restore(file)))
 		check(t, err)
-		if err := users.Extend(restored.Rosters(0)...); err != nil || users.Roster().Era != 1 {
-			t.Errorf("whoever has the amendment cannot learn of the new era: %v", err)
-		}
+		invitation := strings.TrimSpace(string(read(t, save(t, "invite", "--dir", user.Dir))))
+		s.browse(s.unableToSolve(invitation))
+		eventually(t, "whoever had the amendment has the new era", func() error {
+			if r := savedWallet(user).Rosters; len(r) == 0 || r[len(r)-1].Hash() != restored.Roster().Hash() {
+				return errors.New("its newest roster is another")
+			}
+			return nil
+		})
 	}
 	t.Run("control, the newest network file was kept elsewhere", func(t *testing.T) { run(t, true) })
-	t.Run("it was not", func(t *testing.T) {
-		knownbug.Open(t, 226)
-		run(t, false)
-	})
+	t.Run("it was not", func(t *testing.T) { run(t, false) })
 }
 
 // Nor does anything there know of an earlier restore from the same backup.
@@ -89,17 +92,14 @@ func TestBugOneServersSecondRestoreSpendsAVoucherTwice(t *testing.T) {
 		s.browse(s.unableToSolve(invitation))
 		if kept {
 			restore(file, "--again")
-			s.browse(s.newcomer(s.users))
 		} else {
 			restore("")
 		}
-		if onlineWithin(map[bool]time.Duration{true: 5 * time.Second, false: patience}[kept], s.unableToSolve(invitation)) {
+		s.browse(s.newcomer(s.users))
+		if onlineWithin(5*time.Second, s.unableToSolve(invitation)) {
 			t.Error("one voucher has bought two identities")
 		}
 	}
 	t.Run("control, the newest network file was kept elsewhere", func(t *testing.T) { run(t, true) })
-	t.Run("it was not", func(t *testing.T) {
-		knownbug.Open(t, 227)
-		run(t, false)
-	})
+	t.Run("it was not", func(t *testing.T) { run(t, false) })
 }

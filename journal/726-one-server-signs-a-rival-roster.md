@@ -1,4 +1,4 @@
-# 726: Bug 226, one server's restore signs a rival roster (open)
+# 726: Bug 226, one server's restore signs a rival roster
 
 **How it showed.** A standalone server was backed up, amended, lost, and restored as its guide says. The restore signed another roster of the amendment's version. Clients that had the amendment never learnt of the new era.
 They kept their relay, but once that was gone they solved puzzle after puzzle, and each was refused. The servers said `ok`, and newcomers were served.
@@ -7,9 +7,27 @@ They kept their relay, but once that was gone they solved puzzle after puzzle, a
 
 **Cause.** A restore follows the newest roster that it is given or that a gateway has. Here the gateway goes back with the council, so this is [bug 110](610-a-directory-without-a-draft.md) with no further fault. A client skips a version that it has.
 
-**Test.** `TestBugOneServersRestoreSignsARivalRoster`, which is expected to fail. Its control gives `restore` the newest network file, which avoids the bug. The guide and the server now say to do so.
+**Fix.** The restored server cannot know which versions were used, so the client gives way. Before a puzzle, when it prefetches, when it doubts an invitation or a link, and when it cannot fetch a roster, it asks a council of one whether that still has its newest roster.
+If not, it takes the member's chain in place of its own (`Network.Rejoin`), provided that:
 
-**Why it is open.** The restored server holds exactly what it would if no amendment had passed, so it cannot choose the right version. These were weighed, and none was built:
+- the chain comes in the member's sealed reply to this request. So no gateway can replay a history that was lost.
+- the chain verifies from roster 0.
+- that member has been the whole council since before the chains parted. So nobody who was removed has a say, and the member gains nothing that it could not have by signing a next roster.
+- its era is later, or the same from another origin. So a member that is behind, or was put back without a restore, takes nobody back.
 
-- A client could take a rival roster of a later era in place of its own. But then members who were removed could sign one, unless the two councils are the same, and all code relies on rosters never being replaced. This is the fix to try.
-- A restore could pass some empty amendments. By the rules for rosters, whoever has N lost ones accepts the N+1st of the new era. But N is not known. An operator who knows it can try `amend --unchanged` N times.
+A client that is started with a network file of the lost history keeps its own rosters, if their era is no earlier.
+
+**Tests.** `TestBugOneServersRestoreSignsARivalRoster` now has a real client hear of the amendment, and then invite a friend after the restore. It used to call `Extend`, which must go on refusing a rival.
+`TestOnlyALoneMembersRestoreReplacesRosters` has the refusals, and `TestALostNetworkFileTakesNoClientBack` the file.
+
+**Cost.** One small request more for each puzzle and prefetch, only where the council is of one and has a roster after the first. No message has changed, and an old server answers it.
+
+**What remains.**
+
+- The amendment is lost, as all else since the backup is. If it removed a party, pass it again.
+- A client that is not updated stays cut off until it is. Giving `restore` the newest network file avoids that.
+- Only clients give way. A node, portal or gateway on another machine that has the lost roster needs the new network file, and its `data/network.json` removed. A relay keeps rosters only in memory.
+- A client that is two restores ahead of the backup does not give way: see [727](727-one-server-uses-an-era-again.md). Nor does one whose lost rosters added a member, or left it no gateway that is still there.
+- A sealed reply holds about 24 KiB, so 16 rosters must fit in that.
+
+Passing some empty amendments at each restore was weighed too. It would serve old clients, but only for so many lost rosters, and not if one of them switched to the second rules.

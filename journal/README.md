@@ -511,8 +511,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [724](724-a-pause-after-a-blip.md) Bug 224: a pause soon after a blip cost a voucher.
 - [725](725-a-link-without-the-new-gateway.md) Bug 225: the new link never named a fifth gateway.
 - [728](728-status-while-invite-runs.md) Bug 228: `status` said "Connected" while only `invite` ran.
-- [726](726-one-server-signs-a-rival-roster.md) Bug 226: one server's restore signs a rival roster (open).
-- [727](727-one-server-uses-an-era-again.md) Bug 227: one server's second restore uses an era again (open).
+- [726](726-one-server-signs-a-rival-roster.md) Bug 226: one server's restore signs a rival roster.
+- [727](727-one-server-uses-an-era-again.md) Bug 227: one server's second restore uses an era again (narrowed, and open).
 - [729](729-a-fair-share-seems-a-stall.md) Bug 229: users of a relay at its cap on rate pay to leave it (open).
 - [731](731-the-revision-never-rose.md) Bug 231: no roster could tell the first programs to update.
 - [737](737-a-refused-grant-returns.md) Bug 237: a grant that the council had taken back became usable again.

@@ -160,9 +160,10 @@ func (m *member) settle(ctx context.Context, home record.Home, q *message.HomeRe
 		// which costs the client nothing, but the voucher is not spent until restartWait has passed.
 		tooSoon := d != nil && d.Result == message.Vacant && slices.ContainsFunc(q.Complaint.Tried, m.justChanged)
 		vacant := d != nil && d.Result == message.Vacant
-		payingToLeave := (vacant && !tooSoon || d != nil && d.Result == message.Blocked) && m.maySpend(q)
+		unvouched := d != nil && q.Voucher != nil && m.checkVouched(q.Voucher) != nil // which the ledger cannot tell
+		payingToLeave := (vacant && !tooSoon || d != nil && d.Result == message.Blocked) && !unvouched && m.maySpend(q)
 		needsConsent := payingToLeave && m.lacksConsent(q)
-		keepOffer := tooSoon || needsConsent
+		keepOffer := tooSoon || needsConsent || unvouched
 		needsLedger := vacant || payingToLeave && !needsConsent
 		switch {
 		case needsLedger && !submitted[submission{d.Result, keepOffer}] && !m.declinedLately(home, q):

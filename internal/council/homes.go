@@ -50,6 +50,9 @@ func (m *member) vouch(ctx context.Context, req *message.RawRequest) message.Rep
 	if err := m.vouchers.Verify(ctx, v.Epoch, v.Puzzle(m.Network.ID(), beacon), price, q.Solution); err != nil {
 		return m.failed(err)
 	}
+	if err := m.noteVouched(v); err != nil {
+		return m.failed(err)
+	}
 	m.counts.vouchers.Inc()
 	return message.Answer(new(m.signer.Sign(v.Statement(m.Network.ID()))))
 }
@@ -113,6 +116,9 @@ func (m *member) homeRequest(ctx context.Context, req *message.RawRequest) messa
 	case m.declined.within(q.Voucher.Key, declineLife):
 		return m.busy()
 	default:
+		if err := m.checkVouched(q.Voucher); err != nil {
+			return m.failed(cmp.Or(q.Verify(m.Network.ID()), err))
+		}
 		if wait, confirmed := m.moveShouldWait(q); wait {
 			if err := q.Verify(m.Network.ID()); err != nil {
 				return m.failed(err)

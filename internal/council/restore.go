@@ -68,6 +68,9 @@ func Declare(dir string, seed record.Seed, n *record.Network, origin []byte, rep
 	if earlier != nil && earlier.Origin != next.Origin && !replace {
 		return nil, fmt.Errorf("this member has declared origin %v, which may yet pass: see --replace, and the operating guide", earlier.Origin)
 	}
+	if err := beginVouched(dir, &next); err != nil {
+		return nil, err
+	}
 	next.Signatures = []record.Vote{{Member: self.ID, Signature: seed.Signer().Sign(next.Statement(n.ID()))}}
 	return &next, saveDeclaration(dir, n, next)
 }

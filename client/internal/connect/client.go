@@ -147,6 +147,12 @@ func chooseNetwork(cfg Config, saved []record.Roster) (*record.Network, error) {
 		if len(saved) > 0 && saved[0].Hash() != cfg.Network.ID() {
 			return nil, other
 		}
+		if len(saved) > 0 { // The file may have rosters that a restore lost, and that the client has given up.
+			own, err := record.NewNetwork(saved[0], saved[1:]...)
+			if err == nil && own.PartsFrom(cfg.Network) > 0 && own.Roster().Era >= cfg.Network.Roster().Era {
+				return own, nil
+			}
+		}
 		return cfg.Network, cfg.Network.Extend(saved...)
 	case len(saved) > 0:
 		if cfg.Link != nil && saved[0].Hash() != cfg.Link.Network {

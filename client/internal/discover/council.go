@@ -143,6 +143,7 @@ func (c *Client) Challenge(ctx context.Context) (*keyspace.Epoch, error) {
 	if !c.clock.IsSet() || c.network.TooOld() { // The replies also name the newest roster, which may admit this program again.
 		c.askTime(ctx) // If this fails, a wrong clock wastes one puzzle, whose refusal then sets it.
 	}
+	c.rejoin(ctx)
 	c.updateRosters(ctx) // A puzzle is valid only in the era of its roster.
 	return c.Header(ctx, c.Epoch())
 }

@@ -176,5 +176,6 @@ func (c *Client) Prefetch(ctx context.Context) (err error) {
 	if c.network.Params().Ahead > 1 {
 		_, err = c.Header(ctx, c.Epoch()+1)
 	}
+	c.rejoin(ctx)
 	return err
 }

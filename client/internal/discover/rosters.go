@@ -8,6 +8,7 @@ import (
 	"example.com/hopscotch/internal/host/line"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/timebound"
 )
 
 // Bootstrap is New for a network of which only the link is known. It asks the link's gateways
@@ -67,10 +68,49 @@ func (c *Client) fetchRosters(ctx context.Context, g *Gateways) bool {
 // updateRosters tries to fetch new rosters, if a gateway or the council has said that there are any.
 func (c *Client) updateRosters(ctx context.Context) {
 	for c.rosterIsStale() || c.gateways.report.Load().roster > c.network.Roster().Version {
-		if !c.fetchRosters(ctx, c.gateways) {
+		if !c.fetchRosters(ctx, c.gateways) && !c.rejoin(ctx) {
 			return
 		}
 	}
+}
+
+// rejoin asks a council of one whether it still has the client's newest roster. A restore on one server may have
+// signed others of the same versions, which no gateway would offer. It reports whether the client has taken those.
+func (c *Client) rejoin(ctx context.Context) bool {
+	ours := c.network.Roster()
+	if len(ours.Members) > 1 || ours.Version == 0 {
+		return false
+	}
+	page, ok := c.askMember(ctx, ours.Members[0], ours.Version)
+	if !ok || len(page) > 0 && page[0].Hash() == ours.Hash() {
+		return false
+	}
+	live, err := record.NewNetwork(c.network.Rosters(0)[0])
+	for more := err == nil; more; {
+		next := live.Roster().Version + 1
+		if page, ok = c.askMember(ctx, ours.Members[0], next); !ok || live.Extend(page...) != nil {
+			return false
+		}
+		more = live.Roster().Version+1 == next+message.MaxUpdateRosters
+	}
+	if err != nil || !c.network.Rejoin(live) {
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.newestRoster = 0
+	return true
+}
+
+// askMember returns a member's rosters from one version on, as far as one reply holds them. No gateway can forge or replay that.
+func (c *Client) askMember(ctx context.Context, m record.Member, from uint32) (rosters []record.Roster, ok bool) {
+	r := &round{request: &message.AskUpdate{Roster: from}, servers: []record.Peer{m.Peer}, want: 1, timing: timing{usual: 200 * time.Millisecond, most: time.Second}}
+	err := c.sendRound(ctx, r, func(_ int, reply message.Reply, _ timebound.Sample) {
+		var update message.Update
+		ok = reply.Decode(&update) == nil
+		rosters = update.Rosters
+	})
+	return rosters, ok && err == nil
 }
 
 // rosterIsStale reports whether the council has a roster that the client has not received.
@@ -126,6 +166,7 @@ func (c *Client) WatchLink(ctx context.Context, link record.Link, report func())
 func (c *Client) ConfirmRoster(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, line.Patience(c.Line().RTT()))
 	defer cancel()
+	c.rejoin(ctx)
 	for ok := true; ok; ok = host.Sleep(ctx, time.Second) {
 		if c.askTime(ctx) && !c.rosterIsStale() {
 			return true

@@ -45,7 +45,7 @@ func (s *State) applyHomeRequest(c *message.HomeRequest) Outcome {
 		return Outcome{}
 	}
 	v := c.Voucher
-	if v == nil || v.Expired(p, epoch) || s.mayBeSpent(v) || s.seating.Spent(v.Key) {
+	if v == nil || v.Expired(p, epoch) || s.MayBeSpent(v) || s.seating.Spent(v.Key) {
 		return Outcome{Refused: true}
 	}
 	redemption := seating.Redemption{Identity: c.Identity, Effort: int(max(1, v.Effort/p.ClientEffort))}
@@ -66,8 +66,8 @@ func (s *State) applyHomeRequest(c *message.HomeRequest) Outcome {
 	return Outcome{}
 }
 
-// mayBeSpent reports whether the state could have forgotten that v was redeemed.
-func (s *State) mayBeSpent(v *record.Voucher) bool {
+// MayBeSpent reports whether the state could have forgotten that v was redeemed.
+func (s *State) MayBeSpent(v *record.Voucher) bool {
 	outlived := uint64(s.Epoch()) >= uint64(v.Epoch)+s.seating.Settings().Spent-1
 	return outlived || v.Era != s.network.Roster().Era
 }

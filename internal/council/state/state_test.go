@@ -326,7 +326,7 @@ func TestAnotherOperatorCannotMakeARelayLookChanged(t *testing.T) {
 	}
 }
 
-// Seating forgets an identity that has moved, and mayBeSpent then refuses its voucher.
+// Seating forgets an identity that has moved, and MayBeSpent then refuses its voucher.
 // That must not cut short the life that the roster promises a voucher.
 func TestSeatingRemembersSpentVouchersForTheirWholeLife(t *testing.T) {
 	p := record.DefaultParams(time.Time{})

@@ -20,7 +20,7 @@ type Network struct {
 	extending sync.Mutex // held while rosters are verified, which readers need not wait for
 
 	mu    sync.RWMutex
-	chain []*Roster // only ever appended to
+	chain []*Roster // only ever appended to, or replaced whole by Rejoin
 }
 
 // NewNetwork trusts the first roster, and verifies the others.
@@ -153,6 +153,41 @@ func (n *Network) Extend(rosters ...Roster) error {
 		n.mu.Unlock()
 	}
 	return nil
+}
+
+// Rejoin gives up rosters that a council of one has lost, for live, which it has signed in their place since a restore.
+// It reports whether it did. The caller must have live from that member itself, in a reply that cannot be an old one.
+//
+// The member must have been the whole council since before the two chains parted. So nobody who was removed has a
+// say, and it gains no power: it could sign any next roster. The era never falls, nor does the version within one history.
+func (n *Network) Rejoin(live *Network) bool {
+	n.extending.Lock()
+	defer n.extending.Unlock()
+	theirs, fork := live.rosters(), n.PartsFrom(live)
+	ours, newest := n.chain[len(n.chain)-1], theirs[len(theirs)-1]
+	if fork < 1 || newest.Era < ours.Era || newest.Era == ours.Era && newest.Origin == ours.Origin {
+		return false
+	}
+	for _, r := range n.chain[fork-1:] {
+		if len(r.Members) != 1 || !sameCouncil(r, ours) {
+			return false
+		}
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.chain = slices.Clone(theirs)
+	return true
+}
+
+// PartsFrom returns the first version of which two networks have different rosters, or -1.
+func (n *Network) PartsFrom(other *Network) int {
+	ours, theirs := n.rosters(), other.rosters()
+	for v := range min(len(ours), len(theirs)) {
+		if ours[v].Hash() != theirs[v].Hash() {
+			return v
+		}
+	}
+	return -1
 }
 
 // Follows reports why r could not be the next roster, even if it were signed.

@@ -1,0 +1,31 @@
+package connect
+
+import (
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/record/recordtest"
+)
+
+func TestALostNetworkFileTakesNoClientBack(t *testing.T) {
+	first := recordtest.Roster(1, time.Now())
+	history := func(change func(*record.Roster)) *record.Network {
+		c := recordtest.New(first)
+		next := *c.Roster()
+		next.Version++
+		change(&next)
+		next.Signatures = c.Votes(next.Statement(c.ID()))
+		if err := c.Extend(next); err != nil {
+			t.Fatal(err)
+		}
+		return c.Network
+	}
+	lost := history(func(r *record.Roster) { r.Params.ClientEffort++ })
+	restored := history(func(r *record.Roster) { r.Era, r.Origin = 1, record.Hash{1} })
+	for _, pair := range [][2]*record.Network{{lost, restored}, {restored, lost}} {
+		if n, err := chooseNetwork(Config{Network: pair[0]}, pair[1].Rosters(0)); err != nil || n.Roster().Era != 1 {
+			t.Errorf("with a file of era %d, the client is not in era 1: %v", pair[0].Roster().Era, err)
+		}
+	}
+}
