@@ -517,3 +517,4 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [731](731-the-revision-never-rose.md) Bug 231: no roster could tell the first programs to update.
 - [737](737-a-refused-grant-returns.md) Bug 237: a grant that the council had taken back became usable again.
 - [743](743-an-abandoned-amendment-passes.md) Bug 243: with a gateway down, an amendment that had been given up passed later.
+- [736](736-unreachable-and-ok.md) Bug 236: a server that nobody can reach says `ok` (fixed for members, open for gateways).

@@ -19,6 +19,9 @@ import (
 // reports alone make a block every few seconds.
 const stalledAfter = 30 * time.Second
 
+// unpolledAfter is the time without a poll after which a member counts as out of reach. Every portal polls twice a second.
+const unpolledAfter = 30 * time.Second
+
 type counters struct {
 	shed, refused, vouchers, redemptions *metrics.Count
 	results                              [message.CheckResults]*metrics.Count
@@ -104,8 +107,11 @@ func (m *member) health() error {
 	if err := m.checkHandover(); err != nil {
 		return err
 	}
-	if why := m.undrafted.Load(); why != nil {
+	if why := m.undrafted.Load(); why != nil && *why != nil {
 		return *why
+	}
+	if time.Since(*m.polled.Load()) > unpolledAfter {
+		return errors.New("no portal is polling this member: see that the portals are up, and can reach the address that the roster gives for its requests")
 	}
 	return nil
 }

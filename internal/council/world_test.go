@@ -62,6 +62,8 @@ type testMember struct {
 	skew atomic.Int64
 	stop func()
 
+	metrics *metrics.Registry
+
 	checkpoint []byte // as the portals that watch plays have saved it
 }
 
@@ -139,6 +141,7 @@ func (w *world) start(members ...*testMember) {
 			Log:    slog.New(slog.NewTextHandler(w.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("member", m.ID),
 			Listen: m.Addr, ConsensusListen: m.ConsensusAddr,
 		}
+		m.metrics = cfg.Metrics
 		ctx, cancel := context.WithCancel(context.Background())
 		var wg sync.WaitGroup
 		wg.Go(func() {
