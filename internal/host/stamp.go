@@ -40,6 +40,13 @@ func Copied(path string) bool {
 	return !errors.Is(err, fs.ErrNotExist) && (err != nil || string(held) != birth(path))
 }
 
+// SurelyCopied is Copied for a stamp that another process may be making again. One that cannot be read shows nothing.
+func SurelyCopied(path string) bool {
+	born := birth(path)
+	held, err := os.ReadFile(path)
+	return err == nil && string(held) != born && born == birth(path)
+}
+
 // WriteStamped is WriteFile for a private file that is its own stamp: a digest of data, and of the moment of its creation, follows data.
 func WriteStamped(path string, data []byte) error {
 	return writeMade(path, func(tmp string) []byte { return slices.Concat(data, seal(tmp, data)) }, 0o600, os.Rename)

@@ -69,7 +69,7 @@ is. Before you start, read docs/volunteering.md for what you carry and risk.`,
 				} else if !isKept {
 					p.Log.Warn(notTheKeptLink)
 				}
-				cfg.Private = keyReader(keyInUseFile(p.Dir))
+				cfg.Private = keyReader(p.Dir)
 			}
 			cfg.Dir, cfg.Host, cfg.Log, cfg.Metrics = p.Dir, p.Host, p.Log, p.Metrics
 			if err := cfg.Complete(); err != nil {

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 
 	"example.com/hopscotch/cmd/internal/cli"
@@ -25,6 +27,64 @@ func keyInUseFile(dir string) string { return filepath.Join(dir, "data", "privat
 // stampFile shows whether data has been put back from a copy, which may be from before a revocation.
 func stampFile(dir string) string { return filepath.Join(dir, "data", "private-link-stamp") }
 
+// earlierFile holds the secrets that copies of data came with since the last revocation, one a line, and the latest last. Friends may have any of them.
+func earlierFile(dir string) string { return filepath.Join(dir, "data", "earlier-link-keys") }
+
+func readEarlier(dir string) (secrets []record.Seed, _ error) {
+	text, err := os.ReadFile(earlierFile(dir))
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	for line := range strings.FieldsSeq(string(text)) {
+		if secret := new(record.Seed); secret.UnmarshalText([]byte(line)) == nil {
+			secrets = append(secrets, *secret)
+		}
+	}
+	return secrets, nil
+}
+
+// setAside durably makes a secret the latest in earlierFile.
+func setAside(dir string, secret record.Seed) error {
+	earlier, err := readEarlier(dir)
+	if err != nil {
+		return err
+	}
+	var text []byte
+	for _, s := range append(slices.DeleteFunc(earlier, func(s record.Seed) bool { return s == secret }), secret) {
+		text = fmt.Appendf(text, "%x\n", s[:])
+	}
+	return host.WriteFile(earlierFile(dir), text, 0o600)
+}
+
+// forgetEarlier empties earlierFile. That is durable once useKey has returned.
+func forgetEarlier(dir string) error {
+	if err := os.Remove(earlierFile(dir)); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// restoreKey goes back to the secret before the one in use, or from the first of them to the latest. It reports whether there are others.
+func restoreKey(dir string, kept record.Seed) (others bool, _ error) {
+	if host.Copied(stampFile(dir)) { // The relay has not started since, so the copy's secret has yet to be set aside.
+		if _, err := preparePrivate(dir); err != nil {
+			return false, err
+		}
+	}
+	earlier, err := readEarlier(dir)
+	if err != nil {
+		return false, err
+	}
+	if !slices.Contains(earlier, kept) {
+		earlier = slices.Insert(earlier, 0, kept)
+	}
+	inUse, _ := keyInUse(dir)
+	if i := slices.Index(earlier, inUse); i > 0 {
+		return true, useKey(dir, earlier[i-1])
+	}
+	return len(earlier) > 1, useKey(dir, earlier[len(earlier)-1])
+}
+
 const notTheKeptLink = `this relay's link is not the one in private-link-key, which may have been revoked since that file was copied: ` +
 	`if it has not, "hopscotch share --restore" brings it back; otherwise run "hopscotch share --revoke"`
 
@@ -32,6 +92,12 @@ const notTheKeptLink = `this relay's link is not the one in private-link-key, wh
 func passedFile(dir string, secret record.Seed) string {
 	name := secret.Derive("a link that was passed over")
 	return filepath.Join(dir, "data", fmt.Sprintf("passed-link-%x", name[:16]))
+}
+
+// outdated reports whether data is older than privateKeyFile, so that its link has been revoked.
+func outdated(dir string, inUse, kept record.Seed) bool {
+	_, err := os.Stat(passedFile(dir, kept))
+	return inUse != kept && errors.Is(err, os.ErrNotExist)
 }
 
 // useKey makes it durable that the relay goes by a secret.
@@ -47,12 +113,17 @@ func useKey(dir string, secret record.Seed) error {
 	return host.Stamp(stampFile(dir))
 }
 
+// useNewKey is useKey for a secret that revokes all before it.
+func useNewKey(dir string, secret record.Seed) error {
+	return errors.Join(forgetEarlier(dir), useKey(dir, secret))
+}
+
 // preparePrivate gives a private relay a secret to go by, if it has none. It reports whether that is the one in privateKeyFile.
 func preparePrivate(dir string) (isKept bool, err error) {
 	kept, keptErr := cli.ReadKey(privateKeyFile(dir))
 	if errors.Is(keptErr, os.ErrNotExist) {
 		kept = record.NewSeed()
-		if err := useKey(dir, kept); err != nil {
+		if err := useNewKey(dir, kept); err != nil {
 			return false, err
 		}
 		return true, host.CreateFile(privateKeyFile(dir), fmt.Appendf(nil, "%x\n", kept[:]), 0o600)
@@ -62,10 +133,13 @@ func preparePrivate(dir string) (isKept bool, err error) {
 		inUse, err = record.NewSeed(), keptErr
 	}
 	_, missing := os.Stat(keyInUseFile(dir))
-	if _, unknown := os.Stat(passedFile(dir, kept)); keptErr == nil && inUse != kept && errors.Is(unknown, os.ErrNotExist) {
-		inUse, missing = record.NewSeed(), unknown // Data is older than that file, so its link has been revoked.
-	}
-	if host.Copied(stampFile(dir)) {
+	if keptErr == nil && outdated(dir, inUse, kept) {
+		inUse, missing = record.NewSeed(), os.ErrNotExist
+		err = errors.Join(err, forgetEarlier(dir))
+	} else if host.Copied(stampFile(dir)) {
+		if err == nil && missing == nil {
+			err = setAside(dir, inUse)
+		}
 		inUse, missing = record.NewSeed(), os.ErrNotExist
 	}
 	if err == nil && missing != nil {
@@ -85,10 +159,12 @@ func keyInUse(dir string) (record.Seed, error) {
 	return secret, err
 }
 
-// keyReader returns what reads the secret in a file. That fails only if the file may have
-// changed since it was last read, so a shortage of descriptors does not stop the relay.
-func keyReader(path string) func() (record.Seed, error) {
+// keyReader returns what reads the secret in use. That fails if its file may have
+// changed since it was last read, so a shortage of descriptors does not stop the relay. It also fails
+// once preparePrivate would not believe that file.
+func keyReader(dir string) func() (record.Seed, error) {
 	var (
+		path   = keyInUseFile(dir)
 		mu     sync.Mutex
 		last   os.FileInfo
 		secret record.Seed
@@ -97,7 +173,11 @@ func keyReader(path string) func() (record.Seed, error) {
 		mu.Lock()
 		defer mu.Unlock()
 		info, _ := os.Stat(path)
+		kept, keptErr := cli.ReadKey(privateKeyFile(dir)) // first, since a revocation writes it last
 		read, err := cli.ReadKey(path)
+		if host.SurelyCopied(stampFile(dir)) || err == nil && keptErr == nil && outdated(dir, read, kept) {
+			return record.Seed{}, errors.New("the relay's data is old or a copy, so its link may have been revoked, and it stops: start it again")
+		}
 		if err == nil {
 			last, secret = info, read
 		} else if last == nil || info == nil || !os.SameFile(last, info) || !last.ModTime().Equal(info.ModTime()) {
@@ -120,7 +200,8 @@ Behind a web site, restart the relay and use the new lines that it prints.
 A relay that has lost its data, or is rebuilt from a copy of its keys, cannot tell
 whether the link in that copy was revoked, so it takes a new one. --restore brings
 back the link in the copy. Use it only if you have not revoked that link.
-On Linux the same goes for a copy of its whole directory. A snapshot of the disk
+On Linux the same goes for a copy of its whole directory. If that was copied more
+than once, each --restore goes one link further back. A snapshot of the disk
 goes unnoticed: if it is from before a revocation, revoke again before starting.`,
 	Setup: func(fs *cli.Flags) cli.Action {
 		dir, show := fs.Dir("relay"), linkPrinter(fs)
@@ -129,24 +210,33 @@ goes unnoticed: if it is from before a revocation, revoke again before starting.
 		revoke := fs.Bool("revoke", false, "replace the link with a new one")
 		// Gives friends their old link back. Off, since a copy cannot show that its link was revoked since; use it after losing
 		// the data, if you know that it was not. Gain not measured; journal 563 and 700.
-		restore := fs.Bool("restore", false, "go back to the link in private-link-key, if you have not revoked it")
+		restore := fs.Bool("restore", false, "go back to the link in the copy, if you have not revoked it")
 		return func(context.Context) error {
 			kept, keptErr := cli.ReadKey(privateKeyFile(*dir))
 			if errors.Is(keptErr, os.ErrNotExist) {
 				return fmt.Errorf(`there is no private relay in %s: start one with "hopscotch relay --private LINK"`, *dir)
 			}
-			var err error
+			var (
+				others bool
+				err    error
+			)
 			switch {
 			case *revoke && *restore:
 				return cli.Usagef("give --revoke or --restore, not both")
 			case *revoke:
 				kept = record.NewSeed()
-				if err = replaceKey(*dir, kept); err == nil {
+				if err = cli.BecomeOwner(*dir); err == nil { // The relay could not read a file of root's.
+					err = useNewKey(*dir, kept)
+				}
+				if err == nil {
 					err = overwriteKey(privateKeyFile(*dir), kept)
 				}
 			case *restore:
 				if err = keptErr; err == nil {
-					err = replaceKey(*dir, kept)
+					err = cli.BecomeOwner(*dir)
+				}
+				if err == nil {
+					others, err = restoreKey(*dir, kept)
 				}
 			}
 			if err != nil {
@@ -158,7 +248,9 @@ goes unnoticed: if it is from before a revocation, revoke again before starting.
 			} else if err != nil {
 				return err
 			}
-			if secret != kept {
+			if others {
+				fmt.Fprintln(os.Stderr, `Note: this relay has had other links. If your friends have one of those, run "hopscotch share --restore" again.`)
+			} else if secret != kept {
 				fmt.Fprintln(os.Stderr, "Note: "+notTheKeptLink)
 			}
 			link, err := relay.PrivateLink(*dir, secret)
@@ -168,14 +260,6 @@ goes unnoticed: if it is from before a revocation, revoke again before starting.
 			return show(link.String())
 		}
 	},
-}
-
-// replaceKey is useKey for a command that root may run. The relay could not read a file of root's.
-func replaceKey(dir string, secret record.Seed) error {
-	if err := cli.BecomeOwner(dir); err != nil {
-		return err
-	}
-	return useKey(dir, secret)
 }
 
 // overwriteKey writes in place, so that the file keeps its owner. If it is torn, the secret in use is not.

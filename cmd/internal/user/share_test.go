@@ -19,7 +19,7 @@ func startPrivate(t *testing.T, dir string, wantKept bool) record.Seed {
 	if isKept, err := preparePrivate(dir); err != nil || isKept != wantKept {
 		t.Fatalf("it goes by the file that is backed up: %v, %v", isKept, err)
 	}
-	secret, err := keyReader(keyInUseFile(dir))()
+	secret, err := keyReader(dir)()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -64,7 +64,7 @@ func TestAnOlderPrivateRelayKeepsItsLink(t *testing.T) {
 func TestAKeyThatHasChangedMustBeRead(t *testing.T) {
 	dir := t.TempDir()
 	startPrivate(t, dir, true)
-	read := keyReader(keyInUseFile(dir))
+	read := keyReader(dir)
 	read()
 	damaged := filepath.Join(dir, "damaged")
 	os.WriteFile(damaged, nil, 0o600)
@@ -105,20 +105,72 @@ func TestBugLostDataLocksFriendsOut(t *testing.T) {
 
 // goesBack revokes a link, and puts the whole directory back to before that. It returns the secret that was revoked.
 func goesBack(t *testing.T, dir, backUp, putBack string) record.Seed {
+	revoked := startPrivate(t, dir, true)
+	copyBy(t, dir, backUp)
+	run(t.Context(), shareCommand, "--dir", dir, "--revoke")
+	copyBy(t, dir, putBack)
+	return revoked
+}
+
+// copyBy runs a script, in which $1 is dir and $2 a place for its copy.
+func copyBy(t *testing.T, dir, script string) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux shows a copy")
 	}
-	shell := func(script string) {
-		time.Sleep(20 * time.Millisecond) // files are dated by a coarse clock
-		if out, err := exec.Command("sh", "-ec", script, "sh", dir, dir+".backup").CombinedOutput(); err != nil {
-			t.Fatalf("%v: %s", err, out)
+	time.Sleep(20 * time.Millisecond) // files are dated by a coarse clock
+	if out, err := exec.Command("sh", "-ec", script, "sh", dir, dir+".backup").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+}
+
+// The friends may have the link from before either move.
+func TestBugASecondMoveDestroysALink(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "relay")
+	move := func() record.Seed {
+		copyBy(t, dir, `cp -a "$1" "$2"; rm -r "$1"; mv "$2" "$1"`)
+		return startPrivate(t, dir, false)
+	}
+	restores := func(links ...record.Seed) {
+		t.Helper()
+		for i, want := range links {
+			run(t.Context(), shareCommand, "--dir", dir, "--restore")
+			preparePrivate(dir)
+			if got, _ := keyInUse(dir); got != want {
+				t.Fatalf("--restore number %d brought another link", i+1)
+			}
 		}
 	}
-	revoked := startPrivate(t, dir, true)
-	shell(backUp)
+	first, second := startPrivate(t, dir, true), move()
+	move()
+	restores(second, first, second, first)
+	move()
+	restores(first, second)
+	copyBy(t, dir, `cp -a "$1" "$2"; rm -r "$1"; mv "$2" "$1"`) // and no start
+	restores(second)
+
 	run(t.Context(), shareCommand, "--dir", dir, "--revoke")
-	shell(putBack)
-	return revoked
+	latest := startPrivate(t, dir, true)
+	move()
+	restores(latest, latest) // and never one that was revoked
+}
+
+func TestBugACopyRevivesALinkWhileTheRelayRuns(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "relay")
+	read := keyReader(dir)
+	revoked := goesBack(t, dir, `cp -a "$1" "$2"`, `cp -a "$2/." "$1"`)
+	if secret, err := read(); err == nil || secret == revoked {
+		t.Error("it goes on")
+	}
+}
+
+// An older version's --revoke writes only the file that is backed up.
+func TestBugAnOlderCommandRevokesNothingWhileTheRelayRuns(t *testing.T) {
+	dir := t.TempDir()
+	startPrivate(t, dir, true)
+	overwriteKey(privateKeyFile(dir), record.NewSeed())
+	if _, err := keyReader(dir)(); err == nil {
+		t.Error("it goes on")
+	}
 }
 
 func TestBugACopyOfTheWholeDirectoryRevivesARevokedLink(t *testing.T) {
