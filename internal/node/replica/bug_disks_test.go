@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 )
 
@@ -102,4 +103,44 @@ func TestAReplicaWithWitnessesHasNoHold(t *testing.T) {
 	if _, answered := r.lookup(0, 0); !answered {
 		t.Error("it waits")
 	}
+}
+
+// The disks are snapshots from before two relays registered. With the council down, those must ask before they write.
+func TestBugAnAskingRelayIsHiddenWhenTheHoldEnds(t *testing.T) {
+	r := newShard(t)
+	for i := range 7 {
+		r.store(i, r.register(2, 1))
+		r.replicas[i].Mend(r.now)
+		disk := r.replicas[i].Unsaved()
+		r.restartAt(i, r.now)
+		r.replicas[i].Restore(disk.Items, r.now)
+		r.replicas[i].KeptDisk(disk.Intact)
+	}
+	ask := func(raw []byte) message.Status {
+		reply, _ := r.replicas[0].Store(&message.Store{Registration: raw, Unconfirmed: true, Asking: true}, r.now)
+		return reply.Status
+	}
+	answers := func(when string, want ...bool) {
+		t.Helper()
+		for home, want := range want {
+			if records, answered := r.lookup(0, home); answered != want {
+				t.Errorf("%s, home %d: answered is %v, with %d records", when, home, answered, len(records))
+			}
+		}
+	}
+	r.meet() // takes 15 s
+	r.wait(6 * time.Second)
+	raw := r.register(0, 1)
+	if ask(raw) != message.Retry || ask(r.register(1, 1)) != message.Retry {
+		t.Fatal("a relay was cleared during the hold")
+	}
+	r.wait(2 * time.Second)
+	answers("after the hold", false, false, true, true)
+	if ask(raw) != message.OK {
+		t.Fatal("the relay was not cleared")
+	}
+	r.store(0, raw)
+	answers("once one has written", true, false)
+	r.wait(3 * time.Second)
+	answers("once the other is overdue", true, true)
 }

@@ -24,6 +24,44 @@ type catchUp struct {
 	ample     bool                   // and with one more, in case a witness lied
 	mark      Mark                   // covers all that was fetched, which must be written first
 	assured   map[record.Region]bool // at most one for each entry
+	asked     map[Slot]question      // at most maxSlots
+	awaitAll  time.Duration          // until when every region is awaited, since asked had no room
+}
+
+// A question is a relay's request for advice that the store could not yet give. Until it has that, the relay shows its record to nobody.
+type question struct {
+	expires time.Time     // of that record
+	until   time.Duration // by when the relay will have asked again, and written
+}
+
+// askAgainWithin allows for the 2 s between a relay's tries, and for its two rounds.
+const askAgainWithin = 5 * time.Second
+
+// putOff notes a question. It has no signature, so all that it can bring about is a short refusal.
+func (c *catchUp) putOff(claim *record.Registration, now Now) {
+	slot := slotOf(claim.Grant)
+	q, known := c.asked[slot]
+	if !known && len(c.asked) >= maxSlots {
+		c.awaitAll = now.Up + askAgainWithin
+		return
+	}
+	if claim.Expires.After(q.expires) {
+		q.expires = claim.Expires
+	}
+	q.until = now.Up + askAgainWithin
+	c.asked[slot] = q
+}
+
+// awaits reports whether a relay that was put off may be about to write a newer record than the store has for a region.
+func (s *store) awaits(region record.Region, now Now) bool {
+	for seat := range uint8(record.Seats) {
+		if q, ok := s.catchUp.asked[Slot{region, seat}]; ok && now.Up < q.until {
+			if held, ok := s.entries[Slot{region, seat}]; !ok || held.Expires().Before(q.expires) {
+				return true
+			}
+		}
+	}
+	return s.catchUp.awaitAll != 0 && now.Up < s.catchUp.awaitAll
 }
 
 // missedNothing reports whether nothing that was acknowledged before the store was opened can matter now.

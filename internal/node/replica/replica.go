@@ -138,7 +138,7 @@ func (r *Replica) Lookup(q *message.Lookup, now Now) message.Reply {
 	}
 	reply := message.Answer(&found)
 	// A client takes five replicas' word for "none", since one may lie. That one must not have misled another of them.
-	if !r.knows(s, region, now) || vacant && !r.sure(s, now) && !s.catchUp.assured[region] {
+	if !r.knows(s, region, now) || s.awaits(region, now) || vacant && !r.sure(s, now) && !s.catchUp.assured[region] {
 		reply = catchingUp(&found) // The client can at least dial these.
 	}
 	reply.Common = len(reply.Body) // the other replicas are likely to send the same
@@ -193,6 +193,7 @@ func (r *Replica) advise(s *store, claim *record.Registration, now Now) message.
 		return message.Answer(&message.Stored{Newer: other.Bytes()})
 	}
 	if !r.knows(s, claim.Grant.Region, now) {
+		s.catchUp.putOff(claim, now)
 		return catchingUp(&s.run)
 	}
 	return message.Answer(new(message.Stored))
