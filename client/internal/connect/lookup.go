@@ -73,7 +73,7 @@ func (c *Client) find(ctx context.Context, id *wallet.Identity, early func([]rec
 	r, err := c.servers.Lookup(ctx, id, early)
 	if (r.Unsure || doubts != nil && len(r.Relays) > 0) && ctx.Err() == nil {
 		if !c.askPortalTime(ctx, c.tunnel, doubts) && early == nil { // Otherwise the caller is already dialling these relays.
-			c.dialForTime(ctx, r.Candidates, doubts)
+			c.dialForTime(ctx, r.Candidates, doubts, timeToDial(c.servers.Line().RTT(), r.Unsure))
 		}
 		r, err = c.servers.LookupUnaided(ctx, id, early)
 	}
@@ -98,10 +98,19 @@ func (c *Client) askPortalTime(ctx context.Context, t *tunnel.Client, doubts *di
 	return c.clock.Advance(timebound.Sample{Said: said, Sent: sent, Received: received})
 }
 
+// timeToDial is the limit on dialForTime. A lookup that is sure of its relays must fit in what the replicas' hold leaves
+// of P1's 30 s, so it allows only for the dialer's guesses and the round trips of one handshake.
+func timeToDial(rtt time.Duration, unsure bool) time.Duration {
+	if unsure {
+		return min(line.Patience(rtt), maxDialForTime)
+	}
+	return min(max((carrier.Timestamps+1)*time.Second, 8*rtt), maxDialForTime)
+}
+
 // dialForTime tries the relays found and then those known, until the portal behind one has told the time.
 // They share one time limit, so that blocked relays cannot keep the lookup from going on without them.
-func (c *Client) dialForTime(ctx context.Context, found []record.Relay, doubts *discover.Doubts) {
-	ctx, cancel := context.WithTimeout(ctx, min(line.Patience(c.servers.Line().RTT()), maxDialForTime))
+func (c *Client) dialForTime(ctx context.Context, found []record.Relay, doubts *discover.Doubts, limit time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	var attempts sync.WaitGroup
 	tried := map[record.Key]bool{}

@@ -59,7 +59,8 @@ type world struct {
 	records         map[uint64][][]byte
 	relays          map[uint64][]*relay
 	blocked         map[string]bool
-	portalRestarted time.Time // its relays are not steady for a while after that
+	longestWait     time.Duration // that a client has allowed for a blocked address
+	portalRestarted time.Time     // its relays are not steady for a while after that
 	vouched         []record.Voucher
 	// rumoured are rosters that gateways offer once, though too few have signed them.
 	rumoured []record.Roster
@@ -350,6 +351,9 @@ func (w *world) openConfig(cfg connect.Config, d *disk, clockError time.Duration
 		DialFunc: func(ctx context.Context, addr string) (net.Conn, error) {
 			var blocked bool
 			if w.with(func() { blocked = w.blocked[addr] }); blocked {
+				if deadline, ok := ctx.Deadline(); ok {
+					w.with(func() { w.longestWait = max(w.longestWait, time.Until(deadline)) })
+				}
 				<-ctx.Done()
 			}
 			return new(net.Dialer).DialContext(ctx, "tcp", addr)
