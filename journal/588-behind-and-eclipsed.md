@@ -31,3 +31,5 @@ While the council is down, each `Lookup` is now made twice and dials a relay, wh
 **One replica is not believed.** That would close no run. A replica's reply comes only through a gateway, and every gateway that is heard in the second run is hostile, so it drops the three honest replies as it does the council's.
 One whose clock is right has already saved the client. That leaves a gateway that is just as far behind by accident. Against that, anyone can run a node, and a single one could stop the lookups of all its regions
 for as long as the council is down, which the brief forbids.
+
+**Attacked.** There was no wrong answer with the council paused or unreachable and the relay blocked. The wait for a blocked relay was too long, and is now 4 s: [741](741-two-waits-add-up.md).

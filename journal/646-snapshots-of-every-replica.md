@@ -26,3 +26,5 @@ Nobody who saw the withdrawal is heard, so every node and client sees the same i
 
 **Tried.** Without the rule of all six, the second run is refused. So is the first: no node ever answers from its disk after a power cut, and disks serve for nothing. That failed `TestAllRestartWithNoCouncilOrGatewayAndWrongClocks`,
 and `TestEverythingSurvivesKillingEveryone` demands the same. It would still leave snapshots that include memory. To make that choice, have `restore` in `internal/node/disk.go` never call `KeptDisk`.
+
+**Attacked.** Members' copies restored a withdrawal and a dead relay's lease. The tester found [740](740-an-asking-relay-is-hidden.md), [741](741-two-waits-add-up.md) and [742](742-the-hold-blinded-two-tests.md). The hold counts from a node's start, so one whose network comes up 22 s late has none: that is a case of what remains.

@@ -22,3 +22,5 @@ Then the successor wakes, and is owed its own. Asking a sibling would not help, 
 Nor can replicas hide the older relay once the successor has renewed, which was left to try. Its lease was saved, so P1 demands that it be found until it ends. And the first run needs that too, if the successor then dies: the client would be left with only a dead relay, and no council to ask.
 
 **The test.** `TestBugAStaleCacheSeatsAReplacedRelay`, an expected failure.
+
+**Attacked.** The run with a stale portal in [681](681-one-replica-spreads-a-lease.md) crossed three epochs without overlap.

@@ -18,3 +18,5 @@ If any shows such a relay's live registration it takes five, so one liar among t
 Nor can it if two replicas are down and a liar shows a withdrawn relay's lease, until that ends. It may be shown the sealed record of another relay of its home, as every replica is. It takes an upgraded relay and upgraded nodes: an older node objects to nothing.
 
 **What remains.** A successor that no answering replica shows is not seen: one that has yet to register ([147](647-backups-of-a-replaced-relay.md), [148](648-a-stale-cache.md)), or one that a liar and a partition hide ([86](586-a-liar-hides-a-withdrawal.md)).
+
+**Attacked.** With a stale portal, and one replica that had missed the successor, the replaced relay was in 0 of 100 lookups (97 with the old relay). Three mixes of old and new programs held. But a relay that asks could not write during the replicas' hold: [740](740-an-asking-relay-is-hidden.md).

@@ -14,3 +14,5 @@ So a relay that crashes again and again does not use its cap up, which would rev
 **Cost.** A crash wastes the rest of a step. Traffic waits for one write at each step: about a thousand a month, and a dozen after each start. That wait is bounded: see [730](730-a-slow-disk-stalls-a-relay.md).
 
 **What remains.** A relay whose disk refuses writes goes on, and is unhealthy: to stop would get it a needless successor. Its count then lasts only until it restarts, as it does if the disk is lost.
+
+**Attacked.** Over 51 kills the saved count never trailed the kernel's.

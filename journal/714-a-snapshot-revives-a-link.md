@@ -15,3 +15,5 @@
 
 **That has no fix.** In one run the relay is stopped, and started again. In the other it is stopped, a snapshot is taken, the link is revoked while the machine is off the network, and the snapshot is put back and started.
 No party has seen a different byte, so a list of revocations at the council would not tell them apart either. The first run needs the link (D24), and the second forbids it. Such a list would help only where the relay had run since; anyone could grow it, and it has not been tried.
+
+**Attacked.** Three kinds of restore while the relay was stopped were caught. The tester found [738](738-a-second-move-destroys-a-link.md) and [739](739-a-copy-under-a-running-relay.md).

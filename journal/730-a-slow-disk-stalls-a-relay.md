@@ -9,3 +9,5 @@
 **Test.** `TestBugASlowDiskStallsARelaysTraffic`.
 
 **Cost.** A crash during a slower write forgets what was sent since that quarter of a second.
+
+**Attacked.** With `fsync` delayed by 0.2 to 20 s, none of 89 downloads failed.

@@ -518,3 +518,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [737](737-a-refused-grant-returns.md) Bug 237: a grant that the council had taken back became usable again.
 - [743](743-an-abandoned-amendment-passes.md) Bug 243: with a gateway down, an amendment that had been given up passed later.
 - [736](736-unreachable-and-ok.md) Bug 236: a server that nobody can reach says `ok` (fixed for members, open for gateways).
+- [738](738-a-second-move-destroys-a-link.md) Bug 238: a second move destroyed a private link.
+- [739](739-a-copy-under-a-running-relay.md) Bug 239: a backup that was put back under a running relay revived a revoked link.
+- [740](740-an-asking-relay-is-hidden.md) Bug 240: a relay that had to ask was hidden when the hold ended.
+- [741](741-two-waits-add-up.md) Bug 241: the hold and a blocked relay added up to over 30 s.
+- [742](742-the-hold-blinded-two-tests.md) Bug 242: the hold blinded two tests.

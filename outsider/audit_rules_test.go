@@ -43,11 +43,12 @@ func TestAuditKeptDisks(t *testing.T) {
 					s.hurt(c.loss, nodes[4:]...)()
 				}
 				lost()
-				s.keepLookingUp(user, 6*sec)
+				const hold = 22 * sec // For this long after a start, disks alone are not believed anyway.
+				s.keepLookingUp(user, hold+6*sec)
 				rest()
-				s.keepLookingUp(user, 10*sec)
+				s.keepLookingUp(user, hold+10*sec)
 				s.hurt("kill", nodes...)()
-				s.keepLookingUp(user, 26*sec) // Disks alone are believed only after 22 s.
+				s.keepLookingUp(user, hold+15*sec)
 				if c.lost == 3 {
 					s.expect("U2 replicas catch up once all are in touch", s.lookUp(user).lists(s.serving(h)), "one disk has the successor")
 				}

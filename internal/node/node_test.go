@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/node"
+	"example.com/hopscotch/internal/node/replica"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/puzzle"
@@ -154,7 +155,8 @@ func TestADamagedDiskCatchesUpBeforeAnswering(t *testing.T) {
 			}
 			r.StartNodes(r.Nodes[0])
 			mustWait := func(why string) {
-				for range 30 {
+				// During its Hold the node that started last would refuse anyway.
+				for range 30 + replica.Hold/(100*time.Millisecond) {
 					if _, answered := r.answer(r.Nodes[0]); answered {
 						t.Fatal("it answered having heard " + why)
 					}
