@@ -12,5 +12,7 @@ so writes keep pace with the reader. Without that, a slow site would get the who
 **Tests.** `TestBugAReaderThatWasGivenEverythingIsReset`, `TestBugTheKernelHidesMegabytesOfASlowReadersProgress`.
 
 **Cost.** Less is buffered for an end that does not read, so its sender waits sooner. Bytes in flight are not limited. The effect on speed was not measured.
+And less counts as given: a reader that had half-closed, and paused for 260 s in a 2 MB transfer, used to get everything and is now reset.
 
 **What remains.** The tunnel and the reader's own kernel still buffer some hundreds of kB, and more after a fast start. An end that takes over two minutes to read those gets them all, but may find the connection gone when it answers.
+It has only a few minutes more, probably until the kernel drops the closed socket: of 200 kB, a reader that paused for 260 s got all, and one that paused for 450 s was reset after 128 kB.

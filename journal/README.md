@@ -523,3 +523,4 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [740](740-an-asking-relay-is-hidden.md) Bug 240: a relay that had to ask was hidden when the hold ended.
 - [741](741-two-waits-add-up.md) Bug 241: the hold and a blocked relay added up to over 30 s.
 - [742](742-the-hold-blinded-two-tests.md) Bug 242: the hold blinded two tests.
+- [749](749-a-restore-ignores-its-backups-rosters.md) Bug 249: a restore ignored the rosters in its own backup.

@@ -46,6 +46,7 @@ A declaration cannot be taken back.`,
 				return err
 			}
 			source := directory.NewSource(directory.Config{Dir: filepath.Join(*dir, "data"), Network: n, Clock: h.NewClock(), Dial: h.Dial})
+			council.AddBackupRosters(fs.Arg(0), n)
 			published, err := source.Published(ctx, without)
 			var drafts placement.Drafts
 			if err == nil {
@@ -56,7 +57,7 @@ A declaration cannot be taken back.`,
 				amendment, err = source.DraftedRoster(ctx, without)
 			}
 			if err != nil {
-				return fmt.Errorf("%w\nAn epoch could get two directories without it. If it is lost for good, name it with --without", err)
+				return fmt.Errorf("%w\nAn epoch could get two directories without it. If it has been replaced, fetch the newest network file. If it is lost for good, name it with --without", err)
 			}
 			if council.Superseded(fs.Arg(0), n) && !*again {
 				return fmt.Errorf("the council has been restored since %s was copied, and a member joins era %d by being started. If that era is lost too, and has no backup, add --again", fs.Arg(0), n.Roster().Era)

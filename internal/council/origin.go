@@ -60,6 +60,28 @@ func openBackup(data string, n *record.Network) (dir string, known *record.Netwo
 	return dir, known, err
 }
 
+// AddBackupRosters adds those in a copy of a data directory, or in an origin file, as far as they verify.
+// They may list other gateways than n does, and a restore must follow them.
+func AddBackupRosters(path string, n *record.Network) {
+	if isDir(path) {
+		addRosters(filepath.Join(path, "network.json"), n)
+		return
+	}
+	file, _ := os.ReadFile(path)
+	origin, _ := splitOrigin(file)
+	if s, err := state.Load(n, origin); err == nil {
+		n.Extend(s.Network().Rosters(0)...)
+	}
+}
+
+// addRosters adds those in a network file, as far as they verify.
+func addRosters(path string, n *record.Network) {
+	file, _ := os.ReadFile(path)
+	if kept, err := record.ParseNetwork(file); err == nil && kept.ID() == n.ID() {
+		n.Extend(kept.Rosters(0)...)
+	}
+}
+
 // Superseded reports whether path is a copy of a data directory from before the newest restore.
 func Superseded(path string, n *record.Network) bool {
 	_, known, err := openBackup(path, n)

@@ -110,10 +110,7 @@ func saveDeclaration(dir string, n *record.Network, next record.Roster) error {
 
 // addDeclaredRosters adds those that saveDeclaration has kept, as far as they verify.
 func (cfg *Config) addDeclaredRosters() {
-	file, _ := os.ReadFile(filepath.Join(cfg.Dir, rostersFile))
-	if kept, err := record.ParseNetwork(file); err == nil && kept.ID() == cfg.Network.ID() {
-		cfg.Network.Extend(kept.Rosters(0)...)
-	}
+	addRosters(filepath.Join(cfg.Dir, rostersFile), cfg.Network)
 }
 
 // publicKeys returns the council's two keys as text, or nil until both are made.

@@ -2,6 +2,7 @@ package state
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"example.com/hopscotch/internal/proto/keyspace/placement"
@@ -17,6 +18,9 @@ import (
 // Recall adds to a state from a backup what the council has published since, and others
 // still use: later rosters, signed directories, and the drafts of any that it may have signed. It reports whether the state lacked any.
 func (s *State) Recall(published *record.Network, tables []*placement.Table, drafts ...placement.Draft) (lacked bool, err error) {
+	if v := s.network.Roster().Version; v > published.Roster().Version { // The restore would be signed as a rival.
+		return false, fmt.Errorf("it has roster %d, which the network file lacks: fetch the newest network file", v)
+	}
 	if r := published.Roster(); !s.Key().CanPassTo(r) || !s.TagKey().CanPassTo(r) {
 		return false, errors.New("too few of its members are still on the council to pass on the council's key: use a newer copy")
 	}
