@@ -58,3 +58,5 @@ The simulations of a portal that pauses or is swamped find no sound relay gone i
 | `overload-short-portal` | 38 s | 43 s | 236 | 236 |
 
 The differences are within those between runs. Both trials still miss their 30 s, and keep their marks. A portal that gets no answer in time cannot tell the dead from the sound, and we have no other rule to try that would not risk those.
+
+**Attacked on real processes.** Eight spells of 55 s, in which a portal paused for 2 to 5.5 s at a time, changed no client's relay.

@@ -20,3 +20,5 @@ What is saved outlives a restart, so an enroller that a fast clock signed now yi
 **The cost.** A new kind of stream, which older portals close, and a file. The answer has about 120 bytes for each portal, and is given once on an uplink. A portal learns nothing that a member would not tell it.
 
 **What remains.** Portals of two operators cannot find each other if all of both lose their disks in one outage of the council. Nothing that is up then knows where they are.
+
+**Attacked.** It held through restarts and empty disks. Beside an old portal, an empty disk still resets downloads.

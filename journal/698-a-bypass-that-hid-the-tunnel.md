@@ -14,3 +14,5 @@ On a network with one or two gateways that lasted 20 minutes.
 **Cost.** Where the censor drops packets, the first request waits up to 10 s for the direct path. A guard that is busy may be asked twice.
 
 **What remained.** A poll of all gateways used one path to each, so it missed a bypassed guard that is blocked. That was [bug 211](711-a-poll-misses-a-blocked-guard.md).
+
+**Attacked.** Only weakly, with gateways blocked and restarted.

@@ -15,3 +15,5 @@ It came with the fix of [bug 63](563-a-copy-of-a-revoked-link.md).
 **Cost.** An empty file for each revocation. After such a restart, friends wait for the volunteer, as in [bug 200](700-lost-data-locks-friends-out.md).
 
 **What remains.** If both files go back together, as in a snapshot of the whole directory, neither shows the revocation: [bug 214](714-a-snapshot-revives-a-link.md).
+
+**Attacked.** Three rollbacks of `data` that left no trace revived no link.

@@ -12,3 +12,5 @@ A council steps to the time that every portal has reached, by up to three days, 
 **Test.** `TestBugADamagedCacheMovesTheTime`, which damages each byte of both files in turn.
 
 **Cost.** 32 bytes. A portal whose file is ignored has no floor until the council answers, as after a reboot.
+
+**Attacked.** 19 damaged bytes never moved the time.

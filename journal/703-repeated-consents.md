@@ -14,3 +14,5 @@ A report took the first 512 of the queue, repeats included, and the next report 
 **Cost.** Up to 8,192 look-ups for a report.
 
 **What remains.** A member consents to at most 512 moves in a block. A client whose offer gets only hints moves at its own deadline, which needs no consent.
+
+**Attacked.** Twice, 24 blocked clients moved within 3 s. No flood was run.

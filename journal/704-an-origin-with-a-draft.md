@@ -14,3 +14,5 @@ The only way on was a new origin and `--replace`, after which the guide has them
 **Cost.** None. Origins keep their bytes.
 
 **What remains.** If a gateway gains a directory of which the first operator found no draft, the origin really lacks it, and must be made again.
+
+**Attacked.** Both audits of a restore pass.

@@ -10,3 +10,5 @@ Two at once corrupt it (Go's issue 78156 looks the same). Many gateways in one t
 **Fix.** `Sleep` and `Await` make no timer if there is no time to wait. The same runtime then found no overlap in those tests. No test changed.
 
 **Test.** `TestManyMaySleepForNoTimeAtOnce` crashed five runs of five before, under `-race`, and none of 20 after. **Cost.** None. Programs without `synctest` were never affected.
+
+**Attacked.** Every caller was read.

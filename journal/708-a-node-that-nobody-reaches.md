@@ -14,3 +14,5 @@ The call changes nothing in the council's state, so a node cannot be up just for
 **Cost.** With 1,000 nodes each member takes under two check-ins a second, and makes as many calls. `Joined` gains a byte.
 
 **What remains.** The report is up to ten minutes late, and stays as it was while the council is out of reach. Members of the older version never say so.
+
+**Attacked.** It held with old nodes and an old member mixed in. A paused member raised no alarm.

@@ -14,3 +14,5 @@
 **Cost.** A start lists those folders.
 
 **What remains.** The last crash's file stays until the next start.
+
+**Attacked.** 24 kills over six roles left no temporary file.

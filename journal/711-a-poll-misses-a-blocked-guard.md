@@ -11,3 +11,5 @@
 **Test.** `TestBugAPollMissesABypassedGuardThatIsBlocked`.
 
 **Cost.** Such a guard is asked twice.
+
+**Attacked.** By reading only.

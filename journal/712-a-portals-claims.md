@@ -14,3 +14,5 @@ If their replicas had restarted, those homes' lookups were then refused for [up 
 **The cost.** A portal's relays together get 450 claims a second and not 500. No format changes.
 
 **What remains.** Many hostile relays that spend their savings at once can still fill a member's budget for a moment. At a full portal that is under such an attack, a relay's share is one claim in 33 s.
+
+**Attacked.** After all nodes restarted, lookups resumed within 19 s in 3 runs of 3. With two old members of four, they stayed refused for 42 s in 2 of 3. No hostile relays were run.

@@ -7,3 +7,5 @@
 **Cause.** The draft did not copy the era and its origin from the newest roster.
 
 **Fix.** It does. **Test.** `TestBugARestoredNetworkCannotBeAmended`. **Cost.** None.
+
+**Attacked.** It held through 12 amendments after five restores.

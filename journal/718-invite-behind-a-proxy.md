@@ -9,3 +9,5 @@
 **Fix.** All three dial in the same way. **Test.** `TestBugInviteSendsNoUDPThroughItsProxy`. **Cost.** None.
 
 **What remains.** With no client running, `invite` knows nothing of the flags that `connect` had. It needs the same `--proxy` and `--bind`, and has the default `--puzzle-cap`.
+
+**Attacked.** Ten runs of `invite --proxy` kept their udp relay.

@@ -16,3 +16,5 @@ And less counts as given: a reader that had half-closed, and paused for 260 s in
 
 **What remains.** The tunnel and the reader's own kernel still buffer some hundreds of kB, and more after a fast start. An end that takes over two minutes to read those gets them all, but may find the connection gone when it answers.
 It has only a few minutes more, probably until the kernel drops the closed socket: of 200 kB, a reader that paused for 260 s got all, and one that paused for 450 s was reset after 128 kB.
+
+**Attacked.** All 20 readers at 1 to 12 kB/s finished, of which 10 were reset before the fix. All 48 stalled transfers ended in a reset.

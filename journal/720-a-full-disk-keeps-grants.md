@@ -11,3 +11,5 @@
 **Test.** `TestBugAFullDiskKeepsAReplacedRelaysGrants`.
 
 **Cost.** None.
+
+**Attacked.** It held with old relays.

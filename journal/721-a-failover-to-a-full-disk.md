@@ -12,3 +12,5 @@ While it withholds one that the relay could use, its status is not `final`.
 **Test.** `TestBugAFailoverToAFullDiskEndsASeat`. `TestAGrantIsUsedOnlyOnceItsCheckpointIsSaved` still holds.
 
 **Cost.** None. As before, that portal cannot give the next epoch's seat until its disk is mended. It says so in `/healthz`, and sends its relays to any sibling that has room.
+
+**Attacked.** It held through mending and restarts.

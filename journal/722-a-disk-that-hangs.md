@@ -13,3 +13,5 @@
 **Cost.** A disk that takes over 15 s for every write counts as broken. A report can be 15 s late when the hang begins.
 
 **What remains.** A council member whose disk hangs is unhealthy, but says that the council is stalled. A hang shows only at the next write.
+
+**Attacked.** Portals, a gateway and a node whose disks were frozen reported it, and recovered.

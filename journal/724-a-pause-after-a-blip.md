@@ -11,3 +11,5 @@
 **Test.** `TestBugAPauseAfterABlipCostsAVoucher`, with pauses of three lengths at 80 moments. A relay that has really failed is still left.
 
 **Cost.** A client whose relay is blocked repeats its dials and its complaint after each pause. One on a machine that holds it up for 3 s at a time does too.
+
+**Attacked.** In 68 runs with blips and pauses of up to 150 s, 52 kept a sound relay and 16 left a blocked one.

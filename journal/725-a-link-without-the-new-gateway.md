@@ -9,3 +9,5 @@
 **Fix.** It takes the last four, as invitations already do. **Test.** `TestBugTheNewLinkLacksAFifthGateway`.
 
 **Cost.** A network with over four gateways prints another link than before. The old one still works.
+
+**Attacked.** With five gateways and only the newest up, new and old clients joined.

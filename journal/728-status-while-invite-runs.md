@@ -9,3 +9,5 @@
 **Fix.** `invite` replaces that report with one that says that no client runs. **Test.** The end of `TestBugInviteSendsNoUDPThroughItsProxy`. **Cost.** None.
 
 **What remains.** The old report still shows for an instant as either starts.
+
+**Attacked.** It held after SIGTERM and after SIGKILL.
