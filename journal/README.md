@@ -514,6 +514,9 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [726](726-one-server-signs-a-rival-roster.md) Bug 226: one server's restore signs a rival roster.
 - [727](727-one-server-uses-an-era-again.md) Bug 227: one server's second restore uses an era again (narrowed, and open).
 - [729](729-a-fair-share-seems-a-stall.md) Bug 229: users of a relay at its cap on rate pay to leave it (open).
+- [734](734-a-slow-portal-is-taken-for-lost.md) Bug 234: a slow portal was taken for lost, so the users of its dead relays paid.
+- [735](735-a-death-during-a-watch.md) Bug 235: a relay that died while it was watched was never called undecided.
+- [748](748-vacant-while-all-portals-stall.md) Bug 248: a home was called vacant because every portal had stalled.
 - [731](731-the-revision-never-rose.md) Bug 231: no roster could tell the first programs to update.
 - [737](737-a-refused-grant-returns.md) Bug 237: a grant that the council had taken back became usable again.
 - [743](743-an-abandoned-amendment-passes.md) Bug 243: with a gateway down, an amendment that had been given up passed later.

@@ -226,6 +226,8 @@ func (m *member) check(home record.Home, complaint *message.Complaint, arrived t
 	seated := m.seatedIn(home, complaint.Tried)
 	untried := slices.DeleteFunc(slices.Clone(seated), func(r seatedRelay) bool { return r.tried })
 	switch {
+	case len(seated) == 0 && m.silenceOfAll.lasts.Load(): // No successor is drawn from a silent portal.
+		return &message.Decision{Result: message.Stalled}
 	case len(seated) == 0:
 		return &message.Decision{Result: message.Vacant}
 	case slices.ContainsFunc(untried, ready):

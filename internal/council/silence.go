@@ -12,17 +12,26 @@ import (
 
 // returnWait is how long the other portals have to be heard, once the first is after all were
 // silent. Whatever silenced them all does not end for each at the same moment.
+// It is also how long any portal may be out of touch before it is taken for lost.
 const returnWait = 10 * time.Second
+
+// stallWait is how long a portal that stays in touch may be silent. One that is short of
+// processors reports late, or says that it has stalled, and mostly recovers within this.
+const stallWait = time.Minute
 
 // A silence is what the state has lately said of a portal, or of all. Its zero value is none.
 type silence struct {
 	lasts atomic.Bool
+	began atomic.Pointer[time.Time]
 	ended atomic.Pointer[time.Time]
 }
 
 // note has one caller at a time.
 func (s *silence) note(silent bool) {
-	if !silent && s.lasts.Load() {
+	switch was := s.lasts.Load(); {
+	case silent && !was:
+		s.began.Store(new(time.Now()))
+	case !silent && was:
 		s.ended.Store(new(time.Now()))
 	}
 	s.lasts.Store(silent)
@@ -30,12 +39,11 @@ func (s *silence) note(silent bool) {
 
 // within reports whether the silence lasts, or ended under d ago.
 func (s *silence) within(d time.Duration) bool {
-	if s.lasts.Load() {
-		return true
-	}
-	ended := s.ended.Load()
-	return ended != nil && time.Since(*ended) < d
+	return s.lasts.Load() || lately(s.ended.Load(), d)
 }
+
+// lately reports whether a time, if there is one, was under d ago.
+func lately(t *time.Time, d time.Duration) bool { return t != nil && time.Since(*t) < d }
 
 // noteSilences is called after each block.
 func (m *member) noteSilences() {
@@ -54,5 +62,6 @@ func (m *member) awaitsPortal(s *state.State, r seatedRelay) bool {
 	if m.clock.Now().Sub(r.responsive.Heard) < reportGap || !p.silence.within(undecidedLife) {
 		return false
 	}
-	return m.silenceOfAll.within(returnWait) || !s.Seating().Silent(r.Portal) || !p.silent()
+	onlySlow := lately(p.inTouch.Load(), returnWait) && lately(p.silence.began.Load(), stallWait)
+	return onlySlow || m.silenceOfAll.within(returnWait) || !s.Seating().Silent(r.Portal) || !p.silent()
 }

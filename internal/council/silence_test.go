@@ -1,6 +1,7 @@
 package council
 
 import (
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -8,7 +9,9 @@ import (
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/varnia/genesis"
 )
 
 // All portals are cut off, and a relay dies. Another portal is heard again before the relay's own.
@@ -17,15 +20,7 @@ func TestBugAPortalThatIsHeardLateCostsAVoucher(t *testing.T) {
 	w := newWorldOf(t, 1, 3, testParams())
 	g := w.found(7, 60, clients(200))
 	m := w.members[0]
-	var people []int // of one home, whose relay is at the second portal
-	for i, home := range g.Homes {
-		for r := 1; r < 60; r += 3 {
-			if g.Relays[home] == keyOf("relay", r) && (people == nil || home == g.Homes[people[0]]) {
-				people = append(people, i)
-			}
-		}
-	}
-	relay := g.Relays[g.Homes[people[0]]]
+	people, relay := peopleAtSecondPortal(g)
 	var moves []*message.HomeRequest
 	for _, person := range people[:2] {
 		spare := seedOf("spare", person)
@@ -59,5 +54,79 @@ func TestBugAPortalThatIsHeardLateCostsAVoucher(t *testing.T) {
 	w.report(m, seedOf("portal", 1), control.Event{Change: control.Gone, Relay: relay})
 	if w.home(m, moves[1]); time.Since(second) < undecidedLife {
 		t.Error("a voucher was spent before the client could learn of the successor")
+	}
+}
+
+// A portal is short of processors, and a relay of its dies. Another portal is well.
+func TestBugASlowPortalIsTakenForLost(t *testing.T) {
+	t.Parallel()
+	for name, stallsFor := range map[string]time.Duration{"its reports are late": 0, "it says that it has stalled": 2 * returnWait} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorldOf(t, 1, 3, testParams())
+			g := w.found(7, 60, clients(200))
+			m, slow := w.members[0], seedOf("portal", 1)
+			people, relay := peopleAtSecondPortal(g)
+			w.keepReporting(seedOf("portal", 0))
+			move := w.homeRequest(seedOf("spare", 0), w.voucher(keyOf("spare", 0)), new(seedOf("client", people[0]).Signer()))
+			var said time.Time
+			say := func(report *control.Report) {
+				said = time.Now()
+				w.get(m, w.signed(slow, report), nil)
+			}
+			for began := time.Now(); time.Since(began) < firstReport; time.Sleep(reportGap / 10) {
+				say(&control.Report{})
+			}
+			stallEnds := time.Now().Add(stallsFor)
+			until := func(what string, q func() *message.HomeRequest, want message.CheckResult) {
+				w.await(what, func() bool {
+					if time.Now().Before(stallEnds) {
+						say(&control.Report{Stalled: true})
+					}
+					var d message.Decision
+					reply, err := w.askOnce(m, q())
+					return err == nil && reply.Decode(&d) == nil && d.Result == want
+				})
+			}
+			until("the client is told to move", func() *message.HomeRequest { return w.complaint(people[0], relay) }, message.Unheard)
+			until("it has moved", func() *message.HomeRequest { return move }, message.HasHome)
+			if time.Since(said) < returnWait {
+				t.Errorf("a voucher was spent %v after the portal was in touch", time.Since(said))
+			}
+		})
+	}
+}
+
+// peopleAtSecondPortal returns the clients of one home, and its relay, in a world of three portals and 60 relays.
+func peopleAtSecondPortal(g *genesis.Genesis) (people []int, relay record.Key) {
+	for i, home := range g.Homes {
+		for r := 1; r < 60; r += 3 {
+			if g.Relays[home] == keyOf("relay", r) && (people == nil || home == g.Homes[people[0]]) {
+				people = append(people, i)
+			}
+		}
+	}
+	return people, g.Relays[g.Homes[people[0]]]
+}
+
+// A relay is reported gone, and then every portal stalls. No successor can be drawn until one is heard again.
+func TestBugAHomeIsVacantBecauseEveryPortalHasStalled(t *testing.T) {
+	t.Parallel()
+	w := newWorldOf(t, 1, 3, testParams())
+	g := w.found(7, 60, clients(200))
+	m, portal := w.members[0], seedOf("portal", 1)
+	people, relay := peopleAtSecondPortal(g)
+	all := state.Portals{keyOf("portal", 0), keyOf("portal", 1), keyOf("portal", 2)}
+	w.await("the ledger has all portals as silent", func() bool { return m.holds(wire.Marshal(&all)) })
+	w.await("the relay is gone", func() bool {
+		gone := control.Sign(w.network.EraID(), portal.Signer(), time.Now(), &control.Events{{Change: control.Gone, Relay: relay}})
+		w.get(m, w.signed(portal, &control.Report{Stalled: true, Events: gone}), nil)
+		var changes control.Changes
+		w.get(m, w.signed(portal, &control.Poll{}), &changes)
+		return !slices.ContainsFunc(changes.Relays, func(r control.RelayStatus) bool { return r.Relay == relay && r.Live() })
+	})
+	var d message.Decision
+	if w.get(m, w.offerAt(people[0], relay, time.Now()), &d); d.Result != message.Stalled {
+		t.Errorf("got result %d, though the reserve is full", d.Result)
 	}
 }

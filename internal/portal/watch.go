@@ -33,11 +33,10 @@ const (
 
 // A watch is what the portal has seen of one relay since a complaint.
 type watch struct {
-	began    time.Time
 	until    time.Time
 	nextPing time.Time
 	since    time.Time // the first sign of life of the present responsive run
-	heard    time.Time // the last
+	heard    time.Time // the last, or when the watch began
 	due      time.Time // a sign of life after this begins a new run
 	deaf     time.Time // since when it has ignored a ping; zero if it does not
 	nextDial time.Time // when it may next be dialled for that
@@ -49,11 +48,11 @@ type asker struct {
 	at     time.Time
 }
 
-// undecided reports whether r has been silent throughout the watch, and only the portal's own
-// trouble, or its siblings', keeps it from being reported. Its clients would then pay for a successor that is due.
+// undecided reports whether r has fallen silent, and only the portal's own trouble, or its
+// siblings', keeps it from being reported. Its clients would then pay for a successor that is due.
 func (w *watch) undecided(r *relay, stalled, hasSibling bool) bool {
-	age, d := time.Since(w.began), r.doubted()
-	silent := r.health == present && !r.lastHeard().After(w.began) && (d == nil || !d.reached)
+	age, d := min(time.Since(w.heard), time.Since(r.lastHeard())), r.doubted()
+	silent := r.health == present && age > liveness.Quiet && (d == nil || !d.reached)
 	return silent && age < lastDecision && (stalled || hasSibling && age > lateDecision)
 }
 
@@ -77,7 +76,7 @@ func (p *portal) startWatching(member uint16, keys []record.Key) {
 			continue
 		}
 		if p.watched[r] == nil {
-			p.watched[r] = &watch{began: now, heard: now}
+			p.watched[r] = &watch{heard: now}
 		}
 		r.asked, p.watched[r].until = now, now.Add(watchLife)
 		p.pingWatched(r, now)
