@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/url"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -35,7 +36,7 @@ type Tor struct {
 // output. If it fails it has told Tor why, and the process should exit.
 // Otherwise Tor waits for [Tor.Offer] or [Tor.Fail].
 func Greet(getenv func(string) string, out io.Writer) (*Tor, error) {
-	t := &Tor{Proxy: getenv("TOR_PT_PROXY"), Bind: getenv("TOR_PT_OUTBOUND_BIND_ADDRESS_V4"), out: out}
+	t := &Tor{Proxy: escapeLogin(getenv("TOR_PT_PROXY")), Bind: getenv("TOR_PT_OUTBOUND_BIND_ADDRESS_V4"), out: out}
 	if !slices.Contains(strings.Split(getenv("TOR_PT_MANAGED_TRANSPORT_VER"), ","), "1") {
 		t.say("VERSION-ERROR no-version")
 		return nil, errors.New("only version 1 of the pluggable transport protocol is supported")
@@ -68,6 +69,17 @@ func Greet(getenv func(string) string, out io.Writer) (*Tor, error) {
 		return nil, fmt.Errorf("name the transport %q in ClientTransportPlugin", Method)
 	}
 	return t, nil
+}
+
+// escapeLogin makes a URL of Tor's description of a proxy, which has the user and the password as they are in torrc.
+func escapeLogin(proxy string) string {
+	scheme, rest, _ := strings.Cut(proxy, "://")
+	at := strings.LastIndexByte(rest, '@')
+	if at < 0 {
+		return proxy
+	}
+	user, password, _ := strings.Cut(rest[:at], ":")
+	return scheme + "://" + url.UserPassword(user, password).String() + rest[at:]
 }
 
 // Offer tells Tor where the SOCKS5 proxy listens.

@@ -3,6 +3,8 @@ package pt
 import (
 	"strings"
 	"testing"
+
+	"example.com/hopscotch/internal/host"
 )
 
 func TestGreet(t *testing.T) {
@@ -34,5 +36,24 @@ func TestLogStaysOneLine(t *testing.T) {
 	(&Tor{out: &out}).Log("a \"b\"\nCMETHODS DONE")
 	if want := `LOG SEVERITY=notice MESSAGE="a \"b\" CMETHODS DONE"` + "\n"; out.String() != want {
 		t.Errorf("got %q", out.String())
+	}
+}
+
+// Tor does not escape a proxy's user or password.
+func TestBugAProxysPasswordIsTakenAsTorGivesIt(t *testing.T) {
+	for _, password := range []string{"plain", "p/a#s%s", "p@ss:w?rd", "%41"} {
+		env := map[string]string{
+			"TOR_PT_MANAGED_TRANSPORT_VER": "1", "TOR_PT_STATE_LOCATION": "state", "TOR_PT_CLIENT_TRANSPORTS": Method,
+			"TOR_PT_PROXY": "socks5://us@er:" + password + "@[::1]:1080",
+		}
+		tor, err := Greet(func(k string) string { return env[k] }, new(strings.Builder))
+		if err != nil {
+			t.Errorf("%s: %v", password, err)
+			continue
+		}
+		proxy, _ := host.ParseProxy(tor.Proxy)
+		if got, _ := proxy.User.Password(); got != password || proxy.User.Username() != "us@er" || proxy.Host != "[::1]:1080" {
+			t.Errorf("%s: got %v", password, proxy)
+		}
 	}
 }
