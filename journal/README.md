@@ -527,3 +527,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [741](741-two-waits-add-up.md) Bug 241: the hold and a blocked relay added up to over 30 s.
 - [742](742-the-hold-blinded-two-tests.md) Bug 242: the hold blinded two tests.
 - [749](749-a-restore-ignores-its-backups-rosters.md) Bug 249: a restore ignored the rosters in its own backup.
+- [726](726-one-server-signs-a-rival-roster.md) Bug 226: one server's restore signs a rival roster (open).
+- [727](727-one-server-uses-an-era-again.md) Bug 227: one server's second restore uses an era again (open).
+- [729](729-a-fair-share-seems-a-stall.md) Bug 229: users of a relay at its cap on rate pay to leave it.
+- [732](732-a-password-from-tor.md) Bug 232: a proxy's password from Tor could not contain `#`, `/` or `%`.
+- [733](733-an-invitation-kept-as-a-spare.md) Bug 233: an invitation that is kept as a spare can go to a second person (open).

@@ -70,7 +70,10 @@ func (c *Client) Use(conn *Conn, expectFreeze bool) {
 	if moves {
 		c.moveTo(conn)
 	}
-	attached := &resumable.Conn{Transport: conn.TLS, Closer: conn, Timing: conn.timing, LateAfter: conn.lateAfter, LateLimit: conn.LateLimit, Changed: c.changed}
+	attached := &resumable.Conn{
+		Transport: conn.TLS, Closer: conn, Timing: conn.timing, Changed: c.changed,
+		LateAfter: conn.lateAfter, LateLimit: conn.LateLimit, Heard: conn.heard, MayFreeze: expectFreeze,
+	}
 	if expectFreeze {
 		attached.Timing.FirstPing = min(attached.Timing.FirstPing, attached.LateAfter/8)
 	}

@@ -55,6 +55,7 @@ type Conn struct {
 	raw       net.Conn
 	portal    portalID
 	lateAfter time.Duration
+	heard     func() time.Time // when bytes last came from the relay
 	timing    resumable.Timing
 }
 
@@ -101,6 +102,17 @@ func DialEvenIfFull(ctx context.Context, dialer carrier.Dialer, route Route, pro
 		progress = func(Stage) {}
 	}
 	dialer.Answered = func() { progress(ReachedAddress) }
+	// Over TCP a carrier gives only whole records, so the socket is watched as well.
+	arrivals := new(line.Progress)
+	if dial := dialer.Sockets.DialTCP; dial != nil {
+		dialer.Sockets.DialTCP = func(ctx context.Context, addr string) (net.Conn, error) {
+			socket, err := dial(ctx, addr)
+			if err != nil {
+				return nil, err
+			}
+			return arrivals.Conn(socket), nil
+		}
+	}
 	stopWatching := func() bool { return true } // false if ctx has closed the connection
 	outer := &lazyConn{dial: func(first []byte) (net.Conn, error) {
 		conn, err := route.DialRelay(ctx, dialer, first)
@@ -110,7 +122,7 @@ func DialEvenIfFull(ctx context.Context, dialer carrier.Dialer, route Route, pro
 		}
 		return conn, err
 	}}
-	corked := line.Cork(&noRoomReader{Conn: outer})
+	corked := line.Cork(&noRoomReader{Conn: arrivals.Conn(outer)})
 	inner, portal, err := handshakeWithPortal(corked, route.Operator)
 	if !stopWatching() {
 		err = ctx.Err()
@@ -124,7 +136,7 @@ func DialEvenIfFull(ctx context.Context, dialer carrier.Dialer, route Route, pro
 	progress(ReachedPortal)
 	// An answer takes one round trip, and the dial took at least one, so its time is a safe bound.
 	lateAfter := lateMargin + time.Since(began)
-	return &Conn{TLS: inner, raw: corked, portal: portal, lateAfter: lateAfter, timing: resumable.TimingOf(route.Secret.Shape())}, nil
+	return &Conn{TLS: inner, raw: corked, portal: portal, lateAfter: lateAfter, heard: arrivals.Last, timing: resumable.TimingOf(route.Secret.Shape())}, nil
 }
 
 func handshakeWithPortal(outer net.Conn, operator record.Key) (*tls.Conn, portalID, error) {

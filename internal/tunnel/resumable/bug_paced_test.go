@@ -4,21 +4,26 @@ import (
 	"encoding/binary"
 	"io"
 	"net"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"example.com/hopscotch/internal/knownbug"
+	"example.com/hopscotch/internal/host/line"
 )
 
-// A pacedWriter is a relay that gives a client so many bytes a second, a record at a time.
+// A pacedWriter is a relay that gives a client so many bytes a second. They arrive in turns, but can be read only a record at a time.
 type pacedWriter struct {
 	net.Conn
-	rate int
+	rate     int
+	arrivals *line.Progress
 }
 
 func (w pacedWriter) Write(p []byte) (int, error) {
-	time.Sleep(time.Duration(len(p)) * time.Second / time.Duration(w.rate))
+	for turn := range slices.Chunk(p, smallFrame) {
+		time.Sleep(time.Duration(len(turn)) * time.Second / time.Duration(w.rate))
+		w.arrivals.Note()
+	}
 	return w.Conn.Write(p)
 }
 
@@ -32,12 +37,13 @@ func TestBugAFairShareOfARelaySeemsToBeAStall(t *testing.T) {
 			defer client.Fail(io.ErrClosedPipe)
 			defer portal.Fail(io.ErrClosedPipe)
 			timing := Timing{AckDelay: maxAckDelay, FirstPing: time.Second, IdlePing: minIdlePing}
-			up := &Conn{Transport: near, Closer: near, Timing: timing, LateAfter: 500 * time.Millisecond}
+			arrivals := new(line.Progress)
+			up := &Conn{Transport: near, Closer: near, Timing: timing, LateAfter: 500 * time.Millisecond, Heard: arrivals.Last}
 			client.Connect(t.Context(), SessionID{}, up)
 			go up.Run()
 			var hello Hello
 			binary.Read(far, binary.BigEndian, &hello)
-			down := &Conn{Transport: pacedWriter{far, rate}, Closer: far, Timing: timing}
+			down := &Conn{Transport: pacedWriter{far, rate, arrivals}, Closer: far, Timing: timing}
 			portal.Accept(hello, down)
 			go down.Run()
 			go portal.Write(make([]byte, 30*rate))
@@ -51,8 +57,5 @@ func TestBugAFairShareOfARelaySeemsToBeAStall(t *testing.T) {
 		})
 	}
 	t.Run("control, a large share", func(t *testing.T) { download(t, 100<<10) })
-	t.Run("the least that the council allows for", func(t *testing.T) {
-		knownbug.Open(t, 229)
-		download(t, 8<<10)
-	})
+	t.Run("the least that the council allows for", func(t *testing.T) { download(t, 8<<10) })
 }

@@ -26,6 +26,10 @@ type Conn struct {
 	LateAfter time.Duration // how long an answer may take
 	LateLimit time.Duration // if not zero, the most that it may take after false alarms
 	Changed   chan struct{} // signalled when Lost, Late or Answered changes in the Status; may be nil
+	// Heard, if not nil, tells when bytes last arrived beneath Transport, which gives only whole records.
+	Heard func() time.Time
+	// MayFreeze says that silence is more likely a frozen connection than a queue at the relay.
+	MayFreeze bool
 
 	stream          *Stream
 	hello           []byte          // a client sends it before the first frame
@@ -37,6 +41,8 @@ type Conn struct {
 	sent            uint64    // bytes sent on this connection
 	acked           uint64    // the last consumed offset that was sent
 	answered, late  bool      // see Status
+	answeredAt      time.Time // when a frame last arrived, or the connection began
+	inTurns         bool      // a frame has been overdue while its bytes were arriving
 	ackNow, pingNow bool
 	leeway          time.Duration // added to LateAfter because of false alarms
 	pingAfter       time.Duration // the silence that calls for the next ping
@@ -212,7 +218,7 @@ func (c *Conn) handleFrame(h frameHeader, payload []byte) bool {
 // noteAnswer records that a frame has arrived.
 func (c *Conn) noteAnswer() {
 	if c.late {
-		c.leeway = min(c.leeway+c.LateAfter, maxFalseAlarms*c.LateAfter)
+		c.noteFalseAlarm()
 	} else if !c.lateAt.IsZero() {
 		c.leeway -= c.leeway / 4
 	}
@@ -227,7 +233,7 @@ func (c *Conn) noteAnswer() {
 // resetSilenceDeadlines sets what happens if nothing more arrives: a client pings, and a portal gives up.
 func (c *Conn) resetSilenceDeadlines() {
 	if c.atClient() {
-		c.lateAt, c.giveUpAt = time.Time{}, time.Time{}
+		c.answeredAt, c.lateAt, c.giveUpAt = time.Now(), time.Time{}, time.Time{}
 		c.setDeadline(&c.pingAt, c.pingAfter)
 	} else {
 		c.setDeadline(&c.giveUpAt, portalTimeout)
@@ -242,6 +248,48 @@ func (c *Conn) expectAnswer() {
 		c.setDeadline(&c.lateAt, min(c.LateAfter+c.leeway, cmp.Or(c.LateLimit, clientTimeout)))
 		c.setDeadline(&c.giveUpAt, clientTimeout)
 	}
+}
+
+// judgeLateness is called while an answer is overdue. Part of a frame ends an alarm as a whole one does.
+func (c *Conn) judgeLateness() {
+	left := c.queuedFor()
+	if late := left <= 0; late != c.late {
+		if c.late = late; !late {
+			c.noteFalseAlarm()
+		}
+		host.Wake(c.Changed)
+	}
+	switch c.lateAt = (time.Time{}); {
+	case left > 0:
+		c.setDeadline(&c.lateAt, left)
+	case c.Heard != nil && c.owed() < c.LateLimit:
+		c.setDeadline(&c.lateAt, listenEvery)
+	}
+}
+
+func (c *Conn) noteFalseAlarm() { c.leeway = min(c.leeway+c.LateAfter, maxFalseAlarms*c.LateAfter) }
+
+// queuedFor returns how much longer an answer that is overdue may just be behind a large
+// frame, in either direction, at a relay that is at its cap on rate. A new connection would
+// get no larger a share. The relay can pretend this, so it never goes past LateLimit.
+func (c *Conn) queuedFor() time.Duration {
+	var left time.Duration
+	allowed, owed := c.LateAfter+c.leeway, c.owed()
+	if !c.MayFreeze {
+		// Nothing shows how far the client's own frame has got, so it is allowed the least share.
+		// The relay's reads need not end with a frame, so it may pay for two before the portal has one.
+		ahead := int(min(c.next-c.stream.out.start, 2*maxPayload)) - smallFrame
+		left = allowed + time.Duration(ahead)*time.Second/leastShare - owed
+	}
+	if c.Heard != nil {
+		if heard := c.Heard(); heard.After(c.answeredAt) {
+			if c.inTurns = c.inTurns || time.Since(heard) < allowed; c.inTurns && !c.MayFreeze {
+				allowed += turnGap
+			}
+			left = max(left, time.Until(heard.Add(allowed)))
+		}
+	}
+	return min(left, cmp.Or(c.LateLimit, clientTimeout)-owed)
 }
 
 func (c *Conn) owed() time.Duration {
@@ -290,8 +338,7 @@ func (c *Conn) onTimer() {
 		c.expectAnswer() // even if send is stuck in a write
 	}
 	if passed(c.lateAt) {
-		c.late, c.lateAt = true, time.Time{}
-		host.Wake(c.Changed)
+		c.judgeLateness()
 	}
 	if passed(c.giveUpAt) {
 		c.lose()

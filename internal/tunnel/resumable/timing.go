@@ -19,6 +19,15 @@ const (
 	// a slow portal would redial, and make it slower still.
 	maxFalseAlarms = 4
 
+	// A relay at its cap on rate serves its clients in turns, of about smallFrame bytes. One that has seen
+	// a frame come in that way waits turnGap longer for each part. One that is sending larger frames
+	// allows for leastShare bytes a second, which is half of what the council leaves each user.
+	smallFrame = 2 << 10
+	turnGap    = 2 * time.Second
+	leastShare = 4 << 10
+	// listenEvery is how often a client whose answer is late looks whether part of it has come.
+	listenEvery = 100 * time.Millisecond
+
 	// clientTimeout is how long a client waits for an answer before it closes the
 	// connection. It starts looking for another much sooner, once the answer is late.
 	clientTimeout = 45 * time.Second
