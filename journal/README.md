@@ -532,3 +532,4 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [729](729-a-fair-share-seems-a-stall.md) Bug 229: users of a relay at its cap on rate pay to leave it.
 - [732](732-a-password-from-tor.md) Bug 232: a proxy's password from Tor could not contain `#`, `/` or `%`.
 - [733](733-an-invitation-kept-as-a-spare.md) Bug 233: an invitation that is kept as a spare can go to a second person (open).
+- [744](744-a-move-as-the-council-returns.md) Bug 244: a move begun in an outage of the council was paid for as it returned.

@@ -119,14 +119,14 @@ func (m *member) homeRequest(ctx context.Context, req *message.RawRequest) messa
 		if err := m.checkVouched(q.Voucher); err != nil {
 			return m.failed(cmp.Or(q.Verify(m.Network.ID()), err))
 		}
-		if wait, confirmed := m.moveShouldWait(q); wait {
+		if wait, confirmed, outage := m.moveShouldWait(q); wait || outage {
 			if err := q.Verify(m.Network.ID()); err != nil {
 				return m.failed(err)
 			}
-			if !m.putOff.within(*q.From, putOffMemory) {
+			if !outage && !m.putOff.within(*q.From, putOffMemory) {
 				m.putOff.note(*q.From)
 			}
-			if confirmed || m.putOff.within(*q.From, maxPutOff) {
+			if outage || confirmed || m.putOff.within(*q.From, maxPutOff) {
 				return message.Later(time.Second, "the server behind your relay is in trouble, and may yet give you service without a voucher")
 			}
 		}
@@ -152,20 +152,23 @@ func (m *member) homeRequest(ctx context.Context, req *message.RawRequest) messa
 // moveShouldWait reports whether a request leaves a home for its portal's trouble, and not its relay's:
 // that portal is overloaded, is just returning, or is late in deciding whether the relay is gone. The client has
 // confirmed that if it was itself told that there is no room. Otherwise its relay may be blocked, or the portal may lie.
-func (m *member) moveShouldWait(q *message.HomeRequest) (wait, confirmed bool) {
+// An outage is one of the whole service. Members see that for themselves, so it is no portal's word.
+func (m *member) moveShouldWait(q *message.HomeRequest) (wait, confirmed, outage bool) {
 	if q.From == nil || q.Invited() {
-		return false, false
+		return false, false, false
 	}
 	m.machine.view(func(s *state.State) {
 		if home, known := s.Seating().HomeOf(*q.From); known {
 			for _, r := range s.Seating().Seated(home) {
 				info := m.relays.get(r.Key)
-				wait = wait || info.toldToWait() || time.Since(info.undecided) < undecidedLife || m.awaitsPortal(s, seatedRelay{Relay: r.Relay, relayInfo: info})
+				seated := seatedRelay{Relay: r.Relay, relayInfo: info}
+				outage = outage || m.awaitsCouncil(seated)
+				wait = wait || info.toldToWait() || time.Since(info.undecided) < undecidedLife || m.awaitsPortal(s, seated)
 				confirmed = confirmed || info.toldToWait() && slices.Contains(q.Full(), r.Key)
 			}
 		}
 	})
-	return wait, confirmed
+	return wait, confirmed, outage
 }
 
 // giveHome answers a verified request with the home, and this member's part of the home's key.

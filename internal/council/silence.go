@@ -19,6 +19,17 @@ const returnWait = 10 * time.Second
 // processors reports late, or says that it has stalled, and mostly recovers within this.
 const stallWait = time.Minute
 
+// While the council stands still it records no silence, and answers no complaint.
+const (
+	// standstill is how far the ledger's time may lag, or jump, in a council that is at work.
+	standstill = 3 * reportTimeout
+	// resumeWait is enough, after a standstill, for portals and relays to return and for clients to complain again.
+	resumeWait = 30 * time.Second
+)
+
+// A pace is the ledger's latest time, and its first after the last standstill.
+type pace struct{ latest, resumed time.Time }
+
 // A silence is what the state has lately said of a portal, or of all. Its zero value is none.
 type silence struct {
 	lasts atomic.Bool
@@ -48,6 +59,15 @@ func lately(t *time.Time, d time.Duration) bool { return t != nil && time.Since(
 // noteSilences is called after each block.
 func (m *member) noteSilences() {
 	m.machine.view(func(s *state.State) {
+		next := pace{latest: s.Now()}
+		if before := m.pace.Load(); before != nil {
+			if next.resumed = before.resumed; next.latest.Sub(before.latest) > standstill {
+				next.resumed = next.latest
+			}
+		}
+		if next.latest.UnixMilli() > 0 { // A founding is no return.
+			m.pace.Store(&next)
+		}
 		m.silenceOfAll.note(s.Seating().AllSilent())
 		for _, p := range s.Network().Roster().Portals {
 			m.portal(p.Key).silence.note(s.Seating().Silent(p.Key))
@@ -64,4 +84,14 @@ func (m *member) awaitsPortal(s *state.State, r seatedRelay) bool {
 	}
 	onlySlow := lately(p.inTouch.Load(), returnWait) && lately(p.silence.began.Load(), stallWait)
 	return onlySlow || m.silenceOfAll.within(returnWait) || !s.Seating().Silent(r.Portal) || !p.silent()
+}
+
+// awaitsCouncil reports whether a relay may have failed only because the council stands still, or did just now.
+// One that has answered for some time has not: its clients would have reached it by now.
+func (m *member) awaitsCouncil(r seatedRelay) bool {
+	p, now := m.pace.Load(), m.clock.Now()
+	if p == nil || now.Sub(r.responsive.Heard) < reportGap && now.Sub(r.responsive.Since) > undecidedLife {
+		return false
+	}
+	return now.Sub(p.latest) > standstill || now.Sub(p.resumed).Abs() < resumeWait
 }

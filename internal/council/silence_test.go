@@ -130,3 +130,26 @@ func TestBugAHomeIsVacantBecauseEveryPortalHasStalled(t *testing.T) {
 		t.Errorf("got result %d, though the reserve is full", d.Result)
 	}
 }
+
+// firstClientsMove returns the request by which the first client pays to leave its home.
+func (w *world) firstClientsMove() *message.HomeRequest {
+	spare := seedOf("spare", 0)
+	return w.homeRequest(spare, w.voucher(spare.Signer().Key()), new(seedOf("client", 0).Signer()))
+}
+
+// The client reached its deadline while the council was down, and is still asking when it returns.
+func TestBugAMoveIsPaidForAsTheCouncilReturns(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, testParams())
+	w.found(7, 40, clients(200))
+	m := w.members[0]
+	w.keepReporting(seedOf("portal", 0))
+	w.home(m, w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil)) // so the ledger has a time
+	m.stop()
+	time.Sleep(standstill + time.Second)
+	returned := time.Now()
+	w.start(m)
+	if w.home(m, w.firstClientsMove()); time.Since(returned) < resumeWait-reportTimeout {
+		t.Error("a voucher was spent before the client could reach its relay again, or learn of a successor")
+	}
+}
