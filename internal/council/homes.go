@@ -162,7 +162,7 @@ func (m *member) moveShouldWait(q *message.HomeRequest) (wait, confirmed, outage
 			for _, r := range s.Seating().Seated(home) {
 				info := m.relays.get(r.Key)
 				seated := seatedRelay{Relay: r.Relay, relayInfo: info}
-				outage = outage || m.awaitsCouncil(seated)
+				outage = outage || m.awaitsCouncil(seated) || m.awaitsAllPortals(s, seated)
 				wait = wait || info.toldToWait() || time.Since(info.undecided) < undecidedLife || m.awaitsPortal(s, seated)
 				confirmed = confirmed || info.toldToWait() && slices.Contains(q.Full(), r.Key)
 			}

@@ -95,3 +95,8 @@ func (m *member) awaitsCouncil(r seatedRelay) bool {
 	}
 	return now.Sub(p.latest) > standstill || now.Sub(p.resumed).Abs() < resumeWait
 }
+
+// awaitsAllPortals is awaitsPortal, when the silence was that of every portal. One that is honest and heard rules that out.
+func (m *member) awaitsAllPortals(s *state.State, r seatedRelay) bool {
+	return m.silenceOfAll.within(returnWait+undecidedLife) && m.awaitsPortal(s, r)
+}

@@ -2,6 +2,7 @@ package council
 
 import (
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -152,4 +153,28 @@ func TestBugAMoveIsPaidForAsTheCouncilReturns(t *testing.T) {
 	if w.home(m, w.firstClientsMove()); time.Since(returned) < resumeWait-reportTimeout {
 		t.Error("a voucher was spent before the client could reach its relay again, or learn of a successor")
 	}
+}
+
+// A minute after its first try, whether in the same outage or in another, a move was let through.
+func TestBugAnOutageOfAllPortalsUsesUpTheMinute(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, testParams())
+	w.found(7, 40, clients(200))
+	m, move := w.members[0], w.firstClientsMove()
+	all := state.Portals{keyOf("portal", 0), keyOf("portal", 1)}
+	w.await("the ledger has all portals as silent", func() bool { return m.holds(wire.Marshal(&all)) })
+	w.home(m, w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil)) // so that has been applied
+	putOff := func() bool {
+		reply, err := w.askOnce(m, move)
+		if err == nil && reply.Status == message.OK {
+			t.Fatal("a voucher was spent while every portal was silent")
+		}
+		return err == nil && strings.Contains(reply.Reason, "in trouble")
+	}
+	w.await("the move is put off", putOff)
+	time.Sleep(maxPutOff)
+	w.await("the move is put off again", putOff)
+
+	w.keepReporting(seedOf("portal", 0))
+	w.home(m, move) // It is not kept once the outage is over.
 }
