@@ -26,7 +26,7 @@ type Faults struct {
 // after any failed write, but never after a later one: until it ends, Try fails at once, and so does Check.
 // Its goroutine cannot be stopped, so change must share nothing that the caller will alter.
 func (f *Faults) Try(change func() error) error {
-	if f.countHung(0) > 0 {
+	if f.Hung() {
 		return errHung
 	}
 	result, abandoned := make(chan error), make(chan struct{})
@@ -47,6 +47,9 @@ func (f *Faults) Try(change func() error) error {
 		return errHung
 	}
 }
+
+// Hung reports whether a change that Try has given up on is still under way.
+func (f *Faults) Hung() bool { return f.countHung(0) > 0 }
 
 func (f *Faults) countHung(more int) int {
 	f.mu.Lock()

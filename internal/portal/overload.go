@@ -49,14 +49,20 @@ func (p *portal) couldHaveMoved(r *relay, now time.Time) bool {
 	return long(r.firstShed) && long(p.room.allSince)
 }
 
+// diskFails reports whether the disk's fault is more than a passing one. A write that
+// counts as hung has had its time already. The caller holds p.mu.
+func (p *portal) diskFails(now time.Time) bool {
+	if p.disk.Check() == nil || p.diskWorked.IsZero() {
+		p.diskWorked = now
+	}
+	return p.disk.Hung() || now.Sub(p.diskWorked) > diskPatience
+}
+
 // reviewLoad finds whether the portal is overloaded, and which relays' clients that turns away. The caller holds p.mu.
 func (p *portal) reviewLoad(ctx context.Context, now time.Time) {
 	refused, pressed, full := p.tunnels.Pressure()
 	// A portal that cannot save uses no new grant, so all of its relays are better off elsewhere.
-	if p.disk.Check() == nil || p.diskWorked.IsZero() {
-		p.diskWorked = now
-	}
-	diskFails := now.Sub(p.diskWorked) > diskPatience
+	diskFails := p.diskFails(now)
 	var turnedAway, others []*relay
 	inService, underPressure, remembers := 0, 0, false
 	for _, r := range p.relays {
