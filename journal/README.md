@@ -535,3 +535,4 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [744](744-a-move-as-the-council-returns.md) Bug 244: a move begun in an outage of the council was paid for as it returned.
 - [745](745-an-outage-used-up-the-minute.md) Bug 245: an outage of all portals used up the minute for which a move is put off.
 - [746](746-a-hung-disk-waited-for-twice.md) Bug 246: a disk that hung just after a relay died cost vouchers.
+- [747](747-stale-enrollers-turned-off-sibling.md) Bug 247: stale saved enrollers turned off `--sibling`.

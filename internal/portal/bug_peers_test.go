@@ -1,6 +1,7 @@
 package portal_test
 
 import (
+	"net/netip"
 	"os"
 	"path/filepath"
 	"testing"
@@ -65,4 +66,31 @@ func TestPortalsFindEachOtherWithoutTheCouncil(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Both enrollers move while the council is down, so what each portal has saved of the other is stale.
+func TestBugSavedEnrollersTurnOffSibling(t *testing.T) {
+	inWorld(t, func(w *world) {
+		first, second := w.serveAtEachPortal()
+		time.Sleep(3 * time.Second)
+		w.stopCouncil()
+		first.crash() // or they would fail over
+		second.crash()
+		for _, p := range w.portals {
+			p.crash()
+			p.Enroller = netip.AddrPortFrom(p.ip, 8444).String()
+		}
+		for i, p := range w.portals {
+			p.Siblings = []string{w.portals[1-i].Enroller}
+			[]*testRelay{first, second}[i].Link.Enrollers = []string{p.Enroller}
+			p.start()
+		}
+		time.Sleep(time.Second)
+		first.start()
+		second.start()
+		time.Sleep(20 * time.Second)
+		if err := w.moveBetween(first, second, func() {}); err != nil {
+			w.Error(err)
+		}
+	})
 }

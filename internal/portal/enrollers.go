@@ -56,7 +56,7 @@ func (p *portal) keepEnrollers(ctx context.Context) {
 }
 
 // findPeers tells each member where this portal's enroller is, and learns the others' from them.
-// If it has no council and knows no sibling's, it asks at the addresses that its operator gave.
+// If it has no council and no uplink to a sibling, it asks at the addresses that its operator gave.
 func (p *portal) findPeers(ctx context.Context) {
 	for wait := firstPeerWait; host.Sleep(ctx, wait); wait = min(2*wait, lastPeerWait) {
 		own := p.ownEnroller()
@@ -71,8 +71,8 @@ func (p *portal) findPeers(ctx context.Context) {
 		p.mu.Lock()
 		alone := !p.conditions.quorum
 		p.mu.Unlock()
-		// Once one is known, this would close the uplink to it.
-		if alone && !slices.ContainsFunc(p.siblings(), func(s *peer) bool { return s.enroller.Load() != nil }) {
+		// Once there is an uplink, this would close it.
+		if alone && !slices.ContainsFunc(p.siblings(), func(s *peer) bool { return s.linked.Load() }) {
 			for _, addr := range p.Siblings {
 				p.tasks.Go(func() {
 					if t, err := p.dialEnroller(ctx, p.operatorKey, addr); err == nil {

@@ -30,6 +30,7 @@ type peer struct {
 	enroller atomic.Pointer[control.Enroller] // the latest that it has signed, or nil
 	to       atomic.Pointer[uplink.Uplink]    // takes our clients there
 	from     atomic.Pointer[uplink.Uplink]    // brings its clients here
+	linked   atomic.Bool                      // to is open
 	streams  *quota.Pool                      // places on to
 }
 
@@ -63,8 +64,10 @@ func (p *portal) keepUplinkTo(ctx context.Context, peer *peer) {
 		}
 		opened, stop := time.Now(), context.AfterFunc(ctx, t.Close)
 		peer.to.Store(t)
+		peer.linked.Store(true)
 		p.tasks.Go(func() { p.introduce(ctx, t) })
 		t.Accept() // A peer never opens a stream, so this returns when the uplink ends.
+		peer.linked.Store(false)
 		t.Close()
 		if stop(); time.Since(opened) > lastPeerWait {
 			wait = 0
@@ -136,9 +139,10 @@ func (p *portal) servePeer(ctx context.Context, v visitor, peer *peer) {
 	}
 	var introduced atomic.Bool // The answer may be long, so an uplink gets only one.
 	p.serveStreams(t, func(purpose uplink.Purpose, stream net.Conn) {
+		stillListed := p.peer(v.Relay) != nil
 		switch purpose {
 		case uplink.Introduce:
-			if !introduced.Swap(true) {
+			if stillListed && !introduced.Swap(true) {
 				p.serveIntroduction(ctx, stream)
 			}
 			return
@@ -149,7 +153,6 @@ func (p *portal) servePeer(ctx context.Context, v visitor, peer *peer) {
 			p.serveRoom(v.Relay, stream)
 			return
 		}
-		stillListed := p.peer(v.Relay) != nil
 		if groups, err := uplink.ReadClientGroups(stream); err == nil && purpose == uplink.Forward && stillListed {
 			p.tunnels.Serve(stream, tunnelserver.Origin{Relay: owner, Client: groups.Owner(), Portal: true})
 		}
