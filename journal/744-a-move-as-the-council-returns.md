@@ -4,7 +4,7 @@
 
 **Found by** a tester of the fix of [bug 201](701-a-portal-is-heard-late.md).
 
-**Cause.** Moves were put off only after a silence that the state had recorded. A council that is down records none, and answers no complaint.
+**Cause.** Moves were put off only after a silence that the state had recorded. A council that is down records none, and answers no complaint. A client with no spare voucher also keeps asking for one for about 10 s after its deadline, which widens the window.
 
 **The fix** (`internal/council/silence.go`). A member puts off moves while the ledger's time is over 15 s behind its own, and for 30 s after that time has jumped by as much. By then the client has complained again, or has reached its relay.
 A relay that has been responsive for 15 s may be left, and a complaint's offer is spent as before. A majority's clocks set the ledger's time, so no portal or relay can bring this about by its word, and one member's restart does not.

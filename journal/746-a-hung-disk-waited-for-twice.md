@@ -6,10 +6,8 @@
 
 **Cause.** The waits added up: 4 s to find the death, 15 s until the write counted as hung, and 15 s of a failing disk before any relay was sent to a sibling, where the successor could get a grant.
 
-**The fix** (`internal/portal/overload.go`). A write that counts as hung has used up that patience, so relays are shed at once.
+**The fix** (`internal/portal/overload.go`). A write that counts as hung has used up that patience, so relays are shed at once. Successors, whose grants are all withheld, no longer wait their turn among the rest.
 
-**The test.** `TestBugAHungDiskIsWaitedForTwice`.
+**The tests.** `TestBugAHungDiskIsWaitedForTwice` and `TestBugASuccessorIsShedNoSoonerThanTheReserve`.
 
 **The cost.** A hang of between 15 and 30 s now moves some relays to a sibling.
-
-**What remains.** Relays are shed a few at a time and in no order, as for any failing disk. At a portal with many, the successor's turn can come too late.

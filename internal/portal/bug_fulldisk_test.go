@@ -52,3 +52,20 @@ func TestBugAFailoverToAFullDiskEndsASeat(t *testing.T) {
 		}
 	})
 }
+
+// A successor has no grant that it can use, so it must not wait its turn among the relays in reserve.
+func TestBugASuccessorIsShedNoSoonerThanTheReserve(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.serve(w.newRelay(1), 7)
+		var reserve []*testRelay
+		for i := range 40 {
+			reserve = append(reserve, w.newRelay(2+i))
+			w.enrol(reserve[i])
+		}
+		w.failCheckpoints(w.portals[0])
+		for i, r := range reserve[:3] {
+			w.council.seat(r.key, uint32(8+i))
+		}
+		w.await("the successors' registrations", 21*time.Second, func() bool { return w.listed(8) && w.listed(9) && w.listed(10) })
+	})
+}

@@ -106,10 +106,17 @@ func (p *portal) reviewLoad(ctx context.Context, now time.Time) {
 	switch {
 	case !p.conditions.quorum: // A sibling would not have the relays' grants.
 	case p.room.some && (full || diskFails): // A burst of handshakes passes, and moves would only add to it.
+		shed(slices.DeleteFunc(slices.Clone(others), func(r *relay) bool { return !p.onlyWithheld(r) }), now) // Their homes are waiting.
 		shed(append(turnedAway, others...), now)
 	case overloaded: // whatever the siblings have said, since an old one cannot say
 		shed(turnedAway, now)
 	}
+}
+
+// onlyWithheld reports whether r has grants, but none that it may use until the disk works. The caller holds p.mu.
+func (p *portal) onlyWithheld(r *relay) bool {
+	usable := func(g grant) bool { return g.inherited || p.enough(g.endorsements) }
+	return slices.ContainsFunc(r.grants, p.stands) && !slices.ContainsFunc(r.grants, usable)
 }
 
 // shed asks a few of some relays to try a sibling.
