@@ -1,0 +1,21 @@
+# 495: What the fixes cost in a wave
+
+`wave` was run alternately at 02eded9 and dd90d324, three times each, on 32 cores that ran nothing else. Its peak fills them.
+
+| | 02eded9 | dd90d324 |
+|---|---|---|
+| those online, p50 | 5.22, 3.85, 4.05 s | 8.12, 7.89, 6.38 s |
+| those online, p99 | 9.31, 4.40, 4.42 s | **10.4, 10.6, 8.3 s** |
+| the crowd, p99 | 2.42, 1.81, 2.22 s | **5.57, 5.12, 3.22 s** |
+| a page while online, p99 | 2.21, 0.74, 0.66 s | 5.44, 5.34, 3.31 s |
+| mistaken moves | 14, 0, 0 | 2, 5, 0 |
+| relays known | 14.0 to 14.1% | 13.9 to 14.1% |
+| processor time | 2,531 to 2,742 s | 2,719 to 2,793 s |
+
+Everyone connected within 30 s, 37 to 39% of the crowd were stranded, and no promise was broken. The host was busier during the first and last runs of 02eded9.
+So those online wait about twice as long. About 1.7 s of that is the sibling's [second look](547-a-second-look.md) at a dead relay. The rest was not traced.
+
+**A worse run.** In three earlier pairs, with f58c71d8, one run violated P5 once, and had 4,164 moves where the others had about 2,030. Its history was not kept.
+[734](734-a-slow-portal-is-taken-for-lost.md) has the search for its cause, and the fixes that came of it. Those came after dd90d324.
+
+`flash-crowd` and `rough-crowd` have not been compared.
