@@ -537,3 +537,4 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [745](745-an-outage-used-up-the-minute.md) Bug 245: an outage of all portals used up the minute for which a move is put off.
 - [746](746-a-hung-disk-waited-for-twice.md) Bug 246: a disk that hung just after a relay died cost vouchers.
 - [747](747-stale-enrollers-turned-off-sibling.md) Bug 247: stale saved enrollers turned off `--sibling`.
+- [753](753-an-approval-that-was-taken-back.md) Bug 253: an approval that was taken back still counted.

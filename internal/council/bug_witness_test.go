@@ -480,3 +480,37 @@ func TestBugAnAmendmentThatWaitsForAGatewayCannotBeGivenUp(t *testing.T) {
 		t.Error("the first passed")
 	}
 }
+
+// Two approvals are in the ledger, and the word that takes them back is held up with the one that replaces them.
+func TestBugAnApprovalThatWasTakenBackStillCounts(t *testing.T) {
+	t.Parallel()
+	w := newWorldOf(t, 4, 2, testParams(), absentGateway)
+	w.found(7, 40, clients(100))
+	members, unchanged := w.members[:4], *w.network.Roster()
+	unchanged.Version++
+	abandoned := unchanged
+	abandoned.Portals = abandoned.Portals[:1]
+	approve := func(next record.Roster, heard bool, members ...*testMember) *record.Roster {
+		for _, m := range members {
+			must(0, Approve(m.dir, w.network, next))
+		}
+		for range 2 {
+			time.Sleep(2 * askWhenStopped)
+			for _, m := range members {
+				if heard { // This stands for an answer from the absent gateway.
+					must(0, os.WriteFile(filepath.Join(m.dir, goAheadFile), nil, 0o600))
+				}
+			}
+		}
+		return w.rosterWithin(time.Second, members[0])
+	}
+	approve(abandoned, true, members[:2]...)
+	approve(unchanged, false, members[:3]...)
+	passed := approve(abandoned, true, members[3])
+	for tries := 0; passed == nil && tries < 10; tries++ {
+		passed = approve(unchanged, true, members[:3]...)
+	}
+	if passed == nil || len(passed.Portals) != len(unchanged.Portals) {
+		t.Error("the amendment that three of four had given up prevailed")
+	}
+}

@@ -172,14 +172,15 @@ func (m *member) hearsGateways() bool {
 }
 
 // holdsApproval returns the URLs of the gateways for which the operator's approval of next must wait, and for how long it has.
-// They will be awaited once it can no longer be called off, so they are heard first. Nothing holds up one that would replace another.
-func (m *member) holdsApproval(s *state.State, next *record.Roster) (urls []string, age time.Duration) {
+// They will be awaited once it can no longer be called off, so they are heard first. Nothing holds up one that would replace
+// an amendment, or this member's earlier approval, which counts until then.
+func (m *member) holdsApproval(s *state.State, id uint16, next *record.Roster) (urls []string, age time.Duration) {
 	hash, a := next.Hash(), m.deposits.approval.Load()
 	if a == nil || a.hash != hash {
 		a = &approval{hash: hash, version: next.Version, since: time.Now()}
 		m.deposits.approval.Store(a)
 	}
-	if s.Amendment() != nil || a.excused.Load() {
+	if s.Amendment() != nil || s.HasApproved(id) || a.excused.Load() {
 		return nil, 0
 	}
 	return m.lacking(&m.deposits.approvals, next), time.Since(a.since)

@@ -204,7 +204,7 @@ func (m *member) checkHandover() (err error) {
 	id, _ := m.id()
 	m.machine.view(func(s *state.State) {
 		if approved := m.approved.Load(); approved != nil && s.AwaitsApproval(id, *approved) {
-			if unheard, age := m.holdsApproval(s, approved); len(unheard) > 0 && age > stuckAfter {
+			if unheard, age := m.holdsApproval(s, id, approved); len(unheard) > 0 && age > stuckAfter {
 				err = metrics.Public(fmt.Sprintf(`the amendment is stuck, and roster %d stays in force: these gateways do not answer: %s. `+
 					`Start them, approve another in its place, or see "Add or remove a server" in the operating guide`, approved.Version-1, strings.Join(unheard, " ")))
 				return

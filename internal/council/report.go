@@ -69,7 +69,7 @@ func (m *member) composeReport() (report *state.MemberReport) {
 			report.Silent = &silent
 		}
 		if next := m.approved.Load(); next != nil && s.AwaitsApproval(id, *next) {
-			if unheard, _ := m.holdsApproval(s, next); len(unheard) == 0 {
+			if unheard, _ := m.holdsApproval(s, id, next); len(unheard) == 0 {
 				report.Approve = next
 			}
 		}

@@ -57,6 +57,11 @@ func (s *State) AwaitsApproval(id uint16, next record.Roster) bool {
 	return err == nil && !s.amendmentIsFinal() && (s.members[id] == nil || s.members[id].Approves != next.Hash())
 }
 
+// HasApproved reports whether a member has approved any next roster.
+func (s *State) HasApproved(id uint16) bool {
+	return s.members[id] != nil && s.members[id].Approves != record.Hash{}
+}
+
 // amendmentIsFinal reports whether there is an amendment that no other can replace.
 func (s *State) amendmentIsFinal() bool {
 	return s.amendment != nil && (s.progress.Final || !s.network.Roster().HasSecondRules())
