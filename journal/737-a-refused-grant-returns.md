@@ -11,3 +11,5 @@
 **Test.** `TestBugARefusedGrantReturnsWhenTheQuorumGoes`.
 
 **Cost.** None.
+
+**Attacked.** The first case listed only the successor, over an epoch's end. So it did when every member was then stopped and the portal restarted from its cache. The case of 723 held too, through a restart and a loss of both portals' disks. A cache that an older version wrote was not tried.

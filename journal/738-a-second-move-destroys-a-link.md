@@ -13,3 +13,5 @@
 **Cost.** One more file of secrets in `data`, and a line for each copy.
 
 **What remains.** `--restore` does not keep the new link that it replaces. A stamp that cannot be read at a start counts as a copy, on purpose: friends then wait for `--restore`, but no link is lost.
+
+**Attacked.** After two moves both links came back, in order. But `--restore` can now bring back a revoked link: [750](750-restore-brings-back-a-revoked-link.md).

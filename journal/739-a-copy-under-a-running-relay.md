@@ -14,3 +14,5 @@ It also went on working after an older version's `share --revoke`, which writes 
 **Cost.** It stops even if nothing was revoked. The link that an older version prints needs `share --restore`, as the guide says.
 
 **What remains.** A copy that is cut short between the keys and the stamp is like a snapshot, in [714](714-a-snapshot-revives-a-link.md).
+
+**Attacked.** Three ways of putting a copy back each stopped the relay, which then took a new link. So did an older `--revoke`, but see [750](750-restore-brings-back-a-revoked-link.md). It ran on through 200 revocations and restores, `chown`, `touch` and a backup by hard links.

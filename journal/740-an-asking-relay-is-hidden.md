@@ -13,3 +13,5 @@
 **Cost.** Such a region opens when its relay next tries: up to 2 s after the hold. Questions have no signature, so anyone can make that 5 s, for a region that they know or, with 4,096 questions, for all.
 
 **What remains.** A relay whose tries are over 5 s apart is one that is cut off, in 646.
+
+**Attacked.** In three runs of the first case no lookup said that there was no relay. But a stranger's questions can cost much more than 5 s: [751](751-questions-close-an-open-region.md).

@@ -9,3 +9,5 @@
 **Fix.** Each watches for as long after the hold as it used to after the start. The first fails with that change again.
 
 **Cost.** They take 44 s and 55 s longer.
+
+**Attacked.** A second reader found both tests as strict as before: each only watches for longer. The first did fail with that change to `heard`.

@@ -60,6 +60,7 @@ type world struct {
 	relays          map[uint64][]*relay
 	blocked         map[string]bool
 	longestWait     time.Duration // that a client has allowed for a blocked address
+	roundTrip       time.Duration // that each of a client's dials takes
 	portalRestarted time.Time     // its relays are not steady for a while after that
 	vouched         []record.Voucher
 	// rumoured are rosters that gateways offer once, though too few have signed them.
@@ -350,12 +351,14 @@ func (w *world) openConfig(cfg connect.Config, d *disk, clockError time.Duration
 		NowFunc: func() time.Time { return time.Now().Add(clockError) },
 		DialFunc: func(ctx context.Context, addr string) (net.Conn, error) {
 			var blocked bool
-			if w.with(func() { blocked = w.blocked[addr] }); blocked {
+			var roundTrip time.Duration
+			if w.with(func() { blocked, roundTrip = w.blocked[addr], w.roundTrip }); blocked {
 				if deadline, ok := ctx.Deadline(); ok {
 					w.with(func() { w.longestWait = max(w.longestWait, time.Until(deadline)) })
 				}
 				<-ctx.Done()
 			}
+			time.Sleep(roundTrip)
 			return new(net.Dialer).DialContext(ctx, "tcp", addr)
 		},
 	}

@@ -202,3 +202,37 @@ func TestBugASnapshotRevivesARevokedLink(t *testing.T) {
 		t.Error("it goes by the revoked link")
 	}
 }
+
+// Each time private-link-key has the link that is wanted, and shows that the other was revoked.
+func TestBugRestoreBringsBackARevokedLink(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux shows a copy")
+	}
+	for name, revoke := range map[string]func(t *testing.T, dir string){
+		"old data is put back twice": func(t *testing.T, dir string) {
+			copyBy(t, dir, `cp -a "$1/data" "$2"`)
+			run(t.Context(), shareCommand, "--dir", dir, "--revoke")
+			for range 2 {
+				copyBy(t, dir, `cp -a "$2/." "$1/data"`)
+				preparePrivate(dir)
+			}
+		},
+		"an older version revokes after a move": func(t *testing.T, dir string) {
+			copyBy(t, dir, `cp -a "$1" "$2"; rm -r "$1"; mv "$2" "$1"`)
+			preparePrivate(dir)
+			overwriteKey(privateKeyFile(dir), record.NewSeed())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Open(t, 250)
+			dir := filepath.Join(t.TempDir(), "relay")
+			revoked := startPrivate(t, dir, true)
+			revoke(t, dir)
+			run(t.Context(), shareCommand, "--dir", dir, "--restore")
+			preparePrivate(dir)
+			if secret, _ := keyInUse(dir); secret == revoked {
+				t.Error("it goes by the revoked link")
+			}
+		})
+	}
+}

@@ -4,8 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
 )
 
 // meet has every replica hear all the others, until nothing more can come of it.
@@ -143,4 +145,32 @@ func TestBugAnAskingRelayIsHiddenWhenTheHoldEnds(t *testing.T) {
 	answers("once one has written", true, false)
 	r.wait(3 * time.Second)
 	answers("once the other is overdue", true, true)
+}
+
+// The replica has lost its disk and hears no witnesses, so only a relay's word opens a region.
+func TestBugQuestionsCloseARegionThatItsRelayOpened(t *testing.T) {
+	knownbug.Open(t, 251)
+	r := newShard(t)
+	raw := r.register(0, 1)
+	r.restart(0)
+	r.assure(0, r.runOf(0, raw), raw, 0)
+	if _, answered := r.lookup(0, 0); !answered {
+		t.Skip("the relay's word did not open its region")
+	}
+	ask := func(i int) {
+		unsigned := record.Registration{Grant: record.Grant{Epoch: 1, Region: record.Region{byte(i >> 8), byte(i)}}, Expires: r.now.Time}
+		r.replicas[0].Store(&message.Store{Registration: wire.Marshal(&unsigned), Asking: true}, r.now)
+	}
+	const many = 5000
+	for i := range many {
+		ask(i)
+	}
+	for i := range 10 {
+		r.wait(4 * time.Second)
+		ask(many + i)
+		if _, answered := r.lookup(0, 0); answered {
+			return
+		}
+	}
+	t.Error("a stranger kept the region closed for 40 s")
 }
