@@ -1,4 +1,4 @@
-# 750: `share --restore` brings back a revoked link (open)
+# 750: `share --restore` brings back a revoked link
 
 **How it showed.** `private-link-key` had the present link, and `--restore` made the revoked one work again (D25). It did so in two ways, twice each:
 
@@ -12,6 +12,10 @@ With one unpacking, or no move, the right link came back.
 **Cause.** `--restore` prefers `data/earlier-link-keys` to `private-link-key`, and that list can outlast a revocation. In the first way, the first start leaves a `passed-link` mark which the backup does not remove.
 So the second start does not see that `data` is outdated, and sets the revoked secret aside. In the second, `restoreKey` does not ask whether `data` is outdated, and only a start would have emptied the list.
 
-**Test.** `TestBugRestoreBringsBackARevokedLink`, an expected failure.
+**Fix.** The marks now belong to a secret: its `passed-link` file names each `private-link-key` that it is known to be newer than. An old secret gains nothing from marks that a later one left, so old `data` is seen as outdated every time. `--restore` empties the list if `data` is outdated, as a start does.
 
-**Left to try.** Have `restoreKey` empty the list if `data` is outdated. Keep with each secret in `data` the `private-link-key` under which it was taken, and set none aside under another.
+**Test.** `TestBugRestoreBringsBackARevokedLink`. Its fixer added a third way: `data` is lost, the relay starts, and old `data` is unpacked.
+
+**Cost.** The `passed-link` files have a new form, which no released version had. Each grows by a line for each revocation.
+
+**What remains.** If `private-link-key` is put back to before a revocation too, `--restore` brings that link back, as its help says.

@@ -540,4 +540,6 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [753](753-an-approval-that-was-taken-back.md) Bug 253: an approval that was taken back still counted.
 - [750](750-restore-brings-back-a-revoked-link.md) Bug 250: `share --restore` brings back a revoked link (open).
 - [751](751-questions-close-an-open-region.md) Bug 251: a stranger's questions close a region that its relay has opened (open).
+- [750](750-restore-brings-back-a-revoked-link.md) Bug 250: `share --restore` brings back a revoked link.
+- [751](751-questions-close-an-open-region.md) Bug 251: a stranger's questions close a region that its relay has opened.
 - [752](752-a-slow-line-and-the-hold.md) Bug 252: on a slow line, the hold and the wait for a portal pass 30 s (open).

@@ -71,6 +71,12 @@ func restoreKey(dir string, kept record.Seed) (others bool, _ error) {
 			return false, err
 		}
 	}
+	inUse, err := keyInUse(dir)
+	if err == nil && outdated(dir, inUse, kept) { // All that data has was revoked.
+		if err := forgetEarlier(dir); err != nil {
+			return false, err
+		}
+	}
 	earlier, err := readEarlier(dir)
 	if err != nil {
 		return false, err
@@ -78,7 +84,6 @@ func restoreKey(dir string, kept record.Seed) (others bool, _ error) {
 	if !slices.Contains(earlier, kept) {
 		earlier = slices.Insert(earlier, 0, kept)
 	}
-	inUse, _ := keyInUse(dir)
 	if i := slices.Index(earlier, inUse); i > 0 {
 		return true, useKey(dir, earlier[i-1])
 	}
@@ -88,24 +93,42 @@ func restoreKey(dir string, kept record.Seed) (others bool, _ error) {
 const notTheKeptLink = `this relay's link is not the one in private-link-key, which may have been revoked since that file was copied: ` +
 	`if it has not, "hopscotch share --restore" brings it back; otherwise run "hopscotch share --revoke"`
 
-// passedFile is there if data has known a secret as the one in privateKeyFile, and has gone on to another.
+// passedFile names, one a line, the secrets that privateKeyFile had when data went on to this secret or to one before it.
+// Each secret has its own, so that old data which is unpacked over newer gains nothing from what the newer knew.
 func passedFile(dir string, secret record.Seed) string {
+	return filepath.Join(dir, "data", "passed-link-"+linkName(secret))
+}
+
+func linkName(secret record.Seed) string {
 	name := secret.Derive("a link that was passed over")
-	return filepath.Join(dir, "data", fmt.Sprintf("passed-link-%x", name[:16]))
+	return fmt.Sprintf("%x", name[:16])
+}
+
+func readPassed(dir string, secret record.Seed) (names []string, _ error) {
+	text, err := os.ReadFile(passedFile(dir, secret))
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	return strings.Fields(string(text)), nil
 }
 
 // outdated reports whether data is older than privateKeyFile, so that its link has been revoked.
 func outdated(dir string, inUse, kept record.Seed) bool {
-	_, err := os.Stat(passedFile(dir, kept))
-	return inUse != kept && errors.Is(err, os.ErrNotExist)
+	passed, err := readPassed(dir, inUse)
+	return inUse != kept && err == nil && !slices.Contains(passed, linkName(kept))
 }
 
 // useKey makes it durable that the relay goes by a secret.
 func useKey(dir string, secret record.Seed) error {
-	if kept, err := cli.ReadKey(privateKeyFile(dir)); err == nil && kept != secret {
-		if err := host.WriteFile(passedFile(dir, kept), nil, 0o600); err != nil {
-			return err
-		}
+	var passed []string
+	if before, err := keyInUse(dir); err == nil {
+		passed, _ = readPassed(dir, before) // Without them an old privateKeyFile costs a new link, which is safe.
+	}
+	if kept, err := cli.ReadKey(privateKeyFile(dir)); err == nil && !slices.Contains(passed, linkName(kept)) {
+		passed = append(passed, linkName(kept))
+	}
+	if err := host.WriteFile(passedFile(dir, secret), []byte(strings.Join(passed, "\n")), 0o600); err != nil {
+		return err
 	}
 	if err := host.WriteFile(keyInUseFile(dir), fmt.Appendf(nil, "%x\n", secret[:]), 0o600); err != nil {
 		return err
@@ -133,9 +156,9 @@ func preparePrivate(dir string) (isKept bool, err error) {
 		inUse, err = record.NewSeed(), keptErr
 	}
 	_, missing := os.Stat(keyInUseFile(dir))
-	if keptErr == nil && outdated(dir, inUse, kept) {
+	if err == nil && keptErr == nil && outdated(dir, inUse, kept) {
 		inUse, missing = record.NewSeed(), os.ErrNotExist
-		err = errors.Join(err, forgetEarlier(dir))
+		err = forgetEarlier(dir)
 	} else if host.Copied(stampFile(dir)) {
 		if err == nil && missing == nil {
 			err = setAside(dir, inUse)

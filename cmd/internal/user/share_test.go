@@ -217,6 +217,14 @@ func TestBugRestoreBringsBackARevokedLink(t *testing.T) {
 				preparePrivate(dir)
 			}
 		},
+		"data is lost, and then old data is put back": func(t *testing.T, dir string) {
+			copyBy(t, dir, `cp -a "$1/data" "$2"`)
+			run(t.Context(), shareCommand, "--dir", dir, "--revoke")
+			for _, script := range []string{`rm -r "$1/data"`, `cp -a "$2/." "$1/data"`} {
+				copyBy(t, dir, script)
+				preparePrivate(dir)
+			}
+		},
 		"an older version revokes after a move": func(t *testing.T, dir string) {
 			copyBy(t, dir, `cp -a "$1" "$2"; rm -r "$1"; mv "$2" "$1"`)
 			preparePrivate(dir)
@@ -224,7 +232,6 @@ func TestBugRestoreBringsBackARevokedLink(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			knownbug.Open(t, 250)
 			dir := filepath.Join(t.TempDir(), "relay")
 			revoked := startPrivate(t, dir, true)
 			revoke(t, dir)
@@ -234,5 +241,18 @@ func TestBugRestoreBringsBackARevokedLink(t *testing.T) {
 				t.Error("it goes by the revoked link")
 			}
 		})
+	}
+}
+
+func TestAKeyFileFromSeveralRevocationsAgoChangesNothing(t *testing.T) {
+	dir := t.TempDir()
+	first := startPrivate(t, dir, true)
+	for range 3 {
+		run(t.Context(), shareCommand, "--dir", dir, "--revoke")
+	}
+	latest := startPrivate(t, dir, true)
+	overwriteKey(privateKeyFile(dir), first)
+	if startPrivate(t, dir, false) != latest {
+		t.Error("it has another link")
 	}
 }

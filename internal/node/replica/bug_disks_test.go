@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
@@ -149,13 +148,12 @@ func TestBugAnAskingRelayIsHiddenWhenTheHoldEnds(t *testing.T) {
 
 // The replica has lost its disk and hears no witnesses, so only a relay's word opens a region.
 func TestBugQuestionsCloseARegionThatItsRelayOpened(t *testing.T) {
-	knownbug.Open(t, 251)
 	r := newShard(t)
 	raw := r.register(0, 1)
 	r.restart(0)
 	r.assure(0, r.runOf(0, raw), raw, 0)
 	if _, answered := r.lookup(0, 0); !answered {
-		t.Skip("the relay's word did not open its region")
+		t.Fatal("the relay's word did not open its region")
 	}
 	ask := func(i int) {
 		unsigned := record.Registration{Grant: record.Grant{Epoch: 1, Region: record.Region{byte(i >> 8), byte(i)}}, Expires: r.now.Time}

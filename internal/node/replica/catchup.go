@@ -25,7 +25,7 @@ type catchUp struct {
 	mark      Mark                   // covers all that was fetched, which must be written first
 	assured   map[record.Region]bool // at most one for each entry
 	asked     map[Slot]question      // at most maxSlots
-	awaitAll  time.Duration          // until when every region is awaited, since asked had no room
+	awaitAll  time.Duration          // until when every region that is not assured is awaited, since asked had no room
 }
 
 // A question is a relay's request for advice that the store could not yet give. Until it has that, the relay shows its record to nobody.
@@ -38,11 +38,13 @@ type question struct {
 const askAgainWithin = 5 * time.Second
 
 // putOff notes a question. It has no signature, so all that it can bring about is a short refusal.
-func (c *catchUp) putOff(claim *record.Registration, now Now) {
+func (c *catchUp) putOff(claim *record.Registration, ready bool, now Now) {
 	slot := slotOf(claim.Grant)
 	q, known := c.asked[slot]
 	if !known && len(c.asked) >= maxSlots {
-		c.awaitAll = now.Up + askAgainWithin
+		if !ready { // or questions about the regions that it does not know would keep the others closed
+			c.awaitAll = now.Up + askAgainWithin
+		}
 		return
 	}
 	if claim.Expires.After(q.expires) {
@@ -61,7 +63,7 @@ func (s *store) awaits(region record.Region, now Now) bool {
 			}
 		}
 	}
-	return s.catchUp.awaitAll != 0 && now.Up < s.catchUp.awaitAll
+	return s.catchUp.awaitAll != 0 && now.Up < s.catchUp.awaitAll && !s.catchUp.assured[region]
 }
 
 // missedNothing reports whether nothing that was acknowledged before the store was opened can matter now.

@@ -10,6 +10,7 @@ import (
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/record/recordtest"
+	"example.com/hopscotch/internal/proto/wire"
 )
 
 func TestPrivateRelaysCannotFillAShard(t *testing.T) {
@@ -173,5 +174,51 @@ func TestBugAShardThatFillsWhileCatchingUpMissesAWithdrawal(t *testing.T) {
 	}
 	if r, _ := record.ParseRegistration(found.Records[0]); r.Sealed != nil {
 		t.Error("it shows a relay that has withdrawn")
+	}
+}
+
+// With no room for private registrations, a replica that has caught up still puts off questions about regions that it has nothing for.
+func TestBugQuestionsCloseAShardThatIsFullOfPrivateRelays(t *testing.T) {
+	council := recordtest.New(recordtest.Roster(1, time.Unix(1e9, 0)))
+	table, relay, p := council.Table(1, record.Replicas), recordtest.Seed("relay").Signer(), council.Params()
+	epoch, _ := table.Header().Verify(council.Network)
+	proof, _ := table.Proof(0)
+	shard, _ := epoch.Shard(proof)
+	now := replica.Now{Time: p.Start(1)}
+	node, peer := replica.New(council.Network, shard.Replicas()[0].Key, record.VerifyRegistration), replica.New(council.Network, shard.Replicas()[1].Key, record.VerifyRegistration)
+	peer.FirstRun() // It stands for every peer.
+	node.AddShard(shard, now)
+	peer.AddShard(shard, now)
+	store := func(region record.Region, term uint32, asking bool) (taken bool) {
+		r := record.Registration{Grant: record.Grant{Epoch: 1, Region: region, Term: term, Relay: relay.Key()}, Expires: now.Time.Add(p.Lease), Sealed: new(record.Sealed)}
+		if asking {
+			node.Store(&message.Store{Registration: wire.Marshal(&r), Asking: true}, now)
+			return false
+		}
+		r.Endorsements = council.Votes(record.Statement(council.ID(), "grant", &r.Grant))
+		before := node.Status(now).Registrations
+		node.Store(&message.Store{Registration: r.Sign(council.ID(), relay)}, now)
+		return node.Status(now).Registrations > before
+	}
+	early := func(i uint32) (region record.Region) { binary.BigEndian.PutUint32(region[8:], i); return region }
+	public := keyspace.RegionSecret{1}
+	store(public.Region(), 1, false)
+	due, _ := node.Due(now)
+	for _, x := range due {
+		for node.Continue(x, peer.Sync(shard.Replicas()[0].Key, x.Request, now), nil, now) {
+		}
+	}
+	node.Wrote(node.Unsaved(), nil)
+	full := uint32(0)
+	for store(early(full), 0, false) {
+		full++
+	}
+	for _, questions := range []uint32{0, 5000} {
+		for i := range questions {
+			store(early(full+i), 1, true)
+		}
+		if reply := node.Lookup(&message.Lookup{Epoch: 1, RegionSecret: public}, now); reply.Status != message.OK {
+			t.Fatalf("after %d questions a public relay's region is closed", questions)
+		}
 	}
 }

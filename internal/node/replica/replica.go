@@ -193,7 +193,7 @@ func (r *Replica) advise(s *store, claim *record.Registration, now Now) message.
 		return message.Answer(&message.Stored{Newer: other.Bytes()})
 	}
 	if !r.knows(s, claim.Grant.Region, now) {
-		s.catchUp.putOff(claim, now)
+		s.catchUp.putOff(claim, r.ready(s, now), now)
 		return catchingUp(&s.run)
 	}
 	return message.Answer(new(message.Stored))
