@@ -28,3 +28,5 @@ Nobody who saw the withdrawal is heard, so every node and client sees the same i
 and `TestEverythingSurvivesKillingEveryone` demands the same. It would still leave snapshots that include memory. To make that choice, have `restore` in `internal/node/disk.go` never call `KeptDisk`.
 
 **Attacked.** Members' copies restored a withdrawal and a dead relay's lease. The tester found [740](740-an-asking-relay-is-hidden.md), [741](741-two-waits-add-up.md) and [742](742-the-hold-blinded-two-tests.md). The hold counts from a node's start, so one whose network comes up 22 s late has none: that is a case of what remains.
+
+The fixer of [751](751-questions-close-an-open-region.md) saw another case three times, also without that fix, with the council down. Both portals were killed a second after the relay was seated, before either had written its cache. The relay then restarted, was given no grant, and so could not write again.
