@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/record"
 )
 
@@ -43,4 +44,28 @@ func TestBugARestoreIgnoresTheRostersInItsBackup(t *testing.T) {
 	check(t, restore(filepath.Join(council.Dir, "origin")))
 	check(t, os.Remove(filepath.Join(backup, "network.json")))
 	_ = restore(backup) // It may refuse a copy that has the amendment only in its ledger, but must sign no rival.
+}
+
+// Here the backup is older than the amendment too, so the restore hears from nobody who could know of it.
+func TestBugARestoreThatAsksNoGatewaySignsARival(t *testing.T) {
+	knownbug.Open(t, 249)
+	s := startOneServer(t)
+	council, founding := s.all("council")[0], save(t, "fetch", s.users)
+	data, backup := filepath.Join(council.Dir, "data"), filepath.Join(t.TempDir(), "data")
+	s.stop()
+	check(t, exec.Command("cp", "-a", data, backup).Run())
+	s.start()
+	s.healthy(council)
+	amended, err := record.ParseNetwork(read(t, s.amend(s.users, s.all("council"), "--client-effort", "2")))
+	check(t, err)
+	s.stop()
+	check(t, os.RemoveAll(data))
+	if _, err := hopscotch(t, "restore", "--dir", council.Dir, "--network", founding, "--without", amended.Roster().Gateways[0].URL, backup); err != nil {
+		return // It may refuse.
+	}
+	var declared record.Roster
+	check(t, json.Unmarshal(read(t, council.Dir, "restore.json"), &declared))
+	if err := amended.Follows(declared); err != nil {
+		t.Errorf("it declared roster %d: %v", declared.Version, err)
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/record"
 )
 
@@ -102,4 +103,26 @@ func TestBugOneServersSecondRestoreSpendsAVoucherTwice(t *testing.T) {
 	}
 	t.Run("control, the newest network file was kept elsewhere", func(t *testing.T) { run(t, true) })
 	t.Run("it was not", func(t *testing.T) { run(t, false) })
+}
+
+// Both restores have the same origin, so the client takes the member to be behind, or its roster to be a mere rival.
+func TestBugAClientKeepsAnAmendmentFromBetweenTwoRestores(t *testing.T) {
+	knownbug.Racy(t, 254)
+	s := startOneServer(t)
+	restore := s.backUpWhole()
+	restore("")
+	s.amend(s.users, s.all("council"), "--client-effort", "2")
+	user := s.newcomer(s.users)
+	s.browse(user)
+	s.end(syscall.SIGTERM, user)
+	restore("")
+	live, err := record.ParseNetwork(read(t, s.amend(s.users, s.all("council"), "--client-effort", "3")))
+	check(t, err)
+	s.run(user)
+	if !holdsWithin(30*time.Second, func() bool {
+		r := savedWallet(user).Rosters
+		return len(r) > 0 && r[len(r)-1].Hash() == live.Roster().Hash()
+	}) {
+		t.Error("whoever had the lost amendment never learns the puzzle's price")
+	}
 }

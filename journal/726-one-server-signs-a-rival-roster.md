@@ -31,3 +31,5 @@ A client that is started with a network file of the lost history keeps its own r
 - A sealed reply holds about 24 KiB, so 16 rosters must fit in that.
 
 Passing some empty amendments at each restore was weighed too. It would serve old clients, but only for so many lost rosters, and not if one of them switched to the second rules.
+
+**Attacked.** On real processes, with two lost amendments: running, stopped and blocked clients all got a home, and volunteers' relays went on. An old client stayed cut off. A second restore from one backup showed [bug 254](754-an-amendment-between-two-restores.md).

@@ -21,3 +21,5 @@ No message or block has changed, so it holds for old clients too. They, and new 
 - A client whose era is later than the restored one keeps it, since [no client goes back](726-one-server-signs-a-rival-roster.md), and gets no new home. Restoring again, from new backups, until the era has caught up lets it return.
 
 An era's number could come from the clock, or a voucher could name something random in its era's roster. Clients in use refuse both: they require the next number, and check a voucher's signatures themselves.
+
+**Attacked.** On real processes, a used invitation bought nothing after the second restore. An old and a new client that were blocked while they held a lost era's spare dropped it, and moved for a puzzle. The test on real processes now watches for only 5 s, but still fails if the notes are ignored.

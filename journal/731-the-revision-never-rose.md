@@ -11,3 +11,5 @@
 **Test.** `TestBugNoRosterCanRetireTheFirstPrograms`. Tests that named a revision too old or too new now count from the roster's and the program's own.
 
 **Cost.** A home request shows the council which of the two its client is.
+
+**Attacked.** On real processes, a new client and relay worked in a network of 02eded9. With `--min-revision 2` an old relay and old newcomers were told to update, an old client kept its relay, and a new one got a home. Setting it back to 1 let the old newcomer in. The changed tests are as strict as before.

@@ -13,3 +13,5 @@
 **Cost.** An amendment takes one more round trip to the gateways. One that keeps a dead gateway no longer passes by itself after three days.
 
 **What remains.** The late wait can still begin, if a gateway fails after it has answered, or if the amendment replaces a stuck change of members. `/healthz` then says that it can no longer be replaced, which [611](611-rival-rosters.md) requires.
+
+**Attacked.** On real processes, with an old gateway, a member's restart and `go-ahead`, the case above held. An approval that was already in the ledger showed [bug 253](753-an-approval-that-was-taken-back.md).

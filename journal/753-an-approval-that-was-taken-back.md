@@ -11,3 +11,5 @@
 **Test.** `TestBugAnApprovalThatWasTakenBackStillCounts`.
 
 **Cost.** If a threshold have all approved something before, the new amendment can begin the late wait that 743 describes.
+
+**Attacked.** On real processes the first case now holds, also with `go-ahead` from the fourth member, and so does that of 743 after an earlier amendment.

@@ -527,7 +527,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [740](740-an-asking-relay-is-hidden.md) Bug 240: a relay that had to ask was hidden when the hold ended.
 - [741](741-two-waits-add-up.md) Bug 241: the hold and a blocked relay added up to over 30 s.
 - [742](742-the-hold-blinded-two-tests.md) Bug 242: the hold blinded two tests.
-- [749](749-a-restore-ignores-its-backups-rosters.md) Bug 249: a restore ignored the rosters in its own backup.
+- [749](749-a-restore-ignores-its-backups-rosters.md) Bug 249: a restore ignored the rosters in its own backup (narrowed, and open).
 - [726](726-one-server-signs-a-rival-roster.md) Bug 226: one server's restore signs a rival roster (open).
 - [727](727-one-server-uses-an-era-again.md) Bug 227: one server's second restore uses an era again (open).
 - [729](729-a-fair-share-seems-a-stall.md) Bug 229: users of a relay at its cap on rate pay to leave it.
@@ -543,3 +543,4 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [750](750-restore-brings-back-a-revoked-link.md) Bug 250: `share --restore` brings back a revoked link.
 - [751](751-questions-close-an-open-region.md) Bug 251: a stranger's questions close a region that its relay has opened.
 - [752](752-a-slow-line-and-the-hold.md) Bug 252: on a slow line, the hold and the wait for a portal pass 30 s (open).
+- [754](754-an-amendment-between-two-restores.md) Bug 254: a client keeps an amendment from between two restores (open).
