@@ -11,3 +11,5 @@
 **Cost.** Someone who wrote `%23` in torrc to get round this must now write `#`.
 
 **What remains.** A user's name cannot contain a colon, since Tor's form does not say where the name ends.
+
+**Attacked.** A real Tor passed eight logins to a proxy unchanged, with `@`, `:`, `%`, spaces, Cyrillic and 255 bytes among them.

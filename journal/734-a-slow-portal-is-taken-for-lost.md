@@ -31,3 +31,5 @@ It ends the reports just as the blocking wave begins, 5 s after the deaths, and 
 The three that were traced had been silent for 14 to 22 s, on their uplinks and to three portals' handshakes, while other relays answered. In two of them a failover, whose steps time out after 4 s, took 26 s and 36 s.
 Varnia runs up to 500 relays in a process, which starves some and not others, and no portal can tell those from the dead. That would explain one needless successor in a full machine, but it is not proved.
 In those runs people also paid to leave sound relays that answered pings but were too slow for handshakes, as [the limits](../docs/protocol-relay.md#hostile-relays-and-floods) say of a full line.
+
+**Attacked.** Users of a dead relay could still leave: after 75 s if its portal was paused for 7 s at a time, and after 15 s if it was killed. In another run with a killed portal they left only at their deadline, of 40 s, which was not traced.

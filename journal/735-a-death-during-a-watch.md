@@ -11,3 +11,5 @@
 **Test.** `TestBugAnEarlierComplaintHidesALateDecision`.
 
 **Cost.** A hostile relay can become undecided again and again, while its portal has stalled or has no sibling up. Members still put off one identity's move for only [a minute in an hour](696-a-move-put-off-without-end.md).
+
+**Attacked.** With the sibling down, a relay restarted, and fell silent 25 s later. None of its four users paid. That was one run, and was not compared with the code before.

@@ -14,3 +14,5 @@ A relay that has been responsive for 15 s may be left, and a complaint's offer i
 **The cost.** Whoever must move just after such an outage waits up to 30 s more, or begins the 40 s deadline again. No format changes.
 
 **What remains.** One member of an earlier version can still let a move through, as can one that loads its state from after the outage.
+
+**Attacked.** After 46 s without the members none of ten paid, whether their relay had died or the portals were down too. With the members paused for 17 s in every 37, users of a blocked relay still moved, after 95 s.

@@ -14,3 +14,5 @@ A hostile portal cannot bring this about while any other that has relays is hear
 **The cost.** Whoever can silence every portal again and again keeps the users of dead relays waiting for as long. Keeping them all silent would deny as much.
 
 **What remains.** The return of one portal among several is still under the limit, or a portal that comes and goes could keep its users.
+
+**Attacked.** None of ten paid in either of two outages of all portals, 90 s apart, nor when all portals were killed for 46 s.

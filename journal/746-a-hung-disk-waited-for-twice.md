@@ -11,3 +11,5 @@
 **The tests.** `TestBugAHungDiskIsWaitedForTwice` and `TestBugASuccessorIsShedNoSoonerThanTheReserve`.
 
 **The cost.** A hang of between 15 and 30 s now moves some relays to a sibling.
+
+**Attacked.** With the disk frozen 3 s after the relay stopped, both users had the successor after 24 s, and neither paid.

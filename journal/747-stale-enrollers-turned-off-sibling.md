@@ -12,3 +12,5 @@ The tester also saw, by reading, that a portal which had been removed from the r
 **The test.** `TestBugSavedEnrollersTurnOffSibling`.
 
 **The cost.** While the council and all siblings are down, one more dial for each address in 15 s.
+
+**Attacked.** Both portals moved while the council was down. They found each other, and a download survived a failover.

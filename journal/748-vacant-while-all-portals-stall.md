@@ -13,3 +13,5 @@
 **Cost.** Someone whose home can have no successor at all also waits for a portal, or for their deadline and the minute for which a move is put off.
 
 **What remains.** A home is still vacant if some portal is heard, but every relay that it could be given is at a silent one.
+
+**Attacked.** A relay stopped, and all portals were then cut off for a minute. None of its ten users paid, and all got the successor.

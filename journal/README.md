@@ -544,3 +544,5 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [751](751-questions-close-an-open-region.md) Bug 251: a stranger's questions close a region that its relay has opened.
 - [752](752-a-slow-line-and-the-hold.md) Bug 252: on a slow line, the hold and the wait for a portal pass 30 s (open).
 - [754](754-an-amendment-between-two-restores.md) Bug 254: a client keeps an amendment from between two restores (open).
+- [755](755-a-queue-seems-a-block.md) Bug 255: a queue of handshakes at a capped relay seems to be a block (open).
+- [756](756-neighbours-split-one-share.md) Bug 256: users of one provider split one share of a relay at its cap, and pay to leave (open).

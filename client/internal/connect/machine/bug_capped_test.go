@@ -19,6 +19,7 @@ import (
 	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/carrier/tcp"
 	"example.com/hopscotch/internal/host/line"
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/limit/admission"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
@@ -216,4 +217,15 @@ func TestBugUsersOfARelayAtItsCapPayToLeave(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A relay shares its rate by provider first. Here it has the 19 users that its cap bears, and nine have one provider.
+func TestBugUsersOfOneProviderPayToLeaveARelayAtItsCap(t *testing.T) {
+	knownbug.Racy(t, 256)
+	synctest.Test(t, func(t *testing.T) {
+		const rate, providers, neighbours = 160_000, 11, 9
+		if paidAfter, _ := (cappedRelay{share: rate / providers / neighbours}).run(t); paidAfter > 0 {
+			t.Errorf("it paid to leave a sound relay after %v", paidAfter)
+		}
+	})
 }
