@@ -97,7 +97,7 @@ func TestBugOneServersSecondRestoreSpendsAVoucherTwice(t *testing.T) {
 			restore("")
 		}
 		s.browse(s.newcomer(s.users))
-		if onlineWithin(5*time.Second, s.unableToSolve(invitation)) {
+		if onlineWithin(map[bool]time.Duration{true: 5 * time.Second, false: patience}[kept], s.unableToSolve(invitation)) {
 			t.Error("one voucher has bought two identities")
 		}
 	}
