@@ -255,6 +255,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 ## The reviews' bugs
 
 - [495](495-what-the-fixes-cost-in-a-wave.md) What the fixes cost in a wave.
+- [496](496-the-promises-checked-a-fourth-time.md) The latest outside check of every promise. It is later than 498.
 - [497](497-what-the-checkers-excuse.md) What the checkers still excuse, and what became of the tests that had been weakened.
 - [498](498-the-promises-checked-a-third-time.md) The outside check of every promise, after the second set of fixes. It is later than 499.
 - [499](499-the-promises-checked-again.md) The outside check of every promise, after the fixes.
