@@ -461,12 +461,61 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [699](699-old-data-revives-a-link.md) Bug 199: old data brought a revoked link back.
 - [700](700-lost-data-locks-friends-out.md) Bug 200: a private relay that loses its data locks its friends out (open).
 - [701](701-a-portal-is-heard-late.md) Bug 201: a dead relay cost a voucher if its portal was heard a moment late.
-- [714](714-a-snapshot-revives-a-link.md) Bug 214: a copy or snapshot of a private relay's directory brings back a revoked link (narrowed).
-- [701](701-a-portal-is-heard-late.md) Bug 201: a dead relay costs a voucher if its portal is heard a moment late (open).
 - [702](702-a-damaged-floor.md) Bug 202: a portal's damaged cache cannot move the time
 - [703](703-repeated-consents.md) Bug 203: repeated offers take no place from other consents
+- [704](704-an-origin-with-a-draft.md) Bug 204: a restore refused an origin that had a directory's draft.
+- [705](705-a-crash-forgets-the-count.md) Bug 205: a crash forgot part of a relay's monthly count.
+- [706](706-a-sleep-of-no-time.md) Bug 206: a sleep of no time crashed the race detector.
+- [707](707-a-dead-gateway-runs-the-directories-down.md) Bug 207: a gateway that stays down runs the directories down (open).
+- [708](708-a-node-that-nobody-reaches.md) Bug 208: a node whose address had stopped working said `ok`.
+- [709](709-a-servers-temporary-files.md) Bug 209: a server's crash left old state in a temporary file.
+- [710](710-a-client-with-no-good-guard.md) Bug 210: a portal can keep a client that has no good guard from the other gateways (open).
+- [711](711-a-poll-misses-a-blocked-guard.md) Bug 211: a poll missed a bypassed guard that the censor blocks.
 - [712](712-a-portals-claims.md) Bug 212: hostile relays could use up a portal's claims.
 - [713](713-a-portal-that-never-returns.md) Bug 213: without the council, a dead portal's relays lose their seats (open).
+- [714](714-a-snapshot-revives-a-link.md) Bug 214: a copy or snapshot of a private relay's directory brings back a revoked link (narrowed).
+- [715](715-no-amendment-after-a-restore.md) Bug 215: a restored network could not be amended.
+- [716](716-a-restore-with-an-old-network-file.md) Bug 216: a restore never began if the members' network file was old.
+- [717](717-the-proxy-alters-a-request.md) Bug 217: the HTTP proxy altered a request.
+- [718](718-invite-behind-a-proxy.md) Bug 218: `invite --proxy` paid to leave a sound udp relay.
+- [719](719-a-slow-reader-is-reset.md) Bug 219: a slow but steady reader was reset.
+- [720](720-a-full-disk-keeps-grants.md) Bug 220: a portal with a full disk seated a replaced relay.
+- [721](721-a-failover-to-a-full-disk.md) Bug 221: a relay that failed over to a full disk gave up its seat.
+- [722](722-a-disk-that-hangs.md) Bug 222: a disk that hangs was taken for a sound one.
+- [723](723-a-new-council-is-down.md) Bug 223: relays lost their seats if the council was down just after it had changed.
+- [724](724-a-pause-after-a-blip.md) Bug 224: a pause soon after a blip cost a voucher.
+- [725](725-a-link-without-the-new-gateway.md) Bug 225: the new link never named a fifth gateway.
+- [726](726-one-server-signs-a-rival-roster.md) Bug 226: one server's restore signs a rival roster.
+- [727](727-one-server-uses-an-era-again.md) Bug 227: one server's second restore uses an era again (open).
+- [728](728-status-while-invite-runs.md) Bug 228: `status` said "Connected" while only `invite` ran.
+- [729](729-a-fair-share-seems-a-stall.md) Bug 229: users of a relay at its cap on rate pay to leave it.
+- [730](730-a-slow-disk-stalls-a-relay.md) Bug 230: a slow disk stalled a relay's traffic.
+- [731](731-the-revision-never-rose.md) Bug 231: no roster could tell the first programs to update.
+- [732](732-a-password-from-tor.md) Bug 232: a proxy's password from Tor could not contain `#`, `/` or `%`.
+- [733](733-an-invitation-kept-as-a-spare.md) Bug 233: an invitation that is kept as a spare can go to a second person (open).
+- [734](734-a-slow-portal-is-taken-for-lost.md) Bug 234: a slow portal was taken for lost, so the users of its dead relays paid.
+- [735](735-a-death-during-a-watch.md) Bug 235: a relay that died while it was watched was never called undecided.
+- [736](736-unreachable-and-ok.md) Bug 236: a server that nobody can reach says `ok` (fixed for members, open for gateways).
+- [737](737-a-refused-grant-returns.md) Bug 237: a grant that the council had taken back became usable again.
+- [738](738-a-second-move-destroys-a-link.md) Bug 238: a second move destroyed a private link.
+- [739](739-a-copy-under-a-running-relay.md) Bug 239: a backup that was put back under a running relay revived a revoked link.
+- [740](740-an-asking-relay-is-hidden.md) Bug 240: a relay that had to ask was hidden when the hold ended.
+- [741](741-two-waits-add-up.md) Bug 241: the hold and a blocked relay added up to over 30 s.
+- [742](742-the-hold-blinded-two-tests.md) Bug 242: the hold blinded two tests.
+- [743](743-an-abandoned-amendment-passes.md) Bug 243: with a gateway down, an amendment that had been given up passed later.
+- [744](744-a-move-as-the-council-returns.md) Bug 244: a move begun in an outage of the council was paid for as it returned.
+- [745](745-an-outage-used-up-the-minute.md) Bug 245: an outage of all portals used up the minute for which a move is put off.
+- [746](746-a-hung-disk-waited-for-twice.md) Bug 246: a disk that hung just after a relay died cost vouchers.
+- [747](747-stale-enrollers-turned-off-sibling.md) Bug 247: stale saved enrollers turned off `--sibling`.
+- [748](748-vacant-while-all-portals-stall.md) Bug 248: a home was called vacant because every portal had stalled.
+- [749](749-a-restore-ignores-its-backups-rosters.md) Bug 249: a restore ignored the rosters in its own backup (narrowed, and open).
+- [750](750-restore-brings-back-a-revoked-link.md) Bug 250: `share --restore` brings back a revoked link.
+- [751](751-questions-close-an-open-region.md) Bug 251: a stranger's questions close a region that its relay has opened.
+- [752](752-a-slow-line-and-the-hold.md) Bug 252: on a slow line, the hold and the wait for a portal pass 30 s (open).
+- [753](753-an-approval-that-was-taken-back.md) Bug 253: an approval that was taken back still counted.
+- [754](754-an-amendment-between-two-restores.md) Bug 254: a client keeps an amendment from between two restores (open).
+- [755](755-a-queue-seems-a-block.md) Bug 255: a queue of handshakes at a capped relay seems to be a block (open).
+- [756](756-neighbours-split-one-share.md) Bug 256: users of one provider split one share of a relay at its cap, and pay to leave (open).
 
 ## Old words
 
@@ -487,63 +536,3 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 | homeful, sealed home | vouchers per home, closed home |
 | spare relay, suspect relay (in seating) | exposed, maybe blocked |
 | seeker, errand, atlas, courier | packages `connect`, `discover`, `directory`, `forward` |
-- [696](696-a-move-put-off-without-end.md) Bug 196: a portal's word puts off a move for a minute at most
-- [704](704-an-origin-with-a-draft.md) Bug 204: a restore refused an origin that had a directory's draft.
-- [705](705-a-crash-forgets-the-count.md) Bug 205: a crash forgot part of a relay's monthly count.
-- [706](706-a-sleep-of-no-time.md) Bug 206: a sleep of no time crashed the race detector.
-- [707](707-a-dead-gateway-runs-the-directories-down.md) Bug 207: a gateway that stays down runs the directories down (open).
-- [708](708-a-node-that-nobody-reaches.md) Bug 208: a node whose address had stopped working said `ok`.
-- [709](709-a-servers-temporary-files.md) Bug 209: a server's crash left old state in a temporary file.
-- [710](710-a-client-with-no-good-guard.md) Bug 210: a portal can keep a client that has no good guard from the other gateways (open).
-- [711](711-a-poll-misses-a-blocked-guard.md) Bug 211: a poll missed a bypassed guard that the censor blocks.
-- [699](699-old-data-revives-a-link.md) Bug 199: old data brought a revoked link back.
-- [700](700-lost-data-locks-friends-out.md) Bug 200: a private relay that loses its data locks its friends out (open).
-- [701](701-a-portal-is-heard-late.md) Bug 201: a dead relay cost a voucher if its portal was heard a moment late.
-- [698](698-a-bypass-that-hid-the-tunnel.md) Bug 198: a guard that is dialled directly is still tried through the tunnel
-- [720](720-a-full-disk-keeps-grants.md) Bug 220: a portal with a full disk seated a replaced relay.
-- [721](721-a-failover-to-a-full-disk.md) Bug 221: a relay that failed over to a full disk gave up its seat.
-- [722](722-a-disk-that-hangs.md) Bug 222: a disk that hangs was taken for a sound one.
-- [723](723-a-new-council-is-down.md) Bug 223: relays lost their seats if the council was down just after it had changed.
-- [730](730-a-slow-disk-stalls-a-relay.md) Bug 230: a slow disk stalled a relay's traffic.
-- [715](715-no-amendment-after-a-restore.md) Bug 215: a restored network could not be amended.
-- [716](716-a-restore-with-an-old-network-file.md) Bug 216: a restore never began if the members' network file was old.
-- [717](717-the-proxy-alters-a-request.md) Bug 217: the HTTP proxy altered a request.
-- [718](718-invite-behind-a-proxy.md) Bug 218: `invite --proxy` paid to leave a sound udp relay.
-- [719](719-a-slow-reader-is-reset.md) Bug 219: a slow but steady reader was reset.
-- [724](724-a-pause-after-a-blip.md) Bug 224: a pause soon after a blip cost a voucher.
-- [725](725-a-link-without-the-new-gateway.md) Bug 225: the new link never named a fifth gateway.
-- [728](728-status-while-invite-runs.md) Bug 228: `status` said "Connected" while only `invite` ran.
-- [726](726-one-server-signs-a-rival-roster.md) Bug 226: one server's restore signs a rival roster.
-- [727](727-one-server-uses-an-era-again.md) Bug 227: one server's second restore uses an era again (narrowed, and open).
-- [729](729-a-fair-share-seems-a-stall.md) Bug 229: users of a relay at its cap on rate pay to leave it (open).
-- [734](734-a-slow-portal-is-taken-for-lost.md) Bug 234: a slow portal was taken for lost, so the users of its dead relays paid.
-- [735](735-a-death-during-a-watch.md) Bug 235: a relay that died while it was watched was never called undecided.
-- [748](748-vacant-while-all-portals-stall.md) Bug 248: a home was called vacant because every portal had stalled.
-- [731](731-the-revision-never-rose.md) Bug 231: no roster could tell the first programs to update.
-- [737](737-a-refused-grant-returns.md) Bug 237: a grant that the council had taken back became usable again.
-- [743](743-an-abandoned-amendment-passes.md) Bug 243: with a gateway down, an amendment that had been given up passed later.
-- [736](736-unreachable-and-ok.md) Bug 236: a server that nobody can reach says `ok` (fixed for members, open for gateways).
-- [738](738-a-second-move-destroys-a-link.md) Bug 238: a second move destroyed a private link.
-- [739](739-a-copy-under-a-running-relay.md) Bug 239: a backup that was put back under a running relay revived a revoked link.
-- [740](740-an-asking-relay-is-hidden.md) Bug 240: a relay that had to ask was hidden when the hold ended.
-- [741](741-two-waits-add-up.md) Bug 241: the hold and a blocked relay added up to over 30 s.
-- [742](742-the-hold-blinded-two-tests.md) Bug 242: the hold blinded two tests.
-- [749](749-a-restore-ignores-its-backups-rosters.md) Bug 249: a restore ignored the rosters in its own backup (narrowed, and open).
-- [726](726-one-server-signs-a-rival-roster.md) Bug 226: one server's restore signs a rival roster (open).
-- [727](727-one-server-uses-an-era-again.md) Bug 227: one server's second restore uses an era again (open).
-- [729](729-a-fair-share-seems-a-stall.md) Bug 229: users of a relay at its cap on rate pay to leave it.
-- [732](732-a-password-from-tor.md) Bug 232: a proxy's password from Tor could not contain `#`, `/` or `%`.
-- [733](733-an-invitation-kept-as-a-spare.md) Bug 233: an invitation that is kept as a spare can go to a second person (open).
-- [744](744-a-move-as-the-council-returns.md) Bug 244: a move begun in an outage of the council was paid for as it returned.
-- [745](745-an-outage-used-up-the-minute.md) Bug 245: an outage of all portals used up the minute for which a move is put off.
-- [746](746-a-hung-disk-waited-for-twice.md) Bug 246: a disk that hung just after a relay died cost vouchers.
-- [747](747-stale-enrollers-turned-off-sibling.md) Bug 247: stale saved enrollers turned off `--sibling`.
-- [753](753-an-approval-that-was-taken-back.md) Bug 253: an approval that was taken back still counted.
-- [750](750-restore-brings-back-a-revoked-link.md) Bug 250: `share --restore` brings back a revoked link (open).
-- [751](751-questions-close-an-open-region.md) Bug 251: a stranger's questions close a region that its relay has opened (open).
-- [750](750-restore-brings-back-a-revoked-link.md) Bug 250: `share --restore` brings back a revoked link.
-- [751](751-questions-close-an-open-region.md) Bug 251: a stranger's questions close a region that its relay has opened.
-- [752](752-a-slow-line-and-the-hold.md) Bug 252: on a slow line, the hold and the wait for a portal pass 30 s (open).
-- [754](754-an-amendment-between-two-restores.md) Bug 254: a client keeps an amendment from between two restores (open).
-- [755](755-a-queue-seems-a-block.md) Bug 255: a queue of handshakes at a capped relay seems to be a block (open).
-- [756](756-neighbours-split-one-share.md) Bug 256: users of one provider split one share of a relay at its cap, and pay to leave (open).
