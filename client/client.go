@@ -199,7 +199,8 @@ type Region struct {
 }
 
 // Lookup makes one verified lookup. If too few servers answer, or no relay is
-// registered, it returns a *RetryError and no relays.
+// registered, it returns a *RetryError and no relays. While the council is down
+// and servers are restarting, that can take half a minute.
 func (c *Client) Lookup(ctx context.Context) (Region, error) {
 	l, err := c.inner.Lookup(ctx)
 	region := Region{Relays: []Relay{}}

@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"testing"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/record"
 )
 
@@ -30,7 +29,7 @@ func TestBugARestoreIgnoresTheRostersInItsBackup(t *testing.T) {
 		check(t, os.RemoveAll(data))
 		check(t, os.RemoveAll(filepath.Join(council.Dir, "restore.json")))
 		check(t, os.RemoveAll(filepath.Join(council.Dir, "restore-from")))
-		if _, err := hopscotch(t, "restore", "--dir", council.Dir, "--network", founding, "--without", amended.Roster().Gateways[0].URL, from); err != nil {
+		if _, err := hopscotch(t, "restore", "--dir", council.Dir, "--network", founding, "--without", amended.Roster().Gateways[0].URL, "--newest", from); err != nil {
 			return err
 		}
 		var declared record.Roster
@@ -48,7 +47,6 @@ func TestBugARestoreIgnoresTheRostersInItsBackup(t *testing.T) {
 
 // Here the backup is older than the amendment too, so the restore hears from nobody who could know of it.
 func TestBugARestoreThatAsksNoGatewaySignsARival(t *testing.T) {
-	knownbug.Open(t, 249)
 	s := startOneServer(t)
 	council, founding := s.all("council")[0], save(t, "fetch", s.users)
 	data, backup := filepath.Join(council.Dir, "data"), filepath.Join(t.TempDir(), "data")

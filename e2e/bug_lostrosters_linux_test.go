@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/record"
 )
 
@@ -105,9 +104,8 @@ func TestBugOneServersSecondRestoreSpendsAVoucherTwice(t *testing.T) {
 	t.Run("it was not", func(t *testing.T) { run(t, false) })
 }
 
-// Both restores have the same origin, so the client takes the member to be behind, or its roster to be a mere rival.
+// Both restores have the same origin, so the member looks as if it were behind, or its roster a mere rival.
 func TestBugAClientKeepsAnAmendmentFromBetweenTwoRestores(t *testing.T) {
-	knownbug.Racy(t, 254)
 	s := startOneServer(t)
 	restore := s.backUpWhole()
 	restore("")
@@ -125,4 +123,17 @@ func TestBugAClientKeepsAnAmendmentFromBetweenTwoRestores(t *testing.T) {
 	}) {
 		t.Error("whoever had the lost amendment never learns the puzzle's price")
 	}
+}
+
+// The client's era is later than the council's, and so is that of any voucher that it has or would buy.
+func TestBugAClientTwoRestoresAheadGetsNoHome(t *testing.T) {
+	s := startOneServer(t)
+	restore := s.backUpWhole()
+	restore(restore(""), "--again")
+	user := s.newcomer(s.users)
+	s.browse(user)
+	s.end(syscall.SIGTERM, user)
+	restore("")
+	invitation := strings.TrimSpace(string(read(t, save(t, "invite", "--dir", user.Dir))))
+	s.browse(s.unableToSolve(invitation))
 }

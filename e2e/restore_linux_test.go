@@ -65,16 +65,24 @@ func TestRestoringACopyFromBeforeAnAmendment(t *testing.T) {
 		return err
 	}
 	dead := amended.Roster().Gateways[1].URL
-	if restore(kept, "--without", dead, backup) == nil {
+	if restore(kept, "--without", dead, "--newest", backup) == nil {
 		t.Fatal("the restore did not wait for the late gateway")
 	}
 	n.run(gateways[0])
-	eventually(t, "the first operator declares the restore", func() error { return restore(kept, "--without", dead, backup) })
+	// The gateway that answers may have been replaced while it was down, by a roster that only the dead one had.
+	eventually(t, "the restore asks for the operator's word", func() error {
+		err := restore(kept, "--without", dead, backup)
+		if err == nil {
+			t.Fatal("one gateway's word was enough")
+		}
+		return contains([]byte(err.Error()), "add --newest")
+	})
+	eventually(t, "the first operator declares the restore", func() error { return restore(kept, "--without", dead, "--newest", backup) })
 	if restore(sitting[1], filepath.Join(kept.Dir, "origin")) == nil {
 		t.Fatal("the restore did without the dead gateway, unasked")
 	}
 	for _, m := range sitting[1:3] {
-		check(t, restore(m, "--without", dead, filepath.Join(kept.Dir, "origin")))
+		check(t, restore(m, "--without", dead, "--newest", filepath.Join(kept.Dir, "origin")))
 	}
 	n.healthy(sitting...)
 	if !issued(last).Header.Same(lost.Header) {

@@ -18,4 +18,19 @@ So those online wait about twice as long. About 1.7 s of that is the sibling's [
 **A worse run.** In three earlier pairs, with f58c71d8, one run violated P5 once, and had 4,164 moves where the others had about 2,030. Its history was not kept.
 [734](734-a-slow-portal-is-taken-for-lost.md) has the search for its cause, and the fixes that came of it. Those came after dd90d324.
 
-`flash-crowd` and `rough-crowd` have not been compared.
+## On rough lines
+
+`rough-crowd` was run in the same way at 02eded9 and 534239a7. The host was busier during the last run.
+
+| | 02eded9 | 534239a7 |
+|---|---|---|
+| the first crowd, p50 | 2.42, 2.43, 2.42 s | 2.56, 2.58, 2.56 s |
+| the first crowd, p99 | 9.14, 9.71, 9.51 s | 10.0, 9.60, 9.82 s |
+| its newcomers, p99 | 15.5, 15.9, 16.8 s | **18.3, 18.8, 18.7 s** |
+| the second crowd, under floods, p99 | 10.7, 10.1, 10.5 s | 10.2, 10.7, 11.2 s |
+| mistaken moves | 0 | 0 |
+| relays known | 12.5 to 12.8% | 12.4 to 12.8% |
+
+No promise was broken. In the last run of each, one or two people waited over 30 s.
+
+`flash-crowd` has not been compared.

@@ -48,8 +48,8 @@ The [audit](../outsider/AUDIT.md) has neither of the last two gaps, and allows a
 
 ## The overload scenarios' `cores`
 
-They still suit one kind of machine, and CI runs none of them. Scaling them by a benchmark needs the speed of the machine that they were chosen on, which nobody recorded. Scaling by a server's own use needs a calm run of the same wave first,
-and that use varied by half on one machine ([550](550-a-busy-portal.md)). Either would also change the load of two trials that fail. To judge a result, compare `cores` with the portal's figure under `busiest` in `overload-wave`'s report.
+They suited one kind of machine, and CI runs none of them. A trial that starves portals now runs `overload-wave` first, which must pass, and scales its `cores` by what the busiest portal used there.
+That use varies by half on one machine ([550](550-a-busy-portal.md)), and a portal that grows dearer gets more, so these trials say nothing of speed. The scenarios that are not trials take `--core-scale` by hand.
 
 ## `bug_live.sh`
 
@@ -59,6 +59,13 @@ A pipe hid its attackers' exit status, so one that gave up halfway let the case 
 
 These ran at f58c71d8 and 81231bd6, on seven shared cores. All 18 broken builds were caught. No trial had a wrong answer, and no term was changed.
 
-- `restore-last-seats` broke no promise, but in two runs of two no home reached its fifth relay. That takes a chain of successors which every die-off hits, and they are drawn at random. In one run of 02eded9 a single home did. It will fail often until it is replaced.
-- On full cores `frozen-lines-small` had a p50 of 82 s against 70, and `fake-relays` a newcomers' p99 of 10.65 s against 10. The first had 45 s on quiet cores.
+- `restore-last-seats` broke no promise, but in two runs of two no home reached its fifth relay. That takes a chain of successors which every die-off hits, and they are drawn at random. In one run of 02eded9 a single home did. It has been replaced: each die-off now takes every relay that can have been drawn
+  after the one before, but for a few founders. Its times, restore and terms are the same. In one run 17 homes then reached their fifth relay, by eight different chains, and the rest had from one to four.
+- On full cores `frozen-lines-small` had a p50 of 82 s against 70, and `fake-relays` a newcomers' p99 of 10.65 s against 10. Their histories were not kept.
+  Alone on three cores at 534239a7 they had 47 s and 2.2 s, and `frozen-lines-long` passed too. Three at a time on those cores, all three were void, with asks 5 to 55 s late. So load is enough to explain the misses.
 - `online`, `found-773356548` (twice), `overload-wave` and `rough-country` were void, since the load fell behind. `online` and one run of `found-773356548` also had waits over P1's 30 s, and `online` over the minute. Both passed on quiet cores, where the latter's slowest lookup took 24 s.
+
+Sixteen trials that had not run since the fixes then ran, at 534239a7 or soon after. `overload-late-then-stalled` found [bug 263](763-far-gateways-waste-rounds.md), the two that are marked for bug 50 missed their terms
+(one of them in a void run), and the rest passed. So did `overload-wave` and `rough-country`, once they had their cores to themselves. `poisoned`, `rough-crowd` and `slow-council` were not run.
+
+**Checked.** By a second reader: `restore-last-seats` keeps its terms, and passed with five relays in a home. No planted bug was run against it. The marked overload trials keep their limits, and their share on the machine where they failed. A missing or failed control fails the trial.

@@ -27,3 +27,12 @@ lookup could tell the two apart, and P1 must hold without the council.
 **Attacked.** Honest gateways' times were ignored ([597](597-every-gateway-or-none.md)), and a portal could still put a span forward ([598](598-a-portal-only-prolongs-a-span.md)). Contacts were decrypted after leases were judged, which on a starved machine
 could outlast the margin; they are now judged again afterwards. A round that was held up for over a slack made the replicas' clocks look fast, and so caused a refusal near the end of a lease or an epoch. Such a lookup is now
 made once more (`TestRepliesThatLookLateAreAskedForAgain`). Outsider's check goes by when a lookup began, so no delay can make it fail a right answer.
+
+**A stall, or the client's fault?** One void run of `cheap-attacks`, on a very busy machine, logged a lookup as ending 0.9 s after its entry expired. Read again, the client waits for nothing once it has judged
+a lease to have 250 ms left. But its goroutine can be preempted, and Varnia read the clock only afterwards. A lookup's record now has when the client judged it, and for how long after that Varnia's process was stalled,
+as measured by a goroutine of Varnia's own. If that stall alone carries a lookup past a lease's end, the run is void. If the lease had ended when it was judged, or the client waited, P2 is violated as before.
+So no run passes that failed before (`TestAStallIsToldFromAnExpiredEntry`, `TestAWaitIsNoStall`).
+
+In a starved run the gap was up to 0.13 s, of which all but the meter's 50 ms was a stall. In calm runs it is usually under a millisecond. A gap of a second was not reproduced, and the old run's history cannot be judged this way.
+
+**Checked.** By a second reader: every lookup that the old checker called a violation is still one, or voids the run. A void run fails any trial, marked or not.

@@ -38,8 +38,10 @@ If the wall clocks stay slow, the time then creeps towards them by 1%, which rev
 - *No portal ran on,* as on one server. In one run all were away for a minute, and their clocks are right. In the other they were away for an hour, and their clocks are 59 minutes slow. Every reading is the same.
 - *Some portals say an hour later, and another does not.* In one run those are honest, and the council has lost an hour. In the other they lie, and it has lost nothing. To believe them would let any one stolen portal
   age every voucher and begin new epochs at will, by waiting until the others restart or keeping them away. To give no time until they agree would let it stop the network.
+- *Every portal says a year later.* In one run they are honest, and the council has lost a year. In the other all are stolen, which in a small network is one machine. Only a restore takes a step back, and this one would expire every voucher.
+  So some bound is needed, and any bound leaves the longer losses. Only three days are made up.
 
-`TestBugAStopThatNoPortalSawPutsTheTimeBack` shows the first, and is marked as expected to fail. Of a longer loss, only three days are made up.
+`TestBugAStopThatNoPortalSawPutsTheTimeBack` shows the first, and is marked as expected to fail.
 If the council had a lead that is less than the time lost, and no portal ran on, it loses the lead, since that looks like clocks being mended.
 
 **Attacked.** One liar could move the time by way of the lead ([613](613-a-liar-and-the-lead.md)), and the saved time outlived a restore ([614](614-a-restore-undoes-a-jump.md)).

@@ -25,3 +25,5 @@ No rule can do better and still bear a crash: a member that stopped when the sna
 That and reading found [615](615-only-its-disk-shows-a-member-is-new.md), [616](616-a-new-member-that-comes-late.md) and [618](618-lost-disks-beside-old-members.md).
 
 **With four members and with seven,** on real processes: `TestAuditForgottenVotes` passes.
+
+**Checked.** In one run with seven, a member that had just restarted and was a moment behind denied an identity 0.4 s after the rest had confirmed it. No client acts on that. It takes a threshold to confirm and a threshold to deny, and any two share an honest member (`TestOnlyAThresholdCanDenyAnIdentity`).

@@ -15,7 +15,7 @@ part that is replayed changes nothing. Anyone may offer a roster, so rosters are
 **The cost.** Two new kinds of request, which an older gateway refuses. During an outage, one connection from each portal to each gateway every 5 s. A
 directory of 10,000 nodes takes 79 requests, one after another. A hostile portal can make an empty gateway hold one unfinished copy of each directory that it lacks.
 
-**What remains.** If every gateway and every portal loses its disk while the council is down, nobody has the directories. A roster of over 64 KiB,
-which takes some 900 portals, cannot be offered; the gateway's operator must then give it the newest network file.
+**What remains.** If every gateway and every portal loses its disk while the council is down, nobody has the directories. A roster of [over 96 KiB](760-a-draft-with-a-thousand-portals.md)
+cannot be offered; the gateway's operator must then give it the newest network file.
 
 **Tried against it.** The test on real processes fails before the fix. The offers were read, but not attacked beyond their own tests. One that came in the middle of a restore caused [bug 204](704-an-origin-with-a-draft.md).

@@ -38,7 +38,8 @@ A relay that moves breaks its clients' connections, which resume, and it shows i
 **What remains.** A client still pays after 40 s of "no room" that no portal vouches for to the member that takes its move. Its relay is at its own cap; or it is one of a few that fill their portal, and no sibling has room; or that member does not hear the portal.
 Each has a twin. In one run a sound relay has many honest users, and room after 50 s. In the other a hostile relay opens as many sessions itself, says the same to its client, and never has room.
 Sessions are anonymous, so the client, the portal and the council see the same for any length of time. The first run forbids a voucher, and in the second nothing else frees the client.
-A longer deadline only moves the line. `TestBugAWaitThatNoMemberConfirmsCostsAVoucher` and `TestBugFewBusyRelaysHaveNowhereToGo` are expected failures.
+A longer deadline only moves the line. A move without a voucher would break P5, since anyone can claim to have been refused, or can fill a relay to make it true.
+The portal cannot vouch for a relay's own cap: the relay chooses the figure that it announces, and can fill it with sessions. `TestBugAWaitThatNoMemberConfirmsCostsAVoucher` and `TestBugFewBusyRelaysHaveNowhereToGo` are expected failures.
 
 A censor that keeps a third of a portal's relays at their limit, and a sibling full too, keeps the refused ones' users from moving for as long as it does so, unless it blocks those relays as well.
 

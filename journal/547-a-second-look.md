@@ -26,12 +26,24 @@ Those tests once had silent relays, which look just like a cut that heals. They 
 Deaths with the sibling down showed [bug 122](622-a-death-that-no-sibling-confirms.md), and a random schedule's one-way cuts showed [bug 123](623-a-one-way-cut.md).
 
 **A portal with no sibling** reported four relays of eight 1.4 s after a partial cut (`TestBugALonePortalReplacesRelaysAfterAPartialCut`). It now holds its verdict for 20 s, in case the path heals.
-It does not wait if the relay's machine refuses its connections, since the path then works. So a relay that has crashed is replaced as soon as before, and one whose machine is silent after 21 s in place of 1 s
+It does not wait if the relay's machine has ended the uplink and refuses its connections, since the path then works. So a relay that has crashed is replaced as soon as before, and one whose machine is silent after 21 s in place of 1 s
 (`TestALonePortalReportsADeathInTime`). A firewall can refuse too, so a refusal counts neither where the relay could fail over nor for nearly all of many relays (`TestAFirewallsRefusalsReplaceNoRelay`).
 
-**What remains.** A relay that no portal of its operator can reach for longer than that is replaced, though the paths may heal. It serves nobody meanwhile. So is one at once, if its only portal's firewall refuses for it.
-In one run the relay's machine is switched off, and an honest client complains. In the other its path to the portal is cut for a minute, and the same complaint comes from a client that is hostile, or cut off from it too.
-The portal and the council see the same. The first run needs a successor before the client pays at 40 s, and the second forbids one. Making that client wait would keep a dead relay's users offline for as long as any cut may last.
+**A firewall that rejects** for 15 s still had four of a lone portal's eight relays replaced after 1.4 s (`TestBugAFirewallThatRejectsBrieflyReplacesALonePortalsRelays`).
+Such a firewall leaves the uplink silent, while a machine whose relay has crashed, or that has rebooted, closes or resets it. So a refusal now spares the 20 s only if the uplink has ended too.
+That costs no time after a crash. The tests' imitation of a rebooted machine was really such a firewall. It now resets old connections too, and their limits are unchanged.
+
+**What remains.** A relay that no portal of its operator can reach for longer than that is replaced, though the paths may heal. It serves nobody meanwhile.
+In one run the relay's machine is switched off, and an honest client complains. In the other every path between it and its operator's portals is cut, and the same complaint comes from a client that is hostile, or cut off from it too.
+The portals and the council see the same until the cut heals. The first run needs a successor at some time, and the second forbids one, so whatever the hold is, a longer cut breaks it.
+The relay could only speak up through a gateway, a member or another operator's portal, which would learn its address. A longer hold would also have a dead relay's users pay, at 40 s.
 `TestBugALonePortalReplacesRelaysAfterALongCut` is an expected failure.
 
+A firewall that resets the uplink as well looks just like a reboot, and has a lone portal's relay replaced at once. Holding every verdict would give it the same 20 s, and no more,
+and would add them to every crash. `TestDemandedProbe` and `TestDieOffIsReportedPromptly` forbid that.
+
 **Attacked again.** The tests fail with no hold, with one of 30 s, and if every refusal is believed. `overload-portal-loses-paths` passes.
+
+**Checked.** By a second reader: the firewall's test has the wires that it had. A dead relay's machine now also resets its uplink in the tests that demand a verdict at once, as a real one does. Their limits are the same.
+
+**Attacked again.** Four firewall cuts of 15 s gave no false verdict, and three crashes were reported in about a second.

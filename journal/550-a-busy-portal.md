@@ -60,3 +60,21 @@ The simulations of a portal that pauses or is swamped find no sound relay gone i
 The differences are within those between runs. Both trials still miss their 30 s, and keep their marks. A portal that gets no answer in time cannot tell the dead from the sound, and we have no other rule to try that would not risk those.
 
 **Attacked on real processes.** Eight spells of 55 s, in which a portal paused for 2 to 5.5 s at a time, changed no client's relay.
+
+**How short they were.** The scenarios' `cores` were chosen where a portal used 0.12 in `overload-wave`. On the machine of the runs below it used 0.23, and 02eded9's used 0.19. So the trials gave portals a quarter and a third of their need,
+and not the half and two thirds that were meant. They now [scale by a control](497-what-the-checkers-excuse.md#the-overload-scenarios-cores). The two marked trials keep that harsher share, on any machine.
+`overload-tight-portal` and `overload-tight-portal-briefly` have the share that was meant, the same terms, and no mark. These are single runs on three or four cores, each with 232 to 255 moves and no mistaken one:
+
+| | worst p99 |
+|---|---|
+| `short-portal`, with half | 8.5 s |
+| `short-portal-briefly`, with two thirds | 21 s, 22.5 s |
+| the same cores, with 02eded9's portal | 26.5 s |
+| `short-portal-briefly`, with a third | 59 s, 56 s |
+| the same, if one good round of up to 6 s decided | 43 s |
+
+So the tight trials would not have caught this bug, and are no reason to close it.
+
+**No count of rounds can mend it.** The last row is a build that is unsafe on purpose. Its portals had no good round until 3 and 6 s after the shortage, since they could not read their controls' answers, and its siblings could not say until 11 s after.
+People then waited for the portal to take them back. A profile of a starved portal is flat: the detector's handshakes are 11% of it, and clients' handshakes about 14%. Deciding with no good round means taking silence for death:
+in one run the relays have died, in the other their answers are waiting unread, and the portal has seen the same. What is left is to give a portal more processors.

@@ -8,6 +8,7 @@ This is what is left of [bug 34](534-one-liar-said-none.md). `TestBugOneLyingRep
 the old record. The client, E, F and G see the same in both. Saving at five, or always reading five, would tell them apart, but then three replicas could not be down.
 
 With a successor, refusing breaks P1 in the first run, and no answer keeps it in the second. The council's copy could tell the runs apart, but the council may be out of reach in both.
+Nor is that copy certain when it can be had: a portal may die between a write and its copy.
 Two or three liars can hide a first registration in the same way.
 
 It lasts until repair reaches E, F or G, the client reaches a fifth replica, or the old lease ends. The relay that is returned is one that the home really had.

@@ -13,6 +13,13 @@ Everyone whom the client reaches sees the same in both. The first needs an answe
 
 The birth time that shows a copied disk does not tell them apart, since A's may be a snapshot. A wrong answer is worse than a wait, so it is refused.
 
+**Tried.** A replica was let answer after [the hold](646-snapshots-of-every-replica.md), if it and three peers had kept their disks. The first run then passed. In the second, which is `TestOneSnapshotAmongFourReplicasUndoesNoWithdrawal`,
+every complete lookup returned the withdrawn relay. So it was undone.
+
+**Disks that are lost in turn** (`TestAuditRollingLosses`) are the same: once four are lost before they have caught up, they may be the four that saved the later write. There the portal is cut off from the nodes, but the council is not.
+The members' copies cannot stand in for the relay's word, since a portal passes them on only as best it can, and may die between a withdrawal and its copy. The word itself could go round by the council, which would shorten that one wait.
+That takes a new path from the nodes to the relay and back, for a relay that cannot renew its lease meanwhile. It has not been built.
+
 **No other case is refused.** If at most three are down or restarted, the other four are witnesses. With four or more, just those may have saved the later write. The relay can rule out its own later writes, and only the council a successor's,
 so each is needed. An earlier relay's lease may have been renewed at those four, so it must be waited out. Members count that wait from their own start, which can make it up to a lease longer than it need be.
 

@@ -29,7 +29,11 @@ Counting the 30 s from the first silence would have saved 2 to 9 s, but an idle 
 **The cost.** A list is appended to `Report`. If no decision comes, the relay's users pay after 60 s to 80 s, where they paid after 40 s or less. A hostile relay can gain that time once, while its portal has stalled or has no sibling up.
 A small portal whose own firewall refuses all of its connections to relays for that long has them replaced.
 
-**What remains.** If the machine of a portal's last relay falls silent, and no sibling is up, the hour stands, and its users pay. In one run it was switched off. In the other the portal's ingress is cut off,
-and whoever complains is hostile or cut off too. The portal and the council see the same, and the second run forbids a successor. `TestBugTheLastRelayDiesWithoutAWitnessOrARefusal` is an expected failure.
+**What remains.** If the machine of a portal's last relay falls silent, and no sibling is up, the hour stands, and its users pay. In one run it was switched off. In the other every path between it and the portal is cut,
+and whoever complains is hostile or cut off too. The portal and the council see the same, and the second run forbids a successor. So neither a shorter hold nor a test of the ingress against some other server is a fix:
+each would replace that sound relay, and turn this bug into [bug 47](547-a-second-look.md).
+
+Nor can the council put the users' moves off for the whole hour. In a third run the portal is hostile, and says "undecided" of a relay that it keeps from serving. The council and the clients see what they do in the first,
+and these users must be let go ([bug 196](696-a-move-put-off-without-end.md)). A move that cost no voucher would be a successor by another name. `TestBugTheLastRelayDiesWithoutAWitnessOrARefusal` is an expected failure.
 
 **Attacked.** A portal that lies could keep a relay undecided for ever: [bug 196](696-a-move-put-off-without-end.md). No way was found for a relay to renew that at an honest portal, since a watch lasts while its clients complain.

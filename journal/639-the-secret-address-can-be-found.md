@@ -24,4 +24,4 @@ program's first costs a look at every descriptor, so an app that has found the a
 **What remains,** from reading. The owner is asked for when a datagram is read, not when it was sent. An app that has found the address could send from a port and close it. If the proxy's process is given
 that very port before the datagram is read, the datagram is carried, though any answer goes to that process.
 
-**Attacked.** The fix takes UDP from a tun2socks that runs by itself, which the guide had promised: see [674](674-a-tun2socks-in-its-own-process.md).
+**Attacked.** The fix takes UDP from a tun2socks that runs by itself, which the guide had promised. That is mended in [674](674-a-tun2socks-in-its-own-process.md).

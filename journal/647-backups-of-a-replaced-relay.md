@@ -17,6 +17,8 @@ needs the relay registered, and the second needs it not to be. Refusing both lea
 **A second look** found no fix either. The council's word is the only order between a relay and its successor, and here nobody who is up need have it. The fix of bug 41 stays: without it, one lost disk in an
 outage takes every one of that portal's relays from its users. With it, the same faults and one more show a home a relay that was its own, under a grant that the council signed and still counts against P3.
 
+Making the successor give way instead was tried, and [failed](648-a-stale-cache.md).
+
 The mark that a portal has heard the council is a new file. So a portal whose disk was too full for that, and which restarts in an outage, acts as if it had lost the disk.
 
 **The test.** `TestBugAnEmptyPortalSeatsAReplacedRelay`.

@@ -15,4 +15,5 @@ and `TestAFewKilobytesBuyARelayNoMoreTime` and `TestNoRelayAndNoAnswerHoldsItFor
 
 **Test.** `TestBugAFrozenLineCostsOneVoucher`, which is expected to fail. Its control is the second run. The large `frozen-lines` has not been run again.
 
-**Checked.** The two runs hold, since the client can try no second relay without paying.
+**Checked.** The two runs hold, since the client can try no second relay without paying. Testing the line against a gateway would not part them: a censor that freezes only this relay can freeze the gateways too, whose addresses are public,
+and a line that freezes every relay may spare a gateway's web traffic. Giving the voucher back after a move that did not help would show anyone who said so a relay for nothing.

@@ -12,7 +12,7 @@ It came with the fix of [bug 63](563-a-copy-of-a-revoked-link.md).
 
 **Test.** `TestBugOldDataRevivesARevokedLink`, and the schedule that found it.
 
-**Cost.** An empty file for each revocation. After such a restart, friends wait for the volunteer, as in [bug 200](700-lost-data-locks-friends-out.md).
+**Cost.** An empty file for each revocation. After such a restart, friends waited for the volunteer, until the fix of [bug 200](700-lost-data-locks-friends-out.md).
 
 **What remains.** If both files go back together, as in a snapshot of the whole directory, neither shows the revocation: [bug 214](714-a-snapshot-revives-a-link.md).
 

@@ -15,6 +15,8 @@ Both go by the state, and not by what one member has heard or answered, since an
 
 **The tests.** `TestBugAPortalThatIsHeardLateCostsAVoucher` fails on each of the three counts without the fix. `TestBugADeadRelayCostsAVoucherAsItsPortalReturns` has real processes, and `TestAuditLateReports` no longer excuses any voucher.
 
+**Attacked.** A tester found bugs 244 and 245.
+
 **The cost.** If a portal really died while all were silent, its users leave 10 s later. A move at the client's deadline that falls in these seconds begins that deadline again. No format changes.
 
 **What remains.** A portal that stays silent for longer is taken for lost, and its dead relays' users may pay: nobody can tell that it will return. One member of an earlier version, or one that lags, can still let a move through.

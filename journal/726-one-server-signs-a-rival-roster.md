@@ -27,7 +27,7 @@ A client that is started with a network file of the lost history keeps its own r
 - The amendment is lost, as all else since the backup is. If it removed a party, pass it again.
 - A client that is not updated stays cut off until it is. Giving `restore` the newest network file avoids that.
 - Only clients give way. A node, portal or gateway on another machine that has the lost roster needs the new network file, and its `data/network.json` removed. A relay keeps rosters only in memory.
-- A client that is two restores ahead of the backup does not give way: see [727](727-one-server-uses-an-era-again.md). Nor does one whose lost rosters added a member, or left it no gateway that is still there.
+- A client does not give way if its lost rosters added a member, or left it no gateway that is still there. For two restores from one backup, see [754](754-an-amendment-between-two-restores.md).
 - A sealed reply holds about 24 KiB, so 16 rosters must fit in that.
 
 Passing some empty amendments at each restore was weighed too. It would serve old clients, but only for so many lost rosters, and not if one of them switched to the second rules.

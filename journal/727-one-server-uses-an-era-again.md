@@ -13,13 +13,24 @@ No message or block has changed, so it holds for old clients too. They, and new 
 
 **Cost.** After a restore, a council of one syncs an empty file for each voucher, and keeps it for as long as the ledger would remember the voucher. If the server is taken back to an earlier program for a while, the vouchers that it signs meanwhile are refused afterwards.
 
+**Fix, for most puzzles.** The member notes the epoch in which it began the era, in the file `begun`, and takes no puzzle from an earlier one. No client of this history can have begun such a puzzle, unless its clock was wrong or the epoch turned as the member started. It then solves another.
+`TestBugACouncilOfOneAcceptsASolutionFromBeforeItsEra` shows it. A client whose era is later than the restored one now [gives way](754-an-amendment-between-two-restores.md).
+
 **Why it is open.** Each of these needs two restores with neither a new backup nor a network file kept in between.
 
-- Whoever kept a puzzle's solution can send it again, within the 8 epochs for which its challenge is fresh, and have the voucher signed anew. Our client keeps none. The restored server holds exactly what it did the first time, so only a challenge that differs between the two would tell them apart, and clients in use take theirs from the epoch's directory.
-  Refusing puzzles from epochs before the restore would shorten the 8 epochs to about one. That is left to try.
+- Whoever kept the solution of a puzzle for the second restore's epoch, or the next, can send it again while it is fresh, and have the voucher signed anew. Our client keeps none.
 - The notes count only while the member has been alone throughout the era, since it cannot know what others have signed. Once the council grows, the lost era's vouchers are good until they expire. An era that an earlier program declared has no notes.
-- A client whose era is later than the restored one keeps it, since [no client goes back](726-one-server-signs-a-rival-roster.md), and gets no new home. Restoring again, from new backups, until the era has caught up lets it return.
 
-An era's number could come from the clock, or a voucher could name something random in its era's roster. Clients in use refuse both: they require the next number, and check a voucher's signatures themselves.
+No rule closes the first while clients in use are served. In one run the server is restored once, and such a client solves a puzzle for era 1 and the present epoch. In the other that happens too, and the server is restored again within the epoch.
+Its disk is the same, its clock could be, and it is sent the same bytes. It must sign in the first, or nobody gets a home for up to twelve hours after any restore, and must not in the second.
+So a restore would have to put something of its own choosing into the puzzle. Clients in use put in only these:
+
+- *The beacon.* An epoch has only one, also after a restore.
+- *The era.* They require the next number, so each one skipped takes a roster, of the 4,096 that a network can ever have. That is too few to count the time in, or to draw from at random.
+- *The price.* Few prices are near enough to the right one. And a client that holds the lost era's roster, and is too old to give it up, would have every puzzle refused for good, where now it is served.
+
+A new kind of puzzle would not help, since anyone can pose as a client in use.
 
 **Attacked.** On real processes, a used invitation bought nothing after the second restore. An old and a new client that were blocked while they held a lost era's spare dropped it, and moved for a puzzle. The test on real processes now watches for only 5 s, but still fails if the notes are ignored.
+
+**Attacked again.** Twelve invitations of a lost era were refused, and nine newcomers of three versions got homes. Replaying a puzzle was not tried.

@@ -26,5 +26,5 @@ An allowance for one frame: over `udp`, three uploaders of twenty still paid.
 **What remains.** Both ends must be new for a download over TCP. A share of under about 2 kB/s, or 4 kB/s for an upload, still counts as a stall.
 So does a slow upload by a client that already takes its line for frozen.
 
-**Attacked.** Twelve users uploaded through `100KB`, twice, and none paid, even at 2 kB/s. Users do still pay within the caps: [bug 255](755-a-queue-seems-a-block.md) and [bug 256](756-neighbours-split-one-share.md).
+**Attacked.** Twelve users uploaded through `100KB`, twice, and none paid, even at 2 kB/s. Users did still pay within the caps: [bug 255](755-a-queue-seems-a-block.md) and [bug 256](756-neighbours-split-one-share.md).
 The changed test fails without the client's part of the fix. It now assumes the relay's part, without which the other test fails.

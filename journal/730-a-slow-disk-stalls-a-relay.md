@@ -11,3 +11,5 @@
 **Cost.** A crash during a slower write forgets what was sent since that quarter of a second.
 
 **Attacked.** With `fsync` delayed by 0.2 to 20 s, none of 89 downloads failed.
+
+**Checked.** By a second reader: `TestBugCrashesForgetTheMonthsCount` and `TestTheSavedCountIsAStepAhead` now run on a simulated clock, so that no real disk is too slow for them. Both fail in ten runs of ten if traffic does not wait for the write.

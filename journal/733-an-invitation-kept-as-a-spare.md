@@ -9,4 +9,9 @@
 
 **Test.** `TestBugAnInvitationThatIsKeptAsASpareGoesToASecondPerson`, which is expected to fail.
 
-**Not tried.** To redeem it at once would spend it on a needless move, and show the person a second relay. A fix needs a new request, and a new entry in the council's blocks, that binds a voucher to a key and gives no home yet.
+**Tried.** The council's present rules have one way to claim a voucher: to redeem it. A client could do that at once, stay in its home, and keep the new identity for later. But the new home is then drawn among those that are open now, which its own often is.
+On one real server, three such redemptions of three gave a newcomer the home that it already had. In seating alone it was the same relay for 500 of 500 newcomers with 5 relays, 460 with 100, and 17 with 4,000. Both are then blocked together, so the invitation is wasted even if nobody else has seen it. That is worse than the bug, and was dropped.
+
+Members cannot hold a claim outside the ledger either. One that has lost its disk would let the second person redeem it, and two claims at once could each get half of the members.
+
+**Left to try.** An entry in the council's blocks that binds a voucher to a key, and gives no home yet. Members of 534239a7 would apply it differently, so it needs another set of rules, and an amendment in every network.

@@ -32,4 +32,5 @@ The three that were traced had been silent for 14 to 22 s, on their uplinks and 
 Varnia runs up to 500 relays in a process, which starves some and not others, and no portal can tell those from the dead. That would explain one needless successor in a full machine, but it is not proved.
 In those runs people also paid to leave sound relays that answered pings but were too slow for handshakes, as [the limits](../docs/protocol-relay.md#hostile-relays-and-floods) say of a full line.
 
-**Attacked.** Users of a dead relay could still leave: after 75 s if its portal was paused for 7 s at a time, and after 15 s if it was killed. In another run with a killed portal they left only at their deadline, of 40 s, which was not traced.
+**Attacked.** Users of a dead relay could still leave: after 75 s if its portal was paused for 7 s at a time, and after 15 s if it was killed. In another run with a killed portal they left only at their deadline, of 40 s, since their relay had outlived it and answered a dial.
+A relay that proves its key is kept until the deadline when its portal is unheard, as it may be failing over. With the relay killed 50 ms before its portal they left after 14 to 16 s, and 50 ms after it, 37 to 38 s, in three runs each.

@@ -12,6 +12,6 @@
 
 **Cost.** A portal that takes longer to reach is not heard, as one behind a blocked relay never was. Relays are tried a second apart, so only the first four are.
 
-**What remains.** On a line whose round trips take over half a second the wait is longer, and can still take such a lookup past 30 s. To cut it short there would leave those clients with no portal's word, and a wrong answer is worse.
+**What remained.** On a line whose round trips take over half a second the wait is longer, and could still take such a lookup past 30 s. To cut it short there would leave those clients with no portal's word, and a wrong answer is worse.
 
-**Attacked.** With no delay on the line, the relay was given after 27 to 29 s, in seven runs. What remains is real, and is [bug 252](752-a-slow-line-and-the-hold.md).
+**Attacked.** With no delay on the line, the relay was given after 27 to 29 s, in seven runs. What remained was real, and has been fixed as [bug 252](752-a-slow-line-and-the-hold.md).

@@ -16,3 +16,5 @@ A relay that has been responsive for 15 s may be left, and a complaint's offer i
 **What remains.** One member of an earlier version can still let a move through, as can one that loads its state from after the outage.
 
 **Attacked.** After 46 s without the members none of ten paid, whether their relay had died or the portals were down too. With the members paused for 17 s in every 37, users of a blocked relay still moved, after 95 s.
+
+**Checked.** By a second reader: the test now only waits until its premise holds, that the ledger has a time.

@@ -254,8 +254,9 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 
 ## The reviews' bugs
 
+- [494](494-the-promises-checked-a-fifth-time.md) The latest outside check of every promise. It is later than 496.
 - [495](495-what-the-fixes-cost-in-a-wave.md) What the fixes cost in a wave.
-- [496](496-the-promises-checked-a-fourth-time.md) The latest outside check of every promise. It is later than 498.
+- [496](496-the-promises-checked-a-fourth-time.md) The fourth outside check of every promise. It is later than 498.
 - [497](497-what-the-checkers-excuse.md) What the checkers still excuse, and what became of the tests that had been weakened.
 - [498](498-the-promises-checked-a-third-time.md) The outside check of every promise, after the second set of fixes. It is later than 499.
 - [499](499-the-promises-checked-again.md) The outside check of every promise, after the fixes.
@@ -433,8 +434,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [671](671-a-node-at-the-wrong-address.md) Bug 171: a node that the council could not reach said `ok`
 - [672](672-refused-at-the-ingress.md) Bug 172: a relay that its ingress refuses tries a sibling.
 - [673](673-who-may-accept-an-expired-certificate.md) Bug 173: servers, and clients that knew the time, accepted expired certificates
-- [674](674-a-tun2socks-in-its-own-process.md) Bug 174: a tun2socks in its own process gets no UDP (open)
-- [675](675-a-flood-closes-a-login.md) Bug 175: a flood of strangers closes a login to the phone's proxy (open)
+- [674](674-a-tun2socks-in-its-own-process.md) Bug 174: a tun2socks in its own process gets no UDP
+- [675](675-a-flood-closes-a-login.md) Bug 175: a flood of strangers closes a login to the phone's proxy (narrowed)
 - [676](676-a-test-that-needed-a-fast-machine.md) Bug 176: the test of a paused puzzle needed a fast machine
 - [677](677-a-shard-of-even-size.md) Bug 177: a shard of even size waited for nothing
 - [678](678-a-copy-that-reuses-an-inode.md) Bug 178: without birth times, a copy could pass for the original
@@ -459,7 +460,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [697](697-a-fast-date-at-a-member.md) Bug 197: a member or portal with a fast date could not reach a gateway
 - [698](698-a-bypass-that-hid-the-tunnel.md) Bug 198: a guard that is dialled directly is still tried through the tunnel
 - [699](699-old-data-revives-a-link.md) Bug 199: old data brought a revoked link back.
-- [700](700-lost-data-locks-friends-out.md) Bug 200: a private relay that loses its data locks its friends out (open).
+- [700](700-lost-data-locks-friends-out.md) Bug 200: a private relay that loses its data locks its friends out (narrowed to one that is rebuilt from a copy).
 - [701](701-a-portal-is-heard-late.md) Bug 201: a dead relay cost a voucher if its portal was heard a moment late.
 - [702](702-a-damaged-floor.md) Bug 202: a portal's damaged cache cannot move the time
 - [703](703-repeated-consents.md) Bug 203: repeated offers take no place from other consents
@@ -495,7 +496,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [733](733-an-invitation-kept-as-a-spare.md) Bug 233: an invitation that is kept as a spare can go to a second person (open).
 - [734](734-a-slow-portal-is-taken-for-lost.md) Bug 234: a slow portal was taken for lost, so the users of its dead relays paid.
 - [735](735-a-death-during-a-watch.md) Bug 235: a relay that died while it was watched was never called undecided.
-- [736](736-unreachable-and-ok.md) Bug 236: a server that nobody can reach says `ok` (fixed for members, open for gateways).
+- [736](736-unreachable-and-ok.md) Bug 236: a server that nobody can reach says `ok`.
 - [737](737-a-refused-grant-returns.md) Bug 237: a grant that the council had taken back became usable again.
 - [738](738-a-second-move-destroys-a-link.md) Bug 238: a second move destroyed a private link.
 - [739](739-a-copy-under-a-running-relay.md) Bug 239: a backup that was put back under a running relay revived a revoked link.
@@ -508,14 +509,65 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [746](746-a-hung-disk-waited-for-twice.md) Bug 246: a disk that hung just after a relay died cost vouchers.
 - [747](747-stale-enrollers-turned-off-sibling.md) Bug 247: stale saved enrollers turned off `--sibling`.
 - [748](748-vacant-while-all-portals-stall.md) Bug 248: a home was called vacant because every portal had stalled.
-- [749](749-a-restore-ignores-its-backups-rosters.md) Bug 249: a restore ignored the rosters in its own backup (narrowed, and open).
+- [749](749-a-restore-ignores-its-backups-rosters.md) Bug 249: a restore ignored the rosters in its own backup.
 - [750](750-restore-brings-back-a-revoked-link.md) Bug 250: `share --restore` brings back a revoked link.
 - [751](751-questions-close-an-open-region.md) Bug 251: a stranger's questions close a region that its relay has opened.
-- [752](752-a-slow-line-and-the-hold.md) Bug 252: on a slow line, the hold and the wait for a portal pass 30 s (open).
+- [752](752-a-slow-line-and-the-hold.md) Bug 252: on a slow line, the hold and the wait for a portal passed 30 s.
 - [753](753-an-approval-that-was-taken-back.md) Bug 253: an approval that was taken back still counted.
-- [754](754-an-amendment-between-two-restores.md) Bug 254: a client keeps an amendment from between two restores (open).
-- [755](755-a-queue-seems-a-block.md) Bug 255: a queue of handshakes at a capped relay seems to be a block (open).
-- [756](756-neighbours-split-one-share.md) Bug 256: users of one provider split one share of a relay at its cap, and pay to leave (open).
+- [754](754-an-amendment-between-two-restores.md) Bug 254: a client keeps an amendment from between two restores.
+- [755](755-a-queue-seems-a-block.md) Bug 255: a queue of handshakes at a capped relay seemed to be a block.
+- [756](756-neighbours-split-one-share.md) Bug 256: users of one provider split one share of a relay at its cap, and paid to leave.
+- [757](757-a-restored-network-file-stops-a-client.md) Bug 257: a restored network's file stopped a client from starting.
+- [758](758-an-enroller-ignores-an-amended-price.md) Bug 258: an enroller ignored an amended price.
+- [759](759-an-update-revives-a-grant.md) Bug 259: updating a portal revived a grant that was taken back.
+- [760](760-a-draft-with-a-thousand-portals.md) Bug 260: a gateway took no draft with a thousand portals.
+- [761](761-a-portal-below-the-threshold.md) Bug 261: a portal that reached too few members was still given newcomers.
+- [762](762-an-ipv6-relay.md) Bug 262: a client without IPv6 can be given a relay that has only IPv6 (open).
+- [763](763-far-gateways-waste-rounds.md) Bug 263: a lookup through far gateways wasted its rounds twice, and passed 30 s.
+- [764](764-trying-a-link-erases-relays.md) Bug 264: trying another link erased a client's relays.
+- [765](765-lookup-ignores-a-private-link.md) Bug 265: `Lookup` ignored a private link until `Connect`.
+- [766](766-a-relays-old-status.md) Bug 266: a relay on a full disk said that it was serving.
+- [767](767-status-for-another-directory.md) Bug 267: `status --dir` answered for another directory.
+- [768](768-two-epochs-behind.md) Bug 268: a running client that fell two epochs behind stayed offline.
+- [769](769-a-complaint-over-the-old-network.md) Bug 269: after a change of network a client complained over the old one, and paid.
+- [770](770-nothing-left-to-spare.md) Bug 270: users of a relay that has nothing left to spare of its month pay to leave (open).
+- [771](771-a-standby-does-not-withdraw.md) Bug 271: a standby stopped without withdrawing.
+- [772](772-a-node-is-minutes-late.md) Bug 272: a node was minutes late with a new roster or a step of the time.
+- [773](773-a-cut-off-portal-says-ok.md) Bug 273: a portal that reached no node, or no council, said `ok`.
+- [774](774-a-move-leaves-a-successor.md) Bug 274: a move was paid for though the home had a successor.
+- [775](775-a-sweep-forgets-a-portals-word.md) Bug 275: a member's sweep forgot that a relay was undecided.
+- [776](776-one-member-spends-a-move.md) Bug 276: one member spent a move that the rest put off.
+- [777](777-a-move-that-was-given-up.md) Bug 277: a move that was given up was spent later.
+- [778](778-a-hostile-member-spends-a-move.md) Bug 278: a hostile member can spend a move that the others put off.
+- [779](779-a-stalled-upload.md) Bug 279: a stalled upload outlived its program.
+- [780](780-a-void-invitation.md) Bug 280: `invite` gave a void invitation after a restore.
+- [781](781-a-full-uplink.md) Bug 281: a client on a full uplink pays to leave a sound `udp` relay. Open.
+- [782](782-a-shut-port.md) Bug 282: a relay's users paid to leave when the web server in front of it restarted.
+- [783](783-a-watch-that-began-late.md) Bug 283: a portal's restart, or a dead successor, made a dead relay's users pay.
+- [784](784-dials-in-an-outage.md) Bug 284: dials in an outage of the line counted as proof of a block.
+- [785](785-relays-stay-with-a-cut-off-portal.md) Bug 285: relays stayed with a portal that was cut off, and said `ok`.
+- [786](786-megabits.md) Bug 286: megabits were read as megabytes.
+- [787](787-a-hung-disk.md) Bug 287: a hung disk kept a client from a relay.
+- [788](788-probes-admit-another-user.md) Bug 288: two associations' probes admitted another user.
+- [789](789-a-stale-gateway-vouches.md) Bug 289: a gateway that was replaced while down let a restore sign a rival.
+- [790](790-unheard-and-left-at-once.md) Bug 290: a portal below the threshold made a dead relay's user pay at once.
+- [791](791-waits-still-add-up.md) Bug 291: without the council, waits on a slow line still pass 30 s (open).
+- [792](792-a-burst-over-the-cap.md) Bug 292: a flood of handshakes made a relay exceed its cap on rate.
+- [793](793-many-connections-many-shares.md) Bug 293: many connections get more than one share of a relay's rate (open).
+- [794](794-a-portal-cut-off-from-one-shard.md) Bug 294: a relay stays with a portal that reaches most nodes, but not its shard (open).
+- [795](795-a-gateway-that-reaches-no-node.md) Bug 295: a gateway that reached no node said `ok`.
+- [796](796-status-of-a-paused-client.md) Bug 296: `status` said that a paused client was connected.
+- [797](797-a-portals-check-of-the-nodes.md) Bug 297: a portal's check of the nodes was wrong both ways.
+- [798](798-a-lost-copy-of-a-successor.md) Bug 298: members that had restarted let a successor's users pay.
+- [799](799-a-busy-relay-on-udp.md) Bug 299: a busy relay on `udp` had under a second to answer.
+- [800](800-a-gateway-that-reaches-no-council.md) Bug 300: a gateway that could not reach the council said `ok`.
+- [801](801-a-second-outage.md) Bug 301: a client whose line dropped out twice paid to move (narrowed, open).
+- [802](802-redials-use-up-the-savings.md) Bug 302: a few users' redials used up what a relay on its reserve had saved for handshakes.
+- [803](803-a-death-while-a-portal-is-unheard.md) Bug 303: a dead relay costs a voucher while its portal is unheard (open).
+- [804](804-a-slow-site-seems-stalled.md) Bug 304: a finished upload was cut while a slow site still read it.
+- [805](805-busy-after-an-outage.md) Bug 305: after an outage of the line, a busy relay on udp seemed blocked.
+- [806](806-an-old-handshake.md) Bug 306: a watch vouches for a port that it no longer dials (open).
+- [807](807-a-dead-egress.md) Bug 307: relays stay with a portal whose egress is dead (open).
 
 ## Old words
 

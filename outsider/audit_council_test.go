@@ -124,3 +124,24 @@ func TestAuditANodeThatNobodyReaches(t *testing.T) {
 		s.expect("U1 every server is healthy again", s.allHealthy(60*sec, node), "%s", node[0].health())
 	})
 }
+
+// A firewall closes a gateway's port to all but one member. Later the council is stopped, which is not the gateway's fault.
+func TestAuditAGatewayThatNobodyReaches(t *testing.T) {
+	audit(t, plan{time.Hour, 4, 7, 2, seedOr(236)}, func(s *stage) {
+		gateway, council := s.of("gateway")[:1], s.of("council")
+		need(s.allHealthy(60*sec, gateway), "the gateway is well")
+		says := func(words string) func() bool {
+			return func() bool { time.Sleep(sec / 2); return strings.Contains(gateway[0].health(), words) }
+		}
+		_, port, _ := strings.Cut(gateway[0].addr, ":")
+		end, open := s.mark("deaf", gateway), s.filter("ip saddr != "+addresses(council[0])+" ip daddr "+addresses(gateway...)+" tcp dport "+port+" drop")
+		s.expect("D45 /healthz says what is wrong", within(45*sec, says("its members have not reached")), "%s", gateway[0].health())
+		during(0, open, end)
+		s.expect("U1 every server is healthy again", s.allHealthy(60*sec, gateway), "%s", gateway[0].health())
+		for _, stopped := range [][]*proc{council[:2], council} {
+			heal := s.hurt("stop", stopped...)
+			s.expect("D45 /healthz says what is wrong", !within(45*sec, says("address:")), "with %d members stopped: %s", len(stopped), gateway[0].health())
+			heal()
+		}
+	})
+}

@@ -18,6 +18,7 @@ type Lookup struct {
 	Relays   []record.Relay
 	Majority bool
 	Bytes    int
+	Judged   time.Time // when the leases were, unless Council is set
 	Took     time.Duration
 	Err      error
 }
@@ -35,7 +36,7 @@ type HomeOutcome struct {
 // Audit has a client show each of its lookups, and each home request that may have given it a home.
 func Audit(cfg *Config, onLookup func(Lookup), onHomeRequest func(HomeOutcome)) {
 	cfg.OnLookup = func(id *Identity, r discover.Result, err error, took time.Duration) {
-		l := Lookup{Identity: id, Shard: r.Shard, Relays: r.Relays, Majority: r.Majority, Bytes: r.Bytes, Took: took, Err: err}
+		l := Lookup{Identity: id, Shard: r.Shard, Relays: r.Relays, Majority: r.Majority, Bytes: r.Bytes, Judged: r.Judged, Took: took, Err: err}
 		if r.Shard != nil {
 			l.Epoch = r.Shard.Epoch()
 		}

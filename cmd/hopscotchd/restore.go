@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"example.com/hopscotch/cmd/internal/cli"
 	"example.com/hopscotch/internal/council"
@@ -40,6 +41,9 @@ A declaration cannot be taken back.`,
 		// Lets a restore go on without a gateway. Empty, since that gateway may hold the only copy of a directory or roster;
 		// name only one that is lost for good. Gain not measured; journal 245 and 526 say why gateways are asked.
 		listFlag(fs, &without, "without", "do not wait for the gateway at this `URL`, which is lost for good", anyText)
+		// Lets a restore go on though it has not heard every gateway. Off, since only those may know of a later roster, which the
+		// restore would rival; use it once sure that the network file is the newest. Gain not measured; journal 749.
+		newest := fs.Bool("newest", false, "go on though --without names a gateway, and so vouch that no later roster exists")
 		return networkAction(fs, func(ctx context.Context, n *record.Network) error {
 			seed, err := cli.ReadKey(cli.KeyFile(*dir))
 			if err != nil {
@@ -58,6 +62,11 @@ A declaration cannot be taken back.`,
 			}
 			if err != nil {
 				return fmt.Errorf("%w\nAn epoch could get two directories without it. If it has been replaced, fetch the newest network file. If it is lost for good, name it with --without", err)
+			}
+			// An amendment waits only for the gateways that it keeps, so those that answered may never have heard of one.
+			skipped := func(g record.Gateway) bool { return slices.Contains(without, g.URL) }
+			if slices.ContainsFunc(n.Roster().Gateways, skipped) && !*newest {
+				return fmt.Errorf("not every gateway of roster %d was asked, so there may be a later roster, and this restore would split the network. Get the newest network file from any operator or server. If there is none newer, add --newest", n.Roster().Version)
 			}
 			if council.Superseded(fs.Arg(0), n) && !*again {
 				return fmt.Errorf("the council has been restored since %s was copied, and a member joins era %d by being started. If that era is lost too, and has no backup, add --again", fs.Arg(0), n.Roster().Era)

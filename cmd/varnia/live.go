@@ -30,6 +30,7 @@ func addLiveFlags(flags *flag.FlagSet) *live.Config {
 	// Puts the puzzle in newcomers' waits: it was 29.7 s of a median of 31.5 s (journal 072). Off, since it takes the
 	// processors that the run needs; use it to time newcomers, or to test attacks on vouchers.
 	flags.BoolVar(&cfg.RealPuzzle, "real-puzzle", false, "live: clients solve the shipped puzzle, at a phone's speed")
+	flags.Float64Var(&cfg.CoreScale, "core-scale", 1, "live: multiply the cores of each throttle by this, to suit a slower or faster machine")
 	// Brings overload within the generator's reach: seven members on one core served about 50 moves a second (journal 071).
 	// Off, since it spoils every other figure; use it to test overload.
 	flags.Func("starve", "live: give the processes of a `list` of roles one processor among them all", func(list string) error {

@@ -3,7 +3,12 @@ package council
 import (
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/server/directory"
 )
 
 func TestBugAMemberThatNoPortalReachesSaysOK(t *testing.T) {
@@ -23,4 +28,22 @@ func TestBugAMemberThatNoPortalReachesSaysOK(t *testing.T) {
 		w.handBack(checkpoints)
 		return says("ok")
 	})
+}
+
+// Otherwise a gateway would take a stalled council for a closed port.
+func TestAMemberWithNothingNewStillMakesDeposits(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, testParams())
+	w.found(7, 40, nil)
+	for _, m := range w.members[1:] {
+		m.stop()
+	}
+	stalled, again := time.Now(), new(atomic.Bool)
+	w.vault.Store(new(func(*message.RawRequest) message.Reply {
+		if time.Since(stalled) > directory.DepositAtLeast/2 {
+			again.Store(true)
+		}
+		return message.Decline(message.Refused, "")
+	}))
+	w.await("a deposit", again.Load)
 }

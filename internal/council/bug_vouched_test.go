@@ -83,3 +83,26 @@ func TestBugACouncilOfOneAcceptsALostErasSolution(t *testing.T) {
 		t.Error("one puzzle has bought its voucher in two histories")
 	}
 }
+
+// No client can have begun this puzzle in the present history, since the era is younger than its challenge.
+func TestBugACouncilOfOneAcceptsASolutionFromBeforeItsEra(t *testing.T) {
+	t.Parallel()
+	p := testParams()
+	p.Genesis = p.Genesis.Add(-p.Epoch - time.Minute)
+	w := newWorld(t, 1, p)
+	w.found(7, 40, clients(100))
+	m := w.members[0]
+	w.directory(m, 2)
+	m.stop()
+	backup := w.backUp(m)
+	m.wipe()
+	w.declare(backup, m)
+	w.start(m)
+	w.awaitEra(m, 1)
+	for range 2 { // It outlasts a restart.
+		w.expect(m, w.solved(seedOf("payer", 0), 0), message.WrongEpoch)
+		w.vouched(w.solved(seedOf("newcomer", 0), 1))
+		m.stop()
+		w.start(m)
+	}
+}

@@ -86,7 +86,8 @@ func (c *relayCache) expire(now time.Time, keepChanges time.Duration) {
 				r.responsive = control.ResponsiveRelay{}
 			}
 			c[i].relays[key] = r
-			if len(r.registrations) == 0 && r.responsive.Heard.IsZero() && time.Since(r.changedAt) > keepChanges {
+			putsOff := r.toldToWait() || time.Since(r.undecided) < undecidedLife
+			if len(r.registrations) == 0 && r.responsive.Heard.IsZero() && !putsOff && time.Since(r.changedAt) > keepChanges {
 				delete(c[i].relays, key)
 			}
 		}

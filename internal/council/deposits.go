@@ -110,6 +110,7 @@ func (m *member) depositAt(ctx context.Context, g record.Gateway) {
 	client := gatewayhttp.New(g, m.Host.Dial)
 	defer client.Close()
 	var held control.Deposit
+	var last time.Time
 	pace := rate.NewLimiter(rate.Every(directory.DepositInterval), directory.DepositBurst)
 	for ; ctx.Err() == nil; host.Sleep(ctx, dutyInterval) {
 		era, roster := m.Network.EraID(), m.Network.Roster() // in this order, so that the roster is not of an earlier era
@@ -131,10 +132,11 @@ func (m *member) depositAt(ctx context.Context, g record.Gateway) {
 		if a := m.deposits.approval.Load(); a != nil && heard {
 			_, heard = m.deposits.approvals.from(g, a.hash)
 		}
-		if heard && d.Draft == nil && (d.Height == 0 || d.Era == held.Era && d.Height == held.Height) {
+		if heard && d.Draft == nil && (d.Height == 0 || d.Era == held.Era && d.Height == held.Height) && time.Since(last) < directory.DepositAtLeast {
 			continue
 		}
 		if pace.Allow() {
+			last = time.Now()
 			m.deposit(ctx, client, g, era, d, &held)
 		}
 	}

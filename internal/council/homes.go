@@ -10,11 +10,13 @@ import (
 
 	"example.com/hopscotch/internal/council/ledger"
 	"example.com/hopscotch/internal/council/state"
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/bls/blssign"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/puzzle"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/seating"
 )
 
 // A portal's word alone puts off one identity's move for maxPutOff, once in putOffMemory.
@@ -23,6 +25,9 @@ const (
 	maxPutOff    = time.Minute
 	putOffMemory = time.Hour
 )
+
+// moveLife is how long a request to move stands. Its client has stopped waiting by then, and may have a relay again.
+const moveLife = 30 * time.Second
 
 // declineLife is how long a request that the ledger turned down is not submitted again.
 const declineLife = time.Second
@@ -44,7 +49,11 @@ func (m *member) vouch(ctx context.Context, req *message.RawRequest) message.Rep
 	if v.Era != m.era() {
 		return m.otherEra(v)
 	}
-	if !ok || v.Epoch > m.epoch()+1 || v.Expired(p, m.epoch()) {
+	first, err := m.firstEpoch()
+	if err != nil {
+		return m.failed(err)
+	}
+	if !ok || v.Epoch < first || v.Epoch > m.epoch()+1 || v.Expired(p, m.epoch()) {
 		return message.Decline(message.WrongEpoch, "the puzzle's challenge is not fresh: solve one for the present epoch")
 	}
 	if err := m.vouchers.Verify(ctx, v.Epoch, v.Puzzle(m.Network.ID(), beacon), price, q.Solution); err != nil {
@@ -119,16 +128,11 @@ func (m *member) homeRequest(ctx context.Context, req *message.RawRequest) messa
 		if err := m.checkVouched(q.Voucher); err != nil {
 			return m.failed(cmp.Or(q.Verify(m.Network.ID()), err))
 		}
-		if wait, confirmed, outage := m.moveShouldWait(q); wait || outage {
-			if err := q.Verify(m.Network.ID()); err != nil {
-				return m.failed(err)
-			}
-			if !outage && !m.putOff.within(*q.From, putOffMemory) {
-				m.putOff.note(*q.From)
-			}
-			if outage || confirmed || m.putOff.within(*q.From, maxPutOff) {
-				return message.Later(time.Second, "the server behind your relay is in trouble, and may yet give you service without a voucher")
-			}
+		if reply, refused := m.approveMove(ctx, q); refused {
+			return reply
+		}
+		if home, known = m.homeOf(q.Identity); known && q.Verify(m.Network.ID()) == nil {
+			break // Another member had it spent meanwhile.
 		}
 		// The ledger verifies the home request before it can have an outcome.
 		outcome, err := m.decide(ctx, &state.Entry{HomeRequest: q})
@@ -149,14 +153,71 @@ func (m *member) homeRequest(ctx context.Context, req *message.RawRequest) messa
 	return decision.Reply()
 }
 
+// approveMove returns once a request may go to the ledger, or else refuses it for now. If it leaves
+// a home, enough members to include an honest one must consent, since each may have missed a reason to wait.
+func (m *member) approveMove(ctx context.Context, q *message.HomeRequest) (_ message.Reply, refused bool) {
+	if q.From == nil || q.Invited() {
+		return message.Reply{}, false
+	}
+	if err := q.Verify(m.Network.ID()); err != nil {
+		return m.failed(err), true
+	}
+	defer m.inProgress.Add(q.Identity, -1)
+	if m.inProgress.Add(q.Identity, 1) > complaintsEach {
+		return m.busy(), true
+	}
+	for consented := (time.Time{}); ; {
+		block := m.machine.blocks.Next()
+		home, hasHome := m.homeOf(*q.From)
+		if _, moved := m.homeOf(q.Identity); moved {
+			return message.Reply{}, false
+		}
+		leaving, said := q.Leaving()
+		switch {
+		case said && m.clock.Now().Sub(leaving.Time) > moveLife:
+			return message.Decline(message.WrongEpoch, "the request to move is too old"), true
+		case !hasHome:
+			return message.Reply{}, false
+		case said && !leaving.Insists && m.hasUntried(home, leaving.Tried):
+			return message.Later(time.Second, "your home has a new relay, which needs no voucher"), true
+		case m.putsOff(q):
+			return message.Later(time.Second, "the server behind your relay is in trouble, and may yet give you service without a voucher"), true
+		case !m.lacksConsent(q):
+			return message.Reply{}, false
+		case time.Since(consented) > resubmitAfter:
+			if err := m.consent(q); err != nil {
+				return m.failed(err), true
+			}
+			consented = time.Now()
+		}
+		if !host.Await(ctx, recheckInterval, block, nil) {
+			return m.failed(ctx.Err()), true
+		}
+	}
+}
+
+// hasUntried reports whether a complaint would get the client a relay that it has not tried.
+func (m *member) hasUntried(home record.Home, tried []message.ShortKey) bool {
+	return slices.ContainsFunc(m.seatedIn(home, nil), func(r seatedRelay) bool {
+		return r.record != nil && !slices.Contains(tried, message.Short(r.Key))
+	})
+}
+
+// putsOff is moveShouldWait, within the limit on a portal's word.
+func (m *member) putsOff(q *message.HomeRequest) bool {
+	wait, confirmed, outage := m.moveShouldWait(q)
+	if wait && !outage && !m.putOff.within(*q.From, putOffMemory) {
+		m.putOff.note(*q.From)
+	}
+	return outage || wait && (confirmed || m.putOff.within(*q.From, maxPutOff))
+}
+
 // moveShouldWait reports whether a request leaves a home for its portal's trouble, and not its relay's:
-// that portal is overloaded, is just returning, or is late in deciding whether the relay is gone. The client has
+// that portal is overloaded, is just returning, is late in deciding whether the relay is gone, or has yet to pass on a successor. The client has
 // confirmed that if it was itself told that there is no room. Otherwise its relay may be blocked, or the portal may lie.
 // An outage is one of the whole service. Members see that for themselves, so it is no portal's word.
 func (m *member) moveShouldWait(q *message.HomeRequest) (wait, confirmed, outage bool) {
-	if q.From == nil || q.Invited() {
-		return false, false, false
-	}
+	leaving, said := q.Leaving()
 	m.machine.view(func(s *state.State) {
 		if home, known := s.Seating().HomeOf(*q.From); known {
 			for _, r := range s.Seating().Seated(home) {
@@ -164,6 +225,9 @@ func (m *member) moveShouldWait(q *message.HomeRequest) (wait, confirmed, outage
 				seated := seatedRelay{Relay: r.Relay, relayInfo: info}
 				outage = outage || m.awaitsCouncil(seated) || m.awaitsAllPortals(s, seated)
 				wait = wait || info.toldToWait() || time.Since(info.undecided) < undecidedLife || m.awaitsPortal(s, seated)
+				// This member may only lack its registration. But it may also never register, so the wait has a limit.
+				untried := said && !leaving.Insists && !slices.Contains(leaving.Tried, message.Short(r.Key))
+				wait = wait || untried && r.State != seating.Gone && !s.Seating().Silent(r.Portal)
 				confirmed = confirmed || info.toldToWait() && slices.Contains(q.Full(), r.Key)
 			}
 		}

@@ -139,6 +139,9 @@ func (m *member) followRosters(ctx context.Context) {
 		m.noteKeys()
 		m.readOperatorFiles()
 		_, well := m.id()
+		if well {
+			_, _ = m.firstEpoch() // before any client asks, whose puzzle may have taken it into the next
+		}
 		if well && m.takeGoAhead() { // which must not excuse a later start
 			m.excuseGateways()
 		}

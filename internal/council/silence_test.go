@@ -145,8 +145,12 @@ func TestBugAMoveIsPaidForAsTheCouncilReturns(t *testing.T) {
 	w.found(7, 40, clients(200))
 	m := w.members[0]
 	w.keepReporting(seedOf("portal", 0))
-	w.home(m, w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil)) // so the ledger has a time
-	m.stop()
+	w.home(m, w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil))
+	// The ledger has no time until the member's first report, which may come after that voucher. Without one this would be a founding.
+	for m.stop(); must(ReadBackup(w.backUp(m), w.network)).Now().UnixMilli() <= 0; m.stop() {
+		w.start(m)
+		time.Sleep(reportTimeout)
+	}
 	time.Sleep(standstill + time.Second)
 	returned := time.Now()
 	w.start(m)

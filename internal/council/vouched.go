@@ -17,17 +17,20 @@ import (
 // On one server the gateway goes back with the council, so a restore cannot tell whether a lost history
 // has used its era's number already. A council of one therefore notes each voucher that it signs after a
 // restore, and redeems no other. The notes are empty files, in a folder for the era and one for each epoch.
+// Nor does it take a puzzle from before the epoch in which it began the era, which only a lost history can have set.
 
 func vouchedDir(dir string, era uint32) string {
 	return filepath.Join(dir, "data", "vouched", fmt.Sprint(era))
 }
+
+func begunFile(dir string, era uint32) string { return filepath.Join(vouchedDir(dir, era), "begun") }
 
 // beginVouched has a council of one keep notes in the era that first begins. That is durable if it returns nil.
 func beginVouched(dir string, first *record.Roster) error {
 	if len(first.Members) > 1 {
 		return nil
 	}
-	return host.MakeDir(vouchedDir(dir, first.Era))
+	return host.WriteFile(begunFile(dir, first.Era), nil, 0o600)
 }
 
 // noteFile returns where a voucher of the present era is noted, or "" if the notes may lack good ones:
@@ -44,6 +47,24 @@ func (m *member) noteFile(v *record.Voucher) (string, error) {
 		return "", m.notesFailed(err)
 	}
 	return filepath.Join(dir, fmt.Sprint(v.Epoch), record.Sum("vouched", v.Statement(m.Network.ID())).String()), nil
+}
+
+// firstEpoch returns the epoch in which this member began to serve in its era, which is then durable.
+// It is zero unless beginVouched has left an empty file for it.
+func (m *member) firstEpoch() (uint32, error) {
+	m.beginning.Lock()
+	defer m.beginning.Unlock()
+	file, now := begunFile(m.Dir, m.era()), m.epoch()
+	data, err := os.ReadFile(file)
+	if err == nil && len(data) == 0 {
+		data = fmt.Append(nil, now)
+		err = host.WriteFile(file, data, 0o600)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return 0, m.notesFailed(err)
+	}
+	epoch, _ := strconv.ParseUint(string(data), 10, 32)
+	return min(uint32(epoch), now), nil // Damage must not stop every newcomer.
 }
 
 // noteVouched must return nil before v is signed. Any note is then durable.

@@ -7,11 +7,9 @@ import (
 	"testing"
 
 	"example.com/hopscotch/internal/host/metrics"
-	"example.com/hopscotch/internal/knownbug"
 )
 
 func TestBugAGatewayOnTheWrongPortSaysOK(t *testing.T) {
-	knownbug.Open(t, 236)
 	o := newOverlay(t)
 	o.StartCouncil(o.Answer)
 	cfg := o.GatewayConfig()
@@ -25,5 +23,19 @@ func TestBugAGatewayOnTheWrongPortSaysOK(t *testing.T) {
 			t.Fatal("it says ok, though nothing listens at its listed address")
 		}
 		return strings.Contains(page.Body.String(), "reached")
+	})
+}
+
+// Under the first rules, members and portals may be too old to call a gateway.
+func TestAnIdleGatewayOfAnOldNetworkIsWell(t *testing.T) {
+	o := newOverlay(t)
+	o.StartCouncil(o.Answer)
+	cfg := o.GatewayConfig()
+	cfg.Metrics = metrics.New()
+	o.StartGateway(cfg)
+	o.Eventually("ok", func() bool {
+		page := httptest.NewRecorder()
+		cfg.Metrics.Handler().ServeHTTP(page, httptest.NewRequest("GET", "/healthz", nil))
+		return page.Body.String() == "ok\n"
 	})
 }

@@ -18,6 +18,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/hopscotch/internal/host"
@@ -75,6 +76,8 @@ type gateway struct {
 	gate        admission.Gate
 	transfers   *quota.Pool // for requests and replies that wait for their clients
 	directories *directory.Budget
+	callers     callers
+	unanswered  atomic.Int64 // rounds in a row, of its pings to the nodes
 
 	served, shed, junk *metrics.Count
 	latency            *metrics.Histogram
@@ -108,6 +111,8 @@ func Run(ctx context.Context, cfg Config) error {
 	tasks.Go(func() { g.mirror.Run(running) })
 	tasks.Go(func() { g.mirror.WatchRosters(running) })
 	tasks.Go(func() { g.drafts.Run(running) })
+	tasks.Go(func() { g.callItself(running, cfg) })
+	tasks.Go(func() { g.watchNodes(running, cfg) })
 	tasks.Go(func() {
 		<-running.Done()
 		server.Close()
@@ -149,6 +154,7 @@ func newGateway(cfg Config, client, own *rpc.Client) *gateway {
 		Dir: filepath.Join(cfg.Dir, "data"), Network: cfg.Network, Clock: g.clock, Client: own, Dial: cfg.Host.Dial, Log: cfg.Log,
 	})
 	g.drafts, g.vault = g.mirror.KeepDrafts(), g.mirror.Vault()
+	g.callers.councilUpFor, g.callers.depositors = g.drafts.CouncilUpFor, g.vault.Depositors
 	g.offers = g.mirror.TakeOffers()
 	g.forwarder = forward.New(cfg.Network, g.mirror.Table, client.Pool, cmp.Or(cfg.MaxRequests, 4096))
 	g.answer = g.dispatch
@@ -157,6 +163,9 @@ func newGateway(cfg Config, client, own *rpc.Client) *gateway {
 	}
 	cfg.Metrics.ExactFunc("gateway_epochs_ahead", "Future epochs whose directory is at hand.", func() float64 { return float64(g.mirror.Ahead()) })
 	cfg.Metrics.Check("gateway", g.mirror.Check)
+	cfg.Metrics.Check("address", func() error { return g.callers.check(cfg.Network.Roster()) })
+	cfg.Metrics.Check("nodes", g.checkNodes)
+	cfg.Metrics.Check("council", g.checkCouncil)
 	if !cfg.Plain {
 		pin := Pin(cfg.Seed)
 		cfg.Metrics.Check("key", func() error { return checkPin(cfg.Network.Roster().Gateways, pin) })

@@ -60,10 +60,15 @@ func callerOf(ctx context.Context) (from netip.AddrPort) {
 	return from
 }
 
+func (g *gateway) noteShed() {
+	g.shed.Inc()
+	g.callers.crowded.note()
+}
+
 // turnAway answers a request with a retry hint. A gateway that serves plain HTTP never
 // hangs up, since its connections are its front's, and the front should limit the rate.
 func (g *gateway) turnAway(w http.ResponseWriter, c *caller) {
-	g.shed.Inc()
+	g.noteShed()
 	if c.secure && c.refusals.Add(1) >= maxRefusals {
 		w.Header().Set("Connection", "close")
 	}
@@ -123,7 +128,7 @@ func (g *gateway) admitConnections(l *admittedListener) {
 			}
 		}
 		refuse := func() {
-			g.shed.Inc()
+			g.noteShed()
 			refuseConnection(conn)
 		}
 		g.gate.Submit(priorityOf(conn, false), admit, refuse)
@@ -141,7 +146,7 @@ var errBusy = errors.New("the gateway is busy")
 // admitHello comes before a handshake's key exchange.
 func (g *gateway) admitHello(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	if !g.gate.Admit(hello.Context(), priorityOf(hello.Conn, true)) {
-		g.shed.Inc()
+		g.noteShed()
 		return nil, errBusy
 	}
 	return nil, nil

@@ -17,8 +17,10 @@ import (
 )
 
 const (
-	// maxRequest bounds a request. A home request sent to the largest council takes half of it.
+	// maxRequest bounds a client's request. A home request sent to the largest council takes half of it.
 	maxRequest = 64 << 10
+	// maxBody bounds any request. A deposit or an offer has a roster, whose portals alone may take maxRequest.
+	maxBody = maxRequest + 32<<10
 	// maxTransfers bounds the requests being read and the replies being written. Each counts once
 	// for every placeSize bytes that it has begun, so together they have at most 64 MiB.
 	maxTransfers = 4096
@@ -40,6 +42,7 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	received := time.Now()
+	g.callers.called.note()
 	c := r.Context().Value(callerKey{}).(*caller)
 	c.conn.Conn.(*intakeConn).settle()
 	if !g.gate.Admit(r.Context(), c.priority) {
@@ -95,7 +98,7 @@ func (g *gateway) receive(w http.ResponseWriter, r *http.Request, req *message.R
 	t := &transfer{pool: g.transfers, setDeadline: http.NewResponseController(w).SetReadDeadline}
 	defer t.close()
 	t.grow(0)
-	body, err := io.ReadAll(io.TeeReader(http.MaxBytesReader(w, r.Body, maxRequest), t))
+	body, err := io.ReadAll(io.TeeReader(http.MaxBytesReader(w, r.Body, maxBody), t))
 	if err != nil {
 		return gatewayhttp.Padding{}, err
 	}

@@ -61,12 +61,16 @@ type Client struct {
 
 	mu    sync.Mutex
 	conns []*conn
+	// session ends at the next Reset, and with it the connections and the dial.
+	session    context.Context
+	endSession context.CancelFunc
 }
 
 // New returns a Client, which must be closed. It does not connect yet.
 func New(g record.Gateway, dial Dialer) *Client {
 	c := &Client{gateway: g, dial: dial}
 	c.ctx, c.stop = context.WithCancel(context.Background())
+	c.session, c.endSession = context.WithCancel(c.ctx)
 	c.dialing.Store(new(Dial))
 	return c
 }
@@ -77,6 +81,15 @@ func (c *Client) SetPassed(t time.Time) { c.passed.Store(&t) }
 
 // Close ends all dials and connections, and fails the requests on them.
 func (c *Client) Close() { c.stop() }
+
+// Reset gives up all dials and connections, as when they are on a network that the device has left. Requests go on over new ones.
+func (c *Client) Reset() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.endSession()
+	c.session, c.endSession = context.WithCancel(c.ctx)
+	c.conns = nil
+}
 
 // Ask sends a request and returns the gateway's reply, which is unverified.
 // It waits for as long as the gateway may still be at work, or its answer

@@ -133,3 +133,25 @@ func FuzzPadding(f *testing.F) {
 		}
 	})
 }
+
+func TestAResetDialsAgainAndFailsNoRequest(t *testing.T) {
+	f := newFront(t, true)
+	var dials atomic.Int32
+	stuck := make(chan struct{})
+	g := record.Gateway{URL: "https://hidden.example/", Addr: f.Listener.Addr().String(), Pin: f.pin()}
+	c := New(g, func(ctx context.Context, addr string) (net.Conn, error) {
+		if dials.Add(1) == 1 {
+			close(stuck)
+			<-ctx.Done()
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", addr)
+	})
+	defer c.Close()
+	go func() { <-stuck; c.Reset() }()
+	for want := int32(2); want <= 3; want++ {
+		if _, err := c.Post(t.Context(), []byte("x"), time.Minute); err != nil || dials.Load() != want {
+			t.Fatalf("%v after %d dials, want %d", err, dials.Load(), want)
+		}
+		c.Reset()
+	}
+}

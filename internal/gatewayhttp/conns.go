@@ -93,15 +93,23 @@ func (c *Client) reserve(ctx context.Context) (*conn, error) {
 }
 
 func (c *Client) addConn() (any, error) {
-	cn, err := c.connect()
-	if isBusyAlert(err) {
+	c.mu.Lock()
+	session := c.session
+	c.mu.Unlock()
+	cn, err := c.connect(session)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if session != c.session { // That is no fault of the gateway's, so the callers dial again.
+		if err == nil {
+			go cn.Close()
+		}
+		return nil, nil
+	} else if isBusyAlert(err) {
 		return nil, &BusyError{RetryAfter: busyWait, Unproven: true}
 	} else if err != nil {
 		return nil, err
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	forget := context.AfterFunc(c.ctx, func() { cn.Close() })
+	forget := context.AfterFunc(session, func() { cn.Close() })
 	cn.idle = time.AfterFunc(idleTimeout(), func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
@@ -124,11 +132,11 @@ func isBusyAlert(err error) bool {
 
 // connect opens a connection and speaks whichever HTTP the front chose: a
 // browser's handshake offers both, so both must work.
-func (c *Client) connect() (*conn, error) {
+func (c *Client) connect(session context.Context) (*conn, error) {
 	began := time.Now()
 	c.dialing.Store(&Dial{Began: began})
 	defer c.dialing.Store(new(Dial))
-	dialing, cancel := context.WithTimeout(c.ctx, dialTimeout)
+	dialing, cancel := context.WithTimeout(session, dialTimeout)
 	defer cancel()
 	raw, err := c.dial(dialing, c.gateway.DialAddr())
 	if err != nil {
@@ -138,7 +146,7 @@ func (c *Client) connect() (*conn, error) {
 	cn := &conn{padding: newPadding()}
 	raw = line.Cork(cn.progress.Conn(raw))
 	patience := max(dialTimeout, line.Patience(time.Since(began)))
-	ctx, cancel := cn.progress.Watch(c.ctx, patience)
+	ctx, cancel := cn.progress.Watch(session, patience)
 	defer cancel()
 	secure, err := browser.Handshake(ctx, raw, c.tlsConfig(), browser.Fetch)
 	if err != nil {

@@ -34,6 +34,9 @@ var notSaved = message.Later(2*diskRetry, "the node cannot write to its disk jus
 // The replica is saved whole, in one file. In Varnia that is under 100 KB.
 const replicaFile = "replica"
 
+// unusedFile exists from NoteNewKey until the node first starts.
+const unusedFile = "unused"
+
 // snapshotFile is that file's format.
 type snapshotFile replica.Snapshot
 
@@ -46,7 +49,10 @@ func (f *snapshotFile) Code(c *wire.Codec) {
 // NoteNewKey prepares dir for a node whose key was made elsewhere, and has never been used.
 // Otherwise it would take itself for one that has lost its disk.
 func NoteNewKey(dir string) error {
-	return host.WriteStamped(filepath.Join(dir, "data", replicaFile), wire.Marshal(new(snapshotFile)))
+	return errors.Join(
+		host.WriteStamped(filepath.Join(dir, "data", replicaFile), wire.Marshal(new(snapshotFile))),
+		host.WriteFile(filepath.Join(dir, "data", unusedFile), nil, 0o600),
+	)
 }
 
 // store answers only once the registration is on disk.
@@ -54,6 +60,7 @@ func (n *node) store(ctx context.Context, q *message.Store) (reply message.Reply
 	n.counts.stores.Inc()
 	var mark replica.Mark
 	n.change(func(r *replica.Replica, now replica.Now) { reply, mark = r.Store(q, now) })
+	n.doubt(reply)
 
 	defer n.counts.waiting.Add(-1)
 	crowded := n.counts.waiting.Add(1) > maxWaiting
@@ -81,7 +88,11 @@ func (n *node) restore() {
 		return
 	}
 	err = errors.Join(err, wire.UnmarshalPrefix(data, &saved))
+	unused := os.Remove(filepath.Join(n.sources.Dir, unusedFile)) == nil && len(saved.Items) == 0
 	n.change(func(r *replica.Replica, now replica.Now) {
+		if unused {
+			r.Unused()
+		}
 		if bad := r.Restore(saved.Items, now); bad > 0 || err != nil {
 			n.Log.Warn("some saved data is unusable; it will be fetched again", "items", bad, "err", err)
 		} else if host.Original(path, data) {

@@ -28,7 +28,7 @@ func (n *node) notAdmitted() error {
 // stayListed joins if need be, and then checks in until ctx ends. Members call back each time, since only they can tell that its address still works.
 func (n *node) stayListed(ctx context.Context) {
 	m := &membership{node: n, join: control.Join{Node: n.self}}
-	directory.Follow(ctx, min(n.Network.Params().Epoch/4, 10*time.Minute), func() bool { return n.clock.IsSet() && m.checkIn(ctx) })
+	directory.Follow(ctx, min(n.Network.Params().Epoch/4, 10*time.Minute), nil, func() bool { return n.clock.IsSet() && m.checkIn(ctx) })
 }
 
 // checkIn asks the council to list the node, and solves a puzzle if the council does not

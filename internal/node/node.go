@@ -19,6 +19,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/metrics"
 	"example.com/hopscotch/internal/node/replica"
@@ -61,6 +63,9 @@ type node struct {
 	counts  counts
 	toSave  chan struct{} // wakes save
 	toSync  chan struct{} // wakes repair
+
+	toFollow chan struct{} // wakes followShards
+	doubts   *rate.Limiter
 
 	mu       sync.Mutex
 	replica  *replica.Replica
@@ -132,6 +137,7 @@ func newNode(cfg Config, addr string) *node {
 		toSync:  make(chan struct{}, 1),
 		epochs:  make(map[uint32]bool),
 	}
+	n.toFollow, n.doubts = make(chan struct{}, 1), rate.NewLimiter(rate.Every(doubtEvery), doubtBurst)
 	n.unlisted = n.notAdmitted()
 	n.replica = replica.New(cfg.Network, n.self.Key, record.VerifyRegistration)
 	if cfg.NewKey {

@@ -10,6 +10,7 @@ import (
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/server/directory"
 )
 
@@ -17,7 +18,7 @@ import (
 func (n *node) followShards(ctx context.Context, source *directory.Source) {
 	p := n.Network.Params()
 	whole := map[uint32]bool{} // the epochs for which an honest member has told it its shards
-	directory.Follow(ctx, min(p.Epoch/2, 5*time.Minute), func() bool {
+	directory.Follow(ctx, min(p.Epoch/2, 5*time.Minute), n.toFollow, func() bool {
 		fetched := true
 		// What it has only from other sources, or from its disk, it asks for again as the epoch comes near.
 		done := func(epoch uint32) bool {
@@ -42,6 +43,20 @@ func (n *node) followShards(ctx context.Context, source *directory.Source) {
 		epoch := p.EpochAt(n.clock.Now())
 		return fetched && whole[epoch] && whole[epoch+1] && n.clock.IsSet()
 	})
+}
+
+// Anyone can cause a doubt, and each costs every member a request. So a node acts on few.
+const (
+	doubtEvery = time.Minute
+	doubtBurst = 3
+)
+
+// doubt has the node ask the council at once, if a newer roster or a step of the time could explain its reply to a Store.
+func (n *node) doubt(reply message.Reply) {
+	stale := reply.Status == message.Refused || reply.Status == message.WrongEpoch || reply.Reason == record.ErrEarly.Error()
+	if stale && len(n.toFollow) == 0 && n.doubts.Allow() {
+		host.Wake(n.toFollow)
+	}
 }
 
 func (n *node) knows(epoch uint32) bool {

@@ -1,6 +1,7 @@
 package portal_test
 
 import (
+	"net/netip"
 	"os"
 	"path/filepath"
 	"testing"
@@ -112,5 +113,27 @@ func TestBugTheRelaysOfADeadPortalLoseTheirSeats(t *testing.T) {
 		w.portals[0].crash()
 		time.Sleep(lease)
 		w.staysListed(7, 2*epoch)
+	})
+}
+
+// The relay, the sibling and the replicas see what they do above. But the portal and the council are well, and give the relay up.
+func TestASiblingBeyondAPartitionSeatsNoReplacedRelay(t *testing.T) {
+	inWorld(t, func(w *world) {
+		others := w.enrol(w.newRelay(2), w.newRelay(3)) // so that the portal knows that it is not cut off itself
+		r := w.serve(w.newRelay(1), 7)
+		time.Sleep(3 * time.Second)
+		beyond := map[netip.Addr]bool{w.portals[0].ip: true, others[0].ip: true, others[1].ip: true}
+		for _, m := range w.members {
+			beyond[m.ip] = true
+		}
+		w.setCut(func(from, to netip.Addr) bool { return beyond[from] != beyond[to] })
+		w.council.askProbe(w.portals[0].key, r.key)
+		w.await("the report", time.Minute, func() bool { return w.council.state(r.key).gone })
+		time.Sleep(epoch)
+		for range epoch / time.Second {
+			if time.Sleep(time.Second); w.listed(7) {
+				w.Fatal("it registered in a later epoch")
+			}
+		}
 	})
 }

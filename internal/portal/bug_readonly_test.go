@@ -111,7 +111,7 @@ func TestBugAStaleCacheGivesALeaseInEachEpoch(t *testing.T) {
 			time.Sleep(lease / 6)
 		}
 		renew(p.End(2))
-		time.Sleep(time.Until(p.Start(3).Add(-lease * 35 / 100))) // as late as a relay may be
+		time.Sleep(time.Until(p.Start(3).Add(-lease / 4))) // by when any relay that does not hold back has been saved
 		successor(3)(p.Start(3).Add(lease))
 		time.Sleep(time.Until(p.Start(3).Add(lease / 2)))
 		if _, writes := r.now(); slices.ContainsFunc(writes[len(before):], func(o relay.Write) bool { return o.Saved }) {
@@ -119,5 +119,25 @@ func TestBugAStaleCacheGivesALeaseInEachEpoch(t *testing.T) {
 		}
 		// It did hold the seats, and takes them once the successor has lapsed.
 		w.await("its return", 2*lease, func() bool { e := w.lookUp(7); return e != nil && e.Grant().Relay == r.key })
+	})
+}
+
+// The replicas see what they do when a successor wakes to find its predecessor registered again. But here that one is dead.
+func TestASuccessorRegistersWithoutTheCouncilBesideALiveLease(t *testing.T) {
+	inShardWorld(t, func(w *shardWorld) {
+		// The scripted council gives every relay term 1.
+		dead := w.council.Seat(savedHome, 0, regionSecret(savedHome, 0).Region(), 1, 1).Register(time.Now().Add(w.roster.Params.Lease))
+		for _, node := range w.council.table(0).Directory().Nodes {
+			w.store(node, &message.Store{Registration: dead})
+		}
+		w.split() // so that its first registration reaches nobody
+		w.council.seat(w.relay.key, savedHome)
+		time.Sleep(5 * time.Second)
+		w.stopCouncil()
+		w.relay.crash()
+		time.Sleep(time.Minute) // until the portal has given up what it had sent
+		w.setCut(nil)
+		w.relay.start()
+		w.await("its registration", 30*time.Second, func() bool { return len(w.tally().Entries) == 2 })
 	})
 }

@@ -15,6 +15,7 @@ import (
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/uplink"
 )
 
 // The cache has a file for each relay that has grants, so that a portal which restarts
@@ -44,8 +45,15 @@ func (p *portal) loadCache() {
 		path := filepath.Join(p.cacheDir(), file.Name())
 		data, _ := os.ReadFile(path)
 		if key.UnmarshalText([]byte(file.Name())) == nil && wire.Unmarshal(data, &grants) == nil {
+			if !p.informed { // It may be from a version that also saved grants which the council had taken back.
+				all := len(grants)
+				if grants = slices.DeleteFunc(grants, p.lacksThreshold); len(grants) < all {
+					p.unsaved[key] = true
+				}
+			}
 			for i := range grants {
 				p.inherit(&grants[i])
+				grants[i].cached = true
 			}
 			p.entry(key).grants = grants
 		} else {
@@ -54,9 +62,16 @@ func (p *portal) loadCache() {
 	}
 }
 
+// lacksThreshold reports whether too few of the newest roster's members endorse g.
+func (p *portal) lacksThreshold(g grant) bool {
+	roster := p.Network.Roster()
+	endorsers := slices.DeleteFunc(slices.Clone(roster.Members), func(m record.Member) bool { return !votedBy(g.endorsements, m.ID) })
+	return len(endorsers) < int(roster.Threshold)
+}
+
 func (p *portal) keepCache(ctx context.Context) {
 	for failing, running := false, true; running; {
-		running = host.Sleep(ctx, saveEvery)
+		running = host.Await(ctx, saveEvery, p.toCache, nil)
 		p.mu.Lock()
 		keys := slices.Collect(maps.Keys(p.unsaved))
 		p.mu.Unlock()
@@ -97,9 +112,11 @@ func (p *portal) saveRelay(key record.Key) (err error) {
 	p.saving.Lock()
 	defer p.saving.Unlock()
 	var data []byte
+	var usable []grant
 	p.mu.Lock()
-	if r := p.relays[key]; r != nil {
-		if usable := slices.DeleteFunc(slices.Clone(r.grants), func(g grant) bool { return !p.usable(g) }); len(usable) > 0 {
+	r := p.relays[key]
+	if r != nil {
+		if usable = slices.DeleteFunc(slices.Clone(r.grants), func(g grant) bool { return !p.usable(g) }); len(usable) > 0 {
 			data = wire.Marshal((*cached)(&usable))
 		}
 	}
@@ -116,12 +133,37 @@ func (p *portal) saveRelay(key record.Key) (err error) {
 		}
 		return ignoreMissing(err)
 	})
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	if err != nil {
-		p.mu.Lock()
-		defer p.mu.Unlock()
 		p.unsaved[key] = true
 	}
+	if r != nil {
+		for i, held := range r.grants {
+			r.grants[i].cached = held.cached || slices.ContainsFunc(usable, func(g grant) bool { return g.Grant == held.Grant })
+		}
+		r.saved.Notify()
+	}
 	return err
+}
+
+// awaitCache returns once a grant would survive a power cut, unless the disk fails or the portal cannot hand it out.
+// A relay must not take a write for saved before that: if both then restarted without the council, it could never write again.
+func (a *attachment) awaitCache(ctx context.Context, g record.Grant) {
+	ctx, cancel := context.WithTimeout(ctx, uplink.Timeout)
+	defer cancel()
+	for {
+		a.mu.Lock()
+		saved := a.relay.saved.Next()
+		due := slices.ContainsFunc(a.relay.grants, func(held grant) bool { return held.Grant == g && !held.cached && a.usable(held) })
+		a.mu.Unlock()
+		if !due {
+			return
+		}
+		if host.Wake(a.toCache); !host.Await(ctx, saveEvery, saved, nil) {
+			return
+		}
+	}
 }
 
 func ignoreMissing(err error) error {

@@ -155,7 +155,7 @@ func (p *portal) poll(ctx context.Context, m *member) {
 			pause(ctx, err)
 			continue
 		}
-		p.startWatching(m.ID, changes.Asked)
+		p.startWatching(ctx, m.ID, changes.Asked)
 		unasked := func(g control.Grants) bool { return g.Epoch < present || g.Epoch > last }
 		changes.Grants = slices.DeleteFunc(changes.Grants[:min(len(changes.Grants), len(q.Epochs))], unasked)
 		saved := p.saveCheckpoint(file, q, changes.Checkpoint)

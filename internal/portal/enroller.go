@@ -112,17 +112,17 @@ func (p *portal) decide(ctx context.Context, v visitor, from netip.Addr, a *upli
 
 	day := uint64(p.clock.Now().Unix()) / (24 * 60 * 60)
 	today := p.operator.Puzzle(v.Relay, a.Contact.Addr, day)
-	err := puzzle.ErrWrong
+	price, err := p.price(), puzzle.ErrWrong
 	for _, set := range []uint64{day, day - 1} {
 		if a.Puzzle == p.operator.Puzzle(v.Relay, a.Contact.Addr, set) {
-			err = p.puzzles.Verify(ctx, uint32(set), a.Puzzle[:], p.Price, a.Solution)
+			err = p.puzzles.Verify(ctx, uint32(set), a.Puzzle[:], price, a.Solution)
 		}
 	}
 	switch {
 	case errors.Is(err, puzzle.ErrWrong):
-		return uplink.Decision{Outcome: uplink.Solve, Puzzle: today, Price: p.Price}
+		return uplink.Decision{Outcome: uplink.Solve, Puzzle: today, Price: price}
 	case err != nil:
-		return uplink.Decision{Outcome: uplink.Busy, Price: p.Price}
+		return uplink.Decision{Outcome: uplink.Busy, Price: price}
 	}
 	v.MarkProven()
 	return uplink.Decision{Outcome: p.callBack(ctx, v, a.Contact)}

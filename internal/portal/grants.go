@@ -27,6 +27,8 @@ type grant struct {
 	// inherited says that it was usable before the portal began to poll the present members, and that none has
 	// refused it since. It then stays usable, with the endorsements of any who have left: the new council may be down.
 	inherited bool
+	// cached says that it came from the cache, or that a write of it has finished or failed.
+	cached bool
 }
 
 // usable reports whether g may be handed to its relay.

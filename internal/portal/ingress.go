@@ -150,9 +150,14 @@ func (a *attachment) serveStream(ctx context.Context, purpose uplink.Purpose, st
 	case purpose == uplink.Register:
 		stream.SetDeadline(time.Now().Add(uplink.Timeout))
 		var w uplink.Write
-		if uplink.Receive(stream, &w, uplink.MaxWrite) == nil && a.acceptRegistration(&w) {
+		if uplink.Receive(stream, &w, uplink.MaxWrite) != nil {
+			return
+		}
+		if reg, err := record.ParseRegistration(w.Registration); err == nil && a.acceptRegistration(&w, reg) {
 			a.count.writes.Inc()
-			uplink.Send(stream, a.forwarder.Deliver(ctx, &w.Batch))
+			delivered := a.forwarder.Deliver(ctx, &w.Batch)
+			a.awaitCache(ctx, reg.Grant) // only now, so that no client waits for the disk
+			uplink.Send(stream, delivered)
 		}
 	case purpose == uplink.PrivateSeat:
 		a.servePrivateSeat(ctx, stream)
@@ -178,9 +183,8 @@ func (a *attachment) serveClient(stream net.Conn) {
 }
 
 // acceptRegistration reports whether to carry a registration to its replicas. It queues a copy for the council.
-func (a *attachment) acceptRegistration(w *uplink.Write) bool {
-	reg, err := record.ParseRegistration(w.Registration)
-	if err != nil || reg.Grant.Relay != a.relay.key || !a.forReplicas(&w.Batch, reg.Grant) {
+func (a *attachment) acceptRegistration(w *uplink.Write, reg *record.Registration) bool {
+	if reg.Grant.Relay != a.relay.key || !a.forReplicas(&w.Batch, reg.Grant) {
 		return false
 	}
 	if reg.Grant.Private() {
@@ -196,7 +200,9 @@ func (a *attachment) acceptRegistration(w *uplink.Write) bool {
 	if !a.mayRegister(a.relay, reg.Grant) {
 		return withdrawal // a relay may give up any seat that it once had
 	}
-	if out := &a.outbox; !w.Repeat && len(out.registrations) < maxUnsent {
+	// A member that has restarted has lost its copy, and needs it if clients are complaining.
+	wanted := !w.Repeat || a.watched[a.relay] != nil && reg.Signature != record.Signature{}
+	if out := &a.outbox; wanted && len(out.registrations) < maxUnsent {
 		out.registrations = append(out.registrations, w.Registration)
 		host.Wake(out.news)
 	}

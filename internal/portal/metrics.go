@@ -34,6 +34,8 @@ func (p *portal) publish(reg *metrics.Registry) {
 		return 0
 	})
 	reg.Check("directory", p.mirror.Check)
+	reg.Check("council", p.checkCouncil)
+	reg.Check("nodes", p.checkNodes)
 	reg.Check("disk", p.disk.Check)
 	reg.Check("roster", func() error {
 		if listed, _ := p.Network.Roster().Portal(p.signer.Key()); listed.Operator != p.operatorKey {

@@ -38,9 +38,10 @@ const (
 
 // siblingRoom is what the siblings have just said of their room. It is empty while no relay needs any.
 type siblingRoom struct {
-	asking   bool
-	some     bool      // one of them has room
-	allSince time.Time // since when all have had; a relay tries one at random
+	asking    bool
+	some      bool      // one of them has room
+	someSince time.Time // since when that is so
+	allSince  time.Time // since when all have had; a relay tries one at random
 }
 
 // couldHaveMoved reports whether r has long been asked to move, while any sibling would have taken it.
@@ -62,8 +63,8 @@ func (p *portal) diskFails(now time.Time) bool {
 func (p *portal) reviewLoad(ctx context.Context, now time.Time) {
 	refused, pressed, full := p.tunnels.Pressure()
 	// A portal that cannot save uses no new grant, so all of its relays are better off elsewhere.
-	diskFails := p.diskFails(now)
-	var turnedAway, others []*relay
+	diskFails, cutOff := p.diskFails(now), p.reach.cutOff(now)
+	var attached, turnedAway, others []*relay
 	inService, underPressure, remembers := 0, 0, false
 	for _, r := range p.relays {
 		if r.turnedAway = false; now.Sub(r.shed) > shedMemory {
@@ -72,6 +73,9 @@ func (p *portal) reviewLoad(ctx context.Context, now time.Time) {
 		remembers = remembers || !r.firstShed.IsZero()
 		if r.uplink == nil {
 			continue
+		}
+		if cutOff {
+			attached = append(attached, r)
 		}
 		serves := len(refused) > 0 && p.inService(r)
 		if serves {
@@ -98,12 +102,14 @@ func (p *portal) reviewLoad(ctx context.Context, now time.Time) {
 	}
 	switch {
 	case p.room.asking:
-	case len(turnedAway) > 0 || diskFails || remembers:
+	case len(turnedAway) > 0 || diskFails || cutOff || remembers:
 		p.askForRoom(ctx)
 	default:
 		p.room = siblingRoom{}
 	}
 	switch {
+	case cutOff && p.room.some && now.Sub(p.room.someSince) > cutOffAfter:
+		shed(attached, now)
 	case !p.conditions.quorum: // A sibling would not have the relays' grants.
 	case p.room.some && (full || diskFails): // A burst of handshakes passes, and moves would only add to it.
 		shed(slices.DeleteFunc(slices.Clone(others), func(r *relay) bool { return !p.onlyWithheld(r) }), now) // Their homes are waiting.
@@ -134,7 +140,7 @@ func shed(relays []*relay, now time.Time) {
 
 // isSpare reports whether the portal would take a relay that has another. The caller holds p.mu.
 func (p *portal) isSpare() bool {
-	return !p.overloaded && p.conditions.quorum && p.disk.Check() == nil
+	return !p.overloaded && p.conditions.quorum && p.disk.Check() == nil && !p.reach.cutOff(time.Now())
 }
 
 // askForRoom brings p.room up to date. A sibling that does not answer has none. The caller holds p.mu.
@@ -157,6 +163,9 @@ func (p *portal) askForRoom(ctx context.Context) {
 		asking.Wait()
 		p.mu.Lock()
 		defer p.mu.Unlock()
+		if !p.room.some {
+			p.room.someSince = time.Now()
+		}
 		p.room.asking, p.room.some = false, slices.Contains(said, true)
 		if !p.room.some || slices.Contains(said, false) {
 			p.room.allSince = time.Time{}

@@ -105,6 +105,9 @@ func (p *portal) updateConditions(now time.Time) (changed bool) {
 	if current.quorum != before.quorum {
 		p.Log.Info("contact with the council has changed", "reachable", current.quorum)
 	}
+	if current.quorum {
+		p.reach.quorum = now
+	}
 	p.conditions, p.informed = current, p.informed || current.quorum
 	return current != before
 }

@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
@@ -65,7 +66,8 @@ type relay struct {
 	pinged   <-chan struct{}     // see stillHere
 	agreed   *control.RelayState // nil until a threshold of members say the same
 	grants   []grant
-	dropped  bool // the portal has found it gone, and dropped its grants, and the council has not yet taken it back
+	saved    host.Notifier // after each write of them to the cache
+	dropped  bool          // the portal has found it gone, and dropped its grants, and the council has not yet taken it back
 }
 
 func (r *relay) heard() bool   { return r.uplink.Silence() < uplink.Quiet }

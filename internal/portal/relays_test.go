@@ -61,7 +61,10 @@ func TestBugARefusedGrantReturnsWhenTheQuorumGoes(t *testing.T) {
 	}
 	p, key := open(t.TempDir()), record.Key{1}
 	r, g := p.entry(key), record.Grant{Relay: key, Council: recordtest.Key()}
-	r.contact = new(record.Contact)
+	r.contact, p.informed = new(record.Contact), true
+	if err := p.saveInformed(); err != nil { // as it has once a council has answered
+		t.Fatal(err)
+	}
 	say := func(m *member, endorses bool) {
 		said := control.Grants{Relays: []record.Key{key}}
 		if endorses {

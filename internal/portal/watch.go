@@ -40,6 +40,7 @@ type watch struct {
 	due      time.Time // a sign of life after this begins a new run
 	deaf     time.Time // since when it has ignored a ping; zero if it does not
 	nextDial time.Time // when it may next be dialled for that
+	port     portWatch
 }
 
 // An asker is a member that has asked for a relay to be watched.
@@ -53,16 +54,27 @@ type asker struct {
 func (w *watch) undecided(r *relay, stalled, hasSibling bool) bool {
 	age, d := min(time.Since(w.heard), time.Since(r.lastHeard())), r.doubted()
 	silent := r.health == present && age > liveness.Quiet && (d == nil || !d.reached)
-	return silent && age < lastDecision && (stalled || hasSibling && age > lateDecision)
+	return silent && age < lastDecision && (stalled || hasSibling && age > lateDecision || w.beganLate(r))
+}
+
+// beganLate reports whether r's clients may have waited for much longer than the watch has lasted: the portal
+// has restarted, or it holds a verdict on what may be the successor of another dead relay. Any sign of life
+// rules that out for the rest of the watch, so that a relay cannot keep its users by falling silent at their deadline.
+func (w *watch) beganLate(r *relay) bool {
+	if !w.since.IsZero() || r.lastHeard().After(w.heard) || r.attached.After(w.heard) {
+		return false
+	}
+	d := r.doubted()
+	return r.attached.IsZero() || d != nil && time.Since(d.since) > witnessWait+witnessSlack
 }
 
 // startWatching starts or prolongs the watch on relays that clients have complained of.
-// Only the uplink counts here, and not the public port. Otherwise a client could flood
+// Only the uplink shows that one is alive, and not the public port. Otherwise a client could flood
 // that port to have the relay replaced, and so learn another without paying.
 //
 // A complaint goes to every member. So enough must ask to include an honest one, or else one
 // member could have every relay pinged, which would mark them all to their providers.
-func (p *portal) startWatching(member uint16, keys []record.Key) {
+func (p *portal) startWatching(ctx context.Context, member uint16, keys []record.Key) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
@@ -77,11 +89,17 @@ func (p *portal) startWatching(member uint16, keys []record.Key) {
 		}
 		if p.watched[r] == nil {
 			p.watched[r] = &watch{heard: now}
+			p.watched[r].port.shut = now // until a handshake shows otherwise
 		}
 		r.asked, p.watched[r].until = now, now.Add(watchLife)
 		p.pingWatched(r, now)
+		p.watched[r].port.asked = true
+		p.dialWatched(ctx, r, now)
 	}
 }
+
+// allowance is how long a responsive relay may take to give its next sign.
+func (r *relay) allowance() time.Duration { return 2*usualPingGap + r.lag.Worst() + liveness.Late }
 
 // pingWatched pings a watched relay, if that is due.
 func (p *portal) pingWatched(r *relay, now time.Time) {
@@ -135,15 +153,17 @@ func (p *portal) reportResponsive(ctx context.Context, now, caughtUp time.Time) 
 		if !heard.After(w.heard) {
 			continue
 		}
+		p.dialWatched(ctx, r, now)
 		if heard.After(w.due) {
 			w.since = heard
 		}
 		w.since = slices.MaxFunc([]time.Time{w.since, r.attached.Add(warmUp), caughtUp}, time.Time.Compare)
-		w.heard, w.due = heard, heard.Add(2*usualPingGap+r.lag.Worst()+liveness.Late)
+		w.heard, w.due = heard, heard.Add(r.allowance())
 		if r.heard() {
 			r.asked = time.Time{} // nobody is waiting for a decision
 		}
-		p.outbox.responsive[r.key] = control.ResponsiveRelay{Relay: r.key, Since: networkNow.Add(w.since.Sub(now)), Heard: networkNow.Add(heard.Sub(now))}
+		since := slices.MaxFunc([]time.Time{w.since, w.port.openSince(now)}, time.Time.Compare)
+		p.outbox.responsive[r.key] = control.ResponsiveRelay{Relay: r.key, Since: networkNow.Add(since.Sub(now)), Heard: networkNow.Add(heard.Sub(now))}
 		host.Wake(p.outbox.news)
 	}
 }

@@ -1,6 +1,7 @@
 package portal_test
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"math/rand/v2"
@@ -30,7 +31,8 @@ type wires struct {
 	slow      sync.Map    // netip.Addr to the time.Duration added to what it sends and receives
 	lossy     sync.Map    // a set of netip.Addr
 	flooded   sync.Map    // a set of netip.Addr that take no new connections
-	resets    atomic.Bool // a cut refuses new connections, as a machine does that has rebooted
+	rejects   atomic.Bool // a cut refuses new connections, as a firewall does
+	resets    atomic.Bool // it does that, and resets an old one that is written to, as a machine does that has rebooted
 }
 
 func newWires() *wires {
@@ -105,7 +107,7 @@ func (w *wires) dial(ctx context.Context, ip netip.Addr, addr string) (net.Conn,
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
-		if lost && w.resets.Load() {
+		if lost && (w.rejects.Load() || w.resets.Load()) {
 			return nil, syscall.ECONNREFUSED
 		} else if !lost {
 			break
@@ -164,6 +166,7 @@ type conn struct {
 	mu       sync.Mutex
 	inbox    []segment
 	deadline time.Time
+	reset    time.Time // when it is reset; zero if never
 	closed   bool
 }
 
@@ -198,9 +201,14 @@ func (c *conn) poll(p []byte, open bool) (n int, wait time.Duration, err error) 
 	if wait = time.Hour; !c.deadline.IsZero() {
 		wait = time.Until(c.deadline)
 	}
+	if !c.reset.IsZero() {
+		wait = min(wait, time.Until(c.reset))
+	}
 	switch {
 	case c.closed:
 		return 0, 0, net.ErrClosed
+	case !c.reset.IsZero() && time.Until(c.reset) <= 0:
+		return 0, 0, syscall.ECONNRESET
 	case wait <= 0:
 		return 0, 0, os.ErrDeadlineExceeded
 	case !open || len(c.inbox) == 0:
@@ -223,6 +231,12 @@ func (c *conn) send(data []byte) {
 		delay += 4*delay + 200*time.Millisecond // until TCP sends it again
 	}
 	due := time.Now().Add(delay)
+	if c.wires.resets.Load() && c.wires.blocked(c.local.Addr(), c.remote.Addr()) != nil {
+		for _, end := range []*conn{c, c.peer} {
+			end.change(func() { end.reset = cmp.Or(end.reset, due.Add(delay)) })
+		}
+		return
+	}
 	c.peer.change(func() { c.peer.inbox = append(c.peer.inbox, segment{data, due}) })
 }
 

@@ -85,6 +85,7 @@ func (p *portal) siblings() (siblings []*peer) {
 //
 // A refused connection shows that the path to r's machine works, and that r is not there. But a firewall
 // refuses too, so that is not taken for the death of many relays at once, nor where r could fail over.
+// Nor does it spare the wait for a path to heal, unless r's machine has ended the uplink too.
 func (r *relay) hold(now time.Time, hasSibling, isolated, few bool) time.Duration {
 	refuses := now.Sub(r.refusedAt) < handshakeTimeout
 	switch {
@@ -92,7 +93,7 @@ func (r *relay) hold(now time.Time, hasSibling, isolated, few bool) time.Duratio
 		return isolationHold
 	case hasSibling:
 		return failoverHold
-	case isolated || !refuses:
+	case isolated || !refuses || r.uplink != nil:
 		return healHold
 	}
 	return 0

@@ -2,6 +2,7 @@ package progress
 
 import (
 	"context"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -43,6 +44,21 @@ func TestALogHearsEachThingOnce(t *testing.T) {
 		}
 		if !slices.Equal(lines, want) {
 			t.Errorf("got:\n%s", strings.Join(lines, "\n"))
+		}
+	})
+}
+
+func TestAQuietClientRenewsItsReport(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		go NewReporter(dir, "", nil).Run(t.Context(), time.Now)
+		time.Sleep(time.Second)
+		for range 3 {
+			os.Remove(reportFile(dir))
+			time.Sleep(time.Minute)
+			if r, err := ReadReport(dir); err != nil || !r.Renews {
+				t.Fatal(r, err)
+			}
 		}
 	})
 }

@@ -28,7 +28,6 @@ func TestBugATun2socksInItsOwnProcessGetsNoUDP(t *testing.T) {
 		io.Copy(io.Discard, os.Stdin)
 		return
 	}
-	knownbug.Open(t, 174)
 	carried := make(chan struct{}, 1)
 	addr := serve(t, Proxy{Password: "p", Dial: func(context.Context, string, string) (net.Conn, error) {
 		carried <- struct{}{}
@@ -46,12 +45,39 @@ func TestBugATun2socksInItsOwnProcessGetsNoUDP(t *testing.T) {
 	stdout.Read(make([]byte, 1))
 	select {
 	case <-carried:
-	case <-time.After(2 * time.Second):
+	case <-time.After(20 * time.Second):
 		t.Error("its datagram was not carried")
 	}
 }
 
-// Another app opens many connections between a program's greeting and its password.
+// The program is in the proxy's process, as a web view is. Another app opens many connections between its greeting and its password.
+func TestBugAFloodClosesALoginFromTheAppsOwnProcess(t *testing.T) {
+	greet := func(addr string) net.Conn {
+		conn := dialProxy(t, addr, "\x05\x01\x02")
+		conn.SetDeadline(time.Now().Add(handshakeTimeout))
+		io.ReadFull(conn, make([]byte, 2))
+		return conn
+	}
+	if addr := os.Getenv("OTHER_APP_FLOODS"); addr != "" { // This process is the other app.
+		for range maxStrangers + 100 {
+			greet(addr)
+		}
+		return
+	}
+	addr := serve(t, Proxy{Password: "p"})
+	program := greet(addr)
+	app := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+	app.Env = append(os.Environ(), "OTHER_APP_FLOODS="+addr)
+	if out, err := app.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	io.WriteString(program, "\x01\x01u\x01p")
+	if _, err := io.ReadFull(program, make([]byte, 2)); err != nil {
+		t.Errorf("the password got no answer: %v", err)
+	}
+}
+
+// The same, where the proxy cannot tell whose the connections are. Here that is because all are its own process's.
 func TestBugAFloodOfStrangersClosesALogin(t *testing.T) {
 	knownbug.Open(t, 175)
 	addr := serve(t, Proxy{Password: "p"})

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -16,6 +17,24 @@ import (
 	"testing"
 )
 
+// Each app is a user of its own.
+const otherUser = 65534
+
+// listOfTwoUsers is the system's list. Only root can become another user, so for anyone else it gives every socket to one.
+func listOfTwoUsers(name string) ([]byte, error) {
+	list, err := os.ReadFile(name)
+	if user := os.Geteuid(); user != 0 || !canChangeUser() {
+		list = bytes.ReplaceAll(list, fmt.Appendf(nil, " %d ", user), fmt.Appendf(nil, " %d ", user+1))
+	}
+	return list, err
+}
+
+// canChangeUser is false in a user namespace that has only root.
+func canChangeUser() bool {
+	users, _ := os.ReadFile("/proc/self/uid_map")
+	return bytes.Contains(users, []byte("4294967295"))
+}
+
 // The program names port 0. Another app reads the socket's address from the system's list, and sends first.
 // The test tells it the port, so that it sends nothing to other tests' sockets.
 func TestBugAnAppThatListsSocketsTakesAUDPAssociation(t *testing.T) {
@@ -28,13 +47,14 @@ func TestBugAnAppThatListsSocketsTakesAUDPAssociation(t *testing.T) {
 		}
 	}
 	if to := os.Getenv("OTHER_APP_SENDS_TO"); to != "" { // This process is the other app.
+		syscall.Setuid(otherUser)
 		send(to, 0)
 		os.Stdout.WriteString("!")
 		io.Copy(io.Discard, os.Stdin)
 		return
 	}
 	targets := make(chan string, 2)
-	addr := serve(t, Proxy{Password: "p", Dial: func(_ context.Context, _, target string) (net.Conn, error) {
+	addr := serve(t, Proxy{Password: "p", readFile: listOfTwoUsers, Dial: func(_ context.Context, _, target string) (net.Conn, error) {
 		targets <- target
 		return nil, io.EOF
 	}})

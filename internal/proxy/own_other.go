@@ -2,8 +2,4 @@
 
 package proxy
 
-import "net/netip"
-
-const knowsOwnSockets = false
-
-func isOwnSocket(netip.AddrPort) bool { return false }
+func ownConnections() map[ends]bool { return nil }

@@ -35,7 +35,12 @@ func (p Proxy) forward(ctx context.Context, program *programConn, origins http.R
 		abandon()
 	})()
 	var site net.Conn
-	body := &watchedBody{ReadCloser: r.Body, request: r, trailer: http.Header{}}
+	// Until the body has been read, package http does not notice that the program has gone.
+	body := &watchedBody{ReadCloser: r.Body, request: r, trailer: http.Header{}, watch: tunnel.NewWatch(program, abandon), wanted: wanted}
+	if r.ContentLength != 0 {
+		body.watch.Start()
+	}
+	context.AfterFunc(wanted, body.watch.Stop)
 	r = r.WithContext(httptrace.WithClientTrace(wanted, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { site = got.Conn }}))
 
 	// Without full duplex, package http throws away part of the body when the answer begins.
@@ -118,12 +123,21 @@ func (p Proxy) switchProtocols(ctx context.Context, w http.ResponseWriter, answe
 type watchedBody struct {
 	io.ReadCloser
 	ended   atomic.Bool
-	request *http.Request // as the server has it, which gains its trailer at the end of the body
-	trailer http.Header   // the site's copy, which only the body's reader may touch
+	request *http.Request   // as the server has it, which gains its trailer at the end of the body
+	trailer http.Header     // the site's copy, which only the body's reader may touch
+	watch   *tunnel.Watch   // runs between reads
+	wanted  context.Context // ends with the request, which a read can outlast
 }
 
 func (b *watchedBody) Read(p []byte) (int, error) {
+	b.watch.Stop()
 	n, err := b.ReadCloser.Read(p)
+	if err == nil {
+		b.watch.Start()
+	}
+	if b.wanted.Err() != nil {
+		b.watch.Stop()
+	}
 	if err == io.EOF {
 		maps.Copy(b.trailer, b.request.Trailer)
 		b.ended.Store(true)

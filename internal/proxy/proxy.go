@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -43,6 +44,9 @@ type Proxy struct {
 	Refused func(tunnel.Refusal)
 	// Password, if not empty, must be given by each program, with any user name.
 	Password string
+
+	// readFile, if not nil, replaces os.ReadFile for the system's lists of sockets. Tests use it.
+	readFile func(string) ([]byte, error)
 
 	// These are set by Serve.
 	flows     *flowList
@@ -93,23 +97,28 @@ func (p Proxy) Serve(ctx context.Context, ln net.Listener) error {
 }
 
 // A strangerList has the connections that have yet to give the password, the oldest first.
-// A program gives it at once, so the oldest are closed to make room.
+// A program gives it at once, so the oldest are closed to make room. Those of the proxy's own process are spared.
 type strangerList struct {
 	mu    sync.Mutex
-	conns []net.Conn
+	conns []stranger
+}
+
+type stranger struct {
+	net.Conn
+	known, own bool
 }
 
 func (l *strangerList) add(conn net.Conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.conns = append(l.conns, conn)
+	l.conns = append(l.conns, stranger{Conn: conn})
 	l.keep(maxStrangers)
 }
 
 func (l *strangerList) remove(conn net.Conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.conns = slices.DeleteFunc(l.conns, func(other net.Conn) bool { return other == conn })
+	l.conns = slices.DeleteFunc(l.conns, func(other stranger) bool { return other.Conn == conn })
 }
 
 func (l *strangerList) halve() {
@@ -118,12 +127,29 @@ func (l *strangerList) halve() {
 	l.keep(len(l.conns) / 2)
 }
 
-// keep closes all but the newest n. It is called with the lock held.
+// keep closes all but n. It is called with the lock held.
 func (l *strangerList) keep(n int) {
 	for len(l.conns) > n {
-		l.conns[0].Close()
-		l.conns = slices.Delete(l.conns, 0, 1)
+		older := l.conns[:(len(l.conns)+1)/2]
+		i := max(0, slices.IndexFunc(older, func(s stranger) bool { return !s.own }))
+		if !l.conns[i].known { // One look at the descriptors serves for all, so a flood causes few.
+			own := ownConnections()
+			for j, s := range l.conns {
+				l.conns[j].known, l.conns[j].own = true, s.own || own[ends{endOf(s.RemoteAddr()), endOf(s.LocalAddr())}]
+			}
+			continue
+		}
+		l.conns[i].Close()
+		l.conns = slices.Delete(l.conns, i, i+1)
 	}
+}
+
+// ends are those of a TCP connection.
+type ends struct{ local, remote netip.AddrPort }
+
+func endOf(addr net.Addr) netip.AddrPort {
+	tcp, _ := addr.(*net.TCPAddr)
+	return netip.AddrPortFrom(tcp.AddrPort().Addr().Unmap(), tcp.AddrPort().Port())
 }
 
 // serve tells the protocols apart by their first byte. It calls admitted once the program has given any password needed.
@@ -179,4 +205,5 @@ type bufferedConn struct {
 
 func (c bufferedConn) Read(p []byte) (int, error) { return c.in.Read(p) }
 func (c bufferedConn) Abort()                     { tunnel.Abort(c.Conn) }
+func (c bufferedConn) Fate() tunnel.Fate          { return tunnel.FateOf(c.Conn) }
 func (c bufferedConn) CloseWrite() error          { return tunnel.CloseWrite(c.Conn) }

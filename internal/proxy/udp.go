@@ -3,7 +3,6 @@ package proxy
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"io"
 	"net"
 	"net/netip"
@@ -33,6 +32,7 @@ type association struct {
 	proxy   Proxy
 	socket  *net.UDPConn
 	program netip.AddrPort // a port of 0 gives way to that of the first datagram
+	secret  *secret        // nil unless that datagram needs a password
 	running sync.WaitGroup
 }
 
@@ -58,41 +58,35 @@ func (l *flowList) remove(f *flow) {
 // associate carries datagrams for as long as the connection that asked for that is open.
 //
 // A datagram has no password. So where one is needed, only the port that the request names may
-// send. If it names none, the socket is at a secret address, which only the reply tells. That can
-// be found, so the sender must also be in this process, as a phone's tun2socks usually is.
+// send. If it names none, the socket is at a [secret] address.
 func (p Proxy) associate(ctx context.Context, control net.Conn, named string) {
 	local, remote := control.LocalAddr().(*net.TCPAddr), control.RemoteAddr().(*net.TCPAddr)
-	at, port := &net.UDPAddr{IP: local.IP, Zone: local.Zone}, 0
+	port := 0
 	if p.Password != "" {
 		_, digits, _ := net.SplitHostPort(named)
-		if port, _ = strconv.Atoi(digits); port == 0 {
-			if !local.IP.IsLoopback() || local.IP.To4() == nil || !knowsOwnSockets {
-				reply(control, generalFailure)
-				return
-			}
-			at.IP = secretLoopback()
-		}
+		port, _ = strconv.Atoi(digits)
 	}
-	socket, err := net.ListenUDP("udp", at)
+	a := &association{proxy: p, program: netip.AddrPortFrom(remote.AddrPort().Addr().Unmap(), uint16(port))}
+	err := errUnsupported
+	if p.Password == "" || port != 0 {
+		a.socket, err = net.ListenUDP("udp", &net.UDPAddr{IP: local.IP, Zone: local.Zone})
+	} else if local.IP.IsLoopback() && local.IP.To4() != nil {
+		a.socket, a.secret, err = listenInSecret(p.readFile)
+	}
 	if err != nil {
 		reply(control, generalFailure)
 		return
 	}
-	replyFrom(control, succeeded, socket.LocalAddr().(*net.UDPAddr).AddrPort())
-	a := &association{proxy: p, socket: socket, program: netip.AddrPortFrom(remote.AddrPort().Addr().Unmap(), uint16(port))}
+	if a.secret != nil {
+		defer a.secret.close()
+	}
+	replyFrom(control, succeeded, a.socket.LocalAddr().(*net.UDPAddr).AddrPort())
 	ctx, cancel := context.WithCancel(ctx)
 	a.running.Go(func() { a.readProgram(ctx) })
 	io.Copy(io.Discard, control)
 	cancel()
-	socket.Close()
+	a.socket.Close()
 	a.running.Wait()
-}
-
-// secretLoopback draws one of 16 million loopback addresses. Apple's systems have none of them.
-func secretLoopback() net.IP {
-	var b [3]byte
-	rand.Read(b[:])
-	return net.IPv4(127, 1+b[0]%254, b[1], b[2])
 }
 
 // readProgram passes each of the program's datagrams to its flow, until the socket is closed.
@@ -117,8 +111,10 @@ func (a *association) readProgram(ctx context.Context) {
 
 func (a *association) isProgram(from netip.AddrPort) bool {
 	from = netip.AddrPortFrom(from.Addr().Unmap(), from.Port())
-	if a.program.Port() == 0 && from.Addr() == a.program.Addr() && (a.proxy.Password == "" || isOwnSocket(from)) {
-		a.program = from
+	if a.program.Port() == 0 && from.Addr() == a.program.Addr() && (a.secret == nil || a.secret.isApp(from)) {
+		if a.program = from; a.secret != nil {
+			a.secret.close()
+		}
 	}
 	return from == a.program
 }

@@ -5,8 +5,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"example.com/hopscotch/internal/knownbug"
 )
 
 // A relay that answers its portal, but not a client within about three seconds, is called blocked, and the client pays.
@@ -27,8 +25,5 @@ func TestBugARelayOnItsReserveSeemsBlocked(t *testing.T) {
 		})
 	}
 	t.Run("control, early in the cap", func(t *testing.T) { arrive(t, 1e9) })
-	t.Run("on the reserve", func(t *testing.T) {
-		knownbug.Open(t, 255)
-		arrive(t, 12e9)
-	})
+	t.Run("on the reserve", func(t *testing.T) { arrive(t, 12e9) })
 }

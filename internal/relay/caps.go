@@ -43,8 +43,15 @@ const (
 	maxBacklogs = 512
 	// handshakeBytes is more than a handshake or a probe needs.
 	handshakeBytes = 8 << 10
+	// They count as such only for handshakeTime, or idle clients would queue with a crowd that is dialling, and join it.
+	handshakeTime = 2 * time.Second
 	// Connections take turns by turnBytes, so that datagrams get the same share as large records.
 	turnBytes = 2 << 10
+	// leastShare is the bytes a second that a connection gets, whoever its neighbours are. Half of the rate
+	// gives that to every user whom the caps bear. A client takes under half of it for a stall.
+	leastShare = userRate / 2
+	// A client whose handshake would wait longer than maxQueue for each turn is told that there is no room.
+	maxQueue = 300 * time.Millisecond
 
 	// A frame on an uplink has frameBytes of headers. It takes streamFrames to open and close a stream.
 	frameBytes, streamFrames = 48, 3
@@ -54,6 +61,12 @@ const (
 	reserveSpan = 32 * 24 * time.Hour
 	// Under leastPaced that would be too slow to use, and people would pay to leave. Such a relay rests instead.
 	leastPaced = 20e9
+	// To give leastShare, a relay may run maxAhead ahead of that even rate, within the day that it has to spare.
+	maxAhead = 8 * time.Hour
+	// One part in savedPart of that rate is saved up for handshakes, to as much as the whole gives in savedSpan.
+	savedPart, savedSpan = 16, 10 * time.Minute
+	// Of half of those savings, one address may have no more than ration in each savedSpan.
+	ration = 4 * handshakeBytes
 
 	// The count is saved a step ahead of use, and a crash wastes the rest of that step. It is as much as the relay has
 	// sent since it started, so that crashing again and again cannot use the cap up, but within these bounds.
@@ -94,19 +107,75 @@ func (c Caps) reserveRate() int64 {
 	return c.MonthlyBytes / 2 / int64(reserveSpan.Seconds())
 }
 
-// A pace is a limit on rate. Handshakes do not wait behind downloads, or a relay at its cap would
-// fail its probes. They have their own limit, a part of the rate, and are also charged to the whole.
-type pace struct{ whole, handshakes *quota.Rate }
+// A turn is some bytes that a connection is waiting to send.
+type turn struct {
+	client    quota.Owner
+	bytes     int
+	handshake bool
+	due       time.Time // by when they must go, if the connection is to have leastShare
+}
 
-func (p pace) wait(ctx context.Context, client quota.Owner, bytes int, handshake bool) error {
-	if !handshake {
-		return p.whole.Wait(ctx, client, bytes)
+// A pace is a limit on rate. A client that is kept waiting takes its relay for blocked, and pays to leave.
+// So handshakes do not wait behind downloads, and a turn that is overdue waits behind neither.
+// They have limits of their own, each a part of the rate, and are also charged to the whole.
+type pace struct {
+	whole, handshakes *quota.Rate
+	overdue           *quota.Rate           // if nil, no turn is ever overdue
+	dialling          quota.Counter[string] // by address, the turns of handshakes that may become overdue
+}
+
+func (p *pace) wait(ctx context.Context, t turn) error {
+	lane, owner, canBeOverdue := p.whole, t.client, p.overdue != nil
+	if t.handshake {
+		// A flood of handshakes must not crowd out other overdue turns. So each address
+		// has one at a time that can be overdue, and all of those have one share.
+		lane, owner = p.handshakes, slices.Concat(quota.Owner{"dialling"}, owner)
+		if address := t.client[quota.Levels-1]; p.dialling.Add(address, 1) == 1 {
+			defer p.dialling.Add(address, -1)
+		} else {
+			p.dialling.Add(address, -1)
+			canBeOverdue = false
+		}
 	}
-	err := p.handshakes.Wait(ctx, client, bytes)
-	if err == nil {
-		p.whole.Charge(bytes)
+	var err error
+	if !canBeOverdue {
+		err = lane.Wait(ctx, t.client, t.bytes)
+	} else if !lane.WaitUntil(ctx, t.client, t.bytes, t.due) {
+		if lane, err = p.overdue, ctx.Err(); err == nil {
+			err = lane.Wait(ctx, owner, t.bytes)
+		}
+	}
+	if err == nil && lane != p.whole {
+		p.whole.Charge(t.bytes)
 	}
 	return err
+}
+
+// savings are bytes that need not wait. Half are rationed, so that
+// those who dial again and again leave some for those who seldom do.
+type savings struct {
+	common, rationed *quota.Rate
+
+	mu    sync.Mutex
+	since time.Time
+	drawn map[string]int // by address, for at most maxClients
+}
+
+func (s *savings) allow(t turn) bool {
+	if s.common.Allow(t.bytes) {
+		return true
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if time.Since(s.since) >= savedSpan {
+		s.since, s.drawn = time.Now(), make(map[string]int)
+	}
+	address := t.client[quota.Levels-1]
+	if s.drawn[address]+t.bytes > ration || len(s.drawn) >= maxClients || !s.rationed.Allow(t.bytes) {
+		return false
+	}
+	s.drawn[address] += t.bytes
+	return true
 }
 
 // A meter counts what a relay sends, and holds it to its caps.
@@ -119,7 +188,9 @@ type meter struct {
 	history    *history
 
 	clients, backlogs *quota.Pool
-	rate, reserve     pace // the second holds as well while only the reserve is left
+	rate, reserve     pace        // the second holds as well while only the reserve is left
+	line              *quota.Rate // all that rate has passed, so that what its lanes have saved does not leave at once
+	savings           savings     // of the reserve, for handshakes
 
 	monthBytes atomic.Int64
 	covered    atomic.Int64 // monthBytes may rise to this before it must be saved again
@@ -143,8 +214,13 @@ func newMeter(caps Caps, saved *store, now func() time.Time, reg *metrics.Regist
 	m.history = &history{connections: make(map[string]int), days: state.Days}
 	m.clients = quota.NewPool(int64(min(cmp.Or(caps.Clients, maxClients), maxClients, carrier.MaxOpenFiles()/2)))
 	m.backlogs = quota.NewPool(maxBacklogs)
-	m.rate = pace{quota.NewRate(caps.Rate), quota.NewRate(caps.Rate / 4)}
-	m.reserve = pace{quota.NewRate(caps.reserveRate()), quota.NewRate(caps.reserveRate() / 2)}
+	m.rate = pace{whole: quota.NewRate(caps.Rate), overdue: quota.NewRate(caps.Rate / 2)}
+	m.rate.handshakes = quota.NewRateWithBurst(caps.Rate/4, caps.Rate/3*2) // After a restart all the users dial at once.
+	m.line = quota.NewRateWithBurst(caps.Rate, max(caps.Rate/8, 2*quota.MaxPiece))
+	even := caps.reserveRate()
+	m.reserve = pace{whole: quota.NewRate(even - even/savedPart), handshakes: quota.NewRate(even / 2)}
+	half := func() *quota.Rate { return quota.NewRateWithBurst(even/savedPart/2, even*int64(savedSpan.Seconds())/2) }
+	m.savings = savings{common: half(), rationed: half()}
 	reg.GaugeFunc("relay_clients", "Clients connected.", m.clients.Held)
 	return m
 }
@@ -173,8 +249,11 @@ func (m *meter) spent() bool {
 }
 
 // onReserve reports whether all that is left is what was kept back for the rest of the month.
-// While the date is unknown, that may be the whole month.
-func (m *meter) onReserve() bool {
+func (m *meter) onReserve() bool { return m.isAhead(0) }
+
+// isAhead reports whether what is left would, at the reserve's rate, run out that much early.
+// While the date is unknown, it may have to last the whole month.
+func (m *meter) isAhead(by time.Duration) bool {
 	rate := m.caps.reserveRate()
 	if rate == 0 || m.monthBytes.Load() < m.caps.MonthlyBytes/2 {
 		return false
@@ -184,7 +263,7 @@ func (m *meter) onReserve() bool {
 	if now := m.now().UTC(); !now.IsZero() {
 		span = time.Date(now.Year(), now.Month()+1, 2, 0, 0, 0, 0, time.UTC).Sub(now)
 	}
-	return m.caps.MonthlyBytes-m.monthBytes.Load() <= rate*int64(span.Seconds())
+	return m.caps.MonthlyBytes-m.monthBytes.Load() <= rate*int64((span-by).Seconds())
 }
 
 // save writes the exact count, for when the relay has stopped sending.
@@ -249,7 +328,14 @@ func ownerOf(remote string) quota.Owner {
 	return quota.ByAddress(addr.Addr())
 }
 
-func (m *meter) hasRoom(remote string) bool { return m.clients.HasRoom(ownerOf(remote)) }
+// admit reports whether there is room for one more connection, and pays for its stream if so.
+// A client that is told of no room comes back later. One that is left in a queue dials again, and then pays to leave.
+func (m *meter) admit(remote string) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), maxQueue)
+	defer cancel()
+	client := ownerOf(remote)
+	return m.clients.HasRoom(client) && m.pay(ctx, client, streamFrames*uplinkCost(0), true) == nil
+}
 
 // forPeer is [carrier.ListenConfig.Meter].
 func (m *meter) forPeer(peer net.Addr) carrier.Pay { return m.account(ownerOf(peer.String())) }
@@ -257,10 +343,12 @@ func (m *meter) forPeer(peer net.Addr) carrier.Pay { return m.account(ownerOf(pe
 // account returns the way to pay for one direction of one connection.
 func (m *meter) account(client quota.Owner) carrier.Pay {
 	var paid atomic.Int64
+	opened := time.Now()
 	return func(ctx context.Context, bytes int) error {
 		for ; bytes > 0; bytes -= turnBytes {
-			turn := min(bytes, turnBytes)
-			if err := m.pay(ctx, client, turn, paid.Add(int64(turn)) < handshakeBytes+turnBytes); err != nil {
+			n := min(bytes, turnBytes)
+			handshake := paid.Add(int64(n))-int64(n) < handshakeBytes && time.Since(opened) < handshakeTime
+			if err := m.pay(ctx, client, n, handshake); err != nil {
 				return err
 			}
 		}
@@ -270,12 +358,14 @@ func (m *meter) account(client quota.Owner) carrier.Pay {
 
 // pay waits until the caps allow some bytes. It counts them only then, so a client that hangs up uses none.
 func (m *meter) pay(ctx context.Context, client quota.Owner, bytes int, handshake bool) error {
-	if m.onReserve() {
-		if err := m.reserve.wait(ctx, client, bytes, handshake); err != nil {
-			return err
-		}
+	t := turn{client, bytes, handshake, time.Now().Add(time.Duration(bytes) * time.Second / leastShare)}
+	if err := m.waitForReserve(ctx, t); err != nil {
+		return err
 	}
-	if err := m.rate.wait(ctx, client, bytes, handshake); err != nil {
+	if err := m.rate.wait(ctx, t); err != nil {
+		return err
+	}
+	if err := m.line.Wait(ctx, client, bytes); err != nil {
 		return err
 	}
 	m.total.Add(int64(bytes))
@@ -285,6 +375,23 @@ func (m *meter) pay(ctx context.Context, client quota.Owner, bytes int, handshak
 	}
 	m.cover(ctx)
 	return nil
+}
+
+// waitForReserve holds a turn to the reserve's rate. That is an average over weeks,
+// so while the month can afford it, nobody is made to wait as if for a blocked relay.
+func (m *meter) waitForReserve(ctx context.Context, t turn) error {
+	if !m.onReserve() {
+		return nil
+	}
+	if !t.handshake && !m.isAhead(maxAhead) {
+		m.reserve.whole.WaitUntil(ctx, t.client, t.bytes, t.due)
+		return ctx.Err()
+	}
+	t.handshake = t.handshake || t.bytes <= uplinkCost(0) // A ping that is late would cost a handshake.
+	if t.handshake && m.savings.allow(t) {
+		return nil
+	}
+	return m.reserve.wait(ctx, t)
 }
 
 // uplinkCost returns the most that is sent to pass on one read of n bytes. Each has a padded record of its own.

@@ -36,6 +36,9 @@ const (
 
 	// siblingEvery bounds how often a portal can have its relay try the others.
 	siblingEvery = 30 * time.Second
+
+	// unlistedAfter keeps a passing fault of the nodes or the council from the volunteer.
+	unlistedAfter = time.Minute
 )
 
 var errRecovered = errors.New("the old uplink was heard again")
@@ -60,12 +63,13 @@ type attacher struct {
 	// visited has the enrollers of the portals that did not know a relay which has just enrolled. It is otherwise nil.
 	visited   map[string]bool
 	siblingAt time.Time // before which it does not leave a portal that is only overloaded
+	listedAt  time.Time // when it last had no reason to think that lookups miss it
 }
 
 // stayAttached keeps an uplink until ctx ends or the address changes. It closes a silent
 // uplink only once it has another, because a failover breaks every client's connection.
 func (in *instance) stayAttached(ctx context.Context) error {
-	a := &attacher{instance: in, silenceLimit: uplink.Quiet}
+	a := &attacher{instance: in, silenceLimit: uplink.Quiet, listedAt: time.Now()}
 	defer a.detach()
 	for retry := new(backoff); ctx.Err() == nil; {
 		if a.uplink.Silence() < a.silenceLimit {
@@ -79,6 +83,7 @@ func (in *instance) stayAttached(ctx context.Context) error {
 			a.seekGrants(ctx)
 			a.saveOrReturn(ctx)
 			a.leaveIfOverloaded(ctx)
+			a.reviewSeats()
 			continue
 		}
 		switch err := a.attach(ctx, a.uplink, a.candidates(), false); {
@@ -143,6 +148,16 @@ func (a *attacher) leaveIfOverloaded(ctx context.Context) {
 		a.siblingAt = time.Now().Add(siblingEvery)
 		a.attach(ctx, nil, []portalAddr{{enroller: others[rand.IntN(len(others))]}}, true) // If it fails, the relay stays.
 	}
+}
+
+// reviewSeats tells the volunteer if a registration has long gone unsaved, or the portal has long had no seat to give a relay in service.
+func (a *attacher) reviewSeats() {
+	seats, status := a.seats.all(), a.lastStatus.Load()
+	seatless := len(seats) == 0 && a.Private == nil && status != nil && status.State == message.Serving && !status.Final
+	if !seatless && !slices.ContainsFunc(seats, func(s *seat) bool { return s.unsaved.Load() }) {
+		a.listedAt = time.Now()
+	}
+	a.reporter.setUnlisted(time.Since(a.listedAt) > unlistedAfter)
 }
 
 func (a *attacher) savedPortal() portalAddr {

@@ -35,7 +35,7 @@ type instance struct {
 	secret            record.Seed // that the Identity derives from
 	addressFromPortal bool        // a portal reported the address, so it may change
 	addressChanged    chan struct{}
-	trySibling        chan struct{} // the portal is overloaded
+	trySibling        chan struct{} // the portal is overloaded or cut off
 	knownToPortal     atomic.Bool   // the present portal has heard of this relay from the council
 	stranger          atomic.Bool   // see uplink.Status
 	seats             *seats
@@ -46,13 +46,13 @@ type instance struct {
 
 	current     atomic.Pointer[uplink.Uplink] // nil before the first
 	confirmedOn atomic.Pointer[uplink.Uplink] // the last on which the council confirmed its seats
-	changed     host.Notifier                 // when the uplink is replaced, or the clock is corrected
+	lastStatus  atomic.Pointer[uplink.Status]
+	changed     host.Notifier // when the uplink is replaced, or the clock is corrected
 
 	// Only for a private relay:
-	revoked    chan struct{}
-	lastStatus atomic.Pointer[uplink.Status]
-	granted    atomic.Pointer[privateSeats]
-	told       host.Notifier // of either
+	revoked chan struct{}
+	granted atomic.Pointer[privateSeats]
+	told    host.Notifier // of that, or of a status
 
 	mu      sync.Mutex
 	network *record.Network
@@ -62,7 +62,7 @@ func newInstance(r *relay, secret record.Seed, addr netip.AddrPort, fromPortal b
 	in := &instance{relay: r, secret: secret, Identity: NewIdentity(secret, addr, r.Carrier, r.Domain), addressFromPortal: fromPortal}
 	in.addressChanged, in.revoked = make(chan struct{}, 1), make(chan struct{}, 1)
 	in.trySibling = make(chan struct{}, 1)
-	in.seats = &seats{instance: in, held: make(map[record.Grant]*seat)}
+	in.seats = &seats{instance: in, held: make(map[record.Grant]*seat), released: make(map[record.Grant]*seat)}
 	return in
 }
 
@@ -75,7 +75,7 @@ func (in *instance) run(ctx context.Context, ln net.Listener) error {
 	defer tasks.Wait()
 	defer end(nil)
 	tasks.Go(func() {
-		end(tunnel.ServeRelay(life, ln, tunnel.RelayConfig{Admit: in.meter.hasRoom, Forward: in.forward}))
+		end(tunnel.ServeRelay(life, ln, tunnel.RelayConfig{Admit: in.meter.admit, Forward: in.forward}))
 	})
 	tasks.Go(func() { end(in.stayAttached(life)) })
 	if in.Private != nil {
@@ -144,10 +144,6 @@ func (in *instance) forward(ctx context.Context, conn net.Conn) {
 	groups := in.groups.add(client)
 	defer in.groups.remove(client)
 
-	pay := in.meter.account(client)
-	if pay(ctx, streamFrames*uplinkCost(0)) != nil {
-		return
-	}
 	opening, cancel := context.WithTimeout(ctx, failoverWait)
 	defer cancel()
 	u, err := in.awaitUplink(opening)
@@ -165,7 +161,7 @@ func (in *instance) forward(ctx context.Context, conn net.Conn) {
 		conn.Close()
 		stream.Close()
 	})()
-	tunnel.Join(&meteredConn{Conn: conn, ctx: ctx, history: in.meter.history, client: client, pay: pay, backlog: backlog, evict: evict}, stream)
+	tunnel.Join(&meteredConn{Conn: conn, ctx: ctx, history: in.meter.history, client: client, pay: in.meter.account(client), backlog: backlog, evict: evict}, stream)
 }
 
 // awaitUplink waits for an uplink that is not silent.
@@ -239,13 +235,13 @@ func (in *instance) applyStatus(ctx context.Context, u *uplink.Uplink, status *u
 	}
 	in.knownToPortal.Store(len(status.Seats) > 0 || status.Final)
 	in.stranger.Store(status.Stranger)
-	if in.Private != nil { // It takes no seat but its own, whatever a portal offers.
-		in.lastStatus.Store(status)
-		in.told.Notify()
-		return nil
-	}
+	in.lastStatus.Store(status)
 	if status.TrySibling {
 		host.Wake(in.trySibling)
+	}
+	if in.Private != nil { // It takes no seat but its own, whatever a portal offers.
+		in.told.Notify()
+		return nil
 	}
 	if status.Final {
 		in.seats.releaseUnlisted(status.Seats)

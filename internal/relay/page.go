@@ -46,6 +46,8 @@ func headline(state State, people int64) (statuspage.Mood, string) {
 	switch {
 	case state == Unreachable:
 		return statuspage.Failing, "The internet cannot reach this relay"
+	case state == Unlisted:
+		return statuspage.Failing, "People may not find this relay"
 	case people == 1:
 		return statuspage.Working, "Helping 1 person"
 	case people > 1:

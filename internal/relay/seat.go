@@ -21,10 +21,12 @@ type seat struct {
 	endorsements []record.Vote
 	sealed       *record.Sealed // the same in every renewal, so that a client opens it once
 	shard        *keyspace.Shard
-	release      context.CancelFunc // has it stop at once
+	release      context.CancelFunc // has it stop renewing
+	drop         context.CancelFunc // has it stop at once
 	leave        context.CancelFunc // has it withdraw
 	withdrawn    chan struct{}      // closed once there is nothing left to withdraw
 	leased       atomic.Int64       // savedUntil in Unix seconds, for the other seats
+	unsaved      atomic.Bool        // its last write failed
 
 	// The rest belongs to keep.
 	sequence   uint64
@@ -66,6 +68,15 @@ func (s *seat) keep(ctx context.Context, leaving bool) {
 	}
 }
 
+// leaseLeft returns for how long some replica may still have a live registration under the seat.
+func (s *seat) leaseLeft() time.Duration {
+	ends := []time.Time{s.savedUntil, s.shownUntil}
+	if s.pending != nil {
+		ends = append(ends, s.pending.entry.Expires())
+	}
+	return max(slices.MaxFunc(ends, time.Time.Compare).Sub(s.instance.clock.Now()), 0)
+}
+
 // mayBeReplaced reports whether neither the council nor a lease shows that the relay still serves the seat's
 // home. It then lets any successor register first, since replicas cannot know of one in a region that is empty.
 func (s *seat) mayBeReplaced(now time.Time) bool {
@@ -90,6 +101,7 @@ func (s *seat) step(ctx context.Context, u *uplink.Uplink, now time.Time, leavin
 	retryDue := !time.Now().Before(pending.nextWrite())
 	if newUplink := s.sentOn != u; newUplink || retryDue { // A new portal needs its own copy.
 		s.write(ctx, u)
+		s.unsaved.Store(!pending.saved() && !pending.superseded)
 		return 0
 	}
 	return min(pending.renewAt.Sub(now), time.Until(pending.nextWrite()))

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/uplink"
 )
@@ -17,9 +18,10 @@ type seats struct {
 	instance *instance
 	writers  sync.WaitGroup
 
-	mu      sync.Mutex
-	held    map[record.Grant]*seat
-	leaving bool
+	mu       sync.Mutex
+	held     map[record.Grant]*seat
+	released map[record.Grant]*seat // no longer held, but their registrations may be live
+	leaving  bool
 }
 
 // take verifies a seat and starts to register under it, unless it is already held.
@@ -33,30 +35,40 @@ func (ss *seats) take(ctx context.Context, network *record.Network, offer *uplin
 	if err != nil {
 		return err
 	}
-	ctx, s.release = context.WithCancel(ctx)
-	serving, leave := context.WithCancel(ctx)
-	s.leave, ss.held[s.grant] = leave, s
+	if earlier := ss.released[s.grant]; earlier != nil {
+		earlier.drop()
+	}
+	ctx, s.drop = context.WithCancel(ctx)
+	staying, leave := context.WithCancel(ctx)
+	serving, release := context.WithCancel(staying)
+	s.leave, s.release, ss.held[s.grant] = leave, release, s
 	ss.writers.Go(func() {
 		s.keep(serving, false)
-		s.keep(ctx, true)
+		if staying.Err() != nil || !host.Sleep(staying, s.leaseLeft()) {
+			s.keep(ctx, true)
+		}
 		close(s.withdrawn)
-		s.release()
+		s.drop()
 		ss.mu.Lock()
 		defer ss.mu.Unlock()
 		if ss.held[s.grant] == s {
 			delete(ss.held, s.grant)
 		}
+		if ss.released[s.grant] == s {
+			delete(ss.released, s.grant)
+		}
 	})
 	return nil
 }
 
-// releaseUnlisted stops renewing the seats that are not listed. Their registrations then expire.
+// releaseUnlisted stops renewing the seats that are not listed. Their registrations then expire, unless the relay leaves first.
 func (ss *seats) releaseUnlisted(listed []uplink.Seat) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	for grant, s := range ss.held {
 		if !ss.leaving && !slices.ContainsFunc(listed, func(l uplink.Seat) bool { return l.Grant == grant }) {
 			s.release()
+			ss.released[grant] = s
 			delete(ss.held, grant)
 		}
 	}
@@ -112,8 +124,8 @@ func (ss *seats) homes() (n int) {
 func (ss *seats) withdraw(ctx context.Context) bool {
 	ss.mu.Lock()
 	ss.leaving = true
+	all := slices.AppendSeq(slices.Collect(maps.Values(ss.held)), maps.Values(ss.released))
 	ss.mu.Unlock()
-	all := ss.all()
 	for _, s := range all {
 		s.leave()
 	}

@@ -27,7 +27,8 @@ const (
 	Probation   State = "probation"
 	Reserve     State = "reserve"
 	Serving     State = "serving"
-	Resting     State = "resting" // its monthly cap is used up
+	Unlisted    State = "unlisted" // it would serve, but cannot register
+	Resting     State = "resting"  // its monthly cap is used up
 	Stopped     State = "stopped"
 )
 
@@ -54,6 +55,16 @@ func ReadStatus(dir string) (Status, error) {
 		err = json.Unmarshal(text, &s)
 	}
 	return s, err
+}
+
+// CheckStatus returns an error if the relay that runs in dir has not kept its status up to date, as
+// when it is paused, or its disk is read-only or hangs. It should write that every minute.
+func CheckStatus(dir string) error {
+	info, err := os.Stat(statusPath(dir))
+	if err == nil && time.Since(info.ModTime()) > 150*time.Second {
+		return fmt.Errorf("the relay has not written its status since %s; is it paused, or is its disk read-only?", info.ModTime().Format(time.DateTime))
+	}
+	return err
 }
 
 // describe puts a portal's status message into words.
@@ -97,8 +108,10 @@ func printable(s string) string {
 type reporter struct {
 	*relay
 
-	mu     sync.Mutex
-	status Status
+	mu       sync.Mutex
+	status   Status
+	unlisted bool   // it is shown so in place of Serving
+	reason   string // as last set
 }
 
 func newReporter(r *relay) *reporter {
@@ -127,6 +140,25 @@ func (rep *reporter) health() error {
 func (rep *reporter) set(state State, reason string, homes int) {
 	rep.mu.Lock()
 	defer rep.mu.Unlock()
+	rep.reason = reason
+	rep.show(state, reason, homes)
+}
+
+const unlistedReason = "its registration has not been saved for over a minute, so people may not find it: the nodes or the council are down, " +
+	"or out of its portal's reach; keep it running, and tell the portal's operator if this lasts"
+
+func (rep *reporter) setUnlisted(unlisted bool) {
+	rep.mu.Lock()
+	defer rep.mu.Unlock()
+	if rep.unlisted = unlisted; rep.status.State == Serving || rep.status.State == Unlisted {
+		rep.show(Serving, rep.reason, rep.status.Homes)
+	}
+}
+
+func (rep *reporter) show(state State, reason string, homes int) {
+	if state == Serving && rep.unlisted {
+		state, reason = Unlisted, unlistedReason
+	}
 	s := &rep.status
 	if s.State == state && s.Reason == reason && s.Homes == homes {
 		return
@@ -135,7 +167,7 @@ func (rep *reporter) set(state State, reason string, homes int) {
 		s.Since = rep.Host.Now()
 	}
 	s.State, s.Reason, s.Homes = state, reason, homes
-	if state == Unreachable {
+	if state == Unreachable || state == Unlisted {
 		rep.Log.Warn(string(state) + ": " + reason)
 	} else {
 		rep.Log.Info(string(state) + ": " + reason)
@@ -157,8 +189,14 @@ func (rep *reporter) write() {
 	if rep.Dir == "" {
 		return
 	}
-	status := rep.status
-	if err := rep.saved.disk.Try(func() error { return host.WriteJSON(statusPath(rep.Dir), status, 0o600) }); err != nil {
+	status, path := rep.status, statusPath(rep.Dir)
+	if err := rep.saved.disk.Try(func() error {
+		err := host.WriteJSON(path, status, 0o600)
+		if err != nil {
+			os.Remove(path) // No status is better than an old one.
+		}
+		return err
+	}); err != nil {
 		rep.Log.Debug("cannot save the status", "err", err)
 	}
 }

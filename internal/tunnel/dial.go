@@ -102,17 +102,9 @@ func DialEvenIfFull(ctx context.Context, dialer carrier.Dialer, route Route, pro
 		progress = func(Stage) {}
 	}
 	dialer.Answered = func() { progress(ReachedAddress) }
-	// Over TCP a carrier gives only whole records, so the socket is watched as well.
+	// A carrier gives only whole records, or what is in order, so its socket is watched as well.
 	arrivals := new(line.Progress)
-	if dial := dialer.Sockets.DialTCP; dial != nil {
-		dialer.Sockets.DialTCP = func(ctx context.Context, addr string) (net.Conn, error) {
-			socket, err := dial(ctx, addr)
-			if err != nil {
-				return nil, err
-			}
-			return arrivals.Conn(socket), nil
-		}
-	}
+	dialer.Sockets.DialTCP, dialer.Sockets.DialUDP = arrivals.Dialer(dialer.Sockets.DialTCP), arrivals.Dialer(dialer.Sockets.DialUDP)
 	stopWatching := func() bool { return true } // false if ctx has closed the connection
 	outer := &lazyConn{dial: func(first []byte) (net.Conn, error) {
 		conn, err := route.DialRelay(ctx, dialer, first)

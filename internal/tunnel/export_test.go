@@ -2,6 +2,7 @@ package tunnel
 
 import (
 	"context"
+	"time"
 
 	"example.com/hopscotch/internal/tunnel/resumable"
 )
@@ -11,6 +12,8 @@ import (
 const MaxEarlier, HoldOff = maxEarlier, holdOff
 
 var ErrWrongPortal = errWrongPortal
+
+func (c *Conn) Heard() time.Time { return c.heard() }
 
 func (c *Client) Present() *session { return c.present }
 

@@ -18,11 +18,17 @@ const CopyBufferSize = 16 << 10
 // half-close as one, and a failure as a reset, so that a download that was cut
 // short never looks complete. It returns the first error in reading.
 // For that, a TCP connection must come from [Guard].
+//
+// The end that asked for the connection should be a. If that goes while b has stopped reading, both are reset: see [Watch].
 func Join(a, b net.Conn) error {
 	var moved atomic.Bool
 	ended := make(chan ending, 2)
-	go func() { ended <- copyOneWay(a, b, &moved) }()
-	go func() { ended <- copyOneWay(b, a, &moved) }()
+	watch := NewWatch(a, func() {
+		Abort(b) // first, so that it cannot be given a clean end
+		Abort(a)
+	})
+	go func() { ended <- copyOneWay(a, b, &moved, nil) }()
+	go func() { ended <- copyOneWay(b, a, &moved, watch) }()
 	defer a.Close()
 	defer b.Close()
 
@@ -71,14 +77,16 @@ func (e ending) abortIfShort() {
 }
 
 // copyOneWay leaves dst open if a write fails, so that the other direction can still
-// deliver what dst sent before it closed.
-func copyOneWay(dst, src net.Conn, moved *atomic.Bool) ending {
+// deliver what dst sent before it closed. The watch may be nil.
+func copyOneWay(dst, src net.Conn, moved *atomic.Bool, watch *Watch) ending {
 	buf := make([]byte, CopyBufferSize)
 	for {
 		n, err := src.Read(buf)
 		if n > 0 {
 			moved.Store(true)
-			if _, err := dst.Write(buf[:n]); err != nil {
+			watch.Start()
+			_, err := dst.Write(buf[:n])
+			if watch.Stop(); err != nil {
 				return ending{dst: dst}
 			}
 		}

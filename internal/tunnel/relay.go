@@ -22,7 +22,8 @@ const holdOff = 125 * time.Millisecond
 // RelayConfig configures [ServeRelay].
 type RelayConfig struct {
 	// Admit, if not nil, says whether there is room for one more connection from
-	// the address remote. A client that is turned away gets [ErrRelayFull].
+	// the address remote. It may wait briefly. A client that is turned away
+	// gets [ErrRelayFull].
 	Admit func(remote string) bool
 	// Forward copies a connection to and from the portal. It must return when ctx
 	// ends. The connection is closed then, or when Forward returns.

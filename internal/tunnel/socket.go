@@ -65,6 +65,19 @@ func (s *socket) note(err error) {
 	}
 }
 
+// Fate implements [FateOf].
+func (s *socket) Fate() Fate {
+	if !disconnected(s.tcp) {
+		return Present
+	}
+	s.writing.Lock() // The kernel gives the reason only once, so Read must wait until it is noted.
+	defer s.writing.Unlock()
+	if s.note(takeError(s.tcp)); s.failure.Load() != nil {
+		return Failed
+	}
+	return Left
+}
+
 func (s *socket) CloseWrite() error { return s.tcp.CloseWrite() }
 
 // Close lets the other end read all that was written, unless Abort came first.

@@ -6,3 +6,5 @@ import "net"
 
 // disconnected is not needed on Windows, which reports a reset to every call.
 func disconnected(*net.TCPConn) bool { return false }
+
+func takeError(*net.TCPConn) error { return nil }

@@ -16,3 +16,15 @@ func disconnected(conn *net.TCPConn) bool {
 	closed := raw.Control(func(fd uintptr) { _, err = syscall.Getpeername(int(fd)) })
 	return closed != nil || err != nil
 }
+
+// takeError returns why conn broke, unless the kernel has told another call. It then tells no other.
+func takeError(conn *net.TCPConn) error {
+	var errno int
+	if raw, err := conn.SyscallConn(); err == nil {
+		raw.Control(func(fd uintptr) { errno, _ = syscall.GetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_ERROR) })
+	}
+	if errno <= 0 {
+		return nil
+	}
+	return syscall.Errno(errno)
+}

@@ -60,6 +60,12 @@ type Config struct {
 // ErrClosed is returned by a Client that has been closed.
 var ErrClosed = errors.New("the client is closed")
 
+// A save that takes longer than diskPatience is not waited for, and the Status says diskHangs.
+const (
+	diskPatience = 5 * time.Second
+	diskHangs    = "the disk does not answer"
+)
+
 // A Client is one user of a network. It is safe for concurrent use.
 type Client struct {
 	cfg    Config
@@ -82,6 +88,8 @@ type Client struct {
 	wallet    *wallet.Wallet   // its parts are replaced, never modified in place
 	started   bool
 	onBattery bool
+	writing   bool          // the Store is saving
+	nextSave  chan struct{} // closed after a save that has yet to begin; nil if none is waiting
 
 	onNetwork    context.Context // see presentNetwork
 	leaveNetwork context.CancelFunc
@@ -111,6 +119,10 @@ func New(cfg Config) (*Client, error) {
 	network, err := chooseNetwork(cfg, w.Rosters)
 	if err != nil {
 		return nil, err
+	}
+
+	if cfg.Link != nil {
+		w.UsePrivate(cfg.Private)
 	}
 
 	cfg.PuzzleCap = cmp.Or(cfg.PuzzleCap, ladder.DailyCap)
@@ -149,7 +161,10 @@ func chooseNetwork(cfg Config, saved []record.Roster) (*record.Network, error) {
 		}
 		if len(saved) > 0 { // The file may have rosters that a restore lost, and that the client has given up.
 			own, err := record.NewNetwork(saved[0], saved[1:]...)
-			if err == nil && own.PartsFrom(cfg.Network) > 0 && own.Roster().Era >= cfg.Network.Roster().Era {
+			if err == nil && own.PartsFrom(cfg.Network) > 0 {
+				if own.Roster().Era < cfg.Network.Roster().Era { // It is the client's that were lost.
+					return cfg.Network, nil
+				}
 				return own, nil
 			}
 		}
@@ -290,14 +305,42 @@ func (c *Client) snapshot() wallet.Wallet {
 
 // save writes the wallet out, and is saveOrFail for those who carry on if the disk fails.
 // That loses nothing: the voucher in the old wallet still redeems to the same home.
-func (c *Client) save() { c.saveOrFail() }
+// A disk that hangs is treated as one that fails, and is given the wallet once it answers.
+func (c *Client) save() {
+	c.mu.Lock()
+	if c.nextSave == nil {
+		done := make(chan struct{})
+		c.nextSave = done
+		c.wg.Go(func() {
+			defer close(done)
+			c.saveOrFail()
+		})
+	}
+	done, hung := c.nextSave, c.status.SaveError == diskHangs
+	c.mu.Unlock()
+	if hung {
+		return
+	}
+	select {
+	case <-done:
+	case <-time.After(diskPatience):
+		c.update(func() {
+			if c.writing {
+				c.status.SaveError = diskHangs
+			}
+		})
+	}
+}
 
 // saveOrFail returns nil once the wallet, as it was at the call, is durable. After an
 // error the disk may hold it or an older one, and the Status says what went wrong.
 func (c *Client) saveOrFail() error {
 	c.saving.Lock()
 	defer c.saving.Unlock()
-	w := c.snapshot()
+	c.mu.Lock()
+	w := *c.wallet
+	c.nextSave, c.writing = nil, true
+	c.mu.Unlock()
 	w.Rosters, w.Gateways, w.Clock = c.servers.Network().Rosters(0), c.servers.Guards(), c.clock.Save()
 	if c.clock.Span().Past(w.GaveUntil) {
 		w.Gave = nil
@@ -306,6 +349,6 @@ func (c *Client) saveOrFail() error {
 	if err != nil {
 		problem = err.Error()
 	}
-	c.update(func() { c.status.SaveError = problem })
+	c.update(func() { c.status.SaveError, c.writing = problem, false })
 	return err
 }

@@ -30,12 +30,15 @@ func (c *Client) sleepWhenIdle() {
 
 func (c *Client) wake() { c.update(func() { c.step(machine.Wake{}) }) }
 
-// NetworkChanged gives up the connection to the relay, and makes another unless the client is dormant.
+// NetworkChanged gives up the connections to the gateways and the relay, and redials that unless the client is dormant.
 // It also ends any wait that is only because no gateway could be reached.
 func (c *Client) NetworkChanged() {
 	c.update(func() {
 		c.leaveNetwork()
 		c.onNetwork, c.leaveNetwork = context.WithCancel(c.ctx)
+		if c.servers != nil { // Lookup uses them before there is a machine.
+			c.servers.NetworkChanged()
+		}
 		if c.machine != nil {
 			c.tunnel.Disconnect()
 			c.step(machine.NetworkChanged{})

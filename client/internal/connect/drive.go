@@ -37,9 +37,6 @@ func (c *Client) run() {
 	}
 	accepted := c.cfg.Invitation == nil || c.acceptInvitation(c.cfg.Invitation)
 	c.update(func() {
-		if c.cfg.Link != nil {
-			c.wallet.UsePrivate(c.cfg.Private)
-		}
 		c.driver = driver{
 			machine: machine.New(c.wallet.Identity != nil, c.wallet.Paths, rand.Int64N),
 			alarm:   time.NewTimer(0), running: map[machine.ID]context.CancelFunc{},
@@ -147,7 +144,7 @@ func (c *Client) do(action machine.Action, spare *wallet.Spare) {
 		}
 		c.start(a.ID, func(ctx context.Context) { c.complain(ctx, a.ID, req) })
 	case machine.Move:
-		req := discover.HomeRequest{Identity: id, Offer: spare, Avoid: c.avoid(a.Avoid), Full: a.Full}
+		req := discover.HomeRequest{Identity: id, Offer: spare, Avoid: c.avoid(a.Avoid), Full: a.Full, Tried: a.Tried, Insists: a.Insists}
 		delete(c.unspent, spare.Seed)
 		c.start(a.ID, func(ctx context.Context) { c.move(ctx, a.ID, req) })
 	case machine.Cancel:

@@ -11,6 +11,7 @@ import (
 	"example.com/hopscotch/client/internal/connect/machine"
 	"example.com/hopscotch/client/internal/wallet"
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/host/line"
 	"example.com/hopscotch/internal/proto/ladder"
 	"example.com/hopscotch/internal/proto/record"
 )
@@ -68,6 +69,7 @@ func (c *Client) give(ctx context.Context, effort int) (wallet.Spare, error) {
 	case <-ctx.Done():
 		return wallet.Spare{}, ctx.Err()
 	}
+	c.confirmEra(ctx, effort)
 	before := c.snapshot()
 	spare, err := c.takeSpare(ctx, effort)
 	if err != nil {
@@ -85,6 +87,20 @@ func (c *Client) give(ctx context.Context, effort int) (wallet.Spare, error) {
 		c.save()
 	}
 	return spare, err
+}
+
+// confirmEra asks the council whether a restore has voided the spare that would be given. If nobody answers, it is taken to be good.
+func (c *Client) confirmEra(ctx context.Context, effort int) {
+	var hasSpare bool
+	if c.update(func() { hasSpare = c.spareToGive(effort) != nil }); !hasSpare {
+		return // A new puzzle begins with the newest roster.
+	}
+	if c.Status().Dormant { // The gateways are reached through the tunnel where possible.
+		waking, cancel := context.WithTimeout(ctx, line.Patience(c.servers.Line().RTT()))
+		defer cancel()
+		c.Connect(waking)
+	}
+	c.servers.ConfirmRoster(ctx)
 }
 
 // takeSpare waits for a voucher that is certainly unspent, and moves it to the wallet's Gave.
@@ -151,7 +167,7 @@ func (c *Client) acceptInvitation(i *record.Invitation) (settled bool) {
 	c.update(func() {
 		switch w := c.wallet; {
 		case w.Invited == i.Voucher.Key && (w.Identity != nil || len(w.Spares) > 0):
-		case !c.validIn(c.earliestEpoch(), i.Voucher), laterEra():
+		case !c.validIn(c.earliestEpoch(), i.Voucher):
 			c.status.Invitation = InvitationInvalid
 		default:
 			w.Invited, c.unsaved = i.Voucher.Key, &wallet.Spare{Seed: record.NewSeed(), Voucher: i.Voucher, Given: &i.Seed}

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/hopscotch/client/internal/connect/machine"
@@ -13,6 +15,7 @@ import (
 	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/line"
+	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/tunnel"
@@ -24,14 +27,19 @@ const checkInEvery = 28
 // maxDialForTime leaves most of P1's 30 s for the rest of a lookup.
 const maxDialForTime = 15 * time.Second
 
+// maxPutOff outlasts the hold of replicas that have restarted, and the seconds that they may take to find each other first.
+const maxPutOff = message.StoreEvery + 8*time.Second
+
 // ErrNoIdentity is the result of a lookup by a client that has never connected.
 var ErrNoIdentity = errors.New("this client has no identity yet: connect first")
 
 // Lookup makes one verified lookup. Unless a majority of replicas answered and
 // there is a relay, it returns an error and no relays.
 func (c *Client) Lookup(ctx context.Context) (discover.Result, error) {
-	id := c.snapshot().Identity
-	if id == nil {
+	c.mu.Lock()
+	id, servers := c.wallet.Identity, c.servers
+	c.mu.Unlock()
+	if id == nil || servers == nil { // A private link gives an identity before its network has been fetched.
 		return discover.Result{}, ErrNoIdentity
 	}
 	ctx, leave, err := c.enter(ctx)
@@ -71,11 +79,41 @@ func (c *Client) noteLookup(id *wallet.Identity, r discover.Result, err error, s
 // With doubts that is so however good the clock looks, since a portal is the one witness that gateways cannot silence.
 func (c *Client) find(ctx context.Context, id *wallet.Identity, early func([]record.Relay), doubts *discover.Doubts) (discover.Result, error) {
 	r, err := c.servers.Lookup(ctx, id, early)
-	if (r.Unsure || doubts != nil && len(r.Relays) > 0) && ctx.Err() == nil {
-		if !c.askPortalTime(ctx, c.tunnel, doubts) && early == nil { // Otherwise the caller is already dialling these relays.
-			c.dialForTime(ctx, r.Candidates, doubts, timeToDial(c.servers.Line().RTT(), r.Unsure))
+	told, tried := false, map[record.Key]bool{}
+	askPortal := func() {
+		if told = c.askPortalTime(ctx, c.tunnel, doubts); !told && early == nil { // Otherwise the caller is already dialling these relays.
+			told = c.dialForTime(ctx, r.Candidates, tried, doubts, timeToDial(c.servers.Line().RTT(), r.Unsure))
 		}
+	}
+	// Without the council, asking the time takes most of what the replicas' hold leaves of P1's 30 s.
+	// So a lookup asks during the hold, and then waits for its end: the caller's next would have to ask again.
+	if doubts != nil && r.PutOff && ctx.Err() == nil {
+		until := time.Now().Add(maxPutOff)
+		askPortal()
+		r, err = c.outwait(ctx, id, until, r, err)
+		if told || !slices.ContainsFunc(r.Candidates, func(relay record.Relay) bool { return !tried[relay.Grant().Relay] }) {
+			return r, err
+		}
+	}
+	if (r.Unsure || doubts != nil && len(r.Relays) > 0) && ctx.Err() == nil {
+		askPortal()
 		r, err = c.servers.LookupUnaided(ctx, id, early)
+	}
+	return r, err
+}
+
+// outwait repeats a lookup that was put off, as its hints say. If time runs out, it returns the last refusal.
+func (c *Client) outwait(ctx context.Context, id *wallet.Identity, until time.Time, r discover.Result, err error) (discover.Result, error) {
+	for r.PutOff {
+		retry, ok := errors.AsType[*discover.RetryError](err)
+		if !ok || time.Until(until) < retry.After || !host.Sleep(ctx, retry.After) {
+			break
+		}
+		next, nextErr := c.servers.LookupUnaided(ctx, id, nil)
+		if ctx.Err() != nil {
+			break
+		}
+		r, err = next, nextErr
 	}
 	return r, err
 }
@@ -107,30 +145,33 @@ func timeToDial(rtt time.Duration, unsure bool) time.Duration {
 	return min(max((carrier.Timestamps+1)*time.Second, 8*rtt), maxDialForTime)
 }
 
-// dialForTime tries the relays found and then those known, until the portal behind one has told the time.
+// dialForTime tries the relays found and then those known, unless they have been tried, until the portal behind one has told the time.
 // They share one time limit, so that blocked relays cannot keep the lookup from going on without them.
-func (c *Client) dialForTime(ctx context.Context, found []record.Relay, doubts *discover.Doubts, limit time.Duration) {
+func (c *Client) dialForTime(ctx context.Context, found []record.Relay, tried map[record.Key]bool, doubts *discover.Doubts, limit time.Duration) bool {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	var attempts sync.WaitGroup
-	tried := map[record.Key]bool{}
+	var told atomic.Bool
+	before := len(tried)
 	for _, relay := range append(wallet.Remember(found), c.snapshot().Relays...) {
 		if tried[relay.Key] {
 			continue
 		}
 		// A relay silently ignores a dial whose timestamp is wrong, and this clock is in doubt.
 		// So each of the dialer's guesses is tried, a second apart.
-		first := len(tried)
+		first := len(tried) - before
 		tried[relay.Key] = true
 		for i := range carrier.Timestamps {
 			attempts.Go(func() {
 				if host.Sleep(ctx, time.Duration(first+i)*time.Second) && c.askTimeThrough(ctx, relay, i+1, doubts) {
+					told.Store(true)
 					cancel()
 				}
 			})
 		}
 	}
 	attempts.Wait()
+	return told.Load()
 }
 
 func (c *Client) askTimeThrough(ctx context.Context, relay wallet.Relay, attempt int, doubts *discover.Doubts) bool {

@@ -42,7 +42,7 @@ var errTooOld = errors.New("this version of Hopscotch is too old to be given a r
 // but stay in the wallet until the council confirms it, in case the client's clock is wrong.
 func (c *Client) validIn(epoch uint32, v record.Voucher) bool {
 	roster := c.servers.Network().Roster()
-	return !v.Expired(roster.Params, epoch) && v.Era >= roster.Era
+	return !v.Expired(roster.Params, epoch) && v.Era == roster.Era
 }
 
 // earliestEpoch returns an epoch that has certainly begun.

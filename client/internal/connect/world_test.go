@@ -61,6 +61,8 @@ type world struct {
 	blocked         map[string]bool
 	longestWait     time.Duration // that a client has allowed for a blocked address
 	roundTrip       time.Duration // that each of a client's dials takes
+	farReplicas     time.Duration // a batch with a shorter deadline gets no answer from them
+	wastedRounds    int           // for that reason
 	portalRestarted time.Time     // its relays are not steady for a while after that
 	vouched         []record.Voucher
 	// rumoured are rosters that gateways offer once, though too few have signed them.
@@ -199,6 +201,12 @@ func (w *world) serve(n int, body []byte) []byte {
 		var outcomes []message.Outcome
 		req.Decode(&batch)
 		for i, a := range batch.SealedRequests {
+			if _, member := w.council.Roster().MemberByKey(a.To); !member && batch.Deadline < w.farReplicas {
+				if outcomes = append(outcomes, message.Outcome{}); i == 0 {
+					w.wastedRounds++
+				}
+				continue
+			}
 			inner, replyKey, _ := recipient.Open(w.council.ID(), w.servers[a.To].Box(), batch.SealedRequest(i))
 			answer := w.answer(a.To, inner)
 			if answer.Time.IsZero() {

@@ -100,6 +100,9 @@ func (c *Client) askCouncil(ctx context.Context, roster *record.Roster, q counci
 		case refusalIsFinal && refusals >= threshold:
 			return ErrRefused
 		case len(hints) >= honest:
+			if roster.Era > 1 { // A member that was restored to an earlier era puts off this one's vouchers for ever.
+				c.rejoin(ctx)
+			}
 			return &RetryError{min(lookup.Hint(hints, honest), maxCouncilHint), NoCouncil}
 		case refusals+statuses[message.WrongEpoch] > 0:
 			request = q.request()

@@ -69,6 +69,8 @@ type Client struct {
 	network  *record.Network
 	clock    *host.Clock
 
+	farReplicas atomic.Bool // the last Lookup that heard a replica did so only in its last round
+
 	headers [2]atomic.Pointer[keyspace.Epoch] // the last fetched for an even epoch, and for an odd one
 	shard   atomic.Pointer[keyspace.Shard]    // the last fetched
 
@@ -92,6 +94,10 @@ func New(cfg Config) *Client {
 
 // Close ends every connection and every request.
 func (c *Client) Close() { c.gateways.Close() }
+
+// NetworkChanged gives up the connections on the old network. If that still carried them, their
+// answers would show that the line works, while relays are dialled on a new one that may not.
+func (c *Client) NetworkChanged() { c.gateways.reset() }
 
 // Network returns the network, which the Client extends as it hears of new rosters.
 func (c *Client) Network() *record.Network { return c.network }

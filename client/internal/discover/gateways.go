@@ -147,6 +147,15 @@ func (g *Gateways) Close() {
 	g.workers.Wait()
 }
 
+// reset gives up the direct connections.
+func (g *Gateways) reset() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, r := range g.routes {
+		r.direct.Reset()
+	}
+}
+
 // start runs work in a goroutine that Close waits for. If Close has begun it reports false instead.
 func (g *Gateways) start(work func()) bool {
 	g.mu.Lock()

@@ -26,6 +26,8 @@ type HomeRequest struct {
 	Offer    *wallet.Spare
 	Avoid    []uint8      // the carriers that a new home should preferably not use, the worst first
 	Full     []record.Key // the relays that are being left for lack of room, which is no evidence of a block
+	Tried    []record.Key // for a move with no Complaint: see message.Leaving
+	Insists  bool
 	// Complaint says that the Identity's relays do not work. The Offer is then spent only
 	// if the home has no other relay to give. Its Time is by time.Now, and is converted
 	// to the network's time when sent.
@@ -133,6 +135,9 @@ func (t *homeTally) request(now time.Time) message.Request {
 			from = new(given.Signer())
 		} else if t.req.Identity != nil {
 			from = new(t.req.Identity.Seed.Signer())
+			if t.req.Complaint == nil {
+				m.SetLeaving(t.leaving(now))
+			}
 		}
 	}
 	if t.req.Complaint != nil {
@@ -141,6 +146,14 @@ func (t *homeTally) request(now time.Time) message.Request {
 	}
 	m.Sign(t.network, t.seed.Signer(), from)
 	return &m
+}
+
+func (t *homeTally) leaving(now time.Time) message.Leaving {
+	l := message.Leaving{Time: now, Insists: t.req.Insists}
+	for _, relay := range t.req.Tried {
+		l.Tried = append(l.Tried, message.Short(relay))
+	}
+	return l
 }
 
 // mayGetHome reports whether a home is a possible answer.

@@ -40,11 +40,16 @@ func redeemed(c recordtest.Council, dealer blstest.Dealer, member uint16, h reco
 // A world is a council behind some gateways. Its members answer in the order of their IDs,
 // and its gateways pass on no more answers than are wanted.
 type world struct {
+	ahead time.Duration // of the servers' clocks
 	recordtest.Council
 	client *Client
 	table  *placement.Table
 	// answer gives a member's answer. Nil is silence.
 	answer func(c recordtest.Council, member uint16) *message.Decision
+	// reply, if not nil, answers in its place.
+	reply func(*message.RawRequest) message.Reply
+	// deniers is how many of the first members say that they know no such identity.
+	deniers uint16
 	// tamper, if not nil, is what the nth gateway to be sent a batch does with the replies.
 	tamper func(nth int, outcomes []message.Outcome)
 
@@ -66,7 +71,11 @@ func newWorld(t *testing.T, members, gateways int) *world {
 		server := httptest.NewTLSServer(http.HandlerFunc(func(out http.ResponseWriter, in *http.Request) {
 			body, _ := io.ReadAll(in.Body)
 			body, padding := gatewayhttp.Unpad(body)
-			out.Write(padding.PadReply(out.Header(), wire.Marshal(new(message.Answer(w.serve(body, nth))))))
+			reply := message.Answer(w.serve(body, nth))
+			if w.ahead != 0 {
+				reply.Time = time.Now().Add(w.ahead)
+			}
+			out.Write(padding.PadReply(out.Header(), wire.Marshal(&reply)))
 		}))
 		t.Cleanup(server.Close)
 		roster.Gateways = append(roster.Gateways, record.Gateway{URL: server.URL, Pin: sha256.Sum256(server.Certificate().RawSubjectPublicKeyInfo)})
@@ -96,9 +105,14 @@ func (w *world) serve(body []byte, nth func() int) wire.Coder {
 	for i, wanted := 0, batch.Want; i < len(outcomes) && wanted > 0; i++ {
 		m, _ := w.Roster().MemberByKey(batch.SealedRequests[i].To)
 		if r := w.answer(w.Council, m.ID); r != nil {
-			_, replyKey, _ := recipient.Open(w.ID(), recordtest.MemberSeed(m.ID).Box(), batch.SealedRequest(i))
+			req, replyKey, _ := recipient.Open(w.ID(), recordtest.MemberSeed(m.ID).Box(), batch.SealedRequest(i))
 			reply := r.Reply()
-			reply.Time = time.Now()
+			if w.reply != nil {
+				reply = w.reply(req)
+			} else if m.ID <= w.deniers {
+				reply = message.Decline(message.Unknown, "")
+			}
+			reply.Time = time.Now().Add(w.ahead)
 			outcomes[i] = message.Outcome{Delivery: message.Answered, Reply: replyKey.Seal(reply)}
 			wanted--
 		}
@@ -309,5 +323,40 @@ func TestAMoveCarriesItsFullRelaysToTheCouncil(t *testing.T) {
 	}
 	if got.SetFull(full[:1]); got.Verify(w.ID()) == nil {
 		t.Error("the list is not signed")
+	}
+}
+
+func TestTheLargestMoveReachesTheCouncil(t *testing.T) {
+	w, now := newWorld(t, 4, 1), time.Now().Truncate(time.Millisecond)
+	keys := make([]record.Key, message.MaxTried)
+	keys[message.MaxTried-1][0] = 1
+	for _, full := range [][]record.Key{nil, keys[:record.Seats]} {
+		req := HomeRequest{Identity: &wallet.Identity{Seed: identity}, Offer: new(wallet.Spare), Full: full, Tried: keys, Insists: full == nil}
+		var got message.HomeRequest
+		err := wire.Unmarshal(wire.Marshal(w.client.newHomeTally(req).request(now)), &got)
+		l, ok := got.Leaving()
+		if err != nil || !ok || !slices.Equal(got.Full(), full) || !l.Time.Equal(now) || l.Insists != req.Insists ||
+			len(l.Tried) != len(keys) || l.Tried[len(keys)-1] != (message.ShortKey{1}) {
+			t.Fatalf("a member reads %v and %+v: %v", got.Full(), l, err)
+		}
+		for whole := got.Extension; len(whole) > 0; {
+			whole = whole[:len(whole)-1]
+			if _, ok := (&message.HomeRequest{Extension: whole}).Leaving(); ok {
+				t.Errorf("it reads one of %d bytes", len(whole))
+			}
+		}
+	}
+}
+
+// A member that is a block behind denies an identity that the rest have just confirmed. The caller would discard it.
+func TestOnlyAThresholdCanDenyAnIdentity(t *testing.T) {
+	t.Parallel()
+	for _, deniers := range []uint16{1, 4, 5} {
+		w := newWorld(t, 7, 1)
+		w.deniers = deniers
+		answer, err := w.client.RequestHome(t.Context(), HomeRequest{Identity: &wallet.Identity{Seed: identity}})
+		if errors.Is(err, ErrUnknown) != (deniers == 5) || errors.Is(err, ErrRefused) || (answer.Identity != nil) != (deniers == 1) {
+			t.Errorf("%d of 7 deny it: got %v, %v", deniers, answer.Identity, err)
+		}
 	}
 }

@@ -25,6 +25,16 @@ var lookupTimings = [maxRounds]timing{
 	{usual: 500 * time.Millisecond, most: 2 * time.Second},
 }
 
+// lookupTiming returns a round's timing. The first is long if it would likely be wasted otherwise: when the gateway is
+// so far away that the replicas may be as far from it, or when they have just been, and the lookup is being repeated.
+// The second is then the short one, since dead replicas are waited for in every round.
+func (c *Client) lookupTiming(round int, repeated bool) timing {
+	if c.Line().RTT() > lookupTimings[maxRounds-2].most || repeated && c.farReplicas.Load() {
+		round = [maxRounds]int{2, 0, 2}[round]
+	}
+	return lookupTimings[round]
+}
+
 // maxEpochTries bounds how often one lookup starts again, as it learns more about the time.
 const maxEpochTries = 4
 
@@ -43,7 +53,10 @@ type Result struct {
 	Candidates []record.Relay
 	Majority   bool // Relays has every registration that was saved
 	Unsure     bool // there might be a Majority if the clock were set
+	PutOff     bool // or once the replicas that said Retry are ready
 	Bytes      int  // sent to and received from gateways, for the replicas
+	// Judged is when the leases were last judged, by time.Now. Nothing is waited for after that.
+	Judged time.Time
 }
 
 // An epochLookup is a lookup in one epoch.
@@ -76,8 +89,10 @@ func (c *Client) Lookup(ctx context.Context, id *wallet.Identity, early func([]r
 	for range maxEpochTries {
 		l = c.lookupIn(ctx, epoch, id, early, l.basis)
 		next, reported := c.epochToAsk(l), c.reportedEpoch()
-		// If the shard could not be had, the client's clock may be in the wrong epoch.
-		unsure := l.Unsure || (l.Shard == nil && reported != epoch)
+		// The client's clock may be in an epoch that the servers have forgotten. A gateway's word for that
+		// is enough only if no replica answered.
+		unheard := len(l.gatewayTimes) == 0
+		unsure := l.Unsure || reported != epoch && !l.Majority && (unheard || councilSetsClock())
 		again := false
 		switch {
 		case !unsure:
@@ -174,7 +189,7 @@ func (c *Client) lookupIn(ctx context.Context, epoch uint32, id *wallet.Identity
 		if len(asks) == 0 {
 			break
 		}
-		r := &round{number: number, request: request, epoch: epoch, want: want, timing: lookupTimings[number]}
+		r := &round{number: number, request: request, epoch: epoch, want: want, timing: c.lookupTiming(number, b.allGateways != nil)}
 		for _, i := range asks {
 			r.servers = append(r.servers, replicas[i])
 		}
@@ -185,6 +200,9 @@ func (c *Client) lookupIn(ctx context.Context, epoch uint32, id *wallet.Identity
 		// are busy or out of reach, another round would not help.
 		if !r.delivered {
 			l.err = err
+		}
+		if first := len(l.gatewayTimes) == 0 && len(r.gatewayTimes) > 0; first && b.allGateways == nil {
+			c.farReplicas.Store(number == maxRounds-1)
 		}
 		l.Bytes, l.gatewayTimes = l.Bytes+r.bytes, append(l.gatewayTimes, r.gatewayTimes...)
 		l.evaluate(c)
@@ -216,11 +234,12 @@ func (l *epochLookup) evaluate(c *Client) {
 	}
 	// Decrypting takes time, so the leases are judged again after it.
 	for range 2 {
+		l.Judged = time.Now()
 		l.judge(c)
 		l.Candidates = unseal(l.id, l.state.Candidates, l.Candidates...)
 	}
 	l.Majority, l.Unsure, l.Relays = l.state.Majority && !l.disputed, l.state.Unsure || l.disputed, nil
-	if l.Majority { // Fewer replicas may all have missed a withdrawal.
+	if l.PutOff = l.state.PutOff; l.Majority { // Fewer replicas may all have missed a withdrawal.
 		l.Relays = l.Candidates
 	}
 }

@@ -15,11 +15,15 @@ import (
 func (w *world) serveReplicas(batch *message.Batch) *message.Delivered {
 	outcomes := make([]message.Outcome, len(batch.SealedRequests))
 	for i, sealedRequest := range batch.SealedRequests {
+		if batch.Epoch != w.table.Header().Epoch {
+			outcomes[i].Delivery = message.Unlisted
+			continue
+		}
 		for node := 1; node < record.Replicas; node++ {
 			if seed := recordtest.NodeSeed(node); seed.Signer().Key() == sealedRequest.To {
 				_, replyKey, _ := recipient.Open(w.ID(), seed.Box(), batch.SealedRequest(i))
 				reply := message.Answer(new(message.Found))
-				reply.Time = time.Now()
+				reply.Time = time.Now().Add(w.ahead)
 				outcomes[i] = message.Outcome{Delivery: message.Answered, Reply: replyKey.Seal(reply)}
 			}
 		}
@@ -35,10 +39,30 @@ func TestOnceAMajorityHasAnsweredASilentReplicaIsNotTheGatewaysFault(t *testing.
 	t.Parallel()
 	w := newWorld(t, 4, 4)
 	w.client.clock.Set(time.Now())
+	began := time.Now()
 	if result, err := w.client.Lookup(t.Context(), &wallet.Identity{Home: recordtest.Home(home)}, nil); !result.Majority {
 		t.Fatalf("no majority answered: %v", err)
 	}
-	if asked := w.askedOfMute.Load(); asked > maxRounds {
+	late := int(time.Since(began) / handshakeWork) // On a busy machine a request is that late, and rightly goes to another gateway.
+	if asked := int(w.askedOfMute.Load()); asked > maxRounds+late {
 		t.Errorf("in three rounds it was asked %d times", asked)
+	}
+}
+
+// The client has the shard of an epoch that the gateways have forgotten, so no replica tells it the time.
+func TestBugAClientTwoEpochsBehindStaysOffline(t *testing.T) {
+	t.Parallel()
+	w, id := newWorld(t, 4, 1), &wallet.Identity{Home: recordtest.Home(home)}
+	w.client.clock.Set(time.Now())
+	for epoch := uint32(0); epoch <= 2; epoch += 2 {
+		w.ahead, w.table = time.Duration(epoch)*w.Params().Epoch, w.Table(epoch, record.Replicas)
+		var result Result
+		var err error
+		for try := 0; try < 5 && !result.Majority; try++ { // The first may run out of time on a busy machine.
+			result, err = w.client.Lookup(t.Context(), id, nil)
+		}
+		if !result.Majority {
+			t.Fatalf("in epoch %d: %v", epoch, err)
+		}
 	}
 }

@@ -50,6 +50,15 @@ type Wallet struct {
 	// know it. The client's own, if it has one, waits in Parked.
 	Private bool
 	Parked  *Identity
+	// Own and Friend are the relays of the parked identity, and of the last private link that was left.
+	// While the gateways are blocked they could not be found again.
+	Own, Friend Shelved
+}
+
+// Shelved are the Paths of an identity that is not in use.
+type Shelved struct {
+	Of record.Hash // of the identity's key
+	Paths
 }
 
 // UsePrivate switches to a private relay or, if link is nil, back to the client's own identity.
@@ -57,16 +66,31 @@ func (w *Wallet) UsePrivate(link *record.PrivateLink) {
 	if !w.Private {
 		w.Parked = w.Identity
 	}
-	next := w.Parked
+	next, shelf := w.Parked, &w.Own
 	if link != nil {
-		next = &Identity{Home: record.Home{Secret: link.Secret}, Key: link.Key}
+		next, shelf = &Identity{Home: record.Home{Secret: link.Secret}, Key: link.Key}, &w.Friend
 	} else {
 		w.Parked = nil
 	}
 	if next == nil || w.Identity == nil || *next != *w.Identity {
-		w.Paths = Paths{}
+		left := Shelved{w.Identity.tag(), w.Paths}
+		if w.Paths = (Paths{}); shelf.Of == next.tag() {
+			w.Paths, *shelf = shelf.Paths, Shelved{}
+		}
+		if !w.Private {
+			w.Own = left
+		} else if len(left.Relays) > 0 { // A link that never worked displaces none that did.
+			w.Friend = left
+		}
 	}
 	w.Identity, w.Private = next, link != nil
+}
+
+func (id *Identity) tag() record.Hash {
+	if id == nil {
+		return record.Hash{}
+	}
+	return record.Sum("shelved paths", wire.Marshal(&id.Key))
 }
 
 // Paths are the relays that a client knows, and the carriers that have failed it.
@@ -154,10 +178,7 @@ func (w *Wallet) Code(c *wire.Codec) {
 	c.Time(&w.SpareDue)
 	w.Climb.Code(c)
 	w.Work.Code(c)
-	wire.List(c, &w.Relays, MaxRelays)
-	wire.Option(c, &w.Former)
-	c.Time(&w.FormerUntil)
-	w.Failures.Code(c)
+	w.Paths.Code(c)
 	c.Bytes(&w.Clock, host.MaxSavedClock)
 	if c.More() {
 		w.Invited.Code(c)
@@ -173,6 +194,22 @@ func (w *Wallet) Code(c *wire.Codec) {
 		wire.Option(c, &w.Gave)
 		c.Time(&w.GaveUntil)
 	}
+	if c.More() {
+		w.Own.Code(c)
+		w.Friend.Code(c)
+	}
+}
+
+func (p *Paths) Code(c *wire.Codec) {
+	wire.List(c, &p.Relays, MaxRelays)
+	wire.Option(c, &p.Former)
+	c.Time(&p.FormerUntil)
+	p.Failures.Code(c)
+}
+
+func (s *Shelved) Code(c *wire.Codec) {
+	s.Of.Code(c)
+	s.Paths.Code(c)
 }
 
 func (id *Identity) Code(c *wire.Codec) {

@@ -103,6 +103,9 @@ func (fs *Flags) Size(size *int64, name, usage string) {
 			return nil
 		}
 		number := strings.TrimRightFunc(s, unicode.IsLetter)
+		if slices.Contains([]string{"Kb", "Mb", "Gb", "Tb"}, s[len(number):]) {
+			return errors.New("that reads as bits, and sizes are in bytes: for 40 megabits write 5MB")
+		}
 		n, err := strconv.ParseFloat(strings.TrimSpace(number), 64)
 		n *= units[strings.ToUpper(s[len(number):])]
 		if err != nil || !(n >= 1 && n < 1e18) {

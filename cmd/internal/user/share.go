@@ -27,6 +27,29 @@ func keyInUseFile(dir string) string { return filepath.Join(dir, "data", "privat
 // stampFile shows whether data has been put back from a copy, which may be from before a revocation.
 func stampFile(dir string) string { return filepath.Join(dir, "data", "private-link-stamp") }
 
+// originalFile shows that privateKeyFile is no copy, and had the link in use when data was last seen. So that link outlasts data.
+func originalFile(dir string) string { return filepath.Join(dir, "private-link-stamp") }
+
+// originalMark is what originalFile has while privateKeyFile is left alone. It is empty where a copy would not show.
+func originalMark(dir string, kept record.Seed) string {
+	if touched := host.Touched(privateKeyFile(dir)); touched != "" {
+		return linkName(kept) + " " + touched + "\n"
+	}
+	return ""
+}
+
+func isOriginal(dir string, kept record.Seed) bool {
+	held, err := os.ReadFile(originalFile(dir))
+	return err == nil && len(held) > 0 && string(held) == originalMark(dir, kept)
+}
+
+// noteOriginal is called once both files have the same secret. If it fails, the loss of data costs a new link, which is safe.
+func noteOriginal(dir string, kept record.Seed) {
+	if mark := originalMark(dir, kept); mark != "" && !isOriginal(dir, kept) {
+		_ = host.WriteFile(originalFile(dir), []byte(mark), 0o600)
+	}
+}
+
 // earlierFile holds the secrets that copies of data came with since the last revocation, one a line, and the latest last. Friends may have any of them.
 func earlierFile(dir string) string { return filepath.Join(dir, "data", "earlier-link-keys") }
 
@@ -120,6 +143,12 @@ func outdated(dir string, inUse, kept record.Seed) bool {
 
 // useKey makes it durable that the relay goes by a secret.
 func useKey(dir string, secret record.Seed) error {
+	// First, or a revocation that was cut short could be lost with data.
+	if held, _ := os.ReadFile(originalFile(dir)); len(held) > 0 && !isOriginal(dir, secret) {
+		if err := host.WriteFile(originalFile(dir), nil, 0o600); err != nil {
+			return err
+		}
+	}
 	var passed []string
 	if before, err := keyInUse(dir); err == nil {
 		passed, _ = readPassed(dir, before) // Without them an old privateKeyFile costs a new link, which is safe.
@@ -144,6 +173,11 @@ func useNewKey(dir string, secret record.Seed) error {
 // preparePrivate gives a private relay a secret to go by, if it has none. It reports whether that is the one in privateKeyFile.
 func preparePrivate(dir string) (isKept bool, err error) {
 	kept, keptErr := cli.ReadKey(privateKeyFile(dir))
+	defer func() {
+		if isKept && err == nil {
+			noteOriginal(dir, kept)
+		}
+	}()
 	if errors.Is(keptErr, os.ErrNotExist) {
 		kept = record.NewSeed()
 		if err := useNewKey(dir, kept); err != nil {
@@ -151,19 +185,23 @@ func preparePrivate(dir string) (isKept bool, err error) {
 		}
 		return true, host.CreateFile(privateKeyFile(dir), fmt.Appendf(nil, "%x\n", kept[:]), 0o600)
 	}
+	instead := record.NewSeed() // of what data has, if that cannot be believed
+	if keptErr == nil && isOriginal(dir, kept) {
+		instead = kept
+	}
 	inUse, err := keyInUse(dir)
 	if errors.Is(err, os.ErrNotExist) {
-		inUse, err = record.NewSeed(), keptErr
+		inUse, err = instead, keptErr
 	}
 	_, missing := os.Stat(keyInUseFile(dir))
 	if err == nil && keptErr == nil && outdated(dir, inUse, kept) {
-		inUse, missing = record.NewSeed(), os.ErrNotExist
+		inUse, missing = instead, os.ErrNotExist
 		err = forgetEarlier(dir)
 	} else if host.Copied(stampFile(dir)) {
 		if err == nil && missing == nil {
 			err = setAside(dir, inUse)
 		}
-		inUse, missing = record.NewSeed(), os.ErrNotExist
+		inUse, missing = instead, os.ErrNotExist
 	}
 	if err == nil && missing != nil {
 		err = useKey(dir, inUse)
@@ -220,10 +258,10 @@ QR code. Whoever has it can use the relay, and learns your address wherever you 
 It prints a new link, which works once the relay has solved another puzzle.
 Behind a web site, restart the relay and use the new lines that it prints.
 
-A relay that has lost its data, or is rebuilt from a copy of its keys, cannot tell
-whether the link in that copy was revoked, so it takes a new one. --restore brings
-back the link in the copy. Use it only if you have not revoked that link.
-On Linux the same goes for a copy of its whole directory. If that was copied more
+A relay that is rebuilt from a copy of its keys cannot tell whether the link in that
+copy was revoked, so it takes a new one. So does one that loses its data, except on
+Linux. --restore brings back the link in the copy. Use it only if you have not revoked it.
+On Linux a copy of its whole directory takes a new link too. If that was copied more
 than once, each --restore goes one link further back. A snapshot of the disk
 goes unnoticed: if it is from before a revocation, revoke again before starting.`,
 	Setup: func(fs *cli.Flags) cli.Action {
@@ -231,8 +269,8 @@ goes unnoticed: if it is from before a revocation, revoke again before starting.
 		// Shuts out whoever has the old link. Off, since that is every friend too; use it when the link has leaked. Gain not
 		// measured; journal 426 and 651.
 		revoke := fs.Bool("revoke", false, "replace the link with a new one")
-		// Gives friends their old link back. Off, since a copy cannot show that its link was revoked since; use it after losing
-		// the data, if you know that it was not. Gain not measured; journal 563 and 700.
+		// Gives friends their old link back. Off, since a copy cannot show that its link was revoked since; use it after
+		// rebuilding from one, if you know that it was not. Gain not measured; journal 563 and 700.
 		restore := fs.Bool("restore", false, "go back to the link in the copy, if you have not revoked it")
 		return func(context.Context) error {
 			kept, keptErr := cli.ReadKey(privateKeyFile(*dir))
@@ -270,6 +308,9 @@ goes unnoticed: if it is from before a revocation, revoke again before starting.
 				return errors.New("the relay has no link until it has been started")
 			} else if err != nil {
 				return err
+			}
+			if secret == kept && (*revoke || *restore) {
+				noteOriginal(*dir, kept)
 			}
 			if others {
 				fmt.Fprintln(os.Stderr, `Note: this relay has had other links. If your friends have one of those, run "hopscotch share --restore" again.`)

@@ -85,7 +85,8 @@ func TestBugOldDataRevivesARevokedLink(t *testing.T) {
 	os.RemoveAll(filepath.Join(dir, "data"))
 	os.CopyFS(filepath.Join(dir, "data"), os.DirFS(old))
 	os.Chmod(keyInUseFile(dir), 0o600)
-	os.Remove(stampFile(dir)) // or that would show it too
+	os.Remove(stampFile(dir))    // or that would show it too
+	os.Remove(originalFile(dir)) // as on systems other than Linux; TestBugLostDataLocksFriendsOut has the other case
 	if taken := startPrivate(t, dir, false); taken == revoked || startPrivate(t, dir, false) != taken {
 		t.Error("it should take a new link, and keep it")
 	}
@@ -96,11 +97,51 @@ func TestBugOldDataRevivesARevokedLink(t *testing.T) {
 }
 
 func TestBugLostDataLocksFriendsOut(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "relay")
+	first := startPrivate(t, dir, true)
+	if copyBy(t, dir, `cp -a "$1/data" "$2"; rm -r "$1/data"`); startPrivate(t, dir, true) != first {
+		t.Error("it lost its link with its data")
+	}
+	run(t.Context(), shareCommand, "--dir", dir, "--revoke") // and no start
+	latest, _ := keyInUse(dir)
+	for _, script := range []string{`rm -r "$1/data"`, `cp -a "$2/." "$1/data"`, `rm -r "$1/data"; cp -a "$2" "$1/data"`} {
+		if copyBy(t, dir, script); latest == first || startPrivate(t, dir, true) != latest {
+			t.Errorf("after %s it does not go by its latest link", script)
+		}
+	}
+}
+
+func TestBugARebuiltPrivateRelayLocksFriendsOut(t *testing.T) {
 	knownbug.Open(t, 200)
-	dir := t.TempDir()
+	dir, rebuilt := t.TempDir(), t.TempDir()
 	startPrivate(t, dir, true)
-	os.RemoveAll(filepath.Join(dir, "data"))
-	startPrivate(t, dir, true)
+	copied, _ := os.ReadFile(privateKeyFile(dir))
+	os.WriteFile(privateKeyFile(rebuilt), copied, 0o600)
+	startPrivate(t, rebuilt, true)
+}
+
+// Each time data is lost too, and every file beside it has the bytes that it had before the revocation.
+func TestOnlyAnUntouchedKeyOutlastsTheData(t *testing.T) {
+	command := func(dir string) { run(t.Context(), shareCommand, "--dir", dir, "--revoke") }
+	older := func(dir string) { overwriteKey(privateKeyFile(dir), record.NewSeed()) }
+	cutShort := func(dir string) { useNewKey(dir, record.NewSeed()) }
+	for name, c := range map[string]struct {
+		revoke  func(dir string)
+		putBack string
+	}{
+		"rebuilt":                             {command, `rm -r "$1"; mv "$2" "$1"`},
+		"copied in place":                     {command, `cp -a "$2/." "$1"`},
+		"an older version, and then in place": {older, `cp -a "$2/." "$1"`},
+		"a revocation that was cut short":     {cutShort, `true`},
+	} {
+		dir := filepath.Join(t.TempDir(), "relay")
+		revoked := startPrivate(t, dir, true)
+		copyBy(t, dir, `cp -a "$1" "$2"`)
+		c.revoke(dir)
+		if copyBy(t, dir, c.putBack+`; rm -r "$1/data"`); startPrivate(t, dir, false) == revoked {
+			t.Errorf("%s: it goes by the revoked link", name)
+		}
+	}
 }
 
 // goesBack revokes a link, and puts the whole directory back to before that. It returns the secret that was revoked.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"flag"
 	"fmt"
 	"os"
 	"slices"
@@ -28,7 +29,9 @@ and the demo's client, in that order. It exits with 1 if none is running.`,
 		dir := fs.Dir("client")
 		asJSON := fs.Bool("json", false, "print JSON")
 		return func(context.Context) error {
-			if *dir == cli.DefaultDir("client") {
+			given := false
+			fs.Visit(func(f *flag.Flag) { given = given || f.Name == "dir" })
+			if !given {
 				*dir = findRunning()
 			}
 			status, running, err := readStatus(*dir)
@@ -63,6 +66,8 @@ func readStatus(dir string) (status fmt.Stringer, running bool, err error) {
 	if s, err := relay.ReadStatus(dir); err == nil {
 		if !running { // It may have been killed before it could say so.
 			s.State, s.Reason, s.Homes = relay.Stopped, "the relay is not running", 0
+		} else if err := relay.CheckStatus(dir); err != nil {
+			return nil, false, err
 		}
 		return s, running, nil
 	}
@@ -72,6 +77,8 @@ func readStatus(dir string) (status fmt.Stringer, running bool, err error) {
 	}
 	if running = running && r.Running; !running {
 		r = progress.Report{Status: client.Status{Phase: progress.Stopped}}
+	} else if err := r.CheckFresh(dir); err != nil {
+		return nil, false, err
 	}
 	return r, running, nil
 }

@@ -19,7 +19,7 @@ const watchAfter = 50 * time.Millisecond
 
 // A large write is paid for by piece, and what has been paid for leaves after holdPaid. Otherwise
 // a client with a small share would hear nothing for seconds, and take that for a stall.
-const piece, holdPaid = 2<<10 - carrier.PacketCost, 100 * time.Millisecond
+const piece, holdPaid = 1<<10 - carrier.PacketCost, 100 * time.Millisecond
 
 // A HandshakeFunc is a carrier's side of a handshake with one peer. It must write
 // nothing until the server has admitted the peer, and must not close raw.

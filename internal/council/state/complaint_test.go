@@ -160,6 +160,7 @@ func TestBugLeavingAFullRelayRetiresItsHome(t *testing.T) {
 		}
 		for _, i := range people[:len(people)/2] {
 			e := x.homeRequest(i)
+			x.consent(i, 1, 2)
 			e.HomeRequest.SetFull(full)
 			e.HomeRequest.Sign(x.network.ID(), seedOf("newcomer", i).Signer(), new(seedOf("client", i).Signer()))
 			x.apply(e)

@@ -10,6 +10,7 @@ import (
 
 // Only members hear a portal say that a relay answers, and any one of them can put a complaint in the
 // ledger. So under the second rules, enough members to include an honest one must consent to the spending of an offer.
+// Under the third, that is so of a move too.
 
 const (
 	// consentLife is long enough for a slow ledger to take the other members' reports, and then the complaint.
@@ -29,7 +30,7 @@ func (s *State) Consented(id uint16, voucher record.Key) bool {
 	return m != nil && m.consents[voucher] != nil && s.now.Sub(m.consents[voucher].at) < consentLife
 }
 
-// MaySpendOffer reports whether a voucher that is offered with a complaint has the consent that it needs.
+// MaySpendOffer reports whether a voucher that is offered with a complaint, or for a move, has the consent that it needs.
 func (s *State) MaySpendOffer(voucher record.Key) bool {
 	roster, given := s.network.Roster(), 0
 	for _, m := range roster.Members {

@@ -56,6 +56,20 @@ func (p *Progress) Silence(began time.Time) time.Duration {
 // Conn wraps c, so that the bytes read from it count as progress.
 func (p *Progress) Conn(c net.Conn) net.Conn { return &watched{c, p} }
 
+// Dialer wraps each connection that dial makes, as Conn does. It returns nil for nil.
+func (p *Progress) Dialer(dial Dialer) Dialer {
+	if dial == nil {
+		return nil
+	}
+	return func(ctx context.Context, addr string) (net.Conn, error) {
+		c, err := dial(ctx, addr)
+		if err != nil {
+			return nil, err
+		}
+		return p.Conn(c), nil
+	}
+}
+
 type watched struct {
 	net.Conn
 	progress *Progress
@@ -71,6 +85,14 @@ func (w *watched) Read(b []byte) (int, error) {
 func (w *watched) SetKeepAlive(on bool) error {
 	if tcp, ok := w.Conn.(interface{ SetKeepAlive(bool) error }); ok {
 		return tcp.SetKeepAlive(on)
+	}
+	return errors.ErrUnsupported
+}
+
+// SetReadBuffer does so too.
+func (w *watched) SetReadBuffer(size int) error {
+	if udp, ok := w.Conn.(interface{ SetReadBuffer(int) error }); ok {
+		return udp.SetReadBuffer(size)
 	}
 	return errors.ErrUnsupported
 }

@@ -2,6 +2,7 @@ package quota
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -22,19 +23,24 @@ type Rate struct {
 }
 
 // NewRate returns a Rate of so many bytes a second. For zero it returns nil: no limit.
-func NewRate(perSecond int64) *Rate {
+func NewRate(perSecond int64) *Rate { return NewRateWithBurst(perSecond, perSecond/10) }
+
+// NewRateWithBurst returns a Rate that saves up what is not used, to burst bytes or MaxPiece. It begins with those.
+func NewRateWithBurst(perSecond, burst int64) *Rate {
 	if perSecond == 0 {
 		return nil
 	}
-	burst := max(MaxPiece, int(perSecond/10))
-	return &Rate{limiter: rate.NewLimiter(rate.Limit(perSecond), burst)}
+	return &Rate{limiter: rate.NewLimiter(rate.Limit(perSecond), int(min(max(MaxPiece, burst), math.MaxInt32)))}
 }
+
+// Allow passes n bytes, at most MaxPiece, if they need not wait.
+func (r *Rate) Allow(n int) bool { return r == nil || r.limiter.AllowN(time.Now(), n) }
 
 // Wait returns once owner may pass n bytes, or ctx has ended.
 func (r *Rate) Wait(ctx context.Context, owner Owner, n int) error {
 	for ; r != nil && n > 0; n -= MaxPiece {
 		piece := min(n, MaxPiece)
-		if r.limiter.AllowN(time.Now(), piece) {
+		if r.Allow(piece) {
 			continue
 		}
 		if err := r.await(ctx, owner, piece); err != nil {
@@ -42,6 +48,21 @@ func (r *Rate) Wait(ctx context.Context, owner Owner, n int) error {
 		}
 	}
 	return nil
+}
+
+// WaitUntil is Wait for at most MaxPiece bytes, with a deadline. If their turn would
+// not come in time it takes nothing, and returns false at the deadline or when ctx ends.
+func (r *Rate) WaitUntil(ctx context.Context, owner Owner, n int, deadline time.Time) bool {
+	if r.Allow(n) {
+		return true
+	}
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	if r.await(ctx, owner, n) == nil {
+		return true
+	}
+	<-ctx.Done()
+	return false
 }
 
 // Charge counts n bytes, at most MaxPiece, that did not wait. Later ones make up for them.

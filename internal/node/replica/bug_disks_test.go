@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/node/replica"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
@@ -171,4 +172,22 @@ func TestBugQuestionsCloseARegionThatItsRelayOpened(t *testing.T) {
 		}
 	}
 	t.Error("a stranger kept the region closed for 40 s")
+}
+
+// Each disk is a snapshot from when its node was new, and waiting for a place.
+func TestBugASnapshotWithNoShardHasNoHold(t *testing.T) {
+	r := newShard(t)
+	for i, node := range r.Nodes {
+		fresh := replica.New(r.Network, node.Key, record.VerifyRegistration)
+		fresh.FirstRun()
+		r.replicas[i] = replica.New(r.Network, node.Key, record.VerifyRegistration)
+		r.replicas[i].KeptDisk(fresh.Unsaved().Intact)
+		r.replicas[i].AddShard(r.Shard(1, 0), r.now)
+	}
+	for _, want := range []bool{false, true} {
+		r.meet() // takes 15 s
+		if _, answered := r.lookup(0, 0); answered != want {
+			t.Errorf("answered is %v", answered)
+		}
+	}
 }

@@ -15,10 +15,13 @@ import (
 
 // Hold is how long a store that has only restarted disks to go by waits before it answers. They may all be snapshots from
 // before a write. Meanwhile each relay sends its newest record again, and the council is asked for its copies.
+// It counts from when a majority of the shard are in touch, as P1's 30 s do: before that the network may have been down.
 const Hold = message.StoreEvery + 2*time.Second
 
 // catchUp is the progress of one store's catching up.
 type catchUp struct {
+	met       int                    // how many peers it has been in touch with
+	holdFrom  time.Duration          // when they made a majority with it, or else when it was opened
 	enough    bool                   // it has synced with enough of the others
 	witnessed bool                   // enough of them had caught up themselves, so it need not Hold
 	ample     bool                   // and with one more, in case a witness lied
@@ -86,7 +89,19 @@ func (r *Replica) ready(s *store, now Now) bool {
 }
 
 // held reports whether the store's Hold is over. The founders of a network have none.
-func (r *Replica) held(s *store, now Now) bool { return r.unused || now.Up-s.opened >= Hold }
+// It is asked only of a store that has heard all its peers.
+func (r *Replica) held(s *store, now Now) bool { return r.unused || now.Up-s.catchUp.holdFrom >= Hold }
+
+// meet notes that a peer has asked or answered.
+func (s *store) meet(p *peer, now Now) {
+	if p.met {
+		return
+	}
+	p.met = true
+	if s.catchUp.met++; s.catchUp.met+1 == s.shard.Majority() {
+		s.catchUp.holdFrom = now.Up
+	}
+}
 
 // Behind returns the shards that its peers have had a second to bring up to date, and have not. Pass the council's copies of them to TakeCopies.
 func (r *Replica) Behind(now Now) (shards []*keyspace.Shard) {

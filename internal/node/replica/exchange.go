@@ -29,6 +29,7 @@ type peer struct {
 	record.Peer
 	told     uint64 // the last version of the store that the peer is known to have seen
 	ahead    bool   // it may have something that the store lacks
+	met      bool   // it has asked or answered since the store was opened
 	heard    bool   // an exchange with it has finished since the store was opened
 	caughtUp bool   // it had itself caught up, at such an exchange
 	sure     bool   // and even if one of its witnesses lied
@@ -117,6 +118,7 @@ func (r *Replica) Continue(x *Exchange, reply message.Reply, err error, now Now)
 		return false
 	}
 	p.failures, p.told = 0, max(p.told, x.version)
+	x.store.meet(p, now)
 	// A peer may be ready only because of what its clock says.
 	witness := got.Ready && reply.Time.Sub(now.Time).Abs() <= r.network.Params().Slack()
 	if r.heard(x.store, p, witness, witness && !got.Unsure, !got.Lost); !p.sure {
@@ -137,7 +139,7 @@ func (r *Replica) Sync(from record.Key, q *Sync, now Now) message.Reply {
 		return message.Decline(message.Refused, "not a replica of that shard")
 	}
 	p := s.peers[i]
-	if p.failures > 0 {
+	if s.meet(p, now); p.failures > 0 {
 		p.retryAt = 0 // It is evidently back.
 	}
 	p.ahead = p.ahead || slices.ContainsFunc(q.Summaries, s.lacks)

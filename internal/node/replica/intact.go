@@ -41,9 +41,11 @@ func (v *Intact) dropEpoch(epoch uint32) {
 }
 
 // KeptDisk says that all of the last snapshot has been restored, from the very file that was written.
-func (r *Replica) KeptDisk(v Intact) {
-	r.intact, r.unused = v.clone(), v.from == 0 && len(r.stores) == 0
-}
+func (r *Replica) KeptDisk(v Intact) { r.intact = v.clone() }
+
+// Unused spares the Hold to a founder whose key was made elsewhere, and has never been used.
+// A disk that merely has no shard does not show that: it may be a snapshot from before the node had any.
+func (r *Replica) Unused() { r.unused = true }
 
 // Mend notes what a lost disk has since made good, and reports whether there is more to save.
 // That is for good, so now.Time must have been confirmed.

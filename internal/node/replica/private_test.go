@@ -113,12 +113,12 @@ func TestAFullShardMissesNoWithdrawalAndDeniesNothing(t *testing.T) {
 	for i := uint32(40); store(nodes[0], early(i), 1, nil); i++ {
 	}
 
-	now.Up += replica.Hold
 	due, _ := nodes[0].Due(now)
 	for _, x := range due {
 		for nodes[0].Continue(x, nodes[1].Sync(shard.Replicas()[0].Key, x.Request, now), nil, now) {
 		}
 	}
+	now.Up += replica.Hold
 	nodes[0].Wrote(nodes[0].Unsaved(), nil)
 	var found message.Found
 	if err := nodes[0].Lookup(&message.Lookup{Epoch: 1, RegionSecret: withdrawn}, now).Decode(&found); err != nil || len(found.Records) != 1 {

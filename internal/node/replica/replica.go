@@ -38,7 +38,7 @@ type Replica struct {
 
 	intact    Intact
 	firstRun  bool
-	unused    bool   // its disk was as NoteNewKey left it
+	unused    bool   // see Unused
 	forgotten uint32 // it has dropped no epoch from this one on
 }
 

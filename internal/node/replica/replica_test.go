@@ -45,9 +45,13 @@ func newShardOf(t testing.TB, size int) *shard {
 
 func (r *shard) wait(d time.Duration) { r.now = replica.Now{Time: r.now.Time.Add(d), Up: r.now.Up + d} }
 
-// restart starts a replica with no disk, a Hold ago, so that no refusal is owed to that.
+// restart starts a replica with no disk. That was a Hold ago, and its peers then reached it, so that no refusal is owed to the Hold.
 func (r *shard) restart(i int) {
-	r.restartAt(i, replica.Now{Time: r.now.Time.Add(-replica.Hold), Up: r.now.Up - replica.Hold})
+	then := replica.Now{Time: r.now.Time.Add(-replica.Hold), Up: r.now.Up - replica.Hold}
+	r.restartAt(i, then)
+	for _, peer := range r.Nodes {
+		r.replicas[i].Sync(peer.Key, &replica.Sync{Epoch: 1}, then)
+	}
 }
 
 func (r *shard) restartAt(i int, now replica.Now) {

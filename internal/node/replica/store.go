@@ -40,6 +40,7 @@ type entry struct {
 
 func newStore(shard *keyspace.Shard, self int, now Now) *store {
 	s := &store{shard: shard, opened: now.Up, entries: make(map[Slot]entry)}
+	s.catchUp.holdFrom = now.Up
 	s.catchUp.assured = make(map[record.Region]bool)
 	s.catchUp.asked = make(map[Slot]question)
 	seed := record.NewSeed()

@@ -124,6 +124,8 @@ type Result struct {
 	// ReplicaTime is the time according to a majority, or zero. It is
 	// unverified, so it only guides which epoch to look in.
 	ReplicaTime time.Time
+	// PutOff says that too few replicas have answered, though with those that said Retry they are a majority.
+	PutOff bool
 	// RetryAfter is how long to wait before another lookup, if one is needed.
 	RetryAfter time.Duration
 
@@ -178,6 +180,8 @@ func (t *Tally) Result(now time.Time, span timebound.Span) Result {
 		judged, result.Early = false, params.Start(epoch).Sub(span.Earliest)
 	}
 	result.Majority = judged && counted >= majority && (len(result.Entries) > 0 || counted >= t.ample())
+	tooFew := counted < majority || len(result.Candidates) == 0 && counted < t.ample()
+	result.PutOff = tooFew && len(hints) > 0 && counted+len(hints) >= majority
 	contradicted := reported.Known() && !reported.Meets(span, params.Slack())
 	vague := !span.Known() || span.Latest.Sub(span.Earliest) > params.Slack()
 	result.Unsure = !result.Majority && (contradicted || outrun || (vague && !judged) || result.Early > params.Slack()/2)

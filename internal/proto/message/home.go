@@ -1,6 +1,9 @@
 package message
 
 import (
+	"cmp"
+	"encoding/binary"
+	"slices"
 	"time"
 
 	"example.com/hopscotch/internal/proto/bls"
@@ -46,7 +49,7 @@ type HomeRequest struct {
 	ReplyKey record.BoxKey
 	// Revision is the client's. The council spends no voucher for one that is too old.
 	Revision  uint32
-	Extension record.Extension // begins with the relays that were full: see SetFull
+	Extension record.Extension // is for a move: see SetFull and SetLeaving
 	Voucher   *record.Voucher
 	// Avoid numbers the carriers that seem not to work for the client, the worst first.
 	Avoid []uint8
@@ -100,6 +103,54 @@ func (m *HomeRequest) Full() (relays []record.Key) {
 		relays = append(relays, record.Key(field[1+size*i:]))
 	}
 	return relays
+}
+
+// Leaving is what a moving client says, so that members do not spend its voucher when it would no longer want that.
+type Leaving struct {
+	Time time.Time // when it asked
+	// Insists says that the council has just named a relay that it could not use. Otherwise it
+	// would rather stay, if its home has a relay that is not in Tried.
+	Insists bool
+	Tried   []ShortKey
+}
+
+// A ShortKey is the start of a relay's key. Whole ones would not fit in an extension.
+type ShortKey [8]byte
+
+// Short returns the start of a key.
+func Short(key record.Key) ShortKey { return ShortKey(key[:]) }
+
+// SetLeaving must follow SetFull.
+func (m *HomeRequest) SetLeaving(l Leaving) {
+	field := binary.BigEndian.AppendUint64([]byte(cmp.Or(m.Extension, "\x00")), uint64(l.Time.UnixMilli()))
+	if l.Insists {
+		field = append(field, 1)
+	} else {
+		field = append(field, 0)
+	}
+	tried := l.Tried[:min(len(l.Tried), MaxTried)]
+	field = append(field, byte(len(tried)))
+	for _, key := range tried {
+		field = append(field, key[:]...)
+	}
+	m.Extension = record.Extension(field)
+}
+
+// Leaving returns what SetLeaving was given. An older client gives nothing.
+func (m *HomeRequest) Leaving() (l Leaving, ok bool) {
+	const fixed, size = 10, len(ShortKey{})
+	field := []byte(m.Extension)
+	if len(field) > 0 {
+		field = field[min(len(field), 1+len(record.Key{})*int(field[0])):]
+	}
+	if len(field) < fixed || len(field) < fixed+size*int(field[9]) {
+		return l, false
+	}
+	l.Time, l.Insists = time.UnixMilli(int64(binary.BigEndian.Uint64(field))), field[8] != 0
+	for key := range slices.Chunk(field[fixed:fixed+size*int(field[9])], size) {
+		l.Tried = append(l.Tried, ShortKey(key))
+	}
+	return l, true
 }
 
 // Invited reports whether the voucher's key hands the voucher over to the identity.

@@ -63,4 +63,30 @@ func TestOnlyALoneMembersRestoreReplacesRosters(t *testing.T) {
 			t.Errorf("%s: want taken to be %v", c.name, c.taken)
 		}
 	}
+	for _, c := range []struct {
+		name       string
+		ours, live steps
+		taken      bool
+	}{
+		{"an amendment between two restores", steps{restore(1), amend}, steps{restore(1)}, true},
+		{"its rival", steps{restore(1), amend}, steps{restore(1), other}, true},
+		{"an earlier era", steps{restore(1), restore(2)}, steps{restore(3)}, true},
+		{"nothing lost", steps{restore(1)}, steps{restore(1), amend}, false},
+		{"a rival without a restore", steps{amend}, steps{other, other}, false},
+		{"a member that is no longer alone", steps{restore(1), council(1, 2)}, steps{restore(1)}, false},
+		{"a member that was removed", steps{restore(1), council(1, 2), council(2)}, steps{restore(1)}, false},
+		{"a member that was replaced", steps{restore(1), council(2)}, steps{restore(1)}, false},
+	} {
+		n, live := history(c.ours), history(c.live)
+		want := n.Roster().Hash()
+		if c.taken {
+			want = live.Roster().Hash()
+		}
+		if n.GiveUp(&n.Rosters(0)[0], live) {
+			t.Errorf("%s: it gave up a roster that came after the member had answered", c.name)
+		}
+		if n = history(c.ours); n.GiveUp(n.Roster(), live) != c.taken || n.Roster().Hash() != want {
+			t.Errorf("%s, from a member that serves: want taken to be %v", c.name, c.taken)
+		}
+	}
 }

@@ -15,10 +15,18 @@ const Revision = 2
 type Extension string
 
 // SecondRules is the extension of a roster whose council applies blocks by the second set of
-// rules. A network is founded with it, and an older one gets it by an amendment.
+// rules. An older network gets them by an amendment, together with ThirdRules.
 // It mends the council's old bugs. An older network starts without it, since members that are not updated would disagree;
 // amend once all are. Gain not measured; journal 500.
 const SecondRules Extension = "\x02"
+
+// ThirdRules are the second, and also spend no voucher on a move without members' consent. A network
+// is founded with them. An older one starts without them, since members that are not updated would stop;
+// amend once all are. It costs no time; journal 778.
+const ThirdRules Extension = "\x03"
+
+// HasThirdRules is like HasSecondRules.
+func (r *Roster) HasThirdRules() bool { return r.HasSecondRules() && r.Extension != SecondRules }
 
 // HasSecondRules reports whether the council applies blocks by the second set of rules, which
 // all later extensions include. Until then members must compute exactly what older programs do.

@@ -20,7 +20,7 @@ type Network struct {
 	extending sync.Mutex // held while rosters are verified, which readers need not wait for
 
 	mu    sync.RWMutex
-	chain []*Roster // only ever appended to, or replaced whole by Rejoin
+	chain []*Roster // only ever appended to, or replaced whole by Rejoin or GiveUp
 }
 
 // NewNetwork trusts the first roster, and verifies the others.
@@ -168,8 +168,25 @@ func (n *Network) Rejoin(live *Network) bool {
 	if fork < 1 || newest.Era < ours.Era || newest.Era == ours.Era && newest.Origin == ours.Origin {
 		return false
 	}
+	return n.replace(theirs, fork)
+}
+
+// GiveUp is Rejoin for a member that has shown, since lost became the newest roster, that it is serving with live.
+// Two restores from one backup have the same era and origin, so only that tells it from a member that is behind.
+func (n *Network) GiveUp(lost *Roster, live *Network) bool {
+	n.extending.Lock()
+	defer n.extending.Unlock()
+	theirs, fork := live.rosters(), n.PartsFrom(live)
+	if fork < 0 {
+		fork = len(theirs)
+	}
+	return n.Roster() == lost && live.Roster().Era > 0 && fork > 0 && fork < len(n.chain) && n.replace(theirs, fork)
+}
+
+// replace takes another chain, if one member has been the whole council since before the version at which that parts.
+func (n *Network) replace(theirs []*Roster, fork int) bool {
 	for _, r := range n.chain[fork-1:] {
-		if len(r.Members) != 1 || !sameCouncil(r, ours) {
+		if len(r.Members) != 1 || !sameCouncil(r, n.Roster()) {
 			return false
 		}
 	}

@@ -25,6 +25,8 @@ const (
 	// A member makes one deposit in each DepositInterval, or a few more after a pause.
 	DepositInterval = time.Second
 	DepositBurst    = 4
+	// DepositAtLeast is the longest that it makes none, though it has nothing new. A gateway's health relies on that.
+	DepositAtLeast = 10 * time.Second
 )
 
 // A Vault keeps the members' deposits at a gateway. It shows only what is on its disk. A checkpoint
@@ -32,6 +34,7 @@ const (
 type Vault struct {
 	source *Source
 	boxes  sync.Map // a *box for the ID of each member that has been in the roster
+	heard  sync.Map // the time.Time of each such member's last deposit, saved or not, by its key
 }
 
 type box struct {
@@ -86,6 +89,9 @@ func (v *Vault) Answer(req *message.RawRequest) message.Reply {
 // keep returns what is durable, which includes all that is newer in d. So a replay, or a member that has gone back, erases nothing.
 func (v *Vault) keep(from record.Key, d *control.Deposit) (*control.Deposit, error) {
 	member, listed := v.source.Network.Roster().MemberByKey(from)
+	if listed {
+		v.heard.Store(from, time.Now())
+	}
 	if !listed || v.source.saved.Load() < d.Roster {
 		return nil, errors.New("the gateway has not saved that member's roster yet")
 	}
@@ -112,6 +118,16 @@ func (v *Vault) keep(from record.Key, d *control.Deposit) (*control.Deposit, err
 	}
 	b.held.Store(next)
 	return next, nil
+}
+
+// Depositors returns how many members have made a deposit within some time.
+func (v *Vault) Depositors(within time.Duration) (n int) {
+	for _, member := range v.source.Network.Roster().Members {
+		if at, ok := v.heard.Load(member.Key); ok && time.Since(at.(time.Time)) < within {
+			n++
+		}
+	}
+	return n
 }
 
 // merge returns held itself, unless d has something newer.

@@ -32,6 +32,9 @@ type DraftKeeper struct {
 
 	mu     sync.Mutex
 	drafts map[uint32]placement.Draft
+	// A threshold of members were ready in every round after upSince. The last ended at upUntil.
+	upSince, upUntil time.Time
+	lostSince        time.Time // Fewer than that have replied at all, in every round from then on. It is otherwise zero.
 }
 
 // KeepDrafts returns a DraftKeeper with the files that it finds and can verify. Call Run to keep it current.
@@ -84,8 +87,11 @@ func (k *DraftKeeper) Run(ctx context.Context) {
 func (k *DraftKeeper) offered(ctx context.Context) (all []placement.Draft) {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
-	answered := 0
+	answered, reached := 0, 0
 	for a := range k.source.Client.AskAll(ctx, k.source.Client.Council(), &control.AskDrafts{}) {
+		if a.Reached() {
+			reached++
+		}
 		var own placement.Drafts
 		if a.Err != nil || a.Reply.Decode(&own) != nil {
 			continue
@@ -106,7 +112,39 @@ func (k *DraftKeeper) offered(ctx context.Context) (all []placement.Draft) {
 			}
 		}
 	}
+	threshold := int(k.source.Network.Roster().Threshold)
+	k.noteCouncil(answered >= threshold, reached >= threshold)
 	return all
+}
+
+func (k *DraftKeeper) noteCouncil(up, reached bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.upUntil = time.Now(); !up || k.upSince.IsZero() {
+		k.upSince = k.upUntil
+	}
+	if reached {
+		k.lostSince = time.Time{}
+	} else if k.lostSince.IsZero() {
+		k.lostSince = k.upUntil
+	}
+}
+
+// CouncilLostFor returns for how long too few members have replied whenever they were asked. One that declines, or is busy, has replied.
+func (k *DraftKeeper) CouncilLostFor() time.Duration {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.lostSince.IsZero() {
+		return 0
+	}
+	return k.upUntil.Sub(k.lostSince)
+}
+
+// CouncilUpFor returns for how long a threshold of members have been ready whenever they were asked.
+func (k *DraftKeeper) CouncilUpFor() time.Duration {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.upUntil.Sub(k.upSince)
 }
 
 // fetch gets the nodes of a certified draft, and saves it. Only the disk's errors are returned.

@@ -131,7 +131,7 @@ func (m *Mirror) Ahead() int {
 // Run keeps the directories, the rosters and the clock current until ctx ends.
 func (m *Mirror) Run(ctx context.Context) {
 	defer m.source.saveAgain()
-	Follow(ctx, min(m.source.Network.Params().Epoch/4, 30*time.Second), func() bool {
+	Follow(ctx, min(m.source.Network.Params().Epoch/4, 30*time.Second), nil, func() bool {
 		// It asks about every epoch, in order to compare those that it has.
 		offered, headers := m.source.Refresh(ctx, func(uint32) bool { return false })
 		m.reconsider()

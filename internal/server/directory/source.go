@@ -395,8 +395,8 @@ func race(ctx context.Context, askers []asker, want int, take func(message.Reply
 }
 
 // Follow calls refresh until ctx ends: about once an interval while it reports
-// that all is well, and otherwise sooner, slowing down as the trouble lasts.
-func Follow(ctx context.Context, interval time.Duration, refresh func() (well bool)) {
+// that all is well, and otherwise sooner, slowing down as the trouble lasts. Wake, which may be nil, ends any wait.
+func Follow(ctx context.Context, interval time.Duration, wake <-chan struct{}, refresh func() (well bool)) {
 	for lastWell := time.Now(); ctx.Err() == nil; {
 		wait := interval
 		if refresh() {
@@ -404,6 +404,6 @@ func Follow(ctx context.Context, interval time.Duration, refresh func() (well bo
 		} else {
 			wait = min(max(time.Since(lastWell)/10, 500*time.Millisecond), interval)
 		}
-		host.Sleep(ctx, wait-rand.N(wait/4))
+		host.Await(ctx, wait-rand.N(wait/4), wake, nil)
 	}
 }

@@ -8,7 +8,6 @@ package founding
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -147,7 +146,7 @@ func Found(params record.Params, descriptors []Descriptor) (*record.Network, err
 	if err != nil {
 		return nil, err
 	}
-	r.Extension = record.SecondRules
+	r.Extension = record.ThirdRules
 	return record.NewNetwork(r)
 }
 
@@ -155,7 +154,7 @@ func Found(params record.Params, descriptors []Descriptor) (*record.Network, err
 var ErrUnchanged = errors.New("the amendment changes nothing")
 
 // Amend drafts the network's next roster. Those to remove are named by their
-// fingerprints. A council that has the first set of rules is given the second.
+// fingerprints. A council that has an earlier set of rules is given the third.
 func Amend(n *record.Network, params record.Params, add []Descriptor, remove []string) (record.Roster, error) {
 	descriptors := Descriptors(n.Roster())
 	for _, fingerprint := range remove {
@@ -169,7 +168,10 @@ func Amend(n *record.Network, params record.Params, add []Descriptor, remove []s
 	if err != nil {
 		return next, err
 	}
-	next.Since, next.Extension = n.Roster().Since, cmp.Or(n.Roster().Extension, record.SecondRules)
+	next.Since, next.Extension = n.Roster().Since, n.Roster().Extension
+	if !next.HasThirdRules() {
+		next.Extension = record.ThirdRules
+	}
 	next.Era, next.Origin = n.Roster().Era, n.Roster().Origin
 	if len(Changes(n.Roster(), &next)) == 0 {
 		return next, ErrUnchanged
@@ -207,6 +209,8 @@ func Describe(r *record.Roster) (lines []string) {
 	}
 	if r.Extension == record.SecondRules {
 		lines = append(lines, "the council follows the second set of rules")
+	} else if r.Extension == record.ThirdRules {
+		lines = append(lines, "the council follows the third set of rules")
 	} else if r.Extension != "" {
 		lines = append(lines, fmt.Sprintf("settings of a later revision: %x", r.Extension))
 	}

@@ -2,7 +2,9 @@ package rpc
 
 import (
 	"context"
+	"errors"
 	"iter"
+	"math/rand/v2"
 	"net/netip"
 	"sync"
 	"time"
@@ -71,6 +73,12 @@ type Answer struct {
 	at    time.Time
 }
 
+// Reached reports whether the server answered, if only to say that it is busy.
+func (a Answer) Reached() bool {
+	_, busy := errors.AsType[*BusyError](a.Err)
+	return a.Err == nil || busy
+}
+
 // AskAll asks several servers at once and yields their answers as they come.
 // Leaving the loop abandons the rest.
 func (c *Client) AskAll(ctx context.Context, to []record.Peer, r message.Request) iter.Seq[Answer] {
@@ -98,6 +106,29 @@ const (
 	pollTimeout = 5 * time.Second
 	pollLinger  = 500 * time.Millisecond
 )
+
+// Sampled is how many servers MostAnswer asks: enough that a silent minority is seldom most of them.
+const Sampled = 21
+
+// MostAnswer pings some servers at random, and reports whether it reached a majority of those.
+func (c *Client) MostAnswer(ctx context.Context, servers []record.Peer) bool {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	var chosen []record.Peer
+	for _, i := range rand.Perm(len(servers))[:min(len(servers), Sampled)] {
+		chosen = append(chosen, servers[i])
+	}
+	answered := 0
+	for a := range c.AskAll(ctx, chosen, &message.Ping{}) {
+		if a.Reached() {
+			answered++
+		}
+		if 2*answered > len(chosen) {
+			return true
+		}
+	}
+	return len(chosen) == 0
+}
 
 // Poll asks the council something that it can answer at once, and returns the
 // answers that are not errors. If enough of them agree on the time for one to be

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 
 	"github.com/libp2p/go-yamux/v5"
+
+	"example.com/hopscotch/internal/tunnel"
 )
 
 // A yamux frame begins with version u8, type u8, flags u16, stream u32 and length u32.
@@ -16,6 +18,7 @@ const (
 	typeData         = 0
 	typeWindowUpdate = 1
 	flagFIN          = 4
+	flagRST          = 8
 )
 
 const (
@@ -43,11 +46,12 @@ type frameCounter struct {
 type backlog struct {
 	counter *frameCounter
 	id      uint32
-	taken   bool     // the portal is using the stream
-	ended   bool     // the client has sent its end
-	frames  []uint32 // how much of each is unread, the oldest first
-	most    int      // the longest that frames has been
-	late    int64    // what has been allocated for data after the end
+	taken   bool        // the portal is using the stream
+	ended   bool        // the client has sent its end
+	fate    tunnel.Fate // of the client's end
+	frames  []uint32    // how much of each is unread, the oldest first
+	most    int         // the longest that frames has been
+	late    int64       // what has been allocated for data after the end
 	cost    int64
 }
 
@@ -104,6 +108,11 @@ func (c *frameCounter) take(id uint32) *backlog {
 // noteFrame counts the frame whose header has just been read. The caller holds the lock.
 func (b *backlog) noteFrame() {
 	b.ended = b.ended || b.counter.header[3]&flagFIN != 0
+	if reset := b.counter.header[3]&flagRST != 0; reset && b.ended {
+		b.fate = tunnel.Left
+	} else if reset {
+		b.fate = tunnel.Failed
+	}
 	length := b.counter.payload
 	if length == 0 {
 		return

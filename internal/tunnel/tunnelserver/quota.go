@@ -148,6 +148,13 @@ func (m *meteredStream) Write(p []byte) (int, error) {
 	return m.MuxStream.Write(p)
 }
 
+// Fate implements [tunnel.FateOf].
+func (m *meteredStream) Fate() tunnel.Fate {
+	m.backlog.counter.mu.Lock()
+	defer m.backlog.counter.mu.Unlock()
+	return m.backlog.fate
+}
+
 // release takes the stream out of the counts, after its last Read.
 func (m *meteredStream) release() {
 	m.backlog.release()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"time"
 
 	"example.com/hopscotch/internal/varnia/history"
 )
@@ -36,7 +37,10 @@ func (j *judge) checkAnswers() {
 			continue
 		}
 		for _, f := range e.Found {
-			if flaw := j.flaw(e, f); flaw == "" {
+			if flaw := j.flaw(e, f); flaw == "" && !e.Council && j.records[f.Record].value.expires.Before(e.End) {
+				j.void("a lease ended at %s, while Varnia was stalled for %v between %v's judging it and logging it",
+					j.clock(j.records[f.Record].value.expires), e.Stalled.Round(time.Millisecond), e.Client)
+			} else if flaw == "" {
 				j.held("P2")
 			} else if v := j.records[f.Record]; v.err == nil {
 				j.violated("P2", "a lookup returned a relay whose registration "+flaw, e, v.value)
@@ -56,7 +60,8 @@ func (j *judge) flaw(e *history.Lookup, f history.Found) string {
 	if v.err != nil {
 		return v.err.Error()
 	}
-	g, returned := v.value, e.End
+	// No client can help being stopped after its last look at the clock. That voids the run, but breaks no promise.
+	g, returned := v.value, later(e.End.Add(-e.Stalled), e.Judged)
 	if e.Council { // Its relays are only dialled, and Start is when they were judged.
 		returned = e.Start
 	}

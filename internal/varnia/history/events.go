@@ -207,6 +207,10 @@ type Lookup struct {
 	Abandoned bool   `json:",omitempty"`
 	Err       string `json:",omitempty"`
 	Bytes     int    `json:",omitempty"` // through the front, both ways
+	// Judged is when the client says that it last judged the leases. Stalled is for how long
+	// after that, and before End, Varnia found its own process stopped or starved.
+	Judged  time.Time     `json:",omitzero"`
+	Stalled time.Duration `json:",omitempty"`
 }
 
 // Found is one relay that a lookup returned.

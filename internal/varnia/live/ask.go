@@ -113,7 +113,7 @@ func (p *person) config(onStatus func(clienttest.Status)) clienttest.Config {
 	if p.RealPuzzle {
 		cfg.Pace = newPace()
 	}
-	logs := witness.Client{Log: p.history, Who: p.who()}
+	logs := witness.Client{Log: p.history, Who: p.who(), Stalls: &p.stalls}
 	clienttest.Audit(&cfg, logs.Lookup, func(c clienttest.HomeOutcome) {
 		logs.HomeRequest(c)
 		p.mu.Lock()

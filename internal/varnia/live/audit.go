@@ -51,7 +51,7 @@ func (k keepsake) Save([]byte) error     { return nil }
 // audit looks up with the person's founding identity until the scenario ends.
 func (p *person) audit(ctx context.Context) {
 	w, err := p.Wallet(p.index, 0)
-	logs := witness.Client{Log: p.history, Who: p.who()}
+	logs := witness.Client{Log: p.history, Who: p.who(), Stalls: &p.stalls}
 	var client *clienttest.Client
 	if err == nil {
 		cfg := clienttest.Config{Store: keepsake(w.Encode()), Network: p.Network, Host: p.host()}

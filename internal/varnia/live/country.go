@@ -19,6 +19,7 @@ import (
 	"example.com/hopscotch/internal/varnia/history"
 	"example.com/hopscotch/internal/varnia/plan"
 	"example.com/hopscotch/internal/varnia/scenario"
+	"example.com/hopscotch/internal/varnia/witness"
 )
 
 // A setup is what a machine's processes are told. They work out the rest.
@@ -43,6 +44,7 @@ type country struct {
 	*founding.World
 	history *history.Writer
 	news    *news
+	stalls  witness.Stalls // watched only in the processes that run clients
 	// zero is the scenario's time zero, on the monotonic clock.
 	zero time.Time
 	// commonest returns the carrier that block_carrier drops.

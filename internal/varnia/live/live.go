@@ -41,6 +41,8 @@ type Config struct {
 	// their overload within the load generator's reach.
 	Starve  []scenario.Role
 	Outside Outside
+	// CoreScale, if not zero, is how many of this machine's cores stand for one of a throttle's.
+	CoreScale float64
 
 	// Out receives histories and logs, and State the members' disks. A machine
 	// that is started again with both as it left them rejoins the run.

@@ -172,7 +172,10 @@ func (m *machine) declare(ctx context.Context, member *plan.Member, backup strin
 			return
 		}
 		if strings.Contains(string(said), "add --again") { // The plan has left no copy of the newest era.
-			again = []string{"--again"}
+			again = append(again, "--again")
+		}
+		if strings.Contains(string(said), "add --newest") { // A gateway is hostile or lost.
+			again = append(again, "--newest")
 		}
 		m.sleepUntil(ctx, m.now()+time.Second)
 	}

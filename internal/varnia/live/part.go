@@ -75,6 +75,9 @@ func RunPart(ctx context.Context, args []string) error {
 		debug.SetGCPercent(packedGCPercent)
 	}
 	listener := newCrew(context.WithoutCancel(ctx))
+	if kind == clientsPart {
+		listener.Go(func() { c.stalls.Watch(listener.ctx) })
+	}
 	if c.needsNews(kind) {
 		listener.Go(func() {
 			if !c.news.follow(listener.ctx) {

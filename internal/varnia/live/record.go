@@ -119,6 +119,7 @@ func (m *machine) logNotes() {
 		{s.Demand.Online > 0, fmt.Sprintf("Online clients connected during the warm-up, and are in no crowd. Each asks for a page at the moment that its relay stops working. %.0f%% of them are always downloading, at %d KiB/s.",
 			100*downloading, chunkSize*time.Second/chunkEvery>>10)},
 		{len(m.cfg.Starve) > 0, fmt.Sprintf("All the processes of these roles share one processor: %v.", m.cfg.Starve)},
+		{does(scenario.Throttle) && m.coreScale() != 1, fmt.Sprintf("Each throttle gave %.2f times its cores.", m.coreScale())},
 		{!m.RealPuzzle, "All puzzles are made cheap."},
 		{m.RealPuzzle, fmt.Sprintf("Clients solve the shipped puzzle, slowed to %v a hash. The puzzles of nodes and relays are made cheap.", phoneHash)},
 		{does(scenario.Restart, scenario.RestartOld, scenario.Restore), "A crash made by varnia keeps writes that were not synced. Only a real loss of power drops them."},

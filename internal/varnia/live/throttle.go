@@ -1,6 +1,7 @@
 package live
 
 import (
+	"cmp"
 	"time"
 
 	"example.com/hopscotch/internal/varnia/plan"
@@ -14,10 +15,12 @@ const throttlePeriod = 100 * time.Millisecond
 func (m *machine) throttle(c *child, faults []plan.Fault) {
 	for _, f := range faults {
 		if f.Kind == scenario.Throttle && f.Until > m.now() {
-			time.AfterFunc(f.From-m.now(), func() { ration(c, f.Cores, m.at(f.Until)) })
+			time.AfterFunc(f.From-m.now(), func() { ration(c, f.Cores*m.coreScale(), m.at(f.Until)) })
 		}
 	}
 }
+
+func (m *machine) coreScale() float64 { return cmp.Or(m.cfg.CoreScale, 1) }
 
 // ration does what a cgroup's quota does, without privileges: in each period it lets a
 // child run until it has used its share, and then stops it. An excess is carried over.

@@ -12,6 +12,9 @@ import (
 	"strings"
 
 	"github.com/BurntSushi/toml"
+
+	"example.com/hopscotch/internal/varnia/report"
+	"example.com/hopscotch/internal/varnia/scenario"
 )
 
 // terms say how a trial is run, and what it must reach besides breaking no
@@ -20,6 +23,8 @@ type terms struct {
 	File        string
 	Flags       []string
 	Size        int
+	Control     string
+	PortalCores float64 `toml:"portal_cores"`
 	Bug         int
 	Breaks      []string
 	Most, Least map[string]float64
@@ -35,6 +40,16 @@ func loadTerms() (all map[string]terms, err error) {
 		err = fmt.Errorf("terms.toml has unknown keys: %v", meta.Undecoded())
 	}
 	return all, err
+}
+
+// coreScale returns how many times more processor time portals needed in the control's run than the scenario assumes.
+func (t terms) coreScale(control *report.Report) (float64, error) {
+	for _, load := range control.Busiest {
+		if load.Role == string(scenario.Portal) && load.Cores > 0 && t.PortalCores > 0 {
+			return load.Cores / t.PortalCores, nil
+		}
+	}
+	return 0, errors.New("there is no figure for a portal's cores")
 }
 
 // check says which limits a report.json misses. A limit on a number that is not

@@ -35,6 +35,24 @@ func TestLimits(t *testing.T) {
 	}
 }
 
+func TestThrottlesAreScaledByWhatAPortalNeededInTheControl(t *testing.T) {
+	builds, err := Builds()
+	if err != nil {
+		t.Fatal(err)
+	}
+	trials, err := list(Config{Only: regexp.MustCompile("^overload-tight-portal$")}, builds)
+	if err != nil || len(trials) != 1 || trials[0].control == nil {
+		t.Fatalf("there is no control: %v", err)
+	}
+	loads := []report.Load{{Role: "council", Cores: 1}, {Role: "portal", Cores: 0.24}}
+	if scale, err := trials[0].terms.coreScale(&report.Report{Busiest: loads}); scale != 2 || err != nil {
+		t.Errorf("the scale is %v: %v", scale, err)
+	}
+	if _, err := trials[0].terms.coreScale(&report.Report{Busiest: loads[:1]}); err == nil {
+		t.Error("a report without a portal gave a scale")
+	}
+}
+
 func TestEveryTrialLoads(t *testing.T) {
 	builds, err := Builds()
 	if err == nil {

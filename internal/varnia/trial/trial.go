@@ -52,6 +52,7 @@ type trial struct {
 	scenario *scenario.Scenario
 	terms    terms
 	broken   *Build // nil for the shipped code
+	control  *trial // nil unless its terms name one
 
 	report   *report.Report
 	err      error
@@ -116,13 +117,16 @@ func list(cfg Config, builds map[string]*Build) ([]*trial, error) {
 	}
 	var trials []*trial
 	var errs []error
+	all := map[string]*trial{}
 	add := func(name string, text []byte, broken *Build) {
 		s, err := scenario.Parse(text)
 		if err != nil {
 			errs = append(errs, fmt.Errorf("%s: %w", name, err))
-		} else if s.Name = name; cfg.Only.MatchString(name) {
-			t := &trial{scenario: s, terms: allTerms[name], broken: broken}
-			t.terms.Flags = append([]string{"--council", fmt.Sprint(cfg.Council)}, t.terms.Flags...) // the last one counts
+			return
+		}
+		t := &trial{scenario: s, terms: allTerms[name], broken: broken}
+		t.terms.Flags = append([]string{"--council", fmt.Sprint(cfg.Council)}, t.terms.Flags...) // the last one counts
+		if s.Name, all[name] = name, t; cfg.Only.MatchString(name) {
 			trials = append(trials, t)
 		}
 	}
@@ -153,6 +157,13 @@ func list(cfg Config, builds map[string]*Build) ([]*trial, error) {
 		if b.Breaks != "" {
 			add("broken-"+b.Name, []byte(b.Scenario), b)
 			add("control-"+b.Name, []byte(b.Scenario), nil) // to show that the edit is what is caught
+		}
+	}
+	for _, t := range trials {
+		if control := all[t.terms.Control]; control != nil {
+			t.control = new(*control)
+		} else if t.terms.Control != "" {
+			errs = append(errs, fmt.Errorf("the control of %s, %s, is not a trial", t.scenario.Name, t.terms.Control))
 		}
 	}
 	if len(trials) == 0 {
@@ -200,7 +211,23 @@ func (t *trial) size() int64 {
 	return int64(max(size, t.terms.Size))
 }
 
+// calibrate runs the trial's control, and fits its throttles to what that shows of the machine.
+func (t *trial) calibrate(ctx context.Context, bin, out string) error {
+	if err := t.control.run(ctx, bin, out); err != nil {
+		return err
+	}
+	scale, err := t.terms.coreScale(t.control.report)
+	t.terms.Flags = append(t.terms.Flags, "--core-scale", fmt.Sprint(scale))
+	return err
+}
+
 func (t *trial) run(ctx context.Context, bin, out string) error {
+	if t.control != nil {
+		// Beside out, and not in it, since a check takes in all the histories below its directory.
+		if err := t.calibrate(ctx, bin, out+"-control"); err != nil {
+			return fmt.Errorf("its control: %w", err)
+		}
+	}
 	file, reportFile := filepath.Join(out, t.scenario.Name+".toml"), filepath.Join(out, "report.json")
 	if err := errors.Join(os.RemoveAll(reportFile), os.MkdirAll(out, 0o755), os.WriteFile(file, t.scenario.Source, 0o644)); err != nil {
 		return err

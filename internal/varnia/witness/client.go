@@ -12,8 +12,9 @@ import (
 
 // A Client logs for one client. Lookup and HomeRequest are for clienttest.Audit.
 type Client struct {
-	Log *history.Writer
-	Who history.Member
+	Log    *history.Writer
+	Who    history.Member
+	Stalls *Stalls
 }
 
 // Lookup logs a lookup that has just ended.
@@ -31,7 +32,7 @@ func (c Client) event(l clienttest.Lookup) history.Lookup {
 	e := history.Lookup{
 		Client: c.Who, Start: now.Add(-l.Took), End: now,
 		Identity: keyOf(l.Identity), Home: l.Identity.Home.ID, Secret: c.Log.Intern(l.Identity.Home.Secret[:]),
-		Council: l.Council, Complete: l.Majority, Bytes: l.Bytes,
+		Council: l.Council, Complete: l.Majority, Bytes: l.Bytes, Judged: l.Judged, Stalled: c.stalled(l, now),
 		Abandoned: errors.Is(l.Err, context.Canceled) || errors.Is(l.Err, context.DeadlineExceeded),
 	}
 	if l.Epoch != nil {
@@ -50,6 +51,13 @@ func (c Client) event(l clienttest.Lookup) history.Lookup {
 		e.Retry = retry.After
 	}
 	return e
+}
+
+func (c Client) stalled(l clienttest.Lookup, now time.Time) time.Duration {
+	if l.Judged.IsZero() {
+		return 0
+	}
+	return c.Stalls.Between(l.Judged, now)
 }
 
 // HomeRequest logs a redemption or a check-in that has just ended. One that failed

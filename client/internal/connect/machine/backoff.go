@@ -30,6 +30,9 @@ type task struct {
 	backoff Backoff
 }
 
+// offline reports whether the last try reached no gateway.
+func (t *task) offline() bool { return t.failure != nil && t.failure.Offline }
+
 func (t *task) retryLater(m *Machine, f *Failure) {
 	var hint time.Duration
 	if f != nil {

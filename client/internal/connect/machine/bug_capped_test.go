@@ -19,7 +19,6 @@ import (
 	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/carrier/tcp"
 	"example.com/hopscotch/internal/host/line"
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/limit/admission"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
@@ -191,16 +190,19 @@ func (r cappedRelay) run(t *testing.T) (paidAfter time.Duration, carried int64) 
 func TestBugUsersOfARelayAtItsCapPayToLeave(t *testing.T) {
 	const least = 8 << 10 // that the council leaves each user
 	for name, r := range map[string]cappedRelay{
-		"control, a large share":     {share: 100 << 10},
-		"a download":                 {share: least},
-		"a download, in a crowd":     {share: least, crowded: true},
-		"a download at half of that": {share: least / 2},
-		"an upload":                  {share: least, upload: true},
-		"an upload, in a crowd":      {share: least, upload: true, crowded: true},
-		"an upload at half of that":  {share: least / 2, upload: true, crowded: true},
-		"a download that is blocked": {share: least, blockAfter: 20 * time.Second},
-		"an upload that is blocked":  {share: least, upload: true, blockAfter: 20 * time.Second},
-		"a trickle, which is no use": {share: 300, crowded: true},
+		"control, a large share":               {share: 100 << 10},
+		"a download":                           {share: least},
+		"a download, in a crowd":               {share: least, crowded: true},
+		"a download at half of that":           {share: least / 2},
+		"at half, in a crowd":                  {share: least / 2, crowded: true},
+		"the least that a relay's test allows": {share: least / 2 * 95 / 100, crowded: true},
+		"that, alone":                          {share: least / 2 * 95 / 100},
+		"an upload":                            {share: least, upload: true},
+		"an upload, in a crowd":                {share: least, upload: true, crowded: true},
+		"an upload at half of that":            {share: least / 2, upload: true, crowded: true},
+		"a download that is blocked":           {share: least, blockAfter: 20 * time.Second},
+		"an upload that is blocked":            {share: least, upload: true, blockAfter: 20 * time.Second},
+		"a trickle, which is no use":           {share: 300, crowded: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -217,15 +219,4 @@ func TestBugUsersOfARelayAtItsCapPayToLeave(t *testing.T) {
 			})
 		})
 	}
-}
-
-// A relay shares its rate by provider first. Here it has the 19 users that its cap bears, and nine have one provider.
-func TestBugUsersOfOneProviderPayToLeaveARelayAtItsCap(t *testing.T) {
-	knownbug.Racy(t, 256)
-	synctest.Test(t, func(t *testing.T) {
-		const rate, providers, neighbours = 160_000, 11, 9
-		if paidAfter, _ := (cappedRelay{share: rate / providers / neighbours}).run(t); paidAfter > 0 {
-			t.Errorf("it paid to leave a sound relay after %v", paidAfter)
-		}
-	})
 }

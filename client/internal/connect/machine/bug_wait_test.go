@@ -36,3 +36,34 @@ func TestAMoveNamesTheRelaysThatWereFull(t *testing.T) {
 		}
 	}
 }
+
+// If it did not insist, a successor that seals its address wrongly would keep it for good.
+func TestAMoveInsistsOnlyIfTheSuccessorIsUnusable(t *testing.T) {
+	for council, want := range map[string]bool{mute: false, "refilled": true} {
+		w, moves := newWorld(1), 0
+		w.command(t, "relay", []string{swallows})
+		w.command(t, "council", []string{council})
+		w.onAction = func(a machine.Action) {
+			if move, ok := a.(machine.Move); ok {
+				if moves++; move.Insists != want || len(move.Tried) != 1 {
+					t.Errorf("%s: got %+v", council, move)
+				}
+			}
+		}
+		w.launch()
+		if w.run(time.Minute); moves != 1 {
+			t.Errorf("%s: %d moves", council, moves)
+		}
+	}
+}
+
+// The portal is cut off from half of the council when its relay dies, and is heard again just afterwards.
+func TestBugASilentPortalsRelayIsLeftAtOnce(t *testing.T) {
+	play(t, "relay works\nopen\nrun 10s\ncouncil unheard\nset A dead\nrun 8s\ncouncil honest\nrun 30s\nwant paid 0\nwant online\n")
+}
+
+// A relay dies while the council cannot hear its portal, which is back well within the minute.
+func TestBugADeathWhileAPortalIsUnheardCostsAVoucher(t *testing.T) {
+	knownbug.Open(t, 303)
+	play(t, "relay works\nopen\nrun 10s\ncouncil unheard\nset A dead\nrun 20s\ncouncil honest\nrun 30s\nwant paid 0\nwant online\n")
+}

@@ -39,6 +39,7 @@ type candidate struct {
 
 	restUntil time.Time         // it is not dialled before this
 	full      *tunnel.FullError // why it is resting; nil if that is because its connections were empty
+	lastFull  time.Time         // when it last said that there is no room
 	rests     Backoff
 
 	// When it first and last said, in this search and with no other answer between, that it is not in service.
@@ -60,6 +61,7 @@ type tries struct {
 	started int           // dials so far
 	first   time.Time     // when the first began
 	reached tunnel.Stage  // by the leader
+	gained  time.Time     // when a dial last got further, up to 2*longStall after the first began on a working line
 	refused bool          // some dial has ended in an error
 	rtt     time.Duration // the quickest that the relay's address has answered; 0 if it never has
 
@@ -165,6 +167,9 @@ func (m *Machine) rest(c *candidate, full *tunnel.FullError) {
 	} else if c.unseatedFirst.IsZero() {
 		c.unseatedFirst = m.now.Time
 	}
+	if full != nil && full != tunnel.ErrNotInService {
+		c.lastFull = m.now.Time
+	}
 	c.restUntil, c.full = m.now.Time.Add(c.rests.After(hint, m.random)), full
 }
 
@@ -190,6 +195,9 @@ func (e Reached) apply(m *Machine) {
 	}
 	if e.Stage > c.reached {
 		c.reached, c.leader = e.Stage, e.ID
+	}
+	if !m.past(m.search.firstChance(c).Add(2 * longStall)) {
+		c.gained = m.now.Time
 	}
 	if e.Stage >= tunnel.ReachedRelay && c != m.former {
 		m.search.relayAnswers = true

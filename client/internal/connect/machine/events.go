@@ -48,6 +48,9 @@ type (
 		ID    ID
 		Avoid []uint8
 		Full  []record.Key // the relays that last said that there is no room, and so are not blocked
+		Tried []record.Key
+		// Insists says to move even if the home has a relay that is not in Tried.
+		Insists bool
 	}
 	// Cancel ends a dial or a request.
 	Cancel struct{ ID ID }

@@ -16,7 +16,8 @@
 //  3. After every answer from the council the client dials again, before it complains
 //     again or moves, because the relay may have just come back.
 //  4. A relay that is full, or whose connections deliver nothing, is retried with backoff.
-//     One that stays out of service is left once the council says that the home has no relay.
+//     Silence soon after "full" is no block. One that stays out of service is left
+//     once the council says that the home has no relay.
 //  5. Whatever the council says, the client leaves a home that has carried nothing for 40 s.
 //     The 40 s restart if the home gets a new relay, the line fails, the move fails, or
 //     the council reports that every portal has stalled, or that the relay's is overloaded.
@@ -237,7 +238,7 @@ func (Wake) apply(m *Machine) {
 }
 
 func (NetworkChanged) apply(m *Machine) {
-	if m.move.failure != nil && m.move.failure.Offline { // The council's own retry hints still hold.
+	if m.move.offline() { // The council's own retry hints still hold.
 		m.move.after = time.Time{}
 	}
 	if !m.dormant {

@@ -152,7 +152,7 @@ func (e *Endorsed) Code(c *wire.Codec) {
 // Report tells a member what a portal sees now. It is answered at once, with nothing.
 // A portal sends one every second at least, to show that it is up.
 type Report struct {
-	// Stalled says that the portal cannot tell which of its relays are gone, so
+	// Stalled says that the portal cannot tell which of its relays are gone, or can seat none, so
 	// that it should count as silent.
 	Stalled    bool
 	Responsive []ResponsiveRelay // these were asked about lately, and have been heard since the last report

@@ -1,0 +1,159 @@
+package portal_test
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/knownbug"
+	"example.com/hopscotch/internal/node"
+	"example.com/hopscotch/internal/proto/keyspace"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/record/recordtest"
+	"example.com/hopscotch/internal/relay"
+)
+
+// cutOff drops all that passes between some portals and some servers.
+func (w *world) cutOff(servers []*process, portals ...*testPortal) {
+	lost := func(a, b netip.Addr) bool {
+		return slices.ContainsFunc(portals, func(p *testPortal) bool { return p.ip == a }) &&
+			slices.ContainsFunc(servers, func(p *process) bool { return p.ip == b })
+	}
+	w.setCut(func(from, to netip.Addr) bool { return lost(from, to) || lost(to, from) })
+}
+
+var outOfReach = map[string]func(*world) []*process{
+	"the nodes":   func(w *world) []*process { return w.nodes[:] },
+	"most nodes":  func(w *world) []*process { return w.nodes[:4] },
+	"the council": func(w *world) []*process { return w.members[:] },
+}
+
+func TestBugRelaysStayWithAPortalThatIsCutOff(t *testing.T) {
+	for name, servers := range outOfReach {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				spare, r := w.enrol(w.newRelay(2))[0], w.serve(w.newRelay(1), 7)
+				time.Sleep(5 * time.Second)
+				w.cutOff(servers(w), w.portals[0])
+				moved := func() bool {
+					return w.council.state(r.key).portal == w.portals[1].key && w.council.state(spare.key).portal == w.portals[1].key
+				}
+				w.await("the moves", 70*time.Second, moved)
+				time.Sleep(5 * time.Second)
+				w.staysListed(7, epoch)
+				w.setCut(nil)
+				w.staysListed(7, epoch)
+				if w.nobodyGone(); !moved() || !r.is(relay.Serving)() {
+					w.Error("it does not go on serving at the sibling")
+				}
+			})
+		})
+	}
+}
+
+func TestBugAPrivateRelayStaysWithAPortalThatIsCutOff(t *testing.T) {
+	inWorld(t, func(w *world) {
+		sibling := w.portals[1]
+		sibling.crash()
+		sibling.MaxPrivate = 1
+		sibling.start()
+		r := w.newPrivateRelay()
+		r.start()
+		w.await("a registration", 5*time.Second, r.saved(0, false))
+		time.Sleep(20 * time.Second)
+		w.cutOff(w.nodes[:], w.portals[0])
+		time.Sleep(75 * time.Second)
+		// Around an epoch's end over a lease can pass between two writes, so it is the leases that must leave no gap.
+		covers := func(o relay.Write) bool {
+			reg, err := record.ParseRegistration(o.Registration)
+			return err == nil && o.Saved && !o.Withdrawal && reg.Grant.Epoch == w.roster.Params.EpochAt(time.Now()) && reg.Expires.After(time.Now())
+		}
+		for range 5 * lease / time.Second { // It must not go back.
+			time.Sleep(time.Second)
+			if _, writes := r.now(); !r.is(relay.Serving)() || !slices.ContainsFunc(writes, covers) {
+				w.Fatal("it has no saved registration that is live")
+			}
+		}
+	})
+}
+
+// The sibling has no relays, so no write shows it the outage. It is also the first to see the end of it.
+func TestBugARelayThatCannotRegisterSaysOK(t *testing.T) {
+	for name, servers := range outOfReach {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				r := w.serve(w.newRelay(1), 7)
+				time.Sleep(5 * time.Second)
+				w.cutOff(servers(w), w.portals[:]...)
+				if time.Sleep(55 * time.Second); !r.is(relay.Serving)() {
+					w.Error("it tells of a fault that may yet pass")
+				}
+				w.await("it to say so", time.Duration(w.roster.Params.Ahead+3)*epoch, r.is(relay.Unlisted))
+				for range 2 * epoch / time.Second {
+					if time.Sleep(time.Second); !r.is(relay.Unlisted)() || w.council.state(r.key).portal != w.portals[0].key {
+						w.Fatal("it has moved, or says that it is well")
+					}
+				}
+				w.cutOff(servers(w), w.portals[0])
+				time.Sleep(10 * time.Second)
+				w.setCut(nil)
+				w.await("its recovery", 30*time.Second, r.is(relay.Serving))
+				if time.Sleep(epoch); w.council.state(r.key).portal != w.portals[0].key {
+					w.Error("an outage that both portals saw has moved it")
+				}
+			})
+		})
+	}
+}
+
+// The network grows to several shards. The portal reaches most nodes, but none that holds the relay's region.
+func TestBugARelayStaysWithAPortalThatIsCutOffFromItsShard(t *testing.T) {
+	knownbug.Open(t, 294)
+	inWorld(t, func(w *world) {
+		const grown, nodes = 5, 4 * record.Replicas
+		p, shards := w.roster.Params, map[uint32][]record.Peer{}
+		for e := uint32(grown); e < grown+4; e++ {
+			table := w.council.Table(e, nodes)
+			w.council.locked(func() { w.council.tables[e] = table })
+			proof, _ := table.Proof(keyspace.ShardOf(regionSecret(7, e).Region(), table.Header().Shards))
+			shards[e] = proof.Replicas
+		}
+		r := w.serve(w.newRelay(1), 7)
+		time.Sleep(time.Until(p.Start(grown - 1)))
+		for i := record.Replicas; i < nodes; i++ {
+			addr := fmt.Sprintf("10.0.%d.1:7000", i)
+			cfg := node.Config{Dir: w.newNodeDir(), Seed: recordtest.NodeSeed(i), Network: w.network(), Host: w.host(ipOf(addr)), Listen: addr}
+			w.process(ipOf(addr), func(ctx context.Context) error { return node.Run(ctx, cfg) }).start()
+		}
+		w.await("a registration in the larger network", 2*epoch, r.saved(grown, false))
+		for e := uint32(grown + 1); e < grown+4; e++ {
+			time.Sleep(time.Until(p.Start(e).Add(-lease)))
+			var lost []*process
+			for _, replica := range shards[e] {
+				lost = append(lost, &process{ip: ipOf(replica.Addr)})
+			}
+			w.cutOff(lost, w.portals[0])
+		}
+		w.await("a registration", epoch/2, r.saved(grown+3, false))
+	})
+}
+
+// leavesADeadEgress cuts the first portal off from the nodes, the members and some more. Relays still reach both portals.
+func (w *world) leavesADeadEgress(more ...*process) {
+	r := w.serve(w.newRelay(1), 7)
+	time.Sleep(5 * time.Second)
+	w.cutOff(slices.Concat(w.nodes[:], w.members[:], more), w.portals[0])
+	w.await("the move", 200*time.Second, func() bool { return w.council.state(r.key).portal == w.portals[1].key })
+}
+
+func TestBugRelaysStayWithAPortalWhoseEgressIsDead(t *testing.T) {
+	knownbug.Open(t, 307)
+	inWorld(t, func(w *world) { w.leavesADeadEgress(w.portals[1].process) })
+}
+
+func TestRelaysLeaveAPortalThatReachesOnlyItsSibling(t *testing.T) {
+	inWorld(t, func(w *world) { w.leavesADeadEgress() })
+}

@@ -1,0 +1,168 @@
+package portal_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/knownbug"
+)
+
+// wouldPay reports whether a member would take a dial that failed at some time for a block.
+func (w *world) wouldPay(failed time.Time) bool {
+	a := w.lastAnswer()
+	return !a.Since.After(failed) && a.Heard.After(failed)
+}
+
+// The web server in front of a relay restarts, or its firewall is reloaded. The uplink is not touched.
+func TestBugAShutPortIsTakenForABlock(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		name             string
+		refuses, watched bool
+	}{{"refused", true, false}, {"dropped", false, false}, {"refused while watched", true, true}, {"dropped while watched", false, true}} {
+		t.Run(c.name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				r := w.serve(w.newRelay(1), 7)
+				time.Sleep(5 * time.Second)
+				if c.watched {
+					w.complainOf(r, time.Second)
+					time.Sleep(10 * time.Second)
+				}
+				w.rejects.Store(c.refuses)
+				w.flooded.Store(r.ip, true)
+				var failed time.Time
+				for range 15 {
+					failed = time.Now().Add(500 * time.Millisecond)
+					if w.complainOf(r, time.Second); w.wouldPay(failed) {
+						w.Fatal("its users pay while the port is shut")
+					}
+				}
+				failed = time.Now()
+				w.flooded.Delete(r.ip)
+				if time.Sleep(8 * time.Second); w.wouldPay(failed) {
+					w.Error("a late complaint costs a voucher")
+				}
+				failed = time.Now()
+				if w.complainOf(r, time.Second); !w.wouldPay(failed) {
+					w.Error("the port is open again, and those who are blocked cannot leave")
+				}
+				w.nobodyGone()
+			})
+		})
+	}
+}
+
+// shutAfterAComplaint drops packets to a relay's port for 5 s, some time after the only earlier complaint.
+func (w *world) shutAfterAComplaint(quiet time.Duration) {
+	r := w.serve(w.newRelay(1), 7)
+	time.Sleep(5 * time.Second)
+	w.complainOf(r, time.Second)
+	time.Sleep(quiet)
+	w.flooded.Store(r.ip, true)
+	failed := time.Now().Add(2 * time.Second)
+	time.Sleep(3 * time.Second)
+	paid := w.wouldPay(failed) // A member answers from the last report, if that is later than the failure.
+	if w.complainOf(r, 2*time.Second); paid || w.wouldPay(failed) {
+		w.Error("its users pay while the port is shut")
+	}
+}
+
+func TestBugAWatchVouchesForAPortThatItNoLongerDials(t *testing.T) {
+	knownbug.Open(t, 306)
+	inWorld(t, func(w *world) { w.shutAfterAComplaint(30 * time.Second) })
+}
+
+func TestAShutPortCostsNothingOnceTheLastWatchHasEnded(t *testing.T) {
+	inWorld(t, func(w *world) { w.shutAfterAComplaint(70 * time.Second) })
+}
+
+// A port that stays shut earns no successor, and keeps nobody to their deadline.
+func TestAShutPortKeepsItsUsersOnlyForAWhile(t *testing.T) {
+	inWorld(t, func(w *world) {
+		r := w.serve(w.newRelay(1), 7)
+		time.Sleep(5 * time.Second)
+		w.flooded.Store(r.ip, true)
+		w.complainOf(r, 31*time.Second)
+		for range 60 {
+			failed := time.Now()
+			if w.complainOf(r, time.Second); !w.wouldPay(failed) {
+				w.Fatal("its users cannot leave")
+			}
+		}
+		if w.nobodyGone(); !w.lastUndecided(r).IsZero() {
+			w.Error("their moves were put off")
+		}
+	})
+}
+
+// Those who are blocked need not wait for the portal's dials.
+func TestAnOpenPortDelaysNobody(t *testing.T) {
+	inWorld(t, func(w *world) {
+		r := w.serve(w.newRelay(1), 7)
+		time.Sleep(5 * time.Second)
+		w.council.askProbe(w.portals[0].key, r.key)
+		w.await("an answer", time.Second, func() bool { return !w.lastAnswer().Heard.IsZero() })
+		failed := time.Now()
+		for range 10 {
+			if w.complainOf(r, time.Second); !w.wouldPay(failed) {
+				w.Fatalf("a dial failed at %v, and the relay is %+v", failed, w.lastAnswer())
+			}
+		}
+	})
+}
+
+// keepsVouchers fails unless r is reported gone, or else moves are put off, from its users' deadline on.
+func (w *world) keepsVouchers(r *testRelay, deadline time.Time) {
+	w.Helper()
+	w.complainOf(r, time.Until(deadline))
+	for !w.council.state(r.key).gone {
+		if time.Since(w.lastUndecided(r)) > 10*time.Second {
+			w.Fatalf("%v after their deadline, its users pay", time.Since(deadline))
+		}
+		w.complainOf(r, time.Second)
+	}
+}
+
+func TestBugARestartHidesALateDecision(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		name    string
+		portals int
+		after   time.Duration
+	}{{"no sibling", 1, 19 * time.Second}, {"the sibling is down", 2, 25 * time.Second}} {
+		t.Run(c.name, func(t *testing.T) {
+			inWorldOf(t, c.portals, func(w *world) {
+				r := w.serve(w.newRelay(100), 7)
+				w.enrolMany(5)
+				w.portals[1].crash()
+				w.isolate(r.ip)
+				deadline := time.Now().Add(40 * time.Second)
+				w.complainOf(r, c.after)
+				w.portals[0].crash()
+				w.portals[0].start()
+				w.keepsVouchers(r, deadline)
+			})
+		})
+	}
+}
+
+// The successor of a dead relay is dead too. Its users never hear of it, so their deadline stands.
+func TestBugALonePortalHidesALateDecision(t *testing.T) {
+	inWorldOf(t, 1, func(w *world) {
+		successor := w.enrolMany(5)[0]
+		w.isolate(successor.ip)
+		w.keepsVouchers(successor, time.Now().Add(15*time.Second))
+	})
+}
+
+// A hostile relay that carries nothing falls silent just before its users' deadline.
+func TestARelayCannotMakeALonePortalKeepItsUsers(t *testing.T) {
+	inWorldOf(t, 1, func(w *world) {
+		r := w.enrolMany(5)[0]
+		w.complainOf(r, 25*time.Second)
+		w.isolate(r.ip)
+		if w.complainOf(r, 19*time.Second); !w.lastUndecided(r).IsZero() {
+			w.Error("its users are told to stay")
+		}
+	})
+}

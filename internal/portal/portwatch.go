@@ -1,0 +1,88 @@
+package portal
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"example.com/hopscotch/internal/tunnel/tunnelserver"
+)
+
+// A relay can answer on its uplink while its public port is shut to everyone, as when the web server in
+// front of it restarts. That is no block, so the portal dials a watched relay too. What it finds can
+// only make the relay's users wait before they pay. It is no evidence that the relay is alive or gone.
+const (
+	// portGrace is how long a shut port keeps its users. After that it may as well be flooded, or closed for good.
+	portGrace = 30 * time.Second
+	// A port is dialled again after portGap, or later if that would be over dialsPerSecond for all relays.
+	portGap        = time.Second
+	dialsPerSecond = 50
+)
+
+// A portWatch is what the portal has seen of a watched relay's public port. One of open and shut is zero.
+type portWatch struct {
+	open, shut time.Time // since when it has answered every dial in time, or has not been known to
+	asked      bool      // there has been a complaint since the last dial began
+	next       time.Time
+	dial       *portDial // the one in progress
+}
+
+type portDial struct {
+	due      time.Time
+	answered atomic.Pointer[time.Time]
+}
+
+// late reports whether the port has kept the dial waiting.
+func (d *portDial) late(now time.Time) bool {
+	if at := d.answered.Load(); at != nil {
+		now = *at
+	}
+	return now.After(d.due)
+}
+
+func (w *portWatch) fail(now time.Time) {
+	if w.shut.IsZero() {
+		w.open, w.shut = time.Time{}, now
+	}
+}
+
+// openSince returns the time from which the port does not explain a client's failure.
+func (w *portWatch) openSince(now time.Time) time.Time {
+	if w.dial != nil && w.dial.late(now) {
+		w.fail(now)
+	}
+	if !w.shut.IsZero() && now.Sub(w.shut) < portGrace {
+		return now
+	}
+	return w.open
+}
+
+// dialWatched shakes hands at a watched relay's port, if that is due: after a complaint, and
+// until it succeeds. The caller holds p.mu.
+func (p *portal) dialWatched(ctx context.Context, r *relay, now time.Time) {
+	w := &p.watched[r].port
+	if r.contact == nil || w.dial != nil || now.Before(w.next) || !w.asked && w.shut.IsZero() {
+		return
+	}
+	gap := max(portGap, time.Duration(len(p.watched))*time.Second/dialsPerSecond)
+	if r.uplink != nil {
+		gap = r.uplink.Pace(gap)
+	}
+	dial, dialer, route := &portDial{due: now.Add(r.allowance())}, p.dialer(p.ingress), p.route(r.contact)
+	w.dial, w.asked, w.next = dial, false, now.Add(gap)
+	dialer.Answered = func() { dial.answered.Store(new(time.Now())) }
+	p.tasks.Go(func() {
+		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+		defer cancel()
+		err := tunnelserver.Handshake(ctx, dialer, route)
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		now := time.Now()
+		if w.dial = nil; err != nil || dial.late(now) {
+			w.fail(now)
+		}
+		if at := dial.answered.Load(); err == nil && at != nil && w.open.IsZero() {
+			w.open, w.shut = *at, time.Time{}
+		}
+	})
+}

@@ -1,0 +1,121 @@
+package tunnel_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"runtime"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/hopscotch/internal/limit/admission"
+	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/tunnelserver"
+)
+
+// A deafTarget says nothing, and reads nothing until the test does.
+type deafTarget struct {
+	net.Conn
+	stalled, closed context.CancelFunc
+}
+
+func (c deafTarget) Write(p []byte) (int, error) {
+	c.stalled()
+	return c.Conn.Write(p)
+}
+
+func (c deafTarget) Close() error {
+	c.closed()
+	return c.Conn.Close()
+}
+
+func TestBugAPortalKeepsAStalledUploadThatWasReset(t *testing.T) {
+	w := newWorld(t)
+	stalled, markStalled := context.WithCancel(w.ctx)
+	closed, markClosed := context.WithCancel(w.ctx)
+	near, far := net.Pipe()
+	portal := must(tunnelserver.New(tunnelserver.Config{Admit: new(admission.Gate).AdmitOwner, Key: w.operator,
+		Dial: func(context.Context, string) (net.Conn, error) { return deafTarget{near, markStalled, markClosed}, nil }}))
+	defer portal.Close()
+	defer far.Close()
+	route, _ := w.relay(portal, nil)
+	stream := must(w.session(route).Open(w.ctx, "site:80"))
+	stream.Write([]byte("an upload"))
+	<-stalled.Done()
+	stream.Abort()
+	if <-closed.Done(); w.ctx.Err() != nil {
+		t.Error("the connection to the site is still open")
+	}
+}
+
+type fated struct {
+	net.Conn
+	fate tunnel.Fate
+}
+
+func (c fated) Fate() tunnel.Fate { return c.fate }
+
+func TestHowLongAStalledCopyLasts(t *testing.T) {
+	const patience = 2 * time.Hour // of the test
+	for fate, want := range map[tunnel.Fate]time.Duration{tunnel.Present: patience, tunnel.Left: time.Hour, tunnel.Failed: 5 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			program, fromProgram := net.Pipe()
+			site, toSite := net.Pipe()
+			go program.Write([]byte("an upload"))
+			defer time.AfterFunc(patience, func() { site.Close() }).Stop()
+			began := time.Now()
+			if tunnel.Join(fated{fromProgram, fate}, toSite); time.Since(began) != want {
+				t.Errorf("with fate %d it lasted %v, want %v", fate, time.Since(began), want)
+			}
+		})
+	}
+}
+
+// The site reads 300 bytes a second, which opens a stream's window every seven minutes.
+func TestBugAFinishedUploadIsCutWhileItsSiteReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const step = 128 << 10
+		program, fromProgram := net.Pipe()
+		site, toSite := net.Pipe()
+		defer site.Close()
+		go func() { program.Write(make([]byte, 3*step)); program.Close() }()
+		go tunnel.Join(fated{fromProgram, tunnel.Left}, toSite)
+		for range 3 {
+			time.Sleep(step / 300 * time.Second)
+			if _, err := io.ReadFull(site, make([]byte, step)); err != nil {
+				t.Fatal(err)
+			}
+		}
+	})
+}
+
+// The kernel tells only one call of a reset, and the others read a clean end.
+func TestAskingForASocketsFateHidesNoReset(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("it knows only Linux's errors")
+	}
+	w := newWorld(t)
+	for want, wantErr := range map[tunnel.Fate]bool{tunnel.Left: false, tunnel.Failed: true} {
+		ln := must(net.Listen("tcp", "127.0.0.1:0"))
+		defer ln.Close()
+		program := must(net.Dial("tcp", ln.Addr().String()))
+		conn := tunnel.Guard(must(ln.Accept()))
+		defer conn.Close()
+		if got := tunnel.FateOf(conn); got != tunnel.Present {
+			t.Errorf("an open connection has fate %d", got)
+		}
+		if want == tunnel.Left {
+			program.Close()
+			conn.Write([]byte{0}) // which is answered by a reset
+		} else {
+			tunnel.Abort(program)
+		}
+		w.eventually("the reset", func() bool { return tunnel.FateOf(conn) != tunnel.Present })
+		got := tunnel.FateOf(conn)
+		if _, err := conn.Read(make([]byte, 1)); got != want || errors.Is(err, io.EOF) == wantErr {
+			t.Errorf("fate %d, want %d; a read then gave %v", got, want, err)
+		}
+	}
+}

@@ -1,0 +1,87 @@
+package tunnel
+
+import (
+	"net"
+	"sync"
+	"time"
+)
+
+// A Fate is what has become of the other end of a connection, whatever it has left to be read.
+type Fate uint8
+
+const (
+	Present Fate = iota // as far as is known
+	Left                // it finished sending, and is gone
+	Failed              // it is gone, and had not finished
+)
+
+// FateOf returns [Present] for a connection that cannot tell.
+func FateOf(conn net.Conn) Fate {
+	if c, ok := conn.(interface{ Fate() Fate }); ok {
+		return c.Fate()
+	}
+	return Present
+}
+
+const (
+	// stallCheck is how often a [Watch] looks at its source.
+	stallCheck = 5 * time.Second
+	// leftStall is how long the bytes of a source that has [Left] may stand still. They are whole, so they are worth a wait.
+	// A slow reader seems to stand still too, since windows open by hundreds of kilobytes.
+	leftStall = time.Hour
+)
+
+// A Watch looks after the source of a copy while that is not being read. A reset is
+// otherwise seen only by a read, which never comes if the destination has stopped reading.
+// A nil Watch does nothing.
+type Watch struct {
+	source net.Conn
+	giveUp func()
+
+	mu    sync.Mutex
+	timer *time.Timer
+	since time.Time // zero while it is stopped
+}
+
+// NewWatch returns a Watch that is stopped. It calls giveUp if the copy stands still and the source is gone.
+func NewWatch(source net.Conn, giveUp func()) *Watch { return &Watch{source: source, giveUp: giveUp} }
+
+// Start says that the source is not being read, from now on.
+func (w *Watch) Start() {
+	if w == nil {
+		return
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.since = time.Now(); w.timer == nil {
+		w.timer = time.AfterFunc(stallCheck, w.check)
+	} else {
+		w.timer.Reset(stallCheck)
+	}
+}
+
+// Stop says that the source is being read again, or is no longer of interest.
+func (w *Watch) Stop() {
+	if w == nil {
+		return
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.since = (time.Time{}); w.timer != nil {
+		w.timer.Stop()
+	}
+}
+
+func (w *Watch) check() {
+	fate := FateOf(w.source)
+	w.mu.Lock()
+	stalled := !w.since.IsZero()
+	abandoned := stalled && (fate == Failed || fate == Left && time.Since(w.since) >= leftStall)
+	if stalled && !abandoned {
+		w.timer.Reset(stallCheck)
+	}
+	w.mu.Unlock()
+	if abandoned {
+		w.giveUp()
+	}
+}

@@ -1,0 +1,210 @@
+//go:build audit
+
+package main
+
+// Schedules aimed at the consent that a move needs, at the edges of the replicas' hold, and at the health of servers that are cut off.
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+)
+
+// inUse returns n real clients of one home, which keep downloading. The puzzle is so cheap that they can pay at any time.
+func (s *stage) inUse(n int) (users []*proc, h *watchedHome) {
+	users, h = s.neighbours(n)
+	for _, p := range users {
+		s.every(sec, func() { s.online(p, 5*sec) })
+	}
+	return users, h
+}
+
+// stillKnown expects the council to know the identity in each wallet. It drops that of a move, even one that the client gave up.
+func (s *stage) stillKnown(users []*proc) {
+	for _, p := range users {
+		known := within(10*sec, func() bool { time.Sleep(sec / 4); return s.askCouncil("check-in", walletOf(p), nil, nil, s.members) })
+		s.expect("D18 no voucher is spent unknown to its owner", known, "the council knows %s", p.name)
+	}
+}
+
+// leave has the censor block a home's relay, and expects each user to be served from another home within a minute.
+func (s *stage) leave(users []*proc, h *watchedHome) {
+	s.hurt("block", s.serving(h))
+	began := time.Now()
+	var wg sync.WaitGroup
+	for _, p := range users {
+		wg.Go(func() {
+			s.expect("D17 a client is served again within a minute", s.online(p, 60*sec), "%s: %+v", p.name, p.status())
+			s.remark("%s is online after %v", p.name, time.Since(began).Round(sec/10))
+			s.expect("D17 a blocked client moves", within(5*sec, func() bool { return !bytes.Equal(walletOf(p).secret, h.secret) }), "%s", p.name)
+		})
+	}
+	wg.Wait()
+}
+
+// A relay dies, and its users reach their deadline while some members know less than others.
+func TestAuditMovesPutOff(t *testing.T) {
+	t.Parallel()
+	restarts := func(fault string) func(s *stage, relay, own, sibling *proc) {
+		return func(s *stage, relay, _, _ *proc) {
+			s.hurt("kill", relay)
+			end, heal := time.Now().Add(87*sec), s.apart(s.of("gateway"), s.of("council", "node"))
+			time.Sleep(35 * sec)
+			for _, m := range s.some(2, s.of("council")) {
+				time.Sleep(10 * sec)
+				s.hurt(fault, m)()
+			}
+			during(time.Until(end), heal)
+		}
+	}
+	for name, trouble := range map[string]func(s *stage, relay, own, sibling *proc){
+		"gateways-apart": func(s *stage, relay, _, _ *proc) {
+			s.hurt("kill", relay)
+			during(42*sec+s.upTo(5*sec), s.apart(s.of("gateway"), s.of("council", "node")))
+		},
+		"members-restart": restarts("term"),
+		"members-emptied": restarts("kill-empty"),
+		"member-unheard": func(s *stage, relay, own, sibling *proc) {
+			back := s.hurt("kill", sibling)
+			s.hurt("cut", relay)
+			time.Sleep(14 * sec)
+			during(0, s.hurt("kill", own))
+			time.Sleep(6 * sec)
+			during(45*sec, s.apart(s.some(1, s.of("council")), s.of("portal")), back)
+		},
+		"members-paused": func(s *stage, relay, _, _ *proc) { // Moves wait in their sockets.
+			s.hurt("kill", relay)
+			during(46*sec, s.hurt("stop", s.some(2, s.of("council"))...), s.apart(s.of("gateway"), s.of("node")))
+		},
+		"portal-below-threshold": func(s *stage, relay, own, _ *proc) {
+			heal := s.apart([]*proc{own}, s.some(2, s.of("council")))
+			time.Sleep(8 * sec)
+			s.hurt("kill", relay)
+			during(20*sec, heal)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			audit(t, plan{30 * time.Minute, 4, 7, 10, seedOr(74)}, func(s *stage) {
+				users, h := s.inUse(4)
+				relay := s.serving(h)
+				own, sibling := s.attached(relay)
+				trouble(s, relay, own, sibling)
+				promise := "D18 a dead relay is replaced free"
+				if name == "portal-below-threshold" {
+					s.alsoShows(303)
+					promise += byBug(303)
+				}
+				s.keepHome(promise, users, h)
+				s.stillKnown(users)
+			})
+		})
+	}
+}
+
+// A relay is blocked, and consent for its users' moves must come from a council that only just works.
+func TestAuditMovesWithAWeakCouncil(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		members int
+		trouble func(s *stage, members []*proc)
+	}{
+		"one-dead": {4, func(s *stage, m []*proc) { s.hurt("kill", m[0]) }},
+		"two-of-seven": {7, func(s *stage, m []*proc) {
+			s.hurt("stop", m[0])
+			s.hurt("cut", m[1])
+		}},
+		"each-lacks-something": {4, func(s *stage, m []*proc) {
+			s.apart(m[:1], s.of("portal"))
+			s.hurt("kill-empty", m[1])()
+			s.hurt("kill", s.of("gateway")[0])
+		}},
+		"restarting": {4, func(s *stage, m []*proc) {
+			i := 0
+			s.every(6*sec, func() { i++; s.hurt("kill", m[i%4])() })
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			audit(t, plan{30 * time.Minute, c.members, 7, 12, seedOr(76)}, func(s *stage) {
+				users, h := s.inUse(3)
+				c.trouble(s, s.some(c.members, s.of("council")))
+				s.leave(users, h)
+				s.stillKnown(users)
+			})
+		})
+	}
+}
+
+// With the council down, every replica goes back to before a relay registered, and is slow to be reached.
+func TestAuditEdgesOfTheHold(t *testing.T) {
+	t.Parallel()
+	for name, trouble := range map[string]func(s *stage, nodes []*proc, start func()){
+		"late-network": func(s *stage, nodes []*proc, start func()) {
+			heal := s.hurt("cut", nodes...)
+			start()
+			during(26*sec, heal)
+		},
+		"late-majority": func(s *stage, nodes []*proc, start func()) {
+			heal := s.hurt("cut", s.some(4, nodes)...)
+			start()
+			during(26*sec, heal)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			audit(t, shipped, func(s *stage) {
+				var backs []func() func()
+				for _, p := range s.of("node") {
+					backs = append(backs, s.snapshot(p))
+				}
+				user, _, relay := s.settled()
+				council := s.hurt("kill", s.of("council")...)
+				s.hurt("kill", s.of("portal")...)()
+				starts := []func(){s.hurt("kill", relay)}
+				for _, back := range backs {
+					starts = append(starts, back())
+				}
+				for range 3 {
+					s.every(sec/2, func() { s.lookUp(user) })
+				}
+				trouble(s, s.of("node"), func() { during(0, starts...) })
+				s.expect("B1 a saved registration is found within 30 s", within(30*sec, func() bool { return s.lookUp(user).lists(relay) }), "")
+				during(0, council)
+				s.recovers([]*proc{user})
+			})
+		})
+	}
+}
+
+// Servers that are cut off from a whole role say so. Those that lack only a minority of it stay healthy.
+func TestAuditHealthOfServersCutOff(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		role, from string
+		count      int
+		ill        bool
+	}{
+		"portal-council": {"portal", "council", 2, true}, "portal-nodes": {"portal", "node", 7, true}, "portal-most-nodes": {"portal", "node", 4, true},
+		"gateway-council": {"gateway", "council", 4, true}, "gateway-nodes": {"gateway", "node", 7, true},
+		"portal-a-member": {"portal", "council", 1, false}, "portal-some-nodes": {"portal", "node", 3, false}, "gateway-some-nodes": {"gateway", "node", 3, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			audit(t, plan{2 * time.Minute, 4, 7, 4, seedOr(73)}, func(s *stage) {
+				user, _, _ := s.settled()
+				s.every(3*sec, func() { s.lookUp(user); s.online(user, 2*sec) })
+				servers := s.of(c.role)
+				need(s.allHealthy(60*sec, servers), "the servers are well")
+				heal := s.apart(servers, s.some(c.count, s.of(c.from)))
+				ill := within(130*sec, func() bool {
+					time.Sleep(2 * sec)
+					return slices.ContainsFunc(servers, func(p *proc) bool { return p.health() != "ok" })
+				})
+				s.expect("D45 /healthz says what is wrong", ill == c.ill, "%q", healths(servers))
+				s.remark("%q", healths(servers))
+				heal()
+				s.expect("U1 every server is healthy again", s.allHealthy(60*sec, servers), "%q", healths(servers))
+				s.recovers([]*proc{user})
+			})
+		})
+	}
+}
