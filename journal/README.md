@@ -567,7 +567,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [804](804-a-slow-site-seems-stalled.md) Bug 304: a finished upload was cut while a slow site still read it.
 - [805](805-busy-after-an-outage.md) Bug 305: after an outage of the line, a busy relay on udp seemed blocked.
 - [806](806-an-old-handshake.md) Bug 306: a watch vouches for a port that it no longer dials (open).
-- [807](807-a-dead-egress.md) Bug 307: relays stay with a portal whose egress is dead (open).
+- [807](807-a-dead-egress.md) Bug 307: relays stayed with a portal whose egress was dead.
 
 ## Old words
 

@@ -150,10 +150,34 @@ func (w *world) leavesADeadEgress(more ...*process) {
 }
 
 func TestBugRelaysStayWithAPortalWhoseEgressIsDead(t *testing.T) {
-	knownbug.Open(t, 307)
 	inWorld(t, func(w *world) { w.leavesADeadEgress(w.portals[1].process) })
 }
 
 func TestRelaysLeaveAPortalThatReachesOnlyItsSibling(t *testing.T) {
 	inWorld(t, func(w *world) { w.leavesADeadEgress() })
+}
+
+// Neither portal can ask the other, so the relay does. It must be refused until the sibling is well.
+func TestRelaysStayWhileBothEgressesAreDead(t *testing.T) {
+	for name, servers := range outOfReach {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				r := w.serve(w.newRelay(1), 7)
+				time.Sleep(5 * time.Second)
+				lost := append(slices.Clone(servers(w)), w.portals[0].process, w.portals[1].process)
+				w.cutOff(lost, w.portals[:]...)
+				for range 120 {
+					if time.Sleep(time.Second); w.council.state(r.key).portal != w.portals[0].key {
+						w.Fatal("an outage that both portals see has moved it")
+					}
+				}
+				w.cutOff(lost, w.portals[0])
+				w.await("the move", time.Minute, func() bool { return w.council.state(r.key).portal == w.portals[1].key })
+				w.await("its recovery", 30*time.Second, r.is(relay.Serving))
+				w.setCut(nil)
+				w.staysListed(7, epoch)
+				w.nobodyGone()
+			})
+		})
+	}
 }

@@ -40,6 +40,7 @@ const (
 type siblingRoom struct {
 	asking    bool
 	some      bool      // one of them has room
+	unheard   bool      // none has said so, but one is out of reach
 	someSince time.Time // since when that is so
 	allSince  time.Time // since when all have had; a relay tries one at random
 }
@@ -108,7 +109,8 @@ func (p *portal) reviewLoad(ctx context.Context, now time.Time) {
 		p.room = siblingRoom{}
 	}
 	switch {
-	case cutOff && p.room.some && now.Sub(p.room.someSince) > cutOffAfter:
+	case cutOff && p.room.some && now.Sub(p.room.someSince) > cutOffAfter,
+		p.room.unheard && p.reach.lacking(now) > tryAnywayAfter:
 		shed(attached, now)
 	case !p.conditions.quorum: // A sibling would not have the relays' grants.
 	case p.room.some && (full || diskFails): // A burst of handshakes passes, and moves would only add to it.
@@ -167,6 +169,7 @@ func (p *portal) askForRoom(ctx context.Context) {
 			p.room.someSince = time.Now()
 		}
 		p.room.asking, p.room.some = false, slices.Contains(said, true)
+		p.room.unheard = !p.room.some && slices.ContainsFunc(siblings, func(s *peer) bool { return s.to.Load().Silence() >= uplink.Quiet })
 		if !p.room.some || slices.Contains(said, false) {
 			p.room.allSince = time.Time{}
 		} else if p.room.allSince.IsZero() {

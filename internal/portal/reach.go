@@ -17,6 +17,9 @@ const (
 	// for as long again. That is longer than two portals differ in seeing an outage begin or end, so none moves a relay.
 	cutOffAfter   = 30 * time.Second
 	reachPatience = 2 * cutOffAfter
+	// A sibling that cannot be asked may be well, since the question leaves from the same egress. So after tryAnywayAfter
+	// the relays ask it themselves. If it shares the outage it is cut off by then, and refuses them.
+	tryAnywayAfter = cutOffAfter + pingNodesEvery + 5*time.Second
 )
 
 // reach says when the portal last had each, or else started. It is guarded by portal.mu.
@@ -25,9 +28,10 @@ type reach struct {
 	nodes  time.Time // a majority of those that it pinged
 }
 
-func (r reach) cutOff(now time.Time) bool {
-	return now.Sub(r.quorum) > cutOffAfter || now.Sub(r.nodes) > cutOffAfter
-}
+// lacking returns for how long the portal has been without one or the other.
+func (r reach) lacking(now time.Time) time.Duration { return max(now.Sub(r.quorum), now.Sub(r.nodes)) }
+
+func (r reach) cutOff(now time.Time) bool { return r.lacking(now) > cutOffAfter }
 
 func (p *portal) watchNodes(ctx context.Context) {
 	for host.Sleep(ctx, pingNodesEvery) {
