@@ -17,6 +17,6 @@ That of one cut off from the council was found in every lookup for 17 epochs.
 **Cost.** Seven pings every 10 s for each portal. A move breaks its users' connections once, as any failover does. While most nodes are down, all portals and serving relays are unhealthy, and no relay leaves a portal for its load or its disk.
 An older sibling says that it has room though the nodes are down, so relays then move to it, once. `unlisted` is a new state. No message changes.
 
-**What remains.** [Bug 294](794-a-portal-cut-off-from-one-shard.md). [Bug 307](807-a-dead-egress.md), where the portal cannot reach its sibling either, is fixed. With no sibling, a relay can only say so.
+**What remains.** Bugs [294](794-a-portal-cut-off-from-one-shard.md) and [307](807-a-dead-egress.md) did, and have been fixed. With no sibling, a relay can only say so.
 
 **Since.** It pings up to 21: see [bug 297](797-a-portals-check-of-the-nodes.md).

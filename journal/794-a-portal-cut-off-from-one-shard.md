@@ -1,12 +1,17 @@
-# 794: A relay stays with a portal that reaches most nodes, but not its shard (open)
+# 794: Bug 294, a relay stayed with a portal that reached most nodes, but not its shard
 
-**How it shows.** In a network of several shards, a portal reaches most nodes, but none of one region's replicas. That region's relay is not registered until the path is mended, or an epoch gives it other replicas (D14).
-It says `unlisted`, and members' copies still serve those who complain. One replica within reach is enough for lookups, since it passes the record on.
+**How it showed.** In a network of several shards, a portal reached most nodes, but none of one region's replicas. That region's relay was not registered until the path was mended, or an epoch gave it other replicas (D14). It said `unlisted`.
 
 **Found by** the fixer of [bug 285](785-relays-stay-with-a-cut-off-portal.md), by reading.
 
-**Cause.** A portal judges the nodes as a whole, and a sibling's room says nothing of one shard.
+**Cause.** A portal judged the nodes as a whole, and a sibling's room said nothing of one shard.
 
-**Left to try.** A portal could ask its siblings whether they reach a named shard, which needs a new message. A relay that moved without knowing would go back and forth while its shard is down, and break its users' connections each time.
+**Fix.** After a write that no replica answers, the portal pings that shard. If none answers that either, it asks its siblings whether they have room and reach most of the shard. After three such checks on end, 10 s apart, it asks that relay to move.
+So a shard that is down for all moves nobody. A relay that makes its own writes fail brings about only the pings.
 
-**Test.** `TestBugARelayStaysWithAPortalThatIsCutOffFromItsShard`.
+**Tests.** `TestBugARelayStaysWithAPortalThatIsCutOffFromItsShard`, `TestARelayStaysWhileItsShardIsDownForAll`, and on real processes `TestAuditAShardOutOfReach`, where the relay stayed for 70 s while neither portal reached its shard, and moved 19 s after one did.
+
+**Cost.** A new kind of stream between siblings, 13. An older portal does not answer it, and so is sent no relay for this. Relays need no upgrade. Each portal sends up to seven pings in 5 s for each such shard, and checks 64 shards at most.
+Hostile replicas that are all of a shard's live ones, and a majority, can send its relays from portal to portal, about once in 30 s.
+
+**What remains.** A relay picks a sibling at random, so with three portals it may take several moves. One whose portal reaches one to three of its replicas stays and says `unlisted`, though lookups find it, since those pass the record on.

@@ -14,7 +14,7 @@ But 30% of nodes, silent to one portal, would have been most of its seven for a 
 
 **Cost.** Up to 21 pings every 10 s, and a failed round takes up to 5 s.
 
-**What remains.** [Bug 294](794-a-portal-cut-off-from-one-shard.md).
+**What remains.** [Bug 294](794-a-portal-cut-off-from-one-shard.md) did, and has been fixed.
 
 **A wrong test.** `TestBugAPrivateRelayStaysWithAPortalThatIsCutOff` failed one run in twenty. It wanted a write in every lease, but a lease that reaches an epoch's end is not renewed, and the next is written ahead. It now checks every second that a saved registration is live.
 

@@ -554,7 +554,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [791](791-waits-still-add-up.md) Bug 291: without the council, waits on a slow line still pass 30 s (open).
 - [792](792-a-burst-over-the-cap.md) Bug 292: a flood of handshakes made a relay exceed its cap on rate.
 - [793](793-many-connections-many-shares.md) Bug 293: many connections get more than one share of a relay's rate (open).
-- [794](794-a-portal-cut-off-from-one-shard.md) Bug 294: a relay stays with a portal that reaches most nodes, but not its shard (open).
+- [794](794-a-portal-cut-off-from-one-shard.md) Bug 294: a relay stayed with a portal that reached most nodes, but not its shard.
 - [795](795-a-gateway-that-reaches-no-node.md) Bug 295: a gateway that reached no node said `ok`.
 - [796](796-status-of-a-paused-client.md) Bug 296: `status` said that a paused client was connected.
 - [797](797-a-portals-check-of-the-nodes.md) Bug 297: a portal's check of the nodes was wrong both ways.

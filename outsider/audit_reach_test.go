@@ -27,3 +27,24 @@ func TestAuditADeadEgress(t *testing.T) {
 		s.recovers([]*proc{user})
 	})
 }
+
+// One portal reaches most nodes, but none of a relay's replicas. While its sibling does not either, the relay must stay.
+func TestAuditAShardOutOfReach(t *testing.T) {
+	audit(t, plan{6 * time.Hour, 4, 28, 4, seedOr(294)}, func(s *stage) {
+		user := s.connect(s.link)
+		h := s.homeOf(user)
+		relay := s.serving(h)
+		need(relay != nil && s.online(user, 30*sec), "the client is online")
+		portal, replicas := s.portalOf(relay), s.replicasOf(h.secret, s.epochAt(now()))
+		moved := func() bool { return s.portalOf(relay) != portal }
+		healBoth := s.apart(s.of("portal"), replicas)
+		s.expect("D14 a shard that no portal reaches moves no relay", !within(70*sec, moved), "%s has stayed", relay.name)
+		heal, began := s.apart([]*proc{portal}, replicas), time.Now()
+		healBoth()
+		s.expect("D14 a relay moves to a portal that reaches its shard", within(70*sec, moved), "%s has moved", relay.name)
+		s.remark("the relay moved after %v", time.Since(began).Round(sec))
+		s.expect("D14 a relay moves to a portal that reaches its shard", within(20*sec, func() bool { return s.lookUp(user).lists(relay) }), "%s finds the same relay", user.name)
+		heal()
+		s.recovers([]*proc{user})
+	})
+}

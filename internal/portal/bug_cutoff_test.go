@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/node"
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/record"
@@ -109,35 +108,61 @@ func TestBugARelayThatCannotRegisterSaysOK(t *testing.T) {
 	}
 }
 
-// The network grows to several shards. The portal reaches most nodes, but none that holds the relay's region.
+// grown is the first epoch of losesItsShards with several shards.
+const grown = 5
+
+// losesItsShards grows the network. For each of the three epochs after that, it calls cut with a relay's replicas, just before the relay needs them.
+func (w *world) losesItsShards(cut func(*testRelay, []*process)) *testRelay {
+	const nodes = 4 * record.Replicas
+	p, shards := w.roster.Params, map[uint32][]record.Peer{}
+	for e := uint32(grown); e < grown+4; e++ {
+		table := w.council.Table(e, nodes)
+		w.council.locked(func() { w.council.tables[e] = table })
+		proof, _ := table.Proof(keyspace.ShardOf(regionSecret(7, e).Region(), table.Header().Shards))
+		shards[e] = proof.Replicas
+	}
+	r := w.serve(w.newRelay(1), 7)
+	time.Sleep(time.Until(p.Start(grown - 1)))
+	for i := record.Replicas; i < nodes; i++ {
+		addr := fmt.Sprintf("10.0.%d.1:7000", i)
+		cfg := node.Config{Dir: w.newNodeDir(), Seed: recordtest.NodeSeed(i), Network: w.network(), Host: w.host(ipOf(addr)), Listen: addr}
+		w.process(ipOf(addr), func(ctx context.Context) error { return node.Run(ctx, cfg) }).start()
+	}
+	w.await("a registration in the larger network", 2*epoch, r.saved(grown, false))
+	for e := uint32(grown + 1); e < grown+4; e++ {
+		time.Sleep(time.Until(p.Start(e).Add(-lease)))
+		var lost []*process
+		for _, replica := range shards[e] {
+			lost = append(lost, &process{ip: ipOf(replica.Addr)})
+		}
+		cut(r, lost)
+	}
+	return r
+}
+
+// The portal reaches most nodes, but none that holds the relay's region.
 func TestBugARelayStaysWithAPortalThatIsCutOffFromItsShard(t *testing.T) {
-	knownbug.Open(t, 294)
 	inWorld(t, func(w *world) {
-		const grown, nodes = 5, 4 * record.Replicas
-		p, shards := w.roster.Params, map[uint32][]record.Peer{}
-		for e := uint32(grown); e < grown+4; e++ {
-			table := w.council.Table(e, nodes)
-			w.council.locked(func() { w.council.tables[e] = table })
-			proof, _ := table.Proof(keyspace.ShardOf(regionSecret(7, e).Region(), table.Header().Shards))
-			shards[e] = proof.Replicas
-		}
-		r := w.serve(w.newRelay(1), 7)
-		time.Sleep(time.Until(p.Start(grown - 1)))
-		for i := record.Replicas; i < nodes; i++ {
-			addr := fmt.Sprintf("10.0.%d.1:7000", i)
-			cfg := node.Config{Dir: w.newNodeDir(), Seed: recordtest.NodeSeed(i), Network: w.network(), Host: w.host(ipOf(addr)), Listen: addr}
-			w.process(ipOf(addr), func(ctx context.Context) error { return node.Run(ctx, cfg) }).start()
-		}
-		w.await("a registration in the larger network", 2*epoch, r.saved(grown, false))
-		for e := uint32(grown + 1); e < grown+4; e++ {
-			time.Sleep(time.Until(p.Start(e).Add(-lease)))
-			var lost []*process
-			for _, replica := range shards[e] {
-				lost = append(lost, &process{ip: ipOf(replica.Addr)})
-			}
-			w.cutOff(lost, w.portals[0])
-		}
+		r := w.losesItsShards(func(_ *testRelay, lost []*process) { w.cutOff(lost, w.portals[0]) })
 		w.await("a registration", epoch/2, r.saved(grown+3, false))
+		w.nobodyGone()
+	})
+}
+
+// Each outage lasts most of an epoch, and the sibling sees its end first.
+func TestARelayStaysWhileItsShardIsDownForAll(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.losesItsShards(func(r *testRelay, lost []*process) {
+			w.cutOff(lost, w.portals[:]...)
+			for i := range 39 {
+				if i == 30 {
+					w.cutOff(lost, w.portals[0])
+				}
+				if time.Sleep(time.Second); w.council.state(r.key).portal != w.portals[0].key {
+					w.Fatal("an outage that both portals see has moved it")
+				}
+			}
+		})
 	})
 }
 

@@ -156,6 +156,7 @@ func (a *attachment) serveStream(ctx context.Context, purpose uplink.Purpose, st
 		if reg, err := record.ParseRegistration(w.Registration); err == nil && a.acceptRegistration(&w, reg) {
 			a.count.writes.Inc()
 			delivered := a.forwarder.Deliver(ctx, &w.Batch)
+			a.noteDelivery(reg.Grant, delivered)
 			a.awaitCache(ctx, reg.Grant) // only now, so that no client waits for the disk
 			uplink.Send(stream, delivered)
 		}

@@ -182,9 +182,12 @@ func (p *portal) askForRoom(ctx context.Context) {
 func (p *portal) serveRoom(from record.Key, stream net.Conn) {
 	stream.SetDeadline(time.Now().Add(uplink.Timeout))
 	if listed, _ := p.Network.Roster().Portal(from); listed.Operator == p.operatorKey {
-		p.mu.Lock()
-		spare := uplink.Spare(p.isSpare() && p.uplinks.Held() < int64(p.MaxRelays))
-		p.mu.Unlock()
-		uplink.Send(stream, &spare)
+		uplink.Send(stream, new(uplink.Spare(p.offersRoom())))
 	}
+}
+
+func (p *portal) offersRoom() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.isSpare() && p.uplinks.Held() < int64(p.MaxRelays)
 }

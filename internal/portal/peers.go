@@ -32,6 +32,8 @@ type peer struct {
 	from     atomic.Pointer[uplink.Uplink]    // brings its clients here
 	linked   atomic.Bool                      // to is open
 	streams  *quota.Pool                      // places on to
+
+	shardChecks atomic.Int32 // that it is waiting for
 }
 
 // peer returns another portal, or nil if the roster does not list it.
@@ -151,6 +153,9 @@ func (p *portal) servePeer(ctx context.Context, v visitor, peer *peer) {
 			return
 		case uplink.Room:
 			p.serveRoom(v.Relay, stream)
+			return
+		case uplink.RoomFor:
+			p.serveRoomFor(ctx, v.Relay, peer, stream)
 			return
 		}
 		if groups, err := uplink.ReadClientGroups(stream); err == nil && purpose == uplink.Forward && stillListed {

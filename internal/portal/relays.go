@@ -54,6 +54,8 @@ type relay struct {
 	shed       time.Time // when it was last asked to try a sibling
 	firstShed  time.Time // and first, unless that was long ago
 
+	unanswered *uplink.Shard // to which a write of its got no answer, until that has been looked into
+
 	attachment uint64        // see control.Event
 	refused    bool          // a member says that it is not enrolled, though it was offered twice
 	reportAt   time.Time     // before which it is not reported again

@@ -250,6 +250,15 @@ type Spare bool
 
 func (s *Spare) Code(c *wire.Codec) { c.Bool((*bool)(s)) }
 
+// A Shard names the replicas that a relay needs its portal to reach.
+type Shard struct{ Epoch, Index uint32 }
+
+func (s *Shard) Code(c *wire.Codec) {
+	c.Version()
+	c.U32(&s.Epoch)
+	c.U32(&s.Index)
+}
+
 // A Write asks the portal to pass a registration's sealed requests on to its replicas,
 // and to give the council a copy. With no sealed requests it does only the second.
 type Write struct {

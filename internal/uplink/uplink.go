@@ -50,6 +50,7 @@ const (
 	Recall                     // from the portal: answered by each of those in a message of its own
 	Room                       // from a sibling portal: answered by Spare
 	Introduce                  // from another portal: its control.Enroller, answered by control.Enrollers
+	RoomFor                    // from a sibling portal: a Shard, answered by Spare, which is true only if most of that answers
 )
 
 // ClientGroups has a random ID for each of a client's network, site and address. The portal
