@@ -568,6 +568,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [805](805-busy-after-an-outage.md) Bug 305: after an outage of the line, a busy relay on udp seemed blocked.
 - [806](806-an-old-handshake.md) Bug 306: a watch vouches for a port that it no longer dials (open).
 - [807](807-a-dead-egress.md) Bug 307: relays stayed with a portal whose egress was dead.
+- [806](806-an-old-handshake.md) Bug 306: a watch vouches for a port that it no longer dials.
+- [807](807-a-dead-egress.md) Bug 307: relays stay with a portal whose egress is dead (open).
 
 ## Old words
 

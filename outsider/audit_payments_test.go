@@ -123,6 +123,30 @@ func TestAuditPausedClients(t *testing.T) {
 	})
 }
 
+// One user is blocked and leaves, so the relay is watched. Later a firewall drops packets to its port for a few seconds.
+func TestAuditAShutPortUnderWatch(t *testing.T) {
+	audit(t, plan{30 * time.Minute, 4, 7, 0, seedOr(60)}, func(s *stage) {
+		for range 8 {
+			s.addRelay("--carrier=tcp")
+		}
+		users, h := s.neighbours(9)
+		relay, leaver, users := s.serving(h), users[0], users[1:]
+		back := s.hurt("term", leaver)
+		s.apart([]*proc{leaver}, []*proc{relay})
+		back()
+		began := time.Now()
+		need(s.online(leaver, 60*sec), "the blocked user leaves")
+		s.remark("the blocked user left after %v", time.Since(began))
+		for _, p := range users {
+			s.every(sec/10, func() { s.online(p, 2*sec) })
+		}
+		time.Sleep(30 * sec)
+		ip, port, _ := strings.Cut(relay.addr, ":")
+		during(5*sec, s.mark("block", []*proc{relay}), s.filter("ip daddr "+ip+" tcp dport "+port+" drop"))
+		s.keepHome("D18 a passing fault costs no voucher", users, h)
+	})
+}
+
 // Greedy users share a public relay that is at its cap on rate.
 func TestAuditASharedCap(t *testing.T) {
 	audit(t, plan{30 * time.Minute, 4, 7, 0, seedOr(56)}, func(s *stage) {

@@ -221,6 +221,10 @@ func (m *member) check(home record.Home, complaint *message.Complaint, arrived t
 	// A relay that was last heard before the client failed may have died in between.
 	age := min(max(arrived.Sub(complaint.Time), 0), freshness)
 	alive := func(r seatedRelay) bool { return r.responsive.Heard.After(arrived.Add(-age)) }
+	// Likewise its port may have been shut since the portal last shook hands there.
+	portOpen := func(r seatedRelay) bool {
+		return r.responsive.Heard.Add(-r.responsive.PortAge).After(arrived.Add(-age))
+	}
 	ready := func(r seatedRelay) bool { return r.record != nil || alive(r) && !r.registering() }
 
 	seated := m.seatedIn(home, complaint.Tried)
@@ -245,10 +249,12 @@ func (m *member) check(home record.Home, complaint *message.Complaint, arrived t
 		since := seated[i].responsive.Since
 		blocked := !since.After(complaint.Time) && since.Before(arrived) // The second test is for a client whose clock is ahead.
 		believed := !complaint.Hasty || m.leftHomes.within(home.ID, departureLife)
-		if blocked && believed {
+		if !blocked || !believed {
+			return &message.Decision{Result: message.Alive}
+		}
+		if portOpen(seated[i]) { // If not, the portal's next handshake will tell.
 			return &message.Decision{Result: message.Blocked}
 		}
-		return &message.Decision{Result: message.Alive}
 	}
 	switch unheard, allSilent := m.unheard(seated); {
 	case unheard && allSilent, m.allSilent(): // This answer moves nobody, so it need not wait for a ledger that is slow.

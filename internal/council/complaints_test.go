@@ -92,6 +92,31 @@ func TestAnOldWordSettlesNoComplaint(t *testing.T) {
 	}
 }
 
+// The relay answers its pings, but its port may have been shut since the portal's last handshake there.
+func TestBugAnOldHandshakeCostsAVoucher(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, testParams())
+	g := w.found(7, 40, clients(100))
+	m, portal, relay := w.members[0], seedOf("portal", 0), g.Relays[g.Homes[0]]
+	w.keepReporting(portal)
+	w.home(m, w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil)) // so the council is able to give homes
+	since := time.Now().Add(-time.Minute)
+	word := responsive(relay, since, time.Minute)
+	word.Responsive[0].PortAge = time.Minute + time.Second
+	w.get(m, w.signed(portal, word), nil)
+	offer := w.offerAt(0, relay, time.Now())
+	if reply, _ := w.askOnce(m, offer); reply.Status == message.OK || m.ordered(offer) {
+		t.Fatal("the complaint was settled")
+	}
+	word = responsive(relay, since, 2*time.Minute)
+	word.Responsive[0].PortAge = time.Minute
+	w.get(m, w.signed(portal, word), nil)
+	var d message.Decision
+	if w.get(m, offer, &d); d.Result != message.HasHome {
+		t.Errorf("after a new handshake the result is %d", d.Result)
+	}
+}
+
 // Only the complainant's signature is checked at first. That must not earn it the home of another identity.
 func TestAComplaintCannotFetchAnothersHome(t *testing.T) {
 	t.Parallel()

@@ -3,8 +3,6 @@ package portal_test
 import (
 	"testing"
 	"time"
-
-	"example.com/hopscotch/internal/knownbug"
 )
 
 // wouldPay reports whether a member would take a dial that failed at some time for a block.
@@ -68,12 +66,49 @@ func (w *world) shutAfterAComplaint(quiet time.Duration) {
 }
 
 func TestBugAWatchVouchesForAPortThatItNoLongerDials(t *testing.T) {
-	knownbug.Open(t, 306)
 	inWorld(t, func(w *world) { w.shutAfterAComplaint(30 * time.Second) })
 }
 
 func TestAShutPortCostsNothingOnceTheLastWatchHasEnded(t *testing.T) {
 	inWorld(t, func(w *world) { w.shutAfterAComplaint(70 * time.Second) })
+}
+
+// lastOpen returns when, for all that a member knows, the relay's port was last open.
+func (w *world) lastOpen() time.Time {
+	a := w.lastAnswer()
+	return a.Heard.Add(-a.PortAge)
+}
+
+// The port is shut at some point between two dials, and a client fails at once.
+func TestBugAHandshakeVouchesForWhatCameAfterIt(t *testing.T) {
+	inWorld(t, func(w *world) {
+		r := w.serve(w.newRelay(1), 7)
+		for i := range 6 {
+			w.complainOf(r, 10*time.Second)
+			time.Sleep(time.Duration(i) * 200 * time.Millisecond)
+			w.flooded.Store(r.ip, true)
+			failed := time.Now().Add(10 * time.Millisecond)
+			for range 150 {
+				if time.Sleep(20 * time.Millisecond); w.wouldPay(failed) && w.lastOpen().After(failed) {
+					w.Fatalf("%v after the port was shut, its users pay", time.Since(failed))
+				}
+			}
+			w.flooded.Delete(r.ip)
+		}
+	})
+}
+
+// A member holds a complaint for 5 s at most.
+func TestABlockedUserWaitsForOneHandshake(t *testing.T) {
+	inWorld(t, func(w *world) {
+		r := w.serve(w.newRelay(1), 7)
+		time.Sleep(5 * time.Second)
+		w.complainOf(r, 2*time.Second)
+		for range 10 {
+			failed := time.Now()
+			w.await("a handshake", 2*time.Second, func() bool { return w.wouldPay(failed) && w.lastOpen().After(failed) })
+		}
+	})
 }
 
 // A port that stays shut earns no successor, and keeps nobody to their deadline.

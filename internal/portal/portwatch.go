@@ -17,13 +17,17 @@ const (
 	// A port is dialled again after portGap, or later if that would be over dialsPerSecond for all relays.
 	portGap        = time.Second
 	dialsPerSecond = 50
+	// A member holds a complaint until the next dial, so that comes within maxAskedGap however many relays are watched.
+	maxAskedGap = 2 * time.Second
 )
 
 // A portWatch is what the portal has seen of a watched relay's public port. One of open and shut is zero.
 type portWatch struct {
 	open, shut time.Time // since when it has answered every dial in time, or has not been known to
 	asked      bool      // there has been a complaint since the last dial began
-	next       time.Time
+	dialled    time.Time // when that was
+	onRequest  time.Time // when the last one that followed a complaint began
+	shook      time.Time // when the last one that succeeded began
 	dial       *portDial // the one in progress
 }
 
@@ -57,19 +61,37 @@ func (w *portWatch) openSince(now time.Time) time.Time {
 	return w.open
 }
 
-// dialWatched shakes hands at a watched relay's port, if that is due: after a complaint, and
-// until it succeeds. The caller holds p.mu.
+// age returns for how long before a sign of life nothing is known of the port. One that is shut has no
+// age, since openSince says all that matters.
+func (w *portWatch) age(heard time.Time) time.Duration {
+	if !w.shut.IsZero() {
+		return 0
+	}
+	return max(heard.Sub(w.shook), 0)
+}
+
+// dialWatched shakes hands at a watched relay's port, if that is due. It does so for the whole
+// watch, since an outage may be over by the time that someone complains of it. The caller holds p.mu.
 func (p *portal) dialWatched(ctx context.Context, r *relay, now time.Time) {
 	w := &p.watched[r].port
-	if r.contact == nil || w.dial != nil || now.Before(w.next) || !w.asked && w.shut.IsZero() {
+	if r.contact == nil || w.dial != nil {
 		return
 	}
-	gap := max(portGap, time.Duration(len(p.watched))*time.Second/dialsPerSecond)
+	last, gap := w.dialled, max(portGap, time.Duration(len(p.watched))*time.Second/dialsPerSecond)
+	if w.asked { // A routine dial does not put this one off.
+		last, gap = w.onRequest, min(gap, maxAskedGap)
+	}
 	if r.uplink != nil {
 		gap = r.uplink.Pace(gap)
 	}
+	if now.Sub(last) < gap {
+		return
+	}
+	if w.asked {
+		w.onRequest = now
+	}
 	dial, dialer, route := &portDial{due: now.Add(r.allowance())}, p.dialer(p.ingress), p.route(r.contact)
-	w.dial, w.asked, w.next = dial, false, now.Add(gap)
+	w.dial, w.asked, w.dialled = dial, false, now
 	dialer.Answered = func() { dial.answered.Store(new(time.Now())) }
 	p.tasks.Go(func() {
 		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
@@ -81,8 +103,10 @@ func (p *portal) dialWatched(ctx context.Context, r *relay, now time.Time) {
 		if w.dial = nil; err != nil || dial.late(now) {
 			w.fail(now)
 		}
-		if at := dial.answered.Load(); err == nil && at != nil && w.open.IsZero() {
-			w.open, w.shut = *at, time.Time{}
+		if at := dial.answered.Load(); err == nil && at != nil {
+			if w.shook = w.dialled; w.open.IsZero() {
+				w.open, w.shut = *at, time.Time{}
+			}
 		}
 	})
 }

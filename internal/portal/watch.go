@@ -163,7 +163,9 @@ func (p *portal) reportResponsive(ctx context.Context, now, caughtUp time.Time) 
 			r.asked = time.Time{} // nobody is waiting for a decision
 		}
 		since := slices.MaxFunc([]time.Time{w.since, w.port.openSince(now)}, time.Time.Compare)
-		p.outbox.responsive[r.key] = control.ResponsiveRelay{Relay: r.key, Since: networkNow.Add(since.Sub(now)), Heard: networkNow.Add(heard.Sub(now))}
+		p.outbox.responsive[r.key] = control.ResponsiveRelay{
+			Relay: r.key, Since: networkNow.Add(since.Sub(now)), Heard: networkNow.Add(heard.Sub(now)), PortAge: w.port.age(heard),
+		}
 		host.Wake(p.outbox.news)
 	}
 }

@@ -182,6 +182,11 @@ func (r *Report) Code(c *wire.Codec) {
 	if c.More() {
 		wire.List(c, &r.Undecided, MaxRelays)
 	}
+	if c.More() {
+		for i := range r.Responsive {
+			c.Duration(&r.Responsive[i].PortAge)
+		}
+	}
 }
 
 // Events correct the council wherever its record of a portal's relays is out of date.
@@ -279,6 +284,9 @@ func (e *Event) Code(c *wire.Codec) {
 type ResponsiveRelay struct {
 	Relay        record.Key
 	Since, Heard time.Time
+	// PortAge is how long before Heard the last good handshake at its public port began. It is zero
+	// if the port is left out of account, and from an older portal. It is coded at the end of the Report.
+	PortAge time.Duration
 }
 
 func (r *ResponsiveRelay) Code(c *wire.Codec) {
