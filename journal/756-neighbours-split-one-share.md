@@ -15,7 +15,7 @@ A client that suspected its line of freezing still redialled for ever at that sh
 Also `TestBugUsersOfARelayOnItsReserveGetATrickle`, `TestBugTheLeastShareComesWithLongGaps` and `TestBugDatagramsThatArriveCountAsSilence`. `TestASybilLeavesOthersMoreThanTheLeastShare` is the attack.
 On real processes 8 of 19 paid before. None did after: downloading, uploading, over `udp`, or with nine at one address. [Bug 255](755-a-queue-seems-a-block.md) lists more runs.
 
-**Cost.** The least share is for each connection, since neighbours may have one address. So a Sybil with many connections and handshakes can take three quarters of the rate and its share of the rest, where it had one quarter and its share ([bug 293](793-many-connections-many-shares.md)).
+**Cost.** The least share is for each connection, since neighbours may have one address. So a Sybil with many connections and handshakes could take three quarters of the rate and its share of the rest, where it had one quarter and its share ([bug 293](793-many-connections-many-shares.md)).
 Over `udp` a relay's acknowledgements count as arrivals too, so by reading a portal's silence is noticed up to 2 s later. No format changes.
 
 **What remains.** [Bug 270](770-nothing-left-to-spare.md). A relay with more users than its cap bears, as after the cap was lowered, may not give them all 4 KiB/s.

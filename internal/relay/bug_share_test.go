@@ -205,6 +205,25 @@ func TestBugAFloodOfHandshakesExceedsTheCap(t *testing.T) {
 	})
 }
 
+// Least shares and handshakes are part of an address's share. One that gets more by them has no turn at the rest,
+// and its neighbour still has the provider's.
+func TestBugLeastSharesComeOnTopOfAShare(t *testing.T) {
+	const rate = 200_000
+	for _, other := range []string{"20.0.0.1:1", "10.0.9.1:1"} {
+		synctest.Test(t, func(t *testing.T) {
+			each, all := download(t, meterWithRate(rate), append(crowd(100, 100, oneAddress), other))
+			if each[100] < rate/2*95/100 || all < rate*95/100 {
+				t.Errorf("%s gets %d bytes a second, of %d", other, each[100], all)
+			}
+		})
+	}
+	synctest.Test(t, func(t *testing.T) {
+		if _, all := download(t, meterWithRate(rate), crowd(100, 100, oneAddress)); all < rate*95/100 {
+			t.Errorf("with nobody else there, the address gets only %d bytes a second", all)
+		}
+	})
+}
+
 // By address, eleven would have equal shares. The relay cannot tell one with 14 connections from a crowd of neighbours.
 func TestBugManyConnectionsGetMoreThanOneShare(t *testing.T) {
 	knownbug.Open(t, 293)

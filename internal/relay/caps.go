@@ -146,7 +146,10 @@ func (p *pace) wait(ctx context.Context, t turn) error {
 		}
 	}
 	if err == nil && lane != p.whole {
-		p.whole.Charge(t.bytes)
+		if p.overdue == nil {
+			t.client = nil // Nobody misses a turn, since no least share would make up for it.
+		}
+		p.whole.Charge(t.client, t.bytes)
 	}
 	return err
 }

@@ -19,7 +19,16 @@ type Rate struct {
 	limiter *rate.Limiter
 
 	mu      sync.Mutex
-	waiting Node[chan struct{}] // each group's channel is a lock, which callers get in order
+	waiting Node[queue]
+}
+
+// A queue is a group that has callers waiting.
+type queue struct {
+	lock chan struct{} // which they get in order
+
+	// Only for an owner, and not the groups above it:
+	debt   int       // bytes that it was charged, and has yet to miss turns for
+	resume time.Time // the end of the last turn that it missed
 }
 
 // NewRate returns a Rate of so many bytes a second. For zero it returns nil: no limit.
@@ -65,11 +74,36 @@ func (r *Rate) WaitUntil(ctx context.Context, owner Owner, n int, deadline time.
 	return false
 }
 
-// Charge counts n bytes, at most MaxPiece, that did not wait. Later ones make up for them.
-func (r *Rate) Charge(n int) {
-	if r != nil {
-		r.limiter.ReserveN(time.Now(), n)
+// Charge counts n bytes of owner's, at most MaxPiece, that did not wait. Later ones make up for them.
+// If owner is waiting too it misses turns, so that they are part of its share and not on top. Its neighbours miss none.
+// With a nil owner nobody does.
+func (r *Rate) Charge(owner Owner, n int) {
+	if r == nil {
+		return
 	}
+	r.limiter.ReserveN(time.Now(), n)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	group := &r.waiting
+	for _, name := range owner {
+		if group = group.byName[name]; group == nil {
+			return
+		}
+	}
+	group.Value.debt = min(group.Value.debt+n, MaxPiece)
+}
+
+// missTurn returns how long an owner must stand aside before it may ask for n bytes, or look again.
+// Bytes that nobody else takes meanwhile are saved up, and then its debt is soon forgiven.
+func (r *Rate) missTurn(group *queue, n int) time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now := time.Now()
+	for group.debt >= n && !group.resume.After(now) {
+		seconds := (float64(n) - r.limiter.TokensAt(now)) / float64(r.limiter.Limit())
+		group.debt, group.resume = group.debt-n, now.Add(time.Duration(seconds*float64(time.Second)))
+	}
+	return group.resume.Sub(now)
 }
 
 // await takes the owner's lock, then that of each group above it, and holds them all
@@ -77,12 +111,12 @@ func (r *Rate) Charge(n int) {
 func (r *Rate) await(ctx context.Context, owner Owner, n int) error {
 	r.mu.Lock()
 	caller := r.waiting.Find(owner).AddLeaf()
-	var locks []chan struct{}
+	var groups []*queue
 	for group := caller.Parent; group != &r.waiting; group = group.Parent {
-		if group.Value == nil {
-			group.Value = make(chan struct{}, 1)
+		if group.Value.lock == nil {
+			group.Value.lock = make(chan struct{}, 1)
 		}
-		locks = append(locks, group.Value)
+		groups = append(groups, &group.Value)
 	}
 	r.mu.Unlock()
 	defer func() {
@@ -90,12 +124,19 @@ func (r *Rate) await(ctx context.Context, owner Owner, n int) error {
 		defer r.mu.Unlock()
 		caller.Prune()
 	}()
-	for _, lock := range locks {
+	for _, group := range groups {
 		select {
-		case lock <- struct{}{}:
-			defer func() { <-lock }()
+		case group.lock <- struct{}{}:
+			defer func() { <-group.lock }()
 		case <-ctx.Done():
 			return ctx.Err()
+		}
+		for wait := r.missTurn(group, n); wait > 0; wait = r.missTurn(group, n) {
+			select {
+			case <-time.After(wait):
+			case <-ctx.Done():
+				return ctx.Err()
+			}
 		}
 	}
 	return r.limiter.WaitN(ctx, n)
