@@ -1,11 +1,18 @@
 # 791: Bug 291, without the council, waits on a slow line still pass 30 s (open)
 
-**How it shows.** The council is out of reach, and the round trip is 0.8 s. Four nodes restart, and again 20 s later. Clients that looped on `lookup` found the relay up to 40 s after the last restart (B1). With round trips of 1.5 s and three nodes paused, one lookup can take over 30 s by itself.
+**How it shows.** The council is out of reach, the round trip is 1.5 s, and three nodes are paused. One lookup of a blocked relay can then take 45 s (B1).
+It also showed at 0.8 s, when four nodes restarted twice in 20 s: clients that looped on `lookup` found the relay up to 40 s after the last restart. That is fixed.
 
 **Found by** a tester of the fixes of bugs [252](752-a-slow-line-and-the-hold.md) and 263.
 
-**Cause.** Each lookup spends 12 to 16 s on asking the council and then a portal for the time. One that outwaits a hold gives up after 28 s, and the next begins again.
+**Cause.** A lookup asks the council the time, then the replicas, then a portal, and then the replicas again. One that was outwaiting a hold gave up after 28 s, perhaps just before the hold ended, and the next began again.
 
-**Not tried.** A longer wait would only move the edge, and no limit at all would let hostile replicas hold a caller for good. Asking the council, the portal and the replicas side by side might fit. Those waits guard against expired entries, which matters more.
+**Fix, for restarts.** A replica's refusal now says how much is left of its hold. A lookup that cannot outwait that gives up at once, so the next asks the time during the hold. No wait for the time is shorter, and no answer is judged differently.
+On real processes, with gateways 0.8 s away and a second restart after 14, 17 or 20 s, the relay was found 23 s after it. Before, that took up to 31 s.
 
-**Test.** `TestBugASlowLineAndTwoHolds`, expected to fail.
+**Cost.** One byte, appended to that refusal. Older clients ignore it, and with older replicas a lookup waits as before, as it does if a hostile one understates its hold. A single `Lookup` is refused at the second restart, though the hold might have ended early.
+
+**Tried.** Making the first pass over the replicas beside the waits for the council and a portal took the 45 s to 33 s, and only for a relay that the client already knew. It was dropped: two queries at once also upset the order that gives each round to another gateway.
+What is left is a chain: 9 s for the council, 13 s for a portal, and 10 s for a pass that must come after those, or a pause meanwhile would go unnoticed. Each guards against expired entries, which matters more.
+
+**Tests.** `TestBugOneLookupOnASlowLineTakesTooLong`, expected to fail. For the fix, `TestBugASlowLineAndTwoHolds`, whose scripted replicas now say their hold, `TestAReplicaSaysWhatIsLeftOfItsHold` and `TestTheHoldIsThatOfTheReplicasNeeded`.

@@ -30,6 +30,9 @@ const maxDialForTime = 15 * time.Second
 // maxPutOff outlasts the hold of replicas that have restarted, and the seconds that they may take to find each other first.
 const maxPutOff = message.StoreEvery + 8*time.Second
 
+// afterHold allows for a relay's write and a lookup's next try, once a hold is over.
+const afterHold = 4 * time.Second
+
 // ErrNoIdentity is the result of a lookup by a client that has never connected.
 var ErrNoIdentity = errors.New("this client has no identity yet: connect first")
 
@@ -106,7 +109,7 @@ func (c *Client) find(ctx context.Context, id *wallet.Identity, early func([]rec
 func (c *Client) outwait(ctx context.Context, id *wallet.Identity, until time.Time, r discover.Result, err error) (discover.Result, error) {
 	for r.PutOff {
 		retry, ok := errors.AsType[*discover.RetryError](err)
-		if !ok || time.Until(until) < retry.After || !host.Sleep(ctx, retry.After) {
+		if !ok || time.Until(until) < retry.After || outlasts(r, until) || !host.Sleep(ctx, retry.After) {
 			break
 		}
 		next, nextErr := c.servers.LookupUnaided(ctx, id, nil)
@@ -116,6 +119,13 @@ func (c *Client) outwait(ctx context.Context, id *wallet.Identity, until time.Ti
 		r, err = next, nextErr
 	}
 	return r, err
+}
+
+// outlasts reports whether the hold that put a lookup off will not be over in time, as after a second restart. The lookup then
+// gives up at once, so that the caller's next can ask the time during the hold. Late in a hold, a near thing is waited for.
+func outlasts(r discover.Result, until time.Time) bool {
+	left := until.Sub(r.Judged)
+	return left < r.Hold || r.Hold > message.StoreEvery/2 && left < r.Hold+afterHold
 }
 
 // askPortalTime sets the clock from the portal at the end of a tunnel, which has proved that it

@@ -59,11 +59,12 @@ type world struct {
 	records         map[uint64][][]byte
 	relays          map[uint64][]*relay
 	blocked         map[string]bool
-	longestWait     time.Duration // that a client has allowed for a blocked address
-	roundTrip       time.Duration // that each of a client's dials takes
-	farReplicas     time.Duration // a batch with a shorter deadline gets no answer from them
-	wastedRounds    int           // for that reason
-	portalRestarted time.Time     // its relays are not steady for a while after that
+	longestWait     time.Duration       // that a client has allowed for a blocked address
+	roundTrip       time.Duration       // that each of a client's dials takes
+	farReplicas     time.Duration       // a batch with a shorter deadline gets no answer from them
+	wastedRounds    int                 // for that reason
+	paused          map[record.Key]bool // a gateway waits for these servers, unless it has all the answers that it wants
+	portalRestarted time.Time           // its relays are not steady for a while after that
 	vouched         []record.Voucher
 	// rumoured are rosters that gateways offer once, though too few have signed them.
 	rumoured []record.Roster
@@ -200,7 +201,12 @@ func (w *world) serve(n int, body []byte) []byte {
 		var batch message.Batch
 		var outcomes []message.Outcome
 		req.Decode(&batch)
+		late := 0
 		for i, a := range batch.SealedRequests {
+			if w.paused[a.To] {
+				outcomes, late = append(outcomes, message.Outcome{}), late+1
+				continue
+			}
 			if _, member := w.council.Roster().MemberByKey(a.To); !member && batch.Deadline < w.farReplicas {
 				if outcomes = append(outcomes, message.Outcome{}); i == 0 {
 					w.wastedRounds++
@@ -215,12 +221,22 @@ func (w *world) serve(n int, body []byte) []byte {
 			answer.Roster = w.council.Roster().Version
 			outcomes = append(outcomes, message.Outcome{Delivery: message.Answered, Reply: replyKey.Seal(answer)})
 		}
+		if late > 0 && len(outcomes)-late < int(batch.Want) {
+			w.sleepUnlocked(batch.Deadline)
+		}
 		reply = message.Answer(recipient.Gather(&batch, outcomes))
 	}
 	if reply.Time, reply.Roster = time.Now(), w.council.Roster().Version+uint32(len(w.rumoured)); w.gateway != nil {
 		return w.gateway(n, wire.Marshal(&reply))
 	}
 	return wire.Marshal(&reply)
+}
+
+// sleepUnlocked delays one request that is being served, and no other.
+func (w *world) sleepUnlocked(d time.Duration) {
+	w.mu.Unlock()
+	defer w.mu.Lock()
+	time.Sleep(d)
 }
 
 func (w *world) answer(to record.Key, req *message.RawRequest) message.Reply {

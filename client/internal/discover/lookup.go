@@ -55,6 +55,8 @@ type Result struct {
 	Unsure     bool // there might be a Majority if the clock were set
 	PutOff     bool // or once the replicas that said Retry are ready
 	Bytes      int  // sent to and received from gateways, for the replicas
+	// Hold is how long, as of Judged, the replicas that put it off say that may be. It is zero if they do not say.
+	Hold time.Duration
 	// Judged is when the leases were last judged, by time.Now. Nothing is waited for after that.
 	Judged time.Time
 }
@@ -239,7 +241,7 @@ func (l *epochLookup) evaluate(c *Client) {
 		l.Candidates = unseal(l.id, l.state.Candidates, l.Candidates...)
 	}
 	l.Majority, l.Unsure, l.Relays = l.state.Majority && !l.disputed, l.state.Unsure || l.disputed, nil
-	if l.PutOff = l.state.PutOff; l.Majority { // Fewer replicas may all have missed a withdrawal.
+	if l.PutOff, l.Hold = l.state.PutOff, l.state.Hold; l.Majority { // Fewer replicas may all have missed a withdrawal.
 		l.Relays = l.Candidates
 	}
 }

@@ -98,6 +98,21 @@ func TestDisksAloneAreBelievedOnlyAfterTheHold(t *testing.T) {
 	}
 }
 
+func TestAReplicaSaysWhatIsLeftOfItsHold(t *testing.T) {
+	r := newShard(t)
+	for i := range record.Replicas {
+		r.restartAt(i, r.now)
+	}
+	for passed, want := range map[time.Duration]uint8{0: 22, 20500 * time.Millisecond: 2, replica.Hold: 0, time.Minute: 0} {
+		now := replica.Now{Time: r.now.Time.Add(passed), Up: r.now.Up + passed}
+		reply := r.replicas[0].Lookup(&message.Lookup{Epoch: 1, RegionSecret: r.RegionSecret(1, 0)}, now)
+		var held message.Held
+		if err := wire.Unmarshal(reply.Body, &held); err != nil || reply.Status != message.Retry || held.Seconds != want {
+			t.Errorf("after %v it says %v and %d s: %v", passed, reply.Status, held.Seconds, err)
+		}
+	}
+}
+
 func TestAReplicaWithWitnessesHasNoHold(t *testing.T) {
 	r := newShard(t)
 	r.restartAt(0, r.now)

@@ -92,6 +92,14 @@ func (r *Replica) ready(s *store, now Now) bool {
 // It is asked only of a store that has heard all its peers.
 func (r *Replica) held(s *store, now Now) bool { return r.unused || now.Up-s.catchUp.holdFrom >= Hold }
 
+// holdLeft returns the seconds that are left of the store's Hold, if it is waiting for that.
+func (r *Replica) holdLeft(s *store, now Now) uint8 {
+	if r.ready(s, now) || s.catchUp.witnessed || r.held(s, now) {
+		return 0
+	}
+	return uint8((s.catchUp.holdFrom + Hold - now.Up + time.Second - 1) / time.Second)
+}
+
 // meet notes that a peer has asked or answered.
 func (s *store) meet(p *peer, now Now) {
 	if p.met {

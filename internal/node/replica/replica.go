@@ -139,7 +139,7 @@ func (r *Replica) Lookup(q *message.Lookup, now Now) message.Reply {
 	reply := message.Answer(&found)
 	// A client takes five replicas' word for "none", since one may lie. That one must not have misled another of them.
 	if !r.knows(s, region, now) || s.awaits(region, now) || vacant && !r.sure(s, now) && !s.catchUp.assured[region] {
-		reply = catchingUp(&found) // The client can at least dial these.
+		reply = catchingUp(&message.Held{Found: found, Seconds: r.holdLeft(s, now)}) // The client can at least dial these.
 	}
 	reply.Common = len(reply.Body) // the other replicas are likely to send the same
 	return reply

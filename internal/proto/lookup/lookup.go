@@ -47,6 +47,7 @@ type replica struct {
 	sample *timebound.Sample // nil until it has replied
 	counts bool              // it sent what it has, and all of that verified
 	hint   time.Duration
+	hold   time.Duration // what it said was left of that, with its hint
 }
 
 // New begins a lookup. Order is a random permutation of the shard's replicas,
@@ -98,9 +99,10 @@ func (t *Tally) Add(replica int, reply message.Reply, sent, received time.Time) 
 		r.hint = max(reply.RetryAfter, time.Millisecond)
 	}
 	// A replica that is catching up does not count, but its records verify by themselves.
-	var found message.Found
+	var found message.Held
 	if wire.UnmarshalPrefix(reply.Body, &found) == nil {
 		r.counts = t.results.add(found.Records) && reply.Status == message.OK
+		r.hold = time.Duration(found.Seconds) * time.Second
 	}
 }
 
@@ -126,6 +128,8 @@ type Result struct {
 	ReplicaTime time.Time
 	// PutOff says that too few replicas have answered, though with those that said Retry they are a majority.
 	PutOff bool
+	// Hold is then how long those say it may be until enough of them are ready, or zero. It is unverified.
+	Hold time.Duration
 	// RetryAfter is how long to wait before another lookup, if one is needed.
 	RetryAfter time.Duration
 
@@ -140,11 +144,11 @@ func (r Result) Done() bool { return r.settled }
 func (t *Tally) Result(now time.Time, span timebound.Span) Result {
 	params, epoch, majority := t.network.Params(), t.shard.Epoch().Number(), t.shard.Majority()
 	heard := t.times()
-	var hints []time.Duration
+	var hints, holds []time.Duration
 	counted := 0
 	for _, r := range t.replicas {
 		if r.hint > 0 {
-			hints = append(hints, r.hint)
+			hints, holds = append(hints, r.hint), append(holds, max(r.hold-now.Sub(r.sample.Received), 0))
 		}
 		if r.sample == nil {
 			continue
@@ -182,6 +186,9 @@ func (t *Tally) Result(now time.Time, span timebound.Span) Result {
 	result.Majority = judged && counted >= majority && (len(result.Entries) > 0 || counted >= t.ample())
 	tooFew := counted < majority || len(result.Candidates) == 0 && counted < t.ample()
 	result.PutOff = tooFew && len(hints) > 0 && counted+len(hints) >= majority
+	if slices.Sort(holds); result.PutOff { // The soonest count, so a replica that is not needed cannot prolong it.
+		result.Hold = holds[max(majority-counted, 1)-1]
+	}
 	contradicted := reported.Known() && !reported.Meets(span, params.Slack())
 	vague := !span.Known() || span.Latest.Sub(span.Earliest) > params.Slack()
 	result.Unsure = !result.Majority && (contradicted || outrun || (vague && !judged) || result.Early > params.Slack()/2)

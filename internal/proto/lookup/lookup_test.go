@@ -193,3 +193,27 @@ func TestReplicasThatAreALittleAheadSendALookupToTheNextEpoch(t *testing.T) {
 		t.Errorf("got %+v", r)
 	}
 }
+
+func TestTheHoldIsThatOfTheReplicasNeeded(t *testing.T) {
+	table := council.Table(1, record.Replicas)
+	epoch, _ := table.Header().Verify(council.Network)
+	proof, _ := table.Proof(0)
+	shard, _ := epoch.Shard(proof)
+	held := func(seconds uint8) replica {
+		return func() message.Reply {
+			reply := message.Answer(&message.Held{Seconds: seconds})
+			reply.Status, reply.RetryAfter, reply.Time = message.Retry, time.Second, now
+			return reply
+		}
+	}
+	ready, older := holding(0), catchingUp()
+	for want, replicas := range map[time.Duration][]replica{
+		0:                {older, older, older, older, held(255), nil, nil},
+		5 * time.Second:  {ready, ready, ready, held(20), held(5), held(255), nil},
+		20 * time.Second: {held(1), held(20), held(20), held(20), held(255), nil, nil},
+	} {
+		if r, _ := run(t, shard, replicas, 0); !r.PutOff || r.Hold != want {
+			t.Errorf("got %+v, want a hold of %v", r, want)
+		}
+	}
+}

@@ -107,7 +107,7 @@ func FuzzDecode(f *testing.F) {
 		new(message.AskUpdate), &message.Update{Rosters: council.Rosters(0)}, new(message.AskShard),
 		new(control.AskNodeShards), &control.NodeShards{Header: table.Header()}, new(control.AskDirectory),
 		&message.Batch{SealedRequests: make([]message.Addressed, 1)}, &message.Delivered{Outcomes: make([]message.Outcome, 1)},
-		new(message.Lookup), &message.Found{Records: records}, new(message.Store), new(message.Stored),
+		new(message.Lookup), &message.Found{Records: records}, new(message.Held), new(message.Store), new(message.Stored),
 		new(control.Join), new(control.Joined), new(message.Vouch), &homeRequest, &message.HomeRequest{Complaint: &message.Complaint{Tried: keys}},
 		&message.Decision{Result: message.HasHome, Records: records}, &message.Decision{Records: records}, new(message.PayloadKey),
 		new(control.AskTag), &control.Poll{Epochs: make([]control.Cursor, 2)},

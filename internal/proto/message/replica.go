@@ -27,6 +27,18 @@ type Found struct{ Records [][]byte }
 
 func (f *Found) Code(c *wire.Codec) { codeRecords(c, &f.Records) }
 
+// Held is the body of a Retry to a Lookup, from a replica that is catching up.
+type Held struct {
+	Found
+	Seconds uint8 // that are left of its hold, or 0. It may be ready sooner, or later
+}
+
+func (h *Held) Code(c *wire.Codec) {
+	if h.Found.Code(c); c.More() {
+		c.U8(&h.Seconds)
+	}
+}
+
 func codeRecords(c *wire.Codec, records *[][]byte) {
 	c.Blobs(records, record.Seats, record.MaxRegistration)
 }

@@ -180,7 +180,7 @@ func (w *world) checkRepair() {
 func (n *node) holds(regionSecret keyspace.RegionSecret, epoch uint32) uint64 {
 	var found message.Found
 	reply := n.replica.Lookup(&message.Lookup{Epoch: epoch, RegionSecret: regionSecret}, n.now())
-	if wire.Unmarshal(reply.Body, &found) != nil || len(found.Records) == 0 {
+	if wire.UnmarshalPrefix(reply.Body, &found) != nil || len(found.Records) == 0 {
 		return 0
 	}
 	return n.w.verified[record.Digest(found.Records[0])].Sequence()
