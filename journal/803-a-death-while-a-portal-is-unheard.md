@@ -1,15 +1,17 @@
 # 803: Bug 303, a dead relay costs a voucher while its portal is unheard
 
-**Open.**
+**Open, but narrower.**
 
 **How it showed.** A portal was cut off from two members of four for 28 s, and one of its relays was killed 8 s into that. Four users of four paid to move 12 s later, 7 s before the cut healed (D18).
 
 **Found by** the outside check, in `TestAuditMovesPutOff/portal-below-threshold`. Entries [701](701-a-portal-is-heard-late.md) and [790](790-unheard-and-left-at-once.md) admitted it, but it was not among the known issues.
 
-**Cause.** Only its portal can report a relay gone. Members take a silent portal for lost, and a client that is told so moves after 10 s.
+**Cause.** Only its portal can report a relay gone. Members take a silent portal for lost, and a client that was told so moved after 10 s, or at once if it had just started.
 
-**No wait removes it.** A portal that returns after a minute looks until then like one that never will, and the users of that one must have left within the minute (D17).
+**Fix.** The client keeps asking, and believes Unheard only from 3 s before its deadline. A portal gains nothing by falling silent, since it could already keep a client until then.
 
-**Left to try.** Waiting for the client's deadline of 40 s would spare shorter outages. Every user of a portal that is really lost would then wait about 30 s longer. No fix has been attempted.
+**Test.** `TestBugADeathWhileAPortalIsUnheardCostsAVoucher`, with outages of up to 36 s. The transcript `3-portal-gone` wanted a payment within the first second, which is this bug. It now wants none for 37 s, and then one as promptly. `TestAuditALostPortalIsLeft` holds real clients to the minute.
 
-**Test.** `TestBugADeathWhileAPortalIsUnheardCostsAVoucher`, which is expected to fail. `TestBugASilentPortalsRelayIsLeftAtOnce` is the same with an outage of 8 s, and passes.
+**Cost.** If a relay and its portal are both lost for good, or the portal is removed, its users wait about 38 s. They waited 13 s, or one if they had just started. Meanwhile each complains about ten times.
+
+**What remains (open).** A longer outage still costs the voucher, and the test's case of 50 s is expected to fail. No wait removes that. A portal that returns after a minute looks until then like one that never will, and the users of that one must have left within the minute (D17).

@@ -563,7 +563,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [800](800-a-gateway-that-reaches-no-council.md) Bug 300: a gateway that could not reach the council said `ok`.
 - [801](801-a-second-outage.md) Bug 301: a client whose line dropped out twice paid to move (narrowed, open).
 - [802](802-redials-use-up-the-savings.md) Bug 302: a few users' redials used up what a relay on its reserve had saved for handshakes.
-- [803](803-a-death-while-a-portal-is-unheard.md) Bug 303: a dead relay costs a voucher while its portal is unheard (open).
+- [803](803-a-death-while-a-portal-is-unheard.md) Bug 303: a dead relay costs a voucher while its portal is unheard (narrowed, open).
 - [804](804-a-slow-site-seems-stalled.md) Bug 304: a finished upload was cut while a slow site still read it.
 - [805](805-busy-after-an-outage.md) Bug 305: after an outage of the line, a busy relay on udp seemed blocked.
 - [806](806-an-old-handshake.md) Bug 306: a watch vouches for a port that it no longer dials (open).

@@ -32,6 +32,10 @@ func (s *stage) stillKnown(users []*proc) {
 // leave has the censor block a home's relay, and expects each user to be served from another home within a minute.
 func (s *stage) leave(users []*proc, h *watchedHome) {
 	s.hurt("block", s.serving(h))
+	s.awaitMoves(users, h)
+}
+
+func (s *stage) awaitMoves(users []*proc, h *watchedHome) {
 	began := time.Now()
 	var wg sync.WaitGroup
 	for _, p := range users {
@@ -91,16 +95,23 @@ func TestAuditMovesPutOff(t *testing.T) {
 				relay := s.serving(h)
 				own, sibling := s.attached(relay)
 				trouble(s, relay, own, sibling)
-				promise := "D18 a dead relay is replaced free"
-				if name == "portal-below-threshold" {
-					s.alsoShows(303)
-					promise += byBug(303)
-				}
-				s.keepHome(promise, users, h)
+				s.keepHome("D18 a dead relay is replaced free", users, h)
 				s.stillKnown(users)
 			})
 		})
 	}
+}
+
+// A relay's portal is lost for good. Its users wait for it, but not past the minute.
+func TestAuditALostPortalIsLeft(t *testing.T) {
+	audit(t, plan{30 * time.Minute, 4, 7, 10, seedOr(75)}, func(s *stage) {
+		users, h := s.inUse(4)
+		relay := s.serving(h)
+		own, _ := s.attached(relay)
+		s.hurt("kill", own, relay)
+		s.awaitMoves(users, h)
+		s.stillKnown(users)
+	})
 }
 
 // A relay is blocked, and consent for its users' moves must come from a council that only just works.

@@ -62,8 +62,27 @@ func TestBugASilentPortalsRelayIsLeftAtOnce(t *testing.T) {
 	play(t, "relay works\nopen\nrun 10s\ncouncil unheard\nset A dead\nrun 8s\ncouncil honest\nrun 30s\nwant paid 0\nwant online\n")
 }
 
-// A relay dies while the council cannot hear its portal, which is back well within the minute.
+// A relay dies while the council cannot hear its portal, which is back within the minute.
 func TestBugADeathWhileAPortalIsUnheardCostsAVoucher(t *testing.T) {
-	knownbug.Open(t, 303)
 	play(t, "relay works\nopen\nrun 10s\ncouncil unheard\nset A dead\nrun 20s\ncouncil honest\nrun 30s\nwant paid 0\nwant online\n")
+	outage := func(t *testing.T, lasts string) {
+		const dies = "council unheard\nset A dead\n"
+		for _, start := range []string{"open\nrun 20s\n" + dies, dies + "open\n"} {
+			play(t, "relay works\n"+start+"run "+lasts+"\ncouncil honest\nrun 30s\nwant paid 0\nwant online\n")
+		}
+	}
+	t.Run("before the deadline", func(t *testing.T) {
+		for _, lasts := range []string{"2s", "12s", "20s", "28s", "36s"} {
+			outage(t, lasts)
+		}
+	})
+	t.Run("after it", func(t *testing.T) {
+		knownbug.Open(t, 303)
+		outage(t, "50s")
+	})
+}
+
+// Members put a move off while a silent portal is still in touch. That must not cost another 40 s.
+func TestAMoveFromALostPortalIsSoonTriedAgain(t *testing.T) {
+	play(t, "relay dead\ncouncil unheard\nopen\nrun 36s\ncouncil down\nrun 8s\ncouncil unheard\nrun 15s\nwant paid 1\nwant online\n")
 }
