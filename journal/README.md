@@ -566,10 +566,11 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [803](803-a-death-while-a-portal-is-unheard.md) Bug 303: a dead relay costs a voucher while its portal is unheard (narrowed, open).
 - [804](804-a-slow-site-seems-stalled.md) Bug 304: a finished upload was cut while a slow site still read it.
 - [805](805-busy-after-an-outage.md) Bug 305: after an outage of the line, a busy relay on udp seemed blocked.
-- [806](806-an-old-handshake.md) Bug 306: a watch vouches for a port that it no longer dials (open).
-- [807](807-a-dead-egress.md) Bug 307: relays stayed with a portal whose egress was dead.
 - [806](806-an-old-handshake.md) Bug 306: a watch vouches for a port that it no longer dials.
-- [807](807-a-dead-egress.md) Bug 307: relays stay with a portal whose egress is dead (open).
+- [807](807-a-dead-egress.md) Bug 307: relays stayed with a portal whose egress was dead.
+- [809](809-attached-at-an-unheard-sibling.md) Bug 309: a relay that served at a sibling without the council was replaced.
+- [810](810-all-of-a-portals-relays-die.md) Bug 310: a portal whose relays had all died reported none.
+- [811](811-a-portal-that-no-relay-reaches.md) Bug 311: a portal that no relay could reach said `ok`.
 
 ## Old words
 

@@ -36,6 +36,7 @@ func (p *portal) publish(reg *metrics.Registry) {
 	reg.Check("directory", p.mirror.Check)
 	reg.Check("council", p.checkCouncil)
 	reg.Check("nodes", p.checkNodes)
+	reg.Check("relays", p.checkRelays)
 	reg.Check("disk", p.disk.Check)
 	reg.Check("roster", func() error {
 		if listed, _ := p.Network.Roster().Portal(p.signer.Key()); listed.Operator != p.operatorKey {

@@ -27,6 +27,7 @@ const firstPeerWait, lastPeerWait = 250 * time.Millisecond, 15 * time.Second
 
 // A peer is another portal.
 type peer struct {
+	key      record.Key
 	enroller atomic.Pointer[control.Enroller] // the latest that it has signed, or nil
 	to       atomic.Pointer[uplink.Uplink]    // takes our clients there
 	from     atomic.Pointer[uplink.Uplink]    // brings its clients here
@@ -34,6 +35,7 @@ type peer struct {
 	streams  *quota.Pool                      // places on to
 
 	shardChecks atomic.Int32 // that it is waiting for
+	controls    atomic.Bool  // it is waiting for those
 }
 
 // peer returns another portal, or nil if the roster does not list it.
@@ -42,7 +44,7 @@ func (p *portal) peer(key record.Key) *peer {
 		return nil
 	}
 	// Some places are left for streams that are still closing.
-	known, _ := p.peers.LoadOrStore(key, &peer{streams: quota.NewPool(uplink.MaxStreams * 15 / 16)})
+	known, _ := p.peers.LoadOrStore(key, &peer{key: key, streams: quota.NewPool(uplink.MaxStreams * 15 / 16)})
 	return known.(*peer)
 }
 
@@ -150,6 +152,9 @@ func (p *portal) servePeer(ctx context.Context, v visitor, peer *peer) {
 			return
 		case uplink.Witness:
 			p.serveWitness(ctx, v.Relay, stream)
+			return
+		case uplink.Controls:
+			p.serveControls(ctx, v.Relay, peer, stream)
 			return
 		case uplink.Room:
 			p.serveRoom(v.Relay, stream)

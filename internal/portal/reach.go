@@ -69,3 +69,18 @@ func (p *portal) checkCouncil() error {
 	}
 	return nil
 }
+
+// checkRelays fails if the portal has had relays for a minute, and heard none on an uplink.
+func (p *portal) checkRelays() (err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, r := range p.relays {
+		switch long := time.Since(r.heardOnUplink) > reachPatience; {
+		case r.heard(), r.enrolledHere() && !long:
+			return nil
+		case r.enrolledHere():
+			err = errors.New("none of its relays has been heard for a minute, so it carries no traffic: let them reach the ingress and the enroller; if they have all died, keep this portal running")
+		}
+	}
+	return err
+}

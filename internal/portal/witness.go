@@ -5,10 +5,12 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/limit/quota"
+	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/tunnel/tunnelserver"
 	"example.com/hopscotch/internal/uplink"
@@ -17,7 +19,8 @@ import (
 // A portal that has lost its paths to some relays sees just what it would if they had died. But
 // those relays can serve again through a sibling. So the detector's verdict stands only once a
 // sibling has failed to reach the relay too, or the relay has had time to fail over.
-// A hostile sibling can thus delay a decision, or not, and do no more.
+// A hostile sibling can thus delay a decision, or not, and do no more. It can delay one for longer
+// with the relay's consent, but with that it could also take the relay over.
 const (
 	// A sibling dials witnessDials times, witnessGap apart. It waits for witnessWait, and
 	// longer if the relay's link was slow.
@@ -42,6 +45,7 @@ type doubt struct {
 	since   time.Time // the first verdict
 	asking  bool
 	reached bool      // by a sibling
+	moved   time.Time // when one last had the relay attached, and could not tell the council
 	sound   time.Time // since when a neighbour has answered: see pathIsSound
 }
 
@@ -117,12 +121,14 @@ func (p *portal) confirm(ctx context.Context, silent []*relay, isolated, few boo
 		if r.doubted() == nil {
 			r.doubt = &doubt{since: now}
 		}
+		age := now.Sub(r.doubt.since)
+		servesElsewhere := now.Sub(r.doubt.moved) < failoverHold && age < isolationHold
 		switch {
-		case r.contact == nil, now.Sub(r.doubt.since) >= r.hold(now, len(siblings) > 0, isolated, few): // A founding relay that never came has no path to lose.
+		case r.contact == nil, age >= r.hold(now, len(siblings) > 0, isolated, few) && !servesElsewhere: // A founding relay that never came has no path to lose.
 			p.lose(r, gone)
 		case !r.heard() && r.doubt.pathIsSound(neighbours[p.hostOf(r)], now):
 			p.lose(r, gone)
-		case !r.doubt.reached && len(siblings) > 0:
+		case len(siblings) > 0:
 			ask = append(ask, r)
 		}
 	}
@@ -150,7 +156,7 @@ func (d *doubt) pathIsSound(neighbours []*relay, now time.Time) bool {
 // askSiblings loses those relays that some sibling fails to reach, and none reaches. Verdicts take effect in
 // the order in which they were given, or a successor could be drawn from among the dead. The caller holds p.mu.
 func (p *portal) askSiblings(ctx context.Context, siblings []*peer, relays []*relay, isolated bool) {
-	began, wait := time.Now(), witnessWait
+	began, wait, moved := time.Now(), witnessWait, make([]atomic.Bool, len(relays))
 	doubts, sightings := make([]*doubt, len(relays)), make([][]uplink.Sighting, len(relays))
 	for _, r := range relays {
 		wait = max(wait, witnessWait+3*r.lag.Worst())
@@ -162,9 +168,12 @@ func (p *portal) askSiblings(ctx context.Context, siblings []*peer, relays []*re
 		doubts[i], r.doubt.asking, sightings[i] = r.doubt, true, make([]uplink.Sighting, len(siblings))
 		for j, sibling := range siblings {
 			asking.Go(func() {
-				var saw uplink.Sighting
+				var saw uplink.Seen
 				if u := sibling.to.Load(); u.Silence() < uplink.Quiet && u.Call(ctx, uplink.Witness, q, &saw) == nil {
-					sightings[i][j] = saw
+					sightings[i][j] = saw.Sighting
+					if saw.Consent != nil && r.key.Verify(message.Consent(p.Network.ID(), sibling.key), *saw.Consent) {
+						moved[i].Store(true)
+					}
 				}
 			})
 		}
@@ -183,7 +192,11 @@ func (p *portal) askSiblings(ctx context.Context, siblings []*peer, relays []*re
 		fresh := time.Since(began) < maxWitness+2*witnessSlack // or the portal has been paused
 		for i, r := range relays {
 			d := doubts[i]
-			d.asking, d.reached = false, slices.Contains(sightings[i], uplink.Reached)
+			// One that was reached keeps all its time to fail over, unless it has done so.
+			d.asking, d.reached = false, slices.Contains(sightings[i], uplink.Reached) || d.reached && d.moved.IsZero()
+			if moved[i].Load() {
+				d.moved = time.Now()
+			}
 			// If two portals that reach each other have both lost nearly all their relays, none can fail over.
 			missed := slices.Contains(sightings[i], uplink.NotReached) || isolated && slices.Contains(sightings[i], uplink.HearsFew)
 			if fresh && r.doubted() == d && r.health != withdrawn && !d.reached && missed {
@@ -198,8 +211,29 @@ func (p *portal) serveWitness(ctx context.Context, from record.Key, stream net.C
 	stream.SetDeadline(time.Now().Add(uplink.Timeout))
 	var q uplink.Look
 	if listed, _ := p.Network.Roster().Portal(from); listed.Operator == p.operatorKey && uplink.Receive(stream, &q, uplink.MaxHello) == nil {
-		uplink.Send(stream, new(p.look(ctx, quota.Owner{"sibling", string(from[:])}, &q)))
+		saw := uplink.Seen{Sighting: uplink.Reached, Consent: p.unrecordedConsent(q.Contact)}
+		if saw.Consent == nil {
+			saw.Sighting = p.look(ctx, quota.Owner{"sibling", string(from[:])}, &q)
+		}
+		uplink.Send(stream, &saw)
 	}
+}
+
+// unrecordedConsent returns the consent of a relay that is attached here while the council is out of reach, or nil.
+// It pings the relay, so that the next look finds it silent if it has died.
+func (p *portal) unrecordedConsent(contact record.Contact) *record.Signature {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.conditions.quorum {
+		return nil
+	}
+	for _, r := range p.relays {
+		if r.contact != nil && *r.contact == contact && r.heard() && r.health == present {
+			r.uplink.Ping()
+			return new(r.consent)
+		}
+	}
+	return nil
 }
 
 func (p *portal) look(ctx context.Context, owner quota.Owner, q *uplink.Look) uplink.Sighting {

@@ -245,6 +245,19 @@ const (
 
 func (s *Sighting) Code(c *wire.Codec) { wire.OpenEnum(c, s) }
 
+// Seen is the whole answer to a Look.
+type Seen struct {
+	Sighting Sighting
+	// Consent is the relay's signature of [message.Consent], if it has attached to the sibling and that cannot tell the council.
+	Consent *record.Signature
+}
+
+func (s *Seen) Code(c *wire.Codec) {
+	if s.Sighting.Code(c); c.More() {
+		wire.Option(c, &s.Consent)
+	}
+}
+
 // Spare says whether a portal would take a relay that attaches with IfSpare.
 type Spare bool
 
