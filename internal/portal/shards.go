@@ -111,6 +111,7 @@ func (p *portal) missesShard(ctx context.Context, shard uplink.Shard) bool {
 			return false
 		}
 	}
+	<-ctx.Done() // Pings may fail at once, and shardChecks must not then pass sooner.
 	return true
 }
 
