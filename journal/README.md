@@ -571,6 +571,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [809](809-attached-at-an-unheard-sibling.md) Bug 309: a relay that served at a sibling without the council was replaced.
 - [810](810-all-of-a-portals-relays-die.md) Bug 310: a portal whose relays had all died reported none.
 - [811](811-a-portal-that-no-relay-reaches.md) Bug 311: a portal that no relay could reach said `ok`.
+- [807](807-a-dead-egress.md) Bug 307: relays stay with a portal whose egress is dead (open).
+- [808](808-a-portal-without-a-name.md) Bug 308: a waiting council named portals by keys that no command shows.
 
 ## Old words
 

@@ -15,6 +15,7 @@ import (
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/server/founding"
 )
 
 // The portals are the council's witnesses. Nothing that must last leaves a member until some
@@ -113,9 +114,9 @@ func (m *member) hearsWitnesses(copied, alone bool) error {
 	var unproven bool
 	for _, p := range roster.Portals {
 		if s := m.portal(p.Key).shown.Load(); s == nil || s.era != roster.Era {
-			unheard = append(unheard, p.Key.String())
+			unheard = append(unheard, nameOf(p))
 		} else if s.newer {
-			unheard = append(unheard, p.Key.String()+" (which has a newer roster: fetch the newest network file)")
+			unheard = append(unheard, nameOf(p)+" (which has a newer roster: fetch the newest network file)")
 		} else if s.doubtful && copied {
 			unproven = true
 		}
@@ -131,7 +132,12 @@ func (m *member) hearsWitnesses(copied, alone bool) error {
 		return errNoGateway
 	}
 	return fmt.Errorf(`most members have just started, and wait for these portals to show that their disks are not old: %s. `+
-		`Start them, or see "After a restart" in the operating guide`, strings.Join(unheard, " "))
+		`Start them, or see "After a restart" in the operating guide`, strings.Join(unheard, ", "))
+}
+
+// nameOf gives a portal's fingerprint, by which a network file lists it, and its key, which its own log shows.
+func nameOf(p record.Portal) string {
+	return fmt.Sprintf("%s (key %v)", founding.Descriptor{Portal: &p}.Fingerprint(), p.Key)
 }
 
 // takeGoAhead reports whether the operator has vouched for this member's disk. That counts for one start only.

@@ -1,0 +1,12 @@
+# 808: Bug 308, a waiting council named portals by keys that no command shows
+
+**How it showed.** A council that has restarted waits for every portal, and `/healthz` named the missing ones by their keys. `keygen` and `show` print fingerprints, and `amend --remove` takes one.
+So an operator could not tell from those whose portal to start, or which to remove (D45).
+
+**Found by** following the operating guide.
+
+**Fix.** The message gives each portal's fingerprint, and then its key, which the portal's own log shows.
+
+**Test.** `TestBugHealthNamesAnUnheardPortalByItsKeyAlone`. On real processes, the fingerprints were those of `show`.
+
+**Cost.** None.
