@@ -6,15 +6,14 @@
 
 **Cause.** The first outage started the deadline, and the connection in between was too short to end it. It ran out in the second, before a failed complaint could restart it. The move then waited for the line.
 
-**Fix.** The deadline cannot run out in a search that has heard nothing. If that silence lasts over 12 s, the deadline restarts. A hostile relay cannot bring that about, since a gateway answers a complaint within 10 s.
+**First fix, replaced.** A search that heard nothing for 12 s restarted the deadline. With outages of 3, 7, 21 and 39 s, 5 of 12 still paid, and two paid after one outage that followed 20 s of "no room". A hostile relay could also make that silence, and so keep its users past the minute: it earned a rest of up to 12 s, and then dropped their dials.
 
-**Test.** `TestBugAnOutageRunsOutAnEarlierDeadline`.
+**Fix.** Only a silence that outlasts a [ping of four gateways](../docs/protocol.md#the-deadline) is the line's. No relay has a part in that, and one honest gateway ends it. Four hostile ones can excuse a relay for five minutes. No voucher is sent while a ping is unanswered, and dials from before a ping are no first proof of a block.
 
-**Cost.** A move at the deadline can come a round trip later, as three transcripts now show.
+**Tried.** Pinging only in a search. The tunnel can take 2.4 s to call an answer late, and with outages of 4 to 7 s, 3 of 12 still paid. So a connection that follows an early stall is watched too.
 
-**What remains (open).** Nobody paid in the case above. But with outages of 3, 7, 21 and 39 s, 5 of 12 still did. The short ones make the line seem frozen, and a search then begins late, so that its silence is under 12 s.
-A tester also saw two pay after one outage that followed 20 s of "no room". The test's short case is expected to fail. Counting shorter silences would let a relay that drops dials, and keeps complaints waiting, restart the deadline for ever. Left to try: ping the gateway as a search begins, so that a silence of a few round trips is the line's.
+**Tests.** `TestBugAnOutageRunsOutAnEarlierDeadline`, `TestBugAnOutageAfterNoRoomCostsAVoucher`, `TestBugALineThatKeepsDroppingOutCostsAVoucher` and `TestBugARelaysLongRestsRestartTheDeadline`. `TestAuditALineThatDropsOut` has real processes. With outages of 4 to 7 s, 9 s apart, 5, 11 and 12 of 12 paid in three runs before, and none after.
 
-**Checked.** By a second reader: the three transcripts differ only in times, by under 2 s, and want the same payments.
+**Cost.** A client whose relay fails sends a gateway a small request for each 5 s of silence, and one for each slow answer after an early stall. The gateway sees its address, as it does a complaint's. A complaint just after a ping carries no offer, which can delay a move by a round trip or two. No format changes.
 
-**Attacked.** In the first case none of 10 paid.
+**What remains (open).** A drop that is over before the last ping, about 2 s, is held against the relay. With drops of 1 or 2 s, 9 s apart, about half of the clients paid, and the test's last case is expected to fail. A relay and the first gateway could make just such silences, and so keep a client past the minute. Pinging all four at once would narrow this, but show all four the client's address each time.

@@ -219,3 +219,21 @@ func TestAuditHealthOfServersCutOff(t *testing.T) {
 		})
 	}
 }
+
+// The users' own line keeps dropping out, and is never back for long enough to prove their relay.
+func TestAuditALineThatDropsOut(t *testing.T) {
+	t.Parallel()
+	for name, outages := range map[string][]time.Duration{"growing": {3, 7, 21, 39}, "short": {4, 5, 4, 6, 4, 5, 7, 4}} {
+		t.Run(name, func(t *testing.T) {
+			audit(t, plan{30 * time.Minute, 4, 7, 10, seedOr(77)}, func(s *stage) {
+				users, h := s.inUse(12)
+				for _, outage := range outages {
+					during(outage*sec, s.hurt("block", s.of("relay", "gateway")...))
+					time.Sleep(9 * sec)
+				}
+				s.keepHome("D18 a passing fault costs no voucher", users, h)
+				s.stillKnown(users)
+			})
+		})
+	}
+}

@@ -125,6 +125,11 @@ func (c *Client) do(action machine.Action, spare *wallet.Spare) {
 			c.servers.Connect(ctx)
 			c.update(func() { c.step(machine.Done{ID: a.ID}) })
 		})
+	case machine.Ping:
+		c.start(a.ID, func(ctx context.Context) {
+			c.servers.Ping(ctx)
+			c.update(func() { c.step(machine.Done{ID: a.ID}) })
+		})
 	case machine.Lookup:
 		c.start(a.ID, func(ctx context.Context) {
 			_, err := c.lookup(ctx, id, func(relays []record.Relay) { c.found(id, relays, false) })

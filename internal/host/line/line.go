@@ -119,6 +119,9 @@ func (s *timedSocket) SetReadBuffer(bytes int) error {
 	return errors.ErrUnsupported
 }
 
+// Note records that an answer has arrived, however short.
+func (m *Meter) Note() { m.progress.Note() }
+
 // Connects returns a channel that is closed when a dial next gets through.
 func (m *Meter) Connects() <-chan struct{} { return m.connects.Next() }
 
@@ -152,6 +155,17 @@ func (r Reading) Copies() int {
 		return 2
 	}
 	return 3
+}
+
+// Pings is how many servers are asked, one after another, whether a silent line works.
+const Pings = 4
+
+// PingGap returns how long each is waited for before the next is asked.
+func (r Reading) PingGap() time.Duration { return min(r.RTT, 2*time.Second) + 250*time.Millisecond }
+
+// PingLimit returns how long it takes to hear the last of them, if the line works.
+func (r Reading) PingLimit() time.Duration {
+	return (Pings-1)*r.PingGap() + r.RTT + 250*time.Millisecond
 }
 
 // Deadline returns when work that should take limit counts as late. While other bytes are

@@ -1,10 +1,12 @@
 package machine_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"example.com/hopscotch/client/internal/connect/machine"
+	"example.com/hopscotch/internal/host/line"
 	"example.com/hopscotch/internal/knownbug"
 )
 
@@ -35,10 +37,7 @@ func TestBugDialsInAnOutageProveABlock(t *testing.T) {
 // Earlier trouble has started the deadline, and the present connection is too young to have ended it. Then the line fails.
 func TestBugAnOutageRunsOutAnEarlierDeadline(t *testing.T) {
 	t.Run("a long one", func(t *testing.T) { outagesAtTheDeadline(t, 14*time.Second, 50*time.Second) })
-	t.Run("a short one", func(t *testing.T) {
-		knownbug.Open(t, 301)
-		outagesAtTheDeadline(t, 3*time.Second, 14*time.Second)
-	})
+	t.Run("a short one", func(t *testing.T) { outagesAtTheDeadline(t, 3*time.Second, 14*time.Second) })
 }
 
 func outagesAtTheDeadline(t *testing.T, shortest, longest time.Duration) {
@@ -61,6 +60,83 @@ func outagesAtTheDeadline(t *testing.T, shortest, longest time.Duration) {
 		w.stepTunnel()
 		if w.run(20 * time.Second); !w.online() {
 			t.Errorf("after %v it is offline", outage)
+		}
+	}
+}
+
+// The line fails in a search that had found it working, and the deadline falls in the outage or just after it.
+func TestBugAnOutageAfterNoRoomCostsAVoucher(t *testing.T) {
+	for _, start := range []string{"relay full\nopen\n", "relay freezes\nopen\nrun 3s\nset A full\n"} {
+		for noRoom := 20; noRoom <= 36; noRoom += 4 {
+			for outage := 1; outage < 45; outage++ {
+				play(t, fmt.Sprintf("%srun %ds\nline down\nset A works\nrun %ds\nline up\nrun 40s\nwant paid 0\nwant online\n", start, noRoom, outage))
+			}
+		}
+	}
+}
+
+// The line is never back for long enough to prove the relay.
+func TestBugALineThatKeepsDroppingOutCostsAVoucher(t *testing.T) {
+	drops := func(t *testing.T, patience, shortest, longest time.Duration) {
+		for outage := shortest; outage < longest; outage += 700 * time.Millisecond {
+			w := newWorld(1)
+			w.patience = patience
+			w.command(t, "relay", []string{works})
+			w.launch()
+			w.run(20 * time.Second)
+			for range 12 {
+				w.offline = true
+				w.run(outage)
+				w.offline = false
+				w.run(9 * time.Second)
+			}
+			if w.paid > 0 || !w.online() {
+				t.Errorf("with outages of %v: paid %d, online %v", outage, w.paid, w.online())
+			}
+		}
+	}
+	t.Run("for seconds", func(t *testing.T) { drops(t, 700*time.Millisecond, 3*time.Second, 12*time.Second) })
+	t.Run("the tunnel is slow to notice", func(t *testing.T) { drops(t, 2400*time.Millisecond, 3*time.Second, 12*time.Second) })
+	t.Run("it is back before the last ping", func(t *testing.T) {
+		knownbug.Open(t, 301)
+		drops(t, 700*time.Millisecond, time.Second, 2*time.Second)
+	})
+}
+
+// A relay turns the client away until its rests are long. Then it ends a connection, and drops the dials that follow.
+// Gateways keep each complaint waiting. That makes a long silence, which is not the line's.
+func TestBugARelaysLongRestsRestartTheDeadline(t *testing.T) {
+	for mute, limit := range map[int]time.Duration{0: time.Minute, line.Pings - 1: time.Minute, line.Pings: 7 * time.Minute} {
+		for seed := range uint64(50) {
+			w := newWorld(seed)
+			w.muteGateways, w.councilDelay = mute, 4*time.Second
+			w.command(t, "relay", []string{unseated})
+			w.command(t, "council", []string{"alive"})
+			r, asked, uses := w.relays[0], false, 0
+			var relent time.Time
+			w.onAction = func(a machine.Action) {
+				switch a.(type) {
+				case machine.Move:
+					asked = true
+				case machine.Use:
+					if uses++; uses > 1 { // The second empty connection earns a rest, and so does each eviction.
+						w.set(r, blocked)
+						relent = w.now.Add(15 * time.Second)
+					}
+					if uses > 2 {
+						w.after(time.Second/2, func() { w.command(t, "evict", nil) })
+					}
+				}
+			}
+			w.launch()
+			for w.run(7 * time.Second); !asked && w.now.Sub(epoch) < limit; w.run(100 * time.Millisecond) {
+				if w.now.After(relent) {
+					w.set(r, empty)
+				}
+			}
+			if !asked {
+				t.Fatalf("seed %d, with %d mute gateways: it stays for over %v", seed, mute, limit)
+			}
 		}
 	}
 }

@@ -32,6 +32,8 @@ type (
 	// OpenGateway connects to a gateway, so that a complaint need not wait for a
 	// handshake. Whether or not that works, it ends in [Done].
 	OpenGateway struct{ ID ID }
+	// Ping has a gateway answer, within [line.Reading.PingLimit] if the line works. That shows in [Now]. It ends in [Done].
+	Ping struct{ ID ID }
 	// Lookup asks the replicas for the home's relays. It gives any number of [Found], and then [Done].
 	Lookup struct{ ID ID }
 	// Complain tells the council that relays do not work. It ends in [Done] or [Moved].

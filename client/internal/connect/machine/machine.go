@@ -21,6 +21,7 @@
 //  5. Whatever the council says, the client leaves a home that has carried nothing for 40 s.
 //     The 40 s restart if the home gets a new relay, the line fails, the move fails, or
 //     the council reports that every portal has stalled, or that the relay's is overloaded.
+//     A ping of the gateways tells whether a silence is the line's.
 //     Time for which the client was itself paused does not count, and nor do dials from before.
 //  6. If moves keep failing to help, they are spaced further apart: see package reach.
 //  7. The previous home's relay is still dialled, so a mistaken move costs only its voucher.
@@ -93,10 +94,12 @@ type Machine struct {
 	// deadline is when the home will have failed for too long. It is Never until a search
 	// finds the line working, and again once a connection has carried something.
 	deadline     time.Time
-	stalledEarly bool // since the last connection that carried something, one has stalled without doing so
-	filtered     bool // see noteFiltering
+	excusedSince time.Time // the first unanswered ping since the last connection that carried something, or move
+	stalledEarly bool      // since the last connection that carried something, one has stalled without doing so
+	filtered     bool      // see noteFiltering
 	move         task
-	lookup       ID // the one in progress, or 0
+	ping         ping // the latest
+	lookup       ID   // the one in progress, or 0
 }
 
 // A connection is the state of the tunnel's current connection.
@@ -136,6 +139,9 @@ func (m *Machine) Step(now Now, event Event) (actions []Action, next time.Time) 
 		next = Never
 	case !m.conn.up:
 		next = m.runSearch()
+	case m.onTrial():
+		m.watchLine()
+		next = now.Time.Add(portalLeg / 2)
 	case m.past(m.deadline):
 		next = now.Time.Add(portalLeg) // to see whether it owes an answer
 	case m.deadline != Never || m.failures.Failing(now.Date):
@@ -263,6 +269,7 @@ func (m *Machine) noteDelivery(e Tunnel) {
 	carried := e.Delivered > reach.ThawBytes || (e.Answered && life > goodLife)
 	if carried {
 		c.cuts, m.stalledEarly, m.deadline, m.conn.settled = 0, false, Never, true
+		m.excusedSince = time.Time{}
 	}
 	if carried || e.Delivered >= leastProgress {
 		c.empties, c.rests = 0, Backoff{}
@@ -347,7 +354,7 @@ func (e Moved) apply(m *Machine) {
 		m.former, m.formerUntil = &candidate{relay: left.relay}, m.now.Date.Add(formerLife)
 	}
 	m.hasHome, m.relays, m.used = true, nil, nil
-	m.deadline, m.stalledEarly, m.move = Never, false, task{}
+	m.deadline, m.excusedSince, m.stalledEarly, m.move = Never, time.Time{}, false, task{}
 	if !m.learn(e.Relays) {
 		m.save()
 	}

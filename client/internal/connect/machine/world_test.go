@@ -53,7 +53,7 @@ var epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 // A world runs a Machine on a fake clock, among a fake line, relays, tunnel and council.
 // The person in it always has something to load.
 type world struct {
-	random            *rand.Rand
+	random, pingLoss  *rand.Rand
 	now               time.Time
 	queue             []timer
 	log, logAtPayment []string
@@ -65,7 +65,9 @@ type world struct {
 	private           bool
 	portalsStalled    bool
 	gatewayOpen       bool
-	noSuccessors      bool // the home of a dead relay is vacant
+	muteGateways      int           // how many of the first ignore pings
+	patience          time.Duration // if set, the tunnel is late only after this, says what it is owed, and once late never recovers
+	noSuccessors      bool          // the home of a dead relay is vacant
 	council           string
 	vouchers          int
 	puzzle            time.Duration
@@ -114,7 +116,7 @@ type conn struct {
 
 func newWorld(seed uint64) *world {
 	return &world{
-		random: rand.New(rand.NewPCG(seed, 0)), now: epoch, rtt: 160 * time.Millisecond,
+		random: rand.New(rand.NewPCG(seed, 0)), pingLoss: rand.New(rand.NewPCG(seed, 1)), now: epoch, rtt: 160 * time.Millisecond,
 		council: honest, vouchers: 2, puzzle: 30 * time.Second, open: map[machine.ID]machine.Action{},
 	}
 }
@@ -239,6 +241,9 @@ func (w *world) do(action machine.Action) {
 		w.open[a.ID] = a
 		w.say("open a gateway")
 		w.handshake(a.ID)
+	case machine.Ping:
+		w.open[a.ID] = a
+		w.ping(a.ID)
 	case machine.Lookup:
 		w.open[a.ID] = a
 		w.say("ask the replicas")
@@ -353,6 +358,9 @@ func (w *world) carry(c *conn) {
 		if c.via.state == fickle {
 			passes = c.Delivered == 0 && c.State == tunnel.Late
 		}
+		if w.patience > 0 {
+			lateAfter, passes = w.patience, passes && c.State == tunnel.Up
+		}
 		switch silence := w.now.Sub(c.heard); {
 		case passes && !w.offline && !w.portalsStalled:
 			w.hear()
@@ -361,6 +369,9 @@ func (w *world) carry(c *conn) {
 			c.State = tunnel.Down
 		case silence > lateAfter:
 			c.State = tunnel.Late
+		}
+		if w.patience > 0 {
+			c.Owed = w.now.Sub(c.heard)
 		}
 		if c.Answered && before.State == tunnel.Up && w.now.Sub(c.began) > 15*time.Second {
 			w.trickled = true
@@ -392,6 +403,23 @@ func (w *world) handshake(id machine.ID) {
 			w.end(id, machine.Done{ID: id})
 		})
 	})
+}
+
+// ping asks the gateways in turn. Its losses are drawn apart from the others, and transcripts leave it out.
+func (w *world) ping(id machine.ID) {
+	passes := func() bool { return w.open[id] != nil && !w.offline && w.pingLoss.Float64() >= w.loss }
+	for i := w.muteGateways; i < line.Pings; i++ {
+		w.after(time.Duration(i)*w.reading.PingGap(), func() {
+			if passes() {
+				w.after(w.rtt, func() {
+					if passes() {
+						w.hear()
+						w.end(id, machine.Done{ID: id})
+					}
+				})
+			}
+		})
+	}
 }
 
 // request takes a request to servers that are so far behind the gateway.
