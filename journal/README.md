@@ -568,11 +568,11 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [805](805-busy-after-an-outage.md) Bug 305: after an outage of the line, a busy relay on udp seemed blocked.
 - [806](806-an-old-handshake.md) Bug 306: a watch vouches for a port that it no longer dials.
 - [807](807-a-dead-egress.md) Bug 307: relays stayed with a portal whose egress was dead.
+- [808](808-a-portal-without-a-name.md) Bug 308: a waiting council named portals by keys that no command shows.
 - [809](809-attached-at-an-unheard-sibling.md) Bug 309: a relay that served at a sibling without the council was replaced.
 - [810](810-all-of-a-portals-relays-die.md) Bug 310: a portal whose relays had all died reported none.
 - [811](811-a-portal-that-no-relay-reaches.md) Bug 311: a portal that no relay could reach said `ok`.
-- [807](807-a-dead-egress.md) Bug 307: relays stay with a portal whose egress is dead (open).
-- [808](808-a-portal-without-a-name.md) Bug 308: a waiting council named portals by keys that no command shows.
+- [812](812-an-early-switch-of-protocols.md) Bug 312: an `http://` site could crash the client with a 101.
 
 ## Old words
 

@@ -23,6 +23,8 @@ import (
 // errSwitched tells ReverseProxy that the answer has been dealt with.
 var errSwitched = errors.New("the connection has switched protocols")
 
+var errUnaskedSwitch = errors.New("the site switched protocols without being asked to")
+
 // forward passes on one request for an http:// URL, and its answer, unless ctx ends first.
 func (p Proxy) forward(ctx context.Context, program *programConn, origins http.RoundTripper, w http.ResponseWriter, r *http.Request) {
 	// Package http ends a request's context at a half-close, though the program may be waiting for its answer.
@@ -57,11 +59,20 @@ func (p Proxy) forward(ctx context.Context, program *programConn, origins http.R
 		Rewrite: func(r *httputil.ProxyRequest) {
 			keepTarget(r)
 			keepForwarded(r)
+			// The Transport may still be copying a body when the answer comes, and nothing else may then use either connection.
+			if r.In.ContentLength != 0 {
+				r.Out.Header.Del("Connection")
+				r.Out.Header.Del("Upgrade")
+			}
 			maps.Copy(body.trailer, r.Out.Trailer)
 			r.Out.Trailer = body.trailer
 		},
 		ModifyResponse: func(answer *http.Response) error {
 			if _, isConn := answer.Body.(io.Writer); isConn && answer.StatusCode == http.StatusSwitchingProtocols {
+				if answer.Request.Header.Get("Upgrade") == "" {
+					tunnel.Abort(site)
+					return errUnaskedSwitch
+				}
 				program.midAnswer.Store(false)
 				return p.switchProtocols(ctx, w, answer, site)
 			}
