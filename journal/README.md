@@ -573,6 +573,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [810](810-all-of-a-portals-relays-die.md) Bug 310: a portal whose relays had all died reported none.
 - [811](811-a-portal-that-no-relay-reaches.md) Bug 311: a portal that no relay could reach said `ok`.
 - [812](812-an-early-switch-of-protocols.md) Bug 312: an `http://` site could crash the client with a 101.
+- [816](816-a-relay-that-is-still-redialling.md) Bug 316: as a partition healed, a relay that was still redialling was called blocked.
 
 ## Old words
 

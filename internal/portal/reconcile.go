@@ -129,6 +129,10 @@ func (p *portal) review(ctx context.Context, r *relay, now time.Time) {
 	if r.heard() || !p.conditions.quorum { // without a quorum, it may be the portal that is cut off
 		r.heardOnUplink = now
 	}
+	// One that goes on answering handshakes gets no more time, or a portal's only relay could keep its users.
+	if p.isolated.Load() && now.Sub(r.shookHands) > failoverWait/2 {
+		r.cutOff = now
+	}
 	heardSinceDecision := r.health == gone && r.uplink.Heard().After(r.judged)
 	if heardSinceDecision {
 		r.startAfresh()

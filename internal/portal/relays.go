@@ -42,6 +42,7 @@ type relay struct {
 	spent         bool      // it last withdrew because its monthly cap was used up
 	judged        time.Time // when it was found gone, or withdrew
 	heardOnUplink time.Time // when it was last heard on its uplink, or the portal was out of touch, roughly
+	cutOff        time.Time // when it was last out of reach along with nearly all the others, roughly
 	shookHands    time.Time // when it last answered a handshake at its public port
 	refusedAt     time.Time // when its machine last refused one
 	asked         time.Time // when a client last complained of it; zero once it has answered
@@ -78,9 +79,9 @@ func (r *relay) failing() bool { return r.health == gone || r.health == withdraw
 // urgent reports whether a client is probably waiting for news of r.
 func (r *relay) urgent(now time.Time) bool { return now.Sub(r.asked) < askedLife }
 
-// detached reports whether r answers at its public port, but has long had no uplink.
+// detached reports whether r answers at its public port, but has long had no uplink, although it could have attached.
 func (r *relay) detached(now time.Time) bool {
-	return now.Sub(r.heardOnUplink) > failoverWait && now.Sub(r.shookHands) < handshakeTimeout
+	return now.Sub(r.heardOnUplink) > failoverWait && now.Sub(r.cutOff) > failoverWait && now.Sub(r.shookHands) < handshakeTimeout
 }
 
 // justGone reports whether r has been found gone so lately that it can be reported.

@@ -31,6 +31,7 @@ type wires struct {
 	slow      sync.Map    // netip.Addr to the time.Duration added to what it sends and receives
 	lossy     sync.Map    // a set of netip.Addr
 	flooded   sync.Map    // a set of netip.Addr that take no new connections
+	grounded  sync.Map    // a set of netip.Addr that can make none
 	rejects   atomic.Bool // a cut refuses new connections, as a firewall does
 	resets    atomic.Bool // it does that, and resets an old one that is written to, as a machine does that has rebooted
 }
@@ -101,7 +102,8 @@ func (w *wires) dial(ctx context.Context, ip netip.Addr, addr string) (net.Conn,
 	}
 	for wait := 2 * w.delay(ip, to.Addr()); ; wait = time.Second { // a lost SYN is sent again
 		_, flooded := w.flooded.Load(to.Addr())
-		lost := flooded || w.blocked(ip, to.Addr()) != nil || w.blocked(to.Addr(), ip) != nil || w.lost(ip, to.Addr())
+		_, grounded := w.grounded.Load(ip)
+		lost := flooded || grounded || w.blocked(ip, to.Addr()) != nil || w.blocked(to.Addr(), ip) != nil || w.lost(ip, to.Addr())
 		select {
 		case <-time.After(wait):
 		case <-ctx.Done():
