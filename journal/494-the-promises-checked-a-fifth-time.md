@@ -2,6 +2,7 @@
 
 The [outside check](../outsider/AUDIT.md) was run at b24691f8, with the fresh seed 41873: every schedule but the soak, and every `TestBug` case on processes. Whoever ran it had written none of the fixes.
 With new schedules, some at f2aba282 and 86365866, its 179 judged runs made about 22,900 real lookups and spent 4,600 vouchers, under 4,050 faults. Ten cores were nearly full, with up to 26 runs at once, which is more than the audit advises. Its own timer was at worst 189 ms late.
+The commits named here were later folded into 9aebe5a9, and are not in the history.
 
 Of the 74 rows in the [list of promises](../docs/promise-list.md), **34 are broken by open bugs, 34 held, and 6 were not reached.** Many of those that held were checked only in part, as each says. The check found one bug that was not among the known issues.
 

@@ -33,4 +33,18 @@ So those online wait about twice as long. About 1.7 s of that is the sibling's [
 
 No promise was broken. In the last run of each, one or two people waited over 30 s.
 
-`flash-crowd` has not been compared.
+## Later: a wave and a crowd
+
+02eded9 and 9aebe5a9 were run in turn, `wave` twice and `flash-crowd` once. Other tenants of the host took processors in some runs. The last row says for how long ours waited, and runs that differ much in it cannot be compared.
+
+| | `wave`, 02eded9 | `wave`, 9aebe5a9 | `flash-crowd`, 02eded9 | `flash-crowd`, 9aebe5a9 |
+|---|---|---|---|---|
+| those online, p50 | 4.35, 7.89 s | **10.8, 8.03 s** | | |
+| those online, p99 | 5.37, 19.7 s | **15.3, 10.1 s** | | |
+| the crowd, p99 | 1.99, 7.77 s | 9.7, 5.43 s | 1.33 s | **4.05 s** |
+| mistaken moves | 1, 1,876 | 13, 0 | 0 | 0 |
+| relays known | 14.0, 14.1% | 14.1, 13.9% | 14.4% | 14.6% |
+| processor time | 2,765, 2,835 s | 2,936, 2,924 s | 10,790 s | 12,356 s |
+| waiting for the host | 89, 498 s | 8, 243 s | 14 s | 1,231 s |
+
+Everyone connected within 30 s, and no promise was broken. The slower run at 9aebe5a9 had a quiet host, so that is the code's own cost. Its 13 mistaken moves were not traced.
