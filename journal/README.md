@@ -573,6 +573,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [810](810-all-of-a-portals-relays-die.md) Bug 310: a portal whose relays had all died reported none.
 - [811](811-a-portal-that-no-relay-reaches.md) Bug 311: a portal that no relay could reach said `ok`.
 - [812](812-an-early-switch-of-protocols.md) Bug 312: an `http://` site could crash the client with a 101.
+- [814](814-a-slow-reader-after-a-half-close.md) Bug 314: after a half-close, a slow reader was taken for a stalled one.
+- [815](815-an-endless-head.md) Bug 315: a site's endless head filled the client's memory.
 - [816](816-a-relay-that-is-still-redialling.md) Bug 316: as a partition healed, a relay that was still redialling was called blocked.
 
 ## Old words

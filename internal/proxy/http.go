@@ -23,6 +23,8 @@ const originIdleTimeout = 30 * time.Second
 const (
 	// maxFirstHead bounds what is read of a request before the password is known to be right.
 	maxFirstHead = 32 << 10
+	// maxSiteHead bounds the head of an answer, which takes over ten times as much memory once it is parsed.
+	maxSiteHead = 256 << 10
 
 	challenge     = `Basic realm="proxy"`
 	needsPassword = "This proxy needs its password."
@@ -33,7 +35,33 @@ var noLog = log.New(io.Discard, "", 0)
 
 // newTransport returns what makes plain requests of web servers.
 func (p Proxy) newTransport() *http.Transport {
-	return &http.Transport{DialContext: p.dial, DisableCompression: true, MaxIdleConns: 16, IdleConnTimeout: originIdleTimeout}
+	dial := func(ctx context.Context, network, target string) (net.Conn, error) {
+		conn, err := p.dial(ctx, network, target)
+		if err != nil {
+			return nil, err
+		}
+		return &siteConn{Conn: conn}, nil
+	}
+	return &http.Transport{
+		DialContext: dial, DisableCompression: true, MaxIdleConns: 16, IdleConnTimeout: originIdleTimeout, MaxResponseHeaderBytes: maxSiteHead,
+	}
+}
+
+// A siteConn is the connection that an http.Transport is given.
+type siteConn struct {
+	net.Conn
+	progress tunnel.Progress
+}
+
+func (c *siteConn) Write(p []byte) (int, error) { return c.progress.Write(c.Conn, p) }
+
+// uploading reports whether the site may still be taking a request. It is false for nil.
+func (c *siteConn) uploading() bool {
+	if c == nil {
+		return false
+	}
+	moved, waiting := c.progress.Check()
+	return moved || waiting
 }
 
 // serveHTTP serves one connection's requests, and returns once it is closed.

@@ -31,8 +31,10 @@ func (p Proxy) forward(ctx context.Context, program *programConn, origins http.R
 	wanted, abandon := context.WithCancel(context.WithoutCancel(r.Context()))
 	defer abandon()
 	defer context.AfterFunc(ctx, abandon)()
+	var origin atomic.Pointer[siteConn]
 	defer context.AfterFunc(r.Context(), func() {
-		for !program.broken.Load() && host.Sleep(wanted, tunnel.HalfOpenIdle) && program.moved.Swap(false) {
+		origin.Load().uploading() // What has moved so far does not count.
+		for !program.broken.Load() && host.Sleep(wanted, tunnel.HalfOpenIdle) && (origin.Load().uploading() || program.moved.Swap(false)) {
 		}
 		abandon()
 	})()
@@ -43,7 +45,12 @@ func (p Proxy) forward(ctx context.Context, program *programConn, origins http.R
 		body.watch.Start()
 	}
 	context.AfterFunc(wanted, body.watch.Stop)
-	r = r.WithContext(httptrace.WithClientTrace(wanted, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { site = got.Conn }}))
+	gotConn := func(got httptrace.GotConnInfo) {
+		conn := got.Conn.(*siteConn)
+		site = conn.Conn
+		origin.Store(conn)
+	}
+	r = r.WithContext(httptrace.WithClientTrace(wanted, &httptrace.ClientTrace{GotConn: gotConn}))
 
 	// Without full duplex, package http throws away part of the body when the answer begins.
 	http.NewResponseController(w).EnableFullDuplex()

@@ -91,6 +91,33 @@ func TestBugAFinishedUploadIsCutWhileItsSiteReads(t *testing.T) {
 	})
 }
 
+// A sink has finished sending, but still reads.
+type sink struct{ net.Conn }
+
+func (sink) Read([]byte) (int, error) { return 0, io.EOF }
+
+// A halved can be half-closed.
+type halved struct{ net.Conn }
+
+func (halved) CloseWrite() error { return nil }
+
+// The same site has shut its sending half down.
+func TestBugASlowReaderIsCutAfterAHalfClose(t *testing.T) {
+	for pause, whole := range map[time.Duration]bool{7 * time.Minute: true, 65 * time.Minute: false} {
+		synctest.Test(t, func(t *testing.T) {
+			program, fromProgram := net.Pipe()
+			site, toSite := net.Pipe()
+			defer site.Close()
+			go func() { program.Write([]byte("an upload")); program.Close() }()
+			go tunnel.Join(halved{fromProgram}, sink{toSite})
+			time.Sleep(pause)
+			if got, _ := io.ReadAll(site); (string(got) == "an upload") != whole {
+				t.Errorf("after %v the site got %q", pause, got)
+			}
+		})
+	}
+}
+
 // The kernel tells only one call of a reset, and the others read a clean end.
 func TestAskingForASocketsFateHidesNoReset(t *testing.T) {
 	if runtime.GOOS != "linux" {

@@ -3,7 +3,7 @@ package tunnel
 import (
 	"io"
 	"net"
-	"sync/atomic"
+	"sync"
 	"time"
 )
 
@@ -14,6 +14,35 @@ const HalfOpenIdle = 2 * time.Minute
 // CopyBufferSize is the memory that [Join] uses for each direction.
 const CopyBufferSize = 16 << 10
 
+// A Progress tells whether the writes to a connection are getting anywhere.
+type Progress struct {
+	mu      sync.Mutex
+	moved   bool
+	writing time.Time // since when, or zero
+}
+
+// Write writes to w, and takes note of that.
+func (p *Progress) Write(w io.Writer, b []byte) (int, error) {
+	p.note(time.Now())
+	defer p.note(time.Time{})
+	return w.Write(b)
+}
+
+func (p *Progress) note(writing time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.moved, p.writing = true, writing
+}
+
+// Check reports whether a write has begun or ended since the last call, and whether one is waiting for
+// what may be a slow reader. That seems to stand still until a window opens, so it is given [leftStall].
+func (p *Progress) Check() (moved, waiting bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	moved, p.moved = p.moved, false
+	return moved, !p.writing.IsZero() && time.Since(p.writing) < leftStall
+}
+
 // Join copies between a and b, both ways, and then closes them. It passes on a
 // half-close as one, and a failure as a reset, so that a download that was cut
 // short never looks complete. It returns the first error in reading.
@@ -21,14 +50,14 @@ const CopyBufferSize = 16 << 10
 //
 // The end that asked for the connection should be a. If that goes while b has stopped reading, both are reset: see [Watch].
 func Join(a, b net.Conn) error {
-	var moved atomic.Bool
+	var toA, toB Progress
 	ended := make(chan ending, 2)
 	watch := NewWatch(a, func() {
 		Abort(b) // first, so that it cannot be given a clean end
 		Abort(a)
 	})
-	go func() { ended <- copyOneWay(a, b, &moved, nil) }()
-	go func() { ended <- copyOneWay(b, a, &moved, watch) }()
+	go func() { ended <- copyOneWay(a, b, &toA, nil) }()
+	go func() { ended <- copyOneWay(b, a, &toB, watch) }()
 	defer a.Close()
 	defer b.Close()
 
@@ -52,7 +81,10 @@ func Join(a, b net.Conn) error {
 			}
 			return second.readErr
 		case <-time.After(HalfOpenIdle):
-			if moved.Swap(false) {
+			// After a failed write, the other end may be waiting to send the rest before it reads.
+			movedA, waitsA := toA.Check()
+			movedB, waitsB := toB.Check()
+			if movedA || movedB || first.whole && (waitsA || waitsB) {
 				continue
 			}
 			if first.whole { // A reset would throw away what the kernel still holds for a slow reader.
@@ -78,14 +110,13 @@ func (e ending) abortIfShort() {
 
 // copyOneWay leaves dst open if a write fails, so that the other direction can still
 // deliver what dst sent before it closed. The watch may be nil.
-func copyOneWay(dst, src net.Conn, moved *atomic.Bool, watch *Watch) ending {
+func copyOneWay(dst, src net.Conn, progress *Progress, watch *Watch) ending {
 	buf := make([]byte, CopyBufferSize)
 	for {
 		n, err := src.Read(buf)
 		if n > 0 {
-			moved.Store(true)
 			watch.Start()
-			_, err := dst.Write(buf[:n])
+			_, err := progress.Write(dst, buf[:n])
 			if watch.Stop(); err != nil {
 				return ending{dst: dst}
 			}

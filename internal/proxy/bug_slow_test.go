@@ -1,0 +1,55 @@
+package proxy
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// pipedRequest serves a program that sends a request and closes, and returns the site's end of its connection.
+func pipedRequest(t *testing.T, request string) net.Conn {
+	program, fromProgram := net.Pipe()
+	site, toSite := net.Pipe()
+	p := Proxy{Dial: func(context.Context, string, string) (net.Conn, error) { return toSite, nil }}
+	go p.serveHTTP(t.Context(), bufferedConn{fromProgram, bufio.NewReader(fromProgram)}, p.newTransport(), func() {})
+	go func() { io.WriteString(program, request); program.Close() }()
+	t.Cleanup(func() { site.Close() })
+	return site
+}
+
+// The last of an upload waits for a window, which a slow site opens only every few minutes.
+func TestBugTheEndOfAPlainUploadIsCutWhileItsSiteReads(t *testing.T) {
+	for pause, whole := range map[time.Duration]bool{10 * time.Minute: true, 65 * time.Minute: false} {
+		synctest.Test(t, func(t *testing.T) {
+			site := pipedRequest(t, "PUT http://site.invalid/ HTTP/1.1\r\nHost: x\r\nContent-Length: 8\r\n\r\nprecious")
+			r, err := http.ReadRequest(bufio.NewReader(site))
+			if err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(pause)
+			if body, _ := io.ReadAll(r.Body); (string(body) == "precious") != whole {
+				t.Errorf("after %v the site got %q", pause, body)
+			}
+		})
+	}
+}
+
+func TestBugASitesHeadFillsTheClientsMemory(t *testing.T) {
+	for fields, want := range map[int]int{10_000: http.StatusOK, 100_000: http.StatusBadGateway} {
+		addr := serve(t, Proxy{Dial: toSite(t, func(conn net.Conn) {
+			http.ReadRequest(bufio.NewReader(conn))
+			io.WriteString(conn, "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n"+strings.Repeat("A: b\r\n", fields)+"\r\n")
+		})})
+		program := dialProxy(t, addr, "GET http://site.invalid/ HTTP/1.1\r\nHost: x\r\n\r\n")
+		if answer, err := http.ReadResponse(bufio.NewReader(program), nil); err != nil || answer.StatusCode != want {
+			t.Errorf("with %d fields it did not answer %d: %v", fields, want, err)
+		}
+		program.Close()
+	}
+}
