@@ -514,3 +514,44 @@ func TestBugAnApprovalThatWasTakenBackStillCounts(t *testing.T) {
 		t.Error("the amendment that three of four had given up prevailed")
 	}
 }
+
+// The first server goes back to before the network grew, with every witness that it then had. The newer ones call it in vain.
+func TestBugASnapshotFromBeforeGrowthSplitsTheNetwork(t *testing.T) {
+	t.Parallel()
+	knownbug.Open(t, 317)
+	w := newWorld(t, 1, testParams())
+	w.found(7, 40, clients(100))
+	m, newcomer := w.members[0], seedOf("newcomer", 1)
+	w.home(m, w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil))
+	m.stop()
+	putBack, old := m.snapshot(), m.checkpoint
+
+	w.start(m)
+	next := *w.network.Roster()
+	next.Version, next.Portals = 1, append(slices.Clone(next.Portals), record.Portal{Key: keyOf("portal", 2), Operator: keyOf("operator", 1)})
+	must(0, Approve(m.dir, w.network, next))
+	var update message.Update
+	w.await("the amendment passes", func() bool {
+		w.get(m, &message.AskUpdate{Roster: 1}, &update)
+		return len(update.Rosters) > 0
+	})
+	w.home(m, w.homeRequest(newcomer, w.voucher(newcomer.Signer().Key()), nil))
+
+	putBack()
+	latest := m.checkpoint
+	os.Remove(filepath.Join(m.dir, amendmentFile))
+	w.unwatched = true
+	w.start(m)
+	for range 3 {
+		w.askOnce(m, w.signed(seedOf("portal", 2), &control.Poll{Checkpoint: latest, Roster: 1}))
+		for portal := range 2 {
+			w.await("the member listens", func() bool {
+				_, err := w.askOnce(m, w.signed(seedOf("portal", portal), &control.Poll{Checkpoint: old}))
+				return err == nil
+			})
+		}
+		if reply, ok := w.answersWithin(time.Second, m, w.homeRequest(newcomer, nil, nil)); ok {
+			t.Fatalf("a confirmed identity is told %q", reply.Reason)
+		}
+	}
+}
