@@ -97,7 +97,10 @@ func (c *Client) Close() { c.gateways.Close() }
 
 // NetworkChanged gives up the connections on the old network. If that still carried them, their
 // answers would show that the line works, while relays are dialled on a new one that may not.
-func (c *Client) NetworkChanged() { c.gateways.reset() }
+func (c *Client) NetworkChanged() {
+	c.gateways.line.NetworkChanged()
+	c.gateways.reset()
+}
 
 // Network returns the network, which the Client extends as it hears of new rosters.
 func (c *Client) Network() *record.Network { return c.network }

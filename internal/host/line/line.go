@@ -10,6 +10,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/hopscotch/internal/carrier"
@@ -34,7 +35,7 @@ const sampleLife = 30 * time.Second
 // safe for concurrent use.
 type Meter struct {
 	dial     Dialer
-	progress Progress // of all its connections
+	progress atomic.Pointer[Progress] // of all its connections on the present network
 
 	mu       sync.Mutex
 	quickest time.Duration // of the recent handshakes
@@ -43,7 +44,14 @@ type Meter struct {
 }
 
 // NewMeter returns a Meter for the line that dial uses.
-func NewMeter(dial Dialer) *Meter { return &Meter{dial: dial} }
+func NewMeter(dial Dialer) *Meter {
+	m := &Meter{dial: dial}
+	m.progress.Store(new(Progress))
+	return m
+}
+
+// NetworkChanged stops hearing the connections that have been dialled so far. Their buffers may still hold bytes.
+func (m *Meter) NetworkChanged() { m.progress.Store(&Progress{last: m.progress.Load().Last()}) }
 
 // Dial is a Dialer.
 func (m *Meter) Dial(ctx context.Context, addr string) (net.Conn, error) {
@@ -63,29 +71,30 @@ func (m *Meter) Sockets(s carrier.Sockets) carrier.Sockets {
 
 func (m *Meter) connections(dial Dialer) Dialer {
 	return func(ctx context.Context, addr string) (net.Conn, error) {
-		start := time.Now()
+		start, progress := time.Now(), m.progress.Load()
 		conn, err := dial(ctx, addr)
 		if err != nil {
 			return nil, err
 		}
-		m.note(time.Since(start))
-		return m.progress.Conn(conn), nil
+		m.note(progress, time.Since(start))
+		return progress.Conn(conn), nil
 	}
 }
 
 func (m *Meter) datagrams(dial Dialer) Dialer {
 	return func(ctx context.Context, addr string) (net.Conn, error) {
+		progress := m.progress.Load()
 		conn, err := dial(ctx, addr)
 		if err != nil {
 			return nil, err
 		}
-		return &timedSocket{Conn: conn, meter: m, opened: time.Now()}, nil
+		return &timedSocket{Conn: conn, meter: m, progress: progress, opened: time.Now()}, nil
 	}
 }
 
 // note records a round trip that has just ended.
-func (m *Meter) note(roundTrip time.Duration) {
-	m.progress.Note()
+func (m *Meter) note(progress *Progress, roundTrip time.Duration) {
+	progress.Note()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if roundTrip < m.quickest || time.Since(m.measured) > sampleLife {
@@ -97,16 +106,17 @@ func (m *Meter) note(roundTrip time.Duration) {
 // A timedSocket takes the wait for its first datagram as a round trip.
 type timedSocket struct {
 	net.Conn
-	meter  *Meter
-	opened time.Time
-	first  sync.Once
+	meter    *Meter
+	progress *Progress
+	opened   time.Time
+	first    sync.Once
 }
 
 func (s *timedSocket) Read(b []byte) (int, error) {
 	n, err := s.Conn.Read(b)
 	if n > 0 {
-		s.first.Do(func() { s.meter.note(time.Since(s.opened)) })
-		s.meter.progress.add(n)
+		s.first.Do(func() { s.meter.note(s.progress, time.Since(s.opened)) })
+		s.progress.add(n)
 	}
 	return n, err
 }
@@ -120,7 +130,7 @@ func (s *timedSocket) SetReadBuffer(bytes int) error {
 }
 
 // Note records that an answer has arrived, however short.
-func (m *Meter) Note() { m.progress.Note() }
+func (m *Meter) Note() { m.progress.Load().Note() }
 
 // Connects returns a channel that is closed when a dial next gets through.
 func (m *Meter) Connects() <-chan struct{} { return m.connects.Next() }
@@ -142,7 +152,7 @@ type Reading struct {
 }
 
 // Read returns the present state of the line.
-func (m *Meter) Read() Reading { return Reading{m.RTT(), m.progress.Last()} }
+func (m *Meter) Read() Reading { return Reading{m.RTT(), m.progress.Load().Last()} }
 
 // Copies returns how many parallel attempts to make when a person is waiting. TCP takes
 // about two round trips to recover a lost packet, so if round trips are long it is

@@ -71,3 +71,28 @@ func TestNothingIsLateWhileTheLineIsBusy(t *testing.T) {
 		}
 	})
 }
+
+func TestTheOldNetworksBytesAreNotHeard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := line.NewMeter(func(context.Context, string) (net.Conn, error) {
+			near, far := net.Pipe()
+			go func() {
+				defer far.Close()
+				far.Write(make([]byte, 1000))
+			}()
+			return near, nil
+		})
+		old, _ := m.Dial(t.Context(), "")
+		before := m.Read().Heard
+		m.NetworkChanged()
+		time.Sleep(time.Second)
+		if io.ReadAll(old); !m.Read().Heard.Equal(before) {
+			t.Error("the old connection was heard")
+		}
+		fresh, _ := m.Dial(t.Context(), "")
+		time.Sleep(time.Second)
+		if io.ReadAll(fresh); !m.Read().Heard.Equal(time.Now()) {
+			t.Error("the new one was not")
+		}
+	})
+}

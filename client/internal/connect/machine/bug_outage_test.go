@@ -148,3 +148,26 @@ func TestBugAfterAnOutageABusyRelayOnUDPSeemsBlocked(t *testing.T) {
 			"\nline up\nrun 2s\nset A works\nrun 10s\nwant paid 0\nwant online\n")
 	}
 }
+
+// The old network was heard until the moment of the change, and the new one does not work yet.
+// A busy relay on udp must still get its time to answer.
+func TestBugTheOldNetworkVouchesForTheNew(t *testing.T) {
+	for outage := 2 * time.Second; outage < 9*time.Second; outage += 250 * time.Millisecond {
+		w := newWorld(1)
+		w.command(t, "relay", []string{works, "udp"})
+		w.command(t, "watched", []string{"A"})
+		w.launch()
+		w.run(20 * time.Second)
+		w.offline = true
+		w.set(w.relays[0], blocked)
+		w.command(t, "changed", nil)
+		w.run(outage)
+		w.offline = false
+		if w.run(2500 * time.Millisecond); w.paid > 0 {
+			t.Errorf("after an outage of %v, it paid within 2.5 s", outage)
+		}
+		if w.run(10 * time.Second); w.paid != 1 || !w.online() {
+			t.Errorf("after an outage of %v: paid %d, online %v", outage, w.paid, w.online())
+		}
+	}
+}

@@ -88,6 +88,7 @@ type Machine struct {
 	used        *candidate   // the one that was last connected to; nil if none since the last move
 	failures    reach.Log
 
+	changed time.Time // when the network last did. What was heard before says nothing about the line.
 	conn    connection
 	dormant bool
 	search  *search // nil while the tunnel is up or dormant
@@ -244,6 +245,7 @@ func (Wake) apply(m *Machine) {
 }
 
 func (NetworkChanged) apply(m *Machine) {
+	m.changed = m.now.Time
 	if m.move.offline() { // The council's own retry hints still hold.
 		m.move.after = time.Time{}
 	}
