@@ -15,4 +15,6 @@ Their sockets and memory are still charged, and they are among the first to be e
 
 **What remains.** A site that is ten minutes behind, or whose stream is evicted, is reset. So is one that has sent its end or more bytes, and then takes nothing for two to four minutes.
 
+The limits have since been raised: see [814](814-a-slow-reader-after-a-half-close.md) and [818](818-an-upload-outlasts-its-session.md).
+
 **Attacked.** By reading, a draining session stays among those that are charged and evicted. What escaped the charge did so in any session: see [593](593-tiny-frames-in-a-session.md).

@@ -578,6 +578,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [816](816-a-relay-that-is-still-redialling.md) Bug 316: as a partition healed, a relay that was still redialling was called blocked.
 - [817](817-a-snapshot-from-before-growth.md) Bug 317: a snapshot of the first server splits a network that has grown (open).
 - [821](821-the-old-network-vouches.md) Bug 321: after a change of network, the old one's bytes vouched for the new.
+- [818](818-an-upload-outlasts-its-session.md) Bug 318: a finished upload was cut ten minutes after its client went dormant.
 
 ## Old words
 

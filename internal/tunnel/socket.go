@@ -1,12 +1,16 @@
 package tunnel
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net"
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
+
+	"example.com/hopscotch/internal/host"
 )
 
 // Guard takes over the TCP connection to a program or a destination, so that neither end
@@ -87,3 +91,30 @@ func (s *socket) Close() error {
 }
 
 func (s *socket) Abort() { s.closing.Do(func() { s.tcp.Close() }) }
+
+// Linger makes the Close of a connection from [Guard] wait until the kernel has sent everything, since it soon
+// drops a closed socket whose reader is slow. It gives up if ctx ends, or if the bytes stand still for [leftStall].
+func Linger(ctx context.Context, conn net.Conn) net.Conn {
+	if s, ok := conn.(*socket); ok {
+		return lingering{s, ctx}
+	}
+	return conn
+}
+
+type lingering struct {
+	*socket
+	ctx context.Context
+}
+
+func (l lingering) Close() error {
+	left, since := unsent(l.tcp), time.Now()
+	for pause := time.Millisecond; left > 0 && !disconnected(l.tcp); pause = min(2*pause, stallCheck) {
+		if time.Since(since) >= leftStall || !host.Sleep(l.ctx, pause) {
+			break
+		}
+		if now := unsent(l.tcp); now < left {
+			left, since = now, time.Now()
+		}
+	}
+	return l.socket.Close()
+}

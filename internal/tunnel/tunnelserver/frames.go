@@ -99,7 +99,7 @@ func (c *frameCounter) take(id uint32) *backlog {
 	defer c.mu.Unlock()
 	b := c.open[id]
 	if b == nil || b.taken { // yamux has let go of it already. Its frames are counted as they are read.
-		b = &backlog{counter: c, id: id}
+		b = &backlog{counter: c, id: id, ended: true} // If it was reset instead, its first read fails.
 	}
 	b.taken = true
 	return b

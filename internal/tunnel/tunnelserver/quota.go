@@ -152,7 +152,13 @@ func (m *meteredStream) Write(p []byte) (int, error) {
 func (m *meteredStream) Fate() tunnel.Fate {
 	m.backlog.counter.mu.Lock()
 	defer m.backlog.counter.mu.Unlock()
-	return m.backlog.fate
+	switch {
+	case m.backlog.fate != tunnel.Present || !m.session.draining.Load():
+		return m.backlog.fate
+	case m.backlog.ended:
+		return tunnel.Left
+	}
+	return tunnel.Failed
 }
 
 // release takes the stream out of the counts, after its last Read.

@@ -31,7 +31,8 @@ const (
 	// exitTimeout bounds reading a stream's target and connecting to it.
 	exitTimeout = 30 * time.Second
 	// drainTimeout is how long targets have to take what a session's streams still hold when it ends.
-	drainTimeout = 10 * time.Minute
+	// It suits the slowest reader that a [tunnel.Watch] waits for, which gives up sooner on one that has stopped.
+	drainTimeout = 4 * time.Hour
 )
 
 // A session is the portal's end of one client's resumable stream.
@@ -53,6 +54,7 @@ type session struct {
 	charged               int64  // bytes in the claim on memory; only chargeMemory uses it
 
 	datagrams datagramLimits
+	draining  atomic.Bool // the client has gone
 
 	streams atomic.Int64
 	busy    atomic.Int64 // streams that are not waiting for the client's data
@@ -160,6 +162,7 @@ func (s *session) serve(ctx context.Context) {
 // Their sockets and memory are still charged, as a session's without a connection.
 func (s *session) drain(ctx context.Context, released <-chan struct{}) {
 	s.slot.Close()
+	s.draining.Store(true)
 	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
 	defer cancel()
 	for s.streams.Load() > 0 && ctx.Err() == nil {
@@ -207,7 +210,7 @@ func (s *session) serveStream(ctx context.Context, stream *meteredStream) error 
 	if udp {
 		tunnel.Join(tunnel.Datagrams(stream), &limitedSocket{Conn: conn, limits: s.datagrams})
 	} else {
-		tunnel.Join(stream, conn)
+		tunnel.Join(stream, tunnel.Linger(ctx, conn))
 	}
 	return nil
 }
