@@ -579,6 +579,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [817](817-a-snapshot-from-before-growth.md) Bug 317: a snapshot of the first server splits a network that has grown (open).
 - [821](821-the-old-network-vouches.md) Bug 321: after a change of network, the old one's bytes vouched for the new.
 - [818](818-an-upload-outlasts-its-session.md) Bug 318: a finished upload was cut ten minutes after its client went dormant.
+- [819](819-chunks-in-http-1-0.md) Bug 319: the HTTP proxy altered HTTP/1.0 messages that had chunks.
 
 ## Old words
 

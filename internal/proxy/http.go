@@ -51,6 +51,13 @@ func (p Proxy) newTransport() *http.Transport {
 type siteConn struct {
 	net.Conn
 	progress tunnel.Progress
+	head     headScanner
+}
+
+func (c *siteConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.head.scan(p[:n])
+	return n, err
 }
 
 func (c *siteConn) Write(p []byte) (int, error) { return c.progress.Write(c.Conn, p) }
@@ -79,6 +86,11 @@ func (p Proxy) serveHTTP(ctx context.Context, conn bufferedConn, origins http.Ro
 	server := http.Server{
 		ReadHeaderTimeout: handshakeTimeout, IdleTimeout: dialTimeout, ErrorLog: noLog,
 		BaseContext: func(net.Listener) context.Context { return ctx },
+		ConnState: func(_ net.Conn, state http.ConnState) {
+			if state == http.StateIdle {
+				program.head.restart()
+			}
+		},
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			switch {
 			case !p.admits(proxyPassword(r)):
@@ -86,6 +98,9 @@ func (p Proxy) serveHTTP(ctx context.Context, conn bufferedConn, origins http.Ro
 				http.Error(w, needsPassword, http.StatusProxyAuthRequired)
 			case r.Method == http.MethodConnect && r.URL.Port() != "":
 				p.connect(ctx, w, r)
+			case !r.ProtoAtLeast(1, 1) && program.head.sawCoding():
+				w.Header().Set("Connection", "close") // What follows is its body.
+				http.Error(w, errCodedHTTP10.Error(), http.StatusBadRequest)
 			case r.URL.Scheme == "http":
 				p.forward(serving, program, origins, w, r)
 			default:
@@ -165,10 +180,12 @@ type programConn struct {
 	midAnswer  atomic.Bool // An answer may end with its connection, so Close must now be a reset.
 	broken     atomic.Bool // a read has failed
 	moved      atomic.Bool // set by each write
+	head       headScanner
 }
 
 func (c *programConn) Read(p []byte) (int, error) {
 	n, err := c.bufferedConn.Read(p)
+	c.head.scan(p[:n])
 	if err != nil && err != io.EOF && !errors.Is(err, os.ErrDeadlineExceeded) {
 		c.broken.Store(true)
 	}

@@ -49,12 +49,18 @@ func (p Proxy) forward(ctx context.Context, program *programConn, origins http.R
 		conn := got.Conn.(*siteConn)
 		site = conn.Conn
 		origin.Store(conn)
+		if got.Reused {
+			conn.head.restart()
+		}
 	}
 	r = r.WithContext(httptrace.WithClientTrace(wanted, &httptrace.ClientTrace{GotConn: gotConn}))
 
 	// Without full duplex, package http throws away part of the body when the answer begins.
 	http.NewResponseController(w).EnableFullDuplex()
 	r.Body = body
+	if !r.ProtoAtLeast(1, 1) {
+		w = finalOnly{w}
+	}
 	prepareHeader := func() {
 		if r.ContentLength != 0 && !body.ended.Load() { // The rest may never be read, and must not be taken for a request.
 			w.Header().Set("Connection", "close")
@@ -82,6 +88,10 @@ func (p Proxy) forward(ctx context.Context, program *programConn, origins http.R
 				}
 				program.midAnswer.Store(false)
 				return p.switchProtocols(ctx, w, answer, site)
+			}
+			if !answer.ProtoAtLeast(1, 1) && mayHaveBody(answer) && origin.Load().head.sawCoding() {
+				tunnel.Abort(site)
+				return errCodedHTTP10
 			}
 			prepareHeader()
 			return nil

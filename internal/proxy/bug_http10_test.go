@@ -1,0 +1,81 @@
+package proxy
+
+import (
+	"bufio"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+)
+
+const chunkedHello = "Transfer-Encoding: chunked\r\n\r\n5\r\nhello\r\n0\r\n\r\n"
+
+// toAnswers starts a proxy whose site gives these answers in turn.
+func toAnswers(t *testing.T, answers ...string) string {
+	next := make(chan string, len(answers))
+	for _, answer := range answers {
+		next <- answer
+	}
+	close(next)
+	return serve(t, Proxy{Dial: toSite(t, func(conn net.Conn) {
+		defer conn.Close()
+		for in := bufio.NewReader(conn); ; {
+			r, err := http.ReadRequest(in)
+			if err != nil {
+				return
+			}
+			io.Copy(io.Discard, r.Body)
+			if io.WriteString(conn, <-next); len(next) == 0 {
+				return
+			}
+		}
+	})})
+}
+
+func TestBugHTTP10IsAltered(t *testing.T) {
+	const (
+		get, get10 = "GET http://site.invalid/ HTTP/1.1\r\nHost: x\r\n\r\n", "GET http://site.invalid/ HTTP/1.0\r\n\r\n"
+		put, put10 = "PUT http://site.invalid/ HTTP/1.1\r\nHost: x\r\n", "PUT http://site.invalid/ HTTP/1.0\r\n"
+		ok, ok10   = "HTTP/1.1 200 OK\r\n", "HTTP/1.0 200 OK\r\n"
+		hints      = "HTTP/1.1 103 Early Hints\r\nLink: </a>\r\n\r\n"
+		sized      = "Content-Length: 28\r\n\r\nTransfer-Encoding: chunked\r\n"
+	)
+	for _, c := range []struct {
+		request, answer string
+		want            int
+	}{
+		{get, ok10 + chunkedHello, 502},
+		{get, ok10 + "Content-Length: 0\r\n" + chunkedHello, 502},
+		{get10, hints + ok10 + strings.ToLower(chunkedHello), 502},
+		{get, ok10 + sized, 200},
+		{get, ok10 + "Transfer-Encoding: identity\r\n" + sized, 200},
+		{"HEAD" + get[3:], ok10 + "Transfer-Encoding: chunked\r\n\r\n", 200},
+		{put10 + chunkedHello, ok + sized, 400},
+		{put10 + sized, ok + sized, 200},
+		{get10, hints + ok + sized, 200},
+		{get, hints + ok + sized, 103},
+	} {
+		// It is tried on new connections, and on ones that have carried HTTP/1.1.
+		for _, first := range []struct{ request, answer string }{{}, {get, ok + sized}, {put + chunkedHello, ok + chunkedHello}} {
+			answers := []string{first.answer, c.answer}
+			if first.request == "" {
+				answers = answers[1:]
+			}
+			program := dialProxy(t, toAnswers(t, answers...), first.request)
+			in := bufio.NewReader(program)
+			if first.request != "" {
+				answer, err := http.ReadResponse(in, nil)
+				if err != nil {
+					t.Fatal(err)
+				}
+				io.Copy(io.Discard, answer.Body)
+			}
+			io.WriteString(program, c.request)
+			if answer, err := http.ReadResponse(in, nil); err != nil || answer.StatusCode != c.want {
+				t.Errorf("after %q, %q answered by %q gave %v, %v; want %d", first.request, c.request, c.answer, answer, err, c.want)
+			}
+			program.Close()
+		}
+	}
+}
