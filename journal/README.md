@@ -580,6 +580,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [821](821-the-old-network-vouches.md) Bug 321: after a change of network, the old one's bytes vouched for the new.
 - [818](818-an-upload-outlasts-its-session.md) Bug 318: a finished upload was cut ten minutes after its client went dormant.
 - [819](819-chunks-in-http-1-0.md) Bug 319: the HTTP proxy altered HTTP/1.0 messages that had chunks.
+- [820](820-a-genesis-in-the-future.md) Bug 320: a network that had yet to begin said `ok`.
 
 ## Old words
 

@@ -98,6 +98,10 @@ func (m *member) health() error {
 	if m.ledger.Ready() && !m.clock.IsSet() {
 		return errors.New("too few members agree on the time: see that most are up, and that their clocks are right")
 	}
+	if p := m.Network.Params(); m.clock.IsSet() && m.clock.Now().Before(p.Genesis.Add(-p.Slack())) {
+		return fmt.Errorf("nobody can connect until the network begins at %s: unless the members' clocks are slow, "+
+			"it was founded on a machine whose clock was fast, so wait, or found another with new keys", p.Genesis.UTC().Format(time.RFC3339))
+	}
 	if _, ok := m.id(); !ok {
 		return ledger.ErrNotReady
 	}
