@@ -34,3 +34,5 @@ Thirteen first drafts of new schedules also failed to set their scenes, through 
 Testers have since shown 306 and 307, which are open.
 
 **Not run:** the soak, outsider's other scenarios, Varnia, the model, the staged cases of bugs 90, 147, 148, 207 and 213, power cuts, disks that hang, slow lines, floods, hostile members and relays, phones, and the `web` carrier outside `liars`.
+
+**Checked.** By a second reader: `TestOnceAMajorityHasAnsweredASilentReplicaIsNotTheGatewaysFault` now allows one more request for each 200 ms that its lookup takes. That takes about 25 ms, so the limit is still three, and with the rule removed the test failed five times of five. It is looser only on a machine so busy that a further request is right.

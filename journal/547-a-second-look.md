@@ -38,6 +38,7 @@ In one run the relay's machine is switched off, and an honest client complains. 
 The portals and the council see the same until the cut heals. The first run needs a successor at some time, and the second forbids one, so whatever the hold is, a longer cut breaks it.
 The relay could only speak up through a gateway, a member or another operator's portal, which would learn its address. A longer hold would also have a dead relay's users pay, at 40 s.
 `TestBugALonePortalReplacesRelaysAfterALongCut` is an expected failure.
+So is `TestBugPortalsThatBothLoseTheirPathsReplaceAFewRelays`: when both portals lose all their relays, one that had three or fewer reports them after 6 s, since its sibling's look confirms that.
 
 A firewall that resets the uplink as well looks just like a reboot, and has a lone portal's relay replaced at once. Holding every verdict would give it the same 20 s, and no more,
 and would add them to every crash. `TestDemandedProbe` and `TestDieOffIsReportedPromptly` forbid that.

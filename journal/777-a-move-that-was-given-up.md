@@ -12,6 +12,6 @@
 
 **Cost.** One more round for a client whose clock is behind. Members see its time, as in a complaint.
 
-**What remains.** Within the 30 s a replay can still be spent, if the client's old relay has come back. An older client's move has no time.
+**What remains.** Within the 30 s a replay can still be spent, if the client's old relay has come back. An older client's move has no time. That is [bug 323](823-a-move-that-was-just-given-up.md).
 
 **Attacked.** When a relay came back during a move, none of 12 paid. The same tester found bug 301.

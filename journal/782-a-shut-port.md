@@ -13,4 +13,4 @@ What the portal finds there changes only that time. So a flood still earns no su
 
 **Cost.** The users of a port that is flooded, closed for good, or blocked for the portal too, leave after 30 to 40 s, where they left after 2 s. In one run all had left after 42 s. While its clients complain, a relay gets a handshake about once a second.
 
-**What remains.** A port that is shut for over 30 s costs vouchers, since it cannot be told from a flood. So can an outage that falls between two of the portal's handshakes. For longer ones within a minute of any complaint, see the fix of [bug 306](806-an-old-handshake.md).
+**What remains.** A port that is shut for over 30 s costs vouchers, since it cannot be told from a flood. So can an outage that falls between two of the portal's handshakes. Both are [bug 324](824-a-port-shut-long-or-briefly.md). For longer ones within a minute of any complaint, see the fix of [bug 306](806-an-old-handshake.md).

@@ -16,3 +16,5 @@ On real processes, with gateways 0.8 s away and a second restart after 14, 17 or
 What is left is a chain: 9 s for the council, 13 s for a portal, and 10 s for a pass that must come after those, or a pause meanwhile would go unnoticed. Each guards against expired entries, which matters more.
 
 **Tests.** `TestBugOneLookupOnASlowLineTakesTooLong`, expected to fail. For the fix, `TestBugASlowLineAndTwoHolds`, whose scripted replicas now say their hold, `TestAReplicaSaysWhatIsLeftOfItsHold` and `TestTheHoldIsThatOfTheReplicasNeeded`.
+
+**Checked.** By a second reader: that test's limits and timing are the same, but its replicas now help the client. Its old case, in which they do not, is back as `TestBugASlowLineAndTwoUnsaidHolds`, and may still fail. The simulation's reading of a replica only allows for the new byte.

@@ -15,3 +15,5 @@ So a shard that is down for all moves nobody. A relay that makes its own writes 
 Hostile replicas that are all of a shard's live ones, and a majority, can send its relays from portal to portal, about once in 30 s.
 
 **What remains.** A relay picks a sibling at random, so with three portals it may take several moves. One whose portal reaches one to three of its replicas stays and says `unlisted`, though lookups find it, since those pass the record on.
+
+**Checked.** By a second reader: the first test has the cuts and the limit that it had as an expected failure, and now also demands that no relay is reported gone.

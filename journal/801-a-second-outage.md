@@ -8,7 +8,7 @@
 
 **First fix, replaced.** A search that heard nothing for 12 s restarted the deadline. With outages of 3, 7, 21 and 39 s, 5 of 12 still paid, and two paid after one outage that followed 20 s of "no room". A hostile relay could also make that silence, and so keep its users past the minute: it earned a rest of up to 12 s, and then dropped their dials.
 
-**Fix.** Only a silence that outlasts a [ping of four gateways](../docs/protocol.md#the-deadline) is the line's. No relay has a part in that, and one honest gateway ends it. Four hostile ones can excuse a relay for five minutes. No voucher is sent while a ping is unanswered, and dials from before a ping are no first proof of a block.
+**Fix.** Only a silence that outlasts a [ping of four gateways](../docs/protocol.md#the-deadline) is the line's. No relay has a part in that, and one honest gateway ends it. Four hostile ones can excuse a relay for five minutes ([bug 322](822-mute-gateways-restart-the-deadline.md)). No voucher is sent while a ping is unanswered, and dials from before a ping are no first proof of a block.
 
 **Tried.** Pinging only in a search. The tunnel can take 2.4 s to call an answer late, and with outages of 4 to 7 s, 3 of 12 still paid. So a connection that follows an early stall is watched too.
 
@@ -17,3 +17,5 @@
 **Cost.** A client whose relay fails sends a gateway a small request for each 5 s of silence, and one for each slow answer after an early stall. The gateway sees its address, as it does a complaint's. A complaint just after a ping carries no offer, which can delay a move by a round trip or two. No format changes.
 
 **What remains (open).** A drop that is over before the last ping, about 2 s, is held against the relay. With drops of 1 or 2 s, 9 s apart, about half of the clients paid, and the test's last case is expected to fail. A relay and the first gateway could make just such silences, and so keep a client past the minute. Pinging all four at once would narrow this, but show all four the client's address each time.
+
+**Checked.** By a second reader: `4-empty` and `5-portals-stall` want what they did. Two complaints lose their offer in the first, which moves as soon, and only the times of retries differ in the second. The short outage's case has lost only its mark.

@@ -15,3 +15,5 @@
 **Cost.** If a relay and its portal are both lost for good, or the portal is removed, its users wait about 38 s. They waited 13 s, or one if they had just started. Meanwhile each complains about ten times.
 
 **What remains (open).** A longer outage still costs the voucher, and the test's case of 50 s is expected to fail. No wait removes that. A portal that returns after a minute looks until then like one that never will, and the users of that one must have left within the minute (D17).
+
+**Checked.** By a second reader: `3-portal-gone` allows the same 1.5 s from the new time, and forbids an earlier payment. It had hidden every dial, and now shows the first and that of the new relay again. `TestAuditMovesPutOff` has only lost an excuse.

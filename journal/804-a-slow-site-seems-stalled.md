@@ -12,4 +12,6 @@
 
 **Cost.** A finished upload that its site never reads holds a connection for that hour. So does a broken `http://` upload at the portal, which the tester showed to arrive as a clean end.
 
-**What remains.** A site that reads under 36 bytes a second is still cut off, and with large buffers perhaps one under 200.
+**What remains.** A site that reads under 36 bytes a second is still cut off, and with large buffers perhaps one under 200 ([bug 326](826-a-very-slow-reader.md)).
+
+**Checked.** By a second reader: `TestHowLongAStalledCopyLasts` demands each time exactly, so a longer or a shorter wait fails it. The hour is this fix's stated cost, and a reset still has 5 s.

@@ -17,4 +17,4 @@ On real processes, in `TestAuditAShutPortUnderWatch`, eight of eight users paid 
 **Cost.** A blocked user waits for the next handshake: in that run one left after 1.4 s, where it had taken 0.4 s. With over a hundred relays watched at a portal, the wait is up to about 2 s, and the portal may make over fifty handshakes a second.
 One complaint now brings a relay about sixty handshakes. A `Report` has 8 more bytes at its end for each responsive relay.
 
-**What remains.** An outage that falls wholly between two handshakes is not seen. An older member ignores the age, so it can still find a block in the first 1 to 2 s of an outage. With an older portal nothing changes.
+**What remains.** An outage that falls wholly between two handshakes is not seen ([bug 324](824-a-port-shut-long-or-briefly.md)). An older member ignores the age, so it can still find a block in the first 1 to 2 s of an outage. With an older portal nothing changes.

@@ -10,3 +10,5 @@ So an operator could not tell from those whose portal to start, or which to remo
 **Test.** `TestBugHealthNamesAnUnheardPortalByItsKeyAlone`. On real processes, the fingerprints were those of `show`.
 
 **Cost.** None.
+
+**Attacked.** It held. With three portals of two operators, `/healthz` and the log gave each fingerprint unscrubbed, and `amend --remove` took each for the right portal. The name comes from the roster, so a portal cannot choose another's. No other message of the council names a portal by its key alone.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 )
@@ -91,6 +92,19 @@ func TestBugAMoveThatWasGivenUpIsSpent(t *testing.T) {
 		t.Fatal("the voucher was spent")
 	}
 	w.expect(w.members[0], q, message.WrongEpoch)
+}
+
+// The client's relay came back, so it gave the move up. That arrives 15 s late, and looks like one from a slow line.
+func TestBugAMoveThatWasJustGivenUpIsSpent(t *testing.T) {
+	knownbug.Open(t, 323)
+	w, relay := readyToMove(t)
+	w.register(seedOf("portal", 0), relay)
+	q := w.leaving(message.Leaving{Time: time.Now().Add(-15 * time.Second), Tried: []message.ShortKey{message.Short(relay)}})
+	for end := time.Now().Add(15 * time.Second); time.Now().Before(end); time.Sleep(time.Second) {
+		if w.moves(q, w.members[:4]...) {
+			t.Fatal("the voucher was spent")
+		}
+	}
 }
 
 func TestBugASweepForgetsAPortalsWord(t *testing.T) {

@@ -3,6 +3,8 @@ package portal_test
 import (
 	"testing"
 	"time"
+
+	"example.com/hopscotch/internal/knownbug"
 )
 
 // wouldPay reports whether a member would take a dial that failed at some time for a block.
@@ -94,6 +96,44 @@ func TestBugAHandshakeVouchesForWhatCameAfterIt(t *testing.T) {
 				}
 			}
 			w.flooded.Delete(r.ip)
+		}
+	})
+}
+
+// The port is open again well within the users' minute.
+func TestBugAPortThatIsShutForLongCostsAVoucher(t *testing.T) {
+	knownbug.Open(t, 324)
+	inWorld(t, func(w *world) {
+		r := w.serve(w.newRelay(1), 7)
+		time.Sleep(5 * time.Second)
+		w.flooded.Store(r.ip, true)
+		for i := range 35 {
+			failed := time.Now()
+			if w.complainOf(r, time.Second); w.wouldPay(failed) && w.lastOpen().After(failed) {
+				w.Fatalf("after %d s its users pay", i+1)
+			}
+		}
+	})
+}
+
+// The port refuses connections just after a handshake, and a client's dials fail then.
+func TestBugAPortThatIsShutBetweenHandshakesCostsAVoucher(t *testing.T) {
+	knownbug.Open(t, 324)
+	inWorld(t, func(w *world) {
+		r := w.serve(w.newRelay(1), 7)
+		w.rejects.Store(true)
+		for range 5 {
+			w.complainOf(r, 10*time.Second)
+			time.Sleep(3 * time.Second) // Only the routine handshakes go on.
+			last := w.lastOpen()
+			w.await("a handshake", 2*time.Second, func() bool { return w.lastOpen().Sub(last) > 500*time.Millisecond })
+			w.flooded.Store(r.ip, true)
+			time.Sleep(400 * time.Millisecond)
+			failed := time.Now()
+			w.flooded.Delete(r.ip)
+			if w.complainOf(r, 2*time.Second); w.wouldPay(failed) && w.lastOpen().After(failed) {
+				w.Fatal("its users pay")
+			}
 		}
 	})
 }

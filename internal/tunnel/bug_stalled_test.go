@@ -1,6 +1,7 @@
 package tunnel_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/limit/admission"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/tunnel/tunnelserver"
@@ -116,6 +118,49 @@ func TestBugASlowReaderIsCutAfterAHalfClose(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The site reads 30 bytes a second, which opens a stream's window every 73 minutes.
+func TestBugAFinishedUploadIsCutWhileItsSiteReadsATrickle(t *testing.T) {
+	knownbug.Open(t, 326)
+	synctest.Test(t, func(t *testing.T) {
+		const step = 128 << 10
+		program, fromProgram := net.Pipe()
+		site, toSite := net.Pipe()
+		defer site.Close()
+		defer program.Close()
+		go func() { program.Write(make([]byte, step)); program.Close() }()
+		go tunnel.Join(fated{fromProgram, tunnel.Left}, toSite)
+		time.Sleep(step / 30 * time.Second)
+		if _, err := io.ReadFull(site, make([]byte, step)); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// An uploader sends what it has and half-closes, and then reads from its Conn.
+type uploader struct {
+	net.Conn
+	upload io.Reader
+}
+
+func (u uploader) Read(p []byte) (int, error) { return u.upload.Read(p) }
+
+// Buffers take all of an upload at once. The site reads it from them at 500 bytes a second, and then answers.
+func TestBugTheAnswerToABufferedUploadIsLost(t *testing.T) {
+	knownbug.Open(t, 326)
+	synctest.Test(t, func(t *testing.T) {
+		const size = 200_000
+		program, fromProgram := net.Pipe()
+		site, toSite := net.Pipe()
+		go tunnel.Join(uploader{fromProgram, bytes.NewReader(make([]byte, size))}, halved{toSite})
+		io.ReadFull(site, make([]byte, size))
+		time.Sleep(size / 500 * time.Second)
+		go func() { site.Write([]byte("saved")); site.Close() }()
+		if got, _ := io.ReadAll(program); string(got) != "saved" {
+			t.Errorf("the program got %q", got)
+		}
+	})
 }
 
 // The kernel tells only one call of a reset, and the others read a clean end.

@@ -103,10 +103,21 @@ func TestBugALineThatKeepsDroppingOutCostsAVoucher(t *testing.T) {
 	})
 }
 
+func TestBugARelaysLongRestsRestartTheDeadline(t *testing.T) {
+	leavesDespiteLongRests(t, map[int]time.Duration{0: time.Minute, line.Pings - 1: time.Minute, line.Pings: 7 * time.Minute})
+}
+
+// The line works, and a move would reach the council.
+func TestBugMuteGatewaysKeepAClientPastTheMinute(t *testing.T) {
+	knownbug.Open(t, 322)
+	leavesDespiteLongRests(t, map[int]time.Duration{line.Pings: time.Minute})
+}
+
 // A relay turns the client away until its rests are long. Then it ends a connection, and drops the dials that follow.
 // Gateways keep each complaint waiting. That makes a long silence, which is not the line's.
-func TestBugARelaysLongRestsRestartTheDeadline(t *testing.T) {
-	for mute, limit := range map[int]time.Duration{0: time.Minute, line.Pings - 1: time.Minute, line.Pings: 7 * time.Minute} {
+// The limits are by how many gateways ignore pings.
+func leavesDespiteLongRests(t *testing.T, limits map[int]time.Duration) {
+	for mute, limit := range limits {
 		for seed := range uint64(50) {
 			w := newWorld(seed)
 			w.muteGateways, w.councilDelay = mute, 4*time.Second
