@@ -586,6 +586,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [824](824-a-port-shut-long-or-briefly.md) Bug 324: a port that is shut for over 30 s, or between two handshakes, costs vouchers (open).
 - [825](825-a-shut-ingress.md) Bug 325: a shut ingress makes a sound relay look blocked (open).
 - [826](826-a-very-slow-reader.md) Bug 326: a very slow reader loses the end of a transfer (open).
+- [827](827-a-move-with-an-invitation.md) Bug 327: a move that was paid with an invitation lacked the fixes of bugs 274 and 277.
+- [828](828-an-earlier-invitation-again.md) Bug 328: an earlier invitation was taken again.
 
 ## Old words
 

@@ -132,3 +132,19 @@ func TestBugAMoveLeavesASuccessorWhoseCopyIsLost(t *testing.T) {
 	}
 	w.await("the move", moves)
 }
+
+func TestBugAnInvitedMoveThatWasGivenUpIsSpent(t *testing.T) {
+	w, _ := readyToMove(t)
+	move := func(age time.Duration) *message.HomeRequest {
+		identity, given := seedOf("spare", 0), new(seedOf("given", 0).Signer())
+		q := w.homeRequest(identity, w.voucher(given.Key()), given)
+		q.SetLeaving(message.Leaving{Time: time.Now().Add(-age)})
+		q.Sign(w.network.ID(), identity.Signer(), given)
+		return q
+	}
+	if w.moves(move(45*time.Second), w.members[:4]...) {
+		t.Fatal("the voucher was spent")
+	}
+	w.expect(w.members[0], move(45*time.Second), message.WrongEpoch)
+	w.await("the move", func() bool { return w.moves(move(0), w.members[:4]...) })
+}

@@ -156,7 +156,9 @@ func (m *member) homeRequest(ctx context.Context, req *message.RawRequest) messa
 // approveMove returns once a request may go to the ledger, or else refuses it for now. If it leaves
 // a home, enough members to include an honest one must consent, since each may have missed a reason to wait.
 func (m *member) approveMove(ctx context.Context, q *message.HomeRequest) (_ message.Reply, refused bool) {
-	if q.From == nil || q.Invited() {
+	leaving, said := q.Leaving()
+	tooOld := func() bool { return said && m.clock.Now().Sub(leaving.Time) > moveLife }
+	if q.From == nil || q.Invited() && !tooOld() {
 		return message.Reply{}, false
 	}
 	if err := q.Verify(m.Network.ID()); err != nil {
@@ -172,9 +174,8 @@ func (m *member) approveMove(ctx context.Context, q *message.HomeRequest) (_ mes
 		if _, moved := m.homeOf(q.Identity); moved {
 			return message.Reply{}, false
 		}
-		leaving, said := q.Leaving()
 		switch {
-		case said && m.clock.Now().Sub(leaving.Time) > moveLife:
+		case tooOld():
 			return message.Decline(message.WrongEpoch, "the request to move is too old"), true
 		case !hasHome:
 			return message.Reply{}, false

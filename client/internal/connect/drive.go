@@ -236,6 +236,9 @@ func (c *Client) complain(ctx context.Context, id machine.ID, req discover.HomeR
 }
 
 func (c *Client) move(ctx context.Context, id machine.ID, req discover.HomeRequest) {
+	if req.Offer.Given != nil && req.Identity != nil && c.keepsInvitation(ctx, id, req) {
+		return
+	}
 	answer, err := c.requestHome(ctx, req)
 	if errors.Is(err, discover.ErrUnknown) && req.Identity != nil {
 		req.Identity = nil // The council has forgotten it, so the client joins as a newcomer.

@@ -28,6 +28,7 @@ type HomeRequest struct {
 	Full     []record.Key // the relays that are being left for lack of room, which is no evidence of a block
 	Tried    []record.Key // for a move with no Complaint: see message.Leaving
 	Insists  bool
+	Urgent   bool // for a check-in: the client has no working relay
 	// Complaint says that the Identity's relays do not work. The Offer is then spent only
 	// if the home has no other relay to give. Its Time is by time.Now, and is converted
 	// to the network's time when sent.
@@ -62,7 +63,7 @@ func (c *Client) RequestHome(ctx context.Context, req HomeRequest) (Answer, erro
 
 	t := c.newHomeTally(req)
 	err := c.askCouncil(ctx, t.roster, councilQuery{
-		timing:  timing{usual: usualCouncilDelay, most: message.MaxDeadline, urgent: wantsRelays},
+		timing:  timing{usual: usualCouncilDelay, most: message.MaxDeadline, urgent: wantsRelays || req.Urgent},
 		request: func() message.Request { return t.request(c.clock.Now()) },
 		take:    t.take,
 		missing: t.missing,
@@ -133,6 +134,9 @@ func (t *homeTally) request(now time.Time) message.Request {
 		m.Voucher = &t.req.Offer.Voucher
 		if given := t.req.Offer.Given; given != nil {
 			from = new(given.Signer())
+			if t.req.Identity != nil { // Members are not told which home it leaves, so only the time is of use.
+				m.SetLeaving(message.Leaving{Time: now})
+			}
 		} else if t.req.Identity != nil {
 			from = new(t.req.Identity.Seed.Signer())
 			if t.req.Complaint == nil {

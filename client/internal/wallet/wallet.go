@@ -42,7 +42,8 @@ type Wallet struct {
 	Paths
 	Clock []byte // from host.Clock.Save
 
-	Invited record.Key // of the voucher in the last invitation that it took
+	Invited       record.Key   // of the voucher in the last invitation that it took
+	InvitedBefore []record.Key // and of those before that, the oldest first
 	// Gave is the voucher in the last invitation that it made, in case the link never reached the user.
 	Gave      *Spare
 	GaveUntil time.Time // when to forget that
@@ -123,6 +124,22 @@ func (w *Wallet) AddSpare(s Spare) {
 	w.Spares = spares[max(len(spares)-MaxSpares, 0):]
 }
 
+// AddInvitation adds a voucher that came in an invitation, and remembers it even once it is spent.
+func (w *Wallet) AddInvitation(s Spare) {
+	if w.Invited != (record.Key{}) {
+		before := append(slices.Clone(w.InvitedBefore), w.Invited)
+		w.InvitedBefore = before[max(len(before)-MaxSpares, 0):]
+	}
+	w.Invited = s.Voucher.Key
+	w.AddSpare(s)
+}
+
+// Took reports whether a voucher is a spare, or came in one of the latest invitations.
+func (w *Wallet) Took(voucher record.Key) bool {
+	return w.Invited == voucher || slices.Contains(w.InvitedBefore, voucher) ||
+		slices.ContainsFunc(w.Spares, func(s Spare) bool { return s.Voucher.Key == voucher })
+}
+
 // A Puzzle is a voucher that is still being solved or signed.
 type Puzzle struct {
 	Spare
@@ -197,6 +214,9 @@ func (w *Wallet) Code(c *wire.Codec) {
 	if c.More() {
 		w.Own.Code(c)
 		w.Friend.Code(c)
+	}
+	if c.More() {
+		wire.List(c, &w.InvitedBefore, MaxSpares)
 	}
 }
 
