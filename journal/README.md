@@ -588,6 +588,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [826](826-a-very-slow-reader.md) Bug 326: a very slow reader loses the end of a transfer (open).
 - [827](827-a-move-with-an-invitation.md) Bug 327: a move that was paid with an invitation lacked the fixes of bugs 274 and 277.
 - [828](828-an-earlier-invitation-again.md) Bug 328: an earlier invitation was taken again.
+- [834](834-a-dial-that-spans-an-outage.md) Bug 334: a dial that spanned an outage made pings outwait the next ones.
 
 ## Old words
 

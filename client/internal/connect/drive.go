@@ -28,6 +28,7 @@ type driver struct {
 	due     time.Time   // which is this
 	running map[machine.ID]context.CancelFunc
 	dialled *tunnel.Conn // the new connection, during the step that may Use it
+	used    time.Time    // when that last happened; zero once the portal has answered
 }
 
 // run is the goroutine that wakes the machine, until the Client is closed.
@@ -91,6 +92,10 @@ func (c *Client) watchLink() {
 
 func (c *Client) stepTunnel() {
 	s := c.tunnel.Status()
+	if s.Answered && !c.used.IsZero() { // A dial over udp is one exchange, so this is its second opinion.
+		c.servers.Line().Correct(time.Since(c.used))
+		c.used = time.Time{}
+	}
 	full, _ := errors.AsType[*tunnel.FullError](s.Err)
 	c.step(machine.Tunnel{State: s.State, Answered: s.Answered, Delivered: s.Delivered, Owed: s.Owed, Full: full})
 }
@@ -119,7 +124,7 @@ func (c *Client) do(action machine.Action, spare *wallet.Spare) {
 	case machine.Use:
 		c.dialled.LateLimit = line.Patience(c.servers.Line().Read().RTT)
 		c.tunnel.Use(c.dialled, a.ExpectFreeze)
-		c.dialled, c.needsMoreEffort = nil, false
+		c.dialled, c.used, c.needsMoreEffort = nil, time.Now(), false
 	case machine.OpenGateway:
 		c.start(a.ID, func(ctx context.Context) {
 			c.servers.Connect(ctx)

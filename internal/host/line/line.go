@@ -6,6 +6,7 @@
 package line
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -40,6 +41,7 @@ type Meter struct {
 	mu       sync.Mutex
 	quickest time.Duration // of the recent handshakes
 	measured time.Time     // when that one ended
+	previous time.Duration // the one that it replaced for its age, or else the first
 	connects host.Notifier
 }
 
@@ -77,7 +79,7 @@ func (m *Meter) connections(dial Dialer) Dialer {
 			return nil, err
 		}
 		m.note(progress, time.Since(start))
-		return progress.Conn(conn), nil
+		return &timedConn{watched: watched{conn, progress}, meter: m, opened: time.Now()}, nil
 	}
 }
 
@@ -97,10 +99,38 @@ func (m *Meter) note(progress *Progress, roundTrip time.Duration) {
 	progress.Note()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if roundTrip < m.quickest || time.Since(m.measured) > sampleLife {
+	stale := time.Since(m.measured) > sampleLife
+	if stale {
+		m.previous = cmp.Or(m.quickest, roundTrip)
+	}
+	if stale || roundTrip < m.quickest {
 		m.quickest, m.measured = roundTrip, time.Now()
 	}
 	m.connects.Notify()
+}
+
+// Correct undoes a rise in the estimate, as far as an exchange has disproved it. A dial may have
+// spanned an outage. It goes no lower, since a peer can speak before it is spoken to.
+func (m *Meter) Correct(exchange time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.quickest = min(m.quickest, max(exchange, m.previous))
+}
+
+// A timedConn takes the wait for its first bytes as a second opinion, from a line that has just worked.
+type timedConn struct {
+	watched
+	meter  *Meter
+	opened time.Time
+	first  sync.Once
+}
+
+func (c *timedConn) Read(b []byte) (int, error) {
+	n, err := c.watched.Read(b)
+	if n > 0 {
+		c.first.Do(func() { c.meter.Correct(time.Since(c.opened)) })
+	}
+	return n, err
 }
 
 // A timedSocket takes the wait for its first datagram as a round trip.

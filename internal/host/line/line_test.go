@@ -96,3 +96,36 @@ func TestTheOldNetworksBytesAreNotHeard(t *testing.T) {
 		}
 	})
 }
+
+// A SYN that is sent again after an outage makes the line seem slow, and pings then outwait the next outages.
+func TestBugADialThatSpansAnOutageInflatesTheRoundTrip(t *testing.T) {
+	const usual = 200 * time.Millisecond
+	for name, test := range map[string]struct{ dial, answer, want time.Duration }{
+		"an outage":              {2 * time.Second, usual, usual},
+		"the line is now slower": {2 * time.Second, 2 * time.Second, 2 * time.Second},
+		"a slow peer":            {usual, 2 * time.Second, usual},
+		"a peer speaks early":    {2 * time.Second, 0, usual},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			dial, answer := usual, usual
+			m := line.NewMeter(func(context.Context, string) (net.Conn, error) {
+				time.Sleep(dial)
+				near, far := net.Pipe()
+				time.AfterFunc(answer, func() {
+					far.Write([]byte{1})
+					far.Close()
+				})
+				return near, nil
+			})
+			for range 2 {
+				conn, _ := m.Dial(t.Context(), "")
+				io.ReadAll(conn)
+				time.Sleep(time.Minute)
+				dial, answer = test.dial, test.answer
+			}
+			if m.RTT() != test.want {
+				t.Errorf("%s: got %v, want %v", name, m.RTT(), test.want)
+			}
+		})
+	}
+}
