@@ -1,6 +1,6 @@
 # 817: Bug 317, a snapshot of the first server splits a network that has grown
 
-**Open.**
+**Narrowed.** It is still open for a server that no newer one reaches.
 
 **How it showed.** A `standalone` server's disk was snapshotted. The network then grew to four members, and an invitation was used. Only that one disk was put back. In two runs of two the server was a council of one again, beside the real one. The invitation bought a second home, and every `/healthz` said `ok` (U2, D6, D8, D13, D20).
 
@@ -8,10 +8,23 @@
 
 **Cause.** Rosters are fetched only from those in one's own roster. The old one lists just the local member, gateway and portal, which went back together, so each vouches for the others. The newer servers call them, but are turned away as unlisted. This is what remained of [619](619-witnesses-of-an-old-roster.md).
 
-**Tried.** Having portals offer rosters to gateways at all times, and not only while they lack the council. In one run the server took up the newest roster, and the invitation was refused. But then other members stopped too, saying that the council had decided a block that none of them had, and nobody was served. We believe that the server had signed blocks of its own in its first seconds, and the newer roster still listed its key. One wrong disk would then cost the whole network a restore, so it was dropped.
+**Tried.** Only having portals offer rosters to gateways. The server had by then signed blocks of its own, and those stopped the sound members: [829](829-a-founder-stops-a-grown-council.md).
 
-**Left to try.** That, together with making a lone member wait at its start for longer than portals take to offer. It would not help a server that the others cannot reach.
+**Fix.**
 
-**Until then,** never start a snapshot from before the network grew. Delete such snapshots as it grows.
+- Members, portals and gateways offer the next roster to a member whose reply shows an older one, and members offer it to such a gateway. A roster proves itself, so it is taken from anybody.
+  A council of one also takes the checkpoint in an unlisted portal's poll, since older portals offer nothing.
+- A council of one listens for 5 s after a start, unless it is founding the network.
+- A member that is the whole council by its state, and knows of an amendment that the state lacks, signs nothing, answers nothing, and shows the others none of its blocks.
 
-**Test.** `TestBugASnapshotFromBeforeGrowthSplitsTheNetwork`, which is expected to fail.
+So it catches up if the council has grown, and stops for a restore if only gateways or portals were added. If it is told late, it stops then, and `/healthz` says to remove its data.
+On real processes the first case now catches up, and the second user is told that the invitation is used. With the newer servers paused until it had served, it stopped, they went on, and it rejoined once its data was removed.
+
+**Tests.** `TestBugASnapshotFromBeforeGrowthSplitsTheNetwork`, whose newer portal now tries again until the member is listening, `TestBugANewerMemberLetsTheFirstCatchUp`, `TestBugANewerGatewayStopsACouncilOfOne` and `TestBugACouncilOfOneStopsWhenItIsToldLate`.
+The package's other tests start members without the wait, which would hide what they look for.
+
+**Cost.** A council of one takes 5 s to restart. Members take request 12, which older ones refuse. While one member is unheard, the others ping the council once a second. A server that lies about its roster is sent one roster for each lie.
+
+**What remains.** Until a newer server reaches it, it is a second council, and what it gives out is lost. No fix exists. In one run the network never grew, and the server restarts. In the other it grew, the server goes back to that same disk, and the newer ones are cut off.
+It reads and hears the same in both. The first must answer, or one server could never restart unattended, and the second must not. `TestBugASnapshotFromBeforeGrowthThatNobodyReaches` is expected to fail.
+A larger council whose members, portals and gateways all go back together is offered rosters too, but does not wait for them.

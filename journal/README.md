@@ -589,6 +589,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [827](827-a-move-with-an-invitation.md) Bug 327: a move that was paid with an invitation lacked the fixes of bugs 274 and 277.
 - [828](828-an-earlier-invitation-again.md) Bug 328: an earlier invitation was taken again.
 - [834](834-a-dial-that-spans-an-outage.md) Bug 334: a dial that spanned an outage made pings outwait the next ones.
+- [817](817-a-snapshot-from-before-growth.md) Bug 317: a snapshot of the first server splits a network that has grown (narrowed).
+- [829](829-a-founder-stops-a-grown-council.md) Bug 329: a founder's signature stopped a council that had grown.
 
 ## Old words
 

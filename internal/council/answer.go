@@ -80,6 +80,8 @@ func (m *member) answer(ctx context.Context, from netip.AddrPort, req *message.R
 		return m.enrollers(req)
 	case message.KindDeclaration:
 		return m.declaration()
+	case message.KindOfferRoster:
+		return m.takeRoster(req)
 	case message.KindDrafts, message.KindDraft:
 		return m.offerDrafts(ctx, from, req)
 	case message.KindPing:

@@ -515,10 +515,9 @@ func TestBugAnApprovalThatWasTakenBackStillCounts(t *testing.T) {
 	}
 }
 
-// The first server goes back to before the network grew, with every witness that it then had. The newer ones call it in vain.
+// The first server goes back to before the network grew, with every witness that it then had. A newer portal polls it, but offers no roster.
 func TestBugASnapshotFromBeforeGrowthSplitsTheNetwork(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, 317)
 	w := newWorld(t, 1, testParams())
 	w.found(7, 40, clients(100))
 	m, newcomer := w.members[0], seedOf("newcomer", 1)
@@ -543,7 +542,10 @@ func TestBugASnapshotFromBeforeGrowthSplitsTheNetwork(t *testing.T) {
 	w.unwatched = true
 	w.start(m)
 	for range 3 {
-		w.askOnce(m, w.signed(seedOf("portal", 2), &control.Poll{Checkpoint: latest, Roster: 1}))
+		w.await("the member listens", func() bool {
+			_, err := w.askOnce(m, w.signed(seedOf("portal", 2), &control.Poll{Checkpoint: latest, Roster: 1}))
+			return err == nil
+		})
 		for portal := range 2 {
 			w.await("the member listens", func() bool {
 				_, err := w.askOnce(m, w.signed(seedOf("portal", portal), &control.Poll{Checkpoint: old}))

@@ -149,6 +149,9 @@ func (m *member) deposit(ctx context.Context, client *gatewayhttp.Client, g reco
 	m.source.TellTime(client)
 	approval := m.deposits.approval.Load()
 	reply, err := client.Ask(ctx, control.Sign(m.Network.ID(), m.signer, m.clock.Now(), d))
+	if offer := directory.NextRoster(m.Network, reply); err == nil && offer != nil {
+		_, _ = client.Ask(ctx, offer) // or else with the next deposit
+	}
 	var answer control.Deposit
 	if err == nil && reply.Status == message.Refused { // by a version that keeps none, and is not waited for
 		answer = *d

@@ -83,6 +83,10 @@ func (m *member) health() error {
 	if _, listed := m.Network.Roster().MemberByKey(m.signer.Key()); !listed {
 		return errors.New("this key is not on the council: a new member joins once an amendment lists it, and the sitting members' /healthz says what holds that up")
 	}
+	outgrown := m.ledger.Status().Loaded && m.outgrown()
+	if outgrown && len(m.Network.Roster().Members) > 1 {
+		return errOutgrown
+	}
 	if m.ledger.Status().WentBack {
 		return ErrWentBack
 	}
@@ -94,6 +98,9 @@ func (m *member) health() error {
 	}
 	if why := m.ledger.Status().Unsure; why != nil {
 		return why
+	}
+	if outgrown {
+		return ErrWentBack
 	}
 	if m.ledger.Ready() && !m.clock.IsSet() {
 		return errors.New("too few members agree on the time: see that most are up, and that their clocks are right")

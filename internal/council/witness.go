@@ -110,6 +110,9 @@ type showing struct {
 // so against such a sign their word is not enough without another member's.
 func (m *member) hearsWitnesses(copied, alone bool) error {
 	roster := m.Network.Roster()
+	if m.awaitsOffers(roster) {
+		return errListening
+	}
 	var unheard []string
 	var unproven bool
 	for _, p := range roster.Portals {

@@ -49,6 +49,8 @@ type world struct {
 	carry func(net.Conn) net.Conn
 	// unwatched is set by a test that keeps the checkpoints itself: see watch.
 	unwatched bool
+	// patient is set by a test of loneWait.
+	patient bool
 	// drafts, if set, are those that the gateway shows. Otherwise it keeps none, and nobody waits for it.
 	drafts atomic.Pointer[placement.Drafts]
 	// vault, if set, answers at the gateway for the members' deposits. Otherwise it keeps none either.
@@ -139,7 +141,7 @@ func (w *world) start(members ...*testMember) {
 			Dir: m.dir, Seed: m.seed, Network: must(record.NewNetwork(w.network.Rosters(0)[0])), Metrics: metrics.New(),
 			Host:   &host.Host{DialFunc: w.dial, ListenFunc: w.listen, NowFunc: func() time.Time { return time.Now().Add(time.Duration(m.skew.Load())) }},
 			Log:    slog.New(slog.NewTextHandler(w.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("member", m.ID),
-			Listen: m.Addr, ConsensusListen: m.ConsensusAddr,
+			Listen: m.Addr, ConsensusListen: m.ConsensusAddr, hasty: !w.patient,
 		}
 		m.metrics = cfg.Metrics
 		ctx, cancel := context.WithCancel(context.Background())

@@ -16,6 +16,7 @@ import (
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/server/directory"
 )
 
 // The portal polls each council member separately, so that a slow one holds up no other.
@@ -112,6 +113,9 @@ func (p *portal) ask(ctx context.Context, to record.Peer, q message.Request, ans
 		if reply, err := p.client.Ask(ctx, to, &message.AskUpdate{Roster: next}); err == nil && reply.Decode(&newer) == nil {
 			_ = p.Network.Extend(newer.Rosters...) // a forgery changes nothing
 		}
+	}
+	if offer := directory.NextRoster(p.Network, reply); offer != nil && reply.Status != message.OK && q.Kind() == message.KindPoll {
+		_, _ = p.client.Ask(ctx, to, offer) // or else after the next poll
 	}
 	return reply.Decode(answer)
 }

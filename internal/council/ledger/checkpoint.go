@@ -77,7 +77,7 @@ func (c *chain) noteCheckpoint(commit *types.Commit) {
 		return
 	}
 	votes := c.signers(commit, members)
-	if !forked && votes < witnesses(len(members)) {
+	if votes < witnesses(len(members)) { // even for a fork, or a founder could stop the council for ever after
 		return
 	}
 	c.mu.Lock()
@@ -149,6 +149,9 @@ func (c *chain) signers(commit *types.Commit, members []crypto.PubKey) (signers 
 // council with a commit whose block it kept to itself. But if a whole quorum signed the checkpoint,
 // this member may be among them. It then signs only for that block, or for none in another round.
 func (c *chain) mayVote(height int64, round int32, block []byte) bool {
+	if c.outgrown() {
+		return false
+	}
 	lacking := c.lacking()
 	if lacking == nil || lacking.Height != height {
 		return lacking == nil

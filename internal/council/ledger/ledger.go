@@ -101,6 +101,9 @@ type Config struct {
 	// shown theirs since this member started. Until then it tells the operator who has not.
 	// It is told whether this member's own data is a copy, or was fetched from others, and whether it hears no member that is sure.
 	Outside func(copied, alone bool) error
+	// Outgrown, if not nil, reports whether the Machine has this member as the whole council, and is known to be out of date.
+	// The member could then decide blocks by itself. So it signs none, answers nothing, and shows others none of its blocks.
+	Outgrown func() bool
 
 	snapshotBlocks int  // the most blocks between snapshots, if a test wants fewer
 	oldLinks       bool // if a test wants a member that has not been updated
@@ -159,11 +162,13 @@ func (l *Ledger) Ready() bool { return l.ready() != nil }
 // ready returns the engine if the member may answer, and otherwise nil.
 func (l *Ledger) ready() *engine {
 	c := l.chain.Load()
-	if e := c.engine.Load(); e != nil && e.informed.Load() && c.lacking() == nil && c.Era == l.cfg.Era() {
+	if e := c.engine.Load(); e != nil && e.informed.Load() && c.lacking() == nil && c.Era == l.cfg.Era() && !l.outgrown() {
 		return e
 	}
 	return nil
 }
+
+func (l *Ledger) outgrown() bool { return l.cfg.Outgrown != nil && l.cfg.Outgrown() }
 
 // Submit verifies an entry and offers it to all members. It may yet be lost, so
 // the caller watches the Machine for its effect and submits it again if need be.

@@ -214,6 +214,10 @@ func (e *engine) tip() []byte {
 
 // describe fills in this member's status for another, with the asker's own latest votes.
 func (e *engine) describe(s *status, asker Key) {
+	if e.outgrown() {
+		s.Chain, s.Unsure, s.Lacking = e.Chain, true, encodeCommit(e.lacking())
+		return
+	}
 	s.Unsure = !e.sure.Load() // first, so that the checkpoints below include those that made it sure
 	s.Chain, s.Ready, s.Base, s.Height = e.Chain, e.Ready(), e.blocks.Base(), e.height.Load()
 	s.Tip, s.Lacking, s.Snapshots = e.tip(), encodeCommit(e.lacking()), snapshots(e.dir)

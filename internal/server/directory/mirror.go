@@ -162,11 +162,16 @@ func (m *Mirror) WatchRosters(ctx context.Context) {
 	s := m.source
 	for host.Sleep(ctx, rosterInterval) {
 		round, cancel := context.WithTimeout(ctx, rosterInterval)
+		var offers sync.WaitGroup
 		for a := range s.Client.AskAll(round, s.Client.Council(), &message.AskUpdate{Roster: s.Network.Roster().Version + 1}) {
 			if a.Err == nil {
 				_, _ = s.takeUpdate(a.Reply) // A bad answer adds nothing.
+				if offer := NextRoster(s.Network, a.Reply); offer != nil {
+					offers.Go(func() { _, _ = s.Client.Ask(round, a.From, offer) })
+				}
 			}
 		}
+		offers.Wait()
 		cancel()
 		s.SaveRosters()
 	}

@@ -59,6 +59,18 @@ func (m *Mirror) Supply(ctx context.Context, g record.Gateway, portal record.Sig
 	return err
 }
 
+// NextRoster returns the first roster that the sender of a reply lacks, or nil. A server that has gone back asks only
+// those in its old roster, who may have gone back with it, so it must be told. One at a time is all that a liar can cost.
+func NextRoster(n *record.Network, reply message.Reply) *control.OfferRoster {
+	if reply.Roster >= n.Roster().Version {
+		return nil
+	}
+	for _, next := range n.Rosters(reply.Roster + 1) {
+		return &control.OfferRoster{Roster: next}
+	}
+	return nil
+}
+
 // Offers takes what portals offer to a gateway's Mirror. For each listed portal it holds
 // parts only of the directories that the Mirror lacks, and no more nodes than their certified headers allow.
 type Offers struct {

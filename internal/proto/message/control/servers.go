@@ -105,7 +105,7 @@ type AskDirectory struct{ Epoch uint32 }
 func (*AskDirectory) Kind() message.Kind   { return message.KindDirectory }
 func (a *AskDirectory) Code(c *wire.Codec) { c.U32(&a.Epoch) }
 
-// OfferRoster gives a gateway the roster that follows its newest.
+// OfferRoster gives a gateway or a member the roster that follows its newest.
 type OfferRoster struct{ Roster record.Roster }
 
 func (*OfferRoster) Kind() message.Kind   { return message.KindOfferRoster }
