@@ -133,6 +133,12 @@ func (p *portal) review(ctx context.Context, r *relay, now time.Time) {
 	if p.isolated.Load() && now.Sub(r.shookHands) > failoverWait/2 {
 		r.cutOff = now
 	}
+	// Nor does one that falls silent again before it has attached.
+	if r.heard() {
+		r.firstDoubt = nil
+	} else if d := r.doubted(); d != nil && (r.firstDoubt == nil || r.firstDoubt == d) {
+		r.firstDoubt, r.cutOff = d, now
+	}
 	heardSinceDecision := r.health == gone && r.uplink.Heard().After(r.judged)
 	if heardSinceDecision {
 		r.startAfresh()

@@ -42,7 +42,8 @@ type relay struct {
 	spent         bool      // it last withdrew because its monthly cap was used up
 	judged        time.Time // when it was found gone, or withdrew
 	heardOnUplink time.Time // when it was last heard on its uplink, or the portal was out of touch, roughly
-	cutOff        time.Time // when it was last out of reach along with nearly all the others, roughly
+	cutOff        time.Time // when it was last out of reach, along with nearly all the others or during firstDoubt, roughly
+	firstDoubt    *doubt    // since it was last heard on its uplink
 	shookHands    time.Time // when it last answered a handshake at its public port
 	refusedAt     time.Time // when its machine last refused one
 	asked         time.Time // when a client last complained of it; zero once it has answered

@@ -42,11 +42,26 @@ const (
 
 // A doubt is a verdict that no sibling has confirmed. It is void once the relay is heard.
 type doubt struct {
-	since   time.Time // the first verdict
-	asking  bool
-	reached bool      // by a sibling
-	moved   time.Time // when one last had the relay attached, and could not tell the council
-	sound   time.Time // since when a neighbour has answered: see pathIsSound
+	since     time.Time     // the first verdict
+	isolation time.Duration // what the portal's stopwatch read then
+	asking    bool
+	reached   bool      // by a sibling
+	moved     time.Time // when one last had the relay attached, and could not tell the council
+	sound     time.Time // since when a neighbour has answered: see pathIsSound
+}
+
+// A stopwatch adds up the time for which something has been so.
+type stopwatch struct {
+	total   time.Duration // until at
+	at      time.Time
+	running bool
+}
+
+func (s *stopwatch) set(running bool, now time.Time) {
+	if s.running {
+		s.total += now.Sub(s.at)
+	}
+	s.running, s.at = running, now
 }
 
 // lastHeard returns when r last gave any sign of life.
@@ -119,10 +134,13 @@ func (p *portal) confirm(ctx context.Context, silent []*relay, isolated, few boo
 	var ask []*relay
 	for _, r := range silent {
 		if r.doubted() == nil {
-			r.doubt = &doubt{since: now}
+			r.doubt = &doubt{since: now, isolation: p.isolation.total}
 		}
 		age := now.Sub(r.doubt.since)
 		servesElsewhere := now.Sub(r.doubt.moved) < failoverHold && age < isolationHold
+		if !isolated { // Paths do not all heal at once, so the first relay to come back must not end the others' time.
+			age -= p.isolation.total - r.doubt.isolation
+		}
 		switch {
 		case r.contact == nil, age >= r.hold(now, len(siblings) > 0, isolated, few) && !servesElsewhere: // A founding relay that never came has no path to lose.
 			p.lose(r, gone)

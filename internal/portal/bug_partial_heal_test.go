@@ -1,0 +1,60 @@
+package portal_test
+
+import (
+	"testing"
+	"time"
+)
+
+// A portal has long been cut off from all its relays, which cannot fail over. The paths come back some seconds apart.
+func TestBugRelaysAreReplacedAsALongPartitionHeals(t *testing.T) {
+	for name, heals := range map[string]bool{"all come back": true, "half never do": false} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				relays, began := w.enrolMany(6), time.Now()
+				w.enrolAtSibling(3)
+				w.flooded.Store(w.portals[1].ip, true)
+				w.sever(relays...)
+				w.complainOf(relays[0], 70*time.Second)
+				w.sever(relays[:3]...)
+				w.complainOf(relays[0], 20*time.Second)
+				if w.noneReplaced(began, relays); heals {
+					w.setCut(nil)
+				}
+				if w.complainOf(relays[0], 40*time.Second); w.council.state(relays[0].key).gone == heals {
+					w.Errorf("reported gone: %v", heals)
+				}
+			})
+		})
+	}
+}
+
+// A portal whose sibling is down loses its path to one relay. As that ends the relay has yet to attach again.
+func TestBugARelayThatAloneWasCutOffIsTakenForBlocked(t *testing.T) {
+	inWorld(t, func(w *world) {
+		r := w.serve(w.newRelay(100), 7)
+		w.enrolMany(5)
+		w.portals[1].crash()
+		w.resets.Store(true)
+		w.grounded.Store(r.ip, true)
+		wouldPay := func() bool {
+			failed := time.Now()
+			w.complainOf(r, time.Second)
+			return w.wouldPay(failed)
+		}
+		outage := func(period time.Duration) {
+			w.sever(r)
+			w.complainOf(r, period)
+			w.setCut(nil)
+		}
+		outage(24 * time.Second)
+		for range 12 {
+			if wouldPay() {
+				w.Fatal("its users pay before it has had time to attach")
+			}
+		}
+		outage(15 * time.Second) // It gets no more time for that.
+		if w.complainOf(r, 5*time.Second); !wouldPay() {
+			w.Error("it never attaches, and its users cannot leave")
+		}
+	})
+}
