@@ -95,7 +95,7 @@ type Machine struct {
 	// deadline is when the home will have failed for too long. It is Never until a search
 	// finds the line working, and again once a connection has carried something.
 	deadline     time.Time
-	excusedSince time.Time // the first unanswered ping since the last connection that carried something, or move
+	excusedSince time.Time // the first unanswered ping since a connection carried something, a move, a fresh search, or no gateway was reached
 	stalledEarly bool      // since the last connection that carried something, one has stalled without doing so
 	filtered     bool      // see noteFiltering
 	move         task
@@ -257,7 +257,7 @@ func (NetworkChanged) apply(m *Machine) {
 // searchAfresh begins a search that holds no earlier silence against the home's relays.
 func (m *Machine) searchAfresh(relayWorked bool) {
 	m.endSearch()
-	m.conn, m.deadline, m.filtered = connection{}, Never, false
+	m.conn, m.deadline, m.excusedSince, m.filtered = connection{}, Never, time.Time{}, false
 	m.beginSearch()
 	if relayWorked {
 		m.search.relaysOnlyUntil = m.now.Time.Add(m.now.Line.RTT + radioWakeUp)
