@@ -591,6 +591,10 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [834](834-a-dial-that-spans-an-outage.md) Bug 334: a dial that spanned an outage made pings outwait the next ones.
 - [817](817-a-snapshot-from-before-growth.md) Bug 317: a snapshot of the first server splits a network that has grown (narrowed).
 - [829](829-a-founder-stops-a-grown-council.md) Bug 329: a founder's signature stopped a council that had grown.
+- [830](830-isolation-ages-a-doubt.md) Bug 330: as a long partition healed, sound relays were reported gone at once.
+- [831](831-one-relay-is-still-redialling.md) Bug 331: a relay that alone had been cut off was called blocked while it redialled.
+- [832](832-a-long-outage-uses-up-the-excuses.md) Bug 332: after five minutes offline, a client whose line dropped out paid to move.
+- [833](833-a-head-of-many-fields.md) Bug 333: heads of many fields filled the client's memory.
 
 ## Old words
 

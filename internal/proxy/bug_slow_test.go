@@ -41,14 +41,14 @@ func TestBugTheEndOfAPlainUploadIsCutWhileItsSiteReads(t *testing.T) {
 }
 
 func TestBugASitesHeadFillsTheClientsMemory(t *testing.T) {
-	for fields, want := range map[int]int{10_000: http.StatusOK, 100_000: http.StatusBadGateway} {
+	for size, want := range map[int]int{60_000: http.StatusOK, 600_000: http.StatusBadGateway} {
 		addr := serve(t, Proxy{Dial: toSite(t, func(conn net.Conn) {
 			http.ReadRequest(bufio.NewReader(conn))
-			io.WriteString(conn, "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n"+strings.Repeat("A: b\r\n", fields)+"\r\n")
+			io.WriteString(conn, "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n"+strings.Repeat("A: "+strings.Repeat("b", size/500)+"\r\n", 500)+"\r\n")
 		})})
 		program := dialProxy(t, addr, "GET http://site.invalid/ HTTP/1.1\r\nHost: x\r\n\r\n")
 		if answer, err := http.ReadResponse(bufio.NewReader(program), nil); err != nil || answer.StatusCode != want {
-			t.Errorf("with %d fields it did not answer %d: %v", fields, want, err)
+			t.Errorf("with %d bytes it did not answer %d: %v", size, want, err)
 		}
 		program.Close()
 	}

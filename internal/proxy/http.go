@@ -25,10 +25,14 @@ const (
 	maxFirstHead = 32 << 10
 	// maxSiteHead bounds the head of an answer, which takes over ten times as much memory once it is parsed.
 	maxSiteHead = 256 << 10
+	// maxSiteFields bounds its lines, and the trailers that it announces. However short, each takes hundreds of bytes.
+	maxSiteFields = 1000
 
 	challenge     = `Basic realm="proxy"`
 	needsPassword = "This proxy needs its password."
 )
+
+var errManyFields = errors.New("the site's answer has too many fields")
 
 // noLog keeps package http from logging destinations.
 var noLog = log.New(io.Discard, "", 0)
@@ -56,7 +60,9 @@ type siteConn struct {
 
 func (c *siteConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
-	c.head.scan(p[:n])
+	if c.head.scan(p[:n]) > maxSiteFields {
+		return 0, errManyFields
+	}
 	return n, err
 }
 

@@ -12,10 +12,12 @@ import (
 var errCodedHTTP10 = errors.New("an HTTP/1.0 message has a Transfer-Encoding")
 
 // A headScanner sees the bytes that package http reads, and notes whether the next head names a transfer coding.
+// It also counts that head's lines.
 type headScanner struct {
 	mu    sync.Mutex
 	line  []byte // the start of the one that is being read
 	first string // the start of the head's first line, once that has been read
+	lines int
 	ended bool
 	coded bool
 }
@@ -27,20 +29,22 @@ const maxLineStart = 64
 func (s *headScanner) restart() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.line, s.first, s.ended, s.coded = s.line[:0], "", false, false
+	s.line, s.first, s.lines, s.ended, s.coded = s.line[:0], "", 0, false, false
 }
 
-func (s *headScanner) scan(p []byte) {
+// scan returns how many lines there have been, with those of any interim heads.
+func (s *headScanner) scan(p []byte) (lines int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for i := 0; i < len(p) && !s.ended; i++ {
 		if p[i] == '\n' {
 			s.endLine(strings.TrimSuffix(string(s.line), "\r"))
-			s.line = s.line[:0]
+			s.line, s.lines = s.line[:0], s.lines+1
 		} else if len(s.line) < maxLineStart {
 			s.line = append(s.line, p[i])
 		}
 	}
+	return s.lines
 }
 
 func (s *headScanner) endLine(line string) {
@@ -49,7 +53,8 @@ func (s *headScanner) endLine(line string) {
 		s.first = line
 	case line == "":
 		_, status, _ := strings.Cut(s.first, " ")
-		s.ended = !strings.HasPrefix(strings.TrimSpace(status), "1") // Another head follows a 1xx.
+		status = strings.TrimSpace(status)
+		s.ended = !strings.HasPrefix(status, "1") || strings.HasPrefix(status, "101") // Another head follows any other 1xx.
 		s.first, s.coded = "", s.coded && s.ended
 	case strings.EqualFold(name, "Transfer-Encoding") && !strings.EqualFold(strings.TrimSpace(value), "identity"):
 		s.coded = true

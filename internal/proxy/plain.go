@@ -89,6 +89,10 @@ func (p Proxy) forward(ctx context.Context, program *programConn, origins http.R
 				program.midAnswer.Store(false)
 				return p.switchProtocols(ctx, w, answer, site)
 			}
+			if len(answer.Trailer) > maxSiteFields {
+				tunnel.Abort(site)
+				return errManyFields
+			}
 			if !answer.ProtoAtLeast(1, 1) && mayHaveBody(answer) && origin.Load().head.sawCoding() {
 				tunnel.Abort(site)
 				return errCodedHTTP10
