@@ -8,7 +8,7 @@ With the client awake, 2 of 48 were cut too. Nobody told the programs (D31).
 **Cause.** That fix left the limit on an ended session's streams at ten minutes. The other two had been closed with up to 128 KiB unsent, and the kernel drops such a socket within minutes if its reader's window stays shut.
 
 **Fix.** When a session ends, its streams count as left if their end had come, and otherwise as failed, so the watch decides. The limit on all of them is four hours.
-And a portal closes a site's socket only once the kernel has sent everything, or nothing for an hour.
+And a portal closes a site's socket only once the kernel has sent everything, or nothing for an hour. Up to 128 of a session's may wait so.
 
 **Tests.** `TestBugAFinishedUploadIsCutSoonAfterItsSessionEnds` and `TestBugAPortalClosesASocketThatHoldsTheEndOfAnUpload`.
 
@@ -16,3 +16,7 @@ And a portal closes a site's socket only once the kernel has sent everything, or
 
 **What remains.** An upload is still cut, and its program not told, if the portal restarts or needs the room, or the site reads under about 36 bytes a second.
 Only a portal on Linux waits for its kernel. A client does not, so a program has only minutes to read the end of a download.
+A session that has 128 sockets waiting leaves any more to the kernel.
+
+**Attacked.** At first any number could wait, so a site that never read could fill a session and shut its client out of all others (`TestBugSocketsThatWaitForOneSiteFillASession`).
+And a waiting socket was reset if the portal died, where the kernel used to finish the upload. Both are mended.

@@ -11,3 +11,5 @@
 **Test.** `TestBugAHeadOfManyFieldsFillsTheClientsMemory`. The test of bug 315 wanted 10,000 fields to pass. It now has as many bytes in 500.
 
 **Cost.** A site with a longer head works only through SOCKS.
+
+**What remains.** The first case now takes 52 MB at most. But 250 heads that are just within all the limits take 248 MB.

@@ -595,6 +595,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [831](831-one-relay-is-still-redialling.md) Bug 331: a relay that alone had been cut off was called blocked while it redialled.
 - [832](832-a-long-outage-uses-up-the-excuses.md) Bug 332: after five minutes offline, a client whose line dropped out paid to move.
 - [833](833-a-head-of-many-fields.md) Bug 333: heads of many fields filled the client's memory.
+- [835](835-a-slow-download-after-a-half-close.md) Bug 335: an `http://` download was cut while a program that had half-closed still read it.
 
 ## Old words
 

@@ -79,3 +79,10 @@ func TestBugHTTP10IsAltered(t *testing.T) {
 		}
 	}
 }
+
+func TestBugAStatusUnder100BecomesSuccess(t *testing.T) {
+	program := dialProxy(t, toAnswers(t, "HTTP/1.1 099 X\r\nContent-Length: 2\r\n\r\nno"), "GET http://site.invalid/ HTTP/1.0\r\n\r\n")
+	if answer, err := http.ReadResponse(bufio.NewReader(program), nil); err == nil && answer.StatusCode == http.StatusOK {
+		t.Error("the program was told 200")
+	}
+}

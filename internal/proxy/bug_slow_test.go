@@ -40,6 +40,33 @@ func TestBugTheEndOfAPlainUploadIsCutWhileItsSiteReads(t *testing.T) {
 	}
 }
 
+func TestBugAPlainDownloadIsCutAfterAHalfClose(t *testing.T) {
+	const size = 100_000
+	for pause, whole := range map[time.Duration]bool{10 * time.Minute: true, 65 * time.Minute: false} {
+		synctest.Test(t, func(t *testing.T) {
+			program, fromProgram := net.Pipe()
+			site, toSite := net.Pipe()
+			defer program.Close()
+			defer site.Close()
+			p := Proxy{Dial: func(context.Context, string, string) (net.Conn, error) { return toSite, nil }}
+			request := bufio.NewReader(strings.NewReader("GET http://site.invalid/ HTTP/1.1\r\nHost: x\r\n\r\n"))
+			go p.serveHTTP(t.Context(), bufferedConn{fromProgram, request}, p.newTransport(), func() {})
+			http.ReadRequest(bufio.NewReader(site))
+			// The head is read first. Its flush holds a lock, and the bubble's time stands still while anything waits for one.
+			io.WriteString(site, "HTTP/1.1 200 OK\r\nContent-Length: 100000\r\n\r\n")
+			answer, err := http.ReadResponse(bufio.NewReader(program), nil)
+			if err != nil {
+				t.Fatal(err)
+			}
+			go io.WriteString(site, strings.Repeat("x", size))
+			time.Sleep(pause)
+			if got, _ := io.ReadAll(answer.Body); (len(got) == size) != whole {
+				t.Errorf("after %v the program got %d bytes", pause, len(got))
+			}
+		})
+	}
+}
+
 func TestBugASitesHeadFillsTheClientsMemory(t *testing.T) {
 	for size, want := range map[int]int{60_000: http.StatusOK, 600_000: http.StatusBadGateway} {
 		addr := serve(t, Proxy{Dial: toSite(t, func(conn net.Conn) {

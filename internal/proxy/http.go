@@ -185,7 +185,7 @@ type programConn struct {
 	markClosed func()
 	midAnswer  atomic.Bool // An answer may end with its connection, so Close must now be a reset.
 	broken     atomic.Bool // a read has failed
-	moved      atomic.Bool // set by each write
+	progress   tunnel.Progress
 	head       headScanner
 }
 
@@ -199,8 +199,13 @@ func (c *programConn) Read(p []byte) (int, error) {
 }
 
 func (c *programConn) Write(p []byte) (int, error) {
-	c.moved.Store(true)
-	return c.bufferedConn.Write(p)
+	return c.progress.Write(c.bufferedConn, p)
+}
+
+// downloading reports whether the program may still be taking an answer.
+func (c *programConn) downloading() bool {
+	moved, waiting := c.progress.Check()
+	return moved || waiting
 }
 
 func (c *programConn) Close() error {

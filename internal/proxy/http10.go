@@ -78,7 +78,7 @@ type finalOnly struct{ http.ResponseWriter }
 func (w finalOnly) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 func (w finalOnly) WriteHeader(status int) {
-	if status >= http.StatusOK {
+	if status/100 != 1 {
 		w.ResponseWriter.WriteHeader(status)
 	}
 }

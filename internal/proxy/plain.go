@@ -34,7 +34,7 @@ func (p Proxy) forward(ctx context.Context, program *programConn, origins http.R
 	var origin atomic.Pointer[siteConn]
 	defer context.AfterFunc(r.Context(), func() {
 		origin.Load().uploading() // What has moved so far does not count.
-		for !program.broken.Load() && host.Sleep(wanted, tunnel.HalfOpenIdle) && (origin.Load().uploading() || program.moved.Swap(false)) {
+		for !program.broken.Load() && host.Sleep(wanted, tunnel.HalfOpenIdle) && (origin.Load().uploading() || program.downloading()) {
 		}
 		abandon()
 	})()
@@ -90,11 +90,12 @@ func (p Proxy) forward(ctx context.Context, program *programConn, origins http.R
 				return p.switchProtocols(ctx, w, answer, site)
 			}
 			if len(answer.Trailer) > maxSiteFields {
-				tunnel.Abort(site)
 				return errManyFields
 			}
 			if !answer.ProtoAtLeast(1, 1) && mayHaveBody(answer) && origin.Load().head.sawCoding() {
-				tunnel.Abort(site)
+				if answer.Body != http.NoBody { // Otherwise the connection may already serve another request.
+					tunnel.Abort(site)
+				}
 				return errCodedHTTP10
 			}
 			prepareHeader()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"syscall"
 	"testing"
 	"time"
 
@@ -14,8 +15,8 @@ import (
 // The kernel drops a closed socket, with what it has yet to send, once its reader has paused for some minutes.
 func TestBugAPortalClosesASocketThatHoldsTheEndOfAnUpload(t *testing.T) {
 	const size = 200_000 // more than the site's kernel takes, and less than both do
-	for _, siteReads := range []bool{true, false} {
-		t.Run("", func(t *testing.T) {
+	for _, then := range []string{"the site reads", "the site resets", "the portal dies"} {
+		t.Run(then, func(t *testing.T) {
 			w := newWorld(t)
 			ln := must(net.Listen("tcp", "127.0.0.1:0"))
 			defer ln.Close()
@@ -34,7 +35,10 @@ func TestBugAPortalClosesASocketThatHoldsTheEndOfAnUpload(t *testing.T) {
 			if time.Sleep(time.Second); closed() {
 				t.Fatal("the portal has left the rest to the kernel")
 			}
-			if !siteReads {
+			if then == "the portal dies" { // The kernel closes its sockets, and should go on sending.
+				toSite.Close()
+			}
+			if then == "the site resets" {
 				site.SetLinger(0)
 				site.Close()
 			} else if n, err := io.Copy(io.Discard, site); n != size || err != nil {
@@ -43,4 +47,31 @@ func TestBugAPortalClosesASocketThatHoldsTheEndOfAnUpload(t *testing.T) {
 			w.eventually("the portal's close", closed)
 		})
 	}
+}
+
+// The site has a small window, has finished sending, and never reads.
+func TestBugSocketsThatWaitForOneSiteFillASession(t *testing.T) {
+	w := newWorld(t)
+	small := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error {
+		return raw.Control(func(fd uintptr) { syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 2048) })
+	}}
+	ln := must(small.Listen(w.ctx, "tcp", "127.0.0.1:0"))
+	defer ln.Close()
+	go func() {
+		for site, err := ln.Accept(); err == nil; site, err = ln.Accept() {
+			defer site.Close()
+			site.(*net.TCPConn).CloseWrite()
+		}
+	}()
+	route, _ := w.relay(w.server, nil)
+	c := w.session(route)
+	for i := range 520 {
+		stream := must(c.Open(w.ctx, ln.Addr().String()))
+		if _, err := io.ReadAll(stream); err != nil {
+			t.Fatalf("connection %d: %v", i, err)
+		}
+		stream.Write(make([]byte, 10_000))
+		stream.Close()
+	}
+	w.checkEcho(c, 10)
 }

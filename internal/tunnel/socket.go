@@ -94,19 +94,28 @@ func (s *socket) Abort() { s.closing.Do(func() { s.tcp.Close() }) }
 
 // Linger makes the Close of a connection from [Guard] wait until the kernel has sent everything, since it soon
 // drops a closed socket whose reader is slow. It gives up if ctx ends, or if the bytes stand still for [leftStall].
-func Linger(ctx context.Context, conn net.Conn) net.Conn {
+// It takes a place in places while it waits, and does not wait if there is none.
+func Linger(ctx context.Context, conn net.Conn, places chan struct{}) net.Conn {
 	if s, ok := conn.(*socket); ok {
-		return lingering{s, ctx}
+		return lingering{s, ctx, places}
 	}
 	return conn
 }
 
 type lingering struct {
 	*socket
-	ctx context.Context
+	ctx    context.Context
+	places chan struct{}
 }
 
 func (l lingering) Close() error {
+	select {
+	case l.places <- struct{}{}:
+		defer func() { <-l.places }()
+	default:
+		return l.socket.Close()
+	}
+	l.closing.Do(func() { l.tcp.SetLinger(-1) }) // All has been written, so the kernel may finish if this process dies.
 	left, since := unsent(l.tcp), time.Now()
 	for pause := time.Millisecond; left > 0 && !disconnected(l.tcp); pause = min(2*pause, stallCheck) {
 		if time.Since(since) >= leftStall || !host.Sleep(l.ctx, pause) {

@@ -26,6 +26,8 @@ import (
 const (
 	// maxStreams bounds the open streams of one session.
 	maxStreams = 256
+	// maxLingering bounds those that only wait for the kernel, so that one site cannot fill a session with them.
+	maxLingering = maxStreams / 2
 	// streamWindow is yamux's least, since the portal holds one for every stream of every client.
 	streamWindow = 256 << 10
 	// exitTimeout bounds reading a stream's target and connecting to it.
@@ -54,7 +56,8 @@ type session struct {
 	charged               int64  // bytes in the claim on memory; only chargeMemory uses it
 
 	datagrams datagramLimits
-	draining  atomic.Bool // the client has gone
+	lingering chan struct{} // see [tunnel.Linger]
+	draining  atomic.Bool   // the client has gone
 
 	streams atomic.Int64
 	busy    atomic.Int64 // streams that are not waiting for the client's data
@@ -66,7 +69,8 @@ func (s *Server) newSession(turn uint32, conn *resumable.Conn, from Origin, evic
 	owner := from.owner()
 	created := &session{
 		server: s, stream: resumable.New(), conn: conn, lastRelay: from, evict: evict, datagrams: newDatagramLimits(),
-		slot: s.slots.Open(owner, evict), sockets: s.sockets.Open(owner, evict), memory: s.memory.Open(owner, evict),
+		lingering: make(chan struct{}, maxLingering),
+		slot:      s.slots.Open(owner, evict), sockets: s.sockets.Open(owner, evict), memory: s.memory.Open(owner, evict),
 	}
 	created.frames = &frameCounter{Conn: created.stream, open: map[uint32]*backlog{}}
 	created.direct, created.endDirect = context.WithCancel(context.Background())
@@ -210,7 +214,7 @@ func (s *session) serveStream(ctx context.Context, stream *meteredStream) error 
 	if udp {
 		tunnel.Join(tunnel.Datagrams(stream), &limitedSocket{Conn: conn, limits: s.datagrams})
 	} else {
-		tunnel.Join(stream, tunnel.Linger(ctx, conn))
+		tunnel.Join(stream, tunnel.Linger(ctx, conn, s.lingering))
 	}
 	return nil
 }

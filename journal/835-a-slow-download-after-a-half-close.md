@@ -1,0 +1,13 @@
+# 835: Bug 335, an `http://` download was cut while a program that had half-closed still read it
+
+**How it showed.** A program sent a GET, shut its sending half, and read 500 bytes a second. All 8 answers were reset after 230 to 390 kB.
+
+**Found by** a tester of the fix of [bug 314](814-a-slow-reader-after-a-half-close.md).
+
+**Cause.** That fix counted a waiting write to the site as movement, but not one to the program.
+
+**Fix.** Both count, for up to an hour.
+
+**Test.** `TestBugAPlainDownloadIsCutAfterAHalfClose`.
+
+**Cost.** A program that half-closes and never reads holds its connection for an hour.
