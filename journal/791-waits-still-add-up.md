@@ -18,3 +18,5 @@ What is left is a chain: 9 s for the council, 13 s for a portal, and 10 s for a 
 **Tests.** `TestBugOneLookupOnASlowLineTakesTooLong`, expected to fail. For the fix, `TestBugASlowLineAndTwoHolds`, whose scripted replicas now say their hold, `TestAReplicaSaysWhatIsLeftOfItsHold` and `TestTheHoldIsThatOfTheReplicasNeeded`.
 
 **Checked.** By a second reader: that test's limits and timing are the same, but its replicas now help the client. Its old case, in which they do not, is back as `TestBugASlowLineAndTwoUnsaidHolds`, and may still fail. The simulation's reading of a replica only allows for the new byte.
+
+**Attacked.** With the council down and four nodes restarted twice, old and new clients and servers found the relay in 23 to 26 s. No lookup was wrong.

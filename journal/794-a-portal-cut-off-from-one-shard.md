@@ -17,3 +17,5 @@ Hostile replicas that are all of a shard's live ones, and a majority, can send i
 **What remains.** A relay picks a sibling at random, so with three portals it may take several moves. One whose portal reaches one to three of its replicas stays and says `unlisted`, though lookups find it, since those pass the record on.
 
 **Checked.** By a second reader: the first test has the cuts and the limit that it had as an expected failure, and now also demands that no relay is reported gone.
+
+**Attacked.** With relays, nodes and members of 534239a7, the relay moved in 39 s. An old sibling, or outages of nodes in turn, moved nobody.

@@ -19,3 +19,5 @@
 **What remains (open).** A drop that is over before the last ping, about 2 s, is held against the relay. With drops of 1 or 2 s, 9 s apart, about half of the clients paid, and the test's last case is expected to fail. A relay and the first gateway could make just such silences, and so keep a client past the minute. Pinging all four at once would narrow this, but show all four the client's address each time.
 
 **Checked.** By a second reader: `4-empty` and `5-portals-stall` want what they did. Two complaints lose their offer in the first, which moves as soon, and only the times of retries differ in the second. The short outage's case has lost only its mark.
+
+**Attacked.** Nobody with a blocked or frozen relay waited past the minute, with slow, lossy or blocked gateways. The tester found bugs 332 and 334, and a second reader 322.

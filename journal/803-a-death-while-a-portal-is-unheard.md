@@ -17,3 +17,5 @@
 **What remains (open).** A longer outage still costs the voucher, and the test's case of 50 s is expected to fail. No wait removes that. A portal that returns after a minute looks until then like one that never will, and the users of that one must have left within the minute (D17).
 
 **Checked.** By a second reader: `3-portal-gone` allows the same 1.5 s from the new time, and forbids an earlier payment. It had hidden every dial, and now shows the first and that of the new relay again. `TestAuditMovesPutOff` has only lost an excuse.
+
+**Attacked.** With a lost portal, users left in 37 to 48 s. When it returned 27 s after the relay died, none of 9 clients paid, and 3 of 3 of 534239a7 did.

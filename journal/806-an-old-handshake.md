@@ -18,3 +18,5 @@ On real processes, in `TestAuditAShutPortUnderWatch`, eight of eight users paid 
 One complaint now brings a relay about sixty handshakes. A `Report` has 8 more bytes at its end for each responsive relay.
 
 **What remains.** An outage that falls wholly between two handshakes is not seen ([bug 324](824-a-port-shut-long-or-briefly.md)). An older member ignores the age, so it can still find a block in the first 1 to 2 s of an outage. With an older portal nothing changes.
+
+**Attacked.** A watched port was shut for 0.7 to 15 s, on `tcp` and `udp`, also with older relays and a member. No block was false, and blocked users left in 4 to 5 s.

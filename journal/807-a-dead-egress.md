@@ -16,3 +16,5 @@ A sibling that shares the outage has been cut off since 30 s, and answers Busy. 
 Some may then move for nothing, which breaks their users' connections once: as an outage ends, to a sibling that has just started, or to an older one that does not check the nodes.
 
 **What remains.** Relays are asked at the usual pace, so the last of a thousand takes two and a half minutes. With no sibling that is well, the relay stays and says `unlisted`, and its users stay with it.
+
+**Attacked.** With a sibling of 534239a7, relays moved in about 45 s. Outages of the council and crossed cuts cost no voucher or successor.

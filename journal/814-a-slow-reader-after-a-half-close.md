@@ -14,3 +14,5 @@ Over SOCKS a site that had shut its own sending half lost an upload after four m
 **Cost.** A half-closed connection whose reader never reads is held for an hour, not four minutes.
 
 **What remains.** Once the buffers hold all of an upload, nothing is seen to move, as [bug 219](719-a-slow-reader-is-reset.md) says. A program that has half-closed then gets an error if the answer takes over two minutes: 12 of 35 did, though their uploads arrived. That is [bug 326](826-a-very-slow-reader.md).
+
+**Attacked.** All 96 slow uploads arrived whole, though 12 lost their answer. Downloads were still cut, which is bug 335.

@@ -11,3 +11,5 @@
 **Test.** `TestBugASitesHeadFillsTheClientsMemory`. In the first case the client then peaked at 44 MB.
 
 **What remains.** The bound is for each connection, so a site that is given all 256 can still take some hundreds of MB. It was 3.2 GB until [bug 333](833-a-head-of-many-fields.md) was fixed.
+
+**Attacked.** Heads just within the limit still took gigabytes, which is bug 333.

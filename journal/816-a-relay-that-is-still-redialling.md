@@ -13,3 +13,5 @@
 **Cost.** After such a partition, the users of a relay that cannot attach wait up to 20 s longer, or until their deadline.
 
 **What remains.** If only the ingress is shut, handshakes succeed throughout, and the relay is called responsive after 20 s as before. To its portal it looks like one that chooses not to attach ([bug 325](825-a-shut-ingress.md)).
+
+**Attacked.** It held with members and relays of 534239a7, but not when only some relays were cut off, which is bug 331.

@@ -11,3 +11,5 @@
 **Test.** `TestBugANetworkThatHasYetToBeginSaysOK`.
 
 **What remains.** The genesis is signed and can never change, so the operators must wait, or found another network. It has no users yet. Only members say so.
+
+**Attacked.** Members reported a genesis 8 hours or 100 s ahead. After the 100 s they were healthy, and a client connected.
