@@ -7,6 +7,7 @@ import (
 
 	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 )
 
@@ -147,4 +148,22 @@ func TestBugAnInvitedMoveThatWasGivenUpIsSpent(t *testing.T) {
 	}
 	w.expect(w.members[0], move(45*time.Second), message.WrongEpoch)
 	w.await("the move", func() bool { return w.moves(move(0), w.members[:4]...) })
+}
+
+// The client's relay has just been reported dead. A move that is paid with a spare would wait.
+func TestBugAnInvitedMoveIsNotPutOff(t *testing.T) {
+	knownbug.Open(t, 338)
+	w, relay := readyToMove(t)
+	w.report(w.members[0], seedOf("portal", 0), control.Event{Change: control.Gone, Relay: relay, Asked: true})
+	identity, given := seedOf("spare", 0), new(seedOf("given", 0).Signer())
+	q := w.homeRequest(identity, w.voucher(given.Key()), given)
+	w.await("an answer", func() bool {
+		q.SetLeaving(message.Leaving{Time: time.Now()})
+		q.Sign(w.network.ID(), identity.Signer(), given)
+		if w.moves(q, w.members[:4]...) {
+			t.Fatal("the invitation was spent")
+		}
+		reply, _ := w.askOnce(w.members[0], q)
+		return strings.Contains(reply.Reason, "has a new relay") || strings.Contains(reply.Reason, "in trouble")
+	})
 }

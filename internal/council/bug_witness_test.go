@@ -518,6 +518,12 @@ func TestBugAnApprovalThatWasTakenBackStillCounts(t *testing.T) {
 // The first server goes back to before the network grew, with every witness that it then had. A newer portal polls it, but offers no roster.
 func TestBugASnapshotFromBeforeGrowthSplitsTheNetwork(t *testing.T) {
 	t.Parallel()
+	t.Run("it is heard first", func(t *testing.T) { pollAfterGrowth(t, false) })
+	t.Run("the old portals are heard first", func(t *testing.T) { pollAfterGrowth(t, true) })
+}
+
+func pollAfterGrowth(t *testing.T, late bool) {
+	t.Parallel()
 	w := newWorld(t, 1, testParams())
 	w.found(7, 40, clients(100))
 	m, newcomer := w.members[0], seedOf("newcomer", 1)
@@ -539,20 +545,27 @@ func TestBugASnapshotFromBeforeGrowthSplitsTheNetwork(t *testing.T) {
 	putBack()
 	latest := m.checkpoint
 	os.Remove(filepath.Join(m.dir, amendmentFile))
-	w.unwatched = true
+	w.unwatched, w.patient = true, late
+	began := time.Now()
 	w.start(m)
-	for range 3 {
+	poll := func(portal int, q *control.Poll) {
 		w.await("the member listens", func() bool {
-			_, err := w.askOnce(m, w.signed(seedOf("portal", 2), &control.Poll{Checkpoint: latest, Roster: 1}))
+			_, err := w.askOnce(m, w.signed(seedOf("portal", portal), q))
 			return err == nil
 		})
-		for portal := range 2 {
-			w.await("the member listens", func() bool {
-				_, err := w.askOnce(m, w.signed(seedOf("portal", portal), &control.Poll{Checkpoint: old}))
-				return err == nil
-			})
+	}
+	for round := 0; round < 3 || late && time.Since(began) < loneWait+3*time.Second; round++ {
+		told := round > 0 || !late
+		if told {
+			poll(2, &control.Poll{Checkpoint: latest, Roster: 1})
 		}
-		if reply, ok := w.answersWithin(time.Second, m, w.homeRequest(newcomer, nil, nil)); ok {
+		if late && round == 1 && time.Since(began) >= loneWait {
+			knownbug.Skip(t, "the machine is too busy for a poll to arrive in time")
+		}
+		for portal := range 2 {
+			poll(portal, &control.Poll{Checkpoint: old})
+		}
+		if reply, ok := w.answersWithin(time.Second, m, w.homeRequest(newcomer, nil, nil)); ok && (told || time.Since(began) < loneWait) {
 			t.Fatalf("a confirmed identity is told %q", reply.Reason)
 		}
 	}

@@ -3,6 +3,8 @@ package portal_test
 import (
 	"testing"
 	"time"
+
+	"example.com/hopscotch/internal/knownbug"
 )
 
 // A portal has long been cut off from all its relays, which cannot fail over. The paths come back some seconds apart.
@@ -55,6 +57,44 @@ func TestBugARelayThatAloneWasCutOffIsTakenForBlocked(t *testing.T) {
 		outage(15 * time.Second) // It gets no more time for that.
 		if w.complainOf(r, 5*time.Second); !wouldPay() {
 			w.Error("it never attaches, and its users cannot leave")
+		}
+	})
+}
+
+// A long partition heals, but for some relays 50 s later than for the others.
+func TestBugRelaysWhosePathsHealLastAreReplaced(t *testing.T) {
+	knownbug.Open(t, 47)
+	inWorld(t, func(w *world) {
+		relays, began := w.enrolMany(6), time.Now()
+		w.enrolAtSibling(3)
+		w.flooded.Store(w.portals[1].ip, true)
+		w.sever(relays...)
+		w.complainOf(relays[0], 70*time.Second)
+		w.sever(relays[:3]...)
+		w.complainOf(relays[0], 50*time.Second)
+		w.noneReplaced(began, relays)
+	})
+}
+
+// The path to one relay fails again before it has attached, and it then gets no time to.
+func TestBugARelayThatWasCutOffTwiceIsTakenForBlocked(t *testing.T) {
+	knownbug.Open(t, 325)
+	inWorld(t, func(w *world) {
+		r := w.serve(w.newRelay(100), 7)
+		w.enrolMany(5)
+		w.portals[1].crash()
+		w.resets.Store(true)
+		w.grounded.Store(r.ip, true)
+		for _, outage := range []time.Duration{24 * time.Second, 20 * time.Second} {
+			w.sever(r)
+			w.complainOf(r, outage)
+			w.setCut(nil)
+			for range 8 {
+				failed := time.Now()
+				if w.complainOf(r, time.Second); w.wouldPay(failed) {
+					w.Fatalf("after the outage of %v its users pay", outage)
+				}
+			}
 		}
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host/metrics"
+	"example.com/hopscotch/internal/knownbug"
 )
 
 // enrolAtSibling gives the second portal some relays of its own.
@@ -95,5 +96,32 @@ func TestBugAPortalThatNoRelayReachesSaysOK(t *testing.T) {
 		}
 		w.flooded.Delete(portal.ip)
 		w.await("its recovery", time.Minute, func() bool { return health() == "ok" })
+	})
+}
+
+// A relay fails over to a sibling that has lost both the council and the relay's portal.
+func TestBugARelayThatServesAtAnUnheardSiblingIsReplaced(t *testing.T) {
+	knownbug.Open(t, 47)
+	inWorld(t, func(w *world) {
+		relays, began := w.enrolMany(5), time.Now()
+		apart := func(from, to netip.Addr) bool {
+			member := slices.ContainsFunc(w.members[:], func(m *process) bool { return m.ip == to })
+			return from == w.portals[0].ip && (to == relays[0].ip || to == w.portals[1].ip) || from == w.portals[1].ip && member
+		}
+		w.setCut(func(from, to netip.Addr) bool { return apart(from, to) || apart(to, from) })
+		w.complainOf(relays[0], 70*time.Second)
+		w.noneReplaced(began, relays)
+	})
+}
+
+// All of a portal's relays die, and its sibling has none to show that the operator's paths work.
+func TestBugADieOffIsNotReportedIfTheSiblingHasNoRelay(t *testing.T) {
+	knownbug.Open(t, 122)
+	inWorld(t, func(w *world) {
+		relays := w.enrolMany(4)
+		w.isolate(ipsOf(relays)...)
+		if w.complainOf(relays[0], 2*time.Minute); !w.council.state(relays[0].key).gone {
+			w.Error("it has not been reported")
+		}
 	})
 }

@@ -2,11 +2,15 @@ package proxy
 
 import (
 	"bufio"
+	"context"
 	"io"
 	"net"
 	"net/http"
 	"strings"
 	"testing"
+	"testing/synctest"
+
+	"example.com/hopscotch/internal/knownbug"
 )
 
 const chunkedHello = "Transfer-Encoding: chunked\r\n\r\n5\r\nhello\r\n0\r\n\r\n"
@@ -85,4 +89,28 @@ func TestBugAStatusUnder100BecomesSuccess(t *testing.T) {
 	if answer, err := http.ReadResponse(bufio.NewReader(program), nil); err == nil && answer.StatusCode == http.StatusOK {
 		t.Error("the program was told 200")
 	}
+}
+
+// Both requests are read at once, so the second head is never scanned.
+func TestBugAPipelinedHTTP10UploadArrivesEmpty(t *testing.T) {
+	knownbug.Open(t, 337)
+	synctest.Test(t, func(t *testing.T) {
+		program, fromProgram := net.Pipe()
+		site, toSite := net.Pipe()
+		defer program.Close()
+		defer site.Close()
+		p := Proxy{Dial: func(context.Context, string, string) (net.Conn, error) { return toSite, nil }}
+		requests := bufio.NewReader(strings.NewReader("GET http://site.invalid/ HTTP/1.1\r\nHost: x\r\n\r\nPUT http://site.invalid/ HTTP/1.0\r\n" + chunkedHello))
+		go p.serveHTTP(t.Context(), bufferedConn{fromProgram, requests}, p.newTransport(), func() {})
+		go io.Copy(io.Discard, program)
+		for in := bufio.NewReader(site); ; io.WriteString(site, "HTTP/1.1 204 No Content\r\n\r\n") {
+			r, err := http.ReadRequest(in)
+			if err != nil {
+				return
+			}
+			if body, _ := io.ReadAll(r.Body); r.Method == http.MethodPut && string(body) != "hello" {
+				t.Errorf("the site got %q", body)
+			}
+		}
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/client/internal/wallet"
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 )
@@ -100,6 +101,28 @@ func TestBugAnEarlierInvitationIsTakenAgain(t *testing.T) {
 		}
 		if got != want {
 			t.Errorf("invitation %d is %d spares, want %d", i, got, want)
+		}
+	}
+}
+
+// The invitation has bought a home, but not through this wallet.
+func TestBugASpentInvitationCountsAsASpare(t *testing.T) {
+	t.Parallel()
+	knownbug.Open(t, 233)
+	w := newWorld(t)
+	d := w.restarted()
+	invitation, err := w.open(new(disk), 0).Invite(w.context(), 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.dial(w.openInvited(invitation, new(disk)))
+	s := w.openInvited(invitation, d)
+	w.dial(s)
+	s.Close()
+	saved, _ := wallet.Decode(d.saved)
+	for _, spare := range saved.Spares {
+		if spare.Voucher.Key == invitation.Voucher.Key {
+			t.Error("it is a spare")
 		}
 	}
 }

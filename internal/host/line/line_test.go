@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host/line"
+	"example.com/hopscotch/internal/knownbug"
 )
 
 func TestOnlyWorkThatStopsIsGivenUp(t *testing.T) {
@@ -128,4 +129,25 @@ func TestBugADialThatSpansAnOutageInflatesTheRoundTrip(t *testing.T) {
 			}
 		})
 	}
+}
+
+// There is no earlier estimate to go back to, so pings outwait the next outages.
+func TestBugAnOutageInTheFirstDialInflatesTheRoundTrip(t *testing.T) {
+	knownbug.Open(t, 301)
+	synctest.Test(t, func(t *testing.T) {
+		const usual = 200 * time.Millisecond
+		m := line.NewMeter(func(context.Context, string) (net.Conn, error) {
+			time.Sleep(2 * time.Second)
+			near, far := net.Pipe()
+			time.AfterFunc(usual, func() {
+				far.Write([]byte{1})
+				far.Close()
+			})
+			return near, nil
+		})
+		conn, _ := m.Dial(t.Context(), "")
+		if io.ReadAll(conn); m.RTT() != usual {
+			t.Errorf("got %v, want %v", m.RTT(), usual)
+		}
+	})
 }

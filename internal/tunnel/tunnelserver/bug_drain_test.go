@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"example.com/hopscotch/internal/knownbug"
 )
 
 func TestBugAFinishedUploadIsCutSoonAfterItsSessionEnds(t *testing.T) {
@@ -43,4 +45,42 @@ func TestBugAFinishedUploadIsCutSoonAfterItsSessionEnds(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The site never pauses for an hour, but needs five in all.
+func TestBugAFinishedUploadIsCutFourHoursAfterItsSessionEnds(t *testing.T) {
+	knownbug.Open(t, 326)
+	synctest.Test(t, func(t *testing.T) {
+		client := newRawClient(t)
+		client.Write(slices.Concat(opening, slices.Repeat(frame(0, 0, "x"), 6), end))
+		site := <-client.sites
+		defer site.Close()
+		time.Sleep(time.Second)
+		client.Close()
+		for i := range 6 {
+			time.Sleep(50 * time.Minute)
+			if _, err := site.Read(make([]byte, 1)); err != nil {
+				t.Fatalf("the site got %d pieces of 6", i)
+			}
+		}
+	})
+}
+
+// The portal has all of an upload, so its client hangs up. The site is a minute from reading it.
+func TestBugAFinishedUploadIsLostWithItsPortal(t *testing.T) {
+	knownbug.Open(t, 336)
+	synctest.Test(t, func(t *testing.T) {
+		client := newRawClient(t)
+		client.Write(slices.Concat(opening, frame(0, 0, "an upload"), end))
+		site := <-client.sites
+		defer site.Close()
+		time.Sleep(time.Second)
+		client.Close()
+		time.Sleep(time.Second)
+		go client.server.Close()
+		time.Sleep(time.Minute)
+		if got, _ := io.ReadAll(site); string(got) != "an upload" {
+			t.Errorf("the site got %q", got)
+		}
+	})
 }
