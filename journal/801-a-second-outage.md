@@ -17,6 +17,7 @@
 **Cost.** A client whose relay fails sends a gateway a small request for each 5 s of silence, and one for each slow answer after an early stall. The gateway sees its address, as it does a complaint's. A complaint just after a ping carries no offer, which can delay a move by a round trip or two. No format changes.
 
 **What remains (open).** A drop that is over before the last ping, about 2 s, is held against the relay. With drops of 1 or 2 s, 9 s apart, about half of the clients paid, and the test's last case is expected to fail. A relay and the first gateway could make just such silences, and so keep a client past the minute. Pinging all four at once would narrow this, but show all four the client's address each time.
+Longer drops can also cost a voucher after [five minutes of them](832-a-long-outage-uses-up-the-excuses.md), or after [one in the very first dial](834-a-dial-that-spans-an-outage.md).
 
 **Checked.** By a second reader: `4-empty` and `5-portals-stall` want what they did. Two complaints lose their offer in the first, which moves as soon, and only the times of retries differ in the second. The short outage's case has lost only its mark.
 

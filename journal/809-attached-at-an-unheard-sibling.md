@@ -13,6 +13,6 @@
 
 **Cost.** The answer to a `Look` has one more field. A sibling now dials a relay again after it has reached it, until that has failed over. An older sibling sends no consent, so nothing changes with one.
 
-**What remains.** If the two portals are cut off from each other too, the relay looks dead ([bug 47](547-a-second-look.md)).
+**What remains.** If the two portals are cut off from each other too, the relay looks dead ([bug 47](547-a-second-look.md)). No fix exists: the portal sees just what it would of a death. `TestBugARelayThatServesAtAnUnheardSiblingIsReplaced` is expected to fail.
 
 **Attacked.** Six older relays at a sibling without the council were not replaced, even when it restarted. A death there was replaced free in 5 s.

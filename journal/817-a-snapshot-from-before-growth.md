@@ -28,3 +28,5 @@ The package's other tests start members without the wait, which would hide what 
 **What remains.** Until a newer server reaches it, it is a second council, and what it gives out is lost. No fix exists. In one run the network never grew, and the server restarts. In the other it grew, the server goes back to that same disk, and the newer ones are cut off.
 It reads and hears the same in both. The first must answer, or one server could never restart unattended, and the second must not. `TestBugASnapshotFromBeforeGrowthThatNobodyReaches` is expected to fail.
 A larger council whose members, portals and gateways all go back together is offered rosters too, but does not wait for them.
+
+**Checked.** By a second reader: the old test had become easier, since the newer portal was always heard first. It now also has the old order, with the wait, and watches until after that. The other tests start members just as they did before there was a wait.

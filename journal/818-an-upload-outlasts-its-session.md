@@ -14,9 +14,12 @@ And a portal closes a site's socket only once the kernel has sent everything, or
 
 **Cost.** A site that does not read a finished upload holds a socket, and up to a window of memory, for an hour. Both are still charged, and among the first to be evicted. A stalled upload that was not finished now goes within 5 s of its session.
 
-**What remains.** An upload is still cut, and its program not told, if the portal restarts or needs the room, or the site reads under about 36 bytes a second.
+**What remains.** An upload is still cut, and its program not told, if the portal restarts or needs the room, which is [bug 336](836-an-upload-is-lost-with-its-portal.md).
+The rest is [bug 326](826-a-very-slow-reader.md). It is also cut if the site reads under about 36 bytes a second, or needs over four hours.
 Only a portal on Linux waits for its kernel. A client does not, so a program has only minutes to read the end of a download.
-A session that has 128 sockets waiting leaves any more to the kernel.
+A session that has 128 sockets waiting leaves any more to the kernel. No fix of these was tried, for lack of time.
 
 **Attacked.** At first any number could wait, so a site that never read could fill a session and shut its client out of all others (`TestBugSocketsThatWaitForOneSiteFillASession`).
 And a waiting socket was reset if the portal died, where the kernel used to finish the upload. Both are mended.
+
+**Checked.** By a second reader: the test of the portal's socket has its two cases unchanged, and gained a third.

@@ -14,6 +14,6 @@ And an HTTP/1.0 program was passed a 103, which it takes for the answer.
 **Cost.** Some programs understand such an answer when they get it directly, or through SOCKS. Through the HTTP proxy they get an error.
 
 **What remains.** The field can be missed in an HTTP/1.0 request that is sent before the answer to an earlier one on its connection.
-So can one in an answer that also says that it is empty, if another request takes its connection at that moment. It is then passed on as empty.
+So can one in an answer that also says that it is empty, if another request takes its connection at that moment. It is then passed on as empty. Both are [bug 337](837-a-pipelined-upload.md).
 
 **Attacked.** At first a status under 100 became a 200 (`TestBugAStatusUnder100BecomesSuccess`), and refusing an empty answer could break the next request on its connection. Both are mended.

@@ -8,4 +8,4 @@
 
 **Left to try.** A portal that hears none of many relays could hold that report back. Their users would then pay at their deadline, so it would help only with faults of 20 to 40 s.
 
-**Test.** `TestBugAShutIngressMakesARelayLookBlocked`, expected to fail.
+**Test.** `TestBugAShutIngressMakesARelayLookBlocked`, expected to fail. So is the test of a relay that is [cut off twice](831-one-relay-is-still-redialling.md) before it attaches.

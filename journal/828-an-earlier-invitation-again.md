@@ -14,3 +14,4 @@ It would have earned one spare too few, and when blocked have been told that som
 **Cost.** A list of public keys is appended to the wallet. Older programs ignore it, and drop it when they save.
 
 **What remains.** A spent invitation that the wallet does not remember is a spare until the council refuses it, as in [bug 233](733-an-invitation-kept-as-a-spare.md).
+No fix was tried: it needs the council to be asked earlier, as that bug does. `TestBugASpentInvitationCountsAsASpare` is expected to fail.

@@ -12,4 +12,5 @@
 
 **Cost.** After an isolation, a death that no sibling confirms is reported up to 30 s later.
 
-**What remains.** A relay whose path heals over 30 s after the others' is replaced, as in [bug 47](547-a-second-look.md).
+**What remains.** A relay whose path heals over 30 s after the others' is replaced, as in [bug 47](547-a-second-look.md). No fix was tried: a longer hold would make the users of a dead relay pay.
+`TestBugRelaysWhosePathsHealLastAreReplaced` is expected to fail.

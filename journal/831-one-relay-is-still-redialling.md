@@ -12,4 +12,5 @@
 
 **Cost.** The users of a relay that falls silent, and then answers but never attaches, wait up to 20 s longer, or until their deadline.
 
-**What remains.** A path that fails twice before the relay has attached earns no more time.
+**What remains.** A path that fails twice before the relay has attached earns no more time, so its users can pay ([bug 325](825-a-shut-ingress.md)).
+No fix was tried: a hostile relay can make the same silences, and so would keep its users. `TestBugARelayThatWasCutOffTwiceIsTakenForBlocked` is expected to fail.

@@ -12,4 +12,5 @@
 
 **Cost.** Four hostile gateways can excuse a relay for five more minutes after each such event.
 
-**What remains.** A line that drops out for seconds, every 15 s or sooner, for over five minutes, can still cost a voucher.
+**What remains.** A line that drops out for seconds, every 15 s or sooner, for over five minutes, can still cost a voucher ([bug 301](801-a-second-outage.md)).
+No fix was tried: without that limit, hostile gateways could keep a client for ever ([bug 322](822-mute-gateways-restart-the-deadline.md)). `TestBugALineThatDropsOutForLongCostsAVoucher` is expected to fail.

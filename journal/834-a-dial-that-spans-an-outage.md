@@ -12,4 +12,5 @@
 
 **Cost.** A peer that speaks early can keep the estimate from rising when the line has become slower.
 
-**What remains.** An outage in a client's very first dial inflates the estimate until another gets through.
+**What remains.** An outage in a client's very first dial inflates the estimate until another gets through. Pings may then miss longer drops ([bug 301](801-a-second-outage.md)).
+No fix was tried, for lack of time. `TestBugAnOutageInTheFirstDialInflatesTheRoundTrip` is expected to fail. It shows the estimate, and not a payment.
