@@ -30,3 +30,5 @@ It reads and hears the same in both. The first must answer, or one server could 
 A larger council whose members, portals and gateways all go back together is offered rosters too, but does not wait for them.
 
 **Checked.** By a second reader: the old test had become easier, since the newer portal was always heard first. It now also has the old order, with the wait, and watches until after that. The other tests start members just as they did before there was a wait.
+
+**Attacked.** Snapshots that were put back after members, a gateway or a portal had been added spent nothing twice, unless the server was cut off. A lone member outlasted 20 kills around amendments. Forged rosters were not tried.

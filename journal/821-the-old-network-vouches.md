@@ -11,3 +11,5 @@
 **Tests.** `TestBugTheOldNetworkVouchesForTheNew` and `TestTheOldNetworksBytesAreNotHeard`. In 16 rounds of the first case nobody paid. Nobody else has attacked this fix.
 
 **Cost.** A busy client whose relay is blocked on the new network leaves it as late as an idle one does, since a gateway must be heard first.
+
+**Attacked.** 19 busy users had three outages with `NetworkChanged`, and none paid.

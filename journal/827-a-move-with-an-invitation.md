@@ -15,3 +15,5 @@ A relay that it has not tried ends the move. A complaint that fails does not, or
 
 **What remains.** Members still cannot put such a move off. It is spent if the successor comes after the client's last look, or too slowly for it, or while the portal is in trouble.
 Naming the old identity in the request would mend that, but would tie it to the invitation in the ledger. This is [bug 338](838-an-invited-move-is-not-put-off.md).
+
+**Attacked.** Invited users moved when blocked, and kept the invitation when their relay died. On a slow line a move took 11 s, against 8. With their portal also cut off, old and new clients spent it and stayed offline, which was not traced.

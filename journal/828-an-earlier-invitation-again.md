@@ -15,3 +15,5 @@ It would have earned one spare too few, and when blocked have been told that som
 
 **What remains.** A spent invitation that the wallet does not remember is a spare until the council refuses it, as in [bug 233](733-an-invitation-kept-as-a-spare.md).
 No fix was tried: it needs the council to be asked earlier, as that bug does. `TestBugASpentInvitationCountsAsASpare` is expected to fail.
+
+**Attacked.** Invitations A, B, A, B left one spare, against three before.

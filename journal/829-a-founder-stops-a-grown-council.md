@@ -11,3 +11,5 @@
 **Test.** `TestBugAFounderStopsTheCouncilThatItOnceWas`.
 
 **Cost.** A true fork is ignored if it is first shown after the council has changed so much that too few of its signers sit. Nothing tells that from a forgery by those signers. In a council of two or three, one signature still counts, as one member can stop it anyway.
+
+**Attacked.** A founder forked for about 20 s. The other three went on serving, and it rejoined once its data was removed.

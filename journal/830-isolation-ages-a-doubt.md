@@ -14,3 +14,5 @@
 
 **What remains.** A relay whose path heals over 30 s after the others' is replaced, as in [bug 47](547-a-second-look.md). No fix was tried: a longer hold would make the users of a dead relay pay.
 `TestBugRelaysWhosePathsHealLastAreReplaced` is expected to fail.
+
+**Attacked.** When paths healed in turn, no relay was reported gone.

@@ -14,3 +14,5 @@
 
 **What remains.** A path that fails twice before the relay has attached earns no more time, so its users can pay ([bug 325](825-a-shut-ingress.md)).
 No fix was tried: a hostile relay can make the same silences, and so would keep its users. `TestBugARelayThatWasCutOffTwiceIsTakenForBlocked` is expected to fail.
+
+**Attacked.** After a partial partition of 28 s, nobody paid.

@@ -14,3 +14,5 @@
 
 **What remains.** A line that drops out for seconds, every 15 s or sooner, for over five minutes, can still cost a voucher ([bug 301](801-a-second-outage.md)).
 No fix was tried: without that limit, hostile gateways could keep a client for ever ([bug 322](822-mute-gateways-restart-the-deadline.md)). `TestBugALineThatDropsOutForLongCostsAVoucher` is expected to fail.
+
+**Attacked.** After an outage of 305 s and further drops, none of 10 paid.

@@ -14,3 +14,5 @@
 
 **What remains.** An outage in a client's very first dial inflates the estimate until another gets through. Pings may then miss longer drops ([bug 301](801-a-second-outage.md)).
 No fix was tried, for lack of time. `TestBugAnOutageInTheFirstDialInflatesTheRoundTrip` is expected to fail. It shows the estimate, and not a payment.
+
+**Attacked.** In fourteen outages of 5 s, none of 10 paid. Both clients of 534239a7 did.

@@ -11,3 +11,5 @@
 **Test.** `TestBugAPlainDownloadIsCutAfterAHalfClose`.
 
 **Cost.** A program that half-closes and never reads holds its connection for an hour.
+
+**Attacked.** All 30 slow downloads arrived whole.
