@@ -600,6 +600,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [837](837-a-pipelined-upload.md) Bug 337: the HTTP proxy can still miss chunks in HTTP/1.0 (open).
 - [838](838-an-invited-move-is-not-put-off.md) Bug 338: members cannot put off a move that is paid with an invitation (open).
 - [839](839-a-relay-that-keeps-dropping-out.md) Bug 339: a relay that keeps dropping out costs its users a voucher (open).
+- [840](840-undecided-on-a-relay-that-is-gone.md) Bug 340: a relay that is already gone puts off moves for a minute (open).
 
 ## Old words
 
