@@ -601,6 +601,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [838](838-an-invited-move-is-not-put-off.md) Bug 338: members cannot put off a move that is paid with an invitation (open).
 - [839](839-a-relay-that-keeps-dropping-out.md) Bug 339: a relay that keeps dropping out costs its users a voucher (open).
 - [840](840-undecided-on-a-relay-that-is-gone.md) Bug 340: a relay that is already gone puts off moves for a minute (open).
+- [841](841-a-moved-server-is-told-to-restore.md) Bug 341: a server that was only moved was told to restore.
 
 ## Old words
 

@@ -179,7 +179,8 @@ func (e *engine) warnNotReady(own int64, lacking *types.Commit) {
 			"block", lacking.Height, "height", own, "silent", e.silent())
 		return
 	}
-	if own < e.signedUpTo && len(e.cfg.Peers()) == 1 {
+	// Until it is sure, it has had no chance to finish a block that it signed as it stopped.
+	if own < e.signedUpTo && len(e.cfg.Peers()) == 1 && e.unsure() == nil {
 		e.wentBack.Store(true)
 		e.cfg.Log.Error("the database has lost blocks that this council decided, so its operator must restore it", "block", e.signedUpTo, "height", own)
 		return
