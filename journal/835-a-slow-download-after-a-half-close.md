@@ -13,3 +13,7 @@
 **Cost.** A program that half-closes and never reads holds its connection for an hour.
 
 **Attacked.** All 30 slow downloads arrived whole.
+
+**Rerun.** On real processes, in the first case, all 8 answers of 400 kB to 6 MB were whole after 420 s, and again with sites that stay open.
+Others in those runs were reset, with an error: those of 200 kB to paused programs, and some of 400 kB after a half-close through SOCKS or an upgrade. They fit in the buffers, which is [bug 326](826-a-very-slow-reader.md).
+A few larger ones were reset only where the site had closed, so probably by its own kernel.
