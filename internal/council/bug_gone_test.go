@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
@@ -13,7 +12,6 @@ import (
 // A portal that is back from an old disk says that it has yet to decide on a relay which it has already reported gone.
 func TestBugARelayThatIsAlreadyGonePutsOffAMove(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, 340)
 	w := newWorld(t, 1, testParams())
 	g := w.found(7, 40, clients(100))
 	m, portal, spare, relay := w.members[0], seedOf("portal", 0), seedOf("spare", 0), g.Relays[g.Homes[0]]

@@ -102,3 +102,65 @@ func TestBugASnapshotFromBeforeGrowthThatNobodyReaches(t *testing.T) {
 		t.Errorf("a confirmed identity is told %q", reply.Reason)
 	}
 }
+
+// The founder makes blocks of its own before the second member is back. Removing its data is the remedy in a larger council.
+func TestBugAFoundersOwnBlocksStopACouncilOfTwo(t *testing.T) {
+	t.Parallel()
+	knownbug.Open(t, 342)
+	w, m, request := outgrow(t, func(w *world, next *record.Roster) {
+		next.Members, next.Threshold = append(slices.Clone(next.Members), w.members[1].Member), record.Threshold(2)
+		w.start(w.members[1])
+	})
+	w.members[1].stop()
+	w.patient = false
+	w.start(m)
+	for i := 2; i < 12; i++ {
+		w.home(m, w.homeRequest(seedOf("newcomer", i), w.voucher(keyOf("newcomer", i)), nil))
+	}
+	w.start(w.members[1])
+	time.Sleep(loneWait)
+	m.wipe()
+	w.start(m)
+	if reply, ok := w.answersWithin(30*time.Second, m, request); !ok || reply.Status != message.OK {
+		t.Error("it does not catch up from the other member, which has the state")
+	}
+}
+
+// The second restore signs the same roster as the first, so the lost amendment follows that one too.
+func TestBugALostRosterStopsAServerThatWasRestoredTwice(t *testing.T) {
+	t.Parallel()
+	knownbug.Open(t, 343)
+	w := newWorld(t, 1, testParams())
+	w.found(7, 40, clients(100))
+	m, first := w.members[0], w.network.Rosters(0)[0]
+	request := w.homeRequest(seedOf("client", 5), nil, nil)
+	w.home(m, request)
+	m.stop()
+	backup := w.backUp(m)
+	restore := func() {
+		m.wipe()
+		m.checkpoint = nil // The portals are on the same disk.
+		for _, name := range []string{declarationFile, rostersFile, amendmentFile} {
+			os.Remove(filepath.Join(m.dir, name))
+		}
+		w.network = must(record.NewNetwork(first))
+		w.declare(backup, m)
+		w.start(m)
+		w.awaitEra(m, 1)
+	}
+	restore()
+	next := *w.network.Roster()
+	next.Version++
+	must(0, Approve(m.dir, w.network, next))
+	var update message.Update
+	w.await("the amendment passes", func() bool {
+		w.get(m, &message.AskUpdate{Roster: next.Version}, &update)
+		return len(update.Rosters) > 0
+	})
+	restore()
+	w.home(m, request)
+	w.ask(m, &control.OfferRoster{Roster: update.Rosters[0]})
+	if _, ok := w.answersWithin(15*time.Second, m, request); !ok {
+		t.Error("a stranger with the lost roster has stopped it")
+	}
+}
