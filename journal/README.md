@@ -254,6 +254,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 
 ## The reviews' bugs
 
+- [492](492-varnias-trials-at-the-end-of-the-round.md) Varnia's trials at the end of the round.
 - [494](494-the-promises-checked-a-fifth-time.md) The latest outside check of every promise. It is later than 496.
 - [495](495-what-the-fixes-cost-in-a-wave.md) What the fixes cost in a wave.
 - [496](496-the-promises-checked-a-fourth-time.md) The fourth outside check of every promise. It is later than 498.
