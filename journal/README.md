@@ -602,6 +602,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [838](838-an-invited-move-is-not-put-off.md) Bug 338: members cannot put off a move that is paid with an invitation (open).
 - [839](839-a-relay-that-keeps-dropping-out.md) Bug 339: a relay that keeps dropping out costs its users a voucher (open).
 - [840](840-undecided-on-a-relay-that-is-gone.md) Bug 340: a relay that is already gone put off moves for a minute.
+- [844](844-a-late-packet.md) Bug 344: a dormant client can send one late packet on `udp` (open).
 - [841](841-a-moved-server-is-told-to-restore.md) Bug 341: a server that was only moved was told to restore.
 - [842](842-a-founders-own-blocks.md) Bug 342: a founder's own blocks stop a council of two or three (open).
 - [843](843-a-lost-roster-stops-a-restored-server.md) Bug 343: a lost roster stops a server that was restored twice (open).
