@@ -48,3 +48,21 @@ No promise was broken. In the last run of each, one or two people waited over 30
 | waiting for the host | 89, 498 s | 8, 243 s | 14 s | 1,231 s |
 
 Everyone connected within 30 s, and no promise was broken. The slower run at 9aebe5a9 had a quiet host, so that is the code's own cost. Its 13 mistaken moves were not traced.
+
+## Last: a wave and frozen lines
+
+02eded9 and e9887965 were run in turn on 32 cores, `frozen-lines` once and `wave` twice. **The second `wave` at e9887965 was void** and exited 1: the load generator fell behind, and 1% of asks began 1.4 s late or more. The host was quiet then, and the cause was not traced. The other five runs exited 0.
+
+| | `wave`, 02eded9 | `wave`, e9887965 | the void run | `frozen-lines`, 02eded9 | `frozen-lines`, e9887965 |
+|---|---|---|---|---|---|
+| those online, p50 | 3.83, 3.69 s | **7.36 s** | 7.13 s | | |
+| those online, p99 | 4.39, 4.21 s | **8.62 s** | 8.33 s | | |
+| the crowd, p50 | 1.07, 1.07 s | 1.07 s | 1.07 s | 42.8 s | 45.0 s |
+| the crowd, p99 | 2.33, 1.53 s | **6.15 s** | 6.24 s | 589 s | 81.1 s |
+| the crowd, stranded | 38, 37% | 37% | 37% | all | all |
+| mistaken moves | 0, 0 | 0 | 0 | 1,232 | **1,348** |
+| relays known | 14.0, 14.1% | 14.0% | 14.0% | 0% | 0% |
+| processor time | 2,555, 2,407 s | 2,797 s | 2,790 s | 7,966 s | 6,340 s |
+| waiting for the host | 24, 3 s | 9 s | 4 s | 14 s | 26 s |
+
+Everyone connected, and no run reported a violation. In a wave those online still wait about twice as long as before the fixes, and the crowd's p99 is 2.6 to 4 times as long. On frozen lines the p99 is a seventh of what it was, but none of the crowd connected within 30 s at either commit, and 9% more moves were mistaken, in this one pair.
