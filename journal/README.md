@@ -255,7 +255,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 ## The reviews' bugs
 
 - [492](492-varnias-trials-at-the-end-of-the-round.md) Varnia's trials at the end of the round.
-- [494](494-the-promises-checked-a-fifth-time.md) The latest outside check of every promise. It is later than 496.
+- [493](493-the-promises-checked-a-last-time.md) The last outside check of every promise. It is later than 494.
+- [494](494-the-promises-checked-a-fifth-time.md) The fifth outside check of every promise. It is later than 496.
 - [495](495-what-the-fixes-cost-in-a-wave.md) What the fixes cost in a wave.
 - [496](496-the-promises-checked-a-fourth-time.md) The fourth outside check of every promise. It is later than 498.
 - [497](497-what-the-checkers-excuse.md) What the checkers still excuse, and what became of the tests that had been weakened.
@@ -603,6 +604,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [839](839-a-relay-that-keeps-dropping-out.md) Bug 339: a relay that keeps dropping out costs its users a voucher (open).
 - [840](840-undecided-on-a-relay-that-is-gone.md) Bug 340: a relay that is already gone put off moves for a minute.
 - [844](844-a-late-packet.md) Bug 344: a dormant client can send one late packet on `udp` (open).
+- [845](845-the-member-furthest-back.md) Bug 345: the member that went furthest back does not say that the council has gone back (open).
 - [841](841-a-moved-server-is-told-to-restore.md) Bug 341: a server that was only moved was told to restore.
 - [842](842-a-founders-own-blocks.md) Bug 342: a founder's own blocks stop a council of two or three (open).
 - [843](843-a-lost-roster-stops-a-restored-server.md) Bug 343: a lost roster stops a server that was restored twice (open).
