@@ -24,5 +24,10 @@ None of the last six was run again. The last two had passed on the earlier code.
 - The model, with one seed, for 300 and for 5,000 identities (B9). It ran on the earlier code, whose seating is the same.
 - Two schedules that were not kept, and are among the 127. One drove `client` and `mobile` under the race detector while servers failed (D50 to D52). The other checked names, 128 UDP targets and `--puzzle-cap` (D48, D49, D52). Its first draft failed by its own mistake.
 
+**After the last two fixes,** someone else repeated what they touch at 783c86b3, with the seed 16507: knock-outs, moves that are put off, a lost portal, a restore and a grown council. All passed. `TestAuditLateReports` ran out of time and has no verdict.
+
+**A failure in CI.** At e9887965, outsider's `stall` reported "identity forgotten" once, while another test suite filled the same cores. Four members of seven gave that identity its home, two asked it to try again, and one was late.
+None denied it, so nothing was lost. The last check-in is tried only once, and the check is unchanged.
+
 **Not run:** the soak; the `TestBug` cases and the seven of outsider's scenarios that CI runs; its other 15, `faults` among them; upgrades, `standalone`, the demo, the status pages, the limits on addresses and a second build of a release;
 power cuts, slow lines, crowds, floods, hostile servers and relays, and phones. Varnia's trials are in [492](492-varnias-trials-at-the-end-of-the-round.md).

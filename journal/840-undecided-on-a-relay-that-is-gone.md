@@ -11,3 +11,5 @@
 **Test.** `TestBugARelayThatIsAlreadyGonePutsOffAMove`.
 
 **Cost.** None is known. No message or replicated state has changed.
+
+**Attacked.** A portal was restarted, or put back from an old disk, as a relay and then its successor died, and their users kept their home. `TestAuditKnockOuts` passes with the seed that showed the bug.

@@ -12,3 +12,5 @@ Since [a council of one listens for 5 s](817-a-snapshot-from-before-growth.md), 
 **Tests.** `TestBugAMovedCouncilOfOneIsToldToRestore`, and `TestACouncilOfOneTellsOfALossOnceItIsSure` for a real loss.
 
 **Cost.** A real loss that no portal or gateway shows is reported later: 5 s after the member has heard them all, or has been given `go-ahead`. Until then it says what it waits for.
+
+**Attacked.** In 11 restarts and 7 moves of a `standalone` server, nobody was told to restore. Real rollbacks still stopped it.

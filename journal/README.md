@@ -574,15 +574,15 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [809](809-attached-at-an-unheard-sibling.md) Bug 309: a relay that served at a sibling without the council was replaced.
 - [810](810-all-of-a-portals-relays-die.md) Bug 310: a portal whose relays had all died reported none.
 - [811](811-a-portal-that-no-relay-reaches.md) Bug 311: a portal that no relay could reach said `ok`.
-- [812](812-an-early-switch-of-protocols.md) Bug 312: an `http://` site could crash the client with a 101.
+- [812](812-an-early-switch-of-protocols.md) Bug 312: an `http://` site could crash the client with a 101. No bug has the next number.
 - [814](814-a-slow-reader-after-a-half-close.md) Bug 314: after a half-close, a slow reader was taken for a stalled one.
 - [815](815-an-endless-head.md) Bug 315: a site's endless head filled the client's memory.
 - [816](816-a-relay-that-is-still-redialling.md) Bug 316: as a partition healed, a relay that was still redialling was called blocked.
 - [817](817-a-snapshot-from-before-growth.md) Bug 317: a snapshot of the first server splits a network that has grown (open).
-- [821](821-the-old-network-vouches.md) Bug 321: after a change of network, the old one's bytes vouched for the new.
 - [818](818-an-upload-outlasts-its-session.md) Bug 318: a finished upload was cut ten minutes after its client went dormant.
 - [819](819-chunks-in-http-1-0.md) Bug 319: the HTTP proxy altered HTTP/1.0 messages that had chunks.
 - [820](820-a-genesis-in-the-future.md) Bug 320: a network that had yet to begin said `ok`.
+- [821](821-the-old-network-vouches.md) Bug 321: after a change of network, the old one's bytes vouched for the new.
 - [822](822-mute-gateways-restart-the-deadline.md) Bug 322: a relay and four mute gateways keep a client past the minute (open).
 - [823](823-a-move-that-was-just-given-up.md) Bug 323: a move that was given up can still be spent for 30 s (open).
 - [824](824-a-port-shut-long-or-briefly.md) Bug 324: a port that is shut for over 30 s, or between two handshakes, costs vouchers (open).
@@ -590,24 +590,23 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [826](826-a-very-slow-reader.md) Bug 326: a very slow reader loses the end of a transfer (open).
 - [827](827-a-move-with-an-invitation.md) Bug 327: a move that was paid with an invitation lacked the fixes of bugs 274 and 277.
 - [828](828-an-earlier-invitation-again.md) Bug 328: an earlier invitation was taken again.
-- [834](834-a-dial-that-spans-an-outage.md) Bug 334: a dial that spanned an outage made pings outwait the next ones.
-- [817](817-a-snapshot-from-before-growth.md) Bug 317: a snapshot of the first server splits a network that has grown (narrowed).
 - [829](829-a-founder-stops-a-grown-council.md) Bug 329: a founder's signature stopped a council that had grown.
 - [830](830-isolation-ages-a-doubt.md) Bug 330: as a long partition healed, sound relays were reported gone at once.
 - [831](831-one-relay-is-still-redialling.md) Bug 331: a relay that alone had been cut off was called blocked while it redialled.
 - [832](832-a-long-outage-uses-up-the-excuses.md) Bug 332: after five minutes offline, a client whose line dropped out paid to move.
 - [833](833-a-head-of-many-fields.md) Bug 333: heads of many fields filled the client's memory.
+- [834](834-a-dial-that-spans-an-outage.md) Bug 334: a dial that spanned an outage made pings outwait the next ones.
 - [835](835-a-slow-download-after-a-half-close.md) Bug 335: an `http://` download was cut while a program that had half-closed still read it.
 - [836](836-an-upload-is-lost-with-its-portal.md) Bug 336: a finished upload is lost if its portal restarts or needs the room (open).
 - [837](837-a-pipelined-upload.md) Bug 337: the HTTP proxy can still miss chunks in HTTP/1.0 (open).
 - [838](838-an-invited-move-is-not-put-off.md) Bug 338: members cannot put off a move that is paid with an invitation (open).
 - [839](839-a-relay-that-keeps-dropping-out.md) Bug 339: a relay that keeps dropping out costs its users a voucher (open).
 - [840](840-undecided-on-a-relay-that-is-gone.md) Bug 340: a relay that is already gone put off moves for a minute.
-- [844](844-a-late-packet.md) Bug 344: a dormant client can send one late packet on `udp` (open).
-- [845](845-the-member-furthest-back.md) Bug 345: the member that went furthest back does not say that the council has gone back (open).
 - [841](841-a-moved-server-is-told-to-restore.md) Bug 341: a server that was only moved was told to restore.
 - [842](842-a-founders-own-blocks.md) Bug 342: a founder's own blocks stop a council of two or three (open).
 - [843](843-a-lost-roster-stops-a-restored-server.md) Bug 343: a lost roster stops a server that was restored twice (open).
+- [844](844-a-late-packet.md) Bug 344: a dormant client can send one late packet on `udp` (open).
+- [845](845-the-member-furthest-back.md) Bug 345: the member that went furthest back does not say that the council has gone back (open).
 
 ## Old words
 
