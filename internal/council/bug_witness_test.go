@@ -410,15 +410,17 @@ func TestAGatewayShowsThatMembersAndPortalsWentBack(t *testing.T) {
 	m, newcomer := w.members[0], seedOf("newcomer", 1)
 	w.home(m, w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil))
 	m.stop()
-	height := must(ReadBackup(w.backUp(m), w.network)).Height()
 	putBack, old := m.snapshot(), m.checkpoint
 
 	w.start(m)
 	w.home(m, w.homeRequest(newcomer, w.voucher(newcomer.Signer().Key()), nil))
-	w.await("the gateway has a later checkpoint", func() bool {
+	// One that is merely later than the snapshot may be of a block that was signed as the member stopped, which it decides again.
+	var now control.Changes
+	w.get(m, w.signed(seedOf("portal", 0), &control.Poll{}), &now)
+	w.await("the gateway has a checkpoint that covers the newcomer", func() bool {
 		var held control.Deposit
 		data, _ := os.ReadFile(filepath.Join(vault, "deposit-1"))
-		return wire.Unmarshal(data, &held) == nil && held.Height > height
+		return wire.Unmarshal(data, &held) == nil && held.Height >= now.Height
 	})
 	putBack()
 	m.checkpoint = old
