@@ -30,7 +30,7 @@ None of the last six was run again. The last two had passed on the earlier code.
 None denied it, so nothing was lost. The last check-in is tried only once, and the check is unchanged.
 
 At 06158c21, again beside another suite, three of the council's tests gave up waiting, and `TestAGatewayShowsThatMembersAndPortalsWentBack` was told "no such identity". That test did not always set its scene.
-It waited for the gateway to hold any block after the snapshot. In all 5 failures of 80 runs that was the very next one, from before the identity, so nobody held proof of the loss: that is [bug 90](590-snapshots-that-leave-no-trace.md). It now waits for the identity's block, and passed 80 of 80.
+It waited for the gateway to hold any block after the snapshot. In all 5 failures of 80 runs that was the very next one, from before the identity, so nobody held proof of the loss: that is [bug 90](590-snapshots-that-leave-no-trace.md). It now waits for the identity's block, and passed 80 of 80. A second reader found it as strict.
 
 **Not run:** the soak; the `TestBug` cases and the seven of outsider's scenarios that CI runs; its other 15, `faults` among them; upgrades, `standalone`, the demo, the status pages, the limits on addresses and a second build of a release;
 power cuts, slow lines, crowds, floods, hostile servers and relays, and phones. Varnia's trials are in [492](492-varnias-trials-at-the-end-of-the-round.md).
