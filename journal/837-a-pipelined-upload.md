@@ -1,12 +1,14 @@
-# 837: Bug 337, the HTTP proxy can still miss chunks in HTTP/1.0 (open)
+# 837: Bug 337, the HTTP proxy could still miss chunks in HTTP/1.0
 
-**How it shows.** A program sends a chunked HTTP/1.0 upload before it has the answer to an earlier request on that connection. The site gets an empty upload, and may say that it succeeded (D31).
-And an HTTP/1.0 answer that has both chunks and `Content-Length: 0` is passed on as empty, if another request takes its connection at that moment. Both messages are faulty, and should be refused.
+**How it showed.** A program sent a chunked HTTP/1.0 upload before it had the answer to an earlier request on that connection. The site got an empty upload, and could say that it succeeded (D31).
+And an HTTP/1.0 answer that had both chunks and `Content-Length: 0` was passed on as empty, if another request took its connection at that moment. Both messages are faulty, and should be refused.
 
 **Found by** the fixer of [bug 319](819-chunks-in-http-1-0.md), of which it is the remainder, and by a tester of that fix.
 
 **Cause.** The proxy looks for the field in the bytes that package http reads, and starts again between messages. By then that package may have read the next head, or handed the connection on.
 
-**Left to try.** No further fix was tried, for lack of time. The proxy could refuse any HTTP/1.0 request whose head it did not see, and keep what it saw of a head for each answer.
+**Fix.** A read from a program stops at the text `HTTP/1.0`, so such a request's fields are read only when its turn has come. And each answer has a scanner of its own.
 
-**Test.** `TestBugAPipelinedHTTP10UploadArrivesEmpty`, expected to fail. The answer's case is a race, and has no test.
+**Tests.** `TestBugAPipelinedHTTP10UploadArrivesEmpty`, `TestEachPipelinedRequestIsJudgedByItsOwnHead` and `TestBugAFaultyAnswerPassesIfItsConnectionIsTaken`.
+
+**Cost.** What a program sends to the HTTP proxy is searched for that text, and passed on in smaller pieces where it has it. That was not measured.

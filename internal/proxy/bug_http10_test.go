@@ -8,9 +8,8 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"testing/iotest"
 	"testing/synctest"
-
-	"example.com/hopscotch/internal/knownbug"
 )
 
 const chunkedHello = "Transfer-Encoding: chunked\r\n\r\n5\r\nhello\r\n0\r\n\r\n"
@@ -91,9 +90,8 @@ func TestBugAStatusUnder100BecomesSuccess(t *testing.T) {
 	}
 }
 
-// Both requests are read at once, so the second head is never scanned.
+// Both requests come at once.
 func TestBugAPipelinedHTTP10UploadArrivesEmpty(t *testing.T) {
-	knownbug.Open(t, 337)
 	synctest.Test(t, func(t *testing.T) {
 		program, fromProgram := net.Pipe()
 		site, toSite := net.Pipe()
@@ -111,6 +109,68 @@ func TestBugAPipelinedHTTP10UploadArrivesEmpty(t *testing.T) {
 			if body, _ := io.ReadAll(r.Body); r.Method == http.MethodPut && string(body) != "hello" {
 				t.Errorf("the site got %q", body)
 			}
+		}
+	})
+}
+
+// However the bytes of a pipeline arrive, only the faulty request is refused.
+func TestEachPipelinedRequestIsJudgedByItsOwnHead(t *testing.T) {
+	const (
+		put10 = "PUT http://site.invalid/ HTTP/1.0\r\nConnection: keep-alive\r\n"
+		sound = "PUT http://site.invalid/ HTTP/1.1\r\nHost: x\r\n" + chunkedHello +
+			put10 + "Content-Length: 40\r\n\r\n HTTP/1.0\r\nTransfer-Encoding: chunked\r\nx" +
+			"GET http://site.invalid/ HTTP/1.1\r\nHost: x\r\n\r\n" + put10 + "\r\n"
+		all = sound + put10 + "Transfer-Encoding: chunked\r\nA: HTTP/1.0\r\n\r\n0\r\n\r\n" + put10 + "\r\n"
+	)
+	arrivals := []io.Reader{iotest.OneByteReader(strings.NewReader(all))}
+	for i := range len(all) {
+		arrivals = append(arrivals, io.MultiReader(strings.NewReader(all[:i]), strings.NewReader(all[i:])))
+	}
+	for i, requests := range arrivals {
+		program, fromProgram := net.Pipe()
+		site := roundTripFunc(func(r *http.Request) (*http.Response, error) {
+			if r.Body != nil {
+				io.Copy(io.Discard, r.Body)
+			}
+			return http.ReadResponse(bufio.NewReader(strings.NewReader("HTTP/1.1 204 No Content\r\n\r\n")), r)
+		})
+		go Proxy{}.serveHTTP(t.Context(), bufferedConn{fromProgram, bufio.NewReader(requests)}, site, func() {})
+		if got, _ := io.ReadAll(program); strings.Count(string(got), " 204 ") != 4 || !strings.Contains(string(got), " 400 ") {
+			t.Fatalf("arrival %d was answered %q", i, got)
+		}
+	}
+}
+
+type roundTripFunc func(*http.Request) (*http.Response, error)
+
+func (f roundTripFunc) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
+
+// Package http hands the connection on before it returns an answer that says that it is empty.
+func TestBugAFaultyAnswerPassesIfItsConnectionIsTaken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		site, toSite := net.Pipe()
+		defer site.Close()
+		p := Proxy{Dial: func(context.Context, string, string) (net.Conn, error) { return toSite, nil }}
+		transport, taken := p.newTransport(), make(chan struct{})
+		slow := roundTripFunc(func(r *http.Request) (*http.Response, error) {
+			defer func() { <-taken }()
+			return transport.RoundTrip(r)
+		})
+		ask := func() net.Conn {
+			program, fromProgram := net.Pipe()
+			t.Cleanup(func() { program.Close() })
+			go p.serveHTTP(t.Context(), bufferedConn{fromProgram, bufio.NewReader(fromProgram)}, slow, func() {})
+			io.WriteString(program, "GET http://site.invalid/ HTTP/1.1\r\nHost: x\r\n\r\n")
+			http.ReadRequest(bufio.NewReader(site))
+			return program
+		}
+		first := ask()
+		io.WriteString(site, "HTTP/1.0 200 OK\r\nConnection: keep-alive\r\nContent-Length: 0\r\nTransfer-Encoding: chunked\r\n\r\n")
+		synctest.Wait()
+		ask()
+		close(taken)
+		if answer, err := http.ReadResponse(bufio.NewReader(first), nil); err != nil || answer.StatusCode != http.StatusBadGateway {
+			t.Errorf("got %v, %v", answer, err)
 		}
 	})
 }

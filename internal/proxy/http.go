@@ -44,7 +44,9 @@ func (p Proxy) newTransport() *http.Transport {
 		if err != nil {
 			return nil, err
 		}
-		return &siteConn{Conn: conn}, nil
+		site := &siteConn{Conn: conn}
+		site.head.Store(new(headScanner))
+		return site, nil
 	}
 	return &http.Transport{
 		DialContext: dial, DisableCompression: true, MaxIdleConns: 16, IdleConnTimeout: originIdleTimeout, MaxResponseHeaderBytes: maxSiteHead,
@@ -55,12 +57,12 @@ func (p Proxy) newTransport() *http.Transport {
 type siteConn struct {
 	net.Conn
 	progress tunnel.Progress
-	head     headScanner
+	head     atomic.Pointer[headScanner] // Each answer has its own, since the next request may begin before it is looked at.
 }
 
 func (c *siteConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
-	if c.head.scan(p[:n]) > maxSiteFields {
+	if c.head.Load().scan(p[:n]) > maxSiteFields {
 		return 0, errManyFields
 	}
 	return n, err
@@ -187,14 +189,23 @@ type programConn struct {
 	broken     atomic.Bool // a read has failed
 	progress   tunnel.Progress
 	head       headScanner
+	held       []byte // read from the program, but not yet by package http
 }
 
-func (c *programConn) Read(p []byte) (int, error) {
-	n, err := c.bufferedConn.Read(p)
-	c.head.scan(p[:n])
-	if err != nil && err != io.EOF && !errors.Is(err, os.ErrDeadlineExceeded) {
+// Read stops short of the fields of an HTTP/1.0 request. Package http asks for more only once it needs it,
+// or for one byte, so they are scanned after the request before has been answered.
+func (c *programConn) Read(p []byte) (n int, err error) {
+	if len(c.held) > 0 {
+		n = copy(p, c.held[:untilHTTP10(c.held)])
+		c.held = c.held[n:]
+	} else if n, err = c.bufferedConn.Read(p); err == nil {
+		read := p[:n]
+		n = untilHTTP10(read)
+		c.held = bytes.Clone(read[n:])
+	} else if err != io.EOF && !errors.Is(err, os.ErrDeadlineExceeded) {
 		c.broken.Store(true)
 	}
+	c.head.scan(p[:n])
 	return n, err
 }
 

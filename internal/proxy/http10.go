@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"bytes"
 	"errors"
 	"net/http"
 	"strings"
@@ -65,6 +66,14 @@ func (s *headScanner) sawCoding() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.coded
+}
+
+// untilHTTP10 returns the length of p, or of its part that ends one byte into what may be an HTTP/1.0 request's version.
+func untilHTTP10(p []byte) int {
+	if i := bytes.Index(p, []byte("HTTP/1.0")); i >= 0 {
+		return i + 1
+	}
+	return len(p)
 }
 
 // mayHaveBody does not go by the answer's fields.

@@ -39,6 +39,7 @@ func (p Proxy) forward(ctx context.Context, program *programConn, origins http.R
 		abandon()
 	})()
 	var site net.Conn
+	var head *headScanner
 	// Until the body has been read, package http does not notice that the program has gone.
 	body := &watchedBody{ReadCloser: r.Body, request: r, trailer: http.Header{}, watch: tunnel.NewWatch(program, abandon), wanted: wanted}
 	if r.ContentLength != 0 {
@@ -50,8 +51,9 @@ func (p Proxy) forward(ctx context.Context, program *programConn, origins http.R
 		site = conn.Conn
 		origin.Store(conn)
 		if got.Reused {
-			conn.head.restart()
+			conn.head.Store(new(headScanner))
 		}
+		head = conn.head.Load()
 	}
 	r = r.WithContext(httptrace.WithClientTrace(wanted, &httptrace.ClientTrace{GotConn: gotConn}))
 
@@ -92,7 +94,7 @@ func (p Proxy) forward(ctx context.Context, program *programConn, origins http.R
 			if len(answer.Trailer) > maxSiteFields {
 				return errManyFields
 			}
-			if !answer.ProtoAtLeast(1, 1) && mayHaveBody(answer) && origin.Load().head.sawCoding() {
+			if !answer.ProtoAtLeast(1, 1) && mayHaveBody(answer) && head.sawCoding() {
 				if answer.Body != http.NoBody { // Otherwise the connection may already serve another request.
 					tunnel.Abort(site)
 				}
