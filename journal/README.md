@@ -605,7 +605,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [841](841-a-moved-server-is-told-to-restore.md) Bug 341: a server that was only moved was told to restore.
 - [842](842-a-founders-own-blocks.md) Bug 342: a founder's own blocks stop a council of two or three (open).
 - [843](843-a-lost-roster-stops-a-restored-server.md) Bug 343: a lost roster stops a server that was restored twice (open).
-- [844](844-a-late-packet.md) Bug 344: a dormant client can send one late packet on `udp` (open).
+- [844](844-a-late-packet.md) Bug 344: a dormant client could send one late packet on `udp`.
 - [845](845-the-member-furthest-back.md) Bug 345: the member that went furthest back does not say that the council has gone back (open).
 
 ## Old words

@@ -2,6 +2,7 @@ package udp
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"sync"
@@ -10,8 +11,12 @@ import (
 	"github.com/apernet/quic-go"
 )
 
-// linger is how long a closed stream waits for the peer to read the last of it.
-const linger = 10 * time.Second
+const (
+	// linger is how long a closed stream waits for the peer to read the last of it.
+	linger = 10 * time.Second
+	// lingerCheck is how often it looks meanwhile whether the peer has closed too, and so will never read.
+	lingerCheck = 200 * time.Millisecond
+)
 
 // A conn is a QUIC connection's one stream.
 type conn struct {
@@ -90,13 +95,27 @@ func (c *conn) Close() error {
 	c.writing.Lock()
 	defer c.writing.Unlock()
 	c.Stream.Close()
-	// A timer that called end itself would keep c in memory after it was stopped.
-	lingering, stop := context.WithTimeout(c.quic.Context(), linger)
-	context.AfterFunc(lingering, func() {
-		stop()
-		c.end()
-	})
+	go c.awaitPeer()
 	return nil
+}
+
+// awaitPeer ends the connection once the peer has closed too, or after linger. It returns as soon as that has ended.
+func (c *conn) awaitPeer() {
+	defer c.end()
+	lingering, stop := context.WithTimeout(c.quic.Context(), linger)
+	defer stop()
+	for {
+		select {
+		case <-lingering.Done():
+			return
+		case <-time.After(lingerCheck):
+		}
+		// Once the stream is closed, only a Write's error tells that the peer has stopped it.
+		_, err := c.Stream.Write(nil)
+		if stopped, ok := errors.AsType[*quic.StreamError](err); ok && stopped.Remote {
+			return
+		}
+	}
 }
 
 func (c *conn) LocalAddr() net.Addr  { return c.quic.LocalAddr() }
