@@ -597,7 +597,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [833](833-a-head-of-many-fields.md) Bug 333: heads of many fields filled the client's memory.
 - [834](834-a-dial-that-spans-an-outage.md) Bug 334: a dial that spanned an outage made pings outwait the next ones.
 - [835](835-a-slow-download-after-a-half-close.md) Bug 335: an `http://` download was cut while a program that had half-closed still read it.
-- [836](836-an-upload-is-lost-with-its-portal.md) Bug 336: a finished upload is lost if its portal restarts or needs the room (open).
+- [836](836-an-upload-is-lost-with-its-portal.md) Bug 336: a finished upload can be lost with its portal (open).
 - [837](837-a-pipelined-upload.md) Bug 337: the HTTP proxy could still miss chunks in HTTP/1.0.
 - [838](838-an-invited-move-is-not-put-off.md) Bug 338: members cannot put off a move that is paid with an invitation (open).
 - [839](839-a-relay-that-keeps-dropping-out.md) Bug 339: a relay that keeps dropping out costs its users a voucher (open).

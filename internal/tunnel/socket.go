@@ -16,7 +16,7 @@ import (
 // Guard takes over the TCP connection to a program or a destination, so that neither end
 // can take a failure for the end of the bytes. It returns anything else as it is.
 //
-// The other end sees a clean end only after Close or CloseWrite. If this process dies, it sees a reset.
+// The other end sees a clean end only after Close or CloseWrite. If this process dies before, it sees a reset.
 // And Read fails after a reset, even if the kernel has reported that to another call.
 func Guard(conn net.Conn) net.Conn {
 	tcp, ok := conn.(*net.TCPConn)
@@ -25,7 +25,9 @@ func Guard(conn net.Conn) net.Conn {
 	}
 	tcp.SetLinger(0)
 	limitUnsent(tcp)
-	return &socket{Conn: tcp, tcp: tcp}
+	s := &socket{Conn: tcp, tcp: tcp}
+	s.whole, s.markWhole = context.WithCancel(context.Background())
+	return s
 }
 
 type socket struct {
@@ -35,6 +37,9 @@ type socket struct {
 	writing sync.Mutex
 	failure atomic.Pointer[error] // why the connection broke before the other end had finished
 	closing sync.Once
+
+	whole     context.Context // ends once the kernel has been given all of the bytes, and their end
+	markWhole func()
 }
 
 func (s *socket) Read(p []byte) (int, error) {
@@ -82,7 +87,15 @@ func (s *socket) Fate() Fate {
 	return Left
 }
 
-func (s *socket) CloseWrite() error { return s.tcp.CloseWrite() }
+// CloseWrite lets the kernel finish sending, even if this process dies.
+func (s *socket) CloseWrite() error {
+	err := s.tcp.CloseWrite()
+	if err == nil {
+		s.tcp.SetLinger(-1)
+		s.markWhole()
+	}
+	return err
+}
 
 // Close lets the other end read all that was written, unless Abort came first.
 func (s *socket) Close() error {
@@ -90,7 +103,18 @@ func (s *socket) Close() error {
 	return s.tcp.Close()
 }
 
-func (s *socket) Abort() { s.closing.Do(func() { s.tcp.Close() }) }
+func (s *socket) Abort() { s.closing.Do(func() { Abort(s.tcp) }) }
+
+// Bequeath closes a connection from [Guard] to which the last bytes are being copied. The kernel is told to take them all,
+// and goes on sending them for some minutes. If it has not been given their end within patience, the connection is reset.
+func Bequeath(conn net.Conn, patience time.Duration) {
+	if s, ok := conn.(*socket); ok {
+		if unlimitUnsent(s.tcp); !host.Sleep(s.whole, patience) {
+			s.Close()
+		}
+	}
+	Abort(conn)
+}
 
 // Linger makes the Close of a connection from [Guard] wait until the kernel has sent everything, since it soon
 // drops a closed socket whose reader is slow. It gives up if ctx ends, or if the bytes stand still for [leftStall].

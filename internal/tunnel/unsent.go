@@ -18,3 +18,18 @@ func limitUnsent(conn *net.TCPConn) {
 		raw.Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsent) })
 	}
 }
+
+// lastBuffer has room for maxUnsent and a portal's window. The kernel may allow less.
+const lastBuffer = 512 << 10
+
+// unlimitUnsent makes the kernel take the rest of a stream at once.
+func unlimitUnsent(conn *net.TCPConn) {
+	if raw, err := conn.SyscallConn(); err == nil {
+		raw.Control(func(fd uintptr) {
+			unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 2*lastBuffer)
+			if size, _ := unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_SNDBUF); size < lastBuffer {
+				unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_SNDBUF, lastBuffer)
+			}
+		})
+	}
+}

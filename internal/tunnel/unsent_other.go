@@ -6,3 +6,5 @@ import "net"
 
 // limitUnsent has no way to do so on this system.
 func limitUnsent(*net.TCPConn) {}
+
+func unlimitUnsent(*net.TCPConn) {}

@@ -67,6 +67,7 @@ func TestBugAFinishedUploadIsCutFourHoursAfterItsSessionEnds(t *testing.T) {
 }
 
 // The portal has all of an upload, so its client hangs up. The site is a minute from reading it.
+// A pipe has no kernel to take the rest, so this is as if the portal were killed.
 func TestBugAFinishedUploadIsLostWithItsPortal(t *testing.T) {
 	knownbug.Open(t, 336)
 	synctest.Test(t, func(t *testing.T) {

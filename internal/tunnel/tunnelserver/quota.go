@@ -134,7 +134,9 @@ func (m *meteredStream) Read(p []byte) (int, error) {
 		m.session.busy.Add(1)
 	}
 	if err == nil {
-		err = m.session.server.rate.Wait(m.ctx, *m.session.owner.Load(), n)
+		if err = m.session.server.rate.Wait(m.ctx, *m.session.owner.Load(), n); err != nil && m.finished() {
+			err = nil // The session has been ended, and the rest may go to the kernel.
+		}
 	}
 	return n, err
 }
@@ -146,6 +148,13 @@ func (m *meteredStream) Write(p []byte) (int, error) {
 		return 0, err
 	}
 	return m.MuxStream.Write(p)
+}
+
+// finished reports whether all that the client will send has come.
+func (m *meteredStream) finished() bool {
+	m.backlog.counter.mu.Lock()
+	defer m.backlog.counter.mu.Unlock()
+	return m.backlog.ended
 }
 
 // Fate implements [tunnel.FateOf].

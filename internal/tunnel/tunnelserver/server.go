@@ -22,6 +22,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/host/line"
 	"example.com/hopscotch/internal/limit/quota"
@@ -85,6 +87,7 @@ type Server struct {
 
 	handshakes, slots, sockets, memory *quota.Pool
 	rate                               *quota.Rate
+	bequests                           *rate.Limiter // see maxBequests
 	offers                             offers
 	refusals                           sync.Map // by relay, the time of the last
 
@@ -111,6 +114,7 @@ func New(cfg Config) (*Server, error) {
 		sockets:    quota.NewPool(int64(cmp.Or(cfg.MaxSockets, 100_000))),
 		memory:     quota.NewPool(cmp.Or(cfg.MaxBuffered, 1<<30)),
 		rate:       quota.NewRate(cfg.MaxRate),
+		bequests:   rate.NewLimiter(rate.Every(bequestEvery), maxBequests),
 		offers:     offers{room: quota.NewPool(maxOffers)},
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
@@ -253,7 +257,7 @@ func (s *Server) Sessions() int {
 	return len(s.sessions)
 }
 
-// Close ends every session, and waits for their streams.
+// Close ends every session, and waits for their streams. It leaves what remains of finished uploads to the kernel.
 func (s *Server) Close() {
 	s.mu.Lock()
 	s.stop()

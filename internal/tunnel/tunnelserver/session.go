@@ -32,6 +32,11 @@ const (
 	streamWindow = 256 << 10
 	// exitTimeout bounds reading a stream's target and connecting to it.
 	exitTimeout = 30 * time.Second
+	// bequestTimeout is how long the kernel has to take a finished upload, when the portal stops or evicts its session.
+	bequestTimeout = time.Second
+	// What the kernel holds is charged to nobody. So evictions leave it only maxBequests uploads at once, and one more each bequestEvery.
+	maxBequests  = 256
+	bequestEvery = time.Second
 	// drainTimeout is how long targets have to take what a session's streams still hold when it ends.
 	// It suits the slowest reader that a [tunnel.Watch] waits for, which gives up sooner on one that has stopped.
 	drainTimeout = 4 * time.Hour
@@ -210,7 +215,13 @@ func (s *session) serveStream(ctx context.Context, stream *meteredStream) error 
 		return err
 	}
 	conn = tunnel.Guard(conn)
-	defer context.AfterFunc(ctx, func() { tunnel.Abort(conn) })()
+	defer context.AfterFunc(ctx, func() {
+		if !udp && stream.finished() && (s.server.ctx.Err() != nil || s.server.bequests.Allow()) {
+			tunnel.Bequeath(conn, bequestTimeout)
+		} else {
+			tunnel.Abort(conn)
+		}
+	})()
 	if udp {
 		tunnel.Join(tunnel.Datagrams(stream), &limitedSocket{Conn: conn, limits: s.datagrams})
 	} else {
