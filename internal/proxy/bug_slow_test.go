@@ -10,6 +10,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"example.com/hopscotch/internal/tunnel"
 )
 
 // pipedRequest serves a program that sends a request and closes, and returns the site's end of its connection.
@@ -78,5 +80,32 @@ func TestBugASitesHeadFillsTheClientsMemory(t *testing.T) {
 			t.Errorf("with %d bytes it did not answer %d: %v", size, want, err)
 		}
 		program.Close()
+	}
+}
+
+// A halfClosed is a program that has sent its request, and may since have gone.
+type halfClosed struct {
+	net.Conn
+	fate tunnel.Fate
+}
+
+func (c halfClosed) Fate() tunnel.Fate { return c.fate }
+
+func TestBugALateAnswerToAPlainRequestIsLostAfterAHalfClose(t *testing.T) {
+	for fate, wanted := range map[tunnel.Fate]bool{tunnel.Present: true, tunnel.Left: false, tunnel.Unknown: false} {
+		synctest.Test(t, func(t *testing.T) {
+			program, fromProgram := net.Pipe()
+			site, toSite := net.Pipe()
+			defer program.Close()
+			defer site.Close()
+			p := Proxy{Dial: func(context.Context, string, string) (net.Conn, error) { return toSite, nil }}
+			request := bufio.NewReader(strings.NewReader("GET http://site.invalid/ HTTP/1.1\r\nHost: x\r\n\r\n"))
+			go p.serveHTTP(t.Context(), bufferedConn{halfClosed{fromProgram, fate}, request}, p.newTransport(), func() {})
+			http.ReadRequest(bufio.NewReader(site))
+			time.AfterFunc(10*time.Minute, func() { io.WriteString(site, "HTTP/1.1 204 No Content\r\n\r\n") })
+			if answer, err := http.ReadResponse(bufio.NewReader(program), nil); err != nil || (answer.StatusCode == http.StatusNoContent) != wanted {
+				t.Errorf("with fate %d: %v, %v", fate, answer, err)
+			}
+		})
 	}
 }

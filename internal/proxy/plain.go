@@ -34,7 +34,8 @@ func (p Proxy) forward(ctx context.Context, program *programConn, origins http.R
 	var origin atomic.Pointer[siteConn]
 	defer context.AfterFunc(r.Context(), func() {
 		origin.Load().uploading() // What has moved so far does not count.
-		for !program.broken.Load() && host.Sleep(wanted, tunnel.HalfOpenIdle) && (origin.Load().uploading() || program.downloading()) {
+		for !program.broken.Load() && host.Sleep(wanted, tunnel.HalfOpenIdle) &&
+			(origin.Load().uploading() || program.downloading() || program.Fate() == tunnel.Present) {
 		}
 		abandon()
 	})()

@@ -24,7 +24,9 @@ import (
 const (
 	maxConns = 1024
 	// maxStrangers bounds the connections that have yet to give the password. They have places of their own.
-	maxStrangers     = 512
+	maxStrangers = 512
+	// maxLingering bounds those that only wait for a program to read the end of a download.
+	maxLingering     = maxConns / 4
 	handshakeTimeout = 30 * time.Second
 	// dialTimeout is how long a program is kept waiting for a tunnel.
 	dialTimeout = 2 * time.Minute
@@ -51,6 +53,7 @@ type Proxy struct {
 	// These are set by Serve.
 	flows     *flowList
 	strangers *strangerList
+	lingering chan struct{} // see [tunnel.Linger]
 }
 
 // Serve accepts connections until ctx ends. It then closes ln and every
@@ -61,7 +64,7 @@ func (p Proxy) Serve(ctx context.Context, ln net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { ln.Close() })
-	p.flows, p.strangers = new(flowList), new(strangerList)
+	p.flows, p.strangers, p.lingering = new(flowList), new(strangerList), make(chan struct{}, maxLingering)
 	origins := p.newTransport()
 	defer origins.CloseIdleConnections()
 
@@ -154,7 +157,7 @@ func endOf(addr net.Addr) netip.AddrPort {
 
 // serve tells the protocols apart by their first byte. It calls admitted once the program has given any password needed.
 func (p Proxy) serve(ctx context.Context, raw net.Conn, origins http.RoundTripper, admitted func()) {
-	raw = tunnel.Guard(raw)
+	raw = tunnel.Linger(ctx, tunnel.Guard(raw), p.lingering)
 	defer func() {
 		if ctx.Err() != nil {
 			tunnel.Abort(raw)

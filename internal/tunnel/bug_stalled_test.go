@@ -145,10 +145,10 @@ type uploader struct {
 }
 
 func (u uploader) Read(p []byte) (int, error) { return u.upload.Read(p) }
+func (uploader) Fate() tunnel.Fate            { return tunnel.Present }
 
 // Buffers take all of an upload at once. The site reads it from them at 500 bytes a second, and then answers.
 func TestBugTheAnswerToABufferedUploadIsLost(t *testing.T) {
-	knownbug.Open(t, 326)
 	synctest.Test(t, func(t *testing.T) {
 		const size = 200_000
 		program, fromProgram := net.Pipe()

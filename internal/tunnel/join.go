@@ -9,6 +9,7 @@ import (
 
 // HalfOpenIdle is how long the second direction of a joined pair may be silent
 // once the first has ended. It may take as long again for that to be noticed.
+// There is no limit while the end that asked for the connection is known to be waiting for its answer.
 const HalfOpenIdle = 2 * time.Minute
 
 // CopyBufferSize is the memory that [Join] uses for each direction.
@@ -57,7 +58,11 @@ func Join(a, b net.Conn) error {
 		Abort(a)
 	})
 	go func() { ended <- copyOneWay(a, b, &toA, nil) }()
-	go func() { ended <- copyOneWay(b, a, &toB, watch) }()
+	go func() {
+		request := copyOneWay(b, a, &toB, watch)
+		request.fromA = true
+		ended <- request
+	}()
 	defer a.Close()
 	defer b.Close()
 
@@ -84,7 +89,7 @@ func Join(a, b net.Conn) error {
 			// After a failed write, the other end may be waiting to send the rest before it reads.
 			movedA, waitsA := toA.Check()
 			movedB, waitsB := toB.Check()
-			if movedA || movedB || first.whole && (waitsA || waitsB) {
+			if movedA || movedB || first.whole && (waitsA || waitsB || first.fromA && FateOf(a) == Present) {
 				continue
 			}
 			if first.whole { // A reset would throw away what the kernel still holds for a slow reader.
@@ -98,6 +103,7 @@ func Join(a, b net.Conn) error {
 // An ending says how one direction ended.
 type ending struct {
 	dst     net.Conn
+	fromA   bool
 	whole   bool // dst has been given all of the bytes, and their end
 	readErr error
 }

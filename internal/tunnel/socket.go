@@ -48,6 +48,8 @@ func (s *socket) Read(p []byte) (int, error) {
 		s.note(err)
 		return n, err
 	}
+	// An end that has closed looks like one that has half-closed, until its kernel forgets it and refuses a probe.
+	s.tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true})
 	if disconnected(s.tcp) { // A Write that is under way may have been told why. It is about to return.
 		s.writing.Lock()
 		defer s.writing.Unlock()
@@ -76,6 +78,9 @@ func (s *socket) note(err error) {
 
 // Fate implements [FateOf].
 func (s *socket) Fate() Fate {
+	if !seesDisconnects {
+		return Unknown
+	}
 	if !disconnected(s.tcp) {
 		return Present
 	}

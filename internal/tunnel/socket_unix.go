@@ -7,6 +7,8 @@ import (
 	"syscall"
 )
 
+const seesDisconnects = true
+
 // disconnected reports whether the kernel is done with conn, so that no write to it can wait.
 func disconnected(conn *net.TCPConn) bool {
 	raw, err := conn.SyscallConn()

@@ -10,17 +10,18 @@ import (
 type Fate uint8
 
 const (
-	Present Fate = iota // as far as is known
+	Unknown Fate = iota // the connection cannot tell
+	Present             // it is there, or will soon be found not to be
 	Left                // it finished sending, and is gone
 	Failed              // it is gone, and had not finished
 )
 
-// FateOf returns [Present] for a connection that cannot tell.
+// FateOf asks conn, if that can tell.
 func FateOf(conn net.Conn) Fate {
 	if c, ok := conn.(interface{ Fate() Fate }); ok {
 		return c.Fate()
 	}
-	return Present
+	return Unknown
 }
 
 const (

@@ -49,7 +49,6 @@ func TestBugAFinishedUploadIsCutSoonAfterItsSessionEnds(t *testing.T) {
 
 // The site never pauses for an hour, but needs five in all.
 func TestBugAFinishedUploadIsCutFourHoursAfterItsSessionEnds(t *testing.T) {
-	knownbug.Open(t, 326)
 	synctest.Test(t, func(t *testing.T) {
 		client := newRawClient(t)
 		client.Write(slices.Concat(opening, slices.Repeat(frame(0, 0, "x"), 6), end))
@@ -84,4 +83,34 @@ func TestBugAFinishedUploadIsLostWithItsPortal(t *testing.T) {
 			t.Errorf("the site got %q", got)
 		}
 	})
+}
+
+// The site's buffers have taken all of an upload, and it answers hours later.
+func TestBugAPortalGivesUpOnAClientThatWaitsForItsAnswer(t *testing.T) {
+	for name, c := range map[string]struct {
+		then func(*rawClient)
+		kept bool
+	}{
+		"it waits":           {func(*rawClient) {}, true},
+		"it closes":          {func(c *rawClient) { c.Write(reset) }, false},
+		"its session closes": {func(c *rawClient) { c.Close() }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				client := newRawClient(t)
+				client.Write(slices.Concat(opening, end))
+				site := <-client.sites
+				defer site.Close()
+				time.Sleep(2 * time.Hour)
+				c.then(client)
+				if streams := client.server.sockets.Held(); c.kept && streams != 1 {
+					t.Fatal("the portal has given up")
+				}
+				time.Sleep(5 * time.Minute)
+				if _, err := site.Write([]byte("saved")); (err == nil) != c.kept {
+					t.Errorf("the answer gave %v", err)
+				}
+			})
+		})
+	}
 }

@@ -85,7 +85,7 @@ func (c *frameCounter) streamID() uint32 { return binary.BigEndian.Uint32(c.head
 func (c *frameCounter) newBacklog() (yamux.MemoryManager, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	b := &backlog{counter: c, id: c.streamID()}
+	b := &backlog{counter: c, id: c.streamID(), fate: tunnel.Present}
 	if c.open[b.id] == nil { // Otherwise yamux ends the session.
 		c.open[b.id] = b
 		b.noteFrame()
@@ -99,7 +99,7 @@ func (c *frameCounter) take(id uint32) *backlog {
 	defer c.mu.Unlock()
 	b := c.open[id]
 	if b == nil || b.taken { // yamux has let go of it already. Its frames are counted as they are read.
-		b = &backlog{counter: c, id: id, ended: true} // If it was reset instead, its first read fails.
+		b = &backlog{counter: c, id: id, ended: true, fate: tunnel.Left} // If it was reset instead, its first read fails.
 	}
 	b.taken = true
 	return b

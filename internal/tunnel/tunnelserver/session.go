@@ -37,9 +37,6 @@ const (
 	// What the kernel holds is charged to nobody. So evictions leave it only maxBequests uploads at once, and one more each bequestEvery.
 	maxBequests  = 256
 	bequestEvery = time.Second
-	// drainTimeout is how long targets have to take what a session's streams still hold when it ends.
-	// It suits the slowest reader that a [tunnel.Watch] waits for, which gives up sooner on one that has stopped.
-	drainTimeout = 4 * time.Hour
 )
 
 // A session is the portal's end of one client's resumable stream.
@@ -168,12 +165,10 @@ func (s *session) serve(ctx context.Context) {
 
 // drain waits for the streams of a session that has ended. A client hangs up once the portal has its bytes, which
 // a slow target may not have taken yet. Streams that the client had not finished fail at their next read.
-// Their sockets and memory are still charged, as a session's without a connection.
+// Their sockets and memory are still charged, as a session's without a connection. A [tunnel.Watch] gives up on a target that has stopped.
 func (s *session) drain(ctx context.Context, released <-chan struct{}) {
 	s.slot.Close()
 	s.draining.Store(true)
-	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
-	defer cancel()
 	for s.streams.Load() > 0 && ctx.Err() == nil {
 		select {
 		case <-released:
