@@ -12,6 +12,6 @@
 
 **Cost.** A portal whose last relays have fallen silent is unhealthy too, until it can report them.
 
-**What remains.** A portal with no relays says `ok`, as when all have failed over to a sibling, or none has ever enrolled. No fix was tried.
+**What remains.** A portal with no relays says `ok`, as when all have failed over to a sibling, or none has ever enrolled. That is [bug 348](848-a-portal-with-no-relays.md).
 
 **Attacked.** A shut ingress was unhealthy after about 65 s, and well once it was opened.

@@ -12,7 +12,7 @@
 
 **Cost.** A site with a longer head works only through SOCKS.
 
-**What remains.** The first case now takes 52 MB at most. But 250 heads that are just within all the limits take 248 MB.
+**What remains.** The first case now takes 52 MB at most. But 250 heads that are just within all the limits took 248 MB, which was [bug 347](847-many-large-heads.md).
 
 **Checked.** By a second reader: the test of bug 315 has the sizes that it had, and fails without the limit on bytes. Its 100,000 fields would now be refused for their number alone. That 10,000 no longer pass is the cost above.
 

@@ -607,6 +607,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [843](843-a-lost-roster-stops-a-restored-server.md) Bug 343: a lost roster stops a server that was restored twice (open).
 - [844](844-a-late-packet.md) Bug 344: a dormant client could send one late packet on `udp`.
 - [845](845-the-member-furthest-back.md) Bug 345: the member that went furthest back does not say that the council has gone back (open).
+- [847](847-many-large-heads.md) Bug 347: many heads that were each within the limits filled the client's memory.
+- [848](848-a-portal-with-no-relays.md) Bug 348: a portal with no relays says `ok` though none can reach it (open).
 
 ## Old words
 

@@ -125,3 +125,22 @@ func TestBugADieOffIsNotReportedIfTheSiblingHasNoRelay(t *testing.T) {
 		}
 	})
 }
+
+// A firewall has always dropped new connections to the portal, so its first relay cannot enrol.
+func TestBugAPortalWithNoRelaysSaysOKThoughNoneCanReachIt(t *testing.T) {
+	knownbug.Open(t, 348)
+	inWorldOf(t, 1, func(w *world) {
+		portal := w.portals[0]
+		w.flooded.Store(portal.ip, true)
+		portal.crash()
+		portal.Metrics = metrics.New()
+		portal.start()
+		w.newRelay(1).start()
+		time.Sleep(3 * time.Minute)
+		page := httptest.NewRecorder()
+		portal.Metrics.Handler().ServeHTTP(page, httptest.NewRequest("GET", "/healthz", nil))
+		if strings.TrimSpace(page.Body.String()) == "ok" {
+			w.Error("it says ok")
+		}
+	})
+}

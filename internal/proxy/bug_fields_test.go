@@ -2,12 +2,14 @@ package proxy
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -48,5 +50,56 @@ func TestBugAHeadOfManyFieldsFillsTheClientsMemory(t *testing.T) {
 			}
 		}
 		program.Close()
+	}
+}
+
+// Each head is within the limits, and takes up to a megabyte for as long as its answer is open.
+func TestBugManyLargeHeadsFillTheClientsMemory(t *testing.T) {
+	var trailers string
+	for i := range 900 {
+		trailers += fmt.Sprintf("a%d,", i)
+	}
+	for name, fields := range map[string]string{
+		"bytes": "A: " + strings.Repeat("a", 200_000) + "\r\n", "lines": strings.Repeat("a:\r\n", 900), "trailers": "Trailer: " + trailers + "\r\n",
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var site net.Conn
+				p := Proxy{Dial: func(context.Context, string, string) (toSite net.Conn, _ error) {
+					site, toSite = net.Pipe()
+					return toSite, nil
+				}, largeHeads: make(chan struct{}, maxLargeHeads)}
+				origins := p.newTransport()
+				ask := func(fields string) (passed bool, end func()) {
+					program, fromProgram := net.Pipe()
+					go p.serveHTTP(t.Context(), bufferedConn{fromProgram, bufio.NewReader(fromProgram)}, origins, func() {})
+					io.WriteString(program, "GET http://site.invalid/ HTTP/1.1\r\nHost: x\r\n\r\n")
+					synctest.Wait()
+					site := site
+					http.ReadRequest(bufio.NewReader(site))
+					go io.WriteString(site, "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n"+fields+"\r\n")
+					answer, err := http.ReadResponse(bufio.NewReader(program), nil)
+					end = func() { site.Close(); program.Close(); synctest.Wait() }
+					t.Cleanup(end)
+					return err == nil && answer.StatusCode == http.StatusOK, end
+				}
+				var endOne func()
+				for i := range maxLargeHeads + 2 {
+					passed, end := ask(fields)
+					if passed != (i < maxLargeHeads) {
+						t.Fatalf("head %d passed: %v", i, passed)
+					} else if passed {
+						endOne = end
+					}
+				}
+				if passed, _ := ask(strings.Repeat("Set-Cookie: "+strings.Repeat("a", 300)+"\r\n", 50)); !passed {
+					t.Error("an ordinary head was refused")
+				}
+				endOne()
+				if passed, _ := ask(fields); !passed {
+					t.Error("a place was not given back")
+				}
+			})
+		})
 	}
 }

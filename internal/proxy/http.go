@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,12 +28,18 @@ const (
 	maxSiteHead = 256 << 10
 	// maxSiteFields bounds its lines, and the trailers that it announces. However short, each takes hundreds of bytes.
 	maxSiteFields = 1000
+	// A head with more bytes, lines or trailers than these is large. Only maxLargeHeads answers may have one at a time.
+	smallHead, smallFields = 32 << 10, 128
+	maxLargeHeads          = 16
 
 	challenge     = `Basic realm="proxy"`
 	needsPassword = "This proxy needs its password."
 )
 
-var errManyFields = errors.New("the site's answer has too many fields")
+var (
+	errManyFields = errors.New("the site's answer has too many fields")
+	errLargeHeads = errors.New("too many answers with large heads are open")
+)
 
 // noLog keeps package http from logging destinations.
 var noLog = log.New(io.Discard, "", 0)
@@ -45,7 +52,7 @@ func (p Proxy) newTransport() *http.Transport {
 			return nil, err
 		}
 		site := &siteConn{Conn: conn}
-		site.head.Store(new(headScanner))
+		site.head.Store(new(answerHead))
 		return site, nil
 	}
 	return &http.Transport{
@@ -57,13 +64,14 @@ func (p Proxy) newTransport() *http.Transport {
 type siteConn struct {
 	net.Conn
 	progress tunnel.Progress
-	head     atomic.Pointer[headScanner] // Each answer has its own, since the next request may begin before it is looked at.
+	head     atomic.Pointer[answerHead] // Each answer has its own, since the next request may begin before it is looked at.
 }
 
 func (c *siteConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
-	if c.head.Load().scan(p[:n]) > maxSiteFields {
-		return 0, errManyFields
+	head := c.head.Load()
+	if err := head.allow(head.scan(p[:n])); err != nil {
+		return 0, err
 	}
 	return n, err
 }
@@ -77,6 +85,35 @@ func (c *siteConn) uploading() bool {
 	}
 	moved, waiting := c.progress.Check()
 	return moved || waiting
+}
+
+// An answerHead keeps the head of one answer within the limits.
+type answerHead struct {
+	headScanner
+	takePlace atomic.Pointer[func() bool] // among the large heads; nil until a request has the connection
+}
+
+// own lets the head take one of the places, until ctx ends.
+func (h *answerHead) own(ctx context.Context, places chan struct{}) {
+	h.takePlace.Store(new(sync.OnceValue(func() bool {
+		select {
+		case places <- struct{}{}:
+			context.AfterFunc(ctx, func() { <-places })
+			return true
+		default:
+			return false
+		}
+	})))
+}
+
+func (h *answerHead) allow(size, fields int) error {
+	switch take := h.takePlace.Load(); {
+	case fields > maxSiteFields:
+		return errManyFields
+	case (size > smallHead || fields > smallFields) && (take == nil || !(*take)()):
+		return errLargeHeads
+	}
+	return nil
 }
 
 // serveHTTP serves one connection's requests, and returns once it is closed.

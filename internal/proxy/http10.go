@@ -13,11 +13,12 @@ import (
 var errCodedHTTP10 = errors.New("an HTTP/1.0 message has a Transfer-Encoding")
 
 // A headScanner sees the bytes that package http reads, and notes whether the next head names a transfer coding.
-// It also counts that head's lines.
+// It also counts that head's bytes and lines.
 type headScanner struct {
 	mu    sync.Mutex
 	line  []byte // the start of the one that is being read
 	first string // the start of the head's first line, once that has been read
+	size  int
 	lines int
 	ended bool
 	coded bool
@@ -30,22 +31,22 @@ const maxLineStart = 64
 func (s *headScanner) restart() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.line, s.first, s.lines, s.ended, s.coded = s.line[:0], "", 0, false, false
+	s.line, s.first, s.size, s.lines, s.ended, s.coded = s.line[:0], "", 0, 0, false, false
 }
 
-// scan returns how many lines there have been, with those of any interim heads.
-func (s *headScanner) scan(p []byte) (lines int) {
+// scan returns how many bytes and lines there have been, with those of any interim heads.
+func (s *headScanner) scan(p []byte) (size, lines int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for i := 0; i < len(p) && !s.ended; i++ {
-		if p[i] == '\n' {
+		if s.size++; p[i] == '\n' {
 			s.endLine(strings.TrimSuffix(string(s.line), "\r"))
 			s.line, s.lines = s.line[:0], s.lines+1
 		} else if len(s.line) < maxLineStart {
 			s.line = append(s.line, p[i])
 		}
 	}
-	return s.lines
+	return s.size, s.lines
 }
 
 func (s *headScanner) endLine(line string) {

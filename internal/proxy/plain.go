@@ -40,7 +40,7 @@ func (p Proxy) forward(ctx context.Context, program *programConn, origins http.R
 		abandon()
 	})()
 	var site net.Conn
-	var head *headScanner
+	head := new(answerHead)
 	// Until the body has been read, package http does not notice that the program has gone.
 	body := &watchedBody{ReadCloser: r.Body, request: r, trailer: http.Header{}, watch: tunnel.NewWatch(program, abandon), wanted: wanted}
 	if r.ContentLength != 0 {
@@ -52,9 +52,10 @@ func (p Proxy) forward(ctx context.Context, program *programConn, origins http.R
 		site = conn.Conn
 		origin.Store(conn)
 		if got.Reused {
-			conn.head.Store(new(headScanner))
+			conn.head.Store(new(answerHead))
 		}
 		head = conn.head.Load()
+		head.own(wanted, p.largeHeads)
 	}
 	r = r.WithContext(httptrace.WithClientTrace(wanted, &httptrace.ClientTrace{GotConn: gotConn}))
 
@@ -92,8 +93,8 @@ func (p Proxy) forward(ctx context.Context, program *programConn, origins http.R
 				program.midAnswer.Store(false)
 				return p.switchProtocols(ctx, w, answer, site)
 			}
-			if len(answer.Trailer) > maxSiteFields {
-				return errManyFields
+			if err := head.allow(0, len(answer.Trailer)); err != nil {
+				return err
 			}
 			if !answer.ProtoAtLeast(1, 1) && mayHaveBody(answer) && head.sawCoding() {
 				if answer.Body != http.NoBody { // Otherwise the connection may already serve another request.

@@ -51,9 +51,10 @@ type Proxy struct {
 	readFile func(string) ([]byte, error)
 
 	// These are set by Serve.
-	flows     *flowList
-	strangers *strangerList
-	lingering chan struct{} // see [tunnel.Linger]
+	flows      *flowList
+	strangers  *strangerList
+	lingering  chan struct{} // see [tunnel.Linger]
+	largeHeads chan struct{} // holds one for each: see [answerHead]
 }
 
 // Serve accepts connections until ctx ends. It then closes ln and every
@@ -65,6 +66,7 @@ func (p Proxy) Serve(ctx context.Context, ln net.Listener) error {
 	defer cancel()
 	context.AfterFunc(ctx, func() { ln.Close() })
 	p.flows, p.strangers, p.lingering = new(flowList), new(strangerList), make(chan struct{}, maxLingering)
+	p.largeHeads = make(chan struct{}, maxLargeHeads)
 	origins := p.newTransport()
 	defer origins.CloseIdleConnections()
 
