@@ -19,6 +19,8 @@ The second one's program now says that it is there, as a socket does.
 
 **Cost.** A program that half-closes and waits for a silent site keeps its client awake. Up to 256 sockets may wait for programs that do not read, and one whose program has not half-closed keeps the client awake too.
 
+**Rerun.** On real processes, by CONNECT and by `http://`: an answer came 400 s after a half-close, 200 kB was whole after a pause of 600 s, and the connections of programs that had closed were let go.
+
 **What remains.** The first case above. And once a site has finished sending, and buffers hold all of that, its program has two to four minutes to answer: browsers keep such connections, so with no limit a client would never be dormant.
 On Windows, or through an older portal, a program that has half-closed still has those minutes for its answer.
 

@@ -12,3 +12,5 @@ And an HTTP/1.0 answer that had both chunks and `Content-Length: 0` was passed o
 **Tests.** `TestBugAPipelinedHTTP10UploadArrivesEmpty`, `TestEachPipelinedRequestIsJudgedByItsOwnHead` and `TestBugAFaultyAnswerPassesIfItsConnectionIsTaken`.
 
 **Cost.** What a program sends to the HTTP proxy is searched for that text, and passed on in smaller pieces where it has it. That was not measured.
+
+**Rerun.** On real processes the pipelined upload got a 400.

@@ -10,4 +10,6 @@
 
 **Test.** `TestBugClosesThatCrossLeaveALatePacket`.
 
+**Rerun.** `TestAuditIdleClients` passed once with that seed. The packet was rare, so that proves little.
+
 **What remains.** Hanging up is an exchange of packets. If the relay is dead, or its answer is lost, the client still tries to finish that for up to 10 s.
