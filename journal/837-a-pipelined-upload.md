@@ -7,10 +7,12 @@ And an HTTP/1.0 answer that had both chunks and `Content-Length: 0` was passed o
 
 **Cause.** The proxy looks for the field in the bytes that package http reads, and starts again between messages. By then that package may have read the next head, or handed the connection on.
 
-**Fix.** A read from a program stops at the text `HTTP/1.0`, so such a request's fields are read only when its turn has come. And each answer has a scanner of its own.
+**Fix.** A read from a program stops at the text `HTTP/1.`, so such a request's fields are read only when its turn has come. And each answer has a scanner of its own.
 
 **Tests.** `TestBugAPipelinedHTTP10UploadArrivesEmpty`, `TestEachPipelinedRequestIsJudgedByItsOwnHead` and `TestBugAFaultyAnswerPassesIfItsConnectionIsTaken`.
 
 **Cost.** What a program sends to the HTTP proxy is searched for that text, and passed on in smaller pieces where it has it. That was not measured.
 
 **Rerun.** On real processes the pipelined upload got a 400.
+
+**Attacked.** At first the field was still missed if it came first, and a read ended just before the version's last digit. That is mended, and in the second test.

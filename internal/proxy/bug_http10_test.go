@@ -120,7 +120,7 @@ func TestEachPipelinedRequestIsJudgedByItsOwnHead(t *testing.T) {
 		sound = "PUT http://site.invalid/ HTTP/1.1\r\nHost: x\r\n" + chunkedHello +
 			put10 + "Content-Length: 40\r\n\r\n HTTP/1.0\r\nTransfer-Encoding: chunked\r\nx" +
 			"GET http://site.invalid/ HTTP/1.1\r\nHost: x\r\n\r\n" + put10 + "\r\n"
-		all = sound + put10 + "Transfer-Encoding: chunked\r\nA: HTTP/1.0\r\n\r\n0\r\n\r\n" + put10 + "\r\n"
+		all = sound + "PUT http://site.invalid/ HTTP/1.0\r\nTransfer-Encoding: chunked\r\nA: HTTP/1.0\r\n\r\n0\r\n\r\n" + put10 + "\r\n"
 	)
 	arrivals := []io.Reader{iotest.OneByteReader(strings.NewReader(all))}
 	for i := range len(all) {

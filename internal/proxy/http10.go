@@ -70,8 +70,9 @@ func (s *headScanner) sawCoding() bool {
 }
 
 // untilHTTP10 returns the length of p, or of its part that ends one byte into what may be an HTTP/1.0 request's version.
+// It does not wait for the last digit. Package http may read one byte more, and the scanner must still see some of that line.
 func untilHTTP10(p []byte) int {
-	if i := bytes.Index(p, []byte("HTTP/1.0")); i >= 0 {
+	if i := bytes.Index(p, []byte("HTTP/1.")); i >= 0 {
 		return i + 1
 	}
 	return len(p)
