@@ -16,8 +16,14 @@
 
 **Cost.** A client whose relay fails sends a gateway a small request for each 5 s of silence, and one for each slow answer after an early stall. The gateway sees its address, as it does a complaint's. A complaint just after a ping carries no offer, which can delay a move by a round trip or two. No format changes.
 
-**What remains (open).** A drop that is over before the last ping, about 2 s, is held against the relay. With drops of 1 or 2 s, 9 s apart, about half of the clients paid, and the test's last case is expected to fail. A relay and the first gateway could make just such silences, and so keep a client past the minute. Pinging all four at once would narrow this, but show all four the client's address each time.
-Longer drops can also cost a voucher after [five minutes of them](832-a-long-outage-uses-up-the-excuses.md), or after [one in the very first dial](834-a-dial-that-spans-an-outage.md).
+**Narrowed.** A drop that is over before the last ping, about 2 s, is held against the relay. With drops of 1 or 2 s, 9 s apart, about half of the clients paid, and longer drops cost a voucher after [five minutes of them](832-a-long-outage-uses-up-the-excuses.md).
+Both ended with the fix of [bug 339](839-a-relay-that-keeps-dropping-out.md), by which the times in between count for the relay.
+
+**What remains (open).** Those times must last 2 s and three round trips. A line that is back for less still costs a voucher, and `TestBugALineThatIsNeverUpForLongCostsAVoucher` is expected to fail.
+So can one whose round trip is misjudged after [a drop in the very first dial](834-a-dial-that-spans-an-outage.md).
+
+**Two runs.** In one the line drops for 1 s in every 3. In the other the relay cuts each connection after a second or so, and the first gateway ignores a ping that comes just then. The client gets the same packets.
+The first run forbids a voucher. In the second only a move helps, and `TestAFewKilobytesBuyARelayNoMoreTime` demands it. Pinging all four gateways at once would part some such runs, but show all four the client's address each time.
 
 **Checked.** By a second reader: `4-empty` and `5-portals-stall` want what they did. Two complaints lose their offer in the first, which moves as soon, and only the times of retries differ in the second. The short outage's case has lost only its mark.
 

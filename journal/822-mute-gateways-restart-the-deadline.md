@@ -7,7 +7,11 @@ One hostile gateway is enough if the censor drops all packets to the other three
 
 **Cause.** The client takes that silence for an outage of its own line, and until a further gateway answers the two look the same.
 
-**Left to try.** Nothing was built, since each rule that we see does more harm. Pinging every gateway would show them all the client's address whenever its line returned. Pinging others at the next silence comes after the deadline has restarted.
-Not restarting it is bug 301, which costs a voucher where this costs time.
+**Tried.** A fifth step of the ping, which asks all the other gateways at once and is not sent again. In simulation the test below then passes. But a line that returns just before that step shows them all the client's address.
+That befell 80 of 200 honest clients within 20 outages of 1 to 8 s. It was dropped, since the censor may run a gateway, and what it learns outranks a wait.
+
+**Two runs.** In one the line is down for 20 s, just before the deadline. In the other the relay and the four gateways send nothing for those 20 s. The first forbids a voucher and the second demands one.
+They look the same unless the client calls further gateways during the silence, and any one of those may be the only honest one. Pinging others only at the next silence comes after the deadline has restarted.
+Such a relay gains little by all this: it needs no gateway to keep its users with [a trickle](../docs/promises.md#the-minute).
 
 **Test.** `TestBugMuteGatewaysKeepAClientPastTheMinute`, expected to fail. `TestBugARelaysLongRestsRestartTheDeadline` holds the wait to seven minutes in all, and to one if any of the four answers.

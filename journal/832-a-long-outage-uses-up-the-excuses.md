@@ -12,7 +12,7 @@
 
 **Cost.** Four hostile gateways can excuse a relay for five more minutes after each such event.
 
-**What remains.** A line that drops out for seconds, every 15 s or sooner, for over five minutes, can still cost a voucher ([bug 301](801-a-second-outage.md)).
-No fix was tried: without that limit, hostile gateways could keep a client for ever ([bug 322](822-mute-gateways-restart-the-deadline.md)). `TestBugALineThatDropsOutForLongCostsAVoucher` is expected to fail.
+**What remained.** A line that dropped out for seconds, every 15 s or sooner, for over five minutes, still cost a voucher. That ended with the fix of [bug 339](839-a-relay-that-keeps-dropping-out.md),
+and `TestBugALineThatDropsOutForLongCostsAVoucher` passes.
 
 **Attacked.** After an outage of 305 s and further drops, none of 10 paid.

@@ -13,6 +13,9 @@
 **Cost.** A peer that speaks early can keep the estimate from rising when the line has become slower.
 
 **What remains.** An outage in a client's very first dial inflates the estimate until another gets through. Pings may then miss longer drops ([bug 301](801-a-second-outage.md)).
-No fix was tried, for lack of time. `TestBugAnOutageInTheFirstDialInflatesTheRoundTrip` is expected to fail. It shows the estimate, and not a payment.
+`TestBugAnOutageInTheFirstDialInflatesTheRoundTrip` is expected to fail. It shows the estimate, and not a payment. In simulation, with drops of 3 to 8 s and 9 s between, none of 20 clients paid with the estimate held at 1 s, and all did at 2 s.
+
+**Tried.** Letting the first exchange lower a first estimate to the assumed 200 ms. A peer that speaks early could then hold it there on a slow line. We simulated that, with round trips of 1 to 5 s and 4% loss:
+24 of 400 clients paid to leave a sound `tcp` relay, and none with the true estimate. It was dropped. The two cases give the same times until a second dial gets through.
 
 **Attacked.** In fourteen outages of 5 s, none of 10 paid. Both clients of 534239a7 did.

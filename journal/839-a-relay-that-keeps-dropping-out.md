@@ -1,11 +1,21 @@
-# 839: Bug 339, a relay that keeps dropping out costs its users a voucher (open)
+# 839: Bug 339, a relay that kept dropping out cost its users a voucher
 
-**How it shows.** A relay's port dropped packets for 4 s at a time, 11 s apart. Pages loaded in between, and the council never called it blocked. After about 47 s all five users paid to leave, on `tcp` and again on `udp` (D18). With 30 s between the drops none did.
+**How it showed.** A relay's port dropped packets for 4 s at a time, 11 s apart. Pages loaded in between, and the council never called it blocked. After about 47 s all five users paid to leave, on `tcp` and again on `udp` (D18). With 30 s between the drops none did.
 
 **Found by** a tester of the portal's fixes, on real processes.
 
-**Cause.** The [deadline](../docs/protocol.md#the-deadline) ends only when a connection has answered for 15 s or delivered 256 KiB. Gateways answer pings, so the silences are held against the relay.
+**Cause.** The [deadline](../docs/protocol.md#the-deadline) ended only when one connection had answered for 15 s or delivered 256 KiB. Shorter ones counted for nothing, and the deadline ran on while they worked. Most of [bug 301](801-a-second-outage.md) had the same cause.
 
-**Left to try.** No fix was tried, and we see none. Until the drops stop, this looks like a relay that is hostile or throttled, whose users must have left within the minute (D17). Asking for less than 15 s would let such a relay keep them.
+**Fix.** Spells of answers add up to the 15 s, and the deadline stands still during one whose connection has delivered 1 KiB. A spell must last 2 s and three round trips, so a relay that freezes or cuts each connection at once is left as before.
 
-**Test.** `TestBugARelayThatKeepsDroppingOutCostsAVoucher`, whose second case is expected to fail.
+**A hostile relay** must still answer for 15 s to win another 40, as it could on one connection. The sum is used up each time, so nothing can be saved: the client leaves 40 s after the last spell at the latest.
+
+**Tried.** Only adding up. With drops of 12 s, 14 s apart, clients still paid in simulation. Stopping the clock for empty connections too let a slow handshake hold a client past the minute (`TestALateConnectionGetsNoLongerThanTheMinute`).
+
+**Tests.** `TestBugARelayThatKeepsDroppingOutCostsAVoucher` and `TestBugShortSpellsAddUpToNothing`. `TestSpellsAreNotSavedUp` and `TestARelayThatIsMostlySilentIsLeft` hold the other side.
+`TestAuditARelayThatDropsOut` has real processes. Seven of eight users paid before, and none after. All eight then left within 13 s of a lasting block.
+
+**Cost.** A relay that works for some seconds and then fails is left up to 15 s later. A client that asks little of a freezing relay now stays while its connections last for seconds. No format changes.
+
+**The limit.** A relay is still left if its spells come to less than 15 s for each 40 s of failure, or if it is never up for long enough to make one. That is no passing fault. A spell begins only at the next dial, up to 5 s after the port is back:
+in simulation, clients stayed through drops of 4 s that were 4 s apart, and of 16 s that were 11 s apart, but not with less between.

@@ -237,3 +237,19 @@ func TestAuditALineThatDropsOut(t *testing.T) {
 		})
 	}
 }
+
+// The relay's port is shut to its portal too, so the council does not call it blocked. No connection lasts 15 s, and
+// the gateways answer each ping. Once the relay is blocked for good, its users leave.
+func TestAuditARelayThatDropsOut(t *testing.T) {
+	audit(t, plan{30 * time.Minute, 4, 7, 10, seedOr(77)}, func(s *stage) {
+		users, h := s.inUse(8)
+		for range 9 {
+			end := s.mark("block", []*proc{s.serving(h)})
+			during(4*sec, s.filter("ip daddr "+addresses(s.serving(h))+" th dport 7000 drop"))
+			end()
+			time.Sleep(11 * sec)
+		}
+		s.keepHome("D18 a passing fault costs no voucher", users, h)
+		s.leave(users, h)
+	})
+}

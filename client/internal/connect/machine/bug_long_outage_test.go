@@ -3,8 +3,6 @@ package machine_test
 import (
 	"testing"
 	"time"
-
-	"example.com/hopscotch/internal/knownbug"
 )
 
 // The line is down for longer than pings may excuse a relay, and then comes and goes.
@@ -34,7 +32,6 @@ func TestBugALongOutageUsesUpThePingsExcuses(t *testing.T) {
 
 // The line drops out for seconds, for longer in all than pings may excuse a relay.
 func TestBugALineThatDropsOutForLongCostsAVoucher(t *testing.T) {
-	knownbug.Open(t, 301)
 	for outage := 3 * time.Second; outage < 8*time.Second; outage += 700 * time.Millisecond {
 		w := newWorld(1)
 		w.patience = 700 * time.Millisecond
@@ -56,10 +53,7 @@ func TestBugALineThatDropsOutForLongCostsAVoucher(t *testing.T) {
 // The line works throughout. The relay carries pages between its drops, and the council never says that it is blocked.
 func TestBugARelayThatKeepsDroppingOutCostsAVoucher(t *testing.T) {
 	t.Run("30 s apart", func(t *testing.T) { relayDrops(t, 30*time.Second) })
-	t.Run("11 s apart", func(t *testing.T) {
-		knownbug.Open(t, 339)
-		relayDrops(t, 11*time.Second)
-	})
+	t.Run("11 s apart", func(t *testing.T) { relayDrops(t, 11*time.Second) })
 }
 
 func relayDrops(t *testing.T, apart time.Duration) {

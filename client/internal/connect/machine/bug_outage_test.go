@@ -98,7 +98,6 @@ func TestBugALineThatKeepsDroppingOutCostsAVoucher(t *testing.T) {
 	t.Run("for seconds", func(t *testing.T) { drops(t, 700*time.Millisecond, 3*time.Second, 12*time.Second) })
 	t.Run("the tunnel is slow to notice", func(t *testing.T) { drops(t, 2400*time.Millisecond, 3*time.Second, 12*time.Second) })
 	t.Run("it is back before the last ping", func(t *testing.T) {
-		knownbug.Open(t, 301)
 		drops(t, 700*time.Millisecond, time.Second, 2*time.Second)
 	})
 }

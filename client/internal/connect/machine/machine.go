@@ -21,6 +21,7 @@
 //  5. Whatever the council says, the client leaves a home that has carried nothing for 40 s.
 //     The 40 s restart if the home gets a new relay, the line fails, the move fails, or
 //     the council reports that every portal has stalled, or that the relay's is overloaded.
+//     They stand still while a connection works for seconds on end, and 15 s of answers in all end them.
 //     A ping of the gateways tells whether a silence is the line's.
 //     Time for which the client was itself paused does not count, and nor do dials from before.
 //  6. If moves keep failing to help, they are spaced further apart: see package reach.
@@ -47,6 +48,9 @@ const (
 	// leastProgress bytes, and "empty" if not.
 	goodLife      = 15 * time.Second
 	leastProgress = 1 << 10
+	// A spell is a time in which a connection answers and is never late. It counts from leastSpell and three round trips.
+	// A connection that freezes after a few kilobytes is over sooner, if much is asked of it.
+	leastSpell = 2 * time.Second
 	// From overtime after the deadline, a connection that has carried nothing must answer promptly.
 	overtime = 10 * time.Second
 	// A step that is leastPause overdue shows that the process was paused, as a phone's apps often are.
@@ -93,11 +97,12 @@ type Machine struct {
 	dormant bool
 	search  *search // nil while the tunnel is up or dormant
 	// deadline is when the home will have failed for too long. It is Never until a search
-	// finds the line working, and again once a connection has carried something.
+	// finds the line working, and again once a connection has carried something, or spells have added up.
 	deadline     time.Time
-	excusedSince time.Time // the first unanswered ping since a connection carried something, a move, a fresh search, or no gateway was reached
-	stalledEarly bool      // since the last connection that carried something, one has stalled without doing so
-	filtered     bool      // see noteFiltering
+	spells       time.Duration // their sum, since the home last ended a deadline
+	excusedSince time.Time     // the first unanswered ping since then, a move, a fresh search, or no gateway was reached
+	stalledEarly bool          // since the last connection that carried something, one has stalled without doing so
+	filtered     bool          // see noteFiltering
 	move         task
 	ping         ping // the latest
 	lookup       ID   // the one in progress, or 0
@@ -108,6 +113,8 @@ type connection struct {
 	via     *candidate
 	began   time.Time
 	up      bool
+	upSince time.Time     // when the present spell began
+	counted time.Duration // of that spell, by countSpell
 	owed    time.Duration // as the tunnel last said
 	settled bool          // it has carried something, or its stall has been counted against its relay
 }
@@ -157,7 +164,7 @@ func (m *Machine) Step(now Now, event Event) (actions []Action, next time.Time) 
 // resume holds nothing against a relay that the client was not there to hear.
 func (m *Machine) resume(pause time.Duration) {
 	m.endSearch()
-	m.conn.settled = true
+	m.conn.settled, m.conn.upSince = true, m.conn.upSince.Add(pause)
 	if m.deadline != Never {
 		m.deadline = latest(m.deadline.Add(pause), m.now.Time.Add(overtime))
 	}
@@ -209,6 +216,9 @@ func (e Tunnel) apply(m *Machine) {
 	}
 	wasUp := m.conn.up
 	m.conn.up, m.conn.owed = e.State == tunnel.Up, e.Owed
+	if !wasUp {
+		m.conn.upSince, m.conn.counted = m.now.Time, 0
+	}
 	if wasUp || m.conn.up {
 		m.noteDelivery(e)
 	}
@@ -267,11 +277,16 @@ func (m *Machine) searchAfresh(relayWorked bool) {
 // noteDelivery clears the failures that the connection's traffic has disproved.
 func (m *Machine) noteDelivery(e Tunnel) {
 	c := m.conn.via
-	life := m.now.Time.Sub(m.conn.began) - max(e.Owed, 3*m.now.Line.RTT) // The silence at its end does not count.
-	carried := e.Delivered > reach.ThawBytes || (e.Answered && life > goodLife)
+	answeredUntil := m.now.Time.Add(-max(e.Owed, 3*m.now.Line.RTT)) // The silence at its end does not count.
+	carried := e.Delivered > reach.ThawBytes || (e.Answered && answeredUntil.Sub(m.conn.began) > goodLife)
 	if carried {
-		c.cuts, m.stalledEarly, m.deadline, m.conn.settled = 0, false, Never, true
-		m.excusedSince = time.Time{}
+		c.cuts, m.stalledEarly, m.conn.settled = 0, false, true
+	}
+	if e.Answered {
+		m.countSpell(answeredUntil.Sub(m.conn.upSince), e.Delivered)
+	}
+	if carried || m.spells > goodLife {
+		m.deadline, m.spells, m.excusedSince = Never, 0, time.Time{}
 	}
 	if carried || e.Delivered >= leastProgress {
 		c.empties, c.rests = 0, Backoff{}
@@ -279,6 +294,19 @@ func (m *Machine) noteDelivery(e Tunnel) {
 	if log, changed := m.failures.Worked(c.relay.Contact.Carrier, e.Delivered, m.now.Date); changed {
 		m.failures = log
 		m.save()
+	}
+}
+
+// countSpell credits the home with the present spell, which stops the deadline's clock unless the connection is empty.
+// A path that keeps dropping out is thus held to what one connection is: goodLife of answers for each relayDeadline without.
+func (m *Machine) countSpell(spell time.Duration, delivered uint64) {
+	more := spell - m.conn.counted
+	if more <= 0 || spell < leastSpell+3*m.now.Line.RTT {
+		return
+	}
+	m.spells, m.conn.counted = m.spells+more, spell
+	if m.deadline != Never && delivered >= leastProgress {
+		m.deadline = m.deadline.Add(more)
 	}
 }
 
@@ -301,7 +329,7 @@ func (m *Machine) noteEarlyStall(e Tunnel) {
 // use ends the search with a dial that has reached a portal.
 func (m *Machine) use(c *candidate, id ID) {
 	c.relay = c.relay.Measured(c.rtt - m.now.Line.RTT)
-	m.conn, m.used = connection{via: c, began: m.now.Time, up: true}, c
+	m.conn, m.used = connection{via: c, began: m.now.Time, up: true, upSince: m.now.Time}, c
 	m.do(Use{id, m.frozen()})
 	m.endSearch()
 	if i := slices.Index(m.relays, c); i > 0 {
@@ -356,7 +384,7 @@ func (e Moved) apply(m *Machine) {
 		m.former, m.formerUntil = &candidate{relay: left.relay}, m.now.Date.Add(formerLife)
 	}
 	m.hasHome, m.relays, m.used = true, nil, nil
-	m.deadline, m.excusedSince, m.stalledEarly, m.move = Never, time.Time{}, false, task{}
+	m.deadline, m.spells, m.excusedSince, m.stalledEarly, m.move = Never, 0, time.Time{}, false, task{}
 	if !m.learn(e.Relays) {
 		m.save()
 	}
