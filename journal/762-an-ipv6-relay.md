@@ -14,4 +14,6 @@ A portal probes its relays from its ingress. With an IPv4 ingress, an IPv6 relay
 **Tried.** Seating only tells carriers apart, so a portal could report `tcp` over IPv6 as a carrier of its own, with no change of rules. That is worse. Every mover asks to avoid its carrier, and the new one then counts as a refuge.
 In seating alone, with a fifth of 800 `tcp` relays on IPv6, 1,000 of 1,000 who avoided `tcp` were sent to those, against 204 before. Nor can all clients without IPv6 say so in `avoid`, since a wish halves the homes that are kept open.
 
-**Left to try.** A family in each relay's event and each home request, under a new set of the council's rules. Or portals could refuse public relays without IPv4, which would end networks that have only IPv6.
+**Also tried.** Having the enroller refuse a relay without IPv4. That only removes relays on IPv6, which `TestARelayEnrolsOnlyAtItsOwnAddress` demands, and a portal with an IPv6 ingress could then enrol none. It was dropped.
+
+**Left to try.** A family in each relay's event and each home request, under a new set of the council's rules.
