@@ -4,13 +4,10 @@ import (
 	"errors"
 	"testing"
 	"time"
-
-	"example.com/hopscotch/internal/knownbug"
 )
 
 // Every member goes back, one further than the rest, and no portal is up to let them start.
 func TestBugTheMemberFurthestBackDoesNotSaySo(t *testing.T) {
-	knownbug.Open(t, 345)
 	c := started(t, 4)
 	c.advance(0, 2)
 	c.stop(0)

@@ -172,7 +172,7 @@ func (e *engine) hearsEnough() bool {
 func (e *engine) warnNotReady(own int64, lacking *types.Commit) {
 	gone := lacking != nil
 	for _, s := range e.heardInEra() {
-		gone = gone && (lacking.Height <= own || s.Height <= own)
+		gone = gone && (lacking.Height <= own || s.Height < lacking.Height)
 	}
 	if e.wentBack.Store(gone); gone {
 		e.cfg.Log.Error("the council once decided a block that no member heard has; if all are up, it has gone back, and its operators must restore it",
