@@ -12,7 +12,10 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/server/rpc"
 )
 
 // backUpWhole copies every role's directory. The function that it returns puts them back, restores the council
@@ -136,4 +139,38 @@ func TestBugAClientTwoRestoresAheadGetsNoHome(t *testing.T) {
 	restore("")
 	invitation := strings.TrimSpace(string(read(t, save(t, "invite", "--dir", user.Dir))))
 	s.browse(s.unableToSolve(invitation))
+}
+
+// The member stops when it is shown a roster from between two restores. Its operator must be told how to go on, and lose nobody by that.
+func TestBugOneServerGivesNoAdviceWhenItStopsLater(t *testing.T) {
+	s := startOneServer(t)
+	restore, council := s.backUpWhole(), s.all("council")[0]
+	restore("")
+	lost, err := record.ParseNetwork(read(t, s.amend(s.users, s.all("council"), "--client-effort", "2")))
+	check(t, err)
+	restore("")
+	user := s.newcomer(s.users)
+	s.browse(user)
+	s.end(syscall.SIGTERM, user)
+	home := s.walletOf(user).Identity.Home
+
+	stranger := rpc.NewClient(lost, rpc.PoolConfig{Dial: new(host.Host).Dial})
+	defer stranger.Close()
+	_, err = stranger.Ask(t.Context(), lost.Roster().Members[0].Peer, &control.OfferRoster{Roster: *lost.Roster()})
+	check(t, err)
+	eventually(t, "it gives advice", func() error {
+		return contains(read(t, s.dir, "standalone", "standalone.log"), "Waiting for the council: council: the council once decided")
+	})
+
+	data := filepath.Join(t.TempDir(), "data")
+	check(t, exec.Command("cp", "-a", filepath.Join(council.Dir, "data"), data).Run())
+	eventually(t, "the restore is declared", func() error {
+		_, err := hopscotch(t, "restore", "--dir", council.Dir, "--network", filepath.Join(s.dir, "network.json"), data)
+		return err
+	})
+	s.browse(s.newcomer(s.users))
+	s.run(user)
+	if s.browse(user); s.walletOf(user).Identity.Home != home {
+		t.Error("a user from after the second restore has lost its home")
+	}
 }

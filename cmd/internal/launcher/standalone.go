@@ -113,6 +113,10 @@ func (s *standalone) main(ctx context.Context) error {
 	slices.Sort(ports)
 	firewall := "Open these TCP ports in any firewall: " + strings.Join(ports, ", ")
 	fmt.Println(firewall)
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	return s.run(ctx, running, func() error {
 		announce := func(state string) error {
 			l, err := s.links(ctx)
@@ -121,10 +125,18 @@ func (s *standalone) main(ctx context.Context) error {
 			}
 			return err
 		}
-		awaitHealth(ctx, running, map[error]func(){
+		member := slices.DeleteFunc(slices.Clone(running), func(p *process) bool { return p.Role != "council" })
+		awaitHealth(ctx, member, map[error]func(){
 			council.ErrCopied:   sync.OnceFunc(func() { _ = announce(putBack) }),
 			council.ErrWentBack: sync.OnceFunc(func() { _ = announce(wentBack) }),
 		})
+		// The member may only later be shown what it has forgotten. It then gives its own advice, since the council may have grown.
+		watching.Go(func() {
+			for host.Sleep(ctx, 5*time.Second) {
+				awaitHealth(ctx, member, nil)
+			}
+		})
+		awaitHealth(ctx, running, nil)
 		return announce("ready.")
 	})
 }
