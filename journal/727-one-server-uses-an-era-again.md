@@ -31,6 +31,9 @@ So a restore would have to put something of its own choosing into the puzzle. Cl
 
 A new kind of puzzle would not help, since anyone can pose as a client in use.
 
+**Tried, for the second.** The founder's notes went on counting after growth, and the other members left it to redeem any voucher that it had signed alone. That passes `TestBugAGrownCouncilRedeemsALostErasVoucher`, which is expected to fail.
+But with four members and the founder down, nobody could redeem a good voucher, and a hostile founder could hold one until it expired. A lost one got a single refusal, too few for a client to believe. That would harm every network that grows after one restore, for a fault that needs two, so it was dropped.
+
 **Attacked.** On real processes, a used invitation bought nothing after the second restore. An old and a new client that were blocked while they held a lost era's spare dropped it, and moved for a puzzle. The test on real processes now watches for only 5 s, but still fails if the notes are ignored.
 
 **Attacked again.** Twelve invitations of a lost era were refused, and nine newcomers of three versions got homes. Replaying a puzzle was not tried.

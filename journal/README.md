@@ -603,10 +603,10 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [839](839-a-relay-that-keeps-dropping-out.md) Bug 339: a relay that kept dropping out cost its users a voucher.
 - [840](840-undecided-on-a-relay-that-is-gone.md) Bug 340: a relay that is already gone put off moves for a minute.
 - [841](841-a-moved-server-is-told-to-restore.md) Bug 341: a server that was only moved was told to restore.
-- [842](842-a-founders-own-blocks.md) Bug 342: a founder's own blocks stop a council of two or three (open).
+- [842](842-a-founders-own-blocks.md) Bug 342: a founder's own blocks stopped a council of two or three.
 - [843](843-a-lost-roster-stops-a-restored-server.md) Bug 343: a lost roster stops a server that was restored twice (open).
 - [844](844-a-late-packet.md) Bug 344: a dormant client could send one late packet on `udp`.
-- [845](845-the-member-furthest-back.md) Bug 345: the member that went furthest back does not say that the council has gone back (open).
+- [845](845-the-member-furthest-back.md) Bug 345: the member that went furthest back did not say that the council had gone back.
 - [847](847-many-large-heads.md) Bug 347: many heads that were each within the limits filled the client's memory.
 - [848](848-a-portal-with-no-relays.md) Bug 348: a portal with no relays says `ok` though none can reach it (open).
 

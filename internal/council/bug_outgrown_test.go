@@ -2,12 +2,18 @@ package council
 
 import (
 	"context"
+	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/cometbft/cometbft/crypto/ed25519"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
 
 	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/message"
@@ -103,30 +109,122 @@ func TestBugASnapshotFromBeforeGrowthThatNobodyReaches(t *testing.T) {
 	}
 }
 
-// The founder makes blocks of its own before the second member is back. Removing its data is the remedy in a larger council.
-func TestBugAFoundersOwnBlocksStopACouncilOfTwo(t *testing.T) {
-	t.Parallel()
-	knownbug.Open(t, 342)
-	w, m, request := outgrow(t, func(w *world, next *record.Roster) {
-		next.Members, next.Threshold = append(slices.Clone(next.Members), w.members[1].Member), record.Threshold(2)
-		w.start(w.members[1])
-	})
-	w.members[1].stop()
-	w.patient = false
-	w.start(m)
-	for i := 2; i < 12; i++ {
-		w.home(m, w.homeRequest(seedOf("newcomer", i), w.voucher(keyOf("newcomer", i)), nil))
+// growTo adds members until there are that many.
+func growTo(size int) func(*world, *record.Roster) {
+	return func(w *world, next *record.Roster) {
+		for i := len(w.members); i < size; i++ {
+			m := &testMember{seed: seedOf("member", i), dir: w.t.TempDir(), stop: func() {}}
+			m.Member = NewMember(m.seed, uint16(i+1), fmt.Sprintf("member%d:1", i), fmt.Sprintf("member%d:2", i))
+			must(0, NoteNewKey(m.dir, m.seed))
+			w.t.Cleanup(func() { m.stop() })
+			w.members = append(w.members, m)
+		}
+		w.start(w.members[len(next.Members):]...)
+		next.Members, next.Threshold = nil, record.Threshold(size)
+		for _, m := range w.members {
+			next.Members = append(next.Members, m.Member)
+		}
 	}
-	w.start(w.members[1])
-	time.Sleep(loneWait)
-	m.wipe()
+}
+
+func TestTheFirstOfThreeCatchesUp(t *testing.T) {
+	t.Parallel()
+	w, m, request := outgrow(t, growTo(3))
 	w.start(m)
-	if reply, ok := w.answersWithin(30*time.Second, m, request); !ok || reply.Status != message.OK {
-		t.Error("it does not catch up from the other member, which has the state")
+	w.expect(m, request, message.OK)
+}
+
+// The founder makes blocks of its own before the others are back. Its data is then removed, as its health advises.
+func TestBugAFoundersOwnBlocksStopASmallCouncil(t *testing.T) {
+	t.Parallel()
+	for name, size := range map[string]int{"two": 2, "three": 3} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w, m, request := outgrow(t, growTo(size))
+			w.stopAll()
+			w.patient = false
+			w.start(m)
+			for i := 2; i < 12; i++ {
+				w.home(m, w.homeRequest(seedOf("newcomer", i), w.voucher(keyOf("newcomer", i)), nil))
+			}
+			w.start(w.members[1:]...)
+			time.Sleep(loneWait)
+			m.wipe()
+			w.start(m)
+			if reply, ok := w.answersWithin(30*time.Second, m, request); !ok || reply.Status != message.OK {
+				t.Fatal("it does not catch up from the others, which have the state")
+			}
+			for i, m := range w.members {
+				w.home(m, w.homeRequest(seedOf("later", i), w.voucher(keyOf("later", i)), nil))
+			}
+		})
+	}
+}
+
+// A council of one takes rosters and checkpoints from strangers, who try to stop it with what they can make themselves.
+func TestForgeriesDoNotStopACouncilOfOne(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, testParams())
+	w.found(7, 40, clients(100))
+	m, stranger := w.members[0], w.members[1]
+	request := w.homeRequest(seedOf("client", 5), nil, nil)
+	w.home(m, request)
+
+	next := *w.network.Roster()
+	next.Version++
+	grown, restored, skipped := next, next, next
+	grown.Members, grown.Threshold = []record.Member{m.Member, stranger.Member}, 2
+	restored.Era++
+	skipped.Version++
+	vote := func(id uint16, by *testMember, statement []byte) []record.Vote {
+		return []record.Vote{{Member: id, Signature: by.seed.Signer().Sign(statement)}}
+	}
+	for _, r := range []record.Roster{next, grown, restored} {
+		for _, r.Signatures = range [][]record.Vote{
+			nil,
+			vote(m.ID, stranger, r.Statement(w.network.ID())),
+			vote(stranger.ID, stranger, r.Statement(w.network.ID())),
+			vote(m.ID, m, r.Statement(record.Hash{1})),                // for another network
+			vote(m.ID, m, skipped.Statement(w.network.ID())),          // for another roster
+			vote(m.ID, m, control.DraftStatement(w.network.ID(), &r)), // which gateways hold
+		} {
+			w.expect(m, &control.OfferRoster{Roster: r}, message.Refused)
+		}
+	}
+
+	var changes control.Changes
+	w.get(m, w.signed(seedOf("portal", 0), &control.Poll{}), &changes)
+	for _, forge := range []func(*cmtproto.Commit){
+		func(*cmtproto.Commit) {}, // a replay
+		func(c *cmtproto.Commit) { c.Height += 1000 },
+		func(c *cmtproto.Commit) { c.Height = math.MaxInt64 },
+		func(c *cmtproto.Commit) { c.BlockID.Hash[0]++ },
+		func(c *cmtproto.Commit) { c.BlockID.PartSetHeader.Total++ },
+		func(c *cmtproto.Commit) { c.BlockID = cmtproto.BlockID{} },
+		func(c *cmtproto.Commit) { c.Height, c.Signatures = c.Height+1000, nil },
+		func(c *cmtproto.Commit) { c.Height, c.Signatures = c.Height+1000, slices.Repeat(c.Signatures, 4) },
+		func(c *cmtproto.Commit) { c.BlockID.Hash[0]++; c.Signatures[0].BlockIdFlag = cmtproto.BlockIDFlagNil },
+		func(c *cmtproto.Commit) {
+			key := ed25519.PrivKey(consensusSigner(stranger.seed).Private())
+			c.Height, c.Signatures[0].ValidatorAddress = c.Height+1000, key.PubKey().Address()
+			c.Signatures[0].Signature = must(key.Sign(must(types.CommitFromProto(c)).VoteSignBytes(chain(w.network), 0)))
+		},
+	} {
+		var commit cmtproto.Commit
+		must(0, commit.Unmarshal(changes.Checkpoint))
+		forge(&commit)
+		poll := &control.Poll{Checkpoint: must(commit.Marshal())}
+		must(w.askOnce(m, w.signed(stranger.seed, poll)))
+		w.get(m, w.signed(seedOf("portal", 0), poll), new(control.Changes))
+	}
+	w.home(m, w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil))
+	if reply := w.ask(m, &message.Ping{}); reply.Roster != 0 {
+		t.Errorf("it has taken roster %d", reply.Roster)
 	}
 }
 
 // The second restore signs the same roster as the first, so the lost amendment follows that one too.
+// No fix exists. To the member this run is a snapshot from before the amendment, after which it must not answer.
 func TestBugALostRosterStopsAServerThatWasRestoredTwice(t *testing.T) {
 	t.Parallel()
 	knownbug.Open(t, 343)

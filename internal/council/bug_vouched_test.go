@@ -106,3 +106,31 @@ func TestBugACouncilOfOneAcceptsASolutionFromBeforeItsEra(t *testing.T) {
 		w.start(m)
 	}
 }
+
+// The newer members have no notes, so the founder's no longer count.
+func TestBugAGrownCouncilRedeemsALostErasVoucher(t *testing.T) {
+	t.Parallel()
+	knownbug.Open(t, 227)
+	w, spent, _, _ := restoredTwice(t)
+	w.grow(2)
+	if w.ask(w.members[0], w.homeRequest(seedOf("payer", 0), spent, nil)).Status == message.OK {
+		t.Error("one voucher has bought a home in two histories")
+	}
+}
+
+// grow passes an amendment that adds members until there are that many.
+func (w *world) grow(size int) {
+	next := *w.network.Roster()
+	sitting := w.members[:len(next.Members)]
+	next.Version++
+	growTo(size)(w, &next)
+	for _, m := range sitting {
+		must(0, Approve(m.dir, w.network, next))
+	}
+	w.await("the amendment passes", func() bool {
+		var update message.Update
+		w.get(sitting[0], &message.AskUpdate{Roster: next.Version}, &update)
+		must(0, w.network.Extend(update.Rosters...))
+		return len(update.Rosters) > 0
+	})
+}
