@@ -14,6 +14,6 @@ A relay that it has not tried ends the move. A complaint that fails does not, or
 **Cost.** Two more requests before such a move, of which the second gets 3 s and two round trips. Members see that an invited client had a home, and its clock. Its complaints just before already showed both. Older members ignore the time.
 
 **What remains.** Members still cannot put such a move off. It is spent if the successor comes after the client's last look, or too slowly for it, or while the portal is in trouble.
-Naming the old identity in the request would mend that, but would tie it to the invitation in the ledger. This is [bug 338](838-an-invited-move-is-not-put-off.md).
+Naming the old identity in the request would mend that, but would tie it to the invitation in the ledger. This is [bug 338](838-an-invited-move-is-not-put-off.md), which the fourth rules have since mended in that way.
 
-**Attacked.** Invited users moved when blocked, and kept the invitation when their relay died. On a slow line a move took 11 s, against 8. With their portal also cut off, old and new clients spent it and stayed offline, which was not traced.
+**Attacked.** Invited users moved when blocked, and kept the invitation when their relay died. On a slow line a move took 11 s, against 8. With their portal also cut off, old and new clients spent it and stayed offline, which was [bug 346](846-an-invitation-buys-the-same-home.md).

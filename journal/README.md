@@ -601,6 +601,10 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [837](837-a-pipelined-upload.md) Bug 337: the HTTP proxy could still miss chunks in HTTP/1.0.
 - [838](838-an-invited-move-is-not-put-off.md) Bug 338: members cannot put off a move that is paid with an invitation (open).
 - [839](839-a-relay-that-keeps-dropping-out.md) Bug 339: a relay that kept dropping out cost its users a voucher.
+- [837](837-a-pipelined-upload.md) Bug 337: the HTTP proxy can still miss chunks in HTTP/1.0 (open).
+- [838](838-an-invited-move-is-not-put-off.md) Bug 338: members cannot put off a move that is paid with an invitation.
+- [839](839-a-relay-that-keeps-dropping-out.md) Bug 339: a relay that keeps dropping out costs its users a voucher (open).
+- [846](846-an-invitation-buys-the-same-home.md) Bug 346: a move that was paid with an invitation could buy the home that it left.
 - [840](840-undecided-on-a-relay-that-is-gone.md) Bug 340: a relay that is already gone put off moves for a minute.
 - [841](841-a-moved-server-is-told-to-restore.md) Bug 341: a server that was only moved was told to restore.
 - [842](842-a-founders-own-blocks.md) Bug 342: a founder's own blocks stopped a council of two or three.

@@ -253,3 +253,60 @@ func TestAuditARelayThatDropsOut(t *testing.T) {
 		s.leave(users, h)
 	})
 }
+
+// invited returns n real clients of one home, which keep downloading. Each has nothing to pay with but an invitation.
+func (s *stage) invited(n int) (users []*proc, h *watchedHome) {
+	inviter := s.connect(s.link)
+	s.homeOf(inviter)
+	for range n {
+		p := s.connect(s.invitation(inviter), noPuzzle)
+		home := s.homeOf(p)
+		need(h == nil || h == home, "the clients share a home")
+		back := s.hurt("term", p)
+		p.args[len(p.args)-1] = s.invitation(inviter)
+		back()
+		need(s.online(p, 30*sec), "the client is online")
+		s.every(sec, func() { s.online(p, 5*sec) })
+		users, h = append(users, p), home
+	}
+	s.hurt("term", inviter)
+	time.Sleep(16 * sec) // for the portals to find each other
+	return users, h
+}
+
+// An invitation must buy another home than the one that is left, and must be kept when a spare would be.
+func TestAuditMovesWithAnInvitation(t *testing.T) {
+	t.Parallel()
+	for name, schedule := range map[string]func(s *stage) []*proc{
+		"home-still-open": func(s *stage) []*proc {
+			users, h := s.invited(1)
+			s.leave(users, h)
+			return users
+		},
+		"only-portal-cut-off": func(s *stage) []*proc { // The other has no relay.
+			own, other := s.of("portal")[0], s.of("portal")[1]
+			during(15*sec, s.hurt("term", other))
+			users, h := s.invited(3)
+			s.hurt("block", s.serving(h))
+			during(55*sec, s.apart([]*proc{own}, s.of("council")))
+			s.awaitMoves(users, h)
+			return users
+		},
+		"decision-late": func(s *stage) []*proc {
+			users, h := s.invited(3)
+			relay := s.serving(h)
+			own, sibling := s.attached(relay)
+			back := s.hurt("kill", sibling)
+			s.hurt("cut", relay)
+			time.Sleep(14 * sec)
+			during(0, s.hurt("kill", own))
+			during(51*sec, back)
+			s.keepHome("D18 a dead relay is replaced free", users, h)
+			return users
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			audit(t, plan{30 * time.Minute, 4, 7, 6, seedOr(77)}, func(s *stage) { s.stillKnown(schedule(s)) })
+		})
+	}
+}

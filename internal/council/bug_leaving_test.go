@@ -152,18 +152,22 @@ func TestBugAnInvitedMoveThatWasGivenUpIsSpent(t *testing.T) {
 
 // The client's relay has just been reported dead. A move that is paid with a spare would wait.
 func TestBugAnInvitedMoveIsNotPutOff(t *testing.T) {
-	knownbug.Open(t, 338)
 	w, relay := readyToMove(t)
 	w.report(w.members[0], seedOf("portal", 0), control.Event{Change: control.Gone, Relay: relay, Asked: true})
-	identity, given := seedOf("spare", 0), new(seedOf("given", 0).Signer())
-	q := w.homeRequest(identity, w.voucher(given.Key()), given)
+	identity, given := seedOf("spare", 0), seedOf("given", 0).Signer()
+	move := func(insists bool) *message.HomeRequest {
+		q := w.homeRequest(identity, w.voucher(given.Key()), nil)
+		q.SetLeaving(message.Leaving{Time: time.Now(), Insists: insists})
+		q.SetGift(w.network.ID(), given, identity.Signer().Key())
+		q.Sign(w.network.ID(), identity.Signer(), new(seedOf("client", 0).Signer()))
+		return q
+	}
 	w.await("an answer", func() bool {
-		q.SetLeaving(message.Leaving{Time: time.Now()})
-		q.Sign(w.network.ID(), identity.Signer(), given)
-		if w.moves(q, w.members[:4]...) {
+		if w.moves(move(false), w.members[:4]...) {
 			t.Fatal("the invitation was spent")
 		}
-		reply, _ := w.askOnce(w.members[0], q)
+		reply, _ := w.askOnce(w.members[0], move(false))
 		return strings.Contains(reply.Reason, "has a new relay") || strings.Contains(reply.Reason, "in trouble")
 	})
+	w.await("the move", func() bool { return w.moves(move(true), w.members[:4]...) })
 }

@@ -241,7 +241,8 @@ func (c *Client) complain(ctx context.Context, id machine.ID, req discover.HomeR
 }
 
 func (c *Client) move(ctx context.Context, id machine.ID, req discover.HomeRequest) {
-	if req.Offer.Given != nil && req.Identity != nil && c.keepsInvitation(ctx, id, req) {
+	asNewcomer := req.Offer.Given != nil && !c.servers.Network().Roster().HasFourthRules()
+	if asNewcomer && req.Identity != nil && c.keepsInvitation(ctx, id, req) {
 		return
 	}
 	answer, err := c.requestHome(ctx, req)

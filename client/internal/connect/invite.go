@@ -206,7 +206,7 @@ func (c *Client) keepAccepting() {
 const successorWait = 3 * time.Second
 
 // keepsInvitation ends a move, and reports true, if the home has a relay that was not tried or the council cannot be reached.
-// Members would put off any other such move, but an invitation does not tell them which home is left.
+// Members would put off any other such move, but before the fourth rules an invitation does not tell them which home is left.
 func (c *Client) keepsInvitation(ctx context.Context, id machine.ID, move discover.HomeRequest) bool {
 	// A complaint can fail for its portal's sake, which must not hold the client. A check-in fails only for the council's.
 	_, err := c.requestHome(ctx, discover.HomeRequest{Identity: move.Identity, Urgent: true})

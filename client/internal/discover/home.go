@@ -125,14 +125,20 @@ func (c *Client) newHomeTally(req HomeRequest) *homeTally {
 }
 
 // request signs the home request. With an offer the voucher's key signs, and so does the
-// identity that is being left. An invitation's voucher signs in the place of that identity.
+// identity that is being left. An invitation's voucher signs in the place of that identity,
+// unless there is one and the council's rules let both sign.
 func (t *homeTally) request(now time.Time) message.Request {
 	m := message.HomeRequest{Epoch: t.roster.Params.EpochAt(now), ReplyKey: t.box.Key(), Avoid: t.req.Avoid}
 	m.SetFull(t.req.Full)
 	var from *record.Signer
 	if t.req.Offer != nil {
 		m.Voucher = &t.req.Offer.Voucher
-		if given := t.req.Offer.Given; given != nil {
+		if given := t.req.Offer.Given; given != nil && t.req.Identity != nil && t.roster.HasFourthRules() {
+			from = new(t.req.Identity.Seed.Signer())
+			m.SetFull(t.req.Full[:min(len(t.req.Full), message.MaxFullWithGift)])
+			m.SetLeaving(t.leaving(now))
+			m.SetGift(t.network, given.Signer(), t.seed.Signer().Key())
+		} else if given != nil {
 			from = new(given.Signer())
 			if t.req.Identity != nil { // Members are not told which home it leaves, so only the time is of use.
 				m.SetLeaving(message.Leaving{Time: now})

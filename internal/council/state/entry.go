@@ -82,10 +82,19 @@ func Verify(n *record.Network, raw []byte) error {
 	return e.PortalEvents.Verify(n.EraID(), new(control.Events))
 }
 
+// GiftIsTooNew reports whether a request is a move with an invitation that the council's rules do not yet allow.
+func GiftIsTooNew(n *record.Network, c *message.HomeRequest) bool {
+	_, gift := c.Gift()
+	return gift && !n.Roster().HasFourthRules()
+}
+
 // verifyHomeRequest checks a home request's seven or so signatures as one batch, in half the time. If
 // that fails it checks them one by one, since a voucher may have invalid signatures besides enough valid ones.
 // Whether the voucher has expired depends on the time, so Apply checks that.
 func verifyHomeRequest(n *record.Network, c *message.HomeRequest) error {
+	if GiftIsTooNew(n, c) {
+		return record.ErrForged
+	}
 	check := func(verify record.Verifier) error {
 		if v := c.Voucher; v != nil && !n.CertifiedWith(verify, v.Epoch, v.Statement(n.ID()), v.Signatures) {
 			return record.ErrForged

@@ -52,9 +52,10 @@ func (s *State) applyHomeRequest(c *message.HomeRequest) Outcome {
 		return Outcome{Retry: time.Second}
 	}
 	redemption := seating.Redemption{Identity: c.Identity, Effort: int(max(1, v.Effort/p.ClientEffort))}
-	if c.Invited() {
+	if _, gift := c.Gift(); gift || c.Invited() {
 		redemption.Given = new(seating.Key(v.Key))
-	} else if c.From != nil {
+	}
+	if c.From != nil && !c.Invited() {
 		redemption.From, redemption.Unchecked = *c.From, c.Complaint == nil
 		for _, relay := range c.Full() {
 			redemption.Full = append(redemption.Full, relay)

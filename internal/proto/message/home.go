@@ -35,6 +35,7 @@ const MaxAvoid = 8
 //
 //   - With a voucher it buys a home, which is the same however often it is asked for.
 //   - With a voucher from an invitation, whose key is From, it buys that home for another key.
+//     In a move From is the identity that is left, and the voucher's key signs apart: see SetGift.
 //   - Without one it is a check-in, which fetches that answer again.
 //   - With a complaint it asks what has become of the home's relays. A voucher is then
 //     only an offer, which is spent if they are blocked, or gone with no successor.
@@ -49,7 +50,7 @@ type HomeRequest struct {
 	ReplyKey record.BoxKey
 	// Revision is the client's. The council spends no voucher for one that is too old.
 	Revision  uint32
-	Extension record.Extension // is for a move: see SetFull and SetLeaving
+	Extension record.Extension // is for a move: see SetFull, SetLeaving and SetGift
 	Voucher   *record.Voucher
 	// Avoid numbers the carriers that seem not to work for the client, the worst first.
 	Avoid []uint8
@@ -138,22 +139,54 @@ func (m *HomeRequest) SetLeaving(l Leaving) {
 
 // Leaving returns what SetLeaving was given. An older client gives nothing.
 func (m *HomeRequest) Leaving() (l Leaving, ok bool) {
+	l, _, ok = m.leaving()
+	return l, ok
+}
+
+// leaving also returns the rest of the extension.
+func (m *HomeRequest) leaving() (l Leaving, rest []byte, ok bool) {
 	const fixed, size = 10, len(ShortKey{})
 	field := []byte(m.Extension)
 	if len(field) > 0 {
 		field = field[min(len(field), 1+len(record.Key{})*int(field[0])):]
 	}
 	if len(field) < fixed || len(field) < fixed+size*int(field[9]) {
-		return l, false
+		return l, nil, false
 	}
 	l.Time, l.Insists = time.UnixMilli(int64(binary.BigEndian.Uint64(field))), field[8] != 0
 	for key := range slices.Chunk(field[fixed:fixed+size*int(field[9])], size) {
 		l.Tried = append(l.Tried, ShortKey(key))
 	}
-	return l, true
+	return l, field[fixed+size*int(field[9]):], true
 }
 
-// Invited reports whether the voucher's key hands the voucher over to the identity.
+// MaxFullWithGift is the most relays that SetFull may be given, if the extension is to have room for SetGift.
+const MaxFullWithGift = 3
+
+// SetGift has an invitation's key hand its voucher over to the identity that a move is for.
+// It must follow SetLeaving. Only a council that has the fourth rules accepts it.
+func (m *HomeRequest) SetGift(network record.Hash, given record.Signer, identity record.Key) {
+	signature := given.Sign(giftStatement(network, identity))
+	m.Extension += record.Extension(signature[:])
+}
+
+func giftStatement(network record.Hash, identity record.Key) []byte {
+	return record.Statement(network, "invited move", &identity)
+}
+
+// Gift returns the signature that SetGift added, if this is a move whose voucher needs one. It may be forged.
+func (m *HomeRequest) Gift() (_ record.Signature, ok bool) {
+	if m.Voucher == nil || m.From == nil || m.Complaint != nil || m.Voucher.Key == m.Identity || m.Invited() {
+		return record.Signature{}, false
+	}
+	_, rest, _ := m.leaving()
+	if len(rest) < len(record.Signature{}) {
+		return record.Signature{}, false
+	}
+	return record.Signature(rest), true
+}
+
+// Invited reports whether the voucher's key hands the voucher over to the identity, as to a newcomer.
 func (m *HomeRequest) Invited() bool {
 	return m.Voucher != nil && m.From != nil && *m.From == m.Voucher.Key && m.Complaint == nil
 }
@@ -208,6 +241,9 @@ func (m *HomeRequest) Verify(network record.Hash) error {
 func (m *HomeRequest) VerifyWith(verify record.Verifier, network record.Hash) error {
 	statement := m.statement(network)
 	ownVoucher := m.Voucher == nil || m.Voucher.Key == m.Identity || m.Invited()
+	if gift, ok := m.Gift(); ok {
+		ownVoucher = verify(m.Voucher.Key, giftStatement(network, m.Identity), gift)
+	}
 	fromSigned := m.From == nil && m.FromSignature == nil ||
 		m.From != nil && m.FromSignature != nil && verify(*m.From, statement, *m.FromSignature)
 	if !ownVoucher || !fromSigned || !verify(m.Identity, statement, m.Signature) {

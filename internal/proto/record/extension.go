@@ -15,15 +15,23 @@ const Revision = 2
 type Extension string
 
 // SecondRules is the extension of a roster whose council applies blocks by the second set of
-// rules. An older network gets them by an amendment, together with ThirdRules.
+// rules. An older network gets them by an amendment, together with the later sets.
 // It mends the council's old bugs. An older network starts without it, since members that are not updated would disagree;
 // amend once all are. Gain not measured; journal 500.
 const SecondRules Extension = "\x02"
 
-// ThirdRules are the second, and also spend no voucher on a move without members' consent. A network
-// is founded with them. An older one starts without them, since members that are not updated would stop;
+// ThirdRules are the second, and also spend no voucher on a move without members' consent. An older network
+// starts without them, since members that are not updated would stop;
 // amend once all are. It costs no time; journal 778.
 const ThirdRules Extension = "\x03"
+
+// FourthRules are the third, and also let a move that is paid with an invitation name the identity that it leaves.
+// A network is founded with them. An older one starts without them, since members that are not updated would stop;
+// amend once all are. It costs no time; journal 838.
+const FourthRules Extension = "\x04"
+
+// HasFourthRules is like HasSecondRules.
+func (r *Roster) HasFourthRules() bool { return r.HasThirdRules() && r.Extension != ThirdRules }
 
 // HasThirdRules is like HasSecondRules.
 func (r *Roster) HasThirdRules() bool { return r.HasSecondRules() && r.Extension != SecondRules }

@@ -146,7 +146,7 @@ func Found(params record.Params, descriptors []Descriptor) (*record.Network, err
 	if err != nil {
 		return nil, err
 	}
-	r.Extension = record.ThirdRules
+	r.Extension = record.FourthRules
 	return record.NewNetwork(r)
 }
 
@@ -154,7 +154,7 @@ func Found(params record.Params, descriptors []Descriptor) (*record.Network, err
 var ErrUnchanged = errors.New("the amendment changes nothing")
 
 // Amend drafts the network's next roster. Those to remove are named by their
-// fingerprints. A council that has an earlier set of rules is given the third.
+// fingerprints. A council that has an earlier set of rules is given the fourth.
 func Amend(n *record.Network, params record.Params, add []Descriptor, remove []string) (record.Roster, error) {
 	descriptors := Descriptors(n.Roster())
 	for _, fingerprint := range remove {
@@ -169,8 +169,8 @@ func Amend(n *record.Network, params record.Params, add []Descriptor, remove []s
 		return next, err
 	}
 	next.Since, next.Extension = n.Roster().Since, n.Roster().Extension
-	if !next.HasThirdRules() {
-		next.Extension = record.ThirdRules
+	if !next.HasFourthRules() {
+		next.Extension = record.FourthRules
 	}
 	next.Era, next.Origin = n.Roster().Era, n.Roster().Origin
 	if len(Changes(n.Roster(), &next)) == 0 {
@@ -211,6 +211,8 @@ func Describe(r *record.Roster) (lines []string) {
 		lines = append(lines, "the council follows the second set of rules")
 	} else if r.Extension == record.ThirdRules {
 		lines = append(lines, "the council follows the third set of rules")
+	} else if r.Extension == record.FourthRules {
+		lines = append(lines, "the council follows the fourth set of rules")
 	} else if r.Extension != "" {
 		lines = append(lines, fmt.Sprintf("settings of a later revision: %x", r.Extension))
 	}
