@@ -15,6 +15,7 @@
 **Cost.** If a relay and its portal are both lost for good, or the portal is removed, its users wait about 38 s. They waited 13 s, or one if they had just started. Meanwhile each complains about ten times.
 
 **What remains (open).** A longer outage still costs the voucher, and the test's case of 50 s is expected to fail. No wait removes that. A portal that returns after a minute looks until then like one that never will, and the users of that one must have left within the minute (D17).
+Nor can the council give a free successor instead. With the portal unheard, a dead relay looks like one that is only blocked, whose users must pay (P5). Carrying the portal's reports by another path would not help when it is down.
 
 **Checked.** By a second reader: `3-portal-gone` allows the same 1.5 s from the new time, and forbids an earlier payment. It had hidden every dial, and now shows the first and that of the new relay again. `TestAuditMovesPutOff` has only lost an excuse.
 

@@ -584,7 +584,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [820](820-a-genesis-in-the-future.md) Bug 320: a network that had yet to begin said `ok`.
 - [821](821-the-old-network-vouches.md) Bug 321: after a change of network, the old one's bytes vouched for the new.
 - [822](822-mute-gateways-restart-the-deadline.md) Bug 322: a relay and four mute gateways keep a client past the minute (open).
-- [823](823-a-move-that-was-just-given-up.md) Bug 323: a move that was given up can still be spent for 30 s (open).
+- [823](823-a-move-that-was-just-given-up.md) Bug 323: a move that was given up can still be spent for 30 s (narrowed, open).
 - [824](824-a-port-shut-long-or-briefly.md) Bug 324: a port that is shut for over 30 s, or between two handshakes, costs vouchers (open).
 - [825](825-a-shut-ingress.md) Bug 325: a shut ingress makes a sound relay look blocked (open).
 - [826](826-a-very-slow-reader.md) Bug 326: a very slow reader loses the end of a transfer (open).

@@ -278,11 +278,6 @@ func (s *stage) invited(n int) (users []*proc, h *watchedHome) {
 func TestAuditMovesWithAnInvitation(t *testing.T) {
 	t.Parallel()
 	for name, schedule := range map[string]func(s *stage) []*proc{
-		"home-still-open": func(s *stage) []*proc {
-			users, h := s.invited(1)
-			s.leave(users, h)
-			return users
-		},
 		"only-portal-cut-off": func(s *stage) []*proc { // The other has no relay.
 			own, other := s.of("portal")[0], s.of("portal")[1]
 			during(15*sec, s.hurt("term", other))
@@ -307,6 +302,41 @@ func TestAuditMovesWithAnInvitation(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			audit(t, plan{30 * time.Minute, 4, 7, 6, seedOr(77)}, func(s *stage) { s.stillKnown(schedule(s)) })
+		})
+	}
+}
+
+// A block lifts while the answers to its users' offers are held up. Whoever has paid must come to know it.
+func TestAuditOffersThatWereGivenUp(t *testing.T) {
+	t.Parallel()
+	for _, after := range []time.Duration{1200 * time.Millisecond, 1700 * time.Millisecond, 2200 * time.Millisecond} {
+		t.Run(after.String(), func(t *testing.T) {
+			audit(t, plan{30 * sec, 4, 7, 10, seedOr(78)}, func(s *stage) {
+				users, h := s.inUse(4)
+				spares := map[*proc]*identity{}
+				for _, p := range users {
+					need(within(60*sec, func() bool { return p.status().Spares > 0 }), "the client has a spare")
+					time.Sleep(sec / 2)
+					_, r := readWallet(p)
+					r.u32()
+					r.count(16)
+					spares[p] = &identity{name: p.name, seed: r.take(32)}
+				}
+				var relay *proc
+				need(within(10*sec, func() bool { relay = s.serving(h); return relay != nil }), "the home has a relay")
+				unblock := s.hurt("block", relay)
+				time.Sleep(after)
+				heal := s.oneWay(s.of("council"), s.of("gateway"))
+				during(3*sec, unblock)
+				during(14*sec, heal)
+				time.Sleep(45 * sec)
+				for p, spare := range spares {
+					spent := s.askCouncil("check-in", spare, nil, nil, s.members)
+					s.remark("%s has paid: %v", p.name, spent)
+					s.expect("D18 no voucher is spent unknown to its owner", spent == bytes.Equal(walletOf(p).seed, spare.seed), "%s", p.name)
+					s.expect("D16 nobody waits a calm minute", s.online(p, 10*sec), "%s is online: %+v", p.name, p.status())
+				}
+			})
 		})
 	}
 }

@@ -2,8 +2,8 @@
 // a tunnel up whatever happens to that relay. Package client is its public API.
 //
 // Package machine makes the decisions. This package carries them out (drive.go), solves
-// puzzles for vouchers (vouchers.go), keeps a connected client's relays, rosters and
-// clock up to date (lookup.go), and spares a phone's battery (device.go).
+// puzzles for vouchers (vouchers.go), follows up those that it has offered (offers.go), keeps
+// a connected client's relays, rosters and clock up to date (lookup.go), and spares a phone's battery (device.go).
 //
 // It trusts its own disk, and what package discover has verified.
 package connect
@@ -94,6 +94,8 @@ type Client struct {
 	onNetwork    context.Context // see presentNetwork
 	leaveNetwork context.CancelFunc
 
+	offers map[record.Seed]openOffer // by their vouchers' seeds
+
 	driver
 	needsMoreEffort  bool                 // the council has no home for vouchers of the effort that the client has
 	invitationEffort int                  // of the voucher that Invite is waiting for, or 0
@@ -128,7 +130,7 @@ func New(cfg Config) (*Client, error) {
 	cfg.PuzzleCap = cmp.Or(cfg.PuzzleCap, ladder.DailyCap)
 	cfg.DormantAfter = cmp.Or(cfg.DormantAfter, 30*time.Second)
 	c := &Client{cfg: cfg, clock: cfg.Host.NewClock(), tunnel: tunnel.NewClient(), wallet: w, view: machine.View{Phase: machine.Idle}}
-	c.inviting, c.unspent = make(chan struct{}, 1), map[record.Seed]bool{}
+	c.inviting, c.unspent, c.offers = make(chan struct{}, 1), map[record.Seed]bool{}, map[record.Seed]openOffer{}
 	c.clock.Restore(w.Clock)
 	c.loaded, c.loadedSeen = host.Steady(), map[record.Key]time.Time{}
 	for _, relay := range w.Relays {

@@ -48,6 +48,7 @@ func (c *Client) run() {
 	}
 	c.wg.Go(c.solvePuzzles)
 	c.wg.Go(c.keepFresh)
+	c.wg.Go(c.followOffers)
 	c.wg.Go(c.sleepWhenIdle)
 	if c.cfg.Link != nil {
 		c.wg.Go(c.watchLink)
@@ -235,6 +236,7 @@ func (c *Client) complain(ctx context.Context, id machine.ID, req discover.HomeR
 		if answer.Identity != nil {
 			c.moved(*req.Offer, answer)
 		} else {
+			c.noteOffer(req)
 			c.step(machine.Done{ID: id, Result: answer.Result, Relays: wallet.Remember(answer.Relays), Failure: failure(err)})
 		}
 	})
@@ -265,6 +267,7 @@ func (c *Client) move(ctx context.Context, id machine.ID, req discover.HomeReque
 			c.wallet.Climb.PutOff(c.servers.Epoch(), c.effortOf(*req.Offer))
 			c.needsMoreEffort = true
 		}
+		c.noteOffer(req)
 		c.step(machine.Done{ID: id, Failure: f})
 	})
 }

@@ -293,6 +293,9 @@ func (w *world) asMember(id uint16, req *message.RawRequest) message.Reply {
 		if r.Verify(network) != nil || r.Voucher != nil && !w.honours(r.Voucher) {
 			return message.Decline(message.Refused, "")
 		}
+		if r.Voucher == nil && w.homes[r.Identity] == 0 {
+			return message.Decline(message.Unknown, "")
+		}
 		return message.Answer(w.redeem(id, &r))
 	}
 	homeRequest := new(message.HomeRequest)
