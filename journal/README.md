@@ -613,6 +613,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [845](845-the-member-furthest-back.md) Bug 345: the member that went furthest back did not say that the council had gone back.
 - [847](847-many-large-heads.md) Bug 347: many heads that were each within the limits filled the client's memory.
 - [848](848-a-portal-with-no-relays.md) Bug 348: a portal with no relays says `ok` though none can reach it (open).
+- [853](853-a-successor-that-cannot-register.md) Bug 353: users paid to leave a successor that could not register yet (narrowed, open).
 
 ## Old words
 

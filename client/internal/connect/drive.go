@@ -237,7 +237,7 @@ func (c *Client) complain(ctx context.Context, id machine.ID, req discover.HomeR
 			c.moved(*req.Offer, answer)
 		} else {
 			c.noteOffer(req)
-			c.step(machine.Done{ID: id, Result: answer.Result, Relays: wallet.Remember(answer.Relays), Failure: failure(err)})
+			c.step(machine.Done{ID: id, Result: answer.Result, Relays: wallet.Remember(answer.Relays), NoRecord: len(answer.Records) == 0, Failure: failure(err)})
 		}
 	})
 }

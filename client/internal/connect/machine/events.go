@@ -91,10 +91,11 @@ type (
 	}
 	// Done ends a request.
 	Done struct {
-		ID      ID
-		Result  message.CheckResult // of a complaint that did not fail
-		Relays  []wallet.Relay      // that came with it
-		Failure *Failure
+		ID       ID
+		Result   message.CheckResult // of a complaint that did not fail
+		Relays   []wallet.Relay      // that came with it
+		NoRecord bool                // no registration came with it, usable or not
+		Failure  *Failure
 	}
 	// Moved says that a voucher has bought a new home.
 	Moved struct{ Relays []wallet.Relay }

@@ -104,6 +104,7 @@ type Machine struct {
 	stalledEarly bool          // since the last connection that carried something, one has stalled without doing so
 	filtered     bool          // see noteFiltering
 	move         task
+	failedMoves  int  // since the last move, or the home last ended a deadline
 	ping         ping // the latest
 	lookup       ID   // the one in progress, or 0
 }
@@ -286,7 +287,7 @@ func (m *Machine) noteDelivery(e Tunnel) {
 		m.countSpell(answeredUntil.Sub(m.conn.upSince), e.Delivered)
 	}
 	if carried || m.spells > goodLife {
-		m.deadline, m.spells, m.excusedSince = Never, 0, time.Time{}
+		m.deadline, m.spells, m.failedMoves, m.excusedSince = Never, 0, 0, time.Time{}
 	}
 	if carried || e.Delivered >= leastProgress {
 		c.empties, c.rests = 0, Backoff{}
@@ -383,7 +384,7 @@ func (e Moved) apply(m *Machine) {
 	if left := m.currentRelay(); left != nil && left != m.former { // Leaving it twice does not extend formerLife.
 		m.former, m.formerUntil = &candidate{relay: left.relay}, m.now.Date.Add(formerLife)
 	}
-	m.hasHome, m.relays, m.used = true, nil, nil
+	m.hasHome, m.relays, m.used, m.failedMoves = true, nil, nil, 0
 	m.deadline, m.spells, m.excusedSince, m.stalledEarly, m.move = Never, 0, time.Time{}, false, task{}
 	if !m.learn(e.Relays) {
 		m.save()

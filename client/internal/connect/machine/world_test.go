@@ -68,6 +68,7 @@ type world struct {
 	muteGateways      int           // how many of the first ignore pings
 	patience          time.Duration // if set, the tunnel is late only after this, says what it is owed, and once late never recovers
 	noSuccessors      bool          // the home of a dead relay is vacant
+	unregistered      bool          // a successor has no registration, and the council puts off each move that does not insist
 	council           string
 	vouchers          int
 	puzzle            time.Duration
@@ -256,7 +257,7 @@ func (w *world) do(action machine.Action) {
 		w.open[a.ID] = a
 		w.say("redeem a voucher%s", strings.TrimSuffix(": "+w.machine.View().Reason, ": "))
 		w.post(a.ID, w.councilDelay, func(reply func(func())) {
-			if w.council == down {
+			if w.council == down || w.unregistered && !a.Insists {
 				reply(func() { w.fail(a.ID, "the council is down") })
 			} else {
 				w.pay(a.ID, reply)
@@ -467,7 +468,7 @@ func (w *world) judge(a machine.Complain, reply func(func())) {
 	answer := func(result string, relays ...wallet.Relay) {
 		reply(func() {
 			w.say("  the council says %s", result)
-			w.end(a.ID, machine.Done{ID: a.ID, Result: results[result], Relays: relays})
+			w.end(a.ID, machine.Done{ID: a.ID, Result: results[result], Relays: relays, NoRecord: w.unregistered})
 		})
 	}
 	again := func(wait time.Duration, first func()) {

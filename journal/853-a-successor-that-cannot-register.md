@@ -1,0 +1,19 @@
+# 853: Bug 353, users paid to leave a successor that could not register yet (narrowed, open)
+
+**How it showed.** A portal's disk was full, and its sibling was down or full too. A relay stopped, and the disk was mended 50 s later. A successor was seated at once, but every user paid to move after 41 s (D18).
+
+**Found by** a tester of the core, on real processes.
+
+**Cause.** The portal withheld the successor's grant, so the council answered Refilled with no registration. The client took that for a successor that it [could not use](774-a-move-leaves-a-successor.md), and its move insisted.
+
+**Fix.** If no registration came, the client's first two moves do not insist, and so the council can put them off. The third does, since some members may hold a registration that the client was never shown, and would refuse for good.
+
+**Test.** `TestBugASuccessorThatCannotRegisterYetIsLeft`. In the tester's two cases with full disks all four users paid before, and none after.
+
+**Cost.** A hostile successor that never registers now keeps the home's users for about two minutes, and not 40 s (D17). No format changes.
+
+**What remains (open).** A fault that lasts for over two minutes still costs a voucher, and the test's last case is expected to fail.
+
+**Two runs.** In one the portal's disk is mended after three minutes. In the other a hostile portal says the same of its disk, and never gives the grant. The client and the members see the same until then, and only a move helps in the second.
+
+**Left to try.** Members could put a move off while no portal at all has lately saved a checkpoint, which they see for themselves.
