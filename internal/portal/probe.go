@@ -54,29 +54,41 @@ func (p *portal) probe(ctx context.Context, r *relay) {
 	p.count.probes.Inc()
 	r.probeAt = time.Now().Add(probeTimeout + recheckProbe)
 	contact, mayBeFull := r.contact, p.inService(r) || p.mayHaveUsers(r) || r.private
+	attachment, refusals := r.attachment, p.refusals.Load()
 	p.tasks.Go(func() {
 		defer evict()
-		passed := p.carries(probing, contact, mayBeFull)
+		err := p.tryCarrying(probing, contact)
+		full := errors.Is(err, tunnel.ErrRelayFull)
 		place.Close()
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		now := time.Now()
 		r.probeAt = now.Add(recheckProbe)
 		switch {
-		case passed:
+		case err == nil, full && mayBeFull: // A relay at its cap on clients is doing all that it offered to.
 			if r.port != open {
 				host.Wake(p.changed)
 			}
 			r.setPort(open)
 			r.probeAt = now.Add(p.probeGap(r))
 		case probing.Err() != nil: // the probe was evicted, which says nothing of the port
-		case p.overloaded && r.port == open: // nor does one that the portal may have refused
+		case r.attachment != attachment: // nor does one that began before the relay last attached
+		case p.overloaded && r.port == open, full && p.refusals.Load() != refusals: // nor one that the portal may have refused
 		case !r.enrolledHere(): // it is not enrolled, so a mistake costs nothing
 			r.setPort(closed)
 		case r.port != closed:
 			r.setPort(doubted)
 		}
 	})
+}
+
+// admitHandshake is the gate on handshakes that come through relays. The portal's own probes pass it too.
+func (p *portal) admitHandshake(ctx context.Context, owner quota.Owner, known bool) bool {
+	admitted := p.admit(ctx, owner, known)
+	if !admitted {
+		p.refusals.Add(1)
+	}
+	return admitted
 }
 
 // probeGap returns how long to leave a relay that has passed a probe. A probe costs
@@ -88,13 +100,11 @@ func (p *portal) probeGap(r *relay) time.Duration {
 	return r.uplink.Pace(max(routineProbe, time.Duration(p.uplinks.Held())*time.Second/probesPerSecond))
 }
 
-// carries reports whether a client could exchange bytes with a portal through a relay.
-func (p *portal) carries(ctx context.Context, contact *record.Contact, mayBeFull bool) bool {
+// tryCarrying returns nil if a client could exchange bytes with a portal through a relay.
+func (p *portal) tryCarrying(ctx context.Context, contact *record.Contact) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	err := tunnelserver.Probe(ctx, p.dialer(p.ingress), p.route(contact))
-	// A relay at its cap on clients is doing all that it offered to.
-	return err == nil || mayBeFull && errors.Is(err, tunnel.ErrRelayFull)
+	return tunnelserver.Probe(ctx, p.dialer(p.ingress), p.route(contact))
 }
 
 // provesKey returns nil if whoever answers at a contact's address holds its key.
