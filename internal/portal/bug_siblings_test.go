@@ -144,3 +144,29 @@ func TestBugAPortalWithNoRelaysSaysOKThoughNoneCanReachIt(t *testing.T) {
 		}
 	})
 }
+
+// Both portals lose their paths to all relays. Those to the sibling's own come back 12 s before the rest.
+// After the longer outage some of them attach to the first portal, which then has controls again.
+func TestBugASharedOutageThatEndsUnevenlyReplacesRelays(t *testing.T) {
+	for name, c := range map[string]struct {
+		shared time.Duration
+		heals  bool
+	}{"short": {15 * time.Second, true}, "long": {40 * time.Second, true}, "the rest have died": {15 * time.Second, false}} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				relays, others := w.enrolMany(4), w.enrolAtSibling(5)
+				w.isolate(ipsOf(slices.Concat(relays, others))...)
+				w.complainOf(relays[0], c.shared)
+				w.isolate(ipsOf(relays)...)
+				if w.complainOf(relays[0], 12*time.Second); c.heals {
+					w.setCut(nil)
+				}
+				if w.complainOf(relays[0], 15*time.Second); c.heals {
+					w.nobodyGone()
+				} else if !w.council.state(relays[0].key).gone {
+					w.Error("it has not been reported")
+				}
+			})
+		})
+	}
+}

@@ -15,7 +15,8 @@ import (
 
 // A portal that hears hardly any of its relays has no controls of its own. But if a sibling's relays answer,
 // the two portals share no outage, and the sibling's look can tell the dead from those that are cut off.
-// So once its relays have had time to fail over, such a portal borrows its siblings' controls.
+// So once its relays have had time to fail over, such a portal borrows its siblings' controls. It asks from
+// the start, to learn whether they do share the outage.
 const (
 	borrowedPanel = 9               // relays that a sibling dials
 	borrowedWait  = 2 * time.Second // for most of those to answer
@@ -25,17 +26,23 @@ const (
 // borrowing is guarded by portal.mu.
 type borrowing struct {
 	heard  time.Time // when the portal last heard enough of its own relays
+	shared time.Time // when a sibling last said that its relays do not answer, and none that they do
+	ended  bool      // one has since said that they do, or the portal has heard its own
 	asking bool
 	next   time.Time
 }
+
+// recovering reports whether an outage that the portal shared with its siblings has only just ended. It may
+// end later for some relays than for others, so a sibling's failure to reach one confirms nothing yet.
+func (b *borrowing) recovering() bool { return b.ended && time.Since(b.shared) < failoverWait }
 
 // borrowControls asks the siblings whether their relays answer, if that is due. The caller holds p.mu.
 func (p *portal) borrowControls(ctx context.Context, lacksControls bool) {
 	b, now := &p.borrowing, time.Now()
 	if !lacksControls || b.heard.IsZero() {
-		b.heard = now
+		b.heard, b.ended = now, true
 	}
-	if now.Sub(b.heard) < failoverWait || b.asking || now.Before(b.next) {
+	if !lacksControls || b.asking || now.Before(b.next) {
 		return
 	}
 	b.asking = true
@@ -43,14 +50,18 @@ func (p *portal) borrowControls(ctx context.Context, lacksControls bool) {
 	p.tasks.Go(func() {
 		ctx, cancel := context.WithTimeout(ctx, borrowedWait+witnessSlack)
 		defer cancel()
-		var answered atomic.Bool
+		var answered, denied atomic.Bool
 		var asking sync.WaitGroup
 		for _, sibling := range siblings {
 			asking.Go(func() {
 				var most uplink.Spare
-				if u := sibling.to.Load(); u.Silence() < uplink.Quiet && u.Call(ctx, uplink.Controls, nil, &most) == nil && most {
+				switch u := sibling.to.Load(); {
+				case u.Silence() >= uplink.Quiet || u.Call(ctx, uplink.Controls, nil, &most) != nil:
+				case bool(most):
 					answered.Store(true)
 					cancel()
+				default:
+					denied.Store(true)
 				}
 			})
 		}
@@ -58,6 +69,11 @@ func (p *portal) borrowControls(ctx context.Context, lacksControls bool) {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		if b.asking, b.next = false, time.Now().Add(borrowGap); answered.Load() {
+			b.ended = true
+		} else if denied.Load() {
+			b.shared, b.ended = time.Now(), false
+		}
+		if answered.Load() && now.Sub(b.heard) >= failoverWait {
 			// The word lasts until the next answer is overdue, and counts from the question in case the portal was paused.
 			p.detector.SiblingVouches(now.Add(2*(borrowedWait+witnessSlack) + borrowGap))
 		} else {

@@ -217,7 +217,7 @@ func (p *portal) askSiblings(ctx context.Context, siblings []*peer, relays []*re
 			}
 			// If two portals that reach each other have both lost nearly all their relays, none can fail over.
 			missed := slices.Contains(sightings[i], uplink.NotReached) || isolated && slices.Contains(sightings[i], uplink.HearsFew)
-			if fresh && r.doubted() == d && r.health != withdrawn && !d.reached && missed {
+			if fresh && r.doubted() == d && r.health != withdrawn && !d.reached && missed && !p.borrowing.recovering() {
 				p.lose(r, gone)
 			}
 		}
