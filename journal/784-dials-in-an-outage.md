@@ -12,6 +12,6 @@
 
 **Cost.** One more round of dials and one more complaint, for a client whose relay was blocked during an outage.
 
-**What remains.** By reading, a search's first complaint can still carry an offer across a short outage. It is spent only if a neighbour has just paid to leave.
+**What remains.** By reading, a search's first complaint can still carry an offer across a short outage. Since the fix of [bug 324](824-a-port-shut-long-or-briefly.md), that proves no block.
 
 **Attacked.** In 24 outages of 20 to 70 s nobody paid.

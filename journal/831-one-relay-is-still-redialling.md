@@ -12,7 +12,6 @@
 
 **Cost.** The users of a relay that falls silent, and then answers but never attaches, wait up to 20 s longer, or until their deadline.
 
-**What remains.** A path that fails twice before the relay has attached earns no more time, so its users can pay ([bug 325](825-a-shut-ingress.md)).
-No fix was tried: a hostile relay can make the same silences, and so would keep its users. `TestBugARelayThatWasCutOffTwiceIsTakenForBlocked` is expected to fail.
+**What remained.** A path that failed twice before the relay had attached earned no more time, so its users could pay. Since the fix of [bug 325](825-a-shut-ingress.md) they do so only at their deadline.
 
 **Attacked.** After a partial partition of 28 s, nobody paid.

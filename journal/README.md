@@ -587,6 +587,9 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [823](823-a-move-that-was-just-given-up.md) Bug 323: a move that was given up can still be spent for 30 s (narrowed, open).
 - [824](824-a-port-shut-long-or-briefly.md) Bug 324: a port that is shut for over 30 s, or between two handshakes, costs vouchers (open).
 - [825](825-a-shut-ingress.md) Bug 325: a shut ingress makes a sound relay look blocked (open).
+- [823](823-a-move-that-was-just-given-up.md) Bug 323: a move that was given up can still be spent for 30 s (open).
+- [824](824-a-port-shut-long-or-briefly.md) Bug 324: a port that is shut for long, or between two handshakes, costs vouchers (open, but narrower).
+- [825](825-a-shut-ingress.md) Bug 325: a shut ingress makes a sound relay look blocked (open, but narrower).
 - [826](826-a-very-slow-reader.md) Bug 326: a very slow reader loses the end of a transfer (open).
 - [827](827-a-move-with-an-invitation.md) Bug 327: a move that was paid with an invitation lacked the fixes of bugs 274 and 277.
 - [828](828-an-earlier-invitation-again.md) Bug 328: an earlier invitation was taken again.
@@ -614,6 +617,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [847](847-many-large-heads.md) Bug 347: many heads that were each within the limits filled the client's memory.
 - [848](848-a-portal-with-no-relays.md) Bug 348: a portal with no relays says `ok` though none can reach it (open).
 - [853](853-a-successor-that-cannot-register.md) Bug 353: users paid to leave a successor that could not register yet (narrowed, open).
+- [849](849-a-probe-that-the-portal-refused.md) Bug 349: a portal blamed a relay's port for a probe that it had refused itself, or for an old one.
+- [850](850-an-outage-that-ends-unevenly.md) Bug 350: a shared outage that ended unevenly had sound relays replaced. Also a successor at a paused portal, which is no bug.
 
 ## Old words
 

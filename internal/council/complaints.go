@@ -26,9 +26,6 @@ const (
 	// A relay counts as alive if it has been heard since the client failed, and also no more
 	// than freshness before the complaint arrived.
 	freshness = 300 * time.Millisecond
-	// departureLife is how long after one of a home's clients has paid to leave that the others'
-	// first complaints are believed: see message.Complaint.Hasty.
-	departureLife = time.Minute
 	// restartWait is how long a relay that has gone is given to come back, if its home can have
 	// no successor. One that restarts with a wrong clock needs a few tries to reach its portal.
 	restartWait = 5 * time.Second
@@ -148,10 +145,10 @@ func (m *member) settle(ctx context.Context, home record.Home, q *message.HomeRe
 	for {
 		news, block := m.newsOf(home.ID).Next(), m.machine.blocks.Next()
 		if next, moved := m.homeOf(q.Identity); q.From != nil && moved { // the offered voucher has been spent
-			if len(submitted) > 0 || !consented.IsZero() { // This request has just been verified, so the departure is new.
-				m.leftHomes.note(home.ID)
-			} else if err := q.Verify(m.Network.ID()); err != nil {
-				return nil, err
+			if verified := len(submitted) > 0 || !consented.IsZero(); !verified {
+				if err := q.Verify(m.Network.ID()); err != nil {
+					return nil, err
+				}
 			}
 			return m.giveHome(ctx, q, next)
 		}
@@ -248,11 +245,13 @@ func (m *member) check(home record.Home, complaint *message.Complaint, arrived t
 	if i := slices.IndexFunc(seated, alive); i >= 0 && len(untried) == 0 {
 		since := seated[i].responsive.Since
 		blocked := !since.After(complaint.Time) && since.Before(arrived) // The second test is for a client whose clock is ahead.
-		believed := !complaint.Hasty || m.leftHomes.within(home.ID, departureLife)
-		if !blocked || !believed {
+		switch {
+		case !blocked:
 			return &message.Decision{Result: message.Alive}
-		}
-		if portOpen(seated[i]) { // If not, the portal's next handshake will tell.
+		case !portOpen(seated[i]): // The portal's next handshake will tell.
+		case complaint.Hasty: // The client's next dials follow that handshake, so one short outage cannot fail them too.
+			return &message.Decision{Result: message.Alive}
+		default:
 			return &message.Decision{Result: message.Blocked}
 		}
 	}

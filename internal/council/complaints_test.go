@@ -56,7 +56,35 @@ func TestAVoucherIsSpentOnlyIfTheRelayWasResponsiveWhenTheClientFailed(t *testin
 	hasty.Sign(w.network.ID(), seedOf("client", 0).Signer(), nil)
 	expect("it is hasty, and nobody has left", hasty, message.Alive)
 	expect("the relay was responsive", w.offerAt(0, relay, back.Add(10*time.Millisecond)), message.HasHome)
-	expect("it is hasty, and someone has left", hasty, message.Blocked)
+	expect("it is hasty, and someone has left", hasty, message.Alive)
+}
+
+// A client dials again as soon as its first complaint is answered. If that were before the portal's next
+// handshake, one short outage of the port could fail both rounds of dials, and be seen by nobody else.
+func TestBugAFirstComplaintIsAnsweredBeforeAHandshake(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, testParams())
+	g := w.found(7, 40, clients(100))
+	m, portal, relay := w.members[0], seedOf("portal", 0), g.Relays[g.Homes[0]]
+	w.keepReporting(portal)
+	since := time.Now().Add(-time.Minute)
+	word := responsive(relay, since, time.Minute)
+	word.Responsive[0].PortAge = time.Minute + time.Second
+	w.get(m, w.signed(portal, word), nil)
+	first := w.complaint(0, relay)
+	first.Complaint.Hasty = true
+	first.Sign(w.network.ID(), seedOf("client", 0).Signer(), nil)
+	w.home(m, w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil)) // so the member is ready
+	if reply, _ := w.askOnce(m, first); reply.Status == message.OK {
+		t.Fatal("the complaint was answered")
+	}
+	word = responsive(relay, since, 2*time.Minute)
+	word.Responsive[0].PortAge = time.Minute
+	w.get(m, w.signed(portal, word), nil)
+	var d message.Decision
+	if w.get(m, first, &d); d.Result != message.Alive {
+		t.Errorf("after a new handshake the result is %d", d.Result)
+	}
 }
 
 func TestAnOfferIsSpentOnceTwoOfFourMembersFindABlock(t *testing.T) {

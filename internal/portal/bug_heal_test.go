@@ -3,8 +3,6 @@ package portal_test
 import (
 	"testing"
 	"time"
-
-	"example.com/hopscotch/internal/knownbug"
 )
 
 // A portal is cut off from all its relays. As that ends it reaches one of them that has yet to attach again.
@@ -24,6 +22,7 @@ func TestBugARelayThatIsRedialingIsTakenForBlocked(t *testing.T) {
 			}
 		}
 		w.complainOf(r, 15*time.Second)
+		w.letsGo(r, 40*time.Second)
 		failed := time.Now()
 		if w.complainOf(r, time.Second); !w.wouldPay(failed) {
 			w.Error("it never attaches, and its users cannot leave")
@@ -31,15 +30,14 @@ func TestBugARelayThatIsRedialingIsTakenForBlocked(t *testing.T) {
 	})
 }
 
-// The portal restarts behind a firewall that drops new connections to it for 35 s. It can still dial its relay.
+// The portal restarts behind a firewall that drops new connections to it for most of a minute. It can still dial its relay.
 func TestBugAShutIngressMakesARelayLookBlocked(t *testing.T) {
-	knownbug.Open(t, 325)
 	inWorldOf(t, 1, func(w *world) {
 		r, portal := w.serve(w.newRelay(100), 7), w.portals[0]
 		w.flooded.Store(portal.ip, true)
 		portal.crash()
 		portal.start()
-		for i := range 35 {
+		for i := range 55 {
 			failed := time.Now()
 			if w.complainOf(r, time.Second); w.wouldPay(failed) && w.lastOpen().After(failed) {
 				w.Fatalf("after %d s its users pay", i+1)

@@ -55,7 +55,8 @@ func TestBugARelayThatAloneWasCutOffIsTakenForBlocked(t *testing.T) {
 			}
 		}
 		outage(15 * time.Second) // It gets no more time for that.
-		if w.complainOf(r, 5*time.Second); !wouldPay() {
+		w.complainOf(r, 5*time.Second)
+		if w.letsGo(r, 40*time.Second); !wouldPay() {
 			w.Error("it never attaches, and its users cannot leave")
 		}
 	})
@@ -78,7 +79,6 @@ func TestBugRelaysWhosePathsHealLastAreReplaced(t *testing.T) {
 
 // The path to one relay fails again before it has attached, and it then gets no time to.
 func TestBugARelayThatWasCutOffTwiceIsTakenForBlocked(t *testing.T) {
-	knownbug.Open(t, 325)
 	inWorld(t, func(w *world) {
 		r := w.serve(w.newRelay(100), 7)
 		w.enrolMany(5)

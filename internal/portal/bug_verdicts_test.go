@@ -100,14 +100,13 @@ func TestBugAHandshakeVouchesForWhatCameAfterIt(t *testing.T) {
 	})
 }
 
-// The port is open again well within the users' minute.
+// The port is open again within the users' minute.
 func TestBugAPortThatIsShutForLongCostsAVoucher(t *testing.T) {
-	knownbug.Open(t, 324)
 	inWorld(t, func(w *world) {
 		r := w.serve(w.newRelay(1), 7)
 		time.Sleep(5 * time.Second)
 		w.flooded.Store(r.ip, true)
-		for i := range 35 {
+		for i := range 58 {
 			failed := time.Now()
 			if w.complainOf(r, time.Second); w.wouldPay(failed) && w.lastOpen().After(failed) {
 				w.Fatalf("after %d s its users pay", i+1)
@@ -116,7 +115,8 @@ func TestBugAPortThatIsShutForLongCostsAVoucher(t *testing.T) {
 	})
 }
 
-// The port refuses connections just after a handshake, and a client's dials fail then.
+// The port refuses connections just after a handshake, and a client's dials fail then. A member
+// takes that for a block if the same has just befallen the dials before the client's first complaint.
 func TestBugAPortThatIsShutBetweenHandshakesCostsAVoucher(t *testing.T) {
 	knownbug.Open(t, 324)
 	inWorld(t, func(w *world) {
@@ -138,6 +138,36 @@ func TestBugAPortThatIsShutBetweenHandshakesCostsAVoucher(t *testing.T) {
 	})
 }
 
+// outlastsTheDeadline fails unless moves are put off when a fault has lasted for 45 s.
+func (w *world) outlastsTheDeadline(r *testRelay) {
+	w.Helper()
+	if w.complainOf(r, 45*time.Second); time.Since(w.lastUndecided(r)) > 5*time.Second {
+		w.Error("no move is put off, so its users have paid")
+	}
+}
+
+// The port would open again soon after. Until then the relay may as well be hostile.
+func TestBugAPortThatIsShutPastTheDeadlineCostsAVoucher(t *testing.T) {
+	knownbug.Open(t, 324)
+	inWorld(t, func(w *world) {
+		r := w.serve(w.newRelay(1), 7)
+		w.flooded.Store(r.ip, true)
+		w.outlastsTheDeadline(r)
+	})
+}
+
+// The same for a relay that is kept from attaching.
+func TestBugAnIngressThatIsShutPastTheDeadlineCostsAVoucher(t *testing.T) {
+	knownbug.Open(t, 325)
+	inWorldOf(t, 1, func(w *world) {
+		r, portal := w.serve(w.newRelay(1), 7), w.portals[0]
+		w.flooded.Store(portal.ip, true)
+		portal.crash()
+		portal.start()
+		w.outlastsTheDeadline(r)
+	})
+}
+
 // A member holds a complaint for 5 s at most.
 func TestABlockedUserWaitsForOneHandshake(t *testing.T) {
 	inWorld(t, func(w *world) {
@@ -151,13 +181,25 @@ func TestABlockedUserWaitsForOneHandshake(t *testing.T) {
 	})
 }
 
+// letsGo fails unless, all through a period, members are told that r is alive and not that a decision is late.
+// They then put off no move, so its users leave at their own deadline.
+func (w *world) letsGo(r *testRelay, period time.Duration) {
+	w.Helper()
+	for began := time.Now(); time.Since(began) < period; {
+		asked := time.Now()
+		if w.complainOf(r, time.Second); !w.lastAnswer().Heard.After(asked) || w.lastUndecided(r).After(asked) {
+			w.Fatalf("after %v its users cannot leave", time.Since(began))
+		}
+	}
+}
+
 // A port that stays shut earns no successor, and keeps nobody to their deadline.
 func TestAShutPortKeepsItsUsersOnlyForAWhile(t *testing.T) {
 	inWorld(t, func(w *world) {
 		r := w.serve(w.newRelay(1), 7)
 		time.Sleep(5 * time.Second)
 		w.flooded.Store(r.ip, true)
-		w.complainOf(r, 31*time.Second)
+		w.letsGo(r, 61*time.Second)
 		for range 60 {
 			failed := time.Now()
 			if w.complainOf(r, time.Second); !w.wouldPay(failed) {

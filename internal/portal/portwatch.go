@@ -12,8 +12,6 @@ import (
 // front of it restarts. That is no block, so the portal dials a watched relay too. What it finds can
 // only make the relay's users wait before they pay. It is no evidence that the relay is alive or gone.
 const (
-	// portGrace is how long a shut port keeps its users. After that it may as well be flooded, or closed for good.
-	portGrace = 30 * time.Second
 	// A port is dialled again after portGap, or later if that would be over dialsPerSecond for all relays.
 	portGap        = time.Second
 	dialsPerSecond = 50
@@ -55,7 +53,7 @@ func (w *portWatch) openSince(now time.Time) time.Time {
 	if w.dial != nil && w.dial.late(now) {
 		w.fail(now)
 	}
-	if !w.shut.IsZero() && now.Sub(w.shut) < portGrace {
+	if !w.shut.IsZero() && now.Sub(w.shut) < passingFault {
 		return now
 	}
 	return w.open

@@ -80,9 +80,9 @@ func (r *relay) failing() bool { return r.health == gone || r.health == withdraw
 // urgent reports whether a client is probably waiting for news of r.
 func (r *relay) urgent(now time.Time) bool { return now.Sub(r.asked) < askedLife }
 
-// detached reports whether r answers at its public port, but has long had no uplink, although it could have attached.
-func (r *relay) detached(now time.Time) bool {
-	return now.Sub(r.heardOnUplink) > failoverWait && now.Sub(r.cutOff) > failoverWait && now.Sub(r.shookHands) < handshakeTimeout
+// detached reports whether r answers at its public port, but has had no uplink for some time in which it could be reached.
+func (r *relay) detached(now time.Time, atLeast time.Duration) bool {
+	return now.Sub(r.heardOnUplink) > atLeast && now.Sub(r.cutOff) > atLeast && now.Sub(r.shookHands) < handshakeTimeout
 }
 
 // justGone reports whether r has been found gone so lately that it can be reported.

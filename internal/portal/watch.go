@@ -25,6 +25,9 @@ const (
 	// maxBacklog bounds how long a portal that was paused may fail clients while it answers
 	// pings: all of them have been dialling it, and it must work through their handshakes.
 	maxBacklog = 10 * time.Second
+	// passingFault is how long a shut port, or a lost uplink, explains its clients' failures. Meanwhile the relay is
+	// reported alive, but not blocked. That traps nobody: no move is put off, and each client leaves at its own deadline.
+	passingFault = time.Minute
 	// A decision is late after lateDecision, which no relay can bring about while its portal and a sibling are well.
 	// After lastDecision the relay's clients are better off paying than waiting.
 	lateDecision = 20 * time.Second
@@ -147,14 +150,15 @@ func (p *portal) reportResponsive(ctx context.Context, now, caughtUp time.Time) 
 		heard := r.uplink.Heard()
 		// A relay that answers only at its public port, or sends data but ignores pings, will never be
 		// found gone. It counts as responsive, so that its users can pay to leave it.
-		if r.detached(now) || r.uplink.Deaf() {
+		detached := r.detached(now, failoverWait)
+		if detached || r.uplink.Deaf() {
 			heard = now
 		}
 		if !heard.After(w.heard) {
 			continue
 		}
 		p.dialWatched(ctx, r, now)
-		if heard.After(w.due) {
+		if heard.After(w.due) || detached && !r.detached(now, passingFault) {
 			w.since = heard
 		}
 		w.since = slices.MaxFunc([]time.Time{w.since, r.attached.Add(warmUp), caughtUp}, time.Time.Compare)

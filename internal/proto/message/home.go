@@ -68,7 +68,7 @@ type Complaint struct {
 	Time  time.Time    // when the latest dials that failed should have reached them
 	Tried []record.Key // the relays that the client knows
 	// Hasty says that the dials waited only a round trip, so a busy relay might still have
-	// answered. It proves a block only if another of the home's clients has just paid to leave.
+	// answered. It proves no block.
 	Hasty bool
 }
 
