@@ -619,6 +619,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [853](853-a-successor-that-cannot-register.md) Bug 353: users paid to leave a successor that could not register yet (narrowed, open).
 - [849](849-a-probe-that-the-portal-refused.md) Bug 349: a portal blamed a relay's port for a probe that it had refused itself, or for an old one.
 - [850](850-an-outage-that-ends-unevenly.md) Bug 350: a shared outage that ended unevenly had sound relays replaced. Also a successor at a paused portal, which is no bug.
+- [851](851-an-invitation-about-to-expire.md) Bug 351: an invitation could be about to expire when it was given.
+- [852](852-invite-as-root.md) Bug 352: `invite` as root left a wallet that the client could not read.
 
 ## Old words
 

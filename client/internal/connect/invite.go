@@ -139,8 +139,8 @@ func (c *Client) resumes(p *wallet.Puzzle) bool {
 	return p.Seed == c.drawn || c.invitationEffort == 0 || c.userIsWaiting()
 }
 
-// spareToGive returns the cheapest voucher that has the effort and is certainly unspent,
-// or nil. It prefers the newest, which will last the longest. The lock must be held.
+// spareToGive returns the cheapest voucher that has the effort, is certainly unspent, and has a quarter
+// of its life left for the friend, or nil. It prefers the newest, which will last the longest. The lock must be held.
 //
 // Only this run's are certain. The wallet may be a copy, or older than an offer that could not be saved,
 // and the council does not know of an invitation or an offer that has yet to reach it.
@@ -149,8 +149,9 @@ func (c *Client) spareToGive(effort int) (best *wallet.Spare) {
 		return nil
 	}
 	spares, efforts := c.validSpares()
+	used := c.earliestEpoch() + c.servers.Network().Params().VoucherLife/4
 	for i, s := range spares {
-		if c.unspent[s.Seed] && efforts[i] >= effort && (best == nil || efforts[i] <= c.effortOf(*best)) {
+		if c.unspent[s.Seed] && c.validIn(used, s.Voucher) && efforts[i] >= effort && (best == nil || efforts[i] <= c.effortOf(*best)) {
 			best = &spares[i]
 		}
 	}

@@ -52,6 +52,11 @@ func (c *Client) currentStatus() Status {
 	}
 	s.PuzzleToday, s.PuzzleCap = c.wallet.Work.Spent(c.clock.Now()).Round(time.Minute), c.cfg.PuzzleCap
 	s.Spares, s.SaveError, s.Line = len(c.wallet.Spares), c.status.SaveError, c.view.Line
+	for _, spare := range c.wallet.Spares {
+		if c.servers != nil && !c.validIn(c.earliestEpoch(), spare.Voucher) {
+			s.Spares--
+		}
+	}
 	if c.linkJudged {
 		s.Link, _ = c.servers.CheckLink(*c.cfg.Link)
 	}

@@ -23,7 +23,8 @@ var inviteCommand = cli.Command{
 	Name:    "invite",
 	Summary: "give a friend one of your spare vouchers, so that they need no puzzle",
 	Help: `Prints a link, and on a terminal its QR code, for "hopscotch connect". It works for
-the first person who uses it, so send it privately. They get a relay of their own:
+the first person who uses it, so send it privately. It lasts a week or more, unless the
+network has shortened the life of vouchers. They get a relay of their own:
 neither of you learns the other's. Unless your client is running and has earned a
 spare since it started, this waits for a puzzle to be solved. Each run gives away
 another voucher. If one is cut short, its puzzle begins again, and
@@ -61,7 +62,9 @@ That can take hours, and counts towards the --puzzle-cap that you need if you ar
 func linkPrinter(fs *cli.Flags) func(link string) error {
 	png := fs.String("png", "", "also write the QR code to `FILE`")
 	return func(link string) error {
-		fmt.Println(link)
+		if _, err := fmt.Println(link); err != nil {
+			return fmt.Errorf("cannot print the link: %w", err)
+		}
 		code, err := qrcode.New(link, qrcode.Low)
 		if err != nil {
 			return fmt.Errorf("the link works, but has no QR code: %w", err)
@@ -75,8 +78,16 @@ func linkPrinter(fs *cli.Flags) func(link string) error {
 			return nil
 		}
 		picture, err := code.PNG(-6) // pixels to a module
-		return errors.Join(err, os.WriteFile(*png, picture, 0o600))
+		return errors.Join(err, writeSecret(*png, picture))
 	}
+}
+
+// writeSecret also keeps others from reading a file that was there before. It can write to a pipe or a device.
+func writeSecret(path string, data []byte) error {
+	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() {
+		os.Chmod(path, 0o600) // Some file systems have no modes.
+	}
+	return os.WriteFile(path, data, 0o600)
 }
 
 func showAgain(dir string, h *host.Host, show func(link string) error) error {
@@ -94,6 +105,10 @@ func showAgain(dir string, h *host.Host, show func(link string) error) error {
 }
 
 func inviteAlone(ctx context.Context, dir string, h *host.Host, effort int) (string, error) {
+	// The client could not read a wallet of root's.
+	if err := cli.BecomeOwner(dir); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return "", err
+	}
 	lock, err := cli.LockDir(dir)
 	if err != nil {
 		return "", err

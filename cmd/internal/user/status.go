@@ -100,10 +100,10 @@ Keep the addresses to yourself: a censor who learns one can block it.`,
 			}
 			defer c.Close()
 			region, err := c.Lookup(ctx)
-			if err == nil {
-				printRegion(region, *asJSON)
+			if err != nil {
+				return err
 			}
-			return err
+			return printRegion(region, *asJSON)
 		}
 	},
 }
@@ -117,13 +117,14 @@ func openClient(dir string, store client.Store, h *host.Host) (*client.Client, e
 	return client.New(client.Config{Store: store, Dial: sockets.DialTCP, DialUDP: sockets.DialUDP, Now: h.Now})
 }
 
-func printRegion(region client.Region, asJSON bool) {
+func printRegion(region client.Region, asJSON bool) error {
 	if asJSON {
-		json.NewEncoder(os.Stdout).Encode(region)
-		return
+		return json.NewEncoder(os.Stdout).Encode(region)
 	}
-	fmt.Println("epoch", region.Epoch)
+	text := fmt.Sprintln("epoch", region.Epoch)
 	for _, r := range region.Relays {
-		fmt.Println(r.Address, "until", r.Expires.Format(time.RFC3339))
+		text += fmt.Sprintln(r.Address, "until", r.Expires.Format(time.RFC3339))
 	}
+	_, err := fmt.Print(text)
+	return err
 }

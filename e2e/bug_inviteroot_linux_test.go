@@ -1,0 +1,47 @@
+package e2e
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+)
+
+// The client runs as a user of its own, as under systemd or Tor, and is stopped.
+func TestBugInviteAsRootLeavesAWalletThatTheClientCannotRead(t *testing.T) {
+	if os.Getuid() != 0 {
+		t.Skip("needs root")
+	}
+	n := startDemo(t)
+	n.browse(n.client)
+	n.end(syscall.SIGTERM, n.client)
+	dir, err := os.MkdirTemp("", "hopscotch-client-")
+	check(t, err)
+	t.Cleanup(func() { os.RemoveAll(dir) })
+	check(t, exec.Command("cp", "-a", n.client.Dir+"/.", dir).Run())
+	check(t, exec.Command("chown", "-R", "65534:65534", dir).Run())
+	_, err = hopscotch(t, "invite", "--dir", dir)
+	check(t, err)
+	if roots, err := exec.Command("find", dir, "-user", "0").Output(); err != nil || len(roots) > 0 {
+		t.Errorf("these belong to root: %s (%v)", roots, err)
+	}
+
+	picture := filepath.Join(t.TempDir(), "link.png")
+	check(t, os.WriteFile(picture, nil, 0o644))
+	_, err = hopscotch(t, "invite", "--dir", dir, "--again", "--png", picture)
+	check(t, err)
+	if info, err := os.Stat(picture); err != nil || info.Mode().Perm() != 0o600 {
+		t.Errorf("others can read the picture, or: %v", err)
+	}
+
+	full, err := os.OpenFile("/dev/full", os.O_WRONLY, 0)
+	check(t, err)
+	defer full.Close()
+	for _, args := range [][]string{{"invite", "--again"}, {"lookup"}, {"lookup", "--json"}} {
+		cmd := exec.CommandContext(t.Context(), binary(t, args[0]), append(args, "--dir", dir)...)
+		if cmd.Stdout = full; cmd.Run() == nil {
+			t.Errorf("%v printed nothing, and succeeded", args)
+		}
+	}
+}

@@ -1,0 +1,14 @@
+# 852: Bug 352, `invite` as root left a wallet that the client could not read
+
+**How it showed.** Root ran `invite` on the directory of a stopped client that has a user of its own. That client then failed at every start (D33).
+Also, `invite` and `lookup` succeeded when they could print nothing, and `--png` over an old file left the link readable by others.
+
+**Found by** a tester of the clients.
+
+**Cause.** Unlike `share` and `approve`, it saved as whoever ran it. The errors of printing were dropped, and a file that exists keeps its mode.
+
+**Fix.** It becomes the directory's owner before it runs a client. A failure to print is an error, and the picture's mode is set first.
+
+**Test.** `TestBugInviteAsRootLeavesAWalletThatTheClientCannotRead`, on real processes.
+
+**Cost.** In that case the picture is written as that owner too. If that fails the link has been printed, and `--again --png` can save it.
