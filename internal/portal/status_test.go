@@ -39,9 +39,10 @@ func TestRelayThatWasBusyGetsItsStatusAgain(t *testing.T) {
 		w.council.seat(r.key, 7)
 		time.Sleep(3 * time.Second)
 		defer time.Sleep(time.Second) // Closing an uplink during a late read would stop the fake clock.
-		if busy.Store(false); w.listed(7) {
+		if w.listed(7) {
 			w.Fatal("it took a late status message, so this shows nothing")
 		}
+		busy.Store(false) // Only now, or a prompt message could get it listed during that lookup.
 		w.await("a registration", 3*time.Second, func() bool { return w.listed(7) })
 	})
 }
