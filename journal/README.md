@@ -621,6 +621,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [850](850-an-outage-that-ends-unevenly.md) Bug 350: a shared outage that ended unevenly had sound relays replaced. Also a successor at a paused portal, which is no bug.
 - [851](851-an-invitation-about-to-expire.md) Bug 351: an invitation could be about to expire when it was given.
 - [852](852-invite-as-root.md) Bug 352: `invite` as root left a wallet that the client could not read.
+- [854](854-no-check-in-after-the-time-went-back.md) Bug 354: after the time was set back, clients did not check in, and earned no spares.
 
 ## Old words
 

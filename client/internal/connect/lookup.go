@@ -236,7 +236,8 @@ func (c *Client) refresh() error {
 	id := c.snapshot().Identity
 	c.askPortalTime(c.ctx, c.tunnel, nil)
 	l, lookupErr := c.lookup(c.ctx, id, nil)
-	if !c.snapshot().Private && c.servers.Epoch() >= id.CheckedIn+checkInEvery {
+	// A check-in that lies ahead was made before a restore set the time back, and the council has lost it.
+	if epoch := c.servers.Epoch(); !c.snapshot().Private && (epoch >= id.CheckedIn+checkInEvery || epoch < id.CheckedIn) {
 		answer, err := c.requestHome(c.ctx, discover.HomeRequest{Identity: id})
 		c.update(func() {
 			if err == nil && c.wallet.Identity.Seed == id.Seed {

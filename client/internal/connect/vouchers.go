@@ -123,6 +123,9 @@ func (c *Client) solvePuzzles() {
 		var waiting, forFriend bool
 		lookAgain := min(c.servers.Network().Params().Epoch/8, time.Minute)
 		if !c.awaitFor(lookAgain, func() bool {
+			if c.clock.IsSet() && c.wallet.SpareDue.Sub(c.clock.Now()) > c.servers.Network().Params().Epoch {
+				c.wallet.SpareDue = c.nextSpareTime() // A restore has set the time back.
+			}
 			effort, waiting = c.wantedEffort(), c.anyoneIsWaiting()
 			forFriend = effort > 1 && effort == c.invitationEffort
 			return effort > 0
