@@ -622,6 +622,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [851](851-an-invitation-about-to-expire.md) Bug 351: an invitation could be about to expire when it was given.
 - [852](852-invite-as-root.md) Bug 352: `invite` as root left a wallet that the client could not read.
 - [854](854-no-check-in-after-the-time-went-back.md) Bug 354: after the time was set back, clients did not check in, and earned no spares.
+- [855](855-drafts-that-a-jump-outdated.md) Bug 355: setting the time back gave epochs a second directory (narrowed, open).
 
 ## Old words
 

@@ -25,7 +25,7 @@ const (
 	draftInterval = time.Second
 )
 
-// A DraftKeeper is a gateway's copy of the council's drafts, from the present epoch's on. It
+// A DraftKeeper is a gateway's copy of the council's drafts, from a few days ago on. It
 // shows only what is on its disk, since members sign on the strength of that.
 type DraftKeeper struct {
 	source *Source
@@ -74,13 +74,23 @@ func (k *DraftKeeper) Run(ctx context.Context) {
 		}
 		k.source.disk.Note("drafts", unsaved)
 		k.mu.Lock()
-		outdated := Outdated(k.source.Config, k.drafts)
+		outdated := k.outdated()
 		maps.DeleteFunc(k.drafts, func(epoch uint32, _ placement.Draft) bool { return slices.Contains(outdated, epoch) })
 		k.mu.Unlock()
 		for _, epoch := range outdated {
 			k.source.remove(filepath.Join(k.source.Dir, fmt.Sprintf(draftFile, epoch)))
 		}
 	}
+}
+
+// outdated returns the epochs whose drafts can go. The lock must be held.
+//
+// Epochs that seem past may only have been jumped over, and a restore that sets the time back needs their drafts.
+// So the latest stay, as many as are held ahead. One goes for each epoch that is lived through, which is no faster than they truly pass.
+func (k *DraftKeeper) outdated() []uint32 {
+	past := Outdated(k.source.Config, k.drafts)
+	slices.Sort(past)
+	return past[:max(len(past)-int(k.source.Network.Params().Ahead)-2, 0)]
 }
 
 // offered returns the headers of the members' drafts, each with one unverified signature from every member that has it.

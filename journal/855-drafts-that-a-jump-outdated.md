@@ -1,0 +1,21 @@
+# 855: Drafts that a jump of time outdated
+
+**How it showed.** After a backup the council issued four more directories, and its time jumped by 40 epochs. The operators restored with `--set-time-back`, and the new era certified other directories for those four epochs (P2).
+A portal that had been down brought back the first ones, and the gateways raised the alarm.
+
+**Found by** a test of operators' procedures, on real processes.
+
+**Cause.** A restore learns from the gateways what was published after the backup. They had deleted the directories and drafts of the true present, which the jump made them take for past.
+
+**Fix.** A gateway keeps the latest `Ahead` + 2 drafts that seem past. That is all that a jump can skip, and from then on one goes for each epoch, as fast as they truly end. It rests on no clock, and outlasts a restart.
+`restore` already takes every draft from its own present on, so it is unchanged. On real processes the same steps gave no rival.
+
+**Tests.** `TestBugAJumpOfTimeDropsTheDraftsOfThePresent`.
+
+**Cost.** A gateway holds 30 drafts where it held 15, on disk and in memory, and lists their headers. Drafts that are left from a jump stay until their time comes, and one list holds only the latest 128:
+so about four long jumps to different times can be undone, where it was eight, before the gateways' furthest `draft-*` files must be removed.
+
+**What remains (open).** If a jump is of over 15 epochs, and is left for over 16 (four days), the first epochs after the jump are dropped, though they will come again. They then get a rival,
+which matters if a server that was down since, or a hostile one, still has the first. `TestBugALongStayAheadDropsDraftsOfTheFuture` shows it, and is marked. Older gateways keep the whole bug, but one newer gateway is enough.
+
+**Left to try.** Keeping more only moves the limit. A gateway cannot tell whether a jump will ever be undone, so it would have to keep every draft since, and `restore` would have to fetch them in pages.
