@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/hopscotch/internal/host"
@@ -25,6 +26,7 @@ import (
 type council struct {
 	reached time.Time // as the last poll said
 	recordtest.Council
+	ahead atomic.Int64 // how far its time has jumped
 
 	mu         sync.Mutex
 	tables     map[uint32]*placement.Table
@@ -67,6 +69,8 @@ type report struct {
 	portal record.Key
 	at     time.Time
 }
+
+func (c *council) now() time.Time { return time.Now().Add(time.Duration(c.ahead.Load())) }
 
 func (c *council) locked(f func()) {
 	c.mu.Lock()

@@ -142,7 +142,7 @@ func (w *world) startCouncil() {
 func (w *world) startMember(m record.Member) *process {
 	p := w.process(ipOf(m.Addr), func(ctx context.Context) error {
 		w.council.locked(func() { w.council.copies[m.ID] = make(map[record.Hash][]byte) })
-		handler := rpc.SealedRequests(w.council.Network, recordtest.MemberSeed(m.ID).Box(), time.Now, w.council.answerer(m.ID))
+		handler := rpc.SealedRequests(w.council.Network, recordtest.MemberSeed(m.ID).Box(), w.council.now, w.council.answerer(m.ID))
 		return rpc.Serve(ctx, w.listen(ipOf(m.Addr), m.Addr), rpc.ServerConfig{}, handler)
 	})
 	p.start()
