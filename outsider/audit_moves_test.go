@@ -278,6 +278,11 @@ func (s *stage) invited(n int) (users []*proc, h *watchedHome) {
 func TestAuditMovesWithAnInvitation(t *testing.T) {
 	t.Parallel()
 	for name, schedule := range map[string]func(s *stage) []*proc{
+		"home-still-open": func(s *stage) []*proc {
+			users, h := s.invited(1)
+			s.leave(users, h)
+			return users
+		},
 		"only-portal-cut-off": func(s *stage) []*proc { // The other has no relay.
 			own, other := s.of("portal")[0], s.of("portal")[1]
 			during(15*sec, s.hurt("term", other))
