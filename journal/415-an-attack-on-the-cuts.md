@@ -45,7 +45,7 @@ Three of the changed tests proved less than before, and are restored. `TestVecto
 
 `TestRelayThatWasBusyGetsItsStatusAgain` failed in 13 of 50 runs before the cuts, and in 14 after, and mostly hung as it did. In two of each the portal waited 4 s to repeat a status message; it now tries once more first. In the rest the test
 also delayed a probe's bytes, so that the relay took the whole uplink for slow, and excused the late message. It now delays only status messages, with the same limits, and passed 150 of 150.
-Later it failed in about 5 runs of 60, by its own mistake. It stopped delaying messages before it checked that the relay was not listed, and a prompt repeat could register the relay during that lookup. It now checks first.
+Later it failed in about 5 runs of 60, by its own mistake. It stopped delaying messages before it checked that the relay was not listed, and a prompt repeat could register the relay during that lookup. It now checks first. A second reader found it as strict: it failed 18 of 18 runs with only two repeats, and 10 of 27 without the extra one.
 
 **A second reading.** The new test fails as it should: in 4 of 30 runs without the extra repeat, 4 of 4 with only two repeats, and 3 of 3 if the relay takes late messages. The old one failed 5 of 30 on the mended code. In the
 four that were traced, the relay took a message 740 ms old because its one measured round trip took 700 ms or more. That is the relay's rule, so the test's premise was wrong; but the rule is also a limit, now in

@@ -21,6 +21,6 @@ A sender whose port any app could share is refused, as before.
 **What remains.** Without the list, an app that sweeps the ports can spoil a separate tun2socks's new associations; naming the port avoids that. With it, the owner is still looked up after the datagram was sent (639), and so an app might borrow a shareable port from another of the app's processes.
 A system that hides the list from the proxy, but not from other apps, would give the address away. The denied list is only simulated in the tests, and none of this has been tried on a phone.
 
-**Checked.** By a second reader: the old test forbade just what this fix allows, a process of the same user. The new one fails if the socket's owner is ignored. The wait of 20 s hides nothing, since the datagram was never carried.
+**Checked.** By a second reader: the old test forbade just what this fix allows, a process of the same user. The new one fails if the socket's owner is ignored. Its wait had been raised to 20 s for no cause, and is 2 s again.
 
 **Attacked.** 320 of 320 associations from another process worked. A tester found bug 288.

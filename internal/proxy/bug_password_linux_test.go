@@ -45,7 +45,7 @@ func TestBugATun2socksInItsOwnProcessGetsNoUDP(t *testing.T) {
 	stdout.Read(make([]byte, 1))
 	select {
 	case <-carried:
-	case <-time.After(20 * time.Second):
+	case <-time.After(2 * time.Second):
 		t.Error("its datagram was not carried")
 	}
 }
