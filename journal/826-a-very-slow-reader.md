@@ -21,6 +21,9 @@ The second one's program now says that it is there, as a socket does.
 
 **Rerun.** On real processes, by CONNECT and by `http://`: an answer came 400 s after a half-close, 200 kB was whole after a pause of 600 s, and the connections of programs that had closed were let go.
 
+**A regression, mended.** A program that writes all of its upload before it reads hung for that hour if its site answered with about 200 kB and closed: the client waited for it to read, and it waited for the client.
+The client now waits only 5 to 10 s for a program whose bytes are unread. That program gets a reset, as it would from the site itself, and may lose the end of the answer. The test is `TestBugAProgramHangsInAnUploadThatNobodyReads`.
+
 **What remains.** The first case above. And once a site has finished sending, and buffers hold all of that, its program has two to four minutes to answer: browsers keep such connections, so with no limit a client would never be dormant.
 On Windows, or through an older portal, a program that has half-closed still has those minutes for its answer.
 

@@ -1,8 +1,11 @@
 package proxy
 
 import (
+	"context"
+	"errors"
 	"io"
 	"net"
+	"os"
 	"testing"
 	"time"
 )
@@ -29,5 +32,31 @@ func TestBugAClientClosesASocketThatHoldsTheEndOfADownload(t *testing.T) {
 	}
 	if n, err := io.Copy(io.Discard, program); n != 12+size || err != nil {
 		t.Errorf("the program got %d bytes: %v", n, err)
+	}
+}
+
+type pipeWithHalves struct{ net.Conn }
+
+func (pipeWithHalves) CloseWrite() error { return nil }
+
+// The program reads only once it has sent everything, and its site has answered and closed.
+func TestBugAProgramHangsInAnUploadThatNobodyReads(t *testing.T) {
+	t.Parallel()
+	ln, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer ln.Close()
+	program := dialProxy(t, ln.Addr().String(), "\x05\x01\x00\x05\x01\x00\x03\x01a\x00\x50")
+	site, stream := net.Pipe()
+	go func() { site.Write(make([]byte, 200_000)); site.Close() }()
+	p := Proxy{Dial: func(context.Context, string, string) (net.Conn, error) { return pipeWithHalves{stream}, nil }}
+	go p.Serve(t.Context(), ln)
+	program.SetDeadline(time.Now().Add(30 * time.Second))
+	for err == nil {
+		_, err = program.Write(make([]byte, 64<<10))
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Error("the program was left in its write")
 	}
 }

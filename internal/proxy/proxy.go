@@ -159,7 +159,7 @@ func endOf(addr net.Addr) netip.AddrPort {
 
 // serve tells the protocols apart by their first byte. It calls admitted once the program has given any password needed.
 func (p Proxy) serve(ctx context.Context, raw net.Conn, origins http.RoundTripper, admitted func()) {
-	raw = tunnel.Linger(ctx, tunnel.Guard(raw), p.lingering)
+	raw = tunnel.LingerForProgram(ctx, tunnel.Guard(raw), p.lingering)
 	defer func() {
 		if ctx.Err() != nil {
 			tunnel.Abort(raw)

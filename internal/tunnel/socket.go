@@ -126,7 +126,16 @@ func Bequeath(conn net.Conn, patience time.Duration) {
 // It takes a place in places while it waits, and does not wait if there is none.
 func Linger(ctx context.Context, conn net.Conn, places chan struct{}) net.Conn {
 	if s, ok := conn.(*socket); ok {
-		return lingering{s, ctx, places}
+		return lingering{s, ctx, places, leftStall}
+	}
+	return conn
+}
+
+// LingerForProgram is [Linger], but soon gives up on an end that has sent bytes which nobody will read.
+// That may be stuck in a write, and only the reset tells it. A site gets longer, since its upload's sender could not be told.
+func LingerForProgram(ctx context.Context, conn net.Conn, places chan struct{}) net.Conn {
+	if s, ok := conn.(*socket); ok {
+		return lingering{s, ctx, places, stallCheck}
 	}
 	return conn
 }
@@ -135,6 +144,8 @@ type lingering struct {
 	*socket
 	ctx    context.Context
 	places chan struct{}
+	// unreadStall takes the place of leftStall while the other end's bytes are unread.
+	unreadStall time.Duration
 }
 
 func (l lingering) Close() error {
@@ -147,7 +158,8 @@ func (l lingering) Close() error {
 	l.closing.Do(func() { l.tcp.SetLinger(-1) }) // All has been written, so the kernel may finish if this process dies.
 	left, since := unsent(l.tcp), time.Now()
 	for pause := time.Millisecond; left > 0 && !disconnected(l.tcp); pause = min(2*pause, stallCheck) {
-		if time.Since(since) >= leftStall || !host.Sleep(l.ctx, pause) {
+		stalled := time.Since(since)
+		if stalled >= leftStall || stalled >= l.unreadStall && unread(l.tcp) > 0 || !host.Sleep(l.ctx, pause) {
 			break
 		}
 		if now := unsent(l.tcp); now < left {
