@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -25,6 +26,14 @@ func TestBugInviteAsRootLeavesAWalletThatTheClientCannotRead(t *testing.T) {
 	check(t, err)
 	if roots, err := exec.Command("find", dir, "-user", "0").Output(); err != nil || len(roots) > 0 {
 		t.Errorf("these belong to root: %s (%v)", roots, err)
+	}
+
+	// The directory may also be root's, and open to the client's group.
+	check(t, errors.Join(os.Chown(dir, 0, 65534), os.Chmod(dir, 0o770)))
+	_, err = hopscotch(t, "invite", "--dir", dir)
+	check(t, err)
+	if roots, err := exec.Command("find", dir, "-mindepth", "1", "-user", "0").Output(); err != nil || len(roots) > 0 {
+		t.Errorf("in a directory of root's, these belong to root: %s (%v)", roots, err)
 	}
 
 	picture := filepath.Join(t.TempDir(), "link.png")

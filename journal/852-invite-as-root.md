@@ -7,7 +7,7 @@ Also, `invite` and `lookup` succeeded when they could print nothing, and `--png`
 
 **Cause.** Unlike `share` and `approve`, it saved as whoever ran it. The errors of printing were dropped, and a file that exists keeps its mode.
 
-**Fix.** It becomes the directory's owner before it runs a client. A failure to print is an error, and the picture's mode is set first.
+**Fix.** It becomes the owner of the wallet's folder before it runs a client. (The first fix took the directory's owner, which may be root, and then refused the client's own user.) A failure to print is an error, and the picture's mode is set first.
 
 **Test.** `TestBugInviteAsRootLeavesAWalletThatTheClientCannotRead`, on real processes.
 

@@ -105,8 +105,12 @@ func showAgain(dir string, h *host.Host, show func(link string) error) error {
 }
 
 func inviteAlone(ctx context.Context, dir string, h *host.Host, effort int) (string, error) {
-	// The client could not read a wallet of root's.
-	if err := cli.BecomeOwner(dir); err != nil && !errors.Is(err, os.ErrNotExist) {
+	// The client could not read a wallet of root's. It made the wallet's folder, but may not own dir.
+	err := cli.BecomeOwner(filepath.Join(dir, "data"))
+	if errors.Is(err, os.ErrNotExist) {
+		err = cli.BecomeOwner(dir)
+	}
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return "", err
 	}
 	lock, err := cli.LockDir(dir)
