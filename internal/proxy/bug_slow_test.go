@@ -109,3 +109,18 @@ func TestBugALateAnswerToAPlainRequestIsLostAfterAHalfClose(t *testing.T) {
 		})
 	}
 }
+
+func TestBugAPaddedInterimStatusHidesTheNextHead(t *testing.T) {
+	interim := "HTTP/1.1" + strings.Repeat(" ", 100) + "100 Continue\r\n\r\n"
+	for fields, want := range map[int]int{10: http.StatusOK, 5000: http.StatusBadGateway} {
+		addr := serve(t, Proxy{Dial: toSite(t, func(conn net.Conn) {
+			http.ReadRequest(bufio.NewReader(conn))
+			io.WriteString(conn, interim+"HTTP/1.1 200 OK\r\nContent-Length: 0\r\n"+strings.Repeat("A: b\r\n", fields)+"\r\n")
+		})})
+		program := dialProxy(t, addr, "GET http://site.invalid/ HTTP/1.0\r\n\r\n")
+		if answer, err := http.ReadResponse(bufio.NewReader(program), nil); err != nil || answer.StatusCode != want {
+			t.Errorf("with %d fields it did not answer %d: %v", fields, want, err)
+		}
+		program.Close()
+	}
+}

@@ -25,6 +25,7 @@ type headScanner struct {
 }
 
 // maxLineStart is enough for a status code, and for the field with its value.
+// A run of spaces is kept as one, since package http allows any number before the code.
 const maxLineStart = 64
 
 // restart is called between messages.
@@ -42,7 +43,7 @@ func (s *headScanner) scan(p []byte) (size, lines int) {
 		if s.size++; p[i] == '\n' {
 			s.endLine(strings.TrimSuffix(string(s.line), "\r"))
 			s.line, s.lines = s.line[:0], s.lines+1
-		} else if len(s.line) < maxLineStart {
+		} else if n := len(s.line); n < maxLineStart && (p[i] != ' ' || n == 0 || s.line[n-1] != ' ') {
 			s.line = append(s.line, p[i])
 		}
 	}
