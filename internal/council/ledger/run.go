@@ -103,6 +103,14 @@ func (e *engine) run(ctx context.Context, end func(error)) error {
 		_ = e.consensus.Stop() // or catchUp would wait for ever on a consensus that has failed
 	}()
 	wg.Go(func() { e.linkAll(ctx) })
+	// The loop below waits for the disk. If that hangs, this member must still learn that it is behind, or cut off.
+	wg.Go(func() {
+		for host.Sleep(ctx, pollInterval) {
+			if !e.hearsEnough() {
+				e.informed.Store(false)
+			}
+		}
+	})
 	wg.Go(func() {
 		e.catchUp(ctx)
 		end(nil)
