@@ -30,4 +30,4 @@ On Windows, or through an older portal, a program that has half-closed still has
 **Why no fix is complete.** Take two runs in which the program has closed and the site's window stays shut until some time. In one the site then reads on, and in the other it never does. Until then every packet is the same.
 Keeping the upload is right in the first. In the second it holds a socket and a window for ever, and a hostile site can repeat that until nothing is left. So some must be given up, by age or for room, and their programs have gone. A longer limit only lowers the rate at which this shows.
 
-**Test.** `TestBugAFinishedUploadIsCutWhileItsSiteReadsATrickle`, expected to fail.
+**Tests.** `TestBugAFinishedUploadIsCutWhileItsSiteReadsATrickle`, `TestBugAProgramsLateAnswerToASiteThatHasFinishedIsLost` and `TestBugALateAnswerIsLostIfItsProgramIsNotKnownToBeThere`, all expected to fail.

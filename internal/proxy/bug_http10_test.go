@@ -141,6 +141,14 @@ func TestEachPipelinedRequestIsJudgedByItsOwnHead(t *testing.T) {
 	}
 }
 
+func TestTheBodyOfARefusedHTTP10RequestIsNotTakenForARequest(t *testing.T) {
+	program := dialProxy(t, toAnswers(t, "HTTP/1.1 204 No Content\r\n\r\n"),
+		"PUT http://site.invalid/ HTTP/1.0\r\nConnection: keep-alive\r\nTransfer-Encoding: chunked\r\n\r\nGET http://site.invalid/ HTTP/1.0\r\n\r\n")
+	if got, _ := io.ReadAll(program); !strings.Contains(string(got), " 400 ") || strings.Contains(string(got), " 204 ") {
+		t.Errorf("it answered %q", got)
+	}
+}
+
 type roundTripFunc func(*http.Request) (*http.Response, error)
 
 func (f roundTripFunc) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }

@@ -163,6 +163,31 @@ func TestBugTheAnswerToABufferedUploadIsLost(t *testing.T) {
 	})
 }
 
+// lateAnswer has one end finish sending, and the other answer 400 s later.
+func lateAnswer(t *testing.T, join func(sender, answerer net.Conn)) {
+	synctest.Test(t, func(t *testing.T) {
+		sender, fromSender := net.Pipe()
+		answerer, toAnswerer := net.Pipe()
+		go join(sink{fromSender}, halved{toAnswerer})
+		time.Sleep(400 * time.Second)
+		go func() { answerer.Write([]byte("saved")); answerer.Close() }()
+		if got, _ := io.ReadAll(sender); string(got) != "saved" {
+			t.Errorf("the answer was %q", got)
+		}
+	})
+}
+
+// So it is on Windows, and at an older portal.
+func TestBugALateAnswerIsLostIfItsProgramIsNotKnownToBeThere(t *testing.T) {
+	knownbug.Open(t, 326)
+	lateAnswer(t, func(program, site net.Conn) { tunnel.Join(fated{program, tunnel.Unknown}, site) })
+}
+
+func TestBugAProgramsLateAnswerToASiteThatHasFinishedIsLost(t *testing.T) {
+	knownbug.Open(t, 326)
+	lateAnswer(t, func(site, program net.Conn) { tunnel.Join(program, fated{site, tunnel.Present}) })
+}
+
 // The kernel tells only one call of a reset, and the others read a clean end.
 func TestAskingForASocketsFateHidesNoReset(t *testing.T) {
 	if runtime.GOOS != "linux" {
