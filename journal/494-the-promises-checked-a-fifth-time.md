@@ -23,7 +23,7 @@ Thirteen first drafts of new schedules also failed to set their scenes, through 
 
 | schedule | aimed at |
 |---|---|
-| `TestAuditMovesPutOff` | 274 to 277, 290 and 298. It also asks whether a voucher was spent unknown to its owner |
+| `TestAuditMovesPutOff` | 274 to 277, 290 and 298. Its check for a voucher spent unknown to its owner could not fail in this run, since an identity that has moved can still check in. It now asks after each spare |
 | `TestAuditMovesWithAWeakCouncil` | The third rules: a blocked client must still get consent. The slowest was served after 11 s |
 | `TestAuditEdgesOfTheHold` | 146, with a network that comes up late |
 | `TestAuditHealthOfServersCutOff` | 273, 285, 295 and 300, and false alarms |

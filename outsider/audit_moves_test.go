@@ -21,12 +21,34 @@ func (s *stage) inUse(n int) (users []*proc, h *watchedHome) {
 	return users, h
 }
 
-// stillKnown expects the council to know the identity in each wallet. It drops that of a move, even one that the client gave up.
-func (s *stage) stillKnown(users []*proc) {
-	for _, p := range users {
-		known := within(10*sec, func() bool { time.Sleep(sec / 4); return s.askCouncil("check-in", walletOf(p), nil, nil, s.members) })
-		s.expect("D18 no voucher is spent unknown to its owner", known, "the council knows %s", p.name)
+// sparesOf returns the identities that the vouchers in a client's wallet would buy.
+func sparesOf(p *proc) (spares []*identity) {
+	id, r := readWallet(p)
+	need(id != nil, p.name+" has an identity")
+	r.u32() // when it checked in
+	for range r.count(16) {
+		spares = append(spares, &identity{name: p.name, seed: r.take(32)})
+		r.take(32 + 3*4) // the voucher's key, epoch, effort and era
+		r.votes()
 	}
+	need(!r.bad, "the spares of "+p.name+" can be read")
+	return spares
+}
+
+// noneSpentUnknown expects no wallet to go on holding a voucher that has bought a home. A client asks after an offer
+// 40 s later. Its own identity shows only that the council answers, since one that has moved can still check in.
+func (s *stage) noneSpentUnknown(users []*proc) {
+	known := func(id *identity) bool { return s.askCouncil("check-in", id, nil, nil, s.members) }
+	var wg sync.WaitGroup
+	for _, p := range users {
+		wg.Go(func() {
+			s.expect("D18 no voucher is spent unknown to its owner", within(60*sec, func() bool {
+				time.Sleep(sec / 4)
+				return known(walletOf(p)) && !slices.ContainsFunc(sparesOf(p), known) && known(walletOf(p))
+			}), "the council knows %s, and none of its %d spares", p.name, len(sparesOf(p)))
+		})
+	}
+	wg.Wait()
 }
 
 // leave has the censor block a home's relay, and expects each user to be served from another home within a minute.
@@ -96,7 +118,7 @@ func TestAuditMovesPutOff(t *testing.T) {
 				own, sibling := s.attached(relay)
 				trouble(s, relay, own, sibling)
 				s.keepHome("D18 a dead relay is replaced free", users, h)
-				s.stillKnown(users)
+				s.noneSpentUnknown(users)
 			})
 		})
 	}
@@ -110,7 +132,7 @@ func TestAuditALostPortalIsLeft(t *testing.T) {
 		own, _ := s.attached(relay)
 		s.hurt("kill", own, relay)
 		s.awaitMoves(users, h)
-		s.stillKnown(users)
+		s.noneSpentUnknown(users)
 	})
 }
 
@@ -141,7 +163,7 @@ func TestAuditMovesWithAWeakCouncil(t *testing.T) {
 				users, h := s.inUse(3)
 				c.trouble(s, s.some(c.members, s.of("council")))
 				s.leave(users, h)
-				s.stillKnown(users)
+				s.noneSpentUnknown(users)
 			})
 		})
 	}
@@ -232,7 +254,7 @@ func TestAuditALineThatDropsOut(t *testing.T) {
 					time.Sleep(9 * sec)
 				}
 				s.keepHome("D18 a passing fault costs no voucher", users, h)
-				s.stillKnown(users)
+				s.noneSpentUnknown(users)
 			})
 		})
 	}
@@ -306,7 +328,7 @@ func TestAuditMovesWithAnInvitation(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			audit(t, plan{30 * time.Minute, 4, 7, 6, seedOr(77)}, func(s *stage) { s.stillKnown(schedule(s)) })
+			audit(t, plan{30 * time.Minute, 4, 7, 6, seedOr(77)}, func(s *stage) { s.noneSpentUnknown(schedule(s)) })
 		})
 	}
 }
