@@ -14,4 +14,4 @@
 
 **What remains.** By reading, a search's first complaint can still carry an offer across a short outage. Since the fix of [bug 324](824-a-port-shut-long-or-briefly.md), that proves no block.
 
-**Attacked.** In 24 outages of 20 to 70 s nobody paid.
+**Attacked.** In 24 outages of 20 to 70 s nobody paid. On a line with a long round trip they did: [bug 359](859-an-outage-uses-up-the-time-for-a-stall.md).

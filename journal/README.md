@@ -626,6 +626,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [856](856-a-flight-from-a-time-that-was-given-up.md) Bug 356: after the time was set back, a relay that restarts answers a recorded flight again (open).
 - [857](857-a-padded-interim-status.md) Bug 357: a padded interim status line turned off the limits on heads.
 - [858](858-a-hung-member-stays-ready.md) Bug 358: a member whose disk hung stayed ready as it fell behind.
+- [859](859-an-outage-uses-up-the-time-for-a-stall.md) Bug 359: behind a proxy that answers early, an outage used up the time for a stall, and cost a voucher.
 
 ## Old words
 

@@ -128,8 +128,8 @@ func (c *Client) do(action machine.Action, spare *wallet.Spare) {
 		c.dialled, c.used, c.needsMoreEffort = nil, time.Now(), false
 	case machine.OpenGateway:
 		c.start(a.ID, func(ctx context.Context) {
-			c.servers.Connect(ctx)
-			c.update(func() { c.step(machine.Done{ID: a.ID}) })
+			err := c.servers.Connect(ctx)
+			c.update(func() { c.step(machine.Done{ID: a.ID, Failure: failure(err)}) })
 		})
 	case machine.Ping:
 		c.start(a.ID, func(ctx context.Context) {

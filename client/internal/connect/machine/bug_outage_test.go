@@ -34,6 +34,31 @@ func TestBugDialsInAnOutageProveABlock(t *testing.T) {
 	}
 }
 
+// Behind such a proxy a dial is overdue long before a distant relay can answer. The time
+// that is allowed for a stall must not have run out during the outage.
+func TestBugAnOutageUsesUpTheTimeForAStall(t *testing.T) {
+	for _, c := range []struct{ resets, gatewayOpen bool }{{true, false}, {true, true}, {false, false}, {false, true}} {
+		for outage := time.Second; outage < 25*time.Second; outage += 130 * time.Millisecond {
+			for relay, want := range map[string]int{works: 0, blocked: 1} {
+				w := newWorld(1)
+				w.earlyProxy, w.resets, w.rtt = true, c.resets, 500*time.Millisecond
+				w.command(t, "relay", []string{works})
+				w.command(t, "watched", []string{"A"})
+				w.launch()
+				w.run(20 * time.Second)
+				w.offline, w.conn, w.gatewayOpen = true, nil, c.gatewayOpen
+				w.set(w.relays[0], relay)
+				w.stepTunnel()
+				w.run(outage)
+				w.offline = false
+				if w.run(30 * time.Second); w.paid != want || !w.online() {
+					t.Errorf("after %v %+v, with a relay that is %q: paid %d, online %v", outage, c, relay, w.paid, w.online())
+				}
+			}
+		}
+	}
+}
+
 // Earlier trouble has started the deadline, and the present connection is too young to have ended it. Then the line fails.
 func TestBugAnOutageRunsOutAnEarlierDeadline(t *testing.T) {
 	t.Run("a long one", func(t *testing.T) { outagesAtTheDeadline(t, 14*time.Second, 50*time.Second) })

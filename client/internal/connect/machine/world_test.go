@@ -48,6 +48,9 @@ var results = map[string]message.CheckResult{
 // wordLife is how long the council goes on believing that a relay is responsive after it has stopped.
 const wordLife = 300 * time.Millisecond
 
+// proxyRTT is the round trip to a local proxy, as the client's meter has it.
+const proxyRTT = 50 * time.Millisecond
+
 var epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 
 // A world runs a Machine on a fake clock, among a fake line, relays, tunnel and council.
@@ -62,6 +65,8 @@ type world struct {
 	loss              float64       // of each packet
 	clockBehind       time.Duration // the client's, by the council's
 	offline           bool
+	earlyProxy        bool // a local proxy says "succeeded" before it dials, and its round trip is taken for the line's
+	resets            bool // while the line is down, what is sent fails at once
 	private           bool
 	portalsStalled    bool
 	gatewayOpen       bool
@@ -287,18 +292,28 @@ func (w *world) resend(id machine.ID, tries int, arrived func()) {
 				arrived()
 			}
 		})
-	case tries < 3:
+	case tries < 3 && !w.resets:
 		w.after(timeout, func() { w.resend(id, tries+1, arrived) })
+	case w.resets:
+		w.after(proxyRTT, func() { w.giveUp(id) })
 	default:
-		if _, isDial := action.(machine.Dial); isDial {
-			w.end(id, machine.DialFailed{ID: id})
-		} else {
-			w.end(id, machine.Done{ID: id, Failure: &machine.Failure{Reason: "offline", Offline: true, RetryAfter: time.Second}})
-		}
+		w.giveUp(id)
 	}
 }
 
-func (w *world) hear() { w.reading = line.Reading{RTT: w.rtt, Heard: w.now} }
+func (w *world) giveUp(id machine.ID) {
+	if _, isDial := w.open[id].(machine.Dial); isDial {
+		w.end(id, machine.DialFailed{ID: id})
+	} else {
+		w.end(id, machine.Done{ID: id, Failure: &machine.Failure{Reason: "offline", Offline: true, RetryAfter: time.Second}})
+	}
+}
+
+func (w *world) hear() {
+	if w.reading = (line.Reading{RTT: w.rtt, Heard: w.now}); w.earlyProxy {
+		w.reading.RTT = proxyRTT
+	}
+}
 
 func (w *world) end(id machine.ID, e machine.Event) {
 	if w.open[id] != nil {
@@ -334,12 +349,20 @@ func (w *world) dial(id machine.ID, r *relay) {
 			w.end(id, machine.Reached{ID: id, Stage: tunnel.ReachedPortal})
 		}
 	}
+	if w.earlyProxy {
+		w.after(proxyRTT/2, func() {
+			w.hear()
+			w.step(machine.Reached{ID: id, Stage: tunnel.ReachedAddress})
+		})
+	}
 	w.roundTrip(id, r, func() {
 		if r.state == refuses {
 			w.end(id, machine.DialFailed{ID: id})
 			return
 		}
-		w.step(machine.Reached{ID: id, Stage: tunnel.ReachedAddress})
+		if !w.earlyProxy {
+			w.step(machine.Reached{ID: id, Stage: tunnel.ReachedAddress})
+		}
 		if kinds.Kind(r.Contact.Carrier) == kinds.UDP {
 			greeted()
 		} else {
