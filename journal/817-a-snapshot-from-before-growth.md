@@ -25,7 +25,7 @@ The package's other tests start members without the wait, which would hide what 
 
 **Cost.** A council of one takes 5 s to restart. Members take request 12, which older ones refuse. While one member is unheard, the others ping the council once a second. A server that lies about its roster is sent one roster for each lie.
 A server that was restored twice from one backup now stops if it is offered a roster from in between, where it used to go on: [843](843-a-lost-roster-stops-a-restored-server.md).
-In a council of two or three, removing the data of a server that was told late was not enough, until [842](842-a-founders-own-blocks.md).
+In a council of two or three, removing the data of a server that was told late may not be enough, and a restore is then needed: [842](842-a-founders-own-blocks.md).
 
 **What remains.** Until a newer server reaches it, it is a second council, and what it gives out is lost. No fix exists. In one run the network never grew, and the server restarts. In the other it grew, the server goes back to that same disk, and the newer ones are cut off.
 It reads and hears the same in both. The first must answer, or one server could never restart unattended, and the second must not. `TestBugASnapshotFromBeforeGrowthThatNobodyReaches` is expected to fail.

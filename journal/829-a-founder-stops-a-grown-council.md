@@ -10,6 +10,6 @@
 
 **Test.** `TestBugAFounderStopsTheCouncilThatItOnceWas`.
 
-**Cost.** A true fork is ignored if it is first shown after the council has changed so much that too few of its signers sit. Nothing tells that from a forgery by those signers. In a council of two or three, one signature still counts, as one member can stop it anyway. For an honest founder that went back, see [842](842-a-founders-own-blocks.md).
+**Cost.** A true fork is ignored if it is first shown after the council has changed so much that too few of its signers sit. Nothing tells that from a forgery by those signers. In a council of two or three, one signature still counts, as one member can stop it anyway. So there an honest founder that went back can still force a restore: [842](842-a-founders-own-blocks.md).
 
 **Attacked.** A founder forked for about 20 s. The other three went on serving, and it rejoined once its data was removed.

@@ -610,7 +610,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [846](846-an-invitation-buys-the-same-home.md) Bug 346: a move that was paid with an invitation could buy the home that it left.
 - [840](840-undecided-on-a-relay-that-is-gone.md) Bug 340: a relay that is already gone put off moves for a minute.
 - [841](841-a-moved-server-is-told-to-restore.md) Bug 341: a server that was only moved was told to restore.
-- [842](842-a-founders-own-blocks.md) Bug 342: a founder's own blocks stopped a council of two or three.
+- [842](842-a-founders-own-blocks.md) Bug 342: a founder's own blocks stop a council of two or three (open).
 - [843](843-a-lost-roster-stops-a-restored-server.md) Bug 343: a lost roster stops a server that was restored twice (open).
 - [844](844-a-late-packet.md) Bug 344: a dormant client could send one late packet on `udp`.
 - [845](845-the-member-furthest-back.md) Bug 345: the member that went furthest back did not say that the council had gone back.
@@ -627,6 +627,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [857](857-a-padded-interim-status.md) Bug 357: a padded interim status line turned off the limits on heads.
 - [858](858-a-hung-member-stays-ready.md) Bug 358: a member whose disk hung stayed ready as it fell behind.
 - [859](859-an-outage-uses-up-the-time-for-a-stall.md) Bug 359: behind a proxy that answers early, an outage used up the time for a stall, and cost a voucher.
+- [860](860-a-checkpoint-that-was-set-aside.md) Bug 360: a member set a checkpoint aside, and voted from an old disk.
 
 ## Old words
 

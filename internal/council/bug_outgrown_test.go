@@ -137,6 +137,7 @@ func TestTheFirstOfThreeCatchesUp(t *testing.T) {
 // The founder makes blocks of its own before the others are back. Its data is then removed, as its health advises.
 func TestBugAFoundersOwnBlocksStopASmallCouncil(t *testing.T) {
 	t.Parallel()
+	knownbug.Racy(t, 342)
 	for name, size := range map[string]int{"two": 2, "three": 3} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

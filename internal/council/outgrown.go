@@ -23,8 +23,8 @@ const loneWait = 5 * time.Second
 var (
 	errListening = errors.New("a council of one listens for a few seconds after it starts, in case the network has grown since its disk was written")
 	errOutgrown  = errors.New(`this member's data is from before the council grew, and it is trying to catch up. If this lasts while the others are up, ` +
-		`stop it, remove its folder "data", and start it with the newest network file. ` +
-		`If the council stays stopped, or the others have lost their data too, see "hopscotchd restore --help"`)
+		`stop it, remove its folder "data", and start it with the newest network file. A council of two or three may stay stopped even so. ` +
+		`If it does, or the others have lost their data too, see "hopscotchd restore --help"`)
 )
 
 // awaitsOffers reports whether a council of one has only just started, other than to found a network.

@@ -3,7 +3,6 @@ package ledger
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/cometbft/cometbft/crypto/ed25519"
 )
@@ -42,43 +41,6 @@ func loneCommit(like []byte, height int64) []byte {
 	return encodeCommit(commit)
 }
 
-// In a council of two, one signature makes a checkpoint count. The founder's own must neither stop it, nor hide a true loss.
-func TestBugAFoundersOwnCheckpointsCountInACouncilOfTwo(t *testing.T) {
-	t.Parallel()
-	c := newCouncil(t, 1)
-	c.every = 1000
-	c.start(0, 1)
-	c.decide(0, "alone")
-	l := c.members[0].ledger.Load()
-	alone := l.Checkpoint()
-	c.decide(0, "members 0 2")
-	c.agree(0, 1)
-	for height := range l.Status().Height + 4 {
-		for _, m := range c.members[:2] {
-			m.ledger.Load().Show(loneCommit(alone, height+1))
-		}
-	}
-	c.advance(0, 4)
-	c.agree(0, 1)
-
-	c.stop(0, 1)
-	old := c.copyDisk(0)
-	c.start(0, 1)
-	c.advance(0, 3)
-	lost := c.members[0].ledger.Load().Checkpoint()
-	c.stop(0, 1)
-	c.setSnapshot(0, old)
-	c.start(0)
-	l = c.members[0].ledger.Load()
-	c.await("it has read its disk", func() bool { return l.Status().Loaded })
-	l.Show(loneCommit(alone, 1000))
-	l.Show(lost)
-	l.Show(loneCommit(alone, 1001))
-	if lacking := l.chain.Load().lacking(); lacking == nil || lacking.Height != decodeCommit(lost).Height {
-		t.Error("the founder's checkpoint has hidden one that the council has lost")
-	}
-}
-
 // The founder knows that the council has grown, but has lost the last block that it decided alone.
 func TestAFounderDoesNotDecideItsLastBlockTwice(t *testing.T) {
 	t.Parallel()
@@ -96,32 +58,31 @@ func TestAFounderDoesNotDecideItsLastBlockTwice(t *testing.T) {
 	}
 }
 
-// The founder goes back, and gets further alone than the council has. It meets the other member before its data is removed.
-func TestBugAFoundersOwnVoteBindsItInACouncilOfTwo(t *testing.T) {
+// A council of two shrinks to one, and then goes back. The last member is shown its lost block just before the roster that explains it.
+func TestBugAShrunkenCouncilForgetsACheckpoint(t *testing.T) {
 	t.Parallel()
-	c := newCouncil(t, 1)
+	c := newCouncil(t, 2)
 	c.every = 1000
-	c.start(0)
-	c.decide(0, "alone")
-	c.stop(0)
+	c.start(0, 1)
+	c.agree(0, 1)
+	c.stop(0, 1)
 	old := c.copyDisk(0)
 	c.start(0, 1)
-	c.decide(0, "members 0 2")
-	c.agree(0, 1)
+	c.decide(0, "members 0 1")
+	c.advance(0, 5)
+	lost := c.members[0].ledger.Load().Checkpoint()
+	if votes := len(decodeCommit(lost).Signatures); votes != 1 {
+		t.Fatalf("the council still has %d members", votes)
+	}
 	c.stop(0, 1)
 
 	c.setSnapshot(0, old)
 	c.start(0)
-	c.advance(0, 30)
-	c.saved.Clear()
-	c.members[0].outgrown.Store(true)
-	c.early.Store(new(publicKeys()[:2]))
-	c.start(1)
-	c.await("the other member runs", func() bool { return c.members[1].ledger.Load().Ready() })
-	time.Sleep(3 * time.Second)
-	c.stop(0)
-	c.setDisk(0, "")
-	c.members[0].outgrown.Store(false)
-	c.start(0)
-	c.agree(0, 1)
+	l := c.members[0].ledger.Load()
+	c.await("it has read its disk", func() bool { return l.Status().Loaded })
+	l.Show(lost)
+	c.early.Store(new(publicKeys()[:1]))
+	if l.chain.Load().mayVote(l.Status().Height+1, 0, []byte("another block")) {
+		t.Error("it would vote from its old disk")
+	}
 }

@@ -32,7 +32,6 @@ type chain struct {
 	wanted *types.Commit // the highest checkpoint not yet found in the chain
 	votes  atomic.Int32  // how many members signed it
 	forked bool          // the chain has another block in its place
-	lone   *types.Commit // the highest from before the council grew: see beforeGrowth
 }
 
 // current returns the chain of the newest era that this member knows of, and first switches to it if need be.
@@ -70,14 +69,6 @@ func (c *chain) noteCheckpoint(commit *types.Commit) {
 		return
 	}
 	// Signatures are checked outside the lock, which every answer needs.
-	if c.beforeGrowth(commit) {
-		if c.signers(commit, c.peerKeys()) > 0 {
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			c.noteLone(commit)
-		}
-		return
-	}
 	reached, forked := c.compare(commit)
 	lacking, members := c.lacking(), c.peerKeys()
 	// Anyone can leave votes out, and mayVote heeds only a whole quorum's. So at one height, more votes are news.
@@ -97,36 +88,15 @@ func (c *chain) noteCheckpoint(commit *types.Commit) {
 	}
 }
 
-// beforeGrowth reports whether a commit is that of a council of one, though the council is now larger. Either it grew
-// after that block, or the founder went back and made the block in vain. If instead it has since shrunk, the newer roster
-// holds this member back: see Config.Outside. Whoever cuts a commit down to one vote could as well have withheld it.
-func (c *chain) beforeGrowth(commit *types.Commit) bool {
-	return len(commit.Signatures) == 1 && len(c.cfg.Peers()) > 1
-}
-
-func (c *chain) noteLone(commit *types.Commit) {
-	if c.lone == nil || commit.Height > c.lone.Height {
-		c.lone = commit
-	}
-}
-
 // lacking returns a checkpoint that the chain does not have, or nil.
 func (c *chain) lacking() *types.Commit {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.wanted != nil && c.beforeGrowth(c.wanted) { // It was taken before the growth was known.
-		c.noteLone(c.wanted)
-		c.wanted, c.forked = nil, false
-	}
 	if c.wanted != nil && !c.forked {
 		var reached bool
 		if reached, c.forked = c.compare(c.wanted); reached && !c.forked {
 			c.wanted = nil
 		}
-	}
-	// The founder still decides the block after the amendment by itself, and must not do so twice.
-	if e := c.engine.Load(); c.wanted == nil && c.lone != nil && e != nil && c.lone.Height == e.height.Load()+1 && e.decided(c.lone) {
-		return c.lone
 	}
 	return c.wanted
 }

@@ -151,7 +151,6 @@ type member struct {
 	oldLinks bool
 	addr     atomic.Pointer[string]
 	cut      atomic.Bool
-	outgrown atomic.Bool
 	ledger   atomic.Pointer[Ledger]
 	machine  atomic.Pointer[list]
 	stop     func()
@@ -207,7 +206,7 @@ func (c *council) start(which ...int) {
 			},
 			Former:  func(key Key) string { return fmt.Sprint(slices.Index(publicKeys(), key)) },
 			Outside: func(_, _ bool) error { return *cmp.Or(c.outside.Load(), new(error)) },
-			Note:    func() []byte { return nil }, Outgrown: m.outgrown.Load,
+			Note:    func() []byte { return nil },
 			Host: &host.Host{DialFunc: func(ctx context.Context, addr string) (net.Conn, error) {
 				return c.dial(ctx, m, int(addr[0]-'0'))
 			}},

@@ -362,9 +362,6 @@ func (e *engine) linkAll(ctx context.Context) {
 // link gives CometBFT a connection to a member, for as long as that member is heard on it, and is of this era.
 func (e *engine) link(ctx context.Context, conn *tls.Conn) {
 	defer conn.NetConn().Close()
-	if e.outgrown() { // CometBFT would pass on the votes that it cast alone, and they would bind it once it had caught up.
-		return
-	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	key, began := peerKey(conn.ConnectionState()), time.Now()
