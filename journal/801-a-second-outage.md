@@ -22,6 +22,8 @@ Both ended with the fix of [bug 339](839-a-relay-that-keeps-dropping-out.md), by
 **What remains (open).** Those times must last 2 s and three round trips. A line that is back for less still costs a voucher, and `TestBugALineThatIsNeverUpForLongCostsAVoucher` is expected to fail.
 So can one whose round trip is misjudged after [a drop in the very first dial](834-a-dial-that-spans-an-outage.md).
 
+Since [bug 361](861-idle-connections-excuse-a-frozen-relay.md), so can drops that end before the first new dial, or that outlast five minutes of spells with no connection of 15 s or 256 KiB.
+
 **Two runs.** In one the line drops for 1 s in every 3. In the other the relay cuts each connection after a second or so, and the first gateway ignores a ping that comes just then. The client gets the same packets.
 The first run forbids a voucher. In the second only a move helps, and `TestAFewKilobytesBuyARelayNoMoreTime` demands it. Pinging all four gateways at once would part some such runs, but show all four the client's address each time.
 

@@ -15,7 +15,7 @@
 **Tests.** `TestBugARelayThatKeepsDroppingOutCostsAVoucher` and `TestBugShortSpellsAddUpToNothing`. `TestSpellsAreNotSavedUp` and `TestARelayThatIsMostlySilentIsLeft` hold the other side.
 `TestAuditARelayThatDropsOut` has real processes. Seven of eight users paid before, and none after. All eight then left within 13 s of a lasting block.
 
-**Cost.** A relay that works for some seconds and then fails is left up to 15 s later. A client that asks little of a freezing relay now stays while its connections last for seconds. No format changes.
+**Cost.** A relay that works for some seconds and then fails is left up to 15 s later. A client that asked little of a freezing relay stayed for good, which is [bug 361](861-idle-connections-excuse-a-frozen-relay.md). Since then a spell must follow a break in the path, and a relay gets five minutes of them. No format changes.
 
 **The limit.** A relay is still left if its spells come to less than 15 s for each 40 s of failure, or if it is never up for long enough to make one. That is no passing fault. A spell begins only at the next dial, up to 5 s after the port is back:
 in simulation, clients stayed through drops of 4 s that were 4 s apart, and of 16 s that were 11 s apart, but not with less between.

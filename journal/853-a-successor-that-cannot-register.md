@@ -6,13 +6,16 @@
 
 **Cause.** The portal withheld the successor's grant, so the council answered Refilled with no registration. The client took that for a successor that it [could not use](774-a-move-leaves-a-successor.md), and its move insisted.
 
-**Fix.** If no registration came, the client's first two moves do not insist, and so the council can put them off. The third does, since some members may hold a registration that the client was never shown, and would refuse for good.
+**Fix.** If no registration came, the client's first move does not insist, and so the council can put it off. The second does, since some members may hold a registration that the client was never shown, and would refuse for good.
 
 **Test.** `TestBugASuccessorThatCannotRegisterYetIsLeft`. In the tester's two cases with full disks all four users paid before, and none after.
 
-**Cost.** A hostile successor that never registers now keeps the home's users for about two minutes, and not 40 s (D17). No format changes.
+**Tried.** Putting off two moves. A tester's hostile successor then registered after 112 s with its port shut, got a fresh deadline as a new relay, and held users for 160 s.
+So one move is put off, and a successor that registers after that gets only what is left of the deadline, or 10 s. `TestBugALateRegistrationWinsASuccessorMoreTime` tries each moment.
 
-**What remains (open).** A fault that lasts for over two minutes still costs a voucher, and the test's last case is expected to fail.
+**Cost.** A hostile successor that withholds its registration now keeps the home's users for up to about 95 s, and not 40 s (D17). No format changes.
+
+**What remains (open).** A fault that lasts for over about 80 s still costs a voucher, and the test's last case is expected to fail.
 
 **Two runs.** In one the portal's disk is mended after three minutes. In the other a hostile portal says the same of its disk, and never gives the grant. The client and the members see the same until then, and only a move helps in the second.
 

@@ -628,6 +628,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [858](858-a-hung-member-stays-ready.md) Bug 358: a member whose disk hung stayed ready as it fell behind.
 - [859](859-an-outage-uses-up-the-time-for-a-stall.md) Bug 359: behind a proxy that answers early, an outage used up the time for a stall, and cost a voucher.
 - [860](860-a-checkpoint-that-was-set-aside.md) Bug 360: a member set a checkpoint aside, and voted from an old disk.
+- [861](861-idle-connections-excuse-a-frozen-relay.md) Bug 361: since bug 339's fix, a light user never left a frozen relay (narrowed, open).
 
 ## Old words
 

@@ -40,3 +40,25 @@ func TestBugASuccessorThatCannotRegisterYetIsLeft(t *testing.T) {
 		}
 	})
 }
+
+// It withholds its registration for a while, and then gives it with its port shut.
+func TestBugALateRegistrationWinsASuccessorMoreTime(t *testing.T) {
+	for withheld := 5 * time.Second; withheld < 2*time.Minute; withheld += 6 * time.Second {
+		w := newWorld(1)
+		w.command(t, "relay", []string{works})
+		w.launch()
+		w.run(20 * time.Second)
+		w.set(w.relays[0], dead)
+		w.council, w.unregistered, w.fresh = "refilled", true, []string{blocked}
+		w.run(withheld)
+		w.council, w.unregistered = honest, false
+		for end := w.now.Add(time.Minute); w.paid == 0 && w.now.Before(end); w.run(100 * time.Millisecond) {
+			if len(w.saved.Relays) > 1 {
+				w.council = "alive"
+			}
+		}
+		if after := w.lastPaid.Sub(epoch) - 20*time.Second; w.paid == 0 || after > 100*time.Second {
+			t.Errorf("withheld for %v: paid %d, after %v", withheld, w.paid, after)
+		}
+	}
+}

@@ -32,10 +32,11 @@ type candidate struct {
 	relay wallet.Relay
 	tries
 
-	cuts    int       // connections in a row that were cut short
-	lastCut time.Time // when the last of those stalled
-	empties int       // connections in a row that were empty
-	stalled time.Time // when the last empty one stalled
+	cuts    int           // connections in a row that were cut short
+	lastCut time.Time     // when the last of those stalled
+	spelled time.Duration // the sum of its spells since a connection carried something
+	empties int           // connections in a row that were empty
+	stalled time.Time     // when the last empty one stalled
 
 	restUntil time.Time         // it is not dialled before this
 	full      *tunnel.FullError // why it is resting; nil if that is because its connections were empty
@@ -62,6 +63,7 @@ type tries struct {
 	first   time.Time     // when the first began
 	reached tunnel.Stage  // by the leader
 	gained  time.Time     // when a dial last got further, up to 2*longStall after the first began on a working line
+	missed  bool          // the address left the first dials unanswered
 	refused bool          // some dial has ended in an error
 	rtt     time.Duration // the quickest that the relay's address has answered; 0 if it never has
 
@@ -186,6 +188,9 @@ func (e Reached) apply(m *Machine) {
 	c, d := m.findDial(e.ID)
 	if d == nil {
 		return
+	}
+	if c.reached == tunnel.ReachedNothing {
+		c.missed = d.began.Sub(c.first) >= portalLeg/2 || m.past(c.first.Add(c.roundTrip(m.now.Line)+portalLeg))
 	}
 	if took := m.now.Time.Sub(d.began); c.rtt == 0 || took < c.rtt {
 		c.rtt = took

@@ -21,7 +21,7 @@
 //  5. Whatever the council says, the client leaves a home that has carried nothing for 40 s.
 //     The 40 s restart if the home gets a new relay, the line fails, the move fails, or
 //     the council reports that every portal has stalled, or that the relay's is overloaded.
-//     They stand still while a connection works for seconds on end, and 15 s of answers in all end them.
+//     They stand still while a path that had dropped out works for seconds on end, and 15 s of that in all end them.
 //     A ping of the gateways tells whether a silence is the line's.
 //     Time for which the client was itself paused does not count, and nor do dials from before.
 //  6. If moves keep failing to help, they are spaced further apart: see package reach.
@@ -49,8 +49,10 @@ const (
 	goodLife      = 15 * time.Second
 	leastProgress = 1 << 10
 	// A spell is a time in which a connection answers and is never late. It counts from leastSpell and three round trips.
-	// A connection that freezes after a few kilobytes is over sooner, if much is asked of it.
+	// It must follow a break in the path, since a connection that will freeze answers too, while nothing is asked of it.
 	leastSpell = 2 * time.Second
+	// A censor can make such a break after each freeze. So spells count only up to mostSpells, until a connection carries something.
+	mostSpells = 5 * time.Minute
 	// From overtime after the deadline, a connection that has carried nothing must answer promptly.
 	overtime = 10 * time.Second
 	// A step that is leastPause overdue shows that the process was paused, as a phone's apps often are.
@@ -115,6 +117,7 @@ type connection struct {
 	began   time.Time
 	up      bool
 	upSince time.Time     // when the present spell began
+	resumed bool          // the path had dropped out, and not just a connection: its first dials went unanswered, or this one recovered
 	counted time.Duration // of that spell, by countSpell
 	owed    time.Duration // as the tunnel last said
 	settled bool          // it has carried something, or its stall has been counted against its relay
@@ -218,7 +221,7 @@ func (e Tunnel) apply(m *Machine) {
 	wasUp := m.conn.up
 	m.conn.up, m.conn.owed = e.State == tunnel.Up, e.Owed
 	if !wasUp {
-		m.conn.upSince, m.conn.counted = m.now.Time, 0
+		m.conn.upSince, m.conn.counted, m.conn.resumed = m.now.Time, 0, true
 	}
 	if wasUp || m.conn.up {
 		m.noteDelivery(e)
@@ -281,9 +284,9 @@ func (m *Machine) noteDelivery(e Tunnel) {
 	answeredUntil := m.now.Time.Add(-max(e.Owed, 3*m.now.Line.RTT)) // The silence at its end does not count.
 	carried := e.Delivered > reach.ThawBytes || (e.Answered && answeredUntil.Sub(m.conn.began) > goodLife)
 	if carried {
-		c.cuts, m.stalledEarly, m.conn.settled = 0, false, true
+		c.cuts, c.spelled, m.stalledEarly, m.conn.settled = 0, 0, false, true
 	}
-	if e.Answered {
+	if e.Answered && m.conn.resumed && c.spelled < mostSpells {
 		m.countSpell(answeredUntil.Sub(m.conn.upSince), e.Delivered)
 	}
 	if carried || m.spells > goodLife {
@@ -306,6 +309,7 @@ func (m *Machine) countSpell(spell time.Duration, delivered uint64) {
 		return
 	}
 	m.spells, m.conn.counted = m.spells+more, spell
+	m.conn.via.spelled += more
 	if m.deadline != Never && delivered >= leastProgress {
 		m.deadline = m.deadline.Add(more)
 	}
@@ -330,7 +334,7 @@ func (m *Machine) noteEarlyStall(e Tunnel) {
 // use ends the search with a dial that has reached a portal.
 func (m *Machine) use(c *candidate, id ID) {
 	c.relay = c.relay.Measured(c.rtt - m.now.Line.RTT)
-	m.conn, m.used = connection{via: c, began: m.now.Time, up: true, upSince: m.now.Time}, c
+	m.conn, m.used = connection{via: c, began: m.now.Time, up: true, upSince: m.now.Time, resumed: c.missed}, c
 	m.do(Use{id, m.frozen()})
 	m.endSearch()
 	if i := slices.Index(m.relays, c); i > 0 {

@@ -118,6 +118,7 @@ type conn struct {
 	machine.Tunnel
 	via          *relay
 	began, heard time.Time
+	frozen       bool // it passes nothing more, whatever its relay does
 }
 
 func newWorld(seed uint64) *world {
@@ -386,7 +387,7 @@ func (w *world) carry(c *conn) {
 			lateAfter, passes = w.patience, passes && c.State == tunnel.Up
 		}
 		switch silence := w.now.Sub(c.heard); {
-		case passes && !w.offline && !w.portalsStalled:
+		case passes && !c.frozen && !w.offline && !w.portalsStalled:
 			w.hear()
 			c.State, c.Answered, c.Delivered, c.heard, w.lastBytes = tunnel.Up, true, c.Delivered+3500, w.now, w.now
 		case silence > 45*time.Second || c.via.state == refuses:
