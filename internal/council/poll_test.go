@@ -67,8 +67,8 @@ func (k *mirror) catchUp(w *world, m *testMember, portal record.Seed) (changed b
 }
 
 // The second die-off is so large that later epochs are left for other answers.
+// It runs by itself, since each catching up is 24,000 signatures, and must end within a minute.
 func TestFollowingChangesGivesWhatStartingOverDoes(t *testing.T) {
-	t.Parallel()
 	p := testParams()
 	p.Ahead = 12
 	w := newWorld(t, 1, p)
