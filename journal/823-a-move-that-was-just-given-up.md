@@ -22,3 +22,5 @@ If it restarts before it has asked, or the request is held up for longer, it get
 **Why no fix exists for the payment.** Take the last message of the client's that members need before they spend, however many rounds precede it. In one run the relay stays blocked. In another the block lifts just after that message has left, and all that the client sends afterwards is delayed.
 The relay answers its portal in both, so every server sees the same. The first run needs the voucher spent, and the second needs it kept. A shorter limit only refuses slow lines.
 A refund is no way out: members cannot tell that the new home's key never arrived, so a censor would get a relay for nothing (P5).
+
+**Attacked.** A tester withheld the answers to spent offers on real processes. Every client took the home that it had paid for, by spare or invitation, also with the nodes cut off. Those that were killed first recovered the same home.

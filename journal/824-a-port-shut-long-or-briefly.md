@@ -24,3 +24,5 @@ The second run needs a move that is complete within the minute (D17), and the fi
 
 Two short outages cost a voucher too, if each meets one round of dials and no handshake. Everyone else then sees just what they would if the censor had blocked that client. More rounds would only need more outages.
 `TestBugAPortThatIsShutPastTheDeadlineCostsAVoucher` and `TestBugAPortThatIsShutBetweenHandshakesCostsAVoucher` are expected to fail.
+
+**Attacked.** A tester shut a port for 34 s, and no client of four versions paid. With a port that stayed shut all were served again within 48 s, and no successor was given. That tester also read the changed tests, and found that each had demanded the bug or is now stricter.

@@ -18,3 +18,5 @@ On real processes, in `TestAuditARelayThatCannotCarry`, six users of six paid fo
 **What remains.** Users pay if the fault is still there at their deadline of 40 s. No fix exists. In one run a firewall drops the relay's connections until some time T, and in the other a hostile relay makes none, ever. No honest party but the relay can tell those apart until T, and its word is worthless.
 The second run needs a move within the minute (D17), and the first forbids one. That all of a portal's relays are affected proves nothing, since hostile ones can choose a portal that has no others.
 `TestBugAnIngressThatIsShutPastTheDeadlineCostsAVoucher` is expected to fail.
+
+**Attacked.** A tester got the same results as for [bug 324](824-a-port-shut-long-or-briefly.md), also with the port shut first. A successor came only with both uplink and port dead.

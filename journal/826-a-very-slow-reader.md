@@ -31,3 +31,5 @@ On Windows, or through an older portal, a program that has half-closed still has
 Keeping the upload is right in the first. In the second it holds a socket and a window for ever, and a hostile site can repeat that until nothing is left. So some must be given up, by age or for room, and their programs have gone. A longer limit only lowers the rate at which this shows.
 
 **Tests.** `TestBugAFinishedUploadIsCutWhileItsSiteReadsATrickle`, `TestBugAProgramsLateAnswerToASiteThatHasFinishedIsLost` and `TestBugALateAnswerIsLostIfItsProgramIsNotKnownToBeThere`, all expected to fail.
+
+**Attacked.** A tester found that the first version of this fix left a program hanging, if it was still uploading when its site answered and closed. That is mended. Late answers and paused downloads arrived whole, and no socket leaked, with older clients and an older portal too.

@@ -20,3 +20,5 @@ It may not take a whole window where `net.core.wmem_max` is small, and takes no 
 The site's connection dies with it, and TCP cannot resume one, while a second connection could repeat what the site has acted on. So the program should succeed in one run and fail in the other, but it has gone in both. Only a program that waits for its site's answer can know.
 
 **Test.** `TestBugAFinishedUploadIsLostWithItsPortal`, expected to fail. Its site is a pipe, so no kernel takes over.
+
+**Attacked.** A tester sent about 540 uploads, from clients of three versions, across a portal's stops, kills and evictions. No truncation passed for a clean end, and after a stop every finished upload of up to 400 kB was whole. Over 256 evictions at once were not tried.

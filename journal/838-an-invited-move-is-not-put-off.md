@@ -18,3 +18,6 @@ The ledger now ties the invitation to the identity that is left, as it does any 
 Such a move has 64 more bytes, and names at most three relays as full. It takes one more block, for consent, and two requests fewer.
 
 **What remains.** Under earlier rules, and with older clients, an invitation is spent as before.
+
+**Attacked.** A tester amended a network of 322008cc to the fourth rules under load, killing all members midway and restoring an old disk. With a portal's decision late, both new clients kept their invitations, and an older one spent its own.
+Sixteen forged, stale or misplaced requests bought nothing, and none of 112 races for a voucher bought two identities. Lying members, and a restore of several members across the amendment, were not tried.

@@ -19,3 +19,5 @@
 
 **The limit.** A relay is still left if its spells come to less than 15 s for each 40 s of failure, or if it is never up for long enough to make one. That is no passing fault. A spell begins only at the next dial, up to 5 s after the port is back:
 in simulation, clients stayed through drops of 4 s that were 4 s apart, and of 16 s that were 11 s apart, but not with less between.
+
+**Attacked.** A tester found [bug 361](861-idle-connections-excuse-a-frozen-relay.md). The fix is kept, since a wasted voucher ranks above a wait.

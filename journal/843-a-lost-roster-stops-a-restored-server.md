@@ -18,3 +18,5 @@ The runs differ only if the roster dates from an epoch before the last restore. 
 Restoring with the newest network file avoids all this.
 
 **Test.** `TestBugALostRosterStopsAServerThatWasRestoredTwice`, expected to fail.
+
+**Attacked.** After two restores and a stray gateway, a tester's `standalone` printed the advice, and a restore with no flag served a newcomer.

@@ -13,3 +13,5 @@
 **Rerun.** `TestAuditIdleClients` passed once with that seed. The packet was rare, so that proves little.
 
 **What remains.** Hanging up is an exchange of packets. If the relay is dead, or its answer is lost, the client still tries to finish that for up to 10 s.
+
+**Attacked.** A tester saw no late packet in 24 dormancies. An older client sent none either, so that shows only that nothing got worse.

@@ -11,3 +11,5 @@
 **Test.** `TestBugTheMemberFurthestBackDoesNotSaySo`.
 
 **Cost.** None.
+
+**Attacked.** A tester put four members back unevenly, with no portal, and all four said so. With only one put back there was no false alarm.

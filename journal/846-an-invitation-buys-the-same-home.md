@@ -12,3 +12,5 @@ Nor did the move count against the blocked relay, or drop the old identity.
 **Tests.** `TestBugAnInvitationBuysTheHomeThatIsLeft`. In `TestAuditMovesWithAnInvitation/only-portal-cut-off`, all three got another home after 38 s.
 
 **What remains.** It needs the fourth rules, and a client that knows them.
+
+**Attacked.** With the only portal that had relays cut off, a tester's five clients all got another home, three of them having been switched off during the amendment. A client of 322008cc still stayed offline.

@@ -11,3 +11,5 @@
 **Test.** `TestBugManyLargeHeadsFillTheClientsMemory`. With the proxy and its site in one process, the first case's live heap fell from 192 MB to 17 MB. 250 heads that are just short of large take 40 MB.
 
 **Cost.** A site that holds all 16 places gets other sites' large heads refused, except through SOCKS.
+
+**Attacked.** The cap held for a tester, except behind a padded interim status, which is [bug 357](857-a-padded-interim-status.md).

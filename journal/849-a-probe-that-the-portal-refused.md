@@ -12,3 +12,5 @@ Besides, a probe that began before a relay attached again could fail afterwards,
 **Tests.** `TestBugABusyPortalCallsAnOpenPortClosed` and `TestBugAnOldProbeCallsAnOpenPortClosed`. The logs do not name the error, so that the real cases had these causes is inferred from their timing.
 
 **Cost.** A relay in reserve that always says "no room" stays there for as long as its portal keeps refusing handshakes. A hostile one could already stay, by passing its probes.
+
+**Attacked.** Only by reading. A relay that attaches again escapes a failed probe, which gains a hostile one nothing new.

@@ -20,3 +20,5 @@ The holds still run, so this delays no verdict beyond them. A hostile sibling co
 The council can draw a successor from a portal that was paused in the last 3 s or so. That is no bug. Until its reports are missed, the council sees what it would if the pause came just after the draw, and no draw can rule that out.
 It costs only time: the relay fails over within 25 s and registers, and clients [wait 37 s](803-a-death-while-a-portal-is-unheard.md) for a portal that is unheard.
 In two runs of `TestAuditASuccessorAtAPausedPortal`, with the whole reserve at the paused portal, the successor registered after 15 and 19 s, and nobody paid.
+
+**Attacked.** Three uneven outages of a tester's replaced no relay and cost no voucher. Relays that died during shared outages of 25 and 62 s were replaced free, after 49 and 64 to 71 s.

@@ -12,3 +12,5 @@ And the status counted spares that had expired.
 **Test.** `TestBugAVoucherThatIsAboutToExpireIsGivenAway`.
 
 **Cost.** For one week in four, a client that is always on may have to solve a puzzle before it invites.
+
+**Attacked.** A tester's 12 invitations, made from wallets 8 to 120 epochs old, all worked.

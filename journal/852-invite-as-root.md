@@ -12,3 +12,5 @@ Also, `invite` and `lookup` succeeded when they could print nothing, and `--png`
 **Test.** `TestBugInviteAsRootLeavesAWalletThatTheClientCannotRead`, on real processes.
 
 **Cost.** In that case the picture is written as that owner too. If that fails the link has been printed, and `--again --png` can save it.
+
+**Attacked.** A tester found that the first fix refused the client's own user in a directory that root owns and a group may write. That is mended.

@@ -193,7 +193,7 @@ func (w *world) letsGo(r *testRelay, period time.Duration) {
 	}
 }
 
-// A port that stays shut earns no successor, and keeps nobody to their deadline.
+// A port that stays shut earns no successor, puts off no move, and counts as a block after a minute.
 func TestAShutPortKeepsItsUsersOnlyForAWhile(t *testing.T) {
 	inWorld(t, func(w *world) {
 		r := w.serve(w.newRelay(1), 7)
