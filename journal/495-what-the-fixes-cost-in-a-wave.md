@@ -49,7 +49,7 @@ No promise was broken. In the last run of each, one or two people waited over 30
 
 Everyone connected within 30 s, and no promise was broken. The slower run at 9aebe5a9 had a quiet host, so that is the code's own cost. Its 13 mistaken moves were not traced.
 
-## Last: a wave and frozen lines
+## A wave and frozen lines
 
 02eded9 and e9887965 were run in turn on 32 cores, `frozen-lines` once and `wave` twice. **The second `wave` at e9887965 was void** and exited 1: the load generator fell behind, and 1% of asks began 1.4 s late or more. The host was quiet then, and the cause was not traced. The other five runs exited 0.
 
@@ -66,3 +66,21 @@ Everyone connected within 30 s, and no promise was broken. The slower run at 9ae
 | waiting for the host | 24, 3 s | 9 s | 4 s | 14 s | 26 s |
 
 Everyone connected, and no run reported a violation. In a wave those online still wait about twice as long as before the fixes, and the crowd's p99 is 2.6 to 4 times as long. On frozen lines the p99 is a seventh of what it was, but none of the crowd connected within 30 s at either commit, and 9% more moves were mistaken, in this one pair.
+
+## Last: a wave with two complaints each
+
+Since [bug 324](824-a-port-shut-long-or-briefly.md), a first complaint never proves a block. `wave` was run in turn at 02eded9 and 43eb5222, three times each, on 32 cores. `flash-crowd` was not run.
+
+| | 02eded9 | 43eb5222 |
+|---|---|---|
+| those online, p50 | 4.21, 3.88, 3.96 s | **8.13, 8.01, 10.5 s** |
+| those online, p99 | 4.75, 4.43, 4.45 s | **11.2, 10.7, 14.4 s** |
+| the crowd, p99 | 2.40, 1.80, 2.40 s | **6.76, 6.67, 9.46 s** |
+| a page while online, p99 | 1.27, 0.72, 1.46 s | 5.20, 5.02, 7.68 s |
+| mistaken moves | 0, 0, 0 | **1, 0, 2** |
+| relays known | 13.9 to 14.1% | 13.9 to 14.1% |
+| processor time | 2,733, 2,563, 2,601 s | 2,899, 2,949, 3,167 s |
+| waiting for the host | 99, 13, 106 s | 16, 41, 57 s |
+
+Everyone connected within 30 s, 37 to 39% of the crowd were stranded, no promise was broken, and no run was void. The three mistaken moves were not traced.
+The p99 of those online is 2 to 6 s longer than in the one valid run at e9887965, and close to that at 9aebe5a9. Other fixes came in between, so the second complaint's own share is not known.

@@ -16,7 +16,7 @@ A member never takes a first complaint for a block, even after a neighbour has l
 `TestAShutPortKeepsItsUsersOnlyForAWhile` wanted one after 31 s, which is this bug. It now wants, in every second, that nothing holds the users, and a block after a minute.
 On real processes, in `TestAuditARelayThatCannotCarry`, five users of six paid for an outage of 36 s before, and none after. It also holds them to the minute if the port stays shut. The short outage was not run there.
 
-**Cost.** The users of a port that stays shut were served again after 45 to 47 s, where it had been 33 to 42 s. A blocked user whose neighbour has already left makes two complaints in place of one, as the first to leave always did. On loopback that took 2.3 to 2.9 s, where it had taken 1.3 to 2.2 s. A wave was not measured.
+**Cost.** The users of a port that stays shut were served again after 45 to 47 s, where it had been 33 to 42 s. A blocked user whose neighbour has already left makes two complaints in place of one, as the first to leave always did. On loopback that took 2.3 to 2.9 s, where it had taken 1.3 to 2.2 s. [495](495-what-the-fixes-cost-in-a-wave.md) has a wave.
 No message changes. An older member answers as before.
 
 **What remains.** Users pay if the port is still shut at their deadline of 40 s. No fix exists. In one run the port opens at some time T, and in the other a hostile relay never opens it. All see the same until T.
