@@ -15,3 +15,6 @@ so the council counted it as unused, and would forget it (D13). It earned no spa
 
 **What remains.** A client that stays off until the time has passed its lost check-in makes the next up to 28 epochs after that, as after any restore.
 The last invitation is shown, and a former relay is tried, for as much longer as the time went back. Older clients keep the bug.
+
+**Attacked** by a second reader, on real processes, with no find. The time jumped a year of epochs and was set back, with the client running throughout, and with it off during the restore. Its own clock was then put a year behind.
+It loaded pages and had two spares each time. The check-in itself was not seen there, since the council's figures are rounded, so that rests on the test. By reading, whoever can skew a client's time gains at most one check-in for each refresh.

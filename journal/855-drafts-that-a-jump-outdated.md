@@ -7,7 +7,7 @@ A portal that had been down brought back the first ones, and the gateways raised
 
 **Cause.** A restore learns from the gateways what was published after the backup. They had deleted the directories and drafts of the true present, which the jump made them take for past.
 
-**Fix.** A gateway keeps the latest `Ahead` + 2 drafts that seem past. That is all that a jump can skip, and from then on one goes for each epoch, as fast as they truly end. It rests on no clock, and outlasts a restart.
+**Fix.** A gateway keeps the latest `Ahead` + 2 drafts that seem past. That is all that one jump can skip, and from then on one goes for each epoch, as fast as they truly end. It rests on no clock, and outlasts a restart.
 `restore` already takes every draft from its own present on, so it is unchanged. On real processes the same steps gave no rival.
 
 **Tests.** `TestBugAJumpOfTimeDropsTheDraftsOfThePresent`.
@@ -19,3 +19,9 @@ so about four long jumps to different times can be undone, where it was eight, b
 which matters if a server that was down since, or a hostile one, still has the first. `TestBugALongStayAheadDropsDraftsOfTheFuture` shows it, and is marked. Older gateways keep the whole bug, but one newer gateway is enough.
 
 **Left to try.** Keeping more only moves the limit. A gateway cannot tell whether a jump will ever be undone, so it would have to keep every draft since, and `restore` would have to fetch them in pages.
+
+**Attacked** by a second reader, on real processes. After one jump there was no rival, also with members of 322008cc, and with gateways that were killed and restarted on 200 false draft files. A restore that keeps the time passed too. A gateway that lies was judged only by reading: its list is bounded, and each draft is verified.
+
+- **Two jumps defeat the fix (open).** The second makes the first one's drafts past, and they push out those of the true present. After two jumps of 40 epochs, and a restore within a minute, three epochs got a rival, in both runs.
+  `TestBugASecondJumpDropsTheDraftsOfThePresent` shows it, and is marked. By reading, what an undone jump leaves does the same to a later, longer one. Dropping at most one draft for each epoch of steady time might mend it, and has not been tried.
+- **A full list stops the directories,** as the cost above says. With `Ahead` at 64, two undone jumps filled it. The council issued no more, and used those in hand. Removing the gateway's furthest `draft-*` files, and restarting it, ended that.

@@ -21,7 +21,8 @@ import (
 
 // keepsDraftsOfAJump has the time jump by some epochs, and then run for some more. A restore that
 // then sets it back needs the draft of every epoch that has a directory and has not truly ended.
-func keepsDraftsOfAJump(t *testing.T, jump, lived uint32) {
+// On its way the time stops briefly after each of the shorter jumps.
+func keepsDraftsOfAJump(t *testing.T, jump, lived uint32, shorter ...uint32) {
 	const start = 20 // the epoch in which it jumps
 	o := standin.NewOverlay(t, 9, time.Hour, time.Minute)
 	o.StartCouncil(o.Answer)
@@ -29,7 +30,8 @@ func keepsDraftsOfAJump(t *testing.T, jump, lived uint32) {
 	cfg := directory.Config{Dir: t.TempDir(), Network: o.Network, Clock: h.NewClock(), Client: o.Client, Dial: h.Dial, Log: slog.New(slog.DiscardHandler)}
 	var needed []uint32
 	for epoch := range start + jump + lived + p.Ahead + 1 {
-		if epoch > start+p.Ahead && epoch < start+jump {
+		drafted := func(by uint32) bool { return epoch >= start+by && epoch <= start+by+p.Ahead }
+		if epoch > start+p.Ahead && epoch < start+jump && !slices.ContainsFunc(shorter, drafted) {
 			continue
 		}
 		d := placement.Draft{Directory: o.Table(epoch).Directory()}
@@ -75,4 +77,10 @@ func TestBugAJumpOfTimeDropsTheDraftsOfThePresent(t *testing.T) {
 func TestBugALongStayAheadDropsDraftsOfTheFuture(t *testing.T) {
 	knownbug.Open(t, 355)
 	keepsDraftsOfAJump(t, 40, 20)
+}
+
+// The drafts of the first jump push out those of the present.
+func TestBugASecondJumpDropsTheDraftsOfThePresent(t *testing.T) {
+	knownbug.Open(t, 355)
+	keepsDraftsOfAJump(t, 80, 0, 40)
 }
