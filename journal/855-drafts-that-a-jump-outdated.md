@@ -15,13 +15,14 @@ A portal that had been down brought back the first ones, and the gateways raised
 **Cost.** A gateway holds 30 drafts where it held 15, on disk and in memory, and lists their headers. Drafts that are left from a jump stay until their time comes, and one list holds only the latest 128:
 so about four long jumps to different times can be undone, where it was eight, before the gateways' furthest `draft-*` files must be removed.
 
-**What remains (open).** If a jump is of over 15 epochs, and is left for over 16 (four days), the first epochs after the jump are dropped, though they will come again. They then get a rival,
+**What remains (open).** If a jump is of over 15 epochs, and is left for over 16 (four days), the first epochs after the jump can be dropped, though they will come again. They then get a rival,
 which matters if a server that was down since, or a hostile one, still has the first. `TestBugALongStayAheadDropsDraftsOfTheFuture` shows it, and is marked. Older gateways keep the whole bug, but one newer gateway is enough.
 
 **Left to try.** Keeping more only moves the limit. A gateway cannot tell whether a jump will ever be undone, so it would have to keep every draft since, and `restore` would have to fetch them in pages.
 
 **Attacked** by a second reader, on real processes. After one jump there was no rival, also with members of 322008cc, and with gateways that were killed and restarted on 200 false draft files. A restore that keeps the time passed too. A gateway that lies was judged only by reading: its list is bounded, and each draft is verified.
 
-- **Two jumps defeat the fix (open).** The second makes the first one's drafts past, and they push out those of the true present. After two jumps of 40 epochs, and a restore within a minute, three epochs got a rival, in both runs.
-  `TestBugASecondJumpDropsTheDraftsOfThePresent` shows it, and is marked. By reading, what an undone jump leaves does the same to a later, longer one. Dropping at most one draft for each epoch of steady time might mend it, and has not been tried.
+- **Two jumps defeated the fix.** The second made the first one's drafts past, and they pushed out those of the true present. After two jumps of 40 epochs, and a restore within a minute, three epochs got a rival, in both runs.
+  `TestBugASecondJumpDropsTheDraftsOfThePresent` shows it. The same steps on real processes now give no rival. A gateway now drops the older drafts one at a time, oldest first, each nine tenths of an epoch by the steady clock, and one as it starts.
+  That costs up to 50 more drafts for a while. By reading, a fourth jump overflows those, and so many restarts use them up. The stay in `TestBugALongStayAheadDropsDraftsOfTheFuture` went from 20 epochs, which now pass, to 40.
 - **A full list stops the directories,** as the cost above says. With `Ahead` at 64, two undone jumps filled it. The council issued no more, and used those in hand. Removing the gateway's furthest `draft-*` files, and restarting it, ended that.

@@ -57,6 +57,10 @@ func keepsDraftsOfAJump(t *testing.T, jump, lived uint32, shorter ...uint32) {
 	o.Start("keeper", func(ctx context.Context) error { keeper.Run(ctx); return nil })
 	o.Eventually("the oldest draft to go", func() bool { return !has(0) })
 	o.Stop("keeper")
+	// Time enough passes for the drafts that were old before the jump to go, and then for the epochs that are lived.
+	for i := range start - p.Ahead - 3 + lived {
+		keeper.Prune(time.Now().Add(time.Duration(i+1) * p.Epoch))
+	}
 
 	keeper = directory.Open(cfg).KeepDrafts()
 	if lost := slices.DeleteFunc(needed, has); len(lost) > 0 {
@@ -65,7 +69,7 @@ func keepsDraftsOfAJump(t *testing.T, jump, lived uint32, shorter ...uint32) {
 }
 
 func TestBugAJumpOfTimeDropsTheDraftsOfThePresent(t *testing.T) {
-	for _, c := range []struct{ jump, lived uint32 }{{5, 0}, {15, 30}, {40, 0}, {1460, 7}, {1460, 16}} {
+	for _, c := range []struct{ jump, lived uint32 }{{5, 0}, {15, 30}, {40, 0}, {40, 20}, {1460, 7}, {1460, 16}} {
 		t.Run(fmt.Sprintf("%d epochs after a jump of %d", c.lived, c.jump), func(t *testing.T) {
 			t.Parallel()
 			keepsDraftsOfAJump(t, c.jump, c.lived)
@@ -76,11 +80,11 @@ func TestBugAJumpOfTimeDropsTheDraftsOfThePresent(t *testing.T) {
 // The first epochs after the jump have been lived through, and will come again.
 func TestBugALongStayAheadDropsDraftsOfTheFuture(t *testing.T) {
 	knownbug.Open(t, 355)
-	keepsDraftsOfAJump(t, 40, 20)
+	keepsDraftsOfAJump(t, 40, 40)
 }
 
-// The drafts of the first jump push out those of the present.
+// The drafts of the first jump must not push out those of the present.
 func TestBugASecondJumpDropsTheDraftsOfThePresent(t *testing.T) {
-	knownbug.Open(t, 355)
 	keepsDraftsOfAJump(t, 80, 0, 40)
+	keepsDraftsOfAJump(t, 20, 5, 10)
 }

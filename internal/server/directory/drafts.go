@@ -23,6 +23,8 @@ import (
 const (
 	draftFile     = "draft-%d" // by epoch
 	draftInterval = time.Second
+	// maxBacklog bounds the drafts that are waiting for their turn to be dropped.
+	maxBacklog = 50
 )
 
 // A DraftKeeper is a gateway's copy of the council's drafts, from a few days ago on. It
@@ -30,8 +32,9 @@ const (
 type DraftKeeper struct {
 	source *Source
 
-	mu     sync.Mutex
-	drafts map[uint32]placement.Draft
+	mu       sync.Mutex
+	drafts   map[uint32]placement.Draft
+	nextDrop time.Time // see outdated
 	// A threshold of members were ready in every round after upSince. The last ended at upUntil.
 	upSince, upUntil time.Time
 	lostSince        time.Time // Fewer than that have replied at all, in every round from then on. It is otherwise zero.
@@ -73,24 +76,33 @@ func (k *DraftKeeper) Run(ctx context.Context) {
 			}
 		}
 		k.source.disk.Note("drafts", unsaved)
-		k.mu.Lock()
-		outdated := k.outdated()
-		maps.DeleteFunc(k.drafts, func(epoch uint32, _ placement.Draft) bool { return slices.Contains(outdated, epoch) })
-		k.mu.Unlock()
-		for _, epoch := range outdated {
-			k.source.remove(filepath.Join(k.source.Dir, fmt.Sprintf(draftFile, epoch)))
-		}
+		k.prune(time.Now())
 	}
 }
 
-// outdated returns the epochs whose drafts can go. The lock must be held.
+func (k *DraftKeeper) prune(now time.Time) {
+	k.mu.Lock()
+	outdated := k.outdated(now)
+	maps.DeleteFunc(k.drafts, func(epoch uint32, _ placement.Draft) bool { return slices.Contains(outdated, epoch) })
+	k.mu.Unlock()
+	for _, epoch := range outdated {
+		k.source.remove(filepath.Join(k.source.Dir, fmt.Sprintf(draftFile, epoch)))
+	}
+}
+
+// outdated returns the epochs whose drafts can go, as of now by the steady clock. The lock must be held.
 //
 // Epochs that seem past may only have been jumped over, and a restore that sets the time back needs their drafts.
-// So the latest stay, as many as are held ahead. One goes for each epoch that is lived through, which is no faster than they truly pass.
-func (k *DraftKeeper) outdated() []uint32 {
-	past := Outdated(k.source.Config, k.drafts)
+// So the latest stay, as many as are held ahead. The rest go oldest first, and hardly faster than epochs truly pass.
+func (k *DraftKeeper) outdated(now time.Time) []uint32 {
+	p, past := k.source.Network.Params(), Outdated(k.source.Config, k.drafts)
 	slices.Sort(past)
-	return past[:max(len(past)-int(k.source.Network.Params().Ahead)-2, 0)]
+	kept := int(p.Ahead) + 2
+	n := max(len(past)-kept-maxBacklog, 0)
+	if len(past) > kept && !now.Before(k.nextDrop) {
+		n, k.nextDrop = max(n, 1), now.Add(p.Epoch/10*9) // A little sooner, so that a backlog drains.
+	}
+	return past[:n]
 }
 
 // offered returns the headers of the members' drafts, each with one unverified signature from every member that has it.
