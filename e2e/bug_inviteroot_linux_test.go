@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -34,6 +35,19 @@ func TestBugInviteAsRootLeavesAWalletThatTheClientCannotRead(t *testing.T) {
 	check(t, err)
 	if roots, err := exec.Command("find", dir, "-mindepth", "1", "-user", "0").Output(); err != nil || len(roots) > 0 {
 		t.Errorf("in a directory of root's, these belong to root: %s (%v)", roots, err)
+	}
+
+	// That user can put links in place of the wallet's folder and the lock.
+	for _, owner := range []int{65534, 0} {
+		trap, roots := filepath.Join(dir, fmt.Sprint("trap", owner)), t.TempDir()
+		check(t, errors.Join(os.Mkdir(trap, 0o770), os.Chown(trap, owner, 65534), os.Chmod(trap, 0o770)))
+		for name, target := range map[string]string{"data": roots, "lock": filepath.Join(roots, "made")} {
+			check(t, errors.Join(os.Symlink(target, filepath.Join(trap, name)), os.Lchown(filepath.Join(trap, name), 65534, 65534)))
+		}
+		_, err = hopscotch(t, "invite", "--dir", trap)
+		if made, _ := os.ReadDir(roots); err == nil || len(made) > 0 {
+			t.Errorf("in a directory of user %d's, it followed a link as root, and made %v (%v)", owner, made, err)
+		}
 	}
 
 	picture := filepath.Join(t.TempDir(), "link.png")

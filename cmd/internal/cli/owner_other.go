@@ -4,3 +4,6 @@ package cli
 
 // BecomeOwner does nothing here, where a new file takes its directory's permissions.
 func BecomeOwner(string) error { return nil }
+
+// BecomeMaker does nothing either.
+func BecomeMaker(string) error { return nil }

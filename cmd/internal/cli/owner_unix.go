@@ -16,6 +16,23 @@ func BecomeOwner(dir string) error {
 	if err != nil {
 		return err
 	}
+	return become(dir, info)
+}
+
+// BecomeMaker is BecomeOwner for a folder that another user may have replaced with a link.
+// It becomes the link's owner, unless that is root.
+func BecomeMaker(folder string) error {
+	info, err := os.Lstat(folder)
+	if err == nil && info.Sys().(*syscall.Stat_t).Uid == 0 {
+		info, err = os.Stat(folder + "/.") // A file of root's may have been given the name.
+	}
+	if err != nil {
+		return err
+	}
+	return become(folder, info)
+}
+
+func become(dir string, info os.FileInfo) error {
 	owner := info.Sys().(*syscall.Stat_t)
 	if int(owner.Uid) == os.Geteuid() {
 		return nil

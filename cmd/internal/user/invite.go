@@ -106,11 +106,9 @@ func showAgain(dir string, h *host.Host, show func(link string) error) error {
 
 func inviteAlone(ctx context.Context, dir string, h *host.Host, effort int) (string, error) {
 	// The client could not read a wallet of root's. It made the wallet's folder, but may not own dir.
-	err := cli.BecomeOwner(filepath.Join(dir, "data"))
-	if errors.Is(err, os.ErrNotExist) {
-		err = cli.BecomeOwner(dir)
-	}
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
+	if err := cli.BecomeMaker(filepath.Join(dir, "data")); errors.Is(err, os.ErrNotExist) {
+		return "", noIdentity(dir)
+	} else if err != nil {
 		return "", err
 	}
 	lock, err := cli.LockDir(dir)

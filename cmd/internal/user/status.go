@@ -111,10 +111,14 @@ Keep the addresses to yourself: a censor who learns one can block it.`,
 // openClient opens the client that has run in dir.
 func openClient(dir string, store client.Store, h *host.Host) (*client.Client, error) {
 	if saved, err := store.Load(); err == nil && len(saved) == 0 {
-		return nil, fmt.Errorf("there is no identity in %s: run \"hopscotch connect LINK\" first", dir)
+		return nil, noIdentity(dir)
 	}
 	sockets := socksudp.Sockets(h) // as for "connect", or a relay that it reaches would seem blocked
 	return client.New(client.Config{Store: store, Dial: sockets.DialTCP, DialUDP: sockets.DialUDP, Now: h.Now})
+}
+
+func noIdentity(dir string) error {
+	return fmt.Errorf("there is no identity in %s: run \"hopscotch connect LINK\" first", dir)
 }
 
 func printRegion(region client.Region, asJSON bool) error {
