@@ -24,6 +24,11 @@ So can one whose round trip is misjudged after [a drop in the very first dial](8
 
 Since [bug 361](861-idle-connections-excuse-a-frozen-relay.md), so can drops that end before the first new dial, or that outlast five minutes of spells with no connection of 15 s or 256 KiB.
 
+**Behind a proxy (open).** One that says "succeeded" before it dials hides that the first dials went unanswered, so no spell counts. With a relay that dropped out for 4 s in every 15, four of eight such clients paid. `TestBugAnEarlyProxyHidesARelaysDrops` is expected to fail.
+
+**Tried for that.** Judging the first dials when the relay proves its key, and not when its address answers. The test passed, but in simulation light users with a round trip of 0.5 s then stayed with a frozen relay for seven minutes or more.
+Counting a break only if a later dial is the first to hear the key had no such cost, and passed the test too. But on real processes 3 of 13 clients still changed relay, against 3 of 8 without it, so it was dropped. One of the three ran out its deadline; why the other two moved is not known.
+
 **Two runs.** In one the line drops for 1 s in every 3. In the other the relay cuts each connection after a second or so, and the first gateway ignores a ping that comes just then. The client gets the same packets.
 The first run forbids a voucher. In the second only a move helps, and `TestAFewKilobytesBuyARelayNoMoreTime` demands it. Pinging all four gateways at once would part some such runs, but show all four the client's address each time.
 

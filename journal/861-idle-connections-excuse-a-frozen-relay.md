@@ -11,7 +11,7 @@ A censor can make such breaks too, so a relay gets five minutes of spells in all
 
 **Test.** `TestBugIdleConnectionsExcuseAFrozenRelay`. On real processes three light users now left after 43 to 55 s, as did the last release's, and `TestAuditARelayThatDropsOut` still passes.
 
-**Cost.** Drops that end before the first new dial, or that outlast five minutes of spells, can again cost a voucher ([bug 301](801-a-second-outage.md)). No format changes.
+**Cost.** Drops that end before the first new dial, or that outlast five minutes of spells, or that a proxy hides by answering before it dials, can again cost a voucher ([bug 301](801-a-second-outage.md)). No format changes.
 
 **What remains (open).** If new dials also fail for a moment after each freeze, a light user stays until those five minutes are used up: 8 to 13 minutes in simulation. The test's last case is expected to fail.
 

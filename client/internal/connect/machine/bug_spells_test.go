@@ -74,3 +74,15 @@ func TestBugALineThatIsNeverUpForLongCostsAVoucher(t *testing.T) {
 		t.Errorf("it paid at %v", w.lastPaid.Sub(epoch))
 	}
 }
+
+// The proxy says "succeeded" at once, even while the relay's port is silent.
+func TestBugAnEarlyProxyHidesARelaysDrops(t *testing.T) {
+	knownbug.Open(t, 301)
+	for silent, working := range map[time.Duration]time.Duration{4: 11, 8: 11, 12: 13} {
+		w := droppingOut(t)
+		w.earlyProxy = true
+		if w.dropOut(15, silent*time.Second, working*time.Second); w.paid > 0 {
+			t.Errorf("with drops of %d s, %d s apart, it paid at %v", silent, working, w.lastPaid.Sub(epoch))
+		}
+	}
+}
