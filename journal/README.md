@@ -254,8 +254,9 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 
 ## The reviews' bugs
 
+- [491](491-the-promises-checked-after-the-last-fixes.md) The last outside check, of most promises, after the last fixes. It is later than 493.
 - [492](492-varnias-trials-at-the-end-of-the-round.md) Varnia's trials at the end of the round.
-- [493](493-the-promises-checked-a-last-time.md) The last outside check of every promise. It is later than 494.
+- [493](493-the-promises-checked-a-last-time.md) The sixth outside check of every promise. It is later than 494.
 - [494](494-the-promises-checked-a-fifth-time.md) The fifth outside check of every promise. It is later than 496.
 - [495](495-what-the-fixes-cost-in-a-wave.md) What the fixes cost in a wave.
 - [496](496-the-promises-checked-a-fourth-time.md) The fourth outside check of every promise. It is later than 498.
