@@ -20,3 +20,5 @@ So one move is put off, and a successor that registers after that gets only what
 **Two runs.** In one the portal's disk is mended after three minutes. In the other a hostile portal says the same of its disk, and never gives the grant. The client and the members see the same until then, and only a move helps in the second.
 
 **Left to try.** Members could put a move off while no portal at all has lately saved a checkpoint, which they see for themselves.
+
+**Attacked.** With both portals' disks full for 50 s, none of another tester's clients paid under the final rule.

@@ -11,3 +11,5 @@
 **Test.** `TestBugAPaddedInterimStatusHidesTheNextHead`.
 
 **Cost.** None.
+
+**Attacked.** A tester's padded heads got a 502, and 1,200 pipelines that were cut at random were all handled rightly.

@@ -13,3 +13,5 @@
 **Cost.** None in availability: a member whose disk hangs answers for as long as a sound one at its height would.
 
 **What remains.** Any member may still answer while it trails by up to eight blocks, as before.
+
+**Attacked.** A tester hung a member's syncs, once with the member cut off too. It was unhealthy within 9 s, and recovered within 6.

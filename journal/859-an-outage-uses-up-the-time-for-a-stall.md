@@ -18,3 +18,5 @@ or if the search's first complaint, made before the failure was proven, took 0.8
 **Cost.** Up to 2.5 s, and one more complaint, for a client whose relay, unless it is over UDP, answers or refuses but carries nothing, after an outage or a slow first answer of the council.
 
 **What remains.** By reading, behind such a proxy a relay that needs over 2.5 s for its handshakes looks stalled, outage or not. A handshake with a gateway that outlasts an outage, and succeeds, is not taken as a sign of one.
+
+**Attacked.** A tester repeated the timed outage with a round trip of 0.5 s, and none of 12 paid.

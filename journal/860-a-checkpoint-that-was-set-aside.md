@@ -12,3 +12,5 @@ In 5 trials of 16, the remaining member said `ok` and decided new blocks on its 
 **Test.** `TestBugAShrunkenCouncilForgetsACheckpoint`. On real processes, the member then saved the checkpoint and stopped in 11 trials of 11.
 
 **Cost.** Bug 342 is open again.
+
+**Attacked.** The fix only undoes a change. A second reader confirmed that the new test fails with that change.

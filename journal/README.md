@@ -586,9 +586,6 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [821](821-the-old-network-vouches.md) Bug 321: after a change of network, the old one's bytes vouched for the new.
 - [822](822-mute-gateways-restart-the-deadline.md) Bug 322: a relay and four mute gateways keep a client past the minute (open).
 - [823](823-a-move-that-was-just-given-up.md) Bug 323: a move that was given up can still be spent for 30 s (narrowed, open).
-- [824](824-a-port-shut-long-or-briefly.md) Bug 324: a port that is shut for over 30 s, or between two handshakes, costs vouchers (open).
-- [825](825-a-shut-ingress.md) Bug 325: a shut ingress makes a sound relay look blocked (open).
-- [823](823-a-move-that-was-just-given-up.md) Bug 323: a move that was given up can still be spent for 30 s (open).
 - [824](824-a-port-shut-long-or-briefly.md) Bug 324: a port that is shut for long, or between two handshakes, costs vouchers (open, but narrower).
 - [825](825-a-shut-ingress.md) Bug 325: a shut ingress makes a sound relay look blocked (open, but narrower).
 - [826](826-a-very-slow-reader.md) Bug 326: a very slow reader loses the end of a transfer (open).
@@ -603,25 +600,22 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [835](835-a-slow-download-after-a-half-close.md) Bug 335: an `http://` download was cut while a program that had half-closed still read it.
 - [836](836-an-upload-is-lost-with-its-portal.md) Bug 336: a finished upload can be lost with its portal (open).
 - [837](837-a-pipelined-upload.md) Bug 337: the HTTP proxy could still miss chunks in HTTP/1.0.
-- [838](838-an-invited-move-is-not-put-off.md) Bug 338: members cannot put off a move that is paid with an invitation (open).
-- [839](839-a-relay-that-keeps-dropping-out.md) Bug 339: a relay that kept dropping out cost its users a voucher.
-- [837](837-a-pipelined-upload.md) Bug 337: the HTTP proxy can still miss chunks in HTTP/1.0 (open).
-- [838](838-an-invited-move-is-not-put-off.md) Bug 338: members cannot put off a move that is paid with an invitation.
-- [839](839-a-relay-that-keeps-dropping-out.md) Bug 339: a relay that keeps dropping out costs its users a voucher (open).
-- [846](846-an-invitation-buys-the-same-home.md) Bug 346: a move that was paid with an invitation could buy the home that it left.
+- [838](838-an-invited-move-is-not-put-off.md) Bug 338: members could not put off a move that was paid with an invitation.
+- [839](839-a-relay-that-keeps-dropping-out.md) Bug 339: a relay that kept dropping out cost its users a voucher (what remains is under bug 301).
 - [840](840-undecided-on-a-relay-that-is-gone.md) Bug 340: a relay that is already gone put off moves for a minute.
 - [841](841-a-moved-server-is-told-to-restore.md) Bug 341: a server that was only moved was told to restore.
 - [842](842-a-founders-own-blocks.md) Bug 342: a founder's own blocks stop a council of two or three (open).
 - [843](843-a-lost-roster-stops-a-restored-server.md) Bug 343: a lost roster stops a server that was restored twice (open).
 - [844](844-a-late-packet.md) Bug 344: a dormant client could send one late packet on `udp`.
 - [845](845-the-member-furthest-back.md) Bug 345: the member that went furthest back did not say that the council had gone back.
+- [846](846-an-invitation-buys-the-same-home.md) Bug 346: a move that was paid with an invitation could buy the home that it left.
 - [847](847-many-large-heads.md) Bug 347: many heads that were each within the limits filled the client's memory.
 - [848](848-a-portal-with-no-relays.md) Bug 348: a portal with no relays says `ok` though none can reach it (open).
-- [853](853-a-successor-that-cannot-register.md) Bug 353: users paid to leave a successor that could not register yet (narrowed, open).
 - [849](849-a-probe-that-the-portal-refused.md) Bug 349: a portal blamed a relay's port for a probe that it had refused itself, or for an old one.
 - [850](850-an-outage-that-ends-unevenly.md) Bug 350: a shared outage that ended unevenly had sound relays replaced. Also a successor at a paused portal, which is no bug.
 - [851](851-an-invitation-about-to-expire.md) Bug 351: an invitation could be about to expire when it was given.
 - [852](852-invite-as-root.md) Bug 352: `invite` as root left a wallet that the client could not read.
+- [853](853-a-successor-that-cannot-register.md) Bug 353: users paid to leave a successor that could not register yet (narrowed, open).
 - [854](854-no-check-in-after-the-time-went-back.md) Bug 354: after the time was set back, clients did not check in, and earned no spares.
 - [855](855-drafts-that-a-jump-outdated.md) Bug 355: setting the time back gave epochs a second directory (narrowed, open).
 - [856](856-a-flight-from-a-time-that-was-given-up.md) Bug 356: after the time was set back, a relay that restarts answers a recorded flight again (open).
