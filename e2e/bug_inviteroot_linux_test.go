@@ -50,6 +50,14 @@ func TestBugInviteAsRootLeavesAWalletThatTheClientCannotRead(t *testing.T) {
 		}
 	}
 
+	// Or it can give a folder of root's, such as lost+found, the name of the wallet's.
+	trap, made := filepath.Join(dir, "trap"), filepath.Join(t.TempDir(), "made")
+	check(t, errors.Join(os.MkdirAll(filepath.Join(trap, "data"), 0o700), os.Chown(trap, 65534, 65534), os.Symlink(made, filepath.Join(trap, "lock"))))
+	_, err = hopscotch(t, "invite", "--dir", trap)
+	if _, missing := os.Stat(made); err == nil || missing == nil {
+		t.Errorf("beside a folder of root's, it followed a link as root (%v)", err)
+	}
+
 	picture := filepath.Join(t.TempDir(), "link.png")
 	check(t, os.WriteFile(picture, nil, 0o644))
 	_, err = hopscotch(t, "invite", "--dir", dir, "--again", "--png", picture)

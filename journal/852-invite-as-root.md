@@ -15,4 +15,5 @@ Also, `invite` and `lookup` succeeded when they could print nothing, and `--png`
 
 **Attacked.** A tester found that the first fix refused the client's own user in a directory that root owns and a group may write. That is mended.
 The second fix followed a link, so that user could point `data` at a folder of root's, and have root create whatever `lock` pointed to. Now a link's own owner counts, and with no such folder nothing is opened.
+Another tester renamed a folder of root's to `data`, with the same result. So a directory's `lock` may no longer be a link, for any command. The test has that case; nobody has attacked this last change.
 Root's `invite` still fails, and changes nothing, if the client enters its directory only by a supplementary group. The client's own user can run it.

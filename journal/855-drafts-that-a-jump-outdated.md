@@ -26,3 +26,4 @@ which matters if a server that was down since, or a hostile one, still has the f
   `TestBugASecondJumpDropsTheDraftsOfThePresent` shows it. The same steps on real processes now give no rival. A gateway now drops the older drafts one at a time, oldest first, each nine tenths of an epoch by the steady clock, and one as it starts.
   That costs up to 50 more drafts for a while. By reading, a fourth jump overflows those, and so many restarts use them up. The stay in `TestBugALongStayAheadDropsDraftsOfTheFuture` went from 20 epochs, which now pass, to 40.
 - **A full list stops the directories,** as the cost above says. With `Ahead` at 64, two undone jumps filled it. The council issued no more, and used those in hand. Removing the gateway's furthest `draft-*` files, and restarting it, ended that.
+- A third reader found that the tests then passed with either rule taken out. They now reach a steady state before the jump, and fail without each.

@@ -9,6 +9,9 @@ import (
 	"syscall"
 )
 
+// noFollow keeps root from creating whatever another user has linked a name to.
+const noFollow = syscall.O_NOFOLLOW
+
 // BecomeOwner makes the rest of a command run as the owner of a role's directory, so that
 // the role can read what the command writes there. Only root can become another user.
 func BecomeOwner(dir string) error {

@@ -132,7 +132,7 @@ func LockDir(dir string) (*flock.Flock, error) {
 	// Wait a little, for a process that is just exiting, or is only checking the lock.
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
-	lock := flock.New(filepath.Join(dir, lockFile))
+	lock := flock.New(filepath.Join(dir, lockFile), flock.SetFlag(os.O_CREATE|os.O_RDONLY|noFollow))
 	switch _, err := lock.TryLockContext(ctx, 20*time.Millisecond); {
 	case errors.Is(err, context.DeadlineExceeded):
 		return nil, fmt.Errorf("another hopscotch is using %s; stop it, or choose another directory with --dir", dir)

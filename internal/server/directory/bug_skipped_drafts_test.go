@@ -46,7 +46,7 @@ func keepsDraftsOfAJump(t *testing.T, jump, lived uint32, shorter ...uint32) {
 			needed = append(needed, epoch)
 		}
 	}
-	cfg.Clock.Set(p.Start(start + jump + lived))
+	cfg.Clock.Set(p.Start(start))
 	keeper := directory.Open(cfg).KeepDrafts()
 	has := func(epoch uint32) bool {
 		return slices.ContainsFunc(keeper.Drafts(), func(d placement.Draft) bool { return d.Header.Epoch == epoch })
@@ -57,10 +57,16 @@ func keepsDraftsOfAJump(t *testing.T, jump, lived uint32, shorter ...uint32) {
 	o.Start("keeper", func(ctx context.Context) error { keeper.Run(ctx); return nil })
 	o.Eventually("the oldest draft to go", func() bool { return !has(0) })
 	o.Stop("keeper")
-	// Time enough passes for the drafts that were old before the jump to go, and then for the epochs that are lived.
-	for i := range start - p.Ahead - 3 + lived {
-		keeper.Prune(time.Now().Add(time.Duration(i+1) * p.Epoch))
+	now := time.Now()
+	pass := func(epochs uint32) {
+		for range epochs*20 + 1 {
+			now = now.Add(p.Epoch / 20)
+			keeper.Prune(now)
+		}
 	}
+	pass(start) // Whatever can go before the jump has gone.
+	cfg.Clock.Set(p.Start(start + jump + lived))
+	pass(lived)
 
 	keeper = directory.Open(cfg).KeepDrafts()
 	if lost := slices.DeleteFunc(needed, has); len(lost) > 0 {
