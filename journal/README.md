@@ -254,6 +254,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 
 ## The reviews' bugs
 
+- [489](489-trials-of-the-last-fixes.md) Varnia's trials of the last fixes. It is later than 492.
 - [491](491-the-promises-checked-after-the-last-fixes.md) The last outside check, of most promises, after the last fixes. It is later than 493.
 - [492](492-varnias-trials-at-the-end-of-the-round.md) Varnia's trials at the end of the round.
 - [493](493-the-promises-checked-a-last-time.md) The sixth outside check of every promise. It is later than 494.
