@@ -618,7 +618,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [852](852-invite-as-root.md) Bug 352: `invite` as root left a wallet that the client could not read.
 - [853](853-a-successor-that-cannot-register.md) Bug 353: users paid to leave a successor that could not register yet (narrowed, open).
 - [854](854-no-check-in-after-the-time-went-back.md) Bug 354: after the time was set back, clients did not check in, and earned no spares.
-- [855](855-drafts-that-a-jump-outdated.md) Bug 355: setting the time back gave epochs a second directory (narrowed, open).
+- [855](855-drafts-that-a-jump-outdated.md) Bug 355: setting the time back gave epochs a second directory.
 - [856](856-a-flight-from-a-time-that-was-given-up.md) Bug 356: after the time was set back, a relay that restarts answers a recorded flight again (open).
 - [857](857-a-padded-interim-status.md) Bug 357: a padded interim status line turned off the limits on heads.
 - [858](858-a-hung-member-stays-ready.md) Bug 358: a member whose disk hung stayed ready as it fell behind.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -54,7 +55,10 @@ A declaration cannot be taken back.`,
 			published, err := source.Published(ctx, without)
 			var drafts placement.Drafts
 			if err == nil {
-				drafts, err = source.Drafted(ctx, without, published)
+				drafts, err = source.Drafted(ctx, without, published, *timeBack)
+			}
+			if errors.Is(err, directory.ErrTooLateToGoBack) {
+				return fmt.Errorf("%w\nCheck this machine's clock. If it is right, the network must keep its time: leave out --set-time-back", err)
 			}
 			var amendment *record.Roster
 			if err == nil {

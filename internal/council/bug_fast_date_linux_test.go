@@ -62,7 +62,7 @@ func TestBugAServerWithAFastDateCannotReachAGateway(t *testing.T) {
 		defer client.Close()
 		for what, ask := range map[string]func(){
 			"a member's deposit":            func() { m.deposit(t.Context(), client, g, record.Hash{}, new(control.Deposit), new(control.Deposit)) },
-			"a member's question of drafts": func() { m.source.DraftsAt(t.Context(), g) },
+			"a member's question of drafts": func() { m.source.DraftsAt(t.Context(), g, 0) },
 			"a portal's offer":              func() { mirror.Supply(t.Context(), g, seedOf("portal", 0).Signer()) },
 		} {
 			asked.Store(false)

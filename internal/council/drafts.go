@@ -1,6 +1,7 @@
 package council
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/netip"
@@ -109,8 +110,9 @@ func (m *member) askGateways(ctx context.Context, gateways []record.Gateway, pen
 	defer cancel()
 	var wg sync.WaitGroup
 	held, errs := make([]placement.Drafts, len(gateways)), make([]error, len(gateways))
+	earliest := slices.MinFunc(pending, func(a, b *pendingDraft) int { return cmp.Compare(a.Header.Epoch, b.Header.Epoch) })
 	for i, g := range gateways {
-		wg.Go(func() { held[i], errs[i] = m.source.DraftsAt(ctx, g) })
+		wg.Go(func() { held[i], errs[i] = m.source.DraftsAt(ctx, g, earliest.Header.Epoch) })
 	}
 	wg.Wait()
 	for _, p := range pending {

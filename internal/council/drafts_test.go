@@ -101,3 +101,34 @@ func TestBugAnOriginWithADirectorysDraftIsRefused(t *testing.T) {
 		t.Error("it was taken, though the gateways have another directory for that epoch")
 	}
 }
+
+// After a long stay ahead, a restore brings more drafts than one list holds, or one report signs.
+func TestBugARestoreWithManyDraftsStopsTheCouncil(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, testParams())
+	w.found(7, 40, clients(100))
+	m, p := w.members[0], w.network.Params()
+	w.home(m, w.homeRequest(seedOf("client", 0), nil, nil))
+	nodes := w.directory(m, w.epoch()).Directory().Nodes
+	m.stop()
+	var drafts placement.Drafts
+	for i := range uint32(placement.MaxDrafts + 10) {
+		d := placement.Draft{Directory: must(placement.NewTable(w.epoch()+1000+i, record.Hash{1}, nodes, p)).Directory()}
+		d.Header.Signatures = []record.Vote{{Member: m.ID, Signature: m.seed.Signer().Sign(d.Statement(w.network.ID()))}}
+		drafts = append(drafts, d)
+	}
+	path := filepath.Join(t.TempDir(), "origin")
+	must(0, os.WriteFile(path, must(ReadOrigin(w.backUp(m), w.network, nil, drafts...)), 0o600))
+	origin, err := ReadOrigin(path, w.network, nil, drafts...)
+	if err != nil {
+		t.Fatalf("another operator refuses the origin: %v", err)
+	}
+	must(Declare(m.dir, m.seed, w.network, origin, false))
+	w.start(m)
+	w.awaitEra(m, 1)
+	for _, d := range []placement.Draft{drafts[0], drafts[len(drafts)-1]} {
+		if !w.directory(m, d.Header.Epoch).Header().Same(d.Header) {
+			t.Errorf("epoch %d has another directory", d.Header.Epoch)
+		}
+	}
+}

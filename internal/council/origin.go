@@ -13,6 +13,7 @@ import (
 	"example.com/hopscotch/internal/proto/keyspace/placement"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/server/directory"
 )
 
 // An origin file has the origin, and then the proof from which each operator makes it again: a
@@ -23,7 +24,7 @@ const proofMark = "hopscotch proof"
 func proofOf(x *ledger.Extract, drafts *placement.Drafts) wire.Coder {
 	return wire.Func(func(c *wire.Codec) {
 		x.Code(c)
-		drafts.Code(c)
+		wire.List(c, (*[]placement.Draft)(drafts), directory.MaxRecalled)
 	})
 }
 

@@ -55,6 +55,7 @@ func (m *member) composeReport() (report *state.MemberReport) {
 	m.machine.view(func(s *state.State) {
 		report = s.Duties(id, m.Seed)
 		report.Headers = slices.DeleteFunc(report.Headers, func(v state.HeaderVote) bool { return !m.mayIssue(s, v.Epoch) })
+		report.Headers = report.Headers[:min(len(report.Headers), state.MaxHeaders)] // A restore can bring more.
 		if report.Ratify != nil && !m.mayRatify(id, *s.Amendment()) {
 			report.Ratify = nil
 		}

@@ -123,7 +123,7 @@ func (g *gateway) dispatch(ctx context.Context, req *message.RawRequest) message
 	case asksForWhole(req) && !g.directories.Take(ctx, callerOf(ctx), directoryCost):
 		return message.Later(5*time.Second, "too many are asking for whole directories")
 	case req.Kind == message.KindDrafts || req.Kind == message.KindDraft:
-		return directory.AnswerDrafts(g.drafts.Drafts(), req)
+		return g.drafts.Answer(req)
 	case req.Kind == message.KindDeposit || req.Kind == message.KindRosterDrafts:
 		return g.vault.Answer(req)
 	case req.Kind == message.KindOfferRoster || req.Kind == message.KindOfferDirectory:

@@ -12,7 +12,7 @@ import (
 const (
 	MaxAdmit     = 128
 	MaxSightings = 512
-	maxHeaders   = 66
+	MaxHeaders   = 66
 )
 
 // A MemberReport is the only way in which a member adds to the state. Each member sends one
@@ -54,7 +54,7 @@ func (report *MemberReport) body(c *wire.Codec) {
 		wire.Option(c, &report.Keys[i])
 	}
 	wire.List(c, &report.BeaconParts, maxBeaconParts)
-	wire.List(c, &report.Headers, maxHeaders)
+	wire.List(c, &report.Headers, MaxHeaders)
 	wire.Option(c, &report.Approve)
 	wire.Option(c, &report.Ratify)
 }

@@ -23,18 +23,19 @@ import (
 const (
 	draftFile     = "draft-%d" // by epoch
 	draftInterval = time.Second
-	// maxBacklog bounds the drafts that are waiting for their turn to be dropped.
-	maxBacklog = 50
+	// longestStay is for how many epochs the time can be ahead by any amount, and still be set back.
+	longestStay = 100
+	// MaxRecalled bounds the drafts that are read from one gateway, and that a restore carries over.
+	MaxRecalled = 16 * placement.MaxDrafts
 )
 
-// A DraftKeeper is a gateway's copy of the council's drafts, from a few days ago on. It
+// A DraftKeeper is a gateway's copy of the council's drafts, from some weeks ago on. It
 // shows only what is on its disk, since members sign on the strength of that.
 type DraftKeeper struct {
 	source *Source
 
-	mu       sync.Mutex
-	drafts   map[uint32]placement.Draft
-	nextDrop time.Time // see outdated
+	mu     sync.Mutex
+	drafts map[uint32]placement.Draft
 	// A threshold of members were ready in every round after upSince. The last ended at upUntil.
 	upSince, upUntil time.Time
 	lostSince        time.Time // Fewer than that have replied at all, in every round from then on. It is otherwise zero.
@@ -76,13 +77,13 @@ func (k *DraftKeeper) Run(ctx context.Context) {
 			}
 		}
 		k.source.disk.Note("drafts", unsaved)
-		k.prune(time.Now())
+		k.prune()
 	}
 }
 
-func (k *DraftKeeper) prune(now time.Time) {
+func (k *DraftKeeper) prune() {
 	k.mu.Lock()
-	outdated := k.outdated(now)
+	outdated := k.outdated()
 	maps.DeleteFunc(k.drafts, func(epoch uint32, _ placement.Draft) bool { return slices.Contains(outdated, epoch) })
 	k.mu.Unlock()
 	for _, epoch := range outdated {
@@ -90,19 +91,16 @@ func (k *DraftKeeper) prune(now time.Time) {
 	}
 }
 
-// outdated returns the epochs whose drafts can go, as of now by the steady clock. The lock must be held.
+// outdated returns the epochs whose drafts can go. The lock must be held.
 //
-// Epochs that seem past may only have been jumped over, and a restore that sets the time back needs their drafts.
-// So the latest stay, as many as are held ahead. The rest go oldest first, and hardly faster than epochs truly pass.
-func (k *DraftKeeper) outdated(now time.Time) []uint32 {
-	p, past := k.source.Network.Params(), Outdated(k.source.Config, k.drafts)
-	slices.Sort(past)
-	kept := int(p.Ahead) + 2
-	n := max(len(past)-kept-maxBacklog, 0)
-	if len(past) > kept && !now.Before(k.nextDrop) {
-		n, k.nextDrop = max(n, 1), now.Add(p.Epoch/10*9) // A little sooner, so that a backlog drains.
+// Epochs that seem past come again if a restore sets the time back, and it then needs their drafts. So many
+// stay, and the earliest always go first: from that a restore can tell whether any that it needs has gone.
+func (k *DraftKeeper) outdated() []uint32 {
+	if !k.source.Clock.IsSet() {
+		return nil
 	}
-	return past[:n]
+	spare := len(Outdated(k.source.Config, k.drafts)) - longestStay - int(k.source.Network.Params().Ahead)
+	return slices.Sorted(maps.Keys(k.drafts))[:max(spare, 0)]
 }
 
 // offered returns the headers of the members' drafts, each with one unverified signature from every member that has it.
@@ -192,6 +190,21 @@ func (k *DraftKeeper) fetch(ctx context.Context, d placement.Draft) error {
 	return nil
 }
 
+// Answer is AnswerDrafts for all that it has. An older version takes one list for the whole, and
+// cannot restore from a long one. So it is shown the latest, and of the past only what one jump skips.
+func (k *DraftKeeper) Answer(req *message.RawRequest) message.Reply {
+	k.mu.Lock()
+	drafts, past := slices.Collect(maps.Values(k.drafts)), len(Outdated(k.source.Config, k.drafts))
+	k.mu.Unlock()
+	if q := new(control.AskDrafts); req.Kind == message.KindDrafts && (req.Decode(q) != nil || q.From == nil) {
+		slices.SortFunc(drafts, byEpoch)
+		drafts = drafts[max(past-int(k.source.Network.Params().Ahead)-2, len(drafts)-placement.MaxDrafts, 0):]
+	}
+	return AnswerDrafts(drafts, req)
+}
+
+func byEpoch(a, b placement.Draft) int { return cmp.Compare(a.Header.Epoch, b.Header.Epoch) }
+
 // AnswerDrafts answers AskDrafts or AskDraft. The second is costly, so limit its rate.
 func AnswerDrafts(drafts placement.Drafts, req *message.RawRequest) message.Reply {
 	var one control.AskDraft
@@ -201,7 +214,10 @@ func AnswerDrafts(drafts placement.Drafts, req *message.RawRequest) message.Repl
 		}
 		return message.Decline(message.WrongEpoch, "no draft for that epoch here")
 	}
-	slices.SortFunc(drafts, func(a, b placement.Draft) int { return int(b.Header.Epoch) - int(a.Header.Epoch) })
+	if q := new(control.AskDrafts); req.Decode(q) == nil && q.From != nil {
+		drafts = slices.DeleteFunc(drafts, func(d placement.Draft) bool { return d.Header.Epoch < *q.From })
+	}
+	slices.SortFunc(drafts, byEpoch)
 	drafts = drafts[:min(len(drafts), placement.MaxDrafts)]
 	for i := range drafts {
 		drafts[i].Nodes = nil
@@ -212,40 +228,58 @@ func AnswerDrafts(drafts placement.Drafts, req *message.RawRequest) message.Repl
 // ErrKeepsNoDrafts means that a gateway is of a version from before drafts.
 var ErrKeepsNoDrafts = errors.New("the gateway keeps no drafts")
 
-// DraftsAt returns the unverified headers of the drafts that a gateway has. Any goroutine may call it.
-func (s *Source) DraftsAt(ctx context.Context, g record.Gateway) (drafts placement.Drafts, err error) {
-	reply, err := s.askGateway(ctx, g, &control.AskDrafts{})
-	if err != nil {
-		return nil, err
-	} else if reply.Status == message.Refused {
-		return nil, ErrKeepsNoDrafts
+// ErrTooLateToGoBack means that a gateway has dropped drafts of epochs that would come again.
+var ErrTooLateToGoBack = errors.New("the time has been ahead for too long to be set back, since epochs would get a second directory")
+
+// DraftsAt returns the unverified headers of the drafts that a gateway has, at least those from an epoch on. Any goroutine may call it.
+func (s *Source) DraftsAt(ctx context.Context, g record.Gateway, from uint32) (drafts placement.Drafts, err error) {
+	for len(drafts) < MaxRecalled {
+		reply, err := s.askGateway(ctx, g, &control.AskDrafts{From: &from})
+		if err != nil {
+			return nil, err
+		} else if reply.Status == message.Refused && drafts == nil {
+			return nil, ErrKeepsNoDrafts
+		}
+		var page placement.Drafts
+		if err := reply.Decode(&page); err != nil {
+			return nil, err
+		}
+		// An older version has only one list, with the latest first.
+		if drafts = append(drafts, page...); len(page) < placement.MaxDrafts || !slices.IsSortedFunc(page, byEpoch) {
+			return drafts, nil
+		}
+		from = page[len(page)-1].Header.Epoch + 1
 	}
-	err = reply.Decode(&drafts)
-	return drafts, err
+	return nil, errors.New("it lists too many drafts")
 }
 
 // Drafted is Published for drafts, and is called after it. It returns that of the latest era for each epoch not yet published.
-func (s *Source) Drafted(ctx context.Context, without []string, published []*placement.Table) (placement.Drafts, error) {
+// If the time is to go back to the Source's, it fails unless the gateways still have all that they saved from then on.
+func (s *Source) Drafted(ctx context.Context, without []string, published []*placement.Table, timeBack bool) (placement.Drafts, error) {
 	drafts := map[uint32]placement.Draft{}
 	for _, g := range s.Network.Roster().Gateways {
 		if slices.Contains(without, g.URL) {
 			continue
 		}
-		if err := s.collectDrafts(ctx, g, published, drafts); err != nil && !errors.Is(err, ErrKeepsNoDrafts) {
+		if err := s.collectDrafts(ctx, g, published, drafts, timeBack); err != nil && !errors.Is(err, ErrKeepsNoDrafts) {
 			return nil, fmt.Errorf("gateway %s: %w", g.URL, err)
 		}
 	}
 	return slices.Collect(maps.Values(drafts)), nil
 }
 
-func (s *Source) collectDrafts(ctx context.Context, g record.Gateway, published []*placement.Table, drafts map[uint32]placement.Draft) error {
+func (s *Source) collectDrafts(ctx context.Context, g record.Gateway, published []*placement.Table, drafts map[uint32]placement.Draft, timeBack bool) error {
 	ctx, cancel := context.WithTimeout(ctx, collectTimeout)
 	defer cancel()
-	headers, err := s.DraftsAt(ctx, g)
+	headers, err := s.DraftsAt(ctx, g, 0)
+	now := s.Network.Params().EpochAt(s.Clock.Now())
+	if timeBack && s.mayHaveDropped(headers, now) {
+		return ErrTooLateToGoBack
+	}
 	for _, h := range headers {
 		epoch := h.Header.Epoch
 		issued := slices.ContainsFunc(published, func(t *placement.Table) bool { return t.Header().Epoch == epoch })
-		if held, has := drafts[epoch]; issued || has && held.Era >= h.Era || epoch < s.Network.Params().EpochAt(s.Clock.Now()) || !h.Certified(s.Network) {
+		if held, has := drafts[epoch]; issued || has && held.Era >= h.Era || epoch < now || !h.Certified(s.Network) {
 			continue
 		}
 		reply, err := s.askGateway(ctx, g, &control.AskDraft{Epoch: epoch})
@@ -263,4 +297,18 @@ func (s *Source) collectDrafts(ctx context.Context, g record.Gateway, published 
 		drafts[epoch] = h
 	}
 	return err
+}
+
+// mayHaveDropped reports whether a gateway that lists some drafts may have dropped one from an epoch on. It drops
+// only its earliest, and only when it has over longestStay. A hostile one cannot make up so many.
+func (s *Source) mayHaveDropped(headers placement.Drafts, from uint32) bool {
+	later := map[uint32]bool{}
+	for _, h := range headers {
+		if h.Header.Epoch <= from {
+			return false
+		} else if h.Certified(s.Network) {
+			later[h.Header.Epoch] = true
+		}
+	}
+	return len(later) >= longestStay
 }

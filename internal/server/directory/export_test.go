@@ -1,6 +1,4 @@
 package directory
 
-import "time"
-
-// Prune does what Run would do at now, by the steady clock.
-func (k *DraftKeeper) Prune(now time.Time) { k.prune(now) }
+// Prune does what Run does after each round.
+func (k *DraftKeeper) Prune() { k.prune() }
