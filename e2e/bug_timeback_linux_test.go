@@ -5,18 +5,10 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
-
-	"example.com/hopscotch/internal/knownbug"
 )
 
-// The time jumps by two epochs, so the node drops the present one. A restore then sets the time back into it.
+// The time jumps by two epochs, so the node takes the present one for past. A restore then sets the time back into it.
 func TestBugLookupsAreRefusedAfterTheTimeWasSetBack(t *testing.T) {
-	t.Parallel()
-	knownbug.Open(t, 362)
-	t.Run("trigger", lookUpAfterTheTimeWasSetBack)
-}
-
-func lookUpAfterTheTimeWasSetBack(t *testing.T) {
 	s := startOneServer(t, "HOPSCOTCH_EPOCH=6h")
 	council, backup := s.all("council")[0], filepath.Join(t.TempDir(), "data")
 	answered := func() bool { _, err := s.lookup(); return err == nil }

@@ -625,7 +625,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [859](859-an-outage-uses-up-the-time-for-a-stall.md) Bug 359: behind a proxy that answers early, an outage used up the time for a stall, and cost a voucher.
 - [860](860-a-checkpoint-that-was-set-aside.md) Bug 360: a member set a checkpoint aside, and voted from an old disk.
 - [861](861-idle-connections-excuse-a-frozen-relay.md) Bug 361: since bug 339's fix, a light user never left a frozen relay (narrowed, open).
-- [862](862-lookups-after-the-time-went-back.md) Bug 362: after the time is set back by two epochs, lookups are refused for 11 minutes (open).
+- [862](862-lookups-after-the-time-went-back.md) Bug 362: after the time is set back by two epochs, lookups were refused for 11 minutes (narrowed, open).
 
 ## Old words
 

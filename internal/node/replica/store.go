@@ -31,6 +31,7 @@ type store struct {
 	peers      []*peer       // in the order in which they are repaired
 	nextRepair time.Duration // as Now.Up
 	catchUp    catchUp
+	aside      *aside // nil unless its epoch has seemed past
 }
 
 type entry struct {

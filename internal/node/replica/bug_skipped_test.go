@@ -1,0 +1,136 @@
+package replica_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/knownbug"
+	"example.com/hopscotch/internal/node/replica"
+	"example.com/hopscotch/internal/proto/record"
+)
+
+var everyPeer = []int{0, 1, 2, 3, 4, 5, 6}
+
+func (r *shard) saveEverywhere(raw []byte) {
+	for i := range r.replicas {
+		r.store(i, raw)
+	}
+}
+
+// tick does what each node does now and then.
+func (r *shard) tick() {
+	epoch := r.params.EpochAt(r.now.Time)
+	for i, rep := range r.replicas {
+		rep.AddShard(r.Shard(epoch, 0), r.now)
+		var past []uint32
+		for _, shard := range rep.Shards() {
+			if e := shard.Epoch().Number(); e+1 < epoch {
+				past = append(past, e)
+			}
+		}
+		rep.Retire(past, r.now)
+		rep.Mend(r.now)
+		r.exchange(i, everyPeer...)
+	}
+}
+
+// pass lets some time go by, in which the nodes are in touch.
+func (r *shard) pass(d time.Duration) {
+	for range 30 {
+		r.tick()
+		r.wait(d / 30)
+	}
+	r.tick()
+}
+
+// rebootAll restarts every replica with its disk.
+func (r *shard) rebootAll() {
+	for i, old := range r.replicas {
+		old.AddShard(r.Shard(1000+uint32(len(old.Shards())), 0), r.now) // so that there is something to write
+		disk := old.Unsaved()
+		r.replicas[i] = replica.New(r.Network, r.Nodes[i].Key, record.VerifyRegistration)
+		r.replicas[i].Restore(disk.Items, r.now)
+		r.replicas[i].KeptDisk(disk.Intact)
+	}
+}
+
+// The relays of homes 0 and 1 are registered when the time jumps. The second leaves before it is set back.
+func TestBugReplicasDropTheEpochsThatAJumpSkips(t *testing.T) {
+	for name, c := range map[string]struct {
+		stay   time.Duration
+		reboot bool
+	}{"at once": {time.Minute, false}, "with a restart": {time.Minute, true}, "after an hour": {time.Hour, true}} {
+		t.Run(name, func(t *testing.T) {
+			r := newShard(t)
+			r.tick()
+			r.saveEverywhere(r.register(0, 1))
+			r.saveEverywhere(r.register(1, 1))
+			jump := 40 * r.params.Epoch
+			r.now.Time = r.now.Time.Add(jump)
+			r.pass(c.stay)
+			for _, rep := range r.replicas {
+				rep.Retire([]uint32{0, 1, 2, 30}, r.now) // It drops a later epoch than those that it keeps.
+			}
+			r.now.Time = r.now.Time.Add(-jump)
+			if c.reboot {
+				r.rebootAll()
+			}
+			r.pass(30 * time.Second)
+			if records, answered := r.lookup(0, 0); answered {
+				t.Errorf("it answers with %d records from before the jump", len(records))
+			}
+			renewed := r.register(0, 2)
+			r.saveEverywhere(renewed)
+			if records, answered := r.lookup(0, 0); !answered || !slices.EqualFunc(records, [][]byte{renewed}, bytes.Equal) {
+				t.Errorf("after a renewal: answered %v, with %d records", answered, len(records))
+			}
+			if records, answered := r.lookup(0, 1); answered {
+				t.Errorf("it answers with %d records for a relay that may have left", len(records))
+			}
+			r.pass(r.params.Lease + 2*r.params.Slack())
+			if records, answered := r.lookup(0, 1); !answered || len(records) > 0 {
+				t.Errorf("after a lease: answered %v, with %d records", answered, len(records))
+			}
+		})
+	}
+}
+
+func TestFewEpochsAreSetAsideAndNotForLong(t *testing.T) {
+	r := newShard(t)
+	r.wait(r.params.End(1).Sub(r.now.Time) - time.Minute)
+	rep, room := r.replicas[0], int(r.params.Ahead)+2
+	r.store(0, r.Register(0, 1, r.params.End(1)))
+	if dropped := rep.Retire([]uint32{0, 1}, r.now); !slices.Equal(dropped, []uint32{1}) {
+		t.Errorf("it dropped epochs %v, and only the second ran to its end", dropped)
+	}
+	past := []uint32{0}
+	for epoch := uint32(2); epoch < 30; epoch++ {
+		rep.AddShard(r.Shard(epoch, 0), r.now)
+		past = append(past, epoch)
+	}
+	if rep.Retire(past, r.now); len(rep.Shards()) != room {
+		t.Errorf("it keeps %d epochs", len(rep.Shards()))
+	}
+	r.wait(time.Duration(room+1) * r.params.Epoch)
+	if rep.Retire(past, r.now); len(rep.Shards()) > 0 {
+		t.Errorf("it still keeps %d epochs", len(rep.Shards()))
+	}
+}
+
+// The time stays ahead for longer than it jumped, so it is set back into an epoch that ran to its end.
+func TestBugLookupsAreRefusedInAnEpochThatWasLivedThrough(t *testing.T) {
+	knownbug.Open(t, 362)
+	r := newShard(t)
+	r.wait(r.params.End(1).Sub(r.now.Time) - time.Minute)
+	r.saveEverywhere(r.Register(0, 1, r.params.End(1)))
+	r.pass(2 * r.params.Epoch)
+	r.now.Time = r.params.Start(1).Add(time.Hour)
+	r.tick()
+	r.saveEverywhere(r.register(0, 2))
+	r.pass(30 * time.Second)
+	if _, answered := r.lookup(0, 0); !answered {
+		t.Error("the lookup is refused")
+	}
+}
