@@ -619,13 +619,14 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [853](853-a-successor-that-cannot-register.md) Bug 353: users paid to leave a successor that could not register yet (narrowed, open).
 - [854](854-no-check-in-after-the-time-went-back.md) Bug 354: after the time was set back, clients did not check in, and earned no spares.
 - [855](855-drafts-that-a-jump-outdated.md) Bug 355: setting the time back gave epochs a second directory.
-- [856](856-a-flight-from-a-time-that-was-given-up.md) Bug 356: after the time was set back, a relay that restarts answers a recorded flight again (open).
+- [856](856-a-flight-from-a-time-that-was-given-up.md) Bug 356: after the time was set back, a relay that restarts answers a recorded flight again (narrowed, open).
 - [857](857-a-padded-interim-status.md) Bug 357: a padded interim status line turned off the limits on heads.
 - [858](858-a-hung-member-stays-ready.md) Bug 358: a member whose disk hung stayed ready as it fell behind.
 - [859](859-an-outage-uses-up-the-time-for-a-stall.md) Bug 359: behind a proxy that answers early, an outage used up the time for a stall, and cost a voucher.
 - [860](860-a-checkpoint-that-was-set-aside.md) Bug 360: a member set a checkpoint aside, and voted from an old disk.
 - [861](861-idle-connections-excuse-a-frozen-relay.md) Bug 361: since bug 339's fix, a light user never left a frozen relay (narrowed, open).
 - [862](862-lookups-after-the-time-went-back.md) Bug 362: after the time is set back by two epochs, lookups were refused for 11 minutes (narrowed, open).
+- [864](864-a-busy-listener-after-the-time-went-back.md) Bug 364: a busy listener answered nobody once the time was set back (narrowed, open).
 
 ## Old words
 
