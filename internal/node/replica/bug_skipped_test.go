@@ -64,19 +64,20 @@ func TestBugReplicasDropTheEpochsThatAJumpSkips(t *testing.T) {
 	}{"at once": {time.Minute, false}, "with a restart": {time.Minute, true}, "after an hour": {time.Hour, true}} {
 		t.Run(name, func(t *testing.T) {
 			r := newShard(t)
-			r.tick()
+			for _, rep := range r.replicas {
+				rep.KeptDisk(replica.Intact{}) // It has never lost one.
+			}
 			r.saveEverywhere(r.register(0, 1))
 			r.saveEverywhere(r.register(1, 1))
 			jump := 40 * r.params.Epoch
 			r.now.Time = r.now.Time.Add(jump)
-			r.pass(c.stay)
+			if r.pass(c.stay); c.reboot {
+				r.rebootAll()
+			}
 			for _, rep := range r.replicas {
 				rep.Retire([]uint32{0, 1, 2, 30}, r.now) // It drops a later epoch than those that it keeps.
 			}
 			r.now.Time = r.now.Time.Add(-jump)
-			if c.reboot {
-				r.rebootAll()
-			}
 			r.pass(30 * time.Second)
 			if records, answered := r.lookup(0, 0); answered {
 				t.Errorf("it answers with %d records from before the jump", len(records))
