@@ -276,6 +276,24 @@ func TestAuditARelayThatDropsOut(t *testing.T) {
 	})
 }
 
+// A relay dies while no portal can save its successor's grant. The disks are mended long after, or just before a deadline.
+func TestAuditASuccessorWaitsForADisk(t *testing.T) {
+	t.Parallel()
+	for _, length := range []time.Duration{79 * sec, 81 * sec, 135 * sec} {
+		t.Run(length.String(), func(t *testing.T) {
+			audit(t, plan{30 * time.Minute, 4, 7, 10, seedOr(77)}, func(s *stage) {
+				users, h := s.inUse(6)
+				mend := s.hurt("full", s.of("portal")...)
+				s.hurt("kill", s.serving(h))
+				during(length, mend)
+				s.keepHome("D18 a dead relay is replaced free", users, h)
+				s.noneSpentUnknown(users)
+				s.leave(users, h)
+			})
+		})
+	}
+}
+
 // invited returns n real clients of one home, which keep downloading. Each has nothing to pay with but an invitation.
 func (s *stage) invited(n int) (users []*proc, h *watchedHome) {
 	inviter := s.connect(s.link)

@@ -221,6 +221,7 @@ func (m *member) putsOff(q *message.HomeRequest) bool {
 // An outage is one of the whole service. Members see that for themselves, so it is no portal's word.
 func (m *member) moveShouldWait(q *message.HomeRequest) (wait, confirmed, outage bool) {
 	leaving, said := q.Leaving()
+	noneSaves, noneSaved := m.saving.stopped()
 	m.machine.view(func(s *state.State) {
 		if home, known := s.Seating().HomeOf(*q.From); known {
 			for _, r := range s.Seating().Seated(home) {
@@ -228,9 +229,11 @@ func (m *member) moveShouldWait(q *message.HomeRequest) (wait, confirmed, outage
 				seated := seatedRelay{Relay: r.Relay, relayInfo: info}
 				outage = outage || m.awaitsCouncil(seated) || m.awaitsAllPortals(s, seated)
 				wait = wait || info.toldToWait() || time.Since(info.undecided) < undecidedLife || m.awaitsPortal(s, seated)
+				untried := said && r.State != seating.Gone && !slices.Contains(leaving.Tried, message.Short(r.Key))
+				// It cannot register while no portal saves. To wait costs nothing, since no new home could be told either.
+				outage = outage || untried && noneSaves
 				// This member may only lack its registration. But it may also never register, so the wait has a limit.
-				untried := said && !leaving.Insists && !slices.Contains(leaving.Tried, message.Short(r.Key))
-				wait = wait || untried && r.State != seating.Gone && !s.Seating().Silent(r.Portal)
+				wait = wait || untried && (noneSaved || !leaving.Insists && !s.Seating().Silent(r.Portal))
 				confirmed = confirmed || info.toldToWait() && slices.Contains(q.Full(), r.Key)
 			}
 		}
