@@ -151,7 +151,8 @@ func (p *portal) reportResponsive(ctx context.Context, now, caughtUp time.Time) 
 		// A relay that answers only at its public port, or sends data but ignores pings, will never be
 		// found gone. It counts as responsive, so that its users can pay to leave it.
 		detached := r.detached(now, failoverWait)
-		if detached || r.uplink.Deaf() {
+		// And a sign that has come since now was read must not seem later than a port that is shut now.
+		if detached || r.uplink.Deaf() || heard.After(now) {
 			heard = now
 		}
 		if !heard.After(w.heard) {
