@@ -15,10 +15,16 @@ So one move is put off, and a successor that registers after that gets only what
 
 **Cost.** A hostile successor that withholds its registration now keeps the home's users for up to about 95 s, and not 40 s (D17). No format changes.
 
-**What remains (open).** A fault that lasts for over about 80 s still costs a voucher, and the test's last case is expected to fail.
+**Second fix.** Members see for themselves whether any portal still saves their checkpoints. If none has for 10 s, they put off every move that leaves an untried relay, even one that insists.
+That traps nobody, since no new home could be told either, and one honest portal with a working disk ends it. For 30 s afterwards they still do, within the limit on a portal's word, so that the client hears of its successor first.
+
+**Its tests.** `TestBugAMoveIsSpentWhileNoPortalSaves`, and `TestAuditASuccessorWaitsForADisk` on real processes. With both disks full for 135 s, six users of six paid before. None of 18 did after, with 79, 81 and 135 s. All then left a blocked successor within 11 s.
+Only its author has attacked this fix.
+
+**Its cost.** After such an outage a hostile successor can keep its users for one more deadline. No format changes, and older members consent as before.
+
+**What remains (open).** If some other portal saves, but the successor cannot use it, a fault of over about 80 s still costs a voucher. That portal may be another operator's, or out of reach. The first test's last case is expected to fail.
 
 **Two runs.** In one the portal's disk is mended after three minutes. In the other a hostile portal says the same of its disk, and never gives the grant. The client and the members see the same until then, and only a move helps in the second.
 
-**Left to try.** Members could put a move off while no portal at all has lately saved a checkpoint, which they see for themselves.
-
-**Attacked.** With both portals' disks full for 50 s, none of another tester's clients paid under the final rule.
+**Attacked.** With both portals' disks full for 50 s, none of another tester's clients paid under the first fix.

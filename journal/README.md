@@ -627,6 +627,9 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [861](861-idle-connections-excuse-a-frozen-relay.md) Bug 361: since bug 339's fix, a light user never left a frozen relay (narrowed, open).
 - [862](862-lookups-after-the-time-went-back.md) Bug 362: after the time is set back by two epochs, lookups were refused for 11 minutes (narrowed, open).
 - [864](864-a-busy-listener-after-the-time-went-back.md) Bug 364: a busy listener answered nobody once the time was set back (narrowed, open).
+- [862](862-lookups-after-the-time-went-back.md) Bug 362: after the time is set back by two epochs, lookups are refused for 11 minutes (open).
+- [863](863-a-report-from-two-moments.md) Bug 363: a busy portal could report a shut port as a block.
+- [865](865-a-drop-taken-for-a-freeze.md) Bug 365: a drop was taken for a freeze, and cost a voucher.
 
 ## Old words
 

@@ -101,7 +101,13 @@ func DialEvenIfFull(ctx context.Context, dialer carrier.Dialer, route Route, pro
 	if progress == nil {
 		progress = func(Stage) {}
 	}
-	dialer.Answered = func() { progress(ReachedAddress) }
+	var connecting time.Duration
+	dialer.Answered = func() {
+		if route.Kind != kinds.UDP { // There it is the portal's answer too.
+			connecting = time.Since(began)
+		}
+		progress(ReachedAddress)
+	}
 	// A carrier gives only whole records, or what is in order, so its socket is watched as well.
 	arrivals := new(line.Progress)
 	dialer.Sockets.DialTCP, dialer.Sockets.DialUDP = arrivals.Dialer(dialer.Sockets.DialTCP), arrivals.Dialer(dialer.Sockets.DialUDP)
@@ -127,7 +133,9 @@ func DialEvenIfFull(ctx context.Context, dialer carrier.Dialer, route Route, pro
 	}
 	progress(ReachedPortal)
 	// An answer takes one round trip, and the dial took at least one, so its time is a safe bound.
-	lateAfter := lateMargin + time.Since(began)
+	// So is the time since TCP connected. A far longer wait before that was a break in the path, and would hide the next.
+	rest := time.Since(began) - connecting
+	lateAfter := lateMargin + rest + min(connecting, 2*rest)
 	return &Conn{TLS: inner, raw: corked, portal: portal, lateAfter: lateAfter, heard: arrivals.Last, timing: resumable.TimingOf(route.Secret.Shape())}, nil
 }
 

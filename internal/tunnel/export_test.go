@@ -23,3 +23,5 @@ func (s *session) Stream() *resumable.Stream { return s.stream }
 func (s *session) Open(ctx context.Context, target string) (*Stream, error) {
 	return s.open(ctx, target)
 }
+
+func (c *Conn) LateAfter() time.Duration { return c.lateAfter }

@@ -7,7 +7,7 @@ import (
 	"example.com/hopscotch/internal/knownbug"
 )
 
-// The relay dies while no portal can save its successor's grant, so that cannot register.
+// The relay dies while its successor's portal cannot save the grant, so that cannot register. Some other portal can, so members see no outage.
 func TestBugASuccessorThatCannotRegisterYetIsLeft(t *testing.T) {
 	paidAfter := func(t *testing.T, fault time.Duration) int {
 		w := newWorld(1)

@@ -63,7 +63,9 @@ type tries struct {
 	first   time.Time     // when the first began
 	reached tunnel.Stage  // by the leader
 	gained  time.Time     // when a dial last got further, up to 2*longStall after the first began on a working line
+	due     time.Time     // when the first should have been answered, if it replaces a connection that is late
 	missed  bool          // the address left the first dials unanswered
+	unseen  bool          // a break may have come and gone before the first: see connection.waitedOutABreak
 	refused bool          // some dial has ended in an error
 	rtt     time.Duration // the quickest that the relay's address has answered; 0 if it never has
 
@@ -135,6 +137,10 @@ func (c *candidate) redialGap(lineWorks bool) time.Duration {
 func (m *Machine) dial(c *candidate, n int) {
 	if c.started == 0 {
 		c.first, c.full, c.leader = m.now.Time, nil, m.lastID+1
+		if c.due = Never; c == m.conn.via { // Judged now, since a dial that outlasts a break may be taken for the round trip.
+			c.due = c.first.Add(c.roundTrip(m.now.Line) + portalLeg)
+			c.unseen = m.conn.waitedOutABreak(m.now.Line)
+		}
 	}
 	c.stage, c.advanced = tunnel.ReachedNothing, m.now.Time
 	for range n {
@@ -190,7 +196,7 @@ func (e Reached) apply(m *Machine) {
 		return
 	}
 	if c.reached == tunnel.ReachedNothing {
-		c.missed = d.began.Sub(c.first) >= portalLeg/2 || m.past(c.first.Add(c.roundTrip(m.now.Line)+portalLeg))
+		c.missed = d.began.Sub(c.first) >= portalLeg/2 || m.past(earliest(c.due, c.first.Add(c.roundTrip(m.now.Line)+portalLeg)))
 	}
 	if took := m.now.Time.Sub(d.began); c.rtt == 0 || took < c.rtt {
 		c.rtt = took

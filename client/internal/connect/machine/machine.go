@@ -118,9 +118,16 @@ type connection struct {
 	up      bool
 	upSince time.Time     // when the present spell began
 	resumed bool          // the path had dropped out, and not just a connection: its first dials went unanswered, or this one recovered
+	unseen  bool          // or it may have, unseen
 	counted time.Duration // of that spell, by countSpell
 	owed    time.Duration // as the tunnel last said
 	settled bool          // it has carried something, or its stall has been counted against its relay
+}
+
+// waitedOutABreak reports whether a connection has become late only after as long as a break may last. One break
+// makes the tunnel that patient with the next. The benefit of this doubt is not handed on, so a freeze alone never has it.
+func (c connection) waitedOutABreak(l line.Reading) bool {
+	return c.resumed && c.owed >= leastSpell+3*l.RTT
 }
 
 // New returns a Machine that begins a search at its first step.
@@ -221,7 +228,7 @@ func (e Tunnel) apply(m *Machine) {
 	wasUp := m.conn.up
 	m.conn.up, m.conn.owed = e.State == tunnel.Up, e.Owed
 	if !wasUp {
-		m.conn.upSince, m.conn.counted, m.conn.resumed = m.now.Time, 0, true
+		m.conn.upSince, m.conn.counted, m.conn.resumed = m.now.Time, 0, m.conn.resumed || m.conn.up
 	}
 	if wasUp || m.conn.up {
 		m.noteDelivery(e)
@@ -286,7 +293,7 @@ func (m *Machine) noteDelivery(e Tunnel) {
 	if carried {
 		c.cuts, c.spelled, m.stalledEarly, m.conn.settled = 0, 0, false, true
 	}
-	if e.Answered && m.conn.resumed && c.spelled < mostSpells {
+	if e.Answered && (m.conn.resumed || m.conn.unseen) && c.spelled < mostSpells {
 		m.countSpell(answeredUntil.Sub(m.conn.upSince), e.Delivered)
 	}
 	if carried || m.spells > goodLife {
@@ -334,7 +341,7 @@ func (m *Machine) noteEarlyStall(e Tunnel) {
 // use ends the search with a dial that has reached a portal.
 func (m *Machine) use(c *candidate, id ID) {
 	c.relay = c.relay.Measured(c.rtt - m.now.Line.RTT)
-	m.conn, m.used = connection{via: c, began: m.now.Time, up: true, upSince: m.now.Time, resumed: c.missed}, c
+	m.conn, m.used = connection{via: c, began: m.now.Time, up: true, upSince: m.now.Time, resumed: c.missed, unseen: c.unseen}, c
 	m.do(Use{id, m.frozen()})
 	m.endSearch()
 	if i := slices.Index(m.relays, c); i > 0 {
