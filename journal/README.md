@@ -630,6 +630,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [862](862-lookups-after-the-time-went-back.md) Bug 362: after the time is set back by two epochs, lookups are refused for 11 minutes (open).
 - [863](863-a-report-from-two-moments.md) Bug 363: a busy portal could report a shut port as a block.
 - [865](865-a-drop-taken-for-a-freeze.md) Bug 365: a drop was taken for a freeze, and cost a voucher.
+- [867](867-kept-out-by-a-dead-connection.md) Bug 367: a full relay keeps a friend out with that friend's own dead connection (open).
 
 ## Old words
 
