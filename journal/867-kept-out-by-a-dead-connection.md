@@ -13,6 +13,7 @@ One connection may wait there, if its address has a place already. It carries un
 After a wait in vain the doorway is shut for 20 s. In the same five runs the friend is now back within a second.
 
 **Cost.** A full private relay can have one connection over its cap. Somebody who is one too many, and shares an address with a friend, is connected for a moment about twice a minute, and can fetch a few kilobytes.
+Their client takes those cuts for a network that freezes connections, and says so between reports of no room. So may a friend's, in the last two cases below.
 Such a person also competes for the doorway. Public relays have none, since their clients would take a wait in vain for a block.
 
 **Considered, and not built.** Letting a connection replace a silent one from the same address. A live client may be silent for 100 s, so a neighbour behind the same NAT could take its place, and its streams would be cut two minutes later. Over `udp` the address can be forged, too.

@@ -223,7 +223,7 @@ func (p *portal) learn(m *member, changes *control.Changes, saved bool) (work in
 		if said.State != message.NotEnrolled && len(m.relays) < control.MaxRelays {
 			m.relays[said.Relay] = said.RelayState
 		}
-		p.learnRelay(&said)
+		p.learnRelay(&said, !changes.All)
 	}
 	if work = len(changes.Relays); changes.All {
 		for _, r := range p.relays {
@@ -239,7 +239,8 @@ func (p *portal) learn(m *member, changes *control.Changes, saved bool) (work in
 
 // learnRelay acts on what one member has just said of a relay. So that no member can invent
 // relays, an unknown one is taken on only with a contact backup that this portal made, or if a threshold agree.
-func (p *portal) learnRelay(said *control.RelayStatus) {
+// A refusal comes as a change. A full list, as after a restart, may be older than every report.
+func (p *portal) learnRelay(said *control.RelayStatus, isChange bool) {
 	r := p.relays[said.Relay]
 	if said.Here && said.Live() && (r == nil || r.contact == nil) {
 		if contact, ok := p.backups.Open(said.Relay, said.ContactBackup); ok {
@@ -250,7 +251,7 @@ func (p *portal) learnRelay(said *control.RelayStatus) {
 		}
 	}
 	if r != nil {
-		r.refused = !said.Live() && r.rereport > minRereport // reported more than once, and still not enrolled
+		r.refused = !said.Live() && (isChange || r.refused) && r.rereport > minRereport // reported more than once, and still not enrolled
 		p.agree(r)
 		host.Wake(r.statusChanged)
 	}
