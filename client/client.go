@@ -43,6 +43,9 @@ type Config struct {
 	// DialUDP does the same for relays on UDP. With Dial and without this, the
 	// client sends no UDP, and those relays are of no use to it.
 	DialUDP func(ctx context.Context, addr string) (net.Conn, error)
+	// OnlyIPv4, if set, reports whether Dial now cannot reach IPv6. The Client then buys
+	// no relay that needs it. It must not block. Without Dial, the system's routes tell.
+	OnlyIPv4 func() bool
 	// Now, if not nil, replaces the device's clock.
 	Now func() time.Time
 }
@@ -110,7 +113,7 @@ func New(cfg Config) (*Client, error) {
 	if cfg.Store == nil {
 		return nil, errors.New("a client needs a Store: try client.Dir")
 	}
-	inner := connect.Config{Store: cfg.Store, PuzzleCap: cfg.PuzzleCap, OnStatus: cfg.OnStatus, Host: &host.Host{DialFunc: cfg.Dial, DialUDPFunc: cfg.DialUDP, NowFunc: cfg.Now}}
+	inner := connect.Config{Store: cfg.Store, PuzzleCap: cfg.PuzzleCap, OnStatus: cfg.OnStatus, Host: &host.Host{DialFunc: cfg.Dial, DialUDPFunc: cfg.DialUDP, OnlyIPv4Func: cfg.OnlyIPv4, NowFunc: cfg.Now}}
 	if cfg.Link != "" {
 		link, err := record.ParseUserLink(cfg.Link)
 		if err != nil {

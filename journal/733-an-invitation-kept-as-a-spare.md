@@ -15,3 +15,5 @@ On one real server, three such redemptions of three gave a newcomer the home tha
 Members cannot hold a claim outside the ledger either. One that has lost its disk would let the second person redeem it, and two claims at once could each get half of the members.
 
 **Left to try.** An entry in the council's blocks that binds a voucher to a key, and gives no home yet. Members of 534239a7 would apply it differently, so it needs another set of rules, and an amendment in every network.
+The fourth rules could have carried it, and it was weighed for them, but not built. Seating remembers that a voucher was handed over, but not to which key, so its snapshot would need a new table. It also needs a request, an answer that a threshold agree on, and a state in the wallet for a claim that is still open.
+And it would only narrow the bug. An invitation can be opened while the council is out of reach, and a second person can then still be first.

@@ -526,7 +526,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [759](759-an-update-revives-a-grant.md) Bug 259: updating a portal revived a grant that was taken back.
 - [760](760-a-draft-with-a-thousand-portals.md) Bug 260: a gateway took no draft with a thousand portals.
 - [761](761-a-portal-below-the-threshold.md) Bug 261: a portal that reached too few members was still given newcomers.
-- [762](762-an-ipv6-relay.md) Bug 262: a client without IPv6 can be given a relay that has only IPv6 (open).
+- [762](762-an-ipv6-relay.md) Bug 262: a client without IPv6 can be given a relay that has only IPv6 (mostly fixed).
 - [763](763-far-gateways-waste-rounds.md) Bug 263: a lookup through far gateways wasted its rounds twice, and passed 30 s.
 - [764](764-trying-a-link-erases-relays.md) Bug 264: trying another link erased a client's relays.
 - [765](765-lookup-ignores-a-private-link.md) Bug 265: `Lookup` ignored a private link until `Connect`.

@@ -61,4 +61,24 @@ func (h *Host) dialUDP(ctx context.Context, addr string) (net.Conn, error) {
 	return direct.DialContext(ctx, "udp", addr)
 }
 
+// HasOnlyIPv4 reports whether the system has a route to the internet over IPv4, and none over IPv6. It sends
+// nothing. It is false where that cannot be known, as behind a proxy, and for a route that leads nowhere.
+func (h *Host) HasOnlyIPv4() bool {
+	if h == nil {
+		h = &Host{}
+	}
+	if h.OnlyIPv4Func != nil {
+		return h.OnlyIPv4Func()
+	}
+	routed := func(addr string) bool {
+		conn, err := h.dialUDP(context.Background(), addr)
+		if err == nil {
+			conn.Close()
+		}
+		return err == nil
+	}
+	// These addresses are kept for examples, so only a default route covers them.
+	return h.DialFunc == nil && h.Proxy == nil && routed("192.0.2.1:443") && !routed("[2001:db8::1]:443")
+}
+
 func listenUDP(addr string) (net.PacketConn, error) { return net.ListenPacket("udp", addr) }

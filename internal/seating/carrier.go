@@ -1,5 +1,7 @@
 package seating
 
+import "slices"
+
 // A Carrier numbers the disguise by which clients reach a relay. A censor may
 // block one at every address. Seating only tells them apart.
 type Carrier uint8
@@ -46,10 +48,11 @@ func (t *carrierTally) on(set carriers) (n int) {
 
 // common reports whether the carriers have enough relays to be asked for, at most of
 // the operators. One alone could invent those relays, and get everyone who asks.
-func (s *State) common(set carriers) bool {
+// Only relays within the client's reach count.
+func (s *State) common(set, reach carriers) bool {
 	operators, haveEnough := 0, 0
 	for _, o := range s.operators {
-		all, on := o.usable.on(anyCarrier), o.usable.on(set)
+		all, on := o.usable.on(reach), o.usable.on(set)
 		if all > 0 {
 			operators++
 		}
@@ -65,15 +68,18 @@ func (s *State) common(set carriers) bool {
 // no evidence against its carrier, so those who leave it keep that carrier.
 func (s *State) wishOf(from *home, avoid []Carrier) wish {
 	w := noWish
+	if slices.Contains(avoid, NoIPv6) {
+		w.carriers, w.reach = s.ipv4(), s.ipv4()
+	}
 	if from != nil && len(from.held) > 0 {
 		w.leaving = from.held
-		if same := only(from.last().Carrier); !from.served() && s.common(same) {
+		if same := s.inAnyFamily(from.last().Carrier) & w.reach; !from.served() && s.common(same, w.reach) {
 			w.carriers = same
 			return w
 		}
 	}
 	for _, c := range avoid {
-		if rest := w.carriers &^ only(c); s.common(rest) {
+		if rest := w.carriers &^ s.inAnyFamily(c); s.common(rest, w.reach) {
 			w.carriers = rest
 		}
 	}

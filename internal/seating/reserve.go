@@ -169,9 +169,15 @@ func (s *State) loadOn(c Carrier) int {
 // flood of newcomers crowds its own homes first. Above the first rung it stops at three times,
 // since people who were blocked add no load. The "late" one grows as the inverse square
 // of the reserve, so that the last relays are kept for successors.
+//
+// Anyone can ask for IPv4, so a reserve on IPv6 must not make the last relays on IPv4 cheap.
 func (s *State) VouchersPerHome(rung int) int {
-	fair, reserve := s.fairLoad(), max(1, s.tally[InReserve]+s.tally[Exposed])
-	comfortable := max(reserve, s.set.comfortable(s.usable()))
+	return max(s.vouchersPerHomeOn(rung, anyCarrier), s.vouchersPerHomeOn(rung, s.ipv4()))
+}
+
+func (s *State) vouchersPerHomeOn(rung int, on carriers) int {
+	fair, reserve := s.fairLoad(), max(1, s.counted(on, InReserve, Exposed))
+	comfortable := max(reserve, s.set.comfortable(s.counted(on, InReserve, OnProbation, Exposed, Serving)))
 	early := fair + 8*fair*(comfortable-reserve)/comfortable
 	if rung > ladder.Newcomers {
 		early = min(early, 3*fair)

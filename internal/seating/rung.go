@@ -40,18 +40,19 @@ const (
 	avoided                      // the client would rather have another carrier
 	silentPortal                 // its portal is silent
 	maybeBlocked                 // someone has paid to leave its relay
-	impossible                   // the client is leaving that relay, or the volunteer's cap is reached
+	impossible                   // the client is leaving that relay or cannot reach it, or the volunteer's cap is reached
 )
 
 func (f fit) hasRoom() bool { return f&^cold == 0 }
 
 // A wish is what one voucher asks of its home: a carrier, and not to get the relays that it is leaving.
 type wish struct {
-	carriers carriers
+	carriers carriers // within reach
+	reach    carriers // any other is of no use
 	leaving  []*relay
 }
 
-var noWish = wish{carriers: anyCarrier}
+var noWish = wish{carriers: anyCarrier, reach: anyCarrier}
 
 // fit returns the flaws of a home that is served, which is meant to have size identities.
 func (s *State) fit(h *home, size int, w wish) (f fit) {
@@ -67,7 +68,7 @@ func (s *State) fit(h *home, size int, w wish) (f fit) {
 	add(avoided, !w.carriers.has(r))
 	add(silentPortal, s.silent[r.Portal])
 	add(maybeBlocked, r.maybeBlocked)
-	add(impossible, slices.Contains(w.leaving, r) || !r.carries(r.load()+1))
+	add(impossible, slices.Contains(w.leaving, r) || !w.reach.has(r) || !r.carries(r.load()+1))
 	return f
 }
 
@@ -120,7 +121,7 @@ func (s *State) place(rung int, key Key, w wish) *home {
 	h := options.best[s.draw(len(options.best))]
 	s.join(h, key)
 	want := s.set.width(rung, s.usable())
-	if w.carriers != anyCarrier {
+	if w.carriers != w.reach { // To lack IPv6 leaves the choice as wide, so a censor wastes as many vouchers.
 		want = (want + 1) / 2
 	}
 	s.openAhead(rung, w.carriers, want-options.withRoom)
@@ -133,13 +134,13 @@ func (s *State) relayInNeed(w wish, best fit) *relay {
 	if r := s.drawAny(1, nil, w.carriers, Exposed); r != nil || best < silentPortal {
 		return r
 	}
-	if r := s.drawAny(1, nil, anyCarrier, Exposed); r != nil {
+	if r := s.drawAny(1, nil, w.reach, Exposed); r != nil {
 		return r
 	}
 	// There is no reserve, so the new home shares the least busy of a sample of the relays.
 	var idlest *relay
 	for _, r := range s.relays.values[max(0, len(s.relays.values)-searchDepth):] {
-		suits := s.mayShare(r) && r.carries(r.load()+1) && !slices.Contains(w.leaving, r)
+		suits := s.mayShare(r) && w.reach.has(r) && r.carries(r.load()+1) && !slices.Contains(w.leaving, r)
 		if suits && (idlest == nil || r.load() < idlest.load()) {
 			idlest = r
 		}
@@ -147,7 +148,7 @@ func (s *State) relayInNeed(w wish, best fit) *relay {
 	if idlest != nil || best < impossible {
 		return idlest
 	}
-	return s.drawAny(1, nil, anyCarrier, MaybeBlocked)
+	return s.drawAny(1, nil, w.reach, MaybeBlocked)
 }
 
 // lastResort finds a closed home for a voucher that would otherwise be turned away from a small
@@ -201,6 +202,9 @@ func (s *State) lastResort(rung int, w wish) *home {
 // openAhead opens up to n homes ahead of need, as far as the credit and the reserve go.
 func (s *State) openAhead(rung int, on carriers, n int) {
 	for ; n > 0 && s.unseated() > keptBack && s.Credit(rung) > 0; n-- {
+		if s.counted(s.ipv4(), InReserve, OnProbation, Exposed) <= keptBack {
+			on &= s.ipv6
+		}
 		r := s.drawAny(1, nil, on, Exposed)
 		if r == nil {
 			return
@@ -225,8 +229,13 @@ func (s *State) openHome(rung int, r *relay) {
 func (s *State) maintainRung(rung int) {
 	options, width := s.choiceOf(rung, noWish), s.set.width(rung, s.usable())
 	if options.fit == 0 && 2*len(options.best) >= width {
+		// Homes on IPv6 cannot take the place of those on IPv4.
+		onIPv4 := func(h *home) bool { return s.ipv4().has(h.last()) }
+		replaced := slices.ContainsFunc(options.best, onIPv4)
 		for _, h := range options.full {
-			s.closeHome(h)
+			if replaced || !onIPv4(h) {
+				s.closeHome(h)
+			}
 		}
 	}
 	if rung < ladder.FirstCostly {

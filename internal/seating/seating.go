@@ -42,6 +42,8 @@
 //     Only epochs in which the council ran count towards that.
 //     One that has moved is forgotten sooner, once its voucher must have expired.
 //     If too many are remembered, the cheapest rungs are refused first.
+//  14. A client that says it has no IPv6 is placed only on IPv4, or keeps its voucher. A censor can say
+//     so too, so the reserve on IPv4 alone can raise VouchersPerHome. A home on IPv4 stays there if it can.
 //
 // A State is a deterministic state machine with no network, disk or clock. The council
 // runs it under consensus, and the model of Varnia runs it on a simulated clock. It trusts its
@@ -78,7 +80,8 @@ const K = 5
 // State is everything that seating remembers.
 type State struct {
 	set        Settings
-	firstRules bool // see SetFirstRules
+	firstRules bool     // see SetFirstRules
+	ipv6       carriers // see SetFamilies
 
 	now        int64
 	epoch      uint64

@@ -180,10 +180,13 @@ func (c *Client) start(id machine.ID, work func(context.Context)) {
 	})
 }
 
-// avoid adds udp to the carriers to avoid, if this machine cannot use it.
+// avoid adds udp and IPv6 to the carriers to avoid, if this machine cannot use them.
 func (c *Client) avoid(carriers []uint8) []uint8 {
 	if c.cfg.Host.Sockets().DialUDP == nil {
 		carriers = slices.Insert(carriers, 0, uint8(kinds.UDP))
+	}
+	if c.cfg.Host.HasOnlyIPv4() {
+		carriers = slices.Insert(carriers, 0, message.AvoidIPv6)
 	}
 	return carriers[:min(len(carriers), message.MaxAvoid)]
 }

@@ -115,7 +115,7 @@ func (c *connection) run(ctx context.Context, p cli.Process) error {
 	user, err := client.New(client.Config{
 		Link: c.link, Store: clientStore(p.Dir), OnStatus: reporter.Status,
 		PuzzleCap: max(c.puzzleCap, time.Nanosecond), // Zero would mean the default.
-		Dial:      sockets.DialTCP, DialUDP: sockets.DialUDP, Now: p.Host.Now,
+		Dial:      sockets.DialTCP, DialUDP: sockets.DialUDP, OnlyIPv4: p.Host.HasOnlyIPv4, Now: p.Host.Now,
 	})
 	if err != nil {
 		return err

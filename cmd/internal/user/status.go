@@ -114,7 +114,7 @@ func openClient(dir string, store client.Store, h *host.Host) (*client.Client, e
 		return nil, noIdentity(dir)
 	}
 	sockets := socksudp.Sockets(h) // as for "connect", or a relay that it reaches would seem blocked
-	return client.New(client.Config{Store: store, Dial: sockets.DialTCP, DialUDP: sockets.DialUDP, Now: h.Now})
+	return client.New(client.Config{Store: store, Dial: sockets.DialTCP, DialUDP: sockets.DialUDP, OnlyIPv4: h.HasOnlyIPv4, Now: h.Now})
 }
 
 func noIdentity(dir string) error {

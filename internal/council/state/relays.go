@@ -42,6 +42,18 @@ func (s *State) applyEvents(signed *control.Signed) Outcome {
 	return Outcome{}
 }
 
+// carrierOf returns the number by which seating knows a relay's carrier and family.
+func (s *State) carrierOf(e control.Event) seating.Carrier {
+	c := seating.Carrier(e.Carrier)
+	if !s.network.Roster().HasFourthRules() {
+		return c
+	}
+	if c = min(c, seating.IPv6-1); e.IPv6 {
+		c += seating.IPv6
+	}
+	return c
+}
+
 func (s *State) applyEvent(portal record.Portal, at time.Time, e control.Event) (err error) {
 	r := s.relays[e.Relay]
 	status, known := s.seating.Relay(e.Relay)
@@ -67,7 +79,7 @@ func (s *State) applyEvent(portal record.Portal, at time.Time, e control.Event) 
 	default:
 		err = s.seating.Enrol(seating.Relay{
 			Key: e.Relay, Tags: seating.Tags{Address: e.Tags.Address, Prefix: e.Tags.Prefix, WidePrefix: e.Tags.WidePrefix},
-			Portal: portal.Key, Operator: portal.Operator, Carrier: seating.Carrier(e.Carrier), MaxUsers: int(min(e.MaxClients, 1<<30)),
+			Portal: portal.Key, Operator: portal.Operator, Carrier: s.carrierOf(e), MaxUsers: int(min(e.MaxClients, 1<<30)),
 		})
 	}
 	if err != nil {

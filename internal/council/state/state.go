@@ -188,6 +188,7 @@ func (s *State) advance(block record.Hash) {
 		s.seating = seating.New(s.seating.Settings(), s.seatingTime())
 	}
 	s.seating.SetFirstRules(!roster.HasSecondRules())
+	s.seating.SetFamilies(roster.HasFourthRules())
 	s.hearPortals()
 	s.seating.Advance(s.seatingTime(), s.secret.Derive("draw", block[:]))
 	if s.Epoch() != before {

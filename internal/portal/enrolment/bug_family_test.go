@@ -5,14 +5,12 @@ import (
 	"reflect"
 	"testing"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 )
 
 // A relay's address is hidden from the council, so it could keep an IPv6 one from clients without IPv6 only if it were told.
 func TestBugTheCouncilCannotTellAnIPv6Relay(t *testing.T) {
-	knownbug.Open(t, 262)
 	told := func(addr string) control.Event {
 		e := NewOperator(record.Seed{1}).Attached(record.Key{2}, record.Contact{Addr: netip.MustParseAddrPort(addr), Carrier: 1}, control.Tags{}, 0)
 		e.Commitment = record.Hash{} // which shows nothing

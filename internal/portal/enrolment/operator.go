@@ -89,12 +89,14 @@ func (o *Operator) Puzzle(relay record.Key, addr netip.AddrPort, day uint64) rec
 
 // Attached returns the event that enrols a relay with the council.
 func (o *Operator) Attached(relay record.Key, contact record.Contact, tags control.Tags, maxClients uint32) control.Event {
+	ip := contact.Addr.Addr().Unmap()
 	return control.Event{
 		Change:     control.Attached,
 		Relay:      relay,
 		Commitment: contact.Commitment(),
 		Tags:       tags,
 		Carrier:    contact.Carrier,
+		IPv6:       ip.Is6() && ip.IsGlobalUnicast() && !ip.IsPrivate(),
 		MaxClients: maxClients,
 	}
 }

@@ -31,6 +31,10 @@ func (v *Vouch) Code(c *wire.Codec) {
 // MaxAvoid is the most carriers that a home request may ask to avoid.
 const MaxAvoid = 8
 
+// AvoidIPv6 is no carrier's number. Among those to avoid, it says that the client
+// cannot reach IPv6. A council ignores it until it has the fourth rules.
+const AvoidIPv6 = 255
+
 // A HomeRequest is a client's one request about its home, and the answer is a Decision.
 //
 //   - With a voucher it buys a home, which is the same however often it is asked for.

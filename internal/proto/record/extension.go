@@ -26,6 +26,7 @@ const SecondRules Extension = "\x02"
 const ThirdRules Extension = "\x03"
 
 // FourthRules are the third, and also let a move that is paid with an invitation name the identity that it leaves.
+// They keep relays on IPv6 from clients that have none, too (journal 762).
 // A network is founded with them. An older one starts without them, since members that are not updated would stop;
 // amend once all are. It costs no time; journal 838.
 const FourthRules Extension = "\x04"

@@ -7,6 +7,7 @@
 package control
 
 import (
+	"slices"
 	"time"
 
 	"example.com/hopscotch/internal/proto/bls"
@@ -192,8 +193,25 @@ func (r *Report) Code(c *wire.Codec) {
 // Events correct the council wherever its record of a portal's relays is out of date.
 type Events []Event
 
-func (*Events) Kind() message.Kind   { return message.KindEvents }
-func (e *Events) Code(c *wire.Codec) { wire.List(c, (*[]Event)(e), MaxEvents) }
+func (*Events) Kind() message.Kind { return message.KindEvents }
+
+// Code appends a byte for each event, if any is on IPv6. No such bytes may be
+// an error, since older members ignore them and all must accept the same entries.
+func (e *Events) Code(c *wire.Codec) {
+	wire.List(c, (*[]Event)(e), MaxEvents)
+	if !c.Reading() && !slices.ContainsFunc(*e, func(event Event) bool { return event.IPv6 }) {
+		return
+	}
+	for i := 0; i < len(*e) && c.More(); i++ {
+		var family uint8
+		if (*e)[i].IPv6 {
+			family = 6
+		}
+		if c.U8(&family); c.Reading() {
+			(*e)[i].IPv6 = family == 6
+		}
+	}
+}
 
 // A Change is what happened to a relay.
 type Change uint8
@@ -250,6 +268,7 @@ type Event struct {
 	Commitment record.Hash
 	Tags       Tags
 	Carrier    uint8  // as in the relay's contact
+	IPv6       bool   // its address is a public IPv6 one; coded at the end of the Events
 	MaxClients uint32 // the volunteer's cap; 0 for none
 	// ContactBackup is the relay's contact, sealed under the portal's own key, so that
 	// it can find the relay again if it loses its disk.
