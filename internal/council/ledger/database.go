@@ -98,8 +98,8 @@ func (c *chain) setAside(as string) error {
 	return errors.Join(os.Rename(filepath.Join(c.dir, databaseDir), as), host.SyncDir(c.dir))
 }
 
-// mendDatabase is called when the database would not open, or its blocks would not replay. It
-// returns nil if it has done something about that, and the engine should be opened again.
+// mendDatabase is called when the database would not open, or its blocks would not replay as they were saved.
+// It returns nil if it has done something about that, and the engine should be opened again.
 func (e *engine) mendDatabase(cause error) error {
 	if e.db.DB != nil {
 		e.db.DB.Close()

@@ -55,6 +55,8 @@ type engine struct {
 	started  atomic.Bool
 	informed atomic.Bool // it hears enough members
 	wentBack atomic.Bool
+	// misapplied is set if its last block had another digest when it was replayed. An older program leaves that.
+	misapplied atomic.Bool
 
 	seals        map[string][]seal // as on the disk
 	opened       int64             // the height at which it was opened

@@ -29,6 +29,7 @@ import (
 type list struct {
 	size int
 	lax  bool // a liar's: takes invalid entries
+	old  bool // gives other digests once it holds "new rules"
 
 	mu    sync.Mutex
 	state listState
@@ -94,7 +95,7 @@ func (m *list) Apply(_ [32]byte, entries [][]byte) []byte {
 			m.state.Version++
 		}
 	}
-	digest := sha256.Sum256(fmt.Append(nil, len(m.state.Entries)))
+	digest := sha256.Sum256(fmt.Append(nil, len(m.state.Entries), m.old && m.has["new rules"]))
 	return digest[:]
 }
 
@@ -149,6 +150,8 @@ type member struct {
 	dir      string
 	lax      bool
 	oldLinks bool
+	old      bool // see list
+	tooOld   func() error
 	addr     atomic.Pointer[string]
 	cut      atomic.Bool
 	ledger   atomic.Pointer[Ledger]
@@ -189,10 +192,10 @@ func (c *council) start(which ...int) {
 		if err != nil {
 			c.t.Fatal(err)
 		}
-		machine := &list{size: c.size, lax: m.lax}
+		machine := &list{size: c.size, lax: m.lax, old: m.old}
 		machine.Load(strings.NewReader(""))
 		l, err := New(Config{
-			Dir: m.dir, Key: testKey(m.key), Machine: machine, snapshotBlocks: c.every, oldLinks: m.oldLinks,
+			Dir: m.dir, Key: testKey(m.key), Machine: machine, snapshotBlocks: c.every, oldLinks: m.oldLinks, TooOld: m.tooOld,
 			Era: func() Era { return *cmp.Or(m.knownEra.Load(), c.era.Load()) },
 			Peers: func() (peers []Peer) {
 				keys := machine.peers()

@@ -104,6 +104,8 @@ type Config struct {
 	// Outgrown, if not nil, reports whether the Machine has this member as the whole council, and is known to be out of date.
 	// The member could then decide blocks by itself. So it signs none, answers nothing, and shows others none of its blocks.
 	Outgrown func() bool
+	// TooOld, if not nil, returns an error once the Machine has reached rules that it does not know. No later block is applied.
+	TooOld func() error
 
 	snapshotBlocks int  // the most blocks between snapshots, if a test wants fewer
 	oldLinks       bool // if a test wants a member that has not been updated

@@ -72,7 +72,13 @@ func (c *chain) run(ctx context.Context) (err error) {
 	e.opened, e.seals = e.height.Load(), readSeals(c.dir)
 	c.engine.Store(e)
 	defer c.engine.Store(nil)
-	return e.run(ctx, fail)
+	err = e.run(ctx, fail)
+	// The council rejects the saved digest, but the Machine no longer gives that. A Machine that has itself diverged stays stopped.
+	if err != nil && e.misapplied.Load() && e.height.Load() == e.opened && strings.Contains(err.Error(), "LastResultsHash") {
+		c.engine.Store(nil)
+		return e.mendDatabase(err)
+	}
+	return err
 }
 
 // run starts CometBFT once enough members have said what has happened, and watches over it.
