@@ -103,6 +103,16 @@ func TestTheLastRelaysOnIPv4AreKeptForSuccessors(t *testing.T) {
 	}
 }
 
+func TestAFullHomeOnIPv4WaitsForAnotherThere(t *testing.T) {
+	n, home := serve(t, 1, 1+IPv6, 1+IPv6, 1+IPv6, 1+IPv6, 1+IPv6)
+	n.homes.get(home).joined = 1000
+	n.pass(n.set.Warmup)
+	n.pass(n.set.Warmup)
+	if !n.homes.get(home).open {
+		t.Error("it was closed, though only homes on IPv6 are ready")
+	}
+}
+
 // The censor leaves each home at once, which spoils it, and so has new ones opened as fast as the rules allow.
 func TestToClaimNoIPv6RevealsNoMoreRelays(t *testing.T) {
 	learn := func(tenths, vouchers int, claims func(i int) bool) int {
