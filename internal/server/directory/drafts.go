@@ -108,7 +108,7 @@ func (k *DraftKeeper) offered(ctx context.Context) (all []placement.Draft) {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	answered, reached := 0, 0
-	for a := range k.source.Client.AskAll(ctx, k.source.Client.Council(), &control.AskDrafts{}) {
+	for a := range k.source.Client.AskAll(ctx, k.source.Client.Council(), &control.AskDrafts{From: new(uint32)}) {
 		if a.Reached() {
 			reached++
 		}
