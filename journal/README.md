@@ -633,6 +633,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [867](867-kept-out-by-a-dead-connection.md) Bug 367: a full relay keeps a friend out with that friend's own dead connection (open).
 - [869](869-a-restart-taken-for-a-crowd.md) Bug 369: after a restart, relays were told that their address has enough relays.
 - [866](866-a-member-upgraded-late.md) Bug 366: a member that was upgraded late never caught up.
+- [868](868-a-revocation-undone.md) Bug 368: another `share` command could undo a revocation.
 
 ## Old words
 

@@ -120,6 +120,11 @@ func (fs *Flags) Process(role string, run func(context.Context, Process) error) 
 
 const lockFile = "lock"
 
+// NewLock returns a lock, not yet held, on a file that it makes if need be.
+func NewLock(path string) *flock.Flock {
+	return flock.New(path, flock.SetFlag(os.O_CREATE|os.O_RDONLY|noFollow))
+}
+
 // LockDir keeps two processes from sharing one key and disk. The operating
 // system drops the lock however its holder ends. What a crash of the last holder left half written is removed.
 func LockDir(dir string) (*flock.Flock, error) {
@@ -132,7 +137,7 @@ func LockDir(dir string) (*flock.Flock, error) {
 	// Wait a little, for a process that is just exiting, or is only checking the lock.
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
-	lock := flock.New(filepath.Join(dir, lockFile), flock.SetFlag(os.O_CREATE|os.O_RDONLY|noFollow))
+	lock := NewLock(filepath.Join(dir, lockFile))
 	switch _, err := lock.TryLockContext(ctx, 20*time.Millisecond); {
 	case errors.Is(err, context.DeadlineExceeded):
 		return nil, fmt.Errorf("another hopscotch is using %s; stop it, or choose another directory with --dir", dir)

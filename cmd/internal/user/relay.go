@@ -64,7 +64,12 @@ is. Before you start, read docs/volunteering.md for what you carry and risk.`,
 				return err
 			}
 			if _, err := os.Stat(privateKeyFile(p.Dir)); *private || !os.IsNotExist(err) {
-				if isKept, err := preparePrivate(p.Dir); err != nil {
+				unlock, err := lockLink(ctx, p.Dir)
+				if err != nil {
+					return err
+				}
+				isKept, err := preparePrivate(p.Dir)
+				if unlock(); err != nil {
 					return err
 				} else if !isKept {
 					p.Log.Warn(notTheKeptLink)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"example.com/hopscotch/cmd/internal/cli"
 	"example.com/hopscotch/internal/host"
@@ -23,6 +24,24 @@ import (
 func privateKeyFile(dir string) string { return filepath.Join(dir, "private-link-key") }
 
 func keyInUseFile(dir string) string { return filepath.Join(dir, "data", "private-link-key") }
+
+// linkLockFile is held by whatever changes these files: --revoke, --restore, and a relay as it starts.
+func linkLockFile(dir string) string { return filepath.Join(dir, "private-link-lock") }
+
+// lockLink waits for linkLockFile, and returns what releases it, which may be called twice.
+// If the disk cannot make or lock that file, the caller goes on without: a full disk must not stop the relay.
+func lockLink(ctx context.Context, dir string) (unlock func(), _ error) {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	lock := cli.NewLock(linkLockFile(dir))
+	locked, err := lock.TryLock()
+	if !locked && err == nil {
+		if locked, _ = lock.TryLockContext(ctx, 20*time.Millisecond); !locked {
+			return nil, fmt.Errorf("another hopscotch is changing the link in %s, so this one has changed nothing: end it, and try again", dir)
+		}
+	}
+	return func() { lock.Close() }, nil
+}
 
 // stampFile shows whether data has been put back from a copy, which may be from before a revocation.
 func stampFile(dir string) string { return filepath.Join(dir, "data", "private-link-stamp") }
@@ -272,31 +291,40 @@ goes unnoticed: if it is from before a revocation, revoke again before starting.
 		// Gives friends their old link back. Off, since a copy cannot show that its link was revoked since; use it after
 		// rebuilding from one, if you know that it was not. Gain not measured; journal 563 and 700.
 		restore := fs.Bool("restore", false, "go back to the link in the copy, if you have not revoked it")
-		return func(context.Context) error {
+		return func(ctx context.Context) error {
 			kept, keptErr := cli.ReadKey(privateKeyFile(*dir))
 			if errors.Is(keptErr, os.ErrNotExist) {
 				return fmt.Errorf(`there is no private relay in %s: start one with "hopscotch relay --private LINK"`, *dir)
 			}
+			if *revoke && *restore {
+				return cli.Usagef("give --revoke or --restore, not both")
+			}
 			var (
 				others bool
 				err    error
+				unlock = func() {}
 			)
+			if *revoke || *restore {
+				if err = cli.BecomeOwner(*dir); err != nil { // The relay could not read a file of root's.
+					return err
+				}
+				if unlock, err = lockLink(ctx, *dir); err != nil {
+					return err
+				}
+				defer unlock()
+			}
 			switch {
-			case *revoke && *restore:
-				return cli.Usagef("give --revoke or --restore, not both")
 			case *revoke:
 				kept = record.NewSeed()
-				if err = cli.BecomeOwner(*dir); err == nil { // The relay could not read a file of root's.
-					err = useNewKey(*dir, kept)
-				}
-				if err == nil {
+				if err = useNewKey(*dir, kept); err == nil {
 					err = overwriteKey(privateKeyFile(*dir), kept)
 				}
 			case *restore:
-				if err = keptErr; err == nil {
-					err = cli.BecomeOwner(*dir)
+				// It may have been revoked since it was read, unless it is root's.
+				if now, err := cli.ReadKey(privateKeyFile(*dir)); !errors.Is(err, os.ErrPermission) {
+					kept, keptErr = now, err
 				}
-				if err == nil {
+				if err = keptErr; err == nil {
 					others, err = restoreKey(*dir, kept)
 				}
 			}
@@ -312,6 +340,7 @@ goes unnoticed: if it is from before a revocation, revoke again before starting.
 			if secret == kept && (*revoke || *restore) {
 				noteOriginal(*dir, kept)
 			}
+			unlock() // before printing, which may block
 			if others {
 				fmt.Fprintln(os.Stderr, `Note: this relay has had other links. If your friends have one of those, run "hopscotch share --restore" again.`)
 			} else if secret != kept {
