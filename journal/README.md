@@ -634,6 +634,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [869](869-a-restart-taken-for-a-crowd.md) Bug 369: after a restart, relays were told that their address has enough relays.
 - [866](866-a-member-upgraded-late.md) Bug 366: a member that was upgraded late never caught up.
 - [868](868-a-revocation-undone.md) Bug 368: another `share` command could undo a revocation.
+- [870](870-a-port-that-is-still-held.md) Bug 370: a phone's client could not always start again on its port.
 
 ## Old words
 

@@ -64,7 +64,10 @@ func (p Proxy) Serve(ctx context.Context, ln net.Listener) error {
 	defer conns.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	context.AfterFunc(ctx, func() { ln.Close() })
+	conns.Go(func() { // This is waited for, so that the caller can listen at the same address again.
+		<-ctx.Done()
+		ln.Close()
+	})
 	p.flows, p.strangers, p.lingering = new(flowList), new(strangerList), make(chan struct{}, maxLingering)
 	p.largeHeads = make(chan struct{}, maxLargeHeads)
 	origins := p.newTransport()
