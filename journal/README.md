@@ -627,7 +627,6 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [861](861-idle-connections-excuse-a-frozen-relay.md) Bug 361: since bug 339's fix, a light user never left a frozen relay (narrowed, open).
 - [862](862-lookups-after-the-time-went-back.md) Bug 362: after the time is set back by two epochs, lookups were refused for 11 minutes (narrowed, open).
 - [864](864-a-busy-listener-after-the-time-went-back.md) Bug 364: a busy listener answered nobody once the time was set back (narrowed, open).
-- [862](862-lookups-after-the-time-went-back.md) Bug 362: after the time is set back by two epochs, lookups are refused for 11 minutes (open).
 - [863](863-a-report-from-two-moments.md) Bug 363: a busy portal could report a shut port as a block.
 - [865](865-a-drop-taken-for-a-freeze.md) Bug 365: a drop was taken for a freeze, and cost a voucher.
 - [867](867-kept-out-by-a-dead-connection.md) Bug 367: a full relay keeps a friend out with that friend's own dead connection (open).
@@ -635,6 +634,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [866](866-a-member-upgraded-late.md) Bug 366: a member that was upgraded late never caught up.
 - [868](868-a-revocation-undone.md) Bug 368: another `share` command could undo a revocation.
 - [870](870-a-port-that-is-still-held.md) Bug 370: a phone's client could not always start again on its port.
+- [871](871-leases-that-outlive-a-time-set-back.md) Bug 371: after the time is set back, lookups return a relay that has withdrawn (open).
 
 ## Old words
 

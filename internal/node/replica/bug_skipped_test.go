@@ -135,3 +135,38 @@ func TestBugLookupsAreRefusedInAnEpochThatWasLivedThrough(t *testing.T) {
 		t.Error("the lookup is refused")
 	}
 }
+
+// The relay leaves at a time when it cannot withdraw in this epoch, so its lease here must not be served.
+func TestBugALeaseOutlivesATimeThatWasSetBack(t *testing.T) {
+	registered := func(t *testing.T) *shard {
+		r := newShard(t)
+		for _, rep := range r.replicas {
+			rep.KeptDisk(replica.Intact{})
+		}
+		r.saveEverywhere(r.register(0, 1))
+		if records, _ := r.lookup(0, 0); len(records) != 1 {
+			panic("the relay is not registered")
+		}
+		return r
+	}
+	t.Run("written while the time was ahead", func(t *testing.T) {
+		knownbug.Open(t, 371)
+		r := registered(t)
+		r.now.Time = r.params.Start(0).Add(time.Hour)
+		r.pass(r.params.Epoch)
+		if records, _ := r.lookup(0, 0); len(records) > 0 {
+			t.Error("it serves a lease that was written an epoch ago")
+		}
+	})
+	t.Run("from before a jump of one epoch", func(t *testing.T) {
+		knownbug.Open(t, 371)
+		r := registered(t)
+		r.now.Time = r.now.Time.Add(r.params.Epoch)
+		r.pass(time.Minute)
+		r.now.Time = r.now.Time.Add(-r.params.Epoch)
+		r.pass(30 * time.Second)
+		if records, _ := r.lookup(0, 0); len(records) > 0 {
+			t.Error("it serves a lease from before the jump")
+		}
+	})
+}
