@@ -19,7 +19,6 @@ So one move is put off, and a successor that registers after that gets only what
 That traps nobody, since no new home could be told either, and one honest portal with a working disk ends it. For 30 s afterwards they still do, within the limit on a portal's word, so that the client hears of its successor first.
 
 **Its tests.** `TestBugAMoveIsSpentWhileNoPortalSaves`, and `TestAuditASuccessorWaitsForADisk` on real processes. With both disks full for 135 s, six users of six paid before. None of 18 did after, with 79, 81 and 135 s. All then left a blocked successor within 11 s.
-Only its author has attacked this fix.
 
 **Its cost.** After such an outage a hostile successor can keep its users for one more deadline. No format changes, and older members consent as before.
 
@@ -28,3 +27,4 @@ Only its author has attacked this fix.
 **Two runs.** In one the portal's disk is mended after three minutes. In the other a hostile portal says the same of its disk, and never gives the grant. The client and the members see the same until then, and only a move helps in the second.
 
 **Attacked.** With both portals' disks full for 50 s, none of another tester's clients paid under the first fix.
+A third filled one or both portals' disks for up to 330 s under the second fix, with a dead sibling, restarting members and short epochs, and none of 24 users paid. Six whose relay was blocked were served elsewhere about 11 s after the mending. Lying portals and members were not tried.

@@ -9,6 +9,8 @@ The reports of that run were not recorded, so this cause was found by reading, a
 
 **Fix.** A sign of life is dated no later than the clock's reading. The next report has its true time.
 
-**Test.** `TestBugALateAnswerMakesAShutPortABlock`. Only its author has attacked the fix.
+**Test.** `TestBugALateAnswerMakesAShutPortABlock`.
 
 **Cost.** None that we know of. No format changes.
+
+**Attacked.** A tester shut a relay's port 16 times while its portal was mostly paused, and none of 16 users paid. All left a real block within 14 s. That was not run without the fix, so it may not reach the race.

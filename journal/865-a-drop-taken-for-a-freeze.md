@@ -19,9 +19,12 @@ And if a connection that followed a break is late only after 2 s and three round
 
 **Tests.** `TestBugADialThatOutlastsADropHidesIt`, `TestBugADialThatOutlastsADropHidesTheNext` and `TestBugEveryOtherDropGoesUnseen`. `TestFreezesAreNotTakenForUnseenDrops` holds the other side.
 On real processes, with 14 drops of 2 to 4 s, none of 70 users paid, and none came within 25 s of its deadline. Before, two of 40 paid, and most came closer than that. `TestAuditARelayThatDropsOut` passed with the outside check's seed and its own, but so it did before the fix.
-Six light users left a frozen relay after 47 to 57 s, and after 46 to 56 s without the fix. Only its author has attacked it.
+Six light users left a frozen relay after 47 to 57 s, and after 46 to 56 s without the fix.
 
 **Cost.** One real break can win a frozen relay two spells, and not one: in simulation a light user left after 75 s, where it had been 60 s. A censor that makes breaks still gets five minutes in all.
 A connection whose first TCP packet was lost is now called late about as soon as any other. No format changes.
 
 **What remains.** Drops that always end before the first new dial are still part of open [bug 301](801-a-second-outage.md). A break can also be missed if an earlier dial has left the round trip inflated.
+
+**Attacked.** With drops of 2.5 to 6.5 s, 5 to 13 s apart, none of a tester's 40 users paid, and all left a lasting block within 43 s. With the closest drops, one of 20 paid without the fix.
+Thirty light users left a frozen relay after 42 to 73 s, and after 43 to 71 s without the fix. So four and six of them missed the minute (D17). Their connections had been reset first, which may count as a break, as in open bug 361. That was not traced.

@@ -261,7 +261,7 @@ func TestAuditALineThatDropsOut(t *testing.T) {
 }
 
 // The relay's port is shut to its portal too, so the council does not call it blocked. No connection lasts 15 s, and
-// the gateways answer each ping. Once the relay is blocked for good, its users leave. Open bug 301 fails this now and then.
+// the gateways answer each ping. Once the relay is blocked for good, its users leave. Bug 365 failed this now and then.
 func TestAuditARelayThatDropsOut(t *testing.T) {
 	audit(t, plan{30 * time.Minute, 4, 7, 10, seedOr(77)}, func(s *stage) {
 		users, h := s.inUse(8)
