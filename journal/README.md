@@ -255,7 +255,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 ## The reviews' bugs
 
 - [489](489-trials-of-the-last-fixes.md) Varnia's trials of the last fixes. It is later than 492.
-- [491](491-the-promises-checked-after-the-last-fixes.md) The last outside check, of most promises, after the last fixes. It is later than 493.
+- [490](490-the-promises-checked-again.md) The outside check with every schedule, and the soak. It is later than 491.
+- [491](491-the-promises-checked-after-the-last-fixes.md) An outside check, of most promises, after the last fixes. It is later than 493.
 - [492](492-varnias-trials-at-the-end-of-the-round.md) Varnia's trials at the end of the round.
 - [493](493-the-promises-checked-a-last-time.md) The sixth outside check of every promise. It is later than 494.
 - [494](494-the-promises-checked-a-fifth-time.md) The fifth outside check of every promise. It is later than 496.
