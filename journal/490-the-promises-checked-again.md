@@ -10,7 +10,7 @@ Of the 74 rows in the [list of promises](../docs/promise-list.md), **36 are brok
 | what failed | what came of it |
 |---|---|
 | `TestAuditWithdrawals`: two clients' lookups were refused for about 34 s (D3) | Open bugs [100](600-restarted-replicas-with-no-relay.md) and [101](601-a-vacant-home-is-refused.md). Within 30 s, five of seven replicas had come back with old or empty disks, and both of the home's relays had withdrawn. Four replicas refused for 34 s after their last restart, and then all answered. The judge counts it under 101. The schedule does not allow for that bug, so it does not pass with every seed. It was not run again |
-| outsider's `twice` did not finish | The scenario's fault. Since the fix of [bug 156](656-a-second-restore.md), a second restore of one copy needs `--again`, which it did not give. A copy of the scenario that gives the flag passed with the same seed: three spent vouchers bought nothing |
+| outsider's `twice` did not finish | The scenario's fault. Since the fix of [bug 156](656-a-second-restore.md), a second restore of one copy needs `--again`, which it did not give. A copy of the scenario that gives the flag passed with the same seed: three spent vouchers bought nothing. A second reader found its checks unchanged, and the scenario now gives the flag |
 
 Eleven runs that allow for them showed the refused lookups of bugs 100 and 101, one of them bug 100's own marked test. In `TestAuditRollingLosses` the replicas never caught up after the fourth of its 20 rounds, as in [498](498-the-promises-checked-a-third-time.md), so the later rounds check little.
 In `TestAuditSnapshots/four` a member twice said that it did not know a confirmed identity. No threshold agreed, so the judge allows it.

@@ -132,7 +132,7 @@ func twice(w *world) {
 	time.Sleep(12 * sec)
 	between := []*identity{w.doomed(), w.doomed(), w.doomed()}
 	time.Sleep(15 * sec)
-	w.loseCouncil()
+	w.loseCouncil("--again") // The first restore's era is lost too, and has no backup.
 	w.requireService("after the second restore")
 	w.crowd(33)
 	for _, id := range between {

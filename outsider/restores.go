@@ -24,15 +24,17 @@ func (w *world) faultAll(ms []*member, kind string, d time.Duration) {
 // declareRestore is the operators' step. The first of them runs "hopscotchd restore" on
 // the last backup of one member, and the others on the origin that it makes. Their
 // members may be up or down. If they are up, it waits until clients can learn of the era.
-func (w *world) declareRestore(copied *member, operators []*member) {
+// The flags are for the first operator.
+func (w *world) declareRestore(copied *member, operators []*member, flags ...string) {
 	era, backup := w.newClient().newestEra(), filepath.Join(must(os.MkdirTemp(w.dir, "backup")), "data")
 	must(0, exec.Command("cp", "-a", copied.dir+".old", backup).Run())
 	for i, m := range operators {
-		said, err := exec.Command(w.bin, "restore", "--dir", m.dir, "--bind", m.ips[0], "--network", filepath.Join(w.dir, "network.json"), backup).CombinedOutput()
+		args := []string{"restore", "--dir", m.dir, "--bind", m.ips[0], "--network", filepath.Join(w.dir, "network.json")}
+		said, err := exec.Command(w.bin, slices.Concat(args, flags, []string{backup})...).CombinedOutput()
 		if late := i >= w.quorum && strings.Contains(string(said), "passed already"); err != nil && !late {
 			panic(m.name + ": " + string(said))
 		}
-		backup = filepath.Join(operators[0].dir, "origin")
+		backup, flags = filepath.Join(operators[0].dir, "origin"), nil
 	}
 	if len(operators) >= w.quorum && !operators[0].busy.Load() {
 		w.awaitEra(era + 1)
