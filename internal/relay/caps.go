@@ -190,11 +190,10 @@ type meter struct {
 	total      *metrics.Count
 	history    *history
 
-	clients       *places
-	backlogs      *quota.Pool
-	rate, reserve pace        // the second holds as well while only the reserve is left
-	line          *quota.Rate // all that rate has passed, so that what its lanes have saved does not leave at once
-	savings       savings     // of the reserve, for handshakes
+	clients, backlogs *quota.Pool
+	rate, reserve     pace        // the second holds as well while only the reserve is left
+	line              *quota.Rate // all that rate has passed, so that what its lanes have saved does not leave at once
+	savings           savings     // of the reserve, for handshakes
 
 	monthBytes atomic.Int64
 	covered    atomic.Int64 // monthBytes may rise to this before it must be saved again
@@ -216,7 +215,7 @@ func newMeter(caps Caps, saved *store, now func() time.Time, reg *metrics.Regist
 	}
 	m.monthBytes.Store(state.Bytes)
 	m.history = &history{connections: make(map[string]int), days: state.Days}
-	m.clients = newPlaces(int64(min(cmp.Or(caps.Clients, maxClients), maxClients, carrier.MaxOpenFiles()/2)))
+	m.clients = quota.NewPool(int64(min(cmp.Or(caps.Clients, maxClients), maxClients, carrier.MaxOpenFiles()/2)))
 	m.backlogs = quota.NewPool(maxBacklogs)
 	m.rate = pace{whole: quota.NewRate(caps.Rate), overdue: quota.NewRate(caps.Rate / 2)}
 	m.rate.handshakes = quota.NewRateWithBurst(caps.Rate/4, caps.Rate/3*2) // After a restart all the users dial at once.
@@ -225,7 +224,7 @@ func newMeter(caps Caps, saved *store, now func() time.Time, reg *metrics.Regist
 	m.reserve = pace{whole: quota.NewRate(even - even/savedPart), handshakes: quota.NewRate(even / 2)}
 	half := func() *quota.Rate { return quota.NewRateWithBurst(even/savedPart/2, even*int64(savedSpan.Seconds())/2) }
 	m.savings = savings{common: half(), rationed: half()}
-	reg.GaugeFunc("relay_clients", "Clients connected.", m.clients.pool.Held)
+	reg.GaugeFunc("relay_clients", "Clients connected.", m.clients.Held)
 	return m
 }
 
@@ -338,7 +337,7 @@ func (m *meter) admit(remote string) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), maxQueue)
 	defer cancel()
 	client := ownerOf(remote)
-	return m.clients.hasRoom(client) && m.pay(ctx, client, streamFrames*uplinkCost(0), true) == nil
+	return m.clients.HasRoom(client) && m.pay(ctx, client, streamFrames*uplinkCost(0), true) == nil
 }
 
 // forPeer is [carrier.ListenConfig.Meter].
@@ -409,7 +408,6 @@ type meteredConn struct {
 	history *history
 	client  quota.Owner
 	pay     carrier.Pay
-	place   *place
 	backlog *quota.Claim // holds one unit while a Write waits
 	evict   func()       // ends the connection
 	moved   atomic.Int64
@@ -420,9 +418,6 @@ func (c *meteredConn) Read(p []byte) (int, error) {
 	if n == 0 {
 		return 0, err
 	}
-	if !c.place.allow(c.moved.Load() + int64(n)) {
-		return 0, net.ErrClosed
-	}
 	if err := c.pay(c.ctx, uplinkCost(n)); err != nil {
 		return 0, err
 	}
@@ -431,9 +426,6 @@ func (c *meteredConn) Read(p []byte) (int, error) {
 }
 
 func (c *meteredConn) Write(p []byte) (int, error) {
-	if !c.place.allow(c.moved.Load() + int64(len(p))) {
-		return 0, net.ErrClosed
-	}
 	if !c.backlog.Grow(1) {
 		c.evict()
 		return 0, net.ErrClosed

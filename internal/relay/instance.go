@@ -131,13 +131,13 @@ func (in *instance) forward(ctx context.Context, conn net.Conn) {
 	if in.Carrier == kinds.UDP {
 		holder = slices.Concat(quota.Owner{"unverified"}, client)
 	}
-	slot := in.meter.clients.take(holder, evict)
+	slot := in.meter.clients.Take(holder, evict)
 	if slot == nil {
 		return
 	}
-	defer slot.leave()
+	defer slot.Close()
 	if in.Carrier == kinds.UDP {
-		conn = &verifyingConn{Conn: conn, verified: func() { slot.move(client) }}
+		conn = &verifyingConn{Conn: conn, verified: func() { slot.Move(client) }}
 	}
 	backlog := in.meter.backlogs.Open(client, evict)
 	defer backlog.Close()
@@ -161,7 +161,7 @@ func (in *instance) forward(ctx context.Context, conn net.Conn) {
 		conn.Close()
 		stream.Close()
 	})()
-	tunnel.Join(&meteredConn{Conn: conn, ctx: ctx, history: in.meter.history, client: client, pay: in.meter.account(client), place: slot, backlog: backlog, evict: evict}, stream)
+	tunnel.Join(&meteredConn{Conn: conn, ctx: ctx, history: in.meter.history, client: client, pay: in.meter.account(client), backlog: backlog, evict: evict}, stream)
 }
 
 // awaitUplink waits for an uplink that is not silent.

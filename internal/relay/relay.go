@@ -126,7 +126,6 @@ func Run(ctx context.Context, cfg Config) error {
 	r.saved = loadStore(cfg.Dir, cfg.Link, cfg.Log)
 	r.answered = loadAnswered(cfg.Dir, &r.saved.disk)
 	r.meter = newMeter(cfg.Caps, r.saved, r.date, cfg.Metrics)
-	r.meter.clients.hasDoorway = cfg.Private != nil
 	r.reporter = newReporter(r)
 	if cfg.Page {
 		defer statuspage.Serve(cfg.Dir, r.page)()
