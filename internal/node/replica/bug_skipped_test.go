@@ -59,9 +59,15 @@ func (r *shard) rebootAll() {
 // The relays of homes 0 and 1 are registered when the time jumps. The second leaves before it is set back.
 func TestBugReplicasDropTheEpochsThatAJumpSkips(t *testing.T) {
 	for name, c := range map[string]struct {
-		stay   time.Duration
-		reboot bool
-	}{"at once": {time.Minute, false}, "with a restart": {time.Minute, true}, "after an hour": {time.Hour, true}} {
+		stay                    time.Duration
+		rebootAhead, rebootBack bool
+	}{
+		"at once":                        {time.Minute, false, false},
+		"with a restart":                 {time.Minute, false, true},
+		"after an hour":                  {time.Hour, false, true},
+		"with a restart ahead":           {time.Minute, true, false},
+		"with a restart an hour further": {time.Hour, true, false},
+	} {
 		t.Run(name, func(t *testing.T) {
 			r := newShard(t)
 			for _, rep := range r.replicas {
@@ -71,13 +77,15 @@ func TestBugReplicasDropTheEpochsThatAJumpSkips(t *testing.T) {
 			r.saveEverywhere(r.register(1, 1))
 			jump := 40 * r.params.Epoch
 			r.now.Time = r.now.Time.Add(jump)
-			if r.pass(c.stay); c.reboot {
+			if r.pass(c.stay); c.rebootAhead {
 				r.rebootAll()
 			}
 			for _, rep := range r.replicas {
 				rep.Retire([]uint32{0, 1, 2, 30}, r.now) // It drops a later epoch than those that it keeps.
 			}
-			r.now.Time = r.now.Time.Add(-jump)
+			if r.now.Time = r.now.Time.Add(-jump); c.rebootBack {
+				r.rebootAll()
+			}
 			r.pass(30 * time.Second)
 			if records, answered := r.lookup(0, 0); answered {
 				t.Errorf("it answers with %d records from before the jump", len(records))
