@@ -41,3 +41,5 @@ On real processes, with one server and epochs of 4 s, a stay of 75 epochs after 
 After that the network must keep its time. A member of an older version cannot sign for an origin with over 66 drafts, or read a proof with over 128, so all must be upgraded before a stay of over about 50 epochs is undone.
 
 **What remains.** The check needs one honest gateway of this version that has kept its disk since the jump, as in [bug 110](610-a-directory-without-a-draft.md). An older `restore` makes no check.
+
+**The last fix was attacked** on one server. A jump of 75 epochs, a stay of 70 and four kills of the gateway gave no rival. Nor did shorter ones with a council or gateway of 322008cc. Hostile parties were not tried, and no test holds `mayHaveDropped`'s use of `Certified`.

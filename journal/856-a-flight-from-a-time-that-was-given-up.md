@@ -25,3 +25,5 @@ In one run a client has just made it. In the other a client made the same bytes 
 A client that reaches no gateway hears of it only through its relay, so it would be cut off for good.
 
 The lead that a busy listener refuses everything after the time goes back was real: [bug 364](864-a-busy-listener-after-the-time-went-back.md).
+
+**Attacked.** On real processes, a relay that restarted after the restore ignored two recorded flights. With its file removed, it answered both. No test holds that it also saves the file as it stops.

@@ -15,3 +15,5 @@
 **What remains (open).** When the time reaches a span again, the listener is shut until that has passed, or it restarts. That is at most as long as the time stayed ahead.
 `TestBugABusyListenerIsShutInTheTimeThatWasLivedThrough` shows it, and is marked. Flights that are dated within the gap, such as a client with a wrong clock may send, can widen the spans.
 A filter with bounded memory cannot tell a new flight there from one that it has forgotten, and to answer would confirm the relay. Naming the era in a flight would end this too, at the cost that bug 356 gives.
+
+**Attacked** only by reading, with no find. The test fails without the fix.

@@ -17,3 +17,5 @@ In the same five runs the friend was back within a second. But it did not help a
 It also caused two new bugs. The relay went over its cap (D47). And somebody who was one too many was connected and cut twice a minute, so their client said, wrongly, that the network freezes connections. Those are worse than a wait that needs a flag.
 
 A volunteer can set the cap above the number of friends.
+
+**Checked** after it was undone. A relay with a cap of two served none of 198 requests from three more clients, and cut neither friend.

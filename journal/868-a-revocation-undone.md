@@ -14,3 +14,5 @@ Worse, a `share --restore` whose read was slowed by a second outlasted a `--revo
 **Tests.** `TestBugAnotherCommandUndoesARevocation` and `TestNothingChangesALinkThatIsLocked` fail without the lock. No test covers the relay's use of it.
 
 **What remains.** Older versions take no lock. If the file cannot be made or locked, a command goes on without it, since that must stop neither a relay nor a revocation. Of two revocations, the later still revokes the link that the earlier printed.
+
+**Attacked.** No revocation was undone in 200 races between commands, or in 90 with a starting relay. A relay that is not root's started with a lock file that was missing, root's, a directory or a link, and on a read-only or full disk. By reading, a lock file of root's turns the locking off.

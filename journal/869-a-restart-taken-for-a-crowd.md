@@ -14,3 +14,5 @@ The member's first answer is a full list, and that still showed the withdrawal f
 **Tests.** `TestBugARestartIsTakenForACrowdedAddress`. In three restarts of a demo network, 20 relays logged the sentence 60 times before the fix, and never after it.
 
 **What remains.** A member that lags, and passes on an old withdrawal as a change, could still cause the sentence for a moment. That has not been seen.
+
+**Attacked.** Six relays that really were refused were told so, also after restarts, and no accepted one was. A relay that had withdrawn, and returned while the council had no quorum, said wrongly that its portal could not reach it. That wording was not mended, and has no test.

@@ -1,6 +1,6 @@
-# 871: Bug 371, after the time is set back, lookups return a relay that has withdrawn (open)
+# 871: Bug 371, after the time is set back, lookups return a relay that has withdrawn (narrowed, open)
 
-**How it shows.** The council's time jumps ahead, and the operators restore with `--set-time-back`. Lookups then return a relay that has left (D2), in two ways.
+**How it showed.** The council's time jumps ahead, and the operators restore with `--set-time-back`. Lookups then return a relay that has left (D2), in two ways.
 
 - The relay stops after the restore, and lookups say that there is none. Once the epoch to which the time had jumped begins, they return it again, until the lease that it wrote while ahead ends. That was 60 s with short epochs, and by reading can be most of an epoch. The last release does the same. It did not show where a successor took the seat.
 - The jump is of one epoch, and the relay withdraws while the time is ahead. After the restore, lookups return it until its lease from before the jump ends.
@@ -10,6 +10,10 @@
 **Cause.** A relay withdraws only in the epochs that are open. Nodes keep the stores of epochs that are now in the future, and a lookup checks only that a lease has not ended.
 And the previous epoch is never set aside, so it lacks the mark that makes a replica wait for renewals.
 
-**Test.** Both cases of `TestBugALeaseOutlivesATimeThatWasSetBack` are expected to fail. They show the replicas' part alone.
+**Fix, of the second way.** A node gives a store [bug 362](862-lookups-after-the-time-went-back.md)'s mark as soon as its epoch has ended with no lease running to the end, and not an epoch later. That goes by its confirmed time.
 
-**Left to try.** No fix has been attempted. A node whose confirmed time is before an epoch opens could discard its entries there. The previous epoch could get the mark whenever the time goes back into it.
+**Test.** The second case of `TestBugALeaseOutlivesATimeThatWasSetBack`, which failed before. In one run of the tester's script, the home was refused until its relay came back, and answered a second later.
+
+**Cost.** After a jump of one epoch is undone, a home whose relay has not registered since is refused for a lease, as after a longer jump. No format changes.
+
+**What remains (open).** The first way. The test's first case is expected to fail.

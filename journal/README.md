@@ -635,7 +635,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [866](866-a-member-upgraded-late.md) Bug 366: a member that was upgraded late never caught up.
 - [868](868-a-revocation-undone.md) Bug 368: another `share` command could undo a revocation.
 - [870](870-a-port-that-is-still-held.md) Bug 370: a phone's client could not always start again on its port.
-- [871](871-leases-that-outlive-a-time-set-back.md) Bug 371: after the time is set back, lookups return a relay that has withdrawn (open).
+- [871](871-leases-that-outlive-a-time-set-back.md) Bug 371: after the time is set back, lookups return a relay that has withdrawn (narrowed, open).
 
 ## Old words
 

@@ -167,7 +167,6 @@ func TestBugALeaseOutlivesATimeThatWasSetBack(t *testing.T) {
 		}
 	})
 	t.Run("from before a jump of one epoch", func(t *testing.T) {
-		knownbug.Open(t, 371)
 		r := registered(t)
 		r.now.Time = r.now.Time.Add(r.params.Epoch)
 		r.pass(time.Minute)

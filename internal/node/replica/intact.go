@@ -58,6 +58,10 @@ func (r *Replica) Mend(now Now) (changed bool) {
 		if s.watchAside(p, now) {
 			changed = true
 		}
+		if s.setAsideIfCutShort(p, now) {
+			r.disk.nextMark()
+			changed = true
+		}
 		if !r.intact.covers(s) && r.sure(s, now) {
 			r.intact.stores, changed = append(r.intact.stores, s.id()), true
 		}

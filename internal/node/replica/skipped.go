@@ -67,6 +67,19 @@ func (s *store) leased(p record.Params) time.Time {
 	return last
 }
 
+// setAsideIfCutShort marks a store whose epoch has ended though no lease ran to the end. Retire comes
+// an epoch later, which is too late if the time has jumped by only one.
+func (s *store) setAsideIfCutShort(p record.Params, now Now) bool {
+	if s.aside != nil || now.Time.Before(p.End(s.epoch()).Add(p.Slack())) {
+		return false
+	}
+	leased := s.leased(p)
+	if leased.Before(p.End(s.epoch())) {
+		s.aside = &aside{since: now.Up, last: now.Up, leased: leased}
+	}
+	return s.aside != nil
+}
+
 // watchAside ends a store's being aside, once its epoch has been back for as long as any lease lasts.
 func (s *store) watchAside(p record.Params, now Now) (ended bool) {
 	switch {
