@@ -34,3 +34,6 @@ A client makes no claim if it is older, is behind a proxy, or has a route for IP
 Older portals report no family, and relays that were reported before the amendment count as IPv4 until they attach again.
 
 **Left to try.** A mark on each home that someone without IPv6 has joined. A client could also make the claim once it has left a relay on IPv6 that it never reached.
+
+**Attacked** on real processes. Clients with only IPv4 got only such relays when they joined, were invited, were blocked or had a successor, also after members lost disks, and after an upgrade. With no such relay they kept their vouchers, and were served within 10 s of one enrolling.
+The tester found [bug 372](872-a-narrow-route-for-ipv6.md). A restore with relays on IPv6, and a censor on real processes, were not tried.

@@ -16,3 +16,5 @@ A member whose replay gives the same wrong digest has really diverged, and stays
 **Tests.** `TestBugAMemberThatIsTooOldAppliesLaterBlocks` and `TestBugAMemberThatWasUpgradedLateNeverCatchesUp`.
 
 **What remains.** An older member could take a snapshot within those few blocks, of a state that differs in a way that the digest did not yet show. It would then stop at a later block, until its `data` is removed. That was not seen.
+
+**Attacked.** Seventeen schedules with members of 322008cc passed, and ten spoilt members mended themselves. One was killed twelve times as it started, and two of seven were spoilt at once. That no block is applied under unknown rules is shown only by its test.

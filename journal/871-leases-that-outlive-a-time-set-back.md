@@ -16,4 +16,7 @@ And the previous epoch is never set aside, so it lacks the mark that makes a rep
 
 **Cost.** After a jump of one epoch is undone, a home whose relay has not registered since is refused for a lease, as after a longer jump. No format changes.
 
-**What remains (open).** The first way. The test's first case is expected to fail.
+**What remains (open).** The first way. The test's first case is expected to fail. By reading, so does the second if the jump came during an epoch's last lease, since that epoch seems to have run to its end.
+
+**Tried, and left to finish.** A node emptied each store whose epoch had yet to open by its confirmed time. That passed the test's first case, and on one server the relay that had left was not returned. In three more runs a relay that stayed was returned throughout.
+It is not in the code. It erases registrations that were confirmed, and there was no time left to have it attacked, and to run all the tests with it. A replica that is down until the epoch opens again also defeats it: it keeps the old leases, and gives them to its peers.

@@ -637,6 +637,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [868](868-a-revocation-undone.md) Bug 368: another `share` command could undo a revocation.
 - [870](870-a-port-that-is-still-held.md) Bug 370: a phone's client could not always start again on its port.
 - [871](871-leases-that-outlive-a-time-set-back.md) Bug 371: after the time is set back, lookups return a relay that has withdrawn (narrowed, open).
+- [872](872-a-narrow-route-for-ipv6.md) Bug 372: a client with a narrow route for IPv6 claims to have none (open).
 
 ## Old words
 
