@@ -14,7 +14,7 @@ A shortened [outside check](../outsider/AUDIT.md) was run at 5d4fb90a, by someon
 Three runs that allow for them showed the refused lookups of bugs 100 and [101](601-a-vacant-home-is-refused.md). In `TestAuditStorm/all` a member that lagged once denied a confirmed identity, which the judge allows.
 `TestAuditASuccessorWaitsForADisk`, which is new, passed. So did outsider's `twice`, which had not finished in 490.
 
-In the [list of promises](../docs/promise-list.md), 38 rows now have this run's counts, and none changed between held and broken. Each of the README's 54 open bugs is named under a promise. Bug 364 was not, and is now under D16, by reading.
+In the [list of promises](../docs/promise-list.md), 38 rows now have this run's counts, and none changed between held and broken. Each of the README's 55 open bugs is named under a promise. Bugs 364 and 372 were not, and are now under D16, by reading.
 
 **Not run:** 62 more cases and scenarios, for lack of time. Among them are `TestAuditPauses`, `TestAuditFullDisks`, `TestAuditChurn`, `TestAuditPassingFaults`, and many cases of `TestAuditMovesPutOff`, `TestAuditSiblings` and `TestAuditEndsOfOutages`.
 Nor were the soak, `TestAuditRollingLosses`, `TestAuditDoctored`, the `TestBug` cases, outsider's `faults`, or the other kinds of check that 490 left out. No run was aimed at the time being set back, clients without IPv6, a late upgrade or racing `share` commands, so those fixes rest on their own tests.
