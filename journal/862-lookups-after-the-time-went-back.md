@@ -20,9 +20,9 @@ So for a lease after the epoch comes back, a replica answers only for regions wh
 
 **What remains (open).** The wait is as before if the time goes back into an epoch that ran to its end, or that the node never knew, or that a second jump pushed out. That takes a stay longer than the jump, or than three days, or two long jumps.
 `TestBugLookupsAreRefusedInAnEpochThatWasLivedThrough` shows the first, and is marked. A home whose relay does not register again waits too.
-By reading, so does a jump during an epoch's last lease, since that epoch seems to have run to its end.
+By reading, so does a jump during an epoch's last lease, since that epoch seems to have run to its end. If that jump is of one epoch, it is [bug 371](871-leases-that-outlive-a-time-set-back.md).
 
 **Left to try.** Keeping an epoch that was lived through would not do: its leases end hours after the time to which it is set back. A node could instead save when the last lease of each dropped epoch ended.
 
 **Attacked.** After a jump of 13 hours, a killed node refused a withdrawn relay's home, and answered about a second after the relay returned. After a jump of one epoch the tester found [bug 371](871-leases-that-outlive-a-time-set-back.md), and in three runs of four saw "no relay" for 2 to 3 s while the relay ran. That showed in none of five runs after 371's fix.
-A later change had weakened the test of restarts, so that it passed if the mark was never saved. It now has both kinds of restart. No test holds that `watchAside` notes when the epoch last seemed past.
+A later change had weakened the test of restarts, so that it passed if the mark was never saved. It now has both kinds of restart, and a second reader has checked that. No test holds that `watchAside` notes when the epoch last seemed past.

@@ -12,11 +12,13 @@ And the previous epoch is never set aside, so it lacks the mark that makes a rep
 
 **Fix, of the second way.** A node gives a store [bug 362](862-lookups-after-the-time-went-back.md)'s mark as soon as its epoch has ended with no lease running to the end, and not an epoch later. That goes by its confirmed time.
 
-**Test.** The second case of `TestBugALeaseOutlivesATimeThatWasSetBack`, which failed before. In one run of the tester's script, the home was refused until its relay came back, and answered a second later.
+**Test.** The last case of `TestBugALeaseOutlivesATimeThatWasSetBack`, which failed before. In one run of the tester's script, the home was refused until its relay came back, and answered a second later.
 
 **Cost.** After a jump of one epoch is undone, a home whose relay has not registered since is refused for a lease, as after a longer jump. No format changes.
 
-**What remains (open).** The first way. The test's first case is expected to fail. By reading, so does the second if the jump came during an epoch's last lease, since that epoch seems to have run to its end.
+**What remains (open).** The first way, and the second if the jump came during an epoch's last lease, since that epoch seems to have run to its end. The test's cases of those are expected to fail.
+
+**Attacked.** With epochs of 10 s, killed nodes and empty shards, on one server and on 14 nodes, no lookup was refused or wrong. The tester showed the case of the last lease on real processes, in two runs of two.
 
 **Tried, and left to finish.** A node emptied each store whose epoch had yet to open by its confirmed time. That passed the test's first case, and on one server the relay that had left was not returned. In three more runs a relay that stayed was returned throughout.
 It is not in the code. It erases registrations that were confirmed, and there was no time left to have it attacked, and to run all the tests with it. A replica that is down until the epoch opens again also defeats it: it keeps the old leases, and gives them to its peers.

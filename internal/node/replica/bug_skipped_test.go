@@ -166,6 +166,19 @@ func TestBugALeaseOutlivesATimeThatWasSetBack(t *testing.T) {
 			t.Error("it serves a lease that was written an epoch ago")
 		}
 	})
+	t.Run("from before a jump of one epoch, in the last lease", func(t *testing.T) {
+		knownbug.Open(t, 371)
+		r := registered(t)
+		r.wait(r.params.End(1).Sub(r.now.Time) - r.params.Lease*8/10)
+		r.saveEverywhere(r.Register(0, 2, r.params.End(1)))
+		r.now.Time = r.now.Time.Add(r.params.Epoch)
+		r.pass(time.Minute)
+		r.now.Time = r.now.Time.Add(-r.params.Epoch)
+		r.pass(30 * time.Second)
+		if records, _ := r.lookup(0, 0); len(records) > 0 {
+			t.Error("it serves a lease from before the jump")
+		}
+	})
 	t.Run("from before a jump of one epoch", func(t *testing.T) {
 		r := registered(t)
 		r.now.Time = r.now.Time.Add(r.params.Epoch)
