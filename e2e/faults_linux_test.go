@@ -1,12 +1,14 @@
 package e2e
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
 
 	"example.com/hopscotch/client/clienttest"
+	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 )
 
@@ -72,6 +74,21 @@ func TestLookupsNeedAMajorityOfReplicas(t *testing.T) {
 	_, shard := n.registration()
 	replicas := n.replicas(shard)
 	n.healthy(replicas...)
+	// A lookup finds a registration that only one replica has yet, but P1 holds only once it is saved.
+	q := &message.Lookup{Epoch: shard.Epoch().Number(), RegionSecret: shard.Epoch().RegionSecret(n.wallet().Identity.Home.Secret)}
+	eventually(t, "a majority hold the registration", func() error {
+		holders := 0
+		for _, replica := range shard.Replicas() {
+			var found message.Found
+			if n.ask(replica, q).Decode(&found) == nil && len(found.Records) > 0 {
+				holders++
+			}
+		}
+		if holders < shard.Majority() {
+			return fmt.Errorf("%d do", holders)
+		}
+		return nil
+	})
 
 	n.kill(replicas[:3]...)
 	for range 20 {
