@@ -22,3 +22,7 @@ To tell load from a cost of the fixes, three of those trials were run in turn at
 | `frozen-lines-small`, the crowd | 76 to 79 s |
 | `lost-carrier-small` | 4.5 to 4.7 s |
 | `overload-wave`, those online | 5.1 to 5.3 s |
+
+## With the final programs
+
+At 98682afd, each alone on 18 cores, `cheap-attacks`, `trapped` and `fake-relays` passed in one run each. No other trial was run with the fixes that came after 8903a23c, so what those cost in speed was not measured.

@@ -254,6 +254,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 
 ## The reviews' bugs
 
+- [487](487-a-test-that-killed-too-soon.md) A test that killed replicas before a registration was saved.
 - [488](488-the-promises-checked-at-the-end.md) A shortened outside check of the last code. It is later than 489 and 490.
 - [489](489-trials-of-the-last-fixes.md) Varnia's trials of the last fixes. It is later than 492.
 - [490](490-the-promises-checked-again.md) The outside check with every schedule, and the soak. It is later than 491.
