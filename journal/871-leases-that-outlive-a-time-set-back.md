@@ -20,5 +20,5 @@ And the previous epoch is never set aside, so it lacks the mark that makes a rep
 
 **Attacked.** With epochs of 10 s, killed nodes and empty shards, on one server and on 14 nodes, no lookup was refused or wrong. The tester showed the case of the last lease on real processes, in two runs of two.
 
-**Tried, and left to finish.** A node emptied each store whose epoch had yet to open by its confirmed time. That passed the test's first case, and on one server the relay that had left was not returned. In three more runs a relay that stayed was returned throughout.
+**Tried, and left to finish.** A node emptied each store whose epoch had yet to open by its confirmed time. That passed the test's first case, and on one server the relay that had left was not returned. In three more runs a relay that stayed was still returned when that epoch came again, though one of them may not have reached the rule.
 It is not in the code. It erases registrations that were confirmed, and there was no time left to have it attacked, and to run all the tests with it. A replica that is down until the epoch opens again also defeats it: it keeps the old leases, and gives them to its peers.
