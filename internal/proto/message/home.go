@@ -63,6 +63,10 @@ type HomeRequest struct {
 	FromSignature *record.Signature
 	Signature     record.Signature
 	Complaint     *Complaint
+	// Move is there exactly when From is an identity that is left.
+	Move *Move
+	// GiftSignature is there when a move is paid with an invitation: see SetGift.
+	GiftSignature *record.Signature
 }
 
 func (*HomeRequest) Kind() Kind { return KindHome }
@@ -168,10 +172,9 @@ func (m *HomeRequest) leaving() (l Leaving, rest []byte, ok bool) {
 const MaxFullWithGift = 3
 
 // SetGift has an invitation's key hand its voucher over to the identity that a move is for.
-// It must follow SetLeaving. Only a council that has the fourth rules accepts it.
+// It must come before Sign.
 func (m *HomeRequest) SetGift(network record.Hash, given record.Signer, identity record.Key) {
-	signature := given.Sign(giftStatement(network, identity))
-	m.Extension += record.Extension(signature[:])
+	m.GiftSignature = new(given.Sign(giftStatement(network, identity)))
 }
 
 func giftStatement(network record.Hash, identity record.Key) []byte {
@@ -183,11 +186,10 @@ func (m *HomeRequest) Gift() (_ record.Signature, ok bool) {
 	if m.Voucher == nil || m.From == nil || m.Complaint != nil || m.Voucher.Key == m.Identity || m.Invited() {
 		return record.Signature{}, false
 	}
-	_, rest, _ := m.leaving()
-	if len(rest) < len(record.Signature{}) {
+	if m.GiftSignature == nil {
 		return record.Signature{}, false
 	}
-	return record.Signature(rest), true
+	return *m.GiftSignature, true
 }
 
 // Invited reports whether the voucher's key hands the voucher over to the identity, as to a newcomer.
@@ -213,6 +215,8 @@ func (m *HomeRequest) body(c *wire.Codec) {
 	c.Bytes(&m.Avoid, MaxAvoid)
 	wire.Option(c, &m.From)
 	wire.Option(c, &m.Complaint)
+	wire.Option(c, &m.Move)
+	wire.Option(c, &m.GiftSignature)
 }
 
 func (m *HomeRequest) Code(c *wire.Codec) {
@@ -288,6 +292,8 @@ const (
 	Stalled
 	// Blocked: a relay was answering its portal while the client failed to reach it, but no voucher was spent.
 	Blocked
+	// Stay: the move was not made, because a successor exists or is due. Ask a Question.
+	Stay
 
 	// CheckResults is how many there are.
 	CheckResults

@@ -45,6 +45,7 @@ const (
 	// To the council.
 	KindVouch    Kind = 32
 	KindHome     Kind = 33
+	KindQuestion Kind = 34
 	KindJoin     Kind = 35
 	KindPoll     Kind = 36
 	KindEvents   Kind = 37 // only inside a Report

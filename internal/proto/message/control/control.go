@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/proto/bls"
+	"example.com/hopscotch/internal/proto/fact"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
@@ -21,6 +22,7 @@ const (
 	MaxRelays        = 1 << 17 // of one operator
 	MaxEvents        = 256     // in one Events
 	MaxRegistrations = 64      // in one Report
+	MaxFacts         = 1024    // in one Report
 	MaxReport        = 1 << 19 // bytes
 	maxEpochs        = 128     // in one Poll
 	maxCheckpoint    = 8 << 10 // bytes
@@ -168,6 +170,8 @@ type Report struct {
 	// Undecided has the relays that have been silent since they were asked about, and
 	// on which the portal's decision is late. Their clients should not pay to leave yet.
 	Undecided []record.Key
+	// Facts has the newest of each watched relay, if that is new since the last report.
+	Facts []fact.Signed
 }
 
 func (*Report) Kind() message.Kind { return message.KindReport }
@@ -177,6 +181,7 @@ func (r *Report) Code(c *wire.Codec) {
 	wire.List(c, &r.Responsive, MaxRelays)
 	c.Blobs(&r.Registrations, MaxRegistrations, record.MaxRegistration)
 	wire.Option(c, &r.Events)
+	wire.List(c, &r.Facts, MaxFacts)
 	if c.More() {
 		wire.List(c, &r.TurnedAway, MaxRelays)
 	}
@@ -227,6 +232,9 @@ const (
 	// PortClosed: it is alive, but its port fails its probes. It leaves the reserve; if it
 	// has a home, nothing changes.
 	PortClosed
+	// GivenUp: it may be alive, but has not served for timing.GiveUp while its portal was healthy. It
+	// counts as gone until it is Attached again. Its homes' successors are charged to the portal's budget too.
+	GivenUp
 )
 
 // AskTag asks for a member's part of an address's tag. The answer is a TagPart.
@@ -284,7 +292,7 @@ func (e *Event) Consents(network record.Hash, portal record.Key) bool {
 }
 
 func (e *Event) Code(c *wire.Codec) {
-	wire.Enum(c, &e.Change, PortClosed)
+	wire.Enum(c, &e.Change, GivenUp)
 	e.Relay.Code(c)
 	c.Bool(&e.Asked)
 	if e.Change == Attached {

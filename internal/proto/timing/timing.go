@@ -1,0 +1,55 @@
+// Package timing has the durations on which client, portal and council must agree when a
+// relay fails. The first group is chosen, and the rest follow from it. The tests say how they
+// must fit, and docs/protocol.md, "When the relay is silent", has the rule that uses them.
+package timing
+
+import "time"
+
+const (
+	// Beat is the usual time between a portal's handshakes at a relay that it watches. Each gives a new fact.
+	Beat = 250 * time.Millisecond
+	// Settle is how long a passing fault may take to pass: a restart, a failover, a lost report.
+	Settle = 5 * time.Second
+	// MoveLife is how far the time in a signed move may be from the ledger's.
+	MoveLife = 30 * time.Second
+	// Minute is the promise: the longest that a relay can hold a client while the servers are well.
+	Minute = time.Minute
+	// DoubtBound is the published bound on doubt. A client that has had neither service nor
+	// evidence for so long, while its line worked and the council answered, may move.
+	DoubtBound = 4 * time.Minute
+)
+
+// The client's.
+const (
+	// LifelineAfter is how long a client goes without a relay before it uses a lifeline.
+	LifelineAfter = 3 * Settle / 5
+	// AskEvery is the longest between a waiting client's questions to all members, unless they tell it to wait.
+	AskEvery = Settle
+	// EvidenceLife is how long a failed attempt counts.
+	EvidenceLife = MoveLife
+)
+
+// The portal's.
+const (
+	// WatchLife is how long a portal watches a relay after the last question about it.
+	WatchLife = 3 * AskEvery
+	// MaxGap is the longest that a run of good handshakes may go without one.
+	MaxGap = Settle / 2
+	// Steady is how long a run must last to show that its relay serves. That is enough
+	// for a client to gather evidence, so a relay cannot hold its users by serving in bursts.
+	Steady = Settle + MaxGap
+	// GiveUp is how long a healthy portal bears with a relay that does not serve.
+	GiveUp = 4 * Settle
+)
+
+// The council's.
+const (
+	// PassOnEvery is the least time between a member's requests that one relay be watched.
+	PassOnEvery = 4 * Beat
+	// FactLife is how long a member passes a fact on.
+	FactLife = WatchLife
+	// RestartWait is how long a relay that has gone may take to return, before its home is told that none will come.
+	RestartWait = Settle
+	// SilenceBound is how long a portal may be silent, while another is heard, before its homes may have successors.
+	SilenceBound = DoubtBound - Minute
+)
