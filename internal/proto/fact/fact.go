@@ -18,7 +18,7 @@ type State uint8
 
 const (
 	Unsure  State = iota // the portal cannot tell
-	Serving              // it is attached, has room, and has answered every ping and handshake in time
+	Serving              // it is attached, and has answered every ping and handshake in time
 	NoRoom               // it, or its portal, is turning clients away
 	Gone                 // it is dead, has withdrawn or has been given up, and the council is being told
 )
@@ -29,8 +29,8 @@ func (s State) String() string {
 
 // A Claim is the content of a fact.
 //
-// Since and Heard are by the council's clocks, and err inwards: of the portal's timebound.Span,
-// Since takes the latest and Heard the earliest.
+// Its times are by the council's clocks, and err inwards: of the portal's timebound.Span,
+// Since and Carrying take the latest, and Heard the earliest.
 type Claim struct {
 	Relay record.Key
 	State State
@@ -40,6 +40,8 @@ type Claim struct {
 	Since time.Time     // when the first was answered
 	Heard time.Time     // when the last began; in a new run, that is before Since
 	Gap   time.Duration // the longest from the start of one to the answer to the next: no longer outage fits in the run
+	// Carrying is since when the portal has also been prompt, and no client of this relay has been turned away.
+	Carrying time.Time
 }
 
 func (k *Claim) Code(c *wire.Codec) {
@@ -50,6 +52,7 @@ func (k *Claim) Code(c *wire.Codec) {
 		c.Time(&k.Since)
 		c.Time(&k.Heard)
 		c.Duration(&k.Gap)
+		c.Time(&k.Carrying)
 	}
 }
 
@@ -95,4 +98,9 @@ func (f Fact) Gap() time.Duration { return f.claim.Gap }
 // Covers reports whether an attempt surely fell between two good handshakes of the run.
 func (f Fact) Covers(began, ended timebound.Span) bool {
 	return f.claim.State == Serving && began.Past(f.claim.Since) && ended.Before(f.claim.Heard)
+}
+
+// CoversService is Covers for an attempt that failed after the relay had proved its key. A slow or full portal would explain that too.
+func (f Fact) CoversService(began, ended timebound.Span) bool {
+	return f.Covers(began, ended) && began.Past(f.claim.Carrying)
 }

@@ -16,7 +16,7 @@ const (
 	Minute = time.Minute
 	// DoubtBound is the published bound on doubt. A client that has had neither service nor
 	// evidence for so long, while its line worked and the council answered, may move.
-	DoubtBound = 4 * time.Minute
+	DoubtBound = 5 * time.Minute
 )
 
 // The client's.
@@ -51,5 +51,6 @@ const (
 	// RestartWait is how long a relay that has gone may take to return, before its home is told that none will come.
 	RestartWait = Settle
 	// SilenceBound is how long a portal may be silent, while another is heard, before its homes may have successors.
+	// It is also how long a portal that is heard stays unsure of a relay, before it gives it up.
 	SilenceBound = DoubtBound - Minute
 )
