@@ -90,10 +90,11 @@ func TestDocsKnownIssuesAreTheMarkedBugs(t *testing.T) {
 		}
 		return err
 	}))
-	listed := numbers(`(?m)^\| (\d+) \|`, read(t, "../README.md"))
+	_, open, _ := strings.Cut(string(read(t, "../docs/limits.md")), "\n## Open bugs\n")
+	listed := numbers(`(?m)^\| (\d+) \|`, []byte(open))
 	slices.Sort(marked)
 	slices.Sort(listed)
 	if marked = slices.Compact(marked); !slices.Equal(marked, listed) {
-		t.Errorf("tests mark the bugs %v, and the README lists %v", marked, listed)
+		t.Errorf("tests mark the bugs %v, and docs/limits.md lists %v", marked, listed)
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"net/netip"
+	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -159,5 +161,27 @@ func TestAPrivateGrantIsOnlyForItsOwnersHome(t *testing.T) {
 	}
 	if err := ask(thief.Key(), victim.Key()); err == nil {
 		t.Error("it was given a grant under another operator")
+	}
+}
+
+// "The keys cannot be replaced, and never change. Copy them once." But "share --revoke" changes one.
+// A private relay is rebuilt at a new address from that copy.
+func TestTheCopyOfTheKeysRevivesNoRevokedLink(t *testing.T) {
+	s := startOneServer(t)
+	private, keys := s.friendsRelay("--private"), filepath.Join(t.TempDir(), "keys.tar")
+	check(t, exec.Command("tar", "-C", private.Dir, "--exclude=data", "--exclude=lock", "-cf", keys, ".").Run())
+	revoked := s.share(private)
+	s.share(private, "--revoke")
+	s.end(syscall.SIGTERM, private)
+
+	rebuilt := s.newMember("relay", "listen")
+	rebuilt.Args = append(rebuilt.Args, s.volunteers, "--listen", rebuilt.Addrs["listen"])
+	check(t, os.MkdirAll(rebuilt.Dir, 0o700))
+	check(t, exec.Command("tar", "-C", rebuilt.Dir, "-xf", keys).Run())
+	s.run(rebuilt)
+	s.healthy(rebuilt)
+	if informer := s.unableToSolve(revoked); onlineWithin(10*time.Second, informer) {
+		found, _ := hopscotch(t, "lookup", "--dir", informer.Dir)
+		t.Errorf("the revoked link works again, and leads to the new address: %s", found)
 	}
 }

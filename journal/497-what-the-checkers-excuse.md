@@ -40,7 +40,7 @@ The [audit](../outsider/AUDIT.md) has neither of the last two gaps, and allows a
 | `deadline-no-verdict` was kept out of the trials | It is a trial ([bug 38](538-a-lookup-without-a-trusted-time.md)) |
 | Two lost disks were excused | They are not ([bug 7](507-two-lost-disks.md)) |
 | `slow-council` has no limit on waits | `overload-slow-council` has one, and is marked for open bug 31 |
-| A slow uplink's test dropped the rule that a late status is not followed | Still so. What that allows is tested by `TestAStatusThatWaitedIsNotFollowed` and `TestBugAReplacedRelayRegistersBesideItsSuccessor`, and what is left is open bugs 147, 148 and 181 |
+| A slow uplink's test dropped the rule that a late status is not followed | Still so. What that allows is tested by `TestAStatusThatWaitedIsNotFollowed` and `TestAReplacedRelayDoesNotRegisterBesideItsSuccessor`, and what is left is open bugs 147, 148 and 181 |
 | Overload, paused machines and attacks were written down, not mended | Each has a number. Still open: 24, 49, 50 and 88 |
 | A crashed member counts as a backup from 2 s before its crash | Stays: its disk may lag by that much |
 | Failed links, clocks' differences and bad starts; chance matches under P6 | Stay. They are faults of the test's machines, or chance, and each is reported |
@@ -51,7 +51,7 @@ The [audit](../outsider/AUDIT.md) has neither of the last two gaps, and allows a
 They suited one kind of machine, and CI runs none of them. A trial that starves portals now runs `overload-wave` first, which must pass, and scales its `cores` by what the busiest portal used there.
 That use varies by half on one machine ([550](550-a-busy-portal.md)), and a portal that grows dearer gets more, so these trials say nothing of speed. The scenarios that are not trials take `--core-scale` by hand.
 
-## `bug_live.sh`
+## `live.sh`
 
 A pipe hid its attackers' exit status, so one that gave up halfway let the case pass. Each must now run, and finish.
 

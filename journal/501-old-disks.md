@@ -16,8 +16,8 @@ Portals got a checkpoint only after the client had its answer, and saved it up t
    portal. Since any one portal may hold the only proof, no fewer will do. That goes for [one that begins an era](608-an-era-begun-twice.md) too. The operator can vouch for the disk with the file `go-ahead`.
 3. At the height of a checkpoint that a whole quorum signed, a member signs for no other block.
 
-**Tests.** `TestBugAVoucherIsSpentTwiceAfterARollback`, `TestAHomeIsGivenOnlyOnceAPortalHasSavedIt`, `TestARestartedCouncilWaitsForEveryPortal`, `TestRestartedMembersAreNoWitnesses`
-and `TestAGrantIsUsedOnlyOnceItsCheckpointIsSaved`. On real processes: `TestBugTwoOldDisksForkTheCouncil`, `TestBugOldDisksAnswerBeforeAnyoneChecksThem`,
+**Tests.** `TestNoVoucherIsSpentTwiceAfterARollback`, `TestAHomeIsGivenOnlyOnceAPortalHasSavedIt`, `TestARestartedCouncilWaitsForEveryPortal`, `TestRestartedMembersAreNoWitnesses`
+and `TestAGrantIsUsedOnlyOnceItsCheckpointIsSaved`. On real processes: `TestCaseTwoOldDisksDoNotForkTheCouncil`, `TestCaseOldDisksAnswerOnlyOnceChecked`,
 `TestAuditOldDisksDoNotForkACouncilOfSeven`, and outsider's `unnoticed`, which is the first schedule of `rollback`.
 
 **Cost.** A redemption or a move takes one more round trip to the nearest portal, and a synced write there. A grant takes the write. With no portal, no new identity is told its home, and a member that

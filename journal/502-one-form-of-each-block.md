@@ -11,7 +11,7 @@
 - `ledger/gate.go` wraps the consensus reactor. It keeps back a block's parts until it has them all, and passes them on only if the block encodes again to the same parts, and its votes for the last block verify. Each hash then has one form.
 - The log can no longer stop a member twice. A file marks that it is being read. A start that finds the mark drops the log, whether the last ended in a panic, a kill or a lack of memory. That is safe because the signer now keeps the lock itself ([528](528-lost-logs.md)).
 
-**Tests.** `TestBugOneProposerStopsMembersForGood`. `TestOnlyOneFormPasses` tries six other forms, at the first height and a later one. `TestALogThatPanicsIsDropped` starts from a log such as a victim of the old version has, with four members and seven.
+**Tests.** `TestOneProposerCannotStopMembers`. `TestOnlyOneFormPasses` tries six other forms, at the first height and a later one. `TestALogThatPanicsIsDropped` starts from a log such as a victim of the old version has, with four members and seven.
 
 **Cost.** One more decoding, encoding and check of votes for each block. A member passes on no part of a block until it has all of it. The gate holds at most one block, 4 MiB, for each member. No format changes.
 

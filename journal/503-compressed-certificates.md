@@ -15,7 +15,7 @@ take 16 MiB for it. The guard can only refuse. Renegotiation, which it would not
 **Other lengths that a stranger names.** Go's TLS keeps up to 256 KiB of an unfinished handshake message, even after the handshake. A portal has up to 100,000
 such connections, so `line.TLSServer` now ends one that sends 24 KiB with no data in it. For gateways see [516](516-a-gateways-memory.md).
 
-**Tests.** `TestBugCompressedCertificateExhaustsThePortal` (the heap grows by 3 MiB, and grew by over 1 GiB); `bug_live.sh certificate` and `client`, on real processes;
+**Tests.** `TestACompressedCertificateIsBounded` (the heap grows by 3 MiB, and grew by over 1 GiB); `live.sh certificate` and `client`, on real processes;
 `TestOnlySmallChainsAreUnpacked`, `TestOrdinaryServersPassTheGuard`, `TestALongHandshakeMessageIsNotKept`.
 
 **Cost.** A handshake is decrypted twice, and a chain unpacked twice. A site with a chain over 64 KiB, or one that renegotiates, cannot be a front.

@@ -9,7 +9,7 @@
 **Fix.** The handler asks for full duplex (`internal/proxy/plain.go`). If the answer begins before the body has ended, it is the connection's last, so
 the rest of the body cannot be taken for another request. The same goes for bytes that follow a failed CONNECT.
 
-**Tests.** `TestBugAnUploadLosesBytesIfTheSiteAnswersEarly`, `TestBugCurlIsToldThatADamagedUploadWasStored`, `TestBytesForASiteAreNeverTakenForARequest`, and the random test of [505](505-a-broken-stream-looked-whole.md).
+**Tests.** `TestAnUploadIsWholeThoughTheSiteAnswersEarly`, `TestCurlIsNotToldThatADamagedUploadWasStored`, `TestBytesForASiteAreNeverTakenForARequest`, and the random test of [505](505-a-broken-stream-looked-whole.md).
 
 **Cost.** After an early answer the program makes a new connection to the proxy.
 

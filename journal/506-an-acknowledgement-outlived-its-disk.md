@@ -10,7 +10,7 @@
 when that batch was sent, so one that loses it later must meet it in catching up. The reviews proposed one batch and a wait at each start. That rests on a bound on time, which a pause or a slow line breaks.
 After a batch fails, the relay has the portal wait for all replicas, so that an instant useless reply cannot cut off a distant one (bug 36).
 
-**Tests.** `TestBugAnAcknowledgementOutlivesItsDisk`, and `TestBugOneLostDiskHidesASavedRegistration` on processes. The audit's judge added up acknowledgements as the relay did, and now drops one whose disk is lost before
+**Tests.** `TestNoAcknowledgementOutlivesItsDisk`, and `TestCaseOneLostDiskHidesNoSavedRegistration` on processes. The audit's judge added up acknowledgements as the relay did, and now drops one whose disk is lost before
 there is a majority. That alone would let the old programs pass, so the test goes on: once the relay can reach A again, the client must find it.
 
 **Cost.** Every write takes two batches, 50 to 100 ms apart. The second is answered from memory, and clients can find the record after the first. A batch now carries the record once for all replicas, not seven times.

@@ -9,7 +9,7 @@
 **Fix.** There is no grace. A replica needs four peers that have caught up, or all six, and asks again each second. An undamaged file earns no trust, since an old disk has one too. A peer whose clock is over the slack away
 is no witness either: with a slow clock, an empty replica believes that the epoch has not opened. [537](537-a-restarted-majority.md) wins back most of the availability.
 
-**Tests.** `TestBugTwoLostDisksHideASavedWrite`, `TestBugTwoLostDisksMakeAMajoritySayNone`, `TestAReplicaWithASlowClockIsNoWitness`; on processes, `TestBugTwoOldDisksUndoAWithdrawal` and `TestBugTwoEmptyDisksLoseARegistration`.
+**Tests.** `TestTwoLostDisksHideNoSavedWrite`, `TestTwoLostDisksMakeNoMajoritySayNone`, `TestAReplicaWithASlowClockIsNoWitness`; on processes, `TestCaseTwoOldDisksUndoNoWithdrawal` and `TestCaseTwoEmptyDisksLoseNoRegistration`.
 The seeded simulation excuses no lost disk any more, and Varnia's checker only the loss of every copy. `TestCatchingUp` and `TestADamagedDiskCatchesUpBeforeAnswering` demanded an answer on the word of a restarted peer, and now forbid it.
 
 **Cost.** If any replica is down or mute, and under four are left that have not just restarted, the rest wait for each region's relay, or for 11 minutes. That breaks P1, and is [bug 100](600-restarted-replicas-with-no-relay.md).

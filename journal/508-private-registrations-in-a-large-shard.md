@@ -10,7 +10,7 @@ It missed the withdrawals behind that one, and called itself caught up.
 **Fix.** The limit counts private registrations alone, so whatever was saved fits again. A peer sends changes to what the asker holds before any private region that is new to it. A replica that has restarted and is full says Retry
 for a region that it lacks. For a private one that it holds, it first hears all its peers or that relay, since a full peer may have had no room either.
 
-**Tests.** `TestBugARestartDiscardsASavedPrivateRegistration` and `TestAFullShardMissesNoWithdrawalAndDeniesNothing`.
+**Tests.** `TestARestartKeepsASavedPrivateRegistration` and `TestAFullShardMissesNoWithdrawalAndDeniesNothing`.
 
 **Cost.** In a shard that is full of private relays, a restarted replica refuses lookups of empty regions for 11 minutes.
 

@@ -8,7 +8,7 @@
 
 **Fix.** `Result.Relays` is empty unless the lookup is complete. The client still dials what it finds, as `Candidates`.
 
-**Tests.** `TestBugARefusedLookupReturnsAWithdrawnRelay`, and `TestBugAnIncompleteLookupReturnsAWithdrawnRelay` on real processes. Varnia's checker now tests withdrawals in every lookup that returns a relay.
+**Tests.** `TestARefusedLookupReturnsNoWithdrawnRelay`, and `TestCaseAnIncompleteLookupReturnsNoWithdrawnRelay` on real processes. Varnia's checker now tests withdrawals in every lookup that returns a relay.
 
 **Cost.** `Client.Lookup` returns no relays with a `RetryError`, and `hopscotch lookup` prints none when it fails. Connecting is no slower.
 

@@ -11,8 +11,8 @@ gateways, portals and nodes held directories of the far future, and dropped each
 also covers a long outage, and a restore from an old backup. A confirmed clock alone outdates a directory. Without one, only the directory `Ahead` + 4 epochs
 later does. The unit starts after `time-sync.target`. [524](524-a-pause-or-a-step.md) makes the jump itself less likely.
 
-**The tests.** `TestBugOneStartWithAWrongClockErasesEveryIdentity`, `TestBugOneStartWithAFastClockForgetsEveryIdentity`,
-`TestBugADirectoryOfTheFarFutureOutdatesThePresent` and `TestAJumpOfTimeForgetsNothing`. `TestAMirrorAnswersWhileItsDiskIsBusy` made a directory outdated by
+**The tests.** `TestIdentitiesSurviveAStartWithAWrongClock`, `TestIdentitiesSurviveAStartWithAFastClock`,
+`TestADirectoryOfTheFarFutureDoesNotOutdateThePresent` and `TestAJumpOfTimeForgetsNothing`. `TestAMirrorAnswersWhileItsDiskIsBusy` made a directory outdated by
 one 1,000 epochs later, and now uses a nearer one.
 
 **The cost.** One pass over the identities at each jump. Spent vouchers are remembered for longer, never shorter.

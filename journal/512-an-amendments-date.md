@@ -18,7 +18,7 @@ that had fallen due. A replaced council counts only up to `since + ahead + 1`, a
 - A mirror fetches again a directory whose header a later roster has voided. It used to keep it until a restart. Portals already ask for all grants
   again after a new roster. Clients, nodes and relays keep only what they verified, whose content has not changed, and pass no header on.
 
-**Tests.** `TestBugAnAmendmentAfterAStallVoidsDirectories`, `TestBugAnAmendmentAfterAnOutageVoidsDirectories`, `TestNoHeaderIsVoidedWhereverAnAmendmentStalls`,
+**Tests.** `TestDirectoriesSurviveAnAmendmentAfterAStall`, `TestDirectoriesSurviveAnAmendmentAfterAnOutage`, `TestNoHeaderIsVoidedWhereverAnAmendmentStalls`,
 `TestTheSecondRulesSignVoidDirectoriesAgain`, `TestAMirrorReplacesAVoidHeader`.
 
 **Cost.** One byte in a snapshot that has an amendment under way. A mirror verifies its 14 headers at each refresh.

@@ -15,7 +15,7 @@ After five epochs it had forgotten them all, and the first node back became the 
 So hiding nodes from the council at most doubles the censor's share at once, if the list has at least twice `MinNodes`, and 14. A shorter list is still made up
 to that many with nodes that are not on it, which may all be the censor's: up to three of seven, with a list of seven or eight.
 
-**The tests.** `TestBugAShortOutageLeavesOneShardForThreeEpochs`, `TestBugTheFirstNodeBackBecomesTheOnlyReplica` (real processes),
+**The tests.** `TestShardsSurviveAShortOutage`, `TestCaseTheFirstNodeBackIsNotTheOnlyReplica` (real processes),
 `TestALongOutageShrinksTheListSlowly` and `TestTheLastNodesAreKeptUntilTheyAreReplaced`. `TestAnOutageCostsNoPlaces` and `TestANetworkThatLostItsNodesGrowsAgain`
 demanded that seven strangers hold every region as soon as the listed nodes were out of sight. They now demand the opposite.
 

@@ -11,7 +11,7 @@ same end: restarts use up a rung's credit, and a relay that someone has paid to 
 (`lastResort`). That costs the rung credit, and one without credit gets only its newest home, so
 rule 3 still bounds what is revealed. A retired home is never joined, nor one that has lost a relay within the hour. A mover is not put on a relay that others have left.
 
-**The tests.** `TestBugRestartsLeaveASmallNetworkNoHomeForNewcomers`, `TestBugCleanRestartsCloseAOneServerNetwork` and `TestASmallNetworkAlwaysHasAHomeForANewcomer`.
+**The tests.** `TestASmallNetworkHasAHomeForNewcomersAfterRestarts`, `TestAOneServerNetworkStaysOpenAfterCleanRestarts` and `TestASmallNetworkAlwaysHasAHomeForANewcomer`.
 The property test forbade joining any closed home. It now allows that only where the first rules would have refused the voucher.
 
 **The cost.** Such a newcomer shares its home's later successors with older users, perhaps of another rung.

@@ -12,7 +12,7 @@
 - A batch takes one of the forwarder's places for each 32 KiB of its requests and replies. Portals forward by the same code.
 - What connections have sent since their last whole request is at most 128 MiB together. The one that has sent most is closed.
 
-**Tests.** `TestBugUnreadDirectoriesFillAGatewaysMemory` (64 MiB, from 323), `TestALargeBatchTakesSeveralPlaces`, `TestTheConnectionThatSentMostWithoutARequestIsClosed`.
+**Tests.** `TestUnreadDirectoriesAreBounded` (64 MiB, from 323), `TestALargeBatchTakesSeveralPlaces`, `TestTheConnectionThatSentMostWithoutARequestIsClosed`.
 
 **Cost.** During such an attack, a slow download of a directory is cut once 64 MiB of later replies are waiting, and so is any other slow transfer.
 

@@ -11,7 +11,7 @@ Streams that the portal opened were not counted at all.
 An uplink that opens a stream whose ID is still counted is closed. An honest relay passes on a client's tiny records as tiny frames, so a stream that
 costs over 608 KiB is reset: the client loses its connection, and the relay keeps its uplink.
 
-**Tests.** `TestBugUnreadBytesInAnUplinkAreNotBounded` (6 and 0 MiB), `TestTinyFramesCostTheirStreamAndNotTheUplink`,
+**Tests.** `TestUnreadBytesInAnUplinkAreBounded` (6 and 0 MiB), `TestTinyFramesCostTheirStreamAndNotTheUplink`,
 `TestTheListOfFramesIsChargedAfterTheyAreRead`, `TestAnswersToThePortalAreChargedToo`.
 
 **Cost.** If the portal leaves a whole window of frames of under 400 bytes unread, that client must redial. Its session resumes.

@@ -8,7 +8,7 @@
 
 **Fix.** A worker starts only under the lock that `Close` takes, and never after it. `Lookup` counts as the client's own work: `Close` ends it and waits for it, so it dials no relay afterwards. It then returns `ErrClosed`.
 
-**Tests.** `TestBugClosingDuringALookupPanics`, `TestBugCloseDuringALookupPanics` and `TestCloseEndsALookup`.
+**Tests.** `TestClosingEndsALookupCleanly`, `TestCloseEndsALookupCleanly` and `TestCloseEndsALookup`.
 
 **Cost.** None.
 

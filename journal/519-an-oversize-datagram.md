@@ -6,6 +6,6 @@
 
 **Cause.** Windows returns the start of such a datagram with an error and no address. The listener ignored the error.
 
-**Fix.** A read that fails is dropped. **Test.** `TestBugAnOversizeDatagramCrashesAListenerOnWindows`. **Cost.** None. Windows itself was not tried.
+**Fix.** A read that fails is dropped. **Test.** `TestAListenerSurvivesAnOversizeDatagramOnWindows`. **Cost.** None. Windows itself was not tried.
 
 **Attacked.** By reading only. Nothing was found.

@@ -22,7 +22,7 @@ newcomer's complaints would make the honest dealers publish its share.
 An amendment that leaves the members alone waits for no ceremony. One that changes them comes before any other ceremony, so a member that holds up a founding, or the
 dealing after a restore, can be removed.
 
-**Tests.** `TestBugAHostileDealerEndsTheKeysForGood`, and those in `state/handover_test.go` and `sharedkey/dealing_test.go`. The older tests in `sharedkey` now run under the first
+**Tests.** `TestTheKeysSurviveAHostileDealer`, and those in `state/handover_test.go` and `sharedkey/dealing_test.go`. The older tests in `sharedkey` now run under the first
 rules, whose code remains. Tests that founded a council with members absent, or seated a member that had never run, demanded the bug. They now start those members first.
 
 **Cost.**

@@ -13,7 +13,7 @@ roster at both of its listed addresses, under its listed keys. So both direction
 A mistake of the same kind was to replace the last working gateway by a mistyped one, after which clients could hear of no correction. `approve` now refuses an amendment
 that removes a gateway, unless one of those that it lists answers.
 
-**Tests.** `TestBugAMistypedSecondMemberEndsTheNetwork`, `TestMistakesInGrowingLoseNothing`, `TestAChangeOfAddressNeedsPledgesToo`.
+**Tests.** `TestTheNetworkSurvivesAMistypedSecondMember`, `TestMistakesInGrowingLoseNothing`, `TestAChangeOfAddressNeedsPledgesToo`.
 
 **Cost.** Two connections between each pair of members, in each direction. A member must be able to reach a gateway in order to approve the removal of another.
 

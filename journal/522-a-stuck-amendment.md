@@ -12,7 +12,7 @@ signs before then, so two rosters of one version cannot both be signed. After th
 
 When an amendment has been under way for 30 s, `/healthz` says that it is stuck, whom it waits for, and why. `hopscotchd amend --unchanged` drafts one that only takes its place.
 
-**Tests.** `TestBugAnAmendmentThatCannotPassBlocksAllOthers`, `TestEveryMemberThatStaysMustPledge`, `TestAnAmendmentThatIsBeingSignedCannotBeReplaced`, `TestMistakesInGrowingLoseNothing`.
+**Tests.** `TestAnAmendmentThatCannotPassBlocksNoOther`, `TestEveryMemberThatStaysMustPledge`, `TestAnAmendmentThatIsBeingSignedCannotBeReplaced`, `TestMistakesInGrowingLoseNothing`.
 
 **Cost.** Members are unhealthy while an amendment is stuck, though they serve as before.
 

@@ -10,7 +10,7 @@
 polls until that member has given it a new one. A member whose own data is a copy, or was fetched after a loss, takes no such portal as a witness ([501](501-old-disks.md)). It waits for members that are sure, or for its operator, who
 either restores or writes `go-ahead`. `standalone` prints both commands. It does not restore by itself, since that would void everyone's spare vouchers after an honest move.
 
-**Tests.** `TestBugAOneServerBackupSpendsAVoucherTwice`, `TestOneServerGoesOnFromACopyAsItsOperatorSays`, `TestAStampShowsACopy`. On real processes, `TestBugARollbackShowsMoreThanFiveRelays` and `TestBugARollbackCertifiesASecondDirectory`.
+**Tests.** `TestAOneServerBackupSpendsNoVoucherTwice`, `TestOneServerGoesOnFromACopyAsItsOperatorSays`, `TestAStampShowsACopy`. On real processes, `TestCaseARollbackShowsAtMostFiveRelays` and `TestCaseARollbackCertifiesNoSecondDirectory`.
 
 **Cost.** Moving most members and a portal to new disks at once needs one command. One small synced write every 5 s at a member, and one for each member at a portal. `Poll` gains a byte. Data from before this change has no stamp and is
 believed, so take new backups.
@@ -22,4 +22,4 @@ answers waited for them. They now keep them, which narrows [bug 90](590-snapshot
 **Attacked,** by reading. A copy is noticed only if the members' data *and* a portal's both show it, so snapshots of either are enough for bug 90. A backup made of hard links, or kept in an image's lower layer, keeps its dates as a snapshot does.
 A backup from before an era began got a fresh stamp: [608](608-an-era-begun-twice.md).
 
-**With four members and with seven,** on real processes: `TestBugARollbackShowsMoreThanFiveRelays` and `TestBugARollbackCertifiesASecondDirectory` pass, and so do their controls.
+**With four members and with seven,** on real processes: `TestCaseARollbackShowsAtMostFiveRelays` and `TestCaseARollbackCertifiesNoSecondDirectory` pass, and so do their controls.

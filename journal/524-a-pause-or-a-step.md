@@ -17,7 +17,7 @@ with a slow clock did the same, by the length of the stop.
 
 Nothing on the wire or in the ledger changes, so this needs no switch.
 
-**The tests.** `TestBugAPausedMajorityPutsTheOthersTimeBack`, and those in `clock_step_test.go`. `TestTheTimeCatchesUpAfterMachinesWerePaused` allowed 101 times the
+**The tests.** `TestAPausedMajorityDoesNotPutTheTimeBack`, and those in `clock_step_test.go`. `TestTheTimeCatchesUpAfterMachinesWerePaused` allowed 101 times the
 pause, and now allows the pause and a second. `TestEpochsGoOnWithWrongClocks` demanded that three of four members ignore a lasting step forward, which is what a pause
 looks like. It now steps them back by as much.
 
@@ -29,7 +29,7 @@ really are ahead for longer, leases end early once, vouchers age by the step, an
 - A member steps at once to a time that **every** portal has reached. After a reboot it hears them all before it answers, so it has stepped by then.
 - No share of the portals is assumed honest, so one that is stops any lie. If none is, they can put a member's time forward by three days each time that it starts, and to three days past its wall clock in all. They already know every relay then.
 
-`TestBugAWallClockThatHidesAStopPutsTheTimeBack` shows it. See also `clock_portals_test.go`, `TestWhatTheTimeHasReachedOutlastsACouncilThatLosesIt` and `TestPollsSayWhatTheTimeHasReached`.
+`TestAWallClockThatHidesAStopDoesNotPutTheTimeBack` shows it. See also `clock_portals_test.go`, `TestWhatTheTimeHasReachedOutlastsACouncilThatLosesIt` and `TestPollsSayWhatTheTimeHasReached`.
 It costs eight bytes in each poll, and works once all portals are updated. A member still gives the old time until it has heard them.
 On real processes, four members were stopped for 40 s and started as after a reboot, with clocks 39 s slow. They had made that up by the time that they were healthy.
 If the wall clocks stay slow, the time then creeps towards them by 1%, which revives no lease.
@@ -41,7 +41,7 @@ If the wall clocks stay slow, the time then creeps towards them by 1%, which rev
 - *Every portal says a year later.* In one run they are honest, and the council has lost a year. In the other all are stolen, which in a small network is one machine. Only a restore takes a step back, and this one would expire every voucher.
   So some bound is needed, and any bound leaves the longer losses. Only three days are made up.
 
-`TestBugAStopThatNoPortalSawPutsTheTimeBack` shows the first, and is marked as expected to fail.
+`TestAStopThatNoPortalSawDoesNotPutTheTimeBack` shows the first, and is marked as expected to fail.
 If the council had a lead that is less than the time lost, and no portal ran on, it loses the lead, since that looks like clocks being mended.
 
 **Attacked.** One liar could move the time by way of the lead ([613](613-a-liar-and-the-lead.md)), and the saved time outlived a restore ([614](614-a-restore-undoes-a-jump.md)).

@@ -13,12 +13,12 @@
    So it helps the others past all rounds in which any has prevoted a block, with precommits for nothing, which bind nobody. Then it takes the latest lock that any can prove with a quorum's prevotes.
 3. Its disk shows that it has never signed in this era ([615](615-only-its-disk-shows-a-member-is-new.md)).
 
-**Tests.** `TestBugAMemberWithAnEmptyDiskSignsTwice`, `TestAMemberThatHasForgottenSitsOut` (seven members; an empty disk, a copy and a snapshot), `TestMembersThatHaveForgottenKeepTheOthersLock` (four and seven), and `TestSigner`, which restarts twice.
+**Tests.** `TestAMemberWithAnEmptyDiskDoesNotSignTwice`, `TestAMemberThatHasForgottenSitsOut` (seven members; an empty disk, a copy and a snapshot), `TestMembersThatHaveForgottenKeepTheOthersLock` (four and seven), and `TestSigner`, which restarts twice.
 `TestForgottenVotes` and `TestForgottenVoteComesBack` demanded that it vote while a member is unheard. They now demand that it does not, and that it does once that member is back.
 
 **Cost.** Two empty blocks. A lost disk counts as a member that is down until a quorum of the others is up: with four members, one that is down and one with a lost disk stop the council until the first returns, or the operators restore it. The member logs why.
 
-**What remains.** In the second way it may sign a harmless second vote, if only a hostile member holds the first. And a snapshot of its disk that leaves no trace is taken for current, unless a member that it hears as it starts holds a later vote of its own. That is part of bug 90: `TestBugASnapshotOfAMemberSignsTwice`.
+**What remains.** In the second way it may sign a harmless second vote, if only a hostile member holds the first. And a snapshot of its disk that leaves no trace is taken for current, unless a member that it hears as it starts holds a later vote of its own. That is part of bug 90: `TestASnapshotOfAMemberDoesNotSignTwice`.
 No rule can do better and still bear a crash: a member that stopped when the snapshot was taken, and one that went on to vote with members now out of reach, start alike and hear the same.
 
 **Attacked.** On real processes with four and seven members, and beside older members: empty and old disks, a damaged `signed`, half the disks lost at once, and one lost while a member is down.

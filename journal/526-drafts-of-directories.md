@@ -11,7 +11,7 @@ a member signs the header only once every gateway shows that draft or, after an 
 
 Leaving unrecalled epochs without a directory would be simpler. But every restore that crossed the end of an epoch would then cost a whole epoch of lookups and grants.
 
-**Tests.** `TestBugARestoreGivesAnEpochASecondDirectory`, which now gives the restore the draft and also requires that the epoch has a directory; `TestADirectoryIsSignedOnlyOnceAGatewayHasItsDraft`; `TestADraftIsNoDirectoryAndNeedsAThreshold`; and
+**Tests.** `TestARestoreGivesAnEpochNoSecondDirectory`, which now gives the restore the draft and also requires that the epoch has a directory; `TestADirectoryIsSignedOnlyOnceAGatewayHasItsDraft`; `TestADraftIsNoDirectoryAndNeedsAThreshold`; and
 `TestARestoreRecallsADirectoryFromItsDraft` on real processes.
 
 **Cost.** A directory comes some two seconds later, or 45 minutes later while a gateway is down, out of 78 hours. While members reach no gateway, the directories in hand run down to two. Gateways keep each directory twice, and ask each member

@@ -10,7 +10,7 @@
 block's votes against the members of its time. The file `origin` carries all that, so every operator makes the origin again and compares. A hash in the blocks would have done too, but would have changed consensus, and would not have
 covered the members named in the snapshot itself.
 
-**Tests.** `TestBugAnAlteredBackupIsAccepted`, `TestAnAlteredOriginIsRefused`, `TestAnExtractProvesItself`, and `TestRestoringACopyFromBeforeAnAmendment` on real processes.
+**Tests.** `TestAnAlteredBackupIsRefused`, `TestAnAlteredOriginIsRefused`, `TestAnExtractProvesItself`, and `TestRestoringACopyFromBeforeAnAmendment` on real processes.
 
 **Cost.** `origin` holds the state twice, and up to 128 MiB of blocks. Operators must all have this version to restore. A status has two more signatures. A backup by an earlier version has none, and needs `--unchecked` from every operator, so take new ones.
 

@@ -10,7 +10,7 @@
 When CometBFT asks for a vote that the member may not give, `unstick` adds the one that it is bound to. It also gives CometBFT the locked block and its prevotes when it lacks them.
 A locked member prevotes its block, and never for nothing: in this library a quorum of those unlocks everyone.
 
-**Tests.** `TestBugLostLogsInTheMiddleOfABlock`, and `TestTwoCrashes` without its wait. `TestALockOutlivesEveryLog` has the locked block decided by a bare quorum with no logs, with one, four and seven members. `TestLogsAreLostUnderLoad`, `TestSigner`.
+**Tests.** `TestTheCouncilSurvivesLostLogsInTheMiddleOfABlock`, and `TestTwoCrashes` without its wait. `TestALockOutlivesEveryLog` has the locked block decided by a bare quorum with no logs, with one, four and seven members. `TestLogsAreLostUnderLoad`, `TestSigner`.
 
 **Cost.** Each block is written once more, in the same synced write as its precommit. The file `signed` keeps its old fields, and an old one is read.
 

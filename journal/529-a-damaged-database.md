@@ -14,7 +14,7 @@
 
 LevelDB also drops a damaged part of its own log without a word. So no member answers while its chain is behind what its file `signed` shows to be decided. A council of one then says that it has gone back, in its log and in `/healthz`.
 
-**Tests.** `TestBugACrashWhileDeletingTheDatabaseStopsAMemberForGood`, `TestBugACrashWhileTheDatabaseIsMadeStopsAMemberForGood`, `TestADamagedDatabaseIsFetchedAgain` (four and seven members), `TestACouncilOfOneRepairsItsDatabase`, `TestACouncilOfOneNeverGoesBackInSilence`.
+**Tests.** `TestAMemberSurvivesACrashWhileDeletingTheDatabase`, `TestAMemberSurvivesACrashWhileTheDatabaseIsMade`, `TestADamagedDatabaseIsFetchedAgain` (four and seven members), `TestACouncilOfOneRepairsItsDatabase`, `TestACouncilOfOneNeverGoesBackInSilence`.
 
 **Cost.** A start reads the whole database, some 200 MB at most. `blocks.damaged` stays until the operator deletes it.
 

@@ -8,7 +8,7 @@
 
 **The fix.** Under the second rules the new ones are drafted first. Since [513](513-a-list-that-shrinks-slowly.md) there are always nodes to draft them from.
 
-**The test.** `TestBugALongStopWithSixNodesIssuesNoDirectory`. It used to reach six nodes by having the council forget 14 of 20 at once, which was bug 13.
+**The test.** `TestALongStopWithSixNodesStillIssuesADirectory`. It used to reach six nodes by having the council forget 14 of 20 at once, which was bug 13.
 It now removes them itself, and checks the same as before.
 
 **The cost.** None. A network that is stuck already needs a seventh node once, as before.

@@ -15,7 +15,7 @@
 - A portal's round that lacks only the council's answers may last four of the council's round trips longer.
 - A connection to a server bears four more seconds of silence for each that its dial took.
 
-**Tests.** `TestBugMembersThatStartFarApartNeverDecide`, `TestBugMembersOverTwoSecondsApartNeverDecide`, `TestFarApart` (3.2 s; four members and seven), `TestLinksToMembersThatAreNotUpdated`,
+**Tests.** `TestMembersThatStartFarApartDecide`, `TestMembersOverTwoSecondsApartDecide`, `TestFarApart` (3.2 s; four members and seven), `TestLinksToMembersThatAreNotUpdated`,
 `TestAFarCouncilDoesNotStopDecisions`, `TestPatienceWithTheCouncilCostsNoRelay`, `TestAFarServerMayBeSilentForLonger`, and the trials `overload-far-council` and `overload-late-council`.
 
 One run each, on a busy machine:

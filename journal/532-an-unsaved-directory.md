@@ -11,7 +11,7 @@ had none.
 also as it stops. The health check fails meanwhile. A directory is still served, since a full disk must not stop lookups. A draft is still shown only
 once it is saved, and its failure now shows in the health check too.
 
-**The test.** `TestBugADirectoryThatCouldNotBeSavedNeverIs`.
+**The test.** `TestADirectoryThatCouldNotBeSavedIsSavedLater`.
 
 **The cost.** A second copy in memory of each unsaved directory, until it is saved or outdated.
 

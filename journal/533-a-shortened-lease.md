@@ -9,7 +9,7 @@
 **Fix.** It takes both. One hostile replica could show a record that a fast clock once signed, which no honest one would take. So the relay drops that expiry if a majority's clocks find it too far ahead.
 Beside it: a private relay took its own record from an earlier address for a successor's, and gave up. It now supersedes it.
 
-**Tests.** `TestBugARestartedRelayShortensItsSavedLease` and `TestALiarCannotHoldARelayToALeaseThatIsTooLong`.
+**Tests.** `TestARestartedRelayKeepsItsSavedLease` and `TestALiarCannotHoldARelayToALeaseThatIsTooLong`.
 
 **Cost.** None.
 

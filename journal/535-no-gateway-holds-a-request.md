@@ -12,7 +12,7 @@
 - An attempt is hedged after 5 s at most, whatever the round trip is thought to be. That doubles for each attempt already open.
 - Once one has answered, the others' time limit goes by the time that it took.
 
-**Tests.** `TestBugOneGatewayParksALookup` and `TestAGatewayCannotChooseHowLongItIsWaitedFor`.
+**Tests.** `TestOneGatewayCannotParkALookup` and `TestAGatewayCannotChooseHowLongItIsWaitedFor`.
 
 **Cost.** While one gateway hangs, up to three more dials in 2 s. They go to the client's first four gateways, and one that fails moves to the end of its list. So more gateways may see its address, but only
 those that the next request would have tried. On a line where a handshake takes over 5 s, a second one begins sooner than it did.

@@ -13,7 +13,7 @@
 
 A relay's writes follow the same rule: after a batch that got no majority, the portal waits for all.
 
-**Tests.** `TestBugJunkFromOneReplicaCutsOffADistantOne`, `TestBugJunkFromOneMemberCutsOffADistantOne`, `TestOneBusyServerEndsNoQuery` and `TestNoGatewayAlwaysHasTheLastRound`.
+**Tests.** `TestJunkFromOneReplicaDoesNotCutOffADistantOne`, `TestJunkFromOneMemberDoesNotCutOffADistantOne`, `TestOneBusyServerEndsNoQuery` and `TestNoGatewayAlwaysHasTheLastRound`.
 
 **Cost.** A query that reaches its third round while some server is mute waits out that round: 2 s for replicas, and 10 s for the council. The first two rounds are as they were.
 

@@ -10,8 +10,8 @@
 the region has no other. The replica then answers for that region. Only the council knows that there is no successor, so the portal first confirms the grant by fresh polls. A successor waits until its predecessor's lease must have ended.
 A replica that is catching up also sends what it holds beside its Retry, for the client to dial.
 
-**Tests.** `TestBugARestartWithThreeReplicasDownStopsLookupsForALease`, `TestOnlyItsRelaysFreshWordOpensARegion`, `TestNoAssuranceWithoutTheCouncil`, and `TestBugARestartedMajorityAnswersNothing` on processes.
-`TestBugAMajorityIsUpButSilentForMinutes` had no relay, and took any answer from an empty replica. It now has a relay, keeps its 30 s, and forbids an answer before the assurance or without the record.
+**Tests.** `TestLookupsGoOnAfterARestartWithThreeReplicasDown`, `TestOnlyItsRelaysFreshWordOpensARegion`, `TestNoAssuranceWithoutTheCouncil`, and `TestCaseARestartedMajorityAnswers` on processes.
+`TestAMajorityThatIsUpAnswersPromptly` had no relay, and took any answer from an empty replica. It now has a relay, keeps its 30 s, and forbids an answer before the assurance or without the record.
 
 **Cost.** One batch for each seat every 20 s, where there was one in about four minutes. Replicas answer it from memory, and the council gets no copy. A relay with over 100 seats checks less often.
 

@@ -14,7 +14,7 @@
 
 They must agree, and a lease is judged by the latest. This time is used for that lookup alone, and never sets the clock. The gateways' part is what keeps a phone that is behind, in an eclipsed region, from an expired entry.
 
-**Tests.** `TestBugAJumpedClockCompletesNoLookupWithoutTheCouncil`, `TestBugARebootedClientFindsNothingWithoutTheCouncil` on real processes, `TestARestartedMachineCompletesALookupUnaided` and
+**Tests.** `TestAJumpedClockCompletesLookupsWithoutTheCouncil`, `TestCaseARebootedClientFindsItsRelayWithoutTheCouncil` on real processes, `TestARestartedMachineCompletesALookupUnaided` and
 `TestAnUnaidedLookupBelievesNoTwoOfItsThreeClocks`. `TestAnEclipsedPhoneThatIsBehindGetsNoExpiredEntry` passes unchanged. `deadline-no-verdict.toml` is now a trial.
 
 **Cost.** Such a lookup is made twice, and waits for the council and for its blocked relays: 8 s for the relays on a quick line, and 15 s at most. A connecting client does not wait for the relays. And there is the first case below, which used to be a refusal.
@@ -23,8 +23,8 @@ They must agree, and a lease is judged by the latest. This time is used for that
 
 1. Everyone is right, at time T. Or it is later, the machine's clock is behind, and four hostile replicas and every gateway replay T. P1 needs the entry in the first run, and P2 forbids it in the second.
    The client returns it. To be wrong takes all of those faults at once, and gives a genuine, old registration of the client's own home, which it would have dialled anyway.
-   This is bug 88, with what remains of [509](509-a-lease-is-judged-last.md): `TestBugAnEclipsedClientThatIsBehindIsGivenAnExpiredEntry`.
+   This is bug 88, with what remains of [509](509-a-lease-is-judged-last.md): `TestAnEclipsedClientThatIsBehindGetsNoExpiredEntry`.
 2. The machine's clocks exclude the time that the replicas give. Either they are wrong, after a reboot or a pause that nobody noticed, or the replicas and the gateways are lying. Likewise if one gateway disputes that time, or gives none: it may be the only honest one. The client refuses, with a hint, and dials what it found.
-   This is bug 89: `TestBugARestartedClientWithAWrongDateCompletesNoLookupUnaided` and `TestBugOneGatewayStopsAnUnaidedLookup`.
+   This is bug 89: `TestARestartedClientWithAWrongDateCompletesALookupUnaided` and `TestOneGatewayCannotStopAnUnaidedLookup`.
 
 **Attacked** with an eclipsed region, a machine that is behind, and one gateway of two lying, which broke it ([597](597-every-gateway-or-none.md)). Its `TestBug` tests fail without the fix.

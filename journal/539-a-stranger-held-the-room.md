@@ -9,7 +9,7 @@
 **Fix.** Requests that are still arriving are charged to their senders' networks, and the largest holder loses one when room is short. It is answered "busy", and its connection stays open, since a gateway's carries many people's requests.
 On a node, the addresses of its shards' replicas are one group and all strangers another, so no number of networks can take more than half. The council has the same sharing by network.
 
-**Tests.** `TestBugAStrangerKeepsARestartedReplicaFromCatchingUp` and `TestManyStrangersLeaveRoomForAPeer`.
+**Tests.** `TestAStrangerCannotKeepAReplicaFromCatchingUp` and `TestManyStrangersLeaveRoomForAPeer`.
 
 **Cost.** Requests that have arrived have a budget of their own, so the bound is 1 MiB higher on a node, and 64 MiB on a member.
 

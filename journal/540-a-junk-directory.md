@@ -8,7 +8,7 @@
 
 **The fix.** The number of nodes must fit the signed number of shards first. Drafts go through the same check.
 
-**The test.** `TestBugOneJunkDirectoryStallsAMirror`.
+**The test.** `TestOneJunkDirectoryDoesNotStallAMirror`.
 
 **The cost.** None.
 

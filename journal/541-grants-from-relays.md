@@ -12,7 +12,7 @@ that has been down, as most replaced relays have, brings none. They count as a c
 
 A relay that lost its own disk during the outage could come back at a sibling, and stay there. It now visits each portal once, if its own says that it has no council and does not know it.
 
-**The tests.** `TestARelayThatLostItsDiskFindsItsGrants`, `TestBugALostPortalDiskUnregistersSoundRelays`, `TestAnEmptyPortalGetsGrantsBackFromItsRelays`, `TestAReplacedRelaysBackupsAreNotTaken`.
+**The tests.** `TestARelayThatLostItsDiskFindsItsGrants`, `TestCaseSoundRelaysStayRegisteredAfterALostPortalDisk`, `TestAnEmptyPortalGetsGrantsBackFromItsRelays`, `TestAReplacedRelaysBackupsAreNotTaken`.
 
 **The cost.** Two new kinds of stream, which older programs close. By the sizes of the fields, about 11 kB for each of a relay's homes, at each attachment,
 change of seats and epoch. Two more goroutines for each uplink. And [bug 147](647-backups-of-a-replaced-relay.md).

@@ -10,7 +10,7 @@
 council's signatures. A directory goes in parts that fit an ordinary request, and only from a listed portal, so strangers hold none of a gateway's memory. A
 part that is replayed changes nothing. Anyone may offer a roster, so rosters are now verified without stopping those who read them.
 
-**The tests.** `TestBugEmptyGatewaysStopAllLookups`, `TestAPortalSuppliesAnEmptyGateway`, `TestAGatewayTakesOnlySoundOffers`.
+**The tests.** `TestCaseLookupsGoOnWithEmptyGateways`, `TestAPortalSuppliesAnEmptyGateway`, `TestAGatewayTakesOnlySoundOffers`.
 
 **The cost.** Two new kinds of request, which an older gateway refuses. During an outage, one connection from each portal to each gateway every 5 s. A
 directory of 10,000 nodes takes 79 requests, one after another. A hostile portal can make an empty gateway hold one unfinished copy of each directory that it lacks.

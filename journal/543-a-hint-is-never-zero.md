@@ -8,7 +8,7 @@
 
 **Fix.** Every hint that a client passes on, from gateways, replicas or members, is at least 250 ms (`lookup.MinHint`).
 
-**Test.** `TestBugAGatewayCanLeaveARefusalWithoutAHint`.
+**Test.** `TestEveryRefusalHasAHint`.
 
 **Cost.** None: the shipped client already waited that long.
 

@@ -14,7 +14,7 @@
 - A member that hears no portal answers Stalled without waiting for the ledger to say so, which a slow council may never do.
 - An overloaded portal asks the relays that it refuses to try a sibling, a few at a time. A sibling that is overloaded too declines.
 
-**The tests.** `TestBugAFullPortalTellsTheCouncil`, `TestBugRelaysLeaveAFullPortalForOneWithRoom`, `TestBugAnOverloadedPortalsWaitCostsNoVoucher` and the transcript `5-portal-overloaded`.
+**The tests.** `TestAFullPortalTellsTheCouncil`, `TestRelaysLeaveAFullPortalForOneWithRoom`, `TestAnOverloadedPortalsWaitCostsNoVoucher` and the transcript `5-portal-overloaded`.
 `TestARelayThatFillsItsPortalKeepsNobodyWaiting` is the attack, and `overload-late-then-stalled` has a late council and paused portals, in which nobody moved. One run of the trial each:
 
 | | mistaken moves | the crowd's p50 and p99 | `recovery` violated |
@@ -27,19 +27,19 @@ A relay that moves breaks its clients' connections, which resume, and it shows i
 
 **Attacked, and mended.** Two relays at an otherwise empty portal were each other's witnesses: [bug 121](621-two-relays-at-an-empty-portal.md). And three more rules close what the first fix left:
 
-- A portal that is full asks any refused relay to move if a sibling says that it has room, though it does not count as overloaded (`TestBugAFullPortalWithFewBusyRelaysTellsNobody`).
+- A portal that is full asks any refused relay to move if a sibling says that it has room, though it does not count as overloaded (`TestAFullPortalWithFewBusyRelaysSaysSo`).
   So a client that fills a portal through one relay can break that relay's connections every 30 s. They resume.
-- A member answers a plain move with Retry while the portal's word stands. So a client whose complaints were lost or late does not pay at its deadline (`TestBugAMoveFromAnOverloadedPortalCostsAVoucher`).
+- A member answers a plain move with Retry while the portal's word stands. So a client whose complaints were lost or late does not pay at its deadline (`TestAMoveFromAnOverloadedPortalCostsNoVoucher`).
   Someone whose relay is really blocked now waits longer too. That had no limit: see [bug 196](696-a-move-put-off-without-end.md).
 - A move names the relays that said that there is no room, in the request's extension. Under the second rules, leaving such a relay does not count against the home
-  (`TestBugLeavingAFullRelayRetiresItsHome`, `TestAMoveNamesTheRelaysThatWereFull`). The relay is still marked, and is given to no more homes. Moves of older clients count as before.
+  (`TestLeavingAFullRelayDoesNotRetireItsHome`, `TestAMoveNamesTheRelaysThatWereFull`). The relay is still marked, and is given to no more homes. Moves of older clients count as before.
   A censor that keeps a relay at its cap, and does not block it, now empties the home without retiring it.
 
 **What remains.** A client still pays after 40 s of "no room" that no portal vouches for to the member that takes its move. Its relay is at its own cap; or it is one of a few that fill their portal, and no sibling has room; or that member does not hear the portal.
 Each has a twin. In one run a sound relay has many honest users, and room after 50 s. In the other a hostile relay opens as many sessions itself, says the same to its client, and never has room.
 Sessions are anonymous, so the client, the portal and the council see the same for any length of time. The first run forbids a voucher, and in the second nothing else frees the client.
 A longer deadline only moves the line. A move without a voucher would break P5, since anyone can claim to have been refused, or can fill a relay to make it true.
-The portal cannot vouch for a relay's own cap: the relay chooses the figure that it announces, and can fill it with sessions. `TestBugAWaitThatNoMemberConfirmsCostsAVoucher` and `TestBugFewBusyRelaysHaveNowhereToGo` are expected failures.
+The portal cannot vouch for a relay's own cap: the relay chooses the figure that it announces, and can fill it with sessions. `TestAWaitThatNoMemberConfirmsCostsNoVoucher` and `TestFewBusyRelaysHaveSomewhereToGo` are expected failures.
 
 A censor that keeps a third of a portal's relays at their limit, and a sibling full too, keeps the refused ones' users from moving for as long as it does so, unless it blocks those relays as well.
 

@@ -14,7 +14,7 @@ against a successor that nobody had tried, and retired four homes of five.
 
 Such moves must count in the end: people who had no spare voucher leave a blocked relay in that way. A move with a complaint counts at once, as before.
 
-**The tests.** `TestBugLeavingADeadRelayRetiresTheHomeOfItsSuccessor` and `TestOnlyMovesFromAWorkingRelayCount`. The model now records that its relays register, and its figures are unchanged.
+**The tests.** `TestLeavingADeadRelayDoesNotRetireTheHomeOfItsSuccessor` and `TestOnlyMovesFromAWorkingRelayCount`. The model now records that its relays register, and its figures are unchanged.
 
 **The cost.** Real evidence from plain moves comes 15 s later, and is lost in a successor's first two minutes. A snapshot ends with the moves that wait, if there are any.
 

@@ -10,8 +10,8 @@ that long, the first one back had all the others' relays replaced.
 **The fix,** under the second rules. They still count as gone after four epochs, which ends their grants. But neither a successor nor a standby takes such a relay's place
 until its seat has run out, when it cannot be registered any more. Epochs in which the council heard no portal do not count towards any portal's silence.
 
-**The tests.** `TestBugRelaysThatStillHaveGrantsAreReplacedForTheirPortalsSilence`, `TestBugTheFirstPortalBackReplacesTheOthersRelays`,
-`TestBugAWorkingRelayIsReplacedAfterAPartition` (real processes), the trial `overload-portal-without-council`, `TestNoSilenceOfAllPortalsReplacesARelay` and
+**The tests.** `TestRelaysThatStillHaveGrantsOutlastTheirPortalsSilence`, `TestTheFirstPortalBackLeavesTheOthersRelays`,
+`TestCaseAWorkingRelayIsKeptAfterAPartition` (real processes), the trial `overload-portal-without-council`, `TestNoSilenceOfAllPortalsReplacesARelay` and
 `TestAStandbyDoesNotJoinARelayThatMayStillServe`. `TestOrphans` expected a successor after five epochs, and now demands none until the grants have run out.
 
 **The cost.** Those whose relay really died with its portal, and did not fail over, pay a voucher for four and a half days instead of one.

@@ -11,7 +11,7 @@ A portal that hears under a tenth of its relays, and has no such confirmation, w
 
 Holding every verdict for 30 s would need no new message, but every death would then keep its users waiting for most of their deadline.
 
-**The tests.** The three `TestBug` tests in `internal/portal/bug_partial_partition_test.go`, `TestAPortalWithNoWitnessGivesRelaysTimeToFailOver`, and the trial `overload-portal-loses-paths`.
+**The tests.** The three `TestBug` tests in `internal/portal/partition_test.go`, `TestAPortalWithNoWitnessGivesRelaysTimeToFailOver`, and the trial `overload-portal-loses-paths`.
 Varnia's `sever` can now cut one way, and half of the random schedules have such partial cuts.
 
 **The cost.**
@@ -25,11 +25,11 @@ Varnia's `sever` can now cut one way, and half of the random schedules have such
 Those tests once had silent relays, which look just like a cut that heals. They keep that case too, with 22 s more.
 Deaths with the sibling down showed [bug 122](622-a-death-that-no-sibling-confirms.md), and a random schedule's one-way cuts showed [bug 123](623-a-one-way-cut.md).
 
-**A portal with no sibling** reported four relays of eight 1.4 s after a partial cut (`TestBugALonePortalReplacesRelaysAfterAPartialCut`). It now holds its verdict for 20 s, in case the path heals.
+**A portal with no sibling** reported four relays of eight 1.4 s after a partial cut (`TestALonePortalKeepsRelaysAfterAPartialCut`). It now holds its verdict for 20 s, in case the path heals.
 It does not wait if the relay's machine has ended the uplink and refuses its connections, since the path then works. So a relay that has crashed is replaced as soon as before, and one whose machine is silent after 21 s in place of 1 s
 (`TestALonePortalReportsADeathInTime`). A firewall can refuse too, so a refusal counts neither where the relay could fail over nor for nearly all of many relays (`TestAFirewallsRefusalsReplaceNoRelay`).
 
-**A firewall that rejects** for 15 s still had four of a lone portal's eight relays replaced after 1.4 s (`TestBugAFirewallThatRejectsBrieflyReplacesALonePortalsRelays`).
+**A firewall that rejects** for 15 s still had four of a lone portal's eight relays replaced after 1.4 s (`TestALonePortalKeepsRelaysThatAFirewallRejectsBriefly`).
 Such a firewall leaves the uplink silent, while a machine whose relay has crashed, or that has rebooted, closes or resets it. So a refusal now spares the 20 s only if the uplink has ended too.
 That costs no time after a crash. The tests' imitation of a rebooted machine was really such a firewall. It now resets old connections too, and their limits are unchanged.
 
@@ -37,8 +37,8 @@ That costs no time after a crash. The tests' imitation of a rebooted machine was
 In one run the relay's machine is switched off, and an honest client complains. In the other every path between it and its operator's portals is cut, and the same complaint comes from a client that is hostile, or cut off from it too.
 The portals and the council see the same until the cut heals. The first run needs a successor at some time, and the second forbids one, so whatever the hold is, a longer cut breaks it.
 The relay could only speak up through a gateway, a member or another operator's portal, which would learn its address. A longer hold would also have a dead relay's users pay, at 40 s.
-`TestBugALonePortalReplacesRelaysAfterALongCut` is an expected failure.
-So is `TestBugPortalsThatBothLoseTheirPathsReplaceAFewRelays`: when both portals lose all their relays, one that had three or fewer reports them after 6 s, since its sibling's look confirms that.
+`TestALonePortalKeepsRelaysAfterALongCut` is an expected failure.
+So is `TestPortalsThatBothLoseTheirPathsReplaceNoRelay`: when both portals lose all their relays, one that had three or fewer reports them after 6 s, since its sibling's look confirms that.
 
 A firewall that resets the uplink as well looks just like a reboot, and has a lone portal's relay replaced at once. Holding every verdict would give it the same 20 s, and no more,
 and would add them to every crash. `TestDemandedProbe` and `TestDieOffIsReportedPromptly` forbid that.

@@ -9,10 +9,10 @@
 **The fix.** A portal claims a relay that a sibling may have only if it has heard it in the last 1.5 s, and since the council last spoke of it. Otherwise it pings, and reports when the answer comes.
 That also holds while the portal is out of touch with the council, and so cannot know where the relay is.
 
-**The test.** `TestBugAPortalTakesBackARelayThatHasLeftIt`.
+**The test.** `TestAPortalDoesNotTakeBackARelayThatHasLeftIt`.
 
 **The cost.** A ping, and its round trip, before a report that has to be repeated. A relay that has just attached has just been heard, so a failover takes no longer.
 
 **What remains.** A consent never expires, so a stolen portal can still claim a relay that once attached to it.
 
-**Attacked.** `internal/portal/testdata/bug_failover.sh` was run once on real processes. The four relays failed over within 3 s, and the council never counted one as gone.
+**Attacked.** `internal/portal/testdata/failover.sh` was run once on real processes. The four relays failed over within 3 s, and the council never counted one as gone.

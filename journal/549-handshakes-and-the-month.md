@@ -13,7 +13,7 @@ A user who downloaded the whole monthly cap got one too.
   One is dropped if its dialer hangs up first, and a datagram if it has waited 5 s. Bytes are counted only once they may go.
 - Half of the monthly cap is kept back, and given out evenly over 32 days. A relay that has only the rest of that left slows to its rate: 90 kB/s by default.
 
-**The tests.** `TestBugAnswersToHandshakesExceedTheCaps`, `TestBugOneUserUsesUpTheMonthlyCap`, `TestARelayOnItsReserveStaysInService`, and `SendsOnlyWhatIsPaidFor` for each carrier. One run each of `bug_live.sh overload`, with the kbit/s that the relay tried to send:
+**The tests.** `TestAnswersToHandshakesKeepToTheCaps`, `TestOneUserCannotUseUpTheMonthlyCap`, `TestARelayOnItsReserveStaysInService`, and `SendsOnlyWhatIsPaidFor` for each carrier. One run each of `live.sh overload`, with the kbit/s that the relay tried to send:
 
 | handshakes a second | before | after |
 |---|---|---|
@@ -32,6 +32,6 @@ At a low cap a crowd reconnects more slowly, and one that waits for its answer c
 - *A flood that fills the line.* The kernel sends 180 to 280 bytes for each TCP connection, whatever the relay does, and answers each ping or closed port too. That is the last two rows, and needs no secret (`LIVE_STRANGER=1`). A relay whose line is full and one that has lost power
   look the same to every portal: neither gets a packet through. The second needs a successor. A relay whose `--max-rate` is above its line's speed can be brought to that state by downloads. `TestScriptHandshakesAtASlowRelay` stays marked.
 - *A monthly cap under 20 GB.* Its even rate, under 3.6 kB/s, carries no session, so such a relay still rests when the cap is used up. A censor's download and an honest user's look the same. After the honest one the home needs a successor,
-  or all its users pay to leave a relay that cannot serve them. `TestBugOneUserUsesUpASmallMonthlyCap` is marked.
+  or all its users pay to leave a relay that cannot serve them. `TestOneUserCannotUseUpASmallMonthlyCap` is marked.
 
 **Tried against it.** The unit tests fail when the meter or the reserve is taken out. The marked live case does not show in every run, and is marked as such.

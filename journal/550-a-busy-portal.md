@@ -18,7 +18,7 @@ The fix of [bug 44](544-a-portals-wait.md) keeps those who are refused meanwhile
 
 **Tried, and dropped.** With rounds of up to 4 s at a busy portal, the trial had 300 moves. But the simulation of a swamped portal with hostile controls then found a sound relay gone.
 
-**The tests.** `TestBugABusyPortalNeverDecides`, `TestABusyPortalDecidesSoonAfterAShortage`, and those of journal 410. The swamped simulations pass with 150 seeds.
+**The tests.** `TestABusyPortalDecides`, `TestABusyPortalDecidesSoonAfterAShortage`, and those of journal 410. The swamped simulations pass with 150 seeds.
 These are single runs on a shared machine, where a calm portal used 0.11 to 0.17 of a core. The figures from before are the review's, from another machine.
 
 | | online p99 | moves | mistaken | the dead are reported |
@@ -30,7 +30,7 @@ These are single runs on a shared machine, where a calm portal used 0.11 to 0.17
 
 **The cost.** A busy portal decides on fewer rounds, though over more time, and a sibling must still confirm it. Someone who keeps a portal busy, and runs over a third of its relays, can delay its decisions.
 
-**Two more rules.** While answers took over 2 s no round was good (`TestBugAStarvedPortalReportsNoDeath`). A busy portal's rounds may now last 3 s. The late ones have a count of their own, which must reach eight,
+**Two more rules.** While answers took over 2 s no round was good (`TestAStarvedPortalReportsADeath`). A busy portal's rounds may now last 3 s. The late ones have a count of their own, which must reach eight,
 so a sound relay's answers would have to be lost for over 16 s. The swamped simulations pass with 200 seeds. And members put off moves while the decision is late: see [bug 122](622-a-death-that-no-sibling-confirms.md).
 
 These are single runs of `overload-short-portal-briefly` on four cores of a slower and busier machine than the above. About 230 of the moves are from blocked relays.
@@ -45,11 +45,11 @@ which began the count again, so its dead were reported 46 s after they died. The
 
 **Attacked,** by reading only. No way was found for a busy portal's shorter count to pass over the sibling's look. A lone portal has no such look, and rests on the simulations.
 
-**Attacked again.** `TestBugAStarvedPortalReportsNoDeath` fails without the slow rounds. On a very busy machine `overload-short-portal` misses its terms too, with the two rules or without.
+**Attacked again.** `TestAStarvedPortalReportsADeath` fails without the slow rounds. On a very busy machine `overload-short-portal` misses its terms too, with the two rules or without.
 Run side by side, the worst p99 was 73 s with them and 71 s without, and there were 357 moves against 473. An earlier run with them had 62 s and 237. No promise was broken.
 On 16 cores of a quieter machine, whose control passed, it missed them too: 71 s and 384 moves at 921f2e9b, and 71 s and 366 at 8a3e0040. So it is marked as well. Its terms are unchanged.
 
-**A pause taken for load.** A portal that was busy already now takes a gap of up to 6 s for load: the round fails, but takes only one from the count. `TestBugAStarvedPortalsPausesBeginTheCountAgain` fails without that.
+**A pause taken for load.** A portal that was busy already now takes a gap of up to 6 s for load: the round fails, but takes only one from the count. `TestAStarvedPortalsPausesDoNotBeginTheCountAgain` fails without that.
 The simulations of a portal that pauses or is swamped find no sound relay gone in 150 seeds, also with hostile controls. These are single runs on four cores of a very busy machine, and none broke a promise or had a mistaken move.
 
 | | worst p99 without | with | moves without | with |

@@ -8,7 +8,7 @@
 
 **Fix.** The exit also lists them for each connection and UDP target. If it cannot, for lack of descriptors, it treats the target as its own.
 
-**Test.** `TestBugTheExitReachesAnAddressThatCameLater`. **Cost.** 27 µs for each connection, on a machine with few addresses.
+**Test.** `TestTheExitRefusesAnOwnAddressThatCameLater`. **Cost.** 27 µs for each connection, on a machine with few addresses.
 
 **Remains.** An address that a router forwards to the machine is not on any interface. The portal knows it only if a flag advertises it.
 

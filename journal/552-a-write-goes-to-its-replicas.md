@@ -9,7 +9,7 @@
 **The fix.** Every batch, a private relay's too, may go only to the replicas of its grant's region and epoch, once to each. A withdrawal from a seat
 that the relay does not hold must verify.
 
-**The test.** `TestBugATokenSendsAnyRequestAsThePortal`, `TestAWriteGoesOnlyToItsReplicasAndOnceToEach`.
+**The test.** `TestATokenCannotSendAnyRequestAsThePortal`, `TestAWriteGoesOnlyToItsReplicasAndOnceToEach`.
 
 **The cost.** A few signature checks for each withdrawal; not measured.
 

@@ -8,7 +8,7 @@
 
 **The fix.** The exit connects to the ingress's own port, by the address that it listens on or the one that it advertises.
 
-**The test.** `TestBugAClientFindsTheIngressThroughTheExit`.
+**The test.** `TestNoClientFindsTheIngressThroughTheExit`.
 
 **The cost.** None was measured. Clients' connections can take strangers' places at the ingress, as anyone's can, and are evicted first when they are most.
 

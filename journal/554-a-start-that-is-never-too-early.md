@@ -13,12 +13,12 @@
 - A flight that is dated ahead, within the leeway, is answered only when its time has come ([bug 190](690-an-answer-that-went-early.md)).
 - An ingress never goes by a wall clock. Until it has the council's time it counts from a random moment before 1970, which its enroller gives to admitted relays. So relays can still attach while the council is down.
 
-**The tests.** `TestBugARelayAnswersAFlightTwiceAfterAQuickRestart`, `TestBugFlightsAreAnsweredTwiceWhenAPortalStartsBehind`, `TestBugAnOlderPortalsClockDatesTheStart`, `TestARelayBelievesAPortalsOwnClockOnlyIfItsOwnAgrees`, and `AnswersNoFlightBeforeItsTime` for each carrier.
+**The tests.** `TestARelayAnswersAFlightOnceAcrossAQuickRestart`, `TestFlightsAreAnsweredOnceWhenAPortalStartsBehind`, `TestAnOlderPortalsClockDoesNotDateTheStart`, `TestARelayBelievesAPortalsOwnClockOnlyIfItsOwnAgrees`, and `AnswersNoFlightBeforeItsTime` for each carrier.
 
 **The cost.** `Decision` gains eight bytes. A portal has no time only after a reboot or a lost disk while the council is down. Until the council is back, relays must then come through its enroller, older relays cannot attach to it,
 and a relay that restarts with a clock that differs from the portal's serves nobody. A relay whose clock has drifted behind answers up to half a second later. A new relay whose clock is over 2 s out cannot enrol at an older portal, and tells its volunteer to check the date.
 
-**What remains.** With no council, a portal and a relay that are behind by the same amount, as on one machine, are believed (`TestBugFlightsAreAnsweredTwiceWhenBothClocksAreBehind`, marked).
+**What remains.** With no council, a portal and a relay that are behind by the same amount, as on one machine, are believed (`TestFlightsAreAnsweredOnceWhenBothClocksAreBehind`, marked).
 Take both with empty disks, and a flight dated just after their clocks' start. In one run the clocks are right and the flight is new. In the other they were set back, and the last process answered it.
 Both parties see the same, and only the first run may be served. To serve neither would make every relay depend on the council for a restart.
 A council whose time has gone back is believed too. And a relay whose clock has drifted ahead, by half a second at most, answers a flight that is dated ahead that much too soon, which matters only if it restarts within that time.

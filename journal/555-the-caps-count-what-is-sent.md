@@ -9,7 +9,7 @@
 **The fix.** Towards a client, the listener pays for each packet as it is, with 72 bytes for headers. Towards the portal, each read costs the most that its record can be, and each connection three small records more.
 Connections take turns by 2 KiB, so that datagrams get the same share as large records.
 
-**The test.** `TestBugAClientExceedsTheCapsWithSmallRecords`: the relay now counts 613 kB and sends 477 kB, where it counted 165 kB and sent 75 MB.
+**The test.** `TestSmallRecordsKeepToTheCaps`: the relay now counts 613 kB and sends 477 kB, where it counted 165 kB and sent 75 MB.
 
 **The cost.** A cap buys less payload: about 2% less in large records, about 15% over `udp`, and far less in keystrokes. These are computed, not measured. The status page shows the larger count.
 

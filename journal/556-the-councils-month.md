@@ -11,7 +11,7 @@ way.
 month resets the count; one that bears a future month is taken for this month's. A resting relay asks the enrollers for the time. `Decision` gains
 `time_is_guessed` at its end, so that a portal's own wrong clock is not believed either.
 
-**The test.** `TestBugAWrongClockAtBootResetsTheMonthlyCap`, `TestBugAWrongClockAtStartResetsTheMonthlyCap`, `TestARestingRelayGoesByTheCouncilsDate`,
+**The test.** `TestTheMonthlyCapSurvivesAWrongClockAtBoot`, `TestTheMonthlyCapSurvivesAWrongClockAtStart`, `TestARestingRelayGoesByTheCouncilsDate`,
 `TestOnlyALaterMonthErasesTheCount`.
 
 **The cost.** One byte in `Decision`. A resting relay calls an enroller when it starts, and goes on resting until it finds one that has the council's

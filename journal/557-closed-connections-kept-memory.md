@@ -8,7 +8,7 @@
 
 **Fix.** A connection that has no half-close, as no carrier's has, is gone altogether once either direction to it has ended. `Join` then ends both at once.
 
-**Tests.** `TestBugAClosedConnectionKeepsARelaysMemory`. With `bug_live.sh abandoned` the relay's peak stayed at 30 MiB, and it was left with 3 sockets.
+**Tests.** `TestAClosedConnectionFreesARelaysMemory`. With `live.sh abandoned` the relay's peak stayed at 30 MiB, and it was left with 3 sockets.
 
 **Cost.** None found. What the client sent last may be dropped, and its session sends that again.
 

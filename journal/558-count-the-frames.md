@@ -8,7 +8,7 @@
 
 **The fix.** A dialer sees each frame through QUIC's logging interface, and ends a flow that has over 12,000 unread. The largest window holds about 6,000 full ones.
 
-**The test.** `TestBugARelayFillsItsClientsMemory`: the flow ends, and the heap has grown by 2 MiB.
+**The test.** `TestARelayCannotFillItsClientsMemory`: the flow ends, and the heap has grown by 2 MiB.
 
 **The cost.** QUIC now builds a log event for each of a dialer's packets; the time was not measured. A flow that is wrongly ended is dialled again, and its session resumes.
 

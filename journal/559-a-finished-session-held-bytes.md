@@ -9,7 +9,7 @@
 **Fix.** A stream that has arrived whole can be read whole, whatever becomes of its session: a read that returns bytes returns no error. At the portal the streams of an ended session drain for up to ten minutes.
 Their sockets and memory are still charged, and they are among the first to be evicted. A session also does not count as finished while a stream is being opened, or while a stream's end is in yamux's queue, which it cannot show.
 
-**Tests.** `TestBugAnUnreadDownloadDiesWithItsFinishedSession`, `TestBugAnIdleHangUpCutsOffAClosedUpload`.
+**Tests.** `TestAnUnreadDownloadOutlivesItsFinishedSession`, `TestAnIdleHangUpWaitsForAClosedUpload`.
 
 **Cost.** A destination that takes nothing, or does not close, holds its socket for some minutes after its client has gone. It already did so while the client stayed.
 

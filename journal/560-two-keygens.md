@@ -9,6 +9,6 @@
 **Fix.** `host.CreateFile` links the finished file to its name, which fails if that exists. The loser reads the winner's key. A file system with no links
 claims the name first; a crash there can leave an empty key, which was never reported, and which is refused as damaged.
 
-**Test.** `TestBugTwoKeygensAtOnceLoseAKey`. **Cost.** None.
+**Test.** `TestTwoKeygensAtOnceLoseNoKey`. **Cost.** None.
 
 **Attacked.** By reading only. Nothing was found.

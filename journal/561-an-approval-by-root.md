@@ -14,6 +14,6 @@
   signature may have been given out. `restore` overwrites one only with `--replace`.
 - An approval drafted from an old network file was ignored in the same way. `approve` now looks at the member's own rosters, and says that another has passed.
 
-**Tests.** `TestBugAnApprovalByRootIsIgnoredInSilence`, `TestMistakesInGrowingLoseNothing`.
+**Tests.** `TestAnApprovalByRootIsNotIgnoredInSilence`, `TestMistakesInGrowingLoseNothing`.
 
 **Cost.** A member with such a file left from before is unhealthy until its operator gives it the file.

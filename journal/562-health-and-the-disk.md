@@ -14,7 +14,7 @@ removals. A gateway with its own TLS does not start without its key, and is unhe
 A relay that cannot save its count of bytes is unhealthy too, and tries again each minute: see `TestACountThatWasNotSavedIsSavedLater`.
 A council member with a full disk was already unhealthy, but said that it was cut off. It now names the error: see `TestAFullDiskIsNamedAndThenForgotten`.
 
-**The test.** `TestBugHealthIsOKWithAFullDisk`, `TestBugAPortalThatCannotReportDeadRelaysSaysOK`, `TestBugAGatewayThatLostItsKeySaysOK`,
+**The test.** `TestCaseAFullDiskIsUnhealthy`, `TestAPortalThatCannotReportDeadRelaysIsUnhealthy`, `TestAGatewayThatLostItsKeyIsUnhealthy`,
 `TestAKeyThatNoClientWouldAcceptIsUnhealthy`.
 
 **The cost.** A gateway with its own TLS needs `keygen` first, even behind a CDN. Among pinned gateways, a new one is unhealthy until it is listed.

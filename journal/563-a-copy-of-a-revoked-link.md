@@ -10,7 +10,7 @@
 revoked since: the disk is the same either way, and the network keeps nothing of private relays. So it takes a new link, leaves the file as it is, and says so in its log
 and in `hopscotch share`. The volunteer, who does know, can bring the copy's link back with `share --restore`. Unpacking a copy over a relay's directory changes nothing.
 
-**The tests.** `TestBugTheCopyOfTheKeysRevivesARevokedLink`, `TestACopyOfTheLinksKeyIsUsedOnlyOnRequest`, `TestAnOlderPrivateRelayKeepsItsLink`.
+**The tests.** `TestTheCopyOfTheKeysRevivesNoRevokedLink`, `TestACopyOfTheLinksKeyIsUsedOnlyOnRequest`, `TestAnOlderPrivateRelayKeepsItsLink`.
 
 **The cost.** After a private relay loses `data`, its friends are locked out until the volunteer runs one command. An existing relay keeps its link.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Nothing is written to a connection unless it began with `GET` and the secret path. Connections are not kept alive, so a browser cannot lend the user's own to a site.
 
-**Test.** `TestBugAWebPageGetsAnAnswerForABadPath`. **Cost.** None. A site can still time the difference between a port that hangs up and one that is closed.
+**Test.** `TestAWebPageGetsNoAnswerForABadPath`. **Cost.** None. A site can still time the difference between a port that hangs up and one that is closed.
 
 **Attacked.** By reading only. Nothing was found.

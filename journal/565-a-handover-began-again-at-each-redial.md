@@ -9,7 +9,7 @@
 **Fix.** A handover lasts as long as the session that carries it is the present one. The portal ends it when that session is itself resumed through another portal, so sessions still cannot nest. The old portal's time to answer
 counts only while the carrying session works, and is not delivering bytes that the answer could be behind. At a redial the inner connection takes the new relay's timing, so that it does not link the two relays.
 
-**Tests.** `TestBugAHandoverMakesNoProgressOnAFrozenLine`, in which the download now gets 205,824 bytes, as it does at an unchanged portal; `TestBugARedialOnASlowLineBreaksAHandedOverDownload`; `TestAHandoverEndsWhenItsSessionIsHandedOver`.
+**Tests.** `TestAHandoverProgressesOnAFrozenLine`, in which the download now gets 205,824 bytes, as it does at an unchanged portal; `TestAHandedOverDownloadSurvivesARedialOnASlowLine`; `TestAHandoverEndsWhenItsSessionIsHandedOver`.
 
 The new trial `frozen-lines-long` freezes lines for 360 s. In one valid run each, on a busy machine, the crowd's p99 was 354 s just before this fix and 112 s after it. It and `frozen-lines-small` now have terms for connecting and for waits.
 

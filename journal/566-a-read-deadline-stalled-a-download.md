@@ -8,7 +8,7 @@
 
 **Fix.** At the client yamux sees no read deadline. A goroutine reads each stream into a `net.Pipe`, whose deadlines are the app's (`internal/tunnel/stream.go`). The portal never reads after a deadline, and keeps the bare stream.
 
-**Test.** `TestBugAReadDeadlineStallsADownloadForEver`.
+**Test.** `TestADownloadGoesOnAfterAReadDeadline`.
 
 **Cost.** At the client, one more copy of each byte, and for each stream a goroutine and a buffer of 1 or 16 KiB.
 

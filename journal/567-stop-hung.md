@@ -9,7 +9,7 @@
 **Fix.** Closing a client's stream releases its callers at once, and waits 100 ms at most for the queue. The portal is then told in the background. So any app's `Close` is prompt, in whatever order it stops things.
 A `Close` that interrupts a `Write` is a reset.
 
-**Tests.** `TestBugStopHangsWhileUploadsAreStalled`, `TestNothingWaitsForAFullQueue`, `TestAnUploadThatCloseInterruptsIsNoCleanEnd`.
+**Tests.** `TestStopIsPromptWhileUploadsAreStalled`, `TestNothingWaitsForAFullQueue`, `TestAnUploadThatCloseInterruptsIsNoCleanEnd`.
 
 **Cost.** A goroutine for each stream that is closed during a stall, until the session moves on or ends.
 

@@ -9,6 +9,6 @@
 **Fix.** A file named `founding` is written first, and removed before any process runs. While it is there, founding begins again with the same keys.
 A network that has run and lost `members.json` is still refused. The demo shares the code.
 
-**Test.** `TestBugAnInterruptedFoundingNeverStarts`. **Cost.** None. A directory that an older program left in that state must be deleted.
+**Test.** `TestAnInterruptedFoundingStarts`. **Cost.** None. A directory that an older program left in that state must be deleted.
 
 **Attacked.** By reading only. Nothing was found.

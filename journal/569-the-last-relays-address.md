@@ -12,7 +12,7 @@ then return beside its successor, unless a home still holds it, as before. The p
 That passed on a quiet machine, and failed on a busy one, where the old relay still held its address: its withdrawal can be lost as the server stops. A portal waits an hour to report its last
 relay gone, in case it has lost the path. It now does not if another relay is heard at that very address, and has passed its probe.
 
-**The tests.** `TestTheLastRelayIsGoneOnceAnotherAnswersAtItsAddress`, `TestBugChangingTheOnlyRelaysCarrierStopsTheNetwork`, `TestTheLastRelaysAddressIsFreeAtOnce`, `TestAnEmptyNetworkTakesOnlyAPrefixesWorthOfKeys`.
+**The tests.** `TestTheLastRelayIsGoneOnceAnotherAnswersAtItsAddress`, `TestTheOnlyRelayCanChangeItsCarrier`, `TestTheLastRelaysAddressIsFreeAtOnce`, `TestAnEmptyNetworkTakesOnlyAPrefixesWorthOfKeys`.
 
 **The cost.** An existing network must switch to the second rules.
 

@@ -14,7 +14,7 @@
 
 Varnia's checker now has a rule for the minute, which blocks and hostile relays do not turn off (`check/minute.go`).
 
-**The tests.** `TestBugASlowHandshakeHoldsAClientPastTheMinute`, `TestALateConnectionGetsNoLongerThanTheMinute`, and `TestABlockIsNoExcuseForTheMinute` for the checker.
+**The tests.** `TestASlowHandshakeHoldsNoClientPastTheMinute`, `TestALateConnectionGetsNoLongerThanTheMinute`, and `TestABlockIsNoExcuseForTheMinute` for the checker.
 
 **The cost.** A client whose portal takes over 8 s to answer now dials again meanwhile. It keeps the old connection if that answers first.
 

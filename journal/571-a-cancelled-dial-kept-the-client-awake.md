@@ -9,7 +9,7 @@
 **Fix.** yamux is given no context. A stream is opened in a goroutine, of which a session has 256 at most, and is reset if its caller has gone (`host.Finish`).
 An uplink leaked in the same way when its queue was full, and has the same fix.
 
-**Tests.** `TestBugACancelledDialKeepsTheClientAwakeForEver`, `TestNothingWaitsForAFullQueue`, `TestAnOpeningThatIsGivenUpLeavesNoStream`.
+**Tests.** `TestAClientSleepsAfterACancelledDial`, `TestNothingWaitsForAFullQueue`, `TestAnOpeningThatIsGivenUpLeavesNoStream`.
 
 **Cost.** One short goroutine for each dial, and for each stream of an uplink.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The request has a context of its own. A reset ends it at once. After a half-close it lasts while the answer moves, by the rule that `Join` has for SOCKS.
 
-**Tests.** `TestBugAHalfCloseCancelsAPlainRequest`, `TestAProgramThatResetsEndsItsPlainRequest`.
+**Tests.** `TestAPlainRequestSurvivesAHalfClose`, `TestAProgramThatResetsEndsItsPlainRequest`.
 
 **Cost.** A full close looks the same as a half-close. So a request whose program has closed lasts until the site answers, or two to four minutes.
 

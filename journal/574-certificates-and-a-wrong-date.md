@@ -15,7 +15,7 @@ signatures and authorities are checked as before. That time is never before 2026
 
 Servers go by the council's time, or else by their date ([673](673-who-may-accept-an-expired-certificate.md)).
 
-**The test.** `TestBugAClientWithASlowClockReachesNoGatewayBehindACDN`, `TestACertificateIsRefusedForItsDatesOnlyIfItIsKnownToHaveExpired`, `TestTheSitesCertificateIsNotJudgedByTheDate`.
+**The test.** `TestAClientWithASlowClockReachesAGatewayBehindACDN`, `TestACertificateIsRefusedForItsDatesOnlyIfItIsKnownToHaveExpired`, `TestTheSitesCertificateIsNotJudgedByTheDate`.
 
 **The cost.** Whoever is on the path, and holds the key of an expired certificate for the name, can pose as the server, even to a device whose date is right. A domain's
 former owner may have one. Against a newcomer it may have expired at any time since 2026 began. Against a client in regular use it must have expired in about the last

@@ -11,7 +11,7 @@ depend on how long a hash takes, so a slow device is counted in full.
 
 The wait for the next day had the opposite fault: it was a timer, which stands still while a device sleeps. It now looks at the clock every minute.
 
-**The test.** `TestBugAPauseDuringAPuzzleUsesUpTheDaysCap`. Nothing tests a device's sleep.
+**The test.** `TestAPauseDuringAPuzzleIsNotCharged`. Nothing tests a device's sleep.
 
 **The cost.** Each freeze is charged up to half a second. A process that gets no processor for longer than that is not charged for the rest. A puzzle is now also saved as it begins, which is one more write. Not tried on a phone.
 

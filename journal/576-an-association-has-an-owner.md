@@ -10,7 +10,7 @@
 in 127.0.0.0/8, which only the reply tells, so a sweep has 16 million addresses to try. Our own SOCKS client follows such a reply if it has logged
 in to a proxy on the loopback.
 
-**The test.** `TestBugAnAppWithoutThePasswordSendsUDPThroughTheTunnel`, `TestWithAPasswordOnlyTheNamedPortMaySend`.
+**The test.** `TestAnAppWithoutThePasswordSendsNoUDP`, `TestWithAPasswordOnlyTheNamedPortMaySend`.
 
 **The cost.** With a password, a program that names port 0 loses UDP if it ignores the reply's address, or runs on Apple's systems or over IPv6. It
 has not been tried on a phone.

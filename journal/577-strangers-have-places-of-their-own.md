@@ -9,7 +9,7 @@
 **The fix.** With a password, connections that have yet to give it have 512 places of their own, and one more closes the oldest. If descriptors run out, half of them are closed. A 407 to a first
 request ends its connection. That request's head is read before package http is given the connection, and may have 32 KiB: each stranger could otherwise have held a megabyte.
 
-**The test.** `TestBugAnAppWithoutThePasswordShutsTheProxy`, `TestStrangersTakeNoProgramsPlace`, `TestAStrangersRequestEndsItsConnection`.
+**The test.** `TestAnAppWithoutThePasswordCannotShutTheProxy`, `TestStrangersTakeNoProgramsPlace`, `TestAStrangersRequestEndsItsConnection`.
 
 **The cost.** A program that waits for a 407 connects twice. One whose first head is over 32 KiB is refused. Without a password nothing changes.
 

@@ -11,7 +11,7 @@ gateways for rosters instead would show the client's address to each in turn. On
 
 A connected client that is too old no longer wakes to seek spares. It gets its rosters when it refreshes its relays.
 
-**The test.** `TestBugANewcomerThatIsTooOldStopsFetchingRosters`.
+**The test.** `TestANewcomerThatIsTooOldKeepsFetchingRosters`.
 
 **The cost.** Each member answers those pings, for as long as an old client is left running with no relay.
 

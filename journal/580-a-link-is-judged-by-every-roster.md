@@ -9,7 +9,7 @@
 **The fix.** The warning is shown before an unlisted gateway is dialled. From then on, or from the first verdict, the status is worked out from the rosters that the client has
 at that moment, so a new roster raises or clears it.
 
-**The test.** `TestBugASilentForgedGatewayIsNotReported`, `TestBugALinkToARemovedGatewayIsNotReported`.
+**The test.** `TestASilentForgedGatewayIsReported`, `TestALinkToARemovedGatewayIsReported`.
 
 **The cost.** An honest link to a new gateway, given to a client whose old gateways are blocked, shows the warning until that gateway has supplied its roster.
 

@@ -9,7 +9,7 @@
 **The fix.** All hashing goes through the one meter of [575](575-a-pause-is-not-work.md). At the cap the solution is still sent, with the stamp that it has. The flag's 0 now means none;
 in `client.Config` zero is still the default, as it says. Less than a millisecond counts as nothing left, since the wallet cannot count it.
 
-**The test.** `TestBugStampsAreSoughtPastThePuzzleCap`, `TestBugAPuzzleCapOfZeroIsFourHours`.
+**The test.** `TestStampsKeepToThePuzzleCap`, `TestAPuzzleCapOfZeroIsNotTheDefault`.
 
 **The cost.** A client at its cap keeps its place in a busy council's queue, and cannot improve it. Stamps use time that puzzles could have had. Whoever gave 0 to get the default must drop the flag.
 

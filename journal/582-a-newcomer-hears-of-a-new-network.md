@@ -9,7 +9,7 @@
 **The fix.** The call also ends a context. Fetching the first rosters runs under it, and so starts again at once. It ends the wait to redeem an invitation too, and a puzzle's wait if no gateway could be
 reached. The council's own hints to a puzzle still hold.
 
-**The test.** `TestBugANewcomerIgnoresNetworkChanged`, `TestNetworkChangedEndsAPuzzlesWaitForAGateway`.
+**The test.** `TestANewcomerHeedsNetworkChanged`, `TestNetworkChangedEndsAPuzzlesWaitForAGateway`.
 
 **The cost.** A first fetch that was under way is begun again.
 

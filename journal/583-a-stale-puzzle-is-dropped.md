@@ -9,7 +9,7 @@
 **The fix.** The council and the client share `record.ChallengeLife`. An unsolved puzzle that is older is not resumed, and is stopped if it grows so old while it runs, as when the app is frozen. It is replaced
 only once a signed header shows the later epoch. A solved one is still offered, which costs one request.
 
-**The test.** `TestBugAPuzzleThatIsTooOldIsResumed`. Nothing tests a puzzle that grows too old while it runs.
+**The test.** `TestAPuzzleThatIsTooOldIsNotResumed`. Nothing tests a puzzle that grows too old while it runs.
 
 **The cost.** A client whose clock is fast, and which cannot hear the council, may drop a puzzle as many epochs early as headers are signed ahead.
 

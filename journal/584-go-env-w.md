@@ -8,6 +8,6 @@
 
 **Fix.** The script sets `GOENV=off`, and carries over only where modules come from and are cached.
 
-**Test.** `TestBugAReleaseDependsOnGoEnvW`. **Cost.** None.
+**Test.** `TestAReleaseIgnoresGoEnvW`. **Cost.** None.
 
 **Attacked.** By reading only. Nothing was found.

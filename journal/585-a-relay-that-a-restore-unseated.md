@@ -15,7 +15,7 @@ The trial `restore-unseats` then showed it on real processes: 13% of the second 
 **Fix.** A relay that has said that it is not in service, and says so again ten seconds or more later, has failed for long enough, if the council has said that the home is vacant or the identity unknown.
 It also no longer holds up a move at the deadline with one more dial. It is still never called blocked.
 
-**Tests.** `TestBugARelayThatARestoreUnseatedHoldsItsClientForAMinute`, and the transcripts `4-unseated-and-gone` and `4-unseated-for-a-while`, and that trial.
+**Tests.** `TestARelayThatARestoreUnseatedIsLeftPromptly`, and the transcripts `4-unseated-and-gone` and `4-unseated-for-a-while`, and that trial.
 
 | 1,000 simulated clients, and a vacant home | over a minute, before | worst | after | worst |
 |---|---|---|---|---|

@@ -1,6 +1,6 @@
 # 586: A liar and a partition hide a withdrawal or a successor (open)
 
-This is what is left of [bug 34](534-one-liar-said-none.md). `TestBugOneLyingReplicaHidesAWithdrawal` shows it.
+This is what is left of [bug 34](534-one-liar-said-none.md). `TestOneLyingReplicaHidesNoWithdrawal` shows it.
 
 **Found by** someone unnamed. Who found it was not recorded.
 

@@ -10,7 +10,7 @@
 a majority have kept their disks, and lets a replica say "none" only if five have. A lone node must have kept its own. Otherwise they wait for each region's relay, or until the lost leases have ended.
 The file says which stores are whole, so a second restart does not make a lost disk good. A kept disk is never enough by itself among seven.
 
-**Tests.** `TestBugAWriteIsLostWithEveryDiskThatHadIt`, `TestBugCopiesOfEveryDiskHideASavedWrite`, `TestALostDiskIsMadeGoodOnlyByCatchingUp`, `TestThreeLostDisksAndALiarMakeNoFifthToSayNone` and `TestAKeptDiskLacksNothingOfALaterEpoch`.
+**Tests.** `TestAWriteOutlivesEveryDiskThatHadIt`, `TestCopiesOfEveryDiskHideNoSavedWrite`, `TestALostDiskIsMadeGoodOnlyByCatchingUp`, `TestThreeLostDisksAndALiarMakeNoFifthToSayNone` and `TestAKeptDiskLacksNothingOfALaterEpoch`.
 `TestCatchingUp` demanded an answer after six lost disks, and now forbids one after four. Varnia's checker no longer excuses the loss of every copy. It, the audit and the simulation count the new refusals under bugs 100 and 101.
 
 **Cost.** After four disks of a shard are lost or copied together, its regions wait for their relays, or for 11 minutes ([600](600-restarted-replicas-with-no-relay.md)). After three, vacant homes do ([601](601-a-vacant-home-is-refused.md)).

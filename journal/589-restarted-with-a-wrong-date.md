@@ -11,4 +11,4 @@ The client has the same bytes and the same clocks in both. P1 demands the entry 
 So it does with the right date, or after its wall clock has jumped, while any one gateway is out of reach, has no time or gives another ([597](597-every-gateway-or-none.md)). That gateway may be the only honest one.
 A hostile portal that is the first to tell a restarted client the time can also stop its lookups until the council is back.
 
-**Tests.** `TestBugARestartedClientWithAWrongDateCompletesNoLookupUnaided` and `TestBugOneGatewayStopsAnUnaidedLookup`, which are expected to fail.
+**Tests.** `TestARestartedClientWithAWrongDateCompletesALookupUnaided` and `TestOneGatewayCannotStopAnUnaidedLookup`, which are expected to fail.

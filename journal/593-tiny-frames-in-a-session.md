@@ -11,6 +11,6 @@ But yamux's list of a stream's frames never shrinks, and it goes on storing data
 **Fix.** `frameCounter` follows the frames on their way in. A stream is charged 48 bytes for each frame beyond 256 that has waited at once, and twice the size of any data
 after its end, until both yamux and the portal have let go of it. Nothing is refused: as with all buffers, the largest holder is evicted when room runs out.
 
-**Tests.** `TestBugTheListOfAStreamsFramesIsNotCharged`, `TestBugBytesAfterAStreamsEndAreNotCharged`, `TestFramesThatDoNotWaitAreNotCharged`.
+**Tests.** `TestTheListOfAStreamsFramesIsCharged`, `TestBytesAfterAStreamsEndAreCharged`, `TestFramesThatDoNotWaitAreNotCharged`.
 
 **Cost.** A lock for each frame and each read, and about 100 bytes for each stream. Throughput was not measured.

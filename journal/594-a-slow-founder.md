@@ -10,7 +10,7 @@ Only two honest members had shares.
 
 **Fix,** under the [second rules](500-the-second-rules.md). The deals and the justifications wait for every sitting member that is to stay, and so for every founder. `/healthz` names whom they wait for.
 
-**Test.** `TestBugASlowFounderAndAHostileOneEndTheKeys`. In `TestNoKeyIsMadeWhileAFounderIsAway` the cheat now sends an empty justification, since its silence cannot be told from an honest member's delay.
+**Test.** `TestTheKeysSurviveASlowFounderAndAHostileOne`. In `TestNoKeyIsMadeWhileAFounderIsAway` the cheat now sends an empty justification, since its silence cannot be told from an honest member's delay.
 
 **Cost.** None that is new: the same members could already hold a ceremony up, by giving no response.
 

@@ -9,7 +9,7 @@ could be left with no link by which to give its own response and pledge.
 
 **Fix.** The others ask a member that moves for those, at its new address, as they ask a newcomer.
 
-**Test.** `TestBugAMemberCannotMove`.
+**Test.** `TestAMemberCanChangeItsAddress`.
 
 **Cost.** A member that moves counts as down until the amendment has passed. A council of three or fewer can spare nobody, so it [replaces the member](../docs/operating.md#add-or-remove-a-server) by one with a new key instead.
 

@@ -9,7 +9,7 @@ And 250 KB of an unfinished handshake message, sent right behind some HTTP/2 req
 
 **Fix.** A gateway uses `line.TLSServer`, as a portal does, which ends a connection that sends 24 KiB with no data in it. Package http is given the decrypted stream, and knows HTTP/2 by its preface.
 
-**Tests.** `TestBugAGatewayKeepsAPaddedHello`, `TestBugAGatewayKeepsAHandshakeMessageThatFollowsARequest`.
+**Tests.** `TestAGatewayFreesAPaddedHello`, `TestAGatewayFreesAHandshakeMessageThatFollowsARequest`.
 
 **Cost.** Plain HTTP that is sent to the TLS port is closed without Go's explanation. Each connection can still keep up to 24 KiB of a message uncharged.
 

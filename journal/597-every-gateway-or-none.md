@@ -12,7 +12,7 @@
 - If the gateways that carried a lookup put the time over a slack after the span, and after a lease's end, the client asks the council. Without that it tries another gateway, and refuses if all that it tries dispute the lease.
 
 **Tests.** `TestAnUnaidedLookupNeedsTheWordOfEveryGateway` and `TestHonestGatewaysSaveAPausedClientInAnEclipsedRegion` fail without it. `TestAGatewayThatSaysALeaseHasEndedStopsNoLookup` guards the second rule.
-`TestOneGatewayCannotStopAnUnaidedLookup` demanded an answer in a run that looks the same as the attack. It is now `TestBugOneGatewayStopsAnUnaidedLookup`, of [bug 89](589-restarted-with-a-wrong-date.md).
+`TestOneGatewayCannotStopAnUnaidedLookup` demanded an answer in a run that looks the same as the attack. It is now `TestOneGatewayCannotStopAnUnaidedLookup`, of [bug 89](589-restarted-with-a-wrong-date.md).
 
 **Cost.** An unaided lookup shows the client's address to every gateway, waits up to 10 s for them, and is refused if one is blocked, down or lying. The client still dials what it found. A gateway that lies can make each lookup
 through it ask the council the time.

@@ -9,7 +9,7 @@
 **Fix.** `Invite` gives only a voucher whose key this run drew, and which this run has not offered. Without one it solves a puzzle, and the user keeps the older spares.
 So the mark in the wallet, the save before an offer and the question to the council are all gone. Members again say Unknown to the key of a used invitation, so nobody can watch for its use.
 
-**Tests.** `TestBugACopiedWalletGivesOneVoucherTwice`, `TestBugAVoucherWhoseOfferWasWithheldIsGivenAway`, `TestASpareFromThisRunIsGivenAtOnce` and `TestAnEarlierRunsPuzzleIsNotSolvedForAFriend`.
+**Tests.** `TestACopiedWalletGivesNoVoucherTwice`, `TestAVoucherWhoseOfferWasWithheldIsNotGivenAway`, `TestASpareFromThisRunIsGivenAtOnce` and `TestAnEarlierRunsPuzzleIsNotSolvedForAFriend`.
 `TestASpareFromAnEarlierRunIsKept` replaces a test that demanded the gift in a run that looks the same as the bug's. `TestAVoucherThatHasBeenOfferedIsNotGiven` replaces the test of the mark.
 
 **Cost.** A client that has just started, or is not running, solves a puzzle before it invites, within the day's cap. It would have solved one afterwards, to replace the spare. An invitation's puzzle is not

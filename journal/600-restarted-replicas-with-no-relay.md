@@ -1,7 +1,7 @@
 # 600: Restarted replicas refuse lookups where no relay can assure them (open)
 
-This is what is left of [bug 37](537-a-restarted-majority.md), and the fix of [bug 7](507-two-lost-disks.md) widened it. `TestBugARestartWithThreeDownAndNoRelayStopsLookups` shows it, and on processes
-`TestBugARestartedMajorityWithoutItsRelayAnswersNothing`.
+This is what is left of [bug 37](537-a-restarted-majority.md), and the fix of [bug 7](507-two-lost-disks.md) widened it. `TestLookupsGoOnAfterARestartWithThreeDownAndNoRelay` shows it, and on processes
+`TestCaseARestartedMajorityWithoutItsRelayAnswers`.
 
 **Found by** someone unnamed. Who found it was not recorded.
 

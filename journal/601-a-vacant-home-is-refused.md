@@ -1,6 +1,6 @@
 # 601: A vacant home's lookups are refused while under five replicas can say "none" (open)
 
-The fixes of [bug 34](534-one-liar-said-none.md) and [bug 103](603-a-lying-witness.md) caused this. `TestBugAVacantHomeIsRefusedWithThreeReplicasDown` shows it.
+The fixes of [bug 34](534-one-liar-said-none.md) and [bug 103](603-a-lying-witness.md) caused this. `TestAVacantHomeIsAnsweredWithThreeReplicasDown` shows it.
 
 **Found by** someone unnamed. Who found it was not recorded.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The portal signs the grant and the replicas' runs once the council has borne the claim out. A replica takes a public relay's assurance only with that signature, from a portal of the grant's operator.
 
-**Tests.** `TestBugAReplacedRelayHidesItsSuccessor` and `TestAPublicRelaysWordNeedsTheCouncils`.
+**Tests.** `TestAReplacedRelayCannotHideItsSuccessor` and `TestAPublicRelaysWordNeedsTheCouncils`.
 
 **Cost.** 97 bytes and one more signature for each assurance. A node learns which portal signed, which the sender's address already told it.
 

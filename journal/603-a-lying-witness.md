@@ -9,7 +9,7 @@
 **Fix.** A replica that has caught up from four witnesses answers only for regions in which it holds a live registration. For the rest it needs five that are themselves sure, all six, the relay's assurance, or a lease's wait.
 It tells its peers that it is unsure, by a flag at the end of its answer, so that two that were misled do not confirm each other.
 
-**Test.** `TestBugALyingWitnessMakesFiveSayNone`. `TestAPeerIsAskedAgainUntilItHasCaughtUp` demanded "none" on four witnesses. It now demands a registration on four, and "none" on five.
+**Test.** `TestALyingWitnessCannotMakeFiveSayNone`. `TestAPeerIsAskedAgainUntilItHasCaughtUp` demanded "none" on four witnesses. It now demands a registration on four, and "none" on five.
 
 **Cost.** It widens [bug 101](601-a-vacant-home-is-refused.md). Homes that have a relay wait no longer than before.
 

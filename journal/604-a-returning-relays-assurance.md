@@ -9,7 +9,7 @@
 **Fix.** With each grant a member says whether any other relay has a seat in the home. If one has, or the home was restored from a backup, the portal confirms only once every lease from before that endorsement has ended.
 The relay has no rule of its own any more, so its restart no longer begins the wait again.
 
-**Tests.** `TestBugAReturningRelayHidesASuccessorsLease` and `TestASuccessorEndsASoleSeat`.
+**Tests.** `TestAReturningRelayCannotHideASuccessorsLease` and `TestASuccessorEndsASoleSeat`.
 
 **Cost.** One byte for each grant, at the end of a poll's answer. The council's state is as it was. A member of an earlier version sends none, and so counts as saying that the home is shared.
 A portal that restarts waits a lease before it confirms for such homes.

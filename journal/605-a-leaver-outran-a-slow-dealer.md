@@ -8,6 +8,6 @@
 
 **Fix.** That of [594](594-a-slow-founder.md): only members that leave or move are given up on.
 
-**Test.** `TestBugAHostileLeaverOutrunsASlowDealer`.
+**Test.** `TestAHostileLeaverCannotOutrunASlowDealer`.
 
 **Cost.** As there. If so many leave at once that an honest leaver's deal is needed, that one must still be prompt. Otherwise remove them in smaller steps.

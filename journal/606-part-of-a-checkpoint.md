@@ -8,6 +8,6 @@
 
 **Fix.** At one height, a checkpoint with more valid votes replaces one with fewer. Votes are counted by who signed them, in any order.
 
-**Test.** `TestBugAPartOfACheckpointHidesTheWhole`.
+**Test.** `TestAPartOfACheckpointDoesNotHideTheWhole`.
 
 **Cost.** While a member lacks a block of which it has seen less than a quorum's votes, it checks the signatures of each further checkpoint of that height. No format changes.

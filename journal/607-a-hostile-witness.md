@@ -8,7 +8,7 @@
 
 **Fix.** A member whose data is a copy, or was fetched, needs so many sure members that an *honest* one from every quorum is among them: three of four, or five of seven. With fewer it waits for every portal too.
 
-**Test.** `TestBugAHostileMemberAndALaggardVouchForOldDisks`.
+**Test.** `TestAHostileMemberAndALaggardCannotVouchForOldDisks`.
 
 **Cost.** If two members of four lose or move their data at once while a portal is down, they wait for it, or for `go-ahead`.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Beginning an era is a start like any other: the member [waits for witnesses](501-old-disks.md). An origin gets a [stamp](523-copies-of-every-disk.md) when it is written, and if that is a copy, so is the era's data. The stamp alone would have missed snapshots.
 
-**Tests.** `TestBugABackupBeginsAnEraAgain` and `TestBugASnapshotBeginsAnEraAgain`.
+**Tests.** `TestABackupBeginsNoEraAgain` and `TestASnapshotBeginsNoEraAgain`.
 
 **Cost.** A founding or a restore waits for every portal in the roster, or for `go-ahead`, and `/healthz` names those that are missing. If most founders' directories were copied to their servers after `keygen`, they need `go-ahead` too.
 `TestARelayWithANewLinkCallsNobodyElse`, which starts a listed portal late, writes that file, and so does Varnia after a restore beside a portal that is dead for good.

@@ -8,11 +8,11 @@
 
 **Fix.** A member whose data is a copy does not go on by the portals' word alone. It also needs a member that is sure, or its operator. And [gateways now hold checkpoints too](590-snapshots-that-leave-no-trace.md).
 
-**Test.** `TestBugAHostilePortalHidesARollback`. It now passes if the member answers nothing for its minute, where it used to demand an answer to a poll. `TestBugAnOldRosterNamesTooFewWitnesses` now goes back by a snapshot, or this rule would hide the one that it tests.
+**Test.** `TestAHostilePortalCannotHideARollback`. It now passes if the member answers nothing for its minute, where it used to demand an answer to a poll. `TestAnOldRosterHidesNoWitness` now goes back by a snapshot, or this rule would hide the one that it tests.
 
-**Cost.** If every member's data is moved at once, as on one server, one operator must write `go-ahead`, even if the portals stayed put. `TestBugAnApprovalByRootIsIgnoredInSilence`, which copies its member, now does.
+**Cost.** If every member's data is moved at once, as on one server, one operator must write `go-ahead`, even if the portals stayed put. `TestAnApprovalByRootIsNotIgnoredInSilence`, which copies its member, now does.
 
-**What remains,** as `TestBugAHostilePortalHidesASnapshot` shows. No honest portal or gateway has seen any of the lost history, and either the disks show no trace, or the members that kept theirs had missed it or lie.
+**What remains,** as `TestAHostilePortalCannotHideASnapshot` shows. No honest portal or gateway has seen any of the lost history, and either the disks show no trace, or the members that kept theirs had missed it or lie.
 
 No rule closes it, at either of the two places where a rule could act.
 

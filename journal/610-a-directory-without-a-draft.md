@@ -8,7 +8,7 @@
 
 **Fix.** Those exceptions are gone: no directory is signed until a gateway has its draft. In those cases the other gateways are awaited for five seconds, and not for an eighth of an epoch.
 
-**Test.** `TestBugADirectoryIsSignedThoughNoGatewayHasItsDraft`. `TestFoundingOutlastsAMuteGateway` demanded a directory while the only gateway was mute, which is this bug. It now has a second gateway.
+**Test.** `TestNoDirectoryIsSignedUntilAGatewayHasItsDraft`. `TestFoundingOutlastsAMuteGateway` demanded a directory while the only gateway was mute, which is this bug. It now has a second gateway.
 
 **Cost.** A founding, and the first directories after a long stop, take about two seconds more. If members reach no gateway for three days, the directories run out, and with them the grants of those who are connected. Their `/healthz` says so ten minutes after the first draft is held up.
 
@@ -19,7 +19,7 @@ A gateway of the older version, which keeps nothing, counted as that one. An ans
 An older gateway is not waited for, since it fetches what is signed, but it no longer excuses any other before then.
 An amendment waits for every gateway that it keeps, until operators write `go-ahead`, or for three days, after which it would hold up directories. `/healthz` names the gateways in both cases.
 
-**Its tests.** `TestBugOneGatewaysWordIsTakenBeforeItMustBe`, `TestBugOneGatewaysWordPassesAnAmendment` and `TestHealthNamesAGatewayThatHoldsUpADirectory`.
+**Its tests.** `TestOneGatewaysWordIsNotTakenBeforeItMustBe`, `TestOneGatewaysWordPassesNoAmendment` and `TestHealthNamesAGatewayThatHoldsUpADirectory`.
 `TestFoundingOutlastsAMuteGateway` demanded the furthest directory beside a mute gateway, which is this bug. It now demands the two that are needed, and the furthest is the test of bug 207.
 `TestRestoringACopyFromBeforeAnAmendment` demanded the same after its restore, to show that the new member signs. It now starts its dead gateway just before that step.
 
@@ -27,7 +27,7 @@ An amendment waits for every gateway that it keeps, until operators write `go-ah
 
 **Attacked again,** on real processes, with killed, paused, frozen and old gateways, `go-ahead` and restores. No rival directory came of it, but the wait caused [bug 243](743-an-abandoned-amendment-passes.md).
 
-**What remains,** as `TestBugAHostileGatewayAloneHoldsADraft` shows. Members make do with a hostile gateway if every honest one is out of reach from when a directory is drawn until the council is lost, and it was needed meanwhile.
+**What remains,** as `TestAHostileGatewayNeverHoldsADraftAlone` shows. Members make do with a hostile gateway if every honest one is out of reach from when a directory is drawn until the council is lost, and it was needed meanwhile.
 That takes three days, or five seconds at a founding, after a stop of three days, and for a [new era](642-a-lost-declaration.md), without which the network stays stopped.
 For a [roster](611-rival-rosters.md) it takes three days, `go-ahead`, or an amendment that removes every honest gateway.
 

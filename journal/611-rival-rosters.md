@@ -9,7 +9,7 @@
 **Fix.** Write ahead, as for [directories](526-drafts-of-directories.md). Once an amendment can no longer be replaced, each member signs it as a draft, puts that in its [deposits](590-snapshots-that-leave-no-trace.md), and ratifies only when every gateway has saved it, or five seconds after the first. (It [now](610-a-directory-without-a-draft.md) waits longer for those that the amendment keeps.)
 If a roster has passed, over a third of the members have therefore left drafts. `restore` asks for them. If it finds so many, it has the member sign that amendment in place of a restore, and members gather those signatures as they would a restore's. The operators then restore.
 
-**Tests.** `TestBugARestoreGivesARosterARival`, which now has four members and a gateway's real vault, and follows the restore to its end; `TestAnAmendmentCanPassWithoutAGateway` and `TestAVault`.
+**Tests.** `TestARestoreGivesARosterNoRival`, which now has four members and a gateway's real vault, and follows the restore to its end; `TestAnAmendmentCanPassWithoutAGateway` and `TestAVault`.
 
 **Cost.** An amendment takes about a second longer, or six while a gateway is down. With all down it waits for one, or for `go-ahead`. A restore in that rare case has two rounds. Request 9 is new. No block or snapshot changes.
 

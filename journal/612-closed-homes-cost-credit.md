@@ -10,7 +10,7 @@ so it went on sharing successors with old or costly homes, though it might now h
 **The fix.** Joining takes one from the credit, unless the relay is that of the rung's newest home. Without credit there is only that home, even if it has had successors:
 whoever joined it as it opened would have had those too. The home then counts as new, and as of the cheaper of the two rungs.
 
-**The test.** `TestBugClosedHomesRevealARelayForEachPuzzle`.
+**The test.** `TestClosedHomesDoNotRevealARelayForEachPuzzle`.
 
 **The cost.** Movers in such a network wait for credit, as they do in a large one.
 

@@ -9,7 +9,7 @@ and the honest members gave no time for nearly seven.
 
 **The fix.** A member measures the lead from its own wall clock, if that is within the span.
 
-**The test.** `TestBugOneLiarMovesTheTimeByTheLead`.
+**The test.** `TestOneLiarCannotMoveTheTimeByTheLead`.
 
 **The cost.** While the time is ahead, a pause is made up short by up to a one-way delay between members.
 

@@ -9,7 +9,7 @@
 **The fix.** When a restore is declared, and again when the era changes, a member gives up a time that is ahead of its wall clock. It takes no other until it has the new era's state.
 The saved time names its era.
 
-**The tests.** `TestBugARestoreDoesNotUndoAJumpOfTime` (real processes, ending with a newcomer online) and `TestARestoreUndoesAJumpOfTime` (four members, running or stopped).
+**The tests.** `TestARestoreUndoesAJumpOfTime` (real processes, ending with a newcomer online) and `TestARestoreUndoesAJumpOfTime` (four members, running or stopped).
 
 **The cost.** If so many give up their time that too few are left to vouch for one, the new era waits until a majority's wall clocks agree.
 

@@ -9,7 +9,7 @@
 **Fix.** In `ledger/forgot.go`. `keygen` and `restore` leave a stamp, `unused-...`, beside the origin. No copy keeps it, and it is durably removed before the first signature. A member without one has forgotten, like any other.
 A member that rejoins also waits while any other says that it has signed at a later height.
 
-**Test.** `TestBugANewMemberWithAnEmptyDiskSignsTwice`.
+**Test.** `TestANewMemberWithAnEmptyDiskDoesNotSignTwice`.
 
 **Cost.** A member whose folder was copied after `keygen`, or made by an older version, counts as one with a lost disk: it first votes when a quorum of the others is up, or all of them.
 

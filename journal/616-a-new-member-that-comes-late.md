@@ -9,7 +9,7 @@
 **Fix.** When `keygen` makes a key it leaves a stamp that names that key ([615](615-only-its-disk-shows-a-member-is-new.md)). A member that has it votes as soon as it has caught up, at any height. The stamp is of no use to another key that is put in the folder.
 A member makes the same stamp when it first enters an era, if its folder for another era is no copy.
 
-**Tests.** `TestBugANewMemberThatComesLateDoesNotVote`, `TestBugAMemberThatMissedARestoreDoesNotVote`.
+**Tests.** `TestANewMemberThatComesLateVotes`, `TestAMemberThatMissedARestoreVotes`.
 
 **Cost.** One more small file, until the first vote.
 

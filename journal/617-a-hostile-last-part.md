@@ -8,6 +8,6 @@
 
 **Fix.** The gate ignores a part that consensus would not take.
 
-**Test.** `TestBugAHostilePartShutsOutAnHonestBlock`.
+**Test.** `TestAHostilePartShutsOutNoHonestBlock`.
 
 **Cost.** None.

@@ -8,7 +8,7 @@
 
 **Fix.** It does not wait for a member whose status has no such field.
 
-**Test.** `TestBugLostDisksStopACouncilThatIsPartlyUpdated`, and the same schedule again on real processes.
+**Test.** `TestAPartlyUpdatedCouncilSurvivesLostDisks`, and the same schedule again on real processes.
 
 **Cost.** None.
 

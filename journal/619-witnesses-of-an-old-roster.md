@@ -8,7 +8,7 @@
 
 **Fix.** A poll gives the version of the portal's roster. A member does not count that portal as heard until it has that roster too.
 
-**Test.** `TestBugAnOldRosterNamesTooFewWitnesses`.
+**Test.** `TestAnOldRosterHidesNoWitness`.
 
 **Cost.** `Poll` gains four bytes at its end. A hostile portal can name a false version, which does no more than its silence.
 

@@ -6,7 +6,7 @@
 
 **Cause.** `leaveTimeout` was itself 5 s, and the relay closes its listener and saves its status only afterwards. So whenever its withdrawals cannot be saved it is late, usually by a few milliseconds.
 
-**Test.** `TestBugARelayThatCannotWithdrawStopsLate`, on real processes.
+**Test.** `TestCaseARelayThatCannotWithdrawStopsPromptly`, on real processes.
 
 **Fix.** `leaveTimeout` is 4 s.
 

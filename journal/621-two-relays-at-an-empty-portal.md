@@ -11,7 +11,7 @@ It came with the fix of [bug 44](544-a-portals-wait.md).
 **The fix.** A portal stops speaking for a relay that could have moved: it was first asked over 50 s ago, and every sibling has said for that long that it has room. That is a new kind of stream between siblings.
 The relay is remembered for ten minutes, so it gains nothing by leaving and coming back. A least number of witnesses, or a plain limit on time, would have made the users of a portal that is truly full pay.
 
-**The tests.** `TestBugTwoRelaysAtAnEmptyPortalKeepTheirUsers`, `TestARelayThatWouldNotMoveIsRemembered`, and `TestRelaysWithNowhereToGoKeepTheirUsers` for the honest case.
+**The tests.** `TestTwoRelaysAtAnEmptyPortalTrapNobody`, `TestARelayThatWouldNotMoveIsRemembered`, and `TestRelaysWithNowhereToGoKeepTheirUsers` for the honest case.
 
 **The cost.** Two small calls a second to each sibling, while a relay is refused or remembered. Such a pair still holds its users for up to 90 s.
 The users of an honest relay pay if it cannot reach a sibling that has room, or if the portal names no `sibling` for it to try.

@@ -24,7 +24,7 @@ The last row is the rule's figure; those runs ended after 100 s. It also holds f
 
 Counting the 30 s from the first silence would have saved 2 to 9 s, but an idle relay on a slow link needs those to fail over. Another operator's portal could look, but it would learn the relay's address.
 
-**The tests.** `TestBugADeathThatNoSiblingConfirmsIsReportedTooLate`, `TestBugTheCouncilIsNotToldThatADecisionIsLate`, `TestBugAMoveThatALateDecisionOvertakesCostsAVoucher` and `TestNoRelayStaysUndecided`.
+**The tests.** `TestADeathThatNoSiblingConfirmsIsReportedInTime`, `TestTheCouncilIsToldThatADecisionIsLate`, `TestAMoveThatALateDecisionOvertakesCostsNoVoucher` and `TestNoRelayStaysUndecided`.
 
 **The cost.** A list is appended to `Report`. If no decision comes, the relay's users pay after 60 s to 80 s, where they paid after 40 s or less. A hostile relay can gain that time once, while its portal has stalled or has no sibling up.
 A small portal whose own firewall refuses all of its connections to relays for that long has them replaced.
@@ -34,6 +34,6 @@ and whoever complains is hostile or cut off too. The portal and the council see 
 each would replace that sound relay, and turn this bug into [bug 47](547-a-second-look.md).
 
 Nor can the council put the users' moves off for the whole hour. In a third run the portal is hostile, and says "undecided" of a relay that it keeps from serving. The council and the clients see what they do in the first,
-and these users must be let go ([bug 196](696-a-move-put-off-without-end.md)). A move that cost no voucher would be a successor by another name. `TestBugTheLastRelayDiesWithoutAWitnessOrARefusal` is an expected failure.
+and these users must be let go ([bug 196](696-a-move-put-off-without-end.md)). A move that cost no voucher would be a successor by another name. `TestTheLastRelaysDeathIsReportedWithoutAWitnessOrARefusal` is an expected failure.
 
 **Attacked.** A portal that lies could keep a relay undecided for ever: [bug 196](696-a-move-put-off-without-end.md). No way was found for a relay to renew that at an honest portal, since a watch lasts while its clients complain.

@@ -8,7 +8,7 @@
 
 **The fix.** Such a relay is responsive only once it has answered a handshake at its public port, which shows that the path to it works. Until then the portal says nothing of it, and complaints wait.
 
-**The test.** `TestBugAOneWayCutMakesARelayLookBlocked`. `TestDeafRelayIsAlive` passes unchanged. One more run of that schedule had 6 mistaken moves, and 62 moves in all against 163.
+**The test.** `TestAOneWayCutMakesNoRelayLookBlocked`. `TestDeafRelayIsAlive` passes unchanged. One more run of that schedule had 6 mistaken moves, and 62 moves in all against 163.
 
 **The cost.** A handshake about every 4 s with a watched relay that ignores pings, until it answers one. A hostile relay that refuses those too keeps its users until their deadline of 40 s. In that schedule the p99 of the background's waits rose from 21 s to 40 s.
 

@@ -9,7 +9,7 @@ With the shipped lease this hides at most a lease's last 30 s, and only of a rel
 
 **Fix.** A "none" is complete only once the whole of the client's span is in its epoch. Until then the lookup is refused with a hint.
 
-**Test.** `TestBugAnEpochThatHasNotBegunSaysNone`.
+**Test.** `TestAnEpochThatHasNotBegunDoesNotSayNone`.
 
 **Cost.** Around each epoch's start, for the width of the client's span and 250 ms, a home with no relay is told to retry. If that span is wider than the slack, the client asks the council the time.
 

@@ -9,7 +9,7 @@
 **Fix.** Once requests have been held up for 15 s, the number of gateways that one may try doubles every 2 s. Delays add up over requests that follow one another, until one is answered within 5 s,
 so gateways cannot take 14 s over each. It does not begin while nothing arrives on the line.
 
-**Tests.** `TestBugSixSlowGatewaysHoldALookup` and `TestBugOneSlowGatewayAndSixBlockedHoldALookup` now take 17 s and 15 s. `TestNoNumberOfSlowGatewaysHoldsALookup` puts 63 before the honest one, and takes 21 to 29 s.
+**Tests.** `TestALookupGetsPastSixSlowGateways` and `TestALookupGetsPastOneSlowGatewayAndSixBlocked` now take 17 s and 15 s. `TestNoNumberOfSlowGatewaysHoldsALookup` puts 63 before the honest one, and takes 21 to 29 s.
 
 **Cost.** Four slow gateways, or a line so slow that each request takes over 5 s, show the client's address to every gateway, and add their handshakes to that line.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Only direct attempts count. Once all of those have been held for 15 s, the next gateway is tried at once. The lookup now takes about 20 s.
 
-**Test.** `TestBugFourGatewaysParkALookupByRefusingItsTunnel`. The limit also held with tunnels that refuse at once, after 2 s or 7 s, or never answer.
+**Test.** `TestFourGatewaysCannotParkALookupByRefusingItsTunnel`. The limit also held with tunnels that refuse at once, after 2 s or 7 s, or never answer.
 
 **Cost.** A client with a tunnel now shows its address to a fifth gateway when one without would.

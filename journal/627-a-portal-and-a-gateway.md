@@ -12,7 +12,7 @@ The one who speaks up, or is cut off, is the only honest gateway. The client get
 
 **Other portals cannot outvote the liar.** Nothing bounds how many portals are hostile, so in the second run they replay T too. Nor does it help that the portal and the gateway in the test name different times, since they could agree.
 
-**Tests.** `TestBugAPortalAndAGatewayStopLookups` and `TestBugAGatewayStopsLookupsWhileTheCouncilIsDown` are expected to fail. `TestBugAnHonestWordDoesNotSaveAPausedClient` and
+**Tests.** `TestAPortalAndAGatewayCannotStopLookups` and `TestAGatewayCannotStopLookupsWhileTheCouncilIsDown` are expected to fail. `TestAnHonestWordSavesAPausedClient` and
 `TestAnUnaidedLookupNeedsTheWordOfEveryGateway` are the second run, and `TestAGatewayStopsNoLookupOfAConnectingClient` shows that people still get online.
 
 **No rule was found that keeps both.** A gateway cannot be asked for proof: a council that is down signs nothing, and what a portal or a relay signs may be a lie too. The client's steady clock is what the pause has stopped.

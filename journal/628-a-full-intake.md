@@ -8,7 +8,7 @@
 
 **Fix.** A connection that has sent up to 8 KiB is never closed for room. Among those that have sent more, the one that did so first is (`quota.Queue`). The bound is still 128 MiB.
 
-**Tests.** `TestBugIdleStrangersKeepLargeRequestsOutOfAGateway` and `TestStrangersMustOutrunARequestToCutIt`. They run the intake at its real size, without sockets.
+**Tests.** `TestIdleStrangersKeepNoLargeRequestOut` and `TestStrangersMustOutrunARequestToCutIt`. They run the intake at its real size, without sockets.
 
 **Cost.** Strangers who send 64 MiB while a request of over 8 KiB is arriving can cut it. Up to 16 KiB used to be safe.
 

@@ -8,7 +8,7 @@
 
 **Fix.** In `Extract.Replay`. Over a third of the present members must have signed the last block, and each block must name the one before it. So an honest member vouches for them all.
 
-**Test.** `TestBugAFormerSoleFounderForgesABackup`, with forged blocks at the end, and with one before true ones.
+**Test.** `TestAFormerSoleFounderCannotForgeABackup`, with forged blocks at the end, and with one before true ones.
 
 **Cost.** A true backup is refused if too few present members signed its last block, as when it was taken in the two blocks after growing from one to four. It then needs `--unchecked`. No format changes.
 

@@ -9,7 +9,7 @@ That member then saw a step, the liar repeated its time, and the two were enough
 
 **Fix.** A member measures from the later of its own wall clock and the time that more than the tolerated number of liars have reached on theirs.
 
-**Test.** `TestBugALiarAndASlowWallClockMoveTheTimeByTheLead`.
+**Test.** `TestALiarAndASlowWallClockCannotMoveTheTime`.
 
 **Cost.** None is known.
 

@@ -11,7 +11,7 @@ A second cause was behind it. The time crept towards any wall clocks by 1%, so i
 **Fix.** Only the operator can tell the two apart. A restore keeps the time, unless it is declared with `--set-time-back`, which is noted in the file `time-back` for that era alone.
 Towards wall clocks that are over a slack behind, the time creeps by 1% only for as far as it has stepped forward on the word of clocks, counting the time away at a reboot. After that it creeps by 0.02%, which undoes drift.
 
-**Tests.** `TestBugARestoreTakesTheTimeOfASlowWallClock`, `TestTheTimeCreepsBackOnlyByWhatItGained` and `TestPortalsTimeOutlastsARestoreUnlessItIsSetBack`.
+**Tests.** `TestARestoreIgnoresASlowWallClock`, `TestTheTimeCreepsBackOnlyByWhatItGained` and `TestPortalsTimeOutlastsARestoreUnlessItIsSetBack`.
 The two tests of bug 114 demanded that every restore take the wall clock's time, which is this bug. They now ask for it, and are otherwise the same.
 
 **Cost.** Operators who restore to undo a jump must say so. If they forget, the time stays ahead, and they must restore again.

@@ -10,7 +10,7 @@ For two minutes all 116 lookups were complete without the successor (B1, U2).
 **Fix.** A threshold of members sign the claim themselves, and the portal only collects their signatures. Two thresholds share an honest member, so one of the signers would know of any successor.
 The wait of [604](604-a-returning-relays-assurance.md) moved from the portal to each member, and a poll no longer says whether a seat is sole. The council's state is as it was.
 
-**Tests.** `TestBugAHostileOperatorHidesASuccessor`, in which one fewer than a threshold now sign too; `TestAMemberConfirmsOnlyARelayThatIsAloneInItsRegion`, `TestASuccessorOutlastsEveryEarlierLease` and `TestAnAssuranceByTheLargestCouncilFitsAWrite`.
+**Tests.** `TestAHostileOperatorCannotHideASuccessor`, in which one fewer than a threshold now sign too; `TestAMemberConfirmsOnlyARelayThatIsAloneInItsRegion`, `TestASuccessorOutlastsEveryEarlierLease` and `TestAnAssuranceByTheLargestCouncilFitsAWrite`.
 
 **Cost.** Each assurance takes a request to every member, and carries 330 bytes of signatures in place of 97. A relay's write may have 4 KiB where it had 2. A portal passes on four claims a second from a relay, and a member judges 500 from a portal.
 There is no assurance until a threshold of members have been upgraded. A member that restarts waits a lease before it signs for a home that has had another relay; a portal no longer does.

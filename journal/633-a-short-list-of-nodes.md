@@ -8,6 +8,6 @@
 
 **Fix,** under the second rules. A node that is not listed enters a directory only after every listed one, up or down. Where there is no such node, a directory is as it was.
 
-**Test.** `TestBugHidingAShortListSeatsUnlistedNodes`.
+**Test.** `TestHidingAShortListSeatsNoUnlistedNode`.
 
 **Cost.** In a network of under 14 nodes, one that has really died keeps its place in new directories until a replacement is listed: after its probation, and one in each epoch.

@@ -9,7 +9,7 @@
 **The fix,** under the second rules. That excuse has a budget like that of successors: four at once, and one more every four epochs. One lasts two minutes, and is spent only when someone moves without a complaint.
 The two minutes after a successor is seated need none, since successors have their own budget.
 
-**The tests.** `TestBugARelayThatKeepsReturningIsNeverRetired` and `TestAHomeHasFourExcusesAndEarnsMore`.
+**The tests.** `TestARelayThatKeepsReturningIsRetired` and `TestAHomeHasFourExcusesAndEarnsMore`.
 
 **The cost.** A snapshot ends with the homes that have used an excuse. A censor can still hide eight minutes of such moves.
 They do count against an honest relay from the fifth outage in a day after which someone's move arrives late. That needs a home that got no successor, or a slow council, each time.

@@ -8,7 +8,7 @@
 
 **Fix.** `restore.json` outlasts the data. If it already declares this origin, `Declare` puts the origin back without the stamp, and the member counts as one that has forgotten.
 
-**Tests.** `TestBugAMemberThatIsRestoredAgainSignsTwice` and `TestBugDeclaringAgainMakesAMemberNew`.
+**Tests.** `TestAMemberThatIsRestoredAgainDoesNotSignTwice` and `TestDeclaringAgainDoesNotMakeAMemberNew`.
 
 **Cost.** Such a member first votes when a quorum of the others is up, or all of them.
 

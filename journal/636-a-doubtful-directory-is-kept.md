@@ -10,7 +10,7 @@ the new council had signed. After the loss of the council those may be the last 
 **The fix.** Such a file is not served, but stays. It is tried again after each new roster, and goes only when it is replaced, or outdated by a
 confirmed clock.
 
-**The test.** `TestBugAMirrorWithStaleRostersDeletesSoundDirectories`.
+**The test.** `TestAMirrorWithStaleRostersKeepsSoundDirectories`.
 
 **The cost.** A damaged file stays on the disk for longer.
 

@@ -9,7 +9,7 @@ all that it had carried since, and so could carry nearly twice its cap.
 
 **The fix.** That first reset takes away only the count that was loaded from the disk.
 
-**The test.** `TestBugBytesCarriedBeforeTheDateIsKnownAreForgotten`.
+**The test.** `TestBytesCarriedBeforeTheDateIsKnownAreCounted`.
 
 **The cost.** If the month ends while the date is unknown, some of its bytes count towards the next.
 

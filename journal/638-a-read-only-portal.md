@@ -13,7 +13,7 @@ its successor.
 - The relay is reported all the same, and the portal goes on trying to remove its grants. Holding the report back never closed that gap, since a cache is as stale when a sibling has reported the relay: see [bug 148](648-a-stale-cache.md).
 - Such a portal uses no new grant, so a successor there could not register. Once its disk has been failing for 15 s it asks all of its relays to move, if a sibling has room. It takes none that has another portal.
 
-**The tests.** `TestBugAReadOnlyPortalReportsNoDeadRelay`, with `TestAPortalWithASoundDiskReportsADeadRelay` as its control, and `TestRelaysLeaveAPortalWhoseDiskFails`.
+**The tests.** `TestAReadOnlyPortalReportsDeadRelays`, with `TestAPortalWithASoundDiskReportsADeadRelay` as its control, and `TestRelaysLeaveAPortalWhoseDiskFails`.
 
 **The cost.** There is one more way to reach bug 148. A relay that moves breaks its clients' connections, which resume, and it does not come back when the disk is mended.
 

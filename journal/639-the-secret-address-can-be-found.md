@@ -15,7 +15,7 @@ descriptors, though from Android 10 it cannot list the system's sockets. Only pa
 
 Refusing port 0 altogether would take UDP from those too. A time limit on the first datagram hinders only the search.
 
-**The test.** `TestBugAnAppThatListsSocketsTakesAUDPAssociation`, `TestOnlyAnAddressThatThisProcessAloneHoldsIsItsOwn`. In the first, the other app is now another process. Before, it and the
+**The test.** `TestAnAppThatListsSocketsTakesNoUDPAssociation`, `TestOnlyAnAddressThatThisProcessAloneHoldsIsItsOwn`. In the first, the other app is now another process. Before, it and the
 program were two like sockets of one process, which no proxy could tell apart.
 
 **The cost.** A tun2socks that runs as a process of its own, or sets `SO_REUSEADDR`, gets no UDP unless it names its port; its datagrams are dropped in silence. Each datagram before the

@@ -8,6 +8,6 @@
 
 **Fix.** No lookup is complete until the whole of the client's span is in its epoch. If that is at most 2 s away, the client waits and judges the replies again. If it is over half a slack away, the client asks the time.
 
-**Tests.** `TestBugAnEpochThatHasNotBegunHidesASecondRelay` and `TestALookupWaitsAMomentForItsEpoch`.
+**Tests.** `TestAnEpochThatHasNotBegunHidesNoSecondRelay` and `TestALookupWaitsAMomentForItsEpoch`.
 
 **Cost.** At each epoch's start, lookups wait for the width of the client's span and 250 ms. A client whose span is wider than 2 s is told to retry for that long. It dials the relays that it has found meanwhile.

@@ -9,7 +9,7 @@
 **Fix.** The lead is no longer measured from anything that others say, which also replaces the rules of bugs 113 and 130. Each member measures its own from its own wall clock, and adds it to its note.
 If that clock steps forward, the old lead stands for ten minutes. A step counts once a majority's wall clocks, each with its lead, are past the time. So some honest member's clock has really stepped, and following uses that step up.
 
-**Tests.** `TestBugTwoLiarsAndTwoSlowWallClocksMoveTheTime` and `TestAPauseShowsInLeadsThatShrinkOneByOne`.
+**Tests.** `TestTwoLiarsAndTwoSlowWallClocksCannotMoveTheTime` and `TestAPauseShowsInLeadsThatShrinkOneByOne`.
 
 **Cost.** Eight bytes in a note. Older members would drop such a note, so the lead is sent only under the [second rules](500-the-second-rules.md).
 Until a network has those, a pause while its time is ahead shows only to its portals. The same holds if the wall clocks are stepped over ten minutes apart.

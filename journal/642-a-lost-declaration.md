@@ -11,7 +11,7 @@
 
 Never stamping an origin would also close it, but a restore after every disk is lost would then need every member, and not a threshold.
 
-**Test.** `TestBugAMemberThatLostItsDeclarationIsNew`. It used to look for the stamp after calling `Declare` with rosters that no gateway had been asked for, which is just how a first declaration looks.
+**Test.** `TestAMemberThatLostItsDeclarationIsNotNew`. It used to look for the stamp after calling `Declare` with rosters that no gateway had been asked for, which is just how a first declaration looks.
 It now requires that nobody can vote until the gateway has the roster, and that the same restore is refused afterwards.
 
 **Cost.** A new era begins up to three seconds later, or eight while a gateway is down.

@@ -9,7 +9,7 @@ are unsure. For up to a quarter of a second a member then answered clients, whil
 
 **Fix.** While a member has only its era's first snapshot, too few seals on it, and hears a member that is unsure, it does not become ready. One that is ready stays so while it hears enough others.
 
-**Test.** `TestBugABackupOfANewEraCannotProveItself` failed 24 runs of 30 before, and none of 30 after. **Cost.** Up to 350 ms at a founding or a restore.
+**Test.** `TestABackupOfANewEraProvesItself` failed 24 runs of 30 before, and none of 30 after. **Cost.** Up to 350 ms at a founding or a restore.
 
 **Remains.** If the others are of an older version, or the seals cannot be written, such a backup still needs `--unchecked`.
 

@@ -21,4 +21,4 @@ Making the successor give way instead was tried, and [failed](648-a-stale-cache.
 
 The mark that a portal has heard the council is a new file. So a portal whose disk was too full for that, and which restarts in an outage, acts as if it had lost the disk.
 
-**The test.** `TestBugAnEmptyPortalSeatsAReplacedRelay`.
+**The test.** `TestAnEmptyPortalSeatsNoReplacedRelay`.

@@ -11,7 +11,7 @@ The seat is still its own, and everyone in the home was entitled to its address.
 
 **What is fixed.** Since [bug 168](668-a-replaced-relay-registers.md) the replicas give the relay no lease while its successor has one. But each epoch's region begins empty, and whichever of the two came first got in.
 So in about every second epoch of the outage both were listed for a lease. Now a relay that the council has not confirmed, and that has no lease in the home, registers ahead only after all others have.
-`TestBugAStaleCacheGivesALeaseInEachEpoch` shows that. Its successor now registers a tenth of a lease later than at first, since the relay could draw a moment so late that it lost the race even without the fix. The fix costs nothing: the relay is still registered before the epoch begins, with less time to spare.
+`TestAStaleCacheGivesNoLeaseInLaterEpochs` shows that. Its successor now registers a tenth of a lease later than at first, since the relay could draw a moment so late that it lost the race even without the fix. The fix costs nothing: the relay is still registered before the epoch begins, with less time to spare.
 
 **What remains.** A relay that returns while its successor has no lease gets one. If the successor then registers, both are listed until that lease ends. It is not renewed.
 
@@ -24,8 +24,8 @@ Nor can replicas hide the older relay once the successor has renewed, which was 
 **Tried.** The successor was made to give way: without the council, replicas gave no first lease beside another relay's live one, whatever their terms. The replaced relay still gets its lease, so the tests of this bug and of 147 still failed.
 And a successor whose predecessor was really dead stayed unregistered until that lease ended, which `TestASuccessorRegistersWithoutTheCouncilBesideALiveLease` forbids. Its users had no relay and no council for up to ten minutes. So it was undone.
 
-**The test.** `TestBugAStaleCacheSeatsAReplacedRelay`, an expected failure.
+**The test.** `TestAStaleCacheSeatsNoReplacedRelay`, an expected failure.
 
 **Attacked.** The run with a stale portal in [681](681-one-replica-spreads-a-lease.md) crossed three epochs without overlap.
 
-**Checked.** By a second reader: `TestBugAStaleCacheGivesALeaseInEachEpoch` now registers the successor later, which is stricter. With no holding back it failed in six runs of six.
+**Checked.** By a second reader: `TestAStaleCacheGivesNoLeaseInLaterEpochs` now registers the successor later, which is stricter. With no holding back it failed in six runs of six.

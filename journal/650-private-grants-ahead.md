@@ -9,7 +9,7 @@
 **The fix.** Members endorse every epoch that they grant to other relays. The relay asks for them all, saves them in `data/private-seats`, and takes each when it is due. It
 may hold them itself, since nobody succeeds it. They name its key, which a revocation replaces.
 
-**The tests.** `TestBugAPrivateRelayVanishesWithoutTheCouncil`, `TestAPrivateRelayIsGrantedAsFarAheadAsAnyOther`.
+**The tests.** `TestAPrivateRelayIsFoundWithoutTheCouncil`, `TestAPrivateRelayIsGrantedAsFarAheadAsAnyOther`.
 
 **The cost.** Fourteen requests when a private relay is new, in place of one, and still one an epoch after that. Older members refuse the later ones, and are asked again about twice a minute.
 

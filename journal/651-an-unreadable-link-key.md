@@ -10,6 +10,6 @@
 a flood that uses up descriptors does not stop it. `--revoke` becomes the directory's owner, and replaces the key in use by a rename. Only then does it write over the copy
 that is [for backups](563-a-copy-of-a-revoked-link.md).
 
-**The tests.** `TestBugARelayThatCannotReadItsKeyServesTheOldLink`, `TestAKeyThatHasChangedMustBeRead`, `TestACopyOfTheLinksKeyIsUsedOnlyOnRequest`.
+**The tests.** `TestARelayThatCannotReadItsKeyServesNoOldLink`, `TestAKeyThatHasChangedMustBeRead`, `TestACopyOfTheLinksKeyIsUsedOnlyOnRequest`.
 
 **The cost.** A running private relay stops if its `data` is deleted.

@@ -8,6 +8,6 @@
 
 **The fix.** It watches one only when enough members to include an honest one have asked within a minute. A client's complaint goes to them all.
 
-**The test.** `TestBugOneMemberHasEveryRelayPinged`.
+**The test.** `TestOneMemberCannotHaveEveryRelayPinged`.
 
 **The cost.** A watch begins with the second member of four, or the third of seven, and not the first. A move or a successor needs more members than that anyway. A hostile member can prolong a watch by a minute.

@@ -13,7 +13,7 @@ move in a council so small that it trusts each member.
 
 Carrying the portal's signed word in the entry would have needed every portal updated, and made several entries of one move.
 
-**The tests.** `TestBugOneMemberSpendsAnOfferedVoucher`, `TestAnOfferNeedsAnHonestMembersFreshConsent`, `TestConsentsAreSignedAndBounded`, `TestAnOfferIsSpentOnceTwoOfFourMembersFindABlock`. Two older tests of the state
+**The tests.** `TestOneMemberCannotSpendAnOfferedVoucher`, `TestAnOfferNeedsAnHonestMembersFreshConsent`, `TestConsentsAreSignedAndBounded`, `TestAnOfferIsSpentOnceTwoOfFourMembersFindABlock`. Two older tests of the state
 now have all members consent first, so that they still try the rule about untried relays.
 
 **The cost.** A move that follows a complaint takes at least one more block, and each member checks its signatures once more. In one run each of `bench wave -n 600`, with seven members on three busy cores,

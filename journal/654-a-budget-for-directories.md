@@ -9,7 +9,7 @@
 **The fix.** A malformed request for a directory costs nothing. Others wait for up to 4 s, and take turns by network, address and connection. A gateway's mirror has connections
 of its own, so requests that clients send through that gateway do not use up its turns.
 
-**The tests.** `TestBugEmptyRequestsUseUpTheBudgetForDirectories`, `TestAFloodUsesUpOnlyItsOwnShareOfDirectories`.
+**The tests.** `TestEmptyRequestsLeaveTheBudgetForDirectories`, `TestAFloodUsesUpOnlyItsOwnShareOfDirectories`.
 
 **The cost.** A second connection from each gateway to each member. A member saves up a third of a second of its budget, and not eight, so a burst waits.
 

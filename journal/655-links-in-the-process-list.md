@@ -8,7 +8,7 @@
 
 **The fix.** The program writes over such an argument as it starts. `connect` also takes `--link`, and so a config file or `HOPSCOTCH_LINK`.
 
-**The test.** `TestBugSecretLinksShowInTheProcessList`, on Linux. Other systems were not tried.
+**The test.** `TestSecretLinksAreHiddenFromTheProcessList`, on Linux. Other systems were not tried.
 
 **The cost.** One use of package `unsafe`.
 

@@ -8,7 +8,7 @@
 
 **Fix.** It refuses a copy that has nothing of the newest era, unless it is given `--again`. An `origin` from before was refused already.
 
-**Test.** `TestBugASecondRestoreOfOneCopyDoesNotAsk`, on real processes.
+**Test.** `TestASecondRestoreOfOneCopyAsks`, on real processes.
 
 **Cost.** One more flag, for operators who lose the council twice with no backup in between. Varnia gives it when it is asked for.
 

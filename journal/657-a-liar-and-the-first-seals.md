@@ -8,6 +8,6 @@
 
 **Fix.** It stops waiting once so many others are sure that the honest among them would have given enough seals, if they ever will.
 
-**Test.** `TestBugALiarKeepsAMemberWaitingForSeals`, with four members and seven.
+**Test.** `TestALiarCannotKeepAMemberWaitingForSeals`, with four members and seven.
 
 **Cost.** None. With a liar *and* another member down, the wait lasts until that one is back, or more have been updated.

@@ -8,7 +8,7 @@
 
 **Fix.** It is recorded like any other, unless the identity was made or has checked in during this epoch.
 
-**Test.** `TestBugARepeatedRedemptionIsNotRecorded`.
+**Test.** `TestARepeatedRedemptionIsRecorded`.
 
 **Cost.** A redemption that is repeated in a later epoch waits for a block.
 

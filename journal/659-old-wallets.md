@@ -8,7 +8,7 @@
 
 **Fix.** Each save of the wallet first removes them. A load does not, since `lookup` may read beside a running client.
 
-**Test.** `TestBugCrashesLeaveOldWallets`.
+**Test.** `TestCrashesLeaveNoOldWallets`.
 
 **Cost.** A save lists its directory.
 

@@ -9,7 +9,7 @@
 **Fix.** While the tunnel is up a request goes through it alone, to any gateway, in an order of its own. It goes directly only if the tunnel goes down, the client has given its relay up,
 or no gateway answers through it in 10 s beyond the request's deadline. After the last two, both kinds are used for a minute.
 
-**Tests.** `TestBugAConnectedClientShowsItsAddressWhileTheCouncilIsDown`, `TestATunnelThatReachesNoGatewayStopsNoRequest`, and two cases of `TestNoNumberOfSlowGatewaysHoldsALookup`.
+**Tests.** `TestAConnectedClientHidesItsAddressWhileTheCouncilIsDown`, `TestATunnelThatReachesNoGatewayStopsNoRequest`, and two cases of `TestNoNumberOfSlowGatewaysHoldsALookup`.
 
 **Cost.** A portal that drops connections to gateways delays a request by 10 s, once a minute.
 

@@ -13,7 +13,7 @@ The client gets the same bytes in both, and the council sees a relay that answer
 **Adding up the bytes** would therefore keep the users of a relay that freezes them at a crawl, for as long as it liked. [The minute](../docs/promises.md#the-minute) says that the first such relay is left after 40 s,
 and `TestAFewKilobytesBuyARelayNoMoreTime` and `TestNoRelayAndNoAnswerHoldsItForAMinute` demand it. A later first move would be just as wasted on a line that stays frozen. So the client tries once, and waits 16 minutes before it tries again.
 
-**Test.** `TestBugAFrozenLineCostsOneVoucher`, which is expected to fail. Its control is the second run. The large `frozen-lines` has not been run again.
+**Test.** `TestAFrozenLineCostsNoVoucher`, which is expected to fail. Its control is the second run. The large `frozen-lines` has not been run again.
 
 **Checked.** The two runs hold, since the client can try no second relay without paying. Testing the line against a gateway would not part them: a censor that freezes only this relay can freeze the gateways too, whose addresses are public,
 and a line that freezes every relay may spare a gateway's web traffic. Giving the voucher back after a move that did not help would show anyone who said so a relay for nothing.

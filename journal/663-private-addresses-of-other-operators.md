@@ -8,7 +8,7 @@
 
 **The fix.** Such an address is dialled only for a sibling, or if no council member has a public address or a name.
 
-**The test.** `TestBugAnotherOperatorNamesAPrivateAddress`.
+**The test.** `TestAnotherOperatorsPrivateAddressIsNotDialled`.
 
 **The cost.** Two operators that share a private network under a public council must advertise public enrollers, or streams end when a client moves between them.
 

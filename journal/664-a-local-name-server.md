@@ -8,7 +8,7 @@
 
 **The fix.** Before each query to a loopback name server, the portal asks the kernel for the default address. If that is the ingress, and not also the egress or the enroller, it does not ask, and `/healthz` says what to change.
 
-**The test.** `TestBugALocalNameServerShowsTheIngress`.
+**The test.** `TestALocalNameServerDoesNotShowTheIngress`.
 
 **The cost.** On such a machine the portal [does not start](691-a-portal-with-no-names.md) until the operator makes the egress the default address, or names a remote server. That holds even for a local server that only forwards, or is bound to the egress, since the portal cannot tell. Check before updating.
 

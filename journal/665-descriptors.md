@@ -8,7 +8,7 @@
 
 **The fix.** Strangers have a third to four ninths of the files at most, and clients half.
 
-**The test.** `TestBugScannersUseUpTheDescriptors`.
+**The test.** `TestScannersCannotUseUpTheDescriptors`.
 
 **The cost.** Under a limit of 18,432 a flood evicts slow clients sooner, and under 7,680 a relay takes fewer clients.
 

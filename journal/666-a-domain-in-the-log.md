@@ -8,4 +8,4 @@
 
 **The fix.** The advice says "your web site". It costs nothing.
 
-**The test.** `TestBugAWebRelaysDomainIsLogged`.
+**The test.** `TestAWebRelaysDomainIsNotLogged`.

@@ -8,7 +8,7 @@
 
 **The fix.** Such a date is believed only if the relay's own clock is in the same month.
 
-**The test.** `TestBugAnOlderPortalsDateErasesTheCount`.
+**The test.** `TestAnOlderPortalsDateKeepsTheCount`.
 
 **The cost.** A resting relay whose clock is in the wrong month goes on resting while all its enrollers are older ones.
 

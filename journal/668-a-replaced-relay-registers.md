@@ -10,7 +10,7 @@ until that portal heard the council or the relay's grants ran out.
 **Fix.** A relay marks its writes as unconfirmed until the council has confirmed its seats on its present uplink. Replicas give such a write no new lease while another seat's is live and ends after the writer's last.
 Terms only break ties: a first relay that is put back in service has the lower one. Withdrawals, and repeats of a record, are taken as before.
 
-**Tests.** `TestBugAReplacedRelayRegistersBesideItsSuccessor` and `TestAnUnconfirmedWriteNeverJoinsTheRelayThatTookOver`. The first one's successor now renews: it used to lapse, after which the home has only one relay and needs it. It still fails without the fix.
+**Tests.** `TestAReplacedRelayDoesNotRegisterBesideItsSuccessor` and `TestAnUnconfirmedWriteNeverJoinsTheRelayThatTookOver`. The first one's successor now renews: it used to lapse, after which the home has only one relay and needs it. It still fails without the fix.
 
 **Cost.** One byte in a `Store`. It takes both an upgraded relay and upgraded nodes. A relay in service that attaches anew without the council cannot renew while another of its home's relays, hostile or of an earlier version, renews
 under a grant that it kept. To the replicas that looks just like this bug. Its saved lease runs to its end, and its clients can still dial it.

@@ -8,7 +8,7 @@
 
 **Fix.** A node serves whatever shards it is shown. It goes on asking, for the present epoch and the next, until enough members have answered in this run to include an honest one.
 
-**Test.** `TestBugHostileSourcesKeepANodeFromItsShards`.
+**Test.** `TestHostileSourcesCannotKeepANodeFromItsShards`.
 
 **Cost.** A node that restarts fetches two epochs' shards again. While the council is down it keeps asking gateways for those, ever more rarely, down to once in five minutes.
 

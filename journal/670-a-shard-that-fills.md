@@ -9,6 +9,6 @@ The replica stopped there, counted that peer as heard, and showed the withdrawn 
 
 **Fix.** A replica that runs out of room asks that peer again if it has gained any slot since it asked.
 
-**Test.** `TestBugAShardThatFillsWhileCatchingUpMissesAWithdrawal`.
+**Test.** `TestAShardThatFillsWhileCatchingUpLearnsOfAWithdrawal`.
 
 **Cost.** One more step for each peer, when a shard fills.

@@ -8,7 +8,7 @@
 
 **Fix.** A node is unhealthy until the council has said, in this run, that it is admitted at its address, and again if the council refuses it. The page names the address, or the council's reason.
 
-**Test.** `TestBugANodeThatTheCouncilCannotReachSaysOK`.
+**Test.** `TestANodeThatTheCouncilCannotReachIsUnhealthy`.
 
 **Cost.** A new node is unhealthy while it solves its puzzle.
 

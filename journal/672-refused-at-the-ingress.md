@@ -8,7 +8,7 @@
 
 **The fix.** The portal that refused it last is dialled last.
 
-**The test.** `TestBugARefusedRelayTriesNoSibling`.
+**The test.** `TestARefusedRelayTriesASibling`.
 
 **The cost.** Such a relay shows itself at a sibling's enroller, as in any failover. If two portals refuse it only at their ingresses, it can take longer to come to a third.
 

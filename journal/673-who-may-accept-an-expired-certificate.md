@@ -10,7 +10,7 @@ that dialled a new link's gateway. A client also ignored the time that the counc
 **The fix.** The default is to believe the date: a certificate may be too new for it, but not too old. A server that has the council's time uses that. A client counts the council's time as having passed,
 adds what its steady clock has measured since, and applies that to a link's gateways too.
 
-**The test.** `TestBugAnExpiredFrontIsAcceptedByThoseWhoKnowBetter`, `TestTheTimeKnownToHavePassedMovesOn`. A server that has a fast date and the council's time is tested under [bug 197](697-a-fast-date-at-a-member.md): members and portals' offers ignored that time.
+**The test.** `TestAnExpiredFrontIsRefusedByThoseWhoKnowTheDate`, `TestTheTimeKnownToHavePassedMovesOn`. A server that has a fast date and the council's time is tested under [bug 197](697-a-fast-date-at-a-member.md): members and portals' offers ignored that time.
 
 **The cost.** A server whose date is beyond a front's certificate, and which has not heard the council, cannot use that gateway until its date is put right, as before 574. If the council's time was ahead,
 a client with a wrong date may refuse honest fronts until it is restarted.

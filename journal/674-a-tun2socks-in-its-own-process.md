@@ -14,7 +14,7 @@ Its owner's user is what marks a socket as the app's, and from Android 10 an app
 
 A sender whose port any app could share is refused, as before.
 
-**The tests.** `TestBugATun2socksInItsOwnProcessGetsNoUDP` and `TestWhichOtherProcessesMayUseASecretAddress`. In `TestBugAnAppThatListsSocketsTakesAUDPAssociation` the other app is now another user, as on a phone. Before, it was the same as this bug's tun2socks.
+**The tests.** `TestATun2socksInItsOwnProcessGetsUDP` and `TestWhichOtherProcessesMayUseASecretAddress`. In `TestAnAppThatListsSocketsTakesNoUDPAssociation` the other app is now another user, as on a phone. Before, it was the same as this bug's tun2socks.
 
 **The cost.** Until its first datagram, an association has a port open on every address, which answers nothing. Without the list, a first guess is right once in 16 million.
 

@@ -6,7 +6,7 @@
 **Found by** an attack on the fix of [bug 77](577-strangers-have-places-of-their-own.md).
 
 **Fix, in part.** This entry said that such connections look the same. But a process can list its own descriptors, and a web view or a tun2socks library is in the app's process. On Android and Linux their connections are now spared, unless they are half of all that wait.
-`TestBugAFloodClosesALoginFromTheAppsOwnProcess` shows it.
+`TestALoginFromTheAppsOwnProcessSurvivesAFlood` shows it.
 
 **Cost.** During a flood, one look at every descriptor for each 256 connections or more.
 
@@ -18,6 +18,6 @@ They look the same, so with any bound on places some run closes the program's, o
 Sparing young connections only moves the contest to the system's queue, and makes it cheaper: with a second's grace, little more than 512 connections a second would fill that queue.
 A socket in the file system would keep strangers out, but a web view cannot use one.
 
-**Its test.** `TestBugAFloodOfStrangersClosesALogin`.
+**Its test.** `TestALoginSurvivesAFloodOfStrangers`.
 
 **Attacked.** 40 of 40 logins from the app's own process outlasted a flood, where none of 20 had.

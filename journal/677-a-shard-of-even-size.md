@@ -8,7 +8,7 @@
 
 **Fix.** That is now the rule. Varnia's checker and the audit excused the same refusals, and no longer do.
 
-**Test.** `TestBugAShardOfEvenSizeWaitsForNothing` tries every size from two to seven with every number of lost disks short of all, and forbids both a needless refusal and an unsafe answer.
+**Test.** `TestAShardOfEvenSizeDoesNotWaitNeedlessly` tries every size from two to seven with every number of lost disks short of all, and forbids both a needless refusal and an unsafe answer.
 
 **Cost.** None.
 

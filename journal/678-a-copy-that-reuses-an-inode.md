@@ -8,7 +8,7 @@
 
 **Fix.** In both cases the file's handle is compared, which includes the inode's generation. Then none of the 20 passed, and the original still did after the file system was mounted again.
 
-**Test.** `TestBugACopyThatReusesAnInodePassesForTheOriginal`.
+**Test.** `TestACopyThatReusesAnInodeIsNoticed`.
 
 **Cost.** None.
 

@@ -10,7 +10,7 @@ That voids every spare voucher. Taken an epoch at a time, the days also count as
 **Fix.** The portals also cannot take a member's time more than three days past its wall clock. So however often they lie, the time gains three days at most on the honest members' clocks.
 A wall clock that is six days or more behind the time is plainly wrong, as after a reboot without a battery. The portals cannot have caused that, and only the old limit applies.
 
-**Tests.** `TestBugALyingPortalMovesTheTimeWithoutLimit` and `TestPortalsGiveTheTimeToAMemberWithoutADate`.
+**Tests.** `TestALyingPortalMovesTheTimeOnlyWithinALimit` and `TestPortalsGiveTheTimeToAMemberWithoutADate`.
 
 **Cost.** Portals make up no more than three days that the wall clocks hide, however often the members start, and nothing while the time leads those by three to six days. Setting the clocks makes up the rest.
 

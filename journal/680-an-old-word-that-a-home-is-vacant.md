@@ -8,7 +8,7 @@
 
 **Fix.** The council too must have spoken ten seconds or more after the relay's first answer.
 
-**Test.** `TestBugAnOldWordThatTheHomeIsVacantSpendsAVoucher`.
+**Test.** `TestAnOldWordThatTheHomeIsVacantSpendsNoVoucher`.
 
 **Cost.** One more complaint. In 585's simulation the worst waits for a vacant home rose from 38 and 45 s to 45 and 52 s. For a forgotten identity the worst is 56 s. None of 4,000 is over a minute.
 

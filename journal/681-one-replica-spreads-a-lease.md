@@ -12,7 +12,7 @@ and the home showed two working relays (P5). A hostile replica could keep that u
 **Fix.** While the council has not confirmed its seats, a relay first asks with a copy that has no signature, which its portal cannot use either. It shows the record once a majority that have caught up know of no relay that took over.
 If any shows such a relay's live registration it takes five, so one liar among those that saved the successor is not enough. Withdrawals, private relays and records that a replica has already acknowledged do not ask.
 
-**Tests.** `TestBugOneReplicaSpreadsAReplacedRelaysLease` and `TestAReplicaThatIsCatchingUpClearsNoRelay`. The first used to hand a signed record to the replicas itself, which the relay no longer does. It now runs a real relay and portal.
+**Tests.** `TestOneReplicaCannotSpreadAReplacedRelaysLease` and `TestAReplicaThatIsCatchingUpClearsNoRelay`. The first used to hand a signed record to the replicas itself, which the relay no longer does. It now runs a real relay and portal.
 
 **Cost.** One more byte in a `Store`, and one more round for each renewal on an uplink that the council has not confirmed. Such a relay cannot renew while a majority are catching up, when lookups are refused anyway; before, its record could be dialled.
 Nor can it if two replicas are down and a liar shows a withdrawn relay's lease, until that ends. It may be shown the sealed record of another relay of its home, as every replica is. It takes an upgraded relay and upgraded nodes: an older node objects to nothing.

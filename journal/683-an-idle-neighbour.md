@@ -9,7 +9,7 @@ pings a relay that is not enrolled. The same rule could strike as a long cut hea
 
 **The fix.** The portal pings the neighbour at each verdict. It must have been answering for longer than a handshake may take, with the relay still silent.
 
-**The test.** `TestBugAnIdleNeighbourHasASoundRelayReplaced`.
+**The test.** `TestAnIdleNeighbourHasNoSoundRelayReplaced`.
 
 **The cost.** A changed relay whose withdrawal was lost, and whose old port is silent, gives up its address some 5 s later.
 

@@ -10,7 +10,7 @@ so it earned no spare voucher and `Lookup` was refused, though a direct path was
 **Fix.** When a request or a query fails, each of the client's two guards that was asked through the tunnel and gave no answer inside TLS is dialled directly for the next 20 minutes.
 The guards already know its address. No other gateway is dialled, or it could learn the address by ignoring portals.
 
-**Tests.** `TestBugAPortalKeepsAClientFromHonestGateways` and `TestOnlyGuardsAreDialledForBeingOutOfATunnelsReach`.
+**Tests.** `TestAPortalCannotKeepAClientFromHonestGateways` and `TestOnlyGuardsAreDialledForBeingOutOfATunnelsReach`.
 
 **Cost.** If requests fail while a guard is down or overloaded, the censor sees connections to that guard, and the guard can tie those requests to the address.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The doubling also waits for 5 s after the silence ends.
 
-**Test.** `TestBugAClientWhoseLineComesBackDialsEveryGateway`.
+**Test.** `TestAClientWhoseLineComesBackDialsFewGateways`.
 
 **Cost.** Behind gateways whose first sign of life comes late, the doubling begins up to 5 s later, and then catches up.

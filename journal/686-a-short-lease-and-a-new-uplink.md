@@ -10,7 +10,7 @@ The history has no attachments, but the five had very likely found their uplinks
 
 **Fix.** If the council has the relay in service at this very portal, and the portal has not found it gone, the wait is at most an eighth of a lease. That changes nothing for leases of 80 s or more.
 
-**Test.** `TestBugAShortLeaseLapsesWhileAnAttachmentIsUnrecorded`.
+**Test.** `TestAShortLeaseLastsWhileAnAttachmentIsUnrecorded`.
 
 **Cost.** With a short lease, a portal goes by its cache sooner for such a relay.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Showing a checkpoint first makes the ledger enter the newest era.
 
-**Test.** `TestBugACheckpointIsDroppedAsItsEraBegins`.
+**Test.** `TestACheckpointIsKeptAsItsEraBegins`.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@
 
 **Fix.** They no longer do. A gateway keeps only a draft of the roster after the one that the deposit names, which it must have saved, so a member gains one write for each roster. A deposit with nothing new takes no lock.
 
-**Test.** `TestBugReplayedDepositsKeepOutADraft`.
+**Test.** `TestReplayedDepositsKeepOutNoDraft`.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@
 
 **Fix.** They count from the draft.
 
-**Test.** `TestBugAnAmendmentThatReplacesEveryGatewayDoesNotWait`.
+**Test.** `TestAnAmendmentThatReplacesEveryGatewayWaits`.
 
 **Cost.** Up to five seconds more, if those gateways are indeed lost.
 

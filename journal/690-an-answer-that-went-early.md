@@ -8,6 +8,6 @@
 
 **The fix.** That allowance is gone. The answer waits until the relay's own clock has reached the timestamp.
 
-**The test.** `TestBugAFlightDatedAheadIsAnsweredTwice`.
+**The test.** `TestAFlightDatedAheadIsAnsweredOnce`.
 
 **The cost.** A flight with the exact time can wait as long as the portal's message took to arrive. Clients that know the time date theirs earlier, and do not wait.

@@ -8,7 +8,7 @@
 
 **The fix.** Such a portal does not start, and says what to change. Its relays then go to a sibling. One that sends everything to a Tor bridge needs no names, and starts.
 
-**The test.** `TestBugAPortalThatCanLookUpNoNameStarts`.
+**The test.** `TestAPortalThatCanLookUpNoNameDoesNotStart`.
 
 **The cost.** An update stops such a portal until its operator changes the default address or `/etc/resolv.conf`. If either goes wrong while it runs, only `/healthz` says so.
 

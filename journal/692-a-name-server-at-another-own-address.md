@@ -8,6 +8,6 @@
 
 **The fix.** All the machine's addresses count.
 
-**The test.** `TestBugANameServerAtAnotherOwnAddressShowsTheIngress`.
+**The test.** `TestANameServerAtAnotherOwnAddressDoesNotShowTheIngress`.
 
 **The cost.** The portal looks up its default route before every query, and not only before local ones.

@@ -15,7 +15,7 @@ Each reader got an error, and new connections worked. It lasted until the portal
 
 What is saved outlives a restart, so an enroller that a fast clock signed now yields to any other. Otherwise it would have hidden every later address.
 
-**The tests.** `TestBugARestartedPortalHandsNothingOverWithoutTheCouncil`, and `TestPortalsFindEachOtherWithoutTheCouncil`, which leaves each way alone. The audit no longer excuses such a reset.
+**The tests.** `TestARestartedPortalHandsOverWithoutTheCouncil`, and `TestPortalsFindEachOtherWithoutTheCouncil`, which leaves each way alone. The audit no longer excuses such a reset.
 
 **The cost.** A new kind of stream, which older portals close, and a file. The answer has about 120 bytes for each portal, and is given once on an uplink. A portal learns nothing that a member would not tell it.
 

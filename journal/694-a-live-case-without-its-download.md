@@ -1,6 +1,6 @@
 # 694: A live case without its download
 
-**How it showed.** `bug_live.sh abandoned` passed, but its attacker had no download to leave unread, so it did not repeat [bug 57](557-closed-connections-kept-memory.md)'s attack.
+**How it showed.** `live.sh abandoned` passed, but its attacker had no download to leave unread, so it did not repeat [bug 57](557-closed-connections-kept-memory.md)'s attack.
 
 **Found by** someone unnamed. Who found it was not recorded.
 

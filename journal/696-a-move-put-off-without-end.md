@@ -12,7 +12,7 @@ So could a censor, with no portal of its own, that blocked a relay, kept that po
 **The fix** (`internal/council/homes.go`). A member puts off one identity's move for a minute, once in an hour. An honest portal's decision is late for no longer.
 There is no limit if the portal is overloaded and the move itself names the relay as full. That client has reached its relay, so it is not blocked, and a complaint would be answered Stalled anyway.
 
-**The test.** `TestBugAPortalsWordPutsOffAMoveWithoutEnd`.
+**The test.** `TestAPortalsWordPutsOffAMoveOnlyForAWhile`.
 
 **The cost.** A member remembers up to 131,072 such identities, and forgets them when it restarts. Someone who gets neither a refusal nor an answer to a complaint pays once an overload has lasted through that minute.
 

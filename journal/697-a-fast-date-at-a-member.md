@@ -9,7 +9,7 @@ and a portal's offers. If gateways have no pin, members whose date was beyond th
 
 **Fix.** All three pass it on, and a member passes its own view of the network's time.
 
-**Test.** `TestBugAServerWithAFastDateCannotReachAGateway`, which also shows that a certificate that has really expired is still refused.
+**Test.** `TestAServerWithAFastDateReachesAGateway`, which also shows that a certificate that has really expired is still refused.
 
 **Cost.** None.
 

@@ -9,7 +9,7 @@ On a network with one or two gateways that lasted 20 minutes.
 
 **Fix.** Such a guard is dialled first, and then tried through the tunnel. Its answer there ends the bypass. A gateway that says "busy" on both paths counts once, so one liar cannot end a request.
 
-**Tests.** `TestBugABusyMomentKeepsAClientFromBlockedGuards` and `TestAGuardThatIsBusyBothWaysCountsOnce`.
+**Tests.** `TestBlockedGuardsAreReachedAfterABusyMoment` and `TestAGuardThatIsBusyBothWaysCountsOnce`.
 
 **Cost.** Where the censor drops packets, the first request waits up to 10 s for the direct path. A guard that is busy may be asked twice.
 

@@ -10,7 +10,7 @@ It came with the fix of [bug 63](563-a-copy-of-a-revoked-link.md).
 
 **Fix.** When `data` goes on to another key, it notes a digest of the one in `private-link-key`. A key there that `data` has never known shows that `data` is old. The relay then acts as if it had none: it takes a new link, and `share --restore` brings that file's back.
 
-**Test.** `TestBugOldDataRevivesARevokedLink`, and the schedule that found it.
+**Test.** `TestOldDataRevivesNoRevokedLink`, and the schedule that found it.
 
 **Cost.** An empty file for each revocation. After such a restart, friends waited for the volunteer, until the fix of [bug 200](700-lost-data-locks-friends-out.md).
 

@@ -13,7 +13,7 @@
 
 Both go by the state, and not by what one member has heard or answered, since any one member can spend a voucher. The limit of [bug 196](696-a-move-put-off-without-end.md) applies, so a portal that comes and goes keeps nobody for longer than before.
 
-**The tests.** `TestBugAPortalThatIsHeardLateCostsAVoucher` fails on each of the three counts without the fix. `TestBugADeadRelayCostsAVoucherAsItsPortalReturns` has real processes, and `TestAuditLateReports` no longer excuses any voucher.
+**The tests.** `TestAPortalThatIsHeardLateCostsNoVoucher` fails on each of the three counts without the fix. `TestCaseADeadRelayCostsNoVoucherAsItsPortalReturns` has real processes, and `TestAuditLateReports` no longer excuses any voucher.
 
 **Attacked.** A tester found bugs 244 and 245.
 

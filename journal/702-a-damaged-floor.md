@@ -9,7 +9,7 @@ A council steps to the time that every portal has reached, by up to three days, 
 
 **Fix.** The file has a checksum, which covers the network's ID, and is ignored if that fails. A restored floor is raised to the clock only once the council has given a time.
 
-**Test.** `TestBugADamagedCacheMovesTheTime`, which damages each byte of both files in turn.
+**Test.** `TestADamagedCacheDoesNotMoveTheTime`, which damages each byte of both files in turn.
 
 **Cost.** 32 bytes. A portal whose file is ignored has no floor until the council answers, as after a reboot.
 

@@ -9,7 +9,7 @@ A report took the first 512 of the queue, repeats included, and the next report 
 
 **Fix.** A report goes through the whole queue, and takes the first 512 different consents that the state lacks. The rest go back, once each. Nothing changes in how blocks are applied.
 
-**Test.** `TestBugRepeatedOffersCrowdOutConsents`, of the queue alone. The flood was not run.
+**Test.** `TestRepeatedOffersCrowdOutNoConsent`, of the queue alone. The flood was not run.
 
 **Cost.** Up to 8,192 look-ups for a report.
 

@@ -9,7 +9,7 @@ The only way on was a new origin and `--replace`, after which the guide has them
 
 **Fix.** An origin that has a directory's draft does not lack that directory. The new era signs the same one, as in [526](526-drafts-of-directories.md). Any other directory for that epoch is still refused.
 
-**Tests.** `TestBugAnOriginWithADirectorysDraftIsRefused`. `TestAuditRestoreOfSeven` had been changed to pause the portals, which hid the bug, and has its first workload again. The other is kept as `TestAuditRestoreFromDrafts`.
+**Tests.** `TestAnOriginWithADirectorysDraftIsAccepted`. `TestAuditRestoreOfSeven` had been changed to pause the portals, which hid the bug, and has its first workload again. The other is kept as `TestAuditRestoreFromDrafts`.
 
 **Cost.** None. Origins keep their bytes.
 

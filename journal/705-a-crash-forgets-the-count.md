@@ -9,7 +9,7 @@
 **Fix.** A relay with a monthly cap sends nothing until a count that includes it is on disk. It saves a step ahead: as much as it has sent since it started, but no more than a thousandth of the cap, and at least 64 KiB.
 So a relay that crashes again and again does not use its cap up, which would reveal a successor ([549](549-handshakes-and-the-month.md)). It saves the exact count as it stops or begins to rest.
 
-**Tests.** `TestBugCrashesForgetTheMonthsCount`, `TestBugACrashEndsARelaysRest` and `TestTheSavedCountIsAStepAhead`.
+**Tests.** `TestTheMonthsCountSurvivesCrashes`, `TestARelaysRestSurvivesACrash` and `TestTheSavedCountIsAStepAhead`.
 
 **Cost.** A crash wastes the rest of a step. Traffic waits for one write at each step: about a thousand a month, and a dozen after each start. That wait is bounded: see [730](730-a-slow-disk-stalls-a-relay.md).
 

@@ -6,7 +6,7 @@
 
 **Cause.** A directory that some gateway lacks is signed only once it is needed.
 
-**Test.** `TestBugADeadGatewayRunsTheDirectoriesDown`.
+**Test.** `TestADeadGatewayDoesNotRunTheDirectoriesDown`.
 
 **What remains.** It is open. Every member's `/healthz` names the gateway ten minutes after the first directory is held up, and `DirectoriesRunningOut` fires about a day and a half later. Once it is started or removed, all are issued.
 

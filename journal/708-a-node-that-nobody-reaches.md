@@ -9,7 +9,7 @@
 **Fix.** A node checks in every ten minutes, or four times an epoch if that is more. Each member calls it back, and says if it had no answer. The node is unhealthy if enough members to include an honest one say so, and not so many reach it. It then asks again sooner.
 The call changes nothing in the council's state, so a node cannot be up just for it. For a check-in that may be a replay, a member gives the result of its last ordinary ping.
 
-**Tests.** `TestBugANodeIsNotToldThatItsAddressHasStoppedWorking` for the council's part, and `TestBugANodeWhoseAddressStopsWorkingSaysOK` for the node's. On real processes, `TestAuditANodeThatNobodyReaches`.
+**Tests.** `TestANodeIsToldThatItsAddressHasStoppedWorking` for the council's part, and `TestANodeWhoseAddressStopsWorkingIsUnhealthy` for the node's. On real processes, `TestAuditANodeThatNobodyReaches`.
 
 **Cost.** With 1,000 nodes each member takes under two check-ins a second, and makes as many calls. `Joined` gains a byte.
 

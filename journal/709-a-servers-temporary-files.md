@@ -9,7 +9,7 @@
 **Fix.** Whoever takes the lock on a directory removes them, from everywhere under `data`. In the directory itself, where a user may keep other files, it removes only those of files that are there.
 `approve` and `restore` write without the lock, so a write whose temporary file has gone is made once more.
 
-**Tests.** `TestBugAServersCrashLeavesOldState` and `TestAWriteOutlastsASweep`.
+**Tests.** `TestAServersCrashLeavesNoOldState` and `TestAWriteOutlastsASweep`.
 
 **Cost.** A start lists those folders.
 

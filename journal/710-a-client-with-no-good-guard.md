@@ -7,7 +7,7 @@ So `Lookup` is refused with a hint, and it earns no spare voucher. Its traffic i
 
 **Cause.** A client with a tunnel shows its address only to its guards ([660](660-a-connected-client-shows-its-address.md)).
 
-**Test.** `TestBugAPortalHidesEveryGatewayButTheGuards`.
+**Test.** `TestAPortalCannotHideTheOtherGateways`.
 
 **What remains.** It is open, and no fix keeps both promises. In one run the portal hides the honest gateways, and the client should dial them. In the other the portal is honest, the council is down, and those gateways are hostile and ignore portals, so it must not.
 It hears the same in both. Giving its address away is worse than a refusal.

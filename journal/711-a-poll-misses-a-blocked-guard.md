@@ -8,7 +8,7 @@
 
 **Fix.** It asks a bypassed guard by both paths at once. The first answer counts, or else the last failure.
 
-**Test.** `TestBugAPollMissesABypassedGuardThatIsBlocked`.
+**Test.** `TestAPollReachesABypassedGuardThatIsBlocked`.
 
 **Cost.** Such a guard is asked twice.
 

@@ -9,7 +9,7 @@ If their replicas had restarted, those homes' lookups were then refused for [up 
 
 **The fix** (`internal/portal/confirm.go`). The portal keeps within the members' budget. 200 claims a second go to whoever asks first. Another 250 are divided equally among the attached relays, and each may save up 16.
 
-**The test.** `TestBugHostileRelaysUseUpAPortalsClaims` runs the portal's rule against a member's budget, with 150 and 2,000 hostile relays. It has no real relays.
+**The test.** `TestHostileRelaysCannotUseUpAPortalsClaims` runs the portal's rule against a member's budget, with 150 and 2,000 hostile relays. It has no real relays.
 
 **The cost.** A portal's relays together get 450 claims a second and not 500. No format changes.
 

@@ -17,4 +17,4 @@ that is [bug 147](647-backups-of-a-replaced-relay.md), with no disk lost. A host
 
 An operator who knows that the portal is dead can start its key on another machine, whose empty disk [takes the backups](541-grants-from-relays.md).
 
-**The tests.** The first run is `TestBugTheRelaysOfADeadPortalLoseTheirSeats`, an expected failure. The second is `TestASiblingBeyondAPartitionSeatsNoReplacedRelay`.
+**The tests.** The first run is `TestTheRelaysOfADeadPortalKeepTheirSeats`, an expected failure. The second is `TestASiblingBeyondAPartitionSeatsNoReplacedRelay`.

@@ -6,6 +6,6 @@
 
 **Cause.** The draft did not copy the era and its origin from the newest roster.
 
-**Fix.** It does. **Test.** `TestBugARestoredNetworkCannotBeAmended`. **Cost.** None.
+**Fix.** It does. **Test.** `TestARestoredNetworkCanBeAmended`. **Cost.** None.
 
 **Attacked.** It held through 12 amendments after five restores.

@@ -9,6 +9,6 @@
 **Fix.** Before a declaration is written, so are the rosters that it follows, in `restore-from`. The member verifies and adds them when it starts, and when it finds a declaration that is ahead of it.
 They are not put in `data`, which may be wiped again, and which a running member does not read again. A lost amendment is declared in the same way.
 
-**Test.** `TestBugARestoreNeverBeginsWithAnOldNetworkFile`, with members that are stopped, and that are running. **Cost.** One more file, which holds no secret.
+**Test.** `TestARestoreBeginsWithAnOldNetworkFile`, with members that are stopped, and that are running. **Cost.** One more file, which holds no secret.
 
 **Attacked.** It held with members stopped or running, with one that did not declare, with one added later, and with `restore-from` truncated or missing. Giving `restore` itself the old file showed [bug 249](749-a-restore-ignores-its-backups-rosters.md).

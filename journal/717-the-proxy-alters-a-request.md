@@ -8,7 +8,7 @@
 
 **Fix.** The path is sent as it came, the headers are put back, and the trailer is copied when the body ends. The proxy still adds no header. A path that has such a byte and also begins with `//` is sent as a whole URL, since package `http` has no other way to send it unchanged.
 
-**Test.** `TestBugAPlainRequestIsAltered`. **Cost.** None.
+**Test.** `TestAPlainRequestIsNotAltered`. **Cost.** None.
 
 **What remains.** A path that is not valid, such as `/100%`, gets a 400 from the proxy and is not sent. The proxy itself answers `Expect: 100-continue`; the site's final answer is passed on as ever.
 

@@ -6,7 +6,7 @@
 
 **Cause.** `invite` and `lookup` sent no UDP through a proxy, as `connect` does. So the relay seemed blocked.
 
-**Fix.** All three dial in the same way. **Test.** `TestBugInviteSendsNoUDPThroughItsProxy`. **Cost.** None.
+**Fix.** All three dial in the same way. **Test.** `TestInviteSendsUDPThroughItsProxy`. **Cost.** None.
 
 **What remains.** With no client running, `invite` knows nothing of the flags that `connect` had. It needs the same `--proxy` and `--bind`, and has the default `--puzzle-cap`.
 

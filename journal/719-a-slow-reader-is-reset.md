@@ -9,7 +9,7 @@
 **Fix.** At that timeout an end that has been given all of its bytes is closed, and not reset. And on Linux and Apple's systems a guarded socket holds at most about 128 KiB that it has not sent (`TCP_NOTSENT_LOWAT`),
 so writes keep pace with the reader. Without that, a slow site would get the whole upload, but too late for its answer to be passed on.
 
-**Tests.** `TestBugAReaderThatWasGivenEverythingIsReset`, `TestBugTheKernelHidesMegabytesOfASlowReadersProgress`.
+**Tests.** `TestAReaderThatWasGivenEverythingIsNotReset`, `TestASlowReadersProgressIsSeenThroughTheKernel`.
 
 **Cost.** Less is buffered for an end that does not read, so its sender waits sooner. Bytes in flight are not limited. The effect on speed was not measured.
 And less counts as given: a reader that had half-closed, and paused for 260 s in a 2 MB transfer, used to get everything and is now reset.

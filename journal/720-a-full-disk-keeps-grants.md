@@ -8,7 +8,7 @@
 
 **Fix.** Such an answer now replaces the member's endorsements like any other. Only those that are new are withheld: see [721](721-a-failover-to-a-full-disk.md).
 
-**Test.** `TestBugAFullDiskKeepsAReplacedRelaysGrants`.
+**Test.** `TestAFullDiskKeepsNoReplacedRelaysGrants`.
 
 **Cost.** None.
 

@@ -9,7 +9,7 @@
 **Fix.** The portal remembers such endorsements as *withheld*. They go to no relay, backup or disk, but it carries a registration under them: the relay can have that grant only from a portal that saved its checkpoint.
 While it withholds one that the relay could use, its status is not `final`.
 
-**Test.** `TestBugAFailoverToAFullDiskEndsASeat`. `TestAGrantIsUsedOnlyOnceItsCheckpointIsSaved` still holds.
+**Test.** `TestASeatSurvivesAFailoverToAFullDisk`. `TestAGrantIsUsedOnlyOnceItsCheckpointIsSaved` still holds.
 
 **Cost.** None. As before, that portal cannot give the next epoch's seat until its disk is mended. It says so in `/healthz`, and sends its relays to any sibling that has room.
 

@@ -8,7 +8,7 @@
 
 **Fix.** `host.Faults.Try` gives up on a change after 15 s, and fails every later one at once until that one ends, so none is overtaken. Portals, gateways, nodes and relays write through it, and treat the result as they do a full disk.
 
-**Tests.** `TestBugAPortalWhoseDiskHangsSaysOKAndReportsNoDeath` and `TestAChangeThatHangsFailsAndIsNotOvertaken`.
+**Tests.** `TestAPortalWhoseDiskHangsDoesNotFailInSilence` and `TestAChangeThatHangsFailsAndIsNotOvertaken`.
 
 **Cost.** A disk that takes over 15 s for every write counts as broken. A report can be 15 s late when the hang begins.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A grant that was usable when the members changed, or is in the cache, stays usable until a present member refuses it or a threshold of them endorse it. Its leavers' endorsements are then dropped, since nobody can take them back.
 
-**Tests.** `TestBugGrantsEndWhenANewCouncilIsDown`, and `TestLeaversKeepNoGrantAlive`.
+**Tests.** `TestGrantsLastWhileANewCouncilIsDown`, and `TestLeaversKeepNoGrantAlive`.
 
 **Cost.** None was found.
 

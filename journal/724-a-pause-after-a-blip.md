@@ -8,7 +8,7 @@
 
 **Fix.** A step that comes 3 s or more after it was due shows a pause. The deadline is put off by that much, and to at least 10 s ahead. Any search begins again, and a stall of the present connection is not counted against its relay.
 
-**Test.** `TestBugAPauseAfterABlipCostsAVoucher`, with pauses of three lengths at 80 moments. A relay that has really failed is still left.
+**Test.** `TestAPauseAfterABlipCostsNoVoucher`, with pauses of three lengths at 80 moments. A relay that has really failed is still left.
 
 **Cost.** A client whose relay is blocked repeats its dials and its complaint after each pause. One on a machine that holds it up for 3 s at a time does too.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A link has room for four gateways, and the command took the first four. Amendments list new ones last.
 
-**Fix.** It takes the last four, as invitations already do. **Test.** `TestBugTheNewLinkLacksAFifthGateway`.
+**Fix.** It takes the last four, as invitations already do. **Test.** `TestTheNewLinkHasAFifthGateway`.
 
 **Cost.** A network with over four gateways prints another link than before. The old one still works.
 

@@ -17,7 +17,7 @@ If not, it takes the member's chain in place of its own (`Network.Rejoin`), prov
 
 A client that is started with a network file of the lost history keeps its own rosters, if their era is no earlier.
 
-**Tests.** `TestBugOneServersRestoreSignsARivalRoster` now has a real client hear of the amendment, and then invite a friend after the restore. It used to call `Extend`, which must go on refusing a rival.
+**Tests.** `TestOneServersRestoreSignsNoRivalRoster` now has a real client hear of the amendment, and then invite a friend after the restore. It used to call `Extend`, which must go on refusing a rival.
 `TestOnlyALoneMembersRestoreReplacesRosters` has the refusals, and `TestALostNetworkFileTakesNoClientBack` the file.
 
 **Cost.** One small request more for each puzzle and prefetch, only where the council is of one and has a roster after the first. No message has changed, and an old server answers it.

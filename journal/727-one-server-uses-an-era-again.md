@@ -9,12 +9,12 @@
 **Fix, for vouchers.** `restore` makes the folder `data/vouched/ERA` for a council of one. The member notes each voucher there, durably, before it signs. It redeems no other, whether offered outright or in a complaint. If the disk fails it says to try later.
 No message or block has changed, so it holds for old clients too. They, and new ones, call such an invitation "used", even if it was not.
 
-**Tests.** `TestBugOneServersSecondRestoreSpendsAVoucherTwice` and `TestBugACouncilOfOneRedeemsALostErasVoucher` pass. `TestBugACouncilOfOneAcceptsALostErasSolution` is expected to fail.
+**Tests.** `TestOneServersSecondRestoreSpendsNoVoucherTwice` and `TestACouncilOfOneRefusesALostErasVoucher` pass. `TestACouncilOfOneRefusesALostErasSolution` is expected to fail.
 
 **Cost.** After a restore, a council of one syncs an empty file for each voucher, and keeps it for as long as the ledger would remember the voucher. If the server is taken back to an earlier program for a while, the vouchers that it signs meanwhile are refused afterwards.
 
 **Fix, for most puzzles.** The member notes the epoch in which it began the era, in the file `begun`, and takes no puzzle from an earlier one. No client of this history can have begun such a puzzle, unless its clock was wrong or the epoch turned as the member started. It then solves another.
-`TestBugACouncilOfOneAcceptsASolutionFromBeforeItsEra` shows it. A client whose era is later than the restored one now [gives way](754-an-amendment-between-two-restores.md).
+`TestACouncilOfOneRefusesASolutionFromBeforeItsEra` shows it. A client whose era is later than the restored one now [gives way](754-an-amendment-between-two-restores.md).
 
 **Why it is open.** Each of these needs two restores with neither a new backup nor a network file kept in between.
 
@@ -31,7 +31,7 @@ So a restore would have to put something of its own choosing into the puzzle. Cl
 
 A new kind of puzzle would not help, since anyone can pose as a client in use.
 
-**Tried, for the second.** The founder's notes went on counting after growth, and the other members left it to redeem any voucher that it had signed alone. That passes `TestBugAGrownCouncilRedeemsALostErasVoucher`, which is expected to fail.
+**Tried, for the second.** The founder's notes went on counting after growth, and the other members left it to redeem any voucher that it had signed alone. That passes `TestAGrownCouncilRefusesALostErasVoucher`, which is expected to fail.
 But with four members and the founder down, nobody could redeem a good voucher, and a hostile founder could hold one until it expired. A lost one got a single refusal, too few for a client to believe. That would harm every network that grows after one restore, for a fault that needs two, so it was dropped.
 
 **Attacked.** On real processes, a used invitation bought nothing after the second restore. An old and a new client that were blocked while they held a lost era's spare dropped it, and moved for a puzzle. The test on real processes now watches for only 5 s, but still fails if the notes are ignored.

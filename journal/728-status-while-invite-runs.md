@@ -6,7 +6,7 @@
 
 **Cause.** `status` takes a locked directory for a running client, and the last client's report outlives it.
 
-**Fix.** `invite` replaces that report with one that says that no client runs. **Test.** The end of `TestBugInviteSendsNoUDPThroughItsProxy`. **Cost.** None.
+**Fix.** `invite` replaces that report with one that says that no client runs. **Test.** The end of `TestInviteSendsUDPThroughItsProxy`. **Cost.** None.
 
 **What remains.** The old report still shows for an instant as either starts.
 

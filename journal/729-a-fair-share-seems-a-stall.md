@@ -14,8 +14,8 @@ Either its handshakes queued at the relay, which then seemed blocked, or each ne
 
 None of this goes past the 8 s that a hostile relay could already get by a slow handshake, and the 40 s are unchanged. A frozen line gets neither the 2 s nor the allowance for uploads.
 
-**Tests.** `TestBugUsersOfARelayAtItsCapPayToLeave` joins the machine to a real tunnel, carrier and portal, and shows both ways of paying. It also checks that a block and a trickle are still left.
-The relay in `TestBugAFairShareOfARelaySeemsToBeAStall` now lets bytes arrive in turns, as a real one does. On real processes nobody paid in any of the three cases above.
+**Tests.** `TestUsersOfARelayAtItsCapDoNotPay` joins the machine to a real tunnel, carrier and portal, and shows both ways of paying. It also checks that a block and a trickle are still left.
+The relay in `TestAFairShareOfARelayIsNoStall` now lets bytes arrive in turns, as a real one does. On real processes nobody paid in any of the three cases above.
 
 **Cost.** A block is noticed up to 8 s later during a large upload, and 2 s later on a connection that has been slow. A relay at its cap sends more and smaller packets.
 In `frozen-lines-small` the crowd's p50 and p99 were 52 s and 95 s, against 45 s and 80 s before. That is one run of each, and was not traced.

@@ -6,10 +6,10 @@
 
 **Fix.** Traffic waits for any one write for a quarter of a second at most.
 
-**Test.** `TestBugASlowDiskStallsARelaysTraffic`.
+**Test.** `TestASlowDiskDoesNotStallARelaysTraffic`.
 
 **Cost.** A crash during a slower write forgets what was sent since that quarter of a second.
 
 **Attacked.** With `fsync` delayed by 0.2 to 20 s, none of 89 downloads failed.
 
-**Checked.** By a second reader: `TestBugCrashesForgetTheMonthsCount` and `TestTheSavedCountIsAStepAhead` now run on a simulated clock, so that no real disk is too slow for them. Both fail in ten runs of ten if traffic does not wait for the write.
+**Checked.** By a second reader: `TestTheMonthsCountSurvivesCrashes` and `TestTheSavedCountIsAStepAhead` now run on a simulated clock, so that no real disk is too slow for them. Both fail in ten runs of ten if traffic does not wait for the write.

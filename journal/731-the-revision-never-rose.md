@@ -8,7 +8,7 @@
 
 **Fix.** It is 2. New networks still admit revision 1.
 
-**Test.** `TestBugNoRosterCanRetireTheFirstPrograms`. Tests that named a revision too old or too new now count from the roster's and the program's own.
+**Test.** `TestARosterCanRetireTheFirstPrograms`. Tests that named a revision too old or too new now count from the roster's and the program's own.
 
 **Cost.** A home request shows the council which of the two its client is.
 

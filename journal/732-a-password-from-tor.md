@@ -6,7 +6,7 @@
 
 **Cause.** Tor puts both into `TOR_PT_PROXY` as they are, and that was read as a URL.
 
-**Fix.** All before the last `@` is the user and the password, unescaped. **Test.** `TestBugAProxysPasswordIsTakenAsTorGivesIt`.
+**Fix.** All before the last `@` is the user and the password, unescaped. **Test.** `TestAProxysPasswordIsTakenAsTorGivesIt`.
 
 **Cost.** Someone who wrote `%23` in torrc to get round this must now write `#`.
 

@@ -7,7 +7,7 @@
 
 **Cause.** The council hears of an invitation only when it is redeemed.
 
-**Test.** `TestBugAnInvitationThatIsKeptAsASpareGoesToASecondPerson`, which is expected to fail. So is `TestBugASpentInvitationCountsAsASpare`, in which the other person was first.
+**Test.** `TestAnInvitationThatIsKeptAsASpareGoesToNobodyElse`, which is expected to fail. So is `TestASpentInvitationIsNoSpare`, in which the other person was first.
 
 **Tried.** The council's present rules have one way to claim a voucher: to redeem it. A client could do that at once, stay in its home, and keep the new identity for later. But the new home is then drawn among those that are open now, which its own often is.
 On one real server, three such redemptions of three gave a newcomer the home that it already had. In seating alone it was the same relay for 500 of 500 newcomers with 5 relays, 460 with 100, and 17 with 4,000. Both are then blocked together, so the invitation is wasted even if nobody else has seen it. That is worse than the bug, and was dropped.

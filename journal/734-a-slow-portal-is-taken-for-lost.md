@@ -11,7 +11,7 @@ any relay whose report is late, a successor that has yet to register, and those 
 **Fix** (`internal/council/silence.go`). A member also puts off a move from a silent portal's relay while that portal has sent it any request within 10 s, for the first minute of the silence.
 As before, that does not apply to a responsive relay, and the limit of [bug 196](696-a-move-put-off-without-end.md) does.
 
-**Test.** `TestBugASlowPortalIsTakenForLost`. These are single runs of `wave.toml` with 14 nodes, 120 relays, 2,500 clients, a crowd of 120 and `--portals 3`, on a busy machine. The portals were throttled from the die-off on.
+**Test.** `TestASlowPortalIsNotTakenForLost`. These are single runs of `wave.toml` with 14 nodes, 120 relays, 2,500 clients, a crowd of 120 and `--portals 3`, on a busy machine. The portals were throttled from the die-off on.
 
 | | moves from dead relays, before | after | all moves, before | after | online p50, before | after |
 |---|---|---|---|---|---|---|

@@ -8,7 +8,7 @@
 
 **Fix.** The times count from when the relay was last heard, if that is later.
 
-**Test.** `TestBugAnEarlierComplaintHidesALateDecision`.
+**Test.** `TestAnEarlierComplaintHidesNoLateDecision`.
 
 **Cost.** A hostile relay can become undecided again and again, while its portal has stalled or has no sibling up. Members still put off one identity's move for only [a minute in an hour](696-a-move-put-off-without-end.md).
 

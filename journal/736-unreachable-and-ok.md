@@ -6,7 +6,7 @@
 
 **Cause.** Health looked only at what a server can reach, and never at who can reach it.
 
-**Fix, for members.** Every portal polls every member twice a second. A member that has had no signed poll for 30 s now says so. `TestBugAMemberThatNoPortalReachesSaysOK` shows it.
+**Fix, for members.** Every portal polls every member twice a second. A member that has had no signed poll for 30 s now says so. `TestAMemberThatNoPortalReachesIsUnhealthy` shows it.
 
 **Cost.** Every member is unhealthy while all portals are down, when no newcomer can get a home either. A member still says `ok` for its first 30 s, and if only the gateways cannot reach it.
 
@@ -14,7 +14,7 @@
 One caller may be on its own machine. So while a threshold of members have been ready for 30 s, it also needs deposits from enough of them to include an honest one. Hostile members cannot raise that alarm, and nor can a flood, since a gateway that is turning callers away has been reached.
 Under the first rules nobody may call, so an idle gateway calls each listed address that may be its own, and counts what arrives.
 
-**Its tests.** `TestBugAGatewayOnTheWrongPortSaysOK`, `TestWhoMustReachAGateway`, `TestAMemberWithNothingNewStillMakesDeposits` and, on real processes, `TestAuditAGatewayThatNobodyReaches`.
+**Its tests.** `TestAGatewayOnTheWrongPortIsUnhealthy`, `TestWhoMustReachAGateway`, `TestAMemberWithNothingNewStillMakesDeposits` and, on real processes, `TestAuditAGatewayThatNobodyReaches`.
 
 **Its cost.** A gateway is unhealthy until it is listed, and for a few seconds after a start. So is one with no users while every member and portal is down, or under the first rules if it cannot reach itself. Members of 534239a7 make no deposits while stalled, and the alarm names that cause too.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Only a grant that was usable before the change is kept so, and the first refusal ends that. The cache now holds only usable grants, so a restart brings none back.
 
-**Test.** `TestBugARefusedGrantReturnsWhenTheQuorumGoes`.
+**Test.** `TestARefusedGrantStaysRefusedWhenTheQuorumGoes`.
 
 **Cost.** None.
 

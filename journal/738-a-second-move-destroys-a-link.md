@@ -8,7 +8,7 @@
 
 **Fix.** It is first set aside in `data/earlier-link-keys`. `--restore` brings back the latest of those. The relay cannot know which link the friends have, so each further `--restore` goes one back, and from the first to the latest again. A revocation empties the file.
 
-**Test.** `TestBugASecondMoveDestroysALink`.
+**Test.** `TestALinkSurvivesASecondMove`.
 
 **Cost.** One more file of secrets in `data`, and a line for each copy.
 

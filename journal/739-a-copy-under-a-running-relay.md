@@ -9,7 +9,7 @@ It also went on working after an older version's `share --revoke`, which writes 
 
 **Fix.** It makes the same two checks at each reading, and stops if either fails. At its next start it takes a new link, and says so. A stamp that it cannot read does not stop it.
 
-**Tests.** `TestBugACopyRevivesALinkWhileTheRelayRuns` and `TestBugAnOlderCommandRevokesNothingWhileTheRelayRuns`.
+**Tests.** `TestACopyRevivesNoLinkWhileTheRelayRuns` and `TestAnOlderCommandRevokesWhileTheRelayRuns`.
 
 **Cost.** It stops even if nothing was revoked. The link that an older version prints needs `share --restore`, as the guide says.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A replica notes each question that it puts off. For 5 s from the last one it refuses lookups of that region, unless it has the record. To clear relays during the hold would have been simpler, but a successor may not have written by then.
 
-**Test.** `TestBugAnAskingRelayIsHiddenWhenTheHoldEnds`.
+**Test.** `TestAnAskingRelayIsFoundWhenTheHoldEnds`.
 
 **Cost.** Such a region opens when its relay next tries: up to 2 s after the hold. Questions have no signature, so anyone can make that 5 s, for a region that they know or, with 4,096 questions, for all.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A lookup that has no reason to doubt its clock waits 4 s, or eight round trips if that is more.
 
-**Test.** `TestBugABlockedRelayUsesUpWhatTheHoldLeaves`.
+**Test.** `TestALookupIsInTimeAfterAHoldAndABlockedRelay`.
 
 **Cost.** A portal that takes longer to reach is not heard, as one behind a blocked relay never was. Relays are tried a second apart, so only the first four are.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A member passes on its operator's approval only when every gateway that the amendment keeps has answered since, or after `go-ahead`. Until then the next approval simply replaces it. `/healthz` names those gateways after 30 s.
 
-**Test.** `TestBugAnAmendmentThatWaitsForAGatewayCannotBeGivenUp`.
+**Test.** `TestAnAmendmentThatWaitsForAGatewayCanBeGivenUp`.
 
 **Cost.** An amendment takes one more round trip to the gateways. One that keeps a dead gateway no longer passes by itself after three days.
 

@@ -9,7 +9,7 @@
 **The fix** (`internal/council/silence.go`). A member puts off moves while the ledger's time is over 15 s behind its own, and for 30 s after that time has jumped by as much. By then the client has complained again, or has reached its relay.
 A relay that has been responsive for 15 s may be left, and a complaint's offer is spent as before. A majority's clocks set the ledger's time, so no portal or relay can bring this about by its word, and one member's restart does not.
 
-**The test.** `TestBugAMoveIsPaidForAsTheCouncilReturns`.
+**The test.** `TestNoMoveIsPaidForAsTheCouncilReturns`.
 
 **The cost.** Whoever must move just after such an outage waits up to 30 s more, or begins the 40 s deadline again. No format changes.
 

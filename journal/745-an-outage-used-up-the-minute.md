@@ -9,7 +9,7 @@
 **The fix** (`internal/council/silence.go`). The limit is on a portal's word. That all portals are silent is the members' own observation, so a move that is put off for it, or in the 25 s after it, neither starts that minute nor is bound by it.
 A hostile portal cannot bring this about while any other that has relays is heard.
 
-**The test.** `TestBugAnOutageOfAllPortalsUsesUpTheMinute`.
+**The test.** `TestAnOutageOfAllPortalsDoesNotUseUpTheMinute`.
 
 **The cost.** Whoever can silence every portal again and again keeps the users of dead relays waiting for as long. Keeping them all silent would deny as much.
 

@@ -8,7 +8,7 @@
 
 **The fix** (`internal/portal/overload.go`). A write that counts as hung has used up that patience, so relays are shed at once. Successors, whose grants are all withheld, no longer wait their turn among the rest.
 
-**The tests.** `TestBugAHungDiskIsWaitedForTwice` and `TestBugASuccessorIsShedNoSoonerThanTheReserve`.
+**The tests.** `TestAHungDiskIsWaitedForOnce` and `TestASuccessorIsShedBeforeTheReserve`.
 
 **The cost.** A hang of between 15 and 30 s now moves some relays to a sibling.
 

@@ -9,7 +9,7 @@
 **The fix** (`internal/portal/enrollers.go`). It asks while it has no uplink to any sibling.
 The tester also saw, by reading, that a portal which had been removed from the roster could still ask once for the enrollers on an open uplink. That is now refused, and has no test.
 
-**The test.** `TestBugSavedEnrollersTurnOffSibling`.
+**The test.** `TestSavedEnrollersLeaveASiblingOn`.
 
 **The cost.** While the council and all siblings are down, one more dial for each address in 15 s.
 

@@ -8,7 +8,7 @@
 
 **Fix.** While the state has every portal as silent, a complaint from a home with no relay is answered Stalled.
 
-**Test.** `TestBugAHomeIsVacantBecauseEveryPortalHasStalled`.
+**Test.** `TestNoHomeIsVacantBecauseEveryPortalHasStalled`.
 
 **Cost.** Someone whose home can have no successor at all also waits for a portal, or for their deadline and the minute for which a move is put off.
 

@@ -14,7 +14,7 @@ So the second start does not see that `data` is outdated, and sets the revoked s
 
 **Fix.** The marks now belong to a secret: its `passed-link` file names each `private-link-key` that it is known to be newer than. An old secret gains nothing from marks that a later one left, so old `data` is seen as outdated every time. `--restore` empties the list if `data` is outdated, as a start does.
 
-**Test.** `TestBugRestoreBringsBackARevokedLink`. Its fixer added a third way: `data` is lost, the relay starts, and old `data` is unpacked.
+**Test.** `TestRestoreBringsBackNoRevokedLink`. Its fixer added a third way: `data` is lost, the relay starts, and old `data` is unpacked.
 
 **Cost.** The `passed-link` files have a new form, which no released version had. Each grows by a line for each revocation.
 

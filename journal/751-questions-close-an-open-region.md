@@ -11,7 +11,7 @@ It can go on for as long as the replica is catching up, which is up to 11 minute
 **Fix.** `awaitAll` spares an assured region, whose relay has written and whose other seats are empty.
 Its fixer found a second way by reading: a replica with no room for private registrations puts off questions even after it has caught up. Those no longer renew `awaitAll`.
 
-**Tests.** `TestBugQuestionsCloseARegionThatItsRelayOpened` and `TestBugQuestionsCloseAShardThatIsFullOfPrivateRelays`.
+**Tests.** `TestQuestionsDoNotCloseARegionThatItsRelayOpened` and `TestQuestionsDoNotCloseAShardThatIsFullOfPrivateRelays`.
 
 **Cost.** While a stranger keeps `asked` full, a replica does not wait for a successor that asked just before its predecessor's word arrived.
 

@@ -12,7 +12,7 @@ A refused lookup also cost 9 s, most of it in asking the council. So one that en
 **Fix.** A lookup that has not heard the council, and that replicas put off, asks the portal at once, through the relays that it knows or that the refusals name. It then asks the replicas again as their hints say, for up to 28 s.
 If that brings a relay which it has not tried, and no portal has answered, it tries that too. No wait for a portal is shorter than it was.
 
-**Tests.** `TestBugASlowLineUsesUpWhatTheHoldLeaves`, `TestALookupThatWasPutOffStillHearsAPortal` and `TestALookupThatIsPutOffEndsWithAHint`.
+**Tests.** `TestALookupIsInTimeAfterAHoldOnASlowLine`, `TestALookupThatWasPutOffStillHearsAPortal` and `TestALookupThatIsPutOffEndsWithAHint`.
 The first had no hold, and demanded that one lookup take under 8 s, which only a shorter wait for the portal could meet. It now has the hold of 22 s, and P1's 30 s. On processes, the case above took 23 to 24 s in four runs of four.
 
 **Cost.** While the council is down, a `Lookup` that replicas keep putting off is refused up to 28 s later, or when its context ends. It also dials a relay. A connecting client's lookups do neither.

@@ -8,7 +8,7 @@
 
 **Fix.** A member that has an approval in the ledger does not hold back the next.
 
-**Test.** `TestBugAnApprovalThatWasTakenBackStillCounts`.
+**Test.** `TestAnApprovalThatWasTakenBackDoesNotCount`.
 
 **Cost.** If a threshold have all approved something before, the new amendment can begin the late wait that 743 describes.
 

@@ -14,7 +14,7 @@ The client's era can now fall. So it skips vouchers of a later era, and after er
 
 Making each origin differ was weighed. But two restores with no amendment between them now sign the same roster, and old clients and other machines follow both. They would then have been cut off at the next amendment.
 
-**Tests.** `TestBugAClientKeepsAnAmendmentFromBetweenTwoRestores` and `TestBugAClientTwoRestoresAheadGetsNoHome`, on real processes, and `TestBugAClientWaitsForAnEraThatWasLost`. `TestOnlyALoneMembersRestoreReplacesRosters` has the refusals.
+**Tests.** `TestAClientDropsAnAmendmentFromBetweenTwoRestores` and `TestAClientTwoRestoresAheadGetsAHome`, on real processes, and `TestAClientDoesNotWaitForALostEra`. `TestOnlyALoneMembersRestoreReplacesRosters` has the refusals.
 
 **Cost.** One more request when the member lacks the client's roster, and one for each hint from a council of one after its second restore. No message has changed, and an old server answers both.
 

@@ -18,7 +18,7 @@ The relay answers its portal meanwhile, and that is the council's test for a blo
 - A client takes no silence for a block within 10 s of "no room". A hostile relay gains nothing: it could say so again, and the 40 s are unchanged.
 - It gives a relay on `udp` 2.5 s, and not 0.4 s, if that answered a dial under 10 s ago (`3-busy-udp`).
 
-**Tests.** `TestBugARelayOnItsReserveSeemsBlocked`, `TestBugACrowdOfHandshakesSeemsToBeABlock`, `TestBugPingsWaitBehindADownloadOnTheReserve` and the transcript `4-full-then-slow`.
+**Tests.** `TestARelayOnItsReserveDoesNotSeemBlocked`, `TestACrowdOfHandshakesDoesNotSeemABlock`, `TestPingsPassADownloadOnTheReserve` and the transcript `4-full-then-slow`.
 
 On real processes, on a busy machine, 10 of 12 paid after a restart at `100KB`, and 11 of 12 who arrived together over `udp`. Now nobody paid in arriving together, downloading or restarting, in one or two runs each of:
 `33KB`, `100KB`, `160KB` and `500KB` with all the users that they bear; `100KB` with 20 users; and the reserve of `20GB` with 20 to 37 users, and of the default caps with 60. Four of those were over `udp`, and none over `web`.
@@ -33,6 +33,6 @@ It did recur, and is [bug 299](799-a-busy-relay-on-udp.md).
 
 [Bug 270](770-nothing-left-to-spare.md) is the reserve's limit. Clients of 02eded9 lack the fix of bug 229, and 7 of 12 paid while downloading at `100KB`.
 
-**Checked.** By a second reader: `TestBugARelayOnItsReserveSeemsBlocked` has only lost its mark.
+**Checked.** By a second reader: `TestARelayOnItsReserveDoesNotSeemBlocked` has only lost its mark.
 
 **Attacked.** None of 63 paid at a cap on rate, over udp and web, with older clients and restarts. A tester found bug 302, and a reader bug 292.

@@ -9,6 +9,6 @@ No user can have met this: the shipped programs give a client a link, and only t
 
 **Fix.** Where the two have parted, it takes one or the other whole.
 
-**Test.** `TestBugARestoredNetworkFileStopsAClient`. **Cost.** None.
+**Test.** `TestAClientWorksWithARestoredNetworkFile`. **Cost.** None.
 
 **Attacked.** A tester only read the fix: no shipped program reaches it.

@@ -8,6 +8,6 @@
 
 **Fix.** It reads the newest roster for each application. `--enroller-puzzle` still overrides that.
 
-**Test.** `TestBugAnEnrollerIgnoresAnAmendedPrice`. **Cost.** A relay that is solving when the price changes must begin again.
+**Test.** `TestAnEnrollerFollowsAnAmendedPrice`. **Cost.** A relay that is solving when the price changes must begin again.
 
 **Attacked.** A tester raised and lowered the price, with old and new relays. Portals followed within 35 s.

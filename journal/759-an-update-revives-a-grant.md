@@ -8,12 +8,12 @@
 
 **Fix.** That version never wrote `data/informed`. Without that file, a cached grant needs a threshold of the newest roster, and is otherwise removed.
 
-**Test.** `TestBugAnUpdateRevivesAGrantThatWasTakenBack`. `TestBugARefusedGrantReturnsWhenTheQuorumGoes` now writes that file, as a running portal would have.
+**Test.** `TestAnUpdateRevivesNoGrantThatWasTakenBack`. `TestARefusedGrantStaysRefusedWhenTheQuorumGoes` now writes that file, as a running portal would have.
 
 **Cost.** A portal that has yet to hear any council, and restarts after a change of members, must take such grants from its relays' backups again.
 
 **What remains.** A portal that is taken back to the first version keeps the file, so its next update is not noticed.
 
-**Checked.** By a second reader: `TestBugARefusedGrantReturnsWhenTheQuorumGoes` now starts as a portal that has heard the council. It asserts what it did.
+**Checked.** By a second reader: `TestARefusedGrantStaysRefusedWhenTheQuorumGoes` now starts as a portal that has heard the council. It asserts what it did.
 
 **Attacked.** An old portal was updated and restarted with the council down, and went on serving. The first case was not rerun by the tester.

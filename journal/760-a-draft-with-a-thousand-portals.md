@@ -8,7 +8,7 @@
 
 **Fix.** It reads 96 KiB. That also lets a portal [offer](542-portals-supply-gateways.md) such a roster.
 
-**Test.** `TestBugAGatewayTakesNoDraftWithAThousandPortals`.
+**Test.** `TestAGatewayTakesADraftWithAThousandPortals`.
 
 **Cost.** A request that waits for a processor can hold half as much memory again. The bounds on those being read are unchanged.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A portal also says that it has stalled while under a threshold of members answer its polls. Those that hear it then count it as silent too. Blocks are applied as before, and older members understand it.
 
-**Test.** `TestBugAPortalBelowTheThresholdIsNotCountedSilent`. On processes the same newcomers connected in a second.
+**Test.** `TestAPortalBelowTheThresholdIsCountedSilent`. On processes the same newcomers connected in a second.
 
 **Cost.** While too few members are up, every portal says so, and may count as silent for a moment when the council resumes. With three of seven down for 25 s, a newcomer and a user whose relay had died were served as soon as before.
 

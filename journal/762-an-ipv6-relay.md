@@ -21,7 +21,7 @@ A censor can make that claim too. New homes are paid for from the same credit, a
 But it could have emptied the reserve on IPv4 cheaply, while that on IPv6 kept the price low, and gone on to the relays in service. So a home now takes as many vouchers as the shorter of two reserves demands: the whole, and that on IPv4.
 In seating alone, with 2,000 relays, a censor that left each home at once learnt 38, 52 and 159 relays for 50, 500 and 5,000 vouchers if none was on IPv6. With a fifth, half or nine tenths on IPv6 it learnt no more by claiming always or every other time: at most 38, 52 and 135.
 
-**Tests.** `TestBugTheCouncilCannotTellAnIPv6Relay`, `TestBugTheCouncilIgnoresFamilies`, `TestBugAClientDoesNotSayThatItLacksIPv6`, and those in `internal/seating/family_test.go`.
+**Tests.** `TestTheCouncilCanTellAnIPv6Relay`, `TestTheCouncilHeedsFamilies`, `TestAClientSaysThatItLacksIPv6`, and those in `internal/seating/family_test.go`.
 On real processes, with one relay on IPv4 and three on IPv6, three clients with only IPv4 each paid to move several times before. Now none moved. The first try failed there, since `hopscotch connect` gives the library its own dialler, and so must also give it `OnlyIPv4`. No test in CI covers that line.
 With families switched off, 60,000 random steps gave the same snapshots as the code before.
 
@@ -29,7 +29,7 @@ With families switched off, 60,000 random steps gave the same snapshots as the c
 A censor can spend all its vouchers on the relays on IPv4. If they are few it finds them sooner, and they are all that some people have. No fix avoids that, since the censor can be such a client.
 Carriers must be numbered below 32.
 
-**What remains.** `TestBugTheLastSuccessorIsOnIPv6` is expected to fail: with no relay on IPv4 to spare, a home gets one on IPv6. Left vacant, it would cost those who have IPv6 a voucher as well.
+**What remains.** `TestTheLastSuccessorSuitsClientsWithoutIPv6` is expected to fail: with no relay on IPv4 to spare, a home gets one on IPv6. Left vacant, it would cost those who have IPv6 a voucher as well.
 A client makes no claim if it is older, is behind a proxy, or has a route for IPv6 that leads nowhere. One that loses IPv6 later pays once. Nothing keeps relays on IPv4 from a client that has only IPv6.
 Older portals report no family, and relays that were reported before the amendment count as IPv4 until they attach again.
 

@@ -10,7 +10,7 @@ No member's time came within its 1 s either. So `Lookup` spent 8 to 10 s asking 
 **Fix.** Every round has the 2 s if the client's own round trip is over 1 s. So has every round of the second pass, if the first heard a replica only in its third.
 Nothing is judged differently. Judging the first pass's replies again would be quicker still, but a pause during the wait for a portal would then go unnoticed.
 
-**Test.** `TestBugALookupThroughFarGatewaysWastesRounds`. The trial passed twice. Its slowest lookup took 28.3 s on three cores, and 25.1 s on seven.
+**Test.** `TestALookupThroughFarGatewaysWastesNoRound`. The trial passed twice. Its slowest lookup took 28.3 s on three cores, and 25.1 s on seven.
 
 **Cost.** In those two cases a dead replica can hold up a pass for 2.6 s longer. A gateway can tell from the deadline that a client's line is slow, even through a tunnel.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The wallet keeps the relays of the parked identity, and those of the last private link that found any. Each is tagged with a hash of its identity's key, and comes back with that identity.
 
-**Test.** `TestBugTryingALinkErasesRelays`.
+**Test.** `TestTryingALinkKeepsRelays`.
 
 **Cost.** The wallet has two more fields at its end, which an older program drops. Whoever takes the device finds the address of the last private relay, though not its link.
 

@@ -8,7 +8,7 @@
 
 **Fix.** `New` switches it. Until the network has been fetched, `Lookup` still says to connect first.
 
-**Test.** `TestBugLookupIgnoresAPrivateLink`.
+**Test.** `TestLookupFollowsAPrivateLink`.
 
 **Cost.** None.
 

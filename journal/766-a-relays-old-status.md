@@ -8,7 +8,7 @@
 
 **Fix.** It removes the file, as a client does, and `status` then says that it cannot tell. A disk that is read-only or hangs prevents that too, and so does a pause. So `status` also refuses a running relay's file that is over 150 s old: it is written every minute.
 
-**Tests.** `TestBugAFullDiskKeepsAnOldStatus` and `TestBugStatusBelievesAnOldFile`.
+**Tests.** `TestAFullDiskKeepsNoOldStatus` and `TestStatusDistrustsAnOldFile`.
 
 **Cost.** After the machine wakes or its clock steps forward, `status` may fail for up to a minute.
 

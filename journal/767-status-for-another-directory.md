@@ -8,7 +8,7 @@
 
 **Fix.** It searches only if the flag was not given.
 
-**Test.** `TestBugStatusAnswersForAnotherDirectory`.
+**Test.** `TestStatusAnswersOnlyForItsDirectory`.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@
 
 **Fix.** When a lookup gets no majority and the gateway reports another epoch, the client asks the council the time. Without the council it tries the gateway's epoch only if no replica answered, as it did with no shard. What it returns is judged as before.
 
-**Test.** `TestBugAClientTwoEpochsBehindStaysOffline`.
+**Test.** `TestAClientTwoEpochsBehindFindsItsRelay`.
 
 **Cost.** One more question to the council, in a lookup that fails near the end of an epoch or through a gateway with a wrong clock.
 

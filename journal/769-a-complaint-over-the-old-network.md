@@ -8,7 +8,7 @@
 
 **Fix.** It also gives up every direct connection and dial to a gateway. Requests go on over new ones.
 
-**Tests.** `TestBugAClientComplainsOverTheNetworkThatItHasLeft` and `TestAResetDialsAgainAndFailsNoRequest`.
+**Tests.** `TestAClientComplainsOverItsNewNetwork` and `TestAResetDialsAgainAndFailsNoRequest`.
 
 On real processes, the tester's case then cost none of ten clients a voucher.
 
@@ -16,4 +16,4 @@ On real processes, the tester's case then cost none of ten clients a voucher.
 
 **What remains.** An app that does not call `NetworkChanged` keeps the bug.
 
-**Attacked.** A tester found that it remained if the app had called `Lookup` but not yet `Connect`. That is mended too: `TestBugALookupKeepsAClientOnTheNetworkThatItHasLeft`.
+**Attacked.** A tester found that it remained if the app had called `Lookup` but not yet `Connect`. That is mended too: `TestALookupFollowsAChangeOfNetwork`.

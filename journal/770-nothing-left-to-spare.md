@@ -10,7 +10,7 @@ With two downloads nobody paid. By arithmetic, ten downloads bring a relay of 20
 **Two runs.** In one, a sound relay carries a trickle until its other users' downloads end. In the other, a hostile relay has as many sessions of its own, and carries the same trickle for ever.
 The client and the portal get the same bytes, and only the relay knows its count. The first run forbids a voucher, and in the second nothing else frees the client.
 
-**Test.** `TestBugARelayWithNothingToSpareGivesATrickle`, which is expected to fail. It shows the share, and not the payment.
+**Test.** `TestARelayWithNothingToSpareGivesNoTrickle`, which is expected to fail. It shows the share, and not the payment.
 
 **Narrowed.** That argument covers those who download. For the idle ones, half of what is saved for handshakes is now rationed by address ([bug 302](802-redials-use-up-the-savings.md)).
 That does little against a crowd: with 22 users downloading at `20GB`, five of eight idle ones still paid, where all eight had (one run each). They had just arrived, and a ration is only a few handshakes.

@@ -8,7 +8,7 @@
 
 **Fix.** It stops renewing such a seat, but remembers it until the lease ends, and withdraws it if it leaves before then. It does not withdraw at once, since a wrong status message would then cost a sound lease.
 
-**Test.** `TestBugAStandbyStopsWithoutWithdrawing`.
+**Test.** `TestAStandbyWithdrawsAsItStops`.
 
 **Cost.** None in formats. Portals already carry such a withdrawal.
 

@@ -10,7 +10,7 @@ After a step of the network's time, forward or by `restore --set-time-back`, eve
 **Fix.** It also asks at once when it turns down a `Store` as invalid, early or for another epoch. The relay's next try then succeeds.
 Anyone can send such a `Store`, so a node does this three times in a row at most, and then once a minute. Asking often all the time would have had every node keep a connection to every member.
 
-**Tests.** `TestBugANodeRefusesANewCouncilsGrants` and `TestBugANodeMissesAStepOfTheTime`. On real processes, lookups worked within 3 s of a change of relay or a restore, and when first tried, 35 s after a step forward.
+**Tests.** `TestANodeAcceptsANewCouncilsGrants` and `TestANodeFollowsAStepOfTheTime`. On real processes, lookups worked within 3 s of a change of relay or a restore, and when first tried, 35 s after a step forward.
 
 **Cost.** A stranger can have a node ask the council about five times as often as it would.
 

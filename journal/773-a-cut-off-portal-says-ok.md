@@ -8,7 +8,7 @@
 
 **Fix.** It is unhealthy once it has had no threshold of members for a minute, or once its relays' writes have for a minute been answered by no replica. It says what to do.
 
-**Test.** `TestBugAPortalThatIsCutOffSaysOK`.
+**Test.** `TestAPortalThatIsCutOffIsUnhealthy`.
 
 **Cost.** Every portal is unhealthy while the council is down, or all the nodes. It should be kept running, and goes on serving.
 

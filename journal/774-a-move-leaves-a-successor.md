@@ -10,7 +10,7 @@
 A hostile successor could seal its address wrongly, and so stay untried for good. So if the last complaint was answered Refilled and taught the client nothing, its move *insists*, and is treated as before.
 Members that refuse a move have the registration, so if too few are left to consent ([776](776-one-member-spends-a-move.md)), enough answer Refilled.
 
-**Tests.** `TestBugAMoveLeavesASuccessorUntried`, `TestAMoveInsistsOnlyIfTheSuccessorIsUnusable` and `TestTheLargestMoveReachesTheCouncil`. In the tester's case none of four paid. Varnia's censor, and the tests that move at will, now insist.
+**Tests.** `TestAMoveTriesTheSuccessorFirst`, `TestAMoveInsistsOnlyIfTheSuccessorIsUnusable` and `TestTheLargestMoveReachesTheCouncil`. In the tester's case none of four paid. Varnia's censor, and the tests that move at will, now insist.
 
 **Cost.** Up to 91 bytes in a move. Older members ignore them, and older clients are treated as before.
 

@@ -8,7 +8,7 @@
 
 **Fix.** An entry is kept while that word stands.
 
-**Test.** `TestBugASweepForgetsAPortalsWord`. In the tester's case none of eight paid.
+**Test.** `TestASweepKeepsAPortalsWord`. In the tester's case none of eight paid.
 
 **Cost.** None.
 

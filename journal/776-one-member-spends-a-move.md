@@ -8,7 +8,7 @@
 
 **Fix.** A member that has no reason to put a move off gives its consent in the same way, and submits the move once there is enough (`approveMove`). It goes on looking for reasons meanwhile.
 
-**Test.** `TestBugOneMemberSpendsAMove`. In the tester's case none of four paid.
+**Test.** `TestOneMemberCannotSpendAMove`. In the tester's case none of four paid.
 
 **Cost.** A move without a complaint takes one more block. No format changes.
 

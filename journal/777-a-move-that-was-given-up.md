@@ -8,7 +8,7 @@
 
 **Fix.** It carries its time, and members refuse one that is over 30 s old. The answer is WrongEpoch, so a client whose clock is behind sets it and asks again. [774](774-a-move-leaves-a-successor.md) and [776](776-one-member-spends-a-move.md) cover most of those 30 s.
 
-**Test.** `TestBugAMoveThatWasGivenUpIsSpent`. In the tester's case none of eight paid.
+**Test.** `TestAMoveThatWasGivenUpIsNotSpent`. In the tester's case none of eight paid.
 
 **Cost.** One more round for a client whose clock is behind. Members see its time, as in a complaint.
 

@@ -9,7 +9,7 @@
 **Fix.** While a copy from the program, or at the portal from the client, stands still, a `tunnel.Watch` asks every 5 s what has become of that end. If it has failed, both ends are reset.
 If it had finished sending and has gone, its bytes are whole, so they may stand still for an hour first ([804](804-a-slow-site-seems-stalled.md)). The site's end is not watched, or a paused download would be lost.
 
-**Tests.** `TestBugAStalledUploadOutlivesItsProgram`, `TestBugAPortalKeepsAStalledUploadThatWasReset`. On real processes, clients with 320 such uploads went dormant and could open new connections.
+**Tests.** `TestAStalledUploadEndsWithItsProgram`, `TestAPortalDropsAStalledUploadThatWasReset`. On real processes, clients with 320 such uploads went dormant and could open new connections.
 
 **Cost.** A timer is set for each write of an upload. A finished upload whose program has gone is lost if the site reads under a window of it in an hour.
 

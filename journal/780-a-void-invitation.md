@@ -8,7 +8,7 @@
 
 **Fix.** Before it gives a spare, it has the council confirm its roster, through the tunnel if it can. If the spare turns out void, it solves a new puzzle.
 
-**Test.** `TestBugASpareThatARestoreHasVoidedIsGivenAway`.
+**Test.** `TestASpareThatARestoreHasVoidedIsNotGivenAway`.
 
 **Cost.** `invite` takes a round trip to the council, and wakes a dormant client. If the council does not answer, it waits 8 s, or longer on a slow line.
 

@@ -23,4 +23,4 @@ That was not compared with the same load before, except in a simulation, where a
 **Also tried.** Sending a `udp` dial's first flight again no sooner than the line's round trip, so that dials add less to a full queue. On real processes, each client had such an uplink for four minutes, and other datagrams overfilled it.
 5 of 24 paid with the change, and 1 of 24 without (one run each). It was dropped. Nothing is left to try.
 
-**Test.** `TestBugAFullUplinkCostsAVoucher`, which is expected to fail. It models the second cause as silence, and its control is the block.
+**Test.** `TestAFullUplinkCostsNoVoucher`, which is expected to fail. It models the second cause as silence, and its control is the block.

@@ -9,7 +9,7 @@
 **Fix.** The portal [shakes hands at a watched relay's port](../docs/protocol-relay.md#6-when-a-relay-is-gone) too, and reports it responsive only from when that was open. Members answer Alive meanwhile, as they do after any short outage. After 30 s the port no longer counts.
 What the portal finds there changes only that time. So a flood still earns no successor, and a relay that plays with its port keeps nobody past the client's own deadline. No message has changed.
 
-**Tests.** `TestBugAShutPortIsTakenForABlock`, `TestAShutPortKeepsItsUsersOnlyForAWhile` and `TestAnOpenPortDelaysNobody`. On real processes, with nginx down for no time, 2 s or 15 s, none of 13 users paid, nor any of 11 behind the firewall.
+**Tests.** `TestAShutPortIsNotTakenForABlock`, `TestAShutPortKeepsItsUsersOnlyForAWhile` and `TestAnOpenPortDelaysNobody`. On real processes, with nginx down for no time, 2 s or 15 s, none of 13 users paid, nor any of 11 behind the firewall.
 
 **Cost.** The users of a port that is flooded, closed for good, or blocked for the portal too, leave after 30 to 40 s, where they left after 2 s. In one run all had left after 42 s. While its clients complain, a relay gets a handshake about once a second.
 

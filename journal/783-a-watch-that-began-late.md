@@ -10,7 +10,7 @@
 
 To call every held relay undecided would be simpler. But a hostile relay could then fall silent just before its users' deadline, and keep them for another minute.
 
-**Tests.** `TestBugARestartHidesALateDecision`, `TestBugALonePortalHidesALateDecision` and `TestARelayCannotMakeALonePortalKeepItsUsers`. On real processes nobody paid in any of the three cases.
+**Tests.** `TestARestartHidesNoLateDecision`, `TestALonePortalHidesNoLateDecision` and `TestARelayCannotMakeALonePortalKeepItsUsers`. On real processes nobody paid in any of the three cases.
 
 **Cost.** Members put off moves for 15 s after the portal's last word. So if a silent relay at a portal with no sibling gets no successor, its users may leave that much later. A relay that never returns to a restarted portal is undecided until it is reported gone.
 

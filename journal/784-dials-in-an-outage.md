@@ -8,7 +8,7 @@
 
 **Fix.** After a complaint that reached no gateway, the next offers nothing and proves nothing. Once the council has answered, fresh dials must fail as usual.
 
-**Test.** `TestBugDialsInAnOutageProveABlock`. In the case that showed it, 6 of 20 paid without the fix, and none of 20 with it.
+**Test.** `TestDialsInAnOutageProveNoBlock`. In the case that showed it, 6 of 20 paid without the fix, and none of 20 with it.
 
 **Cost.** One more round of dials and one more complaint, for a client whose relay was blocked during an outage.
 

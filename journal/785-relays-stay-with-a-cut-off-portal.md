@@ -11,7 +11,7 @@ So an outage that both see moves none, as it begins or as it ends. Private relay
 
 A relay says `unlisted`, and is unhealthy, once for a minute it has had a registration that is not saved, or has been in service with no seat.
 
-**Tests.** `TestBugRelaysStayWithAPortalThatIsCutOff`, `TestBugAPrivateRelayStaysWithAPortalThatIsCutOff` and `TestBugARelayThatCannotRegisterSaysOK`. On real processes, the relay of a portal cut off from the nodes was found again after 62 s.
+**Tests.** `TestRelaysLeaveAPortalThatIsCutOff`, `TestAPrivateRelayLeavesAPortalThatIsCutOff` and `TestARelayThatCannotRegisterIsUnhealthy`. On real processes, the relay of a portal cut off from the nodes was found again after 62 s.
 That of one cut off from the council was found in every lookup for 17 epochs.
 
 **Cost.** Seven pings every 10 s for each portal. A move breaks its users' connections once, as any failover does. While most nodes are down, all portals and serving relays are unhealthy, and no relay leaves a portal for its load or its disk.

@@ -8,7 +8,7 @@
 
 **Fix.** `Kb`, `Mb`, `Gb` and `Tb` are refused, with the reason. `40mb` still means bytes.
 
-**Test.** `TestBugMegabitsAreReadAsMegabytes`.
+**Test.** `TestMegabitsAreNotReadAsMegabytes`.
 
 **Cost.** A relay or portal whose flags have such a size does not start until that is changed.
 

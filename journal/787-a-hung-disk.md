@@ -8,7 +8,7 @@
 
 **Fix.** They wait 5 s at most. The status then says that the disk does not answer, and nobody waits again until it does. One save is kept queued, and takes the wallet as it is by then.
 
-**Test.** `TestBugAHungDiskKeepsAClientFromARelay`. It was not tried on a real disk.
+**Test.** `TestAClientConnectsThoughItsDiskHangs`. It was not tried on a real disk.
 
 **Cost.** A save that takes over 5 s shows a warning while it lasts.
 

@@ -8,7 +8,7 @@
 
 **Fix.** One association at a time judges a sender.
 
-**Test.** `TestBugOneAssociationProbesWhileAnotherReadsTheList`.
+**Test.** `TestOneAssociationDoesNotProbeWhileAnotherReadsTheList`.
 
 **Cost.** Whoever floods one waiting association can delay the first datagram of another.
 

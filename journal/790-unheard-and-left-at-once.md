@@ -8,7 +8,7 @@
 
 **Fix.** If the relay has worked since the client started, it first tries for 10 s. Members wait as long for a portal that has just been lost, so its users wait no longer than they did.
 
-**Test.** `TestBugASilentPortalsRelayIsLeftAtOnce`.
+**Test.** `TestASilentPortalsRelayIsNotLeftAtOnce`.
 
 **Cost.** A dormant client that wakes to a lost portal waits 10 s.
 

@@ -15,8 +15,8 @@ On real processes, with gateways 0.8 s away and a second restart after 14, 17 or
 **Tried.** Making the first pass over the replicas beside the waits for the council and a portal took the 45 s to 33 s, and only for a relay that the client already knew. It was dropped: two queries at once also upset the order that gives each round to another gateway.
 What is left is a chain: 9 s for the council, 13 s for a portal, and 10 s for a pass that must come after those, or a pause meanwhile would go unnoticed. Each guards against expired entries, which matters more.
 
-**Tests.** `TestBugOneLookupOnASlowLineTakesTooLong`, expected to fail. For the fix, `TestBugASlowLineAndTwoHolds`, whose scripted replicas now say their hold, `TestAReplicaSaysWhatIsLeftOfItsHold` and `TestTheHoldIsThatOfTheReplicasNeeded`.
+**Tests.** `TestOneLookupOnASlowLineEndsInTime`, expected to fail. For the fix, `TestALookupIsInTimeAfterTwoHoldsOnASlowLine`, whose scripted replicas now say their hold, `TestAReplicaSaysWhatIsLeftOfItsHold` and `TestTheHoldIsThatOfTheReplicasNeeded`.
 
-**Checked.** By a second reader: that test's limits and timing are the same, but its replicas now help the client. Its old case, in which they do not, is back as `TestBugASlowLineAndTwoUnsaidHolds`, and may still fail. The simulation's reading of a replica only allows for the new byte.
+**Checked.** By a second reader: that test's limits and timing are the same, but its replicas now help the client. Its old case, in which they do not, is back as `TestALookupIsInTimeAfterTwoUnsaidHoldsOnASlowLine`, and may still fail. The simulation's reading of a replica only allows for the new byte.
 
 **Attacked.** With the council down and four nodes restarted twice, old and new clients and servers found the relay in 23 to 26 s. No lookup was wrong.

@@ -9,7 +9,7 @@ On a line that is little faster than the cap, that is a queue of over half a sec
 
 **Fix.** Everything passes one last limit, at the cap, with no more burst than 534239a7 had: an eighth of a second's worth, or 32 KiB. Addresses take turns there too.
 
-**Test.** `TestBugAFloodOfHandshakesExceedsTheCap`.
+**Test.** `TestAFloodOfHandshakesKeepsToTheCap`.
 
 **Cost.** A crowd that dials at once waits up to two thirds of a second longer. Over `udp` that needs the fix of [bug 299](799-a-busy-relay-on-udp.md) in the client.
 

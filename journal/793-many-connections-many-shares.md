@@ -20,6 +20,6 @@ A bound on least shares for each address would not help: a Sybil would use a few
 
 **What remains.** Least shares and handshakes can still come to three quarters of the rate. The two runs show why.
 
-**Tests.** `TestBugLeastSharesComeOnTopOfAShare` for the excess. `TestBugManyConnectionsGetMoreThanOneShare` is still expected to fail.
+**Tests.** `TestLeastSharesCountTowardsAShare` for the excess. `TestManyConnectionsGetOneShare` is still expected to fail.
 
 **Attacked.** In one run at `200KB`, three lone users got 43 kB/s each, and eleven on one address about 4. Nobody paid.

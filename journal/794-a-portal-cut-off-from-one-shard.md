@@ -9,7 +9,7 @@
 **Fix.** After a write that no replica answers, the portal pings that shard. If none answers that either, it asks its siblings whether they have room and reach most of the shard. After three such checks on end, 10 s apart, it asks that relay to move.
 So a shard that is down for all moves nobody. A relay that makes its own writes fail brings about only the pings.
 
-**Tests.** `TestBugARelayStaysWithAPortalThatIsCutOffFromItsShard`, `TestARelayStaysWhileItsShardIsDownForAll`, and on real processes `TestAuditAShardOutOfReach`, where the relay stayed for 70 s while neither portal reached its shard, and moved 37 s after one did.
+**Tests.** `TestARelayLeavesAPortalThatIsCutOffFromItsShard`, `TestARelayStaysWhileItsShardIsDownForAll`, and on real processes `TestAuditAShardOutOfReach`, where the relay stayed for 70 s while neither portal reached its shard, and moved 37 s after one did.
 
 **Cost.** A new kind of stream between siblings, 13. An older portal does not answer it, and so is sent no relay for this. Relays need no upgrade. Each portal sends up to seven pings in 5 s for each such shard, and checks 64 shards at most.
 Hostile replicas that are all of a shard's live ones, and a majority, can send its relays from portal to portal, about once in 30 s.

@@ -9,7 +9,7 @@
 **Fix.** Every 10 s it pings up to 21 nodes at random, over connections of its own. It is unhealthy after six rounds in a row without a majority. What clients send does not count, nor does a failed round while it turns callers away, and a busy node counts as answering.
 The message says that the outage may be the nodes', and that the gateway should then be kept running.
 
-**Test.** `TestBugAGatewayThatIsCutOffSaysOK`.
+**Test.** `TestAGatewayThatIsCutOffIsUnhealthy`.
 
 **Cost.** Those pings. Every gateway is unhealthy while most nodes are down, and goes on serving. So a front should not drop a gateway for this check.
 

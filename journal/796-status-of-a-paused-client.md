@@ -8,7 +8,7 @@
 
 **Fix.** It writes the file every minute too, and says so in it. `status` refuses such a file once it is 150 s old.
 
-**Tests.** `TestBugStatusBelievesAPausedClient` and `TestAQuietClientRenewsItsReport`.
+**Tests.** `TestStatusDistrustsAPausedClient` and `TestAQuietClientRenewsItsReport`.
 
 **Cost.** A small write each minute, with no sync. `status --json` gains `renews`. After the machine wakes or its clock steps forward, `status` may fail for up to a minute.
 

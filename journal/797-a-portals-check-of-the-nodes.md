@@ -10,13 +10,13 @@ And a portal that reached one node of 21 said `ok`, while four relays of six wer
 **Fix.** That of [bug 285](785-relays-stay-with-a-cut-off-portal.md) mends both, since the portal now goes by pings of its own.
 But 30% of nodes, silent to one portal, would have been most of its seven for a whole minute about once a month. So it now pings up to 21, as [a gateway does](795-a-gateway-that-reaches-no-node.md), and they take no place among its relays' writes.
 
-**Tests.** `TestBugOneDeadNodeMakesAPortalUnhealthy`, `TestBugAPortalThatIsCutOffSaysOK` and `TestASilentMinorityIsNotMost`.
+**Tests.** `TestAPortalStaysHealthyWithOneDeadNode`, `TestAPortalThatIsCutOffIsUnhealthy` and `TestASilentMinorityIsNotMost`.
 
 **Cost.** Up to 21 pings every 10 s, and a failed round takes up to 5 s.
 
 **What remains.** [Bug 294](794-a-portal-cut-off-from-one-shard.md) did, and has been fixed.
 
-**A wrong test.** `TestBugAPrivateRelayStaysWithAPortalThatIsCutOff` failed one run in twenty. It wanted a write in every lease, but a lease that reaches an epoch's end is not renewed, and the next is written ahead. It now checks every second that a saved registration is live.
+**A wrong test.** `TestAPrivateRelayLeavesAPortalThatIsCutOff` failed one run in twenty. It wanted a write in every lease, but a lease that reaches an epoch's end is not renewed, and the next is written ahead. It now checks every second that a saved registration is live.
 
 **Checked.** A second reader found the replaced test of a private relay stricter: it demands a live registration every second.
 

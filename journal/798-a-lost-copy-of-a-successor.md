@@ -9,7 +9,7 @@
 **Fix.** A member also puts a move off for an untried relay of which it has no copy, unless its portal is silent. That relay may never register, so this shares the limit of [a minute](696-a-move-put-off-without-end.md).
 And while a relay is watched, its portal sends the members each repeat of its registration, which comes every 20 s.
 
-**Tests.** `TestBugAMoveLeavesASuccessorWhoseCopyIsLost` and `TestBugARestartedMemberGetsNoCopyOfAWatchedRelay`.
+**Tests.** `TestAMoveWaitsForASuccessorWhoseCopyIsLost` and `TestARestartedMemberGetsACopyOfAWatchedRelay`.
 
 **Cost.** A successor that never registers, and keeps complaints unanswered too, holds its users for up to two more deadlines.
 

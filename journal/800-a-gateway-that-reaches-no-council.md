@@ -9,7 +9,7 @@
 **Fix.** A gateway asks every member for drafts each second. It is now unhealthy once fewer than a threshold have replied for a minute, unless it is turning callers away. A refusal counts as a reply, so older members do too.
 The message says that the outage may be the council's, and that the gateway should then be kept running.
 
-**Test.** `TestBugAGatewayThatIsCutOffSaysOK`.
+**Test.** `TestAGatewayThatIsCutOffIsUnhealthy`.
 
 **Cost.** Every gateway is unhealthy while the council is down, as every portal is, and goes on serving lookups. So a front should not drop a gateway for this check.
 

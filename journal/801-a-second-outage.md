@@ -12,19 +12,19 @@
 
 **Tried.** Pinging only in a search. The tunnel can take 2.4 s to call an answer late, and with outages of 4 to 7 s, 3 of 12 still paid. So a connection that follows an early stall is watched too.
 
-**Tests.** `TestBugAnOutageRunsOutAnEarlierDeadline`, `TestBugAnOutageAfterNoRoomCostsAVoucher`, `TestBugALineThatKeepsDroppingOutCostsAVoucher` and `TestBugARelaysLongRestsRestartTheDeadline`. `TestAuditALineThatDropsOut` has real processes. With outages of 4 to 7 s, 9 s apart, 5, 11 and 12 of 12 paid in three runs before, and none after.
+**Tests.** `TestAnOutageRunsOutNoEarlierDeadline`, `TestAnOutageAfterNoRoomCostsNoVoucher`, `TestALineThatKeepsDroppingOutCostsNoVoucher` and `TestARelaysLongRestsDoNotRestartTheDeadline`. `TestAuditALineThatDropsOut` has real processes. With outages of 4 to 7 s, 9 s apart, 5, 11 and 12 of 12 paid in three runs before, and none after.
 
 **Cost.** A client whose relay fails sends a gateway a small request for each 5 s of silence, and one for each slow answer after an early stall. The gateway sees its address, as it does a complaint's. A complaint just after a ping carries no offer, which can delay a move by a round trip or two. No format changes.
 
 **Narrowed.** A drop that is over before the last ping, about 2 s, is held against the relay. With drops of 1 or 2 s, 9 s apart, about half of the clients paid, and longer drops cost a voucher after [five minutes of them](832-a-long-outage-uses-up-the-excuses.md).
 Both ended with the fix of [bug 339](839-a-relay-that-keeps-dropping-out.md), by which the times in between count for the relay.
 
-**What remains (open).** Those times must last 2 s and three round trips. A line that is back for less still costs a voucher, and `TestBugALineThatIsNeverUpForLongCostsAVoucher` is expected to fail.
+**What remains (open).** Those times must last 2 s and three round trips. A line that is back for less still costs a voucher, and `TestALineThatIsNeverUpForLongCostsNoVoucher` is expected to fail.
 So can one whose round trip is misjudged after [a drop in the very first dial](834-a-dial-that-spans-an-outage.md).
 
 Since [bug 361](861-idle-connections-excuse-a-frozen-relay.md), so can drops that end before the first new dial, or that outlast five minutes of spells with no connection of 15 s or 256 KiB.
 
-**Behind a proxy (open).** One that says "succeeded" before it dials hides that the first dials went unanswered, so no spell counts. With a relay that dropped out for 4 s in every 15, four of eight such clients paid. `TestBugAnEarlyProxyHidesARelaysDrops` is expected to fail.
+**Behind a proxy (open).** One that says "succeeded" before it dials hides that the first dials went unanswered, so no spell counts. With a relay that dropped out for 4 s in every 15, four of eight such clients paid. `TestARelaysDropsAreSeenThroughAnEarlyProxy` is expected to fail.
 
 **Tried for that.** Judging the first dials when the relay proves its key, and not when its address answers. The test passed, but in simulation light users with a round trip of 0.5 s then stayed with a frozen relay for seven minutes or more.
 Counting a break only if a later dial is the first to hear the key had no such cost, and passed the test too. But on real processes 3 of 13 clients still changed relay, against 3 of 8 without it, so it was dropped. One of the three ran out its deadline; why the other two moved is not known.

@@ -9,7 +9,7 @@ Three minutes later the other seven started, and sent nothing. Four to six of th
 
 **Fix.** Half of the savings are rationed: an address may have 32 KiB of that half in ten minutes.
 
-**Test.** `TestBugRedialsUseUpWhatWasSavedForOthers`. On real processes nobody paid in three runs, and two of seven did in a run beside them without the fix.
+**Test.** `TestRedialsLeaveWhatWasSavedForOthers`. On real processes nobody paid in three runs, and two of seven did in a run beside them without the fix.
 
 **Cost.** Neighbours at one address share one ration, so they can draw little over half of what they could.
 

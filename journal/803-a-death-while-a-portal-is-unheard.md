@@ -10,7 +10,7 @@
 
 **Fix.** The client keeps asking, and believes Unheard only from 3 s before its deadline. A portal gains nothing by falling silent, since it could already keep a client until then.
 
-**Test.** `TestBugADeathWhileAPortalIsUnheardCostsAVoucher`, with outages of up to 36 s. The transcript `3-portal-gone` wanted a payment within the first second, which is this bug. It now wants none for 37 s, and then one as promptly. `TestAuditALostPortalIsLeft` holds real clients to the minute.
+**Test.** `TestADeathWhileAPortalIsUnheardCostsNoVoucher`, with outages of up to 36 s. The transcript `3-portal-gone` wanted a payment within the first second, which is this bug. It now wants none for 37 s, and then one as promptly. `TestAuditALostPortalIsLeft` holds real clients to the minute.
 
 **Cost.** If a relay and its portal are both lost for good, or the portal is removed, its users wait about 38 s. They waited 13 s, or one if they had just started. Meanwhile each complains about ten times.
 

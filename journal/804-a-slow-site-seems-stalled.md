@@ -8,7 +8,7 @@
 
 **Fix.** The bytes of a program that has finished may stand still for an hour, not four minutes. `TestHowLongAStalledCopyLasts` states the new figure.
 
-**Test.** `TestBugAFinishedUploadIsCutWhileItsSiteReads`. In the first case all 12 uploads then arrived whole. Nobody else has attacked this fix.
+**Test.** `TestAFinishedUploadArrivesWhileItsSiteReads`. In the first case all 12 uploads then arrived whole. Nobody else has attacked this fix.
 
 **Cost.** A finished upload that its site never reads holds a connection for that hour. So does a broken `http://` upload at the portal, which the tester showed to arrive as a clean end.
 

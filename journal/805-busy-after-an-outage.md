@@ -8,6 +8,6 @@
 
 **Fix.** They count from when the line is known to work, if the first dial met an outage.
 
-**Test.** `TestBugAfterAnOutageABusyRelayOnUDPSeemsBlocked`. In three runs of the first case nobody paid, but it is a rare race. Nobody else has attacked this fix.
+**Test.** `TestAfterAnOutageABusyRelayOnUDPIsNotTakenForBlocked`. In three runs of the first case nobody paid, but it is a rare race. Nobody else has attacked this fix.
 
 **Cost.** A client that comes back online to a blocked relay on `udp` leaves it 2.5 s later.

@@ -11,7 +11,7 @@ The next complaint started a dial, which counted against the port only once it w
 **Fix.** The portal dials for the whole watch, and reports how old its last good handshake is. A member finds no block until one has begun after the client's failure, and holds the complaint for that.
 The age has a field of its own, since members also judge silence by the last sign of life. An earlier attempt that held that sign back failed three tests.
 
-**Tests.** `TestBugAWatchVouchesForAPortThatItNoLongerDials`, `TestBugAHandshakeVouchesForWhatCameAfterIt` and `TestABlockedUserWaitsForOneHandshake` for the portal, and `TestBugAnOldHandshakeCostsAVoucher` for a member.
+**Tests.** `TestAWatchVouchesOnlyForAPortThatItDials`, `TestAHandshakeVouchesForNothingAfterIt` and `TestABlockedUserWaitsForOneHandshake` for the portal, and `TestAnOldHandshakeCostsNoVoucher` for a member.
 On real processes, in `TestAuditAShutPortUnderWatch`, eight of eight users paid before, and none after.
 
 **Cost.** A blocked user waits for the next handshake: in that run one left after 1.4 s, where it had taken 0.4 s. With over a hundred relays watched at a portal, the wait is up to about 2 s, and the portal may make over fifty handshakes a second.

@@ -10,7 +10,7 @@ The relay's three users got no page, while `status` said "Connected" (D17). Rela
 **Fix.** After 45 s without the council or the nodes, a portal asks its relays to try a sibling anyway, if none says that it has room and one is out of reach. They attach with `if_spare`.
 A sibling that shares the outage has been cut off since 30 s, and answers Busy. No message changes, so older relays follow too.
 
-**Tests.** `TestBugRelaysStayWithAPortalWhoseEgressIsDead`, `TestRelaysStayWhileBothEgressesAreDead`, and on real processes `TestAuditADeadEgress`, where the user was back after 40 to 47 s.
+**Tests.** `TestRelaysLeaveAPortalWhoseEgressIsDead`, `TestRelaysStayWhileBothEgressesAreDead`, and on real processes `TestAuditADeadEgress`, where the user was back after 40 to 47 s.
 
 **Cost.** While a portal is cut off and a sibling is out of its reach, each of its relays visits an enroller every 35 s, where a censor may watch, as they do when a portal fails.
 Some may then move for nothing, which breaks their users' connections once: as an outage ends, to a sibling that has just started, or to an older one that does not check the nodes.

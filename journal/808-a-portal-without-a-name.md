@@ -7,7 +7,7 @@ So an operator could not tell from those whose portal to start, or which to remo
 
 **Fix.** The message gives each portal's fingerprint, and then its key, which the portal's own log shows.
 
-**Test.** `TestBugHealthNamesAnUnheardPortalByItsKeyAlone`. On real processes, the fingerprints were those of `show`.
+**Test.** `TestHealthNamesAnUnheardPortalAsOperatorsKnowIt`. On real processes, the fingerprints were those of `show`.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@
 
 **Fix.** It is unhealthy once relays are enrolled with it, and it has heard none on an uplink for a minute. Time without the council does not count, since it cannot then know which are still its own.
 
-**Test.** `TestBugAPortalThatNoRelayReachesSaysOK`.
+**Test.** `TestAPortalThatNoRelayReachesIsUnhealthy`.
 
 **Cost.** A portal whose last relays have fallen silent is unhealthy too, until it can report them.
 

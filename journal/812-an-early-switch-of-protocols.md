@@ -8,7 +8,7 @@
 
 **Fix.** A request with a body is sent on without its offer to upgrade. A 101 to a request that made no offer gets the site a reset, and the program a 502.
 
-**Test.** `TestBugAnEarlySwitchOfProtocolsCrashesTheClient`. On real processes the client died in none of 8 runs, and no byte was altered in 40.
+**Test.** `TestTheClientSurvivesAnEarlySwitchOfProtocols`. On real processes the client died in none of 8 runs, and no byte was altered in 40.
 
 **Cost.** A request with a body cannot upgrade, except through SOCKS or CONNECT. A WebSocket's has none.
 

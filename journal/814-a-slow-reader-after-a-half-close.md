@@ -9,7 +9,7 @@ Over SOCKS a site that had shut its own sending half lost an upload after four m
 
 **Fix.** There too, a write that is waiting counts as movement for an hour. That does not hold once a write the other way has failed, since the other end may then never read.
 
-**Tests.** `TestBugTheEndOfAPlainUploadIsCutWhileItsSiteReads` and `TestBugASlowReaderIsCutAfterAHalfClose`. On real processes all 80 uploads arrived whole.
+**Tests.** `TestTheEndOfAPlainUploadArrivesWhileItsSiteReads` and `TestASlowReaderSurvivesAHalfClose`. On real processes all 80 uploads arrived whole.
 
 **Cost.** A half-closed connection whose reader never reads is held for an hour, not four minutes.
 

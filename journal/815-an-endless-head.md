@@ -8,7 +8,7 @@
 
 **Fix.** A head may have 256 KiB. A longer one gets a 502.
 
-**Test.** `TestBugASitesHeadFillsTheClientsMemory`. In the first case the client then peaked at 44 MB.
+**Test.** `TestASitesHeadIsBounded`. In the first case the client then peaked at 44 MB.
 
 **What remains.** The bound is for each connection, so a site that is given all 256 can still take some hundreds of MB. It was 3.2 GB until [bug 333](833-a-head-of-many-fields.md) was fixed.
 

@@ -8,7 +8,7 @@
 
 **Fix.** They begin again while the portal hears under a tenth of its relays, and this one has answered no handshake for 10 s. A relay that goes on answering gets no more time, even if it is its portal's only one. In the same three runs nobody paid.
 
-**Test.** `TestBugARelayThatIsRedialingIsTakenForBlocked`, which also checks that one that never attaches can be left.
+**Test.** `TestARelayThatIsRedialingIsNotTakenForBlocked`, which also checks that one that never attaches can be left.
 
 **Cost.** After such a partition, the users of a relay that cannot attach wait up to 20 s longer, or until their deadline.
 

@@ -20,7 +20,7 @@
 So it catches up if the council has grown, and stops for a restore if only gateways or portals were added. If it is told late, it stops then, and `/healthz` says to remove its data.
 On real processes the first case now catches up, and the second user is told that the invitation is used. With the newer servers paused until it had served, it stopped, they went on, and it rejoined once its data was removed. That was with four members.
 
-**Tests.** `TestBugASnapshotFromBeforeGrowthSplitsTheNetwork`, whose newer portal now tries again until the member is listening, `TestBugANewerMemberLetsTheFirstCatchUp`, `TestBugANewerGatewayStopsACouncilOfOne` and `TestBugACouncilOfOneStopsWhenItIsToldLate`.
+**Tests.** `TestASnapshotFromBeforeGrowthDoesNotSplitTheNetwork`, whose newer portal now tries again until the member is listening, `TestTheFirstCatchesUpFromANewerMember`, `TestACouncilOfOneStopsForANewerGateway` and `TestACouncilOfOneStopsWhenItIsToldLate`.
 The package's other tests start members without the wait, which would hide what they look for.
 
 **Cost.** A council of one takes 5 s to restart. Members take request 12, which older ones refuse. While one member is unheard, the others ping the council once a second. A server that lies about its roster is sent one roster for each lie.
@@ -28,7 +28,7 @@ A server that was restored twice from one backup now stops if it is offered a ro
 In a council of two or three, removing the data of a server that was told late may not be enough, and a restore is then needed: [842](842-a-founders-own-blocks.md).
 
 **What remains.** Until a newer server reaches it, it is a second council, and what it gives out is lost. No fix exists. In one run the network never grew, and the server restarts. In the other it grew, the server goes back to that same disk, and the newer ones are cut off.
-It reads and hears the same in both. The first must answer, or one server could never restart unattended, and the second must not. `TestBugASnapshotFromBeforeGrowthThatNobodyReaches` is expected to fail.
+It reads and hears the same in both. The first must answer, or one server could never restart unattended, and the second must not. `TestAnUnreachedSnapshotFromBeforeGrowthIsNoSecondCouncil` is expected to fail.
 A larger council whose members, portals and gateways all go back together is offered rosters too, but does not wait for them.
 
 **Checked.** By a second reader: the old test had become easier, since the newer portal was always heard first. It now also has the old order, with the wait, and watches until after that. The other tests start members just as they did before there was a wait.

@@ -8,7 +8,7 @@
 
 **Fix.** A member is unhealthy while the network's time is before the genesis, by more than the slack. It says when the network begins, and what to do. The guide asks for a right clock on that machine.
 
-**Test.** `TestBugANetworkThatHasYetToBeginSaysOK`.
+**Test.** `TestANetworkThatHasYetToBeginIsUnhealthy`.
 
 **What remains.** The genesis is signed and can never change, so the operators must wait, or found another network. It has no users yet. Only members say so.
 

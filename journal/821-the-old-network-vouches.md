@@ -8,7 +8,7 @@
 
 **Fix.** Only what is heard after the change counts, and the meter stops hearing the connections from before it, whose buffers may still hold bytes.
 
-**Tests.** `TestBugTheOldNetworkVouchesForTheNew` and `TestTheOldNetworksBytesAreNotHeard`. In 16 rounds of the first case nobody paid. Nobody else has attacked this fix.
+**Tests.** `TestTheOldNetworkDoesNotVouchForTheNew` and `TestTheOldNetworksBytesAreNotHeard`. In 16 rounds of the first case nobody paid. Nobody else has attacked this fix.
 
 **Cost.** A busy client whose relay is blocked on the new network leaves it as late as an idle one does, since a gateway must be heard first.
 

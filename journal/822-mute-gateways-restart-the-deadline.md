@@ -14,4 +14,4 @@ That befell 80 of 200 honest clients within 20 outages of 1 to 8 s. It was dropp
 They look the same unless the client calls further gateways during the silence, and any one of those may be the only honest one. Pinging others only at the next silence comes after the deadline has restarted.
 Such a relay gains little by all this: it needs no gateway to keep its users with [a trickle](../docs/promises.md#the-minute).
 
-**Test.** `TestBugMuteGatewaysKeepAClientPastTheMinute`, expected to fail. `TestBugARelaysLongRestsRestartTheDeadline` holds the wait to seven minutes in all, and to one if any of the four answers.
+**Test.** `TestMuteGatewaysKeepNoClientPastTheMinute`, expected to fail. `TestARelaysLongRestsDoNotRestartTheDeadline` holds the wait to seven minutes in all, and to one if any of the four answers.

@@ -12,11 +12,11 @@ The client used not to learn of that, and went on with an identity that the coun
 **Fix, in part.** After an offer or a move that brought no home, the client checks in as the identity that it would have bought: 5 s, 40 s and 3 minutes later, or once its tunnel is next up.
 That carries no voucher, so it spends none. If a threshold give it a home, the client takes that and looks up its relays. The connection that works stays in use.
 
-**Tests.** `TestBugAVoucherIsSpentUnknownToItsOwner`. On real processes, in `TestAuditOffersThatWereGivenUp`, eight of eight had paid without knowing. Now all eleven who paid took their homes.
+**Tests.** `TestAClientLearnsThatItsVoucherWasSpent`. On real processes, in `TestAuditOffersThatWereGivenUp`, eight of eight had paid without knowing. Now all eleven who paid took their homes.
 
 **Cost.** Up to three check-ins, of two rounds each, and more, with backoff, while the council does not answer. Members have already seen that key with the old identity.
 
-**What remains (open).** The client has still paid, which `TestBugAMoveThatWasJustGivenUpIsSpent` shows, expected to fail.
+**What remains (open).** The client has still paid, which `TestAMoveThatWasJustGivenUpIsNotSpent` shows, expected to fail.
 If it restarts before it has asked, or the request is held up for longer, it gets the home only when it next offers that voucher.
 
 **Why no fix exists for the payment.** Take the last message of the client's that members need before they spend, however many rounds precede it. In one run the relay stays blocked. In another the block lifts just after that message has left, and all that the client sends afterwards is delayed.

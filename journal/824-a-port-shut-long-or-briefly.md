@@ -12,7 +12,7 @@ And a member could answer a first complaint, or even believe it, with no handsha
 **Fix.** A shut port explains its clients' failures for a whole minute. The relay is reported alive meanwhile, so no move is put off, and a hostile one gains nothing: it could already shut its port for 29 s at a time.
 A member never takes a first complaint for a block, even after a neighbour has left, and answers it only after a good handshake. So a client fails both before and after one, which no single outage brings about.
 
-**Tests.** `TestBugAPortThatIsShutForLongCostsAVoucher`, `TestBugAFirstComplaintIsAnsweredBeforeAHandshake`, and the last case of `TestAVoucherIsSpentOnlyIfTheRelayWasResponsiveWhenTheClientFailed`, which had wanted a block.
+**Tests.** `TestAPortThatIsShutForLongCostsNoVoucher`, `TestAFirstComplaintIsAnsweredOnlyAfterAHandshake`, and the last case of `TestAVoucherIsSpentOnlyIfTheRelayWasResponsiveWhenTheClientFailed`, which had wanted a block.
 `TestAShutPortKeepsItsUsersOnlyForAWhile` wanted one after 31 s, which is this bug. It now wants, in every second, that nothing holds the users, and a block after a minute.
 On real processes, in `TestAuditARelayThatCannotCarry`, five users of six paid for an outage of 36 s before, and none after. It also holds them to the minute if the port stays shut. The short outage was not run there.
 
@@ -23,6 +23,6 @@ No message changes. An older member answers as before.
 The second run needs a move that is complete within the minute (D17), and the first forbids one, so any T after that move begins breaks it.
 
 Two short outages cost a voucher too, if each meets one round of dials and no handshake. Everyone else then sees just what they would if the censor had blocked that client. More rounds would only need more outages.
-`TestBugAPortThatIsShutPastTheDeadlineCostsAVoucher` and `TestBugAPortThatIsShutBetweenHandshakesCostsAVoucher` are expected to fail.
+`TestAPortThatIsShutPastTheDeadlineCostsNoVoucher` and `TestAPortThatIsShutBetweenHandshakesCostsNoVoucher` are expected to fail.
 
 **Attacked.** A tester shut a port for 34 s, and no client of four versions paid. With a port that stayed shut all were served again within 48 s, and no successor was given. That tester also read the changed tests, and found that each had demanded the bug or is now stricter.

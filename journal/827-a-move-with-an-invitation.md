@@ -9,7 +9,7 @@
 **Fix.** It carries its time, if the client has a home, and members refuse it after 30 s. The client looks for a successor itself. It checks in, so that the invitation is not sent into a partition, and then complains with no offer.
 A relay that it has not tried ends the move. A complaint that fails does not, or a portal could hold the client.
 
-**Tests.** `TestBugAnInvitationLeavesASuccessorUntried`, `TestBugAnInvitedMoveThatWasGivenUpIsSpent` and `TestAnInvitationIsSpentThoughComplaintsGoUnanswered`. On real processes a blocked client moved with one in under 5 s, but the partition of 774 was not rerun. Nobody else has attacked this fix.
+**Tests.** `TestAnInvitationTriesTheSuccessorFirst`, `TestAnInvitedMoveThatWasGivenUpIsNotSpent` and `TestAnInvitationIsSpentThoughComplaintsGoUnanswered`. On real processes a blocked client moved with one in under 5 s, but the partition of 774 was not rerun. Nobody else has attacked this fix.
 
 **Cost.** Two more requests before such a move, of which the second gets 3 s and two round trips. Members see that an invited client had a home, and its clock. Its complaints just before already showed both. Older members ignore the time.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Like any other checkpoint, it must also be signed by enough of the present members to include an honest one.
 
-**Test.** `TestBugAFounderStopsTheCouncilThatItOnceWas`.
+**Test.** `TestAFounderCannotStopTheCouncilThatItOnceWas`.
 
 **Cost.** A true fork is ignored if it is first shown after the council has changed so much that too few of its signers sit. Nothing tells that from a forgery by those signers. In a council of two or three, one signature still counts, as one member can stop it anyway. So there an honest founder that went back can still force a restore: [842](842-a-founders-own-blocks.md).
 

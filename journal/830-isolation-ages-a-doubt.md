@@ -8,11 +8,11 @@
 
 **Fix.** Time for which the portal was isolated does not count towards the shorter holds. It is subtracted, and does not restart them, so a relay that comes and goes cannot keep a dead one from being reported.
 
-**Test.** `TestBugRelaysAreReplacedAsALongPartitionHeals`, which also checks that relays that stay away are reported. In the first case none was then reported.
+**Test.** `TestNoRelayIsReplacedAsALongPartitionHeals`, which also checks that relays that stay away are reported. In the first case none was then reported.
 
 **Cost.** After an isolation, a death that no sibling confirms is reported up to 30 s later.
 
 **What remains.** A relay whose path heals over 30 s after the others' is replaced, as in [bug 47](547-a-second-look.md). No fix was tried: a longer hold would make the users of a dead relay pay.
-`TestBugRelaysWhosePathsHealLastAreReplaced` is expected to fail.
+`TestRelaysWhosePathsHealLastAreKept` is expected to fail.
 
 **Attacked.** When paths healed in turn, no relay was reported gone.

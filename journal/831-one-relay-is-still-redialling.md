@@ -8,7 +8,7 @@
 
 **Fix.** The 20 s also begin again while there is a verdict on the relay that has yet to stand. Only the first since it was attached counts, or a hostile relay could keep its users by answering now and then.
 
-**Test.** `TestBugARelayThatAloneWasCutOffIsTakenForBlocked`, which also tries that attack. In both runs of the first case nobody then paid.
+**Test.** `TestARelayThatAloneWasCutOffIsNotTakenForBlocked`, which also tries that attack. In both runs of the first case nobody then paid.
 
 **Cost.** The users of a relay that falls silent, and then answers but never attaches, wait up to 20 s longer, or until their deadline.
 

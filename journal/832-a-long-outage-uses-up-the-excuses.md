@@ -8,11 +8,11 @@
 
 **Fix.** They begin again when a request reaches no gateway at all, or the client wakes or changes networks. Each of those already restarts the deadline, without a limit.
 
-**Test.** `TestBugALongOutageUsesUpThePingsExcuses`.
+**Test.** `TestALongOutageLeavesThePingsExcuses`.
 
 **Cost.** Four hostile gateways can excuse a relay for five more minutes after each such event.
 
 **What remained.** A line that dropped out for seconds, every 15 s or sooner, for over five minutes, still cost a voucher. That ended with the fix of [bug 339](839-a-relay-that-keeps-dropping-out.md),
-and `TestBugALineThatDropsOutForLongCostsAVoucher` passes.
+and `TestALineThatDropsOutForLongCostsNoVoucher` passes.
 
 **Attacked.** After an outage of 305 s and further drops, none of 10 paid.

@@ -8,7 +8,7 @@
 
 **Fix.** A head may have 1,000 lines, counted as they are read, and announce 1,000 trailers. Otherwise it gets a 502.
 
-**Test.** `TestBugAHeadOfManyFieldsFillsTheClientsMemory`. The test of bug 315 wanted 10,000 fields to pass. It now has as many bytes in 500.
+**Test.** `TestAHeadOfManyFieldsIsBounded`. The test of bug 315 wanted 10,000 fields to pass. It now has as many bytes in 500.
 
 **Cost.** A site with a longer head works only through SOCKS.
 

@@ -8,12 +8,12 @@
 
 **Fix.** The exchange that follows a dial undoes such a rise: the first bytes of a TCP connection, or the portal's first answer in a tunnel. It never lowers the estimate below the one before, since a peer can speak early.
 
-**Test.** `TestBugADialThatSpansAnOutageInflatesTheRoundTrip`, of the meter. The tunnel's part is shown only by the first case, on `udp`, where none of 60 paid in six runs. Nobody else has attacked this fix.
+**Test.** `TestADialThatSpansAnOutageIsNoRoundTrip`, of the meter. The tunnel's part is shown only by the first case, on `udp`, where none of 60 paid in six runs. Nobody else has attacked this fix.
 
 **Cost.** A peer that speaks early can keep the estimate from rising when the line has become slower.
 
 **What remains.** An outage in a client's very first dial inflates the estimate until another gets through. Pings may then miss longer drops ([bug 301](801-a-second-outage.md)).
-`TestBugAnOutageInTheFirstDialInflatesTheRoundTrip` is expected to fail. It shows the estimate, and not a payment. In simulation, with drops of 3 to 8 s and 9 s between, none of 20 clients paid with the estimate held at 1 s, and all did at 2 s.
+`TestAnOutageInTheFirstDialIsNoRoundTrip` is expected to fail. It shows the estimate, and not a payment. In simulation, with drops of 3 to 8 s and 9 s between, none of 20 clients paid with the estimate held at 1 s, and all did at 2 s.
 
 **Tried.** Letting the first exchange lower a first estimate to the assumed 200 ms. A peer that speaks early could then hold it there on a slow line. We simulated that, with round trips of 1 to 5 s and 4% loss:
 24 of 400 clients paid to leave a sound `tcp` relay, and none with the true estimate. It was dropped. The two cases give the same times until a second dial gets through.

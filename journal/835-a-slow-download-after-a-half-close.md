@@ -8,7 +8,7 @@
 
 **Fix.** Both count, for up to an hour.
 
-**Test.** `TestBugAPlainDownloadIsCutAfterAHalfClose`.
+**Test.** `TestAPlainDownloadSurvivesAHalfClose`.
 
 **Cost.** A program that half-closes and never reads holds its connection for an hour.
 

@@ -9,7 +9,7 @@ And an HTTP/1.0 answer that had both chunks and `Content-Length: 0` was passed o
 
 **Fix.** A read from a program stops at the text `HTTP/1.`, so such a request's fields are read only when its turn has come. And each answer has a scanner of its own.
 
-**Tests.** `TestBugAPipelinedHTTP10UploadArrivesEmpty`, `TestEachPipelinedRequestIsJudgedByItsOwnHead` and `TestBugAFaultyAnswerPassesIfItsConnectionIsTaken`.
+**Tests.** `TestAPipelinedHTTP10UploadArrivesWhole`, `TestEachPipelinedRequestIsJudgedByItsOwnHead` and `TestAFaultyAnswerFailsThoughItsConnectionIsTaken`.
 
 **Cost.** What a program sends to the HTTP proxy is searched for that text, and passed on in smaller pieces where it has it. That was not measured.
 

@@ -11,7 +11,7 @@ Members that run the third rules would refuse such an entry, so this is a fourth
 
 **Tried.** The client could instead ask, as its old identity, whether a move would be put off. That needs no new rules. But the answer could be stale by the time of the move, and it would leave [bug 346](846-an-invitation-buys-the-same-home.md), so it was not built.
 
-**Tests.** `TestBugAnInvitedMoveIsNotPutOff`, which now sends the new form, `TestBugAnInvitedMoveNamesNoHome` and `TestAGiftNeedsItsVouchersKeyAndTheFourthRules`. In `TestAuditMovesWithAnInvitation/decision-late`, none of three paid.
+**Tests.** `TestAnInvitedMoveIsPutOffToo`, which now sends the new form, `TestAnInvitedMoveNamesItsHome` and `TestAGiftNeedsItsVouchersKeyAndTheFourthRules`. In `TestAuditMovesWithAnInvitation/decision-late`, none of three paid.
 
 **Cost.** An existing network must update its members and pass an amendment. A member of an earlier version cannot join a new network.
 The ledger now ties the invitation to the identity that is left, as it does any spare. So an inviter with one member learns that identity's home too. Before, the member could tell it by the complaint that came just ahead.

@@ -12,7 +12,7 @@
 
 **Tried.** Only adding up. With drops of 12 s, 14 s apart, clients still paid in simulation. Stopping the clock for empty connections too let a slow handshake hold a client past the minute (`TestALateConnectionGetsNoLongerThanTheMinute`).
 
-**Tests.** `TestBugARelayThatKeepsDroppingOutCostsAVoucher` and `TestBugShortSpellsAddUpToNothing`. `TestSpellsAreNotSavedUp` and `TestARelayThatIsMostlySilentIsLeft` hold the other side.
+**Tests.** `TestARelayThatKeepsDroppingOutCostsNoVoucher` and `TestShortSpellsAddUp`. `TestSpellsAreNotSavedUp` and `TestARelayThatIsMostlySilentIsLeft` hold the other side.
 `TestAuditARelayThatDropsOut` has real processes. Seven of eight users paid before, and none after. All eight then left within 13 s of a lasting block. After bug 361's fix one of eight paid again, which is [bug 365](865-a-drop-taken-for-a-freeze.md). What remains is under open [bug 301](801-a-second-outage.md).
 
 **Cost.** A relay that works for some seconds and then fails is left up to 15 s later. A client that asked little of a freezing relay stayed for good, which is [bug 361](861-idle-connections-excuse-a-frozen-relay.md). Since then a spell must follow a break in the path, and a relay gets five minutes of them. No format changes.

@@ -8,7 +8,7 @@
 
 **Fix.** A member ignores that word for a relay that is gone in its state. What it was told before the decision still stands for 15 s.
 
-**Test.** `TestBugARelayThatIsAlreadyGonePutsOffAMove`.
+**Test.** `TestARelayThatIsAlreadyGonePutsOffNoMove`.
 
 **Cost.** None is known. No message or replicated state has changed.
 

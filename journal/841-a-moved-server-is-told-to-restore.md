@@ -9,7 +9,7 @@ Since [a council of one listens for 5 s](817-a-snapshot-from-before-growth.md), 
 
 **Fix.** It judges only once it is sure. Only the report has changed, and not when it votes or answers. On real processes the same copy is now called a copy, and is healthy after `go-ahead`.
 
-**Tests.** `TestBugAMovedCouncilOfOneIsToldToRestore`, and `TestACouncilOfOneTellsOfALossOnceItIsSure` for a real loss.
+**Tests.** `TestAMovedCouncilOfOneIsToldToRestore`, and `TestACouncilOfOneTellsOfALossOnceItIsSure` for a real loss.
 
 **Cost.** A real loss that no portal or gateway shows is reported later: 5 s after the member has heard them all, or has been given `go-ahead`. Until then it says what it waits for.
 

@@ -21,4 +21,4 @@ The rule for links is enough by itself only if no portal or gateway has the foun
 **What remains.** The founder's blocks did confirm homes, so the council has indeed lost a history, and a stop is better than a wrong answer. The guide and `/healthz` say that such a council may need a restore, which was not run for this case.
 The stop is no guard against bug 317: if the founder made only a few blocks, the council may go on, and a voucher that was spent in them buys another home.
 
-**Test.** `TestBugAFoundersOwnBlocksStopASmallCouncil`, expected to fail. Councils of two and of three each stopped in five runs of six.
+**Test.** `TestAFoundersOwnBlocksDoNotStopASmallCouncil`, expected to fail. Councils of two and of three each stopped in five runs of six.

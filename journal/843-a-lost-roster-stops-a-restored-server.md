@@ -8,7 +8,7 @@
 **Cause.** Both restores sign the same roster ([754](754-an-amendment-between-two-restores.md)), so the lost amendment follows the second as well. A council of one takes rosters from anybody, and stops when it knows of one that its state lacks. Rosters are public, so a censor could offer it too.
 
 **Fix, for the advice.** `standalone` goes on watching its member, and prints its health every 20 s while that is bad. A restore from a copy of the member's present `data` ends the stop. It needs no flag, and keeps every identity.
-`TestBugOneServerGivesNoAdviceWhenItStopsLater` does that on real processes.
+`TestOneServerGivesAdviceWhenItStopsLater` does that on real processes.
 
 **Tried.** A council of one that has been restored ignored a roster that its state lacked. The test below passed. But a restored server that had only gone back to a snapshot then told a confirmed identity that it was unknown, and redeemed its voucher again.
 
@@ -17,6 +17,6 @@ Its disk is the same, its clock could be, and it is offered the same roster. It 
 The runs differ only if the roster dates from an epoch before the last restore. That is not used: the ledger cannot pass an amendment with an old date, so the member would serve beside a roster that its gateways and portals follow, and sign its rival next.
 Restoring with the newest network file avoids all this.
 
-**Test.** `TestBugALostRosterStopsAServerThatWasRestoredTwice`, expected to fail.
+**Test.** `TestALostRosterDoesNotStopAServerThatWasRestoredTwice`, expected to fail.
 
 **Attacked.** After two restores and a stray gateway, a tester's `standalone` printed the advice, and a restore with no flag served a newcomer.

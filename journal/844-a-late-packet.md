@@ -8,7 +8,7 @@
 
 **Fix.** A closed stream looks five times a second whether its peer has closed too, and then ends the connection.
 
-**Test.** `TestBugClosesThatCrossLeaveALatePacket`.
+**Test.** `TestClosesThatCrossLeaveNoLatePacket`.
 
 **Rerun.** `TestAuditIdleClients` passed once with that seed. The packet was rare, so that proves little.
 

@@ -8,7 +8,7 @@
 
 **Fix.** It says so whenever no member that it hears has reached the checkpoint's height. Only its log and its health change.
 
-**Test.** `TestBugTheMemberFurthestBackDoesNotSaySo`.
+**Test.** `TestTheMemberFurthestBackSaysSo`.
 
 **Cost.** None.
 

@@ -9,7 +9,7 @@ Nor did the move count against the blocked relay, or drop the old identity.
 
 **Fix.** That of [bug 338](838-an-invited-move-is-not-put-off.md), with its costs. The state knows which relays are left, and keeps the voucher unspent sooner than give one of them.
 
-**Tests.** `TestBugAnInvitationBuysTheHomeThatIsLeft`. In `TestAuditMovesWithAnInvitation/only-portal-cut-off`, all three got another home after 38 s.
+**Tests.** `TestAnInvitationDoesNotBuyTheHomeThatIsLeft`. In `TestAuditMovesWithAnInvitation/only-portal-cut-off`, all three got another home after 38 s.
 
 **What remains.** It needs the fourth rules, and a client that knows them.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A head is large if it has over 32 KiB or 128 lines, or announces over 128 trailers. Only 16 answers may have one at a time, and any more get a 502.
 
-**Test.** `TestBugManyLargeHeadsFillTheClientsMemory`. With the proxy and its site in one process, the first case's live heap fell from 192 MB to 17 MB. 250 heads that are just short of large take 40 MB.
+**Test.** `TestManyLargeHeadsAreBounded`. With the proxy and its site in one process, the first case's live heap fell from 192 MB to 17 MB. 250 heads that are just short of large take 40 MB.
 
 **Cost.** A site that holds all 16 places gets other sites' large heads refused, except through SOCKS.
 

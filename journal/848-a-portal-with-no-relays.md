@@ -7,9 +7,9 @@ Its operator then counts on a portal that can take no relay.
 
 **Cause.** Only relays dial the ingress. A portal sees the same whether their packets are dropped or none is sent, and a sound portal that stands by should say `ok`.
 
-**Tried.** Making a portal unhealthy after a minute with no relays passes the test below. But `TestBugOneDeadNodeMakesAPortalUnhealthy` then fails, since its sound portal has none.
+**Tried.** Making a portal unhealthy after a minute with no relays passes the test below. But `TestAPortalStaysHealthyWithOneDeadNode` then fails, since its sound portal has none.
 Every standby would raise an alert for good, so that was dropped.
 
 **Left to try.** A sibling could dial the ingress now and then, which needs a new message. A portal with no sibling has nobody to ask: members and gateways must not learn that address.
 
-**Test.** `TestBugAPortalWithNoRelaysSaysOKThoughNoneCanReachIt`, expected to fail.
+**Test.** `TestAPortalWithNoRelaysIsUnhealthyIfNoneCanReachIt`, expected to fail.

@@ -9,7 +9,7 @@ Besides, a probe that began before a relay attached again could fail afterwards,
 
 **Fix.** "No room" counts for nothing if the portal has refused any handshake since the probe began. Nor does a failed probe of an earlier attachment. Neither passes, so no relay is enrolled by that.
 
-**Tests.** `TestBugABusyPortalCallsAnOpenPortClosed` and `TestBugAnOldProbeCallsAnOpenPortClosed`. The logs do not name the error, so that the real cases had these causes is inferred from their timing.
+**Tests.** `TestABusyPortalCallsNoOpenPortClosed` and `TestAnOldProbeCallsNoOpenPortClosed`. The logs do not name the error, so that the real cases had these causes is inferred from their timing.
 
 **Cost.** A relay in reserve that always says "no room" stays there for as long as its portal keeps refusing handshakes. A hostile one could already stay, by passing its probes.
 

@@ -9,7 +9,7 @@
 **Fix.** A portal that hears hardly any relays asks its siblings about theirs from the start, and so learns whether they share the outage. For 20 s after a shared one ends, a sibling's look confirms nothing.
 The holds still run, so this delays no verdict beyond them. A hostile sibling could already withhold its confirmation.
 
-**Tests.** `TestBugASharedOutageThatEndsUnevenlyReplacesRelays`, which also checks that relays which stay away are reported. On real processes `TestAuditAnOutageThatEndsUnevenly` failed before, and passes.
+**Tests.** `TestASharedOutageThatEndsUnevenlyReplacesNoRelay`, which also checks that relays which stay away are reported. On real processes `TestAuditAnOutageThatEndsUnevenly` failed before, and passes.
 
 **Cost.** Such a death is reported up to 20 s later. So is one just after an isolation at a portal whose sibling has no relays. The sibling's nine handshakes a second begin 20 s sooner. No message changes.
 

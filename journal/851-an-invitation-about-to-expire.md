@@ -9,7 +9,7 @@ And the status counted spares that had expired.
 
 **Fix.** A voucher is given only if it has a quarter of its life left, which is a week by default. Otherwise a new puzzle is solved. The status counts only spares that may still be valid.
 
-**Test.** `TestBugAVoucherThatIsAboutToExpireIsGivenAway`.
+**Test.** `TestAVoucherThatIsAboutToExpireIsNotGivenAway`.
 
 **Cost.** For one week in four, a client that is always on may have to solve a puzzle before it invites.
 

@@ -9,7 +9,7 @@ Also, `invite` and `lookup` succeeded when they could print nothing, and `--png`
 
 **Fix.** It becomes the owner of the wallet's folder before it runs a client. (The first fix took the directory's owner, which may be root, and then refused the client's own user.) A failure to print is an error, and the picture's mode is set first.
 
-**Test.** `TestBugInviteAsRootLeavesAWalletThatTheClientCannotRead`, on real processes.
+**Test.** `TestInviteAsRootLeavesTheWalletReadable`, on real processes.
 
 **Cost.** In that case the picture is written as that owner too. If that fails the link has been printed, and `--again --png` can save it.
 

@@ -8,17 +8,17 @@
 
 **Fix.** If no registration came, the client's first move does not insist, and so the council can put it off. The second does, since some members may hold a registration that the client was never shown, and would refuse for good.
 
-**Test.** `TestBugASuccessorThatCannotRegisterYetIsLeft`. In the tester's two cases with full disks all four users paid before, and none after.
+**Test.** `TestASuccessorThatCannotRegisterYetIsAwaited`. In the tester's two cases with full disks all four users paid before, and none after.
 
 **Tried.** Putting off two moves. A tester's hostile successor then registered after 112 s with its port shut, got a fresh deadline as a new relay, and held users for 160 s.
-So one move is put off, and a successor that registers after that gets only what is left of the deadline, or 10 s. `TestBugALateRegistrationWinsASuccessorMoreTime` tries each moment.
+So one move is put off, and a successor that registers after that gets only what is left of the deadline, or 10 s. `TestALateRegistrationWinsASuccessorNoTime` tries each moment.
 
 **Cost.** A hostile successor that withholds its registration now keeps the home's users for up to about 95 s, and not 40 s (D17). No format changes.
 
 **Second fix.** Members see for themselves whether any portal still saves their checkpoints. If none has for 10 s, they put off every move that leaves an untried relay, even one that insists.
 That traps nobody, since no new home could be told either, and one honest portal with a working disk ends it. For 30 s afterwards they still do, within the limit on a portal's word, so that the client hears of its successor first.
 
-**Its tests.** `TestBugAMoveIsSpentWhileNoPortalSaves`, and `TestAuditASuccessorWaitsForADisk` on real processes. With both disks full for 135 s, six users of six paid before. None of 18 did after, with 79, 81 and 135 s. All then left a blocked successor within 11 s.
+**Its tests.** `TestNoMoveIsSpentWhileNoPortalSaves`, and `TestAuditASuccessorWaitsForADisk` on real processes. With both disks full for 135 s, six users of six paid before. None of 18 did after, with 79, 81 and 135 s. All then left a blocked successor within 11 s.
 
 **Its cost.** After such an outage a hostile successor can keep its users for one more deadline. No format changes, and older members consent as before.
 

@@ -9,7 +9,7 @@ so the council counted it as unused, and would forget it (D13). It earned no spa
 
 **Fix.** A check-in that lies ahead is made again. A puzzle that is due in over an epoch gets a new random time, so that clients do not all solve at once. The status, which had just been mended to count no expired spare, counts no void one either.
 
-**Tests.** `TestBugNoCheckInAfterTheTimeWasSetBack`, `TestBugNoSpareAfterTheTimeWasSetBack` and `TestBugSparesThatARestoreVoidedAreCounted`.
+**Tests.** `TestAClientChecksInAfterTheTimeWasSetBack`, `TestAClientGetsSparesAfterTheTimeWasSetBack` and `TestSparesThatARestoreVoidedAreNotCounted`.
 
 **Cost.** One more check-in for each such client.
 

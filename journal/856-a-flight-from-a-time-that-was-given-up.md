@@ -14,12 +14,12 @@ so the relay is shut for as long as the jump, which may be months. Its users wou
 In one run a client has just made it. In the other a client made the same bytes while the time was ahead, and the last process answered them. The relay, its portal and the council see the same in both, and only the first may be answered.
 
 **Fix, for most relays.** Each minute, and as it stops, a relay looks for flights that it has admitted and that are now dated ahead. It saves their IDs, and its later runs refuse them.
-`TestBugAFlightIsAnsweredTwiceAfterTheTimeWasSetBack` is no longer marked. Its relay now restarts on a copy of its disk from just before it stops, as after a power cut.
+`TestAFlightIsAnsweredOnceAfterTheTimeWasSetBack` is no longer marked. Its relay now restarts on a copy of its disk from just before it stops, as after a power cut.
 
 **Cost.** After the time has gone back, a relay keeps a file of up to 512 KiB, and the same IDs in memory. They are random and sorted, with no dates or addresses.
 
 **What remains (open).** The relay must run from the flight until it has saved, still remember the flight, and keep its disk. An ingress saves nothing; its address is known to any volunteer.
-`TestBugAFlightIsAnsweredTwiceAfterTheTimeWasSetBackAndADiskLost` shows it, and is marked. For an empty disk, the two runs above show that the listener alone can do nothing.
+`TestAFlightIsAnsweredOnceAfterTheTimeWasSetBackAndADiskLost` shows it, and is marked. For an empty disk, the two runs above show that the listener alone can do nothing.
 
 **Left to try.** A flight could name its era, or relays' keys could change with an era that sets the time back. Neither was built. Either cuts off clients that have not heard of the restore, and the first also older ones.
 A client that reaches no gateway hears of it only through its relay, so it would be cut off for good.

@@ -8,7 +8,7 @@
 
 **Fix.** The scanner keeps a run of spaces as one. A version has 8 bytes, so any code that package http accepts is within the 64.
 
-**Test.** `TestBugAPaddedInterimStatusHidesTheNextHead`.
+**Test.** `TestAPaddedInterimStatusHidesNoHead`.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A second goroutine, which writes nothing, makes the same check four times a second. It can only make the member not ready.
 
-**Test.** `TestBugAMemberWhoseDiskHangsStaysReadyAsItFallsBehind`, with the others going on, and with the member cut off.
+**Test.** `TestAMemberWhoseDiskHangsStopsBeingReady`, with the others going on, and with the member cut off.
 
 **Cost.** None in availability: a member whose disk hangs answers for as long as a sound one at its height would.
 

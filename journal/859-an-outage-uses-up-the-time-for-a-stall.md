@@ -13,7 +13,7 @@ or if the search's first complaint, made before the failure was proven, took 0.8
 
 **Tried.** Counting only complaints that had failed was not enough. When the outage dropped packets the first complaint waited it out, and 4 clients paid in 32 outages.
 
-**Test.** `TestBugAnOutageUsesUpTheTimeForAStall`. On real processes none of 16 paid in the case that showed it, and none in 32 outages that dropped packets.
+**Test.** `TestAnOutageLeavesTheTimeForAStall`. On real processes none of 16 paid in the case that showed it, and none in 32 outages that dropped packets.
 
 **Cost.** Up to 2.5 s, and one more complaint, for a client whose relay, unless it is over UDP, answers or refuses but carries nothing, after an outage or a slow first answer of the council.
 

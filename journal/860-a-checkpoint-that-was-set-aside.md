@@ -9,7 +9,7 @@ In 5 trials of 16, the remaining member said `ok` and decided new blocks on its 
 
 **Fix.** The attempt is undone. A checkpoint counts if over a third of the members signed it, however many votes it has room for.
 
-**Test.** `TestBugAShrunkenCouncilForgetsACheckpoint`. On real processes, the member then saved the checkpoint and stopped in 11 trials of 11.
+**Test.** `TestAShrunkenCouncilKeepsItsCheckpoint`. On real processes, the member then saved the checkpoint and stopped in 11 trials of 11.
 
 **Cost.** Bug 342 is open again.
 

@@ -9,7 +9,7 @@
 **Fix.** A spell counts only after a break in the path: the relay's address left the first dials unanswered, or the same connection recovered. After a freeze a new dial works at once, and the old connection never does.
 A censor can make such breaks too, so a relay gets five minutes of spells in all, until one connection answers for 15 s or delivers 256 KiB.
 
-**Test.** `TestBugIdleConnectionsExcuseAFrozenRelay`. On real processes three light users now left after 43 to 55 s, as did the last release's, and `TestAuditARelayThatDropsOut` still passed. In the [outside check](491-the-promises-checked-after-the-last-fixes.md) it failed: one user of eight paid. That is [bug 365](865-a-drop-taken-for-a-freeze.md).
+**Test.** `TestIdleConnectionsDoNotExcuseAFrozenRelay`. On real processes three light users now left after 43 to 55 s, as did the last release's, and `TestAuditARelayThatDropsOut` still passed. In the [outside check](491-the-promises-checked-after-the-last-fixes.md) it failed: one user of eight paid. That is [bug 365](865-a-drop-taken-for-a-freeze.md).
 
 **Cost.** Drops that end before the first new dial, or that outlast five minutes of spells, or that a proxy hides by answering before it dials, can again cost a voucher ([bug 301](801-a-second-outage.md)). No format changes.
 

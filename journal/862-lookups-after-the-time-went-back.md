@@ -14,12 +14,12 @@ Its disk still counts as kept for them.
 Keeping alone would turn the wait into wrong answers. A relay that leaves while the time is ahead withdraws only in the later epoch, so its old lease would be served. One that stays renews only there, so its home would seem vacant.
 So for a lease after the epoch comes back, a replica answers only for regions whose live registrations have all been renewed. That mark is saved with the store.
 
-**Tests.** `TestBugLookupsAreRefusedAfterTheTimeWasSetBack`, on processes, is no longer marked. `TestBugReplicasDropTheEpochsThatAJumpSkips` has the relay that leaves, and restarts. `TestFewEpochsAreSetAsideAndNotForLong` has the bounds.
+**Tests.** `TestLookupsGoOnAfterTheTimeWasSetBack`, on processes, is no longer marked. `TestReplicasKeepTheEpochsThatAJumpSkips` has the relay that leaves, and restarts. `TestFewEpochsAreSetAsideAndNotForLong` has the bounds.
 
 **Cost.** A node whose shards are empty, or that was down at the end of an epoch, keeps up to 15 more epochs for about four days, and writes them with the rest. Its file gains a kind of item. An older version takes that for damage, and catches up as from a lost disk.
 
 **What remains (open).** The wait is as before if the time goes back into an epoch that ran to its end, or that the node never knew, or that a second jump pushed out. That takes a stay longer than the jump, or than three days, or two long jumps.
-`TestBugLookupsAreRefusedInAnEpochThatWasLivedThrough` shows the first, and is marked. A home whose relay does not register again waits too.
+`TestLookupsGoOnInAnEpochThatWasLivedThrough` shows the first, and is marked. A home whose relay does not register again waits too.
 By reading, so does a jump during an epoch's last lease, since that epoch seems to have run to its end. If that jump is of one epoch, it is [bug 371](871-leases-that-outlive-a-time-set-back.md).
 
 **Left to try.** Keeping an epoch that was lived through would not do: its leases end hours after the time to which it is set back. A node could instead save when the last lease of each dropped epoch ended.

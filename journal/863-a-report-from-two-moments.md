@@ -9,7 +9,7 @@ The reports of that run were not recorded, so this cause was found by reading, a
 
 **Fix.** A sign of life is dated no later than the clock's reading. The next report has its true time.
 
-**Test.** `TestBugALateAnswerMakesAShutPortABlock`.
+**Test.** `TestALateAnswerDoesNotMakeAShutPortABlock`.
 
 **Cost.** None that we know of. No format changes.
 

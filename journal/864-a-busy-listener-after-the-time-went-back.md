@@ -10,10 +10,10 @@
 
 **Cost.** Each flight is compared with 16 spans.
 
-**Test.** `TestBugABusyListenerIsShutOnceTheTimeIsSetBack`. It also replays every flight, and none is admitted twice.
+**Test.** `TestABusyListenerStaysOpenOnceTheTimeIsSetBack`. It also replays every flight, and none is admitted twice.
 
 **What remains (open).** When the time reaches a span again, the listener is shut until that has passed, or it restarts. That is at most as long as the time stayed ahead.
-`TestBugABusyListenerIsShutInTheTimeThatWasLivedThrough` shows it, and is marked. Flights that are dated within the gap, such as a client with a wrong clock may send, can widen the spans.
+`TestABusyListenerStaysOpenInTheTimeThatWasLivedThrough` shows it, and is marked. Flights that are dated within the gap, such as a client with a wrong clock may send, can widen the spans.
 A filter with bounded memory cannot tell a new flight there from one that it has forgotten, and to answer would confirm the relay. Naming the era in a flight would end this too, at the cost that bug 356 gives.
 
 **Attacked** only by reading, with no find. The test fails without the fix.

@@ -17,7 +17,7 @@ And if a connection that followed a break is late only after 2 s and three round
 
 **Tried.** The first two rules alone. On `udp`, one user of twenty still paid at the deadline.
 
-**Tests.** `TestBugADialThatOutlastsADropHidesIt`, `TestBugADialThatOutlastsADropHidesTheNext` and `TestBugEveryOtherDropGoesUnseen`. `TestFreezesAreNotTakenForUnseenDrops` holds the other side.
+**Tests.** `TestADropIsSeenThoughADialOutlastsIt`, `TestADialThatOutlastsADropDoesNotHideTheNext` and `TestEveryDropIsSeen`. `TestFreezesAreNotTakenForUnseenDrops` holds the other side.
 On real processes, with 14 drops of 2 to 4 s, none of 70 users paid, and none came within 25 s of its deadline. Before, two of 40 paid, and most came closer than that. `TestAuditARelayThatDropsOut` passed with the outside check's seed and its own, but so it did before the fix.
 Six light users left a frozen relay after 47 to 57 s, and after 46 to 56 s without the fix.
 

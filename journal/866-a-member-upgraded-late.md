@@ -13,7 +13,7 @@ A member whose replay gives the same wrong digest has really diverged, and stays
 
 **Cost.** One more fetch of the blocks since its last snapshot.
 
-**Tests.** `TestBugAMemberThatIsTooOldAppliesLaterBlocks` and `TestBugAMemberThatWasUpgradedLateNeverCatchesUp`.
+**Tests.** `TestAMemberThatIsTooOldAppliesNoLaterBlock` and `TestAMemberThatWasUpgradedLateCatchesUp`.
 
 **What remains.** An older member could take a snapshot within those few blocks, of a state that differs in a way that the digest did not yet show. It would then stop at a later block, until its `data` is removed. That was not seen.
 

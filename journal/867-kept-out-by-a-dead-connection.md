@@ -8,7 +8,7 @@ Its open stream survived in all five runs. Meanwhile the client also says, wrong
 **Cause.** The relay counts connections. The dead one keeps its place until the portal gives up on it, after 145 s. Equals do not evict each other, and a private relay's client cannot move.
 A public relay's user would pay to leave instead, as under [bug 44](544-a-portals-wait.md).
 
-**Test.** `TestBugADeadConnectionKeepsItsOwnerOut` is expected to fail. It shows the refusal at the relay's meter, and not the whole wait.
+**Test.** `TestADeadConnectionDoesNotKeepItsOwnerOut` is expected to fail. It shows the refusal at the relay's meter, and not the whole wait.
 
 **Considered, and not built.** Letting a connection replace a silent one from the same address. A live client may be silent for 100 s, so a neighbour behind the same NAT could take its place, and its streams would be cut two minutes later. Over `udp` the address can be forged, too.
 

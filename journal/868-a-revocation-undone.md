@@ -11,7 +11,7 @@ Worse, a `share --restore` whose read was slowed by a second outlasted a `--revo
 
 **Cost.** One more file. If its holder is paused for 10 s, the others fail and say that they changed nothing.
 
-**Tests.** `TestBugAnotherCommandUndoesARevocation` and `TestNothingChangesALinkThatIsLocked` fail without the lock. No test covers the relay's use of it.
+**Tests.** `TestNoOtherCommandUndoesARevocation` and `TestNothingChangesALinkThatIsLocked` fail without the lock. No test covers the relay's use of it.
 
 **What remains.** Older versions take no lock. If the file cannot be made or locked, a command goes on without it, since that must stop neither a relay nor a revocation. Of two revocations, the later still revokes the link that the earlier printed.
 

@@ -11,7 +11,7 @@ The member's first answer is a full list, and that still showed the withdrawal f
 
 **Cost.** A refusal that comes only in a full list is told at the next offer, within a minute.
 
-**Tests.** `TestBugARestartIsTakenForACrowdedAddress`. In three restarts of a demo network, 20 relays logged the sentence 60 times before the fix, and never after it.
+**Tests.** `TestARestartIsNotTakenForACrowdedAddress`. In three restarts of a demo network, 20 relays logged the sentence 60 times before the fix, and never after it.
 
 **What remains.** A member that lags, and passes on an old withdrawal as a change, could still cause the sentence for a moment. That has not been seen.
 

@@ -8,6 +8,6 @@
 
 **Fix.** It waits, as `host.Serve` does. Then none of 3,049 starts failed, which is too few to prove much. There is no cost.
 
-**Test.** `TestBugServeReturnsBeforeItsPortIsFree` fails without it, every time.
+**Test.** `TestServeFreesItsPortBeforeItReturns` fails without it, every time.
 
 **Attacked.** None of a tester's 9,025 starts on one port failed. `connect` stopped within 0.3 s with its proxy full, its streams stuck or its relay paused.

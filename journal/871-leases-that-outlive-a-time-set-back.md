@@ -12,7 +12,7 @@ And the previous epoch is never set aside, so it lacks the mark that makes a rep
 
 **Fix, of the second way.** A node gives a store [bug 362](862-lookups-after-the-time-went-back.md)'s mark as soon as its epoch has ended with no lease running to the end, and not an epoch later. That goes by its confirmed time.
 
-**Test.** The last case of `TestBugALeaseOutlivesATimeThatWasSetBack`, which failed before. In one run of the tester's script, the home was refused until its relay came back, and answered a second later.
+**Test.** The last case of `TestNoLeaseOutlivesATimeThatWasSetBack`, which failed before. In one run of the tester's script, the home was refused until its relay came back, and answered a second later.
 
 **Cost.** After a jump of one epoch is undone, a home whose relay has not registered since is refused for a lease, as after a longer jump. No format changes.
 

@@ -8,6 +8,6 @@ A client that really lacks IPv6 is told the same, with no hint of the cause, whi
 
 **Cause.** That fix. `HasOnlyIPv4` looks only for a default route. The fix stays, since bug 262 wasted vouchers, and this needs every relay to be on IPv6.
 
-**Test.** `TestBugANarrowRouteIsTakenForNoIPv6` is expected to fail. It shows the false claim, and not the wait.
+**Test.** `TestANarrowRouteCountsAsIPv6` is expected to fail. It shows the false claim, and not the wait.
 
 **Left to try.** A client that reaches its gateway over IPv6 could make no claim. There was no time to try that.

@@ -114,7 +114,7 @@ func TestAuditLateReports(t *testing.T) {
 }
 
 // The relay's portal is heard again a little after its sibling, and a complaint falls in between.
-func TestBugADeadRelayCostsAVoucherAsItsPortalReturns(t *testing.T) {
+func TestCaseADeadRelayCostsNoVoucherAsItsPortalReturns(t *testing.T) {
 	t.Parallel()
 	t.Run("trigger", func(t *testing.T) {
 		audit(t, plan{2 * time.Minute, 4, 7, 10, 1}, func(s *stage) { s.reportLate(true, "", 3*sec) })

@@ -59,7 +59,7 @@ func TestLeewayOpensNoFlightToAReplay(t *testing.T) {
 }
 
 // The relay was last seen a day ago. Attempts are 5 s apart, as a client's are.
-func TestBugAWrongClockNeverFindsARestartedListener(t *testing.T) {
+func TestAWrongClockFindsARestartedListener(t *testing.T) {
 	const day = 24 * time.Hour
 	for _, uptime := range []time.Duration{20 * time.Hour, 3 * time.Hour, 10 * time.Minute} {
 		for _, skew := range []time.Duration{-9000 * day, -day / 2, -4 * time.Hour, 10 * time.Minute, 3 * time.Hour, day, 9000 * day} {
@@ -79,7 +79,7 @@ func TestBugAWrongClockNeverFindsARestartedListener(t *testing.T) {
 }
 
 // Only timestamps of the last ten minutes will do, and the dialer knows only that they lie after yesterday.
-func TestBugALostDateFindsAJustRestartedListenerSlowly(t *testing.T) {
+func TestALostDateFindsAJustRestartedListenerPromptly(t *testing.T) {
 	knownbug.Open(t, 78)
 	synctest.Test(t, func(t *testing.T) {
 		filter := newFilter(time.Now)

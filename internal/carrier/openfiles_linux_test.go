@@ -7,7 +7,7 @@ import (
 )
 
 // Nothing but eviction ends a stranger's connection, so that must begin while the process still has files.
-func TestBugScannersUseUpTheDescriptors(t *testing.T) {
+func TestScannersCannotUseUpTheDescriptors(t *testing.T) {
 	var old syscall.Rlimit
 	syscall.Getrlimit(syscall.RLIMIT_NOFILE, &old)
 	const files = 1024

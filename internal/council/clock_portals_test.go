@@ -140,7 +140,7 @@ func TestTheTimeCreepsBackOnlyByWhatItGained(t *testing.T) {
 }
 
 // The only portal lies to a few members at a time, whom the rest follow. Then they restart one by one, as for backups.
-func TestBugALyingPortalMovesTheTimeWithoutLimit(t *testing.T) {
+func TestALyingPortalMovesTheTimeOnlyWithinALimit(t *testing.T) {
 	for _, members := range []int{1, 4, 7} {
 		synctest.Test(t, func(t *testing.T) {
 			roster, clocks := rosterWithPortals(members, 1), clocksOffBy(members, new(time.Duration))

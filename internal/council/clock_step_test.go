@@ -145,7 +145,7 @@ func TestAnOldLeadDoesNotOutvoteTheOthers(t *testing.T) {
 
 // The network's time is ahead of the wall clocks, and one member of four is down. A liar answers slowly and
 // shows an early wall clock, and then the right one, as if that had stepped forward.
-func TestBugOneLiarMovesTheTimeByTheLead(t *testing.T) {
+func TestOneLiarCannotMoveTheTimeByTheLead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		roster := &record.Roster{Params: record.Params{Lease: 20 * time.Second}, Members: make([]record.Member, 4), Threshold: 3}
 		wrong := -time.Hour

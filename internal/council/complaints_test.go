@@ -61,7 +61,7 @@ func TestAVoucherIsSpentOnlyIfTheRelayWasResponsiveWhenTheClientFailed(t *testin
 
 // A client dials again as soon as its first complaint is answered. If that were before the portal's next
 // handshake, one short outage of the port could fail both rounds of dials, and be seen by nobody else.
-func TestBugAFirstComplaintIsAnsweredBeforeAHandshake(t *testing.T) {
+func TestAFirstComplaintIsAnsweredOnlyAfterAHandshake(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1, testParams())
 	g := w.found(7, 40, clients(100))
@@ -121,7 +121,7 @@ func TestAnOldWordSettlesNoComplaint(t *testing.T) {
 }
 
 // The relay answers its pings, but its port may have been shut since the portal's last handshake there.
-func TestBugAnOldHandshakeCostsAVoucher(t *testing.T) {
+func TestAnOldHandshakeCostsNoVoucher(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1, testParams())
 	g := w.found(7, 40, clients(100))
@@ -206,7 +206,7 @@ func TestAnOfferThatWasGivenAwayStaysOutOfTheLedger(t *testing.T) {
 	}
 }
 
-func TestBugAnOverloadedPortalsWaitCostsNoVoucher(t *testing.T) {
+func TestAnOverloadedPortalsWaitCostsNoVoucher(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1, testParams())
 	g := w.found(7, 40, clients(100))
@@ -228,7 +228,7 @@ func TestBugAnOverloadedPortalsWaitCostsNoVoucher(t *testing.T) {
 }
 
 // The client's complaints were lost, so at its deadline it asks for a move.
-func TestBugAMoveFromAnOverloadedPortalCostsAVoucher(t *testing.T) {
+func TestAMoveFromAnOverloadedPortalCostsNoVoucher(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1, testParams())
 	g := w.found(7, 40, clients(100))
@@ -244,7 +244,7 @@ func TestBugAMoveFromAnOverloadedPortalCostsAVoucher(t *testing.T) {
 }
 
 // The portal is starved, or its sibling is down, so it finds the relay gone only after the client has begun to move.
-func TestBugAMoveThatALateDecisionOvertakesCostsAVoucher(t *testing.T) {
+func TestAMoveThatALateDecisionOvertakesCostsNoVoucher(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1, testParams())
 	g := w.found(7, 40, clients(100))
@@ -261,7 +261,7 @@ func TestBugAMoveThatALateDecisionOvertakesCostsAVoucher(t *testing.T) {
 }
 
 // The relay is blocked or dead, but its portal's word is renewed without end: the portal lies, or a censor keeps it overloaded.
-func TestBugAPortalsWordPutsOffAMoveWithoutEnd(t *testing.T) {
+func TestAPortalsWordPutsOffAMoveOnlyForAWhile(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1, testParams())
 	g := w.found(7, 40, clients(200))

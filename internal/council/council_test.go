@@ -394,7 +394,7 @@ func TestACheckInIsAnsweredOnlyOnceItIsRecorded(t *testing.T) {
 }
 
 // The answer to a redemption was lost, and the client asks again in a later epoch. It takes this answer for a check-in.
-func TestBugARepeatedRedemptionIsNotRecorded(t *testing.T) {
+func TestARepeatedRedemptionIsRecorded(t *testing.T) {
 	t.Parallel()
 	checksIn(t, true)
 }

@@ -68,7 +68,7 @@ func TestADirectoryIsSignedOnlyOnceAGatewayHasItsDraft(t *testing.T) {
 }
 
 // A portal gives a gateway the directory after the first operator has run restore, and before the second does.
-func TestBugAnOriginWithADirectorysDraftIsRefused(t *testing.T) {
+func TestAnOriginWithADirectorysDraftIsAccepted(t *testing.T) {
 	t.Parallel()
 	p := testParams()
 	p.Genesis = p.Genesis.Add(-p.Epoch)
@@ -103,7 +103,7 @@ func TestBugAnOriginWithADirectorysDraftIsRefused(t *testing.T) {
 }
 
 // After a long stay ahead, a restore brings more drafts than one list holds, or one report signs.
-func TestBugARestoreWithManyDraftsStopsTheCouncil(t *testing.T) {
+func TestARestoreWithManyDraftsBegins(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1, testParams())
 	w.found(7, 40, clients(100))

@@ -169,7 +169,7 @@ func TestRestore(t *testing.T) {
 }
 
 // A member that declares again after losing its data may have voted in that era. If all have, they still begin it.
-func TestBugDeclaringAgainMakesAMemberNew(t *testing.T) {
+func TestDeclaringAgainDoesNotMakeAMemberNew(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, testParams())
 	w.found(7, 40, clients(100))
@@ -390,4 +390,38 @@ func TestAFounderThatComesLateVotes(t *testing.T) {
 	w.members[0].stop()
 	w.start(w.members[3])
 	w.home(w.members[3], w.homeRequest(seedOf("newcomer", 2), w.voucher(keyOf("newcomer", 2)), nil))
+}
+
+// Members start with the founding roster. The later ones are lost with their data, and no gateway in reach has them.
+func TestARestoreBeginsWithAnOldNetworkFile(t *testing.T) {
+	t.Parallel()
+	for name, running := range map[string]bool{"declared before they start": false, "declared while they run": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 4, testParams())
+			w.found(7, 40, nil)
+			members := w.members[:4]
+			w.handBack(map[uint16][]byte{})
+			w.stopAll()
+			backup := w.backUp(members[0])
+			next := *w.network.Roster()
+			next.Version++
+			next.Params.ClientEffort++
+			for _, m := range members {
+				next.Signatures = append(next.Signatures, record.Vote{Member: m.ID, Signature: m.seed.Signer().Sign(next.Statement(w.network.ID()))})
+				m.wipe()
+			}
+			must(0, w.network.Extend(next))
+			if running {
+				w.start(members...)
+				w.await("the last member listens", func() bool { _, ok := w.ports.Load(members[3].Addr); return ok })
+			}
+			if w.declare(backup, members[:3]...); !running {
+				w.start(members...)
+			}
+			for _, m := range members {
+				w.awaitEra(m, 1)
+			}
+		})
+	}
 }

@@ -16,7 +16,7 @@ import (
 )
 
 // All portals are cut off, and a relay dies. Another portal is heard again before the relay's own.
-func TestBugAPortalThatIsHeardLateCostsAVoucher(t *testing.T) {
+func TestAPortalThatIsHeardLateCostsNoVoucher(t *testing.T) {
 	t.Parallel()
 	w := newWorldOf(t, 1, 3, testParams())
 	g := w.found(7, 60, clients(200))
@@ -59,7 +59,7 @@ func TestBugAPortalThatIsHeardLateCostsAVoucher(t *testing.T) {
 }
 
 // A portal is short of processors, and a relay of its dies. Another portal is well.
-func TestBugASlowPortalIsTakenForLost(t *testing.T) {
+func TestASlowPortalIsNotTakenForLost(t *testing.T) {
 	t.Parallel()
 	for name, stallsFor := range map[string]time.Duration{"its reports are late": 0, "it says that it has stalled": 2 * returnWait} {
 		t.Run(name, func(t *testing.T) {
@@ -111,7 +111,7 @@ func peopleAtSecondPortal(g *genesis.Genesis) (people []int, relay record.Key) {
 }
 
 // A relay is reported gone, and then every portal stalls. No successor can be drawn until one is heard again.
-func TestBugAHomeIsVacantBecauseEveryPortalHasStalled(t *testing.T) {
+func TestNoHomeIsVacantBecauseEveryPortalHasStalled(t *testing.T) {
 	t.Parallel()
 	w := newWorldOf(t, 1, 3, testParams())
 	g := w.found(7, 60, clients(200))
@@ -139,7 +139,7 @@ func (w *world) firstClientsMove() *message.HomeRequest {
 }
 
 // The client reached its deadline while the council was down, and is still asking when it returns.
-func TestBugAMoveIsPaidForAsTheCouncilReturns(t *testing.T) {
+func TestNoMoveIsPaidForAsTheCouncilReturns(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1, testParams())
 	w.found(7, 40, clients(200))
@@ -160,7 +160,7 @@ func TestBugAMoveIsPaidForAsTheCouncilReturns(t *testing.T) {
 }
 
 // A minute after its first try, whether in the same outage or in another, a move was let through.
-func TestBugAnOutageOfAllPortalsUsesUpTheMinute(t *testing.T) {
+func TestAnOutageOfAllPortalsDoesNotUseUpTheMinute(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1, testParams())
 	w.found(7, 40, clients(200))

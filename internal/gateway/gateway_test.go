@@ -65,7 +65,7 @@ func TestDirectoriesSurviveARestartWithNoCouncil(t *testing.T) {
 	awaitShard(t, o, last)
 }
 
-func TestBugEmptyRequestsUseUpTheBudgetForDirectories(t *testing.T) {
+func TestEmptyRequestsLeaveTheBudgetForDirectories(t *testing.T) {
 	o := newOverlay(t)
 	o.StartCouncil(o.Answer)
 	o.StartGateway(o.GatewayConfig())

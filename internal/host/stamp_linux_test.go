@@ -38,7 +38,7 @@ func TestAStampShowsACopy(t *testing.T) {
 }
 
 // This is all that shows a copy on a file system without birth times.
-func TestBugACopyThatReusesAnInodePassesForTheOriginal(t *testing.T) {
+func TestACopyThatReusesAnInodeIsNoticed(t *testing.T) {
 	dir, seen := t.TempDir(), map[string]bool{}
 	if _, _, err := unix.NameToHandleAt(unix.AT_FDCWD, dir, 0); err != nil {
 		t.Skip("files have no handles here:", err)

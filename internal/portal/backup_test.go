@@ -95,7 +95,7 @@ func TestAReplacedRelaysBackupsAreNotTaken(t *testing.T) {
 	}
 }
 
-func TestBugAnEmptyPortalSeatsAReplacedRelay(t *testing.T) {
+func TestAnEmptyPortalSeatsNoReplacedRelay(t *testing.T) {
 	knownbug.Open(t, 147)
 	returnsWithBackups(t, func(w *world, _ *testRelay) {
 		w.portals[1].crash() // or the relay may return to that one, which knows better
@@ -104,7 +104,7 @@ func TestBugAnEmptyPortalSeatsAReplacedRelay(t *testing.T) {
 }
 
 // Its grants for later epochs are on the dead portal's disk, and in backups that only that portal can open.
-func TestBugTheRelaysOfADeadPortalLoseTheirSeats(t *testing.T) {
+func TestTheRelaysOfADeadPortalKeepTheirSeats(t *testing.T) {
 	knownbug.Open(t, 213)
 	inWorld(t, func(w *world) {
 		w.serve(w.newRelay(1), 7)

@@ -24,7 +24,7 @@ func TestTheLastRelayIsGoneOnceAnotherAnswersAtItsAddress(t *testing.T) {
 }
 
 // The portal loses its path to an address for a while. Another relay there is idle, so nothing is awaited from it.
-func TestBugAnIdleNeighbourHasASoundRelayReplaced(t *testing.T) {
+func TestAnIdleNeighbourHasNoSoundRelayReplaced(t *testing.T) {
 	inWorldOf(t, 1, func(w *world) {
 		sound := w.serve(w.newRelay(1), 7)
 		w.council.locked(func() { w.council.full = true })

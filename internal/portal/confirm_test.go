@@ -15,7 +15,7 @@ import (
 )
 
 // All relays but one claim as fast as they can, and always just before that one. It claims at each check of its seat.
-func TestBugHostileRelaysUseUpAPortalsClaims(t *testing.T) {
+func TestHostileRelaysCannotUseUpAPortalsClaims(t *testing.T) {
 	for _, hostile := range []int{150, 2000} {
 		synctest.Test(t, func(t *testing.T) {
 			p := &portal{

@@ -45,7 +45,7 @@ func (w *world) turnsAway(r *testRelay) (told bool) {
 	return told
 }
 
-func TestBugAFullPortalTellsTheCouncil(t *testing.T) {
+func TestAFullPortalTellsTheCouncil(t *testing.T) {
 	inWorld(t, func(w *world) {
 		relays := w.serveMany(6, 18)
 		w.portals[1].crash()
@@ -84,7 +84,7 @@ func TestARelayThatFillsItsPortalKeepsNobodyWaiting(t *testing.T) {
 	}
 }
 
-func TestBugRelaysLeaveAFullPortalForOneWithRoom(t *testing.T) {
+func TestRelaysLeaveAFullPortalForOneWithRoom(t *testing.T) {
 	inWorld(t, func(w *world) {
 		relays := w.serveMany(6, 18)
 		w.fill(relays...)

@@ -37,7 +37,7 @@ func (r *testRelay) saved(epoch uint32, withdrawal bool) func() bool {
 	}
 }
 
-func TestBugAPrivateRelayVanishesWithoutTheCouncil(t *testing.T) {
+func TestAPrivateRelayIsFoundWithoutTheCouncil(t *testing.T) {
 	inWorldOf(t, 1, func(w *world) {
 		r := w.newPrivateRelay()
 		r.start()
@@ -51,7 +51,7 @@ func TestBugAPrivateRelayVanishesWithoutTheCouncil(t *testing.T) {
 	})
 }
 
-func TestBugARelayThatCannotReadItsKeyServesTheOldLink(t *testing.T) {
+func TestARelayThatCannotReadItsKeyServesNoOldLink(t *testing.T) {
 	inWorldOf(t, 1, func(w *world) {
 		r := w.newPrivateRelay()
 		var unreadable, stopped atomic.Bool

@@ -52,7 +52,7 @@ func TestARelayThatAMemberNamesManyTimesIsLookedAtOnce(t *testing.T) {
 }
 
 // A council of one grew to four. The founder is down when the others take a grant back, and then one of those stops too.
-func TestBugARefusedGrantReturnsWhenTheQuorumGoes(t *testing.T) {
+func TestARefusedGrantStaysRefusedWhenTheQuorumGoes(t *testing.T) {
 	council := recordtest.New(recordtest.Roster(1, time.Now()))
 	open := func(dir string) *portal {
 		p := &portal{Config: Config{Network: council.Network, Dir: dir}, relays: map[record.Key]*relay{}, unsaved: map[record.Key]bool{}}

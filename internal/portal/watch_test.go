@@ -45,7 +45,7 @@ func TestARelayIsResponsiveOnlyWhileItIsWatchedAndAnswers(t *testing.T) {
 	})
 }
 
-func TestBugOneMemberHasEveryRelayPinged(t *testing.T) {
+func TestOneMemberCannotHaveEveryRelayPinged(t *testing.T) {
 	inWorld(t, func(w *world) {
 		serving, reserve := w.serve(w.newRelay(1), 7), w.enrol(w.newRelay(2))[0]
 		liars := uint16(1)

@@ -74,7 +74,7 @@ func TestWhichOtherProcessesMayUseASecretAddress(t *testing.T) {
 }
 
 // A thief that lets go of its port at that moment would leave the second probe there, as a socket of this user's.
-func TestBugOneAssociationProbesWhileAnotherReadsTheList(t *testing.T) {
+func TestOneAssociationDoesNotProbeWhileAnotherReadsTheList(t *testing.T) {
 	from, probed := elsewhere(t, "udp4", 0), make(chan struct{})
 	second := &secret{readFile: os.ReadFile}
 	probe := sync.OnceFunc(func() {

@@ -45,7 +45,7 @@ func TestACountThatWasNotSavedIsSavedLater(t *testing.T) {
 	}
 }
 
-func TestBugACrashEndsARelaysRest(t *testing.T) {
+func TestARelaysRestSurvivesACrash(t *testing.T) {
 	dir, log := t.TempDir(), slog.New(slog.DiscardHandler)
 	h := new(host.Host)
 	r := &relay{Config: Config{Dir: dir, Log: log}, saved: loadStore(dir, uplink.Link{}, log), clock: h.NewClock(), calendar: h.NewClock()}
@@ -62,7 +62,7 @@ func TestBugACrashEndsARelaysRest(t *testing.T) {
 }
 
 // Each life is shorter than the minute between saves.
-func TestBugCrashesForgetTheMonthsCount(t *testing.T) { synctest.Test(t, crashesForgetNothing) }
+func TestTheMonthsCountSurvivesCrashes(t *testing.T) { synctest.Test(t, crashesForgetNothing) }
 
 func crashesForgetNothing(t *testing.T) {
 	dir, log := t.TempDir(), slog.New(slog.DiscardHandler)
@@ -108,7 +108,7 @@ func savedCountIsAStepAhead(t *testing.T) {
 }
 
 // A relay starts in a new month while the council is down, and serves before it learns the date.
-func TestBugBytesCarriedBeforeTheDateIsKnownAreForgotten(t *testing.T) {
+func TestBytesCarriedBeforeTheDateIsKnownAreCounted(t *testing.T) {
 	var now time.Time
 	m := newMeter(Caps{MonthlyBytes: 100}, &store{state: savedState{Month: "2030-01", Bytes: 10}}, func() time.Time { return now }, nil)
 	m.monthBytes.Add(80)
@@ -124,7 +124,7 @@ func TestBugBytesCarriedBeforeTheDateIsKnownAreForgotten(t *testing.T) {
 }
 
 // It starts in a new month, and restarts again before it has learned the date.
-func TestBugASecondRestartForgetsUndatedBytes(t *testing.T) {
+func TestUndatedBytesSurviveASecondRestart(t *testing.T) {
 	var now time.Time
 	saved := &store{state: savedState{Month: "2030-01", Bytes: 10}}
 	m := newMeter(Caps{MonthlyBytes: 100}, saved, func() time.Time { return now }, nil)
@@ -138,7 +138,7 @@ func TestBugASecondRestartForgetsUndatedBytes(t *testing.T) {
 }
 
 // A user takes all that it can, all month. What it takes in a second stands for the minutes or hours that follow.
-func TestBugOneUserUsesUpTheMonthlyCap(t *testing.T) {
+func TestOneUserCannotUseUpTheMonthlyCap(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		now := time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 		m := newMeter(DefaultCaps, new(store), func() time.Time { return now }, nil)
@@ -165,7 +165,7 @@ func TestBugOneUserUsesUpTheMonthlyCap(t *testing.T) {
 }
 
 // Such a portal's Decision ends before time_is_guessed, and its time may be only its wall clock's.
-func TestBugAnOlderPortalsDateErasesTheCount(t *testing.T) {
+func TestAnOlderPortalsDateKeepsTheCount(t *testing.T) {
 	now := time.Date(2030, time.January, 15, 0, 0, 0, 0, time.UTC)
 	h := &host.Host{NowFunc: func() time.Time { return now }}
 	for _, months := range []int{-2, 0, 2} {
@@ -185,7 +185,7 @@ func TestBugAnOlderPortalsDateErasesTheCount(t *testing.T) {
 	}
 }
 
-func TestBugASlowDiskStallsARelaysTraffic(t *testing.T) {
+func TestASlowDiskDoesNotStallARelaysTraffic(t *testing.T) {
 	saved := new(store)
 	m := newMeter(Caps{MonthlyBytes: 1e9}, saved, time.Now, metrics.New())
 	pay, paid := m.account(ownerOf("192.0.2.1:1")), make(chan struct{})

@@ -134,7 +134,7 @@ func TestANewLinkKeepsOnlyTheMonthsCount(t *testing.T) {
 }
 
 // The status goes to the log, to a file and to the health check. A web relay's domain is its address.
-func TestBugAWebRelaysDomainIsLogged(t *testing.T) {
+func TestAWebRelaysDomainIsNotLogged(t *testing.T) {
 	contact := record.Contact{Addr: netip.MustParseAddrPort("192.0.2.1:443"), Carrier: uint8(kinds.Web), Name: "site.example"}
 	if _, reason := describe(&uplink.Status{Failing: true}, 0, contact); strings.Contains(reason, contact.Name) {
 		t.Error(reason)

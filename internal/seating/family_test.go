@@ -19,7 +19,7 @@ func foundMixed(t testing.TB, relays, tenths int) *network {
 	return n
 }
 
-func TestBugAClientWithoutIPv6IsGivenAnIPv6Relay(t *testing.T) {
+func TestAClientWithoutIPv6IsGivenNoIPv6Relay(t *testing.T) {
 	for _, relays := range []int{40, 800} {
 		for _, tenths := range []int{2, 9} {
 			n := foundMixed(t, relays, tenths)
@@ -159,7 +159,7 @@ func TestAReserveOnIPv6DoesNotMakeIPv4Cheap(t *testing.T) {
 }
 
 // Seating does not remember who in a home lacks IPv6, and the others would have to pay if it stayed vacant.
-func TestBugTheLastSuccessorIsOnIPv6(t *testing.T) {
+func TestTheLastSuccessorSuitsClientsWithoutIPv6(t *testing.T) {
 	knownbug.Open(t, 262)
 	n, home := serve(t, 1, 1+IPv6)
 	n.move(Key{}, NoIPv6)

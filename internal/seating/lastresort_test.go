@@ -30,7 +30,7 @@ func restarted(t *testing.T, relays int) *network {
 }
 
 // Rule 3 holds of closed homes too: a rung's credit bounds the relays that its vouchers reveal.
-func TestBugClosedHomesRevealARelayForEachPuzzle(t *testing.T) {
+func TestClosedHomesDoNotRevealARelayForEachPuzzle(t *testing.T) {
 	const relays, puzzles = 60, 100
 	for name, moves := range map[string]bool{"newcomers": false, "a chain of moves": true} {
 		t.Run(name, func(t *testing.T) {

@@ -58,3 +58,85 @@ func TestTheLastResortIsNotAtASilentPortal(t *testing.T) {
 		t.Fatal("a new home would share a relay of which there is no word")
 	}
 }
+
+// passHearing lets time go by, as the council's state does, with only some portals in touch.
+func (n *network) passHearing(d time.Duration, heard ...Key) {
+	silent := map[Key]bool{portals[0]: true, portals[1]: true}
+	for _, p := range heard {
+		delete(silent, p)
+	}
+	n.SetSilent(silent)
+	for step := min(d/4, time.Hour); d > 0; d -= step {
+		n.blocks++
+		n.Advance(n.now+step.Milliseconds(), key('s', n.blocks))
+		for _, p := range heard {
+			n.Heard(p)
+		}
+	}
+}
+
+func (n *network) homesWithSuccessors() int {
+	return count(n.homes.values, func(h *home) bool { return len(h.held) > 1 })
+}
+
+// A portal that cannot reach the council has its relays' grants for Ahead epochs, and they go on
+// registering and serving. A successor within that time gives the home two working relays, against P5.
+func TestRelaysThatStillHaveGrantsOutlastTheirPortalsSilence(t *testing.T) {
+	for name, epochs := range map[string]time.Duration{"three epochs (control)": 3, "six epochs": 6} {
+		t.Run(name, func(t *testing.T) {
+			n := found(t, 400, 20_000)
+			n.pass(time.Minute)
+			n.passHearing(epochs*testEpoch, portals[1])
+			if got := n.homesWithSuccessors(); got > 0 {
+				t.Errorf("%d of %d homes were given a successor, while their relays had grants for %d more epochs; %d relays are left in the other portal's reserve",
+					got, len(n.homes.values), n.set.Ahead-uint64(epochs), n.Counts().Relays[InReserve])
+			}
+		})
+	}
+}
+
+// The council hears no portal for a day and a half, and then they come back a few minutes apart.
+// No relay has failed. "No sound relay is replaced because its portal failed."
+func TestTheFirstPortalBackLeavesTheOthersRelays(t *testing.T) {
+	for name, apart := range map[string]time.Duration{"together (control)": 0, "two minutes apart": 2 * time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			n := found(t, 400, 20_000)
+			n.pass(time.Minute)
+			n.passHearing(6 * testEpoch)
+			n.passHearing(apart, portals[0])
+			n.SetSilent(nil)
+			n.Heard(portals[0])
+			n.Heard(portals[1])
+			n.passHearing(time.Minute, portals...)
+			if got := n.homesWithSuccessors(); got > 0 {
+				t.Errorf("%d of %d homes were given a successor", got, len(n.homes.values))
+			}
+		})
+	}
+}
+
+func TestNoSilenceOfAllPortalsReplacesARelay(t *testing.T) {
+	for _, epochs := range []time.Duration{20, 40} { // Grants run out before the first, and gone relays are forgotten before the second.
+		n := found(t, 400, 20_000)
+		n.pass(time.Minute)
+		n.passHearing(epochs * testEpoch)
+		if n.passHearing(testEpoch, portals[0]); n.homesWithSuccessors() > 0 || len(n.relays.values) < 400 {
+			t.Errorf("after %d epochs, %d homes were given a successor, and %d relays are left", epochs, n.homesWithSuccessors(), len(n.relays.values))
+		}
+	}
+}
+
+func TestAStandbyDoesNotJoinARelayThatMayStillServe(t *testing.T) {
+	n := found(t, 400, 20_000)
+	home := n.oldestHomes(1)[0]
+	first := n.kill(home)
+	second, _ := n.relayOf(home)
+	n.must(n.Attach(first.Key, portals[0], testOperator))
+	n.must(n.Attach(second.Key, portals[1], testOperator))
+	if n.passHearing(8*testEpoch, portals[0]); len(n.Seats(first.Key, n.epoch)) > 0 {
+		t.Error("the home has two relays that may be working")
+	}
+	if n.passHearing(12*testEpoch, portals[0]); len(n.Seats(first.Key, n.epoch)) == 0 {
+		t.Error("the standby does not take over once the grants have run out")
+	}
+}

@@ -15,7 +15,7 @@ type withHalves struct{ net.Conn }
 func (withHalves) CloseWrite() error { return nil }
 
 // A relay's client has gone, while the relay waits to pass its bytes to a portal that reads no more.
-func TestBugAClosedConnectionKeepsARelaysMemory(t *testing.T) {
+func TestAClosedConnectionFreesARelaysMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client, fromClient := net.Pipe()
 		portal, toPortal := net.Pipe()

@@ -3,6 +3,7 @@ package connect_test
 import (
 	"context"
 	"net"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -90,4 +91,84 @@ func TestASecondSpareWaitsForTheCharger(t *testing.T) {
 	}
 	s.SetOnBattery(false)
 	w.waitUntil("there is a second spare", func() bool { return s.Status().Spares == 2 })
+}
+
+type notedConn struct {
+	net.Conn
+	closed func()
+}
+
+func (c notedConn) Close() error {
+	c.closed()
+	return c.Conn.Close()
+}
+
+// The new network does not work yet, and the old one still carries its sockets. A complaint went over one of those.
+func TestAClientComplainsOverItsNewNetwork(t *testing.T) {
+	t.Parallel()
+	leaveNetwork(t, newWorld(t), new(disk), func(w *world, s *connect.Client) { w.dial(s) })
+}
+
+func TestALookupFollowsAChangeOfNetwork(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	leaveNetwork(t, w, w.restarted(), func(w *world, s *connect.Client) { w.lookup(s) })
+}
+
+func leaveNetwork(t *testing.T, w *world, d *disk, before func(*world, *connect.Client)) {
+	var moved atomic.Bool
+	var old atomic.Int32 // connections that are open on the old network
+	h := &host.Host{DialFunc: func(ctx context.Context, addr string) (net.Conn, error) {
+		if moved.Load() {
+			<-ctx.Done()
+		}
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+		if err != nil {
+			return nil, err
+		}
+		old.Add(1)
+		return notedConn{conn, sync.OnceFunc(func() { old.Add(-1) })}, nil
+	}}
+	s, err := connect.New(connect.Config{Link: new(w.council.Link()), Store: d, Host: h})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	before(w, s)
+	moved.Store(true)
+	s.NetworkChanged()
+	go s.Connect(t.Context())
+	w.waitUntil("the old network is left, or a voucher is spent", func() (over bool) {
+		w.with(func() { over = len(w.homes) > 1 })
+		return over || old.Load() == 0
+	})
+	w.wantHomes(1)
+}
+
+// yamux registers a stream before it looks at the context, and does not remove it if that has ended.
+func TestAClientSleepsAfterACancelledDial(t *testing.T) {
+	t.Parallel()
+	for name, cancelled := range map[string]bool{"control: the dials succeed": false, "the dials are cancelled": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t)
+			s, _ := w.openPhone(new(disk)) // dormant after 0.1 to 0.2 s
+			w.dial(s).Close()
+			ctx, cancel := context.WithCancel(w.context())
+			if cancelled {
+				cancel()
+			}
+			defer cancel()
+			for range 20 {
+				if conn, err := s.Dial(ctx, "echo:7"); err == nil {
+					conn.Close()
+				}
+			}
+			for began := time.Now(); !s.Status().Dormant; time.Sleep(10 * time.Millisecond) {
+				if time.Since(began) > 10*time.Second {
+					t.Fatal("no connection has been open for 10 s, and the client is not dormant")
+				}
+			}
+		})
+	}
 }

@@ -264,8 +264,8 @@ func TestAGatewayStopsNoLookupOfAConnectingClient(t *testing.T) {
 	}
 }
 
-// The client sees what it does in TestBugAnHonestWordDoesNotSaveAPausedClient, when the council is down.
-func TestBugAGatewayStopsLookupsWhileTheCouncilIsDown(t *testing.T) {
+// The client sees what it does in TestAnHonestWordSavesAPausedClient, when the council is down.
+func TestAGatewayCannotStopLookupsWhileTheCouncilIsDown(t *testing.T) {
 	t.Parallel()
 	knownbug.Open(t, 127)
 	for liar := range 2 {
@@ -288,7 +288,7 @@ func TestOnePortalCannotPutTheTimeForward(t *testing.T) {
 }
 
 // The client's clocks are right and have not jumped, but the portal has put them in doubt.
-func TestBugAPortalAndAGatewayStopLookups(t *testing.T) {
+func TestAPortalAndAGatewayCannotStopLookups(t *testing.T) {
 	t.Parallel()
 	knownbug.Open(t, 127)
 	w := newWorld(t)
@@ -416,5 +416,31 @@ func TestReplicasCannotCostAClientItsVouchers(t *testing.T) {
 	w.lookup(s)
 	if w.dial(s); s.Status().ClockError != 0 || s.Status().Spares == 0 {
 		t.Errorf("got %+v", s.Status())
+	}
+}
+
+// Package client "does not depend on the device's clock". This phone has been switched off and on,
+// its relay has restarted, and the gateways are blocked. It connects only if its clock is right.
+func TestARestartedRelayIsReachedWithAWrongDeviceClock(t *testing.T) {
+	for _, clockError := range []time.Duration{0, -10 * time.Minute, 10 * time.Minute} {
+		t.Run(fmt.Sprint("wrong by ", clockError), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t)
+			d := w.restarted()
+			w.with(func() {
+				r := w.relays[1][0]
+				r.stop()
+				w.startRelay(r, 1, r.Contact.Addr.String())
+				for _, g := range w.council.Roster().Gateways {
+					w.blocked[g.DialAddr()] = true
+				}
+			})
+			s := w.open(d, clockError)
+			ctx, cancel := context.WithTimeout(t.Context(), 45*time.Second)
+			defer cancel()
+			if err := s.Connect(ctx); err != nil {
+				t.Errorf("it does not reach its working relay, and says: %s", s.Status().Reason)
+			}
+		})
 	}
 }

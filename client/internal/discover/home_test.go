@@ -349,7 +349,7 @@ func TestTheLargestMoveReachesTheCouncil(t *testing.T) {
 }
 
 // Members that lack the fourth rules would refuse a gift, and the client would throw the invitation away.
-func TestBugAnInvitedMoveNamesNoHome(t *testing.T) {
+func TestAnInvitedMoveNamesItsHome(t *testing.T) {
 	w, keys := newWorld(t, 4, 1), make([]record.Key, message.MaxTried)
 	given := record.NewSeed()
 	offer := &wallet.Spare{Seed: record.NewSeed(), Voucher: record.Voucher{Key: given.Signer().Key()}, Given: &given}

@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-func TestBugAServersCrashLeavesOldState(t *testing.T) {
+func TestAServersCrashLeavesNoOldState(t *testing.T) {
 	dir := t.TempDir()
 	stays := map[string]bool{
 		"key": true, ".key.123": false, "data/.replica.4": false, "data/ledger/chain/.signed.56": false, "data/.directory-7.89": false,

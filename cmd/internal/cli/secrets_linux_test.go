@@ -9,7 +9,7 @@ import (
 	"testing"
 )
 
-func TestBugSecretLinksShowInTheProcessList(t *testing.T) {
+func TestSecretLinksAreHiddenFromTheProcessList(t *testing.T) {
 	if os.Getenv("AS_PROGRAM") != "" {
 		os.Args = os.Args[1:] // without -test.run
 		Program{Commands: []Command{{Name: "connect", Arg: "LINK", Setup: func(fs *Flags) Action {

@@ -75,7 +75,7 @@ func TestAKeyThatHasChangedMustBeRead(t *testing.T) {
 }
 
 // Only data goes back, to before a revocation. The other file shows that, since data has never known its key.
-func TestBugOldDataRevivesARevokedLink(t *testing.T) {
+func TestOldDataRevivesNoRevokedLink(t *testing.T) {
 	dir, old := t.TempDir(), filepath.Join(t.TempDir(), "data")
 	revoked := startPrivate(t, dir, true)
 	os.CopyFS(old, os.DirFS(filepath.Join(dir, "data")))
@@ -86,7 +86,7 @@ func TestBugOldDataRevivesARevokedLink(t *testing.T) {
 	os.CopyFS(filepath.Join(dir, "data"), os.DirFS(old))
 	os.Chmod(keyInUseFile(dir), 0o600)
 	os.Remove(stampFile(dir))    // or that would show it too
-	os.Remove(originalFile(dir)) // as on systems other than Linux; TestBugLostDataLocksFriendsOut has the other case
+	os.Remove(originalFile(dir)) // as on systems other than Linux; TestLostDataLocksNoFriendOut has the other case
 	if taken := startPrivate(t, dir, false); taken == revoked || startPrivate(t, dir, false) != taken {
 		t.Error("it should take a new link, and keep it")
 	}
@@ -96,7 +96,7 @@ func TestBugOldDataRevivesARevokedLink(t *testing.T) {
 	}
 }
 
-func TestBugLostDataLocksFriendsOut(t *testing.T) {
+func TestLostDataLocksNoFriendOut(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "relay")
 	first := startPrivate(t, dir, true)
 	if copyBy(t, dir, `cp -a "$1/data" "$2"; rm -r "$1/data"`); startPrivate(t, dir, true) != first {
@@ -111,7 +111,7 @@ func TestBugLostDataLocksFriendsOut(t *testing.T) {
 	}
 }
 
-func TestBugARebuiltPrivateRelayLocksFriendsOut(t *testing.T) {
+func TestARebuiltPrivateRelayLocksNoFriendOut(t *testing.T) {
 	knownbug.Open(t, 200)
 	dir, rebuilt := t.TempDir(), t.TempDir()
 	startPrivate(t, dir, true)
@@ -165,7 +165,7 @@ func copyBy(t *testing.T, dir, script string) {
 }
 
 // The friends may have the link from before either move.
-func TestBugASecondMoveDestroysALink(t *testing.T) {
+func TestALinkSurvivesASecondMove(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "relay")
 	move := func() record.Seed {
 		copyBy(t, dir, `cp -a "$1" "$2"; rm -r "$1"; mv "$2" "$1"`)
@@ -195,7 +195,7 @@ func TestBugASecondMoveDestroysALink(t *testing.T) {
 	restores(latest, latest) // and never one that was revoked
 }
 
-func TestBugACopyRevivesALinkWhileTheRelayRuns(t *testing.T) {
+func TestACopyRevivesNoLinkWhileTheRelayRuns(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "relay")
 	read := keyReader(dir)
 	revoked := goesBack(t, dir, `cp -a "$1" "$2"`, `cp -a "$2/." "$1"`)
@@ -205,7 +205,7 @@ func TestBugACopyRevivesALinkWhileTheRelayRuns(t *testing.T) {
 }
 
 // An older version's --revoke writes only the file that is backed up.
-func TestBugAnOlderCommandRevokesNothingWhileTheRelayRuns(t *testing.T) {
+func TestAnOlderCommandRevokesWhileTheRelayRuns(t *testing.T) {
 	dir := t.TempDir()
 	startPrivate(t, dir, true)
 	overwriteKey(privateKeyFile(dir), record.NewSeed())
@@ -214,7 +214,7 @@ func TestBugAnOlderCommandRevokesNothingWhileTheRelayRuns(t *testing.T) {
 	}
 }
 
-func TestBugACopyOfTheWholeDirectoryRevivesARevokedLink(t *testing.T) {
+func TestACopyOfTheWholeDirectoryRevivesNoRevokedLink(t *testing.T) {
 	for _, putBack := range []string{`rm -r "$1"; mv "$2" "$1"`, `cp -a "$2/." "$1"`} {
 		dir := filepath.Join(t.TempDir(), "relay")
 		revoked := goesBack(t, dir, `cp -a "$1" "$2"`, putBack)
@@ -229,7 +229,7 @@ func TestBugACopyOfTheWholeDirectoryRevivesARevokedLink(t *testing.T) {
 }
 
 // A link keeps the very file, as a snapshot of the whole disk does. The other key is written in place, so that is copied.
-func TestBugASnapshotRevivesARevokedLink(t *testing.T) {
+func TestASnapshotRevivesNoRevokedLink(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("it needs GNU cp")
 	}
@@ -245,7 +245,7 @@ func TestBugASnapshotRevivesARevokedLink(t *testing.T) {
 }
 
 // Each time private-link-key has the link that is wanted, and shows that the other was revoked.
-func TestBugRestoreBringsBackARevokedLink(t *testing.T) {
+func TestRestoreBringsBackNoRevokedLink(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux shows a copy")
 	}

@@ -65,7 +65,7 @@ func TestAnExtractProvesItself(t *testing.T) {
 
 // A council of one grows to four, who seal the snapshot from which they start. The founder
 // supplies a backup with that snapshot, and with blocks that it has decided alone on a copy of its disk.
-func TestBugAFormerSoleFounderForgesABackup(t *testing.T) {
+func TestAFormerSoleFounderCannotForgeABackup(t *testing.T) {
 	t.Parallel()
 	c := newCouncil(t, 1)
 	c.every = 1000
@@ -127,7 +127,7 @@ func TestBugAFormerSoleFounderForgesABackup(t *testing.T) {
 }
 
 // The first member to be updated gets no seal from the others. One of them keeps saying that it is about to give one.
-func TestBugALiarKeepsAMemberWaitingForSeals(t *testing.T) {
+func TestALiarCannotKeepAMemberWaitingForSeals(t *testing.T) {
 	for _, size := range []int{4, 7} {
 		var peers []Peer
 		for i := range size {

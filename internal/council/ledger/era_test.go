@@ -119,7 +119,7 @@ func TestAMemberThatMissedARestoreDoesNotAnswer(t *testing.T) {
 }
 
 // The member has just learnt of the era. Whoever shows the checkpoint then counts as heard, and need not show it again.
-func TestBugACheckpointIsDroppedAsItsEraBegins(t *testing.T) {
+func TestACheckpointIsKeptAsItsEraBegins(t *testing.T) {
 	c, checkpoint := wentBack(t, 5)
 	m := c.members[1]
 	m.knownEra.Store(&Era{Chain: "earlier", Origin: [32]byte{1}})

@@ -94,7 +94,7 @@ func TestRestartedMembersAreNoWitnesses(t *testing.T) {
 }
 
 // The same, but a hostile portal is first. It shows the checkpoint with a vote left out, or with its votes out of order.
-func TestBugAPartOfACheckpointHidesTheWhole(t *testing.T) {
+func TestAPartOfACheckpointDoesNotHideTheWhole(t *testing.T) {
 	c, lost, disks := forgottenBlock(t)
 	part, shuffled := decodeCommit(encodeCommit(lost)), decodeCommit(encodeCommit(lost))
 	part.Signatures[slices.IndexFunc(part.Signatures, func(s types.CommitSig) bool { return len(s.Signature) > 0 })] = types.NewCommitSigAbsent()
@@ -116,7 +116,7 @@ func TestBugAPartOfACheckpointHidesTheWhole(t *testing.T) {
 }
 
 // Two members are put back from backups. The third that has the block is hostile, and denies it.
-func TestBugAHostileMemberAndALaggardVouchForOldDisks(t *testing.T) {
+func TestAHostileMemberAndALaggardCannotVouchForOldDisks(t *testing.T) {
 	c, lost, disks := forgottenBlock(t)
 	c.stop(2)
 	c.setDisk(0, disks[0])

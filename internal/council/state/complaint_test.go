@@ -56,7 +56,7 @@ func TestAComplaintOfADeadRelayCannotBeTurnedOnItsSuccessor(t *testing.T) {
 }
 
 // The relay has died, and its portal has not yet said so. Honest members wait for its word, and then give a successor for nothing.
-func TestBugOneMemberSpendsAnOfferedVoucher(t *testing.T) {
+func TestOneMemberCannotSpendAnOfferedVoucher(t *testing.T) {
 	x := newTable(t)
 	if x.complain(0, x.genesis.Relays[x.genesis.Homes[0]]) {
 		t.Error("the voucher was spent, though no portal had said that the relay answers")
@@ -144,7 +144,7 @@ func TestTheStateSpendsNoVoucherOfAClientThatIsTooOld(t *testing.T) {
 }
 
 // A relay is at its own cap, so half of its people pay to leave it at their deadline. Then it dies.
-func TestBugLeavingAFullRelayRetiresItsHome(t *testing.T) {
+func TestLeavingAFullRelayDoesNotRetireItsHome(t *testing.T) {
 	for name, c := range map[string]struct{ named, retired bool }{"it was full": {true, false}, "another was (control)": {false, true}} {
 		x := newTableOf(t, 200)
 		id, _ := x.seating.HomeOf(keyOf("client", 0))

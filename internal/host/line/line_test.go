@@ -99,7 +99,7 @@ func TestTheOldNetworksBytesAreNotHeard(t *testing.T) {
 }
 
 // A SYN that is sent again after an outage makes the line seem slow, and pings then outwait the next outages.
-func TestBugADialThatSpansAnOutageInflatesTheRoundTrip(t *testing.T) {
+func TestADialThatSpansAnOutageIsNoRoundTrip(t *testing.T) {
 	const usual = 200 * time.Millisecond
 	for name, test := range map[string]struct{ dial, answer, want time.Duration }{
 		"an outage":              {2 * time.Second, usual, usual},
@@ -132,7 +132,7 @@ func TestBugADialThatSpansAnOutageInflatesTheRoundTrip(t *testing.T) {
 }
 
 // There is no earlier estimate to go back to, so pings outwait the next outages.
-func TestBugAnOutageInTheFirstDialInflatesTheRoundTrip(t *testing.T) {
+func TestAnOutageInTheFirstDialIsNoRoundTrip(t *testing.T) {
 	knownbug.Open(t, 301)
 	synctest.Test(t, func(t *testing.T) {
 		const usual = 200 * time.Millisecond

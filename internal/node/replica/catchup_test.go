@@ -144,7 +144,7 @@ func TestAPeerIsAskedAgainUntilItHasCaughtUp(t *testing.T) {
 }
 
 // No copy is left, so the four that had it must wait for its relay, or for its lease to end.
-func TestBugAWriteIsLostWithEveryDiskThatHadIt(t *testing.T) {
+func TestAWriteOutlivesEveryDiskThatHadIt(t *testing.T) {
 	r := newShard(t)
 	for i := range 4 {
 		r.store(i, r.register(0, 1))
@@ -224,7 +224,7 @@ func TestAKeptDiskLacksNothingOfALaterEpoch(t *testing.T) {
 }
 
 // A to D save a write. B withholds it, C and D are cut off, and the others lose their disks.
-func TestBugALyingWitnessMakesFiveSayNone(t *testing.T) {
+func TestALyingWitnessCannotMakeFiveSayNone(t *testing.T) {
 	for _, lost := range [][]int{{0}, {0, 2}} {
 		r := newShard(t)
 		for _, i := range []int{0, 2, 3} { // B, which is 1, acts as if it had never had it.

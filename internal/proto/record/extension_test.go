@@ -94,7 +94,7 @@ func TestALinkMayHaveMoreFields(t *testing.T) {
 }
 
 // The programs from before the second rules are revision 1.
-func TestBugNoRosterCanRetireTheFirstPrograms(t *testing.T) {
+func TestARosterCanRetireTheFirstPrograms(t *testing.T) {
 	r := recordtest.Roster(4, time.Now())
 	r.Params.MinRevision = 2
 	if recordtest.New(r).Network.TooOld() {

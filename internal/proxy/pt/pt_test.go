@@ -40,7 +40,7 @@ func TestLogStaysOneLine(t *testing.T) {
 }
 
 // Tor does not escape a proxy's user or password.
-func TestBugAProxysPasswordIsTakenAsTorGivesIt(t *testing.T) {
+func TestAProxysPasswordIsTakenAsTorGivesIt(t *testing.T) {
 	for _, password := range []string{"plain", "p/a#s%s", "p@ss:w?rd", "%41"} {
 		env := map[string]string{
 			"TOR_PT_MANAGED_TRANSPORT_VER": "1", "TOR_PT_STATE_LOCATION": "state", "TOR_PT_CLIENT_TRANSPORTS": Method,

@@ -28,7 +28,7 @@ func councilOfOne(t *testing.T, seed record.Seed) directory.Config {
 }
 
 // A hostile gateway passes on the deposits that it was sent, each just before the member's own.
-func TestBugReplayedDepositsKeepOutADraft(t *testing.T) {
+func TestReplayedDepositsKeepOutNoDraft(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		seed := record.Seed{1}
 		cfg := councilOfOne(t, seed)

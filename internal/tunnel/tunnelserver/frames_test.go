@@ -61,7 +61,7 @@ func (c *rawClient) charged() int64 {
 var opening, end, reset = frame(0, 1, "\x03a:1"), frame(1, 4, ""), frame(1, 8, "")
 
 // yamux keeps 24 bytes for each frame that has waited in a stream, even after it has been read.
-func TestBugTheListOfAStreamsFramesIsNotCharged(t *testing.T) {
+func TestTheListOfAStreamsFramesIsCharged(t *testing.T) {
 	const frames = 20_000
 	for name, last := range map[string][]byte{"it stays open": nil, "yamux lets go of it": slices.Concat(end, reset)} {
 		t.Run(name, func(t *testing.T) {
@@ -84,7 +84,7 @@ func TestBugTheListOfAStreamsFramesIsNotCharged(t *testing.T) {
 }
 
 // yamux keeps what comes after a stream's end, and nothing reads it.
-func TestBugBytesAfterAStreamsEndAreNotCharged(t *testing.T) {
+func TestBytesAfterAStreamsEndAreCharged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const size = 200_000
 		c := newRawClient(t)

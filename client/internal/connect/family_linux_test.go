@@ -1,0 +1,39 @@
+package connect
+
+import (
+	"net/netip"
+	"net/url"
+	"os/exec"
+	"runtime"
+	"slices"
+	"syscall"
+	"testing"
+
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/proto/message"
+)
+
+func TestAClientSaysThatItLacksIPv6(t *testing.T) {
+	runtime.LockOSThread() // for good, so that the thread ends with the test
+	if err := syscall.Unshare(syscall.CLONE_NEWNET); err != nil {
+		t.Skipf("needs root, to make a network namespace: %v", err)
+	}
+	run := func(script string) {
+		if out, err := exec.Command("sh", "-c", script).CombinedOutput(); err != nil {
+			t.Skipf("needs ip, and IPv6: %s", out)
+		}
+	}
+	check := func(when string, h *host.Host, want bool) {
+		c := &Client{cfg: Config{Host: h}}
+		if avoid := c.avoid([]uint8{1, 2, 3, 4, 5, 6, 7, 8}); slices.Contains(avoid, message.AvoidIPv6) != want {
+			t.Errorf("%s it avoids %v", when, avoid)
+		}
+	}
+	check("offline", nil, false)
+	run("ip link set lo up && ip address add 203.0.113.2 dev lo && ip route add default dev lo")
+	check("with only IPv4", nil, true)
+	check("behind a proxy", &host.Host{Proxy: &url.URL{Host: "127.0.0.1:1080"}}, false)
+	run("ip address add 2001:db8:1::2 dev lo nodad && ip -6 route add local default dev lo")
+	check("with both", nil, false)
+	check("bound to IPv4", &host.Host{Bind: netip.MustParseAddr("203.0.113.2")}, true)
+}

@@ -1,0 +1,213 @@
+package e2e
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/relay"
+)
+
+// fetchesWithin reports whether a client fetches a page in time.
+func fetchesWithin(client *member, limit time.Duration) bool {
+	web := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	defer web.Close()
+	for deadline := time.Now().Add(limit); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		if _, err := get(client.Addrs["socks"], web.URL); err == nil {
+			return true
+		}
+	}
+	return false
+}
+
+func statusLineOf(t *testing.T, m *member) string {
+	out, _ := hopscotch(t, "status", "--dir", m.Dir)
+	line, _, _ := strings.Cut(string(out), "\n")
+	return line
+}
+
+// Package client "does not depend on the device's clock". But a gateway behind a CDN has no pin,
+// and its front's certificate is judged by that clock.
+//
+// The machine's clock cannot be changed here, so every server's is put ahead. To them, and to the
+// front's certificate, the client is then slow by that much.
+func TestAClientWithASlowClockReachesAGatewayBehindACDN(t *testing.T) {
+	for name, slow := range map[string]time.Duration{"control slow by a day": 24 * time.Hour, "slow by 40 days": 40 * 24 * time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			n, offset := newNetwork(t), filepath.Join(t.TempDir(), "offset")
+			check(t, os.WriteFile(offset, []byte(slow.String()), 0o600))
+			n.env = []string{"HOPSCOTCH_CLOCK_OFFSET_FILE=" + offset}
+			n.start()
+
+			// The usual 90 days, of which 30 have passed.
+			key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+			check(t, err)
+			now := time.Now().Add(slow)
+			template := &x509.Certificate{DNSNames: []string{"shop.example"}, NotBefore: now.AddDate(0, 0, -30), NotAfter: now.AddDate(0, 0, 60)}
+			der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+			check(t, err)
+			roots := filepath.Join(t.TempDir(), "roots.pem")
+			check(t, os.WriteFile(roots, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}), 0o600))
+
+			censor, pinned := newWiretap(t), n.all("gateway")
+			front, gateway := n.newMember("front", "listen"), n.newMember("gateway", "listen")
+			for _, m := range append(pinned, gateway) {
+				censor.block(m.ip("listen"))
+			}
+			cdn := httptest.NewUnstartedServer(httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: gateway.Addrs["listen"]}))
+			cdn.Listener.Close()
+			cdn.Listener, err = net.Listen("tcp", front.Addrs["listen"])
+			check(t, err)
+			cdn.TLS = &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: key}}}
+			cdn.StartTLS()
+			defer cdn.Close()
+			descriptor := save(t, "keygen", "gateway", "--dir", gateway.Dir, "--url", "https://gateway.example.org/", "--front", "shop.example", "--addr", front.Addrs["listen"])
+			gateway.Args = append(gateway.Args, "--network", n.file(), "--listen", gateway.Addrs["listen"], "--plain")
+			n.run(gateway)
+			file := n.amend(n.link(), n.all("council")[:3], "--add", descriptor)
+
+			n.env = []string{"SSL_CERT_FILE=" + roots}
+			newcomer := n.newMember("client", "socks")
+			link := strings.TrimSpace(string(read(t, save(t, "link", "--network", file))))
+			newcomer.Args = append(newcomer.Args, link, "--socks", newcomer.Addrs["socks"], "--proxy", censor.url)
+			n.run(newcomer)
+			if !fetchesWithin(newcomer, 35*time.Second) {
+				t.Errorf("the client is not online, and says: %s", statusLineOf(t, newcomer))
+			}
+		})
+	}
+}
+
+// The server starts once with its wall clock 600 epochs ahead, and the clock is put right at once.
+func TestIdentitiesSurviveAStartWithAFastClock(t *testing.T) {
+	const epoch = 6 * time.Second
+	for name, c := range map[string]struct {
+		offset time.Duration
+		reboot bool
+	}{"control, right clock": {}, "fast clock": {offset: 600 * epoch}, "fast clock after a reboot": {600 * epoch, true}} {
+		t.Run(name, func(t *testing.T) {
+			s := startOneServer(t, "HOPSCOTCH_EPOCH="+epoch.String())
+			council := s.all("council")[0]
+			s.end(syscall.SIGTERM, s.client)
+			s.stop()
+			if c.reboot {
+				s.jump(c.offset)
+			} else {
+				env, mend := wrongClock(t, c.offset.String())
+				s.start(env)
+				mend()
+			}
+
+			if holdsWithin(5*epoch, func() bool { return figureOf(t, council, "council_identities") == 0 }) {
+				t.Errorf("the council has forgotten an identity that was in use under six epochs ago; its health is %q, and its clock's skew %.0f s",
+					healthOf(council), figureOf(t, council, "council_clock_skew_seconds"))
+			}
+		})
+	}
+}
+
+// jump starts a stopped server as after a reboot with a fast clock, which the network's time then takes. It mends the clock.
+func (s *standalone) jump(offset time.Duration) {
+	council := s.all("council")[0]
+	check(s.t, os.RemoveAll(filepath.Join(council.Dir, "data", "time")))
+	env, mend := wrongClock(s.t, offset.String())
+	s.start(env)
+	mend()
+	if !holdsWithin(10*time.Second, func() bool { return -figureOf(s.t, council, "council_clock_skew_seconds") > offset.Seconds()/2 }) {
+		s.t.Fatal("the time did not jump")
+	}
+}
+
+// After a jump, the operator goes back to a backup from before it.
+func TestARestoreUndoesAJumpOfTime(t *testing.T) {
+	s := startOneServer(t, "HOPSCOTCH_EPOCH=20s")
+	council, backup := s.all("council")[0], filepath.Join(t.TempDir(), "data")
+	s.end(syscall.SIGTERM, s.client)
+	s.stop()
+	check(t, exec.Command("cp", "-a", filepath.Join(council.Dir, "data"), backup).Run())
+	s.jump(time.Hour)
+	eventually(t, "the restore is declared", func() error {
+		_, err := hopscotch(t, "restore", "--set-time-back", "--dir", council.Dir, "--network", filepath.Join(s.dir, "network.json"), backup)
+		return err
+	})
+	s.stop()
+	s.start()
+	if skew := figureOf(t, council, "council_clock_skew_seconds"); skew < -60 {
+		t.Fatalf("the network's time is still %.0f s ahead", -skew)
+	}
+	s.browse(s.newcomer(s.users))
+}
+
+// The time jumps by two epochs, so the node takes the present one for past. A restore then sets the time back into it.
+func TestLookupsGoOnAfterTheTimeWasSetBack(t *testing.T) {
+	s := startOneServer(t, "HOPSCOTCH_EPOCH=6h")
+	council, backup := s.all("council")[0], filepath.Join(t.TempDir(), "data")
+	answered := func() bool { _, err := s.lookup(); return err == nil }
+	if !holdsWithin(30*time.Second, answered) {
+		t.Fatal("lookups are refused before the jump")
+	}
+	time.Sleep(10 * time.Second) // for the council to see the seat in use, or the restore would take it away
+	s.stop()
+	check(t, exec.Command("cp", "-a", filepath.Join(council.Dir, "data"), backup).Run())
+	s.jump(13 * time.Hour)
+	time.Sleep(10 * time.Second) // for the node to follow
+	eventually(t, "the restore is declared", func() error {
+		_, err := hopscotch(t, "restore", "--set-time-back", "--dir", council.Dir, "--network", filepath.Join(s.dir, "network.json"), backup)
+		return err
+	})
+	s.stop()
+	// s.start would wait until the node is well.
+	s.demo = spawn(t, filepath.Join(s.dir, "standalone", "standalone.log"), nil, binary(t, "standalone"), "standalone", "--dir", s.dir,
+		"--ip", s.ip.String(), "--gateway-port", "8443", "--metrics", s.ip.String()+":9700")
+	s.browse(s.client)
+	if !holdsWithin(30*time.Second, answered) {
+		t.Errorf("lookups are refused, and the node says %q", healthOf(s.all("node")[0]))
+	}
+}
+
+// A relay has used up its month. It then starts on a machine with no battery in its clock, before NTP has set that.
+func TestTheMonthlyCapSurvivesAWrongClockAtStart(t *testing.T) {
+	for name, offset := range map[string]string{"control, right clock": "0s", "slow clock": "-2000h"} {
+		t.Run(name, func(t *testing.T) {
+			s := startOneServer(t)
+			friend := s.friendsRelay("--max-monthly", "1MB")
+			s.stop()
+			check(t, os.Remove(filepath.Join(s.dir, "relay.conf")))
+			s.start()
+			user := s.client
+			s.browse(user)
+			web := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(make([]byte, 2e6)) }))
+			defer web.Close()
+			go get(user.Addrs["socks"], web.URL)
+			s.awaitState(friend, relay.Resting)
+			s.end(syscall.SIGTERM, friend, user)
+
+			env, mend := wrongClock(t, offset)
+			s.env = []string{env}
+			s.run(friend)
+			time.Sleep(2 * time.Second)
+			mend()
+			time.Sleep(5 * time.Second)
+			status, err := relay.ReadStatus(friend.Dir)
+			check(t, err)
+			if status.State != relay.Resting {
+				t.Errorf("the cap is used up and the month is the same, but the relay is %s", status.State)
+			}
+		})
+	}
+}

@@ -1,0 +1,203 @@
+package portal_test
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"os"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/hopscotch/internal/carrier"
+	"example.com/hopscotch/internal/carrier/tcp"
+	"example.com/hopscotch/internal/knownbug"
+	"example.com/hopscotch/internal/proto/timebound"
+	"example.com/hopscotch/internal/relay"
+	"example.com/hopscotch/internal/tunnel"
+)
+
+// recordClient has an honest client, which knows the time, reach a relay. It returns the client's first flight.
+func (w *world) recordClient(r *testRelay) []byte {
+	var sent bytes.Buffer
+	dialer := w.dialer(clientIP)
+	dialer.Span = func() timebound.Span { return timebound.Exactly(w.council.now()) }
+	dialer.Sockets.DialTCP = func(ctx context.Context, addr string) (net.Conn, error) {
+		conn, err := w.dial(ctx, clientIP, addr)
+		return tap{conn, &sent}, err
+	}
+	ctx, cancel := context.WithTimeout(w.Context(), 5*time.Second)
+	defer cancel()
+	conn, err := tunnel.RouteTo(r.Contact, operator.Signer().Key()).DialRelay(ctx, dialer, nil)
+	if err != nil {
+		w.Fatal("the flight was not answered the first time: ", err)
+	}
+	conn.Close()
+	return sent.Bytes()
+}
+
+// A relay's clock is behind its portal's by the time that the portal's message took. So it dates its own
+// start that much too early, and admits flights that its last run answered. No clock here is wrong.
+func TestARelayAnswersAFlightOnceAcrossAQuickRestart(t *testing.T) {
+	for name, delay := range map[string]time.Duration{"control": 0, "a portal that is 300 ms away": 280 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				r := w.newRelay(1)
+				r.Dir = w.TempDir()
+				w.serve(r, 7)
+				w.slow.Store(w.portals[0].ip, delay)
+				flight := w.recordClient(r)
+				r.crash()
+				time.Sleep(100 * time.Millisecond)
+				r.start()
+				time.Sleep(time.Minute)
+				w.ignores(r.Contact.Addr.String(), "a flight of its last run", flight)
+			})
+		})
+	}
+}
+
+// A relay answers strangers once any portal has told it a time, though that may only be the portal's wall
+// clock. Here the relay's own clock is right, and it is down for ten seconds.
+func TestFlightsAreAnsweredOnceWhenAPortalStartsBehind(t *testing.T) {
+	for name, behind := range map[string]time.Duration{"control": 0, "a portal that is a minute behind": time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				p, r := w.portals[0], w.serve(w.newRelay(1), 7)
+				toRelay, toIngress := w.recordClient(r), w.record(w.ingress(0))
+				w.stopCouncil()
+				r.crash()
+				p.crash()
+				w.portals[1].crash()
+				time.Sleep(10 * time.Second)
+				p.Dir = w.TempDir()
+				p.Host.NowFunc = func() time.Time { return time.Now().Add(-behind) }
+				p.start()
+				r.start()
+				time.Sleep(time.Minute)
+				w.ignores(r.Contact.Addr.String(), "a flight of the relay's last run", toRelay)
+				w.ignores(p.Ingress, "a flight of the ingress's last run", toIngress)
+			})
+		})
+	}
+}
+
+// The council is down, and a portal and its relay both start without the time.
+func TestARelayBelievesAPortalsOwnClockOnlyIfItsOwnAgrees(t *testing.T) {
+	for name, behind := range map[string]time.Duration{"they agree": 0, "the relay's is behind": time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			inWorldOf(t, 1, func(w *world) {
+				p, r := w.portals[0], w.newRelay(1)
+				r.Dir = w.TempDir()
+				w.serve(r, 7)
+				w.stopCouncil()
+				r.crash()
+				p.crash()
+				p.Dir = w.TempDir()
+				r.Host.NowFunc = func() time.Time { return time.Now().Add(-behind) }
+				p.start()
+				r.start()
+				time.Sleep(5 * time.Second)
+				conn, err := w.dialTunnel(r.Contact)
+				if err == nil {
+					conn.Close()
+				}
+				if status, _ := r.now(); (err == nil) != (behind == 0) || strings.Contains(status.Reason, "clock") != (behind != 0) {
+					w.Errorf("a client got %v, and the relay says: %s", err, status.Reason)
+				}
+				for _, m := range w.members {
+					m.start()
+				}
+				w.await("it to serve", 20*time.Second, r.is(relay.Serving))
+				w.await("a client to get through", 20*time.Second, func() bool { return w.echo(r.Contact, 100) == nil })
+			})
+		})
+	}
+}
+
+// The relay attached over a slow line, so it cannot tell how far its clock is behind. The client's is a little ahead.
+func TestAFlightDatedAheadIsAnsweredOnce(t *testing.T) {
+	inWorld(t, func(w *world) {
+		r, portal := w.newRelay(1), w.portals[0].ip
+		r.Dir = w.TempDir()
+		w.serve(r, 7)
+		r.crash()
+		w.slow.Store(portal, 400*time.Millisecond)
+		r.start()
+		time.Sleep(5 * time.Second)
+		w.slow.Delete(portal)
+		time.Sleep(5 * time.Second)
+
+		var sent bytes.Buffer
+		flight := carrier.Flight{Route: tunnel.RouteTo(r.Contact, operator.Signer().Key()).Route, Timestamp: time.Now().Add(time.Second)}
+		conn, err := tcp.Carrier{}.Dial(w.Context(), carrier.Sockets{DialTCP: func(ctx context.Context, addr string) (net.Conn, error) {
+			conn, err := w.dial(ctx, clientIP, addr)
+			return tap{conn, &sent}, err
+		}}, flight)
+		if err != nil {
+			w.Fatal("the flight was not answered the first time: ", err)
+		}
+		conn.Close()
+		r.crash()
+		r.start()
+		time.Sleep(time.Minute)
+		w.ignores(r.Contact.Addr.String(), "a flight of its last run", sent.Bytes())
+	})
+}
+
+// With no council, a portal and its relay boot with clocks that are equally behind, as on one machine.
+// To both, that looks like the first case of TestARelayBelievesAPortalsOwnClockOnlyIfItsOwnAgrees.
+func TestFlightsAreAnsweredOnceWhenBothClocksAreBehind(t *testing.T) {
+	knownbug.Open(t, 54)
+	inWorldOf(t, 1, func(w *world) {
+		p, r := w.portals[0], w.serve(w.newRelay(1), 7)
+		flight := w.recordClient(r)
+		w.stopCouncil()
+		r.crash()
+		p.crash()
+		p.Dir = w.TempDir()
+		p.Host.NowFunc = func() time.Time { return time.Now().Add(-30 * time.Second) }
+		r.Host.NowFunc = p.Host.NowFunc
+		p.start()
+		r.start()
+		time.Sleep(time.Minute)
+		w.ignores(r.Contact.Addr.String(), "a flight of its last run", flight)
+	})
+}
+
+// The council's time jumps, and is set back. The relay restarts before the time has caught up with a flight that it answered.
+func TestAFlightIsAnsweredOnceAfterTheTimeWasSetBack(t *testing.T) {
+	replayAfterTheTimeWasSetBack(t, true)
+}
+
+func TestAFlightIsAnsweredOnceAfterTheTimeWasSetBackAndADiskLost(t *testing.T) {
+	knownbug.Open(t, 356)
+	replayAfterTheTimeWasSetBack(t, false)
+}
+
+func replayAfterTheTimeWasSetBack(t *testing.T, keepsDisk bool) {
+	const jump = 5 * time.Minute
+	inWorldOf(t, 1, func(w *world) {
+		r := w.newRelay(1)
+		r.Dir = w.TempDir()
+		w.serve(r, 7)
+		w.council.ahead.Store(int64(jump))
+		time.Sleep(2 * time.Minute)
+		flight := w.recordClient(r)
+		w.council.ahead.Store(0)
+		time.Sleep(2 * time.Minute)
+		disk := w.TempDir() // as a power cut would leave it
+		if synctest.Wait(); keepsDisk {
+			if err := os.CopyFS(disk, os.DirFS(r.Dir)); err != nil {
+				w.Fatal(err)
+			}
+		}
+		r.crash()
+		r.Dir = disk
+		r.start()
+		w.await("a client to get through", time.Minute, func() bool { return w.echo(r.Contact, 100) == nil })
+		time.Sleep(jump)
+		w.ignores(r.Contact.Addr.String(), "a flight from before the time was set back", flight)
+	})
+}

@@ -1,0 +1,156 @@
+package portal_test
+
+import (
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// Every replica goes back to before a write. A link keeps the very file, as a snapshot of the whole disk does.
+func TestSnapshotsHideNoWriteThatOthersKnow(t *testing.T) {
+	for name, test := range map[string]struct{ withdraw, councilUp bool }{
+		"only the relay has its registration": {},
+		"only the council has a withdrawal":   {withdraw: true, councilUp: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inShardWorld(t, func(w *shardWorld) {
+				each := func(do func(file, snapshot string) error) {
+					for _, cfg := range w.configs {
+						if err := do(filepath.Join(cfg.Dir, "data", "replica"), filepath.Join(cfg.Dir, "snapshot")); err != nil {
+							w.Fatal(err)
+						}
+					}
+				}
+				seat := func() {
+					w.council.seat(w.relay.key, savedHome)
+					w.await("seven acknowledgements", 10*time.Second, func() bool { return w.acknowledgers() == "ABCDEFG" })
+				}
+				relays := 1
+				if test.withdraw {
+					seat()
+					each(os.Link)
+					w.relay.stop(nil)
+					relays = 0
+					time.Sleep(time.Second)
+				} else {
+					each(os.Link)
+					seat()
+				}
+				if !test.councilUp {
+					w.stopCouncil()
+				}
+				for _, n := range w.nodes {
+					n.crash()
+				}
+				each(func(file, snapshot string) error { return os.Rename(snapshot, file) })
+				for _, n := range w.nodes {
+					n.start()
+				}
+				w.await("a complete lookup", 30*time.Second, func() bool { return w.tally().Majority })
+				w.neverWrong(relays)
+			})
+		})
+	}
+}
+
+// snapshot keeps every replica's file. It returns a function that crashes the nodes, and puts those files back.
+func (w *shardWorld) snapshot() (goBack func()) {
+	each := func(do func(file, snapshot string) error) {
+		for _, cfg := range w.configs {
+			if err := do(filepath.Join(cfg.Dir, "data", "replica"), filepath.Join(cfg.Dir, "snapshot")); err != nil {
+				w.Fatal(err)
+			}
+		}
+	}
+	each(os.Link)
+	return func() {
+		for _, n := range w.nodes {
+			n.crash()
+		}
+		each(func(file, snapshot string) error { return os.Rename(snapshot, file) })
+	}
+}
+
+// The nodes start long before their network does. They then find each other a little sooner than the relay finds them.
+func TestTheHoldLastsWhileTheNetworkIsDown(t *testing.T) {
+	inShardWorld(t, func(w *shardWorld) {
+		goBack := w.snapshot()
+		w.council.seat(w.relay.key, savedHome)
+		w.await("seven acknowledgements", 10*time.Second, func() bool { return w.acknowledgers() == "ABCDEFG" })
+		w.stopCouncil()
+		goBack()
+		var nodes []netip.Addr
+		for _, n := range w.nodes {
+			nodes = append(nodes, n.ip)
+		}
+		w.setCut(func(from, to netip.Addr) bool { return slices.Contains(nodes, from) || slices.Contains(nodes, to) })
+		for _, n := range w.nodes {
+			n.start()
+		}
+		time.Sleep(45 * time.Second)
+		w.setCut(nil)
+		w.await("a complete lookup", 30*time.Second, func() bool { return w.tally().Majority })
+		w.neverWrong(1)
+	})
+}
+
+// Everything loses power as soon as a relay's first registration is saved. Only the council stays down.
+func TestNoSavedRegistrationOutrunsThePortalsCache(t *testing.T) {
+	// The cache is written every 2 s anyway, which may save one of these.
+	for _, delay := range []time.Duration{0, time.Second} {
+		t.Run(delay.String(), func(t *testing.T) { losesPowerOnceSaved(t, delay) })
+	}
+}
+
+func losesPowerOnceSaved(t *testing.T, delay time.Duration) {
+	inShardWorld(t, func(w *shardWorld) {
+		time.Sleep(delay)
+		goBack, portal := w.snapshot(), w.portals[0]
+		w.council.seat(w.relay.key, savedHome)
+		w.await("a saved write", 10*time.Second, func() bool { return w.lastWrite().Saved })
+		synctest.Wait()
+		disk := w.TempDir() // A portal that is stopped writes its cache, and one that is killed does not.
+		if err := os.CopyFS(disk, os.DirFS(portal.Dir)); err != nil {
+			w.Fatal(err)
+		}
+		w.stopCouncil()
+		w.relay.crash()
+		portal.crash()
+		goBack()
+		portal.Dir = disk
+		portal.start()
+		w.relay.start()
+		for _, n := range w.nodes {
+			n.start()
+		}
+		w.await("a complete lookup", 30*time.Second, func() bool { return w.tally().Majority })
+		w.neverWrong(1)
+	})
+}
+
+// Whoever the client reaches sees what it does in TestLookupsGoOnAfterARestartWithThreeDownAndNoRelay. Here an answer is wrong.
+func TestOneSnapshotAmongFourReplicasUndoesNoWithdrawal(t *testing.T) {
+	inShardWorld(t, func(w *shardWorld) {
+		w.council.seat(w.relay.key, savedHome)
+		w.await("seven acknowledgements", 10*time.Second, func() bool { return w.acknowledgers() == "ABCDEFG" })
+		file, snapshot := filepath.Join(w.configs[nodeA].Dir, "data", "replica"), filepath.Join(w.configs[nodeA].Dir, "snapshot")
+		if err := os.Link(file, snapshot); err != nil {
+			w.Fatal(err)
+		}
+		w.stopCouncil()
+		w.split(nodeA, nodeB, nodeC, nodeD)
+		w.relay.stop(nil)
+		w.await("a saved withdrawal", 10*time.Second, func() bool { return w.lastWrite().Saved && w.lastWrite().Withdrawal })
+		w.crash(false, nodeA, nodeB, nodeC, nodeD)
+		if err := os.Rename(snapshot, file); err != nil {
+			w.Fatal(err)
+		}
+		w.split()
+		w.nodes[nodeA].start()
+		w.neverWrong(0)
+	})
+}

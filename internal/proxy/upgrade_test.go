@@ -1,0 +1,32 @@
+package proxy
+
+import (
+	"bufio"
+	"io"
+	"net"
+	"net/http"
+	"testing"
+)
+
+// The site switches protocols whatever it was asked, and before it has read any body.
+func TestTheClientSurvivesAnEarlySwitchOfProtocols(t *testing.T) {
+	const asks, hasBody = "Connection: Upgrade\r\nUpgrade: x\r\n", "Content-Length: 1000\r\n\r\nthe start"
+	for _, rest := range []string{"\r\n", hasBody, asks + hasBody, asks + "Transfer-Encoding: chunked\r\n\r\n2\r\nhi\r\n"} {
+		asked := make(chan string, 1)
+		addr := serve(t, Proxy{Dial: toSite(t, func(conn net.Conn) {
+			if r, err := http.ReadRequest(bufio.NewReader(conn)); err == nil {
+				asked <- r.Header.Get("Upgrade") + r.Header.Get("Connection")
+			}
+			io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\n"+asks+"\r\n")
+			io.Copy(io.Discard, conn)
+		})})
+		program := dialProxy(t, addr, "POST http://site.invalid/ HTTP/1.1\r\nHost: x\r\n"+rest)
+		if answer, err := http.ReadResponse(bufio.NewReader(program), nil); err != nil || answer.StatusCode != http.StatusBadGateway {
+			t.Fatalf("after %q: got %v, %v", rest, answer, err)
+		}
+		if upgrade := <-asked; upgrade != "" {
+			t.Errorf("after %q the site was asked for %q", rest, upgrade)
+		}
+		program.Close()
+	}
+}

@@ -1,0 +1,251 @@
+//go:build audit
+
+package main
+
+// Lookups that go wrong, or stall, after crashes and partitions of one shard. These networks have the
+// shipped epoch and lease, and seven nodes, which are called A to G.
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"outsider/knownbug"
+)
+
+var shipped = plan{6 * time.Hour, 4, 7, 6, 1}
+
+// settled returns a real client whose relay's registration is at every replica.
+func (s *stage) settled() (user *proc, h *watchedHome, relay *proc) {
+	user = s.connect(s.link)
+	h = s.homeOf(user)
+	need(s.online(user, 30*sec), "the client is online")
+	need(within(30*sec, func() bool { return len(h.acks(h.latest())) == 7 }), "every replica has the registration")
+	need(s.lookUp(user).Code == 0, "a lookup works")
+	return user, h, s.serving(h)
+}
+
+func (s *stage) keepLookingUp(user *proc, d time.Duration) {
+	for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(sec) {
+		s.lookUp(user)
+	}
+}
+
+// answering waits until some replicas answer lookups.
+func (s *stage) answering(h *watchedHome, d time.Duration, ps ...*proc) bool {
+	epoch := s.epochAt(now())
+	pass, shard := s.shardOf(s.client(witnessIP), h.secret, epoch)
+	return within(d, func() bool {
+		return !slices.ContainsFunc(shard, func(p peer) bool {
+			if !slices.Contains(ps, s.at(p.addr)) {
+				return false
+			}
+			a, _ := s.ask(p, kindLookup, cat(u32(epoch), pass), sec)
+			return a.Status != statusOK
+		})
+	})
+}
+
+// A acknowledges a successor's registration, loses its disk, and catches up from replicas that do not
+// have it yet. B, C and D then acknowledge it too. That makes four, but A, E, F and G lack it.
+func TestCaseOneLostDiskHidesNoSavedRegistration(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]string{"control": "kill", "trigger": "kill-empty"} {
+		t.Run(name, func(t *testing.T) {
+			audit(t, shipped, func(s *stage) {
+				user, h, first := s.settled()
+				nodes, portals := s.of("node"), s.of("portal")
+				a, bcd, efg := nodes[:1], nodes[1:4], nodes[4:]
+				s.apart(portals, efg)
+				openBCD, openA := s.apart(portals, bcd), s.apart(a, nodes[1:])
+				s.hurt("kill", first)
+				need(s.online(user, 30*sec), "the client gets a successor")
+				need(within(20*sec, func() bool { return s.serving(h) != first && len(h.acks(h.latest())) == 1 }), "A alone acknowledges the successor")
+				time.Sleep(4 * sec) // for the relay to hear that
+
+				reachA := s.apart(portals, a)
+				restart := s.hurt(fault, a...)
+				openA()
+				restart()
+				s.answering(h, 20*sec, a...)
+
+				// The client's side of a partition has A, E, F and G. The relay's has B, C and D.
+				s.apart(bcd, slices.Concat(a, efg, s.of("gateway")))
+				openBCD()
+				need(within(60*sec, func() bool { return len(h.acks(h.latest())) >= 4 }), "the registration is saved")
+				s.remark("%s's registration is acknowledged by %v", s.serving(h).name, h.acks(h.latest()))
+				s.keepLookingUp(user, 35*sec)
+
+				// Only three have it. The relay must know that, and write to A again when it can.
+				reachA()
+				found := within(30*sec, func() bool {
+					return slices.ContainsFunc(s.lookUp(user).Relays, func(r listed) bool { return s.at(r.Address) == s.serving(h) })
+				})
+				s.expect("B1 a saved registration is found within 30 s", found, "four replicas have acknowledged the successor, and it reaches them all")
+			})
+		})
+	}
+}
+
+// A to D save a withdrawal. C and D are paused, while A and B restart on disks from before it. With
+// no partition left, A and B answer two seconds later, and complete lookups return the withdrawn relay.
+func TestCaseTwoOldDisksUndoNoWithdrawal(t *testing.T) {
+	t.Parallel()
+	for name, faultB := range map[string]string{"control": "kill", "trigger": "kill-old"} {
+		t.Run(name, func(t *testing.T) {
+			audit(t, shipped, func(s *stage) {
+				user, _, relay := s.settled()
+				nodes := s.of("node")
+				s.copyDisks(nodes[:2]...)
+				wakeEFG := s.hurt("kill", nodes[4:]...)
+				s.hurt("term", relay)
+				time.Sleep(2 * sec)
+				s.remark("after the withdrawal: %s", s.lookUp(user).printed())
+				s.hurt("stop", nodes[2:4]...)
+				during(0, s.hurt("kill-old", nodes[0]), s.hurt(faultB, nodes[1]), wakeEFG)
+				s.keepLookingUp(user, 20*sec)
+			})
+		})
+	}
+}
+
+// The same faults hide a registration that a client had already found, for as long as its relay cannot write again.
+func TestCaseTwoEmptyDisksLoseNoRegistration(t *testing.T) {
+	t.Parallel()
+	for name, faultB := range map[string]string{"control": "kill", "trigger": "kill-empty"} {
+		t.Run(name, func(t *testing.T) {
+			audit(t, shipped, func(s *stage) {
+				s.alsoShows(100) // No answer can be right, so it is refused.
+				nodes := s.of("node")
+				wakeEFG := s.hurt("kill", nodes[4:]...)
+				user := s.connect(s.link)
+				h := s.homeOf(user)
+				need(within(30*sec, func() bool { return s.lookUp(user).Code == 0 && len(h.acks(h.latest())) == 4 }), "the client finds its relay")
+				s.apart(s.of("portal"), nodes)
+				s.hurt("stop", nodes[2:4]...)
+				during(0, s.hurt("kill-empty", nodes[0]), s.hurt(faultB, nodes[1]), wakeEFG)
+				s.keepLookingUp(user, 40*sec)
+			})
+		})
+	}
+}
+
+// No disk is lost. A lookup that reaches only replicas that missed a withdrawal prints the withdrawn relay.
+func TestCaseAnIncompleteLookupReturnsNoWithdrawnRelay(t *testing.T) {
+	t.Parallel()
+	for name, reached := range map[string]int{"control": 4, "trigger": 3} {
+		t.Run(name, func(t *testing.T) {
+			audit(t, shipped, func(s *stage) {
+				user, _, relay := s.settled()
+				nodes := s.of("node")
+				s.apart(nodes[4:], slices.Concat(nodes[:4], s.of("portal")))
+				s.hurt("term", relay)
+				time.Sleep(2 * sec)
+				s.apart(nodes[:7-reached], s.of("gateway"))
+				s.keepLookingUp(user, 10*sec)
+			})
+		})
+	}
+}
+
+// Three replicas are down, and the other four restart with their disks. They are a majority, and have
+// the registration, but each waits for a fourth peer. Nothing is found for a lease and two slacks: 11 minutes.
+func TestCaseARestartedMajorityAnswers(t *testing.T) {
+	t.Parallel()
+	for name, down := range map[string]int{"control": 2, "trigger": 3} {
+		t.Run(name, func(t *testing.T) {
+			audit(t, shipped, func(s *stage) {
+				user, _, _ := s.settled()
+				nodes := s.of("node")
+				s.hurt("kill", nodes[:down]...)
+				s.hurt("kill", nodes[down:]...)()
+				s.keepLookingUp(user, 45*sec)
+			})
+		})
+	}
+}
+
+// What is left of that: the relay is dead, and so cannot give its word. Its lease has minutes to run.
+func TestCaseARestartedMajorityWithoutItsRelayAnswers(t *testing.T) {
+	t.Parallel()
+	knownbug.Open(t, 100)
+	t.Run("trigger", func(t *testing.T) {
+		audit(t, shipped, func(s *stage) {
+			user, _, relay := s.settled()
+			nodes := s.of("node")
+			s.hurt("kill", append(nodes[:3:3], relay)...)
+			s.hurt("kill", nodes[3:]...)()
+			s.keepLookingUp(user, 40*sec)
+		})
+	})
+}
+
+// editClock changes the clock in a stopped client's wallet: the machine's boot ID, and the readings that follow it.
+func editClock(user *proc, edit func(boot, readings []byte)) {
+	path, id := filepath.Join(user.data(), "wallet"), bytes.TrimSpace(must(os.ReadFile("/proc/sys/kernel/random/boot_id")))
+	b := must(os.ReadFile(path))
+	at := bytes.Index(b, id)
+	need(at > 0, "the wallet has the machine's boot ID")
+	b = b[:len(b)-32]
+	edit(b[at:at+len(id)], b[at+len(id):])
+	must(0, os.WriteFile(path, cat(b, sum("wallet", b)), 0o600))
+}
+
+// reboot makes a wallet look as it does after the machine has restarted.
+func reboot(user *proc) { editClock(user, func(boot, _ []byte) { boot[0] = 'x' }) }
+
+// pauseMachine makes a wallet look as it does after a virtual machine has stood still for d, and not noticed.
+func pauseMachine(user *proc, d time.Duration) {
+	editClock(user, func(_, readings []byte) {
+		for _, at := range []int{16, 24, 32} { // the guess and the span, after the steady and wall clocks
+			be.PutUint64(readings[at:], be.Uint64(readings[at:])-uint64(d.Milliseconds()))
+		}
+	})
+}
+
+// Every server is honest and well. Replicas show a registration for a slack after it has expired, and a client
+// that is less than a slack behind returns it as live. The slack is 3 s here, and 30 s with the shipped lease.
+func TestCaseACompleteLookupReturnsNoExpiredEntry(t *testing.T) {
+	t.Parallel()
+	for name, pause := range map[string]time.Duration{"control": 0, "trigger": 2800 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			audit(t, plan{90 * sec, 4, 7, 4, 1}, func(s *stage) {
+				user, h, relay := s.settled()
+				time.Sleep(6 * sec) // for it to save its clock
+				user.send(syscall.SIGKILL)
+				pauseMachine(user, pause)
+				s.hurt("kill", relay)
+				time.Sleep(sec)
+				for end := h.latest().expires + 4000; now() < end; time.Sleep(sec / 4) {
+					s.lookUp(user)
+				}
+			})
+		})
+	}
+}
+
+// All seven replicas answer, and every clock is right. But the council is down and the relay is
+// blocked, so a client that has rebooted has nobody to ask the time, and finds nothing.
+func TestCaseARebootedClientFindsItsRelayWithoutTheCouncil(t *testing.T) {
+	t.Parallel()
+	for name, rebooted := range map[string]bool{"control": false, "trigger": true} {
+		t.Run(name, func(t *testing.T) {
+			audit(t, shipped, func(s *stage) {
+				user, _, relay := s.settled()
+				time.Sleep(6 * sec) // for it to save its clock
+				if user.send(syscall.SIGKILL); rebooted {
+					reboot(user)
+				}
+				back := s.hurt("kill", s.of("council")...)
+				s.hurt("block", relay)
+				s.keepLookingUp(user, 45*sec)
+				back()
+				s.newcomer(30 * sec)
+			})
+		})
+	}
+}
