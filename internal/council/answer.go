@@ -24,7 +24,7 @@ import (
 const (
 	// answerTimeout bounds every request, within what a gateway will wait.
 	answerTimeout = 5 * time.Second
-	// maxInFlight bounds the requests in progress, most of which wait for a block or a portal.
+	// maxInFlight bounds the requests in progress, most of which wait for a block.
 	maxInFlight = 1 << 17
 	// maxWaiting of those places are divided fairly among the kinds of request, so a flood of one
 	// kind leaves room for the others. It is under half, which is the most that one caller gets.
@@ -33,7 +33,7 @@ const (
 	shardsPerSecond = 50_000
 )
 
-// waveRoom lets a burst of complaints, as when many relays are blocked at once, wait for a processor nearly as long as a gateway waits for them.
+// waveRoom lets a burst of requests, as when many relays are blocked at once, wait for a processor nearly as long as a gateway waits for them.
 var waveRoom = admission.Room{Jobs: 80_000, Wait: 8 * time.Second}
 
 // answer handles one request, from a client (through a gateway), a node, a portal or another member.
@@ -50,7 +50,7 @@ func (m *member) answer(ctx context.Context, from netip.AddrPort, req *message.R
 	defer place.Close()
 
 	// These need an up-to-date state, so a member that is catching up does not answer them.
-	if slices.Contains([]message.Kind{message.KindVouch, message.KindHome, message.KindJoin, message.KindTag}, req.Kind) {
+	if slices.Contains([]message.Kind{message.KindVouch, message.KindHome, message.KindQuestion, message.KindJoin, message.KindTag}, req.Kind) {
 		if _, ready := m.id(); !ready {
 			return m.failed(ledger.ErrNotReady)
 		}
@@ -62,6 +62,8 @@ func (m *member) answer(ctx context.Context, from netip.AddrPort, req *message.R
 	case message.KindHome:
 		defer m.counts.homeLatency.ObserveSince(time.Now())
 		return m.homeRequest(ctx, req)
+	case message.KindQuestion:
+		return m.question(req)
 	case message.KindJoin:
 		return m.join(ctx, from, req)
 	case message.KindTag:

@@ -38,20 +38,19 @@ func BenchmarkMove(b *testing.B) {
 			b.Run(fmt.Sprintf("down=%d/rate=%d", down, rate), func(b *testing.B) {
 				w := newWorld(b, 7, varniaParams())
 				w.carry = func(c net.Conn) net.Conn { return delayed(c, 20*time.Millisecond) }
-				homeRequests := make([]*message.HomeRequest, 10*rate)
-				var wg sync.WaitGroup
-				for i := range homeRequests {
-					wg.Go(func() {
-						seed := seedOf("spare", i)
-						homeRequests[i] = w.homeRequest(seed, w.voucher(seed.Signer().Key()), new(seedOf("client", i).Signer()))
-					})
-				}
-				w.found(10_000, 40_000, identities)
-				wg.Wait()
+				g := w.found(10_000, 40_000, identities)
+				w.keepReporting(seedOf("portal", 0))
+				w.keepReporting(seedOf("portal", 1))
 				for i, m := range w.members[:7] {
 					seed := seedOf("first", i)
 					w.home(m, w.homeRequest(seed, w.voucher(seed.Signer().Key()), nil))
 				}
+				homeRequests := make([]*message.HomeRequest, 10*rate)
+				var wg sync.WaitGroup
+				for i := range homeRequests {
+					wg.Go(func() { homeRequests[i] = w.move(i, message.Move{Relay: g.Relays[g.Homes[i]]}) })
+				}
+				wg.Wait()
 				for _, m := range w.members[7-down : 7] {
 					m.stop()
 				}

@@ -7,8 +7,9 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/fact"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/timing"
 )
 
 // This file has what a member keeps only in memory. Losing any of it costs time, and no more.
@@ -20,11 +21,10 @@ const (
 
 // relayInfo is what this member knows of a relay besides the state.
 type relayInfo struct {
-	changedAt  time.Time               // when the ledger last changed its state, portal or seats
-	askedAt    time.Time               // when its portal was last asked to watch it
-	responsive control.ResponsiveRelay // the portal's latest answer
-	turnedAway time.Time               // when its portal last said that it is overloaded, and tells the relay's clients to wait
-	undecided  time.Time               // when its portal last said that its decision is late; zero once it has been heard
+	changedAt time.Time    // when the ledger last changed its state, portal or seats
+	askedAt   time.Time    // when its portal was last asked to watch it
+	fact      *fact.Signed // the newest; it is replaced and never changed
+	factAt    time.Time    // when that came
 	// Copies of its registrations, so that a client that gets a new relay needs no lookup.
 	// The slice is replaced and never changed, so it may be read without a lock.
 	registrations []*record.Entry
@@ -47,6 +47,13 @@ func (r *relayInfo) addRegistration(e *record.Entry) {
 		r.registrations = append(r.registrations, e)
 	} else if e.Supersedes(r.registrations[i]) {
 		r.registrations[i] = e
+	}
+}
+
+// addFact keeps f, unless a report that overtook it has just brought a newer one. A portal's time can go back, so that is not held for long.
+func (r *relayInfo) addFact(f *fact.Signed) {
+	if r.fact == nil || !f.Claim.Said.Before(r.fact.Claim.Said) || time.Since(r.factAt) > timing.MaxGap {
+		r.fact, r.factAt = f, time.Now()
 	}
 }
 
@@ -76,18 +83,17 @@ func (c *relayCache) update(relay record.Key, change func(*relayInfo)) {
 	part.relays[relay] = r
 }
 
-// expire forgets what is too old to matter, and what a portal with a wrong clock dated in the future.
+// expire forgets what is too old to matter.
 func (c *relayCache) expire(now time.Time, keepChanges time.Duration) {
 	for i := range c {
 		c[i].mu.Lock()
 		for key, r := range c[i].relays {
 			r.registrations = slices.DeleteFunc(slices.Clone(r.registrations), func(e *record.Entry) bool { return !now.Before(e.Expires()) })
-			if now.Sub(r.responsive.Heard).Abs() > answerTimeout {
-				r.responsive = control.ResponsiveRelay{}
+			if time.Since(r.factAt) >= timing.FactLife {
+				r.fact = nil
 			}
 			c[i].relays[key] = r
-			putsOff := r.toldToWait() || time.Since(r.undecided) < undecidedLife
-			if len(r.registrations) == 0 && r.responsive.Heard.IsZero() && !putsOff && time.Since(r.changedAt) > keepChanges {
+			if len(r.registrations) == 0 && r.fact == nil && time.Since(r.changedAt) > keepChanges {
 				delete(c[i].relays, key)
 			}
 		}
@@ -97,7 +103,7 @@ func (c *relayCache) expire(now time.Time, keepChanges time.Duration) {
 
 func (m *member) expireRelays(ctx context.Context) {
 	for host.Sleep(ctx, min(expireInterval, m.Network.Params().Lease)) {
-		m.relays.expire(m.clock.Now(), max(restartWait, changesKept(m.Network.Params())))
+		m.relays.expire(m.clock.Now(), max(registrationWait, changesKept(m.Network.Params())))
 	}
 }
 
@@ -115,6 +121,15 @@ func (r *recent[K]) note(key K) {
 		r.before, r.now = r.now, map[K]time.Time{}
 	}
 	r.now[key] = time.Now()
+}
+
+// first notes key, unless it was noted within the last d. Callers that race may both be first.
+func (r *recent[K]) first(key K, d time.Duration) bool {
+	if r.within(key, d) {
+		return false
+	}
+	r.note(key)
+	return true
 }
 
 // within reports whether key was noted within the last d.

@@ -10,7 +10,6 @@ import (
 
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/keyspace/placement"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
@@ -109,11 +108,13 @@ func TestRedeem(t *testing.T) {
 	stolen.ReplyKey = seed.Box().Key()
 	w.expect(first, stolen, message.Refused)
 
+	w.keepReporting(seedOf("portal", 0))
+	w.standing(first, "the portal is heard", prospectIs(message.Seated))
 	// One voucher in four different home requests, to four members at once.
 	homes := make([]record.Home, 4)
 	var wg sync.WaitGroup
 	for i, m := range w.members[:4] {
-		wg.Go(func() { homes[i] = w.home(m, w.homeRequest(seed, voucher, new(seedOf("client", i).Signer()))) })
+		wg.Go(func() { homes[i] = w.home(m, w.moveWith(seed, i, message.Move{Relay: g.Relays[g.Homes[i]]})) })
 	}
 	wg.Wait()
 	if len(slices.Compact(homes)) != 1 {
@@ -148,14 +149,6 @@ func (w *world) register(portal record.Seed, relay record.Key) []byte {
 	return raw
 }
 
-// complaint returns a founding client's check of a relay, with no voucher.
-func (w *world) complaint(client int, relay record.Key) *message.HomeRequest {
-	q := &message.HomeRequest{Epoch: w.epoch()}
-	q.Complaint = &message.Complaint{Time: time.Now(), Tried: []record.Key{relay}}
-	q.Sign(w.network.ID(), seedOf("client", client).Signer(), nil)
-	return q
-}
-
 // keepReporting has a portal report to every member until the test ends, so that none finds it silent.
 func (w *world) keepReporting(portal record.Seed) {
 	var watches sync.WaitGroup
@@ -168,99 +161,6 @@ func (w *world) keepReporting(portal record.Seed) {
 				w.askOnce(m, w.signed(portal, &control.Report{}))
 			}
 		})
-	}
-}
-
-func TestCheck(t *testing.T) {
-	t.Parallel()
-	portal := seedOf("portal", 0)
-	w := newWorld(t, 4, testParams())
-	g := w.found(7, 40, clients(100))
-	m, relay := w.members[1], g.Relays[g.Homes[0]]
-	w.keepReporting(portal)
-	var notices control.Changes
-	watch := func() { w.get(m, w.signed(portal, &control.Poll{Since: notices.Height}), &notices) }
-	watch()
-	check := func(answer func()) <-chan message.Decision {
-		q, decision := w.complaint(0, relay), make(chan message.Decision, 1)
-		go func() {
-			var v message.Decision
-			defer func() { decision <- v }()
-			w.get(m, q, &v)
-		}()
-		w.await("a probe is wanted", func() bool { watch(); return slices.Contains(notices.Asked, relay) })
-		answer()
-		return decision
-	}
-
-	alive := func() { w.get(m, w.signed(portal, responsive(relay, time.Now().Add(time.Hour), time.Second)), nil) }
-	if v := <-check(alive); v.Result != message.Alive || len(v.Records) > 0 {
-		t.Errorf("crying wolf gave %+v", v)
-	}
-	time.Sleep(time.Second + freshness)
-	decision := check(func() { w.report(m, portal, control.Event{Change: control.Gone, Relay: relay, Asked: true}) })
-	var successor record.Key
-	region := keyspace.NewRegionSecret(state.Home(g.Secret, g.Homes[0]).Secret, w.directory(m, 0).Header().Beacon).Region()
-	for _, e := range w.grants(m, portal) {
-		if e.Grant.Region == region && e.Grant.Relay != relay {
-			successor = e.Grant.Relay
-		}
-	}
-	raw := w.register(portal, successor)
-	if v := <-decision; v.Result != message.Refilled || len(v.Records) != 1 || !bytes.Equal(v.Records[0], raw) {
-		t.Errorf("a dead relay gave result %d with %d records", v.Result, len(v.Records))
-	}
-}
-
-// Nothing is heard of the relay, so every check that is taken waits.
-func TestOneIdentityCannotFillTheLaneOfChecks(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 1, testParams())
-	g := w.found(7, 40, clients(100))
-	m := w.members[0]
-	w.get(m, w.signed(seedOf("portal", 0), &control.Poll{}), new(control.Changes)) // until it is ready
-	w.get(m, w.signed(seedOf("portal", 0), &control.Report{}), nil)
-	q := w.complaint(0, g.Relays[g.Homes[0]])
-	const sent = 10 * complaintsEach
-	reasons := make(chan string, sent)
-	for range sent {
-		go func() {
-			reply, _ := w.client.Ask(t.Context(), m.Peer, q)
-			reasons <- reply.Reason
-		}()
-	}
-	if reason := <-reasons; !strings.Contains(reason, "busy") {
-		t.Errorf("all were taken, and the first ended with %q", reason)
-	}
-}
-
-// The relay's portal is dead, and its sibling has been stolen.
-func TestCheckWithASilentPortal(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 4, testParams())
-	g := w.found(7, 40, clients(100))
-	m, relay, sibling := w.members[1], g.Relays[g.Homes[0]], seedOf("portal", 1)
-	for _, change := range []control.Change{control.Attached, control.Gone} {
-		w.report(m, sibling, control.Event{Change: change, Relay: relay, Asked: true})
-	}
-	var decision message.Decision
-	w.await("a decision", func() bool {
-		q := w.complaint(0, relay)
-		w.get(m, w.signed(sibling, &control.Report{Stalled: true, Responsive: responsive(relay, time.Now(), time.Minute).Responsive}), nil)
-		return w.ask(m, q).Decode(&decision) == nil
-	})
-	if decision.Result != message.Stalled {
-		t.Errorf("with no portal reporting, got result %d", decision.Result)
-	}
-	w.await("the sibling is heard", func() bool {
-		for _, m := range w.members[:4] {
-			w.get(m, w.signed(sibling, &control.Report{}), nil)
-		}
-		w.get(m, w.signed(sibling, &control.Report{Responsive: responsive(relay, time.Now(), time.Minute).Responsive}), nil)
-		return w.ask(m, w.complaint(0, relay)).Decode(&decision) == nil && decision.Result != message.Stalled
-	})
-	if decision.Result != message.Unheard {
-		t.Errorf("got result %d", decision.Result)
 	}
 }
 

@@ -5,29 +5,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"example.com/hopscotch/internal/council/ledger"
+	"example.com/hopscotch/internal/council/moves"
 	"example.com/hopscotch/internal/council/state"
-	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/bls/blssign"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/puzzle"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
-	"example.com/hopscotch/internal/seating"
 )
 
-// A portal's word alone puts off one identity's move for maxPutOff, once in putOffMemory.
-// That is as long as an honest portal's decision can be late.
-const (
-	maxPutOff    = time.Minute
-	putOffMemory = time.Hour
-)
-
-// moveLife is how long a request to move stands. Its client has stopped waiting by then, and may have a relay again.
-const moveLife = 30 * time.Second
+// checkInsEach bounds one identity's check-ins in progress, with room for a client's retries.
+const checkInsEach = 4
 
 // declineLife is how long a request that the ledger turned down is not submitted again.
 const declineLife = time.Second
@@ -100,9 +91,6 @@ func (m *member) homeRequest(ctx context.Context, req *message.RawRequest) messa
 	if uint64(q.Epoch)+1 < uint64(epoch) || q.Epoch > epoch+1 {
 		return message.Decline(message.WrongEpoch, "the home request is not for the present epoch")
 	}
-	if q.Complaint != nil {
-		return m.complaint(ctx, q)
-	}
 	home, known := m.homeOf(q.Identity)
 	switch {
 	case known:
@@ -130,11 +118,8 @@ func (m *member) homeRequest(ctx context.Context, req *message.RawRequest) messa
 		if err := m.checkVouched(q.Voucher); err != nil {
 			return m.failed(cmp.Or(q.Verify(m.Network.ID()), err))
 		}
-		if reply, refused := m.approveMove(ctx, q); refused {
+		if reply, stopped := m.stopped(q); stopped {
 			return reply
-		}
-		if home, known = m.homeOf(q.Identity); known && q.Verify(m.Network.ID()) == nil {
-			break // Another member had it spent meanwhile.
 		}
 		// The ledger verifies the home request before it can have an outcome.
 		outcome, err := m.decide(ctx, &state.Entry{HomeRequest: q})
@@ -142,10 +127,15 @@ func (m *member) homeRequest(ctx context.Context, req *message.RawRequest) messa
 			return m.failed(err)
 		}
 		if home, known = m.homeOf(q.Identity); !known {
+			if reply, stopped := m.stopped(q); stopped {
+				return reply
+			}
 			m.declined.note(q.Voucher.Key)
 			return m.unredeemed(q, outcome)
 		}
-		m.counts.redemptions.Inc()
+		if m.counts.redemptions.Inc(); q.Move != nil {
+			m.counts.moves[q.Move.Reason].Inc()
+		}
 	}
 
 	decision, err := m.giveHome(ctx, q, home)
@@ -155,90 +145,25 @@ func (m *member) homeRequest(ctx context.Context, req *message.RawRequest) messa
 	return decision.Reply()
 }
 
-// approveMove returns once a request may go to the ledger, or else refuses it for now. If it leaves
-// a home, enough members to include an honest one must consent, since each may have missed a reason to wait.
-func (m *member) approveMove(ctx context.Context, q *message.HomeRequest) (_ message.Reply, refused bool) {
-	leaving, said := q.Leaving()
-	tooOld := func() bool { return said && m.clock.Now().Sub(leaving.Time) > moveLife }
-	if q.From == nil || q.Invited() && !tooOld() {
+// stopped returns the answer to a move that the ledger would not make as it stands.
+func (m *member) stopped(q *message.HomeRequest) (_ message.Reply, is bool) {
+	verdict := moves.Spend
+	m.machine.view(func(s *state.State) {
+		if _, moved := s.Seating().HomeOf(q.Identity); q.Move != nil && !moved {
+			verdict = moves.Judge(moves.Of(s.Seating(), *q.From), *q.Move, m.clock.Now())
+		}
+	})
+	switch verdict {
+	case moves.Spend:
 		return message.Reply{}, false
+	case moves.Expired:
+		return message.Decline(message.WrongEpoch, "the time in the move is over 30 s from the council's"), true
 	}
-	if err := q.Verify(m.Network.ID()); err != nil {
+	if err := q.Verify(m.Network.ID()); err != nil { // Only the home's own people are told how it stands.
 		return m.failed(err), true
 	}
-	defer m.inProgress.Add(q.Identity, -1)
-	if m.inProgress.Add(q.Identity, 1) > complaintsEach {
-		return m.busy(), true
-	}
-	for consented := (time.Time{}); ; {
-		block := m.machine.blocks.Next()
-		home, hasHome := m.homeOf(*q.From)
-		if _, moved := m.homeOf(q.Identity); moved {
-			return message.Reply{}, false
-		}
-		switch {
-		case tooOld():
-			return message.Decline(message.WrongEpoch, "the request to move is too old"), true
-		case !hasHome:
-			return message.Reply{}, false
-		case said && !leaving.Insists && m.hasUntried(home, leaving.Tried):
-			return message.Later(time.Second, "your home has a new relay, which needs no voucher"), true
-		case m.putsOff(q):
-			return message.Later(time.Second, "the server behind your relay is in trouble, and may yet give you service without a voucher"), true
-		case !m.lacksConsent(q):
-			return message.Reply{}, false
-		case time.Since(consented) > resubmitAfter:
-			if err := m.consent(q); err != nil {
-				return m.failed(err), true
-			}
-			consented = time.Now()
-		}
-		if !host.Await(ctx, recheckInterval, block, nil) {
-			return m.failed(ctx.Err()), true
-		}
-	}
-}
-
-// hasUntried reports whether a complaint would get the client a relay that it has not tried.
-func (m *member) hasUntried(home record.Home, tried []message.ShortKey) bool {
-	return slices.ContainsFunc(m.seatedIn(home, nil), func(r seatedRelay) bool {
-		return r.record != nil && !slices.Contains(tried, message.Short(r.Key))
-	})
-}
-
-// putsOff is moveShouldWait, within the limit on a portal's word.
-func (m *member) putsOff(q *message.HomeRequest) bool {
-	wait, confirmed, outage := m.moveShouldWait(q)
-	if wait && !outage && !m.putOff.within(*q.From, putOffMemory) {
-		m.putOff.note(*q.From)
-	}
-	return outage || wait && (confirmed || m.putOff.within(*q.From, maxPutOff))
-}
-
-// moveShouldWait reports whether a request leaves a home for its portal's trouble, and not its relay's:
-// that portal is overloaded, is just returning, is late in deciding whether the relay is gone, or has yet to pass on a successor. The client has
-// confirmed that if it was itself told that there is no room. Otherwise its relay may be blocked, or the portal may lie.
-// An outage is one of the whole service. Members see that for themselves, so it is no portal's word.
-func (m *member) moveShouldWait(q *message.HomeRequest) (wait, confirmed, outage bool) {
-	leaving, said := q.Leaving()
-	noneSaves, noneSaved := m.saving.stopped()
-	m.machine.view(func(s *state.State) {
-		if home, known := s.Seating().HomeOf(*q.From); known {
-			for _, r := range s.Seating().Seated(home) {
-				info := m.relays.get(r.Key)
-				seated := seatedRelay{Relay: r.Relay, relayInfo: info}
-				outage = outage || m.awaitsCouncil(seated) || m.awaitsAllPortals(s, seated)
-				wait = wait || info.toldToWait() || time.Since(info.undecided) < undecidedLife || m.awaitsPortal(s, seated)
-				untried := said && r.State != seating.Gone && !slices.Contains(leaving.Tried, message.Short(r.Key))
-				// It cannot register while no portal saves. To wait costs nothing, since no new home could be told either.
-				outage = outage || untried && noneSaves
-				// This member may only lack its registration. But it may also never register, so the wait has a limit.
-				wait = wait || untried && (noneSaved || !leaving.Insists && !s.Seating().Silent(r.Portal))
-				confirmed = confirmed || info.toldToWait() && slices.Contains(q.Full(), r.Key)
-			}
-		}
-	})
-	return wait, confirmed, outage
+	m.counts.stays.Inc()
+	return (&message.Decision{Result: message.Stay}).Reply(), true
 }
 
 // giveHome answers a verified request with the home, and this member's part of the home's key.
@@ -257,7 +182,7 @@ func (m *member) giveHome(ctx context.Context, q *message.HomeRequest, home reco
 		return nil, fmt.Errorf("%w: the reply key is unusable", wire.ErrMalformed)
 	}
 	if q.Voucher != nil { // whoever only checks in has a relay already
-		d.Records = m.awaitRegistrations(ctx, home)
+		d.Records = m.awaitRegistration(ctx, home)
 	}
 	return d, nil
 }
@@ -283,7 +208,7 @@ func (m *member) checkIn(ctx context.Context, q *message.HomeRequest) error {
 		return nil
 	}
 	defer m.inProgress.Add(q.Identity, -1)
-	if m.inProgress.Add(q.Identity, 1) > complaintsEach {
+	if m.inProgress.Add(q.Identity, 1) > checkInsEach {
 		return ledger.ErrFull
 	}
 	outcome, err := m.decide(ctx, &state.Entry{HomeRequest: q})

@@ -61,12 +61,9 @@ func TestACouncilOfOneRefusesALostErasVoucher(t *testing.T) {
 	w.keepReporting(portal)
 	w.home(m, w.homeRequest(other, v, nil))
 
-	// The offer in a complaint is spent only once this history has signed it.
+	// A move is spent only once this history has signed it.
 	moves := func() bool {
-		var d message.Decision
-		w.get(m, w.signed(portal, responsive(relay, time.Now().Add(-time.Minute), time.Minute)), nil)
-		w.get(m, w.offerAt(0, relay, time.Now()), &d)
-		return d.Result == message.HasHome
+		return w.ask(m, w.move(0, message.Move{Relay: relay})).Status == message.OK
 	}
 	if moves() {
 		t.Error("a voucher of the lost era has bought a move")

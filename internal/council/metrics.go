@@ -24,7 +24,9 @@ const unpolledAfter = 30 * time.Second
 
 type counters struct {
 	shed, refused, vouchers, redemptions *metrics.Count
-	results                              [message.CheckResults]*metrics.Count
+	stays                                *metrics.Count
+	prospects                            [message.Prospects]*metrics.Count
+	moves                                [message.Reasons]*metrics.Count
 	voucherLatency, homeLatency          *metrics.Histogram
 }
 
@@ -38,13 +40,13 @@ func (m *member) publishMetrics() {
 	}
 	m.counts.voucherLatency = r.Histogram("council_request_seconds", "Time to answer a client.", "kind", "voucher")
 	m.counts.homeLatency = r.Histogram("council_request_seconds", "Time to answer a client.", "kind", "home")
-	results := map[message.CheckResult]string{
-		message.Alive: "alive", message.Refilled: "refilled", message.Vacant: "vacant",
-		message.Unheard: "unheard", message.HasHome: "moved", message.Blocked: "blocked", message.Stalled: "stalled",
+	for p := range message.Prospects {
+		m.counts.prospects[p] = r.Counter("council_questions_total", "Questions answered, by the home's prospect.", "prospect", p.String())
 	}
-	for result, name := range results {
-		m.counts.results[result] = r.Counter("council_checks_total", "Complaints answered, by check result.", "result", name)
+	for why := range message.Reasons {
+		m.counts.moves[why] = r.Counter("council_moves_total", "Moves paid for, by the client's reason.", "reason", why.String())
 	}
+	m.counts.stays = r.Counter("council_stays_total", "Moves refused unspent, since a successor existed or was due.")
 	r.Check("council", m.health)
 	m.publishLedger()
 	m.publishSeating()

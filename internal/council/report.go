@@ -14,6 +14,7 @@ import (
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/seating"
 )
 
 const (
@@ -65,7 +66,7 @@ func (m *member) composeReport() (report *state.MemberReport) {
 		report.Admit = slices.DeleteFunc(m.admit.take(state.MaxAdmit), func(peer record.Peer) bool { return s.Attested(id, peer) })
 		report.Used = slices.DeleteFunc(m.used.take(state.MaxSightings), func(seat state.Seat) bool { return !s.Unused(seat) })
 		report.Up, report.Down = m.up.take(state.MaxSightings), m.down.take(state.MaxSightings)
-		report.Consents = m.takeConsents(s, id)
+		report.Wanted = slices.DeleteFunc(m.wanted.take(state.MaxWanted), func(home seating.HomeID) bool { return !s.Seating().NeedsRefill(home) })
 		if silent := m.silentPortals(s, id); !slices.Equal(silent, s.SilentTo(id)) {
 			report.Silent = &silent
 		}
@@ -76,22 +77,6 @@ func (m *member) composeReport() (report *state.MemberReport) {
 		}
 	})
 	return report
-}
-
-// takeConsents returns a report's worth of those that the state lacks. Repeats take no place in it, since they cost a client nothing.
-func (m *member) takeConsents(s *state.State, id uint16) (vouchers []record.Key) {
-	seen := map[record.Key]bool{}
-	for _, voucher := range m.consents.take(outboxSize) {
-		switch {
-		case seen[voucher] || s.Consented(id, voucher) || s.MaySpendOffer(voucher):
-		case len(vouchers) < state.MaxSightings:
-			vouchers = append(vouchers, voucher)
-		default:
-			m.consents.add(voucher)
-		}
-		seen[voucher] = true
-	}
-	return vouchers
 }
 
 func (m *member) sendReport(ctx context.Context, report *state.MemberReport) bool {

@@ -1,7 +1,6 @@
 package council
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,37 +37,6 @@ type unsavedHomes struct {
 	mu      sync.Mutex
 	heights map[record.Key]int64
 	shown   host.Notifier // a portal has shown a checkpoint
-}
-
-// saving follows whether any portal keeps saving this member's checkpoints. While none does, no successor can
-// register and no new home can be told. One honest portal with a working disk rules that out.
-type saving struct {
-	mu      sync.Mutex
-	last    time.Time // when one was last seen to; zero if none has since this member started
-	awaited int64     // the ledger's height at that time, which is the next to be shown
-	resumed time.Time // when that last ended a gap of over returnWait
-}
-
-// noteSaving is called once the ledger has been shown a portal's checkpoint.
-func (m *member) noteSaving() {
-	s := &m.saving
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	height := m.ledger.Applying() - 1
-	if !m.ledger.Saved(min(s.awaited, height)) { // A new era's heights may be lower.
-		return
-	}
-	if time.Since(cmp.Or(s.last, m.started)) > returnWait {
-		s.resumed = time.Now()
-	}
-	s.last, s.awaited = time.Now(), height
-}
-
-// stopped reports whether no portal saves, and whether that ended so lately that clients may not know of a successor yet.
-func (s *saving) stopped() (now, lately bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return time.Since(s.last) > returnWait, time.Since(s.resumed) < resumeWait
 }
 
 // noteHomes is called with the state locked, so nobody sees a new identity before it is noted.
@@ -117,7 +85,6 @@ func (m *member) awaitWitness(ctx context.Context, identity record.Key) error {
 func (m *member) takeCheckpoint(portal record.Key, req *message.RawRequest, q *control.Poll) {
 	roster := m.Network.Roster() // first, since the checkpoint is verified by this one or a later
 	m.ledger.ShowSaved(q.Checkpoint)
-	m.noteSaving()
 	m.unsaved.mu.Lock()
 	maps.DeleteFunc(m.unsaved.heights, func(_ record.Key, height int64) bool { return m.ledger.Saved(height) })
 	m.unsaved.mu.Unlock()

@@ -262,7 +262,7 @@ func (w *world) ask(m *testMember, q message.Request) (reply message.Reply) {
 	w.await(fmt.Sprintf("member %d answers kind %d", m.ID, q.Kind()), func() bool {
 		var err error
 		reply, err = w.askOnce(m, q)
-		if homeRequest, ok := q.(*message.HomeRequest); ok && homeRequest.Complaint == nil && err == nil && reply.Status == message.Retry {
+		if _, ok := q.(*message.HomeRequest); ok && err == nil && reply.Status == message.Retry {
 			// Nobody is given a relay whose portal has stopped reporting, as it seems to on a slow machine.
 			for _, m := range w.members {
 				w.askOnce(m, w.signed(seedOf("portal", 0), &control.Report{}))

@@ -3,8 +3,6 @@ package seating
 import (
 	"bytes"
 	"testing"
-
-	"example.com/hopscotch/internal/knownbug"
 )
 
 // foundMixed returns an old network with two carriers, in which so many tenths of the relays are on IPv6.
@@ -160,7 +158,6 @@ func TestAReserveOnIPv6DoesNotMakeIPv4Cheap(t *testing.T) {
 
 // Seating does not remember who in a home lacks IPv6, and the others would have to pay if it stayed vacant.
 func TestTheLastSuccessorSuitsClientsWithoutIPv6(t *testing.T) {
-	knownbug.Open(t, 262)
 	n, home := serve(t, 1, 1+IPv6)
 	n.move(Key{}, NoIPv6)
 	n.kill(home)

@@ -16,12 +16,13 @@ type home struct {
 
 	held    []*relay // all its relays that may yet return; the last is, or was, in service
 	refills bucket
-	excuses bucket // see excuseMove
 	seats   [K]seat
 	term    uint32 // rises each time that a seat is given
 	// restored is set if the home comes from a backup. Its free seats may have
 	// been given away since the backup was made, so they are never given again.
-	restored bool
+	restored  bool
+	needsIPv4 bool  // someone without IPv6 has joined
+	deniedAt  int64 // since when, by State.awake, it has had no relay and been refused a successor
 }
 
 // A seat lets one relay register for a home. Grants for it are signed many epochs
@@ -80,6 +81,7 @@ func (s *State) reseat(h *home) {
 		s.markChanged(serving)
 	}
 	h.seats[i].until = s.epoch + s.set.Ahead
+	h.deniedAt = notDenied
 }
 
 // chooseServing returns the relay in service. If that one is gone, one that stands by

@@ -34,12 +34,8 @@ type Redemption struct {
 	// From is the identity that is moving, whose signature the caller has
 	// verified; zero for a newcomer. One that is unknown, or has moved
 	// already, counts as a newcomer.
-	From Key
-	// Unchecked is set unless the mover has said which relays it tried, and was found to have tried
-	// the one in service, while that answered its portal.
-	Unchecked bool
-	// Full has the relays that the mover reached, and that had no room for it.
-	Full []Key
+	From  Key
+	Blame Blame // of a move
 	// Avoid has the carriers that seem not to work for the client, the worst first.
 	// Its home has another if that can be arranged.
 	Avoid []Carrier
@@ -72,13 +68,33 @@ func (s *State) Redeem(v Redemption) (id HomeID, hint time.Duration) {
 	case h == nil: // there are no relays to be had, so a costlier voucher would not help
 		return 0, 2 * time.Second
 	case from != nil:
-		s.suspect(from, v.Unchecked, v.Full)
+		s.blame(from, v.Blame)
 		s.drop(from, s.identities.find(shorten(v.From)))
 	}
+	h.needsIPv4 = h.needsIPv4 || slices.Contains(v.Avoid, NoIPv6)
 	if handedOver {
 		s.handOver(voucher, v.Identity)
 	}
 	return h.id, 0
+}
+
+// A Blame is what a move counts against.
+type Blame uint8
+
+const (
+	BlameHome  Blame = iota // the relay seems blocked, so the home may hold an informer
+	BlameRelay              // it does not, but is no relay to give to more people
+)
+
+// blame notes that someone has paid to leave h. That is the only evidence of
+// a block, and is none if the relay is gone, unheard or has yet to register.
+func (s *State) blame(h *home, what Blame) {
+	if !h.served() || s.silent[h.last().Portal] || h.term > 1 && h.seats[h.seatOf(h.last())].unused {
+		return
+	}
+	if h.last().maybeBlocked = true; what == BlameHome {
+		h.left++
+	}
 }
 
 // handOver gives a voucher's place in a home to another key, and remembers only that the voucher is spent.

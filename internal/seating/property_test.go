@@ -82,12 +82,15 @@ func (w *witness) actions() map[string]func(*rapid.T) {
 			w.both(func(s *State) { _ = s.Enrol(r) })
 		},
 		"gone": func(t *rapid.T) {
-			r, how := w.anyRelay(t), rapid.IntRange(0, 2).Draw(t, "how")
+			r, how := w.anyRelay(t), rapid.IntRange(0, 3).Draw(t, "how")
 			w.down[r.Key] = true
 			w.both(func(s *State) {
-				if how == 2 {
+				switch how {
+				case 2:
 					_ = s.Withdraw(r.Key, r.Portal)
-				} else {
+				case 3:
+					_ = s.GiveUp(r.Key, r.Portal)
+				default:
 					_ = s.Gone(r.Key, r.Portal, how == 1)
 				}
 			})
@@ -116,7 +119,7 @@ func (w *witness) actions() map[string]func(*rapid.T) {
 func (w *witness) redeem(t *rapid.T) {
 	v := Redemption{Identity: key('i', len(w.identities)), From: rapid.SampledFrom(w.identities).Draw(t, "from"), Effort: rapid.SampledFrom([]int{1, 1, 1, 16, 256}).Draw(t, "effort")}
 	v.Avoid = rapid.SampledFrom([][]Carrier{nil, nil, {1}, {2, 1}}).Draw(t, "avoid")
-	v.Unchecked = rapid.Bool().Draw(t, "unchecked")
+	v.Blame = rapid.SampledFrom([]Blame{BlameHome, BlameRelay}).Draw(t, "blame")
 	if rapid.IntRange(0, 4).Draw(t, "again") == 0 {
 		v.Identity = rapid.SampledFrom(w.identities[1:]).Draw(t, "who")
 	}

@@ -40,6 +40,12 @@ func (s *State) HomeOf(identity Key) (id HomeID, ok bool) {
 	return who.home, who.home != 0
 }
 
+// Left reports whether an identity has moved out of its home.
+func (s *State) Left(identity Key) bool {
+	who := s.identities.get(shorten(identity))
+	return who.home != 0 && !who.inHome()
+}
+
 // NeedsCheckIn reports whether a check-in would put off the day on which an identity is forgotten.
 func (s *State) NeedsCheckIn(identity Key) bool {
 	who := s.identities.get(shorten(identity))

@@ -51,6 +51,9 @@ func (s *State) rebuildHomes() error {
 		if misnamed || (empty && !h.open) {
 			return errors.New("a home is misnamed, or closed and empty")
 		}
+		if h.deniedAt == justDenied {
+			s.undated = append(s.undated, h)
+		}
 		for _, r := range h.held {
 			if slices.Contains(r.homes, h) {
 				return errors.New("a home holds a relay twice")

@@ -15,9 +15,9 @@ type wait struct {
 	due  int64
 }
 
-// Refill cuts short the grace of a home whose relays have all been reported
-// gone, because a client is waiting. It reports whether the home now has a live
-// relay in a seat; if not, its clients must move.
+// Refill is for a home in which a client is waiting. It cuts short the grace of one whose relays have
+// all gone, and gives up a relay whose portal has been silent too long, if it can be replaced.
+// It reports whether the home now has a live relay in a seat.
 func (s *State) Refill(id HomeID) bool {
 	h := s.homes.get(id)
 	if h != nil {
@@ -47,38 +47,80 @@ func (s *State) refillDue() {
 // refill gives h a successor if it needs one and may have one. It returns false
 // if that should be tried again later.
 func (s *State) refill(h *home) bool {
-	doubtful := 0
-	for _, r := range h.held {
-		if r.absence == present {
-			return true
-		}
-		if r.absence == silent && s.now-r.goneAt < s.set.Doubt.Milliseconds() {
-			doubtful++
-		}
-	}
-	if h.retired() || h.restored {
+	if h.served() {
+		s.replaceUnheard(h)
 		return true
 	}
-	common := s.set.DoubtfulRefills.Of(s.usable())
-	tooDoubtful := doubtful > 1 && s.doubt.left(common, s.now) == 0
-	overBudget := h.refills.left(s.set.Refills, s.now) == 0
-	if h.freeSeat() < 0 || overBudget || tooDoubtful || s.mayStillServe(h) {
-		return false
+	awaitsSeat := slices.ContainsFunc(h.held, func(r *relay) bool { return r.absence == present })
+	if !awaitsSeat && s.withinBudgets(h) && !s.mayStillServe(h) {
+		if r := s.successor(h); r != nil {
+			s.succeed(h, r)
+			return true
+		}
 	}
-	r := s.successor(h)
-	if r == nil {
-		return false
+	s.deny(h)
+	return awaitsSeat || h.retired() || h.restored
+}
+
+// replaceUnheard gives up h's relay if its portal has been silent too long. It may well
+// be working, so it stays unless there is a successor.
+func (s *State) replaceUnheard(h *home) {
+	old := h.last()
+	if !s.longSilent(old.Portal) || !s.withinBudgets(h) {
+		return
 	}
-	h.refills.take(s.set.Refills, s.now)
+	if r := s.successor(h); r != nil {
+		s.closeHome(h)
+		s.succeed(h, r)
+		s.lose(old, givenUp, false)
+	}
+}
+
+// A charge is a budget from which a successor takes one token.
+type charge struct {
+	*bucket
+	Budget
+}
+
+// charges returns the budgets that apply to h's next successor. That of its portal, if any, is a copy.
+func (s *State) charges(h *home) (all []charge, portal *bucket) {
+	all = append(all, charge{&h.refills, s.set.Refills})
+	doubtful := count(h.held, func(r *relay) bool {
+		return (r.absence == silent || r.absence == givenUp) && s.now-r.goneAt < s.set.Doubt.Milliseconds()
+	})
 	if doubtful > 1 {
-		s.doubt.take(common, s.now)
+		all = append(all, charge{&s.doubt, s.set.DoubtfulRefills.Of(s.usable())})
+	}
+	if len(h.held) > 0 && (h.last().absence == givenUp || h.served()) {
+		portal = new(s.givenUp[h.last().Portal])
+		all = append(all, charge{portal, s.portalBudget(h.last().Portal)})
+	}
+	return all, portal
+}
+
+func (s *State) portalBudget(portal Key) Budget { return s.set.PortalRefills.Of(s.enrolled[portal]) }
+
+// withinBudgets reports whether h may have one more successor.
+func (s *State) withinBudgets(h *home) bool {
+	all, _ := s.charges(h)
+	spent := func(c charge) bool { return c.left(c.Budget, s.now) == 0 }
+	return h.identities > 0 && !h.retired() && h.freeSeat() >= 0 && !slices.ContainsFunc(all, spent)
+}
+
+// succeed makes r the successor in h, and charges the budgets.
+func (s *State) succeed(h *home, r *relay) {
+	all, portal := s.charges(h)
+	for _, c := range all {
+		c.take(c.Budget, s.now)
+	}
+	if portal != nil {
+		s.givenUp[h.last().Portal] = *portal
 	}
 	if len(r.homes) == 0 {
 		s.recent = append(s.recent, r)
 		s.recent = s.recent[max(0, len(s.recent)-maxRecent):]
 	}
 	s.addRelay(h, r)
-	return true
 }
 
 // successor chooses h's next relay. The last one's carrier is the only one that all
@@ -100,10 +142,14 @@ func (s *State) successor(h *home) *relay {
 			}
 		}
 	}
-	if r := s.successorOn(anyCarrier, h, last); r != nil {
+	reach := anyCarrier
+	if h.needsIPv4 {
+		reach = s.ipv4()
+	}
+	if r := s.successorOn(reach, h, last); r != nil {
 		return r
 	}
-	return s.drawAny(h.users, last, anyCarrier, MaybeBlocked)
+	return s.drawAny(h.users, last, reach, MaybeBlocked)
 }
 
 // successorOn prefers a fresh successor at the same portal that has room for h, since

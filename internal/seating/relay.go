@@ -45,7 +45,7 @@ const (
 	Exposed                        // in no home, but its address has been known to one
 	MaybeBlocked                   // exposed, and people paid to leave it
 	Serving                        // held by at least one home
-	Gone                           // silent, withdrawn, or lost with its portal
+	Gone                           // silent, withdrawn, given up, or lost with its portal
 )
 
 func (st RelayState) String() string {
@@ -60,6 +60,7 @@ const (
 	silent            // its portal found it gone
 	withdrawn         // it said that it was leaving
 	orphaned          // its portal has not been heard for Settings.Orphan epochs
+	givenUp           // it may be alive, but has not been shown to serve
 )
 
 type relay struct {
@@ -145,10 +146,19 @@ func (s *State) Withdraw(key, portal Key) error {
 	return err
 }
 
+// GiveUp is Gone, for a relay that may be alive but does not serve.
+func (s *State) GiveUp(key, portal Key) error {
+	r, err := s.reportedRelay(key, portal)
+	if err == nil {
+		s.lose(r, givenUp, true)
+	}
+	return err
+}
+
 // SetSilent says which portals are not reporting at present. Any of their relays may be
 // dead, and only the portal could tell. So none is drawn, new identities go elsewhere if they
-// can, and leaving one is no evidence of a block. None is replaced either, or the censor could
-// get new relays for free by silencing a portal.
+// can, and leaving one is no evidence of a block. None is replaced before timing.SilenceBound,
+// or the censor could get new relays for free by silencing a portal for a moment.
 //
 // The set is not part of a snapshot.
 func (s *State) SetSilent(portals map[Key]bool) { s.silent = portals }
@@ -231,6 +241,7 @@ func (s *State) sweepRelays() {
 		}
 	}
 	maps.DeleteFunc(s.heard, func(portal Key, _ uint64) bool { return s.lost(portal) })
+	maps.DeleteFunc(s.givenUp, func(portal Key, k bucket) bool { return k.owed(s.portalBudget(portal), s.now) == 0 })
 	for _, r := range slices.Backward(s.relays.values) {
 		switch {
 		case r.absence == present && s.lost(r.Portal):

@@ -22,20 +22,20 @@
 //     others. Otherwise a few puzzles could single out the relays of a rare carrier.
 //  6. A home gets a successor only when all its relays are gone, and at a limited rate. If two have
 //     lately fallen silent, a limit for the whole network applies too: the censor may be knocking
-//     them offline to see their successors.
+//     them offline to see their successors. So does one for each portal, if the relay was only given up.
 //  7. A home has K (five) seats. A relay keeps its seat until the grants for it have run out.
 //     One that returns after it was replaced does not register unless its successor goes.
 //  8. A home gets no successor once a quarter of its people have paid to leave it (it is retired),
 //     since an informer is probably among the rest. Nor does one that was restored from a backup.
-//     It keeps its relay until its last identity has gone. Leaving a dead relay does not count (see suspect).
+//     It keeps its relay until its last identity has gone. Leaving a dead relay does not count (see blame).
 //  9. A successor has its predecessor's carrier if it can, and then its operator. Small homes
 //     of one rung and about one age may share a successor.
 //  10. Proven relays that no client has known are drawn first (see RelayState for the order): an operator
 //     at random, then one of its wide prefixes (/16s), then a relay. If the reserve is empty, homes
 //     share the relays in service.
-//  11. The relays of a silent portal (one that has stopped reporting to the council) are neither
-//     drawn nor replaced. After some epochs they count as gone, and get no more grants. They are
-//     replaced once those that they have are used up.
+//  11. The relays of a silent portal (one that has stopped reporting to the council) are not drawn. After
+//     timing.SilenceBound those that clients ask about are given up. After some epochs the rest count as gone,
+//     and get no more grants. They are replaced once those that they have are used up.
 //  12. An address holds one relay. A prefix, a wide prefix, a portal and an operator may each
 //     hold only so many.
 //  13. An identity that stops checking in ceases to count as load, and is later forgotten.
@@ -43,7 +43,8 @@
 //     One that has moved is forgotten sooner, once its voucher must have expired.
 //     If too many are remembered, the cheapest rungs are refused first.
 //  14. A client that says it has no IPv6 is placed only on IPv4, or keeps its voucher. A censor can say
-//     so too, so the reserve on IPv4 alone can raise VouchersPerHome. A home on IPv4 stays there if it can.
+//     so too, so the reserve on IPv4 alone can raise VouchersPerHome. A home that such a client has joined stays on IPv4.
+//     Any other that is there stays if it can.
 //
 // A State is a deterministic state machine with no network, disk or clock. The council
 // runs it under consensus, and the model of Varnia runs it on a simulated clock. It trusts its
@@ -108,7 +109,10 @@ type State struct {
 	waiting   []wait // homes without a relay, in order of due time
 	rungs     [ladder.Rungs]rung
 
-	suspicions []suspicion
+	awake       int64          // see prospect.go
+	silentSince map[Key]int64  // by awake, for each portal that is silent
+	undated     []*home        // those that are justDenied
+	givenUp     map[Key]bucket // each portal's use of Settings.PortalRefills
 
 	identities orderedMap[shortKey, identity]
 	users      int // identities that count towards load
@@ -117,6 +121,7 @@ type State struct {
 // New returns the state of a network that is founded at time now.
 func New(set Settings, now int64) *State {
 	s := &State{set: set, now: max(now, set.Genesis), heard: map[Key]uint64{}, enrolled: map[Key]int{}, addresses: map[Key][]*relay{}}
+	s.awake, s.silentSince, s.givenUp = 1, map[Key]int64{}, map[Key]bucket{}
 	s.epoch = set.epochAt(s.now)
 	s.founding = s.now + set.Probation.Milliseconds()
 	return s
@@ -135,6 +140,7 @@ func (s *State) SetFirstRules(first bool) { s.firstRules = first }
 func (s *State) Advance(now int64, seed [32]byte) {
 	before := s.now
 	s.now, s.seed, s.draws = max(now, before), seed, 0
+	s.stayAwake(s.now - before)
 
 	if epoch := s.set.epochAt(s.now); epoch != s.epoch {
 		s.beginEpoch(epoch)
@@ -144,7 +150,6 @@ func (s *State) Advance(now int64, seed [32]byte) {
 			s.updateState(r)
 		}
 	}
-	s.weighSuspicions(s.now - before)
 	s.refillDue()
 	if step := s.set.Warmup.Milliseconds(); s.now/step != before/step {
 		for rung := range s.rungs {

@@ -33,6 +33,8 @@ type Settings struct {
 	// which the whole network shares, and which is a fraction of its relays.
 	Doubt           time.Duration
 	DoubtfulRefills Budget
+	// PortalRefills is for the successors of one portal's relays that were given up, as a fraction of its relays.
+	PortalRefills Budget
 
 	Width   int           // most open homes with room on a cheap rung
 	MinHome int           // fewest users that a relay is meant to carry
@@ -71,6 +73,7 @@ func Defaults(genesis int64, epoch time.Duration, ahead uint64) Settings {
 
 		Doubt:           epoch / 6,
 		DoubtfulRefills: Budget{Burst: 25, Rate: 5, Per: epoch},
+		PortalRefills:   Budget{Burst: 2500, Rate: 2500, Per: 4 * epoch}, // its share of the reserve, in a day
 
 		Width:   64,
 		MinHome: 32,

@@ -9,6 +9,9 @@ import (
 	"example.com/hopscotch/internal/proto/wire"
 )
 
+// format numbers the layout of a snapshot. See migrate.go for earlier ones.
+const format = 2
+
 // Snapshot returns the whole state but its settings, in about 30 bytes for each
 // identity. Equal states give equal bytes.
 func (s *State) Snapshot() []byte {
@@ -43,7 +46,10 @@ type coder struct {
 
 func (s *State) code(codec *wire.Codec, pooled *[MaybeBlocked + 1][]*relay) {
 	c := coder{codec, s}
-	c.Version()
+	version := uint8(format)
+	if c.U8(&version); version != format && version != firstFormat {
+		c.Fail("its format is %d, and this program reads up to %d", version, format)
+	}
 	c.long(&s.now, &s.founding)
 	c.U64(&s.epoch)
 	c.U64(&s.epochsSeen)
@@ -52,7 +58,7 @@ func (s *State) code(codec *wire.Codec, pooled *[MaybeBlocked + 1][]*relay) {
 	c.U32(&s.homesMade)
 	c.U8(&s.era)
 	c.bucket(&s.doubt)
-	c.portals()
+	codeByPortal(c, s.heard, c.U64)
 
 	codeMap(c, &s.relays, c.relay)
 	codeMap(c, &s.homes, c.home)
@@ -69,40 +75,22 @@ func (s *State) code(codec *wire.Codec, pooled *[MaybeBlocked + 1][]*relay) {
 		wire.ListOf(codec, &s.rungs[i].open, openPerWidth*s.set.Width, c.homeRef)
 		c.bucket(&s.rungs[i].credit)
 	}
-	c.evidence()
+	if version == firstFormat {
+		c.skipEvidence()
+	} else {
+		c.prospects()
+	}
 }
 
-// evidence codes the moves that wait, and the homes that have excused any. The first rules have neither.
-func (c coder) evidence() {
-	s := c.s
-	var excused []*home
-	for _, h := range s.homes.values {
-		if h.excuses.debt > 0 {
-			excused = append(excused, h)
-		}
+// prospects codes what decides whether a successor will come, besides the homes' own budgets.
+func (c coder) prospects() {
+	c.long(&c.s.awake)
+	for _, h := range c.s.homes.values {
+		c.Bool(&h.needsIPv4)
+		c.long(&h.deniedAt)
 	}
-	if len(s.suspicions)+len(excused) == 0 && !(c.Reading() && c.More()) {
-		return
-	}
-	wire.ListOf(c.Codec, &s.suspicions, maxSuspicions, func(x *suspicion) {
-		c.U64((*uint64)(&x.home))
-		c.Fixed(x.relay[:])
-		c.long(&x.wait)
-	})
-	last := -1
-	wire.ListOf(c.Codec, &excused, len(s.homes.values), func(p **home) {
-		if c.homeRef(p); *p == nil {
-			return
-		}
-		i := int(s.homes.index[(*p).id])
-		if c.bucket(&(*p).excuses); (*p).excuses.debt <= 0 || i <= last {
-			c.Fail("only homes that have excused a move are listed, in order")
-		}
-		last = i
-	})
-	if len(s.suspicions)+len(excused) == 0 {
-		c.Fail("evidence that is empty is left out")
-	}
+	codeByPortal(c, c.s.silentSince, func(since *int64) { c.long(since) })
+	codeByPortal(c, c.s.givenUp, c.bucket)
 }
 
 // codeMap codes the entries of an orderedMap, in order.
@@ -139,7 +127,7 @@ func (c coder) relay(key *Key, p **relay) {
 	c.Fixed(r.Operator[:])
 	wire.Enum(c.Codec, &r.Carrier, MaxCarrier)
 	c.int(&r.MaxUsers)
-	wire.Enum(c.Codec, &r.absence, orphaned)
+	wire.Enum(c.Codec, &r.absence, givenUp)
 	c.long(&r.goneAt, &r.provenAt, &r.seatedAt)
 	c.Bool(&r.exposed)
 	c.Bool(&r.maybeBlocked)
@@ -190,13 +178,14 @@ func codeRef[Name comparable, V any](c coder, l *orderedMap[Name, *V], p **V, na
 	}
 }
 
-func (c coder) portals() {
-	keys := slices.SortedFunc(maps.Keys(c.s.heard), func(a, b Key) int { return slices.Compare(a[:], b[:]) })
+// codeByPortal codes a map in the order of its keys.
+func codeByPortal[V any](c coder, m map[Key]V, each func(*V)) {
+	keys := slices.SortedFunc(maps.Keys(m), func(a, b Key) int { return slices.Compare(a[:], b[:]) })
 	wire.ListOf(c.Codec, &keys, maxRelays, func(key *Key) {
 		c.Fixed(key[:])
-		turn := c.s.heard[*key]
-		if c.U64(&turn); c.Reading() {
-			c.s.heard[*key] = turn
+		v := m[*key]
+		if each(&v); c.Reading() {
+			m[*key] = v
 		}
 	})
 }

@@ -17,9 +17,7 @@ type Entry struct {
 	MemberReport *MemberReport
 	HomeRequest  *message.HomeRequest
 	PortalEvents *control.Signed // holds control.Events
-	// KeepOffer lets a complaint bring a successor, but not spend its voucher.
-	KeepOffer bool
-	Pledge    *Pledge // under the second rules
+	Pledge       *Pledge         // under the second rules
 }
 
 func (e *Entry) Code(c *wire.Codec) {
@@ -27,10 +25,6 @@ func (e *Entry) Code(c *wire.Codec) {
 	wire.Option(c, &e.MemberReport)
 	wire.Option(c, &e.HomeRequest)
 	wire.Option(c, &e.PortalEvents)
-	c.Bool(&e.KeepOffer)
-	if e.MemberReport != nil {
-		e.MemberReport.codeConsents(c)
-	}
 	if c.Reading() && c.More() { // other entries keep the bytes that they have under the first rules
 		e.Pledge = new(Pledge)
 	}
@@ -63,8 +57,7 @@ func Verify(n *record.Network, raw []byte) error {
 		if !ok {
 			return ErrUnlisted
 		}
-		tooNew := len(e.MemberReport.Consents) > 0 && !n.Roster().HasSecondRules()
-		if tooNew || !m.Key.Verify(e.MemberReport.statement(n.EraID()), e.MemberReport.Signature) {
+		if !m.Key.Verify(e.MemberReport.statement(n.EraID()), e.MemberReport.Signature) {
 			return record.ErrForged
 		}
 		return nil

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/hopscotch/internal/council/moves"
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
@@ -48,18 +49,15 @@ func (s *State) applyHomeRequest(c *message.HomeRequest) Outcome {
 	if v == nil || v.Expired(p, epoch) || s.MayBeSpent(v) || s.seating.Spent(v.Key) {
 		return Outcome{Refused: true}
 	}
-	if c.From != nil && !c.Invited() && s.hasHome(*c.From) && s.network.Roster().HasThirdRules() && !s.MaySpendOffer(v.Key) {
+	if c.Move != nil && moves.Decide(s.seating, *c.From, *c.Move, s.now) != moves.Spend {
 		return Outcome{Retry: time.Second}
 	}
 	redemption := seating.Redemption{Identity: c.Identity, Effort: int(max(1, v.Effort/p.ClientEffort))}
 	if _, gift := c.Gift(); gift || c.Invited() {
 		redemption.Given = new(seating.Key(v.Key))
 	}
-	if c.From != nil && !c.Invited() {
-		redemption.From, redemption.Unchecked = *c.From, c.Complaint == nil
-		for _, relay := range c.Full() {
-			redemption.Full = append(redemption.Full, relay)
-		}
+	if c.Move != nil {
+		redemption.From, redemption.Blame = *c.From, moves.Blame(c.Move.Reason)
 	}
 	for _, carrier := range c.Avoid {
 		redemption.Avoid = append(redemption.Avoid, seating.Carrier(carrier))
@@ -76,32 +74,11 @@ func (s *State) MayBeSpent(v *record.Voucher) bool {
 	return outlived || v.Era != s.network.Roster().Era
 }
 
-// applyComplaint gives the complainant's home a successor if it needs one. It spends the
-// offered voucher only if the home then has no live relay that the client has not tried, and members consent.
-// The state applies this rule itself, so that no member can use a complaint about a dead
-// relay to move the client away from a working successor.
-//
-// The outcome is Refused if the client gets neither a relay nor a home.
-func (s *State) applyComplaint(c *message.HomeRequest, keepOffer bool) Outcome {
-	if s.now.Sub(c.Complaint.Time).Abs() > Window {
-		return Outcome{Retry: time.Second}
+// applyWanted gives successors to the homes that may have them. One member's word will do: it
+// only hastens what the portal's report has earned, and anyone in the home could have asked.
+func (s *State) applyWanted(homes []seating.HomeID) {
+	slices.Sort(homes)
+	for _, id := range slices.Compact(homes) {
+		s.seating.Refill(id)
 	}
-	id, ok := s.seating.HomeOf(c.Complainant())
-	if !ok {
-		return Outcome{Refused: true}
-	}
-	served := s.seating.Refill(id)
-	if c.Voucher == nil || c.From == nil {
-		return Outcome{Refused: !served}
-	}
-	untried := func(r seating.RelayStatus) bool {
-		return r.State != seating.Gone && !slices.Contains(c.Complaint.Tried, r.Key)
-	}
-	if keepOffer || slices.ContainsFunc(s.seating.Seated(id), untried) {
-		return Outcome{}
-	}
-	if !s.MaySpendOffer(c.Voucher.Key) {
-		return Outcome{Retry: time.Second}
-	}
-	return s.applyHomeRequest(c)
 }

@@ -60,7 +60,9 @@ func (s *State) applyEvent(portal record.Portal, at time.Time, e control.Event) 
 	switch {
 	case r != nil && at.Before(r.Reported):
 		return record.ErrExpired
-	case e.Change == control.Gone, e.Change == control.GivenUp:
+	case e.Change == control.GivenUp:
+		err = s.seating.GiveUp(e.Relay, portal.Key)
+	case e.Change == control.Gone:
 		err = s.seating.Gone(e.Relay, portal.Key, e.Asked)
 	case e.Change == control.Withdrawn:
 		err = s.seating.Withdraw(e.Relay, portal.Key)

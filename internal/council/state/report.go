@@ -6,12 +6,14 @@ import (
 	"example.com/hopscotch/internal/council/sharedkey"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/seating"
 )
 
 // Bounds on one report. What does not fit waits for the next.
 const (
 	MaxAdmit     = 128
 	MaxSightings = 512
+	MaxWanted    = 2048
 	MaxHeaders   = 66
 )
 
@@ -23,10 +25,11 @@ type MemberReport struct {
 	Time     time.Time
 	Salt     record.Seed // its contribution to the state's secret, at the founding
 
-	Admit    []record.Peer // nodes whose puzzles it has checked, and that it has reached
-	Up, Down []record.Key  // nodes that it can now reach, or no longer can
-	Used     []Seat        // Unused seats for which it has seen a registration
-	Silent   *Portals      // all the portals that it does not hear, if that has changed
+	Admit    []record.Peer    // nodes whose puzzles it has checked, and that it has reached
+	Up, Down []record.Key     // nodes that it can now reach, or no longer can
+	Used     []Seat           // Unused seats for which it has seen a registration
+	Wanted   []seating.HomeID // homes in which someone is waiting for a successor
+	Silent   *Portals         // all the portals that it does not hear, if that has changed
 
 	Keys        [keyCount]*sharedkey.Packet
 	BeaconParts []BeaconPart
@@ -34,8 +37,6 @@ type MemberReport struct {
 
 	Approve *record.Roster    // what its operator wants as the next roster
 	Ratify  *record.Signature // on the next roster, once that is approved
-
-	Consents []record.Key // offered vouchers that it would spend; these come last in an Entry
 
 	Signature record.Signature
 }
@@ -49,6 +50,7 @@ func (report *MemberReport) body(c *wire.Codec) {
 	wire.List(c, &report.Up, MaxSightings)
 	wire.List(c, &report.Down, MaxSightings)
 	wire.List(c, &report.Used, MaxSightings)
+	wire.ListOf(c, &report.Wanted, MaxWanted, func(id *seating.HomeID) { c.U64((*uint64)(id)) })
 	wire.Option(c, &report.Silent)
 	for i := range report.Keys {
 		wire.Option(c, &report.Keys[i])
@@ -65,19 +67,7 @@ func (report *MemberReport) Code(c *wire.Codec) {
 }
 
 func (report *MemberReport) statement(era record.Hash) []byte {
-	return record.Statement(era, "member report", wire.Func(func(c *wire.Codec) {
-		report.body(c)
-		report.codeConsents(c)
-	}))
-}
-
-// codeConsents adds no bytes if there are none, as under the first rules.
-func (report *MemberReport) codeConsents(c *wire.Codec) {
-	if len(report.Consents) > 0 || c.Reading() && c.More() {
-		if wire.List(c, &report.Consents, MaxSightings); len(report.Consents) == 0 {
-			c.Fail("an empty list of consents is left out")
-		}
-	}
+	return record.Statement(era, "member report", wire.Func(report.body))
 }
 
 // Sign signs the report as its member, for one era: see Network.EraID.
@@ -87,7 +77,7 @@ func (report *MemberReport) Sign(era record.Hash, signer record.Signer) {
 
 // Idle reports whether the report tells nothing but the time.
 func (report *MemberReport) Idle() bool {
-	listed := len(report.Admit) + len(report.Up) + len(report.Down) + len(report.Used) + len(report.BeaconParts) + len(report.Headers) + len(report.Consents)
+	listed := len(report.Admit) + len(report.Up) + len(report.Down) + len(report.Used) + len(report.BeaconParts) + len(report.Headers) + len(report.Wanted)
 	return listed == 0 && report.Silent == nil && report.Keys == [keyCount]*sharedkey.Packet{} && report.Approve == nil && report.Ratify == nil
 }
 
@@ -150,7 +140,6 @@ func (s *State) applyMemberReport(report *MemberReport) bool {
 	for _, seat := range report.Used {
 		s.seating.Used(seat.Home, seat.Relay)
 	}
-	s.applyConsents(m, report.Consents)
 	if report.Silent != nil {
 		m.Silent = *report.Silent
 	}

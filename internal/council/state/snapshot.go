@@ -98,7 +98,7 @@ func (s *State) code(c *wire.Codec, known *record.Network) {
 	codeMap(c, s.directories, cmp.Compare[uint32], c.U32)
 	codeMap(c, s.relays, compareBytes, codeKey)
 	if s.network.Roster().HasSecondRules() && c.More() {
-		s.codeConsents(c)
+		s.skipConsents(c)
 	}
 }
 

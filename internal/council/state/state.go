@@ -52,7 +52,6 @@ type member struct {
 	Candidates []record.Hash // nodes that it has attested in this epoch, and that are not yet admitted
 	Silent     Portals       // that it does not hear
 
-	consents map[record.Key]*consent // by voucher
 }
 
 // New returns the state in which a network begins.
@@ -122,11 +121,14 @@ func (s *State) Apply(block record.Hash, raw [][]byte) (*Effects, []byte) {
 	// Member reports go first, so that everything else happens at the latest time.
 	// Only one of each member's counts, which bounds the work that a liar can cause.
 	entries, reported := make([]Entry, len(raw)), map[uint16]bool{}
+	var wanted []seating.HomeID
 	for i := range raw {
 		if wire.Unmarshal(raw[i], &entries[i]) != nil {
 			entries[i], effects.Outcomes[i].Refused = Entry{}, true
 		} else if report := entries[i].MemberReport; report != nil && !reported[report.Member] {
-			reported[report.Member] = s.applyMemberReport(report)
+			if reported[report.Member] = s.applyMemberReport(report); reported[report.Member] {
+				wanted = append(wanted, report.Wanted...)
+			}
 		}
 	}
 	s.applyPledges(entries)
@@ -137,8 +139,6 @@ func (s *State) Apply(block record.Hash, raw [][]byte) (*Effects, []byte) {
 		case e.MemberReport != nil, e.Pledge != nil, effects.Outcomes[i].Refused:
 		case !s.Founded(), OfferIsTooOld(s.network, e.HomeRequest):
 			effects.Outcomes[i].Retry = time.Second
-		case e.HomeRequest != nil && e.HomeRequest.Complaint != nil:
-			effects.Outcomes[i] = s.applyComplaint(e.HomeRequest, e.KeepOffer)
 		case e.HomeRequest != nil:
 			effects.Outcomes[i] = s.applyHomeRequest(e.HomeRequest)
 		case e.PortalEvents != nil:
@@ -148,6 +148,7 @@ func (s *State) Apply(block record.Hash, raw [][]byte) (*Effects, []byte) {
 			effects.Homed = append(effects.Homed, e.HomeRequest.Identity)
 		}
 	}
+	s.applyWanted(wanted)
 	s.logSeatingChanges()
 	effects.Changed, s.changed = s.changed, nil
 	// The roster changes last, since the whole block was verified against the roster before it.

@@ -220,9 +220,7 @@ func TestAmendmentTakesAThreshold(t *testing.T) {
 
 func TestForgedEntries(t *testing.T) {
 	x := newTable(t)
-	check := &message.HomeRequest{Complaint: &message.Complaint{Time: x.time}}
-	check.Sign(x.network.EraID(), seedOf("client", 0).Signer(), nil)
-	for _, e := range []Entry{x.memberReport(1, nil), x.homeRequest(0), x.report(0, x.time, control.Event{}), {HomeRequest: check}} {
+	for _, e := range []Entry{x.memberReport(1, nil), x.homeRequest(0), x.report(0, x.time, control.Event{}), x.moving(0, x.firstRelay(), message.ForBlock)} {
 		raw := wire.Marshal(&e)
 		for i := range raw {
 			forged := slices.Clone(raw)

@@ -217,6 +217,9 @@ func (m *HomeRequest) body(c *wire.Codec) {
 	wire.Option(c, &m.Complaint)
 	wire.Option(c, &m.Move)
 	wire.Option(c, &m.GiftSignature)
+	if leaves := m.Voucher != nil && m.From != nil && !m.Invited(); c.Reading() && leaves != (m.Move != nil) {
+		c.Fail("a request has a move exactly if it pays to leave a home")
+	}
 }
 
 func (m *HomeRequest) Code(c *wire.Codec) {

@@ -1,0 +1,16 @@
+package seating
+
+import "example.com/hopscotch/internal/proto/wire"
+
+// firstFormat is that of the snapshots which have no prospects. Reading one starts every wait afresh.
+const firstFormat = 1
+
+// skipEvidence reads past the end of a snapshot in the first format: moves that were to count against a
+// home within 15 s, and each home's budget for excusing them. Those moves are given the benefit of the doubt.
+func (c coder) skipEvidence() {
+	if !c.More() {
+		return
+	}
+	wire.ListOf(c.Codec, new([][8 + 32 + 8]byte), 1<<16, func(move *[48]byte) { c.Fixed(move[:]) })
+	wire.ListOf(c.Codec, new([][4 + 16]byte), len(c.s.homes.values), func(budget *[20]byte) { c.Fixed(budget[:]) })
+}

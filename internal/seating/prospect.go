@@ -1,0 +1,94 @@
+package seating
+
+import (
+	"maps"
+
+	"example.com/hopscotch/internal/proto/timing"
+)
+
+// The waits here go by State.awake, a clock that runs only while the council works and hears
+// some portal. In an outage nobody could have reported anything, so it is evidence of nothing.
+
+// maxStep is the most that one Advance adds to that clock, so a standstill uses up no wait.
+const maxStep = timing.RestartWait
+
+// Values of home.deniedAt that are no times.
+const (
+	notDenied = 0
+	// The time in a block may be seconds old, so a denial is dated by the next step of the clock.
+	justDenied = -1
+)
+
+// A Prospect is what a home can expect.
+type Prospect uint8
+
+const (
+	Seated       Prospect = iota // it has a relay in service
+	Due                          // it has none, but a successor has yet to be refused for timing.RestartWait
+	NoneWillCome                 // it has none, and can be given none now
+	Outage                       // no portal is heard
+)
+
+// Prospect returns a home's prospect, and its relay in service, which is zero if there is none.
+func (s *State) Prospect(id HomeID) (p Prospect, serving Relay) {
+	h := s.homes.get(id)
+	if h != nil && h.served() {
+		serving = h.last().Relay
+	}
+	switch {
+	case s.AllSilent():
+		return Outage, serving
+	case h == nil:
+		return NoneWillCome, serving
+	case h.served():
+		return Seated, serving
+	case h.deniedAt > 0 && s.awake-h.deniedAt >= timing.RestartWait.Milliseconds():
+		return NoneWillCome, serving
+	}
+	return Due, serving
+}
+
+// NeedsRefill reports whether Refill might give a home a successor, or settle that none will come.
+func (s *State) NeedsRefill(id HomeID) bool {
+	h := s.homes.get(id)
+	switch {
+	case h == nil || s.AllSilent():
+		return false
+	case h.served():
+		return s.longSilent(h.last().Portal) && s.withinBudgets(h)
+	}
+	return h.deniedAt == notDenied || s.withinBudgets(h) && !s.mayStillServe(h)
+}
+
+// longSilent reports whether a portal has been silent for timing.SilenceBound.
+func (s *State) longSilent(portal Key) bool {
+	since, ok := s.silentSince[portal]
+	return ok && s.awake-since >= timing.SilenceBound.Milliseconds()
+}
+
+// deny notes that h, which has no relay in service, could be given none.
+func (s *State) deny(h *home) {
+	if h.deniedAt == notDenied {
+		h.deniedAt, s.undated = justDenied, append(s.undated, h)
+	}
+}
+
+// stayAwake advances State.awake by the time that has passed, and dates what began meanwhile.
+func (s *State) stayAwake(passed int64) {
+	maps.DeleteFunc(s.silentSince, func(portal Key, _ int64) bool { return !s.silent[portal] || s.lost(portal) })
+	if passed == 0 || s.AllSilent() {
+		return
+	}
+	s.awake += min(passed, maxStep.Milliseconds())
+	for portal := range s.heard {
+		if _, dated := s.silentSince[portal]; s.silent[portal] && !dated {
+			s.silentSince[portal] = s.awake
+		}
+	}
+	for _, h := range s.undated {
+		if h.deniedAt == justDenied {
+			h.deniedAt = s.awake
+		}
+	}
+	s.undated = nil
+}
