@@ -13,7 +13,6 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -130,53 +129,6 @@ func (s *standalone) jump(offset time.Duration) {
 	mend()
 	if !holdsWithin(10*time.Second, func() bool { return -figureOf(s.t, council, "council_clock_skew_seconds") > offset.Seconds()/2 }) {
 		s.t.Fatal("the time did not jump")
-	}
-}
-
-// After a jump, the operator goes back to a backup from before it.
-func TestARestoreUndoesAJumpOfTime(t *testing.T) {
-	s := startOneServer(t, "HOPSCOTCH_EPOCH=20s")
-	council, backup := s.all("council")[0], filepath.Join(t.TempDir(), "data")
-	s.end(syscall.SIGTERM, s.client)
-	s.stop()
-	check(t, exec.Command("cp", "-a", filepath.Join(council.Dir, "data"), backup).Run())
-	s.jump(time.Hour)
-	eventually(t, "the restore is declared", func() error {
-		_, err := hopscotch(t, "restore", "--set-time-back", "--dir", council.Dir, "--network", filepath.Join(s.dir, "network.json"), backup)
-		return err
-	})
-	s.stop()
-	s.start()
-	if skew := figureOf(t, council, "council_clock_skew_seconds"); skew < -60 {
-		t.Fatalf("the network's time is still %.0f s ahead", -skew)
-	}
-	s.browse(s.newcomer(s.users))
-}
-
-// The time jumps by two epochs, so the node takes the present one for past. A restore then sets the time back into it.
-func TestLookupsGoOnAfterTheTimeWasSetBack(t *testing.T) {
-	s := startOneServer(t, "HOPSCOTCH_EPOCH=6h")
-	council, backup := s.all("council")[0], filepath.Join(t.TempDir(), "data")
-	answered := func() bool { _, err := s.lookup(); return err == nil }
-	if !holdsWithin(30*time.Second, answered) {
-		t.Fatal("lookups are refused before the jump")
-	}
-	time.Sleep(10 * time.Second) // for the council to see the seat in use, or the restore would take it away
-	s.stop()
-	check(t, exec.Command("cp", "-a", filepath.Join(council.Dir, "data"), backup).Run())
-	s.jump(13 * time.Hour)
-	time.Sleep(10 * time.Second) // for the node to follow
-	eventually(t, "the restore is declared", func() error {
-		_, err := hopscotch(t, "restore", "--set-time-back", "--dir", council.Dir, "--network", filepath.Join(s.dir, "network.json"), backup)
-		return err
-	})
-	s.stop()
-	// s.start would wait until the node is well.
-	s.demo = spawn(t, filepath.Join(s.dir, "standalone", "standalone.log"), nil, binary(t, "standalone"), "standalone", "--dir", s.dir,
-		"--ip", s.ip.String(), "--gateway-port", "8443", "--metrics", s.ip.String()+":9700")
-	s.browse(s.client)
-	if !holdsWithin(30*time.Second, answered) {
-		t.Errorf("lookups are refused, and the node says %q", healthOf(s.all("node")[0]))
 	}
 }
 

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -32,9 +31,6 @@ A declaration cannot be taken back.`,
 		// Restores a backup that has no proof, such as an earlier version's. Off, since an altered one would pass too; use it
 		// only for a copy that you have kept yourself. Gain not measured; journal 527 and 629.
 		unchecked := fs.Bool("unchecked", false, "take a backup that cannot prove itself, and so vouch that nobody has altered it")
-		// Undoes a jump of the network's time. Off, since a slow clock here would make expired leases live; use it after a jump,
-		// once this clock is right. Gain not measured; journal 614 and 631.
-		timeBack := fs.Bool("set-time-back", false, "undo a jump of the network's time, and so vouch that this machine's clock is right")
 		// Allows a second restore of one backup. Off, since a repeated command would discard every identity issued since; use it
 		// if the council is lost again with no newer backup. Gain not measured; journal 656.
 		again := fs.Bool("again", false, "take a backup from before the last restore, and so give up all that the council has done since")
@@ -55,10 +51,7 @@ A declaration cannot be taken back.`,
 			published, err := source.Published(ctx, without)
 			var drafts placement.Drafts
 			if err == nil {
-				drafts, err = source.Drafted(ctx, without, published, *timeBack)
-			}
-			if errors.Is(err, directory.ErrTooLateToGoBack) {
-				return fmt.Errorf("%w\nCheck this machine's clock. If it is right, the network must keep its time: leave out --set-time-back", err)
+				drafts, err = source.Drafted(ctx, without, published)
 			}
 			var amendment *record.Roster
 			if err == nil {
@@ -95,9 +88,6 @@ A declaration cannot be taken back.`,
 				fmt.Printf("The others need %s as their BACKUP. Guard it like a key.\n", shared)
 				fmt.Printf("It passes once %d members have done the same, and are running. Then begin again, from the copy.\n", n.Roster().Threshold)
 				return host.WriteFile(shared, origin, 0o600)
-			}
-			if err := council.SetTimeBack(*dir, n, *timeBack); err != nil {
-				return err
 			}
 			next, err := council.Declare(*dir, seed, n, origin, *replace)
 			if err != nil {

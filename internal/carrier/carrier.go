@@ -103,9 +103,6 @@ type ListenConfig struct {
 	// certainly ended, or the zero time while none is known. See [ReplayFilter].
 	NotBefore func() time.Time
 
-	// Carryover, if not nil, has flights that an earlier run answered, and gains those that a later one must refuse.
-	Carryover *Carryover
-
 	// Meter, if not nil, is called for each flight that is admitted. The listener then
 	// pays for every packet that it sends to that peer, from its answer on.
 	Meter func(peer net.Addr) Pay

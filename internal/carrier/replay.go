@@ -1,10 +1,8 @@
 package carrier
 
 import (
-	"cmp"
 	"crypto/rand"
 	"math"
-	"slices"
 	"sync"
 	"time"
 )
@@ -12,9 +10,6 @@ import (
 const (
 	// replayMemory is how many flights a filter remembers, in a few MiB at most.
 	replayMemory = 1 << 16
-
-	// maxSpans bounds the spans of time in which a filter has forgotten flights.
-	maxSpans = 16
 
 	// clockStep is the least jump that counts as the clock having been set.
 	clockStep = 100 * time.Millisecond
@@ -47,18 +42,14 @@ type ReplayFilter struct {
 	now       func() time.Time
 	leeway    time.Duration
 	notBefore func() time.Time
-	carryover *Carryover
 	started   time.Time // only its monotonic reading is used
 
 	mu        sync.Mutex
 	start     time.Time // by the network's time
 	seen      map[FlightID]struct{}
 	order     []seenFlight // oldest first
-	forgotten []span       // in order and apart; they cover each timestamp that was admitted, and is no longer remembered
+	forgotten int64        // the latest timestamp that was admitted, and is no longer remembered
 }
-
-// A span is of timestamps in Unix nanoseconds, and includes both.
-type span struct{ first, last int64 }
 
 type seenFlight struct {
 	id       FlightID
@@ -69,12 +60,10 @@ const never = math.MinInt64
 
 // NewReplayFilter returns the filter for a listener that has just bound its address.
 func (cfg ListenConfig) NewReplayFilter() *ReplayFilter {
-	f := &ReplayFilter{
-		now: cfg.Now, leeway: cfg.Leeway, notBefore: cfg.NotBefore, carryover: cfg.Carryover,
-		started: time.Now(), start: cfg.Now(), seen: map[FlightID]struct{}{},
+	return &ReplayFilter{
+		now: cfg.Now, leeway: cfg.Leeway, notBefore: cfg.NotBefore,
+		started: time.Now(), start: cfg.Now(), seen: map[FlightID]struct{}{}, forgotten: never,
 	}
-	cfg.Carryover.follow(f)
-	return f
 }
 
 // Admit reports whether an authentic flight may be answered.
@@ -91,10 +80,10 @@ func (f *ReplayFilter) Admit(id FlightID, timestamp time.Time) bool {
 		floor := f.notBefore()
 		inThisRun = inThisRun && !floor.IsZero() && !timestamp.Before(floor)
 	}
-	if _, replayed := f.seen[id]; replayed || f.carryover.has(id) {
+	if _, replayed := f.seen[id]; replayed {
 		return false
 	}
-	if !inThisRun || f.mayHaveForgotten(timestamp.UnixNano(), now.UnixNano()) {
+	if !inThisRun || timestamp.UnixNano() <= f.forgotten {
 		// Remember it anyway: a timestamp that is in the future now would be admitted later.
 		f.remember(seenFlight{id, never})
 		return false
@@ -107,19 +96,6 @@ func (f *ReplayFilter) Admit(id FlightID, timestamp time.Time) bool {
 // timestamp, a listener that restarted at once would take the flight for one of its own run.
 func (f *ReplayFilter) Early(timestamp time.Time) time.Duration {
 	return min(max(timestamp.Sub(f.now()), 0), f.leeway)
-}
-
-// datedAhead returns the admitted flights whose timestamps have yet to come, which takes the time going back.
-func (f *ReplayFilter) datedAhead() (ids []FlightID) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	latest := f.now().Add(f.leeway).UnixNano()
-	for _, s := range f.order {
-		if s.admitted > latest {
-			ids = append(ids, s.id)
-		}
-	}
-	return ids
 }
 
 // IsNew reports whether an authentic flight is not remembered, whatever its timestamp.
@@ -138,36 +114,8 @@ func (f *ReplayFilter) remember(s seenFlight) {
 		oldest := f.order[0]
 		f.order = f.order[1:]
 		delete(f.seen, oldest.id)
-		if oldest.admitted != never {
-			f.forget(oldest.admitted)
-		}
+		f.forgotten = max(f.forgotten, oldest.admitted)
 	}
 	f.seen[s.id] = struct{}{}
 	f.order = append(f.order, s)
-}
-
-// mayHaveForgotten reports whether a timestamp is no later than some forgotten flight's. Spans that have yet
-// to begin do not count: they are from before the time was set back, and would shut the listener until then.
-func (f *ReplayFilter) mayHaveForgotten(timestamp, now int64) bool {
-	return slices.ContainsFunc(f.forgotten, func(s span) bool { return timestamp <= s.last && s.first <= max(timestamp, now) })
-}
-
-// forget adds a timestamp to the spans. It keeps open the widest gaps, such as a jump leaves, and the one in which the present lies.
-func (f *ReplayFilter) forget(timestamp int64) {
-	if slices.ContainsFunc(f.forgotten, func(s span) bool { return s.first <= timestamp && timestamp <= s.last }) {
-		return
-	}
-	spans := append(f.forgotten, span{timestamp, timestamp})
-	slices.SortFunc(spans, func(a, b span) int { return cmp.Compare(a.first, b.first) })
-	if len(spans) > maxSpans {
-		now, at, narrowest := f.now().UnixNano(), 0, uint64(math.MaxUint64)
-		for i, next := range spans[1:] {
-			if gap := uint64(next.first - spans[i].last); gap < narrowest && (now < spans[i].last || now >= next.first) {
-				at, narrowest = i, gap
-			}
-		}
-		spans[at].last = spans[at+1].last
-		spans = slices.Delete(spans, at+1, at+2)
-	}
-	f.forgotten = spans
 }

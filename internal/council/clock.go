@@ -3,9 +3,7 @@ package council
 import (
 	"context"
 	"os"
-	"path/filepath"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,7 +40,6 @@ const (
 //   - If the wall clocks step forward, it tells nobody the time until they are mended or it has followed them.
 //     That may have been a pause, and leases had better end early than late.
 //   - No member's clocks need show a pause or a reboot. So it also steps to a time that every portal has reached.
-//   - It goes back only at a restore, and only if its operator asks.
 //
 // Majorities are of the whole roster, so a minority cannot move the time by being most of those that are up.
 type clock struct {
@@ -62,7 +59,6 @@ type clock struct {
 	measured time.Time  // when the lead was last measured
 	portals  map[record.Key]portalTime
 	granted  time.Duration // how far the portals have moved the time
-	backAt   uint32        // the era for which the operator has had the time set back
 }
 
 // A portalTime is what a portal last said that the time had reached, and in which era.
@@ -121,9 +117,6 @@ func (m *member) keepTime(ctx context.Context) {
 	for host.Sleep(ctx, clockInterval) {
 		declared, roster := m.declared.Load() != nil, m.Network.Roster()
 		if declared || roster.Era != m.clock.era.Load() {
-			if era := timeBackEra(m.Dir); era > m.clock.era.Load() && (era == roster.Era || declared && era == roster.Era+1) {
-				m.clock.giveUp(era, roster.Params.Slack())
-			}
 			m.clock.restoring(roster)
 		}
 		// A first time is judged against the state's, which a restore is about to replace.
@@ -140,36 +133,6 @@ func (m *member) keepTime(ctx context.Context) {
 		var decided time.Time
 		m.machine.view(func(s *state.State) { decided = s.Now() })
 		m.clock.adjust(others, roster, decided)
-	}
-}
-
-// SetTimeBack records whether the member in dir is to go back to its wall clock, at the restore that
-// its operator is about to declare. Only they can tell a time that has jumped from a clock that is slow.
-func SetTimeBack(dir string, n *record.Network, back bool) error {
-	var era uint32
-	if back {
-		era = n.Roster().Era + 1
-	} else if timeBackEra(dir) == 0 {
-		return nil
-	}
-	return host.WriteFile(filepath.Join(dir, timeBackFile), strconv.AppendUint(nil, uint64(era), 10), 0o600)
-}
-
-// timeBackEra returns the era that SetTimeBack recorded, or zero.
-func timeBackEra(dir string) uint32 {
-	text, _ := os.ReadFile(filepath.Join(dir, timeBackFile))
-	era, _ := strconv.ParseUint(string(text), 10, 32)
-	return uint32(era)
-}
-
-// giveUp forgets a time that is ahead of the wall clock, and what the portals said before an era.
-func (c *clock) giveUp(era uint32, slack time.Duration) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.backAt = era; -c.Skew() > slack {
-		c.Forget()
-		c.doubt.Store(nil)
-		c.lead.Store(0)
 	}
 }
 
@@ -206,7 +169,7 @@ func (c *clock) behindPortals(now time.Time, roster *record.Roster, since uint32
 	}
 	for _, p := range roster.Portals {
 		said := c.portals[p.Key]
-		if said.era < max(since, c.backAt) {
+		if said.era < since {
 			return 0
 		}
 		step = min(step, said.At(time.Now()).Sub(now))

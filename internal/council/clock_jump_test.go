@@ -10,7 +10,6 @@ import (
 
 	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/message"
-	"example.com/hopscotch/internal/proto/message/control"
 )
 
 // reboot takes from a stopped member the time that it saved, which is of no use once its machine has restarted.
@@ -135,52 +134,6 @@ func TestAStopThatNoPortalSawDoesNotPutTheTimeBack(t *testing.T) {
 			t.Errorf("the network's time is %v behind, so leases outlive their end by that much", time.Since(given))
 		}
 	})
-}
-
-// The time has jumped, and three operators of four go back to a backup from before that.
-func TestARestoreUndoesAJumpOfTime(t *testing.T) {
-	t.Parallel()
-	for name, stopped := range map[string]bool{"while the members run": false, "while they are stopped": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			const jump = 48 * time.Hour
-			w := newWorld(t, 4, testParams())
-			w.found(7, 40, clients(100))
-			members := w.members[:4]
-			w.handBack(map[uint16][]byte{})
-			w.stopAll()
-			backup := w.backUp(members[0])
-			for _, m := range members {
-				m.reboot(t)
-				m.skew.Store(int64(jump))
-			}
-			w.start(members...)
-			for _, m := range members {
-				w.await("the time has jumped", func() bool {
-					return w.ask(m, &control.AskDirectory{Epoch: w.network.Params().EpochAt(time.Now().Add(jump))}).Status == message.OK
-				})
-			}
-			if stopped {
-				w.stopAll()
-			}
-			for _, m := range members {
-				m.skew.Store(0)
-			}
-			for _, m := range members[:3] {
-				must(0, SetTimeBack(m.dir, w.network, true))
-			}
-			w.declare(backup, members[:3]...)
-			if stopped {
-				w.start(members...)
-			}
-			for _, m := range members {
-				w.awaitEra(m, 1)
-				w.await("the member answers in the present epoch", func() bool {
-					return w.ask(m, w.homeRequest(seedOf("client", 0), nil, nil)).Status == message.OK
-				})
-			}
-		})
-	}
 }
 
 // The time is ahead of the wall clock and of the portals', and an operator restores without asking for it to be set back.

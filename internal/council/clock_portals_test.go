@@ -78,23 +78,6 @@ func TestOnlyAllPortalsMoveTheTimeAndOnlySoFar(t *testing.T) {
 	})
 }
 
-// A council of one has rebooted, and is restored. Its portal is an hour ahead of its wall clock.
-func TestPortalsTimeOutlastsARestoreUnlessItIsSetBack(t *testing.T) {
-	for back, ahead := range map[bool]time.Duration{false: time.Hour, true: 0} {
-		synctest.Test(t, func(t *testing.T) {
-			old, next, c := rosterWithPortals(1, 1), rosterWithPortals(1, 1), clockOffBy(0)
-			if next.Era = 1; back {
-				c.giveUp(next.Era, next.Params.Slack())
-			}
-			c.hear(old.Portals[0].Key, time.Now().Add(time.Hour), old)
-			c.restoring(next)
-			c.adjust(nil, next, time.Now().Add(-time.Hour))
-			c.hear(old.Portals[0].Key, time.Now().Add(time.Hour), old)
-			tell(t, []*clock{c}, ahead)
-		})
-	}
-}
-
 // The time is ahead of the wall clocks. After a pause they are stepped one at a time, and one of them is slower than the rest.
 func TestAPauseShowsInLeadsThatShrinkOneByOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

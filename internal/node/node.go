@@ -155,11 +155,7 @@ func (n *node) now() replica.Now { return replica.Now{Time: n.clock.Now(), Up: t
 func (n *node) isPeer(ip netip.Addr) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	now := n.Network.Params().EpochAt(n.clock.Now())
 	for _, shard := range n.replica.Shards() {
-		if shard.Epoch().Number()+1 < now && n.clock.IsSet() { // It is only set aside.
-			continue
-		}
 		for _, p := range shard.Replicas() {
 			if addr, err := netip.ParseAddrPort(p.Addr); err == nil && addr.Addr().Unmap() == ip.Unmap() {
 				return true

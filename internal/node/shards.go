@@ -32,10 +32,11 @@ func (n *node) followShards(ctx context.Context, source *directory.Source) {
 			}
 			fetched = fetched && n.knows(epoch)
 		}
-		n.change(func(r *replica.Replica, now replica.Now) {
-			for _, epoch := range r.Retire(directory.Outdated(n.sources, n.epochs), now) {
+		n.change(func(r *replica.Replica, _ replica.Now) {
+			for _, epoch := range directory.Outdated(n.sources, n.epochs) {
 				delete(n.epochs, epoch)
 				delete(whole, epoch)
+				r.DropEpoch(epoch)
 			}
 		})
 		host.Wake(n.toSync)

@@ -4,10 +4,8 @@ import (
 	"bytes"
 	"context"
 	"net"
-	"os"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"example.com/hopscotch/internal/carrier"
@@ -163,41 +161,5 @@ func TestFlightsAreAnsweredOnceWhenBothClocksAreBehind(t *testing.T) {
 		r.start()
 		time.Sleep(time.Minute)
 		w.ignores(r.Contact.Addr.String(), "a flight of its last run", flight)
-	})
-}
-
-// The council's time jumps, and is set back. The relay restarts before the time has caught up with a flight that it answered.
-func TestAFlightIsAnsweredOnceAfterTheTimeWasSetBack(t *testing.T) {
-	replayAfterTheTimeWasSetBack(t, true)
-}
-
-func TestAFlightIsAnsweredOnceAfterTheTimeWasSetBackAndADiskLost(t *testing.T) {
-	knownbug.Open(t, 356)
-	replayAfterTheTimeWasSetBack(t, false)
-}
-
-func replayAfterTheTimeWasSetBack(t *testing.T, keepsDisk bool) {
-	const jump = 5 * time.Minute
-	inWorldOf(t, 1, func(w *world) {
-		r := w.newRelay(1)
-		r.Dir = w.TempDir()
-		w.serve(r, 7)
-		w.council.ahead.Store(int64(jump))
-		time.Sleep(2 * time.Minute)
-		flight := w.recordClient(r)
-		w.council.ahead.Store(0)
-		time.Sleep(2 * time.Minute)
-		disk := w.TempDir() // as a power cut would leave it
-		if synctest.Wait(); keepsDisk {
-			if err := os.CopyFS(disk, os.DirFS(r.Dir)); err != nil {
-				w.Fatal(err)
-			}
-		}
-		r.crash()
-		r.Dir = disk
-		r.start()
-		w.await("a client to get through", time.Minute, func() bool { return w.echo(r.Contact, 100) == nil })
-		time.Sleep(jump)
-		w.ignores(r.Contact.Addr.String(), "a flight from before the time was set back", flight)
 	})
 }

@@ -102,7 +102,6 @@ type relay struct {
 	opened   atomic.Pointer[time.Time] // see open
 	local    netip.AddrPort            // that it listens on
 	saved    *store
-	answered *answered
 	meter    *meter
 	reporter *reporter
 }
@@ -124,7 +123,6 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	r := &relay{Config: cfg, clock: cfg.Host.NewClock(), calendar: cfg.Host.NewClock(), local: local.AddrPort()}
 	r.saved = loadStore(cfg.Dir, cfg.Link, cfg.Log)
-	r.answered = loadAnswered(cfg.Dir, &r.saved.disk)
 	r.meter = newMeter(cfg.Caps, r.saved, r.date, cfg.Metrics)
 	r.reporter = newReporter(r)
 	if cfg.Page {
@@ -133,7 +131,6 @@ func Run(ctx context.Context, cfg Config) error {
 
 	var tasks sync.WaitGroup
 	defer r.reporter.set(Stopped, "the relay is not running", 0)
-	defer r.answered.save()
 	defer r.meter.save()
 	defer tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -173,7 +170,7 @@ func (r *relay) serve(ctx context.Context) error {
 	in := newInstance(r, secret, addr, fromPortal)
 	ln, err := in.listen(carrier.ListenConfig{
 		Sockets: r.Host.Sockets(), Addr: r.Listen, Meter: r.meter.forPeer,
-		Now: r.networkTime, NotBefore: r.notBefore, Carryover: r.answered.Carryover,
+		Now: r.networkTime, NotBefore: r.notBefore,
 	})
 	if err != nil {
 		return fmt.Errorf("cannot listen; choose another address or port with --listen: %w", err)
@@ -191,11 +188,10 @@ func (r *relay) awaitNextMonth(ctx context.Context) {
 	}
 }
 
-// saveUsage saves and publishes the month's count of bytes each minute. It saves r.answered too.
+// saveUsage saves and publishes the month's count of bytes each minute.
 func (r *relay) saveUsage(ctx context.Context) {
 	for host.Sleep(ctx, time.Minute) {
 		r.meter.checkpoint()
-		r.answered.save()
 		r.reporter.publish()
 	}
 }

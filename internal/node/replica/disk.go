@@ -8,11 +8,11 @@ import (
 
 // A Replica is saved as a snapshot: a list of items, each a tag and a body. The shards
 // are among them, so that no registration is ever on disk without its shard. Every item
-// that can be served is signed, so a damaged one is detected when it is read back.
+// is signed, so a damaged one is detected when it is read back.
 const (
 	tagShard  = 1 // a control.NodeShards
 	tagRecord = 2 // a registration
-	tagAside  = 3 // a savedAside
+	tagUnused = 3 // older files may have these, which say nothing that is still needed
 )
 
 // A Mark numbers a change to a Replica. Later changes have higher marks.
@@ -48,9 +48,6 @@ func (r *Replica) Unsaved() *Snapshot {
 	for _, s := range r.stores {
 		shards := &control.NodeShards{Header: s.shard.Epoch().Header(), Shards: []keyspace.Proof{s.shard.Proof()}}
 		w.Items = append(w.Items, wire.Append([]byte{tagShard}, shards))
-		if s.aside != nil {
-			w.Items = append(w.Items, wire.Append([]byte{tagAside}, &savedAside{s.id(), s.aside.leased}))
-		}
 		for _, summary := range s.summaries() {
 			w.Items = append(w.Items, append([]byte{tagRecord}, s.entries[summary.Slot].Bytes()...))
 		}
@@ -94,13 +91,8 @@ func (r *Replica) restore(item []byte, now Now) error {
 			return err
 		}
 		return r.AddShards(&shards, now)
-	case len(item) > 0 && item[0] == tagAside:
-		var saved savedAside
-		err := wire.Unmarshal(item[1:], &saved)
-		if s := r.storeOf(saved.store.epoch, saved.store.shard); err == nil && s != nil {
-			s.aside = &aside{since: now.Up, last: now.Up, leased: saved.leased}
-			return nil
-		}
+	case len(item) > 0 && item[0] == tagUnused:
+		return nil
 	}
 	return wire.ErrMalformed
 }

@@ -47,7 +47,7 @@ func (r *Replica) KeptDisk(v Intact) { r.intact = v.clone() }
 // A disk that merely has no shard does not show that: it may be a snapshot from before the node had any.
 func (r *Replica) Unused() { r.unused = true }
 
-// Mend notes what a lost disk has since made good, and which epochs have come back. It reports whether there is more to save.
+// Mend notes what a lost disk has since made good, and reports whether there is more to save.
 // That is for good, so now.Time must have been confirmed.
 func (r *Replica) Mend(now Now) (changed bool) {
 	p := r.network.Params()
@@ -55,13 +55,6 @@ func (r *Replica) Mend(now Now) (changed bool) {
 		r.intact.from, changed = unopened, true
 	}
 	for _, s := range r.stores {
-		if s.watchAside(p, now) {
-			changed = true
-		}
-		if s.setAsideIfCutShort(p, now) {
-			r.disk.nextMark()
-			changed = true
-		}
 		if !r.intact.covers(s) && r.sure(s, now) {
 			r.intact.stores, changed = append(r.intact.stores, s.id()), true
 		}

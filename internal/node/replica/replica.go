@@ -68,11 +68,6 @@ func (r *Replica) AddShard(shard *keyspace.Shard, now Now) {
 // DropEpoch forgets an epoch's shards and registrations.
 func (r *Replica) DropEpoch(epoch uint32) {
 	r.forgotten = max(r.forgotten, epoch+1)
-	for _, s := range r.stores {
-		if s.epoch() < epoch && s.epoch() >= r.intact.from { // It stays, and has lost nothing.
-			r.intact.stores = append(r.intact.stores, s.id())
-		}
-	}
 	r.intact.dropEpoch(epoch)
 	r.stores = slices.DeleteFunc(r.stores, func(s *store) bool { return s.epoch() == epoch })
 }
@@ -143,7 +138,7 @@ func (r *Replica) Lookup(q *message.Lookup, now Now) message.Reply {
 	}
 	reply := message.Answer(&found)
 	// A client takes five replicas' word for "none", since one may lie. That one must not have misled another of them.
-	if !r.knows(s, region, now) || s.awaits(region, now) || s.behindTheJump(region, now) || vacant && !r.sure(s, now) && !s.catchUp.assured[region] {
+	if !r.knows(s, region, now) || s.awaits(region, now) || vacant && !r.sure(s, now) && !s.catchUp.assured[region] {
 		reply = catchingUp(&message.Held{Found: found, Seconds: r.holdLeft(s, now)}) // The client can at least dial these.
 	}
 	reply.Common = len(reply.Body) // the other replicas are likely to send the same

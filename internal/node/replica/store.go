@@ -31,7 +31,6 @@ type store struct {
 	peers      []*peer       // in the order in which they are repaired
 	nextRepair time.Duration // as Now.Up
 	catchUp    catchUp
-	aside      *aside // nil unless its epoch has seemed past
 }
 
 type entry struct {

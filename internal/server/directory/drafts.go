@@ -23,13 +23,11 @@ import (
 const (
 	draftFile     = "draft-%d" // by epoch
 	draftInterval = time.Second
-	// longestStay is for how many epochs the time can be ahead by any amount, and still be set back.
-	longestStay = 100
 	// MaxRecalled bounds the drafts that are read from one gateway, and that a restore carries over.
 	MaxRecalled = 16 * placement.MaxDrafts
 )
 
-// A DraftKeeper is a gateway's copy of the council's drafts, from some weeks ago on. It
+// A DraftKeeper is a gateway's copy of the council's drafts, from the previous epoch on. It
 // shows only what is on its disk, since members sign on the strength of that.
 type DraftKeeper struct {
 	source *Source
@@ -92,15 +90,11 @@ func (k *DraftKeeper) prune() {
 }
 
 // outdated returns the epochs whose drafts can go. The lock must be held.
-//
-// Epochs that seem past come again if a restore sets the time back, and it then needs their drafts. So many
-// stay, and the earliest always go first: from that a restore can tell whether any that it needs has gone.
 func (k *DraftKeeper) outdated() []uint32 {
 	if !k.source.Clock.IsSet() {
 		return nil
 	}
-	spare := len(Outdated(k.source.Config, k.drafts)) - longestStay - int(k.source.Network.Params().Ahead)
-	return slices.Sorted(maps.Keys(k.drafts))[:max(spare, 0)]
+	return Outdated(k.source.Config, k.drafts)
 }
 
 // offered returns the headers of the members' drafts, each with one unverified signature from every member that has it.
@@ -228,9 +222,6 @@ func AnswerDrafts(drafts placement.Drafts, req *message.RawRequest) message.Repl
 // ErrKeepsNoDrafts means that a gateway is of a version from before drafts.
 var ErrKeepsNoDrafts = errors.New("the gateway keeps no drafts")
 
-// ErrTooLateToGoBack means that a gateway has dropped drafts of epochs that would come again.
-var ErrTooLateToGoBack = errors.New("the time has been ahead for too long to be set back, since epochs would get a second directory")
-
 // DraftsAt returns the unverified headers of the drafts that a gateway has, at least those from an epoch on. Any goroutine may call it.
 func (s *Source) DraftsAt(ctx context.Context, g record.Gateway, from uint32) (drafts placement.Drafts, err error) {
 	for len(drafts) < MaxRecalled {
@@ -254,28 +245,24 @@ func (s *Source) DraftsAt(ctx context.Context, g record.Gateway, from uint32) (d
 }
 
 // Drafted is Published for drafts, and is called after it. It returns that of the latest era for each epoch not yet published.
-// If the time is to go back to the Source's, it fails unless the gateways still have all that they saved from then on.
-func (s *Source) Drafted(ctx context.Context, without []string, published []*placement.Table, timeBack bool) (placement.Drafts, error) {
+func (s *Source) Drafted(ctx context.Context, without []string, published []*placement.Table) (placement.Drafts, error) {
 	drafts := map[uint32]placement.Draft{}
 	for _, g := range s.Network.Roster().Gateways {
 		if slices.Contains(without, g.URL) {
 			continue
 		}
-		if err := s.collectDrafts(ctx, g, published, drafts, timeBack); err != nil && !errors.Is(err, ErrKeepsNoDrafts) {
+		if err := s.collectDrafts(ctx, g, published, drafts); err != nil && !errors.Is(err, ErrKeepsNoDrafts) {
 			return nil, fmt.Errorf("gateway %s: %w", g.URL, err)
 		}
 	}
 	return slices.Collect(maps.Values(drafts)), nil
 }
 
-func (s *Source) collectDrafts(ctx context.Context, g record.Gateway, published []*placement.Table, drafts map[uint32]placement.Draft, timeBack bool) error {
+func (s *Source) collectDrafts(ctx context.Context, g record.Gateway, published []*placement.Table, drafts map[uint32]placement.Draft) error {
 	ctx, cancel := context.WithTimeout(ctx, collectTimeout)
 	defer cancel()
 	headers, err := s.DraftsAt(ctx, g, 0)
 	now := s.Network.Params().EpochAt(s.Clock.Now())
-	if timeBack && s.mayHaveDropped(headers, now) {
-		return ErrTooLateToGoBack
-	}
 	for _, h := range headers {
 		epoch := h.Header.Epoch
 		issued := slices.ContainsFunc(published, func(t *placement.Table) bool { return t.Header().Epoch == epoch })
@@ -297,18 +284,4 @@ func (s *Source) collectDrafts(ctx context.Context, g record.Gateway, published 
 		drafts[epoch] = h
 	}
 	return err
-}
-
-// mayHaveDropped reports whether a gateway that lists some drafts may have dropped one from an epoch on. It drops
-// only its earliest, and only when it has over longestStay. A hostile one cannot make up so many.
-func (s *Source) mayHaveDropped(headers placement.Drafts, from uint32) bool {
-	later := map[uint32]bool{}
-	for _, h := range headers {
-		if h.Header.Epoch <= from {
-			return false
-		} else if h.Certified(s.Network) {
-			later[h.Header.Epoch] = true
-		}
-	}
-	return len(later) >= longestStay
 }

@@ -1,7 +1,6 @@
 package directory_test
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -40,89 +39,27 @@ func sourceConfig(o *standin.Overlay, dir string, epoch uint32) directory.Config
 	return cfg
 }
 
-// goBack has the time jump by some epochs, and then run for some more. A restore that then sets it back needs the
-// draft of every epoch that has a directory and has not truly ended. It returns those that the restore lacks.
-// On its way the time stops briefly after each of the shorter jumps, and the gateway restarts.
-func goBack(t *testing.T, jump, lived uint32, shorter ...uint32) (lost []uint32, err error) {
-	const start = 120 // the epoch in which it jumps
-	o := standin.NewOverlay(t, 9, time.Hour, time.Minute)
-	o.StartCouncil(o.Answer)
-	p, dir := o.Network.Params(), filepath.Join(o.GatewayConfig().Dir, "data")
-	var needed []uint32
-	for epoch := range start + jump + lived + p.Ahead + 1 {
-		drafted := func(by uint32) bool { return epoch >= start+by && epoch <= start+by+p.Ahead }
-		if epoch > start+p.Ahead && epoch < start+jump && !slices.ContainsFunc(shorter, drafted) {
-			continue
-		}
-		if saveDraft(t, o, epoch); epoch >= start+lived {
-			needed = append(needed, epoch)
-		}
-	}
-	keeper := directory.Open(sourceConfig(o, dir, start)).KeepDrafts()
-	hasOldest := func() bool {
-		return slices.ContainsFunc(keeper.Drafts(), func(d placement.Draft) bool { return d.Header.Epoch == 0 })
-	}
-	if !hasOldest() {
-		t.Fatal("the drafts were not read")
-	}
-	o.Start("keeper", func(ctx context.Context) error { keeper.Run(ctx); return nil })
-	o.Eventually("the oldest draft to go", func() bool { return !hasOldest() })
-	o.Stop("keeper")
-	for _, by := range append(shorter, jump+lived) {
-		directory.Open(sourceConfig(o, dir, start+by)).KeepDrafts().Prune()
-	}
-
-	o.StartGateway(o.GatewayConfig())
-	restore := directory.NewSource(sourceConfig(o, t.TempDir(), start+lived))
-	drafts, err := restore.Drafted(t.Context(), nil, nil, true)
-	if errors.Is(err, directory.ErrTooLateToGoBack) {
-		if _, err := restore.Drafted(t.Context(), nil, nil, false); err != nil {
-			t.Errorf("a restore that keeps the time: %v", err)
-		}
-	}
-	return slices.DeleteFunc(needed, func(epoch uint32) bool {
-		return slices.ContainsFunc(drafts, func(d placement.Draft) bool { return d.Header.Epoch == epoch })
-	}), err
-}
-
-func keepsDraftsOfAJump(t *testing.T, jump, lived uint32, shorter ...uint32) {
-	if lost, err := goBack(t, jump, lived, shorter...); len(lost) > 0 || err != nil {
-		t.Errorf("a restore lacks the drafts of epochs %v: %v", lost, err)
-	}
-}
-
-func TestAJumpOfTimeKeepsTheDraftsOfThePresent(t *testing.T) {
-	for _, c := range []struct{ jump, lived uint32 }{{5, 0}, {15, 30}, {40, 0}, {40, 20}, {1460, 7}, {1460, 16}} {
-		t.Run(fmt.Sprintf("%d epochs after a jump of %d", c.lived, c.jump), func(t *testing.T) {
-			t.Parallel()
-			keepsDraftsOfAJump(t, c.jump, c.lived)
-		})
-	}
-}
-
-// The first epochs after the jump have been lived through, and will come again.
-func TestALongStayAheadKeepsDraftsOfTheFuture(t *testing.T) {
+func TestAGatewayDropsOnlyTheDraftsOfPastEpochs(t *testing.T) {
 	t.Parallel()
-	keepsDraftsOfAJump(t, 40, 40)
-	keepsDraftsOfAJump(t, 1460, 100)
-	keepsDraftsOfAJump(t, 100, 300)
-}
-
-func TestTheTimeIsNotSetBackOnceDraftsAreGone(t *testing.T) {
-	for name, c := range map[string]struct {
-		jump, lived uint32
-		shorter     []uint32
-	}{"a long stay": {200, 120, nil}, "many jumps": {200, 0, []uint32{20, 40, 60, 80, 100, 120, 140, 160, 180}}} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			if lost, err := goBack(t, c.jump, c.lived, c.shorter...); !errors.Is(err, directory.ErrTooLateToGoBack) {
-				t.Errorf("the restore goes on without the drafts of epochs %v: %v", lost, err)
-			}
-		})
+	const now = 20
+	o := standin.NewOverlay(t, 9, time.Hour, time.Minute)
+	var want, kept []uint32
+	for epoch := range now + o.Network.Params().Ahead + 1 {
+		if saveDraft(t, o, epoch); epoch+1 >= now {
+			want = append(want, epoch)
+		}
+	}
+	cfg := sourceConfig(o, filepath.Join(o.GatewayConfig().Dir, "data"), now)
+	directory.Open(cfg).KeepDrafts().Prune()
+	for _, d := range directory.Open(cfg).KeepDrafts().Drafts() {
+		kept = append(kept, d.Header.Epoch)
+	}
+	if slices.Sort(kept); !slices.Equal(kept, want) {
+		t.Errorf("it keeps the drafts of epochs %v, want %v", kept, want)
 	}
 }
 
-// Drafts that are left from jumps must not hide those of the present, for which members wait.
+// Old drafts must not hide those of the present, for which members wait.
 func TestAFullListOfDraftsShowsThePresent(t *testing.T) {
 	t.Parallel()
 	const held = 2*placement.MaxDrafts + 5
@@ -151,12 +88,4 @@ func TestAnOlderVersionIsShownTheLatestDrafts(t *testing.T) {
 			t.Errorf("in epoch %d it lists %d drafts: %v", now, len(drafts), err)
 		}
 	}
-}
-
-// The drafts of the first jump must not push out those of the present.
-func TestASecondJumpKeepsTheDraftsOfThePresent(t *testing.T) {
-	t.Parallel()
-	keepsDraftsOfAJump(t, 80, 0, 40)
-	keepsDraftsOfAJump(t, 120, 0, 20, 40, 60, 80, 100)
-	keepsDraftsOfAJump(t, 20, 5, 10)
 }
