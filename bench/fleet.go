@@ -12,11 +12,11 @@ import (
 	"sync"
 	"time"
 
-	"example.com/hopscotch/internal/gateway"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/server/frontdoor"
 	"example.com/hopscotch/internal/server/rpc"
 	"example.com/hopscotch/internal/varnia/standin"
 )
@@ -45,7 +45,7 @@ func newFleet() *fleet {
 	for i := range addrs {
 		addrs[i] = fmt.Sprintf("127.99.%d.1:%d", 1+i, 2000+os.Getpid()%10000)
 	}
-	f.gateway = record.Gateway{URL: "https://gateway.example/", Addr: addrs[0], Pin: gateway.Pin(standin.Seed("gateway", 0))}
+	f.gateway = record.Gateway{URL: "https://gateway.example/", Addr: addrs[0], Pin: frontdoor.Pin(standin.Seed("gateway", 0))}
 	f.Council = must(standin.NewCouncil(record.DefaultParams(time.Now()), addrs[1:][:councilSize], addrs[1+councilSize:], f.gateway))
 	check(os.WriteFile(filepath.Join(f.dir, "network"), f.Network.File(), 0o600))
 

@@ -17,6 +17,7 @@ import (
 	"example.com/hopscotch/internal/node"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/server/frontdoor"
 	"example.com/hopscotch/internal/server/rpc"
 	"example.com/hopscotch/internal/tunnel/tunnelserver"
 	"example.com/hopscotch/internal/varnia/standin"
@@ -49,7 +50,7 @@ func newOverlay(nodes int) *overlay {
 	params := record.DefaultParams(time.Now())
 	params.PuzzleKiB, params.NodeEffort = 8, 2
 	seed := standin.Seed("gateway", 0)
-	front := record.Gateway{URL: "https://gateway.example/", Addr: addrs[0], Pin: gateway.Pin(seed)}
+	front := record.Gateway{URL: "https://gateway.example/", Addr: addrs[0], Pin: frontdoor.Pin(seed)}
 	o.Council = must(standin.NewCouncil(params, addrs[1:][:councilSize], addrs[1+councilSize:], front))
 
 	for i, m := range o.Network.Roster().Members {

@@ -10,11 +10,11 @@ import (
 const module = "example.com/hopscotch/"
 
 var (
-	roles = []string{"internal/council", "internal/gateway", "internal/node", "internal/portal", "internal/relay"}
+	roles = []string{"internal/council", "internal/gateway", "internal/lifeline", "internal/node", "internal/portal", "internal/relay"}
 	// Pure packages have no network, disk or clock.
 	pure = []string{
 		"internal/council/sharedkey", "internal/council/state", "internal/proto/keyspace", "internal/proto/lookup", "internal/proto/message",
-		"internal/portal/liveness", "internal/proto/bls", "internal/proto/ladder", "internal/proto/timebound", "internal/proto/puzzle", "internal/proto/record",
+		"internal/portal/liveness", "internal/proto/bls", "internal/proto/ladder", "internal/proto/timebound", "internal/proto/puzzle", "internal/proto/pass", "internal/proto/record",
 		"internal/seating", "internal/proto/reach", "internal/proto/wire", "internal/proto/keyspace/placement", "internal/proto/message/control", "internal/proto/message/recipient", "internal/proto/bls/blssign", "internal/server/puzzlecheck",
 	}
 	// An app that embeds the client gets these, and nothing else from outside.
@@ -29,7 +29,7 @@ var (
 		"internal/council", "internal/gateway", "internal/node", "internal/portal", "cmd/internal/launcher", "internal/server/founding",
 		"internal/server/listener", "internal/limit/admission", "internal/server/directory", "internal/server/forward",
 		"internal/proto/keyspace/placement", "internal/proto/message/control", "internal/proto/message/recipient", "internal/node/replica", "internal/server/rpc", "internal/seating",
-		"internal/tunnel/tunnelserver", "internal/uplink/uplinkserver",
+		"internal/tunnel/tunnelserver", "internal/uplink/uplinkserver", "internal/lifeline", "internal/server/frontdoor",
 		"internal/server/puzzlecheck", "internal/proto/bls/blssign",
 		"github.com/cometbft", "github.com/libp2p/go-libp2p",
 	}

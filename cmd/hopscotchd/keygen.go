@@ -9,14 +9,14 @@ import (
 
 	"example.com/hopscotch/cmd/internal/cli"
 	"example.com/hopscotch/internal/council"
-	"example.com/hopscotch/internal/gateway"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/server/founding"
+	"example.com/hopscotch/internal/server/frontdoor"
 )
 
 var keygenCommand = cli.Command{
 	Name:    "keygen",
-	Arg:     "council|gateway|portal",
+	Arg:     "council|gateway|portal|lifeline",
 	Summary: "make a server's secret key, and print its public descriptor",
 	Help: `Makes a secret key in --dir, unless there is one, and prints the descriptor by which a
 network lists it. Send the descriptor to whoever founds or amends the network, and
@@ -24,25 +24,27 @@ confirm its fingerprint by another channel. The key never leaves this machine.
 
   hopscotchd keygen council --addr HOST:7100 --consensus-addr HOST:7101 > me.descriptor
   hopscotchd keygen gateway --url https://HOST/ --front CDN-NAME > me.descriptor
-  hopscotchd keygen portal --operator-key FILE > me.descriptor`,
+  hopscotchd keygen portal --operator-key FILE > me.descriptor
+  hopscotchd keygen lifeline --url https://HOST/ --front CDN-NAME --portal-addr HOST:7200 > me.descriptor`,
 	Setup: func(fs *cli.Flags) cli.Action {
-		var addr, consensus string
+		var addr, consensus, forPortals string
 		dir := fs.String("dir", "", "keep the key in `DIR` (default: as for the role's own command)")
-		fs.Address(&addr, "addr", "council: its public `ADDR`; gateway: the one to dial, if not the front's")
+		fs.Address(&addr, "addr", "council: its public `ADDR`; gateway, lifeline: the one to dial, if not the front's")
 		fs.Address(&consensus, "consensus-addr", "council: the `ADDR` at which other members reach it")
-		url := fs.String("url", "", "gateway: the `URL` that clients send requests to")
+		fs.Address(&forPortals, "portal-addr", "lifeline: the `ADDR` at which portals reach it")
+		url := fs.String("url", "", "gateway, lifeline: the `URL` that clients send requests to")
 		// Shows the censor a CDN's name in place of the gateway's. Unset, since it needs a CDN that allows that; set it whenever
 		// there is one. The gain against blocking was not measured. Journal 191 has a front's padding.
-		front := fs.String("front", "", "gateway: the `NAME` that the censor sees, if not the URL's")
+		front := fs.String("front", "", "gateway, lifeline: the `NAME` that the censor sees, if not the URL's")
 		// Lets a gateway do without a CDN or a certificate. Off, since a censor can then block it by address; use it only where
 		// there is no CDN. Gain not measured; journal 360 only mentions it.
-		pin := fs.Bool("pin", false, "gateway: clients reach it directly and check its own key, not a certificate")
+		pin := fs.Bool("pin", false, "gateway, lifeline: clients reach it directly and check its own key, not a certificate")
 		operatorKey := addOperatorKeyFlag(fs)
 		return func(context.Context) error {
 			role := fs.Arg(0)
-			required, ok := map[string][]string{"council": {"addr", "consensus-addr"}, "gateway": {"url"}, "portal": {"operator-key"}}[role]
+			required, ok := map[string][]string{"council": {"addr", "consensus-addr"}, "gateway": {"url"}, "portal": {"operator-key"}, "lifeline": {"url", "portal-addr"}}[role]
 			if !ok {
-				return cli.Usagef("say which key to make: council, gateway or portal")
+				return cli.Usagef("say which key to make: council, gateway, portal or lifeline")
 			}
 			*dir = cmp.Or(*dir, cli.DefaultDir(role))
 			if err := fs.Require(append(required, "dir")...); err != nil {
@@ -72,12 +74,16 @@ confirm its fingerprint by another channel. The key never leaves this machine.
 			switch role {
 			case "council":
 				descriptor.Member = new(council.NewMember(seed, 0, addr, consensus))
-			case "gateway":
-				descriptor.Gateway = &record.Gateway{URL: *url, Front: *front, Addr: addr}
+			case "gateway", "lifeline":
+				listed := record.Gateway{URL: *url, Front: *front, Addr: addr}
 				if *pin {
-					descriptor.Gateway.Pin = gateway.Pin(seed)
+					listed.Pin = frontdoor.Pin(seed)
 				}
-				err = descriptor.Gateway.Validate()
+				if err = listed.Validate(); role == "gateway" {
+					descriptor.Gateway = &listed
+				} else {
+					descriptor.Lifeline = &record.Lifeline{Peer: seed.Peer(forPortals), Front: listed}
+				}
 			case "portal":
 				var operator record.Seed
 				operator, err = cli.EnsureKey(*operatorKey)

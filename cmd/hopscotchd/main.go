@@ -13,7 +13,7 @@ func main() {
 		Name:  "hopscotchd",
 		About: "Hopscotch gets people past a censor through volunteers' relays. This program runs its servers.",
 		Commands: append([]cli.Command{
-			launcher.Demo, launcher.Standalone, councilCommand, gatewayCommand, portalCommand, nodeCommand,
+			launcher.Demo, launcher.Standalone, councilCommand, gatewayCommand, portalCommand, lifelineCommand, nodeCommand,
 			keygenCommand, foundCommand, showCommand, linkCommand, fetchCommand, amendCommand, approveCommand, restoreCommand,
 		}, user.Commands...),
 	}.Main()

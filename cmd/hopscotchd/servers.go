@@ -11,6 +11,7 @@ import (
 	"example.com/hopscotch/cmd/internal/cli"
 	"example.com/hopscotch/internal/council"
 	"example.com/hopscotch/internal/gateway"
+	"example.com/hopscotch/internal/lifeline"
 	"example.com/hopscotch/internal/node"
 	"example.com/hopscotch/internal/portal"
 	"example.com/hopscotch/internal/proto/record"
@@ -90,6 +91,33 @@ HTTPS with a key of its own, or plain HTTP for a web server on the same machine.
 		return serverAction(fs, readKey, func(ctx context.Context, s server) error {
 			cfg.Dir, cfg.Seed, cfg.Network, cfg.Host, cfg.Log, cfg.Metrics = s.Dir, s.seed, s.network, s.Host, s.Log, s.Metrics
 			return gateway.Run(ctx, cfg)
+		})
+	},
+}
+
+var lifelineCommand = cli.Command{
+	Name:    "lifeline",
+	Summary: "carry people who have no relay, slowly, from behind a CDN",
+	Help: `Runs a lifeline, which the network must list (see "hopscotchd keygen"). It sees users'
+addresses, and a portal sees where they go, so its operator should run no portal.
+Sizes count requests and answers together.`,
+	Setup: func(fs *cli.Flags) cli.Action {
+		cfg := lifeline.Config{Limits: lifeline.DefaultLimits}
+		fs.Required = []string{"listen", "portal-listen"}
+		fs.Address(&cfg.Listen, "listen", "accept clients' requests on `ADDR`, such as :443")
+		fs.Address(&cfg.PortalListen, "portal-listen", "accept portals on `ADDR`, such as :7200")
+		fs.BoolVar(&cfg.Plain, "plain", false, "serve HTTP without TLS") // Off, as for a gateway.
+		fs.Size(&cfg.Daily, "max-daily", "carry at most `SIZE` a day")
+		fs.Size(&cfg.Allowance, "allowance", "carry at most `SIZE` for one pass, of which a user gets one a week")
+		fs.Size(&cfg.Rate, "client-rate", "carry at most `SIZE` a second for one user")
+		fs.IntVar(&cfg.MaxClients, "max-clients", cfg.MaxClients, "carry at most `N` users at once")
+		return serverAction(fs, cli.ReadKey, func(ctx context.Context, s server) error {
+			if min(cfg.Daily, cfg.Allowance, cfg.Rate, int64(cfg.MaxClients)) <= 0 {
+				return cli.Usagef("a lifeline needs all of its limits: give --max-daily, --allowance, --client-rate and --max-clients values above zero")
+			}
+			yieldProcessors()
+			cfg.Dir, cfg.Seed, cfg.Network, cfg.Host, cfg.Log, cfg.Metrics = s.Dir, s.seed, s.network, s.Host, s.Log, s.Metrics
+			return lifeline.Run(ctx, cfg)
 		})
 	},
 }

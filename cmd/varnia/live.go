@@ -46,6 +46,7 @@ func addLiveFlags(flags *flag.FlagSet) *live.Config {
 	flags.DurationVar(&cfg.Warmup, "warmup", 0, "live: how long before time zero members start (default: by size)")
 	flags.IntVar(&cfg.Layout.Council, "council", 0, "live: council members (default: by size)")
 	flags.IntVar(&cfg.Layout.Gateways, "gateways", 0, "live: gateways (default: by size)")
+	flags.IntVar(&cfg.Layout.Lifelines, "lifelines", 0, "live: lifelines (default: by size)")
 	flags.IntVar(&cfg.Layout.Portals, "portals", 0, "live: portals (default: by size)")
 
 	flags.Func("hosts", "live: all machines' names or addresses, as a `list` with commas, or @FILE", func(list string) (err error) {

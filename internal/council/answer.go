@@ -68,6 +68,8 @@ func (m *member) answer(ctx context.Context, from netip.AddrPort, req *message.R
 		return m.join(ctx, from, req)
 	case message.KindTag:
 		return m.tag(req)
+	case message.KindPass:
+		return m.signPass(req)
 	case message.KindPrivate:
 		return m.private(req)
 	case message.KindClaim:

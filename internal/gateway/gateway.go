@@ -11,26 +11,19 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io"
-	"log"
 	"log/slog"
-	"net"
-	"net/http"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/host/line"
 	"example.com/hopscotch/internal/host/metrics"
-	"example.com/hopscotch/internal/limit/admission"
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/server/directory"
 	"example.com/hopscotch/internal/server/forward"
-	"example.com/hopscotch/internal/server/listener"
+	"example.com/hopscotch/internal/server/frontdoor"
 	"example.com/hopscotch/internal/server/rpc"
 )
 
@@ -58,7 +51,6 @@ type Config struct {
 type Answerer func(context.Context, *message.RawRequest) message.Reply
 
 const (
-	maxConns = 8192 // from clients or the front
 	// directoryCost lets a hundred whole directories be sent at once.
 	directoryCost = quota.MaxPiece / 100
 	maxServers    = 11000 // nodes and council members that a gateway keeps connections to
@@ -73,8 +65,6 @@ type gateway struct {
 	offers      *directory.Offers
 	forwarder   *forward.Forwarder
 	answer      Answerer
-	gate        admission.Gate
-	transfers   *quota.Pool // for requests and replies that wait for their clients
 	directories *directory.Budget
 	callers     callers
 	unanswered  atomic.Int64 // rounds in a row, of its pings to the nodes
@@ -86,10 +76,6 @@ type gateway struct {
 // Run runs a gateway until ctx ends.
 func Run(ctx context.Context, cfg Config) error {
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
-	secure, err := tlsConfig(cfg)
-	if err != nil {
-		return err
-	}
 	ln, err := cfg.Host.Listen(cfg.Listen)
 	if err != nil {
 		return fmt.Errorf("listening (is another gateway using the port?): %w", err)
@@ -100,40 +86,21 @@ func Run(ctx context.Context, cfg Config) error {
 	own := rpc.NewClient(cfg.Network, rpc.PoolConfig{Dial: cfg.Host.Dial})
 	defer own.Close()
 	g := newGateway(cfg, client, own)
-	entrance := listener.New(intakeListener{line.CorkAll(ln), quota.NewPool(maxIntake)}, maxConns)
-	cfg.Metrics.GaugeFunc("gateway_connections", "Connections open.", func() int64 { return int64(entrance.Len()) })
 
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	running, cancel := context.WithCancel(ctx)
 	defer cancel()
-	server := g.httpServer(running)
 	tasks.Go(func() { g.mirror.Run(running) })
 	tasks.Go(func() { g.mirror.WatchRosters(running) })
 	tasks.Go(func() { g.drafts.Run(running) })
 	tasks.Go(func() { g.callItself(running, cfg) })
 	tasks.Go(func() { g.watchNodes(running, cfg) })
-	tasks.Go(func() {
-		<-running.Done()
-		server.Close()
-	})
 	cfg.Log.Info("gateway started", "listen", metrics.Public(ln.Addr().String()))
-	if cfg.Plain {
-		err = server.Serve(entrance)
-	} else {
-		// Package http is not told of the TLS, which is rationed. It knows HTTP/2 by its preface.
-		server.Protocols = new(http.Protocols)
-		server.Protocols.SetHTTP1(true)
-		server.Protocols.SetUnencryptedHTTP2(true)
-		secure.GetConfigForClient, secure.NextProtos = g.admitHello, []string{"h2", "http/1.1"}
-		admitted := &admittedListener{Listener: entrance, secure: secure, conns: make(chan net.Conn), closed: make(chan struct{})}
-		tasks.Go(func() { g.admitConnections(admitted) })
-		err = server.Serve(admitted)
-	}
-	if ctx.Err() != nil {
-		return nil
-	}
-	return err
+	return frontdoor.Serve(running, ln, frontdoor.Config{
+		Role: "gateway", Seed: cfg.Seed, Plain: cfg.Plain, Host: cfg.Host, Metrics: cfg.Metrics,
+		Parse: g.parse, OnShed: g.noteShed, OnJunk: g.junk.Inc,
+	})
 }
 
 func newGateway(cfg Config, client, own *rpc.Client) *gateway {
@@ -143,7 +110,6 @@ func newGateway(cfg Config, client, own *rpc.Client) *gateway {
 	g := &gateway{
 		network:     cfg.Network,
 		clock:       cfg.Host.NewClock(),
-		transfers:   quota.NewPool(maxTransfers),
 		directories: directory.NewBudget(10 * directoryCost),
 		served:      requests("served"),
 		shed:        requests("shed"),
@@ -167,31 +133,8 @@ func newGateway(cfg Config, client, own *rpc.Client) *gateway {
 	cfg.Metrics.Check("nodes", g.checkNodes)
 	cfg.Metrics.Check("council", g.checkCouncil)
 	if !cfg.Plain {
-		pin := Pin(cfg.Seed)
-		cfg.Metrics.Check("key", func() error { return checkPin(cfg.Network.Roster().Gateways, pin) })
+		pin := frontdoor.Pin(cfg.Seed)
+		cfg.Metrics.Check("key", func() error { return frontdoor.CheckPin(cfg.Network.Roster().Gateways, pin) })
 	}
 	return g
-}
-
-// slowestClient is how long a client may take to send a request. It can be generous,
-// since slow clients are evicted as soon as their places are needed.
-const slowestClient = time.Minute
-
-func (g *gateway) httpServer(ctx context.Context) *http.Server {
-	return &http.Server{
-		Handler:        g,
-		ReadTimeout:    slowestClient,
-		WriteTimeout:   2 * slowestClient,
-		IdleTimeout:    75 * time.Second,
-		MaxHeaderBytes: 8 << 10,
-		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams:          128,
-			MaxReadFrameSize:              16 << 10,
-			MaxReceiveBufferPerConnection: 2 * maxRequest,
-			MaxReceiveBufferPerStream:     maxRequest,
-		},
-		ErrorLog:    log.New(io.Discard, "", 0), // it would name clients
-		BaseContext: func(net.Listener) context.Context { return ctx },
-		ConnContext: withCaller,
-	}
 }

@@ -12,6 +12,7 @@ import (
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/server/directory"
+	"example.com/hopscotch/internal/server/frontdoor"
 	"example.com/hopscotch/internal/server/rpc"
 )
 
@@ -60,7 +61,7 @@ func (c *callers) check(roster *record.Roster) error {
 
 // callItself calls each listed address that may be this gateway's, whenever it is idle under the first rules, until ctx ends.
 func (g *gateway) callItself(ctx context.Context, cfg Config) {
-	pin := Pin(cfg.Seed)
+	pin := frontdoor.Pin(cfg.Seed)
 	for ; ctx.Err() == nil && !g.network.Roster().HasSecondRules(); host.Sleep(ctx, directory.DepositAtLeast/2) {
 		var calls sync.WaitGroup
 		for _, listed := range g.network.Roster().Gateways {

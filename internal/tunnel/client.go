@@ -166,6 +166,16 @@ func (c *Client) Status() Status {
 	return c.present.status()
 }
 
+// Portal returns the portal of the present session, if there is one.
+func (c *Client) Portal() (record.Portal, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.present == nil {
+		return record.Portal{}, false
+	}
+	return record.Portal{Key: c.present.portal.key, Operator: c.present.portal.operator}, true
+}
+
 // Changed is signalled, for one reader, when the Status may have changed in more than Delivered and Owed.
 func (c *Client) Changed() <-chan struct{} { return c.changed }
 

@@ -81,6 +81,11 @@ func Dial(ctx context.Context, dialer carrier.Dialer, route Route, progress func
 	if err != nil {
 		return nil, err
 	}
+	return c.ifVacant()
+}
+
+// ifVacant returns c if its portal will take a session, and otherwise closes it.
+func (c *Conn) ifVacant() (_ *Conn, err error) {
 	switch vacancy := c.TLS.OCSPResponse(); {
 	case len(vacancy) == 0:
 		err = errProtocol
@@ -111,17 +116,36 @@ func DialEvenIfFull(ctx context.Context, dialer carrier.Dialer, route Route, pro
 	// A carrier gives only whole records, or what is in order, so its socket is watched as well.
 	arrivals := new(line.Progress)
 	dialer.Sockets.DialTCP, dialer.Sockets.DialUDP = arrivals.Dialer(dialer.Sockets.DialTCP), arrivals.Dialer(dialer.Sockets.DialUDP)
-	stopWatching := func() bool { return true } // false if ctx has closed the connection
-	outer := &lazyConn{dial: func(first []byte) (net.Conn, error) {
+	c, err := connect(ctx, func(first []byte) (net.Conn, error) {
 		conn, err := route.DialRelay(ctx, dialer, first)
 		if err == nil {
-			stopWatching = context.AfterFunc(ctx, func() { conn.Close() })
 			progress(ReachedRelay)
+		}
+		return conn, err
+	}, route.Operator, arrivals)
+	if err != nil {
+		return nil, err
+	}
+	progress(ReachedPortal)
+	// An answer takes one round trip, and the dial took at least one, so its time is a safe bound.
+	// So is the time since TCP connected. A far longer wait before that was a break in the path, and would hide the next.
+	rest := time.Since(began) - connecting
+	c.lateAfter, c.timing = lateMargin+rest+min(connecting, 2*rest), resumable.TimingOf(route.Secret.Shape())
+	return c, nil
+}
+
+// connect does the handshake with a portal, over the stream that open returns. The Conn has yet to be timed.
+func connect(ctx context.Context, open func(first []byte) (net.Conn, error), operator record.Key, arrivals *line.Progress) (*Conn, error) {
+	stopWatching := func() bool { return true } // false if ctx has closed the connection
+	outer := &lazyConn{dial: func(first []byte) (net.Conn, error) {
+		conn, err := open(first)
+		if err == nil {
+			stopWatching = context.AfterFunc(ctx, func() { conn.Close() })
 		}
 		return conn, err
 	}}
 	corked := line.Cork(&noRoomReader{Conn: arrivals.Conn(outer)})
-	inner, portal, err := handshakeWithPortal(corked, route.Operator)
+	inner, portal, err := handshakeWithPortal(corked, operator)
 	if !stopWatching() {
 		err = ctx.Err()
 	}
@@ -131,12 +155,7 @@ func DialEvenIfFull(ctx context.Context, dialer carrier.Dialer, route Route, pro
 		}
 		return nil, WithoutAddress(err)
 	}
-	progress(ReachedPortal)
-	// An answer takes one round trip, and the dial took at least one, so its time is a safe bound.
-	// So is the time since TCP connected. A far longer wait before that was a break in the path, and would hide the next.
-	rest := time.Since(began) - connecting
-	lateAfter := lateMargin + rest + min(connecting, 2*rest)
-	return &Conn{TLS: inner, raw: corked, portal: portal, lateAfter: lateAfter, heard: arrivals.Last, timing: resumable.TimingOf(route.Secret.Shape())}, nil
+	return &Conn{TLS: inner, raw: corked, portal: portal, heard: arrivals.Last}, nil
 }
 
 func handshakeWithPortal(outer net.Conn, operator record.Key) (*tls.Conn, portalID, error) {

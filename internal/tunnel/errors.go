@@ -22,6 +22,9 @@ type FullError struct {
 	why        string
 }
 
+// Full returns a FullError whose text is why.
+func Full(retryAfter time.Duration, why string) *FullError { return &FullError{retryAfter, why} }
+
 func (e *FullError) Error() string { return e.why }
 
 var (

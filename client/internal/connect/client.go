@@ -227,6 +227,11 @@ func (c *Client) Connect(ctx context.Context) error {
 	}
 }
 
+// AwaitRelay returns once the tunnel runs through a relay, and not a lifeline.
+func (c *Client) AwaitRelay(ctx context.Context) error {
+	return c.await(ctx, func() bool { return c.up() && !c.status.Lifeline })
+}
+
 // begin starts the client, if nothing has yet. The lock must be held.
 func (c *Client) begin() {
 	if !c.started && c.ctx.Err() == nil {

@@ -17,6 +17,8 @@ type Status struct {
 	// Dormant goes with the phase Connected. Nothing has used the tunnel for a while, so the
 	// client has closed it and sends nothing. It reconnects when the tunnel is next wanted.
 	Dormant bool `json:"dormant,omitempty"`
+	// Lifeline says that the tunnel runs through one, while the client looks for a relay.
+	Lifeline bool `json:"lifeline,omitempty"`
 
 	PuzzleDone  float64       `json:"puzzle_done,omitempty"`    // from 0 to 1, while Solving
 	PuzzleLeft  time.Duration `json:"puzzle_left_ns,omitempty"` // an estimate

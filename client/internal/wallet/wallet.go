@@ -13,6 +13,7 @@ import (
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/ladder"
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/pass"
 	"example.com/hopscotch/internal/proto/reach"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
@@ -33,6 +34,7 @@ type Wallet struct {
 	Identity *Identity
 	Spares   []Spare
 	Puzzle   *Puzzle
+	Pass     *pass.Held // for the lifelines
 	// SpareDue is when to begin the next puzzle. It is random, so that the
 	// council cannot tie a voucher to the identity that was issued before it.
 	SpareDue time.Time
@@ -217,6 +219,9 @@ func (w *Wallet) Code(c *wire.Codec) {
 	}
 	if c.More() {
 		wire.List(c, &w.InvitedBefore, MaxSpares)
+	}
+	if c.More() {
+		wire.Option(c, &w.Pass)
 	}
 }
 

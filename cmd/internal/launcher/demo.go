@@ -91,7 +91,7 @@ func (d *demo) show(ctx context.Context) error {
 		return err
 	}
 	defer linkClient(d.client().Dir)()
-	fmt.Println("starting a council, gateways, nodes, portals, relays and a client")
+	fmt.Println("starting a council, gateways, nodes, portals, a lifeline, relays and a client")
 	return d.run(ctx, d.processes, func() error {
 		if err := d.await(ctx, d.client(), "http://"+page.Addr); err != nil {
 			return err

@@ -23,6 +23,7 @@ var population = []struct {
 	{"gateway", 2, "metrics listen"},
 	{"node", nodeCount, "metrics listen"},
 	{"portal", 2, "metrics enroller ingress egress"},
+	{"lifeline", 1, "metrics listen portal-listen"},
 	{"relay", 20, "metrics listen"},
 	{"client", 1, "metrics socks"},
 }
@@ -86,7 +87,7 @@ func (d *demo) setArgs(clientLink, relayLink string) {
 		case "portal":
 			p.Args = append(p.Args, "--operator-key", d.operatorKey(), "--allow", "127.0.0.0/8,::1/128", "--egress", ipOf(p.Addrs["egress"]))
 		}
-		for _, name := range []string{"listen", "enroller", "ingress", "socks", "metrics"} {
+		for _, name := range []string{"listen", "portal-listen", "enroller", "ingress", "socks", "metrics"} {
 			if addr, ok := p.Addrs[name]; ok {
 				p.Args = append(p.Args, "--"+name, addr)
 			}

@@ -74,9 +74,10 @@ func (n *network) found(ctx context.Context, flags ...string) error {
 	found := append([]string{"found"}, flags...)
 	for _, p := range n.processes {
 		flags, listed := map[string][]string{
-			"council": {"--addr", p.Addrs["listen"], "--consensus-addr", p.Addrs["consensus"]},
-			"gateway": {"--url", "https://" + p.Addrs["listen"] + "/", "--pin"},
-			"portal":  {"--operator-key", n.operatorKey()},
+			"council":  {"--addr", p.Addrs["listen"], "--consensus-addr", p.Addrs["consensus"]},
+			"gateway":  {"--url", "https://" + p.Addrs["listen"] + "/", "--pin"},
+			"portal":   {"--operator-key", n.operatorKey()},
+			"lifeline": {"--url", "https://" + p.Addrs["listen"] + "/", "--pin", "--portal-addr", p.Addrs["portal-listen"]},
 		}[p.Role]
 		if !listed {
 			continue
@@ -119,7 +120,7 @@ func (l links) String() string {
 // run starts the given processes, and calls announce. Unless that fails, they run until ctx ends.
 func (n *network) run(ctx context.Context, processes []*process, announce func() error) error {
 	// Relays stop before the servers that they withdraw through.
-	defer n.stop("portal", "gateway", "node", "council")
+	defer n.stop("lifeline", "portal", "gateway", "node", "council")
 	defer n.stop("client", "relay")
 	for _, p := range processes {
 		if err := n.start(p); err != nil {

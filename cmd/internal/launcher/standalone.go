@@ -54,9 +54,9 @@ The links will stay the same.`
 var Standalone = cli.Command{
 	Name:    "standalone",
 	Summary: "run a real network on this one server",
-	Help: `Runs a council of one, a gateway, a node, a portal and a relay, and prints the links for
-users and volunteers. The first run founds the network, and writes each role's flags to
-DIR/ROLE.conf. Edit those files as you like, or remove one to stop running that role.
+	Help: `Runs a council of one, a gateway, a node, a portal, a relay and a lifeline, and prints
+the links for users and volunteers. The first run founds the network, and writes each
+role's flags to DIR/ROLE.conf. Edit those as you like, or remove one to stop that role.
 The network can grow by amendments, and keep its users.
 
 ` + strings.TrimSpace(unprotected),
@@ -66,7 +66,7 @@ The network can grow by amendments, and keep its users.
 		fs.Required = []string{"ip", "dir"}
 		fs.TextVar(&s.ip, "ip", netip.Addr{}, "this server's public `IP` address")
 		fs.UintVar(&s.gatewayPort, "gateway-port", 443, "at the first run, put the gateway on this `PORT`")
-		fs.TextVar(&s.metrics, "metrics", netip.MustParseAddrPort("127.0.0.1:9700"), "serve the five roles' metrics on this private `ADDR` and the next ports")
+		fs.TextVar(&s.metrics, "metrics", netip.MustParseAddrPort("127.0.0.1:9700"), "serve the six roles' metrics on this private `ADDR` and the next ports")
 		return func(ctx context.Context) (err error) {
 			if s.dir, err = filepath.Abs(*dir); err != nil {
 				return err
@@ -150,7 +150,7 @@ func (s *standalone) create(ctx context.Context) error {
 	// Only the gateway has a well-known port, so that scanning for a set of ports finds no such servers.
 	ports := rand.Perm(22000)
 	port := map[string]uint{"gateway": s.gatewayPort}
-	for i, name := range []string{"council", "consensus", "node", "enroller", "ingress", "relay"} {
+	for i, name := range []string{"council", "consensus", "node", "enroller", "ingress", "relay", "lifeline", "lifeline's uplink"} {
 		port[name] = uint(10000 + ports[i]) // Outgoing connections take ports from 32768 up.
 	}
 	public := func(name string) string { return net.JoinHostPort(s.ip.String(), fmt.Sprint(port[name])) }
@@ -168,6 +168,7 @@ func (s *standalone) create(ctx context.Context) error {
 	add("node", map[string]string{"listen": public("node")})
 	add("portal", map[string]string{"enroller": public("enroller"), "ingress": public("ingress")})
 	add("relay", map[string]string{"listen": public("relay")})
+	add("lifeline", map[string]string{"listen": public("lifeline"), "portal-listen": public("lifeline's uplink")})
 
 	// The usual puzzle for a node would keep the operator waiting for minutes.
 	if err := s.found(ctx, "--min-nodes", "1", "--node-effort", fmt.Sprint(puzzle.Shipped.Effort)); err != nil {
@@ -179,9 +180,10 @@ func (s *standalone) create(ctx context.Context) error {
 	}
 	network := "network " + s.networkFile()
 	flags := map[string][]string{
-		"council": {network, "listen " + listen("council"), "consensus-listen " + listen("consensus")},
-		"gateway": {network, "listen " + listen("gateway")},
-		"node":    {network, "listen " + listen("node"), "advertise " + public("node")},
+		"council":  {network, "listen " + listen("council"), "consensus-listen " + listen("consensus")},
+		"gateway":  {network, "listen " + listen("gateway")},
+		"node":     {network, "listen " + listen("node"), "advertise " + public("node")},
+		"lifeline": {network, "listen " + listen("lifeline"), "portal-listen " + listen("lifeline's uplink")},
 		"relay": {
 			"link " + l.volunteers, "listen " + listen("relay"), "advertise " + public("relay"), "bind " + local.String(),
 			"max-rate none", "max-monthly none", // It may be the only relay.

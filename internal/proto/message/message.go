@@ -52,6 +52,7 @@ const (
 	KindReport   Kind = 38
 	KindEnroller Kind = 44
 	KindTag      Kind = 40
+	KindPass     Kind = 41
 	KindPrivate  Kind = 45
 	KindClaim    Kind = 47
 	KindCopies   Kind = 51

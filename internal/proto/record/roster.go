@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -14,15 +15,16 @@ import (
 // A Roster lists the parties that a network trusts, and its settings. Each
 // version after the first is signed by the council of the version before.
 type Roster struct {
-	Version   uint32    `json:"version"`         // counts from 0
-	Since     uint32    `json:"since"`           // the epoch in which it was agreed
-	Era       uint32    `json:"era"`             // how often the council has been restored from a backup
-	Origin    Hash      `json:"origin,omitzero"` // SHA-256 of the state that the last restore began from
-	Params    Params    `json:"params"`
-	Threshold uint8     `json:"threshold"`
-	Members   []Member  `json:"members"`
-	Gateways  []Gateway `json:"gateways"`
-	Portals   []Portal  `json:"portals"`
+	Version   uint32     `json:"version"`         // counts from 0
+	Since     uint32     `json:"since"`           // the epoch in which it was agreed
+	Era       uint32     `json:"era"`             // how often the council has been restored from a backup
+	Origin    Hash       `json:"origin,omitzero"` // SHA-256 of the state that the last restore began from
+	Params    Params     `json:"params"`
+	Threshold uint8      `json:"threshold"`
+	Members   []Member   `json:"members"`
+	Gateways  []Gateway  `json:"gateways"`
+	Portals   []Portal   `json:"portals"`
+	Lifelines []Lifeline `json:"lifelines,omitempty"`
 	// Extension also switches on whatever a later revision changes in the council's state.
 	Extension Extension `json:"extension,omitempty"`
 
@@ -98,7 +100,7 @@ func (r *Roster) body(c *wire.Codec) {
 	wire.List(c, &r.Members, MaxMembers)
 	wire.List(c, &r.Gateways, MaxGateways)
 	wire.List(c, &r.Portals, MaxPortals)
-	c.String((*string)(&r.Extension), maxRosterExtension)
+	r.codeExtension(c)
 }
 
 func (r *Roster) Code(c *wire.Codec) {
@@ -176,7 +178,7 @@ func (r *Roster) Validate() error {
 			return fmt.Errorf("portal %v is listed twice", p.Key)
 		}
 	}
-	return validateGateways(r.Gateways)
+	return cmp.Or(validateGateways(r.Gateways), r.validateLifelines())
 }
 
 func validateGateways(gateways []Gateway) error {

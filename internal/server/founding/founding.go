@@ -1,5 +1,5 @@
-// Package founding writes rosters, which list a network's council members, gateways and
-// portals. The first founds a network. Each later one is an amendment, on which the council votes.
+// Package founding writes rosters, which list a network's council members, gateways,
+// portals and lifelines. The first founds a network. Each later one is an amendment, on which the council votes.
 //
 // It handles only public keys. Each party makes its own secret key and hands over a
 // Descriptor. Whoever writes a roster is trusted with nothing, since the others read it
@@ -21,17 +21,18 @@ import (
 
 // A Descriptor is what one party asks to have listed. Exactly one field is set.
 type Descriptor struct {
-	Member  *record.Member  `json:"council,omitempty"` // its ID is given when it is listed
-	Gateway *record.Gateway `json:"gateway,omitempty"`
-	Portal  *record.Portal  `json:"portal,omitempty"`
+	Member   *record.Member   `json:"council,omitempty"` // its ID is given when it is listed
+	Gateway  *record.Gateway  `json:"gateway,omitempty"`
+	Portal   *record.Portal   `json:"portal,omitempty"`
+	Lifeline *record.Lifeline `json:"lifeline,omitempty"`
 }
 
 // ParseDescriptor reads a descriptor's JSON.
 func ParseDescriptor(file []byte) (d Descriptor, err error) {
 	err = parse(file, &d)
-	atMostOne := d == Descriptor{Member: d.Member} || d == Descriptor{Gateway: d.Gateway} || d == Descriptor{Portal: d.Portal}
+	atMostOne := d == Descriptor{Member: d.Member} || d == Descriptor{Gateway: d.Gateway} || d == Descriptor{Portal: d.Portal} || d == Descriptor{Lifeline: d.Lifeline}
 	if !atMostOne || d == (Descriptor{}) {
-		err = errors.Join(err, errors.New("it must describe one council member, gateway or portal"))
+		err = errors.Join(err, errors.New("it must describe one council member, gateway, portal or lifeline"))
 	}
 	if err != nil {
 		return Descriptor{}, fmt.Errorf("not a descriptor (make one with \"hopscotchd keygen\"): %w", err)
@@ -53,13 +54,15 @@ func parse(file []byte, into any) error {
 	return decoder.Decode(into)
 }
 
-// name is a member's or portal's key, or a gateway's URL.
+// name is a member's, portal's or lifeline's key, or a gateway's URL.
 func (d Descriptor) name() string {
 	switch {
 	case d.Member != nil:
 		return d.Member.Key.String()
 	case d.Portal != nil:
 		return d.Portal.Key.String()
+	case d.Lifeline != nil:
+		return d.Lifeline.Key.String()
 	default:
 		return d.Gateway.URL
 	}
@@ -80,6 +83,8 @@ func (d Descriptor) String() string {
 		return fmt.Sprintf("%s council %+q", d.Fingerprint(), d.Member.Addr)
 	case d.Portal != nil:
 		return fmt.Sprintf("%s portal  of operator %.16s", d.Fingerprint(), d.Portal.Operator)
+	case d.Lifeline != nil:
+		return fmt.Sprintf("%s lifeline %+q, which portals dial at %+q", d.Fingerprint(), d.Lifeline.Front.URL, d.Lifeline.Addr)
 	default:
 		return fmt.Sprintf("%s gateway %+q", d.Fingerprint(), d.Gateway.URL)
 	}
@@ -96,6 +101,9 @@ func Descriptors(r *record.Roster) (descriptors []Descriptor) {
 	for _, p := range r.Portals {
 		descriptors = append(descriptors, Descriptor{Portal: &p})
 	}
+	for _, l := range r.Lifelines {
+		descriptors = append(descriptors, Descriptor{Lifeline: &l})
+	}
 	return descriptors
 }
 
@@ -108,6 +116,8 @@ func list(r *record.Roster, d Descriptor, id uint16) {
 		r.Members = append(r.Members, m)
 	case d.Portal != nil:
 		r.Portals = append(r.Portals, *d.Portal)
+	case d.Lifeline != nil:
+		r.Lifelines = append(r.Lifelines, *d.Lifeline)
 	default:
 		r.Gateways = append(r.Gateways, *d.Gateway)
 	}

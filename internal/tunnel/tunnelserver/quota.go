@@ -39,6 +39,8 @@ type Origin struct {
 	// Portal says that Relay is another portal. Its connections can only resume sessions that began through
 	// a relay, and those are still charged to their last relay, so changing portal gains no extra share.
 	Portal bool
+	// Lifeline says that Relay is one. Its handshakes wait behind those of every relay in service.
+	Lifeline bool
 }
 
 func (o Origin) owner() quota.Owner { return slices.Concat(o.Relay, o.Client) }

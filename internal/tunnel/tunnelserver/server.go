@@ -155,7 +155,7 @@ func (s *Server) handshake(raw net.Conn, conn *resumable.Conn, from Origin) *ses
 	conn.Transport = line.TLSServer(raw, &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
 		admitting, cancel := context.WithTimeout(ctx, admitTimeout)
 		defer cancel()
-		if !s.cfg.Admit(admitting, from.owner(), !from.NotInService) {
+		if !s.cfg.Admit(admitting, from.owner(), !from.NotInService && !from.Lifeline) {
 			s.noteRefusal(from)
 			raw.Write([]byte{tunnel.NoRoom})
 			raw.Close() // before TLS can spend a write on an alert

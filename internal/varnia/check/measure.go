@@ -41,6 +41,7 @@ func (j *judge) overTime(name string, f func(time.Time) float64) report.Series {
 func (j *judge) measure() {
 	j.measureWaits()
 	j.measureOnline()
+	j.measureLifelines()
 	j.measureLookups()
 	j.measureServed()
 	j.measureKnown()
@@ -80,6 +81,9 @@ func (j *judge) measureWaits() {
 		w := report.Wait{Seconds: math.Inf(1), Puzzle: a.Puzzle.Seconds(), Stranded: stranded}
 		if a.OK {
 			w.Seconds = a.End.Sub(a.Due).Seconds()
+		}
+		if !a.Lifeline.IsZero() {
+			w.Lifeline = a.Lifeline.Sub(a.Due).Seconds()
 		}
 		prefix := "phase_"
 		if a.Online {

@@ -68,7 +68,7 @@ func secrecy(by scenario.Role, o owner) (promise string, forbidden bool) {
 	case by == scenario.Relay:
 		// Any client can learn an egress, so one that talks to relays would list them.
 		return "P7", o.who.Role == scenario.Relay || o.name == "egress"
-	case by == scenario.Gateway:
+	case by.Fronted():
 		return "P6", o.who.Role == scenario.Relay
 	case by == scenario.Node, by == scenario.Council:
 		return "P6", o.who.Role == scenario.Relay || o.who.Role == scenario.Client
@@ -137,14 +137,15 @@ func (j *judge) expectedMatches(s search) float64 {
 	return places * patterns / math.Pow(256, float64(s.bytes))
 }
 
-// checkSearches tests that nodes saw no identity, gateways no pass or region,
-// and relays nothing of what they carried.
+// checkSearches tests that nodes saw no identity, gateways no pass or region, lifelines
+// no identity or home, and neither relays nor lifelines anything of what they carried.
 func (j *judge) checkSearches() {
 	// Eight bytes of a key do not turn up by chance.
 	askers, regions := map[history.Key]bool{}, map[history.Key]bool{}
 	for _, e := range j.Lookups {
 		askers[e.Identity] = true
 	}
+	people := j.peoplesSecrets()
 	for p, hm := range j.homeAt {
 		regions[history.KeyOf(p.region[:])] = true
 		regions[history.KeyOf(passOf(hm.secret, j.epochs[p.epoch].beacon))] = true
@@ -159,6 +160,9 @@ func (j *judge) checkSearches() {
 			j.require("P6", !holdsAny(sample, askers), "a node saw the identity of a client", e)
 		case scenario.Gateway:
 			j.require("P6", !holdsAny(sample, regions), "a gateway saw a pass or a region", e)
+		case scenario.Lifeline:
+			j.require("P6", !holdsAny(sample, people) && !holdsAny(sample, regions), "a lifeline saw an identity, a home or a region", e)
+			j.require("P7", e.Canaries == 0, "a lifeline read what it carried", e)
 		case scenario.Council:
 			j.held("P6")
 		case scenario.Relay:

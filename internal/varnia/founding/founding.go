@@ -19,7 +19,6 @@ import (
 	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/council"
 	"example.com/hopscotch/internal/council/state"
-	"example.com/hopscotch/internal/gateway"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/portal/enrolment"
 	"example.com/hopscotch/internal/proto/keyspace"
@@ -27,6 +26,7 @@ import (
 	"example.com/hopscotch/internal/proto/puzzle"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/relay"
+	"example.com/hopscotch/internal/server/frontdoor"
 	"example.com/hopscotch/internal/varnia/censor"
 	"example.com/hopscotch/internal/varnia/genesis"
 	"example.com/hopscotch/internal/varnia/plan"
@@ -115,8 +115,10 @@ func (w *World) Begin(start time.Time, warmup time.Duration) (err error) {
 	}
 	roster.Threshold = record.Threshold(len(roster.Members))
 	for _, m := range w.Members(scenario.Gateway) {
-		url := "https://" + m.Name() + ".example/"
-		roster.Gateways = append(roster.Gateways, record.Gateway{URL: url, Addr: m.Addr.String(), Pin: gateway.Pin(w.SeedOf(m))})
+		roster.Gateways = append(roster.Gateways, w.frontOf(m))
+	}
+	for _, m := range w.Members(scenario.Lifeline) {
+		roster.Lifelines = append(roster.Lifelines, record.Lifeline{Peer: w.SeedOf(m).Peer(m.Inner.String()), Front: w.frontOf(m)})
 	}
 	if w.Network, err = record.NewNetwork(roster); err != nil {
 		return err
@@ -127,6 +129,10 @@ func (w *World) Begin(start time.Time, warmup time.Duration) (err error) {
 		return err
 	}
 	return counted.err
+}
+
+func (w *World) frontOf(m *plan.Member) record.Gateway {
+	return record.Gateway{URL: "https://" + m.Name() + ".example/", Addr: m.Addr.String(), Pin: frontdoor.Pin(w.SeedOf(m))}
 }
 
 func (w *World) params(genesis time.Time) record.Params {

@@ -11,6 +11,7 @@ import (
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/keyspace"
+	"example.com/hopscotch/internal/proto/pass"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/varnia/plan"
@@ -55,6 +56,8 @@ func (w *World) Wallet(n, spares int) (*clienttest.Wallet, error) {
 		Clock:    w.clock(),
 		Paths:    clienttest.Paths{Relays: []clienttest.Relay{{Key: relay.Signer.Key(), Operator: w.Operator().Signer().Key(), Contact: relay.Contact}}},
 	}
+	_, saved.Pass = pass.Ask(network, id.Seed, id.Home, pass.WeekOf(last))
+	saved.Pass.Votes = w.Certify(saved.Pass.Statement(network))
 	for i := range spares {
 		spare := clienttest.Spare{Seed: id.Seed.Derive("spare", []byte{byte(i)})}
 		spare.Voucher = record.Voucher{Key: spare.Seed.Signer().Key(), Epoch: last, Effort: w.Network.Params().ClientEffort}

@@ -151,6 +151,8 @@ type Ask struct {
 	Altered         bool           `json:",omitempty"` // what came back is not what the server sent
 	Err             string         `json:",omitempty"`
 	Puzzle          time.Duration  `json:",omitempty"`
+	// Lifeline is when a first byte came by one, if any did. That does not end the ask.
+	Lifeline time.Time `json:",omitzero"`
 	// Phases is where the time went, for those who look for the bottleneck.
 	Phases map[string]time.Duration `json:",omitempty"`
 }
@@ -255,6 +257,9 @@ type Load struct {
 	Requests int64         `json:",omitempty"`
 }
 
+// Carried is what one process's honest clients exchanged with lifelines: both ways, with TLS and HTTP.
+type Carried struct{ Bytes int64 }
+
 // Note is something that the report must say: what was emulated or skipped.
 type Note struct {
 	Text string
@@ -284,5 +289,6 @@ func (e Lookup) addTo(h *History)      { h.Lookups = append(h.Lookups, e) }
 func (e Redeemed) addTo(h *History)    { h.Redeemed = append(h.Redeemed, e) }
 func (e Flooded) addTo(h *History)     { h.Floods = append(h.Floods, e) }
 func (e Load) addTo(h *History)        { h.Loads = append(h.Loads, e) }
+func (e Carried) addTo(h *History)     { h.LifelineBytes += e.Bytes }
 func (e Note) addTo(h *History)        { h.Notes = append(h.Notes, e) }
 func (e blob) addTo(h *History)        { h.Intern(e) }

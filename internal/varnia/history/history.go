@@ -19,26 +19,27 @@ import (
 
 // History is the merged events of a run. Read sorts each kind by time.
 type History struct {
-	Run          Run
-	Joined       []Joined
-	Homes        []Home
-	Faults       []Fault
-	LinkFailures []LinkFailure
-	Clocks       []Clock
-	BadStarts    []BadStart
-	Learned      []Learned
-	Searched     []Searched
-	Scans        []Scanned
-	Blocked      []Blocked
-	Asks         []Ask
-	Transfers    []Transfer
-	Writes       []Write
-	Statuses     []Status
-	Lookups      []Lookup
-	Redeemed     []Redeemed
-	Floods       []Flooded
-	Loads        []Load
-	Notes        []Note
+	Run           Run
+	Joined        []Joined
+	Homes         []Home
+	Faults        []Fault
+	LinkFailures  []LinkFailure
+	Clocks        []Clock
+	BadStarts     []BadStart
+	Learned       []Learned
+	Searched      []Searched
+	Scans         []Scanned
+	Blocked       []Blocked
+	Asks          []Ask
+	Transfers     []Transfer
+	Writes        []Write
+	Statuses      []Status
+	Lookups       []Lookup
+	Redeemed      []Redeemed
+	Floods        []Flooded
+	Loads         []Load
+	LifelineBytes int64
+	Notes         []Note
 
 	blobs map[Ref][]byte
 }

@@ -26,7 +26,8 @@ const (
 // An asking is one open ask.
 type asking struct {
 	*person
-	record history.Ask
+	record  history.Ask
+	anyPath bool // a lifeline will do: it is only a page, and not an ask
 
 	clock sync.Mutex // guards the rest, and the record's phases
 	phase string
@@ -106,7 +107,11 @@ func (a *asking) persist(ctx context.Context, client *clienttest.Client) error {
 }
 
 func (p *person) config(onStatus func(clienttest.Status)) clienttest.Config {
-	cfg := clienttest.Config{Store: p, Network: p.Network, Host: p.host(), OnStatus: onStatus}
+	cfg := clienttest.Config{Store: p, Network: p.Network, Host: p.host(), OnStatus: func(s clienttest.Status) {
+		p.lifeline.note(s.Lifeline)
+		onStatus(s)
+	}}
+	p.lifeline.note(false)
 	if !p.founder() {
 		cfg.Network, cfg.Link = nil, new(p.Network.Link())
 	}
@@ -141,10 +146,32 @@ func newPace() func(context.Context) error {
 	}
 }
 
+// load fetches the page. If a lifeline brought it, it does so again once there is a relay, since only that ends an ask.
 func (a *asking) load(ctx context.Context, client *clienttest.Client) error {
+	for {
+		end, err := a.fetch(ctx, client)
+		if err != nil {
+			return err
+		}
+		byLifeline := a.lifeline.mayHaveCarried(end)
+		if byLifeline && a.record.Lifeline.IsZero() {
+			a.record.Lifeline = end
+		}
+		if !byLifeline || a.anyPath {
+			a.enter("")
+			a.record.OK, a.record.End, a.record.Err = true, end, ""
+			return nil
+		}
+		if err := client.AwaitRelay(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func (a *asking) fetch(ctx context.Context, client *clienttest.Client) (time.Time, error) {
 	stream, err := client.Dial(ctx, a.Web.String())
 	if err != nil {
-		return err
+		return time.Time{}, err
 	}
 	defer stream.Close()
 	defer context.AfterFunc(ctx, func() { stream.Close() })()
@@ -154,11 +181,7 @@ func (a *asking) load(ctx context.Context, client *clienttest.Client) error {
 	}
 	end, altered, err := fetchPage(stream, a.index)
 	a.record.Altered = a.record.Altered || altered
-	if err == nil {
-		a.enter("")
-		a.record.OK, a.record.End, a.record.Err = true, end, ""
-	}
-	return err
+	return end, err
 }
 
 func (a *asking) status(s clienttest.Status) {

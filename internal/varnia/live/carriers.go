@@ -49,9 +49,9 @@ func (c *country) findCommonest() (commonest kinds.Kind) {
 }
 
 // filter adds to a client's link what its ISP does to traffic by its look and
-// its length. Gateways are too costly to block, and so are known and spared.
+// its length. Fronts are too costly to block, and so are known and spared.
 func (p *person) filter(link border.Conditions, to *plan.Member) border.Conditions {
-	if to != nil && to.Role == scenario.Gateway {
+	if to != nil && to.Role.Fronted() {
 		return link
 	}
 	state := p.state()

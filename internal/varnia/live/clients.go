@@ -55,6 +55,7 @@ func (c *country) runClients(ctx context.Context, local plan.Portion) error {
 	t.run(ctx)
 	t.work.Wait()
 	closeOnline()
+	t.history.Log(history.Carried{Bytes: t.lifelineBytes.Load()})
 	t.checkIn(ctx)
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/hopscotch/internal/carrier/kinds"
@@ -42,9 +43,10 @@ const (
 type country struct {
 	setup
 	*founding.World
-	history *history.Writer
-	news    *news
-	stalls  witness.Stalls // watched only in the processes that run clients
+	history       *history.Writer
+	news          *news
+	stalls        witness.Stalls // watched only in the processes that run clients
+	lifelineBytes atomic.Int64   // that this process's clients have exchanged with lifelines
 	// zero is the scenario's time zero, on the monotonic clock.
 	zero time.Time
 	// commonest returns the carrier that block_carrier drops.

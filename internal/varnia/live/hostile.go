@@ -12,6 +12,7 @@ import (
 	"example.com/hopscotch/client/clienttest"
 	"example.com/hopscotch/internal/gateway"
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/lifeline"
 	"example.com/hopscotch/internal/node"
 	"example.com/hopscotch/internal/varnia/censor"
 	"example.com/hopscotch/internal/varnia/history"
@@ -20,9 +21,9 @@ import (
 	"example.com/hopscotch/internal/varnia/scenario"
 )
 
-// hostileServers lists the censor's nodes and gateways on this machine.
+// hostileServers lists the censor's nodes, gateways and lifelines on this machine.
 func (c *country) hostileServers() []*plan.Member {
-	all := slices.Concat(c.local(scenario.Node), c.local(scenario.Gateway))
+	all := slices.Concat(c.local(scenario.Node), c.local(scenario.Gateway), c.local(scenario.Lifeline))
 	return slices.DeleteFunc(all, func(m *plan.Member) bool { return !m.Hostile })
 }
 
@@ -50,7 +51,12 @@ func (c *country) runHostileServer(ctx context.Context, m *plan.Member, eye *cen
 		conduct.Behaviours = []scenario.Behaviour{scenario.Mistime}
 	}
 	dir, seed, tapped, log := c.dirOf(m), c.SeedOf(m), eye.Tap(who(m), c.hostOf(m)), packedLog(m)
-	if m.Role == scenario.Gateway {
+	switch m.Role {
+	case scenario.Lifeline:
+		return hostile.RunLifeline(ctx, lifeline.Config{
+			Dir: dir, Seed: seed, Network: c.Network, Host: tapped, Log: log, Listen: m.Addr.String(), PortalListen: m.Inner.String(),
+		}, conduct)
+	case scenario.Gateway:
 		return hostile.RunGateway(ctx, gateway.Config{Dir: dir, Seed: seed, Network: c.Network, Host: tapped, Log: log, Listen: m.Addr.String()}, conduct)
 	}
 	return hostile.RunNode(ctx, node.Config{Dir: dir, Seed: seed, Network: c.Network, Host: tapped, Log: log, Listen: m.Addr.String()}, conduct)

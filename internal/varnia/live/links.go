@@ -95,7 +95,7 @@ func earlier(a, b time.Time) time.Time {
 // probed lists the machines that this one probes.
 func (m *machine) probed() []int {
 	peers := []int{0} // It has the web server.
-	for _, role := range []scenario.Role{scenario.Council, scenario.Gateway, scenario.Portal} {
+	for _, role := range []scenario.Role{scenario.Council, scenario.Gateway, scenario.Portal, scenario.Lifeline} {
 		for _, member := range m.Members(role) {
 			peers = append(peers, member.Machine)
 		}

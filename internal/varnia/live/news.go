@@ -121,7 +121,7 @@ func (n *news) blockTime(t time.Duration) time.Duration {
 }
 
 func (n *news) block(m *plan.Member, at time.Duration) {
-	spared := m.Role == scenario.Gateway || (m.Role == scenario.Relay && m.Hostile)
+	spared := m.Role.Fronted() || (m.Role == scenario.Relay && m.Hostile)
 	if old, ok := n.blocks[m]; !spared && at != plan.Never && (!ok || at < old) {
 		n.blocks[m] = at
 	}

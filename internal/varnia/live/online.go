@@ -234,13 +234,13 @@ func (o *online) status(s clienttest.Status) {
 func (o *online) browse(ctx context.Context, client *clienttest.Client) {
 	for next := o.now(); next < o.Scenario.Duration.Duration && o.sleepUntil(ctx, next); {
 		e := history.Transfer{Client: o.who(), Start: time.Now()}
-		page := &asking{person: o.person, record: history.Ask{Due: e.Start}} // not logged as an ask
+		page := &asking{person: o.person, record: history.Ask{Due: e.Start}, anyPath: true} // not logged as an ask
 		patience, cancel := context.WithTimeout(ctx, o.Scenario.Demand.Patience.Duration)
 		err := page.persist(patience, client)
 		cancel()
-		if err == nil {
+		if err == nil && page.record.Lifeline.IsZero() {
 			o.settle()
-		} else if ctx.Err() == nil {
+		} else if err != nil && ctx.Err() == nil {
 			e.Err = err.Error()
 		}
 		e.Last, e.End, e.Altered = page.record.End, time.Now(), page.record.Altered

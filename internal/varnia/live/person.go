@@ -21,8 +21,9 @@ import (
 // It is the client's Store.
 type person struct {
 	*country
-	index  int
-	online *online // nil for one who opens the client for each ask
+	index    int
+	online   *online // nil for one who opens the client for each ask
+	lifeline lifelineUse
 
 	mu     sync.Mutex
 	saves  []save       // the newest last; older ones only if a fault may bring them back
@@ -170,13 +171,17 @@ func (p *person) host() *host.Host {
 		if err != nil {
 			return nil, err
 		}
-		return dialOver(ctx, border.Link{Up: up, Down: down, Record: p.recorder(addr), Conditions: func() border.Conditions {
+		conn, err := dialOver(ctx, border.Link{Up: up, Down: down, Record: p.recorder(addr), Conditions: func() border.Conditions {
 			link := p.filter(plain, to)
 			if p.news.blocked(to, p.now()) {
 				link.CutOut, link.CutIn = true, true
 			}
 			return p.conditions(link, p.befallen(), to)
 		}}, direct, protocol, addr)
+		if err == nil && to != nil && to.Role == scenario.Lifeline {
+			conn = countedConn{conn, &p.lifelineBytes}
+		}
+		return conn, err
 	}
 	h := dialer(dial).host()
 	h.NowFunc = func() time.Time { return time.Now().Add(p.state().Skew) }

@@ -89,7 +89,7 @@ func (m *machine) settings() map[string]string {
 		"epoch": p.Epoch.String(), "lease": p.Lease.String(),
 		"puzzle":   fmt.Sprintf("effort %d at %d KiB", p.ClientEffort, p.PuzzleKiB),
 		"council":  fmt.Sprintf("%d of %d", m.Network.Roster().Threshold, l.Council),
-		"gateways": strconv.Itoa(l.Gateways), "portals": strconv.Itoa(l.Portals),
+		"gateways": strconv.Itoa(l.Gateways), "portals": strconv.Itoa(l.Portals), "lifelines": strconv.Itoa(l.Lifelines),
 		"machines": fmt.Sprintf("%d, of which %d only for the council, gateways, portals and the censor", l.Machines(), l.Large),
 		"warmup":   m.Warmup.Round(time.Second).String(),
 	}
@@ -112,7 +112,7 @@ func (m *machine) logNotes() {
 		{m.Outside.Loss, "Loss across the border is the real network's, not the scenario's."},
 		{m.Layout.Shared(), "Members share their machine's IP address, so blocks are by address and port, each machine counts as one prefix, and the real network's delay adds to the imitated."},
 		{m.Layout.Shared() && does(scenario.JunkFlood), "Floods come from the machines that have the clients, so no server can tell the two apart by address."},
-		{true, "Gateways are declared too costly to block."},
+		{true, "Gateways and lifelines are declared too costly to block."},
 		{true, "The founding population was seated offline, and holds spare vouchers. Each ask opens a client on that person's saved state and closes it afterwards, with the wallet kept in memory."},
 		{true, "Relays and clients are packed many to a process. A relay's memory is its process's mean, and its processor time a share by connections. Only relays that a fault brings back have disks. Each node has one processor."},
 		{!m.Layout.Shared(), fmt.Sprintf("All members share one machine, and no process uses more than %d of its processors.", serverProcessors)},

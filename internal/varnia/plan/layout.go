@@ -20,7 +20,7 @@ type Layout struct {
 	Octet uint8
 	Port  uint16
 
-	Council, Gateways, Portals int
+	Council, Gateways, Portals, Lifelines int
 }
 
 // lastPort stays clear of the ports that systems choose for outgoing connections.
@@ -39,6 +39,9 @@ func (l *Layout) Complete(s *scenario.Scenario) error {
 	}
 	if l.Portals == 0 {
 		l.Portals = min(2+s.Population.Relays/1000, 16)
+	}
+	if l.Lifelines == 0 {
+		l.Lifelines = max(min(1+s.Population.Clients/50_000, 8), s.Censor.Lifelines)
 	}
 	if l.Large < 0 || (l.Large > 0 && l.Large >= len(l.Hosts)) {
 		return errors.New("the large machines must be fewer than the hosts, so that some are left for nodes, relays and clients")
@@ -104,7 +107,7 @@ func (p *placer) place(m *Member) {
 	switch m.Role {
 	case scenario.Portal:
 		m.Inner, m.Source = p.nextAddr(m.Machine), p.nextAddr(m.Machine).Addr()
-	case scenario.Council:
+	case scenario.Council, scenario.Lifeline:
 		m.Inner = netip.AddrPortFrom(m.Source, p.nextAddr(m.Machine).Port()+p.spare())
 	}
 }

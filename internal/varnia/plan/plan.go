@@ -37,7 +37,7 @@ type Member struct {
 	Machine int
 	// Addr is where it listens; for a portal, its enroller.
 	Addr netip.AddrPort
-	// Inner is a portal's ingress, or a council member's consensus address.
+	// Inner is a portal's ingress, a council member's consensus address, or where portals dial a lifeline.
 	Inner netip.AddrPort
 	// Source is the address that its connections leave from.
 	Source netip.Addr
@@ -101,6 +101,7 @@ func New(s *scenario.Scenario, l Layout) (*Plan, error) {
 		{scenario.Portal, l.Portals, 0},
 		{scenario.Node, s.Population.Nodes, s.HostileNodes()},
 		{scenario.Relay, s.Population.Relays + s.HostileRelays(), s.HostileRelays()},
+		{scenario.Lifeline, l.Lifelines, s.Censor.Lifelines},
 	} {
 		if group.hostile > group.all {
 			return nil, fmt.Errorf("the censor is to run %d of %d %s members: lay out more", group.hostile, group.all, group.role)
@@ -134,13 +135,13 @@ func (p *Plan) enlist(m *Member) {
 	}
 }
 
-// Members lists those of a role, or all for scenario.Servers, founders first.
+// Members lists those of a role, or all for scenario.Servers, lifelines too, founders first.
 func (p *Plan) Members(role scenario.Role) []*Member {
 	if role != scenario.Servers {
 		return p.members[role]
 	}
 	var all []*Member
-	for _, each := range role.Each() {
+	for _, each := range append(role.Each(), scenario.Lifeline) {
 		all = append(all, p.members[each]...)
 	}
 	return all

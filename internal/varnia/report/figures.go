@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"encoding/json"
 	"math"
 	"slices"
@@ -66,6 +67,9 @@ type Waits struct {
 	Connected float64 `json:"connected"` // within their patience
 	P50       Number  `json:"p50"`
 	P99       Number  `json:"p99"`
+	// These two are until a first byte by any path, a lifeline included.
+	AnyP50 Number `json:"any_p50"`
+	AnyP99 Number `json:"any_p99"`
 	// Stranded is the share who had no working relay to find when they asked.
 	Stranded float64 `json:"stranded"`
 	RestP50  Number  `json:"p50_not_stranded"`
@@ -78,15 +82,17 @@ type Waits struct {
 // A Wait is the outcome of one ask.
 type Wait struct {
 	Seconds  float64 // +Inf if it failed
+	Lifeline float64 // seconds until a first byte by one, or zero if none came
 	Puzzle   float64 // seconds
 	Stranded bool
 }
 
 // WaitsOf sums up a group of asks.
 func WaitsOf(waits []Wait) Waits {
-	var all, rest, puzzles []float64
+	var all, anyPath, rest, puzzles []float64
 	for _, w := range waits {
 		all = append(all, w.Seconds)
+		anyPath = append(anyPath, min(w.Seconds, cmp.Or(w.Lifeline, w.Seconds)))
 		if !w.Stranded {
 			rest = append(rest, w.Seconds)
 		}
@@ -95,6 +101,7 @@ func WaitsOf(waits []Wait) Waits {
 		}
 	}
 	slices.Sort(all)
+	slices.Sort(anyPath)
 	slices.Sort(rest)
 	slices.Sort(puzzles)
 	within := func(limit float64) float64 {
@@ -104,6 +111,7 @@ func WaitsOf(waits []Wait) Waits {
 	return Waits{
 		Count: len(all), Within5s: within(5), Within30s: within(30), Connected: within(math.MaxFloat64),
 		P50: Percentile(all, 50), P99: Percentile(all, 99),
+		AnyP50: Percentile(anyPath, 50), AnyP99: Percentile(anyPath, 99),
 		Stranded: Ratio(len(all)-len(rest), len(all)),
 		RestP50:  Percentile(rest, 50), RestP99: Percentile(rest, 99),
 		PuzzleP50: Percentile(puzzles, 50), PuzzleP99: Percentile(puzzles, 99),

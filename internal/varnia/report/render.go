@@ -76,8 +76,8 @@ func (r *Report) String() string {
 	fmt.Fprintf(&b, "clients served: worst %s, final %s\n", percent(r.Served.Worst), percent(r.Served.Final))
 	waits := func(name string, w Waits) {
 		if w.Count > 0 {
-			fmt.Fprintf(&b, "%s: %d asks, %s connected, %s within 30 s, p50 %v s, p99 %v s, %s stranded\n",
-				name, w.Count, percent(w.Connected), percent(w.Within30s), w.P50, w.P99, percent(w.Stranded))
+			fmt.Fprintf(&b, "%s: %d asks, %s connected, %s within 30 s, p50 %v s, p99 %v s (by any path %v s), %s stranded\n",
+				name, w.Count, percent(w.Connected), percent(w.Within30s), w.P50, w.P99, w.AnyP99, percent(w.Stranded))
 		}
 	}
 	for _, a := range r.Asks {

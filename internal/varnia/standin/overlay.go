@@ -19,6 +19,7 @@ import (
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timebound"
+	"example.com/hopscotch/internal/server/frontdoor"
 	"example.com/hopscotch/internal/server/rpc"
 )
 
@@ -40,7 +41,7 @@ func NewOverlay(t testing.TB, nodes int, epoch, lease time.Duration) *Overlay {
 	o := &Overlay{t: t, dir: t.TempDir(), ports: make(map[string]*port), stops: make(map[string]func())}
 	p := record.DefaultParams(time.Now())
 	p.Epoch, p.Lease, p.PuzzleKiB, p.NodeEffort = epoch, lease, 8, 2
-	g := record.Gateway{URL: "https://gateway.example/", Addr: o.reserve(1)[0], Pin: gateway.Pin(Seed("gateway", 0))}
+	g := record.Gateway{URL: "https://gateway.example/", Addr: o.reserve(1)[0], Pin: frontdoor.Pin(Seed("gateway", 0))}
 	o.Council = must(NewCouncil(p, o.reserve(4), o.reserve(nodes), g))
 	for _, p := range o.Nodes {
 		if err := node.NoteNewKey(o.NodeConfig(p).Dir); err != nil {

@@ -1,4 +1,4 @@
-package gateway
+package frontdoor
 
 import (
 	"context"
@@ -22,7 +22,7 @@ import (
 // A client passes the gate three times: when it connects, before its TLS handshake,
 // and for each request. The first is where a crowd is refused, at the least cost. The
 // other two have priority over it. They keep a client from opening connections while
-// the gateway is idle, and then using them all at once.
+// the server is idle, and then using them all at once.
 
 func priorityOf(conn net.Conn, admitted bool) admission.Priority {
 	from, _ := netip.ParseAddrPort(conn.RemoteAddr().String())
@@ -52,23 +52,18 @@ func withCaller(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, callerKey{}, &caller{conn: conn.(*listener.Conn), priority: priorityOf(conn, true), secure: secure})
 }
 
-// callerOf returns the address of the connection that a request came on.
-func callerOf(ctx context.Context) (from netip.AddrPort) {
+// CallerOf returns the address of the connection that a request came on.
+func CallerOf(ctx context.Context) (from netip.AddrPort) {
 	if c, ok := ctx.Value(callerKey{}).(*caller); ok {
 		from, _ = netip.ParseAddrPort(c.conn.RemoteAddr().String())
 	}
 	return from
 }
 
-func (g *gateway) noteShed() {
-	g.shed.Inc()
-	g.callers.crowded.note()
-}
-
-// turnAway answers a request with a retry hint. A gateway that serves plain HTTP never
+// turnAway answers a request with a retry hint. A server that serves plain HTTP never
 // hangs up, since its connections are its front's, and the front should limit the rate.
-func (g *gateway) turnAway(w http.ResponseWriter, c *caller) {
-	g.noteShed()
+func (d *door) turnAway(w http.ResponseWriter, c *caller) {
+	d.OnShed()
 	if c.secure && c.refusals.Add(1) >= maxRefusals {
 		w.Header().Set("Connection", "close")
 	}
@@ -113,7 +108,7 @@ func (l *admittedListener) Accept() (net.Conn, error) {
 }
 
 // admitConnections feeds l until it is closed.
-func (g *gateway) admitConnections(l *admittedListener) {
+func (d *door) admitConnections(l *admittedListener) {
 	defer close(l.closed)
 	for {
 		conn, err := l.Listener.Accept()
@@ -128,10 +123,10 @@ func (g *gateway) admitConnections(l *admittedListener) {
 			}
 		}
 		refuse := func() {
-			g.noteShed()
+			d.OnShed()
 			refuseConnection(conn)
 		}
-		g.gate.Submit(priorityOf(conn, false), admit, refuse)
+		d.gate.Submit(priorityOf(conn, false), admit, refuse)
 	}
 }
 
@@ -141,12 +136,12 @@ func refuseConnection(conn net.Conn) {
 }
 
 // For this error, as for any from GetConfigForClient, package tls sends gatewayhttp.BusyAlert.
-var errBusy = errors.New("the gateway is busy")
+var errBusy = errors.New("the server is busy")
 
 // admitHello comes before a handshake's key exchange.
-func (g *gateway) admitHello(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	if !g.gate.Admit(hello.Context(), priorityOf(hello.Conn, true)) {
-		g.noteShed()
+func (d *door) admitHello(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	if !d.gate.Admit(hello.Context(), priorityOf(hello.Conn, true)) {
+		d.OnShed()
 		return nil, errBusy
 	}
 	return nil, nil

@@ -1,4 +1,4 @@
-package gateway
+package frontdoor
 
 import (
 	"crypto/ecdsa"
@@ -17,7 +17,7 @@ import (
 // curves leaves out the slow ones, which an attacker would choose for a flood.
 var curves = []tls.CurveID{tls.X25519MLKEM768, tls.X25519, tls.CurveP256}
 
-// ownKey derives a gateway's TLS key: P-256, since browsers offer no Ed25519.
+// ownKey derives a server's TLS key: P-256, since browsers offer no Ed25519.
 func ownKey(seed record.Seed) *ecdsa.PrivateKey {
 	for { // One seed in four billion is no valid scalar.
 		seed = seed.Derive("gateway tls")
@@ -27,16 +27,16 @@ func ownKey(seed record.Seed) *ecdsa.PrivateKey {
 	}
 }
 
-// checkPin fails if clients would refuse a gateway's key under every entry of the roster.
+// CheckPin fails if clients would refuse a server's key under every entry of the roster.
 // An entry without a pin may be that of its front, which needs no particular key.
-func checkPin(listed []record.Gateway, pin record.Hash) error {
+func CheckPin(listed []record.Gateway, pin record.Hash) error {
 	if slices.ContainsFunc(listed, func(g record.Gateway) bool { return g.Pin == pin || g.Pin == record.Hash{} }) {
 		return nil
 	}
-	return errors.New("the roster pins no gateway to this key, so clients refuse it: restore the key from a backup, or ask the council to add this one")
+	return errors.New("the roster pins no server to this key, so clients refuse it: restore the key from a backup, or ask the council to add this one")
 }
 
-// Pin returns the roster's pin for a gateway that clients reach directly.
+// Pin returns the roster's pin for a server that clients reach directly.
 func Pin(seed record.Seed) record.Hash {
 	info, _ := x509.MarshalPKIXPublicKey(ownKey(seed).Public()) // cannot fail for P-256
 	return sha256.Sum256(info)

@@ -1,0 +1,131 @@
+package connect
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"time"
+
+	"example.com/hopscotch/internal/gatewayhttp"
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/lifelinehttp"
+	"example.com/hopscotch/internal/proto/pass"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/tunnel"
+)
+
+// A pass is fetched after a random time, so that a wave's requests for relays go first. The
+// longest is firstPassWait for a client that has none. It doubles with each failure, up to passWait.
+const firstPassWait, passWait = 2 * time.Second, 40 * time.Second
+
+var errNoLifeline = errors.New("the network has no lifeline, or this client has no pass")
+
+// hasLifeline reports whether dialLifeline could succeed. It leaves the pass's age for
+// the lifeline to judge, since this machine's date may be wrong. The lock must be held.
+func (c *Client) hasLifeline() bool { return c.mayHavePass() && c.wallet.Pass != nil }
+
+func (c *Client) mayHavePass() bool {
+	return c.servers != nil && len(c.servers.Network().Roster().Lifelines) > 0 && !c.wallet.Private
+}
+
+// keepPasses fetches each week's pass until the client is closed.
+func (c *Client) keepPasses() {
+	for wait := firstPassWait; c.await(c.ctx, c.wantsPass) == nil; {
+		if c.snapshot().Pass != nil {
+			wait = passWait
+		}
+		if !host.Sleep(c.ctx, wait/2+rand.N(wait/2)) || c.await(c.ctx, c.wantsPass) != nil {
+			return
+		}
+		wait = min(2*wait, passWait)
+		if id := c.snapshot().Identity; id != nil {
+			if held, err := c.servers.Pass(c.ctx, id.Seed, id.Home); err == nil {
+				c.update(func() { c.wallet.Pass = held })
+				c.save()
+			}
+		}
+	}
+}
+
+// wantsPass reports whether to ask for one now. A client that has one renews it only through
+// its tunnel, where the border does not see that. The lock must be held.
+func (c *Client) wantsPass() bool {
+	switch held := c.wallet.Pass; {
+	case !c.mayHavePass() || c.wallet.Identity == nil:
+		return false
+	case held == nil:
+		return !c.view.Dormant
+	default:
+		return held.Week != pass.WeekOf(c.servers.Epoch()) && c.up()
+	}
+}
+
+// dialLifeline opens a connection to a portal through a lifeline. Attempts count from 1, and go to each
+// in turn. The error is a [*tunnel.FullError] if the lifeline gave a reason.
+func (c *Client) dialLifeline(ctx context.Context, attempt int) (*tunnel.Conn, error) {
+	network, held := c.servers.Network(), c.snapshot().Pass
+	listed := network.Roster().Lifelines
+	if held == nil || len(listed) == 0 {
+		return nil, errNoLifeline
+	}
+	// Each pass has a first choice, so that few lifelines see one person.
+	lifeline := listed[(int(binary.BigEndian.Uint16(held.Serial[:]))+attempt)%len(listed)]
+	var conn *tunnel.Conn
+	var err error = lifelinehttp.ErrNoPortal
+	for _, portal := range c.portalsToCall(network.Roster(), attempt > len(listed)) {
+		if conn, err = c.call(ctx, lifeline, held, portal); !errors.Is(err, lifelinehttp.ErrNoPortal) {
+			break
+		}
+	}
+	switch refusal, _ := errors.AsType[lifelinehttp.Refusal](err); {
+	case errors.Is(err, tunnel.ErrRelayFull):
+		return nil, tunnel.Full(time.Second, lifelinehttp.ErrBusy.Error())
+	case refusal == 0:
+		return conn, err
+	case refusal.Lasts() && attempt%len(listed) == 0: // Each has been tried.
+		return nil, tunnel.Full(time.Minute, refusal.Error())
+	default:
+		return nil, tunnel.Full(time.Second, refusal.Error())
+	}
+}
+
+// portalsToCall returns the portal that has the client's session, or else any of its relay's operator, who
+// already sees where it goes. If there is none, or with others, one of another operator follows. The
+// client draws that one itself, or a lifeline could send everyone to a portal that it colludes with.
+func (c *Client) portalsToCall(roster *record.Roster, others bool) (portals []record.Portal) {
+	own, _ := c.tunnel.Portal()
+	if relays := c.snapshot().Relays; own == (record.Portal{}) && len(relays) > 0 {
+		own.Operator = relays[0].Operator
+	}
+	rest := slices.DeleteFunc(slices.Clone(roster.Portals), func(p record.Portal) bool { return p.Operator == own.Operator })
+	if len(rest) < len(roster.Portals) {
+		portals = append(portals, own)
+	}
+	if len(rest) > 0 && (others || len(portals) == 0) {
+		draw := c.snapshot().Pass.Secret.Derive("other portal")
+		portals = append(portals, rest[binary.BigEndian.Uint64(draw[:])%uint64(len(rest))])
+	}
+	return portals
+}
+
+func (c *Client) call(ctx context.Context, lifeline record.Lifeline, held *pass.Held, to record.Portal) (*tunnel.Conn, error) {
+	network := c.servers.Network()
+	call, err := held.Call(network.ID(), lifeline.Box, to)
+	if err != nil {
+		return nil, err
+	}
+	return tunnel.DialOver(ctx, func(first []byte) (net.Conn, error) {
+		front := gatewayhttp.New(lifeline.Front, c.cfg.Host.Dial)
+		front.SetPassed(network.Params().Start(uint32(held.Week) * pass.WeekEpochs))
+		stream, err := lifelinehttp.Open(ctx, front, call, first)
+		if err != nil {
+			front.Close()
+			return nil, err
+		}
+		c.wg.Go(func() { stream.Run(c.ctx) })
+		return stream, nil
+	}, to.Operator)
+}

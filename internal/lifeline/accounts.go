@@ -1,0 +1,163 @@
+package lifeline
+
+import (
+	"errors"
+	"maps"
+	"sync"
+
+	"example.com/hopscotch/internal/host/metrics"
+	"example.com/hopscotch/internal/lifelinehttp"
+	"example.com/hopscotch/internal/proto/pass"
+	"example.com/hopscotch/internal/proto/wire"
+)
+
+const (
+	// The second half of a day's budget is only for passes that have used under 1/lightShare of their allowance.
+	// So a few hundred heavy users, or a censor's puzzles, cannot use up what a wave will need.
+	lightShare = 16
+	// maxAccounts take about 200 MiB. The default budget pays for as many calls in under two days,
+	// but each needs a pass of its own.
+	maxAccounts = 1 << 22
+)
+
+// A date has the periods by which bytes are counted.
+type date struct {
+	day  uint32 // since 1970, in UTC
+	week pass.Week
+}
+
+// An account is that of one pass.
+type account struct {
+	week   pass.Week
+	serial pass.Serial
+}
+
+// accounts count the bytes of each pass, and those of the day. They are safe for concurrent use.
+type accounts struct {
+	limits  Limits
+	now     func() date
+	carried *metrics.Count
+
+	mu sync.Mutex
+	tally
+	changed bool // since the last call of unsaved
+}
+
+type tally struct {
+	day   uint32
+	today uint64
+	used  map[account]uint64
+}
+
+func newAccounts(limits Limits, now func() date) *accounts {
+	return &accounts{limits: limits, now: now, carried: new(metrics.Count), tally: tally{used: map[account]uint64{}}}
+}
+
+// turnDay begins a new day's budget if it is time, and forgets the passes that have expired. A date that has
+// gone back counts too, or one wrong clock could close the lifeline for years. The lock must be held.
+func (a *accounts) turnDay() {
+	if now := a.now(); now.day != a.day && now.day+1 != a.day {
+		a.day, a.today = now.day, 0
+		maps.DeleteFunc(a.used, func(of account, _ uint64) bool { return of.week.Expired(now.week) })
+	}
+}
+
+// refusal says why a pass may have no more bytes. The lock must be held.
+func (a *accounts) refusal(of account) error {
+	a.turnDay()
+	used, today := int64(a.used[of]), int64(a.today)
+	switch {
+	case used >= a.limits.Allowance:
+		return lifelinehttp.ErrSpent
+	case today >= a.limits.Daily, today >= a.limits.Daily/2 && used >= a.limits.Allowance/lightShare:
+		return lifelinehttp.ErrBudget
+	}
+	return nil
+}
+
+// admit reports whether a pass has anything left.
+func (a *accounts) admit(of account) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.refusal(of)
+}
+
+// chargeCall takes the cost of a call from a pass. The operator pays nothing for it.
+func (a *accounts) chargeCall(of account) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	// Honest use must not shut anyone out by filling the table. To forget the least used gives least away.
+	for least := uint64(2 * callCost); len(a.used) >= maxAccounts; least *= 2 {
+		for other, used := range a.used {
+			if used <= least && len(a.used) > maxAccounts*7/8 {
+				delete(a.used, other)
+			}
+		}
+	}
+	a.used[of] += callCost
+	a.changed = true
+}
+
+// charge counts n bytes, unless the pass or the day has none left. The last may go over by one exchange.
+func (a *accounts) charge(of account, n int64) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if err := a.refusal(of); err != nil {
+		return err
+	}
+	a.used[of] += uint64(n)
+	a.today += uint64(n)
+	a.carried.Add(n)
+	a.changed = true
+	return nil
+}
+
+func (a *accounts) spentToday() int64 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.turnDay()
+	return int64(a.today)
+}
+
+func (a *accounts) check() error {
+	if a.spentToday() >= a.limits.Daily {
+		return errors.New("today's budget is spent, so nobody is carried until midnight UTC: raise max-daily, or add a lifeline")
+	}
+	return nil
+}
+
+// unsaved returns a copy of the tally if it has changed since the last call, or if again is set.
+func (a *accounts) unsaved(again bool) *tally {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if !a.changed && !again {
+		return nil
+	}
+	a.changed = false
+	return &tally{a.day, a.today, maps.Clone(a.used)}
+}
+
+func (t *tally) Code(c *wire.Codec) {
+	type row struct {
+		account
+		used uint64
+	}
+	var rows []row
+	for of, used := range t.used {
+		rows = append(rows, row{of, used})
+	}
+	c.Version()
+	c.U32(&t.day)
+	c.U64(&t.today)
+	wire.ListOf(c, &rows, 2*maxAccounts, func(r *row) {
+		c.U32((*uint32)(&r.week))
+		c.Fixed(r.serial[:])
+		c.U64(&r.used)
+	})
+	if c.Reading() {
+		t.used = make(map[account]uint64, len(rows))
+		for _, r := range rows {
+			t.used[r.account] = r.used
+		}
+	}
+}

@@ -1,0 +1,160 @@
+// Package lifeline runs a lifeline: a slow public relay, behind a front, that carries a person's
+// session to its portal while they have no relay of their own. It admits whoever shows a pass,
+// within that pass's allowance and its operator's budget, and needs no council to do so.
+//
+// It sees its clients' addresses, and keeps and logs none. It cannot read what it carries, and learns
+// no identity, home or relay. Portals dial it from their egress, so it learns no ingress either.
+// It trusts only the council's signatures.
+package lifeline
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/host/metrics"
+	"example.com/hopscotch/internal/lifelinehttp"
+	"example.com/hopscotch/internal/proto/pass"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/server/directory"
+	"example.com/hopscotch/internal/server/frontdoor"
+	"example.com/hopscotch/internal/server/rpc"
+	"example.com/hopscotch/internal/uplink/uplinkserver"
+)
+
+// Limits bound what a lifeline spends. Bytes are those of requests and answers together.
+type Limits struct {
+	Daily      int64 // bytes in a day, for everyone
+	Allowance  int64 // bytes for one pass, of which an identity gets one a week
+	Rate       int64 // bytes a second for one pass
+	MaxClients int   // passes in use at once
+}
+
+// DefaultLimits stand in for any that are zero. The allowance lasts eight minutes at
+// the full rate, which is longer than anyone can be left in doubt about a relay.
+var DefaultLimits = Limits{Daily: 50e9, Allowance: 128e6, Rate: 256e3, MaxClients: 4096}
+
+// Config sets up a lifeline.
+type Config struct {
+	Dir     string // it writes a cache and its accounts, under Dir/data
+	Seed    record.Seed
+	Network *record.Network
+	Host    *host.Host
+	Log     *slog.Logger
+	Metrics *metrics.Registry
+
+	Listen       string // for clients, or their front
+	PortalListen string
+	Plain        bool // as for a gateway
+	Limits
+
+	// Wrap, if not nil, wraps the job of each request. Tests use it to make a hostile lifeline.
+	Wrap func(request []byte, honest frontdoor.Job) frontdoor.Job
+}
+
+// refreshEvery is how often it asks for new rosters and the time.
+const refreshEvery = 10 * time.Second
+
+type lifeline struct {
+	Config
+	box      record.Box
+	clock    *host.Clock
+	accounts *accounts
+	callers  *callers
+	portals  portals
+}
+
+// Run runs a lifeline until ctx ends.
+func Run(ctx context.Context, cfg Config) error {
+	l := newLifeline(cfg)
+	forPortals, err := uplinkserver.ListenEnroller(l.Host, l.PortalListen, l.Network.ID(), l.Seed.Signer())
+	if err != nil {
+		return fmt.Errorf("listening for portals (is another lifeline using the port?): %w", err)
+	}
+	defer forPortals.Close()
+	forClients, err := l.Host.Listen(l.Listen)
+	if err != nil {
+		return fmt.Errorf("listening (is another server using the port?): %w", err)
+	}
+	council := rpc.NewClient(l.Network, rpc.PoolConfig{Dial: l.Host.Dial})
+	defer council.Close()
+	data := filepath.Join(l.Dir, "data")
+	source := directory.NewSource(directory.Config{Dir: data, Network: l.Network, Clock: l.clock, Client: council, Dial: l.Host.Dial, Log: l.Log})
+	books := openBooks(filepath.Join(data, "accounts"), l.accounts, l.Log)
+	defer books.save()
+	streams := lifelinehttp.NewServer(l.accept)
+	defer streams.Close()
+	l.publish(streams, func() error { return cmp.Or(source.CheckDisk(), books.disk.Check()) })
+
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	tasks.Go(func() { l.portals.serve(ctx, forPortals) })
+	tasks.Go(func() { books.keep(ctx) })
+	tasks.Go(func() {
+		directory.Follow(ctx, refreshEvery, nil, func() bool {
+			source.Refresh(ctx, func(uint32) bool { return true }) // It needs no directory.
+			return l.clock.IsSet()
+		})
+	})
+	l.Log.Info("lifeline started", "listen", metrics.Public(forClients.Addr().String()))
+	parse := func(request []byte) (frontdoor.Job, error) {
+		job, err := streams.Parse(request)
+		if err == nil && l.Wrap != nil {
+			job = l.Wrap(request, job)
+		}
+		return job, err
+	}
+	turnedAway := func(why string) func() {
+		return l.Metrics.Counter("lifeline_turned_away_total", "Requests that were not looked at.", "why", why).Inc
+	}
+	return frontdoor.Serve(ctx, forClients, frontdoor.Config{
+		Role: "lifeline", Seed: l.Seed, Plain: l.Plain, Host: l.Host, Metrics: l.Metrics,
+		Parse: parse, OnShed: turnedAway("shed"), OnJunk: turnedAway("junk"),
+	})
+}
+
+func newLifeline(cfg Config) *lifeline {
+	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
+	d := DefaultLimits
+	cfg.Limits = Limits{cmp.Or(cfg.Daily, d.Daily), cmp.Or(cfg.Allowance, d.Allowance), cmp.Or(cfg.Rate, d.Rate), cmp.Or(cfg.MaxClients, d.MaxClients)}
+	l := &lifeline{Config: cfg, box: cfg.Seed.Box(), clock: cfg.Host.NewClock(), portals: portals{network: cfg.Network}}
+	l.accounts, l.callers = newAccounts(cfg.Limits, l.date), newCallers(cfg.Limits)
+	return l
+}
+
+// date goes by the council's time, or by the wall clock if that has not been heard since the machine started.
+func (l *lifeline) date() date {
+	now := l.clock.Now()
+	return date{day: uint32(now.Unix() / (24 * 60 * 60)), week: pass.WeekOf(l.Network.Params().EpochAt(now))}
+}
+
+// checkListing fails if clients would not come.
+func (l *lifeline) checkListing() error {
+	listed, key := l.Network.Roster().Lifelines, l.Seed.Signer().Key()
+	i := slices.IndexFunc(listed, func(o record.Lifeline) bool { return o.Key == key })
+	if i < 0 {
+		return metrics.Public("the roster does not list this lifeline's key: restore the key from a backup, or ask the council to add this one")
+	}
+	return nil
+}
+
+func (l *lifeline) publish(streams *lifelinehttp.Server, checkDisk func() error) {
+	m := l.Metrics
+	l.accounts.carried = m.Counter("lifeline_bytes_total", "Bytes of clients' requests and answers, with an estimate for their headers.")
+	m.GaugeFunc("lifeline_streams", "Connections being carried.", func() int64 { return int64(streams.Streams()) })
+	m.GaugeFunc("lifeline_spent_today_bytes", "Bytes carried since midnight UTC.", l.accounts.spentToday)
+	m.ExactFunc("lifeline_budget_bytes", "The most that it carries in a day.", func() float64 { return float64(l.Daily) })
+	m.ExactFunc("lifeline_portals", "Portals attached.", func() float64 { return float64(l.portals.attached()) })
+	m.Check("listing", l.checkListing)
+	m.Check("portals", l.portals.check)
+	m.Check("budget", l.accounts.check)
+	m.Check("disk", checkDisk)
+}

@@ -1,0 +1,155 @@
+package lifelinehttp
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/internal/proto/wire"
+)
+
+// maxHeld bounds one stream's requests in progress. It leaves room for some that their client has given up.
+const maxHeld = 2 * (maxPushes + 1)
+
+// An Upstream is where a stream leads, and who pays for it.
+type Upstream interface {
+	// Close is called once, and must interrupt Read and Write.
+	io.ReadWriteCloser
+	// Charge waits until n more bytes may pass. A [Refusal] other than ErrBusy ends the stream.
+	Charge(ctx context.Context, n int) error
+}
+
+// An AcceptFunc judges a call, and connects it or returns a [Refusal]. It bounds the number of
+// streams, and may end this one at any time by evict, which does not block.
+type AcceptFunc func(ctx context.Context, call []byte, evict func()) (Upstream, error)
+
+// A Server is the lifeline's end of many streams. Each holds at most 256 KiB and three
+// goroutines. A request for no stream holds nothing. It is safe for concurrent use.
+type Server struct {
+	accept  AcceptFunc
+	ctx     context.Context
+	stop    context.CancelFunc
+	running sync.WaitGroup
+
+	mu      sync.Mutex
+	streams map[streamID]*stream
+	opens   map[streamID]*stream // by their clients' names for them
+}
+
+// NewServer returns a server, which runs until it is closed.
+func NewServer(accept AcceptFunc) *Server {
+	s := &Server{accept: accept, streams: map[streamID]*stream{}, opens: map[streamID]*stream{}}
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	return s
+}
+
+// Close ends every stream, and waits until their upstreams are closed.
+func (s *Server) Close() {
+	s.mu.Lock()
+	s.stop()
+	s.mu.Unlock()
+	s.running.Wait()
+}
+
+// Streams counts those that are open.
+func (s *Server) Streams() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.streams)
+}
+
+// Parse decodes a request's body, and returns the function that serves it.
+func (s *Server) Parse(body []byte) (serve func(context.Context) []byte, _ error) {
+	q := new(request)
+	if err := wire.UnmarshalPrefix(body, q); err != nil {
+		return nil, err
+	}
+	size := len(body)
+	return func(ctx context.Context) []byte {
+		a, err := s.serve(ctx, q, size)
+		if err != nil {
+			a = &answer{Refusal: ErrBusy}
+			errors.As(err, &a.Refusal)
+		}
+		return wire.Marshal(a)
+	}, nil
+}
+
+func (s *Server) serve(ctx context.Context, q *request, size int) (*answer, error) {
+	st, err := s.find(ctx, q)
+	if err != nil {
+		return nil, err
+	}
+	defer st.held.Add(-1)
+	if st.held.Add(1) > maxHeld {
+		return nil, ErrBusy
+	}
+	st.abandon.Reset(abandonAfter)
+	a, err := st.serve(ctx, q)
+	if err == nil { // Repeats are charged too, since each costs the operator as much.
+		err = st.upstream.Charge(ctx, overhead+size+len(a.Data))
+	}
+	if refusal, refused := errors.AsType[Refusal](err); refused && refusal != ErrBusy {
+		st.end()
+	}
+	return a, err
+}
+
+// find returns the stream that a request names, or opens.
+func (s *Server) find(ctx context.Context, q *request) (*stream, error) {
+	table := s.streams
+	if q.Verb == open {
+		table = s.opens
+	}
+	s.mu.Lock()
+	st := table[q.Stream]
+	s.mu.Unlock()
+	switch {
+	case st != nil:
+		return st, nil
+	case q.Verb != open:
+		return nil, ErrGone
+	}
+	return s.open(ctx, q.Stream, q.Call)
+}
+
+func (s *Server) open(ctx context.Context, name streamID, call []byte) (_ *stream, err error) {
+	st := new(stream)
+	rand.Read(st.id[:])
+	st.ctx, st.end = context.WithCancel(s.ctx)
+	if st.upstream, err = s.accept(ctx, call, st.end); err != nil {
+		st.end()
+		return nil, err
+	}
+	listed := s.list(name, st)
+	if listed != st {
+		st.end()
+		st.upstream.Close()
+	}
+	if listed == nil {
+		return nil, ErrGone
+	}
+	return listed, nil
+}
+
+// list starts st and returns it. But it returns the other if a repeat of the open came first, and nil if the server is closed.
+func (s *Server) list(name streamID, st *stream) *stream {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if first := s.opens[name]; first != nil || s.ctx.Err() != nil {
+		return first
+	}
+	s.opens[name], s.streams[st.id] = st, st
+	st.abandon = time.AfterFunc(abandonAfter, st.end)
+	s.running.Go(func() {
+		st.run()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.opens, name)
+		delete(s.streams, st.id)
+	})
+	return st
+}

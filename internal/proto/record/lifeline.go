@@ -1,0 +1,67 @@
+package record
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+
+	"example.com/hopscotch/internal/proto/wire"
+)
+
+// MaxLifelines bounds those in a roster.
+const MaxLifelines = 48
+
+// A Lifeline is a slow public relay, in no home, for people who are without one of their own.
+type Lifeline struct {
+	Peer          // its keys, and the address that portals dial
+	Front Gateway `json:"front"` // clients reach it as they would a gateway
+}
+
+func (l *Lifeline) Code(c *wire.Codec) {
+	l.Peer.Code(c)
+	l.Front.Code(c)
+}
+
+type lifelines []Lifeline
+
+func (l *lifelines) Code(c *wire.Codec) { wire.List(c, (*[]Lifeline)(l), MaxLifelines) }
+
+// codeExtension codes the roster's extension, in which any lifelines follow the first byte.
+// So a roster that has none keeps the hash by which its network is named.
+func (r *Roster) codeExtension(c *wire.Codec) {
+	whole := string(r.Extension)
+	if len(r.Lifelines) > 0 {
+		whole += string(wire.Marshal((*lifelines)(&r.Lifelines)))
+	}
+	if c.String(&whole, maxRosterExtension); c.Reading() {
+		r.Extension, r.Lifelines = splitExtension(Extension(whole))
+	}
+}
+
+// splitExtension leaves whole an extension that is anything but a byte and some lifelines.
+func splitExtension(e Extension) (Extension, []Lifeline) {
+	var listed lifelines
+	if len(e) < 2 || wire.Unmarshal([]byte(e[1:]), &listed) != nil || len(listed) == 0 {
+		return e, nil
+	}
+	return e[:1], listed
+}
+
+func (r *Roster) validateLifelines() error {
+	if len(r.Lifelines) > 0 && len(r.Extension) != 1 || len(r.Lifelines) > MaxLifelines {
+		return errors.New("the roster's extension cannot hold its lifelines")
+	}
+	for i, l := range r.Lifelines {
+		if slices.ContainsFunc(r.Lifelines[:i], func(o Lifeline) bool { return o.Key == l.Key }) {
+			return fmt.Errorf("lifeline %v is listed twice", l.Key)
+		}
+		if _, _, err := net.SplitHostPort(l.Addr); err != nil {
+			return fmt.Errorf("lifeline %v needs an address of the form host:port", l.Key)
+		}
+		if l.Front.Validate() != nil || max(len(l.Addr), len(l.Front.URL), len(l.Front.Front), len(l.Front.Addr)) > MaxName {
+			return fmt.Errorf("lifeline %v needs a URL of the form https://host/path, and no name over %d bytes", l.Key, MaxName)
+		}
+	}
+	return nil
+}

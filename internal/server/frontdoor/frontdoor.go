@@ -1,0 +1,111 @@
+// Package frontdoor is the HTTPS side of a server that clients reach through a front: a gateway or a
+// lifeline. It is the other end of package gatewayhttp. It bounds the connections, the memory and the
+// handshakes that strangers can cause, and sheds what the processors cannot take.
+//
+// It trusts nobody, and keeps and logs no client's address.
+package frontdoor
+
+import (
+	"context"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/host/line"
+	"example.com/hopscotch/internal/host/metrics"
+	"example.com/hopscotch/internal/limit/admission"
+	"example.com/hopscotch/internal/limit/quota"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/server/listener"
+)
+
+const (
+	maxConns = 8192 // from clients or the front
+	// slowestClient is how long a client may take to send a request. It can be generous,
+	// since slow clients are evicted as soon as their places are needed.
+	slowestClient = time.Minute
+)
+
+// A Job serves a request that has been admitted, and returns the body of its answer.
+type Job = func(context.Context) []byte
+
+// Config sets up a door.
+type Config struct {
+	Role    string      // begins the name of its metric
+	Seed    record.Seed // its TLS key derives from this: see [Pin]
+	Plain   bool        // serve HTTP without TLS
+	Host    *host.Host
+	Metrics *metrics.Registry
+
+	// Parse decodes a request's body. It comes before admission, so it must be cheap.
+	Parse func(body []byte) (Job, error)
+	// OnShed is called for each connection or request that is turned away, and OnJunk for each that is malformed.
+	OnShed, OnJunk func()
+}
+
+type door struct {
+	Config
+	gate      admission.Gate
+	transfers *quota.Pool // for requests and replies that wait for their clients
+}
+
+// Serve answers requests on ln until ctx ends, and closes it.
+func Serve(ctx context.Context, ln net.Listener, cfg Config) error {
+	defer ln.Close()
+	secure, err := tlsConfig(cfg)
+	if err != nil {
+		return err
+	}
+	d := &door{Config: cfg, transfers: quota.NewPool(maxTransfers)}
+	entrance := listener.New(intakeListener{line.CorkAll(ln), quota.NewPool(maxIntake)}, maxConns)
+	cfg.Metrics.GaugeFunc(cfg.Role+"_connections", "Connections open.", func() int64 { return int64(entrance.Len()) })
+
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	running, cancel := context.WithCancel(ctx)
+	defer cancel()
+	server := d.httpServer(running)
+	tasks.Go(func() {
+		<-running.Done()
+		server.Close()
+	})
+	if cfg.Plain {
+		err = server.Serve(entrance)
+	} else {
+		// Package http is not told of the TLS, which is rationed. It knows HTTP/2 by its preface.
+		server.Protocols = new(http.Protocols)
+		server.Protocols.SetHTTP1(true)
+		server.Protocols.SetUnencryptedHTTP2(true)
+		secure.GetConfigForClient, secure.NextProtos = d.admitHello, []string{"h2", "http/1.1"}
+		admitted := &admittedListener{Listener: entrance, secure: secure, conns: make(chan net.Conn), closed: make(chan struct{})}
+		tasks.Go(func() { d.admitConnections(admitted) })
+		err = server.Serve(admitted)
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+func (d *door) httpServer(ctx context.Context) *http.Server {
+	return &http.Server{
+		Handler:        d,
+		ReadTimeout:    slowestClient,
+		WriteTimeout:   2 * slowestClient,
+		IdleTimeout:    75 * time.Second,
+		MaxHeaderBytes: 8 << 10,
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams:          128,
+			MaxReadFrameSize:              16 << 10,
+			MaxReceiveBufferPerConnection: 2 * maxRequest,
+			MaxReceiveBufferPerStream:     maxRequest,
+		},
+		ErrorLog:    log.New(io.Discard, "", 0), // it would name clients
+		BaseContext: func(net.Listener) context.Context { return ctx },
+		ConnContext: withCaller,
+	}
+}
