@@ -37,6 +37,7 @@ type member struct {
 func startDemo() *demo {
 	d := &demo{dir: must(os.MkdirTemp("", "bench"))}
 	d.cmd = exec.Command(shipped(d.dir), "demo", "--dir", d.dir, "--socks", "127.0.0.1:0")
+	d.cmd.Env = append(d.cmd.Environ(), "HOPSCOTCH_ALLOWANCE=1B") // It is relays that are measured, and not the lifeline.
 	d.cmd.Stderr = os.Stderr
 	lines := bufio.NewScanner(must(d.cmd.StdoutPipe()))
 	check(d.cmd.Start())

@@ -53,6 +53,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is turning requests away."
 
+      - alert: LifelineBudgetLow
+        expr: hopscotch_lifeline_spent_today_bytes > hopscotch_lifeline_budget_bytes / 2
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has spent half of today's budget, and now carries only light users."
+
       - alert: Unhealthy
         expr: hopscotch_healthy == 0 or up{job="hopscotch"} == 0
         for: 5m

@@ -97,6 +97,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'hopscotch_lifeline_spent_today_bytes{instance="a"}', values: 0+40x20}
+      - {series: 'hopscotch_lifeline_budget_bytes{instance="a"}', values: 1000x20}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: LifelineBudgetLow}
+      - eval_time: 20m
+        alertname: LifelineBudgetLow
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations: {summary: "a has spent half of today's budget, and now carries only light users."}
+
+  - interval: 1m
+    input_series:
       - {series: 'hopscotch_healthy{instance="a",check="node"}', values: 1x10 0x10}
       - {series: 'up{instance="b",job="hopscotch"}', values: 1x10 0x10}
       - {series: 'up{instance="c",job="other"}', values: 0x20}

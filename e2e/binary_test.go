@@ -26,6 +26,8 @@ func TestMain(m *testing.M) {
 		panic(err)
 	}
 	defer os.RemoveAll(binDir)
+	// A page that comes through must show that a relay works. The tests of the lifeline give it an allowance.
+	os.Setenv("HOPSCOTCH_ALLOWANCE", "1B")
 	m.Run()
 }
 

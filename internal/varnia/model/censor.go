@@ -20,6 +20,7 @@ type sybil struct {
 type censor struct {
 	sybils []sybil
 	purse  purse
+	border border
 	// The strategies that are consulted on every ask.
 	follows, rides, eager, choosy bool
 }
@@ -28,6 +29,7 @@ type censor struct {
 func (w *world) foundCensor(d Design) int {
 	c, founders := &w.sc.Censor, w.sc.Censor.Identities
 	w.censor.follows = c.Uses(scenario.Follow)
+	w.censor.border = newBorder(c)
 	w.censor.rides = c.Uses(scenario.Ride) && d == Hopscotch
 	w.censor.choosy = (c.Uses(scenario.Grind) || c.Uses(scenario.Shadow)) && d == Hopscotch
 	w.censor.eager = c.Uses(scenario.Race) || c.Uses(scenario.CryWolf)

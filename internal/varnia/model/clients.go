@@ -142,6 +142,7 @@ func (w *world) ask(i int, g *group) {
 		if r != c.last {
 			trips += requestTrips
 		}
+		w.watchConnection(i, r, 0)
 		w.connect(i, r)
 		if g.tally() {
 			g.waits = append(g.waits, report.Wait{Seconds: w.trips(trips).Seconds()})
@@ -249,6 +250,7 @@ func (w *world) redeem(a *ask) {
 		}
 		return
 	}
+	w.noteDeparture(a.client)
 	c.climb.Moved(epoch, a.effort)
 	w.meter.moves += oneIf(c.who != 0)
 	w.homes[c.home].clients--
@@ -283,6 +285,7 @@ func (w *world) finish(a *ask, r relayID) {
 	w.clients[a.client].asking = false
 	waited := math.Inf(1)
 	if r != 0 {
+		w.watchConnection(a.client, r, w.now-a.start)
 		w.connect(a.client, r)
 		waited = (w.now - a.start + w.trips(connectTrips)).Seconds()
 	}

@@ -48,7 +48,7 @@ func ThreatOf(sc *scenario.Scenario) Threat {
 		Grind:      c.Uses(scenario.Grind) || c.Uses(scenario.Shadow),
 		Squat:      c.Uses(scenario.Squat),
 		Ride:       c.Uses(scenario.Ride),
-		Follow:     c.Uses(scenario.Follow),
+		Follow:     c.Uses(scenario.Follow) || c.FrontShare > 0,
 	}
 	if t.BuyingDays == 0 {
 		t.BuyingDays = math.Inf(1)

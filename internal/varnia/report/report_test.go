@@ -10,6 +10,13 @@ import (
 	"time"
 )
 
+func TestALifelineShortensOnlyTheWaitByAnyPath(t *testing.T) {
+	got := WaitsOf([]Wait{{Seconds: 1}, {Seconds: 90, Lifeline: 4}, {Seconds: math.Inf(1), Lifeline: 5}})
+	if got.AnyP50 != 4 || got.AnyP99 != 5 || got.P50 != 90 || got.Connected != 2.0/3 || got.Within30s != 1.0/3 {
+		t.Errorf("got %+v", got)
+	}
+}
+
 func TestFailuresAreInfiniteWaits(t *testing.T) {
 	waits := []Wait{{Seconds: math.Inf(1), Stranded: true}, {Seconds: math.Inf(1), Stranded: true}}
 	for i := range 98 {
@@ -17,7 +24,7 @@ func TestFailuresAreInfiniteWaits(t *testing.T) {
 	}
 	want := Waits{
 		Count: 100, Within5s: 0.05, Within30s: 0.3, Connected: 0.98,
-		P50: 50, P99: Number(math.Inf(1)), Stranded: 0.02, RestP50: 49, RestP99: 98,
+		P50: 50, P99: Number(math.Inf(1)), Stranded: 0.02, RestP50: 49, RestP99: 98, AnyP50: 50, AnyP99: Number(math.Inf(1)),
 	}
 	if got := WaitsOf(waits); got != want {
 		t.Errorf("got %+v", got)
