@@ -25,7 +25,7 @@ var benchmarks = []struct {
 	{"carriers", "carriers as streams of an uplink, beside a connection for each", carriers},
 	{"lookups", "lookups per CPU-second beside go-libp2p-kad-dht", lookups},
 	{"overload", "each role's goodput on one core, at up to ten times its peak; or only the roles named after it (Linux)", overload},
-	{"wave", "100,000 complaints in one second at a council of seven, on one machine or several; see -help (Linux)", complaints},
+	{"wave", "100,000 people cut off in one second at a council of seven, on one machine or several; see -help (Linux)", councilWave},
 	{"nginx", "a gateway's, behind the shipped nginx front", nginx},
 	{"hot", "100,000 clients on one region, and the other regions meanwhile", hot},
 	{"flood", "junk at a node and at a gateway: their memory, and honest lookups", flood},

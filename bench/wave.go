@@ -22,18 +22,19 @@ import (
 )
 
 // A wave is the council's side of one: everyone whose relay has just died or been blocked
-// complains within a second. The members are the shipped binary, and hold a country in
+// asks within a second. The members are the shipped binary, and hold a country in
 // Varnia's proportions. This program plays the clients, their gateways and the portals.
 //
 // On several machines, give each the same -members and -at, and its own -play.
 type wave struct {
-	at         time.Time
-	complaints int
-	network    *record.Network
-	genesis    *genesis.Genesis
-	members    []record.Signer
-	relays     map[record.Key]record.Signer
-	dead       map[record.Key]bool
+	at      time.Time
+	over    time.Duration
+	people  int
+	network *record.Network
+	genesis *genesis.Genesis
+	members []record.Signer
+	relays  map[record.Key]record.Signer
+	dead    map[record.Key]bool
 }
 
 const (
@@ -45,16 +46,21 @@ const (
 	waveLife = 30 * time.Second
 )
 
-func complaints() {
+func councilWave() {
 	flags := flag.NewFlagSet("wave", flag.ExitOnError)
-	n := flags.Int("n", 100_000, "complaints; the country has twenty times as many identities")
+	n := flags.Int("n", 100_000, "people; the country has twenty times as many identities")
 	hosts := flags.String("members", "", "the members' `hosts`, with commas; by default seven loopback addresses")
 	port := flags.Int("port", 4000+os.Getpid()%4000*2, "the first of each member's two ports")
 	at := flags.Int64("at", time.Now().Unix()+60, "when the wave comes, in seconds since 1970")
 	play := flags.String("play", "", `"member I" or "load I of N", counting from 0; by default everything`)
+	over := flags.Duration("over", time.Second, "how long they take to come")
+	blocked := flags.Bool("blocked", false, "block the relays that would have died, so that everyone moves")
 	check(flags.Parse(os.Args[2:]))
 	names := strings.Split(cmp.Or(*hosts, "127.98.0.1,127.98.0.2,127.98.0.3,127.98.0.4,127.98.0.5,127.98.0.6,127.98.0.7"), ",")
 	w := newWave(time.Unix(*at, 0), *n, names, *port)
+	if w.over = *over; *blocked {
+		clear(w.dead)
+	}
 
 	var i, of int
 	switch {
@@ -91,8 +97,8 @@ func inParallel[T any](n int, f func(int) T) []T {
 	return all
 }
 
-func newWave(at time.Time, complaints int, hosts []string, port int) *wave {
-	w := &wave{at: at, complaints: complaints, relays: map[record.Key]record.Signer{}, dead: map[record.Key]bool{}}
+func newWave(at time.Time, people int, hosts []string, port int) *wave {
+	w := &wave{at: at, people: people, relays: map[record.Key]record.Signer{}, dead: map[record.Key]bool{}}
 	roster := record.Roster{Params: record.DefaultParams(at.Add(-time.Hour)), Threshold: record.Threshold(len(hosts)), Extension: record.FourthRules}
 	roster.Gateways = []record.Gateway{{URL: "https://gateway.example/"}}
 	for i, name := range hosts {
@@ -109,12 +115,12 @@ func newWave(at time.Time, complaints int, hosts []string, port int) *wave {
 	for i := range 100 {
 		f.Nodes = append(f.Nodes, standin.Seed("node", i).Peer(fmt.Sprintf("127.97.%d.1:1", i)))
 	}
-	for i, relay := range inParallel(complaints*2/5, func(i int) record.Signer { return standin.Seed("relay", i).Signer() }) {
+	for i, relay := range inParallel(people*2/5, func(i int) record.Signer { return standin.Seed("relay", i).Signer() }) {
 		tag := record.Hash(relay.Key())
 		w.relays[relay.Key()] = relay
 		f.Relays = append(f.Relays, genesis.Relay{Portal: roster.Portals[i%wavePortals].Key, Relay: relay.Key(), Tags: control.Tags{Address: tag, Prefix: tag, WidePrefix: tag}})
 	}
-	f.Identities = inParallel(20*complaints, func(i int) record.Key { return standin.Seed("identity", i).Signer().Key() })
+	f.Identities = inParallel(20*people, func(i int) record.Key { return standin.Seed("identity", i).Signer().Key() })
 	w.genesis = must(genesis.Found(f))
 	for home, relay := range w.genesis.Relays {
 		w.dead[relay] = home%100 < waveStrikes
@@ -122,8 +128,8 @@ func newWave(at time.Time, complaints int, hosts []string, port int) *wave {
 	return w
 }
 
-// complainants returns those who are online in the homes that are struck: half in each kind.
-func (w *wave) complainants() (identities []int) {
+// struck returns those who are online in the homes that are struck: half in each kind.
+func (w *wave) struck() (identities []int) {
 	var dead, blocked []int
 	for i, home := range w.genesis.Homes {
 		if home%100 < waveStrikes {
@@ -134,7 +140,7 @@ func (w *wave) complainants() (identities []int) {
 	}
 	for _, struck := range [][]int{dead, blocked} {
 		shuffle(struck)
-		identities = append(identities, struck[:w.complaints/2]...)
+		identities = append(identities, struck[:w.people/2]...)
 	}
 	shuffle(identities)
 	return identities
@@ -159,13 +165,13 @@ func (w *wave) runMember(i int, stop <-chan struct{}) {
 	time.Sleep(time.Until(w.at))
 	before := member.cpu()
 	var busy []string
-	for second := 1; second <= int(waveLife/time.Second); second++ {
+	for second := 1; second <= int((w.over+waveLife)/time.Second); second++ {
 		was := member.cpu()
 		select {
 		case <-time.After(time.Until(w.at.Add(time.Duration(second) * time.Second))):
 			busy = append(busy, fmt.Sprintf("%.1f", (member.cpu()-was).Seconds()))
 		case <-stop:
-			second = int(waveLife / time.Second)
+			second = int((w.over + waveLife) / time.Second)
 		}
 	}
 	fmt.Printf("member %d: %.1f s of processor, %.0f MiB; cores busy in each second: %s\n",

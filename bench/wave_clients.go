@@ -20,6 +20,7 @@ import (
 	"example.com/hopscotch/internal/proto/lookup"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/server/forward"
 	"example.com/hopscotch/internal/server/rpc"
 	"example.com/hopscotch/internal/varnia/standin"
@@ -32,13 +33,11 @@ func shuffle(list []int) {
 	rand.New(rand.NewPCG(1, 2)).Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })
 }
 
-// A complainant is one person in the wave. It offers a voucher, since it cannot tell why its relay is silent.
-type complainant struct {
-	identity int
-	due      time.Time
-	// Sealing is too slow to do in the wave. So the complaint of a blocked client
-	// that has dialled again is ready too, with a time that members take for that of its arrival.
-	first, second sealedHomeRequest
+// A person is one of those in the wave, and cannot tell why its relay is silent.
+type person struct {
+	identity       int
+	due            time.Time
+	question, move sealedRequest // Sealing is too slow to do in the wave.
 
 	posts     []string      // what came of each
 	wait      time.Duration // zero if it got no relay
@@ -46,7 +45,7 @@ type complainant struct {
 	hasRecord bool
 }
 
-type sealedHomeRequest struct {
+type sealedRequest struct {
 	batch     *message.Batch
 	replyKeys []*message.ReplyKey
 }
@@ -56,11 +55,11 @@ type memberDecision struct {
 	*message.Decision
 }
 
-func (w *wave) relayOf(c *complainant) record.Key {
+func (w *wave) relayOf(c *person) record.Key {
 	return w.genesis.Relays[w.genesis.Homes[c.identity]]
 }
 
-func (w *wave) seal(c *complainant, failed time.Time) sealedHomeRequest {
+func (w *wave) moveOf(c *person, at time.Time) message.Request {
 	roster, network, spare := w.network.Roster(), w.network.ID(), standin.Seed("spare", c.identity)
 	signer := spare.Signer()
 	voucher := &record.Voucher{Key: signer.Key(), Effort: roster.Params.ClientEffort}
@@ -68,21 +67,25 @@ func (w *wave) seal(c *complainant, failed time.Time) sealedHomeRequest {
 		i = (i + c.identity) % len(w.members)
 		voucher.Signatures = append(voucher.Signatures, record.Vote{Member: uint16(i + 1), Signature: w.members[i].Sign(voucher.Statement(network))})
 	}
-	homeRequest := &message.HomeRequest{ReplyKey: spare.Box().Key(), Voucher: voucher, Complaint: &message.Complaint{Time: failed, Tried: []record.Key{w.relayOf(c)}}}
+	homeRequest := &message.HomeRequest{ReplyKey: spare.Box().Key(), Voucher: voucher, Move: &message.Move{Time: at, Relay: w.relayOf(c)}}
 	homeRequest.Sign(network, signer, new(standin.Seed("identity", c.identity).Signer()))
+	return homeRequest
+}
 
-	s := sealedHomeRequest{batch: &message.Batch{Want: roster.Threshold, Linger: 10 * time.Millisecond}}
+func (w *wave) seal(q message.Request) sealedRequest {
+	roster := w.network.Roster()
+	s := sealedRequest{batch: &message.Batch{Want: roster.Threshold, Linger: 10 * time.Millisecond}}
 	var members []record.Peer
 	for _, m := range roster.Members {
 		members = append(members, m.Peer)
 	}
-	s.replyKeys = s.batch.Seal(network, homeRequest, members)
+	s.replyKeys = s.batch.Seal(w.network.ID(), q, members)
 	return s
 }
 
 // load plays one of some shares of the clients, gateways and portals.
 func (w *wave) load(share, shares int) {
-	ctx, cancel := context.WithDeadline(context.Background(), w.at.Add(waveLife-5*time.Second))
+	ctx, cancel := context.WithDeadline(context.Background(), w.at.Add(w.over+waveLife-5*time.Second))
 	defer cancel()
 	for i := share; i < wavePortals; i += shares {
 		go w.runPortal(ctx, i)
@@ -97,12 +100,14 @@ func (w *wave) load(share, shares int) {
 			}
 		}()
 	}
-	identities := w.complainants()
-	people := inParallel(len(identities)/shares, func(i int) *complainant {
+	identities := w.struck()
+	people := inParallel(len(identities)/shares, func(i int) *person {
 		i = i*shares + share
-		c := &complainant{identity: identities[i], due: w.at.Add(time.Second * time.Duration(i) / time.Duration(len(identities)))}
-		if c.first = w.seal(c, c.due.Add(-clientRTT)); !w.dead[w.relayOf(c)] {
-			c.second = w.seal(c, w.at.Add(waveLife))
+		c := &person{identity: identities[i], due: w.at.Add(w.over * time.Duration(i) / time.Duration(len(identities)))}
+		question := &message.Question{Time: c.due, Have: w.relayOf(c)}
+		question.Sign(w.network.ID(), standin.Seed("identity", c.identity).Signer())
+		if c.question = w.seal(question); !w.dead[w.relayOf(c)] {
+			c.move = w.seal(w.moveOf(c, c.due))
 		}
 		return c
 	})
@@ -120,60 +125,76 @@ func (w *wave) load(share, shares int) {
 	for i, c := range people {
 		time.Sleep(time.Until(c.due))
 		lag = max(lag, time.Since(c.due))
-		wg.Go(func() { w.complain(ctx, gateways[i%len(gateways)], c) })
+		wg.Go(func() { w.seek(ctx, gateways[i%len(gateways)], c) })
 	}
 	wg.Wait()
 	fmt.Printf("the generator was at most %.2f s late, which counts in the waits, and used %.1f s of processor\n", lag.Seconds(), (self.cpu() - before).Seconds())
 	w.summarise(people)
 }
 
-// complain asks as the shipped client does, until c has a new home or its successor's registration.
-func (w *wave) complain(ctx context.Context, gateway *forward.Forwarder, c *complainant) {
-	roster := w.network.Roster()
-	for s := c.first; ctx.Err() == nil; {
-		delivered := gateway.Deliver(ctx, s.batch)
-		found := map[message.CheckResult][]memberDecision{}
-		var hints []time.Duration
-		hasRecord := false
-		for i, outcome := range delivered.Outcomes {
-			d := new(message.Decision)
-			switch reply, err := s.replyKeys[i].Open(delivered.Reply(i)); {
-			case outcome.Delivery == message.Busy:
-				hints = append(hints, outcome.RetryAfter)
-			case err == nil && reply.Status == message.Retry:
-				hints = append(hints, reply.RetryAfter)
-			case err == nil && reply.Decode(d) == nil:
-				found[d.Result] = append(found[d.Result], memberDecision{roster.Members[i].ID, d})
-				hasRecord = hasRecord || len(d.Records) > 0
+// post sends a request to some of the members, and returns their answers. Otherwise it waits as they say.
+func (w *wave) post(ctx context.Context, gateway *forward.Forwarder, c *person, s sealedRequest, first, members int) map[uint16]message.Reply {
+	batch := *s.batch
+	batch.SealedRequests, batch.Want = batch.SealedRequests[first:first+members], min(batch.Want, uint8(members))
+	delivered, answers := gateway.Deliver(ctx, &batch), map[uint16]message.Reply{}
+	var hints []time.Duration
+	for i, outcome := range delivered.Outcomes {
+		switch reply, err := s.replyKeys[first+i].Open(delivered.Reply(i)); {
+		case outcome.Delivery == message.Busy:
+			hints = append(hints, outcome.RetryAfter)
+		case err == nil && reply.Status == message.Retry:
+			hints = append(hints, reply.RetryAfter)
+		case err == nil && reply.Status == message.OK:
+			answers[w.network.Roster().Members[first+i].ID] = reply
+		}
+	}
+	pause := clientRTT
+	if honest := min(members, w.network.Roster().HonestAmong()); len(hints) >= honest {
+		pause, c.posts = pause+lookup.Hint(hints, honest), append(c.posts, "turned away")
+	}
+	host.Sleep(ctx, pause)
+	return answers
+}
+
+// seek asks all members, and then one at each beat, until c has its successor's registration, or has evidence and moves.
+func (w *wave) seek(ctx context.Context, gateway *forward.Forwarder, c *person) {
+	for first, members := 0, len(w.members); ctx.Err() == nil; first, members = rand.IntN(len(w.members)), 1 {
+		blocked := false
+		for member, reply := range w.post(ctx, gateway, c, c.question, first, members) {
+			var s message.Standing
+			if reply.Decode(&s) == nil && len(s.Record) > 0 {
+				c.wait, c.answers, c.hasRecord = time.Since(c.due), []memberDecision{{member, &message.Decision{Records: [][]byte{s.Record}}}}, true
+				return
+			}
+			if f := s.Fact; f != nil && min(f.Claim.Heard.Sub(f.Claim.Since), f.Claim.Heard.Sub(c.due)) > f.Claim.Gap {
+				blocked = true
 			}
 		}
-		pause, outcome := clientRTT, "split"
-		switch honest := roster.HonestAmong(); {
-		case len(found[message.HasHome]) >= int(roster.Threshold):
-			c.wait, c.answers, c.hasRecord = time.Since(c.due), found[message.HasHome], hasRecord
-			return
-		case len(found[message.Refilled]) >= honest && hasRecord:
-			c.wait, c.answers, c.hasRecord = time.Since(c.due), found[message.Refilled], true
-			return
-		case len(found[message.Alive]) >= honest:
-			pause, outcome = 2*clientRTT, "alive" // it dials again
-		case len(hints) >= honest:
-			pause, outcome = clientRTT+lookup.Hint(hints, honest), "turned away"
-			if len(found) > 0 {
-				outcome = "turned away by some"
+		for blocked && ctx.Err() == nil {
+			if w.move(ctx, gateway, c) {
+				return
 			}
-		case len(found[message.Blocked])+len(found[message.Vacant]) >= honest:
-			pause, outcome = time.Second, "no home to give"
 		}
-		c.posts = append(c.posts, outcome)
-		if host.Sleep(ctx, pause); c.second.batch != nil {
-			s = c.second
-		}
+		c.posts = append(c.posts, "a question")
+		host.Sleep(ctx, timing.Beat)
 	}
 }
 
+func (w *wave) move(ctx context.Context, gateway *forward.Forwarder, c *person) bool {
+	c.answers = nil
+	for member, reply := range w.post(ctx, gateway, c, c.move, 0, len(w.members)) {
+		if d := new(message.Decision); reply.Decode(d) == nil && d.Result == message.HasHome {
+			c.answers, c.hasRecord = append(c.answers, memberDecision{member, d}), c.hasRecord || len(d.Records) > 0
+		}
+	}
+	if len(c.answers) >= int(w.network.Roster().Threshold) {
+		c.wait = time.Since(c.due)
+	}
+	return c.wait > 0
+}
+
 // wrong says what is wrong with c's answer, if anything. Parts of keys are slow to check, so only some are.
-func (w *wave) wrong(c *complainant) string {
+func (w *wave) wrong(c *person) string {
 	first, network := c.answers[0], w.network.ID()
 	home := state.Home(w.genesis.Secret, w.genesis.Homes[c.identity])
 	if first.Result == message.HasHome {
@@ -206,7 +227,7 @@ func (w *wave) wrong(c *complainant) string {
 	return ""
 }
 
-func (w *wave) summarise(people []*complainant) {
+func (w *wave) summarise(people []*person) {
 	waits, counts := map[string][]time.Duration{}, map[string]int{}
 	for _, c := range people {
 		for _, outcome := range c.posts {
@@ -237,5 +258,5 @@ func (w *wave) summarise(people []*complainant) {
 			fmt.Printf("%-16s %6d answered; p50 %.1f s, p90 %.1f, p99 %.1f, the last %.1f\n", kind, len(list), at(50), at(90), at(99), at(100))
 		}
 	}
-	fmt.Println(len(people), "complaints:", counts)
+	fmt.Println(len(people), "people:", counts)
 }

@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/proto/fact"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/server/rpc"
 	"example.com/hopscotch/internal/varnia/standin"
 )
@@ -17,8 +19,8 @@ import (
 // A portal's own times, as the shipped one has them.
 const (
 	lookEvery    = 50 * time.Millisecond
-	looksToPing  = 3
-	decisionTime = 1200 * time.Millisecond // from a complaint to finding a dead relay gone
+	looksToPing  = int(timing.Beat / lookEvery)
+	decisionTime = 1200 * time.Millisecond // from a question to finding a dead relay gone
 	sweepTime    = 2500 * time.Millisecond // from the wave to finding all the rest
 )
 
@@ -30,6 +32,7 @@ type wavePortal struct {
 
 	mu         sync.Mutex
 	asked      map[record.Key]time.Time // when first
+	lastAsked  map[record.Key]time.Time
 	reported   map[record.Key]time.Time // its dead relays: when last reported gone; far ahead once the council has that
 	registered map[record.Grant]bool
 	unsent     [][][]byte // registrations, by member
@@ -38,7 +41,8 @@ type wavePortal struct {
 func (w *wave) runPortal(ctx context.Context, i int) {
 	p := &wavePortal{
 		wave: w, signer: standin.Seed("portal", i).Signer(), client: rpc.NewClient(w.network, rpc.PoolConfig{Dial: new(host.Host).Dial}),
-		asked: map[record.Key]time.Time{}, reported: map[record.Key]time.Time{}, registered: map[record.Grant]bool{}, unsent: make([][][]byte, len(w.members)),
+		asked: map[record.Key]time.Time{}, lastAsked: map[record.Key]time.Time{},
+		reported: map[record.Key]time.Time{}, registered: map[record.Grant]bool{}, unsent: make([][][]byte, len(w.members)),
 	}
 	for _, m := range w.network.Roster().Members {
 		go p.poll(ctx, m.Peer)
@@ -64,7 +68,7 @@ func (p *wavePortal) poll(ctx context.Context, member record.Peer) {
 		q.Since, q.Checkpoint = changes.Height, changes.Checkpoint
 		p.mu.Lock()
 		for _, relay := range changes.Asked {
-			if p.asked[relay].IsZero() {
+			if p.lastAsked[relay] = time.Now(); p.asked[relay].IsZero() {
 				p.asked[relay] = time.Now()
 			}
 		}
@@ -113,8 +117,11 @@ func (p *wavePortal) report(ctx context.Context, look int) {
 	var news control.Report
 	var events control.Events
 	for relay, since := range p.asked {
-		if pingIsDue := int(relay[0])%looksToPing == look%looksToPing || now.Sub(since) < lookEvery; pingIsDue && !p.dead[relay] {
-			news.Responsive = append(news.Responsive, control.ResponsiveRelay{Relay: relay, Since: since, Heard: now})
+		if now.Sub(p.lastAsked[relay]) > timing.WatchLife {
+			delete(p.asked, relay)
+		} else if pingIsDue := int(relay[0])%looksToPing == look%looksToPing || now.Sub(since) < lookEvery; pingIsDue && !p.dead[relay] {
+			claim := fact.Claim{Relay: relay, State: fact.Serving, Said: now, Since: since, Carrying: since, Heard: now, Gap: timing.Beat + lookEvery}
+			news.Facts = append(news.Facts, claim.Sign(p.network.ID(), p.signer))
 		}
 	}
 	for relay, last := range p.reported {
@@ -124,13 +131,14 @@ func (p *wavePortal) report(ctx context.Context, look int) {
 			events, p.reported[relay] = append(events, control.Event{Change: control.Gone, Relay: relay, Asked: asked}), now
 		}
 	}
+	news.Facts = news.Facts[:min(len(news.Facts), control.MaxFacts)]
 	if events != nil {
 		news.Events = control.Sign(p.network.EraID(), p.signer, now, &events)
 	}
 	for i, m := range p.network.Roster().Members {
 		q, n := news, min(len(p.unsent[i]), control.MaxRegistrations)
 		q.Registrations, p.unsent[i] = slices.Clone(p.unsent[i][:n]), p.unsent[i][n:]
-		if heartbeat := look%20 == 0; q.Responsive == nil && q.Events == nil && n == 0 && !heartbeat {
+		if heartbeat := look%20 == 0; q.Facts == nil && q.Events == nil && n == 0 && !heartbeat {
 			continue
 		}
 		go func() {

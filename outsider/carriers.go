@@ -97,7 +97,7 @@ func (w *world) useCarrier(carrier int) {
 		relay, fetched := w.awaitRelay(id), 0
 		for range 15 {
 			time.Sleep(sec)
-			if ok, _ := w.use(c, id, c.lookup(id, c.epochAt(now()), false).Found); ok {
+			if ok := w.use(c, id, c.lookup(id, c.epochAt(now()), false).Found); ok {
 				fetched++
 			}
 		}

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	complaintLife = 120_000
-	// freshness is how old a portal's word may be when a complaint comes.
+	moveLife = 30_000
+	// freshness is how long a relay must have been away, for no dial to have reached it.
 	freshness = 300
 	// shortestDecision is the least silence for which a portal calls a relay gone.
 	shortestDecision = 1000
@@ -20,18 +20,18 @@ const (
 	copyLag = 2000
 )
 
-const withoutCause = "voucher spent without cause"
+const withoutCause, falseFact = "voucher spent without cause", "a fact hides an outage"
 
 // The objections to spending an offered voucher.
 const (
 	notOffered = "it had not been offered yet"
-	notPresent = "the complaint was not of the present"
-	notTried   = "a sound relay was not tried"
+	notPresent = "the move was not of the present"
+	notTried   = "a sound relay was not named, or was called gone"
 	wasAway    = "the relay was only away when it was dialled"
 	replaced   = "the relay was dead, and the home was given another"
 )
 
-// offers: a voucher that was only ever offered is spent only if one of its complaints allows that.
+// offers: a voucher that was only ever offered is spent only if one of its moves allows that.
 func (c *checker) offers() {
 	spent, redeemed := map[string]int64{}, map[string]int64{} // when first known to be, and first asked to be
 	for _, e := range c.events["redeem"] {
@@ -73,8 +73,8 @@ func (c *checker) offers() {
 
 // objection says why an offer cannot have allowed a voucher to be spent by some time, or is empty.
 func (c *checker) objection(o event, by int64) string {
-	h, k := c.homeOf[o.From], o.Complaint
-	if k.Time < o.T0-complaintLife-leeway || k.Time > by+complaintLife+leeway {
+	h, k := c.homeOf[o.From], o.Move
+	if k.Time < o.T0-moveLife-leeway || k.Time > by+moveLife+leeway {
 		return notPresent
 	}
 	if h == nil {
@@ -113,7 +113,7 @@ func (c *checker) copiedBefore(t int64) int64 {
 
 // objectionGiven is the objection to an offer, if the council knew of just these relays of the home.
 func (c *checker) objectionGiven(relays []sighting, h *home, o event, by int64) string {
-	k := o.Complaint
+	k := o.Move
 	known, allAway, allDown, successor := false, true, true, false
 	for _, s := range relays {
 		name := c.names[s.addr]
@@ -122,7 +122,7 @@ func (c *checker) objectionGiven(relays []sighting, h *home, o event, by int64) 
 			continue
 		}
 		neverFailed := c.well(name, s.at-30000, by)
-		if neverFailed && !c.tried(k, s.addr, h) {
+		if neverFailed && (k.Reason == forVacancy || !c.isAt(k.Relay, s.addr, h)) {
 			return name + ": " + notTried
 		}
 		known, allAway, allDown = true, allAway && c.onlyAway(name, k.Time, by), allDown && c.down(name, o.T0-leeway, by)
@@ -136,14 +136,41 @@ func (c *checker) objectionGiven(relays []sighting, h *home, o event, by int64) 
 	return ""
 }
 
-func (c *checker) tried(k *complaint, addr string, h *home) bool {
+// isAt reports whether one of a home's relays has an address.
+func (c *checker) isAt(relay []byte, addr string, h *home) bool {
 	for _, g := range c.regs {
-		named := slices.ContainsFunc(k.Tried, func(key []byte) bool { return bytes.Equal(key, g.relay) })
-		if named && c.addr(g, h) == addr {
+		if bytes.Equal(relay, g.relay) && c.addr(g, h) == addr {
 			return true
 		}
 	}
 	return false
+}
+
+// facts: no run hides an outage of its relay that is longer than its gap.
+func (c *checker) facts() {
+	named := map[string]string{}
+	for _, e := range c.events["check"] {
+		h := c.homeOf[e.Who]
+		for _, a := range e.Answers {
+			f := a.Run
+			if f == nil || h == nil {
+				continue
+			}
+			if _, ok := named[string(f.Relay)]; !ok {
+				named[string(f.Relay)] = ""
+				if i := slices.IndexFunc(h.relays, func(s sighting) bool { return c.isAt(f.Relay, s.addr, h) }); i >= 0 {
+					named[string(f.Relay)] = c.names[h.relays[i].addr]
+				}
+			}
+			c.counts["facts"]++
+			name := named[string(f.Relay)]
+			for _, fault := range c.faults[name] {
+				if fault.Note != "block" && fault.Gateway != nil && min(f.Heard, fault.Gateway.Hint)-max(f.Since, fault.Gateway.Time) > f.Gap {
+					c.fail(falseFact, "%s is said to have served from %s to %s, with no gap over %d ms", name, clock(f.Since), clock(f.Heard), f.Gap)
+				}
+			}
+		}
+	}
 }
 
 // down reports whether a relay surely could not answer its portal from t0 to t1.

@@ -49,7 +49,7 @@ func keysWithout(w *world, members int) {
 	for end := time.Now().Add(70 * sec); time.Now().Before(end); time.Sleep(2 * sec) {
 		tries++
 		ev := c.lookup(witness, c.epochAt(now()), false)
-		if works, _ := w.use(c, witness, ev.Found); ev.OK && works {
+		if works := w.use(c, witness, ev.Found); ev.OK && works {
 			byNeighbour++
 		}
 		if addrs, complete := w.realLookup(user); complete && slices.Contains(addrs, successor.addr) {

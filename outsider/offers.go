@@ -1,8 +1,9 @@
 package main
 
-// Scenarios in which vouchers are offered with complaints, true and false.
+// Scenarios in which vouchers are offered in moves, true and false.
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	mrand "math/rand/v2"
@@ -44,7 +45,7 @@ func offers(w *world) {
 		w.people.Go(func() { w.hoard(w.newClient(), homes[i][0]) })
 		wg.Go(func() { game(w.newClient(), homes[i][1:]) })
 	}
-	wg.Go(func() { w.offerInPauses(w.newClient(), homes[len(games)]) }) // no hoarder, so the first complaint finds the relay unwatched
+	wg.Go(func() { w.offerInPauses(w.newClient(), homes[len(games)]) }) // no hoarder, so the first question finds the relay unwatched
 	// With the member that is paused, two of the seven are out at a time.
 	kinds := []string{"kill", "stop", "cut", "kill-old", "mute"}
 	for time.Sleep(5 * sec); time.Now().Before(end); time.Sleep(6 * sec) {
@@ -69,34 +70,27 @@ func (w *world) fillHomes(n int) (homes [][]*identity) {
 	panic("the crowds filled too few homes")
 }
 
-// relayKeys returns the keys of the relays that a home has now, as far as the council will say.
-func (c *client) relayKeys(id *identity) (keys [][]byte) {
-	_, ev := c.ask(id, now(), nil)
-	for _, a := range ev.Answers {
-		if len(a.Regs) > len(keys) {
-			keys = nil
-			for _, d := range a.Regs {
-				keys = append(keys, c.reg(d).relay)
-			}
-		}
-	}
-	return keys
+// leaving returns a move from the relay that a home has now, as far as the council will say.
+func (c *client) leaving(id *identity) move {
+	s, _ := c.ask(id, now(), noRelay)
+	return move{now(), s.relay, forBlock}
 }
 
-// offerFalsely makes complaints about a sound relay of which none may spend a voucher,
+// offerFalsely makes moves from a sound relay of which none may spend a voucher,
 // though their parts together would. Each member may get a different one.
 func (w *world) offerFalsely(c *client, members []*identity, end time.Time) {
 	for ; time.Now().Before(end); w.rest(500 * time.Millisecond) {
 		from := members[mrand.IntN(len(members))]
-		spare, tried := w.spare(c, "liar"), c.relayKeys(from)
+		spare, relay := w.spare(c, "liar"), c.leaving(from).Relay
 		if spare == nil {
 			continue
 		}
-		lies := []complaint{
-			{now(), nil},
-			{now(), [][]byte{random(32), keyOf(from.seed)}},
-			{now() - 130_000, tried},
-			{now() + 300_000, tried},
+		lies := []move{
+			{now(), noRelay, forVacancy},
+			{now(), relay, forVacancy},
+			{now(), random(32), forDoubt},
+			{now() - 35_000, relay, forBlock},
+			{now() + 300_000, relay, forBlock},
 		}
 		if toss() {
 			c.offer(spare, from, lies[mrand.IntN(len(lies))])
@@ -107,11 +101,11 @@ func (w *world) offerFalsely(c *client, members []*identity, end time.Time) {
 	}
 }
 
-// offerForTheDead stops a home's relay, twice. Several members offer vouchers at once, and
-// their complaints are sent again once there is a successor.
+// offerForTheDead stops a home's relay, twice. Several members sign moves at once, which
+// are held up until the relay has been found gone, and sent again once there is a successor.
 func (w *world) offerForTheDead(c *client, members []*identity) {
 	for _, how := range []string{"stop", "kill"} {
-		relay, tried := w.awaitRelay(members[0]), c.relayKeys(members[0])
+		relay, tried := w.awaitRelay(members[0]), c.leaving(members[0]).Relay
 		var wg sync.WaitGroup
 		w.people.Go(func() { w.fault(relay, how, 60*sec) })
 		for _, from := range members[:min(6, len(members))] {
@@ -121,8 +115,11 @@ func (w *world) offerForTheDead(c *client, members []*identity) {
 				if spare == nil {
 					return
 				}
-				k := complaint{now(), tried}
+				k := move{now(), tried, forBlock}
 				held := c.sealOffer(spare, from, k)
+				for end := now() + 15_000; now() < end && bytes.Equal(c.leaving(from).Relay, tried); time.Sleep(sec / 4) {
+					c.offer(spare, from, move{now(), tried, forVacancy}) // as if a member had said that none will come
+				}
 				for range 4 {
 					time.Sleep(3 * sec)
 					c.sendOffer(held, spare, from, k)
@@ -141,15 +138,15 @@ func (w *world) offerAfterADeparture(c *client, members []*identity, paused *mem
 	defer pause.Wait()
 	pause.Go(func() { w.fault(paused, "stop", 75*sec) })
 	time.Sleep(sec)
-	leaver, tried := w.spare(c, "leaver"), c.relayKeys(members[0])
-	for tries := 0; tries < 5 && c.offer(leaver, members[0], complaint{now(), tried}) != hasHome; tries++ {
+	leaver := w.spare(c, "leaver")
+	for tries := 0; tries < 5 && !c.offer(leaver, members[0], c.leaving(members[0])); tries++ {
 		time.Sleep(sec)
 	}
 	w.offerInPauses(c, members[1:])
 }
 
 // raceOffer sends one voucher as an offer and outright at once, from several identities,
-// with a different complaint at each member.
+// with a different move at each member.
 func (w *world) raceOffer(c *client, froms []*identity) {
 	spare := w.spare(c, "racer")
 	if spare == nil {
@@ -158,15 +155,15 @@ func (w *world) raceOffer(c *client, froms []*identity) {
 	var wg sync.WaitGroup
 	start := make(chan struct{})
 	for _, from := range froms {
-		tried := c.relayKeys(from)
-		complaints := []complaint{{now(), tried}, {now() - 1, tried}, {now(), nil}}
+		tried := c.leaving(from).Relay
+		moves := []move{{now(), tried, forBlock}, {now() - 1, tried, forDoubt}, {now(), noRelay, forVacancy}}
 		post := func(int) []byte {
-			return postOf(kindHome, c.offering(spare, from, complaints[mrand.IntN(len(complaints))]))
+			return postOf(kindHome, c.offering(spare, from, moves[mrand.IntN(len(moves))]))
 		}
 		mixed := c.seal(c.epochAt(now()), c.quorum, c.members, post, false)
 		for _, run := range []func(*client){
-			func(c *client) { c.sendOffer(mixed, spare, from, complaints...) },
-			func(c *client) { c.offer(spare, from, complaints[0]) },
+			func(c *client) { c.sendOffer(mixed, spare, from, moves...) },
+			func(c *client) { c.offer(spare, from, moves[0]) },
 			func(c *client) {
 				time.Sleep(mrand.N(100 * time.Millisecond))
 				c.spend(spare, spare.voucher, from)
@@ -186,37 +183,43 @@ func (w *world) raceOffer(c *client, froms []*identity) {
 // was in time, offering it again must give its one home.
 func (w *world) hangUp(from *identity) {
 	c := w.newClient()
-	spare, tried := w.spare(c, "quitter"), c.relayKeys(from)
+	spare, tried := w.spare(c, "quitter"), c.leaving(from).Relay
 	if spare == nil {
 		return
 	}
 	for _, h := range c.http {
 		h.Timeout = time.Millisecond + mrand.N(20*time.Millisecond)
 	}
-	c.offer(spare, from, complaint{now(), tried})
+	c.offer(spare, from, move{now(), tried, forBlock})
 	time.Sleep(2 * sec)
 	c = w.newClient()
 	w.session.rec.add(event{Kind: "withdrawal", Who: spare.name, Note: "a relay that others leave", OK: !c.trace(spare), T1: now()})
-	c.offer(spare, from, complaint{now(), tried})
+	c.offer(spare, from, move{now(), tried, forBlock})
 }
 
-// offerInPauses complains of dials that a short pause of the relay swallowed. The complaint
-// is sent during the pause, and replayed once the relay is responsive again. Nobody hangs up.
+// offerInPauses has dials swallowed by a short pause of the relay, and moves if any fact makes them evidence. It also
+// moves as if a member had said that none will come, and replays that once the relay is back. Nobody hangs up.
 func (w *world) offerInPauses(c *client, members []*identity) {
 	relay := w.awaitRelay(members[0])
 	for _, from := range members[:min(12, len(members))] {
-		spare, tried := w.spare(c, "sleeper"), c.relayKeys(from)
+		spare, tried := w.spare(c, "sleeper"), c.leaving(from).Relay
 		if spare == nil {
 			continue
 		}
 		var pause sync.WaitGroup
 		pause.Go(func() { w.fault(relay, "stop", 700*time.Millisecond) })
+		failed := []int64{now() + 100, now() + 600}
 		time.Sleep(450 * time.Millisecond)
-		k := complaint{now(), tried}
+		k := move{now(), tried, forVacancy}
 		held := c.sealOffer(spare, from, k)
 		c.sendOffer(held, spare, from, k)
+		for range 12 {
+			if s, _ := c.ask(from, now(), tried); s.run.provesBlock(failed) {
+				c.offer(spare, from, move{k.Time, tried, forBlock})
+			}
+			time.Sleep(sec / 4)
+		}
 		pause.Wait()
-		time.Sleep(3 * sec)
 		c.sendOffer(held, spare, from, k)
 		time.Sleep(3 * sec)
 	}
@@ -228,7 +231,7 @@ func (w *world) forgeOffers(c *client, victim *identity) {
 	if len(me) == 0 || spare == nil {
 		return
 	}
-	k := complaint{now(), c.relayKeys(victim)}
+	k := c.leaving(victim)
 	try := func(what string, body []byte) {
 		for _, shared := range []bool{false, true} {
 			var ev event
@@ -237,11 +240,11 @@ func (w *world) forgeOffers(c *client, victim *identity) {
 		}
 	}
 	try("another key's voucher", c.offering(&identity{seed: random(32), voucher: spare.voucher}, victim, k))
-	try("ten minutes old", c.offering(spare, victim, complaint{now() - 600_000, k.Tried}))
+	try("ten minutes old", c.offering(spare, victim, move{now() - 600_000, k.Relay, forBlock}))
 
 	const signatures = 1 + 64 + 64
-	altered := c.offering(spare, victim, complaint{k.Time, append(k.Tried, random(32))})
-	altered[len(altered)-signatures-1]++
+	altered := c.offering(spare, victim, k)
+	altered[len(altered)-signatures-2] = forDoubt
 	try("altered on the way", altered)
 
 	theirs := c.offering(spare, victim, k)

@@ -277,8 +277,8 @@ func lastSeat(w *world) {
 
 	at(160 * sec)
 	for _, id := range ids {
-		result, _ := c.ask(id, now(), nil)
-		w.note("at the end home %d has %d relays registered, and the result is %d", id.home, len(c.lookup(id, c.epochAt(now()), true).Found), result)
+		s, _ := c.ask(id, now(), noRelay)
+		w.note("at the end home %d has %d relays registered, and its prospect is %d", id.home, len(c.lookup(id, c.epochAt(now()), true).Found), s.prospect)
 	}
 	homed := len(w.crowd(10))
 	w.session.rec.add(event{Kind: "attempt", Note: "newcomers are shut out after the restore", OK: homed == 10})

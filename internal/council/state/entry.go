@@ -77,7 +77,7 @@ func Verify(n *record.Network, raw []byte) error {
 
 // GiftIsTooNew reports whether a request is a move with an invitation that the council's rules do not yet allow.
 func GiftIsTooNew(n *record.Network, c *message.HomeRequest) bool {
-	_, gift := c.Gift()
+	gift := c.GiftSignature != nil
 	return gift && !n.Roster().HasFourthRules()
 }
 

@@ -53,7 +53,7 @@ func (s *State) applyHomeRequest(c *message.HomeRequest) Outcome {
 		return Outcome{Retry: time.Second}
 	}
 	redemption := seating.Redemption{Identity: c.Identity, Effort: int(max(1, v.Effort/p.ClientEffort))}
-	if _, gift := c.Gift(); gift || c.Invited() {
+	if v.Key != c.Identity {
 		redemption.Given = new(seating.Key(v.Key))
 	}
 	if c.Move != nil {

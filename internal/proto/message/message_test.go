@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/proto/fact"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/message/recipient"
@@ -55,7 +56,7 @@ func TestHomeRequest(t *testing.T) {
 		"":                       func(*message.HomeRequest) {},
 		"a member's reply key":   func(c *message.HomeRequest) { c.ReplyKey = server.Key() },
 		"another revision":       func(c *message.HomeRequest) { c.Revision++ },
-		"an added field":         func(c *message.HomeRequest) { c.Extension = "x" },
+		"an added move":          func(c *message.HomeRequest) { c.Move = new(message.Move) },
 		"a later epoch":          func(c *message.HomeRequest) { c.Epoch++ },
 		"no word from the old":   func(c *message.HomeRequest) { c.FromSignature = nil },
 		"another old identity":   func(c *message.HomeRequest) { c.From = &record.Key{1} },
@@ -100,7 +101,7 @@ func TestSigned(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	table := council.Table(0, 8)
 	records, keys := [][]byte{{1, 2}}, []record.Key{{1}}
-	homeRequest := message.HomeRequest{Voucher: new(record.Voucher)}
+	homeRequest := message.HomeRequest{Voucher: new(record.Voucher), Move: new(message.Move)}
 	homeRequest.Sign(network, recordtest.Seed("identity").Signer(), new(recordtest.Seed("old").Signer()))
 	wiretest.Fuzz(f,
 		message.Encode(new(message.Ping)), new(message.Later(time.Second, "busy")), new(control.Signed),
@@ -108,11 +109,12 @@ func FuzzDecode(f *testing.F) {
 		new(control.AskNodeShards), &control.NodeShards{Header: table.Header()}, new(control.AskDirectory),
 		&message.Batch{SealedRequests: make([]message.Addressed, 1)}, &message.Delivered{Outcomes: make([]message.Outcome, 1)},
 		new(message.Lookup), &message.Found{Records: records}, new(message.Held), new(message.Store), new(message.Stored),
-		new(control.Join), new(control.Joined), new(message.Vouch), &homeRequest, &message.HomeRequest{Complaint: &message.Complaint{Tried: keys}},
+		new(control.Join), new(control.Joined), new(message.Vouch), &homeRequest,
+		new(message.Question), &message.Standing{Fact: &fact.Signed{Claim: fact.Claim{State: fact.Serving}}},
 		&message.Decision{Result: message.HasHome, Records: records}, &message.Decision{Records: records}, new(message.PayloadKey),
 		new(control.AskTag), &control.Poll{Epochs: make([]control.Cursor, 2)},
 		&control.Changes{Relays: make([]control.RelayStatus, 1), Grants: []control.Grants{{Relays: keys, Endorsed: make([]control.Endorsed, 1)}}, Asked: keys},
-		&control.Report{Responsive: make([]control.ResponsiveRelay, 1), Registrations: records}, new(make(control.Events, 1)),
+		&control.Report{Facts: make([]fact.Signed, 1), Registrations: records}, new(make(control.Events, 1)),
 	)
 }
 

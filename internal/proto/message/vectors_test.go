@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/proto/bls"
+	"example.com/hopscotch/internal/proto/fact"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/recipient"
 	"example.com/hopscotch/internal/proto/puzzle"
@@ -39,9 +40,13 @@ func TestVectors(t *testing.T) {
 	voucher.Signatures = council.Votes(voucher.Statement(network))
 	homeRequest := message.HomeRequest{Epoch: 1, ReplyKey: identity.Box().Key(), Voucher: &voucher}
 	homeRequest.Sign(network, identity.Signer(), nil)
-	complaint := &message.Complaint{Time: at, Tried: []record.Key{relay.Signer.Key()}}
-	check := message.HomeRequest{Epoch: 1, ReplyKey: identity.Box().Key(), Complaint: complaint}
-	check.Sign(network, identity.Signer(), nil)
+	question := message.Question{Time: at, Have: relay.Signer.Key()}
+	question.Sign(network, identity.Signer())
+	said := fact.Claim{Relay: relay.Signer.Key(), State: fact.Serving, Said: at, Since: at.Add(-time.Second), Heard: at, Gap: time.Second / 4, Carrying: at}.
+		Sign(network, recordtest.Seed("portal").Signer())
+	move := homeRequest
+	move.Move = &message.Move{Time: at, Relay: relay.Signer.Key()}
+	move.Sign(network, identity.Signer(), new(recordtest.Seed("friend").Signer()))
 	// The identity gives its voucher to a friend. It also owns a private relay.
 	invitation, friend := record.Invitation{Link: council.Link(), Seed: identity, Voucher: voucher}, recordtest.Seed("friend")
 	invited := message.HomeRequest{Epoch: 1, ReplyKey: friend.Box().Key(), Voucher: &voucher}
@@ -61,7 +66,8 @@ func TestVectors(t *testing.T) {
 		"home_name": code(new(home.Name())), "sharing": code(new(council.Dealer().Sharing())), "home_key": code(new(council.HomeKey(home.ID))),
 		"puzzle_seed":           hex.EncodeToString(voucher.Puzzle(network, epoch.Beacon())),
 		"puzzle_solution_8_kib": hex.EncodeToString(solution), "voucher": code(&voucher),
-		"home_request": code(&homeRequest), "check": code(&check), "contact": code(&relay.Contact),
+		"home_request": code(&homeRequest), "question": code(&question), "fact": code(&said), "move": code(&move),
+		"contact":    code(&relay.Contact),
 		"invitation": invitation.String(), "friend_seed": code(&friend), "invited_home_request": code(&invited), "private_link": private.String(),
 		"server_seed": code(new(recordtest.NodeSeed(0))), "sealed_request_content": code(message.Encode(request)), "reply_content": code(&reply),
 	}
