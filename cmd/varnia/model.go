@@ -20,6 +20,8 @@ func modelFlags(flags *flag.FlagSet) *model.Options {
 	// For comparing designs only, so off. With 5,000 identities a censor knew at most 11.5% of the relays in Hopscotch, 40% in
 	// the ring, and 93% when they rotate (journal 407).
 	flags.StringVar((*string)(&opt.Design), "baseline", "", "model another design: ring, or rotating (new relays every epoch)")
+	// Off, since a relay that is knocked out altogether reveals at least as much (journal 901). Use it before changing PortalRefills.
+	flags.BoolVar(&opt.ShutPorts, "shut-ports", false, "have knock_out only shut ports, so that portals give the relays up")
 	return opt
 }
 

@@ -90,6 +90,15 @@ func (w *world) active() bool { return w.awake() || !w.sc.Censor.Uses(scenario.S
 // of its relays falls silent.
 func (w *world) watchesClosely() bool { return w.censor.eager && w.awake() }
 
+// claimSuccessors has every Sybil ask about its home, in case its portal has been silent long enough.
+func (w *world) claimSuccessors() {
+	for _, s := range w.censor.sybils {
+		if w.watchesClosely() && w.servers.councilReachable() {
+			w.probe(s.home)
+		}
+	}
+}
+
 // harvest learns all that a member of the home can, the moment that it can.
 func (w *world) harvest(id homeID) {
 	if !w.active() {

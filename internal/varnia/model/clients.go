@@ -6,6 +6,8 @@ import (
 
 	"example.com/hopscotch/internal/proto/ladder"
 	"example.com/hopscotch/internal/proto/reach"
+	"example.com/hopscotch/internal/proto/timing"
+	"example.com/hopscotch/internal/seating"
 	"example.com/hopscotch/internal/varnia/report"
 )
 
@@ -201,6 +203,8 @@ func (w *world) check(a *ask) {
 		w.after(commitTime+w.trips(requestTrips), func() { w.finish(a, r) })
 	case w.homes[id].seats != before: // the successor is no good either
 		w.after(commitTime+dialTimeout, func() { w.check(a) })
+	case canMove && w.inDoubt(a):
+		w.retry(a, timing.AskEvery, w.check)
 	case canMove && c.log.Wait(false, w.date()) > 0:
 		w.retry(a, c.log.Wait(false, w.date()), w.check)
 	case canMove:
@@ -209,6 +213,13 @@ func (w *world) check(a *ask) {
 	default:
 		w.finish(a, 0)
 	}
+}
+
+// inDoubt reports whether a client must wait, because its relay's portal is silent and so gives no evidence.
+func (w *world) inDoubt(a *ask) bool {
+	c := w.dealer.(council)
+	prospect, serving := c.state.Prospect(c.ids[w.clients[a.client].home])
+	return prospect == seating.Outage || prospect == seating.Seated && c.state.Silent(serving.Portal) && w.now-a.start < timing.DoubtBound
 }
 
 // move gets a voucher, from the spares if there is one, and redeems it.

@@ -30,6 +30,8 @@ const (
 // Options are the choices that a scenario does not make.
 type Options struct {
 	Design Design // Hopscotch, unless a baseline is wanted
+	// ShutPorts has the censor's knock-outs only shut a relay's port, so that its portal gives it up.
+	ShutPorts bool
 	// Tune may change the shipped settings, to explore others.
 	Tune func(*seating.Settings) error
 	// Progress is told what share of the run is done, some hundreds of times.
@@ -44,6 +46,8 @@ type world struct {
 	set    seating.Settings
 	rng    *rand.Rand
 	dealer dealer
+
+	shutPorts bool
 
 	relays  []relay
 	live    []relayID // relays that have not left for good
@@ -114,7 +118,7 @@ func newWorld(sc *scenario.Scenario, opt Options) (*world, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &world{sc: sc, params: params, set: set, picked: make([][]int, len(sc.Events))}
+	w := &world{shutPorts: opt.ShutPorts, sc: sc, params: params, set: set, picked: make([][]int, len(sc.Events))}
 	w.rng = rand.New(rand.NewPCG(uint64(sc.Seed), 0))
 	w.homes = make([]home, 1)
 	w.servers = newServers(sc)

@@ -137,12 +137,14 @@ func (w *world) fellSilent(id relayID) {
 // tell has a relay's portal report the truth about it to the council.
 func (w *world) tell(id relayID, asked bool) {
 	r := &w.relays[id]
-	switch {
+	switch c, shipped := w.dealer.(council); {
 	case !w.servers.councilUp() || !w.servers.portalUp(r.portal):
 		w.pending = append(w.pending, id)
 		return
 	case w.answers(id):
 		w.dealer.alive(w.enrolment(id))
+	case shipped && w.shutPorts && !r.left && w.now < r.knockedTo:
+		_ = c.state.GiveUp(keyOf(id), keyOf(int(r.portal)))
 	default:
 		w.dealer.gone(w.enrolment(id), r.withdrawn, asked)
 	}

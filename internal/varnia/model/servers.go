@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/seating"
 	"example.com/hopscotch/internal/varnia/scenario"
 )
@@ -81,6 +82,7 @@ func (w *world) regroup() {
 			silent[keyOf(p)] = !w.servers.portalUp(int16(p))
 		}
 		c.state.SetSilent(silent)
+		w.after(timing.SilenceBound+2*tick, w.claimSuccessors)
 	}
 	for _, id := range w.live {
 		r := &w.relays[id]

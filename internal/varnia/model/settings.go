@@ -9,7 +9,7 @@ import (
 
 // checkSettings reports what is wrong with tuned settings, if anything.
 func checkSettings(set seating.Settings) error {
-	for _, b := range []seating.Budget{set.Refills, set.DoubtfulRefills} {
+	for _, b := range []seating.Budget{set.Refills, set.DoubtfulRefills, set.PortalRefills} {
 		if b.Burst < 1 || b.Rate < 1 || b.Per < time.Millisecond {
 			return errors.New("seating: give every budget a burst, a rate and a period")
 		}
