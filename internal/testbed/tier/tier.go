@@ -1,0 +1,32 @@
+// Package tier keeps slow tests out of a plain "go test ./...". Only tests import it.
+//
+// A test that is asked for by name always runs in full, so "go test -run . ./..." runs everything.
+// CI finds the tests that call this package, and asks for them.
+package tier
+
+import (
+	"flag"
+	"testing"
+)
+
+// Skipped is the reason that a slow test gives.
+const Skipped = "slow: ask for it with -run"
+
+// Slow marks a test that takes over about two seconds of processor time, or five of waiting. Call it first.
+func Slow(t testing.TB) {
+	t.Helper()
+	if !Full() {
+		t.Skip(Skipped)
+	}
+}
+
+// Pick returns how much a test should do, such as its number of seeds.
+func Pick[T any](quick, full T) T {
+	if Full() {
+		return full
+	}
+	return quick
+}
+
+// Full reports whether tests were asked for by name. The flags must have been parsed.
+func Full() bool { return flag.Lookup("test.run").Value.String() != "" }
