@@ -86,7 +86,7 @@ func TestDocsKnownIssuesAreTheMarkedBugs(t *testing.T) {
 	marked := numbers(`(?m)^bug = (\d+)`, read(t, "../internal/varnia/trial/terms.toml"))
 	check(t, filepath.WalkDir("..", func(path string, _ os.DirEntry, err error) error {
 		if strings.HasSuffix(path, "_test.go") {
-			marked = append(marked, numbers(`knownbug\.(?:Open|Racy)\(t, (\d+)\)`, read(t, path))...)
+			marked = append(marked, numbers(`knownbug\.(?:Open|Racy)\(t, (\d+),`, read(t, path))...)
 		}
 		return err
 	}))

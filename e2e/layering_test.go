@@ -62,7 +62,7 @@ func TestNoRoleImportsAnother(t *testing.T) {
 
 func TestNothingHostileShips(t *testing.T) {
 	for _, pkg := range append(linkedBy(t, "cmd/hopscotch"), linkedBy(t, "cmd/hopscotchd")...) {
-		if within(pkg, "internal/varnia", "client/clienttest") {
+		if within(pkg, "internal/varnia", "internal/testbed", "client/clienttest") {
 			t.Errorf("a program links %s", pkg)
 		}
 	}

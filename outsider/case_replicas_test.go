@@ -172,7 +172,7 @@ func TestCaseARestartedMajorityAnswers(t *testing.T) {
 // What is left of that: the relay is dead, and so cannot give its word. Its lease has minutes to run.
 func TestCaseARestartedMajorityWithoutItsRelayAnswers(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, 100)
+	knownbug.Open(t, 100, "broken: ")
 	t.Run("trigger", func(t *testing.T) {
 		audit(t, shipped, func(s *stage) {
 			user, _, relay := s.settled()

@@ -80,7 +80,7 @@ func TestAWrongClockFindsARestartedListener(t *testing.T) {
 
 // Only timestamps of the last ten minutes will do, and the dialer knows only that they lie after yesterday.
 func TestALostDateFindsAJustRestartedListenerPromptly(t *testing.T) {
-	knownbug.Open(t, 78)
+	knownbug.Open(t, 78, "it is not reached within a minute")
 	synctest.Test(t, func(t *testing.T) {
 		filter := newFilter(time.Now)
 		time.Sleep(10 * time.Minute)

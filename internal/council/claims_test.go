@@ -11,48 +11,51 @@ import (
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/record/recordtest"
+	"example.com/hopscotch/internal/testbed/fakeclock"
 )
 
 func TestAMemberConfirmsOnlyARelayThatIsAloneInItsRegion(t *testing.T) {
 	t.Parallel()
-	p := testParams()
-	p.Lease = 20 * time.Minute // so that none ends during the test
-	w := newWorld(t, 1, p)
-	g := w.found(7, 40, clients(100))
-	m, portal := w.members[0], seedOf("portal", 0)
-	w.keepReporting(portal)
-	all, inUse := w.grants(m, portal), g.Relays[g.Homes[0]] // They come in any order, and an empty home gets no successor.
-	first := all[slices.IndexFunc(all, func(e control.Endorsed) bool { return e.Grant.Relay == inUse })].Grant
-	claim := func(by record.Seed, g record.Grant) message.Request {
-		return w.signed(by, &message.Claim{Grant: g, Runs: []message.Run{{1}}})
-	}
-	var vote record.Vote
-	w.get(m, claim(portal, first), &vote)
-	if !(&message.Claim{Grant: first, Runs: []message.Run{{1}}}).ConfirmedBy(w.network, []record.Vote{vote}) {
-		t.Error("its signature does not verify")
-	}
-	otherSeat := first
-	otherSeat.Seat++
-	w.expect(m, claim(portal, otherSeat), message.Refused)
-	w.expect(m, claim(seedOf("portal", 1), first), message.Refused)
+	fakeclock.Run(t, func(t *testing.T) {
+		p := testParams()
+		p.Lease = 20 * time.Minute // so that none ends during the test
+		w := newWorld(t, 1, p)
+		g := w.found(7, 40, clients(100))
+		m, portal := w.members[0], seedOf("portal", 0)
+		w.keepReporting(portal)
+		all, inUse := w.grants(m, portal), g.Relays[g.Homes[0]] // They come in any order, and an empty home gets no successor.
+		first := all[slices.IndexFunc(all, func(e control.Endorsed) bool { return e.Grant.Relay == inUse })].Grant
+		claim := func(by record.Seed, g record.Grant) message.Request {
+			return w.signed(by, &message.Claim{Grant: g, Runs: []message.Run{{1}}})
+		}
+		var vote record.Vote
+		w.get(m, claim(portal, first), &vote)
+		if !(&message.Claim{Grant: first, Runs: []message.Run{{1}}}).ConfirmedBy(w.network, []record.Vote{vote}) {
+			t.Error("its signature does not verify")
+		}
+		otherSeat := first
+		otherSeat.Seat++
+		w.expect(m, claim(portal, otherSeat), message.Refused)
+		w.expect(m, claim(seedOf("portal", 1), first), message.Refused)
 
-	w.report(m, portal, control.Event{Change: control.Withdrawn, Relay: first.Relay})
-	var successor record.Grant
-	w.await("a successor", func() bool {
-		grants := w.grants(m, portal)
-		i := slices.IndexFunc(grants, func(e control.Endorsed) bool { return e.Grant.Region == first.Region })
-		if i >= 0 {
-			successor = grants[i].Grant
-		}
-		return i >= 0
-	})
-	w.expect(m, claim(portal, first), message.Refused)
-	w.await("the successor is told to wait", func() bool {
-		reply, err := w.askOnce(m, claim(portal, successor))
-		if err == nil && reply.Status == message.OK {
-			t.Fatal("it confirmed a successor while the first relay's lease may be running")
-		}
-		return reply.Reason == otherLease
+		w.report(m, portal, control.Event{Change: control.Withdrawn, Relay: first.Relay})
+		var successor record.Grant
+		w.await("a successor", func() bool {
+			grants := w.grants(m, portal)
+			i := slices.IndexFunc(grants, func(e control.Endorsed) bool { return e.Grant.Region == first.Region })
+			if i >= 0 {
+				successor = grants[i].Grant
+			}
+			return i >= 0
+		})
+		w.expect(m, claim(portal, first), message.Refused)
+		w.await("the successor is told to wait", func() bool {
+			reply, err := w.askOnce(m, claim(portal, successor))
+			if err == nil && reply.Status == message.OK {
+				t.Fatal("it confirmed a successor while the first relay's lease may be running")
+			}
+			return reply.Reason == otherLease
+		})
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/testbed/fakeclock"
 )
 
 func rosterWithPortals(members, portals int) *record.Roster {
@@ -44,19 +45,21 @@ func TestPortalsShowAPauseThatTheCouncilsClocksHide(t *testing.T) {
 // The member has lost so much time that it takes the portals' polls for untimely.
 func TestAMemberFarBehindHearsItsPortals(t *testing.T) {
 	t.Parallel()
-	const lost = time.Hour
-	w := newWorld(t, 1, testParams())
-	w.found(7, 40, clients(1))
-	m := w.members[0]
-	m.stop()
-	w.unwatched = true
-	w.start(m)
-	w.await("the member has the portals' time", func() bool {
-		for i := range w.network.Roster().Portals {
-			now := time.Now().Add(lost)
-			w.askOnce(m, control.Sign(w.network.Recipient(m.Key), seedOf("portal", i).Signer(), now, &control.Poll{Reached: now}))
-		}
-		return time.Until(w.ask(m, &message.Ping{}).Time) > lost/2
+	fakeclock.Run(t, func(t *testing.T) {
+		const lost = time.Hour
+		w := newWorld(t, 1, testParams())
+		w.found(7, 40, clients(1))
+		m := w.members[0]
+		m.stop()
+		w.unwatched = true
+		w.start(m)
+		w.await("the member has the portals' time", func() bool {
+			for i := range w.network.Roster().Portals {
+				now := time.Now().Add(lost)
+				w.askOnce(m, control.Sign(w.network.Recipient(m.Key), seedOf("portal", i).Signer(), now, &control.Poll{Reached: now}))
+			}
+			return time.Until(w.ask(m, &message.Ping{}).Time) > lost/2
+		})
 	})
 }
 

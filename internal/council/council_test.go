@@ -17,6 +17,7 @@ import (
 	"example.com/hopscotch/internal/proto/puzzle"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/testbed/fakeclock"
 )
 
 func (w *world) directory(m *testMember, epoch uint32) *placement.Table {
@@ -31,94 +32,98 @@ func TestFromFirstRoster(t *testing.T) {
 	for name, size := range map[string]int{"alone": 1, "four": 4} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w := newWorld(t, size, testParams())
-			members, first := w.members[:size], w.members[0]
-			w.start(members...)
+			fakeclock.Run(t, func(t *testing.T) {
+				w := newWorld(t, size, testParams())
+				members, first := w.members[:size], w.members[0]
+				w.start(members...)
 
-			seed, join, _ := w.node(0, "10.0.0.1:1")
-			w.expect(first, w.signed(seed, &control.Join{Node: join.Node}), message.Unknown)
-			w.expect(first, w.signed(seed, &control.Join{Node: join.Node, Solution: make([]byte, puzzle.SolutionSize)}), message.Refused)
-			w.expect(first, w.signed(seedOf("other", 0), join), message.Refused)
-			w.admit(seed, join)
-			seed, join, _ = w.node(1, "10.0.0.2:1")
-			w.admit(seed, join)
-			beacon := w.directory(first, 0).Header().Beacon
-			if w.directory(members[size-1], 2).Header().Beacon == beacon {
-				t.Error("two epochs have one beacon")
-			}
-			seed, join, _ = w.node(2, "10.0.0.3:1")
-			w.expect(first, w.signed(seed, join), message.Refused) // the prefix is full
-
-			var events []control.Event
-			for i := range 8 {
-				events = append(events, control.Event{Relay: keyOf("relay", i), Tags: control.Tags{Address: record.Hash{byte(i + 1)}, WidePrefix: record.Hash{byte(i)}}})
-			}
-			w.report(first, seedOf("portal", 0), events...)
-
-			client := seedOf("client", 0)
-			vouch := &message.Vouch{Voucher: record.Voucher{Key: client.Signer().Key(), Effort: puzzle.Cheap.Effort}, Solution: make([]byte, puzzle.SolutionSize)}
-			w.expect(first, vouch, message.Refused)
-			vouch.Solution = must(puzzle.Solve(t.Context(), vouch.Voucher.Puzzle(w.network.ID(), beacon), puzzle.Cheap))
-			voucher := vouch.Voucher
-			for _, m := range members {
-				w.directory(m, 0)
-				vote := record.Vote{Member: m.ID}
-				w.get(m, vouch, &vote.Signature)
-				voucher.Signatures = append(voucher.Signatures, vote)
-			}
-			home := w.home(first, w.homeRequest(client, &voucher, nil))
-
-			// Every member stops, and one returns with nothing.
-			checkpoints := map[uint16][]byte{}
-			w.handBack(checkpoints)
-			for _, m := range members {
-				m.stop()
-			}
-			if size > 1 {
-				first.wipe()
-			}
-			w.start(members...)
-			w.handBack(checkpoints)
-			for _, m := range members {
-				if w.home(m, w.homeRequest(client, nil, nil)) != home {
-					t.Errorf("member %d changed the home", m.ID)
+				seed, join, _ := w.node(0, "10.0.0.1:1")
+				w.expect(first, w.signed(seed, &control.Join{Node: join.Node}), message.Unknown)
+				w.expect(first, w.signed(seed, &control.Join{Node: join.Node, Solution: make([]byte, puzzle.SolutionSize)}), message.Refused)
+				w.expect(first, w.signed(seedOf("other", 0), join), message.Refused)
+				w.admit(seed, join)
+				seed, join, _ = w.node(1, "10.0.0.2:1")
+				w.admit(seed, join)
+				beacon := w.directory(first, 0).Header().Beacon
+				if w.directory(members[size-1], 2).Header().Beacon == beacon {
+					t.Error("two epochs have one beacon")
 				}
-			}
+				seed, join, _ = w.node(2, "10.0.0.3:1")
+				w.expect(first, w.signed(seed, join), message.Refused) // the prefix is full
+
+				var events []control.Event
+				for i := range 8 {
+					events = append(events, control.Event{Relay: keyOf("relay", i), Tags: control.Tags{Address: record.Hash{byte(i + 1)}, WidePrefix: record.Hash{byte(i)}}})
+				}
+				w.report(first, seedOf("portal", 0), events...)
+
+				client := seedOf("client", 0)
+				vouch := &message.Vouch{Voucher: record.Voucher{Key: client.Signer().Key(), Effort: puzzle.Cheap.Effort}, Solution: make([]byte, puzzle.SolutionSize)}
+				w.expect(first, vouch, message.Refused)
+				vouch.Solution = must(puzzle.Solve(t.Context(), vouch.Voucher.Puzzle(w.network.ID(), beacon), puzzle.Cheap))
+				voucher := vouch.Voucher
+				for _, m := range members {
+					w.directory(m, 0)
+					vote := record.Vote{Member: m.ID}
+					w.get(m, vouch, &vote.Signature)
+					voucher.Signatures = append(voucher.Signatures, vote)
+				}
+				home := w.home(first, w.homeRequest(client, &voucher, nil))
+
+				// Every member stops, and one returns with nothing.
+				checkpoints := map[uint16][]byte{}
+				w.handBack(checkpoints)
+				for _, m := range members {
+					m.stop()
+				}
+				if size > 1 {
+					first.wipe()
+				}
+				w.start(members...)
+				w.handBack(checkpoints)
+				for _, m := range members {
+					if w.home(m, w.homeRequest(client, nil, nil)) != home {
+						t.Errorf("member %d changed the home", m.ID)
+					}
+				}
+			})
 		})
 	}
 }
 
 func TestRedeem(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 4, testParams())
-	g := w.found(7, 40, clients(100))
-	first := w.members[0]
-	if w.home(first, w.homeRequest(seedOf("client", 5), nil, nil)) != state.Home(g.Secret, g.Homes[5]) {
-		t.Error("a founding identity is not where Found said")
-	}
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t, 4, testParams())
+		g := w.found(7, 40, clients(100))
+		first := w.members[0]
+		if w.home(first, w.homeRequest(seedOf("client", 5), nil, nil)) != state.Home(g.Secret, g.Homes[5]) {
+			t.Error("a founding identity is not where Found said")
+		}
 
-	seed := seedOf("newcomer", 0)
-	voucher := w.voucher(seed.Signer().Key())
-	w.expect(first, w.homeRequest(seed, nil, nil), message.Unknown)
-	short, dearer := *voucher, *voucher
-	short.Signatures, dearer.Effort = short.Signatures[1:], 100
-	w.expect(first, w.homeRequest(seed, &short, nil), message.Refused)
-	w.expect(first, w.homeRequest(seed, &dearer, nil), message.Refused)
-	w.expect(first, w.homeRequest(seedOf("thief", 0), voucher, nil), message.Refused)
-	stolen := w.homeRequest(seedOf("client", 5), nil, nil)
-	stolen.ReplyKey = seed.Box().Key()
-	w.expect(first, stolen, message.Refused)
+		seed := seedOf("newcomer", 0)
+		voucher := w.voucher(seed.Signer().Key())
+		w.expect(first, w.homeRequest(seed, nil, nil), message.Unknown)
+		short, dearer := *voucher, *voucher
+		short.Signatures, dearer.Effort = short.Signatures[1:], 100
+		w.expect(first, w.homeRequest(seed, &short, nil), message.Refused)
+		w.expect(first, w.homeRequest(seed, &dearer, nil), message.Refused)
+		w.expect(first, w.homeRequest(seedOf("thief", 0), voucher, nil), message.Refused)
+		stolen := w.homeRequest(seedOf("client", 5), nil, nil)
+		stolen.ReplyKey = seed.Box().Key()
+		w.expect(first, stolen, message.Refused)
 
-	// One voucher in four different home requests, to four members at once.
-	homes := make([]record.Home, 4)
-	var wg sync.WaitGroup
-	for i, m := range w.members[:4] {
-		wg.Go(func() { homes[i] = w.home(m, w.homeRequest(seed, voucher, new(seedOf("client", i).Signer()))) })
-	}
-	wg.Wait()
-	if len(slices.Compact(homes)) != 1 {
-		t.Error("one voucher bought two homes")
-	}
+		// One voucher in four different home requests, to four members at once.
+		homes := make([]record.Home, 4)
+		var wg sync.WaitGroup
+		for i, m := range w.members[:4] {
+			wg.Go(func() { homes[i] = w.home(m, w.homeRequest(seed, voucher, new(seedOf("client", i).Signer()))) })
+		}
+		wg.Wait()
+		if len(slices.Compact(homes)) != 1 {
+			t.Error("one voucher bought two homes")
+		}
+	})
 }
 
 // register has a relay's grant endorsed, and gives the members its registration.
@@ -173,172 +178,184 @@ func (w *world) keepReporting(portal record.Seed) {
 
 func TestCheck(t *testing.T) {
 	t.Parallel()
-	portal := seedOf("portal", 0)
-	w := newWorld(t, 4, testParams())
-	g := w.found(7, 40, clients(100))
-	m, relay := w.members[1], g.Relays[g.Homes[0]]
-	w.keepReporting(portal)
-	var notices control.Changes
-	watch := func() { w.get(m, w.signed(portal, &control.Poll{Since: notices.Height}), &notices) }
-	watch()
-	check := func(answer func()) <-chan message.Decision {
-		q, decision := w.complaint(0, relay), make(chan message.Decision, 1)
-		go func() {
-			var v message.Decision
-			defer func() { decision <- v }()
-			w.get(m, q, &v)
-		}()
-		w.await("a probe is wanted", func() bool { watch(); return slices.Contains(notices.Asked, relay) })
-		answer()
-		return decision
-	}
-
-	alive := func() { w.get(m, w.signed(portal, responsive(relay, time.Now().Add(time.Hour), time.Second)), nil) }
-	if v := <-check(alive); v.Result != message.Alive || len(v.Records) > 0 {
-		t.Errorf("crying wolf gave %+v", v)
-	}
-	time.Sleep(time.Second + freshness)
-	decision := check(func() { w.report(m, portal, control.Event{Change: control.Gone, Relay: relay, Asked: true}) })
-	var successor record.Key
-	region := keyspace.NewRegionSecret(state.Home(g.Secret, g.Homes[0]).Secret, w.directory(m, 0).Header().Beacon).Region()
-	for _, e := range w.grants(m, portal) {
-		if e.Grant.Region == region && e.Grant.Relay != relay {
-			successor = e.Grant.Relay
+	fakeclock.Run(t, func(t *testing.T) {
+		portal := seedOf("portal", 0)
+		w := newWorld(t, 4, testParams())
+		g := w.found(7, 40, clients(100))
+		m, relay := w.members[1], g.Relays[g.Homes[0]]
+		w.keepReporting(portal)
+		var notices control.Changes
+		watch := func() { w.get(m, w.signed(portal, &control.Poll{Since: notices.Height}), &notices) }
+		watch()
+		check := func(answer func()) <-chan message.Decision {
+			q, decision := w.complaint(0, relay), make(chan message.Decision, 1)
+			go func() {
+				var v message.Decision
+				defer func() { decision <- v }()
+				w.get(m, q, &v)
+			}()
+			w.await("a probe is wanted", func() bool { watch(); return slices.Contains(notices.Asked, relay) })
+			answer()
+			return decision
 		}
-	}
-	raw := w.register(portal, successor)
-	if v := <-decision; v.Result != message.Refilled || len(v.Records) != 1 || !bytes.Equal(v.Records[0], raw) {
-		t.Errorf("a dead relay gave result %d with %d records", v.Result, len(v.Records))
-	}
+
+		alive := func() { w.get(m, w.signed(portal, responsive(relay, time.Now().Add(time.Hour), time.Second)), nil) }
+		if v := <-check(alive); v.Result != message.Alive || len(v.Records) > 0 {
+			t.Errorf("crying wolf gave %+v", v)
+		}
+		time.Sleep(time.Second + freshness)
+		decision := check(func() { w.report(m, portal, control.Event{Change: control.Gone, Relay: relay, Asked: true}) })
+		var successor record.Key
+		region := keyspace.NewRegionSecret(state.Home(g.Secret, g.Homes[0]).Secret, w.directory(m, 0).Header().Beacon).Region()
+		for _, e := range w.grants(m, portal) {
+			if e.Grant.Region == region && e.Grant.Relay != relay {
+				successor = e.Grant.Relay
+			}
+		}
+		raw := w.register(portal, successor)
+		if v := <-decision; v.Result != message.Refilled || len(v.Records) != 1 || !bytes.Equal(v.Records[0], raw) {
+			t.Errorf("a dead relay gave result %d with %d records", v.Result, len(v.Records))
+		}
+	})
 }
 
 // Nothing is heard of the relay, so every check that is taken waits.
 func TestOneIdentityCannotFillTheLaneOfChecks(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 1, testParams())
-	g := w.found(7, 40, clients(100))
-	m := w.members[0]
-	w.get(m, w.signed(seedOf("portal", 0), &control.Poll{}), new(control.Changes)) // until it is ready
-	w.get(m, w.signed(seedOf("portal", 0), &control.Report{}), nil)
-	q := w.complaint(0, g.Relays[g.Homes[0]])
-	const sent = 10 * complaintsEach
-	reasons := make(chan string, sent)
-	for range sent {
-		go func() {
-			reply, _ := w.client.Ask(t.Context(), m.Peer, q)
-			reasons <- reply.Reason
-		}()
-	}
-	if reason := <-reasons; !strings.Contains(reason, "busy") {
-		t.Errorf("all were taken, and the first ended with %q", reason)
-	}
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t, 1, testParams())
+		g := w.found(7, 40, clients(100))
+		m := w.members[0]
+		w.get(m, w.signed(seedOf("portal", 0), &control.Poll{}), new(control.Changes)) // until it is ready
+		w.get(m, w.signed(seedOf("portal", 0), &control.Report{}), nil)
+		q := w.complaint(0, g.Relays[g.Homes[0]])
+		const sent = 10 * complaintsEach
+		reasons := make(chan string, sent)
+		for range sent {
+			go func() {
+				reply, _ := w.client.Ask(t.Context(), m.Peer, q)
+				reasons <- reply.Reason
+			}()
+		}
+		if reason := <-reasons; !strings.Contains(reason, "busy") {
+			t.Errorf("all were taken, and the first ended with %q", reason)
+		}
+	})
 }
 
 // The relay's portal is dead, and its sibling has been stolen.
 func TestCheckWithASilentPortal(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 4, testParams())
-	g := w.found(7, 40, clients(100))
-	m, relay, sibling := w.members[1], g.Relays[g.Homes[0]], seedOf("portal", 1)
-	for _, change := range []control.Change{control.Attached, control.Gone} {
-		w.report(m, sibling, control.Event{Change: change, Relay: relay, Asked: true})
-	}
-	var decision message.Decision
-	w.await("a decision", func() bool {
-		q := w.complaint(0, relay)
-		w.get(m, w.signed(sibling, &control.Report{Stalled: true, Responsive: responsive(relay, time.Now(), time.Minute).Responsive}), nil)
-		return w.ask(m, q).Decode(&decision) == nil
-	})
-	if decision.Result != message.Stalled {
-		t.Errorf("with no portal reporting, got result %d", decision.Result)
-	}
-	w.await("the sibling is heard", func() bool {
-		for _, m := range w.members[:4] {
-			w.get(m, w.signed(sibling, &control.Report{}), nil)
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t, 4, testParams())
+		g := w.found(7, 40, clients(100))
+		m, relay, sibling := w.members[1], g.Relays[g.Homes[0]], seedOf("portal", 1)
+		for _, change := range []control.Change{control.Attached, control.Gone} {
+			w.report(m, sibling, control.Event{Change: change, Relay: relay, Asked: true})
 		}
-		w.get(m, w.signed(sibling, &control.Report{Responsive: responsive(relay, time.Now(), time.Minute).Responsive}), nil)
-		return w.ask(m, w.complaint(0, relay)).Decode(&decision) == nil && decision.Result != message.Stalled
+		var decision message.Decision
+		w.await("a decision", func() bool {
+			q := w.complaint(0, relay)
+			w.get(m, w.signed(sibling, &control.Report{Stalled: true, Responsive: responsive(relay, time.Now(), time.Minute).Responsive}), nil)
+			return w.ask(m, q).Decode(&decision) == nil
+		})
+		if decision.Result != message.Stalled {
+			t.Errorf("with no portal reporting, got result %d", decision.Result)
+		}
+		w.await("the sibling is heard", func() bool {
+			for _, m := range w.members[:4] {
+				w.get(m, w.signed(sibling, &control.Report{}), nil)
+			}
+			w.get(m, w.signed(sibling, &control.Report{Responsive: responsive(relay, time.Now(), time.Minute).Responsive}), nil)
+			return w.ask(m, w.complaint(0, relay)).Decode(&decision) == nil && decision.Result != message.Stalled
+		})
+		if decision.Result != message.Unheard {
+			t.Errorf("got result %d", decision.Result)
+		}
 	})
-	if decision.Result != message.Unheard {
-		t.Errorf("got result %d", decision.Result)
-	}
 }
 
 func TestReplaceMember(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 4, testParams())
-	g := w.found(7, 40, clients(100))
-	next, joiner := *w.network.Roster(), w.members[4]
-	next.Version, next.Members = 1, append(slices.Clone(next.Members[1:]), joiner.Member)
-	w.start(joiner)
-	for _, m := range w.members[1:4] {
-		if err := Approve(m.dir, w.network, next); err != nil {
-			t.Fatal(err)
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t, 4, testParams())
+		g := w.found(7, 40, clients(100))
+		next, joiner := *w.network.Roster(), w.members[4]
+		next.Version, next.Members = 1, append(slices.Clone(next.Members[1:]), joiner.Member)
+		w.start(joiner)
+		for _, m := range w.members[1:4] {
+			if err := Approve(m.dir, w.network, next); err != nil {
+				t.Fatal(err)
+			}
 		}
-	}
-	w.await("the new member publishes the roster", func() bool {
-		var b message.Update
-		w.get(joiner, &message.AskUpdate{Roster: 1}, &b)
-		return w.network.Extend(b.Rosters...) == nil && w.network.Roster().Version == 1
+		w.await("the new member publishes the roster", func() bool {
+			var b message.Update
+			w.get(joiner, &message.AskUpdate{Roster: 1}, &b)
+			return w.network.Extend(b.Rosters...) == nil && w.network.Roster().Version == 1
+		})
+		if w.home(joiner, w.homeRequest(seedOf("client", 7), nil, nil)) != state.Home(g.Secret, g.Homes[7]) {
+			t.Error("an identity did not survive")
+		}
+		// The new member's vote is now needed, and the old council's voucher still good.
+		w.members[0].stop()
+		w.members[1].stop()
+		seed := seedOf("newcomer", 0)
+		w.home(joiner, w.homeRequest(seed, w.voucher(seed.Signer().Key()), nil))
 	})
-	if w.home(joiner, w.homeRequest(seedOf("client", 7), nil, nil)) != state.Home(g.Secret, g.Homes[7]) {
-		t.Error("an identity did not survive")
-	}
-	// The new member's vote is now needed, and the old council's voucher still good.
-	w.members[0].stop()
-	w.members[1].stop()
-	seed := seedOf("newcomer", 0)
-	w.home(joiner, w.homeRequest(seed, w.voucher(seed.Signer().Key()), nil))
 }
 
 func TestEpochsGoOnWithWrongClocks(t *testing.T) {
 	t.Parallel()
-	p := testParams()
-	p.Epoch, p.Lease, p.NodeProbation, p.MinNodes = 2*time.Second, time.Second, 1, 1
-	w := newWorld(t, 4, p)
-	w.members[3].skew.Store(int64(time.Hour))
-	w.start(w.members[:4]...)
-	seed, steady, _ := w.node(0, "10.0.0.1:1")
-	w.admit(seed, steady)
-	for _, m := range w.members[:3] {
-		// Making the council's keys may take several of these short epochs.
-		w.await("the first directories are issued", func() bool {
-			return w.ask(m, &control.AskDirectory{Epoch: w.epoch() + 1}).Status == message.OK
-		})
-		w.directory(m, w.epoch()+1)
-		m.skew.Store(int64(-10 * time.Minute))
-	}
-
-	seed, brief, stop := w.node(1, "10.0.1.1:1")
-	w.admit(seed, brief)
-	listed := func() bool {
-		_, ok := w.directory(w.members[3], w.epoch()+p.Ahead).Node(brief.Node.Key)
-		return ok
-	}
-	w.await("the second node is listed", listed)
-	stop()
-	w.await("the dead node is left out", func() bool { return !listed() })
-	for _, m := range w.members[:4] {
-		if off := time.Until(w.ask(m, &message.Ping{}).Time); off.Abs() > 30*time.Second {
-			t.Errorf("member %d is off by %v", m.ID, off)
+	fakeclock.Run(t, func(t *testing.T) {
+		p := testParams()
+		p.Epoch, p.Lease, p.NodeProbation, p.MinNodes = 2*time.Second, time.Second, 1, 1
+		w := newWorld(t, 4, p)
+		w.members[3].skew.Store(int64(time.Hour))
+		w.start(w.members[:4]...)
+		seed, steady, _ := w.node(0, "10.0.0.1:1")
+		w.admit(seed, steady)
+		for _, m := range w.members[:3] {
+			// Making the council's keys may take several of these short epochs.
+			w.await("the first directories are issued", func() bool {
+				return w.ask(m, &control.AskDirectory{Epoch: w.epoch() + 1}).Status == message.OK
+			})
+			w.directory(m, w.epoch()+1)
+			m.skew.Store(int64(-10 * time.Minute))
 		}
-	}
+
+		seed, brief, stop := w.node(1, "10.0.1.1:1")
+		w.admit(seed, brief)
+		listed := func() bool {
+			_, ok := w.directory(w.members[3], w.epoch()+p.Ahead).Node(brief.Node.Key)
+			return ok
+		}
+		w.await("the second node is listed", listed)
+		stop()
+		w.await("the dead node is left out", func() bool { return !listed() })
+		for _, m := range w.members[:4] {
+			if off := time.Until(w.ask(m, &message.Ping{}).Time); off.Abs() > 30*time.Second {
+				t.Errorf("member %d is off by %v", m.ID, off)
+			}
+		}
+	})
 }
 
 func TestNoAnswerWithoutTheOthers(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 4, testParams())
-	w.install(7, 40, clients(100))
-	w.start(w.members[0])
-	w.directory(w.members[0], 0)
-	for _, q := range []message.Request{
-		w.homeRequest(seedOf("client", 0), nil, nil), &message.Vouch{},
-		w.signed(seedOf("portal", 0), &control.Poll{}),
-	} {
-		if reply := must(w.askOnce(w.members[0], q)); reply.Status != message.Retry || reply.RetryAfter == 0 {
-			t.Errorf("kind %d got status %d", q.Kind(), reply.Status)
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t, 4, testParams())
+		w.install(7, 40, clients(100))
+		w.start(w.members[0])
+		w.directory(w.members[0], 0)
+		for _, q := range []message.Request{
+			w.homeRequest(seedOf("client", 0), nil, nil), &message.Vouch{},
+			w.signed(seedOf("portal", 0), &control.Poll{}),
+		} {
+			if reply := must(w.askOnce(w.members[0], q)); reply.Status != message.Retry || reply.RetryAfter == 0 {
+				t.Errorf("kind %d got status %d", q.Kind(), reply.Status)
+			}
 		}
-	}
+	})
 }
 
 func FuzzReading(f *testing.F) {
@@ -352,51 +369,59 @@ func FuzzReading(f *testing.F) {
 
 func TestANodeCannotBorrowAMembersAddress(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 1, testParams())
-	m := w.members[0]
-	w.start(m)
-	seed, join, _ := w.node(0, "10.0.0.1:1")
-	w.admit(seed, join)
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t, 1, testParams())
+		m := w.members[0]
+		w.start(m)
+		seed, join, _ := w.node(0, "10.0.0.1:1")
+		w.admit(seed, join)
 
-	port, _ := w.ports.Load(m.Addr)
-	w.ports.Store("10.0.1.1:1", port)
-	phantom := seedOf("phantom", 0)
-	join = &control.Join{Node: record.Peer{Key: phantom.Signer().Key(), Box: m.Box, Addr: "10.0.1.1:1"}, Epoch: w.epoch()}
-	join.Solution = must(puzzle.Solve(t.Context(), join.Puzzle(w.network.ID()), puzzle.Cheap))
-	if reply := must(w.client.Ask(t.Context(), m.Peer, w.signed(phantom, join))); !strings.Contains(reply.Reason, "cannot reach") {
-		t.Errorf("got status %d (%s) for a node that runs nowhere", reply.Status, reply.Reason)
-	}
+		port, _ := w.ports.Load(m.Addr)
+		w.ports.Store("10.0.1.1:1", port)
+		phantom := seedOf("phantom", 0)
+		join = &control.Join{Node: record.Peer{Key: phantom.Signer().Key(), Box: m.Box, Addr: "10.0.1.1:1"}, Epoch: w.epoch()}
+		join.Solution = must(puzzle.Solve(t.Context(), join.Puzzle(w.network.ID()), puzzle.Cheap))
+		if reply := must(w.client.Ask(t.Context(), m.Peer, w.signed(phantom, join))); !strings.Contains(reply.Reason, "cannot reach") {
+			t.Errorf("got status %d (%s) for a node that runs nowhere", reply.Status, reply.Reason)
+		}
+	})
 }
 
 func TestOneSolutionHoldsOneCallBack(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 1, testParams())
-	m := w.members[0]
-	w.start(m)
-	seed, join, _ := w.node(0, "10.0.0.1:1")
-	w.admit(seed, join)
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t, 1, testParams())
+		m := w.members[0]
+		w.start(m)
+		seed, join, _ := w.node(0, "10.0.0.1:1")
+		w.admit(seed, join)
 
-	mute, seed := must(w.listen("10.1.0.1:1")), seedOf("mute", 0)
-	defer mute.Close()
-	join = &control.Join{Node: seed.Peer("10.1.0.1:1"), Epoch: w.epoch()}
-	join.Solution = must(puzzle.Solve(t.Context(), join.Puzzle(w.network.ID()), puzzle.Cheap))
-	request := w.signed(seed, join)
-	go w.client.Ask(t.Context(), m.Peer, request)
-	defer must(mute.Accept()).Close()
-	if reply := must(w.client.Ask(t.Context(), m.Peer, request)); !strings.Contains(reply.Reason, "already trying") {
-		t.Errorf("got status %d (%s) for a replay", reply.Status, reply.Reason)
-	}
+		mute, seed := must(w.listen("10.1.0.1:1")), seedOf("mute", 0)
+		defer mute.Close()
+		join = &control.Join{Node: seed.Peer("10.1.0.1:1"), Epoch: w.epoch()}
+		join.Solution = must(puzzle.Solve(t.Context(), join.Puzzle(w.network.ID()), puzzle.Cheap))
+		request := w.signed(seed, join)
+		go w.client.Ask(t.Context(), m.Peer, request)
+		defer must(mute.Accept()).Close()
+		if reply := must(w.client.Ask(t.Context(), m.Peer, request)); !strings.Contains(reply.Reason, "already trying") {
+			t.Errorf("got status %d (%s) for a replay", reply.Status, reply.Reason)
+		}
+	})
 }
 
 func TestACheckInIsAnsweredOnlyOnceItIsRecorded(t *testing.T) {
 	t.Parallel()
-	checksIn(t, false)
+	fakeclock.Run(t, func(t *testing.T) {
+		checksIn(t, false)
+	})
 }
 
 // The answer to a redemption was lost, and the client asks again in a later epoch. It takes this answer for a check-in.
 func TestARepeatedRedemptionIsRecorded(t *testing.T) {
 	t.Parallel()
-	checksIn(t, true)
+	fakeclock.Run(t, func(t *testing.T) {
+		checksIn(t, true)
+	})
 }
 
 func checksIn(t *testing.T, withVoucher bool) {

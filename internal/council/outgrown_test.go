@@ -20,6 +20,7 @@ import (
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/server/directory"
+	"example.com/hopscotch/internal/testbed/fakeclock"
 )
 
 // outgrow amends a network of one member, confirms an identity, and leaves that member stopped, with its disk and its
@@ -51,62 +52,70 @@ func keepListed(*world, *record.Roster) {}
 
 func TestTheFirstCatchesUpFromANewerMember(t *testing.T) {
 	t.Parallel()
-	w, m, request := outgrow(t, func(w *world, next *record.Roster) {
-		next.Members, next.Threshold = append(slices.Clone(next.Members), w.members[1].Member), record.Threshold(2)
-		w.start(w.members[1])
+	fakeclock.Run(t, func(t *testing.T) {
+		w, m, request := outgrow(t, func(w *world, next *record.Roster) {
+			next.Members, next.Threshold = append(slices.Clone(next.Members), w.members[1].Member), record.Threshold(2)
+			w.start(w.members[1])
+		})
+		w.start(m)
+		w.expect(m, request, message.OK)
 	})
-	w.start(m)
-	w.expect(m, request, message.OK)
 }
 
 func TestACouncilOfOneStopsForANewerGateway(t *testing.T) {
 	t.Parallel()
-	w, m, request := outgrow(t, keepListed)
-	ctx, cancel := context.WithCancel(t.Context())
-	var wg sync.WaitGroup
-	defer wg.Wait()
-	defer cancel()
-	cfg := w.sourceConfig(t.TempDir(), w.network)
-	cfg.Client = w.client
-	gateway := directory.Open(cfg)
-	wg.Go(func() { gateway.WatchRosters(ctx) })
-	w.start(m)
-	if reply, ok := w.answersWithin(loneWait+3*time.Second, m, request); ok {
-		t.Errorf("a confirmed identity is told %q", reply.Reason)
-	}
+	fakeclock.Run(t, func(t *testing.T) {
+		w, m, request := outgrow(t, keepListed)
+		ctx, cancel := context.WithCancel(t.Context())
+		var wg sync.WaitGroup
+		defer wg.Wait()
+		defer cancel()
+		cfg := w.sourceConfig(t.TempDir(), w.network)
+		cfg.Client = w.client
+		gateway := directory.Open(cfg)
+		wg.Go(func() { gateway.WatchRosters(ctx) })
+		w.start(m)
+		if reply, ok := w.answersWithin(loneWait+3*time.Second, m, request); ok {
+			t.Errorf("a confirmed identity is told %q", reply.Reason)
+		}
+	})
 }
 
 // It has answered, and made blocks of its own, before anybody reaches it.
 func TestACouncilOfOneStopsWhenItIsToldLate(t *testing.T) {
 	t.Parallel()
-	w, m, request := outgrow(t, keepListed)
-	w.patient = false
-	w.start(m)
-	w.ask(m, request)
-	forged := *w.network.Roster()
-	forged.Portals = forged.Portals[:1]
-	w.expect(m, &control.OfferRoster{Roster: forged}, message.Refused)
-	w.ask(m, request)
-
-	w.get(m, &control.OfferRoster{Roster: *w.network.Roster()}, nil)
-	for range 2 {
-		if reply, ok := w.answersWithin(2*time.Second, m, request); ok {
-			t.Fatalf("a confirmed identity is told %q", reply.Reason)
-		}
-		m.stop()
+	fakeclock.Run(t, func(t *testing.T) {
+		w, m, request := outgrow(t, keepListed)
+		w.patient = false
 		w.start(m)
-	}
+		w.ask(m, request)
+		forged := *w.network.Roster()
+		forged.Portals = forged.Portals[:1]
+		w.expect(m, &control.OfferRoster{Roster: forged}, message.Refused)
+		w.ask(m, request)
+
+		w.get(m, &control.OfferRoster{Roster: *w.network.Roster()}, nil)
+		for range 2 {
+			if reply, ok := w.answersWithin(2*time.Second, m, request); ok {
+				t.Fatalf("a confirmed identity is told %q", reply.Reason)
+			}
+			m.stop()
+			w.start(m)
+		}
+	})
 }
 
 // No fix exists. To the member this run is a plain restart of a network that never grew, in which it must answer.
 func TestAnUnreachedSnapshotFromBeforeGrowthIsNoSecondCouncil(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, 317)
-	w, m, request := outgrow(t, keepListed)
-	w.start(m)
-	if reply, ok := w.answersWithin(loneWait+10*time.Second, m, request); ok {
-		t.Errorf("a confirmed identity is told %q", reply.Reason)
-	}
+	knownbug.Open(t, 317, "a confirmed identity is told")
+	fakeclock.Run(t, func(t *testing.T) {
+		w, m, request := outgrow(t, keepListed)
+		w.start(m)
+		if reply, ok := w.answersWithin(loneWait+10*time.Second, m, request); ok {
+			t.Errorf("a confirmed identity is told %q", reply.Reason)
+		}
+	})
 }
 
 // growTo adds members until there are that many.
@@ -129,35 +138,39 @@ func growTo(size int) func(*world, *record.Roster) {
 
 func TestTheFirstOfThreeCatchesUp(t *testing.T) {
 	t.Parallel()
-	w, m, request := outgrow(t, growTo(3))
-	w.start(m)
-	w.expect(m, request, message.OK)
+	fakeclock.Run(t, func(t *testing.T) {
+		w, m, request := outgrow(t, growTo(3))
+		w.start(m)
+		w.expect(m, request, message.OK)
+	})
 }
 
 // The founder makes blocks of its own before the others are back. Its data is then removed, as its health advises.
 func TestAFoundersOwnBlocksDoNotStopASmallCouncil(t *testing.T) {
 	t.Parallel()
-	knownbug.Racy(t, 342)
+	knownbug.Racy(t, 342, "it does not catch up from the others")
 	for name, size := range map[string]int{"two": 2, "three": 3} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w, m, request := outgrow(t, growTo(size))
-			w.stopAll()
-			w.patient = false
-			w.start(m)
-			for i := 2; i < 12; i++ {
-				w.home(m, w.homeRequest(seedOf("newcomer", i), w.voucher(keyOf("newcomer", i)), nil))
-			}
-			w.start(w.members[1:]...)
-			time.Sleep(loneWait)
-			m.wipe()
-			w.start(m)
-			if reply, ok := w.answersWithin(30*time.Second, m, request); !ok || reply.Status != message.OK {
-				t.Fatal("it does not catch up from the others, which have the state")
-			}
-			for i, m := range w.members {
-				w.home(m, w.homeRequest(seedOf("later", i), w.voucher(keyOf("later", i)), nil))
-			}
+			fakeclock.Run(t, func(t *testing.T) {
+				w, m, request := outgrow(t, growTo(size))
+				w.stopAll()
+				w.patient = false
+				w.start(m)
+				for i := 2; i < 12; i++ {
+					w.home(m, w.homeRequest(seedOf("newcomer", i), w.voucher(keyOf("newcomer", i)), nil))
+				}
+				w.start(w.members[1:]...)
+				time.Sleep(loneWait)
+				m.wipe()
+				w.start(m)
+				if reply, ok := w.answersWithin(30*time.Second, m, request); !ok || reply.Status != message.OK {
+					t.Fatal("it does not catch up from the others, which have the state")
+				}
+				for i, m := range w.members {
+					w.home(m, w.homeRequest(seedOf("later", i), w.voucher(keyOf("later", i)), nil))
+				}
+			})
 		})
 	}
 }
@@ -165,101 +178,105 @@ func TestAFoundersOwnBlocksDoNotStopASmallCouncil(t *testing.T) {
 // A council of one takes rosters and checkpoints from strangers, who try to stop it with what they can make themselves.
 func TestForgeriesDoNotStopACouncilOfOne(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 1, testParams())
-	w.found(7, 40, clients(100))
-	m, stranger := w.members[0], w.members[1]
-	request := w.homeRequest(seedOf("client", 5), nil, nil)
-	w.home(m, request)
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t, 1, testParams())
+		w.found(7, 40, clients(100))
+		m, stranger := w.members[0], w.members[1]
+		request := w.homeRequest(seedOf("client", 5), nil, nil)
+		w.home(m, request)
 
-	next := *w.network.Roster()
-	next.Version++
-	grown, restored, skipped := next, next, next
-	grown.Members, grown.Threshold = []record.Member{m.Member, stranger.Member}, 2
-	restored.Era++
-	skipped.Version++
-	vote := func(id uint16, by *testMember, statement []byte) []record.Vote {
-		return []record.Vote{{Member: id, Signature: by.seed.Signer().Sign(statement)}}
-	}
-	for _, r := range []record.Roster{next, grown, restored} {
-		for _, r.Signatures = range [][]record.Vote{
-			nil,
-			vote(m.ID, stranger, r.Statement(w.network.ID())),
-			vote(stranger.ID, stranger, r.Statement(w.network.ID())),
-			vote(m.ID, m, r.Statement(record.Hash{1})),                // for another network
-			vote(m.ID, m, skipped.Statement(w.network.ID())),          // for another roster
-			vote(m.ID, m, control.DraftStatement(w.network.ID(), &r)), // which gateways hold
-		} {
-			w.expect(m, &control.OfferRoster{Roster: r}, message.Refused)
+		next := *w.network.Roster()
+		next.Version++
+		grown, restored, skipped := next, next, next
+		grown.Members, grown.Threshold = []record.Member{m.Member, stranger.Member}, 2
+		restored.Era++
+		skipped.Version++
+		vote := func(id uint16, by *testMember, statement []byte) []record.Vote {
+			return []record.Vote{{Member: id, Signature: by.seed.Signer().Sign(statement)}}
 		}
-	}
+		for _, r := range []record.Roster{next, grown, restored} {
+			for _, r.Signatures = range [][]record.Vote{
+				nil,
+				vote(m.ID, stranger, r.Statement(w.network.ID())),
+				vote(stranger.ID, stranger, r.Statement(w.network.ID())),
+				vote(m.ID, m, r.Statement(record.Hash{1})),                // for another network
+				vote(m.ID, m, skipped.Statement(w.network.ID())),          // for another roster
+				vote(m.ID, m, control.DraftStatement(w.network.ID(), &r)), // which gateways hold
+			} {
+				w.expect(m, &control.OfferRoster{Roster: r}, message.Refused)
+			}
+		}
 
-	var changes control.Changes
-	w.get(m, w.signed(seedOf("portal", 0), &control.Poll{}), &changes)
-	for _, forge := range []func(*cmtproto.Commit){
-		func(*cmtproto.Commit) {}, // a replay
-		func(c *cmtproto.Commit) { c.Height += 1000 },
-		func(c *cmtproto.Commit) { c.Height = math.MaxInt64 },
-		func(c *cmtproto.Commit) { c.BlockID.Hash[0]++ },
-		func(c *cmtproto.Commit) { c.BlockID.PartSetHeader.Total++ },
-		func(c *cmtproto.Commit) { c.BlockID = cmtproto.BlockID{} },
-		func(c *cmtproto.Commit) { c.Height, c.Signatures = c.Height+1000, nil },
-		func(c *cmtproto.Commit) { c.Height, c.Signatures = c.Height+1000, slices.Repeat(c.Signatures, 4) },
-		func(c *cmtproto.Commit) { c.BlockID.Hash[0]++; c.Signatures[0].BlockIdFlag = cmtproto.BlockIDFlagNil },
-		func(c *cmtproto.Commit) {
-			key := ed25519.PrivKey(consensusSigner(stranger.seed).Private())
-			c.Height, c.Signatures[0].ValidatorAddress = c.Height+1000, key.PubKey().Address()
-			c.Signatures[0].Signature = must(key.Sign(must(types.CommitFromProto(c)).VoteSignBytes(chain(w.network), 0)))
-		},
-	} {
-		var commit cmtproto.Commit
-		must(0, commit.Unmarshal(changes.Checkpoint))
-		forge(&commit)
-		poll := &control.Poll{Checkpoint: must(commit.Marshal())}
-		must(w.askOnce(m, w.signed(stranger.seed, poll)))
-		w.get(m, w.signed(seedOf("portal", 0), poll), new(control.Changes))
-	}
-	w.home(m, w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil))
-	if reply := w.ask(m, &message.Ping{}); reply.Roster != 0 {
-		t.Errorf("it has taken roster %d", reply.Roster)
-	}
+		var changes control.Changes
+		w.get(m, w.signed(seedOf("portal", 0), &control.Poll{}), &changes)
+		for _, forge := range []func(*cmtproto.Commit){
+			func(*cmtproto.Commit) {}, // a replay
+			func(c *cmtproto.Commit) { c.Height += 1000 },
+			func(c *cmtproto.Commit) { c.Height = math.MaxInt64 },
+			func(c *cmtproto.Commit) { c.BlockID.Hash[0]++ },
+			func(c *cmtproto.Commit) { c.BlockID.PartSetHeader.Total++ },
+			func(c *cmtproto.Commit) { c.BlockID = cmtproto.BlockID{} },
+			func(c *cmtproto.Commit) { c.Height, c.Signatures = c.Height+1000, nil },
+			func(c *cmtproto.Commit) { c.Height, c.Signatures = c.Height+1000, slices.Repeat(c.Signatures, 4) },
+			func(c *cmtproto.Commit) { c.BlockID.Hash[0]++; c.Signatures[0].BlockIdFlag = cmtproto.BlockIDFlagNil },
+			func(c *cmtproto.Commit) {
+				key := ed25519.PrivKey(consensusSigner(stranger.seed).Private())
+				c.Height, c.Signatures[0].ValidatorAddress = c.Height+1000, key.PubKey().Address()
+				c.Signatures[0].Signature = must(key.Sign(must(types.CommitFromProto(c)).VoteSignBytes(chain(w.network), 0)))
+			},
+		} {
+			var commit cmtproto.Commit
+			must(0, commit.Unmarshal(changes.Checkpoint))
+			forge(&commit)
+			poll := &control.Poll{Checkpoint: must(commit.Marshal())}
+			must(w.askOnce(m, w.signed(stranger.seed, poll)))
+			w.get(m, w.signed(seedOf("portal", 0), poll), new(control.Changes))
+		}
+		w.home(m, w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil))
+		if reply := w.ask(m, &message.Ping{}); reply.Roster != 0 {
+			t.Errorf("it has taken roster %d", reply.Roster)
+		}
+	})
 }
 
 // The second restore signs the same roster as the first, so the lost amendment follows that one too.
 // No fix exists. To the member this run is a snapshot from before the amendment, after which it must not answer.
 func TestALostRosterDoesNotStopAServerThatWasRestoredTwice(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, 343)
-	w := newWorld(t, 1, testParams())
-	w.found(7, 40, clients(100))
-	m, first := w.members[0], w.network.Rosters(0)[0]
-	request := w.homeRequest(seedOf("client", 5), nil, nil)
-	w.home(m, request)
-	m.stop()
-	backup := w.backUp(m)
-	restore := func() {
-		m.wipe()
-		m.checkpoint = nil // The portals are on the same disk.
-		for _, name := range []string{declarationFile, rostersFile, amendmentFile} {
-			os.Remove(filepath.Join(m.dir, name))
+	knownbug.Open(t, 343, "the lost roster has stopped it")
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t, 1, testParams())
+		w.found(7, 40, clients(100))
+		m, first := w.members[0], w.network.Rosters(0)[0]
+		request := w.homeRequest(seedOf("client", 5), nil, nil)
+		w.home(m, request)
+		m.stop()
+		backup := w.backUp(m)
+		restore := func() {
+			m.wipe()
+			m.checkpoint = nil // The portals are on the same disk.
+			for _, name := range []string{declarationFile, rostersFile, amendmentFile} {
+				os.Remove(filepath.Join(m.dir, name))
+			}
+			w.network = must(record.NewNetwork(first))
+			w.declare(backup, m)
+			w.start(m)
+			w.awaitEra(m, 1)
 		}
-		w.network = must(record.NewNetwork(first))
-		w.declare(backup, m)
-		w.start(m)
-		w.awaitEra(m, 1)
-	}
-	restore()
-	next := *w.network.Roster()
-	next.Version++
-	must(0, Approve(m.dir, w.network, next))
-	var update message.Update
-	w.await("the amendment passes", func() bool {
-		w.get(m, &message.AskUpdate{Roster: next.Version}, &update)
-		return len(update.Rosters) > 0
+		restore()
+		next := *w.network.Roster()
+		next.Version++
+		must(0, Approve(m.dir, w.network, next))
+		var update message.Update
+		w.await("the amendment passes", func() bool {
+			w.get(m, &message.AskUpdate{Roster: next.Version}, &update)
+			return len(update.Rosters) > 0
+		})
+		restore()
+		w.home(m, request)
+		w.ask(m, &control.OfferRoster{Roster: update.Rosters[0]})
+		if _, ok := w.answersWithin(15*time.Second, m, request); !ok {
+			t.Error("a stranger with the lost roster has stopped it")
+		}
 	})
-	restore()
-	w.home(m, request)
-	w.ask(m, &control.OfferRoster{Roster: update.Rosters[0]})
-	if _, ok := w.answersWithin(15*time.Second, m, request); !ok {
-		t.Error("a stranger with the lost roster has stopped it")
-	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/testbed/fakeclock"
 )
 
 // firstPoll asks for every epoch that is issued in the first.
@@ -69,73 +70,77 @@ func (k *mirror) catchUp(w *world, m *testMember, portal record.Seed) (changed b
 // The second die-off is so large that later epochs are left for other answers.
 // It runs by itself, since each catching up is 24,000 signatures, and must end within a minute.
 func TestFollowingChangesGivesWhatStartingOverDoes(t *testing.T) {
-	p := testParams()
-	p.Ahead = 12
-	w := newWorld(t, 1, p)
-	w.found(7, 2400, clients(60_000))
-	m, portal, sibling := w.members[0], seedOf("portal", 0), seedOf("portal", 1)
-	var follower mirror
-	compare := func(when string) {
-		var fresh mirror
-		follower.catchUp(w, m, portal)
-		for moving := true; moving; moving = follower.catchUp(w, m, portal) { // homes are refilled after a grace
-			fresh = mirror{}
-			fresh.catchUp(w, m, portal)
-		}
-		if len(fresh.grants) == 0 || !maps.Equal(follower.grants, fresh.grants) || !maps.Equal(follower.relays, fresh.relays) {
-			t.Fatalf("%s, the follower has %d grants and a newcomer %d, or their relays differ", when, len(follower.grants), len(fresh.grants))
-		}
-		for g := range fresh.grants {
-			if !fresh.relays[g.Relay].Live() {
-				t.Fatalf("%s, a gone relay has a grant", when)
+	fakeclock.Run(t, func(t *testing.T) {
+		p := testParams()
+		p.Ahead = 12
+		w := newWorld(t, 1, p)
+		w.found(7, 2400, clients(60_000))
+		m, portal, sibling := w.members[0], seedOf("portal", 0), seedOf("portal", 1)
+		var follower mirror
+		compare := func(when string) {
+			var fresh mirror
+			follower.catchUp(w, m, portal)
+			for moving := true; moving; moving = follower.catchUp(w, m, portal) { // homes are refilled after a grace
+				fresh = mirror{}
+				fresh.catchUp(w, m, portal)
+			}
+			if len(fresh.grants) == 0 || !maps.Equal(follower.grants, fresh.grants) || !maps.Equal(follower.relays, fresh.relays) {
+				t.Fatalf("%s, the follower has %d grants and a newcomer %d, or their relays differ", when, len(follower.grants), len(fresh.grants))
+			}
+			for g := range fresh.grants {
+				if !fresh.relays[g.Relay].Live() {
+					t.Fatalf("%s, a gone relay has a grant", when)
+				}
 			}
 		}
-	}
-	withdraw := func(from, to int) {
-		var events []control.Event
-		for i := from; i < to; i++ {
-			events = append(events, control.Event{Change: control.Withdrawn, Relay: keyOf("relay", i)})
+		withdraw := func(from, to int) {
+			var events []control.Event
+			for i := from; i < to; i++ {
+				events = append(events, control.Event{Change: control.Withdrawn, Relay: keyOf("relay", i)})
+			}
+			w.report(m, portal, events...)
 		}
-		w.report(m, portal, events...)
-	}
-	w.keepReporting(portal)
-	compare("at first")
-	withdraw(0, 20)
-	compare("after a few have gone")
-	for from := 20; from < 770; from += 250 {
-		withdraw(from, from+250)
-	}
-	compare("after a third have gone")
-	m.stop()
-	w.start(m)
-	compare("after a restart")
+		w.keepReporting(portal)
+		compare("at first")
+		withdraw(0, 20)
+		compare("after a few have gone")
+		for from := 20; from < 770; from += 250 {
+			withdraw(from, from+250)
+		}
+		compare("after a third have gone")
+		m.stop()
+		w.start(m)
+		compare("after a restart")
 
-	var other mirror
-	if other.catchUp(w, m, sibling); len(other.grants) > 0 || len(other.relays) != len(follower.relays) {
-		t.Errorf("a sibling has %d grants, and knows of %d relays", len(other.grants), len(other.relays))
-	}
+		var other mirror
+		if other.catchUp(w, m, sibling); len(other.grants) > 0 || len(other.relays) != len(follower.relays) {
+			t.Errorf("a sibling has %d grants, and knows of %d relays", len(other.grants), len(other.relays))
+		}
+	})
 }
 
 // One poll can cost a member megabytes, and a portal has no use for many at once.
 func TestAPortalHasOnlyAFewPollsInProgress(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 4, testParams())
-	w.found(7, 40, nil)
-	m, portal := w.members[0], seedOf("portal", 0)
-	var changes control.Changes
-	w.await("a poll is turned away", func() bool {
-		// Polls that have news are answered at once, and on two processors three are then seldom in progress.
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t, 4, testParams())
+		w.found(7, 40, nil)
+		m, portal := w.members[0], seedOf("portal", 0)
+		var changes control.Changes
+		w.await("a poll is turned away", func() bool {
+			// Polls that have news are answered at once, and on two processors three are then seldom in progress.
+			w.get(m, w.signed(portal, &control.Poll{}), &changes)
+			var polls sync.WaitGroup
+			var busy atomic.Bool
+			for range 20 {
+				polls.Go(func() {
+					reply, _ := w.askOnce(m, w.signed(portal, &control.Poll{Since: changes.Height}))
+					busy.CompareAndSwap(false, strings.Contains(reply.Reason, "busy"))
+				})
+			}
+			polls.Wait()
+			return busy.Load()
+		})
 		w.get(m, w.signed(portal, &control.Poll{}), &changes)
-		var polls sync.WaitGroup
-		var busy atomic.Bool
-		for range 20 {
-			polls.Go(func() {
-				reply, _ := w.askOnce(m, w.signed(portal, &control.Poll{Since: changes.Height}))
-				busy.CompareAndSwap(false, strings.Contains(reply.Reason, "busy"))
-			})
-		}
-		polls.Wait()
-		return busy.Load()
 	})
-	w.get(m, w.signed(portal, &control.Poll{}), &changes)
 }

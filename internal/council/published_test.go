@@ -1,17 +1,23 @@
 package council
 
-import "testing"
+import (
+	"testing"
+
+	"example.com/hopscotch/internal/testbed/fakeclock"
+)
 
 func TestFoundingOutlastsAMuteGateway(t *testing.T) {
 	t.Parallel()
-	p := testParams()
-	p.MinNodes, p.Lease = 1, p.Epoch // far longer than the test waits
-	w := newWorldOf(t, 4, 2, p, absentGateway)
-	mute := must(w.listen(absentGateway.DialAddr()))
-	defer mute.Close()
-	w.start(w.members[:4]...)
-	seed, join, _ := w.node(0, "10.0.0.1:1")
-	w.admit(seed, join)
-	w.directory(w.members[0], 0)
-	w.directory(w.members[0], 1) // Later ones wait for the gateway until they are needed.
+	fakeclock.Run(t, func(t *testing.T) {
+		p := testParams()
+		p.MinNodes, p.Lease = 1, p.Epoch // far longer than the test waits
+		w := newWorldOf(t, 4, 2, p, absentGateway)
+		mute := must(w.listen(absentGateway.DialAddr()))
+		defer mute.Close()
+		w.start(w.members[:4]...)
+		seed, join, _ := w.node(0, "10.0.0.1:1")
+		w.admit(seed, join)
+		w.directory(w.members[0], 0)
+		w.directory(w.members[0], 1) // Later ones wait for the gateway until they are needed.
+	})
 }

@@ -15,6 +15,7 @@ import (
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/puzzle"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/testbed/fakeclock"
 	"example.com/hopscotch/internal/varnia/genesis"
 )
 
@@ -108,62 +109,64 @@ func TestRestore(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w := newWorld(t, 4, testParams())
-			g := w.found(7, 40, clients(100))
-			first, checkpoints := w.members[0], map[uint16][]byte{}
-			w.handBack(checkpoints)
-			w.stopAll()
-			var backups []string
-			for _, m := range w.members[:c.copies] {
-				backups = append(backups, w.backUp(m))
-			}
-
-			// An ordinary restart of all of them voids nothing.
-			w.start(w.members[:4]...)
-			w.handBack(checkpoints)
-			spender := seedOf("newcomer", 0)
-			spent := w.voucher(spender.Signer().Key())
-			solvedBefore := w.solved(spender, w.epoch())
-			lost := w.home(first, w.homeRequest(spender, spent, nil))
-			time.Sleep(3 * time.Second) // for reports
-			w.handBack(checkpoints)
-
-			for i, m := range w.members[:4] {
-				if m.wipe(); i < c.copies {
-					m.putBack(backups[i])
-				}
-				if !c.checkpoints {
-					m.checkpoint = nil
-				}
-			}
-			w.declare(backups[0], w.members[:3]...)
-			w.start(w.members[:4]...)
-			w.awaitEra(first, 1)
-			if c.checkpoints {
+			fakeclock.Run(t, func(t *testing.T) {
+				w := newWorld(t, 4, testParams())
+				g := w.found(7, 40, clients(100))
+				first, checkpoints := w.members[0], map[uint16][]byte{}
 				w.handBack(checkpoints)
-			}
-			if w.home(first, w.homeRequest(seedOf("client", 5), nil, nil)) != state.Home(g.Secret, g.Homes[5]) {
-				t.Error("an identity from before the backup was moved")
-			}
-			refusal := w.ask(first, w.homeRequest(spender, spent, nil))
-			if refusal.Status != message.Refused {
-				t.Fatalf("a spent voucher got status %d", refusal.Status)
-			}
-			w.expect(first, solvedBefore, message.Refused)
-			solvedBefore.Voucher.Era = 1
-			w.expect(first, solvedBefore, message.Refused)
+				w.stopAll()
+				var backups []string
+				for _, m := range w.members[:c.copies] {
+					backups = append(backups, w.backUp(m))
+				}
 
-			newcomer := seedOf("newcomer", 1)
-			vouch := w.solved(newcomer, w.epoch())
-			voucher := vouch.Voucher
-			for _, m := range w.members[:4] {
-				vote := record.Vote{Member: m.ID}
-				w.get(m, vouch, &vote.Signature)
-				voucher.Signatures = append(voucher.Signatures, vote)
-			}
-			if w.home(first, w.homeRequest(newcomer, &voucher, nil)).ID == lost.ID {
-				t.Error("a home of the lost history was given out again")
-			}
+				// An ordinary restart of all of them voids nothing.
+				w.start(w.members[:4]...)
+				w.handBack(checkpoints)
+				spender := seedOf("newcomer", 0)
+				spent := w.voucher(spender.Signer().Key())
+				solvedBefore := w.solved(spender, w.epoch())
+				lost := w.home(first, w.homeRequest(spender, spent, nil))
+				time.Sleep(3 * time.Second) // for reports
+				w.handBack(checkpoints)
+
+				for i, m := range w.members[:4] {
+					if m.wipe(); i < c.copies {
+						m.putBack(backups[i])
+					}
+					if !c.checkpoints {
+						m.checkpoint = nil
+					}
+				}
+				w.declare(backups[0], w.members[:3]...)
+				w.start(w.members[:4]...)
+				w.awaitEra(first, 1)
+				if c.checkpoints {
+					w.handBack(checkpoints)
+				}
+				if w.home(first, w.homeRequest(seedOf("client", 5), nil, nil)) != state.Home(g.Secret, g.Homes[5]) {
+					t.Error("an identity from before the backup was moved")
+				}
+				refusal := w.ask(first, w.homeRequest(spender, spent, nil))
+				if refusal.Status != message.Refused {
+					t.Fatalf("a spent voucher got status %d", refusal.Status)
+				}
+				w.expect(first, solvedBefore, message.Refused)
+				solvedBefore.Voucher.Era = 1
+				w.expect(first, solvedBefore, message.Refused)
+
+				newcomer := seedOf("newcomer", 1)
+				vouch := w.solved(newcomer, w.epoch())
+				voucher := vouch.Voucher
+				for _, m := range w.members[:4] {
+					vote := record.Vote{Member: m.ID}
+					w.get(m, vouch, &vote.Signature)
+					voucher.Signatures = append(voucher.Signatures, vote)
+				}
+				if w.home(first, w.homeRequest(newcomer, &voucher, nil)).ID == lost.ID {
+					t.Error("a home of the lost history was given out again")
+				}
+			})
 		})
 	}
 }
@@ -171,178 +174,192 @@ func TestRestore(t *testing.T) {
 // A member that declares again after losing its data may have voted in that era. If all have, they still begin it.
 func TestDeclaringAgainDoesNotMakeAMemberNew(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 4, testParams())
-	w.found(7, 40, clients(100))
-	members, first := w.members[:4], w.members[0]
-	homeRequest := w.homeRequest(seedOf("client", 5), nil, nil)
-	home := w.home(first, homeRequest)
-	w.stopAll()
-	backup := w.backUp(first)
-	w.declare(backup, members...)
-	for _, m := range members {
-		m.wipe()
-		w.declare(backup, m)
-		if stamps := must(filepath.Glob(filepath.Join(m.dir, ledgerDir, "unused-*"))); len(stamps) > 0 {
-			t.Fatal("it counts as having signed nothing")
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t, 4, testParams())
+		w.found(7, 40, clients(100))
+		members, first := w.members[:4], w.members[0]
+		homeRequest := w.homeRequest(seedOf("client", 5), nil, nil)
+		home := w.home(first, homeRequest)
+		w.stopAll()
+		backup := w.backUp(first)
+		w.declare(backup, members...)
+		for _, m := range members {
+			m.wipe()
+			w.declare(backup, m)
+			if stamps := must(filepath.Glob(filepath.Join(m.dir, ledgerDir, "unused-*"))); len(stamps) > 0 {
+				t.Fatal("it counts as having signed nothing")
+			}
 		}
-	}
-	w.start(members...)
-	if w.awaitEra(first, 1); w.home(first, homeRequest) != home {
-		t.Error("an identity did not survive")
-	}
+		w.start(members...)
+		if w.awaitEra(first, 1); w.home(first, homeRequest) != home {
+			t.Error("an identity did not survive")
+		}
+	})
 }
 
 func TestASecondRestoreFromOneCopyIsAnotherEra(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 4, testParams())
-	w.found(7, 40, clients(100))
-	members, first := w.members[:4], w.members[0]
-	w.home(first, w.homeRequest(seedOf("client", 5), nil, nil))
-	w.stopAll()
-	backup := w.backUp(first)
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t, 4, testParams())
+		w.found(7, 40, clients(100))
+		members, first := w.members[:4], w.members[0]
+		w.home(first, w.homeRequest(seedOf("client", 5), nil, nil))
+		w.stopAll()
+		backup := w.backUp(first)
 
-	var spent *message.HomeRequest
-	for era := uint32(1); era <= 2; era++ {
-		for _, m := range members {
-			m.wipe()
-			must(0, host.WriteFile(filepath.Join(m.dir, "data", "network.json"), w.network.File(), 0o600)) // as gateways would tell it
+		var spent *message.HomeRequest
+		for era := uint32(1); era <= 2; era++ {
+			for _, m := range members {
+				m.wipe()
+				must(0, host.WriteFile(filepath.Join(m.dir, "data", "network.json"), w.network.File(), 0o600)) // as gateways would tell it
+			}
+			w.declare(backup, members...)
+			w.start(members...)
+			if w.awaitEra(first, era); spent != nil {
+				w.expect(first, spent, message.Refused)
+			}
+			spent = w.homeRequest(seedOf("newcomer", int(era)), w.voucher(keyOf("newcomer", int(era))), nil)
+			w.home(first, spent)
 		}
-		w.declare(backup, members...)
-		w.start(members...)
-		if w.awaitEra(first, era); spent != nil {
-			w.expect(first, spent, message.Refused)
-		}
-		spent = w.homeRequest(seedOf("newcomer", int(era)), w.voucher(keyOf("newcomer", int(era))), nil)
-		w.home(first, spent)
-	}
+	})
 }
 
 func TestAMemberWithADiskFromTheLostHistoryJoinsTheNewEra(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 4, testParams())
-	w.found(7, 40, clients(100))
-	members, first, last := w.members[:4], w.members[0], w.members[3]
-	w.home(first, w.homeRequest(seedOf("client", 5), nil, nil))
-	first.stop()
-	backup := w.backUp(first)
-	lost := seedOf("newcomer", 0)
-	w.home(last, w.homeRequest(lost, w.voucher(lost.Signer().Key()), nil))
-	w.stopAll()
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t, 4, testParams())
+		w.found(7, 40, clients(100))
+		members, first, last := w.members[:4], w.members[0], w.members[3]
+		w.home(first, w.homeRequest(seedOf("client", 5), nil, nil))
+		first.stop()
+		backup := w.backUp(first)
+		lost := seedOf("newcomer", 0)
+		w.home(last, w.homeRequest(lost, w.voucher(lost.Signer().Key()), nil))
+		w.stopAll()
 
-	for _, m := range members[:3] {
-		m.wipe()
-	}
-	w.declare(backup, members[:3]...)
-	w.start(members[:3]...)
-	w.awaitEra(first, 1)
-	w.start(last)
-	w.expect(last, w.homeRequest(lost, nil, nil), message.Unknown)
-	first.stop() // nothing can now pass without the last
-	w.home(last, w.homeRequest(seedOf("newcomer", 1), w.voucher(keyOf("newcomer", 1)), nil))
+		for _, m := range members[:3] {
+			m.wipe()
+		}
+		w.declare(backup, members[:3]...)
+		w.start(members[:3]...)
+		w.awaitEra(first, 1)
+		w.start(last)
+		w.expect(last, w.homeRequest(lost, nil, nil), message.Unknown)
+		first.stop() // nothing can now pass without the last
+		w.home(last, w.homeRequest(seedOf("newcomer", 1), w.voucher(keyOf("newcomer", 1)), nil))
+	})
 }
 
 func TestAMinorityCannotDeclareARestore(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 7, testParams())
-	w.found(7, 40, clients(100))
-	hostile, honest := w.members[:2], w.members[2]
-	w.home(hostile[0], w.homeRequest(seedOf("client", 5), nil, nil))
-	hostile[0].stop()
-	w.declare(w.backUp(hostile[0]), hostile...)
-	w.start(hostile[0])
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t, 7, testParams())
+		w.found(7, 40, clients(100))
+		hostile, honest := w.members[:2], w.members[2]
+		w.home(hostile[0], w.homeRequest(seedOf("client", 5), nil, nil))
+		hostile[0].stop()
+		w.declare(w.backUp(hostile[0]), hostile...)
+		w.start(hostile[0])
 
-	homeRequest := w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil)
-	w.judgesNothing(hostile[0], homeRequest)
-	home := w.home(honest, homeRequest)
+		homeRequest := w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil)
+		w.judgesNothing(hostile[0], homeRequest)
+		home := w.home(honest, homeRequest)
 
-	// Any amendment takes the declared roster's number, and so frees those who signed it.
-	next := *w.network.Roster()
-	next.Version++
-	for _, m := range w.members[2:7] {
-		must(0, Approve(m.dir, w.network, next))
-	}
-	if w.home(hostile[0], homeRequest) != home {
-		t.Error("a member whose declaration had lapsed gave another home")
-	}
+		// Any amendment takes the declared roster's number, and so frees those who signed it.
+		next := *w.network.Roster()
+		next.Version++
+		for _, m := range w.members[2:7] {
+			must(0, Approve(m.dir, w.network, next))
+		}
+		if w.home(hostile[0], homeRequest) != home {
+			t.Error("a member whose declaration had lapsed gave another home")
+		}
+	})
 }
 
 // A hostile member could add its signature to these two at any time. So nothing more may be confirmed.
 func TestADeclarationOutlastsTheData(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 4, testParams())
-	w.found(7, 40, clients(100))
-	first, homeRequest := w.members[0], w.homeRequest(seedOf("client", 5), nil, nil)
-	w.home(first, homeRequest)
-	first.stop()
-	backup := w.backUp(first)
-	w.declare(backup, first)
-	first.putBack(backup)
-	w.start(first)
-	w.home(w.members[1], homeRequest)
-	w.judgesNothing(first, homeRequest)
-	w.judgesNothing(first, homeRequest)
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t, 4, testParams())
+		w.found(7, 40, clients(100))
+		first, homeRequest := w.members[0], w.homeRequest(seedOf("client", 5), nil, nil)
+		w.home(first, homeRequest)
+		first.stop()
+		backup := w.backUp(first)
+		w.declare(backup, first)
+		first.putBack(backup)
+		w.start(first)
+		w.home(w.members[1], homeRequest)
+		w.judgesNothing(first, homeRequest)
+		w.judgesNothing(first, homeRequest)
+	})
 }
 
 // Two operators declare each of two origins. One side gives way, and a hostile member of
 // the other side then passes the rival too. One more restore brings everyone together.
 func TestTheWayOutOfASplit(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 4, testParams())
-	w.found(7, 40, clients(100))
-	members, first, hostile, misled := w.members[:4], w.members[0], w.members[1], w.members[3]
-	homeRequest := w.homeRequest(seedOf("client", 5), nil, nil)
-	w.home(first, homeRequest)
-	first.stop()
-	backup := w.backUp(first)
-	w.home(misled, w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil))
-	w.stopAll()
-	kept, dropped := w.origin(backup), w.origin(w.backUp(misled))
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t, 4, testParams())
+		w.found(7, 40, clients(100))
+		members, first, hostile, misled := w.members[:4], w.members[0], w.members[1], w.members[3]
+		homeRequest := w.homeRequest(seedOf("client", 5), nil, nil)
+		w.home(first, homeRequest)
+		first.stop()
+		backup := w.backUp(first)
+		w.home(misled, w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil))
+		w.stopAll()
+		kept, dropped := w.origin(backup), w.origin(w.backUp(misled))
 
-	var rival record.Roster
-	for _, m := range members[1:] {
-		signed := must(Declare(m.dir, m.seed, w.network, dropped, false))
-		signed.Signatures = append(signed.Signatures, rival.Signatures...)
-		rival = *signed
-	}
-	must(0, os.Remove(filepath.Join(hostile.dir, declarationFile)))
-	w.declare(backup, first, hostile)
-	w.declare(backup, first) // the same again does no harm
-	for _, m := range members[2:] {
-		if _, err := Declare(m.dir, m.seed, w.network, kept, false); err == nil {
-			t.Fatal("a member signed two rosters of one number unasked")
+		var rival record.Roster
+		for _, m := range members[1:] {
+			signed := must(Declare(m.dir, m.seed, w.network, dropped, false))
+			signed.Signatures = append(signed.Signatures, rival.Signatures...)
+			rival = *signed
 		}
-		must(Declare(m.dir, m.seed, w.network, kept, true))
-	}
-	other := must(record.NewNetwork(w.network.Rosters(0)[0], rival))
-	must(0, host.WriteFile(filepath.Join(misled.dir, "data", "network.json"), other.File(), 0o600))
-	w.start(members[:3]...)
-	for _, m := range members[:3] {
-		w.awaitEra(m, 1) // or it could learn of the rival first
-	}
-	w.start(misled)
-	home := w.home(first, homeRequest)
-	w.judgesNothing(misled, homeRequest)
+		must(0, os.Remove(filepath.Join(hostile.dir, declarationFile)))
+		w.declare(backup, first, hostile)
+		w.declare(backup, first) // the same again does no harm
+		for _, m := range members[2:] {
+			if _, err := Declare(m.dir, m.seed, w.network, kept, false); err == nil {
+				t.Fatal("a member signed two rosters of one number unasked")
+			}
+			must(Declare(m.dir, m.seed, w.network, kept, true))
+		}
+		other := must(record.NewNetwork(w.network.Rosters(0)[0], rival))
+		must(0, host.WriteFile(filepath.Join(misled.dir, "data", "network.json"), other.File(), 0o600))
+		w.start(members[:3]...)
+		for _, m := range members[:3] {
+			w.awaitEra(m, 1) // or it could learn of the rival first
+		}
+		w.start(misled)
+		home := w.home(first, homeRequest)
+		w.judgesNothing(misled, homeRequest)
 
-	w.declare(backup, members[:3]...)
-	w.awaitEra(first, 2)
-	hostile.stop() // nothing can now pass without the misled
-	w.home(misled, w.homeRequest(seedOf("newcomer", 1), w.voucher(keyOf("newcomer", 1)), nil))
-	if w.home(misled, homeRequest) != home {
-		t.Error("an identity did not survive")
-	}
+		w.declare(backup, members[:3]...)
+		w.awaitEra(first, 2)
+		hostile.stop() // nothing can now pass without the misled
+		w.home(misled, w.homeRequest(seedOf("newcomer", 1), w.voucher(keyOf("newcomer", 1)), nil))
+		if w.home(misled, homeRequest) != home {
+			t.Error("an identity did not survive")
+		}
+	})
 }
 
 func TestAMemberCannotReplayAPortalsRequest(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 4, testParams())
-	w.found(7, 40, clients(100))
-	hostile, victim := w.members[0], w.members[1]
-	for _, q := range []message.Request{&control.Poll{}, &control.Report{}} {
-		signed := control.Sign(w.network.Recipient(hostile.Key), seedOf("portal", 0).Signer(), time.Now(), q)
-		w.expect(hostile, signed, message.OK)
-		w.get(victim, w.signed(seedOf("portal", 0), q), nil)
-		w.judgesNothing(victim, signed)
-	}
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t, 4, testParams())
+		w.found(7, 40, clients(100))
+		hostile, victim := w.members[0], w.members[1]
+		for _, q := range []message.Request{&control.Poll{}, &control.Report{}} {
+			signed := control.Sign(w.network.Recipient(hostile.Key), seedOf("portal", 0).Signer(), time.Now(), q)
+			w.expect(hostile, signed, message.OK)
+			w.get(victim, w.signed(seedOf("portal", 0), q), nil)
+			w.judgesNothing(victim, signed)
+		}
+	})
 }
 
 // solved returns a request for a voucher, with its puzzle solved for an epoch.
@@ -355,41 +372,45 @@ func (w *world) solved(client record.Seed, epoch uint32) *message.Vouch {
 // Whoever makes the origin puts in keys that it knows, and of which every member has a good share.
 func TestAnOriginWithOtherKeysIsRefused(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 4, testParams())
-	w.found(7, 40, clients(100))
-	honest, hostile := w.members[0], w.members[1]
-	w.home(honest, w.homeRequest(seedOf("client", 5), nil, nil))
-	time.Sleep(2 * askWhenStopped)
-	w.stopAll()
-	honest.wipe()
-	backup, forger := w.backUp(hostile), blstest.New(seedOf("forger", 0), 3)
-	var sealed []sharedkey.Item
-	for _, m := range w.network.Roster().Members {
-		sealed = append(sealed, sharedkey.Item{Member: m.ID, Data: forger.Seal(m.ID, m.ShareKey)})
-	}
-	for _, key := range []func(*state.State) *sharedkey.Key{(*state.State).Key, (*state.State).TagKey} {
-		s := must(ReadBackup(backup, w.network))
-		*key(s) = genesis.DealtKey(w.network.Roster(), forger.Sharing(), sealed)
-		var origin bytes.Buffer
-		must(0, s.Save(&origin))
-		if _, err := Declare(honest.dir, honest.seed, w.network, origin.Bytes(), true); err == nil {
-			t.Error("a member signed for a key that one operator had made")
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t, 4, testParams())
+		w.found(7, 40, clients(100))
+		honest, hostile := w.members[0], w.members[1]
+		w.home(honest, w.homeRequest(seedOf("client", 5), nil, nil))
+		time.Sleep(2 * askWhenStopped)
+		w.stopAll()
+		honest.wipe()
+		backup, forger := w.backUp(hostile), blstest.New(seedOf("forger", 0), 3)
+		var sealed []sharedkey.Item
+		for _, m := range w.network.Roster().Members {
+			sealed = append(sealed, sharedkey.Item{Member: m.ID, Data: forger.Seal(m.ID, m.ShareKey)})
 		}
-	}
-	w.declare(backup, honest)
+		for _, key := range []func(*state.State) *sharedkey.Key{(*state.State).Key, (*state.State).TagKey} {
+			s := must(ReadBackup(backup, w.network))
+			*key(s) = genesis.DealtKey(w.network.Roster(), forger.Sharing(), sealed)
+			var origin bytes.Buffer
+			must(0, s.Save(&origin))
+			if _, err := Declare(honest.dir, honest.seed, w.network, origin.Bytes(), true); err == nil {
+				t.Error("a member signed for a key that one operator had made")
+			}
+		}
+		w.declare(backup, honest)
+	})
 }
 
 // A founder that misses the first blocks is needed at once, as can happen to any test that stops a member.
 func TestAFounderThatComesLateVotes(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 4, testParams())
-	w.install(7, 40, clients(100))
-	w.start(w.members[:3]...)
-	w.home(w.members[0], w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil))
-	w.home(w.members[1], w.homeRequest(seedOf("newcomer", 1), w.voucher(keyOf("newcomer", 1)), nil))
-	w.members[0].stop()
-	w.start(w.members[3])
-	w.home(w.members[3], w.homeRequest(seedOf("newcomer", 2), w.voucher(keyOf("newcomer", 2)), nil))
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t, 4, testParams())
+		w.install(7, 40, clients(100))
+		w.start(w.members[:3]...)
+		w.home(w.members[0], w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil))
+		w.home(w.members[1], w.homeRequest(seedOf("newcomer", 1), w.voucher(keyOf("newcomer", 1)), nil))
+		w.members[0].stop()
+		w.start(w.members[3])
+		w.home(w.members[3], w.homeRequest(seedOf("newcomer", 2), w.voucher(keyOf("newcomer", 2)), nil))
+	})
 }
 
 // Members start with the founding roster. The later ones are lost with their data, and no gateway in reach has them.
@@ -398,30 +419,32 @@ func TestARestoreBeginsWithAnOldNetworkFile(t *testing.T) {
 	for name, running := range map[string]bool{"declared before they start": false, "declared while they run": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w := newWorld(t, 4, testParams())
-			w.found(7, 40, nil)
-			members := w.members[:4]
-			w.handBack(map[uint16][]byte{})
-			w.stopAll()
-			backup := w.backUp(members[0])
-			next := *w.network.Roster()
-			next.Version++
-			next.Params.ClientEffort++
-			for _, m := range members {
-				next.Signatures = append(next.Signatures, record.Vote{Member: m.ID, Signature: m.seed.Signer().Sign(next.Statement(w.network.ID()))})
-				m.wipe()
-			}
-			must(0, w.network.Extend(next))
-			if running {
-				w.start(members...)
-				w.await("the last member listens", func() bool { _, ok := w.ports.Load(members[3].Addr); return ok })
-			}
-			if w.declare(backup, members[:3]...); !running {
-				w.start(members...)
-			}
-			for _, m := range members {
-				w.awaitEra(m, 1)
-			}
+			fakeclock.Run(t, func(t *testing.T) {
+				w := newWorld(t, 4, testParams())
+				w.found(7, 40, nil)
+				members := w.members[:4]
+				w.handBack(map[uint16][]byte{})
+				w.stopAll()
+				backup := w.backUp(members[0])
+				next := *w.network.Roster()
+				next.Version++
+				next.Params.ClientEffort++
+				for _, m := range members {
+					next.Signatures = append(next.Signatures, record.Vote{Member: m.ID, Signature: m.seed.Signer().Sign(next.Statement(w.network.ID()))})
+					m.wipe()
+				}
+				must(0, w.network.Extend(next))
+				if running {
+					w.start(members...)
+					w.await("the last member listens", func() bool { _, ok := w.ports.Load(members[3].Addr); return ok })
+				}
+				if w.declare(backup, members[:3]...); !running {
+					w.start(members...)
+				}
+				for _, m := range members {
+					w.awaitEra(m, 1)
+				}
+			})
 		})
 	}
 }

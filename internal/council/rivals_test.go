@@ -18,6 +18,7 @@ import (
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/server/directory"
+	"example.com/hopscotch/internal/testbed/fakeclock"
 )
 
 // answersWithin returns a member's first reply that is no hint, if there is one in time.
@@ -71,62 +72,72 @@ func beginsAgain(t *testing.T, keep func(*world, *testMember) (putBack func())) 
 
 func TestABackupBeginsNoEraAgain(t *testing.T) {
 	t.Parallel()
-	beginsAgain(t, (*world).copyOf)
+	fakeclock.Run(t, func(t *testing.T) {
+		beginsAgain(t, (*world).copyOf)
+	})
 }
 
 func TestASnapshotBeginsNoEraAgain(t *testing.T) {
 	t.Parallel()
-	beginsAgain(t, (*world).snapshotOf)
+	fakeclock.Run(t, func(t *testing.T) {
+		beginsAgain(t, (*world).snapshotOf)
+	})
 }
 
 // After the backup the council added a portal, which alone saw an identity confirmed. The others have learnt of that roster from a gateway.
 func TestAnOldRosterHidesNoWitness(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 1, testParams())
-	w.found(7, 40, clients(100))
-	m, newcomer := w.members[0], seedOf("newcomer", 1)
-	w.home(m, w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil))
-	m.stop()
-	putBack, old := m.snapshot(), m.checkpoint
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t, 1, testParams())
+		w.found(7, 40, clients(100))
+		m, newcomer := w.members[0], seedOf("newcomer", 1)
+		w.home(m, w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil))
+		m.stop()
+		putBack, old := m.snapshot(), m.checkpoint
 
-	w.start(m)
-	next := *w.network.Roster()
-	next.Version, next.Portals = 1, append(slices.Clone(next.Portals), record.Portal{Key: keyOf("portal", 2), Operator: keyOf("operator", 1)})
-	must(0, Approve(m.dir, w.network, next))
-	var update message.Update
-	w.await("the amendment passes", func() bool {
-		w.get(m, &message.AskUpdate{Roster: 1}, &update)
-		return len(update.Rosters) > 0
+		w.start(m)
+		next := *w.network.Roster()
+		next.Version, next.Portals = 1, append(slices.Clone(next.Portals), record.Portal{Key: keyOf("portal", 2), Operator: keyOf("operator", 1)})
+		must(0, Approve(m.dir, w.network, next))
+		var update message.Update
+		w.await("the amendment passes", func() bool {
+			w.get(m, &message.AskUpdate{Roster: 1}, &update)
+			return len(update.Rosters) > 0
+		})
+		w.home(m, w.homeRequest(newcomer, w.voucher(newcomer.Signer().Key()), nil))
+
+		putBack()
+		os.Remove(filepath.Join(m.dir, amendmentFile))
+		w.unwatched = true
+		w.start(m)
+		for range 3 {
+			for portal := range 2 {
+				w.await("the member listens", func() bool {
+					_, err := w.askOnce(m, w.signed(seedOf("portal", portal), &control.Poll{Checkpoint: old, Roster: 1}))
+					return err == nil
+				})
+			}
+			if reply, ok := w.answersWithin(time.Second, m, w.homeRequest(newcomer, nil, nil)); ok {
+				t.Fatalf("a confirmed identity is told %q", reply.Reason)
+			}
+		}
 	})
-	w.home(m, w.homeRequest(newcomer, w.voucher(newcomer.Signer().Key()), nil))
-
-	putBack()
-	os.Remove(filepath.Join(m.dir, amendmentFile))
-	w.unwatched = true
-	w.start(m)
-	for range 3 {
-		for portal := range 2 {
-			w.await("the member listens", func() bool {
-				_, err := w.askOnce(m, w.signed(seedOf("portal", portal), &control.Poll{Checkpoint: old, Roster: 1}))
-				return err == nil
-			})
-		}
-		if reply, ok := w.answersWithin(time.Second, m, w.homeRequest(newcomer, nil, nil)); ok {
-			t.Fatalf("a confirmed identity is told %q", reply.Reason)
-		}
-	}
 }
 
 func TestAHostilePortalCannotHideARollback(t *testing.T) {
 	t.Parallel()
-	hidesARollback(newWorld(t, 1, testParams()), (*world).copyOf)
+	fakeclock.Run(t, func(t *testing.T) {
+		hidesARollback(newWorld(t, 1, testParams()), (*world).copyOf)
+	})
 }
 
 // No honest portal or gateway has seen the lost history, and the disk shows nothing.
 func TestAHostilePortalCannotHideASnapshot(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, 109)
-	hidesARollback(newWorld(t, 1, testParams()), (*world).snapshotOf)
+	knownbug.Open(t, 109, "one voucher has bought two identities")
+	fakeclock.Run(t, func(t *testing.T) {
+		hidesARollback(newWorld(t, 1, testParams()), (*world).snapshotOf)
+	})
 }
 
 // The honest portal is cut off while a voucher is spent. The other shows each checkpoint, and later an old one.
@@ -154,14 +165,16 @@ func hidesARollback(w *world, keep func(*world, *testMember) (putBack func())) {
 // The council comes back after a long stop, and its gateway saves nothing. A restore could not recall what it signs now.
 func TestNoDirectoryIsSignedUntilAGatewayHasItsDraft(t *testing.T) {
 	t.Parallel()
-	p := testParams()
-	p.Genesis = p.Genesis.Add(-time.Duration(p.Ahead+2) * p.Epoch)
-	w := newWorld(t, 1, p)
-	w.drafts.Store(new(placement.Drafts))
-	w.found(7, 40, nil)
-	if reply, ok := w.answersWithin(time.Minute, w.members[0], &control.AskDirectory{Epoch: w.epoch()}); ok && reply.Status == message.OK {
-		t.Error("it has certified a directory of which no gateway knows")
-	}
+	fakeclock.Run(t, func(t *testing.T) {
+		p := testParams()
+		p.Genesis = p.Genesis.Add(-time.Duration(p.Ahead+2) * p.Epoch)
+		w := newWorld(t, 1, p)
+		w.drafts.Store(new(placement.Drafts))
+		w.found(7, 40, nil)
+		if reply, ok := w.answersWithin(time.Minute, w.members[0], &control.AskDirectory{Epoch: w.epoch()}); ok && reply.Status == message.OK {
+			t.Error("it has certified a directory of which no gateway knows")
+		}
+	})
 }
 
 // besideAnAbsentGateway founds a council that has every directory still to sign. Its other gateway says that it has
@@ -188,11 +201,13 @@ func besideAnAbsentGateway(t *testing.T, keepsDrafts bool) (*world, *testMember)
 // One gateway is cut off, and the other says that it needs no waiting for.
 func TestAHostileGatewayNeverHoldsADraftAlone(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, 110)
-	w, m := besideAnAbsentGateway(t, false)
-	if reply, ok := w.answersWithin(time.Minute, m, &control.AskDirectory{Epoch: w.epoch()}); ok && reply.Status == message.OK {
-		t.Error("it has certified a directory of which no honest gateway knows")
-	}
+	knownbug.Open(t, 110, "of which no honest gateway knows")
+	fakeclock.Run(t, func(t *testing.T) {
+		w, m := besideAnAbsentGateway(t, false)
+		if reply, ok := w.answersWithin(time.Minute, m, &control.AskDirectory{Epoch: w.epoch()}); ok && reply.Status == message.OK {
+			t.Error("it has certified a directory of which no honest gateway knows")
+		}
+	})
 }
 
 func TestOneGatewaysWordIsNotTakenBeforeItMustBe(t *testing.T) {
@@ -200,12 +215,14 @@ func TestOneGatewaysWordIsNotTakenBeforeItMustBe(t *testing.T) {
 	for name, keepsDrafts := range map[string]bool{"it says that it has the drafts": true, "it keeps none": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w, m := besideAnAbsentGateway(t, keepsDrafts)
-			w.directory(m, w.epoch())
-			w.directory(m, w.epoch()+1)
-			if _, ok := w.answersWithin(2*time.Second, m, &control.AskDirectory{Epoch: w.epoch() + 2}); ok {
-				t.Error("it has certified a directory that could wait for the other gateway")
-			}
+			fakeclock.Run(t, func(t *testing.T) {
+				w, m := besideAnAbsentGateway(t, keepsDrafts)
+				w.directory(m, w.epoch())
+				w.directory(m, w.epoch()+1)
+				if _, ok := w.answersWithin(2*time.Second, m, &control.AskDirectory{Epoch: w.epoch() + 2}); ok {
+					t.Error("it has certified a directory that could wait for the other gateway")
+				}
+			})
 		})
 	}
 }
@@ -213,12 +230,14 @@ func TestOneGatewaysWordIsNotTakenBeforeItMustBe(t *testing.T) {
 // That is the price: if the council now stops, lookups do not go on for as many epochs as they should.
 func TestADeadGatewayDoesNotRunTheDirectoriesDown(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, 207)
-	w, m := besideAnAbsentGateway(t, true)
-	w.directory(m, w.epoch()+1)
-	if _, ok := w.answersWithin(5*time.Second, m, &control.AskDirectory{Epoch: w.epoch() + w.network.Params().Ahead}); !ok {
-		t.Error("the furthest directory is not issued")
-	}
+	knownbug.Open(t, 207, "the furthest directory is not issued")
+	fakeclock.Run(t, func(t *testing.T) {
+		w, m := besideAnAbsentGateway(t, true)
+		w.directory(m, w.epoch()+1)
+		if _, ok := w.answersWithin(5*time.Second, m, &control.AskDirectory{Epoch: w.epoch() + w.network.Params().Ahead}); !ok {
+			t.Error("the furthest directory is not issued")
+		}
+	})
 }
 
 func TestHealthNamesAGatewayThatHoldsUpADirectory(t *testing.T) {
@@ -300,149 +319,159 @@ func (w *world) rosterWithin(wait time.Duration, m *testMember) *record.Roster {
 // The council is lost just after an amendment, which no gateway has fetched.
 func TestARestoreGivesARosterNoRival(t *testing.T) {
 	t.Parallel()
-	w, vault := newWorld(t, 4, testParams()), t.TempDir()
-	w.takeNoDeposits()
-	w.found(7, 40, clients(100))
-	members, first, homeRequest := w.members[:4], w.members[0], w.homeRequest(seedOf("client", 5), nil, nil)
-	home := w.home(first, homeRequest)
-	first.stop()
-	backup := w.backUp(first)
+	fakeclock.Run(t, func(t *testing.T) {
+		w, vault := newWorld(t, 4, testParams()), t.TempDir()
+		w.takeNoDeposits()
+		w.found(7, 40, clients(100))
+		members, first, homeRequest := w.members[:4], w.members[0], w.homeRequest(seedOf("client", 5), nil, nil)
+		home := w.home(first, homeRequest)
+		first.stop()
+		backup := w.backUp(first)
 
-	next, sitting := *w.network.Roster(), members[1:]
-	next.Version++
-	for _, m := range sitting {
-		must(0, Approve(m.dir, w.network, next))
-	}
-	if w.rosterWithin(5*time.Second, sitting[0]) != nil {
-		t.Fatal("it has certified a roster of which no gateway knows")
-	}
-	w.keepDeposits(vault)
-	lost := w.rosterWithin(time.Minute, sitting[0])
-	if lost == nil {
-		t.Fatal("the amendment does not pass")
-	}
-	for _, m := range members {
-		m.wipe()
-		os.Remove(filepath.Join(m.dir, amendmentFile))
-	}
-
-	w.keepDeposits(vault) // from its disk
-	draft := must(directory.NewSource(w.sourceConfig(t.TempDir(), w.network)).DraftedRoster(t.Context(), nil))
-	if draft == nil {
-		t.Fatal("the restore does not learn of it")
-	}
-	for _, m := range members[:3] {
-		must(0, DeclareAmendment(m.dir, m.seed, w.network, w.origin(backup), *draft))
-	}
-	if _, err := Declare(first.dir, first.seed, w.network, w.origin(backup), false); err == nil {
-		t.Error("a member signs its rival too")
-	}
-	w.start(members...)
-	for _, m := range members {
-		if passed := w.rosterWithin(time.Minute, m); passed == nil || passed.Hash() != lost.Hash() {
-			t.Fatalf("roster %d has become %v", next.Version, passed)
+		next, sitting := *w.network.Roster(), members[1:]
+		next.Version++
+		for _, m := range sitting {
+			must(0, Approve(m.dir, w.network, next))
 		}
-	}
-	must(0, w.network.Extend(*lost))
-	w.declare(backup, members...)
-	w.awaitEra(first, 1)
-	if w.keepDeposits(vault); w.home(first, homeRequest) != home {
-		t.Error("an identity did not survive")
-	}
+		if w.rosterWithin(5*time.Second, sitting[0]) != nil {
+			t.Fatal("it has certified a roster of which no gateway knows")
+		}
+		w.keepDeposits(vault)
+		lost := w.rosterWithin(time.Minute, sitting[0])
+		if lost == nil {
+			t.Fatal("the amendment does not pass")
+		}
+		for _, m := range members {
+			m.wipe()
+			os.Remove(filepath.Join(m.dir, amendmentFile))
+		}
+
+		w.keepDeposits(vault) // from its disk
+		draft := must(directory.NewSource(w.sourceConfig(t.TempDir(), w.network)).DraftedRoster(t.Context(), nil))
+		if draft == nil {
+			t.Fatal("the restore does not learn of it")
+		}
+		for _, m := range members[:3] {
+			must(0, DeclareAmendment(m.dir, m.seed, w.network, w.origin(backup), *draft))
+		}
+		if _, err := Declare(first.dir, first.seed, w.network, w.origin(backup), false); err == nil {
+			t.Error("a member signs its rival too")
+		}
+		w.start(members...)
+		for _, m := range members {
+			if passed := w.rosterWithin(time.Minute, m); passed == nil || passed.Hash() != lost.Hash() {
+				t.Fatalf("roster %d has become %v", next.Version, passed)
+			}
+		}
+		must(0, w.network.Extend(*lost))
+		w.declare(backup, members...)
+		w.awaitEra(first, 1)
+		if w.keepDeposits(vault); w.home(first, homeRequest) != home {
+			t.Error("an identity did not survive")
+		}
+	})
 }
 
 // Otherwise a network that has lost its gateways could never list others.
 func TestAnAmendmentCanPassWithoutAGateway(t *testing.T) {
 	t.Parallel()
-	for _, replaced := range []bool{true, false} {
-		w := newWorld(t, 1, testParams())
-		w.takeNoDeposits()
-		w.found(7, 40, clients(100))
-		m, next := w.members[0], *w.network.Roster()
-		if next.Version++; replaced {
-			next.Gateways = []record.Gateway{absentGateway}
-		}
-		must(0, Approve(m.dir, w.network, next))
-		w.await("it passes", func() bool {
-			if !replaced {
-				must(0, os.WriteFile(filepath.Join(m.dir, goAheadFile), nil, 0o600))
+	fakeclock.Run(t, func(t *testing.T) {
+		for _, replaced := range []bool{true, false} {
+			w := newWorld(t, 1, testParams())
+			w.takeNoDeposits()
+			w.found(7, 40, clients(100))
+			m, next := w.members[0], *w.network.Roster()
+			if next.Version++; replaced {
+				next.Gateways = []record.Gateway{absentGateway}
 			}
-			return w.rosterWithin(time.Second, m) != nil
-		})
-	}
+			must(0, Approve(m.dir, w.network, next))
+			w.await("it passes", func() bool {
+				if !replaced {
+					must(0, os.WriteFile(filepath.Join(m.dir, goAheadFile), nil, 0o600))
+				}
+				return w.rosterWithin(time.Second, m) != nil
+			})
+		}
+	})
 }
 
 // A member's machine is lost, and only its key is put back. Its operator's restore asks the gateways, and would
 // make it new unless they knew of the era. So it must not have voted before they did.
 func TestAMemberThatLostItsDeclarationIsNotNew(t *testing.T) {
 	t.Parallel()
-	w, vault := newWorld(t, 4, testParams()), t.TempDir()
-	w.keepDeposits(vault)
-	w.found(7, 40, clients(100))
-	members, first, homeRequest := w.members[:4], w.members[0], w.homeRequest(seedOf("client", 5), nil, nil)
-	w.home(first, homeRequest)
-	w.stopAll()
-	backup, origin := w.backUp(first), filepath.Join(t.TempDir(), "origin")
-	must(0, os.WriteFile(origin, must(ReadOrigin(backup, w.network, nil)), 0o600))
-	w.declare(backup, members...)
-	w.start(members...)
-	w.awaitEra(first, 1)
-	w.judgesNothing(first, homeRequest)
-	for _, m := range members {
-		if signed := must(filepath.Glob(filepath.Join(m.dir, ledgerDir, chain(w.network), "signed"))); len(signed) > 0 {
-			t.Fatal("it may vote in an era of which no gateway knows")
+	fakeclock.Run(t, func(t *testing.T) {
+		w, vault := newWorld(t, 4, testParams()), t.TempDir()
+		w.keepDeposits(vault)
+		w.found(7, 40, clients(100))
+		members, first, homeRequest := w.members[:4], w.members[0], w.homeRequest(seedOf("client", 5), nil, nil)
+		w.home(first, homeRequest)
+		w.stopAll()
+		backup, origin := w.backUp(first), filepath.Join(t.TempDir(), "origin")
+		must(0, os.WriteFile(origin, must(ReadOrigin(backup, w.network, nil)), 0o600))
+		w.declare(backup, members...)
+		w.start(members...)
+		w.awaitEra(first, 1)
+		w.judgesNothing(first, homeRequest)
+		for _, m := range members {
+			if signed := must(filepath.Glob(filepath.Join(m.dir, ledgerDir, chain(w.network), "signed"))); len(signed) > 0 {
+				t.Fatal("it may vote in an era of which no gateway knows")
+			}
 		}
-	}
 
-	w.keepDeposits(vault)
-	w.home(first, homeRequest)
-	if _, err := ReadOrigin(origin, w.network, nil); err == nil || !Superseded(backup, w.network) {
-		t.Error("the same restore can be declared again")
-	}
+		w.keepDeposits(vault)
+		w.home(first, homeRequest)
+		if _, err := ReadOrigin(origin, w.network, nil); err == nil || !Superseded(backup, w.network) {
+			t.Error("the same restore can be declared again")
+		}
+	})
 }
 
 // The member's disk and the portals' go back together, and leave no trace. The gateway's does not.
 func TestAGatewayShowsThatMembersAndPortalsWentBack(t *testing.T) {
 	t.Parallel()
-	w, vault := newWorld(t, 1, testParams()), t.TempDir()
-	w.keepDeposits(vault)
-	w.found(7, 40, clients(100))
-	m, newcomer := w.members[0], seedOf("newcomer", 1)
-	w.home(m, w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil))
-	m.stop()
-	putBack, old := m.snapshot(), m.checkpoint
+	fakeclock.Run(t, func(t *testing.T) {
+		w, vault := newWorld(t, 1, testParams()), t.TempDir()
+		w.keepDeposits(vault)
+		w.found(7, 40, clients(100))
+		m, newcomer := w.members[0], seedOf("newcomer", 1)
+		w.home(m, w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil))
+		m.stop()
+		putBack, old := m.snapshot(), m.checkpoint
 
-	w.start(m)
-	w.home(m, w.homeRequest(newcomer, w.voucher(newcomer.Signer().Key()), nil))
-	// One that is merely later than the snapshot may be of a block that was signed as the member stopped, which it decides again.
-	var now control.Changes
-	w.get(m, w.signed(seedOf("portal", 0), &control.Poll{}), &now)
-	w.await("the gateway has a checkpoint that covers the newcomer", func() bool {
-		var held control.Deposit
-		data, _ := os.ReadFile(filepath.Join(vault, "deposit-1"))
-		return wire.Unmarshal(data, &held) == nil && held.Height >= now.Height
+		w.start(m)
+		w.home(m, w.homeRequest(newcomer, w.voucher(newcomer.Signer().Key()), nil))
+		// One that is merely later than the snapshot may be of a block that was signed as the member stopped, which it decides again.
+		var now control.Changes
+		w.get(m, w.signed(seedOf("portal", 0), &control.Poll{}), &now)
+		w.await("the gateway has a checkpoint that covers the newcomer", func() bool {
+			var held control.Deposit
+			data, _ := os.ReadFile(filepath.Join(vault, "deposit-1"))
+			return wire.Unmarshal(data, &held) == nil && held.Height >= now.Height
+		})
+		putBack()
+		m.checkpoint = old
+		w.takeNoDeposits()
+		w.start(m)
+		w.judgesNothing(m, w.homeRequest(newcomer, nil, nil))
+		w.keepDeposits(vault)
+		if reply, ok := w.answersWithin(5*time.Second, m, w.homeRequest(newcomer, nil, nil)); ok {
+			t.Errorf("a confirmed identity is told %q", reply.Reason)
+		}
 	})
-	putBack()
-	m.checkpoint = old
-	w.takeNoDeposits()
-	w.start(m)
-	w.judgesNothing(m, w.homeRequest(newcomer, nil, nil))
-	w.keepDeposits(vault)
-	if reply, ok := w.answersWithin(5*time.Second, m, w.homeRequest(newcomer, nil, nil)); ok {
-		t.Errorf("a confirmed identity is told %q", reply.Reason)
-	}
 }
 
 func TestARestartedCouncilOutlastsOneGateway(t *testing.T) {
 	t.Parallel()
-	w := newWorldOf(t, 1, 2, testParams(), absentGateway)
-	w.keepDeposits(t.TempDir())
-	w.found(7, 40, clients(100))
-	m := w.members[0]
-	w.home(m, w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil))
-	m.stop()
-	w.start(m)
-	w.home(m, w.homeRequest(seedOf("newcomer", 0), nil, nil))
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorldOf(t, 1, 2, testParams(), absentGateway)
+		w.keepDeposits(t.TempDir())
+		w.found(7, 40, clients(100))
+		m := w.members[0]
+		w.home(m, w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil))
+		m.stop()
+		w.start(m)
+		w.home(m, w.homeRequest(seedOf("newcomer", 0), nil, nil))
+	})
 }
 
 // The keys took long to pass on, which gave the gateways no time with the draft.
@@ -465,67 +494,80 @@ func TestAnAmendmentThatReplacesEveryGatewayWaits(t *testing.T) {
 
 func TestAnAmendmentThatWaitsForAGatewayCanBeGivenUp(t *testing.T) {
 	t.Parallel()
-	w := newWorldOf(t, 1, 2, testParams(), absentGateway)
-	w.found(7, 40, clients(100))
-	m, first := w.members[0], *w.network.Roster()
-	first.Version++
-	second := first
-	first.Portals, second.Gateways = first.Portals[:1], first.Gateways[:1]
-	must(0, Approve(m.dir, w.network, first))
-	if w.rosterWithin(10*time.Second, m) != nil {
-		t.Fatal("it passed while a gateway was down")
-	}
-	must(0, Approve(m.dir, w.network, second))
-	var passed *record.Roster
-	w.await("the second passes", func() bool { passed = w.rosterWithin(time.Second, m); return passed != nil })
-	if len(passed.Portals) != len(second.Portals) {
-		t.Error("the first passed")
-	}
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorldOf(t, 1, 2, testParams(), absentGateway)
+		w.found(7, 40, clients(100))
+		m, first := w.members[0], *w.network.Roster()
+		first.Version++
+		second := first
+		first.Portals, second.Gateways = first.Portals[:1], first.Gateways[:1]
+		must(0, Approve(m.dir, w.network, first))
+		if w.rosterWithin(10*time.Second, m) != nil {
+			t.Fatal("it passed while a gateway was down")
+		}
+		must(0, Approve(m.dir, w.network, second))
+		var passed *record.Roster
+		w.await("the second passes", func() bool { passed = w.rosterWithin(time.Second, m); return passed != nil })
+		if len(passed.Portals) != len(second.Portals) {
+			t.Error("the first passed")
+		}
+	})
 }
 
 // Two approvals are in the ledger, and the word that takes them back is held up with the one that replaces them.
 func TestAnApprovalThatWasTakenBackDoesNotCount(t *testing.T) {
 	t.Parallel()
-	w := newWorldOf(t, 4, 2, testParams(), absentGateway)
-	w.found(7, 40, clients(100))
-	members, unchanged := w.members[:4], *w.network.Roster()
-	unchanged.Version++
-	abandoned := unchanged
-	abandoned.Portals = abandoned.Portals[:1]
-	approve := func(next record.Roster, heard bool, members ...*testMember) *record.Roster {
-		for _, m := range members {
-			must(0, Approve(m.dir, w.network, next))
-		}
-		for range 2 {
-			time.Sleep(2 * askWhenStopped)
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorldOf(t, 4, 2, testParams(), absentGateway)
+		w.found(7, 40, clients(100))
+		members, unchanged := w.members[:4], *w.network.Roster()
+		unchanged.Version++
+		abandoned := unchanged
+		abandoned.Portals = abandoned.Portals[:1]
+		approve := func(next record.Roster, heard bool, members ...*testMember) *record.Roster {
 			for _, m := range members {
-				if heard { // This stands for an answer from the absent gateway.
-					must(0, os.WriteFile(filepath.Join(m.dir, goAheadFile), nil, 0o600))
+				must(0, Approve(m.dir, w.network, next))
+			}
+			for range 2 {
+				time.Sleep(2 * askWhenStopped)
+				for _, m := range members {
+					if heard { // This stands for an answer from the absent gateway.
+						must(0, os.WriteFile(filepath.Join(m.dir, goAheadFile), nil, 0o600))
+					}
 				}
 			}
+			return w.rosterWithin(time.Second, members[0])
 		}
-		return w.rosterWithin(time.Second, members[0])
-	}
-	approve(abandoned, true, members[:2]...)
-	approve(unchanged, false, members[:3]...)
-	passed := approve(abandoned, true, members[3])
-	for tries := 0; passed == nil && tries < 10; tries++ {
-		passed = approve(unchanged, true, members[:3]...)
-	}
-	if passed == nil || len(passed.Portals) != len(unchanged.Portals) {
-		t.Error("the amendment that three of four had given up prevailed")
-	}
+		approve(abandoned, true, members[:2]...)
+		approve(unchanged, false, members[:3]...)
+		passed := approve(abandoned, true, members[3])
+		for tries := 0; passed == nil && tries < 10; tries++ {
+			passed = approve(unchanged, true, members[:3]...)
+		}
+		if passed == nil || len(passed.Portals) != len(unchanged.Portals) {
+			t.Error("the amendment that three of four had given up prevailed")
+		}
+	})
 }
 
 // The first server goes back to before the network grew, with every witness that it then had. A newer portal polls it, but offers no roster.
 func TestASnapshotFromBeforeGrowthDoesNotSplitTheNetwork(t *testing.T) {
 	t.Parallel()
-	t.Run("it is heard first", func(t *testing.T) { pollAfterGrowth(t, false) })
-	t.Run("the old portals are heard first", func(t *testing.T) { pollAfterGrowth(t, true) })
+	t.Run("it is heard first", func(t *testing.T) {
+		t.Parallel()
+		fakeclock.Run(t, func(t *testing.T) {
+			pollAfterGrowth(t, false)
+		})
+	})
+	t.Run("the old portals are heard first", func(t *testing.T) {
+		t.Parallel()
+		fakeclock.Run(t, func(t *testing.T) {
+			pollAfterGrowth(t, true)
+		})
+	})
 }
 
 func pollAfterGrowth(t *testing.T, late bool) {
-	t.Parallel()
 	w := newWorld(t, 1, testParams())
 	w.found(7, 40, clients(100))
 	m, newcomer := w.members[0], seedOf("newcomer", 1)

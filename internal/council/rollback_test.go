@@ -12,6 +12,7 @@ import (
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/testbed/fakeclock"
 )
 
 // playPortal polls some members as the two portals do, until the result is called. It shows and keeps their checkpoints.
@@ -51,57 +52,59 @@ func TestNoVoucherIsSpentTwiceAfterARollback(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w := newWorld(t, 4, testParams())
-			w.unwatched = true
-			w.found(7, 40, clients(100))
-			members, checkpoints := w.members[:4], map[uint16][]byte{}
-			w.handBack(checkpoints)
-			w.stopAll()
-			var backups []string
-			for _, m := range members {
-				backups = append(backups, w.backUp(m))
-			}
-
-			inviter := seedOf("inviter", 0).Signer()
-			voucher := w.voucher(inviter.Key())
-			w.start(members[:3]...)
-			stop := w.playPortal(checkpoints, members[:3]...)
-			for _, m := range members[:3] {
-				w.home(m, w.homeRequest(seedOf("friend", 0), voucher, &inviter))
-			}
-			time.Sleep(2 * time.Second)
-			stop()
-			w.stopAll()
-
-			var up []*testMember
-			for i, m := range members {
-				switch tc.disks[i] {
-				case down:
-					continue
-				case old:
-					m.putBack(backups[i])
-				case empty:
-					m.wipe()
+			fakeclock.Run(t, func(t *testing.T) {
+				w := newWorld(t, 4, testParams())
+				w.unwatched = true
+				w.found(7, 40, clients(100))
+				members, checkpoints := w.members[:4], map[uint16][]byte{}
+				w.handBack(checkpoints)
+				w.stopAll()
+				var backups []string
+				for _, m := range members {
+					backups = append(backups, w.backUp(m))
 				}
-				up = append(up, m)
-			}
-			w.start(up...)
-			if tc.portal {
-				defer w.playPortal(checkpoints, up...)()
+
+				inviter := seedOf("inviter", 0).Signer()
+				voucher := w.voucher(inviter.Key())
+				w.start(members[:3]...)
+				stop := w.playPortal(checkpoints, members[:3]...)
+				for _, m := range members[:3] {
+					w.home(m, w.homeRequest(seedOf("friend", 0), voucher, &inviter))
+				}
 				time.Sleep(2 * time.Second)
-			}
-			again, confirmed := w.homeRequest(seedOf("friend", 1), voucher, &inviter), map[uint16]bool{}
-			for end := time.Now().Add(10 * time.Second); time.Now().Before(end) && len(confirmed) < 3; time.Sleep(100 * time.Millisecond) {
-				for _, m := range up {
-					if reply, err := w.askOnce(m, again); err == nil && reply.Status == message.OK {
-						confirmed[m.ID] = true
+				stop()
+				w.stopAll()
+
+				var up []*testMember
+				for i, m := range members {
+					switch tc.disks[i] {
+					case down:
+						continue
+					case old:
+						m.putBack(backups[i])
+					case empty:
+						m.wipe()
+					}
+					up = append(up, m)
+				}
+				w.start(up...)
+				if tc.portal {
+					defer w.playPortal(checkpoints, up...)()
+					time.Sleep(2 * time.Second)
+				}
+				again, confirmed := w.homeRequest(seedOf("friend", 1), voucher, &inviter), map[uint16]bool{}
+				for end := time.Now().Add(10 * time.Second); time.Now().Before(end) && len(confirmed) < 3; time.Sleep(100 * time.Millisecond) {
+					for _, m := range up {
+						if reply, err := w.askOnce(m, again); err == nil && reply.Status == message.OK {
+							confirmed[m.ID] = true
+						}
 					}
 				}
-			}
-			if len(confirmed) >= 3 {
-				reply := w.ask(up[0], w.homeRequest(seedOf("friend", 0), nil, nil))
-				t.Errorf("a threshold gave a second key a home for the same voucher; the first key is told: %q", reply.Reason)
-			}
+				if len(confirmed) >= 3 {
+					reply := w.ask(up[0], w.homeRequest(seedOf("friend", 0), nil, nil))
+					t.Errorf("a threshold gave a second key a home for the same voucher; the first key is told: %q", reply.Reason)
+				}
+			})
 		})
 	}
 }
@@ -110,70 +113,76 @@ func TestNoVoucherIsSpentTwiceAfterARollback(t *testing.T) {
 // signed blocks, but none of them covers the snapshot, and nothing checks them.
 func TestAnAlteredBackupIsRefused(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 4, testParams())
-	w.found(7, 40, clients(100))
-	honest, hostile := w.members[0], w.members[1]
-	w.home(hostile, w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil))
-	time.Sleep(2 * askWhenStopped) // for the file of keys
-	w.stopAll()
-	backup := w.backUp(hostile)
-	must(ReadOrigin(w.backUp(hostile), w.network, nil)) // the control
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t, 4, testParams())
+		w.found(7, 40, clients(100))
+		honest, hostile := w.members[0], w.members[1]
+		w.home(hostile, w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil))
+		time.Sleep(2 * askWhenStopped) // for the file of keys
+		w.stopAll()
+		backup := w.backUp(hostile)
+		must(ReadOrigin(w.backUp(hostile), w.network, nil)) // the control
 
-	victim, thief := keyOf("client", 5), keyOf("thief", 0)
-	for _, path := range must(filepath.Glob(filepath.Join(backup, "ledger", "*", "snapshot-*"))) {
-		var height int64
-		must(fmt.Sscanf(filepath.Base(path), "snapshot-%016d", &height))
-		data := bytes.Replace(must(os.ReadFile(path)), victim[:16], thief[:16], 1)
-		name := fmt.Sprintf("snapshot-%016d-%d-%x", height, len(data), sha256.Sum256(data))
-		must(0, os.Remove(path))
-		must(0, os.WriteFile(filepath.Join(filepath.Dir(path), name), data, 0o600))
-	}
+		victim, thief := keyOf("client", 5), keyOf("thief", 0)
+		for _, path := range must(filepath.Glob(filepath.Join(backup, "ledger", "*", "snapshot-*"))) {
+			var height int64
+			must(fmt.Sscanf(filepath.Base(path), "snapshot-%016d", &height))
+			data := bytes.Replace(must(os.ReadFile(path)), victim[:16], thief[:16], 1)
+			name := fmt.Sprintf("snapshot-%016d-%d-%x", height, len(data), sha256.Sum256(data))
+			must(0, os.Remove(path))
+			must(0, os.WriteFile(filepath.Join(filepath.Dir(path), name), data, 0o600))
+		}
 
-	origin, err := ReadOrigin(backup, w.network, nil)
-	var next *record.Roster
-	if err == nil {
-		next, err = Declare(honest.dir, honest.seed, w.network, origin, false)
-	}
-	if err == nil {
-		_, stolen := must(ReadBackup(backup, w.network)).HomeOf(thief)
-		t.Errorf("an honest operator signed era %d from an altered backup; a key that solved no puzzle has a home in it: %v", next.Era, stolen)
-	}
+		origin, err := ReadOrigin(backup, w.network, nil)
+		var next *record.Roster
+		if err == nil {
+			next, err = Declare(honest.dir, honest.seed, w.network, origin, false)
+		}
+		if err == nil {
+			_, stolen := must(ReadBackup(backup, w.network)).HomeOf(thief)
+			t.Errorf("an honest operator signed era %d from an altered backup; a key that solved no puzzle has a home in it: %v", next.Era, stolen)
+		}
+	})
 }
 
 // The other operators never see the backup, only the file that the first has made from it.
 func TestAnAlteredOriginIsRefused(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 4, testParams())
-	w.found(7, 40, clients(100))
-	hostile := w.members[1]
-	w.home(hostile, w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil))
-	w.stopAll()
-	file, path := must(ReadOrigin(w.backUp(hostile), w.network, nil)), filepath.Join(t.TempDir(), "origin")
-	victim, thief := keyOf("client", 5), keyOf("thief", 0)
-	bare, _ := splitOrigin(bytes.Replace(file, victim[:16], thief[:16], 1))
-	for name, data := range map[string][]byte{
-		"":                     file,
-		"the origin":           bytes.Replace(file, victim[:16], thief[:16], 1),
-		"it and its proof":     bytes.ReplaceAll(file, victim[:16], thief[:16]),
-		"it, leaving no proof": bare,
-	} {
-		must(0, os.WriteFile(path, data, 0o600))
-		if _, err := ReadOrigin(path, w.network, nil); (err == nil) != (name == "") {
-			t.Errorf("altering %q: %v", name, err)
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t, 4, testParams())
+		w.found(7, 40, clients(100))
+		hostile := w.members[1]
+		w.home(hostile, w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil))
+		w.stopAll()
+		file, path := must(ReadOrigin(w.backUp(hostile), w.network, nil)), filepath.Join(t.TempDir(), "origin")
+		victim, thief := keyOf("client", 5), keyOf("thief", 0)
+		bare, _ := splitOrigin(bytes.Replace(file, victim[:16], thief[:16], 1))
+		for name, data := range map[string][]byte{
+			"":                     file,
+			"the origin":           bytes.Replace(file, victim[:16], thief[:16], 1),
+			"it and its proof":     bytes.ReplaceAll(file, victim[:16], thief[:16]),
+			"it, leaving no proof": bare,
+		} {
+			must(0, os.WriteFile(path, data, 0o600))
+			if _, err := ReadOrigin(path, w.network, nil); (err == nil) != (name == "") {
+				t.Errorf("altering %q: %v", name, err)
+			}
+			must(ReadUncheckedOrigin(path, w.network, nil))
 		}
-		must(ReadUncheckedOrigin(path, w.network, nil))
-	}
+	})
 }
 
 // Members that start together each first hear that the others are unsure, and so get no seals.
 func TestABackupOfANewEraProvesItself(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 4, testParams())
-	w.found(7, 40, clients(100))
-	m := w.members[1]
-	w.home(m, w.homeRequest(seedOf("client", 0), nil, nil))
-	m.stop()
-	if _, err := ReadOrigin(w.backUp(m), w.network, nil); err != nil {
-		t.Errorf("a backup of a member that has answered a client: %v", err)
-	}
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t, 4, testParams())
+		w.found(7, 40, clients(100))
+		m := w.members[1]
+		w.home(m, w.homeRequest(seedOf("client", 0), nil, nil))
+		m.stop()
+		if _, err := ReadOrigin(w.backUp(m), w.network, nil); err != nil {
+			t.Errorf("a backup of a member that has answered a client: %v", err)
+		}
+	})
 }

@@ -15,6 +15,7 @@ import (
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/testbed/fakeclock"
 )
 
 // ordered reports whether a request is in any of the files of a member's ledger.
@@ -33,46 +34,50 @@ func (m *testMember) holds(data []byte) (found bool) {
 // Anyone can claim an old revision. The voucher is then never spent, so if such requests
 // were ordered, one puzzle would buy any number of entries in the ledger.
 func TestAnOfferThatIsTooOldStaysOutOfTheLedger(t *testing.T) {
-	w := newWorld(t, 4, testParams())
-	w.found(2, 20, nil)
-	m, honest, sybil := w.members[0], seedOf("newcomer", 0), seedOf("newcomer", 1)
-	current := w.homeRequest(honest, w.voucher(honest.Signer().Key()), nil)
-	if w.home(m, current); !m.ordered(current) {
-		t.Fatal("the test cannot see the ledger")
-	}
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t, 4, testParams())
+		w.found(2, 20, nil)
+		m, honest, sybil := w.members[0], seedOf("newcomer", 0), seedOf("newcomer", 1)
+		current := w.homeRequest(honest, w.voucher(honest.Signer().Key()), nil)
+		if w.home(m, current); !m.ordered(current) {
+			t.Fatal("the test cannot see the ledger")
+		}
 
-	old := w.homeRequest(sybil, w.voucher(sybil.Signer().Key()), nil)
-	old.Revision = w.network.Params().MinRevision - 1
-	encoded := wire.Marshal(old)
-	signed := encoded[:len(encoded)-1-len(old.Signature)] // all but the absent FromSignature, and the Signature
-	old.Signature = sybil.Signer().Sign(record.Statement(w.network.ID(), "home request", wire.Func(func(c *wire.Codec) { c.Fixed(signed) })))
-	if err := old.Verify(w.network.ID()); err != nil {
-		t.Fatal(err)
-	}
-	if reply := must(w.askOnce(m, old)); reply.Status != message.Retry {
-		t.Errorf("got status %d, and the client would throw its voucher away", reply.Status)
-	}
-	if m.ordered(old) {
-		t.Error("the request was ordered")
-	}
+		old := w.homeRequest(sybil, w.voucher(sybil.Signer().Key()), nil)
+		old.Revision = w.network.Params().MinRevision - 1
+		encoded := wire.Marshal(old)
+		signed := encoded[:len(encoded)-1-len(old.Signature)] // all but the absent FromSignature, and the Signature
+		old.Signature = sybil.Signer().Sign(record.Statement(w.network.ID(), "home request", wire.Func(func(c *wire.Codec) { c.Fixed(signed) })))
+		if err := old.Verify(w.network.ID()); err != nil {
+			t.Fatal(err)
+		}
+		if reply := must(w.askOnce(m, old)); reply.Status != message.Retry {
+			t.Errorf("got status %d, and the client would throw its voucher away", reply.Status)
+		}
+		if m.ordered(old) {
+			t.Error("the request was ordered")
+		}
+	})
 }
 
 // Anyone can replay a request. If each copy that gave up woke all the others,
 // a slow council's work would grow with the square of their number.
 func TestAHandlerThatGivesUpDisturbsNoOther(t *testing.T) {
-	w := newWorld(t, 4, testParams())
-	m := must(newMember(Config{
-		Dir: w.members[0].dir, Seed: w.members[0].seed, Network: w.network, Host: new(host.Host), Log: slog.New(slog.DiscardHandler), Metrics: metrics.New(),
-	}))
-	e := &state.Entry{HomeRequest: new(message.HomeRequest)}
-	id := sha256.Sum256(wire.Marshal(e))
-	patient := m.machine.expect(id)
-	if _, err := m.decide(t.Context(), e); err == nil {
-		t.Fatal("a ledger that is not running decided something")
-	}
-	select {
-	case <-patient.done:
-		t.Error("the other handler was woken")
-	default:
-	}
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t, 4, testParams())
+		m := must(newMember(Config{
+			Dir: w.members[0].dir, Seed: w.members[0].seed, Network: w.network, Host: new(host.Host), Log: slog.New(slog.DiscardHandler), Metrics: metrics.New(),
+		}))
+		e := &state.Entry{HomeRequest: new(message.HomeRequest)}
+		id := sha256.Sum256(wire.Marshal(e))
+		patient := m.machine.expect(id)
+		if _, err := m.decide(t.Context(), e); err == nil {
+			t.Fatal("a ledger that is not running decided something")
+		}
+		select {
+		case <-patient.done:
+			t.Error("the other handler was woken")
+		default:
+		}
+	})
 }

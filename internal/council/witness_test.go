@@ -7,6 +7,7 @@ import (
 
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/testbed/fakeclock"
 )
 
 // pollAs shows each member its checkpoint as one portal, and keeps a newer one if it gives one.
@@ -26,30 +27,32 @@ func (w *world) pollAs(portal int, checkpoints map[uint16][]byte, members ...*te
 // Otherwise a rollback could undo what was confirmed since the portals' last polls.
 func TestAHomeIsGivenOnlyOnceAPortalHasSavedIt(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 1, testParams())
-	w.unwatched = true
-	w.found(7, 40, clients(100))
-	m, checkpoints := w.members[0], map[uint16][]byte{}
-	stop := w.playPortal(checkpoints, m)
-	known := w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil)
-	w.home(m, known)
-	stop()
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t, 1, testParams())
+		w.unwatched = true
+		w.found(7, 40, clients(100))
+		m, checkpoints := w.members[0], map[uint16][]byte{}
+		stop := w.playPortal(checkpoints, m)
+		known := w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil)
+		w.home(m, known)
+		stop()
 
-	w.keepReporting(seedOf("portal", 0))
-	redeem, checkIn := w.homeRequest(seedOf("newcomer", 1), w.voucher(keyOf("newcomer", 1)), nil), w.homeRequest(seedOf("newcomer", 1), nil, nil)
-	w.await("the voucher is spent, and the answer held back", func() bool {
-		reply, _ := w.askOnce(m, redeem)
-		if reply.Status == message.OK && reply.Body != nil {
-			t.Fatal("it gave a home of which no portal has a checkpoint")
+		w.keepReporting(seedOf("portal", 0))
+		redeem, checkIn := w.homeRequest(seedOf("newcomer", 1), w.voucher(keyOf("newcomer", 1)), nil), w.homeRequest(seedOf("newcomer", 1), nil, nil)
+		w.await("the voucher is spent, and the answer held back", func() bool {
+			reply, _ := w.askOnce(m, redeem)
+			if reply.Status == message.OK && reply.Body != nil {
+				t.Fatal("it gave a home of which no portal has a checkpoint")
+			}
+			return reply.Reason == errUnsaved.Error()
+		})
+		if reply, _ := w.askOnce(m, checkIn); reply.Status != message.Retry {
+			t.Errorf("a check-in of that identity got status %d", reply.Status)
 		}
-		return reply.Reason == errUnsaved.Error()
+		w.home(m, known) // which needs no portal
+		defer w.playPortal(checkpoints, m)()
+		w.home(m, checkIn)
 	})
-	if reply, _ := w.askOnce(m, checkIn); reply.Status != message.Retry {
-		t.Errorf("a check-in of that identity got status %d", reply.Status)
-	}
-	w.home(m, known) // which needs no portal
-	defer w.playPortal(checkpoints, m)()
-	w.home(m, checkIn)
 }
 
 func TestARestartedCouncilWaitsForEveryPortal(t *testing.T) {
@@ -57,32 +60,34 @@ func TestARestartedCouncilWaitsForEveryPortal(t *testing.T) {
 	for _, lost := range []bool{false, true} {
 		t.Run(map[bool]string{false: "the last comes", true: "the operators go ahead"}[lost], func(t *testing.T) {
 			t.Parallel()
-			w := newWorld(t, 4, testParams())
-			w.found(7, 40, clients(100))
-			members, first, checkpoints := w.members[:4], w.members[0], map[uint16][]byte{}
-			w.home(first, w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil))
-			vouch := w.solved(seedOf("newcomer", 1), w.epoch())
-			w.stopAll()
+			fakeclock.Run(t, func(t *testing.T) {
+				w := newWorld(t, 4, testParams())
+				w.found(7, 40, clients(100))
+				members, first, checkpoints := w.members[:4], w.members[0], map[uint16][]byte{}
+				w.home(first, w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil))
+				vouch := w.solved(seedOf("newcomer", 1), w.epoch())
+				w.stopAll()
 
-			w.unwatched = true
-			w.start(members...)
-			w.pollAs(0, checkpoints, members...)
-			w.judgesNothing(first, vouch)
-			for _, m := range members[2:] { // who then are witnesses for the rest
-				if lost {
-					must(0, os.WriteFile(filepath.Join(m.dir, goAheadFile), nil, 0o600))
-				} else {
-					w.await("it has heard both portals", func() bool {
-						w.pollAs(0, checkpoints, m)
-						w.pollAs(1, checkpoints, m)
-						return checkpoints[m.ID] != nil
-					})
+				w.unwatched = true
+				w.start(members...)
+				w.pollAs(0, checkpoints, members...)
+				w.judgesNothing(first, vouch)
+				for _, m := range members[2:] { // who then are witnesses for the rest
+					if lost {
+						must(0, os.WriteFile(filepath.Join(m.dir, goAheadFile), nil, 0o600))
+					} else {
+						w.await("it has heard both portals", func() bool {
+							w.pollAs(0, checkpoints, m)
+							w.pollAs(1, checkpoints, m)
+							return checkpoints[m.ID] != nil
+						})
+					}
 				}
-			}
-			w.expect(first, vouch, message.OK)
-			if _, err := os.Stat(filepath.Join(members[3].dir, goAheadFile)); err == nil {
-				t.Error("the operator's word would count for the next start too")
-			}
+				w.expect(first, vouch, message.OK)
+				if _, err := os.Stat(filepath.Join(members[3].dir, goAheadFile)); err == nil {
+					t.Error("the operator's word would count for the next start too")
+				}
+			})
 		})
 	}
 }

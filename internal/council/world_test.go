@@ -18,7 +18,6 @@ import (
 
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/host/hosttest"
 	"example.com/hopscotch/internal/host/metrics"
 	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/proto/keyspace/placement"
@@ -28,6 +27,7 @@ import (
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/server/rpc"
+	"example.com/hopscotch/internal/testbed/fakeclock"
 	"example.com/hopscotch/internal/varnia/genesis"
 )
 
@@ -40,11 +40,12 @@ func keyOf(role string, i int) record.Key { return seedOf(role, i).Signer().Key(
 // A world is a council on loopback, in which the test plays everyone else. Listed
 // addresses are names, so a member can return on another port.
 type world struct {
-	t       testing.TB
-	network *record.Network
-	client  *rpc.Client
-	members []*testMember
-	ports   sync.Map // listed address to real one
+	t        testing.TB
+	loopback *host.Host
+	network  *record.Network
+	client   *rpc.Client
+	members  []*testMember
+	ports    sync.Map // listed address to real one
 	// carry, if set, wraps the connections between members.
 	carry func(net.Conn) net.Conn
 	// unwatched is set by a test that keeps the checkpoints itself: see watch.
@@ -82,7 +83,7 @@ func newWorld(t testing.TB, size int, p record.Params) *world { return newWorldO
 
 // newWorldOf has four portals to an operator.
 func newWorldOf(t testing.TB, size, portals int, p record.Params, moreGateways ...record.Gateway) *world {
-	w := &world{t: t}
+	w := &world{t: t, loopback: fakeclock.Loopback()}
 	roster := record.Roster{
 		Extension: record.FourthRules,
 		Params:    p, Threshold: record.Threshold(size), Gateways: append([]record.Gateway{w.startGateway()}, moreGateways...),
@@ -115,7 +116,7 @@ func must[T any](v T, err error) T {
 }
 
 func (w *world) listen(addr string) (net.Listener, error) {
-	ln, err := net.Listen("tcp", hosttest.Loopback()+":0")
+	ln, err := w.loopback.Listen(addr)
 	if err == nil {
 		w.ports.Store(addr, ln.Addr().String())
 	}
@@ -127,7 +128,7 @@ func (w *world) dial(ctx context.Context, addr string) (net.Conn, error) {
 	if !ok {
 		return nil, errors.New("nobody is there")
 	}
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", port.(string))
+	conn, err := w.loopback.Dial(ctx, port.(string))
 	if err == nil && w.carry != nil && addr[len(addr)-2:] == ":2" {
 		conn = w.carry(conn)
 	}

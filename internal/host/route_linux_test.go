@@ -34,7 +34,7 @@ func TestANarrowRouteCountsAsIPv6(t *testing.T) {
 		t.Fatal("it is wrong about a machine with a default route for IPv6, or with none that leads out")
 	}
 	t.Run("to the network's servers", func(t *testing.T) {
-		knownbug.Open(t, 372)
+		knownbug.Open(t, 372, "it claims to lack IPv6")
 		if claims(t, "3fff::/48") {
 			t.Error("it claims to lack IPv6")
 		}

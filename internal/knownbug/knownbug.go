@@ -23,19 +23,19 @@ import (
 // not measured; journal 500.
 const variable = "KNOWNBUG"
 
-// Open marks a test that shows an open bug. The test is skipped if it fails, and fails if it
-// passes. Call it first, or just after t.Parallel.
-func Open(t *testing.T, bug int) {
+// Open marks a test that shows an open bug. The test is skipped if it fails with a message that contains want.
+// It fails if it passes, or fails in any other way. Call it first, or just after t.Parallel.
+func Open(t *testing.T, bug int, want string) {
 	t.Helper()
-	if rerun(t, bug) {
+	if rerun(t, bug, want) {
 		t.Fatalf("bug %d did not show. If it is fixed, take it out of the README and remove this mark", bug)
 	}
 }
 
 // Racy is Open for a bug that shows only in some runs. A pass proves nothing, so it is skipped too.
-func Racy(t *testing.T, bug int) {
+func Racy(t *testing.T, bug int, want string) {
 	t.Helper()
-	if rerun(t, bug) {
+	if rerun(t, bug, want) {
 		Skip(t, fmt.Sprintf("bug %d is open, but did not show in this run", bug))
 	}
 }
@@ -59,8 +59,8 @@ func Skip(t *testing.T, why string) {
 	t.Skip(why)
 }
 
-// rerun runs the test in a child, and skips it unless it passed there. In the child it returns false.
-func rerun(t *testing.T, bug int) (passed bool) {
+// rerun runs the test in a child, and skips it if it failed there as wanted. In the child it returns false.
+func rerun(t *testing.T, bug int, want string) (passed bool) {
 	t.Helper()
 	if os.Getenv(variable) == "run" {
 		return false
@@ -82,11 +82,30 @@ func rerun(t *testing.T, bug int) (passed bool) {
 	case !bytes.Contains(out, []byte("=== RUN   "+t.Name()+"\n")):
 		t.Fatalf("the test of bug %d never started: %v\n%s", bug, err, tail(out))
 	case errors.As(err, &exit):
+		if why := unexpected(string(out), want); why != "" {
+			t.Fatalf("the test of bug %d should fail with %q, but %s\n%s", bug, want, why, out)
+		}
 		Skip(t, fmt.Sprintf("bug %d is still there\n%s", bug, tail(out)))
 	case bytes.Contains(out, []byte("--- SKIP: "+t.Name())):
 		Skip(t, fmt.Sprintf("the test of bug %d COULD NOT RUN, wholly or in part\n%s", bug, tail(out)))
 	}
 	return true
+}
+
+// crash matches a panic, which a timeout is too, a fatal error of the runtime, and a data race.
+var crash = regexp.MustCompile(`(?m)^\s*(panic: |fatal error: |WARNING: DATA RACE).*`)
+
+// unexpected says how a failed test's output differs from the failure that was wanted, if it does.
+func unexpected(out, want string) string {
+	for _, line := range crash.FindAllString(out, -1) {
+		if !strings.Contains(line, want) {
+			return "it crashed: " + strings.TrimSpace(line)
+		}
+	}
+	if want == "" || !strings.Contains(out, want) {
+		return "it failed otherwise"
+	}
+	return ""
 }
 
 // arguments makes the child run this test alone.

@@ -123,6 +123,6 @@ func TestCopiesOfEveryDiskHideNoSavedWrite(t *testing.T) {
 
 // A link keeps the very file, as a snapshot of the whole disk does. No relay is there to write again, and no member has a copy.
 func TestSnapshotsOfEveryDiskHideNoSavedWrite(t *testing.T) {
-	knownbug.Open(t, 146)
+	knownbug.Open(t, 146, "answered without a saved registration")
 	goBack(t, record.Replicas, time.Minute, os.Link)
 }

@@ -96,7 +96,7 @@ func TestAReplacedRelaysBackupsAreNotTaken(t *testing.T) {
 }
 
 func TestAnEmptyPortalSeatsNoReplacedRelay(t *testing.T) {
-	knownbug.Open(t, 147)
+	knownbug.Open(t, 147, "it registered again")
 	returnsWithBackups(t, func(w *world, _ *testRelay) {
 		w.portals[1].crash() // or the relay may return to that one, which knows better
 		w.loseGrants(w.portals[0])
@@ -105,7 +105,7 @@ func TestAnEmptyPortalSeatsNoReplacedRelay(t *testing.T) {
 
 // Its grants for later epochs are on the dead portal's disk, and in backups that only that portal can open.
 func TestTheRelaysOfADeadPortalKeepTheirSeats(t *testing.T) {
-	knownbug.Open(t, 213)
+	knownbug.Open(t, 213, "has no relay at")
 	inWorld(t, func(w *world) {
 		w.serve(w.newRelay(1), 7)
 		time.Sleep(3 * time.Second)

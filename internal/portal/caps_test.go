@@ -178,7 +178,7 @@ func TestARelayOnItsReserveStaysInService(t *testing.T) {
 
 // A cap so small has no rate at which it would last the month and still carry a session.
 func TestOneUserCannotUseUpASmallMonthlyCap(t *testing.T) {
-	knownbug.Open(t, 49)
+	knownbug.Open(t, 49, "relays were reported gone")
 	inWorld(t, func(w *world) {
 		r := w.newRelay(1)
 		r.Caps = relay.Caps{MonthlyBytes: 1 << 20}

@@ -58,7 +58,7 @@ func TestRelaysLeaveAPortalWhoseDiskFails(t *testing.T) {
 // A relay is replaced, but a portal's disk still has its grants: the disk was read-only or is an old one,
 // or it was the sibling that found the relay gone. That portal starts while the council is down.
 func TestAStaleCacheSeatsNoReplacedRelay(t *testing.T) {
-	knownbug.Open(t, 148)
+	knownbug.Open(t, 148, "it registered again")
 	inWorld(t, func(w *world) {
 		r := w.serve(w.newRelay(1), 7)
 		time.Sleep(3 * time.Second)

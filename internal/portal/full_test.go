@@ -53,7 +53,7 @@ func TestAFullPortalWithFewBusyRelaysSaysSo(t *testing.T) {
 
 // What is left of bug 44. No sibling has room either. If the two were hostile, and had made up their users, it would look the same.
 func TestFewBusyRelaysHaveSomewhereToGo(t *testing.T) {
-	knownbug.Open(t, 44)
+	knownbug.Open(t, 44, "takes the refusals for a block")
 	inWorld(t, func(w *world) {
 		relays := w.serveMany(8, 24)
 		w.portals[1].crash()

@@ -64,7 +64,7 @@ func TestARelayThatAloneWasCutOffIsNotTakenForBlocked(t *testing.T) {
 
 // A long partition heals, but for some relays 50 s later than for the others.
 func TestRelaysWhosePathsHealLastAreKept(t *testing.T) {
-	knownbug.Open(t, 47)
+	knownbug.Open(t, 47, "sound relays were reported gone")
 	inWorld(t, func(w *world) {
 		relays, began := w.enrolMany(6), time.Now()
 		w.enrolAtSibling(3)

@@ -298,7 +298,7 @@ func TestALonePortalKeepsRelaysThatAFirewallRejectsBriefly(t *testing.T) {
 
 // What is left of bug 47. For 40 s this looks to the portal and the council just like deaths, which need successors by then.
 func TestALonePortalKeepsRelaysAfterALongCut(t *testing.T) {
-	knownbug.Open(t, 47)
+	knownbug.Open(t, 47, "sound relays were reported gone")
 	inWorldOf(t, 1, func(w *world) {
 		relays, began := w.enrolMany(8), time.Now()
 		w.sever(relays[:4]...)
@@ -309,7 +309,7 @@ func TestALonePortalKeepsRelaysAfterALongCut(t *testing.T) {
 
 // The same with a sibling, which has lost those paths too. A portal with four relays or more would report none.
 func TestPortalsThatBothLoseTheirPathsReplaceNoRelay(t *testing.T) {
-	knownbug.Open(t, 47)
+	knownbug.Open(t, 47, "sound relays were reported gone")
 	inWorld(t, func(w *world) {
 		relays, others := w.enrolMany(3), w.enrolAtSibling(11)
 		began := time.Now()
@@ -321,7 +321,7 @@ func TestPortalsThatBothLoseTheirPathsReplaceNoRelay(t *testing.T) {
 
 // What is left of bug 122. The relay's machine is switched off, which looks just like the portal's being cut off.
 func TestTheLastRelaysDeathIsReportedWithoutAWitnessOrARefusal(t *testing.T) {
-	knownbug.Open(t, 122)
+	knownbug.Open(t, 122, "it has not been reported")
 	inWorld(t, func(w *world) {
 		r := w.serve(w.newRelay(100), 7)
 		w.portals[1].crash()

@@ -378,7 +378,7 @@ func TestAReturningRelayCannotHideASuccessorsLease(t *testing.T) {
 
 // What is left of bug 37. A majority is up and has the registration, but one has restarted, and the relay is not there to vouch for it.
 func TestLookupsGoOnAfterARestartWithThreeDownAndNoRelay(t *testing.T) {
-	knownbug.Open(t, 100)
+	knownbug.Open(t, 100, "waited over 30s for a complete lookup")
 	inShardWorld(t, func(w *shardWorld) {
 		w.council.seat(w.relay.key, savedHome)
 		w.await("seven acknowledgements", 10*time.Second, func() bool { return w.acknowledgers() == "ABCDEFG" })

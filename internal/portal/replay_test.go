@@ -147,7 +147,7 @@ func TestAFlightDatedAheadIsAnsweredOnce(t *testing.T) {
 // With no council, a portal and its relay boot with clocks that are equally behind, as on one machine.
 // To both, that looks like the first case of TestARelayBelievesAPortalsOwnClockOnlyIfItsOwnAgrees.
 func TestFlightsAreAnsweredOnceWhenBothClocksAreBehind(t *testing.T) {
-	knownbug.Open(t, 54)
+	knownbug.Open(t, 54, "met a flight of its last run")
 	inWorldOf(t, 1, func(w *world) {
 		p, r := w.portals[0], w.serve(w.newRelay(1), 7)
 		flight := w.recordClient(r)

@@ -47,6 +47,6 @@ func TestScriptAbandonedConnections(t *testing.T) {
 
 func TestScriptHandshakesAtASlowRelay(t *testing.T) {
 	t.Parallel()
-	knownbug.Racy(t, 49)
+	knownbug.Racy(t, 49, "the home was given a second relay")
 	script(t, "overload", "tcp", "500")
 }

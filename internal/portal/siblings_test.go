@@ -101,7 +101,7 @@ func TestAPortalThatNoRelayReachesIsUnhealthy(t *testing.T) {
 
 // A relay fails over to a sibling that has lost both the council and the relay's portal.
 func TestARelayThatServesAtAnUnheardSiblingIsKept(t *testing.T) {
-	knownbug.Open(t, 47)
+	knownbug.Open(t, 47, "sound relays were reported gone")
 	inWorld(t, func(w *world) {
 		relays, began := w.enrolMany(5), time.Now()
 		apart := func(from, to netip.Addr) bool {
@@ -116,7 +116,7 @@ func TestARelayThatServesAtAnUnheardSiblingIsKept(t *testing.T) {
 
 // All of a portal's relays die, and its sibling has none to show that the operator's paths work.
 func TestADieOffIsReportedThoughTheSiblingHasNoRelay(t *testing.T) {
-	knownbug.Open(t, 122)
+	knownbug.Open(t, 122, "it has not been reported")
 	inWorld(t, func(w *world) {
 		relays := w.enrolMany(4)
 		w.isolate(ipsOf(relays)...)
@@ -128,7 +128,7 @@ func TestADieOffIsReportedThoughTheSiblingHasNoRelay(t *testing.T) {
 
 // A firewall has always dropped new connections to the portal, so its first relay cannot enrol.
 func TestAPortalWithNoRelaysIsUnhealthyIfNoneCanReachIt(t *testing.T) {
-	knownbug.Open(t, 348)
+	knownbug.Open(t, 348, "it says ok")
 	inWorldOf(t, 1, func(w *world) {
 		portal := w.portals[0]
 		w.flooded.Store(portal.ip, true)

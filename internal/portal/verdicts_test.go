@@ -118,7 +118,7 @@ func TestAPortThatIsShutForLongCostsNoVoucher(t *testing.T) {
 // The port refuses connections just after a handshake, and a client's dials fail then. A member
 // takes that for a block if the same has just befallen the dials before the client's first complaint.
 func TestAPortThatIsShutBetweenHandshakesCostsNoVoucher(t *testing.T) {
-	knownbug.Open(t, 324)
+	knownbug.Open(t, 324, "its users pay")
 	inWorld(t, func(w *world) {
 		r := w.serve(w.newRelay(1), 7)
 		w.rejects.Store(true)
@@ -148,7 +148,7 @@ func (w *world) outlastsTheDeadline(r *testRelay) {
 
 // The port would open again soon after. Until then the relay may as well be hostile.
 func TestAPortThatIsShutPastTheDeadlineCostsNoVoucher(t *testing.T) {
-	knownbug.Open(t, 324)
+	knownbug.Open(t, 324, "no move is put off")
 	inWorld(t, func(w *world) {
 		r := w.serve(w.newRelay(1), 7)
 		w.flooded.Store(r.ip, true)
@@ -158,7 +158,7 @@ func TestAPortThatIsShutPastTheDeadlineCostsNoVoucher(t *testing.T) {
 
 // The same for a relay that is kept from attaching.
 func TestAnIngressThatIsShutPastTheDeadlineCostsNoVoucher(t *testing.T) {
-	knownbug.Open(t, 325)
+	knownbug.Open(t, 325, "no move is put off")
 	inWorldOf(t, 1, func(w *world) {
 		r, portal := w.serve(w.newRelay(1), 7), w.portals[0]
 		w.flooded.Store(portal.ip, true)

@@ -194,7 +194,7 @@ func TestALoginFromTheAppsOwnProcessSurvivesAFlood(t *testing.T) {
 
 // The same, where the proxy cannot tell whose the connections are. Here that is because all are its own process's.
 func TestALoginSurvivesAFloodOfStrangers(t *testing.T) {
-	knownbug.Open(t, 175)
+	knownbug.Open(t, 175, "the password got no answer")
 	addr := serve(t, Proxy{Password: "p"})
 	greet := func() net.Conn {
 		conn := dialProxy(t, addr, "\x05\x01\x02")

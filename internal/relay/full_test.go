@@ -27,7 +27,7 @@ func TestADeadConnectionDoesNotKeepItsOwnerOut(t *testing.T) {
 		}
 	})
 	t.Run("the relay is full", func(t *testing.T) {
-		knownbug.Open(t, 367)
+		knownbug.Open(t, 367, "it has had no room for a minute")
 		if !comesBack(t, 2) {
 			t.Error("it has had no room for a minute")
 		}

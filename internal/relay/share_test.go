@@ -96,7 +96,7 @@ func TestUsersOfARelayOnItsReserveGetAUsefulRate(t *testing.T) {
 
 // It cannot both keep its cap and give them more.
 func TestARelayWithNothingToSpareGivesNoTrickle(t *testing.T) {
-	knownbug.Open(t, 270)
+	knownbug.Open(t, 270, "takes that for a stall")
 	synctest.Test(t, func(t *testing.T) {
 		if each, _ := download(t, meterOnReserve(Caps{MonthlyBytes: leastPaced}, maxAhead), crowd(6, 0, "")); slices.Min(each) < enough/2 {
 			t.Errorf("one user gets %d bytes a second, and takes that for a stall", slices.Min(each))
@@ -226,7 +226,7 @@ func TestLeastSharesCountTowardsAShare(t *testing.T) {
 
 // By address, eleven would have equal shares. The relay cannot tell one with 14 connections from a crowd of neighbours.
 func TestManyConnectionsGetOneShare(t *testing.T) {
-	knownbug.Open(t, 293)
+	knownbug.Open(t, 293, "another user gets")
 	synctest.Test(t, func(t *testing.T) {
 		const rate = 200_000
 		m := meterWithRate(rate)

@@ -160,7 +160,7 @@ func TestAReserveOnIPv6DoesNotMakeIPv4Cheap(t *testing.T) {
 
 // Seating does not remember who in a home lacks IPv6, and the others would have to pay if it stayed vacant.
 func TestTheLastSuccessorSuitsClientsWithoutIPv6(t *testing.T) {
-	knownbug.Open(t, 262)
+	knownbug.Open(t, 262, "a successor that has only that")
 	n, home := serve(t, 1, 1+IPv6)
 	n.move(Key{}, NoIPv6)
 	n.kill(home)

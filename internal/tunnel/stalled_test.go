@@ -122,7 +122,7 @@ func TestASlowReaderSurvivesAHalfClose(t *testing.T) {
 
 // The site reads 30 bytes a second, which opens a stream's window every 73 minutes.
 func TestAFinishedUploadArrivesWhileItsSiteReadsATrickle(t *testing.T) {
-	knownbug.Open(t, 326)
+	knownbug.Open(t, 326, ": EOF")
 	synctest.Test(t, func(t *testing.T) {
 		const step = 128 << 10
 		program, fromProgram := net.Pipe()
@@ -179,12 +179,12 @@ func lateAnswer(t *testing.T, join func(sender, answerer net.Conn)) {
 
 // So it is on Windows, and at an older portal.
 func TestALateAnswerArrivesThoughItsProgramIsNotKnownToBeThere(t *testing.T) {
-	knownbug.Open(t, 326)
+	knownbug.Open(t, 326, `the answer was ""`)
 	lateAnswer(t, func(program, site net.Conn) { tunnel.Join(fated{program, tunnel.Unknown}, site) })
 }
 
 func TestAProgramsLateAnswerToASiteThatHasFinishedArrives(t *testing.T) {
-	knownbug.Open(t, 326)
+	knownbug.Open(t, 326, `the answer was ""`)
 	lateAnswer(t, func(site, program net.Conn) { tunnel.Join(program, fated{site, tunnel.Present}) })
 }
 

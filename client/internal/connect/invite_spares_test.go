@@ -206,7 +206,7 @@ func TestAnInvitationThatIsKeptAsASpareGoesToNobodyElse(t *testing.T) {
 	w.dial(first)
 	second := w.openInvited(invitation, new(disk))
 	w.dial(second)
-	knownbug.Open(t, 233)
+	knownbug.Open(t, 233, "the second person got it")
 	if second.Status().Invitation != connect.InvitationUsed {
 		t.Errorf("the second person got it, and the first was told %q", first.Status().Invitation)
 	}

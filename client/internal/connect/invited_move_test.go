@@ -108,7 +108,7 @@ func TestAnEarlierInvitationIsNotTakenAgain(t *testing.T) {
 // The invitation has bought a home, but not through this wallet.
 func TestASpentInvitationIsNoSpare(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, 233)
+	knownbug.Open(t, 233, "it is a spare")
 	w := newWorld(t)
 	d := w.restarted()
 	invitation, err := w.open(new(disk), 0).Invite(w.context(), 1)

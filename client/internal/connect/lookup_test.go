@@ -311,7 +311,7 @@ func TestALookupThatIsPutOffEndsWithAHint(t *testing.T) {
 // The client sees exactly what it would have seen 20 minutes ago, when P1 demanded the relay: see journal 538.
 func TestAnEclipsedClientThatIsBehindGetsNoExpiredEntry(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, 88)
+	knownbug.Open(t, 88, "a relay whose lease ended")
 	const behind = -20 * time.Minute
 	for name, diskOf := range map[string]func(*world) *disk{
 		"it was paused":    func(w *world) *disk { return w.knowingTheTime(-behind) },
@@ -334,7 +334,7 @@ func TestAnEclipsedClientThatIsBehindGetsNoExpiredEntry(t *testing.T) {
 // The client sees exactly what it would if its date were right, and the replicas and gateways were replaying the past.
 func TestARestartedClientWithAWrongDateCompletesALookupUnaided(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, 89)
+	knownbug.Open(t, 89, "none of the servers that can be trusted with the time answered")
 	w := newWorld(t)
 	d := w.restarted()
 	w.with(func() {
@@ -349,7 +349,7 @@ func TestARestartedClientWithAWrongDateCompletesALookupUnaided(t *testing.T) {
 // The client sees exactly what it would if that gateway were the only honest one, and its own clock were behind.
 func TestOneGatewayCannotStopAnUnaidedLookup(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, 89)
+	knownbug.Open(t, 89, "none of the servers that can be trusted with the time answered")
 	for liar := range 2 {
 		w := newWorld(t)
 		d := w.restarted()
@@ -390,7 +390,7 @@ func TestALookupIsInTimeAfterTwoHoldsOnASlowLine(t *testing.T) {
 // The replicas are of an earlier version, or understate their hold.
 func TestALookupIsInTimeAfterTwoUnsaidHoldsOnASlowLine(t *testing.T) {
 	t.Parallel()
-	knownbug.Racy(t, 291)
+	knownbug.Racy(t, 291, "from the last restart")
 	slowLineAndTwoHolds(t, false)
 }
 
@@ -424,7 +424,7 @@ func slowLineAndTwoHolds(t *testing.T, said bool) {
 
 // The round trip is 1.5 s, and the council and three replicas are paused. The waits for them and for a portal add up.
 func TestOneLookupOnASlowLineEndsInTime(t *testing.T) {
-	knownbug.Open(t, 291)
+	knownbug.Open(t, 291, "to find 1 relays")
 	t.Parallel()
 	const roundTrip = 1500 * time.Millisecond
 	w := newWorld(t)

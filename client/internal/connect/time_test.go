@@ -267,7 +267,7 @@ func TestAGatewayStopsNoLookupOfAConnectingClient(t *testing.T) {
 // The client sees what it does in TestAnHonestWordSavesAPausedClient, when the council is down.
 func TestAGatewayCannotStopLookupsWhileTheCouncilIsDown(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, 127)
+	knownbug.Open(t, 127, "none of the servers that can be trusted with the time answered")
 	for liar := range 2 {
 		w := newWorld(t)
 		d := w.knowingTheTime(0)
@@ -290,7 +290,7 @@ func TestOnePortalCannotPutTheTimeForward(t *testing.T) {
 // The client's clocks are right and have not jumped, but the portal has put them in doubt.
 func TestAPortalAndAGatewayCannotStopLookups(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, 127)
+	knownbug.Open(t, 127, "none of the servers that can be trusted with the time answered")
 	w := newWorld(t)
 	w.wantLookupDespiteALyingPortal(t, func() {
 		w.setGatewayTimes(func(n int) time.Time { return time.Now().Add(time.Duration(n) * time.Hour) })

@@ -247,7 +247,7 @@ func TestAPollReachesABypassedGuardThatIsBlocked(t *testing.T) {
 // The client's first guard is hostile and its second is down. Five other gateways are honest, and can be reached directly.
 func TestAPortalCannotHideTheOtherGateways(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, 210)
+	knownbug.Open(t, 210, "it never hears the council")
 	w, tunnel := newWorld(t, 4, 7), new(narrowTunnel)
 	var guards []string
 	h := &host.Host{DialFunc: func(ctx context.Context, addr string) (net.Conn, error) {

@@ -112,7 +112,7 @@ func TestLostDataLocksNoFriendOut(t *testing.T) {
 }
 
 func TestARebuiltPrivateRelayLocksNoFriendOut(t *testing.T) {
-	knownbug.Open(t, 200)
+	knownbug.Open(t, 200, "it goes by the file that is backed up")
 	dir, rebuilt := t.TempDir(), t.TempDir()
 	startPrivate(t, dir, true)
 	copied, _ := os.ReadFile(privateKeyFile(dir))
@@ -233,7 +233,7 @@ func TestASnapshotRevivesNoRevokedLink(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("it needs GNU cp")
 	}
-	knownbug.Open(t, 214)
+	knownbug.Open(t, 214, "it goes by the revoked link")
 	dir := filepath.Join(t.TempDir(), "relay")
 	revoked := goesBack(t, dir, `mkdir "$2"; cp -al "$1/data" "$2"; cp -a "$1/private-link-key" "$2"`, `rm -r "$1"; mv "$2" "$1"`)
 	if _, err := preparePrivate(dir); err != nil {

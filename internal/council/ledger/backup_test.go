@@ -13,117 +13,122 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/testbed/fakeclock"
 )
 
 func TestAnExtractProvesItself(t *testing.T) {
 	t.Parallel()
-	c := newCouncil(t, 4)
-	c.every = 1000
-	c.start(0, 1, 2, 3, 4)
-	c.advance(1, 3)
-	c.decide(1, "members 1 5")
-	c.advance(1, 4)
-	c.stop(1)
-	members, want := publicKeys()[1:5], c.members[1].machine.Load().entries()
-	whole, err := ReadExtract(c.members[1].dir, "test", members)
-	if err != nil {
-		t.Fatal(err)
-	}
-	replace := func(data *[]byte, old, new string) { *data = bytes.Replace(*data, []byte(old), []byte(new), 1) }
-	for name, alter := range map[string]func(*Extract){
-		"":             func(*Extract) {},
-		"the snapshot": func(x *Extract) { replace(&x.snapshot, `"Version":0`, `"Version":1`) },
-		"one member's seal, repeated": func(x *Extract) {
-			own := slices.IndexFunc(x.seals, func(s seal) bool { return s.By == publicKey(1) })
-			x.seals = slices.Repeat(x.seals[own:own+1], 4)
-		},
-		"an entry": func(x *Extract) {
-			for i := range x.blocks {
-				replace(&x.blocks[i], "entry 5", "entry 9")
-			}
-		},
-		"a block left out":   func(x *Extract) { x.blocks, x.commits = x.blocks[1:], x.commits[1:] },
-		"a block in another": func(x *Extract) { x.blocks[1] = x.blocks[0] },
-		"a minority's votes": func(x *Extract) {
-			commit := decodeCommit(x.commits[1])
-			commit.Signatures[0].Signature, commit.Signatures[1].Signature = commit.Signatures[1].Signature, commit.Signatures[0].Signature
-			x.commits[1] = encodeCommit(commit)
-		},
-	} {
-		x, got := new(Extract), &list{size: 4}
-		if err := wire.Unmarshal(wire.Marshal(whole), x); err != nil {
+	fakeclock.Run(t, func(t *testing.T) {
+		c := newCouncil(t, 4)
+		c.every = 1000
+		c.start(0, 1, 2, 3, 4)
+		c.advance(1, 3)
+		c.decide(1, "members 1 5")
+		c.advance(1, 4)
+		c.stop(1)
+		members, want := publicKeys()[1:5], c.members[1].machine.Load().entries()
+		whole, err := ReadExtract(c.members[1].dir, "test", members)
+		if err != nil {
 			t.Fatal(err)
 		}
-		alter(x)
-		if err := x.Replay(members, got); name == "" && (err != nil || !slices.Equal(got.entries(), want)) {
-			t.Errorf("it gave %d entries of %d: %v", len(got.entries()), len(want), err)
-		} else if name != "" && err == nil {
-			t.Errorf("%s: it was accepted", name)
+		replace := func(data *[]byte, old, new string) { *data = bytes.Replace(*data, []byte(old), []byte(new), 1) }
+		for name, alter := range map[string]func(*Extract){
+			"":             func(*Extract) {},
+			"the snapshot": func(x *Extract) { replace(&x.snapshot, `"Version":0`, `"Version":1`) },
+			"one member's seal, repeated": func(x *Extract) {
+				own := slices.IndexFunc(x.seals, func(s seal) bool { return s.By == publicKey(1) })
+				x.seals = slices.Repeat(x.seals[own:own+1], 4)
+			},
+			"an entry": func(x *Extract) {
+				for i := range x.blocks {
+					replace(&x.blocks[i], "entry 5", "entry 9")
+				}
+			},
+			"a block left out":   func(x *Extract) { x.blocks, x.commits = x.blocks[1:], x.commits[1:] },
+			"a block in another": func(x *Extract) { x.blocks[1] = x.blocks[0] },
+			"a minority's votes": func(x *Extract) {
+				commit := decodeCommit(x.commits[1])
+				commit.Signatures[0].Signature, commit.Signatures[1].Signature = commit.Signatures[1].Signature, commit.Signatures[0].Signature
+				x.commits[1] = encodeCommit(commit)
+			},
+		} {
+			x, got := new(Extract), &list{size: 4}
+			if err := wire.Unmarshal(wire.Marshal(whole), x); err != nil {
+				t.Fatal(err)
+			}
+			alter(x)
+			if err := x.Replay(members, got); name == "" && (err != nil || !slices.Equal(got.entries(), want)) {
+				t.Errorf("it gave %d entries of %d: %v", len(got.entries()), len(want), err)
+			} else if name != "" && err == nil {
+				t.Errorf("%s: it was accepted", name)
+			}
 		}
-	}
+	})
 }
 
 // A council of one grows to four, who seal the snapshot from which they start. The founder
 // supplies a backup with that snapshot, and with blocks that it has decided alone on a copy of its disk.
 func TestAFormerSoleFounderCannotForgeABackup(t *testing.T) {
 	t.Parallel()
-	c := newCouncil(t, 1)
-	c.every = 1000
-	c.start(0)
-	c.advance(0, 2)
-	c.stop(0)
-	alone := c.copyDisk(0)
+	fakeclock.Run(t, func(t *testing.T) {
+		c := newCouncil(t, 1)
+		c.every = 1000
+		c.start(0)
+		c.advance(0, 2)
+		c.stop(0)
+		alone := c.copyDisk(0)
 
-	c.start(0, 1, 2, 3)
-	c.decide(0, "members 0 4")
-	c.advance(0, 2) // the first of which it still decides alone
-	c.agree(0, 1, 2, 3)
-	members := publicKeys()[:4]
-	c.await("the four have sealed a snapshot", func() bool {
-		for _, seals := range readSeals(c.file(0, "")) {
-			return len(seals) == 4
+		c.start(0, 1, 2, 3)
+		c.decide(0, "members 0 4")
+		c.advance(0, 2) // the first of which it still decides alone
+		c.agree(0, 1, 2, 3)
+		members := publicKeys()[:4]
+		c.await("the four have sealed a snapshot", func() bool {
+			for _, seals := range readSeals(c.file(0, "")) {
+				return len(seals) == 4
+			}
+			return false
+		})
+		c.stop(0, 1, 2, 3)
+		genuine, err := ReadExtract(c.members[0].dir, "test", members)
+		if err != nil {
+			t.Fatal(err)
 		}
-		return false
+
+		c.setSnapshot(0, alone)
+		c.start(0)
+		c.decide(0, "forged")
+		c.decide(0, "members 0 4")
+		c.stop(0)
+		forged, err := ReadExtract(c.members[0].dir, "test", members[:1])
+		if err != nil {
+			t.Fatal(err)
+		}
+		forged.seals = genuine.seals
+		if got := (&list{size: 1}); forged.Replay(members, got) == nil && got.holds("forged") {
+			t.Error("a council of four would restore an entry that only one of them has seen")
+		}
+		if err := genuine.Replay(members, &list{size: 1}); err != nil {
+			t.Errorf("the true backup: %v", err)
+		}
+
+		// Nor can it put one block of its own before those that the four have signed.
+		block, _, err := decodeBlock(genuine.blocks[0])
+		if err != nil {
+			t.Fatal(err)
+		}
+		block.Data, block.DataHash = types.Data{Txs: types.Txs{[]byte("forged")}}, nil
+		commit := decodeCommit(genuine.commits[0])
+		commit.BlockID.Hash = block.Hash()
+		commit.Signatures[0].Signature = ed25519.Sign(testKey(0), commit.VoteSignBytes("test", 0))
+		pb, _ := block.ToProto()
+		genuine.blocks[0], _ = pb.Marshal()
+		genuine.commits[0] = encodeCommit(commit)
+		got := &list{size: 1}
+		if err := genuine.Replay(members, got); err == nil || !got.holds("forged") {
+			t.Errorf("the block after a forged one must be what fails: %v", err)
+		}
 	})
-	c.stop(0, 1, 2, 3)
-	genuine, err := ReadExtract(c.members[0].dir, "test", members)
-	if err != nil {
-		t.Fatal(err)
-	}
-
-	c.setSnapshot(0, alone)
-	c.start(0)
-	c.decide(0, "forged")
-	c.decide(0, "members 0 4")
-	c.stop(0)
-	forged, err := ReadExtract(c.members[0].dir, "test", members[:1])
-	if err != nil {
-		t.Fatal(err)
-	}
-	forged.seals = genuine.seals
-	if got := (&list{size: 1}); forged.Replay(members, got) == nil && got.holds("forged") {
-		t.Error("a council of four would restore an entry that only one of them has seen")
-	}
-	if err := genuine.Replay(members, &list{size: 1}); err != nil {
-		t.Errorf("the true backup: %v", err)
-	}
-
-	// Nor can it put one block of its own before those that the four have signed.
-	block, _, err := decodeBlock(genuine.blocks[0])
-	if err != nil {
-		t.Fatal(err)
-	}
-	block.Data, block.DataHash = types.Data{Txs: types.Txs{[]byte("forged")}}, nil
-	commit := decodeCommit(genuine.commits[0])
-	commit.BlockID.Hash = block.Hash()
-	commit.Signatures[0].Signature = ed25519.Sign(testKey(0), commit.VoteSignBytes("test", 0))
-	pb, _ := block.ToProto()
-	genuine.blocks[0], _ = pb.Marshal()
-	genuine.commits[0] = encodeCommit(commit)
-	got := &list{size: 1}
-	if err := genuine.Replay(members, got); err == nil || !got.holds("forged") {
-		t.Errorf("the block after a forged one must be what fails: %v", err)
-	}
 }
 
 // The first member to be updated gets no seal from the others. One of them keeps saying that it is about to give one.

@@ -77,7 +77,8 @@ func settings(dir string) *config.Config {
 	c := config.DefaultConfig().SetRoot(dir)
 	c.Moniker, c.TxIndex.Indexer, c.Storage.DiscardABCIResponses = "member", "null", true
 	c.P2P.PexReactor, c.P2P.AllowDuplicateIP = false, true
-	c.P2P.FlushThrottleTimeout, c.P2P.SendRate, c.P2P.RecvRate = 0, 64<<20, 64<<20
+	c.P2P.SendRate, c.P2P.RecvRate = 64<<20, 64<<20
+	c.P2P.FlushThrottleTimeout = time.Millisecond                                // At zero, its timer spins for as long as a link cannot send.
 	c.Mempool.CacheSize, c.Mempool.Size = 0, MaxMembers*quotaBytes/entryOverhead // the pool has its own bounds
 	c.BlockSync.AdaptiveSync = true                                              // so consensus does not wait for block sync
 	k := c.Consensus

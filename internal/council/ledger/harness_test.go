@@ -21,7 +21,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/host/hosttest"
+	"example.com/hopscotch/internal/testbed/fakeclock"
 )
 
 // list is a Machine that keeps each entry once, in order. The entry "members N M"
@@ -132,17 +132,18 @@ func (m *list) entries() []string {
 
 // A council is some ledgers on loopback, with a switch in every connection.
 type council struct {
-	t       testing.TB
-	size    int
-	delay   time.Duration // each way
-	era     atomic.Pointer[Era]
-	early   atomic.Pointer[[]Key] // a roster that is known before the ledger has it
-	every   int                   // blocks between snapshots
-	members []*member
-	twice   atomic.Int64 // conflicting votes seen
-	saved   sync.Map     // entries that some member has applied
-	count   atomic.Int64
-	outside atomic.Pointer[error] // set while those who keep checkpoints are not heard
+	t        testing.TB
+	loopback *host.Host
+	size     int
+	delay    time.Duration // each way
+	era      atomic.Pointer[Era]
+	early    atomic.Pointer[[]Key] // a roster that is known before the ledger has it
+	every    int                   // blocks between snapshots
+	members  []*member
+	twice    atomic.Int64 // conflicting votes seen
+	saved    sync.Map     // entries that some member has applied
+	count    atomic.Int64
+	outside  atomic.Pointer[error] // set while those who keep checkpoints are not heard
 }
 
 type member struct {
@@ -166,7 +167,7 @@ type member struct {
 func (m *member) node() *engine { return m.ledger.Load().chain.Load().engine.Load() }
 
 func newCouncil(t testing.TB, size int) *council {
-	c := &council{t: t, size: size, every: 20}
+	c := &council{t: t, loopback: fakeclock.Loopback(), size: size, every: 20}
 	c.era.Store(&Era{Chain: "test"})
 	for i := range 8 {
 		c.members = append(c.members, &member{key: i, dir: t.TempDir(), stop: func() {}})
@@ -188,7 +189,7 @@ func (c *council) all() (all []int) {
 func (c *council) start(which ...int) {
 	for _, i := range which {
 		m := c.members[i]
-		ln, err := net.Listen("tcp", hosttest.Loopback()+":0")
+		ln, err := c.loopback.Listen("")
 		if err != nil {
 			c.t.Fatal(err)
 		}
@@ -255,7 +256,7 @@ func (c *council) dial(ctx context.Context, from *member, index int) (net.Conn, 
 	if addr == nil || from.cut.Load() || to.cut.Load() {
 		return nil, errors.New("unreachable")
 	}
-	far, err := new(net.Dialer).DialContext(ctx, "tcp", *addr)
+	far, err := c.loopback.Dial(ctx, *addr)
 	if err != nil {
 		return nil, err
 	}

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -20,115 +19,128 @@ import (
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 
-	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/testbed/fakeclock"
 )
 
 func TestStrangersGetNothing(t *testing.T) {
-	c := started(t, 4)
-	addr := *c.members[0].addr.Load()
-	for range 9 * MaxMembers {
-		idle, err := net.Dial("tcp", addr)
-		if err != nil {
-			t.Fatal(err)
+	t.Parallel()
+	fakeclock.Run(t, func(t *testing.T) {
+		c := started(t, 4)
+		addr := *c.members[0].addr.Load()
+		for range 9 * MaxMembers {
+			idle, err := c.loopback.Dial(t.Context(), addr)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer idle.Close()
 		}
-		defer idle.Close()
-	}
-	for key, member := range map[int]bool{1: true, 6: false} {
-		l, _ := New(Config{
-			Key: testKey(key), Host: new(host.Host), Era: func() Era { return Era{} },
-			Peers: func() []Peer { return []Peer{{publicKey(0), addr}} },
-		})
-		defer l.client.CloseIdleConnections()
-		for _, path := range []string{"/status", "/blocks/1", "/" + snapshots(c.members[0].node().dir)[0].name()} {
-			var got []byte
-			l.get(t.Context(), publicKey(0), path, 1<<20, time.Minute, func(r io.Reader) (err error) {
-				got, err = io.ReadAll(r)
-				return err
+		for key, member := range map[int]bool{1: true, 6: false} {
+			l, _ := New(Config{
+				Key: testKey(key), Host: c.loopback, Era: func() Era { return Era{} },
+				Peers: func() []Peer { return []Peer{{publicKey(0), addr}} },
 			})
-			if (len(got) > 100) != member {
-				t.Errorf("member: %v; it got %d bytes of %s", member, len(got), path)
+			defer l.client.CloseIdleConnections()
+			for _, path := range []string{"/status", "/blocks/1", "/" + snapshots(c.members[0].node().dir)[0].name()} {
+				var got []byte
+				l.get(t.Context(), publicKey(0), path, 1<<20, time.Minute, func(r io.Reader) (err error) {
+					got, err = io.ReadAll(r)
+					return err
+				})
+				if (len(got) > 100) != member {
+					t.Errorf("member: %v; it got %d bytes of %s", member, len(got), path)
+				}
+			}
+			if conn, err := l.dial(context.Background(), l.cfg.Peers()[0], protocolLink); err == nil {
+				if _, err := conn.Read(make([]byte, 1)); (err == nil) != member {
+					t.Errorf("member: %v; its link gave %v", member, err)
+				}
+				conn.Close()
 			}
 		}
-		if conn, err := l.dial(context.Background(), l.cfg.Peers()[0], protocolLink); err == nil {
-			if _, err := conn.Read(make([]byte, 1)); (err == nil) != member {
-				t.Errorf("member: %v; its link gave %v", member, err)
+		if raw, err := c.loopback.Dial(t.Context(), addr); err == nil {
+			conn := tls.Client(raw, &tls.Config{InsecureSkipVerify: true})
+			defer conn.Close()
+			fmt.Fprint(conn, "GET /status HTTP/1.0\r\n\r\n")
+			if _, err := conn.Read(make([]byte, 1)); err == nil {
+				t.Error("a stranger without a key was answered")
 			}
-			conn.Close()
 		}
-	}
-	if conn, err := tls.Dial("tcp", addr, &tls.Config{InsecureSkipVerify: true}); err == nil {
-		defer conn.Close()
-		fmt.Fprint(conn, "GET /status HTTP/1.0\r\n\r\n")
-		if _, err := conn.Read(make([]byte, 1)); err == nil {
-			t.Error("a stranger without a key was answered")
-		}
-	}
-	c.agree(c.all()...)
+		c.agree(c.all()...)
+	})
 }
 
 // A liar offers a newer snapshot of its own, twice over, and damages the agreed one.
 func TestFalseSnapshots(t *testing.T) {
-	c := started(t, 4)
-	c.advance(0, 30)
-	c.agree(c.all()...)
-	c.stop(3)
-	c.setDisk(3, "")
-	dir := c.members[2].node().dir
-	kept := snapshots(dir)
-	agreed := filepath.Join(dir, kept[1].name())
-	data, _ := os.ReadFile(agreed)
-	data = bytes.Replace(data, []byte("entry"), []byte("false"), 1)
-	os.WriteFile(agreed, data, 0o600)
-	f, _ := os.Open(agreed)
-	defer f.Close()
-	forged, _ := measure(f, kept[1].Height+5)
-	os.Remove(filepath.Join(dir, kept[0].name()))
-	os.WriteFile(filepath.Join(dir, forged.name()), data, 0o600)
+	t.Parallel()
+	fakeclock.Run(t, func(t *testing.T) {
+		c := started(t, 4)
+		c.advance(0, 30)
+		c.agree(c.all()...)
+		c.stop(3)
+		c.setDisk(3, "")
+		dir := c.members[2].node().dir
+		kept := snapshots(dir)
+		agreed := filepath.Join(dir, kept[1].name())
+		data, _ := os.ReadFile(agreed)
+		data = bytes.Replace(data, []byte("entry"), []byte("false"), 1)
+		os.WriteFile(agreed, data, 0o600)
+		f, _ := os.Open(agreed)
+		defer f.Close()
+		forged, _ := measure(f, kept[1].Height+5)
+		os.Remove(filepath.Join(dir, kept[0].name()))
+		os.WriteFile(filepath.Join(dir, forged.name()), data, 0o600)
 
-	blank := &chain{Ledger: c.members[0].ledger.Load(), Era: Era{Chain: "test"}, dir: t.TempDir()}
-	time.Sleep(2 * pollInterval)
-	for range 8 {
-		blank.fetchSnapshot(t.Context(), -1)
-		for _, s := range snapshots(blank.dir) {
-			if got, _ := os.ReadFile(filepath.Join(blank.dir, s.name())); bytes.Equal(got, data) {
-				t.Fatal("a false snapshot was taken")
+		blank := &chain{Ledger: c.members[0].ledger.Load(), Era: Era{Chain: "test"}, dir: t.TempDir()}
+		time.Sleep(2 * pollInterval)
+		for range 8 {
+			blank.fetchSnapshot(t.Context(), -1)
+			for _, s := range snapshots(blank.dir) {
+				if got, _ := os.ReadFile(filepath.Join(blank.dir, s.name())); bytes.Equal(got, data) {
+					t.Fatal("a false snapshot was taken")
+				}
 			}
 		}
-	}
-	c.start(3)
-	c.agree(3, 0, 1)
+		c.start(3)
+		c.agree(3, 0, 1)
+	})
 }
 
 func TestOneMemberCannotFillThePool(t *testing.T) {
-	c := started(t, 4)
-	c.stop(2, 3) // so that nothing leaves the pool
-	pool := c.members[0].node().pool
-	var err error
-	for i := 0; err == nil; i++ {
-		_, err = pool.add("flooder", 0, fmt.Appendf(nil, "%01000d", i))
-	}
-	if size := pool.mempool.SizeBytes(); !errors.Is(err, ErrFull) || size > quotaBytes {
-		t.Fatalf("the flood ended with %v, at %d bytes", err, size)
-	}
-	if added, err := pool.add("another", 0, []byte("honest")); !added {
-		t.Fatal(err)
-	}
+	t.Parallel()
+	fakeclock.Run(t, func(t *testing.T) {
+		c := started(t, 4)
+		c.stop(2, 3) // so that nothing leaves the pool
+		pool := c.members[0].node().pool
+		var err error
+		for i := 0; err == nil; i++ {
+			_, err = pool.add("flooder", 0, fmt.Appendf(nil, "%01000d", i))
+		}
+		if size := pool.mempool.SizeBytes(); !errors.Is(err, ErrFull) || size > quotaBytes {
+			t.Fatalf("the flood ended with %v, at %d bytes", err, size)
+		}
+		if added, err := pool.add("another", 0, []byte("honest")); !added {
+			t.Fatal(err)
+		}
+	})
 }
 
 func TestOneSourceCannotFillItsMembersShare(t *testing.T) {
-	c := started(t, 4)
-	c.stop(2, 3) // so that nothing leaves the pool
-	pool := c.members[0].node().pool
-	var err error
-	for i := 0; err == nil; i++ {
-		err = pool.submit(sourceMark+"flooder", 0, fmt.Appendf(nil, "%01000d", i))
-	}
-	if size := pool.mempool.SizeBytes(); !errors.Is(err, ErrFull) || size > sourceBytes {
-		t.Fatalf("the flood ended with %v, at %d bytes", err, size)
-	}
-	if err := errors.Join(pool.submit("", 0, []byte("own")), pool.submit(sourceMark+"another", 0, []byte("honest"))); err != nil {
-		t.Error(err)
-	}
+	t.Parallel()
+	fakeclock.Run(t, func(t *testing.T) {
+		c := started(t, 4)
+		c.stop(2, 3) // so that nothing leaves the pool
+		pool := c.members[0].node().pool
+		var err error
+		for i := 0; err == nil; i++ {
+			err = pool.submit(sourceMark+"flooder", 0, fmt.Appendf(nil, "%01000d", i))
+		}
+		if size := pool.mempool.SizeBytes(); !errors.Is(err, ErrFull) || size > sourceBytes {
+			t.Fatalf("the flood ended with %v, at %d bytes", err, size)
+		}
+		if err := errors.Join(pool.submit("", 0, []byte("own")), pool.submit(sourceMark+"another", 0, []byte("honest"))); err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 // Hostile members date their votes in the past, and are among a bare quorum.
@@ -168,43 +180,50 @@ func resign(checkpoint []byte, height int64, signers ...int) []byte {
 }
 
 func TestCheckpointsThatProveNothing(t *testing.T) {
-	c := started(t, 4)
-	c.advance(0, 3)
-	l := c.members[0].ledger.Load()
-	real, height := l.Checkpoint(), l.Status().Height
-	for _, checkpoint := range [][]byte{nil, real, real[1:], resign(real, height+100, 3), resign(real, height, 2, 3)} {
-		if l.Show(checkpoint); !l.Ready() {
-			t.Fatal("it stopped without proof")
+	t.Parallel()
+	fakeclock.Run(t, func(t *testing.T) {
+		c := started(t, 4)
+		c.advance(0, 3)
+		l := c.members[0].ledger.Load()
+		real, height := l.Checkpoint(), l.Status().Height
+		for _, checkpoint := range [][]byte{nil, real, real[1:], resign(real, height+100, 3), resign(real, height, 2, 3)} {
+			if l.Show(checkpoint); !l.Ready() {
+				t.Fatal("it stopped without proof")
+			}
 		}
-	}
-	// An honest member may precommit in a round that fails. That shows only that the height is being decided.
-	l.Show(resign(real, height+1, 2, 3))
-	c.agree(c.all()...)
+		// An honest member may precommit in a round that fails. That shows only that the height is being decided.
+		l.Show(resign(real, height+1, 2, 3))
+		c.agree(c.all()...)
+	})
 }
 
 // A hostile member publishes an amendment that the ledger has yet to decide, and
 // leaves. The member that it would replace is then needed.
 func TestRosterPublishedEarly(t *testing.T) {
-	c := started(t, 4)
-	c.stop(0)
-	c.advance(1, 12)
-	c.early.Store(new(publicKeys()[1:5]))
-	c.stop(3)
-	c.start(0, 4)
-	c.decide(1, "members 1 5")
-	c.agree(1, 2, 4)
-	c.await("the member that has left is shut out", func() bool {
-		return !c.members[1].ledger.Load().isMember(publicKey(0)) && c.members[1].node().comet.Switch().Peers().Size() == 2
+	t.Parallel()
+	fakeclock.Run(t, func(t *testing.T) {
+		c := started(t, 4)
+		c.stop(0)
+		c.advance(1, 12)
+		c.early.Store(new(publicKeys()[1:5]))
+		c.stop(3)
+		c.start(0, 4)
+		c.decide(1, "members 1 5")
+		c.agree(1, 2, 4)
+		c.await("the member that has left is shut out", func() bool {
+			return !c.members[1].ledger.Load().isMember(publicKey(0)) && c.members[1].node().comet.Switch().Peers().Size() == 2
+		})
 	})
 }
 
 func TestUnreadAnswersAreBounded(t *testing.T) {
+	t.Parallel()
 	c := started(t, 4)
 	for i := range 40 {
 		c.decide(0, fmt.Sprintf("%0*d", MaxEntry, i))
 	}
 	victim := Peer{publicKey(0), *c.members[0].addr.Load()}
-	l, _ := New(Config{Key: testKey(1), Host: new(host.Host), Era: func() Era { return Era{} }})
+	l, _ := New(Config{Key: testKey(1), Host: c.loopback, Era: func() Era { return Era{} }})
 	ask := func() (served bool) {
 		conn, err := l.dial(t.Context(), victim, protocolHTTP)
 		if err != nil {
@@ -226,38 +245,41 @@ func TestUnreadAnswersAreBounded(t *testing.T) {
 }
 
 func TestAMemberCannotCrowdOutTheOthers(t *testing.T) {
-	c := started(t, 4)
-	victim := Peer{publicKey(0), *c.members[0].addr.Load()}
-	connect := func(as int) (ask func() error) {
-		l, _ := New(Config{Key: testKey(as), Host: new(host.Host), Era: func() Era { return Era{} }})
-		conn, err := l.dial(t.Context(), victim, protocolHTTP)
-		if err != nil {
-			return func() error { return err }
-		}
-		t.Cleanup(func() { conn.NetConn().Close() })
-		answers := bufio.NewReader(conn)
-		return func() error {
-			fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: member\r\n\r\n", statusPath)
-			answer, err := http.ReadResponse(answers, nil)
-			if err == nil {
-				_, err = io.Copy(io.Discard, answer.Body)
+	t.Parallel()
+	fakeclock.Run(t, func(t *testing.T) {
+		c := started(t, 4)
+		victim := Peer{publicKey(0), *c.members[0].addr.Load()}
+		connect := func(as int) (ask func() error) {
+			l, _ := New(Config{Key: testKey(as), Host: c.loopback, Era: func() Era { return Era{} }})
+			conn, err := l.dial(t.Context(), victim, protocolHTTP)
+			if err != nil {
+				return func() error { return err }
 			}
-			return err
+			t.Cleanup(func() { conn.NetConn().Close() })
+			answers := bufio.NewReader(conn)
+			return func() error {
+				fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: member\r\n\r\n", statusPath)
+				answer, err := http.ReadResponse(answers, nil)
+				if err == nil {
+					_, err = io.Copy(io.Discard, answer.Body)
+				}
+				return err
+			}
 		}
-	}
-	if err := connect(2)(); err != nil {
-		t.Fatal(err)
-	}
-	served := 0
-	for range 2 * connectionsEach {
-		if connect(1)() == nil {
-			served++
+		if err := connect(2)(); err != nil {
+			t.Fatal(err)
 		}
-	}
-	if served > connectionsEach {
-		t.Errorf("one member holds %d of the listener's places", served)
-	}
-	if err := connect(2)(); err != nil {
-		t.Errorf("another member is turned away: %v", err)
-	}
+		served := 0
+		for range 2 * connectionsEach {
+			if connect(1)() == nil {
+				served++
+			}
+		}
+		if served > connectionsEach {
+			t.Errorf("one member holds %d of the listener's places", served)
+		}
+		if err := connect(2)(); err != nil {
+			t.Errorf("another member is turned away: %v", err)
+		}
+	})
 }

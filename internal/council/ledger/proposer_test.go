@@ -15,6 +15,8 @@ import (
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+
+	"example.com/hopscotch/internal/testbed/fakeclock"
 )
 
 // within reports whether done comes true in time.
@@ -136,31 +138,33 @@ func TestOneProposerCannotStopMembers(t *testing.T) {
 			if inChild(t) {
 				return
 			}
-			const hostile = 1
-			c := newCouncil(t, tc.size)
-			c.delay = 50 * time.Millisecond // members are in different places
-			c.start(c.all()...)
-			c.agree(c.all()...)
-			running := func(i int) bool { return c.members[i].ledger.Load().Ready() }
-			for try := 0; try < 5 && slices.ContainsFunc(tc.victims, running); try++ { // gossip may spoil a try
-				c.awaitTurn(hostile, slices.DeleteFunc(c.all(), func(i int) bool { return slices.Contains(tc.victims, i) && !running(i) }))
-				c.proposeTwice(hostile, tc.victims, "junk, but valid", tc.otherForm)
-				time.Sleep(1500 * time.Millisecond)
-			}
-
-			c.stop(hostile) // from here on nobody is hostile, and only one member is down
-			c.stop(tc.victims...)
-			c.start(tc.victims...) // as their operators would
-			decided := within(12*time.Second, func() bool {
-				c.members[0].ledger.Load().Submit([]byte("afterwards"))
-				return c.members[0].machine.Load().holds("afterwards")
-			})
-			if !decided {
-				for _, i := range tc.victims {
-					t.Logf("member %d is ready: %v", i, running(i))
+			fakeclock.Run(t, func(t *testing.T) {
+				const hostile = 1
+				c := newCouncil(t, tc.size)
+				c.delay = 50 * time.Millisecond // members are in different places
+				c.start(c.all()...)
+				c.agree(c.all()...)
+				running := func(i int) bool { return c.members[i].ledger.Load().Ready() }
+				for try := 0; try < 5 && slices.ContainsFunc(tc.victims, running); try++ { // gossip may spoil a try
+					c.awaitTurn(hostile, slices.DeleteFunc(c.all(), func(i int) bool { return slices.Contains(tc.victims, i) && !running(i) }))
+					c.proposeTwice(hostile, tc.victims, "junk, but valid", tc.otherForm)
+					time.Sleep(1500 * time.Millisecond)
 				}
-				t.Errorf("%d honest members of %d are running, and have decided nothing for 12 s", tc.size-1, tc.size)
-			}
+
+				c.stop(hostile) // from here on nobody is hostile, and only one member is down
+				c.stop(tc.victims...)
+				c.start(tc.victims...) // as their operators would
+				decided := within(12*time.Second, func() bool {
+					c.members[0].ledger.Load().Submit([]byte("afterwards"))
+					return c.members[0].machine.Load().holds("afterwards")
+				})
+				if !decided {
+					for _, i := range tc.victims {
+						t.Logf("member %d is ready: %v", i, running(i))
+					}
+					t.Errorf("%d honest members of %d are running, and have decided nothing for 12 s", tc.size-1, tc.size)
+				}
+			})
 		})
 	}
 }

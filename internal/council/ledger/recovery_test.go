@@ -19,12 +19,15 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/testbed/fakeclock"
 )
 
-// Tests with seven members run apart from the rest, which they would starve of processors.
 func fourAndSeven(t *testing.T, test func(*testing.T, *council)) {
 	for _, size := range []int{4, 7} {
-		t.Run(fmt.Sprint(size, " members"), func(t *testing.T) { test(t, started(t, size)) })
+		t.Run(fmt.Sprint(size, " members"), func(t *testing.T) {
+			t.Parallel()
+			fakeclock.Run(t, func(t *testing.T) { test(t, started(t, size)) })
+		})
 	}
 }
 
@@ -64,6 +67,7 @@ func (b nextBlock) vote(member int, kind cmtproto.SignedMsgType) *types.Vote {
 
 // The log is one that an earlier version kept: a block in another form, and then a quorum's votes for the first.
 func TestALogThatPanicsIsDropped(t *testing.T) {
+	t.Parallel()
 	fourAndSeven(t, func(t *testing.T, c *council) {
 		b := c.stopBefore("junk")
 		pb, _ := b.ToProto()
@@ -100,27 +104,30 @@ func TestALockOutlivesEveryLog(t *testing.T) {
 	for _, tc := range [][2]int{{1, 1}, {4, 1}, {4, 3}, {7, 3}} {
 		size, locked := tc[0], tc[1]
 		t.Run(fmt.Sprint(locked, " of ", size), func(t *testing.T) {
-			c := started(t, size)
-			b := c.stopBefore("locked")
-			for i := range size {
-				s := newSigner(&chain{Ledger: &Ledger{cfg: Config{Key: testKey(i)}}, Era: Era{Chain: "test"}, dir: c.file(i, "")})
-				s.state.LockedBlockParts, s.state.Votes = b.parts, cstypes.NewHeightVoteSet("test", b.Height, b.validators)
-				for voter := range size {
-					s.state.Votes.AddVote(b.vote(voter, prevote), "", false)
+			t.Parallel()
+			fakeclock.Run(t, func(t *testing.T) {
+				c := started(t, size)
+				b := c.stopBefore("locked")
+				for i := range size {
+					s := newSigner(&chain{Ledger: &Ledger{cfg: Config{Key: testKey(i)}}, Era: Era{Chain: "test"}, dir: c.file(i, "")})
+					s.state.LockedBlockParts, s.state.Votes = b.parts, cstypes.NewHeightVoteSet("test", b.Height, b.validators)
+					for voter := range size {
+						s.state.Votes.AddVote(b.vote(voter, prevote), "", false)
+					}
+					expectSigned(t, s, b.vote(i, prevote).ToProto(), true)
+					if i < locked {
+						expectSigned(t, s, b.vote(i, precommit).ToProto(), true)
+					}
+					os.Remove(c.file(i, logFile))
 				}
-				expectSigned(t, s, b.vote(i, prevote).ToProto(), true)
-				if i < locked {
-					expectSigned(t, s, b.vote(i, precommit).ToProto(), true)
+				up := c.all()[:size-(size-1)/3]
+				c.start(up...)
+				c.agree(up...)
+				if !c.members[0].machine.Load().holds("locked") {
+					t.Error("the locked block was not decided")
 				}
-				os.Remove(c.file(i, logFile))
-			}
-			up := c.all()[:size-(size-1)/3]
-			c.start(up...)
-			c.agree(up...)
-			if !c.members[0].machine.Load().holds("locked") {
-				t.Error("the locked block was not decided")
-			}
-			c.honest()
+				c.honest()
+			})
 		})
 	}
 }
@@ -128,6 +135,7 @@ func TestALockOutlivesEveryLog(t *testing.T) {
 // So many lose their disks that the rest are no quorum. They had precommitted a block with one other member,
 // so somebody may hold the votes that decide it, though nobody offers them.
 func TestMembersThatHaveForgottenKeepTheOthersLock(t *testing.T) {
+	t.Parallel()
 	fourAndSeven(t, func(t *testing.T, c *council) {
 		b := c.stopBefore("locked")
 		votes, quorum := cstypes.NewHeightVoteSet("test", b.Height, b.validators), 2*c.size/3+1
@@ -152,6 +160,7 @@ func TestMembersThatHaveForgottenKeepTheOthersLock(t *testing.T) {
 }
 
 func TestLogsAreLostUnderLoad(t *testing.T) {
+	t.Parallel()
 	fourAndSeven(t, func(t *testing.T, c *council) {
 		stop := c.load()
 		for range 3 {
@@ -172,32 +181,35 @@ func TestLogsAreLostUnderLoad(t *testing.T) {
 func TestAMemberThatHasForgottenSitsOut(t *testing.T) {
 	for _, disk := range []string{"empty", "a copy", "a snapshot"} {
 		t.Run(disk, func(t *testing.T) {
-			c := started(t, 7)
-			c.stop(5, 6)
-			old := c.copyDisk(6)
-			c.start(6)
-			c.agree(6)
-			c.stop(4) // so that these blocks have its votes
-			c.advance(6, 3)
-			c.stop(6)
-			last := c.members[6].machine.Load().entries()
-			switch c.setDisk(6, old); disk {
-			case "empty":
-				c.setDisk(6, "")
-			case "a snapshot": // which only its votes betray
-				host.Stamp(c.file(6, "stamp"))
-			}
-			before := c.members[0].node().height.Load()
-			c.start(6)
-			c.abstains(6)
-			c.start(4)
-			c.await("it answers", c.members[6].ledger.Load().Ready)
-			if first := c.members[6].node().signer.record().Height; first <= before+2 || !c.members[6].machine.Load().holds(last[len(last)-1]) {
-				t.Errorf("it lost its disk at height %d, and votes from %d", before, first)
-			}
-			c.stop(0)
-			c.agree(1, 2, 3, 4, 6)
-			c.honest()
+			t.Parallel()
+			fakeclock.Run(t, func(t *testing.T) {
+				c := started(t, 7)
+				c.stop(5, 6)
+				old := c.copyDisk(6)
+				c.start(6)
+				c.agree(6)
+				c.stop(4) // so that these blocks have its votes
+				c.advance(6, 3)
+				c.stop(6)
+				last := c.members[6].machine.Load().entries()
+				switch c.setDisk(6, old); disk {
+				case "empty":
+					c.setDisk(6, "")
+				case "a snapshot": // which only its votes betray
+					host.Stamp(c.file(6, "stamp"))
+				}
+				before := c.members[0].node().height.Load()
+				c.start(6)
+				c.abstains(6)
+				c.start(4)
+				c.await("it answers", c.members[6].ledger.Load().Ready)
+				if first := c.members[6].node().signer.record().Height; first <= before+2 || !c.members[6].machine.Load().holds(last[len(last)-1]) {
+					t.Errorf("it lost its disk at height %d, and votes from %d", before, first)
+				}
+				c.stop(0)
+				c.agree(1, 2, 3, 4, 6)
+				c.honest()
+			})
 		})
 	}
 }
@@ -224,6 +236,7 @@ func flipped(data []byte) []byte {
 }
 
 func TestADamagedDatabaseIsFetchedAgain(t *testing.T) {
+	t.Parallel()
 	fourAndSeven(t, func(t *testing.T, c *council) {
 		for _, pattern := range []string{"CURRENT*", "MANIFEST-*", "*.ldb", "*.log"} {
 			c.advance(0, 2)
@@ -240,58 +253,67 @@ func TestADamagedDatabaseIsFetchedAgain(t *testing.T) {
 }
 
 func TestACouncilOfOneRepairsItsDatabase(t *testing.T) {
-	c := started(t, 1)
-	for _, pattern := range []string{"CURRENT*", "MANIFEST-*"} {
-		c.advance(0, 3)
-		c.stop(0)
-		c.damage(0, pattern, zeroed)
-		c.start(0)
-		c.agree(0)
-	}
+	t.Parallel()
+	fakeclock.Run(t, func(t *testing.T) {
+		c := started(t, 1)
+		for _, pattern := range []string{"CURRENT*", "MANIFEST-*"} {
+			c.advance(0, 3)
+			c.stop(0)
+			c.damage(0, pattern, zeroed)
+			c.start(0)
+			c.agree(0)
+		}
+	})
 }
 
 // LevelDB drops the damaged part of its own log without a word.
 func TestACouncilOfOneNeverGoesBackInSilence(t *testing.T) {
-	c := started(t, 1)
-	c.advance(0, 5)
-	c.stop(0)
-	c.damage(0, "*.log", zeroed)
-	c.start(0)
-	c.await("it says that it has gone back", func() bool {
-		s := c.members[0].ledger.Load().Status()
-		if s.Ready {
-			t.Fatal("it answers")
-		}
-		return s.WentBack
+	t.Parallel()
+	fakeclock.Run(t, func(t *testing.T) {
+		c := started(t, 1)
+		c.advance(0, 5)
+		c.stop(0)
+		c.damage(0, "*.log", zeroed)
+		c.start(0)
+		c.await("it says that it has gone back", func() bool {
+			s := c.members[0].ledger.Load().Status()
+			if s.Ready {
+				t.Fatal("it answers")
+			}
+			return s.WentBack
+		})
 	})
 }
 
 func TestOnlyOneFormPasses(t *testing.T) {
-	c := started(t, 4)
-	c.rest()
-	e := c.members[0].node()
-	state := e.consensus.GetState()
-	first := state
-	first.LastBlockHeight, first.LastBlockID = 0, types.BlockID{}
-	for _, state := range []struct {
-		sm.State
-		last *types.Commit
-	}{{state, e.blocks.LoadSeenCommit(state.LastBlockHeight)}, {first, new(types.Commit)}} {
-		block, err := state.MakeBlock(state.LastBlockHeight+1, []types.Tx{bytes.Repeat([]byte("large"), 40_000)}, state.last, nil, publicKey(0).comet().Address())
-		if err != nil {
-			t.Fatal(err)
-		}
-		for name, form := range map[string]func(*cmtproto.Block) []byte{
-			"plain": encode, "unknown field": withAnUnknownField, "another round": withAnotherRound,
-			"another height": func(b *cmtproto.Block) []byte { b.LastCommit.Height++; return encode(b) },
-			"another block":  func(b *cmtproto.Block) []byte { b.LastCommit.BlockID.Hash = blockID('a').Hash; return encode(b) },
-			"other parts":    func(b *cmtproto.Block) []byte { b.LastCommit.BlockID.PartSetHeader.Total++; return encode(b) },
-			"a field twice":  func(b *cmtproto.Block) []byte { return slices.Concat([]byte{2<<3 | 2, 0}, encode(b)) },
-		} {
-			pb, _ := block.ToProto()
-			if err := checkForm(types.NewPartSetFromData(form(pb), types.BlockPartSizeBytes), state.State); (err == nil) != (name == "plain") {
-				t.Errorf("block %d, %s: %v", block.Height, name, err)
+	t.Parallel()
+	fakeclock.Run(t, func(t *testing.T) {
+		c := started(t, 4)
+		c.rest()
+		e := c.members[0].node()
+		state := e.consensus.GetState()
+		first := state
+		first.LastBlockHeight, first.LastBlockID = 0, types.BlockID{}
+		for _, state := range []struct {
+			sm.State
+			last *types.Commit
+		}{{state, e.blocks.LoadSeenCommit(state.LastBlockHeight)}, {first, new(types.Commit)}} {
+			block, err := state.MakeBlock(state.LastBlockHeight+1, []types.Tx{bytes.Repeat([]byte("large"), 40_000)}, state.last, nil, publicKey(0).comet().Address())
+			if err != nil {
+				t.Fatal(err)
+			}
+			for name, form := range map[string]func(*cmtproto.Block) []byte{
+				"plain": encode, "unknown field": withAnUnknownField, "another round": withAnotherRound,
+				"another height": func(b *cmtproto.Block) []byte { b.LastCommit.Height++; return encode(b) },
+				"another block":  func(b *cmtproto.Block) []byte { b.LastCommit.BlockID.Hash = blockID('a').Hash; return encode(b) },
+				"other parts":    func(b *cmtproto.Block) []byte { b.LastCommit.BlockID.PartSetHeader.Total++; return encode(b) },
+				"a field twice":  func(b *cmtproto.Block) []byte { return slices.Concat([]byte{2<<3 | 2, 0}, encode(b)) },
+			} {
+				pb, _ := block.ToProto()
+				if err := checkForm(types.NewPartSetFromData(form(pb), types.BlockPartSizeBytes), state.State); (err == nil) != (name == "plain") {
+					t.Errorf("block %d, %s: %v", block.Height, name, err)
+				}
 			}
 		}
-	}
+	})
 }

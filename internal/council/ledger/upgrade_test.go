@@ -5,6 +5,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"example.com/hopscotch/internal/testbed/fakeclock"
 )
 
 // laggard returns a council that has passed an entry, and some more, while its old member 3 was away.
@@ -29,39 +31,43 @@ func (c *council) awaitFailures(m *member, n int) {
 
 func TestAMemberThatWasUpgradedLateCatchesUp(t *testing.T) {
 	t.Parallel()
-	c, m := laggard(t, "new rules")
-	c.start(3)
-	c.awaitFailures(m, 2)
-	if _, err := os.Stat(filepath.Join(m.dir, "test", damagedDir)); err == nil {
-		t.Error("a member that still diverges set its blocks aside")
-	}
-	c.stop(3)
-	m.old = false
-	c.start(3)
-	c.agree(c.all()...)
-	c.stop(0)
-	c.agree(3, 1, 2)
-	c.honest()
+	fakeclock.Run(t, func(t *testing.T) {
+		c, m := laggard(t, "new rules")
+		c.start(3)
+		c.awaitFailures(m, 2)
+		if _, err := os.Stat(filepath.Join(m.dir, "test", damagedDir)); err == nil {
+			t.Error("a member that still diverges set its blocks aside")
+		}
+		c.stop(3)
+		m.old = false
+		c.start(3)
+		c.agree(c.all()...)
+		c.stop(0)
+		c.agree(3, 1, 2)
+		c.honest()
+	})
 }
 
 func TestAMemberThatIsTooOldAppliesNoLaterBlock(t *testing.T) {
 	t.Parallel()
-	c, m := laggard(t, "amendment")
-	m.tooOld = func() error {
-		if m.machine.Load().holds("amendment") {
-			return errors.New("it needs a newer version")
+	fakeclock.Run(t, func(t *testing.T) {
+		c, m := laggard(t, "amendment")
+		m.tooOld = func() error {
+			if m.machine.Load().holds("amendment") {
+				return errors.New("it needs a newer version")
+			}
+			return nil
 		}
-		return nil
-	}
-	c.start(3)
-	c.await("it has the amendment", func() bool { return m.machine.Load().holds("amendment") })
-	c.await("it stops, or goes on", func() bool { return m.ledger.Load().stopped.Load() != nil || m.ledger.Load().Ready() })
-	c.stop(3)
-	if entries := m.machine.Load().entries(); entries[len(entries)-1] != "amendment" {
-		t.Fatalf("it went on to %q", entries[len(entries)-1])
-	}
-	m.tooOld = nil
-	c.start(3)
-	c.agree(c.all()...)
-	c.honest()
+		c.start(3)
+		c.await("it has the amendment", func() bool { return m.machine.Load().holds("amendment") })
+		c.await("it stops, or goes on", func() bool { return m.ledger.Load().stopped.Load() != nil || m.ledger.Load().Ready() })
+		c.stop(3)
+		if entries := m.machine.Load().entries(); entries[len(entries)-1] != "amendment" {
+			t.Fatalf("it went on to %q", entries[len(entries)-1])
+		}
+		m.tooOld = nil
+		c.start(3)
+		c.agree(c.all()...)
+		c.honest()
+	})
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/testbed/fakeclock"
 )
 
 // forgottenBlock has members 0 to 2 decide a block that member 3 misses. It returns that block's votes, and
@@ -71,61 +72,70 @@ func TestRestartedMembersAreNoWitnesses(t *testing.T) {
 	t.Parallel()
 	for _, shown := range []bool{false, true} {
 		t.Run(map[bool]string{false: "nobody outside is heard", true: "they are shown the block's checkpoint"}[shown], func(t *testing.T) {
-			c, lost, disks := forgottenBlock(t)
-			c.setSnapshot(0, disks[0])
-			c.setSnapshot(1, disks[1])
-			c.start(0, 1)
-			if shown {
-				checkpoint := c.members[2].ledger.Load().Checkpoint()
-				c.members[0].ledger.Load().ShowSaved(checkpoint)
-				c.members[1].ledger.Load().ShowSaved(checkpoint)
-				c.outside.Store(nil)
-			}
-			if c.noRival(lost, 3*statusLife); c.members[3].machine.Load().holds("rival") {
-				t.Fatal("the council went on without the forgotten block")
-			}
-			for _, m := range c.members[:2] {
-				m.ledger.Load().Show(c.members[2].ledger.Load().Checkpoint())
-			}
-			c.members[2].cut.Store(false)
-			c.agree(c.all()...)
+			t.Parallel()
+			fakeclock.Run(t, func(t *testing.T) {
+				c, lost, disks := forgottenBlock(t)
+				c.setSnapshot(0, disks[0])
+				c.setSnapshot(1, disks[1])
+				c.start(0, 1)
+				if shown {
+					checkpoint := c.members[2].ledger.Load().Checkpoint()
+					c.members[0].ledger.Load().ShowSaved(checkpoint)
+					c.members[1].ledger.Load().ShowSaved(checkpoint)
+					c.outside.Store(nil)
+				}
+				if c.noRival(lost, 3*statusLife); c.members[3].machine.Load().holds("rival") {
+					t.Fatal("the council went on without the forgotten block")
+				}
+				for _, m := range c.members[:2] {
+					m.ledger.Load().Show(c.members[2].ledger.Load().Checkpoint())
+				}
+				c.members[2].cut.Store(false)
+				c.agree(c.all()...)
+			})
 		})
 	}
 }
 
 // The same, but a hostile portal is first. It shows the checkpoint with a vote left out, or with its votes out of order.
 func TestAPartOfACheckpointDoesNotHideTheWhole(t *testing.T) {
-	c, lost, disks := forgottenBlock(t)
-	part, shuffled := decodeCommit(encodeCommit(lost)), decodeCommit(encodeCommit(lost))
-	part.Signatures[slices.IndexFunc(part.Signatures, func(s types.CommitSig) bool { return len(s.Signature) > 0 })] = types.NewCommitSigAbsent()
-	slices.Reverse(shuffled.Signatures)
-	for i, first := range []*types.Commit{part, shuffled} {
-		c.setSnapshot(i, disks[i])
-		c.start(i)
-		l := c.members[i].ledger.Load()
-		l.ShowSaved(encodeCommit(first))
-		l.ShowSaved(encodeCommit(lost))
-		c.await("it has read its disk", func() bool { return l.Status().Loaded })
-		if l.Status().Height < lost.Height && l.chain.Load().mayVote(lost.Height, 0, []byte("another block")) {
-			t.Errorf("member %d would sign another block", i)
+	t.Parallel()
+	fakeclock.Run(t, func(t *testing.T) {
+		c, lost, disks := forgottenBlock(t)
+		part, shuffled := decodeCommit(encodeCommit(lost)), decodeCommit(encodeCommit(lost))
+		part.Signatures[slices.IndexFunc(part.Signatures, func(s types.CommitSig) bool { return len(s.Signature) > 0 })] = types.NewCommitSigAbsent()
+		slices.Reverse(shuffled.Signatures)
+		for i, first := range []*types.Commit{part, shuffled} {
+			c.setSnapshot(i, disks[i])
+			c.start(i)
+			l := c.members[i].ledger.Load()
+			l.ShowSaved(encodeCommit(first))
+			l.ShowSaved(encodeCommit(lost))
+			c.await("it has read its disk", func() bool { return l.Status().Loaded })
+			if l.Status().Height < lost.Height && l.chain.Load().mayVote(lost.Height, 0, []byte("another block")) {
+				t.Errorf("member %d would sign another block", i)
+			}
 		}
-	}
-	c.outside.Store(nil)
-	c.noRival(lost, 3*statusLife)
-	c.bringBack(lost)
+		c.outside.Store(nil)
+		c.noRival(lost, 3*statusLife)
+		c.bringBack(lost)
+	})
 }
 
 // Two members are put back from backups. The third that has the block is hostile, and denies it.
 func TestAHostileMemberAndALaggardCannotVouchForOldDisks(t *testing.T) {
-	c, lost, disks := forgottenBlock(t)
-	c.stop(2)
-	c.setDisk(0, disks[0])
-	c.setDisk(1, disks[1])
-	c.setSnapshot(2, disks[2])
-	c.members[2].cut.Store(false)
-	c.start(0, 1, 2)
-	c.members[2].ledger.Load().chain.Load().sure.Store(true)
-	if c.noRival(lost, 4*statusLife); c.members[3].machine.Load().holds("rival") {
-		t.Error("the council went on without the forgotten block")
-	}
+	t.Parallel()
+	fakeclock.Run(t, func(t *testing.T) {
+		c, lost, disks := forgottenBlock(t)
+		c.stop(2)
+		c.setDisk(0, disks[0])
+		c.setDisk(1, disks[1])
+		c.setSnapshot(2, disks[2])
+		c.members[2].cut.Store(false)
+		c.start(0, 1, 2)
+		c.members[2].ledger.Load().chain.Load().sure.Store(true)
+		if c.noRival(lost, 4*statusLife); c.members[3].machine.Load().holds("rival") {
+			t.Error("the council went on without the forgotten block")
+		}
+	})
 }

@@ -133,7 +133,7 @@ func TestADialThatSpansAnOutageIsNoRoundTrip(t *testing.T) {
 
 // There is no earlier estimate to go back to, so pings outwait the next outages.
 func TestAnOutageInTheFirstDialIsNoRoundTrip(t *testing.T) {
-	knownbug.Open(t, 301)
+	knownbug.Open(t, 301, "got 2s, want 200ms")
 	synctest.Test(t, func(t *testing.T) {
 		const usual = 200 * time.Millisecond
 		m := line.NewMeter(func(context.Context, string) (net.Conn, error) {

@@ -11,7 +11,7 @@ import (
 // Four saved a withdrawal. One of them lies, and the other three are cut off. The client hears just what it
 // would if three replicas were down and the relay had not withdrawn, when it must find the relay.
 func TestOneLyingReplicaHidesNoWithdrawal(t *testing.T) {
-	knownbug.Open(t, 86)
+	knownbug.Open(t, 86, "whose withdrawal was saved")
 	table := council.Table(1, record.Replicas)
 	epoch, _ := table.Header().Verify(council.Network)
 	proof, _ := table.Proof(0)
@@ -24,7 +24,7 @@ func TestOneLyingReplicaHidesNoWithdrawal(t *testing.T) {
 
 // The client hears just what it would if one of the four were hiding a registration that the other three have.
 func TestAVacantHomeIsAnsweredWithThreeReplicasDown(t *testing.T) {
-	knownbug.Open(t, 101)
+	knownbug.Open(t, 101, "a majority answered, and the lookup was refused")
 	table := council.Table(1, record.Replicas)
 	epoch, _ := table.Header().Verify(council.Network)
 	proof, _ := table.Proof(0)

@@ -68,7 +68,7 @@ func TestAFinishedUploadOutlivesItsSessionByHours(t *testing.T) {
 // The portal has all of an upload, so its client hangs up. The site is a minute from reading it.
 // A pipe has no kernel to take the rest, so this is as if the portal were killed.
 func TestAFinishedUploadOutlivesItsPortal(t *testing.T) {
-	knownbug.Open(t, 336)
+	knownbug.Open(t, 336, `the site got ""`)
 	synctest.Test(t, func(t *testing.T) {
 		client := newRawClient(t)
 		client.Write(slices.Concat(opening, frame(0, 0, "an upload"), end))

@@ -133,7 +133,7 @@ func TestARelayThatIsMostlySilentIsLeft(t *testing.T) {
 
 // Each drop is over before the last ping, and each spell is too short to count.
 func TestALineThatIsNeverUpForLongCostsNoVoucher(t *testing.T) {
-	knownbug.Open(t, 301)
+	knownbug.Open(t, 301, "it paid at")
 	w := droppingOut(t)
 	for range 30 {
 		w.offline = true
@@ -148,7 +148,7 @@ func TestALineThatIsNeverUpForLongCostsNoVoucher(t *testing.T) {
 
 // The proxy says "succeeded" at once, even while the relay's port is silent.
 func TestARelaysDropsAreSeenThroughAnEarlyProxy(t *testing.T) {
-	knownbug.Open(t, 301)
+	knownbug.Open(t, 301, "it paid at")
 	for silent, working := range map[time.Duration]time.Duration{4: 11, 8: 11, 12: 13} {
 		w := droppingOut(t)
 		w.earlyProxy = true

@@ -39,7 +39,7 @@ func TestIdleConnectionsDoNotExcuseAFrozenRelay(t *testing.T) {
 	t.Run("a new dial works at once", func(t *testing.T) { left(t, 0, time.Minute) })
 	t.Run("the port is shut after each freeze", func(t *testing.T) { left(t, 3*time.Second, 15*time.Minute) })
 	t.Run("the same, within the minute", func(t *testing.T) {
-		knownbug.Open(t, 361)
+		knownbug.Open(t, 361, "at a time: paid")
 		left(t, 3*time.Second, time.Minute)
 	})
 }
@@ -50,7 +50,7 @@ func TestAFrozenLineCostsNoVoucher(t *testing.T) {
 		play(t, "relay freezes\nopen\nrun 1m\nwant paid 1\nwant online\n")
 	})
 	t.Run("the line does", func(t *testing.T) {
-		knownbug.Open(t, 162)
+		knownbug.Open(t, 162, "want paid 0: paid 1")
 		play(t, "relay freezes\nnext freezes\nopen\nrun 6m\nwant paid 0\n")
 	})
 }

@@ -136,7 +136,7 @@ func TestARelaysLongRestsDoNotRestartTheDeadline(t *testing.T) {
 
 // The line works, and a move would reach the council.
 func TestMuteGatewaysKeepNoClientPastTheMinute(t *testing.T) {
-	knownbug.Open(t, 322)
+	knownbug.Open(t, 322, "it stays for over")
 	leavesDespiteLongRests(t, map[int]time.Duration{line.Pings: time.Minute})
 }
 
@@ -253,7 +253,7 @@ func TestAFullUplinkCostsNoVoucher(t *testing.T) {
 		play(t, starved+"rtt 160ms\nrun 1m\nwant paid 1\nwant online\n")
 	})
 	t.Run("the queue drains", func(t *testing.T) {
-		knownbug.Open(t, 281)
+		knownbug.Open(t, 281, "want paid 0: paid 1")
 		play(t, starved+"rtt 160ms\nset A works\nrun 1m\nwant paid 0\n")
 	})
 }

@@ -34,7 +34,7 @@ func TestASuccessorThatCannotRegisterYetIsAwaited(t *testing.T) {
 		}
 	})
 	t.Run("for minutes", func(t *testing.T) {
-		knownbug.Open(t, 353)
+		knownbug.Open(t, 353, "it paid")
 		if paidAfter(t, 130*time.Second) > 0 {
 			t.Error("it paid")
 		}

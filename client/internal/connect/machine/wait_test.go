@@ -226,7 +226,7 @@ func TestUsersOfARelayAtItsCapDoNotPay(t *testing.T) {
 func TestAWaitThatNoMemberConfirmsCostsNoVoucher(t *testing.T) {
 	for name, fault := range map[string]string{"no member answers": "council mute\n", "the relay is at its own cap": ""} {
 		t.Run(name, func(t *testing.T) {
-			knownbug.Open(t, 44)
+			knownbug.Open(t, 44, "want paid 0: paid 1")
 			play(t, "relay full\n"+fault+"open\nrun 50s\nset A works\nrun 30s\nwant online\nwant paid 0\n")
 		})
 	}
@@ -291,7 +291,7 @@ func TestADeathWhileAPortalIsUnheardCostsNoVoucher(t *testing.T) {
 		}
 	})
 	t.Run("after it", func(t *testing.T) {
-		knownbug.Open(t, 303)
+		knownbug.Open(t, 303, "want paid 0: paid 1")
 		outage(t, "50s")
 	})
 }
