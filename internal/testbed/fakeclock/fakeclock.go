@@ -22,12 +22,16 @@ import (
 const (
 	// lastTimers is how long libraries are given to end their goroutines, after a test's cleanups.
 	lastTimers = 3 * time.Minute
-	// checkEvery is how often, in real time, a test is checked for a clock that cannot move.
-	checkEvery = 10 * time.Second
 	// neverEnds names the goroutines that CometBFT leaves behind each log. The only way to end them closes
 	// a channel that is still registered for SIGHUP, so the ledger must not use it.
 	neverEnds = "cometbft/libs/autofile."
 )
+
+// checkEvery is how often, in real time, a test is checked for a clock that cannot move.
+var checkEvery = 10 * time.Second
+
+// start is when tests begin. QUIC and CometBFT count from the real time at which the program started, and stall before it.
+var start = time.Date(time.Now().Year()+1, time.January, 10, 0, 0, 0, 0, time.UTC)
 
 // The first call of signal.Notify starts goroutines that must not belong to any test. CometBFT calls it.
 func init() {
@@ -50,6 +54,7 @@ func Run(t *testing.T, test func(*testing.T)) {
 		synctest.Test(t, func(t *testing.T) {
 			began <- currentBubble()
 			t.Cleanup(func() { time.Sleep(lastTimers) })
+			time.Sleep(time.Until(start))
 			test(t)
 		})
 	}()
@@ -69,9 +74,10 @@ func Run(t *testing.T, test func(*testing.T)) {
 			return
 		case <-time.After(checkEvery):
 			now := b.goroutines()
-			if slices.Equal(now, before) && !slices.ContainsFunc(now, goroutine.working) {
-				t.Fatalf("the fake clock cannot move while a goroutine waits for a real socket, or for a mutex whose holder waits for the clock:\n\n%s\n\nall of the test's goroutines:\n\n%s",
-					slices.DeleteFunc(slices.Clone(now), goroutine.durable), now)
+			stuck := slices.DeleteFunc(slices.Clone(now), goroutine.durable)
+			if slices.Equal(now, before) && len(stuck) > 0 && !slices.ContainsFunc(stuck, goroutine.working) {
+				t.Fatalf("the fake clock cannot move while a goroutine waits for a real socket, or for a mutex whose holder waits for the clock:\n\n%s"+
+					"\n\nall of the test's goroutines:\n\n%s", stuck, now)
 			}
 			before = now
 		}
