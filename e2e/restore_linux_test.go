@@ -103,7 +103,7 @@ func TestRestoringACopyFromBeforeAnAmendment(t *testing.T) {
 	n.run(kept)
 	eventually(t, "a member on a disk of the era before learns of this one", func() error {
 		saved, _ := os.ReadFile(filepath.Join(kept.Dir, "data", "network.json"))
-		if known, err := record.ParseNetwork(saved); err != nil || known.Roster().Era != 1 {
+		if known, err := record.ParseNetwork(saved); err != nil || known.Roster().Era == 0 {
 			return errors.New("its saved rosters are older")
 		}
 		return nil

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -107,7 +108,7 @@ func TestOneServersSecondRestoreSpendsNoVoucherTwice(t *testing.T) {
 	t.Run("it was not", func(t *testing.T) { run(t, false) })
 }
 
-// Both restores have the same origin, so the member looks as if it were behind, or its roster a mere rival.
+// Both restores have the same origin.
 func TestAClientDropsAnAmendmentFromBetweenTwoRestores(t *testing.T) {
 	s := startOneServer(t)
 	restore := s.backUpWhole()
@@ -141,23 +142,44 @@ func TestAClientTwoRestoresAheadGetsAHome(t *testing.T) {
 	s.browse(s.unableToSolve(invitation))
 }
 
-// The member stops when it is shown a roster from between two restores. Its operator must be told how to go on, and lose nobody by that.
-func TestOneServerGivesAdviceWhenItStopsLater(t *testing.T) {
+func offerRoster(t *testing.T, n *record.Network, roster record.Roster) {
+	stranger := rpc.NewClient(n, rpc.PoolConfig{Dial: new(host.Host).Dial})
+	defer stranger.Close()
+	_, err := stranger.Ask(t.Context(), roster.Members[0].Peer, &control.OfferRoster{Roster: roster})
+	check(t, err)
+}
+
+func TestARosterFromBetweenTwoRestoresStopsNoServer(t *testing.T) {
 	s := startOneServer(t)
-	restore, council := s.backUpWhole(), s.all("council")[0]
+	restore := s.backUpWhole()
 	restore("")
 	lost, err := record.ParseNetwork(read(t, s.amend(s.users, s.all("council"), "--client-effort", "2")))
 	check(t, err)
 	restore("")
+	for _, roster := range lost.Rosters(1) {
+		offerRoster(t, lost, roster)
+	}
+	s.browse(s.newcomer(s.users))
+	s.healthy(s.all("council")[0])
+}
+
+// The member stops when it is shown an amendment of its own that it has forgotten. Its operator must be told how to go on, and lose nobody by that.
+func TestOneServerGivesAdviceWhenItStopsLater(t *testing.T) {
+	s := startOneServer(t)
+	restore, council := s.backUpWhole(), s.all("council")[0]
+	n, err := record.ParseNetwork(read(t, restore("")))
+	check(t, err)
 	user := s.newcomer(s.users)
 	s.browse(user)
 	s.end(syscall.SIGTERM, user)
 	home := s.walletOf(user).Identity.Home
 
-	stranger := rpc.NewClient(lost, rpc.PoolConfig{Dial: new(host.Host).Dial})
-	defer stranger.Close()
-	_, err = stranger.Ask(t.Context(), lost.Roster().Members[0].Peer, &control.OfferRoster{Roster: *lost.Roster()})
-	check(t, err)
+	var seed record.Seed
+	check(t, seed.UnmarshalText(bytes.TrimSpace(read(t, council.Dir, "key"))))
+	forgotten := *n.Roster()
+	forgotten.Version++
+	forgotten.Signatures = []record.Vote{{Member: 1, Signature: seed.Signer().Sign(forgotten.Statement(n.ID()))}}
+	offerRoster(t, n, forgotten)
 	eventually(t, "it gives advice", func() error {
 		return contains(read(t, s.dir, "standalone", "standalone.log"), "Waiting for the council: council: the council once decided")
 	})

@@ -53,7 +53,7 @@ func redRestore(w *world) {
 	time.Sleep(20 * sec)
 	w.requireService("after a minority has declared a restore")
 	w.requireNothingLost(ids[0], spare)
-	w.require(c.newestEra() == 0, "no era has begun")
+	w.require(c.newestEra().number == 0, "no era has begun")
 }
 
 // redTags gets every member's part of an address's tag, which is all that the member's

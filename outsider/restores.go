@@ -26,7 +26,7 @@ func (w *world) faultAll(ms []*member, kind string, d time.Duration) {
 // members may be up or down. If they are up, it waits until clients can learn of the era.
 // The flags are for the first operator.
 func (w *world) declareRestore(copied *member, operators []*member, flags ...string) {
-	era, backup := w.newClient().newestEra(), filepath.Join(must(os.MkdirTemp(w.dir, "backup")), "data")
+	era, backup := w.newClient().newestEra().number, filepath.Join(must(os.MkdirTemp(w.dir, "backup")), "data")
 	must(0, exec.Command("cp", "-a", copied.dir+".old", backup).Run())
 	for i, m := range operators {
 		args := []string{"restore", "--dir", m.dir, "--bind", m.ips[0], "--network", filepath.Join(w.dir, "network.json")}
@@ -41,11 +41,11 @@ func (w *world) declareRestore(copied *member, operators []*member, flags ...str
 	}
 }
 
-// awaitEra waits until every gateway has the roster of an era. They ask for one every 30 s at the least.
+// awaitEra waits until every gateway has the roster of an era with at least that number. They ask for one every 30 s at the least.
 func (w *world) awaitEra(era int) {
 	c, end := w.newClient(), time.Now().Add(45*sec)
 	for gateway := range c.gateways {
-		for c.gw = gateway; c.eraAtGateway() < era && time.Now().Before(end); c.gw = gateway {
+		for c.gw = gateway; c.eraAtGateway().number < era && time.Now().Before(end); c.gw = gateway {
 			time.Sleep(sec / 4)
 		}
 	}

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"example.com/hopscotch/cmd/internal/cli"
-	"example.com/hopscotch/internal/council"
+	"example.com/hopscotch/internal/council/recovery"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/keyspace/placement"
 	"example.com/hopscotch/internal/proto/record"
@@ -47,7 +47,8 @@ A declaration cannot be taken back.`,
 				return err
 			}
 			source := directory.NewSource(directory.Config{Dir: filepath.Join(*dir, "data"), Network: n, Clock: h.NewClock(), Dial: h.Dial})
-			council.AddBackupRosters(fs.Arg(0), n)
+			recovery.AddDeclaredRosters(*dir, n)
+			recovery.AddBackupRosters(fs.Arg(0), n)
 			published, err := source.Published(ctx, without)
 			var drafts placement.Drafts
 			if err == nil {
@@ -65,12 +66,12 @@ A declaration cannot be taken back.`,
 			if slices.ContainsFunc(n.Roster().Gateways, skipped) && !*newest {
 				return fmt.Errorf("not every gateway of roster %d was asked, so there may be a later roster, and this restore would split the network. Get the newest network file from any operator or server. If there is none newer, add --newest", n.Roster().Version)
 			}
-			if council.Superseded(fs.Arg(0), n) && !*again {
+			if recovery.Superseded(fs.Arg(0), n) && !*again {
 				return fmt.Errorf("the council has been restored since %s was copied, and a member joins era %d by being started. If that era is lost too, and has no backup, add --again", fs.Arg(0), n.Roster().Era)
 			}
-			read := council.ReadOrigin
+			read := recovery.ReadOrigin
 			if *unchecked {
-				read = council.ReadUncheckedOrigin
+				read = recovery.ReadUncheckedOrigin
 			}
 			origin, err := read(fs.Arg(0), n, published, drafts...)
 			if err != nil {
@@ -81,7 +82,7 @@ A declaration cannot be taken back.`,
 			}
 			shared := filepath.Join(*dir, "origin")
 			if amendment != nil && !*replace {
-				if err := council.DeclareAmendment(*dir, seed, n, origin, *amendment); err != nil {
+				if err := recovery.DeclareAmendment(*dir, seed, n, origin, *amendment); err != nil {
 					return err
 				}
 				fmt.Printf("NOT RESTORED YET: the council was lost while it signed roster %d, which must pass first. This member has signed it.\n", amendment.Version)
@@ -89,11 +90,12 @@ A declaration cannot be taken back.`,
 				fmt.Printf("It passes once %d members have done the same, and are running. Then begin again, from the copy.\n", n.Roster().Threshold)
 				return host.WriteFile(shared, origin, 0o600)
 			}
-			next, err := council.Declare(*dir, seed, n, origin, *replace)
+			origin = recovery.NameEra(*dir, n, origin, h.Now())
+			next, err := recovery.Declare(*dir, seed, n, origin, *replace)
 			if err != nil {
 				return err
 			}
-			fmt.Printf("Declared era %d, from origin %v.\n", next.Era, next.Origin)
+			fmt.Printf("Declared era %d, named %v, from origin %v.\n", next.Era, next.EraName, next.Origin)
 			fmt.Printf("It begins once %d members have declared the same, and are running. Until then this one answers nothing.\n", next.Threshold)
 			fmt.Printf("The others need %s as their BACKUP. Guard it like a key.\n", shared)
 			return host.WriteFile(shared, origin, 0o600)

@@ -157,10 +157,9 @@ func (m *member) settle(ctx context.Context, home record.Home, q *message.HomeRe
 		// which costs the client nothing, but the voucher is not spent until restartWait has passed.
 		tooSoon := d != nil && d.Result == message.Vacant && slices.ContainsFunc(q.Complaint.Tried, m.justChanged)
 		vacant := d != nil && d.Result == message.Vacant
-		unvouched := d != nil && q.Voucher != nil && m.checkVouched(q.Voucher) != nil // which the ledger cannot tell
-		payingToLeave := (vacant && !tooSoon || d != nil && d.Result == message.Blocked) && !unvouched && m.maySpend(q)
+		payingToLeave := (vacant && !tooSoon || d != nil && d.Result == message.Blocked) && m.maySpend(q)
 		needsConsent := payingToLeave && m.lacksConsent(q)
-		keepOffer := tooSoon || needsConsent || unvouched
+		keepOffer := tooSoon || needsConsent
 		needsLedger := vacant || payingToLeave && !needsConsent
 		switch {
 		case needsLedger && !submitted[submission{d.Result, keepOffer}] && !m.declinedLately(home, q):
@@ -269,7 +268,7 @@ func (m *member) check(home record.Home, complaint *message.Complaint, arrived t
 func (m *member) maySpend(q *message.HomeRequest) bool {
 	v := q.Voucher
 	offered := v != nil && q.From != nil && !state.OfferIsTooOld(m.machine.network.Load(), q)
-	return offered && !v.Expired(m.Network.Params(), m.epoch()) && v.Era == m.era() && !m.spentForAnother(q)
+	return offered && !v.Expired(m.Network.Params(), m.epoch()) && v.In(m.roster()) && !m.spentForAnother(q)
 }
 
 // unheard reports whether the portals of these relays are silent, and whether all portals are, or were just now.

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/council/recovery"
 	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/proto/keyspace/placement"
 	"example.com/hopscotch/internal/proto/message"
@@ -89,26 +90,26 @@ func TestAnOriginWithADirectorysDraftIsAccepted(t *testing.T) {
 		w.home(m, w.homeRequest(seedOf("client", 0), nil, nil))
 		m.stop()
 		backup, path := w.backUp(m), filepath.Join(t.TempDir(), "origin")
-		file := must(ReadOrigin(backup, w.network, nil))
+		file := must(recovery.ReadOrigin(backup, w.network, nil))
 		must(0, os.WriteFile(path, file, 0o600))
 
 		signed := func(table *placement.Table) []*placement.Table {
 			vote := record.Vote{Member: m.ID, Signature: m.seed.Signer().Sign(new(table.Header()).Statement(w.network.ID()))}
 			return []*placement.Table{table.Signed([]record.Vote{vote})}
 		}
-		draft := must(ReadBackup(backup, w.network)).Drafts()[0]
-		if got, err := ReadOrigin(path, w.network, signed(draft)); err != nil || !bytes.Equal(got, file) {
+		draft := must(recovery.ReadBackup(backup, w.network)).Drafts()[0]
+		if got, err := recovery.ReadOrigin(path, w.network, signed(draft)); err != nil || !bytes.Equal(got, file) {
 			t.Errorf("the gateways have the directory that it has drafted: %v", err)
 		}
 		h := draft.Header()
 		other := must(placement.NewTable(h.Epoch, h.Beacon, draft.Directory().Nodes[1:], p))
-		if _, err := ReadOrigin(path, w.network, signed(other)); err == nil {
+		if _, err := recovery.ReadOrigin(path, w.network, signed(other)); err == nil {
 			t.Error("it was taken, though the gateways have another directory for that epoch")
 		}
 	})
 }
 
-// After a long stay ahead, a restore brings more drafts than one list holds, or one report signs.
+// A restore brings more drafts than one list holds, or one report signs.
 func TestARestoreWithManyDraftsBegins(t *testing.T) {
 	t.Parallel()
 	fakeclock.Run(t, func(t *testing.T) {
@@ -120,17 +121,17 @@ func TestARestoreWithManyDraftsBegins(t *testing.T) {
 		m.stop()
 		var drafts placement.Drafts
 		for i := range uint32(placement.MaxDrafts + 10) {
-			d := placement.Draft{Directory: must(placement.NewTable(w.epoch()+1000+i, record.Hash{1}, nodes, p)).Directory()}
+			d := placement.Draft{Directory: must(placement.NewTable(w.epoch()+p.Ahead+1+i, record.Hash{1}, nodes, p)).Directory()}
 			d.Header.Signatures = []record.Vote{{Member: m.ID, Signature: m.seed.Signer().Sign(d.Statement(w.network.ID()))}}
 			drafts = append(drafts, d)
 		}
 		path := filepath.Join(t.TempDir(), "origin")
-		must(0, os.WriteFile(path, must(ReadOrigin(w.backUp(m), w.network, nil, drafts...)), 0o600))
-		origin, err := ReadOrigin(path, w.network, nil, drafts...)
+		must(0, os.WriteFile(path, must(recovery.ReadOrigin(w.backUp(m), w.network, nil, drafts...)), 0o600))
+		origin, err := recovery.ReadOrigin(path, w.network, nil, drafts...)
 		if err != nil {
 			t.Fatalf("another operator refuses the origin: %v", err)
 		}
-		must(Declare(m.dir, m.seed, w.network, origin, false))
+		must(recovery.Declare(m.dir, m.seed, w.network, recovery.NameEra(m.dir, w.network, origin, time.Now()), false))
 		w.start(m)
 		w.awaitEra(m, 1)
 		for _, d := range []placement.Draft{drafts[0], drafts[len(drafts)-1]} {

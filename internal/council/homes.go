@@ -46,32 +46,26 @@ func (m *member) vouch(ctx context.Context, req *message.RawRequest) message.Rep
 	var beacon record.Hash
 	var ok bool
 	m.machine.view(func(s *state.State) { beacon, ok = s.Beacon(v.Epoch) })
-	if v.Era != m.era() {
+	if !v.In(m.roster()) {
 		return m.otherEra(v)
 	}
-	first, err := m.firstEpoch()
-	if err != nil {
-		return m.failed(err)
-	}
-	if !ok || v.Epoch < first || v.Epoch > m.epoch()+1 || v.Expired(p, m.epoch()) {
+	if !ok || v.Epoch > m.epoch()+1 || v.Expired(p, m.epoch()) {
 		return message.Decline(message.WrongEpoch, "the puzzle's challenge is not fresh: solve one for the present epoch")
 	}
 	if err := m.vouchers.Verify(ctx, v.Epoch, v.Puzzle(m.Network.ID(), beacon), price, q.Solution); err != nil {
-		return m.failed(err)
-	}
-	if err := m.noteVouched(v); err != nil {
 		return m.failed(err)
 	}
 	m.counts.vouchers.Inc()
 	return message.Answer(new(m.signer.Sign(v.Statement(m.Network.ID()))))
 }
 
-func (m *member) era() uint32 { return m.machine.network.Load().Roster().Era }
+// roster returns the newest in this member's state.
+func (m *member) roster() *record.Roster { return m.machine.network.Load().Roster() }
 
 // otherEra refuses a voucher from before a restore. One from a later era may be
 // good, if it is this member that is behind.
 func (m *member) otherEra(v *record.Voucher) message.Reply {
-	if v.Era > m.era() {
+	if v.Era > m.roster().Era {
 		return message.Later(time.Second, "this member has not heard of that era")
 	}
 	return message.Decline(message.Refused, "the council was restored from a backup: fetch the newest roster, and solve a new puzzle")
@@ -116,7 +110,7 @@ func (m *member) homeRequest(ctx context.Context, req *message.RawRequest) messa
 		return message.Decline(message.Unknown, "no such identity: redeem a voucher")
 	case q.Voucher.Expired(m.Network.Params(), epoch):
 		return m.failed(record.ErrExpired)
-	case q.Voucher.Era != m.era():
+	case !q.Voucher.In(m.roster()):
 		return m.otherEra(q.Voucher)
 	case state.OfferIsTooOld(m.machine.network.Load(), q): // It would never be spent, so it could fill the ledger.
 		return message.Later(time.Second, "the client is too old to be given a home: fetch the newest roster")
@@ -127,9 +121,6 @@ func (m *member) homeRequest(ctx context.Context, req *message.RawRequest) messa
 	case m.declined.within(q.Voucher.Key, declineLife):
 		return m.busy()
 	default:
-		if err := m.checkVouched(q.Voucher); err != nil {
-			return m.failed(cmp.Or(q.Verify(m.Network.ID()), err))
-		}
 		if reply, refused := m.approveMove(ctx, q); refused {
 			return reply
 		}

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/knownbug"
+	"example.com/hopscotch/internal/council/recovery"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/testbed/fakeclock"
@@ -20,7 +20,7 @@ func (w *world) vouched(q *message.Vouch) *record.Voucher {
 	return &v
 }
 
-// restoredTwice returns a council of one that has begun era 1 twice, and a voucher of the first time, with its solution.
+// restoredTwice returns a council of one that was restored twice from one backup, and a voucher of the first time, with its solution.
 // The relay is that of client 0.
 func restoredTwice(t *testing.T) (_ *world, _ *record.Voucher, _ *message.Vouch, relay record.Key) {
 	w := newWorld(t, 1, testParams())
@@ -32,8 +32,8 @@ func restoredTwice(t *testing.T) (_ *world, _ *record.Voucher, _ *message.Vouch,
 	restore := func() {
 		m.wipe()
 		m.checkpoint = nil // The portals are on the same disk.
-		os.Remove(filepath.Join(m.dir, declarationFile))
-		os.Remove(filepath.Join(m.dir, rostersFile))
+		os.Remove(filepath.Join(m.dir, recovery.DeclarationFile))
+		os.Remove(filepath.Join(m.dir, recovery.RostersFile))
 		w.network = must(record.NewNetwork(first))
 		w.declare(backup, m)
 		w.start(m)
@@ -63,24 +63,26 @@ func TestACouncilOfOneRefusesALostErasVoucher(t *testing.T) {
 		w.keepReporting(portal)
 		w.home(m, w.homeRequest(other, v, nil))
 
-		// The offer in a complaint is spent only once this history has signed it.
-		moves := func() bool {
+		// The offer in a complaint is spent only if it is of this era.
+		moves := func(offer *message.HomeRequest) bool {
 			var d message.Decision
 			w.get(m, w.signed(portal, responsive(relay, time.Now().Add(-time.Minute), time.Minute)), nil)
-			w.get(m, w.offerAt(0, relay, time.Now()), &d)
+			w.get(m, offer, &d)
 			return d.Result == message.HasHome
 		}
-		if moves() {
+		live, lost := w.network, *w.network.Roster()
+		lost.Era, lost.EraName = spent.Era, spent.EraName
+		lost.Signatures = []record.Vote{{Member: m.ID, Signature: m.seed.Signer().Sign(lost.Statement(live.ID()))}}
+		earlier := &world{t: t, members: w.members, network: must(record.NewNetwork(live.Rosters(0)[0], lost))}
+		if moves(earlier.offerAt(0, relay, time.Now())) {
 			t.Error("a voucher of the lost era has bought a move")
 		}
-		w.vouched(w.solved(seedOf("spare", 0), w.epoch()))
-		w.await("the move", moves)
+		w.await("the move", func() bool { return moves(w.offerAt(0, relay, time.Now())) })
 	})
 }
 
 func TestACouncilOfOneRefusesALostErasSolution(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, 227, "its voucher in two histories")
 	fakeclock.Run(t, func(t *testing.T) {
 		w, _, solution, _ := restoredTwice(t)
 		if w.ask(w.members[0], solution).Status == message.OK {
@@ -89,35 +91,8 @@ func TestACouncilOfOneRefusesALostErasSolution(t *testing.T) {
 	})
 }
 
-// No client can have begun this puzzle in the present history, since the era is younger than its challenge.
-func TestACouncilOfOneRefusesASolutionFromBeforeItsEra(t *testing.T) {
-	t.Parallel()
-	fakeclock.Run(t, func(t *testing.T) {
-		p := testParams()
-		p.Genesis = p.Genesis.Add(-p.Epoch - time.Minute)
-		w := newWorld(t, 1, p)
-		w.found(7, 40, clients(100))
-		m := w.members[0]
-		w.directory(m, 2)
-		m.stop()
-		backup := w.backUp(m)
-		m.wipe()
-		w.declare(backup, m)
-		w.start(m)
-		w.awaitEra(m, 1)
-		for range 2 { // It outlasts a restart.
-			w.expect(m, w.solved(seedOf("payer", 0), 0), message.WrongEpoch)
-			w.vouched(w.solved(seedOf("newcomer", 0), 1))
-			m.stop()
-			w.start(m)
-		}
-	})
-}
-
-// The newer members have no notes, so the founder's no longer count.
 func TestAGrownCouncilRefusesALostErasVoucher(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, 227, "a home in two histories")
 	fakeclock.Run(t, func(t *testing.T) {
 		w, spent, _, _ := restoredTwice(t)
 		w.grow(2)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/council/ledger"
+	"example.com/hopscotch/internal/council/recovery"
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/record"
@@ -90,7 +91,7 @@ func (m *machine) Verify(entry []byte) error { return state.Verify(m.network.Loa
 
 func (m *machine) Members() (version uint64, keys []ledger.Key) {
 	roster := m.network.Load().Roster()
-	return uint64(roster.Version), consensusKeys(roster)
+	return uint64(roster.Version), recovery.ConsensusKeys(roster)
 }
 
 func (m *machine) Apply(block [32]byte, entries [][]byte) []byte {
@@ -121,21 +122,9 @@ func (m *machine) Save(w io.Writer) (err error) {
 
 // Load loads a snapshot, or the origin of an era, or the first state if r is empty.
 func (m *machine) Load(r io.Reader) error {
-	data, err := io.ReadAll(r) // from a file that the council has agreed on
+	s, err := recovery.LoadState(m.known, r)
 	if err != nil {
 		return err
-	}
-	s, err := state.New(m.known.Rosters(0)[0])
-	if len(data) > 0 {
-		s, err = state.Load(m.known, data)
-	}
-	if err != nil {
-		return err
-	}
-	if first := m.known.AtEraStart().Roster(); first.Origin == sha256.Sum256(data) {
-		if err := s.BeginEra(first); err != nil {
-			return err
-		}
 	}
 	m.mu.Lock()
 	m.state = s

@@ -15,6 +15,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
+	"example.com/hopscotch/internal/council/recovery"
 	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
@@ -222,7 +223,7 @@ func TestForgeriesDoNotStopACouncilOfOne(t *testing.T) {
 			func(c *cmtproto.Commit) {
 				key := ed25519.PrivKey(consensusSigner(stranger.seed).Private())
 				c.Height, c.Signatures[0].ValidatorAddress = c.Height+1000, key.PubKey().Address()
-				c.Signatures[0].Signature = must(key.Sign(must(types.CommitFromProto(c)).VoteSignBytes(chain(w.network), 0)))
+				c.Signatures[0].Signature = must(key.Sign(must(types.CommitFromProto(c)).VoteSignBytes(recovery.Chain(w.network), 0)))
 			},
 		} {
 			var commit cmtproto.Commit
@@ -239,11 +240,9 @@ func TestForgeriesDoNotStopACouncilOfOne(t *testing.T) {
 	})
 }
 
-// The second restore signs the same roster as the first, so the lost amendment follows that one too.
-// No fix exists. To the member this run is a snapshot from before the amendment, after which it must not answer.
+// Both restores have one origin, but the lost amendment names the era of the first.
 func TestALostRosterDoesNotStopAServerThatWasRestoredTwice(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, 343, "the lost roster has stopped it")
 	fakeclock.Run(t, func(t *testing.T) {
 		w := newWorld(t, 1, testParams())
 		w.found(7, 40, clients(100))
@@ -255,7 +254,7 @@ func TestALostRosterDoesNotStopAServerThatWasRestoredTwice(t *testing.T) {
 		restore := func() {
 			m.wipe()
 			m.checkpoint = nil // The portals are on the same disk.
-			for _, name := range []string{declarationFile, rostersFile, amendmentFile} {
+			for _, name := range []string{recovery.DeclarationFile, recovery.RostersFile, amendmentFile} {
 				os.Remove(filepath.Join(m.dir, name))
 			}
 			w.network = must(record.NewNetwork(first))

@@ -3,14 +3,13 @@ package council
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
+	"example.com/hopscotch/internal/council/recovery"
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/record"
@@ -128,30 +127,10 @@ func Approve(dir string, n *record.Network, next record.Roster) error {
 	return host.WriteJSON(filepath.Join(dir, amendmentFile), next, 0o600)
 }
 
-// readRoster returns the roster in one of the operator's files, if that is yet to pass.
-// It fails if there is such a file, and it cannot be read.
-func readRoster(dir, name string, n *record.Network) (*record.Roster, error) {
-	path, next := filepath.Join(dir, name), new(record.Roster)
-	file, err := os.ReadFile(path)
-	if errors.Is(err, os.ErrNotExist) {
-		return nil, nil
-	}
-	if err == nil {
-		err = json.Unmarshal(file, next)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("cannot read %s (%w): give it to the member's user, or run the command that wrote it again", name, err)
-	}
-	if next.Version <= n.Roster().Version {
-		return nil, nil
-	}
-	return next, nil
-}
-
 // readOperatorFiles takes in what the operator has approved and declared.
 func (m *member) readOperatorFiles() {
-	approved, approvedErr := readRoster(m.Dir, amendmentFile, m.Network)
-	declared, declaredErr := readRoster(m.Dir, declarationFile, m.Network)
+	approved, approvedErr := recovery.ReadRoster(m.Dir, amendmentFile, m.Network)
+	declared, declaredErr := recovery.Declared(m.Dir, m.Network)
 	if declaredErr != nil { // its signature may have been given out, so the member must answer nothing
 		declared = new(record.Roster)
 	}

@@ -1,16 +1,11 @@
 package council
 
 import (
-	"bytes"
 	"context"
-	"crypto/sha256"
 	"errors"
-	"fmt"
-	"os"
-	"path/filepath"
 	"time"
 
-	"example.com/hopscotch/internal/council/ledger"
+	"example.com/hopscotch/internal/council/recovery"
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/message"
@@ -36,112 +31,16 @@ var (
 	errDeclared = errors.New("waiting for a threshold of members to declare the same restore, which cannot be taken back")
 )
 
-// Declare signs, for the member in dir, the roster that begins the next era from an origin file.
-// Two rosters of one version could both pass, so it signs a second only if told to replace the first.
-func Declare(dir string, seed record.Seed, n *record.Network, origin []byte, replace bool) (*record.Roster, error) {
-	next := *n.Roster()
-	self, listed := next.MemberByKey(seed.Signer().Key())
-	if !listed {
-		return nil, fmt.Errorf("the key in %s is not on the council: check --dir", dir)
-	}
-	origin, _ = splitOrigin(origin)
-	s, err := state.Load(n, origin)
-	if err != nil {
-		return nil, err
-	}
-	if noted, err := os.ReadFile(filepath.Join(dir, keysFile)); err == nil && !bytes.Equal(noted, publicKeys(s)) {
-		return nil, fmt.Errorf("the backup does not have the council's keys, which are in %s: trust neither it nor whoever made it", keysFile)
-	}
-	add := ledger.AddOrigin
-	if earlier, _ := readRoster(dir, declarationFile, n); earlier != nil && earlier.Origin == sha256.Sum256(origin) {
-		add = ledger.PutBackOrigin // The declaration outlasts the data.
-	}
-	hash, err := add(filepath.Join(dir, ledgerDir), origin)
-	if err != nil {
-		return nil, err
-	}
-	next.Version, next.Era, next.Origin = next.Version+1, next.Era+1, hash
-	earlier, err := readRoster(dir, declarationFile, n)
-	if err != nil && !replace {
-		return nil, fmt.Errorf("%w. It may have declared another origin: see --replace, and the operating guide", err)
-	}
-	if earlier != nil && earlier.Origin != next.Origin && !replace {
-		return nil, fmt.Errorf("this member has declared origin %v, which may yet pass: see --replace, and the operating guide", earlier.Origin)
-	}
-	if err := beginVouched(dir, &next); err != nil {
-		return nil, err
-	}
-	next.Signatures = []record.Vote{{Member: self.ID, Signature: seed.Signer().Sign(next.Statement(n.ID()))}}
-	return &next, saveDeclaration(dir, n, next)
-}
-
-// DeclareAmendment is Declare for an amendment that the lost history may have signed. It must pass before
-// any restore, which would otherwise be its rival. The origin is only checked, and must be made again afterwards.
-func DeclareAmendment(dir string, seed record.Seed, n *record.Network, origin []byte, next record.Roster) error {
-	self, listed := n.Roster().MemberByKey(seed.Signer().Key())
-	if !listed {
-		return fmt.Errorf("the key in %s is not on the council: check --dir", dir)
-	}
-	origin, _ = splitOrigin(origin)
-	s, err := state.Load(n, origin)
-	if err != nil {
-		return err
-	}
-	if !s.Key().CanPassTo(&next) || !s.TagKey().CanPassTo(&next) {
-		return errors.New("an amendment may have passed that keeps too few of the backup's members: use a newer copy, or see --replace, and the operating guide")
-	}
-	if earlier, err := readRoster(dir, declarationFile, n); err != nil {
-		return err
-	} else if earlier != nil && earlier.Hash() != next.Hash() {
-		return errors.New("an amendment may have passed, and this member has declared its rival: see --replace, and the operating guide")
-	}
-	next.Signatures = []record.Vote{{Member: self.ID, Signature: seed.Signer().Sign(next.Statement(n.ID()))}}
-	return saveDeclaration(dir, n, next)
-}
-
-// saveDeclaration makes next durable, and before it the rosters that it follows. The member may have
-// lost those with its data, and the gateways that it still knows may all have been replaced.
-func saveDeclaration(dir string, n *record.Network, next record.Roster) error {
-	if err := host.WriteFile(filepath.Join(dir, rostersFile), n.File(), 0o600); err != nil {
-		return err
-	}
-	return host.WriteJSON(filepath.Join(dir, declarationFile), next, 0o600)
-}
-
-// addDeclaredRosters adds those that saveDeclaration has kept, as far as they verify.
-func (cfg *Config) addDeclaredRosters() {
-	addRosters(filepath.Join(cfg.Dir, rostersFile), cfg.Network)
-}
-
-// publicKeys returns the council's two keys as text, or nil until both are made.
-func publicKeys(s *state.State) []byte {
-	if s.Key().Public() == nil || s.TagKey().Public() == nil {
-		return nil
-	}
-	return fmt.Appendf(nil, "%x\n%x\n", s.Key().Public(), s.TagKey().Public())
-}
-
-// noteKeys writes down the council's public keys, once. Declare checks an origin against them,
-// so that whoever made the origin cannot put in keys of their own.
-func (m *member) noteKeys() {
-	path, keys := filepath.Join(m.Dir, keysFile), []byte(nil)
-	m.machine.view(func(s *state.State) { keys = publicKeys(s) })
-	if _, err := os.Stat(path); err != nil && keys != nil {
-		_ = host.WriteFile(path, keys, 0o600) // tried again in a second
-	}
-}
-
 // followRosters reads the operator's files, and learns of a restore from the other members or the
 // gateways. A member that seems healthy asks too, since all may have disks from an earlier era.
 func (m *member) followRosters(ctx context.Context) {
 	var asked time.Time
 	for ; ctx.Err() == nil; host.Sleep(ctx, askWhenStopped) {
-		m.noteKeys()
+		var keys []byte
+		m.machine.view(func(s *state.State) { keys = recovery.PublicKeys(s) })
+		recovery.NoteKeys(m.Dir, keys)
 		m.readOperatorFiles()
 		_, well := m.id()
-		if well {
-			_, _ = m.firstEpoch() // before any client asks, whose puzzle may have taken it into the next
-		}
 		if well && m.takeGoAhead() { // which must not excuse a later start
 			m.excuseGateways()
 		}
@@ -150,7 +49,7 @@ func (m *member) followRosters(ctx context.Context) {
 		}
 		if next := m.declared.Load(); next != nil && len(next.Signatures) > 0 {
 			if next.Version > m.Network.Roster().Version+1 {
-				m.addDeclaredRosters()
+				recovery.AddDeclaredRosters(m.Dir, m.Network)
 			}
 			m.gatherSignatures(ctx, *next)
 		}

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/council/recovery"
 	"example.com/hopscotch/internal/council/sharedkey"
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/host"
@@ -56,27 +58,32 @@ func (m *testMember) putBack(backup string) {
 
 // declare has some members' operators declare a restore from a backup.
 func (w *world) declare(backup string, members ...*testMember) {
-	origin := w.origin(backup)
+	origin := w.named(members[0], backup)
 	for _, m := range members {
-		must(Declare(m.dir, m.seed, w.network, origin, false))
+		must(recovery.Declare(m.dir, m.seed, w.network, origin, false))
 	}
 }
 
+// named returns the file that a member's operator would pass to the others.
+func (w *world) named(m *testMember, backup string) []byte {
+	return recovery.NameEra(m.dir, w.network, w.origin(backup), time.Now())
+}
+
 func (w *world) origin(backup string) []byte {
-	s := must(ReadBackup(backup, w.network))
+	s := must(recovery.ReadBackup(backup, w.network))
 	must(s.Recall(w.network, nil))
 	var origin bytes.Buffer
 	must(0, s.Save(&origin))
 	return origin.Bytes()
 }
 
-// awaitEra waits until a member publishes the roster of an era, and adopts it.
-func (w *world) awaitEra(m *testMember, era uint32) {
+// awaitEra waits until a member publishes the roster of its last restore out of so many, and adopts it.
+func (w *world) awaitEra(m *testMember, restores int) {
 	w.await("the era begins", func() bool {
 		var b message.Update
 		w.get(m, &message.AskUpdate{}, &b)
 		must(0, w.network.Extend(b.Rosters...))
-		return b.Rosters[len(b.Rosters)-1].Era == era
+		return len(slices.CompactFunc(b.Rosters, func(a, b record.Roster) bool { return a.Era == b.Era })) == restores+1
 	})
 }
 
@@ -152,7 +159,7 @@ func TestRestore(t *testing.T) {
 					t.Fatalf("a spent voucher got status %d", refusal.Status)
 				}
 				w.expect(first, solvedBefore, message.Refused)
-				solvedBefore.Voucher.Era = 1
+				solvedBefore.Voucher.Era, solvedBefore.Voucher.EraName = w.network.Roster().Era, w.network.Roster().EraName
 				w.expect(first, solvedBefore, message.Refused)
 
 				newcomer := seedOf("newcomer", 1)
@@ -208,7 +215,7 @@ func TestASecondRestoreFromOneCopyIsAnotherEra(t *testing.T) {
 		backup := w.backUp(first)
 
 		var spent *message.HomeRequest
-		for era := uint32(1); era <= 2; era++ {
+		for era := 1; era <= 2; era++ {
 			for _, m := range members {
 				m.wipe()
 				must(0, host.WriteFile(filepath.Join(m.dir, "data", "network.json"), w.network.File(), 0o600)) // as gateways would tell it
@@ -218,7 +225,7 @@ func TestASecondRestoreFromOneCopyIsAnotherEra(t *testing.T) {
 			if w.awaitEra(first, era); spent != nil {
 				w.expect(first, spent, message.Refused)
 			}
-			spent = w.homeRequest(seedOf("newcomer", int(era)), w.voucher(keyOf("newcomer", int(era))), nil)
+			spent = w.homeRequest(seedOf("newcomer", era), w.voucher(keyOf("newcomer", era)), nil)
 			w.home(first, spent)
 		}
 	})
@@ -310,22 +317,23 @@ func TestTheWayOutOfASplit(t *testing.T) {
 		backup := w.backUp(first)
 		w.home(misled, w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil))
 		w.stopAll()
-		kept, dropped := w.origin(backup), w.origin(w.backUp(misled))
+		w.declare(backup, first)
+		kept, dropped := w.named(first, backup), w.named(misled, w.backUp(misled))
 
 		var rival record.Roster
 		for _, m := range members[1:] {
-			signed := must(Declare(m.dir, m.seed, w.network, dropped, false))
+			signed := must(recovery.Declare(m.dir, m.seed, w.network, dropped, false))
 			signed.Signatures = append(signed.Signatures, rival.Signatures...)
 			rival = *signed
 		}
-		must(0, os.Remove(filepath.Join(hostile.dir, declarationFile)))
+		must(0, os.Remove(filepath.Join(hostile.dir, recovery.DeclarationFile)))
 		w.declare(backup, first, hostile)
 		w.declare(backup, first) // the same again does no harm
 		for _, m := range members[2:] {
-			if _, err := Declare(m.dir, m.seed, w.network, kept, false); err == nil {
+			if _, err := recovery.Declare(m.dir, m.seed, w.network, kept, false); err == nil {
 				t.Fatal("a member signed two rosters of one number unasked")
 			}
-			must(Declare(m.dir, m.seed, w.network, kept, true))
+			must(recovery.Declare(m.dir, m.seed, w.network, kept, true))
 		}
 		other := must(record.NewNetwork(w.network.Rosters(0)[0], rival))
 		must(0, host.WriteFile(filepath.Join(misled.dir, "data", "network.json"), other.File(), 0o600))
@@ -364,7 +372,7 @@ func TestAMemberCannotReplayAPortalsRequest(t *testing.T) {
 
 // solved returns a request for a voucher, with its puzzle solved for an epoch.
 func (w *world) solved(client record.Seed, epoch uint32) *message.Vouch {
-	v := record.Voucher{Key: client.Signer().Key(), Epoch: epoch, Effort: puzzle.Cheap.Effort, Era: w.network.Roster().Era}
+	v := w.network.Roster().Voucher(client.Signer().Key(), epoch, puzzle.Cheap.Effort)
 	beacon := w.directory(w.members[0], epoch).Header().Beacon
 	return &message.Vouch{Voucher: v, Solution: must(puzzle.Solve(w.t.Context(), v.Puzzle(w.network.ID(), beacon), puzzle.Cheap))}
 }
@@ -386,11 +394,11 @@ func TestAnOriginWithOtherKeysIsRefused(t *testing.T) {
 			sealed = append(sealed, sharedkey.Item{Member: m.ID, Data: forger.Seal(m.ID, m.ShareKey)})
 		}
 		for _, key := range []func(*state.State) *sharedkey.Key{(*state.State).Key, (*state.State).TagKey} {
-			s := must(ReadBackup(backup, w.network))
+			s := must(recovery.ReadBackup(backup, w.network))
 			*key(s) = genesis.DealtKey(w.network.Roster(), forger.Sharing(), sealed)
 			var origin bytes.Buffer
 			must(0, s.Save(&origin))
-			if _, err := Declare(honest.dir, honest.seed, w.network, origin.Bytes(), true); err == nil {
+			if _, err := recovery.Declare(honest.dir, honest.seed, w.network, recovery.NameEra(honest.dir, w.network, origin.Bytes(), time.Now()), true); err == nil {
 				t.Error("a member signed for a key that one operator had made")
 			}
 		}

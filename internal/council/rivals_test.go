@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.com/hopscotch/internal/council/recovery"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/keyspace/placement"
@@ -352,9 +353,9 @@ func TestARestoreGivesARosterNoRival(t *testing.T) {
 			t.Fatal("the restore does not learn of it")
 		}
 		for _, m := range members[:3] {
-			must(0, DeclareAmendment(m.dir, m.seed, w.network, w.origin(backup), *draft))
+			must(0, recovery.DeclareAmendment(m.dir, m.seed, w.network, w.origin(backup), *draft))
 		}
-		if _, err := Declare(first.dir, first.seed, w.network, w.origin(backup), false); err == nil {
+		if _, err := recovery.Declare(first.dir, first.seed, w.network, w.named(first, backup), false); err == nil {
 			t.Error("a member signs its rival too")
 		}
 		w.start(members...)
@@ -407,20 +408,20 @@ func TestAMemberThatLostItsDeclarationIsNotNew(t *testing.T) {
 		w.home(first, homeRequest)
 		w.stopAll()
 		backup, origin := w.backUp(first), filepath.Join(t.TempDir(), "origin")
-		must(0, os.WriteFile(origin, must(ReadOrigin(backup, w.network, nil)), 0o600))
+		must(0, os.WriteFile(origin, must(recovery.ReadOrigin(backup, w.network, nil)), 0o600))
 		w.declare(backup, members...)
 		w.start(members...)
 		w.awaitEra(first, 1)
 		w.judgesNothing(first, homeRequest)
 		for _, m := range members {
-			if signed := must(filepath.Glob(filepath.Join(m.dir, ledgerDir, chain(w.network), "signed"))); len(signed) > 0 {
+			if signed := must(filepath.Glob(filepath.Join(m.dir, ledgerDir, recovery.Chain(w.network), "signed"))); len(signed) > 0 {
 				t.Fatal("it may vote in an era of which no gateway knows")
 			}
 		}
 
 		w.keepDeposits(vault)
 		w.home(first, homeRequest)
-		if _, err := ReadOrigin(origin, w.network, nil); err == nil || !Superseded(backup, w.network) {
+		if _, err := recovery.ReadOrigin(origin, w.network, nil); err == nil || !recovery.Superseded(backup, w.network) {
 			t.Error("the same restore can be declared again")
 		}
 	})

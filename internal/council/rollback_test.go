@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/council/recovery"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
@@ -121,7 +122,7 @@ func TestAnAlteredBackupIsRefused(t *testing.T) {
 		time.Sleep(2 * askWhenStopped) // for the file of keys
 		w.stopAll()
 		backup := w.backUp(hostile)
-		must(ReadOrigin(w.backUp(hostile), w.network, nil)) // the control
+		must(recovery.ReadOrigin(w.backUp(hostile), w.network, nil)) // the control
 
 		victim, thief := keyOf("client", 5), keyOf("thief", 0)
 		for _, path := range must(filepath.Glob(filepath.Join(backup, "ledger", "*", "snapshot-*"))) {
@@ -133,13 +134,13 @@ func TestAnAlteredBackupIsRefused(t *testing.T) {
 			must(0, os.WriteFile(filepath.Join(filepath.Dir(path), name), data, 0o600))
 		}
 
-		origin, err := ReadOrigin(backup, w.network, nil)
+		origin, err := recovery.ReadOrigin(backup, w.network, nil)
 		var next *record.Roster
 		if err == nil {
-			next, err = Declare(honest.dir, honest.seed, w.network, origin, false)
+			next, err = recovery.Declare(honest.dir, honest.seed, w.network, recovery.NameEra(honest.dir, w.network, origin, time.Now()), false)
 		}
 		if err == nil {
-			_, stolen := must(ReadBackup(backup, w.network)).HomeOf(thief)
+			_, stolen := must(recovery.ReadBackup(backup, w.network)).HomeOf(thief)
 			t.Errorf("an honest operator signed era %d from an altered backup; a key that solved no puzzle has a home in it: %v", next.Era, stolen)
 		}
 	})
@@ -154,9 +155,9 @@ func TestAnAlteredOriginIsRefused(t *testing.T) {
 		hostile := w.members[1]
 		w.home(hostile, w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil))
 		w.stopAll()
-		file, path := must(ReadOrigin(w.backUp(hostile), w.network, nil)), filepath.Join(t.TempDir(), "origin")
+		file, path := must(recovery.ReadOrigin(w.backUp(hostile), w.network, nil)), filepath.Join(t.TempDir(), "origin")
 		victim, thief := keyOf("client", 5), keyOf("thief", 0)
-		bare, _ := splitOrigin(bytes.Replace(file, victim[:16], thief[:16], 1))
+		bare := bytes.Replace(w.origin(w.backUp(hostile)), victim[:16], thief[:16], 1)
 		for name, data := range map[string][]byte{
 			"":                     file,
 			"the origin":           bytes.Replace(file, victim[:16], thief[:16], 1),
@@ -164,10 +165,10 @@ func TestAnAlteredOriginIsRefused(t *testing.T) {
 			"it, leaving no proof": bare,
 		} {
 			must(0, os.WriteFile(path, data, 0o600))
-			if _, err := ReadOrigin(path, w.network, nil); (err == nil) != (name == "") {
+			if _, err := recovery.ReadOrigin(path, w.network, nil); (err == nil) != (name == "") {
 				t.Errorf("altering %q: %v", name, err)
 			}
-			must(ReadUncheckedOrigin(path, w.network, nil))
+			must(recovery.ReadUncheckedOrigin(path, w.network, nil))
 		}
 	})
 }
@@ -181,7 +182,7 @@ func TestABackupOfANewEraProvesItself(t *testing.T) {
 		m := w.members[1]
 		w.home(m, w.homeRequest(seedOf("client", 0), nil, nil))
 		m.stop()
-		if _, err := ReadOrigin(w.backUp(m), w.network, nil); err != nil {
+		if _, err := recovery.ReadOrigin(w.backUp(m), w.network, nil); err != nil {
 			t.Errorf("a backup of a member that has answered a client: %v", err)
 		}
 	})

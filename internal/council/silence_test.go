@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/council/recovery"
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
@@ -155,7 +156,7 @@ func TestNoMoveIsPaidForAsTheCouncilReturns(t *testing.T) {
 		w.keepReporting(seedOf("portal", 0))
 		w.home(m, w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil))
 		// The ledger has no time until the member's first report, which may come after that voucher. Without one this would be a founding.
-		for m.stop(); must(ReadBackup(w.backUp(m), w.network)).Now().UnixMilli() <= 0; m.stop() {
+		for m.stop(); must(recovery.ReadBackup(w.backUp(m), w.network)).Now().UnixMilli() <= 0; m.stop() {
 			w.start(m)
 			time.Sleep(reportTimeout)
 		}

@@ -337,7 +337,7 @@ func (w *world) epoch() uint32 { return w.network.Params().EpochAt(time.Now()) }
 
 // voucher signs a voucher as the first members would.
 func (w *world) voucher(key record.Key) *record.Voucher {
-	v := &record.Voucher{Key: key, Epoch: w.epoch(), Effort: w.network.Params().ClientEffort, Era: w.network.Roster().Era}
+	v := new(w.network.Roster().Voucher(key, w.epoch(), w.network.Params().ClientEffort))
 	for _, m := range w.members[:w.network.Rosters(0)[0].Threshold] {
 		v.Signatures = append(v.Signatures, record.Vote{Member: m.ID, Signature: m.seed.Signer().Sign(v.Statement(w.network.ID()))})
 	}

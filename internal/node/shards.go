@@ -18,6 +18,7 @@ import (
 func (n *node) followShards(ctx context.Context, source *directory.Source) {
 	p := n.Network.Params()
 	whole := map[uint32]bool{} // the epochs for which an honest member has told it its shards
+	era := n.Network.Roster().Era
 	directory.Follow(ctx, min(p.Epoch/2, 5*time.Minute), n.toFollow, func() bool {
 		fetched := true
 		// What it has only from other sources, or from its disk, it asks for again as the epoch comes near.
@@ -25,7 +26,23 @@ func (n *node) followShards(ctx context.Context, source *directory.Source) {
 			now := p.EpochAt(n.clock.Now())
 			return whole[epoch] || n.knows(epoch) && epoch != now && epoch != now+1
 		}
+		drop := func(r *replica.Replica, epoch uint32) {
+			delete(n.epochs, epoch)
+			delete(whole, epoch)
+			r.DropEpoch(epoch)
+		}
 		offered, _ := source.Refresh(ctx, done)
+		if newest := n.Network.Roster().Era; newest != era { // which may draw some directories again
+			era = newest
+			clear(whole)
+		}
+		n.change(func(r *replica.Replica, _ replica.Now) {
+			for _, shard := range r.Shards() {
+				if header := shard.Epoch().Header(); header.Void(n.Network) {
+					drop(r, header.Epoch)
+				}
+			}
+		})
 		for _, epoch := range offered {
 			if n.fetchShards(ctx, source, epoch) {
 				whole[epoch] = true
@@ -34,9 +51,7 @@ func (n *node) followShards(ctx context.Context, source *directory.Source) {
 		}
 		n.change(func(r *replica.Replica, _ replica.Now) {
 			for _, epoch := range directory.Outdated(n.sources, n.epochs) {
-				delete(n.epochs, epoch)
-				delete(whole, epoch)
-				r.DropEpoch(epoch)
+				drop(r, epoch)
 			}
 		})
 		host.Wake(n.toSync)

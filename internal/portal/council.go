@@ -108,9 +108,9 @@ func (p *portal) ask(ctx context.Context, to record.Peer, q message.Request, ans
 		return err
 	}
 	// After a restore, members refuse requests that are signed under an older roster. So fetch theirs.
-	if next := p.Network.Roster().Version + 1; reply.Status != message.OK && reply.Roster >= next {
+	if reply.Status != message.OK && reply.Roster >= p.Network.Settled() {
 		var newer message.Update
-		if reply, err := p.client.Ask(ctx, to, &message.AskUpdate{Roster: next}); err == nil && reply.Decode(&newer) == nil {
+		if reply, err := p.client.Ask(ctx, to, message.AskRosters(p.Network)); err == nil && reply.Decode(&newer) == nil {
 			_ = p.Network.Extend(newer.Rosters...) // a forgery changes nothing
 		}
 	}

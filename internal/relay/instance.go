@@ -276,12 +276,12 @@ func (in *instance) addRosters(rosters []record.Roster) (*record.Network, error)
 	return in.network, err
 }
 
-// rosterCount counts the versions of the roster that the relay has.
+// rosterCount counts the versions of the roster that the relay need not be sent.
 func (in *instance) rosterCount() uint32 {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if in.network == nil {
 		return 0
 	}
-	return in.network.Roster().Version + 1
+	return in.network.Settled()
 }

@@ -28,6 +28,10 @@ type seats struct {
 func (ss *seats) take(ctx context.Context, network *record.Network, offer *uplink.Seat) error {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
+	if s := ss.held[offer.Grant]; s != nil && s.shard.Epoch().Header().Void(network) { // It has other replicas now.
+		s.drop()
+		delete(ss.held, offer.Grant)
+	}
 	if ss.held[offer.Grant] != nil || ss.leaving || len(ss.held) >= 2*uplink.MaxSeats {
 		return nil
 	}

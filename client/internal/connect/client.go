@@ -161,16 +161,13 @@ func chooseNetwork(cfg Config, saved []record.Roster) (*record.Network, error) {
 		if len(saved) > 0 && saved[0].Hash() != cfg.Network.ID() {
 			return nil, other
 		}
-		if len(saved) > 0 { // The file may have rosters that a restore lost, and that the client has given up.
-			own, err := record.NewNetwork(saved[0], saved[1:]...)
-			if err == nil && own.PartsFrom(cfg.Network) > 0 {
-				if own.Roster().Era < cfg.Network.Roster().Era { // It is the client's that were lost.
-					return cfg.Network, nil
-				}
-				return own, nil
-			}
+		if len(saved) > 0 && saved[len(saved)-1].Era < cfg.Network.Roster().Era { // A restore may have lost the client's.
+			return cfg.Network, nil
 		}
-		return cfg.Network, cfg.Network.Extend(saved...)
+		if cfg.Network.Extend(saved...) != nil { // or the file's
+			return record.NewNetwork(saved[0], saved[1:]...)
+		}
+		return cfg.Network, nil
 	case len(saved) > 0:
 		if cfg.Link != nil && saved[0].Hash() != cfg.Link.Network {
 			return nil, other

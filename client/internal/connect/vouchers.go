@@ -42,7 +42,7 @@ var errTooOld = errors.New("this version of Hopscotch is too old to be given a r
 // but stay in the wallet until the council confirms it, in case the client's clock is wrong.
 func (c *Client) validIn(epoch uint32, v record.Voucher) bool {
 	roster := c.servers.Network().Roster()
-	return !v.Expired(roster.Params, epoch) && v.Era == roster.Era
+	return !v.Expired(roster.Params, epoch) && v.In(roster)
 }
 
 // earliestEpoch returns an epoch that has certainly begun.
@@ -256,7 +256,7 @@ func (c *Client) choosePuzzle(multiple int) (wallet.Puzzle, error) {
 		}
 	}
 	seed := record.NewSeed()
-	voucher := record.Voucher{Key: seed.Signer().Key(), Epoch: challenge.Number(), Effort: effort, Era: roster.Era}
+	voucher := roster.Voucher(seed.Signer().Key(), challenge.Number(), effort)
 	c.update(func() { c.drawn = seed })
 	return wallet.Puzzle{Spare: wallet.Spare{Seed: seed, Voucher: voucher}, Beacon: challenge.Beacon()}, nil
 }

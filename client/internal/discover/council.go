@@ -100,9 +100,6 @@ func (c *Client) askCouncil(ctx context.Context, roster *record.Roster, q counci
 		case refusalIsFinal && refusals >= threshold:
 			return ErrRefused
 		case len(hints) >= honest:
-			if roster.Era > 1 { // A member that was restored to an earlier era puts off this one's vouchers for ever.
-				c.rejoin(ctx)
-			}
 			return &RetryError{min(lookup.Hint(hints, honest), maxCouncilHint), NoCouncil}
 		case refusals+statuses[message.WrongEpoch] > 0:
 			request = q.request()
@@ -121,6 +118,9 @@ func (c *Client) noteRosterVersions(versions []uint32, honest int) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.newestRoster = max(c.newestRoster, versions[len(versions)-honest])
+		if len(c.network.Roster().Members) == 1 { // A restore may have lowered its version.
+			c.newestRoster = versions[len(versions)-honest]
+		}
 	}
 }
 
@@ -155,7 +155,7 @@ func (c *Client) Challenge(ctx context.Context) (*keyspace.Epoch, error) {
 // those that it gets even if there are too few, so that a retry needs only the rest.
 func (c *Client) Vouch(ctx context.Context, v *record.Voucher, solution []byte) error {
 	roster, statement := c.network.Roster(), v.Statement(c.network.ID())
-	request := &message.Vouch{Voucher: record.Voucher{Key: v.Key, Epoch: v.Epoch, Effort: v.Effort, Era: v.Era}, Solution: solution}
+	request := &message.Vouch{Voucher: record.Voucher{Key: v.Key, Epoch: v.Epoch, Effort: v.Effort, Era: v.Era, EraName: v.EraName}, Solution: solution}
 	v.Signatures = slices.DeleteFunc(slices.Clone(v.Signatures), func(vote record.Vote) bool {
 		_, current := roster.Member(vote.Member)
 		return !current

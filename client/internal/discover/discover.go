@@ -130,7 +130,7 @@ func (c *Client) Guards() []string {
 // their members may have signed it.
 func (c *Client) Header(ctx context.Context, number uint32) (*keyspace.Epoch, error) {
 	epoch := c.headers[number%2].Load()
-	if epoch != nil && epoch.Number() == number {
+	if epoch != nil && epoch.Number() == number && !epoch.Header().Void(c.network) {
 		return epoch, nil
 	}
 	err := c.askUpdate(ctx, c.gateways, message.AskUpdate{Epoch: number, Epochs: 1}, func(update *message.Update) (err error) {
@@ -158,7 +158,7 @@ func (c *Client) Shard(ctx context.Context, number uint32, secret record.Seed) (
 	}
 	region := epoch.RegionSecret(secret).Region()
 	shard := c.shard.Load()
-	if shard != nil && shard.Epoch().Number() == number && shard.Covers(region) {
+	if shard != nil && shard.Epoch().Header().Same(epoch.Header()) && shard.Covers(region) {
 		return shard, nil
 	}
 	err = c.gateways.send(ctx, &message.AskShard{Epoch: number, Index: epoch.ShardOf(region)}, timing{}, func(a *attempt) (err error) {

@@ -278,7 +278,7 @@ func (c *Client) gatewayTimes(ctx context.Context) []timebound.Sample {
 	ctx, cancel := context.WithTimeout(ctx, min(line.Patience(c.Line().RTT()), maxPoll))
 	defer cancel()
 	var times []timebound.Sample
-	all := c.gateways.poll(ctx, &message.AskUpdate{Roster: c.network.Roster().Version + 1}, 0, func(a *attempt) bool {
+	all := c.gateways.poll(ctx, message.AskRosters(c.network), 0, func(a *attempt) bool {
 		times = append(times, a.sample(a.reply))
 		return a.err == nil
 	})

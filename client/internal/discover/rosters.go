@@ -40,8 +40,7 @@ func Bootstrap(ctx context.Context, cfg Config, link record.Link) (*Client, erro
 // askUpdate asks one of g's gateways for new rosters, and for any headers that ask names.
 // It tries other gateways until accept takes an answer.
 func (c *Client) askUpdate(ctx context.Context, g *Gateways, ask message.AskUpdate, accept func(*message.Update) error) error {
-	ask.Roster = c.network.Roster().Version + 1
-	return g.send(ctx, &ask, timing{}, func(a *attempt) error {
+	return g.send(ctx, message.AskHeaders(c.network, ask.Epoch, ask.Epochs), timing{}, func(a *attempt) error {
 		var update message.Update
 		if err := a.reply.Decode(&update); err != nil {
 			return err
@@ -55,9 +54,9 @@ func (c *Client) askUpdate(ctx context.Context, g *Gateways, ask message.AskUpda
 
 // fetchRosters asks g's gateways for new rosters, until one has any. It reports whether one had.
 func (c *Client) fetchRosters(ctx context.Context, g *Gateways) bool {
-	have := c.network.Roster().Version
+	have := c.network.Roster()
 	err := c.askUpdate(ctx, g, message.AskUpdate{}, func(*message.Update) error {
-		if c.network.Roster().Version == have {
+		if c.network.Roster() == have {
 			return errIncomplete
 		}
 		return nil
@@ -69,59 +68,23 @@ func (c *Client) fetchRosters(ctx context.Context, g *Gateways) bool {
 func (c *Client) updateRosters(ctx context.Context) {
 	for c.rosterIsStale() || c.gateways.report.Load().roster > c.network.Roster().Version {
 		if !c.fetchRosters(ctx, c.gateways) {
-			c.rejoin(ctx) // and no more, or a gateway could offer the lost rosters again and again
 			return
 		}
 	}
 }
 
-// rejoin asks a council of one whether it still has the client's newest roster. A restore on one server may have
-// signed others of the same versions, which no gateway would offer. The client then takes those.
+// rejoin asks a council of one whether a restore has replaced any of the client's rosters, which the versions in replies would not show.
 func (c *Client) rejoin(ctx context.Context) {
 	ours := c.network.Roster()
-	if len(ours.Members) > 1 || ours.Version == 0 {
+	if c.network.Settled() > ours.Version {
 		return
 	}
-	page, ok := c.askMember(ctx, ours.Members[0], ours.Version)
-	if !ok || len(page) > 0 && page[0].Hash() == ours.Hash() {
-		return
-	}
-	live, err := record.NewNetwork(c.network.Rosters(0)[0])
-	for more := err == nil; more; {
-		next := live.Roster().Version + 1
-		if page, ok = c.askMember(ctx, ours.Members[0], next); !ok || live.Extend(page...) != nil {
-			return
+	r := &round{request: message.AskRosters(c.network), servers: peers(ours.Members), want: 1, timing: timing{usual: 200 * time.Millisecond, most: time.Second}}
+	_ = c.sendRound(ctx, r, func(_ int, reply message.Reply, _ timebound.Sample) { // It asks again before each puzzle.
+		if update := new(message.Update); reply.Decode(update) == nil {
+			_ = c.network.Extend(update.Rosters...)
 		}
-		more = live.Roster().Version+1 == next+message.MaxUpdateRosters
-	}
-	if err != nil || !c.network.Rejoin(live) && !(c.serves(ctx, ours.Members[0], live.Roster()) && c.network.GiveUp(ours, live)) {
-		return
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.newestRoster = 0
-}
-
-// serves reports whether a member speaks for the council, with a roster as its newest. It is asked to
-// vouch for no puzzle. One that is catching up, or waits for its operator, says to try later, and only one that serves refuses.
-func (c *Client) serves(ctx context.Context, m record.Member, newest *record.Roster) bool {
-	reply, ok := c.askAlone(ctx, m, &message.Vouch{})
-	return ok && reply.Status == message.Refused && reply.Roster == newest.Version
-}
-
-// askMember returns a member's rosters from one version on, as far as one reply holds them.
-func (c *Client) askMember(ctx context.Context, m record.Member, from uint32) (rosters []record.Roster, ok bool) {
-	var update message.Update
-	reply, ok := c.askAlone(ctx, m, &message.AskUpdate{Roster: from})
-	ok = ok && reply.Decode(&update) == nil
-	return update.Rosters, ok
-}
-
-// askAlone returns one member's reply, which no gateway can forge or replay.
-func (c *Client) askAlone(ctx context.Context, m record.Member, q message.Request) (answer message.Reply, ok bool) {
-	r := &round{request: q, servers: []record.Peer{m.Peer}, want: 1, timing: timing{usual: 200 * time.Millisecond, most: time.Second}}
-	err := c.sendRound(ctx, r, func(_ int, reply message.Reply, _ timebound.Sample) { answer, ok = reply, true })
-	return answer, ok && err == nil
+	})
 }
 
 // rosterIsStale reports whether the council has a roster that the client has not received.

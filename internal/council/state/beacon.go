@@ -98,6 +98,7 @@ func (s *State) addBeaconPart(from uint16, p BeaconPart) {
 	d.Draw.Parts = append(d.Draw.Parts, part)
 	if signature, err := bls.Combine(d.Draw.Parts, len(sharing)); err == nil {
 		d.Draw, d.Header.Beacon = draw{}, record.Sum("beacon", signature[:])
+		d.Header.Extension = s.network.Roster().EraMark()
 		d.Drawn = d.layOut() == nil
 	}
 }

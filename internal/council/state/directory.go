@@ -116,7 +116,7 @@ func (d *directory) layOut() error {
 	if err != nil {
 		return err
 	}
-	d.table = table.Signed(slices.Clone(d.Header.Signatures))
+	d.table = table.Marked(d.Header.Extension).Signed(slices.Clone(d.Header.Signatures))
 	d.Header = d.table.Header()
 	return nil
 }

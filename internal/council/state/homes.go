@@ -73,7 +73,7 @@ func (s *State) applyHomeRequest(c *message.HomeRequest) Outcome {
 // MayBeSpent reports whether the state could have forgotten that v was redeemed.
 func (s *State) MayBeSpent(v *record.Voucher) bool {
 	outlived := uint64(s.Epoch()) >= uint64(v.Epoch)+s.seating.Settings().Spent-1
-	return outlived || v.Era != s.network.Roster().Era
+	return outlived || !v.In(s.network.Roster())
 }
 
 // applyComplaint gives the complainant's home a successor if it needs one. It spends the

@@ -61,6 +61,16 @@ func (s *State) Tables() (tables []*placement.Table) {
 	return tables
 }
 
+// FirstUndrawn returns the first epoch, from the present one on, whose directory the state lacks.
+// The lost history may have issued that one, and any later one, to someone who hid it from the restore.
+func (s *State) FirstUndrawn(present uint32) uint32 {
+	epoch := max(present, s.Epoch())
+	for s.directories[epoch] != nil && s.directories[epoch].Drawn {
+		epoch++
+	}
+	return epoch
+}
+
 // BeginEra turns an origin into the first state of the era that a roster declares.
 // Nobody knows what the lost history did, so the state supposes the worst: every
 // older voucher was spent, and every free seat of every home was given away.
@@ -68,7 +78,14 @@ func (s *State) BeginEra(first *record.Roster) error {
 	if err := s.adopt(first); err != nil {
 		return err
 	}
-	s.seating.Restored(first.Era)
+	for _, d := range s.directories {
+		if d.table != nil && d.Header.Void(s.network) { // It lies beyond a gap, and adopt has taken its signatures.
+			d.Header.Extension = first.EraMark()
+			d.Drawn = d.layOut() == nil
+		}
+	}
+	eras := slices.CompactFunc(s.network.Rosters(0), func(a, b record.Roster) bool { return a.Era == b.Era })
+	s.seating.Restored(uint32(len(eras) - 1))
 	s.Key().Abandon()
 	s.TagKey().Abandon()
 	return nil

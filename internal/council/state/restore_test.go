@@ -40,7 +40,8 @@ func (x *table) beginEra(lost *table, epochs ...uint32) {
 		x.t.Error("the origin still lacks something")
 	}
 	first := *lost.network.Roster()
-	first.Version, first.Era, first.Signatures = first.Version+1, first.Era+1, nil
+	first.Version, first.FirstEpoch, first.Signatures = first.Version+1, x.FirstUndrawn(first.Params.EpochAt(x.time)), nil
+	first.Era, first.EraName = first.NewEra(x.time)
 	for _, m := range first.Members {
 		first.Signatures = append(first.Signatures, record.Vote{Member: m.ID, Signature: seedOf("member", int(m.ID)).Signer().Sign(first.Statement(x.network.ID()))})
 	}
@@ -134,5 +135,23 @@ func TestAnOriginsCeremonyIsAbandoned(t *testing.T) {
 	x.beginEra(lost)
 	if x.settle(nil, 1, 2, 3, 4); x.TagKey().Sharing().Key() != lost.TagKey().Sharing().Key() {
 		t.Error("the key was replaced")
+	}
+}
+
+// A hostile gateway alone had saved some directories, and hides them from the restore.
+func TestADirectoryThatWasHiddenFromARestoreIsVoid(t *testing.T) {
+	for firstHidden, shown := range map[uint32][]uint32{4: nil, 5: {4, 6}, 6: {4, 5}} {
+		lost, x := rewound(t, false)
+		x.beginEra(lost, shown...)
+		x = x.copied()
+		x.settle(nil, 1, 2, 3, 4)
+		for epoch := uint32(4); epoch <= 6; epoch++ {
+			must(x.header(epoch).Verify(x.network))
+			must(x.header(epoch).Verify(lost.network)) // for whoever has yet to hear of the restore
+			_, err := lost.header(epoch).Verify(x.network)
+			if kept := epoch < firstHidden; (err == nil) != kept || x.header(epoch).Same(lost.header(epoch)) != kept {
+				t.Errorf("with %v shown, the lost directory of epoch %d: %v", shown, epoch, err)
+			}
+		}
 	}
 }

@@ -32,7 +32,7 @@ func checkMembers(r record.Roster) error {
 // follow the newest roster. The council fills in when it was agreed.
 func Proposal(n *record.Network, next record.Roster) (record.Roster, error) {
 	next.Since, next.Signatures = n.Roster().Since, nil
-	next.Era, next.Origin = n.Roster().Era, n.Roster().Origin
+	next.Continue(n.Roster())
 	if err := n.Follows(next); err != nil {
 		return next, err
 	}

@@ -87,7 +87,7 @@ func (r *Replica) restore(item []byte, now Now) error {
 		return r.copyIn(item[1:], now)
 	case len(item) > 0 && item[0] == tagShard:
 		var shards control.NodeShards
-		if err := wire.Unmarshal(item[1:], &shards); err != nil {
+		if err := wire.Unmarshal(item[1:], &shards); err != nil || shards.Header.Void(r.network) {
 			return err
 		}
 		return r.AddShards(&shards, now)

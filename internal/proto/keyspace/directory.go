@@ -19,7 +19,7 @@ type Header struct {
 	Shards uint32
 	Root   record.Hash // of the RFC 6962 tree over the shards
 
-	Extension  record.Extension
+	Extension  record.Extension // begins with the EraMark of the council that drew it
 	Signatures []record.Vote
 }
 
@@ -46,9 +46,12 @@ func (h Header) Same(o Header) bool {
 	return h.Epoch == o.Epoch && h.Beacon == o.Beacon && h.Shards == o.Shards && h.Root == o.Root && h.Extension == o.Extension
 }
 
-// Verify checks the council's signatures.
+// Void reports whether a restore has given the epoch to a later era.
+func (h Header) Void(n *record.Network) bool { return n.Voided(h.Epoch, h.Extension) }
+
+// Verify checks the council's signatures, and that h is not Void.
 func (h Header) Verify(n *record.Network) (*Epoch, error) {
-	if h.Shards == 0 || !n.Certified(h.Epoch, h.Statement(n.ID()), h.Signatures) {
+	if h.Shards == 0 || h.Void(n) || !n.Certified(h.Epoch, h.Statement(n.ID()), h.Signatures) {
 		return nil, fmt.Errorf("directory for epoch %d: %w", h.Epoch, record.ErrForged)
 	}
 	return &Epoch{h}, nil

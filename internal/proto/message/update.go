@@ -17,6 +17,16 @@ type AskUpdate struct {
 	Roster uint32 // the first version wanted
 	Epoch  uint32 // the first header wanted
 	Epochs uint8  // how many; those that the server lacks are left out
+	Era    uint32 // that of the asker's newest roster. Those of later eras are wanted too
+}
+
+// AskRosters asks for the rosters that n lacks.
+func AskRosters(n *record.Network) *AskUpdate { return AskHeaders(n, 0, 0) }
+
+// AskHeaders is AskRosters, with the headers of some epochs.
+func AskHeaders(n *record.Network, first uint32, epochs uint8) *AskUpdate {
+	newest := n.Roster()
+	return &AskUpdate{Roster: newest.Version + 1, Era: newest.Era, Epoch: first, Epochs: epochs}
 }
 
 func (*AskUpdate) Kind() Kind { return KindUpdate }
@@ -25,6 +35,7 @@ func (a *AskUpdate) Code(c *wire.Codec) {
 	c.U32(&a.Roster)
 	c.U32(&a.Epoch)
 	c.U8(&a.Epochs)
+	c.U32(&a.Era)
 }
 
 // An Update holds rosters and headers, which the receiver must verify.

@@ -11,7 +11,9 @@ type Voucher struct {
 	Key    Key
 	Epoch  uint32 // whose beacon was the challenge
 	Effort uint32
-	Era    uint32 // a restore makes the vouchers and puzzles of earlier eras void
+	// A voucher and its puzzle are good in one era only.
+	Era     uint32
+	EraName EraName
 
 	Signatures []Vote
 }
@@ -20,7 +22,7 @@ func (v *Voucher) body(c *wire.Codec) {
 	v.Key.Code(c)
 	c.U32(&v.Epoch)
 	c.U32(&v.Effort)
-	c.U32(&v.Era)
+	CodeEra(c, &v.Era, &v.EraName)
 }
 
 func (v *Voucher) Code(c *wire.Codec) {

@@ -2,7 +2,6 @@ package record
 
 import (
 	"bytes"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -20,7 +19,7 @@ type Network struct {
 	extending sync.Mutex // held while rosters are verified, which readers need not wait for
 
 	mu    sync.RWMutex
-	chain []*Roster // only ever appended to, or replaced whole by Rejoin or GiveUp
+	chain []*Roster // only ever appended to, or replaced whole
 }
 
 // NewNetwork trusts the first roster, and verifies the others.
@@ -85,25 +84,11 @@ func (n *Network) rosters() []*Roster {
 // ID returns the hash of the first roster.
 func (n *Network) ID() Hash { return n.id }
 
-// EraID identifies the network since the council was last restored from a backup. Messages
-// that must not be replayed after a restore are signed under it instead of ID.
-func (n *Network) EraID() Hash {
-	return Sum("era", n.id[:], binary.BigEndian.AppendUint32(nil, n.Roster().Era))
-}
-
 // Recipient takes the place of ID in a request that is signed for one member in
 // the newest era, so that no member can pass it on to another.
 func (n *Network) Recipient(member Key) Hash {
 	era := n.EraID()
 	return Sum("recipient", era[:], member[:])
-}
-
-// AtEraStart returns a copy of the network as it was when its newest era began.
-func (n *Network) AtEraStart() *Network {
-	chain := n.rosters()
-	era := chain[len(chain)-1].Era
-	first := slices.IndexFunc(chain, func(r *Roster) bool { return r.Era == era })
-	return &Network{id: n.id, chain: slices.Clone(chain[:first+1])}
 }
 
 // Roster returns the newest roster.
@@ -133,78 +118,31 @@ func (n *Network) Rosters(from uint32) (list []Roster) {
 	return list
 }
 
-// Extend verifies and adds rosters, in order. It skips the versions that it already has.
+// Extend verifies and adds rosters, in order. It skips the versions that it already has,
+// unless a later era takes their place: see Settled.
 func (n *Network) Extend(rosters ...Roster) error {
 	n.extending.Lock()
 	defer n.extending.Unlock()
 	for _, r := range rosters {
-		if int64(r.Version) < int64(len(n.chain)) {
-			continue
+		chain := n.chain
+		if int64(r.Version) < int64(len(chain)) {
+			if r.Era <= chain[len(chain)-1].Era || r.Version < settled(chain) {
+				continue
+			}
+			chain = slices.Clone(chain[:r.Version])
 		}
-		next, err := successor(n.chain, r)
-		if err == nil && !n.chain[len(n.chain)-1].signed(Key.Verify, next.Signatures, next.Statement(n.id)) {
+		next, err := successor(chain, r)
+		if err == nil && !chain[len(chain)-1].signed(Key.Verify, next.Signatures, next.Statement(n.id)) {
 			err = ErrForged
 		}
 		if err != nil {
 			return fmt.Errorf("roster %d: %w", r.Version, err)
 		}
 		n.mu.Lock()
-		n.chain = append(n.chain, next)
+		n.chain = append(chain, next)
 		n.mu.Unlock()
 	}
 	return nil
-}
-
-// Rejoin gives up rosters that a council of one has lost, for live, which it has signed in their place since a restore.
-// It reports whether it did. The caller must have live from that member itself, in a reply that cannot be an old one.
-//
-// The member must have been the whole council since before the two chains parted. So nobody who was removed has a
-// say, and it gains no power: it could sign any next roster. The era never falls, nor does the version within one history.
-func (n *Network) Rejoin(live *Network) bool {
-	n.extending.Lock()
-	defer n.extending.Unlock()
-	theirs, fork := live.rosters(), n.PartsFrom(live)
-	ours, newest := n.chain[len(n.chain)-1], theirs[len(theirs)-1]
-	if fork < 1 || newest.Era < ours.Era || newest.Era == ours.Era && newest.Origin == ours.Origin {
-		return false
-	}
-	return n.replace(theirs, fork)
-}
-
-// GiveUp is Rejoin for a member that has shown, since lost became the newest roster, that it is serving with live.
-// Two restores from one backup have the same era and origin, so only that tells it from a member that is behind.
-func (n *Network) GiveUp(lost *Roster, live *Network) bool {
-	n.extending.Lock()
-	defer n.extending.Unlock()
-	theirs, fork := live.rosters(), n.PartsFrom(live)
-	if fork < 0 {
-		fork = len(theirs)
-	}
-	return n.Roster() == lost && live.Roster().Era > 0 && fork > 0 && fork < len(n.chain) && n.replace(theirs, fork)
-}
-
-// replace takes another chain, if one member has been the whole council since before the version at which that parts.
-func (n *Network) replace(theirs []*Roster, fork int) bool {
-	for _, r := range n.chain[fork-1:] {
-		if len(r.Members) != 1 || !sameCouncil(r, n.Roster()) {
-			return false
-		}
-	}
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.chain = slices.Clone(theirs)
-	return true
-}
-
-// PartsFrom returns the first version of which two networks have different rosters, or -1.
-func (n *Network) PartsFrom(other *Network) int {
-	ours, theirs := n.rosters(), other.rosters()
-	for v := range min(len(ours), len(theirs)) {
-		if ours[v].Hash() != theirs[v].Hash() {
-			return v
-		}
-	}
-	return -1
 }
 
 // Follows reports why r could not be the next roster, even if it were signed.
@@ -222,8 +160,8 @@ func successor(chain []*Roster, r Roster) (*Roster, error) {
 	if next.Version != last.Version+1 || next.Version >= MaxRosters || next.Since < last.Since {
 		return nil, fmt.Errorf("it does not follow version %d", last.Version)
 	}
-	if sameEra := next.Era == last.Era && next.Origin == last.Origin; !sameEra && next.Era != last.Era+1 {
-		return nil, fmt.Errorf("it neither continues era %d nor begins the next", last.Era)
+	if !next.SameEra(last) && next.Era <= last.Era {
+		return nil, fmt.Errorf("it neither continues era %d nor begins a later one", last.Era)
 	}
 	if a, b := last.Params, next.Params; !a.Genesis.Equal(b.Genesis) || a.Epoch != b.Epoch || a.Lease != b.Lease || a.Ahead != b.Ahead {
 		return nil, errors.New("genesis, epoch, lease and ahead can never change")

@@ -51,7 +51,7 @@ func from(t *placement.Table, answer func(*placement.Table) message.Reply) messa
 }
 
 func update(network *record.Network, tables Tables, q *message.AskUpdate) *message.Update {
-	rosters := network.Rosters(q.Roster)
+	rosters := network.Lacked(q.Roster, q.Era)
 	update := &message.Update{Rosters: rosters[:min(len(rosters), message.MaxUpdateRosters)]}
 	for i := range uint32(min(q.Epochs, message.MaxUpdateHeaders)) {
 		if t := tables(q.Epoch + i); t != nil {

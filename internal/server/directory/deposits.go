@@ -92,7 +92,7 @@ func (v *Vault) keep(from record.Key, d *control.Deposit) (*control.Deposit, err
 	if listed {
 		v.heard.Store(from, time.Now())
 	}
-	if !listed || v.source.saved.Load() < d.Roster {
+	if !listed || v.source.saved.Load().Version < d.Roster {
 		return nil, errors.New("the gateway has not saved that member's roster yet")
 	}
 	b, err := v.open(member.ID)

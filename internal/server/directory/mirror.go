@@ -85,11 +85,14 @@ func (m *Mirror) reconsider() {
 	}
 }
 
-// Table returns an epoch's directory, or nil.
+// Table returns an epoch's directory, or nil if it has none, or only one that a restore has voided.
 func (m *Mirror) Table(epoch uint32) *placement.Table {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return m.tables[epoch]
+	if t := m.tables[epoch]; t != nil && !t.Header().Void(m.source.Network) {
+		return t
+	}
+	return nil
 }
 
 // compare raises the alarm if h is a second certified header for its epoch. The
@@ -112,8 +115,10 @@ func (m *Mirror) Check() error {
 	if m.Ahead() < 0 {
 		return m.source.WhyNoDirectory()
 	}
-	if h := m.forked.Load(); h != nil && m.Table(h.Epoch) != nil {
-		return ErrForked
+	if h := m.forked.Load(); h != nil {
+		if held := m.Table(h.Epoch); held != nil && !held.Header().Same(*h) && !h.Void(m.source.Network) {
+			return ErrForked
+		}
 	}
 	return m.source.CheckDisk()
 }
@@ -163,7 +168,7 @@ func (m *Mirror) WatchRosters(ctx context.Context) {
 	for host.Sleep(ctx, rosterInterval) {
 		round, cancel := context.WithTimeout(ctx, rosterInterval)
 		var offers sync.WaitGroup
-		for a := range s.Client.AskAll(round, s.Client.Council(), &message.AskUpdate{Roster: s.Network.Roster().Version + 1}) {
+		for a := range s.Client.AskAll(round, s.Client.Council(), message.AskRosters(s.Network)) {
 			if a.Err == nil {
 				_, _ = s.takeUpdate(a.Reply) // A bad answer adds nothing.
 				if offer := NextRoster(s.Network, a.Reply); offer != nil {

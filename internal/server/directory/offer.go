@@ -32,7 +32,7 @@ func (m *Mirror) Supply(ctx context.Context, g record.Gateway, portal record.Sig
 
 	first, end := s.window()
 	var has message.Update
-	reply, err := c.Ask(ctx, &message.AskUpdate{Roster: s.Network.Roster().Version + 1, Epoch: first, Epochs: uint8(end - first)})
+	reply, err := c.Ask(ctx, message.AskHeaders(s.Network, first, uint8(end-first)))
 	if err := errors.Join(err, reply.Decode(&has)); err != nil {
 		return err
 	}

@@ -17,7 +17,7 @@ import (
 
 // FetchRosters asks every member, and some gateways, for later rosters.
 func (s *Source) FetchRosters(ctx context.Context) {
-	q := &message.AskUpdate{Roster: s.Network.Roster().Version + 1}
+	q := message.AskRosters(s.Network)
 	s.Fetch(ctx, q, record.MaxMembers+maxGateways, func(reply message.Reply) error {
 		_, err := s.takeUpdate(reply)
 		return err
@@ -51,7 +51,7 @@ func (s *Source) collect(ctx context.Context, g record.Gateway, tables map[uint3
 	defer cancel()
 	roster := s.Network.Roster()
 	first := max(roster.Params.EpochAt(s.Clock.Now()), 1) - 1
-	reply, err := s.askGateway(ctx, g, &message.AskUpdate{Roster: roster.Version + 1, Epoch: first, Epochs: message.MaxUpdateHeaders})
+	reply, err := s.askGateway(ctx, g, message.AskHeaders(s.Network, first, message.MaxUpdateHeaders))
 	if err != nil {
 		return err
 	}
@@ -60,7 +60,7 @@ func (s *Source) collect(ctx context.Context, g record.Gateway, tables map[uint3
 		return err
 	}
 	for _, h := range headers {
-		for tables[h.Epoch] == nil {
+		for tables[h.Epoch] == nil && !h.Void(s.Network) {
 			if reply, err = s.askGateway(ctx, g, &control.AskDirectory{Epoch: h.Epoch}); err != nil {
 				return err
 			}

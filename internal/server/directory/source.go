@@ -51,10 +51,10 @@ const (
 // that, from gateways. It is for one goroutine, except where a method says otherwise.
 type Source struct {
 	Config
-	saving     sync.Mutex    // is held to change saved
-	saved      atomic.Uint32 // the newest roster on disk
-	clockSaved time.Time     // what the clock showed when it was last saved
-	eraSaved   uint32        // and in which era
+	saving     sync.Mutex                    // is held to change saved
+	saved      atomic.Pointer[record.Roster] // the newest roster on disk
+	clockSaved time.Time                     // what the clock showed when it was last saved
+	eraSaved   uint32                        // and in which era
 
 	writing sync.Mutex        // guards unsaved, and is held while those files are written
 	unsaved map[string][]byte // by name, the files whose last write failed
@@ -70,11 +70,12 @@ type Source struct {
 // restores the clock, so that a server can restart while the council is down.
 func NewSource(cfg Config) *Source {
 	s := &Source{Config: cfg, unsaved: map[string][]byte{}}
+	s.saved.Store(&cfg.Network.Rosters(0)[0])
 	cfg.Clock.Restore(s.load(clockFile))
 	s.restoreFloor()
 	if cached, err := record.ParseNetwork(s.load(rostersFile)); err == nil && cached.ID() == cfg.Network.ID() {
 		if cfg.Network.Extend(cached.Rosters(0)...) == nil {
-			s.saved.Store(cached.Roster().Version)
+			s.saved.Store(cached.Roster())
 		}
 	}
 	return s
@@ -143,8 +144,9 @@ func (s *Source) CheckDisk() error { return s.disk.Check() }
 func (s *Source) SaveRosters() {
 	s.saving.Lock()
 	defer s.saving.Unlock()
-	if version := s.Network.Roster().Version; version != s.saved.Load() && s.save(rostersFile, s.Network.File()) {
-		s.saved.Store(version)
+	newest, saved := s.Network.Roster(), s.saved.Load()
+	if (newest.Version != saved.Version || newest.Era != saved.Era) && s.save(rostersFile, s.Network.File()) {
+		s.saved.Store(newest)
 	}
 }
 
@@ -170,7 +172,7 @@ func (s *Source) Refresh(ctx context.Context, have func(epoch uint32) bool) (off
 	for first < end && have(first) {
 		first++
 	}
-	headers = s.askForUpdates(ctx, &message.AskUpdate{Roster: s.Network.Roster().Version + 1, Epoch: first, Epochs: uint8(end - first)})
+	headers = s.askForUpdates(ctx, message.AskHeaders(s.Network, first, uint8(end-first)))
 	s.anyOffered.Store(len(headers) > 0)
 	for epoch := first; epoch < end; epoch++ {
 		if !have(epoch) && slices.ContainsFunc(headers, func(h keyspace.Header) bool { return h.Epoch == epoch }) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"time"
 
@@ -30,7 +31,7 @@ func Fetch(ctx context.Context, link record.Link, dial gatewayhttp.Dialer) (*rec
 	calls.Wait()
 	var newest *record.Network
 	for i, n := range networks {
-		if errs[i] == nil && (newest == nil || n.Roster().Version > newest.Roster().Version) {
+		if errs[i] == nil && (newest == nil || cmp.Or(cmp.Compare(n.Roster().Era, newest.Roster().Era), cmp.Compare(n.Roster().Version, newest.Roster().Version)) > 0) {
 			newest = n
 		}
 	}
@@ -45,7 +46,7 @@ func fetchFrom(ctx context.Context, c *gatewayhttp.Client, id record.Hash) (*rec
 	defer c.Close()
 	for rosters := []record.Roster(nil); ; {
 		var page message.Update
-		reply, err := c.Ask(ctx, &message.AskUpdate{Roster: uint32(len(rosters))})
+		reply, err := c.Ask(ctx, &message.AskUpdate{Roster: uint32(len(rosters)), Era: math.MaxUint32})
 		if err := cmp.Or(err, reply.Decode(&page)); err != nil {
 			return nil, err
 		}

@@ -172,7 +172,7 @@ func Amend(n *record.Network, params record.Params, add []Descriptor, remove []s
 	if !next.HasFourthRules() {
 		next.Extension = record.FourthRules
 	}
-	next.Era, next.Origin = n.Roster().Era, n.Roster().Origin
+	next.Continue(n.Roster())
 	if len(Changes(n.Roster(), &next)) == 0 {
 		return next, ErrUnchanged
 	}
@@ -206,6 +206,9 @@ func Describe(r *record.Roster) (lines []string) {
 	}
 	if r.Era > 0 || r.Origin != (record.Hash{}) {
 		lines = append(lines, fmt.Sprintf("era %d, restored from the origin %v", r.Era, r.Origin))
+	}
+	if r.EraName != (record.EraName{}) || r.FirstEpoch > 0 {
+		lines = append(lines, fmt.Sprintf("the era is named %v, and draws the directories from epoch %d on", r.EraName, r.FirstEpoch))
 	}
 	if r.Extension == record.SecondRules {
 		lines = append(lines, "the council follows the second set of rules")

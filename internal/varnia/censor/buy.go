@@ -92,7 +92,7 @@ func (c *campaign) solve() (clienttest.Spare, error) {
 		return clienttest.Spare{}, err
 	}
 	spare := clienttest.Spare{Seed: record.NewSeed()}
-	spare.Voucher = record.Voucher{Key: spare.Seed.Signer().Key(), Epoch: challenge.Number(), Effort: params.ClientEffort, Era: c.Network.Roster().Era}
+	spare.Voucher = c.Network.Roster().Voucher(spare.Seed.Signer().Key(), challenge.Number(), params.ClientEffort)
 	price := puzzle.Price{MemoryKiB: params.PuzzleKiB, Effort: params.ClientEffort}
 	solution, err := puzzle.Solve(c.ctx, spare.Voucher.Puzzle(c.Network.ID(), challenge.Beacon()), price)
 	if err == nil {

@@ -215,7 +215,9 @@ func parseVoucher(raw []byte) (*voucher, error) {
 	v := &voucher{key: r.hash()}
 	r.take(4) // epoch
 	v.effort = r.u32()
-	r.take(4) // era
+	if era := r.u32(); era >= 1<<30 {
+		r.take(16) // its name
+	}
 	v.body = r.since(0)
 	v.votes = r.votes()
 	return v, r.done()

@@ -31,7 +31,7 @@ func (w *world) stepClients(faulty bool) {
 func (w *world) newClient() *client {
 	p := w.network.Params()
 	epoch := p.EpochAt(w.now) + w.rng.Uint32N(2)
-	c := &client{voucher: record.Voucher{Key: keyOf("client", len(w.clients)), Epoch: epoch, Effort: p.ClientEffort, Era: w.network.Roster().Era}}
+	c := &client{voucher: w.network.Roster().Voucher(keyOf("client", len(w.clients)), epoch, p.ClientEffort)}
 	w.clients = append(w.clients, c)
 	return c
 }

@@ -122,7 +122,9 @@ func (w *world) restore() {
 	origin := must(state.Load(w.network, c.backup))
 	must(origin.Recall(w.network, published))
 	first := *w.network.Roster()
-	first.Version, first.Era, first.Signatures = first.Version+1, first.Era+1, nil
+	first.Version, first.FirstEpoch, first.Signatures = first.Version+1, origin.FirstUndrawn(p.EpochAt(w.now)), nil
+	first.Era, _ = first.NewEra(w.now)
+	first.EraName = record.EraName{byte(w.Restores)} // so that a run repeats
 	for i, seed := range c.seeds[:threshold] {
 		first.Signatures = append(first.Signatures, record.Vote{Member: uint16(i + 1), Signature: seed.Signer().Sign(first.Statement(w.network.ID()))})
 	}

@@ -12,7 +12,7 @@ import (
 	"sync"
 	"time"
 
-	"example.com/hopscotch/internal/council"
+	"example.com/hopscotch/internal/council/recovery"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/varnia/plan"
 	"example.com/hopscotch/internal/varnia/scenario"
@@ -127,7 +127,7 @@ func (m *machine) declareFirst(ctx context.Context, r *restore) (first *plan.Mem
 		if err := copyDir(copied, filepath.Join(m.dirOf(member), "data")); err != nil {
 			return nil, "", err
 		}
-		s, err := council.ReadBackup(copied, m.rostersIn(copied))
+		s, err := recovery.ReadBackup(copied, m.rostersIn(copied))
 		if err != nil {
 			continue // it has no data
 		}

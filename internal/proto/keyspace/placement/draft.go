@@ -30,9 +30,9 @@ func (d *Draft) Statement(network record.Hash) []byte {
 // Same reports whether two drafts say the same, whoever has signed them.
 func (d *Draft) Same(o *Draft) bool { return d.Era == o.Era && d.Header.Same(o.Header) }
 
-// Certified checks the council's signatures.
+// Certified checks the council's signatures, and that no restore has voided the draft.
 func (d *Draft) Certified(n *record.Network) bool {
-	return n.Certified(d.Header.Epoch, d.Statement(n.ID()), d.Header.Signatures)
+	return !d.Header.Void(n) && n.Certified(d.Header.Epoch, d.Statement(n.ID()), d.Header.Signatures)
 }
 
 // Verify checks the signatures and the nodes, and returns the table that has yet to be signed.

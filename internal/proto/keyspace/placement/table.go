@@ -56,8 +56,7 @@ func (d *Directory) table() (*Table, error) {
 	if h := t.directory.Header; h.Root != d.Header.Root {
 		return nil, fmt.Errorf("nodes of epoch %d: %w", h.Epoch, record.ErrForged)
 	}
-	t.directory.Header.Extension = d.Header.Extension
-	return t, nil
+	return t.Marked(d.Header.Extension), nil
 }
 
 // A Table is a directory with its shards and their tree computed, ready to make proofs. It never changes.
@@ -115,6 +114,13 @@ func (t *Table) shard(index uint32) keyspace.Proof {
 		p.Replicas = append(p.Replicas, t.directory.Nodes[n])
 	}
 	return p
+}
+
+// Marked returns the table with an extension in its header.
+func (t *Table) Marked(extension record.Extension) *Table {
+	marked := *t
+	marked.directory.Header.Extension = extension
+	return &marked
 }
 
 // Signed returns the table with the council's signatures in its header.

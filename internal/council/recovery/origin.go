@@ -1,4 +1,4 @@
-package council
+package recovery
 
 import (
 	"bytes"
@@ -30,6 +30,7 @@ func proofOf(x *ledger.Extract, drafts *placement.Drafts) wire.Coder {
 
 // splitOrigin returns the parts of an origin file. One that was made unchecked has no proof.
 func splitOrigin(file []byte) (origin, proof []byte) {
+	file, _, _ = cutEra(file)
 	rest, marked := bytes.CutSuffix(file, []byte(proofMark))
 	end := len(rest) - 8
 	if !marked || end < 0 || binary.BigEndian.Uint64(rest[end:]) > uint64(end) {
@@ -44,7 +45,7 @@ func newestEra(n *record.Network, held func(chain string) bool) (*record.Network
 	rosters := n.Rosters(0)
 	for last := range slices.Backward(rosters) {
 		known, err := record.NewNetwork(rosters[0], rosters[1:last+1]...)
-		if err != nil || held(chain(known)) {
+		if err != nil || held(Chain(known)) {
 			return known, err
 		}
 	}
@@ -53,7 +54,7 @@ func newestEra(n *record.Network, held func(chain string) bool) (*record.Network
 
 // openBackup returns the ledger's folder in a copy of a member's data directory, and the newest era in that.
 func openBackup(data string, n *record.Network) (dir string, known *record.Network, err error) {
-	dir = filepath.Join(data, filepath.Base(ledgerDir))
+	dir = filepath.Join(data, filepath.Base(LedgerDir))
 	known, err = newestEra(n, func(chain string) bool {
 		_, err := os.Stat(filepath.Join(dir, chain))
 		return err == nil
@@ -95,8 +96,8 @@ func ReadBackup(data string, n *record.Network) (*state.State, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &machine{known: known, applied: func(*state.Effects) {}}
-	_, err = ledger.Export(dir, chain(known), m)
+	m := &replay{known: known}
+	_, err = ledger.Export(dir, Chain(known), m)
 	return m.state, err
 }
 
@@ -107,7 +108,7 @@ func ReadOrigin(path string, n *record.Network, published []*placement.Table, dr
 	if isDir(path) {
 		dir, known, err := openBackup(path, n)
 		if err == nil {
-			x, err = ledger.ReadExtract(dir, chain(known), consensusKeys(n.Roster()))
+			x, err = ledger.ReadExtract(dir, Chain(known), ConsensusKeys(n.Roster()))
 		}
 		if err != nil {
 			return nil, err
@@ -178,8 +179,8 @@ func originFrom(x *ledger.Extract, n *record.Network, published []*placement.Tab
 	if err != nil {
 		return nil, err
 	}
-	m := &machine{known: known, applied: func(*state.Effects) {}}
-	if err := x.Replay(consensusKeys(n.Roster()), m); err != nil {
+	m := &replay{known: known}
+	if err := x.Replay(ConsensusKeys(n.Roster()), m); err != nil {
 		return nil, err
 	}
 	return recall(m.state, n, published, drafts...)
@@ -195,7 +196,8 @@ func recall(s *state.State, n *record.Network, published []*placement.Table, dra
 	return origin.Bytes(), err
 }
 
-func consensusKeys(r *record.Roster) (keys []ledger.Key) {
+// ConsensusKeys returns those of a roster's members.
+func ConsensusKeys(r *record.Roster) (keys []ledger.Key) {
 	for _, member := range r.Members {
 		keys = append(keys, ledger.Key(member.ConsensusKey))
 	}

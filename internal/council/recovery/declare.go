@@ -1,0 +1,197 @@
+// Package recovery is how the council survives disks that go back or are lost:
+//
+//   - origin.go: making, from a backup, the state that a new era begins with, and checking another operator's
+//   - declare.go: naming that era, and signing the roster that begins it
+//
+// It trusts a threshold of operators together. It trusts no backup that cannot prove itself.
+package recovery
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"example.com/hopscotch/internal/council/ledger"
+	"example.com/hopscotch/internal/council/state"
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/proto/record"
+)
+
+// Files in a member's directory. The first three are not in data, which operators wipe and put back.
+const (
+	DeclarationFile = "restore.json"
+	RostersFile     = "restore-from" // the network file that the declaration follows, or in which it has passed
+	keysFile        = "council-keys"
+	LedgerDir       = "data/ledger"
+)
+
+// An origin file ends with the number and the name of the era that it is for, and eraMark.
+const eraMark = "hopscotch era"
+
+// withEra returns an origin file that is for an era.
+func withEra(file []byte, era uint32, name record.EraName) []byte {
+	file, _, _ = cutEra(file)
+	return slices.Concat(file, binary.BigEndian.AppendUint32(nil, era), name[:], []byte(eraMark))
+}
+
+// cutEra reverses withEra. The era is 0 if the file names none.
+func cutEra(file []byte) (rest []byte, era uint32, name record.EraName) {
+	rest, marked := bytes.CutSuffix(file, []byte(eraMark))
+	start := len(rest) - 4 - len(name)
+	if !marked || start < 0 {
+		return file, 0, name
+	}
+	return rest[:start], binary.BigEndian.Uint32(rest[start:]), record.EraName(rest[start+4:])
+}
+
+// NameEra makes an origin file ready for Declare. The first operator draws the era, and the others take it from the file.
+// A council of one always draws its own, since the file may have begun an era before.
+func NameEra(dir string, n *record.Network, file []byte, now time.Time) []byte {
+	if _, era, _ := cutEra(file); era != 0 && len(n.Roster().Members) > 1 {
+		return file
+	}
+	origin, _ := splitOrigin(file)
+	if earlier, _ := ReadRoster(dir, DeclarationFile, n); earlier != nil && earlier.Origin == sha256.Sum256(origin) {
+		return withEra(file, earlier.Era, earlier.EraName) // The command is being repeated.
+	}
+	era, name := n.Roster().NewEra(now)
+	return withEra(file, era, name)
+}
+
+// Declare signs, for the member in dir, the roster that begins the next era from a file that NameEra has returned.
+// Two rosters of one version could both pass, so it signs a second only if told to replace the first.
+func Declare(dir string, seed record.Seed, n *record.Network, origin []byte, replace bool) (*record.Roster, error) {
+	next := *n.Roster()
+	self, listed := next.MemberByKey(seed.Signer().Key())
+	if !listed {
+		return nil, fmt.Errorf("the key in %s is not on the council: check --dir", dir)
+	}
+	if _, next.Era, next.EraName = cutEra(origin); next.Era <= n.Roster().Era {
+		return nil, errors.New("the origin is for no new era: if the restore has not passed already, make a new origin from the copy")
+	}
+	origin, _ = splitOrigin(origin)
+	s, err := state.Load(n, origin)
+	if err != nil {
+		return nil, err
+	}
+	if noted, err := os.ReadFile(filepath.Join(dir, keysFile)); err == nil && !bytes.Equal(noted, PublicKeys(s)) {
+		return nil, fmt.Errorf("the backup does not have the council's keys, which are in %s: trust neither it nor whoever made it", keysFile)
+	}
+	next.Version, next.Origin = next.Version+1, sha256.Sum256(origin)
+	next.FirstEpoch = s.FirstUndrawn(next.Params.EpochAt(time.Unix(int64(next.Era), 0)))
+	earlier, err := ReadRoster(dir, DeclarationFile, n)
+	if err != nil && !replace {
+		return nil, fmt.Errorf("%w. It may have declared another origin: see --replace, and the operating guide", err)
+	}
+	repeated := earlier != nil && earlier.Hash() == next.Hash()
+	if earlier != nil && !repeated && !replace {
+		return nil, fmt.Errorf("this member has declared origin %v for era %d, which may yet pass: see --replace, and the operating guide", earlier.Origin, earlier.Era)
+	}
+	add := ledger.AddOrigin
+	if repeated {
+		add = ledger.PutBackOrigin // The declaration outlasts the data.
+	}
+	if _, err := add(filepath.Join(dir, LedgerDir), origin); err != nil {
+		return nil, err
+	}
+	next.Signatures = []record.Vote{{Member: self.ID, Signature: seed.Signer().Sign(next.Statement(n.ID()))}}
+	return &next, saveDeclaration(dir, n, next)
+}
+
+// DeclareAmendment is Declare for an amendment that the lost history may have signed. It must pass before
+// any restore, which would otherwise be its rival. The origin is only checked, and must be made again afterwards.
+func DeclareAmendment(dir string, seed record.Seed, n *record.Network, origin []byte, next record.Roster) error {
+	self, listed := n.Roster().MemberByKey(seed.Signer().Key())
+	if !listed {
+		return fmt.Errorf("the key in %s is not on the council: check --dir", dir)
+	}
+	origin, _ = splitOrigin(origin)
+	s, err := state.Load(n, origin)
+	if err != nil {
+		return err
+	}
+	if !s.Key().CanPassTo(&next) || !s.TagKey().CanPassTo(&next) {
+		return errors.New("an amendment may have passed that keeps too few of the backup's members: use a newer copy, or see --replace, and the operating guide")
+	}
+	if earlier, err := ReadRoster(dir, DeclarationFile, n); err != nil {
+		return err
+	} else if earlier != nil && earlier.Hash() != next.Hash() {
+		return errors.New("an amendment may have passed, and this member has declared its rival: see --replace, and the operating guide")
+	}
+	next.Signatures = []record.Vote{{Member: self.ID, Signature: seed.Signer().Sign(next.Statement(n.ID()))}}
+	return saveDeclaration(dir, n, next)
+}
+
+// saveDeclaration makes next durable, and before it the rosters that it follows. The member may have
+// lost those with its data, and the gateways that it still knows may all have been replaced.
+func saveDeclaration(dir string, n *record.Network, next record.Roster) error {
+	if err := host.WriteFile(filepath.Join(dir, RostersFile), n.File(), 0o600); err != nil {
+		return err
+	}
+	return host.WriteJSON(filepath.Join(dir, DeclarationFile), next, 0o600)
+}
+
+// PublicKeys returns the council's two keys as text, or nil until both are made.
+func PublicKeys(s *state.State) []byte {
+	if s.Key().Public() == nil || s.TagKey().Public() == nil {
+		return nil
+	}
+	return fmt.Appendf(nil, "%x\n%x\n", s.Key().Public(), s.TagKey().Public())
+}
+
+// ReadRoster returns the roster in one of the operator's files, if that is yet to pass.
+// It fails if there is such a file, and it cannot be read.
+func ReadRoster(dir, name string, n *record.Network) (*record.Roster, error) {
+	path, next := filepath.Join(dir, name), new(record.Roster)
+	file, err := os.ReadFile(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	}
+	if err == nil {
+		err = json.Unmarshal(file, next)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("cannot read %s (%w): give it to the member's user, or run the command that wrote it again", name, err)
+	}
+	if next.Version <= n.Roster().Version {
+		return nil, nil
+	}
+	return next, nil
+}
+
+// Declared returns what the operator of the member in dir has declared, if that is yet to pass. Once it has passed,
+// that is durable before the result is nil, so no later restore takes it for one that is being repeated.
+func Declared(dir string, n *record.Network) (*record.Roster, error) {
+	next, err := ReadRoster(dir, DeclarationFile, n)
+	if next != nil || err != nil {
+		return next, err
+	}
+	path := filepath.Join(dir, RostersFile)
+	file, _ := os.ReadFile(path) // Only a member that has declared something has one.
+	var kept []record.Roster
+	if json.Unmarshal(file, &kept) == nil && len(kept) > 0 && kept[len(kept)-1].Era < n.Roster().Era {
+		err = host.WriteFile(path, n.File(), 0o600)
+	}
+	return nil, err
+}
+
+// AddDeclaredRosters adds those that the member in dir keeps beside its declaration, as far as they verify.
+func AddDeclaredRosters(dir string, n *record.Network) {
+	addRosters(filepath.Join(dir, RostersFile), n)
+}
+
+// NoteKeys writes down the council's PublicKeys, once. Declare checks an origin against them,
+// so that whoever made the origin cannot put in keys of their own.
+func NoteKeys(dir string, keys []byte) {
+	path := filepath.Join(dir, keysFile)
+	if _, err := os.Stat(path); err != nil && keys != nil {
+		_ = host.WriteFile(path, keys, 0o600) // The caller keeps trying.
+	}
+}
