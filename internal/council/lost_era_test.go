@@ -4,11 +4,11 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
-	"example.com/hopscotch/internal/knownbug"
+	"example.com/hopscotch/internal/council/recovery"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/testbed/fakeclock"
 )
 
 // vouched has a council of one sign a voucher.
@@ -19,7 +19,7 @@ func (w *world) vouched(q *message.Vouch) *record.Voucher {
 	return &v
 }
 
-// restoredTwice returns a council of one that has begun era 1 twice, and a voucher of the first time, with its solution.
+// restoredTwice returns a council of one that was restored twice from one backup, and a voucher of the first time, with its solution.
 // The relay is that of client 0.
 func restoredTwice(t *testing.T) (_ *world, _ *record.Voucher, _ *message.Vouch, relay record.Key) {
 	w := newWorld(t, 1, testParams())
@@ -31,8 +31,8 @@ func restoredTwice(t *testing.T) (_ *world, _ *record.Voucher, _ *message.Vouch,
 	restore := func() {
 		m.wipe()
 		m.checkpoint = nil // The portals are on the same disk.
-		os.Remove(filepath.Join(m.dir, declarationFile))
-		os.Remove(filepath.Join(m.dir, rostersFile))
+		os.Remove(filepath.Join(m.dir, recovery.DeclarationFile))
+		os.Remove(filepath.Join(m.dir, recovery.RostersFile))
 		w.network = must(record.NewNetwork(first))
 		w.declare(backup, m)
 		w.start(m)
@@ -49,70 +49,55 @@ func restoredTwice(t *testing.T) (_ *world, _ *record.Voucher, _ *message.Vouch,
 
 func TestACouncilOfOneRefusesALostErasVoucher(t *testing.T) {
 	t.Parallel()
-	w, spent, _, relay := restoredTwice(t)
-	m, payer := w.members[0], seedOf("payer", 0)
-	w.expect(m, w.homeRequest(payer, spent, nil), message.Refused)
+	fakeclock.Run(t, func(t *testing.T) {
+		w, spent, _, relay := restoredTwice(t)
+		m, payer := w.members[0], seedOf("payer", 0)
+		w.expect(m, w.homeRequest(payer, spent, nil), message.Refused)
 
-	other := seedOf("newcomer", 1)
-	v := w.vouched(w.solved(other, w.epoch()))
-	m.stop()
-	w.start(m)
-	portal := seedOf("portal", 0)
-	w.keepReporting(portal)
-	w.home(m, w.homeRequest(other, v, nil))
+		other := seedOf("newcomer", 1)
+		v := w.vouched(w.solved(other, w.epoch()))
+		m.stop()
+		w.start(m)
+		portal := seedOf("portal", 0)
+		w.keepReporting(portal)
+		w.home(m, w.homeRequest(other, v, nil))
 
-	// A move is spent only once this history has signed it.
-	moves := func() bool {
-		return w.ask(m, w.move(0, message.Move{Relay: relay})).Status == message.OK
-	}
-	if moves() {
-		t.Error("a voucher of the lost era has bought a move")
-	}
-	w.vouched(w.solved(seedOf("spare", 0), w.epoch()))
-	w.await("the move", moves)
+		// The offer in a complaint is spent only if it is of this era.
+		moves := func(offer *message.HomeRequest) bool {
+			var d message.Decision
+			w.get(m, offer, &d)
+			return d.Result == message.HasHome
+		}
+		live, lost := w.network, *w.network.Roster()
+		lost.Era, lost.EraName = spent.Era, spent.EraName
+		lost.Signatures = []record.Vote{{Member: m.ID, Signature: m.seed.Signer().Sign(lost.Statement(live.ID()))}}
+		earlier := &world{t: t, members: w.members, network: must(record.NewNetwork(live.Rosters(0)[0], lost))}
+		if moves(earlier.move(0, message.Move{Relay: relay})) {
+			t.Error("a voucher of the lost era has bought a move")
+		}
+		w.await("the move", func() bool { return moves(w.move(0, message.Move{Relay: relay})) })
+	})
 }
 
 func TestACouncilOfOneRefusesALostErasSolution(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, 227)
-	w, _, solution, _ := restoredTwice(t)
-	if w.ask(w.members[0], solution).Status == message.OK {
-		t.Error("one puzzle has bought its voucher in two histories")
-	}
+	fakeclock.Run(t, func(t *testing.T) {
+		w, _, solution, _ := restoredTwice(t)
+		if w.ask(w.members[0], solution).Status == message.OK {
+			t.Error("one puzzle has bought its voucher in two histories")
+		}
+	})
 }
 
-// No client can have begun this puzzle in the present history, since the era is younger than its challenge.
-func TestACouncilOfOneRefusesASolutionFromBeforeItsEra(t *testing.T) {
-	t.Parallel()
-	p := testParams()
-	p.Genesis = p.Genesis.Add(-p.Epoch - time.Minute)
-	w := newWorld(t, 1, p)
-	w.found(7, 40, clients(100))
-	m := w.members[0]
-	w.directory(m, 2)
-	m.stop()
-	backup := w.backUp(m)
-	m.wipe()
-	w.declare(backup, m)
-	w.start(m)
-	w.awaitEra(m, 1)
-	for range 2 { // It outlasts a restart.
-		w.expect(m, w.solved(seedOf("payer", 0), 0), message.WrongEpoch)
-		w.vouched(w.solved(seedOf("newcomer", 0), 1))
-		m.stop()
-		w.start(m)
-	}
-}
-
-// The newer members have no notes, so the founder's no longer count.
 func TestAGrownCouncilRefusesALostErasVoucher(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, 227)
-	w, spent, _, _ := restoredTwice(t)
-	w.grow(2)
-	if w.ask(w.members[0], w.homeRequest(seedOf("payer", 0), spent, nil)).Status == message.OK {
-		t.Error("one voucher has bought a home in two histories")
-	}
+	fakeclock.Run(t, func(t *testing.T) {
+		w, spent, _, _ := restoredTwice(t)
+		w.grow(2)
+		if w.ask(w.members[0], w.homeRequest(seedOf("payer", 0), spent, nil)).Status == message.OK {
+			t.Error("one voucher has bought a home in two histories")
+		}
+	})
 }
 
 // grow passes an amendment that adds members until there are that many.

@@ -9,11 +9,11 @@ import (
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timing"
+	"example.com/hopscotch/internal/testbed/fakeclock"
 )
 
 // readyToMove returns a council that can give homes, and the relay of its first client.
 func readyToMove(t *testing.T, members int) (*world, record.Key) {
-	t.Parallel()
 	p := testParams()
 	p.Epoch, p.Lease = 24*time.Hour, 20*time.Minute // so that no lease or grace ends during the test
 	w := newWorld(t, members, p)
@@ -45,55 +45,67 @@ func (w *world) expectStay(m *testMember, q *message.HomeRequest) {
 
 // The client's questions were lost, so it has not heard of the relay that its home now has.
 func TestAMoveTriesTheSuccessorFirst(t *testing.T) {
-	w, relay := readyToMove(t, 4)
-	m := w.members[0]
-	w.report(m, seedOf("portal", 0), control.Event{Change: control.GivenUp, Relay: relay})
-	for why := range message.Reasons {
-		w.expectStay(m, w.move(0, message.Move{Relay: relay, Reason: why}))
-	}
-	// This successor never registers, and its portal never gives it up.
-	next := w.standing(m, "the home is seated", prospectIs(message.Seated)).Relay
-	w.home(m, w.move(0, message.Move{Relay: next, Reason: message.ForDoubt}))
-	w.standing(w.members[1], "the old identity is told that it has left", func(s message.Standing) bool { return s.Left })
+	t.Parallel()
+	fakeclock.Run(t, func(t *testing.T) {
+		w, relay := readyToMove(t, 4)
+		m := w.members[0]
+		w.report(m, seedOf("portal", 0), control.Event{Change: control.GivenUp, Relay: relay})
+		for why := range message.Reasons {
+			w.expectStay(m, w.move(0, message.Move{Relay: relay, Reason: why}))
+		}
+		// This successor never registers, and its portal never gives it up.
+		next := w.standing(m, "the home is seated", prospectIs(message.Seated)).Relay
+		w.home(m, w.move(0, message.Move{Relay: next, Reason: message.ForDoubt}))
+		w.standing(w.members[1], "the old identity is told that it has left", func(s message.Standing) bool { return s.Left })
+	})
 }
 
 // It was held up by a partition, or a gateway replays it. This is as far as bug 323 can go.
 func TestAMoveThatWasGivenUpIsNotSpentOnceItHasExpired(t *testing.T) {
-	w, relay := readyToMove(t, 1)
-	for _, off := range []time.Duration{-timing.MoveLife - time.Second, 3 * timing.MoveLife} {
-		q := w.move(0, message.Move{Time: time.Now().Add(off), Relay: relay})
-		if w.expect(w.members[0], q, message.WrongEpoch); w.members[0].ordered(q) {
-			t.Errorf("a move that is %v off was ordered", off)
+	t.Parallel()
+	fakeclock.Run(t, func(t *testing.T) {
+		w, relay := readyToMove(t, 1)
+		for _, off := range []time.Duration{-timing.MoveLife - time.Second, 3 * timing.MoveLife} {
+			q := w.move(0, message.Move{Time: time.Now().Add(off), Relay: relay})
+			if w.expect(w.members[0], q, message.WrongEpoch); w.members[0].ordered(q) {
+				t.Errorf("a move that is %v off was ordered", off)
+			}
 		}
-	}
-	w.home(w.members[0], w.move(0, message.Move{Relay: relay}))
+		w.home(w.members[0], w.move(0, message.Move{Relay: relay}))
+	})
 }
 
 func TestAnInvitedMoveIsCheckedAsAnyOther(t *testing.T) {
-	w, relay := readyToMove(t, 1)
-	m, identity, given := w.members[0], seedOf("friend", 0).Signer(), seedOf("given", 0)
-	invited := func(move message.Move) *message.HomeRequest {
-		q := w.moveWith(given, 0, move)
-		q.SetGift(w.network.ID(), given.Signer(), identity.Key())
-		q.Sign(w.network.ID(), identity, new(seedOf("client", 0).Signer()))
-		return q
-	}
-	w.expect(m, invited(message.Move{Time: time.Now().Add(-45 * time.Second), Relay: relay}), message.WrongEpoch)
-	w.expectStay(m, invited(message.Move{Relay: keyOf("predecessor", 0)}))
-	w.home(m, invited(message.Move{Relay: relay}))
+	t.Parallel()
+	fakeclock.Run(t, func(t *testing.T) {
+		w, relay := readyToMove(t, 1)
+		m, identity, given := w.members[0], seedOf("friend", 0).Signer(), seedOf("given", 0)
+		invited := func(move message.Move) *message.HomeRequest {
+			q := w.moveWith(given, 0, move)
+			q.SetGift(w.network.ID(), given.Signer(), identity.Key())
+			q.Sign(w.network.ID(), identity, new(seedOf("client", 0).Signer()))
+			return q
+		}
+		w.expect(m, invited(message.Move{Time: time.Now().Add(-45 * time.Second), Relay: relay}), message.WrongEpoch)
+		w.expectStay(m, invited(message.Move{Relay: keyOf("predecessor", 0)}))
+		w.home(m, invited(message.Move{Relay: relay}))
+	})
 }
 
 // A voucher that was given away is no identity, and can never be spent. If it could be
 // offered again and again, one puzzle would buy any number of entries in the ledger.
 func TestAVoucherThatWasGivenAwayStaysOutOfTheLedger(t *testing.T) {
-	w, relay := readyToMove(t, 1)
-	m, spare := w.members[0], seedOf("spare", 0).Signer()
-	invited := w.homeRequest(seedOf("friend", 0), w.voucher(spare.Key()), &spare)
-	if w.home(m, invited); !m.ordered(invited) {
-		t.Fatal("the test cannot see the ledger")
-	}
-	move := w.move(0, message.Move{Relay: relay})
-	if w.expect(m, move, message.Refused); m.ordered(move) {
-		t.Error("it was ordered")
-	}
+	t.Parallel()
+	fakeclock.Run(t, func(t *testing.T) {
+		w, relay := readyToMove(t, 1)
+		m, spare := w.members[0], seedOf("spare", 0).Signer()
+		invited := w.homeRequest(seedOf("friend", 0), w.voucher(spare.Key()), &spare)
+		if w.home(m, invited); !m.ordered(invited) {
+			t.Fatal("the test cannot see the ledger")
+		}
+		move := w.move(0, message.Move{Relay: relay})
+		if w.expect(m, move, message.Refused); m.ordered(move) {
+			t.Error("it was ordered")
+		}
+	})
 }

@@ -71,7 +71,7 @@ func (s *State) applyHomeRequest(c *message.HomeRequest) Outcome {
 // MayBeSpent reports whether the state could have forgotten that v was redeemed.
 func (s *State) MayBeSpent(v *record.Voucher) bool {
 	outlived := uint64(s.Epoch()) >= uint64(v.Epoch)+s.seating.Settings().Spent-1
-	return outlived || v.Era != s.network.Roster().Era
+	return outlived || !v.In(s.network.Roster())
 }
 
 // applyWanted gives successors to the homes that may have them. One member's word will do: it
