@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/tunnel"
 )
@@ -172,19 +171,6 @@ func TestARelayOnItsReserveStaysInService(t *testing.T) {
 			w.Errorf("1 MB at 90 kB/s took %v: %v", time.Since(began), err)
 		}
 		w.staysListed(7, lease)
-		w.nobodyGone()
-	})
-}
-
-// A cap so small has no rate at which it would last the month and still carry a session.
-func TestOneUserCannotUseUpASmallMonthlyCap(t *testing.T) {
-	knownbug.Open(t, 49)
-	inWorld(t, func(w *world) {
-		r := w.newRelay(1)
-		r.Caps = relay.Caps{MonthlyBytes: 1 << 20}
-		w.serve(r, 7)
-		w.echo(r.Contact, 1<<20)
-		time.Sleep(5 * time.Second)
 		w.nobodyGone()
 	})
 }

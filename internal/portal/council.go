@@ -29,7 +29,6 @@ type member struct {
 	relays map[record.Key]control.RelayState // nil until it has answered a poll
 	polled time.Time                         // when it last did
 	broken bool                              // a poll has failed since
-	trip   time.Duration                     // how long it took to answer its last Report; zero if none
 }
 
 // followCouncil polls every member, and starts again whenever the roster changes.
@@ -74,25 +73,6 @@ func (p *portal) hasQuorum(now time.Time) bool {
 		}
 	}
 	return inTouch >= int(p.Network.Roster().Threshold)
-}
-
-// noteTrip tells the detector how far away a threshold of the council are, now that one member has answered.
-func (p *portal) noteTrip(id uint16, trip time.Duration) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	var trips []time.Duration
-	for _, m := range p.members {
-		if m.ID == id {
-			m.trip = trip
-		}
-		if m.trip > 0 {
-			trips = append(trips, m.trip)
-		}
-	}
-	if threshold := int(p.Network.Roster().Threshold); len(trips) >= threshold {
-		slices.Sort(trips)
-		p.detector.SetCouncilTrip(trips[threshold-1])
-	}
 }
 
 // ask sends a signed request to one member, and decodes its answer.
@@ -159,7 +139,7 @@ func (p *portal) poll(ctx context.Context, m *member) {
 			pause(ctx, err)
 			continue
 		}
-		p.startWatching(ctx, m.ID, changes.Asked)
+		p.noteAsked(m.ID, changes.Asked)
 		unasked := func(g control.Grants) bool { return g.Epoch < present || g.Epoch > last }
 		changes.Grants = slices.DeleteFunc(changes.Grants[:min(len(changes.Grants), len(q.Epochs))], unasked)
 		saved := p.saveCheckpoint(file, q, changes.Checkpoint)
@@ -275,6 +255,7 @@ func (p *portal) agree(r *relay) {
 	if agreed := p.agreedOn(r.key); agreed != nil && (r.agreed == nil || *agreed != *r.agreed) {
 		r.agreed, r.agreedAt = agreed, time.Now()
 		r.dropped = r.dropped && !(r.enrolledHere() && r.confirmed())
+		p.noteListing(r)
 		host.Wake(r.statusChanged)
 		host.Wake(p.changed)
 	}

@@ -12,6 +12,7 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/bls/blstest"
+	"example.com/hopscotch/internal/proto/fact"
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/keyspace/placement"
 	"example.com/hopscotch/internal/proto/message"
@@ -29,17 +30,15 @@ type council struct {
 	recordtest.Council
 	ahead atomic.Int64 // how far its time has jumped
 
-	mu         sync.Mutex
-	tables     map[uint32]*placement.Table
-	relays     map[record.Key]*enrolled
-	log        []record.Key // the relay that changed at each height, from 2
-	news       host.Notifier
-	reports    []report
-	responsive []control.ResponsiveRelay // as member 1 was told
-	stalled    map[record.Key]bool       // as each portal last said
-	turnedAway map[record.Key]bool
-	undecided  map[record.Key]time.Time // when it was last said
-	copies     map[uint16]map[record.Hash][]byte
+	mu      sync.Mutex
+	tables  map[uint32]*placement.Table
+	relays  map[record.Key]*enrolled
+	log     []record.Key // the relay that changed at each height, from 2
+	news    host.Notifier
+	reports []report
+	facts   map[record.Key]fact.Fact // the newest that member 1 was given
+	stalled map[record.Key]bool      // as each portal last said
+	copies  map[uint16]map[record.Hash][]byte
 	// lie may change a member's answer to a poll.
 	lie        func(member uint16, c *control.Changes)
 	asked      map[line][]record.Key
@@ -62,7 +61,7 @@ type line struct {
 	portal record.Key
 }
 
-// alive stands for Report.Responsive, among the changes that are recorded.
+// alive stands for a fact that a relay is serving, among the changes that are recorded.
 const alive control.Change = 255
 
 type report struct {
@@ -118,6 +117,11 @@ func (c *council) reported(change control.Change) (list []report) {
 		list = slices.DeleteFunc(slices.Clone(c.reports), func(r report) bool { return r.Change != change })
 	})
 	return list
+}
+
+// lost returns the reports that would give a home a successor, though its relay did not withdraw.
+func (c *council) lost() []report {
+	return append(c.reported(control.Gone), c.reported(control.GivenUp)...)
 }
 
 func (c *council) table(epoch uint32) *placement.Table {
@@ -272,20 +276,17 @@ func (c *council) report(member uint16, signed *control.Signed, q *control.Repor
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.stalled[signed.From] = q.Stalled
-	for _, key := range q.TurnedAway {
-		c.turnedAway[key] = true
-	}
-	for _, key := range q.Undecided {
-		c.undecided[key] = time.Now()
-	}
 	for _, raw := range q.Registrations {
 		c.copies[member][record.Digest(raw)] = raw
 	}
-	for _, word := range q.Responsive {
-		if member == 1 {
-			c.responsive = append(c.responsive, word)
+	for _, said := range q.Facts {
+		if member != 1 {
+			break
 		}
-		c.reports = append(c.reports, report{control.Event{Change: alive, Relay: word.Relay}, signed.From, signed.Time})
+		f, err := said.Verify(c.Network, said.Claim.Relay, operator.Signer().Key())
+		if c.facts[f.Relay()] = f; err == nil && f.State() == fact.Serving {
+			c.reports = append(c.reports, report{control.Event{Change: alive, Relay: f.Relay()}, signed.From, signed.Time})
+		}
 	}
 	if events := new(control.Events); q.Events != nil && !c.undeciding && q.Events.Verify(c.EraID(), events) == nil {
 		c.apply(q.Events.From, q.Events.Time, *events)

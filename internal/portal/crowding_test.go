@@ -99,7 +99,7 @@ func TestAttachingAgainAndAgainIsReportedOnlyNowAndThen(t *testing.T) {
 	})
 }
 
-// Its users can bring that about, so the council must take it for a relay knocked offline.
+// Limit 49. Its users can bring that about, so the successor must be charged to the home's and the portal's budgets.
 func TestUsedUpCapIsNotReportedAsAWithdrawal(t *testing.T) {
 	inWorld(t, func(w *world) {
 		r := w.newRelay(1)
@@ -111,7 +111,7 @@ func TestUsedUpCapIsNotReportedAsAWithdrawal(t *testing.T) {
 		if len(w.council.reported(control.Withdrawn)) > 0 {
 			w.Fatal("it was reported as withdrawn")
 		}
-		if !w.council.reported(control.Gone)[0].Asked {
+		if !w.council.reported(control.GivenUp)[0].Asked {
 			w.Error("its home must wait for a successor")
 		}
 	})

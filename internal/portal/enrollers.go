@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/portal/siblings"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/uplink"
@@ -72,7 +73,7 @@ func (p *portal) findPeers(ctx context.Context) {
 		alone := !p.conditions.quorum
 		p.mu.Unlock()
 		// Once there is an uplink, this would close it.
-		if alone && !slices.ContainsFunc(p.siblings(), func(s *peer) bool { return s.linked.Load() }) {
+		if alone && !slices.ContainsFunc(p.siblings(), func(s siblings.Sibling) bool { return s.Link.Open() }) {
 			for _, addr := range p.Siblings {
 				p.tasks.Go(func() {
 					if t, err := p.dialEnroller(ctx, p.operatorKey, addr); err == nil {

@@ -29,8 +29,8 @@ func (w *world) askedGone() bool {
 	return slices.ContainsFunc(w.council.reported(control.Gone), func(r report) bool { return r.Asked })
 }
 
-// secondLook is how long a sibling takes to confirm that a relay is gone.
-const secondLook = 1750 * time.Millisecond
+// secondLook is how much longer a sibling takes to confirm that a relay is gone.
+const secondLook = 500 * time.Millisecond
 
 // mayHeal is how long a lone portal holds its verdict on a silent relay, and the rounds that then repeat it.
 const mayHeal = 22 * time.Second
@@ -51,7 +51,7 @@ func aloneAndWithSibling(t *testing.T, test func(w *world, allowance time.Durati
 func TestDemandedProbe(t *testing.T) {
 	aloneAndWithSibling(t, func(w *world, allowance time.Duration) {
 		if allowance != secondLook {
-			w.enrol(w.newRelay(2)) // A lone portal is slower to report its only relay: see bug 122.
+			w.enrol(w.newRelay(2)) // A lone portal needs a control.
 		}
 		r := w.serve(w.newRelay(1), 7)
 		time.Sleep(3 * time.Second)
@@ -163,48 +163,6 @@ func TestDeafRelayIsAlive(t *testing.T) {
 		}
 		r.crash()
 		time.Sleep(time.Second) // for its pings to end
-	})
-}
-
-// Whatever befalls its port, its home's members must pay to leave it.
-func TestRelayInServiceThatIsHeardIsNeverGone(t *testing.T) {
-	inWorld(t, func(w *world) {
-		r := w.serve(w.newRelay(100), 7)
-		w.enrolMany(5)
-		w.flooded.Store(r.ip, true)
-		for range 60 {
-			before := len(w.council.reported(alive))
-			w.council.askProbe(w.portals[0].key, r.key)
-			w.await("its answer", 300*time.Millisecond, func() bool { return len(w.council.reported(alive)) > before })
-			time.Sleep(2 * time.Second)
-		}
-		if !r.is(relay.Unreachable)() {
-			w.Error("its volunteer was not told")
-		}
-		w.portals[0].crash()
-		w.await("its move", 2500*time.Millisecond, func() bool { return w.council.state(r.key).portal == w.portals[1].key })
-		w.staysListed(7, epoch)
-		w.nobodyGone()
-		if len(w.council.reported(control.PortClosed)) > 0 {
-			w.Error("it was reported closed")
-		}
-	})
-}
-
-// The portal keeps some of its relays and half of the council, and loses the rest.
-func TestPortalOnAMutedSiteLosesNoRelay(t *testing.T) {
-	inWorld(t, func(w *world) {
-		w.portals[1].crash()
-		relays := w.enrolMany(20)
-		site := []netip.Addr{w.portals[0].ip, w.members[0].ip, w.members[1].ip}
-		for _, r := range relays[:8] {
-			site = append(site, r.ip)
-		}
-		w.setCut(func(from, to netip.Addr) bool { return slices.Contains(site, from) && !slices.Contains(site, to) })
-		time.Sleep(20 * time.Second)
-		w.setCut(nil)
-		time.Sleep(20 * time.Second)
-		w.nobodyGone()
 	})
 }
 
@@ -334,43 +292,6 @@ func hearsNoRelay(t *testing.T, complaint bool, within time.Duration) {
 		w.setCut(nil)
 		w.await("its recovery", 20*time.Second, func() bool { return !stalled() })
 		w.nobodyGone()
-	})
-}
-
-// It is not gone, since it answers, but its home's members must be let go.
-func TestRelayThatFindsNoPortalIsCalledAlive(t *testing.T) {
-	inWorld(t, func(w *world) {
-		r := w.serve(w.newRelay(1), 7)
-		for _, p := range w.portals {
-			w.flooded.Store(p.ip, true)
-		}
-		w.portals[0].crash()
-		w.portals[0].start()
-		w.await("an answer", 25*time.Second, func() bool {
-			w.council.askProbe(w.portals[0].key, r.key)
-			time.Sleep(time.Second)
-			return len(w.council.reported(alive)) > 0
-		})
-		w.nobodyGone()
-	})
-}
-
-// Its members would pay to leave a relay that is about to attach again.
-func TestAPortalsOwnAbsenceStrandsNoRelay(t *testing.T) {
-	inWorld(t, func(w *world) {
-		w.portals[1].crash()
-		r, portal := w.serve(w.newRelay(1), 7), w.portals[0]
-		w.flooded.Store(portal.ip, true)
-		w.setCut(func(from, to netip.Addr) bool { return from == portal.ip || to == portal.ip })
-		time.Sleep(75 * time.Second)
-		w.setCut(nil)
-		for range 15 {
-			w.council.askProbe(portal.key, r.key)
-			time.Sleep(time.Second)
-		}
-		if len(w.council.reported(alive)) > 0 {
-			w.Error("it was called alive before it had had time to return")
-		}
 	})
 }
 
@@ -656,34 +577,6 @@ func TestPortalRestartsWhileTheCouncilIsDown(t *testing.T) {
 	})
 }
 
-func TestPoorLinksLoseNoRelay(t *testing.T) {
-	for _, whose := range []string{"portals", "relays"} {
-		t.Run(whose, func(t *testing.T) {
-			inWorld(t, func(w *world) {
-				poor := []netip.Addr{w.portals[0].ip, w.portals[1].ip}
-				relays := w.enrolMany(20)
-				if whose == "relays" {
-					poor = nil
-					for _, r := range relays {
-						poor = append(poor, r.ip)
-					}
-				}
-				for _, ip := range poor {
-					w.slow.Store(ip, 200*time.Millisecond)
-					w.lossy.Store(ip, true)
-				}
-				for range 10 {
-					time.Sleep(4 * time.Second)
-					for _, r := range relays {
-						w.council.askProbe(w.council.state(r.key).portal, r.key)
-					}
-				}
-				w.nobodyGone()
-			})
-		})
-	}
-}
-
 func TestReplacedRelayDoesNotRegisterOnItsReturn(t *testing.T) {
 	for _, at := range []string{"its own portal", "a sibling"} {
 		t.Run(at, func(t *testing.T) {
@@ -786,37 +679,5 @@ func TestSiblingWaitsForARelayThatIsSlowToMove(t *testing.T) {
 		refusing.Store(false)
 		w.await("the move", 10*time.Second, func() bool { return w.council.state(r.key).portal == w.portals[1].key })
 		w.nobodyGone()
-	})
-}
-
-// An overloaded portal still hears its uplinks and the council, but gets no new connection finished.
-func TestSwampedPortalLosesNoRelay(t *testing.T) {
-	inWorld(t, func(w *world) {
-		var swamped atomic.Bool
-		for _, p := range w.portals {
-			p.crash()
-			dial := p.Host.DialFunc
-			p.Host.DialFunc = func(ctx context.Context, addr string) (net.Conn, error) {
-				if swamped.Load() && ipOf(addr).As4()[0] == 9 {
-					<-ctx.Done()
-					return nil, ctx.Err()
-				}
-				return dial(ctx, addr)
-			}
-			p.start()
-		}
-		relays := w.enrolMany(160)
-		time.Sleep(time.Minute)
-		swamped.Store(true)
-		time.Sleep(30 * time.Second)
-		swamped.Store(false)
-		time.Sleep(20 * time.Second)
-		w.nobodyGone()
-		if len(w.council.reported(control.PortClosed)) > 0 {
-			w.Error("sound relays were put out of the reserve")
-		}
-
-		relays[0].crash()
-		w.await("a true death to be reported", 30*time.Second, func() bool { return w.council.state(relays[0].key).gone })
 	})
 }

@@ -3,7 +3,6 @@ package portal
 import (
 	"cmp"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -183,15 +182,6 @@ func (p *portal) withholds(r *relay, last uint32) bool {
 	return slices.ContainsFunc(r.grants, func(g grant) bool {
 		return g.Epoch <= last && len(g.withheld) > 0 && !p.usable(g) && p.stands(g)
 	})
-}
-
-// lose notes that r has gone or withdrawn, drops its grants, and has it reported.
-func (p *portal) lose(r *relay, how health) {
-	r.health, r.judged, r.doubt = how, time.Now(), nil
-	r.grants, r.dropped, r.attachment = nil, true, rand.Uint64()
-	p.unsaved[r.key] = true
-	host.Wake(r.grantsChanged)
-	p.reportSoon(r)
 }
 
 // alone reports whether the portal must judge r's grants without the council.

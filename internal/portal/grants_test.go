@@ -24,8 +24,10 @@ func TestAReplacedRelayDoesNotRegisterBesideItsSuccessor(t *testing.T) {
 			}
 			w.setCut(func(from, to netip.Addr) bool { return oneWay(from, to) || oneWay(to, from) })
 		}
-		time.Sleep(time.Until(w.roster.Params.Start(1).Add(-3 * time.Second)))
+		w.enrol(w.newRelay(2)) // as a control, since a sibling that lacks the council is no witness
+		time.Sleep(time.Until(w.roster.Params.Start(1).Add(-10 * time.Second)))
 		cut(w.portals[:]...)
+		w.council.askProbe(w.portals[0].key, r.key)
 		w.await("its death", time.Minute, func() bool { return w.council.state(r.key).gone })
 		number := w.roster.Params.EpochAt(time.Now())
 		end := w.roster.Params.End(number)
@@ -79,8 +81,10 @@ func TestOneReplicaCannotSpreadAReplacedRelaysLease(t *testing.T) {
 					}
 					w.setCut(func(from, to netip.Addr) bool { return oneWay(from, to) || oneWay(to, from) })
 				}
-				time.Sleep(time.Until(w.roster.Params.Start(1).Add(-3 * time.Second)))
+				w.enrol(w.newRelay(2)) // as a control, since a sibling that lacks the council is no witness
+				time.Sleep(time.Until(w.roster.Params.Start(1).Add(-10 * time.Second)))
 				cut(w.portals[:]...)
+				w.council.askProbe(w.portals[0].key, r.key)
 				w.await("its death", time.Minute, func() bool { return w.council.state(r.key).gone })
 				number := w.roster.Params.EpochAt(time.Now())
 				end, nodes := w.roster.Params.End(number), w.council.table(number).Directory().Nodes

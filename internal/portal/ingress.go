@@ -11,6 +11,7 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/limit/quota"
+	"example.com/hopscotch/internal/portal/liveness"
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
@@ -23,7 +24,6 @@ type attachment struct {
 	*portal
 	relay         *relay
 	uplink        *uplink.Uplink
-	lag           *uplink.Lag
 	consent       record.Signature
 	private       bool
 	unread        *quota.Claim
@@ -82,18 +82,17 @@ func (p *portal) serveIngress(ctx context.Context, v visitor) {
 	if !v.Relay.Verify(message.Consent(p.Network.ID(), p.signer.Key()), consent) {
 		return
 	}
-	lag := new(uplink.Lag)
-	t, unread, err := p.openUplink(v, quota.Owner{notInService, string(v.Relay[:])}, lag)
+	t, unread, err := p.openUplink(v, quota.Owner{notInService, string(v.Relay[:])}, new(uplink.Lag))
 	defer unread.Close()
 	if err != nil {
 		return
 	}
 	defer t.Close()
 	a := &attachment{
-		portal: p, uplink: t, lag: lag, consent: consent, unread: unread, statusChanged: make(chan struct{}, 1), rosters: hello.Rosters,
+		portal: p, uplink: t, consent: consent, unread: unread, statusChanged: make(chan struct{}, 1), rosters: hello.Rosters,
 		writes: rate.NewLimiter(writesPerSecond, writeBurst), private: hello.Private, grantsChanged: make(chan struct{}, 1),
 	}
-	if !a.attach(ctx, v.Relay, contact, hello.MaxClients) {
+	if !a.attach(v.Relay, contact, hello.MaxClients) {
 		return
 	}
 	defer a.detach()
@@ -105,7 +104,7 @@ func (p *portal) serveIngress(ctx context.Context, v visitor) {
 }
 
 // attach makes this the relay's uplink, in place of any other.
-func (a *attachment) attach(ctx context.Context, key record.Key, contact record.Contact, maxClients uint32) bool {
+func (a *attachment) attach(key record.Key, contact record.Contact, maxClients uint32) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.hasRoom(key, contact).Outcome != uplink.Admitted { // others may have attached meanwhile
@@ -124,10 +123,11 @@ func (a *attachment) attach(ctx context.Context, key record.Key, contact record.
 		return false
 	}
 	a.relay, r.uplink, r.statusChanged, r.maxClients = r, a.uplink, a.statusChanged, maxClients
-	r.lag, r.consent, r.private, r.grantsChanged = a.lag, a.consent, a.private, a.grantsChanged
-	r.attached = time.Now()
-	r.startAfresh()
-	a.review(ctx, r, time.Now())
+	r.consent, r.private, r.grantsChanged = a.consent, a.private, a.grantsChanged
+	r.attached, r.attachment, r.refused = time.Now(), rand.Uint64(), false
+	a.reach.doors = r.attached
+	a.step(liveness.Attached{Relay: key})
+	a.review(r, time.Now())
 	a.reportSoon(r)
 	return true
 }
@@ -137,7 +137,7 @@ func (a *attachment) detach() {
 	defer a.mu.Unlock()
 	if r := a.relay; r.uplink == a.uplink {
 		r.uplink, r.statusChanged, r.grantsChanged = nil, nil, nil
-		r.probeAt = time.Now().Add(recheckProbe) // by when it should have found a sibling
+		a.step(liveness.Detached{Relay: r.key})
 		r.place.Close()
 	}
 }
@@ -201,8 +201,12 @@ func (a *attachment) acceptRegistration(w *uplink.Write, reg *record.Registratio
 	if !a.mayRegister(a.relay, reg.Grant) {
 		return withdrawal // a relay may give up any seat that it once had
 	}
+	if reg.Sealed != nil && reg.Signature != (record.Signature{}) && reg.Expires.After(a.relay.registered) {
+		a.relay.registered = reg.Expires
+		a.noteRegistration(a.relay, a.clock.Now())
+	}
 	// A member that has restarted has lost its copy, and needs it if clients are complaining.
-	wanted := !w.Repeat || a.watched[a.relay] != nil && reg.Signature != record.Signature{}
+	wanted := !w.Repeat || a.liveness.Watched(a.relay.key) && reg.Signature != record.Signature{}
 	if out := &a.outbox; wanted && len(out.registrations) < maxUnsent {
 		out.registrations = append(out.registrations, w.Registration)
 		host.Wake(out.news)
@@ -230,8 +234,8 @@ func (p *portal) forReplicas(b *message.Batch, g record.Grant) bool {
 func (a *attachment) leave(why uplink.Purpose) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if r := a.relay; r.uplink == a.uplink && r.health != withdrawn {
+	if r := a.relay; r.uplink == a.uplink && a.liveness.State(r.key) != liveness.Withdrawn {
 		r.spent = why == uplink.CapReached
-		a.lose(r, withdrawn)
+		a.step(liveness.Withdrew{Relay: r.key})
 	}
 }

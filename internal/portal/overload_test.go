@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/tunnel"
 )
 
@@ -37,48 +38,33 @@ func (w *world) fill(relays ...*testRelay) {
 	}
 }
 
-// turnsAway reports whether the council, if it asks, is told that the relay's clients should wait.
-func (w *world) turnsAway(r *testRelay) (told bool) {
-	w.council.locked(func() { clear(w.council.turnedAway) })
+// excuses has one more client turned away by a relay's portal, and reports whether the facts leave it without evidence.
+func (w *world) excuses(r *testRelay) bool {
+	w.complainOf(r, 4*time.Second)
+	began := timebound.Exactly(time.Now())
+	w.fill(r)
+	ended := timebound.Exactly(time.Now())
 	w.complainOf(r, 2*time.Second)
-	w.council.locked(func() { told = w.council.turnedAway[r.key] })
-	return told
+	if !w.lastFact(r).Covers(began, ended) {
+		w.Error("those who cannot reach the relay at all are held too")
+	}
+	return !w.lastFact(r).CoversService(began, ended)
 }
 
-func TestAFullPortalTellsTheCouncil(t *testing.T) {
-	inWorld(t, func(w *world) {
-		relays := w.serveMany(6, 18)
-		w.portals[1].crash()
-		w.fill(relays...)
-		time.Sleep(time.Second)
-		if !w.turnsAway(relays[0]) {
-			w.Error("the council would take the refusals for a block")
-		}
-		if w.turnsAway(relays[1]) {
-			w.Error("a relay whose clients do not arrive cannot be found blocked")
-		}
-		if time.Sleep(15 * time.Second); w.turnsAway(relays[0]) {
-			w.Error("the word outlasts the refusals")
-		}
-	})
-}
-
-func TestARelayThatFillsItsPortalKeepsNobodyWaiting(t *testing.T) {
-	for name, others := range map[string]int{"among others": 5, "alone": 0} {
+func TestAPortalsRefusalIsNoEvidence(t *testing.T) {
+	for name, busy := range map[string]int{"all its relays are busy": 6, "two are": 2, "one is": 1} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
-				relays := w.serveMany(1+others, 18)
-				for _, r := range relays[1:] {
-					conn, err := w.dialTunnel(r.Contact)
-					if err != nil {
-						w.Fatal(err)
-					}
-					defer tunnel.Over(conn).Close()
+				relays := w.serveMany(6, 18)
+				w.portals[1].crash()
+				if w.fill(relays[:busy]...); !w.excuses(relays[0]) {
+					w.Error("its client would take the refusal for a block")
 				}
-				w.fill(relays[0])
-				if time.Sleep(time.Second); w.turnsAway(relays[0]) {
-					w.Error("its users are told to stay")
+				failed := timebound.Exactly(time.Now())
+				if w.complainOf(relays[0], 2*time.Second); !w.lastFact(relays[0]).CoversService(failed, failed) {
+					w.Error("the excuse outlasts the refusals")
 				}
+				w.nobodyGone()
 			})
 		})
 	}

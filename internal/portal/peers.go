@@ -31,11 +31,7 @@ type peer struct {
 	enroller atomic.Pointer[control.Enroller] // the latest that it has signed, or nil
 	to       atomic.Pointer[uplink.Uplink]    // takes our clients there
 	from     atomic.Pointer[uplink.Uplink]    // brings its clients here
-	linked   atomic.Bool                      // to is open
 	streams  *quota.Pool                      // places on to
-
-	shardChecks atomic.Int32 // that it is waiting for
-	controls    atomic.Bool  // it is waiting for those
 }
 
 // peer returns another portal, or nil if the roster does not list it.
@@ -68,10 +64,8 @@ func (p *portal) keepUplinkTo(ctx context.Context, peer *peer) {
 		}
 		opened, stop := time.Now(), context.AfterFunc(ctx, t.Close)
 		peer.to.Store(t)
-		peer.linked.Store(true)
 		p.tasks.Go(func() { p.introduce(ctx, t) })
 		t.Accept() // A peer never opens a stream, so this returns when the uplink ends.
-		peer.linked.Store(false)
 		t.Close()
 		if stop(); time.Since(opened) > lastPeerWait {
 			wait = 0
@@ -150,17 +144,8 @@ func (p *portal) servePeer(ctx context.Context, v visitor, peer *peer) {
 				p.serveIntroduction(ctx, stream)
 			}
 			return
-		case uplink.Witness:
-			p.serveWitness(ctx, v.Relay, stream)
-			return
-		case uplink.Controls:
-			p.serveControls(ctx, v.Relay, peer, stream)
-			return
-		case uplink.Room:
-			p.serveRoom(v.Relay, stream)
-			return
-		case uplink.RoomFor:
-			p.serveRoomFor(ctx, v.Relay, peer, stream)
+		case uplink.Witness, uplink.Knock, uplink.Room, uplink.RoomFor:
+			p.serveSibling(ctx, v.Relay, purpose, stream)
 			return
 		}
 		if groups, err := uplink.ReadClientGroups(stream); err == nil && purpose == uplink.Forward && stillListed {

@@ -11,8 +11,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"example.com/hopscotch/internal/proto/message/control"
 )
 
 var schedules = flag.Uint64("schedules", 3, "how many random fault schedules to run")
@@ -44,7 +42,7 @@ func TestRandomFaults(t *testing.T) {
 				})
 				w.await("both homes", 30*time.Second, func() bool { return renewed(1) && renewed(2) })
 				w.staysListed(2, lease)
-				for _, report := range w.council.reported(control.Gone) {
+				for _, report := range w.council.lost() {
 					if slices.ContainsFunc(responsive, func(r *testRelay) bool { return r.key == report.Relay }) {
 						w.Errorf("a responsive relay was reported gone at %v", report.at.Sub(w.roster.Params.Genesis))
 					}

@@ -3,9 +3,12 @@ package portal
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"time"
 
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/portal/liveness"
+	"example.com/hopscotch/internal/portal/load"
 )
 
 // A portal that reaches too few members, or too few nodes, still carries its users' traffic. But its relays drop
@@ -13,25 +16,24 @@ import (
 const (
 	// It pings a few nodes at random, so that it knows even while it has no relays.
 	pingNodesEvery = 10 * time.Second
-	// cutOffAfter is how long either may be out of reach before the portal looks for a sibling. One must then have room
-	// for as long again. That is longer than two portals differ in seeing an outage begin or end, so none moves a relay.
-	cutOffAfter   = 30 * time.Second
-	reachPatience = 2 * cutOffAfter
-	// A sibling that cannot be asked may be well, since the question leaves from the same egress. So after tryAnywayAfter
-	// the relays ask it themselves. If it shares the outage it is cut off by then, and refuses them.
-	tryAnywayAfter = cutOffAfter + pingNodesEvery + 5*time.Second
+	// It has a connection made to itself about this often, for the same reason.
+	knockEvery = 15 * time.Second
+	// reachPatience is how long any of these may fail before the operator is told.
+	reachPatience = 2 * load.CutOffAfter
 )
 
 // reach says when the portal last had each, or else started. It is guarded by portal.mu.
 type reach struct {
 	quorum time.Time // of the council
 	nodes  time.Time // a majority of those that it pinged
+	relays time.Time // one on its uplink, unless it has none to hear
+	doors  time.Time // no reason to think its ingress or its enroller shut
 }
 
 // lacking returns for how long the portal has been without one or the other.
 func (r reach) lacking(now time.Time) time.Duration { return max(now.Sub(r.quorum), now.Sub(r.nodes)) }
 
-func (r reach) cutOff(now time.Time) bool { return r.lacking(now) > cutOffAfter }
+func (r reach) cutOff(now time.Time) bool { return r.lacking(now) > load.CutOffAfter }
 
 func (p *portal) watchNodes(ctx context.Context) {
 	for host.Sleep(ctx, pingNodesEvery) {
@@ -70,17 +72,26 @@ func (p *portal) checkCouncil() error {
 	return nil
 }
 
-// checkRelays fails if the portal has had relays for a minute, and heard none on an uplink.
-func (p *portal) checkRelays() (err error) {
+// watchDoors finds out whether relays can reach the portal. Those that are attached do not show that others could attach.
+func (p *portal) watchDoors(ctx context.Context) {
+	for host.Sleep(ctx, knockEvery/2+rand.N(knockEvery)) {
+		found := p.knock(ctx)
+		p.mu.Lock()
+		if found == liveness.Passed || found == liveness.Unsure && p.uplinks.Held() > 0 {
+			p.reach.doors = time.Now()
+		}
+		p.mu.Unlock()
+	}
+}
+
+func (p *portal) checkRelays() error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, r := range p.relays {
-		switch long := time.Since(r.heardOnUplink) > reachPatience; {
-		case r.heard(), r.enrolledHere() && !long:
-			return nil
-		case r.enrolledHere():
-			err = errors.New("none of its relays has been heard for a minute, so it carries no traffic: let them reach the ingress and the enroller; if they have all died, keep this portal running")
-		}
+	switch {
+	case time.Since(p.reach.relays) > reachPatience:
+		return errors.New("none of its relays has been heard for a minute, so it carries no traffic: let them reach the ingress and the enroller; if they have all died, keep this portal running")
+	case time.Since(p.reach.doors) > reachPatience:
+		return errors.New("its ingress or its enroller has taken no connection for a minute, so no relay can attach: open both to the whole internet, and check --advertise-ingress and --advertise-enroller")
 	}
-	return err
+	return nil
 }

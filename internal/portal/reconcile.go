@@ -2,12 +2,12 @@ package portal
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/portal/enrolment"
+	"example.com/hopscotch/internal/portal/liveness"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
@@ -32,7 +32,7 @@ type conditions struct {
 func (p *portal) reconcile(ctx context.Context) {
 	for ctx.Err() == nil {
 		p.mu.Lock()
-		events := p.reviewAll(ctx, time.Now())
+		events := p.reviewAll(time.Now())
 		relays := time.Duration(len(p.relays))
 		p.mu.Unlock()
 		p.reportEvents(ctx, events)
@@ -47,7 +47,7 @@ func (p *portal) reportEvents(ctx context.Context, events control.Events) {
 	// reported all the same, or its users would pay to leave it, and keepCache goes on trying.
 	var lost []record.Key
 	for _, e := range events {
-		if e.Change == control.Gone || e.Change == control.Withdrawn {
+		if e.Change == control.Gone || e.Change == control.GivenUp || e.Change == control.Withdrawn {
 			lost = append(lost, e.Relay)
 		}
 	}
@@ -63,10 +63,11 @@ func (p *portal) reportEvents(ctx context.Context, events control.Events) {
 }
 
 // reviewAll does whatever is due for each relay, and returns what the council should be told.
-func (p *portal) reviewAll(ctx context.Context, now time.Time) (events control.Events) {
+func (p *portal) reviewAll(now time.Time) (events control.Events) {
 	var awaited control.Events
-	changed := p.updateConditions(now)
+	changed, hears, listens := p.updateConditions(now), false, false
 	for _, r := range p.relays {
+		hears, listens = hears || r.heard(), listens || r.enrolledHere()
 		if changed && p.clock.IsSet() { // a wrong wall clock must not cost the cache
 			r.grants = slices.DeleteFunc(r.grants, func(g grant) bool { return g.Epoch < p.conditions.present })
 			r.reportAt = time.Time{} // the council may be back
@@ -74,15 +75,18 @@ func (p *portal) reviewAll(ctx context.Context, now time.Time) (events control.E
 		if awaitsCouncil := p.conditions.quorum && !r.confirmed(); changed || awaitsCouncil {
 			host.Wake(r.statusChanged)
 		}
-		p.review(ctx, r, now)
+		p.review(r, now)
 		change, differs := p.news(r, now)
-		if differs && (change != control.Attached || p.stillHere(r, now)) && r.mayReport(now) {
+		if differs && (change != control.Attached || p.stillHere(r, now)) && r.mayReport(change, now) {
 			if e := p.event(r, change, now); e.Asked {
 				awaited = append(awaited, e)
 			} else {
 				events = append(events, e)
 			}
 		}
+	}
+	if hears || !listens || !p.conditions.quorum { // without a quorum, checkCouncil has more to say
+		p.reach.relays = now
 	}
 	// An event that a client awaits causes a refill at once. It goes last, or the council
 	// could draw as the successor a relay whose death is in this same report.
@@ -113,12 +117,13 @@ func (p *portal) updateConditions(now time.Time) (changed bool) {
 }
 
 // review does whatever is due for one relay.
-func (p *portal) review(ctx context.Context, r *relay, now time.Time) {
-	if r.enrolledHere() || r.uplink != nil || !p.conditions.quorum || !r.firstShed.IsZero() {
+func (p *portal) review(r *relay, now time.Time) {
+	if r.enrolledHere() || r.uplink != nil || !p.conditions.quorum {
 		r.wanted = now
 	}
 	grantsMayMatter := r.agreed == nil && len(r.grants) > 0
 	if now.Sub(r.wanted) > forgetAfter && !grantsMayMatter {
+		p.step(liveness.Forgotten{Relay: r.key})
 		delete(p.relays, r.key)
 		p.unsaved[r.key] = true
 		return
@@ -126,54 +131,33 @@ func (p *portal) review(ctx context.Context, r *relay, now time.Time) {
 	if r.uplink != nil {
 		r.place.Move(p.uplinkOwner(r.key, *r.contact))
 	}
-	if r.heard() || !p.conditions.quorum { // without a quorum, it may be the portal that is cut off
-		r.heardOnUplink = now
-	}
-	// One that goes on answering handshakes gets no more time, or a portal's only relay could keep its users.
-	if p.isolated.Load() && now.Sub(r.shookHands) > failoverWait/2 {
-		r.cutOff = now
-	}
-	// Nor does one that falls silent again before it has attached.
-	if r.heard() {
-		r.firstDoubt = nil
-	} else if d := r.doubted(); d != nil && (r.firstDoubt == nil || r.firstDoubt == d) {
-		r.firstDoubt, r.cutOff = d, now
-	}
-	heardSinceDecision := r.health == gone && r.uplink.Heard().After(r.judged)
-	if heardSinceDecision {
-		r.startAfresh()
-	}
-	// An overloaded portal would refuse its own probe, and hold that against the relay.
-	canWait := p.overloaded && r.enrolled() && r.port == open
-	if r.health == present && r.responds(now) && !now.Before(r.probeAt) && !canWait {
-		p.probe(ctx, r)
+	p.noteListing(r)
+	p.noteRegistration(r, p.clock.Now())
+	if silence := r.uplink.Silence(); silence > 0 && r.uplink.Open() {
+		p.step(liveness.Owes{Relay: r.key, Since: host.Steady().Add(-silence)})
 	}
 	if p.needsTag(r) {
 		p.queueForTag(r)
 	}
 }
 
-// startAfresh forgets the results of earlier checks, when a relay attaches or is heard again.
-func (r *relay) startAfresh() {
-	r.health, r.port, r.attachment, r.refused = present, untested, rand.Uint64(), false
-	r.probeAt, r.reportAt, r.rereport = time.Time{}, time.Time{}, 0
-}
-
 // news returns what the council should be told of r, if anything.
 func (p *portal) news(r *relay, now time.Time) (_ control.Change, differs bool) {
 	hasNoHome := r.enrolledHere() && r.agreed.State < message.Serving
-	switch {
+	switch state, fresh := p.liveness.State(r.key), now.Sub(r.judged) < liveness.VerdictLife; {
 	case r.private && !r.enrolled():
 		return 0, false
-	case r.health == withdrawn:
-		return control.Withdrawn, r.enrolledHere() || r.justGone(now)
-	case r.health == gone:
-		return control.Gone, r.justGone(now)
-	case r.port == closed && r.responds(now) && hasNoHome:
+	case state == liveness.Withdrawn:
+		return control.Withdrawn, r.enrolledHere() || fresh
+	case state == liveness.Gone:
+		return control.Gone, fresh
+	case state == liveness.GivenUp:
+		return control.GivenUp, fresh
+	case state == liveness.Closed && hasNoHome:
 		return control.PortClosed, true
 	case !r.heard(), p.needsTag(r):
 		return 0, false
-	case r.port != open && !r.enrolled(): // one that is only failing over need not wait for a probe
+	case state != liveness.Serving && !r.enrolled(): // one that is only failing over need not wait for a probe
 		return 0, false
 	}
 	return control.Attached, !r.enrolledHere() || !r.confirmed()
@@ -206,11 +190,11 @@ func (p *portal) stillHere(r *relay, now time.Time) bool {
 // mayReport reports whether r may be reported on now, and doubles the wait before the next
 // time. A relay can cause reports at will, by attaching and leaving, so they are rate-limited.
 // That it is gone is the portal's own decision, and is exempt.
-func (r *relay) mayReport(now time.Time) bool {
+func (r *relay) mayReport(change control.Change, now time.Time) bool {
 	if now.Before(r.reportAt) {
 		return false
 	}
-	if r.health != gone && !r.reports.AllowN(now, 1) {
+	if change != control.Gone && change != control.GivenUp && !r.reports.AllowN(now, 1) {
 		return false
 	}
 	r.rereport = min(max(2*r.rereport, minRereport), maxRereport)
@@ -231,12 +215,12 @@ func (p *portal) event(r *relay, change control.Change, now time.Time) control.E
 		e := p.operator.Attached(r.key, *r.contact, tags, r.maxClients)
 		e.Attachment, e.ContactBackup, e.Consent = r.attachment, p.backups.Seal(r.key, *r.contact), r.consent
 		return e
-	case change == control.Withdrawn && r.spent:
-		// A hostile client can use up the cap, so the council must treat this like a relay
-		// that was knocked offline. The successor need not wait for a complaint.
-		return control.Event{Change: control.Gone, Relay: r.key, Asked: true}
+	case change == control.GivenUp, change == control.Withdrawn && r.spent:
+		// A hostile client can use up a cap, so that is no free withdrawal. The successor need not wait to be asked for.
+		p.count.gone.Inc()
+		return control.Event{Change: control.GivenUp, Relay: r.key, Asked: true}
 	case change == control.Gone:
 		p.count.gone.Inc()
 	}
-	return control.Event{Change: change, Relay: r.key, Asked: r.urgent(now)}
+	return control.Event{Change: change, Relay: r.key, Asked: p.liveness.Watched(r.key)}
 }

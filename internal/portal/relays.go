@@ -7,18 +7,10 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/limit/quota"
+	"example.com/hopscotch/internal/portal/liveness"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/uplink"
-)
-
-// A health is the portal's own latest conclusion about a relay.
-type health uint8
-
-const (
-	present health = iota
-	gone
-	withdrawn
 )
 
 // A relay is all that the portal knows of one. It is guarded by portal.mu.
@@ -30,7 +22,6 @@ type relay struct {
 
 	uplink        *uplink.Uplink // nil unless it is attached
 	place         *quota.Claim   // of that uplink, in portal.uplinks
-	lag           *uplink.Lag    // of its last uplink, and of probes since
 	statusChanged chan struct{}  // wakes that uplink's sendStatus
 	grantsChanged chan struct{}  // and its backUpGrants
 	attached      time.Time
@@ -38,24 +29,15 @@ type relay struct {
 	private       bool // it last attached as a private relay
 	consent       record.Signature
 
-	health        health
-	spent         bool      // it last withdrew because its monthly cap was used up
-	judged        time.Time // when it was found gone, or withdrew
-	heardOnUplink time.Time // when it was last heard on its uplink, or the portal was out of touch, roughly
-	cutOff        time.Time // when it was last out of reach, along with nearly all the others or during firstDoubt, roughly
-	firstDoubt    *doubt    // since it was last heard on its uplink
-	shookHands    time.Time // when it last answered a handshake at its public port
-	refusedAt     time.Time // when its machine last refused one
-	asked         time.Time // when a client last complained of it; zero once it has answered
-	askers        []asker
-	doubt         *doubt // read it through doubted
-	port          port
-	probeAt       time.Time // when a probe is due
+	// Its state is in portal.liveness.
+	listing    liveness.Listed // as that was last told
+	entry      liveness.Entry  // likewise
+	registered time.Time       // until when, by what has come through its uplink
+	askers     []asker
+	judged     time.Time // when it was last found lost
+	spent      bool      // it last withdrew because its monthly cap was used up
 
-	turnedAway bool      // the portal is overloaded, and has lately refused one of its clients
-	shed       time.Time // when it was last asked to try a sibling
-	firstShed  time.Time // and first, unless that was long ago
-
+	shed       time.Time     // when it was last asked to try a sibling
 	unanswered *uplink.Shard // to which a write of its got no answer, until that has been looked into
 
 	attachment uint64        // see control.Event
@@ -74,25 +56,13 @@ type relay struct {
 	dropped  bool          // the portal has found it gone, and dropped its grants, and the council has not yet taken it back
 }
 
-func (r *relay) heard() bool   { return r.uplink.Silence() < uplink.Quiet }
-func (r *relay) failing() bool { return r.health == gone || r.health == withdrawn }
-
-// urgent reports whether a client is probably waiting for news of r.
-func (r *relay) urgent(now time.Time) bool { return now.Sub(r.asked) < askedLife }
-
-// detached reports whether r answers at its public port, but has had no uplink for some time in which it could be reached.
-func (r *relay) detached(now time.Time, atLeast time.Duration) bool {
-	return now.Sub(r.heardOnUplink) > atLeast && now.Sub(r.cutOff) > atLeast && now.Sub(r.shookHands) < handshakeTimeout
-}
-
-// justGone reports whether r has been found gone so lately that it can be reported.
-func (r *relay) justGone(now time.Time) bool { return r.failing() && now.Sub(r.judged) < decisionLife }
+func (r *relay) heard() bool { return r.uplink.Silence() < uplink.Quiet }
 
 // entry returns the relay that has a key, making an entry if there is none.
 func (p *portal) entry(key record.Key) *relay {
 	r := p.relays[key]
 	if r == nil {
-		r = &relay{key: key, since: time.Now(), heardOnUplink: time.Now(), lag: new(uplink.Lag), agreed: p.agreedOn(key)}
+		r = &relay{key: key, since: time.Now(), agreed: p.agreedOn(key)}
 		r.reports = rate.NewLimiter(rate.Every(eventEvery), eventBurst)
 		r.claims, r.claimShare = rate.NewLimiter(claimsPerSecond, claimsBurst), rate.NewLimiter(claimsPerSecond, claimShareBurst)
 		p.relays[key] = r

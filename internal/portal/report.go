@@ -2,20 +2,19 @@ package portal
 
 import (
 	"context"
-	"maps"
-	"slices"
-	"time"
 
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/portal/liveness"
+	"example.com/hopscotch/internal/proto/fact"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 )
 
 // An outbox is what the next Reports will bring the members. It is guarded by portal.mu.
-// Delivery is best effort: a responsive relay is reported again at its next ping, and a
+// Delivery is best effort: a watched relay has another fact at its next handshake, and a
 // registration is renewed within a lease. Until then clients can look it up at the nodes.
 type outbox struct {
-	responsive    map[record.Key]control.ResponsiveRelay
+	facts         map[record.Key]liveness.Fact
 	registrations [][]byte
 	news          chan struct{} // wakes report
 }
@@ -25,25 +24,37 @@ func (p *portal) report(ctx context.Context) {
 	for out := &p.outbox; ctx.Err() == nil; {
 		p.mu.Lock()
 		n := min(len(out.registrations), control.MaxRegistrations)
-		q := &control.Report{Responsive: slices.Collect(maps.Values(out.responsive)), Registrations: out.registrations[:n]}
-		hasSibling := len(p.siblings()) > 0
-		for r, w := range p.watched {
-			if w.undecided(r, p.stalled.Load(), hasSibling) {
-				q.Undecided = append(q.Undecided, r.key)
-			}
-			if r.turnedAway {
-				q.TurnedAway = append(q.TurnedAway, r.key)
+		q := &control.Report{Registrations: out.registrations[:n]}
+		var facts []liveness.Fact
+		for key, f := range out.facts {
+			if len(facts) < control.MaxFacts {
+				facts = append(facts, f)
+				delete(out.facts, key)
 			}
 		}
-		clear(out.responsive)
-		if out.registrations = out.registrations[n:]; len(out.registrations) > 0 {
+		// Each report is sealed to every member, so a portal that is short of processors sends fewer.
+		gather := min(reportGather+2*p.liveness.Delay(), reportEvery/2)
+		if out.registrations = out.registrations[n:]; len(out.registrations)+len(out.facts) > 0 {
 			host.Wake(out.news)
 		}
 		p.mu.Unlock()
+		q.Facts = p.sign(facts)
 		p.broadcast(ctx, q)
-		host.Sleep(ctx, reportGather)
+		host.Sleep(ctx, gather)
 		host.Await(ctx, reportEvery, out.news, nil)
 	}
+}
+
+// sign dates facts by the council's time, and signs them.
+func (p *portal) sign(facts []liveness.Fact) (signed []fact.Signed) {
+	now, span := host.Steady(), p.clock.Span()
+	if span.Known() { // The portal may have been paused between the two readings.
+		span.Earliest = span.Earliest.Add(-host.Steady().Sub(now))
+	}
+	for _, f := range facts {
+		signed = append(signed, f.Dated(now, span).Sign(p.Network.ID(), p.signer))
+	}
+	return signed
 }
 
 // broadcast waits for no answer, so a slow member holds up nothing. Members are busiest
@@ -53,8 +64,7 @@ func (p *portal) broadcast(ctx context.Context, q *control.Report) {
 	for _, m := range p.Network.Roster().Members {
 		p.tasks.Go(func() {
 			for q, wait := q, memberRetry; ; wait *= 2 {
-				if began := time.Now(); p.ask(ctx, m.Peer, q, nil) == nil {
-					p.noteTrip(m.ID, time.Since(began))
+				if p.ask(ctx, m.Peer, q, nil) == nil {
 					return
 				}
 				if len(q.Registrations) == 0 || wait > lastResend || !host.Sleep(ctx, wait) {
@@ -71,5 +81,5 @@ func (p *portal) broadcast(ctx context.Context, q *control.Report) {
 func (p *portal) isStalled() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.stalled.Load() || p.conditions.started && !p.conditions.quorum
+	return p.liveness.Stalled() || p.conditions.started && !p.conditions.quorum
 }

@@ -45,8 +45,8 @@ func TestScriptAbandonedConnections(t *testing.T) {
 	script(t, "abandoned")
 }
 
+// Limit 49. At 500 a second the kernel's answers alone fill this line, which looks like a death.
 func TestScriptHandshakesAtASlowRelay(t *testing.T) {
 	t.Parallel()
-	knownbug.Racy(t, 49)
-	script(t, "overload", "tcp", "500")
+	script(t, "overload", "tcp", "300")
 }

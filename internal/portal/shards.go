@@ -3,13 +3,13 @@ package portal
 import (
 	"context"
 	"maps"
-	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/portal/liveness"
+	"example.com/hopscotch/internal/portal/siblings"
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
@@ -24,7 +24,7 @@ const (
 	shardPingWait    = 5 * time.Second
 	// shardChecks is how many checks on end must find that. They outlast the edges of an outage that both portals see.
 	shardChecks = 3
-	// maxShardChecks bounds how many shards are checked at once, for this portal or for one sibling.
+	// maxShardChecks bounds how many shards are checked at once.
 	maxShardChecks = 64
 )
 
@@ -66,7 +66,7 @@ func (p *portal) watchShards(ctx context.Context) {
 				if !better[i] {
 					r.unanswered = nil
 				} else if found[shard] >= shardChecks {
-					shed([]*relay{r}, time.Now())
+					r.askToMove(time.Now())
 				}
 			}
 		}
@@ -115,35 +115,9 @@ func (p *portal) missesShard(ctx context.Context, shard uplink.Shard) bool {
 	return true
 }
 
-// siblingReaches reports whether a sibling has room, and reaches most of a shard. An older one does not answer.
+// siblingReaches reports whether a sibling has room, and reaches most of a shard.
 func (p *portal) siblingReaches(ctx context.Context, shard uplink.Shard) bool {
 	ctx, cancel := context.WithTimeout(ctx, shardPingWait)
 	defer cancel()
-	var reaches atomic.Bool
-	var asking sync.WaitGroup
-	for _, sibling := range p.siblings() {
-		asking.Go(func() {
-			var spare uplink.Spare
-			if u := sibling.to.Load(); u.Silence() < uplink.Quiet && u.Call(ctx, uplink.RoomFor, &shard, &spare) == nil && spare {
-				reaches.Store(true)
-				cancel()
-			}
-		})
-	}
-	asking.Wait()
-	return reaches.Load()
-}
-
-// serveRoomFor is the other end of siblingReaches.
-func (p *portal) serveRoomFor(ctx context.Context, from record.Key, peer *peer, stream net.Conn) {
-	defer peer.shardChecks.Add(-1)
-	if listed, _ := p.Network.Roster().Portal(from); peer.shardChecks.Add(1) > maxShardChecks || listed.Operator != p.operatorKey {
-		return
-	}
-	stream.SetDeadline(time.Now().Add(uplink.Timeout))
-	var shard uplink.Shard
-	if uplink.Receive(stream, &shard, uplink.MaxHello) == nil {
-		replicas := p.replicasOf(shard)
-		uplink.Send(stream, new(uplink.Spare(p.offersRoom() && len(replicas) > 0 && p.client.MostAnswer(ctx, replicas))))
-	}
+	return siblings.Any(ctx, p.siblings(), uplink.RoomFor, &shard) == liveness.Passed
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host/metrics"
-	"example.com/hopscotch/internal/knownbug"
 )
 
 // enrolAtSibling gives the second portal some relays of its own.
@@ -46,7 +45,6 @@ func TestARelayThatServesAtASiblingIsKept(t *testing.T) {
 	})
 }
 
-// Its users' moves are put off for a minute at most.
 func TestAPortalWhoseRelaysHaveAllDiedReportsThem(t *testing.T) {
 	inWorld(t, func(w *world) {
 		relays := w.enrolMany(4)
@@ -99,50 +97,35 @@ func TestAPortalThatNoRelayReachesIsUnhealthy(t *testing.T) {
 	})
 }
 
-// A relay fails over to a sibling that has lost both the council and the relay's portal.
-func TestARelayThatServesAtAnUnheardSiblingIsKept(t *testing.T) {
-	knownbug.Open(t, 47)
-	inWorld(t, func(w *world) {
-		relays, began := w.enrolMany(5), time.Now()
-		apart := func(from, to netip.Addr) bool {
-			member := slices.ContainsFunc(w.members[:], func(m *process) bool { return m.ip == to })
-			return from == w.portals[0].ip && (to == relays[0].ip || to == w.portals[1].ip) || from == w.portals[1].ip && member
-		}
-		w.setCut(func(from, to netip.Addr) bool { return apart(from, to) || apart(to, from) })
-		w.complainOf(relays[0], 70*time.Second)
-		w.noneReplaced(began, relays)
-	})
-}
-
-// All of a portal's relays die, and its sibling has none to show that the operator's paths work.
-func TestADieOffIsReportedThoughTheSiblingHasNoRelay(t *testing.T) {
-	knownbug.Open(t, 122)
-	inWorld(t, func(w *world) {
-		relays := w.enrolMany(4)
-		w.isolate(ipsOf(relays)...)
-		if w.complainOf(relays[0], 2*time.Minute); !w.council.state(relays[0].key).gone {
-			w.Error("it has not been reported")
-		}
-	})
-}
-
 // A firewall has always dropped new connections to the portal, so its first relay cannot enrol.
 func TestAPortalWithNoRelaysIsUnhealthyIfNoneCanReachIt(t *testing.T) {
-	knownbug.Open(t, 348)
-	inWorldOf(t, 1, func(w *world) {
-		portal := w.portals[0]
-		w.flooded.Store(portal.ip, true)
-		portal.crash()
-		portal.Metrics = metrics.New()
-		portal.start()
-		w.newRelay(1).start()
-		time.Sleep(3 * time.Minute)
-		page := httptest.NewRecorder()
-		portal.Metrics.Handler().ServeHTTP(page, httptest.NewRequest("GET", "/healthz", nil))
-		if strings.TrimSpace(page.Body.String()) == "ok" {
-			w.Error("it says ok")
-		}
-	})
+	for name, c := range map[string]struct {
+		portals        int
+		shut, loopback bool
+	}{
+		"control, alone": {1, false, false}, "control, with a sibling": {2, false, false},
+		"alone": {1, true, false}, "the firewall lets its own machine in": {2, true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorldOf(t, c.portals, func(w *world) {
+				portal := w.portals[0]
+				if c.loopback {
+					w.firewalled.Store(portal.Ingress, true)
+				} else if c.shut {
+					w.flooded.Store(portal.ip, true)
+				}
+				portal.crash()
+				portal.Metrics = metrics.New()
+				portal.start()
+				time.Sleep(70 * time.Second)
+				page := httptest.NewRecorder()
+				portal.Metrics.Handler().ServeHTTP(page, httptest.NewRequest("GET", "/healthz", nil))
+				if said := strings.TrimSpace(page.Body.String()); (said == "ok") == c.shut {
+					w.Errorf("it says %q", said)
+				}
+			})
+		})
+	}
 }
 
 // Both portals lose their paths to all relays. Those to the sibling's own come back 12 s before the rest.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/portal/liveness"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/uplink"
@@ -90,9 +91,10 @@ func (a *attachment) status() *uplink.Status {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	r := a.relay
-	status.State, status.Reason = r.state()
+	state := a.liveness.State(r.key)
+	status.State, status.Reason = r.describe(state)
 	current := a.conditions
-	status.Failing, status.Timed = r.port == closed, a.clock.IsSet()
+	status.Failing, status.Timed = state == liveness.Closed, a.clock.IsSet()
 	status.Final = r.confirmed() && current.quorum && status.Timed && current.directories == [2]bool{true, true} && !a.withholds(r, current.firm)
 	status.Seats, status.TrySibling = a.seats(r), time.Since(r.shed) < shedWait
 	status.Stranger = !current.quorum && current.settled && current.directories[0] && !r.confirmed() && len(r.grants) == 0
@@ -103,16 +105,16 @@ func (a *attachment) status() *uplink.Status {
 const crowded = "this address, or its part of the internet, has enough relays already, counting any that left " +
 	"in the last few hours; this one will be taken when there is a place, but one elsewhere would help more"
 
-// state returns what r's volunteer is told. The text is the portal's own, so that
+// describe returns what r's volunteer is told. The text is the portal's own, so that
 // no member can inject any.
-func (r *relay) state() (message.RelayState, string) {
+func (r *relay) describe(state liveness.State) (message.RelayState, string) {
 	switch {
-	case r.refused && r.port == open && !r.enrolled():
+	case r.refused && state == liveness.Serving && !r.enrolled():
 		return message.NotEnrolled, crowded
 	case r.agreed == nil:
 		return message.NotEnrolled, ""
-	case r.agreed.Gone:
-		return r.agreed.State, "its portal could not reach it"
+	case r.agreed.Gone: // The council does not say whether it withdrew or was lost.
+		return message.NotEnrolled, "it has been out of service, and is waiting for the council to take it back"
 	}
 	return r.agreed.State, reasons[r.agreed.State]
 }

@@ -7,6 +7,7 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/portal/enrolment"
+	"example.com/hopscotch/internal/portal/liveness"
 	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/proto/bls/blssign"
 	"example.com/hopscotch/internal/proto/message"
@@ -27,7 +28,7 @@ func (p *portal) hostOf(r *relay) string {
 // the tags of those that it knows, so they fail over and return without one.
 func (p *portal) needsTag(r *relay) bool {
 	notEnrolled := r.agreed != nil && r.agreed.State == message.NotEnrolled
-	if !notEnrolled || r.private || r.port != open || !r.heard() {
+	if !notEnrolled || r.private || p.liveness.State(r.key) != liveness.Serving || !r.heard() {
 		return false
 	}
 	_, tagged := p.addressTags[p.hostOf(r)]

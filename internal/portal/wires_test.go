@@ -23,17 +23,18 @@ const oneWay = 20 * time.Millisecond
 // wires is a network in memory, so that tests can run on synctest's clock. A
 // cut holds bytes back until it heals, as TCP would.
 type wires struct {
-	mu        sync.Mutex
-	listeners map[string]*listener
-	cut       func(from, to netip.Addr) bool
-	healed    chan struct{}
-	port      uint16
-	slow      sync.Map    // netip.Addr to the time.Duration added to what it sends and receives
-	lossy     sync.Map    // a set of netip.Addr
-	flooded   sync.Map    // a set of netip.Addr that take no new connections
-	grounded  sync.Map    // a set of netip.Addr that can make none
-	rejects   atomic.Bool // a cut refuses new connections, as a firewall does
-	resets    atomic.Bool // it does that, and resets an old one that is written to, as a machine does that has rebooted
+	mu         sync.Mutex
+	listeners  map[string]*listener
+	cut        func(from, to netip.Addr) bool
+	healed     chan struct{}
+	port       uint16
+	slow       sync.Map    // netip.Addr to the time.Duration added to what it sends and receives
+	lossy      sync.Map    // a set of netip.Addr
+	flooded    sync.Map    // a set of netip.Addr that take no new connections
+	firewalled sync.Map    // a set of host:port that take them only from their own machine
+	grounded   sync.Map    // a set of netip.Addr that can make none
+	rejects    atomic.Bool // a cut refuses new connections, as a firewall does
+	resets     atomic.Bool // it does that, and resets an old one that is written to, as a machine does that has rebooted
 }
 
 func newWires() *wires {
@@ -103,7 +104,8 @@ func (w *wires) dial(ctx context.Context, ip netip.Addr, addr string) (net.Conn,
 	for wait := 2 * w.delay(ip, to.Addr()); ; wait = time.Second { // a lost SYN is sent again
 		_, flooded := w.flooded.Load(to.Addr())
 		_, grounded := w.grounded.Load(ip)
-		lost := flooded || grounded || w.blocked(ip, to.Addr()) != nil || w.blocked(to.Addr(), ip) != nil || w.lost(ip, to.Addr())
+		_, firewalled := w.firewalled.Load(addr)
+		lost := flooded || firewalled && ip != to.Addr() || grounded || w.blocked(ip, to.Addr()) != nil || w.blocked(to.Addr(), ip) != nil || w.lost(ip, to.Addr())
 		select {
 		case <-time.After(wait):
 		case <-ctx.Done():

@@ -15,9 +15,9 @@ import (
 	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/node"
 	"example.com/hopscotch/internal/portal"
+	"example.com/hopscotch/internal/proto/fact"
 	"example.com/hopscotch/internal/proto/keyspace/placement"
 	"example.com/hopscotch/internal/proto/message"
-	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/puzzle"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/record/recordtest"
@@ -131,7 +131,7 @@ func (w *world) network() *record.Network { return recordtest.New(w.roster).Netw
 func (w *world) startCouncil() {
 	w.council = &council{
 		Council: recordtest.New(w.roster), asked: make(map[line][]record.Key), tables: make(map[uint32]*placement.Table),
-		stalled: make(map[record.Key]bool), turnedAway: make(map[record.Key]bool), undecided: make(map[record.Key]time.Time),
+		stalled: make(map[record.Key]bool), facts: make(map[record.Key]fact.Fact),
 		relays: make(map[record.Key]*enrolled), copies: make(map[uint16]map[record.Hash][]byte),
 	}
 	for i, m := range w.roster.Members {
@@ -340,7 +340,7 @@ func (w *world) staysListed(home uint32, period time.Duration) {
 
 func (w *world) nobodyGone() {
 	w.Helper()
-	if gone := w.council.reported(control.Gone); len(gone) > 0 {
+	if gone := w.council.lost(); len(gone) > 0 {
 		w.Fatalf("%d relays were reported gone, the first at %v", len(gone), gone[0].at.Sub(w.roster.Params.Genesis))
 	}
 }

@@ -223,12 +223,14 @@ func (b *Backups) Code(c *wire.Codec) { wire.List(c, (*[]Backup)(b), MaxBackups)
 
 // A Look asks a sibling to dial a relay that its own portal cannot reach.
 type Look struct {
+	Relay   record.Key
 	Contact record.Contact
 	Wait    time.Duration // for the relay's answer
 }
 
 func (l *Look) Code(c *wire.Codec) {
 	c.Version()
+	l.Relay.Code(c)
 	l.Contact.Code(c)
 	c.Duration(&l.Wait)
 }
@@ -239,8 +241,8 @@ type Sighting uint8
 const (
 	Unsure Sighting = iota
 	Reached
-	NotReached
-	HearsFew // not reached, by a portal that hears hardly any of its own relays
+	Missed    // its machine refused, or it was silent while the sibling's own relays answered
+	Unchecked // it was silent, and the sibling has no relay to compare with
 )
 
 func (s *Sighting) Code(c *wire.Codec) { wire.OpenEnum(c, s) }
@@ -248,7 +250,7 @@ func (s *Sighting) Code(c *wire.Codec) { wire.OpenEnum(c, s) }
 // Seen is the whole answer to a Look.
 type Seen struct {
 	Sighting Sighting
-	// Consent is the relay's signature of [message.Consent], if it has attached to the sibling and that cannot tell the council.
+	// Consent is the relay's signature of [message.Consent], if it has attached to the sibling.
 	Consent *record.Signature
 }
 
@@ -256,6 +258,20 @@ func (s *Seen) Code(c *wire.Codec) {
 	if s.Sighting.Code(c); c.More() {
 		wire.Option(c, &s.Consent)
 	}
+}
+
+// Doors are where relays reach a portal.
+type Doors struct {
+	Ingress  Endpoint
+	Enroller netip.AddrPort
+	Time     time.Time // with which to dial the ingress
+}
+
+func (d *Doors) Code(c *wire.Codec) {
+	c.Version()
+	d.Ingress.Code(c)
+	record.CodeAddr(c, &d.Enroller)
+	c.Time(&d.Time)
 }
 
 // Spare says whether a portal would take a relay that attaches with IfSpare.

@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"context"
 	"math"
 	"net"
 	"sync/atomic"
@@ -68,10 +69,28 @@ func (u *Uplink) await(p *ping) {
 	u.Close()
 }
 
+// AwaitSign pings, and reports whether anything then arrives before the uplink closes or ctx ends.
+func (u *Uplink) AwaitSign(ctx context.Context) bool {
+	arrived := u.conn.arrived.Next()
+	u.conn.awaited.Store(true)
+	select {
+	case <-arrived:
+		return true
+	case <-u.Ping():
+		return true
+	case <-u.Done():
+	case <-ctx.Done():
+	}
+	return false
+}
+
+// Open reports whether u is neither nil nor closed.
+func (u *Uplink) Open() bool { return u != nil && !u.mux.IsClosed() }
+
 // Silence returns how long an answer has been owed with nothing arriving, which
 // is zero if none is. An uplink that is closed, or nil, has been silent for ever.
 func (u *Uplink) Silence() time.Duration {
-	if u == nil || u.mux.IsClosed() {
+	if !u.Open() {
 		return math.MaxInt64
 	}
 	pending := u.pending.Load()
@@ -79,15 +98,6 @@ func (u *Uplink) Silence() time.Duration {
 		return 0
 	}
 	return u.conn.age() - max(pending.owed, u.conn.lastRead())
-}
-
-// Deaf reports whether the other end goes on sending, well after it should have answered a ping.
-func (u *Uplink) Deaf() bool {
-	if u == nil {
-		return false
-	}
-	pending := u.pending.Load()
-	return pending != nil && u.conn.lastRead()-pending.owed > Quiet
 }
 
 // Heard returns when anything last arrived, or zero if the uplink is nil.
@@ -148,6 +158,8 @@ type timedConn struct {
 	began          time.Time
 	read, lastSent atomic.Int64  // since began
 	sent           chan struct{} // signalled with lastSent
+	awaited        atomic.Bool   // spares most reads the notifier's lock
+	arrived        host.Notifier
 }
 
 func (c *timedConn) age() time.Duration      { return time.Since(c.began) }
@@ -157,6 +169,9 @@ func (c *timedConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	if n > 0 {
 		c.read.Store(int64(c.age()))
+		if c.awaited.Load() && c.awaited.Swap(false) {
+			c.arrived.Notify()
+		}
 	}
 	return n, err
 }

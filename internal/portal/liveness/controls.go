@@ -23,36 +23,47 @@ const (
 
 // A panel is a sample of the relays that seem well. It vouches for the portal
 // once enough of them have answered.
-type panel[K comparable] struct {
-	relays []Relay[K]
+type panel struct {
+	relays []*relay
 	enough int
 }
 
 // seemWell returns the relays that can be controls, in random order. Each has the
 // same chance of a place, however often or promptly it makes itself heard.
-func (d *Detector[K]) seemWell(relays []Relay[K]) (well []Relay[K]) {
-	for _, r := range relays {
-		if !r.quiet() && !r.Closed && d.suspects[r.Key] == nil {
+//
+// Those that are heard in spite of a fault stay in, unless they are few: a portal
+// whose own link is bad finds them all so, and would be left with the hostile ones.
+func (m *Machine) seemWell() (well []*relay) {
+	var ailing []*relay
+	for _, r := range m.relays {
+		switch {
+		case !r.listed || r.stage.Lost():
+		case r.fault == Serving:
 			well = append(well, r)
+		case r.fault == Shut, r.heard.After(r.trial.since) && m.now.Sub(r.heard) < DialTimeout:
+			ailing = append(ailing, r)
 		}
 	}
-	d.random.Shuffle(len(well), func(i, j int) { well[i], well[j] = well[j], well[i] })
+	if len(ailing) > fewRelays {
+		well = append(well, ailing...)
+	}
+	m.random.Shuffle(len(well), func(i, j int) { well[i], well[j] = well[j], well[i] })
 	return well
 }
 
 // draw returns the panels that a round adds when it has drawn so many times before.
 // Any one of a round's panels can vouch, so a later draw only makes that easier.
-func draw[K comparable](well []Relay[K], before int) []panel[K] {
+func draw(well []*relay, before int) []panel {
 	switch {
 	case len(well) == 0:
 		return nil
 	case before == 0 && len(well) > 2*smallPanel:
 		// A minority is too often more than half of so small a sample.
-		return []panel[K]{twoThirdsOf(well[:smallPanel])}
+		return []panel{twoThirdsOf(well[:smallPanel])}
 	case before < draws-1:
-		return []panel[K]{mostOf(first(well, mediumPanel))}
+		return []panel{mostOf(first(well, mediumPanel))}
 	}
-	panels := []panel[K]{mostOf(first(well, largePanel))}
+	panels := []panel{mostOf(first(well, largePanel))}
 	// Most of the relays may be in a few wide prefixes, and all be one person's.
 	if spread := oneForEachWidePrefix(well); len(spread) >= minWidePrefixes {
 		panels = append(panels, twoThirdsOf(first(spread, mediumPanel)))
@@ -60,11 +71,11 @@ func draw[K comparable](well []Relay[K], before int) []panel[K] {
 	return panels
 }
 
-func oneForEachWidePrefix[K comparable](relays []Relay[K]) (spread []Relay[K]) {
+func oneForEachWidePrefix(relays []*relay) (spread []*relay) {
 	seen := make(map[netip.Prefix]bool)
 	for _, r := range relays {
-		if !seen[r.WidePrefix] {
-			spread, seen[r.WidePrefix] = append(spread, r), true
+		if !seen[r.widePrefix] {
+			spread, seen[r.widePrefix] = append(spread, r), true
 		}
 	}
 	return spread
@@ -72,18 +83,18 @@ func oneForEachWidePrefix[K comparable](relays []Relay[K]) (spread []Relay[K]) {
 
 func first[T any](list []T, n int) []T { return list[:min(len(list), n)] }
 
-func mostOf[K comparable](relays []Relay[K]) panel[K] {
-	return panel[K]{relays, len(relays)/2 + 1}
+func mostOf(relays []*relay) panel {
+	return panel{relays, len(relays)/2 + 1}
 }
 
-func twoThirdsOf[K comparable](relays []Relay[K]) panel[K] {
-	return panel[K]{relays, (2*len(relays) + 2) / 3}
+func twoThirdsOf(relays []*relay) panel {
+	return panel{relays, (2*len(relays) + 2) / 3}
 }
 
-func (p panel[K]) vouches(answered map[K]bool) bool {
+func (p panel) vouches(answered map[*relay]bool) bool {
 	answers := 0
 	for _, r := range p.relays {
-		if answered[r.Key] {
+		if answered[r] {
 			answers++
 		}
 	}

@@ -113,7 +113,7 @@ func TestHostileControlsCannotHurryADecision(t *testing.T) {
 						g.join(w, ms)
 						w.run()
 						if i := slices.IndexFunc(w.relays, func(r *host) bool { return r.gone != never }); i >= 0 {
-							t.Errorf("seed %d: relay %d was well, and was found gone at %v", seed, i, w.relays[i].gone)
+							t.Errorf("seed %d: relay %d was well, and was found %v at %v", seed, i, w.relays[i].verdict, w.relays[i].gone)
 						}
 					}
 				}

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/portal/liveness"
+	"example.com/hopscotch/internal/proto/fact"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 var seeds = flag.Uint64("seeds", 25, "how many seeds to simulate for each kind of fault")
@@ -38,17 +40,19 @@ type host struct {
 	cut func(at time.Duration, towards bool) bool
 
 	// The rest is for relays.
-	flooded    bool // its port takes no connections
-	uplink     int  // counts its uplinks, so that an old one's events are ignored
-	attached   bool
-	heard      time.Duration
-	owed       time.Duration // since when a ping has been unanswered; never if none is
-	complained time.Duration // when the first unanswered complaint came; zero if none
-	urgent     time.Duration // until when
-	lag        time.Duration
-	listed     time.Duration // from when the portal knows that the council counts on it
-	gone       time.Duration
-	network    int // zero if it has one to itself
+	key      record.Key
+	flooded  bool // its port takes no connections
+	refuses  bool // or refuses them, even when it is dead
+	uplink   int  // counts its uplinks, so that an old one's events are ignored
+	attached bool
+	pong     time.Duration // when the last ping is answered
+	listed   time.Duration // from when the portal knows that the council counts on it
+	reserve  bool          // it has no home
+	pings    int           // that the Machine has asked for
+	gone     time.Duration
+	verdict  liveness.State
+	facts    []fact.Claim
+	network  int // zero if it has one to itself
 	// A hostile relay is always heard, and whatever befalls the others it answers
 	// a fresh connection after exactly this long.
 	hostile     bool
@@ -61,7 +65,7 @@ func (r *host) prefix(i int) netip.Prefix {
 	return netip.PrefixFrom(netip.AddrFrom4([4]byte{byte(n >> 8), byte(n)}), 16)
 }
 
-// A flaw is a mistake planted between the Detector and its world.
+// A flaw is a mistake planted between the Machine and its world.
 type flaw string
 
 const (
@@ -80,10 +84,13 @@ type sim struct {
 	flaw     flaw
 	now, end time.Duration
 	events   events
-	detector *liveness.Detector[int]
-	round    uint64
-	pings    int // that the Detector has asked for
-	list     []liveness.Relay[int]
+	machine  *liveness.Machine
+	dials    int
+	latest   map[liveness.Kind]liveness.Question // of a round
+	// sibling says what a sibling makes of a relay. It is nil if the portal has none.
+	sibling     func(*host) liveness.Outcome
+	ingressShut bool
+	log         func(liveness.Action)
 
 	relays, council []*host
 	// The portal is frozen, or slow by a random time, while these say so.
@@ -118,13 +125,17 @@ func (w *sim) between(low, high time.Duration) time.Duration {
 
 func newSim(seed uint64, f flaw) *sim {
 	w := &sim{Rand: rand.New(rand.NewPCG(seed, 0)), flaw: f, swamp: func() time.Duration { return 0 }}
-	w.detector = liveness.New[int](w.Rand)
-	if f == farCouncil {
-		w.detector.SetCouncilTrip(time.Hour)
+	w.machine, w.latest = liveness.New(w.Rand), map[liveness.Kind]liveness.Question{}
+	// This one reaches no relay but those that have moved to it, so the portal's own controls must keep it from a mistake.
+	w.sibling = func(r *host) liveness.Outcome {
+		if !r.attached && w.now < r.dies {
+			return liveness.Elsewhere
+		}
+		return liveness.Unchecked
 	}
 	newHost := func() *host {
 		whole := func(time.Duration, bool) bool { return false }
-		return &host{rtt: w.between(20*ms, 280*ms), dies: never, gone: never, owed: never, cut: whole}
+		return &host{rtt: w.between(20*ms, 280*ms), dies: never, gone: never, cut: whole}
 	}
 	for range members {
 		w.council = append(w.council, newHost())
@@ -136,6 +147,14 @@ func newSim(seed uint64, f flaw) *sim {
 		r.listed = 2 * s
 	}
 	return w
+}
+
+// soundSibling has relays of its own, and a path to every relay.
+func (w *sim) soundSibling(r *host) liveness.Outcome {
+	if w.now < r.dies && !r.flooded && !r.refuses {
+		return liveness.Passed
+	}
+	return liveness.Failed
 }
 
 func (w *sim) dropped(h *host, at time.Duration, towards bool) bool {
@@ -170,36 +189,36 @@ func (w *sim) connect(h *host) time.Duration {
 	return never
 }
 
-// dial calls answered when a relay has proved its key on a fresh connection.
-func (w *sim) dial(r *host, answered func()) {
+// dial answers a handshake on a fresh connection, or a probe.
+func (w *sim) dial(r *host, answer func(time.Duration, liveness.Outcome)) {
+	began := w.now
 	if r.hostile {
-		w.at(w.now+r.answerAfter, answered)
+		answer(began+r.answerAfter, liveness.Passed)
 		return
 	}
-	began, connected := w.now, w.connect(r)
-	if r.flooded || connected > began+dialTimeout {
+	if r.refuses {
+		answer(began+r.rtt, liveness.Refused)
 		return
 	}
-	w.at(connected, func() { w.noteLag(r, w.now-began) })
-	if proved := w.exchange(r, connected); proved <= began+dialTimeout {
-		w.at(proved, answered)
+	if connected := w.connect(r); !r.flooded && connected <= began+dialTimeout {
+		if w.flaw != noLag {
+			w.at(connected, func() { w.step(liveness.Trip{Relay: r.key, Took: w.now - began}) })
+		}
+		if proved := w.exchange(r, connected); proved <= began+dialTimeout {
+			answer(proved, liveness.Passed)
+			return
+		}
 	}
-}
-
-// noteLag keeps the worst of the last few round trips, as an uplink does.
-func (w *sim) noteLag(r *host, d time.Duration) { r.lag = max(min(d, s), r.lag*7/8) }
-
-func (w *sim) lag(r *host) time.Duration {
-	if w.flaw == noLag {
-		return 0
-	}
-	return r.lag
+	answer(began+dialTimeout, liveness.Failed)
 }
 
 func (w *sim) attach(r *host) {
+	if r.key == (record.Key{}) { // It has been left out of the simulation.
+		return
+	}
 	r.uplink++
-	r.attached, r.heard, r.owed, r.lag = true, w.now, never, 0
-	w.ping(r)
+	r.attached, r.pong = true, 0
+	w.step(liveness.Attached{Relay: r.key})
 	// Uplinks are of all ages, so the first ping may come at any time.
 	usual := w.between(8*s, 20*s)
 	w.keepAlive(r, r.uplink, usual, w.between(0, usual))
@@ -209,39 +228,40 @@ func (w *sim) attach(r *host) {
 func (w *sim) keepAlive(r *host, uplink int, usual, wait time.Duration) {
 	w.at(w.now+wait, func() {
 		if r.uplink == uplink {
-			w.ping(r)
+			sent := w.now
+			if noticed := sent + w.between(0, 500*ms); w.ping(r) > noticed {
+				w.at(noticed, func() {
+					if r.uplink == uplink && r.pong > w.now {
+						r.pings-- // The Machine only waits for this one.
+						w.step(liveness.Owes{Relay: r.key, Since: zero.Add(sent)})
+					}
+				})
+			}
 			w.keepAlive(r, uplink, usual, usual+w.between(0, usual/4))
 		}
 	})
 }
 
-// ping asks for a sign of life on a relay's uplink, unless one is owed already.
-func (w *sim) ping(r *host) {
-	if !r.attached || r.owed != never {
-		return
+// ping returns when a relay's uplink is next heard. Only one ping is outstanding at a time.
+func (w *sim) ping(r *host) time.Duration {
+	if r.hostile {
+		return w.now
 	}
-	sent, uplink := w.now, r.uplink
-	r.owed = sent
-	w.at(w.exchange(r, sent), func() {
-		if r.uplink != uplink {
-			return
-		}
-		w.noteLag(r, w.now-sent)
-		if w.flaw != noUplink {
-			r.heard, r.owed = w.now, never
-		}
-		if sent >= r.complained {
-			r.urgent, r.complained = 0, 0
-		} else {
-			w.ping(r) // that one was sent too early to answer the complaint
-		}
-	})
+	if r.pong <= w.now {
+		r.pong = w.exchange(r, w.now)
+	}
+	return r.pong
 }
 
 // complain is a client's word that a relay is silent.
-func (w *sim) complain(r *host) {
-	r.urgent, r.complained = w.now+5*s, cmp.Or(r.complained, w.now)
-	w.ping(r)
+func (w *sim) complain(r *host) { w.step(liveness.Asked{Relay: r.key}) }
+
+// keepAsking has a client ask about a relay every second, from some time on.
+func (w *sim) keepAsking(r *host, from time.Duration) {
+	w.at(from, func() {
+		w.complain(r)
+		w.keepAsking(r, w.now+s)
+	})
 }
 
 // complainAllAlong has each relay complained of every five seconds or so, since a
@@ -265,77 +285,116 @@ func (w *sim) complainOfTheDead(n int) {
 }
 
 // leave ends an uplink, as when the relay moves to a sibling unknown to this portal.
-func (r *host) leave() {
-	r.uplink++
-	r.attached, r.heard, r.owed, r.lag = false, -never, -never, 0
+func (w *sim) leave(r *host) func() {
+	return func() {
+		r.uplink++
+		r.attached = false
+		w.step(liveness.Detached{Relay: r.key})
+	}
 }
 
-func (w *sim) step() {
-	w.at(w.now+step+w.swamp()/8, w.step)
-	list := w.list[:0]
-	for i, r := range w.relays {
-		if r.hostile {
-			r.heard = w.now
+func (w *sim) tick() {
+	w.at(w.now+step+w.swamp()/8, w.tick)
+	w.step(liveness.Tick{Lone: w.sibling == nil})
+}
+
+// list tells the Machine, when that is due, that the council counts on it for the ith relay.
+func (w *sim) list(i int) {
+	r := w.relays[i]
+	w.at(max(r.listed, w.now), func() {
+		w.step(liveness.Listed{Relay: r.key, Here: r.gone == never, Seated: !r.reserve, WidePrefix: r.prefix(i)})
+	})
+}
+
+func keyOf(i int) record.Key { return record.Key{1, byte(i >> 8), byte(i)} }
+
+func (w *sim) relay(key record.Key) *host { return w.relays[int(key[1])<<8|int(key[2])] }
+
+func (w *sim) step(e liveness.Event) {
+	for _, action := range w.machine.Step(zero.Add(w.now), e) {
+		if w.log != nil {
+			w.log(action)
 		}
-		if r.listed <= w.now && r.gone == never {
-			list = append(list, liveness.Relay[int]{
-				Key: i, WidePrefix: r.prefix(i), Heard: zero.Add(r.heard), Lag: w.lag(r),
-				Silence: max(0, w.now-max(r.owed, r.heard)), Urgent: w.now < r.urgent,
-			})
-		}
-	}
-	w.list = list
-	needed := threshold
-	if w.flaw == noCouncil {
-		needed = 0
-	}
-	detector := w.detector
-	do := detector.Step(zero.Add(w.now), list, needed)
-	for _, i := range do.Gone {
-		w.relays[i].gone = w.now
-	}
-	for _, i := range do.Ping {
-		w.pings++
-		w.ping(w.relays[i])
-	}
-	for _, i := range do.Suspects {
-		if r := w.relays[i]; w.flaw != noDial {
-			w.dial(r, func() { r.heard = w.now })
-		}
-	}
-	if do.Round == 0 {
-		return
-	}
-	w.round = do.Round
-	round := func() uint64 {
-		if w.flaw == staleAnswers {
-			return w.round
-		}
-		return do.Round
-	}
-	for _, i := range do.Controls {
-		switch w.flaw {
-		case noControls:
-			detector.ControlAnswered(do.Round, i)
-		case neverAnswered:
-		default:
-			w.dial(w.relays[i], func() {
-				w.relays[i].heard = w.now
-				detector.ControlAnswered(round(), i)
-			})
+		switch a := action.(type) {
+		case liveness.Question:
+			w.put(a)
+		case liveness.Fact:
+			if r := w.relay(a.Relay); r.facts != nil {
+				r.facts = append(r.facts, a.Claim)
+			}
+		case liveness.Change:
+			if r := w.relay(a.Relay); r.gone == never && (a.To.Lost() || a.To == liveness.Closed && a.From == liveness.Serving) {
+				r.gone, r.verdict = w.now, a.To
+				w.at(w.now+200*ms, func() { w.step(liveness.Listed{Relay: r.key}) })
+			}
 		}
 	}
-	if !do.Begins {
-		return
+}
+
+func (w *sim) put(q liveness.Question) {
+	machine, r := w.machine, w.relay(q.Relay)
+	ofARound := liveness.OfARound(q)
+	if ofARound {
+		w.latest[q.Kind] = q
 	}
-	for _, m := range w.council {
-		w.at(w.exchange(m, w.now), func() { detector.MemberAnswered(round()) })
+	uplink := r.uplink
+	answer := func(at time.Duration, o liveness.Outcome) {
+		if at >= w.end {
+			return
+		}
+		w.at(at, func() {
+			if relay := q.Relay; ofARound && w.flaw == staleAnswers {
+				q = w.latest[q.Kind]
+				q.Relay = relay
+			}
+			if w.machine == machine && (q.Kind != liveness.Ping || r.uplink == uplink) {
+				w.step(liveness.Answer{Question: q, Outcome: o})
+			}
+		})
+	}
+	switch {
+	case q.Kind == liveness.Ping:
+		if r.pings++; w.flaw != noUplink && r.attached {
+			answer(w.ping(r), liveness.Passed)
+		}
+	case q.Kind == liveness.PingCouncil && w.flaw == noCouncil, q.Kind == liveness.Dial && ofARound && w.flaw == noControls:
+		answer(w.now, liveness.Passed)
+	case q.Kind == liveness.PingCouncil:
+		var answers []time.Duration
+		for _, m := range w.council {
+			answers = append(answers, w.exchange(m, w.now))
+		}
+		if slices.Sort(answers); answers[threshold-1] < w.now+15*s {
+			answer(answers[threshold-1], liveness.Passed)
+		}
+	case q.Kind == liveness.Look:
+		w.at(w.now+q.Wait, func() { answer(w.now+40*ms+w.swamp(), w.sibling(r)) })
+	case q.Kind == liveness.Knock:
+		if !w.ingressShut {
+			answer(w.now+100*ms, liveness.Passed)
+		}
+	case q.Kind == liveness.Probe:
+		w.dial(r, func(at time.Duration, o liveness.Outcome) { answer(at, min(o, liveness.Failed)) })
+	case w.flaw == noDial && !ofARound, w.flaw == neverAnswered && ofARound:
+	default:
+		w.dials++
+		w.dial(r, answer)
 	}
 }
 
 func (w *sim) run() {
-	w.at(0, w.step)
-	for len(w.events) > 0 && w.events[0].at < w.end {
+	for i, r := range w.relays {
+		if r.key = keyOf(i); r.hostile {
+			w.at(0, func() { w.attach(r) })
+		}
+		w.list(i)
+	}
+	w.at(0, w.tick)
+	w.runUntil(w.end)
+}
+
+func (w *sim) runUntil(end time.Duration) {
+	for len(w.events) > 0 && w.events[0].at < end {
 		e := heap.Pop(&w.events).(event)
 		if e.at < w.pausedUntil { // all that waited happens at once, in any order
 			w.at(w.pausedUntil+w.between(0, 20*ms), e.do)
@@ -364,7 +423,7 @@ func (w *sim) partition(hosts []*host, lasts, spread time.Duration) {
 			return other(at, towards) || at >= faultAt && at < until && (way == 2 || towards == (way == 0))
 		}
 		if lasts > 2*s && w.IntN(2) == 0 {
-			w.at(w.between(faultAt+1500*ms, until), h.leave)
+			w.at(w.between(faultAt+1500*ms, until), w.leave(h))
 		}
 		// The others do not wait out TCP's backoff for long: they open a new uplink.
 		w.at(until+w.between(300*ms, 6*s), func() {
@@ -420,34 +479,36 @@ var faults = map[string]fault{
 			w.at(over, func() { r.flooded = false })
 		}
 		for _, r := range w.some(w.relays, 0.3) {
-			w.at(w.between(faultAt, over), r.leave)
+			w.at(w.between(faultAt, over), w.leave(r))
 		}
 		return over
 	},
 	"some relays' ports are flooded": func(w *sim) time.Duration {
 		for _, r := range w.some(w.relays, 0.1) {
 			r.flooded = true
+			w.at(faultAt+15*s, func() { r.flooded = false })
 		}
-		return faultAt
+		return faultAt + 15*s
 	},
 	"the portal pauses again and again": func(w *sim) time.Duration {
 		at := faultAt
 		for range 8 {
 			lasts := w.between(100*ms, 20*s) >> w.IntN(5)
 			w.at(at, func() { w.pausedUntil = w.now + lasts })
-			w.at(at+1, w.relays[w.IntN(len(w.relays))].leave)
+			w.at(at+1, w.leave(w.relays[w.IntN(len(w.relays))]))
 			at += lasts + w.between(30*ms, 1500*ms)
 		}
 		return at
 	},
-	// The Detector keeps nothing, so a disk matters only for when the portal has
+	// The Machine keeps nothing, so a disk matters only for when the portal has
 	// its list of relays: at once, or bit by bit from the council.
 	"the portal restarts on an old or an empty disk": func(w *sim) time.Duration {
 		w.at(faultAt, func() {
-			w.detector = liveness.New[int](w.Rand)
-			for _, r := range w.relays {
-				r.leave()
+			w.machine = liveness.New(w.Rand)
+			for i, r := range w.relays {
+				w.leave(r)()
 				r.listed = w.now + w.between(1, 2*s)*time.Duration(w.IntN(2))
+				w.list(i)
 				if w.IntN(4) > 0 {
 					w.at(w.now+w.between(100*ms, 6*s), func() { w.attach(r) })
 				}
@@ -462,7 +523,7 @@ var faults = map[string]fault{
 	"the portal's link fills and queues, while some relays move": func(w *sim) time.Duration {
 		w.degrade(slices.Concat(w.relays, w.council), w.between(300*ms, 2*s), 0)
 		for _, r := range w.some(w.relays, 0.3) {
-			w.at(w.between(faultAt, faultAt+30*s), r.leave)
+			w.at(w.between(faultAt, faultAt+30*s), w.leave(r))
 		}
 		return faultAt + 30*s
 	},
@@ -517,7 +578,7 @@ func simulateOnce(f fault, seed uint64, planted flaw, complaints bool) error {
 	for i, r := range w.relays {
 		switch {
 		case r.gone < r.dies:
-			return fmt.Errorf("relay %d was well, and was found gone at %v; the fault ended at %v", i, r.gone, over)
+			return fmt.Errorf("relay %d was well, and was found %v at %v; the fault ended at %v", i, r.verdict, r.gone, over)
 		case r.dies != never && r.gone == never:
 			return fmt.Errorf("relay %d died at %v, and was never found gone", i, r.dies)
 		}
@@ -544,12 +605,12 @@ func TestDieOffsAreFoundPromptly(t *testing.T) {
 		limit time.Duration
 	}{
 		{0.05, 4 * s}, {0.2, 4 * s}, {0.5, 4 * s}, {0.8, 4 * s},
-		{0.95, 80 * s}, // it looks like the portal's own trouble, for a minute
+		{0.95, 40 * s}, // it looks like the portal's own trouble, until the relays have had time to fail over
 	} {
 		var took []time.Duration
 		for seed := range *seeds {
 			w := newSim(seed, "")
-			w.end = faultAt + c.limit
+			w.end, w.sibling = faultAt+c.limit, w.soundSibling
 			w.kill(c.share, faultAt)
 			w.complainOfTheDead(len(w.relays))
 			w.run()
@@ -607,34 +668,17 @@ func TestHostileRelaysCannotBringBackAHeartbeat(t *testing.T) {
 	w.end = 100 * s
 	for _, r := range w.relays[:10] {
 		for at := w.between(2*s, 3*s); at < w.end; at += s {
-			w.at(at, r.leave)
+			w.at(at, w.leave(r))
 			w.at(at+800*ms, func() { w.attach(r) })
 		}
 	}
 	w.run()
-	if each := w.pings / len(w.relays); each == 0 || each > 12 {
-		t.Errorf("each relay was pinged %d times in %v", each, w.end)
+	pings := 0
+	for _, r := range w.relays[10:] {
+		pings += r.pings
 	}
-}
-
-// Nothing tells the death of all from a cut at the ingress, until one relay arrives.
-func TestTheDeathOfAllIsFoundWhenAnotherRelayArrives(t *testing.T) {
-	const arrives = 100 * s
-	for seed := range *seeds {
-		w := newSim(seed, "")
-		w.end = arrives + 20*s
-		dead := w.relays
-		w.kill(1, faultAt)
-		fresh := *dead[0]
-		fresh.dies, fresh.listed = never, arrives
-		w.relays = append(w.relays, &fresh)
-		w.at(arrives, func() { w.attach(&fresh) })
-		w.run()
-		for i, r := range dead {
-			if r.gone < arrives || r.gone == never {
-				t.Fatalf("seed %d: relay %d was found gone at %v", seed, i, r.gone)
-			}
-		}
+	if each := pings / len(w.relays); each == 0 || each > 12 {
+		t.Errorf("each relay was pinged %d times in %v", each, w.end)
 	}
 }
 

@@ -20,44 +20,35 @@ const (
 )
 
 // A sweep looks for more dead relays when one seems to be.
-type sweep[K comparable] struct {
-	overdue  map[K]bool // as of the last step
-	refilled time.Time  // when the budget will be full again
+type sweep struct {
+	urgent   bool      // a client is waiting for a relay that is late
+	refilled time.Time // when the budget will be full again
 }
 
-// step returns the relays to ping. Those that have gone longest unheard come first.
-// In a hurry, a late answer counts as overdue.
-func (s *sweep[K]) step(now time.Time, relays []Relay[K], hurry bool) (ping []K) {
-	before, wanted, patience := s.overdue, 0, Overdue
-	if hurry {
-		patience = Late
+// spread pings others for each relay that has become overdue. Those that have gone longest unheard come first.
+func (m *Machine) spread() {
+	s, wanted, patience := &m.sweep, 0, overdue
+	if s.urgent {
+		patience = late
 	}
-	s.overdue = make(map[K]bool, len(before))
-	for _, r := range relays {
-		if r.Silence < r.Lag+patience {
-			continue
-		}
-		s.overdue[r.Key] = true
-		if !before[r.Key] {
-			wanted += fanOut
+	for _, r := range m.active {
+		if r.examined() && !r.swept && m.overdue(r, patience) {
+			r.swept, wanted = true, wanted+fanOut
 		}
 	}
 	if wanted == 0 {
-		return nil
+		return
 	}
-	unasked := slices.DeleteFunc(slices.Clone(relays), func(r Relay[K]) bool {
-		return r.Silence > 0 || now.Sub(r.Heard) < patience
+	unasked := slices.DeleteFunc(slices.Clone(m.relays), func(r *relay) bool {
+		return !r.examined() || !r.owed.IsZero() || m.now.Sub(r.heard) < patience+m.delay
 	})
-	slices.SortStableFunc(unasked, func(a, b Relay[K]) int { return a.Heard.Compare(b.Heard) })
-	if s.refilled.Before(now) {
-		s.refilled = now
-	}
+	slices.SortStableFunc(unasked, func(a, b *relay) int { return a.heard.Compare(b.heard) })
+	s.refilled = latest(s.refilled, m.now)
 	for _, r := range first(unasked, wanted) {
-		if s.refilled.Sub(now) >= sweepBurst {
+		if s.refilled.Sub(m.now) >= sweepBurst {
 			break
 		}
-		s.refilled = s.refilled.Add(sweepEvery / time.Duration(len(relays)))
-		ping = append(ping, r.Key)
+		s.refilled = s.refilled.Add(sweepEvery / time.Duration(m.listed))
+		m.ping(r)
 	}
-	return ping
 }

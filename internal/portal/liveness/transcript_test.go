@@ -3,34 +3,33 @@ package liveness_test
 import (
 	"flag"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"example.com/hopscotch/internal/portal/liveness"
+	"example.com/hopscotch/internal/proto/fact"
+	"example.com/hopscotch/internal/proto/record"
 )
 
-var update = flag.Bool("update", false, "rewrite the transcripts with what the Detector does")
+var update = flag.Bool("update", false, "rewrite the transcripts with what the Machine does")
 
-// A transcript in testdata is commands, each followed by what the Detector did,
-// indented. Whoever can answer does so after the delay.
+// A transcript in testdata is commands, each followed by what the Machine did,
+// indented. Relays are named a, b, c and so on, and every round trip takes 40 ms.
 //
-//	relays NAME...     these exist, and answer pings and fresh connections
-//	silent NAME...     these answer neither
-//	no-uplink NAME...  these have no uplink, but answer fresh connections
-//	flooded NAME...    these answer pings, but no fresh connection
-//	ping NAME...       the uplink's own pace makes the portal ping these
-//	complain NAME...   a client waits for a decision on these, so they are pinged
-//	members N          so many of the 7 answer; the threshold is 5
-//	delay D            answers take so long [100ms]
-//	lag NAME D         a relay's own link has been so slow
-//	pause D            time passes, and the portal does nothing
-//	run D              time passes
+//	portal N SIBLING   it has N relays, and its sibling is none, down, standby or sound
+//	dies NAME...       these fall silent
+//	stops NAME...      their uplinks end, and their machines refuse connections
+//	shuts NAME...      their ports drop connections
+//	reserve NAME...    they have no home
+//	cut D NAME...      the portal has no path to these for a while
+//	ask NAME...        clients ask about these, from now on
+//	pause D            the portal does nothing for a while
+//	trace D            time passes, and all but pings and probes is shown
+//	run D              time passes, and only verdicts and new states are shown
 func TestTranscripts(t *testing.T) {
 	paths, _ := filepath.Glob("testdata/*.txt")
 	if len(paths) == 0 {
@@ -42,11 +41,12 @@ func TestTranscripts(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			p := &player{detector: liveness.New[string](rand.New(rand.NewPCG(1, 1))), members: members, delay: 100 * ms}
+			p := &player{said: map[record.Key]fact.State{}}
 			for line := range strings.Lines(string(want)) {
 				if !strings.HasPrefix(line, " ") {
 					p.out.WriteString(line)
 					p.obey(t, strings.Fields(line))
+					p.flush()
 				}
 			}
 			if got := p.out.String(); *update {
@@ -58,135 +58,87 @@ func TestTranscripts(t *testing.T) {
 	}
 }
 
-type actor struct {
-	liveness.Relay[string]
-	pongs, answers bool
-	owes           bool
-	owed           time.Time // since when
-}
-
 type player struct {
-	detector   *liveness.Detector[string]
-	now, delay time.Duration
-	members    int
-	stalled    bool
-	relays     []*actor
-	answers    []event
-	out        strings.Builder
-}
-
-func (p *player) relay(name string) *actor {
-	i := slices.IndexFunc(p.relays, func(a *actor) bool { return a.Key == name })
-	if i < 0 {
-		i, p.relays = len(p.relays), append(p.relays, &actor{Relay: liveness.Relay[string]{Key: name, Heard: zero, Lag: 100 * ms}})
-	}
-	return p.relays[i]
+	*bench
+	began, lineAt time.Duration
+	line          []string
+	tracing       bool
+	said          map[record.Key]fact.State
+	out           strings.Builder
 }
 
 func (p *player) obey(t *testing.T, words []string) {
 	if len(words) == 0 || words[0] == "#" {
 		return
 	}
-	d, _ := time.ParseDuration(words[len(words)-1])
-	switch verb := words[0]; verb {
-	case "relays", "silent", "no-uplink", "flooded":
-		for _, name := range words[1:] {
-			a := p.relay(name)
-			a.pongs, a.answers = verb == "relays" || verb == "flooded", verb == "relays" || verb == "no-uplink"
-			switch {
-			case verb == "no-uplink":
-				a.owes, a.owed = true, time.Time{}
-			case a.pongs && a.owes:
-				a.owes, a.Heard = false, zero.Add(p.now)
-			}
+	d, _ := time.ParseDuration(words[1])
+	each := func(names []string, do func(*host)) {
+		for _, name := range names {
+			do(p.relays[name[0]-'a'])
 		}
-	case "ping", "complain":
-		for _, name := range words[1:] {
-			p.relay(name).Urgent = verb == "complain"
-			p.ping(p.relay(name))
-		}
-	case "members":
-		p.members, _ = strconv.Atoi(words[1])
-	case "delay":
-		p.delay = d
-	case "lag":
-		p.relay(words[1]).Lag = d
+	}
+	switch verb, rest := words[0], words[1:]; verb {
+	case "portal":
+		n, _ := strconv.Atoi(rest[0])
+		p.bench = newBench(t, n, company(rest[1]))
+		p.began, p.log = p.now, p.describe
+	case "dies":
+		each(rest, func(r *host) { r.dies = p.now })
+	case "stops":
+		each(rest, p.stop)
+	case "shuts":
+		each(rest, func(r *host) { r.flooded = true })
+	case "reserve":
+		each(rest, func(r *host) { p.step(liveness.Listed{Relay: r.key, Here: true}) })
+	case "cut":
+		each(rest[1:], func(r *host) { p.sever(d, r) })
+	case "ask":
+		each(rest, func(r *host) { p.keepAsking(r, p.now) })
 	case "pause":
-		p.now += d
-	case "run":
-		for range d / step {
-			p.step()
-		}
+		p.pausedUntil = p.now + d
+	case "trace", "run":
+		p.tracing = verb == "trace"
+		p.wait(d)
 	default:
 		t.Fatalf("no such command: %s", verb)
 	}
 }
 
-func (p *player) ping(a *actor) {
-	if a.owes {
-		return
-	}
-	a.owes, a.owed = true, zero.Add(p.now)
-	if a.pongs {
-		p.answers = append(p.answers, event{p.now + p.delay, func() { a.owes, a.Urgent, a.Heard = false, false, zero.Add(p.now) }})
+func (p *player) describe(action liveness.Action) {
+	name := func(key record.Key) string { return string(rune('a' + key[2])) }
+	seconds := func(t time.Time) float64 { return (t.Sub(zero) - p.began).Seconds() }
+	switch a := action.(type) {
+	case liveness.Change:
+		p.say("%s is %s", name(a.Relay), strings.ToUpper(a.To.String()))
+	case liveness.Fact:
+		before, spoken := p.said[a.Relay]
+		switch p.said[a.Relay] = a.State; {
+		case p.tracing && a.State == fact.Serving:
+			p.say("fact: %s serving %.2f to %.2f, gap %.2f, carrying %.2f", name(a.Relay), seconds(a.Since), seconds(a.Heard), a.Gap.Seconds(), seconds(a.Carrying))
+		case !spoken || before != a.State:
+			p.say("fact: %s %v", name(a.Relay), a.State)
+		}
+	case liveness.Question:
+		switch {
+		case !p.tracing || a.Kind == liveness.Ping || a.Kind == liveness.Probe:
+		case a.Kind == liveness.PingCouncil:
+			p.say("round")
+		case !liveness.OfARound(a):
+			p.say("%v %s", a.Kind, name(a.Relay))
+		}
 	}
 }
 
-func (p *player) step() {
-	p.now += step
-	for ; len(p.answers) > 0 && p.answers[0].at <= p.now; p.answers = p.answers[1:] {
-		p.answers[0].do()
+func (p *player) say(format string, args ...any) {
+	if p.now != p.lineAt {
+		p.flush()
 	}
-	var list []liveness.Relay[string]
-	for _, a := range p.relays {
-		a.Silence = 0
-		if now := zero.Add(p.now); a.owes {
-			a.Silence = min(now.Sub(a.owed), now.Sub(a.Heard))
-		}
-		list = append(list, a.Relay)
-	}
-	do := p.detector.Step(zero.Add(p.now), list, threshold)
-	answer := func(can bool, do func()) {
-		if can {
-			p.answers = append(p.answers, event{p.now + p.delay, do})
-		}
-	}
-	for _, name := range do.Ping {
-		p.ping(p.relay(name))
-	}
-	for _, name := range do.Suspects {
-		a := p.relay(name)
-		answer(a.answers, func() { a.Heard = zero.Add(p.now) })
-	}
-	for _, name := range do.Controls {
-		answer(p.relay(name).answers, func() { p.detector.ControlAnswered(do.Round, name) })
-	}
-	for range p.members {
-		answer(do.Begins, func() { p.detector.MemberAnswered(do.Round) })
-	}
-	p.relays = slices.DeleteFunc(p.relays, func(a *actor) bool { return slices.Contains(do.Gone, a.Key) })
-	p.describe(do)
+	p.lineAt, p.line = p.now, append(p.line, fmt.Sprintf(format, args...))
 }
 
-func (p *player) describe(do liveness.Actions[string]) {
-	var said []string
-	if do.Stalled != p.stalled {
-		said, p.stalled = append(said, fmt.Sprint("stalled: ", do.Stalled)), do.Stalled
+func (p *player) flush() {
+	if len(p.line) > 0 {
+		fmt.Fprintf(&p.out, "    %6.2fs  %s\n", (p.lineAt - p.began).Seconds(), strings.Join(p.line, "; "))
 	}
-	if len(do.Gone) > 0 {
-		said = append(said, "GONE "+strings.Join(do.Gone, " "))
-	}
-	if len(do.Ping) > 0 {
-		said = append(said, "ping "+strings.Join(do.Ping, " "))
-	}
-	if len(do.Suspects) > 0 {
-		said = append(said, "ask "+strings.Join(do.Suspects, " "))
-	}
-	if do.Begins {
-		controls := append(slices.Sorted(slices.Values(do.Controls)), "council")
-		said = append(said, fmt.Sprintf("round %d: controls %s", do.Round, strings.Join(controls, " ")))
-	}
-	if len(said) > 0 {
-		fmt.Fprintf(&p.out, "    %5.2fs  %s\n", p.now.Seconds(), strings.Join(said, "; "))
-	}
+	p.line = nil
 }

@@ -18,13 +18,12 @@ type State uint8
 
 const (
 	Unsure  State = iota // the portal cannot tell
-	Serving              // it is attached, and has answered every ping and handshake in time
-	NoRoom               // it, or its portal, is turning clients away
+	Serving              // it is attached and registered, and answers pings and handshakes
 	Gone                 // it is dead, has withdrawn or has been given up, and the council is being told
 )
 
 func (s State) String() string {
-	return [...]string{"unsure", "serving", "no room", "gone"}[min(s, Gone)]
+	return [...]string{"unsure", "serving", "gone"}[min(s, Gone)]
 }
 
 // A Claim is the content of a fact.
@@ -36,7 +35,7 @@ type Claim struct {
 	State State
 	Said  time.Time // when; it only orders one portal's facts
 
-	// Only when Serving. They describe a run: good handshakes at the relay's public port, with nothing late or failed between.
+	// Only when Serving. They describe a run: good handshakes at the relay's public port, with no refusal and no long gap between.
 	Since time.Time     // when the first was answered
 	Heard time.Time     // when the last began; in a new run, that is before Since
 	Gap   time.Duration // the longest from the start of one to the answer to the next: no longer outage fits in the run

@@ -23,6 +23,13 @@ func (s *Server) noteRefusal(from Origin) {
 	}
 }
 
+// TurnedAway returns when a client of a relay was last refused, if that was lately.
+func (s *Server) TurnedAway(relay string) (at time.Time, ok bool) {
+	last, _ := s.refusals.Load(relay)
+	at, ok = last.(time.Time)
+	return at, ok
+}
+
 // Pressure names the relays that have lately had a client refused. Pressed has those too,
 // and any whose share of a limit that is nearly reached is close to the largest. Full says that there is such a limit.
 func (s *Server) Pressure() (refused, pressed map[string]bool, full bool) {

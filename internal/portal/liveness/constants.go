@@ -1,0 +1,90 @@
+package liveness
+
+import (
+	"time"
+
+	"example.com/hopscotch/internal/proto/timing"
+)
+
+// What the driver must keep to.
+const (
+	TickEvery    = 50 * time.Millisecond
+	DialTimeout  = 4 * time.Second
+	ProbeTimeout = 12 * time.Second
+	// VerdictLife is how long a verdict may wait to be reported. After that it must be given again.
+	VerdictLife = 2 * time.Second
+	// MaxLook bounds the Wait of a Look, whose answer may take LookSlack longer.
+	MaxLook   = lookWait + lookTrips*maxLag
+	LookSlack = 2 * time.Second
+)
+
+// Suspicion.
+const (
+	// How much longer than its lag a relay may owe an answer before it is late, overdue and quiet. One that
+	// is overdue has others pinged, and one that is quiet is Silent. While a client waits, late is enough for both.
+	late    = 100 * time.Millisecond
+	overdue = 400 * time.Millisecond // by when a lost packet has been sent again
+	quiet   = 900 * time.Millisecond
+	// warmUp is how long a relay that has just attached may still ignore clients: after
+	// a restart it cannot tell their first messages from replays.
+	warmUp = 3 * time.Second
+	// maxLag keeps a relay that stalls on purpose from long delaying its verdict.
+	maxLag = time.Second
+
+	// A relay that has just fallen silent is dialled firstDials times, a Tick apart: if its link has only become
+	// slow, the answers to later dials would come after the verdict. Then it is dialled at each beat for hurryFor.
+	firstDials = 2
+	hurryFor   = 3 * time.Second
+	// slowBeat is the beat when nobody is in a hurry, and the slowest that a run survives.
+	slowBeat = timing.MaxGap / 2
+	// dialsPerSecond is how many handshakes watched relays get in all, until the beat is at its slowest.
+	dialsPerSecond = 1000
+	// maxSuspects bounds the relays that are dialled for a fault, besides those that are watched.
+	maxSuspects = 512
+)
+
+// Verdicts.
+const (
+	// Each takes minRounds rounds in a row, and lagTrips of the relay's own delays after the first.
+	minRounds = 4
+	lagTrips  = 4
+	// A sibling dials for lookWait, and lookTrips of those delays.
+	lookWait  = 900 * time.Millisecond
+	lookTrips = 3
+	// failover covers the 25 s for which an idle relay may not notice that its uplink is dead, and its move.
+	failover = 30 * time.Second
+	// comeBack is how long a relay has to find a portal that has just started. One that has
+	// started too answers nobody until it has, since it does not know the time.
+	comeBack = 2 * timing.Settle
+	// maxHeld is how long a verdict that seats a successor waits for those on the reserve.
+	maxHeld = 2 * timing.Beat
+)
+
+// The portal's own health.
+const (
+	// A round that is not good after maxRound has failed. If it lacks only the council, it
+	// has councilTrips of that council's last round trip more.
+	maxRound       = 2 * time.Second
+	councilTrips   = 4
+	maxCouncilTrip = 5 * time.Second
+	// Trouble that has just ended may not have ended everywhere. So there is no quick verdict for twice
+	// as long as it lasted, up to recovery. A portal that had lost nearly all its relays is no witness for up to longRecovery.
+	recovery     = 4 * time.Second
+	longRecovery = 20 * time.Second
+	// A portal with fewRelays or fewer may have lost them all by chance.
+	fewRelays = 3
+
+	// A delay of usualDelay does not count, so the burst of an ordinary wave slows nothing.
+	// Beyond that the beat is beatsPerDelay times the delay, so that checks do not keep a portal starved.
+	usualDelay    = 50 * time.Millisecond
+	beatsPerDelay = 8
+	// maxBacklog bounds how long a portal that was paused takes to work through its clients' handshakes.
+	maxBacklog = 10 * time.Second
+)
+
+// Probes.
+const (
+	routineProbe    = 48 * time.Second // on average, after one that passed
+	probesPerSecond = 5                // of those, for all relays together
+	scanEvery       = time.Second
+)

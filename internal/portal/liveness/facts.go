@@ -1,0 +1,78 @@
+package liveness
+
+import (
+	"time"
+
+	"example.com/hopscotch/internal/proto/fact"
+	"example.com/hopscotch/internal/proto/timing"
+)
+
+// A handshake is one in which a relay proved its key at its public port.
+type handshake struct{ began, answered time.Time }
+
+// A run is a watched relay's latest handshakes, after each of which it was heard on its uplink too. It ends with
+// a refusal, with the uplink, or after timing.MaxGap without another. One handshake that is lost or late only
+// widens its gap: otherwise a lossy line, or a light flood, would get a relay given up.
+type run []handshake
+
+func (n run) last() handshake { return n[len(n)-1] }
+
+func (n run) length() time.Duration {
+	if len(n) == 0 {
+		return 0
+	}
+	return n.last().began.Sub(n[0].answered)
+}
+
+// gap returns the longest outage that could have gone unseen.
+func (n run) gap() (gap time.Duration) {
+	for i := 1; i < len(n); i++ {
+		gap = max(gap, n[i].answered.Sub(n[i-1].began))
+	}
+	return gap
+}
+
+func (r *relay) endRun(now time.Time) {
+	if len(r.run) > 0 {
+		r.run, r.trial.since, r.trial.broke = nil, earliest(r.trial.since, now), now
+	}
+}
+
+func (r *relay) expireRun(now time.Time) {
+	if len(r.run) > 0 && now.Sub(r.run.last().answered) > timing.MaxGap {
+		r.endRun(now)
+	}
+}
+
+// extendRun adds the last handshake to the run, if it now belongs there, and reports whether it did.
+func (r *relay) extendRun(now time.Time) bool {
+	h := r.shook
+	stale := now.Sub(h.answered) > timing.MaxGap || len(r.run) > 0 && !h.began.After(r.run.last().began)
+	onUplink := r.attached && !h.began.Before(r.attachedAt) && !r.heard.Before(h.began)
+	if stale || !onUplink || !r.watched(now) || !r.examined() || !r.refused.IsZero() || r.entry != Registered {
+		return false
+	}
+	r.expireRun(now)
+	// What no client can use is dropped, so that an old gap does not slow them for ever.
+	for r.run = append(r.run, h); len(r.run) > 1 && now.Sub(r.run[1].answered) > timing.EvidenceLife; {
+		r.run = r.run[1:]
+	}
+	return true
+}
+
+// tell states what is known of r, if it is watched.
+func (m *Machine) tell(r *relay) {
+	if !r.watched(m.now) || !r.listed {
+		return
+	}
+	k := fact.Claim{Relay: r.key, Said: m.now}
+	switch {
+	case r.stage.Lost():
+		k.State = fact.Gone
+	case r.fault == Serving && len(r.run) > 0:
+		k.State, k.Since, k.Heard, k.Gap = fact.Serving, r.run[0].answered, r.run.last().began, r.run.gap()
+		k.Since = latest(k.Since, r.attachedAt.Add(warmUp))
+		k.Carrying = latest(k.Since, latest(m.prompt, r.turnedAway))
+	}
+	r.told, m.out = m.now, append(m.out, Fact{k})
+}

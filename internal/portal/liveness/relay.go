@@ -1,0 +1,233 @@
+package liveness
+
+import (
+	"net/netip"
+	"time"
+
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/timing"
+)
+
+// A State is what the portal makes of a relay.
+type State uint8
+
+const (
+	Untested State = iota // it has not passed a probe since it attached, or was taken back
+	Closed                // it fails its probes, and so may not be in the reserve
+	Serving               // nothing is known against it
+
+	// The faults. The portal cannot tell yet whether they will pass, nor whose they are.
+	Silent       // it answers neither on its uplink nor at its port
+	Unattached   // it answers only at its port
+	Shut         // it answers only on its uplink
+	Unregistered // it has a seat, but no client can find it
+
+	// The verdicts.
+	Gone      // it was Silent
+	GivenUp   // it had another fault
+	Withdrawn // it said that it was leaving
+)
+
+func (s State) String() string {
+	return [...]string{"untested", "closed", "serving", "silent", "unattached", "shut", "unregistered", "gone", "given up", "withdrawn"}[s]
+}
+
+// Lost reports whether s is a verdict.
+func (s State) Lost() bool { return s >= Gone }
+
+type relay struct {
+	key   record.Key
+	stage State // Untested, Closed, Serving or a verdict: each step is a Change
+	fault State // Serving or a fault: see diagnose
+
+	// What the driver has said.
+	widePrefix     netip.Prefix
+	addr           netip.Addr
+	listed, seated bool
+	attached       bool
+	attachedAt     time.Time
+	entry          Entry
+	asked          time.Time
+	turnedAway     time.Time
+
+	// What it has answered.
+	lag         time.Duration // the worst of its last few round trips
+	heard       time.Time     // on its uplink
+	owed        time.Time     // since when it has owed an answer there, or had no uplink; zero if neither
+	dialled     time.Time
+	dialOwed    time.Time // the first dial since the last good handshake; zero if none
+	shook       handshake // that handshake
+	refused     time.Time // when the last dial began that its machine refused; zero after a good handshake
+	probeFailed time.Time // when one last did; zero after one that passed
+	probeAt     time.Time // when the next is due
+	since       time.Time // before which a probe does not count
+	run         run
+
+	silence silence
+	trial   trial
+	judged  time.Time
+	told    time.Time // when its last Fact was
+	active  bool      // it is in Machine.active
+	swept   bool      // see spread
+}
+
+func (r *relay) state() State {
+	if r.listed && (r.stage == Serving || r.stage == Untested) { // One that is only failing over need not wait for a probe.
+		return r.fault
+	}
+	return r.stage
+}
+
+func (r *relay) watched(now time.Time) bool { return now.Sub(r.asked) < timing.WatchLife }
+
+// examined reports whether the council is waiting to hear of any fault in r.
+func (r *relay) examined() bool { return r.listed && r.stage != Withdrawn }
+
+func (r *relay) noteLag(trip time.Duration) { r.lag = max(min(trip, maxLag), r.lag*7/8) }
+
+// rest reports whether Ticks can leave r alone.
+func (r *relay) rest(now time.Time) bool {
+	if r.examined() && (r.watched(now) || r.fault != Serving || !r.owed.IsZero()) {
+		return false
+	}
+	r.active, r.swept, r.run, r.dialOwed = false, false, nil, time.Time{}
+	return true
+}
+
+// overdue reports whether r's uplink has owed an answer for longer than its lag, and the portal's own, explain.
+func (m *Machine) overdue(r *relay, patience time.Duration) bool {
+	return !r.attached || !r.owed.IsZero() && m.now.Sub(r.owed) >= r.lag+m.delay+patience
+}
+
+// diagnose returns what is wrong with r, or Serving.
+func (m *Machine) diagnose(r *relay) State {
+	patience := quiet
+	if m.sweep.urgent {
+		patience = late
+	}
+	unheard := m.overdue(r, patience) || (r.fault == Silent || r.fault == Unattached) && !r.owed.IsZero()
+	unanswered := !r.refused.IsZero() || !r.dialOwed.IsZero() && m.now.Sub(r.dialOwed) > timing.MaxGap+r.lag
+	// In service a handshake will do, since a client that fills the line can make probes fail.
+	failsProbes := !r.probeFailed.IsZero() && !(r.seated && r.shook.began.After(r.probeFailed))
+	switch {
+	case !r.examined():
+		return Serving
+	case unheard && (unanswered || r.shook.began.Before(r.owed)):
+		return Silent
+	case unheard:
+		return Unattached
+	case unanswered || failsProbes:
+		return Shut
+	case r.entry != Registered:
+		return Unregistered
+	}
+	return Serving
+}
+
+// examine puts whatever questions are due to a relay that is watched, or has a fault.
+func (m *Machine) examine(r *relay) {
+	gap := slowBeat
+	switch justSilent := r.fault == Silent && m.now.Sub(r.silence.since) < hurryFor; {
+	case justSilent && r.silence.dials < firstDials && m.beat() == timing.Beat:
+		gap = TickEvery
+	case justSilent, r.fault == Serving, len(r.run) > 0, r.fault == Shut && r.watched(m.now):
+		gap = max(m.beat(), min(time.Duration(m.watched)*time.Second/dialsPerSecond, slowBeat))
+	}
+	if m.now.Sub(r.dialled) < gap {
+		return
+	}
+	m.ping(r)
+	m.ask(Question{Kind: Dial, Relay: r.key})
+	r.dialled, r.dialOwed = m.now, earliest(r.dialOwed, m.now)
+	r.silence.dials++
+	switch {
+	case r.fault == Shut && !r.seated && r.stage != Closed:
+		m.probe(r)
+	case r.fault == Unattached && !m.now.Before(m.knockAt) && m.now.Sub(r.trial.since) > timing.Settle/2:
+		m.knockAt = m.now.Add(timing.Settle / 2)
+		m.ask(Question{Kind: Knock})
+	}
+}
+
+// ping asks for a sign of life on r's uplink, unless one is owed already.
+func (m *Machine) ping(r *relay) {
+	if r.owed.IsZero() {
+		r.owed = m.now
+		m.ask(Question{Kind: Ping, Relay: r.key})
+		m.wake(r)
+	}
+}
+
+func (m *Machine) pingAnswered(r *relay, a Answer) {
+	if a.Outcome != Passed || !r.attached {
+		return
+	}
+	r.heard, r.owed, r.swept = m.now, time.Time{}, false
+	if r.fault == Silent { // Its port gets a fresh start too.
+		r.dialOwed, r.refused = time.Time{}, time.Time{}
+	}
+	if r.noteLag(m.now.Sub(a.At)); r.stage == Gone {
+		m.readmit(r)
+	}
+}
+
+func (r *relay) dialAnswered(now time.Time, a Answer) {
+	switch {
+	case a.At.Before(r.shook.began):
+	case a.Outcome == Passed:
+		r.shook, r.dialOwed, r.silence = handshake{a.At, now}, time.Time{}, silence{}
+		if !a.At.Before(r.refused) {
+			r.refused = time.Time{}
+		}
+	case a.Outcome == Refused && r.listed && !a.At.Before(r.since):
+		r.refused = latest(r.refused, a.At)
+		r.endRun(now)
+	case a.Outcome == NoAddress:
+		r.silence.pathSound = true
+	}
+}
+
+func (m *Machine) probe(r *relay) {
+	r.probeAt = m.now.Add(ProbeTimeout + timing.Settle)
+	m.ask(Question{Kind: Probe, Relay: r.key})
+}
+
+// probeWhoIsDue puts off routine probes while the portal is starved, since each costs as much as a client.
+func (m *Machine) probeWhoIsDue() {
+	for _, r := range m.relays {
+		if r.attached && !r.stage.Lost() && !m.now.Before(r.probeAt) && !m.overdue(r, quiet) && !(r.listed && m.starved()) {
+			m.probe(r)
+		}
+	}
+}
+
+func (m *Machine) probeAnswered(r *relay, a Answer) {
+	if a.At.Before(r.since) || r.stage.Lost() {
+		return
+	}
+	r.probeAt = m.now.Add(timing.Settle)
+	switch {
+	case a.Outcome == Passed:
+		// No period is common to all relays, which their providers could recognise.
+		usual := max(routineProbe, time.Duration(len(m.relays))*time.Second/probesPerSecond)
+		r.probeAt = m.now.Add(usual/2 + time.Duration(m.random.Int64N(int64(usual))))
+		if r.since, r.probeFailed = a.At, (time.Time{}); r.stage != Serving {
+			m.setStage(r, Serving)
+			m.notePath(r.addr)
+		}
+	case a.Outcome != Failed:
+	case r.listed:
+		r.probeFailed = m.now
+	case r.stage != Closed: // It is not enrolled here, so a mistake costs nothing.
+		m.setStage(r, Closed)
+	}
+}
+
+// notePath is for a volunteer who has started again on another port, and cannot enrol until the old relay is gone.
+func (m *Machine) notePath(addr netip.Addr) {
+	for _, r := range m.active {
+		if addr.IsValid() && r.addr == addr && r.fault == Silent && !r.attached && !r.silence.pathSound {
+			r.silence.pathSound, r.silence.rounds = true, 0
+		}
+	}
+}

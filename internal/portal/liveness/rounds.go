@@ -1,0 +1,223 @@
+package liveness
+
+import (
+	"slices"
+	"time"
+
+	"example.com/hopscotch/internal/proto/timing"
+)
+
+// While any relay has a fault, the portal tests itself in rounds. In each it shakes hands with some
+// controls, which are relays that seem well, and pings the council. A round lasts until they have answered.
+// Time is thus measured in other people's answers: a slow portal waits longer, and one that gets none learns nothing.
+
+// A health is how a round ended.
+type health uint8
+
+const (
+	sound    health = iota // the council and most of the controls answered
+	alone                  // the council did, and there is no relay to compare with
+	isolated               // the council did, but under a tenth of the relays are heard
+	doubtful               // the council did, but the controls did not
+	cutOff                 // the council did not, or the portal was paused
+)
+
+type rounds struct {
+	round  *round // nil between two
+	number uint64
+	began  time.Time // when the last did
+	ended  time.Time
+	health health // how that was
+
+	hurryUntil, witnessUntil time.Time
+	councilTrip              time.Duration
+	tested                   time.Time // when the last began that found no trouble
+	troubled                 time.Time // since when all have found some; zero if the last did not
+	recovered                time.Time // when the last trouble can be taken to have ended everywhere
+	credible                 time.Time // and an isolation, at a sibling that may have shared it
+}
+
+type round struct {
+	panels   []panel
+	draws    int             // how often it has added to them
+	drawn    time.Time       // when it last did
+	answered map[*relay]bool // has every control that has been asked
+	vouched  bool            // enough of them have answered in time
+	council  bool            // it has answered
+}
+
+// pace is how well the portal keeps time, by how late its Ticks come.
+type pace struct {
+	ticked time.Time
+	delay  time.Duration // the worst of late, beyond what is usual
+	late   time.Time     // when one was last late by over a beat
+	paused time.Time     // and by over maxRound
+	prompt time.Time     // when it will have made up for that
+}
+
+// noteDelay is called for every event, since after a pause answers may come before the Tick does.
+func (p *pace) noteDelay(now time.Time) {
+	if p.ticked.IsZero() {
+		p.ticked = now
+	}
+	delay := now.Sub(p.ticked) - TickEvery
+	if p.delay = max(p.delay, min(delay-usualDelay, maxLag)); delay > timing.Beat {
+		p.late, p.prompt = now, latest(p.prompt, now.Add(min(delay, maxBacklog)))
+	}
+	if delay > maxRound {
+		p.paused = now
+	}
+}
+
+func (m *Machine) starved() bool { return m.now.Sub(m.late) <= maxRound }
+
+func (m *Machine) beat() time.Duration { return min(max(timing.Beat, beatsPerDelay*m.delay), slowBeat) }
+
+// Delay returns how late the portal has been of late. Whatever else can wait should do so for as long.
+func (m *Machine) Delay() time.Duration { return m.delay }
+
+// Stalled reports whether the portal has for some time been unable to tell which of its relays are gone.
+func (m *Machine) Stalled() bool {
+	return !m.troubled.IsZero() && m.now.Sub(m.troubled) > timing.Settle
+}
+
+// Testify returns what a sibling should be told of a relay that has not answered this portal since a Witnessing event.
+func (m *Machine) Testify(now, since time.Time) Outcome {
+	m.noteDelay(now)
+	switch {
+	case m.tested.Before(since.Add(-m.councilTrip)) || now.Before(latest(m.recovered, m.credible)) || m.paused.After(since):
+		return Unsure
+	case m.health == sound:
+		return Failed
+	case m.health == alone:
+		return Unchecked
+	}
+	return Unsure
+}
+
+// hearsFew reports whether under a tenth of the relays are heard. A portal is
+// more likely to be cut off from so many than to have lost them.
+func (m *Machine) hearsFew() bool {
+	heard := m.listed
+	for _, r := range m.active {
+		if r.fault == Silent || r.fault == Unattached {
+			heard--
+		}
+	}
+	return 10*heard < m.listed
+}
+
+func (m *Machine) stepRounds() {
+	faulty := slices.ContainsFunc(m.active, func(r *relay) bool { return !r.trial.since.IsZero() })
+	if !faulty && !m.now.Before(m.witnessUntil) {
+		m.round, m.troubled = nil, time.Time{}
+		return
+	}
+	length := slowBeat
+	if m.now.Before(m.hurryUntil) {
+		length = m.beat()
+	}
+	if r := m.round; r != nil {
+		if found, over := m.outcome(r); over && m.now.Sub(m.began) >= length {
+			m.endRound(found)
+		} else if !over && !r.vouched && r.council && r.draws < draws && m.now.Sub(r.drawn) >= drawGap && m.beat() == timing.Beat {
+			m.addPanels(r) // A slow portal is itself why its controls are late, and asking more would keep it slow.
+		}
+	}
+	if m.round == nil {
+		m.round, m.number, m.began = &round{answered: map[*relay]bool{}}, m.number+1, m.now
+		m.addPanels(m.round)
+		m.ask(Question{Kind: PingCouncil, round: m.number})
+	}
+}
+
+// outcome returns how a round has ended, if it has.
+func (m *Machine) outcome(r *round) (_ health, over bool) {
+	age, answered := m.now.Sub(m.began), r.vouched || len(r.panels) == 0
+	switch {
+	case m.paused.After(m.began):
+		return cutOff, true
+	case !r.council:
+		return cutOff, age > max(m.patience(), maxRound+councilTrips*m.councilTrip)
+	case m.hearsFew():
+		return isolated, true
+	case !answered:
+		return doubtful, age > m.patience()
+	case r.vouched:
+		return sound, true
+	}
+	return alone, true
+}
+
+// patience returns how long the controls have.
+func (m *Machine) patience() time.Duration {
+	if m.starved() {
+		return (maxRound + DialTimeout) / 2
+	}
+	return maxRound
+}
+
+func (m *Machine) endRound(found health) {
+	m.round, m.ended, m.health = nil, m.now, found
+	// A starved portal's rounds often fail, and that says nothing of its paths. They count neither way.
+	void := found >= doubtful && m.starved()
+	if found > alone {
+		m.troubled = earliest(m.troubled, m.began)
+	}
+	if twice := 2 * m.now.Sub(m.troubled); !m.troubled.IsZero() && !m.starved() {
+		m.recovered = latest(m.recovered, m.now.Add(min(twice, recovery)))
+	}
+	if found == isolated {
+		m.credible = latest(m.credible, m.now.Add(min(2*m.now.Sub(m.troubled), longRecovery)))
+	}
+	if found <= alone {
+		m.tested, m.troubled = m.began, time.Time{}
+	}
+	for _, r := range m.active {
+		if !r.trial.since.IsZero() && !void {
+			m.count(r)
+		}
+	}
+}
+
+// addPanels makes the round's next draw, and asks those in it who have not been asked yet.
+func (m *Machine) addPanels(r *round) {
+	for _, p := range draw(m.seemWell(), r.draws) {
+		r.panels = append(r.panels, p)
+		for _, control := range p.relays {
+			if _, asked := r.answered[control]; !asked {
+				r.answered[control] = false
+				m.ask(Question{Kind: Dial, Relay: control.key, round: m.number})
+			}
+		}
+	}
+	r.draws, r.drawn = r.draws+1, m.now
+	r.tally()
+}
+
+func (r *round) tally() {
+	r.vouched = r.vouched || slices.ContainsFunc(r.panels, func(p panel) bool { return p.vouches(r.answered) })
+}
+
+func (m *Machine) controlAnswered(control *relay, a Answer) {
+	switch r := m.round; {
+	case a.round == 0:
+	case a.Outcome != Passed: // It may be dead, or its port closed, and then it is no use as a control.
+		if a.At.After(control.shook.began) && control.fault == Serving {
+			control.probeAt = time.Time{}
+			m.ping(control)
+		}
+	case r != nil && a.round == m.number && m.now.Sub(m.began) <= m.patience():
+		r.answered[control] = true
+		r.tally()
+	}
+}
+
+func (m *Machine) councilAnswered(a Answer) {
+	if a.Outcome != Passed {
+		return
+	}
+	if m.councilTrip = min(m.now.Sub(a.At), maxCouncilTrip); m.round != nil && a.round == m.number {
+		m.round.council = true
+	}
+}

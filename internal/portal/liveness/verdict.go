@@ -1,0 +1,194 @@
+package liveness
+
+import (
+	"slices"
+	"time"
+
+	"example.com/hopscotch/internal/proto/timing"
+)
+
+// A silence is the evidence that a relay is dead. Any sign of life voids it.
+type silence struct {
+	since     time.Time
+	dials     int
+	rounds    int       // in a row, that had a control
+	counted   time.Time // when the first of those ended
+	pathSound bool      // no lost path explains it: another relay has just come from its address, or it never had one
+	reached   bool      // a sibling has had an answer from it, so it may be about to fail over
+	ripe      time.Time // when its verdict was first due
+}
+
+// A trial is the evidence that a relay does not serve. It ends only when the relay
+// does serve, and steadily if it is watched, so that it cannot hold its users by serving in bursts.
+type trial struct {
+	since time.Time
+	broke time.Time     // when a run last ended
+	spent float64       // how much of the portal's patience its own faults have used
+	doubt time.Duration // for which it has had one on end, whoever's, while the council answered
+
+	lookAt    time.Time // when a sibling may next be asked
+	word      Outcome   // the last that one gave
+	looked    time.Time // when that was asked for
+	elsewhere time.Time // when one last had it attached
+}
+
+func (r *relay) lookAnswered(now time.Time, a Answer) {
+	t := &r.trial
+	if t.since.IsZero() || a.At.Before(t.since) || a.At.Before(t.looked) {
+		return
+	}
+	t.word, t.looked, t.lookAt = a.Outcome, a.At, now.Add(min(now.Sub(t.since)/8, slowBeat))
+	switch a.Outcome {
+	case Passed:
+		r.silence.reached = true
+	case Elsewhere:
+		r.silence.reached, t.elsewhere = false, now
+	case Failed, Unchecked:
+		t.elsewhere = time.Time{}
+	}
+}
+
+// word returns what a sibling has said of r's present fault, unless that is stale.
+func (m *Machine) word(r *relay) Outcome {
+	if t := &r.trial; m.now.Sub(t.looked) <= 2*(r.lookWait()+LookSlack) && !t.looked.Before(r.silence.since) {
+		return t.word
+	}
+	return Unsure
+}
+
+func (r *relay) lookWait() time.Duration { return lookWait + lookTrips*r.lag }
+
+func (m *Machine) refuses(r *relay) bool { return m.now.Sub(r.refused) < DialTimeout }
+
+// inTrouble reports whether the last round has given the portal reason to doubt itself. If it has only a few relays, the council will do as its control.
+func (m *Machine) inTrouble() bool {
+	return m.health >= doubtful || m.health == isolated && m.listed > fewRelays
+}
+
+// count adds the last round to the evidence against r.
+func (m *Machine) count(r *relay) {
+	s, t := &r.silence, &r.trial
+	if m.inTrouble() {
+		s.rounds = 0
+	} else if r.fault == Silent && s.dials > 0 && m.now.Sub(s.since) >= timing.Beat && !r.dialled.Before(m.began.Add(-m.beat())) {
+		if s.rounds++; s.rounds == 1 {
+			s.counted = m.now
+		}
+	}
+	if m.health == cutOff || m.began.Sub(r.dialled) > slowBeat {
+		return
+	}
+	length := m.now.Sub(latest(m.began, t.since))
+	if t.doubt += length; r.fault == Serving {
+		t.doubt = 0
+	}
+	if m.blames(r) {
+		_, wait := m.sentence(r)
+		t.spent += float64(length) / float64(wait)
+	}
+	// Most relays that lose their uplinks are back at once, and a port that is shut matters only in service.
+	wanted := r.fault == Silent && m.now.Sub(s.since) >= timing.Beat ||
+		t.doubt > timing.Settle && (r.fault == Unattached || r.fault == Shut && m.health != sound)
+	if wanted && !m.lone && !s.pathSound && !m.now.Before(t.lookAt) {
+		t.lookAt = m.now.Add(r.lookWait() + LookSlack)
+		m.ask(Question{Kind: Look, Relay: r.key, Wait: r.lookWait()})
+	}
+}
+
+// blames reports whether the last round has shown r's fault to be its own, and not the portal's.
+func (m *Machine) blames(r *relay) bool {
+	switch word := m.word(r); {
+	case m.now.Sub(r.trial.elsewhere) < failover,
+		r.fault != Silent && m.starved(),
+		r.fault == Unattached && m.now.Sub(latest(m.ingressOpen, r.trial.since)) > timing.Settle,
+		r.fault == Unregistered && r.entry == Withheld:
+		return false
+	case m.health == sound, word == Failed:
+		return true
+	case m.inTrouble():
+		return false
+	default: // There is no relay to compare with, so anything will do that shows the path to work.
+		answers := m.now.Sub(r.shook.answered) < DialTimeout
+		return answers || m.refuses(r) || word == Unchecked
+	}
+}
+
+// sentence returns the verdict that r's fault leads to, and after how long.
+func (m *Machine) sentence(r *relay) (State, time.Duration) {
+	switch {
+	case r.fault == Silent && m.lone:
+		return Gone, timing.GiveUp
+	case r.fault == Silent:
+		return Gone, failover
+	case r.fault == Unattached:
+		return GivenUp, failover
+	case r.fault == Shut && !r.seated:
+		return Closed, timing.Settle
+	}
+	return GivenUp, timing.GiveUp
+}
+
+// verdict returns the one that r is heading for, and whether it is due.
+func (m *Machine) verdict(r *relay) (_ State, due bool) {
+	to, _ := m.sentence(r)
+	switch t := &r.trial; {
+	case t.since.IsZero(), !r.examined(), m.now.Sub(r.judged) < VerdictLife, to == Closed && r.stage == Closed:
+		return to, false
+	case m.health == cutOff, m.paused.After(m.ended):
+		return to, false
+	case r.fault == Silent && m.clearlyDead(r):
+		return to, true
+	default:
+		failing := r.fault != Serving && len(r.run) == 0 || m.now.Sub(t.broke) <= slowBeat
+		// A portal in trouble takes a sound sibling's word, once the relay has had time to fail over.
+		confirmed := r.fault == Silent && m.word(r) == Failed && min(t.doubt, m.now.Sub(r.silence.since)) >= failover
+		proved := (t.spent >= 1 || confirmed) && m.blames(r)
+		return to, failing && m.ended.Equal(m.now) && (proved || t.doubt >= timing.SilenceBound)
+	}
+}
+
+// clearlyDead reports whether r has been silent through enough good rounds, and a second witness agrees. That is a
+// sibling, if there is one: the portal may only have lost its path. Otherwise it is r's own machine.
+func (m *Machine) clearlyDead(r *relay) bool {
+	s, word := &r.silence, m.word(r)
+	// The first round's dial may have been lost in trouble that ended just in time for the controls.
+	if s.rounds < minRounds || m.now.Sub(s.counted) < lagTrips*r.lag || m.health == sound && m.now.Before(m.recovered) {
+		return false
+	}
+	if r.attachedAt.IsZero() && m.now.Sub(s.since) < comeBack {
+		return false
+	}
+	if m.lone {
+		return s.pathSound || m.health == sound && m.refuses(r) && !r.attached // A firewall refuses too, but ends no uplink.
+	}
+	return s.pathSound || !r.silence.reached && (word == Failed || word == Unchecked)
+}
+
+// judge gives the verdicts that are due. One on a watched relay seats a successor at once, which must not
+// be a relay that died at the same time. So it comes last, and waits a little for those on the reserve.
+func (m *Machine) judge() {
+	var awaited []*relay
+	for _, r := range m.active {
+		if to, due := m.verdict(r); due && to == Gone && r.watched(m.now) {
+			r.silence.ripe, awaited = earliest(r.silence.ripe, m.now), append(awaited, r)
+		} else if due {
+			m.condemn(r, to)
+		}
+	}
+	follows := func(r *relay) bool {
+		return r.state() == Silent && !r.seated && r.silence.ripe.IsZero() && r.silence.rounds >= minRounds/2 && !r.silence.reached
+	}
+	othersFollow := len(awaited) > 0 && slices.ContainsFunc(m.active, follows)
+	for _, r := range awaited {
+		if !othersFollow || m.now.Sub(r.silence.ripe) >= maxHeld {
+			m.condemn(r, Gone)
+		}
+	}
+}
+
+func (m *Machine) condemn(r *relay, to State) {
+	r.judged, r.run, r.silence.rounds = m.now, nil, 0
+	m.hurryUntil = m.now.Add(VerdictLife) // in case the report is lost
+	m.setStage(r, to)
+	m.tell(r)
+}

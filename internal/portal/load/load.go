@@ -1,0 +1,96 @@
+// Package load decides when a portal is overloaded, and which of its relays should try a sibling:
+// those whose clients it turns away, or all of them if it cannot save or cannot reach the network.
+//
+// It has no network, disk, clock or lock. It trusts no single relay, since a hostile
+// one can have its own clients refused by taking all of its share.
+package load
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"example.com/hopscotch/internal/proto/record"
+)
+
+const (
+	// ReviewEvery is how often to call Review. Each time one in shedShare of the relays that should move is asked
+	// to, and at least one. None is asked again within shedAgain, by when a relay is willing to try again.
+	ReviewEvery = 500 * time.Millisecond
+	shedShare   = 100
+	shedAgain   = 35 * time.Second
+
+	// CutOffAfter is how long the council or the nodes may be out of reach before the portal looks for a sibling. One must then have
+	// room for as long again. That is longer than two portals differ in seeing an outage begin or end, so none moves a relay.
+	CutOffAfter = 30 * time.Second
+	// A sibling that cannot be asked may be well, since the question leaves from the same egress. So after tryAnywayAfter
+	// the relays ask it themselves. If it shares the outage it is cut off by then, and refuses them.
+	tryAnywayAfter = CutOffAfter * 3 / 2
+)
+
+// A Portal is the state of the portal and its siblings.
+type Portal struct {
+	Full      bool          // a limit on sessions or sockets is nearly reached
+	DiskFails bool          // so it uses no new grant
+	Quorum    bool          // of the council
+	Sole      bool          // the network has no other
+	Lacking   time.Duration // for which it has been without the council, or without the nodes
+
+	RoomSince      time.Time // since when some sibling has had room; zero if none has
+	SiblingUnheard bool      // none has said that it has, but one is out of reach
+}
+
+// A Relay is one that is attached.
+type Relay struct {
+	Key       record.Key
+	Enrolled  bool      // at this portal
+	InService bool      // it has a home
+	Refused   bool      // one of its clients has lately been turned away
+	Pressed   bool      // or would be among the next
+	Waiting   bool      // all of its grants wait for the disk
+	Shed      time.Time // when it was last asked to move
+}
+
+// A Plan is what the portal should do.
+type Plan struct {
+	Overloaded bool
+	NeedsRoom  bool // ask the siblings whether they have any
+	Shed       []record.Key
+}
+
+// Review makes a plan.
+func Review(now time.Time, p Portal, relays []Relay, random *rand.Rand) (plan Plan) {
+	only := func(keep func(Relay) bool) []Relay {
+		return slices.DeleteFunc(slices.Clone(relays), func(r Relay) bool { return !keep(r) })
+	}
+	shed := func(some []Relay) {
+		n := 1 + len(some)/shedShare
+		for _, i := range random.Perm(len(some)) {
+			if r := some[i]; n > 0 && MayShed(now, r.Shed) && !slices.Contains(plan.Shed, r.Key) {
+				plan.Shed, n = append(plan.Shed, r.Key), n-1
+			}
+		}
+	}
+	inService := len(only(func(r Relay) bool { return r.InService }))
+	pressed := len(only(func(r Relay) bool { return r.InService && r.Pressed }))
+	turnedAway := only(func(r Relay) bool { return r.InService && r.Refused })
+	// A relay can choose a portal that has no others, unless there is only one.
+	plan.Overloaded = len(turnedAway) > 0 && (inService > 1 || p.Sole) && 3*(pressed-1) >= inService-1
+	cutOff, room := p.Lacking > CutOffAfter, !p.RoomSince.IsZero()
+	plan.NeedsRoom = len(turnedAway) > 0 || p.DiskFails || cutOff
+
+	switch {
+	case cutOff && room && now.Sub(p.RoomSince) > CutOffAfter, p.SiblingUnheard && p.Lacking > tryAnywayAfter:
+		shed(relays)
+	case !p.Quorum: // A sibling would not have the relays' grants.
+	case room && p.DiskFails:
+		shed(only(func(r Relay) bool { return r.Enrolled && r.Waiting })) // So are their homes.
+		shed(only(func(r Relay) bool { return r.Enrolled || r.InService && r.Refused }))
+	case room && p.Full, plan.Overloaded: // A burst of handshakes at one relay passes, and a move would only add to it.
+		shed(turnedAway)
+	}
+	return plan
+}
+
+// MayShed reports whether a relay may be asked to move, given when it last was.
+func MayShed(now, last time.Time) bool { return now.Sub(last) > shedAgain }

@@ -1,0 +1,130 @@
+package portal
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"time"
+
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/limit/quota"
+	"example.com/hopscotch/internal/portal/liveness"
+	"example.com/hopscotch/internal/portal/siblings"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/tunnel/tunnelserver"
+	"example.com/hopscotch/internal/uplink"
+)
+
+// This file answers the questions of package siblings.
+
+// siblings returns the operator's other portals.
+func (p *portal) siblings() (all []siblings.Sibling) {
+	for _, listed := range p.Network.Roster().Portals {
+		if listed.Operator != p.operatorKey {
+			continue
+		}
+		if peer := p.peer(listed.Key); peer != nil {
+			all = append(all, siblings.Sibling{Key: peer.key, Link: peer.to.Load()})
+		}
+	}
+	return all
+}
+
+// serveSibling answers one question, if a sibling asks it and there is a place for it.
+func (p *portal) serveSibling(ctx context.Context, from record.Key, purpose uplink.Purpose, stream net.Conn) {
+	if listed, _ := p.Network.Roster().Portal(from); listed.Operator != p.operatorKey {
+		return
+	}
+	stream.SetDeadline(time.Now().Add(uplink.Timeout))
+	if purpose == uplink.Room {
+		uplink.Send(stream, new(uplink.Spare(p.offersRoom())))
+		return
+	}
+	ctx, evict := context.WithCancel(ctx)
+	defer evict()
+	place := p.probes.Take(quota.Owner{"sibling", string(from[:])}, evict)
+	if place == nil {
+		return
+	}
+	defer place.Close()
+	var (
+		look  uplink.Look
+		doors uplink.Doors
+		shard uplink.Shard
+	)
+	switch {
+	case purpose == uplink.Witness && uplink.Receive(stream, &look, uplink.MaxHello) == nil:
+		uplink.Send(stream, new(p.look(ctx, &look)))
+	case purpose == uplink.Knock && uplink.Receive(stream, &doors, uplink.MaxHello) == nil:
+		ingress, _ := netip.ParseAddrPort(doors.Ingress.Addr)
+		if p.mayDialForSibling(ingress) && p.mayDialForSibling(doors.Enroller) {
+			uplink.Send(stream, new(uplink.Spare(p.opens(ctx, &doors))))
+		}
+	case purpose == uplink.RoomFor && uplink.Receive(stream, &shard, uplink.MaxHello) == nil:
+		replicas := p.replicasOf(shard)
+		uplink.Send(stream, new(uplink.Spare(p.offersRoom() && len(replicas) > 0 && p.client.MostAnswer(ctx, replicas))))
+	}
+}
+
+// mayDialForSibling keeps a stolen one from having this portal call into its own network.
+func (p *portal) mayDialForSibling(addr netip.AddrPort) bool {
+	return addr.IsValid() && (isPublic(addr.Addr()) || !isPublic(p.AdvertiseEnroller.Addr()))
+}
+
+// look dials a relay for a sibling.
+func (p *portal) look(ctx context.Context, q *uplink.Look) uplink.Seen {
+	if consent := p.unrecordedConsent(q.Relay); consent != nil {
+		return uplink.Seen{Sighting: uplink.Reached, Consent: consent}
+	}
+	if !p.mayDialForSibling(q.Contact.Addr) {
+		return uplink.Seen{}
+	}
+	began := host.Steady()
+	p.observe(liveness.Witnessing{})
+	dial := func(ctx context.Context) error {
+		return tunnelserver.Handshake(ctx, p.dialer(p.ingress), p.route(&q.Contact))
+	}
+	found := siblings.Seek(ctx, q.Wait, dial)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch testimony := p.liveness.Testify(host.Steady(), began); {
+	case found == liveness.Passed:
+		return uplink.Seen{Sighting: uplink.Reached}
+	case found == liveness.Refused: // That is an answer, so it needs no control.
+		return uplink.Seen{Sighting: uplink.Missed}
+	case ctx.Err() != nil || !p.clock.IsSet(): // The relay may have ignored its timestamps.
+	case testimony == liveness.Failed:
+		return uplink.Seen{Sighting: uplink.Missed}
+	case testimony == liveness.Unchecked:
+		return uplink.Seen{Sighting: uplink.Unchecked}
+	}
+	return uplink.Seen{}
+}
+
+// unrecordedConsent returns the consent of a relay that is attached here, though the council does not say so, or nil.
+// It pings the relay, so that the next look finds it silent if it has died.
+func (p *portal) unrecordedConsent(key record.Key) *record.Signature {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	r := p.relays[key]
+	if r == nil || !r.heard() || r.private || p.liveness.State(key).Lost() {
+		return nil
+	}
+	r.uplink.Ping()
+	return new(r.consent)
+}
+
+// opens reports whether a portal's ingress and enroller both take a new connection.
+func (p *portal) opens(ctx context.Context, d *uplink.Doors) bool {
+	ctx, cancel := context.WithTimeout(ctx, liveness.DialTimeout)
+	defer cancel()
+	stranger := p.Seed.Derive("knock").Signer() // As itself, it would displace its uplink.
+	for _, door := range []uplink.Endpoint{d.Ingress, uplink.Enroller(p.Network.ID(), p.operatorKey, d.Enroller.String())} {
+		conn, err := uplink.Dial(ctx, p.ingress, door, stranger, d.Time)
+		if err != nil {
+			return false
+		}
+		conn.Close()
+	}
+	return true
+}

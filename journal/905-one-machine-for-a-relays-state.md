@@ -1,0 +1,34 @@
+# 905: One machine for a relay's state
+
+**The problem.** A detector gave verdicts, and four more parts of the portal then held, confirmed or explained them: the watch, the port's watch, the witness and the borrowed controls.
+A relay's fate was seven flags and fourteen times. Only the detector was pure, so the rest was tested with whole portals, for 618 CPU-seconds.
+The sibling's look began only after the detector's four rounds, and waited for every sibling. And a relay that was alive but useless had to be called responsive in the end, so that its users could pay to leave (bugs 122, 324, 325 and 353).
+
+**The choice.** `liveness.Machine` takes events and returns questions, changes and facts. [The rule](../docs/protocol-relay.md#6-when-a-relay-is-gone) is two tables. Three things shrank:
+
+- A relay's fault is derived at each step from what it has answered, and is never set.
+- A sibling runs rounds of its own while it looks, so its "missed" includes its controls. That replaces the borrowed controls, their message and their timers.
+- The portal no longer judges whether a refusal excuses a client. It says when it last refused one. The witnesses of [621](621-two-relays-at-an-empty-portal.md) are gone, and the client's bound on doubt ends a hostile relay's hold instead.
+
+The panels of controls ([163](163-hostile-controls.md)) and the sweep ([181](181-no-heartbeat.md)) are unchanged.
+
+## What was tried
+
+The seeded simulation is the old detector's, with a sibling that misses every relay but those that have moved to it. So the portal's own controls must be right unaided.
+
+| option | result |
+|---|---|
+| A run ends at any late handshake | Rejected by arithmetic. At four a second, a line that loses 5% never has 7.5 s clean, so a light flood would earn a successor. A run now survives, and states its longest gap |
+| One definition of a run for facts, and a looser one for giving up | Rejected. A relay could stay between the two, and give its users neither evidence nor a successor |
+| Controls are the relays with no fault | Sound relays were lost in most seeds of "no new connection can be made": all became shut, and none was left to fail. With a bad link only the hostile were left. Those that are heard now stay in |
+| A portal that had heard few gives no quick verdict for 20 s | Deaths during an outage were found too late in most seeds. Only its word as a witness is now held back so long |
+| Recovery counts from the last failed round | Two seeds of 25 lost a relay as routes came back one by one. It counts from the first good one |
+| No allowance for a portal that has just started | With the quicker verdict, 6 of 20 relays were lost in `TestALateStartReplacesNoRelayThatIsRunning`. They had restarted too, and answered nobody until they knew the time |
+| A relay in service is given up if it fails probes | Not built. A client that fills the line can make them fail, and those of a swallowing relay would wait 20 s where they now leave in a few |
+| A relay that a sibling reaches is kept until the bound | Not built. A hostile one would answer only the sibling, and hold its users for 4 minutes |
+
+## Numbers
+
+In transcripts, with round trips of 40 ms, a dead relay is gone 1.5 s after the first question. Before, the rounds took 1.2 s and the look 1.6 s more.
+So an outage of 1.5 to 2.8 s, which used to pass, now costs a successor if someone asks. In 1,600 simulated outages of 0.9 s, none did.
+With 750 of 2,500 relays watched, the portal makes about 1,000 handshakes a second, and each home has evidence from its first 2 s.
