@@ -16,6 +16,7 @@ import (
 	"example.com/hopscotch/internal/proto/puzzle"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/relay"
+	"example.com/hopscotch/internal/server/frontdoor"
 	"example.com/hopscotch/internal/uplink"
 	"example.com/hopscotch/internal/varnia/genesis"
 )
@@ -43,7 +44,7 @@ func (w *World) found() {
 	}
 	w.Gateways = w.NewServers("gateway", w.plan.Gateways, w.runGateway)
 	for _, s := range w.Gateways {
-		w.roster.Gateways = append(w.roster.Gateways, record.Gateway{URL: "https://" + s.Name + ".example/", Addr: s.Addr.String(), Pin: gateway.Pin(s.Seed)})
+		w.roster.Gateways = append(w.roster.Gateways, record.Gateway{URL: "https://" + s.Name + ".example/", Addr: s.Addr.String(), Pin: frontdoor.Pin(s.Seed)})
 	}
 	w.Portals = w.NewServers("portal", w.plan.Portals, w.runPortal)
 	for _, s := range w.Portals {

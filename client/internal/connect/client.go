@@ -162,11 +162,11 @@ func chooseNetwork(cfg Config, saved []record.Roster) (*record.Network, error) {
 			return nil, other
 		}
 		if len(saved) > 0 && saved[len(saved)-1].Era < cfg.Network.Roster().Era { // A restore may have lost the client's.
-					return cfg.Network, nil
-				}
+			return cfg.Network, nil
+		}
 		if cfg.Network.Extend(saved...) != nil { // or the file's
 			return record.NewNetwork(saved[0], saved[1:]...)
-			}
+		}
 		return cfg.Network, nil
 	case len(saved) > 0:
 		if cfg.Link != nil && saved[0].Hash() != cfg.Link.Network {

@@ -130,8 +130,8 @@ func (n *Network) Extend(rosters ...Roster) error {
 		chain := n.chain
 		if int64(r.Version) < int64(len(chain)) {
 			if r.Era <= chain[len(chain)-1].Era || r.Version < settled(chain) {
-			continue
-		}
+				continue
+			}
 			chain = slices.Clone(chain[:r.Version])
 		}
 		next, err := successor(chain, r)

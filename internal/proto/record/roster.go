@@ -15,18 +15,18 @@ import (
 // A Roster lists the parties that a network trusts, and its settings. Each
 // version after the first is signed by the council of the version before.
 type Roster struct {
-	Version   uint32     `json:"version"`         // counts from 0
-	Since     uint32     `json:"since"`           // the epoch in which it was agreed
-	Era        uint32    `json:"era"`     // its number: see era.go
-	EraName    EraName   `json:"era_name,omitzero"`
-	Origin    Hash       `json:"origin,omitzero"` // SHA-256 of the state that the last restore began from
-	FirstEpoch uint32    `json:"first_epoch,omitzero"` // from which the directories of earlier eras are void
-	Params    Params     `json:"params"`
-	Threshold uint8      `json:"threshold"`
-	Members   []Member   `json:"members"`
-	Gateways  []Gateway  `json:"gateways"`
-	Portals   []Portal   `json:"portals"`
-	Lifelines []Lifeline `json:"lifelines,omitempty"`
+	Version    uint32     `json:"version"` // counts from 0
+	Since      uint32     `json:"since"`   // the epoch in which it was agreed
+	Era        uint32     `json:"era"`     // its number: see era.go
+	EraName    EraName    `json:"era_name,omitzero"`
+	Origin     Hash       `json:"origin,omitzero"`      // SHA-256 of the state that the last restore began from
+	FirstEpoch uint32     `json:"first_epoch,omitzero"` // from which the directories of earlier eras are void
+	Params     Params     `json:"params"`
+	Threshold  uint8      `json:"threshold"`
+	Members    []Member   `json:"members"`
+	Gateways   []Gateway  `json:"gateways"`
+	Portals    []Portal   `json:"portals"`
+	Lifelines  []Lifeline `json:"lifelines,omitempty"`
 	// Extension also switches on whatever a later revision changes in the council's state.
 	Extension Extension `json:"extension,omitempty"`
 

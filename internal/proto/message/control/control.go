@@ -85,7 +85,7 @@ type Changes struct {
 	All    bool // Relays has every one that is enrolled, and not only those that have changed
 	Relays []RelayStatus
 	Grants []Grants     // for those of the epochs asked that are issued, as far as there is room
-	Asked  []record.Key // clients have complained of these relays, so the portal should watch them
+	Asked  []record.Key // clients have asked about these relays, so the portal should watch them
 }
 
 func (n *Changes) Code(c *wire.Codec) {
@@ -157,19 +157,12 @@ func (e *Endorsed) Code(c *wire.Codec) {
 type Report struct {
 	// Stalled says that the portal cannot tell which of its relays are gone, or can seat none, so
 	// that it should count as silent.
-	Stalled    bool
-	Responsive []ResponsiveRelay // these were asked about lately, and have been heard since the last report
+	Stalled bool
 	// Registrations are copies, with which the member answers clients.
 	Registrations [][]byte
 	// Events are signed under Network.EraID, for the ledger. The portal sees in its
 	// polls whether they got there.
 	Events *Signed
-	// TurnedAway has the relays that were asked about lately, and whose clients the
-	// portal tells to wait because it is overloaded.
-	TurnedAway []record.Key
-	// Undecided has the relays that have been silent since they were asked about, and
-	// on which the portal's decision is late. Their clients should not pay to leave yet.
-	Undecided []record.Key
 	// Facts has the newest of each watched relay, if that is new since the last report.
 	Facts []fact.Signed
 }
@@ -178,21 +171,9 @@ func (*Report) Kind() message.Kind { return message.KindReport }
 
 func (r *Report) Code(c *wire.Codec) {
 	c.Bool(&r.Stalled)
-	wire.List(c, &r.Responsive, MaxRelays)
 	c.Blobs(&r.Registrations, MaxRegistrations, record.MaxRegistration)
 	wire.Option(c, &r.Events)
 	wire.List(c, &r.Facts, MaxFacts)
-	if c.More() {
-		wire.List(c, &r.TurnedAway, MaxRelays)
-	}
-	if c.More() {
-		wire.List(c, &r.Undecided, MaxRelays)
-	}
-	if c.More() {
-		for i := range r.Responsive {
-			c.Duration(&r.Responsive[i].PortAge)
-		}
-	}
 }
 
 // Events correct the council wherever its record of a portal's relays is out of date.
@@ -269,7 +250,7 @@ func (t *Tags) Code(c *wire.Codec) {
 type Event struct {
 	Change Change
 	Relay  record.Key
-	Asked  bool // a complaint is waiting for this
+	Asked  bool // a client is waiting for this
 
 	// Only when Attached:
 	Attachment uint64 // drawn at random whenever the relay attaches, or is found gone
@@ -304,22 +285,6 @@ func (e *Event) Code(c *wire.Codec) {
 		c.Bytes(&e.ContactBackup, message.MaxToken)
 		e.Consent.Code(c)
 	}
-}
-
-// A ResponsiveRelay was last heard at Heard, and has answered every ping in good time since
-// Since. Both are in the network's time. For a relay that has just attached, Since may be after Heard.
-type ResponsiveRelay struct {
-	Relay        record.Key
-	Since, Heard time.Time
-	// PortAge is how long before Heard the last good handshake at its public port began. It is zero
-	// if the port is left out of account, and from an older portal. It is coded at the end of the Report.
-	PortAge time.Duration
-}
-
-func (r *ResponsiveRelay) Code(c *wire.Codec) {
-	r.Relay.Code(c)
-	c.Time(&r.Since)
-	c.Time(&r.Heard)
 }
 
 // A member judges this many claims for each portal. A restart of many nodes brings one from each of its relays' seats.
