@@ -19,11 +19,11 @@ groups:
 
       - alert: BlockingWave
         expr: |
-          max(sum by (instance) (rate(hopscotch_council_checks_total{result=~"alive|moved"}[10m]))) * 600
+          max(sum by (instance) (rate(hopscotch_council_moves_total[10m]))) * 600
             > 0.01 * max(hopscotch_council_users) + 64
         labels: {severity: page}
         annotations:
-          summary: In ten minutes over 1% of users could not reach a relay that is alive, or paid to leave one.
+          summary: In ten minutes over 1% of users paid to leave their relay.
 
       - alert: CouncilStalled
         expr: min(hopscotch_council_commit_age_seconds) > 60

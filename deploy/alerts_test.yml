@@ -28,15 +28,15 @@ tests:
   - interval: 1m
     input_series:
       - {series: 'hopscotch_council_users{instance="a"}', values: 10000x40}
-      - {series: 'hopscotch_council_checks_total{instance="a",result="refilled"}', values: 0+800x40}
-      - {series: 'hopscotch_council_checks_total{instance="a",result="moved"}', values: 0+8x20 240+80x19}
+      - {series: 'hopscotch_council_questions_total{instance="a",prospect="due"}', values: 0+800x40}
+      - {series: 'hopscotch_council_moves_total{instance="a",reason="block"}', values: 0+8x20 240+80x19}
     alert_rule_test:
       - {eval_time: 20m, alertname: BlockingWave}
       - eval_time: 30m
         alertname: BlockingWave
         exp_alerts:
           - exp_labels: {severity: page}
-            exp_annotations: {summary: "In ten minutes over 1% of users could not reach a relay that is alive, or paid to leave one."}
+            exp_annotations: {summary: "In ten minutes over 1% of users paid to leave their relay."}
 
   # One member that lags is not a stall.
   - interval: 1m

@@ -119,7 +119,7 @@ overload)
 	LIVE_COUNT=${3:-500} LIVE_CARRIER=$2 attack TestLiveHandshakes
 	echo "afterwards it is: $(grep -oE '(reserve|serving):' "$work/spare.log" | tail -1)"
 	echo "the relay was sent $(nsenter -t $home -n awk '/inner/ { print int($2 * 8 / 40e3) }' /proc/net/dev) kbit/s, and tried to send $(nsenter -t $home -n awk '/inner/ { print int($10 * 8 / 40e3) }' /proc/net/dev)"
-	metric 9700 council_checks_total | grep -v ' 0$' || true
+	metric 9700 council_moves_total | grep -v ' 0$' || true
 	kill -0 $relay && echo "the overloaded relay never stopped"
 	[ -z "${VERBOSE:-}" ] || tail -n 12 "$work/volunteer.log" "$work/spare.log" "$work/user.log"
 	! grep -q serving: "$work/spare.log" || { echo "FAIL: the home was given a second relay, and nobody paid"; exit 1; }
