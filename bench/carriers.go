@@ -71,7 +71,7 @@ func ingress(over link, handle func(net.Conn)) func() net.Conn {
 
 func uplinkCarriers(over link) func() net.Conn {
 	dial := ingress(over, func(conn net.Conn) {
-		t := must(uplinkserver.PortalEnd(conn, carrier.Shape{}, new(uplink.Lag), quota.NewPool(1<<30).Open(nil, nil)))
+		t := must(uplinkserver.PortalEnd(conn, carrier.Shape{}, quota.NewPool(1<<30).Open(nil, nil)))
 		for stream, err := t.Accept(); err == nil; stream, err = t.Accept() {
 			go func() {
 				must(uplink.ReadPurpose(stream))

@@ -36,10 +36,10 @@ func (p *portal) serve(ctx context.Context, ln net.Listener, limit int, handle f
 
 // openUplink makes a visitor's connection an uplink, which is closed if it holds more
 // than its owner's share of unread bytes. The caller is to close the claim in any case.
-func (p *portal) openUplink(v visitor, owner quota.Owner, lag *uplink.Lag) (*uplink.Uplink, *quota.Claim, error) {
+func (p *portal) openUplink(v visitor, owner quota.Owner) (*uplink.Uplink, *quota.Claim, error) {
 	v.MarkProven()
 	unread := p.unread.Open(owner, func() { go v.Close() })
-	t, err := uplinkserver.PortalEnd(v.Conn, v.Shape, lag, unread)
+	t, err := uplinkserver.PortalEnd(v.Conn, v.Shape, unread)
 	return t, unread, err
 }
 

@@ -82,7 +82,7 @@ func (p *portal) serveIngress(ctx context.Context, v visitor) {
 	if !v.Relay.Verify(message.Consent(p.Network.ID(), p.signer.Key()), consent) {
 		return
 	}
-	t, unread, err := p.openUplink(v, quota.Owner{notInService, string(v.Relay[:])}, new(uplink.Lag))
+	t, unread, err := p.openUplink(v, quota.Owner{notInService, string(v.Relay[:])})
 	defer unread.Close()
 	if err != nil {
 		return

@@ -61,7 +61,7 @@ func (p *portal) serveLifeline(ctx context.Context, l record.Peer) {
 	owner := quota.Owner{lifelines, string(l.Key[:])}
 	unread := p.unread.Open(owner, func() { go conn.Close() })
 	defer unread.Close()
-	u, err := uplinkserver.PortalEnd(conn, uplink.Shape(p.signer), new(uplink.Lag), unread)
+	u, err := uplinkserver.PortalEnd(conn, uplink.Shape(p.signer), unread)
 	if err != nil {
 		return
 	}

@@ -15,6 +15,7 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/limit/quota"
+	"example.com/hopscotch/internal/portal/exit"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/tunnel"
@@ -51,9 +52,9 @@ func (p *portal) mayDial(e control.Enroller) bool {
 	listed, _ := roster.Portal(e.Portal)
 	onInternet := slices.ContainsFunc(roster.Members, func(m record.Member) bool {
 		addr, err := netip.ParseAddrPort(m.Addr)
-		return err != nil || isPublic(addr.Addr().Unmap())
+		return err != nil || exit.IsPublic(addr.Addr().Unmap())
 	})
-	return isPublic(e.Addr.Addr()) || !isPublic(p.AdvertiseEnroller.Addr()) && (listed.Operator == p.operatorKey || !onInternet)
+	return exit.IsPublic(e.Addr.Addr()) || !exit.IsPublic(p.AdvertiseEnroller.Addr()) && (listed.Operator == p.operatorKey || !onInternet)
 }
 
 func (p *portal) keepUplinkTo(ctx context.Context, peer *peer) {
@@ -126,7 +127,7 @@ func (p *portal) pass(ctx context.Context, to record.Key, owner quota.Owner, str
 // servePeer is the other end of keepUplinkTo. A peer has one such uplink at a time.
 func (p *portal) servePeer(ctx context.Context, v visitor, peer *peer) {
 	owner := quota.Owner{string(v.Relay[:])}
-	t, unread, err := p.openUplink(v, owner, new(uplink.Lag))
+	t, unread, err := p.openUplink(v, owner)
 	defer unread.Close()
 	if err != nil {
 		return

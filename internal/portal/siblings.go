@@ -8,6 +8,7 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/limit/quota"
+	"example.com/hopscotch/internal/portal/exit"
 	"example.com/hopscotch/internal/portal/liveness"
 	"example.com/hopscotch/internal/portal/siblings"
 	"example.com/hopscotch/internal/proto/record"
@@ -68,7 +69,7 @@ func (p *portal) serveSibling(ctx context.Context, from record.Key, purpose upli
 
 // mayDialForSibling keeps a stolen one from having this portal call into its own network.
 func (p *portal) mayDialForSibling(addr netip.AddrPort) bool {
-	return addr.IsValid() && (isPublic(addr.Addr()) || !isPublic(p.AdvertiseEnroller.Addr()))
+	return addr.IsValid() && (exit.IsPublic(addr.Addr()) || !exit.IsPublic(p.AdvertiseEnroller.Addr()))
 }
 
 // look dials a relay for a sibling.

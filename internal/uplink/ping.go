@@ -23,9 +23,6 @@ const (
 	replyWait = 400 * time.Millisecond
 	// usualKeepAlive is the middle of the range of [carrier.Shape.KeepAlive].
 	usualKeepAlive = 16 * time.Second
-
-	// MaxLag bounds a [Lag], so that a relay that stalls on purpose cannot long delay being found gone.
-	MaxLag = time.Second
 )
 
 // A ping is one that has not been answered yet.
@@ -59,8 +56,7 @@ func (u *Uplink) ping(owed time.Duration) <-chan struct{} {
 // await sends a ping until it is answered or the uplink closes.
 func (u *Uplink) await(p *ping) {
 	for u.Silence() < abandonAfter {
-		if took, err := u.mux.Ping(); err == nil {
-			u.lag.Note(took)
+		if _, err := u.mux.Ping(); err == nil {
 			u.pending.Store(nil)
 			close(p.answered)
 			return
@@ -186,15 +182,3 @@ func (c *timedConn) Write(frame []byte) (int, error) {
 	}
 	return c.Conn.Write(frame)
 }
-
-// A Lag is the worst of a path's last few round trips, up to MaxLag. The zero Lag
-// has seen none. It is safe for concurrent use.
-type Lag struct{ worst atomic.Int64 }
-
-// Note records a round trip, and reduces the weight of earlier ones.
-func (l *Lag) Note(d time.Duration) {
-	l.worst.Store(int64(max(min(d, MaxLag), l.Worst()*7/8)))
-}
-
-// Worst returns the lag.
-func (l *Lag) Worst() time.Duration { return time.Duration(l.worst.Load()) }

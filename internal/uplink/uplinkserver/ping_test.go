@@ -37,7 +37,7 @@ func onUplink(t *testing.T, test func(t *testing.T, relay, portal *uplink.Uplink
 			t.Fatal(err)
 		}
 		defer relay.Close()
-		portal, err := PortalEnd(down, carrier.Shape{1}, new(uplink.Lag), quota.NewPool(1<<20).Open(nil, nil))
+		portal, err := PortalEnd(down, carrier.Shape{1}, quota.NewPool(1<<20).Open(nil, nil))
 		if err != nil {
 			t.Fatal(err)
 		}

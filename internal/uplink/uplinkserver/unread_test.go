@@ -20,7 +20,7 @@ func uplinkPair(t *testing.T, pool *quota.Pool) (relay, portal *uplink.Uplink) {
 		t.Fatal(err)
 	}
 	t.Cleanup(relay.Close)
-	if portal, err = PortalEnd(far, carrier.Shape{}, new(uplink.Lag), pool.Open(nil, nil)); err != nil {
+	if portal, err = PortalEnd(far, carrier.Shape{}, pool.Open(nil, nil)); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(portal.Close)
@@ -130,7 +130,7 @@ func TestStreamsThatWereNeverOpenedAreCharged(t *testing.T) {
 	near, far := net.Pipe()
 	defer near.Close()
 	go io.Copy(io.Discard, near)
-	portal, err := PortalEnd(far, carrier.Shape{}, new(uplink.Lag), quota.NewPool(limit).Open(nil, nil))
+	portal, err := PortalEnd(far, carrier.Shape{}, quota.NewPool(limit).Open(nil, nil))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -55,7 +55,7 @@ func ReadHello(conn net.Conn) (hello uplink.Hello, err error) {
 
 // PortalEnd is the other end of [uplink.RelayEnd]. The bytes that wait in the uplink's
 // streams are charged to unread, and the uplink closes if that claim cannot grow.
-func PortalEnd(conn net.Conn, shape carrier.Shape, lag *uplink.Lag, unread *quota.Claim) (*uplink.Uplink, error) {
+func PortalEnd(conn net.Conn, shape carrier.Shape, unread *quota.Claim) (*uplink.Uplink, error) {
 	counted := &countedConn{Conn: conn, claim: unread, backlogs: make(map[uint32]*backlog)}
-	return uplink.Server(counted, shape, lag, counted.wrap)
+	return uplink.Server(counted, shape, counted.wrap)
 }

@@ -1,4 +1,6 @@
-package portal
+// Package exit opens clients' connections from a portal's egress. It trusts no client and no name server: neither
+// may reach the operator's own network, or learn the portal's secret ingress by what answers or who asks.
+package exit
 
 import (
 	"context"
@@ -8,20 +10,20 @@ import (
 	"net/netip"
 	"slices"
 	"strconv"
-	"strings"
-	"sync/atomic"
 	"syscall"
 	"time"
 
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/host/socksudp"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/tunnel/tunnelserver"
 )
 
-// An ExitPolicy says where clients may go. The zero policy allows every public
+// A Policy says where clients may go. The zero policy allows every public
 // address but the portal's own. The roster's gateways get no exemption from it:
 // whoever controls a gateway's name could point that at the operator's network.
 // Every field is off by default. Their flags in cmd/hopscotchd/servers.go say why, and when to set them.
-type ExitPolicy struct {
+type Policy struct {
 	// Allow lists private, loopback or own addresses that clients may reach
 	// all the same.
 	Allow []netip.Prefix
@@ -58,7 +60,8 @@ var notPublic = []netip.Prefix{
 	netip.MustParsePrefix("fec0::/10"),
 }
 
-func isPublic(ip netip.Addr) bool {
+// IsPublic reports whether ip is an address on the internet.
+func IsPublic(ip netip.Addr) bool {
 	return ip.IsGlobalUnicast() && !ip.IsPrivate() && !within(notPublic, ip)
 }
 
@@ -66,20 +69,47 @@ func within(prefixes []netip.Prefix, ip netip.Addr) bool {
 	return slices.ContainsFunc(prefixes, func(p netip.Prefix) bool { return p.Contains(ip) })
 }
 
-// An exit opens clients' connections from the egress.
-type exit struct {
-	policy    ExitPolicy
+// An Exit opens clients' connections from the egress.
+type Exit struct {
+	policy    Policy
 	own       []netip.Addr
 	ingress   map[netip.AddrPort]string // where the ingress listens, by each address at which a stranger finds it
 	isGateway func(target string) bool
 	resolve   func(ctx context.Context, name string) ([]netip.Addr, error)
 	dial      tunnelserver.DialFunc
 	dialUDP   tunnelserver.DialFunc // nil if the egress has no UDP
+	guard     *resolverGuard
 }
 
-// open connects to target if the policy allows it. It judges the resolved
+// Config describes the portal.
+type Config struct {
+	Policy    Policy
+	Host      *host.Host // dials from the egress
+	Egress    netip.Addr // zero if it is the machine's default address
+	IsGateway func(target string) bool
+
+	// Where each listens, and what others are told. One that is given by name is zero.
+	Ingress, AdvertisedIngress   netip.AddrPort
+	Enroller, AdvertisedEnroller netip.AddrPort
+}
+
+// New returns a portal's Exit.
+func New(cfg Config) *Exit {
+	own, _ := interfaceAddresses() // without them, those that follow still stand
+	for _, addr := range []netip.AddrPort{cfg.Ingress, cfg.AdvertisedIngress, cfg.Enroller, cfg.AdvertisedEnroller} {
+		own = append(own, addr.Addr().Unmap())
+	}
+	guard, local := cfg.newResolverGuard(cfg.Ingress.Addr()), cfg.Ingress.String()
+	return &Exit{
+		policy: cfg.Policy, own: append(own, cfg.Egress), isGateway: cfg.IsGateway,
+		ingress: map[netip.AddrPort]string{cfg.Ingress: local, cfg.AdvertisedIngress: local},
+		resolve: resolver(cfg.Egress, guard), guard: guard, dial: cfg.Host.DialResetting, dialUDP: socksudp.Sockets(cfg.Host).DialUDP,
+	}
+}
+
+// Open connects to target if the policy allows it. It judges the resolved
 // address and dials that very address, so a name cannot change in between.
-func (e *exit) open(ctx context.Context, target string) (net.Conn, error) {
+func (e *Exit) Open(ctx context.Context, target string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, exitTimeout)
 	defer cancel()
 	if e.policy.Bridge != "" && !e.isGateway(target) {
@@ -103,7 +133,7 @@ func (e *exit) open(ctx context.Context, target string) (net.Conn, error) {
 // connect dials addr, unless it is one of the portal's own. Then it waits until ctx ends, as if
 // nothing were there. A prompt refusal would let a client find the ingress by scanning near the egress.
 // The ingress's own port takes connections from everyone else, so it must take the exit's too.
-func (e *exit) connect(ctx context.Context, addr netip.AddrPort) (net.Conn, error) {
+func (e *Exit) connect(ctx context.Context, addr netip.AddrPort) (net.Conn, error) {
 	if local, ok := e.ingress[addr]; ok {
 		return e.dial(ctx, local)
 	}
@@ -114,8 +144,8 @@ func (e *exit) connect(ctx context.Context, addr netip.AddrPort) (net.Conn, erro
 	return e.dial(ctx, addr.String())
 }
 
-// openUDP is open for UDP. Its socket is connected, so only the target can answer.
-func (e *exit) openUDP(ctx context.Context, target string) (net.Conn, error) {
+// OpenUDP is Open for UDP. Its socket is connected, so only the target can answer.
+func (e *Exit) OpenUDP(ctx context.Context, target string) (net.Conn, error) {
 	if e.policy.Bridge != "" || e.dialUDP == nil {
 		return nil, tunnel.ErrNotAllowed
 	}
@@ -132,7 +162,7 @@ func (e *exit) openUDP(ctx context.Context, target string) (net.Conn, error) {
 }
 
 // hides lists the machine's addresses each time, since it may get another at any moment.
-func (e *exit) hides(addr netip.AddrPort) bool {
+func (e *Exit) hides(addr netip.AddrPort) bool {
 	if e.exempt(addr) {
 		return false
 	}
@@ -142,7 +172,7 @@ func (e *exit) hides(addr netip.AddrPort) bool {
 }
 
 // allowed returns at least one address of target that clients may reach.
-func (e *exit) allowed(ctx context.Context, target string) ([]netip.AddrPort, error) {
+func (e *Exit) allowed(ctx context.Context, target string) ([]netip.AddrPort, error) {
 	name, portText, err := net.SplitHostPort(target)
 	if err != nil {
 		return nil, tunnel.ErrNotAllowed
@@ -158,7 +188,7 @@ func (e *exit) allowed(ctx context.Context, target string) ([]netip.AddrPort, er
 	var addrs []netip.AddrPort
 	for _, ip := range ips {
 		addr := netip.AddrPortFrom(ip.Unmap().WithZone(""), uint16(port))
-		if (isPublic(addr.Addr()) || e.exempt(addr)) && len(addrs) < exitAttempts {
+		if (IsPublic(addr.Addr()) || e.exempt(addr)) && len(addrs) < exitAttempts {
 			addrs = append(addrs, addr)
 		}
 	}
@@ -169,113 +199,29 @@ func (e *exit) allowed(ctx context.Context, target string) ([]netip.AddrPort, er
 }
 
 // exempt reports whether the operator has opened addr to clients, though it may be private or the portal's own.
-func (e *exit) exempt(addr netip.AddrPort) bool {
+func (e *Exit) exempt(addr netip.AddrPort) bool {
 	return within(e.policy.Allow, addr.Addr()) || slices.Contains(e.policy.AllowPorts, addr)
 }
 
-// resolver returns a function that looks names up, keeping to the addresses
-// that the egress can reach. Queries to a remote name server leave from the
-// egress too: a client that runs the name server sees where they come from.
-func resolver(egress netip.Addr, guard *resolverGuard) func(context.Context, string) ([]netip.Addr, error) {
-	family := "ip"
-	if egress.Is4() {
-		family = "ip4"
-	} else if egress.Is6() {
-		family = "ip6"
-	}
-	r := &net.Resolver{PreferGo: true, Dial: func(ctx context.Context, network, server string) (net.Conn, error) {
-		return dialNameServer(ctx, egress, guard, network, server)
-	}}
-	return func(ctx context.Context, name string) ([]netip.Addr, error) {
-		if ip, err := netip.ParseAddr(name); err == nil {
-			return []netip.Addr{ip}, nil
-		}
-		return r.LookupNetIP(ctx, family, name)
-	}
-}
-
-func dialNameServer(ctx context.Context, egress netip.Addr, guard *resolverGuard, network, server string) (net.Conn, error) {
-	var d net.Dialer
-	to, err := netip.ParseAddrPort(server)
-	if err := guard.mayAsk(to.Addr()); err != nil {
-		return nil, err
-	}
-	if from := netip.AddrPortFrom(egress, 0); err == nil && egress.IsValid() && !to.Addr().IsLoopback() {
-		d.LocalAddr = net.TCPAddrFromAddrPort(from)
-		if network == "udp" {
-			d.LocalAddr = net.UDPAddrFromAddrPort(from)
-		}
-	}
-	return d.DialContext(ctx, network, server)
-}
-
-var errResolverShowsIngress = errors.New("clients' names cannot be looked up, since this machine's own name server would ask from the ingress; " +
-	"make the egress the machine's default address, or put a remote name server in /etc/resolv.conf")
-
-// A resolverGuard keeps a name server on this machine from showing the ingress. That sends its
-// own queries from the default address, which the portal cannot choose.
-type resolverGuard struct {
-	secret  netip.Addr // the ingress, or zero if clients or volunteers know that address anyway
-	refused atomic.Bool
-}
-
-func (cfg *Config) newResolverGuard(ingress netip.Addr) *resolverGuard {
-	if !cfg.Egress.IsValid() || ingress == cfg.Egress || ingress == cfg.AdvertiseEnroller.Addr() {
-		return new(resolverGuard)
-	}
-	return &resolverGuard{secret: ingress}
-}
-
-// mayAsk looks each time, since routes and addresses change.
-func (g *resolverGuard) mayAsk(server netip.Addr) error {
-	if !g.secret.IsValid() {
-		return nil
-	}
-	shows, err := g.shows(server.Unmap().WithZone(""))
-	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) { // A client can cause that.
-		return err
-	}
-	if g.refused.Store(shows); shows {
-		return errResolverShowsIngress
-	}
-	return nil
-}
-
-// shows reports whether the ingress is the default address, and server is on this machine.
-func (g *resolverGuard) shows(server netip.Addr) (bool, error) {
-	anywhere := "192.0.2.1:53"
-	if g.secret.Is6() {
-		anywhere = "[2001:db8::1]:53"
-	}
-	route, err := net.Dial("udp", anywhere) // This sends nothing.
-	if err != nil {
-		return false, err // With no route, the name server reaches nobody either.
-	}
-	defer route.Close()
-	if addrOf(route.LocalAddr()).Addr().Unmap() != g.secret {
-		return false, nil
-	}
-	own, err := interfaceAddresses()
-	return server.IsLoopback() || server.IsUnspecified() || slices.Contains(own, server), err
-}
-
-// mayAskAny fails if no server that a resolv.conf names may be asked. If it names none, this machine's is meant.
-func (g *resolverGuard) mayAskAny(resolvConf []byte) error {
-	err := g.mayAsk(netip.IPv6Loopback())
-	for line := range strings.Lines(string(resolvConf)) {
-		if words := strings.Fields(line); err != nil && len(words) > 1 && words[0] == "nameserver" {
-			if server, bad := netip.ParseAddr(words[1]); bad == nil {
-				err = g.mayAsk(server)
+// interfaceAddresses returns the addresses that reach the machine now.
+func interfaceAddresses() (own []netip.Addr, err error) {
+	interfaces, err := net.InterfaceAddrs()
+	for _, addr := range interfaces {
+		if prefix, err := netip.ParsePrefix(addr.String()); err == nil {
+			own = append(own, prefix.Addr().Unmap())
+			if prefix.Addr().Is4() && prefix.Bits() <= 30 { // Smaller networks have no broadcast address.
+				own = append(own, broadcastAddress(prefix))
 			}
 		}
 	}
-	return err
+	return own, err
 }
 
-// check is a health check.
-func (g *resolverGuard) check() error {
-	if g.refused.Load() {
-		return errResolverShowsIngress
+// broadcastAddress returns the address at which UDP reaches every machine of an IPv4 network, this one too.
+func broadcastAddress(network netip.Prefix) netip.Addr {
+	ip := network.Addr().As4()
+	for i, mask := range net.CIDRMask(network.Bits(), 32) {
+		ip[i] |= ^mask
 	}
-	return nil
+	return netip.AddrFrom4(ip)
 }

@@ -1,4 +1,4 @@
-package portal
+package exit
 
 import (
 	"context"
@@ -15,8 +15,6 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/proto/record"
-	"example.com/hopscotch/internal/proto/record/recordtest"
 )
 
 // A public network's broadcast address looks public, but leads to the portal's own machine and all its neighbours.
@@ -33,9 +31,8 @@ func TestNoDatagramIsBroadcast(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer service.Close()
-	cfg := Config{Host: new(host.Host)}
-	e := &exit{own: cfg.ownAddresses(), resolve: resolver(cfg.Egress, new(resolverGuard)), dialUDP: cfg.Host.Sockets().DialUDP}
-	conn, err := e.openUDP(t.Context(), "203.0.113.255:"+strconv.Itoa(service.LocalAddr().(*net.UDPAddr).Port))
+	e := New(Config{Host: new(host.Host)})
+	conn, err := e.OpenUDP(t.Context(), "203.0.113.255:"+strconv.Itoa(service.LocalAddr().(*net.UDPAddr).Port))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -105,8 +102,6 @@ func TestAPortalThatCanLookUpNoNameDoesNotStart(t *testing.T) {
 	if err := syscall.Mount(conf, "/etc/resolv.conf", "", syscall.MS_BIND, ""); err != nil {
 		t.Skipf("needs a resolv.conf to cover: %v", err)
 	}
-	ended, end := context.WithCancel(t.Context())
-	end()
 	const local = "nameserver 127.0.0.53\n"
 	for _, c := range []struct {
 		ingress, egress netip.Addr
@@ -121,10 +116,7 @@ func TestAPortalThatCanLookUpNoNameDoesNotStart(t *testing.T) {
 		{first, first, "nameserver 127.0.0.11\n", "", true}, // as in a container, or standalone
 	} {
 		os.WriteFile(conf, []byte(c.conf), 0o600)
-		err := Run(ended, Config{
-			Dir: t.TempDir(), Seed: record.NewSeed(), Operator: record.NewSeed(), Network: recordtest.New(recordtest.Roster(1, time.Now())).Network,
-			Host: new(host.Host), Enroller: "127.0.0.1:0", Ingress: netip.AddrPortFrom(c.ingress, 0).String(), Egress: c.egress, Exit: ExitPolicy{Bridge: c.bridge},
-		})
+		err := New(Config{Host: new(host.Host), Ingress: netip.AddrPortFrom(c.ingress, 1), Egress: c.egress, Policy: Policy{Bridge: c.bridge}}).CanResolve()
 		if errors.Is(err, errResolverShowsIngress) == c.starts {
 			t.Errorf("%+v: got %v", c, err)
 		}
@@ -149,13 +141,12 @@ func TestTheExitRefusesAnOwnAddressThatCameLater(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer service.Close()
-	cfg := Config{Host: new(host.Host)}
-	e := &exit{own: cfg.ownAddresses(), resolve: resolver(cfg.Egress, new(resolverGuard)), dial: cfg.Host.Dial} // as newPortal makes it
+	e := New(Config{Host: new(host.Host)})
 	run("ip address add 198.51.100.7/32 dev lo")
 	for _, own := range []string{"203.0.113.2", "198.51.100.7"} { // The first is the control.
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		if conn, err := e.open(ctx, own+":"+strconv.Itoa(service.Addr().(*net.TCPAddr).Port)); err == nil {
+		if conn, err := e.Open(ctx, own+":"+strconv.Itoa(service.Addr().(*net.TCPAddr).Port)); err == nil {
 			conn.Close()
 			t.Errorf("a client reached a service on the portal's machine, at %s", own)
 		}

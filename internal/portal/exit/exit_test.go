@@ -1,4 +1,4 @@
-package portal
+package exit
 
 import (
 	"context"
@@ -14,9 +14,9 @@ import (
 
 func TestExitPolicy(t *testing.T) {
 	const silent = "silent" // neither refused nor dialed
-	loopback := ExitPolicy{Allow: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}}
-	ownGateway := ExitPolicy{AllowPorts: []netip.AddrPort{netip.MustParseAddrPort("8.0.0.2:443")}}
-	bridge := ExitPolicy{Bridge: "127.0.0.1:9001"}
+	loopback := Policy{Allow: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}}
+	ownGateway := Policy{AllowPorts: []netip.AddrPort{netip.MustParseAddrPort("8.0.0.2:443")}}
+	bridge := Policy{Bridge: "127.0.0.1:9001"}
 	names := map[string][]netip.Addr{
 		"inside.example": {netip.MustParseAddr("192.168.1.1")},
 		"own.example":    {netip.MustParseAddr("8.0.0.2")},
@@ -24,7 +24,7 @@ func TestExitPolicy(t *testing.T) {
 	}
 	gateways := []string{"10.0.0.9:443", "inside.example:443", "mixed.example:443", "own.example:443"}
 	for _, c := range []struct {
-		policy       ExitPolicy
+		policy       Policy
 		target, want string
 	}{
 		{target: "1.1.1.1:443", want: "1.1.1.1:443"},
@@ -49,7 +49,7 @@ func TestExitPolicy(t *testing.T) {
 		{target: "10.0.0.9:443"},
 		{target: "inside.example:443"},
 		{target: "own.example:443", want: silent},
-		{ExitPolicy{DenyPorts: []uint16{25}}, "1.1.1.1:25", ""},
+		{Policy{DenyPorts: []uint16{25}}, "1.1.1.1:25", ""},
 		{loopback, "127.0.0.1:80", "127.0.0.1:80"},
 		{ownGateway, "8.0.0.2:443", "8.0.0.2:443"},
 		{ownGateway, "8.0.0.2:22", silent},
@@ -58,11 +58,11 @@ func TestExitPolicy(t *testing.T) {
 		{bridge, "mixed.example:443", "1.1.1.1:443"},
 		{bridge, "inside.example:443", ""},
 		{bridge, "10.0.0.9:443", ""},
-		{ExitPolicy{Bridge: bridge.Bridge, Allow: []netip.Prefix{netip.MustParsePrefix("10.0.0.9/32")}}, "10.0.0.9:443", "10.0.0.9:443"},
+		{Policy{Bridge: bridge.Bridge, Allow: []netip.Prefix{netip.MustParsePrefix("10.0.0.9/32")}}, "10.0.0.9:443", "10.0.0.9:443"},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var got string
-			e := &exit{
+			e := &Exit{
 				policy:    c.policy,
 				own:       []netip.Addr{netip.MustParseAddr("8.0.0.2")},
 				isGateway: func(target string) bool { return slices.Contains(gateways, target) },
@@ -74,7 +74,7 @@ func TestExitPolicy(t *testing.T) {
 				},
 				dial: func(_ context.Context, addr string) (net.Conn, error) { got = addr; return nil, nil },
 			}
-			if _, err := e.open(t.Context(), c.target); err != nil && !errors.Is(err, tunnel.ErrNotAllowed) {
+			if _, err := e.Open(t.Context(), c.target); err != nil && !errors.Is(err, tunnel.ErrNotAllowed) {
 				got = silent
 			}
 			if got != c.want {
@@ -83,7 +83,7 @@ func TestExitPolicy(t *testing.T) {
 
 			// UDP has the same policy. A silent address gives no error at all, as one that does not answer.
 			got, e.dialUDP, e.dial = "", e.dial, nil
-			if conn, _ := e.openUDP(t.Context(), c.target); conn != nil {
+			if conn, _ := e.OpenUDP(t.Context(), c.target); conn != nil {
 				if _, err := conn.Write([]byte{0}); err == nil {
 					got = silent
 				}
