@@ -62,11 +62,10 @@ func TestACouncilOfOneRefusesALostErasVoucher(t *testing.T) {
 		w.keepReporting(portal)
 		w.home(m, w.homeRequest(other, v, nil))
 
-		// The offer in a complaint is spent only if it is of this era.
+		// A move is spent only if it is of this era.
 		moves := func(offer *message.HomeRequest) bool {
 			var d message.Decision
-			w.get(m, offer, &d)
-			return d.Result == message.HasHome
+			return w.ask(m, offer).Decode(&d) == nil && d.Result == message.HasHome
 		}
 		live, lost := w.network, *w.network.Roster()
 		lost.Era, lost.EraName = spent.Era, spent.EraName
