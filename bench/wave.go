@@ -93,7 +93,7 @@ func inParallel[T any](n int, f func(int) T) []T {
 
 func newWave(at time.Time, complaints int, hosts []string, port int) *wave {
 	w := &wave{at: at, complaints: complaints, relays: map[record.Key]record.Signer{}, dead: map[record.Key]bool{}}
-	roster := record.Roster{Params: record.DefaultParams(at.Add(-time.Hour)), Threshold: record.Threshold(len(hosts)), Extension: record.FourthRules}
+	roster := record.Roster{Params: record.DefaultParams(at.Add(-time.Hour)), Threshold: record.Threshold(len(hosts)), Extension: record.Rules}
 	roster.Gateways = []record.Gateway{{URL: "https://gateway.example/"}}
 	for i, name := range hosts {
 		seed := standin.Seed("council", i)

@@ -31,7 +31,7 @@ rules, whose code remains. Tests that founded a council with members absent, or 
   removes it too. With a dead member of four, a hostile one can hold it up for good, but that is two faults. Only publicly verifiable dealing would avoid this.
 - New members and their firewalls must be ready before the amendment.
 - There is a new kind of entry, and of request (56). A snapshot with an amendment under way lists who has pledged.
-- A network with the first rules must [move to the second](../docs/operating.md#from-the-first-rules-to-the-second) before `approve` accepts a change of members.
+- A network with the first rules must [move to the second](../docs/operating.md#upgrade) before `approve` accepts a change of members.
 
 **What remains.** A member that was left without a share under the first rules gets one only at the next change of members.
 

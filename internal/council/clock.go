@@ -77,9 +77,7 @@ type reading struct {
 func (r *reading) Code(c *wire.Codec) {
 	c.Time(&r.Wall)
 	c.Time(&r.Network)
-	if c.More() && (c.Reading() || r.Lead > 0) {
-		c.Duration(&r.Lead)
-	}
+	c.Duration(&r.Lead)
 }
 
 func (c *clock) read() (r reading) {
@@ -91,9 +89,6 @@ func (c *clock) read() (r reading) {
 
 func (m *member) note() []byte {
 	r := m.clock.read()
-	if !m.Network.Roster().HasSecondRules() {
-		r.Lead = 0 // or members that have not been updated would drop the note
-	}
 	return wire.Marshal(&r)
 }
 

@@ -143,7 +143,7 @@ func (m *member) isNeeded(epoch uint32) (needed bool) {
 func heldUp(roster *record.Roster, pending []*pendingDraft) error {
 	i := slices.IndexFunc(pending, func(p *pendingDraft) bool { return !p.cleared && time.Since(p.since) > undraftedAfter })
 	switch {
-	case i < 0 || !roster.HasSecondRules():
+	case i < 0:
 		return nil
 	case len(pending[i].lacking) == len(roster.Gateways):
 		return errUndrafted
@@ -154,9 +154,6 @@ func heldUp(roster *record.Roster, pending []*pendingDraft) error {
 
 // mayIssue reports whether this member may sign an epoch's directory.
 func (m *member) mayIssue(s *state.State, epoch uint32) bool {
-	if !s.Network().Roster().HasSecondRules() { // before which too few members may offer drafts
-		return true
-	}
 	saved := m.savedDrafts.Load()
 	return saved != nil && slices.ContainsFunc(s.Drafts(), func(t *placement.Table) bool {
 		return t.Header().Epoch == epoch && slices.ContainsFunc(*saved, func(d placement.Draft) bool { return d.Header.Same(t.Header()) })

@@ -114,8 +114,6 @@ func (m *member) homeRequest(ctx context.Context, req *message.RawRequest) messa
 		return m.otherEra(q.Voucher)
 	case state.OfferIsTooOld(m.machine.network.Load(), q): // It would never be spent, so it could fill the ledger.
 		return message.Later(time.Second, "the client is too old to be given a home: fetch the newest roster")
-	case state.GiftIsTooNew(m.machine.network.Load(), q): // This member may be behind, and a refusal could cost the invitation.
-		return message.Later(time.Second, "this member has not heard of the rules that allow that move")
 	case m.spentForAnother(q): // The signatures come first, so that only the voucher's holders are told.
 		return m.failed(cmp.Or(q.Verify(m.Network.ID()), record.ErrExpired))
 	case m.declined.within(q.Voucher.Key, declineLife):

@@ -3,7 +3,6 @@ package council
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -120,9 +119,6 @@ func Approve(dir string, n *record.Network, next record.Roster) error {
 	next, err := state.Proposal(n, next)
 	if err != nil {
 		return fmt.Errorf("that cannot be the next roster: %w", err)
-	}
-	if !n.Roster().HasSecondRules() && !slices.Equal(next.Members, n.Roster().Members) {
-		return errors.New("under the council's first rules a change of members can end the network: update every member, and first pass an amendment that changes nothing else")
 	}
 	return host.WriteJSON(filepath.Join(dir, amendmentFile), next, 0o600)
 }

@@ -242,7 +242,7 @@ func TestADeadGatewayDoesNotRunTheDirectoriesDown(t *testing.T) {
 }
 
 func TestHealthNamesAGatewayThatHoldsUpADirectory(t *testing.T) {
-	roster := &record.Roster{Extension: record.SecondRules, Gateways: []record.Gateway{{URL: "https://present.example/"}, absentGateway}}
+	roster := &record.Roster{Extension: record.Rules, Gateways: []record.Gateway{{URL: "https://present.example/"}, absentGateway}}
 	p := &pendingDraft{since: time.Now(), lacking: []string{absentGateway.URL}}
 	if err := heldUp(roster, []*pendingDraft{p}); err != nil {
 		t.Errorf("at once: %v", err)

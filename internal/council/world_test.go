@@ -85,7 +85,7 @@ func newWorld(t testing.TB, size int, p record.Params) *world { return newWorldO
 func newWorldOf(t testing.TB, size, portals int, p record.Params, moreGateways ...record.Gateway) *world {
 	w := &world{t: t, loopback: fakeclock.Loopback()}
 	roster := record.Roster{
-		Extension: record.FourthRules,
+		Extension: record.Rules,
 		Params:    p, Threshold: record.Threshold(size), Gateways: append([]record.Gateway{w.startGateway()}, moreGateways...),
 	}
 	for i := range portals {

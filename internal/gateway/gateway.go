@@ -111,7 +111,6 @@ func Run(ctx context.Context, cfg Config) error {
 	tasks.Go(func() { g.mirror.Run(running) })
 	tasks.Go(func() { g.mirror.WatchRosters(running) })
 	tasks.Go(func() { g.drafts.Run(running) })
-	tasks.Go(func() { g.callItself(running, cfg) })
 	tasks.Go(func() { g.watchNodes(running, cfg) })
 	tasks.Go(func() {
 		<-running.Done()

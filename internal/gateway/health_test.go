@@ -25,17 +25,3 @@ func TestAGatewayOnTheWrongPortIsUnhealthy(t *testing.T) {
 		return strings.Contains(page.Body.String(), "reached")
 	})
 }
-
-// Under the first rules, members and portals may be too old to call a gateway.
-func TestAnIdleGatewayOfAnOldNetworkIsWell(t *testing.T) {
-	o := newOverlay(t)
-	o.StartCouncil(o.Answer)
-	cfg := o.GatewayConfig()
-	cfg.Metrics = metrics.New()
-	o.StartGateway(cfg)
-	o.Eventually("ok", func() bool {
-		page := httptest.NewRecorder()
-		cfg.Metrics.Handler().ServeHTTP(page, httptest.NewRequest("GET", "/healthz", nil))
-		return page.Body.String() == "ok\n"
-	})
-}

@@ -3,20 +3,17 @@ package gateway
 import (
 	"context"
 	"errors"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/server/directory"
 	"example.com/hopscotch/internal/server/rpc"
 )
 
 // A gateway learns that its listed address works only from those who call it. Each member makes a deposit every few seconds,
-// and each portal calls while it lacks the council. Under the first rules they may be too old to, and it calls itself.
+// and each portal calls while it lacks the council.
 
 // unreachedAfter is the time without a call after which a gateway counts as out of reach.
 const unreachedAfter = 3 * directory.DepositAtLeast
@@ -52,31 +49,10 @@ func (c *callers) check(roster *record.Roster) error {
 	case !c.called.within(unreachedAfter):
 		return errUnreached
 	// One caller proves little, since it may be on this machine. A threshold of members include enough honest ones.
-	case roster.HasSecondRules() && c.councilUpFor() > unreachedAfter && c.depositors(unreachedAfter) < roster.HonestAmong():
+	case c.councilUpFor() > unreachedAfter && c.depositors(unreachedAfter) < roster.HonestAmong():
 		return errNoMembers
 	}
 	return nil
-}
-
-// callItself calls each listed address that may be this gateway's, whenever it is idle under the first rules, until ctx ends.
-func (g *gateway) callItself(ctx context.Context, cfg Config) {
-	pin := Pin(cfg.Seed)
-	for ; ctx.Err() == nil && !g.network.Roster().HasSecondRules(); host.Sleep(ctx, directory.DepositAtLeast/2) {
-		var calls sync.WaitGroup
-		for _, listed := range g.network.Roster().Gateways {
-			if g.callers.called.within(directory.DepositAtLeast) || !cfg.Plain && listed.Pin != pin && listed.Pin != (record.Hash{}) {
-				continue
-			}
-			calls.Go(func() {
-				client := gatewayhttp.New(listed, cfg.Host.Dial)
-				defer client.Close()
-				ctx, cancel := context.WithTimeout(ctx, directory.DepositAtLeast)
-				defer cancel()
-				_, _ = client.Ask(ctx, &message.Ping{}) // It counts when it arrives.
-			})
-		}
-		calls.Wait()
-	}
 }
 
 // A gateway judges its way to the nodes by pings of its own: what clients' batches meet with, the clients can choose.

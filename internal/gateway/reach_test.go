@@ -10,7 +10,7 @@ import (
 
 func TestWhoMustReachAGateway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		roster := &record.Roster{Members: make([]record.Member, 7), Threshold: 5, Extension: record.SecondRules}
+		roster := &record.Roster{Members: make([]record.Member, 7), Threshold: 5, Extension: record.Rules}
 		up, members := time.Duration(0), 0
 		c := &callers{councilUpFor: func() time.Duration { return up }, depositors: func(time.Duration) int { return members }}
 		expect := func(when string, want error) {

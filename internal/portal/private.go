@@ -19,7 +19,7 @@ import (
 // else refuses the relay and returns nil. The caller is to close the place.
 func (p *portal) admitPrivate(v visitor, contact record.Contact, welcome *uplink.Decision) *quota.Claim {
 	place := p.privates.Take(quota.ByAddress(contact.Addr.Addr()), func() { go v.Close() })
-	if welcome.Private = place != nil; place == nil {
+	if place == nil {
 		welcome.Outcome, welcome.Reason = uplink.Refused, "its operator allows no private relays, or no more"
 	}
 	return place

@@ -18,8 +18,6 @@ const Stopped client.Phase = "stopped"
 type Report struct {
 	Running bool   `json:"running"`
 	SOCKS   string `json:"socks,omitempty"`
-	// Renews says that it is written again every renewEvery. An older program writes only when its status changes.
-	Renews bool `json:"renews,omitempty"`
 	client.Status
 }
 
@@ -65,7 +63,7 @@ func ReadReport(dir string) (r Report, err error) {
 // kept it up to date, as when it is paused, or its disk is read-only or hangs.
 func (r Report) CheckFresh(dir string) error {
 	info, err := os.Stat(reportFile(dir))
-	if err == nil && r.Renews && time.Since(info.ModTime()) > 5*renewEvery/2 {
+	if err == nil && time.Since(info.ModTime()) > 5*renewEvery/2 {
 		return fmt.Errorf("the client has not written its status since %s; is it paused, or is its disk read-only?", info.ModTime().Format(time.DateTime))
 	}
 	return err

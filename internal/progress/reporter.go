@@ -45,7 +45,7 @@ func (r *Reporter) PrintError(err error) {
 func (r *Reporter) Run(ctx context.Context, now func() time.Time) {
 	last := client.Status{Phase: client.Idle}
 	for {
-		writeReport(r.dir, Report{Running: true, SOCKS: r.socks, Renews: true, Status: last})
+		writeReport(r.dir, Report{Running: true, SOCKS: r.socks, Status: last})
 		select {
 		case s := <-r.statuses:
 			for _, warning := range warnings(s) {

@@ -29,10 +29,9 @@ func (r *relay) date() time.Time {
 	return r.calendar.Now()
 }
 
-// takeDate believes an enroller that has the council's time. An older one does not say
-// whether it has, so this machine's clock must agree on the month.
+// takeDate believes an enroller that has the council's time.
 func (r *relay) takeDate(d *uplink.Decision) {
-	if !d.Guessed && (!d.Unsure || monthOf(d.Time) == monthOf(r.clock.Wall())) {
+	if !d.Guessed {
 		r.calendar.Set(d.Time)
 	}
 }
@@ -55,9 +54,9 @@ func (r *relay) takeTime(d *uplink.Decision, sent time.Time) {
 	if !r.timed.Load() {
 		r.clock.Set(d.Time)
 	}
-	// A portal's own clock is believed only if this machine's agrees. An older portal may have no other.
+	// A portal's own clock is believed only if this machine's agrees.
 	switch wall := r.clock.Wall(); {
-	case !d.Guessed && !d.Unsure:
+	case !d.Guessed:
 		r.open(d.Time)
 	case r.notBefore().IsZero() && wall.Sub(d.Time).Abs() <= timestampLeeway+time.Since(sent):
 		r.open(slices.MaxFunc([]time.Time{wall, d.Time}, time.Time.Compare))

@@ -236,9 +236,6 @@ func (in *instance) startUplink(ctx context.Context, conn net.Conn, token []byte
 	if err := in.refusalIn(&d); err != nil {
 		return nil, seen, err
 	}
-	if d.Private != attach.Private { // An older portal would enrol it as a public relay.
-		return nil, seen, &refusal{Connecting, "the portal is too old to take a private relay"}
-	}
 	in.takeTime(&d, sent)
 	in.saved.update(func(s *savedState) { s.Siblings = d.Enrollers })
 	consent := in.Signer.Sign(message.Consent(in.Link.Network, d.Portal))

@@ -11,7 +11,6 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/metrics"
-	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/uplink"
 )
 
@@ -164,22 +163,18 @@ func TestOneUserCannotUseUpTheMonthlyCap(t *testing.T) {
 	})
 }
 
-// Such a portal's Decision ends before time_is_guessed, and its time may be only its wall clock's.
-func TestAnOlderPortalsDateKeepsTheCount(t *testing.T) {
+// This portal has no council, so its time is only its wall clock's.
+func TestAGuessedDateKeepsTheCount(t *testing.T) {
 	now := time.Date(2030, time.January, 15, 0, 0, 0, 0, time.UTC)
 	h := &host.Host{NowFunc: func() time.Time { return now }}
 	for _, months := range []int{-2, 0, 2} {
 		r := &relay{clock: h.NewClock(), calendar: h.NewClock()}
 		m := newMeter(Caps{MonthlyBytes: 100}, &store{state: savedState{Month: "2030-01", Bytes: 100}}, r.date, nil)
-		var d uplink.Decision
-		encoded := wire.Marshal(&uplink.Decision{Time: now.AddDate(0, months, 0)})
-		if err := wire.Unmarshal(encoded[:len(encoded)-9], &d); err != nil {
-			t.Fatal(err)
-		}
+		d := uplink.Decision{Time: now.AddDate(0, months, 0), Guessed: true}
 		r.takeDate(&d)
 		m.spent()
 		believed := r.calendar.IsSet()
-		if r.takeDate(&uplink.Decision{Time: now}); !m.spent() || believed != (months == 0) {
+		if r.takeDate(&uplink.Decision{Time: now}); !m.spent() || believed {
 			t.Errorf("%d months out: it was believed: %v, and the count is %d", months, believed, m.monthBytes.Load())
 		}
 	}

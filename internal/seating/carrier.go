@@ -69,17 +69,17 @@ func (s *State) common(set, reach carriers) bool {
 func (s *State) wishOf(from *home, avoid []Carrier) wish {
 	w := noWish
 	if slices.Contains(avoid, NoIPv6) {
-		w.carriers, w.reach = s.ipv4(), s.ipv4()
+		w.carriers, w.reach = onIPv4, onIPv4
 	}
 	if from != nil && len(from.held) > 0 {
 		w.leaving = from.held
-		if same := s.inAnyFamily(from.last().Carrier) & w.reach; !from.served() && s.common(same, w.reach) {
+		if same := inAnyFamily(from.last().Carrier) & w.reach; !from.served() && s.common(same, w.reach) {
 			w.carriers = same
 			return w
 		}
 	}
 	for _, c := range avoid {
-		if rest := w.carriers &^ s.inAnyFamily(c); s.common(rest, w.reach) {
+		if rest := w.carriers &^ inAnyFamily(c); s.common(rest, w.reach) {
 			w.carriers = rest
 		}
 	}

@@ -71,7 +71,7 @@ func TestRareCarrierCannotBeAskedFor(t *testing.T) {
 		}
 		return evenly(i)
 	})
-	if n.wishOf(nil, []Carrier{1, 2}).carriers != anyCarrier&^only(1) {
+	if n.wishOf(nil, []Carrier{1, 2}).carriers != anyCarrier&^inAnyFamily(1) {
 		t.Fatal("a tenth of the relays can be singled out")
 	}
 }

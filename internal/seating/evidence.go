@@ -34,8 +34,6 @@ func (s *State) suspect(h *home, unchecked bool, full []Key) {
 	r := h.last()
 	untried := h.term > 1 && h.seats[h.seatOf(r)].unused // a successor that has not even registered
 	switch {
-	case s.firstRules:
-		blame(h, r)
 	case slices.Contains(full, r.Key): // It is not blocked, but it is no relay to give to more people.
 		blame(nil, r)
 	case untried, unchecked && s.excuseMove(h):

@@ -15,7 +15,6 @@ func foundMixed(t testing.TB, relays, tenths int) *network {
 		}
 		return evenly(i)
 	})
-	n.SetFamilies(true)
 	return n
 }
 
@@ -73,7 +72,6 @@ func TestIPv6IsNoRefugeFromACarrier(t *testing.T) {
 // serve returns a network of relays on the carriers, and a home on the first of them.
 func serve(t *testing.T, carriers ...Carrier) (*network, HomeID) {
 	n := &network{State: New(testSettings(), 0), t: t}
-	n.SetFamilies(true)
 	var home HomeID
 	for i, c := range carriers {
 		r := testRelay(i)
@@ -97,8 +95,8 @@ func TestASuccessorSuitsItsHomesClients(t *testing.T) {
 
 func TestTheLastRelaysOnIPv4AreKeptForSuccessors(t *testing.T) {
 	n := foundMixed(t, 40, 5)
-	n.openAhead(0, n.ipv4(), 40)
-	if left := n.counted(n.ipv4(), InReserve, OnProbation, Exposed); left != keptBack {
+	n.openAhead(0, onIPv4, 40)
+	if left := n.counted(onIPv4, InReserve, OnProbation, Exposed); left != keptBack {
 		t.Errorf("%d are left", left)
 	}
 }
@@ -149,7 +147,7 @@ func TestAReserveOnIPv6DoesNotMakeIPv4Cheap(t *testing.T) {
 	n := foundMixed(t, 800, 9)
 	before := n.VouchersPerHome(0)
 	for _, r := range n.pooled(InReserve) {
-		if n.ipv4().has(r) {
+		if onIPv4.has(r) {
 			n.must(n.Withdraw(r.Key, r.Portal))
 		}
 	}

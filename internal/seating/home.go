@@ -114,7 +114,7 @@ func (s *State) chooseServing(h *home) (serving *relay) {
 // mayStillServe reports whether h's relay is gone only by its portal's silence, and has grants
 // left. It may well be working, so no other takes its place until they have run out.
 func (s *State) mayStillServe(h *home) bool {
-	return !s.firstRules && len(h.held) > 0 && h.last().absence == orphaned && h.seatOf(h.last()) >= 0
+	return len(h.held) > 0 && h.last().absence == orphaned && h.seatOf(h.last()) >= 0
 }
 
 // Used records that a relay has registered for a home, so that its clients may know it.

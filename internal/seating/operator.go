@@ -79,7 +79,7 @@ func (s *State) mayReturn(r *relay) bool {
 		return true
 	}
 	if s.keepsPlace(r) {
-		return s.firstRules || !s.liveAt(r.Address)
+		return !s.liveAt(r.Address)
 	}
 	return !s.addressTaken(r.Relay) && !s.crowded(r.Relay, r.operator)
 }
@@ -98,7 +98,7 @@ func (s *State) liveAt(address Key) bool {
 // addressTaken reports whether another relay keeps the one place at e's address. A network
 // with no usable relay cannot wait for a gone one's to come free. The prefix's limit still holds.
 func (s *State) addressTaken(e Relay) bool {
-	if !s.firstRules && s.usable() == 0 {
+	if s.usable() == 0 {
 		return s.liveAt(e.Address)
 	}
 	return slices.ContainsFunc(s.addresses[e.Address], s.keepsPlace)

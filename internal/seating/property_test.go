@@ -122,13 +122,16 @@ func (w *witness) redeem(t *rapid.T) {
 	}
 	leaving := w.s.homeLeft(v.From) != nil
 	earlier, known := w.s.HomeOf(v.Identity)
-	// A copy tries the first rules, under which nobody joins a closed home.
-	first, err := Restore(w.s.set, w.twin.Snapshot())
+	// A copy says whether an open home was to be had.
+	spare, err := Restore(w.s.set, w.twin.Snapshot())
 	if err != nil {
 		t.Fatal(err)
 	}
-	first.SetFirstRules(true)
-	otherwise, _ := first.Redeem(v)
+	rung := spare.RungOf(v)
+	if spare.identities.find(shorten(v.Identity)) == nil {
+		spare.rungs[rung].credit.repay(spare.VouchersPerHome(rung), spare.overdraft(rung), spare.now)
+	}
+	open := len(spare.widened(rung, spare.wishOf(spare.homeLeft(v.From), v.Avoid)).best) > 0
 	w.twin.Redeem(v)
 	id, hint := w.s.Redeem(v)
 	h, _ := w.s.Home(id)
@@ -145,7 +148,7 @@ func (w *witness) redeem(t *rapid.T) {
 	case (id == 0) != (hint > 0):
 		t.Fatal("a refusal without a hint, or the reverse")
 	case id == 0:
-	case w.closed[id] && (otherwise != 0 || w.retired[id]) || id == w.homeOf[v.From] && leaving:
+	case w.closed[id] && (open || w.retired[id]) || id == w.homeOf[v.From] && leaving:
 		t.Fatal("an identity joined a closed home needlessly, or the one that it left")
 	case len(h.Seated) != 1 || h.Seated[0].State == Gone:
 		t.Fatalf("one puzzle bought %+v", h.Seated)

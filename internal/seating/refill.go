@@ -90,14 +90,12 @@ func (s *State) successor(h *home) *relay {
 		if r := s.successorOn(only(last.Carrier), h, last); r != nil {
 			return r
 		}
-		if s.ipv6 != 0 {
-			next := s.ipv4() // Some of its clients may have no IPv6.
-			if s.ipv6.has(last) {
-				next = s.inAnyFamily(last.Carrier)
-			}
-			if r := s.successorOn(next, h, last); r != nil {
-				return r
-			}
+		next := onIPv4 // Some of its clients may have no IPv6.
+		if onIPv6.has(last) {
+			next = inAnyFamily(last.Carrier)
+		}
+		if r := s.successorOn(next, h, last); r != nil {
+			return r
 		}
 	}
 	if r := s.successorOn(anyCarrier, h, last); r != nil {

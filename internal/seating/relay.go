@@ -225,7 +225,7 @@ func (s *State) lose(r *relay, how absence, refillNow bool) {
 // sweepRelays orphans the relays of lost portals, and forgets those long gone.
 func (s *State) sweepRelays() {
 	// If no portal was heard, it may be the council that was cut off.
-	if !s.firstRules && !slices.Contains(slices.Collect(maps.Values(s.heard)), s.epochsSeen-1) {
+	if !slices.Contains(slices.Collect(maps.Values(s.heard)), s.epochsSeen-1) {
 		for portal := range s.heard {
 			s.heard[portal]++
 		}

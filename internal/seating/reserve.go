@@ -172,7 +172,7 @@ func (s *State) loadOn(c Carrier) int {
 //
 // Anyone can ask for IPv4, so a reserve on IPv6 must not make the last relays on IPv4 cheap.
 func (s *State) VouchersPerHome(rung int) int {
-	return max(s.vouchersPerHomeOn(rung, anyCarrier), s.vouchersPerHomeOn(rung, s.ipv4()))
+	return max(s.vouchersPerHomeOn(rung, anyCarrier), s.vouchersPerHomeOn(rung, onIPv4))
 }
 
 func (s *State) vouchersPerHomeOn(rung int, on carriers) int {

@@ -90,19 +90,16 @@ func TestGoneRelayKeepsItsPlaceForAProbation(t *testing.T) {
 }
 
 func TestTheLastRelaysAddressIsFreeAtOnce(t *testing.T) {
-	for _, firstRules := range []bool{true, false} {
-		n := found(t, 0, 0)
-		n.SetFirstRules(firstRules)
-		old, next := relayAt(100, 1, 1, 1), relayAt(101, 1, 1, 1)
-		n.must(n.Enrol(old))
-		n.pass(n.set.Probation * 2)
-		n.must(n.Withdraw(old.Key, old.Portal))
-		if err := n.Enrol(next); errors.Is(err, ErrCrowded) != firstRules {
-			t.Fatalf("under the first rules: %v; the new relay: %v", firstRules, err)
-		}
-		if err := n.Enrol(old); errors.Is(err, ErrCrowded) == firstRules {
-			t.Fatalf("under the first rules: %v; the old relay: %v", firstRules, err)
-		}
+	n := found(t, 0, 0)
+	old, next := relayAt(100, 1, 1, 1), relayAt(101, 1, 1, 1)
+	n.must(n.Enrol(old))
+	n.pass(n.set.Probation * 2)
+	n.must(n.Withdraw(old.Key, old.Portal))
+	if err := n.Enrol(next); err != nil {
+		t.Fatalf("the new relay: %v", err)
+	}
+	if err := n.Enrol(old); !errors.Is(err, ErrCrowded) {
+		t.Fatalf("the old relay: %v", err)
 	}
 }
 

@@ -104,13 +104,7 @@ func (s *State) choiceOf(rung int, w wish) choice {
 // place chooses the home of a new identity, at random among those that fit best, and
 // then opens more homes if too few had room. It returns nil if the rung has none.
 func (s *State) place(rung int, key Key, w wish) *home {
-	options := s.choiceOf(rung, w)
-	if options.withRoom == 0 && s.Credit(rung) > 0 {
-		if r := s.relayInNeed(w, options.fit); r != nil {
-			s.openHome(rung, r)
-			options = s.choiceOf(rung, w)
-		}
-	}
+	options := s.widened(rung, w)
 	if len(options.best) == 0 {
 		h := s.lastResort(rung, w)
 		if h != nil {
@@ -126,6 +120,18 @@ func (s *State) place(rung int, key Key, w wish) *home {
 	}
 	s.openAhead(rung, w.carriers, want-options.withRoom)
 	return h
+}
+
+// widened is choiceOf, but first opens a home if none has room and the rung has credit.
+func (s *State) widened(rung int, w wish) choice {
+	options := s.choiceOf(rung, w)
+	if options.withRoom == 0 && s.Credit(rung) > 0 {
+		if r := s.relayInNeed(w, options.fit); r != nil {
+			s.openHome(rung, r)
+			return s.choiceOf(rung, w)
+		}
+	}
+	return options
 }
 
 // relayInNeed finds a relay for a voucher that no open home has room for, if there
@@ -157,7 +163,7 @@ func (s *State) relayInNeed(w wish, best fit) *relay {
 // Rule 3 holds: it takes one from the rung's credit, as a new home would, unless the relay is that of the
 // rung's newest home. Without credit there is only that home, which was paid for with its successors.
 func (s *State) lastResort(rung int, w wish) *home {
-	if s.firstRules || len(s.relays.values) > searchDepth {
+	if len(s.relays.values) > searchDepth {
 		return nil
 	}
 	homes := slices.Clone(s.homes.values)
@@ -202,8 +208,8 @@ func (s *State) lastResort(rung int, w wish) *home {
 // openAhead opens up to n homes ahead of need, as far as the credit and the reserve go.
 func (s *State) openAhead(rung int, on carriers, n int) {
 	for ; n > 0 && s.unseated() > keptBack && s.Credit(rung) > 0; n-- {
-		if s.counted(s.ipv4(), InReserve, OnProbation, Exposed) <= keptBack {
-			on &= s.ipv6
+		if s.counted(onIPv4, InReserve, OnProbation, Exposed) <= keptBack {
+			on &= onIPv6
 		}
 		r := s.drawAny(1, nil, on, Exposed)
 		if r == nil {
@@ -230,7 +236,7 @@ func (s *State) maintainRung(rung int) {
 	options, width := s.choiceOf(rung, noWish), s.set.width(rung, s.usable())
 	if options.fit == 0 && 2*len(options.best) >= width {
 		// Homes on IPv6 cannot take the place of those on IPv4.
-		onIPv4 := func(h *home) bool { return s.ipv4().has(h.last()) }
+		onIPv4 := func(h *home) bool { return onIPv4.has(h.last()) }
 		replaced := slices.ContainsFunc(options.best, onIPv4)
 		for _, h := range options.full {
 			if replaced || !onIPv4(h) {

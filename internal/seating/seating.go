@@ -79,9 +79,7 @@ const K = 5
 
 // State is everything that seating remembers.
 type State struct {
-	set        Settings
-	firstRules bool     // see SetFirstRules
-	ipv6       carriers // see SetFamilies
+	set Settings
 
 	now        int64
 	epoch      uint64
@@ -122,10 +120,6 @@ func New(set Settings, now int64) *State {
 	return s
 }
 
-// SetFirstRules says whether to decide as a council does that has not yet switched to the
-// second rules (see record.SecondRules), bugs included. It is not part of a snapshot.
-func (s *State) SetFirstRules(first bool) { s.firstRules = first }
-
 // Advance moves time forward to now, and does whatever has fallen due. Call it
 // before each batch of changes, with the true time.
 // An earlier time than the last is taken as the last.
@@ -155,7 +149,7 @@ func (s *State) Advance(now int64, seed [32]byte) {
 
 // beginEpoch begins a new epoch, which need not be the next one.
 func (s *State) beginEpoch(epoch uint64) {
-	if skipped := epoch - s.epoch - 1; skipped > 0 && !s.firstRules {
+	if skipped := epoch - s.epoch - 1; skipped > 0 {
 		s.excuse(skipped)
 	}
 	s.epoch = epoch

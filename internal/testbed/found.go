@@ -32,7 +32,7 @@ func (w *World) found() {
 	if w.plan.Params != nil {
 		w.plan.Params(&params)
 	}
-	w.roster = record.Roster{Extension: record.FourthRules, Params: params, Threshold: record.Threshold(w.plan.Members)}
+	w.roster = record.Roster{Extension: record.Rules, Params: params, Threshold: record.Threshold(w.plan.Members)}
 	f := genesis.Founding{Settings: state.Settings(params), Secret: seedOf("council")}
 
 	var memberSeeds []record.Seed

@@ -293,7 +293,7 @@ type pace struct {
 func newSession(conn *Conn) *session {
 	s := &session{portal: conn.portal, stream: resumable.New(), opening: make(chan struct{}, maxOpening)}
 	rand.Read(s.id[:])
-	if staple := conn.TLS.OCSPResponse(); len(staple) > 0 { // An older portal sends only the Vacancy.
+	if staple := conn.TLS.OCSPResponse(); len(staple) > 0 {
 		copy(s.id[:len(Generation{})+len(Ticket{})], staple[1:])
 	}
 	return s

@@ -86,10 +86,8 @@ type Decision struct {
 
 	Portal    record.Key // from an ingress
 	Enrollers []string   // of the operator's other portals
-	Private   bool       // the ingress takes the relay as a private one
 
 	Guessed bool // the council has not confirmed Time
-	Unsure  bool // not sent: the portal is too old to say whether it is Guessed
 	// IngressTime, from an enroller whose time is Guessed, is what its ingress goes by meanwhile, in Unix nanoseconds.
 	IngressTime int64
 }
@@ -115,19 +113,10 @@ func (d *Decision) Code(c *wire.Codec) {
 	d.Ingress.Code(c)
 	d.Portal.Code(c)
 	codeEnrollers(c, &d.Enrollers)
-	if c.More() {
-		c.Bool(&d.Private)
-	}
-	if c.More() {
-		c.Bool(&d.Guessed)
-	} else {
-		d.Unsure = true
-	}
-	if c.More() {
-		bits := uint64(d.IngressTime)
-		c.U64(&bits)
-		d.IngressTime = int64(bits)
-	}
+	c.Bool(&d.Guessed)
+	bits := uint64(d.IngressTime)
+	c.U64(&bits)
+	d.IngressTime = int64(bits)
 }
 
 func codeEnrollers(c *wire.Codec, enrollers *[]string) {
@@ -148,12 +137,8 @@ func (a *Attach) Code(c *wire.Codec) {
 	c.Bytes(&a.Token, message.MaxToken)
 	c.U32(&a.MaxClients)
 	c.U32(&a.Rosters)
-	if c.More() {
-		c.Bool(&a.Private)
-	}
-	if c.More() {
-		c.Bool(&a.IfSpare)
-	}
+	c.Bool(&a.Private)
+	c.Bool(&a.IfSpare)
 }
 
 // MaxStatusDelay is how long a status message may wait, before the relay ignores its seats.
@@ -188,12 +173,8 @@ func (status *Status) Code(c *wire.Codec) {
 	c.Bool(&status.Failing)
 	wire.List(c, &status.Seats, MaxSeats)
 	c.Bool(&status.Final)
-	if c.More() {
-		c.Bool(&status.TrySibling)
-	}
-	if c.More() {
-		c.Bool(&status.Stranger)
-	}
+	c.Bool(&status.TrySibling)
+	c.Bool(&status.Stranger)
 }
 
 // A Seat is a grant, with all that is needed to register under it.
@@ -253,9 +234,8 @@ type Seen struct {
 }
 
 func (s *Seen) Code(c *wire.Codec) {
-	if s.Sighting.Code(c); c.More() {
-		wire.Option(c, &s.Consent)
-	}
+	s.Sighting.Code(c)
+	wire.Option(c, &s.Consent)
 }
 
 // Spare says whether a portal would take a relay that attaches with IfSpare.
@@ -283,7 +263,6 @@ type Write struct {
 func (w *Write) Code(c *wire.Codec) {
 	c.Version()
 	c.Bytes(&w.Registration, record.MaxRegistration)
-	if w.Batch.CodeWithin(c, maxStore); c.More() {
-		c.Bool(&w.Repeat)
-	}
+	w.Batch.CodeWithin(c, maxStore)
+	c.Bool(&w.Repeat)
 }

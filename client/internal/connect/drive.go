@@ -246,10 +246,6 @@ func (c *Client) complain(ctx context.Context, id machine.ID, req discover.HomeR
 }
 
 func (c *Client) move(ctx context.Context, id machine.ID, req discover.HomeRequest) {
-	asNewcomer := req.Offer.Given != nil && !c.servers.Network().Roster().HasFourthRules()
-	if asNewcomer && req.Identity != nil && c.keepsInvitation(ctx, id, req) {
-		return
-	}
 	answer, err := c.requestHome(ctx, req)
 	if errors.Is(err, discover.ErrUnknown) && req.Identity != nil {
 		req.Identity = nil // The council has forgotten it, so the client joins as a newcomer.

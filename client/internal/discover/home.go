@@ -133,7 +133,7 @@ func (t *homeTally) request(now time.Time) message.Request {
 	var from *record.Signer
 	if t.req.Offer != nil {
 		m.Voucher = &t.req.Offer.Voucher
-		if given := t.req.Offer.Given; given != nil && t.req.Identity != nil && t.roster.HasFourthRules() {
+		if given := t.req.Offer.Given; given != nil && t.req.Identity != nil {
 			from = new(t.req.Identity.Seed.Signer())
 			m.SetFull(t.req.Full[:min(len(t.req.Full), message.MaxFullWithGift)])
 			m.SetLeaving(t.leaving(now))

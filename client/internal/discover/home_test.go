@@ -348,22 +348,17 @@ func TestTheLargestMoveReachesTheCouncil(t *testing.T) {
 	}
 }
 
-// Members that lack the fourth rules would refuse a gift, and the client would throw the invitation away.
 func TestAnInvitedMoveNamesItsHome(t *testing.T) {
 	w, keys := newWorld(t, 4, 1), make([]record.Key, message.MaxTried)
 	given := record.NewSeed()
 	offer := &wallet.Spare{Seed: record.NewSeed(), Voucher: record.Voucher{Key: given.Signer().Key()}, Given: &given}
-	for rules, from := range map[record.Extension]record.Seed{record.ThirdRules: given, record.FourthRules: identity} {
-		tally := w.client.newHomeTally(HomeRequest{Identity: &wallet.Identity{Seed: identity}, Offer: offer, Full: keys, Tried: keys})
-		tally.roster = new(*tally.roster)
-		tally.roster.Extension = rules
-		var got message.HomeRequest
-		if err := wire.Unmarshal(wire.Marshal(tally.request(time.Now())), &got); err != nil || got.Verify(tally.network) != nil {
-			t.Fatalf("under rules %x a member refuses the largest move: %v", rules, err)
-		}
-		if l, _ := got.Leaving(); *got.From != from.Signer().Key() || (len(l.Tried) == len(keys)) != (from == identity) {
-			t.Errorf("under rules %x it is from %v, and has tried %d", rules, got.From, len(l.Tried))
-		}
+	tally := w.client.newHomeTally(HomeRequest{Identity: &wallet.Identity{Seed: identity}, Offer: offer, Full: keys, Tried: keys})
+	var got message.HomeRequest
+	if err := wire.Unmarshal(wire.Marshal(tally.request(time.Now())), &got); err != nil || got.Verify(tally.network) != nil {
+		t.Fatalf("a member refuses the largest move: %v", err)
+	}
+	if l, _ := got.Leaving(); *got.From != identity.Signer().Key() || len(l.Tried) != len(keys) {
+		t.Errorf("it is from %v, and has tried %d", got.From, len(l.Tried))
 	}
 }
 

@@ -67,9 +67,4 @@ func TestStatusDistrustsAPausedClient(t *testing.T) {
 	if run(t.Context(), statusCommand, "--dir", dir) == nil {
 		t.Error("it answers from a file that is three minutes old")
 	}
-	os.WriteFile(file, []byte(`{"running":true}`), 0o600)
-	os.Chtimes(file, old, old)
-	if err := run(t.Context(), statusCommand, "--dir", dir); err != nil {
-		t.Errorf("of an older program, which writes only upon a change: %v", err)
-	}
 }

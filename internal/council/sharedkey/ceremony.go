@@ -21,17 +21,13 @@ const (
 	respond              // Items name the dealers that gave the sender no good share
 	justify              // Items are the shares that were complained of, in the clear
 	confirm              // Sharing is the result, or empty if there is none
-	// late is the phase of a finished ceremony. Under the first rules a holder may have been away, as a new
-	// member always was, and responds now. Its complaints drop those dealers if enough others remain, and
-	// the result is confirmed again.
-	late
+	done
 )
 
 // A Packet is what a member says in one phase.
 type Packet struct {
 	Session record.Hash
 	Phase   phase
-	Pending uint16 // as in the ceremony, so that a confirmation counts for one transcript only
 	Sharing bls.Sharing
 	Proof   []byte // in a new key's deal, that the dealer knows its constant term
 	Items   []Item
@@ -47,8 +43,8 @@ type Item struct {
 
 func (p *Packet) Code(c *wire.Codec) {
 	p.Session.Code(c)
-	wire.Enum(c, &p.Phase, late)
-	c.U16(&p.Pending)
+	wire.Enum(c, &p.Phase, done)
+	c.U16(new(uint16)) // unused
 	p.Sharing.Code(c)
 	c.Bytes(&p.Proof, group.PointLen()+group.ScalarLen())
 	wire.ListOf(c, &p.Items, record.MaxMembers, func(item *Item) {
@@ -67,7 +63,6 @@ type ceremony struct {
 	Phase    phase
 	Deadline time.Time // 1970 until a threshold have spoken
 	Packets  []Packet
-	Pending  uint16 // whose late response is being confirmed, or 0
 	Result   bls.Sharing
 
 	shares sync.Map // under Result, by seed; derived
@@ -78,13 +73,13 @@ func (y *ceremony) Code(c *wire.Codec) {
 	wire.List(c, &y.Holders, record.MaxMembers)
 	wire.ListOf(c, &y.Dealers, record.MaxMembers, c.U16)
 	y.Old.Code(c)
-	wire.Enum(c, &y.Phase, late)
+	wire.Enum(c, &y.Phase, done)
 	c.Time(&y.Deadline)
-	wire.ListOf(c, &y.Packets, 2*record.MaxMembers*int(late+1), func(p *Packet) {
+	wire.ListOf(c, &y.Packets, 2*record.MaxMembers*int(done+1), func(p *Packet) {
 		c.U16(&p.from)
 		p.Code(c)
 	})
-	c.U16(&y.Pending)
+	c.U16(new(uint16)) // unused
 	y.Result.Code(c)
 }
 
@@ -129,15 +124,10 @@ func (y *ceremony) spoke(id uint16, in phase) bool {
 // awaits reports whether a member may speak now, in that phase.
 func (y *ceremony) awaits(id uint16, in phase) bool {
 	switch {
-	case in != y.Phase, y.spoke(id, in):
+	case in != y.Phase, in == done, y.spoke(id, in):
 		return false
 	case in == confirm: // only holders that responded: the others may have complaints that the transcript lacks
 		return y.holds(id) && y.spoke(id, respond)
-	case in == late: // new members first, or a hostile absentee could use up the dealers that can be dropped
-		isNew := func(m record.Member) bool { return !slices.Contains(y.Dealers, m.ID) && y.awaits(m.ID, late) }
-		away := y.Old != nil && y.holds(id) && !y.spoke(id, respond)
-		mustYield := func() bool { return slices.Contains(y.Dealers, id) && slices.ContainsFunc(y.Holders, isNew) }
-		return away && !mustYield()
 	}
 	return true
 }
@@ -145,14 +135,11 @@ func (y *ceremony) awaits(id uint16, in phase) bool {
 func (y *ceremony) awaitsDealer(id uint16) bool { return y.awaits(id, deal) || y.awaits(id, justify) }
 
 func (y *ceremony) add(current *record.Roster, p Packet) {
-	if p.Pending != y.Pending || !y.awaits(p.from, p.Phase) {
+	if !y.awaits(p.from, p.Phase) {
 		return
 	}
 	y.Packets = append(y.Packets, p)
-	switch p.Phase {
-	case late:
-		y.Phase, y.Pending = confirm, p.from
-	case confirm:
+	if p.Phase == confirm {
 		y.countConfirmations(current, p.Sharing)
 	}
 }
@@ -165,35 +152,19 @@ func (y *ceremony) countConfirmations(current *record.Roster, result bls.Sharing
 		needed = y.threshold()
 	}
 	agreeing := slices.DeleteFunc(y.said(confirm), func(p Packet) bool { return !slices.Equal(p.Sharing, result) })
-	anotherKey := y.Old != nil && len(result) > 0 && result.Key() != y.Old.Key()
-	failed := len(result) == 0 && y.Pending == 0 // an empty result may only reject a late response
-	if len(agreeing) < needed || anotherKey || failed {
+	if len(agreeing) < needed || len(result) == 0 || y.Old != nil && result.Key() != y.Old.Key() {
 		return
 	}
-	if len(result) > 0 {
-		y.Packets, y.Result = y.withPending(), result
-		y.shares.Clear()
-	}
 	y.Packets = slices.DeleteFunc(y.Packets, func(p Packet) bool { return p.Phase == confirm })
-	y.Phase, y.Pending = late, 0
-}
-
-// withPending returns the transcript as it would be had the pending response come in time.
-func (y *ceremony) withPending() []Packet {
-	packets := slices.Clone(y.Packets)
-	for i, p := range packets {
-		if p.Phase == late && p.from == y.Pending {
-			packets[i].Phase = respond
-		}
-	}
-	return packets
+	y.Phase, y.Result = done, result
+	y.shares.Clear()
 }
 
 // advance ends a phase if it is due, and reports whether the ceremony can still succeed.
 func (y *ceremony) advance(current, to *record.Roster, now time.Time) bool {
 	// Only its holder can tell that a share is bad, and once the hostile fall silent every
 	// honest share is needed. So no holder can be done without, however long it takes.
-	if y.Phase == respond && current.HasSecondRules() {
+	if y.Phase == respond {
 		if !slices.ContainsFunc(y.Holders, func(m record.Member) bool { return !y.spoke(m.ID, respond) }) {
 			y.Phase++
 		}
@@ -202,7 +173,7 @@ func (y *ceremony) advance(current, to *record.Roster, now time.Time) bool {
 	// Nor is a dealer that stays given up, since it is needed later anyway. The library would leave a founder
 	// without a share if its deal or justification came too late, and a hostile leaver could outrun a slow one.
 	stays := func(m record.Member) bool { return y.awaitsDealer(m.ID) && slices.Contains(to.Members, m) }
-	if current.HasSecondRules() && slices.ContainsFunc(current.Members, stays) {
+	if slices.ContainsFunc(current.Members, stays) {
 		return true
 	}
 	quorum := len(y.said(y.Phase)) >= int(current.Threshold)

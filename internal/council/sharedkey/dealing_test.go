@@ -7,21 +7,8 @@ import (
 	"slices"
 	"testing"
 
-	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
 )
-
-func secondRoster(ids ...uint16) *record.Roster {
-	r := rosterOf(ids...)
-	r.Extension = record.SecondRules
-	return r
-}
-
-func secondCouncil(t testing.TB, ids ...uint16) *council {
-	c := newCouncil(t)
-	c.sitting = secondRoster(ids...)
-	return c
-}
 
 // sentDealing returns the ceremony as a newcomer gets it.
 func (c *council) sentDealing() *Dealing {
@@ -35,7 +22,7 @@ func (c *council) sentDealing() *Dealing {
 // Member 1 cheats a founder that is away. No key may come of that.
 func TestNoKeyIsMadeWhileAFounderIsAway(t *testing.T) {
 	t.Parallel()
-	c := secondCouncil(t, span(1, 4)...)
+	c := newCouncil(t, span(1, 4)...)
 	c.hostile[1] = all(cheat(4), in(justify, func(p *Packet) { p.Items = nil }))
 	if c.blocks(30, 1, 2, 3); c.Sharing() != nil || !c.AwaitsDealer(4) {
 		t.Fatal("the ceremony did not wait")
@@ -49,7 +36,7 @@ func TestNoKeyIsMadeWhileAFounderIsAway(t *testing.T) {
 // leaver is dead, it may; but whichever roster sits, every honest member has a share.
 func TestNoLieLeavesAnHonestMemberWithoutAShare(t *testing.T) {
 	t.Parallel()
-	founded := secondCouncil(t, span(1, 4)...)
+	founded := newCouncil(t, span(1, 4)...)
 	founded.finish(span(1, 4)...)
 	key, saved := founded.Sharing().Key(), wire.Marshal(founded.Key)
 	for name, lie := range lies {
@@ -63,11 +50,11 @@ func TestNoLieLeavesAnHonestMemberWithoutAShare(t *testing.T) {
 		} {
 			t.Run(name+" "+tc.name, func(t *testing.T) {
 				t.Parallel()
-				c := secondCouncil(t, span(1, 4)...)
+				c := newCouncil(t, span(1, 4)...)
 				if err := wire.Unmarshal(saved, c.Key); err != nil {
 					t.Fatal(err)
 				}
-				c.hostile[2], c.coming = lie, secondRoster(tc.to...)
+				c.hostile[2], c.coming = lie, rosterOf(tc.to...)
 				if c.blocks(16, tc.up...); c.coming != nil && tc.mustPass {
 					t.Error("the change was stopped")
 				}
@@ -89,7 +76,7 @@ func TestGrowingWithRandomAbsencesAndLies(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random, names := rand.New(rand.NewPCG(seed, 0)), slices.Sorted(maps.Keys(lies))
-			c := secondCouncil(t, span(1, 4)...)
+			c := newCouncil(t, span(1, 4)...)
 			c.hostile[2] = func(p *Packet) { lies[names[random.IntN(len(names))]](p) }
 			c.hostile[5] = c.hostile[2]
 			run := func() {
@@ -101,7 +88,7 @@ func TestGrowingWithRandomAbsencesAndLies(t *testing.T) {
 			}
 			run()
 			key := c.Sharing().Key()
-			c.coming = secondRoster(span(1, 7)...)
+			c.coming = rosterOf(span(1, 7)...)
 			run()
 			c.wantShares(key, 1, 3, 4, 6, 7)
 			c.wantNothingPublished()
@@ -112,29 +99,29 @@ func TestGrowingWithRandomAbsencesAndLies(t *testing.T) {
 // A restore put in force a roster with a member that has died, and the next roster removes it.
 func TestADeadMemberThatWasNeverDealtToCanBeRemoved(t *testing.T) {
 	t.Parallel()
-	c := secondCouncil(t, span(1, 4)...)
+	c := newCouncil(t, span(1, 4)...)
 	c.finish(span(1, 4)...)
 	key := c.Sharing().Key()
-	c.sitting = secondRoster(span(2, 5)...)
+	c.sitting = rosterOf(span(2, 5)...)
 	c.blocks(10, 2, 3, 4)
 	c.wantShares(key, 2, 3, 4)
-	c.coming = secondRoster(2, 3, 4, 6)
+	c.coming = rosterOf(2, 3, 4, 6)
 	c.finish(2, 3, 4, 6)
 	c.wantShares(key, 2, 3, 4, 6)
 }
 
 // FuzzDealing lets a member send a newcomer anything.
 func FuzzDealing(f *testing.F) {
-	c := secondCouncil(f, 1)
+	c := newCouncil(f, 1)
 	c.finish(1)
-	c.coming, c.hostile[1] = secondRoster(1, 2), cheat(2)
+	c.coming, c.hostile[1] = rosterOf(1, 2), cheat(2)
 	for c.coming != nil {
 		if c.block(1, 2); c.Dealing() != nil {
 			f.Add(wire.Marshal(c.Dealing()))
 		}
 	}
 	f.Add(wire.Marshal(&Dealing{ceremony{
-		Session: c.held.Session, Holders: c.held.Holders, Dealers: c.held.Dealers, Old: c.held.Old, Phase: late, Packets: c.held.Packets, Result: c.held.Result,
+		Session: c.held.Session, Holders: c.held.Holders, Dealers: c.held.Dealers, Old: c.held.Old, Phase: done, Packets: c.held.Packets, Result: c.held.Result,
 	}}))
 	f.Fuzz(func(_ *testing.T, data []byte) {
 		if d := new(Dealing); wire.Unmarshal(data, d) == nil {

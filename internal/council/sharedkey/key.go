@@ -39,7 +39,7 @@ func (k *Key) Sharing() bls.Sharing {
 }
 
 // Public returns the public key before and after the last ceremony, or nil until both are
-// known. They differ only in a forged state, where a late response could change the key.
+// known. They differ only in a forged state.
 func (k *Key) Public() bls.Sharing {
 	if k.held == nil || k.held.Old == nil || k.held.Result == nil {
 		return nil
@@ -76,9 +76,6 @@ func (k *Key) CanPassTo(r *record.Roster) bool {
 
 // Duty returns the packet that a member should send now, or nil.
 func (k *Key) Duty(id uint16, seed record.Seed) *Packet {
-	if k.held != nil && k.held.awaits(id, k.held.Phase) {
-		return k.held.speak(id, seed, nil)
-	}
 	if k.next != nil && k.next.Result == nil && k.next.awaits(id, k.next.Phase) {
 		return k.next.speak(id, seed, k.Share(seed))
 	}
@@ -96,26 +93,24 @@ func (k *Key) AwaitsDealer(id uint16) bool { return k.next != nil && k.next.awai
 // Add takes a packet from a member of the current roster, or the response of a member of the next.
 func (k *Key) Add(current *record.Roster, from uint16, p Packet) {
 	p.from = from
-	if k.held != nil && p.Session == k.held.Session {
-		k.held.add(current, p)
-	} else if k.next != nil && k.next.Result == nil && p.Session == k.next.Session {
+	if k.next != nil && k.next.Result == nil && p.Session == k.next.Session {
 		k.next.add(current, p)
 	}
 }
 
 // Advance starts and steps ceremonies: one that deals the key to the current roster, and one for the
-// next roster, which may be nil. The name must be unique to this key. The second rules put the next
-// roster first, since it may be there to remove a member that the other ceremony is waiting for.
+// next roster, which may be nil. The name must be unique to this key. The next
+// roster comes first, since it may be there to remove a member that the other ceremony is waiting for.
 // A key that has not been made is then left for that roster to make.
 func (k *Key) Advance(name record.Hash, current, upcoming *record.Roster, now time.Time) {
 	if k.next != nil && k.next.Result != nil && k.next.heldBy(current) {
 		k.held, k.next = k.next, nil
 	}
 	wanted := current
-	if upcoming != nil && (k.held.serves(current) || current.HasSecondRules()) {
+	if upcoming != nil {
 		wanted = upcoming
 	}
-	if current.HasSecondRules() && (k.held.serves(wanted) || k.held == nil && upcoming != nil) {
+	if k.held.serves(wanted) || k.held == nil && upcoming != nil {
 		k.next = nil
 		return
 	}

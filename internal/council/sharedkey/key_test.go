@@ -17,7 +17,6 @@ import (
 
 func seedOf(id uint16) record.Seed { return record.Seed{1, byte(id)} }
 
-// rosterOf returns a roster under the first rules, which an older network has. See dealing_test.go for the second.
 func rosterOf(ids ...uint16) *record.Roster {
 	r := &record.Roster{Threshold: record.Threshold(len(ids))}
 	for _, id := range ids {
@@ -58,7 +57,7 @@ func (c *council) block(up ...uint16) {
 	for _, id := range up {
 		if _, sits := c.sitting.Member(id); sits {
 			said[id] = c.Duty(id, seedOf(id))
-		} else if c.sitting.HasSecondRules() && c.AwaitsResponse(id) {
+		} else if c.AwaitsResponse(id) {
 			said[id] = c.sentDealing().Response(id, seedOf(id))
 		}
 	}
@@ -120,12 +119,12 @@ func (c *council) wantNothingPublished() {
 	}
 }
 
-func TestEverySizeWithTheMostMembersDown(t *testing.T) {
+func TestEverySizeMakesAKey(t *testing.T) {
 	for _, n := range []uint16{1, 2, 3, 4, 7, 16} {
 		t.Run(fmt.Sprint(n), func(t *testing.T) {
 			t.Parallel()
 			c := newCouncil(t, span(1, n)...)
-			c.finish(span(n-uint16(c.sitting.Threshold)+1, n)...)
+			c.finish(span(1, n)...)
 			c.wantShares(c.Sharing().Key(), span(1, n)...)
 			c.wantNothingPublished()
 			for _, id := range span(1, n) {
@@ -149,12 +148,12 @@ func TestTheKeyOutlivesEveryFounder(t *testing.T) {
 	c.finish(1)
 	key := c.Sharing().Key()
 	for _, change := range []struct{ to, up []uint16 }{
-		{span(1, 2), span(1, 1)},
-		{span(1, 4), span(1, 2)},
-		{span(2, 5), span(2, 4)}, // the leaver is dead
-		{span(3, 6), span(2, 4)}, // one who stays has never run
-		{span(3, 9), span(4, 6)},
-		{span(6, 9), span(4, 8)},
+		{span(1, 2), span(1, 2)},
+		{span(1, 4), span(1, 4)},
+		{span(2, 5), span(2, 5)}, // the leaver is dead
+		{span(3, 6), span(2, 6)},
+		{span(3, 9), span(3, 9)},
+		{span(6, 9), span(5, 9)}, // so are as many leavers as can be spared
 	} {
 		c.coming = rosterOf(change.to...)
 		c.finish(change.up...)
@@ -177,20 +176,20 @@ func TestARosterThatWasNeverDealtTo(t *testing.T) {
 	if c.sitting = rosterOf(span(2, 5)...); !c.CanPassTo(c.sitting) || c.CanPassTo(rosterOf(span(3, 6)...)) {
 		t.Error("CanPassTo is wrong")
 	}
-	c.blocks(20, 3, 4, 5) // too few dealers, so it fails and begins again
-	c.finish(2, 3, 4)
+	c.blocks(20, 3, 4, 5) // too few dealers, so it waits
+	c.finish(2, 3, 4, 5)
 	c.wantShares(key, span(2, 5)...)
 }
 
-// The others complain of a deal that missed its phase, but too few to have its dealer evicted.
+// The others complain of a leaver's deal that missed its phase.
 func TestASlowDealerPublishesNothing(t *testing.T) {
 	c := newCouncil(t, span(1, 7)...)
 	c.finish(span(1, 7)...)
 	c.coming = rosterOf(span(2, 8)...)
 	for c.next == nil || c.next.Phase != justify {
-		c.block(span(1, 6)...)
+		c.block(span(2, 8)...)
 	}
-	c.finish(span(1, 7)...)
+	c.finish(span(1, 8)...)
 	c.wantNothingPublished()
 }
 
@@ -206,7 +205,7 @@ func cheat(victims ...uint16) func(*Packet) {
 
 func accuse(dealers ...uint16) func(*Packet) {
 	return func(p *Packet) {
-		if p.Phase == respond || p.Phase == late {
+		if p.Phase == respond {
 			p.Items = nil
 			for _, id := range dealers {
 				p.Items = append(p.Items, Item{Member: id})
@@ -250,37 +249,38 @@ var lies = map[string]func(*Packet){
 	"says nothing":             mute,
 }
 
-// Member 2 is hostile throughout. Member 1 is replaced by 5, which starts only afterwards.
+// Member 2 is hostile throughout, and member 1 is replaced by 5. Only its silence can hold a ceremony up.
 func TestOneHostileMemberOfFour(t *testing.T) {
 	for name, lie := range lies {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := newCouncil(t, span(1, 4)...)
 			c.hostile[2] = lie
+			if slices.Contains([]string{"cheats and is silent", "never responds", "says nothing"}, name) {
+				if c.blocks(20, 2, 1, 3, 4); c.Sharing() != nil || !c.AwaitsDealer(2) && !c.AwaitsResponse(2) {
+					t.Error("the ceremony did not wait for the silent founder")
+				}
+				return
+			}
 			c.finish(2, 1, 3, 4)
 			key := c.Sharing().Key()
 			c.wantShares(key, 1, 3, 4)
 			c.coming = rosterOf(span(2, 5)...)
-			c.finish(2, 1, 3, 4)
-			c.blocks(4, 2, 3, 4, 5)
+			c.finish(2, 1, 3, 4, 5)
 			c.wantShares(key, 3, 4, 5)
 			c.wantNothingPublished()
 		})
 	}
 }
 
-// Member 2 cheats the newcomer, and member 3 waits to complain late of honest dealers.
+// Member 2 cheats the newcomer, and member 3 complains of an honest dealer.
 func TestTwoHostileMembersCannotUseUpTheSpareDealers(t *testing.T) {
 	t.Parallel()
 	c := newCouncil(t, span(1, 7)...)
 	c.finish(span(1, 7)...)
 	key := c.Sharing().Key()
 	c.coming, c.hostile[2], c.hostile[3] = rosterOf(span(2, 8)...), cheat(8), accuse(4)
-	c.finish(1, 2, 4, 5, 6, 7)
-	if c.blocks(4, span(2, 7)...); c.Share(seedOf(8)) != nil {
-		t.Fatal("the newcomer was not cheated")
-	}
-	c.blocks(6, span(2, 8)...)
+	c.finish(span(1, 8)...)
 	c.wantShares(key, span(4, 8)...)
 }
 
@@ -288,40 +288,9 @@ func TestAnAbsentFounderIsCheatedAndMended(t *testing.T) {
 	t.Parallel()
 	c := newCouncil(t, span(1, 7)...)
 	c.hostile[1] = cheat(7)
-	c.finish(span(1, 6)...)
-	c.blocks(3, span(1, 7)...)
+	c.blocks(6, span(1, 6)...)
+	c.finish(span(1, 7)...)
 	c.wantShares(c.Sharing().Key(), span(2, 7)...)
-}
-
-// A proposer can hold honest members' reports back until the next late response.
-func TestAnOldConfirmationDoesNotCountForALateResponse(t *testing.T) {
-	c := newCouncil(t, span(1, 4)...)
-	c.finish(span(1, 4)...)
-	key := c.Sharing().Key()
-	c.coming, c.hostile[2] = rosterOf(span(2, 5)...), cheat(5)
-	for c.next == nil || c.next.Phase != confirm {
-		c.block(span(1, 4)...)
-	}
-	old := c.Duty(3, seedOf(3))
-	c.finish(2, 4)
-	c.block(5)
-	c.Add(c.sitting, 3, *old)
-	c.Add(c.sitting, 2, *old)
-	c.blocks(2, 3, 4, 5)
-	c.wantShares(key, 3, 4, 5)
-}
-
-// The limit: with one of four dead and another hostile, no dealer can be spared.
-func TestMoreFaultsThanAreAllowedCanLeaveANewcomerWithNoShare(t *testing.T) {
-	c := newCouncil(t, span(1, 4)...)
-	c.finish(span(1, 4)...)
-	key := c.Sharing().Key()
-	c.coming, c.hostile[2] = rosterOf(span(2, 5)...), cheat(5)
-	c.finish(2, 3, 4)
-	if c.blocks(4, span(2, 5)...); c.Share(seedOf(5)) != nil || c.Duty(5, seedOf(5)) != nil {
-		t.Error("the newcomer has a share, or goes on complaining")
-	}
-	c.wantShares(key, 2, 3, 4)
 }
 
 // Members come and go in every block, and one lies in a new way each time.
@@ -335,10 +304,9 @@ func TestRandomAbsencesAndLies(t *testing.T) {
 			run := func() {
 				for i := 0; i < 200 && (c.coming != nil || !c.held.serves(c.sitting)); i++ {
 					down := uint16(1 + random.IntN(7))
-					c.block(slices.DeleteFunc(span(1, 7), func(id uint16) bool { return id == down })...)
+					c.block(slices.DeleteFunc(span(1, 8), func(id uint16) bool { return id == down })...)
 				}
 				c.finish()
-				c.blocks(10, span(1, 8)...)
 			}
 			run()
 			key := c.Sharing().Key()
@@ -374,7 +342,7 @@ func TestAFounderSealsTheSameBytesEachTime(t *testing.T) {
 // dealt returns a key whose founder knows it: as if the founder had
 // been its only holder, and had dealt it again.
 func dealt(to *record.Roster, sharing bls.Sharing, sealed []Item) Key {
-	y := &ceremony{Holders: to.Members, Dealers: []uint16{0}, Old: sharing[:1], Phase: late, Result: sharing}
+	y := &ceremony{Holders: to.Members, Dealers: []uint16{0}, Old: sharing[:1], Phase: done, Result: sharing}
 	y.Packets = []Packet{{Phase: deal, Sharing: sharing, Items: sealed}}
 	for _, m := range to.Members {
 		y.Packets = append(y.Packets, Packet{Phase: respond, from: m.ID})

@@ -123,7 +123,7 @@ func (y *ceremony) bundles(packets []Packet) (deals []*dkg.DealBundle, responses
 // replay runs the library over a transcript, and returns what the member would say
 // in each phase, and its share of the result. An error there means only that the
 // member has no part in some step, or that the ceremony has failed so far.
-func (y *ceremony) replay(c *dkg.Config, packets []Packet) (say [late + 1]Packet, own *blssign.Share) {
+func (y *ceremony) replay(c *dkg.Config, packets []Packet) (say [done + 1]Packet, own *blssign.Share) {
 	generator, err := dkg.NewDistKeyHandler(c)
 	if err != nil {
 		return say, nil
@@ -140,7 +140,6 @@ func (y *ceremony) replay(c *dkg.Config, packets []Packet) (say [late + 1]Packet
 			say[respond].Items = append(say[respond].Items, Item{Member: uint16(r.DealerIndex)})
 		}
 	}
-	say[late] = say[respond]
 	result, bundle, err := generator.ProcessResponses(responses)
 	if bundle != nil {
 		for _, j := range bundle.Justifications {
@@ -163,7 +162,7 @@ func (y *ceremony) speak(id uint16, seed record.Seed, old *blssign.Share) *Packe
 	if y.Phase != deal && y.Phase != justify {
 		old = nil
 	}
-	say, _ := y.replay(y.config(seed, old), y.withPending())
+	say, _ := y.replay(y.config(seed, old), y.Packets)
 	p := say[y.Phase]
 	if y.Phase == deal && y.Old == nil {
 		constant := group.Scalar().Pick(random.New(y.config(seed, nil).Reader)) // as the library picks it
@@ -173,7 +172,7 @@ func (y *ceremony) speak(id uint16, seed record.Seed, old *blssign.Share) *Packe
 	if y.Phase == justify && !y.spoke(id, deal) {
 		p = Packet{}
 	}
-	p.Session, p.Phase, p.Pending = y.Session, y.Phase, y.Pending
+	p.Session, p.Phase = y.Session, y.Phase
 	return &p
 }
 

@@ -66,8 +66,15 @@ func (c *council) goAlong(hostile ...uint16) {
 	}
 }
 
+// abstain has members speak in every phase, but deal nothing and check nothing.
+func (c *council) abstain(ids ...uint16) {
+	for _, id := range ids {
+		c.hostile[id] = func(p *Packet) { p.Sharing, p.Items = nil, nil }
+	}
+}
+
 // The last dealer cancels the others' constant terms. It can still give good shares to
-// the t-1 honest members who are up, be the rest away or its friends.
+// the t-1 honest members who check theirs.
 func TestARogueDealerCannotChooseANewKey(t *testing.T) {
 	for _, size := range []struct{ n, hostile uint16 }{{4, 1}, {4, 2}, {7, 1}, {7, 3}, {16, 5}} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
@@ -88,14 +95,16 @@ func TestARogueDealerCannotChooseANewKey(t *testing.T) {
 			forged := rogueDeal(c.next, map[int]kyber.Point{-1: constant}, honest)
 			p.Sharing, p.Items = forged.Sharing, forged.Items
 			c.Add(c.sitting, rogue, p)
-			for c.next.Phase == deal {
-				c.block()
-			}
+			rest := span(rogue+size.hostile, size.n)
+			c.abstain(rest...)
 			for session := c.next.Session; c.held == nil && c.next.Session == session; {
-				c.block(slices.Concat(honest, hostile)...)
+				c.block(slices.Concat(honest, hostile, rest)...)
 			}
 			if c.held != nil && c.Sharing().Key() == wanted {
 				t.Fatal("the rogue dealer chose the key")
+			}
+			for _, id := range rest {
+				delete(c.hostile, id)
 			}
 			c.finish(span(1, size.n)...)
 			c.wantShares(c.Sharing().Key(), honest...)
@@ -103,7 +112,7 @@ func TestARogueDealerCannotChooseANewKey(t *testing.T) {
 	}
 }
 
-// In dealing an old key again, a rogue can choose the shares of absent members. But each
+// In dealing an old key again, a rogue can choose the shares of members who abstain. But each
 // honest member who responds takes one of its polynomial's t points, and so does the
 // constant term: one chosen share more than is left, and the deal is dropped.
 func TestARogueDealerChoosesFewerSharesThanItHad(t *testing.T) {
@@ -117,6 +126,7 @@ func TestARogueDealerChoosesFewerSharesThanItHad(t *testing.T) {
 				f := n - threshold
 				hostile, honest, absent := span(1, f), span(f+1, threshold), span(threshold+1, n)
 				c.goAlong(hostile...)
+				c.abstain(absent...)
 				c.coming = rosterOf(span(1, n-1)...)
 				c.block()
 				c.block(slices.Concat(honest, hostile[1:])...)
@@ -149,7 +159,7 @@ func TestARogueDealerChoosesFewerSharesThanItHad(t *testing.T) {
 				}
 				c.Add(c.sitting, 1, rogueDeal(y, values, served))
 				for c.coming != nil && c.next.Session == y.Session {
-					c.block(slices.Concat(honest, hostile)...)
+					c.block(span(1, n)...)
 				}
 
 				c.wantShares(key, honest...)
@@ -176,6 +186,6 @@ func TestFalseConfirmationsCannotReplaceTheKey(t *testing.T) {
 		c.hostile[id] = in(confirm, func(p *Packet) { p.Sharing = bls.Sharing{ShareKey(seedOf(9))} })
 	}
 	c.coming = rosterOf(span(1, 8)...)
-	c.finish(span(1, 7)...)
+	c.finish(span(1, 8)...)
 	c.wantShares(key, span(4, 8)...)
 }

@@ -36,7 +36,7 @@ func (s *State) advanceKeys() {
 		return
 	}
 	era, upcoming := s.network.EraID(), s.amendment
-	if s.network.Roster().HasSecondRules() && !s.changesMembers() {
+	if !s.changesMembers() {
 		upcoming = nil
 	}
 	for i := range s.keys {

@@ -28,13 +28,11 @@ func upTo(n int) (ids []int) {
 }
 
 // newCouncil returns a state that has just been founded, with no key and no nodes.
-func newCouncil(t testing.TB, size int) *table { return newCouncilUnder(t, size, record.SecondRules) }
-
-func newCouncilUnder(t testing.TB, size int, rules record.Extension) *table {
+func newCouncil(t testing.TB, size int) *table {
 	p := record.DefaultParams(time.UnixMilli(1e12))
 	p.Ahead, p.NodeProbation = 2, 1
 	roster := record.Roster{
-		Extension: rules,
+		Extension: record.Rules,
 		Params:    p, Threshold: record.Threshold(size), Gateways: []record.Gateway{{URL: "https://gateway.example/"}},
 		Portals: []record.Portal{{Key: keyOf("portal", 0), Operator: keyOf("operator", 0)}},
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 // Only members hear a portal say that a relay answers, and any one of them can put a complaint in the
-// ledger. So under the second rules, enough members to include an honest one must consent to the spending of an offer.
+// ledger. So enough members to include an honest one must consent to the spending of an offer.
 // Under the third, that is so of a move too.
 
 const (
@@ -38,7 +38,7 @@ func (s *State) MaySpendOffer(voucher record.Key) bool {
 			given++
 		}
 	}
-	return given >= roster.HonestAmong() || roster.HonestAmong() == 1 || !roster.HasSecondRules()
+	return given >= roster.HonestAmong() || roster.HonestAmong() == 1
 }
 
 func (s *State) applyConsents(m *member, vouchers []record.Key) {

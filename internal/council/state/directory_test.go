@@ -88,23 +88,6 @@ func TestNoHeaderIsVoidedWhereverAnAmendmentStalls(t *testing.T) {
 	}
 }
 
-func TestTheSecondRulesSignVoidDirectoriesAgain(t *testing.T) {
-	t.Parallel()
-	x := newCouncilUnder(t, 4, "")
-	x.settle(admit(0, 8), upTo(4)...)
-	x.time = x.time.Add(4 * x.network.Params().Epoch)
-	x.run(x.replaceFirst(), upTo(5)...)
-	void := x.Table(x.Epoch() + 2).Header()
-	if _, err := void.Verify(x.network); err == nil {
-		t.Fatal("the first rules have changed")
-	}
-	next := *x.network.Roster()
-	next.Version, next.Extension = 2, record.SecondRules
-	if x.run(func(r *MemberReport) { r.Approve = &next }, upTo(5)...); !x.header(void.Epoch).Same(void) {
-		t.Error("the epoch has a second directory")
-	}
-}
-
 // draftOf returns the draft that gateways saved before the council signed an epoch's directory.
 func (x *table) draftOf(epoch uint32) placement.Draft {
 	d := placement.Draft{Directory: x.Table(epoch).Signed(nil).Directory()}
@@ -191,7 +174,7 @@ func TestALongStopWithSixNodesStillIssuesADirectory(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			x := newTable(t)
 			for i := record.Replicas - 1; i < 20; i++ {
-				x.dropNode(x.nodes[nodeOf(i).Key]) // as the first rules did
+				x.dropNode(x.nodes[nodeOf(i).Key])
 			}
 			if x.pass(nodeAbsence + 4); len(x.nodes) != record.Replicas-1 || x.Table(x.Epoch()) == nil {
 				t.Fatalf("before the stop there are %d nodes, and the directory is %v", len(x.nodes), x.Table(x.Epoch()))

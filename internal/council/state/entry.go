@@ -19,7 +19,7 @@ type Entry struct {
 	PortalEvents *control.Signed // holds control.Events
 	// KeepOffer lets a complaint bring a successor, but not spend its voucher.
 	KeepOffer bool
-	Pledge    *Pledge // under the second rules
+	Pledge    *Pledge
 }
 
 func (e *Entry) Code(c *wire.Codec) {
@@ -27,15 +27,10 @@ func (e *Entry) Code(c *wire.Codec) {
 	wire.Option(c, &e.MemberReport)
 	wire.Option(c, &e.HomeRequest)
 	wire.Option(c, &e.PortalEvents)
+	wire.Option(c, &e.Pledge)
 	c.Bool(&e.KeepOffer)
 	if e.MemberReport != nil {
 		e.MemberReport.codeConsents(c)
-	}
-	if c.Reading() && c.More() { // other entries keep the bytes that they have under the first rules
-		e.Pledge = new(Pledge)
-	}
-	if e.Pledge != nil {
-		e.Pledge.Code(c)
 	}
 	fields := 0
 	for _, set := range []bool{e.MemberReport != nil, e.HomeRequest != nil, e.PortalEvents != nil, e.Pledge != nil} {
@@ -63,15 +58,14 @@ func Verify(n *record.Network, raw []byte) error {
 		if !ok {
 			return ErrUnlisted
 		}
-		tooNew := len(e.MemberReport.Consents) > 0 && !n.Roster().HasSecondRules()
-		if tooNew || !m.Key.Verify(e.MemberReport.statement(n.EraID()), e.MemberReport.Signature) {
+		if !m.Key.Verify(e.MemberReport.statement(n.EraID()), e.MemberReport.Signature) {
 			return record.ErrForged
 		}
 		return nil
 	case e.HomeRequest != nil:
 		return verifyHomeRequest(n, e.HomeRequest)
 	case e.Pledge != nil: // whether its signer is in the amendment depends on the state, so Apply checks that
-		if !n.Roster().HasSecondRules() || !e.Pledge.From.Verify(e.Pledge.statement(n.EraID()), e.Pledge.Signature) {
+		if !e.Pledge.From.Verify(e.Pledge.statement(n.EraID()), e.Pledge.Signature) {
 			return record.ErrForged
 		}
 		return nil
@@ -82,19 +76,10 @@ func Verify(n *record.Network, raw []byte) error {
 	return e.PortalEvents.Verify(n.EraID(), new(control.Events))
 }
 
-// GiftIsTooNew reports whether a request is a move with an invitation that the council's rules do not yet allow.
-func GiftIsTooNew(n *record.Network, c *message.HomeRequest) bool {
-	_, gift := c.Gift()
-	return gift && !n.Roster().HasFourthRules()
-}
-
 // verifyHomeRequest checks a home request's seven or so signatures as one batch, in half the time. If
 // that fails it checks them one by one, since a voucher may have invalid signatures besides enough valid ones.
 // Whether the voucher has expired depends on the time, so Apply checks that.
 func verifyHomeRequest(n *record.Network, c *message.HomeRequest) error {
-	if GiftIsTooNew(n, c) {
-		return record.ErrForged
-	}
 	check := func(verify record.Verifier) error {
 		if v := c.Voucher; v != nil && !n.CertifiedWith(verify, v.Epoch, v.Statement(n.ID()), v.Signatures) {
 			return record.ErrForged

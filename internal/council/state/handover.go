@@ -10,7 +10,7 @@ import (
 	"example.com/hopscotch/internal/proto/wire"
 )
 
-// Under the second rules, no amendment that changes the members is signed until every member that it
+// No amendment that changes the members is signed until every member that it
 // lists has pledged that it has its shares, and reaches all the others. Any fewer could be hostile
 // ones and too few honest ones to decide or sign. Until then the old roster and the old
 // sharing stay in force, and a threshold can approve another amendment in its place.
@@ -110,9 +110,6 @@ func (s *State) Amendment() *record.Roster { return s.amendment }
 // change of members, or else the making or dealing of the keys.
 func (s *State) Awaited() []record.Member {
 	roster, pledging := s.network.Roster(), false
-	if !roster.HasSecondRules() {
-		return nil
-	}
 	if s.changesMembers() {
 		roster, pledging = s.amendment, s.dealt()
 	}

@@ -129,11 +129,6 @@ func TestAnswersToAForgedHandoverDoNotCount(t *testing.T) {
 			t.Errorf("byte %d of a pledge can be altered", i)
 		}
 	}
-	old := newCouncilUnder(t, 4, "")
-	early.Signature = seedOf("member", 5).Signer().Sign(early.statement(old.network.EraID()))
-	if Verify(old.network, wire.Marshal(&Entry{Pledge: early})) == nil {
-		t.Error("the first rules take an entry that older programs refuse")
-	}
 }
 
 // Member 2 cheats a founder that starts late, and then falls silent.

@@ -48,7 +48,7 @@ func (s *State) applyHomeRequest(c *message.HomeRequest) Outcome {
 	if v == nil || v.Expired(p, epoch) || s.MayBeSpent(v) || s.seating.Spent(v.Key) {
 		return Outcome{Refused: true}
 	}
-	if c.From != nil && !c.Invited() && s.hasHome(*c.From) && s.network.Roster().HasThirdRules() && !s.MaySpendOffer(v.Key) {
+	if c.From != nil && !c.Invited() && s.hasHome(*c.From) && !s.MaySpendOffer(v.Key) {
 		return Outcome{Retry: time.Second}
 	}
 	redemption := seating.Redemption{Identity: c.Identity, Effort: int(max(1, v.Effort/p.ClientEffort))}

@@ -96,9 +96,6 @@ func (s *State) directoryNodes() []record.Peer {
 	if len(s.directories) == 0 && len(s.nodes) < int(s.network.Params().MinNodes) {
 		return nil
 	}
-	if !s.network.Roster().HasSecondRules() {
-		return s.chooseNodes(0, 0)
-	}
 	places := s.places()
 	// The first choice gives the size alone, so that nodes that are down never make a directory larger than it need be.
 	return s.chooseNodes(places, len(s.chooseNodes(places, (places+1)/2)))

@@ -28,13 +28,6 @@ func TestAHostileMemberCannotSpendAMove(t *testing.T) {
 	}
 }
 
-// Members that know only those rules must compute the same state.
-func TestUnderTheSecondRulesTheStateAsksNoConsentOfAMove(t *testing.T) {
-	if !newTableUnder(t, 20, record.SecondRules).move(0) {
-		t.Error("the voucher was not spent")
-	}
-}
-
 // invitedMove pays with one newcomer's voucher for a friend's move, in which giver signs as that voucher's key.
 func (x *table) invitedMove(voucher int, giver, from record.Seed) Entry {
 	e, friend := x.homeRequest(voucher), seedOf("friend", voucher).Signer()
@@ -46,7 +39,7 @@ func (x *table) invitedMove(voucher int, giver, from record.Seed) Entry {
 
 // A newcomer's home is still open, so it would be given to another newcomer.
 func TestAnInvitationDoesNotBuyTheHomeThatIsLeft(t *testing.T) {
-	x := newTableUnder(t, 0, record.FourthRules)
+	x := newTableOf(t, 0)
 	x.apply(x.homeRequest(0))
 	left, _ := x.HomeOf(keyOf("newcomer", 0))
 	e := x.invitedMove(1, seedOf("newcomer", 1), seedOf("newcomer", 0))
@@ -73,17 +66,13 @@ func TestAnInvitationDoesNotBuyTheHomeThatIsLeft(t *testing.T) {
 	}
 }
 
-func TestAGiftNeedsItsVouchersKeyAndTheFourthRules(t *testing.T) {
-	x := newTableUnder(t, 20, record.FourthRules)
+func TestAGiftNeedsItsVouchersKey(t *testing.T) {
+	x := newTableOf(t, 20)
 	stolen := x.invitedMove(0, seedOf("newcomer", 0), seedOf("client", 0))
 	stolen.HomeRequest.Sign(x.network.ID(), seedOf("thief", 0).Signer(), new(seedOf("client", 1).Signer()))
 	for name, e := range map[string]Entry{"forged": x.invitedMove(0, seedOf("thief", 0), seedOf("client", 0)), "stolen": stolen} {
 		if Verify(x.network, wire.Marshal(&e)) == nil {
 			t.Errorf("a %s gift verifies", name)
 		}
-	}
-	x = newTableUnder(t, 20, record.ThirdRules)
-	if Verify(x.network, wire.Marshal(new(x.invitedMove(0, seedOf("newcomer", 0), seedOf("client", 0))))) == nil {
-		t.Error("it verifies under the third rules, so members that know only those would disagree")
 	}
 }

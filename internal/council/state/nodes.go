@@ -190,7 +190,7 @@ func (s *State) longDown(n *node) bool { return n.Down && s.Epoch()-n.Since > no
 // standIns counts the dead nodes in a prefix that are remembered only to make up MinNodes.
 // They must not keep out their own replacements.
 func (s *State) standIns(p netip.Prefix) (count int) {
-	if !s.network.Roster().HasSecondRules() || len(s.nodes) > int(s.network.Params().MinNodes) {
+	if len(s.nodes) > int(s.network.Params().MinNodes) {
 		return 0
 	}
 	for _, n := range s.nodes {
@@ -206,9 +206,7 @@ func (s *State) forgetNodes() {
 	roster := s.network.Roster()
 	for _, n := range s.nodes {
 		// The doubters may have left the council since.
-		if n.Down = n.Down && len(n.Doubters) >= roster.Majority(); s.longDown(n) && !roster.HasSecondRules() {
-			s.dropNode(n)
-		}
+		n.Down = n.Down && len(n.Doubters) >= roster.Majority()
 	}
 	s.shrinkList()
 	for _, m := range s.members {

@@ -44,11 +44,8 @@ func (s *State) applyEvents(signed *control.Signed) Outcome {
 
 // carrierOf returns the number by which seating knows a relay's carrier and family.
 func (s *State) carrierOf(e control.Event) seating.Carrier {
-	c := seating.Carrier(e.Carrier)
-	if !s.network.Roster().HasFourthRules() {
-		return c
-	}
-	if c = min(c, seating.IPv6-1); e.IPv6 {
+	c := min(seating.Carrier(e.Carrier), seating.IPv6-1)
+	if e.IPv6 {
 		c += seating.IPv6
 	}
 	return c

@@ -71,7 +71,7 @@ func (report *MemberReport) statement(era record.Hash) []byte {
 	}))
 }
 
-// codeConsents adds no bytes if there are none, as under the first rules.
+// codeConsents adds no bytes if there are none.
 func (report *MemberReport) codeConsents(c *wire.Codec) {
 	if len(report.Consents) > 0 || c.Reading() && c.More() {
 		if wire.List(c, &report.Consents, MaxSightings); len(report.Consents) == 0 {

@@ -13,7 +13,7 @@ import (
 
 // A change of roster, or amendment, takes three steps. A threshold of members approve it, the
 // keys are dealt to its members, and then a threshold ratify it by signing it.
-// The second rules add a step before the last: see handover.go.
+// A change of members has a step before the last: see handover.go.
 
 // checkMembers reports what a roster lacks for its members to work together.
 func checkMembers(r record.Roster) error {
@@ -64,7 +64,7 @@ func (s *State) HasApproved(id uint16) bool {
 
 // amendmentIsFinal reports whether there is an amendment that no other can replace.
 func (s *State) amendmentIsFinal() bool {
-	return s.amendment != nil && (s.progress.Final || !s.network.Roster().HasSecondRules())
+	return s.amendment != nil && s.progress.Final
 }
 
 // approve records an approval. The roster that a threshold approve becomes the amendment.
@@ -81,9 +81,7 @@ func (s *State) approve(m *member, next record.Roster) {
 		}
 	}
 	if isNew := s.amendment == nil || s.amendment.Hash() != m.Approves; isNew && approvals >= int(s.network.Roster().Threshold) {
-		if s.amendment, s.progress = &next, (progress{}); !s.network.Roster().HasSecondRules() {
-			next.Since = max(next.Since, s.Epoch())
-		}
+		s.amendment, s.progress = &next, progress{}
 	}
 }
 
@@ -109,10 +107,7 @@ func (s *State) awaitsRatifying(id uint16) bool {
 	if next == nil || s.ratified() || voted(next.Signatures, id) {
 		return false
 	}
-	if s.network.Roster().HasSecondRules() {
-		return s.progress.Final
-	}
-	return s.Key().SharedWith(next) && s.TagKey().SharedWith(next)
+	return s.progress.Final
 }
 
 // adopt moves on to the next roster. Whatever was still being agreed starts again,
@@ -134,11 +129,6 @@ func (s *State) adopt(next *record.Roster) error {
 		n.Doubters = slices.DeleteFunc(n.Doubters, left)
 	}
 	for _, d := range s.directories {
-		// A council that had the first rules may have issued what its successor's date voids.
-		if d.Issued && d.table != nil && next.HasSecondRules() {
-			_, err := d.Header.Verify(s.network)
-			d.Issued = err == nil
-		}
 		if !d.Issued {
 			d.Header.Signatures = nil
 		}

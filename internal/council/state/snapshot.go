@@ -86,7 +86,7 @@ func (s *State) code(c *wire.Codec, known *record.Network) {
 	c.U64(&s.height)
 	c.Time(&s.now)
 	s.secret.Code(c)
-	if wire.Option(c, &s.amendment); s.amendment != nil && s.network.Roster().HasSecondRules() {
+	if wire.Option(c, &s.amendment); s.amendment != nil {
 		s.progress.Code(c)
 	}
 	for i := range s.keys {
@@ -97,7 +97,7 @@ func (s *State) code(c *wire.Codec, known *record.Network) {
 	codeMap(c, s.nodes, compareBytes, codeKey)
 	codeMap(c, s.directories, cmp.Compare[uint32], c.U32)
 	codeMap(c, s.relays, compareBytes, codeKey)
-	if s.network.Roster().HasSecondRules() && c.More() {
+	if c.More() {
 		s.codeConsents(c)
 	}
 }

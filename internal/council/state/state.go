@@ -187,16 +187,12 @@ func (s *State) advance(block record.Hash) {
 		s.secret = record.Seed(record.Sum("council secret", salts))
 		s.seating = seating.New(s.seating.Settings(), s.seatingTime())
 	}
-	s.seating.SetFirstRules(!roster.HasSecondRules())
-	s.seating.SetFamilies(roster.HasFourthRules())
 	s.hearPortals()
 	s.seating.Advance(s.seatingTime(), s.secret.Derive("draw", block[:]))
 	if s.Epoch() != before {
 		s.forgetNodes()
 		s.growList()
-		if roster.HasSecondRules() {
-			s.draftDirectories() // while the old ones still show that the network has opened
-		}
+		s.draftDirectories() // while the old ones still show that the network has opened
 		s.forgetDirectories()
 	}
 	s.draftDirectories()

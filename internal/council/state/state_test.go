@@ -44,14 +44,10 @@ type table struct {
 func newTable(t testing.TB) *table { return newTableOf(t, 20) }
 
 func newTableOf(t testing.TB, clients int) *table {
-	return newTableUnder(t, clients, record.ThirdRules)
-}
-
-func newTableUnder(t testing.TB, clients int, rules record.Extension) *table {
 	p := record.DefaultParams(time.UnixMilli(1e12))
 	p.Ahead, p.NodeProbation = 2, 1
 	roster := record.Roster{
-		Extension: rules,
+		Extension: record.Rules,
 		Params:    p, Threshold: 3, Gateways: []record.Gateway{{URL: "https://gateway.example/"}},
 		Portals: []record.Portal{{Key: keyOf("portal", 0), Operator: keyOf("operator", 0)}, {Key: keyOf("portal", 1), Operator: keyOf("operator", 1)}},
 	}

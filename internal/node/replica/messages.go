@@ -73,10 +73,6 @@ type Synced struct {
 func (s *Synced) Code(c *wire.Codec) {
 	c.Bool(&s.Ready)
 	c.Blobs(&s.Records, syncBatch, record.MaxRegistration)
-	if c.More() {
-		c.Bool(&s.Unsure)
-	}
-	if c.More() {
-		c.Bool(&s.Lost)
-	}
+	c.Bool(&s.Unsure)
+	c.Bool(&s.Lost)
 }

@@ -34,7 +34,7 @@ type Held struct {
 }
 
 func (h *Held) Code(c *wire.Codec) {
-	if h.Found.Code(c); c.More() {
+	if h.Found.Code(c); c.More() { // An OK has none.
 		c.U8(&h.Seconds)
 	}
 }
@@ -63,15 +63,10 @@ type Store struct {
 func (*Store) Kind() Kind { return KindStore }
 
 func (s *Store) Code(c *wire.Codec) {
-	if c.Bytes(&s.Registration, record.MaxRegistration); c.More() {
-		wire.Option(c, &s.Assurance)
-	}
-	if c.More() {
-		c.Bool(&s.Unconfirmed)
-	}
-	if c.More() {
-		c.Bool(&s.Asking)
-	}
+	c.Bytes(&s.Registration, record.MaxRegistration)
+	wire.Option(c, &s.Assurance)
+	c.Bool(&s.Unconfirmed)
+	c.Bool(&s.Asking)
 }
 
 // A Run is drawn at random by a replica each time that it starts. Within one run it forgets nothing.
@@ -138,7 +133,6 @@ type Stored struct {
 }
 
 func (s *Stored) Code(c *wire.Codec) {
-	if c.Bytes(&s.Newer, record.MaxRegistration); c.More() {
-		s.Run.Code(c)
-	}
+	c.Bytes(&s.Newer, record.MaxRegistration)
+	s.Run.Code(c)
 }

@@ -8,38 +8,18 @@ import (
 
 // Revision numbers the protocol that this program speaks. It rises with each release
 // that adds a field, a kind or a carrier. docs/protocol.md has the rules for adding them.
-const Revision = 2
+const Revision = 3
 
 // An Extension holds the fields that later revisions add to a signed record. A program
 // keeps those that it reads, so the signature covers them.
 type Extension string
 
-// SecondRules is the extension of a roster whose council applies blocks by the second set of
-// rules. An older network gets them by an amendment, together with the later sets.
-// It mends the council's old bugs. An older network starts without it, since members that are not updated would disagree;
-// amend once all are. Gain not measured; journal 500.
-const SecondRules Extension = "\x02"
+// Rules is the extension of a roster whose council applies blocks as this program does. A network's ID is the hash
+// of its first roster, so the byte cannot change. Lower values name rules that no member follows any more.
+const Rules Extension = "\x04"
 
-// ThirdRules are the second, and also spend no voucher on a move without members' consent. An older network
-// starts without them, since members that are not updated would stop;
-// amend once all are. It costs no time; journal 778.
-const ThirdRules Extension = "\x03"
-
-// FourthRules are the third, and also let a move that is paid with an invitation name the identity that it leaves.
-// They keep relays on IPv6 from clients that have none, too (journal 762).
-// A network is founded with them. An older one starts without them, since members that are not updated would stop;
-// amend once all are. It costs no time; journal 838.
-const FourthRules Extension = "\x04"
-
-// HasFourthRules is like HasSecondRules.
-func (r *Roster) HasFourthRules() bool { return r.HasThirdRules() && r.Extension != ThirdRules }
-
-// HasThirdRules is like HasSecondRules.
-func (r *Roster) HasThirdRules() bool { return r.HasSecondRules() && r.Extension != SecondRules }
-
-// HasSecondRules reports whether the council applies blocks by the second set of rules, which
-// all later extensions include. Until then members must compute exactly what older programs do.
-func (r *Roster) HasSecondRules() bool { return r.Extension != "" }
+// HasRetiredRules reports whether r names rules from before Rules.
+func (r *Roster) HasRetiredRules() bool { return len(r.Extension) <= 1 && r.Extension < Rules }
 
 // Bounds on an Extension. A roster's has room for new keys for every member.
 const (

@@ -166,7 +166,7 @@ func successor(chain []*Roster, r Roster) (*Roster, error) {
 	if a, b := last.Params, next.Params; !a.Genesis.Equal(b.Genesis) || a.Epoch != b.Epoch || a.Lease != b.Lease || a.Ahead != b.Ahead {
 		return nil, errors.New("genesis, epoch, lease and ahead can never change")
 	}
-	if last.HasSecondRules() && !next.HasSecondRules() {
+	if !last.HasRetiredRules() && next.HasRetiredRules() {
 		return nil, errors.New("the council's rules can never go back")
 	}
 	for _, earlier := range chain {

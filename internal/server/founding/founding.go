@@ -146,7 +146,7 @@ func Found(params record.Params, descriptors []Descriptor) (*record.Network, err
 	if err != nil {
 		return nil, err
 	}
-	r.Extension = record.FourthRules
+	r.Extension = record.Rules
 	return record.NewNetwork(r)
 }
 
@@ -154,7 +154,7 @@ func Found(params record.Params, descriptors []Descriptor) (*record.Network, err
 var ErrUnchanged = errors.New("the amendment changes nothing")
 
 // Amend drafts the network's next roster. Those to remove are named by their
-// fingerprints. A council that has an earlier set of rules is given the fourth.
+// fingerprints.
 func Amend(n *record.Network, params record.Params, add []Descriptor, remove []string) (record.Roster, error) {
 	descriptors := Descriptors(n.Roster())
 	for _, fingerprint := range remove {
@@ -169,9 +169,6 @@ func Amend(n *record.Network, params record.Params, add []Descriptor, remove []s
 		return next, err
 	}
 	next.Since, next.Extension = n.Roster().Since, n.Roster().Extension
-	if !next.HasFourthRules() {
-		next.Extension = record.FourthRules
-	}
 	next.Continue(n.Roster())
 	if len(Changes(n.Roster(), &next)) == 0 {
 		return next, ErrUnchanged
@@ -210,13 +207,9 @@ func Describe(r *record.Roster) (lines []string) {
 	if r.EraName != (record.EraName{}) || r.FirstEpoch > 0 {
 		lines = append(lines, fmt.Sprintf("the era is named %v, and draws the directories from epoch %d on", r.EraName, r.FirstEpoch))
 	}
-	if r.Extension == record.SecondRules {
-		lines = append(lines, "the council follows the second set of rules")
-	} else if r.Extension == record.ThirdRules {
-		lines = append(lines, "the council follows the third set of rules")
-	} else if r.Extension == record.FourthRules {
-		lines = append(lines, "the council follows the fourth set of rules")
-	} else if r.Extension != "" {
+	if r.HasRetiredRules() {
+		lines = append(lines, "the council follows rules that this version no longer has")
+	} else if r.Extension != record.Rules {
 		lines = append(lines, fmt.Sprintf("settings of a later revision: %x", r.Extension))
 	}
 	p := r.Params

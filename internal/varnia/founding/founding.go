@@ -108,7 +108,7 @@ func each[T any](n int, f func(int) T) []T {
 func (w *World) Begin(start time.Time, warmup time.Duration) (err error) {
 	w.Start, w.Warmup = time.UnixMilli(start.UnixMilli()), warmup
 	epoch := w.params(start).Epoch
-	roster := record.Roster{Params: w.params(w.Start.Add(-(warmup/epoch + 1) * epoch)), Portals: w.portals(), Extension: record.FourthRules}
+	roster := record.Roster{Params: w.params(w.Start.Add(-(warmup/epoch + 1) * epoch)), Portals: w.portals(), Extension: record.Rules}
 	for _, m := range w.Members(scenario.Council) {
 		roster.Members = append(roster.Members, council.NewMember(w.SeedOf(m), uint16(m.Index+1), m.Addr.String(), m.Inner.String()))
 		w.council = append(w.council, w.SeedOf(m).Signer())

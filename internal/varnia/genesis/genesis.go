@@ -53,7 +53,7 @@ func Found(f Founding) (*Genesis, error) {
 	if len(f.Nodes) == 0 || f.Secret == (record.Seed{}) {
 		return nil, errors.New("a founding needs nodes and a secret")
 	}
-	roster := record.Roster{Portals: f.Portals}
+	roster := record.Roster{Portals: f.Portals, Extension: record.Rules}
 	relays := make([]seating.Relay, len(f.Relays))
 	for i, r := range f.Relays {
 		portal, ok := roster.Portal(r.Portal)

@@ -7,7 +7,6 @@
 package control
 
 import (
-	"slices"
 	"time"
 
 	"example.com/hopscotch/internal/proto/bls"
@@ -57,15 +56,9 @@ func (p *Poll) Code(c *wire.Codec) {
 	c.U64(&p.Since)
 	c.Bytes(&p.Checkpoint, maxCheckpoint)
 	wire.List(c, &p.Epochs, maxEpochs)
-	if c.More() {
-		c.Bool(&p.Doubtful)
-	}
-	if c.More() {
-		c.U32(&p.Roster)
-	}
-	if c.More() {
-		c.Time(&p.Reached)
-	}
+	c.Bool(&p.Doubtful)
+	c.U32(&p.Roster)
+	c.Time(&p.Reached)
 }
 
 func (k *Cursor) Code(c *wire.Codec) {
@@ -177,16 +170,10 @@ func (r *Report) Code(c *wire.Codec) {
 	wire.List(c, &r.Responsive, MaxRelays)
 	c.Blobs(&r.Registrations, MaxRegistrations, record.MaxRegistration)
 	wire.Option(c, &r.Events)
-	if c.More() {
-		wire.List(c, &r.TurnedAway, MaxRelays)
-	}
-	if c.More() {
-		wire.List(c, &r.Undecided, MaxRelays)
-	}
-	if c.More() {
-		for i := range r.Responsive {
-			c.Duration(&r.Responsive[i].PortAge)
-		}
+	wire.List(c, &r.TurnedAway, MaxRelays)
+	wire.List(c, &r.Undecided, MaxRelays)
+	for i := range r.Responsive {
+		c.Duration(&r.Responsive[i].PortAge)
 	}
 }
 
@@ -195,23 +182,7 @@ type Events []Event
 
 func (*Events) Kind() message.Kind { return message.KindEvents }
 
-// Code appends a byte for each event, if any is on IPv6. No such bytes may be
-// an error, since older members ignore them and all must accept the same entries.
-func (e *Events) Code(c *wire.Codec) {
-	wire.List(c, (*[]Event)(e), MaxEvents)
-	if !c.Reading() && !slices.ContainsFunc(*e, func(event Event) bool { return event.IPv6 }) {
-		return
-	}
-	for i := 0; i < len(*e) && c.More(); i++ {
-		var family uint8
-		if (*e)[i].IPv6 {
-			family = 6
-		}
-		if c.U8(&family); c.Reading() {
-			(*e)[i].IPv6 = family == 6
-		}
-	}
-}
+func (e *Events) Code(c *wire.Codec) { wire.List(c, (*[]Event)(e), MaxEvents) }
 
 // A Change is what happened to a relay.
 type Change uint8
@@ -296,6 +267,7 @@ func (e *Event) Code(c *wire.Codec) {
 		c.Bytes(&e.ContactBackup, message.MaxToken)
 		e.Consent.Code(c)
 	}
+	c.Bool(&e.IPv6)
 }
 
 // A ResponsiveRelay was last heard at Heard, and has answered every ping in good time since

@@ -45,9 +45,7 @@ type Joined struct {
 
 func (j *Joined) Code(c *wire.Codec) {
 	c.Bool(&j.Probation)
-	if c.More() {
-		c.Bool(&j.Unreachable)
-	}
+	c.Bool(&j.Unreachable)
 }
 
 // AskDeclaration asks a council member for its signature on the roster with which

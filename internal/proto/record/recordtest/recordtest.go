@@ -29,6 +29,7 @@ func Member(id uint16) record.Member {
 // Roster returns a first roster with n members and the shipped settings.
 func Roster(n int, genesis time.Time) record.Roster {
 	r := record.Roster{
+		Extension: record.Rules,
 		Params:    record.DefaultParams(genesis),
 		Threshold: record.Threshold(n),
 		Gateways:  []record.Gateway{{URL: "https://gateway.example/", Front: "front.example"}},
