@@ -94,7 +94,6 @@ func Run(ctx context.Context, cfg Config) error {
 	tasks.Go(func() { g.mirror.Run(running) })
 	tasks.Go(func() { g.mirror.WatchRosters(running) })
 	tasks.Go(func() { g.drafts.Run(running) })
-	tasks.Go(func() { g.callItself(running, cfg) })
 	tasks.Go(func() { g.watchNodes(running, cfg) })
 	cfg.Log.Info("gateway started", "listen", metrics.Public(ln.Addr().String()))
 	return frontdoor.Serve(running, ln, frontdoor.Config{

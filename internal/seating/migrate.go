@@ -2,8 +2,7 @@ package seating
 
 import "example.com/hopscotch/internal/proto/wire"
 
-// firstFormat is that of the snapshots which have no prospects. Reading one starts every wait afresh.
-const firstFormat = 1
+// A snapshot in the first format has no prospects, so reading one starts every wait afresh.
 
 // skipEvidence reads past the end of a snapshot in the first format: moves that were to count against a
 // home within 15 s, and each home's budget for excusing them. Those moves are given the benefit of the doubt.

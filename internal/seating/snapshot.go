@@ -46,10 +46,7 @@ type coder struct {
 
 func (s *State) code(codec *wire.Codec, pooled *[MaybeBlocked + 1][]*relay) {
 	c := coder{codec, s}
-	version := uint8(format)
-	if c.U8(&version); version != format && version != firstFormat {
-		c.Fail("its format is %d, and this program reads up to %d", version, format)
-	}
+	c.Format(format)
 	c.long(&s.now, &s.founding)
 	c.U64(&s.epoch)
 	c.U64(&s.epochsSeen)
@@ -75,7 +72,7 @@ func (s *State) code(codec *wire.Codec, pooled *[MaybeBlocked + 1][]*relay) {
 		wire.ListOf(codec, &s.rungs[i].open, openPerWidth*s.set.Width, c.homeRef)
 		c.bucket(&s.rungs[i].credit)
 	}
-	if version == firstFormat {
+	if c.Before(format) {
 		c.skipEvidence()
 	} else {
 		c.prospects()
