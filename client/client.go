@@ -130,7 +130,8 @@ func New(cfg Config) (*Client, error) {
 
 // Connect returns once the tunnel is up, which the first time takes a puzzle of
 // about half a minute. From then until Close, the Client keeps the tunnel up, except
-// while it is dormant: see Status.Dormant.
+// while it is dormant: see Status.Dormant. While it has no relay the tunnel may run
+// through a lifeline, which is slow: see Status.Lifeline.
 func (c *Client) Connect(ctx context.Context) error { return c.inner.Connect(ctx) }
 
 // DialContext connects to addr, a host:port whose name is resolved at the far

@@ -135,7 +135,7 @@ func TestEverythingSurvivesKillingEveryone(t *testing.T) {
 
 func (n *network) redeem(r *clienttest.Requester, spare clienttest.Spare, from *clienttest.Identity) (id *clienttest.Identity) {
 	eventually(n.t, "the voucher is redeemed", func() (err error) {
-		answer, err := r.RequestHome(n.t.Context(), clienttest.HomeRequest{Identity: from, Offer: &spare, Insists: true})
+		answer, err := clienttest.Leave(n.t.Context(), r, from, &spare)
 		id = answer.Identity
 		return err
 	})
@@ -176,7 +176,7 @@ func TestOneVoucherBuysOneHome(t *testing.T) {
 		for j := range 8 {
 			r := n.errands(gateways[j%2])
 			racers.Go(func() {
-				if answer, err := r.RequestHome(t.Context(), clienttest.HomeRequest{Identity: from[j/2%2], Offer: &spare, Insists: true}); err == nil {
+				if answer, err := clienttest.Leave(t.Context(), r, from[j/2%2], &spare); err == nil {
 					id := answer.Identity
 					homes.Store(j, id.Home)
 				}

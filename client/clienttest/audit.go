@@ -1,7 +1,6 @@
 package clienttest
 
 import (
-	"cmp"
 	"time"
 
 	"example.com/hopscotch/client/internal/discover"
@@ -42,15 +41,18 @@ func Audit(cfg *Config, onLookup func(Lookup), onHomeRequest func(HomeOutcome)) 
 		}
 		onLookup(l)
 	}
+	shown := func(id *Identity, s discover.Shown) {
+		if len(s.Relays) > 0 {
+			onLookup(Lookup{Identity: id, Epoch: s.Epoch, Council: true, Relays: s.Relays, Took: time.Since(s.Judged)})
+		}
+	}
+	cfg.OnStanding = func(id *Identity, s discover.Standing) { shown(id, s.Shown) }
 	cfg.OnHomeRequest = func(q discover.HomeRequest, a discover.Answer, err error, took time.Duration) {
-		switch {
-		case q.Offer == nil && q.Complaint == nil:
+		if q.Offer == nil {
 			onHomeRequest(HomeOutcome{Key: q.Identity.Seed.Signer().Key(), Identity: a.Identity, Took: took, Err: err})
-		case q.Offer != nil && (a.Identity != nil || err != nil):
+		} else {
 			onHomeRequest(HomeOutcome{Key: q.Offer.Voucher.Key, Voucher: &q.Offer.Voucher, From: q.Identity, Identity: a.Identity, Took: took, Err: err})
 		}
-		if len(a.Relays) > 0 {
-			onLookup(Lookup{Identity: cmp.Or(a.Identity, q.Identity), Epoch: a.Epoch, Council: true, Relays: a.Relays, Took: time.Since(a.Judged)})
-		}
+		shown(a.Identity, a.Shown)
 	}
 }

@@ -16,7 +16,7 @@ func TestTheCouncilsRelaysAreDatedFromWhenTheyWereJudged(t *testing.T) {
 		var cfg Config
 		var took time.Duration
 		Audit(&cfg, func(l Lookup) { took = l.Took }, func(HomeOutcome) { time.Sleep(3 * time.Second) })
-		answer := discover.Answer{Identity: new(Identity), Relays: make([]record.Relay, 1), Judged: time.Now()}
+		answer := discover.Answer{Identity: new(Identity), Shown: discover.Shown{Relays: make([]record.Relay, 1), Judged: time.Now()}}
 		time.Sleep(time.Second)
 		cfg.OnHomeRequest(discover.HomeRequest{Offer: new(Spare)}, answer, nil, time.Minute)
 		if took != 4*time.Second {

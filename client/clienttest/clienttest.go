@@ -4,6 +4,8 @@
 package clienttest
 
 import (
+	"context"
+
 	"example.com/hopscotch/client/internal/connect"
 	"example.com/hopscotch/client/internal/connect/machine"
 	"example.com/hopscotch/client/internal/discover"
@@ -11,6 +13,7 @@ import (
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/line"
 	"example.com/hopscotch/internal/proto/ladder"
+	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 )
 
@@ -35,6 +38,7 @@ var NewClient = connect.New
 type (
 	Requester   = discover.Client
 	Gateways    = discover.Gateways
+	Question    = discover.Question
 	HomeRequest = discover.HomeRequest
 	RetryError  = discover.RetryError
 )
@@ -52,6 +56,16 @@ func NewGateways(h *host.Host, gateways ...record.Gateway) *Gateways {
 // NewRequester returns a client that makes requests through g.
 func NewRequester(g *Gateways, n *record.Network, clock *host.Clock) *Requester {
 	return discover.New(discover.Config{Gateways: g, Network: n, Clock: clock})
+}
+
+// Leave redeems a spare to leave a home, whatever state that is in, with the claim that it is blocked. From may be nil.
+func Leave(ctx context.Context, r *Requester, from *Identity, spare *Spare) (discover.Answer, error) {
+	req := HomeRequest{Identity: from, Offer: spare, Reason: message.ForBlock}
+	if from != nil {
+		s, _ := r.AskStanding(ctx, Question{Identity: from}) // If this fails, so does the move.
+		req.Relay = s.Relay
+	}
+	return r.RequestHome(ctx, req)
 }
 
 // Saved state.

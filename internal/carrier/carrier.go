@@ -80,6 +80,8 @@ type Flight struct {
 
 	// Answered, if not nil, is called when TCP connects, or at the first authentic datagram.
 	Answered func()
+
+	redate func() time.Time // see DialTCP
 }
 
 // ListenConfig configures a listener.

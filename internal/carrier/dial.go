@@ -54,15 +54,20 @@ func (d Dialer) Dial(ctx context.Context, c Carrier, route Route, first []byte) 
 		shape = route.Secret.Shape()
 	}
 	flight := Flight{Route: route, Timestamp: d.timestamp(route.Seen), Shape: shape, First: first, Answered: d.Answered}
+	flight.redate = func() time.Time { return d.timestamp(route.Seen) }
 	return c.Dial(ctx, d.Sockets, flight)
 }
 
-// DialTCP opens the connection for a flight of a carrier over TCP.
-func (f Flight) DialTCP(ctx context.Context, sockets Sockets) (net.Conn, error) {
+// DialTCP opens the connection for a flight of a carrier over TCP, and dates the flight afresh.
+// The kernel may have got through only once the listener had restarted, and that ignores a flight from before.
+func (f *Flight) DialTCP(ctx context.Context, sockets Sockets) (net.Conn, error) {
 	if sockets.DialTCP == nil {
 		return nil, ErrNoSocket
 	}
 	conn, err := sockets.DialTCP(ctx, f.Addr.String())
+	if err == nil && f.redate != nil {
+		f.Timestamp = f.redate()
+	}
 	if err == nil && f.Answered != nil {
 		f.Answered()
 	}

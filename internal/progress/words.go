@@ -69,6 +69,11 @@ func warnings(s client.Status) (list []string) {
 	if s.SaveError != "" {
 		list = append(list, "Cannot save your identity, so a restart may cost a new puzzle. Is the disk full? ("+s.SaveError+")")
 	}
+	if s.Lifeline {
+		list = append(list, "You are on the lifeline until you have a relay again. It is slow, and you may use only so much of it.")
+	} else if s.NoLifeline != "" {
+		list = append(list, "The lifeline cannot carry you meanwhile: "+s.NoLifeline+".")
+	}
 	switch s.Line {
 	case client.LineFrozen:
 		list = append(list, "Each connection to your relay goes silent after a few kilobytes, though a new one works. "+

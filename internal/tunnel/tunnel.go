@@ -26,6 +26,8 @@ const (
 
 	// TimeTarget asks the portal for a [TimeAnswer].
 	TimeTarget = ""
+	// TestTarget asks it for TestBytes of zeros. That is several times what a line that freezes connections lets through.
+	TestTarget, TestBytes = "test", 64 << 10
 	// PortalTarget, followed by a portal's key, asks for a stream to that portal: see handover.go.
 	PortalTarget = "portal "
 	// UDPSuffix follows "host:port" to ask for a stream of [Datagrams].

@@ -88,7 +88,7 @@ func TestMovesSlowDownWhenFreshRelaysFailAlike(t *testing.T) {
 	w.with(func() {
 		w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
 			var r message.HomeRequest
-			if req.Kind == message.KindHome && !isComplaint(req) && req.Decode(&r) == nil && r.Voucher != nil {
+			if req.Kind == message.KindHome && req.Decode(&r) == nil && r.Voucher != nil {
 				if len(r.Avoid) == 0 || r.Avoid[0] != uint8(kinds.UDP) {
 					t.Error("a client with no UDP did not say so")
 				}

@@ -1,9 +1,9 @@
 // Package connect implements the client: it gets an identity, finds a relay, and keeps
 // a tunnel up whatever happens to that relay. Package client is its public API.
 //
-// Package machine makes the decisions. This package carries them out (drive.go), solves
-// puzzles for vouchers (vouchers.go), follows up those that it has offered (offers.go), keeps
-// a connected client's relays, rosters and clock up to date (lookup.go), and spares a phone's battery (device.go).
+// Packages paths and moves make the decisions. This package carries them out (drive.go, move.go), solves
+// puzzles for vouchers (vouchers.go), keeps a connected client's relays, rosters and clock
+// up to date (lookup.go), and spares a phone's battery (device.go).
 //
 // It trusts its own disk, and what package discover has verified.
 package connect
@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/hopscotch/client/internal/connect/machine"
@@ -51,9 +52,10 @@ type Config struct {
 	Pace func(context.Context) error
 	// OnStatus, if not nil, is called for each change, in order. It must not block.
 	OnStatus func(Status)
-	// OnLookup and OnHomeRequest, if not nil, are given the outcome of each such request,
+	// OnLookup, OnStanding and OnHomeRequest, if not nil, are given the outcome of each such request,
 	// secrets included, so that tests can audit the Client.
 	OnLookup      func(id *wallet.Identity, r discover.Result, err error, took time.Duration)
+	OnStanding    func(id *wallet.Identity, s discover.Standing)
 	OnHomeRequest func(q discover.HomeRequest, a discover.Answer, err error, took time.Duration)
 }
 
@@ -79,9 +81,10 @@ type Client struct {
 	cancel context.CancelFunc
 	wg     sync.WaitGroup
 
-	saving, notifying sync.Mutex    // keep saves, and calls of OnStatus, in order
-	inviting          chan struct{} // filled by the call of Invite that is being served
-	changed           host.Notifier // after each update
+	saving, notifying sync.Mutex                   // keep saves, and calls of OnStatus, in order
+	inviting          chan struct{}                // filled by the call of Invite that is being served
+	changed           host.Notifier                // after each update
+	lastView          atomic.Pointer[machine.View] // for those that cannot take the lock
 
 	mu        sync.Mutex
 	servers   *discover.Client // nil until the network is known, and then never replaced
@@ -93,8 +96,6 @@ type Client struct {
 
 	onNetwork    context.Context // see presentNetwork
 	leaveNetwork context.CancelFunc
-
-	offers map[record.Seed]openOffer // by their vouchers' seeds
 
 	driver
 	needsMoreEffort  bool                 // the council has no home for vouchers of the effort that the client has
@@ -130,7 +131,8 @@ func New(cfg Config) (*Client, error) {
 	cfg.PuzzleCap = cmp.Or(cfg.PuzzleCap, ladder.DailyCap)
 	cfg.DormantAfter = cmp.Or(cfg.DormantAfter, 30*time.Second)
 	c := &Client{cfg: cfg, clock: cfg.Host.NewClock(), tunnel: tunnel.NewClient(), wallet: w, view: machine.View{Phase: machine.Idle}}
-	c.inviting, c.unspent, c.offers = make(chan struct{}, 1), map[record.Seed]bool{}, map[record.Seed]openOffer{}
+	c.inviting, c.unspent = make(chan struct{}, 1), map[record.Seed]bool{}
+	c.lastView.Store(new(c.view))
 	c.clock.Restore(w.Clock)
 	c.loaded, c.loadedSeen = host.Steady(), map[record.Key]time.Time{}
 	for _, relay := range w.Relays {
@@ -146,7 +148,7 @@ func New(cfg Config) (*Client, error) {
 }
 
 func (c *Client) discovery(network *record.Network) discover.Config {
-	cfg := discover.Config{Host: c.cfg.Host, Clock: c.clock, Tunnel: gatewayTunnel{c.tunnel}, Network: network, Guards: c.wallet.Gateways}
+	cfg := discover.Config{Host: c.cfg.Host, Clock: c.clock, Tunnel: gatewayTunnel{c}, Network: network, Guards: c.wallet.Gateways}
 	if id := c.wallet.Identity; id != nil {
 		cfg.Begun = id.CheckedIn
 	}
@@ -209,24 +211,24 @@ func (c *Client) enter(ctx context.Context) (_ context.Context, leave func(), _ 
 	}, nil
 }
 
-// Connect returns once the tunnel is up. From its first call until Close the
-// Client keeps trying, even if ctx ends.
-func (c *Client) Connect(ctx context.Context) error {
+// Connect returns once the tunnel is up, through a relay or a lifeline. From its
+// first call until Close the Client keeps trying, even if ctx ends.
+func (c *Client) Connect(ctx context.Context) error { return c.connect(ctx, c.up) }
+
+// AwaitRelay is Connect, except that a lifeline will not do.
+func (c *Client) AwaitRelay(ctx context.Context) error { return c.connect(ctx, c.onRelay) }
+
+func (c *Client) connect(ctx context.Context, ready func() bool) error {
 	c.mu.Lock()
 	c.begin()
 	c.mu.Unlock()
 	for {
 		var up bool
-		if err := c.await(ctx, func() bool { up = c.up(); return up || c.view.Dormant }); err != nil || up {
+		if err := c.await(ctx, func() bool { up = ready(); return up || c.view.Dormant }); err != nil || up {
 			return err
 		}
 		c.wake()
 	}
-}
-
-// AwaitRelay returns once the tunnel runs through a relay, and not a lifeline.
-func (c *Client) AwaitRelay(ctx context.Context) error {
-	return c.await(ctx, func() bool { return c.up() && !c.status.Lifeline })
 }
 
 // begin starts the client, if nothing has yet. The lock must be held.
@@ -237,7 +239,10 @@ func (c *Client) begin() {
 	}
 }
 
-func (c *Client) up() bool { return gatewayTunnel{c.tunnel}.Up() }
+func (c *Client) up() bool { return c.tunnel.Status().State == tunnel.Up }
+
+// onRelay reports whether the tunnel is up through a relay. The lock must be held.
+func (c *Client) onRelay() bool { return c.up() && !c.view.Lifeline }
 
 // Dial opens a stream to a host:port through the tunnel. It does not wait for
 // the portal, whose refusal comes from the first Read.
@@ -253,12 +258,13 @@ func (c *Client) Dial(ctx context.Context, target string) (*tunnel.Stream, error
 }
 
 // A gatewayTunnel adapts the client's tunnel to discover.Tunnel.
-type gatewayTunnel struct{ *tunnel.Client }
+type gatewayTunnel struct{ c *Client }
 
-func (t gatewayTunnel) Up() bool { return t.Status().State == tunnel.Up }
+func (t gatewayTunnel) Up() bool         { return t.c.up() && t.c.lastView.Load().Sound }
+func (t gatewayTunnel) OnLifeline() bool { return t.c.up() && t.c.lastView.Load().Lifeline }
 
 func (t gatewayTunnel) Dial(ctx context.Context, addr string) (net.Conn, error) {
-	stream, err := t.Open(ctx, addr)
+	stream, err := t.c.tunnel.Open(ctx, addr)
 	if err != nil {
 		return nil, err
 	}

@@ -81,8 +81,8 @@ func TestADeadRelayCostsNoVoucher(t *testing.T) {
 	conn := w.dial(w.open(new(disk), 0))
 	w.with(func() {
 		w.member = func(id uint16, req *message.RawRequest, reply message.Reply) message.Reply {
-			if id == 1 && isComplaint(req) {
-				return message.Answer(&message.Decision{Result: message.Alive})
+			if id == 1 && isQuestion(req) {
+				return (&message.Standing{Relay: w.relays[1][0].Signer.Key()}).Reply()
 			}
 			return reply
 		}
@@ -112,19 +112,14 @@ func TestABlockedClientMoves(t *testing.T) {
 	w.wantHomes(2)
 }
 
-func TestAClientWhoseRelayDiedWithItsPortalMoves(t *testing.T) {
+func TestAClientMovesIfNoSuccessorWillCome(t *testing.T) {
 	t.Parallel()
 	w, d := newWorld(t), new(disk)
 	s := w.open(d, 0)
 	w.dial(s)
 	s.Close()
 	w.with(func() {
-		w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
-			if isComplaint(req) {
-				return message.Answer(&message.Decision{Result: message.Unheard})
-			}
-			return reply
-		}
+		w.member = amending(vacant)
 		w.relays[1][0].stop()
 	})
 	w.dial(w.open(d, 0))
@@ -136,7 +131,7 @@ func TestAnIdentitySurvivesAFailedSave(t *testing.T) {
 	w, d := newWorld(t), new(disk)
 	w.with(func() {
 		w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
-			if d.Lock(); req.Kind == message.KindHome && !isComplaint(req) {
+			if d.Lock(); req.Kind == message.KindHome {
 				d.err = errors.New("disk full")
 			}
 			d.Unlock()
@@ -158,7 +153,7 @@ func TestEffortRisesUnderPressure(t *testing.T) {
 	w.with(func() {
 		w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
 			var r message.HomeRequest
-			if req.Kind == message.KindHome && !isComplaint(req) && req.Decode(&r) == nil && r.Voucher.Effort < 4*puzzle.Cheap.Effort {
+			if req.Kind == message.KindHome && req.Decode(&r) == nil && r.Voucher.Effort < 4*puzzle.Cheap.Effort {
 				return message.Later(10*time.Minute, "")
 			}
 			return reply

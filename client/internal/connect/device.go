@@ -20,7 +20,7 @@ func (c *Client) sleepWhenIdle() {
 			c.update(func() {
 				c.stepTunnel()                                     // The machine notes what the connection has carried.
 				solving := c.puzzleStatus.Phase == machine.Solving // The solution will go through the tunnel.
-				if dormant = c.up() && !solving && c.tunnel.CloseIfIdle(idle); dormant {
+				if dormant = c.onRelay() && !solving && c.tunnel.CloseIfIdle(idle); dormant {
 					c.step(machine.Sleep{})
 				}
 			})

@@ -103,8 +103,8 @@ func (c notedConn) Close() error {
 	return c.Conn.Close()
 }
 
-// The new network does not work yet, and the old one still carries its sockets. A complaint went over one of those.
-func TestAClientComplainsOverItsNewNetwork(t *testing.T) {
+// The new network does not work yet, and the old one still carries its sockets. An answer over one of those would vouch for the line.
+func TestAClientAsksOverItsNewNetwork(t *testing.T) {
 	t.Parallel()
 	leaveNetwork(t, newWorld(t), new(disk), func(w *world, s *connect.Client) { w.dial(s) })
 }

@@ -3,18 +3,19 @@ package connect
 import (
 	"context"
 	"errors"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"example.com/hopscotch/client/internal/connect/machine"
+	"example.com/hopscotch/client/internal/connect/moves"
 	"example.com/hopscotch/client/internal/discover"
 	"example.com/hopscotch/client/internal/wallet"
 	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/line"
-	"example.com/hopscotch/internal/proto/ladder"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/tunnel"
@@ -23,7 +24,7 @@ import (
 // A driver is the part of a Client that runs the state machine. The Client's lock guards it.
 // Client.step, and all that it calls, runs with the lock held; goroutines take it through update.
 type driver struct {
-	machine *machine.Machine
+	machine *moves.Machine
 	alarm   *time.Timer // fires at the machine's next deadline
 	due     time.Time   // which is this
 	running map[machine.ID]context.CancelFunc
@@ -39,7 +40,7 @@ func (c *Client) run() {
 	accepted := c.cfg.Invitation == nil || c.acceptInvitation(c.cfg.Invitation)
 	c.update(func() {
 		c.driver = driver{
-			machine: machine.New(c.wallet.Identity != nil, c.wallet.Paths, rand.Int64N),
+			machine: moves.New(c.wallet.Identity != nil, c.wallet.Paths, rand.Int64N),
 			alarm:   time.NewTimer(0), running: map[machine.ID]context.CancelFunc{},
 		}
 	})
@@ -48,7 +49,7 @@ func (c *Client) run() {
 	}
 	c.wg.Go(c.solvePuzzles)
 	c.wg.Go(c.keepFresh)
-	c.wg.Go(c.followOffers)
+	c.wg.Go(c.keepPasses)
 	c.wg.Go(c.sleepWhenIdle)
 	if c.cfg.Link != nil {
 		c.wg.Go(c.watchLink)
@@ -107,14 +108,18 @@ func (c *Client) step(event machine.Event) {
 		return
 	}
 	spare := c.spare() // Read once, so that the machine and its actions agree even if it expires now.
-	now := machine.Now{Time: time.Now(), Date: c.clock.Now(), Due: c.due, Line: c.servers.Line().Read(), Voucher: spare != nil, Private: c.wallet.Private}
+	now := machine.Now{
+		Time: time.Now(), Date: c.clock.Now(), Clock: c.clock.Span(), Due: c.due, Line: c.servers.Line().Read(),
+		Voucher: spare != nil, Offered: c.offered() != nil, Private: c.wallet.Private, Lifeline: c.hasLifeline(),
+	}
 	actions, next := c.machine.Step(now, event)
+	c.view, c.due = c.machine.View(), next
+	c.lastView.Store(new(c.view))
 	for _, action := range actions {
 		c.do(action, spare)
 	}
-	c.due = next
 	c.alarm.Reset(time.Until(next))
-	c.view = c.machine.View()
+	c.needsMoreEffort = c.needsMoreEffort && !c.view.Sound
 }
 
 func (c *Client) do(action machine.Action, spare *wallet.Spare) {
@@ -122,20 +127,25 @@ func (c *Client) do(action machine.Action, spare *wallet.Spare) {
 	switch a := action.(type) {
 	case machine.Dial:
 		c.start(a.ID, func(ctx context.Context) { c.dial(ctx, a) })
+	case machine.DialLifeline:
+		c.start(a.ID, func(ctx context.Context) {
+			conn, err := c.dialLifeline(ctx, a.Attempt)
+			c.dialEnded(machine.DialFailed{ID: a.ID}, conn, err)
+		})
 	case machine.Use:
 		c.dialled.LateLimit = line.Patience(c.servers.Line().Read().RTT)
 		c.tunnel.Use(c.dialled, a.ExpectFreeze)
-		c.dialled, c.used, c.needsMoreEffort = nil, time.Now(), false
+		c.dialled, c.used = nil, time.Now()
+	case machine.Test:
+		c.start(a.ID, c.test)
 	case machine.OpenGateway:
-		c.start(a.ID, func(ctx context.Context) {
-			err := c.servers.Connect(ctx)
-			c.update(func() { c.step(machine.Done{ID: a.ID, Failure: failure(err)}) })
-		})
+		c.request(a.ID, c.servers.Connect)
 	case machine.Ping:
-		c.start(a.ID, func(ctx context.Context) {
-			c.servers.Ping(ctx)
-			c.update(func() { c.step(machine.Done{ID: a.ID}) })
-		})
+		if a.Lifeline {
+			c.request(a.ID, c.pingPortal)
+		} else {
+			c.request(a.ID, c.servers.Ping)
+		}
 	case machine.Lookup:
 		c.start(a.ID, func(ctx context.Context) {
 			_, err := c.lookup(ctx, id, func(relays []record.Relay) { c.found(id, relays, false) })
@@ -147,17 +157,16 @@ func (c *Client) do(action machine.Action, spare *wallet.Spare) {
 				c.step(machine.Done{ID: a.ID, Failure: f})
 			})
 		})
-	case machine.Complain:
-		req := discover.HomeRequest{Identity: id, Complaint: &message.Complaint{Time: a.FailedAt, Tried: a.Tried, Hasty: a.Hasty}}
-		if a.Offer && spare.Given == nil { // An invitation cannot be offered with a complaint. A Move spends it.
-			req.Offer, req.Avoid = spare, c.avoid(a.Avoid)
-			delete(c.unspent, spare.Seed)
-		}
-		c.start(a.ID, func(ctx context.Context) { c.complain(ctx, a.ID, req) })
+	case machine.Ask:
+		q := discover.Question{Identity: id, Known: c.wallet.Relays, Have: a.Have, One: !a.All}
+		c.start(a.ID, func(ctx context.Context) { c.ask(ctx, a.ID, q) })
 	case machine.Move:
-		req := discover.HomeRequest{Identity: id, Offer: spare, Avoid: c.avoid(a.Avoid), Full: a.Full, Tried: a.Tried, Insists: a.Insists}
-		delete(c.unspent, spare.Seed)
+		req := discover.HomeRequest{Identity: id, Offer: spare, Avoid: c.avoid(a.Avoid), Relay: a.Relay, Reason: a.Reason}
+		c.offer(req)
 		c.start(a.ID, func(ctx context.Context) { c.move(ctx, a.ID, req) })
+	case machine.Settle:
+		spares := c.mayBeSpent()
+		c.start(a.ID, func(ctx context.Context) { c.settle(ctx, a, id, spares) })
 	case machine.Cancel:
 		if cancel, ok := c.running[a.ID]; ok {
 			cancel()
@@ -180,18 +189,29 @@ func (c *Client) start(id machine.ID, work func(context.Context)) {
 	})
 }
 
+// request starts work that ends in machine.Done.
+func (c *Client) request(id machine.ID, work func(context.Context) error) {
+	c.start(id, func(ctx context.Context) {
+		err := work(ctx)
+		c.update(func() { c.step(machine.Done{ID: id, Failure: failure(err)}) })
+	})
+}
+
+// hasOnlyIPv4 reports whether this machine seems to lack IPv6. It may have a narrow route, by which it has reached a gateway.
+func (c *Client) hasOnlyIPv4() bool {
+	return !c.servers.Line().ReachedIPv6() && c.cfg.Host.HasOnlyIPv4()
+}
+
 // avoid adds udp and IPv6 to the carriers to avoid, if this machine cannot use them.
 func (c *Client) avoid(carriers []uint8) []uint8 {
 	if c.cfg.Host.Sockets().DialUDP == nil {
 		carriers = slices.Insert(carriers, 0, uint8(kinds.UDP))
 	}
-	if c.cfg.Host.HasOnlyIPv4() {
+	if c.hasOnlyIPv4() {
 		carriers = slices.Insert(carriers, 0, message.AvoidIPv6)
 	}
 	return carriers[:min(len(carriers), message.MaxAvoid)]
 }
-
-// dial, complain and move each run in a goroutine of their own.
 
 func (c *Client) dial(ctx context.Context, a machine.Dial) {
 	conn, err := c.dialRelay(ctx, a.Relay, a.Attempt, func(stage tunnel.Stage) {
@@ -199,14 +219,21 @@ func (c *Client) dial(ctx context.Context, a machine.Dial) {
 			c.update(func() { c.step(machine.Reached{ID: a.ID, Stage: stage}) })
 		}
 	})
+	lacksFamily := func() bool { return ctx.Err() == nil && a.Relay.Contact.Addr.Addr().Unmap().Is6() && c.hasOnlyIPv4() }
+	unusable := errors.Is(err, carrier.ErrNoSocket) || errors.Is(err, errRemoved) || err != nil && lacksFamily()
+	c.dialEnded(machine.DialFailed{ID: a.ID, Unusable: unusable}, conn, err)
+}
+
+// dialEnded gives the machine a dial's connection, or else the failure.
+func (c *Client) dialEnded(failed machine.DialFailed, conn *tunnel.Conn, err error) {
 	c.update(func() {
 		if err != nil {
-			full, _ := errors.AsType[*tunnel.FullError](err)
-			c.step(machine.DialFailed{ID: a.ID, Full: full})
+			failed.Full, _ = errors.AsType[*tunnel.FullError](err)
+			c.step(failed)
 			return
 		}
 		c.dialled = conn
-		c.step(machine.Reached{ID: a.ID, Stage: tunnel.ReachedPortal})
+		c.step(machine.Reached{ID: failed.ID, Stage: tunnel.ReachedPortal})
 		conn, c.dialled = c.dialled, nil
 	})
 	if conn != nil { // It was not used.
@@ -233,58 +260,16 @@ func (c *Client) dialRelay(ctx context.Context, relay wallet.Relay, attempt int,
 	return tunnel.Dial(ctx, dialer, route, reached)
 }
 
-func (c *Client) complain(ctx context.Context, id machine.ID, req discover.HomeRequest) {
-	answer, err := c.requestHome(ctx, req)
-	c.update(func() {
-		if answer.Identity != nil {
-			c.moved(*req.Offer, answer)
-		} else {
-			c.noteOffer(req)
-			c.step(machine.Done{ID: id, Result: answer.Result, Relays: wallet.Remember(answer.Relays), NoRecord: len(answer.Records) == 0, Failure: failure(err)})
-		}
-	})
+func (c *Client) test(ctx context.Context) {
+	if stream, err := c.tunnel.Open(ctx, tunnel.TestTarget); err == nil {
+		defer stream.Close()
+		defer context.AfterFunc(ctx, stream.Abort)()
+		io.CopyN(io.Discard, stream, tunnel.TestBytes)
+		c.update(c.stepTunnel)
+	}
 }
 
-func (c *Client) move(ctx context.Context, id machine.ID, req discover.HomeRequest) {
-	asNewcomer := req.Offer.Given != nil && !c.servers.Network().Roster().HasFourthRules()
-	if asNewcomer && req.Identity != nil && c.keepsInvitation(ctx, id, req) {
-		return
-	}
-	answer, err := c.requestHome(ctx, req)
-	if errors.Is(err, discover.ErrUnknown) && req.Identity != nil {
-		req.Identity = nil // The council has forgotten it, so the client joins as a newcomer.
-		answer, err = c.requestHome(ctx, req)
-	}
-	c.update(func() {
-		f := failure(err)
-		switch {
-		case f == nil:
-			c.moved(*req.Offer, answer)
-			return
-		case f.Refused || f.Unknown:
-			c.dropSpare(*req.Offer)
-			c.noteRefusal(*req.Offer)
-			c.wg.Go(c.save)
-			f.Refused, f.RetryAfter = true, 0
-		case f.RetryAfter >= ladder.LongHint: // The voucher's rung has no home to give.
-			c.wallet.Climb.PutOff(c.servers.Epoch(), c.effortOf(*req.Offer))
-			c.needsMoreEffort = true
-		}
-		c.noteOffer(req)
-		c.step(machine.Done{ID: id, Failure: f})
-	})
-}
-
-// moved adopts a new identity, unless an earlier answer to the same voucher has done so.
-// It is called with the lock held.
-func (c *Client) moved(spent wallet.Spare, answer discover.Answer) {
-	w := c.wallet
-	adopted := w.Identity != nil && w.Identity.Seed == spent.Seed
-	if adopted || c.ctx.Err() != nil {
-		return // The voucher gives the same home when it is next offered.
-	}
-	c.dropSpare(spent)
-	w.Climb.Moved(c.servers.Epoch(), c.effortOf(spent))
-	w.Identity, w.SpareDue, c.needsMoreEffort = answer.Identity, c.nextSpareTime(), false
-	c.step(machine.Moved{Relays: wallet.Remember(answer.Relays)})
+func (c *Client) pingPortal(ctx context.Context) error {
+	_, err := c.tunnel.Time(ctx)
+	return err
 }

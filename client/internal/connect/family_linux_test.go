@@ -1,6 +1,7 @@
 package connect
 
 import (
+	"net"
 	"net/netip"
 	"net/url"
 	"os/exec"
@@ -8,9 +9,12 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
+	"example.com/hopscotch/client/internal/discover"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record/recordtest"
 )
 
 func TestAClientSaysThatItLacksIPv6(t *testing.T) {
@@ -23,8 +27,17 @@ func TestAClientSaysThatItLacksIPv6(t *testing.T) {
 			t.Skipf("needs ip, and IPv6: %s", out)
 		}
 	}
-	check := func(when string, h *host.Host, want bool) {
-		c := &Client{cfg: Config{Host: h}}
+	network := recordtest.New(recordtest.Roster(1, time.Now())).Network
+	check := func(when string, h *host.Host, want bool, reached ...net.Listener) {
+		c := &Client{cfg: Config{Host: h}, servers: discover.New(discover.Config{Host: h, Network: network})}
+		defer c.servers.Close()
+		for _, gateway := range reached {
+			conn, err := c.servers.Line().Dial(t.Context(), gateway.Addr().String())
+			if err != nil {
+				t.Fatal(err)
+			}
+			conn.Close()
+		}
 		if avoid := c.avoid([]uint8{1, 2, 3, 4, 5, 6, 7, 8}); slices.Contains(avoid, message.AvoidIPv6) != want {
 			t.Errorf("%s it avoids %v", when, avoid)
 		}
@@ -33,6 +46,15 @@ func TestAClientSaysThatItLacksIPv6(t *testing.T) {
 	run("ip link set lo up && ip address add 203.0.113.2 dev lo && ip route add default dev lo")
 	check("with only IPv4", nil, true)
 	check("behind a proxy", &host.Host{Proxy: &url.URL{Host: "127.0.0.1:1080"}}, false)
+	run("ip address add 3fff::1/48 dev lo nodad")
+	for addr, want := range map[string]bool{"[3fff::1]:0": false, "203.0.113.2:0": true, "[::1]:0": true} {
+		gateway, err := net.Listen("tcp", addr)
+		if err != nil {
+			t.Fatal(err)
+		}
+		check("with a narrow route, and a gateway at "+addr, nil, want, gateway)
+		gateway.Close()
+	}
 	run("ip address add 2001:db8:1::2 dev lo nodad && ip -6 route add local default dev lo")
 	check("with both", nil, false)
 	check("bound to IPv4", &host.Host{Bind: netip.MustParseAddr("203.0.113.2")}, true)

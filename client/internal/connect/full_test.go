@@ -39,7 +39,7 @@ func TestAClientTurnedAwayForEverNamesTheHomeThatItLeaves(t *testing.T) {
 	w.with(func() {
 		w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
 			var r message.HomeRequest
-			if req.Kind == message.KindHome && !isComplaint(req) && req.Decode(&r) == nil && w.homes[r.Identity] == 2 && r.From == nil {
+			if req.Kind == message.KindHome && req.Decode(&r) == nil && w.homes[r.Identity] == 2 && r.From == nil {
 				t.Error("it came as a newcomer")
 			}
 			return reply

@@ -6,16 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"example.com/hopscotch/client/internal/connect/machine"
-	"example.com/hopscotch/client/internal/discover"
 	"example.com/hopscotch/client/internal/wallet"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/line"
 	"example.com/hopscotch/internal/proto/ladder"
-	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 )
 
@@ -201,31 +198,6 @@ func (c *Client) keepAccepting() {
 			return
 		}
 	}
-}
-
-// successorWait is how long a move with an invitation waits to hear of a successor, beyond two round trips.
-const successorWait = 3 * time.Second
-
-// keepsInvitation ends a move, and reports true, if the home has a relay that was not tried or the council cannot be reached.
-// Members would put off any other such move, but before the fourth rules an invitation does not tell them which home is left.
-func (c *Client) keepsInvitation(ctx context.Context, id machine.ID, move discover.HomeRequest) bool {
-	// A complaint can fail for its portal's sake, which must not hold the client. A check-in fails only for the council's.
-	_, err := c.requestHome(ctx, discover.HomeRequest{Identity: move.Identity, Urgent: true})
-	if f := failure(err); f != nil && !f.Unknown && !f.Refused {
-		c.update(func() { c.step(machine.Done{ID: id, Failure: f}) })
-		return true
-	}
-	ctx, cancel := context.WithTimeout(ctx, 2*c.servers.Line().RTT()+successorWait)
-	defer cancel()
-	complaint := &message.Complaint{Time: time.Now(), Tried: move.Tried, Hasty: true}
-	answer, _ := c.requestHome(ctx, discover.HomeRequest{Identity: move.Identity, Complaint: complaint})
-	relays := wallet.Remember(answer.Relays)
-	if !slices.ContainsFunc(relays, func(r wallet.Relay) bool { return !slices.Contains(move.Tried, r.Key) }) {
-		return false
-	}
-	c.found(move.Identity, answer.Relays, false)
-	c.update(func() { c.step(machine.Done{ID: id, Failure: &machine.Failure{Reason: "your home has a new relay"}}) })
-	return true
 }
 
 // noteRefusal says why the council has refused a voucher, if that came in an invitation. The lock must be held.

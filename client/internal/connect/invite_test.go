@@ -135,7 +135,7 @@ func (w *world) answerCheckIns() {
 	known := maps.Clone(w.homes)
 	w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
 		var q message.HomeRequest
-		if req.Kind == message.KindHome && req.Decode(&q) == nil && q.Voucher == nil && q.Complaint == nil && known[q.Identity] == 0 {
+		if req.Kind == message.KindHome && req.Decode(&q) == nil && q.Voucher == nil && known[q.Identity] == 0 {
 			delete(w.homes, q.Identity)
 			return message.Decline(message.Unknown, "")
 		}

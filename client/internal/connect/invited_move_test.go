@@ -2,7 +2,6 @@ package connect_test
 
 import (
 	"testing"
-	"time"
 
 	"example.com/hopscotch/client/internal/wallet"
 	"example.com/hopscotch/internal/knownbug"
@@ -29,47 +28,47 @@ func TestAnInvitationTriesTheSuccessorFirst(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	invitation, d := w.invitedAndBlocked()
-	var spent bool
+	var decided bool
+	var homes int
 	w.with(func() {
-		w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
+		homes = len(w.homes)
+		w.member = func(id uint16, req *message.RawRequest, reply message.Reply) message.Reply {
 			var q message.HomeRequest
-			if req.Kind == message.KindHome && req.Decode(&q) == nil && q.Complaint == nil { // It has made up its mind.
-				w.relays[1][0].dead, spent = true, spent || q.Invited()
+			if req.Kind != message.KindHome || req.Decode(&q) != nil || q.Move == nil {
+				return reply
 			}
-			return reply
+			delete(w.homes, q.Identity) // The relay dies just before the move arrives.
+			w.relays[1][0].dead, decided = true, true
+			return w.asMember(id, req)
 		}
 	})
 	w.dial(w.openInvited(invitation, d))
+	w.wantHomes(homes)
 	w.with(func() {
-		if spent {
-			t.Error("the invitation was spent")
+		if !decided {
+			t.Error("it never asked to move, so this shows nothing")
 		}
 	})
 }
 
-func TestAnInvitationIsSpentThoughComplaintsGoUnanswered(t *testing.T) {
+func TestAnInvitationPaysForAMove(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	invitation, d := w.invitedAndBlocked()
-	var decided, dated bool
+	var named bool
 	w.with(func() {
 		w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
 			var q message.HomeRequest
-			switch {
-			case req.Kind != message.KindHome || req.Decode(&q) != nil:
-			case q.Complaint == nil:
-				l, said := q.Leaving()
-				decided, dated = true, dated || q.Invited() && said && len(l.Tried) == 0
-			case decided:
-				return message.Later(time.Second, "")
+			if req.Kind == message.KindHome && req.Decode(&q) == nil && q.Move != nil {
+				named = q.Voucher.Key == invitation.Voucher.Key && w.homes[*q.From] == 1 && q.Move.Relay == w.relays[1][0].Signer.Key()
 			}
 			return reply
 		}
 	})
 	w.dial(w.openInvited(invitation, d))
 	w.with(func() {
-		if !dated {
-			t.Error("the move had no time, or it named relays")
+		if !named {
+			t.Error("the move did not name the invitation, and what it left")
 		}
 	})
 }

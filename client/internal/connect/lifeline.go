@@ -59,7 +59,7 @@ func (c *Client) wantsPass() bool {
 	case held == nil:
 		return !c.view.Dormant
 	default:
-		return held.Week != pass.WeekOf(c.servers.Epoch()) && c.up()
+		return held.Week != pass.WeekOf(c.servers.Epoch()) && c.onRelay()
 	}
 }
 

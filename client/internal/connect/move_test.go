@@ -48,7 +48,7 @@ func TestVoidSparesAreNotTried(t *testing.T) {
 				}
 				w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
 					var q message.HomeRequest
-					isRedemption := req.Kind == message.KindHome && !isComplaint(req) && req.Decode(&q) == nil && q.Voucher != nil
+					isRedemption := req.Kind == message.KindHome && req.Decode(&q) == nil && q.Voucher != nil
 					if isRedemption && q.Voucher.Epoch < worldEpoch {
 						tried[q.Identity] = true
 					}

@@ -19,7 +19,7 @@ func TestAClientChecksInAfterTheTimeWasSetBack(t *testing.T) {
 	w.with(func() {
 		w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
 			var q message.HomeRequest
-			if req.Kind == message.KindHome && req.Decode(&q) == nil && q.Voucher == nil && q.Complaint == nil && w.homes[q.Identity] == 1 {
+			if req.Kind == message.KindHome && req.Decode(&q) == nil && q.Voucher == nil && w.homes[q.Identity] == 1 {
 				checkedIn.Store(true)
 			}
 			return reply

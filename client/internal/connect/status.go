@@ -17,8 +17,10 @@ type Status struct {
 	// Dormant goes with the phase Connected. Nothing has used the tunnel for a while, so the
 	// client has closed it and sends nothing. It reconnects when the tunnel is next wanted.
 	Dormant bool `json:"dormant,omitempty"`
-	// Lifeline says that the tunnel runs through one, while the client looks for a relay.
-	Lifeline bool `json:"lifeline,omitempty"`
+	// Lifeline says that the tunnel runs through a lifeline, which is slow, until the client has
+	// a relay again. The phase and its reason say why it has none, and are never Connected.
+	Lifeline   bool   `json:"lifeline,omitempty"`
+	NoLifeline string `json:"no_lifeline,omitempty"` // why one has turned the client away
 
 	PuzzleDone  float64       `json:"puzzle_done,omitempty"`    // from 0 to 1, while Solving
 	PuzzleLeft  time.Duration `json:"puzzle_left_ns,omitempty"` // an estimate
@@ -62,6 +64,7 @@ func (c *Client) currentStatus() Status {
 	if c.linkJudged {
 		s.Link, _ = c.servers.CheckLink(*c.cfg.Link)
 	}
+	s.Lifeline, s.NoLifeline = c.view.Lifeline, c.view.NoLifeline
 	s.Invitation, s.Private = c.status.Invitation, c.wallet.Private
 	s.TooOld = c.servers != nil && c.servers.Network().TooOld()
 	if skew := c.clock.Skew(); c.clock.IsSet() && skew.Abs() > time.Minute {
@@ -80,6 +83,6 @@ func failure(err error) *machine.Failure {
 	}
 	return &machine.Failure{
 		Reason: err.Error(), RetryAfter: lookup.DefaultHint,
-		Unknown: errors.Is(err, discover.ErrUnknown), Refused: errors.Is(err, discover.ErrRefused),
+		Unknown: errors.Is(err, discover.ErrUnknown), Refused: errors.Is(err, discover.ErrRefused), Stay: errors.Is(err, discover.ErrStay),
 	}
 }

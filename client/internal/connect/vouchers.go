@@ -70,9 +70,12 @@ func (c *Client) validSpares() (spares []wallet.Spare, efforts []int) {
 	return spares, efforts
 }
 
-// spare returns the voucher to spend next, or nil.
+// spare returns the voucher to spend next, or nil. One that may have been spent comes first, lest a move cost two.
 func (c *Client) spare() *wallet.Spare {
 	spares, efforts := c.validSpares()
+	if offered := c.offered(); offered != nil && slices.ContainsFunc(spares, func(s wallet.Spare) bool { return s.Seed == offered.Seed }) {
+		return offered
+	}
 	if i := c.wallet.Climb.Choose(c.servers.Epoch(), efforts); i >= 0 {
 		return &spares[i]
 	}
@@ -86,7 +89,7 @@ func (c *Client) dropSpare(spent wallet.Spare) {
 
 // userIsWaiting reports whether the user is offline for lack of a voucher, or of one with more effort.
 func (c *Client) userIsWaiting() bool {
-	return c.view.NeedsVoucher || (c.needsMoreEffort && !c.up() && !c.view.Dormant)
+	return c.view.NeedsVoucher || (c.needsMoreEffort && !c.view.Dormant)
 }
 
 // anyoneIsWaiting reports whether that is so, or the user is waiting to invite a friend.
@@ -102,7 +105,7 @@ func (c *Client) wantedEffort() int {
 	case c.invitationEffort > 0 && c.spareToGive(c.invitationEffort) == nil:
 		return c.invitationEffort
 	case c.wallet.Private, c.servers.Network().TooOld(): // It has no use for spares.
-	case (c.up() || c.view.Dormant) && !c.clock.Now().Before(c.wallet.SpareDue) && !c.waitsForCharger():
+	case (c.onRelay() || c.view.Dormant) && !c.clock.Now().Before(c.wallet.SpareDue) && !c.waitsForCharger():
 		return climb.NextSpare(epoch, efforts)
 	}
 	return 0

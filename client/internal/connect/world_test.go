@@ -1,6 +1,7 @@
 package connect_test
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"io"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/client/internal/connect"
+	"example.com/hopscotch/client/internal/connect/machine"
 	"example.com/hopscotch/client/internal/discover"
 	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/carrier/carriertest"
@@ -23,6 +25,7 @@ import (
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/hosttest"
 	"example.com/hopscotch/internal/limit/admission"
+	"example.com/hopscotch/internal/proto/fact"
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/keyspace/placement"
 	"example.com/hopscotch/internal/proto/message"
@@ -31,6 +34,7 @@ import (
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/record/recordtest"
 	"example.com/hopscotch/internal/proto/timebound"
+	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/server/puzzlecheck"
 	"example.com/hopscotch/internal/tunnel"
@@ -77,9 +81,10 @@ type world struct {
 type relay struct {
 	longUp bool // it acts as if it had started before any dialer's timestamp
 	*recordtest.Relay
-	key  *carrier.Key
-	stop context.CancelFunc
-	dead bool
+	key     *carrier.Key
+	stop    context.CancelFunc
+	dead    bool
+	watched time.Time // since when
 }
 
 func newWorld(t *testing.T) *world {
@@ -285,9 +290,6 @@ func (w *world) asMember(id uint16, req *message.RawRequest) message.Reply {
 		return message.Answer(new(seed.Signer().Sign(v.Voucher.Statement(network))))
 
 	case message.KindHome:
-		if isComplaint(req) {
-			break
-		}
 		var r message.HomeRequest
 		req.Decode(&r)
 		if r.Verify(network) != nil || r.Voucher != nil && !w.honours(r.Voucher) {
@@ -296,32 +298,60 @@ func (w *world) asMember(id uint16, req *message.RawRequest) message.Reply {
 		if r.Voucher == nil && w.homes[r.Identity] == 0 {
 			return message.Decline(message.Unknown, "")
 		}
+		if r.Move != nil && w.homes[r.Identity] == 0 && w.homes[*r.From] != 0 && r.Move.Reason != message.ForVacancy {
+			if w.inService(w.homes[*r.From]).Signer.Key() != r.Move.Relay {
+				return message.Answer(&message.Decision{Result: message.Stay})
+			}
+		}
 		return message.Answer(w.redeem(id, &r))
+
+	case message.KindQuestion:
+		var q message.Question
+		if req.Decode(&q); q.Verify(network) != nil || w.homes[q.Identity] == 0 {
+			return message.Decline(message.Unknown, "")
+		}
+		h := w.homes[q.Identity]
+		r := w.inService(h)
+		return (&message.Standing{Fact: w.factOf(r), Relay: r.Signer.Key(), Record: w.records[h][len(w.records[h])-1]}).Reply()
 	}
-	homeRequest := new(message.HomeRequest)
-	req.Decode(homeRequest)
-	h := w.homes[homeRequest.Complainant()]
-	last := w.relays[h][len(w.relays[h])-1]
-	blocked := !last.dead && slices.Contains(homeRequest.Complaint.Tried, last.Signer.Key())
-	steady := time.Since(w.portalRestarted) > 3*time.Second
-	pays := homeRequest.Voucher != nil && w.honours(homeRequest.Voucher)
-	switch {
-	case pays && (w.homes[homeRequest.Identity] != 0 || blocked && steady):
-		return message.Answer(w.redeem(id, homeRequest))
-	case blocked && steady:
-		return message.Answer(&message.Decision{Result: message.Blocked})
-	case blocked:
-		return message.Answer(&message.Decision{Result: message.Alive})
-	case last.dead:
-		w.seat(h)
-	}
-	return message.Answer(&message.Decision{Result: message.Refilled, Records: w.records[h]})
+	return message.Decline(message.Refused, "")
 }
 
-func isComplaint(req *message.RawRequest) bool {
-	var homeRequest message.HomeRequest
-	return req.Kind == message.KindHome && req.Decode(&homeRequest) == nil && homeRequest.Complaint != nil
+// inService returns a home's relay, and first replaces it if it is dead.
+func (w *world) inService(home uint64) *relay {
+	if relays := w.relays[home]; relays[len(relays)-1].dead {
+		w.seat(home)
+	}
+	return w.relays[home][len(w.relays[home])-1]
 }
+
+// factOf says that a relay has served since it was first asked about, or since a while after its portal restarted.
+func (w *world) factOf(r *relay) *fact.Signed {
+	now := time.Now()
+	r.watched = cmp.Or(r.watched, now)
+	since := machine.Latest(r.watched, w.portalRestarted.Add(3*time.Second))
+	claim := fact.Claim{Relay: r.Signer.Key(), State: fact.Serving, Said: now, Since: since, Carrying: since, Heard: now, Gap: timing.Beat}
+	if now.Before(since) {
+		claim.State = fact.Unsure
+	}
+	return new(claim.Sign(w.council.ID(), recordtest.Seed("portal").Signer()))
+}
+
+func isQuestion(req *message.RawRequest) bool { return req.Kind == message.KindQuestion }
+
+// amending returns a world.member that changes the answer to every question.
+func amending(change func(*message.Standing)) func(uint16, *message.RawRequest, message.Reply) message.Reply {
+	return func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
+		var s message.Standing
+		if !isQuestion(req) || reply.Decode(&s) != nil {
+			return reply
+		}
+		change(&s)
+		return s.Reply()
+	}
+}
+
+func vacant(s *message.Standing) { *s = message.Standing{Prospect: message.NoneWillCome} }
 
 func (w *world) redeem(member uint16, homeRequest *message.HomeRequest) *message.Decision {
 	network, dealer := w.council.ID(), w.council.Dealer()

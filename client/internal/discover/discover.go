@@ -71,6 +71,8 @@ type Client struct {
 
 	farReplicas atomic.Bool // the last Lookup that heard a replica did so only in its last round
 
+	panel atomic.Pointer[panel] // of the last question to all members
+
 	headers [2]atomic.Pointer[keyspace.Epoch] // the last fetched for an even epoch, and for an odd one
 	shard   atomic.Pointer[keyspace.Shard]    // the last fetched
 

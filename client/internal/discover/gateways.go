@@ -29,7 +29,10 @@ const (
 
 // A Tunnel reaches the gateways through the client's relay, hidden from the censor.
 type Tunnel interface {
+	// Up reports whether it runs through a relay that is not in doubt.
 	Up() bool
+	// OnLifeline reports whether it runs through a lifeline, which is slow, and so is a last resort.
+	OnLifeline() bool
 	Dial(ctx context.Context, addr string) (net.Conn, error)
 }
 
@@ -203,7 +206,7 @@ func (g *Gateways) paths() []path { return g.pathsTo(maxGateways, false) }
 // hidden, and otherwise directly, after the guards through any tunnel. One that is bypassed keeps its place,
 // and is dialled before the tunnel is tried. The censor may leave no way to it but that.
 func (g *Gateways) pathsTo(n int, hidden bool) []path {
-	tunnelUp := g.tunnelUp()
+	tunnelUp, lastResort := g.tunnelUp(), !hidden && g.tunnel != nil && g.tunnel.OnLifeline()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.setRoutes(g.list())
@@ -218,6 +221,11 @@ func (g *Gateways) pathsTo(n int, hidden bool) []path {
 		}
 		if !hidden {
 			direct = append(direct, r.direct)
+		}
+	}
+	if lastResort { // It shows the client's address to none of them, so any may be tried.
+		for _, r := range slices.Backward(g.routes[max(0, len(g.routes)-n):]) {
+			direct = append(direct, r.tunnelled)
 		}
 	}
 	return append(first, direct...)

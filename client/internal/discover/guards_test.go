@@ -23,7 +23,8 @@ import (
 // An openTunnel reaches every gateway, unless it refuses.
 type openTunnel struct{ refuses atomic.Bool }
 
-func (t *openTunnel) Up() bool { return true }
+func (t *openTunnel) Up() bool         { return true }
+func (t *openTunnel) OnLifeline() bool { return false }
 
 func (t *openTunnel) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	if t.refuses.Load() {
@@ -79,7 +80,8 @@ type narrowTunnel struct {
 	forges bool
 }
 
-func (*narrowTunnel) Up() bool { return true }
+func (*narrowTunnel) Up() bool         { return true }
+func (*narrowTunnel) OnLifeline() bool { return false }
 
 func (t *narrowTunnel) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	if strings.HasSuffix(t.only, addr) {
@@ -171,7 +173,8 @@ func (w *world) connectedBy(t *testing.T, tunnel Tunnel) *sync.Map {
 // A busyTunnel is honest, and leads to gateways that are overloaded until they are let be.
 type busyTunnel struct{ over atomic.Bool }
 
-func (*busyTunnel) Up() bool { return true }
+func (*busyTunnel) Up() bool         { return true }
+func (*busyTunnel) OnLifeline() bool { return false }
 
 func (t *busyTunnel) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	if t.over.Load() {

@@ -1,7 +1,9 @@
 package discover
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -24,68 +26,81 @@ const usualCouncilDelay = 700 * time.Millisecond
 type HomeRequest struct {
 	Identity *wallet.Identity
 	Offer    *wallet.Spare
-	Avoid    []uint8      // the carriers that a new home should preferably not use, the worst first
-	Full     []record.Key // the relays that are being left for lack of room, which is no evidence of a block
-	Tried    []record.Key // for a move with no Complaint: see message.Leaving
-	Insists  bool
-	Urgent   bool // for a check-in: the client has no working relay
-	// Complaint says that the Identity's relays do not work. The Offer is then spent only
-	// if the home has no other relay to give. Its Time is by time.Now, and is converted
-	// to the network's time when sent.
-	Complaint *message.Complaint
+	Avoid    []uint8 // the carriers that a new home should preferably not use, the worst first
+	// These are for a move: see message.Move.
+	Relay  record.Key
+	Reason message.Reason
+}
+
+// ErrStay says that a move was not made, since the home has another relay or is due one.
+var ErrStay = errors.New("your home is getting a new relay")
+
+// Shown are the registrations that came with an answer of the council's.
+type Shown struct {
+	Records [][]byte        // unverified
+	Relays  []record.Relay  // those of them that are genuine and live, and open
+	Sealed  []record.Key    // the relays of those that do not open
+	Epoch   *keyspace.Epoch // against which they were verified; nil if there are none
+	Judged  time.Time       // when they were verified, by time.Now
 }
 
 // An Answer is the council's answer to a HomeRequest.
 type Answer struct {
-	Result   message.CheckResult // HasHome if there is an Identity
-	Identity *wallet.Identity    // the one that the Offer bought; after a check-in, the caller's own
-	Records  [][]byte            // the registrations that came with it, unverified
-	Relays   []record.Relay      // those of them that are genuine and live
-	Epoch    *keyspace.Epoch     // against which they were verified; nil if there are none
-	Judged   time.Time           // when they were verified, by time.Now
+	Identity *wallet.Identity // the one that the Offer bought; after a check-in, the caller's own
+	Shown
 }
 
-// RequestHome sends a home request. Any relays that came back are returned even with an error.
-// Unless it carries a complaint, it returns either an Identity or an error.
+// RequestHome sends a home request, and returns either an Identity or an error.
 //
-// An offer cannot be taken back. If ctx ends first the voucher may be spent all the
-// same, and then gives its home whenever it is next offered.
+// An offer cannot be taken back. If it fails or ctx ends, the voucher may be spent all the
+// same, and then gives its home whenever it is next offered, or its key checks in.
 func (c *Client) RequestHome(ctx context.Context, req HomeRequest) (Answer, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	wantsRelays := req.Offer != nil || req.Complaint != nil
-	// Relays are verified against the epoch's header, so that is fetched at the same time.
-	guessedEpoch, headerFetched := c.Epoch(), make(chan struct{})
-	fetching := wantsRelays && c.gateways.start(func() {
-		defer close(headerFetched)
-		c.Header(ctx, guessedEpoch)
-	})
-
+	verify := c.verifier(ctx, req.Offer != nil)
 	t := c.newHomeTally(req)
 	err := c.askCouncil(ctx, t.roster, councilQuery{
-		timing:  timing{usual: usualCouncilDelay, most: message.MaxDeadline, urgent: wantsRelays || req.Urgent},
+		timing:  timing{usual: usualCouncilDelay, most: message.MaxDeadline, urgent: req.Offer != nil},
 		request: func() message.Request { return t.request(c.clock.Now()) },
 		take:    t.take,
 		missing: t.missing,
 	})
-	answer, home := Answer{Records: t.successors}, req.Identity
-	answer.Result, _ = t.result()
-	if t.certified != nil {
-		t.certified.CheckedIn = c.Epoch()
-		answer, home = Answer{Result: message.HasHome, Identity: t.certified, Records: t.records}, t.certified
+	if t.certified == nil {
+		return Answer{}, cmp.Or(err, ErrStay)
 	}
-	if len(answer.Records) == 0 {
-		return answer, err
+	t.certified.CheckedIn = c.Epoch()
+	return Answer{t.certified, verify(t.certified, t.records)}, nil
+}
+
+// verifier returns a function that verifies a home's registrations. That takes the
+// epoch's header, so if any are expected it begins to fetch that at once.
+func (c *Client) verifier(ctx context.Context, expected bool) func(*wallet.Identity, [][]byte) Shown {
+	guessedEpoch, headerFetched := c.Epoch(), make(chan struct{})
+	fetching := expected && c.gateways.start(func() {
+		defer close(headerFetched)
+		c.Header(ctx, guessedEpoch)
+	})
+	return func(id *wallet.Identity, records [][]byte) Shown {
+		s := Shown{Records: records}
+		if len(records) == 0 {
+			return s
+		}
+		if fetching && c.Epoch() == guessedEpoch { // The council's replies may have corrected the clock.
+			<-headerFetched
+		}
+		if s.Epoch, _ = c.Header(ctx, c.Epoch()); s.Epoch == nil {
+			return s
+		}
+		s.Judged = time.Now()
+		for _, entry := range lookup.Merge(c.network, s.Epoch.Number(), s.Epoch.RegionSecret(id.Home.Secret).Region(), records, c.clock.Span()) {
+			if relay, err := entry.Open(id.Key); err == nil {
+				s.Relays = append(s.Relays, relay)
+			} else {
+				s.Sealed = append(s.Sealed, entry.Grant().Relay)
+			}
+		}
+		return s
 	}
-	if fetching && c.Epoch() == guessedEpoch { // The council's replies may have corrected the clock.
-		<-headerFetched
-	}
-	if answer.Epoch, _ = c.Header(ctx, c.Epoch()); answer.Epoch != nil {
-		region := answer.Epoch.RegionSecret(home.Home.Secret).Region()
-		answer.Judged = time.Now()
-		answer.Relays = unseal(home, lookup.Merge(c.network, answer.Epoch.Number(), region, answer.Records, c.clock.Span()))
-	}
-	return answer, err
 }
 
 // A homeTally collects members' answers to one home request.
@@ -96,8 +111,7 @@ type homeTally struct {
 	seed    record.Seed // of the identity that the home request is for
 	box     record.Box
 
-	results    map[uint16]message.CheckResult // by member; all but HasHome
-	successors [][]byte                       // the records that came with those
+	stay map[uint16]bool // the members that said so
 
 	parts     map[version][]bls.Partial // partial signatures, which combine into the home's key
 	records   [][]byte                  // that came with those
@@ -113,7 +127,7 @@ type version struct {
 func (c *Client) newHomeTally(req HomeRequest) *homeTally {
 	t := &homeTally{
 		req: req, network: c.network.ID(), roster: c.network.Roster(),
-		results: map[uint16]message.CheckResult{}, parts: map[version][]bls.Partial{},
+		stay: map[uint16]bool{}, parts: map[version][]bls.Partial{},
 	}
 	if req.Offer != nil {
 		t.seed = req.Offer.Seed
@@ -124,68 +138,39 @@ func (c *Client) newHomeTally(req HomeRequest) *homeTally {
 	return t
 }
 
-// request signs the home request. With an offer the voucher's key signs, and so does the
-// identity that is being left. An invitation's voucher signs in the place of that identity,
-// unless there is one and the council's rules let both sign.
+// request signs the home request. With an offer the voucher's key signs, and so does the identity that
+// is being left. An invitation's voucher signs in the place of that identity, or beside it if there is one.
 func (t *homeTally) request(now time.Time) message.Request {
 	m := message.HomeRequest{Epoch: t.roster.Params.EpochAt(now), ReplyKey: t.box.Key(), Avoid: t.req.Avoid}
-	m.SetFull(t.req.Full)
 	var from *record.Signer
-	if t.req.Offer != nil {
-		m.Voucher = &t.req.Offer.Voucher
-		if given := t.req.Offer.Given; given != nil && t.req.Identity != nil && t.roster.HasFourthRules() {
-			from = new(t.req.Identity.Seed.Signer())
-			m.SetFull(t.req.Full[:min(len(t.req.Full), message.MaxFullWithGift)])
-			m.SetLeaving(t.leaving(now))
-			m.SetGift(t.network, given.Signer(), t.seed.Signer().Key())
-		} else if given != nil {
-			from = new(given.Signer())
-			if t.req.Identity != nil { // Members are not told which home it leaves, so only the time is of use.
-				m.SetLeaving(message.Leaving{Time: now})
+	if offer := t.req.Offer; offer != nil {
+		switch m.Voucher = &offer.Voucher; {
+		case t.moves():
+			from, m.Move = new(t.req.Identity.Seed.Signer()), &message.Move{Time: now, Relay: t.req.Relay, Reason: t.req.Reason}
+			if offer.Given != nil {
+				m.SetGift(t.network, offer.Given.Signer(), t.seed.Signer().Key())
 			}
-		} else if t.req.Identity != nil {
-			from = new(t.req.Identity.Seed.Signer())
-			if t.req.Complaint == nil {
-				m.SetLeaving(t.leaving(now))
-			}
+		case offer.Given != nil:
+			from = new(offer.Given.Signer())
 		}
-	}
-	if t.req.Complaint != nil {
-		m.Complaint = new(*t.req.Complaint)
-		m.Complaint.Time = now.Add(-time.Since(m.Complaint.Time))
 	}
 	m.Sign(t.network, t.seed.Signer(), from)
 	return &m
 }
 
-func (t *homeTally) leaving(now time.Time) message.Leaving {
-	l := message.Leaving{Time: now, Insists: t.req.Insists}
-	for _, relay := range t.req.Tried {
-		l.Tried = append(l.Tried, message.Short(relay))
-	}
-	return l
-}
-
-// mayGetHome reports whether a home is a possible answer.
-func (t *homeTally) mayGetHome() bool { return t.req.Complaint == nil || t.req.Offer != nil }
+func (t *homeTally) moves() bool { return t.req.Offer != nil && t.req.Identity != nil }
 
 // take is councilQuery.take. A member that gave no home is asked again, since it
 // may have answered just before the voucher was spent.
 func (t *homeTally) take(m record.Member, reply message.Reply) bool {
 	var decision message.Decision
-	switch {
-	case reply.Decode(&decision) != nil:
-		return false
-	case decision.Result == message.HasHome:
-		return t.mayGetHome() && t.takeHome(m, &decision)
-	case t.req.Complaint == nil: // Only a complaint can have any other result.
+	if reply.Decode(&decision) != nil {
 		return false
 	}
-	t.results[m.ID] = decision.Result
-	if decision.Result == message.Refilled {
-		t.successors = append(t.successors, decision.Records...)
+	if decision.Result == message.Stay && t.moves() {
+		t.stay[m.ID] = true
 	}
-	return !t.mayGetHome()
+	return decision.Result == message.HasHome && t.takeHome(m, &decision)
 }
 
 func (t *homeTally) takeHome(m record.Member, got *message.Decision) bool {
@@ -197,7 +182,7 @@ func (t *homeTally) takeHome(m record.Member, got *message.Decision) bool {
 	if err != nil || len(got.Sharing) == 0 {
 		return false
 	}
-	delete(t.results, m.ID)
+	delete(t.stay, m.ID)
 	v := version{got.Home, string(wire.Marshal(&got.Sharing))}
 	t.parts[v] = append(t.parts[v], bls.Partial{Member: m.ID, Value: part})
 	if len(t.parts[v]) < int(t.roster.Threshold) {
@@ -222,36 +207,9 @@ func (t *homeTally) missing(rounds int, _ bool) int {
 	}
 	// If some gave a home and others did not, the voucher has just been spent, or one is lying.
 	worthSecondRound := parts > 0 && rounds == 1
-	switch _, agreed := t.result(); {
-	case t.certified != nil, agreed && !worthSecondRound:
+	if t.certified != nil || len(t.stay) >= t.roster.HonestAmong() && !worthSecondRound {
 		return 0
-	case t.mayGetHome():
-		// A threshold by this roster makes no key if the council has grown since, so this is never 0.
-		return max(1, int(t.roster.Threshold)-parts)
 	}
-	return t.roster.HonestAmong()
-}
-
-// result returns the check result to act on, and whether enough members agree on it
-// to include an honest one. So hostile members can neither make a client give up its
-// relay, nor keep it from doing so.
-func (t *homeTally) result() (_ message.CheckResult, agreed bool) {
-	found, honest := map[message.CheckResult]int{}, t.roster.HonestAmong()
-	for _, result := range t.results {
-		found[result]++
-	}
-	switch {
-	case found[message.Refilled] >= honest:
-		return message.Refilled, true
-	case found[message.Blocked] >= honest:
-		return message.Blocked, true
-	case found[message.Stalled] >= honest:
-		return message.Stalled, true
-	case found[message.Alive]+found[message.Blocked] >= honest:
-		return message.Alive, true
-	case found[message.Vacant] >= honest:
-		return message.Vacant, true
-	}
-	// Each of these says that no relay is known to work, and Unheard is the weakest of them.
-	return message.Unheard, found[message.Vacant]+found[message.Unheard]+found[message.Stalled] >= honest
+	// A threshold by this roster makes no key if the council has grown since, so this is never 0.
+	return max(1, int(t.roster.Threshold)-parts)
 }

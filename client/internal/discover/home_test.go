@@ -6,7 +6,6 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -280,93 +279,6 @@ func BenchmarkNewHome(b *testing.B) {
 	b.ReportMetric(float64(len(raw)), "registration-B")
 }
 
-func TestAResultOfALaterRevisionIsNotActedOn(t *testing.T) {
-	roster := recordtest.Roster(4, time.Now())
-	answers := &homeTally{roster: &roster, results: map[uint16]message.CheckResult{1: 200, 2: 200, 3: 200, 4: 200}}
-	if got, agreed := answers.result(); agreed {
-		t.Error("it was taken for", got)
-	}
-}
-
-// Whatever two liars of seven say, a check result stands only if an honest member bears it out.
-func TestLiarsAloneSettleNoResult(t *testing.T) {
-	results := []message.CheckResult{message.Alive, message.Blocked, message.Refilled, message.Vacant, message.Unheard, message.Stalled}
-	weaker := map[message.CheckResult]message.CheckResult{message.Blocked: message.Alive, message.Vacant: message.Unheard, message.Stalled: message.Unheard}
-	roster := recordtest.Roster(7, time.Now())
-	for _, truth := range results {
-		for _, one := range results {
-			for _, other := range results {
-				answers := &homeTally{roster: &roster, results: map[uint16]message.CheckResult{1: one, 2: other}}
-				for honest := range uint16(3) {
-					answers.results[3+honest] = truth
-					got, agreed := answers.result()
-					implied, hasWeaker := weaker[truth]
-					if borneOut := got == truth || hasWeaker && got == implied; agreed && !borneOut || !agreed && honest == 2 {
-						t.Errorf("liars say %v and %v, and %d honest say %v: got %v, agreed %v", one, other, honest+1, truth, got, agreed)
-					}
-				}
-			}
-		}
-	}
-}
-
-func TestAMoveCarriesItsFullRelaysToTheCouncil(t *testing.T) {
-	w := newWorld(t, 4, 1)
-	full := make([]record.Key, record.Seats)
-	for i := range full {
-		full[i][0] = byte(i + 1)
-	}
-	sent := w.client.newHomeTally(HomeRequest{Identity: &wallet.Identity{Seed: identity}, Full: full}).request(time.Now())
-	var got message.HomeRequest
-	if err := wire.Unmarshal(wire.Marshal(sent), &got); err != nil || got.Verify(w.ID()) != nil || !slices.Equal(got.Full(), full) {
-		t.Fatalf("a member reads %v: %v", got.Full(), err)
-	}
-	if got.SetFull(full[:1]); got.Verify(w.ID()) == nil {
-		t.Error("the list is not signed")
-	}
-}
-
-func TestTheLargestMoveReachesTheCouncil(t *testing.T) {
-	w, now := newWorld(t, 4, 1), time.Now().Truncate(time.Millisecond)
-	keys := make([]record.Key, message.MaxTried)
-	keys[message.MaxTried-1][0] = 1
-	for _, full := range [][]record.Key{nil, keys[:record.Seats]} {
-		req := HomeRequest{Identity: &wallet.Identity{Seed: identity}, Offer: new(wallet.Spare), Full: full, Tried: keys, Insists: full == nil}
-		var got message.HomeRequest
-		err := wire.Unmarshal(wire.Marshal(w.client.newHomeTally(req).request(now)), &got)
-		l, ok := got.Leaving()
-		if err != nil || !ok || !slices.Equal(got.Full(), full) || !l.Time.Equal(now) || l.Insists != req.Insists ||
-			len(l.Tried) != len(keys) || l.Tried[len(keys)-1] != (message.ShortKey{1}) {
-			t.Fatalf("a member reads %v and %+v: %v", got.Full(), l, err)
-		}
-		for whole := got.Extension; len(whole) > 0; {
-			whole = whole[:len(whole)-1]
-			if _, ok := (&message.HomeRequest{Extension: whole}).Leaving(); ok {
-				t.Errorf("it reads one of %d bytes", len(whole))
-			}
-		}
-	}
-}
-
-// Members that lack the fourth rules would refuse a gift, and the client would throw the invitation away.
-func TestAnInvitedMoveNamesItsHome(t *testing.T) {
-	w, keys := newWorld(t, 4, 1), make([]record.Key, message.MaxTried)
-	given := record.NewSeed()
-	offer := &wallet.Spare{Seed: record.NewSeed(), Voucher: record.Voucher{Key: given.Signer().Key()}, Given: &given}
-	for rules, from := range map[record.Extension]record.Seed{record.ThirdRules: given, record.FourthRules: identity} {
-		tally := w.client.newHomeTally(HomeRequest{Identity: &wallet.Identity{Seed: identity}, Offer: offer, Full: keys, Tried: keys})
-		tally.roster = new(*tally.roster)
-		tally.roster.Extension = rules
-		var got message.HomeRequest
-		if err := wire.Unmarshal(wire.Marshal(tally.request(time.Now())), &got); err != nil || got.Verify(tally.network) != nil {
-			t.Fatalf("under rules %x a member refuses the largest move: %v", rules, err)
-		}
-		if l, _ := got.Leaving(); *got.From != from.Signer().Key() || (len(l.Tried) == len(keys)) != (from == identity) {
-			t.Errorf("under rules %x it is from %v, and has tried %d", rules, got.From, len(l.Tried))
-		}
-	}
-}
-
 // A member that is a block behind denies an identity that the rest have just confirmed. The caller would discard it.
 func TestOnlyAThresholdCanDenyAnIdentity(t *testing.T) {
 	t.Parallel()
@@ -376,6 +288,38 @@ func TestOnlyAThresholdCanDenyAnIdentity(t *testing.T) {
 		answer, err := w.client.RequestHome(t.Context(), HomeRequest{Identity: &wallet.Identity{Seed: identity}})
 		if errors.Is(err, ErrUnknown) != (deniers == 5) || errors.Is(err, ErrRefused) || (answer.Identity != nil) != (deniers == 1) {
 			t.Errorf("%d of 7 deny it: got %v, %v", deniers, answer.Identity, err)
+		}
+	}
+}
+
+func TestAMoveNamesWhatItLeaves(t *testing.T) {
+	w, now, own, given := newWorld(t, 4, 1), time.Now().Truncate(time.Millisecond), record.NewSeed(), record.NewSeed()
+	for _, offer := range []wallet.Spare{
+		{Seed: own, Voucher: record.Voucher{Key: own.Signer().Key()}},
+		{Seed: own, Voucher: record.Voucher{Key: given.Signer().Key()}, Given: &given},
+	} {
+		req := HomeRequest{Identity: &wallet.Identity{Seed: identity}, Offer: &offer, Relay: record.Key{1}, Reason: message.ForRoom}
+		var got message.HomeRequest
+		if err := wire.Unmarshal(wire.Marshal(w.client.newHomeTally(req).request(now)), &got); err != nil || got.Verify(w.ID()) != nil {
+			t.Fatalf("a member refuses it: %v", err)
+		}
+		if m := got.Move; *got.From != identity.Signer().Key() || !m.Time.Equal(now) || m.Relay != req.Relay || m.Reason != req.Reason {
+			t.Errorf("a member reads %+v, from %v", m, got.From)
+		}
+	}
+}
+
+func TestLiarsAloneCannotStopAMove(t *testing.T) {
+	for staying, want := range map[uint16]error{2: nil, 7: ErrStay} {
+		w := newWorld(t, 7, 1)
+		w.answer = func(c recordtest.Council, member uint16) *message.Decision {
+			if member <= staying {
+				return &message.Decision{Result: message.Stay}
+			}
+			return honest(c, member)
+		}
+		if _, err := w.client.RequestHome(t.Context(), HomeRequest{Identity: new(wallet.Identity), Offer: &wallet.Spare{Seed: identity}}); err != want {
+			t.Errorf("%d of 7 say to stay: got %v", staying, err)
 		}
 	}
 }

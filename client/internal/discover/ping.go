@@ -3,40 +3,45 @@ package discover
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/line"
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
 )
 
-// Ping has a gateway send something over the line, for its meter to hear. It is for a client whose relay has failed.
-func (c *Client) Ping(ctx context.Context) { c.gateways.ping(ctx) }
+// Ping returns nil once a gateway has answered, which shows that the line works. It is for a client whose relay has failed.
+func (c *Client) Ping(ctx context.Context) error { return c.gateways.ping(ctx) }
 
-// ping asks one gateway after another, for as long as the line is silent. It keeps to fixed times and
-// direct paths, so that neither the relay nor a hostile gateway can prolong the silence.
-func (g *Gateways) ping(ctx context.Context) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+// ping asks one gateway after another, for as long as the line is silent. It keeps to fixed times and direct paths,
+// so that neither the relay nor a hostile gateway can prolong the silence. One that ignores it loses its place.
+func (g *Gateways) ping(ctx context.Context) error {
+	answered := errors.New("a gateway has answered")
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
 	began, gap := time.Now(), g.line.Read().PingGap()
-	for _, p := range g.pathsTo(line.Pings, false) {
-		if !p.isDirect() {
-			continue
-		}
+	direct := slices.DeleteFunc(g.pathsTo(line.Pings, false), func(p path) bool { return !p.isDirect() })
+	for _, p := range direct {
 		g.start(func() {
 			_, err := p.Ask(ctx, &message.Ping{})
-			if _, busy := errors.AsType[*gatewayhttp.BusyError](err); err == nil || busy {
+			if busy, ok := errors.AsType[*gatewayhttp.BusyError](err); (err == nil || ok && !busy.Unproven) && ctx.Err() == nil {
 				g.line.Note() // The answer may be too short to count by itself.
-				cancel()
+				g.reorder(false, p.route.gateway.URL, 0)
+				end(answered)
 			}
 		})
-		if !host.Sleep(ctx, gap) {
-			return
-		}
-		if g.line.Read().Heard.After(began) {
+		if !host.Sleep(ctx, gap) || g.line.Read().Heard.After(began) {
 			break
 		}
 	}
-	host.Sleep(ctx, line.Patience(g.line.RTT()))
+	if host.Sleep(ctx, line.Patience(g.line.RTT())); context.Cause(ctx) == answered {
+		return nil
+	}
+	if r := g.line.Read(); len(direct) > 0 && r.Heard.Sub(began) > r.PingLimit() {
+		g.reorder(false, direct[0].route.gateway.URL, record.MaxGateways)
+	}
+	return &RetryError{Cause: Offline}
 }

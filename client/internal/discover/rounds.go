@@ -30,6 +30,8 @@ type round struct {
 	epoch   uint32 // whose directory lists them, if they are replicas
 	want    int    // how many replies the gateway should wait for
 	timing  timing
+	// mayBeSilent says that the servers' silence is not to be held against the gateway, even in the first round.
+	mayBeSilent bool
 
 	// Its outcome.
 	bytes     int  // of the requests and their answers
@@ -77,7 +79,7 @@ func (c *Client) sendRound(ctx context.Context, r *round, take func(int, message
 		// Any server can say at once that it is busy, so it takes most of them to end the query.
 		r.delivered = r.delivered || 2*busy <= len(r.servers)
 		// Later rounds ask servers that were silent before, so silence is not held against the gateway.
-		if genuine || r.number > 0 && r.delivered {
+		if genuine || (r.number > 0 || r.mayBeSilent) && r.delivered {
 			return nil
 		}
 		return failure

@@ -99,7 +99,8 @@ type parkingCase struct {
 // A refusedTunnel is up, but no gateway takes a connection from its portal.
 type refusedTunnel struct{}
 
-func (refusedTunnel) Up() bool { return true }
+func (refusedTunnel) Up() bool         { return true }
+func (refusedTunnel) OnLifeline() bool { return false }
 
 func (refusedTunnel) Dial(ctx context.Context, _ string) (net.Conn, error) {
 	host.Sleep(ctx, 100*time.Millisecond)
@@ -146,7 +147,8 @@ func TestALookupGetsPastOneSlowGatewayAndSixBlocked(t *testing.T) {
 // A muteTunnel is up, but its portal reaches no gateway, and does not say so.
 type muteTunnel struct{}
 
-func (muteTunnel) Up() bool { return true }
+func (muteTunnel) Up() bool         { return true }
+func (muteTunnel) OnLifeline() bool { return false }
 
 func (muteTunnel) Dial(ctx context.Context, _ string) (net.Conn, error) {
 	<-ctx.Done()

@@ -33,6 +33,7 @@ type Wallet struct {
 
 	Identity *Identity
 	Spares   []Spare
+	Offered  record.Key // of the spare that was last sent in a move, until it is known to be unspent
 	Puzzle   *Puzzle
 	Pass     *pass.Held // for the lifelines
 	// SpareDue is when to begin the next puzzle. It is random, so that the
@@ -98,10 +99,18 @@ func (id *Identity) tag() record.Hash {
 
 // Paths are the relays that a client knows, and the carriers that have failed it.
 type Paths struct {
-	Relays      []Relay   // of its home, the last that worked first
-	Former      *Relay    // the one that it left at its last move
-	FormerUntil time.Time // when to stop trying that
-	Failures    reach.Log // the carriers of the relays that it has lately paid to leave
+	Relays   []Relay   // of its home, the last that worked first
+	Failures reach.Log // the carriers of the relays that it has lately paid to leave
+	Unserved Unserved
+}
+
+// Unserved is for how long a relay has failed the client, while its line worked and the council said that
+// the relay was seated. It is saved so that someone who keeps restarting the app waits no longer for that.
+type Unserved struct {
+	Relay  record.Key
+	At     time.Time     // when it was last counted, by the network's clock
+	Poorly time.Duration // since a connection served
+	AtAll  time.Duration // since one delivered anything
 }
 
 // An Identity is a redeemed voucher.
@@ -188,7 +197,7 @@ func (r Relay) Renewed(o Relay) Relay {
 }
 
 func (w *Wallet) Code(c *wire.Codec) {
-	c.Version()
+	c.Format(2)
 	wire.List(c, &w.Rosters, record.MaxRosters)
 	wire.ListOf(c, &w.Gateways, record.MaxGateways, func(url *string) { c.String(url, record.MaxName) })
 	wire.Option(c, &w.Identity)
@@ -220,16 +229,23 @@ func (w *Wallet) Code(c *wire.Codec) {
 	if c.More() {
 		wire.List(c, &w.InvitedBefore, MaxSpares)
 	}
-	if c.More() {
+	if !c.Before(2) {
+		w.Offered.Code(c)
 		wire.Option(c, &w.Pass)
 	}
 }
 
 func (p *Paths) Code(c *wire.Codec) {
 	wire.List(c, &p.Relays, MaxRelays)
-	wire.Option(c, &p.Former)
-	c.Time(&p.FormerUntil)
+	if c.Before(2) {
+		p.readRestOfFormat1(c)
+		return
+	}
 	p.Failures.Code(c)
+	p.Unserved.Relay.Code(c)
+	c.Time(&p.Unserved.At)
+	c.Duration(&p.Unserved.Poorly)
+	c.Duration(&p.Unserved.AtAll)
 }
 
 func (s *Shelved) Code(c *wire.Codec) {

@@ -20,7 +20,7 @@ func example() *wallet.Wallet {
 		Identity: &wallet.Identity{Key: c.HomeKey(1)},
 		Spares:   []wallet.Spare{{}},
 		Puzzle:   &wallet.Puzzle{Progress: []byte{1}},
-		Paths:    wallet.Paths{Relays: []wallet.Relay{{Contact: c.Seat(1, 0, record.Region{}, 0, 1).Contact}}, Former: new(wallet.Relay)},
+		Paths:    wallet.Paths{Relays: []wallet.Relay{{Contact: c.Seat(1, 0, record.Region{}, 0, 1).Contact}}, Unserved: wallet.Unserved{AtAll: time.Second}},
 	}
 }
 

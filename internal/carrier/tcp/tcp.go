@@ -21,12 +21,13 @@ import (
 type Carrier struct{}
 
 func (Carrier) Dial(ctx context.Context, sockets carrier.Sockets, flight carrier.Flight) (net.Conn, error) {
-	handshake, err := stream.Begin(flight, prefix(flight.Shape, carrier.Dialing))
+	raw, err := flight.DialTCP(ctx, sockets)
 	if err != nil {
 		return nil, err
 	}
-	raw, err := flight.DialTCP(ctx, sockets)
+	handshake, err := stream.Begin(flight, prefix(flight.Shape, carrier.Dialing))
 	if err != nil {
+		raw.Close()
 		return nil, err
 	}
 	// A dialer hides a failed handshake too, since the censor can pose as a relay to test it.

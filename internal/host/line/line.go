@@ -37,11 +37,12 @@ const sampleLife = 30 * time.Second
 type Meter struct {
 	dial     Dialer
 	progress atomic.Pointer[Progress] // of all its connections on the present network
+	ipv6     atomic.Bool              // one of those is over IPv6
 
 	mu       sync.Mutex
 	quickest time.Duration // of the recent handshakes
 	measured time.Time     // when that one ended
-	previous time.Duration // the one that it replaced for its age, or else the first
+	previous time.Duration // the one that it replaced for its age, or else what was assumed
 	connects host.Notifier
 }
 
@@ -53,7 +54,13 @@ func NewMeter(dial Dialer) *Meter {
 }
 
 // NetworkChanged stops hearing the connections that have been dialled so far. Their buffers may still hold bytes.
-func (m *Meter) NetworkChanged() { m.progress.Store(&Progress{last: m.progress.Load().Last()}) }
+func (m *Meter) NetworkChanged() {
+	m.progress.Store(&Progress{last: m.progress.Load().Last()})
+	m.ipv6.Store(false)
+}
+
+// ReachedIPv6 reports whether a connection has been made over IPv6 on the present network.
+func (m *Meter) ReachedIPv6() bool { return m.ipv6.Load() }
 
 // Dial is a Dialer.
 func (m *Meter) Dial(ctx context.Context, addr string) (net.Conn, error) {
@@ -78,8 +85,11 @@ func (m *Meter) connections(dial Dialer) Dialer {
 		if err != nil {
 			return nil, err
 		}
+		if far, ok := conn.RemoteAddr().(*net.TCPAddr); ok && far.IP.To4() == nil && far.IP.IsGlobalUnicast() {
+			m.ipv6.Store(true)
+		}
 		m.note(progress, time.Since(start))
-		return &timedConn{watched: watched{conn, progress}, meter: m, opened: time.Now()}, nil
+		return &timedConn{watched: watched{conn, progress}, meter: m}, nil
 	}
 }
 
@@ -101,7 +111,7 @@ func (m *Meter) note(progress *Progress, roundTrip time.Duration) {
 	defer m.mu.Unlock()
 	stale := time.Since(m.measured) > sampleLife
 	if stale {
-		m.previous = cmp.Or(m.quickest, roundTrip)
+		m.previous = cmp.Or(m.quickest, min(roundTrip, assumedRTT))
 	}
 	if stale || roundTrip < m.quickest {
 		m.quickest, m.measured = roundTrip, time.Now()
@@ -117,18 +127,29 @@ func (m *Meter) Correct(exchange time.Duration) {
 	m.quickest = min(m.quickest, max(exchange, m.previous))
 }
 
-// A timedConn takes the wait for its first bytes as a second opinion, from a line that has just worked.
+// A timedConn takes the wait for its first answer as a second opinion, from a line that has just worked.
 type timedConn struct {
 	watched
-	meter  *Meter
-	opened time.Time
-	first  sync.Once
+	meter *Meter
+	asked atomic.Pointer[time.Time] // when it was first written to
+	first sync.Once
+}
+
+func (c *timedConn) Write(b []byte) (int, error) {
+	if c.asked.Load() == nil {
+		c.asked.Store(new(time.Now()))
+	}
+	return c.watched.Write(b)
 }
 
 func (c *timedConn) Read(b []byte) (int, error) {
 	n, err := c.watched.Read(b)
 	if n > 0 {
-		c.first.Do(func() { c.meter.Correct(time.Since(c.opened)) })
+		c.first.Do(func() {
+			if asked := c.asked.Load(); asked != nil {
+				c.meter.Correct(time.Since(*asked))
+			}
+		})
 	}
 	return n, err
 }

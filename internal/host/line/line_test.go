@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host/line"
-	"example.com/hopscotch/internal/knownbug"
 )
 
 func TestOnlyWorkThatStopsIsGivenUp(t *testing.T) {
@@ -112,6 +111,7 @@ func TestADialThatSpansAnOutageIsNoRoundTrip(t *testing.T) {
 			m := line.NewMeter(func(context.Context, string) (net.Conn, error) {
 				time.Sleep(dial)
 				near, far := net.Pipe()
+				go io.Copy(io.Discard, far)
 				time.AfterFunc(answer, func() {
 					far.Write([]byte{1})
 					far.Close()
@@ -120,6 +120,7 @@ func TestADialThatSpansAnOutageIsNoRoundTrip(t *testing.T) {
 			})
 			for range 2 {
 				conn, _ := m.Dial(t.Context(), "")
+				conn.Write([]byte{1})
 				io.ReadAll(conn)
 				time.Sleep(time.Minute)
 				dial, answer = test.dial, test.answer
@@ -131,14 +132,14 @@ func TestADialThatSpansAnOutageIsNoRoundTrip(t *testing.T) {
 	}
 }
 
-// There is no earlier estimate to go back to, so pings outwait the next outages.
+// There is no earlier estimate to go back to.
 func TestAnOutageInTheFirstDialIsNoRoundTrip(t *testing.T) {
-	knownbug.Open(t, 301, "got 2s, want 200ms")
 	synctest.Test(t, func(t *testing.T) {
 		const usual = 200 * time.Millisecond
 		m := line.NewMeter(func(context.Context, string) (net.Conn, error) {
 			time.Sleep(2 * time.Second)
 			near, far := net.Pipe()
+			go io.Copy(io.Discard, far)
 			time.AfterFunc(usual, func() {
 				far.Write([]byte{1})
 				far.Close()
@@ -146,6 +147,7 @@ func TestAnOutageInTheFirstDialIsNoRoundTrip(t *testing.T) {
 			return near, nil
 		})
 		conn, _ := m.Dial(t.Context(), "")
+		conn.Write([]byte{1})
 		if io.ReadAll(conn); m.RTT() != usual {
 			t.Errorf("got %v, want %v", m.RTT(), usual)
 		}

@@ -87,12 +87,13 @@ func (s *Signed) Verify(n *record.Network, relay, operator record.Key) (Fact, er
 // A Fact is a claim whose signature has been verified. The zero Fact is Unsure.
 type Fact struct{ claim Claim }
 
-func (f Fact) Relay() record.Key  { return f.claim.Relay }
-func (f Fact) State() State       { return f.claim.State }
-func (f Fact) Said() time.Time    { return f.claim.Said }
-func (f Fact) Since() time.Time   { return f.claim.Since }
-func (f Fact) Heard() time.Time   { return f.claim.Heard }
-func (f Fact) Gap() time.Duration { return f.claim.Gap }
+func (f Fact) Relay() record.Key   { return f.claim.Relay }
+func (f Fact) State() State        { return f.claim.State }
+func (f Fact) Said() time.Time     { return f.claim.Said }
+func (f Fact) Since() time.Time    { return f.claim.Since }
+func (f Fact) Heard() time.Time    { return f.claim.Heard }
+func (f Fact) Gap() time.Duration  { return f.claim.Gap }
+func (f Fact) Carrying() time.Time { return f.claim.Carrying }
 
 // Covers reports whether an attempt surely fell between two good handshakes of the run.
 func (f Fact) Covers(began, ended timebound.Span) bool {

@@ -17,7 +17,7 @@ import (
 
 // ThawBytes is how much one connection must deliver to show that its line does not
 // freeze connections after some kilobytes.
-const ThawBytes = 256 << 10
+const ThawBytes = 64 << 10
 
 const (
 	// memory is how long a failure counts, since blocks are lifted.

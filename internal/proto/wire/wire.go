@@ -17,7 +17,7 @@ import (
 	"time"
 )
 
-// Version begins every message and every record that travels alone. It marks the
+// Version begins every message and record that travels alone. It marks the
 // encoding, and stays the same when fields are added.
 const Version = 1
 
@@ -39,6 +39,7 @@ type Codec struct {
 	buf     []byte
 	reading bool
 	err     error
+	format  uint8 // of a stored file, or 0
 }
 
 // Marshal encodes v. Bounds are the reader's to enforce.
@@ -72,8 +73,20 @@ func UnmarshalPrefix(b []byte, v Coder) error {
 // Reading reports whether c fills fields, rather than writes them.
 func (c *Codec) Reading() bool { return c.reading }
 
-// More reports whether to code a field that was appended to a message after its first
-// release. It is false only at the end of the input, and the field then stays zero.
+// Format codes the byte that begins a stored file. Each kind of file numbers its own formats
+// from 1. Current is written, and it or any earlier one is read.
+func (c *Codec) Format(current uint8) {
+	c.format = current
+	if c.U8(&c.format); c.format == 0 || c.format > current {
+		c.Fail("it has format %d, and this program reads up to %d: it is damaged, or needs a newer program", c.format, current)
+	}
+}
+
+// Before reports whether c is reading a stored file of an earlier format than this.
+func (c *Codec) Before(format uint8) bool { return c.format != 0 && c.format < format }
+
+// More reports whether to code a field that the earliest files of a format
+// lack. It is false only at the end of the input, and the field then stays zero.
 func (c *Codec) More() bool { return !c.reading || len(c.buf) > 0 }
 
 // Fail rejects the input. It does nothing while writing.

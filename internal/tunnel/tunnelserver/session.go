@@ -192,6 +192,12 @@ func (s *session) serveStream(ctx context.Context, stream *meteredStream) error 
 		s.server.tellTime(stream)
 		return nil
 	}
+	if target == tunnel.TestTarget {
+		defer stream.Close()
+		stream.SetWriteDeadline(deadline)
+		stream.Write(testBytes[:])
+		return nil
+	}
 	if key, ok := strings.CutPrefix(target, tunnel.PortalTarget); ok && len(key) == len(record.Key{}) {
 		return s.passToPortal(ctx, stream, record.Key([]byte(key)))
 	}
@@ -224,6 +230,8 @@ func (s *session) serveStream(ctx context.Context, stream *meteredStream) error 
 	}
 	return nil
 }
+
+var testBytes [tunnel.TestBytes]byte
 
 func readTarget(r io.Reader) (string, error) {
 	var length [1]byte

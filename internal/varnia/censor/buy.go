@@ -119,7 +119,7 @@ func (c *campaign) redeem(spare clienttest.Spare, move bool) {
 				if move != (i > 0 && i == len(entries)-1) {
 					homeRequest.From = c.anySybil()
 				}
-				answer, err := c.runner(e).RequestHome(c.ctx, clienttest.HomeRequest{Identity: homeRequest.From, Offer: &spare, Insists: true})
+				answer, err := clienttest.Leave(c.ctx, c.runner(e), homeRequest.From, &spare)
 				homeRequest.Identity, homeRequest.Err = answer.Identity, err
 				homeRequest.Took = time.Since(start)
 				if homeRequest.Err != nil {

@@ -1,10 +1,8 @@
 package censor
 
 import (
-	"maps"
 	"math/rand/v2"
 	"net/netip"
-	"slices"
 	"sync"
 	"time"
 
@@ -27,14 +25,13 @@ type sybil struct {
 	shards sync.Map // by epoch; a client keeps only the last
 
 	mu     sync.Mutex
-	known  map[record.Key]bool
 	opened map[record.Hash]record.Relay // since its last round
 }
 
 func (c *campaign) enlist(id *clienttest.Identity) *sybil {
 	s := &sybil{
 		c: c, id: id, runner: clienttest.NewRequester(c.anywhere, c.Network, c.clock),
-		known: map[record.Key]bool{}, opened: map[record.Hash]record.Relay{},
+		opened: map[record.Hash]record.Relay{},
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -126,15 +123,11 @@ func (s *sybil) harvest(through entry, epoch uint32) {
 	s.take(clienttest.Lookup{Epoch: shard.Epoch(), Shard: shard}, records, start)
 }
 
-// cryWolf tells the council that every relay the Sybil knows is silent.
+// cryWolf asks the council what has become of the Sybil's relay, as if that were silent.
 func (s *sybil) cryWolf(through entry) {
 	start := time.Now()
-	s.mu.Lock()
-	tried := slices.Collect(maps.Keys(s.known))
-	s.mu.Unlock()
-	complaint := &message.Complaint{Time: start, Tried: tried[:min(len(tried), message.MaxTried)]}
-	decision, _ := s.c.runner(through).RequestHome(s.c.ctx, clienttest.HomeRequest{Identity: s.id, Complaint: complaint})
-	s.takeFromCouncil(decision.Records, start)
+	standing, _ := s.c.runner(through).AskStanding(s.c.ctx, clienttest.Question{Identity: s.id})
+	s.takeFromCouncil(standing.Records, start)
 }
 
 func (s *sybil) takeFromCouncil(records [][]byte, start time.Time) {
@@ -182,9 +175,6 @@ func (s *sybil) open(digest record.Hash, raw []byte) (record.Relay, bool) {
 }
 
 func (s *sybil) learn(relay clienttest.Relay) {
-	s.mu.Lock()
-	s.known[relay.Key] = true
-	s.mu.Unlock()
 	s.c.Eye.Learn(s.log.Who, relay.Contact.Addr, "in a registration")
 	s.c.exploit(s.log.Who, relay)
 }

@@ -22,21 +22,36 @@ func (b *Backoff) After(hint time.Duration, random Random) time.Duration {
 	return wait + time.Duration(random(int64(wait/2)))
 }
 
-// A task is a request that is repeated until it works.
-type task struct {
-	id      ID        // the one in progress, or 0
-	after   time.Time // the earliest that the next may begin
-	failure *Failure  // of the last, if it failed
-	backoff Backoff
+// A Task is a request that is repeated until it works.
+type Task struct {
+	ID      ID        // the one in progress, or 0
+	After   time.Time // the earliest that the next may begin
+	Failure *Failure  // of the last, if it failed
+	Backoff Backoff
 }
 
-// offline reports whether the last try reached no gateway.
-func (t *task) offline() bool { return t.failure != nil && t.failure.Offline }
+// At returns when the next try is due.
+func (t *Task) At() time.Time {
+	if t.ID != 0 {
+		return Never
+	}
+	return t.After
+}
 
-func (t *task) retryLater(m *Machine, f *Failure) {
+// Begin names a new try.
+func (t *Task) Begin(s *Step) ID {
+	t.ID = s.NewID()
+	return t.ID
+}
+
+// RetryLater ends a try. The failure may be nil.
+func (t *Task) RetryLater(s *Step, f *Failure) {
 	var hint time.Duration
 	if f != nil {
 		hint = f.RetryAfter
 	}
-	t.after, t.failure = m.now.Time.Add(t.backoff.After(hint, m.random)), f
+	t.ID, t.After, t.Failure = 0, s.Time.Add(t.Backoff.After(hint, s.Random)), f
 }
+
+// Offline reports whether the last try reached no gateway.
+func (t *Task) Offline() bool { return t.Failure != nil && t.Failure.Offline }

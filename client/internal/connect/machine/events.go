@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/client/internal/wallet"
+	"example.com/hopscotch/internal/proto/fact"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/tunnel"
@@ -13,7 +14,7 @@ import (
 type ID int
 
 // An Action is one of the types below. A request must end in an event, unless it is
-// cancelled. A dial needs no time limit, since it is cancelled once too many are open.
+// cancelled. A dial needs no time limit, since the machine cancels it.
 type Action any
 
 type (
@@ -23,36 +24,46 @@ type (
 		Relay   wallet.Relay
 		Attempt int // see carrier.Dialer
 	}
+	// DialLifeline dials a lifeline. It ends when it has [Reached] a portal, or in [DialFailed].
+	DialLifeline struct {
+		ID      ID
+		Attempt int // from 1
+	}
 	// Use gives the tunnel the connection of a dial that has just reached its portal.
 	// One that is not used in that step must be closed.
 	Use struct {
 		ID           ID
 		ExpectFreeze bool
 	}
-	// OpenGateway connects to a gateway, so that a complaint need not wait for a
-	// handshake. Whether or not that works, it ends in [Done].
+	// Test downloads tunnel.TestBytes from the portal. What comes of it shows in [Tunnel].
+	Test struct{ ID ID }
+	// OpenGateway connects to a gateway. Whether or not that works, it ends in [Done].
 	OpenGateway struct{ ID ID }
-	// Ping has a gateway answer, within [line.Reading.PingLimit] if the line works. That shows in [Now]. It ends in [Done].
-	Ping struct{ ID ID }
+	// Ping has a gateway answer, or the portal behind the lifeline. It ends in [Done].
+	Ping struct {
+		ID       ID
+		Lifeline bool
+	}
 	// Lookup asks the replicas for the home's relays. It gives any number of [Found], and then [Done].
 	Lookup struct{ ID ID }
-	// Complain tells the council that relays do not work. It ends in [Done] or [Moved].
-	Complain struct {
-		ID       ID
-		Tried    []record.Key
-		FailedAt time.Time // they were all out of reach at this time or later
-		Hasty    bool      // see message.Complaint
-		Offer    bool      // offer a voucher, which is spent only if the relays are blocked or gone
-		Avoid    []uint8   // the carriers that the new home should preferably not use
+	// Ask asks the council how the home stands. It ends in [Told], or else in [Done].
+	Ask struct {
+		ID   ID
+		All  bool       // every member is to be asked, and not just one
+		Have record.Key // a relay whose registration is not needed
 	}
 	// Move redeems a voucher for a new home. It ends in [Moved], or else in [Done].
 	Move struct {
+		ID     ID
+		Relay  record.Key // see message.Move
+		Reason message.Reason
+		Avoid  []uint8 // the carriers that the new home should preferably not use
+	}
+	// Settle asks whether an earlier move was made after all. It ends in [Moved], or else
+	// in [Done], which has no Failure if the answer is no.
+	Settle struct {
 		ID    ID
-		Avoid []uint8
-		Full  []record.Key // the relays that last said that there is no room, and so are not blocked
-		Tried []record.Key
-		// Insists says to move even if the home has a relay that is not in Tried.
-		Insists bool
+		Final bool // that move has expired, so a no is for good
 	}
 	// Cancel ends a dial or a request.
 	Cancel struct{ ID ID }
@@ -60,9 +71,8 @@ type (
 	Save struct{ Paths wallet.Paths }
 )
 
-// An Event is something that has happened. One with an unknown ID is ignored, except that
-// any [Failure] that is Offline shows that the line has failed.
-type Event interface{ apply(*Machine) }
+// An Event is one of the types below. One with an unknown ID is ignored.
+type Event any
 
 type (
 	// Tunnel is the state of the connection that was last used. It may be repeated,
@@ -81,21 +91,30 @@ type (
 	}
 	// DialFailed ends a dial.
 	DialFailed struct {
-		ID   ID
-		Full *tunnel.FullError // if that is why
+		ID       ID
+		Full     *tunnel.FullError // if that is why
+		Unusable bool              // this machine lacks the relay's carrier, or its family of addresses
 	}
 	// Found reports relays of the current home.
 	Found struct {
 		Relays []wallet.Relay
 		All    bool // it has no others
 	}
+	// Told is the answer to an [Ask]. See message.Standing.
+	Told struct {
+		ID       ID
+		Agreed   bool // enough members to include an honest one gave this Prospect and Relay
+		Prospect message.Prospect
+		Relay    record.Key
+		Left     bool           // as many said so
+		Fact     fact.Fact      // the newest about Relay, if any
+		Relays   []wallet.Relay // that came with it
+		Sealed   bool           // Relay's registration is genuine, and does not open
+	}
 	// Done ends a request.
 	Done struct {
-		ID       ID
-		Result   message.CheckResult // of a complaint that did not fail
-		Relays   []wallet.Relay      // that came with it
-		NoRecord bool                // no registration came with it, usable or not
-		Failure  *Failure
+		ID      ID
+		Failure *Failure
 	}
 	// Moved says that a voucher has bought a new home.
 	Moved struct{ Relays []wallet.Relay }
@@ -116,4 +135,5 @@ type Failure struct {
 	Offline    bool // no gateway could be reached
 	Unknown    bool // the council has forgotten the identity
 	Refused    bool // the voucher was no good, and has been thrown away
+	Stay       bool // the move was not made, since a successor exists or is due
 }

@@ -13,6 +13,7 @@ import (
 
 	"example.com/hopscotch/client/internal/connect"
 	"example.com/hopscotch/client/internal/connect/machine"
+	"example.com/hopscotch/client/internal/wallet"
 	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/carrier/carriertest"
 	"example.com/hopscotch/internal/carrier/tcp"
@@ -20,25 +21,28 @@ import (
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/record/recordtest"
+	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/tunnel/tunnelserver"
 )
 
-// trapped returns a world in which the relay of home 1 takes connections and carries
-// nothing, and every complaint gets the same answer.
-func trapped(t *testing.T, answer message.Reply) (*world, *connect.Client) {
+// trapped returns a client that knows its relay, which takes connections and carries nothing. It has
+// done so for some time already, by the wallet. Member may replace the council's answers.
+func trapped(t *testing.T, unserved time.Duration, member func(uint16, *message.RawRequest, message.Reply) message.Reply) (*world, *connect.Client) {
 	w := newWorld(t)
-	w.swallowing.Store(1)
-	w.with(func() {
-		w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
-			if isComplaint(req) {
-				return answer
-			}
-			return reply
-		}
+	d := w.restarted()
+	d.edit(t, func(saved *wallet.Wallet) {
+		saved.Unserved = wallet.Unserved{Relay: saved.Relays[0].Key, At: time.Now(), Poorly: unserved, AtAll: unserved}
 	})
-	return w, w.open(new(disk), 0)
+	w.swallowing.Store(1)
+	w.with(func() { w.member = member })
+	return w, w.open(d, 0)
 }
+
+// nearlyDoubted is ten seconds short of the bound on doubt.
+const nearlyDoubted = timing.DoubtBound - 10*time.Second
+
+func noFact(s *message.Standing) { s.Fact = nil }
 
 func connectsInAMinute(t *testing.T, s *connect.Client) bool {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -46,40 +50,51 @@ func connectsInAMinute(t *testing.T, s *connect.Client) bool {
 	return s.Connect(ctx) == nil
 }
 
-func found(result message.CheckResult) message.Reply {
-	return message.Answer(&message.Decision{Result: result})
-}
-
-func TestNoAnswerOfTheCouncilTrapsAClient(t *testing.T) {
+func TestNoDoubtOutlastsItsBound(t *testing.T) {
 	t.Parallel()
 	var cases sync.WaitGroup // They only wait, so they need not queue for processors.
-	for name, answer := range map[string]message.Reply{
-		"busy":           message.Later(time.Second, ""),
-		"busy for long":  message.Later(time.Hour, ""),
-		"refused":        message.Decline(message.Refused, ""),
-		"nonsense":       {Status: message.OK},
-		"silent portal":  found(message.Unheard),
-		"empty promises": found(message.Refilled),
+	for name, change := range map[string]func(*message.Standing){
+		"a silent portal": noFact,
+		"a forged fact":   func(s *message.Standing) { s.Fact.Signature[0]++ },
 	} {
-		_, s := trapped(t, answer)
+		_, s := trapped(t, nearlyDoubted, amending(change))
 		cases.Go(func() {
-			if !connectsInAMinute(t, s) {
-				t.Errorf("%s: after a minute the status is %+v", name, s.Status())
+			if began := time.Now(); !connectsInAMinute(t, s) || time.Since(began) < 10*time.Second {
+				t.Errorf("%s: after %v the status is %+v", name, time.Since(began), s.Status())
 			}
 		})
 	}
 	cases.Wait()
 }
 
-func TestNobodyPaysWhileAllPortalsStall(t *testing.T) {
+func TestNobodyPaysWhileTheServersAreDown(t *testing.T) {
 	t.Parallel()
-	w, s := trapped(t, found(message.Stalled))
-	if connectsInAMinute(t, s) {
-		t.Error("it moved")
+	var cases sync.WaitGroup
+	for name, answer := range map[string]message.Reply{
+		"busy":                message.Later(time.Second, ""),
+		"busy for long":       message.Later(time.Hour, ""),
+		"refused":             message.Decline(message.Refused, ""),
+		"nonsense":            {Status: message.OK},
+		"a successor is due":  (&message.Standing{Prospect: message.Due}).Reply(),
+		"all portals stalled": (&message.Standing{Prospect: message.Outage}).Reply(),
+	} {
+		w, s := trapped(t, nearlyDoubted, func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
+			if isQuestion(req) {
+				return answer
+			}
+			return reply
+		})
+		cases.Go(func() {
+			if connectsInAMinute(t, s) {
+				t.Errorf("%s: it moved", name)
+			}
+			if w.swallowing.Store(0); !connectsInAMinute(t, s) {
+				t.Errorf("%s: it does not return to its relay", name)
+			}
+		})
+		defer w.wantHomes(1)
 	}
-	w.swallowing.Store(0)
-	w.dial(s)
-	w.wantHomes(1)
+	cases.Wait()
 }
 
 // cutTwice has a client lose two young connections, the second to whatever end does.
@@ -111,34 +126,21 @@ func (w *world) cutTwice(end func(*relay)) (*connect.Client, net.Conn) {
 	return s, conn
 }
 
-// The deadline would free the client in the end, whatever it made of the check result.
-// So this looks at why it moved.
 func TestTwoCutsAreNoReasonToStay(t *testing.T) {
 	t.Parallel()
 	var cases sync.WaitGroup
-	for result, believed := range map[message.CheckResult]bool{message.Vacant: true, message.Unheard: true, message.Alive: false} {
+	for want, change := range map[string]func(*message.Standing){"your relay is gone": vacant, "your relay is blocked": func(*message.Standing) {}} {
 		w := newWorld(t)
-		w.with(func() {
-			w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
-				if isComplaint(req) {
-					return found(result)
-				}
-				return reply
-			}
-		})
+		w.with(func() { w.member = amending(change) })
 		_, conn := w.cutTwice(func(r *relay) { r.stop() })
 		cases.Go(func() {
 			conn.SetDeadline(time.Now().Add(time.Minute))
 			conn.Write([]byte("x"))
 			if _, err := conn.Read(make([]byte, 1)); err != nil {
-				t.Errorf("with result %d: %v", result, err)
-			}
-			want := "your relay has carried nothing for too long"
-			if believed {
-				want = "your relay is gone"
+				t.Errorf("%s: %v", want, err)
 			}
 			if got := w.movedBecause.Load(); got != want {
-				t.Errorf("with result %d: the client moved because %q, want %q", result, got, want)
+				t.Errorf("the client moved because %q, want %q", got, want)
 			}
 		})
 	}
@@ -160,7 +162,7 @@ func TestANewcomerOutlastsOneBadMember(t *testing.T) {
 			w.with(func() {
 				w.member = func(id uint16, req *message.RawRequest, reply message.Reply) message.Reply {
 					var q message.HomeRequest
-					if id == 1 && req.Kind == message.KindHome && !isComplaint(req) && req.Decode(&q) == nil && q.Voucher != nil {
+					if id == 1 && req.Kind == message.KindHome && req.Decode(&q) == nil && q.Voucher != nil {
 						return spoil(w, &q, reply)
 					}
 					return reply
@@ -173,16 +175,13 @@ func TestANewcomerOutlastsOneBadMember(t *testing.T) {
 }
 
 // A grant binds only the address, so a relay can change the rest of its contact at will.
-func TestARelayCannotRenewTheDeadline(t *testing.T) {
+func TestARelayCannotRenewTheBoundOnDoubt(t *testing.T) {
 	t.Parallel()
 	var cases, relays sync.WaitGroup
 	done := make(chan struct{})
 	for _, every := range []time.Duration{time.Second, 10 * time.Second} {
-		w, s := trapped(t, message.Later(time.Second, ""))
+		w, s := trapped(t, timing.DoubtBound-30*time.Second, amending(noFact))
 		reseal := func() {
-			if len(w.relays[1]) == 0 { // The client has yet to join.
-				return
-			}
 			r := w.relays[1][0]
 			r.Contact.Secret = record.NewSeed()
 			r.Registration.Sealed, _ = r.Contact.Seal(w.council.ID(), r.Registration.Grant)
@@ -355,8 +354,7 @@ func (w *world) takeOver(meddle func(context.Context, net.Conn) net.Conn) {
 	}})
 }
 
-// An answer is late only after as long as the dial took, which the relay chooses. The deadline is not
-// looked at until then, and a connection "has answered for 15 s" if it answered once and is 15 s old.
+// An answer is late only after as long as the dial took, which the relay chooses.
 func TestASlowHandshakeHoldsNoClientPastTheMinute(t *testing.T) {
 	t.Parallel()
 	const patience = 100 * time.Second
@@ -373,14 +371,6 @@ func TestASlowHandshakeHoldsNoClientPastTheMinute(t *testing.T) {
 		d := w.restarted()
 		w.takeOver(func(ctx context.Context, conn net.Conn) net.Conn {
 			return &dawdler{Conn: conn, ctx: ctx, delay: c.delay, records: c.records}
-		})
-		w.with(func() {
-			w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
-				if isComplaint(req) {
-					return found(message.Alive)
-				}
-				return reply
-			}
 		})
 		time.Sleep(2 * time.Second) // A relay that has just started ignores earlier timestamps.
 		s := w.open(d, 0)

@@ -1,0 +1,214 @@
+package moves
+
+import (
+	"slices"
+	"time"
+
+	"example.com/hopscotch/client/internal/connect/machine"
+	"example.com/hopscotch/client/internal/connect/paths"
+	"example.com/hopscotch/client/internal/wallet"
+	"example.com/hopscotch/internal/proto/fact"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/timing"
+)
+
+// A Word is what enough members to include an honest one have said of the home.
+type Word struct {
+	At        time.Time // zero if they have said nothing
+	Prospect  message.Prospect
+	Relay     record.Key // the one in service
+	Sealed    bool       // its registration does not open
+	Forgotten bool       // they know no such identity
+}
+
+// Evidence is all that the decision to pay rests on.
+type Evidence struct {
+	Now      machine.Now
+	Word     Word
+	Fact     fact.Fact    // the newest from the relay's portal
+	Line     Line         // the client's own
+	Relay    paths.Record // the client's attempts
+	Unserved wallet.Unserved
+}
+
+// A Lack is what keeps evidence from being enough.
+type Lack int
+
+const (
+	Nothing      Lack = iota // it is enough: pay
+	AWord                    // the council has not answered lately
+	ASuccessor               // one is due
+	AnyPortal                // none is heard
+	AVouchedPort             // the portal does not say that the relay serves
+	Patience                 // the relay serves a little, or says that it will
+	SteadyLine               // controls must show that the fault is not the line's
+	Failures                 // more attempts must fail, or those made must be given longer
+	AFreshFact               // the portal must have been heard since they did
+)
+
+// gatherable reports whether the client can get what is lacking by its own work.
+func (l Lack) gatherable() bool { return l >= SteadyLine }
+
+// A Verdict is a decision to pay, or to wait.
+type Verdict struct {
+	Lacks  Lack
+	Reason message.Reason // to pay, if nothing is lacking
+	Dials  int            // how many more would help now
+	At     time.Time      // when the mere passing of time will change it, or zero
+}
+
+// Decide is the one place that decides to pay. docs/protocol.md, "The client decides", has the rule.
+func Decide(e Evidence) Verdict {
+	switch w := e.Word; {
+	case w.At.IsZero() || e.Now.Time.Sub(w.At) > timing.EvidenceLife:
+		return Verdict{Lacks: AWord}
+	case w.Prospect == message.Due:
+		return Verdict{Lacks: ASuccessor}
+	case w.Prospect == message.Outage:
+		return Verdict{Lacks: AnyPortal}
+	case w.Prospect == message.NoneWillCome && e.rationed() && e.Unserved.Poorly < 2*timing.Settle:
+		return Verdict{Lacks: Patience} // It is back, and may be seated again.
+	case w.Prospect == message.NoneWillCome:
+		return Verdict{Reason: message.ForVacancy}
+	case w.Sealed || e.Relay.Unusable:
+		return Verdict{Reason: message.ForUnusable}
+	}
+
+	v, doubted := e.blame(), e.Unserved.AtAll >= timing.DoubtBound
+	switch {
+	case v.Lacks != Nothing && !doubted:
+		return v
+	case e.Word.Forgotten:
+		return Verdict{Reason: message.ForVacancy}
+	case slices.ContainsFunc(e.Relay.Attempts, e.turnedAwayLately):
+		return Verdict{Reason: message.ForRoom}
+	case v.Lacks == Nothing:
+		return Verdict{Reason: message.ForBlock}
+	}
+	return Verdict{Reason: message.ForDoubt}
+}
+
+// blame says what is lacking to show that the relay fails this client, though it serves its portal and the line works.
+func (e Evidence) blame() (v Verdict) {
+	vouched := e.Fact.State() == fact.Serving
+	steadyFor := time.Duration(0)
+	switch {
+	case !vouched && !e.Word.Forgotten: // No portal will speak of a forgotten home, so the rest must do.
+		return Verdict{Lacks: AVouchedPort}
+	case e.rationed() && e.Word.Forgotten && e.Unserved.Poorly >= 2*timing.Settle:
+		return Verdict{}
+	case e.rationed() && (e.Unserved.Poorly < timing.Rationed/2 || e.Fact.Heard().Sub(e.Fact.Carrying()) < timing.Settle):
+		return Verdict{Lacks: Patience}
+	case e.rationed():
+		steadyFor = timing.Rationed / 3
+	}
+
+	failures := e.failures()
+	if len(failures) == 0 {
+		if e.Fact.Carrying().After(e.Fact.Heard()) && slices.ContainsFunc(e.Relay.Attempts, pastTheRelay) {
+			return Verdict{Lacks: AVouchedPort} // The portal is busy, and dials would add to that.
+		}
+		return Verdict{Lacks: Failures, Dials: e.dialsFor(e.Line.failuresNeeded())}
+	}
+	if slices.ContainsFunc(failures, func(f failure) bool { return f.How != paths.Silent }) {
+		steadyFor = max(steadyFor, paths.LongStall) // It may only be busy.
+	}
+
+	// The last failure that is needed makes too many for chance, and is too long after the first for one blip to hide from the portal.
+	first, weight := failures[0], 0
+	apart := first.Began.Add(e.Fact.Gap() + 1)
+	last := slices.IndexFunc(failures, func(f failure) bool {
+		weight += f.weight
+		return weight >= e.Line.failuresNeeded() && !f.Began.Before(apart)
+	})
+	if last < 0 {
+		v = Verdict{Lacks: Failures, Dials: e.dialsFor(e.Line.failuresNeeded() - lastRound - weight), At: apart}
+		if !e.Now.Time.Before(apart) {
+			v.Dials, v.At = e.dialsFor(max(e.Line.failuresNeeded()-weight, lastRound)), time.Time{}
+		}
+		return v
+	}
+
+	failing := machine.Latest(e.Line.Since, e.Relay.Attempts[0].Began, e.Relay.Gained)
+	switch f := failures[last]; {
+	case e.Now.Time.Before(f.overdue):
+		return Verdict{Lacks: Failures, At: f.overdue}
+	case e.Line.Prompt < e.Line.promptNeeded(), e.Line.Until.Before(f.overdue.Add(-e.Line.RTT / 2)), e.Line.Until.Sub(failing) < steadyFor:
+		return Verdict{Lacks: SteadyLine, At: machine.Latest(f.overdue, failing.Add(steadyFor))}
+	case e.rationed() && e.Unserved.Poorly < timing.Rationed:
+		return Verdict{Lacks: Failures}
+	case vouched && !e.Fact.Covers(e.Now.SpanAt(f.Began), e.Now.SpanAt(f.arrived)):
+		return Verdict{Lacks: AFreshFact}
+	}
+	return Verdict{}
+}
+
+// A failure is an attempt that counts against the relay, once it is overdue.
+type failure struct {
+	paths.Attempt
+	arrived time.Time // by when it had got to the relay, if no packet was lost
+	overdue time.Time
+	weight  int // about how many packets must have been lost, if that is why it failed
+}
+
+// failures returns the attempts that began on a steady line, and after a good handshake of the portal's.
+func (e Evidence) failures() (list []failure) {
+	rtt := max(e.Line.RTT, e.Now.Line.RTT) + e.Relay.ExtraRTT
+	for _, a := range e.Relay.Attempts {
+		since := e.Fact.Since()
+		if pastTheRelay(a) {
+			since = machine.Latest(since, e.Fact.Carrying())
+		}
+		switch {
+		case e.Line.Since.IsZero(), a.Began.Before(e.Line.Since), e.Now.Time.Sub(a.Began) > timing.EvidenceLife:
+		case a.Guessed && a.How != paths.Silent:
+		case !e.Word.Forgotten && !e.Now.SpanAt(a.Began).Past(since):
+		case a.How == paths.TurnedAway: // No lost packet can forge that.
+			list = append(list, failure{a, a.Ended, a.Ended, e.Line.failuresNeeded() / 2})
+		case !a.Ended.IsZero():
+			list = append(list, failure{a, a.Ended, a.Ended, 2})
+		case a.How == paths.Silent:
+			list = append(list, failure{a, a.Began.Add(rtt / 2), a.Began.Add(rtt + rtt/16), 1})
+		default:
+			list = append(list, failure{a, a.Began.Add(2 * rtt), a.Began.Add(2*rtt + paths.PortalLeg), e.dialWeight()})
+		}
+	}
+	return list
+}
+
+// pastTheRelay reports whether an attempt failed where a slow or full portal could be why.
+func pastTheRelay(a paths.Attempt) bool { return a.How >= paths.Swallowed }
+
+// rationed reports whether the relay still gives something: a few kilobytes at a time, or the answer that it has no room.
+// Its silence then proves little, since a handshake can freeze too, and a busy relay is slow.
+func (e Evidence) rationed() bool {
+	return e.Relay.Frozen || slices.ContainsFunc(e.Relay.Attempts, e.turnedAwayLately)
+}
+
+func (e Evidence) turnedAwayLately(a paths.Attempt) bool {
+	last := e.Relay.Attempts[len(e.Relay.Attempts)-1]
+	return a.How == paths.TurnedAway && last.Began.Sub(a.Ended) < 2*timing.Settle
+}
+
+// dialWeight is the weight of a dial that is still open. One over udp repeats its packets by itself.
+func (e Evidence) dialWeight() int {
+	if e.Relay.OverUDP {
+		return 2
+	}
+	return 1
+}
+
+// lastRound is the weight of the dials that are held back until they are far enough from the first.
+const lastRound = 2
+
+// dialsFor returns how many dials to make at once, towards some weight.
+func (e Evidence) dialsFor(weight int) int {
+	const mostAtOnce = 4
+	return (min(max(weight, 0), mostAtOnce) + e.dialWeight() - 1) / e.dialWeight()
+}
+
+// Chance must fail every dial and spare every control. A line that has lately lost or delayed controls is
+// known to be bad, so it must do so for longer. Journal 910 has the rates of mistakes that these give.
+func (l Line) failuresNeeded() int { return 6 + 2*min(l.Setbacks, 3) }
+func (l Line) promptNeeded() int   { return 4 + 2*min(l.Setbacks, 3) }

@@ -1,0 +1,228 @@
+package moves
+
+import (
+	"time"
+
+	"example.com/hopscotch/client/internal/connect/machine"
+	"example.com/hopscotch/client/internal/connect/paths"
+	"example.com/hopscotch/internal/proto/fact"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/timing"
+)
+
+const (
+	// councilWait is how long the council may take over a question, beyond the round trip, before the replicas are asked as well.
+	councilWait = 2 * time.Second
+	// firstDials is how many times a silent address is dialled before anything is known of it. A lost packet is the likeliest cause.
+	firstDials = 4
+)
+
+// An inquiry gathers evidence, from when the home's relays are overdue or suspect until one serves.
+type inquiry struct {
+	began  time.Time
+	opened bool // a gateway has been reached, or has failed to be
+
+	ask      machine.Task
+	asked    time.Time // when the last question was sent
+	askedAll time.Time // when the last to every member was; zero if one is wanted now
+	word     Word
+	fact     fact.Fact
+
+	evidence Evidence // as of the present step
+	verdict  Verdict
+	leaving  string // the reason of the last verdict to pay, unless the servers have since said otherwise
+}
+
+// inquireAt returns when an inquiry is to begin.
+func (m *Machine) inquireAt() time.Time {
+	switch {
+	case !m.hasHome || m.step.Private:
+		return machine.Never
+	case m.onTrial():
+		return m.step.Time
+	}
+	return m.paths.OverdueAt()
+}
+
+// onTrial reports whether the relay's connections keep stalling, and the client would be free to leave it for that.
+func (m *Machine) onTrial() bool { return m.paths.Suspect() && m.moveDelay() == 0 }
+
+func (m *Machine) inquire() { m.inquiry = &inquiry{began: m.step.Time} }
+
+// endInquiry also gives up a move, so that it is not sent again.
+func (m *Machine) endInquiry() {
+	if m.inquiry == nil {
+		return
+	}
+	if m.move.ID != 0 {
+		m.step.Cancel(&m.move.ID)
+		m.awaitSettling()
+	}
+	m.step.Cancel(&m.inquiry.ask.ID)
+	m.step.Cancel(&m.controls.ID)
+	m.inquiry, m.controls.Task = nil, machine.Task{}
+}
+
+// accused returns the relay that the evidence is about.
+func (m *Machine) accused() record.Key {
+	if relays, w := m.paths.Relays(), m.inquiry.word; w.Relay == (record.Key{}) && len(relays) > 0 {
+		return relays[len(relays)-1].Key // the newest
+	}
+	return m.inquiry.word.Relay
+}
+
+// weigh brings the verdict up to date, and returns what there is to do about it.
+func (m *Machine) weigh() []machine.Rule {
+	q := m.inquiry
+	q.evidence = Evidence{Now: m.step.Now, Word: q.word, Fact: q.fact, Line: m.controls.read(m.step.Line.RTT), Unserved: m.unserved}
+	q.evidence.Relay, _ = m.paths.Record(m.accused())
+	switch q.verdict = m.decide(q.evidence); {
+	case q.verdict.Lacks == Nothing:
+		q.leaving = reasonToLeave(q.verdict.Reason, q.word)
+	case !q.verdict.Lacks.gatherable():
+		q.leaving = ""
+	}
+	rules := []machine.Rule{
+		{At: m.controls.giveUpAt(), Do: m.giveUpControl},
+		{At: m.controlAt(), Do: m.sendControl},
+		{At: m.askAt(), Do: m.ask},
+	}
+	if dials := m.dialsWanted(); dials > 0 {
+		rules = append(rules, machine.Rule{At: m.paths.PressAt(m.accused()), Do: func() { m.paths.Press(m.accused(), dials) }})
+	}
+	if m.paths.Untested() && q.fact.State() == fact.Serving && q.fact.Carrying().Before(q.fact.Heard()) {
+		rules = append(rules, machine.Rule{At: m.step.Time, Do: m.paths.Test})
+	}
+	if !m.step.Past(q.verdict.At) {
+		rules = append(rules, machine.Rule{At: q.verdict.At})
+	}
+	return rules
+}
+
+// gathering reports whether controls are worth sending. They begin before the servers
+// have spoken, and pause while a client that has decided waits until it may pay.
+func (m *Machine) gathering() bool {
+	q := m.inquiry
+	early := !m.step.Past(q.began.Add(paths.LongStall)) && q.verdict.Lacks != Nothing && q.fact.State() != fact.Gone
+	return (early || q.verdict.Lacks.gatherable()) && (q.leaving == "" || m.step.Past(m.mayPayAt()))
+}
+
+func (m *Machine) dialsWanted() int {
+	q := m.inquiry
+	attempts := q.evidence.Relay.Attempts
+	if len(attempts) > 0 && len(attempts) < firstDials && attempts[len(attempts)-1].How == paths.Silent {
+		return firstDials - len(attempts)
+	}
+	if !m.gathering() || q.evidence.Line.Since.IsZero() {
+		return 0
+	}
+	return q.verdict.Dials
+}
+
+// askAt returns when the next question is due. A successor comes within seconds or not for
+// long, so questions thin out, unless a fresh fact is all that is lacking.
+func (m *Machine) askAt() time.Time {
+	q := m.inquiry
+	gap := min(max(q.asked.Sub(q.began)/6, timing.Beat), timing.AskEvery)
+	switch {
+	case !q.opened || m.move.ID != 0:
+		return machine.Never
+	case q.asked.IsZero() && !m.onTrial():
+		return machine.Latest(q.ask.At(), m.paths.OverdueAt())
+	case q.askedAll.IsZero():
+		gap = 0
+	case q.leaving != "" && !m.gathering():
+		gap = timing.AskEvery
+	case q.verdict.Lacks == AFreshFact:
+		gap = timing.Beat
+	}
+	return machine.Latest(q.ask.At(), machine.Earliest(q.asked.Add(gap), q.askedAll.Add(timing.AskEvery)))
+}
+
+func (m *Machine) ask() {
+	q, now := m.inquiry, m.step.Time
+	a := machine.Ask{ID: q.ask.Begin(m.step), All: m.step.Past(q.askedAll.Add(timing.AskEvery))}
+	if _, known := m.paths.Record(m.accused()); known && !a.All { // All are asked for it, in case its contact has changed.
+		a.Have = m.accused()
+	}
+	if q.asked = now; a.All {
+		q.askedAll = now
+	}
+	m.step.Do(a)
+}
+
+func (m *Machine) told(e machine.Told) {
+	q := m.inquiry
+	if q == nil || e.ID != q.ask.ID {
+		return
+	}
+	if q.ask = (machine.Task{}); m.learn(e.Relays) {
+		return
+	}
+	word := Word{At: m.step.Time, Prospect: e.Prospect, Relay: e.Relay, Sealed: e.Sealed}
+	switch {
+	case e.Agreed:
+		m.hear(word)
+	case word.Prospect != q.word.Prospect || word.Relay != q.word.Relay:
+		q.askedAll = time.Time{}
+		return
+	}
+	if e.Fact.Relay() == q.word.Relay && !e.Fact.Said().Before(q.fact.Said()) {
+		q.fact = e.Fact
+	}
+	if e.Left && m.settle.ID == 0 {
+		m.settle.After = m.step.Time
+	}
+}
+
+func (m *Machine) askFailed(f *machine.Failure) {
+	q := m.inquiry
+	toAll := q.askedAll.Equal(q.asked)
+	if q.askedAll, q.ask.ID = (time.Time{}), 0; !toAll { // That may be the one member's fault.
+		return
+	}
+	if q.ask.RetryLater(m.step, f); f.Unknown {
+		q.ask.Failure = nil
+		m.hear(Word{At: m.step.Time, Forgotten: true})
+	}
+}
+
+// hear takes the council's word. The time between two words counts as unserved, since the line
+// and the council worked at both ends of it. A longer silence adds no more than one lost answer would.
+func (m *Machine) hear(word Word) {
+	q := m.inquiry
+	last := q.word
+	if q.word = word; word.Relay != q.fact.Relay() {
+		q.fact = fact.Fact{}
+	}
+	if u := &m.unserved; u.Relay != word.Relay || m.step.Date.Sub(u.At).Abs() > timing.DoubtBound {
+		u.Relay, u.Poorly, u.AtAll = word.Relay, 0, 0
+	} else if !last.At.IsZero() && last.Prospect == word.Prospect {
+		passed := min(word.At.Sub(last.At), 2*timing.AskEvery)
+		u.Poorly, u.AtAll = u.Poorly+passed, u.AtAll+passed
+		defer m.save() // People who are waiting restart the app.
+	}
+	m.unserved.At = m.step.Date
+}
+
+// lookAt returns when the replicas are to be asked: if the council does not answer, or names a relay without its registration.
+func (m *Machine) lookAt() time.Time {
+	q := m.inquiry
+	switch {
+	case !m.hasHome, m.paths.State() == paths.Dormant:
+	case len(m.paths.Relays()) == 0:
+		return m.look.At()
+	case m.step.Private:
+		return machine.Latest(m.look.At(), m.paths.OverdueAt())
+	case q == nil:
+	case q.ask.Failure != nil:
+		return m.look.At()
+	case q.ask.ID != 0 && q.word.At.IsZero():
+		return machine.Latest(m.look.At(), m.step.Line.Deadline(q.asked, m.step.Line.RTT+councilWait))
+	case q.word.Relay != record.Key{} && !q.word.Sealed:
+		if _, known := m.paths.Record(q.word.Relay); !known {
+			return m.look.At()
+		}
+	}
+	return machine.Never
+}

@@ -1,0 +1,147 @@
+package moves
+
+import (
+	"slices"
+	"time"
+
+	"example.com/hopscotch/client/internal/connect/machine"
+	"example.com/hopscotch/client/internal/connect/paths"
+	"example.com/hopscotch/internal/proto/timing"
+)
+
+// A silent relay and a silent line look alike. So while its relay fails, the client sends controls
+// over the same line: pings, to a gateway or through the lifeline, one after another.
+
+const (
+	// controlEvery is the longest from one control to the next, if that has been answered.
+	controlEvery = 500 * time.Millisecond
+	// slowestControl is the longest that a round trip may take on a steady line. A queue that deep loses dials.
+	slowestControl = 4 * time.Second
+	// fastestControl is the least that the usual round trip is taken to be.
+	fastestControl = 50 * time.Millisecond
+	// The usual round trip is the quickest of the last usualAmong pings. Until there are
+	// trustedPings, all of which might have waited out an outage, a handshake's counts too.
+	usualAmong   = 6
+	trustedPings = 3
+	// A control is forgotten after controlLife.
+	controlLife = 2 * timing.EvidenceLife
+)
+
+// Line is what the controls show of the client's own line.
+type Line struct {
+	// It was steady from Since to Until: controls followed one another, and none took longer than one lost packet explains.
+	Since, Until time.Time
+	Prompt       int           // round trips in that time that lost no packet
+	Setbacks     int           // recent controls that were not prompt
+	RTT          time.Duration // the usual round trip
+}
+
+// A control is one exchange with a server.
+type control struct {
+	sent     time.Time
+	took     time.Duration
+	trips    int // 1 for a ping, and 2 for the handshakes with a gateway
+	lifeline bool
+	failed   bool
+}
+
+// controls are the latest, and the sending of the next.
+type controls struct {
+	machine.Task
+	done []control // the oldest first
+	open control   // the one in progress, or else the last
+}
+
+// read judges the controls. Handshake is the round trip of the line's quickest handshake.
+func (c *controls) read(handshake time.Duration) (l Line) {
+	var pings []time.Duration
+	for _, k := range slices.Backward(c.done) {
+		if k.trips == 1 && !k.failed && k.lifeline == c.open.lifeline && len(pings) < usualAmong {
+			pings = append(pings, k.took)
+		}
+	}
+	if l.RTT = handshake; len(pings) > 0 {
+		l.RTT = max(slices.Min(pings), fastestControl)
+	}
+	usual := l.RTT
+	if len(pings) < trustedPings {
+		usual = min(usual, handshake)
+	}
+	steady := true
+	for _, k := range slices.Backward(c.done) {
+		trips := time.Duration(k.trips)
+		late := k.took - trips*usual // TCP takes a round trip and 200 ms, or more, to repeat a packet.
+		broken := k.failed || late > 2*usual+600*time.Millisecond || k.took > trips*slowestControl
+		prompt := !broken && late <= usual+150*time.Millisecond
+		if broken || !prompt && k.trips == 1 {
+			l.Setbacks++
+		}
+		answered := k.sent.Add(k.took)
+		follows := l.Since.IsZero() || l.Since.Sub(answered) <= 2*controlEvery
+		if steady = steady && !broken && follows && k.lifeline == c.open.lifeline; !steady {
+			continue
+		}
+		if l.Since, l.Until = k.sent, machine.Latest(l.Until, answered); prompt {
+			l.Prompt += min(k.trips, 1+int(k.took/usual)) // The gateway may have been open already.
+		}
+	}
+	return l
+}
+
+// send begins a control. A gateway's handshakes come first, and again after a failure, which may be that gateway's.
+func (m *Machine) sendControl() {
+	c := &m.controls
+	lifeline := m.paths.State() == paths.OnLifeline && c.open.lifeline != (c.Failure != nil) // Each failure turns to the other.
+	c.open = control{sent: m.step.Time, trips: 1, lifeline: lifeline}
+	if id := c.Begin(m.step); !lifeline && (!m.inquiry.opened || c.Failure != nil) {
+		c.open.trips = 2
+		m.step.Do(machine.OpenGateway{ID: id})
+	} else {
+		m.step.Do(machine.Ping{ID: id, Lifeline: lifeline})
+	}
+}
+
+// controlAt returns when the next control is due. They follow at once while more prompt ones are needed.
+func (m *Machine) controlAt() time.Time {
+	c, q := &m.controls, m.inquiry
+	switch {
+	case q.opened && !m.gathering():
+		return machine.Never
+	case !q.opened || q.evidence.Line.Prompt < q.evidence.Line.promptNeeded():
+		return c.At()
+	}
+	return machine.Latest(c.At(), c.open.sent.Add(controlEvery))
+}
+
+// giveUpAt returns when a ping will be of no use. Handshakes go on, since questions need them too.
+func (c *controls) giveUpAt() time.Time {
+	if c.ID == 0 || c.open.trips > 1 {
+		return machine.Never
+	}
+	return c.open.sent.Add(slowestControl)
+}
+
+func (m *Machine) giveUpControl() {
+	m.step.Cancel(&m.controls.ID)
+	m.controlEnded(&machine.Failure{Offline: true})
+}
+
+func (m *Machine) controlEnded(f *machine.Failure) {
+	c, now := &m.controls, m.step.Time
+	c.open.took, c.open.failed = now.Sub(c.open.sent), f != nil
+	c.done = slices.DeleteFunc(c.done, func(k control) bool { return now.Sub(k.sent) > controlLife })
+	if f != nil || c.open.trips == 1 || m.step.Line.Heard.After(c.open.sent) {
+		c.done = append(c.done, c.open)
+	}
+	m.inquiry.opened = true
+	switch l := c.read(m.step.Line.RTT); {
+	case f != nil:
+		c.RetryLater(m.step, f)
+	case c.open.trips == 1 && l.Until.IsZero():
+		c.RetryLater(m.step, &machine.Failure{})
+	case l.Prompt >= trustedPings:
+		c.Task = machine.Task{}
+	default:
+		c.ID, c.Failure = 0, nil
+	}
+}

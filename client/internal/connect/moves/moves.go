@@ -1,0 +1,270 @@
+// Package moves decides when a client pays a voucher to move to another home. [Decide] is the decision,
+// and the rest gathers its evidence: the council's word, a portal's fact, controls of the client's own line,
+// and the record of its attempts. That comes from package paths, which a [Machine] drives too.
+//
+// It is a pure state machine: see package machine. These are its rules. The transcripts in testdata show them.
+//
+//  1. When the home's relays are overdue, or their connections keep stalling, an inquiry begins. It asks the
+//     council, which may name a successor, and the replicas if the council does not answer.
+//  2. The client pays only when Decide says so. A server's silence is never evidence.
+//  3. If moves keep failing to help, they are spaced further apart: see package reach.
+//  4. A move is given up if the relay serves again. It may be made all the same, so the client asks until it has expired.
+//  5. The council knows nothing of a private relay. So its client only asks the replicas, and never moves.
+package moves
+
+import (
+	"time"
+
+	"example.com/hopscotch/client/internal/connect/machine"
+	"example.com/hopscotch/client/internal/connect/paths"
+	"example.com/hopscotch/client/internal/wallet"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/reach"
+	"example.com/hopscotch/internal/proto/timing"
+)
+
+// A step that is leastPause overdue shows that the process was paused, as a phone's apps often are.
+const leastPause = 3 * time.Second
+
+// A Machine is one client's state. It is not safe for concurrent use.
+type Machine struct {
+	step   *machine.Step
+	paths  *paths.Machine
+	decide func(Evidence) Verdict // Decide, but for tests that plant a flaw
+
+	hasHome  bool
+	failures reach.Log
+	unserved wallet.Unserved
+	inquiry  *inquiry // nil unless the home's relays are in doubt
+	controls controls
+	filtered bool // see noteFiltering
+
+	look, move machine.Task
+	settle     machine.Task // asks after a move that brought no home; its After is Never if there is none
+	expired    time.Time    // when that move can no longer be made
+}
+
+// New returns a Machine that begins a search at its first step.
+func New(hasHome bool, saved wallet.Paths, random machine.Random) *Machine {
+	step := &machine.Step{Random: random}
+	return &Machine{step: step, paths: paths.New(step, saved.Relays), decide: Decide, hasHome: hasHome, failures: saved.Failures, unserved: saved.Unserved}
+}
+
+// Step takes one event, and returns what to do, in order. Unless another event comes
+// first, call it at next with the [machine.Tunnel]'s state.
+func (m *Machine) Step(now machine.Now, event machine.Event) (actions []machine.Action, next time.Time) {
+	now.Line.Heard = machine.Earliest(now.Line.Heard, now.Time) // The caller may have read the line later than the clock.
+	first := m.step.Time.IsZero()
+	m.step.Now, m.step.Actions = now, nil
+	if first {
+		m.awaitSettling()
+	}
+	if !now.Due.IsZero() && now.Time.Sub(now.Due) >= leastPause {
+		m.forgetLine()
+		m.paths.Resume()
+	}
+	m.take(event)
+	next = m.step.Run(m.rules)
+	m.noteFiltering()
+	return m.step.Actions, next
+}
+
+func (m *Machine) rules() []machine.Rule {
+	if !m.paths.Adrift() && !m.onTrial() {
+		m.endInquiry()
+	}
+	inquiring := []machine.Rule{{At: m.inquireAt(), Do: m.inquire}}
+	if m.inquiry != nil {
+		inquiring = m.weigh()
+	}
+	stranded := m.inquiry != nil && m.inquiry.leaving != "" && (!m.step.Voucher || m.moveDelay() > 0)
+	rules := append(m.paths.Rules(stranded),
+		machine.Rule{At: m.settleAt(), Do: m.beginSettling},
+		machine.Rule{At: m.moveAt(), Do: m.beginMove},
+		machine.Rule{At: m.lookAt(), Do: func() { m.step.Do(machine.Lookup{ID: m.look.Begin(m.step)}) }})
+	return append(rules, inquiring...)
+}
+
+func (m *Machine) take(event machine.Event) {
+	switch e := event.(type) {
+	case machine.Tunnel:
+		m.tunnelChanged(e)
+	case machine.Reached:
+		if m.paths.Reached(e) {
+			m.look = machine.Task{ID: m.look.ID}
+			m.save()
+		}
+	case machine.DialFailed:
+		m.paths.DialFailed(e)
+	case machine.Found:
+		if m.learn(e.Relays); e.All {
+			m.paths.KeepOnly(e.Relays)
+			m.save()
+		}
+	case machine.Told:
+		m.told(e)
+	case machine.Done:
+		m.done(e)
+	case machine.Moved:
+		m.moved(e)
+	case machine.GotVoucher: // It may have more effort than the one that was told to wait.
+		m.move.After = time.Time{}
+	case machine.Sleep:
+		m.paths.Sleep()
+	case machine.Wake:
+		if m.paths.State() == paths.Dormant {
+			m.forgetLine()
+			m.paths.SearchAfresh()
+		}
+	case machine.NetworkChanged:
+		if m.forgetLine(); m.move.Offline() { // The council's own retry hints still hold.
+			m.move.After = time.Time{}
+		}
+		if m.paths.State() != paths.Dormant {
+			m.paths.SearchAfresh()
+		}
+	}
+}
+
+func (m *Machine) forgetLine() {
+	m.endInquiry()
+	m.controls, m.look = controls{}, machine.Task{ID: m.look.ID}
+}
+
+// tunnelChanged forgets the failures that the connection's traffic has disproved.
+func (m *Machine) tunnelChanged(e machine.Tunnel) {
+	relay, gained, viaRelay := m.paths.Tunnel(e)
+	if !viaRelay {
+		return
+	}
+	before := m.unserved
+	if gained >= paths.Something {
+		m.unserved.AtAll = 0
+	}
+	if gained == paths.Served {
+		m.unserved.Poorly = 0
+	}
+	log, changed := m.failures.Worked(relay.Contact.Carrier, e.Delivered, m.step.Date)
+	if m.failures = log; changed || m.unserved != before {
+		m.save()
+	}
+}
+
+func (m *Machine) done(e machine.Done) {
+	switch {
+	case e.ID == m.move.ID:
+		m.moveFailed(e.Failure)
+	case e.ID == m.settle.ID:
+		m.settled(e.Failure)
+	case e.ID == m.look.ID:
+		m.look.RetryLater(m.step, e.Failure) // Even after a good answer it asks again, while no relay works.
+	case e.ID == m.controls.ID:
+		m.controlEnded(e.Failure)
+	case m.inquiry != nil && e.ID == m.inquiry.ask.ID:
+		m.askFailed(e.Failure)
+	}
+}
+
+// learn adds relays of the home. A new one ends the inquiry, which was about the others.
+func (m *Machine) learn(relays []wallet.Relay) (added bool) {
+	if added = m.paths.Learn(relays); added {
+		m.endInquiry()
+		m.save() // On a slow line the app may be closed before any has answered.
+	}
+	return added
+}
+
+func (m *Machine) save() {
+	m.step.Do(machine.Save{Paths: wallet.Paths{Relays: m.paths.Relays(), Failures: m.failures, Unserved: m.unserved}})
+}
+
+// moveDelay returns how long it is until another move is allowed. The long waits of a frozen line are for a relay that still carries something.
+func (m *Machine) moveDelay() time.Duration {
+	gone := m.inquiry != nil && m.inquiry.word.Prospect == message.NoneWillCome
+	return m.failures.Wait(m.paths.Frozen() && !gone, m.step.Date)
+}
+
+// mayPayAt returns when a voucher may next be spent.
+func (m *Machine) mayPayAt() time.Time {
+	if !m.step.Voucher || m.settle.ID != 0 {
+		return machine.Never
+	}
+	return machine.Latest(m.move.At(), m.step.Time.Add(m.moveDelay()))
+}
+
+func (m *Machine) moveAt() time.Time {
+	if m.hasHome && (m.inquiry == nil || m.inquiry.verdict.Lacks != Nothing || !m.paths.Adrift()) {
+		return machine.Never
+	}
+	return m.mayPayAt()
+}
+
+func (m *Machine) beginMove() {
+	move := machine.Move{ID: m.move.Begin(m.step), Avoid: m.failuresIfMoved().Avoid(m.step.Date)}
+	if q := m.inquiry; q != nil {
+		move.Relay, move.Reason = q.word.Relay, q.verdict.Reason
+	}
+	m.move.Failure = nil
+	m.step.Do(move)
+}
+
+func (m *Machine) moveFailed(f *machine.Failure) {
+	m.move.RetryLater(m.step, f)
+	if m.awaitSettling(); f.Stay && m.inquiry != nil {
+		m.inquiry.word, m.inquiry.askedAll = Word{}, time.Time{}
+	}
+}
+
+// moved adopts a new home however late it comes, since its voucher has been spent.
+func (m *Machine) moved(e machine.Moved) {
+	m.endInquiry()
+	for _, t := range []*machine.Task{&m.look, &m.move, &m.settle} {
+		m.step.Cancel(&t.ID)
+		*t = machine.Task{}
+	}
+	m.hasHome, m.failures, m.unserved, m.settle.After = true, m.failuresIfMoved(), wallet.Unserved{}, machine.Never
+	m.paths.Replace(e.Relays)
+	m.save()
+}
+
+// failuresIfMoved returns the log as it would be after a move. A move counts against the
+// current relay's carrier, whatever the reason for the move.
+func (m *Machine) failuresIfMoved() reach.Log {
+	relays := m.paths.Relays()
+	if len(relays) == 0 {
+		return m.failures
+	}
+	return m.failures.Left(relays[0].Contact.Carrier, m.paths.Frozen(), m.step.Date)
+}
+
+// awaitSettling follows a move that has brought no home, in this run or the last.
+func (m *Machine) awaitSettling() {
+	m.settle = machine.Task{After: machine.Never}
+	if m.hasHome && m.step.Offered {
+		// Its time may be ahead of the ledger's, and the members that are asked may be behind.
+		m.settle.After, m.expired = m.step.Time.Add(timing.Settle), m.step.Time.Add(2*timing.MoveLife)
+	}
+}
+
+func (m *Machine) settleAt() time.Time {
+	if m.move.ID != 0 || m.paths.State() == paths.Dormant {
+		return machine.Never
+	}
+	return m.settle.At()
+}
+
+func (m *Machine) beginSettling() {
+	m.settle.After = m.step.Time
+	m.step.Do(machine.Settle{ID: m.settle.Begin(m.step), Final: m.step.Past(m.expired)})
+}
+
+func (m *Machine) settled(f *machine.Failure) {
+	switch {
+	case f != nil:
+		m.settle.RetryLater(m.step, &machine.Failure{RetryAfter: max(f.RetryAfter, timing.Settle)})
+	case m.settle.After.Before(m.expired):
+		m.settle = machine.Task{After: m.expired}
+	default:
+		m.settle = machine.Task{After: machine.Never}
+	}
+}

@@ -1,0 +1,214 @@
+package paths
+
+import (
+	"slices"
+	"time"
+
+	"example.com/hopscotch/client/internal/connect/machine"
+	"example.com/hopscotch/client/internal/wallet"
+	"example.com/hopscotch/internal/carrier/kinds"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/timing"
+	"example.com/hopscotch/internal/tunnel"
+)
+
+const (
+	// MaxOpen is how many dials of one relay may be open.
+	MaxOpen = 14
+	// PortalLeg is how long a relay may usually take to hear from its portal.
+	PortalLeg = 400 * time.Millisecond
+	// LongStall replaces PortalLeg if the relay is busy, or is changing portals.
+	LongStall = 2500 * time.Millisecond
+	// slowestDial is the longest gap between one round of dials and the next.
+	slowestDial = 5 * time.Second
+)
+
+// A relay is one of the home's, and what trying it has shown.
+type relay struct {
+	wallet.Relay
+	tries
+	history
+}
+
+// tries are a relay's dials since the search began, or since the relay last rested. They are made in rounds.
+type tries struct {
+	open    []dial       // the oldest first
+	started int          // dials so far
+	first   time.Time    // when the first round began
+	round   time.Time    // when the last did
+	reached tunnel.Stage // the furthest that any has got
+	gained  time.Time    // when one first got there
+	refused bool         // one has ended in an error
+}
+
+type dial struct {
+	id      machine.ID
+	began   time.Time
+	stage   tunnel.Stage
+	guessed bool // see Attempt
+}
+
+func (r *relay) overUDP() bool { return kinds.Kind(r.Contact.Carrier) == kinds.UDP }
+
+// roundTrip is how long the relay's address takes to answer. A dial's own age is never
+// taken for that, since the kernel may have repeated it after any length of outage.
+func (m *Machine) roundTrip(r *relay) time.Duration { return m.step.Line.RTT + r.ExtraRTT }
+
+// dueAfter returns when a dial that lost no packet would have got further than it was at some time.
+func (m *Machine) dueAfter(r *relay, t time.Time) time.Time {
+	rtt := m.roundTrip(r)
+	if r.reached == tunnel.ReachedNothing {
+		return t.Add(rtt + rtt/16)
+	}
+	return m.step.Line.Deadline(t, rtt+PortalLeg)
+}
+
+// roundOverAt returns when the last round of dials will be overdue.
+func (m *Machine) roundOverAt(r *relay) time.Time {
+	return m.dueAfter(r, machine.Latest(r.round, r.gained))
+}
+
+// dialsDue returns when a relay is next to be dialled, and how many times at once.
+func (m *Machine) dialsDue(r *relay) (at time.Time, n int) {
+	switch {
+	case r.started == 0 && r.overUDP():
+		return r.restUntil, 1
+	case r.started == 0:
+		return r.restUntil, m.step.Line.Copies()
+	}
+	least := time.Second
+	if m.step.Line.Heard.Before(r.first) && !r.overUDP() { // A lost packet is the likeliest cause, and udp retransmits by itself.
+		least = 200 * time.Millisecond
+	}
+	gap := min(max(r.round.Sub(r.first)/2, least), slowestDial)
+	return machine.Earliest(m.roundOverAt(r), r.round.Add(slowestDial)).Add(gap), 1
+}
+
+// OverdueAt returns when every relay will have kept the search waiting. Less urgent traffic waits until then,
+// since on a slow line it would delay the dials, and since no gateway need see a client whose relay works.
+func (m *Machine) OverdueAt() time.Time {
+	if !m.Adrift() {
+		return machine.Never
+	}
+	at := m.trusted
+	for _, r := range m.relays {
+		switch {
+		case r.full != nil && r.full != tunnel.ErrNotInService: // It is there, so its home has no other.
+			at = machine.Latest(at, m.began.Add(2*timing.Settle))
+		case r.started == 0 && m.step.Past(r.restUntil): // It is about to be dialled.
+			return machine.Never
+		case r.started == 0:
+		case r == m.conn.via && r.reached >= tunnel.ReachedRelay: // Its portal is slow, and requests would only slow it further.
+			at = machine.Latest(at, m.dueAfter(r, r.gained), r.first.Add(LongStall))
+		default:
+			at = machine.Latest(at, m.dueAfter(r, r.gained))
+		}
+	}
+	return at
+}
+
+// PressAt returns when a relay may have a round of dials ahead of its turn: once the
+// last is overdue, and something has crossed the line since that began.
+func (m *Machine) PressAt(key record.Key) time.Time {
+	r := m.find(key)
+	if r == nil || r.started == 0 || !m.step.Line.Heard.After(r.round) {
+		return machine.Never
+	}
+	return m.roundOverAt(r)
+}
+
+// Press begins such a round.
+func (m *Machine) Press(key record.Key, dials int) { m.dial(m.find(key), dials) }
+
+// dial begins a round of n dials. It ends those that are too old or too many, but
+// never the one that has got furthest, in case the path is only slow.
+func (m *Machine) dial(r *relay, n int) {
+	now := m.step.Time
+	if r.round = now; r.started == 0 {
+		r.first, r.gained, r.full = now, now, nil
+	}
+	spare, leads := len(r.open)+n-MaxOpen, r.reached > tunnel.ReachedNothing
+	r.open = slices.DeleteFunc(r.open, func(d dial) bool {
+		if leads && d.stage == r.reached {
+			leads = false
+		} else if spare--; spare >= 0 || now.Sub(d.began) > timing.EvidenceLife {
+			m.step.Cancel(&d.id)
+		}
+		return d.id == 0
+	})
+	for range n {
+		d := dial{id: m.step.NewID(), began: now, guessed: !m.step.Clock.Known()}
+		r.open, r.started = append(r.open, d), r.started+1
+		m.step.Do(machine.Dial{ID: d.id, Relay: r.Relay, Attempt: r.started})
+	}
+}
+
+// stopDialling ends a relay's dials, and forgets them.
+func (m *Machine) stopDialling(r *relay) {
+	for _, d := range r.open {
+		m.step.Cancel(&d.id)
+	}
+	r.tries = tries{}
+}
+
+// rest stops dialling a relay for a while. Full is nil unless the relay has said that it is full.
+func (m *Machine) rest(r *relay, full *tunnel.FullError) {
+	var hint time.Duration
+	if full != nil {
+		hint = full.RetryAfter
+	}
+	m.stopDialling(r)
+	r.restUntil, r.full = m.step.Time.Add(r.rests.After(hint, m.step.Random)), full
+}
+
+func (m *Machine) turnedAway(r *relay, began time.Time, full *tunnel.FullError) {
+	r.note(Attempt{Began: began, Ended: m.step.Time, How: TurnedAway})
+	m.rest(r, full)
+}
+
+func (m *Machine) findDial(id machine.ID) (r *relay, i int) {
+	for _, r := range m.relays {
+		if i := slices.IndexFunc(r.open, func(d dial) bool { return d.id == id }); i >= 0 {
+			return r, i
+		}
+	}
+	return nil, 0
+}
+
+// Reached takes a dial's progress, and reports whether a relay has come into use.
+func (m *Machine) Reached(e machine.Reached) (used bool) {
+	r, i := m.findDial(e.ID)
+	if r == nil {
+		m.lifelineReached(e)
+		return false
+	}
+	if r.reached == tunnel.ReachedNothing {
+		r.Relay = r.Measured(m.step.Time.Sub(r.open[i].began) - m.step.Line.RTT)
+	}
+	if r.open[i].stage = e.Stage; e.Stage > r.reached {
+		r.reached, r.gained = e.Stage, m.step.Time
+	}
+	if r.unusable = false; e.Stage < tunnel.ReachedPortal {
+		return false
+	}
+	r.open = slices.Delete(r.open, i, i+1)
+	r.failed = slices.DeleteFunc(r.failed, func(a Attempt) bool { return a.How != Empty && a.How != Cut })
+	m.use(r, e.ID)
+	return true
+}
+
+// DialFailed takes the end of a dial.
+func (m *Machine) DialFailed(e machine.DialFailed) {
+	r, i := m.findDial(e.ID)
+	if r == nil {
+		m.lifelineFailed(e)
+		return
+	}
+	d := r.open[i]
+	if r.open = slices.Delete(r.open, i, i+1); e.Full != nil {
+		m.turnedAway(r, d.began, e.Full)
+		return
+	}
+	r.refused, r.unusable = true, e.Unusable
+	r.note(Attempt{Began: d.began, Ended: m.step.Time, How: r.how(), Guessed: d.guessed})
+}

@@ -1,0 +1,96 @@
+package paths
+
+import (
+	"time"
+
+	"example.com/hopscotch/client/internal/connect/machine"
+	"example.com/hopscotch/internal/host/line"
+	"example.com/hopscotch/internal/proto/timing"
+	"example.com/hopscotch/internal/tunnel"
+)
+
+// lifelineTrips replaces timing.LifelineAfter on a slow line, where a lifeline's handshakes would hold up those of a relay that works.
+const lifelineTrips = 6
+
+// A lifeline is the dialling of one.
+type lifeline struct {
+	machine.Task
+	began  time.Time // the dial in progress
+	failed int       // dials and connections, each of which turns to the next lifeline
+}
+
+func (l *lifeline) stop(s *machine.Step) { s.Cancel(&l.ID) }
+
+func (l *lifeline) fail(s *machine.Step, full *tunnel.FullError) {
+	l.stop(s)
+	l.failed++
+	if full == nil {
+		l.RetryLater(s, nil)
+	} else {
+		l.RetryLater(s, &machine.Failure{Reason: full.Error(), RetryAfter: full.RetryAfter})
+	}
+}
+
+func (m *Machine) lifelineAt(stranded bool) time.Time {
+	l, rtt := &m.lifeline, m.step.Line.RTT
+	switch {
+	case m.state == OnLifeline || !m.step.Lifeline:
+		return machine.Never
+	case l.ID != 0:
+		return l.began.Add(line.Patience(rtt))
+	case stranded, m.Suspect() && !m.Frozen(): // An empty connection may just have displaced the lifeline.
+		return l.After
+	}
+	return machine.Latest(l.After, m.began.Add(max(timing.LifelineAfter, lifelineTrips*rtt)))
+}
+
+// dialLifeline begins a dial, or gives up one that has taken too long.
+func (m *Machine) dialLifeline() {
+	l := &m.lifeline
+	if l.ID != 0 {
+		l.fail(m.step, nil)
+		return
+	}
+	l.began = m.step.Time
+	m.step.Do(machine.DialLifeline{ID: l.Begin(m.step), Attempt: l.failed + 1})
+}
+
+func (m *Machine) lifelineReached(e machine.Reached) {
+	if l := &m.lifeline; e.ID == l.ID && e.Stage == tunnel.ReachedPortal {
+		l.ID, l.Failure = 0, nil
+		m.setConnection(connection{began: m.step.Time})
+		m.step.Do(machine.Use{ID: e.ID})
+		m.enter(OnLifeline)
+	}
+}
+
+func (m *Machine) lifelineFailed(e machine.DialFailed) {
+	if e.ID == m.lifeline.ID {
+		m.lifeline.fail(m.step, e.Full)
+	}
+}
+
+// lifelineChanged takes the state of a connection through a lifeline.
+func (m *Machine) lifelineChanged(e machine.Tunnel) {
+	switch l := &m.lifeline; {
+	case e.State == tunnel.Up:
+		if l.stop(m.step); e.Delivered >= leastProgress {
+			l.Task = machine.Task{}
+		}
+		m.enter(OnLifeline)
+	case m.state == OnLifeline:
+		l.fail(m.step, e.Full)
+		m.enter(Searching)
+	}
+}
+
+// HasLifeline reports whether the tunnel's connection is through a lifeline, even if that is late.
+func (m *Machine) HasLifeline() bool { return m.conn.exists() && m.conn.via == nil }
+
+// LifelineRefusal returns why a lifeline has turned this search away, or "".
+func (m *Machine) LifelineRefusal() string {
+	if m.state != Searching || m.lifeline.Failure == nil {
+		return ""
+	}
+	return m.lifeline.Failure.Reason
+}

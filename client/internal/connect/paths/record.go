@@ -1,0 +1,117 @@
+package paths
+
+import (
+	"slices"
+	"time"
+
+	"example.com/hopscotch/client/internal/connect/machine"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/tunnel"
+)
+
+const (
+	// A relay is suspect once so many of its connections in a row have stalled before they served.
+	// If as many were Cut it is frozen too, and for frozenLife after the last of them.
+	suspectStalls = 2
+	frozenLife    = 2 * time.Minute
+)
+
+// How is a way in which an attempt fails.
+type How int
+
+const (
+	Silent     How = iota // nothing came back over TCP, where even a busy relay's kernel answers
+	Unproven              // the relay did not prove its key
+	Swallowed             // it did, and no portal answered
+	Empty                 // the connection was used, and delivered nothing
+	Cut                   // it delivered a little, and stalled
+	TurnedAway            // the relay or its portal had no room
+)
+
+// An Attempt is a dial or a connection that has not worked.
+type Attempt struct {
+	Began   time.Time // the wait for the answer that did not come
+	Ended   time.Time // zero if the dial is still open, and may yet work
+	How     How
+	Guessed bool // its timestamp was a guess, so a relay may have been right to ignore it
+}
+
+// history is what a relay has done since a connection through it last served.
+type history struct {
+	failed   []Attempt // the latest that have ended
+	stalls   int       // connections that stalled
+	cuts     int       // those that were Cut
+	lastCut  time.Time
+	empties  int // those that were Empty, since one delivered something
+	unusable bool
+
+	restUntil time.Time         // it is not dialled before this
+	full      *tunnel.FullError // why it is resting; nil if that is because its connections were empty
+	rests     machine.Backoff
+}
+
+func (h *history) note(a Attempt) { h.failed = append(h.failed[max(0, len(h.failed)+1-MaxOpen):], a) }
+
+func (h *history) suspect() bool { return h.stalls >= suspectStalls }
+
+// frozen reports whether connections keep being cut short. Some networks let each
+// carry a few kilobytes, while a new handshake always works.
+func (h *history) frozen(now time.Time) bool {
+	return h.cuts >= suspectStalls && now.Sub(h.lastCut) < frozenLife
+}
+
+// how says how the relay's dials are failing. One that gets anywhere shows that the others may only have lost a packet.
+func (r *relay) how() How {
+	switch {
+	case r.reached >= tunnel.ReachedRelay:
+		return Swallowed
+	case r.reached > tunnel.ReachedNothing, r.refused, r.overUDP(), r.suspect():
+		return Unproven
+	}
+	return Silent
+}
+
+// A Record is what is known against one relay.
+type Record struct {
+	Attempts []Attempt     // the oldest first
+	Gained   time.Time     // when a dial last got further than those before it; zero if none has got anywhere
+	ExtraRTT time.Duration // see wallet.Relay
+	OverUDP  bool
+	Frozen   bool
+	Unusable bool // see machine.DialFailed
+}
+
+// Record returns a relay's record, and whether the relay is known.
+func (m *Machine) Record(key record.Key) (_ Record, known bool) {
+	r := m.find(key)
+	if r == nil {
+		return Record{}, false
+	}
+	rec := Record{Attempts: slices.Clone(r.failed), ExtraRTT: r.ExtraRTT, OverUDP: r.overUDP(), Frozen: r.frozen(m.step.Time), Unusable: r.unusable}
+	if r.reached > tunnel.ReachedNothing && !r.suspect() {
+		rec.Gained = r.gained
+	}
+	for _, d := range r.open {
+		rec.Attempts = append(rec.Attempts, Attempt{Began: d.began, How: r.how(), Guessed: d.guessed})
+	}
+	slices.SortStableFunc(rec.Attempts, func(a, b Attempt) int { return a.Began.Compare(b.Began) })
+	return rec, true
+}
+
+// Suspect reports whether the connections of the relay that last worked keep stalling.
+func (m *Machine) Suspect() bool {
+	return m.state != Dormant && len(m.relays) > 0 && m.relays[0].suspect()
+}
+
+// Frozen reports whether they do so after some kilobytes.
+func (m *Machine) Frozen() bool { return len(m.relays) > 0 && m.relays[0].frozen(m.step.Time) }
+
+// Refusal returns why a relay has turned the client away, if one has, and when it will be dialled again.
+func (m *Machine) Refusal() (*tunnel.FullError, time.Time) {
+	for _, r := range m.relays {
+		if r.full != nil {
+			return r.full, r.restUntil
+		}
+	}
+	return nil, time.Time{}
+}

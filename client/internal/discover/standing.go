@@ -1,0 +1,148 @@
+package discover
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"example.com/hopscotch/client/internal/wallet"
+	"example.com/hopscotch/internal/proto/fact"
+	"example.com/hopscotch/internal/proto/lookup"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/timebound"
+)
+
+// A Question asks the council how an identity's home stands. It can spend nothing.
+type Question struct {
+	Identity *wallet.Identity
+	Known    []wallet.Relay // whose facts can be verified without their registrations
+	Have     record.Key     // see message.Question
+	// One says to ask just one of the members that agreed on the last answer.
+	One bool
+}
+
+// A Standing is the council's answer to a Question: see message.Standing.
+type Standing struct {
+	// Agreed says that enough members to include an honest one gave this Prospect and Relay.
+	// That is so unless only one was asked. Left too takes as many.
+	Agreed, Left bool
+	Prospect     message.Prospect
+	Relay        record.Key
+	Fact         fact.Fact // the newest that any member had of Relay
+	Shown
+}
+
+// A panel is the members that agreed on an answer, and how long they took.
+type panel struct {
+	members []record.Member
+	took    time.Duration
+}
+
+// AskStanding sends a question. Any relays that came back are returned even with an error.
+func (c *Client) AskStanding(ctx context.Context, q Question) (Standing, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	verify, roster, began := c.verifier(ctx, true), c.network.Roster(), time.Now()
+	t := &standingTally{honest: roster.HonestAmong()}
+	query := councilQuery{
+		timing: timing{most: message.MaxDeadline, urgent: true, usual: usualCouncilDelay / 2},
+		request: func() message.Request {
+			m := &message.Question{Time: c.clock.Now(), Have: q.Have}
+			m.Sign(c.network.ID(), q.Identity.Seed.Signer())
+			return m
+		},
+		take:    t.take,
+		missing: func(int, bool) int { return max(0, t.honest-len(t.largest())) },
+	}
+	var err error
+	if p := c.panel.Load(); q.One && p != nil {
+		query.timing.most = min(time.Second+p.took, message.MaxDeadline)
+		err = c.askOne(ctx, p.members[rand.N(len(p.members))], query)
+	} else if err = c.askCouncil(ctx, roster, query); err == nil {
+		p := &panel{took: time.Since(began)}
+		for _, a := range t.largest() {
+			p.members = append(p.members, a.member)
+		}
+		c.panel.Store(p)
+	}
+	s := t.standing()
+	s.Shown = verify(q.Identity, s.Records)
+	s.Fact = t.newestFact(c.network, s.Relay, append(wallet.Remember(s.Relays), q.Known...))
+	return s, err
+}
+
+// askOne sends a query to one member, once.
+func (c *Client) askOne(ctx context.Context, m record.Member, q councilQuery) error {
+	answered := false
+	r := &round{request: q.request(), servers: peers([]record.Member{m}), want: 1, timing: q.timing, mayBeSilent: true}
+	err := c.sendRound(ctx, r, func(_ int, reply message.Reply, _ timebound.Sample) { answered = q.take(m, reply) })
+	if err == nil && !answered {
+		return &RetryError{lookup.DefaultHint, NoCouncil}
+	}
+	return err
+}
+
+// A standingTally collects members' answers to one question.
+type standingTally struct {
+	honest  int // how many include an honest one
+	answers []memberStanding
+}
+
+type memberStanding struct {
+	member record.Member
+	message.Standing
+}
+
+func (t *standingTally) take(m record.Member, reply message.Reply) bool {
+	a := memberStanding{member: m}
+	if reply.Decode(&a.Standing) != nil {
+		return false
+	}
+	t.answers = append(slices.DeleteFunc(t.answers, func(o memberStanding) bool { return o.member.ID == m.ID }), a)
+	return true
+}
+
+// largest returns the most answers that agree.
+func (t *standingTally) largest() (group []memberStanding) {
+	for _, a := range t.answers {
+		alike := slices.DeleteFunc(slices.Clone(t.answers), func(o memberStanding) bool { return o.Prospect != a.Prospect || o.Relay != a.Relay })
+		if len(alike) > len(group) {
+			group = alike
+		}
+	}
+	return group
+}
+
+// standing returns all that needs no verifying.
+func (t *standingTally) standing() (s Standing) {
+	if group := t.largest(); len(group) > 0 {
+		s.Agreed, s.Prospect, s.Relay = len(group) >= t.honest, group[0].Prospect, group[0].Relay
+	}
+	left := 0
+	for _, a := range t.answers {
+		if len(a.Record) > 0 {
+			s.Records = append(s.Records, a.Record)
+		}
+		if a.Left {
+			left++
+		}
+	}
+	s.Left = left >= t.honest
+	return s
+}
+
+// newestFact returns the newest genuine fact about a relay, if that is among some whose operators are known.
+func (t *standingTally) newestFact(n *record.Network, relay record.Key, known []wallet.Relay) (newest fact.Fact) {
+	i := slices.IndexFunc(known, func(r wallet.Relay) bool { return r.Key == relay })
+	for _, a := range t.answers {
+		if i < 0 || a.Fact == nil || !a.Fact.Claim.Said.After(newest.Said()) {
+			continue
+		}
+		if f, err := a.Fact.Verify(n, relay, known[i].Operator); err == nil {
+			newest = f
+		}
+	}
+	return newest
+}

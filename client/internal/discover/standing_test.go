@@ -1,0 +1,86 @@
+package discover
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/client/internal/wallet"
+	"example.com/hopscotch/internal/proto/fact"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/record/recordtest"
+)
+
+// ask has the first two members of seven give one answer, and the rest another.
+func ask(t *testing.T, answers func(w *world, r *recordtest.Relay) (lie, truth message.Standing)) (Standing, error) {
+	w := newWorld(t, 7, 1)
+	epoch, _ := w.table.Header().Verify(w.Network)
+	r := w.Seat(home, 0, epoch.RegionSecret(recordtest.Home(home).Secret).Region(), 0, 1)
+	lie, truth := answers(w, r)
+	var answered atomic.Int32
+	w.reply = func(*message.RawRequest) message.Reply {
+		if answered.Add(1) <= 2 {
+			return lie.Reply()
+		}
+		return truth.Reply()
+	}
+	return w.client.AskStanding(t.Context(), Question{
+		Identity: &wallet.Identity{Seed: identity, Home: recordtest.Home(home), Key: w.HomeKey(home)},
+		Known:    []wallet.Relay{{Key: r.Signer.Key(), Operator: w.Roster().Portals[0].Operator}},
+	})
+}
+
+func TestLiarsAloneSettleNoStanding(t *testing.T) {
+	for truth := range message.Prospects {
+		for lie := range message.Prospects {
+			got, err := ask(t, func(*world, *recordtest.Relay) (_, _ message.Standing) {
+				return message.Standing{Prospect: lie, Left: true}, message.Standing{Prospect: truth}
+			})
+			if err != nil || !got.Agreed || got.Prospect != truth || got.Left {
+				t.Errorf("liars say %v, and the rest %v: got %+v, %v", lie, truth, got, err)
+			}
+		}
+	}
+}
+
+func TestOnlyTheNewestGenuineFactIsBelieved(t *testing.T) {
+	now, portal := time.Now(), recordtest.Seed("portal").Signer()
+	for name, c := range map[string]struct {
+		signer     record.Signer
+		said       time.Time
+		otherRelay byte
+		want       fact.State
+	}{
+		"control: it is genuine": {portal, now.Add(time.Second), 0, fact.Serving},
+		"it is older":            {portal, now.Add(-time.Second), 0, fact.Unsure},
+		"a member signed it":     {recordtest.MemberSeed(1).Signer(), now.Add(time.Second), 0, fact.Unsure},
+		"it is of another relay": {portal, now.Add(time.Second), 1, fact.Unsure},
+	} {
+		got, err := ask(t, func(w *world, r *recordtest.Relay) (lie, truth message.Standing) {
+			key := r.Signer.Key()
+			serving := fact.Claim{Relay: key, State: fact.Serving, Said: c.said}
+			serving.Relay[0] += c.otherRelay
+			return message.Standing{Relay: key, Fact: new(serving.Sign(w.ID(), c.signer))},
+				message.Standing{Relay: key, Fact: new(fact.Claim{Relay: key, Said: now}.Sign(w.ID(), portal))}
+		})
+		if err != nil || got.Fact.Relay() != got.Relay || got.Fact.State() != c.want {
+			t.Errorf("%s: got %+v, %v", name, got.Fact, err)
+		}
+	}
+}
+
+func TestOnlyItsOwnRelayCanMakeARegistrationUnusable(t *testing.T) {
+	for _, byRelay := range []bool{true, false} {
+		got, err := ask(t, func(_ *world, r *recordtest.Relay) (lie, truth message.Standing) {
+			truth = message.Standing{Relay: r.Signer.Key()}
+			if r.Registration.Sealed.Contact[20]++; !byRelay {
+				r.Signer = recordtest.MemberSeed(1).Signer()
+			}
+			return message.Standing{Relay: truth.Relay, Record: r.Register(time.Now().Add(5 * time.Minute))}, truth
+		})
+		if err != nil || len(got.Relays) > 0 || (len(got.Sealed) > 0) != byRelay {
+			t.Errorf("spoilt by the relay, %v: got %+v, %v", byRelay, got, err)
+		}
+	}
+}
