@@ -218,6 +218,9 @@ func (w *world) movesInAMinute() (moved bool) {
 	return moved
 }
 
+// fewKilobytes is the most that a relay passes of each connection, which is room for a few pages.
+const fewKilobytes = 60_000
+
 func TestARelayCannotShedItsStrikesByChangingPortals(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
@@ -227,7 +230,7 @@ func TestARelayCannotShedItsStrikesByChangingPortals(t *testing.T) {
 	conns := make(chan net.Conn, 1000)
 	s, _ := w.openFiltered(new(disk), "", func(c net.Conn) net.Conn {
 		conns <- c
-		return c
+		return &frozenConn{c, fewKilobytes}
 	})
 	go func() {
 		for s.Connect(t.Context()) == nil && host.Sleep(t.Context(), time.Second) {
@@ -254,7 +257,7 @@ func TestAFewKilobytesBuyARelayNoMoreTime(t *testing.T) {
 		conns := make(chan net.Conn, 1000)
 		s, _ := w.openFiltered(new(disk), "", func(c net.Conn) net.Conn {
 			conns <- c
-			return c
+			return &frozenConn{c, fewKilobytes}
 		})
 		go func() {
 			for s.Connect(t.Context()) == nil {

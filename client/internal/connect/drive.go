@@ -165,7 +165,7 @@ func (c *Client) do(action machine.Action, spare *wallet.Spare) {
 		c.offer(req)
 		c.start(a.ID, func(ctx context.Context) { c.move(ctx, a.ID, req) })
 	case machine.Settle:
-		spares := c.mayBeSpent()
+		spares := c.mayBeSpent(a.Left)
 		c.start(a.ID, func(ctx context.Context) { c.settle(ctx, a, id, spares) })
 	case machine.Cancel:
 		if cancel, ok := c.running[a.ID]; ok {

@@ -52,12 +52,14 @@ func (c *Client) offered() *wallet.Spare {
 	return nil
 }
 
-// mayBeSpent returns the spares that a move may have spent. Without a note, that is any of them.
-func (c *Client) mayBeSpent() []wallet.Spare {
-	if spare := c.offered(); spare != nil {
+// mayBeSpent returns the spares that a move may have spent. If one is known to have, that is any of them: the note may be lost or stale.
+func (c *Client) mayBeSpent(left bool) []wallet.Spare {
+	if spare := c.offered(); spare != nil && !left {
 		return []wallet.Spare{*spare}
+	} else if left {
+		return c.wallet.Spares
 	}
-	return c.wallet.Spares
+	return nil
 }
 
 func (c *Client) move(ctx context.Context, id machine.ID, req discover.HomeRequest) {
@@ -79,7 +81,7 @@ func (c *Client) move(ctx context.Context, id machine.ID, req discover.HomeReque
 			f.Refused, f.RetryAfter = true, 0
 		case f.RetryAfter >= ladder.LongHint: // The voucher's rung has no home to give.
 			c.wallet.Climb.PutOff(c.servers.Epoch(), c.effortOf(*req.Offer))
-			c.wallet.Offered, c.needsMoreEffort = record.Key{}, true
+			c.needsMoreEffort = true
 		}
 		c.step(machine.Done{ID: id, Failure: f})
 	})

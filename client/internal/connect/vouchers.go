@@ -70,16 +70,17 @@ func (c *Client) validSpares() (spares []wallet.Spare, efforts []int) {
 	return spares, efforts
 }
 
-// spare returns the voucher to spend next, or nil. One that may have been spent comes first, lest a move cost two.
+// spare returns the voucher to spend next, or nil. One that may have been spent comes before its equals, lest a move cost two.
 func (c *Client) spare() *wallet.Spare {
 	spares, efforts := c.validSpares()
-	if offered := c.offered(); offered != nil && slices.ContainsFunc(spares, func(s wallet.Spare) bool { return s.Seed == offered.Seed }) {
-		return offered
+	i := c.wallet.Climb.Choose(c.servers.Epoch(), efforts)
+	if i < 0 {
+		return nil
 	}
-	if i := c.wallet.Climb.Choose(c.servers.Epoch(), efforts); i >= 0 {
-		return &spares[i]
+	if o := slices.IndexFunc(spares, func(s wallet.Spare) bool { return s.Voucher.Key == c.wallet.Offered }); o >= 0 && efforts[o] >= efforts[i] {
+		return &spares[o]
 	}
-	return nil
+	return &spares[i]
 }
 
 func (c *Client) dropSpare(spent wallet.Spare) {

@@ -416,7 +416,11 @@ func (w *world) openConfig(cfg connect.Config, d *disk, clockError time.Duration
 				<-ctx.Done()
 			}
 			time.Sleep(roundTrip)
-			return new(net.Dialer).DialContext(ctx, "tcp", addr)
+			conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+			if err != nil || roundTrip == 0 {
+				return conn, err
+			}
+			return &farConn{Conn: conn, first: roundTrip}, nil
 		},
 	}
 	s, err := connect.New(cfg)
@@ -425,6 +429,18 @@ func (w *world) openConfig(cfg connect.Config, d *disk, clockError time.Duration
 	}
 	w.t.Cleanup(func() { s.Close() })
 	return s
+}
+
+// A farConn's first bytes take a round trip to be answered, as its dial did.
+type farConn struct {
+	net.Conn
+	first time.Duration
+	once  sync.Once
+}
+
+func (c *farConn) Write(p []byte) (int, error) {
+	c.once.Do(func() { time.Sleep(c.first) })
+	return c.Conn.Write(p)
 }
 
 func (w *world) context() context.Context {

@@ -63,6 +63,7 @@ type (
 	// in [Done], which has no Failure if the answer is no.
 	Settle struct {
 		ID    ID
+		Left  bool // members say that one was
 		Final bool // that move has expired, so a no is for good
 	}
 	// Cancel ends a dial or a request.

@@ -19,6 +19,7 @@ type Word struct {
 	Prospect  message.Prospect
 	Relay     record.Key // the one in service
 	Sealed    bool       // its registration does not open
+	Left      bool       // a move from this identity has been made
 	Forgotten bool       // they know no such identity
 }
 
@@ -30,6 +31,7 @@ type Evidence struct {
 	Line     Line         // the client's own
 	Relay    paths.Record // the client's attempts
 	Unserved wallet.Unserved
+	HeldUp   time.Time // when a move last failed, or a puzzle ended
 }
 
 // A Lack is what keeps evidence from being enough.
@@ -75,10 +77,14 @@ func Decide(e Evidence) Verdict {
 		return Verdict{Reason: message.ForUnusable}
 	}
 
-	v, doubted := e.blame(), e.Unserved.AtAll >= timing.DoubtBound
+	v, doubted, retried := e.blame(), e.Unserved.AtAll >= timing.DoubtBound, e.retriedAt()
 	switch {
 	case v.Lacks != Nothing && !doubted:
 		return v
+	case retried == machine.Never:
+		return Verdict{Lacks: Failures, Dials: 1}
+	case e.Now.Time.Before(retried):
+		return Verdict{Lacks: Failures, At: retried}
 	case e.Word.Forgotten:
 		return Verdict{Reason: message.ForVacancy}
 	case slices.ContainsFunc(e.Relay.Attempts, e.turnedAwayLately):
@@ -87,6 +93,18 @@ func Decide(e Evidence) Verdict {
 		return Verdict{Reason: message.ForBlock}
 	}
 	return Verdict{Reason: message.ForDoubt}
+}
+
+// retriedAt returns when the relay will have failed once more since the client was held up, during which it may have come back.
+func (e Evidence) retriedAt() time.Time {
+	attempts := e.Relay.Attempts
+	if len(attempts) == 0 || e.HeldUp.Before(attempts[0].Began) {
+		return time.Time{}
+	}
+	if i := slices.IndexFunc(attempts, func(a paths.Attempt) bool { return !a.Began.Before(e.HeldUp) }); i >= 0 {
+		return e.weigh(attempts[i]).overdue
+	}
+	return machine.Never
 }
 
 // blame says what is lacking to show that the relay fails this client, though it serves its portal and the line works.
@@ -154,7 +172,6 @@ type failure struct {
 
 // failures returns the attempts that began on a steady line, and after a good handshake of the portal's.
 func (e Evidence) failures() (list []failure) {
-	rtt := max(e.Line.RTT, e.Now.Line.RTT) + e.Relay.ExtraRTT
 	for _, a := range e.Relay.Attempts {
 		since := e.Fact.Since()
 		if pastTheRelay(a) {
@@ -164,17 +181,24 @@ func (e Evidence) failures() (list []failure) {
 		case e.Line.Since.IsZero(), a.Began.Before(e.Line.Since), e.Now.Time.Sub(a.Began) > timing.EvidenceLife:
 		case a.Guessed && a.How != paths.Silent:
 		case !e.Word.Forgotten && !e.Now.SpanAt(a.Began).Past(since):
-		case a.How == paths.TurnedAway: // No lost packet can forge that.
-			list = append(list, failure{a, a.Ended, a.Ended, e.Line.failuresNeeded() / 2})
-		case !a.Ended.IsZero():
-			list = append(list, failure{a, a.Ended, a.Ended, 2})
-		case a.How == paths.Silent:
-			list = append(list, failure{a, a.Began.Add(rtt / 2), a.Began.Add(rtt + rtt/16), 1})
 		default:
-			list = append(list, failure{a, a.Began.Add(2 * rtt), a.Began.Add(2*rtt + paths.PortalLeg), e.dialWeight()})
+			list = append(list, e.weigh(a))
 		}
 	}
 	return list
+}
+
+func (e Evidence) weigh(a paths.Attempt) failure {
+	switch rtt := max(e.Line.RTT, e.Now.Line.RTT) + e.Relay.ExtraRTT; {
+	case a.How == paths.TurnedAway: // No lost packet can forge that.
+		return failure{a, a.Ended, a.Ended, e.Line.failuresNeeded() / 2}
+	case !a.Ended.IsZero():
+		return failure{a, a.Ended, a.Ended, 2}
+	case a.How == paths.Silent:
+		return failure{a, a.Began.Add(rtt / 2), a.Began.Add(rtt + rtt/16), 1}
+	default:
+		return failure{a, a.Began.Add(2 * rtt), a.Began.Add(2*rtt + paths.PortalLeg), e.dialWeight()}
+	}
 }
 
 // pastTheRelay reports whether an attempt failed where a slow or full portal could be why.

@@ -5,7 +5,9 @@ import (
 
 	"example.com/hopscotch/client/internal/connect/machine"
 	"example.com/hopscotch/client/internal/connect/paths"
+	"example.com/hopscotch/client/internal/wallet"
 	"example.com/hopscotch/internal/proto/fact"
+	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timing"
 )
@@ -25,6 +27,7 @@ type inquiry struct {
 	ask      machine.Task
 	asked    time.Time // when the last question was sent
 	askedAll time.Time // when the last to every member was; zero if one is wanted now
+	counted  time.Time // see countUnserved
 	word     Word
 	fact     fact.Fact
 
@@ -47,7 +50,7 @@ func (m *Machine) inquireAt() time.Time {
 // onTrial reports whether the relay's connections keep stalling, and the client would be free to leave it for that.
 func (m *Machine) onTrial() bool { return m.paths.Suspect() && m.moveDelay() == 0 }
 
-func (m *Machine) inquire() { m.inquiry = &inquiry{began: m.step.Time} }
+func (m *Machine) inquire() { m.inquiry = &inquiry{began: m.step.Time, counted: m.step.Time} }
 
 // endInquiry also gives up a move, so that it is not sent again.
 func (m *Machine) endInquiry() {
@@ -74,7 +77,7 @@ func (m *Machine) accused() record.Key {
 // weigh brings the verdict up to date, and returns what there is to do about it.
 func (m *Machine) weigh() []machine.Rule {
 	q := m.inquiry
-	q.evidence = Evidence{Now: m.step.Now, Word: q.word, Fact: q.fact, Line: m.controls.read(m.step.Line.RTT), Unserved: m.unserved}
+	q.evidence = Evidence{Now: m.step.Now, Word: q.word, Fact: q.fact, Line: m.controls.read(m.step.Line.RTT), Unserved: m.unserved, HeldUp: m.heldUp}
 	q.evidence.Relay, _ = m.paths.Record(m.accused())
 	switch q.verdict = m.decide(q.evidence); {
 	case q.verdict.Lacks == Nothing:
@@ -159,13 +162,15 @@ func (m *Machine) told(e machine.Told) {
 	if q.ask = (machine.Task{}); m.learn(e.Relays) {
 		return
 	}
-	word := Word{At: m.step.Time, Prospect: e.Prospect, Relay: e.Relay, Sealed: e.Sealed}
+	word := Word{At: m.step.Time, Prospect: e.Prospect, Relay: e.Relay, Sealed: e.Sealed, Left: e.Left}
 	switch {
 	case e.Agreed:
 		m.hear(word)
 	case word.Prospect != q.word.Prospect || word.Relay != q.word.Relay:
 		q.askedAll = time.Time{}
 		return
+	default:
+		m.countUnserved()
 	}
 	if e.Fact.Relay() == q.word.Relay && !e.Fact.Said().Before(q.fact.Said()) {
 		q.fact = e.Fact
@@ -187,22 +192,29 @@ func (m *Machine) askFailed(f *machine.Failure) {
 	}
 }
 
-// hear takes the council's word. The time between two words counts as unserved, since the line
-// and the council worked at both ends of it. A longer silence adds no more than one lost answer would.
+// hear takes the council's word.
 func (m *Machine) hear(word Word) {
 	q := m.inquiry
-	last := q.word
 	if q.word = word; word.Relay != q.fact.Relay() {
 		q.fact = fact.Fact{}
 	}
-	if u := &m.unserved; u.Relay != word.Relay || m.step.Date.Sub(u.At).Abs() > timing.DoubtBound {
-		u.Relay, u.Poorly, u.AtAll = word.Relay, 0, 0
-	} else if !last.At.IsZero() && last.Prospect == word.Prospect {
-		passed := min(word.At.Sub(last.At), 2*timing.AskEvery)
-		u.Poorly, u.AtAll = u.Poorly+passed, u.AtAll+passed
-		defer m.save() // People who are waiting restart the app.
+	if u := m.unserved; u.Relay != word.Relay || m.step.Date.Sub(u.At).Abs() > timing.DoubtBound {
+		m.unserved = wallet.Unserved{Relay: word.Relay}
 	}
-	m.unserved.At = m.step.Date
+	if m.countUnserved(); m.unserved.Poorly > timing.LifelineAfter {
+		m.save() // People who are waiting restart the app.
+	}
+}
+
+// countUnserved adds the time since the council's last answer, since it and the line worked at
+// both ends of that. A longer silence adds no more than one lost answer would.
+func (m *Machine) countUnserved() {
+	q, u := m.inquiry, &m.unserved
+	if q.word.Prospect == message.Seated || q.word.Prospect == message.NoneWillCome {
+		passed := min(m.step.Time.Sub(q.counted), 2*timing.AskEvery)
+		u.Poorly, u.AtAll = u.Poorly+passed, u.AtAll+passed
+	}
+	u.At, q.counted = m.step.Date, m.step.Time
 }
 
 // lookAt returns when the replicas are to be asked: if the council does not answer, or names a relay without its registration.

@@ -88,7 +88,7 @@ func (c *controls) read(handshake time.Duration) (l Line) {
 	return l
 }
 
-// send begins a control. A gateway's handshakes come first, and again after a failure, which may be that gateway's.
+// sendControl begins a control. A gateway's handshakes come first, and again after a failure, which may be that gateway's.
 func (m *Machine) sendControl() {
 	c := &m.controls
 	lifeline := m.paths.State() == paths.OnLifeline && c.open.lifeline != (c.Failure != nil) // Each failure turns to the other.
@@ -110,7 +110,11 @@ func (m *Machine) controlAt() time.Time {
 	case !q.opened || q.evidence.Line.Prompt < q.evidence.Line.promptNeeded():
 		return c.At()
 	}
-	return machine.Latest(c.At(), c.open.sent.Add(controlEvery))
+	next := c.open.sent.Add(controlEvery)
+	if last := q.verdict.At.Add(-q.evidence.Line.RTT); q.verdict.Lacks == SteadyLine && last.Before(next) {
+		next = machine.Latest(last, c.open.sent.Add(q.evidence.Line.RTT)) // Its answer is all that will be lacking.
+	}
+	return machine.Latest(c.At(), next)
 }
 
 // giveUpAt returns when a ping will be of no use. Handshakes go on, since questions need them too.

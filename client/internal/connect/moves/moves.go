@@ -40,6 +40,7 @@ type Machine struct {
 	filtered bool // see noteFiltering
 
 	look, move machine.Task
+	heldUp     time.Time    // see Evidence
 	settle     machine.Task // asks after a move that brought no home; its After is Never if there is none
 	expired    time.Time    // when that move can no longer be made
 }
@@ -108,7 +109,7 @@ func (m *Machine) take(event machine.Event) {
 	case machine.Moved:
 		m.moved(e)
 	case machine.GotVoucher: // It may have more effort than the one that was told to wait.
-		m.move.After = time.Time{}
+		m.move.After, m.heldUp = time.Time{}, m.step.Time
 	case machine.Sleep:
 		m.paths.Sleep()
 	case machine.Wake:
@@ -210,6 +211,7 @@ func (m *Machine) beginMove() {
 
 func (m *Machine) moveFailed(f *machine.Failure) {
 	m.move.RetryLater(m.step, f)
+	m.heldUp = m.step.Time
 	if m.awaitSettling(); f.Stay && m.inquiry != nil {
 		m.inquiry.word, m.inquiry.askedAll = Word{}, time.Time{}
 	}
@@ -255,7 +257,7 @@ func (m *Machine) settleAt() time.Time {
 
 func (m *Machine) beginSettling() {
 	m.settle.After = m.step.Time
-	m.step.Do(machine.Settle{ID: m.settle.Begin(m.step), Final: m.step.Past(m.expired)})
+	m.step.Do(machine.Settle{ID: m.settle.Begin(m.step), Left: m.inquiry != nil && m.inquiry.word.Left, Final: m.step.Past(m.expired)})
 }
 
 func (m *Machine) settled(f *machine.Failure) {

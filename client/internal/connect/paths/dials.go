@@ -54,18 +54,21 @@ func (r *relay) overUDP() bool { return kinds.Kind(r.Contact.Carrier) == kinds.U
 // taken for that, since the kernel may have repeated it after any length of outage.
 func (m *Machine) roundTrip(r *relay) time.Duration { return m.step.Line.RTT + r.ExtraRTT }
 
-// dueAfter returns when a dial that lost no packet would have got further than it was at some time.
-func (m *Machine) dueAfter(r *relay, t time.Time) time.Time {
+// stageTime is how long a dial that loses no packet takes to get further.
+func (m *Machine) stageTime(r *relay) time.Duration {
 	rtt := m.roundTrip(r)
 	if r.reached == tunnel.ReachedNothing {
-		return t.Add(rtt + rtt/16)
+		return rtt + rtt/16
 	}
-	return m.step.Line.Deadline(t, rtt+PortalLeg)
+	return rtt + PortalLeg
 }
 
-// roundOverAt returns when the last round of dials will be overdue.
-func (m *Machine) roundOverAt(r *relay) time.Time {
-	return m.dueAfter(r, machine.Latest(r.round, r.gained))
+// dueAfter returns when a dial should have got further than it was at some time. An answer may be queued behind other bytes.
+func (m *Machine) dueAfter(r *relay, t time.Time) time.Time {
+	if r.reached == tunnel.ReachedNothing {
+		return t.Add(m.stageTime(r))
+	}
+	return m.step.Line.Deadline(t, m.stageTime(r))
 }
 
 // dialsDue returns when a relay is next to be dialled, and how many times at once.
@@ -80,8 +83,8 @@ func (m *Machine) dialsDue(r *relay) (at time.Time, n int) {
 	if m.step.Line.Heard.Before(r.first) && !r.overUDP() { // A lost packet is the likeliest cause, and udp retransmits by itself.
 		least = 200 * time.Millisecond
 	}
-	gap := min(max(r.round.Sub(r.first)/2, least), slowestDial)
-	return machine.Earliest(m.roundOverAt(r), r.round.Add(slowestDial)).Add(gap), 1
+	soonest := machine.Earliest(m.dueAfter(r, machine.Latest(r.round, r.gained)).Add(least), r.round.Add(2*slowestDial))
+	return machine.Latest(soonest, r.round.Add(min(r.round.Sub(r.first)/2, slowestDial))), 1
 }
 
 // OverdueAt returns when every relay will have kept the search waiting. Less urgent traffic waits until then,
@@ -111,10 +114,10 @@ func (m *Machine) OverdueAt() time.Time {
 // last is overdue, and something has crossed the line since that began.
 func (m *Machine) PressAt(key record.Key) time.Time {
 	r := m.find(key)
-	if r == nil || r.started == 0 || !m.step.Line.Heard.After(r.round) {
+	if r == nil || r.full != nil || !m.Adrift() || !m.step.Line.Heard.After(r.round) {
 		return machine.Never
 	}
-	return m.roundOverAt(r)
+	return machine.Latest(r.round, r.gained).Add(m.stageTime(r))
 }
 
 // Press begins such a round.

@@ -41,7 +41,7 @@ func (m *Machine) lifelineAt(stranded bool) time.Time {
 	case stranded, m.Suspect() && !m.Frozen(): // An empty connection may just have displaced the lifeline.
 		return l.After
 	}
-	return machine.Latest(l.After, m.began.Add(max(timing.LifelineAfter, lifelineTrips*rtt)))
+	return machine.Latest(l.After, m.began.Add(min(max(timing.LifelineAfter, lifelineTrips*rtt), 4*timing.LifelineAfter)))
 }
 
 // dialLifeline begins a dial, or gives up one that has taken too long.
