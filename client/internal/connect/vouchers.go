@@ -70,13 +70,17 @@ func (c *Client) validSpares() (spares []wallet.Spare, efforts []int) {
 	return spares, efforts
 }
 
-// spare returns the voucher to spend next, or nil.
+// spare returns the voucher to spend next, or nil. One that may have been spent comes before its equals, lest a move cost two.
 func (c *Client) spare() *wallet.Spare {
 	spares, efforts := c.validSpares()
-	if i := c.wallet.Climb.Choose(c.servers.Epoch(), efforts); i >= 0 {
-		return &spares[i]
+	i := c.wallet.Climb.Choose(c.servers.Epoch(), efforts)
+	if i < 0 {
+		return nil
 	}
-	return nil
+	if o := slices.IndexFunc(spares, func(s wallet.Spare) bool { return s.Voucher.Key == c.wallet.Offered }); o >= 0 && efforts[o] >= efforts[i] {
+		return &spares[o]
+	}
+	return &spares[i]
 }
 
 func (c *Client) dropSpare(spent wallet.Spare) {
@@ -86,7 +90,7 @@ func (c *Client) dropSpare(spent wallet.Spare) {
 
 // userIsWaiting reports whether the user is offline for lack of a voucher, or of one with more effort.
 func (c *Client) userIsWaiting() bool {
-	return c.view.NeedsVoucher || (c.needsMoreEffort && !c.up() && !c.view.Dormant)
+	return c.view.NeedsVoucher || (c.needsMoreEffort && !c.view.Dormant)
 }
 
 // anyoneIsWaiting reports whether that is so, or the user is waiting to invite a friend.
@@ -102,7 +106,7 @@ func (c *Client) wantedEffort() int {
 	case c.invitationEffort > 0 && c.spareToGive(c.invitationEffort) == nil:
 		return c.invitationEffort
 	case c.wallet.Private, c.servers.Network().TooOld(): // It has no use for spares.
-	case (c.up() || c.view.Dormant) && !c.clock.Now().Before(c.wallet.SpareDue) && !c.waitsForCharger():
+	case (c.onRelay() || c.view.Dormant) && !c.clock.Now().Before(c.wallet.SpareDue) && !c.waitsForCharger():
 		return climb.NextSpare(epoch, efforts)
 	}
 	return 0
