@@ -2,6 +2,7 @@ package seating
 
 import (
 	"maps"
+	"time"
 
 	"example.com/hopscotch/internal/proto/timing"
 )
@@ -24,7 +25,7 @@ type Prospect uint8
 
 const (
 	Seated       Prospect = iota // it has a relay in service
-	Due                          // it has none, but a successor has yet to be refused for timing.RestartWait
+	Due                          // it has none, but a successor has yet to be refused, or was only lately
 	NoneWillCome                 // it has none, and can be given none now
 	Outage                       // no portal is heard
 )
@@ -42,10 +43,21 @@ func (s *State) Prospect(id HomeID) (p Prospect, serving Relay) {
 		return NoneWillCome, serving
 	case h.served():
 		return Seated, serving
-	case h.deniedAt > 0 && s.awake-h.deniedAt >= timing.RestartWait.Milliseconds():
+	case h.deniedAt > 0 && s.awake-h.deniedAt >= s.patience(h).Milliseconds():
 		return NoneWillCome, serving
 	}
 	return Due, serving
+}
+
+// patience is how long h is still Due after it was refused a successor. A portal that has given up all
+// that its budget allows is likelier to be at fault than its relays, so they get far longer to return.
+func (s *State) patience(h *home) time.Duration {
+	if len(h.held) > 0 && h.last().absence == givenUp {
+		if portal := h.last().Portal; s.givenUp[portal].left(s.portalBudget(portal), s.now) == 0 {
+			return timing.SilenceBound
+		}
+	}
+	return timing.RestartWait
 }
 
 // NeedsRefill reports whether Refill might give a home a successor, or settle that none will come.

@@ -111,6 +111,12 @@ func TestRelaysThatAreGivenUpAreReplacedWithinThePortalsBudget(t *testing.T) {
 	if replaced[portals[0]] != 50 || replaced[portals[1]] != 1 {
 		t.Errorf("%d of one portal's 200 relays were replaced, and %d of the other's", replaced[portals[0]], replaced[portals[1]])
 	}
+	// The rest are told to pay only at the bound on doubt.
+	home := n.waiting[len(n.waiting)-1].home.id
+	n.tick(timing.SilenceBound)
+	n.expect(home, Due, "beyond the budget")
+	n.tick(time.Second)
+	n.expect(home, NoneWillCome, "at the bound")
 }
 
 // A Sybil that shuts each successor's port in turn gains no more than by knocking them out.

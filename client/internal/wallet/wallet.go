@@ -23,7 +23,7 @@ const (
 	// MaxSpares bounds the vouchers that accumulate while a client solves ever harder puzzles.
 	MaxSpares = 16
 	// MaxRelays is how many relays a client remembers.
-	MaxRelays = message.MaxTried
+	MaxRelays = 2 * record.Seats
 )
 
 // A Wallet is a client's saved state.

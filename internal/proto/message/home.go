@@ -46,16 +46,14 @@ type HomeRequest struct {
 	// could forward this request to the others as its own, and collect all the parts.
 	ReplyKey record.BoxKey
 	// Revision is the client's. The council spends no voucher for one that is too old.
-	Revision  uint32
-	Extension record.Extension // is for a move: see SetFull, SetLeaving and SetGift
-	Voucher   *record.Voucher
+	Revision uint32
+	Voucher  *record.Voucher
 	// Avoid numbers the carriers that seem not to work for the client, the worst first.
 	Avoid []uint8
 	// From is the identity that a moving client leaves. It signs too.
 	From          *record.Key
 	FromSignature *record.Signature
 	Signature     record.Signature
-	Complaint     *Complaint
 	// Move is there exactly when From is an identity that is left.
 	Move *Move
 	// GiftSignature is there when a move is paid with an invitation: see SetGift.
