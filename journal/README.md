@@ -137,6 +137,12 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [385](385-what-the-tunnel-and-the-relay-gave-up.md) Cuts that have a cost: yamux's windows, a smaller BBR, and UPnP alone.
 - [431](431-udp-in-streams.md) Carrying UDP, with one stream for each target.
 
+## The lifeline
+
+- [915](915-a-lifeline-of-plain-requests.md) A stream of plain requests, and why portals dial the lifeline.
+- [916](916-a-pass-is-a-pseudonym.md) Admitting people without learning who they are, and why passes are not blind.
+- [917](917-what-the-border-sees-of-a-client.md) What two habits of the client, and the lifeline, show a censor at the border.
+
 ## Portals and relays
 
 - [040](040-one-trunk-for-each-relay.md) One connection from each relay to its portal.

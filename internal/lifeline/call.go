@@ -3,6 +3,8 @@ package lifeline
 import (
 	"context"
 	"net"
+	"runtime"
+	"sync/atomic"
 	"time"
 
 	"example.com/hopscotch/internal/lifelinehttp"
@@ -15,6 +17,8 @@ const (
 	callCost = 16 << 10
 	// openTimeout bounds the wait for a place on an uplink whose portal is behind with its streams.
 	openTimeout = time.Second
+	// maxUnchecked calls may wait for a processor, which is under a second's work for one.
+	maxUnchecked = 1024
 )
 
 var outcomes = map[error]string{
@@ -27,8 +31,10 @@ func (l *lifeline) accept(ctx context.Context, call []byte, evict func()) (_ lif
 	defer func() {
 		l.Metrics.Counter("lifeline_calls_total", "Connections asked for.", "outcome", outcomes[err]).Inc()
 	}()
-	who, err := pass.Answer(l.Network, l.box, l.date().week, call)
-	if err != nil {
+	var who pass.Caller
+	if !l.checks.do(ctx, func() { who, err = pass.Answer(l.Network, l.box, l.date().week, call) }) {
+		return nil, lifelinehttp.ErrBusy
+	} else if err != nil {
 		return nil, lifelinehttp.ErrBadPass
 	}
 	portal := l.portals.choose(who.Wants())
@@ -51,6 +57,31 @@ func (l *lifeline) accept(ctx context.Context, call []byte, evict func()) (_ lif
 	}
 	l.accounts.chargeCall(c.account)
 	return c, nil
+}
+
+// checks keeps the checking of calls to half of the processors. Anyone can send a forged one,
+// which costs far more than any other request, and that must not stop the streams under way.
+type checks struct {
+	running chan struct{}
+	waiting atomic.Int32
+}
+
+func newChecks() *checks { return &checks{running: make(chan struct{}, (runtime.GOMAXPROCS(0)+1)/2)} }
+
+// do runs check in its turn, and reports whether that came.
+func (c *checks) do(ctx context.Context, check func()) bool {
+	defer c.waiting.Add(-1)
+	if c.waiting.Add(1) > maxUnchecked {
+		return false
+	}
+	select {
+	case c.running <- struct{}{}:
+		check()
+		<-c.running
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }
 
 // A carried connection leads to a portal, and is paid for by a pass.

@@ -67,6 +67,7 @@ type lifeline struct {
 	clock    *host.Clock
 	accounts *accounts
 	callers  *callers
+	checks   *checks
 	portals  portals
 }
 
@@ -125,7 +126,7 @@ func newLifeline(cfg Config) *lifeline {
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	d := DefaultLimits
 	cfg.Limits = Limits{cmp.Or(cfg.Daily, d.Daily), cmp.Or(cfg.Allowance, d.Allowance), cmp.Or(cfg.Rate, d.Rate), cmp.Or(cfg.MaxClients, d.MaxClients)}
-	l := &lifeline{Config: cfg, box: cfg.Seed.Box(), clock: cfg.Host.NewClock(), portals: portals{network: cfg.Network}}
+	l := &lifeline{Config: cfg, box: cfg.Seed.Box(), clock: cfg.Host.NewClock(), checks: newChecks(), portals: portals{network: cfg.Network, log: cfg.Log}}
 	l.accounts, l.callers = newAccounts(cfg.Limits, l.date), newCallers(cfg.Limits)
 	return l
 }

@@ -3,6 +3,7 @@ package lifeline
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -18,6 +19,7 @@ import (
 // portals are the uplinks that portals have opened to the lifeline, which takes a relay's part on each.
 type portals struct {
 	network *record.Network
+	log     *slog.Logger
 	uplinks sync.Map // of *uplink.Uplink, by the portal's key
 }
 
@@ -41,7 +43,10 @@ func (ps *portals) serve(ctx context.Context, ln net.Listener) {
 			old.(*uplink.Uplink).Close()
 		}
 		defer ps.uplinks.CompareAndDelete(hello.Relay, u)
-		u.Accept() // A portal opens no stream, so this returns when the uplink ends.
+		// A portal opens no stream, so this returns when the uplink ends.
+		if _, err := u.Accept(); ctx.Err() == nil {
+			ps.log.Info("a portal's uplink has ended", "portal", hello.Relay, "err", err)
+		}
 	})
 }
 

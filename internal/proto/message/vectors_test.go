@@ -14,6 +14,7 @@ import (
 	"example.com/hopscotch/internal/proto/fact"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/recipient"
+	"example.com/hopscotch/internal/proto/pass"
 	"example.com/hopscotch/internal/proto/puzzle"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/record/recordtest"
@@ -71,6 +72,9 @@ func TestVectors(t *testing.T) {
 		"invitation": invitation.String(), "friend_seed": code(&friend), "invited_home_request": code(&invited), "private_link": private.String(),
 		"server_seed": code(new(recordtest.NodeSeed(0))), "sealed_request_content": code(message.Encode(request)), "reply_content": code(&reply),
 	}
+	passRequest, held := pass.Ask(network, identity, home, 1)
+	held.Votes = council.Votes(held.Statement(network))
+	fixed["pass_request"], fixed["pass"] = code(passRequest), code(&held.Pass)
 	for _, m := range council.Roster().Members {
 		part := council.Dealer().Share(m.ID).Sign(home.Name().Statement(network))
 		fixed[fmt.Sprint("home_key_part_", m.ID)] = code(&part.Value)

@@ -32,24 +32,25 @@ func (l *lifelines) Code(c *wire.Codec) { wire.List(c, (*[]Lifeline)(l), MaxLife
 func (r *Roster) codeExtension(c *wire.Codec) {
 	whole := string(r.Extension)
 	if len(r.Lifelines) > 0 {
-		whole += string(wire.Marshal((*lifelines)(&r.Lifelines)))
+		first := min(1, len(whole))
+		whole = whole[:first] + string(wire.Marshal((*lifelines)(&r.Lifelines))) + whole[first:]
 	}
 	if c.String(&whole, maxRosterExtension); c.Reading() {
 		r.Extension, r.Lifelines = splitExtension(Extension(whole))
 	}
 }
 
-// splitExtension leaves whole an extension that is anything but a byte and some lifelines.
+// splitExtension takes any lifelines out of an extension, and leaves what a later revision has put after them.
 func splitExtension(e Extension) (Extension, []Lifeline) {
 	var listed lifelines
-	if len(e) < 2 || wire.Unmarshal([]byte(e[1:]), &listed) != nil || len(listed) == 0 {
+	if len(e) < 2 || wire.UnmarshalPrefix([]byte(e[1:]), &listed) != nil || len(listed) == 0 {
 		return e, nil
 	}
-	return e[:1], listed
+	return e[:1] + e[1+len(wire.Marshal(&listed)):], listed
 }
 
 func (r *Roster) validateLifelines() error {
-	if len(r.Lifelines) > 0 && len(r.Extension) != 1 || len(r.Lifelines) > MaxLifelines {
+	if len(r.Lifelines) > 0 && r.Extension == "" || len(r.Lifelines) > MaxLifelines {
 		return errors.New("the roster's extension cannot hold its lifelines")
 	}
 	for i, l := range r.Lifelines {

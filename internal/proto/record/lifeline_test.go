@@ -22,6 +22,7 @@ func rosterWithLifelines(n int) record.Roster {
 
 func TestARostersHashCoversAllItsLifelines(t *testing.T) {
 	r := rosterWithLifelines(record.MaxLifelines)
+	r.Extension += "and a later field"
 	n, err := record.ParseNetwork(recordtest.New(r).File())
 	if err != nil || !slices.Equal(n.Roster().Lifelines, r.Lifelines) || n.Roster().Extension != r.Extension {
 		t.Fatalf("they did not survive a network file: %v", err)

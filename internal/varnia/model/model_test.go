@@ -176,6 +176,16 @@ func TestShippedScenariosHaveABound(t *testing.T) {
 	}
 }
 
+func TestTheLessOftenAFrontIsDialledTheLessItsWatcherLearns(t *testing.T) {
+	t.Parallel()
+	known := func(strategy string) float64 {
+		return run(t, Options{}, "4d", fmt.Sprintf("[censor]\nfront_share = 0.01\nstrategies = [%q]", strategy)).Known.Mean
+	}
+	if lifeline, front, starts := known("watch_lifeline"), known("watch_front"), known("watch_starts"); !(2*lifeline < front && 2*front < starts) {
+		t.Errorf("it knows %.4f by lifelines, %.4f by gateways, and %.4f if every start shows", lifeline, front, starts)
+	}
+}
+
 func TestFollowedPeopleGetAway(t *testing.T) {
 	t.Parallel()
 	r := run(t, Options{}, "30d", "[censor]\nidentities = 250\nstrategies = [\"follow\"]")
