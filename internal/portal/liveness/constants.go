@@ -46,8 +46,9 @@ const (
 // Verdicts.
 const (
 	// Each takes minRounds rounds in a row, and lagTrips of the relay's own delays after the first.
-	minRounds = 4
-	lagTrips  = 4
+	minRounds     = 4
+	lagTrips      = 4
+	starvedRounds = 6 // in place of minRounds, since an answer may be waiting unread
 	// A sibling dials for lookWait, and lookTrips of those delays.
 	lookWait  = 900 * time.Millisecond
 	lookTrips = 3

@@ -28,6 +28,8 @@ type rounds struct {
 	began  time.Time // when the last did
 	ended  time.Time
 	health health // how that was
+	// epidemic says that over a tenth of the relays ailed then, so the likeliest cause is the portal's own link.
+	epidemic bool
 
 	hurryUntil, witnessUntil time.Time
 	councilTrip              time.Duration
@@ -173,6 +175,13 @@ func (m *Machine) endRound(found health) {
 	if found <= alone {
 		m.tested, m.troubled = m.began, time.Time{}
 	}
+	ailing := 0
+	for _, r := range m.active {
+		if r.ails() {
+			ailing++
+		}
+	}
+	m.epidemic = ailing > max(fewRelays, m.listed/10)
 	for _, r := range m.active {
 		if !r.trial.since.IsZero() && !void {
 			m.count(r)

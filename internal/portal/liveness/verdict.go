@@ -32,6 +32,11 @@ type trial struct {
 	elsewhere time.Time // when one last had it attached
 }
 
+// ails reports whether r is in service and alive, but fails in a way that a bad link would explain.
+func (r *relay) ails() bool {
+	return r.seated && !r.trial.since.IsZero() && r.fault != Silent && r.fault != Unregistered
+}
+
 func (r *relay) lookAnswered(now time.Time, a Answer) {
 	t := &r.trial
 	if t.since.IsZero() || a.At.Before(t.since) || a.At.Before(t.looked) {
@@ -100,6 +105,7 @@ func (m *Machine) blames(r *relay) bool {
 	switch word := m.word(r); {
 	case m.now.Sub(r.trial.elsewhere) < failover,
 		r.fault != Silent && m.starved(),
+		r.ails() && m.epidemic,
 		r.fault == Unattached && m.now.Sub(latest(m.ingressOpen, r.trial.since)) > timing.Settle,
 		r.fault == Unregistered && r.entry == Withheld:
 		return false
@@ -151,8 +157,12 @@ func (m *Machine) verdict(r *relay) (_ State, due bool) {
 // sibling, if there is one: the portal may only have lost its path. Otherwise it is r's own machine.
 func (m *Machine) clearlyDead(r *relay) bool {
 	s, word := &r.silence, m.word(r)
+	needed := minRounds
+	if m.starved() {
+		needed = starvedRounds
+	}
 	// The first round's dial may have been lost in trouble that ended just in time for the controls.
-	if s.rounds < minRounds || m.now.Sub(s.counted) < lagTrips*r.lag || m.health == sound && m.now.Before(m.recovered) {
+	if s.rounds < needed || m.now.Sub(s.counted) < lagTrips*r.lag || m.health == sound && m.now.Before(m.recovered) {
 		return false
 	}
 	if r.attachedAt.IsZero() && m.now.Sub(s.since) < comeBack {
