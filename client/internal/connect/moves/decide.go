@@ -69,25 +69,23 @@ func Decide(e Evidence) Verdict {
 		return Verdict{Lacks: ASuccessor}
 	case w.Prospect == message.Outage:
 		return Verdict{Lacks: AnyPortal}
-	case w.Prospect == message.NoneWillCome && e.rationed() && e.Unserved.Poorly < 2*timing.Settle:
-		return Verdict{Lacks: Patience} // It is back, and may be seated again.
+	case w.Prospect == message.NoneWillCome && e.Unserved.Poorly < e.timeToReturn():
+		return Verdict{Lacks: Patience}
 	case w.Prospect == message.NoneWillCome:
 		return Verdict{Reason: message.ForVacancy}
 	case w.Sealed || e.Relay.Unusable:
 		return Verdict{Reason: message.ForUnusable}
 	}
 
-	v, doubted, retried := e.blame(), e.Unserved.AtAll >= timing.DoubtBound, e.retriedAt()
+	v, doubted, retried := e.blame(), e.Unserved.AtAll >= timing.DoubtBound, e.retry(e.HeldUp)
 	switch {
 	case v.Lacks != Nothing && !doubted:
 		return v
-	case retried == machine.Never:
-		return Verdict{Lacks: Failures, Dials: 1}
-	case e.Now.Time.Before(retried):
-		return Verdict{Lacks: Failures, At: retried}
+	case retried.Lacks != Nothing:
+		return retried
 	case e.Word.Forgotten:
 		return Verdict{Reason: message.ForVacancy}
-	case slices.ContainsFunc(e.Relay.Attempts, e.turnedAwayLately):
+	case e.turnedAway():
 		return Verdict{Reason: message.ForRoom}
 	case v.Lacks == Nothing:
 		return Verdict{Reason: message.ForBlock}
@@ -95,29 +93,45 @@ func Decide(e Evidence) Verdict {
 	return Verdict{Reason: message.ForDoubt}
 }
 
-// retriedAt returns when the relay will have failed once more since the client was held up, during which it may have come back.
-func (e Evidence) retriedAt() time.Time {
+// timeToReturn is how long a relay that is out of service, but has just proved its key, is given to be seated again.
+func (e Evidence) timeToReturn() time.Duration {
+	switch attempts := e.Relay.Attempts; {
+	case e.turnedAway():
+		return 2 * timing.Settle
+	case len(attempts) > 0 && pastTheRelay(attempts[len(attempts)-1]):
+		return timing.Rationed // Its portal may have misjudged it, and be too slow to say so.
+	}
+	return 0
+}
+
+// retry says what is lacking to show that the relay has failed once more since some time, by which it may have come back.
+func (e Evidence) retry(since time.Time) Verdict {
 	attempts := e.Relay.Attempts
-	if len(attempts) == 0 || e.HeldUp.Before(attempts[0].Began) {
-		return time.Time{}
+	switch i := slices.IndexFunc(attempts, func(a paths.Attempt) bool { return !machine.Latest(a.Began, a.Ended).Before(since) }); {
+	case len(attempts) == 0 || i == 0:
+	case e.Now.Time.Before(since):
+		return Verdict{Lacks: Failures, At: since}
+	case i < 0:
+		return Verdict{Lacks: Failures, Dials: 1}
+	case e.Now.Time.Before(e.weigh(attempts[i]).overdue):
+		return Verdict{Lacks: Failures, At: e.weigh(attempts[i]).overdue}
 	}
-	if i := slices.IndexFunc(attempts, func(a paths.Attempt) bool { return !a.Began.Before(e.HeldUp) }); i >= 0 {
-		return e.weigh(attempts[i]).overdue
-	}
-	return machine.Never
+	return Verdict{}
 }
 
 // blame says what is lacking to show that the relay fails this client, though it serves its portal and the line works.
 func (e Evidence) blame() (v Verdict) {
 	vouched := e.Fact.State() == fact.Serving
-	steadyFor := time.Duration(0)
+	steadyFor, borne := time.Duration(0), max(e.Unserved.Poorly, e.Now.Time.Sub(e.Relay.Since))
 	switch {
 	case !vouched && !e.Word.Forgotten: // No portal will speak of a forgotten home, so the rest must do.
 		return Verdict{Lacks: AVouchedPort}
 	case e.rationed() && e.Word.Forgotten && e.Unserved.Poorly >= 2*timing.Settle:
 		return Verdict{}
-	case e.rationed() && (e.Unserved.Poorly < timing.Rationed/2 || e.Fact.Heard().Sub(e.Fact.Carrying()) < timing.Settle):
+	case e.rationed() && (borne < timing.Rationed || e.Fact.Heard().Sub(e.Fact.Carrying()) < timing.MaxGap):
 		return Verdict{Lacks: Patience}
+	case e.Relay.Frozen && e.Line.Prompt < promptPerSetback*e.Line.Setbacks:
+		return Verdict{Lacks: SteadyLine}
 	case e.rationed():
 		steadyFor = timing.Rationed / 3
 	}
@@ -131,6 +145,9 @@ func (e Evidence) blame() (v Verdict) {
 	}
 	if slices.ContainsFunc(failures, func(f failure) bool { return f.How != paths.Silent }) {
 		steadyFor = max(steadyFor, paths.LongStall) // It may only be busy.
+	}
+	if e.Relay.OverUDP && !e.Relay.Gained.IsZero() {
+		steadyFor += paths.LongStall / 2 // At its cap on rate it takes several turns over each stage.
 	}
 
 	// The last failure that is needed makes too many for chance, and is too long after the first for one blip to hide from the portal.
@@ -148,14 +165,17 @@ func (e Evidence) blame() (v Verdict) {
 		return v
 	}
 
-	failing := machine.Latest(e.Line.Since, e.Relay.Attempts[0].Began, e.Relay.Gained)
-	switch f := failures[last]; {
+	f, steadyUntil := failures[last], machine.Latest(e.Line.Since, e.Relay.Since, e.Relay.Gained).Add(steadyFor)
+	if steadyFor > 0 {
+		v = e.retry(steadyUntil.Add(-f.overdue.Sub(f.Began) - e.Line.RTT))
+	}
+	switch {
+	case v.Lacks != Nothing:
+		return v
 	case e.Now.Time.Before(f.overdue):
 		return Verdict{Lacks: Failures, At: f.overdue}
-	case e.Line.Prompt < e.Line.promptNeeded(), e.Line.Until.Before(f.overdue.Add(-e.Line.RTT / 2)), e.Line.Until.Sub(failing) < steadyFor:
-		return Verdict{Lacks: SteadyLine, At: machine.Latest(f.overdue, failing.Add(steadyFor))}
-	case e.rationed() && e.Unserved.Poorly < timing.Rationed:
-		return Verdict{Lacks: Failures}
+	case e.Line.Prompt < e.Line.promptNeeded(), e.Line.Until.Before(f.overdue.Add(-e.Line.RTT / 2)), e.Line.Until.Before(steadyUntil):
+		return Verdict{Lacks: SteadyLine, At: machine.Latest(f.overdue, steadyUntil)}
 	case vouched && !e.Fact.Covers(e.Now.SpanAt(f.Began), e.Now.SpanAt(f.arrived)):
 		return Verdict{Lacks: AFreshFact}
 	}
@@ -192,6 +212,8 @@ func (e Evidence) weigh(a paths.Attempt) failure {
 	switch rtt := max(e.Line.RTT, e.Now.Line.RTT) + e.Relay.ExtraRTT; {
 	case a.How == paths.TurnedAway: // No lost packet can forge that.
 		return failure{a, a.Ended, a.Ended, e.Line.failuresNeeded() / 2}
+	case a.How == paths.Empty, a.How == paths.Cut:
+		return failure{a, a.Began.Add(rtt), a.Ended, 3}
 	case !a.Ended.IsZero():
 		return failure{a, a.Ended, a.Ended, 2}
 	case a.How == paths.Silent:
@@ -206,13 +228,18 @@ func pastTheRelay(a paths.Attempt) bool { return a.How >= paths.Swallowed }
 
 // rationed reports whether the relay still gives something: a few kilobytes at a time, or the answer that it has no room.
 // Its silence then proves little, since a handshake can freeze too, and a busy relay is slow.
-func (e Evidence) rationed() bool {
-	return e.Relay.Frozen || slices.ContainsFunc(e.Relay.Attempts, e.turnedAwayLately)
-}
+func (e Evidence) rationed() bool { return e.Relay.Frozen || e.turnedAway() }
 
-func (e Evidence) turnedAwayLately(a paths.Attempt) bool {
-	last := e.Relay.Attempts[len(e.Relay.Attempts)-1]
-	return a.How == paths.TurnedAway && last.Began.Sub(a.Ended) < 2*timing.Settle
+// turnedAway reports whether the relay has lately had no room, and has not been silent for long since.
+func (e Evidence) turnedAway() bool {
+	next := e.Now.Time
+	for _, a := range slices.Backward(e.Relay.Attempts) {
+		if a.How == paths.TurnedAway {
+			return e.Now.Time.Sub(a.Ended) < timing.Steady || e.Now.Time.Sub(next) < paths.LongStall
+		}
+		next = e.weigh(a).overdue
+	}
+	return false
 }
 
 // dialWeight is the weight of a dial that is still open. One over udp repeats its packets by itself.
@@ -236,3 +263,6 @@ func (e Evidence) dialsFor(weight int) int {
 // known to be bad, so it must do so for longer. Journal 910 has the rates of mistakes that these give.
 func (l Line) failuresNeeded() int { return 6 + 2*min(l.Setbacks, 3) }
 func (l Line) promptNeeded() int   { return 4 + 2*min(l.Setbacks, 3) }
+
+// A line that delays more than one control in promptPerSetback cuts connections short by itself.
+const promptPerSetback = 8

@@ -30,7 +30,7 @@ func TestFreezesAreNotTakenForUnseenDrops(t *testing.T) {
 	for breaks, within := range []time.Duration{time.Minute, 80 * time.Second} {
 		for _, idle := range []time.Duration{3, 6, 10} {
 			w := droppingOut(t)
-			w.dropOut(breaks, 3*time.Second, idle*time.Second)
+			w.dropLine(breaks, 3*time.Second, idle*time.Second)
 			w.patience = 4 * time.Second
 			w.idleThenFreeze(idle*time.Second, 0)
 			if after := w.lastPaid.Sub(epoch) - 20*time.Second; w.paid == 0 || after > within {

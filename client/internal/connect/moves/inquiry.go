@@ -21,19 +21,27 @@ const (
 
 // An inquiry gathers evidence, from when the home's relays are overdue or suspect until one serves.
 type inquiry struct {
-	began  time.Time
-	opened bool // a gateway has been reached, or has failed to be
+	began time.Time
+	// Controls go on until hopeful whatever the verdict, since a fact that they could be used with may be about to come.
+	hopeful time.Time
+	opened  bool // a gateway has been reached, or has failed to be
 
-	ask      machine.Task
-	asked    time.Time // when the last question was sent
-	askedAll time.Time // when the last to every member was; zero if one is wanted now
-	counted  time.Time // see countUnserved
-	word     Word
-	fact     fact.Fact
+	ask       machine.Task
+	asked     time.Time // when the last question was sent
+	askedAll  time.Time // when the last to every member was; zero if one is wanted now
+	answering time.Time // since when the council has been
+	counted   time.Time // see countUnserved
+	word      Word
+	fact      fact.Fact
 
 	evidence Evidence // as of the present step
 	verdict  Verdict
 	leaving  string // the reason of the last verdict to pay, unless the servers have since said otherwise
+}
+
+// carrying reports whether the portal says that the relay serves, and that nobody is being turned away.
+func (q *inquiry) carrying() bool {
+	return q.fact.State() == fact.Serving && q.fact.Carrying().Before(q.fact.Heard())
 }
 
 // inquireAt returns when an inquiry is to begin.
@@ -47,10 +55,15 @@ func (m *Machine) inquireAt() time.Time {
 	return m.paths.OverdueAt()
 }
 
-// onTrial reports whether the relay's connections keep stalling, and the client would be free to leave it for that.
-func (m *Machine) onTrial() bool { return m.paths.Suspect() && m.moveDelay() == 0 }
+// onTrial reports whether the relay's connections keep stalling. One that still carries something
+// is left in peace until the client will soon be free to move.
+func (m *Machine) onTrial() bool {
+	return m.paths.Suspect() && (!m.paths.Frozen() || m.moveDelay() < timing.Rationed)
+}
 
-func (m *Machine) inquire() { m.inquiry = &inquiry{began: m.step.Time, counted: m.step.Time} }
+func (m *Machine) inquire() {
+	m.inquiry = &inquiry{began: m.step.Time, counted: m.step.Time, hopeful: m.step.Time.Add(paths.LongStall)}
+}
 
 // endInquiry also gives up a move, so that it is not sent again.
 func (m *Machine) endInquiry() {
@@ -93,7 +106,7 @@ func (m *Machine) weigh() []machine.Rule {
 	if dials := m.dialsWanted(); dials > 0 {
 		rules = append(rules, machine.Rule{At: m.paths.PressAt(m.accused()), Do: func() { m.paths.Press(m.accused(), dials) }})
 	}
-	if m.paths.Untested() && q.fact.State() == fact.Serving && q.fact.Carrying().Before(q.fact.Heard()) {
+	if m.paths.Untested() && q.carrying() {
 		rules = append(rules, machine.Rule{At: m.step.Time, Do: m.paths.Test})
 	}
 	if !m.step.Past(q.verdict.At) {
@@ -102,12 +115,11 @@ func (m *Machine) weigh() []machine.Rule {
 	return rules
 }
 
-// gathering reports whether controls are worth sending. They begin before the servers
-// have spoken, and pause while a client that has decided waits until it may pay.
+// gathering reports whether controls are worth sending. They pause while a client that has decided waits until it may pay.
 func (m *Machine) gathering() bool {
 	q := m.inquiry
-	early := !m.step.Past(q.began.Add(paths.LongStall)) && q.verdict.Lacks != Nothing && q.fact.State() != fact.Gone
-	return (early || q.verdict.Lacks.gatherable()) && (q.leaving == "" || m.step.Past(m.mayPayAt()))
+	wanted := q.verdict.Lacks.gatherable() || q.verdict.Lacks != Nothing && !m.step.Past(q.hopeful)
+	return wanted && (q.leaving == "" || m.step.Past(m.mayPayAt()))
 }
 
 func (m *Machine) dialsWanted() int {
@@ -126,7 +138,7 @@ func (m *Machine) dialsWanted() int {
 // long, so questions thin out, unless a fresh fact is all that is lacking.
 func (m *Machine) askAt() time.Time {
 	q := m.inquiry
-	gap := min(max(q.asked.Sub(q.began)/6, timing.Beat), timing.AskEvery)
+	gap := min(max(q.asked.Sub(q.answering)/6, timing.Beat), timing.AskEvery)
 	switch {
 	case !q.opened || m.move.ID != 0:
 		return machine.Never
@@ -147,6 +159,9 @@ func (m *Machine) ask() {
 	a := machine.Ask{ID: q.ask.Begin(m.step), All: m.step.Past(q.askedAll.Add(timing.AskEvery))}
 	if _, known := m.paths.Record(m.accused()); known && !a.All { // All are asked for it, in case its contact has changed.
 		a.Have = m.accused()
+	}
+	if q.word.At.IsZero() || q.ask.Failure != nil {
+		q.answering = now
 	}
 	if q.asked = now; a.All {
 		q.askedAll = now
@@ -174,6 +189,9 @@ func (m *Machine) told(e machine.Told) {
 	}
 	if e.Fact.Relay() == q.word.Relay && !e.Fact.Said().Before(q.fact.Said()) {
 		q.fact = e.Fact
+	}
+	if q.carrying() {
+		q.hopeful = m.step.Time.Add(timing.GiveUp) // A relay cannot shake them off by serving its portal in bursts.
 	}
 	if e.Left && m.settle.ID == 0 {
 		m.settle.After = m.step.Time

@@ -72,7 +72,7 @@ func outagesAfterTrouble(t *testing.T, shortest, longest time.Duration) {
 		w := newWorld(1)
 		w.command(t, "relay", []string{freezes})
 		w.launch()
-		w.run(timing.Rationed)
+		w.run(timing.Rationed - 2*time.Second)
 		w.set(w.relays[0], works)
 		w.run(3 * time.Second)
 		w.onAction = func(a machine.Action) {
@@ -201,7 +201,7 @@ func TestTheOldNetworkDoesNotVouchForTheNew(t *testing.T) {
 			t.Errorf("after an outage of %v, it paid within 2.5 s", outage)
 		}
 		if w.run(10 * time.Second); w.paid != 1 || !w.online() {
-			t.Errorf("after an outage of %v: paid %d, online %v", outage, w.paid, w.online())
+			t.Fatalf("after an outage of %v: paid %d, online %v\n%s", outage, w.paid, w.online(), strings.Join(w.log, "\n"))
 		}
 	}
 }

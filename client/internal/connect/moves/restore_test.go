@@ -20,7 +20,7 @@ func (w *world) unseat(r *relay) {
 func TestARelayThatARestoreUnseatedIsLeftPromptly(t *testing.T) {
 	t.Parallel()
 	for _, council := range []string{honest, forgot} {
-		for seed := range uint64(*seeds) {
+		for seed := range uint64(seeds()) {
 			w := newWorld(seed)
 			w.rtt, w.loss, w.council = 1337*time.Millisecond+w.upTo(time.Second), 0.031, council
 			w.unseat(w.know(kinds.TCP))
@@ -34,7 +34,7 @@ func TestARelayThatARestoreUnseatedIsLeftPromptly(t *testing.T) {
 // None will come, until the relay returns. It may do so after the client has last heard of it, and before its move arrives.
 func TestAnOldWordThatNoneWillComeSpendsNoVoucher(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(*seeds) {
+	for seed := range uint64(seeds()) {
 		w := newWorld(seed)
 		w.rtt, w.councilDelay = 100*time.Millisecond+w.upTo(2*time.Second), w.upTo(time.Second)
 		r := w.know(kinds.TCP)

@@ -20,9 +20,12 @@ import (
 	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/proto/fact"
 	"example.com/hopscotch/internal/proto/timing"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
-var seeds = flag.Int("seeds", 200, "how many random worlds each simulation tries")
+var moreSeeds = flag.Int("seeds", 0, "how many random worlds each simulation tries")
+
+func seeds() int { return cmp.Or(*moreSeeds, tier.Pick(10, 200)) }
 
 var (
 	hostile   = []string{blocked, swallows, empty, freezes, fickle, stingy, unseated}
@@ -73,7 +76,7 @@ func TestPromisesHoldInRandomWorlds(t *testing.T) {
 	for name, p := range promises {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if story := p.broken(*seeds, ""); story != "" {
+			if story := p.broken(seeds(), ""); story != "" {
 				t.Error(story)
 			}
 		})
@@ -307,20 +310,21 @@ func (w *world) nothingIsWrong(r *relay) string {
 }
 
 // passingFaults has five faults come and go, some just as the app is opened. Others in the home may be asking too.
-func (w *world) passingFaults(keepsRelay bool, fault func(*relay)) string {
+func (w *world) passingFaults(fault func(*relay) (earnsSuccessor bool)) string {
+	keepsRelay := true
 	w.councilDelay, w.reportLoss = pick(w, 0, 0, w.upTo(2500*time.Millisecond)), pick(w, 0, 0.2)
 	if w.council = pick(w, honest, lying); w.random.IntN(2) == 0 {
 		w.every(timing.AskEvery, func() { w.watch(w.relays[len(w.relays)-1]) })
 	}
 	w.launch()
 	for range 5 {
-		if w.run(20*time.Second + 20*w.rtt); w.successors() > 1 { // More would be over the home's budget.
+		if w.run(20*time.Second + 20*w.rtt); w.inService() == nil || w.successors() > 1 { // More would be over the home's budget.
 			break
 		}
 		if w.random.IntN(2) == 0 {
 			w.after(w.upTo(pick(w, time.Second/10, time.Second)), w.launch)
 		}
-		fault(w.inService())
+		keepsRelay = !fault(w.inService()) && keepsRelay
 		w.say("  the fault is over")
 		late := w.backWithin(15*time.Second + 10*w.rtt + 10*w.councilDelay)
 		if wrong := cmp.Or(w.wasted(keepsRelay), late); wrong != "" {
@@ -334,30 +338,35 @@ func (w *world) passingFaults(keepsRelay bool, fault func(*relay)) string {
 // The relay may be replaced, which is free.
 func (w *world) aRelayFails(*relay) string {
 	w.portLoss = pick(w, 0, 0.6)
-	return w.passingFaults(false, func(r *relay) {
+	return w.passingFaults(func(r *relay) bool {
 		w.set(r, pick(w, away, away, refuses, shut, full))
 		w.say("  %s is now %s", r.name, r.state)
 		w.run(w.upTo(pick(w, 2*time.Second, 20*time.Second, time.Minute)))
 		w.set(r, works)
+		return true
 	})
 }
 
 func (w *world) theLineFails(*relay) string {
 	w.earlyProxy, w.resets, w.rate = w.random.IntN(4) == 0, w.random.IntN(4) == 0, pick[uint64](w, 300, 3500)
-	return w.passingFaults(true, func(*relay) {
+	return w.passingFaults(func(*relay) bool {
 		usual := w.rtt
-		fault := pick(w, "is down", "keeps dropping out", "is full")
+		fault := pick(w, "is down", "keeps dropping out", "is full", "loses packets")
 		switch w.say("  the line %s", fault); fault {
 		case "is down":
 			w.offline = true
 			w.run(w.upTo(pick(w, 3*time.Second, 3*time.Minute)))
 		case "keeps dropping out":
 			w.dropLine(20, time.Second+w.upTo(6*time.Second), time.Second/2+w.upTo(4*time.Second))
+		case "loses packets":
+			w.rtt, w.loss = usual+pick(w, 0, 2*time.Second), pick(w, 0.1, 0.2, 0.3)
+			w.run(w.upTo(3 * time.Minute))
 		case "is full":
 			w.rtt, w.dropsUDP = 5*time.Second+w.upTo(3*time.Second), true
 			w.run(w.upTo(3 * time.Minute))
 		}
-		w.offline, w.rtt, w.dropsUDP = false, usual, false
+		w.offline, w.rtt, w.loss, w.dropsUDP = false, usual, 0, false
+		return false
 	})
 }
 
@@ -371,10 +380,11 @@ func (w *world) dropLine(times int, silent, working time.Duration) {
 }
 
 func (w *world) serversFail(*relay) string {
-	return w.passingFaults(true, func(r *relay) {
+	return w.passingFaults(func(r *relay) bool {
 		council, state := w.council, pick(w, stalled, unheard, cutOff, deaf)
 		lasts := w.upTo(pick(w, 3*time.Second, 3*time.Minute))
-		for _, p := range pick(w, w.portals, []*portal{r.portal}) {
+		hit := pick(w, w.portals, []*portal{r.portal})
+		for _, p := range hit {
 			w.say("  a portal is %s", state)
 			w.setPortal(p, state)
 		}
@@ -384,6 +394,7 @@ func (w *world) serversFail(*relay) string {
 			w.setPortal(p, works)
 		}
 		w.council = council
+		return state == deaf && len(hit) == 1 && lasts > timing.GiveUp // Relays in this world do not fail over.
 	})
 }
 
@@ -459,7 +470,7 @@ func mistakes(launches int, loss float64, leastRTT time.Duration, planted flaw) 
 
 // Chance cannot be ruled out, so this counts.
 func TestLostPacketsSeldomCostAVoucher(t *testing.T) {
-	launches := 100 * *seeds
+	launches := 100 * seeds()
 	for _, c := range []struct {
 		loss     float64
 		leastRTT time.Duration

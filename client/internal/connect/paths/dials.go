@@ -68,7 +68,11 @@ func (m *Machine) dueAfter(r *relay, t time.Time) time.Time {
 	if r.reached == tunnel.ReachedNothing {
 		return t.Add(m.stageTime(r))
 	}
-	return m.step.Line.Deadline(t, m.stageTime(r))
+	due := m.step.Line.Deadline(t, m.stageTime(r))
+	if r == m.conn.via && r.reached >= tunnel.ReachedRelay { // Its portal is slow, and more dials and requests would only slow it further.
+		return machine.Latest(due, r.first.Add(LongStall))
+	}
+	return due
 }
 
 // dialsDue returns when a relay is next to be dialled, and how many times at once.
@@ -101,8 +105,6 @@ func (m *Machine) OverdueAt() time.Time {
 		case r.started == 0 && m.step.Past(r.restUntil): // It is about to be dialled.
 			return machine.Never
 		case r.started == 0:
-		case r == m.conn.via && r.reached >= tunnel.ReachedRelay: // Its portal is slow, and requests would only slow it further.
-			at = machine.Latest(at, m.dueAfter(r, r.gained), r.first.Add(LongStall))
 		default:
 			at = machine.Latest(at, m.dueAfter(r, r.gained))
 		}
@@ -110,18 +112,27 @@ func (m *Machine) OverdueAt() time.Time {
 	return at
 }
 
-// PressAt returns when a relay may have a round of dials ahead of its turn: once the
-// last is overdue, and something has crossed the line since that began.
+// PressAt returns when a relay may have a round of dials ahead of its turn: once the last is
+// overdue, and something has crossed the line since that began. A rest ends after the relay's own hint.
 func (m *Machine) PressAt(key record.Key) time.Time {
-	r := m.find(key)
-	if r == nil || r.full != nil || !m.Adrift() || !m.step.Line.Heard.After(r.round) {
+	switch r := m.find(key); {
+	case r == nil || !m.Adrift() || !m.step.Line.Heard.After(r.round):
 		return machine.Never
+	case r.full != nil:
+		return r.rested.Add(r.full.RetryAfter)
+	default:
+		return machine.Latest(r.round, r.gained).Add(m.stageTime(r))
 	}
-	return machine.Latest(r.round, r.gained).Add(m.stageTime(r))
 }
 
 // Press begins such a round.
-func (m *Machine) Press(key record.Key, dials int) { m.dial(m.find(key), dials) }
+func (m *Machine) Press(key record.Key, dials int) {
+	r := m.find(key)
+	if r.started == 0 { // It was resting, and its dials do not fail.
+		dials = 1
+	}
+	m.dial(r, dials)
+}
 
 // dial begins a round of n dials. It ends those that are too old or too many, but
 // never the one that has got furthest, in case the path is only slow.
@@ -161,7 +172,7 @@ func (m *Machine) rest(r *relay, full *tunnel.FullError) {
 		hint = full.RetryAfter
 	}
 	m.stopDialling(r)
-	r.restUntil, r.full = m.step.Time.Add(r.rests.After(hint, m.step.Random)), full
+	r.rested, r.restUntil, r.full = m.step.Time, m.step.Time.Add(r.rests.After(hint, m.step.Random)), full
 }
 
 func (m *Machine) turnedAway(r *relay, began time.Time, full *tunnel.FullError) {
@@ -195,7 +206,14 @@ func (m *Machine) Reached(e machine.Reached) (used bool) {
 		return false
 	}
 	r.open = slices.Delete(r.open, i, i+1)
-	r.failed = slices.DeleteFunc(r.failed, func(a Attempt) bool { return a.How != Empty && a.How != Cut })
+	if !r.suspect() { // A handshake clears only a relay whose connections have not belied them.
+		r.failed = slices.DeleteFunc(r.failed, func(a Attempt) bool { return a.How != Empty && a.How != Cut })
+	}
+	for _, d := range r.open {
+		if overdue := d.began.Add(2*m.roundTrip(r) + LongStall); r.suspect() && m.step.Past(overdue) {
+			r.note(Attempt{Began: d.began, Ended: overdue, How: Swallowed, Guessed: d.guessed})
+		}
+	}
 	m.use(r, e.ID)
 	return true
 }

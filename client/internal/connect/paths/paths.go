@@ -150,7 +150,9 @@ func (m *Machine) Tunnel(e machine.Tunnel) (via wallet.Relay, gained Service, ok
 		m.noteService(e)
 		m.enter(OnRelay)
 	case e.Full != nil:
-		m.enter(Searching)
+		if m.enter(Searching); m.conn.service != Served {
+			r.stalls++
+		}
 		m.turnedAway(r, m.step.Time, e.Full)
 	case m.state == OnRelay:
 		m.noteService(e)

@@ -39,18 +39,25 @@ type Attempt struct {
 // history is what a relay has done since a connection through it last served.
 type history struct {
 	failed   []Attempt // the latest that have ended
+	since    time.Time // when the first began, if there are any
 	stalls   int       // connections that stalled
 	cuts     int       // those that were Cut
 	lastCut  time.Time
 	empties  int // those that were Empty, since one delivered something
 	unusable bool
 
+	rested    time.Time         // when it last began to
 	restUntil time.Time         // it is not dialled before this
 	full      *tunnel.FullError // why it is resting; nil if that is because its connections were empty
 	rests     machine.Backoff
 }
 
-func (h *history) note(a Attempt) { h.failed = append(h.failed[max(0, len(h.failed)+1-MaxOpen):], a) }
+func (h *history) note(a Attempt) {
+	if len(h.failed) == 0 {
+		h.since = a.Began
+	}
+	h.failed = append(h.failed[max(0, len(h.failed)+1-MaxOpen):], a)
+}
 
 func (h *history) suspect() bool { return h.stalls >= suspectStalls }
 
@@ -74,6 +81,7 @@ func (r *relay) how() How {
 // A Record is what is known against one relay.
 type Record struct {
 	Attempts []Attempt     // the oldest first
+	Since    time.Time     // when they began, though the first may have been forgotten
 	Gained   time.Time     // when a dial last got further than those before it; zero if none has got anywhere
 	ExtraRTT time.Duration // see wallet.Relay
 	OverUDP  bool
@@ -88,6 +96,9 @@ func (m *Machine) Record(key record.Key) (_ Record, known bool) {
 		return Record{}, false
 	}
 	rec := Record{Attempts: slices.Clone(r.failed), ExtraRTT: r.ExtraRTT, OverUDP: r.overUDP(), Frozen: r.frozen(m.step.Time), Unusable: r.unusable}
+	if rec.Since = r.first; len(r.failed) > 0 {
+		rec.Since = r.since
+	}
 	if r.reached > tunnel.ReachedNothing && !r.suspect() {
 		rec.Gained = r.gained
 	}
