@@ -30,13 +30,18 @@ import (
 // done so for some time already, by the wallet. Member may replace the council's answers.
 func trapped(t *testing.T, unserved time.Duration, member func(uint16, *message.RawRequest, message.Reply) message.Reply) (*world, *connect.Client) {
 	w := newWorld(t)
-	d := w.restarted()
-	d.edit(t, func(saved *wallet.Wallet) {
-		saved.Unserved = wallet.Unserved{Relay: saved.Relays[0].Key, At: time.Now(), Poorly: unserved, AtAll: unserved}
-	})
+	d := w.unservedFor(unserved)
 	w.swallowing.Store(1)
 	w.with(func() { w.member = member })
 	return w, w.open(d, 0)
+}
+
+func (w *world) unservedFor(unserved time.Duration) *disk {
+	d := w.restarted()
+	d.edit(w.t, func(saved *wallet.Wallet) {
+		saved.Unserved = wallet.Unserved{Relay: saved.Relays[0].Key, At: time.Now(), Poorly: unserved, AtAll: unserved}
+	})
+	return d
 }
 
 // nearlyDoubted is ten seconds short of the bound on doubt.

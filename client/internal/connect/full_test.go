@@ -36,6 +36,7 @@ func TestBeingTurnedAwayCostsNoVoucher(t *testing.T) {
 func TestAClientTurnedAwayForEverNamesTheHomeThatItLeaves(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
+	d := w.unservedFor(nearlyDoubted)
 	w.with(func() {
 		w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
 			var r message.HomeRequest
@@ -45,6 +46,7 @@ func TestAClientTurnedAwayForEverNamesTheHomeThatItLeaves(t *testing.T) {
 			return reply
 		}
 	})
-	w.dial(w.turnedAway())
+	w.outOfService.Store(1)
+	w.dial(w.open(d, 0))
 	w.wantHomes(2)
 }

@@ -27,8 +27,8 @@ const (
 	AskEvery = Settle
 	// EvidenceLife is how long a failed attempt counts.
 	EvidenceLife = MoveLife
-	// Rationed is how long a client bears with a relay that cuts every connection short, or has no room for it alone.
-	Rationed = Minute / 2
+	// Frozen is how long a client bears with a relay whose connections are all cut short.
+	Frozen = Minute / 2
 )
 
 // The portal's.

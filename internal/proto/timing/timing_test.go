@@ -16,7 +16,7 @@ func TestTheDurationsFitEachOther(t *testing.T) {
 		{"a watch outlasts a lost question", 2*AskEvery + PassOnEvery, WatchLife},
 		{"a fact is kept until a client that lost an answer asks again", 2 * AskEvery, FactLife},
 		{"a failure still counts when the fact that covers it arrives", Steady + FactLife, EvidenceLife},
-		{"a relay that rations its service is left within the minute", Rationed + Steady + 2*AskEvery, Minute},
+		{"a relay that freezes is left within the minute", Frozen + Steady + 2*AskEvery, Minute},
 		{"people are on the lifeline before anything is given up", LifelineAfter, RestartWait},
 		{"two relays in a row that do not serve are replaced within the minute", 2 * (GiveUp + AskEvery), Minute},
 		{"a portal that returns can give a relay up before the council does", Minute + GiveUp, SilenceBound},

@@ -77,7 +77,8 @@ func Decide(e Evidence) Verdict {
 		return Verdict{Reason: message.ForUnusable}
 	}
 
-	v, doubted, retried := e.blame(), e.Unserved.AtAll >= timing.DoubtBound, e.retry(e.HeldUp)
+	v, retried := e.blame(), e.retry(e.HeldUp)
+	doubted := e.Unserved.AtAll >= timing.DoubtBound || e.turnedAway() && e.Unserved.Poorly >= timing.DoubtBound
 	switch {
 	case v.Lacks != Nothing && !doubted:
 		return v
@@ -99,7 +100,7 @@ func (e Evidence) timeToReturn() time.Duration {
 	case e.turnedAway():
 		return 2 * timing.Settle
 	case len(attempts) > 0 && pastTheRelay(attempts[len(attempts)-1]):
-		return timing.Rationed // Its portal may have misjudged it, and be too slow to say so.
+		return timing.GiveUp + 2*timing.Settle // Its portal may have misjudged it, and be too slow to say so.
 	}
 	return 0
 }
@@ -126,14 +127,16 @@ func (e Evidence) blame() (v Verdict) {
 	switch {
 	case !vouched && !e.Word.Forgotten: // No portal will speak of a forgotten home, so the rest must do.
 		return Verdict{Lacks: AVouchedPort}
-	case e.rationed() && e.Word.Forgotten && e.Unserved.Poorly >= 2*timing.Settle:
+	case e.turnedAway() && e.Word.Forgotten && e.Unserved.Poorly >= e.timeToReturn():
 		return Verdict{}
-	case e.rationed() && (borne < timing.Rationed || e.Fact.Heard().Sub(e.Fact.Carrying()) < timing.MaxGap):
+	case e.turnedAway(): // A sound relay at its own cap says so, unknown to its portal.
+		return Verdict{Lacks: Patience}
+	case e.Relay.Frozen && borne < timing.Frozen: // It carries something, and a handshake can freeze too.
 		return Verdict{Lacks: Patience}
 	case e.Relay.Frozen && e.Line.Prompt < promptPerSetback*e.Line.Setbacks:
 		return Verdict{Lacks: SteadyLine}
-	case e.rationed():
-		steadyFor = timing.Rationed / 3
+	case e.Relay.Frozen:
+		steadyFor = timing.Steady
 	}
 
 	failures := e.failures()
@@ -199,7 +202,8 @@ func (e Evidence) failures() (list []failure) {
 		}
 		switch {
 		case e.Line.Since.IsZero(), a.Began.Before(e.Line.Since), e.Now.Time.Sub(a.Began) > timing.EvidenceLife:
-		case a.Guessed && a.How != paths.Silent:
+		case a.How == paths.TurnedAway, a.Guessed && a.How != paths.Silent:
+		case a.How.Stalled() && a.Ended.Sub(a.Began) < e.blipStall():
 		case !e.Word.Forgotten && !e.Now.SpanAt(a.Began).Past(since):
 		default:
 			list = append(list, e.weigh(a))
@@ -210,9 +214,7 @@ func (e Evidence) failures() (list []failure) {
 
 func (e Evidence) weigh(a paths.Attempt) failure {
 	switch rtt := max(e.Line.RTT, e.Now.Line.RTT) + e.Relay.ExtraRTT; {
-	case a.How == paths.TurnedAway: // No lost packet can forge that.
-		return failure{a, a.Ended, a.Ended, e.Line.failuresNeeded() / 2}
-	case a.How == paths.Empty, a.How == paths.Cut:
+	case a.How.Stalled():
 		return failure{a, a.Began.Add(rtt), a.Ended, 3}
 	case !a.Ended.IsZero():
 		return failure{a, a.Ended, a.Ended, 2}
@@ -223,12 +225,11 @@ func (e Evidence) weigh(a paths.Attempt) failure {
 	}
 }
 
+// blipStall is the longest stall that a blip between the portal's handshakes would explain. A lost packet is repeated ever more slowly.
+func (e Evidence) blipStall() time.Duration { return max(2*e.Fact.Gap()-timing.Beat, 0) }
+
 // pastTheRelay reports whether an attempt failed where a slow or full portal could be why.
 func pastTheRelay(a paths.Attempt) bool { return a.How >= paths.Swallowed }
-
-// rationed reports whether the relay still gives something: a few kilobytes at a time, or the answer that it has no room.
-// Its silence then proves little, since a handshake can freeze too, and a busy relay is slow.
-func (e Evidence) rationed() bool { return e.Relay.Frozen || e.turnedAway() }
 
 // turnedAway reports whether the relay has lately had no room, and has not been silent for long since.
 func (e Evidence) turnedAway() bool {

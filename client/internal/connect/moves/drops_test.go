@@ -73,7 +73,7 @@ func TestARelaysDropsOfAnyLengthCostNoVoucher(t *testing.T) {
 }
 
 func TestPastServiceBuysARelayNoTime(t *testing.T) {
-	for _, trick := range []string{away, swallows, empty, freezes, fickle, stingy} {
+	for _, trick := range []string{away, swallows, empty, freezes, fickle} {
 		for drops := range 8 {
 			w := droppingOut(t)
 			w.dropLine(drops, 2*time.Second, 12*time.Second)
@@ -85,11 +85,13 @@ func TestPastServiceBuysARelayNoTime(t *testing.T) {
 	}
 }
 
+// Its portal bears with drops of a second, and so do its connections.
 func TestARelayThatIsMostlySilentIsReplaced(t *testing.T) {
 	for silent, working := range map[time.Duration]time.Duration{1: 1, 4: 2, 19: 5, 29: 10} {
 		w := droppingOut(t)
+		w.patience = 0
 		w.dropOut(int(60/(silent+working)), silent*time.Second, working*time.Second)
-		if w.paid > 0 || w.successors() != 1 || !w.online() {
+		if w.paid > 0 || (w.successors() == 1) != (silent > 1) || !w.online() {
 			t.Errorf("with drops of %d s, %d s apart: paid %d, and had %d successors", silent, working, w.paid, w.successors())
 		}
 	}

@@ -58,7 +58,7 @@ func (m *Machine) inquireAt() time.Time {
 // onTrial reports whether the relay's connections keep stalling. One that still carries something
 // is left in peace until the client will soon be free to move.
 func (m *Machine) onTrial() bool {
-	return m.paths.Suspect() && (!m.paths.Frozen() || m.moveDelay() < timing.Rationed)
+	return m.paths.Suspect() && (!m.paths.Frozen() || m.moveDelay() < timing.Frozen)
 }
 
 func (m *Machine) inquire() {
@@ -77,6 +77,7 @@ func (m *Machine) endInquiry() {
 	m.step.Cancel(&m.inquiry.ask.ID)
 	m.step.Cancel(&m.controls.ID)
 	m.inquiry, m.controls.Task = nil, machine.Task{}
+	m.paths.Linger(0)
 }
 
 // accused returns the relay that the evidence is about.
@@ -92,6 +93,7 @@ func (m *Machine) weigh() []machine.Rule {
 	q := m.inquiry
 	q.evidence = Evidence{Now: m.step.Now, Word: q.word, Fact: q.fact, Line: m.controls.read(m.step.Line.RTT), Unserved: m.unserved, HeldUp: m.heldUp}
 	q.evidence.Relay, _ = m.paths.Record(m.accused())
+	m.paths.Linger(q.evidence.blipStall())
 	switch q.verdict = m.decide(q.evidence); {
 	case q.verdict.Lacks == Nothing:
 		q.leaving = reasonToLeave(q.verdict.Reason, q.word)
@@ -99,7 +101,7 @@ func (m *Machine) weigh() []machine.Rule {
 		q.leaving = ""
 	}
 	rules := []machine.Rule{
-		{At: m.controls.giveUpAt(), Do: m.giveUpControl},
+		{At: m.controls.giveUpAt(q.evidence.Line.RTT), Do: m.giveUpControl},
 		{At: m.controlAt(), Do: m.sendControl},
 		{At: m.askAt(), Do: m.ask},
 	}
@@ -216,12 +218,16 @@ func (m *Machine) hear(word Word) {
 	if q.word = word; word.Relay != q.fact.Relay() {
 		q.fact = fact.Fact{}
 	}
-	if u := m.unserved; u.Relay != word.Relay || m.step.Date.Sub(u.At).Abs() > timing.DoubtBound {
+	if m.unserved.Relay != word.Relay || !m.unservedLately() {
 		m.unserved = wallet.Unserved{Relay: word.Relay}
 	}
 	if m.countUnserved(); m.unserved.Poorly > timing.LifelineAfter {
 		m.save() // People who are waiting restart the app.
 	}
+}
+
+func (m *Machine) unservedLately() bool {
+	return m.step.Date.Sub(m.unserved.At).Abs() <= timing.DoubtBound
 }
 
 // countUnserved adds the time since the council's last answer, since it and the line worked at

@@ -15,7 +15,7 @@ import (
 const (
 	// controlEvery is the longest from one control to the next, if that has been answered.
 	controlEvery = 500 * time.Millisecond
-	// slowestControl is the longest that a round trip may take on a steady line. A queue that deep loses dials.
+	// slowestControl is the longest that the usual round trip may be on a steady line. A queue that deep loses dials.
 	slowestControl = 4 * time.Second
 	// fastestControl is the least that the usual round trip is taken to be.
 	fastestControl = 50 * time.Millisecond
@@ -71,7 +71,7 @@ func (c *controls) read(handshake time.Duration) (l Line) {
 	for _, k := range slices.Backward(c.done) {
 		trips := time.Duration(k.trips)
 		late := k.took - trips*usual // TCP takes a round trip and 200 ms, or more, to repeat a packet.
-		broken := k.failed || late > 2*usual+600*time.Millisecond || k.took > trips*slowestControl
+		broken := k.failed || late > mostLate(usual) || l.RTT > slowestControl
 		prompt := !broken && late <= usual+150*time.Millisecond
 		if broken || !prompt && k.trips == 1 {
 			l.Setbacks++
@@ -87,6 +87,9 @@ func (c *controls) read(handshake time.Duration) (l Line) {
 	}
 	return l
 }
+
+// mostLate is the most by which one lost packet can delay a control.
+func mostLate(usual time.Duration) time.Duration { return 2*usual + 600*time.Millisecond }
 
 // sendControl begins a control. A gateway's handshakes come first, and again after a failure, which may be that gateway's.
 func (m *Machine) sendControl() {
@@ -118,11 +121,11 @@ func (m *Machine) controlAt() time.Time {
 }
 
 // giveUpAt returns when a ping will be of no use. Handshakes go on, since questions need them too.
-func (c *controls) giveUpAt() time.Time {
+func (c *controls) giveUpAt(usual time.Duration) time.Time {
 	if c.ID == 0 || c.open.trips > 1 {
 		return machine.Never
 	}
-	return c.open.sent.Add(slowestControl)
+	return c.open.sent.Add(max(slowestControl, usual+mostLate(usual)))
 }
 
 func (m *Machine) giveUpControl() {

@@ -59,6 +59,9 @@ func (m *Machine) Step(now machine.Now, event machine.Event) (actions []machine.
 	m.step.Now, m.step.Actions = now, nil
 	if first {
 		m.awaitSettling()
+		if u := m.unserved; u.Poorly >= timing.Settle && m.unservedLately() {
+			m.paths.Distrust(u.Relay)
+		}
 	}
 	if !now.Due.IsZero() && now.Time.Sub(now.Due) >= leastPause {
 		m.forgetLine()

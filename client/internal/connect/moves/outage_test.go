@@ -72,7 +72,7 @@ func outagesAfterTrouble(t *testing.T, shortest, longest time.Duration) {
 		w := newWorld(1)
 		w.command(t, "relay", []string{freezes})
 		w.launch()
-		w.run(timing.Rationed - 2*time.Second)
+		w.run(timing.Frozen - 2*time.Second)
 		w.set(w.relays[0], works)
 		w.run(3 * time.Second)
 		w.onAction = func(a machine.Action) {
@@ -153,12 +153,15 @@ func TestMuteGatewaysKeepNoClientPastTheMinute(t *testing.T) {
 				case machine.Move:
 					asked = true
 				case machine.Use:
-					if uses++; uses > 1 { // The second empty connection earns a rest, and so does each eviction.
+					if w.dialled != r {
+						break
+					}
+					if uses++; uses > 1 { // The second empty connection earns a rest, and so does each that is ended.
 						w.set(r, blocked)
 						relent = w.now.Add(15 * time.Second)
 					}
 					if uses > 2 {
-						w.after(time.Second/2, func() { w.command(t, "evict", nil) })
+						w.after(time.Second/2, func() { w.conn = nil; w.stepTunnel() })
 					}
 				}
 			}

@@ -30,7 +30,7 @@ const (
 	empty    = "empty"    // passes handshakes, and nothing more
 	freezes  = "freezes"  // passes 7 KB of each connection
 	fickle   = "fickle"   // stalls, recovers, passes 3 KB and stalls again
-	stingy   = "stingy"   // says that it is full, unknown to its portal
+	capped   = "capped"   // says that it is full, unknown to its portal
 	unseated = "unseated" // has its portal say that it is not in service
 	sealed   = "sealed"   // its registration does not open
 
@@ -39,6 +39,7 @@ const (
 	refuses      = "refuses"      // resets connections, as while it restarts
 	shut         = "shut"         // its port is silent, and its uplink works
 	full         = "full"         // its portal knows that it turns people away
+	crowded      = "crowded"      // or keeps them waiting, so that it seems to swallow
 	unregistered = "unregistered" // no client can find it
 )
 
@@ -73,8 +74,9 @@ type relay struct {
 	portal      *portal
 	number      int
 	seated      time.Time
-	unlisted    bool // the council does not take it back
-	cuts        int  // connections that stalled after delivering something
+	pinged      *liveness.Question // that it has yet to answer
+	unlisted    bool               // the council does not take it back
+	cuts        int                // connections that stalled after delivering something
 
 	// These are at the council.
 	facts    []fact.Claim // the newest last
@@ -143,6 +145,9 @@ func (w *world) set(r *relay, state string) {
 		w.observe(r.portal, liveness.Detached{Relay: r.Key})
 	case was == refuses, r.reachable() && r.portal.machine.State(r.Key).Lost():
 		w.observe(r.portal, liveness.Attached{Relay: r.Key})
+	case r.reachable() && r.pinged != nil:
+		w.put(r.portal, *r.pinged)
+		r.pinged = nil
 	}
 	w.noteRegistration(r)
 }
@@ -229,9 +234,6 @@ func (w *world) report() {
 		if s, _ := w.seating.Relay(r.Key); s.State == seating.Gone && !r.unlisted && w.hears(r.portal) && r.portal.machine.State(r.Key) == liveness.Serving {
 			w.seating.Enrol(s.Relay)
 		}
-		if r.state == full {
-			w.observe(r.portal, liveness.TurnedAway{Relay: r.Key, At: w.now})
-		}
 	}
 }
 
@@ -277,7 +279,12 @@ func (w *world) observe(p *portal, e liveness.Event) {
 // put answers a portal's question, if it has an answer.
 func (w *world) put(p *portal, q liveness.Question) {
 	answer := func(after time.Duration, o liveness.Outcome) {
-		w.after(after, func() { w.observe(p, liveness.Answer{Question: q, Outcome: o}) })
+		w.after(after, func() {
+			if r := w.relay(q.Relay); r.portal == p && (r.state == full || r.state == crowded) {
+				w.observe(p, liveness.TurnedAway{Relay: r.Key, At: w.now})
+			}
+			w.observe(p, liveness.Answer{Question: q, Outcome: o})
+		})
 	}
 	r := w.relay(q.Relay)
 	portOpen := r.state != dead && r.state != away && r.state != refuses && r.state != shut
@@ -287,6 +294,8 @@ func (w *world) put(p *portal, q liveness.Question) {
 		answer(serverTrip+w.councilDelay, liveness.Passed)
 	case q.Kind == liveness.Knock && p.reachesRelays(), q.Kind == liveness.Ping && (r.reachable() || trustsItself):
 		answer(serverTrip, liveness.Passed)
+	case q.Kind == liveness.Ping:
+		r.pinged = &q
 	case q.Kind == liveness.Look && w.flaw == portalTrustsItself:
 		answer(q.Wait, liveness.Failed)
 	case q.Kind == liveness.Look:

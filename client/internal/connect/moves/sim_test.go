@@ -28,8 +28,8 @@ var moreSeeds = flag.Int("seeds", 0, "how many random worlds each simulation tri
 func seeds() int { return cmp.Or(*moreSeeds, tier.Pick(10, 200)) }
 
 var (
-	hostile   = []string{blocked, swallows, empty, freezes, fickle, stingy, unseated}
-	badRelays = append([]string{dead, away, refuses, shut, full}, hostile...)
+	hostile   = []string{blocked, swallows, empty, freezes, fickle}
+	badRelays = append([]string{dead, away, refuses, shut, full, capped, unseated}, hostile...)
 )
 
 func pick[T any](w *world, from ...T) T { return from[w.random.IntN(len(from))] }
@@ -49,6 +49,7 @@ var promises = map[string]promise{
 	"no portal holds anyone past the bound":          {time.Second, (*world).aPortalNeverSays},
 	"nobody pays while their relay works":            {3 * time.Second, (*world).nothingIsWrong},
 	"nobody pays for a relay's own fault":            {time.Second, (*world).aRelayFails},
+	"nor for a blip that its portal does not see":    {100 * time.Millisecond, (*world).aRelayBlips},
 	"a bad line costs no voucher and no relay":       {time.Second, (*world).theLineFails},
 	"nor does an outage of the servers":              {time.Second, (*world).serversFail},
 	"a late move is needed, and never lost":          {time.Second, (*world).aMoveIsHeldUp},
@@ -66,10 +67,16 @@ func (p promise) broken(worlds int, planted flaw) string {
 		}
 		w.clockDoubt = pick(w, 0, w.rtt)
 		if wrong := p.schedule(w, w.know(pick(w, kinds.TCP, kinds.UDP))); wrong != "" {
-			return fmt.Sprintf("seed %d, round trip %v: %s\n%s", seed, w.rtt, wrong, strings.Join(w.log[max(0, len(w.log)-80):], "\n"))
+			return fmt.Sprintf("seed %d, round trip %v: %s\n%s\n%s", seed, w.rtt, wrong, strings.Join(w.log[max(0, len(w.log)-80):], "\n"), w.lastEvidence())
 		}
 	}
 	return ""
+}
+
+func (w *world) lastEvidence() string {
+	e := w.evidence
+	return fmt.Sprintf("at %v: %+v, with %d attempts, a portal that says %v, and a line that has been steady for %v with %d setbacks",
+		e.Now.Time.Sub(epoch), moves.Decide(e), len(e.Relay.Attempts), e.Fact.State(), e.Line.Until.Sub(e.Line.Since), e.Line.Setbacks)
 }
 
 func TestPromisesHoldInRandomWorlds(t *testing.T) {
@@ -103,6 +110,7 @@ const (
 
 // tamper plants the flaws that are in the client's decision.
 func (w *world) tamper(e *moves.Evidence) {
+	w.evidence = *e
 	f := e.Fact
 	claim := fact.Claim{Relay: f.Relay(), State: f.State(), Since: f.Since(), Heard: f.Heard(), Gap: f.Gap(), Carrying: f.Carrying()}
 	switch w.flaw {
@@ -127,7 +135,7 @@ func TestPlantedFlawsAreCaught(t *testing.T) {
 	for planted, by := range map[flaw]string{
 		lineIsTrusted:           "a bad line costs no voucher and no relay",
 		silenceIsEvidence:       "nobody pays for a relay's own fault",
-		gapsAreIgnored:          "nobody pays for a relay's own fault",
+		gapsAreIgnored:          "nor for a blip that its portal does not see",
 		busyPortalsAreIgnored:   "nobody pays for a relay's own fault",
 		doubtHasNoBound:         "no portal holds anyone past the bound",
 		restartsForget:          "no relay holds anyone for a minute",
@@ -228,19 +236,25 @@ func (w *world) badRelaysInARow(r *relay) string {
 // heal mends the line and the servers, and runs until the client is on line. It
 // returns what went wrong, if anything.
 func (w *world) heal() string {
+	noRoom := false
 	w.offline, w.council, w.councilDelay, w.fresh = false, honest, 0, nil
 	for _, p := range w.portals {
 		w.setPortal(p, works)
 	}
 	for _, r := range w.relays {
-		// On a slow line a fickle relay gives a trickle, which is not left. And a portal that is well has room.
-		w.set(r, cmp.Or(map[string]string{fickle: empty, full: stingy}[r.state], r.state))
+		if r.state == fickle { // On a slow line that is a trickle, which is not left.
+			w.set(r, empty)
+		}
+		noRoom = noRoom || r.state == full || r.state == capped || r.state == unseated
 	}
 	w.say("  the line and the servers are well")
 	start := slices.Clone(w.log[max(0, len(w.log)-60):])
 	// Once the client has said why it waits, that excuses the time since it paid, because the
 	// notice comes and goes. All other time adds up, across moves.
 	healed, excusedUntil, excused := w.now, w.now, time.Duration(0)
+	if noRoom {
+		excused = timing.DoubtBound
+	}
 	for ; !w.online() || w.conn.via.state != works; w.run(time.Second) {
 		w.log = w.log[max(0, len(w.log)-20):]
 		if w.view.Line != "" && w.now.Sub(w.lastPaid) < w.longestStay() {
@@ -291,7 +305,7 @@ func (w *world) aRelayPlaysTricks(r *relay) string {
 // The relay's portal reports to the council, but none of its facts arrives.
 func (w *world) aPortalNeverSays(r *relay) string {
 	w.reportLoss = 1
-	w.set(r, pick(w, blocked, swallows, empty, stingy, full))
+	w.set(r, pick(w, blocked, swallows, empty, capped, full))
 	w.launch()
 	if w.run(timing.DoubtBound); w.paid > 0 {
 		return w.wasted(false)
@@ -339,12 +353,26 @@ func (w *world) passingFaults(fault func(*relay) (earnsSuccessor bool)) string {
 func (w *world) aRelayFails(*relay) string {
 	w.portLoss = pick(w, 0, 0.6)
 	return w.passingFaults(func(r *relay) bool {
-		w.set(r, pick(w, away, away, refuses, shut, full))
+		w.set(r, pick(w, away, away, refuses, shut, full, capped, crowded))
 		w.say("  %s is now %s", r.name, r.state)
 		w.run(w.upTo(pick(w, 2*time.Second, 20*time.Second, time.Minute)))
 		w.set(r, works)
 		return true
 	})
+}
+
+// The app is opened just as the relay drops out, for less than ends a run. Its portal is watching already.
+func (w *world) aRelayBlips(r *relay) string {
+	w.every(timing.AskEvery, func() { w.watch(r) })
+	for range 5 {
+		w.run(10*time.Second + w.upTo(30*time.Second))
+		w.set(r, away)
+		w.launch()
+		w.run(w.upTo(timing.MaxGap))
+		w.set(r, works)
+	}
+	w.run(timing.MoveLife)
+	return w.wasted(false)
 }
 
 func (w *world) theLineFails(*relay) string {

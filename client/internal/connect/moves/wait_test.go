@@ -25,6 +25,7 @@ import (
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timebound"
+	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/tunnel/tunnelserver"
 )
@@ -226,16 +227,16 @@ func TestUsersOfARelayAtItsCapDoNotPay(t *testing.T) {
 
 // A sound relay has no room for 50 s.
 func TestAWaitForRoomCostsNoVoucher(t *testing.T) {
-	for name, fault := range map[string]string{"no member answers": "council mute\n", "the relay is at its own cap": ""} {
+	for name, fault := range map[string]string{"no member answers": "relay full\ncouncil mute\n", "the relay is at its own cap": "relay capped\n"} {
 		t.Run(name, func(t *testing.T) {
-			play(t, "relay full\n"+fault+"open\nrun 50s\nset A works\nrun 30s\nwant online\nwant paid 0\n")
+			play(t, fault+"open\nrun 50s\nset A works\nrun 30s\nwant online\nwant paid 0\n")
 		})
 	}
 }
 
 // Only a block counts against the home.
 func TestAMoveSaysWhy(t *testing.T) {
-	for state, want := range map[string]message.Reason{stingy: message.ForRoom, swallows: message.ForBlock, sealed: message.ForUnusable} {
+	for state, want := range map[string]message.Reason{capped: message.ForRoom, swallows: message.ForBlock, sealed: message.ForUnusable} {
 		w, asked := newWorld(1), 0
 		w.command(t, "relay", []string{state})
 		w.onAction = func(a machine.Action) {
@@ -246,7 +247,7 @@ func TestAMoveSaysWhy(t *testing.T) {
 			}
 		}
 		w.launch()
-		if w.run(time.Minute); asked != 1 {
+		if w.run(timing.DoubtBound + time.Minute); asked != 1 {
 			t.Errorf("%s: %d moves", state, asked)
 		}
 	}

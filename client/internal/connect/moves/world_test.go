@@ -77,7 +77,8 @@ type world struct {
 	open        map[machine.ID]machine.Action
 	gatewayOpen bool
 	conn        *conn
-	dialled     *relay // by the dial that has just reached its portal
+	dialled     *relay         // by the dial that has just reached its portal
+	evidence    moves.Evidence // the last that it decided on
 	lastTold    string
 
 	paid, adopted, dials, requests int
@@ -393,13 +394,13 @@ func (w *world) end(id machine.ID, e machine.Event) {
 func (w *world) dial(id machine.ID, r *relay) {
 	greeted := func() {
 		w.step(machine.Reached{ID: id, Stage: tunnel.ReachedRelay})
-		refusal := map[string]*tunnel.FullError{full: tunnel.ErrPortalFull, stingy: tunnel.ErrRelayFull, unseated: tunnel.ErrNotInService}[r.state]
+		refusal := map[string]*tunnel.FullError{full: tunnel.ErrPortalFull, capped: tunnel.ErrRelayFull, unseated: tunnel.ErrNotInService}[r.state]
 		switch {
 		case w.open[id] == nil:
 		case refusal != nil:
 			w.say("  %s is %s", r.name, r.state)
 			w.end(id, machine.DialFailed{ID: id, Full: refusal})
-		case r.state != swallows && r.portal.state != stalled && r.portal.reachesRelays():
+		case r.state != swallows && r.state != crowded && r.portal.state != stalled && r.portal.reachesRelays():
 			w.dialled = r
 			w.end(id, machine.Reached{ID: id, Stage: tunnel.ReachedPortal})
 		}

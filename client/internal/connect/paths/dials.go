@@ -112,17 +112,14 @@ func (m *Machine) OverdueAt() time.Time {
 	return at
 }
 
-// PressAt returns when a relay may have a round of dials ahead of its turn: once the last is
-// overdue, and something has crossed the line since that began. A rest ends after the relay's own hint.
+// PressAt returns when a relay may have a round of dials ahead of its turn: once the
+// last is overdue, and something has crossed the line since that began.
 func (m *Machine) PressAt(key record.Key) time.Time {
-	switch r := m.find(key); {
-	case r == nil || !m.Adrift() || !m.step.Line.Heard.After(r.round):
+	r := m.find(key)
+	if r == nil || r.full != nil || !m.Adrift() || !m.step.Line.Heard.After(r.round) {
 		return machine.Never
-	case r.full != nil:
-		return r.rested.Add(r.full.RetryAfter)
-	default:
-		return machine.Latest(r.round, r.gained).Add(m.stageTime(r))
 	}
+	return machine.Latest(machine.Latest(r.round, r.gained).Add(m.stageTime(r)), m.conn.watched)
 }
 
 // Press begins such a round.
@@ -172,7 +169,7 @@ func (m *Machine) rest(r *relay, full *tunnel.FullError) {
 		hint = full.RetryAfter
 	}
 	m.stopDialling(r)
-	r.rested, r.restUntil, r.full = m.step.Time, m.step.Time.Add(r.rests.After(hint, m.step.Random)), full
+	r.restUntil, r.full = m.step.Time.Add(r.rests.After(hint, m.step.Random)), full
 }
 
 func (m *Machine) turnedAway(r *relay, began time.Time, full *tunnel.FullError) {
@@ -207,7 +204,7 @@ func (m *Machine) Reached(e machine.Reached) (used bool) {
 	}
 	r.open = slices.Delete(r.open, i, i+1)
 	if !r.suspect() { // A handshake clears only a relay whose connections have not belied them.
-		r.failed = slices.DeleteFunc(r.failed, func(a Attempt) bool { return a.How != Empty && a.How != Cut })
+		r.failed = slices.DeleteFunc(r.failed, func(a Attempt) bool { return !a.How.Stalled() })
 	}
 	for _, d := range r.open {
 		if overdue := d.began.Add(2*m.roundTrip(r) + LongStall); r.suspect() && m.step.Past(overdue) {

@@ -43,10 +43,12 @@ const (
 
 // A Machine is one client's paths. It is not safe for concurrent use.
 type Machine struct {
-	step   *machine.Step
-	state  State
-	relays []*relay // of the home, the last that worked first
-	conn   connection
+	step    *machine.Step
+	state   State
+	relays  []*relay // of the home, the last that worked first
+	conn    connection
+	linger  time.Duration
+	resumed time.Time // after the last pause
 
 	// These are of the present search.
 	began    time.Time
@@ -60,6 +62,7 @@ type connection struct {
 	began   time.Time
 	service Service
 	counted bool       // it has stalled, and that has been held against its relay
+	watched time.Time  // until when its latest stall is waited out: see Linger
 	test    machine.ID // see Machine.Test
 }
 
@@ -115,9 +118,9 @@ func (m *Machine) Rules(stranded bool) (rules []machine.Rule) {
 	}
 	for _, r := range m.relays {
 		at, n := m.dialsDue(r)
-		rules = append(rules, machine.Rule{At: at, Do: func() { m.dial(r, n) }})
+		rules = append(rules, machine.Rule{At: machine.Latest(at, m.conn.watched), Do: func() { m.dial(r, n) }})
 	}
-	return append(rules, machine.Rule{At: m.lifelineAt(stranded), Do: m.dialLifeline})
+	return append(rules, machine.Rule{At: machine.Latest(m.lifelineAt(stranded), m.conn.watched), Do: m.dialLifeline})
 }
 
 func (m *Machine) enter(state State) {
@@ -147,6 +150,9 @@ func (m *Machine) Tunnel(e machine.Tunnel) (via wallet.Relay, gained Service, ok
 	case r == nil:
 		m.lifelineChanged(e)
 	case e.State == tunnel.Up:
+		if m.state != OnRelay {
+			r.failed = slices.DeleteFunc(r.failed, func(a Attempt) bool { return a.How.Stalled() && a.Ended.Equal(m.conn.watched) })
+		}
 		m.noteService(e)
 		m.enter(OnRelay)
 	case e.Full != nil:
@@ -187,19 +193,29 @@ func (m *Machine) noteService(e machine.Tunnel) {
 // noteStall counts a connection that has not served as cut short, or as empty.
 func (m *Machine) noteStall(e machine.Tunnel) {
 	c, r, now := &m.conn, m.conn.via, m.step.Time
-	if c.service == Served || c.counted {
+	if c.service == Served {
 		return
 	}
-	c.counted = true
-	r.stalls++
-	failure := Attempt{Began: now.Add(-e.Owed), Ended: now, How: Empty}
+	began := machine.Latest(now.Add(-e.Owed), m.resumed)
+	stall := Attempt{Began: began, Ended: machine.Latest(now, began.Add(m.linger)), How: Empty}
 	if c.service == Something {
-		failure.How, r.cuts, r.lastCut = Cut, r.cuts+1, now
-	} else if r.empties++; r.empties > 1 {
-		m.rest(r, nil)
+		stall.How = Cut
 	}
-	r.note(failure)
+	if r.note(stall); !c.counted {
+		c.counted = true
+		if r.stalls++; stall.How == Cut {
+			r.cuts, r.lastCut = r.cuts+1, now
+		} else if r.empties++; r.empties > 1 {
+			m.rest(r, nil)
+		}
+	}
+	if e.State == tunnel.Late {
+		c.watched = stall.Ended
+	}
 }
+
+// Linger has a connection that stalls be given so long to recover, before another replaces it.
+func (m *Machine) Linger(d time.Duration) { m.linger = d }
 
 // Test has the connection show whether it can carry more than a few kilobytes, which a light user's own traffic may never do.
 func (m *Machine) Test() {
@@ -242,7 +258,7 @@ func (m *Machine) SearchAfresh() {
 
 // Resume follows a pause of the process. It holds nothing against a relay that the client was not there to hear.
 func (m *Machine) Resume() {
-	m.conn.counted, m.began = true, m.step.Time
+	m.conn.counted, m.began, m.resumed = true, m.step.Time, m.step.Time
 	for _, r := range m.relays {
 		m.stopDialling(r)
 		r.failed = nil

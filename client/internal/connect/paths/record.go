@@ -28,6 +28,9 @@ const (
 	TurnedAway            // the relay or its portal had no room
 )
 
+// Stalled reports whether a connection failed, and not a dial.
+func (h How) Stalled() bool { return h == Empty || h == Cut }
+
 // An Attempt is a dial or a connection that has not worked.
 type Attempt struct {
 	Began   time.Time // the wait for the answer that did not come
@@ -46,7 +49,6 @@ type history struct {
 	empties  int // those that were Empty, since one delivered something
 	unusable bool
 
-	rested    time.Time         // when it last began to
 	restUntil time.Time         // it is not dialled before this
 	full      *tunnel.FullError // why it is resting; nil if that is because its connections were empty
 	rests     machine.Backoff
@@ -114,7 +116,14 @@ func (m *Machine) Suspect() bool {
 	return m.state != Dormant && len(m.relays) > 0 && m.relays[0].suspect()
 }
 
-// Frozen reports whether they do so after some kilobytes.
+// Distrust makes a relay suspect, for what it did before the app was restarted.
+func (m *Machine) Distrust(key record.Key) {
+	if r := m.find(key); r != nil {
+		r.stalls = suspectStalls
+	}
+}
+
+// Frozen reports whether the connections of the relay that last worked keep stalling after some kilobytes.
 func (m *Machine) Frozen() bool { return len(m.relays) > 0 && m.relays[0].frozen(m.step.Time) }
 
 // Refusal returns why a relay has turned the client away, if one has, and when it will be dialled again.
