@@ -23,7 +23,7 @@ mode = "live"
 seed = 1
 duration = "1m"
 [population]
-nodes = 7
+nodes = 8
 relays = 8_000
 clients = 100_000
 [demand]

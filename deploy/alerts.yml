@@ -44,7 +44,7 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} cannot reach three of a shard's seven replicas. With a fourth, its lookups stop."
+          summary: "{{ $labels.instance }} cannot reach three of a shard's eight replicas. With a fourth, its lookups stop."
 
       - alert: GatewayShedding
         expr: rate(hopscotch_gateway_requests_total{outcome="shed"}[5m]) > 1

@@ -81,7 +81,7 @@ tests:
         alertname: ReplicasMissing
         exp_alerts:
           - exp_labels: {severity: page, instance: a}
-            exp_annotations: {summary: "a cannot reach three of a shard's seven replicas. With a fourth, its lookups stop."}
+            exp_annotations: {summary: "a cannot reach three of a shard's eight replicas. With a fourth, its lookups stop."}
 
   - interval: 1m
     input_series:

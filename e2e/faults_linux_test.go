@@ -97,7 +97,7 @@ func TestLookupsNeedAMajorityOfReplicas(t *testing.T) {
 	n.kill(replicas[3])
 	for range 3 {
 		if _, err := n.lookup(); err == nil || !strings.Contains(err.Error(), "retry after") {
-			t.Fatalf("with 4 of 7 replicas down, a lookup gave no retry hint: %v", err)
+			t.Fatalf("with 4 of 8 replicas down, a lookup gave no retry hint: %v", err)
 		}
 	}
 	n.run(replicas[:4]...)

@@ -144,7 +144,7 @@ func TestOneServerGrowsIntoAFullNetworkAndKeepsItsUsers(t *testing.T) {
 		s.healthy(friend)
 	}
 	s.run(servers...)
-	s.amend(s.users, first[:1], "--add", strings.Join(descriptors, ","), "--min-nodes", "7")
+	s.amend(s.users, first[:1], "--add", strings.Join(descriptors, ","), "--min-nodes", "8")
 	s.healthy(servers...)
 
 	// The council goes from one member to two, then four, and then replaces the first.
@@ -163,7 +163,7 @@ func TestOneServerGrowsIntoAFullNetworkAndKeepsItsUsers(t *testing.T) {
 	}
 	addMembers(1)
 	addMembers(2)
-	eventually(t, "lookups go to seven nodes", func() error {
+	eventually(t, "lookups go to eight nodes", func() error {
 		if _, shard := s.registration(); len(shard.Replicas()) != record.Replicas {
 			return fmt.Errorf("they go to %d", len(shard.Replicas()))
 		}

@@ -192,7 +192,7 @@ func (n *isolatedNetwork) found(portal string) {
 	n.launch(0, "gateway", "gateway", "--network", n.file(), "--listen", "127.0.0.1:8443", "--metrics", isolatedMetrics)
 	n.launch(0, "portal", append([]string{"portal", "--network", n.file(), "--operator-key", operator, "--enroller", enroller, "--ingress", portal + ":7201",
 		"--egress", "127.0.0.1", "--allow", "127.0.0.0/8"}, n.portalFlags...)...)
-	for i := range 7 {
+	for i := range 8 {
 		n.launch(0, fmt.Sprint("node", i), "node", "--network", n.file(), "--listen", fmt.Sprint("127.0.0.1:", 7000+i))
 	}
 }

@@ -95,6 +95,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [141](141-a-place-on-the-list.md) Admitting nodes slowly, by network.
 - [262](262-directories-as-files.md) Caching directories as files.
 - [330](330-a-replica-only-fetches.md) A simpler exchange between replicas.
+- [920](920-eight-replicas.md) Eight replicas, and one rule for catching up.
+- [921](921-what-eight-replicas-leave.md) The limits that eight replicas leave: 100, 146 to 148, and 213.
 
 ## Time
 
@@ -353,7 +355,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [583](583-a-stale-puzzle-is-dropped.md) Bug 83: a puzzle that is too old to be accepted is dropped.
 - [584](584-go-env-w.md) Bug 84: a release ignores `go env -w`.
 - [585](585-a-relay-that-a-restore-unseated.md) Bug 85: a client leaves a relay that stays out of service, once its home is vacant or forgotten.
-- [586](586-a-liar-hides-a-withdrawal.md) Bug 86: a liar and a partition hide a withdrawal or a successor (open).
+- [586](586-a-liar-hides-a-withdrawal.md) Bug 86: a liar and a partition hide a withdrawal or a successor. **Superseded by [920](920-eight-replicas.md)**.
 - [587](587-every-copy-is-lost.md) Bug 87: a write was lost with every disk that had it.
 - [588](588-behind-and-eclipsed.md) Bug 88: a client that is behind and eclipsed, and hears no council or honest gateway, can be given an expired entry
 - [589](589-restarted-with-a-wrong-date.md) Bug 89: a client that has restarted with a wrong date completes no lookup without the council or a portal
@@ -367,8 +369,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [597](597-every-gateway-or-none.md) Bug 97: a lookup took one gateway's word for the time, and ignored an honest one's
 - [598](598-a-portal-only-prolongs-a-span.md) Bug 98: one portal could stop a client's lookups while the council was down
 - [599](599-an-offer-that-left-no-trace.md) Bug 99: an invitation could carry a voucher that was given or offered without a trace
-- [600](600-restarted-replicas-with-no-relay.md) Bug 100: restarted replicas refuse lookups where no relay can assure them (open).
-- [601](601-a-vacant-home-is-refused.md) Bug 101: a vacant home's lookups are refused while under five replicas can say "none" (open).
+- [600](600-restarted-replicas-with-no-relay.md) Bug 100: restarted replicas refuse lookups where no relay can assure them. **Superseded by [920](920-eight-replicas.md)**.
+- [601](601-a-vacant-home-is-refused.md) Bug 101: a vacant home's lookups are refused while under five replicas can say "none". **Superseded by [920](920-eight-replicas.md)**.
 - [602](602-a-replaced-relays-assurance.md) Bug 102: a replaced relay's assurance hid its successor.
 - [603](603-a-lying-witness.md) Bug 103: a lying witness and a lost disk made five replicas say "none".
 - [604](604-a-returning-relays-assurance.md) Bug 104: a returning relay's assurance hid a successor's lease.
@@ -415,7 +417,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [645](645-a-test-that-ended-another.md) Bug 145: a test that ended another test's network
 - [646](646-snapshots-of-every-replica.md) Bug 146: snapshots of every replica that had a write (narrowed)
 - [647](647-backups-of-a-replaced-relay.md) Bug 147: a portal with an empty disk takes the backups of a relay that was replaced
-- [648](648-a-stale-cache.md) Bug 148: a stale cache seats a replaced relay while the council is down (open)
+- [648](648-a-stale-cache.md) Bug 148: a stale cache seats a replaced relay while the council is down. See [921](921-what-eight-replicas-leave.md).
 - [649](649-faults-of-varnia.md) Bug 149: faults of Varnia itself.
 - [650](650-private-grants-ahead.md) Bug 150: a private relay outlasts the council as long as any other
 - [651](651-an-unreadable-link-key.md) Bug 151: a private relay that cannot read its new key stops
@@ -480,7 +482,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [710](710-a-client-with-no-good-guard.md) Bug 210: a portal can keep a client that has no good guard from the other gateways (open).
 - [711](711-a-poll-misses-a-blocked-guard.md) Bug 211: a poll missed a bypassed guard that the censor blocks.
 - [712](712-a-portals-claims.md) Bug 212: hostile relays could use up a portal's claims.
-- [713](713-a-portal-that-never-returns.md) Bug 213: without the council, a dead portal's relays lose their seats (open).
+- [713](713-a-portal-that-never-returns.md) Bug 213: without the council, a dead portal's relays lose their seats. See [921](921-what-eight-replicas-leave.md).
 - [714](714-a-snapshot-revives-a-link.md) Bug 214: a copy or snapshot of a private relay's directory brings back a revoked link (narrowed).
 - [715](715-no-amendment-after-a-restore.md) Bug 215: a restored network could not be amended.
 - [716](716-a-restore-with-an-old-network-file.md) Bug 216: a restore never began if the members' network file was old.

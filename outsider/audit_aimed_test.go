@@ -86,7 +86,7 @@ func TestAuditOnePortalHasTheProof(t *testing.T) {
 		portal    string
 	}{"paused": {true, "stop"}, "restarted": {true, "kill"}, "mute": {false, "mute"}, "emptied": {false, "kill-empty"}} {
 		t.Run(name, func(t *testing.T) {
-			audit(t, plan{10 * time.Minute, 4, 7, 6, seedOr(30)}, func(s *stage) {
+			audit(t, plan{10 * time.Minute, 4, 8, 6, seedOr(30)}, func(s *stage) {
 				council, portals := s.of("council"), s.of("portal")
 				need(s.newcomer(30*sec) != nil, "the council serves")
 				time.Sleep(3 * sec)
@@ -123,7 +123,7 @@ func TestAuditSnapshots(t *testing.T) {
 	t.Parallel()
 	for name, size := range map[string]int{"four": 4, "seven": 7} {
 		t.Run(name, func(t *testing.T) {
-			audit(t, plan{10 * time.Minute, size, 7, 8, seedOr(31)}, func(s *stage) {
+			audit(t, plan{10 * time.Minute, size, 8, 8, seedOr(31)}, func(s *stage) {
 				council, third := s.of("council"), (size-1)/3
 				for round := range 7 {
 					order := s.some(size, council)
@@ -163,7 +163,7 @@ func TestAuditForgottenVotes(t *testing.T) {
 	t.Parallel()
 	for name, size := range map[string]int{"four": 4, "seven": 7} {
 		t.Run(name, func(t *testing.T) {
-			audit(t, plan{10 * time.Minute, size, 7, 12, seedOr(32)}, func(s *stage) {
+			audit(t, plan{10 * time.Minute, size, 8, 12, seedOr(32)}, func(s *stage) {
 				council, third := s.of("council"), (size-1)/3
 				s.raceVouchers(sec / 3)
 				for round := range 10 {
@@ -195,7 +195,7 @@ func TestAuditForgottenVotes(t *testing.T) {
 	}
 }
 
-// A to D save a withdrawal or a successor. A to C die, D loses its disk, and the rest restart. Only a relay's word can then
+// A to E save a withdrawal or a successor. A to C die, D and E lose their disks, and the rest restart. Only a relay's word can then
 // open the region, and the one relay that can give it is out of date.
 func TestAuditStaleAssurances(t *testing.T) {
 	t.Parallel()
@@ -216,10 +216,10 @@ func TestAuditStaleAssurances(t *testing.T) {
 				user, h, first := s.settled()
 				nodes, portals := s.of("node"), s.of("portal")
 				s.copyDisks(slices.Concat(nodes, portals, []*proc{first})...)
-				wakeEFG := s.hurt("kill", nodes[4:]...)
+				wakeFGH := s.hurt("kill", nodes[5:]...)
 				back := s.hurt(c.fault, first)
 				need(s.online(user, 60*sec), "the client gets a successor")
-				need(within(30*sec, func() bool { return s.serving(h) != first && len(h.acks(h.latest())) == 4 }), "the successor is saved")
+				need(within(30*sec, func() bool { return s.serving(h) != first && len(h.acks(h.latest())) == 5 }), "the successor is saved")
 				need(within(20*sec, func() bool { return s.lookUp(user).Code == 0 }), "the client finds it")
 				if successor := s.serving(h); successor != nil {
 					s.hurt("stop", successor)
@@ -229,7 +229,7 @@ func TestAuditStaleAssurances(t *testing.T) {
 					councilBack = s.hurt("stop", s.of("council")...)
 				}
 				s.hurt("kill", nodes[:3]...)
-				during(0, s.hurt("kill-old", nodes[3]), wakeEFG)
+				during(0, s.hurt("kill-old", nodes[3:5]...), wakeFGH)
 				if c.oldPortals {
 					s.hurt("kill-old", portals...)()
 				}
@@ -248,7 +248,7 @@ func TestAuditStaleAssurances(t *testing.T) {
 
 // The relay is cut off from the nodes, so only replicas can pass its record on. Each loses its disk as soon as the last one answers.
 func TestAuditRollingLosses(t *testing.T) {
-	audit(t, plan{6 * time.Hour, 4, 7, 6, seedOr(33)}, func(s *stage) {
+	audit(t, plan{6 * time.Hour, 4, 8, 6, seedOr(33)}, func(s *stage) {
 		user, h, _ := s.settled()
 		nodes := s.of("node")
 		s.alsoShows(100) // once four of the disks are lost
@@ -267,7 +267,7 @@ func TestAuditRollingLosses(t *testing.T) {
 
 // A change of members that one of them cannot pledge to does not pass, whoever crashes, and can be withdrawn for good.
 func TestAuditPledges(t *testing.T) {
-	audit(t, plan{30 * sec, councilSize(), 7, 8, seedOr(34)}, func(s *stage) {
+	audit(t, plan{30 * sec, councilSize(), 8, 8, seedOr(34)}, func(s *stage) {
 		const promise = "D39 a change of members waits for every pledge"
 		users, council, d := s.crowd(1), s.of("council"), s.program("")
 		save := func(name string, args ...string) string {
@@ -328,7 +328,7 @@ func TestAuditSiblings(t *testing.T) {
 		"dead-sibling-dead":   {true, func(s *stage, _, _, sibling []*proc) []func() { return []func(){s.hurt("kill", sibling...)} }},
 	} {
 		t.Run(name, func(t *testing.T) {
-			audit(t, plan{2 * time.Minute, 4, 7, 16, seedOr(35)}, func(s *stage) {
+			audit(t, plan{2 * time.Minute, 4, 8, 16, seedOr(35)}, func(s *stage) {
 				user, h, relay := s.settled()
 				s.busyUser(user)
 				need(within(150*sec, func() bool { time.Sleep(sec / 2); return user.status().Spares > 0 }), "the client has a spare")
@@ -428,7 +428,7 @@ func (s *stage) bareStream(p *proc, seed uint64, up, socks, abort bool) {
 
 // Bare streams run both ways while each party on their path is killed, stopped or cut off, and while their senders reset them.
 func TestAuditResets(t *testing.T) {
-	audit(t, plan{2 * time.Minute, 4, 7, 14, seedOr(36)}, func(s *stage) {
+	audit(t, plan{2 * time.Minute, 4, 8, 14, seedOr(36)}, func(s *stage) {
 		user, _, _ := s.settled()
 		for i := range uint64(16) {
 			seed := s.seed<<16 + i<<12
@@ -446,7 +446,7 @@ func TestAuditResets(t *testing.T) {
 
 // Lookups begin in an epoch's last moments, and some of those whom they ask are paused until it has ended.
 func TestAuditLastMoments(t *testing.T) {
-	audit(t, plan{6 * sec, 4, 7, 4, seedOr(37)}, func(s *stage) {
+	audit(t, plan{6 * sec, 4, 8, 4, seedOr(37)}, func(s *stage) {
 		user := s.connect(s.link)
 		s.homeOf(user)
 		for range 20 {

@@ -73,7 +73,7 @@ func TestAuditLostTime(t *testing.T) {
 		rebooted bool
 	}{"paused": {0, false}, "paused-and-slow": {-lost, false}, "rebooted-and-slow": {-lost, true}} {
 		t.Run(name, func(t *testing.T) {
-			auditOf(skewable, t, plan{10 * time.Minute, councilSize(), 7, 6, seedOr(40)}, func(s *stage) {
+			auditOf(skewable, t, plan{10 * time.Minute, councilSize(), 8, 6, seedOr(40)}, func(s *stage) {
 				user, h, relay := s.settled()
 				council := s.of("council")
 				time.Sleep(6 * sec) // for all to save their clocks
@@ -102,7 +102,7 @@ func TestAuditLostTime(t *testing.T) {
 
 // Every member's wall clock steps back an hour, and the operators then restore a backup.
 func TestAuditRestoreWithSlowClocks(t *testing.T) {
-	auditOf(skewable, t, plan{10 * time.Minute, 4, 7, 6, seedOr(41)}, func(s *stage) {
+	auditOf(skewable, t, plan{10 * time.Minute, 4, 8, 6, seedOr(41)}, func(s *stage) {
 		user, _, _ := s.settled()
 		council := s.of("council")
 		s.busyUser(user)
@@ -126,7 +126,7 @@ func TestAuditRestoreWithSlowClocks(t *testing.T) {
 
 // Clients, relays, nodes, a gateway and a member all have wrong dates, while relays are restarted and killed.
 func TestAuditWrongDates(t *testing.T) {
-	auditOf(skewable, t, plan{time.Minute, 4, 7, 12, seedOr(42)}, func(s *stage) {
+	auditOf(skewable, t, plan{time.Minute, 4, 8, 12, seedOr(42)}, func(s *stage) {
 		const day = 24 * time.Hour
 		errors := []time.Duration{10 * time.Minute, -10 * time.Minute, 400 * day, -400 * day, 20 * sec, -20 * sec}
 		for i, p := range slices.Concat(s.of("relay"), s.some(3, s.of("node")), s.some(1, s.of("gateway")), s.some(1, s.of("council"))) {

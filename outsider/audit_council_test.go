@@ -15,7 +15,7 @@ import (
 
 // A dead member is replaced. The newcomer's consensus address is mistyped at first, and the network then depends on it.
 func TestAuditReplacingAMember(t *testing.T) {
-	audit(t, plan{30 * sec, councilSize(), 7, 8, seedOr(50)}, func(s *stage) {
+	audit(t, plan{30 * sec, councilSize(), 8, 8, seedOr(50)}, func(s *stage) {
 		const promise = "D39 a change of members waits for every pledge"
 		users, council, d := s.crowd(1), s.of("council"), s.program("")
 		dead, sitting, newcomer := council[0], council[1:], s.add("council")
@@ -74,7 +74,7 @@ func (s *stage) drawsDirectory(members []*proc, patience time.Duration) {
 
 // Members are killed under load. All lose their write-ahead logs, or a third find their databases damaged.
 func TestAuditDamagedLedgers(t *testing.T) {
-	audit(t, plan{10 * time.Minute, councilSize(), 7, 12, seedOr(51)}, func(s *stage) {
+	audit(t, plan{10 * time.Minute, councilSize(), 8, 12, seedOr(51)}, func(s *stage) {
 		council := s.of("council")
 		s.raceVouchers(sec / 3)
 		for round, lost := range slices.Repeat([]string{"wal*", "blocks.db/MANIFEST-*", "blocks.db/CURRENT"}, 2) {
@@ -100,9 +100,9 @@ func TestAuditDamagedLedgers(t *testing.T) {
 	})
 }
 
-// One of seven nodes has long been dead, and the council then stops until it has forgotten every directory.
+// One of eight nodes has long been dead, and the council then stops until it has forgotten every directory.
 func TestAuditALongStop(t *testing.T) {
-	audit(t, plan{6 * sec, councilSize(), 7, 2, seedOr(52)}, func(s *stage) {
+	audit(t, plan{6 * sec, councilSize(), 8, 2, seedOr(52)}, func(s *stage) {
 		council := s.of("council")
 		s.hurt("kill", s.of("node")[0])
 		time.Sleep(8 * s.epoch)
@@ -114,7 +114,7 @@ func TestAuditALongStop(t *testing.T) {
 
 // A firewall begins to drop what comes to a node's port. The node can still reach everyone.
 func TestAuditANodeThatNobodyReaches(t *testing.T) {
-	audit(t, plan{20 * sec, councilSize(), 7, 2, seedOr(53)}, func(s *stage) {
+	audit(t, plan{20 * sec, councilSize(), 8, 2, seedOr(53)}, func(s *stage) {
 		node := s.of("node")[:1]
 		need(s.allHealthy(60*sec, node), "the node is well")
 		end, open := s.mark("deaf", node), s.filter("ip daddr "+addresses(node...)+" tcp dport 7000 drop")
@@ -127,7 +127,7 @@ func TestAuditANodeThatNobodyReaches(t *testing.T) {
 
 // A firewall closes a gateway's port to all but one member. Later the council is stopped, which is not the gateway's fault.
 func TestAuditAGatewayThatNobodyReaches(t *testing.T) {
-	audit(t, plan{time.Hour, 4, 7, 2, seedOr(236)}, func(s *stage) {
+	audit(t, plan{time.Hour, 4, 8, 2, seedOr(236)}, func(s *stage) {
 		gateway, council := s.of("gateway")[:1], s.of("council")
 		need(s.allHealthy(60*sec, gateway), "the gateway is well")
 		says := func(words string) func() bool {

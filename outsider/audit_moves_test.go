@@ -112,7 +112,7 @@ func TestAuditMovesPutOff(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			audit(t, plan{30 * time.Minute, 4, 7, 10, seedOr(74)}, func(s *stage) {
+			audit(t, plan{30 * time.Minute, 4, 8, 10, seedOr(74)}, func(s *stage) {
 				users, h := s.inUse(4)
 				relay := s.serving(h)
 				own, sibling := s.attached(relay)
@@ -126,7 +126,7 @@ func TestAuditMovesPutOff(t *testing.T) {
 
 // A relay's portal is lost for good. Its users wait for it, but not past the minute.
 func TestAuditALostPortalIsLeft(t *testing.T) {
-	audit(t, plan{30 * time.Minute, 4, 7, 10, seedOr(75)}, func(s *stage) {
+	audit(t, plan{30 * time.Minute, 4, 8, 10, seedOr(75)}, func(s *stage) {
 		users, h := s.inUse(4)
 		relay := s.serving(h)
 		own, _ := s.attached(relay)
@@ -159,7 +159,7 @@ func TestAuditMovesWithAWeakCouncil(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			audit(t, plan{30 * time.Minute, c.members, 7, 12, seedOr(76)}, func(s *stage) {
+			audit(t, plan{30 * time.Minute, c.members, 8, 12, seedOr(76)}, func(s *stage) {
 				users, h := s.inUse(3)
 				c.trouble(s, s.some(c.members, s.of("council")))
 				s.leave(users, h)
@@ -217,12 +217,12 @@ func TestAuditHealthOfServersCutOff(t *testing.T) {
 		count      int
 		ill        bool
 	}{
-		"portal-council": {"portal", "council", 2, true}, "portal-nodes": {"portal", "node", 7, true}, "portal-most-nodes": {"portal", "node", 4, true},
-		"gateway-council": {"gateway", "council", 4, true}, "gateway-nodes": {"gateway", "node", 7, true},
+		"portal-council": {"portal", "council", 2, true}, "portal-nodes": {"portal", "node", 8, true}, "portal-most-nodes": {"portal", "node", 4, true},
+		"gateway-council": {"gateway", "council", 4, true}, "gateway-nodes": {"gateway", "node", 8, true},
 		"portal-a-member": {"portal", "council", 1, false}, "portal-some-nodes": {"portal", "node", 3, false}, "gateway-some-nodes": {"gateway", "node", 3, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			audit(t, plan{2 * time.Minute, 4, 7, 4, seedOr(73)}, func(s *stage) {
+			audit(t, plan{2 * time.Minute, 4, 8, 4, seedOr(73)}, func(s *stage) {
 				user, _, _ := s.settled()
 				s.every(3*sec, func() { s.lookUp(user); s.online(user, 2*sec) })
 				servers := s.of(c.role)
@@ -247,7 +247,7 @@ func TestAuditALineThatDropsOut(t *testing.T) {
 	t.Parallel()
 	for name, outages := range map[string][]time.Duration{"growing": {3, 7, 21, 39}, "short": {4, 5, 4, 6, 4, 5, 7, 4}} {
 		t.Run(name, func(t *testing.T) {
-			audit(t, plan{30 * time.Minute, 4, 7, 10, seedOr(77)}, func(s *stage) {
+			audit(t, plan{30 * time.Minute, 4, 8, 10, seedOr(77)}, func(s *stage) {
 				users, h := s.inUse(12)
 				for _, outage := range outages {
 					during(outage*sec, s.hurt("block", s.of("relay", "gateway")...))
@@ -263,7 +263,7 @@ func TestAuditALineThatDropsOut(t *testing.T) {
 // The relay's port is shut to its portal too, so the council does not call it blocked. No connection lasts 15 s, and
 // the gateways answer each ping. Once the relay is blocked for good, its users leave. Bug 365 failed this now and then.
 func TestAuditARelayThatDropsOut(t *testing.T) {
-	audit(t, plan{30 * time.Minute, 4, 7, 10, seedOr(77)}, func(s *stage) {
+	audit(t, plan{30 * time.Minute, 4, 8, 10, seedOr(77)}, func(s *stage) {
 		users, h := s.inUse(8)
 		for range 9 {
 			end := s.mark("block", []*proc{s.serving(h)})
@@ -281,7 +281,7 @@ func TestAuditASuccessorWaitsForADisk(t *testing.T) {
 	t.Parallel()
 	for _, length := range []time.Duration{79 * sec, 81 * sec, 135 * sec} {
 		t.Run(length.String(), func(t *testing.T) {
-			audit(t, plan{30 * time.Minute, 4, 7, 10, seedOr(77)}, func(s *stage) {
+			audit(t, plan{30 * time.Minute, 4, 8, 10, seedOr(77)}, func(s *stage) {
 				users, h := s.inUse(6)
 				mend := s.hurt("full", s.of("portal")...)
 				s.hurt("kill", s.serving(h))
@@ -346,7 +346,7 @@ func TestAuditMovesWithAnInvitation(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			audit(t, plan{30 * time.Minute, 4, 7, 6, seedOr(77)}, func(s *stage) { s.noneSpentUnknown(schedule(s)) })
+			audit(t, plan{30 * time.Minute, 4, 8, 6, seedOr(77)}, func(s *stage) { s.noneSpentUnknown(schedule(s)) })
 		})
 	}
 }
@@ -356,7 +356,7 @@ func TestAuditOffersThatWereGivenUp(t *testing.T) {
 	t.Parallel()
 	for _, after := range []time.Duration{1200 * time.Millisecond, 1700 * time.Millisecond, 2200 * time.Millisecond} {
 		t.Run(after.String(), func(t *testing.T) {
-			audit(t, plan{30 * sec, 4, 7, 10, seedOr(78)}, func(s *stage) {
+			audit(t, plan{30 * sec, 4, 8, 10, seedOr(78)}, func(s *stage) {
 				users, h := s.inUse(4)
 				spares := map[*proc]*identity{}
 				for _, p := range users {

@@ -69,7 +69,7 @@ func TestAuditEndsOfOutages(t *testing.T) {
 		"portals-twice": {"", 46 * sec, 2}, "portals-long": {"", 130 * sec, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
-			audit(t, plan{30 * time.Minute, 4, 7, 10, seedOr(54)}, func(s *stage) {
+			audit(t, plan{30 * time.Minute, 4, 8, 10, seedOr(54)}, func(s *stage) {
 				users, h := s.neighbours(8)
 				council, portals := s.of("council"), s.of("portal")
 				for range c.rounds {
@@ -109,7 +109,7 @@ func TestAuditEndsOfOutages(t *testing.T) {
 
 // Clients are paused for longer than their patience, just after two blips of their lines.
 func TestAuditPausedClients(t *testing.T) {
-	audit(t, plan{30 * time.Minute, 4, 7, 8, seedOr(55)}, func(s *stage) {
+	audit(t, plan{30 * time.Minute, 4, 8, 8, seedOr(55)}, func(s *stage) {
 		users, h := s.neighbours(4)
 		for _, p := range users {
 			s.every(sec/3, func() { s.online(p, 2*sec) })
@@ -125,7 +125,7 @@ func TestAuditPausedClients(t *testing.T) {
 
 // One user is blocked and leaves, so the relay is watched. Later a firewall drops packets to its port for a few seconds.
 func TestAuditAShutPortUnderWatch(t *testing.T) {
-	audit(t, plan{30 * time.Minute, 4, 7, 0, seedOr(60)}, func(s *stage) {
+	audit(t, plan{30 * time.Minute, 4, 8, 0, seedOr(60)}, func(s *stage) {
 		for range 8 {
 			s.addRelay("--carrier=tcp")
 		}
@@ -149,7 +149,7 @@ func TestAuditAShutPortUnderWatch(t *testing.T) {
 
 // Greedy users share a public relay that is at its cap on rate.
 func TestAuditASharedCap(t *testing.T) {
-	audit(t, plan{30 * time.Minute, 4, 7, 0, seedOr(56)}, func(s *stage) {
+	audit(t, plan{30 * time.Minute, 4, 8, 0, seedOr(56)}, func(s *stage) {
 		for range 8 {
 			s.addRelay("--max-rate=100KB")
 		}
@@ -168,7 +168,7 @@ func TestAuditAFullPortal(t *testing.T) {
 	t.Parallel()
 	// Its relay moves to the sibling, is replaced there, and comes back to it.
 	t.Run("replaced", func(t *testing.T) {
-		audit(t, plan{10 * time.Minute, 4, 7, 8, seedOr(57)}, func(s *stage) {
+		audit(t, plan{10 * time.Minute, 4, 8, 8, seedOr(57)}, func(s *stage) {
 			user, h, relay := s.settled()
 			first, sibling := s.attached(relay)
 			s.hurt("full", first)
@@ -188,7 +188,7 @@ func TestAuditAFullPortal(t *testing.T) {
 		})
 	})
 	t.Run("failover", func(t *testing.T) {
-		audit(t, plan{3 * time.Minute, 4, 7, 8, seedOr(58)}, func(s *stage) {
+		audit(t, plan{3 * time.Minute, 4, 8, 8, seedOr(58)}, func(s *stage) {
 			user, h, relay := s.settled()
 			first, sibling := s.attached(relay)
 			s.busyUser(user)
@@ -207,7 +207,7 @@ func TestAuditAFullPortal(t *testing.T) {
 
 // The council grows from four to seven. No portal hears the newcomers, and they die as they are seated, so it is down.
 func TestAuditAGrownCouncilStops(t *testing.T) {
-	audit(t, plan{30 * sec, 4, 7, 4, seedOr(59)}, func(s *stage) {
+	audit(t, plan{30 * sec, 4, 8, 4, seedOr(59)}, func(s *stage) {
 		users, h := s.neighbours(1)
 		relay, sitting, d := s.serving(h), s.of("council"), s.program("")
 		amend := []string{"amend", "--network", s.networkFile()}
@@ -269,7 +269,7 @@ func TestAuditTheHold(t *testing.T) {
 		audit(t, shipped, func(s *stage) {
 			user, _, relay := s.settled()
 			council, unblock := s.hurt("kill", s.of("council")...), s.hurt("block", relay)
-			s.hurt("kill", s.some(4, s.of("node"))...)()
+			s.hurt("kill", s.some(5, s.of("node"))...)()
 			began := time.Now()
 			within(60*sec, func() bool { time.Sleep(sec); return s.lookUp(user).lists(relay) })
 			s.expect("B1 a saved registration is found within 30 s", time.Since(began) <= 30*sec, "it took %v", time.Since(began))

@@ -11,7 +11,7 @@ import (
 
 // All packets from one portal's egress are dropped, so it cannot even ask its sibling for room.
 func TestAuditADeadEgress(t *testing.T) {
-	audit(t, plan{30 * sec, 4, 7, 6, seedOr(307)}, func(s *stage) {
+	audit(t, plan{30 * sec, 4, 8, 6, seedOr(307)}, func(s *stage) {
 		user := s.connect(s.link)
 		relay := s.serving(s.homeOf(user))
 		need(relay != nil && s.online(user, 30*sec), "the client is online")
@@ -30,7 +30,7 @@ func TestAuditADeadEgress(t *testing.T) {
 
 // One portal reaches most nodes, but none of a relay's replicas. While its sibling does not either, the relay must stay.
 func TestAuditAShardOutOfReach(t *testing.T) {
-	audit(t, plan{6 * time.Hour, 4, 28, 4, seedOr(294)}, func(s *stage) {
+	audit(t, plan{6 * time.Hour, 4, 32, 4, seedOr(294)}, func(s *stage) {
 		user := s.connect(s.link)
 		h := s.homeOf(user)
 		relay := s.serving(h)

@@ -17,30 +17,30 @@ import (
 	"time"
 )
 
-// Only A to D save a successor or a withdrawal, and no relay can write again. Some of those then lose their disks, and all seven restart twice.
+// Only A to E save a successor or a withdrawal, and no relay can write again. Some of those then lose their disks, and all eight restart twice.
 func TestAuditKeptDisks(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		end, loss string
 		lost      int
 	}{
-		"four-empty": {"kill", "kill-empty", 4}, "four-copies": {"term", "kill-old", 4}, "seven-copies": {"kill", "kill-old", 7}, "three-copies": {"term", "kill-old", 3},
+		"five-empty": {"kill", "kill-empty", 5}, "five-copies": {"term", "kill-old", 5}, "eight-copies": {"kill", "kill-old", 8}, "four-copies": {"term", "kill-old", 4},
 	} {
 		t.Run(name, func(t *testing.T) {
-			audit(t, plan{6 * time.Hour, 4, 7, 6, seedOr(43)}, func(s *stage) {
+			audit(t, plan{6 * time.Hour, 4, 8, 6, seedOr(43)}, func(s *stage) {
 				s.alsoShows(100) // With no copy left, no answer can be right.
 				user, h, first := s.settled()
-				nodes := s.some(7, s.of("node"))
+				nodes := s.some(8, s.of("node"))
 				s.copyDisks(nodes...)
-				wakeEFG := s.hurt("kill", nodes[4:]...)
+				wakeFGH := s.hurt("kill", nodes[5:]...)
 				s.hurt(c.end, first)
 				need(s.online(user, 60*sec), "the client gets a successor")
-				need(within(30*sec, func() bool { return s.serving(h) != first && len(h.acks(h.latest())) == 4 }), "the successor is saved")
+				need(within(30*sec, func() bool { return s.serving(h) != first && len(h.acks(h.latest())) == 5 }), "the successor is saved")
 				s.apart(s.of("portal"), nodes)
-				rest := s.hurt("kill", nodes[min(c.lost, 4):4]...)
-				lost := s.hurt(c.loss, nodes[:min(c.lost, 4)]...)
-				if wakeEFG(); c.lost > 4 {
-					s.hurt(c.loss, nodes[4:]...)()
+				rest := s.hurt("kill", nodes[min(c.lost, 5):5]...)
+				lost := s.hurt(c.loss, nodes[:min(c.lost, 5)]...)
+				if wakeFGH(); c.lost > 5 {
+					s.hurt(c.loss, nodes[5:]...)()
 				}
 				lost()
 				const hold = 22 * sec // For this long after a start, disks alone are not believed anyway.
@@ -49,7 +49,7 @@ func TestAuditKeptDisks(t *testing.T) {
 				s.keepLookingUp(user, hold+10*sec)
 				s.hurt("kill", nodes...)()
 				s.keepLookingUp(user, hold+15*sec)
-				if c.lost == 3 {
+				if c.lost == 4 {
 					s.expect("U2 replicas catch up once all are in touch", s.lookUp(user).lists(s.serving(h)), "one disk has the successor")
 				}
 			})
@@ -57,9 +57,9 @@ func TestAuditKeptDisks(t *testing.T) {
 	}
 }
 
-// Most replicas lose their disks again and again, so only the relay's word, signed by members, opens its region. A member and a portal fail meanwhile.
+// Most replicas lose their disks again and again, so only the relay's word, borne out by members, opens its region. A member and a portal fail meanwhile.
 func TestAuditSignedAssurances(t *testing.T) {
-	audit(t, plan{6 * time.Hour, 4, 7, 6, seedOr(44)}, func(s *stage) {
+	audit(t, plan{6 * time.Hour, 4, 8, 6, seedOr(44)}, func(s *stage) {
 		user, _, relay := s.settled()
 		s.busyUser(user)
 		time.Sleep(16 * sec) // for the portals to find each other
@@ -69,7 +69,7 @@ func TestAuditSignedAssurances(t *testing.T) {
 			if round >= 4 {
 				s.hurt(s.pick("kill", "kill-old", "kill-empty"), s.portalOf(relay))()
 			}
-			s.hurt(s.pick("kill-empty", "kill-old"), s.some(4+round%4, s.of("node"))...)()
+			s.hurt(s.pick("kill-empty", "kill-old"), s.some(5+round%4, s.of("node"))...)()
 			began := time.Now()
 			found := within(30*sec, func() bool { return s.lookUp(user).lists(relay) })
 			s.expect("B1 a sole relay's word opens its region within 30 s", found, "round %d", round)
@@ -106,7 +106,7 @@ func TestAuditLateReports(t *testing.T) {
 		portal string
 	}{"back": {false, ""}, "back-old-portal": {false, "kill-old"}, "dead": {true, ""}, "dead-empty-portal": {true, "kill-empty"}} {
 		t.Run(name, func(t *testing.T) {
-			audit(t, plan{2 * time.Minute, 4, 7, 10, seedOr(45)}, func(s *stage) {
+			audit(t, plan{2 * time.Minute, 4, 8, 10, seedOr(45)}, func(s *stage) {
 				s.reportLate(c.dead, c.portal, 0)
 			})
 		})
@@ -117,7 +117,7 @@ func TestAuditLateReports(t *testing.T) {
 func TestCaseADeadRelayCostsNoVoucherAsItsPortalReturns(t *testing.T) {
 	t.Parallel()
 	t.Run("trigger", func(t *testing.T) {
-		audit(t, plan{2 * time.Minute, 4, 7, 10, 1}, func(s *stage) { s.reportLate(true, "", 3*sec) })
+		audit(t, plan{2 * time.Minute, 4, 8, 10, 1}, func(s *stage) { s.reportLate(true, "", 3*sec) })
 	})
 }
 
@@ -166,7 +166,7 @@ func TestAuditCaps(t *testing.T) {
 	t.Parallel()
 	for _, carrier := range []string{"tcp", "udp"} {
 		t.Run(carrier, func(t *testing.T) {
-			audit(t, plan{6 * time.Hour, 4, 7, 2, seedOr(46)}, func(s *stage) {
+			audit(t, plan{6 * time.Hour, 4, 8, 2, seedOr(46)}, func(s *stage) {
 				const promise, rate, month = "D47 caps hold", 500_000, 40_000_000
 				relay, link := s.privateRelay("--carrier", carrier, "--max-rate=500KB", "--max-monthly=40MB")
 				sent := s.meter("ip saddr " + relay.ips[0] + " ip daddr 127.9.0.0/16")
@@ -196,7 +196,7 @@ func TestAuditCaps(t *testing.T) {
 
 // A relay restarts as fast as it can, also with its portals and without the council. Every flight that it ever answered is sent again.
 func TestAuditQuickRestarts(t *testing.T) {
-	audit(t, plan{6 * time.Hour, 4, 7, 2, seedOr(47)}, func(s *stage) {
+	audit(t, plan{6 * time.Hour, 4, 8, 2, seedOr(47)}, func(s *stage) {
 		relay, link := s.privateRelay("--carrier", "tcp")
 		user := s.connect(link)
 		h := s.homeOf(user)
@@ -257,7 +257,7 @@ func TestAuditQuickRestarts(t *testing.T) {
 
 // Where a client's traffic may go, from which address it comes, and to whom each of a portal's addresses speaks, also while a relay fails.
 func TestAuditExit(t *testing.T) {
-	audit(t, plan{2 * time.Minute, 4, 7, 8, seedOr(48)}, func(s *stage) {
+	audit(t, plan{2 * time.Minute, 4, 8, 8, seedOr(48)}, func(s *stage) {
 		const servers = "{127.11.0.0/16, 127.12.0.0/16, 127.32.0.0/11}"
 		never := map[string]func() int{
 			"B12 a client never reaches a portal directly":  s.meter("ip saddr 127.9.0.0/16 ip daddr {127.13.0.0/16, 127.14.0.0/15}"),

@@ -24,7 +24,7 @@ func TestAuditARelayThatCannotCarry(t *testing.T) {
 	for name, fault := range faults {
 		for ending, passes := range map[string]bool{"passes": true, "stays": false} {
 			t.Run(name+"-"+ending, func(t *testing.T) {
-				audit(t, plan{30 * time.Minute, 4, 7, 0, seedOr(324)}, func(s *stage) {
+				audit(t, plan{30 * time.Minute, 4, 8, 0, seedOr(324)}, func(s *stage) {
 					for range 8 {
 						s.addRelay("--carrier=tcp")
 					}
@@ -61,7 +61,7 @@ func (s *stage) relaysAt(portal *proc, n int) (relays []*proc) {
 
 // Both portals lose their paths to all relays, and those to one portal's come back 12 s after the others.
 func TestAuditAnOutageThatEndsUnevenly(t *testing.T) {
-	audit(t, plan{30 * time.Minute, 4, 7, 0, seedOr(325)}, func(s *stage) {
+	audit(t, plan{30 * time.Minute, 4, 8, 0, seedOr(325)}, func(s *stage) {
 		portals := s.of("portal")
 		mine := s.relaysAt(portals[0], 5)
 		users, h := s.inUse(3)
@@ -76,7 +76,7 @@ func TestAuditAnOutageThatEndsUnevenly(t *testing.T) {
 
 // A relay dies, and the portal that has all the reserve is paused just before the council draws from it.
 func TestAuditASuccessorAtAPausedPortal(t *testing.T) {
-	audit(t, plan{30 * time.Minute, 4, 7, 0, seedOr(326)}, func(s *stage) {
+	audit(t, plan{30 * time.Minute, 4, 8, 0, seedOr(326)}, func(s *stage) {
 		portals := s.of("portal")
 		relay := s.relaysAt(portals[0], 1)[0]
 		users, h := s.inUse(3)

@@ -70,11 +70,11 @@ func (c *client) send(ev *event, b *sealedBatch) {
 		sharedPayload int
 	}
 	r := &reader{b: g.body}
-	outcomes := make([]outcome, r.count(23))
+	outcomes := make([]outcome, r.count(24))
 	for i := range outcomes {
 		outcomes[i] = outcome{answer{Delivery: r.u8(), Hint: r.u64()}, r.blob(24576), r.u8()}
 	}
-	sharedPayloads := append([][]byte{nil}, r.blobs(23, 24576)...) // they count from 1
+	sharedPayloads := append([][]byte{nil}, r.blobs(24, 24576)...) // they count from 1
 	for i, p := range b.to {
 		a := answer{Delivery: -1}
 		if len(outcomes) == len(b.to) {

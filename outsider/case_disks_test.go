@@ -67,7 +67,7 @@ func TestCaseLookupsGoOnWithEmptyGateways(t *testing.T) {
 
 // With a full disk a gateway saves no directory and a portal no checkpoint or grant, but both say that they are well.
 func TestCaseAFullDiskIsUnhealthy(t *testing.T) {
-	audit(t, plan{6 * sec, 4, 7, 4, 1}, func(s *stage) {
+	audit(t, plan{6 * sec, 4, 8, 4, 1}, func(s *stage) {
 		s.homeOf(s.connect(s.link))
 		full := []*proc{s.of("node")[0], s.of("gateway")[0], s.of("portal")[0]} // The node is the control.
 		free := s.hurt("full", full...)
@@ -81,7 +81,7 @@ func TestCaseAFullDiskIsUnhealthy(t *testing.T) {
 }
 
 func TestAFullDiskIsNamedAndThenForgotten(t *testing.T) {
-	audit(t, plan{6 * sec, 4, 7, 4, 1}, func(s *stage) {
+	audit(t, plan{6 * sec, 4, 8, 4, 1}, func(s *stage) {
 		s.homeOf(s.connect(s.link))
 		full := []*proc{s.of("council")[0], s.of("node")[0], s.of("gateway")[0], s.of("portal")[0]}
 		says := func(p *proc, holds func(string) bool) bool {
@@ -104,7 +104,7 @@ func TestCaseASpentVoucherIsNotGivenAsAnInvitation(t *testing.T) {
 	t.Parallel()
 	for name, full := range map[string]bool{"control": false, "trigger": true} {
 		t.Run(name, func(t *testing.T) {
-			audit(t, plan{30 * sec, 4, 7, 8, 1}, func(s *stage) {
+			audit(t, plan{30 * sec, 4, 8, 8, 1}, func(s *stage) {
 				user, _, relay := s.settled()
 				need(within(60*sec, func() bool { time.Sleep(sec / 2); return user.status().Spares == 2 }), "the client has two spares")
 				time.Sleep(sec)

@@ -28,7 +28,7 @@ func TestCaseAWorkingRelayIsKeptAfterAPartition(t *testing.T) {
 	const epoch = 6 * sec
 	for name, epochs := range map[string]time.Duration{"control": 3, "trigger": 8} {
 		t.Run(name, func(t *testing.T) {
-			audit(t, plan{epoch, 4, 7, 14, 1}, func(s *stage) {
+			audit(t, plan{epoch, 4, 8, 14, 1}, func(s *stage) {
 				user := s.connect(s.link)
 				first := s.serving(s.homeOf(user))
 				need(first != nil && s.online(user, 30*sec), "the client is online")
@@ -48,7 +48,7 @@ func TestCaseTheFirstNodeBackIsNotTheOnlyReplica(t *testing.T) {
 	const epoch = 6 * sec
 	for name, epochs := range map[string]time.Duration{"control": 3, "trigger": 8} {
 		t.Run(name, func(t *testing.T) {
-			audit(t, plan{epoch, 4, 7, 4, 1}, func(s *stage) {
+			audit(t, plan{epoch, 4, 8, 4, 1}, func(s *stage) {
 				user, nodes := s.connect(s.link), s.of("node")
 				h := s.homeOf(user)
 				one, rest := s.apart(nodes[:1], s.of("council")), s.apart(nodes[1:], s.of("council"))
@@ -58,7 +58,7 @@ func TestCaseTheFirstNodeBackIsNotTheOnlyReplica(t *testing.T) {
 				alone := 0
 				for e := s.epochAt(now()); e < s.epochAt(now())+s.ahead; e++ {
 					replicas := s.replicasOf(h.secret, e)
-					s.expect("U3 a shard has seven replicas", len(replicas) == 7, "epoch %d has %d", e, len(replicas))
+					s.expect("U3 a shard has eight replicas", len(replicas) == shardSize, "epoch %d has %d", e, len(replicas))
 					if len(replicas) == 1 && alone == 0 {
 						alone = e
 					}
@@ -68,10 +68,10 @@ func TestCaseTheFirstNodeBackIsNotTheOnlyReplica(t *testing.T) {
 				}
 				time.Sleep(time.Until(time.UnixMilli(s.roster.start(alone))))
 				only := s.replicasOf(h.secret, alone)
-				s.remark("in epoch %d all seven nodes are well: %s", alone, s.lookUp(user).printed())
+				s.remark("in epoch %d all eight nodes are well: %s", alone, s.lookUp(user).printed())
 				back := s.hurt("kill-empty", only...)
 				f := s.lookUp(user)
-				s.expect("U3 a shard has seven replicas", f.Code == 0, "a lookup works with only %s down: %s", only[0].name, f.printed())
+				s.expect("U3 a shard has eight replicas", f.Code == 0, "a lookup works with only %s down: %s", only[0].name, f.printed())
 				back()
 			})
 		})

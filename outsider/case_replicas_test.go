@@ -3,7 +3,7 @@
 package main
 
 // Lookups that go wrong, or stall, after crashes and partitions of one shard. These networks have the
-// shipped epoch and lease, and seven nodes, which are called A to G.
+// shipped epoch and lease, and eight nodes, which are called A to H.
 
 import (
 	"bytes"
@@ -13,18 +13,16 @@ import (
 	"syscall"
 	"testing"
 	"time"
-
-	"outsider/knownbug"
 )
 
-var shipped = plan{6 * time.Hour, 4, 7, 6, 1}
+var shipped = plan{6 * time.Hour, 4, 8, 6, 1}
 
 // settled returns a real client whose relay's registration is at every replica.
 func (s *stage) settled() (user *proc, h *watchedHome, relay *proc) {
 	user = s.connect(s.link)
 	h = s.homeOf(user)
 	need(s.online(user, 30*sec), "the client is online")
-	need(within(30*sec, func() bool { return len(h.acks(h.latest())) == 7 }), "every replica has the registration")
+	need(within(30*sec, func() bool { return len(h.acks(h.latest())) == shardSize }), "every replica has the registration")
 	need(s.lookUp(user).Code == 0, "a lookup works")
 	return user, h, s.serving(h)
 }
@@ -51,7 +49,7 @@ func (s *stage) answering(h *watchedHome, d time.Duration, ps ...*proc) bool {
 }
 
 // A acknowledges a successor's registration, loses its disk, and catches up from replicas that do not
-// have it yet. B, C and D then acknowledge it too. That makes four, but A, E, F and G lack it.
+// have it yet. B to E then acknowledge it too. That makes five, but A, F, G and H lack it.
 func TestCaseOneLostDiskHidesNoSavedRegistration(t *testing.T) {
 	t.Parallel()
 	for name, fault := range map[string]string{"control": "kill", "trigger": "kill-empty"} {
@@ -59,9 +57,9 @@ func TestCaseOneLostDiskHidesNoSavedRegistration(t *testing.T) {
 			audit(t, shipped, func(s *stage) {
 				user, h, first := s.settled()
 				nodes, portals := s.of("node"), s.of("portal")
-				a, bcd, efg := nodes[:1], nodes[1:4], nodes[4:]
-				s.apart(portals, efg)
-				openBCD, openA := s.apart(portals, bcd), s.apart(a, nodes[1:])
+				a, bcde, fgh := nodes[:1], nodes[1:5], nodes[5:]
+				s.apart(portals, fgh)
+				openBCDE, openA := s.apart(portals, bcde), s.apart(a, nodes[1:])
 				s.hurt("kill", first)
 				need(s.online(user, 30*sec), "the client gets a successor")
 				need(within(20*sec, func() bool { return s.serving(h) != first && len(h.acks(h.latest())) == 1 }), "A alone acknowledges the successor")
@@ -73,25 +71,25 @@ func TestCaseOneLostDiskHidesNoSavedRegistration(t *testing.T) {
 				restart()
 				s.answering(h, 20*sec, a...)
 
-				// The client's side of a partition has A, E, F and G. The relay's has B, C and D.
-				s.apart(bcd, slices.Concat(a, efg, s.of("gateway")))
-				openBCD()
-				need(within(60*sec, func() bool { return len(h.acks(h.latest())) >= 4 }), "the registration is saved")
+				// The client's side of a partition has A, F, G and H. The relay's has B to E.
+				s.apart(bcde, slices.Concat(a, fgh, s.of("gateway")))
+				openBCDE()
+				need(within(60*sec, func() bool { return len(h.acks(h.latest())) >= 5 }), "the registration is saved")
 				s.remark("%s's registration is acknowledged by %v", s.serving(h).name, h.acks(h.latest()))
 				s.keepLookingUp(user, 35*sec)
 
-				// Only three have it. The relay must know that, and write to A again when it can.
+				// Only four have it. The relay must know that, and write to A again when it can.
 				reachA()
 				found := within(30*sec, func() bool {
 					return slices.ContainsFunc(s.lookUp(user).Relays, func(r listed) bool { return s.at(r.Address) == s.serving(h) })
 				})
-				s.expect("B1 a saved registration is found within 30 s", found, "four replicas have acknowledged the successor, and it reaches them all")
+				s.expect("B1 a saved registration is found within 30 s", found, "five replicas have acknowledged the successor, and it reaches them all")
 			})
 		})
 	}
 }
 
-// A to D save a withdrawal. C and D are paused, while A and B restart on disks from before it. With
+// A to E save a withdrawal. C, D and E are paused, while A and B restart on disks from before it. With
 // no partition left, A and B answer two seconds later, and complete lookups return the withdrawn relay.
 func TestCaseTwoOldDisksUndoNoWithdrawal(t *testing.T) {
 	t.Parallel()
@@ -101,12 +99,12 @@ func TestCaseTwoOldDisksUndoNoWithdrawal(t *testing.T) {
 				user, _, relay := s.settled()
 				nodes := s.of("node")
 				s.copyDisks(nodes[:2]...)
-				wakeEFG := s.hurt("kill", nodes[4:]...)
+				wakeFGH := s.hurt("kill", nodes[5:]...)
 				s.hurt("term", relay)
 				time.Sleep(2 * sec)
 				s.remark("after the withdrawal: %s", s.lookUp(user).printed())
-				s.hurt("stop", nodes[2:4]...)
-				during(0, s.hurt("kill-old", nodes[0]), s.hurt(faultB, nodes[1]), wakeEFG)
+				s.hurt("stop", nodes[2:5]...)
+				during(0, s.hurt("kill-old", nodes[0]), s.hurt(faultB, nodes[1]), wakeFGH)
 				s.keepLookingUp(user, 20*sec)
 			})
 		})
@@ -121,13 +119,13 @@ func TestCaseTwoEmptyDisksLoseNoRegistration(t *testing.T) {
 			audit(t, shipped, func(s *stage) {
 				s.alsoShows(100) // No answer can be right, so it is refused.
 				nodes := s.of("node")
-				wakeEFG := s.hurt("kill", nodes[4:]...)
+				wakeFGH := s.hurt("kill", nodes[5:]...)
 				user := s.connect(s.link)
 				h := s.homeOf(user)
-				need(within(30*sec, func() bool { return s.lookUp(user).Code == 0 && len(h.acks(h.latest())) == 4 }), "the client finds its relay")
+				need(within(30*sec, func() bool { return s.lookUp(user).Code == 0 && len(h.acks(h.latest())) == 5 }), "the client finds its relay")
 				s.apart(s.of("portal"), nodes)
-				s.hurt("stop", nodes[2:4]...)
-				during(0, s.hurt("kill-empty", nodes[0]), s.hurt(faultB, nodes[1]), wakeEFG)
+				s.hurt("stop", nodes[2:5]...)
+				during(0, s.hurt("kill-empty", nodes[0]), s.hurt(faultB, nodes[1]), wakeFGH)
 				s.keepLookingUp(user, 40*sec)
 			})
 		})
@@ -137,23 +135,22 @@ func TestCaseTwoEmptyDisksLoseNoRegistration(t *testing.T) {
 // No disk is lost. A lookup that reaches only replicas that missed a withdrawal prints the withdrawn relay.
 func TestCaseAnIncompleteLookupReturnsNoWithdrawnRelay(t *testing.T) {
 	t.Parallel()
-	for name, reached := range map[string]int{"control": 4, "trigger": 3} {
+	for name, reached := range map[string]int{"control": 5, "trigger": 3} {
 		t.Run(name, func(t *testing.T) {
 			audit(t, shipped, func(s *stage) {
 				user, _, relay := s.settled()
 				nodes := s.of("node")
-				s.apart(nodes[4:], slices.Concat(nodes[:4], s.of("portal")))
+				s.apart(nodes[5:], slices.Concat(nodes[:5], s.of("portal")))
 				s.hurt("term", relay)
 				time.Sleep(2 * sec)
-				s.apart(nodes[:7-reached], s.of("gateway"))
+				s.apart(nodes[:shardSize-reached], s.of("gateway"))
 				s.keepLookingUp(user, 10*sec)
 			})
 		})
 	}
 }
 
-// Three replicas are down, and the other four restart with their disks. They are a majority, and have
-// the registration, but each waits for a fourth peer. Nothing is found for a lease and two slacks: 11 minutes.
+// Three replicas are down, and the other five restart with their disks. They are a majority, and have the registration.
 func TestCaseARestartedMajorityAnswers(t *testing.T) {
 	t.Parallel()
 	for name, down := range map[string]int{"control": 2, "trigger": 3} {
@@ -169,10 +166,9 @@ func TestCaseARestartedMajorityAnswers(t *testing.T) {
 	}
 }
 
-// What is left of that: the relay is dead, and so cannot give its word. Its lease has minutes to run.
+// The same, but the relay is dead, and so cannot give its word. Its lease has minutes to run.
 func TestCaseARestartedMajorityWithoutItsRelayAnswers(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, 100, "broken: ")
 	t.Run("trigger", func(t *testing.T) {
 		audit(t, shipped, func(s *stage) {
 			user, _, relay := s.settled()
@@ -213,7 +209,7 @@ func TestCaseACompleteLookupReturnsNoExpiredEntry(t *testing.T) {
 	t.Parallel()
 	for name, pause := range map[string]time.Duration{"control": 0, "trigger": 2800 * time.Millisecond} {
 		t.Run(name, func(t *testing.T) {
-			audit(t, plan{90 * sec, 4, 7, 4, 1}, func(s *stage) {
+			audit(t, plan{90 * sec, 4, 8, 4, 1}, func(s *stage) {
 				user, h, relay := s.settled()
 				time.Sleep(6 * sec) // for it to save its clock
 				user.send(syscall.SIGKILL)
@@ -228,7 +224,7 @@ func TestCaseACompleteLookupReturnsNoExpiredEntry(t *testing.T) {
 	}
 }
 
-// All seven replicas answer, and every clock is right. But the council is down and the relay is
+// All eight replicas answer, and every clock is right. But the council is down and the relay is
 // blocked, so a client that has rebooted has nobody to ask the time, and finds nothing.
 func TestCaseARebootedClientFindsItsRelayWithoutTheCouncil(t *testing.T) {
 	t.Parallel()

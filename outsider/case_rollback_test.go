@@ -45,7 +45,7 @@ func (s *stage) goBack(old []*proc, away time.Duration, meanwhile func()) {
 // Members that all restart on old disks vote and answer at once. They deny confirmed identities, and spend vouchers again.
 func TestCaseOldDisksAnswerOnlyOnceChecked(t *testing.T) {
 	t.Parallel()
-	p := plan{10 * time.Minute, 4, 7, 6, 1}
+	p := plan{10 * time.Minute, 4, 8, 6, 1}
 	t.Run("control", func(t *testing.T) { // Two members keep their disks.
 		audit(t, p, func(s *stage) {
 			s.goBack(s.of("council")[:2], sec, func() { s.hurt("stop", s.of("portal")...) })
@@ -99,7 +99,7 @@ func TestCaseARollbackShowsAtMostFiveRelays(t *testing.T) {
 	t.Parallel()
 	for name, fault := range map[string]string{"control": "kill", "trigger": "kill-old"} {
 		t.Run(name, func(t *testing.T) {
-			audit(t, plan{6 * time.Hour, councilSize(), 7, 20, 1}, func(s *stage) {
+			audit(t, plan{6 * time.Hour, councilSize(), 8, 20, 1}, func(s *stage) {
 				user, h, _ := s.settled()
 				s.every(sec/2, func() { s.lookUp(user) })
 				s.every(sec/2, func() { s.transfer(user, "down", 4096, 0, 5*sec) })
@@ -141,7 +141,7 @@ func TestCaseTwoOldDisksDoNotForkTheCouncil(t *testing.T) {
 	t.Parallel()
 	for name, fault := range map[string]string{"control": "kill", "trigger": "kill-old"} {
 		t.Run(name, func(t *testing.T) {
-			audit(t, plan{10 * time.Minute, 4, 7, 6, 1}, func(s *stage) {
+			audit(t, plan{10 * time.Minute, 4, 8, 6, 1}, func(s *stage) {
 				council := s.of("council")
 				for try, forked := 0, false; try < 5 && !forked; try++ { // A portal's poll may fall in the gap.
 					need(s.newcomer(30*sec) != nil, "the council serves")
@@ -177,7 +177,7 @@ func TestAuditOldDisksDoNotForkACouncilOfSeven(t *testing.T) {
 	t.Parallel()
 	for name, portals := range map[string]string{"portals-well": "", "portals-paused": "portal"} {
 		t.Run(name, func(t *testing.T) {
-			audit(t, plan{10 * time.Minute, 7, 7, 6, 1}, func(s *stage) {
+			audit(t, plan{10 * time.Minute, 7, 8, 6, 1}, func(s *stage) {
 				council := s.of("council")
 				old, paused, laggards := council[:3], council[3:5], council[5:]
 				need(s.newcomer(30*sec) != nil, "the council serves")
@@ -204,7 +204,7 @@ func TestCaseARollbackCertifiesNoSecondDirectory(t *testing.T) {
 	t.Parallel()
 	for name, fault := range map[string]string{"control": "kill", "trigger": "kill-old"} {
 		t.Run(name, func(t *testing.T) {
-			audit(t, plan{6 * sec, councilSize(), 7, 2, 1}, func(s *stage) {
+			audit(t, plan{6 * sec, councilSize(), 8, 2, 1}, func(s *stage) {
 				servers := s.of("council", "portal")
 				s.addNode()
 				time.Sleep(3 * sec)

@@ -68,8 +68,8 @@ func (m *member) answer(ctx context.Context, from netip.AddrPort, req *message.R
 		return m.tag(req)
 	case message.KindPrivate:
 		return m.private(req)
-	case message.KindClaim:
-		return m.claim(req)
+	case message.KindSole:
+		return m.sole(ctx, from, req)
 	case message.KindCopies:
 		return m.copies(ctx, from, req)
 	case message.KindPoll:

@@ -15,26 +15,43 @@ import (
 // Each request for copies reads the whole relayCache, so they have a budget. It saves up 16 of them.
 const scansPerSecond, scanCost = 50, quota.MaxPiece / 16
 
+var notAReplica = message.Decline(message.Unknown, "not a replica of that shard")
+
 // copies gives a replica what this member has of its shard, in case every disk that had a write has gone back to before it.
 func (m *member) copies(ctx context.Context, from netip.AddrPort, req *message.RawRequest) message.Reply {
-	var signed control.Signed
 	var q control.AskCopies
-	if req.Decode(&signed) != nil || signed.Verify(m.Network.ID(), &q) != nil {
-		return m.failed(record.ErrForged)
-	}
-	if err := m.timely(signed.Time); err != nil {
+	node, err := m.fromNode(req, &q)
+	if err != nil {
 		return m.failed(err)
 	}
-	t := m.table(q.Epoch)
-	if t == nil || !slices.Contains(t.ShardsOf(signed.From), q.Shard) {
-		return message.Decline(message.Unknown, "not a replica of that shard")
+	inShard := m.shardOf(node, q.Epoch, q.Shard)
+	if inShard == nil {
+		return notAReplica
 	}
 	if !m.scans.Take(ctx, from, scanCost) {
 		return m.busy()
 	}
-	shards := t.Header().Shards
-	records := m.relays.registrations(func(g record.Grant) bool { return g.Epoch == q.Epoch && keyspace.ShardOf(g.Region, shards) == q.Shard })
+	records := m.relays.registrations(inShard)
 	return message.Answer(&control.Copies{Records: records[:min(len(records), control.MaxCopies)]})
+}
+
+// fromNode decodes a signed request into q, and returns who signed it.
+func (m *member) fromNode(req *message.RawRequest, q message.Request) (record.Key, error) {
+	var signed control.Signed
+	if req.Decode(&signed) != nil || signed.Verify(m.Network.ID(), q) != nil {
+		return record.Key{}, record.ErrForged
+	}
+	return signed.From, m.timely(signed.Time)
+}
+
+// shardOf returns a test of whether a grant is in some shard, or nil unless the node is one of its replicas.
+func (m *member) shardOf(node record.Key, epoch, shard uint32) func(record.Grant) bool {
+	t := m.table(epoch)
+	if t == nil || !slices.Contains(t.ShardsOf(node), shard) {
+		return nil
+	}
+	shards := t.Header().Shards
+	return func(g record.Grant) bool { return g.Epoch == epoch && keyspace.ShardOf(g.Region, shards) == shard }
 }
 
 // registrations returns those whose grants match. Withdrawals come first, since no relay will send them again.

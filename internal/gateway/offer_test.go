@@ -71,7 +71,7 @@ func TestAGatewayTakesOnlySoundOffers(t *testing.T) {
 		}
 	}
 	// Another gateway passes on the first part, between the later ones.
-	for _, part := range [][2]uint32{{0, 2}, {2, 4}, {0, 2}, {4, 7}} {
+	for _, part := range [][2]uint32{{0, 2}, {2, 4}, {0, 2}, {4, record.Replicas}} {
 		if err := offer(portal, 0, func(q *control.OfferDirectory) { q.From, q.Nodes = part[0], q.Nodes[part[0]:part[1]] }); err != nil {
 			t.Fatal(part, err)
 		}

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/node/replica"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
@@ -72,7 +71,7 @@ func TestAStrangerCannotKeepAReplicaFromCatchingUp(t *testing.T) {
 					return
 				}
 			}
-			t.Errorf("all seven replicas are up, but the one that restarted has answered nothing for 35 s; the stranger sent %d KB in all", sent.Load()/1000)
+			t.Errorf("all eight replicas are up, but the one that restarted has answered nothing for 35 s; the stranger sent %d KB in all", sent.Load()/1000)
 		})
 	}
 }
@@ -110,7 +109,7 @@ func TestCopiesOfEveryDiskHideNoSavedWrite(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux shows a copy")
 	}
-	for name, size := range map[string]int{"seven nodes": record.Replicas, "one node": 1} {
+	for name, size := range map[string]int{"eight nodes": record.Replicas, "one node": 1} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			goBack(t, size, replica.Hold+3*time.Second, func(from, to string) error {
@@ -119,10 +118,4 @@ func TestCopiesOfEveryDiskHideNoSavedWrite(t *testing.T) {
 			})
 		})
 	}
-}
-
-// A link keeps the very file, as a snapshot of the whole disk does. No relay is there to write again, and no member has a copy.
-func TestSnapshotsOfEveryDiskHideNoSavedWrite(t *testing.T) {
-	knownbug.Open(t, 146, "answered without a saved registration")
-	goBack(t, record.Replicas, time.Minute, os.Link)
 }

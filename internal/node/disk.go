@@ -61,6 +61,9 @@ func (n *node) store(ctx context.Context, q *message.Store) (reply message.Reply
 	var mark replica.Mark
 	n.change(func(r *replica.Replica, now replica.Now) { reply, mark = r.Store(q, now) })
 	n.doubt(reply)
+	if q.Assurance != nil {
+		host.Wake(n.toClaim)
+	}
 
 	defer n.counts.waiting.Add(-1)
 	crowded := n.counts.waiting.Add(1) > maxWaiting

@@ -63,6 +63,7 @@ type node struct {
 	counts  counts
 	toSave  chan struct{} // wakes save
 	toSync  chan struct{} // wakes repair
+	toClaim chan struct{} // wakes confirmClaims
 
 	toFollow chan struct{} // wakes followShards
 	doubts   *rate.Limiter
@@ -101,6 +102,7 @@ func Run(ctx context.Context, cfg Config) error {
 	tasks.Go(func() { n.save(ctx) })
 	tasks.Go(func() { n.repair(ctx) })
 	tasks.Go(func() { n.fetchCopies(ctx) })
+	tasks.Go(func() { n.confirmClaims(ctx) })
 	tasks.Go(func() { n.followShards(ctx, n.source) })
 	tasks.Go(func() { n.stayListed(ctx) })
 
@@ -135,6 +137,7 @@ func newNode(cfg Config, addr string) *node {
 		client:  rpc.NewClient(cfg.Network, pool),
 		toSave:  make(chan struct{}, 1),
 		toSync:  make(chan struct{}, 1),
+		toClaim: make(chan struct{}, 1),
 		epochs:  make(map[uint32]bool),
 	}
 	n.toFollow, n.doubts = make(chan struct{}, 1), rate.NewLimiter(rate.Every(doubtEvery), doubtBurst)

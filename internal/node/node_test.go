@@ -3,6 +3,7 @@ package node_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -106,7 +107,7 @@ func TestAllRestartWithNoCouncilOrGatewayAndWrongClocks(t *testing.T) {
 
 func TestNodesWithWrongClocksDoNotOutvoteThoseThatKnowTheTime(t *testing.T) {
 	t.Parallel()
-	o := standin.NewOverlay(t, 14, time.Hour, lease)
+	o := standin.NewOverlay(t, 2*record.Replicas, time.Hour, lease)
 	o.StartAll()
 	for _, p := range o.Nodes {
 		o.Eventually("the time and the shards", func() bool {
@@ -116,7 +117,7 @@ func TestNodesWithWrongClocksDoNotOutvoteThoseThatKnowTheTime(t *testing.T) {
 		})
 	}
 	o.StopCouncil()
-	wrong := o.Nodes[:9]
+	wrong := o.Nodes[:11]
 	for _, p := range wrong {
 		o.Stop(p.Addr)
 	}
@@ -150,7 +151,7 @@ func TestADamagedDiskCatchesUpBeforeAnswering(t *testing.T) {
 			r.Eventually("the gateway's directory", func() bool { return r.Lookup(0, 0).Done() })
 			r.StopCouncil() // so that its shard must come from the gateway
 			r.stop(r.Nodes[:4]...)
-			if err := damage(r.data(r.Nodes[0])); err != nil {
+			if err := errors.Join(damage(r.data(r.Nodes[0])), damage(r.data(r.Nodes[1]))); err != nil {
 				t.Fatal(err)
 			}
 			r.StartNodes(r.Nodes[0])
@@ -163,9 +164,9 @@ func TestADamagedDiskCatchesUpBeforeAnswering(t *testing.T) {
 					time.Sleep(100 * time.Millisecond)
 				}
 			}
-			mustWait("only three of the others")
+			mustWait("only four of the others")
 			r.StartNodes(r.Nodes[1])
-			mustWait("a fourth whose disk may be old")
+			mustWait("a fifth whose disk is damaged too")
 			r.StartNodes(r.Nodes[2:4]...)
 			r.mustHave(r.Nodes[0])
 		})

@@ -16,6 +16,9 @@ import (
 // askCopiesEvery leaves time for several tries within replica.Hold.
 const askCopiesEvery = 2 * time.Second
 
+// claimsAtOnce bounds the requests that a node has open at each member.
+const claimsAtOnce = 4
+
 // repair runs the replica's exchanges until ctx ends. The replica starts at
 // most one for each peer of each shard.
 func (n *node) repair(ctx context.Context) {
@@ -91,4 +94,50 @@ func (n *node) askCopies(ctx context.Context, shard *keyspace.Shard, members []r
 		host.Wake(n.toSync)
 	}
 	return left
+}
+
+// confirmClaims asks the council about the relays that have given their word, until ctx ends.
+func (n *node) confirmClaims(ctx context.Context) {
+	for host.Await(ctx, time.Hour, n.toClaim, nil) {
+		n.mu.Lock()
+		claims := n.replica.Claims()
+		n.mu.Unlock()
+		for some := range slices.Chunk(claims, claimsAtOnce) {
+			var asks sync.WaitGroup
+			for _, q := range some {
+				asks.Go(func() { n.askSole(ctx, q) })
+			}
+			asks.Wait()
+		}
+		host.Sleep(ctx, replica.Tick) // so that no relay can have the council asked without pause
+	}
+}
+
+// askSole opens the regions that a threshold of members find sole. It waits for no member that cannot change the outcome.
+func (n *node) askSole(ctx context.Context, q *control.AskSole) {
+	ctx, cancel := context.WithTimeout(ctx, replica.StepTimeout)
+	defer cancel()
+	roster := n.Network.Roster()
+	var members []record.Peer
+	for _, m := range roster.Members {
+		members = append(members, m.Peer)
+	}
+	votes, threshold, unheard := make([]int, len(q.Grants)), int(roster.Threshold), len(members)
+	for a := range n.client.AskAll(ctx, members, control.Sign(n.Network.ID(), n.signer, n.clock.Now(), q)) {
+		var sole control.Sole
+		if unheard--; a.Err != nil || a.Reply.Decode(&sole) != nil || len(sole) != len(votes) {
+			sole = nil
+		}
+		for i, yes := range sole {
+			if !yes {
+				continue
+			}
+			if votes[i]++; votes[i] == threshold {
+				n.change(func(r *replica.Replica, _ replica.Now) { r.Confirm(q.Grants[i]) })
+			}
+		}
+		if !slices.ContainsFunc(votes, func(v int) bool { return v < threshold && v+unheard >= threshold }) {
+			return
+		}
+	}
 }

@@ -7,7 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/knownbug"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 // loseGrants restarts a portal with nothing but its directories, which a gateway would give it.
@@ -54,7 +55,7 @@ func TestARelayThatLostItsDiskFindsItsGrants(t *testing.T) {
 }
 
 // A relay is cut off and replaced, and returns with its backups once the council is down.
-func returnsWithBackups(t *testing.T, fault func(*world, *testRelay)) {
+func returnsWithBackups(t *testing.T, fault, then func(*world, *testRelay)) {
 	inWorld(t, func(w *world) {
 		r := w.serve(w.newRelay(1), 7)
 		time.Sleep(3 * time.Second)
@@ -65,12 +66,44 @@ func returnsWithBackups(t *testing.T, fault func(*world, *testRelay)) {
 		fault(w, r)
 		time.Sleep(epoch)
 		w.setCut(nil)
-		for range epoch / time.Second {
-			if time.Sleep(time.Second); w.listed(7) {
-				w.Fatal("it registered again")
+		then(w, r)
+	})
+}
+
+func staysUnlisted(w *world, _ *testRelay) {
+	for range epoch / time.Second {
+		if time.Sleep(time.Second); w.listed(7) {
+			w.Fatal("it registered again")
+		}
+	}
+}
+
+// givesWay lets a replaced relay get a lease, while its successor has yet to register. That one then does, at a bare majority,
+// and goes on for three epochs. The first must be gone within a lease, as it would be after any replacement.
+func givesWay(w *world, r *testRelay) {
+	p := w.roster.Params
+	w.await("its lease", 30*time.Second, func() bool { return w.listed(7) })
+	first := p.EpochAt(time.Now()) + 1
+	time.Sleep(time.Until(p.Start(first).Add(time.Second)))
+	deadline := time.Now().Add(lease + time.Second)
+	for number := first; number < first+3; number++ {
+		successor := w.council.Seat(7, number, regionSecret(7, number).Region(), 1, 2)
+		for expires := p.Start(number); expires.Before(p.End(number)); time.Sleep(lease / 3) {
+			expires = p.Start(number).Add(min(max(time.Since(p.Start(number)), 0)+lease, epoch))
+			q := &message.Store{Registration: successor.Register(expires)}
+			for a := range w.client.AskAll(w.Context(), w.council.table(number).Directory().Nodes[:5], q) {
+				if a.Err != nil || a.Reply.Status != message.OK {
+					w.Fatalf("the successor was not saved: %+v", a)
+				}
 			}
 		}
-	})
+	}
+	_, writes := r.now()
+	for _, o := range writes {
+		if reg, _ := record.ParseRegistration(o.Registration); len(o.Acknowledged) > 0 && reg.Expires.After(deadline) {
+			w.Fatalf("it has a lease until %v after the first should have ended", reg.Expires.Sub(deadline))
+		}
+	}
 }
 
 func TestAReplacedRelaysBackupsAreNotTaken(t *testing.T) {
@@ -91,29 +124,48 @@ func TestAReplacedRelaysBackupsAreNotTaken(t *testing.T) {
 			w.loseGrants(w.portals[0])
 		},
 	} {
-		t.Run(name, func(t *testing.T) { returnsWithBackups(t, fault) })
+		t.Run(name, func(t *testing.T) { returnsWithBackups(t, fault, staysUnlisted) })
 	}
 }
 
-func TestAnEmptyPortalSeatsNoReplacedRelay(t *testing.T) {
-	knownbug.Open(t, 147, "it registered again")
+// Limit 147.
+func TestAReplacedRelayThatAnEmptyPortalSeatsGivesWay(t *testing.T) {
 	returnsWithBackups(t, func(w *world, _ *testRelay) {
 		w.portals[1].crash() // or the relay may return to that one, which knows better
 		w.loseGrants(w.portals[0])
-	})
+	}, givesWay)
 }
 
-// Its grants for later epochs are on the dead portal's disk, and in backups that only that portal can open.
-func TestTheRelaysOfADeadPortalKeepTheirSeats(t *testing.T) {
-	knownbug.Open(t, 213, "has no relay at")
-	inWorld(t, func(w *world) {
-		w.serve(w.newRelay(1), 7)
-		time.Sleep(3 * time.Second)
-		w.stopCouncil()
-		w.portals[0].crash()
-		time.Sleep(lease)
-		w.staysListed(7, 2*epoch)
-	})
+// Limit 213. Its grants for later epochs are on the dead portal's disk, and in backups that only that portal's key can open.
+func TestTheRelaysOfADeadPortalServeOnAndAreListedOnceAnyoneReturns(t *testing.T) {
+	for name, mend := range map[string]func(*world){
+		"the portal":              func(w *world) { w.portals[0].start() },
+		"its key, with no grants": func(w *world) { w.loseGrants(w.portals[0]) },
+		"the council": func(w *world) {
+			for _, m := range w.members {
+				m.start()
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				r, p := w.serve(w.newRelay(1), 7), w.roster.Params
+				time.Sleep(3 * time.Second)
+				w.stopCouncil()
+				w.portals[0].crash()
+				w.staysListed(7, time.Until(p.End(p.EpochAt(time.Now())))-time.Second)
+				time.Sleep(2 * epoch)
+				conn, err := w.dialTunnel(r.Contact)
+				if err != nil {
+					w.Fatal("those who know the relay cannot use it: ", err)
+				}
+				conn.Close()
+				mend(w)
+				w.await("its registration", 30*time.Second, func() bool { return w.listed(7) })
+				w.staysListed(7, epoch)
+			})
+		})
+	}
 }
 
 // The relay, the sibling and the replicas see what they do above. But the portal and the council are well, and give the relay up.

@@ -144,7 +144,7 @@ func (c *council) answerer(member uint16) rpc.Answerer {
 			news     control.Report
 			tag      control.AskTag
 			enroller control.Enroller
-			claim    message.Claim
+			sole     control.AskSole
 			copies   control.AskCopies
 			private  message.PrivateRequest
 		)
@@ -163,8 +163,8 @@ func (c *council) answerer(member uint16) rpc.Answerer {
 			return message.Answer(c.exchange(enroller))
 		case signed.Verify(recipient, &poll) == nil:
 			return message.Answer(c.poll(ctx, line{member, signed.From}, &poll))
-		case signed.Verify(recipient, &claim) == nil:
-			return c.confirm(line{member, signed.From}, &claim)
+		case signed.Verify(c.ID(), &sole) == nil:
+			return message.Answer(c.sole(member, &sole))
 		case signed.Verify(recipient, &tag) == nil:
 			return message.Answer(c.evaluate(member, &tag))
 		case signed.Verify(recipient, &private) == nil:
@@ -258,14 +258,17 @@ func (c *council) endorse(from line, key record.Key, epoch uint32) (endorsed []c
 	return endorsed
 }
 
-func (c *council) confirm(from line, q *message.Claim) message.Reply {
+// sole answers truly, but for one member fewer than a threshold, who say yes to everything.
+func (c *council) sole(member uint16, q *control.AskSole) *control.Sole {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	granted := slices.ContainsFunc(c.endorse(from, q.Grant.Relay, q.Grant.Epoch), func(e control.Endorsed) bool { return e.Grant == q.Grant })
-	if !granted || time.Now().Before(c.relays[q.Grant.Relay].shared) {
-		return message.Decline(message.Refused, "")
+	var answer control.Sole
+	for _, g := range q.Grants {
+		r := c.relays[g.Relay]
+		granted := r != nil && slices.ContainsFunc(c.endorse(line{member, r.portal}, g.Relay, g.Epoch), func(e control.Endorsed) bool { return e.Grant == g })
+		answer = append(answer, granted && !time.Now().Before(r.shared) || int(member) < int(c.Roster().Threshold))
 	}
-	return message.Answer(new(q.Confirm(c.ID(), from.member, recordtest.MemberSeed(from.member).Signer())))
+	return &answer
 }
 
 func (c *council) report(member uint16, signed *control.Signed, q *control.Report) {

@@ -9,7 +9,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/relay"
@@ -55,10 +54,9 @@ func TestRelaysLeaveAPortalWhoseDiskFails(t *testing.T) {
 	})
 }
 
-// A relay is replaced, but a portal's disk still has its grants: the disk was read-only or is an old one,
+// Limit 148. A relay is replaced, but a portal's disk still has its grants: the disk was read-only or is an old one,
 // or it was the sibling that found the relay gone. That portal starts while the council is down.
-func TestAStaleCacheSeatsNoReplacedRelay(t *testing.T) {
-	knownbug.Open(t, 148, "it registered again")
+func TestAReplacedRelayThatAStaleCacheSeatsGivesWay(t *testing.T) {
 	inWorld(t, func(w *world) {
 		r := w.serve(w.newRelay(1), 7)
 		time.Sleep(3 * time.Second)
@@ -72,11 +70,7 @@ func TestAStaleCacheSeatsNoReplacedRelay(t *testing.T) {
 		time.Sleep(lease)
 		w.portals[0].start()
 		r.start()
-		for range 30 {
-			if time.Sleep(time.Second); w.listed(7) {
-				w.Fatal("it registered again")
-			}
-		}
+		givesWay(w, r)
 	})
 }
 

@@ -27,9 +27,10 @@ func (w *world) cutOff(servers []*process, portals ...*testPortal) {
 }
 
 var outOfReach = map[string]func(*world) []*process{
-	"the nodes":   func(w *world) []*process { return w.nodes[:] },
-	"most nodes":  func(w *world) []*process { return w.nodes[:4] },
-	"the council": func(w *world) []*process { return w.members[:] },
+	"the nodes":      func(w *world) []*process { return w.nodes[:] },
+	"most nodes":     func(w *world) []*process { return w.nodes[:5] },
+	"half the nodes": func(w *world) []*process { return w.nodes[:4] },
+	"the council":    func(w *world) []*process { return w.members[:] },
 }
 
 func TestRelaysLeaveAPortalThatIsCutOff(t *testing.T) {

@@ -59,12 +59,12 @@ func TestAReplacedRelayDoesNotRegisterBesideItsSuccessor(t *testing.T) {
 }
 
 // As above, but repair is cut, and some replicas have missed the successor or act as if they had. Whatever one of them
-// is shown, it can spread. In the last case four saved the successor, of which one lies.
+// is shown, it can spread. In the last case five saved the successor, of which one lies.
 func TestOneReplicaCannotSpreadAReplacedRelaysLease(t *testing.T) {
 	for name, test := range map[string]struct {
 		holders int
 		renews  bool
-	}{"control, there is no successor": {0, true}, "one missed it": {6, false}, "three missed it and one lies": {3, false}} {
+	}{"control, there is no successor": {0, true}, "one missed it": {7, false}, "three missed it and one lies": {4, false}} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
 				r := w.serve(w.newRelay(1), savedHome)
@@ -97,7 +97,7 @@ func TestOneReplicaCannotSpreadAReplacedRelaysLease(t *testing.T) {
 				}
 
 				var found message.Found
-				reply, err := w.client.Ask(w.Context(), nodes[nodeG], &message.Lookup{Epoch: number, RegionSecret: regionSecret(savedHome, number)})
+				reply, err := w.client.Ask(w.Context(), nodes[nodeH], &message.Lookup{Epoch: number, RegionSecret: regionSecret(savedHome, number)})
 				if err != nil || reply.Decode(&found) != nil {
 					w.Fatal(reply, err)
 				}

@@ -162,8 +162,6 @@ func (a *attachment) serveStream(ctx context.Context, purpose uplink.Purpose, st
 		}
 	case purpose == uplink.PrivateSeat:
 		a.servePrivateSeat(ctx, stream)
-	case purpose == uplink.Confirm:
-		a.serveConfirm(ctx, stream)
 	case purpose == uplink.Time:
 		stream.SetDeadline(time.Now().Add(uplink.Timeout))
 		uplink.Send(stream, new(timebound.Exactly(a.clock.Now())))

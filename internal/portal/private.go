@@ -43,3 +43,26 @@ func (a *attachment) servePrivateSeat(ctx context.Context, stream net.Conn) {
 		uplink.Send(stream, &seat)
 	}
 }
+
+// collect asks every member for its signature, and returns them as soon as they are enough, or else nil.
+func (p *portal) collect(ctx context.Context, q message.Request, enough func([]record.Vote) bool) (votes []record.Vote) {
+	roster := p.Network.Roster()
+	answers := make(chan *record.Vote, len(roster.Members))
+	for _, m := range roster.Members {
+		p.tasks.Go(func() {
+			vote := new(record.Vote)
+			if p.ask(ctx, m.Peer, q, vote) != nil {
+				vote = nil
+			}
+			answers <- vote
+		})
+	}
+	for left := len(roster.Members); left > 0 && len(votes)+left >= int(roster.Threshold); left-- {
+		if vote := <-answers; vote != nil {
+			if votes = append(votes, *vote); enough(votes) {
+				return votes
+			}
+		}
+	}
+	return nil
+}

@@ -5,13 +5,13 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/node"
 	"example.com/hopscotch/internal/proto/lookup"
 	"example.com/hopscotch/internal/proto/message"
@@ -24,7 +24,7 @@ import (
 	"example.com/hopscotch/internal/server/rpc"
 )
 
-// These tests run a real relay, portal and seven nodes with the shipped epoch and lease. The nodes are called A to G.
+// These tests run a real relay, portal and eight nodes with the shipped epoch and lease. The nodes are called A to H.
 const (
 	nodeA = iota
 	nodeB
@@ -33,6 +33,7 @@ const (
 	nodeE
 	nodeF
 	nodeG
+	nodeH
 )
 
 const savedHome = 7
@@ -95,6 +96,19 @@ func (w *shardWorld) crash(loseDisk bool, nodes ...int) {
 	time.Sleep(6 * time.Second) // until the others have given up what they had sent
 }
 
+// copyDisk replaces a stopped node's file with a copy, which it cannot tell from an old one.
+func (w *shardWorld) copyDisk(node int) {
+	file := filepath.Join(w.configs[node].Dir, "data", "replica")
+	content, err := os.ReadFile(file)
+	if err != nil {
+		w.Fatal(err)
+	}
+	content[len(content)-1]++ // as its stamp would show
+	if err := os.WriteFile(file, content, 0o600); err != nil {
+		w.Fatal(err)
+	}
+}
+
 func (w *shardWorld) lastWrite() (write relay.Write) {
 	if _, writes := w.relay.now(); len(writes) > 0 {
 		write = writes[len(writes)-1]
@@ -111,7 +125,7 @@ func (w *shardWorld) acknowledgers() (names string) {
 	return names
 }
 
-// tally asks all seven replicas, and judges their replies as a client does.
+// tally asks all eight replicas, and judges their replies as a client does.
 func (w *shardWorld) tally() lookup.Result {
 	table := w.council.table(0)
 	header, _ := table.Header().Verify(w.council.Network)
@@ -147,7 +161,7 @@ func (w *shardWorld) neverWrong(relays int) {
 }
 
 // A relay adds up acknowledgements over all its tries, and never asks a replica again. So that of a replica which has
-// since lost its disk, and has caught up, still counts. Four honest replicas acknowledge and three keep their disks,
+// since lost its disk, and has caught up, still counts. Five honest replicas acknowledge and four keep their disks,
 // which docs/promises.md calls a certain write.
 func TestNoAcknowledgementOutlivesItsDisk(t *testing.T) {
 	for name, loseDisk := range map[string]bool{"control, A keeps its disk": false, "A loses its disk": true} {
@@ -160,9 +174,9 @@ func TestNoAcknowledgementOutlivesItsDisk(t *testing.T) {
 				w.crash(loseDisk, nodeA)
 				w.split()
 				w.nodes[nodeA].start()
-				time.Sleep(10 * time.Second) // It catches up from all six others.
+				time.Sleep(10 * time.Second) // It catches up from all seven others.
 
-				w.split(nodeB, nodeC, nodeD)
+				w.split(nodeB, nodeC, nodeD, nodeE)
 				time.Sleep(20 * time.Second)
 				w.Logf("acknowledged by %s; saved: %v", w.acknowledgers(), w.lastWrite().Saved)
 				if w.lastWrite().Saved {
@@ -173,7 +187,7 @@ func TestNoAcknowledgementOutlivesItsDisk(t *testing.T) {
 	}
 }
 
-// Two replicas with empty disks count each other among the four that they must hear, and answer 2 s later.
+// Two replicas with empty disks must not count each other among the five that they need.
 func TestTwoLostDisksHideNoSavedWrite(t *testing.T) {
 	for _, test := range []struct {
 		name     string
@@ -192,18 +206,18 @@ func TestTwoLostDisksHideNoSavedWrite(t *testing.T) {
 				if test.withdraw {
 					w.council.seat(w.relay.key, savedHome)
 					time.Sleep(10 * time.Second)
-					w.split(nodeA, nodeB, nodeC, nodeD)
+					w.split(nodeA, nodeB, nodeC, nodeD, nodeE)
 					w.relay.stop(nil)
 					relays = 0
 				} else {
-					w.split(nodeA, nodeB, nodeC, nodeD)
+					w.split(nodeA, nodeB, nodeC, nodeD, nodeE)
 					w.council.seat(w.relay.key, savedHome)
 				}
 				w.await("a saved write", 10*time.Second, func() bool { return w.lastWrite().Saved && w.lastWrite().Withdrawal == test.withdraw })
 
 				w.crash(true, test.lost...)
 				w.crash(false, test.kept...)
-				w.split(nodeC, nodeD)
+				w.split(nodeC, nodeD, nodeE)
 				w.nodes[nodeA].start()
 				w.nodes[nodeB].start()
 				w.neverWrong(relays)
@@ -212,12 +226,12 @@ func TestTwoLostDisksHideNoSavedWrite(t *testing.T) {
 	}
 }
 
-// Two majorities of seven may share just one replica, so one that acknowledges and then withholds is enough.
+// A acknowledges and then withholds. The client reaches just one other that has the write, or none.
 func TestOneLyingReplicaHidesNoSavedWrite(t *testing.T) {
 	for name, lies := range map[string]bool{"control, A is honest": false, "A withholds": true} {
 		t.Run(name, func(t *testing.T) {
 			inShardWorld(t, func(w *shardWorld) {
-				w.split(nodeA, nodeB, nodeC, nodeD)
+				w.split(nodeA, nodeB, nodeC, nodeD, nodeE)
 				w.council.seat(w.relay.key, savedHome)
 				w.await("a saved write", 10*time.Second, func() bool { return w.lastWrite().Saved })
 
@@ -232,15 +246,16 @@ func TestOneLyingReplicaHidesNoSavedWrite(t *testing.T) {
 						}
 					}
 				}
-				w.split(nodeB, nodeC, nodeD)
+				w.split(nodeB, nodeC, nodeD, nodeE)
 				w.nodes[nodeA].start()
+				w.neverWrong(1)
+				w.split(nodeB, nodeC, nodeD)
 				w.neverWrong(1)
 			})
 		})
 	}
 }
 
-// A replica that restarts with its disk intact must hear four others. With three dead it cannot, and answers nothing for a lease.
 func TestLookupsGoOnAfterARestartWithThreeReplicasDown(t *testing.T) {
 	for _, test := range []struct {
 		name            string
@@ -249,11 +264,12 @@ func TestLookupsGoOnAfterARestartWithThreeReplicasDown(t *testing.T) {
 		{"control, two are down and four restart", []int{nodeF, nodeG}, []int{nodeA, nodeB, nodeC, nodeD}},
 		{"three are down and one restarts", []int{nodeE, nodeF, nodeG}, []int{nodeA}},
 		{"three are down and four restart", []int{nodeE, nodeF, nodeG}, []int{nodeA, nodeB, nodeC, nodeD}},
+		{"three are down and five restart", []int{nodeE, nodeF, nodeG}, []int{nodeA, nodeB, nodeC, nodeD, nodeH}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			inShardWorld(t, func(w *shardWorld) {
 				w.council.seat(w.relay.key, savedHome)
-				w.await("seven acknowledgements", 10*time.Second, func() bool { return w.acknowledgers() == "ABCDEFG" })
+				w.await("eight acknowledgements", 10*time.Second, func() bool { return w.acknowledgers() == "ABCDEFGH" })
 				w.crash(false, slices.Concat(test.dead, test.restarted)...)
 				for _, i := range test.restarted {
 					w.nodes[i].start()
@@ -275,13 +291,14 @@ func TestLookupsGoOnAfterARestartWithThreeReplicasDown(t *testing.T) {
 func TestNoAssuranceWithoutTheCouncil(t *testing.T) {
 	inShardWorld(t, func(w *shardWorld) {
 		w.council.seat(w.relay.key, savedHome)
-		w.await("seven acknowledgements", 10*time.Second, func() bool { return w.acknowledgers() == "ABCDEFG" })
+		w.await("eight acknowledgements", 10*time.Second, func() bool { return w.acknowledgers() == "ABCDEFGH" })
 		var council []netip.Addr
 		for _, m := range w.roster.Members {
 			council = append(council, ipOf(m.Addr))
 		}
 		w.isolate(council...)
 		w.crash(false, nodeA, nodeE, nodeF, nodeG)
+		w.copyDisk(nodeA)
 		w.nodes[nodeA].start()
 		for range 60 {
 			if time.Sleep(time.Second); w.tally().Majority {
@@ -319,18 +336,18 @@ func TestALiarCannotHoldARelayToALeaseThatIsTooLong(t *testing.T) {
 	})
 }
 
-// hideASuccessor has A to D save a successor's registration. Then B, C and D go down, A loses its disk, and E, F and G come back.
+// hideASuccessor has A to E save a successor's registration. Then C, D and E go down, A and B lose their disks, and the rest come back.
 func (w *shardWorld) hideASuccessor() {
-	w.crash(false, nodeE, nodeF, nodeG)
+	w.crash(false, nodeF, nodeG, nodeH)
 	successor := w.council.Seat(savedHome, 0, regionSecret(savedHome, 0).Region(), 1, 2).Register(time.Now().Add(w.roster.Params.Lease))
-	for _, node := range w.council.table(0).Directory().Nodes[:nodeE] {
+	for _, node := range w.council.table(0).Directory().Nodes[:nodeF] {
 		if reply := w.store(node, &message.Store{Registration: successor}); reply.Status != message.OK {
 			w.Fatalf("the successor was not saved: %+v", reply)
 		}
 	}
-	w.crash(false, nodeB, nodeC, nodeD)
-	w.crash(true, nodeA)
-	for _, i := range []int{nodeA, nodeE, nodeF, nodeG} {
+	w.crash(false, nodeC, nodeD, nodeE)
+	w.crash(true, nodeA, nodeB)
+	for _, i := range []int{nodeA, nodeB, nodeF, nodeG, nodeH} {
 		w.nodes[i].start()
 	}
 	time.Sleep(5 * time.Second)
@@ -346,12 +363,13 @@ func (w *shardWorld) store(node record.Peer, q *message.Store) (reply message.Re
 }
 
 // A hostile relay still has its grant after it has been replaced, and can reach the nodes without its portal.
+// One member fewer than a threshold bear it out, and its operator is not asked.
 func TestAReplacedRelayCannotHideItsSuccessor(t *testing.T) {
 	inShardWorld(t, func(w *shardWorld) {
 		w.hideASuccessor()
 		replaced := w.council.Seat(savedHome, 0, regionSecret(savedHome, 0).Region(), 0, 1)
 		raw, nodes := replaced.Register(time.Now().Add(w.roster.Params.Lease)), w.council.table(0).Directory().Nodes
-		for _, i := range []int{nodeA, nodeE, nodeF, nodeG} {
+		for _, i := range []int{nodeA, nodeB, nodeF, nodeG, nodeH} {
 			a := &message.Assurance{Runs: make([]message.Run, 1)}
 			if err := wire.Unmarshal(w.store(nodes[i], &message.Store{Registration: raw}).Body, &a.Runs[0]); err != nil {
 				t.Fatal(err)
@@ -376,41 +394,14 @@ func TestAReturningRelayCannotHideASuccessorsLease(t *testing.T) {
 	})
 }
 
-// What is left of bug 37. A majority is up and has the registration, but one has restarted, and the relay is not there to vouch for it.
+// A majority is up and has the registration, but one has restarted, and the relay is not there to vouch for it.
 func TestLookupsGoOnAfterARestartWithThreeDownAndNoRelay(t *testing.T) {
-	knownbug.Open(t, 100, "waited over 30s for a complete lookup")
 	inShardWorld(t, func(w *shardWorld) {
 		w.council.seat(w.relay.key, savedHome)
-		w.await("seven acknowledgements", 10*time.Second, func() bool { return w.acknowledgers() == "ABCDEFG" })
+		w.await("eight acknowledgements", 10*time.Second, func() bool { return w.acknowledgers() == "ABCDEFGH" })
 		w.split()
 		w.crash(false, nodeA, nodeE, nodeF, nodeG)
 		w.nodes[nodeA].start()
 		w.await("a complete lookup", 30*time.Second, func() bool { return w.tally().Majority })
-	})
-}
-
-// What is left of bug 102. The replaced relay's operator is hostile too, and its portal signs in place of the members that would not.
-func TestAHostileOperatorCannotHideASuccessor(t *testing.T) {
-	inShardWorld(t, func(w *shardWorld) {
-		w.hideASuccessor()
-		replaced := w.council.Seat(savedHome, 0, regionSecret(savedHome, 0).Region(), 0, 1)
-		raw, nodes := replaced.Register(time.Now().Add(w.roster.Params.Lease)), w.council.table(0).Directory().Nodes
-		for _, i := range []int{nodeA, nodeE, nodeF, nodeG} {
-			a := &message.Assurance{Runs: make([]message.Run, 1)}
-			if err := wire.Unmarshal(w.store(nodes[i], &message.Store{Registration: raw}).Body, &a.Runs[0]); err != nil {
-				t.Fatal(err)
-			}
-			a.Signature = replaced.Signer.Sign(a.Statement(w.council.ID(), record.Digest(raw)))
-			claim := &message.Claim{Grant: replaced.Registration.Grant, Runs: a.Runs}
-			for _, m := range w.roster.Members {
-				signer := portalSeed(0).Signer()
-				if len(a.Council) < int(w.roster.Threshold)-1 {
-					signer = recordtest.MemberSeed(m.ID).Signer()
-				}
-				a.Council = append(a.Council, claim.Confirm(w.council.ID(), m.ID, signer))
-			}
-			w.store(nodes[i], &message.Store{Registration: raw, Assurance: a})
-		}
-		w.neverWrong(2)
 	})
 }

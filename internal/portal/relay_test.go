@@ -121,7 +121,7 @@ func TestSavedMeansAMajorityAndWritingGoesOn(t *testing.T) {
 		w.council.seat(r.key, 7)
 		time.Sleep(8 * time.Second)
 		if _, writes := r.now(); len(writes) == 0 || slices.ContainsFunc(writes, func(w relay.Write) bool { return w.Saved }) {
-			w.Fatalf("with 4 of 7 replicas cut off: %d writes, and one counted as saved", len(writes))
+			w.Fatalf("with 4 of 8 replicas cut off: %d writes, and one counted as saved", len(writes))
 		}
 		w.isolate(w.nodes[0].ip)
 		w.await("a majority", 10*time.Second, func() bool { return last().Saved })

@@ -63,8 +63,6 @@ type relay struct {
 	reportAt   time.Time     // before which it is not reported again
 	rereport   time.Duration // the last wait between two reports
 	reports    *rate.Limiter // unlike the above, it outlasts an attachment
-	claims     *rate.Limiter
-	claimShare *rate.Limiter // see mayClaim
 
 	agreedAt time.Time           // when agreed last changed
 	pinged   <-chan struct{}     // see stillHere
@@ -94,7 +92,6 @@ func (p *portal) entry(key record.Key) *relay {
 	if r == nil {
 		r = &relay{key: key, since: time.Now(), heardOnUplink: time.Now(), lag: new(uplink.Lag), agreed: p.agreedOn(key)}
 		r.reports = rate.NewLimiter(rate.Every(eventEvery), eventBurst)
-		r.claims, r.claimShare = rate.NewLimiter(claimsPerSecond, claimsBurst), rate.NewLimiter(claimsPerSecond, claimShareBurst)
 		p.relays[key] = r
 	}
 	r.wanted = time.Now()

@@ -27,7 +27,7 @@ func TestSnapshotsHideNoWriteThatOthersKnow(t *testing.T) {
 				}
 				seat := func() {
 					w.council.seat(w.relay.key, savedHome)
-					w.await("seven acknowledgements", 10*time.Second, func() bool { return w.acknowledgers() == "ABCDEFG" })
+					w.await("eight acknowledgements", 10*time.Second, func() bool { return w.acknowledgers() == "ABCDEFGH" })
 				}
 				relays := 1
 				if test.withdraw {
@@ -80,7 +80,7 @@ func TestTheHoldLastsWhileTheNetworkIsDown(t *testing.T) {
 	inShardWorld(t, func(w *shardWorld) {
 		goBack := w.snapshot()
 		w.council.seat(w.relay.key, savedHome)
-		w.await("seven acknowledgements", 10*time.Second, func() bool { return w.acknowledgers() == "ABCDEFG" })
+		w.await("eight acknowledgements", 10*time.Second, func() bool { return w.acknowledgers() == "ABCDEFGH" })
 		w.stopCouncil()
 		goBack()
 		var nodes []netip.Addr
@@ -132,17 +132,17 @@ func losesPowerOnceSaved(t *testing.T, delay time.Duration) {
 	})
 }
 
-// Whoever the client reaches sees what it does in TestLookupsGoOnAfterARestartWithThreeDownAndNoRelay. Here an answer is wrong.
-func TestOneSnapshotAmongFourReplicasUndoesNoWithdrawal(t *testing.T) {
+// Of the five that saved a withdrawal, three are down and one has gone back, with no trace.
+func TestOneSnapshotInAMajorityUndoesNoWithdrawal(t *testing.T) {
 	inShardWorld(t, func(w *shardWorld) {
 		w.council.seat(w.relay.key, savedHome)
-		w.await("seven acknowledgements", 10*time.Second, func() bool { return w.acknowledgers() == "ABCDEFG" })
+		w.await("eight acknowledgements", 10*time.Second, func() bool { return w.acknowledgers() == "ABCDEFGH" })
 		file, snapshot := filepath.Join(w.configs[nodeA].Dir, "data", "replica"), filepath.Join(w.configs[nodeA].Dir, "snapshot")
 		if err := os.Link(file, snapshot); err != nil {
 			w.Fatal(err)
 		}
 		w.stopCouncil()
-		w.split(nodeA, nodeB, nodeC, nodeD)
+		w.split(nodeA, nodeB, nodeC, nodeD, nodeE)
 		w.relay.stop(nil)
 		w.await("a saved withdrawal", 10*time.Second, func() bool { return w.lastWrite().Saved && w.lastWrite().Withdrawal })
 		w.crash(false, nodeA, nodeB, nodeC, nodeD)
@@ -151,6 +151,68 @@ func TestOneSnapshotAmongFourReplicasUndoesNoWithdrawal(t *testing.T) {
 		}
 		w.split()
 		w.nodes[nodeA].start()
-		w.neverWrong(0)
+		if w.neverWrong(0); !w.tally().Majority {
+			w.Error("a majority is up, and lookups are refused")
+		}
+	})
+}
+
+// Limit 146. Every disk goes back with no trace, while the relay and the council are out of reach.
+func TestAWriteThatSnapshotsHideIsBackWithItsRelay(t *testing.T) {
+	inShardWorld(t, func(w *shardWorld) {
+		goBack := w.snapshot()
+		w.council.seat(w.relay.key, savedHome)
+		w.await("eight acknowledgements", 10*time.Second, func() bool { return w.acknowledgers() == "ABCDEFGH" })
+		w.stopCouncil()
+		w.split()
+		goBack()
+		for _, n := range w.nodes {
+			n.start()
+		}
+		time.Sleep(time.Minute)
+		w.setCut(nil)
+		w.await("the relay", 30*time.Second, func() bool { r := w.tally(); return r.Majority && len(r.Entries) == 1 })
+		w.neverWrong(1)
+	})
+}
+
+// Limit 146. Nobody is left who knows of the withdrawal.
+func TestSnapshotsUndoAWithdrawalOnlyUntilItsLeaseEnds(t *testing.T) {
+	inShardWorld(t, func(w *shardWorld) {
+		w.council.seat(w.relay.key, savedHome)
+		w.await("eight acknowledgements", 10*time.Second, func() bool { return w.acknowledgers() == "ABCDEFGH" })
+		goBack := w.snapshot()
+		w.stopCouncil()
+		w.relay.stop(nil)
+		goBack()
+		for _, n := range w.nodes {
+			n.start()
+		}
+		time.Sleep(w.roster.Params.Lease)
+		if r := w.tally(); !r.Majority || len(r.Candidates) > 0 {
+			w.Errorf("after a lease: %+v", r)
+		}
+	})
+}
+
+// Limit 100. For all that the others can tell, the five lost disks had saved a withdrawal.
+func TestLostDisksAndNoRelayStopLookupsForALeaseAtMost(t *testing.T) {
+	inShardWorld(t, func(w *shardWorld) {
+		w.council.seat(w.relay.key, savedHome)
+		w.await("eight acknowledgements", 10*time.Second, func() bool { return w.acknowledgers() == "ABCDEFGH" })
+		w.split()
+		w.crash(true, nodeA, nodeB, nodeC, nodeD, nodeE)
+		for _, n := range w.nodes[:nodeF] {
+			n.start()
+		}
+		p := w.roster.Params
+		end := time.Now().Add(p.Lease + 2*p.Slack() + time.Second)
+		time.Sleep(time.Minute)
+		if r := w.tally(); r.Majority || r.RetryAfter <= 0 || len(r.Candidates) != 1 {
+			w.Errorf("want a refusal with a hint, and a relay to dial: %+v", r)
+		}
+		if time.Sleep(time.Until(end)); !w.tally().Majority {
+			w.Error("lookups are still refused")
+		}
 	})
 }

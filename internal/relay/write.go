@@ -97,7 +97,7 @@ func (s *seat) write(ctx context.Context, u *uplink.Uplink) {
 			replicas = append(replicas, replica)
 		}
 	}
-	store := &message.Store{Registration: pending.entry.Bytes(), Assurance: s.assurance(ctx, u), Unconfirmed: unconfirmed}
+	store := &message.Store{Registration: pending.entry.Bytes(), Assurance: s.assurance(), Unconfirmed: unconfirmed}
 	w := &uplink.Write{
 		Registration: store.Registration, Repeat: pending.copied == u,
 		Batch: message.Batch{Epoch: s.grant.Epoch, Linger: writeLinger, Deadline: writeDeadline},
@@ -190,11 +190,10 @@ func (s *seat) mayShow(ctx context.Context, u *uplink.Uplink) bool {
 		var stored message.Stored
 		switch reply, err := key.Open(delivered.Reply(i)); {
 		case err != nil:
-		case reply.Status == message.Refused, reply.Decode(&stored) == nil && stored.Newer == nil:
+		case reply.Decode(&stored) == nil && stored.Newer == nil:
 			agreed++
 		case s.isRival(stored.Newer):
-			// A majority may include just one that saved the successor, and that one may lie.
-			needed = min(len(replicas)-s.shard.Majority()+2, len(replicas))
+			needed = s.shard.Ample() // so that one liar among those that saved the successor is not enough
 		}
 	}
 	return agreed >= needed
@@ -210,19 +209,14 @@ func (s *seat) isRival(raw []byte) bool {
 	return g.Epoch == s.grant.Epoch && g.Region == s.grant.Region && g.Seat != s.grant.Seat && !e.Withdrawn() && s.instance.clock.Now().Before(e.Expires())
 }
 
-// assurance returns the relay's word for the pending record, if some replicas are catching up and it can give that.
-func (s *seat) assurance(ctx context.Context, u *uplink.Uplink) *message.Assurance {
+// assurance returns the relay's word for the pending record, if some replicas are catching up.
+func (s *seat) assurance() *message.Assurance {
 	pending := s.pending
 	aboutToBeSaved := !pending.saved() && pending.took >= s.shard.Majority()
 	if len(pending.catchingUp) == 0 || aboutToBeSaved {
 		return nil
 	}
 	v := &message.Assurance{Runs: slices.Collect(maps.Values(pending.catchingUp))}
-	if !s.grant.Private() { // Only the council knows of the region's other relays.
-		if u.Call(ctx, uplink.Confirm, &message.Claim{Grant: s.grant, Runs: v.Runs}, &v.Council) != nil || len(v.Council) == 0 {
-			return nil
-		}
-	}
 	v.Signature = s.instance.Signer.Sign(v.Statement(s.network.ID(), pending.entry.Digest()))
 	return v
 }

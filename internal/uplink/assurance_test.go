@@ -10,10 +10,10 @@ import (
 	"example.com/hopscotch/internal/uplink"
 )
 
-func TestAnAssuranceByTheLargestCouncilFitsAWrite(t *testing.T) {
+func TestAnAssuranceFitsAWriteUnderTheLargestCouncil(t *testing.T) {
 	votes := make([]record.Vote, record.MaxMembers)
 	r := record.Registration{Endorsements: votes, Sealed: new(record.Sealed)}
-	store := &message.Store{Registration: wire.Marshal(&r), Assurance: &message.Assurance{Runs: make([]message.Run, record.Replicas), Council: votes}}
+	store := &message.Store{Registration: wire.Marshal(&r), Assurance: &message.Assurance{Runs: make([]message.Run, record.Replicas)}}
 	var w uplink.Write
 	w.Batch.Seal(record.Hash{}, store, []record.Peer{recordtest.NodeSeed(0).Peer("node:1")})
 	if err := wire.Unmarshal(wire.Marshal(&w), &w); err != nil {

@@ -15,7 +15,7 @@ import (
 const (
 	MaxHello  = 1 << 10  // bytes in a Hello, an Application or an Attach
 	MaxWrite  = 64 << 10 // bytes in a Write
-	maxStore  = 4 << 10  // bytes in its sealed Store, with an assurance by the largest council
+	maxStore  = 4 << 10  // bytes in its sealed Store, with the endorsements of the largest council and an assurance
 	MaxAnswer = 4 << 20  // bytes in anything that a portal sends
 
 	MaxEnrollers = 32

@@ -19,7 +19,7 @@ import (
 	"example.com/hopscotch/internal/varnia/standin"
 )
 
-// An overlay is a client before the shipped gateway and seven shipped nodes, with the shipped lease.
+// An overlay is a client before the shipped gateway and eight shipped nodes, with the shipped lease.
 type overlay struct {
 	*standin.Overlay
 	t      *testing.T
@@ -44,7 +44,7 @@ func (o *overlay) awaitLookup() {
 	o.Eventually("a complete lookup", func() bool { _, err := o.lookup(); return err == nil })
 }
 
-// save has all seven replicas acknowledge a registration, and returns when that expires.
+// save has all eight replicas acknowledge a registration, and returns when that expires.
 func (o *overlay) save(sequence uint64, lease time.Duration) time.Time {
 	r, _ := record.ParseRegistration(o.Register(0, sequence, time.Now().Add(lease)))
 	r.Sealed, _ = record.Contact{}.Seal(o.Network.ID(), r.Grant)
@@ -125,7 +125,7 @@ func distant(roundTrip time.Duration, answer rpc.Answerer) rpc.Answerer {
 // The gateway counts junk towards Batch.Want, and then waits only 250 ms. The client cannot open the junk,
 // so it asks the same server again in every round.
 func TestJunkFromOneReplicaDoesNotCutOffADistantOne(t *testing.T) {
-	for name, babbles := range map[string]bool{"control, the seventh is down": false, "the seventh sends junk": true} {
+	for name, babbles := range map[string]bool{"control, the eightth is down": false, "the eightth sends junk": true} {
 		t.Run(name, func(t *testing.T) {
 			o := newOverlay(t)
 			far := o.NodeConfig(o.Nodes[3])
@@ -144,7 +144,7 @@ func TestJunkFromOneReplicaDoesNotCutOffADistantOne(t *testing.T) {
 				}
 				tries++
 			}
-			t.Errorf("four honest replicas answer within 450 ms, but %d lookups in 30 s all failed: %v", tries, err)
+			t.Errorf("five honest replicas answer within 450 ms, but %d lookups in 30 s all failed: %v", tries, err)
 		})
 	}
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // nodeCount makes two shards.
-const nodeCount = 14
+const nodeCount = 16
 
 // population gives the addresses that each role needs, mostly by the names of their flags.
 // The relays leave enough in reserve for several kills and moves. The client comes last.

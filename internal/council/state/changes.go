@@ -116,11 +116,11 @@ func (s *State) Grants(portal record.Key, relays []record.Key, epoch uint32) (gr
 	return grants
 }
 
-// InService reports whether g's relay is alive at a portal and serves in the seat that g names,
+// InService reports whether g's relay is alive and serves in the seat that g names,
 // and whether no other relay has a seat in that home.
-func (s *State) InService(portal record.Key, g record.Grant) (serves, sole bool) {
+func (s *State) InService(g record.Grant) (serves, sole bool) {
 	r, known := s.seating.Relay(g.Relay)
-	if !known || r.Portal != portal || r.State == seating.Gone || !s.Grantable(g.Epoch) {
+	if !known || r.State == seating.Gone || !s.Grantable(g.Epoch) {
 		return false, false
 	}
 	for _, seat := range s.seating.Seats(g.Relay, uint64(g.Epoch)) {

@@ -110,9 +110,14 @@ func (s *State) directoryDuties(report *MemberReport, seed record.Seed) {
 	}
 }
 
-// layOut derives the table from the nodes and the beacon.
-func (d *directory) layOut() error {
-	table, err := placement.NewTable(d.Header.Epoch, d.Header.Beacon, d.Nodes, record.Params{Prefix4: d.Prefix4, Prefix6: d.Prefix6})
+// layOut derives the table from the nodes and the beacon. Once that has been drawn, its header never changes.
+func (d *directory) layOut() (err error) {
+	var table *placement.Table
+	if d.Drawn {
+		table, err = d.Table()
+	} else {
+		table, err = placement.NewTable(d.Header.Epoch, d.Header.Beacon, d.Nodes, record.Params{Prefix4: d.Prefix4, Prefix6: d.Prefix6})
+	}
 	if err != nil {
 		return err
 	}

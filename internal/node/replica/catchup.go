@@ -9,11 +9,12 @@ import (
 	"example.com/hopscotch/internal/proto/record"
 )
 
-// A node cannot tell whether its disk is up to date, so after every start it catches up before it
-// answers or acknowledges anything. It does so for a whole shard by fetching from the other
-// replicas, or for one region when that region's relay and the council give their word.
+// A node cannot tell whether its disk is up to date, so after every start it catches up before it answers or
+// acknowledges anything: it reads five disks of its shard that have lost nothing, of which its own may be one.
+// Five hold each saved write twice, so one liar or unnoticed snapshot among them hides nothing.
+// If there are no such five, a region waits for its relay (assurance.go), or until its leases have ended.
 
-// Hold is how long a store that has only restarted disks to go by waits before it answers. They may all be snapshots from
+// Hold is how long a store that has to count restarted disks waits before it answers. They may all be snapshots from
 // before a write. Meanwhile each relay sends its newest record again, and the council is asked for its copies.
 // It counts from when a majority of the shard are in touch, as P1's 30 s do: before that the network may have been down.
 const Hold = message.StoreEvery + 2*time.Second
@@ -22,51 +23,14 @@ const Hold = message.StoreEvery + 2*time.Second
 type catchUp struct {
 	met       int                    // how many peers it has been in touch with
 	holdFrom  time.Duration          // when they made a majority with it, or else when it was opened
-	enough    bool                   // it has synced with enough of the others
-	witnessed bool                   // enough of them had caught up themselves, so it need not Hold
-	ample     bool                   // and with one more, in case a witness lied
+	enough    bool                   // it has read a disk that has each saved write
+	ample     bool                   // and two such disks, in case one is old or lies
+	witnessed bool                   // and all of peers that had caught up, so it need not Hold
 	mark      Mark                   // covers all that was fetched, which must be written first
 	assured   map[record.Region]bool // at most one for each entry
+	claims    map[Slot]record.Grant  // of public relays that have given their word; at most one for each entry
 	asked     map[Slot]question      // at most maxSlots
 	awaitAll  time.Duration          // until when every region that is not assured is awaited, since asked had no room
-}
-
-// A question is a relay's request for advice that the store could not yet give. Until it has that, the relay shows its record to nobody.
-type question struct {
-	expires time.Time     // of that record
-	until   time.Duration // by when the relay will have asked again, and written
-}
-
-// askAgainWithin allows for the 2 s between a relay's tries, and for its two rounds.
-const askAgainWithin = 5 * time.Second
-
-// putOff notes a question. It has no signature, so all that it can bring about is a short refusal.
-func (c *catchUp) putOff(claim *record.Registration, ready bool, now Now) {
-	slot := slotOf(claim.Grant)
-	q, known := c.asked[slot]
-	if !known && len(c.asked) >= maxSlots {
-		if !ready { // or questions about the regions that it does not know would keep the others closed
-			c.awaitAll = now.Up + askAgainWithin
-		}
-		return
-	}
-	if claim.Expires.After(q.expires) {
-		q.expires = claim.Expires
-	}
-	q.until = now.Up + askAgainWithin
-	c.asked[slot] = q
-}
-
-// awaits reports whether a relay that was put off may be about to write a newer record than the store has for a region.
-func (s *store) awaits(region record.Region, now Now) bool {
-	for seat := range uint8(record.Seats) {
-		if q, ok := s.catchUp.asked[Slot{region, seat}]; ok && now.Up < q.until {
-			if held, ok := s.entries[Slot{region, seat}]; !ok || held.Expires().Before(q.expires) {
-				return true
-			}
-		}
-	}
-	return s.catchUp.awaitAll != 0 && now.Up < s.catchUp.awaitAll && !s.catchUp.assured[region]
 }
 
 // missedNothing reports whether nothing that was acknowledged before the store was opened can matter now.
@@ -89,7 +53,6 @@ func (r *Replica) ready(s *store, now Now) bool {
 }
 
 // held reports whether the store's Hold is over. The founders of a network have none.
-// It is asked only of a store that has heard all its peers.
 func (r *Replica) held(s *store, now Now) bool { return r.unused || now.Up-s.catchUp.holdFrom >= Hold }
 
 // holdLeft returns the seconds that are left of the store's Hold, if it is waiting for that.
@@ -150,57 +113,28 @@ func (r *Replica) knows(s *store, region record.Region, now Now) bool {
 	return r.ready(s, now) && len(held) > 0 && (heardAll || !held[0].Grant().Private())
 }
 
-// heard records a completed exchange with a peer, which may end the catching up.
-func (r *Replica) heard(s *store, from *peer, peerReady, peerSure, peerIntact bool) {
-	from.heard, from.caughtUp, from.sure = true, from.caughtUp || peerReady, from.sure || peerSure
-	from.intact = from.intact || peerSure || peerIntact
-	heard, caughtUp, sure, lost := 0, 0, 0, 0
-	if !r.intact.covers(s) {
-		lost++
+// weigh ends the catching up, if the peers that have been heard are enough.
+func (r *Replica) weigh(s *store) {
+	heard, caughtUp, intact := 0, 0, 0
+	if r.intact.covers(s) {
+		intact++
 	}
 	for _, p := range s.peers {
-		if !p.intact {
-			lost++
-		}
 		if p.heard {
 			heard++
 		}
 		if p.caughtUp {
 			caughtUp++
 		}
-		if p.sure {
-			sure++
+		if p.intact {
+			intact++
 		}
 	}
-	// A saved registration is missing from at most a minority of the shard, so one peer more than
-	// a minority must have it. Peers that are catching up may have lost it too, and are no
-	// witnesses. But once every peer has been heard, it is enough that no majority have lost their disks.
-	size := len(s.peers) + 1
-	majority := keyspace.Majority(size)
-	needed := size - majority + 1
-	all := heard == len(s.peers)
-	if !s.catchUp.enough && (caughtUp >= needed || all && lost < majority) {
-		s.catchUp.enough, s.catchUp.mark = true, r.disk.latest
-	}
-	s.catchUp.witnessed = caughtUp >= needed
-	s.catchUp.ample = sure > needed || all && (lost == 0 || lost+1 < majority)
-}
-
-// takeAssurance ends the catching up for e's region, if its relay has given its word for it since the
-// store was opened. Only the relay writes its seat, so the disk can have held nothing newer. But
-// a relay keeps its grant when it is replaced, so it takes the council to say that the other seats are empty.
-func (r *Replica) takeAssurance(s *store, e *record.Entry, v *message.Assurance, now Now) {
-	g := e.Grant()
-	if v == nil || !slices.Contains(v.Runs, s.run) || s.catchUp.assured[g.Region] {
-		return
-	}
-	contradicts := func(held *record.Entry) bool {
-		return held.Digest() != e.Digest() && (held.Grant().Seat == g.Seat || !held.Withdrawn() && now.Time.Before(held.Expires()))
-	}
-	if slices.ContainsFunc(s.region(g.Region), contradicts) || !g.Relay.Verify(v.Statement(r.network.ID(), e.Digest()), v.Signature) {
-		return
-	}
-	if claim := (message.Claim{Grant: g, Runs: v.Runs}); g.Private() || claim.ConfirmedBy(r.network, v.Council) {
-		s.catchUp.assured[g.Region] = true
+	// A saved write is missing from at most a minority of the shard.
+	c, minority := &s.catchUp, len(s.shard.Replicas())-s.shard.Majority()
+	c.ample, c.witnessed = intact >= s.shard.Ample(), caughtUp >= min(s.shard.Ample(), len(s.peers))
+	// With four disks lost and nobody left to hear, it may show what it has. Only "none" would be a guess.
+	if !c.enough && (c.ample || heard == len(s.peers) && intact > minority) {
+		c.enough, c.mark = true, r.disk.latest
 	}
 }

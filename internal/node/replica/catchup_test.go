@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -65,34 +66,23 @@ func TestOnlyItsRelaysFreshWordOpensARegion(t *testing.T) {
 func TestAPublicRelaysWordNeedsTheCouncils(t *testing.T) {
 	r := newShard(t)
 	reg, _ := record.ParseRegistration(r.register(0, 1))
-	private := reg.Grant
 	reg.Grant.Term = 1
 	reg.Endorsements = []record.Vote{reg.Grant.Endorse(r.Network.ID(), 1, standin.Seed("council", 0).Signer())}
 	raw := reg.Sign(r.Network.ID(), standin.Seed("relay", 0).Signer())
 	r.restart(0)
 	run := r.runOf(0, raw)
-	confirm := func(g record.Grant, run message.Run, role string) message.Confirmation {
-		return message.Confirmation{(&message.Claim{Grant: g, Runs: []message.Run{run}}).Confirm(r.Network.ID(), 1, standin.Seed(role, 0).Signer())}
+	r.assure(0, message.Run{}, raw, 0)
+	r.assure(0, run, raw, 1)
+	if len(r.replicas[0].Claims()) > 0 {
+		t.Fatal("it asks the council without the relay's fresh word")
 	}
-	opens := func(v message.Confirmation) bool {
-		a := r.Assure(0, raw, run)
-		a.Council = v
-		r.replicas[0].Store(&message.Store{Registration: raw, Assurance: a}, r.now)
-		_, answered := r.lookup(0, 0)
-		return answered
+	r.assure(0, run, raw, 0)
+	claims := r.replicas[0].Claims()
+	if _, answered := r.lookup(0, 0); answered || len(claims) != 1 || !slices.Equal(claims[0].Grants, []record.Grant{reg.Grant}) {
+		t.Fatalf("on the relay's word alone, answered is %v, and it asks %+v", answered, claims)
 	}
-	for why, v := range map[string]message.Confirmation{
-		"its portal's word":          confirm(reg.Grant, run, "portal"),
-		"no other word":              nil,
-		"a stranger's word":          confirm(reg.Grant, run, "relay"),
-		"the word for another run":   confirm(reg.Grant, message.Run{}, "council"),
-		"the word for another grant": confirm(private, run, "council"),
-	} {
-		if opens(v) {
-			t.Fatalf("it answered on %s", why)
-		}
-	}
-	if !opens(confirm(reg.Grant, run, "council")) {
+	r.replicas[0].Confirm(reg.Grant)
+	if _, answered := r.lookup(0, 0); !answered || len(r.replicas[0].Claims()) > 0 {
 		t.Error("it did not take the council's word")
 	}
 }
@@ -100,14 +90,14 @@ func TestAPublicRelaysWordNeedsTheCouncils(t *testing.T) {
 // With its clock put back to before the epoch, an empty replica believes that it has missed nothing.
 func TestAReplicaWithASlowClockIsNoWitness(t *testing.T) {
 	r := newShard(t)
-	for i := range 4 {
+	for i := range 4 { // The fifth acknowledged too, and acts as if it had not.
 		r.store(i, r.register(0, 1))
 	}
 	r.restart(0)
 	r.restart(1)
 	due, _ := r.replicas[0].Due(r.now)
 	for _, x := range due {
-		for _, i := range []int{1, 4, 5, 6} {
+		for _, i := range []int{1, 4, 5, 6, 7} {
 			now := r.now
 			if i == 1 {
 				now.Time = r.params.Start(0)
@@ -128,39 +118,38 @@ func TestAPeerIsAskedAgainUntilItHasCaughtUp(t *testing.T) {
 	r.store(4, r.register(0, 1))
 	r.restart(0)
 	r.restart(1)
-	r.exchange(0, 1, 2, 3, 4)
-	r.exchange(1, 2, 3, 4, 5)
-	r.wait(2 * time.Second)
-	r.exchange(0, 1, 2, 3, 4)
-	if _, answered := r.lookup(0, 0); !answered {
-		t.Error("four of its peers have caught up, and it has not")
-	}
-	r.wait(5 * time.Second)
-	r.exchange(1, 2, 3, 4, 5, 6)
 	r.exchange(0, 1, 2, 3, 4, 5)
-	if _, answered := r.lookup(0, 1); !answered {
-		t.Error("five of its peers are sure, and it refuses a vacant home")
+	if _, answered := r.lookup(0, 0); answered {
+		t.Error("it counted a peer that had lost its disk")
+	}
+	r.exchange(1, 2, 3, 4, 5, 6)
+	r.wait(2 * time.Second)
+	r.exchange(0, 1, 2, 3, 4, 5)
+	for home := range 2 {
+		if _, answered := r.lookup(0, home); !answered {
+			t.Errorf("five of its peers have caught up, and it refuses home %d", home)
+		}
 	}
 }
 
-// No copy is left, so the four that had it must wait for its relay, or for its lease to end.
+// No copy is left, so the five that had it must wait for its relay, or for its lease to end.
 func TestAWriteOutlivesEveryDiskThatHadIt(t *testing.T) {
 	r := newShard(t)
-	for i := range 4 {
+	for i := range majority {
 		r.store(i, r.register(0, 1))
 	}
-	for i := range 4 {
+	for i := range majority {
 		r.restart(i)
 	}
 	none := 0
-	for i := range 7 {
-		r.exchange(i, 0, 1, 2, 3, 4, 5, 6)
+	for i := range record.Replicas {
+		r.exchange(i, everyone...)
 		if records, answered := r.lookup(i, 0); answered && len(records) == 0 {
 			none++
 		}
 	}
-	if none > 4 {
-		t.Errorf("%d of 7 replicas answer that there is no such registration", none)
+	if none >= majority {
+		t.Errorf("%d of 8 replicas answer that there is no such registration", none)
 	}
 }
 
@@ -168,8 +157,8 @@ func TestAWriteOutlivesEveryDiskThatHadIt(t *testing.T) {
 func (r *shard) silent(t *testing.T, replicas ...int) {
 	t.Helper()
 	for range 3 {
-		for i := range 7 {
-			r.exchange(i, 0, 1, 2, 3, 4, 5, 6)
+		for i := range record.Replicas {
+			r.exchange(i, everyone...)
 		}
 		r.wait(5 * time.Second)
 	}
@@ -182,7 +171,7 @@ func (r *shard) silent(t *testing.T, replicas ...int) {
 
 func TestALostDiskIsMadeGoodOnlyByCatchingUp(t *testing.T) {
 	r := newShard(t)
-	for i := range 4 {
+	for i := range majority {
 		r.store(i, r.register(0, 1))
 		r.restart(i)
 		r.reboot(i) // Its new file is whole, but lacks what the old one had.
@@ -190,50 +179,50 @@ func TestALostDiskIsMadeGoodOnlyByCatchingUp(t *testing.T) {
 	r.silent(t, 0, 1, 2, 3)
 
 	r.wait(r.params.Lease + 3*r.params.Slack())
-	for i := range 7 {
+	for i := range record.Replicas {
 		r.reboot(i)
 	}
-	r.exchange(0, 0, 1, 2, 3, 4, 5, 6)
+	r.exchange(0, everyone...)
 	if _, answered := r.lookup(0, 0); !answered {
 		t.Error("a lease has passed, and the disks still count as lost")
 	}
 }
 
 // B acknowledged too, and acts as if it had not.
-func TestThreeLostDisksAndALiarMakeNoFifthToSayNone(t *testing.T) {
+func TestFourLostDisksAndALiarMakeNoFifthToSayNone(t *testing.T) {
 	r := newShard(t)
-	for _, i := range []int{0, 2, 3} {
+	for _, i := range []int{0, 2, 3, 4} {
 		r.store(i, r.register(0, 1))
 		r.restart(i)
 	}
-	r.silent(t, 0, 2, 3)
+	r.silent(t, 0, 2, 3, 4)
 }
 
 // The shard was off for so long that its disks have no store for the present epoch.
 func TestAKeptDiskLacksNothingOfALaterEpoch(t *testing.T) {
 	r := newShard(t)
-	for i := range 7 {
+	for i := range record.Replicas {
 		r.replicas[i] = replica.New(r.Network, r.Nodes[i].Key, record.VerifyRegistration)
 		r.replicas[i].Mend(replica.Now{Time: r.params.Start(0)})
 		r.reboot(i)
 	}
-	r.exchange(0, 0, 1, 2, 3, 4, 5, 6)
+	r.exchange(0, everyone...)
 	if _, answered := r.lookup(0, 0); !answered {
 		t.Error("it waits")
 	}
 }
 
-// A to D save a write. B withholds it, C and D are cut off, and the others lose their disks.
+// A to E save a write. B withholds it, some lose their disks, and the other holders are cut off.
 func TestALyingWitnessCannotMakeFiveSayNone(t *testing.T) {
-	for _, lost := range [][]int{{0}, {0, 2}} {
+	for _, lost := range [][]int{{0}, {0, 2}, {0, 2, 3}} {
 		r := newShard(t)
-		for _, i := range []int{0, 2, 3} { // B, which is 1, acts as if it had never had it.
+		for _, i := range []int{0, 2, 3, 4} { // B, which is 1, acts as if it had never had it.
 			r.store(i, r.register(0, 1))
 		}
 		for _, i := range lost {
 			r.restart(i)
 		}
-		reachable := append([]int{1, 4, 5, 6}, lost...)
+		reachable := append([]int{1, 5, 6, 7}, lost...)
 		for range 5 {
 			for _, i := range lost {
 				r.exchange(i, reachable...)
@@ -246,7 +235,7 @@ func TestALyingWitnessCannotMakeFiveSayNone(t *testing.T) {
 			}
 		}
 		r.wait(5 * time.Second)
-		r.exchange(0, 1, 2, 3, 4, 5, 6)
+		r.exchange(0, everyone...)
 		if _, answered := r.lookup(0, 1); !answered {
 			t.Error("it has heard every peer, and still refuses a vacant home")
 		}

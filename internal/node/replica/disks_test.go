@@ -14,7 +14,7 @@ import (
 func (r *shard) meet() {
 	for range 3 {
 		for i := range r.replicas {
-			r.exchange(i, 0, 1, 2, 3, 4, 5, 6)
+			r.exchange(i, everyone...)
 		}
 		r.wait(5 * time.Second)
 	}
@@ -46,14 +46,14 @@ func TestAShardOfEvenSizeDoesNotWaitNeedlessly(t *testing.T) {
 // Within one lease, every disk is lost in turn and catches up. Then the power fails.
 func TestDisksThatHaveCaughtUpCountAsKept(t *testing.T) {
 	r := newShard(t)
-	for i := range 7 {
+	for i := range record.Replicas {
 		r.store(i, r.register(0, 1))
 	}
-	for i := range 7 {
+	for i := range record.Replicas {
 		r.restart(i)
 		r.meet()
 	}
-	for i := range 7 {
+	for i := range record.Replicas {
 		r.reboot(i)
 	}
 	r.meet()
@@ -64,18 +64,18 @@ func TestDisksThatHaveCaughtUpCountAsKept(t *testing.T) {
 	}
 }
 
-// B acknowledged too, and acts as if it had not. Having heard it must not make the three lost disks good.
+// B acknowledged too, and acts as if it had not. Having heard it must not make the four lost disks good.
 func TestALiarMakesNoLostDiskGood(t *testing.T) {
 	r := newShard(t)
-	for _, i := range []int{0, 2, 3} {
+	for _, i := range []int{0, 2, 3, 4} {
 		r.store(i, r.register(0, 1))
 		r.restart(i)
 	}
 	r.meet()
-	for i := range 7 {
+	for i := range record.Replicas {
 		r.reboot(i)
 	}
-	r.silent(t, 0, 1, 2, 3, 4, 5, 6)
+	r.silent(t, everyone...)
 }
 
 func TestDisksAloneAreBelievedOnlyAfterTheHold(t *testing.T) {
@@ -116,7 +116,7 @@ func TestAReplicaSaysWhatIsLeftOfItsHold(t *testing.T) {
 func TestAReplicaWithWitnessesHasNoHold(t *testing.T) {
 	r := newShard(t)
 	r.restartAt(0, r.now)
-	r.exchange(0, 1, 2, 3, 4, 5, 6)
+	r.exchange(0, everyone...)
 	if _, answered := r.lookup(0, 0); !answered {
 		t.Error("it waits")
 	}
@@ -125,7 +125,7 @@ func TestAReplicaWithWitnessesHasNoHold(t *testing.T) {
 // The disks are snapshots from before two relays registered. With the council down, those must ask before they write.
 func TestAnAskingRelayIsFoundWhenTheHoldEnds(t *testing.T) {
 	r := newShard(t)
-	for i := range 7 {
+	for i := range record.Replicas {
 		r.store(i, r.register(2, 1))
 		r.replicas[i].Mend(r.now)
 		disk := r.replicas[i].Unsaved()
@@ -207,12 +207,12 @@ func TestASnapshotWithNoShardIsHeld(t *testing.T) {
 	}
 }
 
-// Four acknowledge. Two lose their disks, and the other two are out of reach for 3 s.
+// Five acknowledge. Two lose their disks, and the other three are out of reach for 3 s.
 func TestTwoLostDisksMakeNoMajoritySayNone(t *testing.T) {
-	for name, reachable := range map[string][]int{"control": {0, 1, 2, 3, 4, 5, 6}, "holders cut off": {0, 1, 4, 5, 6}} {
+	for name, reachable := range map[string][]int{"control": everyone, "holders cut off": {0, 1, 5, 6, 7}} {
 		r := newShard(t)
 		raw := r.register(0, 1)
-		for i := range 4 {
+		for i := range majority {
 			if reply, _ := r.store(i, raw); reply.Status != message.OK {
 				t.Fatal(reply)
 			}
@@ -223,13 +223,13 @@ func TestTwoLostDisksMakeNoMajoritySayNone(t *testing.T) {
 		r.exchange(1, reachable...)
 		r.wait(3 * time.Second)
 		none := 0
-		for _, i := range []int{0, 1, 4, 5, 6} {
+		for _, i := range []int{0, 1, 5, 6, 7} {
 			if records, answered := r.lookup(i, 0); answered && len(records) == 0 {
 				none++
 			}
 		}
-		if none >= 4 {
-			t.Errorf("%s: %d of 7 replicas answer that there is no such registration", name, none)
+		if none >= majority {
+			t.Errorf("%s: %d of 8 replicas answer that there is no such registration", name, none)
 		}
 	}
 }
@@ -238,19 +238,19 @@ func TestTwoLostDisksMakeNoMajoritySayNone(t *testing.T) {
 func TestAMajorityThatIsUpAnswersPromptly(t *testing.T) {
 	r := newShard(t)
 	raw := r.register(0, 1)
-	for i := range 7 {
+	for i := range record.Replicas {
 		r.store(i, raw)
 	}
 	r.restart(0)
 	waited := time.Duration(0)
 	for ; waited < time.Hour; waited += time.Second {
-		r.exchange(0, 1, 2, 3)
+		r.exchange(0, 1, 2, 3, 4)
 		if waited == 20*time.Second {
 			r.assure(0, r.runOf(0, raw), raw, 0)
 		}
 		if records, answered := r.lookup(0, 0); answered {
 			if len(records) != 1 || waited < 20*time.Second {
-				t.Errorf("it answered with %d records after %v, and three peers cannot show that it has them all", len(records), waited)
+				t.Errorf("it answered with %d records after %v, and four peers cannot show that it has them all", len(records), waited)
 			}
 			break
 		}

@@ -121,7 +121,9 @@ func (r *Replica) Continue(x *Exchange, reply message.Reply, err error, now Now)
 	x.store.meet(p, now)
 	// A peer may be ready only because of what its clock says.
 	witness := got.Ready && reply.Time.Sub(now.Time).Abs() <= r.network.Params().Slack()
-	if r.heard(x.store, p, witness, witness && !got.Unsure, !got.Lost); !p.sure {
+	p.heard, p.caughtUp, p.sure = true, p.caughtUp || witness, p.sure || witness && !got.Unsure
+	p.intact = p.intact || p.sure || !got.Lost
+	if r.weigh(x.store); !p.sure {
 		p.retryAt = now.Up + askAgain
 	}
 	return false

@@ -1,11 +1,11 @@
-// Package replica is the logic of a node. A node is one of the seven replicas of one or
+// Package replica is the logic of a node. A node is one of the eight replicas of one or
 // more shards, each a range of regions. This package holds their registrations, decides
 // when the node may acknowledge a write or answer a lookup, and syncs with the other
 // replicas, to repair missed writes and to catch up after a restart. It has no network,
 // disk or clock, so the same code runs in a node and in the seeded simulation.
 //
 // It trusts the council's and the relays' signatures. Its own disk may be old or
-// empty, and is never its only witness among seven. Another replica can withhold records, but cannot forge them.
+// empty, and is its only witness only in a shard of one. Another replica can withhold records, but cannot forge them.
 package replica
 
 import (
@@ -182,21 +182,6 @@ func (r *Replica) Store(q *message.Store, now Now) (reply message.Reply, mark Ma
 		stored.Newer = held.Bytes()
 	}
 	return message.Answer(&stored), held.mark
-}
-
-// advise tells a relay whether it has been replaced. S may be nil. It never refuses, since that is how an older replica says no.
-func (r *Replica) advise(s *store, claim *record.Registration, now Now) message.Reply {
-	if s == nil {
-		return message.Later(retryHint, "the region is not in this node's shards")
-	}
-	if other := s.replacedBy(claim, now); other != nil {
-		return message.Answer(&message.Stored{Newer: other.Bytes()})
-	}
-	if !r.knows(s, claim.Grant.Region, now) {
-		s.catchUp.putOff(claim, r.ready(s, now), now)
-		return catchingUp(&s.run)
-	}
-	return message.Answer(new(message.Stored))
 }
 
 // admit checks a registration from its relay, and keeps it if it is the newest.

@@ -15,7 +15,12 @@ import (
 	"example.com/hopscotch/internal/varnia/standin"
 )
 
-// A shard is seven replicas in epoch 1, with a disk that saves at once.
+// majority is that of a full shard, whose replicas are everyone.
+const majority = 5
+
+var everyone = []int{0, 1, 2, 3, 4, 5, 6, 7}
+
+// A shard is eight replicas in epoch 1, with a disk that saves at once.
 type shard struct {
 	*standin.Council
 	params   record.Params
@@ -175,14 +180,15 @@ func TestCatchingUp(t *testing.T) {
 		wait                     time.Duration
 		ready                    bool
 	}{
-		"three others are too few":  {reachable: []int{1, 2, 3}, wait: 9 * time.Minute},
-		"four are enough":           {reachable: []int{1, 2, 3, 4}, ready: true},
-		"unless one has restarted":  {alsoRestarted: []int{2}, reachable: []int{1, 2, 3, 4}},
-		"however long ago":          {alsoRestarted: []int{2}, reachable: []int{1, 2, 3, 4}, wait: 9 * time.Minute},
-		"and no fifth is heard":     {alsoRestarted: []int{2}, reachable: []int{1, 2, 3, 4, 5}, ready: true},
-		"or all have been heard":    {alsoRestarted: []int{2, 3}, rebooted: []int{1, 4, 5, 6}, reachable: []int{1, 2, 3, 4, 5, 6}, ready: true},
-		"and four kept their disks": {alsoRestarted: []int{2, 3, 4}, rebooted: []int{1, 5, 6}, reachable: []int{1, 2, 3, 4, 5, 6}},
-		"a kept disk is no witness": {rebooted: []int{1, 2, 3, 4, 5, 6}, reachable: []int{1, 2, 3, 4, 5}},
+		"four others are too few":     {reachable: []int{1, 2, 3, 4}, wait: 9 * time.Minute},
+		"five are enough":             {reachable: []int{1, 2, 3, 4, 5}, ready: true},
+		"unless one lost its disk":    {alsoRestarted: []int{2}, reachable: []int{1, 2, 3, 4, 5}},
+		"however long ago":            {alsoRestarted: []int{2}, reachable: []int{1, 2, 3, 4, 5}, wait: 9 * time.Minute},
+		"and no sixth is heard":       {alsoRestarted: []int{2}, reachable: []int{1, 2, 3, 4, 5, 6}, ready: true},
+		"or all have been heard":      {alsoRestarted: []int{2, 3, 4}, rebooted: []int{1, 5, 6, 7}, reachable: everyone, ready: true},
+		"and four kept their disks":   {alsoRestarted: []int{2, 3, 4, 5}, rebooted: []int{1, 6, 7}, reachable: everyone},
+		"four kept disks are too few": {rebooted: everyone[1:], reachable: []int{1, 2, 3, 4}, wait: 9 * time.Minute},
+		"five kept disks are enough":  {rebooted: everyone[1:], reachable: []int{1, 2, 3, 4, 5}, ready: true},
 	} {
 		r := newShard(t)
 		for home := range homes {
@@ -220,7 +226,7 @@ func TestALevelShardFallsSilent(t *testing.T) {
 		for range time.Second / replica.Tick {
 			r.wait(replica.Tick)
 			for i := range r.replicas {
-				if r.exchange(i, 0, 1, 2, 3, 4, 5, 6) > 0 && second >= 10 {
+				if r.exchange(i, everyone...) > 0 && second >= 10 {
 					t.Fatalf("an exchange %d s after the last write", second)
 				}
 			}

@@ -42,6 +42,7 @@ func newStore(shard *keyspace.Shard, self int, now Now) *store {
 	s := &store{shard: shard, opened: now.Up, entries: make(map[Slot]entry)}
 	s.catchUp.holdFrom = now.Up
 	s.catchUp.assured = make(map[record.Region]bool)
+	s.catchUp.claims = make(map[Slot]record.Grant)
 	s.catchUp.asked = make(map[Slot]question)
 	seed := record.NewSeed()
 	s.run = message.Run(seed[:])
@@ -75,26 +76,6 @@ func (s *store) region(region record.Region) (held []*record.Entry) {
 		}
 	}
 	return held
-}
-
-// replacedBy returns the relay that has taken over reg's region, if reg would give its own a new lease: that one's lease
-// is live and ends after this one's last. Terms only break a tie, since an earlier relay can be put back in service.
-func (s *store) replacedBy(reg *record.Registration, now Now) *record.Entry {
-	own, held := s.entries[slotOf(reg.Grant)]
-	held = held && !own.Withdrawn()
-	if reg.Sealed == nil || held && !reg.Expires.After(own.Expires()) {
-		return nil
-	}
-	for _, other := range s.region(reg.Grant.Region) {
-		tookOver := other.Grant().Term > reg.Grant.Term
-		if held && !other.Expires().Equal(own.Expires()) {
-			tookOver = other.Expires().After(own.Expires())
-		}
-		if tookOver && other.Grant().Seat != reg.Grant.Seat && !other.Withdrawn() && now.Time.Before(other.Expires()) {
-			return other
-		}
-	}
-	return nil
 }
 
 func (s *store) lacks(summary Summary) bool {

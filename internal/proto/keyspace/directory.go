@@ -117,5 +117,12 @@ func (s *Shard) Index() uint32           { return s.proof.Index }
 func (s *Shard) Replicas() []record.Peer { return s.proof.Replicas }
 func (s *Shard) Majority() int           { return Majority(len(s.proof.Replicas)) }
 
+// Ample is how many replicas it takes to include two of any majority, and so one that has what was saved even if
+// another lies or has gone back in time. In a full shard that is a majority. In one of odd size it is one more.
+func (s *Shard) Ample() int {
+	size := len(s.proof.Replicas)
+	return min(size-Majority(size)+2, size)
+}
+
 // Covers reports whether the shard's replicas store the region.
 func (s *Shard) Covers(region record.Region) bool { return s.epoch.ShardOf(region) == s.proof.Index }

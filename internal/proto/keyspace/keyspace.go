@@ -1,6 +1,6 @@
 // Package keyspace says on which nodes a home's registrations are kept. In each epoch, the
 // home's secret and the council's random beacon give its region, which is a hash. The range of
-// regions is cut into equal shards, and the epoch's directory lists seven nodes as each shard's
+// regions is cut into equal shards, and the epoch's directory lists eight nodes as each shard's
 // replicas. The council signs only the root of a Merkle tree over the shards, so a client
 // can fetch and verify its own shard alone.
 //

@@ -19,7 +19,7 @@ func TestAnEpochThatHasNotBegunDoesNotSayNone(t *testing.T) {
 	shard, _ := epoch.Shard(proof)
 
 	present := params.Start(1).Add(-params.Slack() / 2)
-	tally := lookup.New(council.Network, shard, regionSecret, []int{0, 1, 2, 3, 4, 5, 6})
+	tally := lookup.New(council.Network, shard, regionSecret, []int{0, 1, 2, 3, 4, 5, 6, 7})
 	for i := range record.Replicas {
 		reply := message.Answer(&message.Found{})
 		reply.Time = present
@@ -43,7 +43,7 @@ func TestAnEpochThatHasNotBegunHidesNoSecondRelay(t *testing.T) {
 		epoch, _ := table.Header().Verify(council.Network)
 		proof, _ := table.Proof(0)
 		shard, _ := epoch.Shard(proof)
-		tally := lookup.New(council.Network, shard, regionSecret, []int{0, 1, 2, 3, 4, 5, 6})
+		tally := lookup.New(council.Network, shard, regionSecret, []int{0, 1, 2, 3, 4, 5, 6, 7})
 		for i := range record.Replicas {
 			reply := message.Answer(&message.Found{Records: records})
 			reply.Time = present
@@ -60,18 +60,18 @@ func TestAnEpochThatHasNotBegunHidesNoSecondRelay(t *testing.T) {
 	}
 }
 
-// The client's span is an hour behind (a paused machine, or one portal's word). Six honest
+// The client's span is an hour behind (a paused machine, or one portal's word). Seven honest
 // replicas say so. One hostile replica replays a registration that expired 55 minutes ago.
 func TestAContradictedSpanReturnsNoExpiredEntry(t *testing.T) {
-	table := council.Table(1, 7)
+	table := council.Table(1, record.Replicas)
 	epoch, _ := table.Header().Verify(council.Network)
 	proof, _ := table.Proof(0)
 	shard, _ := epoch.Shard(proof)
 	expired := council.Seat(1, 1, regionSecret.Region(), 0, 1).Register(now.Add(-55 * time.Minute))
 	for _, behind := range []time.Duration{0, time.Hour} {
-		tally := lookup.New(council.Network, shard, regionSecret, []int{0, 1, 2, 3, 4, 5, 6})
+		tally := lookup.New(council.Network, shard, regionSecret, []int{0, 1, 2, 3, 4, 5, 6, 7})
 		tally.Add(0, holding(-behind, expired)(), now, now)
-		for i := 1; i < 7; i++ {
+		for i := 1; i < record.Replicas; i++ {
 			tally.Add(i, holding(0)(), now, now)
 		}
 		if r := tally.Result(now, timebound.Exactly(now.Add(-behind))); len(r.Entries) > 0 {

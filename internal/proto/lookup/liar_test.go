@@ -1,36 +1,70 @@
 package lookup_test
 
 import (
+	"math/bits"
+	"slices"
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/record"
 )
 
-// Four saved a withdrawal. One of them lies, and the other three are cut off. The client hears just what it
-// would if three replicas were down and the relay had not withdrawn, when it must find the relay.
-func TestOneLyingReplicaHidesNoWithdrawal(t *testing.T) {
-	knownbug.Open(t, 86, "whose withdrawal was saved")
-	table := council.Table(1, record.Replicas)
+// everyMajority saves each kind of write at a bare majority of a shard, of which the first may go on showing what it had before.
+// It then looks up through every set of replicas that has at least so many, and counts the lookups that go amiss.
+func everyMajority(t *testing.T, size, reached int) (wrong, refused int) {
+	table := council.Table(1, size)
 	epoch, _ := table.Header().Verify(council.Network)
 	proof, _ := table.Proof(0)
 	shard, _ := epoch.Shard(proof)
-	old := holding(0, council.Seat(1, 1, regionSecret.Region(), 0, 1).Register(now.Add(time.Minute)))
-	if result, _ := run(t, shard, []replica{old, nil, nil, nil, old, old, old}, 0); result.Majority && len(result.Entries) > 0 {
-		t.Error("a complete lookup returned a relay whose withdrawal was saved")
+	relay := council.Seat(1, 1, regionSecret.Region(), 0, 1)
+	live, withdrawal := relay.Register(now.Add(time.Minute)), relay.Withdraw(params.End(1))
+	successor := council.Seat(1, 1, regionSecret.Region(), 1, 2).Register(now.Add(time.Minute))
+	for _, write := range []struct {
+		before, after replica
+		relays        int
+	}{
+		{holding(0), holding(0), 0},
+		{holding(0), holding(0, live), 1},
+		{holding(0, live), holding(0, withdrawal), 0},
+		{holding(0, live), holding(0, live, successor), 2},
+	} {
+		for _, first := range []replica{write.after, write.before} {
+			for set := range uint(1) << size {
+				if bits.OnesCount(set) < reached {
+					continue
+				}
+				replicas := slices.Repeat([]replica{write.before}, size)
+				copy(replicas, slices.Repeat([]replica{write.after}, shard.Majority()))
+				replicas[0] = first
+				for i := range replicas {
+					if set>>i&1 == 0 {
+						replicas[i] = nil
+					}
+				}
+				if result, _ := run(t, shard, replicas, int(set)); !result.Majority {
+					refused++
+				} else if len(result.Entries) != write.relays {
+					wrong++
+				}
+			}
+		}
+	}
+	return wrong, refused
+}
+
+// That covers a vacant home with three replicas down, and a withdrawal or a successor that a liar hides beyond a partition.
+func TestAnyMajorityAnswersRightlyThoughOneLies(t *testing.T) {
+	for _, size := range []int{record.Replicas, 6, 4, 2} {
+		if wrong, refused := everyMajority(t, size, size/2+1); wrong+refused > 0 {
+			t.Errorf("of %d: %d lookups were wrong, and %d refused", size, wrong, refused)
+		}
 	}
 }
 
-// The client hears just what it would if one of the four were hiding a registration that the other three have.
-func TestAVacantHomeIsAnsweredWithThreeReplicasDown(t *testing.T) {
-	knownbug.Open(t, 101, "a majority answered, and the lookup was refused")
-	table := council.Table(1, record.Replicas)
-	epoch, _ := table.Header().Verify(council.Network)
-	proof, _ := table.Proof(0)
-	shard, _ := epoch.Shard(proof)
-	none := holding(0)
-	if result, _ := run(t, shard, []replica{none, nil, nil, nil, none, none, none}, 0); !result.Majority {
-		t.Error("a majority answered, and the lookup was refused")
+func TestAShardOfOddSizeNeedsOneMoreAgainstALiar(t *testing.T) {
+	for _, size := range []int{7, 5, 3} {
+		if wrong, refused := everyMajority(t, size, size/2+2); wrong+refused > 0 {
+			t.Errorf("of %d: %d lookups were wrong, and %d refused", size, wrong, refused)
+		}
 	}
 }

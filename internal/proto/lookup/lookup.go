@@ -3,9 +3,9 @@
 // network, disk or clock: times are passed in.
 //
 // It trusts no single replica. Each registration is verified by its signatures, and it
-// takes a majority to show that there are no others, or to set a retry hint, and one more
-// to show that there are none at all. The caller supplies the time. A majority of replicas
-// can put a lease in doubt, but not prolong it.
+// takes a majority to show that there are no others, or to set a retry hint. In a small network's
+// shard of odd size it takes one more to show that there are none at all. The caller supplies
+// the time. A majority of replicas can put a lease in doubt, but not prolong it.
 package lookup
 
 import (
@@ -60,17 +60,10 @@ func New(n *record.Network, shard *keyspace.Shard, regionSecret keyspace.RegionS
 	}
 }
 
-// ample is how many replicas it takes to include two of any majority, and so one
-// that has what was saved even if another lies.
-func (t *Tally) ample() int {
-	size, majority := len(t.replicas), t.shard.Majority()
-	return min(size-majority+2, size)
-}
-
 // Next returns which of the shard's replicas to ask next, and how many answers are worth
 // waiting for: at first a majority and one more, and then all who have not replied.
 func (t *Tally) Next() (replicas []int, want int) {
-	want = t.ample()
+	want = t.shard.Ample()
 	for _, i := range t.order {
 		if t.replicas[i].counts {
 			want--
@@ -183,8 +176,8 @@ func (t *Tally) Result(now time.Time, span timebound.Span) Result {
 	if current && !span.Past(params.Start(epoch)) {
 		judged, result.Early = false, params.Start(epoch).Sub(span.Earliest)
 	}
-	result.Majority = judged && counted >= majority && (len(result.Entries) > 0 || counted >= t.ample())
-	tooFew := counted < majority || len(result.Candidates) == 0 && counted < t.ample()
+	result.Majority = judged && counted >= majority && (len(result.Entries) > 0 || counted >= t.shard.Ample())
+	tooFew := counted < majority || len(result.Candidates) == 0 && counted < t.shard.Ample()
 	result.PutOff = tooFew && len(hints) > 0 && counted+len(hints) >= majority
 	if slices.Sort(holds); result.PutOff { // The soonest count, so a replica that is not needed cannot prolong it.
 		result.Hold = holds[max(majority-counted, 1)-1]
@@ -195,7 +188,7 @@ func (t *Tally) Result(now time.Time, span timebound.Span) Result {
 
 	elsewhere := reported.Known() && !params.Current(epoch, reported.Earliest)
 	wrongEpoch := result.Stale || (elsewhere && !span.Known())
-	found := counted >= t.ample() && len(result.Candidates) > 0 && !outrun // those yet to answer may outvote a fast clock
+	found := counted >= t.shard.Ample() && len(result.Candidates) > 0 && !outrun // those yet to answer may outvote a fast clock
 	result.settled = wrongEpoch || found
 	return result
 }

@@ -102,32 +102,33 @@ func TestLookup(t *testing.T) {
 		majority bool
 		hint     time.Duration
 	}{
-		{name: "all well", replicas: of(7, good), want: [][]byte{live}, majority: true},
-		{name: "three down", replicas: of(4, good), want: [][]byte{live}, majority: true},
-		{name: "four down", replicas: of(3, good), want: [][]byte{live}},
-		{name: "six say none", replicas: of(6, empty, good), want: [][]byte{live}, majority: true},
-		{name: "all say none", replicas: of(7, empty), majority: true},
-		{name: "a renewal under way", replicas: of(4, good, of(3, holding(0, older))[:3]...), want: [][]byte{live}, majority: true},
-		{name: "a withdrawal outranks a replay", replicas: of(4, holding(0, withdrawn), good, good, good), majority: true},
-		{name: "a successor comes first", replicas: of(7, holding(0, live, successor)), want: [][]byte{successor, live}, majority: true},
-		{name: "one relay a seat", replicas: of(4, holding(0, usurper), good, good, good), want: [][]byte{usurper}, majority: true},
-		{name: "expired", replicas: of(7, holding(0, expired)), majority: true},
-		{name: "two turn back the clock", replicas: of(5, empty, holding(-time.Hour, expired), holding(-time.Hour, expired)), majority: true},
-		{name: "three turn back the clock", replicas: of(3, holding(-time.Hour, expired), empty, empty, empty, empty)},
+		{name: "all well", replicas: of(8, good), want: [][]byte{live}, majority: true},
+		{name: "three down", replicas: of(5, good), want: [][]byte{live}, majority: true},
+		{name: "four down", replicas: of(4, good), want: [][]byte{live}},
+		{name: "seven say none", replicas: of(7, empty, good), want: [][]byte{live}, majority: true},
+		{name: "all say none", replicas: of(8, empty), majority: true},
+		{name: "a renewal under way", replicas: of(5, good, of(3, holding(0, older))[:3]...), want: [][]byte{live}, majority: true},
+		{name: "a withdrawal outranks a replay", replicas: of(5, holding(0, withdrawn), good, good, good), majority: true},
+		{name: "a successor comes first", replicas: of(8, holding(0, live, successor)), want: [][]byte{successor, live}, majority: true},
+		{name: "one relay a seat", replicas: of(5, holding(0, usurper), good, good, good), want: [][]byte{usurper}, majority: true},
+		{name: "expired", replicas: of(8, holding(0, expired)), majority: true},
+		{name: "two turn back the clock", replicas: of(6, empty, holding(-time.Hour, expired), holding(-time.Hour, expired)), majority: true},
+		{name: "three turn back the clock", replicas: of(3, holding(-time.Hour, expired), empty, empty, empty, empty, empty), majority: true},
+		{name: "four turn back the clock", replicas: of(4, holding(-time.Hour, expired), empty, empty, empty, empty)},
 		{name: "four say none, and one may be lying", replicas: of(4, empty)},
 		{name: "only a fifth shows the withdrawal", replicas: of(4, good, holding(0, withdrawn)), majority: true},
-		{name: "four are catching up", replicas: of(4, catchingUp(live), empty, empty, empty), want: [][]byte{live}},
-		{name: "three turn it back, and one is honest", replicas: of(3, holding(-time.Hour, expired), empty)},
-		{name: "three put it forward", replicas: of(4, good, of(3, holding(time.Hour))[:3]...), want: [][]byte{live}, majority: true},
-		{name: "forgers do not count", replicas: of(3, good, holding(0, altered), holding(0, elsewhere), holding(0, nextEpoch)), want: [][]byte{live}},
-		{name: "all turn back the clock", replicas: of(7, holding(-time.Hour, expired))},
-		{name: "all turn it back a little", replicas: of(7, holding(-params.Slack()/2, justExpired)), majority: true},
-		{name: "all say that the epoch is over", replicas: of(7, holding(params.Epoch, live))},
-		{name: "three put it a little forward", replicas: of(4, holding(0, ending), of(3, holding(params.Slack()/2, ending))[:3]...), want: [][]byte{ending}, majority: true},
-		{name: "four put it a little forward", replicas: of(3, holding(0, ending), of(4, holding(params.Slack()/2, ending))[:4]...)},
-		{name: "one puts it a little back, and three are down", replicas: of(3, holding(params.Slack()/2, ending), holding(0, ending))},
-		{name: "three ask for an hour", replicas: of(3, refusing(time.Hour), refusing(2*time.Second)), hint: 2 * time.Second},
-		{name: "all ask for an hour", replicas: of(7, refusing(time.Hour)), hint: lookup.MaxHint},
+		{name: "four are catching up", replicas: of(4, catchingUp(live), empty, empty, empty, empty), want: [][]byte{live}},
+		{name: "four turn it back, and one is honest", replicas: of(4, holding(-time.Hour, expired), empty)},
+		{name: "three put it forward", replicas: of(5, good, of(3, holding(time.Hour))[:3]...), want: [][]byte{live}, majority: true},
+		{name: "forgers do not count", replicas: of(4, good, holding(0, altered), holding(0, elsewhere), holding(0, nextEpoch)), want: [][]byte{live}},
+		{name: "all turn back the clock", replicas: of(8, holding(-time.Hour, expired))},
+		{name: "all turn it back a little", replicas: of(8, holding(-params.Slack()/2, justExpired)), majority: true},
+		{name: "all say that the epoch is over", replicas: of(8, holding(params.Epoch, live))},
+		{name: "three put it a little forward", replicas: of(5, holding(0, ending), of(3, holding(params.Slack()/2, ending))[:3]...), want: [][]byte{ending}, majority: true},
+		{name: "four put it a little forward", replicas: of(4, holding(0, ending), of(4, holding(params.Slack()/2, ending))[:4]...)},
+		{name: "one puts it a little back, and three are down", replicas: of(4, holding(params.Slack()/2, ending), holding(0, ending))},
+		{name: "four ask for an hour", replicas: of(4, refusing(time.Hour), refusing(2*time.Second)), hint: 2 * time.Second},
+		{name: "all ask for an hour", replicas: of(8, refusing(time.Hour)), hint: lookup.MaxHint},
 		{name: "one asks for an hour", replicas: of(1, refusing(time.Hour)), hint: lookup.DefaultHint},
 	} {
 		for first := range record.Replicas {
@@ -138,8 +139,8 @@ func TestLookup(t *testing.T) {
 			}
 		}
 	}
-	if _, asked := run(t, shard, of(7, good), 0); asked != 5 {
-		t.Errorf("asked %d of seven good replicas, want 5", asked)
+	if _, asked := run(t, shard, of(8, good), 0); asked != 6 {
+		t.Errorf("asked %d of eight good replicas, want 6", asked)
 	}
 }
 
@@ -149,7 +150,7 @@ func TestEntriesAreJudgedByTheCallersTime(t *testing.T) {
 	proof, _ := table.Proof(0)
 	shard, _ := epoch.Shard(proof)
 	answer := holding(0, council.Seat(1, 1, regionSecret.Region(), 0, 1).Register(now.Add(4*time.Second)))
-	tally := lookup.New(council.Network, shard, regionSecret, []int{0, 1, 2, 3, 4, 5, 6})
+	tally := lookup.New(council.Network, shard, regionSecret, []int{0, 1, 2, 3, 4, 5, 6, 7})
 	asks, _ := tally.Next()
 	for _, ask := range asks {
 		tally.Add(ask, answer(), now, now)
@@ -184,7 +185,7 @@ func TestReplicasThatAreALittleAheadSendALookupToTheNextEpoch(t *testing.T) {
 	shard, _ := epoch.Shard(proof)
 	end := params.End(1)
 	answer := holding(end.Sub(now), council.Seat(1, 1, regionSecret.Region(), 0, 1).Register(end))
-	tally := lookup.New(council.Network, shard, regionSecret, []int{0, 1, 2, 3, 4, 5, 6})
+	tally := lookup.New(council.Network, shard, regionSecret, []int{0, 1, 2, 3, 4, 5, 6, 7})
 	for i := range record.Replicas {
 		tally.Add(i, answer(), now, now)
 	}
@@ -208,9 +209,9 @@ func TestTheHoldIsThatOfTheReplicasNeeded(t *testing.T) {
 	}
 	ready, older := holding(0), catchingUp()
 	for want, replicas := range map[time.Duration][]replica{
-		0:                {older, older, older, older, held(255), nil, nil},
-		5 * time.Second:  {ready, ready, ready, held(20), held(5), held(255), nil},
-		20 * time.Second: {held(1), held(20), held(20), held(20), held(255), nil, nil},
+		0:                {older, older, older, older, older, held(255), nil, nil},
+		5 * time.Second:  {ready, ready, ready, ready, held(20), held(5), held(255), nil},
+		20 * time.Second: {held(1), held(20), held(20), held(20), held(20), held(255), nil, nil},
 	} {
 		if r, _ := run(t, shard, replicas, 0); !r.PutOff || r.Hold != want {
 			t.Errorf("got %+v, want a hold of %v", r, want)

@@ -52,7 +52,7 @@ const (
 	KindEnroller Kind = 44
 	KindTag      Kind = 40
 	KindPrivate  Kind = 45
-	KindClaim    Kind = 47
+	KindSole     Kind = 47
 	KindCopies   Kind = 51
 
 	// Between members.

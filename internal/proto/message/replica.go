@@ -74,47 +74,17 @@ type Run [16]byte
 
 func (r *Run) Code(c *wire.Codec) { c.Fixed(r[:]) }
 
-// An Assurance says, since some runs began, that a registration is its relay's newest and that its region has
-// no other. The relay signs the first and the council the second. Those replicas have then caught up for that region.
+// An Assurance is a relay's word, given since some runs began, that a registration is its newest.
+// It stands in for the peers of replicas that cannot catch up from them.
 type Assurance struct {
 	Runs      []Run
 	Signature record.Signature
-	Council   Confirmation // empty for a private relay, which has its region to itself
 }
 
 func (a *Assurance) Code(c *wire.Codec) {
 	wire.List(c, &a.Runs, record.Replicas)
 	a.Signature.Code(c)
-	a.Council.Code(c)
 }
-
-// A Claim is that no other relay can have a live lease in a grant's region, now that some runs have begun.
-type Claim struct {
-	Grant record.Grant
-	Runs  []Run
-}
-
-func (q *Claim) Code(c *wire.Codec) {
-	q.Grant.Code(c)
-	wire.List(c, &q.Runs, record.Replicas)
-}
-
-func (*Claim) Kind() Kind { return KindClaim }
-
-// Confirm signs q as a council member, which is the answer to it.
-func (q *Claim) Confirm(network record.Hash, member uint16, signer record.Signer) record.Vote {
-	return record.Vote{Member: member, Signature: signer.Sign(record.Statement(network, "confirmation", q))}
-}
-
-// ConfirmedBy reports whether enough of the council signed q.
-func (q *Claim) ConfirmedBy(n *record.Network, v Confirmation) bool {
-	return n.Certified(q.Grant.Epoch, record.Statement(n.ID(), "confirmation", q), v)
-}
-
-// A Confirmation is members' signatures of a Claim.
-type Confirmation []record.Vote
-
-func (v *Confirmation) Code(c *wire.Codec) { wire.List(c, (*[]record.Vote)(v), record.MaxMembers) }
 
 // Statement is what the relay signs, for the registration with that digest.
 func (a *Assurance) Statement(network, registration record.Hash) []byte {

@@ -20,7 +20,7 @@ import (
 //	         end of its body; the payload's digest)          bytes of its body)
 //
 // A head is for one server. A payload is the same for all who have the same request or
-// the same answer, so a Batch sends it over a slow line once instead of seven times.
+// the same answer, so a Batch sends it over a slow line once instead of eight times.
 // Package recipient has the server's half.
 
 // RequestHeadSize is the length of a sealed request's head, whose last 16 bytes are a tag.

@@ -5,7 +5,7 @@ import "errors"
 // The protocol's constants.
 const (
 	Seats    = 5 // k: the most relays that a region has in an epoch
-	Replicas = 7 // nodes that store each region
+	Replicas = 8 // nodes that store each region: three may be down, and two majorities share two
 
 	MaxMembers      = 16   // of the council
 	MaxGateways     = 64   // in a roster

@@ -21,7 +21,7 @@ import (
 // the system cannot change the promise.
 const (
 	k        = 5
-	replicas = 7
+	replicas = 8
 	findIn   = 30 * time.Second
 	// A home may have refillBurst refills at once, and one more every refillEvery epochs.
 	refillBurst = 4
@@ -117,24 +117,8 @@ func Judge(h *history.History) (*report.Report, error) {
 // held counts one test of a promise.
 func (j *judge) held(promise string) { j.report.Promises[promise].Checked++ }
 
-// apart counts a case in which hostile members, or a restore, made a promise impossible.
+// apart counts a case in which hostile members, lost disks or a restore made a promise impossible.
 func (j *judge) apart(promise string) { j.report.Promises[promise].Apart++ }
-
-// The open bugs that the checker can tell from any other breach. The README describes them.
-const (
-	bugLiarHides   = 86
-	bugRestarted   = 100
-	bugVacantWaits = 101
-)
-
-// brokenBy counts a breach whose cause is an open bug.
-func (j *judge) brokenBy(promise string, bug int) {
-	p := j.report.Promises[promise]
-	if p.Checked++; p.OpenBugs == nil {
-		p.OpenBugs = map[int]int{}
-	}
-	p.OpenBugs[bug]++
-}
 
 // require counts one test of a promise, and a violation unless ok.
 func (j *judge) require(promise string, ok bool, claim string, proof ...any) {

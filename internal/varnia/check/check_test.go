@@ -53,7 +53,7 @@ func newStory(t *testing.T) *story {
 	s.Run = history.Run{Start: genesis, Network: wire.Marshal(&roster), Scenario: `mode = "live"
 seed = 1
 duration = "20m"
-population = {nodes = 35, relays = 12, clients = 6}
+population = {nodes = 40, relays = 12, clients = 6}
 demand = {rate = 0}`}
 
 	join := func(m member) {
@@ -62,7 +62,7 @@ demand = {rate = 0}`}
 	join(gateway)
 	s.Add(history.Joined{At: genesis, Who: portal, Addrs: map[string]netip.AddrPort{"ingress": ingress}})
 	var nodes []record.Peer
-	for i := range 35 {
+	for i := range 40 {
 		m := member{Role: scenario.Node, Index: i}
 		join(m)
 		nodes = append(nodes, seed(m).Peer(address(m).String()))
@@ -162,12 +162,12 @@ func TestDecisions(t *testing.T) {
 	}{
 		"nothing wrong": {spoil: func(*story) {}},
 		"missed":        {func(s *story) { s.Add(s.lookup(0, 9)) }, []string{"P1", recovery}, false},
-		"saved by three": {
-			func(s *story) { s.Writes[0].Acks = s.Writes[0].Acks[:3] }, []string{"P1"}, false},
+		"saved by four": {
+			func(s *story) { s.Writes[0].Acks = s.Writes[0].Acks[:4] }, []string{"P1"}, false},
 		"missed with three hostile": {
 			func(s *story) { s.corrupt(s.holders(3)); s.Add(s.lookup(0, 40)) }, []string{"P1", recovery}, false},
-		"missed with four hostile": {
-			func(s *story) { s.corrupt(s.holders(4)); s.Add(s.lookup(0, 40)) }, nil, true},
+		"missed with five hostile": {
+			func(s *story) { s.corrupt(s.holders(5)); s.Add(s.lookup(0, 40)) }, nil, true},
 		"stalled": {func(s *story) { s.refuse(10, 50, time.Second) }, []string{"P1"}, false},
 		"refused while four are down": {spoil: func(s *story) {
 			s.fail(scenario.Pause, 10, 70, s.holders(4)...)
@@ -175,8 +175,8 @@ func TestDecisions(t *testing.T) {
 		}},
 		"stalled under mild faults": {func(s *story) {
 			s.fail(scenario.Degrade, 5, 70, gateway, client(0))
-			s.fail(scenario.DiskFull, 5, 70, s.holders(7)...)
-			s.fail(scenario.Split, 5, 70, s.holders(4)...)
+			s.fail(scenario.DiskFull, 5, 70, s.holders(8)...)
+			s.fail(scenario.Split, 5, 70, s.holders(5)...)
 			s.refuse(10, 50, time.Second)
 		}, []string{"P1"}, false},
 		"stalled without a directory": {func(s *story) {
@@ -303,33 +303,35 @@ func TestARunThatBeginsUnsettledIsVoid(t *testing.T) {
 	}
 }
 
-// A stall with a well majority is always a breach. It is put down to an open bug only if that bug forces it.
-func TestOnlyAForcedRefusalIsPutDownToAnOpenBug(t *testing.T) {
+// A stall with a well majority is a breach, unless lost disks force it.
+func TestOnlyAForcedRefusalIsCountedApart(t *testing.T) {
+	wipe := func(s *story, from int, who ...member) { s.fail(scenario.RestartEmpty, from, from+1, who...) }
 	restart := func(s *story, from int, who ...member) { s.fail(scenario.Restart, from, from+1, who...) }
 	for name, c := range map[string]struct {
-		spoil     func(s *story, n []member)
-		relayDead bool
-		from, bug int
+		spoil       func(s *story, n []member)
+		relayDead   bool
+		from, apart int
 	}{
-		"three are down":             {func(s *story, n []member) { s.fail(scenario.Pause, 5, 900, n[4:]...) }, true, 100, 0},
-		"and the home is vacant":     {func(s *story, n []member) { s.fail(scenario.Pause, 5, 900, n[4:]...) }, true, 700, bugVacantWaits},
-		"vacant, with two down":      {func(s *story, n []member) { s.fail(scenario.Pause, 5, 900, n[5:]...) }, true, 700, 0},
-		"three down, then a restart": {func(s *story, n []member) { s.fail(scenario.Pause, 5, 900, n[4:]...); restart(s, 50, n[0]) }, true, 100, bugRestarted},
-		"but the relay is well":      {func(s *story, n []member) { s.fail(scenario.Pause, 5, 900, n[4:]...); restart(s, 50, n[0]) }, false, 100, 0},
+		"three are down":             {func(s *story, n []member) { s.fail(scenario.Pause, 5, 900, n[5:]...) }, true, 100, 0},
+		"and the home is vacant":     {func(s *story, n []member) { s.fail(scenario.Pause, 5, 900, n[5:]...) }, true, 700, 0},
+		"three down, then a restart": {func(s *story, n []member) { s.fail(scenario.Pause, 5, 900, n[5:]...); restart(s, 50, n[0]) }, true, 100, 0},
+		"or a lost disk":             {func(s *story, n []member) { s.fail(scenario.Pause, 5, 900, n[5:]...); wipe(s, 50, n[0]) }, true, 100, 1},
+		"but the relay is well":      {func(s *story, n []member) { s.fail(scenario.Pause, 5, 900, n[5:]...); wipe(s, 50, n[0]) }, false, 100, 0},
 		"and so is a threshold": {func(s *story, n []member) {
 			away := member{Role: scenario.Council, Index: 1}
 			s.Add(history.Joined{At: genesis, Who: away})
 			s.fail(scenario.Pause, 5, 900, n[4], n[5], n[6], away)
-			restart(s, 50, n[0])
+			wipe(s, 50, n[0])
 		}, false, 100, 0},
-		"four disks are lost together": {func(s *story, n []member) { s.fail(scenario.RestartEmpty, 10, 11, n[:4]...) }, true, 100, bugRestarted},
+		"four disks are lost together": {func(s *story, n []member) { wipe(s, 10, n[:4]...) }, true, 100, 0},
+		"five disks are lost together": {func(s *story, n []member) { wipe(s, 10, n[:5]...) }, true, 100, 1},
 		"or in turn": {func(s *story, n []member) {
-			for i := range 4 {
+			for i := range 5 {
 				s.fail(scenario.RestartEmpty, 10+8*i, 11+8*i, n[i])
 			}
 		}, true, 100, 0},
-		"four restart beside a full disk": {func(s *story, n []member) { s.fail(scenario.DiskFull, 5, 900, n[6]); restart(s, 50, n[:4]...) }, true, 100, 0},
-		"a restart, then three down":      {func(s *story, n []member) { restart(s, 10, n[0]); s.fail(scenario.Pause, 50, 900, n[4:]...) }, true, 100, 0},
+		"five restart beside a full disk": {func(s *story, n []member) { s.fail(scenario.DiskFull, 5, 900, n[6]); restart(s, 50, n[:5]...) }, true, 100, 0},
+		"a restart, then three down":      {func(s *story, n []member) { restart(s, 10, n[0]); s.fail(scenario.Pause, 50, 900, n[5:]...) }, true, 100, 0},
 		"restarts in turn, one down": {func(s *story, n []member) {
 			s.fail(scenario.Pause, 5, 900, n[6])
 			for i := range 6 {
@@ -340,7 +342,7 @@ func TestOnlyAForcedRefusalIsPutDownToAnOpenBug(t *testing.T) {
 		s := newStory(t)
 		s.Writes[0].Relay = relay(0)
 		s.Add(history.Joined{At: genesis, Who: councillor})
-		if c.spoil(s, s.holders(7)); c.relayDead {
+		if c.spoil(s, s.holders(8)); c.relayDead {
 			s.fail(scenario.Pause, 5, 900, relay(0))
 		}
 		s.refuse(c.from, c.from+60, time.Second)
@@ -349,8 +351,8 @@ func TestOnlyAForcedRefusalIsPutDownToAnOpenBug(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if p := r.Promises["P1"]; c.bug == 0 && p.Violations != 1 || c.bug != 0 && (p.Violations > 0 || p.OpenBugs[c.bug] != 1) {
-			t.Errorf("%s: want bug %d, got\n%v", name, c.bug, r)
+		if p := r.Promises["P1"]; p.Apart != c.apart || p.Violations != 1-c.apart {
+			t.Errorf("%s: want %d apart, got\n%v", name, c.apart, r)
 		}
 	}
 }

@@ -122,18 +122,18 @@ func (j *judge) excused(e *history.Lookup, w write, nodes []member) bool {
 		return false
 	case attacking >= majority(len(nodes)):
 		j.apart("P1")
-	case attacking == 0, attacking == 1 && len(j.found(e)) == 0: // It takes five to say "none".
+	case attacking <= 1: // Two majorities share two.
 		return false
 	case j.countWell(nodes, w.Start, e.End) < majority(len(nodes)), e.Start.Before(j.savedSince(w).Add(findIn)): // before repair
-		j.brokenBy("P1", bugLiarHides)
+		j.apart("P1")
 	default:
 		return false
 	}
 	return true
 }
 
-// certain reports whether a majority of honest replicas acknowledged w's record before a lookup.
-// It must then be found, since any two majorities meet, and those
+// certain reports whether four honest replicas acknowledged w's record before a lookup.
+// It must then be found, since any majority includes one, and those
 // that have lost it must wait for one that has not, or refuse.
 func (j *judge) certain(w write, e *history.Lookup, size int) bool {
 	acked := map[member]bool{}
@@ -145,7 +145,7 @@ func (j *judge) certain(w write, e *history.Lookup, size int) bool {
 			}
 		}
 	}
-	return len(acked) >= majority(size)
+	return len(acked) > size-majority(size)
 }
 
 // savedSince is when the unbroken chain of renewals that leads to w was first saved.

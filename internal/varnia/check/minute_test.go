@@ -23,7 +23,7 @@ func TestABlockIsNoExcuseForTheMinute(t *testing.T) {
 }
 
 func TestNodesThatAShardCanSpareAreNoExcuseForTheMinute(t *testing.T) {
-	for paused, want := range map[int]int{2: 1, 3: 0} {
+	for paused, want := range map[int]int{3: 1, 4: 0} {
 		s := newStory(t)
 		s.Add(history.Joined{At: genesis, Who: councillor})
 		s.fail(scenario.Pause, 5, 100, s.holders(paused)...)

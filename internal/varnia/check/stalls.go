@@ -1,7 +1,6 @@
 package check
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -54,7 +53,7 @@ func (j *judge) checkStalls() {
 
 // checkStall looks for 30 seconds of a stall in which nothing stood in the client's way.
 func (j *judge) checkStall(s stall) {
-	e, eclipsed, bug := s.first, false, 0
+	e, impossible := s.first, false
 	for a := e.Start; !a.Add(findIn).After(s.end()); a = a.Add(time.Second) {
 		b := a.Add(findIn)
 		if !j.well(e.Client, a, b) || j.countWell(j.byRole[scenario.Gateway], a, b) == 0 {
@@ -72,22 +71,17 @@ func (j *judge) checkStall(s stall) {
 			return count(nodes, func(m member) bool { return j.reachable(m, a, b) }) < majority(len(nodes))
 		}
 		if short := slices.IndexFunc(shards, isShort); short >= 0 {
-			eclipsed = eclipsed || slices.ContainsFunc(shards[short], func(m member) bool { return j.attacking(m, b) })
+			impossible = impossible || slices.ContainsFunc(shards[short], func(m member) bool { return j.attacking(m, b) })
 			continue
 		}
-		bug = 0
-		for _, nodes := range shards {
-			bug = cmp.Or(bug, j.refusedBy(j.Bytes(e.Secret), nodes, a, b))
-		}
-		if bug == 0 {
+		if !slices.ContainsFunc(shards, func(nodes []member) bool { return j.lacksDisks(j.Bytes(e.Secret), nodes, a, b) }) {
 			claim := fmt.Sprintf("a client that could reach a majority got no answer from %s to %s", j.clock(a), j.clock(b))
 			j.violated("P1", claim, s.first, s.last, j.describeShard(shards[0], a.Add(-j.net.lease), b))
 			return
 		}
+		impossible = true
 	}
-	if bug != 0 {
-		j.brokenBy("P1", bug)
-	} else if eclipsed {
+	if impossible {
 		j.apart("P1")
 	}
 }
@@ -115,8 +109,8 @@ func (j *judge) shardsOver(secret []byte, a, b time.Time) (shards [][]member) {
 	return shards
 }
 
-// refusedBy returns the open bug for which a shard with a well majority must refuse a home's lookups from a to b, or 0.
-func (j *judge) refusedBy(secret []byte, nodes []member, a, b time.Time) int {
+// lacksDisks reports whether a shard with a well majority has lost so many disks that it must refuse a home's lookups from a to b.
+func (j *judge) lacksDisks(secret []byte, nodes []member, a, b time.Time) bool {
 	p := j.epochs[j.net.epochAt(a)].placeOf(secret)
 	// The council vouches at once for a relay that has had its home to itself so far.
 	sole := j.homeAt[p] != nil && count(j.homeAt[p].tenants, func(t *tenant) bool { return t.since.Before(b.Add(findIn)) }) == 1 &&
@@ -130,13 +124,8 @@ func (j *judge) refusedBy(secret []byte, nodes []member, a, b time.Time) int {
 			assured = assured || sole && w.record.term <= 1 && j.well(w.Relay, w.Start, b)
 		}
 	}
-	switch ready, sure := j.caughtUp(nodes, a, b); {
-	case ready < majority(len(nodes)) && !assured:
-		return bugRestarted
-	case !live && sure < min(majority(len(nodes))+1, len(nodes)):
-		return bugVacantWaits
-	}
-	return 0
+	ready, whole := j.caughtUp(nodes, a, b)
+	return !assured && ready < majority(len(nodes)) || !live && whole < majority(len(nodes))
 }
 
 // renewed reports whether w, or an unbroken chain of its relay's saved renewals, lasts until after t.
@@ -150,38 +139,32 @@ func (j *judge) renewed(w write, t time.Time) bool {
 	return until.After(t)
 }
 
-// caughtUp counts the replicas that were in reach from a to b and had caught up, and those of them that could say "none". One that
-// has restarted needs a lease's wait, or a while with a majority that had caught up, or with all its peers unless a majority
-// have lost their disks; for "none", one more.
-func (j *judge) caughtUp(nodes []member, a, b time.Time) (ready, sure int) {
+// caughtUp counts the replicas that were in reach from a to b and could show a relay, and those of them that could say "none". One that
+// has lost its disk needs a lease's wait, or a while with a majority that have not. To show a relay, all its peers will do, unless a majority have lost theirs.
+func (j *judge) caughtUp(nodes []member, a, b time.Time) (ready, whole int) {
 	const while = 5 * time.Second
 	need, wait := majority(len(nodes)), j.net.lease+2*j.net.slack()
 	since := a.Add(-wait)
 	if start := j.net.start(j.net.epochAt(b)); start.After(since) && start.Before(a) { // Its first leases were written before it began.
 		since = start.Add(-wait)
 	}
-	behind, unsure, lost := map[member]bool{}, map[member]bool{}, map[member]bool{}
-	tally := func(is func(member, time.Time, time.Time) bool, from, to time.Time) (well []member, ready, sure int) {
-		well = slices.DeleteFunc(slices.Clone(nodes), func(m member) bool { return !is(m, from, to) })
-		return well, count(well, func(m member) bool { return !behind[m] }), count(well, func(m member) bool { return !unsure[m] })
-	}
-	restarts := slices.ContainsFunc(nodes, func(m member) bool { return j.fault(m, since, a, restarting...) != nil })
-	for t := since; restarts && t.Before(a.Add(while)); t = t.Add(time.Second) {
+	behind, lost := map[member]bool{}, map[member]bool{}
+	losses := slices.ContainsFunc(nodes, func(m member) bool { return j.fault(m, since, a, wiping...) != nil })
+	for t := since; losses && t.Before(a.Add(while)); t = t.Add(time.Second) {
 		for _, m := range nodes {
-			if j.fault(m, t, t.Add(while), restarting...) != nil {
-				behind[m], unsure[m] = true, true
+			if j.fault(m, t, t.Add(while), wiping...) != nil {
+				behind[m], lost[m] = true, true
 			}
-			lost[m] = lost[m] && unsure[m] || j.fault(m, t, t.Add(while), wiping...) != nil
 		}
-		well, ready, sure := tally(j.well, t, t.Add(while))
-		all, gone := len(well) == len(nodes), count(nodes, func(m member) bool { return lost[m] })
+		well := slices.DeleteFunc(slices.Clone(nodes), func(m member) bool { return !j.well(m, t, t.Add(while)) })
+		kept := count(well, func(m member) bool { return !lost[m] })
 		for _, m := range well {
-			behind[m] = behind[m] && !(all && gone < need) && ready < need
-			unsure[m] = unsure[m] && !(all && gone < max(need-1, 1)) && sure <= need
+			lost[m] = lost[m] && kept < need
+			behind[m] = behind[m] && lost[m] && (len(well) < len(nodes) || kept <= len(nodes)-need)
 		}
 	}
-	_, ready, sure = tally(j.reachable, a, b)
-	return ready, sure
+	inReach := slices.DeleteFunc(slices.Clone(nodes), func(m member) bool { return !j.reachable(m, a, b) })
+	return count(inReach, func(m member) bool { return !behind[m] }), count(inReach, func(m member) bool { return !lost[m] })
 }
 
 // checkRenewals tests that a relay which never failed is registered, in every
@@ -232,17 +215,17 @@ func (j *judge) calm(a, b time.Time) bool {
 	} {
 		disturbed := func(m member) bool { return j.fault(m, a, b) != nil && !j.longGone(m, a) }
 		if j.countWell(j.byRole[role], a, b) < need ||
-			slices.ContainsFunc(j.byRole[role], disturbed) && (role != scenario.Node || !j.shardsAreAmple(a, b)) {
+			slices.ContainsFunc(j.byRole[role], disturbed) && (role != scenario.Node || !j.shardsHaveMajorities(a, b)) {
 			return false
 		}
 	}
 	return true
 }
 
-// shardsAreAmple reports whether, from a to b, every shard had enough well replicas even to say "none".
-func (j *judge) shardsAreAmple(a, b time.Time) bool {
+// shardsHaveMajorities reports whether, from a to b, every shard had a well majority.
+func (j *judge) shardsHaveMajorities(a, b time.Time) bool {
 	for id, nodes := range j.shards {
-		if id.epoch >= j.net.epochAt(a) && id.epoch <= j.net.epochAt(b) && j.countWell(nodes, a, b) <= majority(len(nodes)) {
+		if id.epoch >= j.net.epochAt(a) && id.epoch <= j.net.epochAt(b) && j.countWell(nodes, a, b) < majority(len(nodes)) {
 			return false
 		}
 	}

@@ -17,7 +17,7 @@ func planWith(t *testing.T, more string) *plan.Plan {
 		mode = "live"
 		seed = 1
 		duration = "10m"
-		population = {nodes = 7, relays = 20, clients = 100}
+		population = {nodes = 8, relays = 20, clients = 100}
 		demand = {rate = 1}
 	` + more))
 	if err != nil {

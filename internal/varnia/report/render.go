@@ -57,9 +57,6 @@ func (r *Report) String() string {
 		if p.Apart > 0 {
 			fmt.Fprintf(&b, ", %d counted apart", p.Apart)
 		}
-		for _, bug := range slices.Sorted(maps.Keys(p.OpenBugs)) {
-			fmt.Fprintf(&b, ", %d broken by open bug %d", p.OpenBugs[bug], bug)
-		}
 		b.WriteString("\n")
 		for _, proof := range p.Proofs {
 			fmt.Fprintf(&b, "  %s\n      %s\n", proof.Claim, strings.Join(proof.Events, "\n      "))

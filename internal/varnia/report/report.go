@@ -58,8 +58,6 @@ type Promise struct {
 	Violations int `json:"violations"`
 	// Apart counts cases in which hostile members, or a restore, made the promise impossible.
 	Apart int `json:"apart,omitempty"`
-	// OpenBugs counts the breaches whose cause is exactly an open bug, by its number. They are not among Violations.
-	OpenBugs map[int]int `json:"open_bugs,omitempty"`
 	// Proofs shows the first few violations.
 	Proofs []Proof `json:"proofs,omitempty"`
 }

@@ -117,10 +117,8 @@ func (w *world) judge(s *search, result lookup.Result) {
 		}
 		switch majority := keyspace.Majority(record.Replicas); {
 		case s.started <= heal+recovery || result.Stale:
-		case s.answering < majority && s.ready < majority && !w.assured(s):
-			w.Bug100++
-		case s.answering <= majority && len(result.Candidates) == 0 && s.sure <= majority:
-			w.Bug101++
+		case s.answering < majority && (s.ready < majority && !w.assured(s) || s.sure < majority && len(result.Candidates) == 0):
+			w.Forced++
 		case !s.retry && w.expiring(s):
 			// An entry whose expiry is in doubt is neither returned nor denied.
 			// Once the doubt has passed there must be a majority.

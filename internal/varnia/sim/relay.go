@@ -17,7 +17,7 @@ type write struct {
 	*record.Entry
 	home    int
 	sentAt  time.Duration
-	acks    []*node // honest nodes alone
+	acks    []*node // honest nodes, and the first if that is hostile
 	void    []*node // those that lost their disks before it was saved
 	saved   bool
 	savedAt time.Duration
@@ -61,7 +61,7 @@ func (w *world) write(wr *write) {
 }
 
 func (w *world) acknowledged(wr *write, n *node) {
-	if n.liar != nil || wr.saved {
+	if n.liar != nil && n.index > 0 || wr.saved { // One liar among those that saved it must hide nothing.
 		return
 	}
 	wr.acks = append(wr.acks, n)

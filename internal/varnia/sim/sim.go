@@ -50,10 +50,9 @@ type Result struct {
 	Lookups       int
 	Hinted        int // lookups that got no majority
 	Checked       int // lookups that had to find a saved registration
-	// These count breaches of P1's 30 s whose cause is an open bug.
-	Bug100, Bug101 int
-	Exchanges      int
-	Violations     []string
+	Forced        int // refusals after the heal that lost disks made unavoidable
+	Exchanges     int
+	Violations    []string
 }
 
 // Add adds o to r.
@@ -63,8 +62,7 @@ func (r *Result) Add(o Result) {
 	r.Lookups += o.Lookups
 	r.Hinted += o.Hinted
 	r.Checked += o.Checked
-	r.Bug100 += o.Bug100
-	r.Bug101 += o.Bug101
+	r.Forced += o.Forced
 	r.Exchanges += o.Exchanges
 	r.Violations = append(r.Violations, o.Violations...)
 }

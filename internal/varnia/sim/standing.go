@@ -10,7 +10,7 @@ import (
 const catchUpIn = 10 * time.Second
 
 // A standing is how far the faults have let a node catch up for one epoch. It is worked out
-// without asking the replica, so that bugs 100 and 101 excuse only the refusals that they force.
+// without asking the replica, so that only the refusals that lost disks force are excused.
 type standing struct {
 	ready, sure bool // it must answer with what it has, and even if that is nothing
 	lost        bool // it has lost a disk, and has not been sure since
@@ -41,20 +41,18 @@ func (w *world) followCatchingUp() {
 // catchUp applies the rules of docs/protocol-relay.md to a node that has been well for a while.
 func (n *node) catchUp(epoch uint32) {
 	w, p := n.w, n.w.params
-	var heard, ready, sure, lost int
+	var heard, kept int
 	for _, o := range w.nodes {
 		s, inTouch := o.standing[epoch], w.now-max(o.troubled, w.parted[n.index][o.index]) >= catchUpIn
 		heard += oneIf(inTouch)
-		ready += oneIf(inTouch && s.ready)
-		sure += oneIf(inTouch && s.sure)
-		lost += oneIf(s.lost)
+		kept += oneIf(inTouch && !s.lost)
 	}
 	// A lease that is written before its epoch runs from that epoch's start.
 	beforeAny := p.Genesis.Add(n.started).Before(p.OpensAt(epoch).Add(-2 * p.Slack()))
 	waited := w.now-max(n.started, p.Start(epoch).Sub(p.Genesis)) > lease+3*p.Slack()
 	s, majority, all := &n.standing[epoch], keyspace.Majority(len(w.nodes)), heard == len(w.nodes)
-	s.sure = s.sure || beforeAny || waited || sure > majority || all && lost < majority-1
-	s.ready = s.ready || s.sure || ready >= majority || all && lost < majority
+	s.sure = s.sure || beforeAny || waited || kept >= majority
+	s.ready = s.ready || s.sure || all && kept > len(w.nodes)-majority
 	s.lost = s.lost && !s.sure
 }
 

@@ -111,13 +111,9 @@ func (c *Council) Withdraw(home int, sequence uint64, epoch uint32) []byte {
 	return r.Sign(c.Network.ID(), Seed("relay", home).Signer())
 }
 
-// Assure returns the word of a home's relay, and of the council, for a registration.
+// Assure returns the word of a home's relay for a registration.
 func (c *Council) Assure(home int, registration []byte, run message.Run) *message.Assurance {
-	claim := message.Claim{Grant: must(record.ParseRegistration(registration)).Grant, Runs: []message.Run{run}}
-	a := &message.Assurance{Runs: claim.Runs}
-	for i, m := range c.Network.Roster().Members {
-		a.Council = append(a.Council, claim.Confirm(c.Network.ID(), m.ID, Seed("council", i).Signer()))
-	}
+	a := &message.Assurance{Runs: []message.Run{run}}
 	a.Signature = Seed("relay", home).Signer().Sign(a.Statement(c.Network.ID(), record.Digest(registration)))
 	return a
 }

@@ -91,6 +91,7 @@ func Random(seed int64) []byte {
 				kind = scenario.Restart
 			}
 		case scenario.RestartEmpty, scenario.RestartOld:
+			who = strings.Replace(who, "count = 4", "count = 5", 1) // Four stop a shard, but it takes five to lose a write.
 			// No design keeps what a quorum of the council has lost.
 			if role == scenario.Council {
 				if irreplaceable {

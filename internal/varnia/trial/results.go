@@ -67,9 +67,6 @@ func (t *trial) row() string {
 		if checked, apart = checked+p.Checked, apart+p.Apart; p.Violations > 0 {
 			broken = append(broken, fmt.Sprintf("%s: %d", name, p.Violations))
 		}
-		for _, bug := range slices.Sorted(maps.Keys(p.OpenBugs)) {
-			broken = append(broken, fmt.Sprintf("%s: %d by open bug %d", name, p.OpenBugs[bug], bug))
-		}
 	}
 	var connected float64
 	for _, a := range r.Asks {

@@ -40,7 +40,7 @@ func (d *Draft) Verify(n *record.Network) (*Table, error) {
 	if !d.Certified(n) {
 		return nil, fmt.Errorf("draft for epoch %d: %w", d.Header.Epoch, record.ErrForged)
 	}
-	return d.table()
+	return d.Table()
 }
 
 // Drafts is a list of them.

@@ -14,6 +14,11 @@ import (
 // that the last few shards are filled up with nodes from the start of the shuffle. A shard has
 // as few replicas in any one wide prefix as the list allows, and then avoids two in one prefix.
 func Place(nodes []record.Peer, beacon record.Hash, p record.Params) [][]int {
+	return placeIn(record.Replicas, nodes, beacon, p)
+}
+
+// placeIn is Place for shards of so many replicas.
+func placeIn(replicas int, nodes []record.Peer, beacon record.Hash, p record.Params) [][]int {
 	order := make([]int, len(nodes))
 	ranks := make([]record.Hash, len(nodes))
 	prefixes, wide := make([]netip.Prefix, len(nodes)), make([]netip.Prefix, len(nodes))
@@ -24,9 +29,9 @@ func Place(nodes []record.Peer, beacon record.Hash, p record.Params) [][]int {
 	}
 	slices.SortStableFunc(order, func(a, b int) int { return bytes.Compare(ranks[a][:], ranks[b][:]) })
 
-	size := min(record.Replicas, len(nodes))
+	size := min(replicas, len(nodes))
 	quota := leastQuota(wide, size)
-	shards := make([][]int, shardsFor(len(nodes)))
+	shards := make([][]int, shardsFor(len(nodes), replicas))
 	waiting := slices.Clone(order)
 	for r := range shards {
 		shard := make([]int, 0, size)
@@ -63,7 +68,7 @@ func Place(nodes []record.Peer, beacon record.Hash, p record.Params) [][]int {
 	return shards
 }
 
-func shardsFor(nodes int) int { return (nodes + record.Replicas - 1) / record.Replicas }
+func shardsFor(nodes, replicas int) int { return (nodes + replicas - 1) / replicas }
 
 // leastQuota returns the fewest nodes from each prefix with which a shard can be filled.
 func leastQuota(prefixes []netip.Prefix, size int) int {

@@ -36,20 +36,27 @@ func (d *Directory) Verify(n *record.Network) (*Table, error) {
 	if _, err := d.Header.Verify(n); err != nil {
 		return nil, err
 	}
-	t, err := d.table()
+	t, err := d.Table()
 	if err != nil {
 		return nil, err
 	}
 	return t.Signed(d.Header.Signatures), nil
 }
 
-// table checks that the nodes are exactly those that the header was made from, and returns them unsigned.
-func (d *Directory) table() (*Table, error) {
+// Table checks that the nodes are exactly those that the header was made from, and returns them unsigned.
+func (d *Directory) Table() (*Table, error) {
+	if t, err := d.tableOf(record.Replicas); err == nil {
+		return t, nil
+	}
+	return d.tableOf(formerReplicas)
+}
+
+func (d *Directory) tableOf(replicas int) (*Table, error) {
 	// Placing can take time that grows with the square of the nodes, and only the header is signed.
-	if shardsFor(len(d.Nodes)) != int(d.Header.Shards) {
+	if shardsFor(len(d.Nodes), replicas) != int(d.Header.Shards) {
 		return nil, fmt.Errorf("nodes of epoch %d: %w", d.Header.Epoch, record.ErrForged)
 	}
-	t, err := NewTable(d.Header.Epoch, d.Header.Beacon, d.Nodes, record.Params{Prefix4: d.Prefix4, Prefix6: d.Prefix6})
+	t, err := newTable(replicas, d.Header.Epoch, d.Header.Beacon, d.Nodes, record.Params{Prefix4: d.Prefix4, Prefix6: d.Prefix6})
 	if err != nil {
 		return nil, err
 	}
@@ -74,12 +81,16 @@ type place struct {
 
 // NewTable lays out an epoch's directory, as yet unsigned.
 func NewTable(epoch uint32, beacon record.Hash, nodes []record.Peer, p record.Params) (*Table, error) {
+	return newTable(record.Replicas, epoch, beacon, nodes, p)
+}
+
+func newTable(replicas int, epoch uint32, beacon record.Hash, nodes []record.Peer, p record.Params) (*Table, error) {
 	if len(nodes) == 0 {
 		return nil, errors.New("a directory needs at least one node")
 	}
 	t := &Table{
 		directory: Directory{Nodes: nodes, Prefix4: p.Prefix4, Prefix6: p.Prefix6},
-		shards:    Place(nodes, beacon, p),
+		shards:    placeIn(replicas, nodes, beacon, p),
 		placed:    make(map[record.Key]place, len(nodes)),
 	}
 	for r, shard := range t.shards {

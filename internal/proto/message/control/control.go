@@ -285,6 +285,3 @@ func (r *ResponsiveRelay) Code(c *wire.Codec) {
 	c.Time(&r.Since)
 	c.Time(&r.Heard)
 }
-
-// A member judges this many claims for each portal. A restart of many nodes brings one from each of its relays' seats.
-const ClaimsPerSecond, ClaimsBurst = 500, 4096

@@ -97,6 +97,29 @@ type Copies struct{ Records [][]byte }
 
 func (v *Copies) Code(c *wire.Codec) { c.Blobs(&v.Records, MaxCopies, record.MaxRegistration) }
 
+// MaxSole keeps AskSole among the small requests.
+const MaxSole = 12
+
+// AskSole, sent Signed by a replica of a shard, asks a member which of some grants there have their regions to
+// themselves: no other relay can have a live lease. The answer is Sole.
+type AskSole struct {
+	Epoch, Shard uint32
+	Grants       []record.Grant
+}
+
+func (*AskSole) Kind() message.Kind { return message.KindSole }
+
+func (a *AskSole) Code(c *wire.Codec) {
+	c.U32(&a.Epoch)
+	c.U32(&a.Shard)
+	wire.List(c, &a.Grants, MaxSole)
+}
+
+// Sole says that of each grant, in order.
+type Sole []bool
+
+func (v *Sole) Code(c *wire.Codec) { wire.ListOf(c, (*[]bool)(v), MaxSole, c.Bool) }
+
 // AskDirectory asks for a whole directory. The answer is a placement.Directory.
 type AskDirectory struct{ Epoch uint32 }
 

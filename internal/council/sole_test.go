@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
@@ -25,18 +26,18 @@ func TestAMemberConfirmsOnlyARelayThatIsAloneInItsRegion(t *testing.T) {
 		w.keepReporting(portal)
 		all, inUse := w.grants(m, portal), g.Relays[g.Homes[0]] // They come in any order, and an empty home gets no successor.
 		first := all[slices.IndexFunc(all, func(e control.Endorsed) bool { return e.Grant.Relay == inUse })].Grant
-		claim := func(by record.Seed, g record.Grant) message.Request {
-			return w.signed(by, &message.Claim{Grant: g, Runs: []message.Run{{1}}})
+		ask := func(by record.Seed, grants ...record.Grant) message.Request {
+			shard := keyspace.ShardOf(first.Region, w.directory(m, first.Epoch).Header().Shards)
+			return control.Sign(w.network.ID(), by.Signer(), time.Now(), &control.AskSole{Epoch: first.Epoch, Shard: shard, Grants: grants})
 		}
-		var vote record.Vote
-		w.get(m, claim(portal, first), &vote)
-		if !(&message.Claim{Grant: first, Runs: []message.Run{{1}}}).ConfirmedBy(w.network, []record.Vote{vote}) {
-			t.Error("its signature does not verify")
-		}
-		otherSeat := first
+		otherSeat, otherEpoch := first, first
 		otherSeat.Seat++
-		w.expect(m, claim(portal, otherSeat), message.Refused)
-		w.expect(m, claim(seedOf("portal", 1), first), message.Refused)
+		otherEpoch.Epoch++
+		var sole control.Sole
+		if w.get(m, ask(seedOf("node", 0), first, otherSeat, otherEpoch), &sole); !slices.Equal(sole, []bool{true, false, false}) {
+			t.Errorf("of its seat, another seat and another epoch it said %v", sole)
+		}
+		w.expect(m, ask(portal, first), message.Unknown)
 
 		w.report(m, portal, control.Event{Change: control.Withdrawn, Relay: first.Relay})
 		var successor record.Grant
@@ -48,14 +49,9 @@ func TestAMemberConfirmsOnlyARelayThatIsAloneInItsRegion(t *testing.T) {
 			}
 			return i >= 0
 		})
-		w.expect(m, claim(portal, first), message.Refused)
-		w.await("the successor is told to wait", func() bool {
-			reply, err := w.askOnce(m, claim(portal, successor))
-			if err == nil && reply.Status == message.OK {
-				t.Fatal("it confirmed a successor while the first relay's lease may be running")
-			}
-			return reply.Reason == otherLease
-		})
+		if w.get(m, ask(seedOf("node", 0), first, successor), &sole); !slices.Equal(sole, []bool{false, false}) {
+			t.Errorf("while the first relay's lease may be running, it said %v of that and its successor", sole)
+		}
 	})
 }
 

@@ -1,44 +1,53 @@
 package council
 
 import (
+	"context"
+	"net/netip"
 	"time"
 
 	"example.com/hopscotch/internal/council/ledger"
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 )
 
-const otherLease = "another relay may still have a lease in that region"
+// soleCost is what an AskSole takes from the budget for copies. It reads a few relays, and not all.
+const soleCost = scanCost / 16
 
-// claim signs that no other relay can have a live lease in a grant's region. Any successor's grant was endorsed
-// by a threshold, so a threshold of these signatures includes one by an honest member that would know of it.
-func (m *member) claim(req *message.RawRequest) message.Reply {
-	var q message.Claim
-	portal, err := m.fromPortal(req, &q)
+// sole tells a replica in which grants' regions no other relay can have a live lease. Any successor's grant was
+// endorsed by a threshold, so a threshold of these answers includes one by an honest member that would know of it.
+func (m *member) sole(ctx context.Context, from netip.AddrPort, req *message.RawRequest) message.Reply {
+	var q control.AskSole
+	node, err := m.fromNode(req, &q)
 	if err != nil {
 		return m.failed(err)
 	}
-	if !m.portal(portal.Key).claimBudget.Allow() {
+	inShard := m.shardOf(node, q.Epoch, q.Shard)
+	if inShard == nil {
+		return notAReplica
+	}
+	if !m.scans.Take(ctx, from, soleCost) {
 		return m.busy()
 	}
-	id, ready := m.id()
-	if !ready {
+	if _, ready := m.id(); !ready {
 		return m.failed(ledger.ErrNotReady)
 	}
-	var serves, sole bool
+	answer := make(control.Sole, len(q.Grants))
+	for i, g := range q.Grants {
+		answer[i] = inShard(g) && m.isSole(g)
+	}
+	return message.Answer(&answer)
+}
+
+func (m *member) isSole(g record.Grant) bool {
+	var serves, onlySeat bool
 	var height uint64
 	m.machine.view(func(s *state.State) {
-		serves, sole = s.InService(portal.Key, q.Grant)
+		serves, onlySeat = s.InService(g)
 		height = s.Height()
 	})
-	if !serves {
-		return message.Decline(message.Refused, "that relay does not serve in that seat")
-	}
-	if !sole && !m.outlasted(q.Grant, height) {
-		return message.Later(time.Second, otherLease)
-	}
-	return message.Answer(new(q.Confirm(m.Network.ID(), id, m.signer)))
+	return serves && (onlySeat || m.outlasted(g, height))
 }
 
 // A following says how far a member has noted the changes to relays, and since when it has missed none.
