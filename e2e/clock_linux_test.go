@@ -7,13 +7,17 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"io/fs"
+	"math"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -108,8 +112,10 @@ func TestIdentitiesSurviveAStartWithAFastClock(t *testing.T) {
 				s.jump(c.offset)
 			} else {
 				env, mend := wrongClock(t, c.offset.String())
-				s.start(env)
+				s.launch(env)
+				s.wantHeld()
 				mend()
+				s.awaitReady()
 			}
 
 			if holdsWithin(5*epoch, func() bool { return figureOf(t, council, "council_identities") == 0 }) {
@@ -120,16 +126,87 @@ func TestIdentitiesSurviveAStartWithAFastClock(t *testing.T) {
 	}
 }
 
-// jump starts a stopped server as after a reboot with a fast clock, which the network's time then takes. It mends the clock.
+// rebootFast starts a stopped server as after a reboot with a fast clock.
+func (s *standalone) rebootFast(offset time.Duration) (env string, mend func()) {
+	check(s.t, filepath.WalkDir(s.dir, func(path string, d fs.DirEntry, err error) error {
+		if err == nil && slices.Contains([]string{"time", "clock", "reached"}, d.Name()) { // what servers keep of their steady clocks
+			err = os.Remove(path)
+		}
+		return err
+	}))
+	env, mend = wrongClock(s.t, offset.String())
+	s.launch(env)
+	return env, mend
+}
+
+// jump has a stopped server take a fast clock for an outage, and then mends the clock.
 func (s *standalone) jump(offset time.Duration) {
 	council := s.all("council")[0]
-	check(s.t, os.RemoveAll(filepath.Join(council.Dir, "data", "time")))
-	env, mend := wrongClock(s.t, offset.String())
-	s.start(env)
+	_, mend := s.rebootFast(offset)
+	s.awaitReady()
 	mend()
 	if !holdsWithin(10*time.Second, func() bool { return -figureOf(s.t, council, "council_clock_skew_seconds") > offset.Seconds()/2 }) {
 		s.t.Fatal("the time did not jump")
 	}
+}
+
+func (s *standalone) wantLookups(when string) {
+	s.t.Helper()
+	if !holdsWithin(30*time.Second, func() bool { _, err := s.lookup(); return err == nil }) {
+		s.t.Fatalf("%s, lookups are refused, and the node says %q", when, healthOf(s.all("node")[0]))
+	}
+}
+
+// wantHeld returns once the server has asked for its operator, and checks that the time stays where it was meanwhile.
+func (s *standalone) wantHeld() {
+	s.t.Helper()
+	eventually(s.t, "it asks for its operator", func() error { return contains(read(s.t, s.output()), "hopscotchd confirm-time --dir") })
+	if holdsWithin(5*time.Second, func() bool { return !strings.Contains(healthOf(s.all("council")[0]), "the council gives no time") }) {
+		s.t.Fatalf("the council says %q", healthOf(s.all("council")[0]))
+	}
+}
+
+// The member's clock is two epochs ahead after a reboot, but the portal's has run on. So no server leaves the present epoch.
+func TestAJumpThatIsMendedLeavesNoTrace(t *testing.T) {
+	s := startOneServer(t, "HOPSCOTCH_EPOCH=6h")
+	council := s.all("council")[0]
+	s.wantLookups("before the jump")
+	s.stop()
+	check(t, os.Remove(filepath.Join(council.Dir, "data", "time")))
+	env, mend := wrongClock(t, "13h")
+	s.launch(env)
+	s.wantHeld()
+	mend()
+	s.awaitReady()
+	s.browse(s.client)
+	s.wantLookups("once the clock is mended")
+	if skew := figureOf(t, council, "council_clock_skew_seconds"); math.Abs(skew) > 2 {
+		t.Errorf("the network's time is %.0f s ahead", -skew)
+	}
+	s.browse(s.newcomer(s.users))
+}
+
+func TestAfterAWeeksOutageTheOperatorConfirmsTheTime(t *testing.T) {
+	const week = 7 * 24 * time.Hour
+	s := startOneServer(t, "HOPSCOTCH_EPOCH=6h")
+	s.stop()
+	env, _ := s.rebootFast(week)
+	confirm := func(now time.Time) error {
+		cmd := exec.Command(binary(t, "confirm-time"), "confirm-time", "--dir", s.all("council")[0].Dir, now.UTC().Format("2006-01-02T15:04Z"))
+		cmd.Env = append(os.Environ(), env)
+		out, err := cmd.CombinedOutput()
+		t.Logf("%s", out)
+		return err
+	}
+	if confirm(time.Now()) == nil {
+		t.Error("a time that the clock does not show confirmed it")
+	}
+	s.wantHeld()
+	check(t, confirm(time.Now().Add(week)))
+	s.awaitReady()
+	s.browse(s.client)
+	s.wantLookups("once the time is confirmed")
+	s.browse(s.newcomer(s.users))
 }
 
 // A relay has used up its month. It then starts on a machine with no battery in its clock, before NTP has set that.

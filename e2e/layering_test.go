@@ -13,7 +13,7 @@ var (
 	roles = []string{"internal/council", "internal/gateway", "internal/node", "internal/portal", "internal/relay"}
 	// Pure packages have no network, disk or clock.
 	pure = []string{
-		"internal/council/sharedkey", "internal/council/state", "internal/proto/keyspace", "internal/proto/lookup", "internal/proto/message",
+		"internal/council/nettime", "internal/council/sharedkey", "internal/council/state", "internal/proto/keyspace", "internal/proto/lookup", "internal/proto/message",
 		"internal/portal/liveness", "internal/proto/bls", "internal/proto/ladder", "internal/proto/timebound", "internal/proto/puzzle", "internal/proto/record",
 		"internal/seating", "internal/proto/reach", "internal/proto/wire", "internal/proto/keyspace/placement", "internal/proto/message/control", "internal/proto/message/recipient", "internal/proto/bls/blssign", "internal/server/puzzlecheck",
 	}

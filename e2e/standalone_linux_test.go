@@ -43,15 +43,25 @@ func startStandalone(t *testing.T, env ...string) *standalone {
 }
 
 func (s *standalone) start(env ...string) {
-	t, log := s.t, filepath.Join(s.dir, "standalone", "standalone.log")
-	t.Helper()
-	os.Remove(log)
-	s.demo = spawn(t, log, env, binary(t, "standalone"), "standalone", "--dir", s.dir,
-		"--ip", s.ip.String(), "--gateway-port", "8443", "--metrics", s.ip.String()+":9700")
-	t.Cleanup(s.stop)
-	eventually(t, "it is ready", func() error { return contains(read(t, log), "complaints about users") })
-	s.users, s.volunteers = printedLinks(t, read(t, log))
+	s.t.Helper()
+	s.launch(env...)
+	s.awaitReady()
 }
+
+func (s *standalone) launch(env ...string) {
+	os.Remove(s.output())
+	s.demo = spawn(s.t, s.output(), env, binary(s.t, "standalone"), "standalone", "--dir", s.dir,
+		"--ip", s.ip.String(), "--gateway-port", "8443", "--metrics", s.ip.String()+":9700")
+	s.t.Cleanup(s.stop)
+}
+
+func (s *standalone) awaitReady() {
+	s.t.Helper()
+	eventually(s.t, "it is ready", func() error { return contains(read(s.t, s.output()), "complaints about users") })
+	s.users, s.volunteers = printedLinks(s.t, read(s.t, s.output()))
+}
+
+func (s *standalone) output() string { return filepath.Join(s.dir, "standalone", "standalone.log") }
 
 // reconfigure restarts it, with more flags for the portal.
 func (s *standalone) reconfigure(lines string) {

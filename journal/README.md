@@ -103,6 +103,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [115](115-nodes-have-no-say-in-the-time.md) Why nodes cannot tell a client the time.
 - [260](260-a-majority-of-the-roster-sets-the-time.md) The council's time needs a majority of all members.
 - [292](292-a-pause-must-not-move-the-time.md) A paused member must not shift its clock.
+- [925](925-a-time-that-never-goes-back.md) After a large jump the council waits for its operators, so the time is never set back.
 
 ## The client
 

@@ -29,8 +29,9 @@ func TestDirectoriesSurviveAnAmendmentAfterAnOutage(t *testing.T) {
 
 				next := *w.network.Roster()
 				next.Version, next.Members, next.Threshold = 1, append(slices.Clone(next.Members), w.members[4].Member), record.Threshold(5)
+				w.outage = time.Duration(outage) * p.Epoch
 				for _, m := range w.members {
-					m.skew.Store(int64(time.Duration(outage) * p.Epoch))
+					m.skew.Store(int64(w.outage))
 					// The steady clocks would show that no time has passed, and the amendment would pass before the wall clocks are believed.
 					must(0, os.RemoveAll(filepath.Join(m.dir, clockFile)))
 				}

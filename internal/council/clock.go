@@ -2,12 +2,15 @@ package council
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"os"
-	"slices"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"example.com/hopscotch/internal/council/nettime"
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/record"
@@ -17,373 +20,212 @@ import (
 
 const (
 	clockInterval = 100 * time.Millisecond
-	// A member whose clock is further than clockTolerance from the others' takes theirs.
-	clockTolerance = 500 * time.Millisecond
-	// The network's time creeps towards the wall clocks by 1%. It never steps back with them.
-	clockSlew = clockInterval / 100
-	// Wall clocks that are far behind may be slow. Once it has given back what it took from them, it creeps only enough to undo drift.
-	driftSlew = clockInterval / 5000
-	// A step forward cannot be taken back, so the wall clocks must insist on it for shortDoubt.
-	// After farLeap the directories have run out anyway, and a mistake is likelier: that takes longDoubt.
-	shortDoubt = 30 * time.Second
-	longDoubt  = 10 * time.Minute
-	farLeap    = 72 * time.Hour
+	// ConfirmWithin is how near to a member's wall clock the time that its operator confirms must be.
+	ConfirmWithin = 10 * time.Minute
+	// TimeLayout is how operators are shown a time, and give one.
+	TimeLayout = "2006-01-02T15:04Z07:00"
 )
 
-// A clock is a member's view of the network's time, which everyone else takes from the council.
-// Members exchange their readings several times a second, and each adjusts its own:
-//
-//   - If it has no time yet, or has strayed, it takes the network's time from enough members to include an honest one.
-//   - If too few have one, as after a restart of all, it takes a time on which a majority of the roster agree.
-//   - Otherwise it drifts slowly towards the wall clocks, if a majority of the roster's agree.
-//   - A pause loses time, and nothing gains it. So it steps forward to any time that an honest member has reached.
-//   - If the wall clocks step forward, it tells nobody the time until they are mended or it has followed them.
-//     That may have been a pause, and leases had better end early than late.
-//   - No member's clocks need show a pause or a reboot. So it also steps to a time that every portal has reached.
-//
-// Majorities are of the whole roster, so a minority cannot move the time by being most of those that are up.
+// ErrHeld begins the health of a member that is [nettime.Held].
+var ErrHeld = errors.New("the council gives no time")
+
+var errDoubting = errors.New("the council is checking its time, which takes up to 30 s: if the members' clocks have jumped, mend them now")
+
+// A clock drives a [nettime.Clock], and holds its result for any goroutine to read.
 type clock struct {
 	*host.Clock
-	host *host.Host
+	state atomic.Uint32 // a nettime.State
 
-	doubt atomic.Pointer[time.Time] // since when it has been waiting for the wall clocks to be mended, or nil
-	// lead is how far the network's time was ahead of this member's wall clock, as it stays for
-	// long after the clocks were wrong. A pause or a stop then shows only in that it shrinks.
-	lead atomic.Int64
-	// gained is how far it has stepped on the word of other clocks, and not crept back.
-	gained atomic.Int64
-	era    atomic.Uint32 // in which the time was kept: see restoring
-
-	mu       sync.Mutex // is held to change the time, and guards the rest
-	stepped  time.Time  // when it last followed the wall clocks or the portals
-	measured time.Time  // when the lead was last measured
-	portals  map[record.Key]portalTime
-	granted  time.Duration // how far the portals have moved the time
+	mu      sync.Mutex
+	machine *nettime.Clock
 }
 
-// A portalTime is what a portal last said that the time had reached, and in which era.
-type portalTime struct {
-	era uint32
-	timebound.Floor
+func (c *clock) is(s nettime.State) bool { return nettime.State(c.state.Load()) == s }
+
+// with runs f on the machine, with a reading that is no earlier than any that it has had.
+func (c *clock) with(f func(*nettime.Clock, timebound.Reading)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	// In this order, a pause between the two is a doubt that the next reading ends.
+	f(c.machine, timebound.Reading{Steady: host.Steady(), Wall: c.Wall()})
 }
 
-// A reading is what a member tells the others of its clocks. Network is zero
-// until the member has set it.
-type reading struct {
-	Wall, Network time.Time
-	Lead          time.Duration
-}
-
-func (r *reading) Code(c *wire.Codec) {
-	c.Time(&r.Wall)
-	c.Time(&r.Network)
-	c.Duration(&r.Lead)
-}
-
-func (c *clock) read() (r reading) {
-	if r.Wall = c.host.Now(); c.IsSet() {
-		r.Network, r.Lead = c.Now(), time.Duration(c.lead.Load())
-	}
-	return r
-}
-
-func (m *member) note() []byte {
-	r := m.clock.read()
-	return wire.Marshal(&r)
-}
-
-// confirmed returns the time to put in replies, from which everyone else takes
-// theirs. It is zero until the member has compared clocks with the others, and while it is in doubt.
+// confirmed returns the time to put in replies, from which everyone else takes theirs, or zero.
 func (c *clock) confirmed() time.Time {
-	if !c.IsSet() || c.doubt.Load() != nil {
+	// A step of the wall clock widens the span, until the machine has seen it.
+	if span := c.Span(); span.Latest.Sub(span.Earliest) > nettime.Tolerance || !c.is(nettime.Keeping) {
 		return time.Time{}
 	}
 	return c.Now()
 }
 
-// A timedReading is a reading that was taken at some moment between after and before.
-type timedReading struct {
-	reading
-	after, before time.Time
+// mayDecide reports whether the member's time is good enough to speak for the council by.
+func (c *clock) mayDecide() bool {
+	s := nettime.State(c.state.Load())
+	return s == nettime.Keeping || s == nettime.Doubting
 }
 
-// keepTime adjusts the clock until ctx ends.
+// note is [ledger.Config.Note].
+func (c *clock) note() []byte {
+	var note nettime.Note
+	c.with(func(t *nettime.Clock, r timebound.Reading) { note = t.Note(r) })
+	return wire.Marshal(&note)
+}
+
+// keepTime steps the clock until ctx ends.
 func (m *member) keepTime(ctx context.Context) {
 	for host.Sleep(ctx, clockInterval) {
-		declared, roster := m.declared.Load() != nil, m.Network.Roster()
-		if declared || roster.Era != m.clock.era.Load() {
-			m.clock.restoring(roster)
+		m.stepTime()
+	}
+}
+
+// hearTime takes the time that a portal has reached.
+func (m *member) hearTime(portal record.Key, reached time.Time) {
+	m.clock.with(func(t *nettime.Clock, r timebound.Reading) { t.Hear(portal, reached, r.Steady) })
+	if m.clock.is(nettime.Doubting) || reached.Sub(m.clock.Now()) > nettime.Tolerance {
+		m.stepTime()
+	}
+}
+
+func (m *member) stepTime() {
+	// A first time is judged against the state's, which a restore is about to replace.
+	if !m.clock.IsSet() && (m.declared.Load() != nil || !m.ledger.Status().Loaded) {
+		return
+	}
+	in := nettime.Input{Roster: m.Network.Roster()}
+	m.machine.view(func(s *state.State) { in.Decided = s.Now() })
+	suspended := time.Until(host.Steady())
+	for _, note := range m.ledger.Notes() {
+		h := nettime.Heard{Asked: note.After.Add(suspended), Answered: note.At.Add(suspended)}
+		if wire.UnmarshalPrefix(note.Data, &h.Note) == nil {
+			in.Others = append(in.Others, h)
 		}
-		// A first time is judged against the state's, which a restore is about to replace.
-		if !m.clock.IsSet() && (declared || !m.ledger.Status().Loaded) {
-			continue
+	}
+	m.clock.with(func(t *nettime.Clock, r timebound.Reading) {
+		in.Reading = r
+		if t.Step(in); t.State() != nettime.Keeping {
+			m.clock.state.Store(uint32(t.State())) // before the span is narrowed
 		}
-		var others []timedReading
-		for _, note := range m.ledger.Notes() {
-			var r reading
-			if wire.UnmarshalPrefix(note.Data, &r) == nil {
-				others = append(others, timedReading{r, note.After, note.At})
+		if now := t.At(r.Steady); !now.IsZero() {
+			m.clock.SetAt(r, now)
+		}
+		m.clock.state.Store(uint32(t.State()))
+	})
+}
+
+// timeHealth explains why a member that could have a time gives none.
+func (m *member) timeHealth() (err error) {
+	m.clock.with(func(t *nettime.Clock, r timebound.Reading) {
+		switch t.State() {
+		case nettime.Doubting:
+			err = errDoubting
+		case nettime.Held:
+			side := "after"
+			if t.Jump() < 0 {
+				side = "before"
 			}
+			err = fmt.Errorf(`%w: most members' clocks are %v %s the last time that it knew, and this one says %s. If they are wrong, mend them. `+
+				`If they are right, %d of the operators must run "hopscotchd confirm-time" with the present time`,
+				ErrHeld, t.Jump().Abs().Round(time.Second), side, r.Wall.UTC().Format(TimeLayout), m.Network.Roster().Majority())
 		}
-		var decided time.Time
-		m.machine.view(func(s *state.State) { decided = s.Now() })
-		m.clock.adjust(others, roster, decided)
-	}
+	})
+	return err
 }
 
-// restoring carries the time into a roster's era. The member answers nothing until then.
-func (c *clock) restoring(roster *record.Roster) { c.era.Store(roster.Era) }
+// ConfirmTime tells the member that runs in dir that its wall clock is right, given the true time.
+// It returns once the member has read that. If ctx ends first, nothing is confirmed.
+func ConfirmTime(ctx context.Context, dir string, now time.Time) error {
+	path := filepath.Join(dir, confirmFile)
+	if err := host.WriteFile(path, []byte(now.Format(time.RFC3339)), 0o600); err != nil {
+		return err
+	}
+	for host.Sleep(ctx, clockInterval) {
+		if _, err := os.Stat(path); errors.Is(err, os.ErrNotExist) {
+			return nil
+		}
+	}
+	return errors.Join(fmt.Errorf("no council member is running in %s: check --dir, or start it first", dir), os.Remove(path))
+}
 
-// hear takes the time that a portal has reached, and steps to it at once if all have.
-func (c *clock) hear(portal record.Key, reached time.Time, roster *record.Roster) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if reached.UnixMilli() <= 0 {
+// takeConfirmation uses up what ConfirmTime wrote.
+func (m *member) takeConfirmation() {
+	path := filepath.Join(m.Dir, confirmFile)
+	text, err := os.ReadFile(path)
+	if err != nil || os.Remove(path) != nil {
 		return
 	}
-	if c.portals == nil {
-		c.portals = map[record.Key]portalTime{}
-	}
-	c.portals[portal] = portalTime{roster.Era, timebound.Floor{Reached: reached, Steady: time.Now()}}
-	if c.IsSet() && roster.Era == c.era.Load() {
-		if step := c.behindPortals(c.Now(), roster, roster.Era); step > 0 {
-			c.Shift(step)
-			c.gain(step)
-			c.stepped = time.Now()
-		}
-	}
-}
-
-// behindPortals returns the step from now to the time that every portal has reached, by what they have said since an
-// era. One honest portal is thus enough to stop a lie. In case there is none, the steps add up to farLeap at most.
-// Each member and each start could add as much again, so they also end farLeap past the wall clock, unless that is plainly wrong.
-func (c *clock) behindPortals(now time.Time, roster *record.Roster, since uint32) time.Duration {
-	step := farLeap - c.granted
-	if lead := now.Sub(c.Wall()); lead < 2*farLeap {
-		step = min(step, farLeap-max(lead, 0))
-	}
-	for _, p := range roster.Portals {
-		said := c.portals[p.Key]
-		if said.era < since {
-			return 0
-		}
-		step = min(step, said.At(time.Now()).Sub(now))
-	}
-	if len(roster.Portals) == 0 || step <= clockTolerance {
-		return 0
-	}
-	c.granted += step
-	return step
-}
-
-// adjust takes one step, given the others' readings and the state's time.
-func (c *clock) adjust(others []timedReading, roster *record.Roster, decided time.Time) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	steady, own, before := time.Now(), c.read(), c.Now()
-	if time.Since(steady) > clockInterval { // it was paused, so those readings are not of one moment
-		return
-	}
-	samples := func(shown func(reading) time.Time) (witnesses []timebound.Sample) {
-		for _, r := range append(others, timedReading{own, steady, steady}) {
-			witnesses = append(witnesses, timebound.Sample{Said: timebound.Exactly(shown(r.reading)), Sent: r.after, Received: r.before})
-		}
-		return witnesses
-	}
-	slack, networks := roster.Params.Slack(), samples(func(r reading) time.Time { return r.Network })
-	// A wrong wall clock does not affect the network's time, so one honest member's reading of that is enough.
-	kept := timebound.Agree(networks, roster.HonestAmong(), slack, steady)
-	walls := timebound.Agree(samples(func(r reading) time.Time { return r.Wall }), roster.Majority(), slack, steady)
-
-	now, set := before, c.IsSet()
-	if !set {
-		now = own.Wall
-	}
-	switch {
-	case kept.Known() && kept.Latest.Before(now) && steady.Sub(c.stepped) < shortDoubt: // The others have yet to step.
-	case kept.Known() && (!set || kept.Clamp(now).Sub(now).Abs() > clockTolerance):
-		now = kept.Clamp(now)
-		c.lead.Store(0) // It was of another time, and is measured again.
-	case !set:
-		// Most members have restarted, so the time begins again from their wall clocks.
-		fresh, ok := timebound.Agree(samples(reading.best), roster.Majority(), slack, steady), false
-		if !fresh.Known() {
-			fresh = walls
-		}
-		if !fresh.Known() {
+	said, err := time.Parse(time.RFC3339, string(text))
+	m.clock.with(func(t *nettime.Clock, r timebound.Reading) {
+		if err != nil || said.Sub(r.Wall).Abs() > ConfirmWithin {
+			m.Log.Warn("the time that the operator confirmed is not this machine's", "confirmed", said, "clock", r.Wall)
 			return
 		}
-		// The lead was measured from its own wall clock, which may be slower than the others'.
-		wall := fresh.Clamp(now)
-		if now, ok = c.resume(wall, time.Duration(c.lead.Load())-max(0, wall.Sub(own.Wall)), decided, slack); !ok {
-			return
-		}
-		now = now.Add(c.behindPortals(now, roster, 0))
-	case walls.Known():
-		now = now.Add(c.creep(walls.Clamp(own.Wall).Sub(now), slack))
-	}
-	if reached := reachedBy(networks, roster.HonestAmong(), steady); reached.After(now.Add(clockTolerance)) {
-		now = reached
-	}
-	if now.Before(decided.Add(-clockTolerance)) {
-		now = decided // epochs never run backwards
-	}
-	if walls.Known() {
-		led := reachedBy(samples(func(r reading) time.Time { return r.Wall.Add(r.Lead) }), roster.Majority(), steady)
-		now = c.follow(walls, led, now, slack)
-	} else if own.Wall.Sub(now) <= clockTolerance { // Too few wall clocks are heard to judge by, so its own decides whether a doubt stays.
-		c.doubt.Store(nil)
-	}
-	if step := now.Sub(before); set && step > clockTolerance {
-		c.gain(step)
-	} else if !set && decided.UnixMilli() > 0 { // It cannot know how much of the time since its last block has really passed.
-		c.gain(max(now.Sub(own.Wall), now.Sub(decided)))
-	}
-	c.measure(now.Sub(own.Wall), slack)
-	c.Shift(now.Sub(before))
+		m.Log.Info("the operator has confirmed this machine's clock")
+		t.Confirm(r)
+	})
 }
 
-// creep returns one step towards wall clocks that are ahead by gap.
-func (c *clock) creep(gap, slack time.Duration) time.Duration {
-	if gap >= -slack {
-		return min(max(gap, -clockSlew), clockSlew)
-	}
-	if c.gained.Load() == 0 {
-		return -driftSlew
-	}
-	c.gain(-clockSlew)
-	return -clockSlew
-}
-
-func (c *clock) gain(d time.Duration) {
-	const most = 100 * 365 * 24 * time.Hour // so that the sum cannot overflow
-	c.gained.Store(int64(min(max(time.Duration(c.gained.Load())+min(d, most), 0), most)))
-}
-
-// measure takes how far the time is ahead of the member's own wall clock, which no liar can move. If that clock has
-// stepped forward and is still behind, the old lead stands for longDoubt, to show the step until the others' do too.
-func (c *clock) measure(lead, slack time.Duration) {
-	stepped := lead > slack && time.Duration(c.lead.Load())-lead > slack
-	if !stepped || time.Since(c.measured) > longDoubt && c.doubt.Load() == nil {
-		c.lead.Store(int64(max(0, lead)))
-		c.measured = time.Now()
-	}
-}
-
-// reachedBy returns the latest time that a quorum of samples have reached, or zero.
-func reachedBy(samples []timebound.Sample, quorum int, steady time.Time) time.Time {
-	var times []time.Time
-	for _, s := range samples {
-		if s.Said.Known() {
-			times = append(times, s.At(steady).Earliest)
-		}
-	}
-	if len(times) < quorum {
-		return time.Time{}
-	}
-	slices.SortFunc(times, time.Time.Compare)
-	return times[len(times)-quorum]
-}
-
-// follow returns the time to take, given the wall clocks, and the time that most of them reach with their leads. If they have
-// stepped forward, either they are wrong or most members were paused. It waits for them to be mended, and then believes them.
-func (c *clock) follow(walls timebound.Span, led, now time.Time, slack time.Duration) time.Time {
-	step, least := walls.Earliest.Sub(now), clockTolerance
-	if now.Sub(walls.Latest) > slack {
-		step, least = min(led.Sub(now), farLeap), slack
-	}
-	if step > least {
-		wait := min(step, shortDoubt)
-		if step >= farLeap {
-			wait = longDoubt
-		}
-		if !c.waited(wait) {
-			return now
-		}
-		now, c.stepped = now.Add(step), time.Now()
-	}
-	c.doubt.Store(nil)
-	return now
-}
-
-// resume returns the time from which a council goes on after a restart, given that of its wall
-// clocks. If that is before the last block, or long after it, it waits for them to be mended.
-func (c *clock) resume(wall time.Time, lead time.Duration, decided time.Time, slack time.Duration) (now time.Time, ok bool) {
-	if decided.UnixMilli() <= 0 {
-		return wall, true
-	}
-	away := wall.Sub(decided)
-	if away < -slack {
-		away = min(away+max(0, lead), farLeap)
-	}
-	if (away < -slack || away >= farLeap) && !c.waited(longDoubt) {
-		return now, false
-	}
-	if away < -slack {
-		away = longDoubt // at least
-	}
-	c.doubt.Store(nil)
-	c.lead.Store(0) // It is measured again.
-	return decided.Add(away), true
-}
-
-// waited begins to doubt the wall clocks, unless it does already, and reports whether that has lasted for d.
-func (c *clock) waited(d time.Duration) bool {
-	c.doubt.CompareAndSwap(nil, new(time.Now()))
-	return time.Since(*c.doubt.Load()) >= d
-}
-
-// savedTime is what a member keeps of its clock. The steady part is of use until the machine restarts.
+// savedTime is the content of clockFile. The steady part is of use until the machine restarts.
 type savedTime struct {
 	steady []byte
-	lead   uint64
-	era    uint32
+	lead   uint64 // nanoseconds
 	gained time.Duration
 }
 
 func (s *savedTime) Code(c *wire.Codec) {
 	c.Bytes(&s.steady, host.MaxSavedClock)
 	c.U64(&s.lead)
-	c.U32(&s.era)
-	if c.More() {
-		c.Duration(&s.gained)
-	}
+	c.U32(new(uint32)) // unused
+	c.Duration(&s.gained)
 }
 
-// load takes up what keepSaved wrote. Without it, the time comes from the others or the wall clocks.
-func (c *clock) load(path string) {
+// load takes up what keepTimeFiles wrote in dir. Without that, the time comes from the others or the wall clocks.
+func (c *clock) load(dir string) {
 	var saved savedTime
-	if data, _ := os.ReadFile(path); wire.Unmarshal(data, &saved) == nil {
-		c.Restore(saved.steady)
-		c.lead.Store(max(0, int64(saved.lead)))
-		c.era.Store(saved.era)
-		c.gain(saved.gained)
+	if data, _ := os.ReadFile(filepath.Join(dir, clockFile)); wire.Unmarshal(data, &saved) != nil {
+		saved = savedTime{}
 	}
+	text, _ := os.ReadFile(filepath.Join(dir, refusedFile))
+	refused, _ := time.Parse(time.RFC3339, string(text))
+	var now time.Time
+	if c.Restore(saved.steady); c.IsSet() {
+		now = c.Now()
+	}
+	c.machine = nettime.Resume(nettime.Saved{Lead: time.Duration(saved.lead), Gained: saved.gained, Refused: refused}, host.Steady(), now)
 }
 
-// keepSaved saves the clock whenever it has strayed from the saved one, until ctx ends.
-func (c *clock) keepSaved(ctx context.Context, path string) {
-	onDisk, last := c.host.NewClock(), savedTime{}
+// keepTimeFiles saves the clock whenever it has strayed from the saved one, and takes the operator's word, until ctx ends.
+// It is apart from keepTime, so that a slow disk holds up no step.
+func (m *member) keepTimeFiles(ctx context.Context) {
+	onDisk, last := m.Host.NewClock(), nettime.Saved{Refused: time.Unix(0, 0)} // so that the first pass brings refusedFile up to date
 	for host.Sleep(ctx, clockInterval) {
-		strayed := max(onDisk.Now().Sub(c.Now()).Abs(), time.Duration(c.lead.Load()-int64(last.lead)).Abs()) > clockTolerance
-		era := c.era.Load() // before the time, which may be given up as the era changes
-		if !c.IsSet() || onDisk.IsSet() && !strayed && era == last.era {
-			continue
+		m.takeConfirmation()
+		var now nettime.Saved
+		m.clock.with(func(t *nettime.Clock, _ timebound.Reading) { now = t.Saved() })
+		var err error
+		if !now.Refused.Equal(last.Refused) {
+			if err = saveRefused(filepath.Join(m.Dir, refusedFile), now.Refused); err == nil {
+				last.Refused = now.Refused
+			}
 		}
-		saved := savedTime{c.Save(), uint64(c.lead.Load()), era, time.Duration(c.gained.Load())}
-		if host.WriteFile(path, wire.Marshal(&saved), 0o600) != nil {
+		strayed := max(onDisk.Now().Sub(m.clock.Now()).Abs(), (now.Lead-last.Lead).Abs()) > nettime.Tolerance
+		if m.clock.IsSet() && (strayed || !onDisk.IsSet()) {
+			saved := savedTime{m.clock.Save(), uint64(now.Lead), now.Gained}
+			if err = host.WriteFile(filepath.Join(m.Dir, clockFile), wire.Marshal(&saved), 0o600); err == nil {
+				onDisk.Set(m.clock.Now())
+				last.Lead = now.Lead
+			}
+		}
+		if err != nil { // The ledger is on the same disk, and reports its faults.
 			host.Sleep(ctx, time.Second)
-			continue
 		}
-		onDisk.Set(c.Now())
-		last = saved
 	}
 }
 
-// best returns the network's time if the member has it, or else its wall clock's.
-func (r reading) best() time.Time {
-	if r.Network.UnixMilli() > 0 {
-		return r.Network
+// saveRefused durably writes a date, or removes the file if there is none.
+func saveRefused(path string, date time.Time) error {
+	if date.IsZero() {
+		return os.RemoveAll(path)
 	}
-	return r.Wall
+	return host.WriteFile(path, []byte(date.Format(time.RFC3339)), 0o600)
 }

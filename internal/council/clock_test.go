@@ -1,178 +1,234 @@
 package council
 
 import (
+	"context"
+	"os"
+	"path/filepath"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/testbed/fakeclock"
 )
 
-// keepInStep runs the clocks of those members who are up. Each hears what the others
-// read one delay earlier, and knows only that this was within the round trip.
-func keepInStep(clocks []*clock, members int, delay, period time.Duration) {
-	roster := &record.Roster{Params: record.Params{Lease: 20 * time.Second}, Members: make([]record.Member, members), Threshold: record.Threshold(members)}
-	var past [][]reading
-	for range period / clockInterval {
-		time.Sleep(clockInterval)
-		var now []reading
-		for _, c := range clocks {
-			now = append(now, c.read())
-		}
-		past = append(past, now)
-		heard := len(past) - 1 - int(delay/clockInterval)
-		if heard < 0 {
-			continue
-		}
-		for i, c := range clocks {
-			var others []timedReading
-			for j, r := range past[heard] {
-				if j != i {
-					others = append(others, timedReading{r, time.Now().Add(-2 * delay), time.Now()})
-				}
-			}
-			c.adjust(others, roster, time.Time{})
-		}
+// reboot takes from a stopped member the time that it saved, which is of no use once its machine has restarted.
+func (m *testMember) reboot(t *testing.T) {
+	if err := os.RemoveAll(filepath.Join(m.dir, clockFile)); err != nil {
+		t.Fatal(err)
 	}
 }
 
-func TestSlowLinksDoNotPutTheTimeBack(t *testing.T) {
-	for name, wrong := range map[string]time.Duration{"all are right": 0, "one is ahead": time.Minute, "one is behind": -time.Minute} {
-		synctest.Test(t, func(t *testing.T) {
-			var clocks []*clock
-			for range 4 {
-				c := clockOffBy(0)
-				c.Set(time.Now())
-				clocks = append(clocks, c)
-			}
-			clocks[0].Set(time.Now().Add(wrong))
-			keepInStep(clocks, 4, 800*time.Millisecond, 5*time.Minute)
-			for i, c := range clocks {
-				if off := time.Until(c.Now()); off.Abs() > 10*time.Millisecond {
-					t.Errorf("%s: member %d is %v out", name, i, off)
+// A council of one, as in "hopscotchd standalone", starts once while its wall clock is far ahead. The
+// clock is put right within seconds. Epochs are 2 s here, so an hour stands for 15 months.
+func TestIdentitiesSurviveAStartWithAWrongClock(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		wrong  time.Duration
+		reboot bool // Without one the member still has its own time, and does not jump.
+	}{"control: the clock is right": {}, "the clock is ahead": {wrong: time.Hour}, "and the time jumps": {time.Hour, true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			fakeclock.Run(t, func(t *testing.T) {
+				p := testParams()
+				p.Epoch, p.Lease = 2*time.Second, time.Second
+				w := newWorld(t, 1, p)
+				w.found(7, 40, clients(100))
+				m := w.members[0]
+				checkIn := func(client int) (reply message.Reply) {
+					w.await("the member takes the request's epoch", func() bool {
+						q := &message.HomeRequest{Epoch: p.EpochAt(w.ask(m, &message.Ping{}).Time), ReplyKey: replyBox.Key()}
+						q.Sign(w.network.ID(), seedOf("client", client).Signer(), nil)
+						reply = w.ask(m, q)
+						return reply.Status != message.WrongEpoch
+					})
+					return reply
 				}
-			}
+				for client := range 10 {
+					if reply := checkIn(client); reply.Status != message.OK {
+						t.Fatal(reply.Reason)
+					}
+				}
+
+				for _, skew := range []time.Duration{c.wrong, 0} {
+					m.stop()
+					m.skew.Store(int64(skew))
+					jumps := c.reboot && skew > 0
+					if jumps {
+						m.reboot(t)
+					}
+					w.start(m)
+					if jumps {
+						w.confirmTime(m)
+						w.await("the time has jumped", func() bool { return time.Until(w.ask(m, &message.Ping{}).Time) > skew/2 })
+						checkIn(10)
+					}
+					time.Sleep(2 * time.Second)
+				}
+				time.Sleep(5 * p.Epoch)
+				forgotten := 0
+				for client := range 10 {
+					if checkIn(client).Status == message.Unknown {
+						forgotten++
+					}
+				}
+				if forgotten > 0 {
+					t.Errorf("%d of 10 identities that checked in 7 epochs ago are forgotten, and the network's time stays %v ahead",
+						forgotten, time.Until(w.ask(m, &message.Ping{}).Time).Round(time.Minute))
+				}
+			})
 		})
 	}
 }
 
-// clockOffBy returns the clock of a member that has just started.
-func clockOffBy(wrong time.Duration) *clock {
-	h := &host.Host{NowFunc: func() time.Time { return time.Now().Add(wrong) }}
-	return &clock{Clock: h.NewClock(), host: h}
-}
-
-func TestNoMinorityMovesTheTimeWhoeverIsUp(t *testing.T) {
-	for _, members := range []int{4, 7} {
-		for wrong := 0; 2*wrong < members; wrong++ {
-			for right := 0; wrong+right <= members; right++ {
-				for _, by := range []time.Duration{30 * 24 * time.Hour, -time.Hour} {
-					synctest.Test(t, func(t *testing.T) { checkRestart(t, members, wrong, right, by) })
-				}
-			}
-		}
-	}
-}
-
-// checkRestart starts some members with wrong wall clocks and some with right ones.
-// None may take a wrong time, and all must have the time if the right are a majority.
-func checkRestart(t *testing.T, members, wrong, right int, by time.Duration) {
-	var clocks []*clock
-	for range wrong {
-		clocks = append(clocks, clockOffBy(by))
-	}
-	for range right {
-		clocks = append(clocks, clockOffBy(0))
-	}
-	keepInStep(clocks, members, clockInterval, time.Minute)
-	for i, c := range clocks {
-		if off := time.Until(c.Now()); c.IsSet() && off.Abs() > clockTolerance {
-			t.Errorf("%d wrong and %d right of %d: member %d is %v out", wrong, right, members, i, off)
-		}
-		if !c.IsSet() && 2*right > members {
-			t.Errorf("%d wrong and %d right of %d: member %d has no time", wrong, right, members, i)
-		}
-	}
-}
-
-func TestAMemberWithAWrongClockRejoinsABareThreshold(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		clocks := []*clock{clockOffBy(time.Hour), clockOffBy(0), clockOffBy(0)}
-		clocks[1].Set(time.Now())
-		clocks[2].Set(time.Now())
-		keepInStep(clocks, 4, clockInterval, time.Second)
-		if off := time.Until(clocks[0].Now()); !clocks[0].IsSet() || off.Abs() > clockTolerance {
-			t.Errorf("set: %v, and %v out", clocks[0].IsSet(), off)
+// A council reboots, and its wall clock has stood still meanwhile. The portals ran on, and their polls have the right time.
+func TestAWallClockThatHidesAStopDoesNotPutTheTimeBack(t *testing.T) {
+	t.Parallel()
+	fakeclock.Run(t, func(t *testing.T) {
+		const away = 5 * time.Second
+		p := testParams()
+		p.Lease = 10 * time.Second
+		w := newWorld(t, 1, p)
+		w.found(7, 40, clients(1))
+		m := w.members[0]
+		m.stop()
+		time.Sleep(away)
+		m.reboot(t)
+		m.skew.Store(int64(-away))
+		w.start(m)
+		w.await("the member answers", func() bool { return w.ask(m, w.homeRequest(seedOf("client", 0), nil, nil)).Status == message.OK })
+		asked := time.Now()
+		if behind := asked.Sub(w.ask(m, &message.Ping{}).Time); behind > p.Slack() {
+			t.Errorf("the network's time is %v behind, so leases outlive their end by that much", behind.Round(time.Second))
 		}
 	})
 }
 
-func TestLiarsDoNotMoveTheTime(t *testing.T) {
-	for _, lie := range []time.Duration{time.Second, -time.Second, time.Hour} {
-		synctest.Test(t, func(t *testing.T) {
-			roster := &record.Roster{Params: record.Params{Lease: time.Hour}, Members: make([]record.Member, 7), Threshold: 5}
-			c := clockOffBy(0)
-			c.Set(time.Now())
-			for range 1000 { // it hears nobody but the two liars, who stay just beside it
-				time.Sleep(clockInterval)
-				told := timedReading{reading{Wall: c.Now().Add(lie), Network: c.Now().Add(lie)}, time.Now(), time.Now()}
-				c.adjust([]timedReading{told, told}, roster, time.Time{})
+// The time is ahead of the wall clock and of the portals', and an operator restores without asking for it to be set back.
+func TestARestoreKeepsTheTime(t *testing.T) {
+	t.Parallel()
+	fakeclock.Run(t, func(t *testing.T) {
+		const ahead = time.Hour
+		w := newWorld(t, 1, testParams())
+		w.found(7, 40, clients(1))
+		m := w.members[0]
+		isAhead := func() bool { return time.Until(w.ask(m, &message.Ping{}).Time) > ahead/2 }
+		w.handBack(map[uint16][]byte{})
+		w.stopAll()
+		backup := w.backUp(m)
+		m.reboot(t)
+		m.skew.Store(int64(ahead))
+		w.start(m)
+		w.confirmTime(m)
+		w.await("the time is ahead", isAhead)
+		m.skew.Store(0)
+		w.declare(backup, m)
+		w.awaitEra(m, 1)
+		w.await("the member gives the time that it had", isAhead)
+	})
+}
+
+// The member has lost so much time that it takes the portals' polls for untimely.
+func TestAMemberFarBehindHearsItsPortals(t *testing.T) {
+	t.Parallel()
+	fakeclock.Run(t, func(t *testing.T) {
+		const lost = time.Hour
+		w := newWorld(t, 1, testParams())
+		w.found(7, 40, clients(1))
+		m := w.members[0]
+		m.stop()
+		w.unwatched = true
+		w.start(m)
+		w.await("the member has the portals' time", func() bool {
+			for i := range w.network.Roster().Portals {
+				now := time.Now().Add(lost)
+				w.askOnce(m, control.Sign(w.network.Recipient(m.Key), seedOf("portal", i).Signer(), now, &control.Poll{Reached: now}))
 			}
-			if off := time.Until(c.Now()); off.Abs() > time.Millisecond {
-				t.Errorf("a lie of %v moved it by %v", lie, off)
-			}
+			return time.Until(w.ask(m, &message.Ping{}).Time) > lost/2
 		})
+	})
+}
+
+// confirmTime has running members' operators vouch for their wall clocks.
+func (w *world) confirmTime(members ...*testMember) {
+	for _, m := range members {
+		must(0, ConfirmTime(w.t.Context(), m.dir, time.Now().Add(time.Duration(m.skew.Load()))))
 	}
 }
 
-// A member may be paused at any point of a step. Reading the wall clock stands for those points.
-func TestAPauseWithinAStepDoesNotMoveTheTime(t *testing.T) {
-	for pauseAt := range 4 {
-		synctest.Test(t, func(t *testing.T) {
-			reads := -100
-			h := &host.Host{NowFunc: func() time.Time {
-				if reads++; reads == pauseAt {
-					time.Sleep(5 * time.Second)
-				}
-				return time.Now()
-			}}
-			c := &clock{Clock: h.NewClock(), host: h}
-			c.Set(time.Now())
-			other := timedReading{reading{Wall: time.Now(), Network: time.Now()}, time.Now(), time.Now()}
-			roster := &record.Roster{Params: record.Params{Lease: 20 * time.Second}, Members: make([]record.Member, 4), Threshold: 3}
-			reads = -1
-			c.adjust([]timedReading{other, other, other}, roster, time.Time{})
-			if off := time.Until(c.Now()); off.Abs() > 10*time.Millisecond {
-				t.Errorf("paused at read %d, it is %v out", pauseAt, off)
+func TestAfterALargeJumpTheCouncilWaitsForMostOperators(t *testing.T) {
+	t.Parallel()
+	fakeclock.Run(t, func(t *testing.T) {
+		const jump = 48 * time.Hour
+		w := newWorld(t, 4, testParams())
+		w.found(7, 40, clients(1))
+		members := w.members[:4]
+		skew := func(by time.Duration) {
+			for _, m := range members {
+				m.skew.Store(int64(by))
 			}
+		}
+		wantHeld := func() {
+			t.Helper()
+			time.Sleep(2 * time.Second)
+			for _, m := range members {
+				if reply := w.ask(m, &message.Ping{}); reply.Time.UnixMilli() > 0 {
+					t.Fatalf("member %d gives a time that is %v ahead", m.ID, time.Until(reply.Time))
+				}
+			}
+		}
+		wantAhead := func(by time.Duration) {
+			for _, m := range members {
+				w.await("the member gives the time", func() bool { return (time.Until(w.ask(m, &message.Ping{}).Time) - by).Abs() < time.Minute })
+			}
+		}
+		wantAhead(0)
+		skew(jump)
+		wantHeld()
+		skew(0)
+		wantAhead(0)
+		w.await("the council answers again", func() bool {
+			return w.ask(members[0], w.homeRequest(seedOf("client", 0), nil, nil)).Status == message.OK
 		})
+
+		// With no portal to say otherwise, a reboot would make the jump look like an outage.
+		skew(jump)
+		wantHeld()
+		w.stopAll()
+		for _, m := range members {
+			m.reboot(t)
+		}
+		w.unwatched = true
+		w.start(members...)
+		w.confirmTime(members[:2]...)
+		time.Sleep(5 * time.Second)
+		wantHeld()
+		w.confirmTime(members[2])
+		wantAhead(jump)
+	})
+}
+
+func TestAConfirmationNeedsARunningMember(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 3*clockInterval)
+	defer cancel()
+	dir := t.TempDir()
+	if err := ConfirmTime(ctx, dir, time.Now()); err == nil || len(must(os.ReadDir(dir))) > 0 {
+		t.Errorf("got %v, and left %v", err, must(os.ReadDir(dir)))
 	}
 }
 
-// A paused virtual machine's steady clock stands still, and its wall clock is stepped afterwards.
-// So its member is left behind the wall clocks, by the length of the pause.
-func TestTheTimeCatchesUpAfterMachinesWerePaused(t *testing.T) {
-	const members, pause = 7, 10 * time.Second
-	for paused := 1; paused <= members; paused++ {
-		synctest.Test(t, func(t *testing.T) {
-			var clocks []*clock
-			for i := range members {
-				clocks = append(clocks, clockOffBy(0))
-				if clocks[i].Set(time.Now()); i < paused {
-					clocks[i].Shift(-pause)
-				}
-			}
-			allowed := time.Second
-			if 2*paused > members {
-				allowed += pause
-			}
-			keepInStep(clocks, members, clockInterval, allowed)
-			for i, c := range clocks {
-				if off := time.Until(c.Now()); off.Abs() > clockTolerance {
-					t.Errorf("with %d paused, member %d is %v out after %v", paused, i, off, allowed)
-				}
-			}
+func TestTheLeadSurvivesARestart(t *testing.T) {
+	t.Parallel()
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t, 1, testParams())
+		w.found(7, 40, clients(1))
+		w.await("the member gives the time", func() bool { return w.ask(w.members[0], &message.Ping{}).Time.UnixMilli() > 0 })
+		w.members[0].skew.Store(int64(-time.Hour))
+		w.await("the lead is on the disk", func() bool {
+			restarted := clock{Clock: new(host.Host).NewClock()}
+			restarted.load(w.members[0].dir)
+			return (restarted.machine.Saved().Lead - time.Hour).Abs() < time.Second
 		})
-	}
+	})
 }

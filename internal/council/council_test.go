@@ -16,7 +16,6 @@ import (
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/puzzle"
 	"example.com/hopscotch/internal/proto/record"
-	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/testbed/fakeclock"
 )
 
@@ -354,15 +353,6 @@ func TestNoAnswerWithoutTheOthers(t *testing.T) {
 			if reply := must(w.askOnce(w.members[0], q)); reply.Status != message.Retry || reply.RetryAfter == 0 {
 				t.Errorf("kind %d got status %d", q.Kind(), reply.Status)
 			}
-		}
-	})
-}
-
-func FuzzReading(f *testing.F) {
-	f.Add(wire.Marshal(&reading{}))
-	f.Fuzz(func(t *testing.T, data []byte) {
-		if r := new(reading); wire.Unmarshal(data, r) == nil && !bytes.Equal(wire.Marshal(r), data) {
-			t.Error("a reading has two encodings")
 		}
 	})
 }

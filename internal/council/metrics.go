@@ -90,8 +90,8 @@ func (m *member) health() error {
 	if m.ledger.Status().WentBack {
 		return ErrWentBack
 	}
-	if m.clock.doubt.Load() != nil {
-		return errors.New("most members' clocks have jumped: if they are wrong, mend them now, since the council will soon believe them")
+	if err := m.timeHealth(); errors.Is(err, ErrHeld) {
+		return err
 	}
 	if err := m.ledger.Status().Stopped; err != nil {
 		return fmt.Errorf("the ledger stopped; check that its disk works and has room: %w", err)
@@ -111,6 +111,9 @@ func (m *member) health() error {
 	}
 	if _, ok := m.id(); !ok {
 		return ledger.ErrNotReady
+	}
+	if err := m.timeHealth(); err != nil {
+		return err
 	}
 	if m.blockAge() > stalledAfter {
 		return errors.New("the council is stalled: see that over two thirds of its members are up")

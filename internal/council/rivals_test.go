@@ -271,7 +271,7 @@ func TestOneGatewaysWordPassesNoAmendment(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			time.Sleep(time.Until(next.Params.Genesis))
-			m := &member{Config: Config{Network: w.network}, signer: w.members[0].seed.Signer(), clock: clocksOffBy(1, new(time.Duration))[0]}
+			m := &member{Config: Config{Network: w.network}, signer: w.members[0].seed.Signer(), clock: &clock{Clock: new(host.Host).NewClock()}}
 			m.mayRatify(1, c.next)
 			m.deposits.drafts.note(present, c.next.Hash())
 			if time.Sleep(time.Minute); c.then != nil {

@@ -49,6 +49,7 @@ type world struct {
 	// carry, if set, wraps the connections between members.
 	carry func(net.Conn) net.Conn
 	// unwatched is set by a test that keeps the checkpoints itself: see watch.
+	outage    time.Duration // how much time is pretended to have passed; set it while no member runs
 	unwatched bool
 	// patient is set by a test of loneWait.
 	patient bool
@@ -174,7 +175,7 @@ func (w *world) watch(ctx context.Context, m *testMember) {
 	q, portals := &control.Poll{Checkpoint: m.checkpoint}, len(known.Roster().Portals)
 	for i := 0; ctx.Err() == nil; {
 		var changes control.Changes
-		q.Reached = time.Now() // The portals ran on, and the network began at the true time.
+		q.Reached = time.Now().Add(w.outage) // The portals ran on, and the network began at the true time.
 		reply, err := client.Ask(ctx, m.Peer, control.Sign(known.Recipient(m.Key), seedOf("portal", i).Signer(), time.Now().Add(ahead), q))
 		if err == nil && reply.Time.UnixMilli() > 0 {
 			ahead = time.Until(reply.Time)

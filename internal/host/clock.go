@@ -62,25 +62,13 @@ func (c *Clock) Span() timebound.Span { return c.last().At(c.host.read()).Span }
 func (c *Clock) IsSet() bool { return c.last().Span.Known() }
 
 // Set makes t the present time. It is for the council, which decides the time.
-func (c *Clock) Set(t time.Time) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.estimate = timebound.Unconfirmed(c.host.read()).Told(timebound.Exactly(t.Round(0)))
-}
+func (c *Clock) Set(t time.Time) { c.SetAt(c.host.read(), t) }
 
-// Forget makes the clock as it was before it was set.
-func (c *Clock) Forget() {
+// SetAt is Set for the time at an earlier reading, so it loses nothing to a pause of the process.
+func (c *Clock) SetAt(r timebound.Reading, t time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.estimate = timebound.Unconfirmed(c.host.read())
-}
-
-// Shift moves the time by d. Unlike Now followed by Set, it loses nothing to a pause of the process.
-func (c *Clock) Shift(d time.Duration) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	now := c.host.read()
-	c.estimate = timebound.Unconfirmed(now).Told(timebound.Exactly(c.estimate.At(now).Guess.Add(d).Round(0)))
+	c.estimate = timebound.Unconfirmed(r).Told(timebound.Exactly(t.Round(0)))
 }
 
 // Sync sets the clock from servers' samples if a quorum of them agree, and reports

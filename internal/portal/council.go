@@ -100,8 +100,8 @@ func (p *portal) ask(ctx context.Context, to record.Peer, q message.Request, ans
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	recipient := p.Network.Recipient(to.Key)
-	if poll, ok := q.(*control.Poll); ok { // after the recipient, so that no era's time is signed for a later era
-		poll.Reached = p.mirror.Reached(p.Network.Roster().Era)
+	if poll, ok := q.(*control.Poll); ok {
+		poll.Reached = p.mirror.Reached()
 	}
 	reply, err := p.client.Ask(ctx, to, control.Sign(recipient, p.signer, p.clock.Now(), q))
 	if err != nil {

@@ -50,6 +50,12 @@ If the network was amended or restored after this state was saved, give restore
 a network file that was fetched since then instead.
 The links will stay the same.`
 
+const timeHeld = `STOPPED: this machine's clock is far from the last time that the network knew.
+Leave this running. If the clock is wrong, mend it. If it is right, run:
+      hopscotchd confirm-time --dir %s TIME
+with the present time from your own watch, in the form 2030-01-31T18:45Z.
+`
+
 // Standalone prints a line that begins "ready" once every role is healthy.
 var Standalone = cli.Command{
 	Name:    "standalone",
@@ -127,7 +133,10 @@ func (s *standalone) main(ctx context.Context) error {
 		}
 		member := slices.DeleteFunc(slices.Clone(running), func(p *process) bool { return p.Role != "council" })
 		awaitHealth(ctx, member, map[error]func(){
-			council.ErrCopied:   sync.OnceFunc(func() { _ = announce(putBack) }),
+			council.ErrCopied: sync.OnceFunc(func() { _ = announce(putBack) }),
+			council.ErrHeld: sync.OnceFunc(func() {
+				fmt.Printf(timeHeld, filepath.Join(s.dir, "council"))
+			}),
 			council.ErrWentBack: sync.OnceFunc(func() { _ = announce(wentBack) }),
 		})
 		// The member may only later be shown what it has forgotten. It then gives its own advice, since the council may have grown.

@@ -98,12 +98,12 @@ func TestADamagedCacheDoesNotMoveTheTime(t *testing.T) {
 	first := start(cfg)
 	o.Eventually("the council's time", func() bool {
 		first.Refresh(t.Context(), func(uint32) bool { return true })
-		return !first.Reached(0).IsZero()
+		return !first.Reached().IsZero()
 	})
 
 	other := cfg
 	other.Network = standin.NewOverlay(t, 1, 2*time.Hour, time.Minute).Network
-	if !start(other).Reached(0).IsZero() {
+	if !start(other).Reached().IsZero() {
 		t.Error("it vouches for the time of another network")
 	}
 
@@ -125,7 +125,7 @@ func TestADamagedCacheDoesNotMoveTheTime(t *testing.T) {
 			}
 			s := start(cfg)
 			s.Refresh(ended, func(uint32) bool { return true })
-			if reached := s.Reached(0); reached.After(time.Now().Add(time.Minute)) {
+			if reached := s.Reached(); reached.After(time.Now().Add(time.Minute)) {
 				t.Errorf("with byte %d of %q damaged, it says that the time has reached %v", i, name, reached)
 			}
 		}

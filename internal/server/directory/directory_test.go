@@ -179,7 +179,7 @@ func TestWhatTheTimeHasReachedOutlastsACouncilThatLosesIt(t *testing.T) {
 	})
 	h := new(host.Host)
 	s := directory.NewSource(directory.Config{Dir: t.TempDir(), Network: o.Network, Clock: h.NewClock(), Client: o.Client, Dial: h.Dial, Log: slog.New(slog.DiscardHandler)})
-	if !s.Reached(0).IsZero() {
+	if !s.Reached().IsZero() {
 		t.Error("it vouches for its wall clock")
 	}
 	for _, by := range []time.Duration{0, time.Hour} {
@@ -188,12 +188,9 @@ func TestWhatTheTimeHasReachedOutlastsACouncilThatLosesIt(t *testing.T) {
 			s.Refresh(t.Context(), func(uint32) bool { return true })
 			return s.Clock.IsSet() && (s.Clock.Skew()-by).Abs() < time.Minute
 		})
-		if behind := time.Since(s.Reached(0)); behind < 0 || behind > time.Minute {
+		if behind := time.Since(s.Reached()); behind < 0 || behind > time.Minute {
 			t.Errorf("after the council lost %v, it is %v behind", by, behind)
 		}
-	}
-	if !s.Reached(1).IsZero() {
-		t.Error("it vouches for an era in which it was told no time")
 	}
 
 	// It also outlasts the process, though the saved clock is now the council's, an hour behind.
@@ -203,7 +200,7 @@ func TestWhatTheTimeHasReachedOutlastsACouncilThatLosesIt(t *testing.T) {
 		t.Skip("this system does not tell one boot from another")
 	}
 	s.Refresh(t.Context(), func(uint32) bool { return true })
-	if behind := time.Since(s.Reached(0)); behind < 0 || behind > time.Minute || !s.Reached(1).IsZero() {
-		t.Errorf("after a restart it is %v behind, and says %v of the next era", behind, s.Reached(1))
+	if behind := time.Since(s.Reached()); behind < 0 || behind > time.Minute {
+		t.Errorf("after a restart it is %v behind", behind)
 	}
 }

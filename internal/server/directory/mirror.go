@@ -43,7 +43,7 @@ type Mirror struct {
 }
 
 // Reached is [Source.Reached].
-func (m *Mirror) Reached(era uint32) time.Time { return m.source.Reached(era) }
+func (m *Mirror) Reached() time.Time { return m.source.Reached() }
 
 // Open returns a Mirror with the files that it finds and can verify. Call Run to keep it current.
 func Open(cfg Config) *Mirror {

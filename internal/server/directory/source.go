@@ -54,13 +54,12 @@ type Source struct {
 	saving     sync.Mutex                    // is held to change saved
 	saved      atomic.Pointer[record.Roster] // the newest roster on disk
 	clockSaved time.Time                     // what the clock showed when it was last saved
-	eraSaved   uint32                        // and in which era
 
 	writing sync.Mutex        // guards unsaved, and is held while those files are written
 	unsaved map[string][]byte // by name, the files whose last write failed
 	disk    host.Faults
 
-	reached atomic.Pointer[eraFloor] // nil until the council has given a time
+	reached atomic.Pointer[floor] // nil until the council has given a time
 
 	// What the last Refresh found.
 	councilAnswered, anyOffered atomic.Bool
@@ -195,16 +194,14 @@ func (s *Source) WhyNoDirectory() error {
 	return errors.New(lack + "most of the council has not answered; check that it is up, and reachable from here")
 }
 
-// An eraFloor is a floor that holds within one era, since a restore may set the time back.
-type eraFloor struct {
-	era uint32
+// A floor is a time that the network has reached.
+type floor struct {
 	timebound.Floor
 	restored bool // The clock too may be from the cache, where nothing shows damage to it.
 }
 
 // A savedFloor has a clock that was set to the floor, so that it shows how long ago that was, until the machine restarts.
 type savedFloor struct {
-	era     uint32
 	reached time.Time
 	clock   []byte
 	sum     record.Hash
@@ -217,7 +214,7 @@ func (f savedFloor) checksum(network record.Hash) record.Hash {
 }
 
 func (f *savedFloor) Code(c *wire.Codec) {
-	c.U32(&f.era)
+	c.U32(new(uint32)) // unused
 	c.Time(&f.reached)
 	c.Bytes(&f.clock, host.MaxSavedClock)
 	f.sum.Code(c)
@@ -225,15 +222,14 @@ func (f *savedFloor) Code(c *wire.Codec) {
 
 // saveTime saves the clock and the floor, now and then.
 func (s *Source) saveTime() {
-	era := s.reached.Load().era
-	due := era != s.eraSaved || s.Clock.Now().Sub(s.clockSaved).Abs() >= s.Network.Params().Lease
+	due := s.Clock.Now().Sub(s.clockSaved).Abs() >= s.Network.Params().Lease
 	if !due || !s.save(clockFile, s.Clock.Save()) {
 		return
 	}
-	s.clockSaved, s.eraSaved = s.Clock.Now(), era
-	reached, since := s.Reached(era), new(host.Host).NewClock()
+	s.clockSaved = s.Clock.Now()
+	reached, since := s.Reached(), new(host.Host).NewClock()
 	since.Set(reached)
-	f := savedFloor{era: era, reached: reached, clock: since.Save()}
+	f := savedFloor{reached: reached, clock: since.Save()}
 	f.sum = f.checksum(s.Network.ID())
 	s.save(floorFile, wire.Marshal(&f))
 }
@@ -246,14 +242,14 @@ func (s *Source) restoreFloor() {
 	}
 	if since.Restore(f.clock); since.IsSet() {
 		passed := since.Now().Sub(f.reached)
-		s.reached.Store(&eraFloor{era: f.era, Floor: timebound.Floor{Reached: f.reached, Steady: host.Steady().Add(-passed)}, restored: true})
+		s.reached.Store(&floor{Floor: timebound.Floor{Reached: f.reached, Steady: host.Steady().Add(-passed)}, restored: true})
 	}
 }
 
-// Reached returns a time that the network's has reached in an era, or zero. Unlike the
+// Reached returns a time that the network's has reached, or zero. Unlike the
 // clock, it does not go back with a council that has lost time. Any goroutine may call it.
-func (s *Source) Reached(era uint32) time.Time {
-	if f := s.reached.Load(); f != nil && f.era == era {
+func (s *Source) Reached() time.Time {
+	if f := s.reached.Load(); f != nil {
 		return f.At(host.Steady())
 	}
 	return time.Time{}
@@ -261,12 +257,11 @@ func (s *Source) Reached(era uint32) time.Time {
 
 // askCouncil polls the members, which may set the clock back. So it first notes what the clock had reached.
 func (s *Source) askCouncil(ctx context.Context, q message.Request) (answers []rpc.Answer, timed bool) {
-	era := s.Network.Roster().Era
 	raise := func() {
-		latest := slices.MaxFunc([]time.Time{s.Reached(era), s.Clock.Span().Earliest}, time.Time.Compare)
-		s.reached.Store(&eraFloor{era: era, Floor: timebound.Floor{Reached: latest, Steady: host.Steady()}})
+		latest := slices.MaxFunc([]time.Time{s.Reached(), s.Clock.Span().Earliest}, time.Time.Compare)
+		s.reached.Store(&floor{Floor: timebound.Floor{Reached: latest, Steady: host.Steady()}})
 	}
-	if !s.Reached(era).IsZero() && !s.reached.Load().restored {
+	if !s.Reached().IsZero() && !s.reached.Load().restored {
 		raise()
 	}
 	if answers, timed = s.Client.Poll(ctx, q, s.Clock); timed {
