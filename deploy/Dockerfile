@@ -11,12 +11,13 @@ COPY go.mod go.sum ./
 RUN go mod download
 COPY . .
 ARG PROGRAM=hopscotch
-RUN CGO_ENABLED=0 go build -trimpath -o /hopscotch ./cmd/$PROGRAM && mkdir /data
+RUN CGO_ENABLED=0 go build -trimpath -o /out/hopscotch ./cmd/$PROGRAM && mkdir /data
+RUN [ $PROGRAM = hopscotch ] || CGO_ENABLED=0 deploy/build-replay /out
 
 FROM scratch
 COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY --from=build --chown=65532:65532 /data /data
-COPY --from=build /hopscotch /hopscotch
+COPY --from=build /out /
 USER 65532:65532
 ENV HOPSCOTCH_DIR=/data
 VOLUME /data

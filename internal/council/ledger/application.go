@@ -65,7 +65,11 @@ func (e *engine) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBlock) 
 		e.weight = 0
 		e.snapshotBefore(before)
 	}
+	switched := e.migrating.switched()
 	digest := e.cfg.Machine.Apply([32]byte(r.Hash), r.Txs)
+	if switched != e.migrating.switched() {
+		e.weight = snapshotBytes // so that no later start needs the earlier Machine
+	}
 	e.height.Store(r.Height)
 	e.pool.applied(r.Height, r.Txs)
 	e.weight += snapshotBytes / e.cfg.snapshotBlocks

@@ -113,7 +113,11 @@ func (e *engine) open(ctx context.Context, fail func(error)) error {
 	if e.signedUpTo = own.Height - 1; own.Lock != nil && len(e.cfg.Peers()) == 1 {
 		e.signedUpTo++ // its own precommit was a quorum
 	}
-	if err := e.replay(ctx, *state, commit, fail); err != nil {
+	err = e.replay(ctx, *state, commit, fail)
+	if err := e.migrating.Sync(); err != nil {
+		return err // and the database is not to blame
+	}
+	if err != nil {
 		if ctx.Err() == nil {
 			err = e.mendDatabase(err)
 		}

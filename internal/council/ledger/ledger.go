@@ -6,6 +6,7 @@
 //   - catchup.go, snapshot.go, database.go: fetching the blocks or the snapshot that a member lacks
 //   - gate.go, log.go, unstick.go: what keeps other members, or a bad log, from stopping CometBFT
 //   - checkpoint.go, signer.go, forgot.go: the rules that stop a member with an old disk from answering, or voting twice
+//   - migrate.go: the switch from an earlier program's rules
 //   - backup.go: the signatures by which a copy of a disk proves itself
 //   - witness.go: whose word a member takes, after a start, that its disk is not old
 //
@@ -106,6 +107,8 @@ type Config struct {
 	Outgrown func() bool
 	// TooOld, if not nil, returns an error once the Machine has reached rules that it does not know. No later block is applied.
 	TooOld func() error
+	// Earlier, if not nil, opens a chain that an earlier program began.
+	Earlier Earlier
 
 	snapshotBlocks int  // the most blocks between snapshots, if a test wants fewer
 	oldLinks       bool // if a test wants a member that has not been updated
@@ -113,17 +116,18 @@ type Config struct {
 
 // A Ledger is one member's part in the replication.
 type Ledger struct {
-	cfg      Config
-	self     Key
-	cert     tls.Certificate
-	client   *http.Transport // takes a member's key, in hex, for a host's name
-	statuses sync.Map        // the last *status from each Key
-	pollMu   sync.Mutex      // is held to change one
-	serving  sync.Map        // each Key that is being sent blocks or a snapshot
-	entering sync.Mutex      // is held to change chain
-	chain    atomic.Pointer[chain]
-	repaired atomic.Bool             // it has tried to repair its database, which is not done twice in a row
-	stopped  atomic.Pointer[failure] // the latest
+	cfg       Config
+	migrating *Migrating // which cfg.Machine is
+	self      Key
+	cert      tls.Certificate
+	client    *http.Transport // takes a member's key, in hex, for a host's name
+	statuses  sync.Map        // the last *status from each Key
+	pollMu    sync.Mutex      // is held to change one
+	serving   sync.Map        // each Key that is being sent blocks or a snapshot
+	entering  sync.Mutex      // is held to change chain
+	chain     atomic.Pointer[chain]
+	repaired  atomic.Bool             // it has tried to repair its database, which is not done twice in a row
+	stopped   atomic.Pointer[failure] // the latest
 }
 
 type failure struct {
@@ -134,7 +138,9 @@ type failure struct {
 // New returns a Ledger that is idle until Run.
 func New(cfg Config) (_ *Ledger, err error) {
 	cfg.snapshotBlocks = cmp.Or(cfg.snapshotBlocks, 2048)
-	l := &Ledger{cfg: cfg, self: Key(cfg.Key.Public().(ed25519.PublicKey))}
+	migrating := Migrate(cfg.Machine, cfg.Earlier)
+	cfg.Machine = migrating
+	l := &Ledger{cfg: cfg, migrating: migrating, self: Key(cfg.Key.Public().(ed25519.PublicKey))}
 	l.client = &http.Transport{DialTLSContext: l.dialHTTP, MaxResponseHeaderBytes: 4096}
 	l.current()
 	l.cert, err = certificate(cfg.Key)
@@ -144,6 +150,7 @@ func New(cfg Config) (_ *Ledger, err error) {
 // Run takes part in the ledger until ctx ends, and then closes ln. After a
 // failure, such as a full disk, it keeps starting afresh from what the disk holds.
 func (l *Ledger) Run(ctx context.Context, ln net.Listener) {
+	defer l.migrating.Close()
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	wg.Go(func() { l.serve(ctx, ln) })
@@ -164,7 +171,7 @@ func (l *Ledger) Ready() bool { return l.ready() != nil }
 // ready returns the engine if the member may answer, and otherwise nil.
 func (l *Ledger) ready() *engine {
 	c := l.chain.Load()
-	if e := c.engine.Load(); e != nil && e.informed.Load() && c.lacking() == nil && c.Era == l.cfg.Era() && !l.outgrown() {
+	if e := c.engine.Load(); e != nil && e.informed.Load() && c.lacking() == nil && c.Era == l.cfg.Era() && !l.outgrown() && l.migrating.switched() {
 		return e
 	}
 	return nil

@@ -29,7 +29,7 @@ import (
 // Members talk over TLS 1.3, each showing its own key. A connection carries
 // either CometBFT's link between two members, dialled by the lesser key, or HTTP.
 const (
-	protocolLink    = "hopscotch-link/3"
+	protocolLink    = "hopscotch-link/4"
 	protocolOldLink = "hopscotch-link/2" // with CometBFT's own handshake and encryption inside
 	protocolHTTP    = "http/1.1"
 

@@ -128,6 +128,7 @@ func (e *engine) run(ctx context.Context, end func(error)) error {
 			stamped = time.Now()
 			_ = host.Stamp(e.stamp()) // or else the last one stands
 		}
+		e.proposeSwitch()
 		if err := errors.Join(e.recall(), e.unstick()); err != nil {
 			return err
 		}

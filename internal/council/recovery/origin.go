@@ -96,9 +96,10 @@ func ReadBackup(data string, n *record.Network) (*state.State, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &replay{known: known}
-	_, err = ledger.Export(dir, Chain(known), m)
-	return m.state, err
+	return replayed(known, func(m ledger.Machine) error {
+		_, err := ledger.Export(dir, Chain(known), m)
+		return err
+	})
 }
 
 // ReadOrigin makes an origin file from a copy of a data directory, or checks one that another
@@ -179,11 +180,11 @@ func originFrom(x *ledger.Extract, n *record.Network, published []*placement.Tab
 	if err != nil {
 		return nil, err
 	}
-	m := &replay{known: known}
-	if err := x.Replay(ConsensusKeys(n.Roster()), m); err != nil {
+	s, err := replayed(known, func(m ledger.Machine) error { return x.Replay(ConsensusKeys(n.Roster()), m) })
+	if err != nil {
 		return nil, err
 	}
-	return recall(m.state, n, published, drafts...)
+	return recall(s, n, published, drafts...)
 }
 
 // recall turns a backup's state into an origin.

@@ -5,6 +5,7 @@ import (
 	"io"
 
 	"example.com/hopscotch/internal/council/ledger"
+	"example.com/hopscotch/internal/council/revision2"
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/proto/record"
 )
@@ -29,6 +30,18 @@ func LoadState(known *record.Network, r io.Reader) (*state.State, error) {
 		err = s.BeginEra(first)
 	}
 	return s, err
+}
+
+// replayed returns the state to which play brings a Machine.
+func replayed(known *record.Network, play func(ledger.Machine) error) (*state.State, error) {
+	present := &replay{known: known}
+	m := ledger.Migrate(present, revision2.Open(known))
+	defer m.Close()
+	if err := play(m); err != nil {
+		return nil, err
+	}
+	err := m.Sync()
+	return present.state, err
 }
 
 // A replay is the ledger.Machine to which a backup's blocks are applied.

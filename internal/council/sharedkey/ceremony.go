@@ -44,13 +44,20 @@ type Item struct {
 func (p *Packet) Code(c *wire.Codec) {
 	p.Session.Code(c)
 	wire.Enum(c, &p.Phase, done)
-	c.U16(new(uint16)) // unused
+	skipPending(c)
 	p.Sharing.Code(c)
 	c.Bytes(&p.Proof, group.PointLen()+group.ScalarLen())
 	wire.ListOf(c, &p.Items, record.MaxMembers, func(item *Item) {
 		c.U16(&item.Member)
 		c.Bytes(&item.Data, sealedShareSize)
 	})
+}
+
+// skipPending passes over a field that only the state's first format has.
+func skipPending(c *wire.Codec) {
+	if c.Before(2) {
+		c.U16(new(uint16))
+	}
 }
 
 // A ceremony makes a key, or deals an old one again.
@@ -79,7 +86,7 @@ func (y *ceremony) Code(c *wire.Codec) {
 		c.U16(&p.from)
 		p.Code(c)
 	})
-	c.U16(new(uint16)) // unused
+	skipPending(c)
 	y.Result.Code(c)
 }
 

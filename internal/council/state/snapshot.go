@@ -17,6 +17,9 @@ import (
 	"example.com/hopscotch/internal/seating"
 )
 
+// format numbers what Save writes. Load also reads format 1, which protocol revision 2 wrote.
+const format = 2
+
 // Save writes the state: a u64 length, all but the seating, and the seating.
 // Equal states give equal bytes.
 func (s *State) Save(w io.Writer) error {
@@ -81,7 +84,7 @@ func (s *State) codeRosters(c *wire.Codec, known *record.Network) {
 }
 
 func (s *State) code(c *wire.Codec, known *record.Network) {
-	c.Version()
+	c.Format(format)
 	s.codeRosters(c, known)
 	c.U64(&s.height)
 	c.Time(&s.now)
