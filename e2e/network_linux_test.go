@@ -40,6 +40,8 @@ type member struct {
 	Dir   string
 	Addrs map[string]string
 	Args  []string
+
+	program string // that runs it, if not one of this tree
 }
 
 // A process is a child of the test.
@@ -185,7 +187,7 @@ func (n *network) end(signal syscall.Signal, members ...*member) {
 // run starts members that are not running.
 func (n *network) run(members ...*member) {
 	for _, m := range members {
-		m.PID = spawn(n.t, filepath.Join(m.Dir, m.Role+".log"), n.env, binary(n.t, m.Args[0]), m.Args...).Process.Pid
+		m.PID = spawn(n.t, filepath.Join(m.Dir, m.Role+".log"), n.env, cmp.Or(m.program, binary(n.t, m.Args[0])), m.Args...).Process.Pid
 	}
 }
 
