@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
@@ -43,26 +44,25 @@ func printedByRevision2(t *testing.T, args ...string) string {
 	return strings.TrimSpace(string(out))
 }
 
-// startRevision2 starts a demo whose client has a home and its spare vouchers.
-func startRevision2(t *testing.T) *network {
-	n := newNetwork(t)
+// startRevision2 starts a demo of that revision.
+func startRevision2(t *testing.T, flags ...string) *network {
+	n := newNetwork(t, flags...)
 	n.program = revision2(t)
 	n.start()
-	n.awaitSpares()
 	return n
 }
 
-func (n *network) awaitSpares() {
-	eventually(n.t, "the client has two spare vouchers", func() error {
-		if w := savedWallet(n.client); w.Identity == nil || len(w.Spares) < 2 {
-			return fmt.Errorf("it has %d", len(w.Spares))
+func (n *network) awaitSpare() {
+	eventually(n.t, "the client has a spare voucher", func() error {
+		if w := savedWallet(n.client); w.Identity == nil || len(w.Spares) == 0 {
+			return errors.New("it has none")
 		}
 		return nil
 	})
 }
 
 func TestAnUpgradeKeepsHomesVouchersInvitationsAndLinks(t *testing.T) {
-	n := startRevision2(t)
+	n := startRevision2(t, "--epoch", "1m") // A spare is made within an epoch.
 	portals, private := n.all("portal"), n.newRelay()
 	n.end(syscall.SIGTERM, portals...)
 	for _, m := range portals {
@@ -78,7 +78,7 @@ func TestAnUpgradeKeepsHomesVouchersInvitationsAndLinks(t *testing.T) {
 	friend.program, friend.Args = n.program, append(friend.Args, used, "--socks", friend.Addrs["socks"], "--puzzle-cap", "1ns")
 	n.run(friend)
 	n.browse(friend)
-	n.awaitSpares()
+	n.awaitSpare()
 	friendsHome := n.walletOf(friend).Identity.Home
 	n.kill(n.members...)
 	before := n.wallet()

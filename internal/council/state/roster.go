@@ -129,6 +129,11 @@ func (s *State) adopt(next *record.Roster) error {
 		n.Doubters = slices.DeleteFunc(n.Doubters, left)
 	}
 	for _, d := range s.directories {
+		// A restore may have voided the roster under which it was issued.
+		if d.Issued && d.table != nil {
+			_, err := d.Header.Verify(s.network)
+			d.Issued = err == nil
+		}
 		if !d.Issued {
 			d.Header.Signatures = nil
 		}
