@@ -54,7 +54,7 @@ const (
 	KindTag      Kind = 40
 	KindPass     Kind = 41
 	KindPrivate  Kind = 45
-	KindClaim    Kind = 47
+	KindSole     Kind = 47
 	KindCopies   Kind = 51
 
 	// Between members.

@@ -264,6 +264,3 @@ func (e *Event) Code(c *wire.Codec) {
 	}
 	c.Bool(&e.IPv6)
 }
-
-// A member judges this many claims for each portal. A restart of many nodes brings one from each of its relays' seats.
-const ClaimsPerSecond, ClaimsBurst = 500, 4096
