@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/gatewayhttp"
@@ -15,6 +16,7 @@ import (
 	"example.com/hopscotch/internal/proto/keyspace/placement"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
 )
 
 // The copy knows neither the new member nor the directories that were issued since.
@@ -91,7 +93,6 @@ func TestRestoringACopyFromBeforeAnAmendment(t *testing.T) {
 
 	n.kill(kept) // Nothing can now pass without the new member.
 	n.browse(n.client)
-	n.run(gateways[1]) // or a directory so far ahead would wait until it is needed
 	issued(last + 1)
 	n.healthy(gateways[0])
 	n.browse(n.client)
@@ -141,4 +142,63 @@ func TestARestoreRecallsADirectoryFromItsDraft(t *testing.T) {
 	if !slices.ContainsFunc(s.Drafts(), func(d *placement.Table) bool { return d.Header().Same(lost.Header) }) {
 		t.Error("the origin does not have that directory")
 	}
+}
+
+// The gateways hide a directory from the restore, though nodes, portals and relays have it.
+func TestADirectoryThatGatewaysHideFromARestoreGivesWay(t *testing.T) {
+	n := startDemo(t, "--epoch", "10s")
+	sitting, gateways, portals, network := n.all("council"), n.all("gateway"), n.all("portal"), n.rosters()
+	kept, backup, file := sitting[1], filepath.Join(t.TempDir(), "data"), filepath.Join(t.TempDir(), "network.json")
+	n.kill(kept)
+	check(t, os.CopyFS(backup, os.DirFS(filepath.Join(kept.Dir, "data"))))
+	hidden := n.errands().Epoch() + network.Params().Ahead + 1
+	heldBy := func(m *member) (d placement.Directory, err error) {
+		saved, _ := os.ReadFile(filepath.Join(m.Dir, "data", map[string]string{"portal": "mirror"}[m.Role], fmt.Sprint("directory-", hidden)))
+		err = wire.Unmarshal(saved, &d)
+		return d, err
+	}
+	var lost placement.Directory
+	for _, p := range portals {
+		eventually(t, "a portal has a directory that the copy lacks", func() (err error) {
+			lost, err = heldBy(p)
+			return err
+		})
+	}
+	n.kill(slices.Concat(gateways, portals, sitting[:1], sitting[2:])...)
+	for _, m := range slices.Concat(gateways, sitting) {
+		check(t, os.RemoveAll(filepath.Join(m.Dir, "data")))
+	}
+	n.run(gateways...)
+	check(t, os.WriteFile(file, network.File(), 0o600))
+	for _, m := range sitting {
+		eventually(t, "an operator declares the restore", func() error {
+			_, err := hopscotch(t, "restore", "--dir", m.Dir, "--network", file, backup)
+			return err
+		})
+		backup = filepath.Join(sitting[0].Dir, "origin")
+	}
+	n.run(slices.Concat(portals, sitting)...)
+	n.healthy(sitting...)
+	restored, err := record.ParseNetwork(read(t, kept.Dir, "data", "network.json"))
+	check(t, err)
+	if _, err := lost.Verify(restored); err == nil {
+		t.Fatal("the hidden directory is still valid")
+	}
+	for _, m := range slices.Concat(gateways, portals) {
+		eventually(t, "a mirror has the new era's in its place", func() error {
+			d, _ := heldBy(m)
+			_, err := d.Verify(restored)
+			return err
+		})
+	}
+	time.Sleep(time.Until(network.Params().Start(hidden)))
+	eventually(t, "a lookup finds the relay", func() error {
+		_, err := hopscotch(t, "lookup", "--dir", n.client.Dir)
+		return err
+	})
+	if epoch := network.Params().EpochAt(time.Now()); epoch != hidden {
+		t.Errorf("no lookup worked in epoch %d, only in %d", hidden, epoch)
+	}
+	n.healthy(slices.Concat(gateways, portals)...)
+	n.browse(n.client)
 }

@@ -39,6 +39,9 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [245](245-a-restore-is-declared.md) Operators declare a restore.
 - [246](246-a-seat-that-was-never-used.md) A restore drops seats that were never used.
 - [247](247-a-declaration-is-for-good.md) A declared restore cannot be withdrawn.
+- [930](930-eras-have-names.md) Each era has a random name, and is ordered by its date (bugs 110, 227 and 343).
+- [931](931-a-quorum-of-witnesses.md) Overlapping quorums of portals and gateways, in place of waiting for everyone (bugs 109, 207 and 342).
+- [932](932-rollbacks-that-nobody-can-see.md) Why 90, 109 and 317 are limits.
 
 ## Threshold cryptography
 

@@ -112,7 +112,7 @@ waits until all those that it lists are running, and reach one another. Until th
 			if err := council.Approve(*dir, n, next); err != nil {
 				return err
 			}
-			fmt.Printf("Approved. It passes a few seconds after %d members have approved it, if they reach every gateway that it keeps.\n", n.Roster().Threshold)
+			fmt.Printf("Approved. It passes a few seconds after %d members have approved it, if they reach enough gateways and portals.\n", n.Roster().Threshold)
 			if !slices.Equal(next.Members, n.Roster().Members) {
 				fmt.Println("Every member that it lists must be running too, the new ones included. If it does not pass, see this member's /healthz.")
 			}

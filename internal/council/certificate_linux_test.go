@@ -1,6 +1,7 @@
 package council
 
 import (
+	"context"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -19,10 +20,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/metrics"
-	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/server/directory"
 )
@@ -47,7 +46,7 @@ func TestAServerWithAFastDateReachesAGateway(t *testing.T) {
 	defer front.Close()
 	g := record.Gateway{URL: "https://gateway.example/", Front: "front.example", Addr: "front:443"}
 
-	w := newWorld(t, 1, testParams())
+	w := newWorldOf(t, 1, 2, testParams(), g)
 	w.ports.Store(g.Addr, front.Listener.Addr().String())
 	m := must(newMember(Config{
 		Dir: w.members[0].dir, Seed: w.members[0].seed, Network: w.network,
@@ -58,10 +57,12 @@ func TestAServerWithAFastDateReachesAGateway(t *testing.T) {
 	for _, fast := range []time.Duration{0, 48 * time.Hour} {
 		m.clock.Set(time.Now().Add(-fast))
 		portal.Clock.Set(time.Now().Add(-fast))
-		client := gatewayhttp.New(g, w.dial)
-		defer client.Close()
 		for what, ask := range map[string]func(){
-			"a member's deposit":            func() { m.deposit(t.Context(), client, g, record.Hash{}, new(control.Deposit), new(control.Deposit)) },
+			"a member's deposit": func() {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				defer cancel()
+				m.witnesses.Run(ctx)
+			},
 			"a member's question of drafts": func() { m.source.DraftsAt(t.Context(), g, 0) },
 			"a portal's offer":              func() { mirror.Supply(t.Context(), g, seedOf("portal", 0).Signer()) },
 		} {

@@ -2,6 +2,7 @@ package council
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"io"
 	"log"
@@ -34,6 +35,8 @@ func (w *world) startGateway() record.Gateway {
 			reply = message.Answer(drafts)
 		} else if vault := w.vault.Load(); vault != nil && (req.Kind == message.KindDeposit || req.Kind == message.KindRosterDrafts) {
 			reply = (*vault)(&req)
+		} else if !w.refusing.Load() {
+			reply = w.feignSaving(in.Context(), &req)
 		}
 		out.Write(wire.Marshal(&reply))
 	}))
@@ -43,6 +46,24 @@ func (w *world) startGateway() record.Gateway {
 	server.StartTLS()
 	w.t.Cleanup(server.Close)
 	return record.Gateway{URL: "https://gateway.example/", Addr: "gateway:443", Pin: sha256.Sum256(server.Certificate().RawSubjectPublicKeyInfo)}
+}
+
+// feignSaving answers as a gateway that says that it has saved every draft and deposit, and keeps none.
+func (w *world) feignSaving(ctx context.Context, req *message.RawRequest) message.Reply {
+	var signed control.Signed
+	var q control.AskDrafts
+	if req.Kind == message.KindDeposit && req.Decode(&signed) == nil {
+		return message.Reply{Body: signed.Request.Body}
+	} else if req.Kind != message.KindDrafts || req.Decode(&q) != nil {
+		return message.Decline(message.Refused, "")
+	}
+	var all placement.Drafts
+	for a := range w.client.AskAll(ctx, w.client.Council(), &q) {
+		var drafts placement.Drafts
+		a.Reply.Decode(&drafts)
+		all = append(all, drafts...)
+	}
+	return message.Answer(new(all[:min(len(all), placement.MaxDrafts)]))
 }
 
 func TestADirectoryIsSignedOnlyOnceAGatewayHasItsDraft(t *testing.T) {

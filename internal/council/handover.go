@@ -204,9 +204,9 @@ func (m *member) checkHandover() (err error) {
 	id, _ := m.id()
 	m.machine.view(func(s *state.State) {
 		if approved := m.approved.Load(); approved != nil && s.AwaitsApproval(id, *approved) {
-			if unheard, age := m.holdsApproval(s, id, approved); len(unheard) > 0 && age > stuckAfter {
-				err = metrics.Public(fmt.Sprintf(`the amendment is stuck, and roster %d stays in force: these gateways do not answer: %s. `+
-					`Start them, approve another in its place, or see "Add or remove a server" in the operating guide`, approved.Version-1, strings.Join(unheard, " ")))
+			if unheard := m.witnesses.HoldingUp(approved); unheard != "" {
+				err = metrics.Public(fmt.Sprintf(`the amendment is stuck, and roster %d stays in force: these gateways or portals do not answer: %s. `+
+					`Start them, approve another in its place, or see "Add or remove a server" in the operating guide`, approved.Version-1, unheard))
 				return
 			}
 		}
@@ -215,8 +215,8 @@ func (m *member) checkHandover() (err error) {
 		switch age := m.handover.follow(next); {
 		case next != nil && age > stuckAfter:
 			why := "too few of the present members deal the keys or sign. Start those that are down"
-			if draft, lacking := m.deposits.draft.Load(), m.lacking(&m.deposits.drafts, next); draft != nil && draft.Hash() == next.Hash() && len(lacking) > 0 {
-				why = "these gateways have not saved it: " + strings.Join(lacking, " ") + `. It can no longer be replaced. Start them, or see "Add or remove a server" in the operating guide`
+			if lacking := m.witnesses.HoldingUp(next); s.AmendmentIsFinal() && lacking != "" {
+				why = "these gateways or portals have not saved it: " + lacking + `. It can no longer be replaced. Start them, or see "Add or remove a server" in the operating guide`
 			}
 			if len(awaited) > 0 {
 				why = "it waits for " + m.handover.describe(awaited) + ". Mend that, or approve another amendment in its place"

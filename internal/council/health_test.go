@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/proto/keyspace/placement"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/server/directory"
 	"example.com/hopscotch/internal/server/founding"
@@ -54,27 +55,6 @@ func TestAMemberWithNothingNewStillMakesDeposits(t *testing.T) {
 	})
 }
 
-// "hopscotchd show" prints a portal's fingerprint, and "amend --remove" takes it. Neither knows its key.
-func TestHealthNamesAnUnheardPortalAsOperatorsKnowIt(t *testing.T) {
-	t.Parallel()
-	fakeclock.Run(t, func(t *testing.T) {
-		w := newWorld(t, 1, testParams())
-		roster := w.network.Roster()
-		m := &member{Config: Config{Network: w.network, Dir: t.TempDir()}}
-		m.portal(roster.Portals[0].Key).shown.Store(&showing{era: roster.Era})
-		err := m.hearsWitnesses(false, false)
-		if err == nil {
-			t.Fatal("it waits for no portal")
-		}
-		for i := range roster.Portals {
-			fingerprint := founding.Descriptor{Portal: &roster.Portals[i]}.Fingerprint()
-			if unheard := i > 0; strings.Contains(err.Error(), fingerprint) != unheard {
-				t.Errorf("portal %d is %s, and the member says: %v", i, fingerprint, err)
-			}
-		}
-	})
-}
-
 // The machine that founded the network had a fast clock. Nobody can connect before the time that it wrote down.
 func TestANetworkThatHasYetToBeginIsUnhealthy(t *testing.T) {
 	t.Parallel()
@@ -91,5 +71,48 @@ func TestANetworkThatHasYetToBeginIsUnhealthy(t *testing.T) {
 			}
 			return strings.Contains(page.Body.String(), "begins at "+p.Genesis.UTC().Format(time.RFC3339))
 		})
+	})
+}
+
+func (m *testMember) health() string {
+	page := httptest.NewRecorder()
+	m.metrics.Handler().ServeHTTP(page, httptest.NewRequest("GET", "/healthz", nil))
+	return page.Body.String()
+}
+
+// "hopscotchd show" prints a portal's fingerprint, and "amend --remove" takes it. Neither knows its key.
+func TestHealthNamesAnUnheardPortalAsOperatorsKnowIt(t *testing.T) {
+	t.Parallel()
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorldOf(t, 1, 2, testParams(), absentGateway)
+		w.unwatched = true
+		w.found(7, 40, nil)
+		m, portals := w.members[0], w.network.Roster().Portals
+		named := func(i int) bool {
+			return strings.Contains(m.health(), founding.Descriptor{Portal: &portals[i]}.Fingerprint())
+		}
+		w.await("it names only those that it has not heard", func() bool {
+			w.pollAs(0, map[uint16][]byte{}, m)
+			return !named(0) && named(1) && strings.Contains(m.health(), absentGateway.URL)
+		})
+	})
+}
+
+func TestHealthSaysWhatIsNotSaved(t *testing.T) {
+	t.Parallel()
+	fakeclock.Run(t, func(t *testing.T) {
+		p := testParams()
+		p.Genesis = p.Genesis.Add(-p.Epoch) // so the founding state lacks the furthest directory
+		w := newWorld(t, 1, p)
+		w.drafts.Store(new(placement.Drafts))
+		w.takeNoDeposits()
+		w.found(7, 40, nil)
+		says := func(words string) func() bool {
+			return func() bool { return strings.Contains(w.members[0].health(), words) }
+		}
+		w.await("it says that checkpoints are not saved", says("until 2 portals or gateways save its checkpoints"))
+		w.vault.Store(nil)
+		time.Sleep(10 * time.Minute)
+		w.await("it says that drafts are not saved", says("no gateway saves the council's drafts"))
 	})
 }

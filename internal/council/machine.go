@@ -24,7 +24,7 @@ const resubmitAfter = 1500 * time.Millisecond
 type machine struct {
 	known   *record.Network // has the roster that began the ledger's era
 	applied func(*state.Effects)
-	homed   func([]record.Key)             // if set, is told of new identities before anyone can see them
+	unsaved func(*state.Effects)           // if set, is told of a block's effects before anyone can see them
 	network atomic.Pointer[record.Network] // the state's
 	blocks  host.Notifier
 	blockAt atomic.Pointer[time.Time]
@@ -109,8 +109,8 @@ func (m *machine) apply(block record.Hash, entries [][]byte) (*state.Effects, []
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	effects, digest := m.state.Apply(block, entries)
-	if m.homed != nil {
-		m.homed(effects.Homed)
+	if m.unsaved != nil {
+		m.unsaved(effects)
 	}
 	return effects, digest
 }

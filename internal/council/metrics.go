@@ -83,21 +83,19 @@ func (m *member) health() error {
 	if _, listed := m.Network.Roster().MemberByKey(m.signer.Key()); !listed {
 		return errors.New("this key is not on the council: a new member joins once an amendment lists it, and the sitting members' /healthz says what holds that up")
 	}
-	outgrown := m.ledger.Status().Loaded && m.outgrown()
+	status := m.ledger.Status()
+	outgrown := status.Loaded && m.outgrown()
 	if outgrown && len(m.Network.Roster().Members) > 1 {
 		return errOutgrown
 	}
-	if m.ledger.Status().WentBack {
+	if status.Phase == ledger.WentBack {
 		return ErrWentBack
 	}
 	if err := m.timeHealth(); errors.Is(err, ErrHeld) {
 		return err
 	}
-	if err := m.ledger.Status().Stopped; err != nil {
-		return fmt.Errorf("the ledger stopped; check that its disk works and has room: %w", err)
-	}
-	if why := m.ledger.Status().Unsure; why != nil {
-		return why
+	if status.Why != nil {
+		return status.Why
 	}
 	if outgrown {
 		return ErrWentBack
@@ -121,13 +119,10 @@ func (m *member) health() error {
 	if err := m.checkHandover(); err != nil {
 		return err
 	}
-	if why := m.undrafted.Load(); why != nil && *why != nil {
-		return *why
-	}
 	if time.Since(*m.polled.Load()) > unpolledAfter {
 		return errors.New("no portal is polling this member: see that the portals are up, and can reach the address that the roster gives for its requests")
 	}
-	return nil
+	return m.witnesses.Check()
 }
 
 func (m *member) publishLedger() {

@@ -3,6 +3,7 @@ package council
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,8 +24,7 @@ const loneWait = 5 * time.Second
 var (
 	errListening = errors.New("a council of one listens for a few seconds after it starts, in case the network has grown since its disk was written")
 	errOutgrown  = errors.New(`this member's data is from before the council grew, and it is trying to catch up. If this lasts while the others are up, ` +
-		`stop it, remove its folder "data", and start it with the newest network file. A council of two or three may stay stopped even so. ` +
-		`If it does, or the others have lost their data too, see "hopscotchd restore --help"`)
+		`stop it, remove its folder "data", and start it with the newest network file. If the others have lost their data too, see "hopscotchd restore --help"`)
 )
 
 // awaitsOffers reports whether a council of one has only just started, other than to found a network.
@@ -38,6 +38,13 @@ func (m *member) outgrown() bool {
 	known := m.Network.Roster() // first, since it follows the state
 	own := m.machine.network.Load().Roster()
 	return own.Version < known.Version && own.Era == known.Era && len(own.Members) == 1 && own.Members[0].Key == m.signer.Key()
+}
+
+// grew is the ledger's Config.Grew.
+func (m *member) grew(version uint64) bool {
+	era := m.Network.Rosters(m.Network.AtEraStart().Roster().Version)
+	i := slices.IndexFunc(era, func(r record.Roster) bool { return len(r.Members) > 1 })
+	return i > 0 && version < uint64(era[i].Version)
 }
 
 // takeRoster takes a roster from anybody, since it proves itself.

@@ -16,7 +16,6 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"example.com/hopscotch/internal/council/recovery"
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
@@ -40,7 +39,9 @@ func outgrow(t *testing.T, amend func(*world, *record.Roster)) (*world, *testMem
 	amend(w, &next)
 	must(0, Approve(m.dir, w.network, next))
 	must(0, w.network.Extend(*w.rosterWithin(time.Minute, m)))
-	w.home(m, w.homeRequest(newcomer, w.voucher(newcomer.Signer().Key()), nil))
+	for _, m := range w.members[:next.Threshold] { // A client takes no home from fewer. The founder alone may have kept the deciding vote to itself.
+		w.home(m, w.homeRequest(newcomer, w.voucher(newcomer.Signer().Key()), nil))
+	}
 
 	putBack()
 	os.Remove(filepath.Join(m.dir, amendmentFile))
@@ -106,19 +107,6 @@ func TestACouncilOfOneStopsWhenItIsToldLate(t *testing.T) {
 	})
 }
 
-// No fix exists. To the member this run is a plain restart of a network that never grew, in which it must answer.
-func TestAnUnreachedSnapshotFromBeforeGrowthIsNoSecondCouncil(t *testing.T) {
-	t.Parallel()
-	knownbug.Open(t, 317, "a confirmed identity is told")
-	fakeclock.Run(t, func(t *testing.T) {
-		w, m, request := outgrow(t, keepListed)
-		w.start(m)
-		if reply, ok := w.answersWithin(loneWait+10*time.Second, m, request); ok {
-			t.Errorf("a confirmed identity is told %q", reply.Reason)
-		}
-	})
-}
-
 // growTo adds members until there are that many.
 func growTo(size int) func(*world, *record.Roster) {
 	return func(w *world, next *record.Roster) {
@@ -149,7 +137,6 @@ func TestTheFirstOfThreeCatchesUp(t *testing.T) {
 // The founder makes blocks of its own before the others are back. Its data is then removed, as its health advises.
 func TestAFoundersOwnBlocksDoNotStopASmallCouncil(t *testing.T) {
 	t.Parallel()
-	knownbug.Racy(t, 342, "it does not catch up from the others")
 	for name, size := range map[string]int{"two": 2, "three": 3} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -277,5 +264,30 @@ func TestALostRosterDoesNotStopAServerThatWasRestoredTwice(t *testing.T) {
 		if _, ok := w.answersWithin(15*time.Second, m, request); !ok {
 			t.Error("a stranger with the lost roster has stopped it")
 		}
+	})
+}
+
+// Limit 317. To the founder this is a plain restart of a network that never grew, in which it must answer.
+func TestAnUnreachedFounderSpendsAVoucherOnlyOnceMore(t *testing.T) {
+	t.Parallel()
+	fakeclock.Run(t, func(t *testing.T) {
+		w, m, confirmed := outgrow(t, growTo(3))
+		w.stopAll()
+		w.start(m)
+		inviter := seedOf("inviter", 0).Signer()
+		redeem := func(friend int) *message.HomeRequest {
+			return w.homeRequest(seedOf("friend", friend), w.voucher(inviter.Key()), &inviter)
+		}
+		w.home(m, redeem(0))
+		w.expect(m, redeem(1), message.Refused)
+
+		w.start(w.members[1:]...)
+		time.Sleep(loneWait)
+		w.judgesNothing(m, redeem(0))
+		m.wipe()
+		w.start(m)
+		w.expect(w.members[1], confirmed, message.OK)
+		w.home(w.members[1], redeem(1))
+		w.expect(w.members[1], redeem(2), message.Refused)
 	})
 }

@@ -18,6 +18,6 @@ func TestFoundingOutlastsAMuteGateway(t *testing.T) {
 		seed, join, _ := w.node(0, "10.0.0.1:1")
 		w.admit(seed, join)
 		w.directory(w.members[0], 0)
-		w.directory(w.members[0], 1) // Later ones wait for the gateway until they are needed.
+		w.directory(w.members[0], p.Ahead)
 	})
 }

@@ -52,9 +52,9 @@ func (m *member) composeReport() (report *state.MemberReport) {
 	}
 	m.machine.view(func(s *state.State) {
 		report = s.Duties(id, m.Seed)
-		report.Headers = slices.DeleteFunc(report.Headers, func(v state.HeaderVote) bool { return !m.mayIssue(s, v.Epoch) })
+		report.Headers = slices.DeleteFunc(report.Headers, func(v state.HeaderVote) bool { return !m.witnesses.MayIssue(s, v.Epoch) })
 		report.Headers = report.Headers[:min(len(report.Headers), state.MaxHeaders)] // A restore can bring more.
-		if report.Ratify != nil && !m.mayRatify(id, *s.Amendment()) {
+		if report.Ratify != nil && !m.witnesses.MayRatify(s, id) {
 			report.Ratify = nil
 		}
 		if !s.Founded() {
@@ -67,10 +67,8 @@ func (m *member) composeReport() (report *state.MemberReport) {
 		if silent := m.silentPortals(s, id); !slices.Equal(silent, s.SilentTo(id)) {
 			report.Silent = &silent
 		}
-		if next := m.approved.Load(); next != nil && s.AwaitsApproval(id, *next) {
-			if unheard, _ := m.holdsApproval(s, id, next); len(unheard) == 0 {
-				report.Approve = next
-			}
+		if next := m.approved.Load(); next != nil && s.AwaitsApproval(id, *next) && m.witnesses.MayApprove(s, id, next) {
+			report.Approve = next
 		}
 	})
 	return report

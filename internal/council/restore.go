@@ -41,8 +41,8 @@ func (m *member) followRosters(ctx context.Context) {
 		recovery.NoteKeys(m.Dir, keys)
 		m.readOperatorFiles()
 		_, well := m.id()
-		if well && m.takeGoAhead() { // which must not excuse a later start
-			m.excuseGateways()
+		if well {
+			m.witnesses.ReadGoAhead()
 		}
 		if well && time.Since(asked) < askWhenWell {
 			continue

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"example.com/hopscotch/internal/council/recovery"
@@ -38,10 +37,10 @@ func (m *testMember) snapshot() (putBack func()) {
 	data := filepath.Join(m.dir, "data")
 	must(0, os.Rename(data, data+".snapshot"))
 	must(0, os.CopyFS(data, os.DirFS(data+".snapshot")))
-	must(0, os.WriteFile(filepath.Join(m.dir, goAheadFile), nil, 0o600))
+	must(0, os.WriteFile(filepath.Join(m.dir, recovery.GoAheadFile), nil, 0o600))
 	return func() {
 		m.wipe()
-		os.Remove(filepath.Join(m.dir, goAheadFile))
+		os.Remove(filepath.Join(m.dir, recovery.GoAheadFile))
 		must(0, os.Rename(data+".snapshot", data))
 	}
 }
@@ -132,15 +131,6 @@ func TestAHostilePortalCannotHideARollback(t *testing.T) {
 	})
 }
 
-// No honest portal or gateway has seen the lost history, and the disk shows nothing.
-func TestAHostilePortalCannotHideASnapshot(t *testing.T) {
-	t.Parallel()
-	knownbug.Open(t, 109, "one voucher has bought two identities")
-	fakeclock.Run(t, func(t *testing.T) {
-		hidesARollback(newWorld(t, 1, testParams()), (*world).snapshotOf)
-	})
-}
-
 // The honest portal is cut off while a voucher is spent. The other shows each checkpoint, and later an old one.
 func hidesARollback(w *world, keep func(*world, *testMember) (putBack func())) {
 	w.found(7, 40, clients(100))
@@ -178,116 +168,10 @@ func TestNoDirectoryIsSignedUntilAGatewayHasItsDraft(t *testing.T) {
 	})
 }
 
-// besideAnAbsentGateway founds a council that has every directory still to sign. Its other gateway says that it has
-// saved every draft, or that it keeps none.
-func besideAnAbsentGateway(t *testing.T, keepsDrafts bool) (*world, *testMember) {
-	p := testParams()
-	p.Genesis = p.Genesis.Add(-time.Duration(p.Ahead+2) * p.Epoch)
-	w := newWorldOf(t, 1, 2, p, absentGateway)
-	if keepsDrafts {
-		w.drafts.Store(new(placement.Drafts))
-	}
-	w.found(7, 40, nil)
-	if keepsDrafts {
-		w.await("the member offers its drafts", func() bool {
-			var drafts placement.Drafts
-			w.get(w.members[0], &control.AskDrafts{}, &drafts)
-			w.drafts.Store(&drafts)
-			return len(drafts) == int(p.Ahead)+1
-		})
-	}
-	return w, w.members[0]
-}
-
-// One gateway is cut off, and the other says that it needs no waiting for.
-func TestAHostileGatewayNeverHoldsADraftAlone(t *testing.T) {
-	t.Parallel()
-	knownbug.Open(t, 110, "of which no honest gateway knows")
-	fakeclock.Run(t, func(t *testing.T) {
-		w, m := besideAnAbsentGateway(t, false)
-		if reply, ok := w.answersWithin(time.Minute, m, &control.AskDirectory{Epoch: w.epoch()}); ok && reply.Status == message.OK {
-			t.Error("it has certified a directory of which no honest gateway knows")
-		}
-	})
-}
-
-func TestOneGatewaysWordIsNotTakenBeforeItMustBe(t *testing.T) {
-	t.Parallel()
-	for name, keepsDrafts := range map[string]bool{"it says that it has the drafts": true, "it keeps none": false} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			fakeclock.Run(t, func(t *testing.T) {
-				w, m := besideAnAbsentGateway(t, keepsDrafts)
-				w.directory(m, w.epoch())
-				w.directory(m, w.epoch()+1)
-				if _, ok := w.answersWithin(2*time.Second, m, &control.AskDirectory{Epoch: w.epoch() + 2}); ok {
-					t.Error("it has certified a directory that could wait for the other gateway")
-				}
-			})
-		})
-	}
-}
-
-// That is the price: if the council now stops, lookups do not go on for as many epochs as they should.
-func TestADeadGatewayDoesNotRunTheDirectoriesDown(t *testing.T) {
-	t.Parallel()
-	knownbug.Open(t, 207, "the furthest directory is not issued")
-	fakeclock.Run(t, func(t *testing.T) {
-		w, m := besideAnAbsentGateway(t, true)
-		w.directory(m, w.epoch()+1)
-		if _, ok := w.answersWithin(5*time.Second, m, &control.AskDirectory{Epoch: w.epoch() + w.network.Params().Ahead}); !ok {
-			t.Error("the furthest directory is not issued")
-		}
-	})
-}
-
-func TestHealthNamesAGatewayThatHoldsUpADirectory(t *testing.T) {
-	roster := &record.Roster{Extension: record.Rules, Gateways: []record.Gateway{{URL: "https://present.example/"}, absentGateway}}
-	p := &pendingDraft{since: time.Now(), lacking: []string{absentGateway.URL}}
-	if err := heldUp(roster, []*pendingDraft{p}); err != nil {
-		t.Errorf("at once: %v", err)
-	}
-	p.since = p.since.Add(-2 * undraftedAfter)
-	if err := heldUp(roster, []*pendingDraft{p}); err == nil || !strings.Contains(err.Error(), absentGateway.URL) {
-		t.Errorf("later: %v", err)
-	}
-}
-
-func TestOneGatewaysWordPassesNoAmendment(t *testing.T) {
-	t.Parallel()
-	w := newWorldOf(t, 1, 2, testParams(), absentGateway)
-	next := *w.network.Roster()
-	next.Version = 1
-	present, without := next.Gateways[0], next
-	without.Gateways = next.Gateways[:1]
-	for name, c := range map[string]struct {
-		next record.Roster
-		then func(*member)
-	}{
-		"the other saves it":      {next, func(m *member) { m.deposits.drafts.note(absentGateway, next.Hash()) }},
-		"its operator says so":    {next, func(m *member) { m.deposits.excused.Store(m.deposits.draft.Load()) }},
-		"directories need it":     {next, func(*member) { time.Sleep(time.Duration(next.Params.Ahead) * next.Params.Epoch) }},
-		"the other is to be gone": {without, nil},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			time.Sleep(time.Until(next.Params.Genesis))
-			m := &member{Config: Config{Network: w.network}, signer: w.members[0].seed.Signer(), clock: &clock{Clock: new(host.Host).NewClock()}}
-			m.mayRatify(1, c.next)
-			m.deposits.drafts.note(present, c.next.Hash())
-			if time.Sleep(time.Minute); c.then != nil {
-				if m.mayRatify(1, c.next) {
-					t.Errorf("it signs before %s", name)
-				}
-				c.then(m)
-			}
-			if !m.mayRatify(1, c.next) {
-				t.Errorf("it does not sign, though %s", name)
-			}
-		})
-	}
-}
-
-var absentGateway = record.Gateway{URL: "https://absent.example/", Addr: "absent:443"}
+var (
+	absentGateway        = record.Gateway{URL: "https://absent.example/", Addr: "absent:443"}
+	anotherAbsentGateway = record.Gateway{URL: "https://another.example/", Addr: "another:443"}
+)
 
 // keepDeposits gives the gateway a real vault in dir, and the rosters that the test now has. It fetches no more.
 func (w *world) keepDeposits(dir string) {
@@ -382,13 +266,14 @@ func TestAnAmendmentCanPassWithoutAGateway(t *testing.T) {
 			w.takeNoDeposits()
 			w.found(7, 40, clients(100))
 			m, next := w.members[0], *w.network.Roster()
+			defer w.playPortal(map[uint16][]byte{}, m)()
 			if next.Version++; replaced {
 				next.Gateways = []record.Gateway{absentGateway}
 			}
 			must(0, Approve(m.dir, w.network, next))
 			w.await("it passes", func() bool {
 				if !replaced {
-					must(0, os.WriteFile(filepath.Join(m.dir, goAheadFile), nil, 0o600))
+					must(0, os.WriteFile(filepath.Join(m.dir, recovery.GoAheadFile), nil, 0o600))
 				}
 				return w.rosterWithin(time.Second, m) != nil
 			})
@@ -475,36 +360,18 @@ func TestARestartedCouncilOutlastsOneGateway(t *testing.T) {
 	})
 }
 
-// The keys took long to pass on, which gave the gateways no time with the draft.
-func TestAnAmendmentThatReplacesEveryGatewayWaits(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 1, testParams())
-	m, next := &member{Config: Config{Network: w.network}, signer: w.members[0].seed.Signer()}, *w.network.Roster()
-	next.Version, next.Gateways = 1, []record.Gateway{absentGateway}
-	synctest.Test(t, func(t *testing.T) {
-		m.handover.follow(&next)
-		time.Sleep(time.Minute)
-		if m.mayRatify(1, next) {
-			t.Error("it signs before it has sent its draft")
-		}
-		if time.Sleep(2 * gatewayPatience); !m.mayRatify(1, next) {
-			t.Error("it waits for gateways that may be lost")
-		}
-	})
-}
-
 func TestAnAmendmentThatWaitsForAGatewayCanBeGivenUp(t *testing.T) {
 	t.Parallel()
 	fakeclock.Run(t, func(t *testing.T) {
-		w := newWorldOf(t, 1, 2, testParams(), absentGateway)
-		w.found(7, 40, clients(100))
+		w := newWorldOf(t, 1, 2, testParams(), absentGateway, anotherAbsentGateway)
+		w.foundAnyway()
 		m, first := w.members[0], *w.network.Roster()
 		first.Version++
 		second := first
 		first.Portals, second.Gateways = first.Portals[:1], first.Gateways[:1]
 		must(0, Approve(m.dir, w.network, first))
 		if w.rosterWithin(10*time.Second, m) != nil {
-			t.Fatal("it passed while a gateway was down")
+			t.Fatal("it passed while two gateways of three were down")
 		}
 		must(0, Approve(m.dir, w.network, second))
 		var passed *record.Roster
@@ -519,8 +386,8 @@ func TestAnAmendmentThatWaitsForAGatewayCanBeGivenUp(t *testing.T) {
 func TestAnApprovalThatWasTakenBackDoesNotCount(t *testing.T) {
 	t.Parallel()
 	fakeclock.Run(t, func(t *testing.T) {
-		w := newWorldOf(t, 4, 2, testParams(), absentGateway)
-		w.found(7, 40, clients(100))
+		w := newWorldOf(t, 4, 2, testParams(), absentGateway, anotherAbsentGateway)
+		w.foundAnyway()
 		members, unchanged := w.members[:4], *w.network.Roster()
 		unchanged.Version++
 		abandoned := unchanged
@@ -533,7 +400,7 @@ func TestAnApprovalThatWasTakenBackDoesNotCount(t *testing.T) {
 				time.Sleep(2 * askWhenStopped)
 				for _, m := range members {
 					if heard { // This stands for an answer from the absent gateway.
-						must(0, os.WriteFile(filepath.Join(m.dir, goAheadFile), nil, 0o600))
+						must(0, os.WriteFile(filepath.Join(m.dir, recovery.GoAheadFile), nil, 0o600))
 					}
 				}
 			}
@@ -614,4 +481,173 @@ func pollAfterGrowth(t *testing.T, late bool) {
 			t.Fatalf("a confirmed identity is told %q", reply.Reason)
 		}
 	}
+}
+
+// The honest portal and the gateway are cut off. The other portal shows each checkpoint, and could later show an old one.
+func TestAHostilePortalCannotHideASnapshot(t *testing.T) {
+	t.Parallel()
+	for name, cutOff := range map[string]func(*world){"the gateway is down": (*world).takeNoDeposits, "it refuses": func(w *world) { w.refusing.Store(true) }} {
+		t.Run(name, func(t *testing.T) {
+			fakeclock.Run(t, func(t *testing.T) {
+				w := newWorld(t, 1, testParams())
+				w.found(7, 40, clients(100))
+				m := w.members[0]
+				w.home(m, w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil))
+				cutOff(w)
+				w.keepReporting(seedOf("portal", 0))
+				request := w.homeRequest(seedOf("newcomer", 1), w.voucher(keyOf("newcomer", 1)), nil)
+				if _, ok := w.answersWithin(time.Minute, m, request); ok {
+					t.Fatal("a home was given on one portal's word")
+				}
+				defer w.playPortal(map[uint16][]byte{}, m)()
+				w.home(m, request)
+			})
+		})
+	}
+}
+
+// withDirectoriesToSign returns a world whose council will be founded with every directory still to sign, and one gateway of two dead.
+func withDirectoriesToSign(t *testing.T) *world {
+	p := testParams()
+	p.Genesis = p.Genesis.Add(-time.Duration(p.Ahead+2) * p.Epoch)
+	return newWorldOf(t, 1, 2, p, absentGateway)
+}
+
+func TestAGatewayThatRefusesHasSavedNothing(t *testing.T) {
+	t.Parallel()
+	fakeclock.Run(t, func(t *testing.T) {
+		w := withDirectoriesToSign(t)
+		w.refusing.Store(true)
+		w.found(7, 40, nil)
+		m, next := w.members[0], *w.network.Roster()
+		defer w.playPortal(map[uint16][]byte{}, m)()
+		next.Version++
+		must(0, Approve(m.dir, w.network, next))
+		if _, ok := w.answersWithin(time.Minute, m, &control.AskDirectory{Epoch: w.epoch()}); ok || w.rosterWithin(time.Second, m) != nil {
+			t.Fatal("it has certified a directory or a roster of which no gateway knows")
+		}
+		if _, err := directory.NewSource(w.sourceConfig(t.TempDir(), w.network)).DraftedRoster(t.Context(), []string{absentGateway.URL}); err == nil {
+			t.Error("a restore takes the refusal to mean that there is no draft")
+		}
+		w.refusing.Store(false)
+		w.directory(m, w.epoch())
+	})
+}
+
+func TestADeadGatewayHoldsUpNoDirectoryOrAmendment(t *testing.T) {
+	t.Parallel()
+	fakeclock.Run(t, func(t *testing.T) {
+		w := withDirectoriesToSign(t)
+		w.found(7, 40, nil)
+		m, next := w.members[0], *w.network.Roster()
+		w.directory(m, w.epoch()+1)
+		if _, ok := w.answersWithin(5*time.Second, m, &control.AskDirectory{Epoch: w.epoch() + w.network.Params().Ahead}); !ok {
+			t.Error("the furthest directory is not issued")
+		}
+		next.Version++
+		must(0, Approve(m.dir, w.network, next))
+		if w.rosterWithin(2*recovery.Patience, m) == nil {
+			t.Error("an amendment that keeps the gateway does not pass")
+		}
+	})
+}
+
+func TestOneGatewayOfThreePassesNoAmendment(t *testing.T) {
+	t.Parallel()
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorldOf(t, 1, 2, testParams(), absentGateway, anotherAbsentGateway)
+		w.foundAnyway()
+		m, next := w.members[0], *w.network.Roster()
+		next.Version++
+		must(0, Approve(m.dir, w.network, next))
+		if w.rosterWithin(time.Minute, m) != nil {
+			t.Fatal("it passed on one gateway's word")
+		}
+		if health := m.health(); !strings.Contains(health, "the amendment is stuck") || !strings.Contains(health, absentGateway.URL) {
+			t.Errorf("its health is %q", health)
+		}
+		must(0, os.WriteFile(filepath.Join(m.dir, recovery.GoAheadFile), nil, 0o600))
+		if w.rosterWithin(time.Minute, m) == nil {
+			t.Error("it does not pass when the operator says so")
+		}
+	})
+}
+
+// They may all be lost, but any that is not must have time to save the draft.
+func TestAnAmendmentThatReplacesEveryGatewayWaits(t *testing.T) {
+	t.Parallel()
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t, 1, testParams())
+		w.found(7, 40, clients(100))
+		m, next := w.members[0], *w.network.Roster()
+		defer w.playPortal(map[uint16][]byte{}, m)()
+		w.home(m, w.homeRequest(seedOf("client", 0), nil, nil))
+		w.takeNoDeposits()
+		next.Version, next.Gateways = 1, []record.Gateway{absentGateway}
+		must(0, Approve(m.dir, w.network, next))
+		if w.rosterWithin(recovery.Patience, m) != nil {
+			t.Error("it signs before it has sent its draft")
+		}
+		if w.rosterWithin(recovery.Patience, m) == nil {
+			t.Error("it waits for gateways that may be lost")
+		}
+	})
+}
+
+// foundAnyway starts a council with so many witnesses dead that its operators must say to go ahead.
+func (w *world) foundAnyway() {
+	members := w.members[:len(w.members)-1]
+	for _, m := range members {
+		must(0, os.WriteFile(filepath.Join(m.dir, recovery.GoAheadFile), nil, 0o600))
+	}
+	w.found(7, 40, clients(100))
+	for _, m := range members {
+		w.home(m, w.homeRequest(seedOf("client", 0), nil, nil))
+	}
+	time.Sleep(2 * askWhenStopped) // for any such word that was not needed to be dropped
+}
+
+// Limits 90 and 109. Every witness that had the checkpoint has gone back too, or lies, and no disk shows a trace.
+func TestARollbackThatNoWitnessShowsCostsOnlyWhatFollowed(t *testing.T) {
+	t.Parallel()
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t, 1, testParams())
+		w.found(7, 40, clients(100))
+		m, inviter := w.members[0], seedOf("inviter", 0).Signer()
+		home := w.home(m, w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil))
+		m.stop()
+		putBack, old, voucher := m.snapshot(), m.checkpoint, w.voucher(inviter.Key())
+		w.start(m)
+		w.home(m, w.homeRequest(seedOf("friend", 0), voucher, &inviter))
+		putBack()
+		m.checkpoint = old
+		w.start(m)
+		if w.home(m, w.homeRequest(seedOf("newcomer", 0), nil, nil)) != home {
+			t.Error("an identity from before the snapshot was moved")
+		}
+		w.home(m, w.homeRequest(seedOf("friend", 1), voucher, &inviter))
+		w.expect(m, w.homeRequest(seedOf("friend", 2), voucher, &inviter), message.Refused)
+		w.expect(m, w.homeRequest(seedOf("friend", 0), nil, nil), message.Unknown)
+	})
+}
+
+// One gateway of two is cut off, and the other denies the draft that it said it had saved.
+func TestARosterThatAHostileGatewayAloneHeldGetsNoRival(t *testing.T) {
+	t.Parallel()
+	knownbug.Open(t, 110, "would sign its rival")
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorldOf(t, 1, 3, testParams(), absentGateway)
+		w.found(7, 40, nil)
+		m, next := w.members[0], *w.network.Roster()
+		next.Version++
+		must(0, Approve(m.dir, w.network, next))
+		if w.rosterWithin(time.Minute, m) == nil {
+			t.Fatal("one gateway holds the amendment up")
+		}
+		m.wipe()
+		w.keepDeposits(t.TempDir())
+		if must(directory.NewSource(w.sourceConfig(t.TempDir(), w.network)).DraftedRoster(t.Context(), []string{absentGateway.URL})) == nil {
+			t.Error("a restore would sign its rival")
+		}
+	})
 }

@@ -4,40 +4,34 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
-	"os"
-	"path/filepath"
-	"strings"
+	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
-	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/council/ledger"
+	"example.com/hopscotch/internal/council/recovery"
+	"example.com/hopscotch/internal/council/state"
+	"example.com/hopscotch/internal/proto/keyspace/placement"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
-	"example.com/hopscotch/internal/server/founding"
+	"example.com/hopscotch/internal/server/directory"
 )
 
-// The portals are the council's witnesses. Nothing that must last leaves a member until some
-// portal has that member's checkpoint for it on its disk: a new identity is told its home only
-// then, and a portal saves the checkpoint that comes with a grant before it uses the grant.
-// Any one portal will do, so a member whose peers have restarted too must hear them all.
+// Neither a new identity's home nor a grant leaves a member until its witnesses have saved
+// the checkpoint for it: see recovery.Witnesses.
 
-// goAheadAfter gives the portals that are up time to show their checkpoints, before the operator's word is taken.
-const goAheadAfter = 3 * time.Second
+// holdLife is how long an answer to a poll is held for the witnesses, before a newer one takes its place.
+const holdLife = 10 * time.Second
 
-// ErrCopied is the health of a member that will wait for its operator, unless enough others have kept their disks.
-var ErrCopied = errors.New(`this member's data has been copied or lost, and too few others can vouch for it, so the council may have gone back. ` +
-	`Start any member that is down. If all were put back from a backup, see "hopscotchd restore --help". If they were only moved, see "After a restart" in the operating guide`)
-
-var errUnsaved = errors.New("no portal has saved the council's checkpoint yet")
+var errUnsaved = errors.New("too few portals and gateways have saved the council's checkpoint yet")
 
 // unsavedHomes holds the identities whose homes no saved checkpoint may cover yet. It is no larger than the state.
 type unsavedHomes struct {
 	mu      sync.Mutex
 	heights map[record.Key]int64
-	shown   host.Notifier // a portal has shown a checkpoint
 }
 
 // saving follows whether any portal keeps saving this member's checkpoints. While none does, no successor can
@@ -50,12 +44,12 @@ type saving struct {
 }
 
 // noteSaving is called once the ledger has been shown a portal's checkpoint.
-func (m *member) noteSaving() {
+func (m *member) noteSaving(portal record.Portal) {
 	s := &m.saving
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	height := m.ledger.Applying() - 1
-	if !m.ledger.Saved(min(s.awaited, height)) { // A new era's heights may be lower.
+	if awaited := min(s.awaited, height); !m.witnesses.Has(portal, awaited) || !m.witnesses.Saved(awaited) { // A new era's heights may be lower.
 		return
 	}
 	if time.Since(cmp.Or(s.last, m.started)) > returnWait {
@@ -71,15 +65,17 @@ func (s *saving) stopped() (now, lately bool) {
 	return time.Since(s.last) > returnWait, time.Since(s.resumed) < resumeWait
 }
 
-// noteHomes is called with the state locked, so nobody sees a new identity before it is noted.
-func (m *member) noteHomes(identities []record.Key) {
+// noteUnsaved is called with the state locked, so nobody sees a block's effects before they are noted.
+func (m *member) noteUnsaved(effects *state.Effects) {
 	height := m.ledger.Applying()
+	if height == 0 {
+		return
+	}
+	m.witnesses.Applied(m.roster(), height, len(effects.Homed)+len(effects.Changed) > 0)
 	m.unsaved.mu.Lock()
 	defer m.unsaved.mu.Unlock()
-	for _, identity := range identities {
-		if height > 0 {
-			m.unsaved.heights[identity] = height
-		}
+	for _, identity := range effects.Homed {
+		m.unsaved.heights[identity] = height
 	}
 }
 
@@ -90,93 +86,82 @@ func (m *member) forgetHomes() {
 	clear(m.unsaved.heights)
 }
 
-// needsWitness reports whether some identity's home cannot be given until a portal saves a newer checkpoint.
-func (m *member) needsWitness() bool {
-	m.unsaved.mu.Lock()
-	defer m.unsaved.mu.Unlock()
-	return len(m.unsaved.heights) > 0 || !m.ledger.Saved(0)
-}
-
-// awaitWitness returns once a portal has saved a checkpoint that covers an identity's home.
+// awaitWitness returns once a checkpoint has been saved that covers an identity's home.
 func (m *member) awaitWitness(ctx context.Context, identity record.Key) error {
-	for {
-		shown := m.unsaved.shown.Next()
-		m.unsaved.mu.Lock()
-		height := m.unsaved.heights[identity]
-		m.unsaved.mu.Unlock()
-		if m.ledger.Saved(height) {
-			return nil
-		}
-		if !host.Await(ctx, maxPollWait, shown, nil) {
-			return errUnsaved
-		}
+	m.unsaved.mu.Lock()
+	height := m.unsaved.heights[identity]
+	m.unsaved.mu.Unlock()
+	if !m.witnesses.Await(ctx, func() bool { return m.witnesses.Saved(height) }) {
+		return errUnsaved
 	}
+	return nil
 }
 
 // takeCheckpoint takes the checkpoint in a poll whose signature has been checked.
-func (m *member) takeCheckpoint(portal record.Key, req *message.RawRequest, q *control.Poll) {
-	roster := m.Network.Roster() // first, since the checkpoint is verified by this one or a later
-	m.ledger.ShowSaved(q.Checkpoint)
-	m.noteSaving()
-	m.unsaved.mu.Lock()
-	maps.DeleteFunc(m.unsaved.heights, func(_ record.Key, height int64) bool { return m.ledger.Saved(height) })
-	m.unsaved.mu.Unlock()
-	m.unsaved.shown.Notify()
-
-	// A poll from before this member started may be a replay, with an old checkpoint.
+func (m *member) takeCheckpoint(portal record.Portal, req *message.RawRequest, q *control.Poll) {
 	var signed control.Signed
-	if req.Decode(&signed) == nil && m.clock.Now().Sub(signed.Time) < time.Since(m.started) {
-		m.portal(portal).shown.Store(&showing{era: roster.Era, doubtful: q.Doubtful, newer: q.Roster > roster.Version})
+	_ = req.Decode(&signed) // as it did before
+	m.witnesses.TakePoll(portal, q, m.clock.Now().Sub(signed.Time))
+	m.noteSaving(portal)
+	saved := m.witnesses.SavedUpTo()
+	m.unsaved.mu.Lock()
+	defer m.unsaved.mu.Unlock()
+	maps.DeleteFunc(m.unsaved.heights, func(_ record.Key, height int64) bool { return height <= saved })
+}
+
+// A heldAnswer is one to a poll, which waits until a height is saved.
+type heldAnswer struct {
+	poll    *control.Poll
+	roster  *record.Roster
+	changes control.Changes
+	height  int64
+	since   time.Time
+}
+
+// onceSaved returns an answer to a poll whose grants, if it has any, are saved as soon as the portal has
+// saved its checkpoint too. Portals get their checkpoints by polling, so it cannot always wait for that.
+// It then keeps the answer for the next poll. Under load a fresh one would never be saved yet.
+func (m *member) onceSaved(ctx context.Context, portal record.Portal, q *control.Poll, fresh *control.Changes) *control.Changes {
+	a := &heldAnswer{q, m.Network.Roster(), *fresh, m.witnesses.Wanted(), time.Now()}
+	saved := func() bool { return m.witnesses.SavedWith(portal, a.height) }
+	if !slices.ContainsFunc(fresh.Grants, func(g control.Grants) bool { return len(g.Endorsed) > 0 }) {
+		return fresh
 	}
+	earlier := m.portal(portal.Key).held.Swap(nil)
+	if !saved() && earlier != nil && earlier.roster == a.roster && time.Since(earlier.since) < holdLife &&
+		earlier.poll.Since == q.Since && slices.Equal(earlier.poll.Epochs, q.Epochs) {
+		a = earlier
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxPollWait)
+	defer cancel()
+	if saved() || m.witnesses.Has(portal, a.height) && m.witnesses.Await(ctx, saved) {
+		return new(a.changes)
+	}
+	m.portal(portal.Key).held.Store(a)
+	return &control.Changes{Height: q.Since, Held: true}
 }
 
-// A showing is what a member remembers of a portal's last poll.
-type showing struct {
-	era      uint32
-	doubtful bool
-	newer    bool // it knew a roster that this member did not, and whose members and portals may be others
-}
-
-// hearsWitnesses returns nil once every portal, and the gateways, have shown their checkpoints since this
-// member started, or the operator has said to go ahead without. A portal that may have forgotten proves
-// nothing, which matters if there is a sign that this member has forgotten too. And a portal may lie,
-// so against such a sign their word is not enough without another member's.
+// hearsWitnesses is the ledger's Config.Outside.
 func (m *member) hearsWitnesses(copied, alone bool) error {
-	roster := m.Network.Roster()
-	if m.awaitsOffers(roster) {
+	if m.awaitsOffers(m.Network.Roster()) {
 		return errListening
 	}
-	var unheard []string
-	var unproven bool
-	for _, p := range roster.Portals {
-		if s := m.portal(p.Key).shown.Load(); s == nil || s.era != roster.Era {
-			unheard = append(unheard, nameOf(p))
-		} else if s.newer {
-			unheard = append(unheard, nameOf(p)+" (which has a newer roster: fetch the newest network file)")
-		} else if s.doubtful && copied {
-			unproven = true
-		}
-	}
-	unproven = unproven || copied && alone && len(unheard) == 0 // until then a portal may show that it has gone back
-	if len(unheard) == 0 && !unproven && m.hearsGateways() || time.Since(m.started) > goAheadAfter && m.takeGoAhead() {
-		return nil
-	}
-	if unproven {
-		return ErrCopied
-	}
-	if len(unheard) == 0 {
-		return errNoGateway
-	}
-	return fmt.Errorf(`most members have just started, and wait for these portals to show that their disks are not old: %s. `+
-		`Start them, or see "After a restart" in the operating guide`, strings.Join(unheard, ", "))
+	return m.witnesses.Heard(copied, alone)
 }
 
-// nameOf gives a portal's fingerprint, by which a network file lists it, and its key, which its own log shows.
-func nameOf(p record.Portal) string {
-	return fmt.Sprintf("%s (key %v)", founding.Descriptor{Portal: &p}.Fingerprint(), p.Key)
-}
-
-// takeGoAhead reports whether the operator has vouched for this member's disk. That counts for one start only.
-func (m *member) takeGoAhead() bool {
-	return os.Remove(filepath.Join(m.Dir, goAheadFile)) == nil && host.SyncDir(m.Dir) == nil
+// offerDrafts answers a gateway.
+func (m *member) offerDrafts(ctx context.Context, from netip.AddrPort, req *message.RawRequest) message.Reply {
+	id, ready := m.id()
+	if !ready {
+		return m.failed(ledger.ErrNotReady)
+	}
+	var drafts placement.Drafts
+	m.machine.view(func(s *state.State) { drafts = recovery.Drafts(s) })
+	if len(drafts) > 0 && req.Kind == message.KindDraft && !m.directories.Take(ctx, from, int(drafts[0].Header.Shards)) {
+		return m.busy()
+	}
+	for i, d := range drafts {
+		drafts[i].Header.Signatures = []record.Vote{{Member: id, Signature: m.signer.Sign(d.Statement(m.Network.ID()))}}
+	}
+	return directory.AnswerDrafts(drafts, req)
 }

@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/council/recovery"
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/metrics"
@@ -53,10 +54,12 @@ type world struct {
 	unwatched bool
 	// patient is set by a test of loneWait.
 	patient bool
-	// drafts, if set, are those that the gateway shows. Otherwise it keeps none, and nobody waits for it.
+	// drafts, if set, are those that the gateway shows. Otherwise see feignSaving.
 	drafts atomic.Pointer[placement.Drafts]
-	// vault, if set, answers at the gateway for the members' deposits. Otherwise it keeps none either.
+	// vault, if set, answers at the gateway for the members' deposits.
 	vault atomic.Pointer[func(*message.RawRequest) message.Reply]
+	// refusing has the gateway refuse what it would feign.
+	refusing atomic.Bool
 }
 
 type testMember struct {
@@ -154,7 +157,11 @@ func (w *world) start(members ...*testMember) {
 			}
 		})
 		if !w.unwatched {
-			wg.Go(func() { w.watch(ctx, m) })
+			roster, kept := cfg.Network.Roster(), m.checkpoint
+			wg.Go(func() { w.watch(ctx, m, 1, &m.checkpoint) })
+			for i := 2; i < recovery.QuorumOf(len(roster.Portals)+len(roster.Gateways)).Save; i++ {
+				wg.Go(func() { w.watch(ctx, m, i, new(kept)) })
+			}
 		}
 		m.stop = func() {
 			w.ports.Delete(m.Addr)
@@ -166,13 +173,13 @@ func (w *world) start(members ...*testMember) {
 }
 
 // watch plays the portals as a member's witnesses, and in nothing else. All poll it until it answers,
-// and then only the last, which has no relays in most tests.
-func (w *world) watch(ctx context.Context, m *testMember) {
+// and then only one, counted from the last, which has no relays in most tests. With the gateway, that makes a bare quorum.
+func (w *world) watch(ctx context.Context, m *testMember, fromLast int, checkpoint *[]byte) {
 	known := must(record.NewNetwork(w.network.Rosters(0)[0]))
 	client := rpc.NewClient(known, rpc.PoolConfig{Dial: w.dial})
 	defer client.Close()
 	var ahead time.Duration
-	q, portals := &control.Poll{Checkpoint: m.checkpoint}, len(known.Roster().Portals)
+	q, portals := &control.Poll{Checkpoint: *checkpoint}, len(known.Roster().Portals)
 	for i := 0; ctx.Err() == nil; {
 		var changes control.Changes
 		q.Reached = time.Now().Add(w.outage) // The portals ran on, and the network began at the true time.
@@ -181,8 +188,8 @@ func (w *world) watch(ctx context.Context, m *testMember) {
 			ahead = time.Until(reply.Time)
 		}
 		if err == nil && reply.Decode(&changes) == nil {
-			if i, q.Since = portals-1, changes.Height; len(changes.Checkpoint) > 0 {
-				q.Checkpoint, m.checkpoint = changes.Checkpoint, changes.Checkpoint
+			if i, q.Since = portals-fromLast, changes.Height; len(changes.Checkpoint) > 0 {
+				q.Checkpoint, *checkpoint = changes.Checkpoint, changes.Checkpoint
 			}
 			host.Sleep(ctx, time.Millisecond)
 			continue
@@ -270,7 +277,9 @@ func (w *world) ask(m *testMember, q message.Request) (reply message.Reply) {
 				w.askOnce(m, w.signed(seedOf("portal", 0), &control.Report{}))
 			}
 		}
-		return err == nil && reply.Status != message.Retry
+		var changes control.Changes
+		held := q.Kind() == message.KindPoll && reply.Decode(&changes) == nil && changes.Held
+		return err == nil && reply.Status != message.Retry && !held
 	})
 	return reply
 }

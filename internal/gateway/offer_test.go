@@ -93,7 +93,7 @@ func TestAGatewayTakesADraftWithAThousandPortals(t *testing.T) {
 	deposit := &control.Deposit{Height: 1, Checkpoint: make([]byte, 8<<10), Draft: &next}
 	o.Eventually("a receipt", func() bool {
 		var held control.Deposit
-		reply, err := o.Front.Ask(t.Context(), control.Sign(o.Network.ID(), standin.Seed("council", 0).Signer(), time.Now(), deposit))
+		reply, err := o.Front.Ask(t.Context(), control.Sign(o.Network.EraID(), standin.Seed("council", 0).Signer(), time.Now(), deposit))
 		return err == nil && reply.Decode(&held) == nil && held.Draft != nil && held.Draft.Hash() == next.Hash()
 	})
 }

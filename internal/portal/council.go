@@ -107,8 +107,8 @@ func (p *portal) ask(ctx context.Context, to record.Peer, q message.Request, ans
 	if err != nil {
 		return err
 	}
-	// After a restore, members refuse requests that are signed under an older roster. So fetch theirs.
-	if reply.Status != message.OK && reply.Roster >= p.Network.Settled() {
+	// After a restore, members refuse requests that are signed under an older roster. And a restore must learn of every amendment. So fetch theirs at once.
+	if reply.Roster > p.Network.Roster().Version || reply.Status != message.OK && reply.Roster >= p.Network.Settled() {
 		var newer message.Update
 		if reply, err := p.client.Ask(ctx, to, message.AskRosters(p.Network)); err == nil && reply.Decode(&newer) == nil {
 			_ = p.Network.Extend(newer.Rosters...) // a forgery changes nothing
@@ -162,10 +162,20 @@ func (p *portal) poll(ctx context.Context, m *member) {
 		p.startWatching(ctx, m.ID, changes.Asked)
 		unasked := func(g control.Grants) bool { return g.Epoch < present || g.Epoch > last }
 		changes.Grants = slices.DeleteFunc(changes.Grants[:min(len(changes.Grants), len(q.Epochs))], unasked)
+		shown := q.Checkpoint
 		saved := p.saveCheckpoint(file, q, changes.Checkpoint)
 		if saved && time.Since(stamped) > host.StampEvery && len(changes.Checkpoint) > 0 { // A member answers only when it is sure.
 			stamped, q.Doubtful = time.Now(), false
 			_ = p.disk.Try(func() error { return host.Stamp(stamp) }) // or else the last one stands
+		}
+		if changes.Held { // If that lasts, the member is as good as down.
+			p.mu.Lock()
+			m.broken = true
+			p.mu.Unlock()
+			if !saved || bytes.Equal(shown, changes.Checkpoint) {
+				pause(ctx, nil)
+			}
+			continue
 		}
 		for _, grants := range changes.Grants {
 			if saved { // or else they are asked for again

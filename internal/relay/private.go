@@ -31,12 +31,6 @@ func privateKeys(network record.Hash, secret record.Seed) (record.Home, bls.Key,
 
 func networkLinkPath(dir string) string { return filepath.Join(dir, "data", "network-link") }
 
-// HasPrivateLink reports whether dir has the data of a private relay that has reached a portal.
-func HasPrivateLink(dir string) bool {
-	_, err := os.Stat(networkLinkPath(dir))
-	return err == nil
-}
-
 // PrivateLink returns the link of the private relay in dir. It fails until that has reached a portal.
 func PrivateLink(dir string, secret record.Seed) (record.PrivateLink, error) {
 	text, _ := os.ReadFile(networkLinkPath(dir))

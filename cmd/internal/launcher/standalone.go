@@ -18,6 +18,7 @@ import (
 
 	"example.com/hopscotch/cmd/internal/cli"
 	"example.com/hopscotch/internal/council"
+	"example.com/hopscotch/internal/council/recovery"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/node"
 	"example.com/hopscotch/internal/proto/puzzle"
@@ -133,7 +134,7 @@ func (s *standalone) main(ctx context.Context) error {
 		}
 		member := slices.DeleteFunc(slices.Clone(running), func(p *process) bool { return p.Role != "council" })
 		awaitHealth(ctx, member, map[error]func(){
-			council.ErrCopied: sync.OnceFunc(func() { _ = announce(putBack) }),
+			recovery.ErrCopied: sync.OnceFunc(func() { _ = announce(putBack) }),
 			council.ErrHeld: sync.OnceFunc(func() {
 				fmt.Printf(timeHeld, filepath.Join(s.dir, "council"))
 			}),

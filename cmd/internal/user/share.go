@@ -225,19 +225,13 @@ func preparePrivate(dir string) (isKept bool, err error) {
 	if err == nil && missing != nil {
 		err = useKey(dir, inUse)
 	} else if _, none := os.Stat(stampFile(dir)); err == nil && none != nil {
-		_ = host.Stamp(stampFile(dir)) // An older version made none. A full disk must not stop the relay, so the next start tries again.
+		_ = host.Stamp(stampFile(dir)) // It may have been lost. A full disk must not stop the relay, so the next start tries again.
 	}
 	return keptErr == nil && inUse == kept, err
 }
 
-// keyInUse reads the secret that the relay goes by. An older version had only privateKeyFile.
-func keyInUse(dir string) (record.Seed, error) {
-	secret, err := cli.ReadKey(keyInUseFile(dir))
-	if errors.Is(err, os.ErrNotExist) && relay.HasPrivateLink(dir) {
-		return cli.ReadKey(privateKeyFile(dir))
-	}
-	return secret, err
-}
+// keyInUse reads the secret that the relay goes by.
+func keyInUse(dir string) (record.Seed, error) { return cli.ReadKey(keyInUseFile(dir)) }
 
 // keyReader returns what reads the secret in use. That fails if its file may have
 // changed since it was last read, so a shortage of descriptors does not stop the relay. It also fails

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/cmd/internal/cli"
 	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/record"
 )
@@ -48,16 +47,6 @@ func TestACopyOfTheLinksKeyIsUsedOnlyOnRequest(t *testing.T) {
 	os.WriteFile(privateKeyFile(dir), copied[:9], 0o600)
 	if startPrivate(t, dir, false) != first {
 		t.Error("a torn write lost the link")
-	}
-}
-
-func TestAnOlderPrivateRelayKeepsItsLink(t *testing.T) {
-	dir := t.TempDir()
-	secret, _ := cli.EnsureKey(privateKeyFile(dir))
-	os.Mkdir(filepath.Join(dir, "data"), 0o700)
-	os.WriteFile(filepath.Join(dir, "data", "network-link"), nil, 0o600)
-	if startPrivate(t, dir, true) != secret {
-		t.Error("it has another")
 	}
 }
 

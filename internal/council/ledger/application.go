@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"slices"
@@ -52,10 +51,8 @@ func (e *engine) ProcessProposal(_ context.Context, r *abci.RequestProcessPropos
 
 // FinalizeBlock puts the Machine's digest among the results, which the next block confirms.
 func (e *engine) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
-	if e.cfg.TooOld != nil {
-		if err := e.cfg.TooOld(); err != nil {
-			return nil, err
-		}
+	if err := e.tooOld(); err != nil {
+		return nil, err
 	}
 	before, err := e.states.Load() // or a later state, during a replay
 	if err != nil {
@@ -78,9 +75,6 @@ func (e *engine) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBlock) 
 		e.weight += len(entry)
 		response.TxResults = append(response.TxResults, &abci.ExecTxResult{Data: digest})
 		digest = nil
-	}
-	if r.Height == before.LastBlockHeight && !bytes.Equal(sm.TxResultsHash(response.TxResults), before.LastResultsHash) {
-		e.misapplied.Store(true)
 	}
 
 	// Do not wait for a proposer that is down, or each of its turns would cost a whole timeout.

@@ -88,15 +88,12 @@ func (e *engine) keepSeals() (awaited bool) {
 	if len(first) != 1 || first[0].Height != 0 || len(next[first[0].name()]) >= witnesses(len(e.cfg.Peers())) {
 		return false
 	}
-	// A member seals nothing while it is unsure. One of an older version never does, and never says so.
-	sure, members := 0, len(e.cfg.Peers())
 	for _, s := range heard {
-		if !s.Unsure {
-			sure++
+		if s.Unsure { // It seals nothing until it is sure.
+			return true
 		}
 	}
-	// If the honest among the sure would be enough, they are of that kind, and only a liar may be left to wait for.
-	return sure < len(heard) && 1+sure-(members-1)/3 < witnesses(members)
+	return false
 }
 
 // An Extract is what a copy of a member's disk has of one chain, in a form that anyone can check.

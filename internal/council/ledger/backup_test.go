@@ -131,7 +131,7 @@ func TestAFormerSoleFounderCannotForgeABackup(t *testing.T) {
 	})
 }
 
-// The first member to be updated gets no seal from the others. One of them keeps saying that it is about to give one.
+// Liars keep saying that they are about to give their seals.
 func TestALiarCannotKeepAMemberWaitingForSeals(t *testing.T) {
 	for _, size := range []int{4, 7} {
 		var peers []Peer
@@ -145,10 +145,16 @@ func TestALiarCannotKeepAMemberWaitingForSeals(t *testing.T) {
 			t.Fatal(err)
 		}
 		liars := (size - 1) / 3
-		for unsure, waits := range map[int]bool{liars: false, liars + 1: true} {
+		for unsure, waits := range map[int]bool{liars: false, size - 1: true} {
+			e.seals = nil
 			for i := 1; i < size; i++ {
 				now := time.Now().Add(time.Hour) // so that it stays fresh
-				l.statuses.Store(publicKey(i), &status{Chain: "test", Unsure: i <= unsure, asked: now, answered: now})
+				s := &status{Chain: "test", Unsure: i <= unsure, asked: now, answered: now}
+				if !s.Unsure {
+					s.Snapshots = snapshots(e.dir)
+					s.Seals = [][]byte{ed25519.Sign(testKey(i), sealed("test", s.Snapshots[0]))}
+				}
+				l.statuses.Store(publicKey(i), s)
 			}
 			if e.keepSeals() != waits {
 				t.Errorf("with %d of %d unsure, waiting is %v", unsure, size, !waits)

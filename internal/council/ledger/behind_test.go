@@ -32,13 +32,13 @@ func TestTheMemberFurthestBackSaysSo(t *testing.T) {
 		c.await("another says that the council went back", func() (said bool) {
 			for _, m := range c.members[:4] {
 				m.ledger.Load().Show(checkpoint)
-				said = said || m != c.members[0] && m.ledger.Load().Status().WentBack
+				said = said || m != c.members[0] && m.ledger.Load().Status().Phase == WentBack
 			}
 			return said
 		})
 		time.Sleep(patience + 2*time.Second)
-		if s := c.members[0].ledger.Load().Status(); !s.WentBack {
-			t.Errorf("it holds the proof, but says only: %v", s.Unsure)
+		if s := c.members[0].ledger.Load().Status(); s.Phase != WentBack {
+			t.Errorf("it holds the proof, but says only: %v", s.Why)
 		}
 	})
 }

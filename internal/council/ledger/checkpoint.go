@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"encoding/binary"
 	"os"
 	"path/filepath"
 	"sync"
@@ -19,6 +20,69 @@ import (
 
 const checkpointFile = "checkpoint"
 
+// A checkpoint is encoded as its commit. One with a single vote has its block's header in one more field.
+type checkpoint struct {
+	*types.Commit
+	version uint64 // the Machine's before that block, if there is a header
+	data    []byte
+}
+
+// headerField begins field 15 of a protocol buffer, which a reader of commits skips.
+const headerField = 15<<3 | 2
+
+// tip returns the checkpoint of the last block.
+func (e *engine) tip() []byte {
+	height := max(e.blocks.Height(), e.height.Load())
+	commit := e.blocks.LoadSeenCommit(height)
+	data := encodeCommit(commit)
+	if commit == nil || len(commit.Signatures) > 1 {
+		return data
+	}
+	if meta := e.blocks.LoadBlockMeta(height); meta != nil {
+		header, _ := meta.Header.ToProto().Marshal() // as in encodeCommit
+		data = append(binary.AppendUvarint(append(data, headerField), uint64(len(header))), header...)
+	}
+	return data
+}
+
+// decodeCheckpoint returns nil unless data has the form of a checkpoint.
+func decodeCheckpoint(data []byte) *checkpoint {
+	k := &checkpoint{Commit: decodeCommit(data), data: data}
+	if k.Commit == nil {
+		return nil
+	}
+	if len(k.Signatures) > 1 {
+		return k
+	}
+	field, found := bytes.CutPrefix(data, append(encodeCommit(k.Commit), headerField))
+	var pb cmtproto.Header
+	if _, n := binary.Uvarint(field); found && n > 0 && pb.Unmarshal(field[n:]) == nil {
+		if header, err := types.HeaderFromProto(&pb); err == nil && bytes.Equal(header.Hash(), k.BlockID.Hash) && len(header.AppHash) == 8 {
+			k.version = binary.BigEndian.Uint64(header.AppHash)
+		}
+	}
+	return k
+}
+
+func (k *checkpoint) bytes() []byte {
+	if k == nil {
+		return nil
+	}
+	return k.data
+}
+
+// fromBeforeGrowth reports whether the founder signed a checkpoint as the whole council, which has grown since. Every
+// later state has that block, unless the founder made it from an old snapshot. It must then not stop the others.
+func (c *chain) fromBeforeGrowth(k *checkpoint) bool {
+	votes := 0
+	for _, sig := range k.Signatures {
+		if sig.BlockIDFlag == types.BlockIDFlagCommit {
+			votes++
+		}
+	}
+	return votes == 1 && c.cfg.Grew != nil && c.cfg.Grew(k.version)
+}
+
 // A chain is what a member knows of one era. It outlasts restarts of the engine.
 type chain struct {
 	*Ledger
@@ -29,9 +93,9 @@ type chain struct {
 	doubt  atomic.Pointer[error]  // why it was not, when last asked
 
 	mu     sync.Mutex
-	wanted *types.Commit // the highest checkpoint not yet found in the chain
-	votes  atomic.Int32  // how many members signed it
-	forked bool          // the chain has another block in its place
+	wanted *checkpoint  // the highest checkpoint not yet found in the chain
+	votes  atomic.Int32 // how many members signed it
+	forked bool         // the chain has another block in its place
 }
 
 // current returns the chain of the newest era that this member knows of, and first switches to it if need be.
@@ -44,8 +108,8 @@ func (l *Ledger) current() *chain {
 	}
 	c := &chain{Ledger: l, Era: era, dir: filepath.Join(l.cfg.Dir, era.Chain)}
 	saved, _ := os.ReadFile(filepath.Join(c.dir, checkpointFile)) // there is seldom one
-	if c.wanted = decodeCommit(saved); c.wanted != nil {
-		c.votes.Store(int32(c.signers(c.wanted, c.peerKeys())))
+	if c.wanted = decodeCheckpoint(saved); c.wanted != nil {
+		c.votes.Store(int32(c.signers(c.wanted.Commit, c.peerKeys())))
 	}
 	l.chain.Store(c)
 	return c
@@ -62,21 +126,31 @@ func (l *Ledger) Checkpoint() []byte {
 // Show takes a checkpoint from anybody, and ignores it unless it is of this era
 // and an honest member signed it. From then on this member does not answer until
 // its chain has that block, and does not vote below it.
-func (l *Ledger) Show(checkpoint []byte) { l.current().noteCheckpoint(decodeCommit(checkpoint)) }
+// It returns the height of that block if the chain has it already, and otherwise 0.
+func (l *Ledger) Show(data []byte) (height int64) {
+	c, commit := l.current(), decodeCheckpoint(bytes.Clone(data))
+	c.noteCheckpoint(commit)
+	if e := c.engine.Load(); e != nil && commit != nil {
+		if own := e.blocks.LoadSeenCommit(commit.Height); own != nil && own.BlockID.Equals(commit.BlockID) {
+			return commit.Height
+		}
+	}
+	return 0
+}
 
-func (c *chain) noteCheckpoint(commit *types.Commit) {
-	if commit == nil {
+func (c *chain) noteCheckpoint(commit *checkpoint) {
+	if commit == nil || c.fromBeforeGrowth(commit) {
 		return
 	}
 	// Signatures are checked outside the lock, which every answer needs.
-	reached, forked := c.compare(commit)
+	reached, forked := c.compare(commit.Commit)
 	lacking, members := c.lacking(), c.peerKeys()
 	// Anyone can leave votes out, and mayVote heeds only a whole quorum's. So at one height, more votes are news.
 	nothingNew := lacking != nil && (lacking.Height > commit.Height || lacking.Height == commit.Height && int(c.votes.Load()) > 2*len(members)/3)
 	if !forked && (reached || nothingNew) {
 		return
 	}
-	votes := c.signers(commit, members)
+	votes := c.signers(commit.Commit, members)
 	if votes < witnesses(len(members)) { // even for a fork, or a founder could stop the council for ever after
 		return
 	}
@@ -89,12 +163,15 @@ func (c *chain) noteCheckpoint(commit *types.Commit) {
 }
 
 // lacking returns a checkpoint that the chain does not have, or nil.
-func (c *chain) lacking() *types.Commit {
+func (c *chain) lacking() *checkpoint {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.wanted != nil && c.fromBeforeGrowth(c.wanted) { // This member had not heard of the growth.
+		c.wanted, c.forked = nil, false
+	}
 	if c.wanted != nil && !c.forked {
 		var reached bool
-		if reached, c.forked = c.compare(c.wanted); reached && !c.forked {
+		if reached, c.forked = c.compare(c.wanted.Commit); reached && !c.forked {
 			c.wanted = nil
 		}
 	}
@@ -160,7 +237,7 @@ func (c *chain) mayVote(height int64, round int32, block []byte) bool {
 		return true
 	}
 	e := c.engine.Load()
-	return e == nil || !e.decided(lacking)
+	return e == nil || !e.decided(lacking.Commit)
 }
 
 // decided reports whether a quorum of the members of its time signed a commit.

@@ -142,12 +142,12 @@ func TestAMovedCouncilOfOneIsToldToRestore(t *testing.T) {
 		c.outside.Store(new(errors.New("this is a copy")))
 		c.start(0)
 		l := m.ledger.Load()
-		c.await("it waits to be told", func() bool { return l.Status().Unsure != nil })
+		c.await("it waits to be told", func() bool { return l.Status().Phase == Unsure && l.Status().Why != nil })
 		if e := m.node(); e.height.Load() >= e.signedUpTo {
 			t.Fatal("the test has left no block unfinished")
 		}
 		for end := time.Now().Add(patience + 2*time.Second); time.Now().Before(end); time.Sleep(stepInterval) {
-			if s := l.Status(); s.WentBack || s.Ready {
+			if s := l.Status(); s.Phase == WentBack || s.Phase == Serving {
 				t.Fatalf("it no longer says that it waits: %+v", s)
 			}
 		}
@@ -166,14 +166,14 @@ func TestACouncilOfOneTellsOfALossOnceItIsSure(t *testing.T) {
 		c.outside.Store(new(errors.New("not heard")))
 		c.start(0)
 		l := c.members[0].ledger.Load()
-		c.await("it waits to be told", func() bool { return l.Status().Unsure != nil })
+		c.await("it waits to be told", func() bool { return l.Status().Phase == Unsure && l.Status().Why != nil })
 		c.outside.Store(nil)
 		c.await("it says that it has gone back", func() bool {
 			s := l.Status()
-			if s.Ready {
+			if s.Phase == Serving {
 				t.Fatal("it answers")
 			}
-			return s.WentBack
+			return s.Phase == WentBack
 		})
 	})
 }

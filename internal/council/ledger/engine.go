@@ -52,20 +52,16 @@ type engine struct {
 
 	height   atomic.Int64                       // of the last block applied
 	round    atomic.Pointer[cstypes.RoundState] // as at the last step
-	started  atomic.Bool
-	informed atomic.Bool // it hears enough members
-	wentBack atomic.Bool
-	// misapplied is set if its last block had another digest when it was replayed. An older program leaves that.
-	misapplied atomic.Bool
+	entered  atomic.Int32                       // see phase
+	progress atomic.Pointer[time.Time]          // when it last gained a block, became sure, or was serving
 
-	seals        map[string][]seal // as on the disk
-	opened       int64             // the height at which it was opened
-	savedOutside atomic.Int64      // the highest of its blocks whose checkpoint has been saved outside
+	seals  map[string][]seal // as on the disk
+	opened int64             // the height at which it was opened
 
-	proposerDown bool          // the first of the next block
-	weight       int           // bytes of blocks since the last snapshot, with a minimum for each
-	progress     time.Time     // when step last saw a new block, or warned the operator
-	saved        *types.Commit // the checkpoint that step last wrote
+	proposerDown bool        // the first of the next block
+	weight       int         // bytes of blocks since the last snapshot, with a minimum for each
+	warned       time.Time   // when step last told the operator why there is no progress
+	saved        *checkpoint // the checkpoint that step last wrote
 
 	signedUpTo     int64 // a height that its votes show to be decided, from when it was opened
 	recovery       recovery
@@ -118,7 +114,7 @@ func (e *engine) open(ctx context.Context, fail func(error)) error {
 		return err // and the database is not to blame
 	}
 	if err != nil {
-		if ctx.Err() == nil {
+		if ctx.Err() == nil && e.tooOld() == nil {
 			err = e.mendDatabase(err)
 		}
 		return cmp.Or(err, context.Canceled)

@@ -46,7 +46,7 @@ func TestProofStopsEveryMemberForGood(t *testing.T) {
 				}
 				for range 2 {
 					for _, m := range c.members[:4] {
-						c.await("it says that the council went back", func() bool { return m.ledger.Load().Status().WentBack })
+						c.await("it says that the council went back", func() bool { return m.ledger.Load().Status().Phase == WentBack })
 						if err := m.ledger.Load().Submit([]byte("too late")); err != ErrNotReady {
 							t.Fatal(err)
 						}

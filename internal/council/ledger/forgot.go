@@ -70,7 +70,11 @@ func (s *signer) resumeAfter(last step, locks []*lock) error {
 		}
 	}
 	r.Whole = r.Whole && r.Kind == 0
-	return s.save(r)
+	if err := s.save(r); err != nil {
+		return err
+	}
+	// It has caught up. Without this, a member that stopped between its first vote and its first answer would take its disk for lost.
+	return host.Stamp(s.chain.stamp())
 }
 
 // A standing is what a member has itself signed at its last height.
@@ -183,7 +187,7 @@ func (e *engine) rejoin(now *cstypes.RoundState, heard map[Key]*status) error {
 		return e.signer.resume(now.Height)
 	}
 	if now.Round < r.doubted {
-		if !e.started.Load() {
+		if e.phase() < CatchingUp {
 			return nil
 		}
 		return e.supply(now, cmtproto.PrecommitType, e.signer.pass)
@@ -192,7 +196,7 @@ func (e *engine) rejoin(now *cstypes.RoundState, heard map[Key]*status) error {
 	var locks []*lock
 	for _, s := range heard {
 		if s.Signed.Forgot || s.Signed.Last.Height == 0 {
-			continue // it cannot tell, or has not been updated to
+			continue // it cannot tell, or has signed nothing
 		}
 		if s.Signed.Last.before(last) {
 			return nil

@@ -147,17 +147,16 @@ type council struct {
 }
 
 type member struct {
-	key      int
-	dir      string
-	lax      bool
-	oldLinks bool
-	old      bool // see list
-	tooOld   func() error
-	addr     atomic.Pointer[string]
-	cut      atomic.Bool
-	ledger   atomic.Pointer[Ledger]
-	machine  atomic.Pointer[list]
-	stop     func()
+	key     int
+	dir     string
+	lax     bool
+	old     bool // see list
+	tooOld  func() error
+	addr    atomic.Pointer[string]
+	cut     atomic.Bool
+	ledger  atomic.Pointer[Ledger]
+	machine atomic.Pointer[list]
+	stop    func()
 	// route, if set, says which member this one reaches when it dials another.
 	route func(to int) int
 	// knownEra, if set, is the newest that it has heard of.
@@ -196,7 +195,7 @@ func (c *council) start(which ...int) {
 		machine := &list{size: c.size, lax: m.lax, old: m.old}
 		machine.Load(strings.NewReader(""))
 		l, err := New(Config{
-			Dir: m.dir, Key: testKey(m.key), Machine: machine, snapshotBlocks: c.every, oldLinks: m.oldLinks, TooOld: m.tooOld,
+			Dir: m.dir, Key: testKey(m.key), Machine: machine, snapshotBlocks: c.every, TooOld: m.tooOld,
 			Era: func() Era { return *cmp.Or(m.knownEra.Load(), c.era.Load()) },
 			Peers: func() (peers []Peer) {
 				keys := machine.peers()

@@ -1,6 +1,7 @@
 // Package ledger replicates a deterministic state machine among members that do not trust
 // one another. It runs CometBFT for consensus, and adds what that leaves out:
 //
+//   - phase.go, run.go: the phases that a member goes through after a start
 //   - links.go, peer.go: connections through the host's dialer, and a status that members poll from one another
 //   - pool.go: a fair quota of waiting entries for each member
 //   - catchup.go, snapshot.go, database.go: fetching the blocks or the snapshot that a member lacks
@@ -21,6 +22,7 @@ import (
 	"crypto/ed25519"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -98,20 +100,21 @@ type Config struct {
 	Host    *host.Host
 	Log     *slog.Logger
 
-	// Outside, if anyone outside the council keeps checkpoints, returns nil once they have all
+	// Outside, if anyone outside the council keeps checkpoints, returns nil once enough have
 	// shown theirs since this member started. Until then it tells the operator who has not.
 	// It is told whether this member's own data is a copy, or was fetched from others, and whether it hears no member that is sure.
 	Outside func(copied, alone bool) error
 	// Outgrown, if not nil, reports whether the Machine has this member as the whole council, and is known to be out of date.
 	// The member could then decide blocks by itself. So it signs none, answers nothing, and shows others none of its blocks.
 	Outgrown func() bool
+	// Grew, if not nil, reports whether the council was one member from the start of the era up to a version, and has had more since.
+	Grew func(version uint64) bool
 	// TooOld, if not nil, returns an error once the Machine has reached rules that it does not know. No later block is applied.
 	TooOld func() error
 	// Earlier, if not nil, opens a chain that an earlier program began.
 	Earlier Earlier
 
-	snapshotBlocks int  // the most blocks between snapshots, if a test wants fewer
-	oldLinks       bool // if a test wants a member that has not been updated
+	snapshotBlocks int // the most blocks between snapshots, if a test wants fewer
 }
 
 // A Ledger is one member's part in the replication.
@@ -157,7 +160,12 @@ func (l *Ledger) Run(ctx context.Context, ln net.Listener) {
 	wg.Go(func() { l.pollAll(ctx) })
 	for host.Sleep(ctx, stepInterval) {
 		if err := l.current().run(ctx); err != nil && !errors.Is(err, context.Canceled) {
+			if tooOld := l.tooOld(); tooOld != nil { // CometBFT passes on only the text of that error.
+				l.stopped.Store(&failure{tooOld, time.Now()})
+				return
+			}
 			l.cfg.Log.Error("the ledger stopped and will be reopened; check that its disk works and has room", "err", err)
+			err = fmt.Errorf("the ledger stopped; check that its disk works and has room: %w", err)
 			l.stopped.Store(&failure{err, time.Now()})
 			host.Sleep(ctx, reopenDelay)
 		}
@@ -171,13 +179,20 @@ func (l *Ledger) Ready() bool { return l.ready() != nil }
 // ready returns the engine if the member may answer, and otherwise nil.
 func (l *Ledger) ready() *engine {
 	c := l.chain.Load()
-	if e := c.engine.Load(); e != nil && e.informed.Load() && c.lacking() == nil && c.Era == l.cfg.Era() && !l.outgrown() && l.migrating.switched() {
+	if e := c.engine.Load(); e != nil && e.phase() == Serving && c.lacking() == nil && c.Era == l.cfg.Era() && !l.outgrown() && l.migrating.switched() {
 		return e
 	}
 	return nil
 }
 
 func (l *Ledger) outgrown() bool { return l.cfg.Outgrown != nil && l.cfg.Outgrown() }
+
+func (l *Ledger) tooOld() error {
+	if l.cfg.TooOld == nil {
+		return nil
+	}
+	return l.cfg.TooOld()
+}
 
 // Submit verifies an entry and offers it to all members. It may yet be lost, so
 // the caller watches the Machine for its effect and submits it again if need be.
@@ -200,31 +215,6 @@ func (l *Ledger) submit(from string, entry []byte) error {
 func (l *Ledger) Crowded() bool {
 	e := l.ready()
 	return e != nil && e.pool.usedBy("") > quotaBytes-4*MaxEntry
-}
-
-// Status is how a Ledger is doing.
-type Status struct {
-	Loaded   bool // the machine has the present era's state from the disk
-	Ready    bool
-	WentBack bool  // its chain contradicts a checkpoint, or no member that it hears has that block
-	Unsure   error // what it has yet to be told since it started
-	Stopped  error // why it had to be reopened in the last minute, if it is not ready
-	Height   int64
-	Linked   int // other members heard lately
-	Waiting  int // entries
-}
-
-// Status returns how the Ledger is doing.
-func (l *Ledger) Status() Status {
-	s := Status{Ready: l.Ready(), Unsure: l.chain.Load().unsure(), Linked: len(l.heard())}
-	if f := l.stopped.Load(); f != nil && !s.Ready && time.Since(f.at) < time.Minute {
-		s.Stopped = f.err
-	}
-	if e := l.chain.Load().engine.Load(); e != nil {
-		s.Loaded = e.Era == l.cfg.Era()
-		s.WentBack, s.Height, s.Waiting = e.wentBack.Load(), e.height.Load(), e.comet.Mempool().Size()
-	}
-	return s
 }
 
 // A Note is what another member's Config.Note returned, at some moment between After and At.

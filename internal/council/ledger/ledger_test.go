@@ -134,7 +134,7 @@ func (c *council) abstains(i int) {
 	c.await("it runs", func() bool { return m.node() != nil })
 	if within(2*statusLife, func() bool {
 		e := m.node()
-		return m.ledger.Load().Ready() || e != nil && e.started.Load() && !e.signer.record().Forgot
+		return m.ledger.Load().Ready() || e != nil && e.phase() >= CatchingUp && !e.signer.record().Forgot
 	}) {
 		c.t.Fatal("it takes part, though a member that it cannot hear may hold its vote")
 	}
@@ -422,17 +422,6 @@ func TestFarApart(t *testing.T) {
 	}
 }
 
-func TestLinksToMembersThatAreNotUpdated(t *testing.T) {
-	t.Parallel()
-	c := newCouncil(t, 4)
-	c.members[0].oldLinks, c.members[1].oldLinks = true, true
-	c.start(c.all()...)
-	c.agree(c.all()...)
-	c.await("all are linked", func() bool {
-		return !slices.ContainsFunc(c.members[:4], func(m *member) bool { return m.node().comet.Switch().Peers().Size() < 3 })
-	})
-}
-
 func TestReplaceMember(t *testing.T) {
 	t.Parallel()
 	fakeclock.Run(t, func(t *testing.T) {
@@ -517,8 +506,8 @@ func FuzzStatus(f *testing.F) {
 		c := &chain{Ledger: l, dir: t.TempDir()}
 		var s status
 		json.Unmarshal(data, &s)
-		c.noteCheckpoint(decodeCommit(s.Tip))
-		if c.noteCheckpoint(decodeCommit(data)); c.lacking() != nil {
+		c.noteCheckpoint(decodeCheckpoint(s.Tip))
+		if c.noteCheckpoint(decodeCheckpoint(data)); c.lacking() != nil {
 			t.Error("a checkpoint was taken without a signature")
 		}
 		s.YourVotes[1] = data

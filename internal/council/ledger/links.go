@@ -29,9 +29,8 @@ import (
 // Members talk over TLS 1.3, each showing its own key. A connection carries
 // either CometBFT's link between two members, dialled by the lesser key, or HTTP.
 const (
-	protocolLink    = "hopscotch-link/4"
-	protocolOldLink = "hopscotch-link/2" // with CometBFT's own handshake and encryption inside
-	protocolHTTP    = "http/1.1"
+	protocolLink = "hopscotch-link/4"
+	protocolHTTP = "http/1.1"
 
 	// connectionsEach is what one member may hold open: its link, a poll and a fetch, and
 	// as many again that are dying. With no limit it could push out everyone else's.
@@ -120,28 +119,21 @@ func (k Key) is(p Peer) bool { return p.Key == k }
 
 func (l *Ledger) isMember(key Key) bool { return slices.ContainsFunc(l.members(), key.is) }
 
-func (l *Ledger) linkProtocols() []string {
-	if l.cfg.oldLinks {
-		return []string{protocolOldLink}
-	}
-	return []string{protocolLink, protocolOldLink}
-}
-
 // serve answers the other members until ctx ends.
 func (l *Ledger) serve(ctx context.Context, ln net.Listener) {
 	var open connections
 	link := func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
-		if e := l.chain.Load().engine.Load(); e != nil && e.started.Load() && open.take(conn) {
+		if e := l.chain.Load().engine.Load(); e != nil && e.takesLinks() && open.take(conn) {
 			e.link(ctx, conn)
 		}
 	}
 	server := &http.Server{
 		Handler: http.HandlerFunc(l.answer), ErrorLog: log.New(io.Discard, "", 0), ConnState: open.track,
 		ReadTimeout: longPoll / 2, WriteTimeout: longPoll / 2, MaxHeaderBytes: 4096,
-		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){protocolLink: link, protocolOldLink: link},
+		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){protocolLink: link},
 	}
 	context.AfterFunc(ctx, func() { server.Close() })
-	_ = server.Serve(tls.NewListener(listener.New(ln, 8*MaxMembers), l.tlsConfig(l.isMember, append(l.linkProtocols(), protocolHTTP)...)))
+	_ = server.Serve(tls.NewListener(listener.New(ln, 8*MaxMembers), l.tlsConfig(l.isMember, protocolLink, protocolHTTP)))
 }
 
 // connections counts the connections that each member has open at the listener.
@@ -345,14 +337,17 @@ func (l *Ledger) heard() map[Key]*status {
 // mayLink reports whether a member answers polls, and is in this era.
 func (e *engine) mayLink(key Key) bool {
 	s := e.freshStatus(key)
-	return s != nil && s.Chain == e.Chain && e.isMember(key)
+	return s != nil && s.Chain == e.Chain && e.isMember(key) && e.takesLinks()
 }
+
+// takesLinks is false for an outgrown member, whose votes for its own blocks the others would keep, and later bind it to.
+func (e *engine) takesLinks() bool { return e.phase() >= CatchingUp && !e.outgrown() }
 
 // linkAll keeps a link to every member whose key is greater than this one's.
 func (e *engine) linkAll(ctx context.Context) {
 	e.eachPeer(ctx, func(p Peer) {
 		if string(e.self[:]) < string(p.Key[:]) && e.mayLink(p.Key) {
-			if conn, err := e.dial(ctx, p, e.linkProtocols()...); err == nil {
+			if conn, err := e.dial(ctx, p, protocolLink); err == nil {
 				e.link(ctx, conn)
 			}
 		}
@@ -366,13 +361,9 @@ func (e *engine) link(ctx context.Context, conn *tls.Conn) {
 	defer cancel()
 	key, began := peerKey(conn.ConnectionState()), time.Now()
 	id, links := p2p.PubKeyToID(key.comet()), e.comet.Switch()
-	if conn.ConnectionState().NegotiatedProtocol == protocolLink {
-		defer e.removePeer(e.addPeer(id, conn, cancel))
-	} else if local := e.addOldPeer(id, conn, cancel); local != nil {
-		defer local.Close()
-	}
+	defer e.removePeer(e.addPeer(id, conn, cancel))
 	// CometBFT would take two minutes to notice that a connection has died.
-	for host.Sleep(ctx, pollInterval+e.lagOf(key)/(2*lagTrips)) && e.isMember(key) && e.started.Load() {
+	for host.Sleep(ctx, pollInterval+e.lagOf(key)/(2*lagTrips)) && e.isMember(key) && e.takesLinks() {
 		if s := e.freshStatus(key); s != nil && s.Chain != e.Chain && s.asked.After(began) {
 			return
 		}
@@ -383,36 +374,4 @@ func (e *engine) link(ctx context.Context, conn *tls.Conn) {
 			peer.TrySend(envelope())
 		}
 	}
-}
-
-// addOldPeer links to a member that has not been updated. CometBFT makes its handshake only on connections
-// of its own, so at both ends it dials a loopback port that accepts once. Another process that connected
-// first would gain nothing, since that handshake checks the member's key again.
-func (e *engine) addOldPeer(id p2p.ID, conn net.Conn, ended func()) io.Closer {
-	links := e.comet.Switch()
-	if old := links.Peers().Get(id); old != nil {
-		links.StopPeerGracefully(old)
-	}
-	ln, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		e.cfg.Log.Error("cannot link to a member without a loopback address", "err", err)
-		ended()
-		return nil
-	}
-	go func() {
-		defer ln.Close()
-		_ = links.DialPeerWithAddress(p2p.NewNetAddress(id, ln.Addr())) // a failure ends the copying below
-	}()
-	local, err := ln.Accept()
-	if err != nil {
-		ended()
-		return nil
-	}
-	for _, ends := range [][2]net.Conn{{local, conn}, {conn, local}} {
-		go func() {
-			defer ended()
-			_, _ = io.Copy(ends[0], ends[1])
-		}()
-	}
-	return local
 }

@@ -277,10 +277,10 @@ func TestACouncilOfOneNeverGoesBackInSilence(t *testing.T) {
 		c.start(0)
 		c.await("it says that it has gone back", func() bool {
 			s := c.members[0].ledger.Load().Status()
-			if s.Ready {
+			if s.Phase == Serving {
 				t.Fatal("it answers")
 			}
-			return s.WentBack
+			return s.Phase == WentBack
 		})
 	})
 }

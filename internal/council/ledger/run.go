@@ -60,7 +60,8 @@ func (c *chain) run(ctx context.Context) (err error) {
 		}
 	}
 
-	e := &engine{chain: c, progress: time.Now()}
+	e := &engine{chain: c}
+	e.progress.Store(new(time.Now()))
 	defer func() {
 		if e.db.DB != nil {
 			e.db.DB.Close()
@@ -70,15 +71,10 @@ func (c *chain) run(ctx context.Context) (err error) {
 		return err
 	}
 	e.opened, e.seals = e.height.Load(), readSeals(c.dir)
+	e.enter(Unsure)
 	c.engine.Store(e)
 	defer c.engine.Store(nil)
-	err = e.run(ctx, fail)
-	// The council rejects the saved digest, but the Machine no longer gives that. A Machine that has itself diverged stays stopped.
-	if err != nil && e.misapplied.Load() && e.height.Load() == e.opened && strings.Contains(err.Error(), "LastResultsHash") {
-		c.engine.Store(nil)
-		return e.mendDatabase(err)
-	}
-	return err
+	return e.run(ctx, fail)
 }
 
 // run starts CometBFT once enough members have said what has happened, and watches over it.
@@ -95,11 +91,10 @@ func (e *engine) run(ctx context.Context, end func(error)) error {
 	if err := e.startConsensus(); err != nil {
 		return err
 	}
-	e.started.Store(true)
+	e.enter(CatchingUp)
 	var wg sync.WaitGroup
 	defer func() {
-		e.informed.Store(false)
-		e.started.Store(false)
+		e.enter(Opening)
 		end(nil)
 		wg.Wait()
 		e.comet.OnStop()
@@ -113,7 +108,7 @@ func (e *engine) run(ctx context.Context, end func(error)) error {
 	wg.Go(func() {
 		for host.Sleep(ctx, pollInterval) {
 			if !e.hearsEnough() {
-				e.informed.Store(false)
+				e.entered.CompareAndSwap(int32(Serving), int32(CatchingUp))
 			}
 		}
 	})
@@ -122,8 +117,12 @@ func (e *engine) run(ctx context.Context, end func(error)) error {
 		end(nil)
 	})
 	for stamped := (time.Time{}); ; {
-		awaitsSeals := e.keepSeals() && !e.informed.Load()
-		e.informed.Store(e.hearsEnough() && !awaitsSeals && !e.signer.record().Forgot && e.height.Load() >= e.signedUpTo)
+		awaitsSeals := e.keepSeals() && e.phase() != Serving
+		if e.hearsEnough() && !awaitsSeals && !e.signer.record().Forgot && e.height.Load() >= e.signedUpTo {
+			e.enter(Serving)
+		} else {
+			e.enter(CatchingUp)
+		}
 		if time.Since(stamped) > host.StampEvery && e.Ready() {
 			stamped = time.Now()
 			_ = host.Stamp(e.stamp()) // or else the last one stands
@@ -147,17 +146,16 @@ func (e *engine) step(ctx context.Context) error {
 	}
 	own, lacking := e.height.Load(), e.lacking()
 	if own > before || e.Ready() {
-		e.progress = time.Now()
-		e.wentBack.Store(false)
-	} else if time.Since(e.progress) > patience {
-		e.progress = time.Now()
-		e.warnNotReady(own, lacking)
+		e.progress.Store(new(time.Now()))
+	} else if e.stalled() && time.Since(e.warned) > patience {
+		e.warned = time.Now()
+		e.warnNotReady()
 	}
 	if lacking == nil || lacking == e.saved {
 		return nil
 	}
 	e.saved = lacking
-	return host.WriteFile(filepath.Join(e.dir, checkpointFile), encodeCommit(lacking), 0o600)
+	return host.WriteFile(filepath.Join(e.dir, checkpointFile), lacking.bytes(), 0o600)
 }
 
 // heardInEra returns the statuses of the members heard lately that have a state of this era.
@@ -172,8 +170,8 @@ func (c *chain) heardInEra() map[Key]*status {
 func (e *engine) hearsEnough() bool {
 	holders := e.heardInEra()
 	for _, s := range holders {
-		e.noteCheckpoint(decodeCommit(s.Lacking))
-		tip, own := decodeCommit(s.Tip), e.height.Load()
+		e.noteCheckpoint(decodeCheckpoint(s.Lacking))
+		tip, own := decodeCheckpoint(s.Tip), e.height.Load()
 		// Under load, some other member is always a moment ahead.
 		if closeBehind := tip != nil && own < tip.Height && tip.Height <= own+maxLag; !closeBehind || !e.Ready() {
 			e.noteCheckpoint(tip)
@@ -184,20 +182,10 @@ func (e *engine) hearsEnough() bool {
 }
 
 // warnNotReady tells the operator why this member is not ready.
-func (e *engine) warnNotReady(own int64, lacking *types.Commit) {
-	gone := lacking != nil
-	for _, s := range e.heardInEra() {
-		gone = gone && (lacking.Height <= own || s.Height < lacking.Height)
-	}
-	if e.wentBack.Store(gone); gone {
+func (e *engine) warnNotReady() {
+	if lost := e.lostBlock(); lost > 0 {
 		e.cfg.Log.Error("the council once decided a block that no member heard has; if all are up, it has gone back, and its operators must restore it",
-			"block", lacking.Height, "height", own, "silent", e.silent())
-		return
-	}
-	// Until it is sure, it has had no chance to finish a block that it signed as it stopped.
-	if own < e.signedUpTo && len(e.cfg.Peers()) == 1 && e.unsure() == nil {
-		e.wentBack.Store(true)
-		e.cfg.Log.Error("the database has lost blocks that this council decided, so its operator must restore it", "block", e.signedUpTo, "height", own)
+			"block", lost, "height", e.height.Load(), "silent", e.silent())
 		return
 	}
 	if why := e.unsure(); why != nil {
@@ -223,28 +211,21 @@ func (l *Ledger) silent() metrics.Public {
 	return metrics.Public(strings.Join(silent, " "))
 }
 
-// tip returns the checkpoint of the last block.
-func (e *engine) tip() []byte {
-	return encodeCommit(e.blocks.LoadSeenCommit(max(e.blocks.Height(), e.height.Load())))
-}
-
 // describe fills in this member's status for another, with the asker's own latest votes.
 func (e *engine) describe(s *status, asker Key) {
 	if e.outgrown() {
-		s.Chain, s.Unsure, s.Lacking = e.Chain, true, encodeCommit(e.lacking())
+		s.Chain, s.Unsure, s.Lacking = e.Chain, true, e.lacking().bytes()
 		return
 	}
 	s.Unsure = !e.sure.Load() // first, so that the checkpoints below include those that made it sure
 	s.Chain, s.Ready, s.Base, s.Height = e.Chain, e.Ready(), e.blocks.Base(), e.height.Load()
-	s.Tip, s.Lacking, s.Snapshots = e.tip(), encodeCommit(e.lacking()), snapshots(e.dir)
+	s.Tip, s.Lacking, s.Snapshots = e.tip(), e.lacking().bytes(), snapshots(e.dir)
 	for _, snap := range s.Snapshots {
 		s.Seals = append(s.Seals, e.seal(snap))
 	}
 	// A lock is large, and matters only at a height that is not decided yet.
 	own := e.signer.record()
-	if !e.cfg.oldLinks {
-		s.Signed = own.standing(own.Height > s.Height)
-	}
+	s.Signed = own.standing(own.Height > s.Height)
 	rs := e.round.Load()
 	s.Eager = rs.Height == s.Height+1 && (rs.Round > 0 || rs.Step >= cstypes.RoundStepPropose)
 	if vote, ok := e.lastVotes.Load(p2p.PubKeyToID(asker.comet())); ok {

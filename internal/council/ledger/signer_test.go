@@ -57,9 +57,9 @@ func TestSigner(t *testing.T) {
 	s := openSigner(dir)
 	expectSigned(t, s, voteFor(0, prevote, 'a'), false) // it has no file
 	s.resume(5)
-	s.chain.wanted = &types.Commit{Height: 6}
+	s.chain.wanted = &checkpoint{Commit: &types.Commit{Height: 6}}
 	expectSigned(t, s, voteFor(0, prevote, 'a'), false)
-	s.chain.wanted = &types.Commit{Height: 5}
+	s.chain.wanted = &checkpoint{Commit: &types.Commit{Height: 5}}
 	locked := voteFor(1, precommit, 'a')
 	expectSigned(t, s, locked, true)
 	held, _ := locked.Marshal()

@@ -11,10 +11,10 @@ import (
 // another. It is unsure, and neither votes nor answers, until it has taken in the checkpoints of
 //
 //   - enough members that are sure themselves to include one from every quorum (an honest one, if its data is a copy), or
-//   - all those outside the council who keep checkpoints (Config.Outside).
+//   - enough of those outside the council who keep checkpoints (Config.Outside).
 //
-// The second is enough because the caller gives out nothing that must last until one of those
-// outside has saved a checkpoint that covers it: see Saved. A member that begins an era
+// The second is enough because the caller gives out nothing that must last until so many of
+// them have saved its checkpoint that one must be heard. A member that begins an era
 // is no exception, since its disk may be from before it first did so.
 
 // isSure reports whether this member has been told, since it started, of all that it may have forgotten.
@@ -25,8 +25,8 @@ func (e *engine) isSure() bool {
 	sure := 0
 	for _, s := range e.heardInEra() {
 		if !s.Unsure {
-			e.noteCheckpoint(decodeCommit(s.Lacking))
-			e.noteCheckpoint(decodeCommit(s.Tip))
+			e.noteCheckpoint(decodeCheckpoint(s.Lacking))
+			e.noteCheckpoint(decodeCheckpoint(s.Tip))
 			sure++
 		}
 	}
@@ -41,7 +41,7 @@ func (e *engine) isSure() bool {
 			return false
 		}
 	}
-	e.progress = time.Now()
+	e.progress.Store(new(time.Now()))
 	e.sure.Store(true)
 	return true
 }
@@ -59,26 +59,12 @@ func (c *chain) unsure() error {
 	return nil
 }
 
-// ShowSaved is Show for a checkpoint that one of those outside has on its disk.
-func (l *Ledger) ShowSaved(checkpoint []byte) {
-	l.Show(checkpoint)
-	c, commit := l.chain.Load(), decodeCommit(checkpoint)
-	e := c.engine.Load()
-	if e == nil || commit == nil {
-		return
+// Loaded returns the height up to which this member has its state from its disk or from a snapshot, if it has one.
+func (l *Ledger) Loaded() (height int64, ok bool) {
+	if e := l.current().engine.Load(); e != nil {
+		return e.opened, true
 	}
-	if own := e.blocks.LoadSeenCommit(commit.Height); own != nil && own.BlockID.Equals(commit.BlockID) {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		e.savedOutside.Store(max(e.savedOutside.Load(), commit.Height))
-	}
-}
-
-// Saved reports whether a checkpoint has been saved outside that covers a height, and all
-// that this member read from its disk or from a snapshot.
-func (l *Ledger) Saved(height int64) bool {
-	e := l.chain.Load().engine.Load()
-	return e != nil && e.savedOutside.Load() >= max(height, e.opened)
+	return 0, false
 }
 
 // Applying returns the height of the block that the Machine is applying. It is zero for

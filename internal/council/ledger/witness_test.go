@@ -80,8 +80,8 @@ func TestRestartedMembersAreNoWitnesses(t *testing.T) {
 				c.start(0, 1)
 				if shown {
 					checkpoint := c.members[2].ledger.Load().Checkpoint()
-					c.members[0].ledger.Load().ShowSaved(checkpoint)
-					c.members[1].ledger.Load().ShowSaved(checkpoint)
+					c.members[0].ledger.Load().Show(checkpoint)
+					c.members[1].ledger.Load().Show(checkpoint)
 					c.outside.Store(nil)
 				}
 				if c.noRival(lost, 3*statusLife); c.members[3].machine.Load().holds("rival") {
@@ -109,8 +109,8 @@ func TestAPartOfACheckpointDoesNotHideTheWhole(t *testing.T) {
 			c.setSnapshot(i, disks[i])
 			c.start(i)
 			l := c.members[i].ledger.Load()
-			l.ShowSaved(encodeCommit(first))
-			l.ShowSaved(encodeCommit(lost))
+			l.Show(encodeCommit(first))
+			l.Show(encodeCommit(lost))
 			c.await("it has read its disk", func() bool { return l.Status().Loaded })
 			if l.Status().Height < lost.Height && l.chain.Load().mayVote(lost.Height, 0, []byte("another block")) {
 				t.Errorf("member %d would sign another block", i)

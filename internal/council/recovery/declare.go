@@ -1,9 +1,11 @@
 // Package recovery is how the council survives disks that go back or are lost:
 //
+//   - tally.go, witnesses.go: how many portals and gateways must save a checkpoint, and be heard after a restart
+//   - deposits.go, drafts.go, amendment.go: what gateways save before a member signs it
 //   - origin.go: making, from a backup, the state that a new era begins with, and checking another operator's
 //   - declare.go: naming that era, and signing the roster that begins it
 //
-// It trusts a threshold of operators together. It trusts no backup that cannot prove itself.
+// It trusts a threshold of operators together, and a Quorum of witnesses. It trusts no backup that cannot prove itself.
 package recovery
 
 import (

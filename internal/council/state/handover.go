@@ -165,7 +165,7 @@ func (s *State) applyPledges(entries []Entry) {
 // advanceAmendment dates the amendment once it is ready to be signed. It can be neither replaced
 // nor dated again after that, since two rosters of one version might then both be signed.
 func (s *State) advanceAmendment() {
-	if next := s.amendment; next != nil && !s.amendmentIsFinal() && (!s.changesMembers() || len(s.progress.Pledged) == len(next.Members)) {
+	if next := s.amendment; next != nil && !s.AmendmentIsFinal() && (!s.changesMembers() || len(s.progress.Pledged) == len(next.Members)) {
 		next.Since, s.progress.Final = max(next.Since, s.Epoch()), true
 	}
 }

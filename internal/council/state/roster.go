@@ -54,7 +54,7 @@ func Proposal(n *record.Network, next record.Roster) (record.Roster, error) {
 // AwaitsApproval reports whether a member's approval of a proposal would count, and has not yet.
 func (s *State) AwaitsApproval(id uint16, next record.Roster) bool {
 	next, err := Proposal(s.network, next)
-	return err == nil && !s.amendmentIsFinal() && (s.members[id] == nil || s.members[id].Approves != next.Hash())
+	return err == nil && !s.AmendmentIsFinal() && (s.members[id] == nil || s.members[id].Approves != next.Hash())
 }
 
 // HasApproved reports whether a member has approved any next roster.
@@ -62,15 +62,15 @@ func (s *State) HasApproved(id uint16) bool {
 	return s.members[id] != nil && s.members[id].Approves != record.Hash{}
 }
 
-// amendmentIsFinal reports whether there is an amendment that no other can replace.
-func (s *State) amendmentIsFinal() bool {
+// AmendmentIsFinal reports whether there is an amendment that no other can replace.
+func (s *State) AmendmentIsFinal() bool {
 	return s.amendment != nil && s.progress.Final
 }
 
 // approve records an approval. The roster that a threshold approve becomes the amendment.
 func (s *State) approve(m *member, next record.Roster) {
 	next, err := Proposal(s.network, next)
-	if err != nil || s.amendmentIsFinal() {
+	if err != nil || s.AmendmentIsFinal() {
 		return
 	}
 	m.Approves = next.Hash()

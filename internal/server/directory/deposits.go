@@ -22,9 +22,9 @@ import (
 
 const (
 	depositFile = "deposit-%d" // by member
-	// A member makes one deposit in each DepositInterval, or a few more after a pause.
-	DepositInterval = time.Second
-	DepositBurst    = 4
+	// DepositInterval is the least time between a member's deposits.
+	DepositInterval = 100 * time.Millisecond
+	depositBurst    = 8
 	// DepositAtLeast is the longest that it makes none, though it has nothing new. A gateway's health relies on that.
 	DepositAtLeast = 10 * time.Second
 )
@@ -52,7 +52,7 @@ func (v *Vault) open(member uint16) (*box, error) {
 	if found, ok := v.boxes.Load(member); ok {
 		return found.(*box), nil
 	}
-	b, held := &box{file: fmt.Sprintf(depositFile, member), writes: rate.NewLimiter(rate.Every(DepositInterval), 2*DepositBurst)}, new(control.Deposit)
+	b, held := &box{file: fmt.Sprintf(depositFile, member), writes: rate.NewLimiter(rate.Every(DepositInterval), depositBurst)}, new(control.Deposit)
 	data, err := os.ReadFile(filepath.Join(v.source.Dir, b.file))
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, errors.New("the gateway cannot read its disk")
@@ -75,10 +75,10 @@ func (v *Vault) Answer(req *message.RawRequest) message.Reply {
 	switch {
 	case req.Kind == message.KindRosterDrafts && req.Decode(&ask) == nil:
 		answer, err = v.drafts(ask.Version)
-	case req.Decode(&signed) == nil && signed.Verify(v.source.Network.ID(), &d) == nil:
+	case req.Decode(&signed) == nil && signed.Verify(v.source.Network.EraID(), &d) == nil:
 		answer, err = v.keep(signed.From, &d)
-	default: // A refusal would say that this gateway is too old to keep deposits.
-		err = record.ErrForged
+	default:
+		err = errors.New("the deposit is not signed for this gateway's era")
 	}
 	if err != nil {
 		return message.Later(time.Second, err.Error())
@@ -88,11 +88,12 @@ func (v *Vault) Answer(req *message.RawRequest) message.Reply {
 
 // keep returns what is durable, which includes all that is newer in d. So a replay, or a member that has gone back, erases nothing.
 func (v *Vault) keep(from record.Key, d *control.Deposit) (*control.Deposit, error) {
-	member, listed := v.source.Network.Roster().MemberByKey(from)
+	roster, saved := v.source.Network.Roster(), v.source.saved.Load()
+	member, listed := roster.MemberByKey(from)
 	if listed {
 		v.heard.Store(from, time.Now())
 	}
-	if !listed || v.source.saved.Load().Version < d.Roster {
+	if !listed || saved.Version < d.Roster || !saved.SameEra(roster) {
 		return nil, errors.New("the gateway has not saved that member's roster yet")
 	}
 	b, err := v.open(member.ID)
@@ -133,8 +134,8 @@ func (v *Vault) Depositors(within time.Duration) (n int) {
 // merge returns held itself, unless d has something newer.
 func merge(held, d *control.Deposit) *control.Deposit {
 	next, result := *held, held
-	if cmp.Or(cmp.Compare(d.Era, held.Era), cmp.Compare(d.Height, held.Height)) > 0 {
-		next.Era, next.Height, next.Checkpoint, result = d.Era, d.Height, d.Checkpoint, &next
+	if d.Height > 0 && cmp.Or(cmp.Compare(d.Era, held.Era), cmp.Compare(d.Roster, held.Roster), cmp.Compare(d.Height, held.Height)) > 0 {
+		next.Era, next.Roster, next.Height, next.Checkpoint, result = d.Era, d.Roster, d.Height, d.Checkpoint, &next
 	}
 	if d.Draft != nil && d.Draft.Version == d.Roster+1 && (held.Draft == nil || d.Draft.Version > held.Draft.Version) {
 		next.Draft, result = d.Draft, &next
@@ -168,7 +169,7 @@ func (s *Source) DraftedRoster(ctx context.Context, without []string) (*record.R
 		}
 		var drafts control.RosterDrafts
 		reply, err := s.askGateway(ctx, g, &control.AskRosterDrafts{Version: roster.Version + 1})
-		if err == nil && reply.Status != message.Refused { // by a version that keeps none
+		if err == nil {
 			err = reply.Decode(&drafts)
 		}
 		if err != nil {

@@ -34,7 +34,7 @@ func TestReplayedDepositsKeepOutNoDraft(t *testing.T) {
 		cfg := councilOfOne(t, seed)
 		vault := directory.Open(cfg).Vault()
 		leave := func(d control.Deposit) (held control.Deposit, err error) {
-			reply := vault.Answer(message.Encode(control.Sign(cfg.Network.ID(), seed.Signer(), time.Now(), &d)))
+			reply := vault.Answer(message.Encode(control.Sign(cfg.Network.EraID(), seed.Signer(), time.Now(), &d)))
 			err = reply.Decode(&held)
 			return held, err
 		}
@@ -59,7 +59,7 @@ func TestAVault(t *testing.T) {
 	n, vault := cfg.Network, directory.Open(cfg).Vault()
 	expect := func(what string, from record.Seed, d control.Deposit, want string) {
 		t.Helper()
-		reply, held := vault.Answer(message.Encode(control.Sign(n.ID(), from.Signer(), time.Now(), &d))), control.Deposit{}
+		reply, held := vault.Answer(message.Encode(control.Sign(n.EraID(), from.Signer(), time.Now(), &d))), control.Deposit{}
 		if reply.Decode(&held); string(held.Checkpoint) != want || (reply.Status == message.Retry) != (want == "") {
 			t.Errorf("%s: status %d and checkpoint %q, want %q", what, reply.Status, held.Checkpoint, want)
 		}

@@ -102,7 +102,7 @@ func (k *DraftKeeper) offered(ctx context.Context) (all []placement.Draft) {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	answered, reached := 0, 0
-	for a := range k.source.Client.AskAll(ctx, k.source.Client.Council(), &control.AskDrafts{From: new(uint32)}) {
+	for a := range k.source.Client.AskAll(ctx, k.source.Client.Council(), &control.AskDrafts{}) {
 		if a.Reached() {
 			reached++
 		}
@@ -184,17 +184,9 @@ func (k *DraftKeeper) fetch(ctx context.Context, d placement.Draft) error {
 	return nil
 }
 
-// Answer is AnswerDrafts for all that it has. An older version takes one list for the whole, and
-// cannot restore from a long one. So it is shown the latest, and of the past only what one jump skips.
+// Answer is AnswerDrafts for all that it has.
 func (k *DraftKeeper) Answer(req *message.RawRequest) message.Reply {
-	k.mu.Lock()
-	drafts, past := slices.Collect(maps.Values(k.drafts)), len(Outdated(k.source.Config, k.drafts))
-	k.mu.Unlock()
-	if q := new(control.AskDrafts); req.Kind == message.KindDrafts && (req.Decode(q) != nil || q.From == nil) {
-		slices.SortFunc(drafts, byEpoch)
-		drafts = drafts[max(past-int(k.source.Network.Params().Ahead)-2, len(drafts)-placement.MaxDrafts, 0):]
-	}
-	return AnswerDrafts(drafts, req)
+	return AnswerDrafts(k.Drafts(), req)
 }
 
 func byEpoch(a, b placement.Draft) int { return cmp.Compare(a.Header.Epoch, b.Header.Epoch) }
@@ -208,8 +200,8 @@ func AnswerDrafts(drafts placement.Drafts, req *message.RawRequest) message.Repl
 		}
 		return message.Decline(message.WrongEpoch, "no draft for that epoch here")
 	}
-	if q := new(control.AskDrafts); req.Decode(q) == nil && q.From != nil {
-		drafts = slices.DeleteFunc(drafts, func(d placement.Draft) bool { return d.Header.Epoch < *q.From })
+	if q := new(control.AskDrafts); req.Decode(q) == nil {
+		drafts = slices.DeleteFunc(drafts, func(d placement.Draft) bool { return d.Header.Epoch < q.From })
 	}
 	slices.SortFunc(drafts, byEpoch)
 	drafts = drafts[:min(len(drafts), placement.MaxDrafts)]
@@ -219,24 +211,18 @@ func AnswerDrafts(drafts placement.Drafts, req *message.RawRequest) message.Repl
 	return message.Answer(&drafts)
 }
 
-// ErrKeepsNoDrafts means that a gateway is of a version from before drafts.
-var ErrKeepsNoDrafts = errors.New("the gateway keeps no drafts")
-
 // DraftsAt returns the unverified headers of the drafts that a gateway has, at least those from an epoch on. Any goroutine may call it.
 func (s *Source) DraftsAt(ctx context.Context, g record.Gateway, from uint32) (drafts placement.Drafts, err error) {
 	for len(drafts) < MaxRecalled {
-		reply, err := s.askGateway(ctx, g, &control.AskDrafts{From: &from})
+		reply, err := s.askGateway(ctx, g, &control.AskDrafts{From: from})
 		if err != nil {
 			return nil, err
-		} else if reply.Status == message.Refused && drafts == nil {
-			return nil, ErrKeepsNoDrafts
 		}
 		var page placement.Drafts
 		if err := reply.Decode(&page); err != nil {
 			return nil, err
 		}
-		// An older version has only one list, with the latest first.
-		if drafts = append(drafts, page...); len(page) < placement.MaxDrafts || !slices.IsSortedFunc(page, byEpoch) {
+		if drafts = append(drafts, page...); len(page) < placement.MaxDrafts {
 			return drafts, nil
 		}
 		from = page[len(page)-1].Header.Epoch + 1
@@ -251,7 +237,7 @@ func (s *Source) Drafted(ctx context.Context, without []string, published []*pla
 		if slices.Contains(without, g.URL) {
 			continue
 		}
-		if err := s.collectDrafts(ctx, g, published, drafts); err != nil && !errors.Is(err, ErrKeepsNoDrafts) {
+		if err := s.collectDrafts(ctx, g, published, drafts); err != nil {
 			return nil, fmt.Errorf("gateway %s: %w", g.URL, err)
 		}
 	}

@@ -12,7 +12,6 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/keyspace/placement"
-	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/server/directory"
@@ -71,21 +70,5 @@ func TestAFullListOfDraftsShowsThePresent(t *testing.T) {
 	drafts, err := directory.NewSource(sourceConfig(o, t.TempDir(), 0)).DraftsAt(t.Context(), o.Network.Roster().Gateways[0], 2)
 	if err != nil || len(drafts) != held-2 || drafts[0].Header.Epoch != 2 {
 		t.Errorf("it lists %d drafts: %v", len(drafts), err)
-	}
-}
-
-func TestAnOlderVersionIsShownTheLatestDrafts(t *testing.T) {
-	t.Parallel()
-	o := standin.NewOverlay(t, 9, time.Hour, time.Minute)
-	for epoch := range uint32(200) {
-		saveDraft(t, o, epoch)
-	}
-	for now, first := range map[uint32]uint32{0: 200 - placement.MaxDrafts, 190: 187 - o.Network.Params().Ahead} {
-		keeper := directory.Open(sourceConfig(o, filepath.Join(o.GatewayConfig().Dir, "data"), now)).KeepDrafts()
-		var drafts placement.Drafts
-		reply := keeper.Answer(&message.RawRequest{Kind: message.KindDrafts})
-		if err := reply.Decode(&drafts); err != nil || len(drafts) != int(200-first) || drafts[0].Header.Epoch != first {
-			t.Errorf("in epoch %d it lists %d drafts: %v", now, len(drafts), err)
-		}
 	}
 }

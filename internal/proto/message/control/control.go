@@ -72,6 +72,8 @@ type Changes struct {
 	// Checkpoint proves how far the council has come. It is opaque to the portal,
 	// which saves it before it uses the grants, or shows it in the next Poll.
 	Checkpoint []byte
+	// Held says that the relays and grants are left for a later poll, since too few witnesses have saved their block.
+	Held bool
 
 	All    bool // Relays has every one that is enrolled, and not only those that have changed
 	Relays []RelayStatus
@@ -82,6 +84,7 @@ type Changes struct {
 func (n *Changes) Code(c *wire.Codec) {
 	c.U64(&n.Height)
 	c.Bytes(&n.Checkpoint, maxCheckpoint)
+	c.Bool(&n.Held)
 	c.Bool(&n.All)
 	wire.List(c, &n.Relays, MaxRelays)
 	wire.List(c, &n.Grants, maxEpochs)

@@ -7,9 +7,9 @@ import (
 )
 
 // A Deposit is what a council member leaves with a gateway, in case the council loses its disks.
-// It is Signed. The answer is the Deposit that the gateway then has on its disk for that member.
+// It is Signed under Network.EraID. The answer is the Deposit that the gateway then has on its disk for that member.
 type Deposit struct {
-	Roster uint32 // the version that the gateway must have saved first
+	Roster uint32 // the version in the member's state, which the gateway must have saved first
 
 	// The votes for the member's last block, if it is ready. A gateway keeps the latest.
 	Era        uint32

@@ -156,19 +156,12 @@ func (o *OfferDirectory) Code(c *wire.Codec) {
 
 // AskDrafts asks a member for its drafts, or a gateway for those that it has saved. The answer is placement.Drafts, without their nodes.
 type AskDrafts struct {
-	From *uint32 // if set, it asks for the earliest from this epoch on, in order. Older versions ignore it.
+	From uint32 // It asks for the earliest from this epoch on, in order.
 }
 
 func (*AskDrafts) Kind() message.Kind { return message.KindDrafts }
 
-func (a *AskDrafts) Code(c *wire.Codec) {
-	if c.Reading() && c.More() {
-		a.From = new(uint32)
-	}
-	if a.From != nil {
-		c.U32(a.From)
-	}
-}
+func (a *AskDrafts) Code(c *wire.Codec) { c.U32(&a.From) }
 
 // AskDraft asks for a whole one. The answer is a placement.Draft.
 type AskDraft struct{ Epoch uint32 }

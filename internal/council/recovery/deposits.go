@@ -1,0 +1,130 @@
+package recovery
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/internal/council/ledger"
+	"example.com/hopscotch/internal/council/state"
+	"example.com/hopscotch/internal/gatewayhttp"
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/server/directory"
+)
+
+// Portals poll the members, but gateways must be called. So each member keeps a deposit at every gateway: its
+// last checkpoint, and any amendment that it is about to sign. The answer brings back the latest checkpoint. It
+// also proves that the gateway has the era's roster, so an era in which a member has voted cannot be declared afresh.
+
+const (
+	// calmInterval is the least time between deposits for which nothing waits.
+	calmInterval   = time.Second
+	depositTimeout = 30 * time.Second
+)
+
+// A receipt is what a gateway's last answer to a deposit showed.
+type receipt struct {
+	asked time.Time
+	draft record.Hash // of the last amendment that it saved
+}
+
+func (w *Witnesses) keepDeposits(ctx context.Context) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	var busy sync.Map
+	for ; ctx.Err() == nil; host.Sleep(ctx, calmInterval) {
+		for _, g := range w.Network.Roster().Gateways {
+			if _, was := busy.LoadOrStore(g, true); !was {
+				wg.Go(func() {
+					defer busy.Delete(g)
+					w.depositAt(ctx, g)
+				})
+			}
+		}
+	}
+}
+
+// depositAt returns when ctx ends, or the gateway or this member is not in the roster.
+func (w *Witnesses) depositAt(ctx context.Context, g record.Gateway) {
+	client := gatewayhttp.New(g, w.Source.Dial)
+	defer client.Close()
+	for ctx.Err() == nil {
+		news, roster := w.news.Next(), w.Network.Roster()
+		if _, listed := roster.MemberByKey(w.Signer.Key()); !listed || !slices.Contains(roster.Gateways, g) {
+			return
+		}
+		d, began := w.dueAt(g, roster), time.Now()
+		switch {
+		case d == nil:
+			host.Await(ctx, calmInterval/4, news, nil)
+		case w.deposit(ctx, client, g, roster, d):
+			host.Sleep(ctx, directory.DepositInterval-time.Since(began))
+		default:
+			host.Sleep(ctx, calmInterval/2)
+		}
+	}
+}
+
+// dueAt returns the deposit to make at a gateway now, or nil.
+func (w *Witnesses) dueAt(g record.Gateway, roster *record.Roster) *control.Deposit {
+	who, status := gatewayWitness(g), w.Ledger.Status()
+	d := &control.Deposit{Roster: roster.Version}
+	serving := status.Phase == ledger.Serving
+	urgent := serving && w.needs(who)
+
+	t := w.lock()
+	last := w.receipts[who]
+	if a := &w.amendment; a.draft != nil && a.draft.Version > roster.Version && last.draft != a.hash {
+		d.Draft = a.draft
+	}
+	urgent = urgent || d.Draft != nil || t.words[who] == unheard || last.asked.Before(w.amendment.since)
+	pause := directory.DepositAtLeast
+	if t.words[who] == ahead || serving && status.Height > t.heights[who] {
+		pause = calmInterval
+	}
+	w.mu.Unlock()
+
+	if !urgent && time.Since(last.asked) < pause {
+		return nil
+	}
+	// The ledger may have moved on meanwhile, so the checkpoint covers at least that version and height.
+	var own *record.Roster
+	w.View(func(s *state.State) { own = s.Network().Roster() })
+	if checkpoint := w.Ledger.Checkpoint(); serving && own.SameEra(roster) && w.Ledger.Ready() {
+		d.Roster, d.Era, d.Height, d.Checkpoint = min(d.Roster, own.Version), roster.Era, uint64(status.Height), checkpoint
+	}
+	return d
+}
+
+// deposit makes one attempt, and reports whether the gateway said what it has saved.
+func (w *Witnesses) deposit(ctx context.Context, client *gatewayhttp.Client, g record.Gateway, roster *record.Roster, d *control.Deposit) bool {
+	ctx, cancel := context.WithTimeout(ctx, depositTimeout)
+	defer cancel()
+	w.Source.TellTime(client)
+	asked := time.Now()
+	reply, err := client.Ask(ctx, control.Sign(w.Network.EraID(), w.Signer, w.Now(), d))
+	if offer := directory.NextRoster(w.Network, reply); err == nil && offer != nil {
+		_, _ = client.Ask(ctx, offer) // or else with the next deposit
+	}
+	var held control.Deposit
+	if err != nil || reply.Decode(&held) != nil {
+		return false
+	}
+	said := sound
+	if len(held.Checkpoint) == 0 {
+		said = forgetful
+	}
+	w.take(gatewayWitness(g), roster, held.Checkpoint, reply.Roster, said)
+
+	w.lock()
+	defer w.mu.Unlock()
+	r := w.receipts[gatewayWitness(g)]
+	if r.asked = asked; held.Draft != nil {
+		r.draft = held.Draft.Hash()
+	}
+	w.receipts[gatewayWitness(g)] = r
+	return true
+}
