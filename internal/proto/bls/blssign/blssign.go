@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"sync/atomic"
 
+	"github.com/cloudflare/circl/ecc/bls12381"
 	"github.com/drand/kyber"
 	"github.com/drand/kyber/share"
 	"github.com/drand/kyber/util/random"
@@ -27,8 +28,7 @@ func NewSharing(points []kyber.Point) (s bls.Sharing) {
 
 // Sign returns the member's part of a message's signature.
 func (s *Share) Sign(message []byte) bls.Partial {
-	signed, _ := bls.Scheme.Sign((*share.PriShare)(s), message) // cannot fail on this curve
-	return bls.Partial{Member: uint16(s.I), Value: bls.Signature(signed[2:])}
+	return bls.Partial{Member: uint16(s.I), Value: s.times(hash(message))}
 }
 
 // Blind hides a message from its signers (Boldyreva, 2003). It returns what they
@@ -36,18 +36,35 @@ func (s *Share) Sign(message []byte) bls.Partial {
 func Blind(message []byte) (blinded bls.Signature, unblind func(bls.Signature) bls.Signature) {
 	factor := bls.Suite.G1().Scalar().Pick(random.New())
 	inverse := &Share{V: bls.Suite.G1().Scalar().Inv(factor)}
-	point := bls.Suite.G1().Point().(kyber.HashablePoint).Hash(message)
-	return bls.Encode[bls.Signature](point.Mul(factor, point)), inverse.SignBlinded
+	return (&Share{V: factor}).times(hash(message)), inverse.SignBlinded
 }
 
 // SignBlinded signs what Blind gave. If that is not a valid point, neither is the result.
 // The asker may have hidden any message, so the key must serve no other purpose.
 func (s *Share) SignBlinded(blinded bls.Signature) bls.Signature {
-	point, err := blinded.Point()
-	if err != nil {
+	const compressed = 0x80
+	point := new(bls12381.G1)
+	if blinded[0]&compressed == 0 || point.SetBytes(blinded[:]) != nil { // which checks that it is in the group
 		return bls.Signature{}
 	}
-	return bls.Encode[bls.Signature](point.Mul(s.V, point))
+	return s.times(point)
+}
+
+// times multiplies a point by the share. Others choose the point and can time the answer,
+// so it uses circl, which takes the same time for every share. Kyber's curve does not.
+func (s *Share) times(point *bls12381.G1) bls.Signature {
+	encoded, _ := s.V.MarshalBinary() // cannot fail on this curve
+	var scalar bls12381.Scalar
+	_ = scalar.UnmarshalBinary(encoded) // nor can this, since it is reduced
+	point.ScalarMult(&scalar, point)
+	return bls.Signature(point.BytesCompressed())
+}
+
+// hash maps a message to the curve, as bls.Scheme does.
+func hash(message []byte) *bls12381.G1 {
+	point := new(bls12381.G1)
+	point.Hash(message, []byte("BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_"))
+	return point
 }
 
 // A Cache remembers partial signatures, for messages that are signed many times over.
