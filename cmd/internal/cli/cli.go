@@ -17,6 +17,8 @@ import (
 	"strings"
 	"syscall"
 	"unsafe"
+
+	"example.com/hopscotch/internal/host/metrics"
 )
 
 // A Program is a set of commands.
@@ -56,12 +58,12 @@ func (p Program) Main() {
 	os.Exit(p.run(ctx, hideSecrets(os.Args[1:])))
 }
 
-// hideSecrets returns a copy of the process's arguments, and blanks the secret links in the originals. On Unix
+// hideSecrets returns a copy of the process's arguments, and blanks links and passwords in the originals. On Unix
 // those are the very bytes that the process list shows to every user of the machine. Elsewhere it has no effect.
 func hideSecrets(args []string) (copied []string) {
 	for _, arg := range args {
 		copied = append(copied, strings.Clone(arg))
-		if strings.Contains(arg, "-invite://") || strings.Contains(arg, "-private://") {
+		if metrics.HoldsSecret(arg) {
 			copy(unsafe.Slice(unsafe.StringData(arg), len(arg)), strings.Repeat("x", len(arg)))
 		}
 	}
@@ -82,7 +84,7 @@ func (p Program) run(ctx context.Context, args []string) (status int) {
 	}
 	i := slices.IndexFunc(p.Commands, func(c Command) bool { return c.Name == args[0] })
 	if i < 0 {
-		fmt.Fprintf(os.Stderr, "%s: unknown command %q\n\n", p.Name, args[0])
+		fmt.Fprintf(os.Stderr, "%s: unknown command %q\n\n", p.Name, ifAWord(args[0]))
 		p.printCommands(os.Stderr)
 		return exitUsage
 	}
@@ -98,10 +100,10 @@ func (p Program) run(ctx context.Context, args []string) (status int) {
 		fmt.Printf("Usage: %s\n\n%s\n\n", strings.TrimSpace(name+" [flags] "+c.Arg), c.Help)
 		fs.printHelp()
 	case errors.As(err, new(usageError)):
-		fmt.Fprintf(os.Stderr, "%s: %v\nRun \"%s --help\" for usage.\n", name, err, name)
+		fmt.Fprintf(os.Stderr, "%s: %v\nRun \"%s --help\" for usage.\n", name, metrics.HideSecrets(err.Error()), name)
 		return exitUsage
 	case err != nil:
-		fmt.Fprintf(os.Stderr, "%s: %v\n", name, err)
+		fmt.Fprintf(os.Stderr, "%s: %v\n", name, metrics.HideSecrets(err.Error()))
 		return 1
 	}
 	return 0

@@ -1,17 +1,17 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
 	"io"
 	"net"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"unicode"
-
-	"github.com/peterbourgon/ff/v3"
 )
 
 // Flags are a command's flags. Each is taken from the command line, or else the
@@ -21,34 +21,52 @@ type Flags struct {
 	Required []string // the names of those that must not be empty
 }
 
-// reword spells flags in package flag's errors the way that --help does.
-var reword = strings.NewReplacer(
-	"flag provided but not defined: -", "there is no flag --",
-	"flag needs an argument: -", "a value must follow --",
-	" for flag -", " for --",
-).Replace
+var (
+	word = regexp.MustCompile(`^[a-zA-Z][a-z-]{0,23}$`)
+	// These match the errors of package flag, which repeat what was typed.
+	unknownFlag = regexp.MustCompile(`(?s)^(?:flag provided but not defined|bad flag syntax): -+(.*)`)
+	badValue    = regexp.MustCompile(`^invalid (?:boolean )?value "(?:[^"\\]|\\.)*" for (?:flag )?-`)
+)
+
+// ifAWord returns what the user typed only if that cannot be part of a link.
+func ifAWord(typed string) string {
+	if word.MatchString(typed) {
+		return typed
+	}
+	return "[hidden]"
+}
+
+// reword spells flags the way that --help does, and leaves values out.
+func reword(err error) string {
+	if found := unknownFlag.FindStringSubmatch(err.Error()); found != nil {
+		return "there is no flag --" + ifAWord(found[1])
+	}
+	return strings.Replace(badValue.ReplaceAllString(err.Error(), "invalid value for --"), "flag needs an argument: -", "a value must follow --", 1)
+}
 
 // parse allows flags after positional arguments, as in "relay LINK --dir D".
 func (fs *Flags) parse(args []string, wanted string) error {
 	fs.SetOutput(io.Discard)
-	fs.String("config", "", "read flags from `FILE`, one \"name value\" to a line")
+	config := fs.String("config", "", "read flags from `FILE`, one \"name value\" to a line")
 	var positional []string
 	err := fs.Parse(args)
 	for ; err == nil && fs.NArg() > 0; err = fs.Parse(fs.Args()[1:]) {
 		positional = append(positional, fs.Arg(0))
 	}
 	if err == nil {
-		err = ff.Parse(fs.FlagSet, append([]string{"--"}, positional...), ff.WithEnvVarPrefix("HOPSCOTCH"),
-			ff.WithConfigFileFlag("config"), ff.WithConfigFileParser(ff.PlainParser))
+		err = cmp.Or(fs.Parse(append([]string{"--"}, positional...)), fs.readEnvironment())
+	}
+	if err == nil && *config != "" {
+		err = fs.readConfig(*config)
 	}
 	most, optional, repeatable := len(strings.Fields(wanted)), strings.HasPrefix(wanted, "["), strings.HasSuffix(wanted, "...")
 	switch {
 	case errors.Is(err, flag.ErrHelp):
 		return err
 	case err != nil:
-		return Usagef("%s", reword(err.Error()))
+		return Usagef("%s", reword(err))
 	case fs.NArg() > most && !repeatable:
-		return Usagef("unexpected argument %q", fs.Arg(most))
+		return Usagef("unexpected argument %q", ifAWord(fs.Arg(most)))
 	case fs.NArg() < most && !optional:
 		return Usagef("the argument %s is missing", wanted)
 	}

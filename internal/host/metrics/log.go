@@ -17,9 +17,9 @@ var (
 	maybeIPv6 = regexp.MustCompile(`\[[[:xdigit:]:.]*:[[:xdigit:]:.]*(%[^\]\s]+)?\](:\d{1,5})?|[[:xdigit:]]*(:[[:xdigit:]]*){2,}`)
 )
 
-// Scrub replaces every IP address in s, with its port.
+// Scrub replaces every link and password in s, and every IP address with its port.
 func Scrub(s string) string {
-	return maybeIPv6.ReplaceAllStringFunc(ipv4.ReplaceAllString(s, scrubbed), func(match string) string {
+	return maybeIPv6.ReplaceAllStringFunc(ipv4.ReplaceAllString(HideSecrets(s), scrubbed), func(match string) string {
 		if holdsIPv6(match) {
 			return scrubbed
 		}
@@ -51,7 +51,7 @@ func ScrubAttr(groups []string, a slog.Attr) slog.Attr {
 		return slog.String(a.Key, scrubbed)
 	}
 	if public, ok := a.Value.Any().(Public); ok {
-		return slog.String(a.Key, string(public))
+		return slog.String(a.Key, HideSecrets(string(public)))
 	}
 	if kind := a.Value.Kind(); kind == slog.KindString || kind == slog.KindAny {
 		return slog.String(a.Key, Scrub(fmt.Sprintf("%+v", a.Value.Any())))

@@ -1,0 +1,13 @@
+package metrics
+
+import "regexp"
+
+// secrets matches a link, even with a damaged scheme or none, and the login in a proxy's address.
+// A link's first byte is its version, so its text begins with A.
+var secrets = regexp.MustCompile(`(?i:hopscotch[\w-]*|invite|private)[:;]+[/\\]+[^\s"]{8,}|[\w-]*A[\w-]{79,}|[^\s"\[]{2,}:[^\s\[]*[^\s\]]@`)
+
+// HideSecrets replaces every link and password in s.
+func HideSecrets(s string) string { return secrets.ReplaceAllString(s, "[hidden]") }
+
+// HoldsSecret reports whether s has a link or a password.
+func HoldsSecret(s string) bool { return secrets.MatchString(s) }
