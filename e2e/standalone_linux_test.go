@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
@@ -50,7 +51,7 @@ func (s *standalone) start(env ...string) {
 
 func (s *standalone) launch(env ...string) {
 	os.Remove(s.output())
-	s.demo = spawn(s.t, s.output(), env, binary(s.t, "standalone"), "standalone", "--dir", s.dir,
+	s.demo = spawn(s.t, s.output(), env, cmp.Or(s.program, binary(s.t, "standalone")), "standalone", "--dir", s.dir,
 		"--ip", s.ip.String(), "--gateway-port", "8443", "--metrics", s.ip.String()+":9700")
 	s.t.Cleanup(s.stop)
 }
