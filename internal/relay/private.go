@@ -58,7 +58,7 @@ func (in *instance) keepPrivateSeats(ctx context.Context) {
 		told, wait := in.told.Next(), maxEnrolRetry
 		if u := in.current.Load(); in.granted.Load() != nil && u.Silence() < uplink.Quiet {
 			network, _ := in.addRosters(nil)
-			link := network.NewestLink().String()
+			link := network.NewestLink().Dated(network.Params().Start(network.Roster().Since)).String()
 			if link != written && in.saved.disk.Try(func() error { return host.WriteFile(networkLinkPath(in.Dir), []byte(link), 0o600) }) == nil {
 				written = link
 			}

@@ -58,7 +58,8 @@ func (c *Client) LastInvitation() *record.Invitation {
 }
 
 func (c *Client) invitation(s wallet.Spare) record.Invitation {
-	return record.Invitation{Link: c.servers.Network().NewestLink(), Seed: s.Seed, Voucher: s.Voucher}
+	network := c.servers.Network()
+	return record.Invitation{Link: network.NewestLink().Dated(network.Params().Start(s.Voucher.Epoch)), Seed: s.Seed, Voucher: s.Voucher}
 }
 
 // give serves one call of Invite at a time. When it returns a voucher, that is no longer a spare on the disk.

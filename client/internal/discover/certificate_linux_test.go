@@ -1,6 +1,7 @@
 package discover
 
 import (
+	"context"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -10,10 +11,12 @@ import (
 	"errors"
 	"io"
 	"log"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -29,14 +32,16 @@ var expired = sync.OnceValue(func() tls.Certificate {
 	key, _ := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	c := &x509.Certificate{DNSNames: []string{"front.example"}, NotBefore: time.Now().AddDate(0, 0, -90), NotAfter: time.Now().AddDate(0, 0, -1)}
 	der, _ := x509.CreateCertificate(rand.Reader, c, c, key.Public(), key)
-	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}
+	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key, Leaf: c}
 })
 
 func TestAnExpiredFrontIsRefusedByThoseWhoKnowTheDate(t *testing.T) {
 	roots := filepath.Join(t.TempDir(), "roots.pem")
 	os.WriteFile(roots, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: expired().Certificate[0]}), 0o600)
 	t.Setenv("SSL_CERT_FILE", roots)
-	front := httptest.NewUnstartedServer(nil)
+	var asked atomic.Bool
+	front := httptest.NewUnstartedServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { asked.Store(true) }))
+	front.EnableHTTP2 = true
 	front.TLS, front.Config.ErrorLog = &tls.Config{Certificates: []tls.Certificate{expired()}}, log.New(io.Discard, "", 0)
 	front.StartTLS()
 	defer front.Close()
@@ -53,6 +58,15 @@ func TestAnExpiredFrontIsRefusedByThoseWhoKnowTheDate(t *testing.T) {
 	defer newcomer.Close()
 	if err := newcomer.paths()[0].Connect(t.Context()); err != nil {
 		t.Fatalf("a newcomer, whose date may be fast: %v", err)
+	}
+
+	for _, made := range []time.Time{time.Now(), time.Now().AddDate(0, 0, -3)} {
+		link, _ := record.ParseLink(record.Link{Gateways: fronted}.Dated(made).String())
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		Bootstrap(ctx, Config{Host: new(host.Host), Clock: new(host.Host).NewClock()}, link)
+		if cancel(); asked.Swap(false) != made.Before(expired().Leaf.NotAfter) {
+			t.Errorf("a newcomer misjudged the front, with a link of %v", made)
+		}
 	}
 
 	server := gatewayhttp.New(fronted[0], dial)

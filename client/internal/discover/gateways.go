@@ -117,7 +117,7 @@ func (g *Gateways) setRoutes(listed []record.Gateway) {
 }
 
 // notePassed records a time that has come, by which fronts' certificates are judged. It must have the
-// council's word. One portal, which can set the clock, could otherwise cut the client off from the council.
+// council's word, or the link's. One portal, which can set the clock, could otherwise cut the client off from the council.
 func (g *Gateways) notePassed(t time.Time) {
 	g.mu.Lock()
 	defer g.mu.Unlock()

@@ -21,6 +21,7 @@ func Bootstrap(ctx context.Context, cfg Config, link record.Link) (*Client, erro
 		}
 		return link.Gateways
 	})
+	c.gateways.notePassed(link.Passed())
 	err := c.gateways.send(ctx, &message.AskUpdate{}, timing{}, func(a *attempt) (err error) {
 		var update message.Update
 		if err = a.reply.Decode(&update); err == nil {

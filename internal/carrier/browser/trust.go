@@ -3,14 +3,29 @@ package browser
 import (
 	"crypto/x509"
 	"errors"
+	"runtime/debug"
 	"slices"
 	"time"
 
 	utls "github.com/refraction-networking/utls"
 )
 
-// written is a time that had passed when this program was written. Move it forward now and then.
-var written = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
+// committed is set by deploy/release, in the form of RFC 3339.
+var committed string
+
+// written is a time that had passed when this program was built: that of its commit, if that is known.
+var written = func() time.Time {
+	stamp := committed
+	if info, ok := debug.ReadBuildInfo(); ok {
+		for _, setting := range info.Settings {
+			if setting.Key == "vcs.time" {
+				stamp = setting.Value
+			}
+		}
+	}
+	commit, _ := time.Parse(time.RFC3339, stamp) // or else zero
+	return later(commit, time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC))
+}()
 
 // Trusting returns a configuration that checks a server's name and chain as a browser does, except
 // that this machine's date may be wrong. The chain must be valid by that date, or at some time

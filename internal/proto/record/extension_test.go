@@ -83,7 +83,7 @@ func TestOnlyAThresholdCanSayThatAProgramIsTooOld(t *testing.T) {
 
 func TestALinkMayHaveMoreFields(t *testing.T) {
 	c, _ := seated(4)
-	link := c.Link()
+	link := c.Link().Dated(time.Now())
 	text := "hopscotch://" + record.EncodeLink(wire.Func(func(c *wire.Codec) { link.Code(c); c.Fixed([]byte(newField)) }))
 	if got, err := record.ParseLink(text); err != nil || got.String() != link.String() {
 		t.Errorf("got %v, %v", got, err)

@@ -19,11 +19,7 @@ type Invitation struct {
 	Voucher Voucher
 }
 
-func (i *Invitation) Code(c *wire.Codec) {
-	i.Link.Code(c)
-	i.Seed.Code(c)
-	i.Voucher.Code(c)
-}
+func (i *Invitation) Code(c *wire.Codec) { i.codeAround(c, &i.Seed, &i.Voucher) }
 
 func (i Invitation) String() string { return invitationScheme + EncodeLink(&i) }
 
@@ -34,18 +30,14 @@ type PrivateLink struct {
 	Key    HomeKey
 }
 
-func (p *PrivateLink) Code(c *wire.Codec) {
-	p.Link.Code(c)
-	p.Secret.Code(c)
-	p.Key.Code(c)
-}
+func (p *PrivateLink) Code(c *wire.Codec) { p.codeAround(c, &p.Secret, &p.Key) }
 
 func (p PrivateLink) String() string { return privateScheme + EncodeLink(&p) }
 
 // NewestLink is Link with the gateways that were listed last, which are the least likely to be blocked.
 func (n *Network) NewestLink() Link {
 	gateways := n.Roster().Gateways
-	return Link{n.id, gateways[max(0, len(gateways)-linkGateways):]}
+	return Link{Network: n.id, Gateways: gateways[max(0, len(gateways)-linkGateways):]}
 }
 
 // A UserLink is any link that a client takes. At most one of its pointers is set.
