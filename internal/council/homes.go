@@ -67,13 +67,31 @@ func (m *member) homeOf(identity record.Key) (home record.Home, ok bool) {
 	return home, ok
 }
 
-// spentForAnother reports whether a request's voucher is spent, though its identity has no home.
 func (m *member) spentForAnother(q *message.HomeRequest) (spent bool) {
-	m.machine.view(func(s *state.State) {
-		_, known := s.HomeOf(q.Identity)
-		spent = !known && s.Seating().Spent(q.Voucher.Key)
-	})
+	m.machine.view(func(s *state.State) { spent = s.SpentForAnother(q) })
 	return spent
+}
+
+// keepInvitation keeps an invitation's voucher for a request's identity.
+func (m *member) keepInvitation(ctx context.Context, q *message.HomeRequest) message.Reply {
+	claimed := func() (is bool) {
+		m.machine.view(func(s *state.State) { is = s.Seating().Claimed(q.Voucher.Key, q.Identity) })
+		return is
+	}
+	if err := q.Verify(m.Network.ID()); err != nil {
+		return m.failed(err)
+	}
+	if !claimed() {
+		outcome, err := m.decide(ctx, &state.Entry{HomeRequest: q})
+		if err != nil {
+			return m.failed(err)
+		}
+		if !claimed() {
+			m.declined.note(q.Voucher.Key)
+			return m.unredeemed(q, outcome)
+		}
+	}
+	return (&message.Decision{Result: message.Claimed}).Reply()
 }
 
 // homeRequest tells an identity its home. It first redeems the voucher, if that is new.
@@ -106,6 +124,8 @@ func (m *member) homeRequest(ctx context.Context, req *message.RawRequest) messa
 		return m.failed(cmp.Or(q.Verify(m.Network.ID()), record.ErrExpired))
 	case m.declined.within(q.Voucher.Key, declineLife):
 		return m.busy()
+	case q.Claim:
+		return m.keepInvitation(ctx, q)
 	default:
 		if reply, stopped := m.stopped(q); stopped {
 			return reply

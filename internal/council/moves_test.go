@@ -92,6 +92,35 @@ func TestAnInvitedMoveIsCheckedAsAnyOther(t *testing.T) {
 	})
 }
 
+func TestAClaimedInvitationBuysOneHomeForItsClaimant(t *testing.T) {
+	t.Parallel()
+	fakeclock.Run(t, func(t *testing.T) {
+		w, relay := readyToMove(t, 1)
+		m, given, friend := w.members[0], seedOf("given", 0), seedOf("friend", 0).Signer()
+		invited := func(who string, claim bool) *message.HomeRequest {
+			q := w.homeRequest(seedOf(who, 0), w.voucher(given.Signer().Key()), new(given.Signer()))
+			q.Claim = claim
+			q.Sign(w.network.ID(), seedOf(who, 0).Signer(), new(given.Signer()))
+			return q
+		}
+		othersAreRefused := func() {
+			w.expect(m, invited("thief", true), message.Refused)
+			w.expect(m, invited("thief", false), message.Refused)
+			w.expect(m, w.homeRequest(given, w.voucher(given.Signer().Key()), nil), message.Refused)
+		}
+		w.expect(m, invited("friend", true), message.OK)
+		w.expect(m, invited("friend", true), message.OK)
+		w.expect(m, w.homeRequest(seedOf("friend", 0), nil, nil), message.Unknown)
+		othersAreRefused()
+
+		move := w.moveWith(given, 0, message.Move{Relay: relay})
+		move.SetGift(w.network.ID(), given.Signer(), friend.Key())
+		move.Sign(w.network.ID(), friend, new(seedOf("client", 0).Signer()))
+		w.home(m, move)
+		othersAreRefused()
+	})
+}
+
 // A voucher that was given away is no identity, and can never be spent. If it could be
 // offered again and again, one puzzle would buy any number of entries in the ledger.
 func TestAVoucherThatWasGivenAwayStaysOutOfTheLedger(t *testing.T) {

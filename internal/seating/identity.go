@@ -2,6 +2,7 @@ package seating
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"slices"
 	"time"
 
@@ -51,14 +52,18 @@ func (s *State) Redeem(v Redemption) (id HomeID, hint time.Duration) {
 	rung, from := s.RungOf(v), s.homeLeft(v.From)
 	voucher := *cmp.Or(v.Given, &v.Identity)
 	handedOver := shorten(voucher) != shorten(v.Identity) // A key and its negative have one record.
-	isNew := s.identities.find(shorten(voucher)) == nil
-	if needsRoom := isNew || handedOver; s.Spent(voucher) || needsRoom && !s.canRemember(rung) {
+	isNew, claim := s.identities.find(shorten(voucher)) == nil, s.identities.find(claimKey(voucher, v.Identity))
+	if needsRoom := isNew || handedOver; s.Spent(voucher) && claim == nil || needsRoom && !s.canRemember(rung) {
 		return 0, ladder.LongHint
 	}
-	if isNew {
+	if isNew || claim != nil && claim.status == homeless {
 		// A voucher counts for its rung, once, even if there is no home for it yet.
 		// Otherwise a censor could keep a rung shut at no cost, by taking its open homes' relays offline.
-		s.identities.add(shorten(voucher), identity{seen: uint32(s.epoch), status: homeless})
+		if isNew {
+			s.identities.add(shorten(voucher), identity{seen: uint32(s.epoch), status: homeless})
+		} else {
+			claim.status = given
+		}
 		s.rungs[rung].credit.repay(s.VouchersPerHome(rung), s.overdraft(rung), s.now)
 	}
 	h := s.place(rung, voucher, s.wishOf(from, v.Avoid))
@@ -104,9 +109,37 @@ func (s *State) handOver(voucher, to Key) {
 	}
 	spent := s.identities.find(shorten(voucher))
 	*s.identities.find(shorten(to)), *spent = *spent, identity{seen: spent.seen, status: given}
+	if s.Claimed(voucher, to) {
+		s.identities.remove(claimKey(voucher, to))
+	}
 }
 
-// Spent reports whether the voucher with a key has bought a home.
+// Claim keeps a voucher, which the caller has verified, for another key to redeem later. To every other it is then Spent.
+// It does nothing if the voucher is Spent already, or too many identities are remembered.
+func (s *State) Claim(voucher, to Key, effort int) {
+	if s.Spent(voucher) || !s.canRemember(ladder.Rung(effort)) {
+		return
+	}
+	spent := identity{seen: uint32(s.epoch), status: given}
+	claim := spent
+	if who := s.identities.find(shorten(voucher)); who != nil {
+		*who = spent
+	} else {
+		s.identities.add(shorten(voucher), spent)
+		claim.status = homeless // The voucher has yet to count for its rung.
+	}
+	s.identities.add(claimKey(voucher, to), claim)
+}
+
+// Claimed reports whether a voucher is being kept for a key.
+func (s *State) Claimed(voucher, by Key) bool { return s.identities.find(claimKey(voucher, by)) != nil }
+
+// claimKey names the record of a claim. It is kept among the identities, and so forgotten with its voucher's.
+func claimKey(voucher, by Key) shortKey {
+	return shorten(sha256.Sum256(slices.Concat(voucher[:], by[:])))
+}
+
+// Spent reports whether the voucher with a key has bought a home, or has been claimed.
 func (s *State) Spent(voucher Key) bool {
 	who := s.identities.get(shorten(voucher))
 	return who.home != 0 || who.status == given

@@ -50,6 +50,7 @@ func (c *Client) run() {
 	c.wg.Go(c.solvePuzzles)
 	c.wg.Go(c.keepFresh)
 	c.wg.Go(c.keepPasses)
+	c.wg.Go(c.keepClaiming)
 	c.wg.Go(c.sleepWhenIdle)
 	if c.cfg.Link != nil {
 		c.wg.Go(c.watchLink)

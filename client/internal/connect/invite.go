@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"example.com/hopscotch/client/internal/connect/machine"
@@ -198,6 +199,42 @@ func (c *Client) keepAccepting() {
 			})
 			return
 		}
+	}
+}
+
+// keepClaiming makes each invitation that is kept as a spare the client's own, so that nobody else who has seen it can use it.
+func (c *Client) keepClaiming() {
+	var backoff machine.Backoff
+	var spare wallet.Spare
+	found := func() bool {
+		unclaimed := func(s wallet.Spare) bool { return s.Given != nil && !s.Claimed }
+		if !c.view.Sound || !slices.ContainsFunc(c.wallet.Spares, unclaimed) {
+			return false
+		}
+		spares, _ := c.validSpares()
+		i := slices.IndexFunc(spares, unclaimed)
+		if i >= 0 {
+			spare = spares[i]
+		}
+		return i >= 0
+	}
+	for c.await(c.ctx, found) == nil {
+		f := failure(c.servers.Claim(c.ctx, spare))
+		if f != nil && !f.Refused {
+			host.Sleep(c.ctx, 10*backoff.After(f.RetryAfter, rand.Int64N))
+			continue
+		}
+		c.update(func() {
+			spares := slices.Clone(c.wallet.Spares)
+			if i := slices.IndexFunc(spares, func(s wallet.Spare) bool { return s.Seed == spare.Seed }); i >= 0 {
+				spares[i].Claimed, c.wallet.Spares = true, spares
+			}
+			if f != nil {
+				c.dropSpare(spare)
+				c.noteRefusal(spare)
+			}
+		})
+		c.save()
 	}
 }
 

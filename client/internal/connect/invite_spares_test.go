@@ -8,7 +8,6 @@ import (
 
 	"example.com/hopscotch/client/internal/connect"
 	"example.com/hopscotch/client/internal/wallet"
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 )
@@ -179,7 +178,6 @@ func TestAVoucherWhoseOfferWasWithheldIsNotGivenAway(t *testing.T) {
 	})
 }
 
-// The council hears of an invitation only when it is redeemed, which someone who has a home does not do yet.
 func TestAnInvitationThatIsKeptAsASpareGoesToNobodyElse(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
@@ -204,9 +202,12 @@ func TestAnInvitationThatIsKeptAsASpareGoesToNobodyElse(t *testing.T) {
 	})
 	first := w.openInvited(invitation, hasHome)
 	w.dial(first)
+	w.waitUntil("the invitation is claimed", func() (is bool) {
+		w.with(func() { is = owner != record.Key{} })
+		return is
+	})
 	second := w.openInvited(invitation, new(disk))
 	w.dial(second)
-	knownbug.Open(t, 233, "the second person got it")
 	if second.Status().Invitation != connect.InvitationUsed {
 		t.Errorf("the second person got it, and the first was told %q", first.Status().Invitation)
 	}

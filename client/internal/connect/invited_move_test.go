@@ -3,8 +3,8 @@ package connect_test
 import (
 	"testing"
 
+	"example.com/hopscotch/client/internal/connect"
 	"example.com/hopscotch/client/internal/wallet"
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 )
@@ -107,7 +107,6 @@ func TestAnEarlierInvitationIsNotTakenAgain(t *testing.T) {
 // The invitation has bought a home, but not through this wallet.
 func TestASpentInvitationIsNoSpare(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, 233, "it is a spare")
 	w := newWorld(t)
 	d := w.restarted()
 	invitation, err := w.open(new(disk), 0).Invite(w.context(), 1)
@@ -117,6 +116,7 @@ func TestASpentInvitationIsNoSpare(t *testing.T) {
 	w.dial(w.openInvited(invitation, new(disk)))
 	s := w.openInvited(invitation, d)
 	w.dial(s)
+	w.waitUntil("the person is told", func() bool { return s.Status().Invitation == connect.InvitationUsed })
 	s.Close()
 	saved, _ := wallet.Decode(d.saved)
 	for _, spare := range saved.Spares {

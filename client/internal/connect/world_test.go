@@ -60,6 +60,7 @@ type world struct {
 
 	mu              sync.Mutex
 	homes           map[record.Key]uint64
+	owners          map[record.Key]record.Key // the identity that each voucher was last offered for
 	records         map[uint64][][]byte
 	relays          map[uint64][]*relay
 	blocked         map[string]bool
@@ -89,7 +90,7 @@ type relay struct {
 
 func newWorld(t *testing.T) *world {
 	w := &world{
-		t: t, servers: map[record.Key]record.Seed{}, homes: map[record.Key]uint64{},
+		t: t, servers: map[record.Key]record.Seed{}, homes: map[record.Key]uint64{}, owners: map[record.Key]record.Key{},
 		records: map[uint64][][]byte{}, relays: map[uint64][]*relay{}, blocked: map[string]bool{},
 	}
 	roster := recordtest.Roster(4, time.Now().Add(-(worldEpoch*6+1)*time.Hour))
@@ -297,6 +298,14 @@ func (w *world) asMember(id uint16, req *message.RawRequest) message.Reply {
 		}
 		if r.Voucher == nil && w.homes[r.Identity] == 0 {
 			return message.Decline(message.Unknown, "")
+		}
+		if r.Claim {
+			if owner, used := w.owners[r.Voucher.Key]; used && owner != r.Identity {
+				return message.Decline(message.Refused, "")
+			}
+			return message.Answer(&message.Decision{Result: message.Claimed})
+		} else if r.Voucher != nil {
+			w.owners[r.Voucher.Key] = r.Identity
 		}
 		if r.Move != nil && w.homes[r.Identity] == 0 && w.homes[*r.From] != 0 && r.Move.Reason != message.ForVacancy {
 			if w.inService(w.homes[*r.From]).Signer.Key() != r.Move.Relay {

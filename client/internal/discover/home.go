@@ -213,3 +213,25 @@ func (t *homeTally) missing(rounds int, _ bool) int {
 	// A threshold by this roster makes no key if the council has grown since, so this is never 0.
 	return max(1, int(t.roster.Threshold)-parts)
 }
+
+// Claim has the council keep an invitation's voucher for a spare's seed. The error is ErrRefused if that is too late.
+func (c *Client) Claim(ctx context.Context, s wallet.Spare) error {
+	roster, kept := c.network.Roster(), 0
+	return c.askCouncil(ctx, roster, councilQuery{
+		timing: timing{usual: usualCouncilDelay, most: message.MaxDeadline},
+		request: func() message.Request {
+			m := &message.HomeRequest{Epoch: c.Epoch(), ReplyKey: s.Seed.Box().Key(), Voucher: &s.Voucher, Claim: true}
+			m.Sign(c.network.ID(), s.Seed.Signer(), new(s.Given.Signer()))
+			return m
+		},
+		take: func(_ record.Member, reply message.Reply) bool {
+			var d message.Decision
+			ok := reply.Decode(&d) == nil && (d.Result == message.Claimed || d.Result == message.HasHome)
+			if ok {
+				kept++
+			}
+			return ok
+		},
+		missing: func(int, bool) int { return max(0, int(roster.Threshold)-kept) },
+	})
+}

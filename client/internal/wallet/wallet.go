@@ -126,7 +126,8 @@ type Spare struct {
 	Seed    record.Seed
 	Voucher record.Voucher
 	// Given is the seed of the voucher's key, if it came in an invitation. Otherwise that is Seed.
-	Given *record.Seed
+	Given   *record.Seed
+	Claimed bool // the council keeps that invitation for Seed
 }
 
 // AddSpare adds a voucher, in place of the oldest if there are too many.
@@ -232,6 +233,9 @@ func (w *Wallet) Code(c *wire.Codec) {
 	if !c.Before(2) {
 		w.Offered.Code(c)
 		wire.Option(c, &w.Pass)
+		for i := range w.Spares {
+			c.Bool(&w.Spares[i].Claimed)
+		}
 	}
 }
 

@@ -46,13 +46,18 @@ func (s *State) applyHomeRequest(c *message.HomeRequest) Outcome {
 		return Outcome{}
 	}
 	v := c.Voucher
-	if v == nil || v.Expired(p, epoch) || s.MayBeSpent(v) || s.seating.Spent(v.Key) {
+	if v == nil || v.Expired(p, epoch) || s.MayBeSpent(v) || s.SpentForAnother(c) {
 		return Outcome{Refused: true}
+	}
+	effort := int(max(1, v.Effort/p.ClientEffort))
+	if c.Claim {
+		s.seating.Claim(v.Key, c.Identity, effort)
+		return Outcome{}
 	}
 	if c.Move != nil && moves.Decide(s.seating, *c.From, *c.Move, s.now) != moves.Spend {
 		return Outcome{Retry: time.Second}
 	}
-	redemption := seating.Redemption{Identity: c.Identity, Effort: int(max(1, v.Effort/p.ClientEffort))}
+	redemption := seating.Redemption{Identity: c.Identity, Effort: effort}
 	if v.Key != c.Identity {
 		redemption.Given = new(seating.Key(v.Key))
 	}
@@ -66,6 +71,11 @@ func (s *State) applyHomeRequest(c *message.HomeRequest) Outcome {
 		return Outcome{Retry: max(hint, time.Second)}
 	}
 	return Outcome{}
+}
+
+// SpentForAnother reports whether a request's voucher is spent or claimed, and not for its identity.
+func (s *State) SpentForAnother(q *message.HomeRequest) bool {
+	return !s.hasHome(q.Identity) && s.seating.Spent(q.Voucher.Key) && !s.seating.Claimed(q.Voucher.Key, q.Identity)
 }
 
 // MayBeSpent reports whether the state could have forgotten that v was redeemed.

@@ -58,6 +58,8 @@ type HomeRequest struct {
 	Move *Move
 	// GiftSignature is there when a move is paid with an invitation: see SetGift.
 	GiftSignature *record.Signature
+	// Claim says to keep an invitation's voucher for Identity, and give no home yet.
+	Claim bool
 }
 
 func (*HomeRequest) Kind() Kind { return KindHome }
@@ -87,6 +89,9 @@ func (m *HomeRequest) body(c *wire.Codec) {
 	wire.Option(c, &m.From)
 	wire.Option(c, &m.Move)
 	wire.Option(c, &m.GiftSignature)
+	if c.Bool(&m.Claim); m.Claim && !m.Invited() {
+		c.Fail("only an invitation can be claimed")
+	}
 	if leaves := m.Voucher != nil && m.From != nil && *m.From != m.Voucher.Key; c.Reading() && leaves != (m.Move != nil) {
 		c.Fail("a request has a move exactly if it pays to leave a home")
 	}
@@ -141,6 +146,8 @@ const (
 	HasHome Result = iota + 1
 	// Stay: the move was not made, because a successor exists or is due. A Question tells more.
 	Stay
+	// Claimed: the voucher can buy a home for the request's identity alone.
+	Claimed
 )
 
 // A Decision is one member's answer to a HomeRequest.
