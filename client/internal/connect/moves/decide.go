@@ -78,9 +78,8 @@ func Decide(e Evidence) Verdict {
 	}
 
 	v, retried := e.blame(), e.retry(e.HeldUp)
-	doubted := e.Unserved.AtAll >= timing.DoubtBound || e.turnedAway() && e.Unserved.Poorly >= timing.DoubtBound
 	switch {
-	case v.Lacks != Nothing && !doubted:
+	case v.Lacks != Nothing && !e.doubtIsOver():
 		return v
 	case retried.Lacks != Nothing:
 		return retried
@@ -92,6 +91,13 @@ func Decide(e Evidence) Verdict {
 		return Verdict{Reason: message.ForBlock}
 	}
 	return Verdict{Reason: message.ForDoubt}
+}
+
+// doubtIsOver reports whether doubt has reached its bound. A bad line lets scraps through, and no move would help it.
+// So scraps begin the time again, unless the line is steady, or the relay says itself that it has no room.
+func (e Evidence) doubtIsOver() bool {
+	soundLine := e.Line.Until.Sub(e.Line.Since) >= timing.GiveUp && !e.Line.lossy()
+	return e.Unserved.AtAll >= timing.DoubtBound || e.Unserved.Poorly >= timing.DoubtBound && (soundLine || e.turnedAway())
 }
 
 // timeToReturn is how long a relay that is out of service, but has just proved its key, is given to be seated again.
@@ -133,7 +139,7 @@ func (e Evidence) blame() (v Verdict) {
 		return Verdict{Lacks: Patience}
 	case e.Relay.Frozen && borne < timing.Frozen: // It carries something, and a handshake can freeze too.
 		return Verdict{Lacks: Patience}
-	case e.Relay.Frozen && e.Line.Prompt < promptPerSetback*e.Line.Setbacks:
+	case e.Relay.Frozen && e.Line.lossy():
 		return Verdict{Lacks: SteadyLine}
 	case e.Relay.Frozen:
 		steadyFor = timing.Steady
@@ -265,5 +271,5 @@ func (e Evidence) dialsFor(weight int) int {
 func (l Line) failuresNeeded() int { return 6 + 2*min(l.Setbacks, 3) }
 func (l Line) promptNeeded() int   { return 4 + 2*min(l.Setbacks, 3) }
 
-// A line that delays more than one control in promptPerSetback cuts connections short by itself.
-const promptPerSetback = 8
+// lossy reports whether the line delays so many controls that it would cut connections short by itself.
+func (l Line) lossy() bool { return l.Prompt < 8*l.Setbacks }

@@ -3,6 +3,8 @@ package moves_test
 import (
 	"testing"
 	"time"
+
+	"example.com/hopscotch/internal/proto/timing"
 )
 
 // idleThenFreeze has each connection sit idle for a while, and freeze at the next request. New dials fail for so long after that.
@@ -43,4 +45,18 @@ func TestAFrozenLineCostsFewVouchers(t *testing.T) {
 	t.Run("the line does", func(t *testing.T) {
 		play(t, "relay freezes\nnext freezes freezes freezes\nopen\nrun 25s\nwant paid 0\nrun 15m\nwant paid 1\nrun 2h\nwant paid 2\n")
 	})
+}
+
+// No fact of its portal's ever arrives, and it gives a few kilobytes all the while.
+func TestScrapsDoNotPutOffTheBoundOnDoubt(t *testing.T) {
+	w := newWorld(1)
+	w.reportLoss = 1
+	w.command(t, "relay", []string{freezes})
+	w.launch()
+	if w.run(timing.DoubtBound); w.paid > 0 {
+		t.Error("it paid with no evidence")
+	}
+	if w.run(time.Minute); w.paid != 1 {
+		t.Errorf("it has paid %d", w.paid)
+	}
 }

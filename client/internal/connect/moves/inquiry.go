@@ -1,6 +1,7 @@
 package moves
 
 import (
+	"slices"
 	"time"
 
 	"example.com/hopscotch/client/internal/connect/machine"
@@ -91,9 +92,15 @@ func (m *Machine) accused() record.Key {
 // weigh brings the verdict up to date, and returns what there is to do about it.
 func (m *Machine) weigh() []machine.Rule {
 	q := m.inquiry
+	proven, before := q.verdict.Lacks == AFreshFact, q.evidence.Line
 	q.evidence = Evidence{Now: m.step.Now, Word: q.word, Fact: q.fact, Line: m.controls.read(m.step.Line.RTT), Unserved: m.unserved, HeldUp: m.heldUp}
 	q.evidence.Relay, _ = m.paths.Record(m.accused())
 	m.paths.Linger(q.evidence.blipStall())
+	if earlier := q.evidence; proven { // What the line showed of those attempts stands, whatever it has done since.
+		if earlier.Line = before; slices.Contains([]Lack{Nothing, AFreshFact}, m.decide(earlier).Lacks) {
+			q.evidence = earlier
+		}
+	}
 	switch q.verdict = m.decide(q.evidence); {
 	case q.verdict.Lacks == Nothing:
 		q.leaving = reasonToLeave(q.verdict.Reason, q.word)
@@ -120,7 +127,7 @@ func (m *Machine) weigh() []machine.Rule {
 // gathering reports whether controls are worth sending. They pause while a client that has decided waits until it may pay.
 func (m *Machine) gathering() bool {
 	q := m.inquiry
-	wanted := q.verdict.Lacks.gatherable() || q.verdict.Lacks != Nothing && !m.step.Past(q.hopeful)
+	wanted := q.verdict.Lacks.gatherable() || q.verdict.Lacks != Nothing && (!m.step.Past(q.hopeful) || m.unserved.Poorly >= timing.DoubtBound)
 	return wanted && (q.leaving == "" || m.step.Past(m.mayPayAt()))
 }
 

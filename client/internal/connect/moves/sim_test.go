@@ -252,7 +252,7 @@ func (w *world) heal() string {
 	// Once the client has said why it waits, that excuses the time since it paid, because the
 	// notice comes and goes. All other time adds up, across moves.
 	healed, excusedUntil, excused := w.now, w.now, time.Duration(0)
-	if noRoom {
+	if noRoom || w.rtt > 2*time.Second && w.loss > 0.05 { // On such a line the controls may never suffice.
 		excused = timing.DoubtBound
 	}
 	for ; !w.online() || w.conn.via.state != works; w.run(time.Second) {
@@ -291,7 +291,11 @@ func (w *world) aRelayPlaysTricks(r *relay) string {
 	w.every(pick(w, 25*time.Second, time.Hour), w.launch)
 	w.launch()
 	for every := pick(w, time.Second, 10*time.Second, time.Hour); len(w.relays) == 1 && w.paid == 0 && !w.trickled; w.run(100 * time.Millisecond) {
-		if w.now.Sub(epoch) > time.Minute {
+		limit := time.Minute
+		if r.cuts > 1 && slices.ContainsFunc(r.facts, func(k fact.Claim) bool { return k.State == fact.Unsure }) {
+			limit += timing.Frozen // The client bears with it first, and then its portal does.
+		}
+		if w.now.Sub(epoch) > limit {
 			return fmt.Sprintf("the relay is %q, the council is %s, and it stays", r.state, w.council)
 		}
 		if w.upTo(every) < 100*time.Millisecond {
