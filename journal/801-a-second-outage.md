@@ -8,7 +8,7 @@
 
 **First fix, replaced.** A search that heard nothing for 12 s restarted the deadline. With outages of 3, 7, 21 and 39 s, 5 of 12 still paid, and two paid after one outage that followed 20 s of "no room". A hostile relay could also make that silence, and so keep its users past the minute: it earned a rest of up to 12 s, and then dropped their dials.
 
-**Fix.** Only a silence that outlasts a [ping of four gateways](../docs/protocol.md#the-deadline) is the line's. No relay has a part in that, and one honest gateway ends it. Four hostile ones can excuse a relay for five minutes ([bug 322](822-mute-gateways-restart-the-deadline.md)). No voucher is sent while a ping is unanswered, and dials from before a ping are no first proof of a block.
+**Fix.** Only a silence that outlasts a ping of four gateways is the line's. No relay has a part in that, and one honest gateway ends it. Four hostile ones can excuse a relay for five minutes ([bug 322](822-mute-gateways-restart-the-deadline.md)). No voucher is sent while a ping is unanswered, and dials from before a ping are no first proof of a block.
 
 **Tried.** Pinging only in a search. The tunnel can take 2.4 s to call an answer late, and with outages of 4 to 7 s, 3 of 12 still paid. So a connection that follows an early stall is watched too.
 

@@ -4,7 +4,7 @@
 
 **Found by** a tester of the portal's fixes, on real processes.
 
-**Cause.** The [deadline](../docs/protocol.md#the-deadline) ended only when one connection had answered for 15 s or delivered 256 KiB. Shorter ones counted for nothing, and the deadline ran on while they worked. Most of [bug 301](801-a-second-outage.md) had the same cause.
+**Cause.** The deadline ended only when one connection had answered for 15 s or delivered 256 KiB. Shorter ones counted for nothing, and the deadline ran on while they worked. Most of [bug 301](801-a-second-outage.md) had the same cause.
 
 **Fix.** Spells of answers add up to the 15 s, and the deadline stands still during one whose connection has delivered 1 KiB. A spell must last 2 s and three round trips, so a relay that freezes or cuts each connection at once is left as before.
 

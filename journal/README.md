@@ -134,6 +134,9 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [290](290-one-rule-for-paying.md) When a voucher is spent.
 - [430](430-one-port-and-a-direct-list.md) HTTP on the proxy's port, and destinations that go direct.
 - [432](432-an-idle-client-hangs-up.md) An idle client closes its connection, and what a phone can tell it.
+- [910](910-the-clients-evidence.md) The evidence on which a client pays, and what a joint simulation found in it.
+- [911](911-what-no-client-can-tell.md) Why what is left of bugs 44, 162, 281 and 322 cannot be fixed.
+- [912](912-claiming-an-invitation.md) An invitation is claimed as soon as it is opened.
 
 ## The tunnel
 

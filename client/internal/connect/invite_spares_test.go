@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/client/internal/connect"
+	"example.com/hopscotch/client/internal/connect/machine"
 	"example.com/hopscotch/client/internal/wallet"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
@@ -207,7 +208,8 @@ func TestAnInvitationThatIsKeptAsASpareGoesToNobodyElse(t *testing.T) {
 		return is
 	})
 	second := w.openInvited(invitation, new(disk))
-	w.dial(second)
+	go second.Connect(w.context())
+	w.waitUntil("the second person is told, or has a home", func() bool { return second.Status().Invitation != "" || second.Status().Phase == machine.Connected })
 	if second.Status().Invitation != connect.InvitationUsed {
 		t.Errorf("the second person got it, and the first was told %q", first.Status().Invitation)
 	}

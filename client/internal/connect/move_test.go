@@ -141,3 +141,29 @@ func TestAClientLearnsThatItsVoucherWasSpent(t *testing.T) {
 		})
 	}
 }
+
+// An offer was spent just before the app was closed, and the wallet has no note of it. None of format 1 has.
+func TestAnOfferThatWasNeverNotedGivesItsHome(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	d, inviter := w.restarted(), w.open(new(disk), 0)
+	var spares []wallet.Spare
+	for range ladder.Spares {
+		invitation, err := inviter.Invite(w.context(), 1)
+		if err != nil {
+			t.Fatal(err)
+		}
+		spares = append(spares, wallet.Spare{Seed: invitation.Seed, Voucher: invitation.Voucher})
+	}
+	d.edit(t, func(saved *wallet.Wallet) { saved.Spares = spares })
+	for _, spent := range spares {
+		w.with(func() {
+			w.blocked[w.relays[1][0].Contact.Addr.String()], w.homes[spent.Voucher.Key] = true, 3
+			w.seat(3)
+			w.member = amending(func(s *message.Standing) { s.Left = true })
+		})
+		w.dial(w.open(&disk{saved: d.saved}, 0))
+		w.wantHomes(3)
+		w.with(func() { delete(w.homes, spent.Voucher.Key) })
+	}
+}

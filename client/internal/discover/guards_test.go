@@ -307,3 +307,34 @@ func TestAClientWhoseLineComesBackDialsFewGateways(t *testing.T) {
 		})
 	}
 }
+
+type lifelineTunnel struct {
+	openTunnel
+	dials atomic.Int32
+}
+
+func (*lifelineTunnel) Up() bool         { return false }
+func (*lifelineTunnel) OnLifeline() bool { return true }
+
+func (t *lifelineTunnel) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	t.dials.Add(1)
+	return t.openTunnel.Dial(ctx, addr)
+}
+
+func TestTheLifelineIsTheLastWayToAGateway(t *testing.T) {
+	t.Parallel()
+	for _, blocked := range []bool{false, true} {
+		w, tunnel := newWorld(t, 4, 6), new(lifelineTunnel)
+		h := &host.Host{DialFunc: func(ctx context.Context, addr string) (net.Conn, error) {
+			if blocked {
+				<-ctx.Done()
+			}
+			return new(net.Dialer).DialContext(ctx, "tcp", addr)
+		}}
+		w.client = New(Config{Host: h, Clock: h.NewClock(), Tunnel: tunnel, Network: w.Network})
+		defer w.client.Close()
+		if _, err := w.redeem(t); err != nil || (tunnel.dials.Load() > 0) != blocked {
+			t.Errorf("with the gateways blocked, %v: %d dials through the lifeline, and %v", blocked, tunnel.dials.Load(), err)
+		}
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"example.com/hopscotch/client/internal/connect/machine"
 	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/proto/timing"
+	"example.com/hopscotch/internal/testbed/tier"
 	"example.com/hopscotch/internal/tunnel"
 )
 
@@ -39,6 +40,7 @@ func TestDialsInAnOutageProveNoBlock(t *testing.T) {
 // Behind such a proxy a dial is overdue long before a distant relay can answer. The time
 // that is allowed for a stall must not have run out during the outage.
 func TestAnOutageLeavesTheTimeForAStall(t *testing.T) {
+	tier.Slow(t)
 	for _, c := range []struct{ resets, gatewayOpen bool }{{true, false}, {true, true}, {false, false}, {false, true}} {
 		for outage := time.Second; outage < 25*time.Second; outage += 130 * time.Millisecond {
 			for relay, want := range map[string]int{works: 0, blocked: 1} {
@@ -93,6 +95,7 @@ func outagesAfterTrouble(t *testing.T, shortest, longest time.Duration) {
 
 // The line fails in a search that had found it working.
 func TestAnOutageAfterNoRoomCostsNoVoucher(t *testing.T) {
+	tier.Slow(t)
 	for _, start := range []string{"relay full\nopen\n", "relay freezes\nopen\nrun 3s\nset A full\n"} {
 		for noRoom := 20; noRoom <= 36; noRoom += 4 {
 			for outage := 1; outage < 45; outage++ {
@@ -220,6 +223,7 @@ func (w *world) pause(d time.Duration) {
 }
 
 func TestAPauseAfterABlipCostsNoVoucher(t *testing.T) {
+	tier.Slow(t)
 	for _, state := range []string{works, swallows} {
 		for _, pause := range []time.Duration{5 * time.Second, 45 * time.Second, time.Hour} {
 			for at := time.Duration(0); at < 8*time.Second; at += 100 * time.Millisecond {

@@ -132,6 +132,7 @@ func (w *world) tamper(e *moves.Evidence) {
 }
 
 func TestPlantedFlawsAreCaught(t *testing.T) {
+	tier.Slow(t)
 	for planted, by := range map[flaw]string{
 		lineIsTrusted:           "a bad line costs no voucher and no relay",
 		silenceIsEvidence:       "nobody pays for a relay's own fault",
@@ -166,7 +167,7 @@ func (w *world) wasted(relays bool) string {
 	return ""
 }
 
-// backWithin returns a complaint unless the client is on a relay within some time.
+// backWithin returns what went wrong, unless the client is on a relay within some time.
 func (w *world) backWithin(limit time.Duration) string {
 	if !w.within(limit, func() bool { return w.online() && w.conn.via.state == works }) {
 		return fmt.Sprintf("it is not back after %v, having paid %d", limit, w.paid)
@@ -502,6 +503,7 @@ func mistakes(launches int, loss float64, leastRTT time.Duration, planted flaw) 
 
 // Chance cannot be ruled out, so this counts.
 func TestLostPacketsSeldomCostAVoucher(t *testing.T) {
+	tier.Slow(t)
 	launches := 100 * seeds()
 	for _, c := range []struct {
 		loss     float64
