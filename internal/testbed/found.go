@@ -10,6 +10,7 @@ import (
 	"example.com/hopscotch/internal/council"
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/gateway"
+	"example.com/hopscotch/internal/lifeline"
 	"example.com/hopscotch/internal/node"
 	"example.com/hopscotch/internal/portal"
 	"example.com/hopscotch/internal/portal/enrolment"
@@ -44,7 +45,7 @@ func (w *World) found() {
 	}
 	w.Gateways = w.NewServers("gateway", w.plan.Gateways, w.runGateway)
 	for _, s := range w.Gateways {
-		w.roster.Gateways = append(w.roster.Gateways, record.Gateway{URL: "https://" + s.Name + ".example/", Addr: s.Addr.String(), Pin: frontdoor.Pin(s.Seed)})
+		w.roster.Gateways = append(w.roster.Gateways, s.front())
 	}
 	w.Portals = w.NewServers("portal", w.plan.Portals, w.runPortal)
 	for _, s := range w.Portals {
@@ -54,6 +55,10 @@ func (w *World) found() {
 	w.Nodes = w.NewServers("node", w.plan.Nodes, w.runNode)
 	for _, s := range w.Nodes {
 		f.Nodes = append(f.Nodes, s.Seed.Peer(s.Addr.String()))
+	}
+	w.Lifelines = w.NewServers("lifeline", w.plan.Lifelines, w.runLifeline)
+	for _, s := range w.Lifelines {
+		w.roster.Lifelines = append(w.roster.Lifelines, record.Lifeline{Peer: s.Seed.Peer(s.inner()), Front: s.front()})
 	}
 	w.Relays = w.NewServers("relay", w.plan.Relays, w.runRelay)
 	for _, s := range w.Relays {
@@ -76,6 +81,10 @@ func (w *World) found() {
 		p.founding = w.Relays[slices.IndexFunc(w.Relays, func(s *Server) bool { return w.identity(s).Signer.Key() == g.Relays[home] })]
 		must(0, p.wallet.Save(w.foundersWallet(g, i).Encode()))
 	}
+}
+
+func (s *Server) front() record.Gateway {
+	return record.Gateway{URL: "https://" + s.Name + ".example/", Addr: s.Addr.String(), Pin: frontdoor.Pin(s.Seed)}
 }
 
 func identitySeed(i int) record.Seed { return seedOf(fmt.Sprint("identity", i)) }
@@ -126,6 +135,13 @@ func (w *World) runGateway(ctx context.Context, p Process) error {
 	return gateway.Run(ctx, adjusted(w.plan.Gateway, p, gateway.Config{
 		Dir: p.Dir, Seed: p.Server.Seed, Network: w.Network(), Host: p.Host, Log: p.Log, Metrics: p.Metrics,
 		Listen: p.Server.Addr.String(),
+	}))
+}
+
+func (w *World) runLifeline(ctx context.Context, p Process) error {
+	return lifeline.Run(ctx, adjusted(w.plan.Lifeline, p, lifeline.Config{
+		Dir: p.Dir, Seed: p.Server.Seed, Network: w.Network(), Host: p.Host, Log: p.Log, Metrics: p.Metrics,
+		Listen: p.Server.Addr.String(), PortalListen: p.Server.inner(),
 	}))
 }
 

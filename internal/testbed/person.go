@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/client"
+	"example.com/hopscotch/client/clienttest"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/testbed/memnet"
 )
@@ -209,6 +210,11 @@ func (p *Person) LongestWait() (longest time.Duration) {
 func (p *Person) Broken() (times int) {
 	p.note(func() { times = p.broken })
 	return times
+}
+
+// Wallet returns what the person's client has saved.
+func (p *Person) Wallet() *clienttest.Wallet {
+	return must(clienttest.DecodeWallet(must(p.wallet.Load())))
 }
 
 // SetClock puts the device's clock ahead of the true time, or behind it.

@@ -26,6 +26,7 @@ import (
 	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/gateway"
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/lifeline"
 	"example.com/hopscotch/internal/node"
 	"example.com/hopscotch/internal/portal"
 	"example.com/hopscotch/internal/proto/record"
@@ -46,30 +47,32 @@ const (
 
 // A Plan describes a network. Its zero fields take the values in brackets.
 type Plan struct {
-	Members  int        // of the council [1]; four cost about three times the processor time
-	Nodes    int        // [one shard's replicas]
-	Gateways int        // [2]
-	Portals  int        // siblings, of one operator [2]
-	Relays   int        // [12]
-	People   int        // who have homes and spare vouchers [1]
-	Absent   int        // people who have homes too, and never connect
-	Carrier  kinds.Kind // of every relay [tcp]
+	Members   int        // of the council [1]; four cost about three times the processor time
+	Nodes     int        // [one shard's replicas]
+	Gateways  int        // [2]
+	Portals   int        // siblings, of one operator [2]
+	Lifelines int        // People begin without passes, and fetch them.
+	Relays    int        // [12]
+	People    int        // who have homes and spare vouchers [1]
+	Absent    int        // people who have homes too, and never connect
+	Carrier   kinds.Kind // of every relay [tcp]
 
 	// Params may change the network's settings. They are the shipped ones, but for cheap puzzles.
 	Params func(*record.Params)
 	// These may change the configuration of a role's ith server, at each start.
-	Node    func(i int, cfg *node.Config)
-	Gateway func(i int, cfg *gateway.Config)
-	Portal  func(i int, cfg *portal.Config)
-	Relay   func(i int, cfg *relay.Config)
+	Node     func(i int, cfg *node.Config)
+	Gateway  func(i int, cfg *gateway.Config)
+	Portal   func(i int, cfg *portal.Config)
+	Lifeline func(i int, cfg *lifeline.Config)
+	Relay    func(i int, cfg *relay.Config)
 
 	Log slog.Level // the least that servers write to the test's output [info]
 }
 
 // A World is a running network. Its methods, and those of its parts, are for the test's own goroutine.
 type World struct {
-	Members, Nodes, Gateways, Portals, Relays Servers
-	People                                    []*Person
+	Members, Nodes, Gateways, Portals, Lifelines, Relays Servers
+	People                                               []*Person
 	// Net is there for faults that have no method here.
 	Net *memnet.Network
 	T   *testing.T
@@ -92,7 +95,7 @@ func Run(t *testing.T, plan Plan, test func(*World)) {
 		w := &World{T: t, plan: plan, Net: memnet.New(oneWay), began: time.Now()}
 		w.found()
 		w.startSite()
-		slices.Concat(w.Members, w.Nodes, w.Gateways, w.Portals).Start()
+		slices.Concat(w.Members, w.Nodes, w.Gateways, w.Lifelines, w.Portals).Start()
 		time.Sleep(time.Second)
 		w.Relays.Start()
 		for _, p := range w.People {
