@@ -11,6 +11,7 @@ import (
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/relay"
+	"example.com/hopscotch/internal/testbed/tier"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/uplink"
 )
@@ -62,6 +63,7 @@ func TestEnrollerSaysNothingOfAFullPrefix(t *testing.T) {
 }
 
 func TestTurnedAwayRelaysCannotFillThePortal(t *testing.T) {
+	tier.Slow(t)
 	inWorld(t, func(w *world) {
 		w.portals[1].crash()
 		w.portals[0].crash()
@@ -102,6 +104,7 @@ func (d *deaf) Read(p []byte) (int, error) {
 }
 
 func TestAHandshakeAloneDoesNotEnrol(t *testing.T) {
+	tier.Slow(t)
 	inWorld(t, func(w *world) {
 		r := w.newRelay(1)
 		r.Hooks.Client = func(c net.Conn) net.Conn { return &deaf{c, make(chan struct{}, 1)} }
@@ -151,6 +154,7 @@ func TestTwoPortalsGiveAnAddressOneTag(t *testing.T) {
 // Whoever can have a port forwarded from an address, as anyone can from a CDN's or
 // a tunnel service's, must not be able to enrol there.
 func TestARelayEnrolsOnlyAtItsOwnAddress(t *testing.T) {
+	tier.Slow(t)
 	for _, c := range []struct {
 		name, from, at string
 		admitted       bool

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/testbed/tier"
 	"example.com/hopscotch/internal/tunnel"
 )
 
@@ -53,6 +54,7 @@ func (w *world) moveBetween(first, second *testRelay, meanwhile func()) error {
 }
 
 func TestAStreamOutlivesAMoveToAnotherPortal(t *testing.T) {
+	tier.Slow(t)
 	for name, meanwhile := range map[string]func(*world){
 		"as things are":   func(*world) {},
 		"with no council": (*world).stopCouncil,

@@ -20,6 +20,7 @@ import (
 	"example.com/hopscotch/internal/portal/enrolment"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/record/recordtest"
+	"example.com/hopscotch/internal/testbed/tier"
 	"example.com/hopscotch/internal/uplink"
 	"example.com/hopscotch/internal/uplink/uplinkserver"
 )
@@ -66,6 +67,7 @@ func (w *world) ignores(addr, what string, sent []byte) {
 }
 
 func TestEnrollerAndIngressIgnoreScannersAndReplays(t *testing.T) {
+	tier.Slow(t)
 	inWorld(t, func(w *world) {
 		for _, to := range []uplink.Endpoint{w.enroller(0), w.ingress(0)} {
 			w.ignores(to.Addr, "silence", nil)
@@ -79,6 +81,7 @@ func TestEnrollerAndIngressIgnoreScannersAndReplays(t *testing.T) {
 }
 
 func TestIngressIgnoresReplaysAfterARestart(t *testing.T) {
+	tier.Slow(t)
 	inWorld(t, func(w *world) {
 		p := w.portals[0]
 		for _, behind := range []time.Duration{0, 1200 * time.Millisecond} {
@@ -170,6 +173,7 @@ func (c watcher) Write(p []byte) (int, error) {
 }
 
 func TestIdleUplinksHaveNoSizeOrRhythmInCommon(t *testing.T) {
+	tier.Slow(t)
 	inWorld(t, func(w *world) {
 		const count, watched = 20, 5 * time.Minute
 		var mu sync.Mutex

@@ -22,6 +22,7 @@ import (
 	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/server/rpc"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // These tests run a real relay, portal and eight nodes with the shipped epoch and lease. The nodes are called A to H.
@@ -189,6 +190,7 @@ func TestNoAcknowledgementOutlivesItsDisk(t *testing.T) {
 
 // Two replicas with empty disks must not count each other among the five that they need.
 func TestTwoLostDisksHideNoSavedWrite(t *testing.T) {
+	tier.Slow(t)
 	for _, test := range []struct {
 		name     string
 		lost     []int
@@ -228,6 +230,7 @@ func TestTwoLostDisksHideNoSavedWrite(t *testing.T) {
 
 // A acknowledges and then withholds. The client reaches just one other that has the write, or none.
 func TestOneLyingReplicaHidesNoSavedWrite(t *testing.T) {
+	tier.Slow(t)
 	for name, lies := range map[string]bool{"control, A is honest": false, "A withholds": true} {
 		t.Run(name, func(t *testing.T) {
 			inShardWorld(t, func(w *shardWorld) {
@@ -365,6 +368,7 @@ func (w *shardWorld) store(node record.Peer, q *message.Store) (reply message.Re
 // A hostile relay still has its grant after it has been replaced, and can reach the nodes without its portal.
 // One member fewer than a threshold bear it out, and its operator is not asked.
 func TestAReplacedRelayCannotHideItsSuccessor(t *testing.T) {
+	tier.Slow(t)
 	inShardWorld(t, func(w *shardWorld) {
 		w.hideASuccessor()
 		replaced := w.council.Seat(savedHome, 0, regionSecret(savedHome, 0).Region(), 0, 1)
@@ -383,6 +387,7 @@ func TestAReplacedRelayCannotHideItsSuccessor(t *testing.T) {
 
 // A home's first relay is put back in service, while the lease of the successor that died is still running.
 func TestAReturningRelayCannotHideASuccessorsLease(t *testing.T) {
+	tier.Slow(t)
 	inShardWorld(t, func(w *shardWorld) {
 		w.hideASuccessor()
 		w.council.locked(func() {

@@ -16,7 +16,7 @@ func (r *host) lastFact() fact.Claim { return r.facts[len(r.facts)-1] }
 func TestNoSingleOutageIsTakenForABlock(t *testing.T) {
 	b := newBench(t, 6, sibling)
 	r := b.relays[0]
-	for range 12 * *seeds {
+	for range 12 * seeds() {
 		b.wait(s, r)
 		b.wait(b.between(timing.Steady, 2*timing.WatchLife))
 		began, lasts := b.now, b.between(50*ms, 15*s)>>b.IntN(6)

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // A gang is hostile relays, added to the honest ones of a simulation.
@@ -46,6 +48,7 @@ func (g gang) join(w *sim, answerAfter time.Duration) {
 }
 
 func TestHostileControlsCannotStopADecision(t *testing.T) {
+	tier.Slow(t)
 	for _, c := range []struct {
 		gang
 		median, worst time.Duration
@@ -63,7 +66,7 @@ func TestHostileControlsCannotStopADecision(t *testing.T) {
 			// The first only drags each round out, and the second makes it fail.
 			for _, answerAfter := range []time.Duration{1900 * ms, 2500 * ms} {
 				var took []time.Duration
-				for seed := range *seeds {
+				for seed := range seeds() {
 					w := newSim(seed, "")
 					c.populate(w)
 					c.join(w, answerAfter)
@@ -102,7 +105,7 @@ func TestHostileControlsCannotHurryADecision(t *testing.T) {
 		} {
 			t.Run(fmt.Sprint(g, "/", name), func(t *testing.T) {
 				t.Parallel()
-				for seed := range *seeds {
+				for seed := range seeds() {
 					for _, complaints := range []bool{false, true} {
 						w := newSim(seed, "")
 						g.populate(w)

@@ -15,9 +15,12 @@ import (
 	"example.com/hopscotch/internal/portal/liveness"
 	"example.com/hopscotch/internal/proto/fact"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
-var seeds = flag.Uint64("seeds", 25, "how many seeds to simulate for each kind of fault")
+var seedCount = flag.Uint64("seeds", 0, "how many seeds to simulate for each kind of fault")
+
+func seeds() uint64 { return cmp.Or(*seedCount, tier.Pick[uint64](2, 25)) }
 
 const (
 	ms = time.Millisecond
@@ -590,7 +593,7 @@ func TestNoFaultOfThePortalCostsARelay(t *testing.T) {
 	for name, f := range faults {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for seed := range *seeds {
+			for seed := range seeds() {
 				if err := simulate(f, seed, ""); err != nil {
 					t.Errorf("seed %d: %v", seed, err)
 				}
@@ -608,7 +611,7 @@ func TestDieOffsAreFoundPromptly(t *testing.T) {
 		{0.95, 40 * s}, // it looks like the portal's own trouble, until the relays have had time to fail over
 	} {
 		var took []time.Duration
-		for seed := range *seeds {
+		for seed := range seeds() {
 			w := newSim(seed, "")
 			w.end, w.sibling = faultAt+c.limit, w.soundSibling
 			w.kill(c.share, faultAt)
@@ -638,7 +641,7 @@ func TestOneDeathLeadsToTheRestOfADieOff(t *testing.T) {
 		{0.2, 1, 5 * s}, {0.5, 1, 5 * s}, {0.2, 0, 6 * s}, {0.01, 0, longestIdle + 4*s},
 	} {
 		var last []time.Duration
-		for seed := range *seeds {
+		for seed := range seeds() {
 			w := newSim(seed, "")
 			gang{honest: 500}.populate(w)
 			for _, r := range w.relays {
@@ -683,6 +686,7 @@ func TestHostileRelaysCannotBringBackAHeartbeat(t *testing.T) {
 }
 
 func TestPlantedFlawsAreCaught(t *testing.T) {
+	tier.Slow(t)
 	caught := func(planted flaw) string {
 		for seed := range uint64(200) {
 			for _, name := range slices.Sorted(maps.Keys(faults)) {
