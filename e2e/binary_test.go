@@ -12,6 +12,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"example.com/hopscotch/internal/testbed/programs"
 )
 
 // patience bounds each wait. It only has to catch a hang: these tests are about
@@ -34,10 +36,7 @@ var build = sync.OnceValue(func() error {
 	for _, dir := range []string{"../client", "../cmd", "../internal"} {
 		filepath.WalkDir(dir, func(string, fs.DirEntry, error) error { return nil })
 	}
-	if out, err := exec.Command("go", "build", "-o", binDir, "../cmd/hopscotch", "../cmd/hopscotchd").CombinedOutput(); err != nil {
-		return fmt.Errorf("%w: %s", err, out)
-	}
-	return nil
+	return programs.Build(binDir, "hopscotch", "hopscotchd")
 })
 
 // binary returns the path of the smaller program that has the command.

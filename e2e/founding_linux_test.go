@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/server/founding"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // The member runs as a user of its own, as under systemd. The guide's "runuser ... approve" cannot read
@@ -89,6 +90,7 @@ func TestAnInterruptedFoundingStarts(t *testing.T) {
 
 // Two portals' keys are made at once, with one operator.key. "It never replaces one", says EnsureKey.
 func TestTwoKeygensAtOnceLoseNoKey(t *testing.T) {
+	tier.Slow(t)
 	for try := range 300 {
 		dir := t.TempDir()
 		var printed [2][]byte

@@ -19,6 +19,7 @@ import (
 
 	"example.com/hopscotch/client"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // A network is a running demo, seen from outside.
@@ -73,7 +74,7 @@ func spawn(t *testing.T, log string, env []string, program string, args ...strin
 }
 
 // networks bounds how many run at once, since each has over forty processes.
-var networks = make(chan struct{}, max(2, runtime.NumCPU()/4))
+var networks = make(chan struct{}, max(2, runtime.NumCPU()/2))
 
 // startDemo runs the test in parallel with others, on a network that is ready.
 func startDemo(t *testing.T, flags ...string) *network {
@@ -84,8 +85,8 @@ func startDemo(t *testing.T, flags ...string) *network {
 
 // newNetwork is startDemo for a test that sets env first, and then calls start.
 func newNetwork(t *testing.T, flags ...string) *network {
-	if testing.Short() {
-		t.Skip("starts a whole network")
+	if t.Name() != "TestDemo" { // which a plain "go test" runs too
+		tier.Slow(t)
 	}
 	t.Parallel()
 	networks <- struct{}{}

@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"runtime"
 	"testing"
+
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 func shell(t *testing.T, script string, args ...string) {
@@ -16,9 +18,7 @@ func shell(t *testing.T, script string, args ...string) {
 }
 
 func TestAReleaseIsReproducibleAndItsPackageInstalls(t *testing.T) {
-	if testing.Short() {
-		t.Skip("builds both programs twice")
-	}
+	tier.Slow(t)
 	for _, program := range []string{"git", "dpkg-deb", "systemd-analyze", "unshare"} {
 		need(t, program)
 	}
@@ -40,9 +40,7 @@ func TestAReleaseIsReproducibleAndItsPackageInstalls(t *testing.T) {
 // "One commit gives the same bytes on any machine." deploy/release unsets GOFIPS140 and GOEXPERIMENT,
 // but Go then reads them from the file that "go env -w" writes.
 func TestAReleaseIgnoresGoEnvW(t *testing.T) {
-	if testing.Short() {
-		t.Skip("builds both programs twice")
-	}
+	tier.Slow(t)
 	need(t, "git")
 	need(t, "dpkg-deb")
 	t.Parallel()

@@ -6,10 +6,13 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // gobind leaves out what it cannot bind, and says so only in a comment.
 func TestGobindSkipsNothing(t *testing.T) {
+	tier.Slow(t)
 	out := t.TempDir()
 	if said, err := exec.Command("go", "tool", "gobind", "-lang=go,java,objc", "-outdir", out, ".").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, said)

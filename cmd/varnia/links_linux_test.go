@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/hopscotch/internal/testbed/programs"
+	"example.com/hopscotch/internal/testbed/tier"
 	"example.com/hopscotch/internal/varnia/check"
 	"example.com/hopscotch/internal/varnia/history"
 )
@@ -22,17 +24,15 @@ demand = {rate = 8, patience = "10s"}`
 // Three network namespaces stand for three machines, and nftables cuts one off
 // behind the run's back.
 func TestARealLinkFailureIsLogged(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it takes over a minute")
-	}
+	tier.Slow(t)
 	private := []string{"--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"}
 	probe := "ip link add switch type bridge && ip link add near type veth peer name far && nft list tables"
 	if out, err := exec.Command("unshare", append(private, "sh", "-c", probe)...).CombinedOutput(); err != nil {
 		t.Skipf("it needs ip, nft and the right to make namespaces: %v: %s", err, out)
 	}
 	dir := t.TempDir()
-	if out, err := exec.Command("go", "build", "-o", dir, ".", "../hopscotchd").CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, out)
+	if err := programs.Build(dir, "varnia", "hopscotchd"); err != nil {
+		t.Fatal(err)
 	}
 	if err := os.WriteFile(filepath.Join(dir, "run.toml"), []byte(uneventful), 0o644); err != nil {
 		t.Fatal(err)

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/testbed/programs"
+	"example.com/hopscotch/internal/testbed/tier"
 	"example.com/hopscotch/internal/varnia/check"
 )
 
@@ -40,12 +42,10 @@ func running(text string) (n int) {
 
 // Four loopback addresses stand for four machines, of which one is killed and rejoins.
 func TestRunOverMachines(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it takes over a minute")
-	}
+	tier.Slow(t)
 	dir := t.TempDir()
-	if out, err := exec.Command("go", "build", "-o", dir, ".", "../hopscotchd").CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, out)
+	if err := programs.Build(dir, "varnia", "hopscotchd"); err != nil {
+		t.Fatal(err)
 	}
 	file := filepath.Join(dir, "spread.toml")
 	if err := os.WriteFile(file, []byte(spread), 0o644); err != nil {

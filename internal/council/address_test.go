@@ -10,11 +10,13 @@ import (
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/testbed/fakeclock"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // A member moves with its key. The others must reach it at its new addresses before they pledge, but look for it at
 // the old ones until the amendment has passed. Links are dialled by the lesser key, so the greatest then has none.
 func TestAMemberCanChangeItsAddress(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for name, growing := range map[string]bool{"alone": false, "while another is added": true} {
 		t.Run(name, func(t *testing.T) {

@@ -10,11 +10,13 @@ import (
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/testbed/fakeclock"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // The same as in package state, on running members. The council is down for some epochs, and its
 // operators approve a fifth member meanwhile. Nobody is hostile.
 func TestDirectoriesSurviveAnAmendmentAfterAnOutage(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for name, outage := range map[string]uint32{"control: a short outage": 0, "an outage of three epochs": 3} {
 		t.Run(name, func(t *testing.T) {

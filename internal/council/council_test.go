@@ -17,6 +17,7 @@ import (
 	"example.com/hopscotch/internal/proto/puzzle"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/testbed/fakeclock"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 func (w *world) directory(m *testMember, epoch uint32) *placement.Table {
@@ -27,6 +28,7 @@ func (w *world) directory(m *testMember, epoch uint32) *placement.Table {
 }
 
 func TestFromFirstRoster(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for name, size := range map[string]int{"alone": 1, "four": 4} {
 		t.Run(name, func(t *testing.T) {
@@ -275,6 +277,7 @@ func TestCheckWithASilentPortal(t *testing.T) {
 }
 
 func TestReplaceMember(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	fakeclock.Run(t, func(t *testing.T) {
 		w := newWorld(t, 4, testParams())
@@ -304,6 +307,7 @@ func TestReplaceMember(t *testing.T) {
 }
 
 func TestEpochsGoOnWithWrongClocks(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	fakeclock.Run(t, func(t *testing.T) {
 		p := testParams()

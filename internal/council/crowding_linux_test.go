@@ -14,11 +14,13 @@ import (
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/puzzle"
 	"example.com/hopscotch/internal/server/rpc"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // Only Linux lets a test call from a second loopback address. It does not run in
 // parallel, since its flood would starve the other tests.
 func TestOneAddressCannotFillTheLaneOfJoins(t *testing.T) {
+	tier.Slow(t)
 	w := newWorld(t, 1, testParams())
 	m := w.members[0]
 	w.start(m)

@@ -12,9 +12,11 @@ import (
 	"example.com/hopscotch/internal/server/directory"
 	"example.com/hopscotch/internal/server/founding"
 	"example.com/hopscotch/internal/testbed/fakeclock"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 func TestAMemberThatNoPortalReachesIsUnhealthy(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	fakeclock.Run(t, func(t *testing.T) {
 		w := newWorld(t, 4, testParams())

@@ -10,11 +10,13 @@ import (
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/testbed/fakeclock"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // One portal was cut off just before the backup. The other, which saw the lost
 // history, is slow to come back after every member has gone back. Until then the council waits.
 func TestALateCheckpointStillShowsARestore(t *testing.T) {
+	tier.Slow(t)
 	for name, keepsWatching := range map[string]bool{"the first portal speaks once": false, "the first portal keeps watching": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -83,6 +85,7 @@ func TestALateCheckpointStillShowsARestore(t *testing.T) {
 // must cover three round trips, and a poll that fails closes its connection. So members that start
 // 0.8 s apart never hear one another, though docs/protocol-relay.md puts the limit at 2 s.
 func TestMembersThatStartFarApartDecide(t *testing.T) {
+	tier.Slow(t)
 	for name, roundTrip := range map[string]time.Duration{"0.5 s (control)": 500 * time.Millisecond, "0.8 s": 800 * time.Millisecond} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -95,6 +98,7 @@ func TestMembersThatStartFarApartDecide(t *testing.T) {
 
 // A client can leave a dead relay only by a block, and has a minute for that unless "the council is down".
 func TestMembersOverTwoSecondsApartDecide(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	fakeclock.Run(t, func(t *testing.T) {
 		redeemsWithinAMinute(t, 2200*time.Millisecond)

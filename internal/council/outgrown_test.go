@@ -21,6 +21,7 @@ import (
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/server/directory"
 	"example.com/hopscotch/internal/testbed/fakeclock"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // outgrow amends a network of one member, confirms an identity, and leaves that member stopped, with its disk and its
@@ -136,6 +137,7 @@ func TestTheFirstOfThreeCatchesUp(t *testing.T) {
 
 // The founder makes blocks of its own before the others are back. Its data is then removed, as its health advises.
 func TestAFoundersOwnBlocksDoNotStopASmallCouncil(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for name, size := range map[string]int{"two": 2, "three": 3} {
 		t.Run(name, func(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/testbed/fakeclock"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // firstPoll asks for every epoch that is issued in the first.
@@ -70,6 +71,7 @@ func (k *mirror) catchUp(w *world, m *testMember, portal record.Seed) (changed b
 // The second die-off is so large that later epochs are left for other answers.
 // It runs by itself, since each catching up is 24,000 signatures, and must end within a minute.
 func TestFollowingChangesGivesWhatStartingOverDoes(t *testing.T) {
+	tier.Slow(t)
 	fakeclock.Run(t, func(t *testing.T) {
 		p := testParams()
 		p.Ahead = 12

@@ -4,9 +4,11 @@ import (
 	"testing"
 
 	"example.com/hopscotch/internal/testbed/fakeclock"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 func TestFoundingOutlastsAMuteGateway(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	fakeclock.Run(t, func(t *testing.T) {
 		p := testParams()

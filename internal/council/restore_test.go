@@ -18,6 +18,7 @@ import (
 	"example.com/hopscotch/internal/proto/puzzle"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/testbed/fakeclock"
+	"example.com/hopscotch/internal/testbed/tier"
 	"example.com/hopscotch/internal/varnia/genesis"
 )
 
@@ -105,6 +106,7 @@ func (w *world) judgesNothing(m *testMember, q message.Request) {
 }
 
 func TestRestore(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		copies      int // of the members get their old data back; the rest have none
@@ -205,6 +207,7 @@ func TestDeclaringAgainDoesNotMakeAMemberNew(t *testing.T) {
 }
 
 func TestASecondRestoreFromOneCopyIsAnotherEra(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	fakeclock.Run(t, func(t *testing.T) {
 		w := newWorld(t, 4, testParams())
@@ -258,6 +261,7 @@ func TestAMemberWithADiskFromTheLostHistoryJoinsTheNewEra(t *testing.T) {
 }
 
 func TestAMinorityCannotDeclareARestore(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	fakeclock.Run(t, func(t *testing.T) {
 		w := newWorld(t, 7, testParams())
@@ -286,6 +290,7 @@ func TestAMinorityCannotDeclareARestore(t *testing.T) {
 
 // A hostile member could add its signature to these two at any time. So nothing more may be confirmed.
 func TestADeclarationOutlastsTheData(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	fakeclock.Run(t, func(t *testing.T) {
 		w := newWorld(t, 4, testParams())
@@ -306,6 +311,7 @@ func TestADeclarationOutlastsTheData(t *testing.T) {
 // Two operators declare each of two origins. One side gives way, and a hostile member of
 // the other side then passes the rival too. One more restore brings everyone together.
 func TestTheWayOutOfASplit(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	fakeclock.Run(t, func(t *testing.T) {
 		w := newWorld(t, 4, testParams())
@@ -423,6 +429,7 @@ func TestAFounderThatComesLateVotes(t *testing.T) {
 
 // Members start with the founding roster. The later ones are lost with their data, and no gateway in reach has them.
 func TestARestoreBeginsWithAnOldNetworkFile(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for name, running := range map[string]bool{"declared before they start": false, "declared while they run": true} {
 		t.Run(name, func(t *testing.T) {

@@ -19,6 +19,7 @@ import (
 	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/server/directory"
 	"example.com/hopscotch/internal/testbed/fakeclock"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // answersWithin returns a member's first reply that is no hint, if there is one in time.
@@ -125,6 +126,7 @@ func TestAnOldRosterHidesNoWitness(t *testing.T) {
 }
 
 func TestAHostilePortalCannotHideARollback(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	fakeclock.Run(t, func(t *testing.T) {
 		hidesARollback(newWorld(t, 1, testParams()), (*world).copyOf)
@@ -155,6 +157,7 @@ func hidesARollback(w *world, keep func(*world, *testMember) (putBack func())) {
 
 // The council comes back after a long stop, and its gateway saves nothing. A restore could not recall what it signs now.
 func TestNoDirectoryIsSignedUntilAGatewayHasItsDraft(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	fakeclock.Run(t, func(t *testing.T) {
 		p := testParams()
@@ -203,6 +206,7 @@ func (w *world) rosterWithin(wait time.Duration, m *testMember) *record.Roster {
 
 // The council is lost just after an amendment, which no gateway has fetched.
 func TestARestoreGivesARosterNoRival(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	fakeclock.Run(t, func(t *testing.T) {
 		w, vault := newWorld(t, 4, testParams()), t.TempDir()
@@ -384,6 +388,7 @@ func TestAnAmendmentThatWaitsForAGatewayCanBeGivenUp(t *testing.T) {
 
 // Two approvals are in the ledger, and the word that takes them back is held up with the one that replaces them.
 func TestAnApprovalThatWasTakenBackDoesNotCount(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	fakeclock.Run(t, func(t *testing.T) {
 		w := newWorldOf(t, 4, 2, testParams(), absentGateway, anotherAbsentGateway)

@@ -14,6 +14,7 @@ import (
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/testbed/fakeclock"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // playPortal polls some members as the two portals do, until the result is called. It shows and keeps their checkpoints.
@@ -41,6 +42,7 @@ func (w *world) playPortal(checkpoints map[uint16][]byte, members ...*testMember
 // An invitation is spent, and a threshold of members confirm it while a portal watches. Members then come
 // back without that block while no portal reaches them, and the same invitation buys a second identity.
 func TestNoVoucherIsSpentTwiceAfterARollback(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	const kept, old, empty, down = "its disk", "an old disk", "an empty disk", "stays down"
 	for name, tc := range map[string]struct {

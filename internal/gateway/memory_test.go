@@ -29,6 +29,7 @@ import (
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/testbed/tier"
 	"example.com/hopscotch/internal/varnia/standin"
 )
 
@@ -113,6 +114,7 @@ func liveHeap() int64 {
 // Replies that wait for their clients are limited by number, not by size, and each has a copy of its own.
 // A stranger asks for the directory of 10,000 nodes ten times a second, with an HTTP/2 window of zero.
 func TestUnreadDirectoriesAreBounded(t *testing.T) {
+	tier.Slow(t)
 	knownbug.MeasuresMemory(t)
 	for name, window := range map[string]uint32{"control, it reads": 1 << 24, "it does not read": 0} {
 		t.Run(name, func(t *testing.T) {

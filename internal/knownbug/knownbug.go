@@ -1,4 +1,4 @@
-// Package knownbug marks the tests of open bugs as expected to fail. The README lists the
+// Package knownbug marks the tests of open bugs as expected to fail. docs/limits.md lists the
 // bugs by the same numbers. Only tests import it.
 //
 // A marked test really runs, in a child process, so that its failure, panic or hang is contained.
@@ -28,7 +28,7 @@ const variable = "KNOWNBUG"
 func Open(t *testing.T, bug int, want string) {
 	t.Helper()
 	if rerun(t, bug, want) {
-		t.Fatalf("bug %d did not show. If it is fixed, take it out of the README and remove this mark", bug)
+		t.Fatalf("bug %d did not show. If it is fixed, take it out of docs/limits.md and remove this mark", bug)
 	}
 }
 
@@ -40,7 +40,7 @@ func Racy(t *testing.T, bug int, want string) {
 	}
 }
 
-// MeasuresMemory skips a test under the race detector. CI finds the call, and runs the test without it.
+// MeasuresMemory skips a test under the race detector. CI runs every such test without it.
 func MeasuresMemory(t *testing.T) {
 	t.Helper()
 	if info, _ := debug.ReadBuildInfo(); strings.Contains(info.String(), "-race=true") {

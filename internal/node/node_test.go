@@ -19,6 +19,7 @@ import (
 	"example.com/hopscotch/internal/proto/puzzle"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/server/puzzlecheck"
+	"example.com/hopscotch/internal/testbed/tier"
 	"example.com/hopscotch/internal/varnia/standin"
 )
 
@@ -90,6 +91,7 @@ func TestLookupsNeedAMajority(t *testing.T) {
 }
 
 func TestAllRestartWithNoCouncilOrGatewayAndWrongClocks(t *testing.T) {
+	tier.Slow(t)
 	r := newShard(t)
 	r.Save(r.registration, r.Nodes...)
 	r.StopCouncil()
@@ -138,6 +140,7 @@ func TestNodesWithWrongClocksDoNotOutvoteThoseThatKnowTheTime(t *testing.T) {
 }
 
 func TestADamagedDiskCatchesUpBeforeAnswering(t *testing.T) {
+	tier.Slow(t)
 	for name, damage := range map[string]func(dir string) error{
 		"empty": os.RemoveAll,
 		"garbage": func(dir string) error {
@@ -191,6 +194,7 @@ func TestAnUnwritableDiskRefusesUntilItIsMended(t *testing.T) {
 }
 
 func TestNodesFollowTheirShardsAcrossEpochs(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	o := standin.NewOverlay(t, 16, 6*time.Second, 6*time.Second)
 	o.StartAll()
@@ -247,6 +251,7 @@ func TestANodeAnswersPingsOnlyForItsOwnKey(t *testing.T) {
 
 // Each write replaces the whole file, and a hostile relay can sign as many registrations as it likes.
 func TestARelayCannotKeepANodeWriting(t *testing.T) {
+	tier.Slow(t)
 	const allowed = 200 // a burst, and then two a second
 	r := newShard(t)
 	r.Save(r.registration, r.Nodes[0])

@@ -33,6 +33,7 @@ import (
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/puzzle"
 	"example.com/hopscotch/internal/relay"
+	"example.com/hopscotch/internal/testbed/tier"
 	"example.com/hopscotch/internal/uplink"
 )
 
@@ -245,6 +246,7 @@ func (w *world) hoard(streams, frameSize int, reuseIDs bool) (open bool, grewMiB
 // docs/protocol-relay.md limits the "bytes that wait unread in uplinks" to 256 MiB. The relay here
 // has only a token: it is not enrolled, and has no users.
 func TestUnreadBytesInAnUplinkAreBounded(t *testing.T) {
+	tier.Slow(t)
 	knownbug.MeasuresMemory(t)
 	const allowedMiB = 384
 	for _, c := range []struct {

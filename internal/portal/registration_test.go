@@ -22,6 +22,7 @@ import (
 	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/server/rpc"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // These tests run a real relay, portal and eight nodes with the shipped epoch and lease. The nodes are called A to H.
@@ -46,6 +47,7 @@ type shardWorld struct {
 }
 
 func inShardWorld(t *testing.T, test func(*shardWorld)) {
+	tier.Slow(t)
 	t.Parallel()
 	if runApart != nil {
 		runApart(t)

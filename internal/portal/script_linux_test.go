@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"example.com/hopscotch/internal/knownbug"
+	"example.com/hopscotch/internal/testbed/programs"
 )
 
 // The tag "live" adds these attacks on real processes. It is off because they are slow and need root; give it after changing
@@ -19,14 +20,14 @@ func script(t *testing.T, args ...string) {
 		knownbug.Skip(t, "it needs root, network namespaces and tc")
 	}
 	bin := t.TempDir()
-	build := exec.Command("go", "build", "-o", bin, "./cmd/hopscotch", "./cmd/hopscotchd")
-	run := exec.Command("internal/portal/testdata/live.sh", args...)
-	for _, cmd := range []*exec.Cmd{build, run} {
-		cmd.Dir, cmd.Env = "../..", append(os.Environ(), "PATH="+bin+":"+os.Getenv("PATH"))
-		out, err := cmd.CombinedOutput()
-		if t.Logf("%s", out); err != nil {
-			t.Fatal(err)
-		}
+	if err := programs.Build(bin, "hopscotch", "hopscotchd"); err != nil {
+		t.Fatal(err)
+	}
+	cmd := exec.Command("internal/portal/testdata/live.sh", args...)
+	cmd.Dir, cmd.Env = "../..", append(os.Environ(), "PATH="+bin+":"+os.Getenv("PATH"))
+	out, err := cmd.CombinedOutput()
+	if t.Logf("%s", out); err != nil {
+		t.Fatal(err)
 	}
 }
 

@@ -24,6 +24,7 @@ import (
 	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/server/rpc"
+	"example.com/hopscotch/internal/testbed/tier"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/uplink"
 	"example.com/hopscotch/internal/uplink/uplinkserver"
@@ -97,6 +98,7 @@ func inWorld(t *testing.T, test func(*world)) { inWorldOf(t, 2, test) }
 
 // inWorldOf is inWorld with one portal or two.
 func inWorldOf(t *testing.T, portals int, test func(*world)) {
+	tier.Slow(t)
 	t.Parallel()
 	if runApart != nil {
 		runApart(t)

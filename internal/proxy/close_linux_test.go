@@ -8,6 +8,8 @@ import (
 	"os"
 	"testing"
 	"time"
+
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // The kernel drops a closed socket, with what it has yet to send, once its reader has paused for some minutes.
@@ -41,6 +43,7 @@ func (pipeWithHalves) CloseWrite() error { return nil }
 
 // The program reads only once it has sent everything, and its site has answered and closed.
 func TestAnUploadThatNobodyReadsFails(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	ln, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/metrics"
+	"example.com/hopscotch/internal/testbed/tier"
 	"example.com/hopscotch/internal/uplink"
 )
 
@@ -138,6 +139,7 @@ func TestUndatedBytesSurviveASecondRestart(t *testing.T) {
 
 // A user takes all that it can, all month. What it takes in a second stands for the minutes or hours that follow.
 func TestOneUserCannotUseUpTheMonthlyCap(t *testing.T) {
+	tier.Slow(t)
 	synctest.Test(t, func(t *testing.T) {
 		now := time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 		m := newMeter(DefaultCaps, new(store), func() time.Time { return now }, nil)

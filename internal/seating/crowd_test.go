@@ -5,11 +5,14 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // In a crowd after a blocking wave, with a fifth of the relays just dead and not
 // yet reported, people get a working relay without waiting, and none is swamped.
 func TestFlashCrowd(t *testing.T) {
+	tier.Slow(t)
 	for _, c := range []struct {
 		name    string
 		relays  int

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/proto/ladder"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // buy spends a new voucher of some effort, and returns the identity and its home.
@@ -35,6 +36,7 @@ func TestOnlyEqualEffortsShareANewHome(t *testing.T) {
 
 // However a censor treats its homes, it is shown a relay only for a home's worth of vouchers.
 func TestARelayCostsAHomefulOfVouchers(t *testing.T) {
+	tier.Slow(t)
 	const vouchers = 5000
 	for _, attack := range []string{"sit", "leave", "knock out"} {
 		for rung := range ladder.Rungs {

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"pgregory.net/rapid"
+
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // A witness judges a State by what a council would sign, and by the reports that
@@ -245,6 +247,7 @@ func (w *witness) checkRefill(t *rapid.T, id HomeID) {
 }
 
 func TestPromises(t *testing.T) {
+	tier.Slow(t)
 	rapid.Check(t, func(rt *rapid.T) {
 		relays, identities := rapid.IntRange(1, 24).Draw(rt, "relays"), rapid.IntRange(1, 12).Draw(rt, "identities")
 		w := &witness{

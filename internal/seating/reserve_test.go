@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"testing"
+
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // relayAt returns the nth relay, at a host of a prefix of a network.
@@ -159,6 +161,7 @@ func foundShared(t *testing.T, relays, identities int) (n *network, large int) {
 
 // The cap is on an operator's chance at each draw, so this takes many homes.
 func TestAnOperatorsShareIsCapped(t *testing.T) {
+	tier.Slow(t)
 	n, large := foundShared(t, 40_000, 100_000)
 	// The expected share is the cap itself, and the margin is three standard deviations.
 	if all := len(n.homes.values); all < 1000 || large > all/2+all/20 {

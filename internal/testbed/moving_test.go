@@ -7,6 +7,7 @@ import (
 	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/testbed"
 	"example.com/hopscotch/internal/testbed/memnet"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // run runs one case of a test.
@@ -89,6 +90,7 @@ func TestAPersonsOwnBadLineCostsNothing(t *testing.T) {
 }
 
 func TestSomeoneBlockedWhileTheCouncilIsDownPaysOnceItIsBack(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	testbed.Run(t, testbed.Plan{Members: 4}, func(w *testbed.World) {
 		p := w.People[0]

@@ -19,6 +19,7 @@ import (
 
 	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/carrier/kinds"
+	"example.com/hopscotch/internal/testbed/tier"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/tunnel/tunnelserver"
 )
@@ -132,6 +133,7 @@ func TestAGreetingTakesNoPlace(t *testing.T) {
 
 // Or a client that stalls its portal could keep all that QUIC held for it in memory.
 func TestAStalledForwardEndsWithItsFlow(t *testing.T) {
+	tier.Slow(t)
 	w := newWorld(t)
 	w.kind = kinds.UDP
 	ended := make(chan struct{})

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"example.com/hopscotch/internal/testbed/tier"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/tunnel/resumable"
 )
@@ -103,6 +104,7 @@ func (m *meddler) Write(p []byte) (int, error) {
 }
 
 func TestHostileRelayOnlyEndsItsConnection(t *testing.T) {
+	tier.Slow(t)
 	for name, spoil := range map[string]func(net.Conn, []byte){
 		"cuts":     func(c net.Conn, p []byte) { c.Write(p[:len(p)/2]); c.Close() },
 		"alters":   func(c net.Conn, p []byte) { p[len(p)/2] ^= 1; c.Write(p) },

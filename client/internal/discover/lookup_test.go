@@ -15,6 +15,7 @@ import (
 	"example.com/hopscotch/internal/proto/message/recipient"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/record/recordtest"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // serveReplicas answers that the region is empty, but for the first node, which is mute.
@@ -76,6 +77,7 @@ func TestAClientTwoEpochsBehindFindsItsRelay(t *testing.T) {
 // A Client is "safe for concurrent use", and Close "ends every request". But Close waits on a
 // sync.WaitGroup to which a lookup in progress goes on adding, and package sync panics at that.
 func TestClosingEndsALookupCleanly(t *testing.T) {
+	tier.Slow(t)
 	roster := recordtest.Roster(4, time.Now())
 	roster.Gateways = nil
 	for i := range 4 {

@@ -23,6 +23,7 @@ import (
 	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/carrier/carriertest"
 	"example.com/hopscotch/internal/knownbug"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // A windowsSocket reads as Go's UDP sockets do on Windows. A datagram that does not fit fills the buffer,
@@ -127,6 +128,7 @@ func liveMiB() int64 {
 // A relay forwards a download of some megabytes, which raises the flow's allowance to 9 MiB. It then
 // sends single bytes behind a gap. The control sends those alone, and is cut off.
 func TestARelayCannotFillItsClientsMemory(t *testing.T) {
+	tier.Slow(t)
 	knownbug.MeasuresMemory(t)
 	const allowedMiB = 32
 	for name, frames := range map[string]int{"control": 0, "after a download": 12000} {

@@ -14,7 +14,6 @@ import (
 	"regexp"
 	"runtime/debug"
 	"strconv"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -23,6 +22,8 @@ import (
 
 	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/carrier/carriertest"
+	"example.com/hopscotch/internal/knownbug"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 const (
@@ -41,9 +42,8 @@ func TestNoClientExhaustsAListenersMemory(t *testing.T) {
 	if os.Getenv(asVictim) != "" {
 		echoForEver()
 	}
-	if testing.Short() || withRaceDetector() {
-		t.Skip("takes a minute, and measures memory")
-	}
+	tier.Slow(t)
+	knownbug.MeasuresMemory(t)
 	for _, a := range attacks {
 		t.Run(a.name, func(t *testing.T) {
 			pid, route := startVictim(t)
@@ -68,6 +68,7 @@ func TestNoClientExhaustsAListenersMemory(t *testing.T) {
 
 // This listener has no memory limit, so only the flow's own allowance can end it.
 func TestALoneHoarderIsDroppedAndAReaderBesideItIsNot(t *testing.T) {
+	tier.Slow(t)
 	ln := must(Carrier{}.Listen(carrier.ListenConfig{Sockets: carriertest.SystemSockets(), Addr: "127.0.0.1:0", Key: victimKey, Now: time.Now}))
 	defer ln.Close()
 	route := carrier.Route{Addr: netip.MustParseAddrPort(ln.Addr().String()), Secret: victimKey.Secret, Public: victimKey.Public}
@@ -99,11 +100,6 @@ func TestALoneHoarderIsDroppedAndAReaderBesideItIsNot(t *testing.T) {
 	if _, err := io.CopyN(io.Discard, receiver, long); err != nil {
 		t.Fatalf("a flow that is read was dropped: %v", err)
 	}
-}
-
-func withRaceDetector() bool {
-	info, _ := debug.ReadBuildInfo()
-	return strings.Contains(info.String(), "-race=true")
 }
 
 func echoForEver() {

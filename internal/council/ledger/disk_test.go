@@ -13,6 +13,7 @@ import (
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 
 	"example.com/hopscotch/internal/testbed/fakeclock"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // A member proposes and prevotes, and loses its disk. The only member that got its vote is then cut off.
@@ -53,6 +54,7 @@ func TestAMemberWithAnEmptyDiskDoesNotSignTwice(t *testing.T) {
 // The engine deletes its database whenever it has fetched a snapshot, one file at a time. A crash in the middle
 // leaves a folder that LevelDB will not open. The member never recovers, though the others have all that it needs.
 func TestAMemberSurvivesACrashWhileDeletingTheDatabase(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for name, removed := range map[string]string{"control: it removed them all": "*", "it removed one file": "MANIFEST-*"} {
 		t.Run(name, func(t *testing.T) {
@@ -83,6 +85,7 @@ func TestAMemberSurvivesACrashWhileDeletingTheDatabase(t *testing.T) {
 
 // The signer's lock is held while a vote is written, so holding it is a write that hangs.
 func TestAMemberWhoseDiskHangsStopsBeingReady(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for name, cutOff := range map[string]bool{"the others go on": false, "it is cut off": true} {
 		t.Run(name, func(t *testing.T) {

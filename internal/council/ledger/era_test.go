@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/testbed/fakeclock"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // wentBack returns a council that is stopped, with every disk set back, and a
@@ -30,6 +31,7 @@ func wentBack(t *testing.T, lost int) (*council, []byte) {
 }
 
 func TestProofStopsEveryMemberForGood(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for name, since := range map[string]int{"nobody has the block": 0, "another is in its place": 8} {
 		t.Run(name, func(t *testing.T) {
@@ -61,6 +63,7 @@ func TestProofStopsEveryMemberForGood(t *testing.T) {
 
 // One member holds no origin, and one comes late with a disk from the old era.
 func TestNewEraFromACopy(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	fakeclock.Run(t, func(t *testing.T) {
 		c := started(t, 4)

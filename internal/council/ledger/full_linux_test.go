@@ -6,12 +6,15 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // Every write fails for a while, at every member at once, so none can be carried
 // along by the others. A limit on file size stands for the full disk; it holds for
 // a whole process, so the test runs in one of its own.
 func TestFullDisk(t *testing.T) {
+	tier.Slow(t)
 	const inChild = "LEDGER_TEST_FULL_DISK"
 	if os.Getenv(inChild) == "" {
 		t.Parallel()

@@ -20,6 +20,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"example.com/hopscotch/internal/testbed/fakeclock"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 func TestStrangersGetNothing(t *testing.T) {
@@ -71,6 +72,7 @@ func TestStrangersGetNothing(t *testing.T) {
 
 // A liar offers a newer snapshot of its own, twice over, and damages the agreed one.
 func TestFalseSnapshots(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	fakeclock.Run(t, func(t *testing.T) {
 		c := started(t, 4)
@@ -217,6 +219,7 @@ func TestRosterPublishedEarly(t *testing.T) {
 }
 
 func TestUnreadAnswersAreBounded(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := started(t, 4)
 	for i := range 40 {

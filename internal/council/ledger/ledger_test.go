@@ -16,6 +16,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"example.com/hopscotch/internal/testbed/fakeclock"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 func started(t *testing.T, size int) *council {
@@ -74,6 +75,7 @@ func TestDiskIsBounded(t *testing.T) {
 }
 
 func TestRestartAllUnderLoad(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	fakeclock.Run(t, func(t *testing.T) {
 		c := started(t, 4)
@@ -90,6 +92,7 @@ func TestRestartAllUnderLoad(t *testing.T) {
 }
 
 func TestOldAndEmptyDisks(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for _, tc := range []struct {
 		name   string
@@ -263,6 +266,7 @@ func TestTwoCrashes(t *testing.T) {
 
 // One member's word is not enough for a snapshot, but two members' is.
 func TestMostLoseTheirDisks(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	fakeclock.Run(t, func(t *testing.T) {
 		c := started(t, 4)
@@ -335,6 +339,7 @@ func TestAllLoseTheirDisks(t *testing.T) {
 }
 
 func TestDamagedSnapshots(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	fakeclock.Run(t, func(t *testing.T) {
 		c := started(t, 4)
@@ -350,6 +355,7 @@ func TestDamagedSnapshots(t *testing.T) {
 }
 
 func TestPartition(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	fakeclock.Run(t, func(t *testing.T) {
 		c := started(t, 4)
@@ -370,6 +376,7 @@ func TestPartition(t *testing.T) {
 
 // Faults overlap, so the council often stalls, but only member 3 ever loses data.
 func TestRandomFaults(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	fakeclock.Run(t, func(t *testing.T) {
 		c := started(t, 4)
@@ -407,6 +414,7 @@ func TestRandomFaults(t *testing.T) {
 
 // A round trip takes longer than a brisk poll, or CometBFT's own handshake, may.
 func TestFarApart(t *testing.T) {
+	tier.Slow(t)
 	for _, size := range []int{4, 7} {
 		t.Run(fmt.Sprint(size, " members"), func(t *testing.T) {
 			t.Parallel()
@@ -423,6 +431,7 @@ func TestFarApart(t *testing.T) {
 }
 
 func TestReplaceMember(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	fakeclock.Run(t, func(t *testing.T) {
 		c := started(t, 4)
@@ -466,6 +475,7 @@ func TestLyingProposer(t *testing.T) {
 
 // Twins share a key and talk to different members, so they sign different things.
 func TestMemberThatSignsTwice(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	fakeclock.Run(t, func(t *testing.T) {
 		c := newCouncil(t, 4)

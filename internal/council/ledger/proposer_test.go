@@ -17,6 +17,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"example.com/hopscotch/internal/testbed/fakeclock"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // within reports whether done comes true in time.
@@ -124,6 +125,7 @@ func withAnUnknownField(block *cmtproto.Block) []byte { return append(encode(blo
 // second panics when the others vote for the first, and again whenever it replays its write-ahead log.
 // So it never comes back, and the hostile member then halts the council by falling silent.
 func TestOneProposerCannotStopMembers(t *testing.T) {
+	tier.Slow(t)
 	for _, tc := range []struct {
 		name      string
 		size      int

@@ -20,6 +20,7 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/testbed/fakeclock"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 func fourAndSeven(t *testing.T, test func(*testing.T, *council)) {
@@ -67,6 +68,7 @@ func (b nextBlock) vote(member int, kind cmtproto.SignedMsgType) *types.Vote {
 
 // The log is one that an earlier version kept: a block in another form, and then a quorum's votes for the first.
 func TestALogThatPanicsIsDropped(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	fourAndSeven(t, func(t *testing.T, c *council) {
 		b := c.stopBefore("junk")
@@ -101,6 +103,7 @@ func TestALogThatPanicsIsDropped(t *testing.T) {
 
 // Some have precommitted a block that nobody has saved. All lose their logs, and as many as may stay down.
 func TestALockOutlivesEveryLog(t *testing.T) {
+	tier.Slow(t)
 	for _, tc := range [][2]int{{1, 1}, {4, 1}, {4, 3}, {7, 3}} {
 		size, locked := tc[0], tc[1]
 		t.Run(fmt.Sprint(locked, " of ", size), func(t *testing.T) {
@@ -135,6 +138,7 @@ func TestALockOutlivesEveryLog(t *testing.T) {
 // So many lose their disks that the rest are no quorum. They had precommitted a block with one other member,
 // so somebody may hold the votes that decide it, though nobody offers them.
 func TestMembersThatHaveForgottenKeepTheOthersLock(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	fourAndSeven(t, func(t *testing.T, c *council) {
 		b := c.stopBefore("locked")
@@ -160,6 +164,7 @@ func TestMembersThatHaveForgottenKeepTheOthersLock(t *testing.T) {
 }
 
 func TestLogsAreLostUnderLoad(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	fourAndSeven(t, func(t *testing.T, c *council) {
 		stop := c.load()
@@ -179,6 +184,7 @@ func TestLogsAreLostUnderLoad(t *testing.T) {
 
 // It waits for a quorum of the others, however long, and takes no part in the blocks on which it may have voted.
 func TestAMemberThatHasForgottenSitsOut(t *testing.T) {
+	tier.Slow(t)
 	for _, disk := range []string{"empty", "a copy", "a snapshot"} {
 		t.Run(disk, func(t *testing.T) {
 			t.Parallel()
@@ -236,6 +242,7 @@ func flipped(data []byte) []byte {
 }
 
 func TestADamagedDatabaseIsFetchedAgain(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	fourAndSeven(t, func(t *testing.T, c *council) {
 		for _, pattern := range []string{"CURRENT*", "MANIFEST-*", "*.ldb", "*.log"} {

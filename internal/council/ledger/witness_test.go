@@ -11,6 +11,7 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/testbed/fakeclock"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // forgottenBlock has members 0 to 2 decide a block that member 3 misses. It returns that block's votes, and
@@ -69,6 +70,7 @@ func (c *council) bringBack(lost *types.Commit) {
 
 // Two members forget a block that a third missed, while the fourth, which has it, is down.
 func TestRestartedMembersAreNoWitnesses(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for _, shown := range []bool{false, true} {
 		t.Run(map[bool]string{false: "nobody outside is heard", true: "they are shown the block's checkpoint"}[shown], func(t *testing.T) {

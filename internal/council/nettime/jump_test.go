@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/council/nettime"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 func TestALargeJumpWaitsForMostOperators(t *testing.T) {
@@ -96,6 +97,7 @@ func TestAPausedRemnantGivesNoOldTime(t *testing.T) {
 }
 
 func TestTheTimeCatchesUpAfterMachinesWerePaused(t *testing.T) {
+	tier.Slow(t)
 	const members = 7
 	for _, pause := range []time.Duration{10 * time.Second, 90 * time.Second} {
 		for paused := 1; paused <= members; paused++ {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/council/nettime"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // The whole council was paused, and none of its clocks shows that.
@@ -81,6 +82,7 @@ func TestOnePortalOfSeveralDoesNotHoldTheCouncil(t *testing.T) {
 
 // Members restart one by one meanwhile, as for backups.
 func TestLyingPortalsMoveTheTimeOnlySoFarAndStopNothing(t *testing.T) {
+	tier.Slow(t)
 	for _, members := range sizes {
 		w := running(t, members, 1)
 		for round := range 12 {

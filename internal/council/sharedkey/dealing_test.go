@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // sentDealing returns the ceremony as a newcomer gets it.
@@ -35,6 +36,7 @@ func TestNoKeyIsMadeWhileAFounderIsAway(t *testing.T) {
 // Member 2 lies. If it leaves, it cannot stop the change. If it stays, or if the
 // leaver is dead, it may; but whichever roster sits, every honest member has a share.
 func TestNoLieLeavesAnHonestMemberWithoutAShare(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	founded := newCouncil(t, span(1, 4)...)
 	founded.finish(span(1, 4)...)
@@ -71,6 +73,7 @@ func TestNoLieLeavesAnHonestMemberWithoutAShare(t *testing.T) {
 
 // Four grow to seven. A dealer and a newcomer lie in a new way each time, and members come and go.
 func TestGrowingWithRandomAbsencesAndLies(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"example.com/hopscotch/internal/proto/bls/blstest"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 func seedOf(id uint16) record.Seed { return record.Seed{1, byte(id)} }
@@ -183,6 +184,7 @@ func TestARosterThatWasNeverDealtTo(t *testing.T) {
 
 // The others complain of a leaver's deal that missed its phase.
 func TestASlowDealerPublishesNothing(t *testing.T) {
+	tier.Slow(t)
 	c := newCouncil(t, span(1, 7)...)
 	c.finish(span(1, 7)...)
 	c.coming = rosterOf(span(2, 8)...)
@@ -251,6 +253,7 @@ var lies = map[string]func(*Packet){
 
 // Member 2 is hostile throughout, and member 1 is replaced by 5. Only its silence can hold a ceremony up.
 func TestOneHostileMemberOfFour(t *testing.T) {
+	tier.Slow(t)
 	for name, lie := range lies {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -275,6 +278,7 @@ func TestOneHostileMemberOfFour(t *testing.T) {
 
 // Member 2 cheats the newcomer, and member 3 complains of an honest dealer.
 func TestTwoHostileMembersCannotUseUpTheSpareDealers(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := newCouncil(t, span(1, 7)...)
 	c.finish(span(1, 7)...)
@@ -285,6 +289,7 @@ func TestTwoHostileMembersCannotUseUpTheSpareDealers(t *testing.T) {
 }
 
 func TestAnAbsentFounderIsCheatedAndMended(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := newCouncil(t, span(1, 7)...)
 	c.hostile[1] = cheat(7)
@@ -295,6 +300,7 @@ func TestAnAbsentFounderIsCheatedAndMended(t *testing.T) {
 
 // Members come and go in every block, and one lies in a new way each time.
 func TestRandomAbsencesAndLies(t *testing.T) {
+	tier.Slow(t)
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

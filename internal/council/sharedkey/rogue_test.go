@@ -12,6 +12,7 @@ import (
 	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/proto/bls/blssign"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // rogueDeal returns a deal whose commitment takes given values at given members, though
@@ -76,6 +77,7 @@ func (c *council) abstain(ids ...uint16) {
 // The last dealer cancels the others' constant terms. It can still give good shares to
 // the t-1 honest members who check theirs.
 func TestARogueDealerCannotChooseANewKey(t *testing.T) {
+	tier.Slow(t)
 	for _, size := range []struct{ n, hostile uint16 }{{4, 1}, {4, 2}, {7, 1}, {7, 3}, {16, 5}} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			t.Parallel()
@@ -116,6 +118,7 @@ func TestARogueDealerCannotChooseANewKey(t *testing.T) {
 // honest member who responds takes one of its polynomial's t points, and so does the
 // constant term: one chosen share more than is left, and the deal is dropped.
 func TestARogueDealerChoosesFewerSharesThanItHad(t *testing.T) {
+	tier.Slow(t)
 	for _, n := range []uint16{7, 16} {
 		for _, greedy := range []bool{false, true} {
 			t.Run(fmt.Sprint(n, greedy), func(t *testing.T) {
@@ -178,6 +181,7 @@ func TestARogueDealerChoosesFewerSharesThanItHad(t *testing.T) {
 
 // Three of seven are too many for the ledger, but should be too few to have the key.
 func TestFalseConfirmationsCannotReplaceTheKey(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := newCouncil(t, span(1, 7)...)
 	c.finish(span(1, 7)...)

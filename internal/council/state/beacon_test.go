@@ -11,6 +11,7 @@ import (
 	"example.com/hopscotch/internal/proto/bls/blssign"
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 func memberOf(id int) record.Member {
@@ -105,6 +106,7 @@ func (x *table) replaceFirst() func(*MemberReport) {
 }
 
 func TestEverySizeOfCouncilDraws(t *testing.T) {
+	tier.Slow(t)
 	for size := 1; size <= record.MaxMembers; size++ {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			t.Parallel()
@@ -139,6 +141,7 @@ func orders(chosen, ids []int, length int, f func([]int)) {
 }
 
 func TestOneBeaconWhoeverShares(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	x := openCouncil(t, 7)
 	x.time = x.network.Params().Start(1)
@@ -205,6 +208,7 @@ func signature(key *sharedkey.Key, message []byte, ids ...int) bls.Signature {
 }
 
 func TestOnlyAThresholdOfSeedsGiveATagOrABeacon(t *testing.T) {
+	tier.Slow(t)
 	for _, size := range []int{4, 7} {
 		x, threshold := openCouncil(t, size).copied(), int(record.Threshold(size))
 		for thieves := 1; thieves <= threshold; thieves++ {

@@ -8,6 +8,7 @@ import (
 
 	"example.com/hopscotch/internal/council/sharedkey"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // The phases of a ceremony, which package sharedkey does not export.
@@ -57,6 +58,7 @@ func (x *table) run(amend func(*MemberReport), ids ...int) {
 // Under a third of the members are hostile, before the change and after it. In the end every honest
 // member is up, and only the hostile ones are silent. The council must then still issue directories.
 func TestTheKeysSurviveAHostileDealer(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for _, tc := range []struct {
 		name    string
@@ -107,6 +109,7 @@ func TestTheKeysSurviveAHostileDealer(t *testing.T) {
 // An amendment that has been approved can be neither withdrawn nor replaced. If its keys cannot be dealt,
 // the council goes on deciding blocks, but can never again change a member, a gateway or a portal.
 func TestAnAmendmentThatCannotPassBlocksNoOther(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for _, tc := range []struct {
 		name    string

@@ -8,12 +8,14 @@ import (
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/keyspace/placement"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // Operators approve an amendment while the council is stalled, so the approvals are in the first block
 // after the stall. The amendment is dated before that block has moved the time. The old council then issues
 // the directories that have fallen due, for epochs that the new roster says it could not have issued.
 func TestDirectoriesSurviveAnAmendmentAfterAStall(t *testing.T) {
+	tier.Slow(t)
 	for _, tc := range []struct {
 		name          string
 		size, stalled int // members, and epochs
@@ -55,6 +57,7 @@ func TestDirectoriesSurviveAnAmendmentAfterAStall(t *testing.T) {
 
 // The stall may fall at any step of an amendment. No header that a mirror could have fetched meanwhile is voided.
 func TestNoHeaderIsVoidedWhereverAnAmendmentStalls(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	opened := openCouncil(t, 4)
 	for stall := range 9 {
@@ -100,6 +103,7 @@ func (x *table) draftOf(epoch uint32) placement.Draft {
 // The council issued a directory that no gateway had fetched when its disks were lost. Anyone else may have
 // it, since members serve it at once. The restored council must not certify another for that epoch.
 func TestARestoreGivesAnEpochNoSecondDirectory(t *testing.T) {
+	tier.Slow(t)
 	for name, atGateways := range map[string][]uint32{"control: gateways have them all": {3, 4, 5, 6}, "they lack the newest": {3, 4, 5}} {
 		t.Run(name, func(t *testing.T) {
 			lost, x := rewound(t, false)

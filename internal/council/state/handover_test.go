@@ -8,6 +8,7 @@ import (
 	"example.com/hopscotch/internal/council/sharedkey"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 func approving(next *record.Roster) func(*MemberReport) {
@@ -53,6 +54,7 @@ func TestTheOldCouncilSitsUntilTheNewcomerHasAShare(t *testing.T) {
 
 // A member that stays is dead. The amendment waits, until one that removes it too takes its place.
 func TestEveryMemberThatStaysMustPledge(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	x := openCouncil(t, 7)
 	x.run(approving(x.rosterOf(2, 3, 4, 5, 6, 7, 8)), 3, 4, 5, 6, 7)

@@ -9,6 +9,7 @@ import (
 	"example.com/hopscotch/internal/proto/keyspace/placement"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/testbed/tier"
 	"example.com/hopscotch/internal/varnia/genesis"
 )
 
@@ -59,6 +60,7 @@ func TestRestoredCouncilDrawsTheSameBeaconsForOtherNodes(t *testing.T) {
 }
 
 func TestRestoredCouncilRecalls(t *testing.T) {
+	tier.Slow(t)
 	for name, amend := range map[string]bool{"same roster": false, "copy from before an amendment": true} {
 		t.Run(name, func(t *testing.T) {
 			lost, x := rewound(t, amend)

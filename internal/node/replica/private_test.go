@@ -12,6 +12,7 @@ import (
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/record/recordtest"
 	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 func TestPrivateRelaysCannotFillAShard(t *testing.T) {
@@ -227,6 +228,7 @@ func TestQuestionsDoNotCloseAShardThatIsFullOfPrivateRelays(t *testing.T) {
 // Restore applies the limit on new private registrations to those on disk, in the order of their regions. In a
 // shard of over 2,048 registrations, a clean restart so discards private ones that the replica had acknowledged.
 func TestARestartKeepsASavedPrivateRegistration(t *testing.T) {
+	tier.Slow(t)
 	for name, public := range map[string]int{"control, 2000 public registrations follow": 2000, "2100 follow": 2100} {
 		t.Run(name, func(t *testing.T) {
 			council := recordtest.New(recordtest.Roster(1, time.Unix(1e9, 0)))

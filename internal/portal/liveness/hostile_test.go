@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // A gang is hostile relays, added to the honest ones of a simulation.
@@ -46,6 +48,7 @@ func (g gang) join(w *sim, answerAfter time.Duration) {
 }
 
 func TestHostileControlsCannotStopADecision(t *testing.T) {
+	tier.Slow(t)
 	for _, c := range []struct {
 		gang
 		median, worst time.Duration
@@ -90,6 +93,7 @@ func TestHostileControlsCannotStopADecision(t *testing.T) {
 // A cut at the ingress alone is left out: if the hostile ones are still heard,
 // nothing tells it from the death of the others.
 func TestHostileControlsCannotHurryADecision(t *testing.T) {
+	tier.Slow(t)
 	for _, g := range []gang{{honest: 20, hostile: 10}, {honest: 30, hostile: 20}, {honest: 100, hostile: 50}} {
 		for _, name := range []string{
 			"the portal is cut off",

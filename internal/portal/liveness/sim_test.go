@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/portal/liveness"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 var seeds = flag.Uint64("seeds", 25, "how many seeds to simulate for each kind of fault")
@@ -526,6 +527,7 @@ func simulateOnce(f fault, seed uint64, planted flaw, complaints bool) error {
 }
 
 func TestNoFaultOfThePortalCostsARelay(t *testing.T) {
+	tier.Slow(t)
 	for name, f := range faults {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -639,6 +641,7 @@ func TestTheDeathOfAllIsFoundWhenAnotherRelayArrives(t *testing.T) {
 }
 
 func TestPlantedFlawsAreCaught(t *testing.T) {
+	tier.Slow(t)
 	caught := func(planted flaw) string {
 		for seed := range uint64(200) {
 			for _, name := range slices.Sorted(maps.Keys(faults)) {

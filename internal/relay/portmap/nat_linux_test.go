@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // The test runs itself again in a network namespace, the home, and makes two
@@ -34,6 +36,7 @@ table inet filter {
 }`
 
 func TestBehindARealNAT(t *testing.T) {
+	tier.Slow(t)
 	for _, network := range []string{"tcp", "udp"} {
 		t.Run(network, func(t *testing.T) {
 			t.Parallel()

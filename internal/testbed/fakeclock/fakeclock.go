@@ -17,6 +17,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 const (
@@ -92,7 +94,7 @@ func runOnOneThread(t *testing.T) {
 	if deadline, ok := t.Deadline(); ok {
 		child.Args = append(child.Args, fmt.Sprint("-test.timeout=", time.Until(deadline)*9/10))
 	}
-	child.Env = append(os.Environ(), "GOMAXPROCS=1", "GORACE=atexit_sleep_ms=0")
+	child.Env = append(os.Environ(), tier.Env(), "GOMAXPROCS=1", "GORACE=atexit_sleep_ms=0")
 	if out, err := child.CombinedOutput(); err != nil || strings.Contains(string(out), "no tests to run") {
 		t.Fatalf("%v\n%s", err, out)
 	}

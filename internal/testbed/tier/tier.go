@@ -6,6 +6,8 @@ package tier
 
 import (
 	"flag"
+	"fmt"
+	"os"
 	"testing"
 )
 
@@ -29,4 +31,11 @@ func Pick[T any](quick, full T) T {
 }
 
 // Full reports whether tests were asked for by name. The flags must have been parsed.
-func Full() bool { return flag.Lookup("test.run").Value.String() != "" }
+func Full() bool {
+	return flag.Lookup("test.run").Value.String() != "" && os.Getenv(inherited) != "false"
+}
+
+const inherited = "TESTS_IN_FULL"
+
+// Env is for the environment of a child process that reruns a test by name, and should do no more than its parent would.
+func Env() string { return fmt.Sprint(inherited, "=", Full()) }

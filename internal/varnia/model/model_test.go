@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"example.com/hopscotch/internal/proto/ladder"
+	"example.com/hopscotch/internal/testbed/tier"
 	"example.com/hopscotch/internal/varnia/report"
 	"example.com/hopscotch/internal/varnia/scenario"
 )
@@ -52,6 +53,7 @@ func between(t *testing.T, what string, got, least, most float64) {
 }
 
 func TestFirstStrike(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	r := run(t, Options{}, "5d", "[censor]\nidentities = 250")
 	between(t, "the peak", r.Known.Peak, 0.10, 0.125)
@@ -62,6 +64,7 @@ func TestFirstStrike(t *testing.T) {
 }
 
 func TestDailyBuyingShutsNobodyOut(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	r := run(t, Options{}, "6d", "clients = 0.01\n[censor]\nidentities_per_day = 250\nstrategies = [\"grind\"]")
 	between(t, "the peak", r.Known.Peak, 0.01, float64(r.Figures["known_peak_predicted"]))
@@ -75,6 +78,7 @@ func TestKnockOut(t *testing.T) {
 }
 
 func TestBaselines(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	const censor = "[censor]\nidentities = 250"
 	between(t, "a ring's peak", run(t, Options{Design: Ring}, "1d", censor).Known.Peak, 0.26, 0.36)
@@ -109,6 +113,7 @@ func everyEvent() string {
 }
 
 func TestEverythingAtOnceRepeatsExactly(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	world := `nodes = 0.1
 clients = 0.01
@@ -177,6 +182,7 @@ func TestShippedScenariosHaveABound(t *testing.T) {
 }
 
 func TestFollowedPeopleGetAway(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	r := run(t, Options{}, "30d", "[censor]\nidentities = 250\nstrategies = [\"follow\"]")
 	between(t, "the least served", r.Served.Worst, 0.82, 1)
@@ -186,6 +192,7 @@ func TestFollowedPeopleGetAway(t *testing.T) {
 
 // Relays whose lines drop for hours lose their places to their neighbours.
 func TestCrowdedNetworksKeepP5(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	sc, err := scenario.Load("../../../scenarios/model/calm/crowded-networks.toml")
 	if err != nil {
@@ -203,6 +210,7 @@ func TestCrowdedNetworksKeepP5(t *testing.T) {
 
 // A flood that takes the cheap rungs makes newcomers climb, within their daily cap.
 func TestHabitsAndTheClimb(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	sc, err := scenario.Load("../../../scenarios/model/habits/habits-flood.toml")
 	if err != nil {

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 var (
@@ -79,6 +81,7 @@ func TestFlawsAreCaught(t *testing.T) {
 }
 
 func TestFalseTime(t *testing.T) {
+	tier.Slow(t)
 	var total Result
 	for seed := *first; seed < *first+*seeds; seed++ {
 		total.Add(RunFalseTime(seed, None, nil))

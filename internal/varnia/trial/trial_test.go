@@ -4,6 +4,8 @@ import (
 	"regexp"
 	"runtime"
 	"testing"
+
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 func TestEveryPromiseHasABrokenBuildThatStillApplies(t *testing.T) {
@@ -28,8 +30,9 @@ func TestEveryPromiseHasABrokenBuildThatStillApplies(t *testing.T) {
 // TestLive runs real processes through faults, and one broken build to show that
 // the run could have failed.
 func TestLive(t *testing.T) {
-	if testing.Short() || runtime.GOOS != "linux" {
-		t.Skip("takes a minute, and needs Linux")
+	tier.Slow(t)
+	if runtime.GOOS != "linux" {
+		t.Skip("needs Linux")
 	}
 	out := t.ArtifactDir()
 	only := regexp.MustCompile("^(smoke|broken-unsealed-address)$")

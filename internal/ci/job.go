@@ -1,0 +1,113 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// patience ends a job that hangs where no test's own timeout does.
+const patience = 4 * time.Hour
+
+var word = regexp.MustCompile(`\w+`)
+
+// A job is one command.
+type job struct {
+	stage, name string
+	cores       int // that it keeps busy, on average
+	needs       []*build
+	dir         string
+	env, args   []string
+	skip        string                    // if set, why it cannot run here
+	judge       func(output string) error // if set, a further check of a command that succeeded
+
+	began, ended time.Time
+	cpu          time.Duration
+	log          string
+	err          error
+}
+
+func (j *job) String() string { return j.stage + ": " + j.name }
+
+// A build is run once, by the first job that needs it.
+type build struct {
+	script string
+	once   sync.Once
+	err    error
+}
+
+func (b *build) run(ctx context.Context) error {
+	b.once.Do(func() {
+		if out, err := exec.CommandContext(ctx, "nice", "bash", "-ec", b.script).CombinedOutput(); err != nil {
+			b.err = fmt.Errorf("%s: %w\n%s", b.script, err, out)
+		}
+	})
+	return b.err
+}
+
+// runAll starts jobs in their order, each once there are cores for it. It calls ended for one at a time.
+func runAll(ctx context.Context, jobs []*job, cores int, logs string, ended func(*job)) {
+	waiting, free, done := slices.Clone(jobs), cores, make(chan *job)
+	for range jobs {
+		for len(waiting) > 0 && min(waiting[0].cores, cores) <= free {
+			j := waiting[0]
+			waiting, free = waiting[1:], free-min(j.cores, cores)
+			go func() {
+				j.log = filepath.Join(logs, j.stage, strings.Join(word.FindAllString(j.name, -1), "-")+".log")
+				j.began = time.Now()
+				j.err = j.run(ctx)
+				j.ended = time.Now()
+				done <- j
+			}()
+		}
+		j := <-done
+		free += min(j.cores, cores)
+		ended(j)
+	}
+}
+
+func (j *job) run(ctx context.Context) error {
+	if j.skip != "" {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for _, b := range j.needs {
+		if err := b.run(ctx); err != nil {
+			return err
+		}
+	}
+	if err := os.MkdirAll(filepath.Dir(j.log), 0o755); err != nil {
+		return err
+	}
+	log, err := os.Create(j.log)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	fmt.Fprintf(log, "in ./%s: %s\n", j.dir, strings.Join(slices.Concat(j.env, j.args), " "))
+	cmd := exec.CommandContext(ctx, j.args[0], j.args[1:]...)
+	cmd.Dir, cmd.Stdout, cmd.Stderr = j.dir, log, log
+	cmd.Env = append(cmd.Environ(), j.env...)
+	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(syscall.SIGTERM) }, 10*time.Second
+	if err = cmd.Run(); cmd.ProcessState != nil {
+		j.cpu = cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
+	}
+	if err == nil && j.judge != nil {
+		return j.judge(j.output())
+	}
+	return err
+}
+
+func (j *job) output() string {
+	out, _ := os.ReadFile(j.log) // A job that never started has none.
+	return string(out)
+}

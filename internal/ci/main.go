@@ -1,0 +1,89 @@
+// Ci runs everything that must pass before a change lands. Start it with .ci/run, which installs what it needs.
+//
+// The work is cut into stages, and those into jobs. Each job says how many cores it keeps busy, and waits until
+// that many are free. So stages run side by side on a large machine, and in turn on a small one, and none starves another.
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"slices"
+	"syscall"
+)
+
+func main() {
+	log.SetFlags(0)
+	only := flag.String("only", "", "run only the jobs whose names match `REGEXP`")
+	logs := flag.String("logs", "", "keep the logs in `DIR` (default a new temporary one)")
+	list := flag.Bool("list", false, "list the jobs, and run none")
+	flag.Usage = func() {
+		log.Print("usage: .ci/run [FLAG...] [STAGE...]")
+		flag.PrintDefaults()
+		for _, s := range stages {
+			log.Printf("%-9s %s", s.name, s.about)
+		}
+	}
+	flag.Parse()
+	for _, name := range flag.Args() {
+		if !slices.ContainsFunc(stages, func(s stage) bool { return s.name == name }) {
+			flag.Usage()
+			log.Fatalf("there is no stage %q", name)
+		}
+	}
+	if !run(flag.Args(), must(regexp.Compile(*only)), *logs, *list) {
+		os.Exit(1)
+	}
+}
+
+func run(names []string, only *regexp.Regexp, logs string, list bool) (passed bool) {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	work := must(os.MkdirTemp("", "hopscotch-ci-work-"))
+	defer os.RemoveAll(work)
+	p := newPlan(work, runtime.NumCPU(), must(readPackages()))
+
+	var jobs []*job
+	for _, s := range stages {
+		for _, j := range s.jobs(p) {
+			if j.stage = s.name; (len(names) == 0 || slices.Contains(names, s.name)) && only.MatchString(j.name) {
+				jobs = append(jobs, j)
+			}
+		}
+	}
+	if len(jobs) == 0 {
+		log.Print("no job matches")
+		return false
+	}
+	if list {
+		for _, j := range jobs {
+			fmt.Println(j)
+		}
+		return true
+	}
+
+	if logs == "" {
+		logs = must(os.MkdirTemp("", "hopscotch-ci-"))
+	}
+	skipped := must(filepath.Abs(filepath.Join(logs, "skipped"))) // see package knownbug
+	must(0, os.MkdirAll(logs, 0o755))
+	must(0, os.WriteFile(skipped, nil, 0o644))
+	os.Setenv("SKIPPED", skipped)
+	fmt.Printf("%d jobs on %d cores; the logs are in %s\n", len(jobs), p.cores, logs)
+	r := newReport(os.Stdout, jobs)
+	runAll(ctx, jobs, p.cores, logs, r.note)
+	return r.finish(string(must(os.ReadFile(skipped))))
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		log.Fatal(err)
+	}
+	return v
+}
