@@ -39,7 +39,7 @@ func (g *Genesis) Saved(n *record.Network, seeds []record.Seed) ([]byte, error) 
 	slices.SortFunc(relays, func(a, b Relay) int { return bytes.Compare(a.Relay[:], b.Relay[:]) })
 
 	head := wire.Marshal(wire.Func(func(c *wire.Codec) {
-		c.Version()
+		c.Format(2)
 		zeros(c, 4, 1, 8, 8) // the era's first roster, later rosters, the height and the time
 		g.Secret.Code(c)
 		zeros(c, 1) // no amendment
@@ -114,7 +114,6 @@ func DealtKey(to *record.Roster, sharing bls.Sharing, sealed []sharedkey.Item) (
 			c.U16(from)
 			packet.Code(c)
 		})
-		zeros(c, 2) // no late response is pending
 		sharing.Code(c)
 		zeros(c, 1) // and no other ceremony
 	}))
