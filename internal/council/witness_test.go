@@ -68,7 +68,9 @@ func TestARestartedCouncilWaitsForEnoughWitnesses(t *testing.T) {
 				w := newWorld(t, 4, testParams())
 				w.found(7, 40, clients(100))
 				members, first, checkpoints := w.members[:4], w.members[0], map[uint16][]byte{}
-				w.home(first, w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil))
+				for _, m := range members { // One that stopped before it had ever signed would wait for the others too.
+					w.home(m, w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil))
+				}
 				vouch := w.solved(seedOf("newcomer", 1), w.epoch())
 				w.stopAll()
 
