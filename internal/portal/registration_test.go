@@ -47,6 +47,7 @@ type shardWorld struct {
 }
 
 func inShardWorld(t *testing.T, test func(*shardWorld)) {
+	tier.Slow(t)
 	t.Parallel()
 	if runApart != nil {
 		runApart(t)

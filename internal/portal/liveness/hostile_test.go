@@ -93,6 +93,7 @@ func TestHostileControlsCannotStopADecision(t *testing.T) {
 // A cut at the ingress alone is left out: if the hostile ones are still heard,
 // nothing tells it from the death of the others.
 func TestHostileControlsCannotHurryADecision(t *testing.T) {
+	tier.Slow(t)
 	for _, g := range []gang{{honest: 20, hostile: 10}, {honest: 30, hostile: 20}, {honest: 100, hostile: 50}} {
 		for _, name := range []string{
 			"the portal is cut off",
