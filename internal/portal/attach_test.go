@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/relay"
-	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // The portal offers the relay more than once to a council that is not back yet. It then hears that the relay had left.
@@ -46,7 +45,6 @@ func TestARestartIsNotTakenForACrowdedAddress(t *testing.T) {
 
 // A relay loses its seat while its lease still runs, as when it returns to find a successor. Then it is stopped.
 func TestAStandbyWithdrawsAsItStops(t *testing.T) {
-	tier.Slow(t)
 	for name, seatedAgain := range map[string]bool{"as a standby": false, "control, seated again": true} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
@@ -71,7 +69,6 @@ func TestAStandbyWithdrawsAsItStops(t *testing.T) {
 
 // A relay's uplink breaks, and it attaches again at once. The council answers polls, but is too slow to record that.
 func TestAShortLeaseLastsWhileAnAttachmentIsUnrecorded(t *testing.T) {
-	tier.Slow(t)
 	inWorldOf(t, 1, func(w *world) {
 		var conns sync.Map
 		r := w.newRelay(1)

@@ -9,7 +9,6 @@ import (
 
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
-	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // loseGrants restarts a portal with nothing but its directories, which a gateway would give it.
@@ -25,7 +24,6 @@ func (w *world) loseGrants(p *testPortal) {
 }
 
 func TestAnEmptyPortalGetsGrantsBackFromItsRelays(t *testing.T) {
-	tier.Slow(t)
 	for name, portals := range map[string]int{"alone": 1, "with a sibling": 2} {
 		t.Run(name, func(t *testing.T) {
 			inWorldOf(t, portals, func(w *world) {
@@ -43,7 +41,6 @@ func TestAnEmptyPortalGetsGrantsBackFromItsRelays(t *testing.T) {
 }
 
 func TestARelayThatLostItsDiskFindsItsGrants(t *testing.T) {
-	tier.Slow(t)
 	inWorld(t, func(w *world) {
 		r := w.serve(w.newRelay(1), 7)
 		time.Sleep(3 * time.Second)
@@ -110,7 +107,6 @@ func givesWay(w *world, r *testRelay) {
 }
 
 func TestAReplacedRelaysBackupsAreNotTaken(t *testing.T) {
-	tier.Slow(t)
 	for name, fault := range map[string]func(*world, *testRelay){
 		"by its portal": func(w *world, _ *testRelay) { w.portals[1].crash() },
 		"by its portal, restarted": func(w *world, _ *testRelay) {
@@ -174,7 +170,6 @@ func TestTheRelaysOfADeadPortalServeOnAndAreListedOnceAnyoneReturns(t *testing.T
 
 // The relay, the sibling and the replicas see what they do above. But the portal and the council are well, and give the relay up.
 func TestASiblingBeyondAPartitionSeatsNoReplacedRelay(t *testing.T) {
-	tier.Slow(t)
 	inWorld(t, func(w *world) {
 		others := w.enrol(w.newRelay(2), w.newRelay(3)) // so that the portal knows that it is not cut off itself
 		r := w.serve(w.newRelay(1), 7)

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/relay"
-	"example.com/hopscotch/internal/testbed/tier"
 	"example.com/hopscotch/internal/tunnel"
 )
 
@@ -26,7 +25,6 @@ func (r *testRelay) savedBytes() int64 {
 // A machine with no battery for its clock boots in the past. The relay "trusts neither its own
 // clock nor its disk", but takes that date for a new month, and forgets what it has carried.
 func TestTheMonthlyCapSurvivesAWrongClockAtBoot(t *testing.T) {
-	tier.Slow(t)
 	for name, behind := range map[string]time.Duration{"control": 0, "a clock that is 40 days behind": 40 * 24 * time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
@@ -86,7 +84,6 @@ func (r *testRelay) tallyUplink() (sent, received *atomic.Int64) {
 // The caps count a client's bytes, but each of its records leaves for the portal in a padded record
 // of its own. docs/volunteering.md says of the monthly cap that "your line sees twice that".
 func TestSmallRecordsKeepToTheCaps(t *testing.T) {
-	tier.Slow(t)
 	for name, record := range map[string]int{"control": 16000, "records of one byte": 1} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {

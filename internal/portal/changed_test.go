@@ -4,13 +4,10 @@ import (
 	"net/netip"
 	"testing"
 	"time"
-
-	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // The only relay's withdrawal is lost, and it starts again on another port.
 func TestTheLastRelayIsGoneOnceAnotherAnswersAtItsAddress(t *testing.T) {
-	tier.Slow(t)
 	inWorldOf(t, 1, func(w *world) {
 		old := w.serve(w.newRelay(1), 7)
 		old.crash()
@@ -28,7 +25,6 @@ func TestTheLastRelayIsGoneOnceAnotherAnswersAtItsAddress(t *testing.T) {
 
 // The portal loses its path to an address for a while. Another relay there is idle, so nothing is awaited from it.
 func TestAnIdleNeighbourHasNoSoundRelayReplaced(t *testing.T) {
-	tier.Slow(t)
 	inWorldOf(t, 1, func(w *world) {
 		sound := w.serve(w.newRelay(1), 7)
 		w.council.locked(func() { w.council.full = true })

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/proto/message/control"
-	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // A grant whose checkpoint no portal has could be given again, to another relay, after a rollback.
@@ -37,7 +36,6 @@ func TestAGrantIsUsedOnlyOnceItsCheckpointIsSaved(t *testing.T) {
 }
 
 func TestPollsSayWhatTheTimeHasReached(t *testing.T) {
-	tier.Slow(t)
 	inWorld(t, func(w *world) {
 		time.Sleep(time.Minute)
 		w.council.locked(func() {

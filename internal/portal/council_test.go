@@ -21,7 +21,6 @@ import (
 	"example.com/hopscotch/internal/proto/record/recordtest"
 	"example.com/hopscotch/internal/server/directory"
 	"example.com/hopscotch/internal/server/rpc"
-	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // A council is one shared state behind several members, which seats whom a test
@@ -333,7 +332,6 @@ func (c *council) inPrefix(tag record.Hash) (n int) {
 
 // Two members of four are too few to grant a seat, and the other two are too few to find the portal silent.
 func TestAPortalBelowTheThresholdIsCountedSilent(t *testing.T) {
-	tier.Slow(t)
 	for name, lost := range map[string]int{"control, it reaches three": 1, "it reaches two": 2} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {

@@ -12,7 +12,6 @@ import (
 	"example.com/hopscotch/internal/proto/puzzle"
 	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/relay"
-	"example.com/hopscotch/internal/testbed/tier"
 	"example.com/hopscotch/internal/uplink"
 )
 
@@ -38,7 +37,6 @@ func (w *world) mute(port int) *testRelay {
 }
 
 func TestOneAddressCannotTakeEveryCallBack(t *testing.T) {
-	tier.Slow(t)
 	inWorld(t, func(w *world) {
 		var calls []func()
 		for port := range 260 {
@@ -64,7 +62,6 @@ func TestOneAddressCannotTakeEveryCallBack(t *testing.T) {
 }
 
 func TestOneTokenCannotTakeEveryProbe(t *testing.T) {
-	tier.Slow(t)
 	inWorld(t, func(w *world) {
 		r := w.mute(443)
 		hello := &uplink.Attach{Token: enrolment.NewOperator(operator).Tokens.Seal(r.key, r.Contact)}

@@ -12,7 +12,6 @@ import (
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/relay"
-	"example.com/hopscotch/internal/testbed/tier"
 )
 
 func TestAReadOnlyPortalReportsDeadRelays(t *testing.T) {
@@ -42,7 +41,6 @@ func reportsADeadRelay(t *testing.T, harm func(grants string)) {
 
 // Such a portal uses no new grant, so a successor there would never register.
 func TestRelaysLeaveAPortalWhoseDiskFails(t *testing.T) {
-	tier.Slow(t)
 	inWorld(t, func(w *world) {
 		spare, r := w.enrol(w.newRelay(2))[0], w.serve(w.newRelay(1), 7)
 		breakDir(filepath.Join(w.portals[0].Dir, "data"))
@@ -78,7 +76,6 @@ func TestAReplacedRelayThatAStaleCacheSeatsGivesWay(t *testing.T) {
 
 // The same, but its successor is registered. Each epoch's region begins empty, so the replicas there know of no successor yet.
 func TestAStaleCacheGivesNoLeaseInLaterEpochs(t *testing.T) {
-	tier.Slow(t)
 	inWorld(t, func(w *world) {
 		r, p := w.serve(w.newRelay(1), 7), w.roster.Params
 		time.Sleep(3 * time.Second)
@@ -150,7 +147,6 @@ func (w *world) failCheckpoints(p *testPortal) {
 }
 
 func TestAFullDiskKeepsNoReplacedRelaysGrants(t *testing.T) {
-	tier.Slow(t)
 	inWorld(t, func(w *world) {
 		r := w.serve(w.newRelay(1), 7)
 		w.failCheckpoints(w.portals[0])
@@ -188,7 +184,6 @@ func TestASeatSurvivesAFailoverToAFullDisk(t *testing.T) {
 
 // A successor has no grant that it can use, so it must not wait its turn among the relays in reserve.
 func TestASuccessorIsShedBeforeTheReserve(t *testing.T) {
-	tier.Slow(t)
 	inWorld(t, func(w *world) {
 		w.serve(w.newRelay(1), 7)
 		var reserve []*testRelay

@@ -11,7 +11,6 @@ import (
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/relay"
-	"example.com/hopscotch/internal/testbed/tier"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/uplink"
 )
@@ -63,7 +62,6 @@ func TestEnrollerSaysNothingOfAFullPrefix(t *testing.T) {
 }
 
 func TestTurnedAwayRelaysCannotFillThePortal(t *testing.T) {
-	tier.Slow(t)
 	inWorld(t, func(w *world) {
 		w.portals[1].crash()
 		w.portals[0].crash()
@@ -104,7 +102,6 @@ func (d *deaf) Read(p []byte) (int, error) {
 }
 
 func TestAHandshakeAloneDoesNotEnrol(t *testing.T) {
-	tier.Slow(t)
 	inWorld(t, func(w *world) {
 		r := w.newRelay(1)
 		r.Hooks.Client = func(c net.Conn) net.Conn { return &deaf{c, make(chan struct{}, 1)} }
@@ -154,7 +151,6 @@ func TestTwoPortalsGiveAnAddressOneTag(t *testing.T) {
 // Whoever can have a port forwarded from an address, as anyone can from a CDN's or
 // a tunnel service's, must not be able to enrol there.
 func TestARelayEnrolsOnlyAtItsOwnAddress(t *testing.T) {
-	tier.Slow(t)
 	for _, c := range []struct {
 		name, from, at string
 		admitted       bool

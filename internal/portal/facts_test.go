@@ -10,7 +10,6 @@ import (
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/relay"
-	"example.com/hopscotch/internal/testbed/tier"
 	"example.com/hopscotch/internal/uplink"
 )
 
@@ -71,7 +70,6 @@ func (w *world) neverPays(r *testRelay, period time.Duration) {
 }
 
 func TestARelayWhosePortStaysShutIsReplacedFree(t *testing.T) {
-	tier.Slow(t)
 	inWorld(t, func(w *world) {
 		r := w.serve(w.newRelay(1), 7)
 		w.enrol(w.newRelay(2))
@@ -90,7 +88,6 @@ func TestARelayWhosePortStaysShutIsReplacedFree(t *testing.T) {
 
 // The fault is the portal's own, and a successor could not attach either.
 func TestAShutIngressCostsNoVoucherAndNoRelay(t *testing.T) {
-	tier.Slow(t)
 	inWorldOf(t, 1, func(w *world) {
 		r, portal := w.serve(w.newRelay(1), 7), w.portals[0]
 		w.flooded.Store(portal.ip, true)

@@ -15,7 +15,6 @@ import (
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/record/recordtest"
 	"example.com/hopscotch/internal/relay"
-	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // cutOff drops all that passes between some portals and some servers.
@@ -35,7 +34,6 @@ var outOfReach = map[string]func(*world) []*process{
 }
 
 func TestRelaysLeaveAPortalThatIsCutOff(t *testing.T) {
-	tier.Slow(t)
 	for name, servers := range outOfReach {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
@@ -59,7 +57,6 @@ func TestRelaysLeaveAPortalThatIsCutOff(t *testing.T) {
 }
 
 func TestAPrivateRelayLeavesAPortalThatIsCutOff(t *testing.T) {
-	tier.Slow(t)
 	inWorld(t, func(w *world) {
 		sibling := w.portals[1]
 		sibling.crash()
@@ -87,7 +84,6 @@ func TestAPrivateRelayLeavesAPortalThatIsCutOff(t *testing.T) {
 
 // The sibling has no relays, so no write shows it the outage. It is also the first to see the end of it.
 func TestARelayThatCannotRegisterIsUnhealthy(t *testing.T) {
-	tier.Slow(t)
 	for name, servers := range outOfReach {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
@@ -149,7 +145,6 @@ func (w *world) losesItsShards(cut func(*testRelay, []*process)) *testRelay {
 
 // The portal reaches most nodes, but none that holds the relay's region.
 func TestARelayLeavesAPortalThatIsCutOffFromItsShard(t *testing.T) {
-	tier.Slow(t)
 	inWorld(t, func(w *world) {
 		r := w.losesItsShards(func(_ *testRelay, lost []*process) { w.cutOff(lost, w.portals[0]) })
 		w.await("a registration", epoch/2, r.saved(grown+3, false))
@@ -159,7 +154,6 @@ func TestARelayLeavesAPortalThatIsCutOffFromItsShard(t *testing.T) {
 
 // Each outage lasts most of an epoch, and the sibling sees its end first.
 func TestARelayStaysWhileItsShardIsDownForAll(t *testing.T) {
-	tier.Slow(t)
 	inWorld(t, func(w *world) {
 		w.losesItsShards(func(r *testRelay, lost []*process) {
 			w.cutOff(lost, w.portals[:]...)
@@ -188,13 +182,11 @@ func TestRelaysLeaveAPortalWhoseEgressIsDead(t *testing.T) {
 }
 
 func TestRelaysLeaveAPortalThatReachesOnlyItsSibling(t *testing.T) {
-	tier.Slow(t)
 	inWorld(t, func(w *world) { w.leavesADeadEgress() })
 }
 
 // Neither portal can ask the other, so the relay does. It must be refused until the sibling is well.
 func TestRelaysStayWhileBothEgressesAreDead(t *testing.T) {
-	tier.Slow(t)
 	for name, servers := range outOfReach {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
@@ -223,7 +215,6 @@ func TestRelaysStayWhileBothEgressesAreDead(t *testing.T) {
 // from the sibling with the consent that it kept. When it does ping, it finds the relay gone, though that has
 // been serving its users through the sibling all the while. In the control the old portal has lost those uplinks.
 func TestAPortalDoesNotTakeBackARelayThatHasLeftIt(t *testing.T) {
-	tier.Slow(t)
 	for _, name := range []string{"control", "broken paths"} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {

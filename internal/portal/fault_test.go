@@ -21,7 +21,6 @@ import (
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/relay"
-	"example.com/hopscotch/internal/testbed/tier"
 	"example.com/hopscotch/internal/uplink"
 	"example.com/hopscotch/internal/varnia/censor"
 )
@@ -79,7 +78,6 @@ func TestDemandedProbe(t *testing.T) {
 }
 
 func TestDieOffIsReportedPromptly(t *testing.T) {
-	tier.Slow(t)
 	aloneAndWithSibling(t, func(w *world, allowance time.Duration) {
 		relays := w.enrolMany(20)
 		var dead []netip.Addr
@@ -123,7 +121,6 @@ func (s swallower) Read(p []byte) (int, error) {
 }
 
 func TestRelayThatForwardsNothingLeavesTheReserve(t *testing.T) {
-	tier.Slow(t)
 	inWorld(t, func(w *world) {
 		var awake atomic.Bool
 		r := w.newRelay(1)
@@ -142,7 +139,6 @@ func TestRelayThatForwardsNothingLeavesTheReserve(t *testing.T) {
 
 // A sound relay whose line a client has filled looks the same, so neither may earn a successor.
 func TestDeafRelayIsAlive(t *testing.T) {
-	tier.Slow(t)
 	inWorld(t, func(w *world) {
 		var awake atomic.Bool
 		wake := time.Now().Add(time.Minute)
@@ -172,7 +168,6 @@ func TestDeafRelayIsAlive(t *testing.T) {
 
 // With no sibling to move to, every relay is silent through each of these.
 func TestTroubledPortalLosesNoRelay(t *testing.T) {
-	tier.Slow(t)
 	cut := func(lasts time.Duration, lost func(w *world, from, to netip.Addr) bool) func(*world) {
 		return func(w *world) {
 			w.setCut(func(from, to netip.Addr) bool { return lost(w, from, to) })
@@ -237,7 +232,6 @@ func TestTroubledPortalLosesNoRelay(t *testing.T) {
 }
 
 func TestRelayThatDiesWithItsPortal(t *testing.T) {
-	tier.Slow(t)
 	inWorld(t, func(w *world) {
 		relays := w.enrolMany(2)
 		w.isolate(w.portals[0].ip, relays[0].ip, relays[1].ip)
@@ -302,7 +296,6 @@ func hearsNoRelay(t *testing.T, complaint bool, within time.Duration) {
 }
 
 func TestRelayVisitsTheEnrollerOnlyOnce(t *testing.T) {
-	tier.Slow(t)
 	inWorld(t, func(w *world) {
 		var visits atomic.Int32
 		r := w.newRelay(1)
@@ -327,7 +320,6 @@ func TestRelayVisitsTheEnrollerOnlyOnce(t *testing.T) {
 }
 
 func TestEpochsGoOnWithoutTheCouncil(t *testing.T) {
-	tier.Slow(t)
 	inWorld(t, func(w *world) {
 		w.portals[1].crash()
 		r := w.serve(w.newRelay(1), 7)
@@ -389,7 +381,6 @@ func TestGoneRelayLosesItsGrants(t *testing.T) {
 }
 
 func TestNoMemberIsBelievedOrAwaited(t *testing.T) {
-	tier.Slow(t)
 	lie := func(f func(*control.Changes)) func(*world) {
 		return func(w *world) {
 			w.council.locked(func() {
@@ -554,7 +545,6 @@ func TestAnApplicantCannotBorrowAListener(t *testing.T) {
 }
 
 func TestSlowRelayIsNotGoneAndDoesNotThrash(t *testing.T) {
-	tier.Slow(t)
 	inWorld(t, func(w *world) {
 		var dials atomic.Int32
 		r := w.newRelay(1)
@@ -576,7 +566,6 @@ func TestSlowRelayIsNotGoneAndDoesNotThrash(t *testing.T) {
 }
 
 func TestPortalRestartsWhileTheCouncilIsDown(t *testing.T) {
-	tier.Slow(t)
 	inWorld(t, func(w *world) {
 		w.serve(w.newRelay(1), 7)
 		time.Sleep(3 * time.Second)
@@ -618,7 +607,6 @@ func TestReplacedRelayDoesNotRegisterOnItsReturn(t *testing.T) {
 // The council seats a relay that is just falling silent, and a status message waits for it.
 // Which one that is depends on the moment, so several are tried.
 func TestAStatusThatWaitedIsNotFollowed(t *testing.T) {
-	tier.Slow(t)
 	for after := time.Duration(0); after < 16*oneWay; after += oneWay {
 		for _, replaced := range []bool{true, false} {
 			t.Run(fmt.Sprint(after, " replaced=", replaced), func(t *testing.T) {
@@ -652,7 +640,6 @@ func waitingStatus(w *world, silentAfter time.Duration, replaced bool) {
 }
 
 func TestWrongClocksWithoutTheCouncil(t *testing.T) {
-	tier.Slow(t)
 	wrong := func(offset time.Duration) func() time.Time {
 		return func() time.Time { return time.Now().Add(offset) }
 	}

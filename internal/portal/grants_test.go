@@ -10,12 +10,10 @@ import (
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/record/recordtest"
 	"example.com/hopscotch/internal/relay"
-	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // A relay is cut off, found gone and replaced. It comes back through a sibling that has lost the council. All are honest.
 func TestAReplacedRelayDoesNotRegisterBesideItsSuccessor(t *testing.T) {
-	tier.Slow(t)
 	inWorld(t, func(w *world) {
 		r := w.serve(w.newRelay(1), savedHome)
 		// The second portal loses the council, and the relay loses some portals.
@@ -65,7 +63,6 @@ func TestAReplacedRelayDoesNotRegisterBesideItsSuccessor(t *testing.T) {
 // As above, but repair is cut, and some replicas have missed the successor or act as if they had. Whatever one of them
 // is shown, it can spread. In the last case five saved the successor, of which one lies.
 func TestOneReplicaCannotSpreadAReplacedRelaysLease(t *testing.T) {
-	tier.Slow(t)
 	for name, test := range map[string]struct {
 		holders int
 		renews  bool
@@ -134,7 +131,6 @@ func (w *world) amend(leavers, joiners int) {
 }
 
 func TestGrantsLastWhileANewCouncilIsDown(t *testing.T) {
-	tier.Slow(t)
 	for name, change := range map[string][2]int{"grown": {0, 3}, "half replaced": {2, 2}} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
@@ -148,7 +144,6 @@ func TestGrantsLastWhileANewCouncilIsDown(t *testing.T) {
 }
 
 func TestLeaversKeepNoGrantAlive(t *testing.T) {
-	tier.Slow(t)
 	inWorld(t, func(w *world) {
 		r := w.serve(w.newRelay(1), 7)
 		w.amend(3, 3)

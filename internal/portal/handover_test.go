@@ -6,13 +6,10 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
-
-	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // TestAStreamOutlivesAMoveToAnotherPortal has each of the two faults alone.
 func TestARestartedPortalHandsOverWithoutTheCouncil(t *testing.T) {
-	tier.Slow(t)
 	inWorld(t, func(w *world) {
 		err := w.moveBetweenPortals(func() {
 			w.stopCouncil()
@@ -28,7 +25,6 @@ func TestARestartedPortalHandsOverWithoutTheCouncil(t *testing.T) {
 
 // Each case leaves the portals one way to find each other. The test's stream begins at the first, and moves to the second.
 func TestPortalsFindEachOtherWithoutTheCouncil(t *testing.T) {
-	tier.Slow(t)
 	for name, c := range map[string]struct{ restart, forget, siblings [2]bool }{
 		"by their disks":                 {restart: [2]bool{true, true}},
 		"by the second's word":           {restart: [2]bool{true, true}, forget: [2]bool{true, false}},
@@ -74,7 +70,6 @@ func TestPortalsFindEachOtherWithoutTheCouncil(t *testing.T) {
 
 // Both enrollers move while the council is down, so what each portal has saved of the other is stale.
 func TestSavedEnrollersLeaveASiblingOn(t *testing.T) {
-	tier.Slow(t)
 	inWorld(t, func(w *world) {
 		first, second := w.serveAtEachPortal()
 		time.Sleep(3 * time.Second)

@@ -14,12 +14,10 @@ import (
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/record/recordtest"
-	"example.com/hopscotch/internal/testbed/tier"
 	"example.com/hopscotch/internal/uplink"
 )
 
 func TestAPortalThatIsCutOffIsUnhealthy(t *testing.T) {
-	tier.Slow(t)
 	for name, test := range map[string]struct {
 		lost func(*world) []*process
 		says string // empty if it is well
@@ -64,7 +62,6 @@ func TestAPortalThatIsCutOffIsUnhealthy(t *testing.T) {
 
 // Between its renewals, an older relay writes only to the replicas that lack its record.
 func TestAPortalStaysHealthyWithOneDeadNode(t *testing.T) {
-	tier.Slow(t)
 	inWorldOf(t, 1, func(w *world) {
 		portal := w.portals[0]
 		portal.crash()
@@ -99,7 +96,6 @@ func TestAPortalStaysHealthyWithOneDeadNode(t *testing.T) {
 
 // This is here for the sake of the world's wires and its clock.
 func TestAGatewayThatIsCutOffIsUnhealthy(t *testing.T) {
-	tier.Slow(t)
 	for name, test := range map[string]struct {
 		nodes, members int    // that it does not reach
 		says           string // empty if it is well

@@ -16,7 +16,6 @@ import (
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
-	"example.com/hopscotch/internal/testbed/tier"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/uplink"
 )
@@ -24,7 +23,6 @@ import (
 // The exit lets a dial of the portal's own addresses time out. But the ingress takes connections from
 // everywhere else, so among hosts that a scan has found open and silent, it alone fails through the tunnel.
 func TestNoClientFindsTheIngressThroughTheExit(t *testing.T) {
-	tier.Slow(t)
 	inWorld(t, func(w *world) {
 		p := w.portals[0]
 		p.crash()

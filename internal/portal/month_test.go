@@ -10,12 +10,10 @@ import (
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/relay"
-	"example.com/hopscotch/internal/testbed/tier"
 	"example.com/hopscotch/internal/uplink"
 )
 
 func TestARestingRelayGoesByTheCouncilsDate(t *testing.T) {
-	tier.Slow(t)
 	inWorld(t, func(w *world) {
 		r := w.newRelay(1)
 		r.Dir, r.Caps = w.TempDir(), relay.Caps{MonthlyBytes: 1 << 20}

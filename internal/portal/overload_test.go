@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/proto/timebound"
-	"example.com/hopscotch/internal/testbed/tier"
 	"example.com/hopscotch/internal/tunnel"
 )
 
@@ -53,7 +52,6 @@ func (w *world) excuses(r *testRelay) bool {
 }
 
 func TestAPortalsRefusalIsNoEvidence(t *testing.T) {
-	tier.Slow(t)
 	for name, busy := range map[string]int{"all its relays are busy": 6, "two are": 2, "one is": 1} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
@@ -73,7 +71,6 @@ func TestAPortalsRefusalIsNoEvidence(t *testing.T) {
 }
 
 func TestRelaysLeaveAFullPortalForOneWithRoom(t *testing.T) {
-	tier.Slow(t)
 	inWorld(t, func(w *world) {
 		relays := w.serveMany(6, 18)
 		w.fill(relays...)

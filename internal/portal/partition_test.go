@@ -6,8 +6,6 @@ import (
 	"sync"
 	"testing"
 	"time"
-
-	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // sever cuts the first portal off from some relays. Every other path works.
@@ -49,7 +47,6 @@ func (w *world) noneReplaced(since time.Time, relays []*testRelay) {
 // A portal loses its path to some of its relays, as when one of its transit links fails. They
 // still reach their clients and the sibling. "No sound relay is replaced because its portal failed."
 func TestAPortalThatLosesSomePathsKeepsSoundRelays(t *testing.T) {
-	tier.Slow(t)
 	for name, lost := range map[string]int{"all": 40, "half": 20} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
@@ -70,7 +67,6 @@ func TestAPortalThatLosesSomePathsKeepsSoundRelays(t *testing.T) {
 
 // The relays are running, and the portals and the council start up to 70 s apart, in several orders. This holds.
 func TestALateStartReplacesNoRelayThatIsRunning(t *testing.T) {
-	tier.Slow(t)
 	starts := map[string][3]time.Duration{ // the first portal, the second, and the council
 		"its portal last":  {50 * time.Second, 0, 0},
 		"both portals":     {40 * time.Second, 70 * time.Second, 0},
@@ -113,7 +109,6 @@ func TestALateStartReplacesNoRelayThatIsRunning(t *testing.T) {
 
 // The portal has lost its sibling too, so nobody can take a second look. Idle relays notice late, and then fail over.
 func TestAPortalWithNoWitnessGivesRelaysTimeToFailOver(t *testing.T) {
-	tier.Slow(t)
 	for _, oneWay := range []string{"both", "in", "out"} {
 		t.Run(oneWay, func(t *testing.T) {
 			inWorld(t, func(w *world) {
@@ -138,7 +133,6 @@ func TestAPortalWithNoWitnessGivesRelaysTimeToFailOver(t *testing.T) {
 
 // Both portals stall, and each must take the other's word all the same.
 func TestMostRelaysOfBothPortalsDie(t *testing.T) {
-	tier.Slow(t)
 	inWorld(t, func(w *world) {
 		relays := w.enrolMany(12)
 		for i := range 5 {
@@ -156,7 +150,6 @@ func TestMostRelaysOfBothPortalsDie(t *testing.T) {
 // Nothing that the portal sends reaches one relay, which has no sibling to go to. It goes on passing on its
 // clients' first messages, and so looks like a relay that ignores its pings. Its users must not be told that it is blocked.
 func TestAOneWayCutMakesNoRelayLookBlocked(t *testing.T) {
-	tier.Slow(t)
 	inWorld(t, func(w *world) {
 		w.portals[1].crash()
 		r := w.serve(w.newRelay(100), 7)
@@ -184,7 +177,6 @@ func TestAOneWayCutMakesNoRelayLookBlocked(t *testing.T) {
 
 // A portal with a few relays has no control but its sibling, which must know that it is no witness.
 func TestPortalsThatBothLoseTheirPathsReplaceNoRelay(t *testing.T) {
-	tier.Slow(t)
 	inWorld(t, func(w *world) {
 		relays, others := w.enrolMany(3), w.enrolAtSibling(11)
 		began := time.Now()

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/testbed/tier"
 	"example.com/hopscotch/internal/tunnel"
 )
 
@@ -54,7 +53,6 @@ func (w *world) moveBetween(first, second *testRelay, meanwhile func()) error {
 }
 
 func TestAStreamOutlivesAMoveToAnotherPortal(t *testing.T) {
-	tier.Slow(t)
 	for name, meanwhile := range map[string]func(*world){
 		"as things are":   func(*world) {},
 		"with no council": (*world).stopCouncil,

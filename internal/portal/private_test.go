@@ -12,7 +12,6 @@ import (
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/record/recordtest"
 	"example.com/hopscotch/internal/relay"
-	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // newPrivateRelay returns one that is not started, and has the first portal allow it.
@@ -39,7 +38,6 @@ func (r *testRelay) saved(epoch uint32, withdrawal bool) func() bool {
 }
 
 func TestAPrivateRelayIsFoundWithoutTheCouncil(t *testing.T) {
-	tier.Slow(t)
 	inWorldOf(t, 1, func(w *world) {
 		r := w.newPrivateRelay()
 		r.start()

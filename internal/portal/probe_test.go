@@ -8,7 +8,6 @@ import (
 
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/relay"
-	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // neverSays fails if r is in some state at any time in a period.
@@ -23,7 +22,6 @@ func (w *world) neverSays(r *testRelay, state relay.State, period time.Duration)
 
 // A portal has no processor for the handshake of its own probe, as when many relays enrol at once.
 func TestABusyPortalCallsNoOpenPortClosed(t *testing.T) {
-	tier.Slow(t)
 	for name, enrolled := range map[string]bool{"a new relay": false, "one in reserve": true} {
 		t.Run(name, func(t *testing.T) {
 			inWorldOf(t, 1, func(w *world) {

@@ -20,7 +20,6 @@ import (
 	"example.com/hopscotch/internal/portal/enrolment"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/record/recordtest"
-	"example.com/hopscotch/internal/testbed/tier"
 	"example.com/hopscotch/internal/uplink"
 	"example.com/hopscotch/internal/uplink/uplinkserver"
 )
@@ -67,7 +66,6 @@ func (w *world) ignores(addr, what string, sent []byte) {
 }
 
 func TestEnrollerAndIngressIgnoreScannersAndReplays(t *testing.T) {
-	tier.Slow(t)
 	inWorld(t, func(w *world) {
 		for _, to := range []uplink.Endpoint{w.enroller(0), w.ingress(0)} {
 			w.ignores(to.Addr, "silence", nil)
@@ -81,7 +79,6 @@ func TestEnrollerAndIngressIgnoreScannersAndReplays(t *testing.T) {
 }
 
 func TestIngressIgnoresReplaysAfterARestart(t *testing.T) {
-	tier.Slow(t)
 	inWorld(t, func(w *world) {
 		p := w.portals[0]
 		for _, behind := range []time.Duration{0, 1200 * time.Millisecond} {
@@ -173,7 +170,6 @@ func (c watcher) Write(p []byte) (int, error) {
 }
 
 func TestIdleUplinksHaveNoSizeOrRhythmInCommon(t *testing.T) {
-	tier.Slow(t)
 	inWorld(t, func(w *world) {
 		const count, watched = 20, 5 * time.Minute
 		var mu sync.Mutex

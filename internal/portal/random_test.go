@@ -11,8 +11,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"example.com/hopscotch/internal/testbed/tier"
 )
 
 var schedules = flag.Uint64("schedules", 3, "how many random fault schedules to run")
@@ -20,7 +18,6 @@ var schedules = flag.Uint64("schedules", 3, "how many random fault schedules to 
 // Whatever befalls portals, members and other relays, a relay that stays up is
 // never reported gone, and in the end the council knows exactly who is alive.
 func TestRandomFaults(t *testing.T) {
-	tier.Slow(t)
 	for seed := range *schedules {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			inWorld(t, func(w *world) {

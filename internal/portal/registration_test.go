@@ -191,7 +191,6 @@ func TestNoAcknowledgementOutlivesItsDisk(t *testing.T) {
 
 // Two replicas with empty disks must not count each other among the five that they need.
 func TestTwoLostDisksHideNoSavedWrite(t *testing.T) {
-	tier.Slow(t)
 	for _, test := range []struct {
 		name     string
 		lost     []int
@@ -231,7 +230,6 @@ func TestTwoLostDisksHideNoSavedWrite(t *testing.T) {
 
 // A acknowledges and then withholds. The client reaches just one other that has the write, or none.
 func TestOneLyingReplicaHidesNoSavedWrite(t *testing.T) {
-	tier.Slow(t)
 	for name, lies := range map[string]bool{"control, A is honest": false, "A withholds": true} {
 		t.Run(name, func(t *testing.T) {
 			inShardWorld(t, func(w *shardWorld) {
@@ -369,7 +367,6 @@ func (w *shardWorld) store(node record.Peer, q *message.Store) (reply message.Re
 // A hostile relay still has its grant after it has been replaced, and can reach the nodes without its portal.
 // One member fewer than a threshold bear it out, and its operator is not asked.
 func TestAReplacedRelayCannotHideItsSuccessor(t *testing.T) {
-	tier.Slow(t)
 	inShardWorld(t, func(w *shardWorld) {
 		w.hideASuccessor()
 		replaced := w.council.Seat(savedHome, 0, regionSecret(savedHome, 0).Region(), 0, 1)
@@ -388,7 +385,6 @@ func TestAReplacedRelayCannotHideItsSuccessor(t *testing.T) {
 
 // A home's first relay is put back in service, while the lease of the successor that died is still running.
 func TestAReturningRelayCannotHideASuccessorsLease(t *testing.T) {
-	tier.Slow(t)
 	inShardWorld(t, func(w *shardWorld) {
 		w.hideASuccessor()
 		w.council.locked(func() {

@@ -19,7 +19,6 @@ import (
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/record/recordtest"
 	"example.com/hopscotch/internal/relay"
-	"example.com/hopscotch/internal/testbed/tier"
 	"example.com/hopscotch/internal/tunnel"
 )
 
@@ -38,7 +37,6 @@ func TestAMemberThatMissesARegistrationIsSentItAgain(t *testing.T) {
 }
 
 func TestRelayServesAcrossEpochs(t *testing.T) {
-	tier.Slow(t)
 	inWorld(t, func(w *world) {
 		r := w.enrol(w.newRelay(1))[0]
 		w.council.seat(r.key, 7)
@@ -83,7 +81,6 @@ func TestRelayWithdrawsAndReturns(t *testing.T) {
 }
 
 func TestRelayWithAWrongClock(t *testing.T) {
-	tier.Slow(t)
 	inWorld(t, func(w *world) {
 		for i, offset := range []time.Duration{-5 * time.Hour, 5 * time.Hour} {
 			r := w.newRelay(i)
@@ -233,7 +230,6 @@ func TestNewAddressIsANewRelay(t *testing.T) {
 }
 
 func TestCaps(t *testing.T) {
-	tier.Slow(t)
 	inWorld(t, func(w *world) {
 		r := w.newRelay(1)
 		r.Dir, r.Caps = w.TempDir(), relay.Caps{Rate: 100 << 10, MonthlyBytes: 2 << 20, Clients: 1}
@@ -273,7 +269,6 @@ func TestCaps(t *testing.T) {
 }
 
 func TestRelayFollowsTheRoster(t *testing.T) {
-	tier.Slow(t)
 	inWorld(t, func(w *world) {
 		w.serve(w.newRelay(1), 7)
 		next := w.roster

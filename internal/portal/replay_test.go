@@ -13,7 +13,6 @@ import (
 	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/relay"
-	"example.com/hopscotch/internal/testbed/tier"
 	"example.com/hopscotch/internal/tunnel"
 )
 
@@ -39,7 +38,6 @@ func (w *world) recordClient(r *testRelay) []byte {
 // A relay's clock is behind its portal's by the time that the portal's message took. So it dates its own
 // start that much too early, and admits flights that its last run answered. No clock here is wrong.
 func TestARelayAnswersAFlightOnceAcrossAQuickRestart(t *testing.T) {
-	tier.Slow(t)
 	for name, delay := range map[string]time.Duration{"control": 0, "a portal that is 300 ms away": 280 * time.Millisecond} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
@@ -61,7 +59,6 @@ func TestARelayAnswersAFlightOnceAcrossAQuickRestart(t *testing.T) {
 // A relay answers strangers once any portal has told it a time, though that may only be the portal's wall
 // clock. Here the relay's own clock is right, and it is down for ten seconds.
 func TestFlightsAreAnsweredOnceWhenAPortalStartsBehind(t *testing.T) {
-	tier.Slow(t)
 	for name, behind := range map[string]time.Duration{"control": 0, "a portal that is a minute behind": time.Minute} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
@@ -119,7 +116,6 @@ func TestARelayBelievesAPortalsOwnClockOnlyIfItsOwnAgrees(t *testing.T) {
 
 // The relay attached over a slow line, so it cannot tell how far its clock is behind. The client's is a little ahead.
 func TestAFlightDatedAheadIsAnsweredOnce(t *testing.T) {
-	tier.Slow(t)
 	inWorld(t, func(w *world) {
 		r, portal := w.newRelay(1), w.portals[0].ip
 		r.Dir = w.TempDir()

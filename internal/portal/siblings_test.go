@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host/metrics"
-	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // enrolAtSibling gives the second portal some relays of its own.
@@ -31,7 +30,6 @@ func ipsOf(relays []*testRelay) (ips []netip.Addr) {
 
 // A relay loses its path to its portal. It fails over to the sibling, which has lost the council.
 func TestARelayThatServesAtASiblingIsKept(t *testing.T) {
-	tier.Slow(t)
 	inWorld(t, func(w *world) {
 		relays, began := w.enrolMany(5), time.Now()
 		r := relays[0]
@@ -48,7 +46,6 @@ func TestARelayThatServesAtASiblingIsKept(t *testing.T) {
 }
 
 func TestAPortalWhoseRelaysHaveAllDiedReportsThem(t *testing.T) {
-	tier.Slow(t)
 	inWorld(t, func(w *world) {
 		relays := w.enrolMany(4)
 		w.enrolAtSibling(2)
@@ -61,7 +58,6 @@ func TestAPortalWhoseRelaysHaveAllDiedReportsThem(t *testing.T) {
 
 // Both portals lose their paths to the relays, or to all but one of the sibling's.
 func TestASiblingInTheSameOutageVouchesForNothing(t *testing.T) {
-	tier.Slow(t)
 	for name, kept := range map[string]int{"all": 0, "all but one": 1} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
@@ -78,7 +74,6 @@ func TestASiblingInTheSameOutageVouchesForNothing(t *testing.T) {
 
 // A firewall drops new connections to the portal, which can still dial its relay.
 func TestAPortalThatNoRelayReachesIsUnhealthy(t *testing.T) {
-	tier.Slow(t)
 	inWorldOf(t, 1, func(w *world) {
 		portal := w.portals[0]
 		health := func() string {
@@ -104,7 +99,6 @@ func TestAPortalThatNoRelayReachesIsUnhealthy(t *testing.T) {
 
 // A firewall has always dropped new connections to the portal, so its first relay cannot enrol.
 func TestAPortalWithNoRelaysIsUnhealthyIfNoneCanReachIt(t *testing.T) {
-	tier.Slow(t)
 	for name, c := range map[string]struct {
 		portals        int
 		shut, loopback bool
@@ -137,7 +131,6 @@ func TestAPortalWithNoRelaysIsUnhealthyIfNoneCanReachIt(t *testing.T) {
 // Both portals lose their paths to all relays. Those to the sibling's own come back 12 s before the rest.
 // After the longer outage some of them attach to the first portal, which then has controls again.
 func TestASharedOutageThatEndsUnevenlyReplacesNoRelay(t *testing.T) {
-	tier.Slow(t)
 	for name, c := range map[string]struct {
 		shared time.Duration
 		heals  bool

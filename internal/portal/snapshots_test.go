@@ -8,13 +8,10 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // Every replica goes back to before a write. A link keeps the very file, as a snapshot of the whole disk does.
 func TestSnapshotsHideNoWriteThatOthersKnow(t *testing.T) {
-	tier.Slow(t)
 	for name, test := range map[string]struct{ withdraw, councilUp bool }{
 		"only the relay has its registration": {},
 		"only the council has a withdrawal":   {withdraw: true, councilUp: true},
@@ -80,7 +77,6 @@ func (w *shardWorld) snapshot() (goBack func()) {
 
 // The nodes start long before their network does. They then find each other a little sooner than the relay finds them.
 func TestTheHoldLastsWhileTheNetworkIsDown(t *testing.T) {
-	tier.Slow(t)
 	inShardWorld(t, func(w *shardWorld) {
 		goBack := w.snapshot()
 		w.council.seat(w.relay.key, savedHome)
@@ -104,7 +100,6 @@ func TestTheHoldLastsWhileTheNetworkIsDown(t *testing.T) {
 
 // Everything loses power as soon as a relay's first registration is saved. Only the council stays down.
 func TestNoSavedRegistrationOutrunsThePortalsCache(t *testing.T) {
-	tier.Slow(t)
 	// The cache is written every 2 s anyway, which may save one of these.
 	for _, delay := range []time.Duration{0, time.Second} {
 		t.Run(delay.String(), func(t *testing.T) { losesPowerOnceSaved(t, delay) })
