@@ -7,9 +7,15 @@ package main
 
 import (
 	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hpke"
+	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -48,38 +54,38 @@ func (s *stage) answering(h *watchedHome, d time.Duration, ps ...*proc) bool {
 	})
 }
 
-// A acknowledges a successor's registration, loses its disk, and catches up from replicas that do not
-// have it yet. B to E then acknowledge it too. That makes five, but A, F, G and H lack it.
-func TestCaseOneLostDiskHidesNoSavedRegistration(t *testing.T) {
+// A and B acknowledge a successor's registration, lose their disks, and catch up from replicas that do not
+// have it yet. C, D and E then acknowledge it too. That makes five, but A, B, F, G and H lack it.
+func TestCaseNoAcknowledgementOutlivesItsDisk(t *testing.T) {
 	t.Parallel()
 	for name, fault := range map[string]string{"control": "kill", "trigger": "kill-empty"} {
 		t.Run(name, func(t *testing.T) {
 			audit(t, shipped, func(s *stage) {
 				user, h, first := s.settled()
 				nodes, portals := s.of("node"), s.of("portal")
-				a, bcde, fgh := nodes[:1], nodes[1:5], nodes[5:]
+				ab, cde, fgh := nodes[:2], nodes[2:5], nodes[5:]
 				s.apart(portals, fgh)
-				openBCDE, openA := s.apart(portals, bcde), s.apart(a, nodes[1:])
+				openCDE, openAB := s.apart(portals, cde), s.apart(ab, nodes[2:])
 				s.hurt("kill", first)
 				need(s.online(user, 30*sec), "the client gets a successor")
-				need(within(20*sec, func() bool { return s.serving(h) != first && len(h.acks(h.latest())) == 1 }), "A alone acknowledges the successor")
+				need(within(20*sec, func() bool { return s.serving(h) != first && len(h.acks(h.latest())) == 2 }), "A and B alone acknowledge the successor")
 				time.Sleep(4 * sec) // for the relay to hear that
 
-				reachA := s.apart(portals, a)
-				restart := s.hurt(fault, a...)
-				openA()
+				reachAB := s.apart(portals, ab)
+				restart := s.hurt(fault, ab...)
+				openAB()
 				restart()
-				s.answering(h, 20*sec, a...)
+				s.answering(h, 20*sec, ab...)
 
-				// The client's side of a partition has A, F, G and H. The relay's has B to E.
-				s.apart(bcde, slices.Concat(a, fgh, s.of("gateway")))
-				openBCDE()
+				// The client's side of a partition has A, B, F, G and H. The relay's has C, D and E.
+				s.apart(cde, slices.Concat(ab, fgh, s.of("gateway")))
+				openCDE()
 				need(within(60*sec, func() bool { return len(h.acks(h.latest())) >= 5 }), "the registration is saved")
 				s.remark("%s's registration is acknowledged by %v", s.serving(h).name, h.acks(h.latest()))
 				s.keepLookingUp(user, 35*sec)
 
-				// Only four have it. The relay must know that, and write to A again when it can.
-				reachA()
+				// Only three have it. The relay must know that, and write to A and B again when it can.
+				reachAB()
 				found := within(30*sec, func() bool {
 					return slices.ContainsFunc(s.lookUp(user).Relays, func(r listed) bool { return s.at(r.Address) == s.serving(h) })
 				})
@@ -178,6 +184,64 @@ func TestCaseARestartedMajorityWithoutItsRelayAnswers(t *testing.T) {
 			s.keepLookingUp(user, 40*sec)
 		})
 	})
+}
+
+// lieAs takes the place of a node that has been killed, and answers every gateway with one record.
+func (s *stage) lieAs(node *proc, raw []byte) {
+	key := must(hpke.NewDHKEMPrivateKey(boxKey(seedOf(&member{dir: node.dir}))))
+	serve := func(conn net.Conn) {
+		defer conn.Close()
+		for frame := make([]byte, 14); !strings.HasPrefix(conn.RemoteAddr().String(), witnessIP); {
+			if _, err := io.ReadFull(conn, frame); err != nil {
+				return
+			}
+			sealed := make([]byte, be.Uint32(frame[10:]))
+			if _, err := io.ReadFull(conn, sealed); err != nil || frame[1] != 1 {
+				continue
+			}
+			in := must(hpke.NewRecipient(sealed[1:33], key, hpke.HKDFSHA256(), hpke.AES128GCM(), cat(label("sealed request"), s.net)))
+			asked, nonce := must(in.Open(nil, sealed[33:113])), random(12)
+			gcm := must(cipher.NewGCM(must(aes.NewCipher(must(in.Export("hopscotch/1 reply", 16))))))
+			digest, payload := sealPayload(asked[:32], cat(count(1), blob(raw)))
+			head := gcm.Seal(nonce, nonce, cat(reply(now(), nil), digest), nil)
+			answer := cat(u32(len(head)), head, payload)
+			conn.Write(cat(u8(0xc1), u8(2), frame[2:10], u32(len(answer)), answer))
+		}
+	}
+	ln := must(net.Listen("tcp", node.addr))
+	go func() {
+		for conn, err := ln.Accept(); err == nil; conn, err = ln.Accept() {
+			go serve(conn)
+		}
+	}()
+}
+
+// A to E save a withdrawal, and with the council down no successor comes. The client then reaches
+// A, E, F, G and H, of which the last three are cut off from repair. It must be told that the home is vacant.
+func TestCaseABareMajoritySaysNoneThoughOneLies(t *testing.T) {
+	t.Parallel()
+	for name, lies := range map[string]bool{"control": false, "trigger": true} {
+		t.Run(name, func(t *testing.T) {
+			audit(t, shipped, func(s *stage) {
+				user, h, relay := s.settled()
+				nodes, old := s.of("node"), h.latest().raw
+				back := s.hurt("kill", s.of("council")...)
+				s.apart(nodes[5:], slices.Concat(nodes[:5], s.of("portal")))
+				s.hurt("term", relay)
+				need(within(10*sec, func() bool { return h.latest().sealed == nil && len(h.acks(h.latest())) == 5 }), "five save the withdrawal")
+				if s.hurt("kill", nodes[1:4]...); lies {
+					s.hurt("kill", nodes[0])
+					s.lieAs(nodes[0], old)
+				}
+				for range 5 {
+					f := s.lookUp(user)
+					s.expect("D3 a majority says that a home is vacant", f.complete() && len(f.Relays) == 0, "%s", f.printed())
+				}
+				back()
+				s.newcomer(30 * sec)
+			})
+		})
+	}
 }
 
 // editClock changes the clock in a stopped client's wallet: the machine's boot ID, and the readings that follow it.

@@ -162,23 +162,22 @@ func (w *shardWorld) neverWrong(relays int) {
 	}
 }
 
-// A relay adds up acknowledgements over all its tries, and never asks a replica again. So that of a replica which has
-// since lost its disk, and has caught up, still counts. Five honest replicas acknowledge and four keep their disks,
-// which docs/promises.md calls a certain write.
+// Five replicas acknowledge in all, but two have by then lost their disks, and caught up without the write.
 func TestNoAcknowledgementOutlivesItsDisk(t *testing.T) {
-	for name, loseDisk := range map[string]bool{"control, A keeps its disk": false, "A loses its disk": true} {
+	for name, loseDisk := range map[string]bool{"control, A and B keep their disks": false, "they lose them": true} {
 		t.Run(name, func(t *testing.T) {
 			inShardWorld(t, func(w *shardWorld) {
-				w.split(nodeA)
+				w.split(nodeA, nodeB)
 				w.council.seat(w.relay.key, savedHome)
-				w.await("A's acknowledgement", 10*time.Second, func() bool { return w.acknowledgers() == "A" })
+				w.await("two acknowledgements", 10*time.Second, func() bool { return w.acknowledgers() == "AB" })
 
-				w.crash(loseDisk, nodeA)
+				w.crash(loseDisk, nodeA, nodeB)
 				w.split()
 				w.nodes[nodeA].start()
-				time.Sleep(10 * time.Second) // It catches up from all seven others.
+				w.nodes[nodeB].start()
+				time.Sleep(10 * time.Second) // They catch up from the others.
 
-				w.split(nodeB, nodeC, nodeD, nodeE)
+				w.split(nodeC, nodeD, nodeE)
 				time.Sleep(20 * time.Second)
 				w.Logf("acknowledged by %s; saved: %v", w.acknowledgers(), w.lastWrite().Saved)
 				if w.lastWrite().Saved {

@@ -56,7 +56,7 @@ type Store struct {
 	// Unconfirmed says that the relay's present portal has not had the council confirm its seats, so it may have been replaced.
 	Unconfirmed bool
 	// Asking says that Registration has no signature, and only asks whether its relay has been replaced. Stored.Newer is then
-	// the registration of the relay that took over, if one has. An older replica refuses it as a forgery.
+	// the registration of the relay that took over, if one has.
 	Asking bool
 }
 
