@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"math"
 	"net"
 	"net/http"
 	"os"
@@ -132,8 +133,11 @@ func (p Proxy) serveHTTP(ctx context.Context, conn bufferedConn, origins http.Ro
 		ReadHeaderTimeout: handshakeTimeout, IdleTimeout: dialTimeout, ErrorLog: noLog,
 		BaseContext: func(net.Listener) context.Context { return ctx },
 		ConnState: func(_ net.Conn, state http.ConnState) {
-			if state == http.StateIdle {
+			switch state {
+			case http.StateIdle:
 				program.head.restart()
+			case http.StateHijacked:
+				program.payload.Store(math.MaxInt64)
 			}
 		},
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -226,18 +230,20 @@ type programConn struct {
 	broken     atomic.Bool // a read has failed
 	progress   tunnel.Progress
 	head       headScanner
-	held       []byte // read from the program, but not yet by package http
+	payload    atomic.Int64 // how many of the next bytes are known not to be a head
+	muted      atomic.Bool  // see withholdContinue
+	held       []byte       // read from the program, but not yet by package http
 }
 
 // Read stops short of the fields of an HTTP/1.0 request. Package http asks for more only once it needs it,
 // or for one byte, so they are scanned after the request before has been answered.
 func (c *programConn) Read(p []byte) (n int, err error) {
 	if len(c.held) > 0 {
-		n = copy(p, c.held[:untilHTTP10(c.held)])
+		n = copy(p, c.held[:c.readable(c.held)])
 		c.held = c.held[n:]
 	} else if n, err = c.bufferedConn.Read(p); err == nil {
 		read := p[:n]
-		n = untilHTTP10(read)
+		n = c.readable(read)
 		c.held = bytes.Clone(read[n:])
 	} else if err != io.EOF && !errors.Is(err, os.ErrDeadlineExceeded) {
 		c.broken.Store(true)
@@ -246,7 +252,23 @@ func (c *programConn) Read(p []byte) (n int, err error) {
 	return n, err
 }
 
+func (c *programConn) readable(p []byte) int {
+	payload := int(min(c.payload.Load(), int64(len(p))))
+	return payload + untilHTTP10(p[payload:])
+}
+
+// withholdContinue leaves it to the site to ask for a request's body. Package http would do so
+// at the first read, unless it believes that it has already.
+func (c *programConn) withholdContinue(w http.ResponseWriter) {
+	c.muted.Store(true)
+	defer c.muted.Store(false)
+	w.WriteHeader(http.StatusContinue)
+}
+
 func (c *programConn) Write(p []byte) (int, error) {
+	if c.muted.Load() {
+		return len(p), nil
+	}
 	return c.progress.Write(c.bufferedConn, p)
 }
 

@@ -42,7 +42,7 @@ func (p Proxy) forward(ctx context.Context, program *programConn, origins http.R
 	var site net.Conn
 	head := new(answerHead)
 	// Until the body has been read, package http does not notice that the program has gone.
-	body := &watchedBody{ReadCloser: r.Body, request: r, trailer: http.Header{}, watch: tunnel.NewWatch(program, abandon), wanted: wanted}
+	body := &watchedBody{ReadCloser: r.Body, program: program, left: r.ContentLength, request: r, trailer: http.Header{}, watch: tunnel.NewWatch(program, abandon), wanted: wanted}
 	if r.ContentLength != 0 {
 		body.watch.Start()
 	}
@@ -62,6 +62,9 @@ func (p Proxy) forward(ctx context.Context, program *programConn, origins http.R
 	// Without full duplex, package http throws away part of the body when the answer begins.
 	http.NewResponseController(w).EnableFullDuplex()
 	r.Body = body
+	if r.Header.Get("Expect") != "" {
+		program.withholdContinue(w)
+	}
 	if !r.ProtoAtLeast(1, 1) {
 		w = finalOnly{w}
 	}
@@ -159,6 +162,8 @@ func (p Proxy) switchProtocols(ctx context.Context, w http.ResponseWriter, answe
 // A watchedBody is a request's body that notes when all of it has been read.
 type watchedBody struct {
 	io.ReadCloser
+	program *programConn
+	left    int64 // or negative, if it comes in chunks
 	ended   atomic.Bool
 	request *http.Request   // as the server has it, which gains its trailer at the end of the body
 	trailer http.Header     // the site's copy, which only the body's reader may touch
@@ -168,7 +173,10 @@ type watchedBody struct {
 
 func (b *watchedBody) Read(p []byte) (int, error) {
 	b.watch.Stop()
+	b.program.payload.Store(max(b.left, 0))
 	n, err := b.ReadCloser.Read(p)
+	b.program.payload.Store(0)
+	b.left -= int64(n)
 	if err == nil {
 		b.watch.Start()
 	}
