@@ -121,6 +121,12 @@ func Bequeath(conn net.Conn, patience time.Duration) {
 	Abort(conn)
 }
 
+// AllSent reports whether the kernel holds nothing more to send on a connection from [Guard].
+func AllSent(conn net.Conn) bool {
+	s, ok := conn.(*socket)
+	return !ok || unsent(s.tcp) == 0
+}
+
 // Linger makes the Close of a connection from [Guard] wait until the kernel has sent everything, since it soon
 // drops a closed socket whose reader is slow. It gives up if ctx ends, or if the bytes stand still for [leftStall].
 // It takes a place in places while it waits, and does not wait if there is none.

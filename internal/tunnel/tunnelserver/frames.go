@@ -151,6 +151,13 @@ func (b *backlog) recount() {
 	b.cost = cost
 }
 
+// isOpen reports whether yamux still has the stream.
+func (b *backlog) isOpen() bool {
+	b.counter.mu.Lock()
+	defer b.counter.mu.Unlock()
+	return b.counter.open[b.id] == b
+}
+
 func (b *backlog) release() {
 	b.counter.mu.Lock()
 	defer b.counter.mu.Unlock()

@@ -5,6 +5,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/libp2p/go-yamux/v5"
@@ -112,25 +113,31 @@ type meteredStream struct {
 	ctx     context.Context
 	session *session
 	backlog *backlog
-	drained bool // Read has returned io.EOF, so the stream no longer counts as busy
+	moved   atomic.Pointer[time.Time] // when bytes last did, or nil while some are being written
+	drained atomic.Bool               // Read has returned io.EOF, so the stream no longer counts as busy
 }
 
 func (s *session) meter(ctx context.Context, raw *yamux.Stream) *meteredStream {
 	s.streams.Add(1)
 	s.busy.Add(1)
-	return &meteredStream{MuxStream: tunnel.NewMuxStream(raw), ctx: ctx, session: s, backlog: s.frames.take(raw.StreamID())}
+	m := &meteredStream{MuxStream: tunnel.NewMuxStream(raw), ctx: ctx, session: s, backlog: s.frames.take(raw.StreamID())}
+	m.moved.Store(new(time.Now()))
+	return m
 }
 
 func (m *meteredStream) Read(p []byte) (int, error) {
-	if m.drained {
+	if m.drained.Load() {
 		return 0, io.EOF
 	}
 	m.session.busy.Add(-1)
 	n, err := m.MuxStream.Read(p)
 	m.session.passed.Add(int64(n))
 	m.backlog.noteRead(n)
-	m.drained = err == io.EOF
-	if !m.drained {
+	m.drained.Store(err == io.EOF)
+	if last := m.moved.Load(); last != nil {
+		m.moved.CompareAndSwap(last, new(time.Now()))
+	}
+	if !m.drained.Load() {
 		m.session.busy.Add(1)
 	}
 	if err == nil {
@@ -142,12 +149,22 @@ func (m *meteredStream) Read(p []byte) (int, error) {
 }
 
 func (m *meteredStream) Write(p []byte) (int, error) {
+	m.moved.Store(nil)
+	defer func() { m.moved.Store(new(time.Now())) }()
 	m.session.writing.Add(1)
 	defer m.session.writing.Add(-1)
 	if err := m.session.server.rate.Wait(m.ctx, *m.session.owner.Load(), len(p)); err != nil {
 		return 0, err
 	}
 	return m.MuxStream.Write(p)
+}
+
+// silence returns for how long nothing has moved.
+func (m *meteredStream) silence() time.Duration {
+	if last := m.moved.Load(); last != nil {
+		return time.Since(*last)
+	}
+	return 0
 }
 
 // finished reports whether all that the client will send has come.
@@ -174,7 +191,7 @@ func (m *meteredStream) Fate() tunnel.Fate {
 func (m *meteredStream) release() {
 	m.backlog.release()
 	m.session.streams.Add(-1)
-	if !m.drained {
+	if !m.drained.Load() {
 		m.session.busy.Add(-1)
 	}
 }

@@ -129,7 +129,7 @@ func (s *session) serve(ctx context.Context) {
 	defer s.slot.Close()
 	defer s.sockets.Close()
 	defer s.memory.Close()
-	mux, _ := yamux.Server(s.frames, tunnel.MuxConfig(maxStreams, streamWindow), s.frames.newBacklog) // The config is valid.
+	mux, _ := yamux.Server(s.frames, tunnel.MuxConfig(2*maxStreams, streamWindow), s.frames.newBacklog) // The config is valid.
 	defer s.stream.Close()
 	defer mux.Close()
 	defer context.AfterFunc(ctx, func() {
@@ -139,6 +139,7 @@ func (s *session) serve(ctx context.Context) {
 	streams, cancel := context.WithCancel(ctx)
 	defer cancel()
 	released := make(chan struct{}, 1)
+	var places places
 	for {
 		raw, err := mux.AcceptStream()
 		if err != nil {
@@ -152,8 +153,11 @@ func (s *session) serve(ctx context.Context) {
 			continue
 		}
 		stream := s.meter(streams, raw)
+		place := places.take(streams, stream)
 		s.server.running.Go(func() {
-			if err := s.serveStream(streams, stream); err != nil {
+			if place == nil {
+				stream.Abort()
+			} else if err := s.serveStream(place); err != nil {
 				stream.Refuse(refusalFor(err))
 			}
 			stream.release()
@@ -177,9 +181,11 @@ func (s *session) drain(ctx context.Context, released <-chan struct{}) {
 	}
 }
 
-// serveStream connects a stream to its target, and copies until the stream or ctx ends.
+// serveStream connects a stream to its target, and copies until the stream ends or loses its place.
 // It returns an error only if it could not connect.
-func (s *session) serveStream(ctx context.Context, stream *meteredStream) error {
+func (s *session) serveStream(place *place) error {
+	defer place.free(nil)
+	ctx, stream := place.ctx, place.stream
 	deadline := time.Now().Add(exitTimeout)
 	stream.SetReadDeadline(deadline)
 	target, err := readTarget(stream)
@@ -210,8 +216,11 @@ func (s *session) serveStream(ctx context.Context, stream *meteredStream) error 
 		return err
 	}
 	conn = tunnel.Guard(conn)
+	place.site.Store(&conn)
 	defer context.AfterFunc(ctx, func() {
-		if !udp && stream.finished() && (s.server.ctx.Err() != nil || s.server.bequests.Allow()) {
+		if context.Cause(ctx) == errGaveWay && stream.drained.Load() {
+			conn.Close()
+		} else if !udp && stream.finished() && (s.server.ctx.Err() != nil || s.server.bequests.Allow()) {
 			tunnel.Bequeath(conn, bequestTimeout)
 		} else {
 			tunnel.Abort(conn)
