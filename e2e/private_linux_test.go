@@ -185,3 +185,25 @@ func TestTheCopyOfTheKeysRevivesNoRevokedLink(t *testing.T) {
 		t.Errorf("the revoked link works again, and leads to the new address: %s", found)
 	}
 }
+
+// Hard links keep the very files, as a snapshot of the whole disk does. The relay comes back at a new address.
+func TestASnapshotRevivesNoLinkThatWasRevokedOnline(t *testing.T) {
+	s := startOneServer(t)
+	private, rebuilt := s.friendsRelay("--private"), s.newMember("relay", "listen")
+	revoked := s.share(private)
+	s.browse(s.unableToSolve(revoked))
+	s.end(syscall.SIGTERM, private)
+	check(t, exec.Command("sh", "-c", `cp -a "$0" "$1" && rm -r "$1/data" && cp -al "$0/data" "$1"`, private.Dir, rebuilt.Dir).Run())
+	s.run(private)
+	s.browse(s.unableToSolve(s.share(private, "--revoke")))
+	s.end(syscall.SIGTERM, private)
+
+	rebuilt.Args = append(rebuilt.Args, s.volunteers, "--listen", rebuilt.Addrs["listen"])
+	s.run(rebuilt)
+	s.healthy(rebuilt)
+	if informer := s.unableToSolve(revoked); onlineWithin(10*time.Second, informer) {
+		t.Fatal("the revoked link works again")
+	}
+	check(t, contains(read(t, rebuilt.Dir, "relay.log"), "from before its link was revoked"))
+	s.browse(s.unableToSolve(s.share(rebuilt)))
+}

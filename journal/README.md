@@ -44,6 +44,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [930](930-eras-have-names.md) Each era has a random name, and is ordered by its date (bugs 110, 227 and 343).
 - [931](931-a-quorum-of-witnesses.md) Overlapping quorums of portals and gateways, in place of waiting for everyone (bugs 109, 207 and 342).
 - [932](932-rollbacks-that-nobody-can-see.md) Why 90, 109 and 317 are limits.
+- [933](933-the-council-remembers-revocations.md) The council remembers revoked private links. What is left of 214 is a limit, as is 200.
 
 ## Threshold cryptography
 

@@ -66,6 +66,8 @@ func (m *member) answer(ctx context.Context, from netip.AddrPort, req *message.R
 		return m.join(ctx, from, req)
 	case message.KindTag:
 		return m.tag(req)
+	case message.KindRevocations:
+		return m.revocations(req)
 	case message.KindPrivate:
 		return m.private(req)
 	case message.KindSole:

@@ -11,7 +11,7 @@ import (
 // Each portal gets this many private grants: enough for all its relays at the turn of an epoch.
 const privatePerSecond, privateBurst = 20, 1024
 
-// private endorses a private relay's grant. The council keeps nothing of such a relay, and never seats it.
+// private endorses a private relay's grant. The council keeps nothing of such a relay but its revocations, and never seats it.
 func (m *member) private(req *message.RawRequest) message.Reply {
 	var q message.PrivateRequest
 	portal, err := m.fromPortal(req, &q)
@@ -36,4 +36,22 @@ func (m *member) private(req *message.RawRequest) message.Reply {
 	}
 	grant := q.Grant(beacon)
 	return message.Answer(new(grant.Endorse(m.Network.ID(), id, m.signer)))
+}
+
+// revocations keeps those of a private relay, and tells it whether its present link is among any.
+func (m *member) revocations(req *message.RawRequest) message.Reply {
+	var q message.Revocations
+	portal, err := m.fromPortal(req, &q)
+	if err != nil {
+		return m.failed(err)
+	}
+	if !m.portal(portal.Key).privateBudget.Allow() {
+		return m.busy()
+	}
+	found, err := m.revoked.Take(portal.Operator, &q)
+	if err != nil {
+		m.Log.Warn("cannot keep private relays' revocations; check the disk", "err", err)
+		return message.Later(time.Second, "the council's disk has failed")
+	}
+	return message.Answer(&found)
 }

@@ -162,6 +162,8 @@ func (a *attachment) serveStream(ctx context.Context, purpose uplink.Purpose, st
 		}
 	case purpose == uplink.PrivateSeat:
 		a.servePrivateSeat(ctx, stream)
+	case purpose == uplink.Revocations:
+		a.serveRevocations(ctx, stream)
 	case purpose == uplink.Time:
 		stream.SetDeadline(time.Now().Add(uplink.Timeout))
 		uplink.Send(stream, new(timebound.Exactly(a.clock.Now())))

@@ -66,3 +66,32 @@ func (p *portal) collect(ctx context.Context, q message.Request, enough func([]r
 	}
 	return nil
 }
+
+// serveRevocations answers once a member has the revocation that is asked for, or a threshold lack it, and otherwise not at all.
+func (a *attachment) serveRevocations(ctx context.Context, stream net.Conn) {
+	stream.SetDeadline(time.Now().Add(uplink.Timeout))
+	var q message.Revocations
+	if !a.private || uplink.Receive(stream, &q, uplink.MaxHello) != nil || q.Relay != a.relay.key || !a.relay.reports.Allow() {
+		return
+	}
+	roster := a.Network.Roster()
+	answers := make(chan *record.Hash, len(roster.Members))
+	for _, m := range roster.Members {
+		a.tasks.Go(func() {
+			found := new(record.Hash)
+			if a.ask(ctx, m.Peer, &q, found) != nil {
+				found = nil
+			}
+			answers <- found
+		})
+	}
+	var lacking uint8
+	for range roster.Members {
+		if found := <-answers; found != nil {
+			if lacking++; lacking == roster.Threshold || message.RevocationName(*found) == q.Ask {
+				uplink.Send(stream, found)
+				return
+			}
+		}
+	}
+}

@@ -80,7 +80,9 @@ func (in *instance) run(ctx context.Context, ln net.Listener) error {
 	tasks.Go(func() { end(in.stayAttached(life)) })
 	if in.Private != nil {
 		tasks.Go(func() { in.keepPrivateSeats(life) })
-		tasks.Go(func() { in.fetchPrivateSeats(life) })
+		compared := make(chan struct{}, 1)
+		tasks.Go(func() { in.compareRevocations(life, compared) })
+		tasks.Go(func() { in.fetchPrivateSeats(life, compared) })
 		tasks.Go(func() { in.watchSecret(life) })
 	}
 

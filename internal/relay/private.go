@@ -51,6 +51,34 @@ func (in *instance) watchSecret(ctx context.Context) {
 	}
 }
 
+// compareRevocations tells the council which links were revoked, and asks whether the one in use was, until
+// it has an answer. A private relay must outlast the council, so unless it was, compared is signalled after the first try.
+func (in *instance) compareRevocations(ctx context.Context, compared chan<- struct{}) {
+	own := message.RevocationOf(in.secret)
+	for retry := new(backoff); in.Revoked != nil && ctx.Err() == nil; {
+		told, u := in.told.Next(), in.current.Load()
+		if in.lastStatus.Load() == nil || u.Silence() >= uplink.Quiet {
+			host.Await(ctx, time.Second, told, nil)
+			continue
+		}
+		q := &message.Revocations{Relay: in.Signer.Key(), Revoked: in.Revoked(), Ask: message.RevocationName(own)}
+		var found record.Hash
+		if err := u.Call(ctx, uplink.Revocations, q, &found); err != nil {
+			host.Wake(compared)
+			host.Sleep(ctx, 5*time.Second+retry.next(maxEnrolRetry))
+		} else if found != own {
+			break
+		} else {
+			in.Log.Warn(`this relay's disk is from before its link was revoked, so it takes a new one: run "hopscotch share"`)
+			for err := in.Revoke(ctx, in.secret); err != nil && host.Sleep(ctx, 5*time.Second); err = in.Revoke(ctx, in.secret) {
+				in.Log.Error("cannot replace the revoked link; check the disk", "err", err)
+			}
+			return // and watchSecret stops the instance
+		}
+	}
+	host.Wake(compared)
+}
+
 // keepPrivateSeats holds a seat for this epoch and, in its last lease, the next.
 func (in *instance) keepPrivateSeats(ctx context.Context) {
 	var written string
@@ -102,13 +130,17 @@ func (s privateSeats) index(epoch uint32) int {
 
 // fetchPrivateSeats asks for seats as far ahead as the council grants them, and saves
 // them, so that the relay can do without the council for as long as any other.
-func (in *instance) fetchPrivateSeats(ctx context.Context) {
+func (in *instance) fetchPrivateSeats(ctx context.Context, compared <-chan struct{}) {
 	var held privateSeats
 	file := filepath.Join(in.Dir, "data", "private-seats")
 	if saved, _ := os.ReadFile(file); wire.Unmarshal(saved, &held) != nil {
 		held = nil
 	}
 	var checked *record.Roster
+	select { // or it would publish its address under a link that may be revoked
+	case <-compared:
+	case <-ctx.Done():
+	}
 	for retry, tried, unsaved := new(backoff), false, false; ctx.Err() == nil; {
 		told, u := in.told.Next(), in.current.Load()
 		if in.lastStatus.Load() == nil || u.Silence() >= uplink.Quiet {

@@ -12,6 +12,7 @@ import (
 	"example.com/hopscotch/cmd/internal/cli"
 	relaysite "example.com/hopscotch/deploy/relay-site"
 	"example.com/hopscotch/internal/carrier/kinds"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/uplink"
 )
@@ -75,6 +76,8 @@ is. Before you start, read docs/volunteering.md for what you carry and risk.`,
 					p.Log.Warn(notTheKeptLink)
 				}
 				cfg.Private = keyReader(p.Dir)
+				cfg.Revoked = func() []record.Hash { return readRevoked(p.Dir) }
+				cfg.Revoke = func(ctx context.Context, secret record.Seed) error { return revokeAgain(ctx, p.Dir, secret) }
 			}
 			cfg.Dir, cfg.Host, cfg.Log, cfg.Metrics = p.Dir, p.Host, p.Log, p.Metrics
 			if err := cfg.Complete(); err != nil {

@@ -275,8 +275,9 @@ A relay that is rebuilt from a copy of its keys cannot tell whether the link in 
 copy was revoked, so it takes a new one. So does one that loses its data, except on
 Linux. --restore brings back the link in the copy. Use it only if you have not revoked it.
 On Linux a copy of its whole directory takes a new link too. If that was copied more
-than once, each --restore goes one link further back. A snapshot of the disk
-goes unnoticed: if it is from before a revocation, revoke again before starting.`,
+than once, each --restore goes one link further back. After going back to a
+snapshot from before a revocation, revoke again before starting. The relay does so by
+itself only if it was online after the revocation, and the council is up to say so.`,
 	Setup: func(fs *cli.Flags) cli.Action {
 		dir, show := fs.Dir("relay"), linkPrinter(fs)
 		// Shuts out whoever has the old link. Off, since that is every friend too; use it when the link has leaked. Gain not
@@ -309,10 +310,7 @@ goes unnoticed: if it is from before a revocation, revoke again before starting.
 			}
 			switch {
 			case *revoke:
-				kept = record.NewSeed()
-				if err = useNewKey(*dir, kept); err == nil {
-					err = overwriteKey(privateKeyFile(*dir), kept)
-				}
+				kept, err = revokeLinks(*dir)
 			case *restore:
 				// It may have been revoked since it was read, unless it is root's.
 				if now, err := cli.ReadKey(privateKeyFile(*dir)); !errors.Is(err, os.ErrPermission) {

@@ -5,10 +5,11 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/knownbug"
+	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 )
 
@@ -98,15 +99,6 @@ func TestLostDataLocksNoFriendOut(t *testing.T) {
 			t.Errorf("after %s it does not go by its latest link", script)
 		}
 	}
-}
-
-func TestARebuiltPrivateRelayLocksNoFriendOut(t *testing.T) {
-	knownbug.Open(t, 200, "it goes by the file that is backed up")
-	dir, rebuilt := t.TempDir(), t.TempDir()
-	startPrivate(t, dir, true)
-	copied, _ := os.ReadFile(privateKeyFile(dir))
-	os.WriteFile(privateKeyFile(rebuilt), copied, 0o600)
-	startPrivate(t, rebuilt, true)
 }
 
 // Each time data is lost too, and every file beside it has the bytes that it had before the revocation.
@@ -217,22 +209,6 @@ func TestACopyOfTheWholeDirectoryRevivesNoRevokedLink(t *testing.T) {
 	}
 }
 
-// A link keeps the very file, as a snapshot of the whole disk does. The other key is written in place, so that is copied.
-func TestASnapshotRevivesNoRevokedLink(t *testing.T) {
-	if runtime.GOOS != "linux" {
-		t.Skip("it needs GNU cp")
-	}
-	knownbug.Open(t, 214, "it goes by the revoked link")
-	dir := filepath.Join(t.TempDir(), "relay")
-	revoked := goesBack(t, dir, `mkdir "$2"; cp -al "$1/data" "$2"; cp -a "$1/private-link-key" "$2"`, `rm -r "$1"; mv "$2" "$1"`)
-	if _, err := preparePrivate(dir); err != nil {
-		t.Fatal(err)
-	}
-	if secret, _ := keyInUse(dir); secret == revoked {
-		t.Error("it goes by the revoked link")
-	}
-}
-
 // Each time private-link-key has the link that is wanted, and shows that the other was revoked.
 func TestRestoreBringsBackNoRevokedLink(t *testing.T) {
 	if runtime.GOOS != "linux" {
@@ -284,5 +260,33 @@ func TestAKeyFileFromSeveralRevocationsAgoChangesNothing(t *testing.T) {
 	overwriteKey(privateKeyFile(dir), first)
 	if startPrivate(t, dir, false) != latest {
 		t.Error("it has another link")
+	}
+}
+
+// Limit 200. The link in the copy may have been revoked off the network.
+func TestARebuiltPrivateRelayGetsItsLinkBackByOneCommand(t *testing.T) {
+	dir, rebuilt := t.TempDir(), t.TempDir()
+	secret := startPrivate(t, dir, true)
+	copied, _ := os.ReadFile(privateKeyFile(dir))
+	os.WriteFile(privateKeyFile(rebuilt), copied, 0o600)
+	startPrivate(t, rebuilt, false) // which has it tell its volunteer
+	run(t.Context(), shareCommand, "--dir", rebuilt, "--restore")
+	if startPrivate(t, rebuilt, true) != secret || len(readRevoked(rebuilt)) > 0 {
+		t.Error("its friends stay locked out")
+	}
+}
+
+// Limit 214. The relay never ran between the revocation and the snapshot's return.
+// A link keeps the very file, as a snapshot of the whole disk does. The other key is written in place, so that is copied.
+func TestASnapshotRevivesALinkOnlyUntilItIsRevokedAgain(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("it needs GNU cp")
+	}
+	dir := filepath.Join(t.TempDir(), "relay")
+	revoked := goesBack(t, dir, `mkdir "$2"; cp -al "$1/data" "$2"; cp -a "$1/private-link-key" "$2"`, `rm -r "$1"; mv "$2" "$1"`)
+	startPrivate(t, dir, true)
+	run(t.Context(), shareCommand, "--dir", dir, "--revoke")
+	if startPrivate(t, dir, true) == revoked || !slices.Contains(readRevoked(dir), message.RevocationOf(revoked)) {
+		t.Error("it goes by the revoked link, or would not tell the council")
 	}
 }

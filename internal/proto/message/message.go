@@ -43,17 +43,18 @@ const (
 	KindPingNode Kind = 20
 
 	// To the council.
-	KindVouch    Kind = 32
-	KindHome     Kind = 33
-	KindJoin     Kind = 35
-	KindPoll     Kind = 36
-	KindEvents   Kind = 37 // only inside a Report
-	KindReport   Kind = 38
-	KindEnroller Kind = 44
-	KindTag      Kind = 40
-	KindPrivate  Kind = 45
-	KindSole     Kind = 47
-	KindCopies   Kind = 51
+	KindVouch       Kind = 32
+	KindHome        Kind = 33
+	KindJoin        Kind = 35
+	KindPoll        Kind = 36
+	KindEvents      Kind = 37 // only inside a Report
+	KindReport      Kind = 38
+	KindEnroller    Kind = 44
+	KindTag         Kind = 40
+	KindPrivate     Kind = 45
+	KindSole        Kind = 47
+	KindCopies      Kind = 51
+	KindRevocations Kind = 58
 
 	// Between members.
 	KindDeclaration Kind = 48

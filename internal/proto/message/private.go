@@ -56,3 +56,31 @@ func (q *PrivateRequest) Grant(beacon record.Hash) record.Grant {
 		Commitment: q.Commitment, Operator: q.Operator, Home: home.Name(), Council: q.SealingKey,
 	}
 }
+
+// MaxRevoked is how many of a private relay's revoked links the council is told of.
+const MaxRevoked = 16
+
+// RevocationOf returns what a private relay makes known once it has revoked the link with that secret.
+// Nobody else can make it, so the relay believes it from anyone. It tells nothing of the link.
+func RevocationOf(secret record.Seed) record.Hash { return record.Hash(secret.Derive("revocation")) }
+
+// RevocationName lets a relay ask for a revocation without making it.
+func RevocationName(revocation record.Hash) record.Hash {
+	return record.Sum("revocation", revocation[:])
+}
+
+// Revocations has members remember a private relay's revocations, in case its disk goes back. It
+// travels like a PrivateRequest. The answer is the revocation that is asked for, or a zero hash.
+type Revocations struct {
+	Relay   record.Key
+	Revoked []record.Hash
+	Ask     record.Hash // a RevocationName
+}
+
+func (*Revocations) Kind() Kind { return KindRevocations }
+
+func (q *Revocations) Code(c *wire.Codec) {
+	q.Relay.Code(c)
+	wire.List(c, &q.Revoked, MaxRevoked)
+	q.Ask.Code(c)
+}
