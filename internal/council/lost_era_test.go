@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/council/recovery"
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/testbed/fakeclock"
@@ -116,5 +117,27 @@ func (w *world) grow(size int) {
 		w.get(sitting[0], &message.AskUpdate{Roster: next.Version}, &update)
 		must(0, w.network.Extend(update.Rosters...))
 		return len(update.Rosters) > 0
+	})
+}
+
+// The lost era has the same origin, so the member could begin it again if its roster came before the new one had passed.
+func TestALostEraDoesNotOvertakeADeclaration(t *testing.T) {
+	t.Parallel()
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t, 1, testParams())
+		w.found(7, 40, clients(100))
+		m, request := w.members[0], w.homeRequest(seedOf("client", 5), nil, nil)
+		w.home(m, request)
+		m.stop()
+		backup := w.backUp(m)
+		lost := must(recovery.Declare(t.TempDir(), m.seed, w.network, w.named(m, backup), false))
+		time.Sleep(time.Minute)
+		m.wipe()
+		w.declare(backup, m)
+		must(0, w.network.Extend(*lost))
+		must(0, host.WriteFile(filepath.Join(m.dir, "data", "network.json"), w.network.File(), 0o600)) // as if a stranger had offered it
+		w.start(m)
+		w.expect(m, w.homeRequest(seedOf("payer", 0), w.voucher(keyOf("payer", 0)), nil), message.Refused)
+		w.home(m, request)
 	})
 }

@@ -163,7 +163,8 @@ func ReadRoster(dir, name string, n *record.Network) (*record.Roster, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot read %s (%w): give it to the member's user, or run the command that wrote it again", name, err)
 	}
-	if next.Version <= n.Roster().Version {
+	replacesLost := next.Era > n.Roster().Era && next.Version >= n.Settled()
+	if next.Version <= n.Roster().Version && !replacesLost {
 		return nil, nil
 	}
 	return next, nil
