@@ -70,6 +70,8 @@ func (m *member) answer(ctx context.Context, from netip.AddrPort, req *message.R
 		return m.tag(req)
 	case message.KindPass:
 		return m.signPass(req)
+	case message.KindRevocations:
+		return m.revocations(req)
 	case message.KindPrivate:
 		return m.private(req)
 	case message.KindSole:

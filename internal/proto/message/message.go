@@ -56,6 +56,7 @@ const (
 	KindPrivate  Kind = 45
 	KindSole     Kind = 47
 	KindCopies   Kind = 51
+	KindRevocations Kind = 58
 
 	// Between members.
 	KindDeclaration Kind = 48
