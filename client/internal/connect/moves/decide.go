@@ -7,6 +7,7 @@ import (
 	"example.com/hopscotch/client/internal/connect/machine"
 	"example.com/hopscotch/client/internal/connect/paths"
 	"example.com/hopscotch/client/internal/wallet"
+	"example.com/hopscotch/internal/host/line"
 	"example.com/hopscotch/internal/proto/fact"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
@@ -96,6 +97,9 @@ func Decide(e Evidence) Verdict {
 // doubtIsOver reports whether doubt has reached its bound. A bad line lets scraps through, and no move would help it.
 // So scraps begin the time again, unless the line is steady, or the relay says itself that it has no room.
 func (e Evidence) doubtIsOver() bool {
+	if len(e.Relay.Attempts) > 0 && e.Now.Time.Sub(e.Relay.Since) < line.Patience(e.Now.Line.RTT) {
+		return false // The time may be from the wallet, or from another network.
+	}
 	soundLine := e.Line.Until.Sub(e.Line.Since) >= timing.GiveUp && !e.Line.lossy()
 	return e.Unserved.AtAll >= timing.DoubtBound || e.Unserved.Poorly >= timing.DoubtBound && (soundLine || e.turnedAway())
 }
