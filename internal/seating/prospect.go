@@ -49,11 +49,12 @@ func (s *State) Prospect(id HomeID) (p Prospect, serving Relay) {
 	return Due, serving
 }
 
-// patience is how long h is still Due after it was refused a successor. A portal that has given up all
-// that its budget allows is likelier to be at fault than its relays, so they get far longer to return.
+// patience is how long h is still Due after it was refused a successor. A portal that has spent over
+// a quarter of its budget is likelier to be at fault than its relays, so they get far longer to return.
 func (s *State) patience(h *home) time.Duration {
 	if len(h.held) > 0 && h.last().absence == givenUp {
-		if portal := h.last().Portal; s.givenUp[portal].left(s.portalBudget(portal), s.now) == 0 {
+		budget := s.portalBudget(h.last().Portal)
+		if 4*s.givenUp[h.last().Portal].left(budget, s.now) < 3*budget.Burst {
 			return timing.SilenceBound
 		}
 	}

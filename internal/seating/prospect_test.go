@@ -71,6 +71,7 @@ func TestNoneWillComeOnlyOnceTheCouncilHasTriedAndWaited(t *testing.T) {
 func TestASilentPortalsHomesGetSuccessorsAfterTheBoundAndWithinItsBudget(t *testing.T) {
 	n := found(t, 200, 6000)
 	silent := portals[0]
+	n.set.PortalRefills.Burst = Whole / 4 // so that it runs out before the reserve
 	askAll := func() (replaced int) {
 		for _, id := range slices.Clone(n.homes.names) {
 			if _, before := n.Prospect(id); n.NeedsRefill(id) && n.Refill(id) && n.expect(id, Seated, "afterwards") != before {
@@ -100,6 +101,7 @@ func TestASilentPortalsHomesGetSuccessorsAfterTheBoundAndWithinItsBudget(t *test
 
 func TestRelaysThatAreGivenUpAreReplacedWithinThePortalsBudget(t *testing.T) {
 	n := found(t, 400, 6000)
+	n.set.PortalRefills.Burst = Whole / 4 // so that it runs out before the reserve
 	replaced := map[Key]int{}
 	for _, id := range slices.Clone(n.homes.names) {
 		if _, r := n.Prospect(id); len(n.membersOf(id)) > 0 && (r.Portal == portals[0] || replaced[portals[1]] == 0) {

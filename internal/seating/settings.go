@@ -73,7 +73,7 @@ func Defaults(genesis int64, epoch time.Duration, ahead uint64) Settings {
 
 		Doubt:           epoch / 6,
 		DoubtfulRefills: Budget{Burst: 25, Rate: 5, Per: epoch},
-		PortalRefills:   Budget{Burst: 2500, Rate: 2500, Per: 4 * epoch}, // its share of the reserve, in a day
+		PortalRefills:   Budget{Burst: 5000, Rate: 5000, Per: 4 * epoch}, // half, in a day
 
 		Width:   64,
 		MinHome: 32,
