@@ -21,7 +21,7 @@ func TestUserOfADeadRelayOutlastsItsPortalsRemoval(t *testing.T) {
 
 	n.run(n.client)
 	n.browse(n.client)
-	if n.wallet().Identity.Home == home {
-		t.Error("the client kept its home, so the relay's death was known and nothing was tested")
+	if n.wallet().Identity.Home != home {
+		t.Error("the client paid for a new home")
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"example.com/hopscotch/internal/council/recovery"
 	"example.com/hopscotch/internal/host"

@@ -79,6 +79,13 @@ func (s *State) longSilent(portal Key) bool {
 	return ok && s.awake-since >= timing.SilenceBound.Milliseconds()
 }
 
+// Dismiss records that a silent portal will not be heard again, so that its homes need not wait for it.
+func (s *State) Dismiss(portal Key) {
+	if !s.lost(portal) {
+		s.silentSince[portal] = s.awake - timing.SilenceBound.Milliseconds()
+	}
+}
+
 // deny notes that h, which has no relay in service, could be given none.
 func (s *State) deny(h *home) {
 	if h.deniedAt == notDenied {

@@ -78,6 +78,19 @@ func TestAMemberCannotWishAwayASoundRelay(t *testing.T) {
 	}
 }
 
+func TestNobodyWaitsForAPortalThatWasRemoved(t *testing.T) {
+	x := newTable(t)
+	x.apply(x.report(1, x.time, control.Event{Relay: keyOf("another", 0), Tags: control.Tags{Address: record.Hash{99}}}))
+	next := *x.network.Roster()
+	next.Version, next.Portals = 1, next.Portals[1:]
+	x.say(func(r *MemberReport) { r.Approve = &next }, 1, 2, 3)
+	x.reach(x.time)
+	x.say(func(r *MemberReport) { r.Wanted = []seating.HomeID{seating.HomeID(x.genesis.Homes[0])} }, 1)
+	if h := moves.Of(x.seating, keyOf("client", 0)); h.Relay != keyOf("another", 0) {
+		t.Errorf("the home is %+v", h)
+	}
+}
+
 func TestNobodyLeavesAHomeWithoutSigningAMove(t *testing.T) {
 	x := newTable(t)
 	e := x.homeRequest(0)

@@ -45,6 +45,14 @@ func (s *State) silentPortals() map[seating.Key]bool {
 func (s *State) hearPortals() {
 	silent := s.silentPortals()
 	s.seating.SetSilent(silent)
+	for key, is := range silent {
+		if !is {
+			continue
+		}
+		if _, listed := s.network.Roster().Portal(key); !listed {
+			s.seating.Dismiss(key)
+		}
+	}
 	for _, p := range s.network.Roster().Portals {
 		if !silent[p.Key] {
 			s.seating.Heard(p.Key)

@@ -43,19 +43,19 @@ const (
 	KindPingNode Kind = 20
 
 	// To the council.
-	KindVouch    Kind = 32
-	KindHome     Kind = 33
-	KindQuestion Kind = 34
-	KindJoin     Kind = 35
-	KindPoll     Kind = 36
-	KindEvents   Kind = 37 // only inside a Report
-	KindReport   Kind = 38
-	KindEnroller Kind = 44
-	KindTag      Kind = 40
-	KindPass     Kind = 41
-	KindPrivate  Kind = 45
-	KindSole     Kind = 47
-	KindCopies   Kind = 51
+	KindVouch       Kind = 32
+	KindHome        Kind = 33
+	KindQuestion    Kind = 34
+	KindJoin        Kind = 35
+	KindPoll        Kind = 36
+	KindEvents      Kind = 37 // only inside a Report
+	KindReport      Kind = 38
+	KindEnroller    Kind = 44
+	KindTag         Kind = 40
+	KindPass        Kind = 41
+	KindPrivate     Kind = 45
+	KindSole        Kind = 47
+	KindCopies      Kind = 51
 	KindRevocations Kind = 58
 
 	// Between members.
