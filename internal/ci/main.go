@@ -6,6 +6,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"log"
@@ -45,9 +46,18 @@ func main() {
 func run(names []string, only *regexp.Regexp, logs string, list bool) (passed bool) {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	work := must(os.MkdirTemp("", "hopscotch-ci-work-"))
-	defer os.RemoveAll(work)
-	p := newPlan(work, runtime.NumCPU(), must(readPackages()))
+	packages := must(readPackages())
+	scratch := must(os.MkdirTemp(inMemory(), "ci"))
+	work := filepath.Join(scratch, "built")
+	must(0, errors.Join(os.Chmod(scratch, 0o711), os.Mkdir(work, 0o755))) // Some tests run programs as another user.
+	defer func() {
+		if os.RemoveAll(work); passed {
+			os.RemoveAll(scratch)
+		} else if os.Remove(scratch) != nil {
+			log.Printf("what the tests left behind is in %s", scratch)
+		}
+	}()
+	p := newPlan(work, runtime.NumCPU(), packages)
 
 	var jobs []*job
 	for _, s := range stages {
@@ -75,6 +85,7 @@ func run(names []string, only *regexp.Regexp, logs string, list bool) (passed bo
 	must(0, os.MkdirAll(logs, 0o755))
 	must(0, os.WriteFile(skipped, nil, 0o644))
 	os.Setenv("SKIPPED", skipped)
+	os.Setenv("TMPDIR", scratch)
 	fmt.Printf("%d jobs on %d cores; the logs are in %s\n", len(jobs), p.cores, logs)
 	r := newReport(os.Stdout, jobs)
 	runAll(ctx, jobs, p.cores, logs, r.note)

@@ -50,6 +50,7 @@ var (
 // A plan is what jobs are made from.
 type plan struct {
 	work     string // a directory for what is built
+	disk     string // the usual temporary directory
 	cores    int
 	packages []*pkg
 	programs *build
@@ -59,7 +60,7 @@ type plan struct {
 }
 
 func newPlan(work string, cores int, packages []*pkg) *plan {
-	p := &plan{work: work, cores: cores, packages: packages, binaries: map[string]*build{}}
+	p := &plan{work: work, disk: os.TempDir(), cores: cores, packages: packages, binaries: map[string]*build{}}
 	p.programs = &build{script: fmt.Sprintf("go build -o %q ./cmd/...; go build -C outsider -o %[1]q .", work)}
 	try := asRoot(nil, []string{"unshare", "--net", "--pid", "--fork", "true"})
 	if out, err := exec.Command(try[0], try[1:]...).CombinedOutput(); err != nil {
@@ -94,7 +95,8 @@ func (p *plan) quick() (jobs []*job) {
 		if dir == "." {
 			j.cores = min(8, p.cores)
 		}
-		j.env, jobs = []string{fmt.Sprint("GOMAXPROCS=", max(2, j.cores))}, append(jobs, j)
+		j.env = []string{fmt.Sprint("GOMAXPROCS=", max(2, j.cores)), "TMPDIR=" + p.disk} // It alone uses the disk, as it would for a user.
+		jobs = append(jobs, j)
 	}
 	return jobs
 }
@@ -190,7 +192,7 @@ func (p *plan) varnia() (jobs []*job) {
 // inNamespaces is withPrograms for a job that makes namespaces, and so needs root.
 func (p *plan) inNamespaces(name, dir string, cores int, args ...string) *job {
 	j := p.withPrograms(cores, &job{name: name, dir: dir, skip: p.noNamespaces})
-	if j.args = asRoot(j.env, args); args[0] == "go" {
+	if j.args = asRoot(append(j.env, "TMPDIR="+filepath.Dir(p.work)), args); args[0] == "go" {
 		j.judge = ranSome
 	}
 	return j
