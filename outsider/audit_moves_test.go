@@ -124,14 +124,18 @@ func TestAuditMovesPutOff(t *testing.T) {
 	}
 }
 
-// A relay's portal is lost for good. Its users wait for it, but not past the minute.
+// A relay's portal is lost for good. Its users wait for it, but get a successor before the bound on doubt.
 func TestAuditALostPortalIsLeft(t *testing.T) {
 	audit(t, plan{30 * time.Minute, 4, 8, 10, seedOr(75)}, func(s *stage) {
 		users, h := s.inUse(4)
 		relay := s.serving(h)
 		own, _ := s.attached(relay)
 		s.hurt("kill", own, relay)
-		s.awaitMoves(users, h)
+		for _, p := range users {
+			s.every(sec, func() { s.online(p, 2*sec) })
+		}
+		time.Sleep(4 * time.Minute)
+		s.keepHome("D18 a dead relay is replaced free", users, h)
 		s.noneSpentUnknown(users)
 	})
 }

@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// A relay runs, but carries nothing. Its users keep their vouchers if that ends before their deadline, and else leave in time.
+// A relay runs, but carries nothing. Its users keep their vouchers, and are served within a minute even if that never ends.
 func TestAuditARelayThatCannotCarry(t *testing.T) {
 	t.Parallel()
 	faults := map[string]func(*stage, *proc) func(){
@@ -33,11 +33,9 @@ func TestAuditARelayThatCannotCarry(t *testing.T) {
 					for _, p := range users {
 						s.every(sec/4, func() { s.online(p, 2*sec) })
 					}
-					if !passes {
-						s.awaitMoves(users, h)
-						return
+					if passes {
+						during(36*sec, heal)
 					}
-					during(36*sec, heal)
 					s.keepHome("D18 a passing fault costs no voucher", users, h)
 				})
 			})

@@ -87,7 +87,7 @@ func (w *world) useCarrier(carrier int) {
 	id := c.newIdentity("honest")
 	id.voucher, _ = c.vouch(id, c.epochAt(now()), c.effort)
 	avoid := slices.DeleteFunc([]byte{tcpCarrier, udpCarrier, webCarrier}, func(b byte) bool { return int(b) == carrier })
-	body := cat(keyOf(id.seed), u32(c.epochAt(now())), boxOf(id.seed), ourRevision, u8(1), id.voucher, blob(avoid), u8(0), u8(0), u8(0))
+	body := cat(keyOf(id.seed), u32(c.epochAt(now())), boxOf(id.seed), ourRevision, u8(1), id.voucher, blob(avoid), make([]byte, 4)) // no from, move, gift or claim
 	if !c.redeem(id, "", func(int) []byte { return cat(body, u8(0), c.sign(id.seed, "home request", body)) }).OK {
 		panic("no home on " + carrierNames[carrier])
 	}
