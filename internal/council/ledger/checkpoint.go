@@ -58,7 +58,7 @@ func decodeCheckpoint(data []byte) *checkpoint {
 	var pb cmtproto.Header
 	if _, n := binary.Uvarint(field); found && n > 0 && pb.Unmarshal(field[n:]) == nil {
 		if header, err := types.HeaderFromProto(&pb); err == nil && bytes.Equal(header.Hash(), k.BlockID.Hash) && len(header.AppHash) == 8 {
-			k.version = binary.BigEndian.Uint64(header.AppHash)
+			k.version = binary.BigEndian.Uint64(header.AppHash) &^ presentRules
 		}
 	}
 	return k
