@@ -127,7 +127,7 @@ func (m *Machine) weigh() []machine.Rule {
 // gathering reports whether controls are worth sending. They pause while a client that has decided waits until it may pay.
 func (m *Machine) gathering() bool {
 	q := m.inquiry
-	wanted := q.verdict.Lacks.gatherable() || q.verdict.Lacks != Nothing && (!m.step.Past(q.hopeful) || m.unserved.Poorly >= timing.DoubtBound)
+	wanted := q.verdict.Lacks.gatherable() || q.verdict.Lacks != Nothing && (!m.step.Past(q.hopeful) || q.asked.IsZero() || m.unserved.Poorly >= timing.DoubtBound)
 	return wanted && (q.leaving == "" || m.step.Past(m.mayPayAt()))
 }
 
@@ -139,6 +139,9 @@ func (m *Machine) dialsWanted() int {
 	}
 	if !m.gathering() || q.evidence.Line.Since.IsZero() {
 		return 0
+	}
+	if len(attempts) > 0 && attempts[len(attempts)-1].Began.Before(q.evidence.Line.Since) && q.evidence.Line.Setbacks > 0 {
+		return max(q.verdict.Dials, 1) // The line has just come back.
 	}
 	return q.verdict.Dials
 }
@@ -152,7 +155,9 @@ func (m *Machine) askAt() time.Time {
 	case !q.opened || m.move.ID != 0:
 		return machine.Never
 	case q.asked.IsZero() && !m.onTrial():
-		return machine.Latest(q.ask.At(), m.paths.OverdueAt())
+		return machine.Latest(q.firstAskAt(), m.paths.OverdueAt())
+	case q.asked.IsZero():
+		return q.firstAskAt()
 	case q.askedAll.IsZero():
 		gap = 0
 	case q.leaving != "" && !m.gathering():
@@ -161,6 +166,19 @@ func (m *Machine) askAt() time.Time {
 		gap = timing.Beat
 	}
 	return machine.Latest(q.ask.At(), machine.Earliest(q.asked.Add(gap), q.askedAll.Add(timing.AskEvery)))
+}
+
+// firstAskAt holds the first question back while the line is the likelier cause, since a question
+// has the portal watch the relay. One that has answered is alive, so there is no successor to hurry for.
+func (q *inquiry) firstAskAt() time.Time {
+	l, r := q.evidence.Line, q.evidence.Relay
+	switch alive := !r.Gained.IsZero() || slices.ContainsFunc(r.Attempts, func(a paths.Attempt) bool { return a.How.Stalled() }); {
+	case l.Setbacks == 0 && l.Prompt > 0 && r.Gained.IsZero(), l.Prompt >= l.promptNeeded(), q.evidence.turnedAway():
+		return q.began
+	case alive:
+		return q.began.Add(timing.GiveUp)
+	}
+	return q.began.Add(2 * timing.Settle)
 }
 
 func (m *Machine) ask() {

@@ -72,7 +72,7 @@ func (m *Machine) phase() machine.View {
 	case m.step.Private && m.look.ID == 0 && !m.step.Past(m.look.After):
 		silent := &machine.Failure{Reason: "the private relay does not answer at its latest address"}
 		return waiting(machine.Task{After: m.look.After, Failure: cmp.Or(m.look.Failure, silent)})
-	case q.asked.IsZero():
+	case q.asked.IsZero() && (!q.opened || !m.controls.Offline()):
 		return machine.View{Phase: machine.Connecting}
 	case q.ask.Offline() || m.controls.Offline() || !m.step.Line.Heard.After(q.began):
 		return machine.View{Phase: machine.Checking, Reason: "nothing has answered yet"}
