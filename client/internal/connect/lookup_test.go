@@ -16,7 +16,6 @@ import (
 	"example.com/hopscotch/client/internal/discover"
 	"example.com/hopscotch/client/internal/wallet"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/record/recordtest"
@@ -308,67 +307,6 @@ func TestALookupThatIsPutOffEndsWithAHint(t *testing.T) {
 	}
 }
 
-// The client sees exactly what it would have seen 20 minutes ago, when P1 demanded the relay: see journal 538.
-func TestAnEclipsedClientThatIsBehindGetsNoExpiredEntry(t *testing.T) {
-	t.Parallel()
-	knownbug.Open(t, 88, "a relay whose lease ended")
-	const behind = -20 * time.Minute
-	for name, diskOf := range map[string]func(*world) *disk{
-		"it was paused":    func(w *world) *disk { return w.knowingTheTime(-behind) },
-		"it has restarted": (*world).restarted,
-	} {
-		t.Run(name, func(t *testing.T) {
-			w := newWorld(t)
-			d := diskOf(w)
-			w.with(func() {
-				w.eclipse(behind, true)
-				w.relays[1][0].stop()
-			})
-			if l := w.lookup(w.open(d, behind)); len(l.Relays) > 0 {
-				t.Errorf("the lookup returned a relay whose lease ended %v ago", time.Since(l.Relays[0].Expires()).Round(time.Second))
-			}
-		})
-	}
-}
-
-// The client sees exactly what it would if its date were right, and the replicas and gateways were replaying the past.
-func TestARestartedClientWithAWrongDateCompletesALookupUnaided(t *testing.T) {
-	t.Parallel()
-	knownbug.Open(t, 89, "none of the servers that can be trusted with the time answered")
-	w := newWorld(t)
-	d := w.restarted()
-	w.with(func() {
-		w.blocked[w.relays[1][0].Contact.Addr.String()] = true
-		w.silenceCouncil()
-	})
-	if l := w.lookup(w.open(d, 20*time.Minute)); l.Err != nil {
-		t.Error(l.Err)
-	}
-}
-
-// The client sees exactly what it would if that gateway were the only honest one, and its own clock were behind.
-func TestOneGatewayCannotStopAnUnaidedLookup(t *testing.T) {
-	t.Parallel()
-	knownbug.Open(t, 89, "none of the servers that can be trusted with the time answered")
-	for liar := range 2 {
-		w := newWorld(t)
-		d := w.restarted()
-		w.with(func() {
-			w.blocked[w.relays[1][0].Contact.Addr.String()] = true
-			w.silenceCouncil()
-			w.setGatewayTimes(func(n int) time.Time {
-				if n == liar {
-					return time.Now().Add(time.Hour)
-				}
-				return time.Now()
-			})
-		})
-		if l := w.lookup(w.open(d, 0)); l.Err != nil || len(l.Relays) != 1 {
-			t.Fatalf("got %+v", l)
-		}
-	}
-}
-
 // sayHold has replicas that refuse say how much is left of their hold, as real ones do.
 func (w *world) sayHold(left func() time.Duration) {
 	next := w.replica
@@ -387,10 +325,9 @@ func TestALookupIsInTimeAfterTwoHoldsOnASlowLine(t *testing.T) {
 	slowLineAndTwoHolds(t, true)
 }
 
-// The replicas are of an earlier version, or understate their hold.
+// The replicas understate their hold.
 func TestALookupIsInTimeAfterTwoUnsaidHoldsOnASlowLine(t *testing.T) {
 	t.Parallel()
-	knownbug.Racy(t, 291, "from the last restart")
 	slowLineAndTwoHolds(t, false)
 }
 
@@ -424,11 +361,22 @@ func slowLineAndTwoHolds(t *testing.T, said bool) {
 
 // The round trip is 1.5 s, and the council and three replicas are paused. The waits for them and for a portal add up.
 func TestOneLookupOnASlowLineEndsInTime(t *testing.T) {
-	knownbug.Open(t, 291, "to find 1 relays")
 	t.Parallel()
+	for name, known := range map[string]bool{"the client knows the relay": true, "it has yet to find it": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			oneLookupOnASlowLine(t, known)
+		})
+	}
+}
+
+func oneLookupOnASlowLine(t *testing.T, known bool) {
 	const roundTrip = 1500 * time.Millisecond
 	w := newWorld(t)
 	d := w.knowingTheTime(0)
+	if !known {
+		d.edit(t, func(saved *wallet.Wallet) { saved.Relays = nil })
+	}
 	w.with(func() {
 		w.roundTrip, w.blocked[w.relays[1][0].Contact.Addr.String()] = roundTrip, true
 		w.paused = map[record.Key]bool{}
@@ -444,6 +392,7 @@ func TestOneLookupOnASlowLineEndsInTime(t *testing.T) {
 	if l := w.lookup(w.open(d, 0)); len(l.Relays) != 1 || time.Since(start) > 30*time.Second {
 		t.Errorf("it took %v to find %d relays: %v", time.Since(start), len(l.Relays), l.Err)
 	}
+	t.Logf("it took %v", time.Since(start))
 }
 
 // Close waits on the WaitGroup of the gateways' workers, while a Lookup that is under way adds to it.

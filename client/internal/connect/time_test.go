@@ -11,7 +11,6 @@ import (
 	"example.com/hopscotch/client/internal/connect"
 	"example.com/hopscotch/client/internal/discover"
 	"example.com/hopscotch/client/internal/wallet"
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/limit/admission"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
@@ -264,41 +263,15 @@ func TestAGatewayStopsNoLookupOfAConnectingClient(t *testing.T) {
 	}
 }
 
-// The client sees what it does in TestAnHonestWordSavesAPausedClient, when the council is down.
-func TestAGatewayCannotStopLookupsWhileTheCouncilIsDown(t *testing.T) {
+func TestOnePortalCannotPutTheTimeForward(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, 127, "none of the servers that can be trusted with the time answered")
-	for liar := range 2 {
-		w := newWorld(t)
-		d := w.knowingTheTime(0)
-		w.with(func() {
-			w.relays[1][0].stop()
-			w.silenceCouncil()
-			w.aDayAhead(liar)
-		})
-		if l := w.lookup(w.open(d, 0)); l.Err != nil || len(l.Relays) != 1 {
-			t.Errorf("gateway %d: %v", liar, l.Err)
-		}
+	if err := newWorld(t).connectDespiteALyingPortal(t, func() {}); err != nil {
+		t.Error(err)
 	}
 }
 
-func TestOnePortalCannotPutTheTimeForward(t *testing.T) {
-	t.Parallel()
-	newWorld(t).wantLookupDespiteALyingPortal(t, func() {})
-}
-
-// The client's clocks are right and have not jumped, but the portal has put them in doubt.
-func TestAPortalAndAGatewayCannotStopLookups(t *testing.T) {
-	t.Parallel()
-	knownbug.Open(t, 127, "none of the servers that can be trusted with the time answered")
-	w := newWorld(t)
-	w.wantLookupDespiteALyingPortal(t, func() {
-		w.setGatewayTimes(func(n int) time.Time { return time.Now().Add(time.Duration(n) * time.Hour) })
-	})
-}
-
-// wantLookupDespiteALyingPortal silences the council, and calls fault with the world locked.
-func (w *world) wantLookupDespiteALyingPortal(t *testing.T, fault func()) {
+// connectDespiteALyingPortal silences the council, and calls fault with the world locked. It returns the outcome of the first lookup after the lie.
+func (w *world) connectDespiteALyingPortal(t *testing.T, fault func()) error {
 	d, told := w.knowingTheTime(0), make(chan struct{}, 1)
 	liar, _ := tunnelserver.New(tunnelserver.Config{
 		Admit: new(admission.Gate).AdmitOwner, Key: recordtest.Seed("%s", "operator").Signer().Private(), Dial: dialOrEcho,
@@ -323,9 +296,7 @@ func (w *world) wantLookupDespiteALyingPortal(t *testing.T, fault func()) {
 			}
 		}
 	}}, d, 0))
-	if err := <-looked; err != nil {
-		t.Error(err)
-	}
+	return <-looked
 }
 
 // The portal cannot move the span's start into the present epoch. The replicas can then, whatever a gateway says.

@@ -128,7 +128,7 @@ func (c *Client) solvePuzzles() {
 		lookAgain := min(c.servers.Network().Params().Epoch/8, time.Minute)
 		if !c.awaitFor(lookAgain, func() bool {
 			if c.clock.IsSet() && c.wallet.SpareDue.Sub(c.clock.Now()) > c.servers.Network().Params().Epoch {
-				c.wallet.SpareDue = c.nextSpareTime() // A restore has set the time back.
+				c.wallet.SpareDue = c.nextSpareTime() // It was set by a wrong time, as from a lying portal.
 			}
 			effort, waiting = c.wantedEffort(), c.anyoneIsWaiting()
 			forFriend = effort > 1 && effort == c.invitationEffort

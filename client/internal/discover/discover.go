@@ -69,7 +69,7 @@ type Client struct {
 	network  *record.Network
 	clock    *host.Clock
 
-	farReplicas atomic.Bool // the last Lookup that heard a replica did so only in its last round
+	farReplicas atomic.Bool // the last lookup that heard a majority had to wait long for it
 
 	panel atomic.Pointer[panel] // of the last question to all members
 

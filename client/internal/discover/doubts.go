@@ -13,8 +13,7 @@ import (
 	"example.com/hopscotch/internal/proto/timebound"
 )
 
-// Doubts are the times that gateways and portals gave, when no gateway brought the council's. They are nil if one did.
-// It is safe for concurrent use.
+// Doubts are the times that gateways and portals gave, for when no gateway brings the council's. It is safe for concurrent use.
 type Doubts struct {
 	mu    sync.Mutex
 	times []timebound.Sample
@@ -29,24 +28,34 @@ func (d *Doubts) Add(sample timebound.Sample) {
 	}
 }
 
-// CheckTime comes before a lookup whose relays will be returned, and not just dialled. A machine cannot tell that
-// it was paused, so the council is asked the time however good the span looks. If the usual gateways
-// bring no answer, all are tried, since any may be the only honest one.
-func (c *Client) CheckTime(ctx context.Context) (doubts *Doubts, _ error) {
+// AskUsualTime comes before a lookup whose relays will be returned, and not just dialled. A machine cannot tell that it was
+// paused, so the council is asked the time however good the span looks. It reports whether the usual gateways brought an answer.
+// If that is overdue it calls late, on another goroutine, and returns only after that has.
+func (c *Client) AskUsualTime(ctx context.Context, late func()) (told bool, _ error) {
 	// Connecting is outside the time limit, which a slow line or a useless tunnel would otherwise use up.
 	if err := c.gateways.connect(ctx); err != nil {
-		return nil, err
+		return false, err
 	}
-	limit := min(line.Patience(c.Line().RTT()), maxPoll)
-	ctx, cancel := context.WithTimeout(ctx, limit)
+	var waiting sync.WaitGroup
+	defer waiting.Wait()
+	ctx, cancel := context.WithTimeout(ctx, c.pollLimit()/2)
 	defer cancel()
-	usual, cancelUsual := context.WithTimeout(ctx, limit/2)
-	defer cancelUsual()
-	if c.askTime(usual) {
-		return nil, nil
-	}
+	waiting.Go(func() {
+		if host.Sleep(ctx, time.Second+3*c.Line().RTT()/2) {
+			late()
+		}
+	})
+	return c.askTime(ctx), nil
+}
 
-	doubts = new(Doubts)
+// pollLimit is how long the gateways have to tell the time.
+func (c *Client) pollLimit() time.Duration { return min(line.Patience(c.Line().RTT()), maxPoll) }
+
+// PollTime asks the council through every gateway, since any may be the only honest one. It reports whether
+// one brought the council's time, and adds the others' own times to doubts.
+func (c *Client) PollTime(ctx context.Context, doubts *Doubts) (told bool) {
+	ctx, cancel := context.WithTimeout(ctx, c.pollLimit())
+	defer cancel()
 	roster := c.network.Roster()
 	batch := &message.Batch{Want: uint8(roster.Threshold), Linger: longLinger, Deadline: time.Second}
 	replyKeys := batch.Seal(c.network.ID(), &message.Ping{}, peers(roster.Members))
@@ -65,20 +74,17 @@ func (c *Client) CheckTime(ctx context.Context) (doubts *Doubts, _ error) {
 		}
 		if c.syncClock(roster, times) {
 			c.gateways.promote(a.route.gateway.URL)
-			doubts = nil
+			told = true
 			return false
 		}
 		doubts.Add(a.sample(a.reply))
 		return true
 	})
-	return doubts, nil
+	return told
 }
 
 // Apply passes on the outcome of a lookup, but refuses it if one of its leases has ended by any of the times.
 func (d *Doubts) Apply(r Result, err error) (Result, error) {
-	if d == nil {
-		return r, err
-	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, sample := range d.times {

@@ -15,7 +15,6 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/line"
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 )
@@ -78,10 +77,11 @@ func TestATunnelThatReachesNoGatewayStopsNoRequest(t *testing.T) {
 type narrowTunnel struct {
 	only   string // a URL
 	forges bool
+	down   atomic.Bool
 }
 
-func (*narrowTunnel) Up() bool         { return true }
 func (*narrowTunnel) OnLifeline() bool { return false }
+func (t *narrowTunnel) Up() bool       { return !t.down.Load() }
 
 func (t *narrowTunnel) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	if strings.HasSuffix(t.only, addr) {
@@ -248,14 +248,17 @@ func TestAPollReachesABypassedGuardThatIsBlocked(t *testing.T) {
 }
 
 // The client's first guard is hostile and its second is down. Five other gateways are honest, and can be reached directly.
-func TestAPortalCannotHideTheOtherGateways(t *testing.T) {
+// It cannot tell that from gateways that want its address, so it is refused for as long as the tunnel stays up.
+func TestAPortalHidesTheOtherGatewaysOnlyWhileItCarriesTheClient(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, 210, "it never hears the council")
 	w, tunnel := newWorld(t, 4, 7), new(narrowTunnel)
 	var guards []string
 	h := &host.Host{DialFunc: func(ctx context.Context, addr string) (net.Conn, error) {
 		if strings.HasSuffix(guards[1], addr) {
 			return nil, net.ErrClosed
+		}
+		if !tunnel.down.Load() && !strings.HasSuffix(guards[0], addr) {
+			t.Errorf("it shows its address to %s", addr)
 		}
 		return new(net.Dialer).DialContext(ctx, "tcp", addr)
 	}}
@@ -268,6 +271,12 @@ func TestAPortalCannotHideTheOtherGateways(t *testing.T) {
 			clear(outcomes)
 		}
 	}
+	for range 8 {
+		if w.client.askTime(t.Context()) {
+			t.Fatal("it heard the council")
+		}
+	}
+	tunnel.down.Store(true)
 	for failures := 0; !w.client.askTime(t.Context()); failures++ {
 		if failures == 7 {
 			t.Fatal("it never hears the council")

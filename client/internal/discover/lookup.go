@@ -8,7 +8,6 @@ import (
 
 	"example.com/hopscotch/client/internal/wallet"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/host/line"
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/lookup"
 	"example.com/hopscotch/internal/proto/message"
@@ -25,14 +24,28 @@ var lookupTimings = [maxRounds]timing{
 	{usual: 500 * time.Millisecond, most: 2 * time.Second},
 }
 
-// lookupTiming returns a round's timing. The first is long if it would likely be wasted otherwise: when the gateway is
-// so far away that the replicas may be as far from it, or when they have just been, and the lookup is being repeated.
-// The second is then the short one, since dead replicas are waited for in every round.
-func (c *Client) lookupTiming(round int, repeated bool) timing {
-	if c.Line().RTT() > lookupTimings[maxRounds-2].most || repeated && c.farReplicas.Load() {
-		round = [maxRounds]int{2, 0, 2}[round]
+// maxLate is the longest that the gateway waits for replicas without which there is no majority.
+const maxLate = 5 * time.Second
+
+// nextRound returns a round of a lookup, and which of the shard's replicas it asks. So many have replied already.
+//
+// Short rounds are wasted if the gateway is so far away that the replicas may be as far from it, or if they
+// have just been. The first round is then like the last: it asks them all, and waits for a majority.
+func (c *Client) nextRound(l *epochLookup, number, replied int) (*round, []int) {
+	asks, want := l.tally.Next()
+	r := &round{number: number, want: want, timing: lookupTimings[number]}
+	far := number == 0 && (c.Line().RTT() > lookupTimings[maxRounds-2].most || c.farReplicas.Load())
+	if far {
+		asks, _ = l.tally.Next()
 	}
-	return lookupTimings[round]
+	if lacking := l.Shard.Majority() - replied; lacking > 0 && (far || number == maxRounds-1) {
+		last := lookupTimings[maxRounds-1]
+		r.want, r.linger, r.timing = lacking, r.timing.most, timing{usual: last.usual, most: maxLate}
+	}
+	for _, i := range asks {
+		r.servers = append(r.servers, l.Shard.Replicas()[i])
+	}
+	return r, asks
 }
 
 // maxEpochTries bounds how often one lookup starts again, as it learns more about the time.
@@ -127,8 +140,16 @@ func (c *Client) Lookup(ctx context.Context, id *wallet.Identity, early func([]r
 // LookupUnaided is for when a Lookup was Unsure, and the portals have been tried too. It does not ask the
 // council the time again. If the clock still leaves it in doubt, it goes by [lookup.Tally.Corroborated].
 func (c *Client) LookupUnaided(ctx context.Context, id *wallet.Identity, early func([]record.Relay)) (Result, error) {
+	return c.withoutCouncil(ctx, id, early, basis{allGateways: sync.OnceValue(func() []timebound.Sample { return c.gatewayTimes(ctx) })})
+}
+
+// Scout is for when the council is silent, and the portals have yet to be tried. It asks nobody the time.
+func (c *Client) Scout(ctx context.Context, id *wallet.Identity, early func([]record.Relay)) (Result, error) {
+	return c.withoutCouncil(ctx, id, early, basis{allGateways: func() []timebound.Sample { return nil }})
+}
+
+func (c *Client) withoutCouncil(ctx context.Context, id *wallet.Identity, early func([]record.Relay), unaided basis) (Result, error) {
 	var l *epochLookup
-	unaided := basis{allGateways: sync.OnceValue(func() []timebound.Sample { return c.gatewayTimes(ctx) })}
 	epoch := c.Epoch()
 	for range maxEpochTries {
 		l = c.lookupIn(ctx, epoch, id, early, unaided)
@@ -186,25 +207,22 @@ func (c *Client) lookupIn(ctx context.Context, epoch uint32, id *wallet.Identity
 	replicas := l.Shard.Replicas()
 	request := &message.Lookup{Epoch: epoch, RegionSecret: l.Shard.Epoch().RegionSecret(id.Home.Secret)}
 	l.tally = lookup.New(c.network, l.Shard, request.RegionSecret, rand.Perm(len(replicas)))
-	for number := 0; number < maxRounds && !l.done() && l.err == nil; number++ {
-		asks, want := l.tally.Next()
+	for number, replied := 0, 0; number < maxRounds && !l.done() && l.err == nil; number++ {
+		r, asks := c.nextRound(l, number, replied)
 		if len(asks) == 0 {
 			break
 		}
-		r := &round{number: number, request: request, epoch: epoch, want: want, timing: c.lookupTiming(number, b.allGateways != nil)}
-		for _, i := range asks {
-			r.servers = append(r.servers, replicas[i])
-		}
+		r.request, r.epoch = request, epoch
 		err := c.sendRound(ctx, r, func(i int, reply message.Reply, time timebound.Sample) {
 			l.tally.Add(asks[i], reply, time.Sent, time.Received)
+			if replied++; replied == l.Shard.Majority() {
+				c.farReplicas.Store(number == maxRounds-1 || time.Received.Sub(time.Sent)-c.Line().RTT() > lookupTimings[maxRounds-2].most)
+			}
 		})
 		// Replicas that were only late get longer in the next round. If the gateways
 		// are busy or out of reach, another round would not help.
 		if !r.delivered {
 			l.err = err
-		}
-		if first := len(l.gatewayTimes) == 0 && len(r.gatewayTimes) > 0; first && b.allGateways == nil {
-			c.farReplicas.Store(number == maxRounds-1)
 		}
 		l.Bytes, l.gatewayTimes = l.Bytes+r.bytes, append(l.gatewayTimes, r.gatewayTimes...)
 		l.evaluate(c)
@@ -275,7 +293,7 @@ func (c *Client) ownTime() timebound.Span {
 // gatewayTimes asks every gateway the time. It returns nil unless all answer, since the one that
 // does not may be the only honest one.
 func (c *Client) gatewayTimes(ctx context.Context) []timebound.Sample {
-	ctx, cancel := context.WithTimeout(ctx, min(line.Patience(c.Line().RTT()), maxPoll))
+	ctx, cancel := context.WithTimeout(ctx, c.pollLimit())
 	defer cancel()
 	var times []timebound.Sample
 	all := c.gateways.poll(ctx, message.AskRosters(c.network), 0, func(a *attempt) bool {

@@ -27,8 +27,9 @@ type round struct {
 	number  int // from 0
 	request message.Request
 	servers []record.Peer
-	epoch   uint32 // whose directory lists them, if they are replicas
-	want    int    // how many replies the gateway should wait for
+	epoch   uint32        // whose directory lists them, if they are replicas
+	want    int           // how many replies the gateway should wait for
+	linger  time.Duration // and how long for more after those, if not as usual
 	timing  timing
 	// mayBeSilent says that the servers' silence is not to be held against the gateway, even in the first round.
 	mayBeSilent bool
@@ -48,7 +49,9 @@ func (c *Client) sendRound(ctx context.Context, r *round, take func(int, message
 	if r.number > 0 {
 		batch.Linger = longLinger
 	}
-	if r.number == maxRounds-1 {
+	if r.linger > 0 {
+		batch.Linger = r.linger
+	} else if r.number == maxRounds-1 {
 		batch.Want = uint8(len(r.servers))
 	}
 	replyKeys := batch.Seal(c.network.ID(), r.request, r.servers)

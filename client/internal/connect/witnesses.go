@@ -1,0 +1,155 @@
+package connect
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/hopscotch/client/internal/discover"
+	"example.com/hopscotch/client/internal/wallet"
+	"example.com/hopscotch/internal/carrier"
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/host/line"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/timebound"
+	"example.com/hopscotch/internal/tunnel"
+)
+
+// maxDialForTime leaves most of P1's 30 s for the rest of a lookup.
+const maxDialForTime = 15 * time.Second
+
+// witnesses are those whom one lookup asks the time when the council is silent: every gateway, and a portal, which
+// gateways cannot silence. They are asked in the background. Calls of its methods must not overlap.
+type witnesses struct {
+	client *Client
+	ctx    context.Context
+	cancel context.CancelFunc
+	// portalWanted ends once a portal or the council has told the time.
+	portalWanted context.Context
+	enough       context.CancelFunc
+
+	asking   sync.WaitGroup
+	asked    int                 // how many questions have been started
+	tried    map[record.Key]bool // relays, and whether each had the longer time of a lookup that is unsure
+	byTunnel chan struct{}       // closed once the tunnel's portal has had its turn; nil until it is asked
+
+	doubts  discover.Doubts
+	council atomic.Bool // some gateway brought its time after all
+}
+
+// newWitnesses asks nobody yet. The caller must dismiss them.
+func (c *Client) newWitnesses(ctx context.Context) *witnesses {
+	w := &witnesses{client: c, tried: map[record.Key]bool{}}
+	w.ctx, w.cancel = context.WithCancel(ctx)
+	w.portalWanted, w.enough = context.WithCancel(w.ctx)
+	return w
+}
+
+func (w *witnesses) ask(question func()) {
+	w.asked++
+	w.asking.Go(question)
+}
+
+// await returns once all that were asked have answered, or had their time.
+func (w *witnesses) await() { w.asking.Wait() }
+
+func (w *witnesses) dismiss() {
+	w.cancel()
+	w.await()
+}
+
+// judge passes on the outcome of a lookup, unless a witness says that one of its leases has ended.
+func (w *witnesses) judge(r discover.Result, err error) (discover.Result, error) {
+	if w.council.Load() {
+		return r, err
+	}
+	return w.doubts.Apply(r, err)
+}
+
+func (w *witnesses) askGateways() {
+	w.ask(func() {
+		if w.client.servers.PollTime(w.ctx, &w.doubts) {
+			w.council.Store(true)
+			w.enough()
+		}
+	})
+}
+
+// askTunnel asks the portal at the end of the client's tunnel, if it has one, and only once.
+func (w *witnesses) askTunnel() {
+	if w.byTunnel != nil {
+		return
+	}
+	w.byTunnel = make(chan struct{})
+	w.ask(func() {
+		defer close(w.byTunnel)
+		w.hear(w.portalWanted, w.client.tunnel)
+	})
+}
+
+// askThrough dials the relays found and then those known, unless they have been tried, until some portal has told the time.
+func (w *witnesses) askThrough(found []record.Relay, unsure bool) {
+	w.askTunnel()
+	limit, first := timeToDial(w.client.servers.Line().RTT(), unsure), 0
+	for _, relay := range append(wallet.Remember(found), w.client.snapshot().Relays...) {
+		if longer, tried := w.tried[relay.Key]; tried && (longer || !unsure) || w.portalWanted.Err() != nil {
+			continue
+		}
+		w.tried[relay.Key] = unsure
+		// A relay silently ignores a dial whose timestamp is wrong, and this clock is in doubt.
+		// So each of the dialer's guesses is tried, a second apart. The tunnel has a second's start.
+		for i := range carrier.Timestamps {
+			delay := time.Duration(first+i) * time.Second
+			w.ask(func() {
+				ctx, cancel := context.WithTimeout(w.portalWanted, limit)
+				defer cancel()
+				if host.Await(ctx, time.Second, w.byTunnel, nil) && host.Sleep(ctx, delay) {
+					w.dial(ctx, relay, i+1)
+				}
+			})
+		}
+		first++
+	}
+}
+
+func (w *witnesses) dial(ctx context.Context, relay wallet.Relay, attempt int) {
+	if conn, err := w.client.dialRelay(ctx, relay, attempt, nil); err == nil {
+		t := tunnel.Over(conn)
+		defer t.Close()
+		w.hear(ctx, t)
+	}
+}
+
+func (w *witnesses) hear(ctx context.Context, t *tunnel.Client) {
+	if w.client.askPortalTime(ctx, t, &w.doubts) {
+		w.enough()
+	}
+}
+
+// askPortalTime sets the clock from the portal at the end of a tunnel, which has proved that it
+// belongs to an operator in the roster. It is only one server, so it cannot narrow the span.
+func (c *Client) askPortalTime(ctx context.Context, t *tunnel.Client, doubts *discover.Doubts) bool {
+	if t.Status().State != tunnel.Up {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, line.Patience(c.servers.Line().RTT()))
+	defer cancel()
+	sent := host.Steady()
+	said, err := t.Time(ctx)
+	received := host.Steady()
+	if err != nil || !said.Known() {
+		return false
+	}
+	doubts.Add(timebound.Sample{Said: timebound.Exactly(said.Earliest), Sent: sent, Received: received})
+	return c.clock.Advance(timebound.Sample{Said: said, Sent: sent, Received: received})
+}
+
+// timeToDial is how long a relay has to bring the time. A lookup that is sure of its relays must fit in what the replicas' hold leaves
+// of P1's 30 s, so it allows only for the dialer's guesses and the round trips of one handshake.
+func timeToDial(rtt time.Duration, unsure bool) time.Duration {
+	if unsure {
+		return min(line.Patience(rtt), maxDialForTime)
+	}
+	return min(max((carrier.Timestamps+1)*time.Second, 8*rtt), maxDialForTime)
+}
