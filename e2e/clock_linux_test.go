@@ -1,12 +1,14 @@
 package e2e
 
 import (
+	"bytes"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"io/fs"
 	"math"
 	"net"
@@ -17,6 +19,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -126,8 +129,8 @@ func TestIdentitiesSurviveAStartWithAFastClock(t *testing.T) {
 	}
 }
 
-// rebootFast starts a stopped server as after a reboot with a fast clock.
-func (s *standalone) rebootFast(offset time.Duration) (env string, mend func()) {
+// reboot starts a stopped server as after a reboot with a wrong clock.
+func (s *standalone) reboot(offset time.Duration) (env string, mend func()) {
 	check(s.t, filepath.WalkDir(s.dir, func(path string, d fs.DirEntry, err error) error {
 		if err == nil && slices.Contains([]string{"time", "clock", "reached"}, d.Name()) { // what servers keep of their steady clocks
 			err = os.Remove(path)
@@ -142,7 +145,7 @@ func (s *standalone) rebootFast(offset time.Duration) (env string, mend func()) 
 // jump has a stopped server take a fast clock for an outage, and then mends the clock.
 func (s *standalone) jump(offset time.Duration) {
 	council := s.all("council")[0]
-	_, mend := s.rebootFast(offset)
+	_, mend := s.reboot(offset)
 	s.awaitReady()
 	mend()
 	if !holdsWithin(10*time.Second, func() bool { return -figureOf(s.t, council, "council_clock_skew_seconds") > offset.Seconds()/2 }) {
@@ -190,7 +193,7 @@ func TestAfterAWeeksOutageTheOperatorConfirmsTheTime(t *testing.T) {
 	const week = 7 * 24 * time.Hour
 	s := startOneServer(t, "HOPSCOTCH_EPOCH=6h")
 	s.stop()
-	env, _ := s.rebootFast(week)
+	env, _ := s.reboot(week)
 	confirm := func(now time.Time) error {
 		cmd := exec.Command(binary(t, "confirm-time"), "confirm-time", "--dir", s.all("council")[0].Dir, now.UTC().Format("2006-01-02T15:04Z"))
 		cmd.Env = append(os.Environ(), env)
@@ -238,5 +241,42 @@ func TestTheMonthlyCapSurvivesAWrongClockAtStart(t *testing.T) {
 				t.Errorf("the cap is used up and the month is the same, but the relay is %s", status.State)
 			}
 		})
+	}
+}
+
+// The server reboots without its council, and with a clock that is behind. The flight's date then comes again.
+func TestARelayAnswersNoFlightTwiceAfterARebootWithASlowClock(t *testing.T) {
+	s, censor := startOneServer(t), newWiretap(t)
+	user := s.newMember("client", "socks")
+	user.Args = append(user.Args, s.users, "--socks", user.Addrs["socks"], "--proxy", censor.url)
+	recording := time.Now()
+	s.run(user)
+	s.browse(user)
+	s.end(syscall.SIGTERM, user, s.client)
+	var flight []byte
+	censor.mu.Lock()
+	for _, f := range censor.flows {
+		if toGateway := bytes.HasPrefix(f.up.Bytes(), []byte{22, 3}); !toGateway && f.down.Len() > 0 {
+			flight = bytes.Clone(f.up.Bytes())
+		}
+	}
+	censor.mu.Unlock()
+	if flight == nil {
+		t.Fatal("no flight was recorded")
+	}
+	s.stop()
+	check(t, os.Remove(filepath.Join(s.dir, "council.conf")))
+	behind := time.Since(recording) + 10*time.Second
+	s.reboot(-behind)
+	time.Sleep(behind + 5*time.Second)
+
+	port := regexp.MustCompile(`carrier=tcp port=(\d+)`).FindSubmatch(read(t, s.output()))[1]
+	conn, err := net.Dial("tcp", net.JoinHostPort(s.ip.String(), string(port)))
+	check(t, err)
+	defer conn.Close()
+	conn.SetDeadline(time.Now().Add(5 * time.Second))
+	conn.Write(flight)
+	if n, err := conn.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("the relay met a flight of its last run with %d bytes: %v", n, err)
 	}
 }

@@ -110,6 +110,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [260](260-a-majority-of-the-roster-sets-the-time.md) The council's time needs a majority of all members.
 - [292](292-a-pause-must-not-move-the-time.md) A paused member must not shift its clock.
 - [925](925-a-time-that-never-goes-back.md) After a large jump the council waits for its operators, so the time is never set back.
+- [926](926-late-is-not-down.md) A lookup asks its witnesses to the time at once, and waits for late replicas.
+- [927](927-what-no-clock-can-tell.md) Which of the clocks' bugs are limits, and a relay's horizon.
 
 ## The client
 

@@ -10,7 +10,6 @@ import (
 
 	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/carrier/tcp"
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/tunnel"
@@ -144,22 +143,50 @@ func TestAFlightDatedAheadIsAnsweredOnce(t *testing.T) {
 	})
 }
 
-// With no council, a portal and its relay boot with clocks that are equally behind, as on one machine.
-// To both, that looks like the first case of TestARelayBelievesAPortalsOwnClockOnlyIfItsOwnAgrees.
+// rebootBehind records a client's flight. Then, with no council, a portal and its relay boot with clocks that are equally behind, as on one machine.
+func rebootBehind(w *world, keepsDisk bool) (*testRelay, []byte) {
+	p, r := w.portals[0], w.newRelay(1)
+	if keepsDisk {
+		r.Dir = w.TempDir()
+	}
+	flight := w.recordClient(w.serve(r, 7))
+	w.stopCouncil()
+	r.crash()
+	p.crash()
+	p.Dir = w.TempDir()
+	p.Host.NowFunc = func() time.Time { return time.Now().Add(-30 * time.Second) }
+	r.Host.NowFunc = p.Host.NowFunc
+	p.start()
+	r.start()
+	time.Sleep(time.Minute)
+	return r, flight
+}
+
 func TestFlightsAreAnsweredOnceWhenBothClocksAreBehind(t *testing.T) {
-	knownbug.Open(t, 54, "met a flight of its last run")
 	inWorldOf(t, 1, func(w *world) {
-		p, r := w.portals[0], w.serve(w.newRelay(1), 7)
-		flight := w.recordClient(r)
-		w.stopCouncil()
-		r.crash()
-		p.crash()
-		p.Dir = w.TempDir()
-		p.Host.NowFunc = func() time.Time { return time.Now().Add(-30 * time.Second) }
-		r.Host.NowFunc = p.Host.NowFunc
-		p.start()
-		r.start()
-		time.Sleep(time.Minute)
+		r, flight := rebootBehind(w, true)
 		w.ignores(r.Contact.Addr.String(), "a flight of its last run", flight)
+		for _, m := range w.members {
+			m.start()
+		}
+		w.await("a client to get through", 40*time.Second, func() bool { return w.echo(r.Contact, 100) == nil })
+	})
+}
+
+// With an empty disk, that looks to both like the first case of TestARelayBelievesAPortalsOwnClockOnlyIfItsOwnAgrees. It is a limit.
+func TestWithBothClocksBehindAndNoDiskAFlightIsAnsweredOnlyOnceMore(t *testing.T) {
+	inWorldOf(t, 1, func(w *world) {
+		r, flight := rebootBehind(w, false)
+		conn, err := w.dial(w.Context(), clientIP, r.Contact.Addr.String())
+		if err != nil {
+			w.Fatal(err)
+		}
+		defer conn.Close()
+		conn.SetDeadline(time.Now().Add(10 * time.Second))
+		conn.Write(flight)
+		if _, err := conn.Read(make([]byte, 1)); err != nil {
+			w.Fatal("the first replay was not answered, so this shows nothing: ", err)
+		}
+		w.ignores(r.Contact.Addr.String(), "a flight that it has answered again", flight)
 	})
 }

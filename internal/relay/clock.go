@@ -59,7 +59,7 @@ func (r *relay) takeTime(d *uplink.Decision, sent time.Time) {
 	case !d.Guessed:
 		r.open(d.Time)
 	case r.notBefore().IsZero() && wall.Sub(d.Time).Abs() <= timestampLeeway+time.Since(sent):
-		r.open(slices.MaxFunc([]time.Time{wall, d.Time}, time.Time.Compare))
+		r.open(slices.MaxFunc([]time.Time{wall, d.Time, r.horizon}, time.Time.Compare))
 	}
 }
 
@@ -68,14 +68,21 @@ func (r *relay) takeTime(d *uplink.Decision, sent time.Time) {
 func (r *relay) open(said time.Time) {
 	for old := r.opened.Load(); old == nil || said.Before(*old); old = r.opened.Load() {
 		r.opened.CompareAndSwap(old, &said)
+		host.Wake(r.opening)
 	}
 }
 
 // notBefore is [carrier.ListenConfig.NotBefore].
 func (r *relay) notBefore() time.Time { return *cmp.Or(r.opened.Load(), new(time.Time)) }
 
-// noTime tells the volunteer why notBefore is zero.
-const noTime = "the portal cannot confirm the time, and its clock differs from this machine's, so the relay cannot safely answer anyone yet; check this machine's date"
+// answers reports whether the time has come from which it may answer flights.
+func (r *relay) answers() bool {
+	from := r.notBefore()
+	return !from.IsZero() && from.Sub(r.clock.Now()) <= 2*timestampLeeway
+}
+
+// noTime tells the volunteer why it does not.
+const noTime = "the portal cannot confirm the time, and its clock differs from this machine's or is before the relay's last run, so the relay cannot safely answer anyone yet; check this machine's date"
 
 // checkClock asks the portal for the time if a status message suggests that the relay's clock
 // is wrong. The message's own time is not enough, since it may have been delayed. Replicas'

@@ -108,7 +108,7 @@ func (in *instance) refusalIn(d *uplink.Decision) error {
 	case uplink.Solve:
 		return errNoToken
 	case uplink.Unreachable:
-		if in.notBefore().IsZero() {
+		if !in.answers() {
 			return &refusal{Connecting, noTime}
 		}
 		return &refusal{Unreachable, closedPortAdvice(in.Contact)}

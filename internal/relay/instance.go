@@ -256,7 +256,7 @@ func (in *instance) applyStatus(ctx context.Context, u *uplink.Uplink, status *u
 	}
 	homes := in.seats.homes()
 	state, reason := describe(status, homes, in.Contact)
-	if in.notBefore().IsZero() {
+	if !in.answers() {
 		state, reason = Connecting, noTime
 	}
 	if network.TooOld() {

@@ -104,6 +104,8 @@ type relay struct {
 	calendar *host.Clock               // set only to the council's time: see date
 	timed    atomic.Bool               // a portal has given it the council's time
 	opened   atomic.Pointer[time.Time] // see open
+	opening  chan struct{}             // opened has changed
+	horizon  time.Time                 // of the last run
 	local    netip.AddrPort            // that it listens on
 	saved    *store
 	meter    *meter
@@ -127,6 +129,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	r := &relay{Config: cfg, clock: cfg.Host.NewClock(), calendar: cfg.Host.NewClock(), local: local.AddrPort()}
 	r.saved = loadStore(cfg.Dir, cfg.Link, cfg.Log)
+	r.horizon, r.opening = loadHorizon(cfg.Dir), make(chan struct{}, 1)
 	r.meter = newMeter(cfg.Caps, r.saved, r.date, cfg.Metrics)
 	r.reporter = newReporter(r)
 	if cfg.Page {
@@ -140,6 +143,7 @@ func Run(ctx context.Context, cfg Config) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	tasks.Go(func() { r.saveUsage(ctx) })
+	tasks.Go(func() { r.keepHorizon(ctx) })
 	tasks.Go(func() { r.mapPort(ctx) })
 	r.Log.Info("starting", "carrier", r.Carrier.String(), "port", r.local.Port())
 
