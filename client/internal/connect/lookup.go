@@ -108,11 +108,18 @@ func (c *Client) findChecked(ctx context.Context, id *wallet.Identity) (discover
 				return r, err
 			}
 		} else if asked == w.asked || !r.Unsure && len(r.Relays) == 0 {
-			return w.judge(r, err)
+			// A council that is only late can still settle a doubt.
+			if r, err = w.judge(r, err); !r.Unsure || w.council.Load() || !w.poll(discover.MaxLate) {
+				return r, err
+			}
 		}
 		w.await()
 		asked = w.asked
-		next, nextErr := c.servers.LookupUnaided(ctx, id, askPortals)
+		pass := c.servers.LookupUnaided
+		if w.council.Load() {
+			pass = c.servers.LookupTimed
+		}
+		next, nextErr := pass(ctx, id, askPortals)
 		if r.PutOff && ctx.Err() != nil { // The caller is still told when to come back.
 			return r, err
 		}

@@ -19,6 +19,7 @@ import (
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/record/recordtest"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // knowingTheTime returns the disk of a client that has connected, and whose clock has since lost so much unnoticed.
@@ -327,6 +328,7 @@ func TestALookupIsInTimeAfterTwoHoldsOnASlowLine(t *testing.T) {
 
 // The replicas understate their hold.
 func TestALookupIsInTimeAfterTwoUnsaidHoldsOnASlowLine(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	slowLineAndTwoHolds(t, false)
 }
@@ -361,6 +363,7 @@ func slowLineAndTwoHolds(t *testing.T, said bool) {
 
 // The round trip is 1.5 s, and the council and three replicas are paused. The waits for them and for a portal add up.
 func TestOneLookupOnASlowLineEndsInTime(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for name, known := range map[string]bool{"the client knows the relay": true, "it has yet to find it": false} {
 		t.Run(name, func(t *testing.T) {

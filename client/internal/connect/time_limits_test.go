@@ -8,6 +8,7 @@ import (
 
 	"example.com/hopscotch/client/internal/discover"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // Without the council, some runs that need different answers look the same to a client. These tests bound the harm: see docs/limits.md.
@@ -21,6 +22,7 @@ func wantRefusalForTheTime(t *testing.T, err error) {
 
 // The client sees exactly what it would have seen 20 minutes ago, when P1 demanded the relay.
 func TestAReplayOfThePastGivesOnlyTheHomesOwnRelayAndEndsWithOneHonestGateway(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	const behind = -20 * time.Minute
 	for name, diskOf := range map[string]func(*world) *disk{
@@ -54,6 +56,7 @@ func TestAReplayOfThePastGivesOnlyTheHomesOwnRelayAndEndsWithOneHonestGateway(t 
 
 // In each, the client sees exactly what it would if the one dissenting clock were right, and all the others were replaying the past.
 func TestADisputedTimeCostsOnlyARefusalUntilTheCouncilIsBack(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	knowing := func(w *world) *disk { return w.knowingTheTime(0) }
 	for name, c := range map[string]struct {
@@ -96,6 +99,7 @@ func TestADisputedTimeCostsOnlyARefusalUntilTheCouncilIsBack(t *testing.T) {
 }
 
 func TestAPortalAndAGatewayThatLieKeepNobodyFromConnecting(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	w := newWorld(t)
 	wantRefusalForTheTime(t, w.connectDespiteALyingPortal(t, func() {

@@ -17,6 +17,7 @@ import (
 	"example.com/hopscotch/internal/proto/record/recordtest"
 	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/testbed/tier"
 	"example.com/hopscotch/internal/tunnel/tunnelserver"
 )
 
@@ -413,5 +414,22 @@ func TestARestartedRelayIsReachedWithAWrongDeviceClock(t *testing.T) {
 				t.Errorf("it does not reach its working relay, and says: %s", s.Status().Reason)
 			}
 		})
+	}
+}
+
+func TestACouncilThatIsSecondsLateStillSettlesADispute(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	w := newWorld(t)
+	d := w.knowingTheTime(0)
+	w.with(func() {
+		w.aDayAhead(0, 1)
+		w.late = map[record.Key]time.Duration{}
+		for _, m := range w.council.Roster().Members {
+			w.late[m.Key] = 4 * time.Second
+		}
+	})
+	if l := w.lookup(w.open(d, 0)); l.Err != nil || len(l.Relays) != 1 {
+		t.Errorf("got %+v", l)
 	}
 }

@@ -67,13 +67,17 @@ func (w *witnesses) judge(r discover.Result, err error) (discover.Result, error)
 	return w.doubts.Apply(r, err)
 }
 
-func (w *witnesses) askGateways() {
-	w.ask(func() {
-		if w.client.servers.PollTime(w.ctx, &w.doubts) {
-			w.council.Store(true)
-			w.enough()
-		}
-	})
+// askGateways gives the council only a second, so that each gateway's own time comes back promptly.
+func (w *witnesses) askGateways() { w.ask(func() { w.poll(time.Second) }) }
+
+// poll reports whether some gateway brings the council's time.
+func (w *witnesses) poll(wait time.Duration) bool {
+	told := w.client.servers.PollTime(w.ctx, wait, &w.doubts)
+	if told {
+		w.council.Store(true)
+		w.enough()
+	}
+	return told
 }
 
 // askTunnel asks the portal at the end of the client's tunnel, if it has one, and only once.

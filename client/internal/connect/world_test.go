@@ -64,12 +64,13 @@ type world struct {
 	records         map[uint64][][]byte
 	relays          map[uint64][]*relay
 	blocked         map[string]bool
-	longestWait     time.Duration       // that a client has allowed for a blocked address
-	roundTrip       time.Duration       // that each of a client's dials takes
-	farReplicas     time.Duration       // a batch with a shorter deadline gets no answer from them
-	wastedRounds    int                 // for that reason
-	paused          map[record.Key]bool // a gateway waits for these servers, unless it has all the answers that it wants
-	portalRestarted time.Time           // its relays are not steady for a while after that
+	longestWait     time.Duration                // that a client has allowed for a blocked address
+	roundTrip       time.Duration                // that each of a client's dials takes
+	farReplicas     time.Duration                // a batch with a shorter deadline gets no answer from them
+	late            map[record.Key]time.Duration // likewise, for any server
+	wastedRounds    int                          // for that reason
+	paused          map[record.Key]bool          // a gateway waits for these servers, unless it has all the answers that it wants
+	portalRestarted time.Time                    // its relays are not steady for a while after that
 	vouched         []record.Voucher
 	// rumoured are rosters that gateways offer once, though too few have signed them.
 	rumoured []record.Roster
@@ -209,7 +210,7 @@ func (w *world) serve(n int, body []byte) []byte {
 		req.Decode(&batch)
 		late := 0
 		for i, a := range batch.SealedRequests {
-			if w.paused[a.To] {
+			if w.paused[a.To] || batch.Deadline < w.late[a.To] {
 				outcomes, late = append(outcomes, message.Outcome{}), late+1
 				continue
 			}

@@ -52,12 +52,12 @@ func (c *Client) AskUsualTime(ctx context.Context, late func()) (told bool, _ er
 func (c *Client) pollLimit() time.Duration { return min(line.Patience(c.Line().RTT()), maxPoll) }
 
 // PollTime asks the council through every gateway, since any may be the only honest one. It reports whether
-// one brought the council's time, and adds the others' own times to doubts.
-func (c *Client) PollTime(ctx context.Context, doubts *Doubts) (told bool) {
+// one brought the council's time, and adds the others' own times to doubts, if that is not nil. Each gateway waits so long for the members.
+func (c *Client) PollTime(ctx context.Context, wait time.Duration, doubts *Doubts) (told bool) {
 	ctx, cancel := context.WithTimeout(ctx, c.pollLimit())
 	defer cancel()
 	roster := c.network.Roster()
-	batch := &message.Batch{Want: uint8(roster.Threshold), Linger: longLinger, Deadline: time.Second}
+	batch := &message.Batch{Want: uint8(roster.Threshold), Linger: longLinger, Deadline: wait}
 	replyKeys := batch.Seal(c.network.ID(), &message.Ping{}, peers(roster.Members))
 	c.gateways.poll(ctx, batch, batch.Deadline, func(a *attempt) bool {
 		var d message.Delivered

@@ -24,8 +24,8 @@ var lookupTimings = [maxRounds]timing{
 	{usual: 500 * time.Millisecond, most: 2 * time.Second},
 }
 
-// maxLate is the longest that the gateway waits for replicas without which there is no majority.
-const maxLate = 5 * time.Second
+// MaxLate is the longest that the gateway waits for servers without which there is no answer.
+const MaxLate = 5 * time.Second
 
 // nextRound returns a round of a lookup, and which of the shard's replicas it asks. So many have replied already.
 //
@@ -40,7 +40,7 @@ func (c *Client) nextRound(l *epochLookup, number, replied int) (*round, []int) 
 	}
 	if lacking := l.Shard.Majority() - replied; lacking > 0 && (far || number == maxRounds-1) {
 		last := lookupTimings[maxRounds-1]
-		r.want, r.linger, r.timing = lacking, r.timing.most, timing{usual: last.usual, most: maxLate}
+		r.want, r.linger, r.timing = lacking, r.timing.most, timing{usual: last.usual, most: MaxLate}
 	}
 	for _, i := range asks {
 		r.servers = append(r.servers, l.Shard.Replicas()[i])
@@ -146,6 +146,11 @@ func (c *Client) LookupUnaided(ctx context.Context, id *wallet.Identity, early f
 // Scout is for when the council is silent, and the portals have yet to be tried. It asks nobody the time.
 func (c *Client) Scout(ctx context.Context, id *wallet.Identity, early func([]record.Relay)) (Result, error) {
 	return c.withoutCouncil(ctx, id, early, basis{allGateways: func() []timebound.Sample { return nil }})
+}
+
+// LookupTimed is for when the council has just set the clock, but is too slow to be asked again.
+func (c *Client) LookupTimed(ctx context.Context, id *wallet.Identity, early func([]record.Relay)) (Result, error) {
+	return c.withoutCouncil(ctx, id, early, basis{confirmed: true})
 }
 
 func (c *Client) withoutCouncil(ctx context.Context, id *wallet.Identity, early func([]record.Relay), unaided basis) (Result, error) {

@@ -98,6 +98,7 @@ func TestAPausedRemnantGivesNoOldTime(t *testing.T) {
 
 func TestTheTimeCatchesUpAfterMachinesWerePaused(t *testing.T) {
 	tier.Slow(t)
+	tier.Slow(t)
 	const members = 7
 	for _, pause := range []time.Duration{10 * time.Second, 90 * time.Second} {
 		for paused := 1; paused <= members; paused++ {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/council/nettime"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 func TestAnOrdinaryOutageNeedsNoOperator(t *testing.T) {
@@ -88,6 +89,7 @@ func TestATimeThatIsAheadStaysSoAfterAReboot(t *testing.T) {
 }
 
 func TestNoMinorityMovesTheTimeWhoeverIsUp(t *testing.T) {
+	tier.Slow(t)
 	for _, members := range []int{4, 7} {
 		for wrong := 0; 2*wrong < members; wrong++ {
 			for right := 0; wrong+right <= members; right++ {
