@@ -58,7 +58,7 @@ func (r *relayInfo) addFact(f *fact.Signed) {
 }
 
 // A relayCache holds a relayInfo for each relay, and is bounded by the relays enrolled. It has
-// a lock for each first byte of a key, since thousands of complaints may read it at once.
+// a lock for each first byte of a key, since thousands of questions may read it at once.
 type relayCache [256]struct {
 	mu     sync.Mutex
 	relays map[record.Key]relayInfo

@@ -20,6 +20,9 @@ const (
 	justDenied = -1
 )
 
+// dismissed is the State.silentSince of a portal that has been removed.
+const dismissed = -1 << 62
+
 // A Prospect is what a home can expect.
 type Prospect uint8
 
@@ -58,6 +61,9 @@ func (s *State) patience(h *home) time.Duration {
 			return timing.SilenceBound
 		}
 	}
+	if len(h.held) > 0 && h.last().absence == unheard {
+		return timing.DoubtBound - timing.SilenceBound
+	}
 	return timing.RestartWait
 }
 
@@ -76,14 +82,22 @@ func (s *State) NeedsRefill(id HomeID) bool {
 // longSilent reports whether a portal has been silent for timing.SilenceBound.
 func (s *State) longSilent(portal Key) bool {
 	since, ok := s.silentSince[portal]
-	return ok && s.awake-since >= timing.SilenceBound.Milliseconds()
+	return ok && s.silent[portal] && s.awake-since >= timing.SilenceBound.Milliseconds()
 }
 
 // Dismiss records that a silent portal will not be heard again, so that its homes need not wait for it.
 func (s *State) Dismiss(portal Key) {
 	if !s.lost(portal) {
-		s.silentSince[portal] = s.awake - timing.SilenceBound.Milliseconds()
+		s.silentSince[portal] = dismissed
 	}
+}
+
+// doubtAt returns the absence of a relay that is given up now at a portal.
+func (s *State) doubtAt(portal Key) absence {
+	if s.silent[portal] && s.silentSince[portal] != dismissed {
+		return unheard
+	}
+	return givenUp
 }
 
 // deny notes that h, which has no relay in service, could be given none.

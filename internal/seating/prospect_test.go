@@ -68,10 +68,9 @@ func TestNoneWillComeOnlyOnceTheCouncilHasTriedAndWaited(t *testing.T) {
 	n.expect(home, Due, "when it goes again")
 }
 
-func TestASilentPortalsHomesGetSuccessorsAfterTheBoundAndWithinItsBudget(t *testing.T) {
+func TestASilentPortalsHomesGetSuccessorsAfterTheBoundAndWithinTheNetworksBudget(t *testing.T) {
 	n := found(t, 200, 6000)
 	silent := portals[0]
-	n.set.PortalRefills.Burst = Whole / 4 // so that it runs out before the reserve
 	askAll := func() (replaced int) {
 		for _, id := range slices.Clone(n.homes.names) {
 			if _, before := n.Prospect(id); n.NeedsRefill(id) && n.Refill(id) && n.expect(id, Seated, "afterwards") != before {
@@ -88,14 +87,22 @@ func TestASilentPortalsHomesGetSuccessorsAfterTheBoundAndWithinItsBudget(t *test
 	if n.tick(time.Second, silent); n.homesWithSuccessors() > 0 {
 		t.Fatal("a relay was replaced, though nobody asked")
 	}
-	if got, want := askAll(), 25; got != want {
+	if got, want := askAll(), 8; got != want {
 		t.Errorf("%d of the portal's 100 relays were replaced, want %d", got, want)
 	}
 	for _, id := range n.homes.names {
 		n.expect(id, Seated, "beyond the budget")
 	}
-	if n.tick(time.Second); n.longSilent(silent) {
+	for _, r := range slices.Collect(n.Relays()) {
+		if r.Portal == silent {
+			n.must(n.GiveUp(r.Key, silent))
+		}
+	}
+	if n.tick(time.Minute); n.longSilent(silent) {
 		t.Error("the silence outlasts the portal's return")
+	}
+	if askAll(); n.homesWithSuccessors() != 8 {
+		t.Errorf("a silent portal's own word has earned successors: %d in all", n.homesWithSuccessors())
 	}
 }
 

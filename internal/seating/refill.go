@@ -72,7 +72,7 @@ func (s *State) replaceUnheard(h *home) {
 	if r := s.successor(h); r != nil {
 		s.closeHome(h)
 		s.succeed(h, r)
-		s.lose(old, givenUp, false)
+		s.lose(old, s.doubtAt(old.Portal), false)
 	}
 }
 
@@ -86,12 +86,18 @@ type charge struct {
 func (s *State) charges(h *home) (all []charge, portal *bucket) {
 	all = append(all, charge{&h.refills, s.set.Refills})
 	doubtful := count(h.held, func(r *relay) bool {
-		return (r.absence == silent || r.absence == givenUp) && s.now-r.goneAt < s.set.Doubt.Milliseconds()
+		return (r.absence == silent || r.absence >= givenUp) && s.now-r.goneAt < s.set.Doubt.Milliseconds()
 	})
-	if doubtful > 1 {
+	how := present
+	if h.served() {
+		how = s.doubtAt(h.last().Portal)
+	} else if len(h.held) > 0 {
+		how = h.last().absence
+	}
+	if doubtful > 1 || how == unheard { // A censor can silence a whole portal, and ask in all its homes.
 		all = append(all, charge{&s.doubt, s.set.DoubtfulRefills.Of(s.usable())})
 	}
-	if len(h.held) > 0 && (h.last().absence == givenUp || h.served()) {
+	if how >= givenUp {
 		portal = new(s.givenUp[h.last().Portal])
 		all = append(all, charge{portal, s.portalBudget(h.last().Portal)})
 	}

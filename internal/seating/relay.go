@@ -61,6 +61,7 @@ const (
 	withdrawn         // it said that it was leaving
 	orphaned          // its portal has not been heard for Settings.Orphan epochs
 	givenUp           // it may be alive, but has not been shown to serve
+	unheard           // it was given up while its portal was silent, so nothing at all is known of it
 )
 
 type relay struct {
@@ -150,7 +151,7 @@ func (s *State) Withdraw(key, portal Key) error {
 func (s *State) GiveUp(key, portal Key) error {
 	r, err := s.reportedRelay(key, portal)
 	if err == nil {
-		s.lose(r, givenUp, true)
+		s.lose(r, s.doubtAt(portal), true)
 	}
 	return err
 }

@@ -34,7 +34,8 @@
 //     at random, then one of its wide prefixes (/16s), then a relay. If the reserve is empty, homes
 //     share the relays in service.
 //  11. The relays of a silent portal (one that has stopped reporting to the council) are not drawn. After
-//     timing.SilenceBound those that clients ask about are given up. After some epochs the rest count as gone,
+//     timing.SilenceBound those that clients ask about are given up, within the network's limit in rule 6.
+//     After some epochs the rest count as gone,
 //     and get no more grants. They are replaced once those that they have are used up.
 //  12. An address holds one relay. A prefix, a wide prefix, a portal and an operator may each
 //     hold only so many.

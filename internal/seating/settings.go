@@ -29,7 +29,7 @@ type Settings struct {
 	Refills Budget        // successors for one home
 
 	// A relay that went silent less than Doubt ago may only have been knocked
-	// offline. A home with two such relays is refilled only from DoubtfulRefills,
+	// offline. A home with two such relays, or whose portal is silent, is refilled only from DoubtfulRefills,
 	// which the whole network shares, and which is a fraction of its relays.
 	Doubt           time.Duration
 	DoubtfulRefills Budget
