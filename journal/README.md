@@ -175,6 +175,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [900](900-the-client-decides-to-pay.md) The client decides to pay, and the ledger only checks. Why bug 323 is a limit.
 - [905](905-one-machine-for-a-relays-state.md) One pure machine decides a relay's state, and the portal signs facts from it.
 - [906](906-what-no-portal-can-tell.md) Why what is left of bugs 47, 49, 324 and 348 cannot be fixed.
+- [945](945-a-spent-relay-stands-down.md) A relay that has spent its month stands down (bug 270). Why 293 is a limit.
 
 ## Carriers
 
@@ -562,7 +563,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [767](767-status-for-another-directory.md) Bug 267: `status --dir` answered for another directory.
 - [768](768-two-epochs-behind.md) Bug 268: a running client that fell two epochs behind stayed offline.
 - [769](769-a-complaint-over-the-old-network.md) Bug 269: after a change of network a client complained over the old one, and paid.
-- [770](770-nothing-left-to-spare.md) Bug 270: users of a relay that has nothing left to spare of its month pay to leave (open).
+- [770](770-nothing-left-to-spare.md) Bug 270: users of a relay that has nothing left to spare of its month pay to leave. **Superseded by [945](945-a-spent-relay-stands-down.md)**.
 - [771](771-a-standby-does-not-withdraw.md) Bug 271: a standby stopped without withdrawing.
 - [772](772-a-node-is-minutes-late.md) Bug 272: a node was minutes late with a new roster or a step of the time.
 - [773](773-a-cut-off-portal-says-ok.md) Bug 273: a portal that reached no node, or no council, said `ok`.

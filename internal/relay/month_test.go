@@ -11,7 +11,6 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/metrics"
-	"example.com/hopscotch/internal/testbed/tier"
 	"example.com/hopscotch/internal/uplink"
 )
 
@@ -135,34 +134,6 @@ func TestUndatedBytesSurviveASecondRestart(t *testing.T) {
 	if m.spent(); m.monthBytes.Load() < 80 {
 		t.Errorf("it has carried 80 bytes this month, and counts %d", m.monthBytes.Load())
 	}
-}
-
-// A user takes all that it can, all month. What it takes in a second stands for the minutes or hours that follow.
-func TestOneUserCannotUseUpTheMonthlyCap(t *testing.T) {
-	tier.Slow(t)
-	synctest.Test(t, func(t *testing.T) {
-		now := time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
-		m := newMeter(DefaultCaps, new(store), func() time.Time { return now }, nil)
-		pay := m.account(ownerOf("192.0.2.1:1"))
-		take := func() (bytes int64) {
-			for began := time.Now(); time.Since(began) < time.Second; bytes += 1000 {
-				pay(t.Context(), 1000)
-			}
-			return bytes
-		}
-		for now.Month() == time.January {
-			take() // any burst
-			taken := take()
-			seconds := min(5e9/taken, 6*3600)
-			if m.monthBytes.Add(taken * seconds); m.spent() || taken < 80e3 {
-				t.Fatalf("at %v it carries %d bytes a second, and has used %d GB", now, taken, m.monthBytes.Load()/1e9)
-			}
-			now = now.Add(time.Duration(seconds) * time.Second)
-		}
-		if m.onReserve() {
-			t.Error("it is still slow in the next month")
-		}
-	})
 }
 
 // This portal has no council, so its time is only its wall clock's.

@@ -9,19 +9,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/limit/quota"
 )
-
-var sixthOfJanuary = time.Date(2030, time.January, 6, 0, 0, 0, 0, time.UTC)
-
-// meterOnReserve has used a little more than it may by now, or that much of the reserve besides.
-func meterOnReserve(caps Caps, ahead time.Duration) *meter {
-	began := time.Now()
-	m := newMeter(caps, new(store), func() time.Time { return sixthOfJanuary.Add(time.Since(began)) }, nil)
-	m.monthBytes.Store(caps.MonthlyBytes - caps.reserveRate()*int64((27*24*time.Hour-ahead-10*time.Minute).Seconds()))
-	return m
-}
 
 func meterWithRate(rate int64) *meter { return newMeter(Caps{Rate: rate}, new(store), time.Now, nil) }
 
@@ -82,42 +71,26 @@ func TestUsersOfOneProviderDoNotPayToLeaveARelayAtItsCap(t *testing.T) {
 	}
 }
 
-func TestUsersOfARelayOnItsReserveGetAUsefulRate(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		caps, users := Caps{MonthlyBytes: leastPaced}, crowd(10, 5, oneProvider)
-		if each, _ := download(t, meterOnReserve(caps, 0), users); slices.Min(each) < enough {
-			t.Errorf("one user gets %d bytes a second", slices.Min(each))
-		}
-		if _, all := download(t, meterOnReserve(caps, maxAhead), users); all > caps.reserveRate() {
-			t.Errorf("with nothing more to spare it sends %d bytes a second, and would use the cap up", all)
-		}
-	})
-}
-
-// It cannot both keep its cap and give them more.
-func TestARelayWithNothingToSpareGivesNoTrickle(t *testing.T) {
-	knownbug.Open(t, 270, "takes that for a stall")
-	synctest.Test(t, func(t *testing.T) {
-		if each, _ := download(t, meterOnReserve(Caps{MonthlyBytes: leastPaced}, maxAhead), crowd(6, 0, "")); slices.Min(each) < enough/2 {
-			t.Errorf("one user gets %d bytes a second, and takes that for a stall", slices.Min(each))
-		}
-	})
-}
-
-// The month has nothing more to spare, and one user downloads. The others only ping, and redial if that takes 400 ms.
-func TestPingsPassADownloadOnTheReserve(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		m := meterOnReserve(Caps{MonthlyBytes: leastPaced}, maxAhead)
-		up, down := m.account(ownerOf("192.0.2.1:1")), m.account(ownerOf("192.0.2.1:1"))
-		time.AfterFunc(15*time.Second, func() {
-			began := time.Now()
-			up(t.Context(), uplinkCost(40))
-			if down(t.Context(), 500); time.Since(began) > 200*time.Millisecond {
-				t.Errorf("a ping took %v", time.Since(began))
+// However much of the month has gone, downloads have the whole rate, and handshakes do not wait.
+func TestARelayIsAsFastUntilItsMonthIsSpent(t *testing.T) {
+	caps := Caps{Rate: 200e3, MonthlyBytes: 20e9}
+	for _, used := range []int64{0, 12e9, 19.9e9} {
+		synctest.Test(t, func(t *testing.T) {
+			m := newMeter(caps, new(store), time.Now, nil)
+			m.monthBytes.Store(used)
+			time.AfterFunc(15*time.Second, func() {
+				for _, addr := range crowd(9, 9, oneProvider) {
+					began := time.Now()
+					if m.account(ownerOf(addr))(t.Context(), handshakeBytes); time.Since(began) > 200*time.Millisecond {
+						t.Errorf("after %d bytes, a handshake took %v", used, time.Since(began))
+					}
+				}
+			})
+			if each, _ := download(t, m, crowd(6, 0, "")); slices.Min(each) < caps.Rate/6*9/10 {
+				t.Errorf("after %d bytes, one user gets %d a second", used, slices.Min(each))
 			}
 		})
-		download(t, m, crowd(1, 0, ""))
-	})
+	}
 }
 
 // One address holds many connections, and floods the relay with handshakes.
@@ -224,61 +197,16 @@ func TestLeastSharesCountTowardsAShare(t *testing.T) {
 	})
 }
 
-// By address, eleven would have equal shares. The relay cannot tell one with 14 connections from a crowd of neighbours.
-func TestManyConnectionsGetOneShare(t *testing.T) {
-	knownbug.Open(t, 293, "another user gets")
-	synctest.Test(t, func(t *testing.T) {
-		const rate = 200_000
-		m := meterWithRate(rate)
-		users := int(m.caps.users())
-		if each, all := download(t, m, crowd(users, users-10, oneAddress)); each[users-1] < rate*9/10/11 {
-			t.Errorf("another user gets %d bytes a second, of %d", each[users-1], all)
-		}
-	})
-}
-
-// Six users of a relay on its reserve keep dialling, as on a frozen line or for a trickle. Then another wakes up.
-func TestRedialsLeaveWhatWasSavedForOthers(t *testing.T) {
-	for _, ahead := range []time.Duration{0, maxAhead} {
+// Limit 293. The relay cannot tell an address with many connections from a crowd of neighbours.
+func TestManyConnectionsGainOnlyTheirLeastShares(t *testing.T) {
+	const rate, others = 200_000, 10
+	for _, many := range []int{14, 100} {
 		synctest.Test(t, func(t *testing.T) {
-			m := meterOnReserve(Caps{MonthlyBytes: leastPaced}, ahead)
-			ctx, stop := context.WithCancel(t.Context())
-			defer stop()
-			for _, addr := range crowd(6, 0, "") {
-				go func() {
-					for ctx.Err() == nil {
-						m.account(ownerOf(addr))(ctx, handshakeBytes)
-					}
-				}()
-			}
-			for range 3 {
-				time.Sleep(savedSpan)
-				began := time.Now()
-				if m.account(ownerOf("192.0.2.1:1"))(ctx, handshakeBytes); time.Since(began) > maxQueue {
-					t.Errorf("a handshake took %v", time.Since(began))
-				}
+			each, _ := download(t, meterWithRate(rate), crowd(many+others, many, oneAddress))
+			left := int64(rate - min(many*leastShare, rate/2))
+			if least := slices.Min(each[many:]); least < left/others*9/10 {
+				t.Errorf("beside %d connections, another user gets %d bytes a second", many, least)
 			}
 		})
 	}
-}
-
-// A relay that answers its portal, but not a client within about three seconds, is called blocked, and the client pays.
-func TestARelayOnItsReserveDoesNotSeemBlocked(t *testing.T) {
-	const patience = 3 * time.Second
-	arrive := func(t *testing.T, used int64) {
-		synctest.Test(t, func(t *testing.T) {
-			now := time.Date(2030, time.January, 6, 0, 0, 0, 0, time.UTC)
-			m := newMeter(Caps{MonthlyBytes: leastPaced}, new(store), func() time.Time { return now }, nil)
-			m.monthBytes.Store(used)
-			for user := range m.caps.users() / 4 { // A quarter of its users dial, once each.
-				dialled := time.Now()
-				m.account(ownerOf(fmt.Sprintf("10.%d.0.1:1", user)))(t.Context(), handshakeBytes*3/4)
-				if took := time.Since(dialled); took > patience {
-					t.Fatalf("user %d waited %v for a handshake", user, took)
-				}
-			}
-		})
-	}
-	t.Run("control, early in the cap", func(t *testing.T) { arrive(t, 1e9) })
-	t.Run("on the reserve", func(t *testing.T) { arrive(t, 12e9) })
 }

@@ -1,0 +1,97 @@
+package relay
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"example.com/hopscotch/internal/host"
+)
+
+const (
+	// The count is saved a step ahead of use, and a crash wastes the rest of that step. It is as much as the relay has
+	// sent since it started, so that crashing again and again cannot use the cap up, but within these bounds.
+	leastStep, stepsPerMonth = 64 << 10, 1000
+	// Traffic waits no longer for any one write, or a slow disk would look like a block.
+	savePatience = 250 * time.Millisecond
+)
+
+// thisMonth starts the count afresh if a later month has begun. A count that bears a month
+// still to come was dated by a wrong clock, and is taken for this month's.
+func (m *meter) thisMonth() string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if now := m.now(); !now.IsZero() {
+		month := monthOf(now)
+		if m.month != "" && month > m.month {
+			m.monthBytes.Add(-*cmp.Or(m.loaded, new(m.monthBytes.Load())))
+		}
+		if month != m.month {
+			m.covered.Store(0)
+		}
+		m.month, m.loaded = month, nil
+	}
+	return m.month
+}
+
+func (m *meter) spent() bool {
+	m.thisMonth()
+	return m.caps.MonthlyBytes > 0 && m.monthBytes.Load() >= m.caps.MonthlyBytes
+}
+
+// save writes the exact count, for when the relay has stopped sending.
+func (m *meter) save() {
+	m.saving.Lock()
+	m.covered.Store(0)
+	m.write(0)
+}
+
+// checkpoint is save for while it is sending, and leaves the count as far ahead as it was.
+func (m *meter) checkpoint() {
+	m.saving.Lock()
+	m.write(0)
+}
+
+// cover returns once no crash can forget the bytes that have been counted, unless the disk fails or is slow.
+// The relay then goes on, since to stop would reveal its successor.
+func (m *meter) cover(ctx context.Context) {
+	uncovered := func() bool { return m.caps.MonthlyBytes > 0 && m.monthBytes.Load() > m.covered.Load() }
+	for uncovered() {
+		written, wait := m.written.Next(), savePatience
+		if !uncovered() {
+			return
+		}
+		if m.saving.TryLock() { // The last save waits for this lock, and so for the goroutine.
+			go m.write(max(min(m.total.Value(), m.caps.MonthlyBytes/stepsPerMonth), leastStep))
+		} else if since := m.writing.Load(); since != nil {
+			wait -= time.Since(*since)
+		}
+		if wait <= 0 || !host.Await(ctx, wait, written, nil) {
+			return
+		}
+	}
+}
+
+// write saves a count that is some bytes ahead. The caller has locked saving, and write unlocks it.
+func (m *meter) write(ahead int64) {
+	m.writing.Store(new(time.Now()))
+	defer m.written.Notify()
+	defer m.saving.Unlock()
+	defer m.writing.Store(nil)
+	m.thisMonth()
+	m.mu.Lock()
+	month, bytes := m.month, max(m.monthBytes.Load()+ahead, m.covered.Load())
+	undated := bytes - *cmp.Or(m.loaded, &bytes)
+	m.mu.Unlock()
+	_, days := m.history.update(m.now(), m.total.Value)
+	saved := m.saved.read()
+	if saved.Bytes != bytes || saved.Month != month || saved.Undated != undated || !slices.Equal(saved.Days, days) || m.saved.disk.Check() != nil {
+		m.saved.update(func(s *savedState) { s.Month, s.Bytes, s.Undated, s.Days = month, bytes, undated, days })
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.month == month {
+		m.covered.Store(bytes)
+	}
+}

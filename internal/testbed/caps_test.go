@@ -1,0 +1,49 @@
+package testbed_test
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/carrier/kinds"
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/relay"
+	"example.com/hopscotch/internal/testbed"
+)
+
+// nearlySpent gives a relay the default caps, with 2 MB left of its month.
+func nearlySpent(t *testing.T, cfg *relay.Config) {
+	cfg.Caps = relay.DefaultCaps
+	count := map[string]int64{"bytes": cfg.Caps.MonthlyBytes - 2e6}
+	if err := host.WriteJSON(filepath.Join(cfg.Dir, "data", "relay.json"), count, 0o600); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestASpentRelayStandsDownAndNobodyPays(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []kinds.Kind{kinds.TCP, kinds.UDP} {
+		var spent *testbed.Server
+		plan := testbed.Plan{Carrier: kind, Relay: func(_ int, cfg *relay.Config) {
+			if spent != nil { // Only that one starts again.
+				nearlySpent(t, cfg)
+			}
+		}}
+		run(t, kind.String(), plan, func(w *testbed.World) {
+			p := w.People[0]
+			spent = p.Relay()
+			spent.Restart()
+			p.AwaitRelay(30 * time.Second)
+			w.Expect(testbed.Cost{})
+			p.LongestWait()
+			w.Await("the relay stands down", 3*time.Minute, func() bool { return !spent.Serving() })
+			p.AwaitRelay(30 * time.Second)
+			time.Sleep(time.Minute)
+			w.Expect(testbed.Cost{Revealed: 1, Successors: 1})
+			wait := p.LongestWait()
+			if w.T.Log("the longest wait was", wait); wait > 10*time.Second || p.Broken() > 0 {
+				w.T.Errorf("the person waited %v, and lost %d connections", wait, p.Broken())
+			}
+		})
+	}
+}
