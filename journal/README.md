@@ -173,6 +173,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [228](228-nat-pmp-from-a-library.md) NAT-PMP from a library, and no PCP. **Superseded by [385](385-what-the-tunnel-and-the-relay-gave-up.md)**.
 - [322](322-relays-that-die-together.md) Reporting together the relays that die together.
 - [900](900-the-client-decides-to-pay.md) The client decides to pay, and the ledger only checks. Why bug 323 is a limit.
+- [901](901-budgets-for-successors-in-doubt.md) Budgets for successors of relays that may be alive, from the model.
 - [905](905-one-machine-for-a-relays-state.md) One pure machine decides a relay's state, and the portal signs facts from it.
 - [906](906-what-no-portal-can-tell.md) Why what is left of bugs 47, 49, 324 and 348 cannot be fixed.
 - [945](945-a-spent-relay-stands-down.md) A relay that has spent its month stands down (bug 270). Why 293 is a limit.
