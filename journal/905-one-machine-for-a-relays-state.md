@@ -24,6 +24,8 @@ The seeded simulation is the old detector's, with a sibling that misses every re
 | A portal that had heard few gives no quick verdict for 20 s | Deaths during an outage were found too late in most seeds. Only its word as a witness is now held back so long |
 | Recovery counts from the last failed round | Two seeds of 25 lost a relay as routes came back one by one. It counts from the first good one |
 | Good rounds are enough to give a relay up, and four are enough for a starved portal | With hostile controls, 3 runs of 6,300 lost a relay, as the portal's own link lost a tenth of its packets or it was swamped. It now blames none while a tenth ail together, and needs six rounds |
+| Every round dials its controls, and every watched relay gets four handshakes a second | In `overload-wave` on four busy cores, handshakes were over half of a portal's 0.48 core, and the run collapsed. Most rounds now ping, and watched relays share a budget |
+| Recovery takes sixteen good rounds, as it used to | Hostile controls that answer late drew it out past the tests' limits |
 | No allowance for a portal that has just started | With the quicker verdict, 6 of 20 relays were lost in `TestALateStartReplacesNoRelayThatIsRunning`. They had restarted too, and answered nobody until they knew the time |
 | A relay in service is given up if it fails probes | Not built. A client that fills the line can make them fail, and those of a swallowing relay would wait 20 s where they now leave in a few |
 | A relay that a sibling reaches is kept until the bound | Not built. A hostile one would answer only the sibling, and hold its users for 4 minutes |

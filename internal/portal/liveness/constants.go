@@ -37,8 +37,11 @@ const (
 	hurryFor   = 3 * time.Second
 	// slowBeat is the beat when nobody is in a hurry, and the slowest that a run survives.
 	slowBeat = timing.MaxGap / 2
-	// dialsPerSecond is how many handshakes watched relays get in all, until the beat is at its slowest.
-	dialsPerSecond = 1000
+	// After longWatch a relay that answers gets the slow beat, or one client could use up its cap by asking.
+	longWatch = 2 * timing.Minute
+	// Watched relays share one handshake a second for each relay that the portal has, within these bounds, until the beat
+	// is at its slowest. If nearly all are asked about, the cause is probably overload, which more handshakes would feed.
+	minDials, maxDials = 40, 1000
 	// maxSuspects bounds the relays that are dialled for a fault, besides those that are watched.
 	maxSuspects = 512
 )
@@ -68,8 +71,8 @@ const (
 	maxRound       = 2 * time.Second
 	councilTrips   = 4
 	maxCouncilTrip = 5 * time.Second
-	// Trouble that has just ended may not have ended everywhere. So there is no quick verdict for twice
-	// as long as it lasted, up to recovery. A portal that had lost nearly all its relays is no witness for up to longRecovery.
+	// Trouble that has just ended may not have ended everywhere. So there is no quick verdict for twice as long as it
+	// lasted, up to recovery or minRounds rounds. A portal that had lost nearly all its relays is no witness for up to longRecovery.
 	recovery     = 4 * time.Second
 	longRecovery = 20 * time.Second
 	// A portal with fewRelays or fewer may have lost them all by chance.

@@ -87,3 +87,13 @@ func TestDatesErrInwards(t *testing.T) {
 		t.Errorf("without the time it says %v", got.State)
 	}
 }
+
+func TestAskingForEverCostsAVolunteerUnderOneHandshakeASecond(t *testing.T) {
+	b := newBench(t, 6, sibling)
+	r := b.relays[0]
+	b.wait(3*time.Minute, r)
+	b.dials = 0
+	if b.wait(time.Minute, r); b.dials >= 60 || !r.provesBlock(b.now-5*s, b.now) {
+		t.Errorf("%d handshakes in a minute, and the last fact is %+v", b.dials, r.lastFact())
+	}
+}

@@ -48,6 +48,7 @@ type relay struct {
 	attachedAt     time.Time
 	entry          Entry
 	asked          time.Time
+	watchBegan     time.Time
 	turnedAway     time.Time
 
 	// What it has answered.
@@ -124,16 +125,25 @@ func (m *Machine) diagnose(r *relay) State {
 	return Serving
 }
 
+// dialGap returns how long after the last dial of r the next is due.
+func (m *Machine) dialGap(r *relay) time.Duration {
+	switch justSilent := r.fault == Silent && m.now.Sub(r.silence.since) < hurryFor; {
+	case m.now.Sub(m.late) < timing.Settle: // The portal is starved, or would be again.
+	case r.dialOwed.IsZero() && r.fault == Serving && m.now.Sub(r.watchBegan) > longWatch:
+	case justSilent && r.silence.dials < firstDials && m.beat() == timing.Beat:
+		return TickEvery
+	case justSilent, r.fault == Serving, len(r.run) > 0, r.fault == Shut && r.watched(m.now):
+		// Handshakes that queue, behind a relay's cap or for a processor, must not lengthen that queue.
+		took := r.shook.answered.Sub(r.shook.began)
+		share := time.Duration(m.watched) * time.Second / time.Duration(min(max(m.listed, minDials), maxDials))
+		return min(max(m.beat(), share, took/2), slowBeat)
+	}
+	return slowBeat
+}
+
 // examine puts whatever questions are due to a relay that is watched, or has a fault.
 func (m *Machine) examine(r *relay) {
-	gap := slowBeat
-	switch justSilent := r.fault == Silent && m.now.Sub(r.silence.since) < hurryFor; {
-	case justSilent && r.silence.dials < firstDials && m.beat() == timing.Beat:
-		gap = TickEvery
-	case justSilent, r.fault == Serving, len(r.run) > 0, r.fault == Shut && r.watched(m.now):
-		gap = max(m.beat(), min(time.Duration(m.watched)*time.Second/dialsPerSecond, slowBeat))
-	}
-	if m.now.Sub(r.dialled) < gap {
+	if m.now.Sub(r.dialled) < m.dialGap(r) {
 		return
 	}
 	m.ping(r)
@@ -150,10 +160,12 @@ func (m *Machine) examine(r *relay) {
 }
 
 // ping asks for a sign of life on r's uplink, unless one is owed already.
-func (m *Machine) ping(r *relay) {
+func (m *Machine) ping(r *relay) { m.pingFor(r, 0) }
+
+func (m *Machine) pingFor(r *relay, round uint64) {
 	if r.owed.IsZero() {
 		r.owed = m.now
-		m.ask(Question{Kind: Ping, Relay: r.key})
+		m.ask(Question{Kind: Ping, Relay: r.key, round: round})
 		m.wake(r)
 	}
 }
@@ -163,6 +175,9 @@ func (m *Machine) pingAnswered(r *relay, a Answer) {
 		return
 	}
 	r.heard, r.owed, r.swept = m.now, time.Time{}, false
+	if m.round != nil && !m.round.dials {
+		m.vouch(r)
+	}
 	if r.fault == Silent { // Its port gets a fresh start too.
 		r.dialOwed, r.refused = time.Time{}, time.Time{}
 	}

@@ -7,9 +7,11 @@ import (
 	"example.com/hopscotch/internal/proto/timing"
 )
 
-// While any relay has a fault, the portal tests itself in rounds. In each it shakes hands with some
-// controls, which are relays that seem well, and pings the council. A round lasts until they have answered.
+// While any relay has a fault, the portal tests itself in rounds. In each it pings the council and some
+// controls, which are relays that seem well. A round lasts until they have answered.
 // Time is thus measured in other people's answers: a slow portal waits longer, and one that gets none learns nothing.
+//
+// Some rounds dial the controls instead, to show that the portal can make connections. That costs far more.
 
 // A health is how a round ended.
 type health uint8
@@ -31,15 +33,17 @@ type rounds struct {
 	// epidemic says that over a tenth of the relays ailed then, so the likeliest cause is the portal's own link.
 	epidemic bool
 
+	connected                time.Time // when the last round that dialled ended, unless it failed
 	hurryUntil, witnessUntil time.Time
 	councilTrip              time.Duration
 	tested                   time.Time // when the last began that found no trouble
 	troubled                 time.Time // since when all have found some; zero if the last did not
 	recovered                time.Time // when the last trouble can be taken to have ended everywhere
-	credible                 time.Time // and an isolation, at a sibling that may have shared it
+	credible                 time.Time // when an isolation can, at a sibling that may have shared it
 }
 
 type round struct {
+	dials    bool
 	panels   []panel
 	draws    int             // how often it has added to them
 	drawn    time.Time       // when it last did
@@ -128,6 +132,7 @@ func (m *Machine) stepRounds() {
 	}
 	if m.round == nil {
 		m.round, m.number, m.began = &round{answered: map[*relay]bool{}}, m.number+1, m.now
+		m.round.dials = m.now.Sub(m.connected) >= minRounds*length || m.now.Before(m.recovered)
 		m.addPanels(m.round)
 		m.ask(Question{Kind: PingCouncil, round: m.number})
 	}
@@ -160,14 +165,18 @@ func (m *Machine) patience() time.Duration {
 }
 
 func (m *Machine) endRound(found health) {
-	m.round, m.ended, m.health = nil, m.now, found
 	// A starved portal's rounds often fail, and that says nothing of its paths. They count neither way.
 	void := found >= doubtful && m.starved()
+	if m.round.dials && found == sound {
+		m.connected = m.now
+	}
+	m.round, m.ended, m.health = nil, m.now, found
 	if found > alone {
 		m.troubled = earliest(m.troubled, m.began)
 	}
-	if twice := 2 * m.now.Sub(m.troubled); !m.troubled.IsZero() && !m.starved() {
-		m.recovered = latest(m.recovered, m.now.Add(min(twice, recovery)))
+	if !m.troubled.IsZero() && !m.starved() {
+		limit := min(max(recovery, minRounds*m.now.Sub(m.began)), minRounds*maxRound) // A slow link is given longer.
+		m.recovered = latest(m.recovered, m.now.Add(min(2*m.now.Sub(m.troubled), limit)))
 	}
 	if found == isolated {
 		m.credible = latest(m.credible, m.now.Add(min(2*m.now.Sub(m.troubled), longRecovery)))
@@ -194,9 +203,13 @@ func (m *Machine) addPanels(r *round) {
 	for _, p := range draw(m.seemWell(), r.draws) {
 		r.panels = append(r.panels, p)
 		for _, control := range p.relays {
-			if _, asked := r.answered[control]; !asked {
-				r.answered[control] = false
+			if _, asked := r.answered[control]; asked {
+				continue
+			}
+			if r.answered[control] = false; r.dials {
 				m.ask(Question{Kind: Dial, Relay: control.key, round: m.number})
+			} else {
+				m.pingFor(control, m.number)
 			}
 		}
 	}
@@ -216,9 +229,15 @@ func (m *Machine) controlAnswered(control *relay, a Answer) {
 			control.probeAt = time.Time{}
 			m.ping(control)
 		}
-	case r != nil && a.round == m.number && m.now.Sub(m.began) <= m.patience():
-		r.answered[control] = true
-		r.tally()
+	case r != nil && a.round == m.number:
+		m.vouch(control)
+	}
+}
+
+func (m *Machine) vouch(control *relay) {
+	if _, asked := m.round.answered[control]; asked && !m.round.vouched && m.now.Sub(m.began) <= m.patience() {
+		m.round.answered[control] = true
+		m.round.tally()
 	}
 }
 

@@ -55,7 +55,7 @@ func (r *relay) lookAnswered(now time.Time, a Answer) {
 
 // word returns what a sibling has said of r's present fault, unless that is stale.
 func (m *Machine) word(r *relay) Outcome {
-	if t := &r.trial; m.now.Sub(t.looked) <= 2*(r.lookWait()+LookSlack) && !t.looked.Before(r.silence.since) {
+	if t := &r.trial; m.now.Sub(t.looked) <= 2*(r.lookWait()+LookSlack+m.beat()) && !t.looked.Before(r.silence.since) {
 		return t.word
 	}
 	return Unsure
@@ -75,7 +75,7 @@ func (m *Machine) count(r *relay) {
 	s, t := &r.silence, &r.trial
 	if m.inTrouble() {
 		s.rounds = 0
-	} else if r.fault == Silent && s.dials > 0 && m.now.Sub(s.since) >= timing.Beat && !r.dialled.Before(m.began.Add(-m.beat())) {
+	} else if r.fault == Silent && s.dials > 0 && m.now.Sub(s.since) >= timing.Beat && m.began.Sub(r.dialled) <= slowBeat {
 		if s.rounds++; s.rounds == 1 {
 			s.counted = m.now
 		}

@@ -307,3 +307,17 @@ func TestAStarvedPortalStillDecides(t *testing.T) {
 		})
 	}
 }
+
+// Each control answers only in the round after its own.
+func TestALateAnswerCountsForNoRound(t *testing.T) {
+	for planted, decides := range map[flaw]bool{"": false, staleAnswers: true} {
+		b := newBench(t, 10, standby)
+		b.flaw, b.relays[0].dies = planted, b.now
+		for _, r := range b.relays {
+			r.rtt = 1500 * ms
+		}
+		if b.wait(time.Minute, b.relays[0]); (b.relays[0].gone != never) != decides {
+			t.Errorf("with the flaw %q, the verdict came at %v", planted, b.relays[0].gone)
+		}
+	}
+}
