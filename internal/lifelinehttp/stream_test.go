@@ -17,6 +17,7 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 var errCut = errors.New("the front cut the request")
@@ -154,6 +155,7 @@ func (r *rig) dribble(to io.Writer, data []byte) {
 }
 
 func TestBytesAreExactThoughRequestsAreLostRepeatedAndLate(t *testing.T) {
+	tier.Slow(t)
 	for seed := range uint64(200) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			withRig(t, seed, func(r *rig) {

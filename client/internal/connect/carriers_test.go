@@ -15,6 +15,7 @@ import (
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // A frozenConn delivers so many bytes, and swallows the rest.
@@ -64,6 +65,7 @@ func (w *world) openFiltered(d *disk, fault machine.LineFault, filter func(net.C
 }
 
 func TestAFrozenLineIsResumedAndCostsNoVoucher(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	w := newWorld(t)
 	s, reported := w.openFiltered(new(disk), machine.LineFrozen, func(c net.Conn) net.Conn { return &frozenConn{c, 16_000} })
@@ -83,6 +85,7 @@ func TestAFrozenLineIsResumedAndCostsNoVoucher(t *testing.T) {
 }
 
 func TestMovesSlowDownWhenFreshRelaysFailAlike(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	w, d := newWorld(t), new(disk)
 	w.with(func() {

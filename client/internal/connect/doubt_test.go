@@ -22,6 +22,7 @@ import (
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/record/recordtest"
 	"example.com/hopscotch/internal/proto/timing"
+	"example.com/hopscotch/internal/testbed/tier"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/tunnel/tunnelserver"
 )
@@ -56,6 +57,7 @@ func connectsInAMinute(t *testing.T, s *connect.Client) bool {
 }
 
 func TestNoDoubtOutlastsItsBound(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	var cases sync.WaitGroup // They only wait, so they need not queue for processors.
 	for name, change := range map[string]func(*message.Standing){
@@ -73,6 +75,7 @@ func TestNoDoubtOutlastsItsBound(t *testing.T) {
 }
 
 func TestNobodyPaysWhileTheServersAreDown(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	var cases sync.WaitGroup
 	for name, answer := range map[string]message.Reply{
@@ -132,6 +135,7 @@ func (w *world) cutTwice(end func(*relay)) (*connect.Client, net.Conn) {
 }
 
 func TestTwoCutsAreNoReasonToStay(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	var cases sync.WaitGroup
 	for want, change := range map[string]func(*message.Standing){"your relay is gone": vacant, "your relay is blocked": func(*message.Standing) {}} {
@@ -181,6 +185,7 @@ func TestANewcomerOutlastsOneBadMember(t *testing.T) {
 
 // A grant binds only the address, so a relay can change the rest of its contact at will.
 func TestARelayCannotRenewTheBoundOnDoubt(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	var cases, relays sync.WaitGroup
 	done := make(chan struct{})
@@ -227,6 +232,7 @@ func (w *world) movesInAMinute() (moved bool) {
 const fewKilobytes = 60_000
 
 func TestARelayCannotShedItsStrikesByChangingPortals(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	w := newWorld(t)
 	siblings := []*tunnelserver.Server{w.newPortal("operator"), w.newPortal("operator")}
@@ -252,6 +258,7 @@ func TestARelayCannotShedItsStrikesByChangingPortals(t *testing.T) {
 // The relay cuts every connection after a second, and changes portals. A few of them carry
 // a page, which looks like a frozen line.
 func TestAFewKilobytesBuyARelayNoMoreTime(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	var cases sync.WaitGroup
 	for _, pagesAt := range [][]int64{{0, 1, 13}, {0, 1, 13, 25, 37, 38}} {
@@ -364,6 +371,7 @@ func (w *world) takeOver(meddle func(context.Context, net.Conn) net.Conn) {
 
 // An answer is late only after as long as the dial took, which the relay chooses.
 func TestASlowHandshakeHoldsNoClientPastTheMinute(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	const patience = 100 * time.Second
 	var cases sync.WaitGroup

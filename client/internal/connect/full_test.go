@@ -7,6 +7,7 @@ import (
 
 	"example.com/hopscotch/client/internal/connect"
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // turnedAway starts a client of home 1, and waits until it says that it is refused.
@@ -23,6 +24,7 @@ func (w *world) turnedAway() *connect.Client {
 }
 
 func TestBeingTurnedAwayCostsNoVoucher(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	w := newWorld(t)
 	s := w.turnedAway()
@@ -34,6 +36,7 @@ func TestBeingTurnedAwayCostsNoVoucher(t *testing.T) {
 
 // A newcomer's voucher could buy the same home again.
 func TestAClientTurnedAwayForEverNamesTheHomeThatItLeaves(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	w := newWorld(t)
 	d := w.unservedFor(nearlyDoubted)

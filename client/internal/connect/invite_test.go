@@ -15,6 +15,7 @@ import (
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/puzzle"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 func (w *world) openInvited(i record.Invitation, d *disk) *connect.Client {
@@ -162,6 +163,7 @@ func TestASpareFromAnEarlierRunIsKept(t *testing.T) {
 }
 
 func TestASpareFromThisRunIsGivenAtOnce(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	w := newWorld(t)
 	d := w.restarted()

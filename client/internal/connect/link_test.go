@@ -17,6 +17,7 @@ import (
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // A tap is one more gateway, which counts what it is asked.
@@ -103,6 +104,7 @@ func TestAForgedLinkGetsNothingFromAClientThatHasGateways(t *testing.T) {
 }
 
 func TestAFreshLinkGetsPastBlockedGateways(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	w := newWorld(t)
 	d, fresh, old := w.restarted(), w.newTap(2), w.council.Roster().Gateways
@@ -121,6 +123,7 @@ func TestAFreshLinkGetsPastBlockedGateways(t *testing.T) {
 }
 
 func TestAGatewayCannotHideTheRosterThatRemovedIt(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	w := newWorld(t)
 	removed, fresh := w.newTap(2), w.newTap(3)

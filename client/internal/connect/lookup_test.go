@@ -61,6 +61,7 @@ func TestAPausedClientReturnsNoExpiredEntry(t *testing.T) {
 // The client has had the time from the council, and has kept it on its monotonic clock. All seven replicas are honest,
 // agree with that, and have the registration. Only the wall clock has jumped.
 func TestAJumpedClockCompletesLookupsWithoutTheCouncil(t *testing.T) {
+	tier.Slow(t)
 	for name, jump := range map[string]time.Duration{"control, no jump": 0, "ten minutes ahead": 10 * time.Minute, "seven hours ahead": 7 * time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -239,6 +240,7 @@ func (w *world) hold(d time.Duration, show bool) {
 // Only the dials are slow here. On a real line each question takes a round trip too.
 // Each try is a new process, as with "hopscotch lookup".
 func TestALookupIsInTimeAfterAHoldOnASlowLine(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	w := newWorld(t)
 	d := w.knowingTheTime(0)
@@ -288,6 +290,7 @@ func TestALookupThatWasPutOffStillHearsAPortal(t *testing.T) {
 
 // A caller that cannot wait for the hold is still told when to come back.
 func TestALookupThatIsPutOffEndsWithAHint(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for _, patience := range []time.Duration{10 * time.Second, time.Minute} {
 		t.Run(patience.String(), func(t *testing.T) {
@@ -322,6 +325,7 @@ func (w *world) sayHold(left func() time.Duration) {
 // The replicas restart again after 20 s. If the lookup that was waiting gives up just before they are ready, the next
 // must ask the time all over again.
 func TestALookupIsInTimeAfterTwoHoldsOnASlowLine(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	slowLineAndTwoHolds(t, true)
 }
@@ -401,6 +405,7 @@ func oneLookupOnASlowLine(t *testing.T, known bool) {
 // Close waits on the WaitGroup of the gateways' workers, while a Lookup that is under way adds to it.
 // The panic may come in a goroutine of the client's own, so the rounds run in another process.
 func TestCloseEndsALookupCleanly(t *testing.T) {
+	tier.Slow(t)
 	if os.Getenv("CLOSE_DURING_LOOKUP") == "" {
 		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
 		child.Env = append(os.Environ(), "CLOSE_DURING_LOOKUP=1")

@@ -15,11 +15,13 @@ import (
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // PuzzleCap is "the most time to spend on puzzles in a day". While the council is busy or down, the
 // search for a better stamp goes on past the cap, and is not counted.
 func TestStampsKeepToThePuzzleCap(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	// One solution in 64 has a stamp that needs no more work, so there are several tries.
 	for range 4 {
@@ -55,6 +57,7 @@ func TestStampsKeepToThePuzzleCap(t *testing.T) {
 // NetworkChanged: "the device has come online ... The Client reconnects at once". One that has only
 // its link ignores the call, and sleeps out its backoff.
 func TestANewcomerHeedsNetworkChanged(t *testing.T) {
+	tier.Slow(t)
 	for name, established := range map[string]bool{"control, established": true, "newcomer": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -94,6 +97,7 @@ func TestANewcomerHeedsNetworkChanged(t *testing.T) {
 // "The user is warned when the rosters arrive." A forger's gateway that takes the connection and says
 // nothing is never reported while the council cannot be heard, though it is dialled again and again.
 func TestASilentForgedGatewayIsReported(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	w := newWorld(t)
 	forger := w.newTap(1)
@@ -161,6 +165,7 @@ func (w *world) requireRevision(revision uint32) {
 // A client that is too old "goes on fetching rosters, since the council may lower the number again".
 // One that has no home yet asks nothing until the next epoch, up to six hours later.
 func TestANewcomerThatIsTooOldKeepsFetchingRosters(t *testing.T) {
+	tier.Slow(t)
 	for name, restart := range map[string]bool{"control, restarted": true, "left running": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

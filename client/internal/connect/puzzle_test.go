@@ -11,9 +11,11 @@ import (
 	"example.com/hopscotch/client/internal/connect"
 	"example.com/hopscotch/client/internal/connect/machine"
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 func TestNetworkChangedEndsAPuzzlesWaitForAGateway(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	w := newWorld(t)
 	var online atomic.Bool

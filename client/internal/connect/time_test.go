@@ -51,6 +51,7 @@ func (w *world) silenceCouncil() {
 }
 
 func TestAnEclipsedPhoneThatIsBehindGetsNoExpiredEntry(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	const behind = -20 * time.Minute
 	for _, down := range []string{"nothing", "the council", "the council and the relay"} {
@@ -137,6 +138,7 @@ func TestAnUnaidedLookupBelievesNoTwoOfItsThreeClocks(t *testing.T) {
 }
 
 func TestARestartedMachineCompletesALookupUnaided(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	w := newWorld(t)
 	d := w.restarted()

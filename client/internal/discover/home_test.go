@@ -23,6 +23,7 @@ import (
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/record/recordtest"
 	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 const home = 42
@@ -145,6 +146,7 @@ func TestAGatewayCannotStretchALease(t *testing.T) {
 }
 
 func TestASlowCouncilIsWaitedFor(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	w := newWorld(t, 7, 2)
 	w.tamper = func(int, []message.Outcome) { time.Sleep(7 * time.Second) }

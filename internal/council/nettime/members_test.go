@@ -7,6 +7,7 @@ import (
 
 	"example.com/hopscotch/internal/council/nettime"
 	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 func TestSlowLinksDoNotPutTheTimeBack(t *testing.T) {
@@ -20,6 +21,7 @@ func TestSlowLinksDoNotPutTheTimeBack(t *testing.T) {
 }
 
 func TestAMinorityOfWrongClocksStopsNothing(t *testing.T) {
+	tier.Slow(t)
 	for members, wrong := range map[int]int{4: 1, 7: 3} {
 		for _, by := range []time.Duration{time.Minute, 30 * day, -30 * day} {
 			for up := members; up > members/2; up-- {

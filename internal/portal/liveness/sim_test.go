@@ -593,6 +593,7 @@ func simulateOnce(f fault, seed uint64, planted flaw, complaints bool) error {
 }
 
 func TestNoFaultOfThePortalCostsARelay(t *testing.T) {
+	tier.Slow(t)
 	for name, f := range faults {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

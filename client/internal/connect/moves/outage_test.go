@@ -135,6 +135,7 @@ func TestALineThatKeepsDroppingOutCostsNoVoucher(t *testing.T) {
 // A relay turns the client away until its rests are long. Then it ends a connection, and drops the dials that follow.
 // The council is slow, and the gateways may ignore pings. That makes a long silence, which is not the line's.
 func TestMuteGatewaysKeepNoClientPastTheMinute(t *testing.T) {
+	tier.Slow(t)
 	for name, c := range map[string]struct {
 		mute     bool
 		lifeline string

@@ -80,6 +80,7 @@ func (w *world) lastEvidence() string {
 }
 
 func TestPromisesHoldInRandomWorlds(t *testing.T) {
+	tier.Slow(t)
 	for name, p := range promises {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
