@@ -99,7 +99,7 @@ func TestADownloadGoesOnThroughAFrontedLifelineWhileTheCouncilIsDown(t *testing.
 	if goesOn(); !n.isOnLifeline(n.client) {
 		t.Error("the status does not say that it is on the lifeline")
 	}
-	check(t, contains([]byte(statusLineOf(t, n.client)), "lifeline"))
+	check(t, contains(read(t, save(t, "status", "--dir", n.client.Dir)), "You are on the lifeline"))
 	check(t, contains(read(t, dir, "access.log"), "shop.example lifeline.example.org 200"))
 
 	key, name := id.Seed.Signer().Key(), id.Home.Name()
