@@ -20,7 +20,7 @@ func TestNoMistakeShowsALinkOrAPassword(t *testing.T) {
 	const password = "hunter2hunter2"
 	proxy, half := "socks5://me:"+password+"@127.0.0.1:1", len(link)-70
 	mistakes := [][]string{{"connect", link[:half], link[half:]}, {"connect", scheme + "://", text}, {"connect", "--proxy", "me", password + "@127.0.0.1:1"}}
-	for _, secret := range []string{link, text, "Hopscoth-privat:/" + text, "<" + link + ">", proxy + "x", proxy[len("socks5://"):]} {
+	for _, secret := range []string{link, text, "x-" + text, "Hopscoth-privat:/" + text, "<" + link + ">", proxy + "x", proxy[len("socks5://"):]} {
 		file := filepath.Join(t.TempDir(), "conf")
 		check(t, os.WriteFile(file, []byte(secret), 0o600))
 		mistakes = append(mistakes, []string{secret}, []string{"status", secret}, []string{"relay", secret}, []string{"show", "--network", secret},

@@ -49,3 +49,15 @@ One `hopscotchd lifeline` on two cores, doing its own TLS, with 4,000 clients an
 | an echo during 1,900 forged calls a second | 5 ms at the median, as without them |
 
 In the first two runs the portals shared a process and one core with all the clients. One of them stopped reading for yamux's 10 s, its uplink closed, and its 2,000 streams ended, as a relay's would. In a process of their own none did.
+
+## In a wave
+
+`dark-wave` at a third of its size (2,000 people, 40 relays), on three cores, once:
+
+| | p99 for a relay | p99 by any path |
+|---|---|---|
+| the crowd that comes while the council is down | 83.8 s | 4.15 s |
+| those online | 90.9 s | 4.78 s |
+
+All 5 interrupted downloads went on. 163 people used the lifeline, for 29 MB.
+An earlier run at full size on the same cores was void. Only 384 of 595 people were online when it began, before any fault, and it never recovered.

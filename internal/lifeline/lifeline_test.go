@@ -61,7 +61,7 @@ func start(t *testing.T, cfg lifeline.Config) *site {
 		Front: record.Gateway{URL: "https://lifeline.example.org/", Addr: listeners["clients"].Addr().String(), Pin: frontdoor.Pin(seed)},
 	}}
 	roster := recordtest.Roster(4, time.Now())
-	roster.Extension, roster.Lifelines = "\x04", []record.Lifeline{s.listed}
+	roster.Extension, roster.Lifelines = record.Rules, []record.Lifeline{s.listed}
 	roster.Portals = []record.Portal{portalNumber(0), portalNumber(1), portalNumber(2)}
 	s.Council = recordtest.New(roster)
 	alone := &host.Host{

@@ -41,7 +41,7 @@ func TestAConnectionOutlastsItsRelayWhileTheCouncilIsDown(t *testing.T) {
 			w.Members.Kill()
 			c.lose(w, p.Relay())
 			p.AwaitPage(lifelineWithin)
-			staysOnline(w, p, 3*time.Minute) // A session waits only two for a connection.
+			staysOnline(w, p, tier.Pick(10*time.Second, 3*time.Minute)) // A session waits only two minutes for a connection.
 			w.Members.Start()
 			p.AwaitRelay(time.Minute)
 			if w.Expect(c.cost); p.Broken() > 0 || p.Client.Status().Lifeline {
@@ -52,6 +52,7 @@ func TestAConnectionOutlastsItsRelayWhileTheCouncilIsDown(t *testing.T) {
 }
 
 func TestWithoutTheCouncilAnyPartOfTheLifelineMayFail(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		fail   func(*testbed.World)
@@ -92,6 +93,7 @@ func wrapped(wrap func(ctx context.Context, honest frontdoor.Job) []byte) testbe
 }
 
 func TestAHostileLifelineNeitherTrapsAPersonNorMakesThemPay(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for name, wrap := range map[string]func(context.Context, frontdoor.Job) []byte{
 		"silent": func(ctx context.Context, _ frontdoor.Job) []byte { <-ctx.Done(); return nil },
@@ -124,6 +126,7 @@ func TestAHostileLifelineNeitherTrapsAPersonNorMakesThemPay(t *testing.T) {
 }
 
 func TestAPersonWhoseRelayWorksNeverCallsALifeline(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	var requests atomic.Int64
 	testbed.Run(t, wrapped(func(ctx context.Context, honest frontdoor.Job) []byte { requests.Add(1); return honest(ctx) }), func(w *testbed.World) {

@@ -88,7 +88,13 @@ func (fs *Flags) Process(role string, run func(context.Context, Process) error) 
 	// something monitors the role. Gain not measured; journal 421.
 	fs.Address(&monitor, "metrics", "serve /metrics and /healthz on this private `ADDR`")
 	level := new(slog.LevelVar)
-	fs.TextVar(level, "log-level", level, "log from this `LEVEL` up: debug, info, warn or error")
+	fs.Func("log-level", "log from this `LEVEL` up: debug, info, warn or error", func(s string) error {
+		if level.UnmarshalText([]byte(s)) != nil { // Its error quotes a piece of s, which may be a link.
+			return errors.New("write debug, info, warn or error")
+		}
+		return nil
+	})
+	fs.Lookup("log-level").DefValue = level.Level().String()
 	// Shows addresses and regions, for debugging. Off, since a seized log would expose people; use it only on a test network.
 	// Gain not measured; no journal entry.
 	unsafe := fs.Bool("unsafe-logging", false, "leave addresses and regions in the log, which endangers people")

@@ -12,7 +12,7 @@ import (
 
 func rosterWithLifelines(n int) record.Roster {
 	r, long := recordtest.Roster(4, time.Unix(1e9, 0)), strings.Repeat("a", record.MaxName-8)
-	r.Extension = "\x04"
+	r.Extension = record.Rules
 	for i := range n {
 		front := record.Gateway{URL: "https://" + long, Front: long, Addr: long + ":443"}
 		r.Lifelines = append(r.Lifelines, record.Lifeline{Peer: record.Seed{byte(i)}.Peer(long + ":7200"), Front: front})

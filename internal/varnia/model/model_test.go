@@ -182,6 +182,7 @@ func TestShippedScenariosHaveABound(t *testing.T) {
 }
 
 func TestTheLessOftenAFrontIsDialledTheLessItsWatcherLearns(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	known := func(strategy string) float64 {
 		return run(t, Options{}, "4d", fmt.Sprintf("[censor]\nfront_share = 0.01\nstrategies = [%q]", strategy)).Known.Mean
