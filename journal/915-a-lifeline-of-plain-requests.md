@@ -31,6 +31,9 @@ One hazard was found by reasoning. If the client named the stream, a late copy o
 
 It is a role of its own, and not part of the gateway, so that bulk traffic never queues before a request for a relay. The two share their HTTPS server, `internal/server/frontdoor`.
 
+A portal that loses power showed two mistakes. An idle uplink does not notice, so calls went there and waited; the lifeline now pings a portal that it has not just heard.
+And an answer was allowed 2 s beyond the dial's time, of which a handover waits six times: a connection at the dead portal took 19.5 s to fail. A margin of 1 s did not help by itself, since the wait for that ping then counted as part of the dial. So that part is capped too.
+
 ## Yielding
 
 The first plan put the lifelines' sessions in the portal's group that is always evicted first. But then anyone who kept a portal full could break the downloads of everyone who touched a lifeline, which would otherwise have waited safely in their relay's share.

@@ -37,16 +37,17 @@ func (l *lifeline) accept(ctx context.Context, call []byte, evict func()) (_ lif
 	} else if err != nil {
 		return nil, lifelinehttp.ErrBadPass
 	}
-	portal := l.portals.choose(who.Wants())
-	if portal == nil {
-		return nil, lifelinehttp.ErrNoPortal
-	}
 	c := &carried{accounts: l.accounts, account: account{who.Week(), who.Serial()}}
 	if err := l.accounts.admit(c.account); err != nil {
 		return nil, err
 	}
 	if c.place = l.callers.enter(who.Serial(), evict); c.place == nil {
 		return nil, lifelinehttp.ErrBusy
+	}
+	portal := l.portals.reach(ctx, who.Wants())
+	if portal == nil {
+		c.place.leave()
+		return nil, lifelinehttp.ErrNoPortal
 	}
 	ctx, cancel := context.WithTimeout(ctx, openTimeout)
 	defer cancel()

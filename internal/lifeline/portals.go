@@ -56,6 +56,22 @@ func (ps *portals) uplink(portal record.Key) *uplink.Uplink {
 	return u
 }
 
+// reach returns an uplink, by choose, whose portal is known to be alive. One that has lost
+// power shows nothing until it is spoken to, and a call that went there would wait in vain.
+func (ps *portals) reach(ctx context.Context, want record.Portal) *uplink.Uplink {
+	for range 2 {
+		u := ps.choose(want)
+		if u == nil || time.Since(u.Heard()) < uplink.Quiet {
+			return u
+		}
+		asked := time.Now()
+		if host.Await(ctx, uplink.Quiet, u.Ping(), u.Done()); !u.Heard().Before(asked) {
+			return u
+		}
+	}
+	return nil
+}
+
 // choose returns the uplink of the portal that is wanted, or if that is quiet of any sibling that is not, or nil.
 func (ps *portals) choose(want record.Portal) *uplink.Uplink {
 	var siblings []*uplink.Uplink

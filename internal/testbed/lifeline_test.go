@@ -84,6 +84,17 @@ func TestWithoutTheCouncilAnyPartOfTheLifelineMayFail(t *testing.T) {
 	}
 }
 
+func TestACallDoesNotWaitForAPortalThatHasDiedUnnoticed(t *testing.T) {
+	t.Parallel()
+	testbed.Run(t, testbed.Plan{Lifelines: 1}, func(w *testbed.World) {
+		p := w.People[0]
+		w.Members.Kill()
+		w.Block(p.Relay())
+		w.FirstPortal(p.Relay()).PowerOff()
+		w.Await("the person is on the lifeline", 10*time.Second, func() bool { return p.Client.Status().Lifeline })
+	})
+}
+
 func wrapped(wrap func(ctx context.Context, honest frontdoor.Job) []byte) testbed.Plan {
 	return testbed.Plan{Lifelines: 1, Lifeline: func(_ int, cfg *lifeline.Config) {
 		cfg.Wrap = func(_ []byte, honest frontdoor.Job) frontdoor.Job {

@@ -13,10 +13,12 @@ import (
 )
 
 // lifelineMargin is lateMargin for a lifeline, whose bytes come in whole answers, and wait for their turn.
-const lifelineMargin = 2 * time.Second
+// It is kept short, since a stream at a portal that has died is given up only after six times as long.
+const lifelineMargin = time.Second
 
 // DialOver is [Dial] for a lifeline. Open returns a stream to one of the operator's portals, which begins with first.
-func DialOver(ctx context.Context, open func(first []byte) (net.Conn, error), operator record.Key) (*Conn, error) {
+// The connection to the lifeline's front is open already, and took toFront.
+func DialOver(ctx context.Context, open func(first []byte) (net.Conn, error), operator record.Key, toFront time.Duration) (*Conn, error) {
 	began := time.Now()
 	var shape carrier.Shape
 	rand.Read(shape[:])
@@ -24,6 +26,8 @@ func DialOver(ctx context.Context, open func(first []byte) (net.Conn, error), op
 	if err != nil {
 		return nil, err
 	}
-	c.lateAfter, c.timing = lifelineMargin+time.Since(began), resumable.TimingOf(shape)
+	// A far longer call was spent looking for a live portal, and says nothing of later answers.
+	call := min(time.Since(began), toFront+lateMargin)
+	c.lateAfter, c.timing = lifelineMargin+toFront+call, resumable.TimingOf(shape)
 	return c.ifVacant()
 }

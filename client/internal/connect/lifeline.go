@@ -117,9 +117,16 @@ func (c *Client) call(ctx context.Context, lifeline record.Lifeline, held *pass.
 	if err != nil {
 		return nil, err
 	}
+	front, began := gatewayhttp.New(lifeline.Front, c.cfg.Host.Dial), time.Now()
+	front.SetPassed(network.Params().Start(uint32(held.Week) * pass.WeekEpochs))
+	if err := front.Connect(ctx); err != nil {
+		front.Close()
+		if _, busy := errors.AsType[*gatewayhttp.BusyError](err); busy {
+			err = lifelinehttp.ErrBusy
+		}
+		return nil, tunnel.WithoutAddress(err)
+	}
 	return tunnel.DialOver(ctx, func(first []byte) (net.Conn, error) {
-		front := gatewayhttp.New(lifeline.Front, c.cfg.Host.Dial)
-		front.SetPassed(network.Params().Start(uint32(held.Week) * pass.WeekEpochs))
 		stream, err := lifelinehttp.Open(ctx, front, call, first)
 		if err != nil {
 			front.Close()
@@ -127,5 +134,5 @@ func (c *Client) call(ctx context.Context, lifeline record.Lifeline, held *pass.
 		}
 		c.wg.Go(func() { stream.Run(c.ctx) })
 		return stream, nil
-	}, to.Operator)
+	}, to.Operator, time.Since(began))
 }
