@@ -81,12 +81,24 @@ func (m *Machine) rules() []machine.Rule {
 	if m.inquiry != nil {
 		inquiring = m.weigh()
 	}
-	stranded := m.inquiry != nil && m.inquiry.leaving != "" && (!m.step.Voucher || m.moveDelay() > 0)
-	rules := append(m.paths.Rules(stranded),
+	rules := append(m.paths.Rules(m.outlook()),
 		machine.Rule{At: m.settleAt(), Do: m.beginSettling},
 		machine.Rule{At: m.moveAt(), Do: m.beginMove},
 		machine.Rule{At: m.lookAt(), Do: func() { m.step.Do(machine.Lookup{ID: m.look.Begin(m.step)}) }})
 	return append(rules, inquiring...)
+}
+
+func (m *Machine) outlook() paths.Outlook {
+	switch q := m.inquiry; {
+	case q == nil:
+	case q.leaving != "" && (!m.step.Voucher || m.moveDelay() > 0):
+		return paths.Stranded
+	case q.verdict.Lacks == ASuccessor, q.verdict.Lacks == AnyPortal, q.verdict.Lacks == AVouchedPort && !q.fact.Said().IsZero():
+		if q.ask.Failure == nil && !q.carrying() {
+			return paths.Awaited
+		}
+	}
+	return paths.Unknown
 }
 
 func (m *Machine) take(event machine.Event) {

@@ -21,6 +21,9 @@ const (
 	LongStall = 2500 * time.Millisecond
 	// slowestDial is the longest gap between one round of dials and the next.
 	slowestDial = 5 * time.Second
+	// These replace slowestDial and MaxOpen while the servers are Awaited. Dials then prove nothing, and may be what keeps them busy.
+	slowestAwaiting = 20 * time.Second
+	maxAwaiting     = 3
 )
 
 // A relay is one of the home's, and what trying it has shown.
@@ -76,19 +79,22 @@ func (m *Machine) dueAfter(r *relay, t time.Time) time.Time {
 }
 
 // dialsDue returns when a relay is next to be dialled, and how many times at once.
-func (m *Machine) dialsDue(r *relay) (at time.Time, n int) {
+func (m *Machine) dialsDue(r *relay, outlook Outlook) (at time.Time, n int) {
 	switch {
 	case r.started == 0 && r.overUDP():
 		return r.restUntil, 1
 	case r.started == 0:
 		return r.restUntil, m.step.Line.Copies()
 	}
-	least := time.Second
+	least, most := time.Second, slowestDial
+	if outlook == Awaited {
+		most = slowestAwaiting
+	}
 	if m.step.Line.Heard.Before(r.first) && !r.overUDP() { // A lost packet is the likeliest cause, and udp retransmits by itself.
 		least = 200 * time.Millisecond
 	}
 	soonest := machine.Earliest(m.dueAfter(r, machine.Latest(r.round, r.gained)).Add(least), r.round.Add(2*slowestDial))
-	return machine.Latest(soonest, r.round.Add(min(r.round.Sub(r.first)/2, slowestDial))), 1
+	return machine.Latest(soonest, r.round.Add(min(r.round.Sub(r.first)/2, most))), 1
 }
 
 // OverdueAt returns when every relay will have kept the search waiting. Less urgent traffic waits until then,
@@ -128,17 +134,17 @@ func (m *Machine) Press(key record.Key, dials int) {
 	if r.started == 0 { // It was resting, and its dials do not fail.
 		dials = 1
 	}
-	m.dial(r, dials)
+	m.dial(r, dials, MaxOpen)
 }
 
 // dial begins a round of n dials. It ends those that are too old or too many, but
 // never the one that has got furthest, in case the path is only slow.
-func (m *Machine) dial(r *relay, n int) {
+func (m *Machine) dial(r *relay, n, most int) {
 	now := m.step.Time
 	if r.round = now; r.started == 0 {
 		r.first, r.gained, r.full = now, now, nil
 	}
-	spare, leads := len(r.open)+n-MaxOpen, r.reached > tunnel.ReachedNothing
+	spare, leads := len(r.open)+n-most, r.reached > tunnel.ReachedNothing
 	r.open = slices.DeleteFunc(r.open, func(d dial) bool {
 		if leads && d.stage == r.reached {
 			leads = false

@@ -105,8 +105,17 @@ func (m *Machine) find(key record.Key) *relay {
 	return nil
 }
 
-// Rules returns what there is to do. With stranded it is known that no relay will come soon.
-func (m *Machine) Rules(stranded bool) (rules []machine.Rule) {
+// An Outlook is what the servers have said of when a relay will work.
+type Outlook int
+
+const (
+	Unknown  Outlook = iota
+	Awaited          // the trouble is theirs, and they will say when it is over
+	Stranded         // none will soon
+)
+
+// Rules returns what there is to do.
+func (m *Machine) Rules(outlook Outlook) (rules []machine.Rule) {
 	if m.state == OnRelay && m.conn.service != Served {
 		return []machine.Rule{{At: m.step.Time.Add(goodLife / 3)}} // The tunnel does not say when that changes.
 	}
@@ -116,11 +125,15 @@ func (m *Machine) Rules(stranded bool) (rules []machine.Rule) {
 	if m.began.IsZero() {
 		m.began = m.step.Time
 	}
-	for _, r := range m.relays {
-		at, n := m.dialsDue(r)
-		rules = append(rules, machine.Rule{At: machine.Latest(at, m.conn.watched), Do: func() { m.dial(r, n) }})
+	most := MaxOpen
+	if outlook == Awaited {
+		most = maxAwaiting
 	}
-	return append(rules, machine.Rule{At: machine.Latest(m.lifelineAt(stranded), m.conn.watched), Do: m.dialLifeline})
+	for _, r := range m.relays {
+		at, n := m.dialsDue(r, outlook)
+		rules = append(rules, machine.Rule{At: machine.Latest(at, m.conn.watched), Do: func() { m.dial(r, n, most) }})
+	}
+	return append(rules, machine.Rule{At: machine.Latest(m.lifelineAt(outlook == Stranded), m.conn.watched), Do: m.dialLifeline})
 }
 
 func (m *Machine) enter(state State) {
