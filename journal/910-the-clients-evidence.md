@@ -32,5 +32,14 @@ It took any byte from anywhere as proof that its line worked.
 | 20% | 2 to 3 s | 0 |
 | 20%, if one failure were enough | 50 ms to 1 s | 66 |
 
+**On real processes,** one run each, on four cores of a busy machine:
+
+| run | result |
+|---|---|
+| `shaky-lines`, asking as soon as a relay was overdue | Nobody paid. But nearly every relay was watched, the cores filled, and they stayed full after the faults had ended. Void |
+| the same, holding the first question back while the line is bad | Valid. **Nobody paid** in 827 asks, and no relay was replaced. Three lookups of 2,155 took 32 to 37 s, on lines with round trips of over 2 s that lost a fifth of packets. By their size each needed only one round of replicas; where the time went was not traced |
+| a `tcp` relay is silent for 28 s, and refuses for 8 | Its 16 users were served within 7.5 s of its return, against 59 to 71 s |
+| `starved-wave` | Nobody paid. Void, since the cores were full before the first fault, and it did not recover. Nor did it once clients dialled only every 20 s while the servers said that the trouble was theirs. Portals, relays and their proxy then used half of the cores |
+
 **Cost.** With a round trip of 160 ms, a blocked `tcp` relay is left after 1.5 s if it is watched already, and the new one is in use at 2.3 s. Of that, 0.2 s is the wait before a gateway is dialled, and 0.75 s is spanning the portal's gap and hearing of it. For `udp` it is 3.5 s.
 So 1.6 s for a flash crowd needs a quicker beat at the portal, and 4 s in a wave needs less than 2.5 s for `udp`. Neither was tried. A move takes about 15 small requests, where it took two or three large ones.
