@@ -128,7 +128,7 @@ func (m *Machine) diagnose(r *relay) State {
 // dialGap returns how long after the last dial of r the next is due.
 func (m *Machine) dialGap(r *relay) time.Duration {
 	switch justSilent := r.fault == Silent && m.now.Sub(r.silence.since) < hurryFor; {
-	case m.now.Sub(m.late) < timing.Settle: // The portal is starved, or would be again.
+	case m.now.Sub(m.late) < timing.Settle, m.Stalled(): // It may be the handshakes that keep the portal in trouble.
 	case r.dialOwed.IsZero() && r.fault == Serving && m.now.Sub(r.watchBegan) > longWatch:
 	case justSilent && r.silence.dials < firstDials && m.beat() == timing.Beat:
 		return TickEvery

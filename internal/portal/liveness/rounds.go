@@ -121,7 +121,7 @@ func (m *Machine) stepRounds() {
 	}
 	length := slowBeat
 	if m.now.Before(m.hurryUntil) {
-		length = m.beat()
+		length = min(m.beat(), 2*timing.Beat)
 	}
 	if r := m.round; r != nil {
 		if found, over := m.outcome(r); over && m.now.Sub(m.began) >= length {
@@ -132,7 +132,7 @@ func (m *Machine) stepRounds() {
 	}
 	if m.round == nil {
 		m.round, m.number, m.began = &round{answered: map[*relay]bool{}}, m.number+1, m.now
-		m.round.dials = m.now.Sub(m.connected) >= minRounds*length || m.now.Before(m.recovered)
+		m.round.dials = m.now.Sub(m.connected) >= minRounds*max(length, m.beat()) || m.now.Before(m.recovered)
 		m.addPanels(m.round)
 		m.ask(Question{Kind: PingCouncil, round: m.number})
 	}
