@@ -35,3 +35,17 @@ The seeded simulation is the old detector's, with a sibling that misses every re
 In transcripts, with round trips of 40 ms, a dead relay is gone 1.5 s after the first question. Before, the rounds took 1.2 s and the look 1.6 s more.
 So an outage of 1.5 to 2.8 s, which used to pass, now costs a successor if someone asks. In 1,600 simulated outages of 0.9 s, none did.
 With 750 of 2,500 relays watched, the portal makes about 1,000 handshakes a second, and each home has evidence from its first 2 s.
+
+These are single runs of real processes, on four cores of a very busy machine. None had a mistaken move or broke a promise.
+
+| scenario | successors | p99 |
+|---|---|---|
+| `blips`, before the budget on handshakes | 0 | 2.2 s |
+| `overload-portal-loses-paths` | 0 | 4.1 s |
+| `dead-portal` | 0 | 3.3 s |
+| `overload-wave`, for those online, before the budget | 19 | 5.7 s |
+| the same, with it | 19 | 9.0 s |
+| and with rounds of at most 0.5 s while a verdict is awaited | 19 | 6.9 s |
+
+Other roles changed between the last three, and so did the machine's load, so the budget's own cost is not known. The busier portal used 0.36 to 0.39 of a core in each.
+One run of `overload-short-portal`, before the budget, filled the cores and was void. So bug 50 stays open, though nobody paid by mistake.
