@@ -20,17 +20,18 @@ It took any byte from anywhere as proof that its line worked.
 - A relay that dropped out for 1 s in every 2 was left. Its portal's run survives such blips, and "two failures over a gap apart" rules out only one. A stalled connection is now given twice the gap to recover.
 - With a council 8 s away, evidence was thrown out before the fact that covered it arrived, whenever a connection displaced the lifeline that was the control.
 - A relay that let the client in, and evicted it within 10 s, was never asked about.
+- A replaced relay that passed only handshakes won every race against its successor, which was then blamed.
 - Questions thinned out from the start of an outage, and so came seconds apart just when the line returned.
-- A relay that gave scraps began the bound on doubt again with each.
+- A relay that gave scraps began the bound on doubt again with each. The first fix still left it for ever to anyone whose line lost 6% of packets.
 
 **Chance.** Launches that asked to move, of 20,000, with a sound relay that its portal was watching already:
 
 | loss each way | round trip | asked |
 |---|---|---|
 | 4% | 50 ms to 1 s | 0 |
-| 20% | 50 ms to 1 s | 4 |
-| 20% | 2 to 3 s | 0 |
-| 20%, if one failure were enough | 50 ms to 1 s | 66 |
+| 20% | 50 ms to 1 s | 2 |
+| 20% | 2 to 3 s | 1 |
+| 20%, if one failure were enough | 50 ms to 1 s | 11 |
 
 **On real processes,** one run each, on four cores of a busy machine:
 

@@ -95,12 +95,12 @@ func Decide(e Evidence) Verdict {
 }
 
 // doubtIsOver reports whether doubt has reached its bound. A bad line lets scraps through, and no move would help it.
-// So scraps begin the time again, unless the line is steady, or the relay says itself that it has no room.
+// So scraps begin the time again, unless the line is fair, or the relay says itself that it has no room.
 func (e Evidence) doubtIsOver() bool {
 	if len(e.Relay.Attempts) > 0 && e.Now.Time.Sub(e.Relay.Since) < line.Patience(e.Now.Line.RTT) {
 		return false // The time may be from the wallet, or from another network.
 	}
-	soundLine := e.Line.Until.Sub(e.Line.Since) >= timing.GiveUp && !e.Line.lossy()
+	soundLine := e.Line.Until.Sub(e.Line.Since) >= timing.Steady && 4*e.Line.Setbacks <= e.Line.Controls
 	return e.Unserved.AtAll >= timing.DoubtBound || e.Unserved.Poorly >= timing.DoubtBound && (soundLine || e.turnedAway())
 }
 
@@ -276,4 +276,7 @@ func (l Line) failuresNeeded() int { return 6 + 2*min(l.Setbacks, 3) }
 func (l Line) promptNeeded() int   { return 4 + 2*min(l.Setbacks, 3) }
 
 // lossy reports whether the line delays so many controls that it would cut connections short by itself.
-func (l Line) lossy() bool { return l.Prompt < 8*l.Setbacks }
+// A long series shows the rate well, and so needs no margin.
+func (l Line) lossy() bool {
+	return l.Prompt < 8*l.Setbacks && (l.Controls < 100 || l.Controls < 8*l.Setbacks)
+}

@@ -207,6 +207,7 @@ func (m *Machine) told(e machine.Told) {
 	word := Word{At: m.step.Time, Prospect: e.Prospect, Relay: e.Relay, Sealed: e.Sealed, Left: e.Left}
 	switch {
 	case e.Agreed:
+		m.paths.Prefer(e.Relay)
 		m.hear(word)
 	case word.Prospect != q.word.Prospect || word.Relay != q.word.Relay:
 		q.askedAll = time.Time{}

@@ -32,7 +32,8 @@ type Line struct {
 	// It was steady from Since to Until: controls followed one another, and none took longer than one lost packet explains.
 	Since, Until time.Time
 	Prompt       int           // round trips in that time that lost no packet
-	Setbacks     int           // recent controls that were not prompt
+	Controls     int           // recent ones
+	Setbacks     int           // those of them that were not prompt
 	RTT          time.Duration // the usual round trip
 }
 
@@ -68,6 +69,7 @@ func (c *controls) read(handshake time.Duration) (l Line) {
 		usual = min(usual, handshake)
 	}
 	steady := true
+	l.Controls = len(c.done)
 	for _, k := range slices.Backward(c.done) {
 		trips := time.Duration(k.trips)
 		late := k.took - trips*usual // TCP takes a round trip and 200 ms, or more, to repeat a packet.

@@ -120,7 +120,7 @@ func (w *world) tamper(e *moves.Evidence) {
 	case oneFailureIsEnough:
 		e.Relay.Attempts = slices.SortedStableFunc(slices.Values(slices.Repeat(e.Relay.Attempts, 12)), func(a, b paths.Attempt) int { return a.Began.Compare(b.Began) })
 	case doubtHasNoBound:
-		e.Unserved = wallet.Unserved{Poorly: e.Unserved.Poorly}
+		e.Unserved = wallet.Unserved{Poorly: min(e.Unserved.Poorly, timing.Minute)}
 	case silenceIsEvidence:
 		e.Fact = verified(fact.Claim{State: fact.Serving, Since: epoch, Carrying: epoch, Heard: w.now})
 	case gapsAreIgnored:

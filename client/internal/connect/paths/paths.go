@@ -303,6 +303,19 @@ func (m *Machine) KeepOnly(relays []wallet.Relay) {
 	}
 }
 
+// Prefer forgets the suspect relays other than the one in service, if that is known. Their handshakes could keep outrunning its own.
+func (m *Machine) Prefer(inService record.Key) {
+	if m.find(inService) != nil {
+		m.relays = slices.DeleteFunc(m.relays, func(r *relay) bool {
+			rival := r.Key != inService && r.suspect()
+			if rival {
+				m.stopDialling(r)
+			}
+			return rival
+		})
+	}
+}
+
 // Replace follows a move. A connection that works stays in use, but no relay of the old home is dialled
 // again: a censor that knows its address would see who does, and could follow them to the new one.
 func (m *Machine) Replace(relays []wallet.Relay) {
