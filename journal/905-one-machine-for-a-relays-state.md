@@ -49,3 +49,12 @@ These are single runs of real processes, on four cores of a very busy machine. N
 
 Other roles changed between the last three, and so did the machine's load, so the budget's own cost is not known. The busier portal used 0.36 to 0.39 of a core in each.
 One run of `overload-short-portal`, before the budget, filled the cores and was void. So bug 50 stays open, though nobody paid by mistake.
+
+Each bug's first case was run once on real processes, behind real packet filters. Nobody paid in any.
+
+| bug | case | result |
+|---|---|---|
+| 122 | The only relay falls silent while the sibling is down. Another comes 76 s later | served by it 34 s after that |
+| 324 | A relay's port stays shut | served by a successor after 24 s |
+| 325 | The portal restarts behind a shut ingress, for 76 s | served by the same relay 6 s after it opens |
+| 348 | A standby's ingress lets in only its own machine | unhealthy after 57 s |
