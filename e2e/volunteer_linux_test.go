@@ -178,7 +178,7 @@ func (n *isolatedNetwork) found(portal string) {
 	descriptor := func(role string, flags ...string) string {
 		return save(t, append([]string{"keygen", role, "--dir", filepath.Join(n.dir, role)}, flags...)...)
 	}
-	founding := []string{"found", "--nodes-per-prefix", "7", "--node-probation", "0", "--puzzle-kib", "64", "--client-effort", "8", "--node-effort", "8",
+	founding := []string{"found", "--nodes-per-prefix", "8", "--node-probation", "0", "--puzzle-kib", "64", "--client-effort", "8", "--node-effort", "8",
 		descriptor("council", "--addr", "127.0.0.1:7100", "--consensus-addr", "127.0.0.1:7101"),
 		descriptor("gateway", "--url", "https://127.0.0.1:8443/", "--pin"),
 		descriptor("portal", "--operator-key", operator)}
