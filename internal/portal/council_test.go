@@ -121,7 +121,7 @@ func (c *council) reported(change control.Change) (list []report) {
 
 // lost returns the reports that would give a home a successor, though its relay did not withdraw.
 func (c *council) lost() []report {
-	return append(c.reported(control.Gone), c.reported(control.GivenUp)...)
+	return slices.Concat(c.reported(control.Gone), c.reported(control.GivenUp), c.reported(control.Spent))
 }
 
 func (c *council) table(epoch uint32) *placement.Table {

@@ -111,7 +111,7 @@ func TestUsedUpCapIsNotReportedAsAWithdrawal(t *testing.T) {
 		if len(w.council.reported(control.Withdrawn)) > 0 {
 			w.Fatal("it was reported as withdrawn")
 		}
-		if !w.council.reported(control.GivenUp)[0].Asked {
+		if !w.council.reported(control.Spent)[0].Asked {
 			w.Error("its home must wait for a successor")
 		}
 	})

@@ -47,7 +47,7 @@ func (p *portal) reportEvents(ctx context.Context, events control.Events) {
 	// reported all the same, or its users would pay to leave it, and keepCache goes on trying.
 	var lost []record.Key
 	for _, e := range events {
-		if e.Change == control.Gone || e.Change == control.GivenUp || e.Change == control.Withdrawn {
+		if e.Change == control.Gone || e.Change == control.GivenUp || e.Change == control.Withdrawn || e.Change == control.Spent {
 			lost = append(lost, e.Relay)
 		}
 	}
@@ -215,8 +215,10 @@ func (p *portal) event(r *relay, change control.Change, now time.Time) control.E
 		e := p.operator.Attached(r.key, *r.contact, tags, r.maxClients)
 		e.Attachment, e.ContactBackup, e.Consent = r.attachment, p.backups.Seal(r.key, *r.contact), r.consent
 		return e
-	case change == control.GivenUp, change == control.Withdrawn && r.spent:
-		// A hostile client can use up a cap, so that is no free withdrawal. The successor need not wait to be asked for.
+	case change == control.Withdrawn && r.spent:
+		p.count.gone.Inc()
+		return control.Event{Change: control.Spent, Relay: r.key, Asked: true}
+	case change == control.GivenUp: // The successor need not wait to be asked for.
 		p.count.gone.Inc()
 		return control.Event{Change: control.GivenUp, Relay: r.key, Asked: true}
 	case change == control.Gone:

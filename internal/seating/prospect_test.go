@@ -145,6 +145,27 @@ func TestGivingUpRevealsNoMoreThanKnockingOut(t *testing.T) {
 	}
 }
 
+// A Sybil drains one relay a day. The hour of doubt is long over by then.
+func TestASecondDrainedRelayIsChargedToTheNetwork(t *testing.T) {
+	n := found(t, 400, 20_000)
+	home := n.oldestHomes(1)[0]
+	charged := func(lose func(key, portal Key) error) bool {
+		n.pass(4 * testEpoch)
+		r := n.expect(home, Seated, "with a relay")
+		n.must(lose(r.Key, r.Portal))
+		return n.doubt.owed(n.set.DoubtfulRefills.Of(n.usable()), n.now) > 0
+	}
+	if charged(n.Spend) {
+		t.Error("the first was charged")
+	}
+	if charged(func(key, portal Key) error { return n.Gone(key, portal, true) }) {
+		t.Error("a plain death was charged")
+	}
+	if !charged(n.Spend) {
+		t.Error("the second was free")
+	}
+}
+
 func TestOnlyMovesFromAWorkingRelayCount(t *testing.T) {
 	for name, c := range map[string]struct {
 		before      func(*network, HomeID)

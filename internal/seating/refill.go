@@ -94,7 +94,10 @@ func (s *State) charges(h *home) (all []charge, portal *bucket) {
 	} else if len(h.held) > 0 {
 		how = h.last().absence
 	}
-	if doubtful > 1 || how == unheard { // A censor can silence a whole portal, and ask in all its homes.
+	// Draining takes days, so a drained relay counts for as long as it is remembered. But it then counts only
+	// against another, or a busy home could not afford a relay's plain death.
+	drainedAgain := how == drained && count(h.held, func(r *relay) bool { return r.absence == drained }) > 1
+	if doubtful > 1 || drainedAgain || how == unheard { // A censor can silence a whole portal, and ask in all its homes.
 		all = append(all, charge{&s.doubt, s.set.DoubtfulRefills.Of(s.usable())})
 	}
 	if how >= givenUp {

@@ -62,6 +62,7 @@ const (
 	orphaned          // its portal has not been heard for Settings.Orphan epochs
 	givenUp           // it may be alive, but has not been shown to serve
 	unheard           // it was given up while its portal was silent, so nothing at all is known of it
+	drained           // it has used up its monthly cap, and will be back next month
 )
 
 type relay struct {
@@ -152,6 +153,15 @@ func (s *State) GiveUp(key, portal Key) error {
 	r, err := s.reportedRelay(key, portal)
 	if err == nil {
 		s.lose(r, s.doubtAt(portal), true)
+	}
+	return err
+}
+
+// Spend is GiveUp, for a relay that has used up its monthly cap.
+func (s *State) Spend(key, portal Key) error {
+	r, err := s.reportedRelay(key, portal)
+	if err == nil {
+		s.lose(r, drained, true)
 	}
 	return err
 }

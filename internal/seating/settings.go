@@ -31,6 +31,7 @@ type Settings struct {
 	// A relay that went silent less than Doubt ago may only have been knocked
 	// offline. A home with two such relays, or whose portal is silent, is refilled only from DoubtfulRefills,
 	// which the whole network shares, and which is a fraction of its relays.
+	// So is one that uses up a second relay's monthly cap while the first is remembered.
 	Doubt           time.Duration
 	DoubtfulRefills Budget
 	// PortalRefills is for the successors of one portal's relays that were given up, as a fraction of its relays.

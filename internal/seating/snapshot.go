@@ -124,7 +124,7 @@ func (c coder) relay(key *Key, p **relay) {
 	c.Fixed(r.Operator[:])
 	wire.Enum(c.Codec, &r.Carrier, MaxCarrier)
 	c.int(&r.MaxUsers)
-	wire.Enum(c.Codec, &r.absence, unheard)
+	wire.Enum(c.Codec, &r.absence, drained)
 	c.long(&r.goneAt, &r.provenAt, &r.seatedAt)
 	c.Bool(&r.exposed)
 	c.Bool(&r.maybeBlocked)

@@ -59,6 +59,8 @@ func (s *State) applyEvent(portal record.Portal, at time.Time, e control.Event) 
 		return record.ErrExpired
 	case e.Change == control.GivenUp:
 		err = s.seating.GiveUp(e.Relay, portal.Key)
+	case e.Change == control.Spent:
+		err = s.seating.Spend(e.Relay, portal.Key)
 	case e.Change == control.Gone:
 		err = s.seating.Gone(e.Relay, portal.Key, e.Asked)
 	case e.Change == control.Withdrawn:

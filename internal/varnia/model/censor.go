@@ -76,7 +76,11 @@ func (w *world) addSybil(s sybil) {
 	h := w.home(s.home)
 	h.sybils++
 	w.refresh(s.home)
-	if h.sybils == 1 && w.sc.Censor.Uses(scenario.KnockOut) {
+	switch {
+	case h.sybils > 1 || !w.sc.Censor.Uses(scenario.KnockOut):
+	case w.drainTime > 0:
+		w.after(w.sc.Censor.Wake.Duration-w.now, func() { w.drain(s.home) })
+	default:
 		w.after(w.sc.Censor.Wake.Duration-w.now, func() { w.knock(s.home, w.now+w.sc.Censor.KnockFor.Duration) })
 	}
 }
@@ -153,6 +157,21 @@ func (w *world) knock(id homeID, until time.Duration) {
 	case targets > 0 || h.seats[0] != 0:
 		w.after(until-w.now+knockGap, func() { w.knock(id, w.now+w.sc.Censor.KnockFor.Duration) })
 	}
+}
+
+// drain uses up the monthly cap of each relay that a home has, and then of their successors. They return when the month ends.
+func (w *world) drain(id homeID) {
+	const month = 30 * 24 * time.Hour
+	targets := w.homes[id].seats
+	w.after(w.drainTime, func() {
+		for _, r := range targets {
+			if r != 0 && w.answers(r) {
+				w.relays[r].spentTo = w.now.Truncate(month) + month
+				w.silence(r, w.relays[r].spentTo-w.now)
+			}
+		}
+		w.after(detection+2*commitTime, func() { w.drain(id) })
+	})
 }
 
 // renewHostileRelays moves each hostile relay to a new address, once as many have left it as remain.

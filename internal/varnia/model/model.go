@@ -32,6 +32,8 @@ type Options struct {
 	Design Design // Hopscotch, unless a baseline is wanted
 	// ShutPorts has the censor's knock-outs only shut a relay's port, so that its portal gives it up.
 	ShutPorts bool
+	// Drain, if not zero, has the censor use up relays' monthly caps in place of knocking them out. Each takes this long.
+	Drain time.Duration
 	// Tune may change the shipped settings, to explore others.
 	Tune func(*seating.Settings) error
 	// Progress is told what share of the run is done, some hundreds of times.
@@ -48,6 +50,7 @@ type world struct {
 	dealer dealer
 
 	shutPorts bool
+	drainTime time.Duration
 
 	relays  []relay
 	live    []relayID // relays that have not left for good
@@ -118,7 +121,7 @@ func newWorld(sc *scenario.Scenario, opt Options) (*world, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &world{shutPorts: opt.ShutPorts, sc: sc, params: params, set: set, picked: make([][]int, len(sc.Events))}
+	w := &world{shutPorts: opt.ShutPorts, drainTime: opt.Drain, sc: sc, params: params, set: set, picked: make([][]int, len(sc.Events))}
 	w.rng = rand.New(rand.NewPCG(uint64(sc.Seed), 0))
 	w.homes = make([]home, 1)
 	w.servers = newServers(sc)

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/hopscotch/internal/proto/ladder"
 	"example.com/hopscotch/internal/testbed/tier"
@@ -75,6 +76,14 @@ func TestKnockOut(t *testing.T) {
 	t.Parallel()
 	r := run(t, Options{}, "1d", "[censor]\nidentities = 250\nstrategies = [\"knock_out\"]")
 	between(t, "the peak", r.Known.Peak, 0.15, 0.25)
+}
+
+func TestDrainingRevealsNoMoreThanKnockingOut(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	const censor = "[censor]\nidentities = 250\nblock_delay = \"wave\"\nstrategies = [\"knock_out\"]"
+	knocked := run(t, Options{}, "10d", censor).Known.Peak
+	between(t, "the peak", run(t, Options{Drain: 28 * time.Hour}, "10d", censor).Known.Peak, 0.15, knocked)
 }
 
 func TestBaselines(t *testing.T) {

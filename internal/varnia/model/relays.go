@@ -27,6 +27,7 @@ type relay struct {
 	slot      int32         // in world.live
 	seenUp    time.Duration // when a flapping relay was last looked at
 	knockedTo time.Duration
+	spentTo   time.Duration // when the month that the censor has used up ends
 }
 
 func (w *world) foundRelays() {
@@ -145,6 +146,8 @@ func (w *world) tell(id relayID, asked bool) {
 		w.dealer.alive(w.enrolment(id))
 	case shipped && w.shutPorts && !r.left && w.now < r.knockedTo:
 		_ = c.state.GiveUp(keyOf(id), keyOf(int(r.portal)))
+	case shipped && !r.left && w.now < r.spentTo:
+		_ = c.state.Spend(keyOf(id), keyOf(int(r.portal)))
 	default:
 		w.dealer.gone(w.enrolment(id), r.withdrawn, asked)
 	}

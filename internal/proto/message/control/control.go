@@ -196,6 +196,8 @@ const (
 	// GivenUp: it may be alive, but has not served for timing.GiveUp while its portal was healthy. It
 	// counts as gone until it is Attached again. Its homes' successors are charged to the portal's budget too.
 	GivenUp
+	// Spent: it has used up its monthly cap, which its users can bring about.
+	Spent
 )
 
 // AskTag asks for a member's part of an address's tag. The answer is a TagPart.
@@ -253,7 +255,7 @@ func (e *Event) Consents(network record.Hash, portal record.Key) bool {
 }
 
 func (e *Event) Code(c *wire.Codec) {
-	wire.Enum(c, &e.Change, GivenUp)
+	wire.Enum(c, &e.Change, Spent)
 	e.Relay.Code(c)
 	c.Bool(&e.Asked)
 	if e.Change == Attached {
