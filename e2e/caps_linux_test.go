@@ -5,6 +5,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -36,4 +37,19 @@ func TestADownloadOutlivesItsRelaysMonthlyCap(t *testing.T) {
 	if s.awaitState(spent, relay.Resting); s.wallet().Identity.Home != home {
 		t.Error("the user paid for a new home")
 	}
+}
+
+// A private relay has one place, and the device that holds it freezes.
+func TestAFrozenClientGivesUpItsPlace(t *testing.T) {
+	s := startOneServer(t)
+	link := s.share(s.friendsRelay("--private", "--max-clients", "1"))
+	first := s.newcomer(link)
+	s.browse(first)
+	signalAll(t, syscall.SIGSTOP, []*member{first})
+	defer signalAll(t, syscall.SIGCONT, []*member{first})
+	began := time.Now()
+	if !onlineWithin(time.Minute, s.newcomer(link)) || time.Since(began) > time.Minute {
+		t.Error("it has had no room for a minute")
+	}
+	t.Log("the second device waited", time.Since(began))
 }

@@ -178,6 +178,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [905](905-one-machine-for-a-relays-state.md) One pure machine decides a relay's state, and the portal signs facts from it.
 - [906](906-what-no-portal-can-tell.md) Why what is left of bugs 47, 49, 324 and 348 cannot be fixed.
 - [945](945-a-spent-relay-stands-down.md) A relay that has spent its month stands down (bug 270). Why 293 is a limit.
+- [946](946-who-may-spend-a-month.md) Each user's ration, sizing homes by what is left, and a censor that drains relays.
+- [947](947-a-full-relay-calls-the-roll.md) A full relay calls the roll (bug 367).
 
 ## Carriers
 
@@ -660,7 +662,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [864](864-a-busy-listener-after-the-time-went-back.md) Bug 364: a busy listener answered nobody once the time was set back (narrowed, open).
 - [863](863-a-report-from-two-moments.md) Bug 363: a busy portal could report a shut port as a block.
 - [865](865-a-drop-taken-for-a-freeze.md) Bug 365: a drop was taken for a freeze, and cost a voucher.
-- [867](867-kept-out-by-a-dead-connection.md) Bug 367: a full relay keeps a friend out with that friend's own dead connection (open).
+- [867](867-kept-out-by-a-dead-connection.md) Bug 367: a full relay keeps a friend out with that friend's own dead connection. **Superseded by [947](947-a-full-relay-calls-the-roll.md)**.
 - [869](869-a-restart-taken-for-a-crowd.md) Bug 369: after a restart, relays were told that their address has enough relays.
 - [866](866-a-member-upgraded-late.md) Bug 366: a member that was upgraded late never caught up.
 - [868](868-a-revocation-undone.md) Bug 368: another `share` command could undo a revocation.

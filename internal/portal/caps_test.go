@@ -3,6 +3,7 @@ package portal_test
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"net"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/tunnel"
 )
@@ -48,6 +50,48 @@ func TestTheMonthlyCapSurvivesAWrongClockAtBoot(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSeatingHearsWhatIsLeftOfARelaysMonth(t *testing.T) {
+	inWorld(t, func(w *world) {
+		r := w.newRelay(1)
+		r.Caps = relay.Caps{MonthlyBytes: 2<<30 + 1<<20}
+		w.serve(r, 7)
+		if told := w.council.state(r.key).MaxClients; told != 2 {
+			w.Fatalf("at first it bears %d", told)
+		}
+		w.echo(r.Contact, 1<<20)
+		w.await("it to bear fewer", 2*time.Minute, func() bool { return w.council.state(r.key).MaxClients == 1 })
+		time.Sleep(10 * time.Second)
+		before := len(w.council.reported(control.Attached))
+		if time.Sleep(2 * time.Minute); len(w.council.reported(control.Attached)) > before || !w.listed(7) {
+			w.Error("it is still being reported, or has lost its seat")
+		}
+	})
+}
+
+// Each refusal calls the roll, which an idle client answers.
+func TestAFullRelayKeepsAnIdleClient(t *testing.T) {
+	inWorld(t, func(w *world) {
+		r := w.newRelay(1)
+		r.Caps = relay.Caps{Clients: 1}
+		w.serve(r, 7)
+		idle, err := w.dialTunnel(r.Contact)
+		if err != nil {
+			w.Fatal(err)
+		}
+		session := tunnel.Over(idle)
+		defer session.Close()
+		if _, err := session.Open(w.Context(), echoAddr); err != nil {
+			w.Fatal(err)
+		}
+		for range 60 {
+			time.Sleep(5 * time.Second)
+			if _, err := w.dialTunnel(r.Contact); !errors.Is(err, tunnel.ErrRelayFull) {
+				w.Fatalf("a second client got %v", err)
+			}
+		}
+	})
 }
 
 // A tally counts the bytes of a connection.

@@ -238,7 +238,7 @@ func (c *council) status(portal, key record.Key) control.RelayStatus {
 	s := control.RelayStatus{Relay: key}
 	if r := c.relays[key]; r != nil {
 		s.State, s.Gone, s.Here = message.Reserve, r.gone, r.portal == portal
-		s.Attachment, s.ContactBackup = r.Attachment, r.ContactBackup
+		s.Attachment, s.ContactBackup, s.MaxClients = r.Attachment, r.ContactBackup, r.MaxClients
 		if len(r.homes) > 0 {
 			s.State = message.Serving
 		}

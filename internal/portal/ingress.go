@@ -16,6 +16,7 @@ import (
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timebound"
+	"example.com/hopscotch/internal/tunnel/tunnelserver"
 	"example.com/hopscotch/internal/uplink"
 )
 
@@ -30,6 +31,8 @@ type attachment struct {
 	statusChanged chan struct{}
 	grantsChanged chan struct{}
 	writes        *rate.Limiter
+	roll          *tunnelserver.Roll
+	rollCalls     *rate.Limiter
 	rosters       uint32 // how many the relay has; belongs to sendStatus
 }
 
@@ -91,6 +94,7 @@ func (p *portal) serveIngress(ctx context.Context, v visitor) {
 	a := &attachment{
 		portal: p, uplink: t, consent: consent, unread: unread, statusChanged: make(chan struct{}, 1), rosters: hello.Rosters,
 		writes: rate.NewLimiter(writesPerSecond, writeBurst), private: hello.Private, grantsChanged: make(chan struct{}, 1),
+		roll: new(tunnelserver.Roll), rollCalls: rate.NewLimiter(rate.Every(uplink.RollCallGap), 1),
 	}
 	if !a.attach(v.Relay, contact, hello.MaxClients) {
 		return
@@ -167,9 +171,29 @@ func (a *attachment) serveStream(ctx context.Context, purpose uplink.Purpose, st
 	case purpose == uplink.Time:
 		stream.SetDeadline(time.Now().Add(uplink.Timeout))
 		uplink.Send(stream, new(timebound.Exactly(a.clock.Now())))
+	case purpose == uplink.RollCall && a.rollCalls.Allow():
+		stream.SetDeadline(time.Now().Add(uplink.Timeout))
+		uplink.Send(stream, new(uplink.Count(a.roll.Call())))
+	case purpose == uplink.Bears:
+		a.resize(stream)
 	case purpose == uplink.Leave, purpose == uplink.CapReached:
 		a.leave(purpose)
 	}
+}
+
+// resize takes the number of users that the relay now bears, and echoes it. The next review tells the council.
+func (a *attachment) resize(stream net.Conn) {
+	stream.SetDeadline(time.Now().Add(uplink.Timeout))
+	var users uplink.Count
+	if uplink.Receive(stream, &users, uplink.MaxHello) != nil {
+		return
+	}
+	a.mu.Lock()
+	if a.relay.uplink == a.uplink {
+		a.relay.maxClients = uint32(users)
+	}
+	a.mu.Unlock()
+	uplink.Send(stream, &users)
 }
 
 // serveClient serves a connection that the relay has forwarded.
@@ -180,6 +204,7 @@ func (a *attachment) serveClient(stream net.Conn) {
 	}
 	from := a.origin(a.relay, groups)
 	a.unread.Move(from.Relay) // A relay comes into service without attaching again.
+	from.Roll = a.roll
 	a.tunnels.Serve(stream, from)
 }
 

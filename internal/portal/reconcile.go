@@ -160,7 +160,7 @@ func (p *portal) news(r *relay, now time.Time) (_ control.Change, differs bool) 
 	case state != liveness.Serving && !r.enrolled(): // one that is only failing over need not wait for a probe
 		return 0, false
 	}
-	return control.Attached, !r.enrolledHere() || !r.confirmed()
+	return control.Attached, !r.enrolledHere() || !r.confirmed() || r.agreed.MaxClients != min(r.maxClients, control.MostClients)
 }
 
 // stillHere reports whether the portal may claim r. An uplink that its relay has left looks well until

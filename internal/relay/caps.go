@@ -16,13 +16,15 @@ type Caps struct {
 }
 
 // DefaultCaps are for a volunteer who sets none. They suit a home line or the cheapest rented
-// server, and bear 610 users.
+// server, and bear 465 users.
 var DefaultCaps = Caps{Rate: 5e6, MonthlyBytes: 500e9}
 
 const (
 	// What one user needs on average. The council is told how many users the caps allow.
-	userRate    = 8 << 10
-	userMonthly = 512 << 20
+	userRate  = 8 << 10
+	userDaily = 256 << 20 // a little over half an hour at 1 Mbit/s
+	// A relay takes on only as many as it can carry for lastingDays. In Varnia that is most of a relay's life.
+	lastingDays = 4
 )
 
 func (c Caps) validate() error {
@@ -41,7 +43,7 @@ func (c Caps) users() uint32 {
 		return 0
 	}
 	users := int64(math.MaxUint32)
-	for _, limit := range [][2]int64{{int64(c.Clients), 1}, {c.Rate, userRate}, {c.MonthlyBytes, userMonthly}} {
+	for _, limit := range [][2]int64{{int64(c.Clients), 1}, {c.Rate, userRate}, {c.MonthlyBytes, userDaily * lastingDays}} {
 		if limit[0] > 0 {
 			users = min(users, max(limit[0]/limit[1], 1))
 		}

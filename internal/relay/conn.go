@@ -20,6 +20,7 @@ type meteredConn struct {
 	backlog *quota.Claim // holds one unit while a Write waits
 	evict   func()       // ends the connection
 	moved   atomic.Int64
+	reads   atomic.Int64 // that brought something
 }
 
 func (c *meteredConn) Read(p []byte) (int, error) {
@@ -27,6 +28,7 @@ func (c *meteredConn) Read(p []byte) (int, error) {
 	if n == 0 {
 		return 0, err
 	}
+	c.reads.Add(1)
 	if err := c.pay(c.ctx, uplinkCost(n)); err != nil {
 		return 0, err
 	}

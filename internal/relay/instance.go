@@ -40,6 +40,9 @@ type instance struct {
 	stranger          atomic.Bool   // see uplink.Status
 	seats             *seats
 	groups            grouper
+	conns             sync.Map      // its keys are the clients' *meteredConn
+	full              chan struct{} // a client has found no place
+	toldUsers         atomic.Uint32 // what the portal takes the relay to bear
 	// The backups are kept in memory alone. A relay that has been down has probably
 	// been replaced, which a portal with an empty disk could not know.
 	backups uplink.Backups // belongs to receiveStatus
@@ -61,7 +64,7 @@ type instance struct {
 func newInstance(r *relay, secret record.Seed, addr netip.AddrPort, fromPortal bool) *instance {
 	in := &instance{relay: r, secret: secret, Identity: NewIdentity(secret, addr, r.Carrier, r.Domain), addressFromPortal: fromPortal}
 	in.addressChanged, in.revoked = make(chan struct{}, 1), make(chan struct{}, 1)
-	in.trySibling = make(chan struct{}, 1)
+	in.trySibling, in.full = make(chan struct{}, 1), make(chan struct{}, 1)
 	in.seats = &seats{instance: in, held: make(map[record.Grant]*seat), released: make(map[record.Grant]*seat)}
 	return in
 }
@@ -75,9 +78,11 @@ func (in *instance) run(ctx context.Context, ln net.Listener) error {
 	defer tasks.Wait()
 	defer end(nil)
 	tasks.Go(func() {
-		end(tunnel.ServeRelay(life, ln, tunnel.RelayConfig{Admit: in.meter.admit, Forward: in.forward}))
+		end(tunnel.ServeRelay(life, ln, tunnel.RelayConfig{Admit: in.admit, Forward: in.forward}))
 	})
 	tasks.Go(func() { end(in.stayAttached(life)) })
+	tasks.Go(func() { in.callRolls(life) })
+	tasks.Go(func() { in.tellRoom(life) })
 	if in.Private != nil {
 		tasks.Go(func() { in.keepPrivateSeats(life) })
 		compared := make(chan struct{}, 1)
@@ -163,7 +168,10 @@ func (in *instance) forward(ctx context.Context, conn net.Conn) {
 		conn.Close()
 		stream.Close()
 	})()
-	tunnel.Join(&meteredConn{Conn: conn, ctx: ctx, history: in.meter.history, client: client, pay: in.meter.account(client), backlog: backlog, evict: evict}, stream)
+	metered := &meteredConn{Conn: conn, ctx: ctx, history: in.meter.history, client: client, pay: in.meter.account(client), backlog: backlog, evict: evict}
+	in.conns.Store(metered, nil)
+	defer in.conns.Delete(metered)
+	tunnel.Join(metered, stream)
 }
 
 // awaitUplink waits for an uplink that is not silent.

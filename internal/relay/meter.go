@@ -37,6 +37,7 @@ type meter struct {
 
 	clients, backlogs *quota.Pool
 	rate              pace
+	rations           *rations
 	line              *quota.Rate // all that rate has passed, so that what its lanes have saved does not leave at once
 
 	monthBytes atomic.Int64
@@ -64,6 +65,7 @@ func newMeter(caps Caps, saved *store, now func() time.Time, reg *metrics.Regist
 	m.rate = pace{whole: quota.NewRate(caps.Rate), overdue: quota.NewRate(caps.Rate / 2)}
 	m.rate.handshakes = quota.NewRateWithBurst(caps.Rate/4, caps.Rate/3*2) // After a restart all the users dial at once.
 	m.line = quota.NewRateWithBurst(caps.Rate, max(caps.Rate/8, 2*quota.MaxPiece))
+	m.rations = newRations(caps.MonthlyBytes)
 	reg.GaugeFunc("relay_clients", "Clients connected.", m.clients.Held)
 	return m
 }
@@ -105,6 +107,9 @@ func (m *meter) account(client quota.Owner) carrier.Pay {
 // pay waits until the caps allow some bytes. It counts them only then, so a client that hangs up uses none.
 func (m *meter) pay(ctx context.Context, client quota.Owner, bytes int, handshake bool) error {
 	t := turn{client, bytes, handshake, time.Now().Add(time.Duration(bytes) * time.Second / leastShare)}
+	if err := m.rations.wait(ctx, t); err != nil {
+		return err
+	}
 	if err := m.rate.wait(ctx, t); err != nil {
 		return err
 	}

@@ -26,6 +26,7 @@ func (m *meter) thisMonth() string {
 		month := monthOf(now)
 		if m.month != "" && month > m.month {
 			m.monthBytes.Add(-*cmp.Or(m.loaded, new(m.monthBytes.Load())))
+			m.rations.renew()
 		}
 		if month != m.month {
 			m.covered.Store(0)
@@ -38,6 +39,20 @@ func (m *meter) thisMonth() string {
 func (m *meter) spent() bool {
 	m.thisMonth()
 	return m.caps.MonthlyBytes > 0 && m.monthBytes.Load() >= m.caps.MonthlyBytes
+}
+
+// users returns the most users that the caps bear, given what has been used of this month.
+func (m *meter) users() uint32 {
+	caps := m.caps
+	if m.thisMonth(); caps.MonthlyBytes > 0 {
+		days := int64(lastingDays) // for which the rest must last
+		if now := m.now().UTC(); !now.IsZero() {
+			days = min(days, int64(time.Date(now.Year(), now.Month()+1, 0, 0, 0, 0, 0, time.UTC).Day()-now.Day()+1))
+		}
+		left := caps.MonthlyBytes - m.monthBytes.Load()
+		caps.MonthlyBytes = max(min(left/days, caps.MonthlyBytes/lastingDays)*lastingDays, 1)
+	}
+	return caps.users()
 }
 
 // save writes the exact count, for when the relay has stopped sending.

@@ -136,6 +136,19 @@ func TestUndatedBytesSurviveASecondRestart(t *testing.T) {
 	}
 }
 
+func TestARelayBearsOnlyThoseWhomItsMonthCanCarry(t *testing.T) {
+	for _, c := range []struct {
+		day   int
+		used  int64
+		users uint32
+	}{{1, 0, 465}, {15, 400e9, 93}, {30, 400e9, 186}, {31, 100e9, 465}, {15, 501e9, 1}, {32, 400e9, 465}} {
+		now := func() time.Time { return time.Date(2030, time.January, c.day, 12, 0, 0, 0, time.UTC) }
+		if users := newMeter(DefaultCaps, &store{state: savedState{Month: "2030-01", Bytes: c.used}}, now, nil).users(); users != c.users {
+			t.Errorf("%+v: it bears %d", c, users)
+		}
+	}
+}
+
 // This portal has no council, so its time is only its wall clock's.
 func TestAGuessedDateKeepsTheCount(t *testing.T) {
 	now := time.Date(2030, time.January, 15, 0, 0, 0, 0, time.UTC)

@@ -131,6 +131,9 @@ func Run(ctx context.Context, cfg Config) error {
 	r.saved = loadStore(cfg.Dir, cfg.Link, cfg.Log)
 	r.horizon, r.opening = loadHorizon(cfg.Dir), make(chan struct{}, 1)
 	r.meter = newMeter(cfg.Caps, r.saved, r.date, cfg.Metrics)
+	if cfg.Private != nil { // It may well have one user.
+		r.meter.rations = nil
+	}
 	r.reporter = newReporter(r)
 	if cfg.Page {
 		defer statuspage.Serve(cfg.Dir, r.page)()

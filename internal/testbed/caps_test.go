@@ -1,7 +1,10 @@
 package testbed_test
 
 import (
+	"net"
+	"net/netip"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -9,6 +12,7 @@ import (
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/testbed"
+	"example.com/hopscotch/internal/testbed/memnet"
 )
 
 // nearlySpent gives a relay the default caps, with 2 MB left of its month.
@@ -44,6 +48,33 @@ func TestASpentRelayStandsDownAndNobodyPays(t *testing.T) {
 			if w.T.Log("the longest wait was", wait); wait > 10*time.Second || p.Broken() > 0 {
 				w.T.Errorf("the person waited %v, and lost %d connections", wait, p.Broken())
 			}
+		})
+	}
+}
+
+// The relay has one place, and a NAT forgets the connection that holds it.
+func TestADeadConnectionDoesNotKeepItsOwnerOut(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []kinds.Kind{kinds.TCP, kinds.UDP} {
+		var latest sync.Map // by relay, the address of its last client
+		plan := testbed.Plan{Carrier: kind, Relay: func(_ int, cfg *relay.Config) {
+			cfg.Caps.Clients = 1
+			cfg.Hooks.Client = func(c net.Conn) net.Conn {
+				if addr := netip.MustParseAddrPort(c.RemoteAddr().String()); addr.Addr().As16()[15] == 2 { // not a portal's probe
+					latest.Store(cfg.Advertise, addr)
+				}
+				return c
+			}
+		}}
+		run(t, kind.String(), plan, func(w *testbed.World) {
+			p := w.People[0]
+			dead, _ := latest.Load(p.Relay().Addr)
+			w.Net.Impair(func(from, to netip.AddrPort) memnet.Fault { return memnet.Fault{Drop: from == dead || to == dead} })
+			w.T.Log("the person was back after", p.AwaitRelay(time.Minute))
+			if now, _ := latest.Load(p.Relay().Addr); now == dead || p.Broken() > 0 {
+				w.T.Errorf("the connection is from %v, was from %v, and %d streams broke", now, dead, p.Broken())
+			}
+			w.Expect(testbed.Cost{})
 		})
 	}
 }

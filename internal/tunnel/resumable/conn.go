@@ -69,6 +69,14 @@ func (c *Conn) start(s *Stream, offset uint64) {
 // Context ends once the connection is lost. Call it only after Connect or Accept.
 func (c *Conn) Context() context.Context { return c.alive }
 
+// Ping has the other end answer at once. Call it only after Connect or Accept.
+func (c *Conn) Ping() {
+	c.stream.mu.Lock()
+	defer c.stream.mu.Unlock()
+	c.pingNow = true
+	c.sendable.Signal()
+}
+
 // Run moves frames both ways, and returns once the connection is lost and closed.
 func (c *Conn) Run() {
 	var both sync.WaitGroup

@@ -42,6 +42,8 @@ type Origin struct {
 	Portal bool
 	// Lifeline says that Relay is one. Its handshakes wait behind those of every relay in service.
 	Lifeline bool
+	// Roll, if not nil, lists the connection while it has a session.
+	Roll *Roll
 }
 
 func (o Origin) owner() quota.Owner { return slices.Concat(o.Relay, o.Client) }

@@ -134,6 +134,10 @@ func (s *Server) Serve(raw net.Conn, from Origin) {
 		raw.Close()
 		return
 	}
+	if from.Roll != nil {
+		from.Roll.conns.Store(conn, nil)
+		defer from.Roll.conns.Delete(conn)
+	}
 	conn.Run()
 	session.disconnected(conn)
 }

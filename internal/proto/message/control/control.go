@@ -107,6 +107,7 @@ type RelayState struct {
 	Gone       bool   // as last reported
 	Here       bool   // it is with the portal that asks, and not with a sibling
 	Attachment uint64 // as last reported: see Event
+	MaxClients uint32 // likewise
 }
 
 // Live reports whether the council counts the relay as enrolled and alive.
@@ -118,6 +119,7 @@ func (s *RelayStatus) Code(c *wire.Codec) {
 	c.Bool(&s.Gone)
 	c.Bool(&s.Here)
 	c.U64(&s.Attachment)
+	c.U32(&s.MaxClients)
 	c.Bytes(&s.ContactBackup, message.MaxToken)
 }
 
@@ -227,6 +229,9 @@ func (t *Tags) Code(c *wire.Codec) {
 	t.Prefix.Code(c)
 	t.WidePrefix.Code(c)
 }
+
+// MostClients is the largest Event.MaxClients that the council records.
+const MostClients = 1 << 30
 
 // An Event is news of one relay.
 type Event struct {

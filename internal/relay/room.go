@@ -1,0 +1,72 @@
+package relay
+
+import (
+	"context"
+	"time"
+
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/uplink"
+)
+
+const (
+	// rollWait is how long a client has to answer a roll call. One that is dropped loses only its connection, and not its session.
+	rollWait = 15 * time.Second
+	// rollRest follows each, since a ping costs an idle phone battery.
+	rollRest = 15 * time.Second
+)
+
+// admit reports whether there is room for a connection. A lack of places calls the roll, since dead connections may hold some.
+func (in *instance) admit(remote string) bool {
+	if !in.meter.clients.HasRoom(ownerOf(remote)) {
+		host.Wake(in.full)
+	}
+	return in.meter.admit(remote)
+}
+
+// callRolls calls the roll whenever the relay has been full.
+func (in *instance) callRolls(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-in.full:
+			in.callRoll(ctx)
+			host.Sleep(ctx, randomFraction(rollRest, 0.5, 1.5))
+		}
+	}
+}
+
+// callRoll has the portal ping every client, and drops the connections on which nothing then comes.
+func (in *instance) callRoll(ctx context.Context) {
+	reads := map[*meteredConn]int64{}
+	for key := range in.conns.Range {
+		c := key.(*meteredConn)
+		reads[c] = c.reads.Load()
+	}
+	u := in.current.Load()
+	if u.Silence() >= uplink.Quiet || u.Call(ctx, uplink.RollCall, nil, new(uplink.Count)) != nil {
+		return
+	}
+	if !host.Sleep(ctx, rollWait) || u.Silence() >= uplink.Quiet { // The pings may never have come.
+		return
+	}
+	for c, before := range reads {
+		if c.reads.Load() == before {
+			c.evict()
+		}
+	}
+}
+
+// tellRoom keeps the portal told of how many users the relay bears. Each telling is an entry
+// in the council's ledger, so a fall is told only once it comes to a quarter.
+func (in *instance) tellRoom(ctx context.Context) {
+	for host.Sleep(ctx, time.Minute) {
+		u, told, users := in.current.Load(), in.toldUsers.Load(), in.meter.users()
+		if users <= told && users > told-told/4 || users == told || u.Silence() >= uplink.Quiet {
+			continue
+		}
+		if u.Call(ctx, uplink.Bears, new(uplink.Count(users)), new(uplink.Count)) == nil {
+			in.toldUsers.Store(users)
+		}
+	}
+}
