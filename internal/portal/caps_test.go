@@ -203,7 +203,7 @@ func TestAnswersToHandshakesKeepToTheCaps(t *testing.T) {
 }
 
 // The month has just begun, and half of the cap is gone.
-func TestARelayOnItsReserveStaysInService(t *testing.T) {
+func TestARelayStaysFastPastHalfOfItsCap(t *testing.T) {
 	inWorld(t, func(w *world) {
 		r := w.newRelay(1)
 		r.Dir, r.Caps = w.TempDir(), relay.DefaultCaps
@@ -211,8 +211,8 @@ func TestARelayOnItsReserveStaysInService(t *testing.T) {
 		os.WriteFile(filepath.Join(r.Dir, "data", "relay.json"), []byte(`{"month": "2000-01", "bytes": 250100000000}`), 0o600)
 		w.serve(r, 7)
 		began := time.Now()
-		if err := w.echo(r.Contact, 500e3); err != nil || time.Since(began) < 10*time.Second {
-			w.Errorf("1 MB at 90 kB/s took %v: %v", time.Since(began), err)
+		if err := w.echo(r.Contact, 500e3); err != nil || time.Since(began) > time.Second {
+			w.Errorf("1 MB took %v: %v", time.Since(began), err)
 		}
 		w.staysListed(7, lease)
 		w.nobodyGone()
