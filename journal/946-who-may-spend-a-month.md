@@ -12,6 +12,7 @@ These runs are of `attacks/knock-out-silent` with `--drain 28h`, for 30 days and
 | knocks out | a twentieth | 23.2%, 20.7% | 7.8 |
 | drains, and a spent relay is given up | full | 37.3%, 30.5% | 3.4 |
 | drains, and a second spent relay is charged to the network (chosen) | a twentieth | 19.3%, 9.8% | 21.8 |
+| the same | full | 20.4%, 8.6% | 20.4 |
 
 So a home has one free successor a week for a spent relay. Further ones come from the budget for doubtful refills. When that is empty the home gets none and its people pay, which is the cost in the last column, and would befall an honest home that heavy too.
 

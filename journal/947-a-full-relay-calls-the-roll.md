@@ -9,6 +9,6 @@
 | The portal pings, and drops the silent | Not built. A relay that is blocked in a write to the dead client would not see the stream end |
 | The portal pings, and the relay drops the silent | Chosen. The cap holds, and addresses play no part |
 
-On the fake clock, with one place, the person is back after 24 s on `tcp` and 22 s on `udp`, with their stream intact: `TestADeadConnectionDoesNotKeepItsOwnerOut`. `TestAFullRelayKeepsAnIdleClient` is its control.
+On the fake clock, with one place, the person is back after 24 s on `tcp` and 22 s on `udp`, with their stream intact: `TestADeadConnectionDoesNotKeepItsOwnerOut`. `TestAFullRelayKeepsAnIdleClient` is its control. On real processes a second device had a frozen one's place after 18 s.
 
 **Cost.** Whoever keeps a relay full has its idle clients pinged about twice a minute, all at one moment, where they would ping every 40 to 100 s. A border could see that. A client that cannot answer for 15 s loses its place, and must dial again.
