@@ -18,7 +18,7 @@ const maxConfig = 16 << 20
 var (
 	lineEnd = regexp.MustCompile(`\r\n|[\r\n]`)
 	// setting matches a name, and then a value in quotes or a bare one, and then perhaps a comment.
-	setting = regexp.MustCompile(`^-{0,2}([\w-]+)(?:\s+#.*|(?:\s*[=:]\s*|\s+)(?:"([^"]*)"|'([^']*)'|([^"'\s].*?))(?:\s+#.*)?)?$`)
+	setting = regexp.MustCompile(`^-{0,2}([\w-]+)(?:\s+#.*|(?:\s*=\s*|:?\s+)(?:"([^"]*)"|'([^']*)'|([^"'\s].*?))(?:\s+#.*)?)?$`)
 )
 
 // given returns the names of the flags that have been set.

@@ -39,6 +39,13 @@ func TestEveryLineOfAConfigFileIsObeyed(t *testing.T) {
 	}
 }
 
+func TestAValueMayBeginWithAColon(t *testing.T) {
+	fs, err := parseConfig(t, "proxy :4433\ndirect: ::1/128")
+	if got := fs.Lookup("proxy").Value.String() + " " + fs.Lookup("direct").Value.String(); err != nil || got != ":4433 ::1/128" {
+		t.Errorf("got %q, %v", got, err)
+	}
+}
+
 func TestAConfigFileThatIsNotUnderstoodIsRefused(t *testing.T) {
 	for text, want := range map[string]string{
 		"private\ndirect":                "line 2: a value must follow direct",
