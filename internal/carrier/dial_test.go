@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/timebound"
 )
 
@@ -78,7 +79,7 @@ func TestAWrongClockFindsARestartedListener(t *testing.T) {
 }
 
 // Only timestamps of the last ten minutes will do, and the dialer knows only that they lie after yesterday.
-// So no search is sure to be quick, which is a limit.
+// So no search is sure to be quick, which is bug 78.
 func TestALostDateFindsAJustRestartedListenerWithinTwoHours(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		filter := newFilter(time.Now)
@@ -87,6 +88,20 @@ func TestALostDateFindsAJustRestartedListenerWithinTwoHours(t *testing.T) {
 		for d.Attempt = 1; !filter.Admit(NewFlightID(), d.timestamp(began.Add(-24*time.Hour))); d.Attempt++ {
 			if time.Sleep(5 * time.Second); time.Since(began) > 2*time.Hour {
 				t.Fatal("it is not reached")
+			}
+		}
+	})
+}
+
+func TestALostDateFindsAJustRestartedListenerPromptly(t *testing.T) {
+	knownbug.Open(t, 78, "it is not reached within a minute")
+	synctest.Test(t, func(t *testing.T) {
+		filter := newFilter(time.Now)
+		time.Sleep(10 * time.Minute)
+		began, d := time.Now(), Dialer{Now: func() time.Time { return time.Unix(0, 0) }}
+		for d.Attempt = 1; !filter.Admit(NewFlightID(), d.timestamp(began.Add(-24*time.Hour))); d.Attempt++ {
+			if time.Sleep(5 * time.Second); time.Since(began) > time.Minute {
+				t.Fatal("it is not reached within a minute")
 			}
 		}
 	})

@@ -7,8 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // loseGrants restarts a portal with nothing but its directories, which a gateway would give it.
@@ -128,7 +130,7 @@ func TestAReplacedRelaysBackupsAreNotTaken(t *testing.T) {
 	}
 }
 
-// Limit 147.
+// This is as far as bug 147 can go.
 func TestAReplacedRelayThatAnEmptyPortalSeatsGivesWay(t *testing.T) {
 	returnsWithBackups(t, func(w *world, _ *testRelay) {
 		w.portals[1].crash() // or the relay may return to that one, which knows better
@@ -136,7 +138,7 @@ func TestAReplacedRelayThatAnEmptyPortalSeatsGivesWay(t *testing.T) {
 	}, givesWay)
 }
 
-// Limit 213. Its grants for later epochs are on the dead portal's disk, and in backups that only that portal's key can open.
+// This is as far as bug 213 can go.
 func TestTheRelaysOfADeadPortalServeOnAndAreListedOnceAnyoneReturns(t *testing.T) {
 	for name, mend := range map[string]func(*world){
 		"the portal":              func(w *world) { w.portals[0].start() },
@@ -187,5 +189,28 @@ func TestASiblingBeyondAPartitionSeatsNoReplacedRelay(t *testing.T) {
 				w.Fatal("it registered in a later epoch")
 			}
 		}
+	})
+}
+
+func TestAnEmptyPortalSeatsNoReplacedRelay(t *testing.T) {
+	tier.Slow(t)
+	knownbug.Open(t, 147, "it registered again")
+	returnsWithBackups(t, func(w *world, _ *testRelay) {
+		w.portals[1].crash() // or the relay may return to that one, which knows better
+		w.loseGrants(w.portals[0])
+	}, staysUnlisted)
+}
+
+// Its grants for later epochs are on the dead portal's disk, and in backups that only that portal can open.
+func TestTheRelaysOfADeadPortalKeepTheirSeats(t *testing.T) {
+	tier.Slow(t)
+	knownbug.Open(t, 213, "home 7 has no relay")
+	inWorld(t, func(w *world) {
+		w.serve(w.newRelay(1), 7)
+		time.Sleep(3 * time.Second)
+		w.stopCouncil()
+		w.portals[0].crash()
+		time.Sleep(lease)
+		w.staysListed(7, 2*epoch)
 	})
 }

@@ -9,9 +9,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/relay"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 func TestAReadOnlyPortalReportsDeadRelays(t *testing.T) {
@@ -54,9 +56,9 @@ func TestRelaysLeaveAPortalWhoseDiskFails(t *testing.T) {
 	})
 }
 
-// Limit 148. A relay is replaced, but a portal's disk still has its grants: the disk was read-only or is an old one,
+// A relay is replaced, but a portal's disk still has its grants: the disk was read-only or is an old one,
 // or it was the sibling that found the relay gone. That portal starts while the council is down.
-func TestAReplacedRelayThatAStaleCacheSeatsGivesWay(t *testing.T) {
+func returnsToAStaleCache(t *testing.T, then func(*world, *testRelay)) {
 	inWorld(t, func(w *world) {
 		r := w.serve(w.newRelay(1), 7)
 		time.Sleep(3 * time.Second)
@@ -70,9 +72,17 @@ func TestAReplacedRelayThatAStaleCacheSeatsGivesWay(t *testing.T) {
 		time.Sleep(lease)
 		w.portals[0].start()
 		r.start()
-		givesWay(w, r)
+		then(w, r)
 	})
 }
+
+func TestAStaleCacheSeatsNoReplacedRelay(t *testing.T) {
+	tier.Slow(t)
+	knownbug.Open(t, 148, "it registered again")
+	returnsToAStaleCache(t, staysUnlisted)
+}
+
+func TestAReplacedRelayThatAStaleCacheSeatsGivesWay(t *testing.T) { returnsToAStaleCache(t, givesWay) }
 
 // The same, but its successor is registered. Each epoch's region begins empty, so the replicas there know of no successor yet.
 func TestAStaleCacheGivesNoLeaseInLaterEpochs(t *testing.T) {

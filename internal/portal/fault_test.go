@@ -681,3 +681,80 @@ func TestSiblingWaitsForARelayThatIsSlowToMove(t *testing.T) {
 		w.nobodyGone()
 	})
 }
+
+// The portal keeps some of its relays and half of the council, and loses the rest.
+func TestPortalOnAMutedSiteLosesNoRelay(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.portals[1].crash()
+		relays := w.enrolMany(20)
+		site := []netip.Addr{w.portals[0].ip, w.members[0].ip, w.members[1].ip}
+		for _, r := range relays[:8] {
+			site = append(site, r.ip)
+		}
+		w.setCut(func(from, to netip.Addr) bool { return slices.Contains(site, from) && !slices.Contains(site, to) })
+		time.Sleep(20 * time.Second)
+		w.setCut(nil)
+		time.Sleep(20 * time.Second)
+		w.nobodyGone()
+	})
+}
+
+func TestPoorLinksLoseNoRelay(t *testing.T) {
+	for _, whose := range []string{"portals", "relays"} {
+		t.Run(whose, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				poor := []netip.Addr{w.portals[0].ip, w.portals[1].ip}
+				relays := w.enrolMany(20)
+				if whose == "relays" {
+					poor = nil
+					for _, r := range relays {
+						poor = append(poor, r.ip)
+					}
+				}
+				for _, ip := range poor {
+					w.slow.Store(ip, 200*time.Millisecond)
+					w.lossy.Store(ip, true)
+				}
+				for range 10 {
+					time.Sleep(4 * time.Second)
+					for _, r := range relays {
+						w.council.askProbe(w.council.state(r.key).portal, r.key)
+					}
+				}
+				w.nobodyGone()
+			})
+		})
+	}
+}
+
+// An overloaded portal still hears its uplinks and the council, but gets no new connection finished.
+func TestSwampedPortalLosesNoRelay(t *testing.T) {
+	inWorld(t, func(w *world) {
+		var swamped atomic.Bool
+		for _, p := range w.portals {
+			p.crash()
+			dial := p.Host.DialFunc
+			p.Host.DialFunc = func(ctx context.Context, addr string) (net.Conn, error) {
+				if swamped.Load() && ipOf(addr).As4()[0] == 9 {
+					<-ctx.Done()
+					return nil, ctx.Err()
+				}
+				return dial(ctx, addr)
+			}
+			p.start()
+		}
+		relays := w.enrolMany(160)
+		time.Sleep(time.Minute)
+		swamped.Store(true)
+		time.Sleep(30 * time.Second)
+		swamped.Store(false)
+		time.Sleep(20 * time.Second)
+		w.nobodyGone()
+		if len(w.council.reported(control.PortClosed)) > 0 {
+			w.Error("sound relays were put out of the reserve")
+		}
+
+		relays[0].crash()
+		w.await("a true death to be reported", 30*time.Second, func() bool { return w.council.state(relays[0].key).gone })
+	})
+}

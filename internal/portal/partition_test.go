@@ -47,7 +47,7 @@ func (w *world) noneReplaced(since time.Time, relays []*testRelay) {
 // A portal loses its path to some of its relays, as when one of its transit links fails. They
 // still reach their clients and the sibling. "No sound relay is replaced because its portal failed."
 func TestAPortalThatLosesSomePathsKeepsSoundRelays(t *testing.T) {
-	for name, lost := range map[string]int{"all": 40, "half": 20} {
+	for name, lost := range map[string]int{"none (control)": 0, "all": 40, "one": 1, "half": 20, "nine in ten": 36} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
 				relays := w.enrolMany(40)
@@ -184,4 +184,130 @@ func TestPortalsThatBothLoseTheirPathsReplaceNoRelay(t *testing.T) {
 		w.complainOf(relays[0], 45*time.Second)
 		w.noneReplaced(began, relays)
 	})
+}
+
+// A portal with no sibling is cut off from all of its relays but one, which may be its neighbour or the censor's.
+func TestOneRelayCannotVouchForACutOffPortal(t *testing.T) {
+	for name, kept := range map[string]int{"none kept (control)": 0, "one kept": 1} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.portals[1].crash()
+				relays := w.enrolMany(40)
+				w.council.seat(relays[0].key, 7)
+				time.Sleep(3 * time.Second)
+				began := time.Now()
+				w.sever(relays[:len(relays)-kept]...)
+				w.complainOf(relays[0], 100*time.Second)
+				w.noneReplaced(began, relays)
+			})
+		})
+	}
+}
+
+// An operator with one portal has nobody to take a second look, and the relays would serve again after ten seconds.
+func TestALonePortalKeepsRelaysAfterAPartialCut(t *testing.T) {
+	inWorldOf(t, 1, func(w *world) {
+		relays := w.enrolMany(8)
+		w.council.seat(relays[0].key, 7)
+		time.Sleep(3 * time.Second)
+		began := time.Now()
+		w.sever(relays[:4]...)
+		w.complainOf(relays[0], 10*time.Second)
+		w.noneReplaced(began, relays)
+	})
+}
+
+// The uplinks only fall silent, where the machines of dead relays would have ended them. They serve again afterwards.
+func TestALonePortalKeepsRelaysThatAFirewallRejectsBriefly(t *testing.T) {
+	inWorldOf(t, 1, func(w *world) {
+		relays := w.enrolMany(8)
+		w.council.seat(relays[0].key, 7)
+		time.Sleep(3 * time.Second)
+		began := time.Now()
+		w.rejects.Store(true)
+		w.sever(relays[:4]...)
+		w.complainOf(relays[0], 15*time.Second)
+		w.setCut(nil)
+		w.complainOf(relays[0], 30*time.Second)
+		w.noneReplaced(began, relays)
+	})
+}
+
+// A firewall refuses the portal's connections, as the machines of dead relays would.
+func TestAFirewallsRefusalsReplaceNoRelay(t *testing.T) {
+	for name, c := range map[string]struct {
+		portals, lost int
+		lasts         time.Duration
+	}{
+		"they can fail over":    {2, 6, time.Minute},
+		"nearly all, and alone": {1, 11, 100 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorldOf(t, c.portals, func(w *world) {
+				relays, began := w.enrolMany(12), time.Now()
+				w.rejects.Store(true)
+				w.sever(relays[:c.lost]...)
+				w.complainOf(relays[0], c.lasts)
+				w.noneReplaced(began, relays)
+			})
+		})
+	}
+}
+
+// A portal has long been cut off from all its relays, which cannot fail over. The paths come back some seconds apart.
+func TestNoRelayIsReplacedAsALongPartitionHeals(t *testing.T) {
+	for name, heals := range map[string]bool{"all come back": true, "half never do": false} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				relays, began := w.enrolMany(6), time.Now()
+				w.enrolAtSibling(3)
+				w.flooded.Store(w.portals[1].ip, true)
+				w.sever(relays...)
+				w.complainOf(relays[0], 70*time.Second)
+				w.sever(relays[:3]...)
+				w.complainOf(relays[0], 20*time.Second)
+				if w.noneReplaced(began, relays); heals {
+					w.setCut(nil)
+				}
+				if w.complainOf(relays[0], 40*time.Second); w.council.state(relays[0].key).gone == heals {
+					w.Errorf("reported gone: %v", heals)
+				}
+			})
+		})
+	}
+}
+
+func TestAPortalCutOffFromAllRelaysReportsNone(t *testing.T) {
+	for name, count := range map[string]int{"four (control)": 4, "three": 3} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.portals[1].crash()
+				relays := w.enrolMany(count)
+				w.council.seat(relays[0].key, 7)
+				time.Sleep(3 * time.Second)
+				began := time.Now()
+				w.sever(relays...)
+				w.complainOf(relays[0], 10*time.Second)
+				w.noneReplaced(began, relays)
+			})
+		})
+	}
+}
+
+func TestALonePortalReportsADeathInTime(t *testing.T) {
+	for name, others := range map[string]int{"silent, among others": 5, "its only relay stops": 0} {
+		t.Run(name, func(t *testing.T) {
+			inWorldOf(t, 1, func(w *world) {
+				r := w.serve(w.newRelay(100), 7)
+				if w.enrolMany(others); others > 0 {
+					w.isolate(r.ip)
+				} else {
+					r.crash()
+				}
+				if w.complainOf(r, 25*time.Second); !w.askedGone() {
+					w.Error("it has not been reported")
+				}
+			})
+		})
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/node"
 	"example.com/hopscotch/internal/proto/lookup"
 	"example.com/hopscotch/internal/proto/message"
@@ -404,5 +405,30 @@ func TestLookupsGoOnAfterARestartWithThreeDownAndNoRelay(t *testing.T) {
 		w.crash(false, nodeA, nodeE, nodeF, nodeG)
 		w.nodes[nodeA].start()
 		w.await("a complete lookup", 30*time.Second, func() bool { return w.tally().Majority })
+	})
+}
+
+// The members stop, and their clocks hide that. The portal stops too, but every replica runs on and knows the time.
+func TestReplicasThatRanOnProlongNoLease(t *testing.T) {
+	tier.Slow(t)
+	knownbug.Open(t, 24, "judges leases by a time that is")
+	inShardWorld(t, func(w *shardWorld) {
+		const away = 5 * time.Minute
+		w.portals[0].crash()
+		w.stopCouncil()
+		time.Sleep(away)
+		w.council.ahead.Store(int64(-away))
+		for _, m := range w.members {
+			m.start()
+		}
+		time.Sleep(w.roster.Params.Lease)
+		for a := range w.client.AskAll(w.Context(), w.council.table(0).Directory().Nodes, &message.Ping{}) {
+			if a.Err != nil {
+				w.Fatal(a.Err)
+			}
+			if behind := time.Since(a.Reply.Time); behind > w.roster.Params.Slack() {
+				w.Fatalf("a replica judges leases by a time that is %v behind", behind)
+			}
+		}
 	})
 }

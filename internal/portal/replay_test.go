@@ -10,8 +10,10 @@ import (
 
 	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/carrier/tcp"
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/relay"
+	"example.com/hopscotch/internal/testbed/tier"
 	"example.com/hopscotch/internal/tunnel"
 )
 
@@ -173,7 +175,7 @@ func TestFlightsAreAnsweredOnceWhenBothClocksAreBehind(t *testing.T) {
 	})
 }
 
-// With an empty disk, that looks to both like the first case of TestARelayBelievesAPortalsOwnClockOnlyIfItsOwnAgrees. It is a limit.
+// With an empty disk, that looks to both like the first case of TestARelayBelievesAPortalsOwnClockOnlyIfItsOwnAgrees. That is bug 54.
 func TestWithBothClocksBehindAndNoDiskAFlightIsAnsweredOnlyOnceMore(t *testing.T) {
 	inWorldOf(t, 1, func(w *world) {
 		r, flight := rebootBehind(w, false)
@@ -188,5 +190,14 @@ func TestWithBothClocksBehindAndNoDiskAFlightIsAnsweredOnlyOnceMore(t *testing.T
 			w.Fatal("the first replay was not answered, so this shows nothing: ", err)
 		}
 		w.ignores(r.Contact.Addr.String(), "a flight that it has answered again", flight)
+	})
+}
+
+func TestARelayWithNoDiskAnswersNoFlightTwice(t *testing.T) {
+	tier.Slow(t)
+	knownbug.Open(t, 54, "a flight that the last process answered")
+	inWorldOf(t, 1, func(w *world) {
+		r, flight := rebootBehind(w, false)
+		w.ignores(r.Contact.Addr.String(), "a flight that the last process answered", flight)
 	})
 }

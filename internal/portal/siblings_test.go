@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host/metrics"
+	"example.com/hopscotch/internal/knownbug"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // enrolAtSibling gives the second portal some relays of its own.
@@ -106,26 +108,34 @@ func TestAPortalWithNoRelaysIsUnhealthyIfNoneCanReachIt(t *testing.T) {
 		"control, alone": {1, false, false}, "control, with a sibling": {2, false, false},
 		"alone": {1, true, false}, "the firewall lets its own machine in": {2, true, true},
 	} {
-		t.Run(name, func(t *testing.T) {
-			inWorldOf(t, c.portals, func(w *world) {
-				portal := w.portals[0]
-				if c.loopback {
-					w.firewalled.Store(portal.Ingress, true)
-				} else if c.shut {
-					w.flooded.Store(portal.ip, true)
-				}
-				portal.crash()
-				portal.Metrics = metrics.New()
-				portal.start()
-				time.Sleep(70 * time.Second)
-				page := httptest.NewRecorder()
-				portal.Metrics.Handler().ServeHTTP(page, httptest.NewRequest("GET", "/healthz", nil))
-				if said := strings.TrimSpace(page.Body.String()); (said == "ok") == c.shut {
-					w.Errorf("it says %q", said)
-				}
-			})
-		})
+		t.Run(name, func(t *testing.T) { judgesItsOwnIngress(t, c.portals, c.shut, c.loopback) })
 	}
+}
+
+func TestALonePortalThatOnlyItsOwnMachineReachesIsUnhealthy(t *testing.T) {
+	tier.Slow(t)
+	knownbug.Open(t, 348, `it says "ok"`)
+	judgesItsOwnIngress(t, 1, true, true)
+}
+
+func judgesItsOwnIngress(t *testing.T, portals int, shut, loopback bool) {
+	inWorldOf(t, portals, func(w *world) {
+		portal := w.portals[0]
+		if loopback {
+			w.firewalled.Store(portal.Ingress, true)
+		} else if shut {
+			w.flooded.Store(portal.ip, true)
+		}
+		portal.crash()
+		portal.Metrics = metrics.New()
+		portal.start()
+		time.Sleep(70 * time.Second)
+		page := httptest.NewRecorder()
+		portal.Metrics.Handler().ServeHTTP(page, httptest.NewRequest("GET", "/healthz", nil))
+		if said := strings.TrimSpace(page.Body.String()); (said == "ok") == shut {
+			w.Errorf("it says %q", said)
+		}
+	})
 }
 
 // Both portals lose their paths to all relays. Those to the sibling's own come back 12 s before the rest.

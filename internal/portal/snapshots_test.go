@@ -216,3 +216,30 @@ func TestLostDisksAndNoRelayStopLookupsForALeaseAtMost(t *testing.T) {
 		}
 	})
 }
+
+// Limit 146. Of the five that saved a withdrawal, three are down and two have gone back, with no trace.
+func TestTwoSnapshotsUndoAWithdrawalOnlyUntilAnotherHolderIsBack(t *testing.T) {
+	inShardWorld(t, func(w *shardWorld) {
+		w.council.seat(w.relay.key, savedHome)
+		w.await("eight acknowledgements", 10*time.Second, func() bool { return w.acknowledgers() == "ABCDEFGH" })
+		w.snapshot()
+		w.stopCouncil()
+		w.split(nodeA, nodeB, nodeC, nodeD, nodeE)
+		w.relay.stop(nil)
+		w.await("a saved withdrawal", 10*time.Second, func() bool { return w.lastWrite().Saved && w.lastWrite().Withdrawal })
+		w.crash(false, nodeA, nodeB, nodeC, nodeD, nodeE)
+		w.split()
+		for _, i := range []int{nodeA, nodeB} {
+			if err := os.Rename(filepath.Join(w.configs[i].Dir, "snapshot"), filepath.Join(w.configs[i].Dir, "data", "replica")); err != nil {
+				w.Fatal(err)
+			}
+			w.nodes[i].start()
+		}
+		w.await("the wrong answer, or this shows nothing", time.Minute, func() bool { r := w.tally(); return r.Majority && len(r.Entries) == 1 })
+		w.nodes[nodeC].start()
+		time.Sleep(10 * time.Second)
+		if w.neverWrong(0); !w.tally().Majority {
+			w.Error("lookups are refused")
+		}
+	})
+}

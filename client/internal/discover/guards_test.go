@@ -15,6 +15,7 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/line"
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 )
@@ -344,6 +345,33 @@ func TestTheLifelineIsTheLastWayToAGateway(t *testing.T) {
 		defer w.client.Close()
 		if _, err := w.redeem(t); err != nil || (tunnel.dials.Load() > 0) != blocked {
 			t.Errorf("with the gateways blocked, %v: %d dials through the lifeline, and %v", blocked, tunnel.dials.Load(), err)
+		}
+	}
+}
+
+func TestAPortalCannotHideTheOtherGateways(t *testing.T) {
+	t.Parallel()
+	knownbug.Open(t, 210, "it never hears the council")
+	w, tunnel := newWorld(t, 4, 7), new(narrowTunnel)
+	var guards []string
+	h := &host.Host{DialFunc: func(ctx context.Context, addr string) (net.Conn, error) {
+		if strings.HasSuffix(guards[1], addr) {
+			return nil, net.ErrClosed
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", addr)
+	}}
+	w.client = New(Config{Host: h, Clock: h.NewClock(), Tunnel: tunnel, Network: w.Network})
+	t.Cleanup(w.client.Close)
+	guards = w.client.Guards()
+	tunnel.only = guards[0]
+	w.tamper = func(nth int, outcomes []message.Outcome) {
+		if nth == 0 {
+			clear(outcomes)
+		}
+	}
+	for failures := 0; !w.client.askTime(t.Context()); failures++ {
+		if failures == 7 {
+			t.Fatal("it never hears the council")
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"testing"
 
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/record"
 )
 
@@ -53,5 +54,13 @@ func TestNoRestartMissesASave(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+// Two portals and two gateways are four witnesses. If a save and a restart share only one, its lie hides a rollback.
+func TestNoSingleWitnessOfFourCanHideASave(t *testing.T) {
+	knownbug.Open(t, 109, "share only one witness")
+	if q := QuorumOf(4); q.Save+q.Restart-4 < 2 {
+		t.Errorf("a save and a restart may share only one witness: %+v", q)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/record"
 )
 
@@ -65,6 +66,24 @@ func TestAShardOfOddSizeNeedsOneMoreAgainstALiar(t *testing.T) {
 	for _, size := range []int{7, 5, 3} {
 		if wrong, refused := everyMajority(t, size, size/2+2); wrong+refused > 0 {
 			t.Errorf("of %d: %d lookups were wrong, and %d refused", size, wrong, refused)
+		}
+	}
+}
+
+func TestOneLiarHidesNothingInAShardOfOddSize(t *testing.T) {
+	knownbug.Open(t, 86, "lookups were wrong")
+	for _, size := range []int{7, 5, 3} {
+		if wrong, _ := everyMajority(t, size, size/2+1); wrong > 0 {
+			t.Errorf("of %d: %d lookups were wrong", size, wrong)
+		}
+	}
+}
+
+func TestABareMajorityOfAnOddShardAnswers(t *testing.T) {
+	knownbug.Open(t, 101, "lookups were refused")
+	for _, size := range []int{7, 5, 3} {
+		if _, refused := everyMajority(t, size, size/2+1); refused > 0 {
+			t.Errorf("of %d: %d lookups were refused", size, refused)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"example.com/hopscotch/client/internal/connect/machine"
 	"example.com/hopscotch/internal/carrier/kinds"
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/testbed/tier"
 	"example.com/hopscotch/internal/tunnel"
@@ -145,39 +146,49 @@ func TestMuteGatewaysKeepNoClientPastTheMinute(t *testing.T) {
 		"the lifeline is the control": {true, works, time.Minute},
 		"that is hostile too":         {true, blocked, timing.DoubtBound + 2*time.Minute},
 	} {
-		for seed := range uint64(50) {
-			w, limit := newWorld(seed), c.limit
-			w.muteGateways, w.councilDelay = c.mute, 4*time.Second
-			w.addLifeline(c.lifeline)
-			w.command(t, "relay", []string{unseated})
-			r, asked, uses := w.relays[0], false, 0
-			var relent time.Time
-			w.onAction = func(a machine.Action) {
-				switch a.(type) {
-				case machine.Move:
-					asked = true
-				case machine.Use:
-					if w.dialled != r {
-						break
-					}
-					if uses++; uses > 1 { // The second empty connection earns a rest, and so does each that is ended.
-						w.set(r, blocked)
-						relent = w.now.Add(15 * time.Second)
-					}
-					if uses > 2 {
-						w.after(time.Second/2, func() { w.conn = nil; w.stepTunnel() })
-					}
+		t.Run(name, func(t *testing.T) { leavesDespiteLongRests(t, c.mute, c.lifeline, c.limit) })
+	}
+}
+
+func TestMuteGatewaysKeepNoClientWithoutALifelinePastTheMinute(t *testing.T) {
+	tier.Slow(t)
+	knownbug.Open(t, 322, "it stays for over 1m0s")
+	leavesDespiteLongRests(t, true, blocked, time.Minute)
+}
+
+func leavesDespiteLongRests(t *testing.T, mute bool, lifeline string, limit time.Duration) {
+	for seed := range uint64(50) {
+		w := newWorld(seed)
+		w.muteGateways, w.councilDelay = mute, 4*time.Second
+		w.addLifeline(lifeline)
+		w.command(t, "relay", []string{unseated})
+		r, asked, uses := w.relays[0], false, 0
+		var relent time.Time
+		w.onAction = func(a machine.Action) {
+			switch a.(type) {
+			case machine.Move:
+				asked = true
+			case machine.Use:
+				if w.dialled != r {
+					break
+				}
+				if uses++; uses > 1 { // The second empty connection earns a rest, and so does each that is ended.
+					w.set(r, blocked)
+					relent = w.now.Add(15 * time.Second)
+				}
+				if uses > 2 {
+					w.after(time.Second/2, func() { w.conn = nil; w.stepTunnel() })
 				}
 			}
-			w.launch()
-			for w.run(7 * time.Second); !asked && w.now.Sub(epoch) < limit; w.run(100 * time.Millisecond) {
-				if w.now.After(relent) {
-					w.set(r, empty)
-				}
+		}
+		w.launch()
+		for w.run(7 * time.Second); !asked && w.now.Sub(epoch) < limit; w.run(100 * time.Millisecond) {
+			if w.now.After(relent) {
+				w.set(r, empty)
 			}
-			if !asked {
-				t.Fatalf("%s, seed %d: it stays for over %v\n%s", name, seed, limit, strings.Join(w.log, "\n"))
-			}
+		}
+		if !asked {
+			t.Fatalf("seed %d: it stays for over %v\n%s", seed, limit, strings.Join(w.log, "\n"))
 		}
 	}
 }

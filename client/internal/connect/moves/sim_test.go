@@ -25,7 +25,7 @@ import (
 
 var moreSeeds = flag.Int("seeds", 0, "how many random worlds each simulation tries")
 
-func seeds() int { return cmp.Or(*moreSeeds, tier.Pick(10, 200)) }
+func seeds() int { return cmp.Or(*moreSeeds, tier.Pick(10, 500)) }
 
 var (
 	hostile   = []string{blocked, swallows, empty, freezes, fickle}
@@ -505,7 +505,7 @@ func mistakes(launches int, loss float64, leastRTT time.Duration, planted flaw) 
 // Chance cannot be ruled out, so this counts.
 func TestLostPacketsSeldomCostAVoucher(t *testing.T) {
 	tier.Slow(t)
-	launches := 100 * seeds()
+	launches := 40 * seeds()
 	for _, c := range []struct {
 		loss     float64
 		leastRTT time.Duration
