@@ -44,8 +44,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [247](247-a-declaration-is-for-good.md) A declared restore cannot be withdrawn.
 - [930](930-eras-have-names.md) Each era has a random name, and is ordered by its date (bugs 110, 227 and 343).
 - [931](931-a-quorum-of-witnesses.md) Overlapping quorums of portals and gateways, in place of waiting for everyone (bugs 109, 207 and 342).
-- [932](932-rollbacks-that-nobody-can-see.md) Why 90, 109 and 317 are limits.
-- [933](933-the-council-remembers-revocations.md) The council remembers revoked private links. What is left of 214 is a limit, as is 200.
+- [932](932-rollbacks-that-nobody-can-see.md) Why 90, 109 and 317 are limits. *Partly superseded by [951](951-which-limits-hold.md).*
+- [933](933-the-council-remembers-revocations.md) The council remembers revoked private links. What is left of 214 is a limit, as is 200. *Partly superseded by [951](951-which-limits-hold.md).*
 
 ## Threshold cryptography
 
@@ -103,16 +103,16 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [262](262-directories-as-files.md) Caching directories as files.
 - [330](330-a-replica-only-fetches.md) A simpler exchange between replicas.
 - [920](920-eight-replicas.md) Eight replicas, and one rule for catching up.
-- [921](921-what-eight-replicas-leave.md) The limits that eight replicas leave: 100, 146 to 148, and 213.
+- [921](921-what-eight-replicas-leave.md) The limits that eight replicas leave: 100, 146 to 148, and 213. *Partly superseded by [951](951-which-limits-hold.md).*
 
 ## Time
 
 - [115](115-nodes-have-no-say-in-the-time.md) Why nodes cannot tell a client the time.
 - [260](260-a-majority-of-the-roster-sets-the-time.md) The council's time needs a majority of all members.
 - [292](292-a-pause-must-not-move-the-time.md) A paused member must not shift its clock.
-- [925](925-a-time-that-never-goes-back.md) After a large jump the council waits for its operators, so the time is never set back.
+- [925](925-a-time-that-never-goes-back.md) After a large jump the council waits for its operators, so the time is never set back. *Partly superseded by [951](951-which-limits-hold.md).*
 - [926](926-late-is-not-down.md) A lookup asks its witnesses to the time at once, and waits for late replicas.
-- [927](927-what-no-clock-can-tell.md) Which of the clocks' bugs are limits, and a relay's horizon.
+- [927](927-what-no-clock-can-tell.md) Which of the clocks' bugs are limits, and a relay's horizon. *Partly superseded by [951](951-which-limits-hold.md).*
 
 ## The client
 
@@ -139,7 +139,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [430](430-one-port-and-a-direct-list.md) HTTP on the proxy's port, and destinations that go direct.
 - [432](432-an-idle-client-hangs-up.md) An idle client closes its connection, and what a phone can tell it.
 - [910](910-the-clients-evidence.md) The evidence on which a client pays, and what a joint simulation found in it.
-- [911](911-what-no-client-can-tell.md) Why what is left of bugs 44, 162, 281 and 322 cannot be fixed.
+- [911](911-what-no-client-can-tell.md) Why what is left of bugs 44, 162, 281 and 322 cannot be fixed. *Partly superseded by [951](951-which-limits-hold.md).*
 - [912](912-claiming-an-invitation.md) An invitation is claimed as soon as it is opened.
 
 ## The tunnel
@@ -180,6 +180,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [945](945-a-spent-relay-stands-down.md) A relay that has spent its month stands down (bug 270). Why 293 is a limit.
 - [946](946-who-may-spend-a-month.md) Each user's ration, sizing homes by what is left, and a censor that drains relays.
 - [947](947-a-full-relay-calls-the-roll.md) A full relay calls the roll (bug 367).
+- [906](906-what-no-portal-can-tell.md) Why what is left of bugs 47, 49, 324 and 348 cannot be fixed. *Partly superseded by [951](951-which-limits-hold.md).*
+- [945](945-a-spent-relay-stands-down.md) A relay that has spent its month stands down (bug 270). Why 293 is a limit. *Partly superseded by [951](951-which-limits-hold.md).*
 
 ## Carriers
 
@@ -260,6 +262,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [350](350-the-promises-checked-after-the-new-client.md) The promises checked after the client was rebuilt. **Superseded by [375](375-the-promises-checked-after-the-ladder.md)**.
 - [370](370-the-wave-measured.md) The wave, the rough scenarios and the six large trials, measured.
 - [375](375-the-promises-checked-after-the-ladder.md) The promises checked after the ladder, and two faults that it found.
+- [951](951-which-limits-hold.md) An independent check of the limits, and of whether fault tests are as strict as before.
 
 ## Programs and documentation
 

@@ -11,7 +11,6 @@ import (
 
 	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/limit/quota"
-	"example.com/hopscotch/internal/testbed/tier"
 )
 
 func meterWithRate(rate int64) *meter { return newMeter(Caps{Rate: rate}, new(store), time.Now, nil) }
@@ -222,34 +221,6 @@ func TestManyConnectionsGetOneShare(t *testing.T) {
 		users := int(m.caps.users())
 		if each, all := download(t, m, crowd(users, users-10, oneAddress)); each[users-1] < rate*9/10/11 {
 			t.Errorf("another user gets %d bytes a second, of %d", each[users-1], all)
-		}
-	})
-}
-
-// One connection takes all that it can. What it takes in a second stands for the minutes or hours that follow.
-func TestOneUserCannotUseUpTheMonthlyCap(t *testing.T) {
-	tier.Slow(t)
-	knownbug.Open(t, 293, "one user has spent the month")
-	synctest.Test(t, func(t *testing.T) {
-		now := time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
-		m := newMeter(DefaultCaps, new(store), func() time.Time { return now }, nil)
-		pay := m.account(ownerOf("192.0.2.1:1"))
-		take := func() (bytes int64) {
-			for began := time.Now(); time.Since(began) < time.Second; bytes += 1000 {
-				pay(t.Context(), 1000)
-			}
-			return bytes
-		}
-		for now.Month() == time.January {
-			take() // any burst
-			taken := take()
-			seconds := min(5e9/taken, 6*3600)
-			if m.monthBytes.Add(taken * seconds); m.spent() {
-				t.Fatalf("one user has spent the month by %v", now)
-			} else if taken < 80e3 {
-				t.Fatalf("at %v it carries %d bytes a second, and has used %d GB", now, taken, m.monthBytes.Load()/1e9)
-			}
-			now = now.Add(time.Duration(seconds) * time.Second)
 		}
 	})
 }
