@@ -171,10 +171,20 @@ func (p *plan) withPrograms(cores int, j *job) *job {
 	return j
 }
 
+// e2e deals the tests out to several processes, since in one those that have subtests would run in turn. Their networks mostly wait.
 func (p *plan) e2e() (jobs []*job) {
+	const shards = 14
 	for _, pkg := range p.packages {
-		if cores := min(10, p.cores); pkg.dir == "e2e" { // Its networks mostly wait.
-			jobs = append(jobs, p.withPrograms(cores, p.test(pkg, true, pkg.slow(), fmt.Sprint("-test.parallel=", min(14, p.cores)))))
+		if pkg.dir != "e2e" {
+			continue
+		}
+		var hands [shards][]string
+		for i, name := range pkg.slow() {
+			hands[i%shards] = append(hands[i%shards], name)
+		}
+		for i, names := range hands {
+			j := p.withPrograms(1, p.test(pkg, true, names, "-test.parallel=2"))
+			j.name, jobs = fmt.Sprint("e2e ", i+1), append(jobs, j)
 		}
 	}
 	return jobs
