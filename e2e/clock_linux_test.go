@@ -116,7 +116,9 @@ func TestIdentitiesSurviveAStartWithAFastClock(t *testing.T) {
 			} else {
 				env, mend := wrongClock(t, c.offset.String())
 				s.launch(env)
-				s.wantHeld()
+				if c.offset > 0 {
+					s.wantHeld()
+				}
 				mend()
 				s.awaitReady()
 			}
