@@ -46,8 +46,13 @@ func TestScriptAbandonedConnections(t *testing.T) {
 	script(t, "abandoned")
 }
 
-// Limit 49. At 500 a second the kernel's answers alone fill this line, which looks like a death.
 func TestScriptHandshakesAtASlowRelay(t *testing.T) {
 	t.Parallel()
 	script(t, "overload", "tcp", "300")
+}
+
+// Limit 49. At 500 a second the kernel's answers alone fill this line, which looks like a death.
+func TestScriptAFloodEarnsOneSuccessorAtMostAndNobodyPays(t *testing.T) {
+	t.Parallel()
+	script(t, "flood", "tcp", "500")
 }

@@ -7,6 +7,7 @@
 #   live.sh abandoned [CONNECTIONS]      one user against a relay with the default carrier and caps
 #   live.sh overload CARRIER [RATE]      one user's handshakes at a relay that can send 1 Mbit/s; 5 a second is the control
 #                                            With LIVE_STRANGER=1 they come from someone who lacks the secret.
+#   live.sh flood CARRIER [RATE]         the same, enough to fill that line, with a user who can pay and two relays to spare
 set -eu
 if [ -z "${INSIDE:-}" ]; then
 	work=$(mktemp -d)
@@ -123,6 +124,28 @@ overload)
 	kill -0 $relay && echo "the overloaded relay never stopped"
 	[ -z "${VERBOSE:-}" ] || tail -n 12 "$work/volunteer.log" "$work/spare.log" "$work/user.log"
 	! grep -q serving: "$work/spare.log" || { echo "FAIL: the home was given a second relay, and nobody paid"; exit 1; }
+	;;
+flood)
+	volunteer --carrier "$2" --max-rate 100KB
+	third=203.0.113.200
+	ip route add local $third dev lo
+	for spare in $other $third; do
+		hopscotch relay --dir "$work/$spare" --listen "$spare:4433" --bind "$spare" "$LIVE_LINK" > "$work/$spare.log" 2>&1 &
+		await grep -qE 'reserve:|serving:' "$work/$spare.log"
+	done
+	nsenter -t $router -n tc qdisc add dev wan root tbf rate 1mbit burst 4kb latency 500ms
+	for _ in $(seq 12); do curl -sm 5 -x socks5h://127.0.0.1:1080 http://$other:9/ || sleep 2; done > /dev/null &
+	LIVE_COUNT=${3:-500} LIVE_CARRIER=$2 attack TestLiveHandshakes
+	sleep 10 # for a move that is on its way
+	known=$(hopscotch lookup --json --dir "$work/user")
+	successors=$(grep -oE "($other|$third):4433" <<< "$known" | sort -u | wc -l)
+	moves=$(metric 9700 council_moves_total | awk '{ n += $NF } END { print n + 0 }')
+	echo "the home was given $successors successors, and $moves moved"
+	[ -n "$(metric 9700 council_questions_total)" ] || { echo "FAIL: the council's metrics cannot be read"; exit 1; }
+	grep -q :4433 <<< "$known" || { echo "FAIL: the home has no relay"; exit 1; }
+	[ "$successors" -le 1 ] || { echo "FAIL: one flood earned two relays"; exit 1; }
+	[ "$moves" = 0 ] || { echo "FAIL: its user paid"; exit 1; }
+	! grep 'moving' "$work/user.log" || { echo "FAIL: its user set out to pay"; exit 1; }
 	;;
 esac
 echo PASS
