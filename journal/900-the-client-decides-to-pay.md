@@ -28,6 +28,28 @@ A block's time can be 5 s old, so a refusal is dated by the clock's next step. D
 
 **Evidence against a home.** Moves that named no relay used to wait 15 s before they counted, with a budget of excuses. Every move now names its relay, so those are gone.
 
+## Measured
+
+`scenarios/wave.toml` on 32 cores of an AMD EPYC, with the two commits in turn. The host was busy at first, so each row gives the time for which the cores waited for it.
+
+| run | commit | cores waited, s | online: p50, p99 | crowd: p99 | mistaken moves |
+|---|---|---|---|---|---|
+| 1 | 2c2c532b | 4,191 | did not finish in 330 s | | |
+| 2 | 96839d1d | 1,324 | 10.5 s, 16.2 s | 11.3 s | 0 |
+| 3 | 2c2c532b | 668 | 13.5 s, 26.2 s | 16.5 s | 8 |
+| 4 | 96839d1d | 547 | 6.9 s, 10.1 s | 5.5 s | 0 |
+| 5 | 2c2c532b | 258 | 7.6 s, 9.1 s | 6.5 s | 0 |
+| 6 | 96839d1d | 9 | 7.4 s, 8.9 s | 5.5 s | 0 |
+
+No finished run was void or broke a promise. Each had 153 successors, 13.8 to 14.1% of relays known, and 37 to 38% of the crowd stranded. Servers took 0.20 to 0.21 s an ask at both commits.
+So on a quiet host the wave is no quicker than it was, and is far from 4 s. The first byte by any path, the lifeline included, came at a p99 of 13.5, 9.4 and 8.7 s. The wait was not traced.
+
+**On 16 cores** one run was void, and collapsed. Nobody paid by mistake, where over 3,100 did before. But nobody moved at all, though relays were blocked, and only 29% of those online came back, against 41 to 46%. P1 and `recovery` were violated.
+The likely cause is that a starved portal gives no evidence, while waiting clients, their lifelines and the portal's handshakes keep the machine full. That was not traced either.
+
+**A move** took each member 1.85 to 1.97 ms, with its questions, against 3.0 to 3.7 ms before and a target of 0.6 ms. That is one run of `bench`'s `wave -n 20000 -blocked -over 10s`, on the busy host.
+Seven members answered all of 2,000 moves a second, with a p99 of 5.9 s. Higher rates, and a whole minute, were not run.
+
 ## Bug 323 is a limit
 
 A client signs a move, and it is delayed. In one run the relay then comes back and the client no longer wants it. In the other the relay stays blocked. If the client's later messages are delayed too, the council sees the same in both, and must spend in the second.

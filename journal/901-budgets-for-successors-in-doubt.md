@@ -29,4 +29,4 @@ The second row also had a fault, by which the model could claim successors in th
 So a large network replaces few of a silent portal's relays, and the rest of their people pay at the bound on doubt. A small one has eight successors, which covers most of its homes. The censor can gain one relay in 400 at once, and one in 500 a day, from a budget that knock-outs could already spend.
 A silent portal's own word that it gives a relay up is charged in the same way. One that has been removed from the roster is not waited for, and only its own budget applies.
 
-**Cost.** Half as many people pay, but those of a silent operator wait up to 5 minutes for a relay, where they used to wait 40 s. If none of that operator's portals is up, its lifeline cannot serve them either.
+**Cost.** Half as many people pay, but those of a silent operator wait up to 5 minutes for a relay, where they used to wait 40 s. The model has no lifeline to serve them meanwhile.
