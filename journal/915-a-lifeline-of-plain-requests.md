@@ -16,6 +16,8 @@ What the tests changed:
 
 - The server first read ahead only one answer, so each pull found a quarter of a buffer: 204 KB/s at a round trip of 150 ms. Reading two ahead gives over 300 KB/s.
 - Pulls of a fixed 64 KiB would be 3.6 s of silence on a line of 150 kbit/s, which the tunnel takes for a late answer. They now grow and shrink with the line; the longest silence there is under 1.5 s.
+- The first request was tried only once, so a front that cut it failed the dial. It is now repeated like any other.
+- The lifeline's bytes were not counted as a sign that the line works. With the gateways blocked too, the client dialled its relay so rarely that it took over a minute to move. It now takes under 12 s.
 
 One hazard was found by reasoning. If the client named the stream, a late copy of its first request could bring a finished stream back, with other bytes at the same offsets. So the server names it.
 

@@ -47,12 +47,12 @@ type Conn struct {
 	end context.CancelCauseFunc
 }
 
-// Open opens a stream whose first bytes are first. It makes one attempt, which ctx bounds.
+// Open opens a stream whose first bytes are first. Only the opening is bounded by ctx.
 // The error is a [Refusal] if the lifeline gave one. Otherwise the caller must call [Conn.Run].
 func Open(ctx context.Context, poster Poster, call, first []byte) (*Conn, error) {
-	q := &request{Verb: open, Most: minPull, Wait: maxWait, Call: call, Data: first}
+	q := &request{Verb: open, Most: minPull, Call: call, Data: first}
 	rand.Read(q.Stream[:])
-	a, err := exchange(ctx, poster, q)
+	a, err := insist(ctx, poster, q)
 	if err != nil {
 		return nil, err
 	}
@@ -163,18 +163,24 @@ func (c *Conn) push(q *request) error {
 	}
 }
 
-// insist repeats a request until it is answered. A repeat asks not to be held, since the
-// front may have cut the last one for its silence.
 func (c *Conn) insist(q *request) (*answer, error) {
-	q.Stream, q.Wait = c.opened.Stream, maxWait
+	q.Stream = c.opened.Stream
+	return insist(c.ctx, c.poster, q)
+}
+
+// insist repeats a request until it is answered. A repeat asks not to be held, since the front may have
+// cut the last one for its silence. A busy lifeline is not pressed for a new stream, since another may have room.
+func insist(ctx context.Context, poster Poster, q *request) (*answer, error) {
+	q.Wait = maxWait
 	began := time.Now()
 	for pause := time.Duration(0); ; pause = min(max(2*pause, firstPause), lastPause) {
-		a, err := exchange(c.ctx, c.poster, q)
+		a, err := exchange(ctx, poster, q)
 		if err == nil && q.Verb == pull && len(a.Data) == 0 && !a.End {
-			host.Sleep(c.ctx, firstPause-time.Since(began)) // A hostile lifeline must not make the client spin.
+			host.Sleep(ctx, firstPause-time.Since(began)) // A hostile lifeline must not make the client spin.
 		}
 		refusal, refused := errors.AsType[Refusal](err)
-		if err == nil || refused && refusal != ErrBusy || time.Since(began) > abandonAfter || !host.Sleep(c.ctx, pause) {
+		final := refused && (refusal != ErrBusy || q.Verb == open)
+		if err == nil || final || time.Since(began) > abandonAfter || !host.Sleep(ctx, pause) {
 			return a, err
 		}
 		q.Wait = 0

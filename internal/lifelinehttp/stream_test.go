@@ -193,6 +193,15 @@ func TestAnIdleStreamOutlastsAFrontThatCutsSilence(t *testing.T) {
 	}
 }
 
+func TestAnOpenThatTheFrontCutsIsRepeated(t *testing.T) {
+	withRig(t, 0, func(r *rig) {
+		r.cutAfter = 2 * time.Second // and the portal is slower than that
+		if _, err := Open(r.Context(), front{r}, []byte("good"), []byte("hi")); err != nil || len(r.far) != 1 {
+			r.Errorf("it opened %d streams: %v", len(r.far), err)
+		}
+	})
+}
+
 func TestAWriteDoesNotWaitForTheAnswerToTheLast(t *testing.T) {
 	withRig(t, 0, func(r *rig) {
 		near, far := r.open()

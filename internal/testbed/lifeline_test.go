@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/lifeline"
 	"example.com/hopscotch/internal/proto/pass"
@@ -93,6 +94,23 @@ func TestACallDoesNotWaitForAPortalThatHasDiedUnnoticed(t *testing.T) {
 		w.FirstPortal(p.Relay()).PowerOff()
 		w.Await("the person is on the lifeline", 10*time.Second, func() bool { return p.Client.Status().Lifeline })
 	})
+}
+
+func TestAPersonWhoseGatewaysAreBlockedTooMovesThroughTheLifeline(t *testing.T) {
+	t.Parallel()
+	for _, carrier := range []kinds.Kind{kinds.TCP, kinds.UDP} {
+		for name, block := range map[string]func(*testbed.World, ...*testbed.Server) func(){
+			" silently": (*testbed.World).Block, " by resets": (*testbed.World).BlockWithResets,
+		} {
+			run(t, carrier.String()+name, testbed.Plan{Lifelines: 1, Carrier: carrier}, func(w *testbed.World) {
+				p := w.People[0]
+				block(w, w.Gateways...)
+				block(w, p.Relay())
+				p.AwaitRelay(time.Minute)
+				w.Expect(testbed.Cost{Payments: 1, Revealed: 1})
+			})
+		}
+	}
 }
 
 func wrapped(wrap func(ctx context.Context, honest frontdoor.Job) []byte) testbed.Plan {

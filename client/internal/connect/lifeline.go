@@ -117,7 +117,8 @@ func (c *Client) call(ctx context.Context, lifeline record.Lifeline, held *pass.
 	if err != nil {
 		return nil, err
 	}
-	front, began := gatewayhttp.New(lifeline.Front, c.cfg.Host.Dial), time.Now()
+	// Its bytes may be the only sign that the line works, if the gateways are blocked.
+	front, began := gatewayhttp.New(lifeline.Front, c.servers.Line().Dial), time.Now()
 	front.SetPassed(network.Params().Start(uint32(held.Week) * pass.WeekEpochs))
 	if err := front.Connect(ctx); err != nil {
 		front.Close()
