@@ -17,6 +17,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [940](940-one-revision-and-the-old-ledgers.md) One revision, and opening the old ledgers.
 - [941](941-leaks-under-default-settings.md) Config files, secrets in errors, WebRTC, shares and expired certificates.
 - [942](942-the-verdicts-before-revision-3.md) Each promise's verdict before revision 3.
+- [943](943-waits-before-revision-3.md) The waits that were measured before revision 3.
 - [401](401-one-form-of-sealed-request.md) One form of sealed request.
 - [415](415-an-attack-on-the-cuts.md) An attack on the cuts and on mixed versions: six faults, and what a paused machine costs.
 
