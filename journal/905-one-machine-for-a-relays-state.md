@@ -48,7 +48,10 @@ These are single runs of real processes, on four cores of a very busy machine. N
 | and with rounds of at most 0.5 s while a verdict is awaited | 19 | 6.9 s |
 
 Other roles changed between the last three, and so did the machine's load, so the budget's own cost is not known. The busier portal used 0.36 to 0.39 of a core in each.
-One run of `overload-short-portal`, before the budget, filled the cores and was void. So bug 50 stays open, though nobody paid by mistake.
+With half of that, as in `overload-tight-portal`, the worst p99 was 8.2 s, with 233 moves. With a quarter, as in `overload-short-portal`, it was 62 s, or 22 s by a lifeline, with 237 moves. None was mistaken.
+So bug 50 stays open. Those whose relay had died were back after a median of 14 s, and those who were blocked after 43 s.
+
+One run of `fake-relays` broke `recovery`: 11% of the crowd and 40% of its newcomers had only a lifeline for a minute. Nobody paid. That is not traced.
 
 Each bug's first case was run once on real processes, behind real packet filters. Nobody paid in any.
 
