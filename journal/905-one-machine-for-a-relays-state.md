@@ -51,7 +51,7 @@ Other roles changed between the last three, and so did the machine's load, so th
 With half of that, as in `overload-tight-portal`, the worst p99 was 8.2 s, with 233 moves. With a quarter, as in `overload-short-portal`, it was 62 s, or 22 s by a lifeline, with 237 moves. None was mistaken.
 So bug 50 stays open. Those whose relay had died were back after a median of 14 s, and those who were blocked after 43 s.
 
-One run of `fake-relays` broke `recovery`: 11% of the crowd and 40% of its newcomers had only a lifeline for a minute. Nobody paid. That is not traced.
+One run of `fake-relays` broke `recovery`: 11% of the crowd and 40% of its newcomers had only a lifeline for a minute. Nobody paid. The likely cause is that the machine did not probe a relay that had detached, as the old portal did, so fakes that attach for a moment every 20 s stayed in the reserve. It now does. The trial has not been run since.
 
 Each bug's first case was run once on real processes, behind real packet filters. Nobody paid in any.
 

@@ -210,7 +210,8 @@ func (m *Machine) probe(r *relay) {
 // probeWhoIsDue puts off routine probes while the portal is starved, since each costs as much as a client.
 func (m *Machine) probeWhoIsDue() {
 	for _, r := range m.relays {
-		if r.attached && !r.stage.Lost() && !m.now.Before(r.probeAt) && !m.overdue(r, quiet) && !(r.listed && m.starved()) {
+		answers := !m.overdue(r, quiet) || r.fault == Unattached && !r.seated
+		if answers && !r.stage.Lost() && !m.now.Before(r.probeAt) && !(r.listed && m.starved()) {
 			m.probe(r)
 		}
 	}

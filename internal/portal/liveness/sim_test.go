@@ -379,6 +379,8 @@ func (w *sim) put(q liveness.Question) {
 		if !w.ingressShut {
 			answer(w.now+100*ms, liveness.Passed)
 		}
+	case q.Kind == liveness.Probe && !r.attached:
+		answer(w.now+r.rtt, liveness.Failed)
 	case q.Kind == liveness.Probe:
 		w.dial(r, func(at time.Duration, o liveness.Outcome) { answer(at, min(o, liveness.Failed)) })
 	case w.flaw == noDial && !ofARound, w.flaw == neverAnswered && ofARound:

@@ -126,10 +126,10 @@ func (m *Machine) sentence(r *relay) (State, time.Duration) {
 		return Gone, timing.GiveUp
 	case r.fault == Silent:
 		return Gone, failover
+	case !r.seated && (r.fault == Shut || !r.probeFailed.IsZero()):
+		return Closed, timing.Settle
 	case r.fault == Unattached:
 		return GivenUp, failover
-	case r.fault == Shut && !r.seated:
-		return Closed, timing.Settle
 	}
 	return GivenUp, timing.GiveUp
 }

@@ -321,3 +321,13 @@ func TestALateAnswerCountsForNoRound(t *testing.T) {
 		}
 	}
 }
+
+// It could otherwise serve its probation by attaching for a moment now and then, and be drawn as a successor.
+func TestARelayThatOnlyShakesHandsLeavesTheReserve(t *testing.T) {
+	b := newBench(t, 20, sibling)
+	r := b.relays[0]
+	r.reserve = true
+	b.list(0)
+	b.leave(r)()
+	b.loses(r, liveness.Closed, timing.Settle, 13*s)
+}
