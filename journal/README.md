@@ -263,6 +263,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [350](350-the-promises-checked-after-the-new-client.md) The promises checked after the client was rebuilt. **Superseded by [375](375-the-promises-checked-after-the-ladder.md)**.
 - [370](370-the-wave-measured.md) The wave, the rough scenarios and the six large trials, measured.
 - [375](375-the-promises-checked-after-the-ladder.md) The promises checked after the ladder, and two faults that it found.
+- [950](950-the-new-designs-on-real-processes.md) Moving, the lifeline, clocks and the upgrade, checked independently on real processes.
 - [951](951-which-limits-hold.md) An independent check of the limits, and of whether fault tests are as strict as before.
 
 ## Programs and documentation
