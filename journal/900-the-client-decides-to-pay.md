@@ -47,6 +47,14 @@ So on a quiet host the wave is no quicker than it was, and is far from 4 s. The 
 **On 16 cores** one run was void, and collapsed. Nobody paid by mistake, where over 3,100 did before. But nobody moved at all, though relays were blocked, and only 29% of those online came back, against 41 to 46%. P1 and `recovery` were violated.
 The likely cause is that a starved portal gives no evidence, while waiting clients, their lifelines and the portal's handshakes keep the machine full. That was not traced either.
 
+**Full-size runs on enough cores,** one at 998c03d7 and one at 1b62e1d2, were valid, with no violation and no mistaken move. On three or four cores the same scenarios had been void, and had not recovered.
+
+| scenario | cores | figures |
+|---|---|---|
+| `dark-wave` | 11, 9 | By any path, p99 was 4.17 and 4.29 s for the first crowd, and 4.76 and 4.70 s for those online. All 9 downloads went on. The lifeline carried 88 MB |
+| `starved-wave` | 9, 9 | Everyone connected, but nobody who was cut off did within 30 s: p99 was 128 and 126 s for those online. The lifeline saved under 10 s of that |
+| `shaky-lines` | 6 | Only at the later commit: 827 asks, and p99 45.5 s |
+
 **A move** took each member 1.85 to 1.97 ms, with its questions, against 3.0 to 3.7 ms before and a target of 0.6 ms. That is one run of `bench`'s `wave -n 20000 -blocked -over 10s`, on the busy host.
 Seven members answered all of 2,000 moves a second, with a p99 of 5.9 s. Higher rates, and a whole minute, were not run.
 
