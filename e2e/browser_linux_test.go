@@ -48,7 +48,7 @@ func asksSTUN(t *testing.T, flags []string) bool {
 	}
 	browser := spawn(t, filepath.Join(dir, "log"), nil, "chromium", slices.Concat(flags, []string{
 		"--headless", "--disable-gpu", "--disable-background-networking", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-		"--allow-loopback-in-peer-connection", "--user-data-dir=" + dir, "--proxy-server=" + proxy.URL, "http://site.example/",
+		"--allow-loopback-in-peer-connection", "--disable-features=WebRtcHideLocalIpsWithMdns", "--user-data-dir=" + dir, "--proxy-server=" + proxy.URL, "http://site.example/",
 	})...)
 	if !holdsWithin(patience, func() bool { return asked.Load() || gathered.Load() }) {
 		t.Error("the page did not run")
