@@ -55,6 +55,8 @@ The likely cause is that a starved portal gives no evidence, while waiting clien
 | `starved-wave` | 9, 9 | Everyone connected, but nobody who was cut off did within 30 s: p99 was 128 and 126 s for those online. The lifeline saved under 10 s of that |
 | `shaky-lines` | 6 | Only at the later commit: 827 asks, and p99 45.5 s |
 
+At 85be1dfa the trials `trapped`, `cheap-attacks`, `fake-relays` and `blips` each passed once, with their terms unchanged. `fake-relays` had failed before that commit.
+
 **A move** took each member 1.85 to 1.97 ms, with its questions, against 3.0 to 3.7 ms before and a target of 0.6 ms. That is one run of `bench`'s `wave -n 20000 -blocked -over 10s`, on the busy host.
 Seven members answered all of 2,000 moves a second, with a p99 of 5.9 s. Higher rates, and a whole minute, were not run.
 
