@@ -230,7 +230,7 @@ func (a *Admitted) Answer(conn net.Conn, prefix []byte) (*Conn, error) {
 		return nil, err
 	}
 	if pay != nil {
-		conn = newPaidConn(conn, pay)
+		conn = carrier.Paid(conn, pay)
 	}
 	return newConn(conn, a.noise, toListener, toDialer, sizer, a.first), nil
 }

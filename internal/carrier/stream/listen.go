@@ -17,10 +17,6 @@ const acceptPause = 10 * time.Millisecond
 // watchAfter is how long an answer waits to be paid for before its dialer is watched.
 const watchAfter = 50 * time.Millisecond
 
-// A large write is paid for by piece, and what has been paid for leaves after holdPaid. Otherwise
-// a client with a small share would hear nothing for seconds, and take that for a stall.
-const piece, holdPaid = 1<<10 - carrier.PacketCost, 100 * time.Millisecond
-
 // A HandshakeFunc is a carrier's side of a handshake with one peer. It must write
 // nothing until the server has admitted the peer, and must not close raw.
 type HandshakeFunc func(server *Server, raw net.Conn) (*Conn, error)
@@ -109,44 +105,4 @@ func payForAnswer(ctx context.Context, conn net.Conn, pay carrier.Pay, bytes int
 		conn.SetReadDeadline(time.Time{})
 	}
 	return err
-}
-
-// A paidConn pays for each packet before it writes it. That wait ends at Close, and not at a deadline.
-type paidConn struct {
-	net.Conn
-	pay    carrier.Pay
-	ctx    context.Context
-	giveUp context.CancelFunc
-}
-
-func newPaidConn(conn net.Conn, pay carrier.Pay) *paidConn {
-	ctx, cancel := context.WithCancel(context.Background())
-	return &paidConn{conn, pay, ctx, cancel}
-}
-
-func (c *paidConn) Write(p []byte) (int, error) {
-	written, paid, since := 0, 0, time.Now()
-	for written < len(p) {
-		next := min(len(p)-paid, piece)
-		cost := next
-		if paid == written {
-			cost += carrier.PacketCost
-		}
-		if err := c.pay(c.ctx, cost); err != nil {
-			return written, err
-		}
-		if paid += next; paid < len(p) && time.Since(since) < holdPaid {
-			continue
-		}
-		n, err := c.Conn.Write(p[written:paid])
-		if written, since = written+n, time.Now(); err != nil {
-			return written, err
-		}
-	}
-	return written, nil
-}
-
-func (c *paidConn) Close() error {
-	c.giveUp()
-	return c.Conn.Close()
 }

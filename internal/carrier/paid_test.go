@@ -1,4 +1,4 @@
-package stream
+package carrier
 
 import (
 	"context"
@@ -15,12 +15,12 @@ func TestTheLeastShareHasNoLongGaps(t *testing.T) {
 		near, far := net.Pipe()
 		go func() {
 			defer far.Close()
-			newPaidConn(far, func(_ context.Context, bytes int) error {
+			Paid(far, func(_ context.Context, bytes int) error {
 				time.Sleep(time.Duration(bytes) * time.Second / (4 << 10))
 				return nil
-			}).Write(make([]byte, maxBody))
+			}).Write(make([]byte, 18<<10))
 		}()
-		for buf, err := make([]byte, maxBody), error(nil); err == nil; {
+		for buf, err := make([]byte, 18<<10), error(nil); err == nil; {
 			began := time.Now()
 			if _, err = near.Read(buf); time.Since(began) > 300*time.Millisecond {
 				t.Errorf("nothing came for %v", time.Since(began))
