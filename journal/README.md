@@ -152,6 +152,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [296](296-what-the-tunnel-and-the-relay-keep.md) Cuts in the tunnel and the relay.
 - [385](385-what-the-tunnel-and-the-relay-gave-up.md) Cuts that have a cost: yamux's windows, a smaller BBR, and UPnP alone.
 - [431](431-udp-in-streams.md) Carrying UDP, with one stream for each target.
+- [985](985-no-worse-than-a-direct-connection.md) No timer ends a half-closed connection. What is left of bugs 326 and 336, a direct connection loses too.
 
 ## The lifeline
 
@@ -627,7 +628,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [823](823-a-move-that-was-just-given-up.md) Bug 323: a move that was given up can still be spent for 30 s (narrowed, open).
 - [824](824-a-port-shut-long-or-briefly.md) Bug 324: a port that is shut for long, or between two handshakes, costs vouchers (open, but narrower).
 - [825](825-a-shut-ingress.md) Bug 325: a shut ingress makes a sound relay look blocked (open, but narrower).
-- [826](826-a-very-slow-reader.md) Bug 326: a very slow reader loses the end of a transfer (open).
+- [826](826-a-very-slow-reader.md) Bug 326: a very slow reader loses the end of a transfer. **Superseded by [985](985-no-worse-than-a-direct-connection.md)**.
 - [827](827-a-move-with-an-invitation.md) Bug 327: a move that was paid with an invitation lacked the fixes of bugs 274 and 277.
 - [828](828-an-earlier-invitation-again.md) Bug 328: an earlier invitation was taken again.
 - [829](829-a-founder-stops-a-grown-council.md) Bug 329: a founder's signature stopped a council that had grown.
@@ -637,7 +638,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [833](833-a-head-of-many-fields.md) Bug 333: heads of many fields filled the client's memory.
 - [834](834-a-dial-that-spans-an-outage.md) Bug 334: a dial that spanned an outage made pings outwait the next ones.
 - [835](835-a-slow-download-after-a-half-close.md) Bug 335: an `http://` download was cut while a program that had half-closed still read it.
-- [836](836-an-upload-is-lost-with-its-portal.md) Bug 336: a finished upload can be lost with its portal (open).
+- [836](836-an-upload-is-lost-with-its-portal.md) Bug 336: a finished upload can be lost with its portal. **Superseded by [985](985-no-worse-than-a-direct-connection.md)**.
 - [837](837-a-pipelined-upload.md) Bug 337: the HTTP proxy could still miss chunks in HTTP/1.0.
 - [838](838-an-invited-move-is-not-put-off.md) Bug 338: members could not put off a move that was paid with an invitation.
 - [839](839-a-relay-that-keeps-dropping-out.md) Bug 339: a relay that kept dropping out cost its users a voucher (what remains is under bug 301).

@@ -228,7 +228,6 @@ type programConn struct {
 	markClosed func()
 	midAnswer  atomic.Bool // An answer may end with its connection, so Close must now be a reset.
 	broken     atomic.Bool // a read has failed
-	progress   tunnel.Progress
 	head       headScanner
 	payload    atomic.Int64 // how many of the next bytes are known not to be a head
 	muted      atomic.Bool  // see withholdContinue
@@ -269,13 +268,7 @@ func (c *programConn) Write(p []byte) (int, error) {
 	if c.muted.Load() {
 		return len(p), nil
 	}
-	return c.progress.Write(c.bufferedConn, p)
-}
-
-// downloading reports whether the program may still be taking an answer.
-func (c *programConn) downloading() bool {
-	moved, waiting := c.progress.Check()
-	return moved || waiting
+	return c.bufferedConn.Write(p)
 }
 
 func (c *programConn) Close() error {

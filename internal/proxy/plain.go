@@ -34,8 +34,7 @@ func (p Proxy) forward(ctx context.Context, program *programConn, origins http.R
 	var origin atomic.Pointer[siteConn]
 	defer context.AfterFunc(r.Context(), func() {
 		origin.Load().uploading() // What has moved so far does not count.
-		for !program.broken.Load() && host.Sleep(wanted, tunnel.HalfOpenIdle) &&
-			(origin.Load().uploading() || program.downloading() || program.Fate() == tunnel.Present) {
+		for !program.broken.Load() && host.Sleep(wanted, tunnel.FateCheck) && (origin.Load().uploading() || !program.Fate().Gone()) {
 		}
 		abandon()
 	})()

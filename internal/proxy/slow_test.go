@@ -19,7 +19,7 @@ func pipedRequest(t *testing.T, request string) net.Conn {
 	program, fromProgram := net.Pipe()
 	site, toSite := net.Pipe()
 	p := Proxy{Dial: func(context.Context, string, string) (net.Conn, error) { return toSite, nil }}
-	go p.serveHTTP(t.Context(), bufferedConn{fromProgram, bufio.NewReader(fromProgram)}, p.newTransport(), func() {})
+	go p.serveHTTP(t.Context(), bufferedConn{halfClosed{fromProgram, tunnel.Left}, bufio.NewReader(fromProgram)}, p.newTransport(), func() {})
 	go func() { io.WriteString(program, request); program.Close() }()
 	t.Cleanup(func() { site.Close() })
 	return site
@@ -44,7 +44,7 @@ func TestTheEndOfAPlainUploadArrivesWhileItsSiteReads(t *testing.T) {
 
 func TestAPlainDownloadSurvivesAHalfClose(t *testing.T) {
 	const size = 100_000
-	for pause, whole := range map[time.Duration]bool{10 * time.Minute: true, 65 * time.Minute: false} {
+	for _, pause := range []time.Duration{10 * time.Minute, 24 * time.Hour} {
 		synctest.Test(t, func(t *testing.T) {
 			program, fromProgram := net.Pipe()
 			site, toSite := net.Pipe()
@@ -62,7 +62,7 @@ func TestAPlainDownloadSurvivesAHalfClose(t *testing.T) {
 			}
 			go io.WriteString(site, strings.Repeat("x", size))
 			time.Sleep(pause)
-			if got, _ := io.ReadAll(answer.Body); (len(got) == size) != whole {
+			if got, _ := io.ReadAll(answer.Body); len(got) != size {
 				t.Errorf("after %v the program got %d bytes", pause, len(got))
 			}
 		})
@@ -92,7 +92,7 @@ type halfClosed struct {
 func (c halfClosed) Fate() tunnel.Fate { return c.fate }
 
 func TestALateAnswerToAPlainRequestSurvivesAHalfClose(t *testing.T) {
-	for fate, wanted := range map[tunnel.Fate]bool{tunnel.Present: true, tunnel.Left: false, tunnel.Unknown: false} {
+	for fate, wanted := range map[tunnel.Fate]bool{tunnel.Present: true, tunnel.Left: false, tunnel.Unknown: true} {
 		synctest.Test(t, func(t *testing.T) {
 			program, fromProgram := net.Pipe()
 			site, toSite := net.Pipe()

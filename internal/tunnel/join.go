@@ -4,13 +4,17 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
-// HalfOpenIdle is how long the second direction of a joined pair may be silent
-// once the first has ended. It may take as long again for that to be noticed.
-// There is no limit while the end that asked for the connection is known to be waiting for its answer.
-const HalfOpenIdle = 2 * time.Minute
+const (
+	// FateCheck is how often to ask whether an end that has finished sending is still there for its answer.
+	FateCheck = 30 * time.Second
+	// deafAfter is how long an end whose bytes have been refused may read nothing. It may be stuck in a
+	// write, which only a reset ends. A direct connection would have been reset at once.
+	deafAfter = 2 * time.Minute
+)
 
 // CopyBufferSize is the memory that [Join] uses for each direction.
 const CopyBufferSize = 16 << 10
@@ -47,22 +51,19 @@ func (p *Progress) Check() (moved, waiting bool) {
 // Join copies between a and b, both ways, and then closes them. It passes on a
 // half-close as one, and a failure as a reset, so that a download that was cut
 // short never looks complete. It returns the first error in reading.
-// For that, a TCP connection must come from [Guard].
+// For that, a TCP connection must come from [Guard]. As on a direct connection, an end
+// that has finished sending can wait for its answer for as long as it is there.
 //
 // The end that asked for the connection should be a. If that goes while b has stopped reading, both are reset: see [Watch].
 func Join(a, b net.Conn) error {
-	var toA, toB Progress
+	var moved atomic.Bool
 	ended := make(chan ending, 2)
 	watch := NewWatch(a, func() {
 		Abort(b) // first, so that it cannot be given a clean end
 		Abort(a)
 	})
-	go func() { ended <- copyOneWay(a, b, &toA, nil) }()
-	go func() {
-		request := copyOneWay(b, a, &toB, watch)
-		request.fromA = true
-		ended <- request
-	}()
+	go func() { ended <- copyOneWay(a, b, &moved, nil) }()
+	go func() { ended <- copyOneWay(b, a, &moved, watch) }()
 	defer a.Close()
 	defer b.Close()
 
@@ -78,6 +79,10 @@ func Join(a, b net.Conn) error {
 		<-ended
 		return first.readErr
 	}
+	interval := FateCheck
+	if !first.whole {
+		interval = deafAfter
+	}
 	for {
 		select {
 		case second := <-ended:
@@ -85,16 +90,12 @@ func Join(a, b net.Conn) error {
 				abort()
 			}
 			return second.readErr
-		case <-time.After(HalfOpenIdle):
-			// After a failed write, the other end may be waiting to send the rest before it reads.
-			movedA, waitsA := toA.Check()
-			movedB, waitsB := toB.Check()
-			if movedA || movedB || first.whole && (waitsA || waitsB || first.fromA && FateOf(a) == Present) {
-				continue
-			}
-			if first.whole { // A reset would throw away what the kernel still holds for a slow reader.
-				first.dst.Close()
-			}
+		case <-time.After(interval):
+		}
+		if first.whole && FateOf(first.src).Gone() {
+			first.dst.Close() // A reset would throw away what the kernel still holds for a slow reader.
+			abort()
+		} else if !first.whole && !moved.Swap(false) {
 			abort()
 		}
 	}
@@ -102,10 +103,9 @@ func Join(a, b net.Conn) error {
 
 // An ending says how one direction ended.
 type ending struct {
-	dst     net.Conn
-	fromA   bool
-	whole   bool // dst has been given all of the bytes, and their end
-	readErr error
+	dst, src net.Conn
+	whole    bool // dst has been given all of the bytes, and their end
+	readErr  error
 }
 
 func (e ending) abortIfShort() {
@@ -116,22 +116,23 @@ func (e ending) abortIfShort() {
 
 // copyOneWay leaves dst open if a write fails, so that the other direction can still
 // deliver what dst sent before it closed. The watch may be nil.
-func copyOneWay(dst, src net.Conn, progress *Progress, watch *Watch) ending {
+func copyOneWay(dst, src net.Conn, moved *atomic.Bool, watch *Watch) ending {
 	buf := make([]byte, CopyBufferSize)
 	for {
 		n, err := src.Read(buf)
 		if n > 0 {
 			watch.Start()
-			_, err := progress.Write(dst, buf[:n])
+			_, err := dst.Write(buf[:n])
+			moved.Store(true)
 			if watch.Stop(); err != nil {
-				return ending{dst: dst}
+				return ending{dst: dst, src: src}
 			}
 		}
 		switch {
 		case err == io.EOF:
-			return ending{dst: dst, whole: CloseWrite(dst) == nil}
+			return ending{dst: dst, src: src, whole: CloseWrite(dst) == nil}
 		case err != nil:
-			return ending{dst: dst, readErr: WithoutAddress(err)}
+			return ending{dst: dst, src: src, readErr: WithoutAddress(err)}
 		}
 	}
 }

@@ -23,6 +23,7 @@ type endNoter struct {
 func (c *endNoter) Read(p []byte) (int, error)  { return c.says.Read(p) }
 func (c *endNoter) Write(p []byte) (int, error) { return len(p), nil }
 func (c *endNoter) CloseWrite() error           { return nil }
+func (c *endNoter) Fate() tunnel.Fate           { return tunnel.Left }
 func (c *endNoter) Abort()                      { c.once.Do(func() { c.how = "reset" }) }
 func (c *endNoter) Close() error {
 	c.once.Do(func() { c.how = "closed" })

@@ -11,7 +11,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/limit/admission"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/tunnel/tunnelserver"
@@ -105,7 +104,7 @@ func (halved) CloseWrite() error { return nil }
 
 // The same site has shut its sending half down.
 func TestASlowReaderSurvivesAHalfClose(t *testing.T) {
-	for pause, whole := range map[time.Duration]bool{7 * time.Minute: true, 65 * time.Minute: false} {
+	for _, pause := range []time.Duration{7 * time.Minute, 24 * time.Hour} {
 		synctest.Test(t, func(t *testing.T) {
 			program, fromProgram := net.Pipe()
 			site, toSite := net.Pipe()
@@ -113,29 +112,11 @@ func TestASlowReaderSurvivesAHalfClose(t *testing.T) {
 			go func() { program.Write([]byte("an upload")); program.Close() }()
 			go tunnel.Join(halved{fromProgram}, sink{toSite})
 			time.Sleep(pause)
-			if got, _ := io.ReadAll(site); (string(got) == "an upload") != whole {
+			if got, _ := io.ReadAll(site); string(got) != "an upload" {
 				t.Errorf("after %v the site got %q", pause, got)
 			}
 		})
 	}
-}
-
-// The site reads 30 bytes a second, which opens a stream's window every 73 minutes.
-func TestAFinishedUploadArrivesWhileItsSiteReadsATrickle(t *testing.T) {
-	knownbug.Open(t, 326, ": EOF")
-	synctest.Test(t, func(t *testing.T) {
-		const step = 128 << 10
-		program, fromProgram := net.Pipe()
-		site, toSite := net.Pipe()
-		defer site.Close()
-		defer program.Close()
-		go func() { program.Write(make([]byte, step)); program.Close() }()
-		go tunnel.Join(fated{fromProgram, tunnel.Left}, toSite)
-		time.Sleep(step / 30 * time.Second)
-		if _, err := io.ReadFull(site, make([]byte, step)); err != nil {
-			t.Error(err)
-		}
-	})
 }
 
 // An uploader sends what it has and half-closes, and then reads from its Conn.
@@ -177,14 +158,12 @@ func lateAnswer(t *testing.T, join func(sender, answerer net.Conn)) {
 	})
 }
 
-// So it is on Windows, and at an older portal.
+// So it is on Windows.
 func TestALateAnswerArrivesThoughItsProgramIsNotKnownToBeThere(t *testing.T) {
-	knownbug.Open(t, 326, `the answer was ""`)
 	lateAnswer(t, func(program, site net.Conn) { tunnel.Join(fated{program, tunnel.Unknown}, site) })
 }
 
 func TestAProgramsLateAnswerToASiteThatHasFinishedArrives(t *testing.T) {
-	knownbug.Open(t, 326, `the answer was ""`)
 	lateAnswer(t, func(site, program net.Conn) { tunnel.Join(program, fated{site, tunnel.Present}) })
 }
 

@@ -12,7 +12,7 @@ import (
 const maxUnsent = 128 << 10
 
 // limitUnsent makes writes keep pace with the reader, which is how [Join] sees that it moves.
-// The kernel would otherwise take megabytes, which last a slow reader longer than [HalfOpenIdle].
+// The kernel would otherwise take megabytes, which last a slow reader longer than [leftStall].
 func limitUnsent(conn *net.TCPConn) {
 	if raw, err := conn.SyscallConn(); err == nil {
 		raw.Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsent) })

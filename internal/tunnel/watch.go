@@ -16,6 +16,9 @@ const (
 	Failed              // it is gone, and had not finished
 )
 
+// Gone reports whether that end is known to read no more.
+func (f Fate) Gone() bool { return f == Left || f == Failed }
+
 // FateOf asks conn, if that can tell.
 func FateOf(conn net.Conn) Fate {
 	if c, ok := conn.(interface{ Fate() Fate }); ok {
@@ -28,7 +31,7 @@ const (
 	// stallCheck is how often a [Watch] looks at its source.
 	stallCheck = 5 * time.Second
 	// leftStall is how long the bytes of a source that has [Left] may stand still. They are whole, so they are worth a wait.
-	// A slow reader seems to stand still too, since windows open by hundreds of kilobytes.
+	// A slow reader seems to stand still too, since windows open by hundreds of kilobytes. Linux gives a closed socket some minutes.
 	leftStall = time.Hour
 )
 

@@ -7,8 +7,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"example.com/hopscotch/internal/knownbug"
 )
 
 func TestAFinishedUploadOutlivesItsSession(t *testing.T) {
@@ -61,26 +59,6 @@ func TestAFinishedUploadOutlivesItsSessionByHours(t *testing.T) {
 			if _, err := site.Read(make([]byte, 1)); err != nil {
 				t.Fatalf("the site got %d pieces of 6", i)
 			}
-		}
-	})
-}
-
-// The portal has all of an upload, so its client hangs up. The site is a minute from reading it.
-// A pipe has no kernel to take the rest, so this is as if the portal were killed.
-func TestAFinishedUploadOutlivesItsPortal(t *testing.T) {
-	knownbug.Open(t, 336, `the site got ""`)
-	synctest.Test(t, func(t *testing.T) {
-		client := newRawClient(t)
-		client.Write(slices.Concat(opening, frame(0, 0, "an upload"), end))
-		site := <-client.sites
-		defer site.Close()
-		time.Sleep(time.Second)
-		client.Close()
-		time.Sleep(time.Second)
-		go client.server.Close()
-		time.Sleep(time.Minute)
-		if got, _ := io.ReadAll(site); string(got) != "an upload" {
-			t.Errorf("the site got %q", got)
 		}
 	})
 }
