@@ -12,7 +12,10 @@ import (
 const (
 	// Periods is how many challenges a Queue remembers the solutions to.
 	Periods = 12
-	// maxFacts bounds the memory of one period. An honest solution leaves one fact.
+	// maxSolved is how many solved puzzles of one period are remembered apart, where they put off no stamp.
+	// They take about 20 bytes each, and each has cost a whole puzzle.
+	maxSolved = 7 << 19
+	// maxFacts bounds the rest of a period's memory.
 	maxFacts = 1 << 18
 )
 
@@ -25,7 +28,7 @@ func (all memories) of(period uint32) *memory {
 		if len(all) == Periods {
 			delete(all, slices.Min(slices.Collect(maps.Keys(all))))
 		}
-		all[period] = &memory{facts: map[subject]fact{}, limit: maxFacts, weakest: math.MaxUint64}
+		all[period] = &memory{solved: map[name]struct{}{}, room: maxSolved, facts: map[subject]fact{}, limit: maxFacts, weakest: math.MaxUint64}
 	}
 	return all[period]
 }
@@ -34,16 +37,22 @@ func (all memories) of(period uint32) *memory {
 // again costs none. If it simply forgot when full, a large enough stock of
 // solutions could be replayed for ever. So it forgets what the weaker stamps
 // showed, and from then on answers ErrBusy to any stamp as weak as those.
+// Honest use does not lead to that, since solved puzzles have room of their own.
 type memory struct {
+	solved  map[name]struct{}
+	room    int // in solved; any more are facts
 	facts   map[subject]fact
 	limit   int
 	weakest puzzle.Score // the worst stamp that is still given a hash
 }
 
+// A name is the first half of a puzzle's ID.
+type name [16]byte
+
 // A subject is one nonce for one part of a puzzle, or the puzzle as a whole.
 // A wrong nonce is recorded against that nonce alone, so nobody can spoil another's puzzle.
 type subject struct {
-	puzzle [16]byte
+	puzzle name
 	part   uint8 // puzzle.Parts for the whole
 	nonce  uint32
 }
@@ -54,10 +63,10 @@ type fact struct {
 	stamp puzzle.Score // of the solution that showed it
 }
 
-func (j *job) whole() subject { return subject{puzzle: [16]byte(j.ID[:]), part: puzzle.Parts} }
+func (j *job) whole() subject { return subject{puzzle: name(j.ID[:]), part: puzzle.Parts} }
 
 func (j *job) part(i int) subject {
-	return subject{[16]byte(j.ID[:]), uint8(i), puzzle.Nonce(j.solution, i)}
+	return subject{name(j.ID[:]), uint8(i), puzzle.Nonce(j.solution, i)}
 }
 
 // recall returns the answer to j, if that needs no hashing.
@@ -67,8 +76,8 @@ func (m *memory) recall(j *job) (settled bool, answer error) {
 			return true, puzzle.ErrWrong
 		}
 	}
-	switch {
-	case m.facts[j.whole()].right:
+	switch _, solved := m.solved[name(j.ID[:])]; {
+	case solved, m.facts[j.whole()].right:
 		return true, nil
 	case j.stamp > m.weakest:
 		return true, ErrBusy
@@ -87,6 +96,10 @@ func (m *memory) unknownParts(j *job) (parts []int) {
 }
 
 func (m *memory) noteSolved(j *job) {
+	if len(m.solved) < m.room {
+		m.solved[name(j.ID[:])] = struct{}{}
+		return
+	}
 	m.facts[j.whole()] = fact{true, j.stamp}
 	m.trim()
 }

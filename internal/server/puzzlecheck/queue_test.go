@@ -181,7 +181,7 @@ func TestEveryHashCostsASearch(t *testing.T) {
 		luck := len(a.shots)/8 + 4
 		for _, facts := range []int{maxFacts, 32} {
 			q := NewQueue(8, len(a.shots))
-			q.memories.of(0).limit = facts
+			q.memories.of(0).limit, q.memories.of(0).room = facts, facts/8
 			a.fire(t.Context(), q)
 			allowed := a.searches + luck
 			if facts != maxFacts { // It forgets right parts, and meets the wrong one half way.
@@ -294,6 +294,38 @@ func TestStrengtheningGetsPastAFullMemory(t *testing.T) {
 			t.Fatal("a stronger stamp is not found, or does not help")
 		}
 		solution = puzzle.Solver{}.Strengthen(t.Context(), seed, small, solution)
+	}
+}
+
+// The stamps are drawn as honest ones fall, since two million real ones would take months.
+func TestTwoMillionHonestSolutionsInAPeriodNeedNoRetry(t *testing.T) {
+	m, rng := memories{}.of(0), mathrand.New(mathrand.NewPCG(1, 2))
+	honest := func(i int) *job {
+		j := &job{solution: make([]byte, puzzle.SolutionSize), stamp: puzzle.Score(rng.Uint64() / 8000)}
+		binary.BigEndian.PutUint64(j.ID[:], uint64(i))
+		return j
+	}
+	for i := range 2_000_000 {
+		j := honest(i)
+		if settled, answer := m.recall(j); settled {
+			t.Fatalf("solution %d was not given a hash: %v", i, answer)
+		}
+		m.noteSolved(j)
+	}
+	for i := 0; i < 2_000_000; i += 1000 {
+		if settled, answer := m.recall(honest(i)); !settled || answer != nil {
+			t.Fatalf("solution %d was forgotten", i)
+		}
+	}
+}
+
+func TestSolvedPuzzlesBeyondTheirRoomCannotBeReplayedEither(t *testing.T) {
+	q, a := NewQueue(8, 256), &attacker{price: small}
+	m := q.memories.of(0)
+	m.limit, m.room = 4, 4
+	attacks["honest-for-many-keys"](a, 32*puzzle.Searches)
+	if a.fire(t.Context(), q); q.hashes > a.searches || len(m.solved)+len(m.facts) > 8 {
+		t.Errorf("%d hashes for %d searches, with %d things remembered", q.hashes, a.searches, len(m.solved)+len(m.facts))
 	}
 }
 
