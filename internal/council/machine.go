@@ -19,7 +19,7 @@ import (
 // resubmitAfter is how long an entry is awaited before it is taken to be lost.
 const resubmitAfter = 1500 * time.Millisecond
 
-// A machine implements ledger.Machine. It shares the state between the ledger,
+// A machine implements ledger.Large. It shares the state between the ledger,
 // which changes it, and the handlers, which read it and wait for their entries.
 type machine struct {
 	known   *record.Network // has the roster that began the ledger's era
@@ -35,6 +35,8 @@ type machine struct {
 	waitingMu sync.Mutex
 	waiting   map[[sha256.Size]byte]*waiter // by the entry's hash; bounded by maxWaiting
 }
+
+var _ ledger.Large = (*machine)(nil)
 
 // A waiter is shared by all the handlers that wait for one entry.
 type waiter struct {
@@ -120,6 +122,16 @@ func (m *machine) Save(w io.Writer) (err error) {
 	return err
 }
 
+func (m *machine) Freeze() (save func(io.Writer) error) {
+	m.view(func(s *state.State) { save = s.Freeze() }) // Readers use nothing that this changes.
+	return save
+}
+
+func (m *machine) Size() (size int) {
+	m.view(func(s *state.State) { size = s.Size() })
+	return size
+}
+
 // Load loads a snapshot, or the origin of an era, or the first state if r is empty.
 func (m *machine) Load(r io.Reader) error {
 	s, err := recovery.LoadState(m.known, r)
@@ -155,6 +167,9 @@ func (m *member) decide(ctx context.Context, e *state.Entry) (state.Outcome, err
 		case <-block:
 		case <-time.After(resubmitAfter):
 		case <-ctx.Done():
+			if block != nil {
+				return state.Outcome{}, ledger.ErrFull
+			}
 			return state.Outcome{}, ctx.Err()
 		}
 	}

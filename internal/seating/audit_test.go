@@ -89,7 +89,7 @@ func (s *State) auditRungs() error {
 
 func (s *State) auditIdentities() error {
 	members, users, total := map[HomeID]int{}, map[HomeID]int{}, 0
-	for _, who := range s.identities.values {
+	for _, who := range s.identities.All() {
 		if !who.inHome() {
 			continue
 		}

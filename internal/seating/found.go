@@ -24,7 +24,7 @@ func Found(set Settings, now int64, seed [32]byte, relays []Relay, identities []
 	// A home is made when its first identity is drawn, so that none is empty.
 	homes := make([]*home, max(1, s.usable()*(Whole-set.Reserve)/Whole))
 	for _, key := range identities {
-		if s.identities.find(shorten(key)) != nil {
+		if s.identities.Has(shorten(key)) {
 			return nil, errors.New("seating: an identity is listed twice")
 		}
 		i := s.draw(len(homes))
@@ -37,7 +37,7 @@ func Found(set Settings, now int64, seed [32]byte, relays []Relay, identities []
 			s.Used(homes[i].id, r.Key)
 			homes[i].closedIn = int64(s.epoch) - int64(set.Forget)
 		}
-		s.identities.add(shorten(key), identity{})
+		s.identities.Add(shorten(key), identity{})
 		s.join(homes[i], key)
 	}
 	s.maintainRung(ladder.Newcomers)

@@ -52,7 +52,7 @@ func (s *State) Redeem(v Redemption) (id HomeID, hint time.Duration) {
 	rung, from := s.RungOf(v), s.homeLeft(v.From)
 	voucher := *cmp.Or(v.Given, &v.Identity)
 	handedOver := shorten(voucher) != shorten(v.Identity) // A key and its negative have one record.
-	isNew, claim := s.identities.find(shorten(voucher)) == nil, s.identities.find(claimKey(voucher, v.Identity))
+	isNew, claim := !s.identities.Has(shorten(voucher)), s.identities.Edit(claimKey(voucher, v.Identity))
 	if needsRoom := isNew || handedOver; s.Spent(voucher) && claim == nil || needsRoom && !s.canRemember(rung) {
 		return 0, ladder.LongHint
 	}
@@ -60,7 +60,7 @@ func (s *State) Redeem(v Redemption) (id HomeID, hint time.Duration) {
 		// A voucher counts for its rung, once, even if there is no home for it yet.
 		// Otherwise a censor could keep a rung shut at no cost, by taking its open homes' relays offline.
 		if isNew {
-			s.identities.add(shorten(voucher), identity{seen: uint32(s.epoch), status: homeless})
+			s.identities.Add(shorten(voucher), identity{seen: uint32(s.epoch), status: homeless})
 		} else {
 			claim.status = given
 		}
@@ -74,7 +74,7 @@ func (s *State) Redeem(v Redemption) (id HomeID, hint time.Duration) {
 		return 0, 2 * time.Second
 	case from != nil:
 		s.blame(from, v.Blame)
-		s.drop(from, s.identities.find(shorten(v.From)))
+		s.drop(from, s.identities.Edit(shorten(v.From)))
 	}
 	h.needsIPv4 = h.needsIPv4 || slices.Contains(v.Avoid, NoIPv6)
 	if handedOver {
@@ -104,13 +104,13 @@ func (s *State) blame(h *home, what Blame) {
 
 // handOver gives a voucher's place in a home to another key, and remembers only that the voucher is spent.
 func (s *State) handOver(voucher, to Key) {
-	if s.identities.find(shorten(to)) == nil {
-		s.identities.add(shorten(to), identity{})
+	if !s.identities.Has(shorten(to)) {
+		s.identities.Add(shorten(to), identity{})
 	}
-	spent := s.identities.find(shorten(voucher))
-	*s.identities.find(shorten(to)), *spent = *spent, identity{seen: spent.seen, status: given}
+	spent := s.identities.Edit(shorten(voucher))
+	*s.identities.Edit(shorten(to)), *spent = *spent, identity{seen: spent.seen, status: given}
 	if s.Claimed(voucher, to) {
-		s.identities.remove(claimKey(voucher, to))
+		s.identities.Remove(claimKey(voucher, to))
 	}
 }
 
@@ -122,17 +122,17 @@ func (s *State) Claim(voucher, to Key, effort int) {
 	}
 	spent := identity{seen: uint32(s.epoch), status: given}
 	claim := spent
-	if who := s.identities.find(shorten(voucher)); who != nil {
+	if who := s.identities.Edit(shorten(voucher)); who != nil {
 		*who = spent
 	} else {
-		s.identities.add(shorten(voucher), spent)
+		s.identities.Add(shorten(voucher), spent)
 		claim.status = homeless // The voucher has yet to count for its rung.
 	}
-	s.identities.add(claimKey(voucher, to), claim)
+	s.identities.Add(claimKey(voucher, to), claim)
 }
 
 // Claimed reports whether a voucher is being kept for a key.
-func (s *State) Claimed(voucher, by Key) bool { return s.identities.find(claimKey(voucher, by)) != nil }
+func (s *State) Claimed(voucher, by Key) bool { return s.identities.Has(claimKey(voucher, by)) }
 
 // claimKey names the record of a claim. It is kept among the identities, and so forgotten with its voucher's.
 func claimKey(voucher, by Key) shortKey {
@@ -141,7 +141,7 @@ func claimKey(voucher, by Key) shortKey {
 
 // Spent reports whether the voucher with a key has bought a home, or has been claimed.
 func (s *State) Spent(voucher Key) bool {
-	who := s.identities.get(shorten(voucher))
+	who := s.identities.Get(shorten(voucher))
 	return who.home != 0 || who.status == given
 }
 
@@ -159,22 +159,18 @@ func (s *State) RungOf(v Redemption) int {
 
 // homeLeft returns the home that an identity would leave by moving, or nil.
 func (s *State) homeLeft(key Key) *home {
-	if who := s.identities.find(shorten(key)); key != (Key{}) && who != nil && who.inHome() {
+	if who := s.identities.Get(shorten(key)); key != (Key{}) && who.home != 0 && who.inHome() {
 		return s.homes.get(who.home)
 	}
 	return nil
 }
 
-// canRemember reports whether there is room for one more identity. The first rung may
-// use three quarters of it, the next seven eighths, and so on, so a flood of cheap
-// vouchers always leaves some for costlier ones.
-func (s *State) canRemember(rung int) bool {
-	return len(s.identities.values) < s.set.Identities-s.set.Identities>>(rung+2)
-}
+// canRemember reports whether there is room for one more identity.
+func (s *State) canRemember(rung int) bool { return s.identities.Len() < s.set.room(rung) }
 
 // join makes a homeless identity one of h's.
 func (s *State) join(h *home, key Key) {
-	*s.identities.find(shorten(key)) = identity{home: h.id, seen: uint32(s.epoch)}
+	*s.identities.Edit(shorten(key)) = identity{home: h.id, seen: uint32(s.epoch)}
 	h.last().exposed = true
 	h.joined++
 	h.identities++
@@ -200,7 +196,7 @@ func (s *State) drop(h *home, who *identity) {
 // CheckIn records that an identity is still in use, and returns its home. A
 // client should check in at least every Settings.Idle/3 epochs.
 func (s *State) CheckIn(key Key) (id HomeID, ok bool) {
-	who := s.identities.find(shorten(key))
+	who := s.identities.Edit(shorten(key))
 	if who == nil || who.home == 0 {
 		return 0, false
 	}
@@ -215,15 +211,16 @@ func (s *State) CheckIn(key Key) (id HomeID, ok bool) {
 
 // sweepIdentities stops counting silent identities, and in the end forgets them.
 func (s *State) sweepIdentities() {
-	for i, who := range slices.Backward(s.identities.values) {
+	for i := s.identities.Len() - 1; i >= 0; i-- {
+		key, who := s.identities.At(i)
 		switch silence := s.epoch - uint64(who.seen); {
 		case silence > s.set.Forget, silence > s.set.Spent && !who.inHome():
 			if who.inHome() {
 				s.drop(s.homes.get(who.home), &who)
 			}
-			s.identities.remove(s.identities.names[i])
+			s.identities.Remove(key)
 		case silence > s.set.Idle && who.status == active:
-			s.identities.values[i].status = idle
+			s.identities.EditAt(i).status = idle
 			s.addUsers(s.homes.get(who.home), -1)
 		}
 	}

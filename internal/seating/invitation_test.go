@@ -52,7 +52,7 @@ func TestAGivenVoucherStaysSpentUntilItHasExpired(t *testing.T) {
 	if n.must(err); !restored.Spent(voucher) {
 		t.Error("it was forgotten too soon")
 	}
-	if n.pass((sweepEvery + 1) * testEpoch); n.State.identities.find(shorten(voucher)) != nil {
+	if n.pass((sweepEvery + 1) * testEpoch); n.State.identities.Edit(shorten(voucher)) != nil {
 		t.Error("it is remembered for too long")
 	}
 }

@@ -46,6 +46,6 @@ func (l *orderedMap[Name, V]) remove(name Name) {
 
 // A shortKey is the first half of a key or tag. Nobody can make a key that
 // matches another's, and millions of them take half the room.
-type shortKey [16]byte
+type shortKey = [16]byte
 
 func shorten(k Key) shortKey { return shortKey(k[:]) }

@@ -133,7 +133,7 @@ func (w *witness) redeem(t *rapid.T) {
 		t.Fatal(err)
 	}
 	rung := spare.RungOf(v)
-	if spare.identities.find(shorten(v.Identity)) == nil {
+	if spare.identities.Edit(shorten(v.Identity)) == nil {
 		spare.rungs[rung].credit.repay(spare.VouchersPerHome(rung), spare.overdraft(rung), spare.now)
 	}
 	open := len(spare.widened(rung, spare.wishOf(spare.homeLeft(v.From), v.Avoid)).best) > 0

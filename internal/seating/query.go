@@ -36,25 +36,25 @@ func (s *State) Offered(rung int) (ids []HomeID) {
 // HomeOf returns an identity's home. One that has moved keeps its old answer,
 // though that home may have been dissolved.
 func (s *State) HomeOf(identity Key) (id HomeID, ok bool) {
-	who := s.identities.get(shorten(identity))
+	who := s.identities.Get(shorten(identity))
 	return who.home, who.home != 0
 }
 
 // Left reports whether an identity has moved out of its home.
 func (s *State) Left(identity Key) bool {
-	who := s.identities.get(shorten(identity))
+	who := s.identities.Get(shorten(identity))
 	return who.home != 0 && !who.inHome()
 }
 
 // NeedsCheckIn reports whether a check-in would put off the day on which an identity is forgotten.
 func (s *State) NeedsCheckIn(identity Key) bool {
-	who := s.identities.get(shorten(identity))
+	who := s.identities.Get(shorten(identity))
 	return who.home != 0 && who.inHome() && (who.status == idle || uint64(who.seen) < s.epoch)
 }
 
 // SeenThisEpoch reports whether an identity was made, or has checked in, in the present epoch.
 func (s *State) SeenThisEpoch(identity Key) bool {
-	return uint64(s.identities.get(shorten(identity)).seen) >= s.epoch
+	return uint64(s.identities.Get(shorten(identity)).seen) >= s.epoch
 }
 
 // A Seat is a relay's right to register for a home in one epoch.
@@ -150,7 +150,7 @@ func (c Counts) SecretShare() float64 {
 func (s *State) Counts() Counts {
 	c := Counts{
 		Relays:     s.tally,
-		Identities: len(s.identities.values),
+		Identities: s.identities.Len(),
 		Users:      s.users,
 		Homes:      len(s.homes.values),
 		Waiting:    len(s.waiting),

@@ -12,7 +12,7 @@ func (s *State) rebuild(pooled *[MaybeBlocked + 1][]*relay) error {
 	if s.now < s.set.Genesis || s.epoch != s.set.epochAt(s.now) {
 		return errors.New("the epoch does not match the time")
 	}
-	for _, who := range s.identities.values {
+	for _, who := range s.identities.All() {
 		if !who.inHome() {
 			continue
 		}

@@ -63,6 +63,7 @@ import (
 	"slices"
 
 	"example.com/hopscotch/internal/proto/ladder"
+	"example.com/hopscotch/internal/seating/table"
 )
 
 // A Key names an identity, a relay, a portal or an operator.
@@ -113,7 +114,7 @@ type State struct {
 	undated     []*home        // those that are justDenied
 	givenUp     map[Key]bucket // each portal's use of Settings.PortalRefills
 
-	identities orderedMap[shortKey, identity]
+	identities table.Table[identity]
 	users      int // identities that count towards load
 }
 
@@ -172,8 +173,8 @@ func (s *State) beginEpoch(epoch uint64) {
 // excuse keeps epochs that the council did not see from counting as anyone's absence.
 // Either nobody could reach it in them, or its clock has jumped.
 func (s *State) excuse(epochs uint64) {
-	for i := range s.identities.values {
-		s.identities.values[i].seen += uint32(epochs)
+	for i := range s.identities.Len() {
+		s.identities.EditAt(i).seen += uint32(epochs)
 	}
 	away := int64(epochs) * s.set.Epoch.Milliseconds()
 	for _, r := range s.relays.values {

@@ -80,12 +80,18 @@ func Defaults(genesis int64, epoch time.Duration, ahead uint64) Settings {
 		MinHome: 32,
 		Warmup:  5 * time.Second,
 
-		Idle:       84,  // three weeks
-		Forget:     360, // three months
-		Spent:      114, // just over four weeks
-		Identities: 16_000_000,
+		Idle:   84,  // three weeks
+		Forget: 360, // three months
+		Spent:  114, // just over four weeks
+
+		// Newcomers may fill three quarters: a million a day until they are forgotten, and thirty million others.
+		Identities: 160_000_000,
 	}
 }
+
+// room is the number of identities at which a rung is refused. The first may use three quarters of the limit,
+// the next seven eighths, and so on, so a flood of cheap vouchers always leaves some for costlier ones.
+func (set Settings) room(rung int) int { return set.Identities - set.Identities>>(rung+2) }
 
 // comfortable is the number of proven relays in reserve, in a network of so many, above
 // which there is no need to economise. The rest of the reserve is expected to be on probation.

@@ -1,27 +1,70 @@
 package seating
 
 import (
+	"bytes"
+	"encoding/binary"
 	"fmt"
+	"io"
 	"maps"
 	"math"
 	"slices"
 
 	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/seating/table"
 )
 
 // format numbers the layout of a snapshot. See migrate.go for earlier ones.
 const format = 2
 
-// Snapshot returns the whole state but its settings, in about 30 bytes for each
-// identity. Equal states give equal bytes.
+// identitySize is what an identity takes in a snapshot.
+const identitySize = 29
+
+// Size is about the length of a snapshot. It is the same for equal states.
+func (s *State) Size() int {
+	return identitySize*s.identities.Len() + s.sizeOfSeats()
+}
+
+func (s *State) sizeOfSeats() int { return 260*len(s.relays.values) + 128*len(s.homes.values) }
+
+// Snapshot returns the whole state but its settings. Equal states give equal bytes.
 func (s *State) Snapshot() []byte {
-	// Growing a buffer this large would leave several times its size in garbage.
-	room := 32*len(s.identities.values) + 320*(len(s.relays.values)+len(s.homes.values))
+	b := bytes.NewBuffer(make([]byte, 0, s.Size()+4096))
+	_ = s.Save(b) // a Buffer does not fail
+	return b.Bytes()
+}
+
+// Save writes what Snapshot returns.
+func (s *State) Save(w io.Writer) error { return s.saver(&s.identities.Rows)(w) }
+
+// Freeze returns a Save for the state as it stands, which may run while the state changes.
+// It takes no time for each identity.
+func (s *State) Freeze() func(io.Writer) error { return s.saver(s.identities.Freeze()) }
+
+func (s *State) saver(identities *table.Rows[identity]) func(io.Writer) error {
 	var pooled [MaybeBlocked + 1][]*relay
 	for st := range pooled {
 		pooled[st] = s.pooled(RelayState(st))
 	}
-	return wire.Append(make([]byte, 0, room), wire.Func(func(c *wire.Codec) { s.code(c, &pooled) }))
+	head := wire.Append(make([]byte, 0, s.sizeOfSeats()), wire.Func(func(c *wire.Codec) { coder{c, s}.head() }))
+	tail := wire.Marshal(wire.Func(func(c *wire.Codec) { coder{c, s}.tail(&pooled) }))
+	return func(w io.Writer) error {
+		const batch = 2048
+		_, err := w.Write(binary.BigEndian.AppendUint32(head, uint32(identities.Len())))
+		var part []byte
+		for first := 0; first < identities.Len() && err == nil; first += batch {
+			part = wire.Append(part[:0], wire.Func(func(c *wire.Codec) {
+				for i := first; i < min(first+batch, identities.Len()); i++ {
+					key, who := identities.At(i)
+					coder{Codec: c}.identity(&key, &who)
+				}
+			}))
+			_, err = w.Write(part)
+		}
+		if err == nil {
+			_, err = w.Write(tail)
+		}
+		return err
+	}
 }
 
 // Restore returns the state that a snapshot was taken of, which must have had
@@ -29,7 +72,13 @@ func (s *State) Snapshot() []byte {
 func Restore(set Settings, snapshot []byte) (*State, error) {
 	s := New(set, set.Genesis)
 	var pooled [MaybeBlocked + 1][]*relay
-	if err := wire.Unmarshal(snapshot, wire.Func(func(c *wire.Codec) { s.code(c, &pooled) })); err != nil {
+	read := func(codec *wire.Codec) {
+		c := coder{codec, s}
+		c.head()
+		c.readIdentities()
+		c.tail(&pooled)
+	}
+	if err := wire.Unmarshal(snapshot, wire.Func(read)); err != nil {
 		return nil, fmt.Errorf("seating: snapshot: %w", err)
 	}
 	if err := s.rebuild(&pooled); err != nil {
@@ -44,8 +93,9 @@ type coder struct {
 	s *State
 }
 
-func (s *State) code(codec *wire.Codec, pooled *[MaybeBlocked + 1][]*relay) {
-	c := coder{codec, s}
+// head codes what comes before the identities.
+func (c coder) head() {
+	s := c.s
 	c.Format(format)
 	c.long(&s.now, &s.founding)
 	c.U64(&s.epoch)
@@ -59,7 +109,26 @@ func (s *State) code(codec *wire.Codec, pooled *[MaybeBlocked + 1][]*relay) {
 
 	codeMap(c, &s.relays, c.relay)
 	codeMap(c, &s.homes, c.home)
-	codeMap(c, &s.identities, c.identity)
+}
+
+func (c coder) readIdentities() {
+	var n int
+	c.int(&n)
+	for range n {
+		var key shortKey
+		var who identity
+		// After an error every key is zero, so this also ends the loop.
+		if c.identity(&key, &who); c.s.identities.Has(key) {
+			c.Fail("an identity is listed twice")
+			return
+		}
+		c.s.identities.Add(key, who)
+	}
+}
+
+// tail codes what comes after the identities.
+func (c coder) tail(pooled *[MaybeBlocked + 1][]*relay) {
+	s, codec := c.s, c.Codec
 	for st := range pooled {
 		wire.ListOf(codec, &pooled[st], maxRelays, c.relayRef)
 	}

@@ -14,6 +14,29 @@ func TestRestoreRefusesOtherSettings(t *testing.T) {
 	}
 }
 
+func TestAFrozenStateIsSavedAsItStood(t *testing.T) {
+	n := found(t, 40, 2000)
+	want, save := n.Snapshot(), n.Freeze()
+	n.kill(n.homeOf(key('i', 0)))
+	for i := range 100 {
+		n.redeem(key('i', i))
+	}
+	n.pass(400 * testEpoch)
+	var got bytes.Buffer
+	if err := save(&got); err != nil || !bytes.Equal(got.Bytes(), want) {
+		t.Errorf("later changes show in the snapshot: %v", err)
+	}
+}
+
+func TestThereIsRoomForAMillionNewcomersADay(t *testing.T) {
+	const people, newcomersADay, cutOff = 10_000_000, 1_000_000, 600_000
+	set := Defaults(0, 6*time.Hour, 12)
+	days := func(epochs uint64) int { return int(epochs+sweepEvery+3) / 4 }
+	if need, room := people+newcomersADay*days(set.Forget)+cutOff*days(set.Spent), set.room(0); room < need {
+		t.Errorf("newcomers are refused at %d identities, and a wave each day besides makes %d", room, need)
+	}
+}
+
 func FuzzRestore(f *testing.F) {
 	n := found(f, 6, 4)
 	f.Add(n.Snapshot())
@@ -48,6 +71,11 @@ func BenchmarkVarnia(b *testing.B) {
 			n.Snapshot()
 		}
 		b.ReportMetric(float64(len(snapshot))/(1<<20), "MiB")
+	})
+	b.Run("freeze", func(b *testing.B) {
+		for b.Loop() {
+			n.Freeze()
+		}
 	})
 	b.Run("restore", func(b *testing.B) {
 		for b.Loop() {

@@ -58,14 +58,14 @@ func (e *engine) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBlock) 
 	if err != nil {
 		return nil, err
 	}
-	if e.weight >= snapshotBytes {
+	if e.weight >= e.snapshotGap() {
 		e.weight = 0
 		e.snapshotBefore(before)
 	}
 	switched := e.migrating.switched()
 	digest := e.cfg.Machine.Apply([32]byte(r.Hash), r.Txs)
 	if switched != e.migrating.switched() {
-		e.weight = snapshotBytes // so that no later start needs the earlier Machine
+		e.weight = e.snapshotGap() // so that no later start needs the earlier Machine
 	}
 	e.height.Store(r.Height)
 	e.pool.applied(r.Height, r.Txs)
@@ -98,16 +98,24 @@ func (e *engine) pace() {
 	e.pool.lag.Store(int64(2 * lagTrips * trip))
 }
 
-// snapshotBefore takes a snapshot just before a block is applied. That block has fixed
+// snapshotGap grows with the state, so that snapshots take a bounded share of the disk's work.
+func (e *engine) snapshotGap() int { return max(snapshotBytes, e.migrating.Size()/2) }
+
+// snapshotBefore begins a snapshot just before a block is applied. That block has fixed
 // which votes stand for the one before, so the snapshot is the same at every member.
 func (e *engine) snapshotBefore(state sm.State) {
 	if state.LastBlockHeight != e.height.Load() {
 		return
 	}
 	removeAll(e.config.Consensus.WalFile() + ".*") // old logs, of which CometBFT would keep a gigabyte
-	if err := e.takeSnapshot(state, e.blocks.LoadBlockCommit(state.LastBlockHeight)); err != nil {
-		e.cfg.Log.Error("could not take a snapshot; check that the disk has room", "err", err)
-	}
+	e.snapshotting.Wait()
+	commit, save := e.blocks.LoadBlockCommit(state.LastBlockHeight), e.migrating.Freeze()
+	state = state.Copy()
+	e.snapshotting.Go(func() { // No block is pruned on its account until it is durable.
+		if err := e.takeSnapshot(state, commit, save); err != nil {
+			e.cfg.Log.Error("could not take a snapshot; check that the disk has room", "err", err)
+		}
+	})
 }
 
 // memberChanges lists the differences between CometBFT's validators and the Machine's members.

@@ -108,7 +108,7 @@ type Extract struct {
 func (x *Extract) Code(c *wire.Codec) {
 	c.String(&x.Chain, types.MaxChainIDLen)
 	c.U64(&x.height)
-	c.Bytes(&x.snapshot, math.MaxInt32)
+	c.Bytes(&x.snapshot, math.MaxInt)
 	wire.List(c, &x.seals, math.MaxUint16)
 	c.Blobs(&x.blocks, math.MaxInt32, 2*maxBlock)
 	c.Blobs(&x.commits, math.MaxInt32, MaxCheckpoint)

@@ -58,6 +58,8 @@ type engine struct {
 	seals  map[string][]seal // as on the disk
 	opened int64             // the height at which it was opened
 
+	snapshotting sync.WaitGroup // while one is being written
+
 	proposerDown bool        // the first of the next block
 	weight       int         // bytes of blocks since the last snapshot, with a minimum for each
 	warned       time.Time   // when step last told the operator why there is no progress

@@ -28,8 +28,9 @@ import (
 // makes members N to M-1 the council, "bad..." is invalid, and "junk..." does nothing.
 type list struct {
 	size int
-	lax  bool // a liar's: takes invalid entries
-	old  bool // gives other digests once it holds "new rules"
+	lax  bool          // a liar's: takes invalid entries
+	old  bool          // gives other digests once it holds "new rules"
+	disk chan struct{} // if set, snapshots wait until it is closed
 
 	mu    sync.Mutex
 	state listState
@@ -105,6 +106,20 @@ func (m *list) Save(w io.Writer) error {
 	return json.NewEncoder(w).Encode(m.state)
 }
 
+func (m *list) Size() int { return 0 }
+
+func (m *list) Freeze() func(io.Writer) error {
+	var saved bytes.Buffer
+	m.Save(&saved)
+	return func(w io.Writer) error {
+		if m.disk != nil {
+			<-m.disk
+		}
+		_, err := saved.WriteTo(w)
+		return err
+	}
+}
+
 func (m *list) Load(r io.Reader) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -139,6 +154,7 @@ type council struct {
 	era      atomic.Pointer[Era]
 	early    atomic.Pointer[[]Key] // a roster that is known before the ledger has it
 	every    int                   // blocks between snapshots
+	disk     chan struct{}         // see list
 	members  []*member
 	twice    atomic.Int64 // conflicting votes seen
 	saved    sync.Map     // entries that some member has applied
@@ -192,7 +208,7 @@ func (c *council) start(which ...int) {
 		if err != nil {
 			c.t.Fatal(err)
 		}
-		machine := &list{size: c.size, lax: m.lax, old: m.old}
+		machine := &list{size: c.size, lax: m.lax, old: m.old, disk: c.disk}
 		machine.Load(strings.NewReader(""))
 		l, err := New(Config{
 			Dir: m.dir, Key: testKey(m.key), Machine: machine, snapshotBlocks: c.every, TooOld: m.tooOld,

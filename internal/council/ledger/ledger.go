@@ -88,6 +88,15 @@ type Machine interface {
 	Load(r io.Reader) error
 }
 
+// A Large Machine has its snapshots written while blocks go on, and the further apart the larger it is.
+type Large interface {
+	Machine
+	// Freeze returns a Save for the state as it stands, which may run beside any other method.
+	Freeze() func(io.Writer) error
+	// Size is about the length of what Save writes. Equal states must give equal sizes.
+	Size() int
+}
+
 // Config is what a Ledger needs.
 type Config struct {
 	Dir     string // holds all that the ledger writes, with a folder for each era

@@ -104,6 +104,26 @@ func (m *Migrating) Save(w io.Writer) error {
 	return m.present.Save(w)
 }
 
+// Freeze and Size make a Large of any Machine.
+func (m *Migrating) Freeze() func(io.Writer) error {
+	if large, ok := m.present.(Large); ok && m.switched() {
+		return large.Freeze()
+	}
+	var saved bytes.Buffer
+	failed := m.Save(&saved)
+	return func(w io.Writer) error {
+		_, err := saved.WriteTo(w)
+		return errors.Join(failed, err)
+	}
+}
+
+func (m *Migrating) Size() int {
+	if large, ok := m.present.(Large); ok && m.switched() {
+		return large.Size()
+	}
+	return 0
+}
+
 func (m *Migrating) Members() (version uint64, keys []Key) {
 	if earlier := m.before(); earlier != nil {
 		return earlier.Members()

@@ -63,6 +63,7 @@ func (c *chain) run(ctx context.Context) (err error) {
 	e := &engine{chain: c}
 	e.progress.Store(new(time.Now()))
 	defer func() {
+		e.snapshotting.Wait()
 		if e.db.DB != nil {
 			e.db.DB.Close()
 		}

@@ -28,7 +28,7 @@ const (
 	snapshotName   = snapshotPrefix + "%016d-%d-%s"
 	partialName    = "partial-*"
 	keptSnapshots  = 2
-	snapshotBytes  = 64 << 20 // of entries between two, at most
+	snapshotBytes  = 64 << 20 // of entries between two, or half the state's size if that is more
 )
 
 // A snapshot names a snapshot file.
@@ -84,8 +84,8 @@ func saveSnapshot(dir string, want snapshot, write func(io.Writer) error) error 
 	return nil
 }
 
-// takeSnapshot saves the Machine as it stands, which is after state's last block.
-func (c *chain) takeSnapshot(state sm.State, commit *types.Commit) error {
+// takeSnapshot saves the Machine as it stood after state's last block.
+func (c *chain) takeSnapshot(state sm.State, commit *types.Commit, save func(io.Writer) error) error {
 	// These differ between members, or point to records that a fetcher lacks.
 	state.Version.Software = ""
 	state.LastHeightValidatorsChanged = state.LastBlockHeight + 2
@@ -97,7 +97,7 @@ func (c *chain) takeSnapshot(state sm.State, commit *types.Commit) error {
 	return saveSnapshot(c.dir, snapshot{Height: state.LastBlockHeight}, func(w io.Writer) error {
 		_, stateErr := protoio.NewDelimitedWriter(w).WriteMsg(pb)
 		_, commitErr := protoio.NewDelimitedWriter(w).WriteMsg(commit.ToProto())
-		return errors.Join(stateErr, commitErr, c.cfg.Machine.Save(w))
+		return errors.Join(stateErr, commitErr, save(w))
 	})
 }
 
@@ -200,7 +200,7 @@ func (c *chain) begin() (bool, error) {
 		if err := stamp(c.stamp()); err != nil {
 			return true, err
 		}
-		if err := c.takeSnapshot(state, new(types.Commit)); err != nil {
+		if err := c.takeSnapshot(state, new(types.Commit), c.cfg.Machine.Save); err != nil {
 			return true, err
 		}
 	}

@@ -22,14 +22,35 @@ const format = 2
 
 // Save writes the state: a u64 length, all but the seating, and the seating.
 // Equal states give equal bytes.
-func (s *State) Save(w io.Writer) error {
-	head := wire.Marshal(wire.Func(func(c *wire.Codec) { s.code(c, s.network) }))
-	for _, part := range [][]byte{binary.BigEndian.AppendUint64(nil, uint64(len(head))), head, s.seating.Snapshot()} {
-		if _, err := w.Write(part); err != nil {
+func (s *State) Save(w io.Writer) error { return saver(s.head(), s.seating.Save)(w) }
+
+// Freeze returns a Save for the state as it stands, which may run while later blocks are applied.
+func (s *State) Freeze() func(io.Writer) error {
+	head := make(chan []byte)
+	go func() { head <- s.head() }()
+	seats := s.seating.Freeze()
+	return saver(<-head, seats)
+}
+
+// Size is about the length of what Save writes. It is the same for equal states.
+func (s *State) Size() int { return s.seating.Size() + relaySize*len(s.relays) }
+
+// relaySize is about what a relay adds to the head.
+const relaySize = 256
+
+func (s *State) head() []byte {
+	head := wire.Append(make([]byte, 8, 8+relaySize*len(s.relays)), wire.Func(func(c *wire.Codec) { s.code(c, s.network) }))
+	binary.BigEndian.PutUint64(head, uint64(len(head)-8))
+	return head
+}
+
+func saver(head []byte, seats func(io.Writer) error) func(io.Writer) error {
+	return func(w io.Writer) error {
+		if _, err := w.Write(head); err != nil {
 			return err
 		}
+		return seats(w)
 	}
-	return nil
 }
 
 // Load reverses Save. Known must have the roster that began the state's era.
