@@ -38,6 +38,14 @@ var waveRoom = admission.Room{Jobs: 80_000, Wait: 8 * time.Second}
 
 // answer handles one request, from a client (through a gateway), a node, a portal or another member.
 func (m *member) answer(ctx context.Context, from netip.AddrPort, req *message.RawRequest) message.Reply {
+	reply := m.dispatch(ctx, from, req)
+	if reply.Status == message.OK {
+		m.backlog.Served()
+	}
+	return reply
+}
+
+func (m *member) dispatch(ctx context.Context, from netip.AddrPort, req *message.RawRequest) message.Reply {
 	if req.Kind == message.KindHandover { // which has its own bounds, and no gateway to wait for it
 		return m.answerHandover(ctx, req)
 	}
@@ -107,7 +115,7 @@ func (m *member) answer(ctx context.Context, from netip.AddrPort, req *message.R
 
 func (m *member) busy() message.Reply {
 	m.counts.shed.Inc()
-	return message.Later(admission.Hint(), "the council is busy")
+	return message.Later(m.backlog.Hint(), "the council is busy")
 }
 
 func (m *member) table(epoch uint32) (t *placement.Table) {

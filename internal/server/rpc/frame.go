@@ -13,6 +13,8 @@ import (
 	"fmt"
 	"io"
 	"time"
+
+	"example.com/hopscotch/internal/limit/admission"
 )
 
 // A frame is a header and a body. Integers are big-endian.
@@ -39,7 +41,7 @@ const (
 )
 
 // MaxHint is the longest wait that a busy server can ask for.
-const MaxHint = 30 * time.Second
+const MaxHint = admission.MaxHint
 
 var (
 	// ErrRefused means that the server could make no sense of the request.

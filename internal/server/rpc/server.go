@@ -172,7 +172,7 @@ func (c *caller) shed(id uint64) {
 	if c.OnShed != nil {
 		c.OnShed()
 	}
-	c.answer(kindBusy, id, encodeHint(admission.Hint()))
+	c.answer(kindBusy, id, encodeHint(c.gate.Hint(c.conn.Proven())))
 }
 
 func (c *caller) share() float64 {
