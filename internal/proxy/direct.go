@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 
 	"example.com/hopscotch/internal/carrier"
 )
@@ -30,7 +31,8 @@ var (
 // Add lists domains, addresses and networks, which are separated by commas or white
 // space. A # begins a comment. A domain includes all names below it.
 func (d *Direct) Add(list string) error {
-	for entry := range strings.FieldsSeq(strings.ReplaceAll(comment.ReplaceAllString(list, ""), ",", " ")) {
+	separates := func(r rune) bool { return r == ',' || unicode.In(r, unicode.White_Space, unicode.Cf) } // such as a byte-order mark
+	for entry := range strings.FieldsFuncSeq(comment.ReplaceAllString(list, ""), separates) {
 		name := strings.Trim(strings.TrimPrefix(strings.ToLower(entry), "*."), ".")
 		if network, err := netip.ParsePrefix(entry); err == nil {
 			d.networks = append(d.networks, network)

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"strings"
 
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
@@ -52,12 +51,14 @@ func ValidateEnrollers(enrollers []string) error {
 
 // ParseLink reverses Link.String.
 func ParseLink(text string) (Link, error) {
-	rest, ok := strings.CutPrefix(strings.TrimSpace(text), linkScheme)
-	if !ok {
+	_, body, err := record.FindLink(text, linkScheme)
+	if errors.Is(err, record.ErrNoLink) {
 		return Link{}, fmt.Errorf("not a volunteer's link: ask a portal's operator for one that begins with %s", linkScheme)
+	} else if err != nil {
+		return Link{}, err
 	}
 	var l Link
-	if record.DecodeLink(rest, &l) != nil || l.Validate() != nil {
+	if wire.UnmarshalPrefix(body, &l) != nil || l.Validate() != nil {
 		return Link{}, record.ErrDamagedLink
 	}
 	return l, nil

@@ -4,13 +4,9 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"io"
 	"os"
 	"regexp"
 	"strings"
-
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 )
 
 const maxConfig = 16 << 20
@@ -45,17 +41,9 @@ func (fs *Flags) readEnvironment() (err error) {
 // readConfig sets the flags that have not been given yet. It fails unless it understands every line.
 // Its errors give a line's number and not its text, which may be a secret.
 func (fs *Flags) readConfig(path string) error {
-	f, err := os.Open(path)
+	text, err := readText(path, maxConfig)
 	if err != nil {
 		return err
-	}
-	defer f.Close()
-	text, err := io.ReadAll(io.LimitReader(transform.NewReader(f, unicode.BOMOverride(transform.Nop)), maxConfig+1))
-	if err != nil {
-		return err
-	}
-	if len(text) > maxConfig {
-		return fmt.Errorf("%s is too long: the limit is %d MiB", path, maxConfig>>20)
 	}
 	given := fs.given()
 	for i, line := range lineEnd.Split(string(text), -1) {

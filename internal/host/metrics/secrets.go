@@ -3,8 +3,8 @@ package metrics
 import "regexp"
 
 // secrets matches a link, even with a damaged scheme or none, and the login in a proxy's address.
-// A link's first byte is its version, so its text begins with A.
-var secrets = regexp.MustCompile(`(?i:hopscotch[\w-]*|invite|private)[:;]+[/\\]+[^\s"]{8,}|[\w-]*A[\w-]{79,}|[^\s"\[]{2,}:[^\s\[]*[^\s\]]@`)
+// A link is in base32, or if it is old in base64, where it begins with A.
+var secrets = regexp.MustCompile(`(?i:hopscotch[\w-]*|invite|private)[:;]+[/\\]+[^\s"]{8,}|[\w-]*[a-zA-Z2-7]{65,}[\w-]*|[\w-]*A[\w-]{79,}|[^\s"\[]{2,}:[^\s\[]*[^\s\]]@`)
 
 // HideSecrets replaces every link and password in s.
 func HideSecrets(s string) string { return secrets.ReplaceAllString(s, "[hidden]") }

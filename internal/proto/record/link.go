@@ -1,12 +1,7 @@
 package record
 
 import (
-	"bytes"
-	"encoding/base64"
-	"errors"
-	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"example.com/hopscotch/internal/proto/wire"
@@ -41,11 +36,7 @@ const (
 	linkScheme = "hopscotch://"
 	// linkGateways keeps a link small enough for a QR code.
 	linkGateways = 4
-	checksumSize = 4
 )
-
-// ErrDamagedLink is the error for a link that was not copied as it was written.
-var ErrDamagedLink = errors.New("the link is damaged or cut short: copy all of it again")
 
 // Link returns a link to the network.
 func (n *Network) Link() Link {
@@ -76,36 +67,8 @@ func (l *Link) codeAround(c *wire.Codec, fields ...wire.Coder) {
 
 func (l Link) String() string { return linkScheme + EncodeLink(&l) }
 
-// ParseLink reverses Link.String.
+// ParseLink reverses Link.String. It ignores whatever pasting has added.
 func ParseLink(text string) (Link, error) {
-	rest, ok := strings.CutPrefix(strings.TrimSpace(text), linkScheme)
-	if !ok {
-		return Link{}, fmt.Errorf("not a user's link to a network: that begins with %s", linkScheme)
-	}
-	var l Link
-	if DecodeLink(rest, &l) != nil || len(l.Gateways) == 0 || validateGateways(l.Gateways) != nil {
-		return Link{}, ErrDamagedLink
-	}
-	return l, nil
-}
-
-// EncodeLink returns what follows the scheme in a link of any kind. It ends in a
-// checksum, which catches mistakes in copying but not forgery.
-func EncodeLink(v wire.Coder) string {
-	b := wire.Marshal(v)
-	sum := Sum("link", b)
-	return base64.RawURLEncoding.EncodeToString(append(b, sum[:checksumSize]...))
-}
-
-// DecodeLink reverses EncodeLink.
-func DecodeLink(text string, v wire.Coder) error {
-	b, err := base64.RawURLEncoding.DecodeString(text)
-	end := len(b) - checksumSize
-	if err != nil || end < 0 {
-		return ErrDamagedLink
-	}
-	if sum := Sum("link", b[:end]); !bytes.HasPrefix(sum[:], b[end:]) || wire.UnmarshalPrefix(b[:end], v) != nil {
-		return ErrDamagedLink
-	}
-	return nil
+	u, err := parseUserLink(text, linkScheme)
+	return u.Link, err
 }

@@ -1,7 +1,8 @@
 package record
 
 import (
-	"strings"
+	"errors"
+	"fmt"
 
 	"example.com/hopscotch/internal/proto/wire"
 )
@@ -48,18 +49,26 @@ type UserLink struct {
 }
 
 // ParseUserLink reads a link of any kind that a client takes.
-func ParseUserLink(text string) (u UserLink, err error) {
-	text = strings.TrimSpace(text)
-	if rest, ok := strings.CutPrefix(text, invitationScheme); ok {
+func ParseUserLink(text string) (UserLink, error) {
+	return parseUserLink(text, linkScheme, invitationScheme, privateScheme)
+}
+
+func parseUserLink(text string, schemes ...string) (u UserLink, err error) {
+	switch scheme, body, problem := FindLink(text, schemes...); {
+	case errors.Is(problem, ErrNoLink):
+		return u, fmt.Errorf("not a user's link to a network: that begins with %s", linkScheme)
+	case problem != nil:
+		return u, problem
+	case scheme == invitationScheme:
 		u.Invitation = new(Invitation)
-		err = DecodeLink(rest, u.Invitation)
+		err = wire.UnmarshalPrefix(body, u.Invitation)
 		u.Link = u.Invitation.Link
-	} else if rest, ok := strings.CutPrefix(text, privateScheme); ok {
+	case scheme == privateScheme:
 		u.Private = new(PrivateLink)
-		err = DecodeLink(rest, u.Private)
+		err = wire.UnmarshalPrefix(body, u.Private)
 		u.Link = u.Private.Link
-	} else if u.Link, err = ParseLink(text); err != nil {
-		return UserLink{}, err
+	default:
+		err = wire.UnmarshalPrefix(body, &u.Link)
 	}
 	if err != nil || len(u.Gateways) == 0 || validateGateways(u.Gateways) != nil {
 		return UserLink{}, ErrDamagedLink

@@ -1,0 +1,90 @@
+package record
+
+import (
+	"bytes"
+	"encoding/base32"
+	"errors"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+
+	"example.com/hopscotch/internal/proto/wire"
+)
+
+// A link passes through chats, mail and hands. So it has only letters and digits, in either case,
+// and ends in a checksum. That catches mistakes in copying, but not forgery. It also
+// shows where a link ends, and makes it safe to ignore whatever has got into one.
+
+const (
+	checksumSize = 4
+	// maxPasted bounds the text that is searched for a link.
+	maxPasted = 16 << 10
+)
+
+// Why pasted text gives no link.
+var (
+	ErrNoLink      = errors.New("there is no link of the kind that is wanted")
+	ErrDamagedLink = errors.New("the link is damaged or cut short: copy all of it again")
+	errTwoLinks    = errors.New("that is two different links: give only one")
+)
+
+var (
+	linkEncoding = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPadding(base32.NoPadding)
+	linkLetters  = regexp.MustCompile(`[a-z0-9]+`)
+	anyScheme    = regexp.MustCompile(`(?i)hopscotch(-[a-z]+)?://`)
+)
+
+// EncodeLink returns what follows the scheme in a link of any kind.
+func EncodeLink(v wire.Coder) string {
+	b := wire.Marshal(v)
+	sum := Sum("link", b)
+	return linkEncoding.EncodeToString(append(b, sum[:checksumSize]...))
+}
+
+// FindLink returns the scheme and the encoded record of the link, with one of these schemes, in pasted text.
+func FindLink(text string, schemes ...string) (scheme string, body []byte, err error) {
+	text, err = strings.Map(visible, text[:min(len(text), maxPasted)]), ErrNoLink
+	rests := anyScheme.Split(text, -1)
+	for i, found := range anyScheme.FindAllString(text, -1) {
+		if found = strings.ToLower(found); !slices.Contains(schemes, found) {
+			continue
+		}
+		b := untilChecksum(linkLetters.FindAllString(strings.ToLower(rests[i+1]), -1), linkEncoding.DecodeString)
+		if b == nil {
+			b = base64Link(rests[i+1])
+		}
+		switch {
+		case b == nil && body == nil:
+			err = ErrDamagedLink
+		case body == nil:
+			scheme, body, err = found, b, nil
+		case b != nil && !bytes.Equal(b, body):
+			return "", nil, errTwoLinks
+		}
+	}
+	return scheme, body, err
+}
+
+// visible drops the marks that set the direction of text, or allow a line to break.
+func visible(r rune) rune {
+	if unicode.Is(unicode.Cf, r) {
+		return -1
+	}
+	return r
+}
+
+// untilChecksum joins pieces until they end in their checksum, and returns what precedes that, or nil.
+func untilChecksum(pieces []string, decode func(string) ([]byte, error)) []byte {
+	var joined strings.Builder
+	for _, piece := range pieces {
+		joined.WriteString(piece)
+		b, err := decode(joined.String())
+		if end := len(b) - checksumSize; err == nil && end > 0 {
+			if sum := Sum("link", b[:end]); bytes.HasPrefix(sum[:], b[end:]) {
+				return b[:end]
+			}
+		}
+	}
+	return nil
+}
