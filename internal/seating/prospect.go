@@ -80,14 +80,17 @@ func (s *State) NeedsRefill(id HomeID) bool {
 }
 
 // longSilent reports whether a portal has been silent for timing.SilenceBound.
-func (s *State) longSilent(portal Key) bool {
+func (s *State) longSilent(portal Key) bool { return s.silentFor(portal, timing.SilenceBound) }
+
+func (s *State) silentFor(portal Key, d time.Duration) bool {
 	since, ok := s.silentSince[portal]
-	return ok && s.silent[portal] && s.awake-since >= timing.SilenceBound.Milliseconds()
+	return ok && s.silent[portal] && s.awake-since >= d.Milliseconds()
 }
 
-// Dismiss records that a silent portal will not be heard again, so that its homes need not wait for it.
-func (s *State) Dismiss(portal Key) {
-	if !s.lost(portal) {
+// Dismiss records that a portal will not be heard again, so that its homes need not wait for it.
+// It does nothing until the portal has been silent for so long.
+func (s *State) Dismiss(portal Key, after time.Duration) {
+	if !s.lost(portal) && (after == 0 || s.silentFor(portal, after)) {
 		s.silentSince[portal] = dismissed
 	}
 }

@@ -78,16 +78,32 @@ func TestAMemberCannotWishAwayASoundRelay(t *testing.T) {
 	}
 }
 
-func TestNobodyWaitsForAPortalThatWasRemoved(t *testing.T) {
-	x := newTable(t)
-	x.apply(x.report(1, x.time, control.Event{Relay: keyOf("another", 0), Tags: control.Tags{Address: record.Hash{99}}}))
-	next := *x.network.Roster()
-	next.Version, next.Portals = 1, next.Portals[1:]
-	x.say(func(r *MemberReport) { r.Approve = &next }, 1, 2, 3)
-	x.reach(x.time)
-	x.say(func(r *MemberReport) { r.Wanted = []seating.HomeID{seating.HomeID(x.genesis.Homes[0])} }, 1)
-	if h := moves.Of(x.seating, keyOf("client", 0)); h.Relay != keyOf("another", 0) {
-		t.Errorf("the home is %+v", h)
+func TestTheHomesOfARemovedPortalWaitOnlyForAFailover(t *testing.T) {
+	for name, grace := range map[string]time.Duration{"it has a sibling": timing.Failover, "it has none": 0} {
+		x := newTable(t)
+		first := x.firstRelay()
+		for i := range 20 {
+			x.apply(x.report(1, x.time, control.Event{Relay: keyOf("another", i), Tags: control.Tags{Address: record.Hash{99, byte(i)}}}))
+		}
+		next := *x.network.Roster()
+		left := next.Portals[1]
+		if left.Operator = next.Portals[0].Operator; grace == 0 {
+			left.Operator = keyOf("another operator", 0)
+		}
+		next.Version, next.Portals = 1, []record.Portal{left}
+		x.say(func(r *MemberReport) { r.Approve = &next }, 1, 2, 3)
+		x.reach(x.time)
+		removed := x.time
+		for ; x.time.Sub(removed) < timing.Minute; x.reach(x.time.Add(time.Second)) {
+			x.say(func(r *MemberReport) { r.Wanted = []seating.HomeID{seating.HomeID(x.genesis.Homes[0])} }, 1)
+			if moves.Of(x.seating, keyOf("client", 0)).Relay != first {
+				break
+			}
+		}
+		h, waited := moves.Of(x.seating, keyOf("client", 0)), x.time.Sub(removed)
+		if h.Portal != keyOf("portal", 1) || waited < grace || waited > grace+grace/10 {
+			t.Errorf("%s: after %v the home is %+v", name, waited, h)
+		}
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/seating"
 )
@@ -45,17 +46,23 @@ func (s *State) silentPortals() map[seating.Key]bool {
 func (s *State) hearPortals() {
 	silent := s.silentPortals()
 	s.seating.SetSilent(silent)
-	for key, is := range silent {
-		if !is {
-			continue
-		}
-		if _, listed := s.network.Roster().Portal(key); !listed {
-			s.seating.Dismiss(key)
+	operators, removed := map[record.Key]bool{}, map[record.Key]record.Portal{}
+	for _, r := range s.network.Rosters(0) {
+		for _, p := range r.Portals {
+			removed[p.Key] = p
 		}
 	}
 	for _, p := range s.network.Roster().Portals {
-		if !silent[p.Key] {
+		delete(removed, p.Key)
+		if operators[p.Operator] = true; !silent[p.Key] {
 			s.seating.Heard(p.Key)
+		}
+	}
+	for key, p := range removed {
+		if operators[p.Operator] { // Its relays are sound, and on their way to a sibling.
+			s.seating.Dismiss(key, timing.Failover)
+		} else {
+			s.seating.Dismiss(key, 0)
 		}
 	}
 }

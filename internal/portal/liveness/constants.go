@@ -55,8 +55,7 @@ const (
 	// A sibling dials for lookWait, and lookTrips of those delays.
 	lookWait  = 900 * time.Millisecond
 	lookTrips = 3
-	// failover covers the 25 s for which an idle relay may not notice that its uplink is dead, and its move.
-	failover = 30 * time.Second
+	failover  = timing.Failover
 	// comeBack is how long a relay has to find a portal that has just started. One that has
 	// started too answers nobody until it has, since it does not know the time.
 	comeBack = 2 * timing.Settle

@@ -12,6 +12,8 @@ const (
 	Settle = 5 * time.Second
 	// MoveLife is how far the time in a signed move may be from the ledger's.
 	MoveLife = 30 * time.Second
+	// Failover covers the 25 s for which an idle relay may not notice that its uplink is dead, and its move to a sibling.
+	Failover = 30 * time.Second
 	// Minute is the promise: the longest that a relay can hold a client while the servers are well.
 	Minute = time.Minute
 	// DoubtBound is the published bound on doubt. A client that has had neither service nor
