@@ -27,7 +27,10 @@ func (p *portal) put(q liveness.Question) {
 	case q.Kind == liveness.PingCouncil:
 		ask = p.pingCouncil
 	case q.Kind == liveness.Knock:
-		ask = p.knock
+		ask = func(ctx context.Context) liveness.Outcome {
+			found, _ := p.knock(ctx)
+			return found
+		}
 	case r.contact == nil:
 		ask = func(context.Context) liveness.Outcome { return liveness.NoAddress }
 	case q.Kind == liveness.Ping:
@@ -128,19 +131,19 @@ func (p *portal) probe(r *relay) func(context.Context) liveness.Outcome {
 
 // knock finds whether a relay could attach now. Only a sibling may be told where the ingress
 // is. Without one the portal dials itself, which a firewall may allow though it keeps all others out.
-func (p *portal) knock(ctx context.Context) liveness.Outcome {
+func (p *portal) knock(ctx context.Context) (_ liveness.Outcome, fromOutside bool) {
 	doors := &uplink.Doors{Ingress: uplinkserver.Ingress(p.Seed, p.AdvertiseIngress), Enroller: p.AdvertiseEnroller, Time: p.ingressTime()}
 	asking, cancel := context.WithTimeout(ctx, liveness.DialTimeout+liveness.LookSlack)
 	defer cancel()
 	if p.clock.IsSet() && !doors.Enroller.Addr().IsUnspecified() {
 		if found := siblings.Any(asking, siblings.Witnesses(p.siblings(), p.signer.Key()), uplink.Knock, doors); found != liveness.Unsure {
-			return found
+			return found, true
 		}
 	}
 	if doors.Time = p.ingressTime(); p.opens(ctx, doors) {
-		return liveness.Passed
+		return liveness.Passed, false
 	}
-	return liveness.Unsure // Not every router sends a machine's packets back to it.
+	return liveness.Unsure, false // Not every router sends a machine's packets back to it.
 }
 
 // admitHandshake is the gate on handshakes that come through relays. The portal's own probes pass it too.

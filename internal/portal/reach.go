@@ -75,9 +75,9 @@ func (p *portal) checkCouncil() error {
 // watchDoors finds out whether relays can reach the portal. Those that are attached do not show that others could attach.
 func (p *portal) watchDoors(ctx context.Context) {
 	for host.Sleep(ctx, knockEvery/2+rand.N(knockEvery)) {
-		found := p.knock(ctx)
+		found, fromOutside := p.knock(ctx)
 		p.mu.Lock()
-		if found == liveness.Passed || found == liveness.Unsure && p.uplinks.Held() > 0 {
+		if fromOutside && found == liveness.Passed || !fromOutside && p.uplinks.Held() > 0 {
 			p.reach.doors = time.Now()
 		}
 		p.mu.Unlock()
@@ -91,7 +91,7 @@ func (p *portal) checkRelays() error {
 	case time.Since(p.reach.relays) > reachPatience:
 		return errors.New("none of its relays has been heard for a minute, so it carries no traffic: let them reach the ingress and the enroller; if they have all died, keep this portal running")
 	case time.Since(p.reach.doors) > reachPatience:
-		return errors.New("its ingress or its enroller has taken no connection for a minute, so no relay can attach: open both to the whole internet, and check --advertise-ingress and --advertise-enroller")
+		return errors.New("its ingress or its enroller has taken no connection from outside for a minute: if any relay is running, open both to the whole internet, and check --advertise-ingress and --advertise-enroller")
 	}
 	return nil
 }

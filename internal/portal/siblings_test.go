@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host/metrics"
-	"example.com/hopscotch/internal/knownbug"
-	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // enrolAtSibling gives the second portal some relays of its own.
@@ -107,15 +105,10 @@ func TestAPortalWithNoRelaysIsUnhealthyIfNoneCanReachIt(t *testing.T) {
 	}{
 		"control, alone": {1, false, false}, "control, with a sibling": {2, false, false},
 		"alone": {1, true, false}, "the firewall lets its own machine in": {2, true, true},
+		"alone, and the firewall lets its own machine in": {1, true, true},
 	} {
 		t.Run(name, func(t *testing.T) { judgesItsOwnIngress(t, c.portals, c.shut, c.loopback) })
 	}
-}
-
-func TestALonePortalThatOnlyItsOwnMachineReachesIsUnhealthy(t *testing.T) {
-	tier.Slow(t)
-	knownbug.Open(t, 348, `it says "ok"`)
-	judgesItsOwnIngress(t, 1, true, true)
 }
 
 func judgesItsOwnIngress(t *testing.T, portals int, shut, loopback bool) {
@@ -129,6 +122,9 @@ func judgesItsOwnIngress(t *testing.T, portals int, shut, loopback bool) {
 		portal.crash()
 		portal.Metrics = metrics.New()
 		portal.start()
+		if portals == 1 && !shut { // Only a relay can show a lone portal that it is open.
+			w.enrolMany(1)
+		}
 		time.Sleep(70 * time.Second)
 		page := httptest.NewRecorder()
 		portal.Metrics.Handler().ServeHTTP(page, httptest.NewRequest("GET", "/healthz", nil))
