@@ -266,6 +266,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [375](375-the-promises-checked-after-the-ladder.md) The promises checked after the ladder, and two faults that it found.
 - [950](950-the-new-designs-on-real-processes.md) Moving, the lifeline, clocks and the upgrade, checked independently on real processes.
 - [951](951-which-limits-hold.md) An independent check of the limits, and of whether fault tests are as strict as before.
+- [952](952-four-last-wrong-answers.md) A removed portal's relays get time to fail over; bugs 109, 110 and 348.
 
 ## Programs and documentation
 

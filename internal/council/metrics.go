@@ -79,8 +79,8 @@ func (m *member) health() error {
 	if err := m.unread.Load(); err != nil && *err != nil {
 		return *err
 	}
-	if m.declared.Load() != nil {
-		return errDeclared
+	if err := m.restoring(); err != nil {
+		return err
 	}
 	if _, listed := m.Network.Roster().MemberByKey(m.signer.Key()); !listed {
 		return errors.New("this key is not on the council: a new member joins once an amendment lists it, and the sitting members' /healthz says what holds that up")

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/hopscotch/internal/council/recovery"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
@@ -69,7 +70,7 @@ func (m *member) hearStranger(req *message.RawRequest) {
 	var signed control.Signed
 	var q control.Poll
 	if len(m.Network.Roster().Members) == 1 && req.Decode(&signed) == nil && signed.Request.Decode(&q) == nil {
-		m.ledger.Show(q.Checkpoint)
+		m.ledger.Show(recovery.CheckpointIn(q.Checkpoint))
 	}
 }
 

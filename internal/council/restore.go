@@ -31,6 +31,24 @@ var (
 	errDeclared = errors.New("waiting for a threshold of members to declare the same restore, which cannot be taken back")
 )
 
+// A release is the last outcome of recovery.Witnesses.Release.
+type release struct {
+	of      record.Hash
+	version uint32
+	err     error
+}
+
+// restoring returns what a restore waits for, or nil if there is none.
+func (m *member) restoring() error {
+	if r := m.release.Load(); r != nil && r.err != nil && r.version > m.Network.Roster().Version {
+		return r.err
+	}
+	if m.declared.Load() != nil {
+		return errDeclared
+	}
+	return nil
+}
+
 // followRosters reads the operator's files, and learns of a restore from the other members or the
 // gateways. A member that seems healthy asks too, since all may have disks from an earlier era.
 func (m *member) followRosters(ctx context.Context) {
@@ -51,7 +69,10 @@ func (m *member) followRosters(ctx context.Context) {
 			if next.Version > m.Network.Roster().Version+1 {
 				recovery.AddDeclaredRosters(m.Dir, m.Network)
 			}
-			m.gatherSignatures(ctx, *next)
+			err := m.witnesses.Release(next)
+			if m.release.Store(&release{next.Hash(), next.Version, err}); err == nil {
+				m.gatherSignatures(ctx, *next)
+			}
 		}
 		m.source.FetchRosters(ctx)
 		asked = time.Now()
@@ -83,6 +104,9 @@ func (m *member) gatherSignatures(ctx context.Context, next record.Roster) {
 // declaration gives this member's signature on the restore that its operator has declared.
 func (m *member) declaration() message.Reply {
 	if next := m.declared.Load(); next != nil && len(next.Signatures) > 0 {
+		if r := m.release.Load(); r == nil || r.of != next.Hash() || r.err != nil {
+			return m.busy()
+		}
 		return message.Answer(&next.Signatures[0])
 	}
 	return message.Decline(message.Unknown, "this member's operator has declared no restore")

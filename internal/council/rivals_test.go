@@ -639,20 +639,39 @@ func TestARollbackThatNoWitnessShowsCostsOnlyWhatFollowed(t *testing.T) {
 // One gateway of two is cut off, and the other denies the draft that it said it had saved.
 func TestARosterThatAHostileGatewayAloneHeldGetsNoRival(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, 110, "would sign its rival")
 	fakeclock.Run(t, func(t *testing.T) {
 		w := newWorldOf(t, 1, 3, testParams(), absentGateway)
-		w.found(7, 40, nil)
+		w.keepDeposits(t.TempDir())
+		w.found(7, 40, clients(100))
 		m, next := w.members[0], *w.network.Roster()
+		w.home(m, w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil))
+		m.stop()
+		backup := w.backUp(m)
+		w.start(m)
 		next.Version++
 		must(0, Approve(m.dir, w.network, next))
-		if w.rosterWithin(time.Minute, m) == nil {
-			t.Fatal("one gateway holds the amendment up")
+		lost := w.rosterWithin(time.Minute, m)
+		if lost == nil {
+			t.Fatalf("one gateway holds the amendment up: %s", m.health())
 		}
 		m.wipe()
+		os.Remove(filepath.Join(m.dir, amendmentFile))
 		w.keepDeposits(t.TempDir())
-		if must(directory.NewSource(w.sourceConfig(t.TempDir(), w.network)).DraftedRoster(t.Context(), []string{absentGateway.URL})) == nil {
-			t.Error("a restore would sign its rival")
+		w.declare(backup, m)
+		w.start(m)
+		if rival := w.rosterWithin(time.Minute, m); rival != nil {
+			t.Fatalf("the restore has signed its rival, of era %d", rival.Era)
+		}
+		if health := m.health(); !strings.Contains(health, recovery.ErrRecalled.Error()) {
+			t.Errorf("the member says %q", health)
+		}
+		draft := must(directory.NewSource(w.sourceConfig(t.TempDir(), w.network)).DraftedRoster(t.Context(), []string{absentGateway.URL}))
+		if draft == nil {
+			t.Fatal("the next restore does not learn of it")
+		}
+		must(0, recovery.DeclareAmendment(m.dir, m.seed, w.network, w.origin(backup), *draft))
+		if passed := w.rosterWithin(time.Minute, m); passed == nil || passed.Hash() != lost.Hash() {
+			t.Errorf("roster %d has become %v", next.Version, passed)
 		}
 	})
 }

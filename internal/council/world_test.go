@@ -157,11 +157,16 @@ func (w *world) start(members ...*testMember) {
 			}
 		})
 		if !w.unwatched {
-			roster, kept := cfg.Network.Roster(), m.checkpoint
+			kept := m.checkpoint
 			wg.Go(func() { w.watch(ctx, m, 1, &m.checkpoint) })
-			for i := 2; i < recovery.QuorumOf(len(roster.Portals)+len(roster.Gateways)).Save; i++ {
-				wg.Go(func() { w.watch(ctx, m, i, new(kept)) })
-			}
+			wg.Go(func() { // An amendment may raise the quorum.
+				for next := 2; ctx.Err() == nil; host.Sleep(ctx, time.Second) {
+					for r := cfg.Network.Roster(); next < recovery.QuorumOf(len(r.Portals)+len(r.Gateways)).Save; next++ {
+						fromLast := next
+						wg.Go(func() { w.watch(ctx, m, fromLast, new(kept)) })
+					}
+				}
+			})
 		}
 		m.stop = func() {
 			w.ports.Delete(m.Addr)

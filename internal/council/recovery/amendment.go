@@ -10,7 +10,7 @@ import (
 )
 
 // An amendment may change the witnesses. So before a member signs one, the present witnesses must have saved the block
-// that fixed it, or a council that went back to before it would ask only those who know nothing. Gateways must have saved
+// that fixed it, or a council that went back to before it would ask only those who know nothing. They must have saved
 // its draft too, so that a restore gives it no rival. By then it cannot be called off, so they are first heard before it is approved.
 
 // An amendment is the latest for which this member has awaited the witnesses.
@@ -44,7 +44,7 @@ func (w *Witnesses) MayRatify(s *state.State, id uint16) bool {
 		excused := a.excused && a.version == next.Version
 		w.begin(&next)
 		next.Signatures = []record.Vote{{Member: id, Signature: w.Signer.Sign(control.DraftStatement(w.Network.ID(), &next))}}
-		a.draft, a.excused = &next, excused
+		a.draft, a.excused, w.drafted = &next, excused, &next
 	}
 	return w.holdUp() == nil && (len(w.lacking(gatewaysOf(t.roster))) == 0 || time.Since(a.since) > Patience)
 }
@@ -66,14 +66,19 @@ func (w *Witnesses) holdUp() []witness {
 		return lacking
 	case a.height > w.tally.saved:
 		return w.tally.behind(a.height)
+	case a.draft != nil:
+		all := w.tally.witnesses
+		if lacking = w.lacking(all); len(all)-len(lacking) < QuorumOf(len(all)).Save {
+			return lacking
+		}
 	}
 	return nil
 }
 
-// lacking returns those of some gateways that have not answered since the approval, or not saved the draft.
-func (w *Witnesses) lacking(gateways []witness) (lacking []witness) {
+// lacking returns those of some witnesses that have not answered since the approval, or not saved the draft.
+func (w *Witnesses) lacking(some []witness) (lacking []witness) {
 	a := &w.amendment
-	for _, g := range gateways {
+	for _, g := range some {
 		if r := w.receipts[g]; r.asked.Before(a.since) || a.draft != nil && r.draft != a.hash {
 			lacking = append(lacking, g)
 		}

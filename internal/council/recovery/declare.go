@@ -2,6 +2,7 @@
 //
 //   - tally.go, witnesses.go: how many portals and gateways must save a checkpoint, and be heard after a restart
 //   - deposits.go, drafts.go, amendment.go: what gateways save before a member signs it
+//   - recall.go: the drafts that portals save, and a restore must hear of
 //   - origin.go: making, from a backup, the state that a new era begins with, and checking another operator's
 //   - declare.go: naming that era, and signing the roster that begins it
 //   - revocations.go: what members keep in turn, for private relays whose disks go back
@@ -105,6 +106,11 @@ func Declare(dir string, seed record.Seed, n *record.Network, origin []byte, rep
 		return nil, err
 	}
 	next.Signatures = []record.Vote{{Member: self.ID, Signature: seed.Signer().Sign(next.Statement(n.ID()))}}
+	if replace { // The operator gives up any amendment too.
+		if err := markSent(dir, &next); err != nil {
+			return nil, err
+		}
+	}
 	return &next, saveDeclaration(dir, n, next)
 }
 

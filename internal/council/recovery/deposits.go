@@ -25,7 +25,7 @@ const (
 	depositTimeout = 30 * time.Second
 )
 
-// A receipt is what a gateway's last answer to a deposit showed.
+// A receipt is what a gateway's last answer to a deposit showed, or a portal's last poll that had a draft.
 type receipt struct {
 	asked time.Time
 	draft record.Hash // of the last amendment that it saved
@@ -77,8 +77,8 @@ func (w *Witnesses) dueAt(g record.Gateway, roster *record.Roster) *control.Depo
 
 	t := w.lock()
 	last := w.receipts[who]
-	if a := &w.amendment; a.draft != nil && a.draft.Version > roster.Version && last.draft != a.hash {
-		d.Draft = a.draft
+	if draft := w.pendingDraft(); draft != nil && last.draft != draft.Hash() {
+		d.Draft = draft
 	}
 	urgent = urgent || d.Draft != nil || t.words[who] == unheard || last.asked.Before(w.amendment.since)
 	pause := directory.DepositAtLeast

@@ -15,11 +15,11 @@ import (
 // A Quorum is how many witnesses must save a checkpoint, and how many a restart must hear.
 type Quorum struct{ Save, Restart int }
 
-// QuorumOf returns that for so many witnesses. From three on, neither needs them all. From five on, a restart
+// QuorumOf returns that for so many witnesses. From three on, neither needs them all. From four on, a restart
 // hears an honest one that has the checkpoint, even if as many lie as it does without.
 func QuorumOf(witnesses int) Quorum {
 	spare := 1 + witnesses/16
-	save := min(2*spare+1, (witnesses+1)/2)
+	save := max(1, min(2*spare+1, witnesses/2+1, witnesses-1))
 	return Quorum{Save: save, Restart: witnesses - min(spare, save-1)}
 }
 
@@ -74,6 +74,7 @@ type tally struct {
 	roster    *record.Roster
 	witnesses []witness
 	words     map[witness]word
+	recalls   map[witness]word  // of portals, as to drafts
 	heights   map[witness]int64 // of the member's own block whose checkpoint each last showed
 	applied   int64             // by the member
 	saved     int64             // the highest that a quorum have had
@@ -86,7 +87,7 @@ func (t *tally) follow(r *record.Roster) {
 		return
 	}
 	if t.roster == nil || !t.roster.SameEra(r) {
-		*t = tally{words: map[witness]word{}, heights: map[witness]int64{}}
+		*t = tally{words: map[witness]word{}, recalls: map[witness]word{}, heights: map[witness]int64{}}
 	}
 	t.roster, t.witnesses = r, witnessesOf(r)
 }
@@ -126,9 +127,21 @@ func (t *tally) savedWith(w witness, height int64) bool {
 // hearing returns the witnesses of a roster that a restart has yet to hear, and whether it can do without them.
 // One that has forgotten stands in for no other.
 func (t *tally) hearing(r *record.Roster, founding bool) (missing []witness, enough bool) {
+	return hear(r, t.words, founding)
+}
+
+// recalling is hearing for a restore, whose operator has asked the gateways.
+func (t *tally) recalling() (missing []witness, enough bool) {
+	for _, g := range gatewaysOf(t.roster) {
+		t.recalls[g] = sound
+	}
+	return hear(t.roster, t.recalls, false)
+}
+
+func hear(r *record.Roster, words map[witness]word, founding bool) (missing []witness, enough bool) {
 	all, counted := witnessesOf(r), 0
 	for _, w := range all {
-		switch word := t.words[w]; {
+		switch word := words[w]; {
 		case word < forgetful:
 			missing = append(missing, w)
 		case word == sound || founding:

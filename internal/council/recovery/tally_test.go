@@ -4,7 +4,6 @@ import (
 	"math/bits"
 	"testing"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/record"
 )
 
@@ -12,7 +11,7 @@ func TestARestartOverlapsEverySave(t *testing.T) {
 	for n := 2; n <= record.MaxPortals+record.MaxGateways; n++ {
 		q := QuorumOf(n)
 		overlap := q.Save + q.Restart - n
-		if overlap < 1 || n >= 3 && max(q.Save, q.Restart) == n || n >= 4 && q.Save > n-2 || n >= 5 && overlap <= n-q.Restart {
+		if overlap < 1 || n >= 3 && max(q.Save, q.Restart) == n || n >= 5 && q.Save > n-2 || n >= 4 && overlap <= n-q.Restart {
 			t.Errorf("of %d witnesses: %+v", n, q)
 		}
 	}
@@ -49,18 +48,10 @@ func TestNoRestartMissesASave(t *testing.T) {
 		}
 		for _, save := range saves {
 			for _, restart := range restarts {
-				if shared := bits.OnesCount(save & restart); shared < 1 || n >= 5 && shared < 2 {
+				if shared := bits.OnesCount(save & restart); shared < 1 || n >= 4 && shared < 2 {
 					t.Errorf("of %d, %b confirm a save, and a restart hears only %b", n, save, restart)
 				}
 			}
 		}
-	}
-}
-
-// Two portals and two gateways are four witnesses. If a save and a restart share only one, its lie hides a rollback.
-func TestNoSingleWitnessOfFourCanHideASave(t *testing.T) {
-	knownbug.Open(t, 109, "share only one witness")
-	if q := QuorumOf(4); q.Save+q.Restart-4 < 2 {
-		t.Errorf("a save and a restart may share only one witness: %+v", q)
 	}
 }

@@ -59,6 +59,7 @@ type Witnesses struct {
 	receipts   map[witness]receipt
 	drafts     []*pendingDraft
 	amendment  amendment
+	drafted    *record.Roster // the last amendment that this member drafted, perhaps before it lost its disk
 }
 
 // NewWitnesses returns Witnesses that have shown nothing yet. Call Run to deal with the gateways.

@@ -18,13 +18,14 @@ import (
 
 // Bounds on a portal's requests, and on their answers.
 const (
-	MaxRelays        = 1 << 17 // of one operator
-	MaxEvents        = 256     // in one Events
-	MaxRegistrations = 64      // in one Report
-	MaxFacts         = 1024    // in one Report
-	MaxReport        = 1 << 19 // bytes
-	maxEpochs        = 128     // in one Poll
-	maxCheckpoint    = 8 << 10 // bytes
+	MaxRelays        = 1 << 17   // of one operator
+	MaxEvents        = 256       // in one Events
+	MaxRegistrations = 64        // in one Report
+	MaxFacts         = 1024      // in one Report
+	MaxReport        = 1 << 19   // bytes
+	maxEpochs        = 128       // in one Poll
+	MaxCheckpoint    = 8 << 10   // bytes
+	maxKept          = 512 << 10 // of what a portal saves: a checkpoint, and any roster that is being signed
 )
 
 // Poll asks what has changed for an operator's relays since a height, and waits half
@@ -56,7 +57,7 @@ func (*Poll) Kind() message.Kind { return message.KindPoll }
 
 func (p *Poll) Code(c *wire.Codec) {
 	c.U64(&p.Since)
-	c.Bytes(&p.Checkpoint, maxCheckpoint)
+	c.Bytes(&p.Checkpoint, maxKept)
 	wire.List(c, &p.Epochs, maxEpochs)
 	c.Bool(&p.Doubtful)
 	c.U32(&p.Roster)
@@ -85,7 +86,7 @@ type Changes struct {
 
 func (n *Changes) Code(c *wire.Codec) {
 	c.U64(&n.Height)
-	c.Bytes(&n.Checkpoint, maxCheckpoint)
+	c.Bytes(&n.Checkpoint, maxKept)
 	c.Bool(&n.Held)
 	c.Bool(&n.All)
 	wire.List(c, &n.Relays, MaxRelays)

@@ -26,7 +26,7 @@ func (d *Deposit) Code(c *wire.Codec) {
 	c.U32(&d.Roster)
 	c.U32(&d.Era)
 	c.U64(&d.Height)
-	c.Bytes(&d.Checkpoint, maxCheckpoint)
+	c.Bytes(&d.Checkpoint, MaxCheckpoint)
 	wire.Option(c, &d.Draft)
 }
 
