@@ -202,7 +202,7 @@ func (m *member) unredeemed(q *message.HomeRequest, outcome state.Outcome) messa
 	if outcome.Refused && q.Epoch >= m.epoch() {
 		return m.failed(record.ErrExpired)
 	}
-	return message.Later(max(outcome.Retry, time.Second), "no home can be given just now")
+	return message.NoHomeYet(max(outcome.Retry, time.Second))
 }
 
 // checkIn records that an identity is in use, once an epoch at most. That is in the ledger when it

@@ -39,9 +39,11 @@ func (m *member) question(req *message.RawRequest) message.Reply {
 	}
 	var h moves.Home
 	var left, needsRefill bool
+	var inService int
 	id := seating.HomeID(home.ID)
 	m.machine.view(func(s *state.State) {
 		h, left, needsRefill = moves.Of(s.Seating(), q.Identity), s.Seating().Left(q.Identity), s.Seating().NeedsRefill(id)
+		inService = s.Seating().InService()
 	})
 	if needsRefill && m.wantedLately.first(id, timing.PassOnEvery) {
 		m.wanted.add(id)
@@ -49,7 +51,10 @@ func (m *member) question(req *message.RawRequest) message.Reply {
 	}
 	standing := message.Standing{Prospect: h.Prospect, Relay: h.Relay, Left: left}
 	if h.Relay != (record.Key{}) {
-		standing.Fact = m.watch(h.Portal, h.Relay)
+		if q.Blocked && !left {
+			m.wave.Claim(time.Now(), q.Identity, h.Relay)
+		}
+		standing.Fact, standing.Wave = m.watch(h.Portal, h.Relay), m.wave.Hits(time.Now(), q.Identity, h.Relay, inService)
 		if h.Relay != q.Have {
 			standing.Record = m.registration(home, h.Relay)
 		}

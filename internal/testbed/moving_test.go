@@ -1,10 +1,12 @@
 package testbed_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"example.com/hopscotch/internal/carrier/kinds"
+	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/testbed"
 	"example.com/hopscotch/internal/testbed/memnet"
 	"example.com/hopscotch/internal/testbed/tier"
@@ -117,4 +119,72 @@ func TestADownloadSurvivesAMoveAndASuccessor(t *testing.T) {
 			t.Error("the connection broke")
 		}
 	})
+}
+
+func TestAPassingFaultOfOnePathCostsNothing(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		carrier kinds.Kind
+		block   func(*testbed.World, ...*testbed.Server) func()
+	}{
+		"tcp": {kinds.TCP, (*testbed.World).Block}, "udp": {kinds.UDP, (*testbed.World).Block}, "resets": {kinds.TCP, (*testbed.World).BlockWithResets},
+	} {
+		run(t, name, testbed.Plan{Carrier: c.carrier, Lifelines: 1}, func(w *testbed.World) {
+			p := w.People[0]
+			for _, lasts := range []time.Duration{2 * time.Second, 3 * time.Second, timing.Settle} {
+				heal := c.block(w, p.Relay())
+				time.Sleep(lasts)
+				heal()
+				p.AwaitRelay(time.Minute)
+				time.Sleep(20 * time.Second)
+				w.Expect(testbed.Cost{})
+			}
+		})
+	}
+}
+
+func TestInAWaveNobodyWaitsForTheBlockToPass(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	testbed.Run(t, testbed.Plan{Relays: 40, People: 120}, func(w *testbed.World) {
+		users := map[*testbed.Server][]*testbed.Person{}
+		for _, p := range w.People {
+			users[p.Relay()] = append(users[p.Relay()], p)
+		}
+		var blocked []*testbed.Server
+		var hit []*testbed.Person
+		for _, r := range w.Relays {
+			if len(users[r]) >= 3 && len(blocked) < 8 {
+				blocked, hit = append(blocked, r), append(hit, users[r]...)
+			}
+		}
+		w.Block(blocked...)
+		w.Await("all have paid", timing.Settle, func() bool { return len(hit) > 0 && w.Cost().Payments == len(hit) })
+	})
+}
+
+func TestTheStatusBlamesNoServerThatIsWell(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		lose func(*testbed.World)
+		want string
+	}{
+		"the only relay is blocked": {func(w *testbed.World) { w.Block(w.Relays...) }, "no relay to give"},
+		"the only relay is dead":    {func(w *testbed.World) { w.Relays.PowerOff() }, "any of its relays"},
+	} {
+		run(t, name, testbed.Plan{Relays: 1, Nodes: 1, Gateways: 1, Portals: 1, Lifelines: 1}, func(w *testbed.World) {
+			c.lose(w)
+			said := false
+			for range 900 {
+				time.Sleep(100 * time.Millisecond)
+				reason := w.People[0].Client.Status().Reason
+				if said = said || strings.Contains(reason, c.want); strings.Contains(reason, "servers") {
+					w.T.Fatalf("the status says: %s", reason)
+				}
+			}
+			if !said {
+				w.T.Errorf("the status never said %q", c.want)
+			}
+		})
+	}
 }

@@ -154,7 +154,7 @@ func TestEffortRisesUnderPressure(t *testing.T) {
 		w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
 			var r message.HomeRequest
 			if req.Kind == message.KindHome && req.Decode(&r) == nil && r.Voucher.Effort < 4*puzzle.Cheap.Effort {
-				return message.Later(10*time.Minute, "")
+				return message.NoHomeYet(10 * time.Minute)
 			}
 			return reply
 		}

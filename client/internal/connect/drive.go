@@ -159,7 +159,7 @@ func (c *Client) do(action machine.Action, spare *wallet.Spare) {
 			})
 		})
 	case machine.Ask:
-		q := discover.Question{Identity: id, Known: c.wallet.Relays, Have: a.Have, One: !a.All}
+		q := discover.Question{Identity: id, Known: c.wallet.Relays, Have: a.Have, Blocked: a.Blocked, One: !a.All}
 		c.start(a.ID, func(ctx context.Context) { c.ask(ctx, a.ID, q) })
 	case machine.Move:
 		req := discover.HomeRequest{Identity: id, Offer: spare, Avoid: c.avoid(a.Avoid), Relay: a.Relay, Reason: a.Reason}

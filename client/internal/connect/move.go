@@ -28,7 +28,7 @@ func (c *Client) ask(ctx context.Context, id machine.ID, q discover.Question) {
 	}
 	c.update(func() {
 		c.step(machine.Told{
-			ID: id, Agreed: s.Agreed, Prospect: s.Prospect, Relay: s.Relay, Left: s.Left,
+			ID: id, Agreed: s.Agreed, Prospect: s.Prospect, Relay: s.Relay, Left: s.Left, Wave: s.Wave,
 			Fact: s.Fact, Relays: wallet.Remember(s.Relays), Sealed: slices.Contains(s.Sealed, s.Relay),
 		})
 	})
@@ -79,7 +79,7 @@ func (c *Client) move(ctx context.Context, id machine.ID, req discover.HomeReque
 			c.noteRefusal(*req.Offer)
 			c.wg.Go(c.save)
 			f.Refused, f.RetryAfter = true, 0
-		case f.RetryAfter >= ladder.LongHint: // The voucher's rung has no home to give.
+		case f.Reason == string(discover.NoHome) && f.RetryAfter >= ladder.LongHint: // Another rung may have one.
 			c.wallet.Climb.PutOff(c.servers.Epoch(), c.effortOf(*req.Offer))
 			c.needsMoreEffort = true
 		}

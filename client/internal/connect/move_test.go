@@ -117,7 +117,7 @@ func TestAClientLearnsThatItsVoucherWasSpent(t *testing.T) {
 					if w.blocked[addr] = false; !spent {
 						delete(w.homes, q.Identity)
 					}
-					return message.Later(time.Minute, "")
+					return message.NoHomeYet(time.Minute)
 				}
 			})
 			conn := w.dial(w.open(d, 0))

@@ -77,13 +77,16 @@ func (c *Client) askCouncil(ctx context.Context, roster *record.Roster, q counci
 		}
 
 		statuses := make(map[message.Status]int)
-		var hints []time.Duration
+		var hints, homeless []time.Duration
 		var versions []uint32
 		for _, reply := range replies {
 			statuses[reply.Status]++
 			versions = append(versions, reply.Roster)
 			if reply.Status == message.Retry {
 				hints = append(hints, reply.RetryAfter)
+			}
+			if reply.IsNoHome() {
+				homeless = append(homeless, reply.RetryAfter)
 			}
 		}
 		if c.noteRosterVersions(versions, honest); c.rosterIsStale() {
@@ -99,6 +102,8 @@ func (c *Client) askCouncil(ctx context.Context, roster *record.Roster, q counci
 			return ErrUnknown
 		case refusalIsFinal && refusals >= threshold:
 			return ErrRefused
+		case len(homeless) >= honest:
+			return &RetryError{min(lookup.Hint(homeless, honest), maxCouncilHint), NoHome}
 		case len(hints) >= honest:
 			return &RetryError{min(lookup.Hint(hints, honest), maxCouncilHint), NoCouncil}
 		case refusals+statuses[message.WrongEpoch] > 0:

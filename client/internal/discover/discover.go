@@ -37,6 +37,7 @@ const (
 	NoRelay   Cause = "no relay is registered for you at the moment"
 	NoTime    Cause = "none of the servers that can be trusted with the time answered"
 	NoCouncil Cause = "the servers that hand out relays are busy or down"
+	NoHome    Cause = "the network has no relay to give you just now"
 )
 
 // A RetryError says that a request may work later.

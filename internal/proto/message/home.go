@@ -1,6 +1,8 @@
 package message
 
 import (
+	"time"
+
 	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
@@ -148,6 +150,8 @@ const (
 	Stay
 	// Claimed: the voucher can buy a home for the request's identity alone.
 	Claimed
+	// NoHome: there is none to give for this voucher. It comes only in a Retry: see NoHomeYet.
+	NoHome
 )
 
 // A Decision is one member's answer to a HomeRequest.
@@ -182,6 +186,18 @@ func (d *Decision) Reply() Reply {
 	reply := Answer(d)
 	reply.Common = len(wire.Marshal(wire.Func(d.codeCommon)))
 	return reply
+}
+
+// NoHomeYet returns the Retry of a member that is well, but has no home to give.
+func NoHomeYet(after time.Duration) Reply {
+	reply := Later(after, "no home can be given just now")
+	reply.Body = []byte{byte(NoHome)}
+	return reply
+}
+
+// IsNoHome reports whether r, which answers a HomeRequest, is from NoHomeYet.
+func (r Reply) IsNoHome() bool {
+	return r.Status == Retry && len(r.Body) == 1 && Result(r.Body[0]) == NoHome
 }
 
 // SealPart sets Part, for the holder of a home request's ReplyKey.

@@ -15,6 +15,7 @@ type Question struct {
 	Identity  record.Key
 	Time      time.Time  // the network's, to within two minutes
 	Have      record.Key // the relay whose registration the client does not need; zero for none
+	Blocked   bool       // a claim that the client's attempts fail while its line works and the relay serves
 	Signature record.Signature
 }
 
@@ -24,6 +25,7 @@ func (q *Question) body(c *wire.Codec) {
 	q.Identity.Code(c)
 	c.Time(&q.Time)
 	q.Have.Code(c)
+	c.Bool(&q.Blocked)
 }
 
 func (q *Question) Code(c *wire.Codec) {
@@ -76,7 +78,9 @@ type Standing struct {
 	// Fact is the newest that the member has of Relay, if any.
 	Fact *fact.Signed
 	// Left says that a move from this identity has been spent. Its home is described all the same.
-	Left     bool
+	Left bool
+	// Wave says that people find many relays blocked just now, and that someone else finds Relay so.
+	Wave     bool
 	Prospect Prospect
 	Relay    record.Key // the one in service; zero if there is none
 	Record   []byte     // its registration for the present epoch, unless the client has it or the member does not
@@ -90,6 +94,7 @@ func (s *Standing) Code(c *wire.Codec) {
 // codeCommon codes the end of a standing, which is usually the same from every member.
 func (s *Standing) codeCommon(c *wire.Codec) {
 	c.Bool(&s.Left)
+	c.Bool(&s.Wave)
 	wire.Enum(c, &s.Prospect, Outage)
 	s.Relay.Code(c)
 	c.Bytes(&s.Record, record.MaxRegistration)

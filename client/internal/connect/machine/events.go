@@ -48,9 +48,10 @@ type (
 	Lookup struct{ ID ID }
 	// Ask asks the council how the home stands. It ends in [Told], or else in [Done].
 	Ask struct {
-		ID   ID
-		All  bool       // every member is to be asked, and not just one
-		Have record.Key // a relay whose registration is not needed
+		ID      ID
+		All     bool       // every member is to be asked, and not just one
+		Have    record.Key // a relay whose registration is not needed
+		Blocked bool       // see message.Question
 	}
 	// Move redeems a voucher for a new home. It ends in [Moved], or else in [Done].
 	Move struct {
@@ -108,6 +109,7 @@ type (
 		Prospect message.Prospect
 		Relay    record.Key
 		Left     bool           // as many said so
+		Wave     bool           // likewise, unless just one was asked
 		Fact     fact.Fact      // the newest about Relay, if any
 		Relays   []wallet.Relay // that came with it
 		Sealed   bool           // Relay's registration is genuine, and does not open

@@ -21,6 +21,7 @@ type Word struct {
 	Relay     record.Key // the one in service
 	Sealed    bool       // its registration does not open
 	Left      bool       // a move from this identity has been made
+	Wave      bool       // others find the relay blocked too, in a wave that has hit many
 	Forgotten bool       // they know no such identity
 }
 
@@ -163,9 +164,10 @@ func (e Evidence) blame() (v Verdict) {
 		steadyFor += paths.LongStall / 2 // At its cap on rate it takes several turns over each stage.
 	}
 
-	// The last failure that is needed makes too many for chance, and is too long after the first for one blip to hide from the portal.
+	// The last failure that is needed makes too many for chance. It is too long after the first
+	// for one blip to hide from the portal, and too late for a passing fault that the portal cannot see.
 	first, weight := failures[0], 0
-	apart := first.Began.Add(e.Fact.Gap() + 1)
+	apart := machine.Latest(first.Began.Add(e.Fact.Gap()+1), e.passedBy())
 	last := slices.IndexFunc(failures, func(f failure) bool {
 		weight += f.weight
 		return weight >= e.Line.failuresNeeded() && !f.Began.Before(apart)
@@ -193,6 +195,25 @@ func (e Evidence) blame() (v Verdict) {
 		return Verdict{Lacks: AFreshFact}
 	}
 	return Verdict{}
+}
+
+// passedBy returns when a passing fault of the path to the relay would be over. A wave is not one.
+func (e Evidence) passedBy() time.Time {
+	if e.Word.Wave {
+		return time.Time{}
+	}
+	return e.Relay.Lost.Add(timing.Settle + e.roundTrip()) // It may have begun while the first answer was on its way.
+}
+
+// seemsBlocked reports whether half the failures are in. That is told to the council, which may be hearing the same from many.
+func (e Evidence) seemsBlocked() bool {
+	weight := 0
+	for _, f := range e.failures() {
+		if !e.Now.Time.Before(f.overdue) {
+			weight += f.weight
+		}
+	}
+	return e.Fact.State() == fact.Serving && 2*weight >= e.Line.failuresNeeded()
 }
 
 // A failure is an attempt that counts against the relay, once it is overdue.
@@ -223,7 +244,7 @@ func (e Evidence) failures() (list []failure) {
 }
 
 func (e Evidence) weigh(a paths.Attempt) failure {
-	switch rtt := max(e.Line.RTT, e.Now.Line.RTT) + e.Relay.ExtraRTT; {
+	switch rtt := e.roundTrip(); {
 	case a.How.Stalled():
 		return failure{a, a.Began.Add(rtt), a.Ended, 3}
 	case !a.Ended.IsZero():
@@ -233,6 +254,10 @@ func (e Evidence) weigh(a paths.Attempt) failure {
 	default:
 		return failure{a, a.Began.Add(2 * rtt), a.Began.Add(2*rtt + paths.PortalLeg), e.dialWeight()}
 	}
+}
+
+func (e Evidence) roundTrip() time.Duration {
+	return max(e.Line.RTT, e.Now.Line.RTT) + e.Relay.ExtraRTT
 }
 
 // blipStall is the longest stall that a blip between the portal's handshakes would explain. A lost packet is repeated ever more slowly.

@@ -32,6 +32,7 @@ type inquiry struct {
 	askedAll  time.Time // when the last to every member was; zero if one is wanted now
 	answering time.Time // since when the council has been
 	counted   time.Time // see countUnserved
+	claimed   bool      // every member has been told that the relay seems blocked
 	word      Word
 	fact      fact.Fact
 
@@ -106,6 +107,9 @@ func (m *Machine) weigh() []machine.Rule {
 		q.leaving = reasonToLeave(q.verdict.Reason, q.word)
 	case !q.verdict.Lacks.gatherable():
 		q.leaving = ""
+	}
+	if !q.claimed && q.evidence.seemsBlocked() {
+		q.claimed, q.askedAll = true, time.Time{}
 	}
 	rules := []machine.Rule{
 		{At: m.controls.giveUpAt(q.evidence.Line.RTT), Do: m.giveUpControl},
@@ -183,7 +187,7 @@ func (q *inquiry) firstAskAt() time.Time {
 
 func (m *Machine) ask() {
 	q, now := m.inquiry, m.step.Time
-	a := machine.Ask{ID: q.ask.Begin(m.step), All: m.step.Past(q.askedAll.Add(timing.AskEvery))}
+	a := machine.Ask{ID: q.ask.Begin(m.step), All: m.step.Past(q.askedAll.Add(timing.AskEvery)), Blocked: q.evidence.seemsBlocked()}
 	if _, known := m.paths.Record(m.accused()); known && !a.All { // All are asked for it, in case its contact has changed.
 		a.Have = m.accused()
 	}
@@ -204,12 +208,12 @@ func (m *Machine) told(e machine.Told) {
 	if q.ask = (machine.Task{}); m.learn(e.Relays) {
 		return
 	}
-	word := Word{At: m.step.Time, Prospect: e.Prospect, Relay: e.Relay, Sealed: e.Sealed, Left: e.Left}
+	word := Word{At: m.step.Time, Prospect: e.Prospect, Relay: e.Relay, Sealed: e.Sealed, Left: e.Left, Wave: e.Wave}
 	switch {
 	case e.Agreed:
 		m.paths.Prefer(e.Relay)
 		m.hear(word)
-	case word.Prospect != q.word.Prospect || word.Relay != q.word.Relay:
+	case word.Prospect != q.word.Prospect || word.Relay != q.word.Relay || word.Wave && !q.word.Wave:
 		q.askedAll = time.Time{}
 		return
 	default:

@@ -46,10 +46,12 @@ var promises = map[string]promise{
 	"nobody waits for ever":                          {3 * time.Second, (*world).anythingHappens},
 	"nor after bad relays in a row":                  {time.Second, (*world).badRelaysInARow},
 	"no relay holds anyone for a minute":             {time.Second, (*world).aRelayPlaysTricks},
+	"even if it holds nobody else":                   {time.Second, alone((*world).aRelayPlaysTricks)},
 	"no portal holds anyone past the bound":          {time.Second, (*world).aPortalNeverSays},
 	"nobody pays while their relay works":            {3 * time.Second, (*world).nothingIsWrong},
 	"nobody pays for a relay's own fault":            {time.Second, (*world).aRelayFails},
 	"nor for a blip that its portal does not see":    {100 * time.Millisecond, (*world).aRelayBlips},
+	"nor for a passing fault of one path":            {time.Second, alone((*world).aPathFails)},
 	"a bad line costs no voucher and no relay":       {time.Second, (*world).theLineFails},
 	"nor does an outage of the servers":              {time.Second, (*world).serversFail},
 	"a late move is needed, and never lost":          {time.Second, (*world).aMoveIsHeldUp},
@@ -71,6 +73,14 @@ func (p promise) broken(worlds int, planted flaw) string {
 		}
 	}
 	return ""
+}
+
+// alone runs a schedule in which nobody else claims that the client's relay is blocked.
+func alone(schedule func(*world, *relay) string) func(*world, *relay) string {
+	return func(w *world, r *relay) string {
+		w.alone = true
+		return schedule(w, r)
+	}
 }
 
 func (w *world) lastEvidence() string {
@@ -100,6 +110,7 @@ const (
 	gapsAreIgnored          flaw = "the client overlooks the gaps between a portal's handshakes"
 	busyPortalsAreIgnored   flaw = "the client overlooks that a portal turns people away"
 	oneFailureIsEnough      flaw = "the client takes one failure for many"
+	everyFaultIsAWave       flaw = "the client takes a fault of its own path for a wave"
 	doubtHasNoBound         flaw = "the client waits for evidence for ever"
 	restartsForget          flaw = "the client forgets at a restart how long it has waited"
 	offersAreForgotten      flaw = "the client does not ask after a move that it gave up"
@@ -119,6 +130,8 @@ func (w *world) tamper(e *moves.Evidence) {
 		e.Line = moves.Line{Since: epoch, Until: w.now, Prompt: 100, RTT: e.Line.RTT}
 	case oneFailureIsEnough:
 		e.Relay.Attempts = slices.SortedStableFunc(slices.Values(slices.Repeat(e.Relay.Attempts, 12)), func(a, b paths.Attempt) int { return a.Began.Compare(b.Began) })
+	case everyFaultIsAWave:
+		e.Word.Wave = true
 	case doubtHasNoBound:
 		e.Unserved = wallet.Unserved{Poorly: min(e.Unserved.Poorly, timing.Minute)}
 	case silenceIsEvidence:
@@ -139,6 +152,7 @@ func TestPlantedFlawsAreCaught(t *testing.T) {
 		silenceIsEvidence:       "nobody pays for a relay's own fault",
 		gapsAreIgnored:          "nor for a blip that its portal does not see",
 		busyPortalsAreIgnored:   "nobody pays for a relay's own fault",
+		everyFaultIsAWave:       "nor for a passing fault of one path",
 		doubtHasNoBound:         "no portal holds anyone past the bound",
 		restartsForget:          "no relay holds anyone for a minute",
 		offersAreForgotten:      "a late move is needed, and never lost",
@@ -379,6 +393,23 @@ func (w *world) aRelayBlips(r *relay) string {
 	}
 	w.run(timing.MoveLife)
 	return w.wasted(false)
+}
+
+// Only the path between the client and its relay fails. Sybils claim a wave at every other relay.
+func (w *world) aPathFails(*relay) string {
+	w.earlyProxy, w.rate = w.random.IntN(4) == 0, pick[uint64](w, 300, 3500)
+	return w.passingFaults(func(r *relay) bool {
+		for again := w.random.IntN(2); ; again-- {
+			w.set(r, blocked)
+			w.say("  the path fails")
+			w.run(pick(w, timing.Settle, w.upTo(timing.Settle)))
+			if w.set(r, works); again == 0 {
+				return false
+			}
+			w.within(time.Minute, w.online)
+			w.run(w.upTo(15 * time.Second))
+		}
+	})
 }
 
 func (w *world) theLineFails(*relay) string {

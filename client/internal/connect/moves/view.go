@@ -24,7 +24,7 @@ func reasonToLeave(reason message.Reason, word Word) string {
 
 var reasonsToWait = map[Lack]string{
 	ASuccessor:   "your relay has gone, and another is being found for you",
-	AnyPortal:    "the servers behind the relays are down",
+	AnyPortal:    "the network cannot hear any of its relays just now",
 	AVouchedPort: "your relay does not answer, and the network cannot yet tell why",
 }
 
@@ -34,7 +34,7 @@ func (m *Machine) View() machine.View {
 	v.Dormant, v.Sound = m.paths.State() == paths.Dormant, m.paths.State() == paths.OnRelay && q == nil
 	v.Lifeline, v.NoLifeline = m.paths.HasLifeline(), m.paths.LifelineRefusal()
 	switch {
-	case m.paths.Frozen():
+	case m.paths.SeenToFreeze():
 		v.Line = machine.LineFrozen
 	case m.filtered:
 		v.Line = machine.LineFiltered
@@ -74,7 +74,7 @@ func (m *Machine) phase() machine.View {
 		return waiting(machine.Task{After: m.look.After, Failure: cmp.Or(m.look.Failure, silent)})
 	case q.asked.IsZero() && (!q.opened || !m.controls.Offline()):
 		return machine.View{Phase: machine.Connecting}
-	case q.ask.Offline() || m.controls.Offline() || !m.step.Line.Heard.After(q.began):
+	case m.paths.State() != paths.OnLifeline && (q.ask.Offline() || m.controls.Offline() || !m.step.Line.Heard.After(q.began)):
 		return machine.View{Phase: machine.Checking, Reason: "nothing has answered yet"}
 	case reasonsToWait[q.verdict.Lacks] != "" && m.step.Past(q.began.Add(timing.LifelineAfter)) && !m.step.Past(q.askedAll.Add(timing.AskEvery)):
 		return machine.View{Phase: machine.Waiting, Reason: reasonsToWait[q.verdict.Lacks], RetryAt: q.askedAll.Add(timing.AskEvery)}

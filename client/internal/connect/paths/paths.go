@@ -221,6 +221,10 @@ func (m *Machine) noteStall(e machine.Tunnel) {
 		} else if r.empties++; r.empties > 1 {
 			m.rest(r, nil)
 		}
+		if r.stalls <= suspectStalls || stall.How == Cut && !r.frozen(now) {
+			r.lost = began
+		}
+		r.froze = r.froze || r.frozen(now) && e.State == tunnel.Late
 	}
 	if e.State == tunnel.Late {
 		c.watched = stall.Ended

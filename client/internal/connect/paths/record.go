@@ -43,10 +43,12 @@ type Attempt struct {
 type history struct {
 	failed   []Attempt // the latest that have ended
 	since    time.Time // when the first began, if there are any
+	lost     time.Time // when the last stall began that may have been a fault by itself
 	stalls   int       // connections that stalled
 	cuts     int       // those that were Cut
 	lastCut  time.Time
-	empties  int // those that were Empty, since one delivered something
+	froze    bool // one fell silent, and was not closed, while the relay was frozen
+	empties  int  // those that were Empty, since one delivered something
 	unusable bool
 
 	restUntil time.Time         // it is not dialled before this
@@ -84,6 +86,7 @@ func (r *relay) how() How {
 type Record struct {
 	Attempts []Attempt     // the oldest first
 	Since    time.Time     // when they began, though the first may have been forgotten
+	Lost     time.Time     // when the present outage began: that is Since, unless a connection has worked in between
 	Gained   time.Time     // when a dial last got further than those before it; zero if none has got anywhere
 	ExtraRTT time.Duration // see wallet.Relay
 	OverUDP  bool
@@ -101,6 +104,7 @@ func (m *Machine) Record(key record.Key) (_ Record, known bool) {
 	if rec.Since = r.first; len(r.failed) > 0 {
 		rec.Since = r.since
 	}
+	rec.Lost = machine.Latest(rec.Since, r.lost)
 	if r.reached > tunnel.ReachedNothing && !r.suspect() {
 		rec.Gained = r.gained
 	}
@@ -125,6 +129,9 @@ func (m *Machine) Distrust(key record.Key) {
 
 // Frozen reports whether the connections of the relay that last worked keep stalling after some kilobytes.
 func (m *Machine) Frozen() bool { return len(m.relays) > 0 && m.relays[0].frozen(m.step.Time) }
+
+// SeenToFreeze is Frozen, with enough to show for it that the person is told. A few restarts of a portal cut connections too.
+func (m *Machine) SeenToFreeze() bool { return m.Frozen() && m.relays[0].froze }
 
 // Refusal returns why a relay has turned the client away, if one has, and when it will be dialled again.
 func (m *Machine) Refusal() (*tunnel.FullError, time.Time) {
