@@ -3,6 +3,7 @@ package connect_test
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"io"
 	"net"
 	"slices"
@@ -105,12 +106,28 @@ func TestNobodyPaysWhileTheServersAreDown(t *testing.T) {
 	cases.Wait()
 }
 
+// A mutedConn delivers nothing once it is muted.
+type mutedConn struct {
+	net.Conn
+	muted atomic.Bool
+}
+
+func (c *mutedConn) Read(p []byte) (int, error) {
+	for {
+		if n, err := c.Conn.Read(p); !c.muted.Load() || errors.Is(err, net.ErrClosed) {
+			return n, err
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
 // cutTwice has a client lose two young connections, the second to whatever end does.
 func (w *world) cutTwice(end func(*relay)) (*connect.Client, net.Conn) {
-	conns := make(chan net.Conn, 100)
+	conns := make(chan *mutedConn, 100)
 	s, frozen := w.openFiltered(new(disk), machine.LineFrozen, func(c net.Conn) net.Conn {
-		conns <- c
-		return c
+		muted := &mutedConn{Conn: c}
+		conns <- muted
+		return muted
 	})
 	conn := w.dial(s)
 	for _, last := range []bool{false, true} {
@@ -123,7 +140,7 @@ func (w *world) cutTwice(end func(*relay)) (*connect.Client, net.Conn) {
 			w.with(func() { end(w.relays[1][0]) })
 		}
 		for len(conns) > 0 {
-			(<-conns).Close()
+			(<-conns).muted.Store(true)
 		}
 	}
 	select {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/client/internal/connect/machine"
+	"example.com/hopscotch/internal/tunnel"
 )
 
 // viewsAfter plays some commands of a transcript, and returns each different view of the time that follows.
@@ -43,5 +44,20 @@ func TestTheNoticeOfAFilteredLineStaysUntilARelayWorks(t *testing.T) {
 	}
 	if faults = slices.Compact(faults); !slices.Equal(faults, []machine.LineFault{"", machine.LineFiltered, ""}) {
 		t.Errorf("%q", faults)
+	}
+}
+
+// Its portal restarts twice within seconds.
+func TestClosedConnectionsAreNotCalledFrozen(t *testing.T) {
+	w := newWorld(1)
+	w.command(t, "relay", []string{works})
+	w.launch()
+	for range 2 {
+		w.run(time.Second)
+		w.conn.State = tunnel.Down
+		w.stepTunnel()
+		if w.conn = nil; w.view.Line != "" {
+			t.Fatalf("the line is called %s", w.view.Line)
+		}
 	}
 }
