@@ -34,20 +34,29 @@ func (c Conn) Close() error { return c.NetConn().Close() }
 
 // Handshake runs TLS on raw. It changes and keeps cfg. The caller must close raw if it fails.
 func Handshake(ctx context.Context, raw net.Conn, cfg *utls.Config, purpose Purpose) (Conn, error) {
+	return HandshakeWithID(ctx, raw, cfg, purpose, nil)
+}
+
+// HandshakeWithID is Handshake, with the hello's session ID made from its random by sessionID, unless that is nil.
+// It must be 32 bytes that look random.
+func HandshakeWithID(ctx context.Context, raw net.Conn, cfg *utls.Config, purpose Purpose, sessionID func(random []byte) []byte) (Conn, error) {
 	spec, err := hello(purpose)
 	if err != nil {
 		return Conn{}, err
 	}
-	return handshake(ctx, raw, cfg, spec)
+	return handshake(ctx, raw, cfg, spec, sessionID)
 }
 
-func handshake(ctx context.Context, raw net.Conn, cfg *utls.Config, spec utls.ClientHelloSpec) (Conn, error) {
+func handshake(ctx context.Context, raw net.Conn, cfg *utls.Config, spec utls.ClientHelloSpec, sessionID func([]byte) []byte) (Conn, error) {
 	guarded := &guard{Conn: raw}
 	defer func() { guarded.off, guarded.messages = true, nil }()
 	cfg.DynamicRecordSizingDisabled, cfg.KeyLogWriter = true, keyLog{guarded}
 	conn := utls.UClient(guarded, cfg, utls.HelloCustom)
 	if err := conn.ApplyPreset(&spec); err != nil {
 		return Conn{}, err
+	}
+	if hello := conn.HandshakeState.Hello; sessionID != nil {
+		hello.SessionId = sessionID(hello.Random)
 	}
 	return Conn{conn}, conn.HandshakeContext(ctx)
 }

@@ -59,7 +59,7 @@ func TestOrdinaryServersPassTheGuard(t *testing.T) {
 			raw := connect(t, func(conn net.Conn) { tls.Server(conn, cfg).Write([]byte("hi")) })
 			spec, _ := hello(Fetch)
 			spec.CipherSuites = []uint16{suite}
-			conn, err := handshake(t.Context(), raw, &utls.Config{InsecureSkipVerify: true}, spec)
+			conn, err := handshake(t.Context(), raw, &utls.Config{InsecureSkipVerify: true}, spec, nil)
 			if err == nil {
 				_, err = io.ReadFull(conn, make([]byte, 2))
 			}

@@ -29,6 +29,10 @@ type Subject struct {
 	// Front, if not nil, starts whatever stands between dialers and the
 	// listener at backend, and returns its address and name.
 	Front func(t *testing.T, secret carrier.Secret, backend string) (netip.AddrPort, string)
+
+	// HasSite says that the listener answers strangers as a web site. Where others
+	// must be silent, it must then reply as an ordinary site with the same look does.
+	HasSite bool
 }
 
 // Run runs every test on the subject.
@@ -262,9 +266,14 @@ func answersOneOfARace(w *world) {
 	w.check(err)
 	defer dialed.Close()
 	w.expect(w.accept(), first)
+	up, _ := original.play()
+	if w.HasSite { // A copy of a flight yields nothing.
+		w.expectSilence(map[string]probe{"the original, after its copy": up})
+		return
+	}
 	w.expect(w.accept(), first)
 
-	up, _ := original.play()
+	up, _ = original.play()
 	for _, packet := range up {
 		held.Write(packet)
 	}

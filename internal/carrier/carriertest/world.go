@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/carrier"
+	"example.com/hopscotch/internal/carrier/tls/site"
+	"example.com/hopscotch/internal/carrier/tls/site/sitetest"
 	"example.com/hopscotch/internal/host/hosttest"
 )
 
@@ -85,6 +87,9 @@ func (w *world) start() {
 // route leads to addr, which is the listener's or a middlebox's.
 func (w *world) route(addr string) carrier.Route {
 	route := carrier.Route{Addr: netip.MustParseAddrPort(addr), Secret: w.key.Secret, Public: w.key.Public, Seen: time.Now()}
+	if w.HasSite {
+		route.Name = site.LookOf(w.key.Secret).Name
+	}
 	if w.Front != nil {
 		route.Addr, route.Name = w.Front(w.T, w.key.Secret, addr)
 	}
@@ -153,17 +158,30 @@ func (w *world) scanner() net.Conn {
 // A probe is what a scanner sends on one connection, a packet at a time.
 type probe [][]byte
 
-// expectSilence fails if any probe is answered, is hung up on, or yields a stream.
+// expectSilence fails if any probe is answered, is hung up on, or yields a stream. See also [Subject.HasSite].
 func (w *world) expectSilence(probes map[string]probe) {
 	w.Helper()
+	try := func(conn net.Conn, packets probe) error {
+		for _, packet := range packets {
+			conn.Write(packet)
+		}
+		return silent(conn)
+	}
+	if w.HasSite {
+		ordinary := sitetest.Start(w, site.LookOf(w.key.Secret))
+		try = func(conn net.Conn, packets probe) error {
+			other, err := net.Dial("tcp", ordinary)
+			if err != nil {
+				return err
+			}
+			return sitetest.Compare(conn, other, packets)
+		}
+	}
 	var all sync.WaitGroup
 	for name, packets := range probes {
 		conn := w.scanner()
 		all.Go(func() {
-			for _, packet := range packets {
-				conn.Write(packet)
-			}
-			if err := silent(conn); err != nil {
+			if err := try(conn, packets); err != nil {
 				w.Errorf("%s: %v", name, err)
 			}
 		})

@@ -1,0 +1,102 @@
+package tls
+
+import (
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/net/http2"
+
+	"example.com/hopscotch/internal/carrier/tls/site"
+	"example.com/hopscotch/internal/limit/quota"
+	"example.com/hopscotch/internal/testbed/tier"
+)
+
+// A replay must then fare as any stranger's hello does, or it would confirm the relay.
+func TestOnlyNewHellosOfClientsAreAnsweredOnceStrangersHaveHadTheirBytes(t *testing.T) {
+	r := startRelay(t, site.Caddy, "127.0.0.1:0")
+	for range (200 << 20) / quota.MaxPiece {
+		r.budgets.sent.Charge(nil, quota.MaxPiece)
+	}
+	replay := r.visit(t)[0]
+	strangers := slices.Clone(replay)
+	strangers[sessionIDAt] ^= 1
+	for name, hello := range map[string][]byte{"a replay": replay, "a stranger": strangers} {
+		conn := r.connect()
+		defer conn.Close()
+		conn.Write(hello)
+		if n, _ := conn.Read(make([]byte, 1)); n > 0 {
+			t.Error("it answered", name)
+		}
+	}
+}
+
+func TestAClientDoesNotWaitBehindStrangersHandshakes(t *testing.T) {
+	r := startRelay(t, site.Caddy, "127.0.0.1:0")
+	for range 100_000 { // hours of them
+		r.budgets.handshakes.Charge(nil, quota.MaxPiece)
+	}
+	replay := r.connect()
+	defer replay.Close()
+	replay.Write(r.visit(t)[0])
+	r.visit(t)
+	replay.SetReadDeadline(time.Now().Add(200 * time.Millisecond))
+	if n, _ := replay.Read(make([]byte, 1)); n > 0 {
+		t.Error("a replay went ahead too")
+	}
+}
+
+func TestStrangersHoldBoundedMemory(t *testing.T) {
+	tier.Slow(t)
+	var tinyFields strings.Builder
+	for i := range 60_000 {
+		fmt.Fprintf(&tinyFields, "%x:\n", i)
+	}
+	unread := func(streams int, block []byte) func(net.Conn) {
+		return func(conn net.Conn) {
+			io.WriteString(conn, http2.ClientPreface)
+			frames := http2.NewFramer(conn, nil)
+			frames.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize})
+			for i := range streams {
+				frames.WriteHeaders(http2.HeadersFrameParam{StreamID: uint32(2*i + 1), BlockFragment: block, EndStream: true, EndHeaders: streams > 1})
+			}
+		}
+	}
+	text := func(s string) func(net.Conn) { return func(conn net.Conn) { io.WriteString(conn, s) } }
+	for name, c := range map[string]struct {
+		protocol string
+		conns    int
+		send     func(net.Conn)
+	}{
+		"a head that never ends":    {"http/1.1", 60, text("GET / HTTP/1.1\r\n" + tinyFields.String())},
+		"frames that never come":    {"h2", 300, text(http2.ClientPreface + "\x00\x00\x00\x04\x00\x00\x00\x00\x00" + "\x10\x00\x00\x00\x00\x00\x00\x00\x01")},
+		"fields of one byte":        {"h2", 300, unread(1, headerBlock(slices.Repeat([]string{"a", ""}, 16_000)...))},
+		"answers that are not read": {"h2", 100, unread(250, headerBlock())},
+		"one cookie, many times":    {"h2", 2, unread(150, headerBlock(slices.Repeat([]string{"cookie", strings.Repeat("a", 1000)}, 900)...))},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := startRelay(t, site.Traefik, "127.0.0.1:0")
+			for range c.conns {
+				if conn, err := tls.Dial("tcp", r.Addr().String(), &tls.Config{InsecureSkipVerify: true, NextProtos: []string{c.protocol}}); err == nil {
+					defer conn.NetConn().Close()
+					c.send(conn)
+				}
+			}
+			r.visit(t)
+			time.Sleep(500 * time.Millisecond) // On a loaded machine this can only miss a fault.
+			runtime.GC()
+			var m runtime.MemStats
+			runtime.ReadMemStats(&m)
+			held := (m.HeapAlloc + m.StackInuse) >> 20
+			if t.Logf("%d MiB", held); held > 128 {
+				t.Errorf("both ends hold %d MiB", held)
+			}
+		})
+	}
+}
