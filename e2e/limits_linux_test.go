@@ -176,7 +176,7 @@ func TestATokenIsNoProxy(t *testing.T) {
 	n.healthy(n.all("relay")...) // so every cheap rung has its home already
 	volunteer := n.newMember("relay", "listen")
 	link := n.all("relay")[0].Args[1]
-	volunteer.Args = append(volunteer.Args, link, "--listen", volunteer.Addrs["listen"])
+	volunteer.Args = append(volunteer.Args, link, "--listen", volunteer.Addrs["listen"], "--carrier", "tcp")
 	n.run(volunteer)
 	n.awaitState(volunteer, relay.Probation, relay.Reserve)
 	refused := func() error {

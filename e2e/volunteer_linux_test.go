@@ -85,7 +85,7 @@ table inet filter {
 //
 //	relay 192.168.1.2 -- 192.168.1.1 router 11.0.0.1 -- 11.0.0.2 everyone else
 func TestARelayAtHomeGetsAPortFromItsRouter(t *testing.T) {
-	for _, carrier := range []string{"tcp", "udp"} {
+	for _, carrier := range []string{"tcp", "udp", "tls"} { // This router refuses port 443, as most do.
 		t.Run(carrier, func(t *testing.T) {
 			need(t, "miniupnpd")
 			need(t, "nft")

@@ -19,24 +19,19 @@ import (
 	"example.com/hopscotch/internal/uplink"
 )
 
-// webPort is where a web server is, unless the volunteer says otherwise.
-const webPort = 443
-
-// Complete checks the carrier and the address to listen on, and fills in what the
-// volunteer has not chosen. [Run] calls it too.
+// Complete checks the carrier and the address to listen on, and fills them in for a relay
+// behind a web server. [Run] calls it too.
 func (cfg *Config) Complete() error {
-	kind, port := kinds.TCP, kinds.Port(cfg.Seed)
 	ip, given, err := net.SplitHostPort(cmp.Or(cfg.Listen, ":"))
 	if err != nil {
 		return fmt.Errorf("write the address to listen on as IP:PORT or :PORT: %w", err)
 	}
 	if cfg.Domain != "" {
-		kind, ip = kinds.Web, cmp.Or(ip, "127.0.0.1")
+		cfg.Carrier, ip = cmp.Or(cfg.Carrier, kinds.Web), cmp.Or(ip, "127.0.0.1")
+		if given == "" || given == "0" {
+			given = strconv.Itoa(int(kinds.Port(cfg.Seed)))
+		}
 	}
-	if given == "" || given == "0" {
-		given = strconv.Itoa(int(port))
-	}
-	cfg.Carrier = cmp.Or(cfg.Carrier, kind)
 	cfg.Listen = net.JoinHostPort(ip, given)
 
 	behindWeb := cfg.Carrier == kinds.Web
@@ -98,19 +93,22 @@ func (r *relay) listensInPublic() bool {
 // addressAt adds the port that leads to the relay to the address that portals see.
 func (r *relay) addressAt(seen netip.Addr) netip.AddrPort {
 	if r.Carrier == kinds.Web {
-		return netip.AddrPortFrom(seen, webPort)
+		return netip.AddrPortFrom(seen, kinds.WebPort)
 	}
 	return netip.AddrPortFrom(seen, r.local.Port())
+}
+
+func (r *relay) mapsPort() bool {
+	return r.MapPort && !r.Advertise.IsValid() && !r.listensInPublic() && r.Carrier != kinds.Web
 }
 
 // mapPort has a home router forward the relay's port until ctx ends. The relay does
 // not wait for it, since finding that there is no such router takes seconds.
 func (r *relay) mapPort(ctx context.Context) {
-	needsNoMapping := r.Advertise.IsValid() || r.listensInPublic() || r.Carrier == kinds.Web
-	if !r.MapPort || needsNoMapping {
+	if !r.mapsPort() {
 		return
 	}
-	portmap.Keep(ctx, r.Carrier.String(), r.local.Port(), time.Minute, func(err error) {
+	portmap.Keep(ctx, r.Carrier.Network(), r.local.Port(), time.Minute, func(err error) {
 		if err == nil {
 			r.Log.Info("the router forwards a port to this relay")
 		} else {

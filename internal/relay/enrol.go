@@ -111,6 +111,9 @@ func (in *instance) refusalIn(d *uplink.Decision) error {
 		if !in.answers() {
 			return &refusal{Connecting, noTime}
 		}
+		if in.local.Port() != in.ports[0] {
+			return &refusal{Unreachable, closedPortAdvice(in.Contact) + "; or open port 443, which helps more people, and restart the relay"}
+		}
 		return &refusal{Unreachable, closedPortAdvice(in.Contact)}
 	case uplink.Busy:
 		return &refusal{Connecting, "the portal is busy; trying again"}
@@ -123,14 +126,18 @@ var errNoToken = errors.New("the portal does not take the relay's token")
 // enrol gets a token, however long that takes.
 func (in *instance) enrol(ctx context.Context) error {
 	application := in.Application(in.Link.Operator, nil)
-	for retry := new(backoff); ctx.Err() == nil; {
+	for retry, began := new(backoff), time.Now(); ctx.Err() == nil; {
 		var failures error
+		lastTry := in.hasOtherPort() && time.Since(began) > closedAfter
 		for _, enroller := range in.enrollers() {
 			err := in.enrolAt(ctx, enroller, application)
 			if err == nil || errors.Is(err, errAddressChanged) {
 				return err
 			}
 			failures = errors.Join(failures, err)
+		}
+		if said, refused := errors.AsType[*refusal](failures); lastTry && refused && said.state == Unreachable {
+			return errPortClosed
 		}
 		in.reportNoPortal(ctx, failures)
 		if errors.As(failures, new(*refusal)) {
@@ -159,7 +166,9 @@ func (in *instance) enrolAt(ctx context.Context, enroller string, a *uplink.Appl
 		a.Solution = puzzle.Solver{}.Strengthen(ctx, a.Puzzle[:], d.Price, a.Solution)
 	}
 	if err == nil {
-		in.saved.update(func(s *savedState) { s.Token, s.Enroller, s.Ingress = d.Token, enroller, d.Ingress })
+		in.saved.update(func(s *savedState) {
+			s.Token, s.Enroller, s.Ingress, s.Door = d.Token, enroller, d.Ingress, door{in.Carrier, in.local.Port()}
+		})
 	}
 	return err
 }

@@ -8,6 +8,7 @@ import (
 
 	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/carrier/kinds"
+	"example.com/hopscotch/internal/carrier/tls/site"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/uplink"
@@ -37,8 +38,11 @@ func NewIdentity(seed record.Seed, addr netip.AddrPort, kind kinds.Kind, domain 
 	}
 	here := seed.Derive("relay at", wire.Marshal(&contact))
 	key := carrier.NewKey(here.Derive("listener"))
-	if kind == kinds.Web {
+	switch kind {
+	case kinds.Web:
 		key = webKey(seed, domain)
+	case kinds.TLS:
+		contact.Name = site.LookOf(key.Secret).Name
 	}
 	contact.Salt, contact.Secret, contact.Public = here.Derive("salt"), record.Seed(key.Secret), record.Key(key.Public)
 	return Identity{Signer: here.Signer(), Contact: contact, listener: key}

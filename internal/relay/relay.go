@@ -38,12 +38,12 @@ type Config struct {
 
 	// Domain, Private and Caps.Clients are off by default. Their flags in cmd/internal/user/relay.go say why.
 
-	// Carrier is the relay's disguise. Zero means web if there is a Domain, and
-	// otherwise tcp. A client can fill a udp relay's memory, so that is never the default.
+	// Carrier is the relay's disguise. Zero means web if there is a Domain, and otherwise
+	// tls or tcp: see door.go. A client can fill a udp relay's memory, so that is never the default.
 	Carrier kinds.Kind
 	// Domain is that of the volunteer's web server, if the relay is behind one.
 	Domain string
-	// Listen is the local address. If it has no port, or 0, the seed gives one.
+	// Listen is the local address. If it has no port, or 0, the relay chooses one.
 	Listen string
 	// Advertise is where clients reach the relay. If it is not valid, that is
 	// the port listened on, at the address from which the enroller sees the relay.
@@ -107,6 +107,7 @@ type relay struct {
 	opening  chan struct{}             // opened has changed
 	horizon  time.Time                 // of the last run
 	local    netip.AddrPort            // that it listens on
+	ports    []uint16                  // that it may listen on, the best first
 	saved    *store
 	meter    *meter
 	reporter *reporter
@@ -129,6 +130,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	r := &relay{Config: cfg, clock: cfg.Host.NewClock(), calendar: cfg.Host.NewClock(), local: local.AddrPort()}
 	r.saved = loadStore(cfg.Dir, cfg.Link, cfg.Log)
+	r.Carrier, r.ports = cfg.doors(r.local.Port(), r.saved.read().Door)
 	r.horizon, r.opening = loadHorizon(cfg.Dir), make(chan struct{}, 1)
 	r.meter = newMeter(cfg.Caps, r.saved, r.date, cfg.Metrics)
 	if cfg.Private != nil { // It may well have one user.
@@ -147,9 +149,18 @@ func Run(ctx context.Context, cfg Config) error {
 	defer cancel()
 	tasks.Go(func() { r.saveUsage(ctx) })
 	tasks.Go(func() { r.keepHorizon(ctx) })
-	tasks.Go(func() { r.mapPort(ctx) })
-	r.Log.Info("starting", "carrier", r.Carrier.String(), "port", r.local.Port())
+	for _, port := range r.ports {
+		r.local = netip.AddrPortFrom(r.local.Addr(), port)
+		if err = r.runAtPort(ctx); !errors.Is(err, errPortClosed) {
+			break
+		}
+	}
+	return err
+}
 
+// runAtPort runs one instance after another.
+func (r *relay) runAtPort(ctx context.Context) error {
+	r.Log.Info("starting", "carrier", r.Carrier.String(), "port", r.local.Port())
 	for ctx.Err() == nil {
 		switch err := r.serve(ctx); {
 		case errors.Is(err, errCapReached):
@@ -179,13 +190,25 @@ func (r *relay) serve(ctx context.Context) error {
 		return err
 	}
 	in := newInstance(r, secret, addr, fromPortal)
+	if r.hasOtherPort() && r.mapsPort() && r.isTaken(ctx, addr) {
+		return errPortClosed
+	}
+	ip, _, _ := net.SplitHostPort(r.Listen)
 	ln, err := in.listen(carrier.ListenConfig{
-		Sockets: r.Host.Sockets(), Addr: r.Listen, Meter: r.meter.forPeer,
+		Sockets: r.Host.Sockets(), Addr: net.JoinHostPort(ip, fmt.Sprint(r.local.Port())), Meter: r.meter.forPeer,
 		Now: r.networkTime, NotBefore: r.notBefore,
 	})
-	if err != nil {
+	if err != nil && r.hasOtherPort() {
+		return errPortClosed
+	} else if err != nil {
 		return fmt.Errorf("cannot listen; choose another address or port with --listen: %w", err)
 	}
+	// The port is forwarded only while it is ours, or it might lay another program open.
+	var mapping sync.WaitGroup
+	defer mapping.Wait()
+	listening, stop := context.WithCancel(ctx)
+	defer stop()
+	mapping.Go(func() { r.mapPort(listening) })
 	return in.run(ctx, ln)
 }
 

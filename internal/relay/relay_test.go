@@ -64,14 +64,14 @@ func TestASavedLeaseIsNeverShortened(t *testing.T) {
 
 func TestAVolunteerNeedNotChoose(t *testing.T) {
 	seed := recordtest.Seed("volunteer")
-	kind, port := kinds.TCP, kinds.Port(seed)
+	port := kinds.Port(seed)
 	type choice struct {
 		carrier        kinds.Kind
 		domain, listen string
 	}
 	for given, want := range map[choice]choice{
-		{}:                                 {kind, "", fmt.Sprint(":", port)},
-		{listen: "192.0.2.1:0"}:            {kind, "", fmt.Sprint("192.0.2.1:", port)},
+		{}:                                 {listen: ":"},
+		{listen: "192.0.2.1:0"}:            {listen: "192.0.2.1:0"},
 		{kinds.UDP, "", ":443"}:            {kinds.UDP, "", ":443"},
 		{domain: "site.example"}:           {kinds.Web, "site.example", fmt.Sprint("127.0.0.1:", port)},
 		{carrier: kinds.Web}:               {},
@@ -86,16 +86,6 @@ func TestAVolunteerNeedNotChoose(t *testing.T) {
 		}
 		if got != want {
 			t.Errorf("%v became %v, want %v", given, got, want)
-		}
-	}
-}
-
-// A client can load a relay on udp until it is judged gone, so nobody is given that unasked.
-func TestOnlyAVolunteerChoosesUDP(t *testing.T) {
-	for i := range 50 {
-		cfg := Config{Seed: recordtest.Seed("volunteer %d", i)}
-		if err := cfg.Complete(); err != nil || cfg.Carrier != kinds.TCP {
-			t.Fatalf("volunteer %d was given %v: %v", i, cfg.Carrier, err)
 		}
 	}
 }

@@ -19,6 +19,7 @@ import (
 type savedState struct {
 	Link     string          `json:"link"` // the one that the relay had when it saved this
 	Token    []byte          `json:"token,omitempty"`
+	Door     door            `json:"door,omitzero"`      // that it last enrolled with
 	Enroller string          `json:"enroller,omitempty"` // of the last portal that knew it
 	Ingress  uplink.Endpoint `json:"ingress,omitzero"`   // of the same
 	Seen     netip.Addr      `json:"seen,omitzero"`      // the address that portals last saw
@@ -57,6 +58,7 @@ func loadStore(dir string, link uplink.Link, log *slog.Logger) *store {
 		log.Warn("cannot read the relay's saved state, so it will enrol again", "err", err)
 	case saved.Link == st.state.Link:
 		st.state = saved
+		st.state.migrate()
 	default:
 		st.state.Month, st.state.Bytes, st.state.Undated, st.state.Days = saved.Month, saved.Bytes, saved.Undated, saved.Days
 	}

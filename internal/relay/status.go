@@ -91,7 +91,7 @@ func closedPortAdvice(c record.Contact) string {
 			"certificate, and the lines that the relay printed when it started", c.Addr.Port())
 	}
 	return fmt.Sprintf("the portal cannot reach %s port %d from outside: allow it in your firewall, and forward it to this machine "+
-		"in your router; if the outside address or port differs, give it with --advertise", strings.ToUpper(kind.String()), c.Addr.Port())
+		"in your router; if the outside address or port differs, give it with --advertise", strings.ToUpper(kind.Network()), c.Addr.Port())
 }
 
 // printable removes control characters, so that a portal cannot send commands to the volunteer's terminal.

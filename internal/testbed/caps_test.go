@@ -26,7 +26,7 @@ func nearlySpent(t *testing.T, cfg *relay.Config) {
 
 func TestASpentRelayStandsDownAndNobodyPays(t *testing.T) {
 	t.Parallel()
-	for _, kind := range []kinds.Kind{kinds.TCP, kinds.UDP} {
+	for _, kind := range []kinds.Kind{kinds.TCP, kinds.UDP, kinds.TLS} {
 		var spent *testbed.Server
 		plan := testbed.Plan{Carrier: kind, Relay: func(_ int, cfg *relay.Config) {
 			if spent != nil { // Only that one starts again.
@@ -55,7 +55,7 @@ func TestASpentRelayStandsDownAndNobodyPays(t *testing.T) {
 // The relay has one place, and a NAT forgets the connection that holds it.
 func TestADeadConnectionDoesNotKeepItsOwnerOut(t *testing.T) {
 	t.Parallel()
-	for _, kind := range []kinds.Kind{kinds.TCP, kinds.UDP} {
+	for _, kind := range []kinds.Kind{kinds.TCP, kinds.UDP, kinds.TLS} {
 		var latest sync.Map // by relay, the address of its last client
 		plan := testbed.Plan{Carrier: kind, Relay: func(_ int, cfg *relay.Config) {
 			cfg.Caps.Clients = 1

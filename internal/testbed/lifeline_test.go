@@ -98,7 +98,7 @@ func TestACallDoesNotWaitForAPortalThatHasDiedUnnoticed(t *testing.T) {
 
 func TestAPersonWhoseGatewaysAreBlockedTooMovesThroughTheLifeline(t *testing.T) {
 	t.Parallel()
-	for _, carrier := range []kinds.Kind{kinds.TCP, kinds.UDP} {
+	for _, carrier := range []kinds.Kind{kinds.TCP, kinds.UDP, kinds.TLS} {
 		for name, block := range map[string]func(*testbed.World, ...*testbed.Server) func(){
 			" silently": (*testbed.World).Block, " by resets": (*testbed.World).BlockWithResets,
 		} {

@@ -29,6 +29,7 @@ func TestABlockedPersonPaysOnceForOneRelay(t *testing.T) {
 		"silently":         {testbed.Plan{}, (*testbed.World).Block},
 		"by resets":        {testbed.Plan{}, (*testbed.World).BlockWithResets},
 		"on udp":           {testbed.Plan{Carrier: kinds.UDP}, (*testbed.World).Block},
+		"on tls":           {testbed.Plan{Carrier: kinds.TLS}, (*testbed.World).Block},
 		"four members":     {testbed.Plan{Members: 4}, (*testbed.World).Block},
 		"one of each role": {testbed.Plan{Nodes: 1, Gateways: 1, Portals: 1}, (*testbed.World).Block},
 	} {

@@ -26,7 +26,7 @@ import (
 
 // onEachKind runs a test on the carriers that need no web server.
 func onEachKind(t *testing.T, test func(*testing.T, *world)) {
-	for _, kind := range []kinds.Kind{kinds.TCP, kinds.UDP} {
+	for _, kind := range []kinds.Kind{kinds.TCP, kinds.UDP, kinds.TLS} {
 		t.Run(kind.String(), func(t *testing.T) {
 			w := newWorld(t)
 			w.kind = kind

@@ -25,8 +25,9 @@ var relayCommand = cli.Command{
 	Arg:     "[LINK]",
 	Summary: "carry people's encrypted traffic to a portal",
 	Help: `Runs a relay, given a portal operator's hopscotch-relay:// link. It picks a
-TCP port, asks your router to forward it, and checks that the internet can
-reach it. It cannot read what it carries, and web sites never see its address.
+TCP port, usually 443 if it is free, asks your router to forward it, and checks
+that the internet can reach it.
+It cannot read what it carries, and web sites never see its address.
 If you have a web site on this machine, --domain hides it best.
 
 A new relay serves a probation and may then wait in reserve for days: that is
@@ -40,7 +41,7 @@ is. Before you start, read docs/volunteering.md for what you carry and risk.`,
 		// At 150 ms and 1% loss, udp carried about 40 Mbit/s, where a kernel's CUBIC gave 1.2 and tcp on BBR 42.6. It is not the
 		// default, since it costs far more memory and processor time. Choose it on a fast line whose kernel lacks BBR, or if TCP
 		// is blocked (journal 152).
-		fs.Func("carrier", "use the disguise `KIND`: tcp (the default), or udp, which needs a fast line and 256 MiB", func(name string) (err error) {
+		fs.Func("carrier", "use the disguise `KIND`: tls, tcp, or udp, which needs a fast line and 256 MiB (default one of the first two)", func(name string) (err error) {
 			cfg.Carrier, err = kinds.Parse(name)
 			return err
 		})

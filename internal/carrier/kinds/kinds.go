@@ -11,6 +11,7 @@ import (
 
 	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/carrier/tcp"
+	"example.com/hopscotch/internal/carrier/tls"
 	"example.com/hopscotch/internal/carrier/udp"
 	"example.com/hopscotch/internal/carrier/web"
 )
@@ -22,6 +23,7 @@ const (
 	TCP Kind = 1
 	UDP Kind = 2
 	Web Kind = 3
+	TLS Kind = 4
 )
 
 var table = map[Kind]struct {
@@ -31,6 +33,7 @@ var table = map[Kind]struct {
 	TCP: {"tcp", tcp.Carrier{}},
 	UDP: {"udp", udp.Carrier{}},
 	Web: {"web", web.Carrier{}},
+	TLS: {"tls", tls.Carrier{}},
 }
 
 // All returns every kind, in order.
@@ -62,7 +65,24 @@ func (k Kind) Carrier() (carrier.Carrier, error) {
 	return entry.carrier, nil
 }
 
-// Port returns the port of a volunteer who chooses none. It follows from the seed,
+// Network returns "tcp" or "udp".
+func (k Kind) Network() string {
+	if k == UDP {
+		return "udp"
+	}
+	return "tcp"
+}
+
+// Draw returns the carrier of a volunteer who chooses none. Two in three get the one that passes the strictest
+// lines, and the rest one that no rule against TLS or its port can stop.
+func Draw(seed [32]byte) Kind {
+	return []Kind{TLS, TLS, TCP}[carrier.Secret(seed).Shape().Rand("the kind").IntN(3)]
+}
+
+// WebPort is the one port that every line passes.
+const WebPort = 443
+
+// Port returns the port of a relay that is not at [WebPort], if its volunteer chooses none. It follows from the seed,
 // so it survives the loss of the disk. It needs no privilege, and is below those that systems
 // give to outgoing connections.
 func Port(seed [32]byte) uint16 {
