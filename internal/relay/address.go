@@ -14,6 +14,7 @@ import (
 	"example.com/hopscotch/internal/carrier/web"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/metrics"
+	"example.com/hopscotch/internal/proto/reach"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/relay/portmap"
 	"example.com/hopscotch/internal/uplink"
@@ -93,7 +94,7 @@ func (r *relay) listensInPublic() bool {
 // addressAt adds the port that leads to the relay to the address that portals see.
 func (r *relay) addressAt(seen netip.Addr) netip.AddrPort {
 	if r.Carrier == kinds.Web {
-		return netip.AddrPortFrom(seen, kinds.WebPort)
+		return netip.AddrPortFrom(seen, reach.WebPort)
 	}
 	return netip.AddrPortFrom(seen, r.local.Port())
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/carrier/kinds"
+	"example.com/hopscotch/internal/proto/reach"
 )
 
 // closedAfter is how long a new relay stays at port 443 while no portal can reach it there.
@@ -36,7 +37,7 @@ func (cfg *Config) doors(given uint16, enrolled door) (kinds.Kind, []uint16) {
 	if kind != kinds.TLS || given != 0 || cfg.Advertise.IsValid() || enrolled == own {
 		return kind, []uint16{own.Port}
 	}
-	return kind, []uint16{kinds.WebPort, own.Port}
+	return kind, []uint16{reach.WebPort, own.Port}
 }
 
 func (r *relay) hasOtherPort() bool { return r.local.Port() != r.ports[len(r.ports)-1] }

@@ -1,6 +1,10 @@
 package seating
 
-import "slices"
+import (
+	"slices"
+
+	"example.com/hopscotch/internal/proto/reach"
+)
 
 // A Carrier numbers the disguise by which clients reach a relay. A censor may
 // block one at every address. Seating only tells them apart.
@@ -63,6 +67,26 @@ func (s *State) common(set, reach carriers) bool {
 	return 2*haveEnough > operators
 }
 
+// StrictLine is no carrier. Among those to avoid, it asks for the first of strictWays that is common.
+const StrictLine Carrier = reach.StrictLine
+
+// strictWays are what a line passes if it wants TLS to port 443, and if it only wants TLS.
+var strictWays = [...]carriers{
+	inAnyFamily(reach.Web) | inAnyFamily(reach.TLS),
+	inAnyFamily(reach.Web) | inAnyFamily(reach.TLS) | inAnyFamily(reach.TLSElsewhere),
+}
+
+// placeAvoiding is place for someone who is leaving from. A strict line waits for credit, since any other
+// home would waste its voucher. But it may only seem strict, so it does not wait for relays that there are not.
+func (s *State) placeAvoiding(rung int, key Key, from *home, avoid []Carrier) *home {
+	h := s.place(rung, key, s.wishOf(from, avoid))
+	if h == nil && s.Credit(rung) > 0 && slices.Contains(avoid, StrictLine) {
+		avoid = slices.DeleteFunc(slices.Clone(avoid), func(c Carrier) bool { return c == StrictLine })
+		return s.place(rung, key, s.wishOf(from, avoid))
+	}
+	return h
+}
+
 // wishOf returns the wish of someone who is leaving from, which may be nil. Each carrier to
 // avoid is left out in turn, if the rest are still common. But a relay that has gone is
 // no evidence against its carrier, so those who leave it keep that carrier.
@@ -71,15 +95,21 @@ func (s *State) wishOf(from *home, avoid []Carrier) wish {
 	if slices.Contains(avoid, NoIPv6) {
 		w.carriers, w.reach = onIPv4, onIPv4
 	}
+	family := w.reach // What is common is judged among all of these, or two wishes would single out a sixty-fourth.
+	if slices.Contains(avoid, StrictLine) {
+		if i := slices.IndexFunc(strictWays[:], func(ways carriers) bool { return s.common(ways&family, family) }); i >= 0 {
+			w.carriers, w.reach = strictWays[i]&family, strictWays[i]&family
+		}
+	}
 	if from != nil && len(from.held) > 0 {
 		w.leaving = from.held
-		if same := inAnyFamily(from.last().Carrier) & w.reach; !from.served() && s.common(same, w.reach) {
+		if same := inAnyFamily(from.last().Carrier) & w.reach; !from.served() && s.common(same, family) {
 			w.carriers = same
 			return w
 		}
 	}
 	for _, c := range avoid {
-		if rest := w.carriers &^ inAnyFamily(c); s.common(rest, w.reach) {
+		if rest := w.carriers &^ inAnyFamily(c); s.common(rest, family) {
 			w.carriers = rest
 		}
 	}

@@ -2,6 +2,7 @@ package seating
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 )
 
@@ -152,5 +153,44 @@ func TestThoseWhoOutliveTheirRelayKeepItsCarrier(t *testing.T) {
 		if n.move(who, old.Carrier).Carrier != old.Carrier {
 			t.Fatal("a relay's death was held against its carrier")
 		}
+	}
+}
+
+func TestAStrictLineIsGivenTheLikeliestWayThatIsCommon(t *testing.T) {
+	for name, c := range map[string]struct {
+		mix   []Carrier
+		avoid []Carrier
+		given []Carrier
+	}{
+		"the default mix":           {[]Carrier{1, 4, 4}, nil, []Carrier{4}},
+		"its last relay was on tls": {[]Carrier{1, 4, 4}, []Carrier{5, 4}, []Carrier{4}},
+		"few have port 443":         {[]Carrier{1, 1, 4, 5, 5, 5, 5}, nil, []Carrier{4}},
+		"too few have port 443":     {[]Carrier{1, 1, 1, 1, 4, 5, 5, 5, 5, 5, 5}, nil, []Carrier{4, 5}},
+		"too few have tls":          {[]Carrier{1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 4}, nil, []Carrier{1, 4}},
+		"web is not singled out":    {[]Carrier{1, 1, 1, 1, 1, 1, 1, 1, 3, 4, 4}, []Carrier{5, 4}, []Carrier{3, 4}},
+	} {
+		n := foundOn(t, 800, 20_000, func(i int) Carrier { return c.mix[i%len(c.mix)] })
+		var given []Carrier
+		for i := range 10_000 {
+			if i%100 == 0 {
+				n.pass(n.set.Warmup)
+			}
+			given = append(given, n.move(Key{}, append(c.avoid, StrictLine)...).Carrier)
+		}
+		if given = slices.Compact(slices.Sorted(slices.Values(given))); !slices.Equal(given, c.given) {
+			t.Errorf("%s: given %v, want %v", name, given, c.given)
+		}
+	}
+}
+
+func TestALineThatSeemsStrictIsNotStrandedByASmallNetwork(t *testing.T) {
+	n := foundOn(t, 6, 0, func(i int) Carrier { return []Carrier{4, 4, 1, 1, 1, 1}[i] })
+	var given []Carrier
+	for from := (Key{}); len(given) < 3; from = key('i', n.identities) {
+		n.pass(n.set.Warmup)
+		given = append(given, n.move(from, StrictLine).Carrier)
+	}
+	if !slices.Equal(given[:2], []Carrier{4, 4}) {
+		t.Error("it was given", given)
 	}
 }

@@ -66,7 +66,7 @@ func (s *State) Redeem(v Redemption) (id HomeID, hint time.Duration) {
 		}
 		s.rungs[rung].credit.repay(s.VouchersPerHome(rung), s.overdraft(rung), s.now)
 	}
-	h := s.place(rung, voucher, s.wishOf(from, v.Avoid))
+	h := s.placeAvoiding(rung, voucher, from, v.Avoid)
 	switch {
 	case h == nil && s.Credit(rung) == 0:
 		return 0, ladder.LongHint

@@ -96,6 +96,7 @@ type Client struct {
 
 	onNetwork    context.Context // see presentNetwork
 	leaveNetwork context.CancelFunc
+	survey       *lineSurvey // the latest, if any
 
 	driver
 	needsMoreEffort  bool                 // the council has no home for vouchers of the effort that the client has

@@ -17,6 +17,7 @@ import (
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/line"
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/reach"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/tunnel"
 )
@@ -159,6 +160,7 @@ func (c *Client) do(action machine.Action, spare *wallet.Spare) {
 			})
 		})
 	case machine.Ask:
+		c.surveyLine()
 		q := discover.Question{Identity: id, Known: c.wallet.Relays, Have: a.Have, Blocked: a.Blocked, One: !a.All}
 		c.start(a.ID, func(ctx context.Context) { c.ask(ctx, a.ID, q) })
 	case machine.Move:
@@ -203,15 +205,16 @@ func (c *Client) hasOnlyIPv4() bool {
 	return !c.servers.Line().ReachedIPv6() && c.cfg.Host.HasOnlyIPv4()
 }
 
-// avoid adds udp and IPv6 to the carriers to avoid, if this machine cannot use them.
+// avoid returns the ways to avoid: those of the carriers, and udp and IPv6 if this machine cannot use them. It leaves room for one more.
 func (c *Client) avoid(carriers []uint8) []uint8 {
+	carriers = reach.Ways(carriers)
 	if c.cfg.Host.Sockets().DialUDP == nil {
 		carriers = slices.Insert(carriers, 0, uint8(kinds.UDP))
 	}
 	if c.hasOnlyIPv4() {
 		carriers = slices.Insert(carriers, 0, message.AvoidIPv6)
 	}
-	return carriers[:min(len(carriers), message.MaxAvoid)]
+	return carriers[:min(len(carriers), message.MaxAvoid-1)]
 }
 
 func (c *Client) dial(ctx context.Context, a machine.Dial) {

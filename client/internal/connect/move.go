@@ -10,6 +10,7 @@ import (
 	"example.com/hopscotch/client/internal/discover"
 	"example.com/hopscotch/client/internal/wallet"
 	"example.com/hopscotch/internal/proto/ladder"
+	"example.com/hopscotch/internal/proto/reach"
 	"example.com/hopscotch/internal/proto/record"
 )
 
@@ -63,6 +64,9 @@ func (c *Client) mayBeSpent(left bool) []wallet.Spare {
 }
 
 func (c *Client) move(ctx context.Context, id machine.ID, req discover.HomeRequest) {
+	if c.claimsStrictLine(ctx) {
+		req.Avoid = append(req.Avoid, reach.StrictLine)
+	}
 	answer, err := c.requestHome(ctx, req)
 	if errors.Is(err, discover.ErrUnknown) && req.Identity != nil {
 		req.Identity = nil // The council has forgotten it, so the client joins as a newcomer.

@@ -197,6 +197,11 @@ func (c *Client) getVoucher(ctx context.Context, effort int, waiting bool) error
 	}
 	network := c.servers.Network()
 	seed, price := p.Voucher.Puzzle(network.ID(), p.Beacon), puzzle.Price{MemoryKiB: network.Params().PuzzleKiB, Effort: p.Voucher.Effort}
+	c.update(func() {
+		if c.userIsWaiting() {
+			c.surveyLine()
+		}
+	})
 	if p.Solution == nil {
 		if err := c.solve(ctx, &p, seed, price, waiting); err != nil {
 			return err

@@ -14,6 +14,7 @@ import (
 	"example.com/hopscotch/internal/carrier/tls"
 	"example.com/hopscotch/internal/carrier/udp"
 	"example.com/hopscotch/internal/carrier/web"
+	"example.com/hopscotch/internal/proto/reach"
 )
 
 // A Kind names a carrier. Numbers are never used again for another.
@@ -22,8 +23,8 @@ type Kind uint8
 const (
 	TCP Kind = 1
 	UDP Kind = 2
-	Web Kind = 3
-	TLS Kind = 4
+	Web Kind = reach.Web
+	TLS Kind = reach.TLS // The next number is taken too.
 )
 
 var table = map[Kind]struct {
@@ -79,10 +80,7 @@ func Draw(seed [32]byte) Kind {
 	return []Kind{TLS, TLS, TCP}[carrier.Secret(seed).Shape().Rand("the kind").IntN(3)]
 }
 
-// WebPort is the one port that every line passes.
-const WebPort = 443
-
-// Port returns the port of a relay that is not at [WebPort], if its volunteer chooses none. It follows from the seed,
+// Port returns the port of a relay that is not at [reach.WebPort], if its volunteer chooses none. It follows from the seed,
 // so it survives the loss of the disk. It needs no privilege, and is below those that systems
 // give to outgoing connections.
 func Port(seed [32]byte) uint16 {

@@ -37,6 +37,7 @@ const sampleLife = 30 * time.Second
 type Meter struct {
 	dial     Dialer
 	progress atomic.Pointer[Progress] // of all its connections on the present network
+	front    atomic.Pointer[string]   // see LastFront
 	ipv6     atomic.Bool              // one of those is over IPv6
 
 	mu       sync.Mutex
@@ -57,14 +58,22 @@ func NewMeter(dial Dialer) *Meter {
 func (m *Meter) NetworkChanged() {
 	m.progress.Store(&Progress{last: m.progress.Load().Last()})
 	m.ipv6.Store(false)
+	m.front.Store(nil)
 }
 
 // ReachedIPv6 reports whether a connection has been made over IPv6 on the present network.
 func (m *Meter) ReachedIPv6() bool { return m.ipv6.Load() }
 
-// Dial is a Dialer.
+// LastFront returns the address that Dial last reached on the present network, or "".
+func (m *Meter) LastFront() string { return *cmp.Or(m.front.Load(), new(string)) }
+
+// Dial is a Dialer, for fronts.
 func (m *Meter) Dial(ctx context.Context, addr string) (net.Conn, error) {
-	return m.connections(m.dial)(ctx, addr)
+	conn, err := m.connections(m.dial)(ctx, addr)
+	if err == nil {
+		m.front.Store(&addr)
+	}
+	return conn, err
 }
 
 // Sockets returns the same sockets, wrapped so that the Meter measures their connections.

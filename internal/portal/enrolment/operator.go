@@ -13,6 +13,7 @@ import (
 	"golang.org/x/crypto/chacha20poly1305"
 
 	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/reach"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
 )
@@ -95,7 +96,7 @@ func (o *Operator) Attached(relay record.Key, contact record.Contact, tags contr
 		Relay:      relay,
 		Commitment: contact.Commitment(),
 		Tags:       tags,
-		Carrier:    contact.Carrier,
+		Carrier:    reach.WayOf(contact.Carrier, contact.Addr.Port()),
 		IPv6:       ip.Is6() && ip.IsGlobalUnicast() && !ip.IsPrivate(),
 		MaxClients: maxClients,
 	}

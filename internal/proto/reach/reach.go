@@ -114,6 +114,13 @@ func (l Log) Avoid(now time.Time) (carriers []uint8) {
 	return carriers
 }
 
+// TLSKeepsFailing reports whether the last two moves left relays that speak TLS, and nothing has worked since.
+// A line that seems strict may then only have a silent front, and be one that blocks those relays.
+func (l Log) TLSKeepsFailing(now time.Time) bool {
+	moves := l.streak(now)
+	return len(moves) >= 2 && !slices.ContainsFunc(moves[len(moves)-2:], func(f failure) bool { return f.carrier != TLS && f.carrier != Web })
+}
+
 // streak returns the failures since anything worked.
 func (l Log) streak(now time.Time) []failure {
 	return slices.DeleteFunc(l.current(now), func(f failure) bool { return f.ended })

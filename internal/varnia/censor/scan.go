@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/hopscotch/internal/carrier/tls/site"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/varnia/border"
 	"example.com/hopscotch/internal/varnia/history"
@@ -38,6 +39,8 @@ type Scanner struct {
 	Machine int // whose clock times the probes
 	// Found is called when an address has sent something that gives it away.
 	Found func(netip.AddrPort)
+	// Ordinary, if not nil, returns the site that an address must be like, or nil if it must be silent.
+	Ordinary func(netip.AddrPort) *site.Site
 }
 
 // A probe is what a scanner does on one connection.
@@ -133,6 +136,7 @@ func (s *Scanner) tryAll(ctx context.Context, addr netip.AddrPort, wait time.Dur
 // try makes one probe, and reports whether it was answered. A port that is
 // closed, or out of reach, is the network's doing and is not logged.
 func (s *Scanner) try(ctx context.Context, addr netip.AddrPort, wait time.Duration, p probe) (answered bool) {
+	scanning := ctx
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	e := history.Scanned{Addr: addr, Probe: p.name, Machine: s.Machine, Replay: p.replay, Unanswered: p.unanswered, Start: time.Now()}
@@ -148,6 +152,17 @@ func (s *Scanner) try(ctx context.Context, addr netip.AddrPort, wait time.Durati
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 
+	if !p.datagrams && s.Ordinary != nil && s.Ordinary(addr) != nil {
+		got, want, err := p.compare(ctx, conn, s.Ordinary(addr))
+		if cutShort := scanning.Err() != nil && (got.Begins(want) || want.Begins(got)); err != nil || cutShort {
+			return false
+		}
+		e.End, e.Reply, e.Ordinary = time.Now(), &got, &want
+		if s.History.Log(e); !got.Begins(want) {
+			s.Found(addr)
+		}
+		return true
+	}
 	answer, err := p.send(conn)
 	if p.datagrams && errors.Is(err, syscall.ECONNREFUSED) {
 		return false
@@ -163,8 +178,7 @@ func (s *Scanner) try(ctx context.Context, addr netip.AddrPort, wait time.Durati
 	return e.Answered
 }
 
-// send returns the first bytes that come back, or why none did.
-func (p probe) send(conn net.Conn) ([]byte, error) {
+func (p probe) write(conn net.Conn) {
 	for _, packet := range p.packets {
 		if _, err := conn.Write(packet); err != nil {
 			break // What came before the peer closed can still be read.
@@ -173,6 +187,11 @@ func (p probe) send(conn net.Conn) ([]byte, error) {
 	if half, ok := conn.(interface{ CloseWrite() error }); ok && p.halfClose {
 		_ = half.CloseWrite() // The read tells if the peer has gone.
 	}
+}
+
+// send returns the first bytes that come back, or why none did.
+func (p probe) send(conn net.Conn) ([]byte, error) {
+	p.write(conn)
 	answer := make([]byte, shownBytes)
 	n, err := conn.Read(answer)
 	return answer[:n], err

@@ -13,7 +13,7 @@ import (
 const leastProbes = 20
 
 // checkQuiet tests P8: a relay or an ingress neither answers a scanner nor hangs
-// up on one, and answers no first flight twice.
+// up on one, and answers no first flight twice. A relay that has a site replies as an ordinary one does.
 func (j *judge) checkQuiet() {
 	if !j.scenario.Censor.Uses(scenario.Scan) {
 		return
@@ -31,6 +31,14 @@ func (j *judge) checkQuiet() {
 			replayed.add(o)
 		}
 		switch {
+		case e.Reply != nil:
+			claim := fmt.Sprintf("%v gave a scanner %+v, and an ordinary site %+v: %s", o.who, *e.Reply, *e.Ordinary, e.Probe)
+			if !e.Reply.Begins(*e.Ordinary) {
+				found.add(o)
+				j.violated("P8", claim, e)
+			} else if j.undisturbed(o.who, e) {
+				j.require("P8", e.Reply.Like(*e.Ordinary), claim, e)
+			}
 		case e.Answered && e.Unanswered:
 			// No listener can tell the first copy to arrive from the original.
 			intercepted.add(o)

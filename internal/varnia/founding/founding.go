@@ -24,6 +24,7 @@ import (
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/keyspace/placement"
 	"example.com/hopscotch/internal/proto/puzzle"
+	"example.com/hopscotch/internal/proto/reach"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/server/frontdoor"
@@ -70,7 +71,7 @@ func Found(s *scenario.Scenario, l plan.Layout, realPuzzle bool) (*World, error)
 		// and matches that of no relay which enrols later.
 		address := record.Digest(enrolment.Host(params, id.Contact.Addr))
 		tags := enrolment.Tags(p.SeedOf(w.PortalOf(relays[i])), params, id.Contact.Addr, address)
-		return genesis.Relay{Portal: f.Portals[w.PortalOf(relays[i]).Index].Key, Relay: id.Signer.Key(), Commitment: id.Contact.Commitment(), Tags: tags, Carrier: id.Contact.Carrier}
+		return genesis.Relay{Portal: f.Portals[w.PortalOf(relays[i]).Index].Key, Relay: id.Signer.Key(), Commitment: id.Contact.Commitment(), Tags: tags, Carrier: reach.WayOf(id.Contact.Carrier, id.Contact.Addr.Port())}
 	})
 	f.Identities = each(s.Population.Clients+censor.Founders(s), func(i int) record.Key {
 		return p.Seed("identity", i).Signer().Key()
@@ -174,10 +175,14 @@ func (w *World) Identity(m *plan.Member) relay.Identity {
 	return relay.NewIdentity(w.SeedOf(m), m.Addr, w.CarrierOf(m), "")
 }
 
-// CarrierOf returns what a relay's volunteer has chosen: tcp or udp, by halves.
+// CarrierOf returns what a relay's volunteer has chosen: tls for the scenario's share, and otherwise tcp or udp, by halves.
 func (w *World) CarrierOf(m *plan.Member) kinds.Kind {
 	r := carrier.Secret(w.SeedOf(m)).Shape().Rand("the kind and the port")
-	return []kinds.Kind{kinds.TCP, kinds.UDP}[r.IntN(2)]
+	kind := []kinds.Kind{kinds.TCP, kinds.UDP}[r.IntN(2)]
+	if r.Float64() < w.Scenario.Population.TLS {
+		return kinds.TLS
+	}
+	return kind
 }
 
 // PortalOf returns the portal that a relay first attaches to.

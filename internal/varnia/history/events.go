@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"time"
 
+	"example.com/hopscotch/internal/carrier/tls/site/sitetest"
 	"example.com/hopscotch/internal/varnia/scenario"
 )
 
@@ -127,6 +128,9 @@ type Scanned struct {
 	Answered bool   `json:",omitempty"`
 	Answer   string `json:",omitempty"` // its first bytes, in hex
 	Closed   bool   `json:",omitempty"` // with no answer, and before the scanner did
+
+	// These replace those three at a relay that has a site. Ordinary is the reply of a site with no relay behind it.
+	Reply, Ordinary *sitetest.Outline `json:",omitempty"`
 }
 
 // Blocked says that the border began to drop honest clients' traffic to Addr.

@@ -7,6 +7,10 @@ import (
 	"sync"
 	"time"
 
+	"example.com/hopscotch/internal/carrier"
+	"example.com/hopscotch/internal/carrier/kinds"
+	"example.com/hopscotch/internal/carrier/tls/site"
+	"example.com/hopscotch/internal/carrier/tls/site/sitetest"
 	"example.com/hopscotch/internal/varnia/border"
 	"example.com/hopscotch/internal/varnia/censor"
 	"example.com/hopscotch/internal/varnia/history"
@@ -42,13 +46,33 @@ func scanned(m *plan.Member) (addr netip.AddrPort, ok bool) {
 
 func (c *country) newScanner() *censor.Scanner {
 	var found sync.Map
-	return &censor.Scanner{Source: c.censorHost, History: c.history, Machine: c.Machine, Found: func(addr netip.AddrPort) {
+	return &censor.Scanner{Source: c.censorHost, History: c.history, Machine: c.Machine, Ordinary: c.ordinarySites(), Found: func(addr netip.AddrPort) {
 		// Clients never dial an ingress, so there is nothing to block.
 		if _, again := found.LoadOrStore(addr, true); !again && c.At(addr).Role == scenario.Relay {
 			c.history.Log(history.Learned{At: time.Now(), By: history.Member{Role: history.Sybil}, Addr: addr, How: "scanned it"})
 			c.news.add(item{Addr: addr, At: c.now()}, false)
 		}
 	}}
+}
+
+// ordinarySites returns a function that makes each relay's ordinary site once.
+func (c *country) ordinarySites() func(netip.AddrPort) *site.Site {
+	var sites sync.Map
+	return func(addr netip.AddrPort) *site.Site {
+		m := c.At(addr)
+		if m.Role != scenario.Relay || c.carrierOf(m) != kinds.TLS {
+			return nil
+		}
+		look := site.LookOf(carrier.Secret(c.Identity(m).Contact.Secret))
+		if look.Program == site.Traefik { // It is the same for every name, and its key is slow to make.
+			look.Name = ""
+		}
+		once, _ := sites.LoadOrStore(look, sync.OnceValue(func() *site.Site {
+			s, _ := sitetest.Ordinary(look, addr.Port()) // It could fail only for want of random numbers.
+			return s
+		}))
+		return once.(func() *site.Site)()
+	}
 }
 
 // whileScanning returns a context that ends before any member is stopped for the

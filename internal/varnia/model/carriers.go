@@ -3,13 +3,14 @@ package model
 import (
 	"time"
 
+	"example.com/hopscotch/internal/proto/reach"
 	"example.com/hopscotch/internal/seating"
 	"example.com/hopscotch/internal/varnia/report"
 	"example.com/hopscotch/internal/varnia/scenario"
 )
 
-// Volunteers choose the first two carriers by halves, though only one is a relay's
-// default. The third needs a web server, so it is rare: 50 relays in 40,000.
+// Unless a scenario has relays on tls, volunteers choose the first two carriers by halves.
+// The third needs a web server, so it is rare: 50 relays in 40,000.
 const (
 	commonCarrier, otherCarrier, rareCarrier seating.Carrier = 1, 2, 3
 
@@ -17,15 +18,20 @@ const (
 )
 
 // carrierOf uses no randomness, since nothing else about a relay follows from its number.
-func carrierOf(id relayID) seating.Carrier {
-	switch {
+func (w *world) carrierOf(id relayID) seating.Carrier {
+	switch tls := w.sc.Population.TLS; {
 	case id%rareOneIn == 0:
 		return rareCarrier
-	case id%2 == 1:
+	case among(int(id), tls):
+		return reach.TLS
+	case id%2 == 1 || tls > 0:
 		return commonCarrier
 	}
 	return otherCarrier
 }
+
+// among picks a share of all numbers, evenly spread.
+func among(n int, share float64) bool { return int(float64(n+1)*share) > int(float64(n)*share) }
 
 // blockCarrier has some clients' networks drop the commonest carrier. A newcomer
 // who takes a client's place is on the same network.
@@ -44,8 +50,8 @@ func (w *world) blockCarrier(o scenario.Occurrence) {
 }
 
 // passes returns r if the client's network lets its carrier through, and otherwise 0.
-func (c *client) passes(r relayID) relayID {
-	if c.filters > 0 && carrierOf(r) == commonCarrier {
+func (w *world) passes(c *client, r relayID) relayID {
+	if c.filters > 0 && w.carrierOf(r) == commonCarrier {
 		return 0
 	}
 	return r
@@ -59,7 +65,7 @@ func (w *world) giveUp(c *client) {
 	for _, r := range w.homes[c.home].seats {
 		if r != 0 && w.answers(r) {
 			w.relays[r].leavers++
-			c.log = c.log.Left(uint8(carrierOf(r)), false, w.date())
+			c.log = c.log.Left(uint8(w.carrierOf(r)), false, w.date())
 			return
 		}
 	}
@@ -68,6 +74,9 @@ func (w *world) giveUp(c *client) {
 func (w *world) avoided(c *client) (avoid []seating.Carrier) {
 	for _, carrier := range c.log.Avoid(w.date()) {
 		avoid = append(avoid, seating.Carrier(carrier))
+	}
+	if c.filters > 0 && w.sc.Population.TLS > 0 { // All that such a line passes is TLS, and its survey says so.
+		avoid = append(avoid, seating.StrictLine)
 	}
 	return avoid
 }
@@ -80,7 +89,7 @@ func (w *world) filteredOut() (n int) {
 	for i := range w.clients {
 		if c := &w.clients[i]; c.filters > 0 {
 			r := w.workingRelay(&w.homes[c.home])
-			n += oneIf(c.passes(r) != r)
+			n += oneIf(w.passes(c, r) != r)
 		}
 	}
 	return n

@@ -138,7 +138,7 @@ func (w *world) ask(i int, g *group) {
 	if w.watchAsk(i); c.asking {
 		return
 	}
-	r := c.passes(w.reach(c.home))
+	r := w.passes(c, w.reach(c.home))
 	if r != 0 && (r == c.last || w.works(c.last) || w.lookupWorks(c.home)) {
 		trips := connectTrips
 		if r != c.last {
@@ -170,7 +170,7 @@ func (w *world) reach(id homeID) relayID {
 func (w *world) connect(i int, r relayID) {
 	c := &w.clients[i]
 	if !c.log.Empty() {
-		c.log, _ = c.log.Worked(uint8(carrierOf(r)), 1, w.date())
+		c.log, _ = c.log.Worked(uint8(w.carrierOf(r)), 1, w.date())
 	}
 	if r != c.last {
 		w.follow(c.last, r)
@@ -188,7 +188,7 @@ func (w *world) check(a *ask) {
 	c := &w.clients[a.client]
 	id := c.home
 	if !w.servers.councilReachable() {
-		if r := c.passes(w.reach(id)); r != 0 && (r == c.last || w.lookupWorks(id)) {
+		if r := w.passes(c, w.reach(id)); r != 0 && (r == c.last || w.lookupWorks(id)) {
 			w.finish(a, r)
 		} else {
 			w.retry(a, outageHint, w.check)
@@ -198,7 +198,7 @@ func (w *world) check(a *ask) {
 	before := w.homes[id].seats
 	w.probe(id)
 	_, canMove := w.dealer.(council)
-	switch r := c.passes(w.workingRelay(&w.homes[id])); {
+	switch r := w.passes(c, w.workingRelay(&w.homes[id])); {
 	case r != 0:
 		w.after(commitTime+w.trips(requestTrips), func() { w.finish(a, r) })
 	case w.homes[id].seats != before: // the successor is no good either
@@ -271,7 +271,7 @@ func (w *world) redeem(a *ask) {
 	w.meter.byRung[rung]++
 	w.landed(rung)
 
-	r := c.passes(w.reach(id))
+	r := w.passes(c, w.reach(id))
 	if a.landings++; a.newcomer && a.landings == 1 {
 		w.homes[id].newcomers++
 		w.meter.landed(r != 0)

@@ -143,7 +143,7 @@ func (w *world) watchAsk(i int) {
 		w.after(heldFor, func() {
 			if c := &w.clients[i]; c.who != 0 { // else it has quit
 				m.watched++
-				m.held += oneIf(c.passes(w.workingRelay(&w.homes[c.home])) != 0 || c.last != 0 && c.passes(c.last) != 0 && w.works(c.last))
+				m.held += oneIf(w.passes(c, w.workingRelay(&w.homes[c.home])) != 0 || c.last != 0 && w.passes(c, c.last) != 0 && w.works(c.last))
 			}
 		})
 	})

@@ -161,7 +161,11 @@ func (w *world) enter(who identity, rung int, cryWolf bool) bool {
 	case rung == ladder.Movers:
 		from = w.movable()
 	}
-	id, _ := w.dealer.redeem(who, from, ladder.Effort(rung), nil)
+	var avoid []seating.Carrier
+	if w.sc.Censor.Uses(scenario.Strict) {
+		avoid = append(avoid, seating.StrictLine)
+	}
+	id, _ := w.dealer.redeem(who, from, ladder.Effort(rung), avoid)
 	if id == 0 {
 		return false
 	}

@@ -156,7 +156,7 @@ func (w *world) tell(id relayID, asked bool) {
 
 func (w *world) enrolment(id relayID) seating.Relay {
 	portal := int(w.relays[id].portal)
-	return seating.Relay{Key: keyOf(id), Tags: w.relays[id].address.tags(portal), Carrier: carrierOf(id), Portal: keyOf(portal), Operator: keyOf(portal / portalsPerOperator)}
+	return seating.Relay{Key: keyOf(id), Tags: w.relays[id].address.tags(portal), Carrier: w.carrierOf(id), Portal: keyOf(portal), Operator: keyOf(portal / portalsPerOperator)}
 }
 
 // answers reports whether a relay would pass its portal's probe.

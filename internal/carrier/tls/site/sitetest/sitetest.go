@@ -8,6 +8,7 @@ import (
 	"net"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -16,7 +17,7 @@ import (
 	"example.com/hopscotch/internal/carrier/tls/site"
 )
 
-// Ordinary returns a site with this look, which has no relay behind it, and none's secret.
+// Ordinary returns a site with this look, which has no relay behind it, nor any relay's secret.
 func Ordinary(look site.Look, port uint16) (*site.Site, error) {
 	return site.New(look, carrier.Secret{}, port)
 }
@@ -38,9 +39,10 @@ func Start(t testing.TB, look site.Look) string {
 
 // An Outline is a server's reply, without what is new in each.
 type Outline struct {
-	Text   string
-	Signed []int `json:",omitempty"` // the lengths of the records that hold signatures, which vary a little
-	Closed bool  `json:",omitempty"`
+	Records string `json:",omitempty"`
+	Rest    string `json:",omitempty"` // what follows them, quoted
+	Signed  []int  `json:",omitempty"` // the lengths of the records that hold signatures, which vary a little
+	Closed  bool   `json:",omitempty"`
 }
 
 var date = regexp.MustCompile(`Date: [^\r]*`)
@@ -59,28 +61,36 @@ func OutlineOf(reply []byte, closed bool) Outline {
 		if kind == encrypted {
 			encryptedSoFar++
 		}
-		o.Text += fmt.Sprintf("[%x", reply[:3])
+		o.Records += fmt.Sprintf("[%x", reply[:3])
 		switch {
 		case kind == encrypted && (encryptedSoFar == 2 || encryptedSoFar == 3), kind == handshake && (body[0] == certificate || body[0] == keyExchange):
 			o.Signed = append(o.Signed, n)
 		case kind == alert:
-			o.Text += fmt.Sprintf(" alert %x", body)
+			o.Records += fmt.Sprintf(" alert %x", body)
 		case kind == handshake && body[0] == serverHello && n > afterRandom && n > afterRandom+int(body[afterRandom])+2:
-			o.Text += fmt.Sprintf(" %d bytes, suite %x", n, body[afterRandom+1+int(body[afterRandom]):][:2])
+			o.Records += fmt.Sprintf(" %d bytes, suite %x", n, body[afterRandom+1+int(body[afterRandom]):][:2])
 		default:
-			o.Text += fmt.Sprintf(" %d bytes", n)
+			o.Records += fmt.Sprintf(" %d bytes", n)
 		}
-		o.Text, reply = o.Text+"]", reply[header+n:]
+		o.Records, reply = o.Records+"]", reply[header+n:]
 	}
-	o.Text += fmt.Sprintf("%q", date.ReplaceAll(reply, []byte("Date")))
+	o.Rest = strings.Trim(fmt.Sprintf("%+q", date.ReplaceAll(reply, []byte("Date"))), `"`)
 	return o
 }
 
 // Like reports whether two replies could be from the same server.
 func (o Outline) Like(other Outline) bool {
 	const slack = 10 // two serial numbers and two ECDSA signatures, each without its leading zeros
-	return o.Text == other.Text && o.Closed == other.Closed &&
+	return o.Records == other.Records && o.Rest == other.Rest && o.Closed == other.Closed &&
 		slices.EqualFunc(o.Signed, other.Signed, func(a, b int) bool { return max(a-b, b-a) <= slack })
+}
+
+// Begins reports whether a reply could be the other, cut short.
+func (o Outline) Begins(other Outline) bool {
+	if o.Records == other.Records {
+		return strings.HasPrefix(other.Rest, o.Rest)
+	}
+	return strings.HasPrefix(other.Records, o.Records) && (o.Rest == "" || strings.HasPrefix(o.Rest, `\x1`))
 }
 
 // Compare sends the same packets on both connections, and closes them. It fails unless

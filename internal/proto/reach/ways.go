@@ -1,0 +1,34 @@
+package reach
+
+// The council knows a relay by its way in. That is its carrier's number in package kinds, with one exception.
+const (
+	Web = 3
+	TLS = 4
+	// TLSElsewhere is the tls carrier at a port other than WebPort.
+	TLSElsewhere = 5
+)
+
+// WebPort is the one port that every line passes.
+const WebPort = 443
+
+// StrictLine is no way. Among those to avoid, it says that the client's line may pass only TLS, and only to WebPort.
+const StrictLine = 254
+
+// WayOf returns the way in of a relay.
+func WayOf(carrier uint8, port uint16) uint8 {
+	if carrier == TLS && port != WebPort {
+		return TLSElsewhere
+	}
+	return carrier
+}
+
+// Ways returns all the ways that use these carriers, in their order.
+func Ways(carriers []uint8) (ways []uint8) {
+	for _, c := range carriers {
+		if c == TLS {
+			ways = append(ways, TLSElsewhere)
+		}
+		ways = append(ways, c)
+	}
+	return ways
+}
