@@ -53,12 +53,11 @@ func loadStore(dir string, link uplink.Link, log *slog.Logger) *store {
 	if err == nil {
 		err = json.Unmarshal(text, &saved)
 	}
-	switch {
+	switch saved.migrate(); {
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		log.Warn("cannot read the relay's saved state, so it will enrol again", "err", err)
 	case saved.Link == st.state.Link:
 		st.state = saved
-		st.state.migrate()
 	default:
 		st.state.Month, st.state.Bytes, st.state.Undated, st.state.Days = saved.Month, saved.Bytes, saved.Undated, saved.Days
 	}

@@ -191,16 +191,6 @@ func (v visit) make(addr string, seen io.Writer) error {
 	return nil
 }
 
-// headerBlock returns a request for a page, by HTTP/2, with more fields as names and values.
-func headerBlock(more ...string) []byte {
-	var block bytes.Buffer
-	encoder := hpack.NewEncoder(&block)
-	for field := range slices.Chunk(append([]string{":method", "GET", ":scheme", "https", ":path", "/", ":authority", "a.test"}, more...), 2) {
-		encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]})
-	}
-	return block.Bytes()
-}
-
 func describeFrames(conn net.Conn, seen io.Writer) error {
 	io.WriteString(conn, http2.ClientPreface)
 	frames := http2.NewFramer(conn, conn)

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/net/http2"
 
 	"example.com/hopscotch/internal/carrier/tls/site"
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/testbed/tier"
 )
@@ -54,6 +55,7 @@ func TestAClientDoesNotWaitBehindStrangersHandshakes(t *testing.T) {
 
 func TestStrangersHoldBoundedMemory(t *testing.T) {
 	tier.Slow(t)
+	knownbug.MeasuresMemory(t)
 	var tinyFields strings.Builder
 	for i := range 60_000 {
 		fmt.Fprintf(&tinyFields, "%x:\n", i)

@@ -1,12 +1,16 @@
 package tls
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"net"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
+
+	"golang.org/x/net/http2/hpack"
 
 	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/carrier/carriertest"
@@ -75,4 +79,14 @@ type recorded struct {
 func (c recorded) Write(p []byte) (int, error) {
 	*c.sent = append(*c.sent, append([]byte(nil), p...))
 	return c.Conn.Write(p)
+}
+
+// headerBlock returns a request for a page, by HTTP/2, with more fields as names and values.
+func headerBlock(more ...string) []byte {
+	var block bytes.Buffer
+	encoder := hpack.NewEncoder(&block)
+	for field := range slices.Chunk(append([]string{":method", "GET", ":scheme", "https", ":path", "/", ":authority", "a.test"}, more...), 2) {
+		encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]})
+	}
+	return block.Bytes()
 }

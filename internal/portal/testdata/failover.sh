@@ -23,7 +23,7 @@ council=$(jq -r 'first(.[] | select(.role == "council")).addrs.metrics' "$work/n
 gone() { curl -s "http://$council/metrics" | awk '/council_relays.*"gone"/ { print $2 }'; }
 relays="201 202 203 204"
 for i in $relays; do
-	hopscotch relay --dir "$work/$i" --listen 127.$i.0.1:4433 --bind 127.$i.0.1 "$LIVE_LINK" > "$work/$i.log" 2>&1 &
+	hopscotch relay --dir "$work/$i" --listen 127.$i.0.1:4433 --carrier tcp --bind 127.$i.0.1 "$LIVE_LINK" > "$work/$i.log" 2>&1 &
 	await grep -qE 'reserve:|serving:' "$work/$i.log"
 done
 sleep 3

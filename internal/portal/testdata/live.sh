@@ -102,7 +102,7 @@ client)
 	[ "$(peak $user)" -le 100 ] || { echo "FAIL: over 100 MiB"; exit 1; }
 	;;
 abandoned)
-	volunteer
+	volunteer --carrier tcp
 	echo "the relay's peak before: $(peak $relay) MiB"
 	LIVE_COUNT=${2:-2500} attack TestLiveAbandonedConnections
 	echo "the relay's peak: $(peak $relay) MiB; its open sockets: $(find /proc/$relay/fd -lname 'socket:*' | wc -l)"
@@ -112,7 +112,7 @@ overload)
 	volunteer --carrier "$2" --max-rate 100KB
 	kill $user; wait $user || true
 	hopscotch connect --dir "$work/user" --socks 127.0.0.1:1080 --puzzle-cap 1ms "$users" > "$work/user.log" 2>&1 & # It can complain, but not pay.
-	hopscotch relay --dir "$work/spare" --listen $other:4433 --bind $other "$LIVE_LINK" > "$work/spare.log" 2>&1 &
+	hopscotch relay --dir "$work/spare" --listen $other:4433 --carrier tcp --bind $other "$LIVE_LINK" > "$work/spare.log" 2>&1 &
 	await grep -qE 'reserve:|serving:' "$work/spare.log"
 	nsenter -t $router -n tc qdisc add dev wan root tbf rate 1mbit burst 4kb latency 500ms
 	echo "before, the other relay is: $(grep -oE '(reserve|serving):' "$work/spare.log" | tail -1)"
@@ -130,7 +130,7 @@ flood)
 	third=203.0.113.200
 	ip route add local $third dev lo
 	for spare in $other $third; do
-		hopscotch relay --dir "$work/$spare" --listen "$spare:4433" --bind "$spare" "$LIVE_LINK" > "$work/$spare.log" 2>&1 &
+		hopscotch relay --dir "$work/$spare" --listen "$spare:4433" --carrier tcp --bind "$spare" "$LIVE_LINK" > "$work/$spare.log" 2>&1 &
 		await grep -qE 'reserve:|serving:' "$work/$spare.log"
 	done
 	nsenter -t $router -n tc qdisc add dev wan root tbf rate 1mbit burst 4kb latency 500ms
