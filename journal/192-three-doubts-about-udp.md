@@ -23,7 +23,7 @@ The last costs no speed. It is a bound, and not a cure: in short and middling qu
 ## It uses a fork of quic-go
 
 quic-go v0.67.0 offers NewReno and Prague, which answers loss as NewReno does, and no way to add another. The fork has no versions to choose from. A copy of quic-go with only the hook added would be ours to keep up,
-and was not tried. So the fork stays, and [carriers.md](../docs/carriers.md#6-auditing-udp) says what an auditor should know.
+and was not tried. So the fork stays, and [carriers.md](../docs/carriers.md#8-auditing-udp) says what an auditor should know.
 
 **Cost,** over loopback, for both ends together: an idle listener has 8 KiB, and an idle stream 150 KiB and 11 goroutines. A handshake takes 4.3 ms of processor, against 1.9 for `tcp`; a third of that is collecting garbage,
 and a sixth TLS. Our own code holds a quarter of a stream's heap, and the rest is the library's. So 7,500 tunnels need about 1.1 GiB and 32 s of processor.

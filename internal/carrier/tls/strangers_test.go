@@ -53,6 +53,14 @@ func TestAClientDoesNotWaitBehindStrangersHandshakes(t *testing.T) {
 	}
 }
 
+func heldMiB() int {
+	runtime.GC()
+	runtime.GC() // for what pools hold
+	var m runtime.MemStats
+	runtime.ReadMemStats(&m)
+	return int(m.HeapAlloc >> 20)
+}
+
 func TestStrangersHoldBoundedMemory(t *testing.T) {
 	tier.Slow(t)
 	knownbug.MeasuresMemory(t)
@@ -83,7 +91,14 @@ func TestStrangersHoldBoundedMemory(t *testing.T) {
 		"one cookie, many times":    {"h2", 2, unread(150, headerBlock(slices.Repeat([]string{"cookie", strings.Repeat("a", 1000)}, 900)...))},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := startRelay(t, site.Traefik, "127.0.0.1:0")
+			r, before := startRelay(t, site.Traefik, "127.0.0.1:0"), heldMiB()
+			defer func() {
+				for began := time.Now(); heldMiB() > before+4; time.Sleep(100 * time.Millisecond) {
+					if time.Since(began) > 50*time.Second {
+						t.Fatalf("%d MiB are still held after the strangers have gone", heldMiB()-before)
+					}
+				}
+			}()
 			for range c.conns {
 				if conn, err := tls.Dial("tcp", r.Addr().String(), &tls.Config{InsecureSkipVerify: true, NextProtos: []string{c.protocol}}); err == nil {
 					defer conn.NetConn().Close()
@@ -92,10 +107,7 @@ func TestStrangersHoldBoundedMemory(t *testing.T) {
 			}
 			r.visit(t)
 			time.Sleep(500 * time.Millisecond) // On a loaded machine this can only miss a fault.
-			runtime.GC()
-			var m runtime.MemStats
-			runtime.ReadMemStats(&m)
-			held := (m.HeapAlloc + m.StackInuse) >> 20
+			held := heldMiB() - before
 			if t.Logf("%d MiB", held); held > 128 {
 				t.Errorf("both ends hold %d MiB", held)
 			}

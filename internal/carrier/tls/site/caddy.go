@@ -40,7 +40,7 @@ func (s *Site) dressAsCaddy(secret carrier.Secret, name string, port uint16) {
 		}
 	})
 	server := s.complete(&http.Server{ReadHeaderTimeout: time.Minute, IdleTimeout: 5 * time.Minute})
-	h2 := &http2.Server{IdleTimeout: server.IdleTimeout}
+	h2 := new(http2.Server)
 	http2By(server, func(conn net.Conn) {
 		h2.ServeConn(conn, &http2.ServeConnOpts{Context: server.ConnContext(context.Background(), conn), BaseConfig: server})
 	})

@@ -37,12 +37,11 @@ func (s *Site) dressAsTraefik(secret carrier.Secret) error {
 	s.Handler, s.keepAlive = http.NotFoundHandler(), 3*time.Minute
 
 	const readTimeout, idleTimeout = time.Minute, 3 * time.Minute
-	secured := s.complete(&http.Server{ReadTimeout: readTimeout, IdleTimeout: idleTimeout})
-	plain := s.complete(&http.Server{ReadTimeout: readTimeout, IdleTimeout: idleTimeout, Protocols: new(http.Protocols)})
-	plain.Protocols.SetHTTP1(true)
-	plain.Protocols.SetUnencryptedHTTP2(true)
-	http2By(secured, func(conn net.Conn) { // Traefik has net/http's own HTTP/2, whose settings differ from Caddy's.
-		hand(plain, conn)
+	server := s.complete(&http.Server{ReadTimeout: readTimeout, IdleTimeout: idleTimeout})
+	h2 := s.complete(&http.Server{ReadTimeout: readTimeout, IdleTimeout: -1, Protocols: new(http.Protocols)})
+	h2.Protocols.SetUnencryptedHTTP2(true)
+	http2By(server, func(conn net.Conn) { // Traefik has net/http's own HTTP/2, whose settings differ from Caddy's.
+		hand(h2, conn)
 		<-underlying(conn).closed
 	})
 	s.route = func(conn *peeked) {
@@ -51,16 +50,16 @@ func (s *Site) dressAsTraefik(secret carrier.Secret) error {
 		case conn.begins(handshakeRecord) && !conn.hasHello(), len(conn.unread) == 0:
 			conn.Close()
 		case conn.begins(handshakeRecord), conn.begins(ssl2Record):
-			hand(secured, tls.Server(conn, s.TLS))
+			hand(server, tls.Server(conn, s.TLS))
 		case conn.begins(postgresTLS):
 			conn.Write([]byte("S"))
 			conn.unread = nil
 			conn.hasHello()
 			conn.Close()
 		case conn.begins(http2.ClientPreface):
-			hand(plain, &wholeFrames{Conn: conn})
+			hand(h2, &wholeFrames{Conn: conn, idle: idleTimeout})
 		default:
-			hand(plain, conn)
+			hand(server, conn)
 		}
 	}
 	return err
