@@ -38,6 +38,9 @@ func (s *Site) dressAsTraefik(secret carrier.Secret) error {
 
 	const readTimeout, idleTimeout = time.Minute, 3 * time.Minute
 	server := s.complete(&http.Server{ReadTimeout: readTimeout, IdleTimeout: idleTimeout})
+	plain := s.complete(&http.Server{ReadTimeout: readTimeout, IdleTimeout: idleTimeout, Protocols: new(http.Protocols)})
+	plain.Protocols.SetHTTP1(true)
+	plain.Protocols.SetUnencryptedHTTP2(true) // None reaches it, but it then waits for as many bytes as Traefik does.
 	h2 := s.complete(&http.Server{ReadTimeout: readTimeout, IdleTimeout: -1, Protocols: new(http.Protocols)})
 	h2.Protocols.SetUnencryptedHTTP2(true)
 	http2By(server, func(conn net.Conn) { // Traefik has net/http's own HTTP/2, whose settings differ from Caddy's.
@@ -59,7 +62,7 @@ func (s *Site) dressAsTraefik(secret carrier.Secret) error {
 		case conn.begins(http2.ClientPreface):
 			hand(h2, &wholeFrames{Conn: conn, idle: idleTimeout})
 		default:
-			hand(server, conn)
+			hand(plain, conn)
 		}
 	}
 	return err
