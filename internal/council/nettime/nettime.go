@@ -5,7 +5,7 @@
 // in a pause or a reboot, but never gains any. So a member steps forward on the word of:
 //
 //   - enough members to include an honest one, however far;
-//   - most of the portals, up to [MaxAbsence] past its wall clock (portals.go);
+//   - most of the portals, up to [MaxAbsence] past its wall clock, or half of them, up to [MaxByHalf] (portals.go);
 //   - a majority of the members' wall clocks, if the step is small;
 //   - a majority of the operators, if it is large. Until then the member is [Held], and gives no time.
 //
@@ -28,6 +28,8 @@ const (
 	// MaxAbsence is the longest outage that is believed if no steady clock has run on. The directories
 	// last as long, so until then the network can come back with no operator's help.
 	MaxAbsence = 72 * time.Hour
+	// MaxByHalf is the furthest that portals move the time if they are no majority, as one of two is. That still ends every lease.
+	MaxByHalf = 3 * time.Hour
 	// MaxDoubt is the longest that wall clocks must insist on a small step. It is time to mend them in.
 	MaxDoubt = 30 * time.Second
 
@@ -228,8 +230,9 @@ func (c *Clock) followPortals(in Input) State {
 	vouched, settled := c.portals.reached(in)
 	// Each member and each start could add as much again, so the bound is on how far past the
 	// wall clock its steps have taken the time. A wall clock that has lost the date does not count.
-	furthest := later(c.now, in.Wall).Add(MaxAbsence - min(c.gained, max(c.now.Sub(in.Wall), 0)))
-	step := min(vouched.Sub(c.now), furthest.Sub(c.now))
+	used := min(c.gained, max(c.now.Sub(in.Wall), 0)) - max(in.Wall.Sub(c.now), 0)
+	byMost := nthLatest(c.portals.times(in), len(in.Roster.Portals)/2+1)
+	step := min(vouched.Sub(c.now), MaxAbsence-used, max(byMost.Sub(c.now), MaxByHalf-used))
 	switch {
 	case step > Tolerance && settled:
 		c.unvouched += shortfall(step)

@@ -69,6 +69,18 @@ func TestOnePortalOfTwoDoesNotMoveTheTime(t *testing.T) {
 	}
 }
 
+func TestOnePortalOfTwoMovesTheTimeLittleWhileTheOtherIsDown(t *testing.T) {
+	w := running(t, 4, 2)
+	delete(w.portals, 1)
+	for round := range 8 {
+		w.portals[0] += 50 * time.Hour
+		w.run(10 * time.Second)
+		w.restart(w.members[round%4])
+	}
+	w.run(10 * time.Second)
+	w.wantWithin(nettime.MaxByHalf, slack)
+}
+
 // One portal says that the council was hardly away, as if the wall clocks had jumped.
 func TestOnePortalOfSeveralDoesNotHoldTheCouncil(t *testing.T) {
 	for _, portals := range []int{2, 3} {
