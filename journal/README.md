@@ -105,6 +105,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [330](330-a-replica-only-fetches.md) A simpler exchange between replicas.
 - [920](920-eight-replicas.md) Eight replicas, and one rule for catching up.
 - [921](921-what-eight-replicas-leave.md) The limits that eight replicas leave: 100, 146 to 148, and 213. *Partly superseded by [951](951-which-limits-hold.md).*
+- [960](960-notices-at-the-replicas.md) Portals tell the replicas who serves, so that old grants list no replaced relay.
+- [961](961-even-shards.md) The last of an odd number of replicas sits out.
 
 ## Time
 
@@ -112,6 +114,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [260](260-a-majority-of-the-roster-sets-the-time.md) The council's time needs a majority of all members.
 - [292](292-a-pause-must-not-move-the-time.md) A paused member must not shift its clock.
 - [925](925-a-time-that-never-goes-back.md) After a large jump the council waits for its operators, so the time is never set back. *Partly superseded by [951](951-which-limits-hold.md).*
+- [962](962-who-ran-on-keeps-the-time.md) A node does not follow the council back, and half of the portals move the time only a little.
 - [926](926-late-is-not-down.md) A lookup asks its witnesses to the time at once, and waits for late replicas.
 - [927](927-what-no-clock-can-tell.md) Which of the clocks' bugs are limits, and a relay's horizon. *Partly superseded by [951](951-which-limits-hold.md).*
 

@@ -34,6 +34,9 @@ var notSaved = message.Later(2*diskRetry, "the node cannot write to its disk jus
 // The replica is saved whole, in one file. In Varnia that is under 100 KB.
 const replicaFile = "replica"
 
+// noticesFile has the same format, and only the notices.
+const noticesFile = "notices"
+
 // unusedFile exists from NoteNewKey until the node first starts.
 const unusedFile = "unused"
 
@@ -84,13 +87,16 @@ func (n *node) store(ctx context.Context, q *message.Store) (reply message.Reply
 
 // restore reads the disk. Catching up replaces whatever is missing or damaged.
 func (n *node) restore() {
-	var saved snapshotFile
+	var saved, notices snapshotFile
 	path := filepath.Join(n.sources.Dir, replicaFile)
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return
 	}
 	err = errors.Join(err, wire.UnmarshalPrefix(data, &saved))
+	if raw, missing := os.ReadFile(filepath.Join(n.sources.Dir, noticesFile)); !errors.Is(missing, fs.ErrNotExist) {
+		err = errors.Join(err, missing, wire.Unmarshal(raw, &notices))
+	}
 	unused := os.Remove(filepath.Join(n.sources.Dir, unusedFile)) == nil && len(saved.Items) == 0
 	n.change(func(r *replica.Replica, now replica.Now) {
 		if unused {
@@ -101,6 +107,7 @@ func (n *node) restore() {
 		} else if host.Original(path, data) {
 			r.KeptDisk(saved.Intact)
 		}
+		r.Restore(notices.Items, now) // Some may be for epochs that have been dropped since.
 		for _, shard := range r.Shards() {
 			n.epochs[shard.Epoch().Number()] = true
 		}
@@ -128,7 +135,14 @@ func (n *node) unsaved() *replica.Snapshot {
 
 func (n *node) write(w *replica.Snapshot) error {
 	data := wire.Marshal((*snapshotFile)(w))
-	err := n.disk.Try(func() error { return host.WriteStamped(filepath.Join(n.sources.Dir, replicaFile), data) })
+	err := n.disk.Try(func() error {
+		if w.Notices != nil {
+			if err := host.WriteFile(filepath.Join(n.sources.Dir, noticesFile), wire.Marshal(&snapshotFile{Items: w.Notices}), 0o600); err != nil {
+				return err
+			}
+		}
+		return host.WriteStamped(filepath.Join(n.sources.Dir, replicaFile), data)
+	})
 
 	n.mu.Lock()
 	defer n.mu.Unlock()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"example.com/hopscotch/internal/host/metrics"
 	"example.com/hopscotch/internal/node/replica"
@@ -46,6 +47,9 @@ func (n *node) health() error {
 		return errors.New("the time is not confirmed: check that most of the council is up, and reachable from here")
 	}
 	p := n.Network.Params()
+	if lost := n.leaseTime().Sub(n.clock.Now()); lost > p.Slack() {
+		return fmt.Errorf("the council's time is %v behind the time that has passed here, so lookups are refused: set the members' clocks", lost.Round(time.Second))
+	}
 	if !n.knows(p.EpochAt(n.clock.Now())) {
 		return n.source.WhyNoDirectory()
 	}

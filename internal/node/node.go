@@ -113,7 +113,7 @@ func Run(ctx context.Context, cfg Config) error {
 	bounds := serverBounds
 	bounds.OnShed, bounds.IsPeer = n.counts.shed.Inc, n.isPeer
 	n.Log.Info("node started", "key", n.self.Key, "listen", metrics.Public(addr))
-	return rpc.Serve(ctx, ln, bounds, rpc.SealedRequests(cfg.Network, cfg.Seed.Box(), n.clock.Now, answer))
+	return rpc.Serve(ctx, ln, bounds, rpc.SealedRequests(cfg.Network, cfg.Seed.Box(), n.leaseTime, answer))
 }
 
 func advertised(advertise string, ln net.Listener) (string, error) {
@@ -152,7 +152,17 @@ func newNode(cfg Config, addr string) *node {
 	return n
 }
 
-func (n *node) now() replica.Now { return replica.Now{Time: n.clock.Now(), Up: time.Since(n.started)} }
+func (n *node) now() replica.Now { return replica.Now{Time: n.leaseTime(), Up: time.Since(n.started)} }
+
+// leaseTime is the time by which the node judges leases. It is the council's, unless that has lost time which
+// this machine saw pass. Clients take a lease for live only if it is so by most of its replicas' times.
+func (n *node) leaseTime() time.Time {
+	reached, now := n.source.Reached(), n.clock.Now()
+	if reached.After(now) {
+		return reached
+	}
+	return now
+}
 
 // isPeer reports whether an address is that of a replica of one of the node's shards.
 func (n *node) isPeer(ip netip.Addr) bool {

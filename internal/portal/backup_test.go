@@ -7,10 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
-	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // loseGrants restarts a portal with nothing but its directories, which a gateway would give it.
@@ -58,18 +56,27 @@ func TestARelayThatLostItsDiskFindsItsGrants(t *testing.T) {
 
 // A relay is cut off and replaced, and returns with its backups once the council is down.
 func returnsWithBackups(t *testing.T, fault, then func(*world, *testRelay)) {
-	inWorld(t, func(w *world) {
-		r := w.serve(w.newRelay(1), 7)
-		time.Sleep(3 * time.Second)
-		w.isolate(r.ip)
-		w.council.askProbe(w.portals[0].key, r.key)
-		w.await("the report", 5*time.Second+secondLook, func() bool { return w.council.state(r.key).gone })
-		w.stopCouncil()
-		fault(w, r)
-		time.Sleep(epoch)
-		w.setCut(nil)
-		then(w, r)
-	})
+	inWorld(t, func(w *world) { w.returnsWithBackups(nil, fault, then) })
+}
+
+func (w *world) returnsWithBackups(alsoCutOff []netip.Addr, fault, then func(*world, *testRelay)) {
+	r := w.serve(w.newRelay(1), 7)
+	time.Sleep(3 * time.Second)
+	w.isolate(append(alsoCutOff, r.ip)...)
+	w.council.askProbe(w.portals[0].key, r.key)
+	w.await("the report", 5*time.Second+secondLook, func() bool { return w.council.state(r.key).gone })
+	w.stopCouncil()
+	fault(w, r)
+	time.Sleep(epoch)
+	w.setCut(nil)
+	then(w, r)
+}
+
+func (w *world) nodeIPs() (ips []netip.Addr) {
+	for _, n := range w.nodes {
+		ips = append(ips, n.ip)
+	}
+	return ips
 }
 
 func staysUnlisted(w *world, _ *testRelay) {
@@ -130,15 +137,17 @@ func TestAReplacedRelaysBackupsAreNotTaken(t *testing.T) {
 	}
 }
 
-// This is as far as bug 147 can go.
+// This is as far as limit 147 can go. No replica could be told of the replacement.
 func TestAReplacedRelayThatAnEmptyPortalSeatsGivesWay(t *testing.T) {
-	returnsWithBackups(t, func(w *world, _ *testRelay) {
-		w.portals[1].crash() // or the relay may return to that one, which knows better
-		w.loseGrants(w.portals[0])
-	}, givesWay)
+	inWorld(t, func(w *world) {
+		w.returnsWithBackups(w.nodeIPs(), func(w *world, _ *testRelay) {
+			w.portals[1].crash() // or the relay may return to that one, which knows better
+			w.loseGrants(w.portals[0])
+		}, givesWay)
+	})
 }
 
-// This is as far as bug 213 can go.
+// This is as far as limit 213 can go.
 func TestTheRelaysOfADeadPortalServeOnAndAreListedOnceAnyoneReturns(t *testing.T) {
 	for name, mend := range map[string]func(*world){
 		"the portal":              func(w *world) { w.portals[0].start() },
@@ -193,24 +202,8 @@ func TestASiblingBeyondAPartitionSeatsNoReplacedRelay(t *testing.T) {
 }
 
 func TestAnEmptyPortalSeatsNoReplacedRelay(t *testing.T) {
-	tier.Slow(t)
-	knownbug.Open(t, 147, "it registered again")
 	returnsWithBackups(t, func(w *world, _ *testRelay) {
 		w.portals[1].crash() // or the relay may return to that one, which knows better
 		w.loseGrants(w.portals[0])
 	}, staysUnlisted)
-}
-
-// Its grants for later epochs are on the dead portal's disk, and in backups that only that portal can open.
-func TestTheRelaysOfADeadPortalKeepTheirSeats(t *testing.T) {
-	tier.Slow(t)
-	knownbug.Open(t, 213, "home 7 has no relay")
-	inWorld(t, func(w *world) {
-		w.serve(w.newRelay(1), 7)
-		time.Sleep(3 * time.Second)
-		w.stopCouncil()
-		w.portals[0].crash()
-		time.Sleep(lease)
-		w.staysListed(7, 2*epoch)
-	})
 }

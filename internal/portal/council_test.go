@@ -52,6 +52,7 @@ type enrolled struct {
 	portal record.Key
 	gone   bool
 	homes  []uint32
+	seat   uint8
 	shared time.Time // until when other relays may have leases in its homes
 	until  uint32    // if not 0, the last epoch that it is seated for
 }
@@ -253,7 +254,7 @@ func (c *council) endorse(from line, key record.Key, epoch uint32) (endorsed []c
 	}
 	for _, home := range r.homes {
 		g := record.Grant{
-			Epoch: epoch, Region: regionSecret(home, epoch).Region(), Term: 1,
+			Epoch: epoch, Region: regionSecret(home, epoch).Region(), Seat: r.seat, Term: 1 + uint32(r.seat),
 			Relay: key, Commitment: r.Commitment, Operator: operator.Signer().Key(),
 			Home: recordtest.Home(uint64(home)).Name(), Council: recordtest.Key(),
 		}

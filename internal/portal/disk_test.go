@@ -9,11 +9,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/relay"
-	"example.com/hopscotch/internal/testbed/tier"
 )
 
 func TestAReadOnlyPortalReportsDeadRelays(t *testing.T) {
@@ -58,17 +56,21 @@ func TestRelaysLeaveAPortalWhoseDiskFails(t *testing.T) {
 
 // A relay is replaced, but a portal's disk still has its grants: the disk was read-only or is an old one,
 // or it was the sibling that found the relay gone. That portal starts while the council is down.
-func returnsToAStaleCache(t *testing.T, then func(*world, *testRelay)) {
+func returnsToAStaleCache(t *testing.T, shardCutOff bool, then func(*world, *testRelay)) {
 	inWorld(t, func(w *world) {
 		r := w.serve(w.newRelay(1), 7)
 		time.Sleep(3 * time.Second)
 		w.portals[0].crash()
 		w.await("the failover", 10*time.Second, func() bool { return w.council.state(r.key).portal == w.portals[1].key })
+		if shardCutOff {
+			w.isolate(w.nodeIPs()...)
+		}
 		r.crash()
 		w.await("the report", time.Minute, func() bool { return w.council.state(r.key).gone })
 		w.council.locked(func() { w.council.relays[r.key].homes = nil })
 		w.stopCouncil()
 		w.portals[1].crash()
+		w.setCut(nil)
 		time.Sleep(lease)
 		w.portals[0].start()
 		r.start()
@@ -77,12 +79,12 @@ func returnsToAStaleCache(t *testing.T, then func(*world, *testRelay)) {
 }
 
 func TestAStaleCacheSeatsNoReplacedRelay(t *testing.T) {
-	tier.Slow(t)
-	knownbug.Open(t, 148, "it registered again")
-	returnsToAStaleCache(t, staysUnlisted)
+	returnsToAStaleCache(t, false, staysUnlisted)
 }
 
-func TestAReplacedRelayThatAStaleCacheSeatsGivesWay(t *testing.T) { returnsToAStaleCache(t, givesWay) }
+func TestAReplacedRelayThatAStaleCacheSeatsGivesWay(t *testing.T) {
+	returnsToAStaleCache(t, true, givesWay)
+}
 
 // The same, but its successor is registered. Each epoch's region begins empty, so the replicas there know of no successor yet.
 func TestAStaleCacheGivesNoLeaseInLaterEpochs(t *testing.T) {

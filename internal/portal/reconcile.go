@@ -132,6 +132,7 @@ func (p *portal) review(r *relay, now time.Time) {
 		r.place.Move(p.uplinkOwner(r.key, *r.contact))
 	}
 	p.noteListing(r)
+	p.reviewTenure(r)
 	p.noteRegistration(r, p.clock.Now())
 	if silence := r.uplink.Silence(); silence > 0 && r.uplink.Open() {
 		p.step(liveness.Owes{Relay: r.key, Since: host.Steady().Add(-silence)})
@@ -145,7 +146,7 @@ func (p *portal) review(r *relay, now time.Time) {
 func (p *portal) news(r *relay, now time.Time) (_ control.Change, differs bool) {
 	hasNoHome := r.enrolledHere() && r.agreed.State < message.Serving
 	switch state, fresh := p.liveness.State(r.key), now.Sub(r.judged) < liveness.VerdictLife; {
-	case r.private && !r.enrolled():
+	case r.private && !r.enrolled(), p.awaitsNotices(r, now):
 		return 0, false
 	case state == liveness.Withdrawn:
 		return control.Withdrawn, r.enrolledHere() || fresh

@@ -12,7 +12,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/node"
 	"example.com/hopscotch/internal/proto/lookup"
 	"example.com/hopscotch/internal/proto/message"
@@ -321,7 +320,7 @@ func TestALiarCannotHoldARelayToALeaseThatIsTooLong(t *testing.T) {
 			var once sync.Once
 			return func(ctx context.Context, from netip.AddrPort, req *message.RawRequest) message.Reply {
 				var store message.Store
-				if req.Kind != message.KindStore || req.Decode(&store) != nil {
+				if req.Kind != message.KindStore || req.Decode(&store) != nil || record.IsNotice(store.Registration) {
 					return honest(ctx, from, req)
 				}
 				once.Do(func() {
@@ -410,8 +409,6 @@ func TestLookupsGoOnAfterARestartWithThreeDownAndNoRelay(t *testing.T) {
 
 // The members stop, and their clocks hide that. The portal stops too, but every replica runs on and knows the time.
 func TestReplicasThatRanOnProlongNoLease(t *testing.T) {
-	tier.Slow(t)
-	knownbug.Open(t, 24, "judges leases by a time that is")
 	inShardWorld(t, func(w *shardWorld) {
 		const away = 5 * time.Minute
 		w.portals[0].crash()

@@ -98,7 +98,7 @@ func (p *portal) replicasOf(shard uplink.Shard) []record.Peer {
 		return nil
 	}
 	proof, _ := table.Proof(shard.Index)
-	return proof.Replicas
+	return proof.Serving()
 }
 
 // missesShard reports whether no replica answers. One is enough, since it passes records on. If it took a

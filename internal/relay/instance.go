@@ -49,6 +49,7 @@ type instance struct {
 
 	current     atomic.Pointer[uplink.Uplink] // nil before the first
 	confirmedOn atomic.Pointer[uplink.Uplink] // the last on which the council confirmed its seats
+	lastFinal   atomic.Pointer[uplink.Status]
 	lastStatus  atomic.Pointer[uplink.Status]
 	changed     host.Notifier // when the uplink is replaced, or the clock is corrected
 
@@ -256,6 +257,7 @@ func (in *instance) applyStatus(ctx context.Context, u *uplink.Uplink, status *u
 	if status.Final {
 		in.seats.releaseUnlisted(status.Seats)
 		in.confirmedOn.Store(u)
+		in.lastFinal.Store(status)
 	}
 	for i := range status.Seats {
 		if err := in.seats.take(ctx, network, &status.Seats[i]); err != nil {

@@ -97,7 +97,7 @@ func (s *seat) write(ctx context.Context, u *uplink.Uplink) {
 			replicas = append(replicas, replica)
 		}
 	}
-	store := &message.Store{Registration: pending.entry.Bytes(), Assurance: s.assurance(), Unconfirmed: unconfirmed}
+	store := &message.Store{Registration: pending.entry.Bytes(), Assurance: s.assurance(), Unconfirmed: unconfirmed, Confirmed: s.confirmedAt()}
 	w := &uplink.Write{
 		Registration: store.Registration, Repeat: pending.copied == u,
 		Batch: message.Batch{Epoch: s.grant.Epoch, Linger: writeLinger, Deadline: writeDeadline},
@@ -177,36 +177,31 @@ func (s *seat) mayShow(ctx context.Context, u *uplink.Uplink) bool {
 	if pending.failed {
 		w.Batch.Want = uint8(len(replicas))
 	}
-	replyKeys := w.Batch.Seal(s.network.ID(), &message.Store{Registration: unsigned, Unconfirmed: true, Asking: true}, replicas)
+	replyKeys := w.Batch.Seal(s.network.ID(), &message.Store{Registration: unsigned, Unconfirmed: true, Asking: true, Confirmed: s.confirmedAt()}, replicas)
 	var delivered message.Delivered
 	if u.Call(ctx, uplink.Register, w, &delivered) != nil || len(delivered.Outcomes) != len(replicas) {
 		return false
 	}
-	agreed, needed := 0, s.shard.Majority()
+	agreed := 0
 	for i, key := range replyKeys {
 		if key == nil {
 			continue
 		}
 		var stored message.Stored
-		switch reply, err := key.Open(delivered.Reply(i)); {
-		case err != nil:
-		case reply.Decode(&stored) == nil && stored.Newer == nil:
+		if reply, err := key.Open(delivered.Reply(i)); err == nil && reply.Decode(&stored) == nil && stored.Newer == nil {
 			agreed++
-		case s.isRival(stored.Newer):
-			needed = s.shard.Ample() // so that one liar among those that saved the successor is not enough
 		}
 	}
-	return agreed >= needed
+	return agreed >= s.shard.Majority()
 }
 
-// isRival reports whether raw is the live registration of another relay in the seat's region.
-func (s *seat) isRival(raw []byte) bool {
-	e, err := record.VerifyRegistration(s.network, raw)
-	if err != nil {
-		return false
+// confirmedAt is message.Store.Confirmed.
+func (s *seat) confirmedAt() time.Time {
+	final := s.instance.lastFinal.Load()
+	if final == nil || !final.Timed || !slices.ContainsFunc(final.Seats, func(held uplink.Seat) bool { return held.Grant.Home == s.grant.Home }) {
+		return time.Time{}
 	}
-	g := e.Grant()
-	return g.Epoch == s.grant.Epoch && g.Region == s.grant.Region && g.Seat != s.grant.Seat && !e.Withdrawn() && s.instance.clock.Now().Before(e.Expires())
+	return final.Time
 }
 
 // assurance returns the relay's word for the pending record, if some replicas are catching up.

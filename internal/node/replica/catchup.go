@@ -132,7 +132,7 @@ func (r *Replica) weigh(s *store) {
 	}
 	// A saved write is missing from at most a minority of the shard.
 	c, minority := &s.catchUp, len(s.shard.Replicas())-s.shard.Majority()
-	c.ample, c.witnessed = intact >= s.shard.Ample(), caughtUp >= min(s.shard.Ample(), len(s.peers))
+	c.ample, c.witnessed = intact >= s.shard.Majority(), caughtUp >= min(s.shard.Majority(), len(s.peers))
 	// With four disks lost and nobody left to hear, it may show what it has. Only "none" would be a guess.
 	if !c.enough && (c.ample || heard == len(s.peers) && intact > minority) {
 		c.enough, c.mark = true, r.disk.latest

@@ -11,7 +11,7 @@ import (
 // is signed, so a damaged one is detected when it is read back.
 const (
 	tagShard  = 1 // a control.NodeShards
-	tagRecord = 2 // a registration
+	tagRecord = 2 // a registration or a notice
 	tagUnused = 3 // older files may have these, which say nothing that is still needed
 )
 
@@ -20,9 +20,10 @@ type Mark uint64
 
 // diskState tracks how far the disk is behind memory.
 type diskState struct {
-	latest Mark // the last change
-	tried  Mark // the last whose write has finished, or failed
-	saved  Mark // the last whose write succeeded
+	latest  Mark // the last change
+	tried   Mark // the last whose write has finished, or failed
+	saved   Mark // the last whose write succeeded
+	noticed Mark // the last to a notice
 }
 
 // nextMark records a change that has to be saved.
@@ -34,9 +35,11 @@ func (d *diskState) nextMark() Mark {
 // A Snapshot is all that a Replica holds. The caller must replace the last one with it
 // atomically, sync it, and then pass it to Wrote. Only one write may be under way.
 type Snapshot struct {
-	Items  [][]byte
-	Intact Intact
-	mark   Mark
+	Items [][]byte
+	// Notices are more items. They are many and seldom change, so they are saved apart, and are nil if the last ones stand.
+	Notices [][]byte
+	Intact  Intact
+	mark    Mark
 }
 
 // Unsaved returns the snapshot to write next, or nil if all is saved.
@@ -49,7 +52,11 @@ func (r *Replica) Unsaved() *Snapshot {
 		shards := &control.NodeShards{Header: s.shard.Epoch().Header(), Shards: []keyspace.Proof{s.shard.Proof()}}
 		w.Items = append(w.Items, wire.Append([]byte{tagShard}, shards))
 		for _, summary := range s.summaries() {
-			w.Items = append(w.Items, append([]byte{tagRecord}, s.entries[summary.Slot].Bytes()...))
+			if e, ok := s.entries[summary.Slot]; ok {
+				w.Items = append(w.Items, append([]byte{tagRecord}, e.Bytes()...))
+			} else if !r.Saved(r.disk.noticed) {
+				w.Notices = append(w.Notices, append([]byte{tagRecord}, s.notices[summary.Slot].raw...))
+			}
 		}
 	}
 	return w

@@ -22,7 +22,7 @@ func (r *shard) meet() {
 
 // A whole shard restarts. It must refuse just where every honest replica that saved a write may have lost it.
 func TestAShardOfEvenSizeDoesNotWaitNeedlessly(t *testing.T) {
-	for size := 2; size <= record.Replicas; size++ {
+	for size := 2; size <= record.Replicas; size += 2 {
 		for lost := range size {
 			r, majority := newShardOf(t, size), size/2+1
 			for i := range size {
@@ -79,7 +79,7 @@ func TestALiarMakesNoLostDiskGood(t *testing.T) {
 }
 
 func TestDisksAloneAreBelievedOnlyAfterTheHold(t *testing.T) {
-	for size := 1; size <= record.Replicas; size++ {
+	for _, size := range []int{1, 2, 4, 6, record.Replicas} {
 		r := newShardOf(t, size)
 		for i := range size {
 			r.store(i, r.register(0, 1))

@@ -12,9 +12,9 @@ import (
 const syncBatch = 32 // records in one reply
 
 // MaxRequest bounds the sealed request of a Sync, with room for its wrapping.
-const MaxRequest = maxSlots * 80
+const MaxRequest = 2 * maxSlots * 80
 
-// A Slot is one seat of one region.
+// A Slot is one seat of one region. That of its notice is record.Seats higher.
 type Slot struct {
 	Region record.Region
 	Seat   uint8
@@ -36,7 +36,7 @@ func summaryOf(e *record.Entry) Summary {
 
 func (s *Summary) Code(c *wire.Codec) {
 	c.Fixed(s.Region[:])
-	wire.Enum(c, &s.Seat, record.Seats-1)
+	wire.Enum(c, &s.Seat, 2*record.Seats-1)
 	c.U32(&s.Term)
 	c.U64(&s.Sequence)
 	s.Digest.Code(c)

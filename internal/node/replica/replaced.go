@@ -8,15 +8,18 @@ import (
 )
 
 // A relay whose portal lacks the council may have been replaced. So before it shows
-// anyone a signed record, it asks the replicas whether a successor has registered.
+// anyone a signed record, it asks the replicas whether a successor has registered, or they have had notice of its end.
 
 // advise tells a relay whether it has been replaced. S may be nil.
-func (r *Replica) advise(s *store, claim *record.Registration, now Now) message.Reply {
+func (r *Replica) advise(s *store, claim *record.Registration, confirmed time.Time, now Now) message.Reply {
 	if s == nil {
 		return message.Later(retryHint, "the region is not in this node's shards")
 	}
 	if other := s.replacedBy(claim, now); other != nil {
 		return message.Answer(&message.Stored{Newer: other.Bytes()})
+	}
+	if s.dismissed(r.network.Params(), claim, confirmed) {
+		return replaced
 	}
 	if !r.knows(s, claim.Grant.Region, now) {
 		s.catchUp.putOff(claim, r.ready(s, now), now)
@@ -25,14 +28,20 @@ func (r *Replica) advise(s *store, claim *record.Registration, now Now) message.
 	return message.Answer(new(message.Stored))
 }
 
+// prolongs reports whether reg would give its relay a longer lease than it has.
+func (s *store) prolongs(reg *record.Registration) bool {
+	own, held := s.entries[slotOf(reg.Grant)]
+	return reg.Sealed != nil && (!held || own.Withdrawn() || reg.Expires.After(own.Expires()))
+}
+
 // replacedBy returns the relay that has taken over reg's region, if reg would give its own a new lease: that one's lease
 // is live and ends after this one's last. Terms only break a tie, since an earlier relay can be put back in service.
 func (s *store) replacedBy(reg *record.Registration, now Now) *record.Entry {
-	own, held := s.entries[slotOf(reg.Grant)]
-	held = held && !own.Withdrawn()
-	if reg.Sealed == nil || held && !reg.Expires.After(own.Expires()) {
+	if !s.prolongs(reg) {
 		return nil
 	}
+	own, held := s.entries[slotOf(reg.Grant)]
+	held = held && !own.Withdrawn()
 	for _, other := range s.region(reg.Grant.Region) {
 		tookOver := other.Grant().Term > reg.Grant.Term
 		if held && !other.Expires().Equal(own.Expires()) {

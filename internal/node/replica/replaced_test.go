@@ -13,6 +13,7 @@ import (
 func (r *shard) seated(raw []byte, seat uint8) []byte {
 	reg, _ := record.ParseRegistration(raw)
 	signer := standin.Seed("successor", int(seat)).Signer()
+	reg.Grant.Operator = operator.Key()
 	reg.Grant.Seat, reg.Grant.Term, reg.Grant.Relay, reg.Endorsements = seat, uint32(seat), signer.Key(), nil
 	for i, m := range r.Network.Roster().Members {
 		reg.Endorsements = append(reg.Endorsements, reg.Grant.Endorse(r.Network.ID(), m.ID, standin.Seed("council", i).Signer()))

@@ -98,8 +98,10 @@ func (r *Replica) storeFor(epoch uint32, region record.Region) *store {
 const retryHint = time.Second
 
 var (
+	replaced   = message.Later(retryHint, "the relay has been taken out of that region")
 	wrongEpoch = message.Decline(message.WrongEpoch, "not an epoch that this node serves now")
 
+	errOtherShard    = errors.New("the record belongs to another shard")
 	errFull          = errors.New("the node holds as many registrations as it can")
 	errNoPrivateRoom = errors.New("the node holds as many private relays as it can")
 )
@@ -145,8 +147,11 @@ func (r *Replica) Lookup(q *message.Lookup, now Now) message.Reply {
 	return reply
 }
 
-// Store takes a registration. The reply must be held back until Saved(mark).
+// Store takes a registration or a notice. The reply must be held back until Saved(mark).
 func (r *Replica) Store(q *message.Store, now Now) (reply message.Reply, mark Mark) {
+	if record.IsNotice(q.Registration) {
+		return r.storeNotice(q.Registration, now)
+	}
 	claim, err := record.ParseRegistration(q.Registration)
 	if err != nil {
 		return message.Decline(message.Refused, err.Error()), 0
@@ -157,13 +162,13 @@ func (r *Replica) Store(q *message.Store, now Now) (reply message.Reply, mark Ma
 	}
 	s := r.storeFor(grant.Epoch, grant.Region)
 	if q.Asking {
-		return r.advise(s, claim, now), 0
+		return r.advise(s, claim, q.Confirmed, now), 0
 	}
 	if s == nil {
 		return r.absent(grant.Epoch), 0
 	}
-	if q.Unconfirmed && s.replacedBy(claim, now) != nil {
-		return message.Later(retryHint, "another relay has registered in that region since"), 0
+	if q.Unconfirmed && (s.replacedBy(claim, now) != nil || s.dismissed(p, claim, q.Confirmed)) {
+		return replaced, 0
 	}
 	e, err := r.admit(s, claim, q.Registration, now)
 	switch {
@@ -197,16 +202,19 @@ func (r *Replica) admit(s *store, claim *record.Registration, raw []byte, now No
 	return e, r.put(s, e, now)
 }
 
-// copyIn keeps a registration from a peer or the disk if it is the newest. An
+// copyIn keeps a record from a peer or the disk if it is the newest. An
 // expired one is kept too, though never served, so that an older one cannot be replayed.
 func (r *Replica) copyIn(raw []byte, now Now) error {
+	if record.IsNotice(raw) {
+		return r.takeNotice(raw, now, time.Time{})
+	}
 	claim, err := record.ParseRegistration(raw)
 	if err != nil {
 		return err
 	}
 	s := r.storeFor(claim.Grant.Epoch, claim.Grant.Region)
 	if s == nil {
-		return errors.New("the registration belongs to another shard")
+		return errOtherShard
 	}
 	if !s.lacks(Summary{slotOf(claim.Grant), claim.Grant.Term, claim.Sequence, record.Digest(raw)}) {
 		return nil

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// maxSlots bounds one shard's registrations. Varnia has about 25 in each.
+	// maxSlots bounds one shard's registrations, and its notices. Varnia has about 25 in each.
 	maxSlots = 4096
 	// maxPrivate bounds those of private relays. They can choose their shard, so they must not be able to fill it.
 	maxPrivate = maxSlots / 2
@@ -25,7 +25,8 @@ type store struct {
 	first   bool          // the node has never had this store before
 	run     message.Run
 	entries map[Slot]entry
-	private int    // how many of them are private relays'
+	private int // how many of them are private relays'
+	notices map[Slot]notice
 	version uint64 // rises with each change
 
 	peers      []*peer       // in the order in which they are repaired
@@ -39,7 +40,7 @@ type entry struct {
 }
 
 func newStore(shard *keyspace.Shard, self int, now Now) *store {
-	s := &store{shard: shard, opened: now.Up, entries: make(map[Slot]entry)}
+	s := &store{shard: shard, opened: now.Up, entries: make(map[Slot]entry), notices: make(map[Slot]notice)}
 	s.catchUp.holdFrom = now.Up
 	s.catchUp.assured = make(map[record.Region]bool)
 	s.catchUp.claims = make(map[Slot]record.Grant)
@@ -79,12 +80,18 @@ func (s *store) region(region record.Region) (held []*record.Entry) {
 }
 
 func (s *store) lacks(summary Summary) bool {
+	if n, ok := s.notices[summary.Slot]; ok {
+		return summary.supersedes(n.Summary)
+	}
 	held, ok := s.entries[summary.Slot]
 	return !ok || summary.supersedes(summaryOf(held.Entry))
 }
 
 func (s *store) summaries() []Summary {
-	summaries := make([]Summary, 0, len(s.entries))
+	summaries := make([]Summary, 0, len(s.entries)+len(s.notices))
+	for _, n := range s.notices {
+		summaries = append(summaries, n.Summary)
+	}
 	for _, e := range s.entries {
 		summaries = append(summaries, summaryOf(e.Entry))
 	}
@@ -95,19 +102,29 @@ func (s *store) summaries() []Summary {
 }
 
 // newerThan returns up to syncBatch records that whoever holds the listed ones lacks.
-// Private relays that are new to the asker come last, since it may have no room for them.
+// Private relays that are new to the asker come last, since it may have no room for them. It is sent no more notices than it has room for.
 func (s *store) newerThan(listed []Summary) (records [][]byte) {
 	var private [][]byte
+	room := maxSlots
 	theirs := make(map[Slot]Summary, len(listed))
 	for _, summary := range listed {
-		theirs[summary.Slot] = summary
+		if theirs[summary.Slot] = summary; summary.Seat >= record.Seats {
+			room--
+		}
 	}
 	for _, mine := range s.summaries() {
 		other, known := theirs[mine.Slot]
 		if known && !mine.supersedes(other) {
 			continue
 		}
-		if e := s.entries[mine.Slot]; e.Grant().Private() && !known {
+		if n, ok := s.notices[mine.Slot]; ok {
+			if !known {
+				room--
+			}
+			if known || room >= 0 {
+				records = append(records, n.raw)
+			}
+		} else if e := s.entries[mine.Slot]; e.Grant().Private() && !known {
 			private = append(private, e.Bytes())
 		} else {
 			records = append(records, e.Bytes())

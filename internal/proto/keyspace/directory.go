@@ -84,6 +84,15 @@ func (p *Proof) leaf(c *wire.Codec) {
 	wire.List(c, &p.Replicas, record.Replicas)
 }
 
+// Serving returns the replicas that serve the shard. Of an odd number the last sits out, unless it is alone. Any two majorities
+// then share two, and so one that has what was saved even if another lies or has gone back in time.
+func (p Proof) Serving() []record.Peer {
+	if n := len(p.Replicas); n > 1 {
+		return p.Replicas[:n-n%2]
+	}
+	return p.Replicas
+}
+
 // Leaf returns the bytes that stand for the shard in the tree.
 func (p *Proof) Leaf() []byte { return wire.Marshal(wire.Func(p.leaf)) }
 
@@ -114,15 +123,8 @@ type Shard struct {
 func (s *Shard) Epoch() *Epoch           { return s.epoch }
 func (s *Shard) Proof() Proof            { return s.proof }
 func (s *Shard) Index() uint32           { return s.proof.Index }
-func (s *Shard) Replicas() []record.Peer { return s.proof.Replicas }
-func (s *Shard) Majority() int           { return Majority(len(s.proof.Replicas)) }
-
-// Ample is how many replicas it takes to include two of any majority, and so one that has what was saved even if
-// another lies or has gone back in time. In a full shard that is a majority. In one of odd size it is one more.
-func (s *Shard) Ample() int {
-	size := len(s.proof.Replicas)
-	return min(size-Majority(size)+2, size)
-}
+func (s *Shard) Replicas() []record.Peer { return s.proof.Serving() }
+func (s *Shard) Majority() int           { return Majority(len(s.Replicas())) }
 
 // Covers reports whether the shard's replicas store the region.
 func (s *Shard) Covers(region record.Region) bool { return s.epoch.ShardOf(region) == s.proof.Index }

@@ -6,17 +6,18 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/record"
 )
 
 // everyMajority saves each kind of write at a bare majority of a shard, of which the first may go on showing what it had before.
-// It then looks up through every set of replicas that has at least so many, and counts the lookups that go amiss.
-func everyMajority(t *testing.T, size, reached int) (wrong, refused int) {
-	table := council.Table(1, size)
+// It then looks up through every majority, and counts the lookups that go amiss.
+func everyMajority(t *testing.T, nodes int) (wrong, refused int) {
+	table := council.Table(1, nodes)
 	epoch, _ := table.Header().Verify(council.Network)
 	proof, _ := table.Proof(0)
 	shard, _ := epoch.Shard(proof)
+	size := len(shard.Replicas())
+	reached := size/2 + 1
 	relay := council.Seat(1, 1, regionSecret.Region(), 0, 1)
 	live, withdrawal := relay.Register(now.Add(time.Minute)), relay.Withdraw(params.End(1))
 	successor := council.Seat(1, 1, regionSecret.Region(), 1, 2).Register(now.Add(time.Minute))
@@ -56,33 +57,23 @@ func everyMajority(t *testing.T, size, reached int) (wrong, refused int) {
 // That covers a vacant home with three replicas down, and a withdrawal or a successor that a liar hides beyond a partition.
 func TestAnyMajorityAnswersRightlyThoughOneLies(t *testing.T) {
 	for _, size := range []int{record.Replicas, 6, 4, 2} {
-		if wrong, refused := everyMajority(t, size, size/2+1); wrong+refused > 0 {
-			t.Errorf("of %d: %d lookups were wrong, and %d refused", size, wrong, refused)
-		}
-	}
-}
-
-func TestAShardOfOddSizeNeedsOneMoreAgainstALiar(t *testing.T) {
-	for _, size := range []int{7, 5, 3} {
-		if wrong, refused := everyMajority(t, size, size/2+2); wrong+refused > 0 {
+		if wrong, refused := everyMajority(t, size); wrong+refused > 0 {
 			t.Errorf("of %d: %d lookups were wrong, and %d refused", size, wrong, refused)
 		}
 	}
 }
 
 func TestOneLiarHidesNothingInAShardOfOddSize(t *testing.T) {
-	knownbug.Open(t, 86, "lookups were wrong")
 	for _, size := range []int{7, 5, 3} {
-		if wrong, _ := everyMajority(t, size, size/2+1); wrong > 0 {
+		if wrong, _ := everyMajority(t, size); wrong > 0 {
 			t.Errorf("of %d: %d lookups were wrong", size, wrong)
 		}
 	}
 }
 
 func TestABareMajorityOfAnOddShardAnswers(t *testing.T) {
-	knownbug.Open(t, 101, "lookups were refused")
 	for _, size := range []int{7, 5, 3} {
-		if _, refused := everyMajority(t, size, size/2+1); refused > 0 {
+		if _, refused := everyMajority(t, size); refused > 0 {
 			t.Errorf("of %d: %d lookups were refused", size, refused)
 		}
 	}

@@ -3,8 +3,7 @@
 // network, disk or clock: times are passed in.
 //
 // It trusts no single replica. Each registration is verified by its signatures, and it
-// takes a majority to show that there are no others, or to set a retry hint. In a small network's
-// shard of odd size it takes one more to show that there are none at all. The caller supplies
+// takes a majority to show that there are no others, or to set a retry hint. The caller supplies
 // the time. A majority of replicas can put a lease in doubt, but not prolong it.
 package lookup
 
@@ -63,7 +62,7 @@ func New(n *record.Network, shard *keyspace.Shard, regionSecret keyspace.RegionS
 // Next returns which of the shard's replicas to ask next, and how many answers are worth
 // waiting for: at first a majority and one more, and then all who have not replied.
 func (t *Tally) Next() (replicas []int, want int) {
-	want = t.shard.Ample()
+	want = t.shard.Majority()
 	for _, i := range t.order {
 		if t.replicas[i].counts {
 			want--
@@ -176,9 +175,8 @@ func (t *Tally) Result(now time.Time, span timebound.Span) Result {
 	if current && !span.Past(params.Start(epoch)) {
 		judged, result.Early = false, params.Start(epoch).Sub(span.Earliest)
 	}
-	result.Majority = judged && counted >= majority && (len(result.Entries) > 0 || counted >= t.shard.Ample())
-	tooFew := counted < majority || len(result.Candidates) == 0 && counted < t.shard.Ample()
-	result.PutOff = tooFew && len(hints) > 0 && counted+len(hints) >= majority
+	result.Majority = judged && counted >= majority
+	result.PutOff = counted < majority && len(hints) > 0 && counted+len(hints) >= majority
 	if slices.Sort(holds); result.PutOff { // The soonest count, so a replica that is not needed cannot prolong it.
 		result.Hold = holds[max(majority-counted, 1)-1]
 	}
@@ -188,7 +186,7 @@ func (t *Tally) Result(now time.Time, span timebound.Span) Result {
 
 	elsewhere := reported.Known() && !params.Current(epoch, reported.Earliest)
 	wrongEpoch := result.Stale || (elsewhere && !span.Known())
-	found := counted >= t.shard.Ample() && len(result.Candidates) > 0 && !outrun // those yet to answer may outvote a fast clock
+	found := counted >= majority && len(result.Candidates) > 0 && !outrun // those yet to answer may outvote a fast clock
 	result.settled = wrongEpoch || found
 	return result
 }

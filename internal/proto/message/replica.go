@@ -46,7 +46,7 @@ func codeRecords(c *wire.Codec, records *[][]byte) {
 // StoreEvery is how often a relay sends a saved record to every replica again, since one that has restarted cannot call it.
 const StoreEvery = 20 * time.Second
 
-// Store asks a replica to save a registration, or a council member to keep a
+// Store asks a replica to save a registration or a record.Notice, or a council member to keep a
 // copy. The answer is Stored. From a replica it means that this registration,
 // or one that supersedes it, has been synced to disk. One that is catching up
 // says Retry, with its Run as the body.
@@ -58,6 +58,8 @@ type Store struct {
 	// Asking says that Registration has no signature, and only asks whether its relay has been replaced. Stored.Newer is then
 	// the registration of the relay that took over, if one has.
 	Asking bool
+	// Confirmed is when the relay last heard that the council has it serve this home, or zero. Older notices do not count.
+	Confirmed time.Time
 }
 
 func (*Store) Kind() Kind { return KindStore }
@@ -66,7 +68,9 @@ func (s *Store) Code(c *wire.Codec) {
 	c.Bytes(&s.Registration, record.MaxRegistration)
 	wire.Option(c, &s.Assurance)
 	c.Bool(&s.Unconfirmed)
-	c.Bool(&s.Asking)
+	if c.Bool(&s.Asking); s.Unconfirmed {
+		c.Time(&s.Confirmed)
+	}
 }
 
 // A Run is drawn at random by a replica each time that it starts. Within one run it forgets nothing.

@@ -196,6 +196,9 @@ func parseShard(raw []byte) (*shard, error) {
 	for range r.count() {
 		w.replicas = append(w.replicas, r.peer())
 	}
+	if n := len(w.replicas); n > 1 && n%2 == 1 { // The last of an odd number sits out.
+		w.replicas = w.replicas[:n-1]
+	}
 	w.leaf = r.since(0)
 	for range r.count() {
 		w.path = append(w.path, r.hash())

@@ -142,7 +142,7 @@ func (c *assignment) replicas(home record.Home, t time.Duration) (nodes []*plan.
 	if c.err = cmp.Or(c.err, err); err != nil {
 		return nil
 	}
-	for _, peer := range shard.Replicas {
+	for _, peer := range shard.Serving() {
 		addr, _ := netip.ParseAddrPort(peer.Addr) // The plan wrote it.
 		nodes = append(nodes, c.At(addr))
 	}

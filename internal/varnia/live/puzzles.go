@@ -49,7 +49,7 @@ func (c *country) noteNodeFlood(ctx context.Context) {
 	}
 	won := 0
 	for i := range table.Header().Shards {
-		if shard, _ := table.Proof(i); countTheirs(shard.Replicas) >= keyspace.Majority(len(shard.Replicas)) {
+		if shard, _ := table.Proof(i); countTheirs(shard.Serving()) >= keyspace.Majority(len(shard.Serving())) {
 			won++
 		}
 	}

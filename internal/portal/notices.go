@@ -1,0 +1,164 @@
+package portal
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/proto/keyspace"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/uplink"
+)
+
+// A relay's grants outlive its service, in backups and on old disks. So when the council takes a relay out of a home,
+// or puts one in, its portal tells the replicas of every epoch that has been granted. They then give a replaced
+// relay no lease, whatever a portal hands it while the council is down.
+
+const (
+	noticesPerSecond = 32 // a replacement takes 28
+	// noticeLead is the longest that the report of a lost relay waits for its notices. A home whose replicas are down must get a successor too.
+	noticeLead   = 500 * time.Millisecond
+	noticeWait   = 3 * time.Second
+	noticeLinger = 300 * time.Millisecond // for the rest, once a majority have it
+	maxNotices   = 1 << 17                // that wait
+)
+
+// A tenure is what the portal has seen of one relay's service.
+type tenure struct {
+	homes map[record.HomeName]bool // that it serves; nil if it has served since before the portal followed it
+	ended []record.Grant           // those that it held when it was lost
+}
+
+// A posting is a notice that too few replicas have saved.
+type posting struct {
+	record.Notice
+	due time.Time
+}
+
+// endTenure gives notice for a relay that is lost, before its grants are dropped. If the council cannot be told, it is not replaced.
+func (p *portal) endTenure(r *relay) {
+	r.tenure = tenure{homes: map[record.HomeName]bool{}}
+	for _, g := range r.grants {
+		if p.usable(g) && r.enrolledHere() && p.conditions.quorum {
+			p.giveNotice(g, false)
+			r.tenure.ended = append(r.tenure.ended, g.Grant)
+		}
+	}
+	time.AfterFunc(noticeLead, func() { host.Wake(p.changed) })
+}
+
+// awaitsNotices reports whether the council should not yet hear that r is lost.
+func (p *portal) awaitsNotices(r *relay, now time.Time) bool {
+	return now.Sub(r.judged) < noticeLead && slices.ContainsFunc(r.tenure.ended, func(g record.Grant) bool { return p.postings[g] != nil })
+}
+
+// reviewTenure gives notice for each home that r has begun to serve.
+func (p *portal) reviewTenure(r *relay) {
+	switch before := r.tenure.homes; {
+	case r.agreed == nil || !p.conditions.quorum || !p.conditions.clockSet:
+	case !r.seated():
+		if before == nil || len(before) > 0 {
+			r.tenure.homes = map[record.HomeName]bool{}
+		}
+	case !r.enrolledHere():
+		r.tenure.homes = nil
+	case r.confirmed() && slices.ContainsFunc(r.grants, func(g grant) bool { return !before[g.Home] && p.usable(g) }):
+		r.tenure = tenure{homes: map[record.HomeName]bool{}}
+		for _, g := range r.grants {
+			if !p.usable(g) {
+				continue
+			}
+			if r.tenure.homes[g.Home] = true; before != nil && !before[g.Home] {
+				p.giveNotice(g, true)
+			}
+		}
+	}
+}
+
+func (p *portal) giveNotice(g grant, serving bool) {
+	if p.clock.IsSet() && (len(p.postings) < maxNotices || p.postings[g.Grant] != nil) {
+		p.postings[g.Grant] = &posting{Notice: record.Notice{Grant: g.Grant, Endorsements: slices.Clone(g.endorsements), Serving: serving, Since: p.clock.Now()}}
+		host.Wake(p.toPost)
+	}
+}
+
+// postNotices sends each notice until a majority of its replicas have saved it, or its epoch ends.
+func (p *portal) postNotices(ctx context.Context) {
+	operator := p.Operator.Signer()
+	for host.Await(ctx, time.Second, p.toPost, nil) {
+		due := p.duePostings()
+		var posts sync.WaitGroup
+		for _, n := range due {
+			posts.Go(func() {
+				p.post(ctx, n, operator)
+				n.due = time.Now().Add(min(p.clock.Now().Sub(n.Since), message.StoreEvery))
+			})
+		}
+		host.Sleep(ctx, time.Duration(len(due))*time.Second/noticesPerSecond)
+		posts.Wait()
+	}
+}
+
+// duePostings returns a second's worth. Those that have yet to be tried go first, and of them the earliest epochs.
+func (p *portal) duePostings() (due []*posting) {
+	now := time.Now()
+	p.mu.Lock()
+	for g, n := range p.postings {
+		if g.Epoch < p.conditions.present {
+			delete(p.postings, g)
+		} else if !now.Before(n.due) {
+			due = append(due, n)
+		}
+	}
+	p.mu.Unlock()
+	slices.SortFunc(due, func(a, b *posting) int {
+		return cmp.Or(a.due.Compare(b.due), cmp.Compare(a.Grant.Epoch, b.Grant.Epoch))
+	})
+	due = due[:min(len(due), noticesPerSecond)]
+
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, n := range due { // The first endorsements to make a threshold may have included a false one.
+		if r := p.relays[n.Grant.Relay]; r != nil {
+			if i := slices.IndexFunc(r.grants, func(g grant) bool { return g.Grant == n.Grant && p.usable(g) }); i >= 0 {
+				n.Endorsements = slices.Clone(r.grants[i].endorsements)
+			}
+		}
+	}
+	return due
+}
+
+// post sends a notice to its replicas once, and forgets it as soon as a majority have saved it.
+func (p *portal) post(ctx context.Context, n *posting, operator record.Signer) {
+	g := n.Grant
+	table := p.mirror.Table(g.Epoch)
+	if table == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, noticeWait)
+	defer cancel()
+	replicas, saved := p.replicasOf(uplink.Shard{Epoch: g.Epoch, Index: keyspace.ShardOf(g.Region, table.Header().Shards)}), 0
+	for a := range p.client.AskAll(ctx, replicas, &message.Store{Registration: n.Sign(p.Network.ID(), operator)}) {
+		if a.Err == nil && a.Reply.Status == message.OK {
+			if saved++; saved == keyspace.Majority(len(replicas)) {
+				p.posted(n)
+				defer time.AfterFunc(noticeLinger, cancel).Stop()
+			}
+		}
+	}
+}
+
+func (p *portal) posted(n *posting) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.postings[n.Grant] == n {
+		delete(p.postings, n.Grant)
+	}
+	if r := p.relays[n.Grant.Relay]; r != nil && time.Since(r.judged) < noticeLead {
+		host.Wake(p.changed)
+	}
+}
