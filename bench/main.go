@@ -1,6 +1,6 @@
 // Bench measures Hopscotch beside what it is compared with. It is a module of
 // its own, so that the product does not depend on those. It talks to loopback
-// addresses only.
+// addresses only, unless "wave" is given its members'.
 //
 //	cd bench && go run . NAME
 package main

@@ -2,12 +2,14 @@ package main
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"flag"
 	"fmt"
+	"log"
 	"os"
 	"path/filepath"
 	"runtime"
-	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -21,44 +23,59 @@ import (
 	"example.com/hopscotch/internal/varnia/standin"
 )
 
-// A wave is the council's side of one: everyone whose relay has just died or been blocked
-// asks within a second. The members are the shipped binary, and hold a country in
-// Varnia's proportions. This program plays the clients, their gateways and the portals.
+// A wave is the council's side of one: everyone whose relay has just died or been blocked asks.
+// The members are the shipped binary. This program plays the clients, their gateways and the portals.
 //
-// On several machines, give each the same -members and -at, and its own -play.
+// On several machines, give each the same flags, and its own -play.
 type wave struct {
-	at      time.Time
-	over    time.Duration
-	people  int
+	at                time.Time
+	crowds            []crowd
+	patience          time.Duration
+	portals, gateways int
+
 	network *record.Network
 	genesis *genesis.Genesis
 	members []record.Signer
 	relays  map[record.Key]record.Signer
 	dead    map[record.Key]bool
+	struck  []int // the identities that ask, in order
 }
 
-const (
-	wavePortals  = 16
-	waveGateways = 16
-	// Of every hundred homes, the relays of this many die, and as many again are blocked.
-	waveStrikes = 16
-	// waveLife is how long after the wave the members are kept.
-	waveLife = 30 * time.Second
-)
+// A crowd is people who come at an even rate.
+type crowd struct {
+	people int
+	over   time.Duration
+}
+
+// Of every hundred homes, the relays of waveStrikes die, and as many again are blocked.
+const waveStrikes = 16
 
 func councilWave() {
+	w := &wave{crowds: make([]crowd, 1), relays: map[record.Key]record.Signer{}, dead: map[record.Key]bool{}}
 	flags := flag.NewFlagSet("wave", flag.ExitOnError)
-	n := flags.Int("n", 100_000, "people; the country has twenty times as many identities")
+	n := flags.Int("n", 100_000, "people")
+	over := flags.Duration("over", time.Second, "how long they take to come")
+	flags.Func("then", "a further crowd, as `people/duration`; may be repeated", func(text string) error {
+		people, over, _ := strings.Cut(text, "/")
+		n, badCount := strconv.Atoi(people)
+		d, badTime := time.ParseDuration(over)
+		w.crowds = append(w.crowds, crowd{n, d})
+		return cmp.Or(badCount, badTime)
+	})
+	flags.DurationVar(&w.patience, "patience", 25*time.Second, "how long a person goes on asking")
+	identities := flags.Int("identities", 2_000_000, "in the country")
+	relays := flags.Int("relays", 40_000, "in the country, with a portal for every 2,500")
+	flags.IntVar(&w.gateways, "gateways", 16, "each of which holds 4,096 requests at once")
 	hosts := flags.String("members", "", "the members' `hosts`, with commas; by default seven loopback addresses")
 	port := flags.Int("port", 4000+os.Getpid()%4000*2, "the first of each member's two ports")
 	at := flags.Int64("at", time.Now().Unix()+60, "when the wave comes, in seconds since 1970")
 	play := flags.String("play", "", `"member I" or "load I of N", counting from 0; by default everything`)
-	over := flags.Duration("over", time.Second, "how long they take to come")
 	blocked := flags.Bool("blocked", false, "block the relays that would have died, so that everyone moves")
 	check(flags.Parse(os.Args[2:]))
 	names := strings.Split(cmp.Or(*hosts, "127.98.0.1,127.98.0.2,127.98.0.3,127.98.0.4,127.98.0.5,127.98.0.6,127.98.0.7"), ",")
-	w := newWave(time.Unix(*at, 0), *n, names, *port)
-	if w.over = *over; *blocked {
+	w.at, w.crowds[0], w.portals = time.Unix(*at, 0), crowd{*n, *over}, max(2, *relays/2500)
+	w.found(*identities, *relays, names, *port)
+	if *blocked {
 		clear(w.dead)
 	}
 
@@ -97,16 +114,24 @@ func inParallel[T any](n int, f func(int) T) []T {
 	return all
 }
 
-func newWave(at time.Time, people int, hosts []string, port int) *wave {
-	w := &wave{at: at, people: people, relays: map[record.Key]record.Signer{}, dead: map[record.Key]bool{}}
-	roster := record.Roster{Params: record.DefaultParams(at.Add(-time.Hour)), Threshold: record.Threshold(len(hosts)), Extension: record.Rules}
+// end is when the last person gives up.
+func (w *wave) end() time.Time {
+	end := w.at.Add(w.patience)
+	for _, c := range w.crowds {
+		end = end.Add(c.over)
+	}
+	return end
+}
+
+func (w *wave) found(identities, relays int, hosts []string, port int) {
+	roster := record.Roster{Params: record.DefaultParams(w.at.Add(-time.Hour)), Threshold: record.Threshold(len(hosts)), Extension: record.Rules}
 	roster.Gateways = []record.Gateway{{URL: "https://gateway.example/"}}
 	for i, name := range hosts {
 		seed := standin.Seed("council", i)
 		roster.Members = append(roster.Members, council.NewMember(seed, uint16(i+1), fmt.Sprint(name, ":", port), fmt.Sprint(name, ":", port+1)))
 		w.members = append(w.members, seed.Signer())
 	}
-	for i := range wavePortals {
+	for i := range w.portals {
 		roster.Portals = append(roster.Portals, record.Portal{Key: standin.Seed("portal", i).Signer().Key(), Operator: standin.Seed("operator", i/4).Signer().Key()})
 	}
 	w.network = must(record.NewNetwork(roster))
@@ -115,35 +140,40 @@ func newWave(at time.Time, people int, hosts []string, port int) *wave {
 	for i := range 100 {
 		f.Nodes = append(f.Nodes, standin.Seed("node", i).Peer(fmt.Sprintf("127.97.%d.1:1", i)))
 	}
-	for i, relay := range inParallel(people*2/5, func(i int) record.Signer { return standin.Seed("relay", i).Signer() }) {
+	for i, relay := range inParallel(relays, func(i int) record.Signer { return standin.Seed("relay", i).Signer() }) {
 		tag := record.Hash(relay.Key())
 		w.relays[relay.Key()] = relay
-		f.Relays = append(f.Relays, genesis.Relay{Portal: roster.Portals[i%wavePortals].Key, Relay: relay.Key(), Tags: control.Tags{Address: tag, Prefix: tag, WidePrefix: tag}})
+		f.Relays = append(f.Relays, genesis.Relay{Portal: roster.Portals[i%w.portals].Key, Relay: relay.Key(), Tags: control.Tags{Address: tag, Prefix: tag, WidePrefix: tag}})
 	}
-	f.Identities = inParallel(20*people, func(i int) record.Key { return standin.Seed("identity", i).Signer().Key() })
+	// Homes go by an identity's place in the list. So a first founding shows who is struck, and only those need real keys.
+	f.Identities = inParallel(identities, func(i int) record.Key { return sha256.Sum256(strconv.AppendInt(nil, int64(i), 10)) })
+	w.strike(must(genesis.Found(f)).Homes)
+	inParallel(len(w.struck), func(i int) bool {
+		f.Identities[w.struck[i]] = standin.Seed("identity", w.struck[i]).Signer().Key()
+		return true
+	})
 	w.genesis = must(genesis.Found(f))
 	for home, relay := range w.genesis.Relays {
 		w.dead[relay] = home%100 < waveStrikes
 	}
-	return w
 }
 
-// struck returns those who are online in the homes that are struck: half in each kind.
-func (w *wave) struck() (identities []int) {
-	var dead, blocked []int
-	for i, home := range w.genesis.Homes {
-		if home%100 < waveStrikes {
-			dead = append(dead, i)
-		} else if home%100 < 2*waveStrikes {
-			blocked = append(blocked, i)
+// strike picks those who are online in the homes that are struck.
+func (w *wave) strike(homes []uint64) {
+	for i, home := range homes {
+		if home%100 < 2*waveStrikes {
+			w.struck = append(w.struck, i)
 		}
 	}
-	for _, struck := range [][]int{dead, blocked} {
-		shuffle(struck)
-		identities = append(identities, struck[:w.people/2]...)
+	people := 0
+	for _, c := range w.crowds {
+		people += c.people
 	}
-	shuffle(identities)
-	return identities
+	if people > len(w.struck) {
+		log.Fatalf("only %d people are in the homes that are struck: give more -identities", len(w.struck))
+	}
+	shuffle(w.struck)
+	w.struck = w.struck[:people]
 }
 
 // runMember runs a member until stop is closed or the wave is long over, and says what it used.
@@ -163,17 +193,17 @@ func (w *wave) runMember(i int, stop <-chan struct{}) {
 	defer member.end()
 
 	time.Sleep(time.Until(w.at))
-	before := member.cpu()
-	var busy []string
-	for second := 1; second <= int((w.over+waveLife)/time.Second); second++ {
+	before, most := member.cpu(), time.Duration(0)
+	for running := true; running && time.Now().Before(w.end()); {
 		was := member.cpu()
 		select {
-		case <-time.After(time.Until(w.at.Add(time.Duration(second) * time.Second))):
-			busy = append(busy, fmt.Sprintf("%.1f", (member.cpu()-was).Seconds()))
+		case <-time.After(time.Second):
+			most = max(most, member.cpu()-was)
 		case <-stop:
-			second = int((w.over + waveLife) / time.Second)
+			running = false
 		}
 	}
-	fmt.Printf("member %d: %.1f s of processor, %.0f MiB; cores busy in each second: %s\n",
-		i, (member.cpu() - before).Seconds(), member.mebibytes(), strings.Join(slices.Clip(busy[:min(len(busy), 16)]), " "))
+	used := member.cpu() - before
+	fmt.Printf("member %d: %.1f s of processor, %.2f ms a person, at most %.1f cores; %.0f MiB\n",
+		i, used.Seconds(), 1000*used.Seconds()/float64(len(w.struck)), most.Seconds(), member.mebibytes())
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -21,6 +22,7 @@ import (
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timing"
+	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/server/forward"
 	"example.com/hopscotch/internal/server/rpc"
 	"example.com/hopscotch/internal/varnia/standin"
@@ -35,9 +37,9 @@ func shuffle(list []int) {
 
 // A person is one of those in the wave, and cannot tell why its relay is silent.
 type person struct {
-	identity       int
-	due            time.Time
-	question, move sealedRequest // Sealing is too slow to do in the wave.
+	identity, crowd int
+	due             time.Time
+	question, move  sealedRequest // Sealing is too slow to do in the wave.
 
 	posts     []string      // what came of each
 	wait      time.Duration // zero if it got no relay
@@ -83,15 +85,25 @@ func (w *wave) seal(q message.Request) sealedRequest {
 	return s
 }
 
+// person returns the one who comes in a given place.
+func (w *wave) person(place int) *person {
+	c := &person{identity: w.struck[place], due: w.at}
+	for ; place >= w.crowds[c.crowd].people; c.crowd++ {
+		place, c.due = place-w.crowds[c.crowd].people, c.due.Add(w.crowds[c.crowd].over)
+	}
+	c.due = c.due.Add(w.crowds[c.crowd].over * time.Duration(place) / time.Duration(w.crowds[c.crowd].people))
+	return c
+}
+
 // load plays one of some shares of the clients, gateways and portals.
 func (w *wave) load(share, shares int) {
-	ctx, cancel := context.WithDeadline(context.Background(), w.at.Add(w.over+waveLife-5*time.Second))
+	ctx, cancel := context.WithDeadline(context.Background(), w.end())
 	defer cancel()
-	for i := share; i < wavePortals; i += shares {
+	for i := share; i < w.portals; i += shares {
 		go w.runPortal(ctx, i)
 	}
 	var gateways []*forward.Forwarder
-	for i := share; i < waveGateways; i += shares {
+	for i := share; i < w.gateways; i += shares {
 		client := rpc.NewClient(w.network, rpc.PoolConfig{Dial: new(host.Host).Dial})
 		gateways = append(gateways, forward.New(w.network, func(uint32) *placement.Table { return nil }, client.Pool, 4096))
 		go func() { // a gateway is known to the members before a wave
@@ -100,10 +112,8 @@ func (w *wave) load(share, shares int) {
 			}
 		}()
 	}
-	identities := w.struck()
-	people := inParallel(len(identities)/shares, func(i int) *person {
-		i = i*shares + share
-		c := &person{identity: identities[i], due: w.at.Add(w.over * time.Duration(i) / time.Duration(len(identities)))}
+	people := inParallel((len(w.struck)+shares-1-share)/shares, func(i int) *person {
+		c := w.person(i*shares + share)
 		question := &message.Question{Time: c.due, Have: w.relayOf(c)}
 		question.Sign(w.network.ID(), standin.Seed("identity", c.identity).Signer())
 		if c.question = w.seal(question); !w.dead[w.relayOf(c)] {
@@ -158,6 +168,8 @@ func (w *wave) post(ctx context.Context, gateway *forward.Forwarder, c *person, 
 
 // seek asks all members, and then one at each beat, until c has its successor's registration, or has evidence and moves.
 func (w *wave) seek(ctx context.Context, gateway *forward.Forwarder, c *person) {
+	ctx, cancel := context.WithDeadline(ctx, c.due.Add(w.patience))
+	defer cancel()
 	for first, members := 0, len(w.members); ctx.Err() == nil; first, members = rand.IntN(len(w.members)), 1 {
 		blocked := false
 		for member, reply := range w.post(ctx, gateway, c, c.question, first, members) {
@@ -170,7 +182,11 @@ func (w *wave) seek(ctx context.Context, gateway *forward.Forwarder, c *person) 
 				blocked = true
 			}
 		}
-		for blocked && ctx.Err() == nil {
+		for signed := c.due; blocked && ctx.Err() == nil; {
+			if time.Since(signed) > timing.MoveLife*2/3 {
+				signed = time.Now()
+				c.move = w.seal(w.moveOf(c, signed))
+			}
 			if w.move(ctx, gateway, c) {
 				return
 			}
@@ -193,9 +209,9 @@ func (w *wave) move(ctx context.Context, gateway *forward.Forwarder, c *person) 
 	return c.wait > 0
 }
 
-// wrong says what is wrong with c's answer, if anything. Parts of keys are slow to check, so only some are.
-func (w *wave) wrong(c *person) string {
-	first, network := c.answers[0], w.network.ID()
+// wrong says what is wrong with c's answer, if anything. Genuine holds the parts of keys that have passed.
+func (w *wave) wrong(c *person, genuine *sync.Map) string {
+	first, network, box := c.answers[0], w.network.ID(), standin.Seed("spare", c.identity).Box()
 	home := state.Home(w.genesis.Secret, w.genesis.Homes[c.identity])
 	if first.Result == message.HasHome {
 		if first.Home.ID == home.ID {
@@ -217,24 +233,32 @@ func (w *wave) wrong(c *person) string {
 		if a.Home != home {
 			return "members gave different homes"
 		}
-		if c.identity%100 == 0 {
-			part, err := a.OpenPart(network, standin.Seed("spare", c.identity).Box())
-			if err != nil || !a.Sharing.Verify(home.Name().Statement(network), bls.Partial{Member: a.member, Value: part}) {
-				return "a false part of a key"
-			}
+		part, err := a.OpenPart(network, box)
+		claim := fmt.Sprint(home.ID, a.member, string(part[:]), string(wire.Marshal(&a.Sharing)))
+		if _, known := genuine.Load(claim); err != nil || !known && !a.Sharing.Verify(home.Name().Statement(network), bls.Partial{Member: a.member, Value: part}) {
+			return "a false part of a key"
 		}
+		genuine.Store(claim, true)
 	}
 	return ""
 }
 
 func (w *wave) summarise(people []*person) {
-	waits, counts := map[string][]time.Duration{}, map[string]int{}
-	for _, c := range people {
+	var genuine sync.Map
+	wrong := inParallel(len(people), func(i int) string {
+		if people[i].wait == 0 {
+			return ""
+		}
+		return w.wrong(people[i], &genuine)
+	})
+	const span = 5 * time.Second
+	waits, counts, answered := map[string][]time.Duration{}, map[string]int{}, make([]int, w.end().Sub(w.at)/span+1)
+	for i, c := range people {
 		for _, outcome := range c.posts {
 			counts["repeated: "+outcome]++
 		}
 		if c.wait == 0 {
-			counts["UNANSWERED"]++
+			counts[fmt.Sprint("UNANSWERED in crowd ", c.crowd+1)]++
 			continue
 		}
 		if !c.hasRecord {
@@ -246,17 +270,22 @@ func (w *wave) summarise(people []*person) {
 		} else if w.dead[w.relayOf(c)] {
 			kind = "dead, successor"
 		}
+		kind = fmt.Sprintf("crowd %d, %s", c.crowd+1, kind)
 		waits[kind], waits["all"] = append(waits[kind], c.wait), append(waits["all"], c.wait)
-		if wrong := w.wrong(c); wrong != "" {
-			counts["WRONG: "+wrong]++
+		answered[min(int(c.due.Add(c.wait).Sub(w.at)/span), len(answered)-1)]++
+		if wrong[i] != "" {
+			counts["WRONG: "+wrong[i]]++
 		}
 	}
-	for _, kind := range []string{"all", "blocked, moved", "dead, successor", "dead, moved"} {
-		if list := waits[kind]; len(list) > 0 {
-			slices.Sort(list)
-			at := func(percent int) float64 { return list[(len(list)-1)*percent/100].Seconds() }
-			fmt.Printf("%-16s %6d answered; p50 %.1f s, p90 %.1f, p99 %.1f, the last %.1f\n", kind, len(list), at(50), at(90), at(99), at(100))
-		}
+	for _, kind := range slices.Sorted(maps.Keys(waits)) {
+		list := waits[kind]
+		slices.Sort(list)
+		at := func(percent int) float64 { return list[(len(list)-1)*percent/100].Seconds() }
+		fmt.Printf("%-25s %6d answered; p50 %.1f s, p90 %.1f, p99 %.1f, the last %.1f\n", kind, len(list), at(50), at(90), at(99), at(100))
 	}
+	for i := range answered {
+		answered[i] /= int(span.Seconds())
+	}
+	fmt.Println("answered a second, in each", span, answered)
 	fmt.Println(len(people), "people:", counts)
 }
