@@ -32,6 +32,10 @@ type ServerConfig struct {
 	Room        admission.Room // for requests that wait for a processor [the usual]
 	OnShed      func()         // if set, called for each request that is shed unread
 
+	// Requests of up to Brief bytes wait apart, in BriefRoom, and the two rooms take turns. If the brief
+	// ones begin a task and the others end it, a crowd that begins cannot keep anyone from ending.
+	Brief     int
+	BriefRoom admission.Room
 	// IsPeer, if set, names the addresses whose large requests strangers must not crowd out.
 	IsPeer func(netip.Addr) bool
 }
@@ -49,7 +53,7 @@ const (
 type server struct {
 	ServerConfig
 	handler                   Handler
-	gate                      admission.Gate
+	gate, briefGate           admission.Gate
 	inFlight, inbound, unsent budget
 	arriving                  *quota.Pool
 	tasks                     sync.WaitGroup
@@ -66,7 +70,9 @@ func Serve(ctx context.Context, ln net.Listener, cfg ServerConfig, h Handler) er
 	s.arriving = quota.NewPool(int64(s.inbound.limit))
 
 	s.gate.MakeRoom(cfg.Room)
+	s.briefGate.MakeRoom(cfg.BriefRoom)
 	defer s.gate.Wait()
+	defer s.briefGate.Wait()
 	defer s.tasks.Wait()
 	return host.Serve(ctx, listener.New(ln, cmp.Or(cfg.MaxConns, 1024)), s.serve)
 }
@@ -116,7 +122,7 @@ func (c *caller) next(ctx context.Context, r *bufio.Reader) error {
 	request, err := c.readRequest(r, h.size)
 	held := max(h.size-smallBody, 0)
 	if err == errNoRoom || err == nil && held > 0 && !c.inbound.take(held, c.share()) {
-		c.shed(h.id)
+		c.shed(h.id, h.size)
 		return nil
 	} else if err != nil {
 		return err
@@ -127,9 +133,9 @@ func (c *caller) next(ctx context.Context, r *bufio.Reader) error {
 	}
 	refuse := func() {
 		c.inbound.give(held)
-		c.shed(h.id)
+		c.shed(h.id, h.size)
 	}
-	c.gate.Submit(admission.Priority{Known: c.conn.Proven(), Owner: c.owner, Rank: uint16(h.id >> rankShift)}, run, refuse)
+	c.gateFor(h.size).Submit(admission.Priority{Known: c.conn.Proven(), Owner: c.owner, Rank: uint16(h.id >> rankShift)}, run, refuse)
 	return nil
 }
 
@@ -168,11 +174,18 @@ func (c *caller) readRequest(r io.Reader, size int) ([]byte, error) {
 	return nil, errNoRoom
 }
 
-func (c *caller) shed(id uint64) {
+func (s *server) gateFor(size int) *admission.Gate {
+	if 0 < size && size <= s.Brief {
+		return &s.briefGate
+	}
+	return &s.gate
+}
+
+func (c *caller) shed(id uint64, size int) {
 	if c.OnShed != nil {
 		c.OnShed()
 	}
-	c.answer(kindBusy, id, encodeHint(c.gate.Hint(c.conn.Proven())))
+	c.answer(kindBusy, id, encodeHint(c.gateFor(size).Hint(c.conn.Proven())))
 }
 
 func (c *caller) share() float64 {
@@ -198,7 +211,7 @@ func (c *caller) handle(ctx context.Context, id uint64, request []byte) {
 		return
 	}
 	if !c.admit() {
-		c.shed(id)
+		c.shed(id, len(request))
 		return
 	}
 	reply, err := c.handler(ctx, c.from, request)
