@@ -37,9 +37,9 @@ func shuffle(list []int) {
 
 // A person is one of those in the wave, and cannot tell why its relay is silent.
 type person struct {
-	identity, crowd int
-	due             time.Time
-	question, move  sealedRequest // Sealing is too slow to do in the wave.
+	identity, crowd          int
+	due                      time.Time
+	question, followUp, move sealedRequest // Sealing is too slow to do in the wave.
 
 	posts     []string      // what came of each
 	wait      time.Duration // zero if it got no relay
@@ -114,9 +114,13 @@ func (w *wave) load(share, shares int) {
 	}
 	people := inParallel((len(w.struck)+shares-1-share)/shares, func(i int) *person {
 		c := w.person(i*shares + share)
-		question := &message.Question{Time: c.due, Have: w.relayOf(c)}
-		question.Sign(w.network.ID(), standin.Seed("identity", c.identity).Signer())
-		if c.question = w.seal(question); !w.dead[w.relayOf(c)] {
+		signer, blocked := standin.Seed("identity", c.identity).Signer(), !w.dead[w.relayOf(c)]
+		ask := func(again bool) sealedRequest {
+			q := &message.Question{Time: c.due, Have: w.relayOf(c), FollowUp: again, Blocked: again && blocked}
+			q.Sign(w.network.ID(), signer)
+			return w.seal(q)
+		}
+		if c.question, c.followUp = ask(false), ask(true); blocked {
 			c.move = w.seal(w.moveOf(c, c.due))
 		}
 		return c
@@ -124,7 +128,8 @@ func (w *wave) load(share, shares int) {
 	runtime.GC()
 	debug.SetGCPercent(400)
 	if spare := time.Until(w.at); spare < 5*time.Second {
-		log.Fatalf("ready only %v before the wave: give a later -at", spare)
+		log.Printf("ready only %v before the wave: give a later -at", spare)
+		return
 	}
 
 	var wg sync.WaitGroup
@@ -166,20 +171,29 @@ func (w *wave) post(ctx context.Context, gateway *forward.Forwarder, c *person, 
 	return answers
 }
 
-// seek asks all members, and then one at each beat, until c has its successor's registration, or has evidence and moves.
+// seek asks all members, twice if c is blocked, and then one at each beat, until c has its successor's registration, or has evidence and moves.
 func (w *wave) seek(ctx context.Context, gateway *forward.Forwarder, c *person) {
 	ctx, cancel := context.WithDeadline(ctx, c.due.Add(w.patience))
 	defer cancel()
-	for first, members := 0, len(w.members); ctx.Err() == nil; first, members = rand.IntN(len(w.members)), 1 {
-		blocked := false
-		for member, reply := range w.post(ctx, gateway, c, c.question, first, members) {
+	for answered := 0; ctx.Err() == nil; {
+		question, first, members, blocked := c.followUp, 0, len(w.members), false
+		if answered == 0 {
+			question = c.question
+		} else if answered > 1 || w.dead[w.relayOf(c)] {
+			first, members = rand.IntN(members), 1
+		}
+		replies := w.post(ctx, gateway, c, question, first, members)
+		if len(replies) >= min(members, w.network.Roster().HonestAmong()) {
+			answered++
+		}
+		for member, reply := range replies {
 			var s message.Standing
 			if reply.Decode(&s) == nil && len(s.Record) > 0 {
 				c.wait, c.answers, c.hasRecord = time.Since(c.due), []memberDecision{{member, &message.Decision{Records: [][]byte{s.Record}}}}, true
 				return
 			}
 			if f := s.Fact; f != nil && min(f.Claim.Heard.Sub(f.Claim.Since), f.Claim.Heard.Sub(c.due)) > f.Claim.Gap {
-				blocked = true
+				blocked = answered > 1
 			}
 		}
 		for signed := c.due; blocked && ctx.Err() == nil; {

@@ -36,12 +36,8 @@ const (
 // waveRoom lets a burst of requests, as when many relays are blocked at once, wait for a processor nearly as long as a gateway waits for them.
 var waveRoom = admission.Room{Jobs: 80_000, Wait: 8 * time.Second}
 
-// A move takes several questions first. If they waited together, ten times too many people would nearly all be
-// refused at some step. So questions wait apart, and not for long: their senders soon ask again.
-var (
-	questionSize = message.RequestHeadSize + len(wire.Marshal(message.Encode(new(message.Question)))) + 16
-	questionRoom = admission.Room{Jobs: 40_000, Wait: time.Second}
-)
+// firstQuestionSize tells a question that is no follow-up, before it is opened.
+var firstQuestionSize = message.RequestHeadSize + len(wire.Marshal(message.Encode(new(message.Question)))) + 16
 
 // answer handles one request, from a client (through a gateway), a node, a portal or another member.
 func (m *member) answer(ctx context.Context, from netip.AddrPort, req *message.RawRequest) message.Reply {

@@ -36,10 +36,14 @@ type Standing struct {
 	Shown
 }
 
+// followUpWithin is how long after an answer a question is a follow-up.
+const followUpWithin = 15 * time.Second
+
 // A panel is the members that agreed on an answer, and how long they took.
 type panel struct {
 	members []record.Member
 	took    time.Duration
+	at      time.Time
 }
 
 // AskStanding sends a question. Any relays that came back are returned even with an error.
@@ -48,10 +52,11 @@ func (c *Client) AskStanding(ctx context.Context, q Question) (Standing, error) 
 	defer cancel()
 	verify, roster, began := c.verifier(ctx, true), c.network.Roster(), time.Now()
 	t := &standingTally{honest: roster.HonestAmong()}
+	last := c.panel.Load()
 	query := councilQuery{
 		timing: timing{most: message.MaxDeadline, urgent: true, usual: usualCouncilDelay / 2},
 		request: func() message.Request {
-			m := &message.Question{Time: c.clock.Now(), Have: q.Have, Blocked: q.Blocked}
+			m := &message.Question{Time: c.clock.Now(), Have: q.Have, Blocked: q.Blocked, FollowUp: last != nil && time.Since(last.at) < followUpWithin}
 			m.Sign(c.network.ID(), q.Identity.Seed.Signer())
 			return m
 		},
@@ -64,11 +69,11 @@ func (c *Client) AskStanding(ctx context.Context, q Question) (Standing, error) 
 		},
 	}
 	var err error
-	if p := c.panel.Load(); q.One && p != nil {
-		query.timing.most = min(time.Second+p.took, message.MaxDeadline)
-		err = c.askOne(ctx, p.members[rand.N(len(p.members))], query)
+	if q.One && last != nil {
+		query.timing.most = min(time.Second+last.took, message.MaxDeadline)
+		err = c.askOne(ctx, last.members[rand.N(len(last.members))], query)
 	} else if err = c.askCouncil(ctx, roster, query); err == nil {
-		p := &panel{took: time.Since(began)}
+		p := &panel{took: time.Since(began), at: time.Now()}
 		for _, a := range t.largest() {
 			p.members = append(p.members, a.member)
 		}

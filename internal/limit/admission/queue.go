@@ -1,7 +1,7 @@
 package admission
 
 import (
-	"cmp"
+	"container/heap"
 	"container/list"
 	"slices"
 	"time"
@@ -21,6 +21,10 @@ const (
 	// One turn in unknownTurn goes to a job that is not Known, whatever else waits.
 	// So nobody can shut newcomers out by first becoming known.
 	unknownTurn = 32
+	// One turn in openingTurn goes to a job that is Opening, so a series may have that many steps.
+	openingTurn = 8
+	// openingWait bounds the Room of such jobs. Their senders have yet to invest anything, so they had better wait at home.
+	openingWait = 2 * time.Second
 )
 
 type job struct {
@@ -30,24 +34,37 @@ type job struct {
 	arrived time.Time
 	turn    uint64 // the queue's, when it arrived
 	place   *list.Element
-	group   *quota.Node[[]*job] // its owner
+	serial  uint64              // in order of arrival
+	index   int                 // among its owner's
+	group   *quota.Node[ranked] // its owner
 }
 
 // A queue is the jobs that wait. It has no clock and no lock.
 type queue struct {
-	known, unknown class
-	turn           uint64 // how many jobs have been taken
+	known, opening, unknown class
+	turn                    uint64 // how many jobs have been taken
 }
 
-func (q *queue) len() int { return q.known.byAge.Len() + q.unknown.byAge.Len() }
+func (q *queue) len() int { return q.known.byAge.Len() + q.opening.byAge.Len() + q.unknown.byAge.Len() }
+
+func (q *queue) classOf(p Priority) *class {
+	switch {
+	case !p.Known:
+		return &q.unknown
+	case p.Opening:
+		return &q.opening
+	}
+	return &q.known
+}
+
+func (q *queue) makeRoom(r Room) {
+	q.known.room, q.opening.room = r, Room{r.Jobs, min(r.Wait, openingWait)}
+}
 
 // add queues a job, and returns any that are refused.
 func (q *queue) add(j *job, now time.Time) (refused []*job) {
 	j.arrived, j.turn = now, q.turn
-	c := &q.unknown
-	if j.Known {
-		c = &q.known
-	}
+	c := q.classOf(j.Priority)
 	c.add(j)
 	return q.shed(c, now)
 }
@@ -55,14 +72,10 @@ func (q *queue) add(j *job, now time.Time) (refused []*job) {
 // take removes the job to start next, and any that are refused. The queue must not be empty.
 func (q *queue) take(now time.Time) (next *job, refused []*job) {
 	q.turn++
-	c := &q.known
-	unknownDue := q.turn%unknownTurn == 0 && q.unknown.byAge.Len() > 0
-	if unknownDue || q.known.byAge.Len() == 0 {
-		c = &q.unknown
-	}
+	c := q.known.or(&q.opening, q.turn%openingTurn == 1).or(&q.unknown, q.turn%unknownTurn == 0)
 	next = c.next()
 	c.remove(next)
-	return next, slices.Concat(q.shed(&q.unknown, now), q.shed(&q.known, now))
+	return next, slices.Concat(q.shed(&q.unknown, now), q.shed(&q.opening, now), q.shed(&q.known, now))
 }
 
 // shed removes the jobs of one class that have waited too long, or are too many.
@@ -79,19 +92,29 @@ func (q *queue) shed(c *class, now time.Time) (refused []*job) {
 	return refused
 }
 
-// A class is the jobs that are Known, or those that are not.
+// A class is the jobs that are Known, those that are also Opening, or the rest.
 type class struct {
+	backlog    Backlog // its own, so that a flood of strangers puts off nobody else
 	room       Room
-	owners     quota.Node[[]*job] // each owner's jobs, by rank
+	owners     quota.Node[ranked] // each owner's jobs, by rank
 	byAge      list.List          // of *job, oldest first
-	roundRobin bool               // the last turn went by round robin
+	arrivals   uint64
+	roundRobin bool // the last turn went by round robin
+}
+
+// or returns a lesser class, if that has jobs and either c has none or the turn is its own.
+func (c *class) or(lesser *class, itsTurn bool) *class {
+	if lesser.byAge.Len() > 0 && (itsTurn || c.byAge.Len() == 0) {
+		return lesser
+	}
+	return c
 }
 
 func (c *class) add(j *job) {
 	j.group = c.owners.Find(j.Owner)
-	// Among equal ranks the newest goes first: its sender is the likeliest to be still waiting.
-	at, _ := slices.BinarySearchFunc(j.group.Value, j.Rank, func(o *job, rank uint16) int { return cmp.Compare(o.Rank, rank) })
-	j.group.Value = slices.Insert(j.group.Value, at, j)
+	c.arrivals++
+	j.serial = c.arrivals
+	heap.Push(&j.group.Value, j)
 	j.place = c.byAge.PushBack(j)
 }
 
@@ -113,8 +136,31 @@ func (c *class) next() *job {
 
 func (c *class) remove(j *job) {
 	c.byAge.Remove(j.place)
-	at := slices.Index(j.group.Value, j)
-	if j.group.Value = slices.Delete(j.group.Value, at, at+1); len(j.group.Value) == 0 {
+	if heap.Remove(&j.group.Value, j.index); len(j.group.Value) == 0 {
 		j.group.Prune()
 	}
+}
+
+// ranked is a heap of one owner's jobs. Among equal ranks the newest goes first: its sender is the likeliest to be still waiting.
+type ranked []*job
+
+func (r ranked) Len() int { return len(r) }
+
+func (r ranked) Less(i, j int) bool {
+	return r[i].Rank < r[j].Rank || r[i].Rank == r[j].Rank && r[i].serial > r[j].serial
+}
+
+func (r ranked) Swap(i, j int) {
+	r[i], r[j] = r[j], r[i]
+	r[i].index, r[j].index = i, j
+}
+
+func (r *ranked) Push(x any) {
+	x.(*job).index = len(*r)
+	*r = append(*r, x.(*job))
+}
+
+func (r *ranked) Pop() any {
+	*r = slices.Delete(*r, len(*r)-1, len(*r))
+	return nil // no caller wants it
 }

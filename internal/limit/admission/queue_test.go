@@ -167,3 +167,40 @@ func TestABurstThatHasRoomIsWorkedOff(t *testing.T) {
 		t.Errorf("served %d known and %d unknown", known, unknown)
 	}
 }
+
+// Each person needs four jobs in a row, and ten times too many come.
+func TestAnOverloadedServerFinishesTheSeriesThatItBegins(t *testing.T) {
+	const steps, ticks = 4, 20_000
+	var s server
+	s.makeRoom(Room{Jobs: 80_000, Wait: 8 * time.Second})
+	rng, step, finished := rand.New(rand.NewPCG(1, 2)), map[*job]int{}, 0
+	submit := func(n int) {
+		j := &job{Priority: Priority{Known: true, Opening: n == 1, Owner: quota.Owner{"gateway"}, Rank: uint16(rng.Uint32())}}
+		step[j] = n
+		s.add(j, s.now)
+	}
+	for tick := range ticks {
+		for range 2 + tick%2 {
+			submit(1)
+		}
+		s.tick()
+		if n := step[s.served[tick]]; n < steps {
+			submit(n + 1)
+		} else {
+			finished++
+		}
+	}
+	if most := ticks / steps; finished < most*95/100 {
+		t.Errorf("%d people were served to the end, of a possible %d", finished, most)
+	}
+}
+
+func TestAFloodOfFollowUpsCannotKeepEveryoneFromBeginning(t *testing.T) {
+	var s server
+	for range 8000 {
+		s.tick(append(from(5, true, "flood"), Priority{Known: true, Opening: true, Owner: quota.Owner{"new"}})...)
+	}
+	if got := s.servedOf("new"); got < 1000 {
+		t.Errorf("%d of 8,000 turns began a series", got)
+	}
+}

@@ -12,10 +12,13 @@ import (
 // at once, from memory. It can spend nothing. If enough members to include an honest one are
 // asked, the portal watches the home's relay, so that later answers have a fresh fact.
 type Question struct {
-	Identity  record.Key
-	Time      time.Time  // the network's, to within two minutes
-	Have      record.Key // the relay whose registration the client does not need; zero for none
-	Blocked   bool       // a claim that the client's attempts fail while its line works and the relay serves
+	Identity record.Key
+	Time     time.Time  // the network's, to within two minutes
+	Have     record.Key // the relay whose registration the client does not need; zero for none
+	Blocked  bool       // a claim that the client's attempts fail while its line works and the relay serves
+	// FollowUp says that the client has just had an answer. It lengthens the question, so that an
+	// overloaded member can see that without opening it, and finish with those whom it has begun to serve.
+	FollowUp  bool
 	Signature record.Signature
 }
 
@@ -26,6 +29,9 @@ func (q *Question) body(c *wire.Codec) {
 	c.Time(&q.Time)
 	q.Have.Code(c)
 	c.Bool(&q.Blocked)
+	if c.Bool(&q.FollowUp); q.FollowUp {
+		wire.Enum(c, new(uint8), 0)
+	}
 }
 
 func (q *Question) Code(c *wire.Codec) {

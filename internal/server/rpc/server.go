@@ -32,10 +32,8 @@ type ServerConfig struct {
 	Room        admission.Room // for requests that wait for a processor [the usual]
 	OnShed      func()         // if set, called for each request that is shed unread
 
-	// Requests of up to Brief bytes wait apart, in BriefRoom, and the two rooms take turns. If the brief
-	// ones begin a task and the others end it, a crowd that begins cannot keep anyone from ending.
-	Brief     int
-	BriefRoom admission.Room
+	// Opening, if set, is the length of the requests that begin a series: see [admission.Priority].
+	Opening int
 	// IsPeer, if set, names the addresses whose large requests strangers must not crowd out.
 	IsPeer func(netip.Addr) bool
 }
@@ -53,7 +51,7 @@ const (
 type server struct {
 	ServerConfig
 	handler                   Handler
-	gate, briefGate           admission.Gate
+	gate                      admission.Gate
 	inFlight, inbound, unsent budget
 	arriving                  *quota.Pool
 	tasks                     sync.WaitGroup
@@ -70,9 +68,7 @@ func Serve(ctx context.Context, ln net.Listener, cfg ServerConfig, h Handler) er
 	s.arriving = quota.NewPool(int64(s.inbound.limit))
 
 	s.gate.MakeRoom(cfg.Room)
-	s.briefGate.MakeRoom(cfg.BriefRoom)
 	defer s.gate.Wait()
-	defer s.briefGate.Wait()
 	defer s.tasks.Wait()
 	return host.Serve(ctx, listener.New(ln, cmp.Or(cfg.MaxConns, 1024)), s.serve)
 }
@@ -135,7 +131,7 @@ func (c *caller) next(ctx context.Context, r *bufio.Reader) error {
 		c.inbound.give(held)
 		c.shed(h.id, h.size)
 	}
-	c.gateFor(h.size).Submit(admission.Priority{Known: c.conn.Proven(), Owner: c.owner, Rank: uint16(h.id >> rankShift)}, run, refuse)
+	c.gate.Submit(c.priority(h.id, h.size), run, refuse)
 	return nil
 }
 
@@ -174,18 +170,15 @@ func (c *caller) readRequest(r io.Reader, size int) ([]byte, error) {
 	return nil, errNoRoom
 }
 
-func (s *server) gateFor(size int) *admission.Gate {
-	if 0 < size && size <= s.Brief {
-		return &s.briefGate
-	}
-	return &s.gate
+func (c *caller) priority(id uint64, size int) admission.Priority {
+	return admission.Priority{Known: c.conn.Proven(), Opening: size > 0 && size == c.Opening, Owner: c.owner, Rank: uint16(id >> rankShift)}
 }
 
 func (c *caller) shed(id uint64, size int) {
 	if c.OnShed != nil {
 		c.OnShed()
 	}
-	c.answer(kindBusy, id, encodeHint(c.gateFor(size).Hint(c.conn.Proven())))
+	c.answer(kindBusy, id, encodeHint(c.gate.HintFor(c.priority(id, size))))
 }
 
 func (c *caller) share() float64 {
