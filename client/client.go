@@ -110,22 +110,43 @@ type Client struct{ inner *connect.Client }
 
 // New returns a Client, which must be closed. It does not use the network yet.
 func New(cfg Config) (*Client, error) {
+	inner, err := cfg.parse()
+	if err != nil {
+		return nil, err
+	}
+	c, err := connect.New(inner)
+	if err != nil {
+		return nil, err
+	}
+	return &Client{c}, nil
+}
+
+// A Finding is the outcome of one step towards getting online. It has no name, address or secret.
+type Finding = discover.Finding
+
+// Examine tries each step that a Client would take, and reports on it. It spends and saves nothing. It
+// returns whether a relay works or, for someone who has none yet, whether they could ask for one.
+func Examine(ctx context.Context, cfg Config, report func(Finding)) (bool, error) {
+	inner, err := cfg.parse()
+	if err != nil {
+		return false, err
+	}
+	return connect.Examine(ctx, inner, report)
+}
+
+func (cfg Config) parse() (connect.Config, error) {
 	if cfg.Store == nil {
-		return nil, errors.New("a client needs a Store: try client.Dir")
+		return connect.Config{}, errors.New("a client needs a Store: try client.Dir")
 	}
 	inner := connect.Config{Store: cfg.Store, PuzzleCap: cfg.PuzzleCap, OnStatus: cfg.OnStatus, Host: &host.Host{DialFunc: cfg.Dial, DialUDPFunc: cfg.DialUDP, OnlyIPv4Func: cfg.OnlyIPv4, NowFunc: cfg.Now}}
 	if cfg.Link != "" {
 		link, err := record.ParseUserLink(cfg.Link)
 		if err != nil {
-			return nil, err
+			return inner, err
 		}
 		inner.Link, inner.Invitation, inner.Private = &link.Link, link.Invitation, link.Private
 	}
-	s, err := connect.New(inner)
-	if err != nil {
-		return nil, err
-	}
-	return &Client{s}, nil
+	return inner, nil
 }
 
 // Connect returns once the tunnel is up, which the first time takes a puzzle of

@@ -180,22 +180,28 @@ func (c *country) newcomer(args ...string) *resident {
 
 // connect starts the resident's client, after stopping it if it runs.
 func (r *resident) connect(args ...string) {
+	r.stop()
+	r.process = r.launch(r.inside, r.name, append([]string{"connect", "--socks", r.socks}, args...)...)
+}
+
+func (r *resident) stop() {
 	if r.process != nil {
 		r.Process.Signal(os.Interrupt)
 		<-r.exited
 	}
-	r.process = r.launch(r.inside, r.name, append([]string{"connect", "--socks", r.socks}, args...)...)
+}
+
+func (r *resident) fetch() error {
+	page, _ := exec.Command("nsenter", at(r.inside, "curl", "--silent", "--max-time", "20", "--noproxy", "",
+		"--socks5-hostname", r.socks, "http://"+councilMetrics+"/metrics")...).Output()
+	return contains(page, "council_height")
 }
 
 // browses waits until the resident has fetched a page.
 func (r *resident) browses() {
 	r.t.Helper()
 	began := time.Now()
-	eventually(r.t, r.name+" has fetched a page", func() error {
-		page, _ := exec.Command("nsenter", at(r.inside, "curl", "--silent", "--max-time", "20", "--noproxy", "",
-			"--socks5-hostname", r.socks, "http://"+councilMetrics+"/metrics")...).Output()
-		return contains(page, "council_height")
-	})
+	eventually(r.t, r.name+" has fetched a page", r.fetch)
 	r.t.Logf("%s had a page after %v", r.name, time.Since(began).Round(100*time.Millisecond))
 }
 

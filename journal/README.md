@@ -146,6 +146,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [965](965-a-wave-or-one-path.md) A fault of one path is outwaited. Only a wave of blocks, which members count, is left at once.
 - [911](911-what-no-client-can-tell.md) Why what is left of bugs 44, 162, 281 and 322 cannot be fixed. *Partly superseded by [951](951-which-limits-hold.md).*
 - [912](912-claiming-an-invitation.md) An invitation is claimed as soon as it is opened.
+- [990](990-links-that-survive-pasting.md) Links are base32, and end where their checksum fits.
+- [991](991-a-gateway-signs-its-fronts.md) A gateway signs its own fronts, portals pass them on, and a client has several ways to each.
 
 ## The tunnel
 

@@ -93,6 +93,7 @@ func Start(cfg *Config, listener Listener) (*Client, error) {
 
 	c := &Client{inner: inner, port: ln.Addr().(*net.TCPAddr).Port, password: rand.Text()}
 	server := proxy.Proxy{Dial: direct.Route(new(host.Host).Sockets(), inner.DialContext), Password: c.password}
+	server.Obstacle = func() string { return inner.Status().Obstacle }
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { server.Serve(ctx, ln) })

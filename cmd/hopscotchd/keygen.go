@@ -35,12 +35,19 @@ confirm its fingerprint by another channel. The key never leaves this machine.
 		url := fs.String("url", "", "gateway, lifeline: the `URL` that clients send requests to")
 		// Shows the censor a CDN's name in place of the gateway's. Unset, since it needs a CDN that allows that; set it whenever
 		// there is one. The gain against blocking was not measured. Journal 191 has a front's padding.
-		front := fs.String("front", "", "gateway, lifeline: the `NAME` that the censor sees, if not the URL's")
+		var front string
+		fs.Func("front", "gateway, lifeline: the `NAME` that the censor sees, if not the URL's", func(name string) error {
+			if front != "" || checkName(name) != nil {
+				return errors.New(`write one name; a gateway that is listed can have more, by "hopscotchd fronts"`)
+			}
+			front = name
+			return nil
+		})
 		// Lets a gateway do without a CDN or a certificate. Off, since a censor can then block it by address; use it only where
 		// there is no CDN. Gain not measured; journal 360 only mentions it.
 		pin := fs.Bool("pin", false, "gateway, lifeline: clients reach it directly and check its own key, not a certificate")
 		operatorKey := addOperatorKeyFlag(fs)
-		return func(context.Context) error {
+		return func(ctx context.Context) error {
 			role := fs.Arg(0)
 			required, ok := map[string][]string{"council": {"addr", "consensus-addr"}, "gateway": {"url"}, "portal": {"operator-key"}, "lifeline": {"url", "portal-addr"}}[role]
 			if !ok {
@@ -75,11 +82,12 @@ confirm its fingerprint by another channel. The key never leaves this machine.
 			case "council":
 				descriptor.Member = new(council.NewMember(seed, 0, addr, consensus))
 			case "gateway", "lifeline":
-				listed := record.Gateway{URL: *url, Front: *front, Addr: addr}
+				listed := withAddress(ctx, record.Gateway{URL: *url, Front: front, Addr: addr})
 				if *pin {
 					listed.Pin = frontdoor.Pin(seed)
 				}
 				if err = listed.Validate(); role == "gateway" {
+					listed.Key = seed.Signer().Key()
 					descriptor.Gateway = &listed
 				} else {
 					descriptor.Lifeline = &record.Lifeline{Peer: seed.Peer(forPortals), Front: listed}

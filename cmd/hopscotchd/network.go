@@ -60,7 +60,7 @@ one gateway and one portal. It holds no secret. Each party should read it with
 }
 
 func describe(n *record.Network) string {
-	return fmt.Sprintf("network %v, roster %d\n%s", n.ID(), n.Roster().Version, strings.Join(founding.Describe(n.Roster()), "\n"))
+	return fmt.Sprintf("network %v, roster %d\n%s", n.ID(), n.Roster().Version, strings.Join(append(founding.Describe(n.Roster()), describeFronts(n)...), "\n"))
 }
 
 var showCommand = cli.Command{

@@ -24,6 +24,7 @@ import (
 	"example.com/hopscotch/internal/server/directory"
 	"example.com/hopscotch/internal/server/forward"
 	"example.com/hopscotch/internal/server/frontdoor"
+	"example.com/hopscotch/internal/server/fronts"
 	"example.com/hopscotch/internal/server/rpc"
 )
 
@@ -94,6 +95,9 @@ func Run(ctx context.Context, cfg Config) error {
 	tasks.Go(func() { g.mirror.Run(running) })
 	tasks.Go(func() { g.mirror.WatchRosters(running) })
 	tasks.Go(func() { g.drafts.Run(running) })
+	fronts.Load(cfg.Dir, cfg.Network)
+	tasks.Go(func() { fronts.Watch(running, cfg.Dir, cfg.Network) })
+	tasks.Go(func() { fronts.Follow(running, cfg.Network, cfg.Host.Dial, cfg.Seed.Signer().Key()) })
 	tasks.Go(func() { g.watchNodes(running, cfg) })
 	cfg.Log.Info("gateway started", "listen", metrics.Public(ln.Addr().String()))
 	return frontdoor.Serve(running, ln, frontdoor.Config{

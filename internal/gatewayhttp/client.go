@@ -8,7 +8,9 @@ package gatewayhttp
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -51,24 +53,33 @@ func (e *BusyError) Error() string {
 // A Client sends requests to one gateway, reusing its connections. It is safe for
 // concurrent use, and runs no goroutine while it has no connection.
 type Client struct {
-	gateway record.Gateway
-	dial    Dialer
-	ctx     context.Context
-	stop    context.CancelFunc
-	dials   singleflight.Group
-	dialing atomic.Pointer[Dial]
-	passed  atomic.Pointer[time.Time]
+	dial       Dialer
+	experience *Experience
+	resolves   bool         // it may ask public resolvers
+	waiting    atomic.Int32 // callers, for a dial
+	ctx        context.Context
+	stop       context.CancelFunc
+	dials      singleflight.Group
+	dialing    atomic.Pointer[Dial]
+	passed     atomic.Pointer[time.Time]
 
-	mu    sync.Mutex
-	conns []*conn
+	mu      sync.Mutex
+	fronts  []record.Gateway
+	ways    []Way
+	shunned []record.Gateway // the worst last
+	conns   []*conn
 	// session ends at the next Reset, and with it the connections and the dial.
 	session    context.Context
 	endSession context.CancelFunc
 }
 
 // New returns a Client, which must be closed. It does not connect yet.
-func New(g record.Gateway, dial Dialer) *Client {
-	c := &Client{gateway: g, dial: dial}
+func New(g record.Gateway, dial Dialer) *Client { return NewCensored(g, dial, nil) }
+
+// NewCensored is New for someone behind a censor, unless e is nil. It adds to their experience, and if all else fails asks public resolvers.
+func NewCensored(g record.Gateway, dial Dialer, e *Experience) *Client {
+	c := &Client{dial: dial, experience: cmp.Or(e, new(Experience)), resolves: e != nil}
+	c.SetFronts([]record.Gateway{g})
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.session, c.endSession = context.WithCancel(c.ctx)
 	c.dialing.Store(new(Dial))
@@ -125,12 +136,24 @@ func (c *Client) post(ctx context.Context, body []byte, work time.Duration, limi
 		cancel()
 		cn.idle.Reset(idleTimeout())
 		if err == nil {
-			return interpret(resp, reply)
+			reply, err = interpret(resp, reply)
+			if err == nil || errors.As(err, new(*BusyError)) {
+				c.experience.succeeded(cn.way)
+			} else if c.shun(cn); cn.stalled.Load() && !retried {
+				continue
+			} else {
+				c.experience.failed(start, NotPassedOn)
+			}
+			return reply, err
 		}
 		if cn.progress.Silence(start) > max(stalledAfter, stalledRTTs*cn.rtt) {
 			cn.stalled.Store(true)
+			c.shun(cn)
 		}
 		// One retry covers a connection that the front closed while it was idle.
+		if retried && !givenUp {
+			c.shun(cn)
+		}
 		if retried || givenUp {
 			return nil, fmt.Errorf("sending a request to the gateway: %w", err)
 		}
@@ -138,7 +161,7 @@ func (c *Client) post(ctx context.Context, body []byte, work time.Duration, limi
 }
 
 func (c *Client) exchange(ctx context.Context, cn *conn, body []byte, limit int) (*http.Response, []byte, error) {
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, c.gateway.URL, bytes.NewReader(cn.padding.pad(body)))
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, cn.way.Front.URL, bytes.NewReader(cn.padding.pad(body)))
 	if err != nil {
 		cn.Release()
 		return nil, nil, err

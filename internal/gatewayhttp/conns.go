@@ -17,6 +17,7 @@ import (
 
 	"example.com/hopscotch/internal/carrier/browser"
 	"example.com/hopscotch/internal/host/line"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 const (
@@ -37,6 +38,7 @@ func idleTimeout() time.Duration { return minIdle + rand.N(maxIdle-minIdle) }
 // A conn is one connection to the front.
 type conn struct {
 	*http.ClientConn
+	way      Way
 	rtt      time.Duration // estimated from its handshakes
 	padding  Padding
 	progress line.Progress
@@ -65,6 +67,8 @@ func (c *Client) Connect(ctx context.Context) error {
 
 // reserve returns a connection with room held for one request. Callers that find none share a dial.
 func (c *Client) reserve(ctx context.Context) (*conn, error) {
+	c.waiting.Add(1)
+	defer c.waiting.Add(-1)
 	for c.ctx.Err() == nil {
 		c.mu.Lock()
 		c.conns = slices.DeleteFunc(c.conns, func(cn *conn) bool { return cn.Err() != nil || cn.stalled.Load() })
@@ -99,7 +103,7 @@ func (c *Client) addConn() (any, error) {
 	cn, err := c.connect(session)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if session != c.session { // That is no fault of the gateway's, so the callers dial again.
+	if session != c.session || err == nil && c.lacks(cn.way.Front) { // That is no fault of the gateway's, so the callers dial again.
 		if err == nil {
 			go cn.Close()
 		}
@@ -130,28 +134,30 @@ func isBusyAlert(err error) bool {
 	return ok && op.Op == "remote error" && op.Err.Error() == "tls: internal error"
 }
 
-// connect opens a connection and speaks whichever HTTP the front chose: a
-// browser's handshake offers both, so both must work.
-func (c *Client) connect(session context.Context) (*conn, error) {
-	began := time.Now()
-	c.dialing.Store(&Dial{Began: began})
-	defer c.dialing.Store(new(Dial))
+// open completes a trial's connection, and speaks whichever HTTP the front chose: a
+// browser's handshake offers both, so both must work. It calls reached after TCP's handshake.
+func (c *Client) open(session context.Context, trial *trial, reached func()) error {
+	cn, began := trial.conn, trial.began
 	dialing, cancel := context.WithTimeout(session, dialTimeout)
 	defer cancel()
-	raw, err := c.dial(dialing, c.gateway.DialAddr())
+	addr, err := c.address(dialing, cn.way)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	c.dialing.Store(&Dial{began, time.Now()})
-	cn := &conn{padding: newPadding()}
+	raw, err := c.dial(dialing, addr)
+	if err != nil {
+		return err
+	}
+	trial.reached.Store(new(time.Now()))
+	reached()
 	raw = line.Cork(cn.progress.Conn(raw))
 	patience := max(dialTimeout, line.Patience(time.Since(began)))
 	ctx, cancel := cn.progress.Watch(session, patience)
 	defer cancel()
-	secure, err := browser.Handshake(ctx, raw, c.tlsConfig(), browser.Fetch)
+	secure, err := browser.Handshake(ctx, raw, c.tlsConfig(cn.way.Front), browser.Fetch)
 	if err != nil {
 		raw.Close()
-		return nil, err
+		return err
 	}
 	http2 := secure.ConnectionState().NegotiatedProtocol == "h2"
 
@@ -164,22 +170,22 @@ func (c *Client) connect(session context.Context) (*conn, error) {
 	}
 	t.Protocols.SetHTTP1(!http2)
 	t.Protocols.SetUnencryptedHTTP2(http2)
-	if cn.ClientConn, err = t.NewClientConn(ctx, "http", c.gateway.DialAddr()); err != nil {
+	if cn.ClientConn, err = t.NewClientConn(ctx, "http", addr); err != nil {
 		raw.Close()
-		return nil, err
+		return err
 	}
 	cn.rtt = time.Since(began) / 2
-	return cn, nil
+	return nil
 }
 
 var errWrongKey = errors.New("the server does not hold the key that the network lists for it")
 
-func (c *Client) tlsConfig() *utls.Config {
-	if c.gateway.Pin == [32]byte{} {
-		return browser.Trusting(c.gateway.ServerName(), nil, *cmp.Or(c.passed.Load(), new(time.Now())))
+func (c *Client) tlsConfig(front record.Gateway) *utls.Config {
+	if front.Pin == [32]byte{} {
+		return browser.Trusting(front.ServerName(), nil, *cmp.Or(c.passed.Load(), new(time.Now())))
 	}
-	return &utls.Config{ServerName: c.gateway.ServerName(), InsecureSkipVerify: true, VerifyConnection: func(s utls.ConnectionState) error {
-		if len(s.PeerCertificates) == 0 || sha256.Sum256(s.PeerCertificates[0].RawSubjectPublicKeyInfo) != c.gateway.Pin {
+	return &utls.Config{ServerName: front.ServerName(), InsecureSkipVerify: true, VerifyConnection: func(s utls.ConnectionState) error {
+		if len(s.PeerCertificates) == 0 || sha256.Sum256(s.PeerCertificates[0].RawSubjectPublicKeyInfo) != front.Pin {
 			return errWrongKey
 		}
 		return nil

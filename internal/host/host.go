@@ -64,7 +64,7 @@ func (h *Host) dialTCP(ctx context.Context, direct *net.Dialer, addr string) (ne
 		direct.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(h.Bind, 0))
 	}
 	if h.Proxy == nil {
-		return direct.DialContext(ctx, "tcp", addr)
+		return dialDirect(ctx, direct, "tcp", addr)
 	}
 	return dialProxy(ctx, direct, h.Proxy, addr)
 }

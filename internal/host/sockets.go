@@ -54,11 +54,14 @@ func (h *Host) Sockets() carrier.Sockets {
 }
 
 func (h *Host) dialUDP(ctx context.Context, addr string) (net.Conn, error) {
-	var direct net.Dialer
-	if h.Bind.IsValid() {
-		direct.LocalAddr = net.UDPAddrFromAddrPort(netip.AddrPortFrom(h.Bind, 0))
+	return dialDirect(ctx, udpDialer(h.Bind), "udp", addr)
+}
+
+func udpDialer(from netip.Addr) *net.Dialer {
+	if from.IsValid() {
+		return &net.Dialer{LocalAddr: net.UDPAddrFromAddrPort(netip.AddrPortFrom(from, 0))}
 	}
-	return direct.DialContext(ctx, "udp", addr)
+	return new(net.Dialer)
 }
 
 // HasOnlyIPv4 reports whether the system has a route to the internet over IPv4, and none over IPv6. It sends
@@ -70,15 +73,7 @@ func (h *Host) HasOnlyIPv4() bool {
 	if h.OnlyIPv4Func != nil {
 		return h.OnlyIPv4Func()
 	}
-	routed := func(addr string) bool {
-		conn, err := h.dialUDP(context.Background(), addr)
-		if err == nil {
-			conn.Close()
-		}
-		return err == nil
-	}
-	// These addresses are kept for examples, so only a default route covers them.
-	return h.DialFunc == nil && h.Proxy == nil && routed("192.0.2.1:443") && !routed("[2001:db8::1]:443")
+	return h.DialFunc == nil && h.Proxy == nil && routed(h.Bind, anyIPv4) && !routed(h.Bind, anyIPv6)
 }
 
 func listenUDP(addr string) (net.PacketConn, error) { return net.ListenPacket("udp", addr) }

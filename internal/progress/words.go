@@ -58,6 +58,9 @@ func warnings(s client.Status) (list []string) {
 		list = append(list, "This version of Hopscotch is too old for the network. Please update it. Until then it uses your present relay "+
 			"if it can, but cannot get another. Your identity and vouchers are kept.")
 	}
+	if s.Obstacle != "" {
+		list = append(list, "A gateway cannot be reached: "+s.Obstacle+`. "hopscotch doctor" says more.`)
+	}
 	if s.ClockError != 0 {
 		way := "fast"
 		if s.ClockError < 0 {

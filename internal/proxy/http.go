@@ -3,6 +3,7 @@ package proxy
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/tunnel"
 )
 
@@ -48,7 +50,7 @@ var noLog = log.New(io.Discard, "", 0)
 // newTransport returns what makes plain requests of web servers.
 func (p Proxy) newTransport() *http.Transport {
 	dial := func(ctx context.Context, network, target string) (net.Conn, error) {
-		conn, err := p.dial(ctx, network, target)
+		conn, err := p.dialOrExplain(ctx, network, target)
 		if err != nil {
 			return nil, err
 		}
@@ -59,6 +61,27 @@ func (p Proxy) newTransport() *http.Transport {
 	return &http.Transport{
 		DialContext: dial, DisableCompression: true, MaxIdleConns: 16, IdleConnTimeout: originIdleTimeout, MaxResponseHeaderBytes: maxSiteHead,
 	}
+}
+
+// explainAfter is how long a plain request waits for a tunnel that is not coming, before it gets a page that says why.
+const explainAfter = 10 * time.Second
+
+// dialOrExplain is dial, but gives up once there is an obstacle.
+func (p Proxy) dialOrExplain(ctx context.Context, network, target string) (net.Conn, error) {
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	go func() {
+		for p.Obstacle != nil && host.Sleep(ctx, explainAfter) {
+			if why := p.Obstacle(); why != "" {
+				giveUp(fmt.Errorf("the proxy cannot reach its server: %s", why))
+			}
+		}
+	}()
+	conn, err := p.dial(ctx, network, target)
+	if err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	return conn, nil
 }
 
 // A siteConn is the connection that an http.Transport is given.

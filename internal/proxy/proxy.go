@@ -44,6 +44,8 @@ type Proxy struct {
 	// Refused, if not nil, is called for each such refusal, since a reset
 	// cannot give the program the reason.
 	Refused func(tunnel.Refusal)
+	// Obstacle, if not nil, says why no way to the network works, or returns "". A plain HTTP request is then not kept waiting.
+	Obstacle func() string
 	// Password, if not empty, must be given by each program, with any user name.
 	Password string
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/proto/message"
@@ -34,12 +35,25 @@ func networkLinkPath(dir string) string { return filepath.Join(dir, "data", "net
 // PrivateLink returns the link of the private relay in dir. It fails until that has reached a portal.
 func PrivateLink(dir string, secret record.Seed) (record.PrivateLink, error) {
 	text, _ := os.ReadFile(networkLinkPath(dir))
-	link, err := record.ParseLink(string(text))
+	link, err := record.ParseUserLink(string(text))
 	if err != nil {
 		return record.PrivateLink{}, errors.New(`the relay has no link until a portal has taken it: see "hopscotch status"`)
 	}
 	home, _, key := privateKeys(link.Network, secret)
-	return record.PrivateLink{Link: link, Secret: home.Secret, Key: key}, nil
+	private := record.PrivateLink{Link: link.Link, Secret: home.Secret, Key: key}
+	if link.Private != nil && link.Private.Relay != nil {
+		at := link.Private.Relay
+		id := NewIdentity(secret, at.Contact.Addr, kinds.Kind(at.Contact.Carrier), at.Contact.Name)
+		private.Relay = &record.PrivateRelay{Key: id.Signer.Key(), Operator: at.Operator, Contact: id.Contact}
+	}
+	return private, nil
+}
+
+// blankLink returns the private link without what derives from the secret, so that it outlasts a revocation.
+func (in *instance) blankLink(network *record.Network) record.PrivateLink {
+	at := record.Contact{Addr: in.Contact.Addr, Carrier: in.Contact.Carrier, Name: in.Contact.Name}
+	link := network.NewestLink().Dated(network.Params().Start(network.Roster().Since))
+	return record.PrivateLink{Link: link, Relay: &record.PrivateRelay{Operator: in.Link.Operator, Contact: at}}
 }
 
 // watchSecret has the instance stop once the volunteer has replaced the secret, or may have.
@@ -86,7 +100,7 @@ func (in *instance) keepPrivateSeats(ctx context.Context) {
 		told, wait := in.told.Next(), maxEnrolRetry
 		if u := in.current.Load(); in.granted.Load() != nil && u.Silence() < uplink.Quiet {
 			network, _ := in.addRosters(nil)
-			link := network.NewestLink().Dated(network.Params().Start(network.Roster().Since)).String()
+			link := in.blankLink(network).String()
 			if link != written && in.saved.disk.Try(func() error { return host.WriteFile(networkLinkPath(in.Dir), []byte(link), 0o600) }) == nil {
 				written = link
 			}

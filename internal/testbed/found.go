@@ -45,7 +45,9 @@ func (w *World) found() {
 	}
 	w.Gateways = w.NewServers("gateway", w.plan.Gateways, w.runGateway)
 	for _, s := range w.Gateways {
-		w.roster.Gateways = append(w.roster.Gateways, s.front())
+		entry := s.front()
+		entry.Key = s.key()
+		w.roster.Gateways = append(w.roster.Gateways, entry)
 	}
 	w.Portals = w.NewServers("portal", w.plan.Portals, w.runPortal)
 	for _, s := range w.Portals {

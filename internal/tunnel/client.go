@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -184,8 +185,25 @@ func (c *Client) Changed() <-chan struct{} { return c.changed }
 // Down it returns [ErrDown].
 func (c *Client) Open(ctx context.Context, target string) (*Stream, error) {
 	c.mu.Lock()
-	s := c.present
 	c.lastUse = time.Now()
+	c.mu.Unlock()
+	return c.open(ctx, target)
+}
+
+// Bulletin reads at most limit bytes of one of the portal's bulletins. That is no use of the tunnel, to CloseIfIdle.
+func (c *Client) Bulletin(ctx context.Context, name string, limit int64) ([]byte, error) {
+	stream, err := c.open(ctx, BulletinTarget+name)
+	if err != nil {
+		return nil, err
+	}
+	defer stream.Close()
+	defer context.AfterFunc(ctx, stream.Abort)()
+	return io.ReadAll(io.LimitReader(stream, limit))
+}
+
+func (c *Client) open(ctx context.Context, target string) (*Stream, error) {
+	c.mu.Lock()
+	s := c.present
 	if s != nil { // Under the lock, or the session might be found finished just before it has the stream.
 		s.unsent.Add(1)
 		defer s.unsent.Add(-1)

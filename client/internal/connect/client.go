@@ -21,6 +21,7 @@ import (
 	"example.com/hopscotch/client/internal/connect/machine"
 	"example.com/hopscotch/client/internal/discover"
 	"example.com/hopscotch/client/internal/wallet"
+	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/ladder"
 	"example.com/hopscotch/internal/proto/record"
@@ -70,9 +71,10 @@ const (
 
 // A Client is one user of a network. It is safe for concurrent use.
 type Client struct {
-	cfg    Config
-	clock  *host.Clock
-	tunnel *tunnel.Client
+	cfg        Config
+	clock      *host.Clock
+	tunnel     *tunnel.Client
+	experience *gatewayhttp.Experience
 
 	loaded     time.Time                // when the wallet was, by host.Steady
 	loadedSeen map[record.Key]time.Time // its relays' Seen at that time
@@ -141,7 +143,14 @@ func New(cfg Config) (*Client, error) {
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.onNetwork, c.leaveNetwork = context.WithCancel(c.ctx)
+	c.experience = gatewayhttp.NewExperience(w.Ways, func() {
+		if _, leave, err := c.enter(c.ctx); err == nil {
+			defer leave()
+			c.update(func() {})
+		}
+	})
 	if network != nil {
+		network.AddFronts(w.Fronts...)
 		c.servers = discover.New(c.discovery(network))
 	}
 	c.status = c.currentStatus()
@@ -149,7 +158,7 @@ func New(cfg Config) (*Client, error) {
 }
 
 func (c *Client) discovery(network *record.Network) discover.Config {
-	cfg := discover.Config{Host: c.cfg.Host, Clock: c.clock, Tunnel: gatewayTunnel{c}, Network: network, Guards: c.wallet.Gateways}
+	cfg := discover.Config{Host: c.cfg.Host, Clock: c.clock, Tunnel: gatewayTunnel{c}, Network: network, Guards: c.wallet.Gateways, Experience: c.experience}
 	if id := c.wallet.Identity; id != nil {
 		cfg.Begun = id.CheckedIn
 	}
@@ -353,6 +362,7 @@ func (c *Client) saveOrFail() error {
 	c.nextSave, c.writing = nil, true
 	c.mu.Unlock()
 	w.Rosters, w.Gateways, w.Clock = c.servers.Network().Rosters(0), c.servers.Guards(), c.clock.Save()
+	w.Fronts, w.Ways = c.servers.Network().Fronts(), c.experience.Worked()
 	if c.clock.Span().Past(w.GaveUntil) {
 		w.Gave = nil
 	}

@@ -40,6 +40,7 @@ func (c *Client) run() {
 	}
 	accepted := c.cfg.Invitation == nil || c.acceptInvitation(c.cfg.Invitation)
 	c.update(func() {
+		c.rememberPrivateRelay()
 		c.driver = driver{
 			machine: moves.New(c.wallet.Identity != nil, c.wallet.Paths, rand.Int64N),
 			alarm:   time.NewTimer(0), running: map[machine.ID]context.CancelFunc{},
@@ -50,6 +51,7 @@ func (c *Client) run() {
 	}
 	c.wg.Go(c.solvePuzzles)
 	c.wg.Go(c.keepFresh)
+	c.wg.Go(c.followBulletins)
 	c.wg.Go(c.keepPasses)
 	c.wg.Go(c.keepClaiming)
 	c.wg.Go(c.sleepWhenIdle)
@@ -75,7 +77,7 @@ func (c *Client) bootstrap() bool {
 	for c.servers == nil && c.ctx.Err() == nil {
 		c.update(func() { c.view = machine.View{Phase: machine.Starting} })
 		network := c.presentNetwork() // A dial on a network that has gone may take long to fail.
-		servers, err := discover.Bootstrap(network, c.discovery(nil), *c.cfg.Link)
+		servers, err := c.fetchNetwork(network)
 		if f := failure(err); f == nil {
 			c.update(func() { c.servers = servers })
 		} else if network.Err() == nil {

@@ -21,6 +21,8 @@ type Status struct {
 	// a relay again. The phase and its reason say why it has none, and are never Connected.
 	Lifeline   bool   `json:"lifeline,omitempty"`
 	NoLifeline string `json:"no_lifeline,omitempty"` // why one has turned the client away
+	// Obstacle says at which step the ways to the gateways fail, while they do and there is no tunnel. It is safe to share.
+	Obstacle string `json:"obstacle,omitempty"`
 
 	PuzzleDone  float64       `json:"puzzle_done,omitempty"`    // from 0 to 1, while Solving
 	PuzzleLeft  time.Duration `json:"puzzle_left_ns,omitempty"` // an estimate
@@ -63,6 +65,9 @@ func (c *Client) currentStatus() Status {
 	}
 	if c.linkJudged {
 		s.Link, _ = c.servers.CheckLink(*c.cfg.Link)
+	}
+	if !c.up() && !s.Dormant {
+		s.Obstacle = c.experience.Obstacle().String()
 	}
 	s.Lifeline, s.NoLifeline = c.view.Lifeline, c.view.NoLifeline
 	s.Invitation, s.Private = c.status.Invitation, c.wallet.Private

@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/line"
 	"example.com/hopscotch/internal/proto/keyspace"
@@ -54,12 +55,13 @@ var errIncomplete = errors.New("the gateway's answer lacks what was asked for")
 
 // Config configures a Client.
 type Config struct {
-	Host    *host.Host
-	Clock   *host.Clock // is set from the council's replies
-	Tunnel  Tunnel      // may be nil
-	Network *record.Network
-	Guards  []string // from [Client.Guards] in an earlier run
-	Begun   uint32   // an epoch in which an earlier run heard from the council, or 0
+	Host       *host.Host
+	Clock      *host.Clock // is set from the council's replies
+	Tunnel     Tunnel      // may be nil
+	Network    *record.Network
+	Guards     []string                // from [Client.Guards] in an earlier run
+	Experience *gatewayhttp.Experience // may be nil
+	Begun      uint32                  // an epoch in which an earlier run heard from the council, or 0
 	// Gateways, if not nil, replaces Host, Tunnel and the roster's gateways. Clients may share it.
 	Gateways *Gateways
 }
@@ -85,8 +87,7 @@ type Client struct {
 func New(cfg Config) *Client {
 	c := &Client{gateways: cfg.Gateways, network: cfg.Network, clock: cfg.Clock}
 	if c.gateways == nil {
-		listed := func() []record.Gateway { return c.network.Roster().Gateways }
-		c.gateways = NewGateways(line.NewMeter(cfg.Host.Dial), cfg.Tunnel, listed)
+		c.gateways = newGateways(line.NewMeter(cfg.Host.Dial), cfg.Tunnel, cfg.Experience, func() []listing { return listedIn(c.network) })
 	}
 	c.gateways.notePassed(c.network.Params().Start(cfg.Begun))
 	for _, url := range slices.Backward(cfg.Guards) {

@@ -38,10 +38,11 @@ type Tunnel interface {
 
 // Gateways sends requests through whichever gateway works. It is safe for concurrent use.
 type Gateways struct {
-	line    *line.Meter
-	tunnel  Tunnel
-	list    func() []record.Gateway
-	workers sync.WaitGroup
+	line       *line.Meter
+	tunnel     Tunnel
+	experience *gatewayhttp.Experience // may be nil
+	list       func() []listing
+	workers    sync.WaitGroup
 
 	report atomic.Pointer[report]
 
@@ -69,7 +70,7 @@ type report struct {
 
 // A route is one gateway, with a direct path to it and one through the tunnel.
 type route struct {
-	gateway           record.Gateway
+	gateway           record.Gateway // as it was first listed; only its URL is still certain
 	direct, tunnelled path
 
 	missed   atomic.Bool // it has not answered the last request that was sent through the tunnel
@@ -83,10 +84,40 @@ type path struct {
 
 func (p path) isDirect() bool { return p == p.route.direct }
 
+// A listing is a gateway, and the fronts by which to reach it directly.
+type listing struct {
+	record.Gateway
+	fronts []record.Gateway
+}
+
+// listedIn returns the gateways of the newest roster.
+func listedIn(n *record.Network) []listing { return group(n.Roster().Gateways, n.FrontsOf) }
+
+// byURL returns the gateways that some fronts lead to.
+func byURL(fronts []record.Gateway) []listing {
+	return group(fronts, func(g record.Gateway) []record.Gateway { return []record.Gateway{g.AsFront()} })
+}
+
+// group takes entries that share a URL for those of one gateway.
+func group(entries []record.Gateway, frontsOf func(record.Gateway) []record.Gateway) (list []listing) {
+	for _, g := range entries {
+		i := slices.IndexFunc(list, func(l listing) bool { return l.URL == g.URL })
+		if i < 0 {
+			i, list = len(list), append(list, listing{Gateway: g})
+		}
+		list[i].fronts = append(list[i].fronts, frontsOf(g)...)
+	}
+	return list
+}
+
 // NewGateways returns a set that must be closed. Before each request it calls list
 // for the current gateways. The tunnel may be nil.
 func NewGateways(meter *line.Meter, tunnel Tunnel, list func() []record.Gateway) *Gateways {
-	g := &Gateways{line: meter, tunnel: tunnel, list: list, noted: host.Steady()}
+	return newGateways(meter, tunnel, nil, func() []listing { return byURL(list()) })
+}
+
+func newGateways(meter *line.Meter, tunnel Tunnel, e *gatewayhttp.Experience, list func() []listing) *Gateways {
+	g := &Gateways{line: meter, tunnel: tunnel, experience: e, list: list, noted: host.Steady()}
 	g.report.Store(new(report))
 	g.setRoutes(list())
 	return g
@@ -94,9 +125,9 @@ func NewGateways(meter *line.Meter, tunnel Tunnel, list func() []record.Gateway)
 
 // setRoutes keeps the order of the gateways that are still listed. New ones follow
 // in a random order. The lock must be held.
-func (g *Gateways) setRoutes(listed []record.Gateway) {
+func (g *Gateways) setRoutes(listed []listing) {
 	g.routes = slices.DeleteFunc(g.routes, func(r *route) bool {
-		removed := !slices.Contains(listed, r.gateway)
+		removed := !slices.ContainsFunc(listed, func(l listing) bool { return l.URL == r.gateway.URL })
 		if removed {
 			r.direct.Close()
 			r.tunnelled.Close()
@@ -106,14 +137,17 @@ func (g *Gateways) setRoutes(listed []record.Gateway) {
 	})
 	throughTunnel := func(ctx context.Context, addr string) (net.Conn, error) { return g.tunnel.Dial(ctx, addr) }
 	for _, i := range rand.Perm(len(listed)) {
-		if !slices.ContainsFunc(g.routes, func(r *route) bool { return r.gateway == listed[i] }) {
-			r := &route{gateway: listed[i]}
-			r.direct = path{gatewayhttp.New(r.gateway, g.line.Dial), r}
-			r.tunnelled = path{gatewayhttp.New(r.gateway, throughTunnel), r}
-			g.routes, g.hidden = append(g.routes, r), nil
+		l := listed[i]
+		at := slices.IndexFunc(g.routes, func(r *route) bool { return r.gateway.URL == l.URL })
+		if at < 0 {
+			r := &route{gateway: l.Gateway}
+			r.direct = path{gatewayhttp.NewCensored(l.Gateway, g.line.Dial, g.experience), r}
+			r.tunnelled = path{gatewayhttp.New(l.Gateway, throughTunnel), r}
+			at, g.routes, g.hidden = len(g.routes), append(g.routes, r), nil
 		}
-	}
-	for _, r := range g.routes {
+		r := g.routes[at]
+		r.direct.SetFronts(l.fronts)
+		r.tunnelled.SetFronts(append([]record.Gateway{l.Gateway}, l.fronts...)) // A portal may allow only the first.
 		r.direct.SetPassed(g.passedByNow())
 		r.tunnelled.SetPassed(g.passedByNow())
 	}
@@ -134,7 +168,7 @@ func (g *Gateways) passedByNow() time.Time { return g.passed.Add(host.Steady().S
 
 // beside returns a set of other gateways, which must be closed. It has g's line, tunnel and knowledge of the time.
 func (g *Gateways) beside(others []record.Gateway) *Gateways {
-	set := NewGateways(g.line, g.tunnel, func() []record.Gateway { return others })
+	set := newGateways(g.line, g.tunnel, g.experience, func() []listing { return byURL(others) })
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	set.notePassed(g.passedByNow())
@@ -144,7 +178,7 @@ func (g *Gateways) beside(others []record.Gateway) *Gateways {
 // Close ends every connection and every request.
 func (g *Gateways) Close() {
 	g.mu.Lock()
-	g.list, g.closed = func() []record.Gateway { return nil }, true
+	g.list, g.closed = func() []listing { return nil }, true
 	g.setRoutes(nil)
 	g.mu.Unlock()
 	g.workers.Wait()

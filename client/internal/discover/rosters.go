@@ -15,15 +15,16 @@ import (
 // for the rosters, and from then on uses only the gateways that the newest roster lists.
 func Bootstrap(ctx context.Context, cfg Config, link record.Link) (*Client, error) {
 	c, joined := &Client{clock: cfg.Clock}, false
-	c.gateways = NewGateways(line.NewMeter(cfg.Host.Dial), cfg.Tunnel, func() []record.Gateway {
+	c.gateways = newGateways(line.NewMeter(cfg.Host.Dial), cfg.Tunnel, cfg.Experience, func() []listing {
 		if joined {
-			return c.network.Roster().Gateways
+			return listedIn(c.network)
 		}
-		return link.Gateways
+		return byURL(link.Gateways)
 	})
 	c.gateways.notePassed(link.Passed())
-	err := c.gateways.send(ctx, &message.AskUpdate{}, timing{}, func(a *attempt) (err error) {
-		var update message.Update
+	var update message.Update
+	err := c.gateways.send(ctx, &message.AskUpdate{Fronts: true}, timing{}, func(a *attempt) (err error) {
+		update = message.Update{}
 		if err = a.reply.Decode(&update); err == nil {
 			c.network, err = record.NamedNetwork(link.Network, update.Rosters)
 		}
@@ -34,14 +35,17 @@ func Bootstrap(ctx context.Context, cfg Config, link record.Link) (*Client, erro
 		return nil, err
 	}
 	c.updateRosters(ctx) // a long chain takes more than one request
+	c.network.AddFronts(update.Fronts...)
 	joined = true
 	return c, nil
 }
 
 // askUpdate asks one of g's gateways for new rosters, and for any headers that ask names.
-// It tries other gateways until accept takes an answer.
+// It tries other gateways until accept takes an answer, which has fronts only if some were new.
 func (c *Client) askUpdate(ctx context.Context, g *Gateways, ask message.AskUpdate, accept func(*message.Update) error) error {
-	return g.send(ctx, message.AskHeaders(c.network, ask.Epoch, ask.Epochs), timing{}, func(a *attempt) error {
+	request := message.AskHeaders(c.network, ask.Epoch, ask.Epochs)
+	request.Fronts = ask.Fronts || g.hiding() // Then nobody waits, and a portal cannot withhold them for long.
+	return g.send(ctx, request, timing{}, func(a *attempt) error {
 		var update message.Update
 		if err := a.reply.Decode(&update); err != nil {
 			return err
@@ -49,15 +53,18 @@ func (c *Client) askUpdate(ctx context.Context, g *Gateways, ask message.AskUpda
 		if err := c.network.Extend(update.Rosters...); err != nil {
 			return err
 		}
+		if !c.network.AddFronts(update.Fronts...) {
+			update.Fronts = nil
+		}
 		return accept(&update)
 	})
 }
 
-// fetchRosters asks g's gateways for new rosters, until one has any. It reports whether one had.
+// fetchRosters asks g's gateways for new rosters or fronts, until one has any. It reports whether one had.
 func (c *Client) fetchRosters(ctx context.Context, g *Gateways) bool {
 	have := c.network.Roster()
-	err := c.askUpdate(ctx, g, message.AskUpdate{}, func(*message.Update) error {
-		if c.network.Roster() == have {
+	err := c.askUpdate(ctx, g, message.AskUpdate{Fronts: true}, func(update *message.Update) error {
+		if c.network.Roster() == have && update.Fronts == nil {
 			return errIncomplete
 		}
 		return nil
@@ -116,6 +123,9 @@ func (c *Client) WatchLink(ctx context.Context, link record.Link, report func())
 	for reported := false; ctx.Err() == nil; reported = true {
 		_, unlisted := c.CheckLink(link)
 		confirmed := len(unlisted) > 0 && c.ConfirmRoster(ctx)
+		if _, unlisted = c.CheckLink(link); confirmed && len(unlisted) > 0 {
+			c.fetchRosters(ctx, c.gateways) // The council does not know of fronts.
+		}
 		if _, unlisted = c.CheckLink(link); confirmed || len(unlisted) == 0 {
 			report()
 			return

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/ladder"
 	"example.com/hopscotch/internal/proto/message"
@@ -30,6 +31,8 @@ const (
 type Wallet struct {
 	Rosters  []record.Roster
 	Gateways []string // URLs of the few that it sticks to, the preferred one first
+	Fronts   []record.Fronts
+	Ways     []record.Hash // to gateways, that have worked
 
 	Identity *Identity
 	Spares   []Spare
@@ -189,6 +192,14 @@ func Remember(relays []record.Relay) (list []Relay) {
 	return list
 }
 
+// AddRelay adds the relay that a private link names, unless it is known.
+func (p *Paths) AddRelay(r record.PrivateRelay) {
+	if !slices.ContainsFunc(p.Relays, func(known Relay) bool { return known.Key == r.Key }) {
+		kept := slices.Clone(p.Relays[:min(len(p.Relays), MaxRelays-1)])
+		p.Relays = append(kept, Relay{Key: r.Key, Operator: r.Operator, Contact: r.Contact, ExtraRTT: assumedExtraRTT})
+	}
+}
+
 // Renewed returns r with the contact from o, another registration of the same relay, if o is the newer.
 func (r Relay) Renewed(o Relay) Relay {
 	if o.Seen.After(r.Seen) {
@@ -236,6 +247,8 @@ func (w *Wallet) Code(c *wire.Codec) {
 		for i := range w.Spares {
 			c.Bool(&w.Spares[i].Claimed)
 		}
+		wire.List(c, &w.Fronts, record.MaxGateways)
+		wire.List(c, &w.Ways, gatewayhttp.MaxWorked)
 	}
 }
 

@@ -104,11 +104,16 @@ type address string
 func (a *address) String() string { return string(*a) }
 
 func (a *address) Set(s string) error {
+	*a = address(s)
+	return CheckAddress(s)
+}
+
+// CheckAddress fails unless s has the form host:port.
+func CheckAddress(s string) error {
 	_, port, _ := net.SplitHostPort(s)
 	if _, err := strconv.ParseUint(port, 10, 16); err != nil {
 		return errors.New("write it as host:port, such as 192.0.2.1:443")
 	}
-	*a = address(s)
 	return nil
 }
 

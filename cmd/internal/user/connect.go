@@ -29,7 +29,7 @@ import (
 )
 
 // Commands are listed in the order that help shows.
-var Commands = []cli.Command{connectCommand, inviteCommand, relayCommand, shareCommand, statusCommand, lookupCommand}
+var Commands = []cli.Command{connectCommand, inviteCommand, relayCommand, shareCommand, statusCommand, doctorCommand, lookupCommand}
 
 var connectCommand = cli.Command{
 	Name:    "connect",
@@ -112,11 +112,10 @@ func (c *connection) run(ctx context.Context, p cli.Process) error {
 	}
 	defer ln.Close()
 	reporter, sockets := progress.NewReporter(p.Dir, ln.Addr().String(), c.printer(p)), socksudp.Sockets(p.Host)
-	user, err := client.New(client.Config{
-		Link: c.link, Store: clientStore(p.Dir), OnStatus: reporter.Status,
-		PuzzleCap: max(c.puzzleCap, time.Nanosecond), // Zero would mean the default.
-		Dial:      sockets.DialTCP, DialUDP: sockets.DialUDP, OnlyIPv4: p.Host.HasOnlyIPv4, Now: p.Host.Now,
-	})
+	cfg := clientConfig(clientStore(p.Dir), p.Host)
+	cfg.Link, cfg.OnStatus = c.link, reporter.Status
+	cfg.PuzzleCap = max(c.puzzleCap, time.Nanosecond) // Zero would mean the default.
+	user, err := client.New(cfg)
 	if err != nil {
 		return err
 	}
@@ -130,6 +129,7 @@ func (c *connection) run(ctx context.Context, p cli.Process) error {
 	c.announce(p, ln.Addr().(*net.TCPAddr))
 	defer statuspage.Serve(p.Dir, func() statuspage.Page { return progress.Page(user.Status(), ln.Addr().String(), p.Host.Now()) })()
 	server := proxy.Proxy{Dial: c.direct.Route(sockets, user.DialContext), Refused: func(r tunnel.Refusal) { reporter.PrintError(r) }}
+	server.Obstacle = func() string { return user.Status().Obstacle }
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return server.Serve(ctx, ln) })
 	tasks.Go(func() error {

@@ -113,8 +113,13 @@ func openClient(dir string, store client.Store, h *host.Host) (*client.Client, e
 	if saved, err := store.Load(); err == nil && len(saved) == 0 {
 		return nil, noIdentity(dir)
 	}
-	sockets := socksudp.Sockets(h) // as for "connect", or a relay that it reaches would seem blocked
-	return client.New(client.Config{Store: store, Dial: sockets.DialTCP, DialUDP: sockets.DialUDP, OnlyIPv4: h.HasOnlyIPv4, Now: h.Now})
+	return client.New(clientConfig(store, h))
+}
+
+// clientConfig is the same for every command, or a relay that one reaches would seem blocked to another.
+func clientConfig(store client.Store, h *host.Host) client.Config {
+	sockets := socksudp.Sockets(h)
+	return client.Config{Store: store, Dial: sockets.DialTCP, DialUDP: sockets.DialUDP, OnlyIPv4: h.HasOnlyIPv4, Now: h.Now}
 }
 
 func noIdentity(dir string) error {

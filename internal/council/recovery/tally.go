@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 
 	"example.com/hopscotch/internal/proto/record"
@@ -31,7 +32,7 @@ type witness struct {
 
 // gatewayWitness counts a gateway once, though it may be listed with several fronts.
 func gatewayWitness(g record.Gateway) witness {
-	g.Front = ""
+	g.Front, g.IP = "", netip.Addr{}
 	return witness{gateway: g}
 }
 

@@ -18,6 +18,7 @@ type AskUpdate struct {
 	Epoch  uint32 // the first header wanted
 	Epochs uint8  // how many; those that the server lacks are left out
 	Era    uint32 // that of the asker's newest roster. Those of later eras are wanted too
+	Fronts bool   // whether those that gateways have signed are wanted
 }
 
 // AskRosters asks for the rosters that n lacks.
@@ -29,6 +30,13 @@ func AskHeaders(n *record.Network, first uint32, epochs uint8) *AskUpdate {
 	return &AskUpdate{Roster: newest.Version + 1, Era: newest.Era, Epoch: first, Epochs: epochs}
 }
 
+// AskFronts is AskRosters, with the gateways' fronts.
+func AskFronts(n *record.Network) *AskUpdate {
+	ask := AskRosters(n)
+	ask.Fronts = true
+	return ask
+}
+
 func (*AskUpdate) Kind() Kind { return KindUpdate }
 
 func (a *AskUpdate) Code(c *wire.Codec) {
@@ -36,17 +44,20 @@ func (a *AskUpdate) Code(c *wire.Codec) {
 	c.U32(&a.Epoch)
 	c.U8(&a.Epochs)
 	c.U32(&a.Era)
+	c.Bool(&a.Fronts)
 }
 
-// An Update holds rosters and headers, which the receiver must verify.
+// An Update holds rosters, headers and fronts, which the receiver must verify.
 type Update struct {
 	Rosters []record.Roster
 	Headers []keyspace.Header
+	Fronts  []record.Fronts
 }
 
 func (update *Update) Code(c *wire.Codec) {
 	wire.List(c, &update.Rosters, MaxUpdateRosters)
 	wire.List(c, &update.Headers, MaxUpdateHeaders)
+	wire.List(c, &update.Fronts, record.MaxGateways)
 }
 
 // AskShard asks for one shard of a directory. The answer is a keyspace.Proof.

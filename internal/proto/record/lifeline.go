@@ -60,7 +60,7 @@ func (r *Roster) validateLifelines() error {
 		if _, _, err := net.SplitHostPort(l.Addr); err != nil {
 			return fmt.Errorf("lifeline %v needs an address of the form host:port", l.Key)
 		}
-		if l.Front.Validate() != nil || max(len(l.Addr), len(l.Front.URL), len(l.Front.Front), len(l.Front.Addr)) > MaxName {
+		if l.Front.Validate() != nil || l.Front.Zone != (Zone{}) || max(len(l.Addr), len(l.Front.URL), len(l.Front.Front), len(l.Front.Addr)) > MaxName {
 			return fmt.Errorf("lifeline %v needs a URL of the form https://host/path, and no name over %d bytes", l.Key, MaxName)
 		}
 	}

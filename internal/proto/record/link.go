@@ -7,7 +7,7 @@ import (
 	"example.com/hopscotch/internal/proto/wire"
 )
 
-// A Link is all that a newcomer needs: the network's ID, and some of its gateways.
+// A Link is all that a newcomer needs: the network's ID, and some of its gateways' fronts.
 //
 // Anyone can write one, so its gateways are only places to ask for the rosters.
 // The council's signatures would not fit in a QR code, with the keys to check them by.
@@ -34,20 +34,27 @@ func (l Link) Passed() time.Time { return time.Unix(int64(l.Day)*day, 0) }
 
 const (
 	linkScheme = "hopscotch://"
-	// linkGateways keeps a link small enough for a QR code.
-	linkGateways = 4
+	// A link names so many gateways, by so many fronts in all. That keeps it small enough for a QR code.
+	linkGateways, linkFronts = 4, 8
 )
 
 // Link returns a link to the network.
 func (n *Network) Link() Link {
 	gateways := n.Roster().Gateways
-	return Link{Network: n.id, Gateways: gateways[:min(len(gateways), linkGateways)]}
+	return n.linkTo(gateways[:min(len(gateways), linkGateways)])
 }
 
-// Listed reports whether the newest roster lists a gateway, and whether any has.
-func (n *Network) Listed(g Gateway) (now, ever bool) {
-	lists := func(r *Roster) bool { return slices.Contains(r.Gateways, g) }
-	return lists(n.Roster()), slices.ContainsFunc(n.rosters(), lists)
+// linkTo takes a front of each gateway in turn.
+func (n *Network) linkTo(gateways []Gateway) Link {
+	l := Link{Network: n.id}
+	for i := range MaxFronts {
+		for _, g := range gateways {
+			if fronts := n.FrontsOf(g); i < len(fronts) && len(l.Gateways) < linkFronts {
+				l.Gateways = append(l.Gateways, fronts[i])
+			}
+		}
+	}
+	return l
 }
 
 func (l *Link) Code(c *wire.Codec) { l.codeAround(c) }
@@ -56,7 +63,7 @@ func (l *Link) Code(c *wire.Codec) { l.codeAround(c) }
 func (l *Link) codeAround(c *wire.Codec, fields ...wire.Coder) {
 	c.Version()
 	l.Network.Code(c)
-	wire.List(c, &l.Gateways, linkGateways)
+	wire.List(c, &l.Gateways, linkFronts)
 	for _, field := range fields {
 		field.Code(c)
 	}

@@ -18,8 +18,9 @@ type Network struct {
 
 	extending sync.Mutex // held while rosters are verified, which readers need not wait for
 
-	mu    sync.RWMutex
-	chain []*Roster // only ever appended to, or replaced whole
+	mu     sync.RWMutex
+	chain  []*Roster          // only ever appended to, or replaced whole
+	fronts map[Gateway]Fronts // replaced whole
 }
 
 // NewNetwork trusts the first roster, and verifies the others.
@@ -59,23 +60,42 @@ func canonical(r Roster) (*Roster, error) {
 	return &clean, clean.Validate()
 }
 
+// A fileEntry is a roster in a network file. The last also has the fronts that its gateways have signed.
+type fileEntry struct {
+	Roster
+	Fronts []Fronts `json:"fronts,omitempty"`
+}
+
 // ParseNetwork reads a network file.
 func ParseNetwork(file []byte) (*Network, error) {
-	var rosters []Roster
+	var entries []fileEntry
 	decoder := json.NewDecoder(bytes.NewReader(file))
 	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&rosters); err != nil {
+	if err := decoder.Decode(&entries); err != nil {
 		return nil, fmt.Errorf("not a network file (get a fresh copy from the network's operators): %w", err)
 	}
-	if len(rosters) == 0 {
+	if len(entries) == 0 {
 		return nil, errors.New("the network file is empty: get a fresh copy from the network's operators")
 	}
-	return NewNetwork(rosters[0], rosters[1:]...)
+	var later []Roster
+	for _, entry := range entries[1:] {
+		later = append(later, entry.Roster)
+	}
+	n, err := NewNetwork(entries[0].Roster, later...)
+	if err == nil {
+		n.AddFronts(entries[len(later)].Fronts...)
+	}
+	return n, err
 }
 
 // File returns the network file: every roster, as JSON.
 func (n *Network) File() []byte {
-	return append(must(json.MarshalIndent(n.Rosters(0), "", "  ")), '\n')
+	var entries []fileEntry
+	for _, r := range n.rosters() {
+		entries = append(entries, fileEntry{Roster: *r})
+	}
+	entries[len(entries)-1].Fronts = n.Fronts()
+	return append(must(json.MarshalIndent(entries, "", "  ")), '\n')
 }
 
 func (n *Network) rosters() []*Roster {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/url"
 	"slices"
 
 	"example.com/hopscotch/internal/proto/bls"
@@ -42,18 +41,6 @@ type Member struct {
 	ShareKey      bls.Key `json:"share_key"`     // its shares of the council's keys are sealed to it
 }
 
-// A Gateway says how to reach one of the HTTPS servers that forward clients' requests.
-type Gateway struct {
-	URL string `json:"url"` // where to POST; its host goes in the Host header
-	// Front is the name that the censor sees in TLS, if not the URL's host.
-	Front string `json:"front,omitempty"`
-	// Addr is the host:port to dial, if not the front on the URL's port.
-	Addr string `json:"addr,omitempty"`
-	// Pin is the SHA-256 of the certificate's SubjectPublicKeyInfo. If it is
-	// zero, the certificate is checked as a browser would check it.
-	Pin Hash `json:"pin,omitzero"`
-}
-
 // A Portal is listed by its keys alone: its addresses are never published.
 type Portal struct {
 	Key      Key `json:"key"`      // signs its reports
@@ -77,13 +64,6 @@ func (m *Member) Code(c *wire.Codec) {
 	c.String(&m.ConsensusAddr, MaxName)
 	m.ConsensusKey.Code(c)
 	m.ShareKey.Code(c)
-}
-
-func (g *Gateway) Code(c *wire.Codec) {
-	c.String(&g.URL, MaxName)
-	c.String(&g.Front, MaxName)
-	c.String(&g.Addr, MaxName)
-	g.Pin.Code(c)
 }
 
 func (p *Portal) Code(c *wire.Codec) {
@@ -140,6 +120,11 @@ func (r *Roster) MemberByKey(key Key) (Member, bool) {
 	return find(r.Members, func(m Member) bool { return m.Key == key })
 }
 
+// GatewayByKey finds a gateway by its key.
+func (r *Roster) GatewayByKey(key Key) (Gateway, bool) {
+	return find(r.Gateways, func(g Gateway) bool { return g.Key == key })
+}
+
 // Portal finds a portal by its key.
 func (r *Roster) Portal(key Key) (Portal, bool) {
 	return find(r.Portals, func(p Portal) bool { return p.Key == key })
@@ -184,41 +169,4 @@ func (r *Roster) Validate() error {
 		}
 	}
 	return cmp.Or(validateGateways(r.Gateways), r.validateLifelines())
-}
-
-func validateGateways(gateways []Gateway) error {
-	for _, g := range gateways {
-		if err := g.Validate(); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// Validate reports what is wrong with the gateway's URL.
-func (g Gateway) Validate() error {
-	if u, err := url.Parse(g.URL); err != nil || u.Scheme != "https" || u.Hostname() == "" {
-		return fmt.Errorf("gateway %q needs a URL of the form https://host/path", g.URL)
-	}
-	return nil
-}
-
-// ServerName returns the name to give in TLS.
-func (g Gateway) ServerName() string {
-	if u, err := url.Parse(g.URL); err == nil && g.Front == "" {
-		return u.Hostname()
-	}
-	return g.Front
-}
-
-// DialAddr returns the host:port at which the gateway's front is reached.
-func (g Gateway) DialAddr() string {
-	if g.Addr != "" {
-		return g.Addr
-	}
-	port := "443"
-	if u, err := url.Parse(g.URL); err == nil && u.Port() != "" {
-		port = u.Port()
-	}
-	return net.JoinHostPort(g.ServerName(), port)
 }

@@ -29,16 +29,42 @@ type PrivateLink struct {
 	Link
 	Secret Seed // of the relay's own home
 	Key    HomeKey
+	Relay  *PrivateRelay // may be nil
 }
 
-func (p *PrivateLink) Code(c *wire.Codec) { p.codeAround(c, &p.Secret, &p.Key) }
+// A PrivateRelay is where that relay was when the link was made. While it stays there, no gateway is needed.
+type PrivateRelay struct {
+	Key, Operator Key
+	Contact       Contact
+}
+
+func (r *PrivateRelay) Code(c *wire.Codec) {
+	r.Key.Code(c)
+	r.Operator.Code(c)
+	CodeAddr(c, &r.Contact.Addr)
+	r.Contact.Salt.Code(c)
+	r.Contact.Secret.Code(c)
+	r.Contact.Public.Code(c)
+	c.U8(&r.Contact.Carrier)
+	c.String(&r.Contact.Name, MaxDomain)
+}
+
+func (p *PrivateLink) Code(c *wire.Codec) {
+	p.codeAround(c, &p.Secret, &p.Key)
+	if p.Relay != nil && p.Day == 0 { // Whatever follows the day needs one.
+		c.U16(&p.Day)
+	}
+	if p.Relay != nil || c.Reading() && c.More() {
+		wire.Option(c, &p.Relay)
+	}
+}
 
 func (p PrivateLink) String() string { return privateScheme + EncodeLink(&p) }
 
 // NewestLink is Link with the gateways that were listed last, which are the least likely to be blocked.
 func (n *Network) NewestLink() Link {
 	gateways := n.Roster().Gateways
-	return Link{Network: n.id, Gateways: gateways[max(0, len(gateways)-linkGateways):]}
+	return n.linkTo(gateways[max(0, len(gateways)-linkGateways):])
 }
 
 // A UserLink is any link that a client takes. At most one of its pointers is set.

@@ -38,6 +38,11 @@ func Fetch(ctx context.Context, link record.Link, dial gatewayhttp.Dialer) (*rec
 	if newest == nil {
 		return nil, fmt.Errorf("no gateway answered; check this machine's connection, or get a newer link: %w", errors.Join(errs...))
 	}
+	for _, n := range networks {
+		if n != nil {
+			newest.AddFronts(n.Fronts()...)
+		}
+	}
 	return newest, nil
 }
 
@@ -46,13 +51,16 @@ func fetchFrom(ctx context.Context, c *gatewayhttp.Client, id record.Hash) (*rec
 	defer c.Close()
 	for rosters := []record.Roster(nil); ; {
 		var page message.Update
-		reply, err := c.Ask(ctx, &message.AskUpdate{Roster: uint32(len(rosters)), Era: math.MaxUint32})
+		reply, err := c.Ask(ctx, &message.AskUpdate{Roster: uint32(len(rosters)), Era: math.MaxUint32, Fronts: true})
 		if err := cmp.Or(err, reply.Decode(&page)); err != nil {
 			return nil, err
 		}
 		rosters = append(rosters, page.Rosters...)
-		if n, err := record.NamedNetwork(id, rosters); err != nil || len(page.Rosters) < message.MaxUpdateRosters {
-			return n, err
+		if n, err := record.NamedNetwork(id, rosters); err != nil {
+			return nil, err
+		} else if len(page.Rosters) < message.MaxUpdateRosters {
+			n.AddFronts(page.Fronts...)
+			return n, nil
 		}
 	}
 }

@@ -84,9 +84,9 @@ func (d Descriptor) String() string {
 	case d.Portal != nil:
 		return fmt.Sprintf("%s portal  of operator %.16s", d.Fingerprint(), d.Portal.Operator)
 	case d.Lifeline != nil:
-		return fmt.Sprintf("%s lifeline %+q, which portals dial at %+q", d.Fingerprint(), d.Lifeline.Front.URL, d.Lifeline.Addr)
+		return fmt.Sprintf("%s lifeline %s, which portals dial at %+q", d.Fingerprint(), d.Lifeline.Front.Describe(), d.Lifeline.Addr)
 	default:
-		return fmt.Sprintf("%s gateway %+q", d.Fingerprint(), d.Gateway.URL)
+		return fmt.Sprintf("%s gateway %s", d.Fingerprint(), d.Gateway.Describe())
 	}
 }
 

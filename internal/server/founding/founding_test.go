@@ -3,6 +3,7 @@ package founding
 import (
 	"encoding/json"
 	"errors"
+	"net/netip"
 	"reflect"
 	"testing"
 	"time"
@@ -67,6 +68,8 @@ func TestChangesShowsEveryField(t *testing.T) {
 		switch {
 		case v.Type() == reflect.TypeFor[time.Time]():
 			v.Set(reflect.ValueOf(time.Unix(1, 0)))
+		case v.Type() == reflect.TypeFor[netip.Addr]():
+			v.Set(reflect.ValueOf(netip.IPv6Loopback()))
 		case v.Kind() == reflect.Struct:
 			for field, value := range v.Fields() {
 				tamper(path+"."+field.Name, value)

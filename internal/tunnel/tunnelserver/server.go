@@ -69,6 +69,8 @@ type Config struct {
 	Admit func(ctx context.Context, owner quota.Owner, known bool) bool
 	// Time, if not nil, says what is certain about the network's time.
 	Time func() timebound.Span
+	// Bulletin, if not nil, returns a bulletin by its name. It must not copy one, since no limit counts that memory.
+	Bulletin func(name string) []byte
 
 	// These limits are shared as package quota describes. Zero means the default in brackets.
 	MaxSessions int   // with a connection or without [100,000]

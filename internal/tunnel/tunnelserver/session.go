@@ -204,6 +204,12 @@ func (s *session) serveStream(place *place) error {
 		stream.Write(testBytes[:])
 		return nil
 	}
+	if name, ok := strings.CutPrefix(target, tunnel.BulletinTarget); ok && s.server.cfg.Bulletin != nil {
+		defer stream.Close()
+		stream.SetWriteDeadline(deadline)
+		stream.Write(s.server.cfg.Bulletin(name))
+		return nil
+	}
 	if key, ok := strings.CutPrefix(target, tunnel.PortalTarget); ok && len(key) == len(record.Key{}) {
 		return s.passToPortal(ctx, stream, record.Key([]byte(key)))
 	}

@@ -1,0 +1,70 @@
+package discover
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/internal/gatewayhttp"
+	"example.com/hopscotch/internal/host/line"
+	"example.com/hopscotch/internal/proto/record"
+)
+
+// ExamineFor is how long each step of an examination may take.
+const ExamineFor = 15 * time.Second
+
+// A Finding is the outcome of one step towards getting online. It has no name, address or secret.
+type Finding struct {
+	Step  string
+	Fault string // empty if the step works
+}
+
+// Examine reports on each way to the gateways, and whether any works.
+func (c *Client) Examine(ctx context.Context, report func(Finding)) bool {
+	return c.gateways.examine(ctx, report)
+}
+
+// ExamineLink is Examine for a network of which only the link is known.
+func ExamineLink(ctx context.Context, cfg Config, link record.Link, report func(Finding)) bool {
+	g := NewGateways(line.NewMeter(cfg.Host.Dial), nil, func() []record.Gateway { return link.Gateways })
+	defer g.Close()
+	g.notePassed(link.Passed())
+	return g.examine(ctx, report)
+}
+
+// examine shows the client's address to nobody whom connecting would not: it stops at the first
+// gateway that answers, and asks a public resolver only if that gateway's other ways have failed.
+func (g *Gateways) examine(ctx context.Context, report func(Finding)) bool {
+	order := g.urls(false)
+	g.mu.Lock()
+	listed, passed := g.list(), g.passedByNow()
+	g.mu.Unlock()
+	slices.SortStableFunc(listed, func(a, b listing) int { return slices.Index(order, a.URL) - slices.Index(order, b.URL) })
+	for number, l := range listed {
+		all, plain := gatewayhttp.Ways(l.fronts, true), len(gatewayhttp.Ways(l.fronts, false))
+		for _, ways := range [][]gatewayhttp.Way{all[:plain], all[plain:]} {
+			faults := g.examineWays(ctx, ways, passed)
+			for i, way := range ways {
+				report(Finding{fmt.Sprintf("gateway %d, front %d, %v", number+1, slices.Index(l.fronts, way.Front)+1, way.Method), faults[i].String()})
+			}
+			if slices.Contains(faults, gatewayhttp.NoFault) || ctx.Err() != nil {
+				return ctx.Err() == nil
+			}
+		}
+	}
+	return false
+}
+
+func (g *Gateways) examineWays(ctx context.Context, ways []gatewayhttp.Way, passed time.Time) []gatewayhttp.Fault {
+	ctx, cancel := context.WithTimeout(ctx, ExamineFor)
+	defer cancel()
+	faults := make([]gatewayhttp.Fault, len(ways))
+	var all sync.WaitGroup
+	for i, way := range ways {
+		all.Go(func() { faults[i] = gatewayhttp.Examine(ctx, way, g.line.Dial, passed) })
+	}
+	all.Wait()
+	return faults
+}

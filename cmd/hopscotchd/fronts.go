@@ -1,0 +1,125 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/hopscotch/cmd/internal/cli"
+	"example.com/hopscotch/internal/gatewayhttp"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/server/fronts"
+)
+
+var frontsCommand = cli.Command{
+	Name:    "fronts",
+	Arg:     "FRONT...",
+	Summary: "replace your gateway's fronts, with no amendment",
+	Help: `Signs the fronts by which clients reach the gateway in --dir, and prints a users' link that
+has them. Give them all, up to eight, the best first. The gateway need not be restarted, and
+connected clients have them within a minute. Other servers go on using the front in the
+roster, so keep that working from abroad.
+
+A front is NAME, the name that the censor sees. Add @HOST:PORT to have that dialled in its
+place, and =URL if it knows the gateway by another URL, as a second CDN would.
+
+  hopscotchd fronts --network network.json shop.example news.example@192.0.2.7:443 \
+      blog.example=https://d1.cdn.example/`,
+	Setup: func(fs *cli.Flags) cli.Action {
+		dir := fs.Dir("gateway")
+		return networkAction(fs, func(ctx context.Context, n *record.Network) error {
+			seed, err := cli.ReadKey(cli.KeyFile(*dir))
+			if err != nil {
+				return err
+			}
+			entry, ok := n.Roster().GatewayByKey(seed.Signer().Key())
+			if !ok {
+				return fmt.Errorf(`no gateway is listed with the key in %s: check --dir, or have the council list a new descriptor from "hopscotchd keygen"`, *dir)
+			}
+			var list []record.Gateway
+			for _, text := range fs.Args() {
+				front, err := parseFront(text, entry)
+				if err != nil {
+					return cli.Usagef("front %d: %w", len(list)+1, err)
+				}
+				list = append(list, withAddress(ctx, front))
+			}
+			list[0].Zone = entry.Zone
+			fronts.Load(*dir, n)
+			signed, err := n.SignFronts(seed.Signer(), list, time.Now())
+			if err != nil {
+				return err
+			}
+			if err := cli.BecomeOwner(*dir); err != nil {
+				return err
+			}
+			if err := fronts.Save(*dir, signed); err != nil {
+				return err
+			}
+			n.AddFronts(signed)
+			fmt.Fprintln(os.Stderr, strings.Join(describeFronts(n), "\n"))
+			_, err = fmt.Println(n.NewestLink().Dated(time.Now()))
+			return err
+		})
+	},
+}
+
+var hostName = regexp.MustCompile(`^([\w-]{1,63}\.)*[\w-]{1,63}$`)
+
+func checkName(name string) error {
+	if !hostName.MatchString(name) {
+		return errors.New("write one name, such as shop.example")
+	}
+	return nil
+}
+
+// parseFront reads NAME[@HOST:PORT][=URL]. The URL and any pin are otherwise those of the gateway's entry.
+func parseFront(text string, entry record.Gateway) (record.Gateway, error) {
+	front := record.Gateway{URL: entry.URL, Pin: entry.Pin}
+	text, url, hasURL := strings.Cut(text, "=")
+	if hasURL {
+		front.URL = url
+	}
+	var hasAddr bool
+	if front.Front, front.Addr, hasAddr = strings.Cut(text, "@"); hasAddr {
+		if err := cli.CheckAddress(front.Addr); err != nil {
+			return front, err
+		}
+	}
+	return front, errors.Join(checkName(front.Front), front.Validate())
+}
+
+// withAddress adds an address that a front's name has now, of IPv4 if it can.
+func withAddress(ctx context.Context, front record.Gateway) record.Gateway {
+	name := gatewayhttp.PublicName(front)
+	if name == "" {
+		return front
+	}
+	ips, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", name)
+	ips = slices.DeleteFunc(ips, func(ip netip.Addr) bool { return !ip.IsGlobalUnicast() || ip.IsPrivate() })
+	if len(ips) == 0 {
+		fmt.Fprintf(os.Stderr, "No public address was found for %s, so clients whose DNS is poisoned will have to ask a public resolver. Check the name.\n", name)
+	} else {
+		front.IP = slices.MinFunc(ips, netip.Addr.Compare).Unmap()
+	}
+	return front
+}
+
+// describeFronts has a line for each front that a gateway has signed.
+func describeFronts(n *record.Network) (lines []string) {
+	for _, g := range n.Roster().Gateways {
+		if now := n.FrontsOf(g); !slices.Equal(now, []record.Gateway{g.AsFront()}) {
+			for _, front := range now {
+				lines = append(lines, fmt.Sprintf("clients reach gateway %+q as %s", g.URL, front.Describe()))
+			}
+		}
+	}
+	return lines
+}

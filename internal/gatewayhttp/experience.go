@@ -1,0 +1,149 @@
+package gatewayhttp
+
+import (
+	"context"
+	"crypto/x509"
+	"errors"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
+)
+
+// A Fault is the step at which a way fails. A later step is greater.
+type Fault uint8
+
+const (
+	NoFault Fault = iota
+	NoName
+	NoConnection
+	Impostor
+	NoHandshake
+	NotPassedOn
+	Overloaded
+)
+
+// String gives no name or address, so it is safe to share.
+func (f Fault) String() string {
+	return [...]string{
+		NoFault:      "",
+		NoName:       "its name cannot be looked up, so DNS is blocked or this machine is offline",
+		NoConnection: "nothing answers at its address, so that is blocked or false, or the server or this machine is offline",
+		Impostor:     "something else answers in its place, so DNS is poisoned, or this network intercepts connections or wants a login",
+		NoHandshake:  "connections are cut as they begin, so its name is probably blocked",
+		NotPassedOn:  "the front answers, but the gateway behind it does not",
+		Overloaded:   "it says that it is busy",
+	}[f]
+}
+
+// faultOf returns the step at which a trial has failed with err, or if that is nil, at which it waits.
+func (t *trial) faultOf(err error) Fault {
+	switch {
+	case errors.As(err, new(*net.DNSError)):
+		return NoName
+	case t.reached.Load() == nil:
+		return NoConnection
+	case isBusyAlert(err):
+		return Overloaded
+	case errors.Is(err, errWrongKey), errors.As(err, new(x509.HostnameError)), errors.As(err, new(x509.UnknownAuthorityError)), errors.As(err, new(x509.CertificateInvalidError)):
+		return Impostor
+	}
+	return NoHandshake
+}
+
+// Examine sends a request by one way alone, and returns the step at which that fails.
+func Examine(ctx context.Context, way Way, dial Dialer, passed time.Time) Fault {
+	c, t := New(way.Front, dial), newTrial(way)
+	defer c.Close()
+	c.SetPassed(passed)
+	if err := c.open(ctx, t, func() {}); err != nil {
+		return t.faultOf(err)
+	}
+	defer t.conn.Close()
+	if t.conn.Reserve() != nil {
+		return NotPassedOn
+	}
+	resp, reply, err := c.exchange(ctx, t.conn, wire.Marshal(message.Encode(&message.Ping{})), maxReply)
+	if err == nil {
+		reply, err = interpret(resp, reply)
+	}
+	if errors.As(err, new(*BusyError)) {
+		return Overloaded
+	} else if err != nil || wire.Unmarshal(reply, new(message.Reply)) != nil {
+		return NotPassedOn
+	}
+	return NoFault
+}
+
+// MaxWorked is how many ways an Experience remembers.
+const MaxWorked = 16
+
+// An Experience is what a person's Clients have learnt of their line. It is safe for concurrent use.
+type Experience struct {
+	changed func()
+
+	mu       sync.Mutex
+	worked   []record.Hash // of ways, the latest last
+	latest   Way
+	workedAt time.Time
+	obstacle Fault
+}
+
+// NewExperience begins with what Worked returned in an earlier run. It calls changed, with no lock held, when Obstacle has.
+func NewExperience(worked []record.Hash, changed func()) *Experience {
+	return &Experience{worked: slices.Clone(worked), changed: changed}
+}
+
+// Worked returns what the next run should be told.
+func (e *Experience) Worked() []record.Hash {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return slices.Clone(e.worked)
+}
+
+// Obstacle is NoFault, unless every way to some gateway has failed and no front has answered since those began.
+func (e *Experience) Obstacle() Fault {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.obstacle
+}
+
+func (e *Experience) rank(w Way) int {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return slices.Index(e.worked, w.hash())
+}
+
+func (e *Experience) succeeded(w Way) {
+	e.update(func() {
+		if w != e.latest {
+			hash := w.hash()
+			e.worked = append(slices.DeleteFunc(e.worked, func(h record.Hash) bool { return h == hash }), hash)
+			e.worked = e.worked[max(0, len(e.worked)-MaxWorked):]
+		}
+		e.latest, e.workedAt, e.obstacle = w, time.Now(), NoFault
+	})
+}
+
+func (e *Experience) failed(began time.Time, f Fault) {
+	e.update(func() {
+		if began.After(e.workedAt) && f != Overloaded {
+			e.obstacle = f
+		}
+	})
+}
+
+func (e *Experience) update(change func()) {
+	e.mu.Lock()
+	before := e.obstacle
+	change()
+	after := e.obstacle
+	e.mu.Unlock()
+	if after != before && e.changed != nil {
+		e.changed()
+	}
+}

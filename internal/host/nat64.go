@@ -1,0 +1,56 @@
+package host
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"slices"
+)
+
+// These addresses are kept for examples, so only a default route covers them.
+const anyIPv4, anyIPv6 = "192.0.2.1:443", "[2001:db8::1]:443"
+
+// routed reports whether the system has a route to addr. It sends nothing.
+func routed(from netip.Addr, addr string) bool {
+	conn, err := udpDialer(from).Dial("udp", addr)
+	if err == nil {
+		conn.Close()
+	}
+	return err == nil
+}
+
+// dialDirect is direct.DialContext, except that on a network with only IPv6 it reaches a public
+// IPv4 address through NAT64. The prefix is looked up each time, since the device may change networks.
+func dialDirect(ctx context.Context, direct *net.Dialer, network, addr string) (net.Conn, error) {
+	conn, err := direct.DialContext(ctx, network, addr)
+	if err == nil || direct.LocalAddr != nil {
+		return conn, err
+	}
+	to, _ := netip.ParseAddrPort(addr)
+	if ip := to.Addr(); !ip.Is4() || !ip.IsGlobalUnicast() || ip.IsPrivate() || routed(netip.Addr{}, addr) || !routed(netip.Addr{}, anyIPv6) {
+		return nil, err
+	}
+	examples, _ := net.DefaultResolver.LookupNetIP(ctx, "ip6", "ipv4only.arpa.")
+	for _, example := range examples {
+		if ip, ok := translate(to.Addr(), example); ok {
+			return direct.DialContext(ctx, network, netip.AddrPortFrom(ip, to.Port()).String())
+		}
+	}
+	return nil, err
+}
+
+// translate does to an IPv4 address what DNS64 has done to that of ipv4only.arpa, in example (RFC 7050).
+// The prefix has 12 bytes, or 4 to 8, and the ninth byte is skipped (RFC 6052).
+func translate(ip, example netip.Addr) (netip.Addr, bool) {
+	if !example.Unmap().Is6() {
+		return netip.Addr{}, false
+	}
+	b := slices.Delete(example.AsSlice(), 8, 9)
+	for _, at := range []int{11, 8, 7, 6, 5, 4} {
+		if found := [4]byte(b[at:]); found == [4]byte{192, 0, 0, 170} || found == [4]byte{192, 0, 0, 171} {
+			copy(b[at:], ip.AsSlice())
+			return netip.AddrFromSlice(slices.Insert(b, 8, example.As16()[8]))
+		}
+	}
+	return netip.Addr{}, false
+}

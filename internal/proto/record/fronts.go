@@ -1,0 +1,139 @@
+package record
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/hopscotch/internal/proto/wire"
+)
+
+const (
+	// MaxFronts bounds those of one gateway.
+	MaxFronts = 8
+	// maxFormer is how many of a gateway's earlier fronts are remembered.
+	maxFormer = 16
+)
+
+// Fronts are the ways to a gateway, as it has signed them itself. Clients use them in
+// place of the one in the roster. They are void once the council changes the gateway's entry.
+type Fronts struct {
+	Of     Hash      `json:"of"`     // the gateway's entry
+	Serial uint64    `json:"serial"` // the greatest counts
+	Now    []Gateway `json:"now"`
+	// Former names fronts that it has dropped, by which an old link is told from a forged one.
+	Former    []Hash    `json:"former,omitempty"`
+	Signature Signature `json:"signature"`
+}
+
+func (f *Fronts) body(c *wire.Codec) {
+	f.Of.Code(c)
+	c.U64(&f.Serial)
+	wire.List(c, &f.Now, MaxFronts)
+	wire.List(c, &f.Former, maxFormer)
+}
+
+func (f *Fronts) Code(c *wire.Codec) {
+	f.body(c)
+	f.Signature.Code(c)
+}
+
+func (f *Fronts) statement(network Hash) []byte {
+	return Statement(network, "fronts", wire.Func(f.body))
+}
+
+// Hash names a gateway's entry, or a front.
+func (g Gateway) Hash() Hash { return Sum("gateway", wire.Marshal(&g)) }
+
+// SignFronts returns the next fronts of the gateway that has the signer's key.
+func (n *Network) SignFronts(signer Signer, fronts []Gateway, now time.Time) (Fronts, error) {
+	g, ok := n.Roster().GatewayByKey(signer.Key())
+	if !ok {
+		return Fronts{}, errors.New("the network lists no gateway with this key")
+	}
+	if len(fronts) == 0 || len(fronts) > MaxFronts {
+		return Fronts{}, fmt.Errorf("a gateway has from 1 to %d fronts", MaxFronts)
+	}
+	// The time orders them even if the last have been lost.
+	last := n.signedBy(g)
+	f := Fronts{Of: g.Hash(), Serial: max(last.Serial+1, uint64(max(now.UnixMilli(), 0))), Now: fronts, Former: slices.Clone(last.Former)}
+	for _, front := range last.Now {
+		if !slices.Contains(fronts, front) {
+			f.Former = append(f.Former, front.Hash())
+		}
+	}
+	f.Former = f.Former[max(0, len(f.Former)-maxFormer):]
+	f.Signature = signer.Sign(f.statement(n.id))
+	return f, f.validate()
+}
+
+// validate also refuses what only JSON can hold, since that could not be passed on.
+func (f *Fronts) validate() error {
+	if len(f.Now) == 0 {
+		return errors.New("a gateway needs a front")
+	}
+	return errors.Join(validateGateways(f.Now), wire.Unmarshal(wire.Marshal(f), new(Fronts)))
+}
+
+// AddFronts takes those that a listed gateway has signed, and that are newer than the ones known. It reports whether any were.
+func (n *Network) AddFronts(offered ...Fronts) (added bool) {
+	if len(offered) == 0 {
+		return false
+	}
+	n.extending.Lock()
+	defer n.extending.Unlock()
+	all := map[Gateway]Fronts{}
+	for _, g := range n.Roster().Gateways {
+		all[g] = n.signedBy(g)
+		entry := g.Hash()
+		f, _ := find(offered, func(f Fronts) bool { return f.Of == entry })
+		if f.Serial > all[g].Serial && g.Key != (Key{}) && f.validate() == nil && g.Key.Verify(f.statement(n.id), f.Signature) {
+			all[g], added = f, true
+		}
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.fronts = all
+	return added
+}
+
+func (n *Network) signedBy(g Gateway) Fronts {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	return n.fronts[g]
+}
+
+// Fronts returns what the listed gateways have signed. It must not be modified.
+func (n *Network) Fronts() (all []Fronts) {
+	for _, g := range n.Roster().Gateways {
+		if f := n.signedBy(g); f.Now != nil {
+			all = append(all, f)
+		}
+	}
+	return all
+}
+
+// FrontsOf returns the fronts by which clients reach a listed gateway. It must not be modified.
+func (n *Network) FrontsOf(g Gateway) []Gateway {
+	if f := n.signedBy(g); f.Now != nil {
+		return f.Now
+	}
+	return []Gateway{g.AsFront()}
+}
+
+// Listed reports whether a front is one of the network's now, and whether it is known ever to have been.
+func (n *Network) Listed(front Gateway) (now, ever bool) {
+	front = front.AsFront()
+	for _, g := range n.Roster().Gateways {
+		if slices.Contains(n.FrontsOf(g), front) {
+			return true, true
+		}
+	}
+	hash := front.Hash()
+	dropped := func(f Fronts) bool { return slices.Contains(f.Former, hash) }
+	lists := func(r *Roster) bool {
+		return slices.ContainsFunc(r.Gateways, func(g Gateway) bool { return g.AsFront() == front })
+	}
+	return false, slices.ContainsFunc(n.Fronts(), dropped) || slices.ContainsFunc(n.rosters(), lists)
+}
