@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/varnia/live"
+	"example.com/hopscotch/internal/varnia/plan"
 	"example.com/hopscotch/internal/varnia/scenario"
 )
 
@@ -49,20 +50,13 @@ func addLiveFlags(flags *flag.FlagSet) *live.Config {
 	flags.IntVar(&cfg.Layout.Lifelines, "lifelines", 0, "live: lifelines (default: by size)")
 	flags.IntVar(&cfg.Layout.Portals, "portals", 0, "live: portals (default: by size)")
 
-	flags.Func("hosts", "live: all machines' names or addresses, as a `list` with commas, or @FILE", func(list string) (err error) {
-		cfg.Layout.Hosts, err = resolveHosts(list)
-		return err
-	})
-	flags.IntVar(&cfg.Machine, "index", 0, "live: this machine's place among the hosts, from 0")
-	cfg.Layout.Port = 3000
-	flags.Func("port", "live: the first `port` to use on each of several hosts (default 3000)", func(text string) error {
-		port, err := strconv.ParseUint(text, 10, 16)
-		cfg.Layout.Port = uint16(port)
-		return err
-	})
+	addHostFlags(flags, &cfg.Layout, &cfg.Machine)
 	// Keeps the busiest servers off the crowd's machines. Off, since it needs hosts to spare; use it when some are larger than
 	// the rest. Gain not measured; journal 043 and 406 have runs with it.
 	flags.IntVar(&cfg.Layout.Large, "large", 0, "live: keep the first `N` hosts for the council, gateways, portals and the censor")
+	// Lets a machine of nodes and relays fail without taking its clients, and their asks, out of the count. Off, since it needs hosts
+	// to spare; use it when you cut machines' power or links (journal 980).
+	flags.IntVar(&cfg.Layout.Inland, "inland", 0, "live: keep the last `N` hosts for the clients")
 	flags.Func("start", "live: `time` zero on all machines, in Unix seconds or RFC 3339", func(text string) (err error) {
 		cfg.Start, err = parseTime(text)
 		return err
@@ -81,6 +75,21 @@ func addLiveFlags(flags *flag.FlagSet) *live.Config {
 		return nil
 	})
 	return cfg
+}
+
+// addHostFlags declares the flags that say which of several machines this is.
+func addHostFlags(flags *flag.FlagSet, l *plan.Layout, machine *int) {
+	flags.Func("hosts", "live: all machines' names or addresses, as a `list` with commas, or @FILE", func(list string) (err error) {
+		l.Hosts, err = resolveHosts(list)
+		return err
+	})
+	flags.IntVar(machine, "index", 0, "live: this machine's place among the hosts, from 0")
+	l.Port = 3000
+	flags.Func("port", "live: the first `port` to use on each of several hosts (default 3000)", func(text string) error {
+		port, err := strconv.ParseUint(text, 10, 16)
+		l.Port = uint16(port)
+		return err
+	})
 }
 
 func parseTime(text string) (time.Time, error) {
@@ -133,7 +142,7 @@ func runLive(ctx context.Context, s *scenario.Scenario, out string, cfg live.Con
 		return err
 	}
 	if cfg.Layout.Machines() > 1 {
-		fmt.Println("This machine's part is done. Gather every machine's output in one directory, and run \"varnia check\" on that.")
+		fmt.Println("This machine's part is done. Run \"varnia gather\" on every machine, and then \"varnia check\" on the first.")
 		return nil
 	}
 	return runCheck(ctx, []string{out})

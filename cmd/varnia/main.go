@@ -29,6 +29,7 @@ var commands = []command{
 	{"run", "run a scenario, live or as a model, and write its report", runRun},
 	{"predict", "bound the share of relays that a censor can learn", runPredict},
 	{"sweep", "model scenarios with several seeds, and tabulate the worst", runSweep},
+	{"gather", "bring every machine's output of a live run to the first", runGather},
 	{"check", "judge the promises from the history of a live run", runCheck},
 	{"plot", "print an SVG of the waits in the history of a live run", runPlot},
 	{"promises", "try every fault and attack, and show that the checker can fail", runPromises},

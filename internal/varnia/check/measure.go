@@ -47,6 +47,7 @@ func (j *judge) measure() {
 	j.measureKnown()
 	j.measureLoad()
 	j.measureServerCPU()
+	j.measureCost()
 	j.measureMoves()
 	j.measureRetired()
 	j.measureCostliest()
@@ -276,6 +277,21 @@ func (j *judge) measureLoad() {
 			Role: string(role), Member: b.Who.String(), Requests: b.Requests,
 			Cores: b.CPU.Seconds() / j.scenario.Duration.Seconds(), PeakMiB: float64(memory[role]) / (1 << 20),
 		})
+	}
+}
+
+// measureCost sums the processor time of each role of server, and of each kind of Varnia's own processes.
+func (j *judge) measureCost() {
+	add := func(name string, cpu time.Duration) {
+		j.report.Figures["cpu_"+name+"_s"] += report.Number(cpu.Seconds())
+	}
+	for _, e := range j.Loads {
+		if e.Who.Role != scenario.Relay {
+			add(string(e.Who.Role), e.CPU)
+		}
+	}
+	for _, e := range j.Spent {
+		add(e.Part, e.CPU)
 	}
 }
 

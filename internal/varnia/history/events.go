@@ -261,6 +261,12 @@ type Load struct {
 	Requests int64         `json:",omitempty"`
 }
 
+// Spent is what one of Varnia's own processes used.
+type Spent struct {
+	Part string // its kind: "proxy", "clients" and the like
+	CPU  time.Duration
+}
+
 // Carried is what one process's honest clients exchanged with lifelines: both ways, with TLS and HTTP.
 type Carried struct{ Bytes int64 }
 
@@ -293,6 +299,7 @@ func (e Lookup) addTo(h *History)      { h.Lookups = append(h.Lookups, e) }
 func (e Redeemed) addTo(h *History)    { h.Redeemed = append(h.Redeemed, e) }
 func (e Flooded) addTo(h *History)     { h.Floods = append(h.Floods, e) }
 func (e Load) addTo(h *History)        { h.Loads = append(h.Loads, e) }
+func (e Spent) addTo(h *History)       { h.Spent = append(h.Spent, e) }
 func (e Carried) addTo(h *History)     { h.LifelineBytes += e.Bytes }
 func (e Note) addTo(h *History)        { h.Notes = append(h.Notes, e) }
 func (e blob) addTo(h *History)        { h.Intern(e) }

@@ -38,6 +38,7 @@ type History struct {
 	Redeemed      []Redeemed
 	Floods        []Flooded
 	Loads         []Load
+	Spent         []Spent
 	LifelineBytes int64
 	Notes         []Note
 

@@ -32,8 +32,8 @@ type town struct {
 }
 
 func (c *country) runClients(ctx context.Context, local plan.Portion) error {
-	s := c.Scenario
-	portion := plan.Portion{Index: (c.Machine-c.Layout.Large)*local.Of + local.Index, Of: c.Layout.Small() * local.Of}
+	s, towns := c.Scenario, c.Layout.Towns()
+	portion := plan.Portion{Index: (c.Machine-towns.First)*local.Of + local.Index, Of: towns.Count * local.Of}
 	t := &town{
 		country: c, portion: portion, rng: c.Rand("town", portion.Index), timeline: s.Timeline(),
 		habits: plan.NewZipf(s.Population.Clients, portion.Index, portion.Of, s.Demand.Skew),

@@ -164,18 +164,22 @@ func (c *country) dialAs(ctx context.Context, m *plan.Member, source netip.Addr,
 	if err != nil {
 		return nil, err
 	}
+	return dialOver(ctx, c.linkOf(m, to, addr), &host.Host{Bind: source}, network, addr)
+}
+
+// linkOf returns the link from a member to addr, where to listens unless it is nil.
+func (c *country) linkOf(m, to *plan.Member, addr string) border.Link {
 	var plain border.Conditions
 	if to != nil && !c.Outside.ServerRTT {
 		plain.RTT = c.RTT(m, to)
 	}
-	link := border.Link{Record: c.recorder(addr), Conditions: func() border.Conditions {
+	return border.Link{Record: c.recorder(addr), Conditions: func() border.Conditions {
 		link := plain
 		if c.news.knockedOut(m, c.now()) {
 			link.CutOut, link.CutIn = true, true
 		}
 		return c.conditions(link, m.Faults, to)
 	}}
-	return dialOver(ctx, link, &host.Host{Bind: source}, network, addr)
 }
 
 // destination returns the member at addr, or nil for the web server. Nothing

@@ -7,7 +7,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
-	"net/http"
 	"strconv"
 	"time"
 )
@@ -29,24 +28,13 @@ func content(number uint64) io.Reader {
 }
 
 // serveEndless sends a download, with no header, until its reader goes away.
-func serveEndless(w http.ResponseWriter, r *http.Request) {
-	number, _ := strconv.ParseUint(r.URL.Path[len(downloadPath):], 10, 64)
-	conn, _, err := http.NewResponseController(w).Hijack()
-	if err != nil {
-		return
-	}
-	defer conn.Close()
+func serveEndless(conn net.Conn, name string) {
+	number, _ := strconv.ParseUint(name, 10, 64)
 	ticker := time.NewTicker(chunkEvery)
 	defer ticker.Stop()
-	source, chunk := content(number), make([]byte, chunkSize)
-	for {
+	for source, chunk := content(number), make([]byte, chunkSize); ; <-ticker.C {
 		source.Read(chunk)
 		if _, err := conn.Write(chunk); err != nil {
-			return
-		}
-		select {
-		case <-ticker.C:
-		case <-r.Context().Done():
 			return
 		}
 	}

@@ -16,15 +16,10 @@ const proxiesPerFilledPortal = 2
 // says nothing. Only the proxy knows it, so that each costs a run one socket.
 func (c *country) sink() netip.AddrPort { return netip.AddrPortFrom(c.Web.Addr(), 9) }
 
-// A sunk connection is open until its caller has finished.
-type sunk struct{ net.Conn }
-
 func dialSink() net.Conn {
 	near, _ := net.Pipe()
-	return sunk{near}
+	return inProcess{near}
 }
-
-func (s sunk) CloseWrite() error { return s.Close() }
 
 // fillers lists the relays that the censor enrols for fill_portal.
 func (c *country) fillers() (relays []clienttest.Relay) {

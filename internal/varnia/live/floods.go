@@ -41,7 +41,7 @@ func (c *country) floods() (all []flood) {
 // height. The machines that have clients send equal shares, which leaves the
 // processors of the large ones to the servers that are flooded.
 func (c *country) floodSenders() int {
-	if c.Machine < c.Layout.Large {
+	if !c.Layout.Towns().Has(c.Machine) {
 		return 0
 	}
 	floods, most := c.floods(), 0
@@ -52,15 +52,15 @@ func (c *country) floodSenders() int {
 				rate += float64(f.messages) / max(f.until-f.from, time.Second).Seconds()
 			}
 		}
-		most = max(most, hostile.Senders(rate/float64(c.Layout.Small())))
+		most = max(most, hostile.Senders(rate/float64(c.Layout.Towns().Count)))
 	}
 	return min(most, maxFloodParts)
 }
 
 // floodPortion places one of this machine's senders among those of all machines.
 func (c *country) floodPortion(here plan.Portion) plan.Portion {
-	machines := c.Layout.Small()
-	return plan.Portion{Index: here.Index*machines + c.Machine - c.Layout.Large, Of: here.Of * machines}
+	machines := c.Layout.Towns().Count
+	return plan.Portion{Index: here.Index*machines + c.Machine - c.Layout.Towns().First, Of: here.Of * machines}
 }
 
 func (c *country) runFloods(ctx context.Context, here plan.Portion) error {

@@ -79,7 +79,7 @@ func (c *country) censorHost(n int) *host.Host {
 }
 
 // The censor's ports lie above the members' and below those that systems choose.
-const firstCensorPort, censorPorts = 16384, 16384
+const firstCensorPort, censorPorts = 16384, 8192
 
 // dialFromCensorPort is for a censor that shares the clients' address. On a port that
 // a client has just left, what a relay still sends there would look like an answer.

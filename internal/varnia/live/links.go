@@ -94,7 +94,7 @@ func earlier(a, b time.Time) time.Time {
 
 // probed lists the machines that this one probes.
 func (m *machine) probed() []int {
-	peers := []int{0} // It has the web server.
+	peers := []int{0} // It has the censor's news.
 	for _, role := range []scenario.Role{scenario.Council, scenario.Gateway, scenario.Portal, scenario.Lifeline} {
 		for _, member := range m.Members(role) {
 			peers = append(peers, member.Machine)

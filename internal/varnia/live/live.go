@@ -141,14 +141,14 @@ func (cfg *Config) complete() error {
 	}
 	if cfg.Warmup == 0 {
 		members := s.Population.Nodes + s.Population.Relays/4
-		cfg.Warmup = 8*time.Second + time.Duration(members/l.Small())*20*time.Millisecond
+		cfg.Warmup = 8*time.Second + time.Duration(members/l.Volunteers().Count)*20*time.Millisecond
 		if l.Shared() {
 			cfg.Warmup += 30*time.Second + time.Duration(members)*3*time.Millisecond
 		}
-		cfg.Warmup += onlineLead(s)
+		cfg.Warmup += onlineLead(s, *l)
 	}
-	if cfg.Warmup <= onlineLead(s) {
-		return fmt.Errorf("the online clients alone need %v to connect: choose a longer --warmup", onlineLead(s))
+	if cfg.Warmup <= onlineLead(s, *l) {
+		return fmt.Errorf("the online clients alone need %v to connect: choose a longer --warmup", onlineLead(s, *l))
 	}
 	return nil
 }

@@ -43,12 +43,13 @@ type online struct {
 }
 
 // onlineLead is the end of the warm-up, in which online people connect.
-func onlineLead(s *scenario.Scenario) time.Duration {
+func onlineLead(s *scenario.Scenario, l plan.Layout) time.Duration {
 	const least, each = 12 * time.Second, 4 * time.Millisecond
 	if s.Demand.Online == 0 {
 		return 0
 	}
-	return least + time.Duration(s.Demand.Online*float64(s.Population.Clients))*each
+	lanes := min(l.Towns().Count, l.Portals) // Each machine, and each portal, takes them in at that pace.
+	return least + time.Duration(s.Demand.Online*float64(s.Population.Clients/lanes))*each
 }
 
 // keepOnline runs the town's online people. The function that it returns closes
@@ -63,7 +64,7 @@ func (t *town) keepOnline(ctx context.Context) (closeAll func()) {
 		o := &online{person: p, downloads: rng.Float64() < downloading, cut: make(chan time.Duration, 1)}
 		p.online, all = o, append(all, o)
 		// The last quarter of the lead is for the chores that follow a connection.
-		arrives := -time.Duration(float64(onlineLead(t.Scenario)) * (1 - 0.75*rng.Float64()))
+		arrives := -time.Duration(float64(onlineLead(t.Scenario, t.Layout)) * (1 - 0.75*rng.Float64()))
 		t.work.Go(func() { o.run(ctx, arrives) })
 	}
 	if len(all) == 0 {

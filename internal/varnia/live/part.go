@@ -38,6 +38,7 @@ const (
 const (
 	proxiedPerPart = 4000
 	relaysPerPart  = 500
+	carriedPerPart = 2500 // online clients, by one part's relays
 	clientsPerPart = 25_000
 	// A crowd that nobody helps stays open and keeps trying, all of it at once. A
 	// part has only a few processors, however many the machine has idle.
@@ -106,6 +107,9 @@ func (c *country) parts(kind string) int {
 		return 1 + c.proxied()/proxiedPerPart + filled*proxiesPerFilledPortal
 	case relaysPart:
 		needed := (len(c.local(scenario.Relay)) - len(c.fakes()) + relaysPerPart - 1) / relaysPerPart
+		if needed > 0 {
+			needed = max(needed, int(s.Demand.Online*float64(s.Population.Clients))/c.Layout.Volunteers().Count/carriedPerPart)
+		}
 		if s.Censor.Uses(scenario.JamRelays) {
 			return (needed + jammers - 1) / jammers * jammers
 		}
@@ -117,11 +121,11 @@ func (c *country) parts(kind string) int {
 	case fakesPart:
 		return count(len(c.fakes()) > 0)
 	case clientsPart:
-		here := s.Population.Clients / c.Layout.Small()
-		forCrowds := crowdsIn(s) / c.Layout.Small() / crowdPerPart
+		here := s.Population.Clients / c.Layout.Towns().Count
+		forCrowds := crowdsIn(s) / c.Layout.Towns().Count / crowdPerPart
 		forAsks := min(1+max(here/clientsPerPart, forCrowds), maxClientParts)
 		forOnline := int(s.Demand.Online*float64(here)) / onlinePerPart
-		return count(c.Machine >= c.Layout.Large) * max(forAsks, forOnline)
+		return count(c.Layout.Towns().Has(c.Machine)) * max(forAsks, forOnline)
 	case vouchersPart:
 		return count(c.Machine == 0 && s.Censor.Uses(scenario.JamVouchers))
 	case hostilePart:
@@ -177,6 +181,9 @@ func (c *country) runProxy(ctx context.Context, _ plan.Portion) error {
 		}
 		if addr == c.sink().String() {
 			return dialSink(), nil
+		}
+		if addr == c.Web.String() && network == "tcp" {
+			return c.linkOf(m, nil, addr).Dial(ctx, dialWeb)
 		}
 		if to, _ := c.destination(addr); to != nil && to.Role == scenario.Relay {
 			if _, again := seen.LoadOrStore([2]any{to, from}, true); !again {

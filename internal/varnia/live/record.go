@@ -90,7 +90,7 @@ func (m *machine) settings() map[string]string {
 		"puzzle":   fmt.Sprintf("effort %d at %d KiB", p.ClientEffort, p.PuzzleKiB),
 		"council":  fmt.Sprintf("%d of %d", m.Network.Roster().Threshold, l.Council),
 		"gateways": strconv.Itoa(l.Gateways), "portals": strconv.Itoa(l.Portals), "lifelines": strconv.Itoa(l.Lifelines),
-		"machines": fmt.Sprintf("%d, of which %d only for the council, gateways, portals and the censor", l.Machines(), l.Large),
+		"machines": fmt.Sprintf("%d, of which %d only for the council, gateways, portals and the censor, and %d only for clients", l.Machines(), l.Large, l.Inland),
 		"warmup":   m.Warmup.Round(time.Second).String(),
 	}
 }

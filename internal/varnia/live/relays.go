@@ -31,7 +31,7 @@ func (c *country) runRelays(ctx context.Context, portion plan.Portion) error {
 		lives  sync.WaitGroup
 	)
 	for _, m := range c.local(scenario.Relay) {
-		if !m.Fake && portion.Has(m.Origin.Index/c.Layout.Small()) {
+		if !m.Fake && portion.Has(m.Origin.Index/c.Layout.Volunteers().Count) {
 			relays = append(relays, &packedRelay{Member: m})
 		}
 	}
@@ -43,7 +43,7 @@ func (c *country) runRelays(ctx context.Context, portion plan.Portion) error {
 		cfg := c.relayConfig(r, eye)
 		lives.Go(func() {
 			// Founders arrive over the middle of the warm-up, once portals are there.
-			span := c.Warmup - onlineLead(c.Scenario)
+			span := c.Warmup - onlineLead(c.Scenario, c.Layout)
 			if c.Layout.Machines() == 1 {
 				span = min(span, 80*time.Second) // A portal gives a founder a minute.
 			}

@@ -1,12 +1,12 @@
 package live
 
 import (
+	"bufio"
 	"context"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
-	"strconv"
 	"strings"
 	"time"
 
@@ -21,25 +21,35 @@ const (
 
 func largePage(path string) string { return strings.Repeat(path, largeSize/len(path)+1)[:largeSize] }
 
-// serveWeb is the site that people ask for. It echoes the path.
-func serveWeb(ctx context.Context, ln net.Listener) {
-	server := &http.Server{ReadTimeout: time.Minute, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if strings.HasPrefix(r.URL.Path, downloadPath) {
-			serveEndless(w, r)
-			return
-		}
-		w.Header()["Date"] = nil
-		w.Header()["Content-Type"] = nil
-		page := r.URL.Path
-		if r.URL.RawQuery == largeQuery {
-			page = largePage(page)
-			w.Header().Set("Content-Length", strconv.Itoa(len(page)))
-		}
-		io.WriteString(w, page)
-	})}
-	server.BaseContext = func(net.Listener) context.Context { return ctx }
-	context.AfterFunc(ctx, func() { server.Close() })
-	_ = server.Serve(ln) // It ends only when closed.
+// An inProcess connection leads to a server in this process, and is open until its caller has finished.
+type inProcess struct{ net.Conn }
+
+func (c inProcess) CloseWrite() error { return c.Close() }
+
+// dialWeb connects to the site that people ask for. Each proxy is that site for its
+// own portals, since no one server could hold a whole country's downloads.
+func dialWeb(context.Context) (net.Conn, error) {
+	near, far := net.Pipe()
+	go serveWeb(far)
+	return inProcess{near}, nil
+}
+
+// serveWeb answers one request, unless the caller closes first. A page echoes its path.
+func serveWeb(conn net.Conn) {
+	defer conn.Close()
+	r, err := http.ReadRequest(bufio.NewReaderSize(conn, 256))
+	if err != nil {
+		return
+	}
+	page := r.URL.Path
+	if number, ok := strings.CutPrefix(page, downloadPath); ok {
+		serveEndless(conn, number)
+		return
+	}
+	if r.URL.RawQuery == largeQuery {
+		page = largePage(page)
+	}
+	fmt.Fprintf(conn, "HTTP/1.0 200 OK\r\nContent-Length: %d\r\n\r\n%s", len(page), page)
 }
 
 // fetch asks the web server for a page. It returns when the first byte came, and

@@ -15,6 +15,9 @@ type Layout struct {
 	// Large is how many of the first hosts are kept for the council, gateways,
 	// portals and the censor. With none, every host runs a share of everything.
 	Large int
+	// Inland is how many of the last hosts are kept for the clients. With none, they
+	// share the machines of the nodes and relays.
+	Inland int
 	// Octet ends every loopback address, and Port is the first port. They keep
 	// runs that share a machine apart.
 	Octet uint8
@@ -43,8 +46,8 @@ func (l *Layout) Complete(s *scenario.Scenario) error {
 	if l.Lifelines == 0 {
 		l.Lifelines = max(min(1+s.Population.Clients/50_000, 8), s.Censor.Lifelines)
 	}
-	if l.Large < 0 || (l.Large > 0 && l.Large >= len(l.Hosts)) {
-		return errors.New("the large machines must be fewer than the hosts, so that some are left for nodes, relays and clients")
+	if l.Large < 0 || l.Inland < 0 || l.Volunteers().Count < 1 {
+		return errors.New("the large and inland machines must be fewer than the hosts, so that some are left for nodes and relays")
 	}
 	return nil
 }
@@ -55,8 +58,22 @@ func (l Layout) Machines() int { return max(1, len(l.Hosts)) }
 // Shared reports whether members share their machine's IP address.
 func (l Layout) Shared() bool { return len(l.Hosts) > 0 }
 
-// Small returns how many machines, the last ones, run nodes, relays and clients.
-func (l Layout) Small() int { return l.Machines() - l.Large }
+// A Range is some machines in a row.
+type Range struct{ First, Count int }
+
+// Has reports whether a machine is in the range.
+func (r Range) Has(machine int) bool { return r.First <= machine && machine < r.First+r.Count }
+
+// Volunteers returns the machines that run nodes and relays.
+func (l Layout) Volunteers() Range { return Range{l.Large, l.Machines() - l.Large - l.Inland} }
+
+// Towns returns the machines that run clients.
+func (l Layout) Towns() Range {
+	if l.Inland == 0 {
+		return l.Volunteers()
+	}
+	return Range{l.Machines() - l.Inland, l.Inland}
+}
 
 // Proxy returns the address of a machine's delaying proxy.
 func (l Layout) Proxy(machine int) netip.AddrPort {
@@ -93,9 +110,9 @@ func (p *placer) place(m *Member) {
 	l := p.layout
 	switch m.Role {
 	case scenario.Node, scenario.Relay:
-		m.Machine = l.Large + m.Origin.Index%l.Small()
+		m.Machine = l.Volunteers().First + m.Origin.Index%l.Volunteers().Count
 	default:
-		// The first machine comes last: it has the censor and the web server.
+		// The first machine comes last: it has the censor.
 		p.listed++
 		m.Machine = p.listed % l.Machines()
 		if l.Large > 0 {

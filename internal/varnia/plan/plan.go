@@ -69,7 +69,7 @@ type Plan struct {
 	// Held is the relay whose replicas the "holders" pick hits, if it is used.
 	Held *Member
 	// Web is the server that asks fetch from, and Feed the censor's list of
-	// addresses. Both are on the first machine.
+	// addresses. Both are addresses of the first machine, but each portal's proxy answers for Web.
 	Web, Feed netip.AddrPort
 
 	members map[scenario.Role][]*Member
