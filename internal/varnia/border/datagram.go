@@ -124,16 +124,14 @@ func (f *flow) offer(s segment) (open bool) {
 		return true
 	}
 	s.due = later(f.earliest, left.Add(c.RTT/2))
-	f.earliest = s.due
-	f.queue = append(f.queue, s)
-	if f.queued += size; len(f.queue) == 1 {
-		f.wake()
-	}
+	f.enqueue(s, size)
 	return true
 }
 
 // take waits for the next datagram that gets through, or for an error.
 func (f *flow) take() segment {
+	f.receiving.Lock()
+	defer f.receiving.Unlock()
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for {
@@ -142,10 +140,8 @@ func (f *flow) take() segment {
 			return segment{end: net.ErrClosed}
 		case passed(f.receiveBy):
 			return segment{end: os.ErrDeadlineExceeded}
-		case len(f.queue) == 0:
-			f.await(time.Time{}, f.receiveBy)
-		case !passed(f.queue[0].due):
-			f.await(f.queue[0].due, f.receiveBy)
+		case len(f.queue) == 0 || !passed(f.queue[0].due):
+			f.awaitAlarm()
 		default:
 			if s, ok := f.popDatagram(); ok {
 				return s

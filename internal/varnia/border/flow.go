@@ -18,8 +18,13 @@ type flow struct {
 	seen    *inspection
 	inbound bool
 
+	receiving sync.Mutex // held by the one receiver who may wait for the alarm
+	alarm     *time.Timer
+	gone      chan struct{} // closed once it is dropped
+
 	mu       sync.Mutex
-	changed  chan struct{} // closed and replaced at every change
+	asleep   bool          // the receiver waits for the alarm
+	room     chan struct{} // if senders wait, it is closed when they should look again
 	queue    []segment
 	queued   int       // bytes
 	paced    time.Time // when the congestion window next has room
@@ -40,7 +45,7 @@ type segment struct {
 }
 
 func newFlow(seen *inspection, inbound bool) *flow {
-	return &flow{seen: seen, inbound: inbound, changed: make(chan struct{})}
+	return &flow{seen: seen, inbound: inbound, alarm: time.NewTimer(math.MaxInt64), gone: make(chan struct{})}
 }
 
 func (f *flow) line() *Line {
@@ -58,36 +63,74 @@ func (f *flow) cutAhead(c Conditions) bool {
 	return c.CutOut
 }
 
-// update changes the flow and wakes whoever waits on it.
+// update changes the flow and tells whoever waits on it.
 func (f *flow) update(change func()) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	change()
-	f.wake()
+	f.wakeSenders()
+	f.setAlarm()
 }
 
-func (f *flow) wake() {
-	close(f.changed)
-	f.changed = make(chan struct{})
-}
-
-// await releases the lock until the flow changes or either time, if set, comes.
-func (f *flow) await(until, deadline time.Time) {
-	if until.IsZero() || (!deadline.IsZero() && deadline.Before(until)) {
-		until = deadline
+func (f *flow) wakeSenders() {
+	if f.room != nil {
+		close(f.room)
+		f.room = nil
 	}
-	changed := f.changed
+}
+
+// awaitRoom releases the lock until a sender should look again.
+func (f *flow) awaitRoom() {
+	if f.room == nil {
+		f.room = make(chan struct{})
+	}
+	var late <-chan time.Time
+	if !f.sendBy.IsZero() {
+		late = time.After(time.Until(f.sendBy))
+	}
+	room := f.room
 	f.mu.Unlock()
 	defer f.mu.Lock()
-	if until.IsZero() {
-		<-changed
-		return
-	}
-	timer := time.NewTimer(time.Until(until))
-	defer timer.Stop()
 	select {
-	case <-changed:
-	case <-timer.C:
+	case <-room:
+	case <-late:
+	}
+}
+
+// setAlarm has a sleeping receiver woken when it has something to do, and no sooner.
+// Most segments travel alone, so to wake it when one sets out would double the wakings.
+func (f *flow) setAlarm() {
+	at := f.receiveBy
+	if len(f.queue) > 0 && (at.IsZero() || f.queue[0].due.Before(at)) {
+		at = f.queue[0].due
+	}
+	switch {
+	case !f.asleep:
+	case at.IsZero():
+		f.alarm.Stop()
+	default:
+		f.alarm.Reset(time.Until(at))
+	}
+}
+
+// awaitAlarm releases the lock until the receiver should look again.
+func (f *flow) awaitAlarm() {
+	f.asleep = true
+	f.setAlarm()
+	f.mu.Unlock()
+	select {
+	case <-f.alarm.C:
+	case <-f.gone:
+	}
+	f.mu.Lock()
+	f.asleep = false
+}
+
+// enqueue adds a segment that takes size bytes of the window.
+func (f *flow) enqueue(s segment, size int) {
+	f.earliest, f.queued = s.due, f.queued+size
+	if f.queue = append(f.queue, s); len(f.queue) == 1 {
+		f.setAlarm()
 	}
 }
 
@@ -105,7 +148,7 @@ func (f *flow) send(data []byte) error {
 			f.push(segment{data: slices.Clone(data)})
 			return nil
 		}
-		f.await(time.Time{}, f.sendBy)
+		f.awaitRoom()
 	}
 }
 
@@ -121,17 +164,19 @@ func (f *flow) end(why error) {
 
 // drop discards the flow, and fails every call on it.
 func (f *flow) drop() {
-	f.update(func() { f.dropped, f.queue = true, nil })
+	f.update(func() {
+		if !f.dropped {
+			close(f.gone)
+		}
+		f.dropped, f.queue = true, nil
+	})
 }
 
 func (f *flow) push(s segment) {
 	c := f.seen.conditions()
 	sent := f.pace(c, f.line().carry(time.Now(), len(s.data)), len(s.data))
 	s.due = later(f.earliest, sent.Add(c.RTT/2+recovery(c, len(s.data))))
-	f.earliest = s.due
-	f.queue = append(f.queue, s)
-	f.queued += len(s.data)
-	f.wake()
+	f.enqueue(s, len(s.data))
 }
 
 // pace holds a lossy flow, beyond its first window, to the rate that Mathis's
@@ -147,6 +192,8 @@ func (f *flow) pace(c Conditions, now time.Time, n int) time.Time {
 
 // receive waits for the next segment to arrive, and returns up to limit bytes.
 func (f *flow) receive(limit int) ([]byte, error) {
+	f.receiving.Lock()
+	defer f.receiving.Unlock()
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for {
@@ -155,10 +202,8 @@ func (f *flow) receive(limit int) ([]byte, error) {
 			return nil, net.ErrClosed
 		case passed(f.receiveBy):
 			return nil, os.ErrDeadlineExceeded
-		case len(f.queue) == 0:
-			f.await(time.Time{}, f.receiveBy)
-		case !f.arrived(&f.queue[0]):
-			f.await(f.queue[0].due, f.receiveBy)
+		case len(f.queue) == 0 || !f.arrived(&f.queue[0]):
+			f.awaitAlarm()
 		default:
 			// The other direction may just have spent the last of an allowance.
 			if data, err := f.pop(limit); len(data) > 0 || err != nil {
@@ -207,7 +252,7 @@ func (f *flow) pop(limit int) ([]byte, error) {
 		f.queue = f.queue[1:]
 	}
 	if f.queued >= window {
-		f.wake()
+		f.wakeSenders()
 	}
 	f.queued -= len(data)
 	return data, nil
