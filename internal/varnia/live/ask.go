@@ -60,6 +60,7 @@ func (p *person) ask(ctx context.Context, due plan.Arrival) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.asking, p.asks = false, p.asks+1
+	p.touch()
 }
 
 // awaitPhone waits out a restart, and reports false if the client is down for good.
@@ -226,5 +227,6 @@ func (p *person) settle() (last *plan.Member, next netip.AddrPort) {
 		next = w.Relays[0].Contact.Addr
 	}
 	last, p.relay = p.relay, p.At(next)
+	p.touch()
 	return last, next
 }

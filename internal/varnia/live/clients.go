@@ -241,6 +241,7 @@ func (t *town) befall(p *person, f plan.Fault) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.faults = append(slices.Clip(p.faults), f)
+	p.touch()
 	if f.Kind == scenario.DieOff {
 		t.history.Log(history.Fault{Kind: f.Kind, Who: []history.Member{p.who()}, From: t.at(f.From), Routine: true})
 	}

@@ -134,6 +134,20 @@ func (n *news) blocked(m *plan.Member, t time.Duration) bool {
 	return ok && at <= t
 }
 
+// count returns how many items there are, which grows with every change.
+func (n *news) count() int {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	return len(n.items)
+}
+
+// turns returns when m is blocked, and when its knock-out begins and ends. Each is zero if there is none.
+func (n *news) turns(m *plan.Member) (blocked, from, until time.Duration) {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	return n.blocks[m], n.knocked[m].At, n.knocked[m].Until
+}
+
 func (n *news) knows(m *plan.Member) bool {
 	n.mu.RLock()
 	defer n.mu.RUnlock()

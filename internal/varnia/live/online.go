@@ -3,8 +3,10 @@ package live
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/hopscotch/client/clienttest"
@@ -33,6 +35,8 @@ type online struct {
 	downloads bool
 	cut       chan time.Duration // when the relay stopped
 	working   *plan.Member       // the relay, if it worked when the town last looked
+	nextTurn  time.Duration      // until then a look would find nothing new, unless there is news or a change
+	changed   atomic.Bool
 
 	client   *clienttest.Client // nil while it is closed
 	browsing *crew              // uses the client
@@ -83,21 +87,53 @@ func (t *town) keepOnline(ctx context.Context) (closeAll func()) {
 
 // watch tells online people when their relays stop working.
 func (t *town) watch(ctx context.Context, all []*online) {
-	last := -time.Second
+	last, heard := -time.Second, 0
 	for t.sleepUntil(ctx, last+watchEvery) && last < t.Scenario.Duration.Duration {
-		now := t.now()
+		now, items := t.now(), t.news.count()
 		for _, o := range all {
-			o.look(last, now)
+			if o.changed.Load() || now >= o.nextTurn || items != heard {
+				o.look(last, now)
+			}
 		}
-		last = now
+		last, heard = now, items
+	}
+}
+
+// turnAfter returns the first time after t at which, as far as is known, a relay may stop or start working for the person.
+func (o *online) turnAfter(relay *plan.Member, t time.Duration) time.Duration {
+	if relay == nil {
+		return plan.Never
+	}
+	next := plan.Never
+	consider := func(times ...time.Duration) {
+		for _, at := range times {
+			if at > t {
+				next = min(next, at)
+			}
+		}
+	}
+	consider(o.Scenario.Censor.Wake.Duration)
+	consider(o.news.turns(relay))
+	for _, f := range slices.Concat(relay.Faults, o.befallen()) {
+		consider(f.From, f.Until)
+	}
+	return next
+}
+
+// touch has the town look again at a person whose relay, faults or ask have changed.
+func (p *person) touch() {
+	if p.online != nil {
+		p.online.changed.Store(true)
 	}
 }
 
 // look begins an ask if the person's relay worked at the last look, and does not now.
 func (o *online) look(last, now time.Duration) {
+	o.changed.Store(false)
 	o.mu.Lock()
 	relay, waiting := o.relay, o.asking
 	o.mu.Unlock()
+	o.nextTurn = o.turnAfter(relay, now)
 	worked := relay != nil && relay == o.working
 	if o.working = nil; !waiting && !o.stopped(relay, now) {
 		o.working = relay
@@ -144,6 +180,7 @@ func (o *online) run(ctx context.Context, arrives time.Duration) {
 		case due := <-o.cut:
 			o.mu.Lock()
 			o.asking = true
+			o.touch()
 			o.mu.Unlock()
 			o.person.ask(ctx, plan.Arrival{At: due})
 		}
