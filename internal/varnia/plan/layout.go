@@ -114,7 +114,7 @@ func (p *placer) place(m *Member) {
 	default:
 		// The first machine comes last: it has the censor.
 		p.listed++
-		m.Machine = p.listed % l.Machines()
+		m.Machine = p.listed % (l.Machines() - l.Inland)
 		if l.Large > 0 {
 			m.Machine = p.listed % l.Large
 		}

@@ -87,6 +87,28 @@ func TestNoAddressIsGivenTwice(t *testing.T) {
 	}
 }
 
+func TestInlandMachinesRunOnlyClients(t *testing.T) {
+	mixed := planOf(t, eventful, 10)
+	l := mixed.Layout
+	l.Inland = 3
+	p, err := New(mixed.Scenario, l)
+	if err != nil {
+		t.Fatal(err)
+	}
+	serving := map[int]bool{}
+	for _, m := range p.Members(scenario.Servers) {
+		serving[m.Machine] = true
+	}
+	for machine := range l.Machines() {
+		if inland := machine >= 7; serving[machine] == inland || l.Towns().Has(machine) != inland {
+			t.Errorf("machine %d: servers %t, clients %t", machine, serving[machine], l.Towns().Has(machine))
+		}
+	}
+	if l.Inland = 8; l.Complete(mixed.Scenario) == nil {
+		t.Error("a layout with no machine for nodes was accepted")
+	}
+}
+
 func TestChurnKeepsItsRateAndThePopulation(t *testing.T) {
 	for _, lifetime := range []string{"exponential", "two_class"} {
 		p := planOf(t, `churn = {relays = 144, lifetime = "`+lifetime+`"}`, 0) // all of them, once
