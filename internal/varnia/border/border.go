@@ -54,8 +54,23 @@ type Link struct {
 	Conditions func() Conditions
 	// Up and Down, if not nil, limit the dialer's bandwidth.
 	Up, Down *Line
+	// Grain, if not zero, makes data arrive only at its multiples, so that a process
+	// with many links wakes once for them all. Short links are left exact.
+	Grain time.Duration
 	// Record, if not nil, is given each connection's first flight. It must not wait.
 	Record func(Flight)
+}
+
+// arrival returns when what leaves at a time has crossed the link. It is rounded to
+// the grain at random, so that the mean delay stays exact.
+func (l Link) arrival(c Conditions, left time.Time) time.Time {
+	const leastGrains = 10 // in a round trip
+	exact := left.Add(c.RTT / 2)
+	if l.Grain == 0 || c.RTT < leastGrains*l.Grain {
+		return exact
+	}
+	late := exact.Add(rand.N(l.Grain))
+	return late.Add(-(time.Duration(late.UnixNano()) % l.Grain))
 }
 
 // A Line is one direction of an access line, shared by its owner's connections.

@@ -123,7 +123,7 @@ func (f *flow) offer(s segment) (open bool) {
 	if lost(c.Loss) || f.cutAhead(c) {
 		return true
 	}
-	s.due = later(f.earliest, left.Add(c.RTT/2))
+	s.due = later(f.earliest, f.seen.link.arrival(c, left))
 	f.enqueue(s, size)
 	return true
 }

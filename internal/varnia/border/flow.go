@@ -175,7 +175,7 @@ func (f *flow) drop() {
 func (f *flow) push(s segment) {
 	c := f.seen.conditions()
 	sent := f.pace(c, f.line().carry(time.Now(), len(s.data)), len(s.data))
-	s.due = later(f.earliest, sent.Add(c.RTT/2+recovery(c, len(s.data))))
+	s.due = later(f.earliest, f.seen.link.arrival(c, sent.Add(recovery(c, len(s.data)))))
 	f.enqueue(s, len(s.data))
 }
 

@@ -167,13 +167,16 @@ func (c *country) dialAs(ctx context.Context, m *plan.Member, source netip.Addr,
 	return dialOver(ctx, c.linkOf(m, to, addr), &host.Host{Bind: source}, network, addr)
 }
 
+// linkGrain is less than the jitter of a real line.
+const linkGrain = 4 * time.Millisecond
+
 // linkOf returns the link from a member to addr, where to listens unless it is nil.
 func (c *country) linkOf(m, to *plan.Member, addr string) border.Link {
 	var plain border.Conditions
 	if to != nil && !c.Outside.ServerRTT {
 		plain.RTT = c.RTT(m, to)
 	}
-	return border.Link{Record: c.recorder(addr), Conditions: func() border.Conditions {
+	return border.Link{Grain: linkGrain, Record: c.recorder(addr), Conditions: func() border.Conditions {
 		link := plain
 		if c.news.knockedOut(m, c.now()) {
 			link.CutOut, link.CutIn = true, true

@@ -171,7 +171,7 @@ func (p *person) host() *host.Host {
 		if err != nil {
 			return nil, err
 		}
-		conn, err := dialOver(ctx, border.Link{Up: up, Down: down, Record: p.recorder(addr), Conditions: func() border.Conditions {
+		conn, err := dialOver(ctx, border.Link{Grain: linkGrain, Up: up, Down: down, Record: p.recorder(addr), Conditions: func() border.Conditions {
 			link := p.filter(plain, to)
 			if p.news.blocked(to, p.now()) {
 				link.CutOut, link.CutIn = true, true
