@@ -75,6 +75,26 @@ func TestHandshakeAndEchoTakeARoundTripEach(t *testing.T) {
 	})
 }
 
+func TestAGrainKeepsTheMeanRoundTrip(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const grain, uneven, echoes = 4 * time.Millisecond, 101300 * time.Microsecond, 4000
+		b := newBench(Conditions{RTT: uneven})
+		b.link.Grain = grain
+		for _, c := range []net.Conn{b.open(t), b.openUDP(t)} {
+			var all time.Duration
+			for range echoes {
+				took := echo(t, c, 10)
+				if all += took; (took-uneven).Abs() >= 2*grain || time.Now().UnixNano()%int64(grain) != 0 {
+					t.Fatalf("an echo took %v, and came at %v", took, time.Now())
+				}
+			}
+			if mean := all / echoes; (mean - uneven).Abs() > grain/10 { // nine standard errors
+				t.Errorf("the mean is %v, want %v", mean, uneven)
+			}
+		}
+	})
+}
+
 func TestBlockedAddressIsSilent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

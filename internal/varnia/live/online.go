@@ -74,6 +74,9 @@ func (t *town) keepOnline(ctx context.Context) (closeAll func()) {
 	if len(all) == 0 {
 		return func() {}
 	}
+	if len(all) > onlinePerPart/2 {
+		claimMemory(len(all) * memoryPerOnline)
+	}
 	t.work.Go(func() { t.watch(ctx, all) })
 	return func() {
 		t.sleepUntil(ctx, t.now()+lastBytes)

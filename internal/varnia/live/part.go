@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"runtime/debug"
 	"slices"
 	"strconv"
 	"sync"
@@ -48,10 +47,6 @@ const (
 	maxFloodParts  = 16
 )
 
-// packedGCPercent has a part that holds many clients or relays collect garbage seldom.
-// Each collection scans all their heaps and stalls them together, as no phone's would.
-const packedGCPercent = 400
-
 // RunPart is the whole of one of the processes that Run starts.
 func RunPart(ctx context.Context, args []string) error {
 	if len(args) != 3 {
@@ -71,9 +66,6 @@ func RunPart(ctx context.Context, args []string) error {
 	c, err := enterCountry(state, kind+"-"+args[2])
 	if err != nil {
 		return err
-	}
-	if kind == clientsPart || kind == relaysPart {
-		debug.SetGCPercent(packedGCPercent)
 	}
 	listener := newCrew(context.WithoutCancel(ctx))
 	if kind == clientsPart {

@@ -106,7 +106,7 @@ func (m *machine) logNotes() {
 		applies bool
 		text    string
 	}{
-		{true, "Delay, loss, bandwidth, partitions and blocks are imitated above real sockets, as TCP would feel them, without slow start. Datagrams are delayed and dropped one by one, on the same lines. The web server is next to the portals."},
+		{true, "Delay, loss, bandwidth, partitions and blocks are imitated above real sockets, as TCP would feel them, without slow start. Datagrams are delayed and dropped one by one, on the same lines. Arrivals are rounded at random to 4 ms. The web server is next to the portals."},
 		{m.Outside.ServerRTT, "The round trip between servers is the real network's, not the scenario's."},
 		{m.Outside.ClientRTT, "The round trip across the border is the real network's, not the scenario's."},
 		{m.Outside.Loss, "Loss across the border is the real network's, not the scenario's."},

@@ -1,0 +1,32 @@
+package live
+
+import (
+	"os"
+	"runtime"
+)
+
+// tuning returns the settings of Go's runtime for a kind of part. Journal 981 has what each gains.
+func (c *country) tuning(kind string) []string {
+	switch kind {
+	case proxyPart:
+		// A proxy does little for each packet, and a spare processor is woken for every one.
+		return []string{processors(max(1, serverProcessors+1-c.parts(kind)))}
+	case clientsPart, relaysPart:
+		// Each collection scans all their heaps and stalls them together, as no phone's would.
+		return []string{processors(serverProcessors), "GOGC=400", "GODEBUG=madvdontneed=0"}
+	}
+	return []string{processors(serverProcessors)}
+}
+
+// memoryPerOnline is about what a part comes to hold in a wave, for each of its online clients.
+const memoryPerOnline = 1500 << 10
+
+// claimMemory touches memory that the heap will need. Otherwise the kernel would
+// find and clear those pages for all the part's phones at once, at the height of a wave.
+func claimMemory(bytes int) {
+	claim := make([]byte, bytes)
+	for i := 0; i < len(claim); i += os.Getpagesize() {
+		claim[i] = 1
+	}
+	runtime.GC()
+}
