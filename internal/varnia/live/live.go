@@ -84,6 +84,9 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 }
 
+// maxLateness is how much of a long warm-up a machine may miss. With more, most of its relays would start at once.
+const maxLateness = 15 * time.Second
+
 // maxWarmups is how many warm-ups a run may try, each twice as long as the last.
 const maxWarmups = 3
 
@@ -174,7 +177,7 @@ func (cfg *Config) found() (*founding.World, error) {
 	if start.IsZero() {
 		start = time.Now().Add(cfg.Warmup + time.Second)
 	}
-	if left := time.Until(start); left < cfg.Warmup/2 {
+	if left := time.Until(start); left < max(cfg.Warmup/2, cfg.Warmup-maxLateness) {
 		return nil, fmt.Errorf("only %v is left to start the members, of the %v that they need: choose a later --start", left.Round(time.Second), cfg.Warmup)
 	}
 	if err := w.Begin(start, cfg.Warmup); err != nil {

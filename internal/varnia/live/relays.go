@@ -35,6 +35,7 @@ func (c *country) runRelays(ctx context.Context, portion plan.Portion) error {
 			relays = append(relays, &packedRelay{Member: m})
 		}
 	}
+	first, spread := c.foundersArrive()
 	for i, r := range relays {
 		if r.Hostile && eye == nil {
 			eye = c.newEye()
@@ -42,12 +43,7 @@ func (c *country) runRelays(ctx context.Context, portion plan.Portion) error {
 		}
 		cfg := c.relayConfig(r, eye)
 		lives.Go(func() {
-			// Founders arrive over the middle of the warm-up, once portals are there.
-			span := c.Warmup - onlineLead(c.Scenario, c.Layout)
-			if c.Layout.Machines() == 1 {
-				span = min(span, 80*time.Second) // A portal gives a founder a minute.
-			}
-			if c.sleepUntil(ctx, -c.Warmup+span/4+span/4*time.Duration(i)/time.Duration(len(relays))) {
+			if c.sleepUntil(ctx, first+spread*time.Duration(i)/time.Duration(len(relays))) {
 				c.live(ctx, r.Member, &routine{dir: cfg.Dir, run: func(ctx context.Context) error { return runRelay(ctx, cfg) }})
 			}
 		})
@@ -55,6 +51,17 @@ func (c *country) runRelays(ctx context.Context, portion plan.Portion) error {
 	lives.Wait()
 	c.logBusiest(relays)
 	return nil
+}
+
+// foundersArrive returns when this machine's first relay starts, once portals are there, and over how long the rest do.
+// Volunteers share no processor, so they must not come so fast as to fill this one: their retries would keep it full.
+func (c *country) foundersArrive() (first, spread time.Duration) {
+	const longest, each = 80 * time.Second, 60 * time.Millisecond // A portal gives a founder a minute.
+	span := min(c.Warmup-onlineLead(c.Scenario, c.Layout), longest)
+	if spread = span / 4; c.Layout.Shared() {
+		spread = min(max(spread, time.Duration(len(c.local(scenario.Relay)))*each), span*3/8)
+	}
+	return -c.Warmup + span/2 - spread, spread
 }
 
 func (c *country) relayConfig(r *packedRelay, eye *censor.Eye) relay.Config {
