@@ -251,6 +251,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [235](235-what-excuses-a-spent-offer.md) When the second client excuses a spent voucher.
 - [236](236-the-second-client-on-every-carrier.md) The second client on all three carriers.
 - [237](237-clocks-links-and-floods-across-machines.md) Clocks, links and floods across machines.
+- [980](980-rehearsing-the-surge.md) Rehearsing the surge at a tenth, on many machines.
+- [981](981-a-cheaper-varnia.md) A cheaper Varnia.
 - [320](320-a-generator-behind-on-idle-cores.md) A load generator that fell behind.
 - [935](935-a-whole-network-on-a-fake-clock.md) A whole network on a fake clock.
 - [936](936-tiers-and-stages.md) Quick and slow tests, and CI's stages side by side.
