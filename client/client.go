@@ -35,6 +35,11 @@ type Config struct {
 	// new relays keep being blocked. Zero means four hours.
 	PuzzleCap time.Duration
 
+	// OverDNS, if not nil, carries requests to the gateways while every front fails. Its server then learns that the
+	// user runs Hopscotch, and may be the censor's. So set it only if they have agreed to that: see Status.OfferDNS.
+	// It should have PreferGo, since some systems' resolvers alter binary records.
+	OverDNS *net.Resolver
+
 	// OnStatus, if not nil, is called for each change, in order. It must not block.
 	OnStatus func(Status)
 	// Dial, if not nil, opens the TCP connections to gateways and relays: for
@@ -139,6 +144,9 @@ func (cfg Config) parse() (connect.Config, error) {
 		return connect.Config{}, errors.New("a client needs a Store: try client.Dir")
 	}
 	inner := connect.Config{Store: cfg.Store, PuzzleCap: cfg.PuzzleCap, OnStatus: cfg.OnStatus, Host: &host.Host{DialFunc: cfg.Dial, DialUDPFunc: cfg.DialUDP, OnlyIPv4Func: cfg.OnlyIPv4, NowFunc: cfg.Now}}
+	if cfg.OverDNS != nil {
+		inner.OverDNS = cfg.OverDNS.LookupTXT
+	}
 	if cfg.Link != "" {
 		link, err := record.ParseUserLink(cfg.Link)
 		if err != nil {

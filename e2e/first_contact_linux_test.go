@@ -266,3 +266,54 @@ func TestSomeoneWhoIsShutOutIsToldWhy(t *testing.T) {
 		lift()
 	}
 }
+
+// The resolver follows a delegation, asks for the ends of a name first, mixes their case, and passes
+// only 512 bytes, by UDP alone. A resident may send it ten queries a second.
+func TestWithEveryFrontBlockedRequestsGoByDNSOnceTheUserAgrees(t *testing.T) {
+	c := newCountry(t)
+	link := c.openFronted([]string{"--zone", "z.gateway.abroad"}, "--dns-listen", countryGateway+":53")
+	parent := c.write("abroad.zone", "abroad. 3600 SOA ns.abroad. a.abroad. 1 60 60 60 60\nz.gateway.abroad. 3600 NS ns.abroad.\nns.abroad. 3600 A "+countryGateway+"\n")
+	c.resolver(0, "203.0.113.54", "auth-zone:\nname: abroad.\nzonefile: "+parent)
+	c.resolver(c.border, ownResolver, trueNames+`
+		log-queries: yes
+		qname-minimisation-strict: yes
+		use-caps-for-id: yes
+		do-tcp: no
+		max-udp-size: 512
+		edns-buffer-size: 512
+		stub-zone:
+		name: abroad.
+		stub-addr: 203.0.113.54`)
+	c.shell(c.border, "nft 'table ip ration { chain input { type filter hook input priority 0; iifname inside udp dport 53 limit rate over 10/second drop; }; }'")
+	lift := c.censor("ip daddr "+everyFront+" drop", "ip daddr { 1.1.1.1, 8.8.8.8, 9.9.9.9 } drop", "udp dport 53 drop")
+	queries := func() int { return strings.Count(string(c.log("resolver-"+ownResolver)), ".z.gateway.abroad.") }
+	c.addRelays(4)
+	r := c.newcomer(link)
+	if c.awaitStatus(r.name, "--over-dns"); queries() > 0 {
+		t.Fatal("it asked through DNS before the user had agreed")
+	}
+
+	r.connect(link, "--over-dns")
+	for puzzles := 1; puzzles <= 2; puzzles++ {
+		if !holdsWithin(patience, func() bool { return strings.Count(string(c.log(r.name)), "Asking through DNS") >= puzzles }) {
+			t.Fatal("it does not say that it uses DNS")
+		}
+		began, before := time.Now(), queries()
+		if r.browses(); time.Since(began) > 30*time.Second {
+			t.Error("that is too long")
+		}
+		t.Logf("by %d queries", queries()-before)
+		r.spent(puzzles)
+		if puzzles == 2 {
+			r.stop()
+		}
+		r.blockRelay()
+	}
+
+	lift()
+	before := queries()
+	r.connect("--over-dns")
+	if r.browses(); queries() > before {
+		t.Error("it asked through DNS though a front worked")
+	}
+}

@@ -148,6 +148,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [912](912-claiming-an-invitation.md) An invitation is claimed as soon as it is opened.
 - [990](990-links-that-survive-pasting.md) Links are base32, and end where their checksum fits.
 - [991](991-a-gateway-signs-its-fronts.md) A gateway signs its own fronts, portals pass them on, and a client has several ways to each.
+- [992](992-requests-as-dns-queries.md) With consent, requests go as DNS queries while every front is blocked.
 
 ## The tunnel
 

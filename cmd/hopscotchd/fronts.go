@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,7 +34,7 @@ place, and =URL if it knows the gateway by another URL, as a second CDN would.
   hopscotchd fronts --network network.json shop.example news.example@192.0.2.7:443 \
       blog.example=https://d1.cdn.example/`,
 	Setup: func(fs *cli.Flags) cli.Action {
-		dir := fs.Dir("gateway")
+		dir, zone := fs.Dir("gateway"), addZoneFlag(fs)
 		return networkAction(fs, func(ctx context.Context, n *record.Network) error {
 			seed, err := cli.ReadKey(cli.KeyFile(*dir))
 			if err != nil {
@@ -51,8 +52,8 @@ place, and =URL if it knows the gateway by another URL, as a second CDN would.
 				}
 				list = append(list, withAddress(ctx, front))
 			}
-			list[0].Zone = entry.Zone
 			fronts.Load(*dir, n)
+			list[0].Zone = cmp.Or(zone(seed), n.FrontsOf(entry)[0].Zone)
 			signed, err := n.SignFronts(seed.Signer(), list, time.Now())
 			if err != nil {
 				return err
@@ -69,6 +70,24 @@ place, and =URL if it knows the gateway by another URL, as a second CDN would.
 			return err
 		})
 	},
+}
+
+// addZoneFlag declares --zone. A zone gets people in while every front is blocked (journal 992). It is unset, since
+// it needs a domain that is delegated to the gateway, and shows that machine's address; set it if you can bear both.
+func addZoneFlag(fs *cli.Flags) func(record.Seed) record.Zone {
+	var name string
+	fs.Func("zone", "gateway: also take requests as DNS queries under this `NAME`, which is delegated to it", func(s string) error {
+		if name = strings.ToLower(strings.TrimSuffix(s, ".")); len(name) > record.MaxZone {
+			return fmt.Errorf("it may have %d letters at most", record.MaxZone)
+		}
+		return checkName(name)
+	})
+	return func(seed record.Seed) record.Zone {
+		if name == "" {
+			return record.Zone{}
+		}
+		return record.Zone{Name: name, Box: seed.Box().Key()}
+	}
 }
 
 var hostName = regexp.MustCompile(`^([\w-]{1,63}\.)*[\w-]{1,63}$`)

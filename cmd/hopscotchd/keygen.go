@@ -46,6 +46,7 @@ confirm its fingerprint by another channel. The key never leaves this machine.
 		// Lets a gateway do without a CDN or a certificate. Off, since a censor can then block it by address; use it only where
 		// there is no CDN. Gain not measured; journal 360 only mentions it.
 		pin := fs.Bool("pin", false, "gateway, lifeline: clients reach it directly and check its own key, not a certificate")
+		zone := addZoneFlag(fs)
 		operatorKey := addOperatorKeyFlag(fs)
 		return func(ctx context.Context) error {
 			role := fs.Arg(0)
@@ -87,7 +88,7 @@ confirm its fingerprint by another channel. The key never leaves this machine.
 					listed.Pin = frontdoor.Pin(seed)
 				}
 				if err = listed.Validate(); role == "gateway" {
-					listed.Key = seed.Signer().Key()
+					listed.Key, listed.Zone = seed.Signer().Key(), zone(seed)
 					descriptor.Gateway = &listed
 				} else {
 					descriptor.Lifeline = &record.Lifeline{Peer: seed.Peer(forPortals), Front: listed}

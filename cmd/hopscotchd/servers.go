@@ -79,6 +79,7 @@ HTTPS with a key of its own, or plain HTTP for a web server on the same machine.
 		var cfg gateway.Config
 		fs.Required = []string{"listen"}
 		fs.Address(&cfg.Listen, "listen", "accept requests on `ADDR`, such as :443")
+		fs.Address(&cfg.DNSListen, "dns-listen", "serve its zone, if it has one, on `ADDR`, such as 192.0.2.1:53")
 		// Lets nginx or the like hold the certificate. Off, since the port then has no TLS; use it only on loopback, behind such
 		// a server. Gain not measured; journal 360 only mentions it.
 		fs.BoolVar(&cfg.Plain, "plain", false, "serve HTTP without TLS")

@@ -37,7 +37,8 @@ type Config struct {
 	Log     *slog.Logger
 	Metrics *metrics.Registry
 
-	Listen string
+	Listen    string
+	DNSListen string // for the name server of its zone, if it has one
 	// Plain serves HTTP without TLS, for a front on the same machine.
 	// It is off because anywhere else the port would be unprotected. See --plain in cmd/hopscotchd.
 	Plain bool
@@ -87,6 +88,11 @@ func Run(ctx context.Context, cfg Config) error {
 	own := rpc.NewClient(cfg.Network, rpc.PoolConfig{Dial: cfg.Host.Dial})
 	defer own.Close()
 	g := newGateway(cfg, client, own)
+	serveDNS, err := g.listenDNS(cfg)
+	if err != nil {
+		ln.Close()
+		return fmt.Errorf("listening for DNS (is a resolver using the port?): %w", err)
+	}
 
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
@@ -96,6 +102,7 @@ func Run(ctx context.Context, cfg Config) error {
 	tasks.Go(func() { g.mirror.WatchRosters(running) })
 	tasks.Go(func() { g.drafts.Run(running) })
 	fronts.Load(cfg.Dir, cfg.Network)
+	tasks.Go(func() { serveDNS(running) })
 	tasks.Go(func() { fronts.Watch(running, cfg.Dir, cfg.Network) })
 	tasks.Go(func() { fronts.Follow(running, cfg.Network, cfg.Host.Dial, cfg.Seed.Signer().Key()) })
 	tasks.Go(func() { g.watchNodes(running, cfg) })

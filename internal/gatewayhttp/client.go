@@ -53,6 +53,7 @@ func (e *BusyError) Error() string {
 // A Client sends requests to one gateway, reusing its connections. It is safe for
 // concurrent use, and runs no goroutine while it has no connection.
 type Client struct {
+	url        string // by which the gateway is known
 	dial       Dialer
 	experience *Experience
 	resolves   bool         // it may ask public resolvers
@@ -78,7 +79,7 @@ func New(g record.Gateway, dial Dialer) *Client { return NewCensored(g, dial, ni
 
 // NewCensored is New for someone behind a censor, unless e is nil. It adds to their experience, and if all else fails asks public resolvers.
 func NewCensored(g record.Gateway, dial Dialer, e *Experience) *Client {
-	c := &Client{dial: dial, experience: cmp.Or(e, new(Experience)), resolves: e != nil}
+	c := &Client{url: g.URL, dial: dial, experience: cmp.Or(e, new(Experience)), resolves: e != nil}
 	c.SetFronts([]record.Gateway{g})
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.session, c.endSession = context.WithCancel(c.ctx)
@@ -142,7 +143,7 @@ func (c *Client) post(ctx context.Context, body []byte, work time.Duration, limi
 			} else if c.shun(cn); cn.stalled.Load() && !retried {
 				continue
 			} else {
-				c.experience.failed(start, NotPassedOn)
+				c.experience.failed(c.url, start, NotPassedOn)
 			}
 			return reply, err
 		}

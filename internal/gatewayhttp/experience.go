@@ -91,9 +91,10 @@ type Experience struct {
 	latest   Way
 	workedAt time.Time
 	obstacle Fault
+	failedAt map[string]time.Time // by the URLs of gateways, since workedAt
 }
 
-// NewExperience begins with what Worked returned in an earlier run. It calls changed, with no lock held, when Obstacle has.
+// NewExperience begins with what Worked returned in an earlier run. It calls changed, with no lock held, when Obstacle has, or another gateway has failed.
 func NewExperience(worked []record.Hash, changed func()) *Experience {
 	return &Experience{worked: slices.Clone(worked), changed: changed}
 }
@@ -112,6 +113,18 @@ func (e *Experience) Obstacle() Fault {
 	return e.obstacle
 }
 
+// FailedAt returns when every way to a gateway was last seen to have failed, or zero if any front has answered since.
+func (e *Experience) FailedAt(url string) time.Time {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.failedAt[url]
+}
+
+// NetworkChanged forgets what has failed.
+func (e *Experience) NetworkChanged() {
+	e.update(func() { e.workedAt, e.obstacle, e.failedAt = time.Now(), NoFault, nil })
+}
+
 func (e *Experience) rank(w Way) int {
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -125,25 +138,28 @@ func (e *Experience) succeeded(w Way) {
 			e.worked = append(slices.DeleteFunc(e.worked, func(h record.Hash) bool { return h == hash }), hash)
 			e.worked = e.worked[max(0, len(e.worked)-MaxWorked):]
 		}
-		e.latest, e.workedAt, e.obstacle = w, time.Now(), NoFault
+		e.latest, e.workedAt, e.obstacle, e.failedAt = w, time.Now(), NoFault, nil
 	})
 }
 
-func (e *Experience) failed(began time.Time, f Fault) {
+func (e *Experience) failed(url string, began time.Time, f Fault) {
 	e.update(func() {
 		if began.After(e.workedAt) && f != Overloaded {
-			e.obstacle = f
+			if e.failedAt == nil {
+				e.failedAt = map[string]time.Time{}
+			}
+			e.obstacle, e.failedAt[url] = f, time.Now()
 		}
 	})
 }
 
 func (e *Experience) update(change func()) {
 	e.mu.Lock()
-	before := e.obstacle
+	obstacle, failed := e.obstacle, len(e.failedAt)
 	change()
-	after := e.obstacle
+	same := obstacle == e.obstacle && failed == len(e.failedAt)
 	e.mu.Unlock()
-	if after != before && e.changed != nil {
+	if !same && e.changed != nil {
 		e.changed()
 	}
 }

@@ -145,7 +145,7 @@ func (c *Client) connect(session context.Context) (*conn, error) {
 		switch {
 		case wait > 0:
 		case len(untried) == 0:
-			c.experience.failed(dial.Began, fault)
+			c.experience.failed(c.url, dial.Began, fault)
 		case c.waiting.Load() > 0 || len(open) == 0 && err == nil:
 			open, untried = append(open, c.begin(ctx, untried[0], dial, ended)), untried[1:]
 			continue

@@ -61,6 +61,12 @@ func warnings(s client.Status) (list []string) {
 	if s.Obstacle != "" {
 		list = append(list, "A gateway cannot be reached: "+s.Obstacle+`. "hopscotch doctor" says more.`)
 	}
+	if s.OfferDNS {
+		list = append(list, "No gateway can be reached. Hopscotch could ask for a relay through DNS instead, but your internet provider could then "+
+			`tell for certain that you use it. If you accept that risk, run "hopscotch connect" again with --over-dns. A newer link would be safer.`)
+	} else if s.OverDNS {
+		list = append(list, "Asking through DNS, as you allowed. Your internet provider can tell that you use Hopscotch.")
+	}
 	if s.ClockError != 0 {
 		way := "fast"
 		if s.ClockError < 0 {

@@ -21,6 +21,7 @@ import (
 	"example.com/hopscotch/client/internal/connect/machine"
 	"example.com/hopscotch/client/internal/discover"
 	"example.com/hopscotch/client/internal/wallet"
+	"example.com/hopscotch/internal/gatewaydns"
 	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/ladder"
@@ -45,6 +46,8 @@ type Config struct {
 	Invitation *record.Invitation
 	Private    *record.PrivateLink
 
+	// OverDNS, if not nil, looks up the TXT records by which requests may go once every front has failed.
+	OverDNS func(ctx context.Context, name string) ([]string, error)
 	// PuzzleCap is the most time to spend on puzzles in a day. Zero means ladder.DailyCap.
 	PuzzleCap time.Duration
 	// DormantAfter is the least time without a stream after which the tunnel is closed. Zero means 30 s.
@@ -161,6 +164,11 @@ func (c *Client) discovery(network *record.Network) discover.Config {
 	cfg := discover.Config{Host: c.cfg.Host, Clock: c.clock, Tunnel: gatewayTunnel{c}, Network: network, Guards: c.wallet.Gateways, Experience: c.experience}
 	if id := c.wallet.Identity; id != nil {
 		cfg.Begun = id.CheckedIn
+	}
+	if c.cfg.OverDNS != nil && network != nil {
+		cfg.DNS = gatewaydns.NewChannel(network.ID(), c.cfg.OverDNS)
+	} else if c.cfg.OverDNS != nil {
+		cfg.DNS = gatewaydns.NewChannel(c.cfg.Link.Network, c.cfg.OverDNS)
 	}
 	return cfg
 }

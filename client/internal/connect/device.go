@@ -33,6 +33,7 @@ func (c *Client) wake() { c.update(func() { c.step(machine.Wake{}) }) }
 // NetworkChanged gives up the connections to the gateways and the relay, and redials that unless the client is dormant.
 // It also ends any wait that is only because no gateway could be reached.
 func (c *Client) NetworkChanged() {
+	c.experience.NetworkChanged()
 	c.update(func() {
 		c.leaveNetwork()
 		c.onNetwork, c.leaveNetwork = context.WithCancel(c.ctx)

@@ -7,6 +7,7 @@ import (
 	"example.com/hopscotch/client/internal/connect/machine"
 	"example.com/hopscotch/client/internal/discover"
 	"example.com/hopscotch/internal/proto/lookup"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 // Status is what a person should be told. It holds no address and no secret.
@@ -23,6 +24,9 @@ type Status struct {
 	NoLifeline string `json:"no_lifeline,omitempty"` // why one has turned the client away
 	// Obstacle says at which step the ways to the gateways fail, while they do and there is no tunnel. It is safe to share.
 	Obstacle string `json:"obstacle,omitempty"`
+	// OfferDNS says that every front has failed, and that requests could go as DNS queries if the user agreed. With OverDNS they do.
+	OfferDNS bool `json:"offer_dns,omitempty"`
+	OverDNS  bool `json:"over_dns,omitempty"`
 
 	PuzzleDone  float64       `json:"puzzle_done,omitempty"`    // from 0 to 1, while Solving
 	PuzzleLeft  time.Duration `json:"puzzle_left_ns,omitempty"` // an estimate
@@ -67,7 +71,13 @@ func (c *Client) currentStatus() Status {
 		s.Link, _ = c.servers.CheckLink(*c.cfg.Link)
 	}
 	if !c.up() && !s.Dormant {
-		s.Obstacle = c.experience.Obstacle().String()
+		var network *record.Network
+		if c.servers != nil {
+			network = c.servers.Network()
+		}
+		if s.Obstacle = c.experience.Obstacle().String(); discover.OnlyDNSIsLeft(c.experience, network, c.cfg.Link) {
+			s.OfferDNS, s.OverDNS = c.cfg.OverDNS == nil, c.cfg.OverDNS != nil
+		}
 	}
 	s.Lifeline, s.NoLifeline = c.view.Lifeline, c.view.NoLifeline
 	s.Invitation, s.Private = c.status.Invitation, c.wallet.Private

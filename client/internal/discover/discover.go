@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/hopscotch/internal/gatewaydns"
 	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/line"
@@ -61,6 +62,7 @@ type Config struct {
 	Network    *record.Network
 	Guards     []string                // from [Client.Guards] in an earlier run
 	Experience *gatewayhttp.Experience // may be nil
+	DNS        *gatewaydns.Channel     // may be nil, and needs Experience
 	Begun      uint32                  // an epoch in which an earlier run heard from the council, or 0
 	// Gateways, if not nil, replaces Host, Tunnel and the roster's gateways. Clients may share it.
 	Gateways *Gateways
@@ -87,7 +89,7 @@ type Client struct {
 func New(cfg Config) *Client {
 	c := &Client{gateways: cfg.Gateways, network: cfg.Network, clock: cfg.Clock}
 	if c.gateways == nil {
-		c.gateways = newGateways(line.NewMeter(cfg.Host.Dial), cfg.Tunnel, cfg.Experience, func() []listing { return listedIn(c.network) })
+		c.gateways = newGateways(line.NewMeter(cfg.Host.Dial), cfg, func() []listing { return listedIn(c.network) })
 	}
 	c.gateways.notePassed(c.network.Params().Start(cfg.Begun))
 	for _, url := range slices.Backward(cfg.Guards) {

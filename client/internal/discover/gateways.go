@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/hopscotch/internal/gatewaydns"
 	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/line"
@@ -41,6 +42,7 @@ type Gateways struct {
 	line       *line.Meter
 	tunnel     Tunnel
 	experience *gatewayhttp.Experience // may be nil
+	dns        *gatewaydns.Channel     // nil unless the user has agreed to it
 	list       func() []listing
 	workers    sync.WaitGroup
 
@@ -73,16 +75,20 @@ type route struct {
 	gateway           record.Gateway // as it was first listed; only its URL is still certain
 	direct, tunnelled path
 
-	missed   atomic.Bool // it has not answered the last request that was sent through the tunnel
-	bypassed time.Time   // see bypassMissed; under the lock of Gateways
+	missed     atomic.Bool // it has not answered the last request that was sent through the tunnel
+	rechecking atomic.Bool // see byDNS
+	bypassed   time.Time   // see bypassMissed; under the lock of Gateways
 }
 
 type path struct {
 	*gatewayhttp.Client
 	route *route
+	// These are set if it goes by DNS.
+	set  *Gateways
+	zone record.Zone
 }
 
-func (p path) isDirect() bool { return p == p.route.direct }
+func (p path) isDirect() bool { return p != p.route.tunnelled }
 
 // A listing is a gateway, and the fronts by which to reach it directly.
 type listing struct {
@@ -113,11 +119,11 @@ func group(entries []record.Gateway, frontsOf func(record.Gateway) []record.Gate
 // NewGateways returns a set that must be closed. Before each request it calls list
 // for the current gateways. The tunnel may be nil.
 func NewGateways(meter *line.Meter, tunnel Tunnel, list func() []record.Gateway) *Gateways {
-	return newGateways(meter, tunnel, nil, func() []listing { return byURL(list()) })
+	return newGateways(meter, Config{Tunnel: tunnel}, func() []listing { return byURL(list()) })
 }
 
-func newGateways(meter *line.Meter, tunnel Tunnel, e *gatewayhttp.Experience, list func() []listing) *Gateways {
-	g := &Gateways{line: meter, tunnel: tunnel, experience: e, list: list, noted: host.Steady()}
+func newGateways(meter *line.Meter, cfg Config, list func() []listing) *Gateways {
+	g := &Gateways{line: meter, tunnel: cfg.Tunnel, experience: cfg.Experience, dns: cfg.DNS, list: list, noted: host.Steady()}
 	g.report.Store(new(report))
 	g.setRoutes(list())
 	return g
@@ -141,8 +147,8 @@ func (g *Gateways) setRoutes(listed []listing) {
 		at := slices.IndexFunc(g.routes, func(r *route) bool { return r.gateway.URL == l.URL })
 		if at < 0 {
 			r := &route{gateway: l.Gateway}
-			r.direct = path{gatewayhttp.NewCensored(l.Gateway, g.line.Dial, g.experience), r}
-			r.tunnelled = path{gatewayhttp.New(l.Gateway, throughTunnel), r}
+			r.direct = path{Client: gatewayhttp.NewCensored(l.Gateway, g.line.Dial, g.experience), route: r}
+			r.tunnelled = path{Client: gatewayhttp.New(l.Gateway, throughTunnel), route: r}
 			at, g.routes, g.hidden = len(g.routes), append(g.routes, r), nil
 		}
 		r := g.routes[at]
@@ -168,7 +174,7 @@ func (g *Gateways) passedByNow() time.Time { return g.passed.Add(host.Steady().S
 
 // beside returns a set of other gateways, which must be closed. It has g's line, tunnel and knowledge of the time.
 func (g *Gateways) beside(others []record.Gateway) *Gateways {
-	set := newGateways(g.line, g.tunnel, g.experience, func() []listing { return byURL(others) })
+	set := newGateways(g.line, Config{Tunnel: g.tunnel, Experience: g.experience, DNS: g.dns}, func() []listing { return byURL(others) })
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	set.notePassed(g.passedByNow())
@@ -243,7 +249,8 @@ func (g *Gateways) pathsTo(n int, hidden bool) []path {
 	tunnelUp, lastResort := g.tunnelUp(), !hidden && g.tunnel != nil && g.tunnel.OnLifeline()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.setRoutes(g.list())
+	listed := g.list()
+	g.setRoutes(listed)
 	var first, direct []path
 	for i, r := range g.ranking(hidden)[:min(n, len(g.routes))] {
 		if hidden || tunnelUp && i < guards {
@@ -255,6 +262,11 @@ func (g *Gateways) pathsTo(n int, hidden bool) []path {
 		}
 		if !hidden {
 			direct = append(direct, r.direct)
+		}
+	}
+	if !hidden {
+		if paths := g.byDNS(listed); paths != nil {
+			direct = paths
 		}
 	}
 	if lastResort { // It shows the client's address to none of them, so any may be tried.

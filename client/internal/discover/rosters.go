@@ -15,7 +15,7 @@ import (
 // for the rosters, and from then on uses only the gateways that the newest roster lists.
 func Bootstrap(ctx context.Context, cfg Config, link record.Link) (*Client, error) {
 	c, joined := &Client{clock: cfg.Clock}, false
-	c.gateways = newGateways(line.NewMeter(cfg.Host.Dial), cfg.Tunnel, cfg.Experience, func() []listing {
+	c.gateways = newGateways(line.NewMeter(cfg.Host.Dial), cfg, func() []listing {
 		if joined {
 			return listedIn(c.network)
 		}

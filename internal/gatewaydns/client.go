@@ -1,0 +1,168 @@
+package gatewaydns
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
+)
+
+const (
+	// Queries a second. The rate falls by half when they go unanswered, and rises slowly while they do not.
+	minRate, firstRate, maxRate rate.Limit = 3, 10, 30
+	// window is how many queries of one exchange may be open.
+	window = 6
+	// A query is sent at most tries times. Each is given firstTimeout more than the last.
+	tries, firstTimeout = 4, time.Second
+	// pollEvery is the least time between questions for a reply that is not ready.
+	pollEvery = 250 * time.Millisecond
+)
+
+// These name no query, since that would show the zone.
+var (
+	ErrDropped    = errors.New("the gateway dropped a request that was sent by DNS")
+	errUnanswered = errors.New("the resolver brings no answer from the gateway")
+	errTooLong    = errors.New("the message is too long for DNS")
+)
+
+// A Channel is one person's use of a resolver. It is safe for concurrent use.
+type Channel struct {
+	lookup  func(ctx context.Context, name string) ([]string, error)
+	network record.Hash
+	pace    *rate.Limiter
+
+	mu     sync.Mutex
+	slowed time.Time
+}
+
+// NewChannel returns a Channel to a network's gateways. Lookup is like net.Resolver.LookupTXT.
+func NewChannel(network record.Hash, lookup func(context.Context, string) ([]string, error)) *Channel {
+	return &Channel{lookup: lookup, network: network, pace: rate.NewLimiter(firstRate, 2)}
+}
+
+// Post sends an encoded request, and returns the encoded reply. Work is the longest that the gateway should take over it.
+func (c *Channel) Post(ctx context.Context, to record.Zone, body []byte, work time.Duration) ([]byte, error) {
+	sealed, secrets, err := to.Box.Seal(c.network, SealLabel, body)
+	if err != nil {
+		return nil, err
+	}
+	e := exchange{c, to.Name, rand.Uint64()}
+	first, err := e.send(ctx, sealed)
+	for until := time.Now().Add(work + tries*firstTimeout); err == nil && first.State == Pending; {
+		if time.Now().After(until) {
+			return nil, errUnanswered
+		}
+		next := time.Now().Add(pollEvery)
+		if first, err = e.ask(ctx, Query{}); first.State == Pending {
+			host.Sleep(ctx, time.Until(next))
+		}
+	}
+	if err == nil {
+		sealed, err = e.receive(ctx, first)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return message.ReplyCipher(secrets).Open(nil, nil, sealed, nil)
+}
+
+// An exchange is one request and its reply.
+type exchange struct {
+	*Channel
+	zone string
+	id   uint64
+}
+
+// send returns the first piece of the reply, if that was ready in time.
+func (e exchange) send(ctx context.Context, request []byte) (first Answer, err error) {
+	parts := slices.Collect(slices.Chunk(request, room(e.zone)-queryHead))
+	if len(parts) > math.MaxUint8 {
+		return first, errTooLong
+	}
+	answers, err := e.askAll(ctx, len(parts), func(i int) Query { return Query{Index: uint8(i), Parts: uint8(len(parts)), Part: parts[i]} })
+	if i := slices.IndexFunc(answers, func(a Answer) bool { return a.State == Ready }); i >= 0 {
+		first = answers[i]
+	}
+	return first, err
+}
+
+// receive returns the whole reply.
+func (e exchange) receive(ctx context.Context, first Answer) ([]byte, error) {
+	if first.Size > MaxReply {
+		return nil, errTooLong
+	}
+	reply := first.Piece
+	answers, err := e.askAll(ctx, (int(first.Size)-1)/PieceSize, func(i int) Query { return Query{Offset: uint32(i+1) * PieceSize} })
+	for _, a := range answers {
+		reply = append(reply, a.Piece...)
+	}
+	return reply, err
+}
+
+func (e exchange) askAll(ctx context.Context, count int, query func(int) Query) ([]Answer, error) {
+	answers := make([]Answer, count)
+	all, ctx := errgroup.WithContext(ctx)
+	all.SetLimit(window)
+	for i := range answers {
+		all.Go(func() (err error) {
+			answers[i], err = e.ask(ctx, query(i))
+			return err
+		})
+	}
+	return answers, all.Wait()
+}
+
+// ask repeats a query until it is answered.
+func (e exchange) ask(ctx context.Context, q Query) (Answer, error) {
+	for try := range time.Duration(tries) {
+		if err := e.pace.Wait(ctx); err != nil {
+			return Answer{}, err
+		}
+		q.Exchange, q.Nonce = e.id, uint16(rand.Uint32())
+		sent := time.Now()
+		a, ok := e.askOnce(ctx, q, (try+1)*firstTimeout)
+		if ctx.Err() != nil {
+			return Answer{}, ctx.Err()
+		}
+		if e.adapt(sent, ok); ok && a.State == Dropped {
+			return a, ErrDropped
+		} else if ok {
+			return a, nil
+		}
+	}
+	return Answer{}, errUnanswered
+}
+
+// askOnce takes the whole timeout to fail, since a resolver may refuse at once what is over its limit.
+func (e exchange) askOnce(ctx context.Context, q Query, timeout time.Duration) (a Answer, ok bool) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if texts, _ := e.lookup(ctx, q.Name(e.zone)); len(texts) == 1 && wire.Unmarshal([]byte(texts[0]), &a) == nil {
+		return a, true
+	}
+	<-ctx.Done()
+	return Answer{}, false
+}
+
+// adapt changes the rate after a query. Of those that are lost together, only one counts.
+func (c *Channel) adapt(sent time.Time, answered bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if now := c.pace.Limit(); answered {
+		c.pace.SetLimit(min(maxRate, now+0.5/now))
+	} else if sent.After(c.slowed) {
+		c.slowed = time.Now()
+		c.pace.SetLimit(max(minRate, now/2))
+	}
+}
