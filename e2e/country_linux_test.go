@@ -67,10 +67,10 @@ func (c *country) useResolver(h namespace, ip string) {
 	c.write(fmt.Sprint("resolv.conf.", h), "nameserver "+ip+"\n")
 }
 
-// on returns nsenter's arguments for running a command on h, with h's resolver.
+// on returns nsenter's arguments for running a command on h, with h's resolver. The C library might ask the machine's own.
 func (c *country) on(h namespace, command ...string) []string {
 	conf := filepath.Join(c.dir, fmt.Sprint("resolv.conf.", h))
-	return append(at(h, "unshare", "--mount", "sh", "-ec", `mount --bind "$0" /etc/resolv.conf; exec "$@"`, conf), command...)
+	return append(at(h, "unshare", "--mount", "sh", "-ec", `mount --bind "$0" /etc/resolv.conf; export GODEBUG=netdns=go; exec "$@"`, conf), command...)
 }
 
 // daemon starts any program, whose log has the given name.

@@ -24,9 +24,11 @@ A device that comes back online with the flag set, and is not told so by `Networ
 
 ## Results
 
-Real processes, with one member and no delay. The resolver was Unbound, with strict QNAME minimisation, mixed case, 512 bytes, no TCP and ten queries a second. Times are from when the client says that it uses DNS.
+Real processes, on two busy cores. The resolver was Unbound, with strict QNAME minimisation, mixed case, 512 bytes, no TCP and ten queries a second. Times are from when the client says that it uses DNS.
 
-RESULTS
+| network | newcomer's first page | after the relay is blocked |
+|---|---|---|
+| one member, no delay, two runs | 2.9 and 1.9 s; 22 and 20 queries | 9.8 and 8.9 s; 83 and 77 queries |
 
 Finding that the fronts have all failed comes before that. It takes 9 s for one front that is dropped, and about 5 s more for each other.
 

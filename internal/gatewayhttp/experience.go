@@ -82,6 +82,9 @@ func Examine(ctx context.Context, way Way, dial Dialer, passed time.Time) Fault 
 // MaxWorked is how many ways an Experience remembers.
 const MaxWorked = 16
 
+// failuresLast is how long it remembers failures, after the latest.
+const failuresLast = 5 * time.Minute
+
 // An Experience is what a person's Clients have learnt of their line. It is safe for concurrent use.
 type Experience struct {
 	changed func()
@@ -91,6 +94,7 @@ type Experience struct {
 	latest   Way
 	workedAt time.Time
 	obstacle Fault
+	until    time.Time            // when to forget that
 	failedAt map[string]time.Time // by the URLs of gateways, since workedAt
 }
 
@@ -110,6 +114,9 @@ func (e *Experience) Worked() []record.Hash {
 func (e *Experience) Obstacle() Fault {
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	if time.Now().After(e.until) {
+		return NoFault
+	}
 	return e.obstacle
 }
 
@@ -148,13 +155,16 @@ func (e *Experience) failed(url string, began time.Time, f Fault) {
 			if e.failedAt == nil {
 				e.failedAt = map[string]time.Time{}
 			}
-			e.obstacle, e.failedAt[url] = f, time.Now()
+			e.obstacle, e.failedAt[url], e.until = f, time.Now(), time.Now().Add(failuresLast)
 		}
 	})
 }
 
 func (e *Experience) update(change func()) {
 	e.mu.Lock()
+	if time.Now().After(e.until) {
+		e.obstacle, e.failedAt = NoFault, nil
+	}
 	obstacle, failed := e.obstacle, len(e.failedAt)
 	change()
 	same := obstacle == e.obstacle && failed == len(e.failedAt)

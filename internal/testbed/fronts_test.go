@@ -33,5 +33,15 @@ func TestConnectedPeopleLearnAFrontWithinAMinuteWithoutTheCouncil(t *testing.T) 
 				}
 			}
 		}
+
+		for _, p := range w.People {
+			p.Rest()
+		}
+		time.Sleep(5 * time.Minute)
+		for _, p := range w.People {
+			if !p.Client.Status().Dormant {
+				w.T.Errorf("%v is kept awake", p)
+			}
+		}
 	})
 }
