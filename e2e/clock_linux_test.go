@@ -131,14 +131,18 @@ func TestIdentitiesSurviveAStartWithAFastClock(t *testing.T) {
 	}
 }
 
-// reboot starts a stopped server as after a reboot with a wrong clock.
-func (s *standalone) reboot(offset time.Duration) (env string, mend func()) {
-	check(s.t, filepath.WalkDir(s.dir, func(path string, d fs.DirEntry, err error) error {
+func forgetSteadyClocks(t *testing.T, dir string) {
+	check(t, filepath.WalkDir(dir, func(path string, d fs.DirEntry, err error) error {
 		if err == nil && slices.Contains([]string{"time", "clock", "reached"}, d.Name()) { // what servers keep of their steady clocks
 			err = os.Remove(path)
 		}
 		return err
 	}))
+}
+
+// reboot starts a stopped server as after a reboot with a wrong clock.
+func (s *standalone) reboot(offset time.Duration) (env string, mend func()) {
+	forgetSteadyClocks(s.t, s.dir)
 	env, mend = wrongClock(s.t, offset.String())
 	s.launch(env)
 	return env, mend

@@ -27,8 +27,10 @@ type forger struct {
 	relay record.Signer
 }
 
-func newForger(t *testing.T) *forger {
-	f := &forger{network: startDemo(t)}
+func newForger(t *testing.T) *forger { return forgerIn(startDemo(t)) }
+
+func forgerIn(n *network) *forger {
+	f, t := &forger{network: n}, n.t
 	m := f.network.relay()
 	kind, err := kinds.Parse(m.Args[slices.Index(m.Args, "--carrier")+1])
 	check(t, err)

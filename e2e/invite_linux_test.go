@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -87,4 +88,30 @@ func TestAnInvitationWorksOnce(t *testing.T) {
 
 	// A client that is not running can invite too.
 	n.browse(n.unableToSolve(strings.TrimSpace(string(read(t, save(t, "invite", "--dir", n.client.Dir, "--effort", "16"))))))
+}
+
+func TestAnInvitationThatIsKeptAsASpareWorksForNobodyElse(t *testing.T) {
+	n := startDemo(t)
+	friend := n.newcomer(n.link())
+	n.browse(friend)
+	home := n.walletOf(friend).Identity
+	n.end(syscall.SIGTERM, friend)
+	link := strings.TrimSpace(string(read(t, save(t, "invite", "--dir", n.client.Dir))))
+	friend.Args[slices.Index(friend.Args, "--socks")-1] = link
+	n.run(friend)
+	var kept clienttest.Spare
+	eventually(t, "the friend has claimed the invitation", func() error {
+		for _, kept = range savedWallet(friend).Spares {
+			if kept.Claimed {
+				return nil
+			}
+		}
+		return errors.New("it has not")
+	})
+	n.says(n.unableToSolve(link), "This invitation has already been used")
+	n.kill(friend)
+	if n.walletOf(friend).Identity.Seed != home.Seed {
+		t.Error("the friend left its home")
+	}
+	n.redeem(n.errands(), kept, nil)
 }

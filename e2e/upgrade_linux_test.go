@@ -212,3 +212,50 @@ func TestOneServerIsUpgradedByARestart(t *testing.T) {
 		t.Error("the client lost its home, or a link has changed")
 	}
 }
+
+// Revision 1 writes the data. Revision 2 opens it and passes the amendment that the changelog asks for.
+func TestDataOfRevision1OpensByWayOfRevision2(t *testing.T) {
+	n, tree := newNetwork(t, "--epoch", "1m"), t.TempDir()
+	second := revision2(t)
+	shell(t, `git -C .. archive 02eded9ca7c3b9f5a92808fd8ac752f2b272087a go.mod go.sum client cmd deploy internal | tar -xC "$1"
+		go build -C "$1" -trimpath -buildvcs=false -ldflags "-s -w" ./cmd/hopscotchd`, tree)
+	n.program = filepath.Join(tree, "hopscotchd")
+	n.start()
+	invitation, err := exec.Command(n.program, "invite", "--dir", n.client.Dir).Output()
+	check(t, err)
+	n.awaitSpare()
+	n.kill(n.members...)
+	before, link := n.wallet(), n.client.Args[1]
+
+	for _, m := range n.members {
+		m.program = second
+	}
+	n.client.Args = append(n.client.Args, "--puzzle-cap", "1ns")
+	n.run(n.members...)
+	n.browse(n.client)
+	amendment := filepath.Join(tree, "amendment")
+	check(t, os.WriteFile(amendment, []byte(printedByRevision2(t, "amend", "--network", n.file())), 0o600))
+	founded := printedByRevision2(t, "fetch", link)
+	for _, m := range n.all("council") {
+		printedByRevision2(t, "approve", "--dir", m.Dir, "--network", n.file(), "--yes", amendment)
+	}
+	if !holdsWithin(patience, func() bool { return printedByRevision2(t, "fetch", link) != founded }) {
+		t.Fatal("the amendment did not pass")
+	}
+	n.healthy(n.all("council")...)
+	n.kill(n.members...)
+
+	for _, m := range n.members {
+		m.program = ""
+	}
+	n.run(n.members...)
+	n.healthy(n.all("council", "gateway", "portal", "node", "relay")...)
+	n.browse(n.client)
+	if n.wallet().Identity.Seed != before.Identity.Seed {
+		t.Error("the client lost its home")
+	}
+	n.remembers(before.Identity)
+	n.redeem(n.errands(), before.Spares[0], nil)
+	n.browse(n.unableToSolve(strings.TrimSpace(string(invitation))))
+	n.browse(n.newcomer(link))
+}
