@@ -4,8 +4,9 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/keyspace"
@@ -66,7 +67,7 @@ func (p *portal) reviewTenure(r *relay) {
 		}
 	case !r.enrolledHere():
 		r.tenure.homes = nil
-	case r.confirmed() && slices.ContainsFunc(r.grants, func(g grant) bool { return !before[g.Home] && p.usable(g) }):
+	case r.confirmed() && slices.ContainsFunc(r.grants, func(g grant) bool { return g.Epoch <= p.conditions.firm && !before[g.Home] && p.usable(g) }):
 		r.tenure = tenure{homes: map[record.HomeName]bool{}}
 		for _, g := range r.grants {
 			if !p.usable(g) {
@@ -86,26 +87,24 @@ func (p *portal) giveNotice(g grant, serving bool) {
 	}
 }
 
-// postNotices sends each notice until a majority of its replicas have saved it, or its epoch ends.
+// postNotices sends each notice until a majority of its replicas have saved it, or its epoch ends. None waits for another's shard.
 func (p *portal) postNotices(ctx context.Context) {
-	operator := p.Operator.Signer()
+	operator, pace := p.Operator.Signer(), rate.NewLimiter(noticesPerSecond, noticesPerSecond)
 	for host.Await(ctx, time.Second, p.toPost, nil) {
-		due := p.duePostings()
-		var posts sync.WaitGroup
-		for _, n := range due {
-			posts.Go(func() {
-				p.post(ctx, n, operator)
-				n.due = time.Now().Add(min(p.clock.Now().Sub(n.Since), message.StoreEvery))
-			})
+		for _, n := range p.dueNotices(int(pace.Tokens())) {
+			pace.Allow()
+			p.tasks.Go(func() { p.post(ctx, n, operator) })
 		}
-		host.Sleep(ctx, time.Duration(len(due))*time.Second/noticesPerSecond)
-		posts.Wait()
 	}
 }
 
-// duePostings returns a second's worth. Those that have yet to be tried go first, and of them the earliest epochs.
-func (p *portal) duePostings() (due []*posting) {
+// dueNotices returns some to try now. Those that have yet to be tried go first, and of them the earliest epochs.
+func (p *portal) dueNotices(most int) (notices []record.Notice) {
+	if most <= 0 {
+		return nil
+	}
 	now := time.Now()
+	var due []*posting
 	p.mu.Lock()
 	for g, n := range p.postings {
 		if g.Epoch < p.conditions.present {
@@ -118,22 +117,23 @@ func (p *portal) duePostings() (due []*posting) {
 	slices.SortFunc(due, func(a, b *posting) int {
 		return cmp.Or(a.due.Compare(b.due), cmp.Compare(a.Grant.Epoch, b.Grant.Epoch))
 	})
-	due = due[:min(len(due), noticesPerSecond)]
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, n := range due { // The first endorsements to make a threshold may have included a false one.
-		if r := p.relays[n.Grant.Relay]; r != nil {
+	for _, n := range due[:min(len(due), most)] {
+		if r := p.relays[n.Grant.Relay]; r != nil { // The first endorsements to make a threshold may have included a false one.
 			if i := slices.IndexFunc(r.grants, func(g grant) bool { return g.Grant == n.Grant && p.usable(g) }); i >= 0 {
 				n.Endorsements = slices.Clone(r.grants[i].endorsements)
 			}
 		}
+		n.due = now.Add(min(max(p.clock.Now().Sub(n.Since), time.Second), message.StoreEvery))
+		notices = append(notices, n.Notice)
 	}
-	return due
+	return notices
 }
 
 // post sends a notice to its replicas once, and forgets it as soon as a majority have saved it.
-func (p *portal) post(ctx context.Context, n *posting, operator record.Signer) {
+func (p *portal) post(ctx context.Context, n record.Notice, operator record.Signer) {
 	g := n.Grant
 	table := p.mirror.Table(g.Epoch)
 	if table == nil {
@@ -152,10 +152,10 @@ func (p *portal) post(ctx context.Context, n *posting, operator record.Signer) {
 	}
 }
 
-func (p *portal) posted(n *posting) {
+func (p *portal) posted(n record.Notice) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.postings[n.Grant] == n {
+	if waiting := p.postings[n.Grant]; waiting != nil && waiting.Since.Equal(n.Since) {
 		delete(p.postings, n.Grant)
 	}
 	if r := p.relays[n.Grant.Relay]; r != nil && time.Since(r.judged) < noticeLead {
