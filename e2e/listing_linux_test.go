@@ -110,9 +110,10 @@ func TestOneLiarHidesNoWithdrawalAfterAnUpgrade(t *testing.T) {
 
 // All but the nodes are switched off, and come back with clocks that show no time to have passed.
 func TestNodesThatRanOnReturnNoExpiredLease(t *testing.T) {
-	n := startDemo(t, "--epoch", "45s")
+	n := startDemo(t, "--epoch", "60s")
 	relay, stopped := n.relay(), n.all("council", "portal", "gateway")
 	n.healthy(n.all("node")...)
+	_, shard := n.registration()
 	began := time.Now()
 	n.kill(append(n.all("relay", "client"), stopped...)...)
 	time.Sleep(n.rosters().Params().Lease + 10*time.Second)
@@ -122,6 +123,10 @@ func TestNodesThatRanOnReturnNoExpiredLease(t *testing.T) {
 	env, mend := wrongClock(t, (-time.Since(began)).String())
 	n.env = append(n.env, env)
 	n.run(stopped...)
+	n.healthy(n.all("council")...)
+	for _, peer := range shard.Replicas() { // A write that it refuses has a node ask the council at once.
+		n.ask(peer, new(message.Store))
+	}
 	n.neverFinds(relay, func() bool {
 		return !slices.ContainsFunc(n.all("node"), func(m *member) bool { return contains([]byte(healthOf(m)), "set the members' clocks") != nil })
 	})
