@@ -6,8 +6,9 @@
 **The choice.** A portal signs a *notice* for each granted epoch when it loses a relay, and when one begins to serve a home. It sends that until a majority of that epoch's replicas have saved it.
 A relay that the council has not confirmed already asked a majority before it registered. They now refuse it if a notice says that it is out of service. Clients and the council are unchanged.
 
-A loss is reported once its notices are saved, or after half a second. So a replacement gains a round trip to the nodes and a write to their disks. It sends 28 notices to eight replicas each, and a portal sends 32 notices a second at most.
-When thousands of relays die at once, the nearest epochs go first, and the last take up to an hour. These figures are arithmetic.
+A loss is reported once its notices are saved, or after half a second. So a replacement gains a round trip to the nodes and a write to their disks. It sends 28 notices to eight replicas each, and a portal sends 32 notices a second, and one more for each 16 relays.
+At first every report in a die-off waited the whole half second in vain. Now none waits if over a second's notices do. The nearest epochs go first, and by arithmetic the last take 45 s if 500 of 4,000 relays die.
+Notices wait in memory, so a portal that stops meanwhile never sends the rest. That is a gap in this design, and no limit.
 
 | option | outcome |
 |---|---|

@@ -21,6 +21,7 @@ import (
 
 const (
 	noticesPerSecond = 32 // a replacement takes 28
+	relaysPerNotice  = 16 // a portal sends one more a second for so many of its relays
 	// noticeLead is the longest that the report of a lost relay waits for its notices. A home whose replicas are down must get a successor too.
 	noticeLead   = 500 * time.Millisecond
 	noticeWait   = 3 * time.Second
@@ -52,10 +53,12 @@ func (p *portal) endTenure(r *relay) {
 	time.AfterFunc(noticeLead, func() { host.Wake(p.changed) })
 }
 
-// awaitsNotices reports whether the council should not yet hear that r is lost.
+// awaitsNotices reports whether the council should not yet hear that r is lost. In a die-off the wait would be in vain.
 func (p *portal) awaitsNotices(r *relay, now time.Time) bool {
-	return now.Sub(r.judged) < noticeLead && slices.ContainsFunc(r.tenure.ended, func(g record.Grant) bool { return p.postings[g] != nil })
+	return now.Sub(r.judged) < noticeLead && len(p.postings) <= p.noticeRate() && slices.ContainsFunc(r.tenure.ended, func(g record.Grant) bool { return p.postings[g] != nil })
 }
+
+func (p *portal) noticeRate() int { return noticesPerSecond + len(p.relays)/relaysPerNotice }
 
 // reviewTenure gives notice for each home that r has begun to serve.
 func (p *portal) reviewTenure(r *relay) {
@@ -91,6 +94,10 @@ func (p *portal) giveNotice(g grant, serving bool) {
 func (p *portal) postNotices(ctx context.Context) {
 	operator, pace := p.Operator.Signer(), rate.NewLimiter(noticesPerSecond, noticesPerSecond)
 	for host.Await(ctx, time.Second, p.toPost, nil) {
+		p.mu.Lock()
+		pace.SetLimit(rate.Limit(p.noticeRate()))
+		pace.SetBurst(p.noticeRate())
+		p.mu.Unlock()
 		for _, n := range p.dueNotices(int(pace.Tokens())) {
 			pace.Allow()
 			p.tasks.Go(func() { p.post(ctx, n, operator) })
