@@ -50,7 +50,21 @@ func withEdge(use func(edgeServers)) {
 	roster := recordtest.Roster(1, time.Now())
 	roster.Members[0].Addr, roster.Gateways[0].Addr = freeAddr(), freeAddr()
 	roster.Params.PuzzleKiB, roster.Params.ClientEffort = puzzle.Cheap.MemoryKiB, puzzle.Cheap.Effort
-	network := recordtest.New(roster).Network
+	e := startPortal(dir, binary, recordtest.New(roster).Network)
+	defer e.portal.end()
+	door := freeAddr()
+	e.volunteer = spawn(binary, "relay", "--dir", dir+"/relay", "--listen", door, "--carrier", "tcp", "--max-rate", "none", "--max-monthly", "none", e.invitation.String())
+	defer e.volunteer.end()
+
+	contact := relay.NewIdentity(recordtest.Seed("relay"), netip.MustParseAddrPort(door), kinds.TCP, "").Contact
+	e.route = tunnel.RouteTo(contact, e.invitation.Operator)
+	until(func() error { return tunnelserver.Probe(context.Background(), relayDialer(link{}.dial), e.route) })
+	time.Sleep(3 * time.Second) // until the portal has given up on the council
+	use(e)
+}
+
+// startPortal writes the keys of package recordtest under dir, and returns once a portal listens.
+func startPortal(dir, binary string, network *record.Network) edgeServers {
 	put := func(name string, content []byte) string {
 		path := filepath.Join(dir, name)
 		check(host.WriteFile(path, content, 0o600))
@@ -59,19 +73,20 @@ func withEdge(use func(edgeServers)) {
 	for _, role := range []string{"portal", "relay", "operator"} {
 		put(role+"/key", must(recordtest.Seed("%s", role).MarshalText()))
 	}
-	enroller, ingress, door := freeAddr(), freeAddr(), freeAddr()
-	invitation := uplink.Link{Network: network.ID(), Operator: roster.Portals[0].Operator, Enrollers: []string{enroller}}
+	enroller, ingress := freeAddr(), freeAddr()
 	portal := spawn(binary, "portal", "--dir", dir+"/portal", "--network", put("network", network.File()), "--enroller", enroller,
 		"--ingress", ingress, "--egress", "127.0.0.1", "--operator-key", dir+"/operator/key", "--allow", "127.0.0.0/8")
-	defer portal.end()
-	volunteer := spawn(binary, "relay", "--dir", dir+"/relay", "--listen", door, "--carrier", "tcp", "--max-rate", "none", "--max-monthly", "none", invitation.String())
-	defer volunteer.end()
-
-	contact := relay.NewIdentity(recordtest.Seed("relay"), netip.MustParseAddrPort(door), kinds.TCP, "").Contact
-	route := tunnel.RouteTo(contact, invitation.Operator)
-	until(func() error { return tunnelserver.Probe(context.Background(), relayDialer(link{}.dial), route) })
-	time.Sleep(3 * time.Second) // until the portal has given up on the council
-	use(edgeServers{portal, volunteer, invitation, route, uplinkserver.Ingress(recordtest.Seed("portal"), ingress)})
+	until(func() error {
+		conn, err := net.Dial("tcp", ingress)
+		if err != nil {
+			return err
+		}
+		return conn.Close()
+	})
+	return edgeServers{
+		portal: portal, ingress: uplinkserver.Ingress(recordtest.Seed("portal"), ingress),
+		invitation: uplink.Link{Network: network.ID(), Operator: network.Roster().Portals[0].Operator, Enrollers: []string{enroller}},
+	}
 }
 
 func edgeClients(route tunnel.Route, portal, volunteer process) {

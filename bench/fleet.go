@@ -38,17 +38,28 @@ type fleet struct {
 	running     sync.WaitGroup
 }
 
-func newFleet() *fleet {
-	f := &fleet{dir: must(os.MkdirTemp("", "bench")), procs: map[string]*exec.Cmd{}}
-	f.binary = shipped(f.dir)
-	addrs := make([]string, 1+councilSize+fleetNodes)
-	for i := range addrs {
-		addrs[i] = fmt.Sprintf("127.99.%d.1:%d", 1+i, 2000+os.Getpid()%10000)
+func benchPort() uint16 { return uint16(2000 + os.Getpid()%10000) }
+
+func serverAddrs(n int) (addrs []string) {
+	for i := range n {
+		addrs = append(addrs, fmt.Sprintf("127.99.%d.1:%d", 1+i, benchPort()))
 	}
+	return addrs
+}
+
+// planFleet starts nothing.
+func planFleet() *fleet {
+	f := &fleet{dir: must(os.MkdirTemp("", "bench")), procs: map[string]*exec.Cmd{}, cancel: func() {}}
+	f.binary = shipped(f.dir)
+	addrs := serverAddrs(1 + councilSize + fleetNodes)
 	f.gateway = record.Gateway{URL: "https://gateway.example/", Addr: addrs[0], Pin: frontdoor.Pin(standin.Seed("gateway", 0))}
 	f.Council = must(standin.NewCouncil(record.DefaultParams(time.Now()), addrs[1:][:councilSize], addrs[1+councilSize:], f.gateway))
 	check(os.WriteFile(filepath.Join(f.dir, "network"), f.Network.File(), 0o600))
+	return f
+}
 
+func newFleet() *fleet {
+	f := planFleet()
 	var ctx context.Context
 	ctx, f.cancel = context.WithCancel(context.Background())
 	for i, m := range f.Network.Roster().Members {

@@ -26,6 +26,8 @@ var benchmarks = []struct {
 	{"lookups", "lookups per CPU-second beside go-libp2p-kad-dht", lookups},
 	{"overload", "each role's goodput on one core, at up to ten times its peak; or only the roles named after it (Linux)", overload},
 	{"wave", "100,000 people cut off in one second at a council of seven, on one machine or several; see -help (Linux)", councilWave},
+	{"portal", "a portal with 2,500 relays and 25,000 sessions, a third of which come back in one second; see -help (Linux)", fullPortal},
+	{"gateway", "a gateway that 10,000 people reach in one second; see -help (Linux)", fullGateway},
 	{"nginx", "a gateway's, behind the shipped nginx front", nginx},
 	{"hot", "100,000 clients on one region, and the other regions meanwhile", hot},
 	{"flood", "junk at a node and at a gateway: their memory, and honest lookups", flood},

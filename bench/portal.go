@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"math/rand/v2"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/carrier/kinds"
+	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/portal/enrolment"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
@@ -35,36 +37,61 @@ func overloadEdge(e edgeServers) {
 		t := attach(e, netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 41, byte(i), 1}), 9))
 		defer t.Close()
 		relays[i] = pipeListener{ctx: ctx, conns: make(chan net.Conn)}
-		go tunnel.ServeRelay(ctx, relays[i], tunnel.RelayConfig{Forward: func(ctx context.Context, conn net.Conn) {
-			if stream, err := t.OpenForward(ctx, uplink.ClientGroups{}); err == nil {
-				tunnel.Join(conn, stream)
-			}
-		}})
+		go forwardAll(ctx, relays[i], t)
 	}
+	ramp("a portal", replayHello(anyOf(relays)), 400, e.portal)
+}
+
+func forwardAll(ctx context.Context, ln net.Listener, t *uplink.Uplink) {
+	tunnel.ServeRelay(ctx, ln, tunnel.RelayConfig{Forward: func(ctx context.Context, conn net.Conn) {
+		if stream, err := t.OpenForward(ctx, uplink.ClientGroups{}); err == nil {
+			tunnel.Join(conn, stream)
+		}
+	}})
+}
+
+type opener func(ctx context.Context, first []byte) (net.Conn, error)
+
+func anyOf(relays []pipeListener) opener {
+	return func(_ context.Context, first []byte) (net.Conn, error) {
+		return relays[rand.IntN(len(relays))].dial(first)
+	}
+}
+
+// replayHello counts a handshake as served once the server has answered it.
+func replayHello(open opener) request {
 	near, far := net.Pipe()
 	defer far.Close()
 	go tls.Client(near, &tls.Config{MinVersion: tls.VersionTLS13, InsecureSkipVerify: true}).Handshake()
 	hello := make([]byte, 4096)
 	hello = hello[:must(far.Read(hello))]
 
-	ramp("a portal", func(ctx context.Context) (served, hinted bool) {
-		stream, far := net.Pipe()
+	return func(ctx context.Context) (served, hinted bool) {
+		stream, err := open(ctx, hello)
+		if err != nil {
+			return false, false
+		}
 		defer stream.Close()
 		deadline, _ := ctx.Deadline()
 		stream.SetDeadline(deadline)
-		relays[rand.IntN(len(relays))].conns <- &arrival{far, hello}
 		var first [1]byte
 		if _, err := stream.Read(first[:]); err != nil {
 			return false, false
 		}
-		return first[0] == hello[0], first[0] == 0
-	}, 400, e.portal)
+		return first[0] == hello[0], first[0] == tunnel.NoRoom || first[0] == gatewayhttp.BusyAlert[0]
+	}
 }
 
 type pipeListener struct {
 	net.Listener
 	ctx   context.Context
 	conns chan net.Conn
+}
+
+func (l pipeListener) dial(first []byte) (net.Conn, error) {
+	near, far := net.Pipe()
+	l.conns <- &arrival{far, bytes.Clone(first)}
+	return near, nil
 }
 
 func (pipeListener) Close() error { return nil }
@@ -95,7 +122,11 @@ func (a *arrival) Read(p []byte) (int, error) {
 
 // attach makes an uplink for a relay that has no port, with a token that no enroller issued.
 func attach(e edgeServers, addr netip.AddrPort) *uplink.Uplink {
-	ctx, self := context.Background(), relay.NewIdentity(record.NewSeed(), addr, kinds.TCP, "")
+	return attachAs(e, relay.NewIdentity(record.NewSeed(), addr, kinds.TCP, ""), func(*uplink.Uplink, *uplink.Status) {})
+}
+
+func attachAs(e edgeServers, self relay.Identity, told func(*uplink.Uplink, *uplink.Status)) *uplink.Uplink {
+	ctx := context.Background()
 	token := enrolment.NewOperator(recordtest.Seed("operator")).Tokens.Seal(self.Signer.Key(), self.Contact)
 	conn := must(uplink.Dial(ctx, nil, e.ingress, self.Signer, time.Now()))
 	var welcome uplink.Decision
@@ -104,8 +135,11 @@ func attach(e edgeServers, addr netip.AddrPort) *uplink.Uplink {
 	t := must(uplink.RelayEnd(conn, uplink.Shape(self.Signer)))
 	go func() {
 		for stream, err := t.Accept(); err == nil; stream, err = t.Accept() {
-			if uplink.ReadPurpose(stream); uplink.Receive(stream, new(uplink.Status), 1<<20) == nil {
+			var status uplink.Status
+			purpose, _ := uplink.ReadPurpose(stream)
+			if purpose != uplink.SendStatus || uplink.Receive(stream, &status, 1<<20) == nil {
 				stream.Close()
+				told(t, &status)
 			}
 		}
 	}()

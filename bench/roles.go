@@ -6,11 +6,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"os/exec"
-	"runtime"
 	"runtime/debug"
 	"slices"
-	"strconv"
 	"time"
 
 	"example.com/hopscotch/internal/proto/message"
@@ -79,14 +76,15 @@ func overloadNode() {
 	}, 1500, process{f.procs[node.Addr]})
 }
 
-// ramp raises the rate until a server on one core serves under 90%, and then offers
-// multiples of the most that it served. On a busy machine the server does not get
-// the whole core, so go by what it served for each second of processor time.
+// ramp is overdrive for servers on one core.
 func ramp(name string, send request, rate float64, servers ...process) {
-	core := strconv.Itoa(runtime.NumCPU() / 2)
-	for _, p := range servers {
-		check(exec.Command("taskset", "--all-tasks", "--pid", "--cpu-list", core, strconv.Itoa(p.Process.Pid)).Run())
-	}
+	defer confine(1, servers...)()
+	overdrive(name, send, rate, servers...)
+}
+
+// overdrive raises the rate until under 90% is served, and then offers multiples of the most that was. The last shows the recovery.
+// On a busy machine the server does not get its whole cores, so go by what it served for each second of processor time.
+func overdrive(name string, send request, rate float64, servers ...process) {
 	cpu := func() (used time.Duration) {
 		for _, p := range servers {
 			used += p.cpu()

@@ -1,0 +1,139 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"os"
+	"runtime/debug"
+	"sync/atomic"
+	"time"
+
+	"example.com/hopscotch/internal/gatewayhttp"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/server/rpc"
+	"example.com/hopscotch/internal/varnia/standin"
+)
+
+// A stand-in member echoes a request that begins with echoMark, after as many echoSteps as the next byte says.
+const (
+	echoMark = "only an echo"
+	echoStep = 40 * time.Millisecond
+)
+
+// fullGateway runs the shipped gateway before a stand-in council. Its share of those who are cut off
+// each shake hands with it, send what a blocked client does, and keep their connections.
+func fullGateway() {
+	fs := flag.NewFlagSet("gateway", flag.ExitOnError)
+	people := fs.Int("n", 10_000, "people cut off in one second")
+	cores := fs.Int("cores", 2, "for the gateway; the stand-ins have the rest, and need far more")
+	fs.Parse(os.Args[2:])
+	debug.SetGCPercent(400)
+	f := planFleet()
+	defer f.stop()
+	for i, m := range f.Network.Roster().Members {
+		sealed := rpc.SealedRequests(f.Network, standin.Seed("council", i).Box(), time.Now, f.Answer)
+		go rpc.Serve(context.Background(), must(net.Listen("tcp", m.Addr)), rpc.ServerConfig{MaxInFlight: 1 << 16}, echoOr(sealed))
+	}
+	f.start("gateway", 0, f.gateway.Addr, *cores)
+	gateway := process{f.procs[f.gateway.Addr]}
+	defer confine(*cores, gateway)()
+	ping, askAll, askOne, move := wire.Marshal(message.Encode(&message.Ping{})), f.echoes(councilSize, 1), f.echoes(1, 1), f.echoes(councilSize, 12)
+	until(func() error {
+		_, err := f.direct(context.Background(), ping)
+		return err
+	})
+
+	var hints, failures, dials atomic.Int64
+	clients, before := make([]*gatewayhttp.Client, *people), gateway.cpu()
+	waits := spread(*people, time.Second, func(i int) {
+		clients[i] = gatewayhttp.New(f.gateway, func(ctx context.Context, addr string) (net.Conn, error) {
+			dials.Add(1)
+			return dialAny(ctx, addr)
+		})
+		for posts := [][]byte{ping, askAll, ping, ping, askOne, ping, askOne, move}; len(posts) > 0; {
+			reply, err := clients[i].Post(context.Background(), posts[0], message.MaxDeadline)
+			if !bytes.Equal(posts[0], ping) {
+				err = echoed(reply, err)
+			}
+			if busy, ok := errors.AsType[*gatewayhttp.BusyError](err); ok {
+				hints.Add(1)
+				time.Sleep(busy.RetryAfter + rand.N(busy.RetryAfter/2))
+			} else if err != nil {
+				if failures.Add(1) > int64(*people) {
+					panic(err)
+				}
+				time.Sleep(time.Second)
+			} else {
+				posts = posts[1:]
+			}
+		}
+	})
+	fmt.Printf("%d moved: %v; %d dials, %d hints, %d failures, %.1f CPU seconds, %.0f MiB\n",
+		len(waits), waits, dials.Load(), hints.Load(), failures.Load(), (gateway.cpu() - before).Seconds(), f.memory(f.gateway.Addr, "VmHWM"))
+	for _, c := range clients {
+		c.Close()
+	}
+
+	fronted, stop := f.fronted()
+	defer stop()
+	asking := func(send poster) request {
+		return func(ctx context.Context) (served, hinted bool) {
+			err := echoed(send(ctx, askAll))
+			_, hinted = errors.AsType[*gatewayhttp.BusyError](err)
+			return err == nil, hinted
+		}
+	}
+	overdrive("on kept connections", asking(fronted), float64(2500**cores), gateway)
+	overdrive("handshakes", replayHello(func(ctx context.Context, hello []byte) (net.Conn, error) {
+		conn, err := dialAny(ctx, f.gateway.Addr)
+		if err == nil {
+			conn.Write(hello) // If it fails, so will the read.
+		}
+		return conn, err
+	}), float64(1500**cores), gateway)
+}
+
+func echoOr(sealed rpc.Handler) rpc.Handler {
+	return func(ctx context.Context, from netip.AddrPort, request []byte) ([]byte, error) {
+		if !bytes.HasPrefix(request, []byte(echoMark)) {
+			return sealed(ctx, from, request)
+		}
+		time.Sleep(time.Duration(request[len(echoMark)]) * echoStep)
+		return request, nil
+	}
+}
+
+// echoes returns a post for so many members. A gateway cannot tell its requests from sealed ones.
+func (f *fleet) echoes(members int, steps byte) []byte {
+	batch, request := new(message.Batch), append(append([]byte(echoMark), steps), make([]byte, 250)...)
+	for _, m := range f.Network.Roster().Members[:members] {
+		batch.SealedRequests = append(batch.SealedRequests, message.Addressed{To: m.Key, SealedRequest: request})
+	}
+	return wire.Marshal(message.Encode(batch))
+}
+
+// echoed returns nil if every request in a batch was answered.
+func echoed(b []byte, err error) error {
+	if err != nil {
+		return err
+	}
+	var reply message.Reply
+	var d message.Delivered
+	check(wire.Unmarshal(b, &reply))
+	check(reply.Decode(&d))
+	for i, o := range d.Outcomes {
+		if o.Delivery == message.Busy {
+			return &gatewayhttp.BusyError{RetryAfter: o.RetryAfter}
+		} else if !bytes.HasPrefix(d.Reply(i), []byte(echoMark)) {
+			return errors.New("a member's answer is missing")
+		}
+	}
+	return nil
+}
