@@ -19,6 +19,7 @@ import (
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/metrics"
 	"example.com/hopscotch/internal/limit/quota"
+	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/server/directory"
@@ -55,7 +56,7 @@ type Answerer func(context.Context, *message.RawRequest) message.Reply
 const (
 	// directoryCost lets a hundred whole directories be sent at once.
 	directoryCost = quota.MaxPiece / 100
-	maxServers    = 11000 // nodes and council members that a gateway keeps connections to
+	maxServers    = keyspace.MaxNodes + record.MaxMembers // It dials only those that are listed.
 )
 
 type gateway struct {

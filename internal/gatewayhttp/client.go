@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,8 +30,9 @@ import (
 
 const (
 	maxReply = 2 << 20
-	// busyWait is the retry hint for every refusal at the level of TLS or HTTP.
-	busyWait = 2 * time.Second
+	// busyWait is the retry hint for a refusal that gives none.
+	busyWait    = 2 * time.Second
+	maxBusyWait = 30 * time.Second
 )
 
 // BusyAlert is what a gateway sends in place of a handshake when it is overloaded:
@@ -183,7 +185,8 @@ func (c *Client) exchange(ctx context.Context, cn *conn, body []byte, limit int)
 func interpret(resp *http.Response, reply []byte) ([]byte, error) {
 	switch code := resp.StatusCode; {
 	case code == http.StatusServiceUnavailable || code == http.StatusTooManyRequests:
-		return nil, &BusyError{RetryAfter: busyWait}
+		seconds, _ := strconv.ParseUint(resp.Header.Get("Retry-After"), 10, 8)
+		return nil, &BusyError{RetryAfter: min(cmp.Or(time.Duration(seconds)*time.Second, busyWait), maxBusyWait)}
 	case code != http.StatusOK:
 		return nil, fmt.Errorf("the gateway answered %d %s", code, http.StatusText(code))
 	}

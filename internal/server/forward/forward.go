@@ -36,6 +36,7 @@ type Forwarder struct {
 	pool    *rpc.Pool
 	places  *quota.Pool               // for batches, shared by the server that each waits for
 	waiting quota.Counter[record.Key] // sealed requests, by server
+	backlog admission.Backlog         // of batches that got no place
 }
 
 // New returns a Forwarder that reaches the members of network and the nodes in tables.
@@ -59,7 +60,7 @@ func (f *Forwarder) Deliver(ctx context.Context, b *message.Batch) *message.Deli
 	ended := make([]bool, len(b.SealedRequests))
 	place := f.places.Take(f.awaited(b, ended), cancel)
 	if place == nil {
-		return allBusy(outcomes)
+		return f.allBusy(outcomes)
 	}
 	defer place.Close()
 	size := 0
@@ -70,7 +71,7 @@ func (f *Forwarder) Deliver(ctx context.Context, b *message.Batch) *message.Deli
 	}
 	for _, sealedRequest := range b.SealedRequests {
 		if !hold(len(sealedRequest.SealedRequest) + len(b.SharedPayload)) {
-			return allBusy(outcomes)
+			return f.allBusy(outcomes)
 		}
 	}
 
@@ -101,12 +102,14 @@ func (f *Forwarder) Deliver(ctx context.Context, b *message.Batch) *message.Deli
 			defer time.AfterFunc(b.Linger, cancel).Stop()
 		}
 	}
+	f.backlog.Served()
 	return recipient.Gather(b, outcomes)
 }
 
-func allBusy(outcomes []message.Outcome) *message.Delivered {
+func (f *Forwarder) allBusy(outcomes []message.Outcome) *message.Delivered {
+	hint := f.backlog.Hint()
 	for i := range outcomes {
-		outcomes[i] = message.Outcome{Delivery: message.Busy, RetryAfter: admission.Hint()}
+		outcomes[i] = message.Outcome{Delivery: message.Busy, RetryAfter: hint}
 	}
 	return &message.Delivered{Outcomes: outcomes}
 }

@@ -24,7 +24,8 @@ import (
 )
 
 const (
-	maxConns = 8192 // from clients or the front
+	// maxConns are from clients or the front. Three quarters can be kept, so record.MaxGateways hold 786,432 people.
+	maxConns = 1 << 14
 	// slowestClient is how long a client may take to send a request. It can be generous,
 	// since slow clients are evicted as soon as their places are needed.
 	slowestClient = time.Minute

@@ -67,7 +67,7 @@ func (d *door) turnAway(w http.ResponseWriter, c *caller) {
 	if c.secure && c.refusals.Add(1) >= maxRefusals {
 		w.Header().Set("Connection", "close")
 	}
-	w.Header().Set("Retry-After", strconv.Itoa(int(admission.Hint().Round(time.Second).Seconds())))
+	w.Header().Set("Retry-After", strconv.Itoa(int(d.gate.Hint(true).Round(time.Second).Seconds())))
 	w.WriteHeader(http.StatusServiceUnavailable)
 }
 
