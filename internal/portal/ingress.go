@@ -202,6 +202,7 @@ func (a *attachment) serveClient(stream net.Conn) {
 	if err != nil {
 		return
 	}
+	a.observe(liveness.Brought{Relay: a.relay.key})
 	from := a.origin(a.relay, groups)
 	a.unread.Move(from.Relay) // A relay comes into service without attaching again.
 	from.Roll = a.roll

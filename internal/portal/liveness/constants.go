@@ -40,8 +40,12 @@ const (
 	// After longWatch a relay that answers gets the slow beat, or one client could use up its cap by asking.
 	longWatch = 2 * timing.Minute
 	// Watched relays share one handshake a second for each relay that the portal has, within these bounds, until the beat
-	// is at its slowest. If nearly all are asked about, the cause is probably overload, which more handshakes would feed.
+	// is at its slowest. A portal that is short of processors makes one in shortShare of those.
 	minDials, maxDials = 40, 1000
+	shortShare         = 2
+	// There a watched relay that still brings clients has handshakes for one turn in so many.
+	turn  = 2 * timing.Settle
+	turns = 3
 	// maxSuspects bounds the relays that are dialled for a fault, besides those that are watched.
 	maxSuspects = 512
 )

@@ -15,7 +15,8 @@ type Event interface{ event() }
 type (
 	// Tick must come every TickEvery. One that is late shows the portal to be paused or starved.
 	Tick struct {
-		Lone bool // the roster lists no other portal of this operator
+		Lone    bool // the roster lists no other portal of this operator
+		Crowded bool // since the last, a client has been turned away for lack of a processor
 	}
 	// Listed is what the council says of a relay.
 	Listed struct {
@@ -44,6 +45,8 @@ type (
 		Relay record.Key
 		Took  time.Duration
 	}
+	// Brought says that a relay has forwarded a client's connection.
+	Brought struct{ Relay record.Key }
 	// TurnedAway says when the portal last refused one of a relay's clients, or kept it waiting.
 	TurnedAway struct {
 		Relay record.Key
@@ -146,6 +149,7 @@ func (e Forgotten) relay() record.Key    { return e.Relay }
 func (e Asked) relay() record.Key        { return e.Relay }
 func (e Owes) relay() record.Key         { return e.Relay }
 func (e Trip) relay() record.Key         { return e.Relay }
+func (e Brought) relay() record.Key      { return e.Relay }
 func (e TurnedAway) relay() record.Key   { return e.Relay }
 func (e Registration) relay() record.Key { return e.Relay }
 
@@ -158,6 +162,7 @@ func (Forgotten) event()    {}
 func (Asked) event()        {}
 func (Owes) event()         {}
 func (Trip) event()         {}
+func (Brought) event()      {}
 func (TurnedAway) event()   {}
 func (Registration) event() {}
 func (Witnessing) event()   {}

@@ -49,6 +49,7 @@ type relay struct {
 	entry          Entry
 	asked          time.Time
 	watchBegan     time.Time
+	brought        time.Time
 	turnedAway     time.Time
 
 	// What it has answered.
@@ -125,30 +126,23 @@ func (m *Machine) diagnose(r *relay) State {
 	return Serving
 }
 
-// dialGap returns how long after the last dial of r the next is due.
-func (m *Machine) dialGap(r *relay) time.Duration {
-	switch justSilent := r.fault == Silent && m.now.Sub(r.silence.since) < hurryFor; {
-	case m.now.Sub(m.late) < timing.Settle, m.Stalled(): // It may be the handshakes that keep the portal in trouble.
-	case r.dialOwed.IsZero() && r.fault == Serving && m.now.Sub(r.watchBegan) > longWatch:
-	case justSilent && r.silence.dials < firstDials && m.beat() == timing.Beat:
-		return TickEvery
-	case justSilent, r.fault == Serving, len(r.run) > 0, r.fault == Shut && r.watched(m.now):
-		// Handshakes that queue, behind a relay's cap or for a processor, must not lengthen that queue.
-		took := r.shook.answered.Sub(r.shook.began)
-		share := time.Duration(m.watched) * time.Second / time.Duration(min(max(m.listed, minDials), maxDials))
-		return min(max(m.beat(), share, took/2), slowBeat)
-	}
-	return slowBeat
-}
-
 // examine puts whatever questions are due to a relay that is watched, or has a fault.
 func (m *Machine) examine(r *relay) {
 	if m.now.Sub(r.dialled) < m.dialGap(r) {
 		return
 	}
+	if m.waitsItsTurn(r) {
+		if r.run, r.dialOwed = nil, (time.Time{}); m.now.Sub(latest(r.heard, r.brought)) >= timing.MaxGap {
+			m.ping(r)
+		}
+		return
+	}
 	m.ping(r)
+	if r.dialled = m.now; r.fault == Unregistered && m.listed > smallPanel {
+		return // Its port can change nothing, where others serve as controls.
+	}
 	m.ask(Question{Kind: Dial, Relay: r.key})
-	r.dialled, r.dialOwed = m.now, earliest(r.dialOwed, m.now)
+	r.dialOwed = earliest(r.dialOwed, m.now)
 	r.silence.dials++
 	switch {
 	case r.fault == Shut && !r.seated && r.stage != Closed:
@@ -211,7 +205,7 @@ func (m *Machine) probe(r *relay) {
 func (m *Machine) probeWhoIsDue() {
 	for _, r := range m.relays {
 		answers := !m.overdue(r, quiet) || r.fault == Unattached && !r.seated
-		if answers && !r.stage.Lost() && !m.now.Before(r.probeAt) && !(r.listed && m.starved()) {
+		if answers && !r.stage.Lost() && !m.now.Before(r.probeAt) && !(r.listed && m.starved()) && !(r.seated && m.short()) {
 			m.probe(r)
 		}
 	}

@@ -52,36 +52,6 @@ type round struct {
 	council  bool            // it has answered
 }
 
-// pace is how well the portal keeps time, by how late its Ticks come.
-type pace struct {
-	ticked time.Time
-	delay  time.Duration // the worst of late, beyond what is usual
-	late   time.Time     // when one was last late by over a beat
-	paused time.Time     // and by over maxRound
-	prompt time.Time     // when it will have made up for that
-}
-
-// noteDelay is called for every event, since after a pause answers may come before the Tick does.
-func (p *pace) noteDelay(now time.Time) {
-	if p.ticked.IsZero() {
-		p.ticked = now
-	}
-	delay := now.Sub(p.ticked) - TickEvery
-	if p.delay = max(p.delay, min(delay-usualDelay, maxLag)); delay > timing.Beat {
-		p.late, p.prompt = now, latest(p.prompt, now.Add(min(delay, maxBacklog)))
-	}
-	if delay > maxRound {
-		p.paused = now
-	}
-}
-
-func (m *Machine) starved() bool { return m.now.Sub(m.late) <= maxRound }
-
-func (m *Machine) beat() time.Duration { return min(max(timing.Beat, beatsPerDelay*m.delay), slowBeat) }
-
-// Delay returns how late the portal has been of late. Whatever else can wait should do so for as long.
-func (m *Machine) Delay() time.Duration { return m.delay }
-
 // Stalled reports whether the portal has for some time been unable to tell which of its relays are gone.
 func (m *Machine) Stalled() bool {
 	return !m.troubled.IsZero() && m.now.Sub(m.troubled) > timing.Settle
@@ -126,8 +96,8 @@ func (m *Machine) stepRounds() {
 	if r := m.round; r != nil {
 		if found, over := m.outcome(r); over && m.now.Sub(m.began) >= length {
 			m.endRound(found)
-		} else if !over && !r.vouched && r.council && r.draws < draws && m.now.Sub(r.drawn) >= drawGap && m.beat() == timing.Beat {
-			m.addPanels(r) // A slow portal is itself why its controls are late, and asking more would keep it slow.
+		} else if !over && !r.vouched && r.council && r.draws < m.mostDraws() && m.now.Sub(r.drawn) >= drawGap {
+			m.addPanels(r)
 		}
 	}
 	if m.round == nil {

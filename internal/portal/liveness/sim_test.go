@@ -93,6 +93,7 @@ type sim struct {
 	// sibling says what a sibling makes of a relay. It is nil if the portal has none.
 	sibling     func(*host) liveness.Outcome
 	ingressShut bool
+	crowded     bool
 	log         func(liveness.Action)
 
 	relays, council []*host
@@ -298,7 +299,7 @@ func (w *sim) leave(r *host) func() {
 
 func (w *sim) tick() {
 	w.at(w.now+step+w.swamp()/8, w.tick)
-	w.step(liveness.Tick{Lone: w.sibling == nil})
+	w.step(liveness.Tick{Lone: w.sibling == nil, Crowded: w.crowded})
 }
 
 // list tells the Machine, when that is due, that the council counts on it for the ith relay.
