@@ -1,9 +1,14 @@
 package e2e
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
+	"net"
+	"net/http"
+	"os/exec"
 	"testing"
+	"time"
 )
 
 // A connection is marked by the first bytes that leave. No others pass, until they are a TLS record's.
@@ -57,4 +62,52 @@ func TestARelayLeavesPort443ToWhoeverHasIt(t *testing.T) {
 		t.Errorf("they took ports %d and %d", first, second)
 	}
 	c.newcomer(link).browses()
+}
+
+// The border counts headers too, and 16 KB take about 2 KB of them.
+func TestALineThatFreezesConnectionsCarriesLargePagesForOnePuzzle(t *testing.T) {
+	for _, carrier := range []string{"tls", "tcp"} {
+		t.Run(carrier, func(t *testing.T) {
+			c := newCountry(t)
+			link := c.open()
+			c.addRelays(3, "--carrier", carrier)
+			page := bytes.Repeat([]byte("a large page "), 200_000/13)
+			ln, err := net.Listen("tcp", "203.0.113.80:80")
+			check(t, err)
+			defer ln.Close()
+			go http.Serve(ln, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(page) }))
+
+			lift := c.censor("ip daddr 11.0.0.0/8 ct bytes > 18000 drop", "ip saddr 11.0.0.0/8 ct bytes > 18000 drop")
+			r := c.newcomer(link)
+			fetch := func() error {
+				got, _ := exec.Command("nsenter", at(c.inside, "curl", "--silent", "--max-time", "60", "--noproxy", "", "--socks5-hostname", r.socks, "http://203.0.113.80/")...).Output()
+				if !bytes.Equal(got, page) {
+					return fmt.Errorf("it got %d bytes of %d", len(got), len(page))
+				}
+				return nil
+			}
+			timed := func(when string) {
+				began := time.Now()
+				eventually(t, "the page comes "+when, fetch)
+				t.Logf("%s it took %v", when, time.Since(began))
+			}
+			timed("at first")
+			r.spent(1)
+			if r.connect(); !r.saved().Frozen {
+				t.Error("the client does not remember that its line freezes")
+			}
+			timed("after a restart")
+			r.spent(1)
+			r.blockRelay()
+			timed("after a block")
+			r.spent(2)
+
+			lift()
+			r.connect()
+			timed("on an open line")
+			if !holdsWithin(patience, func() bool { return fetch() == nil && !r.saved().Frozen }) {
+				t.Error("the client does not notice that its line is open again")
+			}
+		})
+	}
 }

@@ -211,6 +211,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [226](226-datagrams-that-fit-every-path.md) Datagrams that fit every path.
 - [229](229-the-flow-that-hoards.md) Dropping the `udp` flow that hoards memory.
 - [331](331-a-dial-is-one-flight.md) One handshake for each dial.
+- [997](997-a-braid-for-frozen-lines.md) Many short connections, for lines that freeze each.
 
 ## Overload and quotas
 

@@ -45,7 +45,7 @@ func describe(s client.Status, now time.Time) string {
 			return "Ready. Nothing is using the proxy, so the connection is closed until something does."
 		}
 		if s.Line == client.LineFrozen {
-			return "Connected, but very slowly."
+			return "Connected, but slowly."
 		}
 		return "Connected."
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/carrier"
+	"example.com/hopscotch/internal/carrier/braid"
 	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/host/line"
 	"example.com/hopscotch/internal/proto/record"
@@ -20,6 +21,9 @@ type Route struct {
 	carrier.Route
 	Kind     kinds.Kind
 	Operator record.Key // the key that the portal must prove
+
+	// Thawed, if not nil, has the relay reached by a braid, for a line that freezes connections. See [braid.Dialer].
+	Thawed func()
 }
 
 // RouteTo returns the route through a relay to one of an operator's portals.
@@ -38,7 +42,17 @@ func (r Route) DialRelay(ctx context.Context, dialer carrier.Dialer, first []byt
 	if err != nil {
 		return nil, err
 	}
-	return dialer.Dial(ctx, disguise, r.Route, first)
+	if r.Thawed == nil {
+		return dialer.Dial(ctx, disguise, r.Route, first)
+	}
+	strand := func(ctx context.Context, first []byte, answered func()) (net.Conn, error) {
+		each := dialer
+		if each.Answered = answered; answered != nil && dialer.Answered != nil {
+			each.Answered = func() { dialer.Answered(); answered() }
+		}
+		return each.Dial(ctx, disguise, r.Route, first)
+	}
+	return braid.Dialer{Kind: r.Kind, Strand: strand, Thawed: r.Thawed}.Dial(ctx, first)
 }
 
 // lateMargin is added to the time that a dial took, to give the time after which an answer
@@ -57,6 +71,7 @@ type Conn struct {
 	lateAfter time.Duration
 	heard     func() time.Time // when bytes last came from the relay
 	timing    resumable.Timing
+	wire      *line.Progress // counts the bytes beneath the carrier; nil unless it is one connection to a relay
 }
 
 // A portalID is what a portal's certificate says. Only its operator can forge it.
@@ -65,6 +80,9 @@ type portalID struct {
 	key      record.Key // its own, in the roster
 	process  [32]byte   // changes when it restarts
 }
+
+// LooksFrozen reports whether the connection has carried about as much as some lines allow, before they drop the rest.
+func (c *Conn) LooksFrozen() bool { return c.wire != nil && braid.LooksFrozen(c.wire.Bytes()) }
 
 // Close closes a connection that no client has taken.
 func (c *Conn) Close() error { return WithoutAddress(c.raw.Close()) }
@@ -116,6 +134,11 @@ func DialEvenIfFull(ctx context.Context, dialer carrier.Dialer, route Route, pro
 	// A carrier gives only whole records, or what is in order, so its socket is watched as well.
 	arrivals := new(line.Progress)
 	dialer.Sockets.DialTCP, dialer.Sockets.DialUDP = arrivals.Dialer(dialer.Sockets.DialTCP), arrivals.Dialer(dialer.Sockets.DialUDP)
+	var wire *line.Progress
+	if route.Thawed == nil {
+		wire = new(line.Progress)
+		dialer.Sockets.DialTCP, dialer.Sockets.DialUDP = wire.Dialer(dialer.Sockets.DialTCP), wire.Dialer(dialer.Sockets.DialUDP)
+	}
 	c, err := connect(ctx, func(first []byte) (net.Conn, error) {
 		conn, err := route.DialRelay(ctx, dialer, first)
 		if err == nil {
@@ -127,6 +150,7 @@ func DialEvenIfFull(ctx context.Context, dialer carrier.Dialer, route Route, pro
 		return nil, err
 	}
 	progress(ReachedPortal)
+	c.wire = wire
 	// An answer takes one round trip, and the dial took at least one, so its time is a safe bound.
 	// So is the time since TCP connected. A far longer wait before that was a break in the path, and would hide the next.
 	rest := time.Since(began) - connecting

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/carrier"
+	"example.com/hopscotch/internal/carrier/braid"
 	"example.com/hopscotch/internal/host"
 )
 
@@ -36,8 +37,15 @@ type RelayConfig struct {
 func ServeRelay(ctx context.Context, ln net.Listener, cfg RelayConfig) error {
 	var busyUntil atomic.Pointer[time.Time] // until when the portal is taken to have no room
 	busyUntil.Store(new(time.Time))
+	loom := braid.NewLoom()
 	return WithoutAddress(host.Serve(ctx, ln, func(serving context.Context, conn net.Conn) {
 		first := firstBytes(conn)
+		if braid.IsStrand(first) {
+			if conn, first = loom.Take(serving, conn, first); conn == nil {
+				return
+			}
+			defer conn.Close()
+		}
 		if len(first) == 0 {
 			return // A portal is checking the port, and wants only the handshake.
 		}

@@ -25,12 +25,13 @@ import (
 // A driver is the part of a Client that runs the state machine. The Client's lock guards it.
 // Client.step, and all that it calls, runs with the lock held; goroutines take it through update.
 type driver struct {
-	machine *moves.Machine
-	alarm   *time.Timer // fires at the machine's next deadline
-	due     time.Time   // which is this
-	running map[machine.ID]context.CancelFunc
-	dialled *tunnel.Conn // the new connection, during the step that may Use it
-	used    time.Time    // when that last happened; zero once the portal has answered
+	lastUsed usedConn
+	machine  *moves.Machine
+	alarm    *time.Timer // fires at the machine's next deadline
+	due      time.Time   // which is this
+	running  map[machine.ID]context.CancelFunc
+	dialled  *tunnel.Conn // the new connection, during the step that may Use it
+	used     time.Time    // when that last happened; zero once the portal has answered
 }
 
 // run is the goroutine that wakes the machine, until the Client is closed.
@@ -134,7 +135,7 @@ func (c *Client) do(action machine.Action, spare *wallet.Spare) {
 	case machine.DialLifeline:
 		c.start(a.ID, func(ctx context.Context) {
 			conn, err := c.dialLifeline(ctx, a.Attempt)
-			c.dialEnded(machine.DialFailed{ID: a.ID}, conn, err)
+			c.dialEnded(machine.DialFailed{ID: a.ID}, conn, err, func() { c.lastUsed = usedConn{} })
 		})
 	case machine.Use:
 		c.dialled.LateLimit = line.Patience(c.servers.Line().Read().RTT)
@@ -210,7 +211,7 @@ func (c *Client) hasOnlyIPv4() bool {
 // avoid returns the ways to avoid: those of the carriers, and udp and IPv6 if this machine cannot use them. It leaves room for one more.
 func (c *Client) avoid(carriers []uint8) []uint8 {
 	carriers = reach.Ways(carriers)
-	if c.cfg.Host.Sockets().DialUDP == nil {
+	if c.cfg.Host.Sockets().DialUDP == nil || c.wallet.Frozen { // Its handshake alone can be enough to freeze.
 		carriers = slices.Insert(carriers, 0, uint8(kinds.UDP))
 	}
 	if c.hasOnlyIPv4() {
@@ -220,18 +221,24 @@ func (c *Client) avoid(carriers []uint8) []uint8 {
 }
 
 func (c *Client) dial(ctx context.Context, a machine.Dial) {
-	conn, err := c.dialRelay(ctx, a.Relay, a.Attempt, func(stage tunnel.Stage) {
+	c.mu.Lock()
+	braided := c.suspectsFreezing(a.Relay.Key)
+	c.mu.Unlock()
+	conn, err := c.dialRelay(ctx, a.Relay, a.Attempt, braided, func(stage tunnel.Stage) {
 		if stage < tunnel.ReachedPortal {
 			c.update(func() { c.step(machine.Reached{ID: a.ID, Stage: stage}) })
 		}
 	})
 	lacksFamily := func() bool { return ctx.Err() == nil && a.Relay.Contact.Addr.Addr().Unmap().Is6() && c.hasOnlyIPv4() }
 	unusable := errors.Is(err, carrier.ErrNoSocket) || errors.Is(err, errRemoved) || err != nil && lacksFamily()
-	c.dialEnded(machine.DialFailed{ID: a.ID, Unusable: unusable}, conn, err)
+	c.dialEnded(machine.DialFailed{ID: a.ID, Unusable: unusable}, conn, err, func() {
+		c.lastUsed = usedConn{conn, a.Relay.Key}
+		c.rememberFreezing(braided)
+	})
 }
 
-// dialEnded gives the machine a dial's connection, or else the failure.
-func (c *Client) dialEnded(failed machine.DialFailed, conn *tunnel.Conn, err error) {
+// dialEnded gives the machine a dial's connection, or else the failure. It calls used, with the lock held, if the tunnel takes it.
+func (c *Client) dialEnded(failed machine.DialFailed, conn *tunnel.Conn, err error, used func()) {
 	c.update(func() {
 		if err != nil {
 			failed.Full, _ = errors.AsType[*tunnel.FullError](err)
@@ -240,7 +247,9 @@ func (c *Client) dialEnded(failed machine.DialFailed, conn *tunnel.Conn, err err
 		}
 		c.dialled = conn
 		c.step(machine.Reached{ID: failed.ID, Stage: tunnel.ReachedPortal})
-		conn, c.dialled = c.dialled, nil
+		if conn, c.dialled = c.dialled, nil; conn == nil {
+			used()
+		}
 	})
 	if conn != nil { // It was not used.
 		conn.Close()
@@ -250,13 +259,16 @@ func (c *Client) dialEnded(failed machine.DialFailed, conn *tunnel.Conn, err err
 var errRemoved = errors.New("the relay's operator has been removed")
 
 // dialRelay dials through the line's meter, and timestamps the handshake by the network's clock.
-func (c *Client) dialRelay(ctx context.Context, relay wallet.Relay, attempt int, reached func(tunnel.Stage)) (*tunnel.Conn, error) {
+func (c *Client) dialRelay(ctx context.Context, relay wallet.Relay, attempt int, braided bool, reached func(tunnel.Stage)) (*tunnel.Conn, error) {
 	if c.servers.Network().Removed(relay.Operator) {
 		return nil, errRemoved
 	}
 	dialer := carrier.Dialer{Sockets: c.servers.Line().Sockets(c.cfg.Host.Sockets()), Now: c.clock.Now, Span: c.clock.Span, Attempt: attempt}
 	route := tunnel.RouteTo(relay.Contact, relay.Operator)
 	route.Seen = relay.Seen
+	if braided {
+		route.Thawed = func() { c.update(func() { c.rememberFreezing(false) }) }
+	}
 	// Time since the wallet was loaded has certainly passed since then too, so this comes
 	// in the end to a relay that has restarted, however wrong the device's clock.
 	if loaded := c.loadedSeen[relay.Key]; !loaded.IsZero() && loaded.Equal(relay.Seen) && !c.clock.Span().Known() {

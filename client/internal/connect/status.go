@@ -62,6 +62,9 @@ func (c *Client) currentStatus() Status {
 	}
 	s.PuzzleToday, s.PuzzleCap = c.wallet.Work.Spent(c.clock.Now()).Round(time.Minute), c.cfg.PuzzleCap
 	s.Spares, s.SaveError, s.Line = len(c.wallet.Spares), c.status.SaveError, c.view.Line
+	if c.wallet.Frozen && s.Line == "" {
+		s.Line = machine.LineFrozen
+	}
 	for _, spare := range c.wallet.Spares {
 		if c.servers != nil && !c.validIn(c.earliestEpoch(), spare.Voucher) {
 			s.Spares--

@@ -46,7 +46,8 @@ type Wallet struct {
 	Work     ladder.Work
 
 	Paths
-	Clock []byte // from host.Clock.Save
+	Frozen bool   // the line has frozen a connection, and has not since been seen to carry a long one
+	Clock  []byte // from host.Clock.Save
 
 	Invited       record.Key   // of the voucher in the last invitation that it took
 	InvitedBefore []record.Key // and of those before that, the oldest first
@@ -249,6 +250,7 @@ func (w *Wallet) Code(c *wire.Codec) {
 		}
 		wire.List(c, &w.Fronts, record.MaxGateways)
 		wire.List(c, &w.Ways, gatewayhttp.MaxWorked)
+		c.Bool(&w.Frozen)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -25,6 +26,8 @@ type Progress struct {
 	mu      sync.Mutex
 	last    time.Time
 	pending int // bytes since then
+
+	received, sent atomic.Int64
 }
 
 // Note records an advance.
@@ -53,6 +56,9 @@ func (p *Progress) Silence(began time.Time) time.Duration {
 	return min(time.Since(began), time.Since(p.last))
 }
 
+// Bytes returns what has been read from the connections that it wraps, and written to them.
+func (p *Progress) Bytes() (received, sent int64) { return p.received.Load(), p.sent.Load() }
+
 // Conn wraps c, so that the bytes read from it count as progress.
 func (p *Progress) Conn(c net.Conn) net.Conn { return &watched{c, p} }
 
@@ -77,8 +83,14 @@ type watched struct {
 
 func (w *watched) Read(b []byte) (int, error) {
 	n, err := w.Conn.Read(b)
+	w.progress.received.Add(int64(n))
 	w.progress.add(n)
 	return n, err
+}
+
+func (w *watched) Write(b []byte) (int, error) {
+	w.progress.sent.Add(int64(len(b)))
+	return w.Conn.Write(b)
 }
 
 // SetKeepAlive lets a carrier reach the connection underneath.

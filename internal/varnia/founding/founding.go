@@ -175,12 +175,14 @@ func (w *World) Identity(m *plan.Member) relay.Identity {
 	return relay.NewIdentity(w.SeedOf(m), m.Addr, w.CarrierOf(m), "")
 }
 
-// CarrierOf returns what a relay's volunteer has chosen: tls for the scenario's share, and otherwise tcp or udp, by halves.
+// CarrierOf returns what a relay's volunteer has chosen: tcp or udp by halves, or tls and tcp if the scenario has a share for tls.
 func (w *World) CarrierOf(m *plan.Member) kinds.Kind {
 	r := carrier.Secret(w.SeedOf(m)).Shape().Rand("the kind and the port")
 	kind := []kinds.Kind{kinds.TCP, kinds.UDP}[r.IntN(2)]
-	if r.Float64() < w.Scenario.Population.TLS {
+	if tls := w.Scenario.Population.TLS; r.Float64() < tls {
 		return kinds.TLS
+	} else if tls > 0 {
+		return kinds.TCP
 	}
 	return kind
 }
