@@ -1,3 +1,5 @@
+//lint:file-ignore SA1019 Caddy uses this server, and a visitor can tell it from net/http's.
+
 package site
 
 import (
