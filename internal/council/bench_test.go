@@ -2,6 +2,7 @@ package council
 
 import (
 	"bytes"
+	"flag"
 	"fmt"
 	"io"
 	"net"
@@ -17,10 +18,12 @@ import (
 	"example.com/hopscotch/internal/varnia/genesis"
 )
 
-// varnia returns 2,000,000 identities, of which the first are clients(real).
+var varniaIdentities = flag.Int("identities", 2_000_000, "in the benchmarks' country")
+
+// varnia returns the identities, of which the first are clients(real).
 func varnia(real int) []record.Key {
 	keys := clients(real)
-	for i := real; i < 2_000_000; i++ {
+	for i := real; i < *varniaIdentities; i++ {
 		keys = append(keys, record.Key(record.Sum("filler", fmt.Append(nil, i))))
 	}
 	return keys
@@ -120,8 +123,7 @@ func delayed(far net.Conn, delay time.Duration) net.Conn {
 	return ours
 }
 
-// BenchmarkVarniaState measures the state of 2,000,000 identities, 40,000 relays
-// and 10,000 nodes.
+// BenchmarkVarniaState measures the state of a country with 40,000 relays and 10,000 nodes.
 func BenchmarkVarniaState(b *testing.B) {
 	w := newWorld(b, 1, varniaParams())
 	identities := varnia(0)
@@ -144,5 +146,6 @@ func BenchmarkVarniaState(b *testing.B) {
 	runtime.ReadMemStats(&after)
 	b.ReportMetric(float64(after.HeapAlloc-before.HeapAlloc)/(1<<20), "heap-MiB")
 	timed("save-s", func() { s.Save(io.Discard) })
+	timed("freeze-s", func() { s.Freeze() })
 	runtime.KeepAlive(&saved)
 }
