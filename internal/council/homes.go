@@ -78,7 +78,7 @@ func (m *member) keepInvitation(ctx context.Context, q *message.HomeRequest) mes
 		m.machine.view(func(s *state.State) { is = s.Seating().Claimed(q.Voucher.Key, q.Identity) })
 		return is
 	}
-	if err := q.Verify(m.Network.ID()); err != nil {
+	if err := m.verify(q); err != nil {
 		return m.failed(err)
 	}
 	if !claimed() {
@@ -106,7 +106,7 @@ func (m *member) homeRequest(ctx context.Context, req *message.RawRequest) messa
 	home, known := m.homeOf(q.Identity)
 	switch {
 	case known:
-		if err := q.Verify(m.Network.ID()); err != nil {
+		if err := m.verify(q); err != nil {
 			return m.failed(err)
 		}
 		if err := m.checkIn(ctx, q); err != nil {
@@ -121,7 +121,7 @@ func (m *member) homeRequest(ctx context.Context, req *message.RawRequest) messa
 	case state.OfferIsTooOld(m.machine.network.Load(), q): // It would never be spent, so it could fill the ledger.
 		return message.Later(time.Second, "the client is too old to be given a home: fetch the newest roster")
 	case m.spentForAnother(q): // The signatures come first, so that only the voucher's holders are told.
-		return m.failed(cmp.Or(q.Verify(m.Network.ID()), record.ErrExpired))
+		return m.failed(cmp.Or(m.verify(q), record.ErrExpired))
 	case m.declined.within(q.Voucher.Key, declineLife):
 		return m.busy()
 	case q.Claim:
@@ -168,7 +168,7 @@ func (m *member) stopped(q *message.HomeRequest) (_ message.Reply, is bool) {
 	case moves.Expired:
 		return message.Decline(message.WrongEpoch, "the time in the move is over 30 s from the council's"), true
 	}
-	if err := q.Verify(m.Network.ID()); err != nil { // Only the home's own people are told how it stands.
+	if err := m.verify(q); err != nil { // Only the home's own people are told how it stands.
 		return m.failed(err), true
 	}
 	m.counts.stays.Inc()

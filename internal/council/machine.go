@@ -91,6 +91,8 @@ func (m *machine) view(f func(*state.State)) {
 
 func (m *machine) Verify(entry []byte) error { return state.Verify(m.network.Load(), entry) }
 
+func (m *machine) VerifyAll(entries [][]byte) bool { return state.VerifyAll(m.network.Load(), entries) }
+
 func (m *machine) Members() (version uint64, keys []ledger.Key) {
 	roster := m.network.Load().Roster()
 	return uint64(roster.Version), recovery.ConsensusKeys(roster)
@@ -146,6 +148,25 @@ func (m *machine) Load(r io.Reader) error {
 	return nil
 }
 
+// verifyEntry is machine.Verify, but may wait a moment to do so in a batch.
+func (m *member) verifyEntry(entry []byte) error {
+	var e state.Entry
+	if wire.Unmarshal(entry, &e) != nil || e.HomeRequest == nil {
+		return m.machine.Verify(entry)
+	}
+	return m.signatures.Verify(m.roster(), state.CheckOf(m.machine.network.Load(), e.HomeRequest))
+}
+
+// A signedRequest is a client's.
+type signedRequest interface {
+	VerifyWith(record.Verifier, record.Hash) error
+}
+
+// verify checks a request's own signatures.
+func (m *member) verify(q signedRequest) error {
+	return m.signatures.Verify(m.roster(), func(v record.Verifier) error { return q.VerifyWith(v, m.Network.ID()) })
+}
+
 // decide submits an entry to the ledger until it is applied, and returns its outcome.
 func (m *member) decide(ctx context.Context, e *state.Entry) (state.Outcome, error) {
 	entry := wire.Marshal(e)
@@ -156,7 +177,7 @@ func (m *member) decide(ctx context.Context, e *state.Entry) (state.Outcome, err
 		block := m.machine.blocks.Next()
 		// When the pool is nearly full, clients' requests wait, to leave room for members and portals.
 		if e.HomeRequest == nil || !m.ledger.Crowded() {
-			if err := m.ledger.Submit(entry); err != nil {
+			if err := m.ledger.SubmitWith(entry, m.verifyEntry); err != nil {
 				return state.Outcome{}, err
 			}
 			block = nil

@@ -34,7 +34,7 @@ func (m *member) question(req *message.RawRequest) message.Reply {
 	if !known {
 		return message.Decline(message.Unknown, "no such identity: redeem a voucher")
 	}
-	if err := q.Verify(m.Network.ID()); err != nil {
+	if err := m.verify(&q); err != nil {
 		return m.failed(err)
 	}
 	var h moves.Home
@@ -82,7 +82,7 @@ func (m *member) watch(portal, relay record.Key) (newest *fact.Signed) {
 func (m *member) keepFacts(portal record.Key, facts []fact.Signed) {
 	m.machine.view(func(s *state.State) {
 		for _, f := range facts {
-			if r, _ := s.Seating().Relay(f.Claim.Relay); r.Portal == portal && f.Portal == portal {
+			if s.Seating().PortalOf(f.Claim.Relay) == portal && f.Portal == portal {
 				m.relays.update(f.Claim.Relay, func(r *relayInfo) { r.addFact(&f) })
 			}
 		}

@@ -104,6 +104,14 @@ func (s *State) Relay(key Key) (st RelayStatus, ok bool) {
 	return st, false
 }
 
+// PortalOf returns a relay's portal, or zero if the relay is unknown.
+func (s *State) PortalOf(key Key) (portal Key) {
+	if r := s.relays.get(key); r != nil {
+		portal = r.Portal
+	}
+	return portal
+}
+
 // Relays yields every relay that is remembered, gone ones too, in an order that
 // is the same on every machine.
 func (s *State) Relays() iter.Seq[RelayStatus] {

@@ -106,7 +106,7 @@ func (e *engine) open(ctx context.Context, fail func(error)) error {
 		return err
 	}
 	e.height.Store(state.LastBlockHeight)
-	e.config, e.pool, e.signer = settings(e.dir), newPool(e.cfg.Machine), newSigner(e.chain)
+	e.config, e.pool, e.signer = settings(e.dir), newPool(e.migrating), newSigner(e.chain)
 	own := e.signer.record()
 	if e.signedUpTo = own.Height - 1; own.Lock != nil && len(e.cfg.Peers()) == 1 {
 		e.signedUpTo++ // its own precommit was a quorum

@@ -108,6 +108,10 @@ func (m *list) Save(w io.Writer) error {
 
 func (m *list) Size() int { return 0 }
 
+func (m *list) VerifyAll(entries [][]byte) bool {
+	return !slices.ContainsFunc(entries, func(entry []byte) bool { return m.Verify(entry) != nil })
+}
+
 func (m *list) Freeze() func(io.Writer) error {
 	var saved bytes.Buffer
 	m.Save(&saved)

@@ -95,6 +95,8 @@ type Large interface {
 	Freeze() func(io.Writer) error
 	// Size is about the length of what Save writes. Equal states must give equal sizes.
 	Size() int
+	// VerifyAll is a quicker way to find that some entries all pass Verify. If it is false, they may still do so.
+	VerifyAll(entries [][]byte) bool
 }
 
 // Config is what a Ledger needs.
@@ -205,17 +207,22 @@ func (l *Ledger) tooOld() error {
 
 // Submit verifies an entry and offers it to all members. It may yet be lost, so
 // the caller watches the Machine for its effect and submits it again if need be.
-func (l *Ledger) Submit(entry []byte) error { return l.submit("", entry) }
+func (l *Ledger) Submit(entry []byte) error { return l.SubmitWith(entry, l.migrating.Verify) }
+
+// SubmitWith is Submit, with a function that stands in for the Machine's Verify. It must give the same verdict, but may wait.
+func (l *Ledger) SubmitWith(entry []byte, verify func([]byte) error) error {
+	return l.submit("", entry, verify)
+}
 
 // SubmitFor is Submit for a source that pays nothing for its entries, and so has a
 // small quota of its own. The caller bounds the number of sources.
 func (l *Ledger) SubmitFor(source string, entry []byte) error {
-	return l.submit(sourceMark+source, entry)
+	return l.submit(sourceMark+source, entry, l.migrating.Verify)
 }
 
-func (l *Ledger) submit(from string, entry []byte) error {
+func (l *Ledger) submit(from string, entry []byte, verify func([]byte) error) error {
 	if e := l.ready(); e != nil {
-		return e.pool.submit(p2p.ID(from), e.height.Load(), entry)
+		return e.pool.submitWith(p2p.ID(from), e.height.Load(), entry, verify)
 	}
 	return ErrNotReady
 }

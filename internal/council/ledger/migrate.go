@@ -104,7 +104,12 @@ func (m *Migrating) Save(w io.Writer) error {
 	return m.present.Save(w)
 }
 
-// Freeze and Size make a Large of any Machine.
+func (m *Migrating) VerifyAll(entries [][]byte) bool {
+	large, ok := m.present.(Large)
+	return ok && m.switched() && large.VerifyAll(entries)
+}
+
+// Freeze, Size and VerifyAll make a Large of any Machine.
 func (m *Migrating) Freeze() func(io.Writer) error {
 	if large, ok := m.present.(Large); ok && m.switched() {
 		return large.Freeze()

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -28,6 +29,8 @@ const (
 	// Clients ask every member, so in a crowd the others have most of those already. Blocks
 	// then follow one another without a pause, and each member soon has its turn to propose.
 	busyBytes = 32 << 10
+
+	verifiedTogether = 32 // entries of a proposed block
 )
 
 // A pool decides what enters CometBFT's mempool, and replaces its gossip. CometBFT passes on
@@ -35,7 +38,7 @@ const (
 // which. Here each member sends only its own entries, and has a quota in every pool.
 type pool struct {
 	p2p.BaseReactor
-	machine Machine
+	machine Large
 	mempool mempool.Mempool
 	lag     atomic.Int64 // added to entryLife, when blocks are slow
 
@@ -53,7 +56,7 @@ type waiting struct {
 	since   time.Time
 }
 
-func newPool(m Machine) *pool {
+func newPool(m Large) *pool {
 	p := &pool{machine: m, waiting: map[types.TxKey]waiting{}, used: map[p2p.ID]int{}, decided: map[types.TxKey]int64{}}
 	p.BaseReactor = *p2p.NewBaseReactor("pool", p)
 	return p
@@ -65,8 +68,12 @@ func (p *pool) GetChannels() []*p2p.ChannelDescriptor {
 
 // submit adds an entry of this member's, and sends it to the others with the height of its last block.
 func (p *pool) submit(from p2p.ID, height int64, entry []byte) error {
+	return p.submitWith(from, height, entry, p.machine.Verify)
+}
+
+func (p *pool) submitWith(from p2p.ID, height int64, entry []byte, verify func([]byte) error) error {
 	busy := max(p.usedBy(from), p.usedBy("")) > busyBytes
-	added, err := p.add(from, height, entry)
+	added, err := p.addWith(from, height, entry, verify)
 	if added && !busy {
 		p.Switch.TryBroadcast(envelope(binary.BigEndian.AppendUint64(nil, uint64(height)), entry))
 	}
@@ -92,11 +99,15 @@ func (p *pool) Receive(e p2p.Envelope) {
 
 // add verifies and keeps an entry, and reports whether it was new.
 func (p *pool) add(from p2p.ID, height int64, entry types.Tx) (bool, error) {
-	if p.holds(entry) {
+	return p.addWith(from, height, entry, p.machine.Verify)
+}
+
+func (p *pool) addWith(from p2p.ID, height int64, entry types.Tx, verify func([]byte) error) (bool, error) {
+	if p.holds(entry) || p.isLate(entry.Key(), height) {
 		return false, nil
 	}
 	version, _ := p.machine.Members()
-	if err := p.verify(entry); err != nil {
+	if err := admissible(entry, verify); err != nil {
 		return false, err
 	}
 	if added, err := p.charge(entry.Key(), height, waiting{from, len(entry) + entryOverhead, version, time.Now()}); !added {
@@ -111,12 +122,20 @@ func (p *pool) add(from p2p.ID, height int64, entry types.Tx) (bool, error) {
 	return true, nil
 }
 
-// charge counts an entry against its sender's quota. It ignores one that was decided after the
-// sender's height, since that is only a late copy.
+// isLate reports whether an entry was decided after its sender's height, and so is only a copy.
+func (p *pool) isLate(id types.TxKey, height int64) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.decidedAt(id) > height
+}
+
+func (p *pool) decidedAt(id types.TxKey) int64 { return max(p.decided[id], p.decidedBefore[id]) }
+
+// charge counts an entry against its sender's quota, unless it has become late meanwhile.
 func (p *pool) charge(id types.TxKey, height int64, w waiting) (bool, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if max(p.decided[id], p.decidedBefore[id]) > height {
+	if p.decidedAt(id) > height {
 		return false, nil
 	}
 	limit := quotaBytes
@@ -151,21 +170,29 @@ func (p *pool) expired(w waiting) bool {
 	return time.Since(w.since) >= entryLife+time.Duration(p.lag.Load())
 }
 
-func (p *pool) verify(entry []byte) error {
+func admissible(entry []byte, verify func([]byte) error) error {
 	if len(entry) == 0 || len(entry) > MaxEntry {
 		return errors.New("the entry is empty or too large")
 	}
-	return p.machine.Verify(entry)
+	return verify(entry)
 }
 
 // verifyAll checks the entries of a proposed block, except those already checked.
 func (p *pool) verifyAll(entries [][]byte) error {
 	var g errgroup.Group
 	g.SetLimit(runtime.GOMAXPROCS(0))
-	for _, entry := range entries {
-		if !p.holds(entry) {
-			g.Go(func() error { return p.verify(entry) })
-		}
+	unchecked := slices.DeleteFunc(slices.Clone(entries), func(entry []byte) bool { return p.holds(entry) })
+	for some := range slices.Chunk(unchecked, verifiedTogether) {
+		g.Go(func() (err error) {
+			verify := p.machine.Verify
+			if p.machine.VerifyAll(some) {
+				verify = func([]byte) error { return nil }
+			}
+			for i := 0; i < len(some) && err == nil; i++ {
+				err = admissible(some[i], verify)
+			}
+			return err
+		})
 	}
 	return g.Wait()
 }

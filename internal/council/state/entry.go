@@ -1,11 +1,9 @@
 package state
 
 import (
-	"crypto/rand"
 	"errors"
 
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
-
+	"example.com/hopscotch/internal/council/batch"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
@@ -57,7 +55,7 @@ func Verify(n *record.Network, raw []byte) error {
 		}
 		return nil
 	case e.HomeRequest != nil:
-		return verifyHomeRequest(n, e.HomeRequest)
+		return batch.One(n.Roster(), CheckOf(n, e.HomeRequest))
 	case e.Pledge != nil: // whether its signer is in the amendment depends on the state, so Apply checks that
 		if !e.Pledge.From.Verify(e.Pledge.statement(n.EraID()), e.Pledge.Signature) {
 			return record.ErrForged
@@ -70,23 +68,26 @@ func Verify(n *record.Network, raw []byte) error {
 	return e.PortalEvents.Verify(n.EraID(), new(control.Events))
 }
 
-// verifyHomeRequest checks a home request's seven or so signatures as one batch, in half the time. If
-// that fails it checks them one by one, since a voucher may have invalid signatures besides enough valid ones.
-// Whether the voucher has expired depends on the time, so Apply checks that.
-func verifyHomeRequest(n *record.Network, c *message.HomeRequest) error {
-	check := func(verify record.Verifier) error {
+// VerifyAll reports whether some entries all pass Verify, and is quicker. If it is false, they may still do so.
+func VerifyAll(n *record.Network, entries [][]byte) bool {
+	var checks []batch.Check
+	for _, raw := range entries {
+		var e Entry
+		if wire.Unmarshal(raw, &e) == nil && e.HomeRequest != nil {
+			checks = append(checks, CheckOf(n, e.HomeRequest))
+		} else if Verify(n, raw) != nil {
+			return false
+		}
+	}
+	return len(checks) == 0 || batch.All(n.Roster(), checks...)
+}
+
+// CheckOf returns all that Verify asks of a home request. Whether the voucher has expired depends on the time, so Apply checks that.
+func CheckOf(n *record.Network, c *message.HomeRequest) batch.Check {
+	return func(verify record.Verifier) error {
 		if v := c.Voucher; v != nil && !n.CertifiedWith(verify, v.Epoch, v.Statement(n.ID()), v.Signatures) {
 			return record.ErrForged
 		}
 		return c.VerifyWith(verify, n.ID())
 	}
-	batch := ed25519.NewBatchVerifier().ForceNoPublicKeyExpansion()
-	err := check(func(k record.Key, statement []byte, sig record.Signature) bool {
-		batch.Add(k[:], statement, sig[:])
-		return true
-	})
-	if err != nil || batch.VerifyBatchOnly(rand.Reader) {
-		return err
-	}
-	return check(record.Key.Verify)
 }

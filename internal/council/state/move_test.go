@@ -181,7 +181,7 @@ func TestEverySignatureOfAHomeRequestCounts(t *testing.T) {
 		if e.HomeRequest.Sign(x.network.ID(), seedOf("newcomer", 0).Signer(), new(seedOf("client", 0).Signer())); c.signed != nil {
 			c.signed(e.HomeRequest)
 		}
-		if err := verifyHomeRequest(x.network, e.HomeRequest); (err == nil) != c.valid {
+		if err := Verify(x.network, wire.Marshal(&Entry{HomeRequest: e.HomeRequest})); (err == nil) != c.valid {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}

@@ -161,7 +161,7 @@ func (s *State) Apply(block record.Hash, raw [][]byte) (*Effects, []byte) {
 }
 
 func (s *State) hasHome(identity record.Key) bool {
-	_, known := s.HomeOf(identity)
+	_, known := s.seating.HomeOf(identity)
 	return known
 }
 

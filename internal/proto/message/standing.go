@@ -50,8 +50,11 @@ func (q *Question) Sign(network record.Hash, identity record.Signer) {
 }
 
 // Verify checks the signature.
-func (q *Question) Verify(network record.Hash) error {
-	if !q.Identity.Verify(q.statement(network), q.Signature) {
+func (q *Question) Verify(network record.Hash) error { return q.VerifyWith(record.Key.Verify, network) }
+
+// VerifyWith is Verify, with another way to check it.
+func (q *Question) VerifyWith(verify record.Verifier, network record.Hash) error {
+	if !verify(q.Identity, q.statement(network), q.Signature) {
 		return record.ErrForged
 	}
 	return nil
