@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	sm "github.com/cometbft/cometbft/state"
@@ -82,7 +83,15 @@ func (e *engine) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBlock) 
 	s := e.heardInEra()[proposer]
 	e.proposerDown = proposer != e.self && (s == nil || !s.Ready)
 	e.pace()
+	e.config.Consensus.TimeoutCommit = e.rest()
 	return response, nil
+}
+
+// rest counts a block, and returns how long to wait before the next.
+func (e *engine) rest() time.Duration {
+	ahead := min(max(time.Until(e.blocksDue), 0)+blockEvery, (blockBurst+1)*blockEvery)
+	e.blocksDue = time.Now().Add(ahead)
+	return max(0, ahead-blockBurst*blockEvery)
 }
 
 // pace fits CometBFT's timeouts to the distance between members. They are guarded by its
@@ -112,6 +121,7 @@ func (e *engine) snapshotBefore(state sm.State) {
 	commit, save := e.blocks.LoadBlockCommit(state.LastBlockHeight), e.migrating.Freeze()
 	state = state.Copy()
 	e.snapshotting.Go(func() { // No block is pruned on its account until it is durable.
+		defer e.listed.Store(nil)
 		if err := e.takeSnapshot(state, commit, save); err != nil {
 			e.cfg.Log.Error("could not take a snapshot; check that the disk has room", "err", err)
 		}
@@ -136,7 +146,7 @@ func (e *engine) memberChanges(state sm.State) (changes []abci.ValidatorUpdate) 
 
 // Commit lets CometBFT prune the blocks before the oldest snapshot.
 func (e *engine) Commit(context.Context, *abci.RequestCommit) (*abci.ResponseCommit, error) {
-	if kept := snapshots(e.dir); len(kept) > 0 {
+	if kept := e.snapshots(); len(kept) > 0 {
 		return &abci.ResponseCommit{RetainHeight: kept[0].Height}, nil
 	}
 	return &abci.ResponseCommit{}, nil

@@ -63,7 +63,7 @@ func readSeals(dir string) (seals map[string][]seal) {
 // It reports whether the era's first seals are still on their way, so that a backup could not prove itself yet.
 func (e *engine) keepSeals() (awaited bool) {
 	heard, next, added := e.heardInEra(), map[string][]seal{}, false
-	for _, snap := range snapshots(e.dir) {
+	for _, snap := range e.snapshots() {
 		seals := slices.Clone(e.seals[snap.name()])
 		add := func(by Key, signature func() []byte) {
 			if slices.ContainsFunc(seals, func(s seal) bool { return s.By == by }) {
@@ -84,7 +84,7 @@ func (e *engine) keepSeals() (awaited bool) {
 	if added && host.WriteJSON(filepath.Join(e.dir, sealsFile), next, 0o600) == nil {
 		e.seals = next
 	}
-	first := snapshots(e.dir)
+	first := e.snapshots()
 	if len(first) != 1 || first[0].Height != 0 || len(next[first[0].name()]) >= witnesses(len(e.cfg.Peers())) {
 		return false
 	}

@@ -30,6 +30,9 @@ const (
 	proposeTimeout = 500 * time.Millisecond
 	proposeGrowth  = 250 * time.Millisecond // with each round
 	voteGrowth     = 100 * time.Millisecond
+	// A block costs every member the same few milliseconds however little it holds. So members
+	// that are close together make a burst of them at full speed, and then one in each blockEvery.
+	blockEvery, blockBurst = 100 * time.Millisecond, 5
 	// votingPower is the same for every member. If it were 1, the median by which CometBFT times a block
 	// rounds down to a hostile member's vote, and no later block would be valid.
 	votingPower = 2
@@ -58,9 +61,11 @@ type engine struct {
 	seals  map[string][]seal // as on the disk
 	opened int64             // the height at which it was opened
 
+	listed       atomic.Pointer[listing]
 	snapshotting sync.WaitGroup // while one is being written
 
 	proposerDown bool        // the first of the next block
+	blocksDue    time.Time   // see rest
 	weight       int         // bytes of blocks since the last snapshot, with a minimum for each
 	warned       time.Time   // when step last told the operator why there is no progress
 	saved        *checkpoint // the checkpoint that step last wrote
@@ -81,7 +86,7 @@ func settings(dir string) *config.Config {
 	c.BlockSync.AdaptiveSync = true                                              // so consensus does not wait for block sync
 	k := c.Consensus
 	k.WalPath, k.TimeoutCommit, k.CreateEmptyBlocks, k.BlockTimeTolerance = logFile, 0, false, 0
-	k.PeerGossipSleepDuration, k.PeerQueryMaj23SleepDuration = 5*time.Millisecond, 250*time.Millisecond
+	k.PeerGossipSleepDuration, k.PeerQueryMaj23SleepDuration = gossipEvery, 250*time.Millisecond
 	return c
 }
 

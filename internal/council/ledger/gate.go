@@ -68,6 +68,8 @@ func (g *gate) Receive(e p2p.Envelope) {
 	g.Reactor.Receive(e)
 }
 
+func (g *gate) AddPeer(p p2p.Peer) { g.Reactor.AddPeer(gossipPeer{p.(*peer)}) }
+
 func (g *gate) RemovePeer(peer p2p.Peer, reason any) {
 	g.mu.Lock()
 	delete(g.blocks, peer.ID())

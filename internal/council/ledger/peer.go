@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cometbft/cometbft/libs/service"
+	"github.com/cometbft/cometbft/mempool"
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/p2p/conn"
 	"github.com/cosmos/gogoproto/proto"
@@ -22,6 +23,7 @@ type peer struct {
 	channels *conn.MConnection
 	values   sync.Map
 	removed  atomic.Bool
+	bustle   bustle
 }
 
 // addPeer links to a member, in place of any earlier link. It calls ended if the link fails or is closed.
@@ -46,6 +48,7 @@ func (e *engine) addPeer(id p2p.ID, link *tls.Conn, ended func()) p2p.Peer {
 					return
 				}
 				receivers[channel].Receive(p2p.Envelope{ChannelID: channel, Src: p, Message: m})
+				p.used(channel)
 			}
 		}
 	}
@@ -85,8 +88,15 @@ func unwrap(m proto.Message, data []byte) (proto.Message, error) {
 }
 
 func (p *peer) send(e p2p.Envelope, send func(byte, []byte) bool) bool {
+	p.used(e.ChannelID)
 	data, err := proto.Marshal(e.Message.(p2p.Wrapper).Wrap())
 	return err == nil && send(e.ChannelID, data)
+}
+
+func (p *peer) used(channel byte) {
+	if channel != mempool.MempoolChannel {
+		p.bustle.note()
+	}
 }
 
 func (p *peer) Send(e p2p.Envelope) bool    { return p.send(e, p.channels.Send) }

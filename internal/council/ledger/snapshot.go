@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/cometbft/cometbft/libs/protoio"
 	cmtstate "github.com/cometbft/cometbft/proto/tendermint/state"
@@ -49,6 +50,22 @@ func snapshots(dir string) (list []snapshot) {
 		}
 	}
 	return list
+}
+
+// A listing is the snapshots that a folder had at some time.
+type listing struct {
+	list []snapshot
+	at   time.Time
+}
+
+// snapshots lists the engine's own. That is wanted for every status, so it reads the disk once a second.
+func (e *engine) snapshots() []snapshot {
+	l := e.listed.Load()
+	if l == nil || time.Since(l.at) > time.Second {
+		l = &listing{snapshots(e.dir), time.Now()}
+		e.listed.Store(l)
+	}
+	return l.list
 }
 
 // measure returns the name that a file should have as the snapshot at that height.

@@ -1,0 +1,43 @@
+package ledger
+
+import (
+	"sync/atomic"
+	"time"
+
+	"example.com/hopscotch/internal/host"
+)
+
+// CometBFT looks for something to send to each member every gossipEvery, for ever. That was most of an idle
+// member's work. But whatever gives it something to send also makes one end of the link announce that.
+// So its loops are held while a link is quiet, at the place where they ask whether the link is still running.
+const (
+	gossipEvery = 5 * time.Millisecond
+	quietAfter  = 3 * gossipEvery
+	maxHold     = 200 * time.Millisecond // in case an announcement was lost, or came early
+)
+
+// A bustle tells whether consensus has lately used a link. The zero value is quiet.
+type bustle struct {
+	last    atomic.Pointer[time.Time]
+	resumed host.Notifier
+}
+
+func (b *bustle) note() {
+	b.last.Store(new(time.Now()))
+	b.resumed.Notify()
+}
+
+// A gossipPeer is a peer as those loops see it.
+type gossipPeer struct{ *peer }
+
+func (p gossipPeer) IsRunning() bool {
+	resumed := p.bustle.resumed.Next()
+	if last := p.bustle.last.Load(); last == nil || time.Since(*last) > quietAfter {
+		select {
+		case <-resumed:
+		case <-time.After(maxHold):
+		case <-p.Quit():
+		}
+	}
+	return p.peer.IsRunning()
+}
