@@ -339,6 +339,17 @@ func TestOldPeriodsAreForgotten(t *testing.T) {
 	}
 }
 
+// BenchmarkVoucher checks one solution at the shipped price. Run it with -cpu 1, so that garbage counts.
+func BenchmarkVoucher(b *testing.B) {
+	price := puzzle.Price{MemoryKiB: puzzle.Shipped.MemoryKiB, Effort: 1} // Effort costs the checker nothing.
+	solution := solve(b, seed, price)
+	for b.Loop() {
+		if err := NewQueue(1, 0).Verify(b.Context(), 0, seed, price, solution); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
+
 // BenchmarkAttack gives the processor time of an attacker over that of seven
 // checkers together, at the shipped price. Run it with -cpu 1 -benchtime 1x.
 func BenchmarkAttack(b *testing.B) {
