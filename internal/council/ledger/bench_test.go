@@ -106,3 +106,28 @@ func (c *council) flood(from int) (stop func()) {
 	}
 	return func() { cancel(); wg.Wait() }
 }
+
+// BenchmarkThroughput keeps the pools of 7 members, 40 ms apart, full of the same entries of a move's size.
+func BenchmarkThroughput(b *testing.B) {
+	c := newCouncil(b, 7)
+	c.delay, c.every = 20*time.Millisecond, 0
+	c.start(c.all()...)
+	c.agree(c.all()...)
+	const entries = 100_000
+	began, height := time.Now(), c.members[0].ledger.Load().Status().Height
+	var wg sync.WaitGroup
+	for via, m := range c.members[:7] {
+		wg.Go(func() {
+			for i := range entries {
+				for m.ledger.Load().Crowded() {
+					time.Sleep(time.Millisecond)
+				}
+				m.node().pool.submit("", 0, fmt.Appendf(nil, "junk %0655d", i))
+			}
+			c.decide(via, fmt.Sprint("the last from ", via))
+		})
+	}
+	wg.Wait()
+	b.ReportMetric(entries/time.Since(began).Seconds(), "entries/s")
+	b.ReportMetric(float64(c.members[0].ledger.Load().Status().Height-height), "blocks")
+}

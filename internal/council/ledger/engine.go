@@ -55,6 +55,7 @@ type engine struct {
 
 	height   atomic.Int64                       // of the last block applied
 	round    atomic.Pointer[cstypes.RoundState] // as at the last step
+	received atomic.Pointer[step]               // where it last had a whole block from others
 	entered  atomic.Int32                       // see phase
 	progress atomic.Pointer[time.Time]          // when it last gained a block, became sure, or was serving
 
@@ -80,7 +81,7 @@ func settings(dir string) *config.Config {
 	c := config.DefaultConfig().SetRoot(dir)
 	c.Moniker, c.TxIndex.Indexer, c.Storage.DiscardABCIResponses = "member", "null", true
 	c.P2P.PexReactor, c.P2P.AllowDuplicateIP = false, true
-	c.P2P.SendRate, c.P2P.RecvRate = 64<<20, 64<<20
+	c.P2P.SendRate, c.P2P.RecvRate, c.P2P.MaxPacketMsgPayloadSize = 64<<20, 64<<20, 16<<10
 	c.P2P.FlushThrottleTimeout = time.Millisecond                                // At zero, its timer spins for as long as a link cannot send.
 	c.Mempool.CacheSize, c.Mempool.Size = 0, MaxMembers*quotaBytes/entryOverhead // the pool has its own bounds
 	c.BlockSync.AdaptiveSync = true                                              // so consensus does not wait for block sync

@@ -116,6 +116,7 @@ func (g *gate) take(from p2p.ID, m *cmtcons.BlockPart) []*types.Part {
 		}
 		err := checkForm(b.PartSet, g.engine.consensus.GetState())
 		if b.checked, b.passed = true, err == nil; b.passed {
+			g.engine.received.Store(&step{Height: m.Height, Round: m.Round})
 			return partsOf(b.PartSet)
 		}
 		g.engine.cfg.Log.Debug("refused a block", "height", m.Height, "err", err)

@@ -4,6 +4,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
+
 	"example.com/hopscotch/internal/host"
 )
 
@@ -40,4 +42,29 @@ func (p gossipPeer) IsRunning() bool {
 		}
 	}
 	return p.peer.IsRunning()
+}
+
+// Whoever has a block passes it to everyone who has not said that they have it, so seven members would send each
+// block 36 times. They say so once a quorum has prevoted. So a large block of another's is passed on only after
+// that, or after passOnAfter and a round trip. This only delays, and so cannot keep a block from anyone.
+const passOnAfter = 150 * time.Millisecond
+
+// awaitWord holds up the first part of such a block. Only the link's loop for data calls it.
+func (p *peer) awaitWord(m *cmtcons.BlockPart) {
+	at, received := step{Height: m.Height, Round: m.Round}, p.engine.received.Load()
+	if m.Part.Proof.Total < 2 || received == nil || *received != at || p.awaited == at {
+		return
+	}
+	p.awaited = at
+	for late := time.After(passOnAfter + p.engine.lag()/lagTrips); ; {
+		news := p.bustle.resumed.Next()
+		if p.told.Load() >= m.Height {
+			return
+		}
+		select {
+		case <-news:
+		case <-late:
+			return
+		}
+	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/cometbft/cometbft/mempool"
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/p2p/conn"
+	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	"github.com/cosmos/gogoproto/proto"
 )
 
@@ -23,7 +24,12 @@ type peer struct {
 	channels *conn.MConnection
 	values   sync.Map
 	removed  atomic.Bool
-	bustle   bustle
+
+	// See gossip.go.
+	engine  *engine
+	told    atomic.Int64 // the last height at which it said which parts it has
+	awaited step
+	bustle  bustle
 }
 
 // addPeer links to a member, in place of any earlier link. It calls ended if the link fails or is closed.
@@ -36,7 +42,7 @@ func (e *engine) addPeer(id p2p.ID, link *tls.Conn, ended func()) p2p.Peer {
 			all, receivers[channel.ID] = append(all, channel), reactor
 		}
 	}
-	p := &peer{id: id, socket: &linkConn{link, ended, func() time.Duration { return e.lagOf(key) / lagTrips }}}
+	p := &peer{id: id, engine: e, socket: &linkConn{link, ended, func() time.Duration { return e.lagOf(key) / lagTrips }}}
 	p.BaseService = *service.NewBaseService(nil, "peer", p)
 	// The MConnection passes on only the channels that it was given, and turns a panic here into an error.
 	receive := func(channel byte, data []byte) {
@@ -48,6 +54,9 @@ func (e *engine) addPeer(id p2p.ID, link *tls.Conn, ended func()) p2p.Peer {
 					return
 				}
 				receivers[channel].Receive(p2p.Envelope{ChannelID: channel, Src: p, Message: m})
+				if word, ok := m.(*cmtcons.NewValidBlock); ok {
+					p.told.Store(word.Height)
+				}
 				p.used(channel)
 			}
 		}
@@ -88,6 +97,9 @@ func unwrap(m proto.Message, data []byte) (proto.Message, error) {
 }
 
 func (p *peer) send(e p2p.Envelope, send func(byte, []byte) bool) bool {
+	if part, ok := e.Message.(*cmtcons.BlockPart); ok {
+		p.awaitWord(part)
+	}
 	p.used(e.ChannelID)
 	data, err := proto.Marshal(e.Message.(p2p.Wrapper).Wrap())
 	return err == nil && send(e.ChannelID, data)
