@@ -30,7 +30,6 @@ The format did not change. The table's own index also replaced Go's map, which h
 | identities | runs | the block waits | written meanwhile | heap | load |
 |---|---|---|---|---|---|
 | 10,000,000 | 3 | 37 to 62 ms | 305 MiB, encoded in 0.5 to 0.8 s | 515 MiB | 3.9 to 4.4 s |
-BIGROW
 
 An identity took 78 bytes of heap, and takes about 46. Snapshots are now at least half the state's size apart, in bytes of entries. A restart therefore replays more blocks.
 

@@ -33,6 +33,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [291](291-a-wave-at-the-council.md) How fast the council answers 100,000 complaints.
 - [311](311-one-poll-and-one-report.md) How a portal and the council stay in step.
 - [312](312-no-standby.md) Why a very slow council counts as down.
+- [970](970-the-councils-ceilings.md) Lifting the ceilings on vouchers, identities and snapshots.
+- [972](972-ten-thousand-moves-a-second.md) What a move and a voucher cost a member, and how many moves a council holds.
 
 ## Old disks and restores
 
@@ -223,6 +225,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [210](210-one-gate.md) One admission rule for every role.
 - [261](261-limiters-that-are-not-twins.md) Why the limiters were not merged.
 - [390](390-what-the-servers-could-lose.md) Cuts in the portal, node, gateway and limiters.
+- [971](971-finish-what-was-begun.md) An overloaded council serves follow-ups first, and spreads its hints.
 
 ## Performance
 
