@@ -174,6 +174,10 @@ func (a *attachment) serveStream(ctx context.Context, purpose uplink.Purpose, st
 	case purpose == uplink.RollCall && a.rollCalls.Allow():
 		stream.SetDeadline(time.Now().Add(uplink.Timeout))
 		uplink.Send(stream, new(uplink.Count(a.roll.Call())))
+	case purpose == uplink.NoRoom:
+		a.observe(liveness.TurnedAway{Relay: a.relay.key, At: host.Steady()})
+		stream.SetDeadline(time.Now().Add(uplink.Timeout))
+		uplink.Send(stream, new(uplink.Count))
 	case purpose == uplink.Bears:
 		a.resize(stream)
 	case purpose == uplink.Leave, purpose == uplink.CapReached:

@@ -42,6 +42,7 @@ type instance struct {
 	groups            grouper
 	conns             sync.Map      // its keys are the clients' *meteredConn
 	full              chan struct{} // a client has found no place
+	refused           chan struct{} // one has been turned away, for that or any other lack
 	toldUsers         atomic.Uint32 // what the portal takes the relay to bear
 	// The backups are kept in memory alone. A relay that has been down has probably
 	// been replaced, which a portal with an empty disk could not know.
@@ -65,7 +66,7 @@ type instance struct {
 func newInstance(r *relay, secret record.Seed, addr netip.AddrPort, fromPortal bool) *instance {
 	in := &instance{relay: r, secret: secret, Identity: NewIdentity(secret, addr, r.Carrier, r.Domain), addressFromPortal: fromPortal}
 	in.addressChanged, in.revoked = make(chan struct{}, 1), make(chan struct{}, 1)
-	in.trySibling, in.full = make(chan struct{}, 1), make(chan struct{}, 1)
+	in.trySibling, in.full, in.refused = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
 	in.seats = &seats{instance: in, held: make(map[record.Grant]*seat), released: make(map[record.Grant]*seat)}
 	return in
 }
@@ -83,6 +84,7 @@ func (in *instance) run(ctx context.Context, ln net.Listener) error {
 	})
 	tasks.Go(func() { end(in.stayAttached(life)) })
 	tasks.Go(func() { in.callRolls(life) })
+	tasks.Go(func() { in.tellRefusals(life) })
 	tasks.Go(func() { in.tellRoom(life) })
 	if in.Private != nil {
 		tasks.Go(func() { in.keepPrivateSeats(life) })

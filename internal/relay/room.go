@@ -20,7 +20,26 @@ func (in *instance) admit(remote string) bool {
 	if !in.meter.clients.HasRoom(ownerOf(remote)) {
 		host.Wake(in.full)
 	}
-	return in.meter.admit(remote)
+	admitted := in.meter.admit(remote)
+	if !admitted {
+		host.Wake(in.refused)
+	}
+	return admitted
+}
+
+// tellRefusals tells the portal whenever a client has been turned away. Clients pay to leave a relay that hides that.
+func (in *instance) tellRefusals(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-in.refused:
+			if u, err := in.awaitUplink(ctx); err == nil && u.Call(ctx, uplink.NoRoom, nil, new(uplink.Count)) != nil {
+				host.Wake(in.refused)
+			}
+			host.Sleep(ctx, time.Second)
+		}
+	}
 }
 
 // callRolls calls the roll whenever the relay has been full.

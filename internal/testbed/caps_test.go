@@ -4,7 +4,10 @@ import (
 	"net"
 	"net/netip"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -77,4 +80,28 @@ func TestADeadConnectionDoesNotKeepItsOwnerOut(t *testing.T) {
 			w.Expect(testbed.Cost{})
 		})
 	}
+}
+
+// The relay's portal has room, and would know nothing unless it were told.
+func TestWhoeverAFullRelayTurnsAwayDoesNotPay(t *testing.T) {
+	t.Parallel()
+	plan := testbed.Plan{Relays: 4, People: 8}
+	var full atomic.Bool
+	plan.Relay = func(_ int, cfg *relay.Config) {
+		if full.Load() {
+			cfg.Caps.Clients = 1
+		}
+	}
+	testbed.Run(t, plan, func(w *testbed.World) {
+		full.Store(true)
+		w.People[0].Relay().Kill()
+		w.People[0].Relay().Start()
+		w.Await("someone is turned away", time.Minute, func() bool {
+			return slices.ContainsFunc(w.People, func(p *testbed.Person) bool { return strings.Contains(p.Client.Status().Reason, "no room") })
+		})
+		time.Sleep(2 * time.Minute)
+		if paid := w.Cost().Payments; paid > 0 {
+			w.T.Errorf("%d paid", paid)
+		}
+	})
 }

@@ -149,7 +149,7 @@ func (c *Client) do(action machine.Action, spare *wallet.Spare) {
 		if a.Lifeline {
 			c.request(a.ID, c.pingPortal)
 		} else {
-			c.request(a.ID, c.servers.Ping)
+			c.request(a.ID, func(ctx context.Context) error { return c.servers.Ping(ctx, a.Wide) })
 		}
 	case machine.Lookup:
 		c.start(a.ID, func(ctx context.Context) {

@@ -14,17 +14,18 @@ import (
 )
 
 // Ping returns nil once a gateway has answered, which shows that the line works. It is for a client whose relay has failed.
-func (c *Client) Ping(ctx context.Context) error { return c.gateways.ping(ctx) }
+// Wide is for one that has reason to think that its gateways ignore pings. It may show its address to all the others.
+func (c *Client) Ping(ctx context.Context, wide bool) error { return c.gateways.ping(ctx, wide) }
 
 // ping asks one gateway after another, for as long as the line is silent. It keeps to fixed times and direct paths,
 // so that neither the relay nor a hostile gateway can prolong the silence. One that ignores it loses its place.
-func (g *Gateways) ping(ctx context.Context) error {
+func (g *Gateways) ping(ctx context.Context, wide bool) error {
 	answered := errors.New("a gateway has answered")
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
 	began, gap := time.Now(), g.line.Read().PingGap()
-	direct := slices.DeleteFunc(g.pathsTo(line.Pings, false), func(p path) bool { return !p.isDirect() })
-	for _, p := range direct {
+	direct := slices.DeleteFunc(g.pathsTo(record.MaxGateways, false), func(p path) bool { return !p.isDirect() })
+	for i, p := range direct {
 		g.start(func() {
 			_, err := p.Ask(ctx, &message.Ping{})
 			if busy, ok := errors.AsType[*gatewayhttp.BusyError](err); (err == nil || ok && !busy.Unproven) && ctx.Err() == nil {
@@ -33,7 +34,7 @@ func (g *Gateways) ping(ctx context.Context) error {
 				end(answered)
 			}
 		})
-		if !host.Sleep(ctx, gap) || g.line.Read().Heard.After(began) {
+		if i < line.Pings && !host.Sleep(ctx, gap) || !wide && (i+1 == line.Pings || g.line.Read().Heard.After(began)) {
 			break
 		}
 	}

@@ -4,11 +4,14 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/line"
 	"example.com/hopscotch/internal/proto/record"
 )
@@ -34,11 +37,30 @@ func TestAPingPassesOverSilentGatewaysInTime(t *testing.T) {
 			g := NewGateways(meter, nil, func() []record.Gateway { return listed })
 			defer g.Close()
 			due := time.Now().Add(meter.Read().PingLimit())
-			g.ping(t.Context())
+			g.ping(t.Context(), false)
 			heard := meter.Read().Heard
 			if dials.Load() != min(silent+1, line.Pings) || heard.IsZero() != (silent >= line.Pings) || heard.After(due) {
 				t.Errorf("with %d silent: %d dials, heard at %v, due at %v", silent, dials.Load(), heard, due)
 			}
 		})
+	}
+}
+
+func TestAWidePingFindsTheOneGatewayThatAnswers(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, 7)
+	var honest string
+	h := &host.Host{DialFunc: func(ctx context.Context, addr string) (net.Conn, error) {
+		if !strings.HasSuffix(honest, addr) {
+			w.client.Line().Note() // The others let everything else through.
+			<-ctx.Done()
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", addr)
+	}}
+	w.client = New(Config{Host: h, Clock: h.NewClock(), Network: w.Network})
+	defer w.client.Close()
+	honest = w.client.gateways.order()[6]
+	if err := w.client.Ping(t.Context(), true); err != nil || slices.Index(w.client.Guards(), honest) != 0 {
+		t.Errorf("got %v, and the guards are %v", err, w.client.Guards())
 	}
 }

@@ -29,7 +29,7 @@ const (
 	AskEvery = Settle
 	// EvidenceLife is how long a failed attempt counts.
 	EvidenceLife = MoveLife
-	// Frozen is how long a client bears with a relay whose connections are all cut short.
+	// Frozen is how long a client bears with a relay whose connections are all cut short or turned away.
 	Frozen = Minute / 2
 )
 

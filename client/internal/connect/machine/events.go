@@ -43,6 +43,7 @@ type (
 	Ping struct {
 		ID       ID
 		Lifeline bool
+		Wide     bool // any gateway may be shown the client's address, if the usual ones do not answer
 	}
 	// Lookup asks the replicas for the home's relays. It gives any number of [Found], and then [Done].
 	Lookup struct{ ID ID }

@@ -140,7 +140,9 @@ func (e Evidence) blame() (v Verdict) {
 		return Verdict{Lacks: AVouchedPort}
 	case e.turnedAway() && e.Word.Forgotten && e.Unserved.Poorly >= e.timeToReturn():
 		return Verdict{}
-	case e.turnedAway(): // A sound relay at its own cap says so, unknown to its portal.
+	case e.turnedAway() && borne >= timing.Frozen && slices.ContainsFunc(e.Relay.Attempts, e.hidden):
+		return Verdict{}
+	case e.turnedAway():
 		return Verdict{Lacks: Patience}
 	case e.Relay.Frozen && borne < timing.Frozen: // It carries something, and a handshake can freeze too.
 		return Verdict{Lacks: Patience}
@@ -276,6 +278,11 @@ func (e Evidence) turnedAway() bool {
 		next = e.weigh(a).overdue
 	}
 	return false
+}
+
+// hidden reports whether an attempt was turned away, unknown to the portal. A sound relay tells it at once.
+func (e Evidence) hidden(a paths.Attempt) bool {
+	return a.How == paths.TurnedAway && e.Fact.CoversService(e.Now.SpanAt(a.Began.Add(-timing.Settle)), e.Now.SpanAt(a.Ended.Add(timing.Settle)))
 }
 
 // dialWeight is the weight of a dial that is still open. One over udp repeats its packets by itself.

@@ -93,12 +93,15 @@ func (m *Machine) accused() record.Key {
 // weigh brings the verdict up to date, and returns what there is to do about it.
 func (m *Machine) weigh() []machine.Rule {
 	q := m.inquiry
-	proven, before := q.verdict.Lacks == AFreshFact, q.evidence.Line
+	proven, before := q.verdict.Lacks == AFreshFact, q.evidence
 	q.evidence = Evidence{Now: m.step.Now, Word: q.word, Fact: q.fact, Line: m.controls.read(m.step.Line.RTT), Unserved: m.unserved, HeldUp: m.heldUp}
 	q.evidence.Relay, _ = m.paths.Record(m.accused())
 	m.paths.Linger(q.evidence.blipStall())
 	if earlier := q.evidence; proven { // What the line showed of those attempts stands, whatever it has done since.
-		if earlier.Line = before; slices.Contains([]Lack{Nothing, AFreshFact}, m.decide(earlier).Lacks) {
+		if m.paths.Suspect() && earlier.Word.Relay == before.Word.Relay { // Nor does its next handshake undo them.
+			earlier.Relay = before.Relay
+		}
+		if earlier.Line = before.Line; slices.Contains([]Lack{Nothing, AFreshFact}, m.decide(earlier).Lacks) {
 			q.evidence = earlier
 		}
 	}
@@ -180,7 +183,7 @@ func (q *inquiry) firstAskAt() time.Time {
 	case l.Setbacks == 0 && l.Prompt > 0 && r.Gained.IsZero(), l.Prompt >= l.promptNeeded(), q.evidence.turnedAway():
 		return q.began
 	case alive:
-		return q.began.Add(timing.GiveUp)
+		return q.began.Add(timing.GiveUp - q.evidence.Unserved.AtAll) // A handshake must not begin that again.
 	}
 	return q.began.Add(2 * timing.Settle)
 }
@@ -208,6 +211,7 @@ func (m *Machine) told(e machine.Told) {
 	if q.ask = (machine.Task{}); m.learn(e.Relays) {
 		return
 	}
+	m.controls.told = m.step.Time
 	word := Word{At: m.step.Time, Prospect: e.Prospect, Relay: e.Relay, Sealed: e.Sealed, Left: e.Left, Wave: e.Wave}
 	switch {
 	case e.Agreed:

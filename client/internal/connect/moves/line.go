@@ -51,6 +51,7 @@ type controls struct {
 	machine.Task
 	done []control // the oldest first
 	open control   // the one in progress, or else the last
+	told time.Time // when the council last answered
 }
 
 // read judges the controls. Handshake is the round trip of the line's quickest handshake.
@@ -102,8 +103,21 @@ func (m *Machine) sendControl() {
 		c.open.trips = 2
 		m.step.Do(machine.OpenGateway{ID: id})
 	} else {
-		m.step.Do(machine.Ping{ID: id, Lifeline: lifeline})
+		m.step.Do(machine.Ping{ID: id, Lifeline: lifeline, Wide: c.ignored()})
 	}
+}
+
+// ignored reports whether gateways have answered none of several pings, though they have brought the council's answer meanwhile.
+func (c *controls) ignored() bool {
+	var lost []control
+	for _, k := range c.done {
+		if k.trips == 1 && !k.lifeline {
+			if lost = append(lost, k); !k.failed {
+				lost = nil
+			}
+		}
+	}
+	return len(lost) >= trustedPings && c.told.After(lost[0].sent.Add(lost[0].took))
 }
 
 // controlAt returns when the next control is due. They follow at once while more prompt ones are needed.

@@ -8,7 +8,6 @@ import (
 
 	"example.com/hopscotch/client/internal/connect/machine"
 	"example.com/hopscotch/internal/carrier/kinds"
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/testbed/tier"
 	"example.com/hopscotch/internal/tunnel"
@@ -142,9 +141,9 @@ func TestMuteGatewaysKeepNoClientPastTheMinute(t *testing.T) {
 		lifeline string
 		limit    time.Duration
 	}{
-		"control: a gateway answers":  {false, blocked, time.Minute},
-		"the lifeline is the control": {true, works, time.Minute},
-		"that is hostile too":         {true, blocked, timing.DoubtBound + 2*time.Minute},
+		"control: a gateway answers":        {false, blocked, time.Minute},
+		"the lifeline is the control":       {true, works, time.Minute},
+		"that and all gateways are hostile": {true, blocked, timing.DoubtBound + 2*time.Minute},
 	} {
 		t.Run(name, func(t *testing.T) { leavesDespiteLongRests(t, c.mute, c.lifeline, c.limit) })
 	}
@@ -152,14 +151,13 @@ func TestMuteGatewaysKeepNoClientPastTheMinute(t *testing.T) {
 
 func TestMuteGatewaysKeepNoClientWithoutALifelinePastTheMinute(t *testing.T) {
 	tier.Slow(t)
-	knownbug.Open(t, 322, "it stays for over 1m0s")
 	leavesDespiteLongRests(t, true, blocked, time.Minute)
 }
 
 func leavesDespiteLongRests(t *testing.T, mute bool, lifeline string, limit time.Duration) {
 	for seed := range uint64(50) {
 		w := newWorld(seed)
-		w.muteGateways, w.councilDelay = mute, 4*time.Second
+		w.muteGateways, w.allMute, w.councilDelay = mute, limit > time.Minute, 4*time.Second
 		w.addLifeline(lifeline)
 		w.command(t, "relay", []string{unseated})
 		r, asked, uses := w.relays[0], false, 0

@@ -30,7 +30,8 @@ const (
 	empty    = "empty"    // passes handshakes, and nothing more
 	freezes  = "freezes"  // passes 7 KB of each connection
 	fickle   = "fickle"   // stalls, recovers, passes 3 KB and stalls again
-	capped   = "capped"   // says that it is full, unknown to its portal
+	capped   = "capped"   // says that it is full, and tells its portal
+	feigns   = "feigns"   // says so, unknown to its portal
 	unseated = "unseated" // has its portal say that it is not in service
 	sealed   = "sealed"   // its registration does not open
 
@@ -280,7 +281,7 @@ func (w *world) observe(p *portal, e liveness.Event) {
 func (w *world) put(p *portal, q liveness.Question) {
 	answer := func(after time.Duration, o liveness.Outcome) {
 		w.after(after, func() {
-			if r := w.relay(q.Relay); r.portal == p && (r.state == full || r.state == crowded) {
+			if r := w.relay(q.Relay); r.portal == p && (r.state == full || r.state == capped || r.state == crowded) {
 				w.observe(p, liveness.TurnedAway{Relay: r.Key, At: w.now})
 			}
 			w.observe(p, liveness.Answer{Question: q, Outcome: o})

@@ -29,7 +29,7 @@ func seeds() int { return cmp.Or(*moreSeeds, tier.Pick(10, 500)) }
 
 var (
 	hostile   = []string{blocked, swallows, empty, freezes, fickle}
-	badRelays = append([]string{dead, away, refuses, shut, full, capped, unseated}, hostile...)
+	badRelays = append([]string{dead, away, refuses, shut, full, capped, feigns, unseated}, hostile...)
 )
 
 func pick[T any](w *world, from ...T) T { return from[w.random.IntN(len(from))] }
@@ -47,6 +47,7 @@ var promises = map[string]promise{
 	"nor after bad relays in a row":                  {time.Second, (*world).badRelaysInARow},
 	"no relay holds anyone for a minute":             {time.Second, (*world).aRelayPlaysTricks},
 	"even if it holds nobody else":                   {time.Second, alone((*world).aRelayPlaysTricks)},
+	"nor by saying that it has no room":              {time.Second, (*world).aRelayFeigns},
 	"no portal holds anyone past the bound":          {time.Second, (*world).aPortalNeverSays},
 	"nobody pays while their relay works":            {3 * time.Second, (*world).nothingIsWrong},
 	"nobody pays for a relay's own fault":            {time.Second, (*world).aRelayFails},
@@ -261,7 +262,7 @@ func (w *world) heal() string {
 		if r.state == fickle { // On a slow line that is a trickle, which is not left.
 			w.set(r, empty)
 		}
-		noRoom = noRoom || r.state == full || r.state == capped || r.state == unseated
+		noRoom = noRoom || r.state == full || r.state == capped
 	}
 	w.say("  the line and the servers are well")
 	start := slices.Clone(w.log[max(0, len(w.log)-60):])
@@ -320,6 +321,13 @@ func (w *world) aRelayPlaysTricks(r *relay) string {
 		}
 	}
 	return ""
+}
+
+func (w *world) aRelayFeigns(r *relay) string {
+	w.loss, w.council = pick(w, 0, 0.01), pick(w, honest, lying)
+	w.set(r, pick(w, feigns, unseated))
+	w.launch()
+	return w.backWithin(time.Minute)
 }
 
 // The relay's portal reports to the council, but none of its facts arrives.

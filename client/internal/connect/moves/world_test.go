@@ -42,7 +42,8 @@ type world struct {
 	earlyProxy   bool          // a local proxy says "succeeded" before it dials, and its round trip is taken for the line's
 	resets       bool          // while the line is down, what is sent fails at once
 	dropsUDP     bool          // its queue is full, and only TCP gets through
-	muteGateways bool          // they ignore pings
+	muteGateways bool          // the first line.Pings of them ignore pings
+	allMute      bool          // and so do the rest
 	patience     time.Duration // if set, the tunnel is late only after this, and once late never recovers
 	rate         uint64        // bytes that the person loads in each round trip; if none, nothing is owed
 
@@ -293,6 +294,10 @@ func (w *world) do(action machine.Action) {
 		w.open[a.ID], w.requests = a, w.requests+1
 		if to := map[bool]*relay{true: w.lifeline}[a.Lifeline]; a.Lifeline && to.state == works || !a.Lifeline && !w.muteGateways {
 			w.exchange(a.ID, to, request, func() { w.end(a.ID, machine.Done{ID: a.ID}) })
+		} else if a.Wide && !a.Lifeline && !w.allMute {
+			w.later(line.Pings*w.reading.PingGap()+2*w.rtt, func() {
+				w.exchange(a.ID, nil, request, func() { w.muteGateways = false; w.end(a.ID, machine.Done{ID: a.ID}) })
+			})
 		}
 	case machine.Lookup:
 		w.open[a.ID] = a
@@ -398,7 +403,7 @@ func (w *world) end(id machine.ID, e machine.Event) {
 func (w *world) dial(id machine.ID, r *relay) {
 	greeted := func() {
 		w.step(machine.Reached{ID: id, Stage: tunnel.ReachedRelay})
-		refusal := map[string]*tunnel.FullError{full: tunnel.ErrPortalFull, capped: tunnel.ErrRelayFull, unseated: tunnel.ErrNotInService}[r.state]
+		refusal := map[string]*tunnel.FullError{full: tunnel.ErrPortalFull, capped: tunnel.ErrRelayFull, feigns: tunnel.ErrRelayFull, unseated: tunnel.ErrNotInService}[r.state]
 		switch {
 		case w.open[id] == nil:
 		case refusal != nil:
