@@ -50,14 +50,14 @@ func (m *member) question(req *message.RawRequest) message.Reply {
 		host.Wake(m.toReport)
 	}
 	standing := message.Standing{Prospect: h.Prospect, Relay: h.Relay, Left: left}
-	if h.Relay != (record.Key{}) {
+	if h.Relay != (record.Key{}) && (h.Relay != q.Have || q.Renew) {
+		standing.Record = m.registration(home, h.Relay)
+	}
+	if h.Relay != (record.Key{}) && (h.Relay == q.Have || q.Have == record.Key{}) { // A successor that is yet to be tried is not in doubt.
 		if q.Blocked && !left {
 			m.wave.Claim(time.Now(), q.Identity, h.Relay)
 		}
 		standing.Fact, standing.Wave = m.watch(h.Portal, h.Relay), m.wave.Hits(time.Now(), q.Identity, h.Relay, inService)
-		if h.Relay != q.Have {
-			standing.Record = m.registration(home, h.Relay)
-		}
 	}
 	m.counts.prospects[h.Prospect].Inc()
 	return standing.Reply()

@@ -163,8 +163,10 @@ func (c *Client) do(action machine.Action, spare *wallet.Spare) {
 			})
 		})
 	case machine.Ask:
-		c.surveyLine()
-		q := discover.Question{Identity: id, Known: c.wallet.Relays, Have: a.Have, Blocked: a.Blocked, One: !a.All}
+		if a.Blocked {
+			c.surveyLine()
+		}
+		q := discover.Question{Identity: id, Known: c.wallet.Relays, Have: a.Have, Renew: a.Renew, Blocked: a.Blocked, One: !a.All}
 		c.start(a.ID, func(ctx context.Context) { c.ask(ctx, a.ID, q) })
 	case machine.Move:
 		req := discover.HomeRequest{Identity: id, Offer: spare, Avoid: c.avoid(a.Avoid), Relay: a.Relay, Reason: a.Reason}

@@ -78,6 +78,8 @@ type Client struct {
 
 	panel atomic.Pointer[panel] // of the last question to all members
 
+	opened atomic.Pointer[[]record.Relay] // the last that were unsealed
+
 	headers [2]atomic.Pointer[keyspace.Epoch] // the last fetched for an even epoch, and for an odd one
 	shard   atomic.Pointer[keyspace.Shard]    // the last fetched
 

@@ -46,7 +46,8 @@ type Gateways struct {
 	list       func() []listing
 	workers    sync.WaitGroup
 
-	report atomic.Pointer[report]
+	report  atomic.Pointer[report]
+	refused atomic.Int64 // urgent requests in a row that were told "busy"
 
 	mu     sync.Mutex
 	routes []*route // the preferred first

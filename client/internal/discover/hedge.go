@@ -23,7 +23,7 @@ const (
 	// maxBusy is how many gateways must say "busy" before no other is tried. One may
 	// be lying. If two say so it is likely to be true, and more requests would add to it.
 	maxBusy = 2
-	// maxGatewayHint is the longest wait that a gateway can ask for.
+	// maxGatewayHint is the longest wait that a gateway can ask for, until many have: see hintLimit.
 	maxGatewayHint = 4 * time.Second
 	// maxAlone is the longest that one attempt goes unhedged. The line's round trip would
 	// not do as a bound, since one slow handshake can be all that is known of it.
@@ -314,15 +314,25 @@ func (g *Gateways) finish(h *hedging, a *attempt, accept func(*attempt) error) b
 	}
 	switch {
 	case err == nil:
-		g.promote(a.route.gateway.URL)
+		if g.promote(a.route.gateway.URL); h.timing.urgent {
+			g.refused.Store(0)
+		}
 	case isBusy:
 		if !slices.Contains(h.busy, a.route) {
-			h.busy, h.hints = append(h.busy, a.route), append(h.hints, min(busy.RetryAfter, maxGatewayHint))
+			h.busy, h.hints = append(h.busy, a.route), append(h.hints, min(busy.RetryAfter, g.hintLimit(h.timing)))
 		}
 	case a.err != nil && a.isDirect():
 		g.demote(a.route.gateway.URL)
 	}
 	return err == nil
+}
+
+// hintLimit grows while one gateway after another is busy, so that a crowd waits for as long as it is asked to.
+func (g *Gateways) hintLimit(t timing) time.Duration {
+	if !t.urgent { // A lookup has only P1's 30 s.
+		return maxGatewayHint
+	}
+	return maxGatewayHint << min(g.refused.Load()/2, 3)
 }
 
 func (g *Gateways) giveUp(h *hedging) error {
@@ -334,6 +344,8 @@ func (g *Gateways) giveUp(h *hedging) error {
 	cause := Busy
 	if len(h.hints) == 0 { // None said so: they lack a directory, or cannot reach the servers behind them.
 		cause = NotReady
+	} else if h.timing.urgent {
+		g.refused.Add(1)
 	}
 	// One of them may be lying, so the shorter hint counts.
 	asked := map[*route]bool{}

@@ -93,8 +93,8 @@ func (c *Client) verifier(ctx context.Context, expected bool) func(*wallet.Ident
 		}
 		s.Judged = time.Now()
 		for _, entry := range lookup.Merge(c.network, s.Epoch.Number(), s.Epoch.RegionSecret(id.Home.Secret).Region(), records, c.clock.Span()) {
-			if relay, err := entry.Open(id.Key); err == nil {
-				s.Relays = append(s.Relays, relay)
+			if opened := c.unseal(id, []*record.Entry{entry}); opened != nil {
+				s.Relays = append(s.Relays, opened...)
 			} else {
 				s.Sealed = append(s.Sealed, entry.Grant().Relay)
 			}

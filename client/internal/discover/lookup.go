@@ -1,8 +1,10 @@
 package discover
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -261,7 +263,7 @@ func (l *epochLookup) evaluate(c *Client) {
 	for range 2 {
 		l.Judged = time.Now()
 		l.judge(c)
-		l.Candidates = unseal(l.id, l.state.Candidates, l.Candidates...)
+		l.Candidates = c.unseal(l.id, l.state.Candidates)
 	}
 	l.Majority, l.Unsure, l.Relays = l.state.Majority && !l.disputed, l.state.Unsure || l.disputed, nil
 	if l.PutOff, l.Hold = l.state.PutOff, l.state.Hold; l.Majority { // Fewer replicas may all have missed a withdrawal.
@@ -312,12 +314,16 @@ func (c *Client) gatewayTimes(ctx context.Context) []timebound.Sample {
 }
 
 // unseal decrypts the contacts in an identity's entries. It skips any that its relay sealed wrongly.
-// Those that are known cost no time.
-func unseal(id *wallet.Identity, entries []*record.Entry, known ...record.Relay) (relays []record.Relay) {
+// Those of the last call cost no time.
+func (c *Client) unseal(id *wallet.Identity, entries []*record.Entry) (relays []record.Relay) {
+	known := *cmp.Or(c.opened.Load(), new([]record.Relay))
 	for _, entry := range entries {
 		if relay, err := entry.Open(id.Key, known...); err == nil {
 			relays = append(relays, relay)
 		}
+	}
+	if len(relays) > 0 {
+		c.opened.Store(new(slices.Clone(relays)))
 	}
 	return relays
 }

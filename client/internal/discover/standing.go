@@ -8,7 +8,6 @@ import (
 
 	"example.com/hopscotch/client/internal/wallet"
 	"example.com/hopscotch/internal/proto/fact"
-	"example.com/hopscotch/internal/proto/lookup"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timebound"
@@ -19,6 +18,7 @@ type Question struct {
 	Identity *wallet.Identity
 	Known    []wallet.Relay // whose facts can be verified without their registrations
 	Have     record.Key     // see message.Question
+	Renew    bool           // likewise
 	Blocked  bool           // likewise
 	// One says to ask just one of the members that agreed on the last answer.
 	One bool
@@ -56,7 +56,7 @@ func (c *Client) AskStanding(ctx context.Context, q Question) (Standing, error) 
 	query := councilQuery{
 		timing: timing{most: message.MaxDeadline, urgent: true, usual: usualCouncilDelay / 2},
 		request: func() message.Request {
-			m := &message.Question{Time: c.clock.Now(), Have: q.Have, Blocked: q.Blocked, FollowUp: last != nil && time.Since(last.at) < followUpWithin}
+			m := &message.Question{Time: c.clock.Now(), Have: q.Have, Renew: q.Renew, Blocked: q.Blocked, FollowUp: last != nil && time.Since(last.at) < followUpWithin}
 			m.Sign(c.network.ID(), q.Identity.Seed.Signer())
 			return m
 		},
@@ -87,11 +87,13 @@ func (c *Client) AskStanding(ctx context.Context, q Question) (Standing, error) 
 
 // askOne sends a query to one member, once.
 func (c *Client) askOne(ctx context.Context, m record.Member, q councilQuery) error {
-	answered := false
+	answered, hint := false, time.Duration(0)
 	r := &round{request: q.request(), servers: peers([]record.Member{m}), want: 1, timing: q.timing, mayBeSilent: true}
-	err := c.sendRound(ctx, r, func(_ int, reply message.Reply, _ timebound.Sample) { answered = q.take(m, reply) })
+	err := c.sendRound(ctx, r, func(_ int, reply message.Reply, _ timebound.Sample) {
+		answered, hint = q.take(m, reply), reply.RetryAfter
+	})
 	if err == nil && !answered {
-		return &RetryError{lookup.DefaultHint, NoCouncil}
+		return &RetryError{min(hint, maxGatewayHint), NoCouncil} // One member's word is worth no more than a gateway's.
 	}
 	return err
 }

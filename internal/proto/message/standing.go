@@ -14,7 +14,8 @@ import (
 type Question struct {
 	Identity record.Key
 	Time     time.Time  // the network's, to within two minutes
-	Have     record.Key // the relay whose registration the client does not need; zero for none
+	Have     record.Key // the relay that fails the client; zero for none. No other is watched for it
+	Renew    bool       // its registration is wanted all the same
 	Blocked  bool       // a claim that the client's attempts fail while its line works and the relay serves
 	// FollowUp says that the client has just had an answer. It lengthens the question, so that an
 	// overloaded member can see that without opening it, and finish with those whom it has begun to serve.
@@ -28,6 +29,7 @@ func (q *Question) body(c *wire.Codec) {
 	q.Identity.Code(c)
 	c.Time(&q.Time)
 	q.Have.Code(c)
+	c.Bool(&q.Renew)
 	c.Bool(&q.Blocked)
 	if c.Bool(&q.FollowUp); q.FollowUp {
 		wire.Enum(c, new(uint8), 0)

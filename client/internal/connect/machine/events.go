@@ -51,8 +51,9 @@ type (
 	Ask struct {
 		ID      ID
 		All     bool       // every member is to be asked, and not just one
-		Have    record.Key // a relay whose registration is not needed
-		Blocked bool       // see message.Question
+		Have    record.Key // see message.Question
+		Renew   bool       // likewise
+		Blocked bool       // likewise
 	}
 	// Move redeems a voucher for a new home. It ends in [Moved], or else in [Done].
 	Move struct {

@@ -28,11 +28,13 @@ type inquiry struct {
 	opened  bool // a gateway has been reached, or has failed to be
 
 	ask       machine.Task
-	asked     time.Time // when the last question was sent
-	askedAll  time.Time // when the last to every member was; zero if one is wanted now
-	answering time.Time // since when the council has been
-	counted   time.Time // see countUnserved
-	claimed   bool      // every member has been told that the relay seems blocked
+	asked     time.Time  // when the last question was sent
+	askedAll  time.Time  // when the last to every member was; zero if one is wanted now
+	about     record.Key // the relay that the last named
+	renewed   time.Time  // when one last asked for its registration
+	answering time.Time  // since when the council has been, or news has been due
+	counted   time.Time  // see countUnserved
+	claimed   bool       // every member has been told that the relay seems blocked
 	word      Word
 	fact      fact.Fact
 
@@ -111,6 +113,9 @@ func (m *Machine) weigh() []machine.Rule {
 	case !q.verdict.Lacks.gatherable():
 		q.leaving = ""
 	}
+	if q.verdict.Lacks == AFreshFact && !proven {
+		q.answering = m.step.Time
+	}
 	if !q.claimed && q.evidence.seemsBlocked() {
 		q.claimed, q.askedAll = true, time.Time{}
 	}
@@ -141,20 +146,23 @@ func (m *Machine) gathering() bool {
 func (m *Machine) dialsWanted() int {
 	q := m.inquiry
 	attempts := q.evidence.Relay.Attempts
-	if len(attempts) > 0 && len(attempts) < firstDials && attempts[len(attempts)-1].How == paths.Silent {
+	if len(attempts) > 0 && len(attempts) < firstDials && attempts[len(attempts)-1].How == paths.Silent && !q.evidence.Relay.Connected {
 		return firstDials - len(attempts)
 	}
 	if !m.gathering() || q.evidence.Line.Since.IsZero() {
 		return 0
 	}
 	if len(attempts) > 0 && attempts[len(attempts)-1].Began.Before(q.evidence.Line.Since) && q.evidence.Line.Setbacks > 0 {
-		return max(q.verdict.Dials, 1) // The line has just come back.
+		return 1 // The line has just come back.
+	}
+	if l := q.evidence.Line; l.Breaks > 0 && 2*l.Prompt < l.promptNeeded() {
+		return 0 // The next break would waste them.
 	}
 	return q.verdict.Dials
 }
 
 // askAt returns when the next question is due. A successor comes within seconds or not for
-// long, so questions thin out, unless a fresh fact is all that is lacking.
+// long, so questions thin out, and quicken again when news is due.
 func (m *Machine) askAt() time.Time {
 	q := m.inquiry
 	gap := min(max(q.asked.Sub(q.answering)/6, timing.Beat), timing.AskEvery)
@@ -169,8 +177,6 @@ func (m *Machine) askAt() time.Time {
 		gap = 0
 	case q.leaving != "" && !m.gathering():
 		gap = timing.AskEvery
-	case q.verdict.Lacks == AFreshFact:
-		gap = timing.Beat
 	}
 	return machine.Latest(q.ask.At(), machine.Earliest(q.asked.Add(gap), q.askedAll.Add(timing.AskEvery)))
 }
@@ -182,8 +188,10 @@ func (q *inquiry) firstAskAt() time.Time {
 	switch alive := !r.Gained.IsZero() || slices.ContainsFunc(r.Attempts, func(a paths.Attempt) bool { return a.How.Stalled() }); {
 	case l.Setbacks == 0 && l.Prompt > 0 && r.Gained.IsZero(), l.Prompt >= l.promptNeeded(), q.evidence.turnedAway():
 		return q.began
+	case q.evidence.Unserved.AtAll >= timing.Settle: // It has been asked about, and has given only handshakes since.
+		return q.began
 	case alive:
-		return q.began.Add(timing.GiveUp - q.evidence.Unserved.AtAll) // A handshake must not begin that again.
+		return q.began.Add(timing.GiveUp)
 	}
 	return q.began.Add(2 * timing.Settle)
 }
@@ -191,8 +199,11 @@ func (q *inquiry) firstAskAt() time.Time {
 func (m *Machine) ask() {
 	q, now := m.inquiry, m.step.Time
 	a := machine.Ask{ID: q.ask.Begin(m.step), All: m.step.Past(q.askedAll.Add(timing.AskEvery)), Blocked: q.evidence.seemsBlocked()}
-	if _, known := m.paths.Record(m.accused()); known && !a.All { // All are asked for it, in case its contact has changed.
-		a.Have = m.accused()
+	if _, known := m.paths.Record(m.accused()); known {
+		a.Have, a.Renew = m.accused(), a.All && m.step.Past(q.renewed.Add(timing.AskEvery)) // Its address may have changed.
+	}
+	if q.about = a.Have; a.Renew {
+		q.renewed = now
 	}
 	if q.word.At.IsZero() || q.ask.Failure != nil {
 		q.answering = now
@@ -217,6 +228,9 @@ func (m *Machine) told(e machine.Told) {
 	case e.Agreed:
 		m.paths.Prefer(e.Relay)
 		m.hear(word)
+		if _, known := m.paths.Record(word.Relay); known && word.Relay != q.about {
+			q.askedAll = time.Time{} // Nobody is watching that one yet.
+		}
 	case word.Prospect != q.word.Prospect || word.Relay != q.word.Relay || word.Wave && !q.word.Wave:
 		q.askedAll = time.Time{}
 		return
@@ -238,6 +252,7 @@ func (m *Machine) askFailed(f *machine.Failure) {
 	q := m.inquiry
 	toAll := q.askedAll.Equal(q.asked)
 	if q.askedAll, q.ask.ID = (time.Time{}), 0; !toAll { // That may be the one member's fault.
+		q.ask.After = m.step.Time.Add(f.RetryAfter)
 		return
 	}
 	if q.ask.RetryLater(m.step, f); f.Unknown {

@@ -1,6 +1,7 @@
 package moves
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -34,6 +35,7 @@ type Line struct {
 	Prompt       int           // round trips in that time that lost no packet
 	Controls     int           // recent ones
 	Setbacks     int           // those of them that were not prompt
+	Breaks       int           // those that ended a steady time
 	RTT          time.Duration // the usual round trip
 }
 
@@ -78,6 +80,9 @@ func (c *controls) read(handshake time.Duration) (l Line) {
 		prompt := !broken && late <= usual+150*time.Millisecond
 		if broken || !prompt && k.trips == 1 {
 			l.Setbacks++
+		}
+		if broken {
+			l.Breaks++
 		}
 		answered := k.sent.Add(k.took)
 		follows := l.Since.IsZero() || l.Since.Sub(answered) <= 2*controlEvery
@@ -157,14 +162,11 @@ func (m *Machine) controlEnded(f *machine.Failure) {
 		c.done = append(c.done, c.open)
 	}
 	m.inquiry.opened = true
-	switch l := c.read(m.step.Line.RTT); {
-	case f != nil:
-		c.RetryLater(m.step, f)
-	case c.open.trips == 1 && l.Until.IsZero():
-		c.RetryLater(m.step, &machine.Failure{})
-	case l.Prompt >= trustedPings:
-		c.Task = machine.Task{}
-	default:
-		c.ID, c.Failure = 0, nil
+	c.Task = machine.Task{}
+	// The cause of a break may be that everyone is sending controls. So each that is remembered doubles the rest.
+	if l := c.read(m.step.Line.RTT); f != nil || c.open.trips == 1 && l.Until.IsZero() {
+		for range max(l.Breaks, 1) {
+			c.RetryLater(m.step, cmp.Or(f, new(machine.Failure)))
+		}
 	}
 }

@@ -173,7 +173,10 @@ func (m *Machine) done(e machine.Done) {
 	case e.ID == m.settle.ID:
 		m.settled(e.Failure)
 	case e.ID == m.look.ID:
-		m.look.RetryLater(m.step, e.Failure) // Even after a good answer it asks again, while no relay works.
+		m.look.RetryLater(m.step, e.Failure)                                    // Even after a good answer it asks again, while no relay works.
+		if e.Failure == nil && m.inquiry != nil && m.inquiry.word.At.IsZero() { // A slow council seats no successor soon.
+			m.look.After = machine.Latest(m.look.After, m.step.Time.Add(timing.AskEvery))
+		}
 	case e.ID == m.controls.ID:
 		m.controlEnded(e.Failure)
 	case m.inquiry != nil && e.ID == m.inquiry.ask.ID:

@@ -340,17 +340,18 @@ func (w *world) standing(a machine.Ask) machine.Told {
 	if r == nil {
 		return told
 	}
-	if a.All && w.now.Sub(r.passedOn) >= timing.PassOnEvery && w.hears(r.portal) {
+	about := a.Have == r.Key || a.Have == record.Key{}
+	if about && a.All && w.now.Sub(r.passedOn) >= timing.PassOnEvery && w.hears(r.portal) {
 		w.watch(r)
 	}
-	if a.Blocked {
+	if about && a.Blocked {
 		w.wave.Claim(w.now, w.identity, r.Key)
 	}
 	told.Wave = w.wave.Hits(w.now, w.identity, r.Key, w.seating.InService())
-	if told.Sealed = r.state == sealed; a.Have != r.Key {
+	if told.Sealed = r.state == sealed; a.Have != r.Key || a.Renew {
 		told.Relays = w.registered(r)
 	}
-	if len(r.facts) > 0 && w.now.Sub(r.factAt) < timing.FactLife {
+	if about && len(r.facts) > 0 && w.now.Sub(r.factAt) < timing.FactLife {
 		told.Fact = verified(r.facts[len(r.facts)-1])
 	}
 	if w.council == lying && !a.All && w.random.IntN(3) == 0 {

@@ -21,6 +21,8 @@ const (
 	LongStall = 2500 * time.Millisecond
 	// slowestDial is the longest gap between one round of dials and the next.
 	slowestDial = 5 * time.Second
+	// oneTry is more dials than any one try at evidence presses for.
+	oneTry = 18
 	// These replace slowestDial and MaxOpen while the servers are Awaited. Dials then prove nothing, and may be what keeps them busy.
 	slowestAwaiting = 20 * time.Second
 	maxAwaiting     = 3
@@ -35,13 +37,15 @@ type relay struct {
 
 // tries are a relay's dials since the search began, or since the relay last rested. They are made in rounds.
 type tries struct {
-	open    []dial       // the oldest first
-	started int          // dials so far
-	first   time.Time    // when the first round began
-	round   time.Time    // when the last did
-	reached tunnel.Stage // the furthest that any has got
-	gained  time.Time    // when one first got there
-	refused bool         // one has ended in an error
+	open       []dial       // the oldest first
+	started    int          // dials so far
+	pressed    int          // those that were made ahead of their turn
+	pressAfter time.Time    // the earliest that more may be
+	first      time.Time    // when the first round began
+	round      time.Time    // when the last did
+	reached    tunnel.Stage // the furthest that any has got
+	gained     time.Time    // when one first got there
+	refused    bool         // one has ended in an error
 }
 
 type dial struct {
@@ -93,6 +97,9 @@ func (m *Machine) dialsDue(r *relay, outlook Outlook) (at time.Time, n int) {
 	if m.step.Line.Heard.Before(r.first) && !r.overUDP() { // A lost packet is the likeliest cause, and udp retransmits by itself.
 		least = 200 * time.Millisecond
 	}
+	if r == m.conn.via && r.how() != Silent { // It may only be busy. The old connection will tell as soon as a new one could.
+		least += r.round.Sub(r.first)
+	}
 	soonest := machine.Earliest(m.dueAfter(r, machine.Latest(r.round, r.gained)).Add(least), r.round.Add(2*slowestDial))
 	return machine.Latest(soonest, r.round.Add(min(r.round.Sub(r.first)/2, most))), 1
 }
@@ -125,7 +132,7 @@ func (m *Machine) PressAt(key record.Key) time.Time {
 	if r == nil || r.full != nil || !m.Adrift() || !m.step.Line.Heard.After(r.round) {
 		return machine.Never
 	}
-	return machine.Latest(machine.Latest(r.round, r.gained).Add(m.stageTime(r)), m.conn.watched)
+	return machine.Latest(machine.Latest(r.round, r.gained).Add(m.stageTime(r)), r.pressAfter, m.conn.watched)
 }
 
 // Press begins such a round.
@@ -135,6 +142,8 @@ func (m *Machine) Press(key record.Key, dials int) {
 		dials = 1
 	}
 	m.dial(r, dials, MaxOpen)
+	r.pressed += dials // Those that have proved nothing may be what keeps it slow.
+	r.pressAfter = m.step.Time.Add(min(time.Duration(r.pressed/oneTry)*LongStall, slowestDial))
 }
 
 // dial begins a round of n dials. It ends those that are too old or too many, but
@@ -201,6 +210,13 @@ func (m *Machine) Reached(e machine.Reached) (used bool) {
 	}
 	if r.reached == tunnel.ReachedNothing {
 		r.Relay = r.Measured(m.step.Time.Sub(r.open[i].began) - m.step.Line.RTT)
+		// The address answers, so the other dials would each go on to cost its portal a handshake.
+		for len(r.open) > 1+m.step.Line.Copies() {
+			spare := slices.IndexFunc(r.open, func(d dial) bool { return d.id != e.ID })
+			m.step.Cancel(&r.open[spare].id)
+			r.open = slices.Delete(r.open, spare, spare+1)
+		}
+		_, i = m.findDial(e.ID)
 	}
 	if r.open[i].stage = e.Stage; e.Stage > r.reached {
 		r.reached, r.gained = e.Stage, m.step.Time

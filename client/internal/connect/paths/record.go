@@ -84,14 +84,15 @@ func (r *relay) how() How {
 
 // A Record is what is known against one relay.
 type Record struct {
-	Attempts []Attempt     // the oldest first
-	Since    time.Time     // when they began, though the first may have been forgotten
-	Lost     time.Time     // when the present outage began: that is Since, unless a connection has worked in between
-	Gained   time.Time     // when a dial last got further than those before it; zero if none has got anywhere
-	ExtraRTT time.Duration // see wallet.Relay
-	OverUDP  bool
-	Frozen   bool
-	Unusable bool // see machine.DialFailed
+	Attempts  []Attempt     // the oldest first
+	Since     time.Time     // when they began, though the first may have been forgotten
+	Lost      time.Time     // when the present outage began: that is Since, unless a connection has worked in between
+	Gained    time.Time     // when a dial last got further than those before it; zero if none has got anywhere
+	ExtraRTT  time.Duration // see wallet.Relay
+	Connected bool          // its last connection is still open
+	OverUDP   bool
+	Frozen    bool
+	Unusable  bool // see machine.DialFailed
 }
 
 // Record returns a relay's record, and whether the relay is known.
@@ -100,7 +101,7 @@ func (m *Machine) Record(key record.Key) (_ Record, known bool) {
 	if r == nil {
 		return Record{}, false
 	}
-	rec := Record{Attempts: slices.Clone(r.failed), ExtraRTT: r.ExtraRTT, OverUDP: r.overUDP(), Frozen: r.frozen(m.step.Time), Unusable: r.unusable}
+	rec := Record{Attempts: slices.Clone(r.failed), ExtraRTT: r.ExtraRTT, Connected: r == m.conn.via, OverUDP: r.overUDP(), Frozen: r.frozen(m.step.Time), Unusable: r.unusable}
 	if rec.Since = r.first; len(r.failed) > 0 {
 		rec.Since = r.since
 	}
