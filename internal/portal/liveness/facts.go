@@ -47,7 +47,8 @@ func (r *relay) expireRun(now time.Time) {
 // extendRun adds the last handshake to the run, if it now belongs there, and reports whether it did.
 func (r *relay) extendRun(now time.Time) bool {
 	h := r.shook
-	stale := now.Sub(h.answered) > timing.MaxGap || len(r.run) > 0 && !h.began.After(r.run.last().began)
+	// One from before the watch would begin the run with a long gap, which every client must then outwait.
+	stale := now.Sub(h.answered) > timing.MaxGap || r.watchBegan.Sub(h.began) > timing.Beat && len(r.run) == 0 || len(r.run) > 0 && !h.began.After(r.run.last().began)
 	onUplink := r.attached && !h.began.Before(r.attachedAt) && !r.heard.Before(h.began)
 	if stale || !onUplink || !r.watched(now) || !r.examined() || !r.refused.IsZero() || r.entry != Registered {
 		return false

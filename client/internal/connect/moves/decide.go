@@ -136,6 +136,8 @@ func (e Evidence) blame() (v Verdict) {
 	vouched := e.Fact.State() == fact.Serving
 	steadyFor, borne := time.Duration(0), max(e.Unserved.Poorly, e.Now.Time.Sub(e.Relay.Since))
 	switch {
+	case e.Fact.Said().IsZero() && !vouched && !e.Word.Forgotten && e.Now.Line.Copies() > 1:
+		return e.anticipate()
 	case !vouched && !e.Word.Forgotten: // No portal will speak of a forgotten home, so the rest must do.
 		return Verdict{Lacks: AVouchedPort}
 	case e.turnedAway() && e.Word.Forgotten && e.Unserved.Poorly >= e.timeToReturn():
@@ -160,7 +162,7 @@ func (e Evidence) blame() (v Verdict) {
 		return Verdict{Lacks: Failures, Dials: e.dialsFor(e.Line.failuresNeeded())}
 	}
 	if slices.ContainsFunc(failures, func(f failure) bool { return f.How != paths.Silent }) {
-		steadyFor = max(steadyFor, paths.LongStall) // It may only be busy.
+		steadyFor = max(steadyFor, e.timeToAnswer())
 	}
 	if e.Relay.OverUDP && !e.Relay.Gained.IsZero() {
 		steadyFor += paths.LongStall / 2 // At its cap on rate it takes several turns over each stage.
@@ -168,8 +170,11 @@ func (e Evidence) blame() (v Verdict) {
 
 	// The last failure that is needed makes too many for chance. It is too long after the first
 	// for one blip to hide from the portal, and too late for a passing fault that the portal cannot see.
-	first, weight := failures[0], 0
-	apart := machine.Latest(first.Began.Add(e.Fact.Gap()+1), e.passedBy())
+	first, weight := failures[0].Began, 0
+	if e.Line.Setbacks == 0 && !e.Relay.Dialled.IsZero() { // The earlier dials prove nothing, but that blip would have to explain them too.
+		first = machine.Earliest(first, e.Relay.Dialled)
+	}
+	apart := machine.Latest(first.Add(e.Fact.Gap()+1), e.passedBy())
 	last := slices.IndexFunc(failures, func(f failure) bool {
 		weight += f.weight
 		return weight >= e.Line.failuresNeeded() && !f.Began.Before(apart)
@@ -199,6 +204,30 @@ func (e Evidence) blame() (v Verdict) {
 	return Verdict{}
 }
 
+// anticipate is for a slow line, on which the portal begins its run long before that is heard of. Dials can go meanwhile.
+func (e Evidence) anticipate() Verdict {
+	v, wanted := Verdict{Lacks: AVouchedPort, At: e.Word.At.Add(timing.Beat)}, e.Line.failuresNeeded()
+	for _, a := range e.Relay.Attempts {
+		if !a.Began.Before(v.At) {
+			wanted -= e.dialWeight()
+		}
+	}
+	if !e.Now.Time.Before(v.At) && e.Line.Setbacks == 0 && e.Relay.Gained.IsZero() {
+		v.Dials = e.dialsFor(wanted)
+	}
+	return v
+}
+
+// timeToAnswer is how long a relay is given on a steady line, in case it is only busy. In a wave the time
+// that a connection took to be late counts too, unless the line has failed: all who share that return together.
+func (e Evidence) timeToAnswer() time.Duration {
+	lineHeld := e.Line.Setbacks == 0 && e.Line.Since.Sub(e.Relay.Dialled) < e.roundTrip()+paths.PortalLeg
+	if e.Word.Wave && lineHeld && e.Relay.Connected && e.Relay.Gained.IsZero() {
+		return paths.LongStall * 2 / 3
+	}
+	return paths.LongStall
+}
+
 // passedBy returns when a passing fault of the path to the relay would be over. A wave is not one.
 func (e Evidence) passedBy() time.Time {
 	if e.Word.Wave {
@@ -211,7 +240,7 @@ func (e Evidence) passedBy() time.Time {
 func (e Evidence) seemsBlocked() bool {
 	weight := 0
 	for _, f := range e.failures() {
-		if !e.Now.Time.Before(f.overdue) {
+		if e.Now.Time.Sub(f.Began) > e.roundTrip() {
 			weight += f.weight
 		}
 	}
@@ -298,7 +327,7 @@ const lastRound = 2
 
 // dialsFor returns how many dials to make at once, towards some weight.
 func (e Evidence) dialsFor(weight int) int {
-	const mostAtOnce = 4
+	const mostAtOnce = 6
 	return (min(max(weight, 0), mostAtOnce) + e.dialWeight() - 1) / e.dialWeight()
 }
 

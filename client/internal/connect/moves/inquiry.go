@@ -205,6 +205,9 @@ func (m *Machine) ask() {
 	if q.about = a.Have; a.Renew {
 		q.renewed = now
 	}
+	if q.asked.IsZero() { // The second answer will be the first with a fact.
+		q.hopeful = machine.Latest(q.hopeful, now.Add(3*m.step.Line.RTT))
+	}
 	if q.word.At.IsZero() || q.ask.Failure != nil {
 		q.answering = now
 	}
@@ -238,6 +241,9 @@ func (m *Machine) told(e machine.Told) {
 		m.countUnserved()
 	}
 	if e.Fact.Relay() == q.word.Relay && !e.Fact.Said().Before(q.fact.Said()) {
+		if e.Fact.State() == fact.Gone && q.fact.State() != fact.Gone {
+			q.answering = m.step.Time
+		}
 		q.fact = e.Fact
 	}
 	if q.carrying() {

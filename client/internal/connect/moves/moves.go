@@ -18,6 +18,7 @@ import (
 	"example.com/hopscotch/client/internal/connect/machine"
 	"example.com/hopscotch/client/internal/connect/paths"
 	"example.com/hopscotch/client/internal/wallet"
+	"example.com/hopscotch/internal/proto/fact"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/reach"
 	"example.com/hopscotch/internal/proto/timing"
@@ -93,6 +94,8 @@ func (m *Machine) outlook() paths.Outlook {
 	case q == nil:
 	case q.leaving != "" && (!m.step.Voucher || m.moveDelay() > 0):
 		return paths.Stranded
+	case m.move.ID != 0, q.verdict.Lacks == AFreshFact, q.fact.State() == fact.Gone && !m.step.Past(q.began.Add(timing.Settle)):
+		return paths.Imminent
 	case q.verdict.Lacks == ASuccessor, q.verdict.Lacks == AnyPortal, q.verdict.Lacks == AVouchedPort && !q.fact.Said().IsZero():
 		if q.ask.Failure == nil && !q.carrying() {
 			return paths.Awaited

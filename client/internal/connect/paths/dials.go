@@ -37,15 +37,15 @@ type relay struct {
 
 // tries are a relay's dials since the search began, or since the relay last rested. They are made in rounds.
 type tries struct {
-	open       []dial       // the oldest first
-	started    int          // dials so far
-	pressed    int          // those that were made ahead of their turn
-	pressAfter time.Time    // the earliest that more may be
-	first      time.Time    // when the first round began
-	round      time.Time    // when the last did
-	reached    tunnel.Stage // the furthest that any has got
-	gained     time.Time    // when one first got there
-	refused    bool         // one has ended in an error
+	open      []dial       // the oldest first
+	started   int          // dials so far
+	pressed   int          // those that were made ahead of their turn
+	pressedAt time.Time    // when the last of them were
+	first     time.Time    // when the first round began
+	round     time.Time    // when the last did
+	reached   tunnel.Stage // the furthest that any has got
+	gained    time.Time    // when one first got there
+	refused   bool         // one has ended in an error
 }
 
 type dial struct {
@@ -126,13 +126,14 @@ func (m *Machine) OverdueAt() time.Time {
 }
 
 // PressAt returns when a relay may have a round of dials ahead of its turn: once the
-// last is overdue, and something has crossed the line since that began.
+// last such is overdue, and something has crossed the line since that began.
 func (m *Machine) PressAt(key record.Key) time.Time {
 	r := m.find(key)
-	if r == nil || r.full != nil || !m.Adrift() || !m.step.Line.Heard.After(r.round) {
+	if r == nil || r.full != nil || !m.Adrift() || !m.step.Line.Heard.After(machine.Latest(r.first, r.pressedAt)) {
 		return machine.Never
 	}
-	return machine.Latest(machine.Latest(r.round, r.gained).Add(m.stageTime(r)), r.pressAfter, m.conn.watched)
+	rest := min(time.Duration(r.pressed/oneTry)*LongStall, slowestDial) // Those that have proved nothing may be what keeps it slow.
+	return machine.Latest(machine.Latest(r.pressedAt, r.gained).Add(m.stageTime(r)), r.pressedAt.Add(rest), m.conn.watched)
 }
 
 // Press begins such a round.
@@ -142,8 +143,7 @@ func (m *Machine) Press(key record.Key, dials int) {
 		dials = 1
 	}
 	m.dial(r, dials, MaxOpen)
-	r.pressed += dials // Those that have proved nothing may be what keeps it slow.
-	r.pressAfter = m.step.Time.Add(min(time.Duration(r.pressed/oneTry)*LongStall, slowestDial))
+	r.pressed, r.pressedAt = r.pressed+dials, m.step.Time
 }
 
 // dial begins a round of n dials. It ends those that are too old or too many, but

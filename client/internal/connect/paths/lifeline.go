@@ -31,17 +31,21 @@ func (l *lifeline) fail(s *machine.Step, full *tunnel.FullError) {
 	}
 }
 
-func (m *Machine) lifelineAt(stranded bool) time.Time {
+func (m *Machine) lifelineAt(outlook Outlook) time.Time {
 	l, rtt := &m.lifeline, m.step.Line.RTT
 	switch {
 	case m.state == OnLifeline || !m.step.Lifeline:
 		return machine.Never
 	case l.ID != 0:
 		return l.began.Add(line.Patience(rtt))
-	case stranded, m.Suspect() && !m.Frozen(): // An empty connection may just have displaced the lifeline.
+	case outlook == Stranded, m.Suspect() && !m.Frozen(): // An empty connection may just have displaced the lifeline.
 		return l.After
 	}
-	return machine.Latest(l.After, m.began.Add(min(max(timing.LifelineAfter, lifelineTrips*rtt), 4*timing.LifelineAfter)))
+	due := m.began.Add(min(max(timing.LifelineAfter, lifelineTrips*rtt), 4*timing.LifelineAfter))
+	if outlook == Imminent || due.Sub(m.learned) < time.Second { // The relay would be in use before the lifeline was.
+		due = due.Add(time.Second)
+	}
+	return machine.Latest(l.After, due)
 }
 
 // dialLifeline begins a dial, or gives up one that has taken too long.

@@ -48,6 +48,7 @@ type Machine struct {
 	relays  []*relay // of the home, the last that worked first
 	conn    connection
 	linger  time.Duration
+	learned time.Time // when a relay was last added
 	resumed time.Time // after the last pause
 
 	// These are of the present search.
@@ -111,6 +112,7 @@ type Outlook int
 const (
 	Unknown  Outlook = iota
 	Awaited          // the trouble is theirs, and they will say when it is over
+	Imminent         // one is a few round trips away
 	Stranded         // none will soon
 )
 
@@ -133,7 +135,7 @@ func (m *Machine) Rules(outlook Outlook) (rules []machine.Rule) {
 		at, n := m.dialsDue(r, outlook)
 		rules = append(rules, machine.Rule{At: machine.Latest(at, m.conn.watched), Do: func() { m.dial(r, n, most) }})
 	}
-	return append(rules, machine.Rule{At: machine.Latest(m.lifelineAt(outlook == Stranded), m.conn.watched), Do: m.dialLifeline})
+	return append(rules, machine.Rule{At: machine.Latest(m.lifelineAt(outlook), m.conn.watched), Do: m.dialLifeline})
 }
 
 func (m *Machine) enter(state State) {
@@ -293,7 +295,7 @@ func (m *Machine) Learn(relays []wallet.Relay) (added bool) {
 			m.stopDialling(m.relays[1]) // the oldest, apart from the last that worked
 			m.relays = slices.Delete(m.relays, 1, 2)
 		}
-		m.relays, added = append(m.relays, &relay{Relay: found}), true
+		m.relays, added, m.learned = append(m.relays, &relay{Relay: found}), true, m.step.Time
 	}
 	return added
 }

@@ -87,6 +87,7 @@ type Record struct {
 	Attempts  []Attempt     // the oldest first
 	Since     time.Time     // when they began, though the first may have been forgotten
 	Lost      time.Time     // when the present outage began: that is Since, unless a connection has worked in between
+	Dialled   time.Time     // since when every dial has failed; zero if the relay is suspect
 	Gained    time.Time     // when a dial last got further than those before it; zero if none has got anywhere
 	ExtraRTT  time.Duration // see wallet.Relay
 	Connected bool          // its last connection is still open
@@ -106,6 +107,9 @@ func (m *Machine) Record(key record.Key) (_ Record, known bool) {
 		rec.Since = r.since
 	}
 	rec.Lost = machine.Latest(rec.Since, r.lost)
+	if !r.suspect() {
+		rec.Dialled = r.first
+	}
 	if r.reached > tunnel.ReachedNothing && !r.suspect() {
 		rec.Gained = r.gained
 	}
