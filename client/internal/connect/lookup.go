@@ -87,10 +87,12 @@ func (c *Client) findChecked(ctx context.Context, id *wallet.Identity) (discover
 	w := c.newWitnesses(ctx)
 	defer w.dismiss()
 	askPortals := func(found []record.Relay) { w.askThrough(found, !c.clock.IsSet()) }
+	shard := w.fetchShard(id)
 	told, err := c.servers.AskUsualTime(ctx, func() { askPortals(nil) })
 	if err != nil {
 		return discover.Result{}, err
 	} else if told {
+		shard()
 		w.dismiss()
 		return c.find(ctx, id, nil)
 	}

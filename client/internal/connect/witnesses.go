@@ -51,6 +51,24 @@ func (w *witnesses) ask(question func()) {
 	w.asking.Go(question)
 }
 
+// fetchShard gets the replicas' addresses meanwhile, which spares the lookup two round trips. It returns
+// a function that waits for them, unless they prove to be another epoch's. An unlikely date is not worth it.
+func (w *witnesses) fetchShard(id *wallet.Identity) (await func()) {
+	servers, fetched := w.client.servers, make(chan struct{})
+	epoch := servers.Epoch()
+	w.client.wg.Go(func() {
+		defer close(fetched)
+		if w.client.clock.IsSet() || epoch-id.CheckedIn <= checkInEvery {
+			servers.Shard(w.ctx, epoch, id.Home.Secret)
+		}
+	})
+	return func() {
+		if servers.Epoch() == epoch {
+			<-fetched
+		}
+	}
+}
+
 // await returns once all that were asked have answered, or had their time.
 func (w *witnesses) await() { w.asking.Wait() }
 

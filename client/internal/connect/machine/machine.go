@@ -44,7 +44,10 @@ type Step struct {
 	Now
 	Random  Random
 	Actions []Action
-	lastID  ID
+	// Slack is added to the waits before anything is tried again. It is zero unless steps keep
+	// coming late: answers are then read late too, and more work would only make that worse.
+	Slack  time.Duration
+	lastID ID
 }
 
 // Do adds an action.

@@ -87,7 +87,8 @@ func (m *Machine) endInquiry() {
 // accused returns the relay that the evidence is about.
 func (m *Machine) accused() record.Key {
 	if relays, w := m.paths.Relays(), m.inquiry.word; w.Relay == (record.Key{}) && len(relays) > 0 {
-		return relays[len(relays)-1].Key // the newest
+		slices.Reverse(relays) // Of two that registered together, the one that was found later.
+		return slices.MaxFunc(relays, func(a, b wallet.Relay) int { return a.Seen.Compare(b.Seen) }).Key
 	}
 	return m.inquiry.word.Relay
 }
@@ -121,8 +122,8 @@ func (m *Machine) weigh() []machine.Rule {
 	}
 	rules := []machine.Rule{
 		{At: m.controls.giveUpAt(q.evidence.Line.RTT), Do: m.giveUpControl},
-		{At: m.controlAt(), Do: m.sendControl},
-		{At: m.askAt(), Do: m.ask},
+		{At: machine.Latest(m.controlAt(), m.controls.open.sent.Add(m.step.Slack)), Do: m.sendControl},
+		{At: machine.Latest(m.askAt(), q.asked.Add(m.step.Slack)), Do: m.ask},
 	}
 	if dials := m.dialsWanted(); dials > 0 {
 		rules = append(rules, machine.Rule{At: m.paths.PressAt(m.accused()), Do: func() { m.paths.Press(m.accused(), dials) }})
@@ -309,7 +310,7 @@ func (m *Machine) lookAt() time.Time {
 	case q.ask.Failure != nil:
 		return m.look.At()
 	case q.ask.ID != 0 && q.word.At.IsZero():
-		return machine.Latest(m.look.At(), m.step.Line.Deadline(q.asked, m.step.Line.RTT+councilWait))
+		return machine.Latest(m.look.At(), m.step.Line.Deadline(q.asked, m.step.Line.RTT+councilWait+m.step.Slack))
 	case q.word.Relay != record.Key{} && !q.word.Sealed:
 		if _, known := m.paths.Record(q.word.Relay); !known {
 			return m.look.At()

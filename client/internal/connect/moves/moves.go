@@ -24,8 +24,12 @@ import (
 	"example.com/hopscotch/internal/proto/timing"
 )
 
-// A step that is leastPause overdue shows that the process was paused, as a phone's apps often are.
-const leastPause = 3 * time.Second
+const (
+	// A step that is leastPause overdue shows that the process was paused, as a phone's apps often are.
+	leastPause = 3 * time.Second
+	// These give machine.Step.Slack.
+	usualLateness, slackPerLateness, mostSlack = 100 * time.Millisecond, 16, timing.GiveUp
+)
 
 // A Machine is one client's state. It is not safe for concurrent use.
 type Machine struct {
@@ -33,6 +37,7 @@ type Machine struct {
 	paths  *paths.Machine
 	decide func(Evidence) Verdict // Decide, but for tests that plant a flaw
 
+	late     time.Duration // of the last step that was due
 	hasHome  bool
 	failures reach.Log
 	unserved wallet.Unserved
@@ -64,14 +69,24 @@ func (m *Machine) Step(now machine.Now, event machine.Event) (actions []machine.
 			m.paths.Distrust(u.Relay)
 		}
 	}
-	if !now.Due.IsZero() && now.Time.Sub(now.Due) >= leastPause {
-		m.forgetLine()
-		m.paths.Resume()
+	if !now.Due.IsZero() && m.step.Past(now.Due) {
+		m.noteLateness(now.Time.Sub(now.Due))
 	}
 	m.take(event)
 	next = m.step.Run(m.rules)
 	m.noteFiltering()
 	return m.step.Actions, next
+}
+
+// noteLateness tells a pause, which makes one step late, from a lack of processors, which makes them all so.
+func (m *Machine) noteLateness(late time.Duration) {
+	before := m.late
+	if m.late = late; late >= leastPause+m.step.Slack && before < leastPause {
+		m.forgetLine()
+		m.paths.Resume()
+		return
+	}
+	m.step.Slack = max(m.step.Slack/4-usualLateness, min(slackPerLateness*(late-usualLateness), mostSlack), 0)
 }
 
 func (m *Machine) rules() []machine.Rule {

@@ -72,6 +72,7 @@ type world struct {
 	saved       wallet.Paths
 	machine     *moves.Machine
 	pausedUntil time.Time
+	lateness    time.Duration // of every timer
 	launches    int
 	reading     line.Reading
 	clockDoubt  time.Duration // half the width of its span of the network's time; zero if it has none
@@ -243,7 +244,7 @@ func (w *world) step(e machine.Event) {
 	}
 	w.wakes++
 	if wake := w.wakes; next != machine.Never {
-		w.later(next.Sub(w.now), func() {
+		w.later(next.Sub(w.now)+w.lateness, func() {
 			if wake == w.wakes {
 				w.stepTunnel()
 			}
