@@ -47,8 +47,7 @@ func (r *relay) expireRun(now time.Time) {
 // extendRun adds the last handshake to the run, if it now belongs there, and reports whether it did.
 func (r *relay) extendRun(now time.Time) bool {
 	h := r.shook
-	// One from before the watch would begin the run with a long gap, which every client must then outwait.
-	stale := now.Sub(h.answered) > timing.MaxGap || r.watchBegan.Sub(h.began) > timing.Beat && len(r.run) == 0 || len(r.run) > 0 && !h.began.After(r.run.last().began)
+	stale := now.Sub(h.answered) > timing.MaxGap || len(r.run) > 0 && !h.began.After(r.run.last().began)
 	onUplink := r.attached && !h.began.Before(r.attachedAt) && !r.heard.Before(h.began)
 	if stale || !onUplink || !r.watched(now) || !r.examined() || !r.refused.IsZero() || r.entry != Registered {
 		return false
@@ -71,7 +70,11 @@ func (m *Machine) tell(r *relay) {
 	case r.stage.Lost():
 		k.State = fact.Gone
 	case r.fault == Serving && len(r.run) > 0:
-		k.State, k.Since, k.Heard, k.Gap = fact.Serving, r.run[0].answered, r.run.last().began, r.run.gap()
+		n := r.run
+		if len(n) > 1 && r.watchBegan.Sub(n[0].began) > timing.Beat { // Every client would have to outwait the gap after it.
+			n = n[1:]
+		}
+		k.State, k.Since, k.Heard, k.Gap = fact.Serving, n[0].answered, n.last().began, n.gap()
 		k.Since = latest(k.Since, r.attachedAt.Add(warmUp))
 		k.Carrying = latest(k.Since, latest(m.prompt, r.turnedAway))
 	}

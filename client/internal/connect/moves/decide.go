@@ -339,5 +339,5 @@ func (l Line) promptNeeded() int   { return 4 + 2*min(l.Setbacks, 3) }
 // lossy reports whether the line delays so many controls that it would cut connections short by itself.
 // A long series shows the rate well, and so needs no margin.
 func (l Line) lossy() bool {
-	return l.Prompt < 8*l.Setbacks && (l.Controls < 100 || l.Controls < 8*l.Setbacks)
+	return l.Prompt < 8*l.Setbacks && 8*l.Rate > 1
 }

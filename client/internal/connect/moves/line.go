@@ -26,6 +26,8 @@ const (
 	trustedPings = 3
 	// A control is forgotten after controlLife.
 	controlLife = 2 * timing.EvidenceLife
+	// It takes longSeries of them to show a rate of loss. A slow line needs longer than controlLife for that.
+	longSeries = 100
 )
 
 // Line is what the controls show of the client's own line.
@@ -36,6 +38,7 @@ type Line struct {
 	Controls     int           // recent ones
 	Setbacks     int           // those of them that were not prompt
 	Breaks       int           // those that ended a steady time
+	Rate         float64       // of setbacks in the last long series; 1 if there is none
 	RTT          time.Duration // the usual round trip
 }
 
@@ -72,15 +75,19 @@ func (c *controls) read(handshake time.Duration) (l Line) {
 		usual = min(usual, handshake)
 	}
 	steady := true
-	l.Controls = len(c.done)
+	setbacks := 0
 	for _, k := range slices.Backward(c.done) {
 		trips := time.Duration(k.trips)
 		late := k.took - trips*usual // TCP takes a round trip and 200 ms, or more, to repeat a packet.
 		broken := k.failed || late > mostLate(usual) || l.RTT > slowestControl
 		prompt := !broken && late <= usual+150*time.Millisecond
 		if broken || !prompt && k.trips == 1 {
-			l.Setbacks++
+			setbacks++
 		}
+		if last := c.done[len(c.done)-1]; last.sent.Add(last.took).Sub(k.sent) > controlLife {
+			continue
+		}
+		l.Controls, l.Setbacks = l.Controls+1, setbacks
 		if broken {
 			l.Breaks++
 		}
@@ -92,6 +99,9 @@ func (c *controls) read(handshake time.Duration) (l Line) {
 		if l.Since, l.Until = k.sent, machine.Latest(l.Until, answered); prompt {
 			l.Prompt += min(k.trips, 1+int(k.took/usual)) // The gateway may have been open already.
 		}
+	}
+	if l.Rate = 1; len(c.done) >= longSeries {
+		l.Rate = float64(setbacks) / float64(len(c.done))
 	}
 	return l
 }
@@ -157,7 +167,12 @@ func (m *Machine) giveUpControl() {
 func (m *Machine) controlEnded(f *machine.Failure) {
 	c, now := &m.controls, m.step.Time
 	c.open.took, c.open.failed = now.Sub(c.open.sent), f != nil
-	c.done = slices.DeleteFunc(c.done, func(k control) bool { return now.Sub(k.sent) > controlLife })
+	if n := len(c.done); n > 0 && now.Sub(c.done[n-1].sent) > controlLife {
+		c.done = nil
+	}
+	for len(c.done) >= longSeries && now.Sub(c.done[0].sent) > controlLife {
+		c.done = c.done[1:]
+	}
 	if f != nil || c.open.trips == 1 || m.step.Line.Heard.After(c.open.sent) {
 		c.done = append(c.done, c.open)
 	}
