@@ -22,7 +22,7 @@ var (
 	clientMayLink = []string{
 		"github.com/andybalholm/brotli", "github.com/cloudflare/circl",
 		"github.com/klauspost/compress", "github.com/refraction-networking/utls", "golang.org/x",
-		"github.com/bwesterb/go-ristretto", "github.com/libp2p/go-buffer-pool", "github.com/libp2p/go-yamux",
+		"github.com/bwesterb/go-ristretto",
 		"filippo.io/edwards25519", "github.com/apernet/quic-go", "github.com/flynn/noise",
 		"github.com/drand/kyber", "github.com/drand/kyber-bls12381", "github.com/kilic/bls12-381",
 	}

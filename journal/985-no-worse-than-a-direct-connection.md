@@ -19,6 +19,14 @@ That deleted `HalfOpenIdle`, the difference between the two ends, and the proxy'
 **Cost.** A site that half-closes and stays keeps a client awake while its program keeps the connection, as an open one would. On Windows so does a site that never closes after its program has.
 
 **The control.** `TestTheTunnelLosesNothingThatADirectConnectionDelivers` runs six transfers of 400,000 bytes, each directly and through real processes. CI pauses for 2 s; `-pause` sets longer.
+One run each, with a pause of 480 s:
+
+| | direct | tunnel, before | tunnel, now |
+|---|---|---|---|
+| the site answers late | whole | whole | whole |
+| the program answers late | whole | **lost** | whole |
+| the sender has closed, and the reader is late, either way | lost | whole | whole |
+| the same, and the reader first sends two bytes | lost | whole | whole |
 
 **Limit 326.** A sender has gone, and its reader's window stays shut. In one run the reader goes on after a time T, and in the other never. Until T every packet is the same.
 The first needs the bytes kept. The second needs them dropped, since a hostile site can repeat it until the client has no place left, and keeps a phone awake meanwhile. So for any design there is a T that loses.

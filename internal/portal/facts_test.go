@@ -10,6 +10,7 @@ import (
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/relay"
+	"example.com/hopscotch/internal/tunnel/mux"
 	"example.com/hopscotch/internal/uplink"
 )
 
@@ -99,20 +100,26 @@ func TestAShutIngressCostsNoVoucherAndNoRelay(t *testing.T) {
 }
 
 // A mute drops every stream that its relay opens in order to register.
-type mute struct{ net.Conn }
+type mute struct {
+	net.Conn
+	begun map[uint32]bool
+}
 
-func (m mute) Write(frame []byte) (int, error) {
-	const header = 12 // of yamux, whose second byte is zero for data
-	if len(frame) == header+1 && frame[1] == 0 && uplink.Purpose(frame[header]) == uplink.Register {
-		return m.Conn.Write(append(frame[:header:header], 255))
+func (m mute) Write(p []byte) (int, error) {
+	for _, f := range mux.Parse(p) {
+		if f.Kind == mux.Data && !m.begun[f.Stream] {
+			if m.begun[f.Stream] = true; uplink.Purpose(f.Payload[0]) == uplink.Register {
+				f.Payload[0] = 255
+			}
+		}
 	}
-	return m.Conn.Write(frame)
+	return m.Conn.Write(p)
 }
 
 func TestASuccessorThatNeverRegistersIsReplacedFree(t *testing.T) {
 	inWorld(t, func(w *world) {
 		r := w.newRelay(1)
-		r.Hooks.Portal = func(c net.Conn) net.Conn { return mute{c} }
+		r.Hooks.Portal = func(c net.Conn) net.Conn { return mute{c, map[uint32]bool{}} }
 		w.enrol(r)
 		w.council.seat(r.key, 7)
 		if w.neverPays(r, timing.GiveUp+3*time.Second); len(w.council.reported(control.GivenUp)) == 0 {

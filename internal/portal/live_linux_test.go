@@ -28,6 +28,7 @@ import (
 	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/mux"
 	"example.com/hopscotch/internal/tunnel/resumable"
 	"example.com/hopscotch/internal/uplink"
 )
@@ -132,7 +133,7 @@ func TestLiveAbandonedConnections(t *testing.T) {
 	}
 	last, lastRaw := dial()
 	target := append([]byte{byte(len(source.Addr().String()))}, source.Addr().String()...)
-	request := slices.Concat(yamuxFrame(yamuxWindow, yamuxSYN, 1, 4<<20), yamuxFrame(yamuxData, 0, 1, uint32(len(target)), target...))
+	request := encode(mux.Frame{Kind: mux.Open, Stream: 1}, mux.Frame{Kind: mux.Window, Stream: 1, Value: 4 << 20}, mux.Frame{Kind: mux.Data, Stream: 1, Payload: target})
 	last.TLS.Write(slices.Concat(make([]byte, 18), []byte{byte(len(request))}, request))
 	if _, err := io.CopyN(io.Discard, last.TLS, 1<<20); err != nil {
 		t.Fatal("there is no download to abandon: ", err)

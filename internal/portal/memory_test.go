@@ -34,6 +34,7 @@ import (
 	"example.com/hopscotch/internal/proto/puzzle"
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/testbed/tier"
+	"example.com/hopscotch/internal/tunnel/mux"
 	"example.com/hopscotch/internal/uplink"
 )
 
@@ -165,7 +166,7 @@ func TestACompressedCertificateIsBounded(t *testing.T) {
 	}
 }
 
-// attachBare gets a token for one puzzle, attaches with it, and returns the connection on which yamux is to begin.
+// attachBare gets a token for one puzzle, attaches with it, and returns the connection on which the streams are to begin.
 func (w *world) attachBare(r *testRelay) net.Conn {
 	ln, err := r.Identity.Listen(r.Host.Sockets(), r.Config.Listen, time.Now)
 	if err != nil {
@@ -189,15 +190,11 @@ func (w *world) attachBare(r *testRelay) net.Conn {
 	return conn
 }
 
-const (
-	yamuxData, yamuxWindow = 0, 1
-	yamuxSYN, yamuxRST     = 1, 8
-	yamuxWindowSize        = 256 << 10
-)
-
-func yamuxFrame(kind byte, flags uint16, stream, length uint32, payload ...byte) []byte {
-	b := binary.BigEndian.AppendUint16([]byte{0, kind}, flags)
-	return append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, stream), length), payload...)
+func encode(frames ...mux.Frame) (b []byte) {
+	for _, f := range frames {
+		b = f.Append(b)
+	}
+	return b
 }
 
 type helloCatcher struct {
@@ -211,8 +208,8 @@ func (c *helloCatcher) Write(p []byte) (int, error) {
 }
 
 // hoard opens streams that the portal does not read, and fills their windows with frames of a size.
-// The portal stops reading since it cannot write its ServerHello: a window update of 2^32 - 256 KiB
-// wraps its window round to zero. It reports whether the uplink is still open, and the heap's growth.
+// The portal stops reading since it cannot write its ServerHello: its window
+// is set to zero. It reports whether the uplink is still open, and the heap's growth.
 func (w *world) hoard(streams, frameSize int, reuseIDs bool) (open bool, grewMiB int64) {
 	conn := w.attachBare(w.newRelay(1))
 	defer conn.Close()
@@ -230,13 +227,12 @@ func (w *world) hoard(streams, frameSize int, reuseIDs bool) (open bool, grewMiB
 		id := uint32(2*i + 1)
 		var frames []byte
 		if reuseIDs { // Closing this first stream makes the portal forget the ID, and so stop counting the second.
-			frames = slices.Concat(yamuxFrame(yamuxWindow, yamuxSYN, id, 0), yamuxFrame(yamuxWindow, yamuxRST, id, 0))
+			frames = encode(mux.Frame{Kind: mux.Open, Stream: id}, mux.Frame{Kind: mux.Close, Stream: id})
 		}
-		conn.Write(slices.Concat(frames, yamuxFrame(yamuxWindow, yamuxSYN, id, 1<<32-yamuxWindowSize),
-			yamuxFrame(yamuxData, 0, id, uint32(len(opening)), opening...)))
+		conn.Write(append(frames, encode(mux.Frame{Kind: mux.Open, Stream: id}, mux.Frame{Kind: mux.Window, Stream: id}, mux.Frame{Kind: mux.Data, Stream: id, Payload: opening})...))
 		time.Sleep(time.Millisecond)
-		frame := yamuxFrame(yamuxData, 0, id, uint32(frameSize), make([]byte, frameSize)...)
-		conn.Write(bytes.Repeat(frame, (yamuxWindowSize-len(opening))/frameSize))
+		frame := encode(mux.Frame{Kind: mux.Data, Stream: id, Payload: make([]byte, frameSize)})
+		conn.Write(bytes.Repeat(frame, (mux.FirstWindow-len(opening))/frameSize))
 		time.Sleep(time.Millisecond)
 	}
 	time.Sleep(time.Second)

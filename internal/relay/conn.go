@@ -7,7 +7,12 @@ import (
 
 	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/limit/quota"
+	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/mux"
 )
+
+// writeCost is the buffers of a Write that waits: the plain one, and the sealed one.
+const writeCost = 2 * tunnel.MaxCopy
 
 // A meteredConn is a client's connection. It pays for what it reads, since that goes
 // on to the portal. The listener pays for what it writes.
@@ -17,7 +22,8 @@ type meteredConn struct {
 	history *history
 	client  quota.Owner
 	pay     carrier.Pay
-	backlog *quota.Claim // holds one unit while a Write waits
+	backlog *quota.Claim // holds, while a Write waits, all that may pile up behind it
+	stream  *mux.Stream  // where that comes from
 	evict   func()       // ends the connection
 	moved   atomic.Int64
 	reads   atomic.Int64 // that brought something
@@ -37,11 +43,12 @@ func (c *meteredConn) Read(p []byte) (int, error) {
 }
 
 func (c *meteredConn) Write(p []byte) (int, error) {
-	if !c.backlog.Grow(1) {
+	behind := int64(c.stream.Backlog()) + writeCost
+	if !c.backlog.Grow(behind) {
 		c.evict()
 		return 0, net.ErrClosed
 	}
-	defer c.backlog.Shrink(1)
+	defer c.backlog.Shrink(behind)
 	c.note(len(p))
 	return c.Conn.Write(p)
 }

@@ -171,7 +171,7 @@ func (in *instance) forward(ctx context.Context, conn net.Conn) {
 		conn.Close()
 		stream.Close()
 	})()
-	metered := &meteredConn{Conn: conn, ctx: ctx, history: in.meter.history, client: client, pay: in.meter.account(client), backlog: backlog, evict: evict}
+	metered := &meteredConn{Conn: conn, ctx: ctx, history: in.meter.history, client: client, pay: in.meter.account(client), backlog: backlog, stream: stream, evict: evict}
 	in.conns.Store(metered, nil)
 	defer in.conns.Delete(metered)
 	tunnel.Join(metered, stream)

@@ -19,9 +19,8 @@ import (
 const (
 	// maxClients leaves the uplink some streams for registrations.
 	maxClients = uplink.MaxStreams - 256
-	// maxBacklogs bounds the connections that have bytes waiting for their clients,
-	// and so the relay's memory: each can have the uplink's window, of 256 KiB.
-	maxBacklogs = 512
+	// maxBacklogs bounds the bytes that may wait for clients, and so the relay's memory. It is enough for 512 new connections.
+	maxBacklogs = 192 << 20
 	// A frame on an uplink has frameBytes of headers. It takes streamFrames to open and close a stream.
 	frameBytes, streamFrames = 48, 3
 )

@@ -12,20 +12,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/libp2p/go-yamux/v5"
-
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timebound"
+	"example.com/hopscotch/internal/tunnel/mux"
 	"example.com/hopscotch/internal/tunnel/resumable"
 )
-
-// maxStreamWindow is the limit of a stream's receive window. Only about half of it is used,
-// because yamux v5.1.0 fails to grant the sender part of each enlargement (journal 194).
-const maxStreamWindow = 2 * resumable.Window
-
-// maxOpening bounds the streams that a session is opening at once, for callers that may have gone.
-const maxOpening = 256
 
 // A Client is the client's end of the tunnel. The caller gives it a new connection whenever
 // the last one fails, and its open streams continue over that, even if it leads to another
@@ -79,7 +71,7 @@ func (c *Client) Use(conn *Conn, expectFreeze bool) {
 		attached.Timing.FirstPing = min(attached.Timing.FirstPing, attached.LateAfter/8)
 	}
 	c.present.latest.Store(&pace{conn.timing, conn.lateAfter})
-	c.present.start(attached)
+	c.present.stream.Connect(context.Background(), c.present.id, attached)
 	c.running.Go(attached.Run)
 	if moves {
 		c.startHandovers()
@@ -99,7 +91,7 @@ func (c *Client) moveTo(conn *Conn) {
 		kept = slices.Delete(kept, i, i+1)
 	}
 	for ; len(kept) > maxEarlier; kept = kept[1:] {
-		kept[0].mux.Close()
+		kept[0].stream.Close()
 	}
 	c.earlier = kept
 }
@@ -130,7 +122,7 @@ func (c *Client) disconnectAll() (kept []*session) {
 		finished := s.finished()
 		s.stream.Disconnect()
 		if finished {
-			s.mux.Close()
+			s.stream.Close()
 		} else {
 			kept = slices.Insert(kept, 0, s)
 		}
@@ -202,17 +194,16 @@ func (c *Client) Bulletin(ctx context.Context, name string, limit int64) ([]byte
 }
 
 func (c *Client) open(ctx context.Context, target string) (*Stream, error) {
-	c.mu.Lock()
-	s := c.present
-	if s != nil { // Under the lock, or the session might be found finished just before it has the stream.
-		s.unsent.Add(1)
-		defer s.unsent.Add(-1)
+	if err := ctx.Err(); err != nil {
+		return nil, err
 	}
-	c.mu.Unlock()
+	c.mu.Lock() // throughout, or the session might be found finished just before it has the stream
+	defer c.mu.Unlock()
+	s := c.present
 	if s == nil || s.status().State == Down {
 		return nil, ErrDown
 	}
-	stream, err := s.open(ctx, target)
+	stream, err := s.open(target)
 	if err != nil && s.status().State == Down {
 		return nil, ErrDown
 	}
@@ -240,7 +231,7 @@ func (c *Client) Streams() (n int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, s := range c.sessions() {
-		n += s.mux.NumStreams()
+		n += s.mux.Status().Streams
 	}
 	return n
 }
@@ -267,7 +258,7 @@ func (c *Client) CloseIfIdle(idle time.Duration) bool {
 		return false
 	}
 	for _, s := range c.sessions() {
-		c.running.Go(func() { s.mux.Close() })
+		c.running.Go(func() { s.stream.Close() })
 	}
 	c.stopHandovers()
 	c.present, c.earlier = nil, nil
@@ -281,7 +272,7 @@ func (c *Client) Forget(removed func(operator record.Key) bool) {
 	c.mu.Unlock()
 	for _, s := range sessions {
 		if removed(s.portal.operator) {
-			s.mux.Close()
+			s.stream.Close()
 		}
 	}
 }
@@ -294,7 +285,7 @@ func (c *Client) Close() error {
 	sessions := c.sessions()
 	c.mu.Unlock()
 	for _, s := range sessions {
-		s.mux.Close()
+		s.stream.Close()
 	}
 	c.running.Wait()
 	return nil
@@ -305,11 +296,8 @@ type session struct {
 	id     resumable.SessionID
 	portal portalID
 	stream *resumable.Stream
-	mux    *yamux.Session       // nil before the first start
+	mux    *mux.Mux
 	latest atomic.Pointer[pace] // new for each connection through a relay
-
-	opening chan struct{} // holds one for each stream that yamux is opening
-	unsent  atomic.Int64  // streams that are being opened, and ends of streams that are still in yamux's queue
 }
 
 // A pace is how a connection is timed.
@@ -319,34 +307,13 @@ type pace struct {
 }
 
 func newSession(conn *Conn) *session {
-	s := &session{portal: conn.portal, stream: resumable.New(), opening: make(chan struct{}, maxOpening)}
+	s := &session{portal: conn.portal}
+	s.mux, s.stream = NewSession(nil)
 	rand.Read(s.id[:])
 	if staple := conn.TLS.OCSPResponse(); len(staple) > 0 {
 		copy(s.id[:len(Generation{})+len(Ticket{})], staple[1:])
 	}
 	return s
-}
-
-// A muxConn is what yamux is given. Each Write is one frame, in the order of yamux's queue.
-type muxConn struct {
-	*resumable.Stream
-	unsent *atomic.Int64
-}
-
-func (c muxConn) Write(frame []byte) (int, error) {
-	const flagFIN = 4 // in the u16 after the version and the type
-	if frame[3]&flagFIN != 0 {
-		defer c.unsent.Add(-1)
-	}
-	return c.Stream.Write(frame)
-}
-
-// start opens the session on conn, or resumes it there. The caller must call conn.Run.
-func (s *session) start(conn *resumable.Conn) {
-	s.stream.Connect(context.Background(), s.id, conn)
-	if s.mux == nil {
-		s.mux, _ = yamux.Client(muxConn{s.stream, &s.unsent}, MuxConfig(0, maxStreamWindow), nil) // The config is valid.
-	}
 }
 
 func (s *session) status() Status {
@@ -366,30 +333,21 @@ func (s *session) status() Status {
 // finished reports whether closing the session would lose nothing. A stream that both ends have
 // finished writing no longer counts: what it has received can still be read, and the portal delivers the rest.
 func (s *session) finished() bool {
-	// A stream is in one count or the other, from before it is opened until its end is in the send buffer.
-	quiet := s.unsent.Load() == 0 && s.mux.NumStreams() == 0 && s.unsent.Load() == 0
+	streams := s.mux.Status() // first, since bytes pass from there to the stream
 	status := s.stream.Status()
-	return status.Err != nil || quiet && status.Unacked == 0
+	return status.Err != nil || streams.Streams == 0 && !streams.Unsent && status.Unacked == 0
 }
 
-// open returns when ctx ends, but does not tell yamux, which would count the stream for ever.
-func (s *session) open(ctx context.Context, target string) (*Stream, error) {
+func (s *session) open(target string) (*Stream, error) {
 	if len(target) > maxTarget {
 		return nil, fmt.Errorf("a destination may have %d bytes at most", maxTarget)
 	}
-	return host.Finish(ctx, s.opening, func() (*Stream, error) {
-		raw, err := s.mux.OpenStream(context.Background())
-		if err != nil {
-			return nil, err
-		}
-		stream := newStream(NewMuxStream(raw), s)
-		if err = ctx.Err(); err == nil {
-			_, err = stream.Write(append([]byte{byte(len(target))}, target...))
-		}
-		if err != nil {
-			stream.Abort()
-			return nil, err
-		}
-		return stream, nil
-	}, (*Stream).Abort)
+	stream, err := s.mux.Open(append([]byte{byte(len(target))}, target...))
+	switch {
+	case err == mux.ErrTooMany:
+		return nil, ErrNoRoom
+	case err != nil:
+		return nil, err
+	}
+	return &Stream{stream}, nil
 }

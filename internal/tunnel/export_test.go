@@ -20,8 +20,8 @@ func (c *Client) Present() *session { return c.present }
 func (s *session) ID() *resumable.SessionID  { return &s.id }
 func (s *session) Stream() *resumable.Stream { return s.stream }
 
-func (s *session) Open(ctx context.Context, target string) (*Stream, error) {
-	return s.open(ctx, target)
+func (s *session) Open(_ context.Context, target string) (*Stream, error) {
+	return s.open(target)
 }
 
 func (c *Conn) LateAfter() time.Duration { return c.lateAfter }

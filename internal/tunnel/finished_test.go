@@ -9,7 +9,7 @@ import (
 	"example.com/hopscotch/internal/tunnel"
 )
 
-// A stream leaves yamux's count once both ends have closed their sending halves, though its bytes
+// A stream no longer counts once both ends have closed their sending halves, though its bytes
 // are still unread. The session then counts as finished, and is closed by a redial or a hang-up.
 func TestAnUnreadDownloadOutlivesItsFinishedSession(t *testing.T) {
 	const size = 250_000

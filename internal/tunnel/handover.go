@@ -21,8 +21,8 @@ const (
 	// handoverTimeoutFactor is how long the old portal has to answer, as a multiple of the time
 	// after which an answer is late. Its streams are then broken, so that applications can retry.
 	handoverTimeoutFactor = 6
-	// maxAhead is the most that a portal can have queued for its client: the window, and yamux's queue.
-	maxAhead = 2 * resumable.Window
+	// maxAhead is the most that a portal can have queued for its client.
+	maxAhead = resumable.Window
 	// trickle is less than any line delivers while an answer is awaited, if there is a queue.
 	trickle = 1 << 10
 	// handoverPause is the least wait between tries. It doubles up to maxHandoverPause.
@@ -49,13 +49,13 @@ func (h handover) run(ctx context.Context) {
 			return
 		}
 	}
-	h.session.mux.Close()
+	h.session.stream.Close()
 }
 
 // try resumes the session. If that works it returns nil, once the stream that
 // carries it has broken or the session is finished.
 func (h handover) try(ctx context.Context) error {
-	stream, err := h.through.open(ctx, PortalTarget+string(h.session.portal.key[:]))
+	stream, err := h.through.open(PortalTarget + string(h.session.portal.key[:]))
 	if err != nil {
 		return err
 	}
@@ -79,7 +79,7 @@ func (h handover) try(ctx context.Context) error {
 	go conn.Run() // It ends with the stream.
 	for host.Sleep(conn.Context(), finishedCheckInterval) {
 		if h.session.finished() {
-			h.session.mux.Close()
+			h.session.stream.Close()
 		}
 	}
 	return nil
@@ -88,13 +88,13 @@ func (h handover) try(ctx context.Context) error {
 // awaitSilence returns true once the old portal's answer is overdue, and false if ctx ends first. Time counts only
 // while the present session works, and is not delivering bytes that the answer could be waiting behind.
 func (h handover) awaitSilence(ctx context.Context) bool {
-	start := h.through.stream.Status().Consumed
+	start := h.through.stream.Status().Received
 	for {
-		pace, before := h.through.latest.Load(), h.through.stream.Status().Consumed
+		pace, before := h.through.latest.Load(), h.through.stream.Status().Received
 		if !host.Sleep(ctx, handoverTimeoutFactor*pace.lateAfter) {
 			return false
 		}
-		now := h.through.stream.Status().Consumed
+		now := h.through.stream.Status().Received
 		works := h.through.status().State == Up && h.through.latest.Load() == pace
 		if h.session.finished() || works && (now-before < trickle || now-start > maxAhead) {
 			return true

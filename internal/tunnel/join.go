@@ -16,8 +16,17 @@ const (
 	deafAfter = 2 * time.Minute
 )
 
-// CopyBufferSize is the memory that [Join] uses for each direction.
-const CopyBufferSize = 16 << 10
+const (
+	// MaxCopy is the most that [Join] holds while it waits to write.
+	MaxCopy = 64 << 10
+	// idleCopy is what it holds while it waits to read, unless the source is an awaiter.
+	idleCopy = 16 << 10
+)
+
+var copyBuffers = sync.Pool{New: func() any { return new([MaxCopy]byte) }}
+
+// An awaiter can wait until its Read would not, and so needs no buffer while it is idle.
+type awaiter interface{ AwaitRead() }
 
 // A Progress tells whether the writes to a connection are getting anywhere.
 type Progress struct {
@@ -54,16 +63,13 @@ func (p *Progress) Check() (moved, waiting bool) {
 // For that, a TCP connection must come from [Guard]. As on a direct connection, an end
 // that has finished sending can wait for its answer for as long as it is there.
 //
-// The end that asked for the connection should be a. If that goes while b has stopped reading, both are reset: see [Watch].
+// The end that asked for the connection should be a. If that goes while b has stopped reading, both are reset.
+// If a has a [Fate], b must be fit for use after a write deadline.
 func Join(a, b net.Conn) error {
 	var moved atomic.Bool
 	ended := make(chan ending, 2)
-	watch := NewWatch(a, func() {
-		Abort(b) // first, so that it cannot be given a clean end
-		Abort(a)
-	})
-	go func() { ended <- copyOneWay(a, b, &moved, nil) }()
-	go func() { ended <- copyOneWay(b, a, &moved, watch) }()
+	go func() { ended <- copyOneWay(a, b, a.Write, &moved) }()
+	go func() { ended <- copyOneWay(b, a, writerFor(b, a), &moved) }()
 	defer a.Close()
 	defer b.Close()
 
@@ -115,20 +121,32 @@ func (e ending) abortIfShort() {
 }
 
 // copyOneWay leaves dst open if a write fails, so that the other direction can still
-// deliver what dst sent before it closed. The watch may be nil.
-func copyOneWay(dst, src net.Conn, moved *atomic.Bool, watch *Watch) ending {
-	buf := make([]byte, CopyBufferSize)
-	for {
-		n, err := src.Read(buf)
+// deliver what dst sent before it closed.
+func copyOneWay(dst, src net.Conn, write func([]byte) (int, error), moved *atomic.Bool) ending {
+	pass := func(buf []byte) (readErr, writeErr error) {
+		n, readErr := src.Read(buf)
 		if n > 0 {
-			watch.Start()
-			_, err := dst.Write(buf[:n])
+			_, writeErr = write(buf[:n])
 			moved.Store(true)
-			if watch.Stop(); err != nil {
-				return ending{dst: dst, src: src}
-			}
 		}
-		switch {
+		return readErr, writeErr
+	}
+	var next func() (readErr, writeErr error)
+	if waits, ok := src.(awaiter); ok {
+		next = func() (error, error) {
+			waits.AwaitRead()
+			buf := copyBuffers.Get().(*[MaxCopy]byte)
+			defer copyBuffers.Put(buf)
+			return pass(buf[:])
+		}
+	} else {
+		buf := make([]byte, idleCopy)
+		next = func() (error, error) { return pass(buf) }
+	}
+	for {
+		switch err, writeErr := next(); {
+		case writeErr != nil:
+			return ending{dst: dst, src: src}
 		case err == io.EOF:
 			return ending{dst: dst, src: src, whole: CloseWrite(dst) == nil}
 		case err != nil:

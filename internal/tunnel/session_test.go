@@ -201,7 +201,7 @@ func TestDelayedHelloDoesNotUnseatTheConnection(t *testing.T) {
 	s.Use(w.dial(route), false)
 	w.checkEcho(s, 10)
 	status := s.Present().Stream().Status()
-	late := resumable.Hello{Version: resumable.Version, Session: *s.Present().ID(), Turn: 1, Received: status.Consumed + uint64(status.Unread)}
+	late := resumable.Hello{Version: resumable.Version, Session: *s.Present().ID(), Turn: 1, Received: status.Received}
 	if must(w.heedless(route, late)) != frameClose {
 		t.Error("the portal took a hello of a past turn")
 	}

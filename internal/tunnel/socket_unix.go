@@ -30,3 +30,19 @@ func takeError(conn *net.TCPConn) error {
 	}
 	return syscall.Errno(errno)
 }
+
+// AwaitRead implements [awaiter].
+func (s *socket) AwaitRead() {
+	raw, err := s.tcp.SyscallConn()
+	if err != nil {
+		return
+	}
+	raw.Read(func(fd uintptr) bool {
+		var b [1]byte
+		_, _, err := syscall.Recvfrom(int(fd), b[:], syscall.MSG_PEEK)
+		if err != syscall.EAGAIN && err != syscall.EINTR {
+			s.note(err)
+		}
+		return err != syscall.EAGAIN
+	})
+}

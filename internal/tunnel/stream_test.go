@@ -1,8 +1,6 @@
 package tunnel_test
 
 import (
-	"context"
-	"errors"
 	"io"
 	"net"
 	"sync"
@@ -11,7 +9,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/tunnel"
-	"example.com/hopscotch/internal/tunnel/resumable"
+	"example.com/hopscotch/internal/tunnel/mux"
 )
 
 func TestNothingWaitsForAFullQueue(t *testing.T) {
@@ -33,16 +31,8 @@ func TestNothingWaitsForAFullQueue(t *testing.T) {
 	for _, stream := range streams {
 		calls.Go(func() { stream.Write(make([]byte, 1<<20)) })
 	}
-	w.eventually("the send buffer is full", func() bool { return c.Present().Stream().Status().Unacked == resumable.Window })
-	w.eventually("a dial waits for the queue, and gives up", func() bool {
-		ctx, cancel := context.WithTimeout(w.ctx, 200*time.Millisecond)
-		defer cancel()
-		stream, err := c.Open(ctx, w.echo)
-		if err == nil {
-			stream.Close()
-		}
-		return errors.Is(err, context.DeadlineExceeded)
-	})
+	w.eventually("all windows are full", func() bool { return c.Present().Stream().Status().Unacked >= len(streams)*mux.FirstWindow })
+	must(c.Open(w.ctx, w.echo)).Close()
 	calls.Go(func() { halfCloser.CloseWrite() })
 	calls.Go(func() { reader.Read(make([]byte, 1)) })
 	for _, stream := range append(streams, reader, halfCloser) {
@@ -75,9 +65,7 @@ func TestAnUploadThatCloseInterruptsIsNoCleanEnd(t *testing.T) {
 	}
 }
 
-// A net.Conn can be read again once its deadline has been moved. Here yamux has by then counted a
-// window update as sent which the deadline kept it from sending, so the portal never sends again.
-// One lost update is usually enough, and two always are.
+// A net.Conn can be read again once its deadline has been moved.
 func TestADownloadGoesOnAfterAReadDeadline(t *testing.T) {
 	const size = 4 << 20
 	for name, limit := range map[string]time.Duration{"control: the deadline does not pass": time.Minute, "it passes twice": 100 * time.Millisecond} {

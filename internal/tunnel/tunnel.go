@@ -2,7 +2,7 @@
 // client's end ([Dial], [Client]), the relay's part ([ServeRelay]), and the definitions that
 // the portal's end, package tunnelserver, shares with them. From the top, the layers are:
 //
-//	streams    yamux: one for each connection that the user makes        \ a session
+//	mux        a stream for each connection that the user makes          \ a session
 //	resumable  one ordered byte stream that survives its connections     /
 //	TLS 1.3    client to portal, under the operator's key                \ a Conn
 //	carrier    client to relay, under the relay's secret and key         /

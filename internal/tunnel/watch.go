@@ -1,7 +1,9 @@
 package tunnel
 
 import (
+	"errors"
 	"net"
+	"os"
 	"sync"
 	"time"
 )
@@ -35,9 +37,37 @@ const (
 	leftStall = time.Hour
 )
 
+// outlasts reports whether bytes that have stood still for so long are no longer worth keeping.
+func outlasts(stall time.Duration, source Fate) bool {
+	return source == Failed || source == Left && stall >= leftStall
+}
+
+// writerFor returns dst's Write, with a [Watch]'s care for the source. It sees even part of a write as progress.
+func writerFor(dst, source net.Conn) func([]byte) (int, error) {
+	if FateOf(source) == Unknown {
+		return dst.Write
+	}
+	return func(p []byte) (written int, _ error) {
+		for moved := time.Now(); ; {
+			dst.SetWriteDeadline(time.Now().Add(stallCheck))
+			n, err := dst.Write(p[written:])
+			if written += n; !errors.Is(err, os.ErrDeadlineExceeded) {
+				return written, err
+			}
+			if n > 0 {
+				moved = time.Now()
+			}
+			if outlasts(time.Since(moved), FateOf(source)) {
+				Abort(dst) // first, so that it cannot be given a clean end
+				Abort(source)
+				return written, err
+			}
+		}
+	}
+}
+
 // A Watch looks after the source of a copy while that is not being read. A reset is
 // otherwise seen only by a read, which never comes if the destination has stopped reading.
-// A nil Watch does nothing.
 type Watch struct {
 	source net.Conn
 	giveUp func()
@@ -52,9 +82,6 @@ func NewWatch(source net.Conn, giveUp func()) *Watch { return &Watch{source: sou
 
 // Start says that the source is not being read, from now on.
 func (w *Watch) Start() {
-	if w == nil {
-		return
-	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.since = time.Now(); w.timer == nil {
@@ -66,9 +93,6 @@ func (w *Watch) Start() {
 
 // Stop says that the source is being read again, or is no longer of interest.
 func (w *Watch) Stop() {
-	if w == nil {
-		return
-	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.since = (time.Time{}); w.timer != nil {
@@ -80,7 +104,7 @@ func (w *Watch) check() {
 	fate := FateOf(w.source)
 	w.mu.Lock()
 	stalled := !w.since.IsZero()
-	abandoned := stalled && (fate == Failed || fate == Left && time.Since(w.since) >= leftStall)
+	abandoned := stalled && outlasts(time.Since(w.since), fate)
 	if stalled && !abandoned {
 		w.timer.Reset(stallCheck)
 	}

@@ -2,13 +2,13 @@ package uplink
 
 import (
 	"context"
-	"io"
 	"net"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"example.com/hopscotch/internal/carrier"
+	"example.com/hopscotch/internal/tunnel/mux"
 )
 
 func TestAnOpeningThatIsGivenUpLeavesNoStream(t *testing.T) {
@@ -16,20 +16,21 @@ func TestAnOpeningThatIsGivenUpLeavesNoStream(t *testing.T) {
 		near, far := net.Pipe()
 		u, _ := RelayEnd(near, carrier.Shape{})
 		defer u.Close()
-		for range 100 { // Nothing is read, so yamux's queue fills.
+		for range 100 { // Nothing is read yet.
 			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 			go func() {
 				defer cancel()
 				if stream, err := u.OpenForward(ctx, ClientGroups{}); err == nil {
-					stream.(interface{ Reset() error }).Reset()
+					stream.Abort()
 				}
 			}()
 			time.Sleep(2 * time.Millisecond)
 		}
-		go io.Copy(io.Discard, far)
+		portal, _ := Server(far, carrier.Shape{}, nil, func(s *mux.Stream) net.Conn { s.Close(); return s })
+		defer portal.Close()
 		synctest.Wait()
-		if n := u.mux.NumStreams(); n > 0 {
-			t.Errorf("%d streams are left", n)
+		if left := u.mux.Status(); left != (mux.Status{}) {
+			t.Errorf("%+v is left", left)
 		}
 	})
 }

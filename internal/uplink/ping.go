@@ -53,13 +53,17 @@ func (u *Uplink) ping(owed time.Duration) <-chan struct{} {
 	return fresh.answered
 }
 
-// await sends a ping until it is answered or the uplink closes.
+// await sends a ping, and waits until it is answered or the uplink closes.
 func (u *Uplink) await(p *ping) {
-	for u.Silence() < abandonAfter {
-		if _, err := u.mux.Ping(); err == nil {
+	answered := u.mux.Ping()
+	for silence := u.Silence(); silence < abandonAfter; silence = u.Silence() {
+		select {
+		case <-answered:
 			u.pending.Store(nil)
 			close(p.answered)
 			return
+		case <-time.After(abandonAfter - silence):
+		case <-u.Done():
 		}
 	}
 	u.Close()
@@ -81,7 +85,7 @@ func (u *Uplink) AwaitSign(ctx context.Context) bool {
 }
 
 // Open reports whether u is neither nil nor closed.
-func (u *Uplink) Open() bool { return u != nil && !u.mux.IsClosed() }
+func (u *Uplink) Open() bool { return u != nil && !u.closing.Load() }
 
 // Silence returns how long an answer has been owed with nothing arriving, which
 // is zero if none is. An uplink that is closed, or nil, has been silent for ever.
@@ -172,13 +176,7 @@ func (c *timedConn) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// Write is given one yamux frame at a time. Only those of streams count as sent,
-// or each answer to a ping would call for another ping.
-func (c *timedConn) Write(frame []byte) (int, error) {
-	const typeWindowUpdate = 1 // The second byte is the type, and 0 is data.
-	if ofAStream := len(frame) > 1 && frame[1] <= typeWindowUpdate; ofAStream {
-		c.lastSent.Store(int64(c.age()))
-		host.Wake(c.sent)
-	}
-	return c.Conn.Write(frame)
+func (c *timedConn) noteSent() {
+	c.lastSent.Store(int64(c.age()))
+	host.Wake(c.sent)
 }

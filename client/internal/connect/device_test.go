@@ -145,7 +145,6 @@ func leaveNetwork(t *testing.T, w *world, d *disk, before func(*world, *connect.
 	w.wantHomes(1)
 }
 
-// yamux registers a stream before it looks at the context, and does not remove it if that has ended.
 func TestAClientSleepsAfterACancelledDial(t *testing.T) {
 	t.Parallel()
 	for name, cancelled := range map[string]bool{"control: the dials succeed": false, "the dials are cancelled": true} {

@@ -14,6 +14,9 @@ import (
 // the portal already has. It is enough for one request.
 const maxRepeated = 2 << 10
 
+// ackEvery bytes are acknowledged without delay.
+const ackEvery = 256 << 10
+
 // A Conn carries a stream's frames over one connection, and notices when the other end
 // falls silent. Set the exported fields, and give it to one stream.
 //
@@ -35,14 +38,14 @@ type Conn struct {
 	hello           []byte          // a client sends it before the first frame
 	alive           context.Context // ends once the connection is lost
 	end             context.CancelFunc
-	sendable        sync.Cond // wakes send
-	deliveredBefore uint64    // by earlier connections
-	next            uint64    // the offset of the next byte to send
-	sent            uint64    // bytes sent on this connection
-	acked           uint64    // the last consumed offset that was sent
-	answered, late  bool      // see Status
-	answeredAt      time.Time // when a frame last arrived, or the connection began
-	inTurns         bool      // a frame has been overdue while its bytes were arriving
+	sendable        chan struct{} // wakes send
+	deliveredBefore uint64        // by earlier connections
+	next            uint64        // the offset of the next byte to send
+	sent            uint64        // bytes sent on this connection
+	acked           uint64        // the last received offset that was sent
+	answered, late  bool          // see Status
+	answeredAt      time.Time     // when a frame last arrived, or the connection began
+	inTurns         bool          // a frame has been overdue while its bytes were arriving
 	ackNow, pingNow bool
 	leeway          time.Duration // added to LateAfter because of false alarms
 	pingAfter       time.Duration // the silence that calls for the next ping
@@ -57,7 +60,8 @@ func (c *Conn) atClient() bool { return c.LateAfter > 0 }
 func (c *Conn) lost() bool     { return c.alive.Err() != nil }
 
 func (c *Conn) start(s *Stream, offset uint64) {
-	c.stream, c.sendable.L, c.next, c.deliveredBefore = s, &s.mu, offset, s.delivered()
+	c.stream, c.sendable, c.next, c.deliveredBefore = s, make(chan struct{}, 1), offset, s.delivered()
+	s.sendable.Store(c.sendable)
 	c.alive, c.end = context.WithCancel(context.Background())
 	// The last acknowledgements may have been lost with the previous connection.
 	c.pingNow = c.atClient() && s.turn > 0
@@ -74,23 +78,29 @@ func (c *Conn) Ping() {
 	c.stream.mu.Lock()
 	defer c.stream.mu.Unlock()
 	c.pingNow = true
-	c.sendable.Signal()
+	host.Wake(c.sendable)
 }
 
 // Run moves frames both ways, and returns once the connection is lost and closed.
 func (c *Conn) Run() {
-	var both sync.WaitGroup
-	for _, direction := range []func(){c.send, c.receive} {
-		both.Go(func() {
-			direction()
-			c.stream.mu.Lock()
-			defer c.stream.mu.Unlock()
-			c.lose()
-		})
+	lose := func() {
+		c.stream.mu.Lock()
+		defer c.stream.mu.Unlock()
+		c.lose()
 	}
-	<-c.alive.Done()
-	c.Closer.Close()
-	both.Wait()
+	var others sync.WaitGroup
+	defer others.Wait()
+	others.Add(1)
+	context.AfterFunc(c.alive, func() {
+		defer others.Done()
+		c.Closer.Close()
+	})
+	others.Go(func() {
+		defer lose()
+		c.send()
+	})
+	defer lose()
+	c.receive()
 }
 
 func (c *Conn) lose() {
@@ -99,7 +109,7 @@ func (c *Conn) lose() {
 	}
 	c.end()
 	c.timer.Stop()
-	c.sendable.Signal()
+	host.Wake(c.sendable)
 	c.stream.expireUnlessResumed(c)
 	host.Wake(c.Changed)
 }
@@ -110,43 +120,49 @@ func (c *Conn) send() {
 		return
 	}
 	for {
-		buf, h, ok := c.awaitFrame()
-		if !ok {
+		buf := chunks.Get().(*chunk)
+		h, ok := c.nextFrame(buf[frameHeaderSize:])
+		var err error
+		if ok {
+			h.put(buf[:])
+			_, err = c.Transport.Write(buf[:frameHeaderSize+h.length])
+		}
+		if chunks.Put(buf); err != nil || h.kind == frameClose || h.kind == frameEvict || c.lost() {
 			return
 		}
-		h.put(buf[:])
-		_, err := c.Transport.Write(buf[:frameHeaderSize+h.length])
-		chunks.Put(buf)
-		if err != nil || h.kind == frameClose || h.kind == frameEvict {
-			return
+		if !ok {
+			<-c.sendable
 		}
 	}
 }
 
-// hasData reports whether there are bytes to send now.
-func (c *Conn) hasData() bool {
-	mayBeRepeating := c.atClient() && c.stream.turn > 0 && !c.answered
-	return c.next < c.stream.out.end && !(mayBeRepeating && c.sent >= maxRepeated)
+// nextBytes returns how many bytes it has put in payload: those that the last connection may have lost, or else new ones.
+func (c *Conn) nextBytes(payload []byte) int {
+	s := c.stream
+	switch mayBeRepeating := c.atClient() && s.turn > 0 && !c.answered; {
+	case mayBeRepeating && c.sent >= maxRepeated && s.err == nil:
+		return 0
+	case c.next < s.out.end:
+		return s.out.peek(payload, c.next)
+	}
+	return s.pull(payload)
 }
 
-// awaitFrame takes the lock, and waits until there is a frame to send. It returns the
-// header, and a buffer that holds the payload after room for that header.
-func (c *Conn) awaitFrame() (*chunk, frameHeader, bool) {
+// nextFrame takes the lock. If there is a frame to send it returns its header, and puts its bytes in payload.
+func (c *Conn) nextFrame(payload []byte) (frameHeader, bool) {
 	s := c.stream
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for !c.lost() && s.err == nil && !c.hasData() && !c.ackNow && !c.pingNow {
-		c.sendable.Wait()
-	}
 	if c.lost() {
-		return nil, frameHeader{}, false
+		return frameHeader{}, false
 	}
-	buf := chunks.Get().(*chunk)
 	if s.err == ErrEvicted { // Unsent bytes are dropped: they may be why the portal is full.
-		return buf, frameHeader{kind: frameEvict}, true
+		return frameHeader{kind: frameEvict}, true
 	}
-	payload := buf[frameHeaderSize:][:NextWriteSize(c.sent)]
-	h := frameHeader{consumed: s.in.start, offset: c.next, length: s.out.peek(payload, c.next)}
+	h := frameHeader{received: s.received, offset: c.next, length: c.nextBytes(payload[:NextWriteSize(c.sent)])}
+	if h.length == 0 && s.err == nil && !c.ackNow && !c.pingNow {
+		return frameHeader{}, false
+	}
 	c.next, c.sent = c.next+uint64(h.length), c.sent+uint64(h.length)
 	s.sent = max(s.sent, c.next)
 	switch {
@@ -161,8 +177,8 @@ func (c *Conn) awaitFrame() (*chunk, frameHeader, bool) {
 	if h.length > 0 || c.pingNow {
 		c.expectAnswer()
 	}
-	c.acked, c.ackNow, c.pingNow, c.ackAt = h.consumed, false, false, time.Time{}
-	return buf, h, true
+	c.acked, c.ackNow, c.pingNow, c.ackAt = h.received, false, false, time.Time{}
+	return h, true
 }
 
 // receive reads frames until the connection or the stream ends. It does not hold the lock.
@@ -184,8 +200,8 @@ func (c *Conn) receive() {
 	}
 }
 
-// handleFrame takes the lock, and reports whether to read on. It never waits, since the
-// window guarantees room, so acknowledgements and pings get past a stalled reader.
+// handleFrame takes the lock, and reports whether to read on. It never waits,
+// so acknowledgements and pings get past a stalled reader.
 func (c *Conn) handleFrame(h frameHeader, payload []byte) bool {
 	s := c.stream
 	s.mu.Lock()
@@ -194,17 +210,21 @@ func (c *Conn) handleFrame(h frameHeader, payload []byte) bool {
 		return !c.lost() // An ended stream keeps its connection until frameClose has been sent.
 	}
 	end := h.offset + uint64(len(payload))
-	acksUnsent, leavesGap, overflows := h.consumed > s.sent, h.offset > s.in.end, end > s.in.start+Window
-	if acksUnsent || leavesGap || overflows {
+	if acksUnsent, leavesGap := h.received > s.sent, h.offset > s.received; acksUnsent || leavesGap {
 		s.fail(errProtocol)
 		return false
 	}
-	s.out.discard(h.consumed)
-	s.writable.Broadcast()
-	c.next = max(c.next, h.consumed)
-	if end > s.in.end {
-		s.in.push(payload[s.in.end-h.offset:]) // The rest came on an earlier connection.
-		s.readable.Broadcast()
+	if s.out.len() > Window-chunkSize {
+		host.Wake(c.sendable)
+	}
+	s.out.discard(h.received)
+	c.next = max(c.next, h.received)
+	if end > s.received {
+		fresh := payload[s.received-h.offset:] // The rest came on an earlier connection.
+		if s.received = end; s.payload.Receive(fresh) != nil {
+			s.fail(errProtocol)
+			return false
+		}
 	}
 	if len(payload) > 0 {
 		c.pingAfter = jitter(c.Timing.FirstPing)
@@ -214,7 +234,7 @@ func (c *Conn) handleFrame(h frameHeader, payload []byte) bool {
 	switch h.kind {
 	case framePing:
 		c.ackNow = true
-		c.sendable.Signal()
+		host.Wake(c.sendable)
 	case frameClose:
 		s.fail(ErrPeerClosed)
 	case frameEvict:
@@ -232,7 +252,7 @@ func (c *Conn) noteAnswer() {
 	}
 	if !c.answered || c.late {
 		c.answered, c.late = true, false
-		c.sendable.Signal()
+		host.Wake(c.sendable)
 		host.Wake(c.Changed)
 	}
 	c.resetSilenceDeadlines()
@@ -307,12 +327,12 @@ func (c *Conn) owed() time.Duration {
 	return clientTimeout - time.Until(c.giveUpAt)
 }
 
-// scheduleAck acknowledges at once if much has been read, and otherwise after a delay.
+// scheduleAck acknowledges at once if much has come, and otherwise after a delay.
 func (c *Conn) scheduleAck() {
 	switch {
-	case c.stream.in.start-c.acked >= Window/8:
+	case c.stream.received-c.acked >= ackEvery:
 		c.ackNow = true
-		c.sendable.Signal()
+		host.Wake(c.sendable)
 	case c.ackAt.IsZero():
 		c.setDeadline(&c.ackAt, jitter(c.Timing.AckDelay))
 	}
@@ -351,7 +371,7 @@ func (c *Conn) onTimer() {
 	if passed(c.giveUpAt) {
 		c.lose()
 	}
-	c.sendable.Signal()
+	host.Wake(c.sendable)
 	c.timerAt = now.Add(2 * portalTimeout) // later than any deadline
 	for _, deadline := range []time.Time{c.ackAt, c.pingAt, c.lateAt, c.giveUpAt} {
 		c.wakeBy(deadline)

@@ -40,13 +40,13 @@ func Reject(conn io.ReadWriter) {
 // After the Hello, either end sends only frames:
 //
 //	kind      1 byte
-//	consumed  8 bytes: the offset up to which the sender has read the other direction
+//	received  8 bytes: the offset up to which the sender has the other direction
 //	offset    8 bytes: that of the payload. It may repeat bytes, but leaves no gap
 //	length    2 bytes, at most maxPayload
 //	payload
 type frameHeader struct {
 	kind     frameKind
-	consumed uint64
+	received uint64
 	offset   uint64
 	length   int
 }
@@ -72,7 +72,7 @@ const (
 
 func (h frameHeader) put(b []byte) {
 	b[0] = byte(h.kind)
-	binary.BigEndian.PutUint64(b[1:], h.consumed)
+	binary.BigEndian.PutUint64(b[1:], h.received)
 	binary.BigEndian.PutUint64(b[9:], h.offset)
 	binary.BigEndian.PutUint16(b[17:], uint16(h.length))
 }

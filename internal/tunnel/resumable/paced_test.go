@@ -32,7 +32,7 @@ func TestAFairShareOfARelayIsNoStall(t *testing.T) {
 	download := func(t *testing.T, rate int) {
 		synctest.Test(t, func(t *testing.T) {
 			near, far := net.Pipe()
-			client, portal := New(), New()
+			client, portal := New(new(zeros)), New(new(zeros))
 			defer time.Sleep(time.Hour) // until all have ended
 			defer client.Fail(io.ErrClosedPipe)
 			defer portal.Fail(io.ErrClosedPipe)
@@ -46,11 +46,10 @@ func TestAFairShareOfARelayIsNoStall(t *testing.T) {
 			down := &Conn{Transport: pacedWriter{far, rate, arrivals}, Closer: far, Timing: timing}
 			portal.Accept(hello, down)
 			go down.Run()
-			go portal.Write(make([]byte, 30*rate))
-			go io.Copy(io.Discard, client)
+			send(portal, 30*rate)
 			for range 200 {
 				if time.Sleep(100 * time.Millisecond); client.Status().Late {
-					t.Errorf("it is late after %d bytes, though they keep coming", client.Status().Consumed)
+					t.Errorf("it is late after %d bytes, though they keep coming", client.Status().Received)
 					return
 				}
 			}

@@ -3,7 +3,6 @@ package resumable
 import (
 	"bytes"
 	"crypto/rand"
-	"io"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -67,12 +66,29 @@ func (w *wire) Close() error {
 	return w.Conn.Close()
 }
 
+// zeros is a payload that sends as many as it is told to, and discards what comes.
+type zeros struct{ unsent atomic.Int64 }
+
+func (z *zeros) Fill(b []byte) int {
+	n := min(len(b), int(z.unsent.Load()))
+	z.unsent.Add(-int64(n))
+	return n
+}
+
+func (*zeros) Receive([]byte) error { return nil }
+func (*zeros) End(error)            {}
+
+func send(s *Stream, n int) {
+	s.payload.(*zeros).unsent.Add(int64(n))
+	s.Wake()
+}
+
 // pair joins a client's stream to a portal's. It is for use on synctest's clock.
 func pair(t *testing.T) (client, portal *Stream, up *wire) {
 	near, far := net.Pipe()
 	up = &wire{Conn: near, silent: new(atomic.Bool)}
 	end := func(w *wire, lateAfter time.Duration) *Stream {
-		r, c := New(), &Conn{Transport: w, Closer: w, LateAfter: lateAfter, Timing: TimingOf(carrier.Shape(random(8)))}
+		r, c := New(new(zeros)), &Conn{Transport: w, Closer: w, LateAfter: lateAfter, Timing: TimingOf(carrier.Shape(random(8)))}
 		r.Accept(Hello{}, c) // at both ends, so that no Hello is sent
 		go c.Run()
 		t.Cleanup(func() { r.Close() })
@@ -96,16 +112,17 @@ func TestIdleConnectionLivesOnFewPings(t *testing.T) {
 	})
 }
 
-func TestStalledReaderIsNoDeadConnection(t *testing.T) {
+func TestNoMoreThanAWindowIsKept(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		client, portal, _ := pair(t)
-		go client.Write(make([]byte, 3*Window))
-		time.Sleep(time.Hour)
-		if !isUp(client) {
-			t.Fatal("the connection was lost")
+		client, portal, up := pair(t)
+		send(client, 3*Window)
+		if time.Sleep(time.Second); statusOf(portal).Received != 3*Window || statusOf(client).Unacked != 0 {
+			t.Fatalf("the portal has %+v, and the client %+v", statusOf(portal), statusOf(client))
 		}
-		if _, err := io.CopyN(io.Discard, portal, 3*Window); err != nil {
-			t.Fatal(err)
+		up.silent.Store(true)
+		send(client, 3*Window)
+		if kept := statusOf(client).Unacked; kept > Window || kept < Window-chunkSize {
+			t.Errorf("%d bytes are kept", kept)
 		}
 	})
 }
@@ -115,7 +132,7 @@ func TestSilenceEndsTheConnectionThenTheSession(t *testing.T) {
 		client, portal, up := pair(t)
 		time.Sleep(10 * time.Minute)
 		up.silent.Store(true)
-		client.Write([]byte{1})
+		send(client, 1)
 		time.Sleep(time.Second)
 		if !statusOf(client).Late {
 			t.Error("the answer should be late")
@@ -137,7 +154,7 @@ func TestAFalseAlarmMakesAClientPatientForAWhile(t *testing.T) {
 		lateAfter := func(stall time.Duration) bool {
 			time.Sleep(maxAckDelay)
 			up.held.Store(int64(stall))
-			client.Write([]byte{1})
+			send(client, 1)
 			time.Sleep(stall - time.Millisecond)
 			late := statusOf(client).Late
 			time.Sleep(maxAckDelay)

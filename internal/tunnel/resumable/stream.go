@@ -1,10 +1,10 @@
 // Package resumable is an ordered byte stream between a client and a portal that
 // survives the loss of its connection. Each end keeps what it has written until the
-// other end has read it, and sends it again on the next connection. A connection is
+// other end has it, and sends it again on the next connection. A connection is
 // reliable while it lasts, so there is no other retransmission and no congestion control.
 //
 // The caller must encrypt and authenticate each connection. The other end is not
-// trusted: if it exceeds the window or leaves a gap, the stream ends.
+// trusted: if it leaves a gap, the stream ends.
 package resumable
 
 import (
@@ -12,12 +12,26 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"example.com/hopscotch/internal/host"
 )
 
-// Window is the most that one end may send beyond what the other has read. It bounds
-// the send buffer and the receive buffer, and is enough for 80 Mbit/s at 200 ms.
-const Window = 2 << 20
+// Window is the most that one end sends beyond what the other has acknowledged, and so
+// has to keep. It is enough for 300 Mbit/s at 200 ms.
+const Window = 8 << 20
+
+// A Payload is what a stream carries. It is asked for bytes only when they can be sent, so it has the
+// last word on their order. Its methods must not wait, or call any of the stream's but [Stream.Wake].
+type Payload interface {
+	// Fill puts the next bytes in b, and returns their number.
+	Fill(b []byte) int
+	// Receive takes the other end's next bytes. An error ends the stream.
+	Receive(b []byte) error
+	// End says why the stream has ended.
+	End(err error)
+}
 
 // These are the reasons, other than Close, for which a stream ends.
 var (
@@ -30,11 +44,13 @@ var (
 // A Stream is one end of a resumable stream. Call Connect or Accept before any other
 // method. It is safe for concurrent use.
 type Stream struct {
+	payload  Payload
+	done     chan struct{}
+	sendable atomic.Value // the latest connection's channel
+
 	mu       sync.Mutex
-	readable sync.Cond
-	writable sync.Cond
-	in       queue       // received, and not yet read
-	out      queue       // written, and not yet read by the other end
+	received uint64
+	out      queue       // taken from the payload, and not yet acknowledged
 	sent     uint64      // how far out has been sent, on any connection
 	turn     uint32      // Hello.Turn of the latest connection: 0 until the first resumption
 	conn     *Conn       // the latest, which may have been lost
@@ -43,10 +59,15 @@ type Stream struct {
 }
 
 // New returns a stream that has no connection yet.
-func New() *Stream {
-	s := new(Stream)
-	s.readable.L, s.writable.L = &s.mu, &s.mu
-	return s
+func New(payload Payload) *Stream { return &Stream{payload: payload, done: make(chan struct{})} }
+
+// Done returns a channel that is closed once the stream has ended.
+func (s *Stream) Done() <-chan struct{} { return s.done }
+
+// Wake says that the payload has bytes to send. It takes no lock.
+func (s *Stream) Wake() {
+	sendable, _ := s.sendable.Load().(chan struct{})
+	host.Wake(sendable)
 }
 
 // Connect moves a client's stream to c, which will begin with a [Hello] for the session
@@ -60,7 +81,7 @@ func (s *Stream) Connect(ctx context.Context, id SessionID, c *Conn) bool {
 	if s.conn != nil {
 		s.turn++
 	}
-	c.hello = Hello{Version, id, s.turn, s.in.end}.Encode()
+	c.hello = Hello{Version, id, s.turn, s.received}.Encode()
 	s.attach(c, s.out.start)
 	return true
 }
@@ -120,38 +141,14 @@ func (s *Stream) expireUnlessResumed(lost *Conn) {
 	})
 }
 
-func (s *Stream) Read(b []byte) (int, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for s.in.len() == 0 && s.err == nil {
-		s.readable.Wait()
+// pull takes the payload's next bytes, if the window has room for all of b. The caller holds mu.
+func (s *Stream) pull(b []byte) int {
+	if s.err != nil || s.out.len()+len(b) > Window {
+		return 0
 	}
-	if s.in.len() == 0 {
-		return 0, s.err
-	}
-	n := s.in.peek(b, s.in.start)
-	s.in.discard(s.in.start + uint64(n))
-	s.conn.scheduleAck()
-	return n, nil
-}
-
-func (s *Stream) Write(b []byte) (int, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	written := 0
-	for written < len(b) {
-		for s.out.len() == Window && s.err == nil {
-			s.writable.Wait()
-		}
-		if s.err != nil {
-			return written, s.err
-		}
-		n := min(len(b)-written, Window-s.out.len())
-		s.out.push(b[written : written+n])
-		written += n
-		s.conn.sendable.Signal()
-	}
-	return written, nil
+	n := s.payload.Fill(b)
+	s.out.push(b[:n])
+	return n
 }
 
 // Close ends the stream, and waits briefly for the other end to be told.
@@ -173,22 +170,27 @@ func (s *Stream) fail(err error) {
 	if s.err != nil {
 		return
 	}
+	if err == net.ErrClosed { // What the payload has ready goes before the end.
+		buf := chunks.Get().(*chunk)
+		for s.pull(buf[:]) > 0 {
+		}
+		chunks.Put(buf)
+	}
 	s.err = err
-	s.readable.Broadcast()
-	s.writable.Broadcast()
+	s.payload.End(err)
+	close(s.done)
 	if s.expiry != nil {
 		s.expiry.Stop()
 	}
 	s.conn.setDeadline(&s.conn.giveUpAt, closeTimeout)
-	s.conn.sendable.Signal()
+	s.Wake()
 }
 
 // A Status describes a stream and its latest connection.
 type Status struct {
-	Err      error  // why the stream has ended, or nil
-	Consumed uint64 // bytes that Read has returned
-	// Unread and Unacked are the bytes in the receive buffer and in the send buffer.
-	Unread, Unacked int
+	Err      error // why the stream has ended, or nil
+	Received uint64
+	Unacked  int // bytes that are kept in case they must be sent again
 
 	Lost      bool
 	Late      bool          // at a client, an answer is overdue
@@ -203,18 +205,9 @@ func (s *Stream) Status() Status {
 	defer s.mu.Unlock()
 	c := s.conn
 	return Status{
-		Err: s.err, Consumed: s.in.start, Unread: s.in.len(), Unacked: s.out.len(),
+		Err: s.err, Received: s.received, Unacked: s.out.len(),
 		Lost: c.lost(), Late: c.late, Answered: c.answered, Delivered: s.delivered() - c.deliveredBefore, Owed: c.owed(),
 	}
 }
 
-func (s *Stream) delivered() uint64 { return s.in.end + s.out.start }
-
-// The rest makes a Stream a net.Conn for yamux. It ignores deadlines, because a
-// write that waits for a new connection has not failed.
-
-func (s *Stream) LocalAddr() net.Addr              { return new(net.IPAddr) }
-func (s *Stream) RemoteAddr() net.Addr             { return new(net.IPAddr) }
-func (s *Stream) SetDeadline(time.Time) error      { return nil }
-func (s *Stream) SetReadDeadline(time.Time) error  { return nil }
-func (s *Stream) SetWriteDeadline(time.Time) error { return nil }
+func (s *Stream) delivered() uint64 { return s.received + s.out.start }

@@ -7,11 +7,13 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"example.com/hopscotch/internal/tunnel/mux"
 )
 
 func TestAFinishedUploadOutlivesItsSession(t *testing.T) {
 	const piece, pieces = 1000, 4
-	upload := slices.Concat(opening, slices.Repeat(frame(0, 0, strings.Repeat("x", piece)), pieces))
+	upload := slices.Concat(opening, slices.Repeat(frame(mux.Data, strings.Repeat("x", piece)), pieces))
 	for name, c := range map[string]struct {
 		last  []byte
 		pause time.Duration // of the site, before each piece
@@ -49,7 +51,7 @@ func TestAFinishedUploadOutlivesItsSession(t *testing.T) {
 func TestAFinishedUploadOutlivesItsSessionByHours(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client := newRawClient(t)
-		client.Write(slices.Concat(opening, slices.Repeat(frame(0, 0, "x"), 6), end))
+		client.Write(slices.Concat(opening, slices.Repeat(frame(mux.Data, "x"), 6), end))
 		site := <-client.sites
 		defer site.Close()
 		time.Sleep(time.Second)

@@ -22,7 +22,7 @@ func FuzzPortal(f *testing.F) {
 		b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, consumed), 0)
 		return append(binary.BigEndian.AppendUint16(b, uint16(len(payload))), payload...)
 	}
-	f.Add(frame(0, 0, "\x00\x00\x00\x01\x00\x00\x00\x01\x00\x00\x00\x04\x03a:1"))
+	f.Add(frame(0, 0, string(opening)))
 	f.Add(frame(1, 1<<40, ""))
 	f.Add(resumable.Hello{Version: resumable.Version, Turn: 1, Received: 1}.Encode())
 	key := ed25519.NewKeyFromSeed(make([]byte, 32))

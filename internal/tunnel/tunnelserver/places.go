@@ -27,7 +27,7 @@ type place struct {
 	site   atomic.Pointer[net.Conn] // nil while it is being dialled
 }
 
-// places belongs to the goroutine that accepts a session's streams.
+// places belongs to [session.accept].
 type places []*place
 
 // take returns a place for a new stream, or nil if the client is using them all.
@@ -49,7 +49,7 @@ func (ps *places) take(ctx context.Context, stream *meteredStream) *place {
 // open counts all but those that only have an upload left to deliver.
 func (ps places) open() (n int) {
 	for _, p := range ps {
-		if p.stream.backlog.isOpen() {
+		if p.stream.Live() {
 			n++
 		}
 	}

@@ -2,21 +2,21 @@ package tunnelserver
 
 import (
 	"context"
-	"encoding/binary"
 	"io"
 	"net"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"example.com/hopscotch/internal/tunnel/mux"
 )
 
 // send writes the frames on the client's nth stream.
 func (c *rawClient) send(n int, frames ...[]byte) {
-	for _, f := range frames {
-		f = slices.Clone(f)
-		binary.BigEndian.PutUint32(f[4:], uint32(2*n+1))
-		c.Write(f)
+	for _, f := range mux.Parse(slices.Concat(frames...)) {
+		f.Stream = uint32(2*n + 1)
+		c.Write(f.Append(nil))
 	}
 	time.Sleep(10 * time.Millisecond)
 }
@@ -32,7 +32,7 @@ func TestOnlyAbandonedStreamsGiveWay(t *testing.T) {
 		"closed, to a host that never answers": {[][]byte{opening, end}, false, streams},
 		"reset, to a host that never answers":  {[][]byte{opening, reset}, false, streams},
 		"open":                                 {[][]byte{opening}, true, maxStreams},
-		"closed, with an upload unread":        {[][]byte{opening, frame(0, 0, "x"), end}, true, maxStreams},
+		"closed, with an upload unread":        {[][]byte{opening, frame(mux.Data, "x"), end}, true, maxStreams},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -1,18 +1,16 @@
 package tunnelserver
 
 import (
-	"context"
 	"io"
 	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/libp2p/go-yamux/v5"
-
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/mux"
 	"example.com/hopscotch/internal/tunnel/resumable"
 )
 
@@ -21,14 +19,14 @@ const (
 	// their limit by what the portal's links deliver in that time.
 	chargeInterval = 500 * time.Millisecond
 
-	// streamCost is the size of the buffers with which Join copies a stream. A
+	// streamCost is about the memory of the goroutines that copy a stream. A
 	// session's first freeStreams, about what a browser keeps open, are not charged:
 	// otherwise a crowd of idle clients would use up the allowance of memory.
-	streamCost  = 2 * tunnel.CopyBufferSize
+	streamCost  = 32 << 10
 	freeStreams = 64
 	// stalledCost is charged for a stream whose target's bytes cannot be passed on.
-	// The kernel then holds at least this much for its socket.
-	stalledCost = 128 << 10
+	// The kernel then holds at least 128 KiB for its socket.
+	stalledCost = 128<<10 + tunnel.MaxCopy
 )
 
 // An Origin is who is charged for a connection, and for the session on it.
@@ -97,57 +95,52 @@ func (s *session) buffered() int64 {
 	if status.Err == resumable.ErrEvicted {
 		return 0
 	}
-	// yamux does not say what it holds, so we count what went in and has not come
-	// out. That overstates it by frame headers and dropped data, so the count is
-	// reset whenever yamux must be empty. That is when every stream is waiting for data
-	// and yamux has room to send: without that room, Read and AcceptStream can stall.
-	muxEmpty := s.busy.Load() == 0 && status.Unacked < resumable.Window/2
-	if muxEmpty {
-		s.passed.Store(int64(status.Consumed))
-	}
-	inMux := max(0, int64(status.Consumed)-s.passed.Load())
-	inStreams := max(0, s.streams.Load()-freeStreams)*streamCost + s.writing.Load()*stalledCost
-	return inMux + s.frames.cost.Load() + int64(status.Unread+status.Unacked) + inStreams
+	inStreams := max(0, s.streams.Load()-freeStreams)*streamCost + s.writing.Load()*stalledCost + s.copying.Load()*tunnel.MaxCopy
+	return int64(s.mux.Status().Memory+status.Unacked) + inStreams
 }
 
 // A meteredStream keeps its session's counts up to date, and waits for its share
 // of the portal's rate. It has one reader at a time.
 type meteredStream struct {
-	*tunnel.MuxStream
-	ctx     context.Context
+	*mux.Stream
 	session *session
-	backlog *backlog
 	moved   atomic.Pointer[time.Time] // when bytes last did, or nil while some are being written
-	drained atomic.Bool               // Read has returned io.EOF, so the stream no longer counts as busy
+	drained atomic.Bool               // Read has returned io.EOF
+	copying bool                      // its reader has bytes, and has not come back for more
 }
 
-func (s *session) meter(ctx context.Context, raw *yamux.Stream) *meteredStream {
+func (s *session) meter(raw *mux.Stream) *meteredStream {
 	s.streams.Add(1)
-	s.busy.Add(1)
-	m := &meteredStream{MuxStream: tunnel.NewMuxStream(raw), ctx: ctx, session: s, backlog: s.frames.take(raw.StreamID())}
+	m := &meteredStream{Stream: raw, session: s}
 	m.moved.Store(new(time.Now()))
 	return m
 }
 
-func (m *meteredStream) Read(p []byte) (int, error) {
-	if m.drained.Load() {
-		return 0, io.EOF
+// AwaitRead notes that Join holds a buffer from one call to the next.
+func (m *meteredStream) AwaitRead() {
+	m.stopCopying()
+	m.Stream.AwaitRead()
+	m.copying = true
+	m.session.copying.Add(1)
+}
+
+func (m *meteredStream) stopCopying() {
+	if m.copying {
+		m.copying = false
+		m.session.copying.Add(-1)
 	}
-	m.session.busy.Add(-1)
-	n, err := m.MuxStream.Read(p)
-	m.session.passed.Add(int64(n))
-	m.backlog.noteRead(n)
+}
+
+func (m *meteredStream) Read(p []byte) (int, error) {
+	n, err := m.Stream.Read(p)
 	m.drained.Store(err == io.EOF)
 	if last := m.moved.Load(); last != nil {
 		m.moved.CompareAndSwap(last, new(time.Now()))
 	}
-	if !m.drained.Load() {
-		m.session.busy.Add(1)
-	}
-	if err == nil {
-		if err = m.session.server.rate.Wait(m.ctx, *m.session.owner.Load(), n); err != nil && m.finished() {
-			err = nil // The session has been ended, and the rest may go to the kernel.
-		}
+	if err != nil {
+		m.stopCopying()
+	} else if err = m.session.pay(n); err != nil && m.finished() {
+		err = nil // The session has been ended, and the rest may go to the kernel.
 	}
 	return n, err
 }
@@ -157,11 +150,14 @@ func (m *meteredStream) Write(p []byte) (int, error) {
 	defer func() { m.moved.Store(new(time.Now())) }()
 	m.session.writing.Add(1)
 	defer m.session.writing.Add(-1)
-	if err := m.session.server.rate.Wait(m.ctx, *m.session.owner.Load(), len(p)); err != nil {
+	if err := m.session.pay(len(p)); err != nil {
 		return 0, err
 	}
-	return m.MuxStream.Write(p)
+	return m.Stream.Write(p)
 }
+
+// pay waits for the session's share of the portal's rate.
+func (s *session) pay(bytes int) error { return s.server.rate.Wait(s.ctx, *s.owner.Load(), bytes) }
 
 // silence returns for how long nothing has moved.
 func (m *meteredStream) silence() time.Duration {
@@ -173,19 +169,16 @@ func (m *meteredStream) silence() time.Duration {
 
 // finished reports whether all that the client will send has come.
 func (m *meteredStream) finished() bool {
-	m.backlog.counter.mu.Lock()
-	defer m.backlog.counter.mu.Unlock()
-	return m.backlog.ended
+	ended, _ := m.Far()
+	return ended
 }
 
 // Fate implements [tunnel.FateOf].
 func (m *meteredStream) Fate() tunnel.Fate {
-	m.backlog.counter.mu.Lock()
-	defer m.backlog.counter.mu.Unlock()
-	switch {
-	case m.backlog.fate != tunnel.Present || !m.session.draining.Load():
-		return m.backlog.fate
-	case m.backlog.ended:
+	switch ended, gone := m.Far(); {
+	case !gone:
+		return tunnel.Present
+	case ended:
 		return tunnel.Left
 	}
 	return tunnel.Failed
@@ -193,9 +186,7 @@ func (m *meteredStream) Fate() tunnel.Fate {
 
 // release takes the stream out of the counts, after its last Read.
 func (m *meteredStream) release() {
-	m.backlog.release()
+	m.Abort()
+	m.stopCopying()
 	m.session.streams.Add(-1)
-	if !m.drained.Load() {
-		m.session.busy.Add(-1)
-	}
 }

@@ -237,13 +237,13 @@ func (s *Server) open(h resumable.Hello, conn *resumable.Conn, from Origin, dire
 		return nil
 	}
 	ctx, end := context.WithCancelCause(s.ctx)
-	session := s.newSession(h.Turn, conn, from, func() { end(resumable.ErrEvicted) })
+	session := s.newSession(ctx, h.Turn, conn, from, func() { end(resumable.ErrEvicted) })
 	if !direct {
 		session.endDirect()
 	}
 	s.sessions[id] = session
 	s.running.Go(func() {
-		session.serve(ctx)
+		session.serve()
 		if idle := slices.Contains(*session.owner.Load(), quota.Idle); !idle && context.Cause(ctx) == resumable.ErrEvicted {
 			s.noteRefusal(session.origin())
 		}

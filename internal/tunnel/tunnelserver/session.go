@@ -13,13 +13,12 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/libp2p/go-yamux/v5"
-
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/mux"
 	"example.com/hopscotch/internal/tunnel/resumable"
 )
 
@@ -28,8 +27,6 @@ const (
 	maxStreams = 256
 	// maxLingering bounds those that only wait for the kernel, so that one site cannot fill a session with them.
 	maxLingering = maxStreams / 2
-	// streamWindow is yamux's least, since the portal holds one for every stream of every client.
-	streamWindow = 256 << 10
 	// exitTimeout bounds reading a stream's target and connecting to it.
 	exitTimeout = 30 * time.Second
 	// bequestTimeout is how long the kernel has to take a finished upload, when the portal stops or evicts its session.
@@ -41,9 +38,12 @@ const (
 
 // A session is the portal's end of one client's resumable stream.
 type session struct {
-	server *Server
-	stream *resumable.Stream
-	frames *frameCounter // over stream
+	server   *Server
+	stream   *resumable.Stream
+	mux      *mux.Mux        // over stream
+	ctx      context.Context // ends when it is evicted, or has drained
+	places   places
+	released chan struct{} // signalled as each stream ends
 
 	mu        sync.Mutex
 	conn      *resumable.Conn // the latest
@@ -59,22 +59,20 @@ type session struct {
 
 	datagrams datagramLimits
 	lingering chan struct{} // see [tunnel.Linger]
-	draining  atomic.Bool   // the client has gone
 
 	streams atomic.Int64
-	busy    atomic.Int64 // streams that are not waiting for the client's data
 	writing atomic.Int64 // streams that are waiting to pass on their target's data
-	passed  atomic.Int64 // of the bytes that yamux has read, those it no longer holds
+	copying atomic.Int64 // streams that are waiting to pass on their client's
 }
 
-func (s *Server) newSession(turn uint32, conn *resumable.Conn, from Origin, evict func()) *session {
+func (s *Server) newSession(ctx context.Context, turn uint32, conn *resumable.Conn, from Origin, evict func()) *session {
 	owner := from.owner()
 	created := &session{
-		server: s, stream: resumable.New(), conn: conn, lastRelay: from, evict: evict, datagrams: newDatagramLimits(),
-		lingering: make(chan struct{}, maxLingering),
-		slot:      s.slots.Open(owner, evict), sockets: s.sockets.Open(owner, evict), memory: s.memory.Open(owner, evict),
+		server: s, ctx: ctx, conn: conn, lastRelay: from, evict: evict, datagrams: newDatagramLimits(),
+		lingering: make(chan struct{}, maxLingering), released: make(chan struct{}, 1),
+		slot: s.slots.Open(owner, evict), sockets: s.sockets.Open(owner, evict), memory: s.memory.Open(owner, evict),
 	}
-	created.frames = &frameCounter{Conn: created.stream, open: map[uint32]*backlog{}}
+	created.mux, created.stream = tunnel.NewSession(created.accept)
 	created.direct, created.endDirect = context.WithCancel(context.Background())
 	created.owner.Store(&owner)
 	created.stream.Accept(resumable.Hello{Turn: turn}, conn)
@@ -124,61 +122,52 @@ func (s *session) chargeTo(owner quota.Owner) {
 	s.memory.Move(owner)
 }
 
-// serve accepts the client's streams until the session ends, and lets them drain. It returns at once if ctx ends.
-func (s *session) serve(ctx context.Context) {
-	defer s.slot.Close()
+// serve waits until the session has ended, and its streams have drained. It returns at once if the session is evicted.
+//
+// A client hangs up once the portal has its bytes, which a slow target may not have taken yet. Their sockets and memory
+// are still charged, as a session's without a connection. [tunnel.Join] gives up on a target that has stopped.
+func (s *session) serve() {
 	defer s.sockets.Close()
 	defer s.memory.Close()
-	mux, _ := yamux.Server(s.frames, tunnel.MuxConfig(2*maxStreams, streamWindow), s.frames.newBacklog) // The config is valid.
 	defer s.stream.Close()
-	defer mux.Close()
-	defer context.AfterFunc(ctx, func() {
-		s.stream.Fail(context.Cause(ctx))
-		mux.Close()
-	})()
-	streams, cancel := context.WithCancel(ctx)
-	defer cancel()
-	released := make(chan struct{}, 1)
-	var places places
-	for {
-		raw, err := mux.AcceptStream()
-		if err != nil {
-			s.drain(ctx, released)
-			return
+	select {
+	case <-s.stream.Done():
+	case <-s.ctx.Done():
+		s.stream.Fail(context.Cause(s.ctx))
+	}
+	s.slot.Close()
+	for s.streams.Load() > 0 && s.ctx.Err() == nil {
+		select {
+		case <-s.released:
+		case <-s.ctx.Done():
 		}
-		// A stream that its client has reset no longer counts in yamux, but may
-		// still be dialing or draining.
-		if s.streams.Load() >= 2*maxStreams || !s.sockets.Grow(1) {
-			tunnel.NewMuxStream(raw).Refuse(tunnel.ErrNoRoom)
-			continue
-		}
-		stream := s.meter(streams, raw)
-		place := places.take(streams, stream)
-		s.server.running.Go(func() {
-			if place == nil {
-				stream.Abort()
-			} else if err := s.serveStream(place); err != nil {
-				stream.Refuse(refusalFor(err))
-			}
-			stream.release()
-			s.sockets.Shrink(1)
-			host.Wake(released)
-		})
 	}
 }
 
-// drain waits for the streams of a session that has ended. A client hangs up once the portal has its bytes, which
-// a slow target may not have taken yet. Streams that the client had not finished fail at their next read.
-// Their sockets and memory are still charged, as a session's without a connection. A [tunnel.Watch] gives up on a target that has stopped.
-func (s *session) drain(ctx context.Context, released <-chan struct{}) {
-	s.slot.Close()
-	s.draining.Store(true)
-	for s.streams.Load() > 0 && ctx.Err() == nil {
-		select {
-		case <-released:
-		case <-ctx.Done():
-		}
+// accept is called for one stream at a time, and must not wait.
+func (s *session) accept(raw *mux.Stream) {
+	// A stream that its client has closed no longer counts in the mux, but may still be dialing or draining.
+	if s.streams.Load() >= 2*maxStreams || !s.sockets.Grow(1) {
+		raw.Reset(mux.Reset(tunnel.ErrNoRoom))
+		return
 	}
+	stream := s.meter(raw)
+	release := func() {
+		stream.release()
+		s.sockets.Shrink(1)
+		host.Wake(s.released)
+	}
+	place := s.places.take(s.ctx, stream)
+	if place == nil {
+		release()
+		return
+	}
+	s.server.running.Go(func() {
+		defer release()
+		if err := s.serveStream(place); err != nil {
+			stream.Reset(mux.Reset(refusalFor(err)))
+		}
+	})
 }
 
 // serveStream connects a stream to its target, and copies until the stream ends or loses its place.

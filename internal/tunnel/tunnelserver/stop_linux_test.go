@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"example.com/hopscotch/internal/tunnel/mux"
 )
 
 // stalledUpload returns a portal that holds a full window for a site whose kernel, and its own, will take no more.
@@ -31,7 +33,7 @@ func stalledUpload(t *testing.T, last []byte) (c *rawClient, toSite, site net.Co
 	c = newRawClient(t)
 	c.server.cfg.Dial = func(context.Context, string) (net.Conn, error) { return toSite, nil }
 	const piece, pieces = 10_000, 20
-	c.Write(slices.Concat(opening, slices.Repeat(frame(0, 0, string(make([]byte, piece))), pieces), last))
+	c.Write(slices.Concat(opening, slices.Repeat(frame(mux.Data, string(make([]byte, piece))), pieces), last))
 	for c.charged() < piece*pieces/2 || c.Status().Unacked > 0 {
 	}
 	return c, toSite, site, start + piece*pieces

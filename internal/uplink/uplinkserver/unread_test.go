@@ -2,7 +2,6 @@ package uplinkserver
 
 import (
 	"context"
-	"encoding/binary"
 	"io"
 	"net"
 	"testing"
@@ -10,6 +9,7 @@ import (
 
 	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/limit/quota"
+	"example.com/hopscotch/internal/tunnel/mux"
 	"example.com/hopscotch/internal/uplink"
 )
 
@@ -35,25 +35,28 @@ func send(t *uplink.Uplink, bytes int) {
 }
 
 func TestWhatIsReadOrClosedIsNotCharged(t *testing.T) {
-	const size = 16 << 20
-	pool := quota.NewPool(size / 4)
-	relay, portal := uplinkPair(t, pool)
-	go send(relay, size)
-	stream, err := portal.Accept()
-	if err != nil {
-		t.Fatal(err)
-	}
-	if n, err := io.Copy(io.Discard, stream); n != size+int64(openingSize) || pool.Held() != 0 {
-		t.Errorf("read %d bytes, error %v, with %d still charged", n, err, pool.Held())
-	}
+	synctest.Test(t, func(t *testing.T) {
+		const size = 16 << 20
+		pool := quota.NewPool(size / 4)
+		relay, portal := uplinkPair(t, pool)
+		go send(relay, size)
+		stream, err := portal.Accept()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if n, err := io.Copy(io.Discard, stream); n != size+int64(openingSize) || pool.Held() != 0 {
+			t.Errorf("read %d bytes, error %v, with %d still charged", n, err, pool.Held())
+		}
 
-	send(relay, 100_000)
-	if stream, err = portal.Accept(); err != nil {
-		t.Fatal(err)
-	}
-	if stream.Close(); pool.Held() != 0 {
-		t.Errorf("%d bytes of a closed stream are charged", pool.Held())
-	}
+		send(relay, 100_000)
+		if stream, err = portal.Accept(); err != nil {
+			t.Fatal(err)
+		}
+		stream.Close()
+		if synctest.Wait(); pool.Held() != 0 {
+			t.Errorf("%d bytes of a closed stream are charged", pool.Held())
+		}
+	})
 }
 
 func TestAnUplinkThatPilesUpBytesIsClosed(t *testing.T) {
@@ -62,47 +65,6 @@ func TestAnUplinkThatPilesUpBytesIsClosed(t *testing.T) {
 		send(relay, 200_000)
 	}
 	<-portal.Done()
-}
-
-// An honest relay passes on each of a client's records as a frame, however small.
-func TestTinyFramesCostTheirStreamAndNotTheUplink(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		pool := quota.NewPool(1 << 20)
-		relay, portal := uplinkPair(t, pool)
-		sender, _ := relay.OpenForward(t.Context(), uplink.ClientGroups{})
-		stream, _ := portal.Accept()
-		var err error
-		for i := 0; i < 200_000 && err == nil; i++ {
-			_, err = sender.Write([]byte{0})
-			synctest.Wait()
-		}
-		select {
-		case <-portal.Done():
-			t.Fatal("the uplink was closed")
-		default:
-		}
-		if stream.Close(); err == nil || pool.Held() != 0 {
-			t.Errorf("the writer got %v, and %d bytes are charged", err, pool.Held())
-		}
-	})
-}
-
-func TestTheListOfFramesIsChargedAfterTheyAreRead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const frames = 2000
-		pool := quota.NewPool(1 << 20)
-		relay, portal := uplinkPair(t, pool)
-		sender, _ := relay.OpenForward(t.Context(), uplink.ClientGroups{})
-		stream, _ := portal.Accept()
-		for range frames {
-			sender.Write([]byte{0})
-		}
-		synctest.Wait()
-		io.ReadFull(stream, make([]byte, openingSize+frames))
-		if pool.Held() < 24*frames {
-			t.Errorf("only %d bytes are charged", pool.Held())
-		}
-	})
 }
 
 func TestAnswersToThePortalAreChargedToo(t *testing.T) {
@@ -114,18 +76,20 @@ func TestAnswersToThePortalAreChargedToo(t *testing.T) {
 		stream.Write(make([]byte, 100_000))
 		synctest.Wait()
 		held := pool.Held()
-		if own.Close(); held < 100_000 || pool.Held() != 0 {
+		own.Close()
+		stream.Close()
+		if synctest.Wait(); held < 100_000 || pool.Held() != 0 {
 			t.Errorf("%d bytes were charged, and %d after closing", held, pool.Held())
 		}
 	})
 }
 
 // A relay sends a byte on each of many streams that the portal might be about to open.
-func TestStreamsThatWereNeverOpenedAreCharged(t *testing.T) {
+func TestStreamsThatWereNeverOpenedAreRefused(t *testing.T) {
 	const limit = 1 << 20
 	var frames []byte
 	for id := range uint32(limit / 64) {
-		frames = append(binary.BigEndian.AppendUint32(append(frames, 0, typeData, 0, 0), 2+2*id), 0, 0, 0, 1, 'x')
+		frames = mux.Frame{Kind: mux.Data, Stream: 2 + 2*id, Payload: []byte{0}}.Append(frames)
 	}
 	near, far := net.Pipe()
 	defer near.Close()
@@ -140,18 +104,18 @@ func TestStreamsThatWereNeverOpenedAreCharged(t *testing.T) {
 	}
 }
 
-// A frame's buffer may be twice its size, and a relay's frames are often one packet each.
-func TestAWholeWindowOfOrdinaryFramesMayWait(t *testing.T) {
-	for _, size := range []int{513, 1100, 8<<10 + 41} {
+// An honest relay passes on each of a client's records as a frame, however small.
+func TestAWholeWindowOfAnyFramesMayWait(t *testing.T) {
+	for _, size := range []int{3, 513, 1100, 8<<10 + 41} {
 		synctest.Test(t, func(t *testing.T) {
 			relay, portal := uplinkPair(t, quota.NewPool(1<<20))
 			sender, _ := relay.OpenForward(t.Context(), uplink.ClientGroups{})
 			stream, _ := portal.Accept()
-			frames := (maxFrame - openingSize) / size
+			frames := (mux.FirstWindow - openingSize) / size
 			for range frames {
 				sender.Write(make([]byte, size))
+				synctest.Wait()
 			}
-			synctest.Wait()
 			if _, err := io.ReadFull(stream, make([]byte, openingSize+frames*size)); err != nil {
 				t.Errorf("frames of %d bytes: %v", size, err)
 			}

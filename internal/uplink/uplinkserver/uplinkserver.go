@@ -13,7 +13,6 @@ import (
 	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/carrier/tcp"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/uplink"
 )
@@ -51,11 +50,4 @@ func ReadHello(conn net.Conn) (hello uplink.Hello, err error) {
 		return uplink.Hello{}, errUnproved
 	}
 	return hello, nil
-}
-
-// PortalEnd is the other end of [uplink.RelayEnd]. The bytes that wait in the uplink's
-// streams are charged to unread, and the uplink closes if that claim cannot grow.
-func PortalEnd(conn net.Conn, shape carrier.Shape, unread *quota.Claim) (*uplink.Uplink, error) {
-	counted := &countedConn{Conn: conn, claim: unread, backlogs: make(map[uint32]*backlog)}
-	return uplink.Server(counted, shape, counted.wrap)
 }

@@ -1,17 +1,14 @@
 package censor
 
 import (
-	"bytes"
 	"net"
 	"sync"
 	"time"
+
+	"example.com/hopscotch/internal/tunnel/mux"
 )
 
-// A yamux frame begins with its version, type and flags. A ping has only its header.
-var (
-	ping = []byte{0, 2, 0, 1, 0, 0, 0, 0, 0xff, 0xff, 0xff, 0xff}
-	pong = []byte{0, 2, 0, 2}
-)
+var ping = mux.Frame{Kind: mux.Ping}.Append(nil)
 
 // chatterEvery is too short for a portal to find an uplink quiet.
 const chatterEvery = 200 * time.Millisecond
@@ -27,17 +24,22 @@ type deaf struct {
 	writing  sync.Mutex
 }
 
-// Write relies on an uplink's writing one frame at a time.
-func (d *deaf) Write(frame []byte) (int, error) {
-	if len(frame) == len(ping) && bytes.HasPrefix(frame, pong) {
+// Write relies on an uplink's writing whole frames.
+func (d *deaf) Write(p []byte) (int, error) {
+	kept := p
+	if frames := mux.Parse(p); frames != nil {
 		d.isUplink.Do(func() { go d.chatter() })
-		if time.Now().After(d.wake) {
-			return len(frame), nil
+		kept = nil
+		for _, f := range frames {
+			if f.Kind != mux.Pong || time.Now().Before(d.wake) {
+				kept = f.Append(kept)
+			}
 		}
 	}
 	d.writing.Lock()
 	defer d.writing.Unlock()
-	return d.Conn.Write(frame)
+	_, err := d.Conn.Write(kept)
+	return len(p), err
 }
 
 // chatter ends at its first write after the connection has closed.
