@@ -348,6 +348,8 @@ func (s *session) open(target string) (*Stream, error) {
 		return nil, ErrNoRoom
 	case err != nil:
 		return nil, err
+	case MayBeCall(target):
+		return &Stream{stream, s.stream}, nil
 	}
-	return &Stream{stream}, nil
+	return &Stream{Stream: stream}, nil
 }

@@ -5,10 +5,17 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net"
+	"strings"
 )
 
 // MaxDatagram is the largest datagram that a stream carries. Calls stay below 1,500 bytes, and DNS below this.
 const MaxDatagram = 4096
+
+// MayBeCall reports whether a stream's target takes datagrams, other than those of DNS and of the web.
+func MayBeCall(target string) bool {
+	addr, udp := strings.CutSuffix(target, UDPSuffix)
+	return udp && !strings.HasSuffix(addr, ":53") && !strings.HasSuffix(addr, ":443")
+}
 
 // A datagramConn carries datagrams over a stream, each after two bytes of length.
 type datagramConn struct {

@@ -21,7 +21,10 @@ func NewSession(accept func(*mux.Stream)) (*mux.Mux, *resumable.Stream) {
 }
 
 // A Stream is one connection within a session, as the client has it. Its error is a [Refusal] if the portal did not connect it.
-type Stream struct{ *mux.Stream }
+type Stream struct {
+	*mux.Stream
+	call *resumable.Stream // its session, if it may carry a call
+}
 
 func (s *Stream) Read(p []byte) (int, error) {
 	n, err := s.Stream.Read(p)
@@ -29,6 +32,9 @@ func (s *Stream) Read(p []byte) (int, error) {
 }
 
 func (s *Stream) Write(p []byte) (int, error) {
+	if s.call != nil {
+		s.call.NoteDatagram()
+	}
 	n, err := s.Stream.Write(p)
 	return n, refusalIn(err)
 }

@@ -79,7 +79,12 @@ func (s *Stream) setAhead(n int) {
 
 // Fill puts the next frames in b, whole, and returns their size. It waits for nothing.
 // If that is zero, and b had room for a few headers, there is nothing to send until Wake is called.
-func (m *Mux) Fill(b []byte) int {
+func (m *Mux) Fill(b []byte) int { return m.fill(b, &m.bulk) }
+
+// FillSparse is Fill, but passes over the streams that have much to send.
+func (m *Mux) FillSparse(b []byte) int { return m.fill(b, new(fifo)) }
+
+func (m *Mux) fill(b []byte, bulk *fifo) int {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	b = b[:0:len(b)]
@@ -96,11 +101,11 @@ func (m *Mux) Fill(b []byte) int {
 	for m.signals.len() > 0 && fits() {
 		b = m.signals.pop().signal(b)
 	}
-	if m.bulkIsDue && m.bulk.len() > 0 && fits() { // Sparse streams cannot starve the others.
-		b = m.bulk.pop().takeTurn(b)
+	if m.bulkIsDue && bulk.len() > 0 && fits() { // Sparse streams cannot starve the others.
+		b = bulk.pop().takeTurn(b)
 	}
 	// They do not share a Fill with what could follow them, since the other end may get none of it until it has all.
-	turns := &m.bulk
+	turns := bulk
 	if m.bulkIsDue = m.sparse.len() > 0 && fits(); m.bulkIsDue {
 		turns = &m.sparse
 	}

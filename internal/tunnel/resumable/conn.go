@@ -46,6 +46,7 @@ type Conn struct {
 	answered, late  bool          // see Status
 	answeredAt      time.Time     // when a frame last arrived, or the connection began
 	inTurns         bool          // a frame has been overdue while its bytes were arriving
+	flight          *flight       // nil unless a call is under way
 	ackNow, pingNow bool
 	leeway          time.Duration // added to LateAfter because of false alarms
 	pingAfter       time.Duration // the silence that calls for the next ping
@@ -145,7 +146,7 @@ func (c *Conn) nextBytes(payload []byte) int {
 	case c.next < s.out.end:
 		return s.out.peek(payload, c.next)
 	}
-	return s.pull(payload)
+	return s.pull(payload, c.fill)
 }
 
 // nextFrame takes the lock. If there is a frame to send it returns its header, and puts its bytes in payload.
@@ -168,7 +169,7 @@ func (c *Conn) nextFrame(payload []byte) (frameHeader, bool) {
 	switch {
 	case s.err != nil && c.next == s.out.end:
 		h.kind = frameClose
-	case c.pingNow:
+	case c.flight != nil && h.length > 0 && c.flight.sent(time.Now(), s.out.start, c.next), c.pingNow:
 		h.kind = framePing
 	}
 	if h.length > 0 {
@@ -214,7 +215,10 @@ func (c *Conn) handleFrame(h frameHeader, payload []byte) bool {
 		s.fail(errProtocol)
 		return false
 	}
-	if s.out.len() > Window-chunkSize {
+	if c.flight != nil {
+		c.flight.acked(time.Now(), h.received)
+	}
+	if c.flight != nil || s.out.len() > Window-chunkSize {
 		host.Wake(c.sendable)
 	}
 	s.out.discard(h.received)

@@ -75,8 +75,9 @@ func (z *zeros) Fill(b []byte) int {
 	return n
 }
 
-func (*zeros) Receive([]byte) error { return nil }
-func (*zeros) End(error)            {}
+func (*zeros) FillSparse([]byte) int { return 0 }
+func (*zeros) Receive([]byte) error  { return nil }
+func (*zeros) End(error)             {}
 
 func send(s *Stream, n int) {
 	s.payload.(*zeros).unsent.Add(int64(n))

@@ -1,7 +1,8 @@
 // Package resumable is an ordered byte stream between a client and a portal that
 // survives the loss of its connection. Each end keeps what it has written until the
 // other end has it, and sends it again on the next connection. A connection is
-// reliable while it lasts, so there is no other retransmission and no congestion control.
+// reliable while it lasts, so there is no other retransmission. While a call is under way, it
+// keeps no more in flight than fills the line.
 //
 // The caller must encrypt and authenticate each connection. The other end is not
 // trusted: if it leaves a gap, the stream ends.
@@ -27,6 +28,8 @@ const Window = 8 << 20
 type Payload interface {
 	// Fill puts the next bytes in b, and returns their number.
 	Fill(b []byte) int
+	// FillSparse is Fill, but only with what is small and should not wait for a download.
+	FillSparse(b []byte) int
 	// Receive takes the other end's next bytes. An error ends the stream.
 	Receive(b []byte) error
 	// End says why the stream has ended.
@@ -56,6 +59,8 @@ type Stream struct {
 	conn     *Conn       // the latest, which may have been lost
 	expiry   *time.Timer // ends the stream if no other connection comes
 	err      error       // why the stream has ended
+
+	lastDatagram time.Time
 }
 
 // New returns a stream that has no connection yet.
@@ -142,11 +147,11 @@ func (s *Stream) expireUnlessResumed(lost *Conn) {
 }
 
 // pull takes the payload's next bytes, if the window has room for all of b. The caller holds mu.
-func (s *Stream) pull(b []byte) int {
+func (s *Stream) pull(b []byte, fill func([]byte) int) int {
 	if s.err != nil || s.out.len()+len(b) > Window {
 		return 0
 	}
-	n := s.payload.Fill(b)
+	n := fill(b)
 	s.out.push(b[:n])
 	return n
 }
@@ -172,7 +177,7 @@ func (s *Stream) fail(err error) {
 	}
 	if err == net.ErrClosed { // What the payload has ready goes before the end.
 		buf := chunks.Get().(*chunk)
-		for s.pull(buf[:]) > 0 {
+		for s.pull(buf[:], s.payload.Fill) > 0 {
 		}
 		chunks.Put(buf)
 	}

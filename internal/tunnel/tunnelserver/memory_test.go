@@ -40,8 +40,9 @@ func (c *rawClient) Fill(b []byte) int {
 	return copy(b, c.unsent.Next(len(b)))
 }
 
-func (*rawClient) Receive([]byte) error { return nil }
-func (*rawClient) End(error)            {}
+func (*rawClient) FillSparse([]byte) int { return 0 }
+func (*rawClient) Receive([]byte) error  { return nil }
+func (*rawClient) End(error)             {}
 
 // halved lets a site go on sending after the client's end.
 type halved struct{ net.Conn }

@@ -106,6 +106,7 @@ type meteredStream struct {
 	session *session
 	moved   atomic.Pointer[time.Time] // when bytes last did, or nil while some are being written
 	drained atomic.Bool               // Read has returned io.EOF
+	call    bool                      // it may carry one
 	copying bool                      // its reader has bytes, and has not come back for more
 }
 
@@ -152,6 +153,9 @@ func (m *meteredStream) Write(p []byte) (int, error) {
 	defer m.session.writing.Add(-1)
 	if err := m.session.pay(len(p)); err != nil {
 		return 0, err
+	}
+	if m.call {
+		m.session.stream.NoteDatagram()
 	}
 	return m.Stream.Write(p)
 }

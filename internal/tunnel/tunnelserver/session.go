@@ -202,6 +202,7 @@ func (s *session) serveStream(place *place) error {
 	if key, ok := strings.CutPrefix(target, tunnel.PortalTarget); ok && len(key) == len(record.Key{}) {
 		return s.passToPortal(ctx, stream, record.Key([]byte(key)))
 	}
+	stream.call = tunnel.MayBeCall(target)
 	dial := s.server.cfg.Dial
 	target, udp := strings.CutSuffix(target, tunnel.UDPSuffix)
 	if udp {
