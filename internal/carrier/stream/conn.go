@@ -21,6 +21,12 @@ const (
 	maxPayload = 16<<10 + 256
 	maxPadding = 1400 // more than any shape asks for
 	maxBody    = maxPayload + maxPadding + tagSize
+	maxRecord  = headerSize + maxBody
+
+	// A system call costs more than sealing a record, so up to batchRecords share one.
+	batchRecords = 4
+	// A dialer reads in batches too, once it has read batchAfter bytes. A listener has too many peers for that.
+	batchAfter = 1 << 20
 )
 
 var errMalformed = errors.New("the peer broke the carrier's protocol")
@@ -40,6 +46,8 @@ type Conn struct {
 	header  *recordHeader // of the record whose body is awaited
 	unread  []byte        // plaintext, which may lie in the buffer of in
 	readErr error
+	dialed  bool
+	read    int // up to batchAfter
 
 	writing  sync.Mutex
 	sealer   *noise.CipherState
@@ -49,7 +57,10 @@ type Conn struct {
 
 type recordHeader struct{ payload, body int }
 
-var records = sync.Pool{New: func() any { return new([headerSize + maxBody]byte) }}
+var (
+	records = sync.Pool{New: func() any { return new(make([]byte, maxRecord)) }}
+	batches = sync.Pool{New: func() any { return new(make([]byte, batchRecords*maxRecord)) }}
+)
 
 func newConn(conn net.Conn, handshake *noise.HandshakeState, opener, sealer *noise.CipherState, sizer *carrier.Sizer, first []byte) *Conn {
 	return &Conn{
@@ -80,6 +91,9 @@ func (c *Conn) readRecord() error {
 	if c.readErr != nil {
 		return c.readErr
 	}
+	if c.dialed && c.read == batchAfter && c.in.Size() == maxBody && c.in.Buffered() == 0 {
+		c.in = bufio.NewReaderSize(c.Conn, batchRecords*maxRecord)
+	}
 	if c.header == nil {
 		header, err := c.open(headerSize)
 		if err != nil {
@@ -96,7 +110,7 @@ func (c *Conn) readRecord() error {
 	if err != nil {
 		return err
 	}
-	c.unread, c.header = body[:c.header.payload], nil
+	c.unread, c.header, c.read = body[:c.header.payload], nil, min(c.read+len(body), batchAfter)
 	return nil
 }
 
@@ -119,31 +133,43 @@ func (c *Conn) open(n int) ([]byte, error) {
 func (c *Conn) Write(p []byte) (int, error) {
 	c.writing.Lock()
 	defer c.writing.Unlock()
-	written := 0
+	pool := &records
+	if len(p) > maxPayload {
+		pool = &batches
+	}
+	buf := pool.Get().(*[]byte)
+	defer pool.Put(buf)
+	written, sealed, batch := 0, 0, (*buf)[:0]
 	for written < len(p) && c.writeErr == nil {
-		payload := p[written:min(len(p), written+maxPayload)]
-		c.writeErr = c.writeRecord(payload)
+		payload := p[sealed:min(len(p), sealed+maxPayload)]
+		sizes, padding := c.sizer.Plan(headerSize + len(payload) + tagSize)
+		batch, c.writeErr = c.seal(batch, payload, padding)
+		switch sealed += len(payload); {
+		case c.writeErr != nil:
+		case len(sizes) > 1: // Only the first records are cut, so none waits before this one.
+			c.writeErr = WritePackets(c.Conn, Cut(batch, sizes))
+		case sealed == len(p) || cap(batch)-len(batch) < maxRecord:
+			_, c.writeErr = c.Conn.Write(batch)
+		default:
+			continue
+		}
 		if c.writeErr == nil {
-			written += len(payload)
+			written, batch = sealed, batch[:0]
 		}
 	}
 	return written, c.writeErr
 }
 
-func (c *Conn) writeRecord(payload []byte) error {
-	sizes, padding := c.sizer.Plan(headerSize + len(payload) + tagSize)
-	buf := records.Get().(*[headerSize + maxBody]byte)
-	defer records.Put(buf)
-	header, body := buf[:4], buf[headerSize:][:len(payload)+padding]
-	binary.BigEndian.PutUint16(header, uint16(len(payload)))
-	binary.BigEndian.PutUint16(header[2:], uint16(padding))
-	clear(body[copy(body, payload):])
-	for _, plain := range [][]byte{header, body} {
-		if _, err := c.sealer.Encrypt(plain[:0], nil, plain); err != nil {
-			return err
-		}
+// seal appends a record to b, which has room for it.
+func (c *Conn) seal(b, payload []byte, padding int) ([]byte, error) {
+	header := binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(b[len(b):], uint16(len(payload))), uint16(padding))
+	b, err := c.sealer.Encrypt(b, nil, header)
+	if err != nil {
+		return nil, err
 	}
-	return WritePackets(c.Conn, Cut(buf[:], sizes))
+	body := b[len(b):][:len(payload)+padding]
+	clear(body[copy(body, payload):])
+	return c.sealer.Encrypt(b, nil, body)
 }
 
 // Cut divides b into packets of the given sizes.

@@ -124,7 +124,9 @@ func (h *Handshake) Finish(conn net.Conn) (*Conn, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the listener did not prove its key: %w", err)
 	}
-	return newConn(conn, h.noise, toDialer, toListener, h.sizer, nil), nil
+	c := newConn(conn, h.noise, toDialer, toListener, h.sizer, nil)
+	c.dialed = true
+	return c, nil
 }
 
 // A Server answers handshakes. It is safe for concurrent use.
