@@ -29,8 +29,9 @@ Real processes, on two busy cores. The resolver was Unbound, with strict QNAME m
 | network | newcomer's first page | after the relay is blocked |
 |---|---|---|
 | one member, no delay, two runs | 2.9 and 1.9 s; 22 and 20 queries | 9.8 and 8.9 s; 83 and 77 queries |
+| four members, and 150 ms from resolver to gateway, one run | 11.1 s; 45 queries | 22.4 s; 116 queries |
 
-Finding that the fronts have all failed comes before that. It takes 9 s for one front that is dropped, and about 5 s more for each other.
+Finding that the fronts have all failed comes before that. It takes 9 s for one front that is dropped, and should take 5 s more for each other. Each move above includes earning its voucher.
 
 ## Not done
 

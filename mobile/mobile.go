@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
@@ -41,6 +42,9 @@ type Config struct {
 	// It is for sites that refuse foreign addresses, and is empty because each then sees the user's own. Gain not measured;
 	// journal 430.
 	Direct string
+	// OverDNS is the IP address of the phone's resolver, through which to ask for a relay if all else fails. It is empty because that
+	// then learns that the user runs Hopscotch. Set it only if they agree, after Status.OfferDNS. Journal 992.
+	OverDNS string
 }
 
 // Status is what a person should be told. It holds no address and no secret.
@@ -51,6 +55,7 @@ type Status struct {
 	PuzzleDone float64 // from 0 to 1, while solving
 	Spares     int     // vouchers
 	Dormant    bool    // connected, but silent until the proxy is next used
+	OfferDNS   bool    // nothing but Config.OverDNS is left to try
 }
 
 // A Listener is told of changes, one at a time and not on the app's main thread. If it
@@ -77,12 +82,16 @@ func Start(cfg *Config, listener Listener) (*Client, error) {
 	if err := errors.Join(direct.Add(cfg.Direct), os.MkdirAll(cfg.Dir, 0o700)); err != nil {
 		return nil, err
 	}
+	resolver, err := resolverAt(cfg.OverDNS)
+	if err != nil {
+		return nil, err
+	}
 	lock := flock.New(filepath.Join(cfg.Dir, "lock"))
 	if locked, err := lock.TryLock(); !locked {
 		return nil, errors.Join(errors.New("cannot lock the directory: is another client using it?"), err)
 	}
 	changed := make(chan struct{}, 1)
-	inner, err := client.New(client.Config{Link: cfg.Link, Store: client.Dir(cfg.Dir), OnStatus: func(client.Status) { host.Wake(changed) }})
+	inner, err := client.New(client.Config{Link: cfg.Link, Store: client.Dir(cfg.Dir), OverDNS: resolver, OnStatus: func(client.Status) { host.Wake(changed) }})
 	if err != nil {
 		return nil, errors.Join(err, lock.Unlock())
 	}
@@ -135,7 +144,7 @@ func (c *Client) Status() *Status {
 	text, warnings := progress.Words(s, time.Now())
 	return &Status{
 		Phase: string(s.Phase), Text: text, Warnings: strings.Join(warnings, "\n"),
-		PuzzleDone: s.PuzzleDone, Spares: s.Spares, Dormant: s.Dormant,
+		PuzzleDone: s.PuzzleDone, Spares: s.Spares, Dormant: s.Dormant, OfferDNS: s.OfferDNS,
 	}
 }
 
@@ -162,3 +171,15 @@ func (c *Client) SetCharging(charging bool) { c.inner.SetOnBattery(!charging) }
 
 // Stop closes the proxy, the tunnel and every connection. The directory may then be used again.
 func (c *Client) Stop() { c.stop() }
+
+// resolverAt returns nil if there is no address.
+func resolverAt(ip string) (*net.Resolver, error) {
+	if ip == "" {
+		return nil, nil
+	} else if _, err := netip.ParseAddr(ip); err != nil {
+		return nil, errors.New("OverDNS must be an IP address")
+	}
+	return &net.Resolver{PreferGo: true, Dial: func(ctx context.Context, network, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, network, net.JoinHostPort(ip, "53"))
+	}}, nil
+}

@@ -102,7 +102,10 @@ func Run(ctx context.Context, cfg Config) error {
 	tasks.Go(func() { g.mirror.Run(running) })
 	tasks.Go(func() { g.mirror.WatchRosters(running) })
 	tasks.Go(func() { g.drafts.Run(running) })
-	fronts.Load(cfg.Dir, cfg.Network)
+	loadFronts := func() error { return fronts.Load(cfg.Dir, cfg.Network) }
+	if cfg.Metrics.Check("fronts", loadFronts); loadFronts() != nil {
+		cfg.Log.Warn("its own fronts are not in use: see /healthz")
+	}
 	tasks.Go(func() { serveDNS(running) })
 	tasks.Go(func() { fronts.Watch(running, cfg.Dir, cfg.Network) })
 	tasks.Go(func() { fronts.Follow(running, cfg.Network, cfg.Host.Dial, cfg.Seed.Signer().Key()) })

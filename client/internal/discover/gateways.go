@@ -154,7 +154,7 @@ func (g *Gateways) setRoutes(listed []listing) {
 		}
 		r := g.routes[at]
 		r.direct.SetFronts(l.fronts)
-		r.tunnelled.SetFronts(append([]record.Gateway{l.Gateway}, l.fronts...)) // A portal may allow only the first.
+		r.tunnelled.SetFronts([]record.Gateway{l.Gateway}) // Any other might have been given to this client alone, and so name it to the portal.
 		r.direct.SetPassed(g.passedByNow())
 		r.tunnelled.SetPassed(g.passedByNow())
 	}

@@ -4,6 +4,7 @@ package fronts
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -27,18 +28,24 @@ func Save(dir string, f record.Fronts) error {
 	return host.WriteFile(file(dir), wire.Marshal(&f), 0o644)
 }
 
-// Load adds to n the fronts in a gateway's directory, if it has any that count.
-func Load(dir string, n *record.Network) {
+// Load adds to n any fronts in a gateway's directory. It fails if there are some that do not count.
+func Load(dir string, n *record.Network) error {
 	var f record.Fronts
-	if saved, _ := os.ReadFile(file(dir)); wire.Unmarshal(saved, &f) == nil {
-		n.AddFronts(f)
+	saved, err := os.ReadFile(file(dir))
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err == nil && wire.Unmarshal(saved, &f) == nil {
+		if n.AddFronts(f); slices.ContainsFunc(n.Fronts(), func(used record.Fronts) bool { return used.Signature == f.Signature }) {
+			return nil
+		}
 	}
+	return errors.Join(errors.New(`the fronts in its directory are damaged or outdated: fetch the network file, and run "hopscotchd fronts" again`), err)
 }
 
 // Watch calls Load until ctx ends.
 func Watch(ctx context.Context, dir string, n *record.Network) {
 	for host.Sleep(ctx, loadEvery) {
-		Load(dir, n)
+		_ = Load(dir, n) // The health check reports it.
 	}
 }
 
@@ -62,11 +69,11 @@ func Follow(ctx context.Context, n *record.Network, dial gatewayhttp.Dialer, own
 	}
 }
 
+// follow dials only what the council has listed, or a gateway could send a server anywhere.
 func follow(ctx context.Context, n *record.Network, g record.Gateway, dial gatewayhttp.Dialer) {
 	c := gatewayhttp.New(g, dial)
 	defer c.Close()
 	for ok := true; ok && slices.Contains(n.Roster().Gateways, g); ok = host.Sleep(ctx, askEvery) {
-		c.SetFronts(append([]record.Gateway{g}, n.FrontsOf(g)...))
 		var update message.Update
 		if reply, err := c.Ask(ctx, message.AskFronts(n)); err == nil && reply.Decode(&update) == nil {
 			n.AddFronts(update.Fronts...)
