@@ -216,13 +216,17 @@ func TestAConnectedClientLearnsNewFrontsAndRosters(t *testing.T) {
 }
 
 func TestAPrivateLinkNeedsNoFront(t *testing.T) {
-	c := newCountry(t)
-	c.portalFlags = []string{"--private-relays", "1"}
-	c.open()
-	relay := c.startRelay("--private")
-	c.awaitStatus(relay, "it is private")
-	c.censor("ip daddr " + countryGateway + " drop")
-	c.newcomer(c.tool("share", "--dir", filepath.Join(c.dir, relay)), "--puzzle-cap", "1ns").browses()
+	for _, carrier := range []string{"tcp", "tls", "udp"} {
+		t.Run(carrier, func(t *testing.T) {
+			c := newCountry(t)
+			c.portalFlags = []string{"--private-relays", "1"}
+			c.open()
+			relay := c.startRelay("--private", "--carrier", carrier)
+			c.awaitStatus(relay, "it is private")
+			c.censor("ip daddr " + countryGateway + " drop")
+			c.newcomer(c.tool("share", "--dir", filepath.Join(c.dir, relay)), "--puzzle-cap", "1ns").browses()
+		})
+	}
 }
 
 func TestSomeoneWhoIsShutOutIsToldWhy(t *testing.T) {

@@ -51,7 +51,7 @@ func PrivateLink(dir string, secret record.Seed) (record.PrivateLink, error) {
 
 // blankLink returns the private link without what derives from the secret, so that it outlasts a revocation.
 func (in *instance) blankLink(network *record.Network) record.PrivateLink {
-	at := record.Contact{Addr: in.Contact.Addr, Carrier: in.Contact.Carrier, Name: in.Contact.Name}
+	at := record.Contact{Addr: in.Contact.Addr, Carrier: in.Contact.Carrier, Name: in.Domain}
 	link := network.NewestLink().Dated(network.Params().Start(network.Roster().Since))
 	return record.PrivateLink{Link: link, Relay: &record.PrivateRelay{Operator: in.Link.Operator, Contact: at}}
 }
