@@ -77,6 +77,13 @@ func boxFrom(secret carrier.Secret, side carrier.Side) carrier.Box {
 
 // seal returns a datagram of exactly size bytes.
 func (d *datagram) seal(box carrier.Box, size int) []byte {
+	return d.sealIn(make([]byte, 2*size), box, size)
+}
+
+var scratches = sync.Pool{New: func() any { return new([2 * maxLimit]byte) }}
+
+// sealIn is seal within scratch, which has room for twice that.
+func (d *datagram) sealIn(scratch []byte, box carrier.Box, size int) []byte {
 	var flags byte
 	if d.last {
 		flags |= flagLast
@@ -84,7 +91,7 @@ func (d *datagram) seal(box carrier.Box, size int) []byte {
 	if d.open != nil {
 		flags |= flagOpening
 	}
-	plain := make([]byte, 0, size-carrier.BoxOverhead)
+	plain := scratch[size : size : 2*size-carrier.BoxOverhead]
 	plain = append(plain, d.flow[:]...)
 	plain = binary.BigEndian.AppendUint32(plain, d.number)
 	plain = append(plain, d.part, flags)
@@ -94,7 +101,8 @@ func (d *datagram) seal(box carrier.Box, size int) []byte {
 		plain = append(plain, d.open.shape[:]...)
 	}
 	plain = append(plain, d.data...)
-	return box.Seal(make([]byte, 0, size), plain[:cap(plain)], nil)
+	clear(plain[len(plain):cap(plain)])
+	return box.Seal(scratch[:0:size], plain[:cap(plain)], nil)
 }
 
 func openDatagram(box carrier.Box, sealed []byte) (d datagram, ok bool) {
@@ -129,7 +137,7 @@ type flow struct {
 	local, remote net.Addr
 	limit         int
 	box           carrier.Box
-	send          func(datagram []byte)
+	send          func(datagram []byte) // which must not keep it
 
 	sending sync.Mutex
 	sizer   *carrier.Sizer
@@ -171,13 +179,15 @@ func (f *flow) WriteTo(packet []byte, _ net.Addr) (int, error) {
 	if f.open != nil {
 		fixed += openingSize
 	}
+	scratch := scratches.Get().(*[2 * maxLimit]byte)
+	defer scratches.Put(scratch)
 	rest := packet
 	for part := uint8(0); len(rest) > 0; part++ {
 		size := min(f.sizer.Next(fixed+len(rest)), f.limit)
 		n := min(len(rest), size-fixed)
 		f.number++
 		d := datagram{flow: f.id, number: f.number, part: part, last: n == len(rest), open: f.open, data: rest[:n]}
-		f.send(d.seal(f.box, size))
+		f.send(d.sealIn(scratch[:], f.box, size))
 		rest = rest[n:]
 	}
 	return len(packet), nil

@@ -7,6 +7,7 @@ import (
 	"net"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/apernet/quic-go"
@@ -30,6 +31,7 @@ type listener struct {
 	cert   tls.Certificate
 	filter *carrier.ReplayFilter
 	meter  func(net.Addr) carrier.Pay
+	singly atomic.Bool // see train
 
 	intake sync.Mutex // route holds it for each datagram, and freeMemory to stop all intake
 
@@ -117,11 +119,16 @@ func (l *listener) sender(f *flow) func(datagram []byte) {
 	if l.meter != nil {
 		pay = l.meter(f.remote)
 	}
+	train := &train{socket: l.socket, to: f.remote, singly: &l.singly}
+	patience, cancel, since := f.alive, func() {}, time.Time{}
 	return func(datagram []byte) {
-		ctx, cancel := context.WithTimeout(f.alive, payTimeout)
-		defer cancel()
-		if pay(ctx, len(datagram)+carrier.PacketCost) == nil && f.alive.Err() == nil {
-			l.socket.WriteTo(datagram, f.remote)
+		if time.Since(since) > payTimeout/50 { // A timer for each datagram would cost more than sealing it.
+			cancel()
+			ctx, stop := context.WithTimeout(f.alive, payTimeout)
+			patience, cancel, since = ctx, stop, time.Now()
+		}
+		if pay(patience, len(datagram)+carrier.PacketCost) == nil && f.alive.Err() == nil {
+			train.send(datagram)
 		}
 	}
 }

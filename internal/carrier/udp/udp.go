@@ -126,6 +126,7 @@ func (Carrier) Listen(cfg carrier.ListenConfig) (net.Listener, error) {
 		meter:    cfg.Meter,
 		flows:    map[carrier.FlightID]*flow{},
 	}
+	l.singly.Store(!canSegment(socket))
 	l.Go(l.readDatagrams)
 	l.Go(l.boundMemory)
 	return l, nil

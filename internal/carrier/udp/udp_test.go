@@ -30,7 +30,7 @@ func TestAFlowGivesEachPacketOnce(t *testing.T) {
 		var wire [][]byte
 		sender := newFlow(carrier.FlightID{}, secret, shape, carrier.Dialing)
 		sender.open = &opening{time.Now(), shape}
-		sender.send = func(datagram []byte) { wire = append(wire, datagram, datagram) }
+		sender.send = func(datagram []byte) { wire = append(wire, bytes.Clone(datagram), bytes.Clone(datagram)) }
 		receiver := newFlow(carrier.FlightID{}, secret, shape, carrier.Listening)
 		for range 20 {
 			packet := make([]byte, 1+mathrand.IntN(dialerPacket))
