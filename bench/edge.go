@@ -177,7 +177,11 @@ func (p process) end() {
 
 // field reads one number from a file of the process under /proc.
 func (p process) field(file string, i int) int64 {
-	text := must(os.ReadFile(fmt.Sprintf("/proc/%d/%s", p.Process.Pid, file)))
+	var text []byte
+	until(func() (err error) { // A flood may be using every descriptor.
+		text, err = os.ReadFile(fmt.Sprintf("/proc/%d/%s", p.Process.Pid, file))
+		return err
+	})
 	return must(strconv.ParseInt(strings.Fields(string(text))[i], 10, 64))
 }
 
