@@ -42,7 +42,7 @@ const (
 	// Watched relays share one handshake a second for each relay that the portal has, within these bounds, until the beat
 	// is at its slowest. A portal that is short of processors makes one in shortShare of those.
 	minDials, maxDials = 40, 1000
-	shortShare         = 2
+	shortShare         = 4
 	// There a watched relay that still brings clients has handshakes for one turn in so many.
 	turn  = 2 * timing.Settle
 	turns = 3
