@@ -3,6 +3,7 @@ package portal
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/uplink"
 )
 
@@ -23,7 +25,9 @@ const (
 	noticesPerSecond = 32 // a replacement takes 28
 	relaysPerNotice  = 16 // a portal sends one more a second for so many of its relays
 	// noticeLead is the longest that the report of a lost relay waits for its notices. A home whose replicas are down must get a successor too.
-	noticeLead   = 500 * time.Millisecond
+	noticeLead = 500 * time.Millisecond
+	// In a die-off, those for epochs that no relay can use yet are spread over noticeSpread, once people have had time to come back.
+	noticeSpread = 40 * time.Second
 	noticeWait   = 3 * time.Second
 	noticeLinger = 300 * time.Millisecond // for the rest, once a majority have it
 	maxNotices   = 1 << 17                // that wait
@@ -84,10 +88,16 @@ func (p *portal) reviewTenure(r *relay) {
 }
 
 func (p *portal) giveNotice(g grant, serving bool) {
-	if p.clock.IsSet() && (len(p.postings) < maxNotices || p.postings[g.Grant] != nil) {
-		p.postings[g.Grant] = &posting{Notice: record.Notice{Grant: g.Grant, Endorsements: slices.Clone(g.endorsements), Serving: serving, Since: p.clock.Now()}}
-		host.Wake(p.toPost)
+	if !p.clock.IsSet() || len(p.postings) >= maxNotices && p.postings[g.Grant] == nil {
+		return
 	}
+	n := &posting{Notice: record.Notice{Grant: g.Grant, Endorsements: slices.Clone(g.endorsements), Serving: serving, Since: p.clock.Now()}}
+	params := p.Network.Params()
+	if len(p.postings) > p.noticeRate() && g.Epoch > params.EpochAt(n.Since.Add(params.Lease+2*noticeSpread)) {
+		n.due = time.Now().Add(timing.Settle + rand.N(noticeSpread))
+	}
+	p.postings[g.Grant] = n
+	host.Wake(p.toPost)
 }
 
 // postNotices sends each notice until a majority of its replicas have saved it, or its epoch ends. None waits for another's shard.
