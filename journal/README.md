@@ -214,6 +214,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [226](226-datagrams-that-fit-every-path.md) Datagrams that fit every path.
 - [229](229-the-flow-that-hoards.md) Dropping the `udp` flow that hoards memory.
 - [331](331-a-dial-is-one-flight.md) One handshake for each dial.
+- [995](995-a-site-of-its-own.md) A TLS carrier that needs no domain, and where its cover comes from.
+- [996](996-surveying-the-line.md) Finding out what a line passes before paying.
 - [997](997-a-braid-for-frozen-lines.md) Many short connections, for lines that freeze each.
 
 ## Overload and quotas

@@ -91,3 +91,14 @@ func TestSilenceOnAFrozenLineEarnsNoThirdMove(t *testing.T) {
 		t.Error("it would take a fourth relay within ten minutes")
 	}
 }
+
+func TestALineThatSeemsStrictTriesAnotherCarrierNowAndThen(t *testing.T) {
+	var log Log
+	now := time.Unix(1e9, 0)
+	for i, left := range []uint8{TLS, TLS, TLS, 1, TLS, Web} {
+		if got, want := log.TLSKeepsFailing(now), i == 2 || i == 3; got != want {
+			t.Errorf("at move %d: %v", i+1, got)
+		}
+		log = log.Left(left, false, now)
+	}
+}
