@@ -252,7 +252,7 @@ func TestTheMonthlyCapSurvivesAWrongClockAtStart(t *testing.T) {
 
 // The server reboots without its council, and with a clock that is behind. The flight's date then comes again.
 func TestARelayAnswersNoFlightTwiceAfterARebootWithASlowClock(t *testing.T) {
-	s, censor := startOneServer(t), newWiretap(t)
+	s, censor := startOneServer(t, "HOPSCOTCH_CARRIER=tcp"), newWiretap(t)
 	user := s.newMember("client", "socks")
 	user.Args = append(user.Args, s.users, "--socks", user.Addrs["socks"], "--proxy", censor.url)
 	recording := time.Now()
