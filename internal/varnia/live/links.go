@@ -179,6 +179,9 @@ func (l *linkMonitor) heard(peer netip.AddrPort, number uint32, theirs, now time
 // times. Each lasts from the last probe that was echoed to the next.
 func failures(sent []time.Time, echoed []bool, from, until time.Time) (all []history.LinkFailure) {
 	good, lost := from, 0
+	if len(sent) > 0 && sent[0].After(from) { // A machine that rejoined knows nothing of the time before.
+		good = sent[0]
+	}
 	recovered := func(t time.Time) {
 		if lost >= failedAfter {
 			all = append(all, history.LinkFailure{From: good, Until: t})

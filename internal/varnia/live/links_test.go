@@ -34,6 +34,17 @@ func TestOnlyRunsOfLostProbesAreFailures(t *testing.T) {
 	}
 }
 
+func TestAMachineThatRejoinsDatesNoFailureBeforeItsFirstProbe(t *testing.T) {
+	zero := time.Unix(1000, 0)
+	var sent []time.Time
+	for i := range 10 {
+		sent = append(sent, zero.Add(time.Minute+time.Duration(i)*time.Second))
+	}
+	if got := failures(sent, make([]bool, len(sent)), zero, sent[9]); len(got) != 1 || !got[0].From.Equal(sent[0]) {
+		t.Errorf("got %v, want one failure from %v", got, sent[0])
+	}
+}
+
 func TestTheQuickestEchoMeasuresTheClock(t *testing.T) {
 	const ahead, ms = 40 * time.Millisecond, time.Millisecond
 	first, other := netip.MustParseAddrPort("192.0.2.1:1"), netip.MustParseAddrPort("192.0.2.2:1")
