@@ -68,6 +68,7 @@ type judge struct {
 	clocks   clocks
 	// machineOf lacks the Sybils, which are on the first.
 	machineOf map[member]int
+	calmIn    map[[2]period]bool
 	report    *report.Report
 }
 
@@ -91,6 +92,7 @@ func Judge(h *history.History) (*report.Report, error) {
 		j.report.Promises[name] = &report.Promise{}
 	}
 	j.ledger = newLedger(h, net, j.world)
+	j.calmIn = map[[2]period]bool{}
 	j.restores = j.findRestores()
 	j.clocks, j.machineOf = clocksOf(h), machinesOf(h)
 

@@ -210,6 +210,27 @@ func (j *judge) longGone(m member, t time.Time) bool {
 // calm reports whether, from a to b, nothing was wrong with any gateway, portal, node or council
 // member, save that a few may have been killed earlier, and that nodes may fail which every shard can spare.
 func (j *judge) calm(a, b time.Time) bool {
+	key := [2]period{j.periodOf(a), j.periodOf(b)}
+	if _, known := j.calmIn[key]; !known {
+		j.calmIn[key] = j.findCalm(a, b)
+	}
+	return j.calmIn[key]
+}
+
+// A period is all the times that calm cannot tell apart. In a country that has collapsed
+// it is asked millions of times, and each answer takes a look at every node.
+type period struct {
+	next   int // of the turns
+	atTurn bool
+	epoch  uint32
+}
+
+func (j *judge) periodOf(t time.Time) period {
+	next, atTurn := slices.BinarySearchFunc(j.turns, t, time.Time.Compare)
+	return period{next, atTurn, j.net.epochAt(t)}
+}
+
+func (j *judge) findCalm(a, b time.Time) bool {
 	for role, need := range map[scenario.Role]int{
 		scenario.Gateway: 1, scenario.Portal: 1, scenario.Council: j.net.threshold, scenario.Node: majority(replicas),
 	} {
