@@ -19,9 +19,9 @@ type child struct {
 	peak int64      // bytes resident
 }
 
-// spawn starts a child whose output is appended to the named log. All children
-// that are starved share one processor.
-func spawn(log, program string, args, env []string, starved bool) (*child, error) {
+// spawn starts a child whose output is appended to the named log. Unless prepare is nil, it is
+// called on the thread from which the child takes its processors and its priority.
+func spawn(log, program string, args, env []string, prepare func() error) (*child, error) {
 	if err := os.MkdirAll(filepath.Dir(log), 0o755); err != nil {
 		return nil, err
 	}
@@ -36,14 +36,13 @@ func spawn(log, program string, args, env []string, starved bool) (*child, error
 	c.cmd.Stdout, c.cmd.Stderr, c.cmd.SysProcAttr = pipe, pipe, tiedToParent()
 	started := make(chan error)
 	go func() {
-		// The child takes its processors from the thread that forks it, and is tied
-		// to that thread's life. The thread ends with this goroutine.
+		// The child is tied to the life of the thread that forks it, which ends with this goroutine.
 		runtime.LockOSThread()
 		defer close(c.done)
 		defer file.Close()
 		var err error
-		if starved {
-			err = confineThread()
+		if prepare != nil {
+			err = prepare()
 		}
 		if err == nil {
 			err = c.cmd.Start()

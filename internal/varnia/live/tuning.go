@@ -18,6 +18,15 @@ func (c *country) tuning(kind string) []string {
 	return []string{processors(serverProcessors)}
 }
 
+// priority returns what lowers a kind of part's priority, or nil. Where thousands of phones share each machine
+// of relays and nodes, they get the processors that those leave. That can only lengthen their own waits.
+func (c *country) priority(kind string) func() error {
+	if kind == clientsPart && c.Layout.Shared() && c.Layout.Inland == 0 && c.Scenario.Demand.Online > 0 {
+		return lowerThread
+	}
+	return nil
+}
+
 // memoryPerOnline is about what a part comes to hold in a wave, for each of its online clients.
 const memoryPerOnline = 1500 << 10
 
