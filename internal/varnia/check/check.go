@@ -83,7 +83,7 @@ func Judge(h *history.History) (*report.Report, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the run's roster %w: check a run with the version that made it", err)
 	}
-	outages := outagesOf(h.LinkFailures)
+	outages := outagesOf(h.LinkFailures, h.Faults)
 	j := &judge{History: h, world: newWorld(h, withOutages(h, outages), s), scenario: s, net: net, report: &report.Report{
 		Name: h.Run.Name, Mode: string(s.Mode), Seed: s.Seed, Settings: h.Run.Settings,
 		Promises: map[string]*report.Promise{}, Figures: map[string]report.Number{},

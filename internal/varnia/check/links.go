@@ -21,10 +21,10 @@ type outage struct {
 	peers []int
 }
 
-// outagesOf lays each failed link to one of its ends: the one that had more links
-// down, or else the later, since the first machines run the listed servers. Were
-// both blamed, one bad machine would excuse everything on all the others.
-func outagesOf(failures []history.LinkFailure) (outages []*outage) {
+// outagesOf lays each failed link to one of its ends: the one with a declared fault for more
+// of that time, or that had more links down, or else the later, since the first machines run the listed
+// servers. Were both blamed, one bad machine would excuse everything on all the others.
+func outagesOf(failures []history.LinkFailure, faults []history.Fault) (outages []*outage) {
 	of := map[int][]history.LinkFailure{}
 	for _, f := range failures {
 		for _, machine := range f.Machines {
@@ -40,10 +40,23 @@ func outagesOf(failures []history.LinkFailure) (outages []*outage) {
 		}
 		return len(ends) - 1
 	}
+	declared := declaredFaults(faults)
+	explained := func(machine int, during history.LinkFailure) (d time.Duration) {
+		for _, f := range declared[machine] {
+			from := later(f.From, during.From)
+			d += max(0, min(until(f).Sub(from), during.Until.Sub(from)))
+		}
+		if 2*d < during.Until.Sub(during.From) {
+			return 0 // Something else did most of it.
+		}
+		return d
+	}
 	latest := map[int]*outage{}
 	for _, f := range failures {
 		blamed, peer := f.Machines[0], f.Machines[1]
-		if cmp.Or(cmp.Compare(linksDown(blamed, f), linksDown(peer, f)), cmp.Compare(blamed, peer)) < 0 {
+		if cmp.Or(
+			cmp.Compare(explained(blamed, f), explained(peer, f)), cmp.Compare(linksDown(blamed, f), linksDown(peer, f)), cmp.Compare(blamed, peer),
+		) < 0 {
 			blamed, peer = peer, blamed
 		}
 		o := latest[blamed]
@@ -57,6 +70,17 @@ func outagesOf(failures []history.LinkFailure) (outages []*outage) {
 		}
 	}
 	return outages
+}
+
+// declaredFaults returns those that were made from outside, by machine.
+func declaredFaults(faults []history.Fault) map[int][]*history.Fault {
+	declared := map[int][]*history.Fault{}
+	for i := range faults {
+		for _, machine := range faults[i].Machines {
+			declared[machine] = append(declared[machine], &faults[i])
+		}
+	}
+	return declared
 }
 
 // withOutages returns the fault log with a fault for each outage, in order of time.
@@ -92,12 +116,7 @@ const maxFailedShare = 0.1
 // a link while one of its ends has a fault that was made from outside, on purpose.
 func (j *judge) checkLinks() {
 	const step = 100 * time.Millisecond
-	declared := map[int][]*history.Fault{}
-	for i := range j.Faults {
-		for _, machine := range j.Faults[i].Machines {
-			declared[machine] = append(declared[machine], &j.Faults[i])
-		}
-	}
+	declared := declaredFaults(j.Faults)
 	explained := func(machine int, t time.Time) bool {
 		return slices.ContainsFunc(declared[machine], func(f *history.Fault) bool { return !f.From.After(t) && until(f).After(t) })
 	}

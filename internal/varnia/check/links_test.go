@@ -38,6 +38,19 @@ func TestAFailedLinkExcusesOnlyTheMachineAtFault(t *testing.T) {
 	}
 }
 
+func TestALinkIsLaidToTheEndThatWasCutOnPurpose(t *testing.T) {
+	s := newStory(t)
+	s.Add(history.Fault{Kind: scenario.Partition, Machines: []int{1}, From: at(10), Until: at(100)})
+	s.Add(history.Fault{Kind: scenario.Restart, Machines: []int{2}, From: at(20), Until: at(30)})
+	s.Add(history.LinkFailure{Machines: [2]int{0, 1}, From: at(10), Until: at(100)})
+	s.Add(history.LinkFailure{Machines: [2]int{1, 2}, From: at(10), Until: at(100)})
+	s.Add(history.LinkFailure{Machines: [2]int{0, 2}, From: at(20), Until: at(30)})
+	const want = "[machine 1 was cut off from machines [0 2] between 10.0 s and 100.0 s machine 2 was cut off from machines [0] between 20.0 s and 30.0 s]"
+	if got := fmt.Sprint(s.judge(t).LinkFailures); got != want {
+		t.Errorf("got %s", got)
+	}
+}
+
 // The story lasts 20 minutes.
 func TestTooMuchLinkFailureVoidsARun(t *testing.T) {
 	failed := func(machine, from, until int) history.Event {
