@@ -117,6 +117,9 @@ func (c *country) parts(kind string) int {
 		forCrowds := crowdsIn(s) / c.Layout.Towns().Count / crowdPerPart
 		forAsks := min(1+max(here/clientsPerPart, forCrowds), maxClientParts)
 		forOnline := int(s.Demand.Online*float64(here)) / onlinePerPart
+		if c.Layout.Shared() {
+			forOnline++ // Or a machine with nearly two parts' worth would use half of its processors.
+		}
 		return count(c.Layout.Towns().Has(c.Machine)) * max(forAsks, forOnline)
 	case vouchersPart:
 		return count(c.Machine == 0 && s.Censor.Uses(scenario.JamVouchers))
