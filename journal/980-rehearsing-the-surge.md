@@ -1,7 +1,48 @@
 # Rehearsing the surge
 
-**The question, written before the run.** Does a tenth of `surge` keep its promises, with 99% of the 12,000 who are cut off back on a relay
-within 15 s? And what does each role use at the peak, so that the whole country can be given the fewest machines that hold it?
-One machine cannot say: a fortieth fills 32 cores, and a four-hundredth filled three.
+**The questions, each written before its run.** One machine cannot answer them: a fortieth fills 32 cores, and a four-hundredth overfilled three.
 
-**The second question.** Do the promises hold at that size when machines really lose power, and a site is cut off, at the peak?
+1. Does a tenth of `surge` keep its promises, with 99% of the 12,000 who are cut off back on a relay within 15 s? What does each role use at the peak?
+2. Do the promises hold at that size when machines really lose power, and a site is cut off, at the peak?
+3. Is the target met once gateways and clients have room (run 4)? And is it met on 25 machines beside the council's, so that the whole country would fit about 250 (run 5)?
+
+## The runs
+
+Each is `scenarios/surge-tenth.toml`, once, on virtual machines of up to eight cores (AMD EPYC), 2 to 3 ms apart. Their traffic went through tunnels, which took a tenth to a quarter of a busy machine.
+Their hosts were shared: at any time some machines were two or three times as slow as the rest, and not always the same ones.
+
+| run | code | machines; cores | faults beyond the scenario's | verdict | online p50; p99 | crowd connected | relays known | mistaken moves |
+|---|---|---|---|---|---|---|---|---|
+| 1 | f36988e3 | 40; 276 | none | valid and clean | 9.2 s; 18.2 s | 100% | 12.8% | 0 |
+| 2 | 8f856b61 | 44; 292 | below | **void**, with violations | 14.0 s; 49.4 s | 100% | 16.0% | 803 |
+| 3 | f26683ea | 44; 292 | the same | valid and clean | 13.1 s; 49.5 s | 100% | 14.2% | 6 |
+
+The faults: at 61 s, a second after the wave, one member, one portal of six and one machine of relays and nodes were cut off for 31 s.
+Within five seconds three more machines lost power, for 11 to 15 s: a portal's, one of relays and nodes, and that of the member which the scenario restarts.
+
+**Run 1** was held up by the clients' twelve machines, which were full for ten seconds: about 80 ms for each person cut off. The slowest people had moved to a relay that was blocked too, and each further move took 4 to 5 s.
+
+**Run 2** was begun 25 s late, so each six-core machine started its 500 relays at once. Three of the eight then stayed full for about two minutes, and 502 relays were not ready at time zero.
+The checker counted 10 violations of P1, 612 of P5 and 2,713 of `recovery`. Those that it showed were all in the warm-up; the rest were not traced one by one.
+It was repeated as run 3 after Varnia was changed, with the same scenario and faults, and with two more machines for relays and two fewer for clients.
+
+**Run 3.** People whose portal was cut off waited about 10 s beyond the 31. All three gateways were full for 13 s. One machine of clients was slow throughout, and its median was 45 s against the others' 11 to 15 s.
+So one slow machine in fourteen decides the p99. 191 people paid to leave relays that were down for 12 or 31 s.
+
+## What Varnia needed
+
+| found | by | change |
+|---|---|---|
+| One web server would have held 40,000 downloads | reading | each proxy is the web server |
+| Online people would have taken 27 minutes to connect | reading | the pace is by machine and by portal |
+| With a long warm-up on many machines, relays came after the portal's minute for founders | reading | they come between 10 and 40 s |
+| A machine of relays could not fail without taking its clients' asks out of the count | reading | `--inland` |
+| A rejoining machine founded its nodes again, so a loss of power emptied their disks and marked them as new | reading | it leaves them alone |
+| Nothing brought the histories together: 230 MB at a tenth, or 31 compressed | reading | `varnia gather` |
+| A late start began every relay at once | run 2 | a machine over 15 s late refuses to start |
+| A rejoined machine dated a failed link from time zero, which excused a sound minute | run 2 | it is dated from its first probe |
+| A machine that lost power was excused for the whole of another's partition | run 3 | a link is laid to the end that was cut. Run 3 is still clean |
+| In a collapse, the checker would look at 10,000 nodes for each second of each long wait | reading | once for each period between faults. Run 2's report is unchanged |
+
+**At full size,** founding took 15 to 24 s on four cores and 0.7 GB, and each of Varnia's processes then held 110 to 130 MB. The checker took 23 s and 0.9 GiB for a tenth on three cores,
+and 119 s and 4.7 GiB with the clients' histories repeated ten times.
