@@ -50,3 +50,6 @@ Real processes behind nftables, with cheap puzzles and no delay, on two cores. O
 | NAT64, `udp` | 0.1 s | 11.7 s |
 
 At first a private link tried its relay once, and then the gateways. That took 22.5 s: a relay that has just started ignores the first dial, and the blocked gateway then took 15 s. The dials now go on meanwhile.
+The link of a relay on `tls` then failed, because its cover name was taken for a domain in deriving its keys. The test now covers each carrier.
+
+A connected client learnt a new front and a new roster after 3.5 to 45.5 s, in five runs. On the fake clock, six people learn each of three changes within the minute, with the council down.

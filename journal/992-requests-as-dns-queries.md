@@ -28,8 +28,11 @@ Real processes, on two busy cores. The resolver was Unbound, with strict QNAME m
 
 | network | newcomer's first page | after the relay is blocked |
 |---|---|---|
-| one member, no delay, two runs | 2.9 and 1.9 s; 22 and 20 queries | 9.8 and 8.9 s; 83 and 77 queries |
+| one member, no delay, seven runs | 1.9 to 2.9 s; 20 to 22 queries | 8.8 to 12.1 s; 76 to 109 queries |
+| the same, with 5,000 junk queries a second at the gateway, one run | 2.9 s; 22 queries | 15.5 s; 128 queries |
 | four members, and 150 ms from resolver to gateway, one run | 11.1 s; 45 queries | 22.4 s; 116 queries |
+
+Under that flood, of which a tenth were whole requests, the gateway used a quarter of a core and 209 MB. Its 64 MiB are live data, and the collector adds to them.
 
 Finding that the fronts have all failed comes before that. It takes 9 s for one front that is dropped, and should take 5 s more for each other. Each move above includes earning its voucher.
 

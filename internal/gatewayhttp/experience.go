@@ -82,8 +82,9 @@ func Examine(ctx context.Context, way Way, dial Dialer, passed time.Time) Fault 
 // MaxWorked is how many ways an Experience remembers.
 const MaxWorked = 16
 
-// failuresLast is how long it remembers failures, after the latest.
-const failuresLast = 5 * time.Minute
+// Failures are an obstacle once they have gone on for failuresCount, by when another gateway
+// would have answered. They are remembered for failuresLast after the latest.
+const failuresCount, failuresLast = 2 * time.Second, 5 * time.Minute
 
 // An Experience is what a person's Clients have learnt of their line. It is safe for concurrent use.
 type Experience struct {
@@ -94,7 +95,8 @@ type Experience struct {
 	latest   Way
 	workedAt time.Time
 	obstacle Fault
-	until    time.Time            // when to forget that
+	since    time.Time            // when the failures began
+	until    time.Time            // when to forget them
 	failedAt map[string]time.Time // by the URLs of gateways, since workedAt
 }
 
@@ -153,9 +155,12 @@ func (e *Experience) failed(url string, began time.Time, f Fault) {
 	e.update(func() {
 		if began.After(e.workedAt) && f != Overloaded {
 			if e.failedAt == nil {
-				e.failedAt = map[string]time.Time{}
+				e.since, e.failedAt = began, map[string]time.Time{}
 			}
-			e.obstacle, e.failedAt[url], e.until = f, time.Now(), time.Now().Add(failuresLast)
+			e.failedAt[url], e.until = time.Now(), time.Now().Add(failuresLast)
+			if time.Since(e.since) >= failuresCount {
+				e.obstacle = f
+			}
 		}
 	})
 }
