@@ -17,7 +17,9 @@ import (
 	"time"
 
 	"example.com/hopscotch/client/clienttest"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/relay"
+	"example.com/hopscotch/internal/uplink"
 )
 
 // In these tests the programs of revision 2 write every role's data, and this tree's open it in place.
@@ -208,7 +210,11 @@ func TestOneServerIsUpgradedByARestart(t *testing.T) {
 	s.run(s.client)
 	s.browse(s.client)
 	s.browse(s.newcomer(users))
-	if s.wallet().Identity.Seed != identity || s.users != users || s.volunteers != volunteers {
+	forUsers, err := record.ParseLink(users) // Only their spelling may change.
+	check(t, err)
+	forVolunteers, err := uplink.ParseLink(volunteers)
+	check(t, err)
+	if s.wallet().Identity.Seed != identity || s.users != forUsers.String() || s.volunteers != forVolunteers.String() {
 		t.Error("the client lost its home, or a link has changed")
 	}
 }

@@ -85,7 +85,7 @@ func (l *censoredLine) posts(e *Experience, wait time.Duration, answered bool, w
 
 func TestAnOpenLineIsDialledOnceAndLosesNoTime(t *testing.T) {
 	fakeclock.Run(t, func(t *testing.T) {
-		const threeRoundTrips = 301 * time.Millisecond
+		const threeRoundTrips = 302 * time.Millisecond // and the millisecond for which line.Cork holds the request
 		newCensoredLine(t, "", "a.abroad", "b.abroad").posts(new(Experience), threeRoundTrips, true, "a.abroad")
 	})
 }
