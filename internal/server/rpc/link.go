@@ -92,7 +92,7 @@ func (l *link) start(k kind, rank uint16, request []byte, w waiter) (uint64, err
 	}
 	l.lastID++
 	id := uint64(rank)<<rankShift | l.lastID
-	if len(l.pending) >= maxPending || !l.out.send(k, id, request) {
+	if len(l.pending) >= maxPending || !l.out.send(k, id, request, len(l.pending) >= busyCalls) {
 		return 0, &BusyError{admission.Hint()}
 	}
 	l.pending[id] = w
@@ -120,7 +120,7 @@ func (l *link) checkAlive() {
 	switch l.silent {
 	case 1:
 		l.lastID++
-		l.out.send(kindPing, l.lastID, nil)
+		l.out.send(kindPing, l.lastID, nil, false)
 	case maxSilentChecks + checksPerTrip*int(l.trip/checkEvery):
 		l.down.Store(true)
 		l.hangUp()

@@ -9,6 +9,10 @@ import (
 
 const (
 	writeTimeout = 20 * time.Second
+	// writeGap is the least time between small writes while busyCalls are open. They then
+	// carry many frames each, which spares both ends most of their system calls.
+	writeGap  = 2 * time.Millisecond
+	busyCalls = 4
 	// fairBacklog is what a connection may queue however much the others do.
 	fairBacklog = 16 << 10
 )
@@ -37,14 +41,17 @@ type outbox struct {
 	memory  *budget
 	writers *sync.WaitGroup
 
+	wrote time.Time // belongs to the writer
+
 	mu      sync.Mutex
 	queued  []byte
-	backlog int // bytes queued or being written; a writer runs while it is not 0
+	backlog int  // bytes queued or being written; a writer runs while it is not 0
+	busy    bool // as the last sender said
 	closed  bool
 }
 
-// send queues a frame. It reports false if the peer is too far behind.
-func (o *outbox) send(k kind, id uint64, body []byte) bool {
+// send queues a frame. Busy says that busyCalls others are open. It reports false if the peer is too far behind.
+func (o *outbox) send(k kind, id uint64, body []byte, busy bool) bool {
 	size := headerSize + len(body)
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -59,7 +66,7 @@ func (o *outbox) send(k kind, id uint64, body []byte) bool {
 	if o.backlog == 0 {
 		o.writers.Go(o.write)
 	}
-	o.backlog += size
+	o.backlog, o.busy = o.backlog+size, busy
 	o.queued = appendFrame(o.queued, k, id, body)
 	return true
 }
@@ -68,10 +75,16 @@ func (o *outbox) write() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for len(o.queued) > 0 {
+		if wait := writeGap - time.Since(o.wrote); wait > 0 && o.busy && len(o.queued) < fairBacklog {
+			o.mu.Unlock()
+			time.Sleep(wait)
+			o.mu.Lock()
+		}
 		b := o.queued
 		o.queued = nil
 		o.mu.Unlock()
-		o.conn.SetWriteDeadline(time.Now().Add(writeTimeout))
+		o.wrote = time.Now()
+		o.conn.SetWriteDeadline(o.wrote.Add(writeTimeout))
 		if _, err := o.conn.Write(b); err != nil {
 			o.conn.Close()
 		}

@@ -80,6 +80,7 @@ type caller struct {
 	from    netip.AddrPort
 	owner   quota.Owner
 	out     outbox
+	open    atomic.Int64 // frames read and not answered
 	running atomic.Int64
 }
 
@@ -103,7 +104,7 @@ func (s *server) serve(ctx context.Context, conn net.Conn) {
 // next reads one frame and sets about answering it.
 func (c *caller) next(ctx context.Context, r *bufio.Reader) error {
 	h, err := readHeader(r, c.MaxRequest)
-	switch {
+	switch c.open.Add(1); {
 	case err != nil:
 		return err
 	case h.kind == kindPing && h.size == 0:
@@ -222,7 +223,7 @@ func (c *caller) handle(ctx context.Context, id uint64, request []byte) {
 
 // answer sends a frame, or hangs up on a peer that asks without reading.
 func (c *caller) answer(k kind, id uint64, body []byte) {
-	if !c.out.send(k, id, body) {
+	if !c.out.send(k, id, body, c.open.Add(-1) >= busyCalls) {
 		c.out.close()
 	}
 }
