@@ -6,11 +6,11 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"example.com/hopscotch/internal/carrier"
-	"example.com/hopscotch/internal/carrier/braid"
 	"example.com/hopscotch/internal/host"
 )
 
@@ -18,7 +18,38 @@ import (
 // for one to eight times holdOff. The time is random, so that relays do not all resume
 // together. A refusal costs a portal a sixth of a handshake, so without this a large
 // enough crowd would leave it no time for anything else.
-const holdOff = 125 * time.Millisecond
+//
+// For waryFor it then forwards three clients, and two more for each that is answered. A portal that
+// is slow to refuse would otherwise be sent the whole crowd meanwhile, and get slower still.
+const (
+	holdOff = 125 * time.Millisecond
+	waryFor = 3 * time.Second
+)
+
+// A brake keeps a crowd away from a portal that has no room. The zero brake is off.
+type brake struct {
+	mu       sync.Mutex
+	heldTill time.Time
+	credit   int
+}
+
+func (b *brake) lets() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if since := time.Since(b.heldTill); since < 0 || since < waryFor && b.credit == 0 {
+		return false
+	}
+	b.credit = max(b.credit-1, 0)
+	return true
+}
+
+func (b *brake) answered(room bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.credit += 2; !room {
+		b.heldTill, b.credit = time.Now().Add(holdOff+rand.N(7*holdOff)), 3
+	}
+}
 
 // RelayConfig configures [ServeRelay].
 type RelayConfig struct {
@@ -35,22 +66,13 @@ type RelayConfig struct {
 // carrier has made. It then closes ln and every connection, waits for each Forward,
 // and returns nil.
 func ServeRelay(ctx context.Context, ln net.Listener, cfg RelayConfig) error {
-	var busyUntil atomic.Pointer[time.Time] // until when the portal is taken to have no room
-	busyUntil.Store(new(time.Time))
-	loom := braid.NewLoom()
+	portal := new(brake)
 	return WithoutAddress(host.Serve(ctx, ln, func(serving context.Context, conn net.Conn) {
 		first := firstBytes(conn)
-		if braid.IsStrand(first) {
-			if conn, first = loom.Take(serving, conn, first); conn == nil {
-				return
-			}
-			defer conn.Close()
-		}
 		if len(first) == 0 {
 			return // A portal is checking the port, and wants only the handshake.
 		}
-		portalBusy := time.Now().Before(*busyUntil.Load())
-		if portalBusy || (cfg.Admit != nil && !cfg.Admit(conn.RemoteAddr().String())) {
+		if !portal.lets() || (cfg.Admit != nil && !cfg.Admit(conn.RemoteAddr().String())) {
 			conn.Write([]byte{NoRoom}) // If this fails, the client retries all the same.
 			return
 		}
@@ -59,7 +81,7 @@ func ServeRelay(ctx context.Context, ln net.Listener, cfg RelayConfig) error {
 		if withLifetime, ok := conn.(carrier.LifetimeConn); ok {
 			defer context.AfterFunc(withLifetime.Lifetime(), cancel)()
 		}
-		cfg.Forward(forwarding, &relayed{Conn: conn, in: io.MultiReader(bytes.NewReader(first), conn), busyUntil: &busyUntil})
+		cfg.Forward(forwarding, &relayed{Conn: conn, in: io.MultiReader(bytes.NewReader(first), conn), portal: portal})
 	}))
 }
 
@@ -72,18 +94,17 @@ func firstBytes(conn net.Conn) []byte {
 	return first[:n]
 }
 
-// relayed is a client's connection. It sets busyUntil if the portal answers with [NoRoom].
+// relayed is a client's connection. It tells the brake how the portal answers.
 type relayed struct {
 	net.Conn
-	in        io.Reader // the first flight's bytes, and then Conn
-	busyUntil *atomic.Pointer[time.Time]
-	answered  atomic.Bool // the portal has sent its first byte
+	in       io.Reader // the first flight's bytes, and then Conn
+	portal   *brake
+	answered atomic.Bool // the portal has sent its first byte
 }
 
 func (c *relayed) Write(p []byte) (int, error) {
-	firstByte := len(p) > 0 && !c.answered.Swap(true)
-	if firstByte && p[0] == NoRoom {
-		c.busyUntil.Store(new(time.Now().Add(holdOff + rand.N(7*holdOff))))
+	if len(p) > 0 && !c.answered.Swap(true) {
+		c.portal.answered(p[0] != NoRoom)
 	}
 	return c.Conn.Write(p)
 }
