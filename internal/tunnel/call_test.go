@@ -42,6 +42,15 @@ func bloat(to, from net.Conn, rate int) {
 }
 
 func TestACallBesideDownloadsWaitsInNoQueue(t *testing.T) {
+	besideDownloads(t, true, 120*time.Millisecond)
+}
+
+func TestAnAnswerBesideDownloadsWaitsInNoLongQueue(t *testing.T) {
+	besideDownloads(t, false, 1200*time.Millisecond)
+}
+
+// besideDownloads sends small messages beside six downloads, which must get most of the line.
+func besideDownloads(t *testing.T, call bool, mayWait time.Duration) {
 	for _, rate := range []int{600_000, 6_000_000} {
 		synctest.Test(t, func(t *testing.T) {
 			defer time.Sleep(time.Hour) // until all have ended
@@ -75,7 +84,9 @@ func TestACallBesideDownloadsWaitsInNoQueue(t *testing.T) {
 			go func() {
 				for err := error(nil); err == nil; time.Sleep(gap) {
 					spoken <- time.Now()
-					portal.NoteDatagram()
+					if call {
+						portal.NoteDatagram()
+					}
 					_, err = speaker.Write(make([]byte, size))
 				}
 			}()
@@ -90,7 +101,7 @@ func TestACallBesideDownloadsWaitsInNoQueue(t *testing.T) {
 			before := d.bytes.Load()
 			added := hear(count) - oneWay
 			share := float64(d.bytes.Load()-before) / (count * gap).Seconds() / float64(rate)
-			if t.Logf("at %d bytes a second a datagram waited for up to %v, and downloads got %.2f of the line", rate, added, share); added > 120*time.Millisecond || share < 0.85 {
+			if t.Logf("at %d bytes a second a message waited for up to %v, and downloads got %.2f of the line", rate, added, share); added > mayWait || share < 0.85 {
 				t.Fail()
 			}
 		})

@@ -10,7 +10,7 @@ var SessionLimits = mux.Limits{Streams: 1024, Shared: 12 << 20}
 
 // sessionGrowth is high, since each step takes a round trip across the border. A window that is
 // too large makes no queue here: that would be at the relay, and the uplink's windows keep it short.
-const sessionGrowth = 4
+const sessionGrowth = 8
 
 // NewSession returns the two layers of one end of a session. With a nil accept it is the client's.
 func NewSession(accept func(*mux.Stream)) (*mux.Mux, *resumable.Stream) {

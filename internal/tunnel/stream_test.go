@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/tunnel"
-	"example.com/hopscotch/internal/tunnel/mux"
 )
 
 func TestNothingWaitsForAFullQueue(t *testing.T) {
@@ -31,7 +30,7 @@ func TestNothingWaitsForAFullQueue(t *testing.T) {
 	for _, stream := range streams {
 		calls.Go(func() { stream.Write(make([]byte, 1<<20)) })
 	}
-	w.eventually("all windows are full", func() bool { return c.Present().Stream().Status().Unacked >= len(streams)*mux.FirstWindow })
+	w.eventually("the send buffer is full", func() bool { return c.Present().Stream().Status().Unacked >= 2<<20 })
 	must(c.Open(w.ctx, w.echo)).Close()
 	calls.Go(func() { halfCloser.CloseWrite() })
 	calls.Go(func() { reader.Read(make([]byte, 1)) })

@@ -46,7 +46,8 @@ type Conn struct {
 	answered, late  bool          // see Status
 	answeredAt      time.Time     // when a frame last arrived, or the connection began
 	inTurns         bool          // a frame has been overdue while its bytes were arriving
-	flight          *flight       // nil unless a call is under way
+	lag             lag
+	flight          *flight // nil unless a call is under way
 	ackNow, pingNow bool
 	leeway          time.Duration // added to LateAfter because of false alarms
 	pingAfter       time.Duration // the silence that calls for the next ping
@@ -63,6 +64,7 @@ func (c *Conn) lost() bool     { return c.alive.Err() != nil }
 func (c *Conn) start(s *Stream, offset uint64) {
 	c.stream, c.sendable, c.next, c.deliveredBefore = s, make(chan struct{}, 1), offset, s.delivered()
 	s.sendable.Store(c.sendable)
+	c.lag.limit = firstAhead
 	c.alive, c.end = context.WithCancel(context.Background())
 	// The last acknowledgements may have been lost with the previous connection.
 	c.pingNow = c.atClient() && s.turn > 0
@@ -173,6 +175,7 @@ func (c *Conn) nextFrame(payload []byte) (frameHeader, bool) {
 		h.kind = framePing
 	}
 	if h.length > 0 {
+		c.lag.sent(c.next, int(c.next-s.out.start))
 		c.pingAfter = jitter(c.Timing.FirstPing)
 	}
 	if h.length > 0 || c.pingNow {
@@ -218,9 +221,10 @@ func (c *Conn) handleFrame(h frameHeader, payload []byte) bool {
 	if c.flight != nil {
 		c.flight.acked(time.Now(), h.received)
 	}
-	if c.flight != nil || s.out.len() > Window-chunkSize {
+	if c.flight != nil || s.out.len() > c.lag.limit-chunkSize {
 		host.Wake(c.sendable)
 	}
+	c.lag.acked(h.received)
 	s.out.discard(h.received)
 	c.next = max(c.next, h.received)
 	if end > s.received {

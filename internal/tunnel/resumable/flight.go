@@ -99,11 +99,13 @@ func (s *Stream) NoteDatagram() {
 	s.lastDatagram = now
 }
 
-// fill asks the payload for as much as a call allows.
+// fill asks the payload for as much as the lag, or a call, allows.
 func (c *Conn) fill(b []byte) int {
 	s, f := c.stream, c.flight
 	if f == nil || time.Since(s.lastDatagram) > callLife {
-		c.flight = nil
+		if c.flight = nil; s.out.len() >= c.lag.limit {
+			return s.payload.FillSparse(b)
+		}
 		return s.payload.Fill(b)
 	}
 	now := time.Now()

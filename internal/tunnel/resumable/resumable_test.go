@@ -122,7 +122,7 @@ func TestNoMoreThanAWindowIsKept(t *testing.T) {
 		}
 		up.silent.Store(true)
 		send(client, 3*Window)
-		if kept := statusOf(client).Unacked; kept > Window || kept < Window-chunkSize {
+		if kept := statusOf(client).Unacked; kept > Window || kept < leastAhead {
 			t.Errorf("%d bytes are kept", kept)
 		}
 	})
