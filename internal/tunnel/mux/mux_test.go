@@ -292,3 +292,21 @@ func TestAPlaceIsFreeOnceBothEndsHaveClosed(t *testing.T) {
 		}
 	})
 }
+
+func TestStreamsThatHaveBeenReadKeepNoneOfTheSharedLimit(t *testing.T) {
+	onLine(t, line{oneWay: time.Millisecond}, func(t *testing.T, p *pair) {
+		for _, ended := range []bool{false, true} {
+			const size = 220_000
+			near, far := p.open()
+			if far.Write(make([]byte, size)); ended {
+				far.CloseWrite()
+			}
+			time.Sleep(time.Second)
+			io.CopyN(io.Discard, near, size)
+			<-p.client.Ping()
+			if synctest.Wait(); p.server.lent > 0 {
+				t.Errorf("%d bytes are kept; it has ended: %v", p.server.lent, ended)
+			}
+		}
+	})
+}

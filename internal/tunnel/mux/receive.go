@@ -122,8 +122,8 @@ func (s *Stream) changeUnread(change func()) {
 	s.mux.held += s.in.size - size
 }
 
-// wantsMore reports whether the sender has any use for credit.
-func (s *Stream) wantsMore() bool { return !s.closed && !s.farEnded && !s.farClosed }
+// wantsMore reports whether the sender has any use for credit. After its End, that still frees the shared limit.
+func (s *Stream) wantsMore() bool { return !s.closed && !s.farClosed }
 
 func (s *Stream) noteRead(n int) {
 	if !s.wantsMore() {
