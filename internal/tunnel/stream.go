@@ -1,12 +1,25 @@
 package tunnel
 
 import (
+	"os"
+	"runtime/debug"
+
 	"example.com/hopscotch/internal/tunnel/mux"
 	"example.com/hopscotch/internal/tunnel/resumable"
 )
 
 // SessionLimits keep what a client holds unread to 16 MiB, with the 256 streams that a portal serves at once.
 var SessionLimits = mux.Limits{Streams: 1024, Shared: 12 << 20}
+
+// clientMemory has room for that, and leaves some of 40 MiB for the program's code.
+const clientMemory = 28 << 20
+
+// LimitMemory is for a process that is one client and nothing else. Go would let garbage double what that holds.
+func LimitMemory() {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(clientMemory)
+	}
+}
 
 // sessionGrowth is high, since each step takes a round trip across the border. A window that is
 // too large makes no queue here: that would be at the relay, and the uplink's windows keep it short.

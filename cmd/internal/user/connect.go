@@ -110,6 +110,7 @@ type connection struct {
 func clientStore(dir string) client.Store { return client.Dir(filepath.Join(dir, "data")) }
 
 func (c *connection) run(ctx context.Context, p cli.Process) error {
+	tunnel.LimitMemory()
 	ln, err := net.Listen("tcp", c.socks)
 	if err != nil {
 		return fmt.Errorf("cannot offer the proxy; choose another address with --socks: %w", err)
