@@ -94,7 +94,7 @@ func (s *Stream) NoteDatagram() {
 	defer s.mu.Unlock()
 	now := time.Now()
 	if s.conn.flight == nil && now.Sub(s.lastDatagram) < callGap {
-		s.conn.flight = &flight{drainAt: now}
+		s.conn.flight = &flight{drainAt: now, rates: [2]float64{1: s.conn.lag.rate}}
 	}
 	s.lastDatagram = now
 }

@@ -13,6 +13,7 @@ const (
 // less anyway. But a web server, or a kernel other than Linux, would queue a whole [Window].
 type lag struct {
 	limit int
+	rate  float64 // bytes a second that the line has lately shown
 	// One frame at a time is timed: where it ends, the bytes in flight with it, and when it was sent.
 	end   uint64
 	ahead int
@@ -27,7 +28,7 @@ func (l *lag) sent(end uint64, ahead int) {
 
 func (l *lag) acked(offset uint64) {
 	if l.ahead > 0 && offset >= l.end {
-		fits := float64(l.ahead) * float64(maxLag) / float64(1+time.Since(l.at))
-		l.limit, l.ahead = int(min(max(fits, float64(l.limit/2), leastAhead), Window)), 0
+		l.rate = float64(l.ahead) / (1 + time.Since(l.at)).Seconds()
+		l.limit, l.ahead = int(min(max(l.rate*maxLag.Seconds(), float64(l.limit/2), leastAhead), Window)), 0
 	}
 }
