@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/client/internal/discover"
+	"example.com/hopscotch/client/internal/wallet"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record/recordtest"
@@ -29,7 +30,7 @@ func TestAClientSaysThatItLacksIPv6(t *testing.T) {
 	}
 	network := recordtest.New(recordtest.Roster(1, time.Now())).Network
 	check := func(when string, h *host.Host, want bool, reached ...net.Listener) {
-		c := &Client{cfg: Config{Host: h}, servers: discover.New(discover.Config{Host: h, Network: network})}
+		c := &Client{wallet: new(wallet.Wallet), cfg: Config{Host: h}, servers: discover.New(discover.Config{Host: h, Network: network})}
 		defer c.servers.Close()
 		for _, gateway := range reached {
 			conn, err := c.servers.Line().Dial(t.Context(), gateway.Addr().String())

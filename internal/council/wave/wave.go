@@ -37,6 +37,10 @@ type claim struct {
 // claims are the latest about one relay, each from another identity, the oldest first.
 type claims []claim
 
+func (l claims) hit(now time.Time) bool {
+	return len(l) >= people && now.Sub(l[len(l)-people].at) <= timing.WaveLife
+}
+
 // Claim notes that an identity finds its home's relay blocked.
 func (g *Gauge) Claim(now time.Time, identity, relay record.Key) {
 	g.mu.Lock()
@@ -44,9 +48,9 @@ func (g *Gauge) Claim(now time.Time, identity, relay record.Key) {
 	if g.expire(now); g.relays == nil {
 		g.relays = map[record.Key]claims{}
 	}
-	before := len(g.relays[relay])
+	before := g.relays[relay].hit(now)
 	list := append(slices.DeleteFunc(g.relays[relay], func(c claim) bool { return c.identity == identity }), claim{identity, now})
-	if before < people && len(list) == people {
+	if !before && list.hit(now) {
 		g.hit++
 	}
 	g.relays[relay] = slices.Delete(list, 0, max(0, len(list)-people))
@@ -68,10 +72,10 @@ func (g *Gauge) expire(now time.Time) {
 	g.hit, g.counted = 0, now
 	for relay, list := range g.relays {
 		list = slices.DeleteFunc(list, func(c claim) bool { return now.Sub(c.at) > timing.ClaimLife })
-		switch g.relays[relay] = list; len(list) {
-		case 0:
+		switch g.relays[relay] = list; {
+		case len(list) == 0:
 			delete(g.relays, relay)
-		case people:
+		case list.hit(now):
 			g.hit++
 		}
 	}

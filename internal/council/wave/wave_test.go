@@ -21,8 +21,8 @@ func TestAWaveTakesSeveralPeopleAtManyRelays(t *testing.T) {
 		want                      bool
 	}{
 		"a wave":                           {300, 3, 30_000, 0, true},
-		"a wave in a small network":        {8, 3, 40, timing.ClaimLife, true},
-		"one that is over":                 {300, 3, 30_000, timing.ClaimLife + 2*time.Second, false},
+		"a wave in a small network":        {8, 3, 40, timing.WaveLife, true},
+		"one that is over":                 {300, 3, 30_000, timing.WaveLife + 2*time.Second, false},
 		"everyone at a few relays":         {7, 60, 40, 0, false},
 		"everyone at one provider":         {299, 60, 30_000, 0, false},
 		"two Sybils in each of many homes": {5_000, 2, 30_000, 0, false},
@@ -51,7 +51,7 @@ func TestAWaveHastensNobodyWhoseNeighboursAreServed(t *testing.T) {
 	if g.Claim(start, person(0, 0), relay(0)); g.Hits(start, person(0, 0), relay(0), 1000) {
 		t.Error("a person's own claim was enough")
 	}
-	if g.Claim(start, person(0, 1), relay(0)); !g.Hits(start, person(0, 0), relay(0), 1000) {
+	if g.Claim(start.Add(-4*time.Minute), person(0, 1), relay(0)); !g.Hits(start.Add(time.Second), person(0, 0), relay(0), 1000) {
 		t.Error("a neighbour's was not")
 	}
 }

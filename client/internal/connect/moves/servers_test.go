@@ -365,7 +365,7 @@ func (w *world) standing(a machine.Ask) machine.Told {
 
 // claimAll has three others at each relay keep claiming that it is blocked, since in a wave a client is at its hastiest.
 func (w *world) claimAll() {
-	w.after(timing.ClaimLife/2, w.claimAll)
+	w.after(timing.WaveLife/2, w.claimAll)
 	for _, r := range w.all {
 		for i := range 3 {
 			if !w.alone || r.name == "" {
