@@ -8,7 +8,7 @@ A relay that the council has not confirmed already asked a majority before it re
 
 A loss is reported once its notices are saved, or after half a second. So a replacement gains a round trip to the nodes and a write to their disks. It sends 28 notices to eight replicas each, and a portal sends 32 notices a second, and one more for each 16 relays.
 At first every report in a die-off waited the whole half second in vain. Now none waits if over a second's notices do. The nearest epochs go first, and by arithmetic the last take 45 s if 500 of 4,000 relays die.
-Notices wait in memory, so a portal that stops meanwhile never sends the rest. That is a gap in this design, and no limit.
+At first they waited only in memory, so a portal that restarted never sent the rest. They are now written to a file as they are made: `TestNoticesOutlastARestart`. No report waits for that write.
 
 | option | outcome |
 |---|---|

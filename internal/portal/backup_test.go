@@ -201,6 +201,25 @@ func TestASiblingBeyondAPartitionSeatsNoReplacedRelay(t *testing.T) {
 	})
 }
 
+// The shard is out of reach at the replacement, and until the portal has restarted.
+func TestNoticesOutlastARestart(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.returnsWithBackups(w.nodeIPs(), func(w *world, r *testRelay) {
+			w.portals[1].crash()
+			w.portals[0].crash()
+			for _, n := range w.nodes { // or what was on its way would still arrive
+				n.crash()
+				n.start()
+				time.Sleep(2 * time.Second)
+			}
+			w.isolate(r.ip)
+			w.portals[0].start()
+			time.Sleep(3 * time.Second)
+			w.loseGrants(w.portals[0])
+		}, staysUnlisted)
+	})
+}
+
 func TestAnEmptyPortalSeatsNoReplacedRelay(t *testing.T) {
 	returnsWithBackups(t, func(w *world, _ *testRelay) {
 		w.portals[1].crash() // or the relay may return to that one, which knows better

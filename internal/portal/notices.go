@@ -98,6 +98,7 @@ func (p *portal) giveNotice(g grant, serving bool) {
 	}
 	p.postings[g.Grant] = n
 	host.Wake(p.toPost)
+	host.Wake(p.toKeep)
 }
 
 // postNotices sends each notice until a majority of its replicas have saved it, or its epoch ends. None waits for another's shard.
@@ -125,7 +126,7 @@ func (p *portal) dueNotices(most int) (notices []record.Notice) {
 	p.mu.Lock()
 	for g, n := range p.postings {
 		if g.Epoch < p.conditions.present {
-			delete(p.postings, g)
+			p.dropPosting(g)
 		} else if !now.Before(n.due) {
 			due = append(due, n)
 		}
@@ -169,11 +170,17 @@ func (p *portal) post(ctx context.Context, n record.Notice, operator record.Sign
 	}
 }
 
+func (p *portal) dropPosting(g record.Grant) {
+	if delete(p.postings, g); len(p.postings) == 0 {
+		host.Wake(p.toKeep)
+	}
+}
+
 func (p *portal) posted(n record.Notice) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if waiting := p.postings[n.Grant]; waiting != nil && waiting.Since.Equal(n.Since) {
-		delete(p.postings, n.Grant)
+		p.dropPosting(n.Grant)
 	}
 	if r := p.relays[n.Grant.Relay]; r != nil && time.Since(r.judged) < noticeLead {
 		host.Wake(p.changed)
