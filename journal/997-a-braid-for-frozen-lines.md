@@ -18,7 +18,8 @@ The trial comes that late because 32 KiB are eight seconds of a capped relay's l
 
 | scenario | relays | asks | p50 | p99 | within 15 s | paid to move |
 |---|---|---|---|---|---|---|
-| as `frozen-default-mix` | 78% of asks on `tls`, 9% on `udp` | 450 | 5.0 s | 6.2 s; the crowd 9.0 s | 99.8% | 0 |
+| `frozen-default-mix`, at 5b39665d | `tls` and `tcp` | 450 | 5.2 s | 5.8 s | 100% | 0 |
+| the same, earlier, with some `udp` | 78% of asks on `tls`, 9% on `udp` | 450 | 5.0 s | 6.2 s; the crowd 9.0 s | 99.8% | 0 |
 | `frozen-lines-small`, before idle strands were ended | `tcp` and `udp` | 300 | 3.4 s; the crowd 4.3 s | 28 s; the crowd 36 s | 90% | 4 |
 
 `frozen-lines` itself is half `udp`, so it should be expected to miss its target as the second row does. It was not run.
