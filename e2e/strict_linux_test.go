@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -109,5 +110,23 @@ func TestALineThatFreezesConnectionsCarriesLargePagesForOnePuzzle(t *testing.T) 
 				t.Error("the client does not notice that its line is open again")
 			}
 		})
+	}
+}
+
+func TestARelayComesBackToPort443WhenThatIsOpenedLate(t *testing.T) {
+	c := newCountry(t)
+	c.open()
+	c.shell(0, "nft 'table inet own { chain input { type filter hook input priority 0; ip daddr 11.1.0.1 tcp flags == syn reject with tcp reset; }; }'")
+	relay := c.startRelay("--carrier", "tls")
+	eventually(t, "the relay has left port 443", func() error {
+		if bytes.Count(c.log(relay), []byte("carrier=tls port=")) < 2 {
+			return errors.New("it has not")
+		}
+		return nil
+	})
+	c.shell(0, "nft insert rule inet own input tcp dport 443 accept")
+	c.awaitStatus(relay, "reserve, since")
+	if port := c.portOf(relay); port != 443 {
+		t.Error("it took port", port)
 	}
 }

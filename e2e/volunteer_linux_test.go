@@ -99,7 +99,7 @@ func TestARelayAtHomeGetsAPortFromItsRouter(t *testing.T) {
 
 			config, log := filepath.Join(n.dir, "miniupnpd.conf"), filepath.Join(n.dir, "router", "router.log")
 			check(t, os.WriteFile(config, []byte("enable_upnp=yes\next_ifname=wan\nlistening_ip=lan\nsecure_mode=yes\n"+
-				"uuid=00000000-0000-0000-0000-000000000001\nallow 1024-65535 192.168.1.0/24 1024-65535\n"), 0o600))
+				"uuid=00000000-0000-0000-0000-000000000001\nallow 1024-65535 192.168.1.0/24 1024-65535\ndeny 0-65535 0.0.0.0/0 0-65535\n"), 0o600))
 			spawn(t, log, nil, "nsenter", at(router, "miniupnpd", "-d", "-f", config, "-P", config+".pid")...)
 			// It listens for searches last of all. A relay that came sooner would wait a minute.
 			eventually(t, "the router is up", func() error {

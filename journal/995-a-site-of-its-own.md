@@ -52,7 +52,8 @@ A dial takes one round trip more than on `tcp`, since the first bytes wait for t
 ## Ports and the mix
 
 Two relays in three take `tls`, and the rest `tcp`: a strict line then has most of the relays, and a rule against `tls` leaves well over the eighth that can be asked for.
-Many routers refuse to forward 443, so a new relay tries it and falls back once the portal has failed to reach it for 12 s. That costs it a second puzzle. Asking the router first would not have found a provider's filter.
+Many routers refuse to forward 443, so a new relay tries it and falls back once the portal has failed to reach it for 12 s. That costs it a second puzzle.
+At first it never went back, and an independent check found that a volunteer who opened only 443, a little late, stayed unreachable. It now tries both by turns, and keeps each solution. Asking the router first would not have found a provider's filter.
 
 ## What remains
 

@@ -111,10 +111,7 @@ func (in *instance) refusalIn(d *uplink.Decision) error {
 		if !in.answers() {
 			return &refusal{Connecting, noTime}
 		}
-		if in.local.Port() != in.ports[0] {
-			return &refusal{Unreachable, closedPortAdvice(in.Contact) + "; or open port 443, which helps more people, and restart the relay"}
-		}
-		return &refusal{Unreachable, closedPortAdvice(in.Contact)}
+		return &refusal{Unreachable, in.advice()}
 	case uplink.Busy:
 		return &refusal{Connecting, "the portal is busy; trying again"}
 	}
@@ -125,7 +122,7 @@ var errNoToken = errors.New("the portal does not take the relay's token")
 
 // enrol gets a token, however long that takes.
 func (in *instance) enrol(ctx context.Context) error {
-	application := in.Application(in.Link.Operator, nil)
+	application := in.application()
 	for retry, began := new(backoff), time.Now(); ctx.Err() == nil; {
 		var failures error
 		lastTry := in.hasOtherPort() && time.Since(began) > closedAfter

@@ -107,10 +107,12 @@ type relay struct {
 	opening  chan struct{}             // opened has changed
 	horizon  time.Time                 // of the last run
 	local    netip.AddrPort            // that it listens on
-	ports    []uint16                  // that it may listen on, the best first
+	ports    []uint16                  // that it may listen on, the present one first
 	saved    *store
 	meter    *meter
 	reporter *reporter
+
+	applications map[uint16]*uplink.Application // by port
 }
 
 // Run runs a relay until ctx ends, and then withdraws its registrations.
@@ -131,6 +133,7 @@ func Run(ctx context.Context, cfg Config) error {
 	r := &relay{Config: cfg, clock: cfg.Host.NewClock(), calendar: cfg.Host.NewClock(), local: local.AddrPort()}
 	r.saved = loadStore(cfg.Dir, cfg.Link, cfg.Log)
 	r.Carrier, r.ports = cfg.doors(r.local.Port(), r.saved.read().Door)
+	r.applications = map[uint16]*uplink.Application{}
 	r.horizon, r.opening = loadHorizon(cfg.Dir), make(chan struct{}, 1)
 	r.meter = newMeter(cfg.Caps, r.saved, r.date, cfg.Metrics)
 	if cfg.Private != nil { // It may well have one user.
@@ -149,18 +152,11 @@ func Run(ctx context.Context, cfg Config) error {
 	defer cancel()
 	tasks.Go(func() { r.saveUsage(ctx) })
 	tasks.Go(func() { r.keepHorizon(ctx) })
-	for _, port := range r.ports {
-		r.local = netip.AddrPortFrom(r.local.Addr(), port)
-		if err = r.runAtPort(ctx); !errors.Is(err, errPortClosed) {
-			break
-		}
-	}
-	return err
+	return r.runAtSomePort(ctx)
 }
 
 // runAtPort runs one instance after another.
 func (r *relay) runAtPort(ctx context.Context) error {
-	r.Log.Info("starting", "carrier", r.Carrier.String(), "port", r.local.Port())
 	for ctx.Err() == nil {
 		switch err := r.serve(ctx); {
 		case errors.Is(err, errCapReached):
@@ -191,7 +187,7 @@ func (r *relay) serve(ctx context.Context) error {
 	}
 	in := newInstance(r, secret, addr, fromPortal)
 	if r.hasOtherPort() && r.mapsPort() && r.isTaken(ctx, addr) {
-		return errPortClosed
+		return errPortTaken
 	}
 	ip, _, _ := net.SplitHostPort(r.Listen)
 	ln, err := in.listen(carrier.ListenConfig{
@@ -199,7 +195,7 @@ func (r *relay) serve(ctx context.Context) error {
 		Now: r.networkTime, NotBefore: r.notBefore,
 	})
 	if err != nil && r.hasOtherPort() {
-		return errPortClosed
+		return errPortTaken
 	} else if err != nil {
 		return fmt.Errorf("cannot listen; choose another address or port with --listen: %w", err)
 	}
