@@ -122,14 +122,14 @@ func (c *country) foundWith(gateways ...string) string {
 	return c.tool("link", "--network", c.file())
 }
 
-// addRelays starts relays named relay1, relay2 and so on, at 11.1.0.1, 11.2.0.1 and so on, and waits until they are in reserve.
+// addRelays starts relays named relay1, relay2 and so on, at 11.1.0.1, 11.2.0.1 and so on, and waits until they are enrolled.
 func (c *country) addRelays(count int, flags ...string) {
 	first := c.relays + 1
 	for range count {
 		c.startRelay(flags...)
 	}
 	for i := first; i <= c.relays; i++ {
-		c.awaitStatus(fmt.Sprint("relay", i), "reserve, since")
+		c.awaitEnrolled(fmt.Sprint("relay", i))
 	}
 }
 

@@ -197,12 +197,20 @@ func (n *isolatedNetwork) found(portal string) {
 	}
 }
 
-func (n *isolatedNetwork) servesAClient() {
-	const socks = "127.0.0.1:1080"
-	eventually(n.t, "the relay is enrolled", func() error {
-		out, _ := hopscotch(n.t, "status", "--dir", filepath.Join(n.dir, "relay"))
+// awaitEnrolled allows for a relay that is seated before anyone asks for a home.
+func (n *isolatedNetwork) awaitEnrolled(relay string) {
+	eventually(n.t, relay+" is enrolled", func() error {
+		out, _ := hopscotch(n.t, "status", "--dir", filepath.Join(n.dir, relay))
+		if contains(out, "serving, since") == nil {
+			return nil
+		}
 		return contains(out, "reserve, since")
 	})
+}
+
+func (n *isolatedNetwork) servesAClient() {
+	const socks = "127.0.0.1:1080"
+	n.awaitEnrolled("relay")
 	n.launch(0, "client", "connect", strings.TrimSpace(string(read(n.t, save(n.t, "link", "--network", n.file())))), "--socks", socks)
 	eventually(n.t, "the client has fetched a page", func() error {
 		page, _ := exec.Command("curl", "--silent", "--max-time", "20", "--noproxy", "", "--socks5-hostname", socks, "http://"+isolatedMetrics+"/metrics").Output()
