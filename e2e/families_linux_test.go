@@ -18,7 +18,7 @@ func (c *country) openWithIPv6(gateway string) (link string) {
 		"--ingress", "["+portal+"]:7201", "--egress", "203.0.113.4", "--allow", "203.0.113.0/24")
 	volunteers := c.tool("link", "--network", c.file(), "--operator-key", operator, "--enroller", "["+portal+"]:7200")
 	c.launch(0, "relay6", "relay", volunteers, "--bind", relay, "--listen", "["+relay+"]:0", "--map-port=false")
-	c.awaitStatus("relay6", "reserve, since")
+	c.awaitEnrolled("relay6")
 	return link
 }
 

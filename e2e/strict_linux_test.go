@@ -58,7 +58,7 @@ func TestARelayLeavesPort443ToWhoeverHasIt(t *testing.T) {
 	link := c.open()
 	c.addRelays(1, "--carrier", "tls")
 	c.launch(0, "second", "relay", c.volunteers, "--carrier", "tls", "--bind", "11.9.0.1", "--map-port=false")
-	c.awaitStatus("second", "reserve, since")
+	c.awaitEnrolled("second")
 	if first, second := c.portOf("relay1"), c.portOf("second"); first != 443 || second < 1024 {
 		t.Errorf("they took ports %d and %d", first, second)
 	}
@@ -125,7 +125,7 @@ func TestARelayComesBackToPort443WhenThatIsOpenedLate(t *testing.T) {
 		return nil
 	})
 	c.shell(0, "nft insert rule inet own input tcp dport 443 accept")
-	c.awaitStatus(relay, "reserve, since")
+	c.awaitEnrolled(relay)
 	if port := c.portOf(relay); port != 443 {
 		t.Error("it took port", port)
 	}
