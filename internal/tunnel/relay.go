@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/carrier"
+	"example.com/hopscotch/internal/carrier/braid"
 	"example.com/hopscotch/internal/host"
 )
 
@@ -66,9 +67,15 @@ type RelayConfig struct {
 // carrier has made. It then closes ln and every connection, waits for each Forward,
 // and returns nil.
 func ServeRelay(ctx context.Context, ln net.Listener, cfg RelayConfig) error {
-	portal := new(brake)
+	portal, loom := new(brake), braid.NewLoom()
 	return WithoutAddress(host.Serve(ctx, ln, func(serving context.Context, conn net.Conn) {
 		first := firstBytes(conn)
+		if braid.IsStrand(first) {
+			if conn, first = loom.Take(serving, conn, first); conn == nil {
+				return
+			}
+			defer conn.Close()
+		}
 		if len(first) == 0 {
 			return // A portal is checking the port, and wants only the handshake.
 		}
