@@ -330,3 +330,11 @@ func isClosed(c <-chan struct{}) bool {
 		return false
 	}
 }
+
+func TestARelayCarriesASessionOverABraid(t *testing.T) {
+	onEachKind(t, func(t *testing.T, w *world) {
+		route, _ := w.relay(w.server, nil)
+		route.Thawed = func() {}
+		w.checkEcho(w.session(route), 50_000)
+	})
+}
