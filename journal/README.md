@@ -163,6 +163,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [385](385-what-the-tunnel-and-the-relay-gave-up.md) Cuts that have a cost: yamux's windows, a smaller BBR, and UPnP alone.
 - [431](431-udp-in-streams.md) Carrying UDP, with one stream for each target.
 - [985](985-no-worse-than-a-direct-connection.md) No timer ends a half-closed connection. What is left of bugs 326 and 336, a direct connection loses too.
+- [986](986-one-multiplexer.md) One multiplexer replaces yamux, in sessions and uplinks.
+- [987](987-a-call-beside-a-download.md) During a call, a session keeps little more in flight than fills the line.
 
 ## The lifeline
 
