@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log"
@@ -41,10 +42,11 @@ type person struct {
 	due                      time.Time
 	question, followUp, move sealedRequest // Sealing is too slow to do in the wave.
 
-	posts     []string      // what came of each
-	wait      time.Duration // zero if it got no relay
-	answers   []memberDecision
-	hasRecord bool
+	posts       []string      // what came of each
+	wait        time.Duration // zero if it got no relay
+	answers     []memberDecision
+	hasRecord   bool
+	heard, sure time.Duration // until its first answer, and until it had evidence
 }
 
 type sealedRequest struct {
@@ -153,19 +155,20 @@ func (w *wave) post(ctx context.Context, gateway *forward.Forwarder, c *person, 
 	batch.SealedRequests, batch.Want = batch.SealedRequests[first:first+members], min(batch.Want, uint8(members))
 	delivered, answers := gateway.Deliver(ctx, &batch), map[uint16]message.Reply{}
 	var hints []time.Duration
+	why := "unopened"
 	for i, outcome := range delivered.Outcomes {
 		switch reply, err := s.replyKeys[first+i].Open(delivered.Reply(i)); {
 		case outcome.Delivery == message.Busy:
 			hints = append(hints, outcome.RetryAfter)
 		case err == nil && reply.Status == message.Retry:
-			hints = append(hints, reply.RetryAfter)
+			hints, why = append(hints, reply.RetryAfter), reply.Reason
 		case err == nil && reply.Status == message.OK:
 			answers[w.network.Roster().Members[first+i].ID] = reply
 		}
 	}
 	pause := clientRTT
 	if honest := min(members, w.network.Roster().HonestAmong()); len(hints) >= honest {
-		pause, c.posts = pause+lookup.Hint(hints, honest), append(c.posts, "turned away")
+		pause, c.posts = pause+lookup.Hint(hints, honest), append(c.posts, "turned away, "+why)
 	}
 	host.Sleep(ctx, pause)
 	return answers
@@ -185,6 +188,7 @@ func (w *wave) seek(ctx context.Context, gateway *forward.Forwarder, c *person) 
 		replies := w.post(ctx, gateway, c, question, first, members)
 		if len(replies) >= min(members, w.network.Roster().HonestAmong()) {
 			answered++
+			c.heard = cmp.Or(c.heard, time.Since(c.due))
 		}
 		for member, reply := range replies {
 			var s message.Standing
@@ -197,6 +201,7 @@ func (w *wave) seek(ctx context.Context, gateway *forward.Forwarder, c *person) 
 			}
 		}
 		for signed := c.due; blocked && ctx.Err() == nil; {
+			c.sure = cmp.Or(c.sure, time.Since(c.due))
 			if time.Since(signed) > timing.MoveLife*2/3 {
 				signed = time.Now()
 				c.move = w.seal(w.moveOf(c, signed))
@@ -212,13 +217,18 @@ func (w *wave) seek(ctx context.Context, gateway *forward.Forwarder, c *person) 
 
 func (w *wave) move(ctx context.Context, gateway *forward.Forwarder, c *person) bool {
 	c.answers = nil
+	outcome := "a move"
 	for member, reply := range w.post(ctx, gateway, c, c.move, 0, len(w.members)) {
 		if d := new(message.Decision); reply.Decode(d) == nil && d.Result == message.HasHome {
 			c.answers, c.hasRecord = append(c.answers, memberDecision{member, d}), c.hasRecord || len(d.Records) > 0
+		} else if d.Result == message.Stay {
+			outcome = "a move that was stopped"
 		}
 	}
 	if len(c.answers) >= int(w.network.Roster().Threshold) {
 		c.wait = time.Since(c.due)
+	} else {
+		c.posts = append(c.posts, outcome)
 	}
 	return c.wait > 0
 }
@@ -286,6 +296,11 @@ func (w *wave) summarise(people []*person) {
 		}
 		kind = fmt.Sprintf("crowd %d, %s", c.crowd+1, kind)
 		waits[kind], waits["all"] = append(waits[kind], c.wait), append(waits["all"], c.wait)
+		if c.sure > 0 {
+			for step, took := range map[string]time.Duration{"step 1, a first answer": c.heard, "step 2, evidence": c.sure - c.heard, "step 3, the move": c.wait - c.sure} {
+				waits[step] = append(waits[step], took)
+			}
+		}
 		answered[min(int(c.due.Add(c.wait).Sub(w.at)/span), len(answered)-1)]++
 		if wrong[i] != "" {
 			counts["WRONG: "+wrong[i]]++
