@@ -62,6 +62,7 @@ func (m *member) dispatch(ctx context.Context, from netip.AddrPort, req *message
 
 	// These need an up-to-date state, so a member that is catching up does not answer them.
 	if slices.Contains([]message.Kind{message.KindVouch, message.KindHome, message.KindQuestion, message.KindJoin, message.KindTag}, req.Kind) {
+		m.ledger.AwaitReady(ctx)
 		if _, ready := m.id(); !ready {
 			return m.failed(ledger.ErrNotReady)
 		}

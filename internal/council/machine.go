@@ -174,6 +174,12 @@ func (m *member) decide(ctx context.Context, e *state.Entry) (state.Outcome, err
 	w := m.machine.expect(id)
 	defer m.machine.leave(id, w)
 	for {
+		m.ledger.AwaitReady(ctx)
+		select {
+		case <-w.done:
+			return w.outcome, nil
+		default:
+		}
 		block := m.machine.blocks.Next()
 		// When the pool is nearly full, clients' requests wait, to leave room for members and portals.
 		if e.HomeRequest == nil || !m.ledger.Crowded() {

@@ -69,6 +69,7 @@ func (e *engine) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBlock) 
 		e.weight = e.snapshotGap() // so that no later start needs the earlier Machine
 	}
 	e.height.Store(r.Height)
+	defer e.applied.Notify()
 	e.pool.applied(r.Height, r.Txs)
 	e.weight += snapshotBytes / e.cfg.snapshotBlocks
 	response := &abci.ResponseFinalizeBlock{AppHash: e.appHash(), ValidatorUpdates: e.memberChanges(before)}

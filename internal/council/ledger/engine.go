@@ -24,6 +24,8 @@ import (
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/store"
 	"github.com/cometbft/cometbft/types"
+
+	"example.com/hopscotch/internal/host"
 )
 
 const (
@@ -56,6 +58,7 @@ type engine struct {
 	height   atomic.Int64                       // of the last block applied
 	round    atomic.Pointer[cstypes.RoundState] // as at the last step
 	received atomic.Pointer[step]               // where it last had a whole block from others
+	applied  host.Notifier                      // of each block
 	entered  atomic.Int32                       // see phase
 	progress atomic.Pointer[time.Time]          // when it last gained a block, became sure, or was serving
 

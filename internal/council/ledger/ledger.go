@@ -45,6 +45,7 @@ const (
 
 	maxBlock    = 4 << 20
 	reopenDelay = 2 * time.Second
+	blockWait   = time.Second // see AwaitReady
 )
 
 // Errors of Submit.
@@ -186,6 +187,23 @@ func (l *Ledger) Run(ctx context.Context, ln net.Listener) {
 // Ready reports whether this member may answer: it hears enough members, and
 // its chain has every checkpoint that it has been shown.
 func (l *Ledger) Ready() bool { return l.ready() != nil }
+
+// AwaitReady is Ready, but waits a moment if all that the member lacks is its next few blocks.
+// Under load that is often so, since a portal shows it what a quicker member has just decided.
+func (l *Ledger) AwaitReady(ctx context.Context) bool {
+	for began := time.Now(); !l.Ready(); {
+		e := l.chain.Load().engine.Load()
+		if e == nil || e.phase() != Serving {
+			return false
+		}
+		block := e.applied.Next()
+		own, lacking, left := e.height.Load(), e.lacking(), blockWait-time.Since(began)
+		if lacking == nil || lacking.Height <= own || lacking.Height > own+maxLag || left <= 0 || !host.Await(ctx, left, block, nil) {
+			return l.Ready()
+		}
+	}
+	return true
+}
 
 // ready returns the engine if the member may answer, and otherwise nil.
 func (l *Ledger) ready() *engine {
