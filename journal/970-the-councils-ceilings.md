@@ -30,6 +30,7 @@ The format did not change. The table's own index also replaced Go's map, which h
 | identities | runs | the block waits | written meanwhile | heap | load |
 |---|---|---|---|---|---|
 | 10,000,000 | 3 | 37 to 62 ms | 305 MiB, encoded in 0.5 to 0.8 s | 515 MiB | 3.9 to 4.4 s |
+| 120,000,000 | 1 | 94 ms | 3,347 MiB, in 9.2 s | 5,796 MiB | 82 s |
 
 An identity took 78 bytes of heap, and takes about 46. Snapshots are now at least half the state's size apart, in bytes of entries. A restart therefore replays more blocks.
 
@@ -43,7 +44,7 @@ Networks of a few portals are unaffected. The gain was not measured by itself.
 | limit | why it is enough |
 |---|---|
 | 131,072 relays for an operator; 1,048,576 in all | 100,000 relays and a week of their churn are 240,000. That takes two operators, and no one party should hold them all |
-| 49,152 requests in progress, and 80,000 queued | Five and eight seconds of work. The rest of a crowd waits at home: see [971](971-finish-what-was-begun.md) |
+| 49,152 requests in progress, and 80,000 queued | Five and eight seconds of work, even at 10,000 a second. The rest of a crowd waits at home: see [971](971-finish-what-was-begun.md) |
 | a block of 4 MiB | 6,000 moves |
 | a full poll scans every relay | Once an epoch for each portal |
 | 4,096 rosters | Eleven years of one a day |
