@@ -147,6 +147,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [910](910-the-clients-evidence.md) The evidence on which a client pays, and what a joint simulation found in it.
 - [965](965-a-wave-or-one-path.md) A fault of one path is outwaited. Only a wave of blocks, which members count, is left at once.
 - [966](966-no-room-and-mute-gateways.md) A relay must tell its portal that it has no room, and a client looks past gateways that ignore pings (bug 322).
+- [967](967-a-waiting-clients-work.md) What a waiting client added to an overload, the round trips that it now saves, and the targets that it still misses.
 - [911](911-what-no-client-can-tell.md) Why what is left of bugs 44, 162, 281 and 322 cannot be fixed. *Partly superseded by [951](951-which-limits-hold.md).*
 - [912](912-claiming-an-invitation.md) An invitation is claimed as soon as it is opened.
 - [990](990-links-that-survive-pasting.md) Links are base32, and end where their checksum fits.

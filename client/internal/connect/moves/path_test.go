@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/client/internal/connect/machine"
 	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/proto/timing"
 )
@@ -26,6 +27,31 @@ func TestOnlyALastingFaultOfOnePathCostsAVoucher(t *testing.T) {
 					t.Errorf("alone %v, %v: a fault of %v cost %d, and online is %v", isAlone, carrier, lasts, w.paid, w.online())
 				}
 			}
+		}
+	}
+}
+
+// Dials end in errors during the first, and it is the old connection that comes back.
+func TestTwoPassingFaultsAreNotAddedUp(t *testing.T) {
+	for _, used := range []time.Duration{time.Second, 20 * time.Second} {
+		w := newWorld(1)
+		w.alone = true
+		r := w.know(kinds.TCP)
+		w.launch()
+		w.run(used)
+		w.onAction = func(a machine.Action) {
+			if dial, ok := a.(machine.Dial); ok && w.paid == 0 {
+				w.later(w.rtt/4, func() { w.end(dial.ID, machine.DialFailed{ID: dial.ID}) })
+			}
+		}
+		for range 2 {
+			w.set(r, blocked)
+			w.run(4500 * time.Millisecond)
+			w.set(r, works)
+			w.run(time.Second)
+		}
+		if w.run(timing.MoveLife); w.paid > 0 {
+			t.Errorf("with a connection of %v, it paid at %v", used, w.lastPaid.Sub(epoch))
 		}
 	}
 }

@@ -208,6 +208,9 @@ func (m *Machine) noteService(e machine.Tunnel) {
 // noteStall counts a connection that has not served as cut short, or as empty.
 func (m *Machine) noteStall(e machine.Tunnel) {
 	c, r, now := &m.conn, m.conn.via, m.step.Time
+	if !r.suspect() {
+		r.lost = now
+	}
 	if c.service == Served {
 		return
 	}
@@ -223,8 +226,8 @@ func (m *Machine) noteStall(e machine.Tunnel) {
 		} else if r.empties++; r.empties > 1 {
 			m.rest(r, nil)
 		}
-		if r.stalls <= suspectStalls || stall.How == Cut && !r.frozen(now) {
-			r.lost = began
+		if stall.How == Cut && !r.frozen(now) {
+			r.lost = now
 		}
 		r.froze = r.froze || r.frozen(now) && e.State == tunnel.Late
 	}
