@@ -6,7 +6,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"example.com/hopscotch/client/internal/connect/machine"
@@ -227,20 +226,15 @@ func (c *Client) dial(ctx context.Context, a machine.Dial) {
 	c.mu.Lock()
 	braided := c.suspectsFreezing(a.Relay.Key)
 	c.mu.Unlock()
-	var answered atomic.Bool
 	conn, err := c.dialRelay(ctx, a.Relay, a.Attempt, braided, func(stage tunnel.Stage) {
-		answered.Store(true)
 		if stage < tunnel.ReachedPortal {
 			c.update(func() { c.step(machine.Reached{ID: a.ID, Stage: stage}) })
 		}
 	})
-	if braided && answered.Load() && err != nil && ctx.Err() == nil {
-		c.update(func() { c.lastUsed.braidFailed = true })
-	}
 	lacksFamily := func() bool { return ctx.Err() == nil && a.Relay.Contact.Addr.Addr().Unmap().Is6() && c.hasOnlyIPv4() }
 	unusable := errors.Is(err, carrier.ErrNoSocket) || errors.Is(err, errRemoved) || err != nil && lacksFamily()
 	c.dialEnded(machine.DialFailed{ID: a.ID, Unusable: unusable}, conn, err, func() {
-		c.lastUsed = usedConn{Conn: conn, relay: a.Relay.Key}
+		c.lastUsed = usedConn{conn, a.Relay.Key}
 		c.rememberFreezing(braided)
 	})
 }

@@ -11,16 +11,11 @@ import (
 type usedConn struct {
 	*tunnel.Conn
 	relay record.Key
-	// braidFailed says that a braid has since got to a relay, and broken. That must not be what the client pays for.
-	braidFailed bool
 }
 
 // suspectsFreezing reports whether the line has frozen before, or the last connection through a relay
 // has just stalled where such a line would stop it. A braid finds out for itself if that was a mistake.
 func (c *Client) suspectsFreezing(relay record.Key) bool {
-	if c.lastUsed.braidFailed {
-		return false
-	}
 	if last := c.lastUsed; last.Conn != nil && last.relay == relay && c.tunnel.Status().State == tunnel.Late && last.LooksFrozen() {
 		return true
 	}
