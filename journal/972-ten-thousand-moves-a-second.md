@@ -14,6 +14,9 @@ Each figure is from five busy cores.
 | Argon2 with reused memory and AVX2 | `BenchmarkVoucher`, three runs | 76 ms, in a member's profile at 2c2c532b | 15.7 to 17.7 ms |
 | a member that is a block behind waits for it | `bench`'s `wave`, overloaded, one run each | 27 requests turned away for that | none, and no more throughput |
 
+The Argon2 of our own (983db170) was then removed. It was a second implementation of a primitive, in assembly, for auditors to read, and saved under two cores at a million newcomers a day. With x/crypto a voucher takes 47 to 55 ms of processor time, in three runs on busy cores.
+It does show that a censor can hash about three times as fast as our solver does on the same processor.
+
 Together they gain little at low rates, where there is nothing to batch. At 300 moves a second, three runs in turn, a move took 2.18, 2.29 and 2.28 ms at f1b3da1b, and 2.04, 2.22 and 2.29 ms at ed33e84c. The waits were the same.
 
 The voucher's supposed floor of 40 ms was the library's. Solvers still use the library, so a censor with this code solves about 2.5 times as fast on the same processor. It always could.

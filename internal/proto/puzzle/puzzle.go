@@ -80,19 +80,13 @@ func (p Price) Validate() error {
 type Puzzle struct {
 	ID    [sha256.Size]byte
 	price Price
-	// H is the hash above. A server may put a quicker implementation in its place.
-	H func(password, salt []byte, memoryKiB uint32) []byte
-}
-
-func argon2id(password, salt []byte, memoryKiB uint32) []byte {
-	return argon2.IDKey(password, salt, 1, memoryKiB, 1, 32)
 }
 
 // New returns the puzzle for a seed, or an error if the price is out of bounds.
 func New(seed []byte, price Price) (Puzzle, error) {
 	b := binary.BigEndian.AppendUint32([]byte(domain), price.MemoryKiB)
 	b = binary.BigEndian.AppendUint32(b, price.Effort)
-	return Puzzle{sha256.Sum256(append(b, seed...)), price, argon2id}, price.Validate()
+	return Puzzle{sha256.Sum256(append(b, seed...)), price}, price.Validate()
 }
 
 // A Score is the first 8 bytes of a hash. The lower it is, the more work it shows.
@@ -101,7 +95,7 @@ type Score uint64
 func (s Score) meets(tries uint64) bool { return uint64(s) <= math.MaxUint64/tries }
 
 func (p Puzzle) hash(password []byte, memoryKiB uint32) Score {
-	return Score(binary.BigEndian.Uint64(p.H(password, p.ID[:], memoryKiB)))
+	return Score(binary.BigEndian.Uint64(argon2.IDKey(password, p.ID[:], 1, memoryKiB, 1, 32)))
 }
 
 // Nonce returns the nonce for one part of a solution that has passed Stamp.

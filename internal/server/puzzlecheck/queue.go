@@ -24,7 +24,6 @@ import (
 	"sync"
 
 	"example.com/hopscotch/internal/proto/puzzle"
-	"example.com/hopscotch/internal/server/puzzlecheck/argon"
 )
 
 // ErrBusy means that a Queue has better stamps to attend to. The caller should
@@ -67,7 +66,6 @@ func (q *Queue) Verify(ctx context.Context, period uint32, seed []byte, price pu
 	if err != nil {
 		return err
 	}
-	p.H = argon.Hash
 	stamp, ok := p.Stamp(solution)
 	if !ok {
 		return puzzle.ErrWrong
