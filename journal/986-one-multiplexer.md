@@ -42,5 +42,6 @@ The first two rows are trials on 2c2c532b that were never fit to commit.
 - *5% loss.* Plain TCP gets 38 Mbit/s over these hops, and we get 27 to 33. We think that each growth of a window waits behind lost packets, but have not traced it.
 - *A `udp` relay.* Its profile has 25% in waking threads, 16% in sending and 15% in QUIC. Letting QUIC itself make the trains would remove a hand-over for each packet.
 - *A portal.* 45% is the kernel, 19% ChaCha20 on the uplink, 11% AES-GCM and 12% copies. AES-GCM on the uplink would save under a tenth, and Go's is not constant-time on the cheap boards that volunteers use, so it was left.
+- *A client's memory.* Over `udp` with 240 stalled downloads, what is live exceeds Go's limit, and the collector runs without pause. A 30 MB download beside them took 8 s or over 15, against 3 to 4 with no limit. With 20 stalled there was no difference. That was found independently, and is not mended.
 
 Not begun: relays whose kernels lack BBR, and choosing a near portal.
