@@ -40,9 +40,9 @@ The one full run of each shared a machine with the collapsed `wave` or with the 
 ## `shaky-lines`
 
 Before the change two lookups took over 30 s. One spent 7 s connecting, 7 s on its shard and 21 s on one request to the replicas. The other's question about the time was cut off at 5 s, which sent it the long way round.
-The shard is now fetched while the time is asked. The next two runs had none and one, so P1 is still violated on such lines.
+The shard is now fetched while the time is asked. The next three runs had none, one and one, so P1 is still violated on such lines.
 
-The first of them had two mistaken moves. Both clients had reached their `udp` relays at every dial, and each dial broke a second later, because relays had stopped taking braids (mended in 03686d17). With plain dials after a broken braid, the second had none. That was reverted, since a plain connection makes a client forget that its line freezes.
+The first of them had two mistaken moves. Both clients had reached their `udp` relays at every dial, and each dial broke a second later, because relays had stopped taking braids (mended in 03686d17). With plain dials after a broken braid, the second had none. That was reverted, since a plain connection makes a client forget that its line freezes. The third, at 60df70a0, had none either.
 
 ## First cases on real processes
 
