@@ -209,11 +209,9 @@ func (c *helloCatcher) Write(p []byte) (int, error) {
 
 // hoard opens streams that the portal does not read, and fills their windows with frames of a size.
 // The portal stops reading since it cannot write its ServerHello: its window
-// is set to zero. It reports whether the uplink is still open, and the heap's growth.
-func (w *world) hoard(streams, frameSize int, reuseIDs bool) (open bool, grewMiB int64) {
-	conn := w.attachBare(w.newRelay(1))
-	defer conn.Close()
-	var closed atomic.Bool
+// is set to zero. It returns a flag that is set once the uplink has been closed.
+func hoard(conn net.Conn, streams, frameSize int, reuseIDs bool) *atomic.Bool {
+	closed := new(atomic.Bool)
 	go func() {
 		io.Copy(io.Discard, conn)
 		closed.Store(true)
@@ -222,7 +220,6 @@ func (w *world) hoard(streams, frameSize int, reuseIDs bool) (open bool, grewMiB
 	tls.Client(catcher, &tls.Config{InsecureSkipVerify: true, MinVersion: tls.VersionTLS13}).Handshake()
 	opening := slices.Concat([]byte{byte(uplink.Forward)}, make([]byte, 24), catcher.hello)
 
-	before := liveHeapMiB()
 	for i := 0; i < streams && !closed.Load(); i++ {
 		id := uint32(2*i + 1)
 		var frames []byte
@@ -235,8 +232,7 @@ func (w *world) hoard(streams, frameSize int, reuseIDs bool) (open bool, grewMiB
 		conn.Write(bytes.Repeat(frame, (mux.FirstWindow-len(opening))/frameSize))
 		time.Sleep(time.Millisecond)
 	}
-	time.Sleep(time.Second)
-	return !closed.Load(), liveHeapMiB() - before
+	return closed
 }
 
 // docs/protocol-relay.md limits the "bytes that wait unread in uplinks" to 256 MiB. The relay here
@@ -246,19 +242,32 @@ func TestUnreadBytesInAnUplinkAreBounded(t *testing.T) {
 	knownbug.MeasuresMemory(t)
 	const allowedMiB = 384
 	for _, c := range []struct {
-		name               string
-		streams, frameSize int
-		reuseIDs           bool
+		name                        string
+		uplinks, streams, frameSize int
+		reuseIDs                    bool
 	}{
-		{"control", 3000, 4096, false},
-		{"reused stream IDs", 3000, 4096, true},
-		{"frames of one byte", 96, 1, false},
+		{"control", 1, 3000, 4096, false},
+		{"reused stream IDs", 1, 3000, 4096, true},
+		{"frames of one byte", 1, 96, 1, false},
+		{"several uplinks that each keep to their own limit", 3, 700, 4096, false},
 	} {
 		alone(t, c.name, func(w *world) {
-			open, grew := w.hoard(c.streams, c.frameSize, c.reuseIDs)
-			w.Logf("offered %d MiB of payload; the uplink is open: %v; the live heap grew by %d MiB", c.streams/4, open, grew)
+			var conns []net.Conn
+			for range c.uplinks {
+				conn := w.attachBare(w.newRelay(1 + len(conns)))
+				defer conn.Close()
+				conns = append(conns, conn)
+			}
+			before := liveHeapMiB()
+			var closed []*atomic.Bool
+			for _, conn := range conns {
+				closed = append(closed, hoard(conn, c.streams, c.frameSize, c.reuseIDs))
+			}
+			time.Sleep(time.Second)
+			open, grew := slices.ContainsFunc(closed, func(c *atomic.Bool) bool { return !c.Load() }), liveHeapMiB()-before
+			w.Logf("offered %d MiB of payload; an uplink is open: %v; the live heap grew by %d MiB", c.uplinks*c.streams/4, open, grew)
 			if open && grew > allowedMiB {
-				w.Errorf("one uplink holds %d MiB, and is still open", grew)
+				w.Errorf("uplinks hold %d MiB, and one is still open", grew)
 			}
 		})
 	}

@@ -102,6 +102,24 @@ func TestPromisesHoldInRandomWorlds(t *testing.T) {
 	}
 }
 
+// A wave is the harder case for vouchers, but the easier one for waits.
+func TestWaitsAreKeptOutsideAWaveToo(t *testing.T) {
+	tier.Slow(t)
+	for _, name := range []string{
+		"nobody waits for ever", "nor after bad relays in a row", "nor by saying that it has no room",
+		"no portal holds anyone past the bound", "whoever has no relay is soon on the lifeline",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := promises[name]
+			p.schedule = alone(p.schedule)
+			if story := p.broken(seeds(), ""); story != "" {
+				t.Error(story)
+			}
+		})
+	}
+}
+
 // A flaw is a mistake that is planted in one of the machines, or between them.
 type flaw string
 
