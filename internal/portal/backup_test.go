@@ -7,8 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // loseGrants restarts a portal with nothing but its directories, which a gateway would give it.
@@ -225,4 +227,37 @@ func TestAnEmptyPortalSeatsNoReplacedRelay(t *testing.T) {
 		w.portals[1].crash() // or the relay may return to that one, which knows better
 		w.loseGrants(w.portals[0])
 	}, staysUnlisted)
+}
+
+// The council replaces the relays of a portal that it cannot hear. This relay's uplink never breaks, so it
+// still counts as confirmed. Both sides reach the replicas, which have the successor's notices and its lease.
+func TestAReplacedRelayWhosePortalIsCutOffGivesWay(t *testing.T) {
+	tier.Slow(t)
+	knownbug.Open(t, 148, "after the first should have ended")
+	inWorld(t, func(w *world) {
+		successor, r := w.enrol(w.newRelay(2))[0], w.serve(w.newRelay(1), 7)
+		time.Sleep(3 * time.Second)
+		side := map[netip.Addr]int{r.ip: -1, w.portals[0].ip: -1, successor.ip: 1, w.portals[1].ip: 1}
+		for _, m := range w.members {
+			side[m.ip] = 1
+		}
+		w.setCut(func(from, to netip.Addr) bool { return side[from]*side[to] < 0 })
+		w.await("the failover", time.Minute, func() bool { return w.council.state(successor.key).portal == w.portals[1].key })
+		w.council.locked(func() { w.council.relays[r.key].homes, w.council.relays[successor.key].seat = nil, 1 })
+		w.council.seat(successor.key, 7)
+		latest := func(r *testRelay) (expires time.Time) {
+			_, writes := r.now()
+			for _, o := range writes {
+				if reg, _ := record.ParseRegistration(o.Registration); len(o.Acknowledged) > record.Replicas/2 && reg.Expires.After(expires) {
+					expires = reg.Expires
+				}
+			}
+			return expires
+		}
+		w.await("the successor's lease", time.Minute, func() bool { return !latest(successor).IsZero() })
+		deadline := time.Now().Add(2 * lease)
+		if time.Sleep(2 * epoch); latest(r).After(deadline) {
+			w.Fatalf("it has a lease until %v after the first should have ended", latest(r).Sub(deadline))
+		}
+	})
 }

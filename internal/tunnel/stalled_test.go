@@ -11,8 +11,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/limit/admission"
 	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/mux"
 	"example.com/hopscotch/internal/tunnel/tunnelserver"
 )
 
@@ -117,6 +119,43 @@ func TestASlowReaderSurvivesAHalfClose(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The site reads three bytes in every second, so the portal can see that it is there.
+func TestAFinishedUploadArrivesWhileItsSiteReadsATrickle(t *testing.T) {
+	knownbug.Open(t, 326, "it was cut")
+	trickle(t, 3)
+}
+
+func TestAFinishedUploadArrivesAtThirtyBytesASecond(t *testing.T) { trickle(t, 30) }
+
+// trickle has a site read, at so many bytes a second, a stream whose program has gone.
+func trickle(t *testing.T, rate int) {
+	synctest.Test(t, func(t *testing.T) {
+		const size = 390_000
+		var site *mux.Stream
+		client := mux.New(mux.Config{Limits: tunnel.SessionLimits, Client: true, Growth: 2, Wake: func() {}})
+		portal := mux.New(mux.Config{Limits: tunnel.SessionLimits, Growth: 2, Wake: func() {}, Accept: func(s *mux.Stream) { site = s }})
+		defer client.End(net.ErrClosed)
+		program, fromProgram := net.Pipe()
+		go func() { program.Write(make([]byte, size)); program.Close() }()
+		go tunnel.Join(fated{fromProgram, tunnel.Left}, must(client.Open(nil)))
+		buf := make([]byte, 64<<10)
+		pass := func(from, to *mux.Mux) int {
+			synctest.Wait()
+			n := from.Fill(buf)
+			to.Receive(buf[:n])
+			return n
+		}
+		for got := 0; got < size; time.Sleep(time.Second) {
+			for pass(client, portal)+pass(portal, client) > 0 {
+			}
+			n, err := site.Read(buf[:rate])
+			if got += n; err != nil {
+				t.Fatalf("it was cut after %d bytes: %v", got, err)
+			}
+		}
+	})
 }
 
 // An uploader sends what it has and half-closes, and then reads from its Conn.

@@ -6,6 +6,7 @@ import (
 
 	"example.com/hopscotch/client/internal/connect/machine"
 	"example.com/hopscotch/internal/carrier/kinds"
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/timing"
 )
 
@@ -53,5 +54,21 @@ func TestTwoPassingFaultsAreNotAddedUp(t *testing.T) {
 		if w.run(timing.MoveLife); w.paid > 0 {
 			t.Errorf("with a connection of %v, it paid at %v", used, w.lastPaid.Sub(epoch))
 		}
+	}
+}
+
+// A client that waited as long as it does outside a wave would keep its voucher, and still leave a blocked relay in good time.
+func TestAPassingFaultOfOnePathCostsNothingInAWave(t *testing.T) {
+	knownbug.Open(t, 324, "it paid")
+	w := newWorld(1)
+	r := w.know(kinds.TCP)
+	w.watch(r)
+	w.run(2 * time.Second)
+	w.set(r, blocked)
+	w.launch()
+	w.run(3 * time.Second)
+	w.set(r, works)
+	if w.run(2 * timing.MoveLife); w.paid > 0 {
+		t.Error("it paid")
 	}
 }
