@@ -36,17 +36,18 @@ func (Carrier) Listen(cfg carrier.ListenConfig) (net.Listener, error) {
 	if cfg.Sockets.ListenTCP == nil {
 		return nil, carrier.ErrNoSocket
 	}
+	// Making a key can take seconds, and a real site's port is not open meanwhile.
+	cover, err := site.New(site.LookOf(cfg.Key.Secret), cfg.Key.Secret, 0)
+	if err != nil {
+		return nil, err
+	}
 	socket, err := cfg.Sockets.ListenTCP(cfg.Addr)
 	if err != nil {
 		return nil, err
 	}
 	hints := cfg.NewReplayFilter()
 	addr, _ := netip.ParseAddrPort(socket.Addr().String())
-	cover, err := site.New(site.LookOf(cfg.Key.Secret), cfg.Key.Secret, addr.Port())
-	if err != nil {
-		socket.Close()
-		return nil, err
-	}
+	cover.Port = addr.Port()
 	l := &listener{carrier.NewListener(socket.Addr(), cfg.Key, socket.Close), cfg, hints, newBudgets(cfg.Key.Secret), cover.Handler}
 	cover.Handler = l
 	cover.TLS.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {

@@ -26,7 +26,7 @@ import (
 )
 
 // dressAsCaddy follows Caddy 2.11, with one name and nothing to show there.
-func (s *Site) dressAsCaddy(secret carrier.Secret, name string, port uint16) {
+func (s *Site) dressAsCaddy(secret carrier.Secret, name string) {
 	authority := &caddyAuthority{secret: secret, name: name, founded: time.Now()}
 	s.TLS.GetCertificate = authority.certificate
 	s.TLS.CurvePreferences = []tls.CurveID{tls.X25519MLKEM768, tls.X25519, tls.CurveP256}
@@ -36,7 +36,7 @@ func (s *Site) dressAsCaddy(secret carrier.Secret, name string, port uint16) {
 	s.keepAlive = 15 * time.Second
 	s.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Server", "Caddy")
-		w.Header().Set("Alt-Svc", fmt.Sprintf(`h3=":%d"; ma=2592000`, port))
+		w.Header().Set("Alt-Svc", fmt.Sprintf(`h3=":%d"; ma=2592000`, s.Port))
 		if len(r.Method) > 32 {
 			w.WriteHeader(http.StatusMethodNotAllowed)
 		}

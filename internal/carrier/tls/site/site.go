@@ -40,6 +40,7 @@ func LookOf(secret carrier.Secret) Look {
 
 // A Site is a web server. Its fields may be changed until it serves.
 type Site struct {
+	Port    uint16 // which its pages name; it may be changed before Serve
 	TLS     *tls.Config
 	Handler http.Handler
 
@@ -49,10 +50,10 @@ type Site struct {
 
 // New returns a site whose certificates [Vouched] accepts for this secret.
 func New(look Look, secret carrier.Secret, port uint16) (*Site, error) {
-	s := &Site{TLS: &tls.Config{NextProtos: []string{"h2", "http/1.1", acme}}}
+	s := &Site{Port: port, TLS: &tls.Config{NextProtos: []string{"h2", "http/1.1", acme}}}
 	if look.Program == Traefik {
 		return s, s.dressAsTraefik(secret)
 	}
-	s.dressAsCaddy(secret, look.Name, port)
+	s.dressAsCaddy(secret, look.Name)
 	return s, nil
 }
