@@ -97,7 +97,9 @@ func (s *seat) write(ctx context.Context, u *uplink.Uplink) {
 			replicas = append(replicas, replica)
 		}
 	}
-	store := &message.Store{Registration: pending.entry.Bytes(), Assurance: s.assurance(), Unconfirmed: unconfirmed, Confirmed: s.confirmedAt()}
+	// A portal that has lost the council would not hear of a successor, so the replicas are to check for one.
+	inDoubt := unconfirmed || !s.instance.lastStatus.Load().Final
+	store := &message.Store{Registration: pending.entry.Bytes(), Assurance: s.assurance(), Unconfirmed: inDoubt, Confirmed: s.confirmedAt()}
 	w := &uplink.Write{
 		Registration: store.Registration, Repeat: pending.copied == u,
 		Batch: message.Batch{Epoch: s.grant.Epoch, Linger: writeLinger, Deadline: writeDeadline},
@@ -124,6 +126,7 @@ func (s *seat) write(ctx context.Context, u *uplink.Uplink) {
 		hint          time.Duration
 		mustSignAgain bool
 		tooEarly      int
+		turnedAway    int
 	)
 	for i, outcome := range delivered.Outcomes {
 		hint = max(hint, outcome.RetryAfter)
@@ -133,6 +136,11 @@ func (s *seat) write(ctx context.Context, u *uplink.Uplink) {
 		if reply, err := replyKeys[i].Open(delivered.Reply(i)); err == nil {
 			hint = max(hint, reply.RetryAfter)
 			mustSignAgain = s.handleReply(replicas[i].Key, reply) || mustSignAgain
+			if _, behind := pending.catchingUp[replicas[i].Key]; inDoubt && reply.Status == message.Retry && !behind {
+				if turnedAway++; turnedAway == s.shard.Majority() { // It has probably been replaced, and so asks before it shows another record.
+					s.instance.confirmedOn.CompareAndSwap(u, nil)
+				}
+			}
 			if errors.Is(pending.entry.Admissible(p, reply.Time), record.ErrEarly) {
 				tooEarly++
 			}
