@@ -37,3 +37,8 @@ The second run needs the relay listed. Any bound on the wait for the replicas le
 The relay, the sibling and the replicas see the same, in any design, since no message crosses. Listing the relay is right in the first run, and shows the home two working relays in the second.
 951 held that a revocation parts them. It does only if a home whose shard is down *never* gets a successor, which breaks the first promise after a commoner fault.
 `TestTheRelaysOfADeadPortalKeepTheirSeats` was the first run and `TestASiblingBeyondAPartitionSeatsNoReplacedRelay` is the second. No design passes both.
+
+## A confirmation that never lapsed
+
+[956](956-which-new-limits-hold.md#a-wrong-answer-beside-148) found a relay that stayed confirmed while its portal was cut off from the council. It now has the replicas check each write whenever its latest status is not final.
+It asks before it writes only once a majority have turned it away. Asking at once would make every relay wait for restarted replicas while the council is down, where its own word now ends their hold.

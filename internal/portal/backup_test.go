@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/testbed/tier"
@@ -229,11 +228,10 @@ func TestAnEmptyPortalSeatsNoReplacedRelay(t *testing.T) {
 	}, staysUnlisted)
 }
 
-// The council replaces the relays of a portal that it cannot hear. This relay's uplink never breaks, so it
-// still counts as confirmed. Both sides reach the replicas, which have the successor's notices and its lease.
+// The council replaces the relays of a portal that it cannot hear. This relay's uplink never breaks.
+// Both sides reach the replicas, which have the successor's notices and its lease.
 func TestAReplacedRelayWhosePortalIsCutOffGivesWay(t *testing.T) {
 	tier.Slow(t)
-	knownbug.Open(t, 148, "after the first should have ended")
 	inWorld(t, func(w *world) {
 		successor, r := w.enrol(w.newRelay(2))[0], w.serve(w.newRelay(1), 7)
 		time.Sleep(3 * time.Second)
