@@ -229,6 +229,9 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [130](130-fair-shares-in-a-tree.md) Hierarchical fair shares.
 - [132](132-places-for-strangers.md) Limits on unauthenticated connections.
 - [210](210-one-gate.md) One admission rule for every role.
+- [975](975-overload-that-fed-itself.md) The collapse of a starved wave, and a budget for a portal's checks.
+- [976](976-a-portal-and-a-gateway-at-full-size.md) A portal and a gateway at full size, and at ten times their capacity.
+- [977](977-where-a-waves-wait-goes.md) The steps of the wait in a wave, and what notices cost.
 - [261](261-limiters-that-are-not-twins.md) Why the limiters were not merged.
 - [390](390-what-the-servers-could-lose.md) Cuts in the portal, node, gateway and limiters.
 - [971](971-finish-what-was-begun.md) An overloaded council serves follow-ups first, and spreads its hints.
