@@ -15,7 +15,7 @@ A relay that has only yet to register is not dialled, and facts leave once a tic
 |---|---|---|---|---|
 | before | still collapsed when stopped, a minute after the block | | about 150, nearly all in the last 10 s | |
 | with both changes | 100% | 10.3 s, 37.5 s | 540 | 0 |
-R8ROW
+| at 2d9550a4, with a cheaper council, tunnel and Varnia too | 100% | 8.9 s, 24.3 s | 540 | 0 |
 
 The two changes were not run apart here. [976](976-a-portal-and-a-gateway-at-full-size.md) has the portal's alone.
 
@@ -27,9 +27,9 @@ The two changes were not run apart here. [976](976-a-portal-and-a-gateway-at-ful
 
 ## Bug 50 stays open
 
-With 0.08 of a core, a portal's handshakes fell by a third, and p99 was still 59 s. Answers wait 1 to 3 s inside it, so its facts are late and their gaps long, and it refuses a third of clients' handshakes.
+With 0.08 of a core, p99 was still 59 s. Answers wait 1 to 3 s inside it, so its facts are late and their gaps long, and it refuses many clients.
 The profile is flat. A quota stops the whole process, and the gate takes that for waiting, and admits more. A gate that counts processor time has not been tried.
-TRIALS
+At 2d9550a4, once each, the worst p99 was 69 s in `overload-short-portal` and 34 s in `overload-short-portal-briefly`. The trials scale by a control, so a cheaper portal is given less.
 
 ## Found on the way
 

@@ -30,7 +30,7 @@ When refusals came late, the relays sent everything, which made them later.
 | the new multiplexer, and no brake | 6.1 s | 7.0 | 810 | its peak was misjudged, so this is six times | 0 |
 | as shipped | 5.6 s | 5.5 | 985 | 75% | 0 |
 
-BPF
+At 2d9550a4, once, the full size on only two cores kept 57% of its peak at twice that and 69% at ten times, with 0.1% unanswered, and served all a second later. That misses 80%. The crowd's p99 was 26 s there, with only three cores for the stand-ins. Four cores were not run again.
 
 A portal's refusal carries no time. The client's own doubling stands in for a hint, and makes the tail.
 

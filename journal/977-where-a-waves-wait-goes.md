@@ -22,4 +22,17 @@ The cost is that a small portal now has the gap that a large one had: if it stop
 
 **Processor time.** Outside the peak, 45% of a portal's and 35% of a gateway's is Go's scheduler sleeping and waking. The figure for an ask also counts the warm-up and the idle council. Nothing else was over a quarter of its role.
 
-WAVE
+## Measured
+
+`wave` on 32 cores, with the commits in turn. Each had 153 successors, and 13.9 to 14.1% of relays known. The gain is that of every change between them, Varnia's own included.
+
+| commit | online: p50, p99 | crowd: p50, p99 | moves; mistaken | servers' seconds an ask |
+|---|---|---|---|---|
+| 2c2c532b, void | 11.2 s, 15.8 s | 1.08 s, 11.5 s | 2,051; 23 | 0.207 |
+| 2d9550a4 | 5.2 s, 7.2 s | 1.28 s, 4.4 s | 2,026; 0 | 0.177 |
+| 2c2c532b | 7.4 s, 9.0 s | 1.07 s, 6.4 s | 2,026; 0 | 0.189 |
+| 2d9550a4 | 5.7 s, 10.0 s | 1.28 s, 4.4 s | 2,209; 0 | 0.172 |
+| 2c2c532b | 7.2 s, 8.7 s | 1.07 s, 6.3 s | 2,026; 0 | 0.186 |
+| 2d9550a4 | 5.4 s, 6.9 s | 1.28 s, 4.4 s | 2,026; 0 | 0.175 |
+
+Both targets, 4 s and 0.08 s, are missed. Of about 1,000 CPU seconds the council took 360, portals 315, nodes 195 and gateways 117. In the fourth run 40% of the crowd was stranded, and not 37%; that and its extra moves were not traced.
