@@ -5,6 +5,7 @@
 1. Does a tenth of `surge` keep its promises, with 99% of the 12,000 who are cut off back on a relay within 15 s? What does each role use at the peak?
 2. Do the promises hold at that size when machines really lose power, and a site is cut off, at the peak?
 3. Is the target met once gateways and clients have room (run 4)? And is it met on 25 machines beside the council's, so that the whole country would fit about 250 (run 5)?
+4. Does run 4's tail go when the relays' machines have room too (run 6)?
 
 ## The runs
 
