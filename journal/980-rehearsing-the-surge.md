@@ -17,6 +17,18 @@ Their hosts were shared: at any time some machines were two or three times as sl
 | 1 | f36988e3 | 40; 276 | none | valid and clean | 9.2 s; 18.2 s | 100% | 12.8% | 0 |
 | 2 | 8f856b61 | 44; 292 | below | **void**, with violations | 14.0 s; 49.4 s | 100% | 16.0% | 803 |
 | 3 | f26683ea | 44; 292 | the same | valid and clean | 13.1 s; 49.5 s | 100% | 14.2% | 6 |
+| 4 | f0dba49d | 50; 368 | none | valid and clean | 6.4 s; 21.2 s | 100% | 12.8% | 16 |
+| 5 | f0dba49d | 33; 232 | none | valid and clean | 12.1 s; 32.9 s | 100% | 12.7% | 0 |
+
+Each run also had seven members and the censor on machines of four cores. The rest had eight cores each, unless the table says otherwise.
+
+| machines for | run 1 | run 2 | run 3 | run 4 | run 5 | run 6 |
+|---|---|---|---|---|---|---|
+| gateways | 3 | 3 | 3 | 5 | 4 | 5 |
+| portals | 6 | 6 | 6 | 6 | 4 | 6 |
+| lifelines | 3, of four | 3, of four | 3, of four | 3 | 2 | 3 |
+| relays and nodes | 8 | 8, of six | 10, eight of them of six | 8 | 15 | 14 |
+| clients | 12 | 16 | 14 | 20 | the same 15, at a lower priority | 20 |
 
 The faults: at 61 s, a second after the wave, one member, one portal of six and one machine of relays and nodes were cut off for 31 s.
 Within five seconds three more machines lost power, for 11 to 15 s: a portal's, one of relays and nodes, and that of the member which the scenario restarts.
@@ -29,6 +41,13 @@ It was repeated as run 3 after Varnia was changed, with the same scenario and fa
 
 **Run 3.** People whose portal was cut off waited about 10 s beyond the 31. All three gateways were full for 13 s. One machine of clients was slow throughout, and its median was 45 s against the others' 11 to 15 s.
 So one slow machine in fourteen decides the p99. 191 people paid to leave relays that were down for 12 or 31 s.
+
+**Run 4** had a p90 of about 9 s, but 331 people waited over 15 s, and 298 of them ended at two `udp` relays on the slowest machine. Seating sends 300 to 380 movers to a fresh relay within a few seconds.
+That machine dropped 97,000 datagrams at full socket buffers, and the 16 mistaken moves all left those two relays. A `tcp` relay there took 275 movers with no trouble.
+Our guess, not proven: the `udp` listener yields after every 32 datagrams, which in a full process turns its buffer into a queue of seconds. Packing makes that worse, but a volunteer with one core might do the same.
+
+**Run 5** answers no: the whole country does not fit 250 such machines within the target. Nothing went wrong but the waits, and the portals. With 10,000 people connecting in 40 s, each said that it was overloaded,
+and they ended about 1,500 downloads' sessions to make room. That was probably their limit on sockets, half of the machines' 20,000 open files.
 
 ## What Varnia needed
 
