@@ -18,9 +18,10 @@ An independent check of the changes since f36988e3, mostly by reading, on the te
 ## A wrong answer beside 148
 
 A portal and its relay are cut off from the council and the sibling, and all reach the nodes. The council seats a successor. The first relay's uplink never broke, so it still writes as confirmed, and replicas refuse only those that do not.
-It renewed for the two epochs that were watched, in 8 runs of 8, with a stand-in for the council. No disk is lost, and the replicas hold the successor's lease, so this is no limit. Letting a confirmation lapse was not tried.
+It renewed for the two epochs that were watched, in 8 runs of 8, with a stand-in for the council. No disk is lost, and the replicas hold the successor's lease, so this is no limit.
+b539aed8 fixed it: replicas now check for a successor whenever the portal's status is not final. The test, unchanged, then passed 15 runs of 15.
 
-That, 324 in a wave and 326's slow reader now have marked tests.
+324 in a wave and 326's slow reader now have marked tests.
 
 ## Are the tests as strict?
 
