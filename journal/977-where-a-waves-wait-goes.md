@@ -18,7 +18,7 @@ So a dead relay takes over 4 s on idle servers. The verdict's 1.5 s was left alo
 
 **Notices.** Each lost or seated relay has [14 notices](960-notices-at-the-replicas.md) sent to eight nodes. At the peak those took a quarter of all processor time, mostly in nodes that write their whole file for each.
 In a die-off, those for epochs that no relay can use yet are now spread over 45 s. The nodes' use fell from 1.2 cores for 6 s to 0.7 for 3 s, and p50 from 8.5 to 4.6 s, together with the client's changes.
-The cost is that a small portal now has the gap that a large one had: if it stops within those 45 s, the rest are never sent.
+The cost is that a small portal now has the gap that a large one had: if it stops within those 45 s, the rest are never sent. Unsent notices are [now kept on disk](960-notices-at-the-replicas.md), so that takes a lost disk too.
 
 **Processor time.** Outside the peak, 45% of a portal's and 35% of a gateway's is Go's scheduler sleeping and waking. The figure for an ask also counts the warm-up and the idle council. Nothing else was over a quarter of its role.
 

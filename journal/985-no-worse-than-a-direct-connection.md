@@ -41,3 +41,7 @@ The harm is a missing end: `TestAnUploadThatIsLostWithItsPortalNeverLooksWhole` 
 
 **Tests replaced.** Two that demanded the impossible are gone: `TestAFinishedUploadArrivesWhileItsSiteReadsATrickle` and `TestAFinishedUploadOutlivesItsPortal`. The two for late answers now pass unchanged.
 Two that expected a cut after 65 minutes now expect every byte after a day.
+
+## A reader that trickles
+
+[956](956-which-new-limits-hold.md) showed that one who reads 3 bytes a second was still cut, since its credit came too seldom. A reader now sends what credit it has once a minute, and the sender counts credit as progress even while its window is shrinking.

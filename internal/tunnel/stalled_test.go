@@ -11,7 +11,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/limit/admission"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/tunnel/mux"
@@ -123,7 +122,6 @@ func TestASlowReaderSurvivesAHalfClose(t *testing.T) {
 
 // The site reads three bytes in every second, so the portal can see that it is there.
 func TestAFinishedUploadArrivesWhileItsSiteReadsATrickle(t *testing.T) {
-	knownbug.Open(t, 326, "it was cut")
 	trickle(t, 3)
 }
 

@@ -47,6 +47,8 @@ func writerFor(dst, source net.Conn) func([]byte) (int, error) {
 	if FateOf(source) == Unknown {
 		return dst.Write
 	}
+	var taken int64
+	stream, _ := dst.(interface{ Taken() int64 })
 	return func(p []byte) (written int, _ error) {
 		for moved := time.Now(); ; {
 			dst.SetWriteDeadline(time.Now().Add(stallCheck))
@@ -56,6 +58,8 @@ func writerFor(dst, source net.Conn) func([]byte) (int, error) {
 			}
 			if n > 0 {
 				moved = time.Now()
+			} else if stream != nil && stream.Taken() > taken {
+				moved, taken = time.Now(), stream.Taken()
 			}
 			if outlasts(time.Since(moved), FateOf(source)) {
 				Abort(dst) // first, so that it cannot be given a clean end

@@ -1,5 +1,7 @@
 package mux
 
+import "time"
+
 // Receive takes the next bytes from the other end, however they are cut. It waits for
 // nothing but Accept. If it fails, the Mux has ended.
 func (m *Mux) Receive(b []byte) error {
@@ -83,6 +85,7 @@ func (s *Stream) receive(f Frame) bool {
 			return false
 		}
 		s.setAhead(s.ahead - value)
+		s.taken += int64(value)
 		s.writable.Broadcast()
 	case Window:
 		s.allowed = value
@@ -132,7 +135,10 @@ func (s *Stream) noteRead(n int) {
 	if s.window.noteRead(n, s.in.len) {
 		s.oweLater(Window)
 	}
-	if s.uncredited += n; s.uncredited >= stepOf(s.window.size) {
+	if s.uncredited == 0 {
+		s.firstRead = time.Now()
+	}
+	if s.uncredited += n; s.uncredited >= stepOf(s.window.size) || time.Since(s.firstRead) >= slowCredit {
 		s.owe(Credit)
 	} else if s.uncredited >= Reserve { // An idle stream must not keep any of the shared limit.
 		s.oweLater(Credit)

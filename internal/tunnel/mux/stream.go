@@ -32,16 +32,18 @@ type Stream struct {
 	released          bool // the caller has closed it
 
 	out                 buffer
-	ahead               int // written, and not yet credited
-	allowed             int // the other end's window
+	ahead               int   // written, and not yet credited
+	taken               int64 // credited so far
+	allowed             int   // the other end's window
 	writing             bool
 	owes                kindSet
 	waiting, signalling bool // it is in one of the Mux's queues
 
 	in         buffer
 	window     window
-	uncredited int // read, and the other end not yet told
-	readers    int // that wait
+	uncredited int       // read, and the other end not yet told
+	firstRead  time.Time // of those
+	readers    int       // that wait
 	farBlocked bool
 	farWindow  int // that its Blocked named
 }
@@ -99,6 +101,13 @@ func (s *Stream) Read(p []byte) (n int, err error) {
 	s.closeIfSpent()
 	s.mux.settle()
 	return n, nil
+}
+
+// Taken returns how much the other end is known to have read. That grows even while a shrinking window holds Write up.
+func (s *Stream) Taken() int64 {
+	s.mux.mu.Lock()
+	defer s.mux.mu.Unlock()
+	return s.taken
 }
 
 func (s *Stream) writeError() error {

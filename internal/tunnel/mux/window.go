@@ -10,6 +10,8 @@ const (
 	minWindow = 2 * Reserve
 	// A window that is read within harmless is no queue to speak of, and a smaller one would cost processor time.
 	harmless = 25 * time.Millisecond
+	// slowCredit is how often a slow reader shows its sender that it still reads.
+	slowCredit = time.Minute
 	// Reserve is what a stream may always have unread, so that stalled streams cannot stop it.
 	Reserve = 16 << 10
 )
