@@ -19,6 +19,7 @@ Their hosts were shared: at any time some machines were two or three times as sl
 | 3 | f26683ea | 44; 292 | the same | valid and clean | 13.1 s; 49.5 s | 100% | 14.2% | 6 |
 | 4 | f0dba49d | 50; 368 | none | valid and clean | 6.4 s; 21.2 s | 100% | 12.8% | 16 |
 | 5 | f0dba49d | 33; 232 | none | valid and clean | 12.1 s; 32.9 s | 100% | 12.7% | 0 |
+| 6 | 60df70a0 | 56; 416 | none | valid and clean | 5.9 s; **11.1 s** | 100% | 12.8% | 0 |
 
 Each run also had seven members and the censor on machines of four cores. The rest had eight cores each, unless the table says otherwise.
 
@@ -48,6 +49,11 @@ Our guess, not proven: the `udp` listener yields after every 32 datagrams, which
 
 **Run 5** answers no: the whole country does not fit 250 such machines within the target. Nothing went wrong but the waits, and the portals. With 10,000 people connecting in 40 s, each said that it was overloaded,
 and they ended about 1,500 downloads' sessions to make room. That was probably their limit on sockets, half of the machines' 20,000 open files.
+
+**Run 6** met the targets, and is the only one that did. It differs from run 4 by six more machines for relays, and by thirteen commits. The longest wait was 16.2 s. One run does not show that run 4's tail is gone for good.
+Ten times its machines would be about 3,900 cores. The council would then be the limit: a tenth already took members of four cores to 3.7, for about four seconds.
+
+**Not done.** The whole country. Repeats of run 6. The real faults on its machines and its code. Relays of the `tls` carrier, which is now the usual one: here half were `tcp`, and half `udp`.
 
 ## What Varnia needed
 
