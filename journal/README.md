@@ -289,6 +289,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [950](950-the-new-designs-on-real-processes.md) Moving, the lifeline, clocks and the upgrade, checked independently on real processes.
 - [951](951-which-limits-hold.md) An independent check of the limits, and of whether fault tests are as strict as before.
 - [952](952-four-last-wrong-answers.md) A removed portal's relays get time to fail over; bugs 109, 110 and 348.
+- [955](955-the-second-half-on-real-processes.md) Notices, the multiplexer, `tls`, braids and fronts, checked independently on real processes.
 - [956](956-which-new-limits-hold.md) A second independent check of limits and fault tests. Parts of 324 and 326 are open.
 
 ## Programs and documentation
