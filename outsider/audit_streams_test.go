@@ -111,7 +111,9 @@ func socksRequest(p *proc, command int, to *net.TCPAddr) (*net.TCPConn, *net.UDP
 }
 
 func (f *flows) one(user *proc) {
-	size := func() int { return mrand.IntN([]int{1, 100, 5000, 40 << 10, 40 << 10, 400 << 10, 3 << 20}[mrand.IntN(7)]) }
+	size := func() int {
+		return mrand.IntN([]int{1, 100, 5000, 40 << 10, 40 << 10, 400 << 10, 3 << 20}[mrand.IntN(7)])
+	}
 	p := errand{int(f.last.Add(1)), size(), size(), []string{"both", "up", "down"}[mrand.IntN(3)], mrand.N([]time.Duration{1, sec, 8 * sec}[mrand.IntN(3)])}
 	conn, _ := socksRequest(user, 1, flowSite)
 	if conn == nil {
