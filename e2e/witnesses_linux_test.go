@@ -51,7 +51,12 @@ func TestNoHomeIsGivenOnOnePortalsWord(t *testing.T) {
 	if onlineWithin(5*time.Second, newcomer) {
 		t.Fatal("a home was given that only one portal had saved")
 	}
-	n.run(other)
+	if n.run(other); onlineWithin(10*time.Second, newcomer) {
+		t.Fatal("a home was given that only two of four witnesses had saved")
+	}
+	for _, m := range n.rosters().Roster().Members {
+		check(t, os.RemoveAll(filepath.Join(n.all("gateway")[0].Dir, "data", fmt.Sprint("deposit-", m.ID))))
+	}
 	n.browse(newcomer)
 }
 

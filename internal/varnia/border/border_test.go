@@ -81,6 +81,7 @@ func TestAGrainKeepsTheMeanRoundTrip(t *testing.T) {
 		b := newBench(Conditions{RTT: uneven})
 		b.link.Grain = grain
 		for _, c := range []net.Conn{b.open(t), b.openUDP(t)} {
+			echo(t, c, 10) // The first may wait for the handshake, whose end is exact.
 			var all time.Duration
 			for range echoes {
 				took := echo(t, c, 10)
