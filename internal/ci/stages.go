@@ -44,7 +44,7 @@ var (
 	// liveRuns are the packages whose slow tests are the stage varnia.
 	liveRuns = []string{"cmd/varnia", "internal/varnia/trial"}
 	// longRuns are the trees whose slow tests would take too long under the race detector. It sees their quick ones.
-	longRuns = []string{"internal/portal", "internal/testbed", "internal/varnia", "internal/seating", "internal/council/state", "internal/council/sharedkey"}
+	longRuns = []string{"internal/portal", "internal/testbed", "internal/varnia", "internal/seating", "internal/council/state", "internal/council/sharedkey", "client/internal/connect/moves"}
 )
 
 // A plan is what jobs are made from.

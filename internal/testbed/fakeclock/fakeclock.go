@@ -13,6 +13,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -89,6 +90,9 @@ func Run(t *testing.T, test func(*testing.T)) {
 // runOnOneThread runs the test in a process of its own. Go 1.26's race detector crashes when two threads fire one bubble's timers at once.
 func runOnOneThread(t *testing.T) {
 	t.Helper()
+	if _, ran := ranApart.LoadOrStore(t, true); ran { // The child ran the whole test, with every bubble in it.
+		return
+	}
 	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
 	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run="+pattern)
 	if deadline, ok := t.Deadline(); ok {
@@ -99,6 +103,8 @@ func runOnOneThread(t *testing.T) {
 		t.Fatalf("%v\n%s", err, out)
 	}
 }
+
+var ranApart sync.Map // of *testing.T
 
 // A bubble is the words by which stack traces name one test's goroutines.
 type bubble string
