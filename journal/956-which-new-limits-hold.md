@@ -38,6 +38,21 @@ b539aed8 fixed it: replicas now check for a successor whenever the portal's stat
 
 **As strict, or stricter.** The liar's tests and those of disks cover every size that can serve. 110's test now runs the whole restore. The upgrade's test compares parsed links.
 The deleted tests of frames, of a stalled reader and of the choice of `udp` have successors. The council's tests of overload only gain cases. No scenario changed, and `terms.toml` only gains trials. The broken builds plant the same faults.
-Varnia's 4 ms grain keeps the mean delay, and its cache of calm periods is keyed by every time that the answer depends on. A failed link is now laid to the end with a declared fault, which excuses less.
+Varnia's 4 ms grain keeps the mean delay, and its cache of calm periods is keyed by every time that the answer depends on.
 
 Varnia's trials were not run for this check, and the new packages' own tests were not read.
+
+## A second reading, at b16e71dd
+
+Checked independently again. Nothing was run.
+
+| change | verdict | why |
+|---|---|---|
+| `TestNoHomeIsGivenOnOnePortalsWord` | stricter on safety | One witness must still give no home. Now two must give none for 10 s either, and exactly three must give one. That two suffice was given up in [952](952-four-last-wrong-answers.md) |
+| Which end of a failed link is blamed | stricter in the usual case, weaker in one | It is still one end only, and now the one whose declared fault covers at least half of the failure. But that end is excused for all of it. If a server is cut for 10 s while a peer loses every link for 18 s, the server gains 8 s that it did not have. Those still count towards a void run. Only runs on several machines are affected |
+| No failure is dated before a machine's first probe | stricter | Failures only get shorter, so they excuse less. Six lost probes still make one |
+| The cache in `calm` | as strict | The answer compares its two times only with joins, the censor's waking, the ends of servers' faults, and epochs. The key has all of those, failed links included, and tells a time at a turn from one before it |
+| People online are looked at only on events | as strict | Each time that `stopped` depends on is a turn, and news or a change of relay, fault or ask forces a look. The flag is cleared before the reading, so no change is lost. Asks are dated as before |
+| `TestAGrainKeepsTheMeanRoundTrip` | as strict | It leaves out one first echo, which may wait for the handshake. The 4,000 that count and their bounds are unchanged |
+| `fakeclock` starts one child for a test | as strict | That child runs every bubble of the test. Only repeats are lost |
+| The slow tests of `moves` run without the race detector | as strict in effect | They keep their seeds and assertions, and drive machines that have no goroutines. The package's concurrent test is quick, so the detector still sees it |

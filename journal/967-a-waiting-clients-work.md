@@ -37,6 +37,31 @@ The lifeline now waits a second more if a relay is about to work, and 18 people 
 **The targets are missed.** `flash-crowd`'s 1.6 s leaves no time for any attempt of the client's own to fail. `rough-crowd` still takes about nine round trips in a row. A dead relay takes 3.1 to 4.1 s after it is noticed, mostly in the portal and the ledger.
 The one full run of each shared a machine with the collapsed `wave` or with the other, so it bounds little. `flash-crowd` had a p50 of 1.43 s and a p99 of 50.5 s. `rough-crowd` had p99s of 17.9 and 50.1 s. Neither had a mistaken move, and they violated `recovery` 148 times and once.
 
+## `flash-crowd` on a machine of its own
+
+A shortened copy ran three times on each of 2c2c532b and 72962bf0, in turn, on 32 cores. It keeps the population, all five events and both crowds' rates, but lasts 125 s.
+Relays die at 20 s and are blocked at 25 s. Then 4,000 ask in 72 s, nodes restart at 45 s, and 6,667 ask in 20 s from 102 s.
+
+    sed -e 's/"13m"/"125s"/; s/^at = "55s"/at = "20s"/; s/^at = "60s"/at = "25s"/; s/33_333/4_000/; s/"10m"/"72s"/' \
+        -e 's/"4m"/"45s"/; s/"690s"/"102s"/; s/20_000/6_667/; s/^lasts = "60s"/lasts = "20s"/' scenarios/flash-crowd.toml > short.toml
+    go run ./cmd/varnia run short.toml --warmup 40s --out out
+
+All six runs were valid. Everyone connected, no promise was violated, and nobody moved by mistake. They are listed in order.
+
+| commit | first crowd: p50 | p99 | by any path | stranded | second crowd: p99 | relays known | servers' time an ask | cores waited for the host |
+|---|---|---|---|---|---|---|---|---|
+| 2c2c532b | 1.08 s | 41.5 s | | 47.0% | 4.78 s | 14.4% | 0.140 s | 227 s |
+| 72962bf0 | 1.34 s | 7.21 s | 4.09 s | 46.8% | 4.05 s | 14.5% | 0.140 s | 2 s |
+| 2c2c532b | 1.08 s | 4.93 s | | 46.7% | 4.55 s | 14.5% | 0.107 s | 275 s |
+| 72962bf0 | 1.86 s | 12.7 s | 6.33 s | 47.9% | 4.17 s | 14.5% | 0.144 s | 861 s |
+| 2c2c532b | 1.09 s | 5.03 s | | 46.7% | 4.76 s | 14.5% | 0.112 s | 820 s |
+| 72962bf0 | 1.59 s | 7.90 s | 5.23 s | 47.0% | 4.18 s | 14.6% | 0.141 s | 870 s |
+
+**The collapse did not recur, but the first crowd is slower than it was.** Its p50 is worse in every run, and the median of its p99s rose from 5.0 to 7.9 s. The host's other tenants do not explain that, since the quietest run shows it too. The cause was not traced, nor was that of the old code's 41.5 s.
+The second crowd's p99 is 0.6 s better. Its p50 was 0.55 to 0.57 s throughout, with 11% stranded.
+
+The copy keeps only the start of the ten minutes, just after the block, so its figures cannot be compared with a full run's. It would miss trouble that builds up over minutes. Nobody waited over 30 s on the new code, but the whole scenario has not run alone on it.
+
 ## `shaky-lines`
 
 Before the change two lookups took over 30 s. One spent 7 s connecting, 7 s on its shard and 21 s on one request to the replicas. The other's question about the time was cut off at 5 s, which sent it the long way round.
