@@ -65,3 +65,7 @@ The checks are those of the 6 trials that were not void.
 ## Not tried
 
 Anything after ba77afa9, such as ae758d9a; lost unsynced writes, so no true power cut during a snapshot; a wave; nodes' floor after a hidden stop; the council's overload; DNS over HTTPS, requests as DNS queries and the survey, which were only read; seven members. Schedules that have no name here were one-off, and are not in the repository.
+
+## After the last fixes
+
+On the programs of bad51c85 and 28 cores, these trials each ran once, and passed: `restore`, `restore-wrong-clocks`, `two-eras`, `trapped`, `portals-cut`, `gateways-crash`, `council-down`, `everything`, `online-under-faults` and `dead-portal-split`.
