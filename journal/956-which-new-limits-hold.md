@@ -49,7 +49,7 @@ Checked independently again. Nothing was run.
 | change | verdict | why |
 |---|---|---|
 | `TestNoHomeIsGivenOnOnePortalsWord` | stricter on safety | One witness must still give no home. Now two must give none for 10 s either, and exactly three must give one. That two suffice was given up in [952](952-four-last-wrong-answers.md) |
-| Which end of a failed link is blamed | stricter in the usual case, weaker in one | It is still one end only, and now the one whose declared fault covers at least half of the failure. But that end is excused for all of it. If a server is cut for 10 s while a peer loses every link for 18 s, the server gains 8 s that it did not have. Those still count towards a void run. Only runs on several machines are affected |
+| Which end of a failed link is blamed | stricter in the usual case, weaker in one | It is still one end only, and now the one whose declared fault covers at least half of the failure. But that end is excused for all of it. If a server is cut for 10 s while a peer loses every link for 18 s, the server gains 8 s that it did not have. Those still count towards a void run. Only runs on several machines are affected. *Since mended: the declared fault must cover all of the failure. The rehearsals of 980 were judged before that.* |
 | No failure is dated before a machine's first probe | stricter | Failures only get shorter, so they excuse less. Six lost probes still make one |
 | The cache in `calm` | as strict | The answer compares its two times only with joins, the censor's waking, the ends of servers' faults, and epochs. The key has all of those, failed links included, and tells a time at a turn from one before it |
 | People online are looked at only on events | as strict | Each time that `stopped` depends on is a turn, and news or a change of relay, fault or ask forces a look. The flag is cleared before the reading, so no change is lost. Asks are dated as before |

@@ -21,7 +21,7 @@ type outage struct {
 	peers []int
 }
 
-// outagesOf lays each failed link to one of its ends: the one with a declared fault for more
+// outagesOf lays each failed link to one of its ends: the one with a declared fault for all
 // of that time, or that had more links down, or else the later, since the first machines run the listed
 // servers. Were both blamed, one bad machine would excuse everything on all the others.
 func outagesOf(failures []history.LinkFailure, faults []history.Fault) (outages []*outage) {
@@ -41,22 +41,17 @@ func outagesOf(failures []history.LinkFailure, faults []history.Fault) (outages 
 		return len(ends) - 1
 	}
 	declared := declaredFaults(faults)
-	explained := func(machine int, during history.LinkFailure) (d time.Duration) {
-		for _, f := range declared[machine] {
-			from := later(f.From, during.From)
-			d += max(0, min(until(f).Sub(from), during.Until.Sub(from)))
-		}
-		if 2*d < during.Until.Sub(during.From) {
-			return 0 // Something else did most of it.
-		}
-		return d
+	explained := func(machine int, during history.LinkFailure) bool {
+		return slices.ContainsFunc(declared[machine], func(f *history.Fault) bool { return !f.From.After(during.From) && !until(f).Before(during.Until) })
 	}
 	latest := map[int]*outage{}
 	for _, f := range failures {
 		blamed, peer := f.Machines[0], f.Machines[1]
-		if cmp.Or(
-			cmp.Compare(explained(blamed, f), explained(peer, f)), cmp.Compare(linksDown(blamed, f), linksDown(peer, f)), cmp.Compare(blamed, peer),
-		) < 0 {
+		other := cmp.Or(cmp.Compare(linksDown(blamed, f), linksDown(peer, f)), cmp.Compare(blamed, peer)) < 0
+		if explained(blamed, f) != explained(peer, f) {
+			other = explained(peer, f)
+		}
+		if other {
 			blamed, peer = peer, blamed
 		}
 		o := latest[blamed]

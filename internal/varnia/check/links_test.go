@@ -51,6 +51,18 @@ func TestALinkIsLaidToTheEndThatWasCutOnPurpose(t *testing.T) {
 	}
 }
 
+func TestAShortDeclaredFaultExcusesNoLongerFailure(t *testing.T) {
+	s := newStory(t)
+	s.Add(history.Fault{Kind: scenario.Partition, Machines: []int{1}, From: at(10), Until: at(20)})
+	for _, peer := range []int{0, 1} {
+		s.Add(history.LinkFailure{Machines: [2]int{peer, 2}, From: at(10), Until: at(28)})
+	}
+	const want = "[machine 2 was cut off from machines [0 1] between 10.0 s and 28.0 s]"
+	if got := fmt.Sprint(s.judge(t).LinkFailures); got != want {
+		t.Errorf("got %s", got)
+	}
+}
+
 // The story lasts 20 minutes.
 func TestTooMuchLinkFailureVoidsARun(t *testing.T) {
 	failed := func(machine, from, until int) history.Event {
