@@ -30,7 +30,7 @@ func (s *scheduler) churnUntil(t time.Duration) {
 	}
 }
 
-// drawFates settles the lifetime and the flapping of those who have none yet.
+// drawFates settles the lifetime and the absences of those who have none yet.
 func (s *scheduler) drawFates() {
 	for _, role := range []scenario.Role{scenario.Node, scenario.Relay} {
 		for _, m := range s.members[role][s.settled[role]:] {
@@ -42,6 +42,8 @@ func (s *scheduler) drawFates() {
 			}
 			if role == scenario.Relay && !m.Hostile && rng.Float64() < s.Scenario.Churn.Flapping {
 				s.flap(m, rng)
+			} else if role == scenario.Relay && !m.Hostile && rng.Float64() < s.Scenario.Churn.PartTime {
+				s.workShifts(m, rng)
 			}
 		}
 		s.settled[role] = len(s.members[role])
@@ -84,6 +86,18 @@ func (s *scheduler) flap(m *Member, rng *rand.Rand) {
 		}
 		t = from + Gap(rng, 3/period)
 		s.befall(m, Fault{Kind: scenario.Partition, From: from, Until: t}, true)
+	}
+}
+
+// workShifts stops a part-time relay between its shifts. A founder is partway through its first.
+func (s *scheduler) workShifts(m *Member, rng *rand.Rand) {
+	shift, every := s.Scenario.Churn.Shift.Duration, s.Scenario.Churn.ShiftEvery.Duration
+	began, stop := m.Born, []scenario.Kind{scenario.Shutdown, scenario.Restart}[rng.IntN(2)]
+	if m.Founder() {
+		began = -time.Duration(rng.Int64N(int64(shift)))
+	}
+	for ; began+shift < min(s.Scenario.Duration.Duration, m.churns); began += every {
+		s.befall(m, Fault{Kind: stop, From: began + shift, Until: began + every}, true)
 	}
 }
 

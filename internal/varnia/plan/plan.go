@@ -180,6 +180,16 @@ func (p *Plan) Rand(kind string, n int) *rand.Rand {
 	return rand.New(rand.NewPCG(binary.BigEndian.Uint64(seed[:]), binary.BigEndian.Uint64(seed[8:])))
 }
 
+// BehindNAT reports whether a member is a relay that can be reached only by punching a hole.
+func (p *Plan) BehindNAT(m *Member) bool {
+	return m.Role == scenario.Relay && !m.Hostile && p.Rand("NAT of relay", m.Origin.Index).Float64() < p.Scenario.Population.RelayNAT
+}
+
+// HardNAT reports whether a client cannot punch a hole.
+func (p *Plan) HardNAT(client int) bool {
+	return p.Rand("NAT of client", client).Float64() < p.Scenario.Population.ClientHardNAT
+}
+
 func (p *Plan) drawSiteRTTs() {
 	rng := p.Rand("site round trips", 0)
 	for a := range p.Scenario.Population.Sites {
