@@ -6,6 +6,8 @@ const (
 	TLS = 4
 	// TLSElsewhere is the tls carrier at a port other than WebPort.
 	TLSElsewhere = 5
+	// Punched is the udp carrier behind a NAT, through which each dial needs a hole.
+	Punched = 6
 )
 
 // WebPort is the one port that every line passes.
@@ -13,6 +15,9 @@ const WebPort = 443
 
 // StrictLine is no way. Among those to avoid, it says that the client's line may pass only TLS, and only to WebPort.
 const StrictLine = 254
+
+// NoPunch is no way either. It says that the client cannot reach a Punched relay at all.
+const NoPunch = 253
 
 // WayOf returns the way in of a relay.
 func WayOf(carrier uint8, port uint16) uint8 {
