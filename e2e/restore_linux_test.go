@@ -19,14 +19,25 @@ import (
 	"example.com/hopscotch/internal/proto/wire"
 )
 
+// stopAndCopy backs up a member once it has all that the others had. They decide without it, so it may lack the client's identity.
+func (n *network) stopAndCopy(kept *member, backup string) {
+	for _, m := range n.all("council") {
+		height := figureOf(n.t, m, "council_height")
+		if !holdsWithin(patience, func() bool { return figureOf(n.t, kept, "council_height") >= height }) {
+			n.t.Fatal("a member stays behind")
+		}
+	}
+	n.kill(kept)
+	check(n.t, os.CopyFS(backup, os.DirFS(filepath.Join(kept.Dir, "data"))))
+}
+
 // The copy knows neither the new member nor the directories that were issued since.
 // Only the gateways can tell of them, and one is dead while the other is late.
 func TestRestoringACopyFromBeforeAnAmendment(t *testing.T) {
 	n := startDemo(t, "--epoch", "20s")
 	sitting, gateways, ahead := n.all("council"), n.all("gateway"), n.rosters().Params().Ahead
 	kept, backup := sitting[1], filepath.Join(t.TempDir(), "data")
-	n.kill(kept)
-	check(t, os.CopyFS(backup, os.DirFS(filepath.Join(kept.Dir, "data"))))
+	n.stopAndCopy(kept, backup)
 	n.run(kept)
 	n.healthy(kept)
 
@@ -116,8 +127,7 @@ func TestARestoreRecallsADirectoryFromItsDraft(t *testing.T) {
 	n := startDemo(t, "--epoch", "20s")
 	sitting, gateways, network := n.all("council"), n.all("gateway"), n.rosters()
 	kept, backup, file := sitting[1], filepath.Join(t.TempDir(), "data"), filepath.Join(t.TempDir(), "network.json")
-	n.kill(kept)
-	check(t, os.CopyFS(backup, os.DirFS(filepath.Join(kept.Dir, "data"))))
+	n.stopAndCopy(kept, backup)
 	last := n.errands().Epoch() + network.Params().Ahead + 1
 	var lost placement.Directory
 	eventually(t, "a directory is issued that the copy lacks", func() error {
@@ -149,8 +159,7 @@ func TestADirectoryThatGatewaysHideFromARestoreGivesWay(t *testing.T) {
 	n := startDemo(t, "--epoch", "10s")
 	sitting, gateways, portals, network := n.all("council"), n.all("gateway"), n.all("portal"), n.rosters()
 	kept, backup, file := sitting[1], filepath.Join(t.TempDir(), "data"), filepath.Join(t.TempDir(), "network.json")
-	n.kill(kept)
-	check(t, os.CopyFS(backup, os.DirFS(filepath.Join(kept.Dir, "data"))))
+	n.stopAndCopy(kept, backup)
 	hidden := n.errands().Epoch() + network.Params().Ahead + 1
 	heldBy := func(m *member) (d placement.Directory, err error) {
 		saved, _ := os.ReadFile(filepath.Join(m.Dir, "data", map[string]string{"portal": "mirror"}[m.Role], fmt.Sprint("directory-", hidden)))

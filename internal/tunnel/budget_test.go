@@ -6,7 +6,6 @@ import (
 	"net"
 	"testing"
 
-	"example.com/hopscotch/internal/limit/admission"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/tunnel/tunnelserver"
 )
@@ -14,7 +13,7 @@ import (
 func TestHoardersAreEndedAndOthersSpared(t *testing.T) {
 	const budget, stalled = 8 << 20, "stalled:1"
 	w := newWorld(t)
-	server := must(tunnelserver.New(tunnelserver.Config{Admit: new(admission.Gate).AdmitOwner, Key: w.operator, MaxBuffered: budget,
+	server := must(tunnelserver.New(tunnelserver.Config{Key: w.operator, MaxBuffered: budget,
 		Dial: func(ctx context.Context, target string) (net.Conn, error) {
 			if target == stalled {
 				unread, _ := net.Pipe()

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/limit/admission"
 	"example.com/hopscotch/internal/tunnel/tunnelserver"
 )
 
@@ -24,7 +23,7 @@ func TestASocketThatHoldsTheEndOfAnUploadStaysOpen(t *testing.T) {
 			site := must(ln.Accept()).(*net.TCPConn)
 			defer site.Close()
 			site.CloseWrite()
-			portal := must(tunnelserver.New(tunnelserver.Config{Admit: new(admission.Gate).AdmitOwner, Key: w.operator,
+			portal := must(tunnelserver.New(tunnelserver.Config{Key: w.operator,
 				Dial: func(context.Context, string) (net.Conn, error) { return toSite, nil }}))
 			defer portal.Close()
 			route, _ := w.relay(portal, nil)

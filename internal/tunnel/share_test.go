@@ -7,7 +7,6 @@ import (
 	"net"
 	"testing"
 
-	"example.com/hopscotch/internal/limit/admission"
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/tunnel/resumable"
@@ -15,7 +14,7 @@ import (
 )
 
 func (w *world) limited(cfg tunnelserver.Config) *tunnelserver.Server {
-	cfg.Key, cfg.Dial, cfg.Admit = w.operator, dialTCP, new(admission.Gate).AdmitOwner
+	cfg.Key, cfg.Dial = w.operator, dialTCP
 	s := must(tunnelserver.New(cfg))
 	w.t.Cleanup(s.Close)
 	return s

@@ -11,7 +11,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/hopscotch/internal/limit/admission"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/tunnel/mux"
 	"example.com/hopscotch/internal/tunnel/tunnelserver"
@@ -38,7 +37,7 @@ func TestAPortalDropsAStalledUploadThatWasReset(t *testing.T) {
 	stalled, markStalled := context.WithCancel(w.ctx)
 	closed, markClosed := context.WithCancel(w.ctx)
 	near, far := net.Pipe()
-	portal := must(tunnelserver.New(tunnelserver.Config{Admit: new(admission.Gate).AdmitOwner, Key: w.operator,
+	portal := must(tunnelserver.New(tunnelserver.Config{Key: w.operator,
 		Dial: func(context.Context, string) (net.Conn, error) { return deafTarget{near, markStalled, markClosed}, nil }}))
 	defer portal.Close()
 	defer far.Close()

@@ -21,7 +21,6 @@ import (
 	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/carrier/tls/site"
 	"example.com/hopscotch/internal/host/hosttest"
-	"example.com/hopscotch/internal/limit/admission"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/tunnel/resumable"
@@ -62,7 +61,7 @@ func newWorld(t *testing.T) *world {
 }
 
 func (w *world) portal(maxSessions int) *tunnelserver.Server {
-	s := must(tunnelserver.New(tunnelserver.Config{Admit: new(admission.Gate).AdmitOwner, Key: w.operator, MaxSessions: maxSessions,
+	s := must(tunnelserver.New(tunnelserver.Config{Key: w.operator, MaxSessions: maxSessions,
 		Dial: func(ctx context.Context, target string) (net.Conn, error) {
 			if host, _, _ := net.SplitHostPort(target); host != "127.0.0.1" {
 				return nil, tunnel.ErrNotAllowed

@@ -11,7 +11,6 @@ import (
 	"example.com/hopscotch/client/internal/connect"
 	"example.com/hopscotch/client/internal/discover"
 	"example.com/hopscotch/client/internal/wallet"
-	"example.com/hopscotch/internal/limit/admission"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/record/recordtest"
@@ -100,7 +99,7 @@ func TestOnePortalCannotPutTheTimeBack(t *testing.T) {
 	w := newWorld(t)
 	d := w.knowingTheTime(0)
 	liar, _ := tunnelserver.New(tunnelserver.Config{
-		Admit: new(admission.Gate).AdmitOwner, Key: recordtest.Seed("%s", "operator").Signer().Private(), Dial: dialOrEcho,
+		Key: recordtest.Seed("%s", "operator").Signer().Private(), Dial: dialOrEcho,
 		Time: func() timebound.Span { return timebound.Exactly(time.Now().Add(behind)) },
 	})
 	t.Cleanup(liar.Close)
@@ -277,7 +276,7 @@ func TestOnePortalCannotPutTheTimeForward(t *testing.T) {
 func (w *world) connectDespiteALyingPortal(t *testing.T, fault func()) error {
 	d, told := w.knowingTheTime(0), make(chan struct{}, 1)
 	liar, _ := tunnelserver.New(tunnelserver.Config{
-		Admit: new(admission.Gate).AdmitOwner, Key: recordtest.Seed("%s", "operator").Signer().Private(), Dial: dialOrEcho,
+		Key: recordtest.Seed("%s", "operator").Signer().Private(), Dial: dialOrEcho,
 		Time: func() timebound.Span {
 			select {
 			case told <- struct{}{}:

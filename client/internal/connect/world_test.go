@@ -24,7 +24,6 @@ import (
 	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/hosttest"
-	"example.com/hopscotch/internal/limit/admission"
 	"example.com/hopscotch/internal/proto/fact"
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/keyspace/placement"
@@ -127,7 +126,7 @@ func (w *world) startPortal() {
 }
 
 func (w *world) newPortal(operator string) *tunnelserver.Server {
-	portal, _ := tunnelserver.New(tunnelserver.Config{Admit: new(admission.Gate).AdmitOwner, Key: recordtest.Seed("%s", operator).Signer().Private(), Dial: dialOrEcho, Time: trueTime})
+	portal, _ := tunnelserver.New(tunnelserver.Config{Key: recordtest.Seed("%s", operator).Signer().Private(), Dial: dialOrEcho, Time: trueTime})
 	w.t.Cleanup(portal.Close)
 	return portal
 }

@@ -65,7 +65,7 @@ type Config struct {
 	Dial DialFunc
 	// DialUDP, if not nil, does the same for UDP: each Read and Write is one datagram.
 	DialUDP DialFunc
-	// Admit waits for a processor for a handshake, and reports whether one came: see package admission.
+	// Admit, if not nil, waits for a processor for a handshake, and reports whether one came: see package admission.
 	Admit func(ctx context.Context, owner quota.Owner, known bool) bool
 	// Time, if not nil, says what is certain about the network's time.
 	Time func() timebound.Span
@@ -161,7 +161,7 @@ func (s *Server) handshake(raw net.Conn, conn *resumable.Conn, from Origin) *ses
 	conn.Transport = line.TLSServer(raw, &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
 		admitting, cancel := context.WithTimeout(ctx, admitTimeout)
 		defer cancel()
-		if !s.cfg.Admit(admitting, from.owner(), !from.NotInService && !from.Lifeline) {
+		if s.cfg.Admit != nil && !s.cfg.Admit(admitting, from.owner(), !from.NotInService && !from.Lifeline) {
 			s.noteRefusal(from)
 			raw.Write([]byte{tunnel.NoRoom})
 			raw.Close() // before TLS can spend a write on an alert

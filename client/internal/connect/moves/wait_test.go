@@ -20,7 +20,6 @@ import (
 	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/carrier/tcp"
 	"example.com/hopscotch/internal/host/line"
-	"example.com/hopscotch/internal/limit/admission"
 	"example.com/hopscotch/internal/proto/fact"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
@@ -104,7 +103,7 @@ func (r cappedRelay) run(t *testing.T) (paidAfter time.Duration, carried int64) 
 		moved.Add(n)
 	}
 	operator := record.NewSeed().Signer()
-	portal, _ := tunnelserver.New(tunnelserver.Config{Admit: new(admission.Gate).AdmitOwner, Key: operator.Private(), Dial: func(context.Context, string) (net.Conn, error) {
+	portal, _ := tunnelserver.New(tunnelserver.Config{Key: operator.Private(), Dial: func(context.Context, string) (net.Conn, error) {
 		near, far := net.Pipe()
 		go transfer(far, !r.upload)
 		return near, nil
