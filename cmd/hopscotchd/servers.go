@@ -155,7 +155,7 @@ Clients may reach any public address but the portal's own.`,
 		fs.TextVar(&cfg.AdvertiseEnroller, "advertise-enroller", netip.AddrPort{}, "the `IP:PORT` at which other portals reach the enroller, if it is not --enroller")
 		fs.Address(&cfg.Ingress, "ingress", "accept admitted relays on this secret `ADDR`")
 		fs.Address(&cfg.AdvertiseIngress, "advertise", "the `ADDR` that relays dial, if it is not --ingress")
-		fs.TextVar(&cfg.Egress, "egress", netip.Addr{}, "reach everything but relays from this `IP`")
+		fs.Var(egresses{&cfg}, "egress", "reach everything but relays from this `IP`; repeat it for the other family, to reach sites on both IPv4 and IPv6")
 		// Relays fail over to a sibling, which also checks a relay before it is reported gone. Empty, since only the operator
 		// knows them; list them all. In a test, failover from a killed portal took 0.47 s (journal 041, 547).
 		listFlag(fs, &cfg.Siblings, "sibling", "the enroller `ADDR` of another portal of yours, for relays to fail over to", anyText)

@@ -32,25 +32,45 @@ func dialDirect(ctx context.Context, direct *net.Dialer, network, addr string) (
 	}
 	examples, _ := net.DefaultResolver.LookupNetIP(ctx, "ip6", "ipv4only.arpa.")
 	for _, example := range examples {
-		if ip, ok := translate(to.Addr(), example); ok {
+		if ip, ok := Translate(to.Addr(), example); ok {
 			return direct.DialContext(ctx, network, netip.AddrPortFrom(ip, to.Port()).String())
 		}
 	}
 	return nil, err
 }
 
-// translate does to an IPv4 address what DNS64 has done to that of ipv4only.arpa, in example (RFC 7050).
-// The prefix has 12 bytes, or 4 to 8, and the ninth byte is skipped (RFC 6052).
-func translate(ip, example netip.Addr) (netip.Addr, bool) {
-	if !example.Unmap().Is6() {
+// Translate does to an IPv4 address what DNS64 has done to that of ipv4only.arpa, in example (RFC 7050).
+func Translate(ip, example netip.Addr) (netip.Addr, bool) {
+	at, ok := prefixLength(example)
+	if !ok {
 		return netip.Addr{}, false
 	}
-	b := slices.Delete(example.AsSlice(), 8, 9)
-	for _, at := range []int{11, 8, 7, 6, 5, 4} {
-		if found := [4]byte(b[at:]); found == [4]byte{192, 0, 0, 170} || found == [4]byte{192, 0, 0, 171} {
-			copy(b[at:], ip.AsSlice())
-			return netip.AddrFromSlice(slices.Insert(b, 8, example.As16()[8]))
-		}
+	b := withoutNinth(example)
+	copy(b[at:], ip.AsSlice())
+	return netip.AddrFromSlice(slices.Insert(b, 8, example.As16()[8]))
+}
+
+// Untranslate returns the IPv4 address in ip, if that has example's prefix.
+func Untranslate(ip, example netip.Addr) (netip.Addr, bool) {
+	at, ok := prefixLength(example)
+	if b := withoutNinth(ip); ok && slices.Equal(b[:at], withoutNinth(example)[:at]) {
+		return netip.AddrFrom4([4]byte(b[at:])), true
 	}
 	return netip.Addr{}, false
+}
+
+// withoutNinth leaves out the byte that an embedded address skips (RFC 6052).
+func withoutNinth(ip netip.Addr) []byte {
+	b := ip.As16()
+	return slices.Delete(b[:], 8, 9)
+}
+
+// prefixLength counts the bytes before the embedded address, without the ninth.
+func prefixLength(example netip.Addr) (int, bool) {
+	for _, at := range []int{11, 8, 7, 6, 5, 4} {
+		if found := [4]byte(withoutNinth(example)[at:]); found == [4]byte{192, 0, 0, 170} || found == [4]byte{192, 0, 0, 171} {
+			return at, example.Unmap().Is6()
+		}
+	}
+	return 0, false
 }

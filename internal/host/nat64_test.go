@@ -17,7 +17,7 @@ func TestEveryLengthOfNAT64PrefixIsFound(t *testing.T) {
 		"2001:db8::1":                   "invalid IP",
 		"::ffff:192.0.0.170":            "invalid IP",
 	} {
-		if got, _ := translate(netip.MustParseAddr("192.0.2.33"), netip.MustParseAddr(example)); got.String() != want {
+		if got, _ := Translate(netip.MustParseAddr("192.0.2.33"), netip.MustParseAddr(example)); got.String() != want {
 			t.Errorf("by %s it is %v, not %s", example, got, want)
 		}
 	}

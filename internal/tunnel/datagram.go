@@ -11,6 +11,9 @@ import (
 // MaxDatagram is the largest datagram that a stream carries. Calls stay below 1,500 bytes, and DNS below this.
 const MaxDatagram = 4096
 
+// NameServer is a target on UDP at which the portal itself answers one DNS query.
+const NameServer = "portal.invalid:53"
+
 // MayBeCall reports whether a stream's target takes datagrams, other than those of DNS and of the web.
 func MayBeCall(target string) bool {
 	addr, udp := strings.CutSuffix(target, UDPSuffix)

@@ -3,15 +3,18 @@
 package exit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"net"
 	"net/netip"
 	"slices"
-	"strconv"
+	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/net/dns/dnsmessage"
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/socksudp"
@@ -38,9 +41,8 @@ type Policy struct {
 
 const (
 	exitTimeout = 20 * time.Second
-	// A name may have many addresses, of which some are dead.
-	exitAttempts       = 4
-	exitAttemptTimeout = 5 * time.Second
+	// attemptGap is how long one address has before the next is tried too. Some of a name's may be dead.
+	attemptGap = 250 * time.Millisecond
 )
 
 // notPublic lists the ranges that netip.Addr has no predicate for: reserved
@@ -53,6 +55,7 @@ var notPublic = []netip.Prefix{
 	netip.MustParsePrefix("198.18.0.0/15"),
 	netip.MustParsePrefix("240.0.0.0/4"),
 	netip.MustParsePrefix("::/96"),
+	netip.MustParsePrefix("::ffff:0:0:0/96"),
 	netip.MustParsePrefix("64:ff9b::/96"),
 	netip.MustParsePrefix("64:ff9b:1::/48"),
 	netip.MustParsePrefix("2001::/32"),
@@ -71,22 +74,33 @@ func within(prefixes []netip.Prefix, ip netip.Addr) bool {
 
 // An Exit opens clients' connections from the egress.
 type Exit struct {
-	policy    Policy
-	own       []netip.Addr
-	ingress   map[netip.AddrPort]string // where the ingress listens, by each address at which a stranger finds it
-	isGateway func(target string) bool
-	resolve   func(ctx context.Context, name string) ([]netip.Addr, error)
-	dial      tunnelserver.DialFunc
-	dialUDP   tunnelserver.DialFunc // nil if the egress has no UDP
-	guard     *resolverGuard
+	policy        Policy
+	own           []netip.Addr
+	ingress       map[netip.AddrPort]string // where the ingress listens, by each address at which a stranger finds it
+	isGateway     func(target string) bool
+	resolve       func(ctx context.Context, name string, family dnsmessage.Type) ([]netip.Addr, error)
+	ask           func(ctx context.Context, q dnsmessage.Question, signed bool) (*dnsmessage.Message, error)
+	first, v4, v6 *egress       // first is one of the others, of which one may be nil
+	spare         chan struct{} // see [race]
+	nat64         translators
+	guard         *resolverGuard
 }
+
+// An egress dials from one address.
+type egress struct {
+	dial    tunnelserver.DialFunc
+	dialUDP tunnelserver.DialFunc // nil if it has no UDP
+}
+
+func egressOf(h *host.Host) *egress { return &egress{h.DialResetting, socksudp.Sockets(h).DialUDP} }
 
 // Config describes the portal.
 type Config struct {
-	Policy    Policy
-	Host      *host.Host // dials from the egress
-	Egress    netip.Addr // zero if it is the machine's default address
-	IsGateway func(target string) bool
+	Policy      Policy
+	Host        *host.Host // dials from the egress
+	Egress      netip.Addr // zero if it is the machine's default address
+	OtherEgress netip.Addr // of the other family, or zero
+	IsGateway   func(target string) bool
 
 	// Where each listens, and what others are told. One that is given by name is zero.
 	Ingress, AdvertisedIngress   netip.AddrPort
@@ -100,65 +114,154 @@ func New(cfg Config) *Exit {
 		own = append(own, addr.Addr().Unmap())
 	}
 	guard, local := cfg.newResolverGuard(cfg.Ingress.Addr()), cfg.Ingress.String()
-	return &Exit{
-		policy: cfg.Policy, own: append(own, cfg.Egress), isGateway: cfg.IsGateway,
+	names := &resolver{guard: guard, spare: make(chan struct{}, maxSpare)}
+	e := &Exit{
+		policy: cfg.Policy, own: append(own, cfg.Egress, cfg.OtherEgress), isGateway: cfg.IsGateway,
 		ingress: map[netip.AddrPort]string{cfg.Ingress: local, cfg.AdvertisedIngress: local},
-		resolve: resolver(cfg.Egress, guard), guard: guard, dial: cfg.Host.DialResetting, dialUDP: socksudp.Sockets(cfg.Host).DialUDP,
+		resolve: names.resolve, ask: names.ask, spare: names.spare, guard: guard, first: egressOf(cfg.Host),
 	}
+	var other *egress
+	switch {
+	case cfg.Host != nil && cfg.Host.Proxy != nil: // The egress only leads to the proxy.
+		other, names.egresses = e.first, []netip.Addr{cfg.Egress}
+	case cfg.OtherEgress.IsValid() || !cfg.Egress.IsValid() || cfg.Egress == cfg.Ingress.Addr():
+		// With no secret ingress, the machine's default address will do. Otherwise it might show where that is.
+		other, names.egresses = egressOf(cfg.Host.From(cfg.OtherEgress)), []netip.Addr{cfg.OtherEgress, cfg.Egress}
+	default:
+		names.egresses = []netip.Addr{cfg.Egress}
+	}
+	if e.v4, e.v6 = e.first, other; cfg.Egress.Is6() {
+		e.v4, e.v6 = other, e.first
+	}
+	return e
 }
 
-// Open connects to target if the policy allows it. It judges the resolved
+// Open connects to target if the policy allows it. It judges each resolved
 // address and dials that very address, so a name cannot change in between.
 func (e *Exit) Open(ctx context.Context, target string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, exitTimeout)
 	defer cancel()
 	if e.policy.Bridge != "" && !e.isGateway(target) {
-		return e.dial(ctx, e.policy.Bridge)
+		return e.first.dial(ctx, e.policy.Bridge)
 	}
-	addrs, err := e.allowed(ctx, target)
+	return e.reach(ctx, target, e.connect, dnsmessage.TypeA, dnsmessage.TypeAAAA)
+}
+
+// OpenUDP is Open for UDP. Its socket is connected, so only the target can answer.
+func (e *Exit) OpenUDP(ctx context.Context, target string) (net.Conn, error) {
+	if e.policy.Bridge != "" {
+		return nil, tunnel.ErrNotAllowed
+	}
+	if target == tunnel.NameServer {
+		return e.openNameServer(), nil
+	}
+	// No handshake shows which address is alive, so the family that more services have comes first.
+	conn, err := e.reach(ctx, target, e.connectUDP, dnsmessage.TypeA)
 	if err != nil {
-		return nil, err
-	}
-	for _, addr := range addrs[:len(addrs)-1] { // the last gets all the time that is left
-		attempt, cancel := context.WithTimeout(ctx, exitAttemptTimeout)
-		conn, err := e.connect(attempt, addr)
-		cancel()
-		if err == nil {
-			return conn, nil
+		if conn, err6 := e.reach(ctx, target, e.connectUDP, dnsmessage.TypeAAAA); err6 != tunnel.ErrNoSuchHost {
+			return conn, err6
 		}
 	}
-	return e.connect(ctx, addrs[len(addrs)-1])
+	return conn, err
+}
+
+// reach races the addresses of target that clients may reach. It begins as soon as one family's are known.
+func (e *Exit) reach(ctx context.Context, target string, connect func(context.Context, netip.AddrPort) (net.Conn, error), families ...dnsmessage.Type) (net.Conn, error) {
+	s, ok := parseSite(target)
+	if !ok || slices.Contains(e.policy.DenyPorts, s.port) {
+		return nil, tunnel.ErrNotAllowed
+	}
+	if s.ip.IsValid() {
+		addrs, err := e.allowed([]netip.Addr{s.ip}, s.port)
+		if err != nil {
+			return nil, err
+		}
+		return connect(ctx, addrs[0])
+	}
+	arrivals, failures := make(chan []netip.AddrPort, len(families)), make([]error, len(families))
+	go func() {
+		defer close(arrivals)
+		var lookups sync.WaitGroup
+		defer lookups.Wait()
+		for i, family := range families {
+			lookups.Go(func() {
+				var addrs []netip.AddrPort
+				ips, err := e.resolve(ctx, s.name, family)
+				if err == nil && len(ips) > 0 {
+					addrs, err = e.allowed(ips, s.port)
+				}
+				failures[i] = err
+				arrivals <- addrs
+			})
+		}
+	}()
+	r := race[netip.AddrPort, net.Conn]{gap: attemptGap, spare: e.spare, try: connect, discard: tunnel.Abort}
+	conn, tried, err := r.run(ctx, arrivals)
+	if !tried {
+		return nil, cmp.Or(append(failures, tunnel.ErrNoSuchHost)...)
+	}
+	return conn, err
+}
+
+// allowed returns those of ips that clients may reach, in their plain forms. It fails if there is none.
+func (e *Exit) allowed(ips []netip.Addr, port uint16) (addrs []netip.AddrPort, _ error) {
+	for _, ip := range ips {
+		if addr := netip.AddrPortFrom(e.plain(ip), port); IsPublic(addr.Addr()) || e.exempt(addr) {
+			addrs = append(addrs, addr)
+		}
+	}
+	if len(addrs) == 0 {
+		return nil, tunnel.ErrNotAllowed
+	}
+	return addrs, nil
+}
+
+// route returns the egress for addr, or nil, and what to dial from it.
+func (e *Exit) route(addr netip.AddrPort) (*egress, string) {
+	if addr.Addr().Is6() {
+		return e.v6, addr.String()
+	}
+	if e.v4 == nil {
+		for _, example := range e.translators() {
+			if ip, ok := host.Translate(addr.Addr(), example); ok {
+				return e.v6, netip.AddrPortFrom(ip, addr.Port()).String()
+			}
+		}
+	}
+	return e.v4, addr.String()
 }
 
 // connect dials addr, unless it is one of the portal's own. Then it waits until ctx ends, as if
 // nothing were there. A prompt refusal would let a client find the ingress by scanning near the egress.
 // The ingress's own port takes connections from everyone else, so it must take the exit's too.
 func (e *Exit) connect(ctx context.Context, addr netip.AddrPort) (net.Conn, error) {
+	from, to := e.route(addr)
+	if from == nil {
+		return nil, tunnel.ErrUnreachable
+	}
 	if local, ok := e.ingress[addr]; ok {
-		return e.dial(ctx, local)
+		return from.dial(ctx, local)
 	}
 	if e.hides(addr) {
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
-	return e.dial(ctx, addr.String())
+	return from.dial(ctx, to)
 }
 
-// OpenUDP is Open for UDP. Its socket is connected, so only the target can answer.
-func (e *Exit) OpenUDP(ctx context.Context, target string) (net.Conn, error) {
-	if e.policy.Bridge != "" || e.dialUDP == nil {
+func (e *Exit) connectUDP(ctx context.Context, addr netip.AddrPort) (net.Conn, error) {
+	switch from, to := e.route(addr); {
+	case from == nil:
+		return nil, tunnel.ErrUnreachable
+	case from.dialUDP == nil:
 		return nil, tunnel.ErrNotAllowed
-	}
-	addrs, err := e.allowed(ctx, target)
-	if err != nil {
-		return nil, err
-	}
-	if e.hides(addrs[0]) { // It must look like any address that does not answer.
+	case e.hides(addr): // It must look like any address that does not answer.
 		socket, nowhere := net.Pipe()
 		go io.Copy(io.Discard, nowhere) // It ends when socket is closed.
 		return socket, nil
+	default:
+		return from.dialUDP(ctx, to)
 	}
-	return e.dialUDP(ctx, addrs[0].String())
 }
 
 // hides lists the machine's addresses each time, since it may get another at any moment.
@@ -169,33 +272,6 @@ func (e *Exit) hides(addr netip.AddrPort) bool {
 	now, err := interfaceAddresses()
 	outOfFiles := errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) // A client can cause that.
 	return outOfFiles || slices.Contains(e.own, addr.Addr()) || slices.Contains(now, addr.Addr())
-}
-
-// allowed returns at least one address of target that clients may reach.
-func (e *Exit) allowed(ctx context.Context, target string) ([]netip.AddrPort, error) {
-	name, portText, err := net.SplitHostPort(target)
-	if err != nil {
-		return nil, tunnel.ErrNotAllowed
-	}
-	port, err := strconv.ParseUint(portText, 10, 16)
-	if err != nil || port == 0 || slices.Contains(e.policy.DenyPorts, uint16(port)) {
-		return nil, tunnel.ErrNotAllowed
-	}
-	ips, err := e.resolve(ctx, name)
-	if err != nil {
-		return nil, err
-	}
-	var addrs []netip.AddrPort
-	for _, ip := range ips {
-		addr := netip.AddrPortFrom(ip.Unmap().WithZone(""), uint16(port))
-		if (IsPublic(addr.Addr()) || e.exempt(addr)) && len(addrs) < exitAttempts {
-			addrs = append(addrs, addr)
-		}
-	}
-	if len(addrs) == 0 {
-		return nil, tunnel.ErrNotAllowed
-	}
-	return addrs, nil
 }
 
 // exempt reports whether the operator has opened addr to clients, though it may be private or the portal's own.

@@ -3,6 +3,7 @@ package exit
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"os"
@@ -10,27 +11,150 @@ import (
 	"strings"
 	"sync/atomic"
 	"syscall"
+	"time"
+
+	"golang.org/x/net/dns/dnsmessage"
+
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/tunnel"
 )
 
-// resolver returns a function that looks names up, keeping to the addresses
-// that the egress can reach. Queries to a remote name server leave from the
-// egress too: a client that runs the name server sees where they come from.
-func resolver(egress netip.Addr, guard *resolverGuard) func(context.Context, string) ([]netip.Addr, error) {
-	family := "ip"
-	if egress.Is4() {
-		family = "ip4"
-	} else if egress.Is6() {
-		family = "ip6"
+const (
+	// Each name server is asked up to queryRounds times, one after another, with queryGap between.
+	queryRounds  = 3
+	queryGap     = 500 * time.Millisecond
+	queryTimeout = 10 * time.Second
+	// maxUnfragmented is the largest answer asked for over UDP.
+	maxUnfragmented = 1232
+)
+
+var errNameServer = errors.New("the name server gave no answer")
+
+// A resolver asks the machine's name servers. Package net's would not do: it has only some kinds of record, refuses
+// names that browsers take, appends the operator's own domains, and waits 5 s for a lost packet.
+//
+// Queries to a remote name server leave from an egress: a client that runs the name server sees where they come from.
+type resolver struct {
+	egresses []netip.Addr // a zero one is the machine's default address
+	guard    *resolverGuard
+	spare    chan struct{}
+}
+
+var hostsFile = &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) { return nil, errNameServer }}
+
+func inHostsFile(ctx context.Context, name string) []netip.Addr {
+	ips, _ := hostsFile.LookupNetIP(context.WithoutCancel(ctx), "ip", name)
+	return ips
+}
+
+// resolve returns a name's addresses of one family.
+func (r *resolver) resolve(ctx context.Context, name string, family dnsmessage.Type) (ips []netip.Addr, _ error) {
+	if ips = inHostsFile(ctx, name); len(ips) > 0 {
+		return slices.DeleteFunc(ips, func(ip netip.Addr) bool { return ip.Unmap().Is4() != (family == dnsmessage.TypeA) }), nil
 	}
-	r := &net.Resolver{PreferGo: true, Dial: func(ctx context.Context, network, server string) (net.Conn, error) {
-		return dialNameServer(ctx, egress, guard, network, server)
-	}}
-	return func(ctx context.Context, name string) ([]netip.Addr, error) {
-		if ip, err := netip.ParseAddr(name); err == nil {
-			return []netip.Addr{ip}, nil
+	rooted, err := dnsmessage.NewName(name + ".")
+	if err != nil {
+		return nil, tunnel.ErrNoSuchHost
+	}
+	answer, err := r.ask(ctx, dnsmessage.Question{Name: rooted, Type: family, Class: dnsmessage.ClassINET}, false)
+	if err != nil {
+		return nil, &net.DNSError{Err: err.Error(), IsTimeout: os.IsTimeout(err)}
+	}
+	for _, record := range answer.Answers {
+		if ip, ok := addressIn(record); ok {
+			ips = append(ips, ip)
 		}
-		return r.LookupNetIP(ctx, family, name)
 	}
+	return ips, nil
+}
+
+func addressIn(r dnsmessage.Resource) (netip.Addr, bool) {
+	switch body := r.Body.(type) {
+	case *dnsmessage.AResource:
+		return netip.AddrFrom4(body.A), true
+	case *dnsmessage.AAAAResource:
+		return netip.AddrFrom16(body.AAAA), true
+	}
+	return netip.Addr{}, false
+}
+
+// extension returns the record of EDNS, which may ask for signatures.
+func extension(signed bool) []dnsmessage.Resource {
+	r := dnsmessage.Resource{Body: new(dnsmessage.OPTResource)}
+	r.Header.SetEDNS0(maxUnfragmented, dnsmessage.RCodeSuccess, signed)
+	return []dnsmessage.Resource{r}
+}
+
+// ask returns the first answer that has the records, or says that there are none.
+func (r *resolver) ask(ctx context.Context, q dnsmessage.Question, signed bool) (*dnsmessage.Message, error) {
+	if strings.HasSuffix(plainName(q.Name.String()), ".onion") { // RFC 7686
+		return &dnsmessage.Message{Header: dnsmessage.Header{RCode: dnsmessage.RCodeNameError}}, nil
+	}
+	resolvConf, err := os.ReadFile("/etc/resolv.conf")
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	try := func(ctx context.Context, server netip.Addr) (*dnsmessage.Message, error) {
+		query := &dnsmessage.Message{
+			Header:    dnsmessage.Header{ID: uint16(rand.Uint32()), RecursionDesired: true},
+			Questions: []dnsmessage.Question{q}, Additionals: extension(signed),
+		}
+		answer, err := r.exchange(ctx, "udp", server, query)
+		if err == nil && answer.Truncated {
+			answer, err = r.exchange(ctx, "tcp", server, query)
+		}
+		if err == nil && answer.RCode != dnsmessage.RCodeSuccess && answer.RCode != dnsmessage.RCodeNameError {
+			return nil, errNameServer
+		}
+		return answer, err
+	}
+	servers := only(slices.Repeat(host.NameServers(resolvConf), queryRounds))
+	answer, _, err := race[netip.Addr, *dnsmessage.Message]{gap: queryGap, spare: r.spare, try: try}.run(ctx, servers)
+	return answer, err
+}
+
+func (r *resolver) exchange(ctx context.Context, network string, server netip.Addr, query *dnsmessage.Message) (*dnsmessage.Message, error) {
+	packed, err := query.Pack()
+	if err != nil {
+		return nil, err
+	}
+	var egress netip.Addr
+	for i, ip := range r.egresses { // One of the wrong family fails, as it should.
+		if i == 0 || ip.Is4() == server.Is4() {
+			egress = ip
+		}
+	}
+	conn, err := dialNameServer(ctx, egress, r.guard, network, netip.AddrPortFrom(server, 53).String())
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	messages := conn
+	if network == "tcp" {
+		messages = tunnel.Datagrams(conn) // DNS frames its messages in the same way.
+	}
+	if _, err := messages.Write(packed); err != nil {
+		return nil, err
+	}
+	for buf := make([]byte, tunnel.MaxDatagram); ; {
+		n, err := messages.Read(buf)
+		if err != nil {
+			return nil, err
+		}
+		var answer dnsmessage.Message
+		if err := answer.Unpack(buf[:n]); (err == nil || answer.Truncated) && answers(&answer, query) {
+			return &answer, nil
+		}
+	}
+}
+
+func answers(answer, query *dnsmessage.Message) bool {
+	return answer.Response && answer.ID == query.ID && slices.EqualFunc(answer.Questions, query.Questions, func(a, b dnsmessage.Question) bool {
+		return a.Type == b.Type && a.Class == b.Class && strings.EqualFold(a.Name.String(), b.Name.String())
+	})
 }
 
 func dialNameServer(ctx context.Context, egress netip.Addr, guard *resolverGuard, network, server string) (net.Conn, error) {
@@ -59,7 +183,7 @@ type resolverGuard struct {
 }
 
 func (cfg *Config) newResolverGuard(ingress netip.Addr) *resolverGuard {
-	if !cfg.Egress.IsValid() || ingress == cfg.Egress || ingress == cfg.AdvertisedEnroller.Addr() {
+	if !cfg.Egress.IsValid() || ingress == cfg.Egress || ingress == cfg.OtherEgress || ingress == cfg.AdvertisedEnroller.Addr() {
 		return new(resolverGuard)
 	}
 	return &resolverGuard{secret: ingress}
@@ -98,14 +222,11 @@ func (g *resolverGuard) shows(server netip.Addr) (bool, error) {
 	return server.IsLoopback() || server.IsUnspecified() || slices.Contains(own, server), err
 }
 
-// mayAskAny fails if no server that a resolv.conf names may be asked. If it names none, this machine's is meant.
-func (g *resolverGuard) mayAskAny(resolvConf []byte) error {
-	err := g.mayAsk(netip.IPv6Loopback())
-	for line := range strings.Lines(string(resolvConf)) {
-		if words := strings.Fields(line); err != nil && len(words) > 1 && words[0] == "nameserver" {
-			if server, bad := netip.ParseAddr(words[1]); bad == nil {
-				err = g.mayAsk(server)
-			}
+// mayAskAny fails if no server that a resolv.conf names may be asked.
+func (g *resolverGuard) mayAskAny(resolvConf []byte) (err error) {
+	for _, server := range host.NameServers(resolvConf) {
+		if err = g.mayAsk(server); err == nil {
+			break
 		}
 	}
 	return err

@@ -1,0 +1,68 @@
+package exit
+
+import (
+	"context"
+	"net/netip"
+	"sync"
+	"time"
+
+	"golang.org/x/net/dns/dnsmessage"
+
+	"example.com/hopscotch/internal/host"
+)
+
+const (
+	translatorsLife    = time.Minute
+	translatorsTimeout = 3 * time.Second
+)
+
+// wellKnownTranslator is the example of the prefix that any network may use.
+var wellKnownTranslator = netip.MustParseAddr("64:ff9b::192.0.0.170")
+
+// translators are the NAT64 prefixes of the portal's network, each as its example: see [host.Translate].
+type translators struct {
+	mu       sync.Mutex
+	asked    time.Time
+	known    chan struct{} // closed once the first question has ended
+	examples []netip.Addr
+}
+
+// translators waits only for the first answer. Later ones are fetched in passing, and a failure forgets nothing.
+func (e *Exit) translators() []netip.Addr {
+	t := &e.nat64
+	t.mu.Lock()
+	if time.Since(t.asked) > translatorsLife {
+		answered := make(chan struct{})
+		if t.asked = time.Now(); t.known == nil {
+			t.known = answered
+		}
+		go func() {
+			defer close(answered)
+			ctx, cancel := context.WithTimeout(context.Background(), translatorsTimeout)
+			defer cancel()
+			if examples, _ := e.resolve(ctx, "ipv4only.arpa", dnsmessage.TypeAAAA); len(examples) > 0 {
+				t.mu.Lock()
+				defer t.mu.Unlock()
+				t.examples = examples
+			}
+		}()
+	}
+	t.mu.Unlock()
+	<-t.known
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.examples
+}
+
+// plain returns the address that ip stands for, which is the one to be judged.
+func (e *Exit) plain(ip netip.Addr) netip.Addr {
+	if ip = ip.Unmap().WithZone(""); ip.Is4() || !ip.IsGlobalUnicast() {
+		return ip
+	}
+	for _, example := range append([]netip.Addr{wellKnownTranslator}, e.translators()...) {
+		if inner, ok := host.Untranslate(ip, example); ok {
+			return inner
+		}
+	}
+	return ip
+}
