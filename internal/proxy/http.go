@@ -144,7 +144,11 @@ func (h *answerHead) allow(size, fields int) error {
 func (p Proxy) serveHTTP(ctx context.Context, conn bufferedConn, origins http.RoundTripper, admitted func()) {
 	// A web page can make its browser send a request for a path to this port. Any answer
 	// would tell that page, which may be the censor's, that the user runs a proxy.
-	if asksForPath(conn.in) || p.Password != "" && !p.login(&conn) {
+	if asksForPath(conn.in) {
+		p.explain(errNoProxy)
+		return
+	}
+	if p.Password != "" && !p.login(&conn) {
 		return
 	}
 	admitted()

@@ -1,5 +1,5 @@
 // Package proxy is the port through which a user's programs enter the tunnel. It speaks
-// SOCKS5, for TCP and UDP, and HTTP. It never resolves a name: that is for the portal,
+// SOCKS5, for TCP and UDP, and SOCKS4 and HTTP. It never resolves a name: that is for the portal,
 // or for this machine if the name is on the [Direct] list.
 //
 // Unless it has a password it trusts whoever can reach its listener, which should be on loopback.
@@ -44,6 +44,8 @@ type Proxy struct {
 	// Refused, if not nil, is called for each such refusal, since a reset
 	// cannot give the program the reason.
 	Refused func(tunnel.Refusal)
+	// Mistaken, if not nil, is told why a program that is set up wrongly was not served.
+	Mistaken func(error)
 	// Obstacle, if not nil, says why no way to the network works, or returns "". A plain HTTP request is then not kept waiting.
 	Obstacle func() string
 	// Password, if not empty, must be given by each program, with any user name.
@@ -178,8 +180,28 @@ func (p Proxy) serve(ctx context.Context, raw net.Conn, origins http.RoundTrippe
 	case err != nil:
 	case first[0] == version:
 		p.serveSOCKS(ctx, conn, admitted)
+	case first[0] == version4:
+		p.serveSOCKS4(ctx, conn, admitted)
 	case 'A' <= first[0] && first[0] <= 'Z':
 		p.serveHTTP(ctx, conn, origins, admitted)
+	case first[0] == tlsHandshake:
+		p.explain(errTLS)
+	default:
+		p.explain(errNoProxy)
+	}
+}
+
+const tlsHandshake = 22
+
+// These get no answer, since a web page can cause them, and would learn that there is a proxy.
+var (
+	errTLS     = errors.New("a program spoke TLS to the proxy; in its settings, begin the proxy's address with http:// and not https://")
+	errNoProxy = errors.New("a program used the proxy's port as if it were a site's; set it as that program's SOCKS5 or HTTP proxy")
+)
+
+func (p Proxy) explain(mistake error) {
+	if p.Mistaken != nil {
+		p.Mistaken(mistake)
 	}
 }
 

@@ -88,6 +88,7 @@ func (p Proxy) handshake(conn io.ReadWriter) (command byte, target string, err e
 		return 0, "", errUnsupported
 	}
 	if head[1] != commandConnect && head[1] != commandAssociate {
+		p.explain(errBind)
 		reply(conn, commandUnsupported)
 		return 0, "", errUnsupported
 	}

@@ -128,3 +128,22 @@ func FuzzHandshake(f *testing.F) {
 		}
 	})
 }
+
+func TestAnotherKindOfProxyWorksOrIsExplained(t *testing.T) {
+	for sent, want := range map[string]string{
+		"\x04\x01\x00\x50\x01\x02\x03\x04p\x00":           "1.2.3.4:80",
+		"\x04\x01\x00\x50\x00\x00\x00\x01p\x00a.test\x00": "a.test:80",
+		"\x04\x01\x00\x50\x01\x02\x03\x04\x00":            errPassword4.Error(),
+		"\x04\x02\x00\x50\x01\x02\x03\x04p\x00":           errBind.Error(),
+		"\x16\x03\x01":                                    errTLS.Error(),
+		"GET /proxy.pac HTTP/1.1\r\n\r\n":                 errNoProxy.Error(),
+		"\xef":                                            errNoProxy.Error(),
+	} {
+		got := make(chan string, 1)
+		dial := func(_ context.Context, _, target string) (net.Conn, error) { got <- target; return nil, io.EOF }
+		dialProxy(t, serve(t, Proxy{Password: "p", Dial: dial, Mistaken: func(err error) { got <- err.Error() }}), sent)
+		if got := <-got; got != want {
+			t.Errorf("%q: got %q, want %q", sent, got, want)
+		}
+	}
+}

@@ -139,6 +139,7 @@ func (c *connection) run(ctx context.Context, p cli.Process) error {
 	c.announce(p, ln.Addr().(*net.TCPAddr))
 	defer statuspage.Serve(p.Dir, func() statuspage.Page { return progress.Page(user.Status(), ln.Addr().String(), p.Host.Now()) })()
 	server := proxy.Proxy{Dial: c.direct.Route(sockets, user.DialContext), Refused: func(r tunnel.Refusal) { reporter.PrintError(r) }}
+	server.Mistaken = reporter.PrintError
 	server.Obstacle = func() string { return user.Status().Obstacle }
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return server.Serve(ctx, ln) })
