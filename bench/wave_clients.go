@@ -118,7 +118,7 @@ func (w *wave) load(share, shares int) {
 		c := w.person(i*shares + share)
 		signer, blocked := standin.Seed("identity", c.identity).Signer(), !w.dead[w.relayOf(c)]
 		ask := func(again bool) sealedRequest {
-			q := &message.Question{Time: c.due, Have: w.relayOf(c), FollowUp: again, Blocked: again && blocked}
+			q := &message.Question{Time: c.due, Have: w.relayOf(c), FollowUp: again}
 			q.Sign(w.network.ID(), signer)
 			return w.seal(q)
 		}
@@ -174,7 +174,7 @@ func (w *wave) post(ctx context.Context, gateway *forward.Forwarder, c *person, 
 	return answers
 }
 
-// seek asks all members, twice if c is blocked, and then one at each beat, until c has its successor's registration, or has evidence and moves.
+// seek asks all members, and then one at each beat, until c has its successor's registration, or has evidence and moves.
 func (w *wave) seek(ctx context.Context, gateway *forward.Forwarder, c *person) {
 	ctx, cancel := context.WithDeadline(ctx, c.due.Add(w.patience))
 	defer cancel()
@@ -182,7 +182,7 @@ func (w *wave) seek(ctx context.Context, gateway *forward.Forwarder, c *person) 
 		question, first, members, blocked := c.followUp, 0, len(w.members), false
 		if answered == 0 {
 			question = c.question
-		} else if answered > 1 || w.dead[w.relayOf(c)] {
+		} else {
 			first, members = rand.IntN(members), 1
 		}
 		replies := w.post(ctx, gateway, c, question, first, members)

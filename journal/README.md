@@ -145,9 +145,10 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [430](430-one-port-and-a-direct-list.md) HTTP on the proxy's port, and destinations that go direct.
 - [432](432-an-idle-client-hangs-up.md) An idle client closes its connection, and what a phone can tell it.
 - [910](910-the-clients-evidence.md) The evidence on which a client pays, and what a joint simulation found in it.
-- [965](965-a-wave-or-one-path.md) A fault of one path is outwaited. Only a wave of blocks, which members count, is left at once.
+- [965](965-a-wave-or-one-path.md) A fault of one path is outwaited. Only a wave of blocks, which members count, is left at once. *Superseded by [1020](1020-every-block-is-outwaited.md).*
 - [966](966-no-room-and-mute-gateways.md) A relay must tell its portal that it has no room, and a client looks past gateways that ignore pings (bug 322).
 - [967](967-a-waiting-clients-work.md) What a waiting client added to an overload, the round trips that it now saves, and the targets that it still misses.
+- [1020](1020-every-block-is-outwaited.md) Every block is outwaited for 5 s, even in a wave (bug 324).
 - [911](911-what-no-client-can-tell.md) Why what is left of bugs 44, 162, 281 and 322 cannot be fixed. *Partly superseded by [951](951-which-limits-hold.md).*
 - [912](912-claiming-an-invitation.md) An invitation is claimed as soon as it is opened.
 - [990](990-links-that-survive-pasting.md) Links are base32, and end where their checksum fits.

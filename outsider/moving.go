@@ -50,7 +50,7 @@ type standing struct {
 func toss() bool { return mrand.IntN(2) == 0 }
 
 func (n *roster) question(seed []byte, at int64, have []byte) []byte {
-	body := cat(keyOf(seed), u64(at), have, u8(0), u8(0), u8(0))
+	body := cat(keyOf(seed), u64(at), have, u8(0), u8(0))
 	return cat(body, n.sign(seed, "question", body))
 }
 
@@ -81,7 +81,7 @@ func (c *client) ask(id *identity, at int64, have []byte) (standing, event) {
 		if r.bool() {
 			a.Run = c.fact(r)
 		}
-		_, _, prospect, relay := r.bool(), r.bool(), r.u8(), r.take(32)
+		_, prospect, relay := r.bool(), r.u8(), r.take(32)
 		if raw := r.blob(4096); len(raw) > 0 {
 			a.Regs = c.keep([][]byte{raw})
 		}

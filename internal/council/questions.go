@@ -39,11 +39,9 @@ func (m *member) question(req *message.RawRequest) message.Reply {
 	}
 	var h moves.Home
 	var left, needsRefill bool
-	var inService int
 	id := seating.HomeID(home.ID)
 	m.machine.view(func(s *state.State) {
 		h, left, needsRefill = moves.Of(s.Seating(), q.Identity), s.Seating().Left(q.Identity), s.Seating().NeedsRefill(id)
-		inService = s.Seating().InService()
 	})
 	if needsRefill && m.wantedLately.first(id, timing.PassOnEvery) {
 		m.wanted.add(id)
@@ -54,10 +52,7 @@ func (m *member) question(req *message.RawRequest) message.Reply {
 		standing.Record = m.registration(home, h.Relay)
 	}
 	if h.Relay != (record.Key{}) && (h.Relay == q.Have || q.Have == record.Key{}) { // A successor that is yet to be tried is not in doubt.
-		if q.Blocked && !left {
-			m.wave.Claim(time.Now(), q.Identity, h.Relay)
-		}
-		standing.Fact, standing.Wave = m.watch(h.Portal, h.Relay), m.wave.Hits(time.Now(), q.Identity, h.Relay, inService)
+		standing.Fact = m.watch(h.Portal, h.Relay)
 	}
 	m.counts.prospects[h.Prospect].Inc()
 	return standing.Reply()

@@ -154,9 +154,6 @@ func (c Counts) SecretShare() float64 {
 	return float64(secret) / float64(max(1, secret+c.Relays[Exposed]+c.Relays[Serving]))
 }
 
-// InService returns how many relays are Serving.
-func (s *State) InService() int { return s.tally[Serving] }
-
 // Counts returns the current totals.
 func (s *State) Counts() Counts {
 	c := Counts{

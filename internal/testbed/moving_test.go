@@ -144,7 +144,8 @@ func TestAPassingFaultOfOnePathCostsNothing(t *testing.T) {
 	}
 }
 
-func TestInAWaveNobodyWaitsForTheBlockToPass(t *testing.T) {
+// A provider's passing fault hits as many relays at once as a censor's list does.
+func TestAWaveIsLeftOnlyIfItLasts(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
 	testbed.Run(t, testbed.Plan{Relays: 40, People: 120}, func(w *testbed.World) {
@@ -159,8 +160,14 @@ func TestInAWaveNobodyWaitsForTheBlockToPass(t *testing.T) {
 				blocked, hit = append(blocked, r), append(hit, users[r]...)
 			}
 		}
+		heal := w.Block(blocked...)
+		time.Sleep(timing.Settle)
+		heal()
+		time.Sleep(20 * time.Second)
+		w.Expect(testbed.Cost{})
+
 		w.Block(blocked...)
-		w.Await("all have paid", timing.Settle, func() bool { return len(hit) > 0 && w.Cost().Payments == len(hit) })
+		w.Await("all have paid", timing.Settle+10*time.Second, func() bool { return len(hit) > 0 && w.Cost().Payments == len(hit) })
 	})
 }
 

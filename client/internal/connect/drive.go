@@ -162,11 +162,10 @@ func (c *Client) do(action machine.Action, spare *wallet.Spare) {
 				c.step(machine.Done{ID: a.ID, Failure: f})
 			})
 		})
+	case machine.Survey:
+		c.surveyLine()
 	case machine.Ask:
-		if a.Blocked {
-			c.surveyLine()
-		}
-		q := discover.Question{Identity: id, Known: c.wallet.Relays, Have: a.Have, Renew: a.Renew, Blocked: a.Blocked, One: !a.All}
+		q := discover.Question{Identity: id, Known: c.wallet.Relays, Have: a.Have, Renew: a.Renew, One: !a.All}
 		c.start(a.ID, func(ctx context.Context) { c.ask(ctx, a.ID, q) })
 	case machine.Move:
 		req := discover.HomeRequest{Identity: id, Offer: spare, Avoid: c.avoid(a.Avoid), Relay: a.Relay, Reason: a.Reason}

@@ -29,7 +29,7 @@ func (c *Client) ask(ctx context.Context, id machine.ID, q discover.Question) {
 	}
 	c.update(func() {
 		c.step(machine.Told{
-			ID: id, Agreed: s.Agreed, Prospect: s.Prospect, Relay: s.Relay, Left: s.Left, Wave: s.Wave,
+			ID: id, Agreed: s.Agreed, Prospect: s.Prospect, Relay: s.Relay, Left: s.Left,
 			Fact: s.Fact, Relays: wallet.Remember(s.Relays), Sealed: slices.Contains(s.Sealed, s.Relay),
 		})
 	})

@@ -19,7 +19,6 @@ type Question struct {
 	Known    []wallet.Relay // whose facts can be verified without their registrations
 	Have     record.Key     // see message.Question
 	Renew    bool           // likewise
-	Blocked  bool           // likewise
 	// One says to ask just one of the members that agreed on the last answer.
 	One bool
 }
@@ -29,7 +28,6 @@ type Standing struct {
 	// Agreed says that enough members to include an honest one gave this Prospect and Relay.
 	// That is so unless only one was asked. Left too takes as many.
 	Agreed, Left bool
-	Wave         bool // as many said so, or the one that was asked
 	Prospect     message.Prospect
 	Relay        record.Key
 	Fact         fact.Fact // the newest that any member had of Relay
@@ -56,17 +54,12 @@ func (c *Client) AskStanding(ctx context.Context, q Question) (Standing, error) 
 	query := councilQuery{
 		timing: timing{most: message.MaxDeadline, urgent: true, usual: usualCouncilDelay / 2},
 		request: func() message.Request {
-			m := &message.Question{Time: c.clock.Now(), Have: q.Have, Renew: q.Renew, Blocked: q.Blocked, FollowUp: last != nil && time.Since(last.at) < followUpWithin}
+			m := &message.Question{Time: c.clock.Now(), Have: q.Have, Renew: q.Renew, FollowUp: last != nil && time.Since(last.at) < followUpWithin}
 			m.Sign(c.network.ID(), q.Identity.Seed.Signer())
 			return m
 		},
-		take: t.take,
-		missing: func(rounds int, _ bool) int {
-			if rounds == 0 && q.Blocked { // Hostile members could hide a wave by replying first.
-				return int(roster.Threshold)
-			}
-			return max(0, t.honest-len(t.largest()))
-		},
+		take:    t.take,
+		missing: func(int, bool) int { return max(0, t.honest-len(t.largest())) },
 	}
 	var err error
 	if q.One && last != nil {
@@ -134,7 +127,7 @@ func (t *standingTally) standing() (s Standing) {
 	if group := t.largest(); len(group) > 0 {
 		s.Agreed, s.Prospect, s.Relay = len(group) >= t.honest, group[0].Prospect, group[0].Relay
 	}
-	left, wave := 0, 0
+	left := 0
 	for _, a := range t.answers {
 		if len(a.Record) > 0 {
 			s.Records = append(s.Records, a.Record)
@@ -142,11 +135,8 @@ func (t *standingTally) standing() (s Standing) {
 		if a.Left {
 			left++
 		}
-		if a.Wave {
-			wave++
-		}
 	}
-	s.Left, s.Wave = left >= t.honest, wave >= t.honest || wave > 0 && !s.Agreed
+	s.Left = left >= t.honest
 	return s
 }
 

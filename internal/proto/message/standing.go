@@ -16,7 +16,6 @@ type Question struct {
 	Time     time.Time  // the network's, to within two minutes
 	Have     record.Key // the relay that fails the client; zero for none. No other is watched for it
 	Renew    bool       // its registration is wanted all the same
-	Blocked  bool       // a claim that the client's attempts fail while its line works and the relay serves
 	// FollowUp says that the client has just had an answer. It lengthens the question, so that an
 	// overloaded member can see that without opening it, and finish with those whom it has begun to serve.
 	FollowUp  bool
@@ -30,7 +29,6 @@ func (q *Question) body(c *wire.Codec) {
 	c.Time(&q.Time)
 	q.Have.Code(c)
 	c.Bool(&q.Renew)
-	c.Bool(&q.Blocked)
 	if c.Bool(&q.FollowUp); q.FollowUp {
 		wire.Enum(c, new(uint8), 0)
 	}
@@ -89,9 +87,7 @@ type Standing struct {
 	// Fact is the newest that the member has of Relay, if any.
 	Fact *fact.Signed
 	// Left says that a move from this identity has been spent. Its home is described all the same.
-	Left bool
-	// Wave says that people find many relays blocked just now, and that someone else finds Relay so.
-	Wave     bool
+	Left     bool
 	Prospect Prospect
 	Relay    record.Key // the one in service; zero if there is none
 	Record   []byte     // its registration for the present epoch, unless the client has it or the member does not
@@ -105,7 +101,6 @@ func (s *Standing) Code(c *wire.Codec) {
 // codeCommon codes the end of a standing, which is usually the same from every member.
 func (s *Standing) codeCommon(c *wire.Codec) {
 	c.Bool(&s.Left)
-	c.Bool(&s.Wave)
 	wire.Enum(c, &s.Prospect, Outage)
 	s.Relay.Code(c)
 	c.Bytes(&s.Record, record.MaxRegistration)

@@ -52,10 +52,6 @@ const (
 	PassOnEvery = 4 * Beat
 	// FactLife is how long a member passes a fact on.
 	FactLife = WatchLife
-	// ClaimLife is how long a member remembers that someone has found a relay blocked.
-	ClaimLife = DoubtBound
-	// WaveLife is how long such a claim counts towards a wave.
-	WaveLife = Minute
 	// RestartWait is how long a relay that has gone may take to return, before its home is told that none will come.
 	RestartWait = Settle
 	// SilenceBound is how long a portal may be silent, while another is heard, before its homes may have successors.

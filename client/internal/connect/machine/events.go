@@ -49,12 +49,13 @@ type (
 	Lookup struct{ ID ID }
 	// Ask asks the council how the home stands. It ends in [Told], or else in [Done].
 	Ask struct {
-		ID      ID
-		All     bool       // every member is to be asked, and not just one
-		Have    record.Key // see message.Question
-		Renew   bool       // likewise
-		Blocked bool       // likewise
+		ID    ID
+		All   bool       // every member is to be asked, and not just one
+		Have  record.Key // see message.Question
+		Renew bool       // likewise
 	}
+	// Survey finds out which relays the line could reach, since a [Move] is likely. It has no end.
+	Survey struct{}
 	// Move redeems a voucher for a new home. It ends in [Moved], or else in [Done].
 	Move struct {
 		ID     ID
@@ -111,7 +112,6 @@ type (
 		Prospect message.Prospect
 		Relay    record.Key
 		Left     bool           // as many said so
-		Wave     bool           // likewise, unless just one was asked
 		Fact     fact.Fact      // the newest about Relay, if any
 		Relays   []wallet.Relay // that came with it
 		Sealed   bool           // Relay's registration is genuine, and does not open

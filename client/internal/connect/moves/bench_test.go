@@ -9,7 +9,7 @@ import (
 	"example.com/hopscotch/internal/carrier/kinds"
 )
 
-// BenchmarkLeavingABlock reports simulated seconds from a launch to the first byte, for the first to ask in a wave.
+// BenchmarkLeavingABlock reports simulated seconds from a launch to the first byte, for the first to ask.
 func BenchmarkLeavingABlock(b *testing.B) {
 	for _, line := range []struct {
 		rtt  time.Duration

@@ -21,7 +21,6 @@ type Word struct {
 	Relay     record.Key // the one in service
 	Sealed    bool       // its registration does not open
 	Left      bool       // a move from this identity has been made
-	Wave      bool       // others find the relay blocked too, in a wave that has hit many
 	Forgotten bool       // they know no such identity
 }
 
@@ -162,7 +161,7 @@ func (e Evidence) blame() (v Verdict) {
 		return Verdict{Lacks: Failures, Dials: e.dialsFor(e.Line.failuresNeeded())}
 	}
 	if slices.ContainsFunc(failures, func(f failure) bool { return f.How != paths.Silent }) {
-		steadyFor = max(steadyFor, e.timeToAnswer())
+		steadyFor = max(steadyFor, paths.LongStall)
 	}
 	if e.Relay.OverUDP && !e.Relay.Gained.IsZero() {
 		steadyFor += paths.LongStall / 2 // At its cap on rate it takes several turns over each stage.
@@ -218,25 +217,12 @@ func (e Evidence) anticipate() Verdict {
 	return v
 }
 
-// timeToAnswer is how long a relay is given on a steady line, in case it is only busy. In a wave the time
-// that a connection took to be late counts too, unless the line has failed: all who share that return together.
-func (e Evidence) timeToAnswer() time.Duration {
-	lineHeld := e.Line.Setbacks == 0 && e.Line.Since.Sub(e.Relay.Dialled) < e.roundTrip()+paths.PortalLeg
-	if e.Word.Wave && lineHeld && e.Relay.Connected && e.Relay.Gained.IsZero() {
-		return paths.LongStall * 2 / 3
-	}
-	return paths.LongStall
-}
-
-// passedBy returns when a passing fault of the path to the relay would be over. A wave is not one.
+// passedBy returns when a passing fault of the path to the relay would be over.
 func (e Evidence) passedBy() time.Time {
-	if e.Word.Wave {
-		return time.Time{}
-	}
 	return e.Relay.Lost.Add(timing.Settle + e.roundTrip()) // It may have begun while the first answer was on its way.
 }
 
-// seemsBlocked reports whether half the failures are in. That is told to the council, which may be hearing the same from many.
+// seemsBlocked reports whether half the failures are in.
 func (e Evidence) seemsBlocked() bool {
 	weight := 0
 	for _, f := range e.failures() {

@@ -34,7 +34,7 @@ type inquiry struct {
 	renewed   time.Time  // when one last asked for its registration
 	answering time.Time  // since when the council has been, or news has been due
 	counted   time.Time  // see countUnserved
-	claimed   bool       // every member has been told that the relay seems blocked
+	surveyed  bool
 	word      Word
 	fact      fact.Fact
 
@@ -117,8 +117,9 @@ func (m *Machine) weigh() []machine.Rule {
 	if q.verdict.Lacks == AFreshFact && !proven {
 		q.answering = m.step.Time
 	}
-	if !q.claimed && q.evidence.seemsBlocked() {
-		q.claimed, q.askedAll = true, time.Time{}
+	if !q.surveyed && q.evidence.seemsBlocked() {
+		q.surveyed = true
+		m.step.Do(machine.Survey{})
 	}
 	rules := []machine.Rule{
 		{At: m.controls.giveUpAt(q.evidence.Line.RTT), Do: m.giveUpControl},
@@ -199,7 +200,7 @@ func (q *inquiry) firstAskAt() time.Time {
 
 func (m *Machine) ask() {
 	q, now := m.inquiry, m.step.Time
-	a := machine.Ask{ID: q.ask.Begin(m.step), All: m.step.Past(q.askedAll.Add(timing.AskEvery)), Blocked: q.evidence.seemsBlocked()}
+	a := machine.Ask{ID: q.ask.Begin(m.step), All: m.step.Past(q.askedAll.Add(timing.AskEvery))}
 	if _, known := m.paths.Record(m.accused()); known {
 		a.Have, a.Renew = m.accused(), a.All && m.step.Past(q.renewed.Add(timing.AskEvery)) // Its address may have changed.
 	}
@@ -227,7 +228,7 @@ func (m *Machine) told(e machine.Told) {
 		return
 	}
 	m.controls.told = m.step.Time
-	word := Word{At: m.step.Time, Prospect: e.Prospect, Relay: e.Relay, Sealed: e.Sealed, Left: e.Left, Wave: e.Wave}
+	word := Word{At: m.step.Time, Prospect: e.Prospect, Relay: e.Relay, Sealed: e.Sealed, Left: e.Left}
 	switch {
 	case e.Agreed:
 		m.paths.Prefer(e.Relay)
@@ -235,7 +236,7 @@ func (m *Machine) told(e machine.Told) {
 		if _, known := m.paths.Record(word.Relay); known && word.Relay != q.about {
 			q.askedAll = time.Time{} // Nobody is watching that one yet.
 		}
-	case word.Prospect != q.word.Prospect || word.Relay != q.word.Relay || word.Wave && !q.word.Wave:
+	case word.Prospect != q.word.Prospect || word.Relay != q.word.Relay:
 		q.askedAll = time.Time{}
 		return
 	default:

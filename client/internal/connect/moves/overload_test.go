@@ -12,7 +12,6 @@ import (
 func TestWorkThinsOutWhileNoEvidenceCanBeHad(t *testing.T) {
 	w := newWorld(1)
 	w.set(w.know(kinds.TCP), blocked)
-	w.alone = true
 	pings := 0
 	w.onAction = func(a machine.Action) {
 		if _, ok := a.(machine.Ping); ok {

@@ -344,10 +344,6 @@ func (w *world) standing(a machine.Ask) machine.Told {
 	if about && a.All && w.now.Sub(r.passedOn) >= timing.PassOnEvery && w.hears(r.portal) {
 		w.watch(r)
 	}
-	if about && a.Blocked {
-		w.wave.Claim(w.now, w.identity, r.Key)
-	}
-	told.Wave = w.wave.Hits(w.now, w.identity, r.Key, w.seating.InService())
 	if told.Sealed = r.state == sealed; a.Have != r.Key || a.Renew {
 		told.Relays = w.registered(r)
 	}
@@ -355,24 +351,11 @@ func (w *world) standing(a machine.Ask) machine.Told {
 		told.Fact = verified(r.facts[len(r.facts)-1])
 	}
 	if w.council == lying && !a.All && w.random.IntN(3) == 0 {
-		told.Wave = true
 		if told.Prospect = message.Prospect(w.random.IntN(int(message.Prospects))); len(r.facts) > 0 {
 			told.Fact = verified(pick(w, r.facts...))
 		}
 	}
 	return told
-}
-
-// claimAll has three others at each relay keep claiming that it is blocked, since in a wave a client is at its hastiest.
-func (w *world) claimAll() {
-	w.after(timing.WaveLife/2, w.claimAll)
-	for _, r := range w.all {
-		for i := range 3 {
-			if !w.alone || r.name == "" {
-				w.wave.Claim(w.now, record.Key{5, byte(r.number), byte(i)}, r.Key)
-			}
-		}
-	}
 }
 
 func (w *world) watch(r *relay) {

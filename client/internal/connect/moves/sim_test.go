@@ -46,13 +46,12 @@ var promises = map[string]promise{
 	"nobody waits for ever":                          {3 * time.Second, (*world).anythingHappens},
 	"nor after bad relays in a row":                  {time.Second, (*world).badRelaysInARow},
 	"no relay holds anyone for a minute":             {time.Second, (*world).aRelayPlaysTricks},
-	"even if it holds nobody else":                   {time.Second, alone((*world).aRelayPlaysTricks)},
 	"nor by saying that it has no room":              {time.Second, (*world).aRelayFeigns},
 	"no portal holds anyone past the bound":          {time.Second, (*world).aPortalNeverSays},
 	"nobody pays while their relay works":            {3 * time.Second, (*world).nothingIsWrong},
 	"nobody pays for a relay's own fault":            {time.Second, (*world).aRelayFails},
 	"nor for a blip that its portal does not see":    {100 * time.Millisecond, (*world).aRelayBlips},
-	"nor for a passing fault of one path":            {time.Second, alone((*world).aPathFails)},
+	"nor for a passing fault of one path":            {time.Second, (*world).aPathFails},
 	"a bad line costs no voucher and no relay":       {time.Second, (*world).theLineFails},
 	"nor does an outage of the servers":              {time.Second, (*world).serversFail},
 	"a late move is needed, and never lost":          {time.Second, (*world).aMoveIsHeldUp},
@@ -76,14 +75,6 @@ func (p promise) broken(worlds int, planted flaw) string {
 	return ""
 }
 
-// alone runs a schedule in which nobody else claims that the client's relay is blocked.
-func alone(schedule func(*world, *relay) string) func(*world, *relay) string {
-	return func(w *world, r *relay) string {
-		w.alone = true
-		return schedule(w, r)
-	}
-}
-
 func (w *world) lastEvidence() string {
 	e := w.evidence
 	return fmt.Sprintf("at %v: %+v, with %d attempts, a portal that says %v, and a line that has been steady for %v with %d setbacks",
@@ -102,24 +93,6 @@ func TestPromisesHoldInRandomWorlds(t *testing.T) {
 	}
 }
 
-// A wave is the harder case for vouchers, but the easier one for waits.
-func TestWaitsAreKeptOutsideAWaveToo(t *testing.T) {
-	tier.Slow(t)
-	for _, name := range []string{
-		"nobody waits for ever", "nor after bad relays in a row", "nor by saying that it has no room",
-		"no portal holds anyone past the bound", "whoever has no relay is soon on the lifeline",
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			p := promises[name]
-			p.schedule = alone(p.schedule)
-			if story := p.broken(seeds(), ""); story != "" {
-				t.Error(story)
-			}
-		})
-	}
-}
-
 // A flaw is a mistake that is planted in one of the machines, or between them.
 type flaw string
 
@@ -129,7 +102,7 @@ const (
 	gapsAreIgnored          flaw = "the client overlooks the gaps between a portal's handshakes"
 	busyPortalsAreIgnored   flaw = "the client overlooks that a portal turns people away"
 	oneFailureIsEnough      flaw = "the client takes one failure for many"
-	everyFaultIsAWave       flaw = "the client takes a fault of its own path for a wave"
+	noFaultPasses           flaw = "the client does not wait for a fault of its own path to pass"
 	doubtHasNoBound         flaw = "the client waits for evidence for ever"
 	restartsForget          flaw = "the client forgets at a restart how long it has waited"
 	offersAreForgotten      flaw = "the client does not ask after a move that it gave up"
@@ -149,8 +122,8 @@ func (w *world) tamper(e *moves.Evidence) {
 		e.Line = moves.Line{Since: epoch, Until: w.now, Prompt: 100, RTT: e.Line.RTT}
 	case oneFailureIsEnough:
 		e.Relay.Attempts = slices.SortedStableFunc(slices.Values(slices.Repeat(e.Relay.Attempts, 12)), func(a, b paths.Attempt) int { return a.Began.Compare(b.Began) })
-	case everyFaultIsAWave:
-		e.Word.Wave = true
+	case noFaultPasses:
+		e.Relay.Lost = time.Time{}
 	case doubtHasNoBound:
 		e.Unserved = wallet.Unserved{Poorly: min(e.Unserved.Poorly, timing.Minute)}
 	case silenceIsEvidence:
@@ -171,7 +144,7 @@ func TestPlantedFlawsAreCaught(t *testing.T) {
 		silenceIsEvidence:       "nobody pays for a relay's own fault",
 		gapsAreIgnored:          "nor for a blip that its portal does not see",
 		busyPortalsAreIgnored:   "nobody pays for a relay's own fault",
-		everyFaultIsAWave:       "nor for a passing fault of one path",
+		noFaultPasses:           "nor for a passing fault of one path",
 		doubtHasNoBound:         "no portal holds anyone past the bound",
 		restartsForget:          "no relay holds anyone for a minute",
 		offersAreForgotten:      "a late move is needed, and never lost",
@@ -421,7 +394,7 @@ func (w *world) aRelayBlips(r *relay) string {
 	return w.wasted(false)
 }
 
-// Only the path between the client and its relay fails. Sybils claim a wave at every other relay.
+// Only the path between the client and its relay fails.
 func (w *world) aPathFails(*relay) string {
 	w.earlyProxy, w.rate = w.random.IntN(4) == 0, pick[uint64](w, 300, 3500)
 	return w.passingFaults(func(r *relay) bool {
@@ -534,10 +507,10 @@ func (w *world) aClearCase(r *relay) string {
 	state := pick(w, dead, blocked)
 	w.set(r, state)
 	w.launch()
-	if wrong := w.backWithin(5 * time.Second); wrong != "" || state == blocked {
-		return wrong
+	if state == blocked {
+		return w.backWithin(timing.Settle + 3500*time.Millisecond)
 	}
-	return w.wasted(false)
+	return cmp.Or(w.backWithin(5*time.Second), w.wasted(false))
 }
 
 // mistakes counts how many launches pay to leave a relay that works, on a line that loses packets. Its portal is watching already.

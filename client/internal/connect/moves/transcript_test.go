@@ -29,7 +29,6 @@ var update = flag.Bool("update", false, "rewrite what the transcripts say happen
 //	set NAME STATE       a relay changes
 //	next STATE...        what the relays of new homes, and successors, will do
 //	watched NAME         another of the home has just asked about a relay
-//	alone                nobody else finds A blocked; otherwise there is a wave, and they do
 //	council WHAT, portal WHAT (A's), portals WHAT, lifeline STATE
 //	restored             the council has been, so no home gets a successor
 //	unseat NAME          the same, and that has undone a relay's seating
@@ -120,8 +119,6 @@ func (w *world) command(t *testing.T, verb string, args []string) {
 		w.fresh = args[:len(args)-2]
 	case "watched":
 		w.watch(named())
-	case "alone":
-		w.alone = true
 	case "council":
 		w.council = args[0]
 	case "line":

@@ -179,7 +179,7 @@ func (r cappedRelay) run(t *testing.T) (paidAfter time.Duration, carried int64) 
 					next = append(next, machine.Done{ID: a.ID})
 				case machine.Ask: // The portal vouches for the relay.
 					serving := fact.Claim{Relay: contact.Public, State: fact.Serving, Said: time.Now(), Since: began, Carrying: began, Heard: time.Now()}
-					next = append(next, machine.Told{ID: a.ID, Agreed: true, Wave: true, Relay: contact.Public, Fact: verified(serving)})
+					next = append(next, machine.Told{ID: a.ID, Agreed: true, Relay: contact.Public, Fact: verified(serving)})
 				case machine.Move:
 					return time.Since(began), 0
 				}
@@ -211,7 +211,7 @@ func TestUsersOfARelayAtItsCapDoNotPay(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				switch paidAfter, carried := r.run(t); {
 				case r.blockAfter > 0 || r.share < 1<<10:
-					if paidAfter <= r.blockAfter || paidAfter > r.blockAfter+20*time.Second {
+					if paidAfter <= r.blockAfter || paidAfter > r.blockAfter+20*time.Second+timing.Settle {
 						t.Errorf("it should leave soon after %v, and paid after %v (0 is never)", r.blockAfter, paidAfter)
 					}
 				case paidAfter > 0:

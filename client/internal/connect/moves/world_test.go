@@ -12,7 +12,6 @@ import (
 	"example.com/hopscotch/client/internal/connect/moves"
 	"example.com/hopscotch/client/internal/wallet"
 	"example.com/hopscotch/internal/carrier/kinds"
-	"example.com/hopscotch/internal/council/wave"
 	"example.com/hopscotch/internal/host/line"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
@@ -53,8 +52,6 @@ type world struct {
 	portLoss     float64       // of portals' handshakes at the client's relays
 	holdMoves    time.Duration // a gateway keeps each move for so long before it passes it on
 	council      string
-	wave         wave.Gauge
-	alone        bool // nobody else claims that the client's relays are blocked
 	seating      *seating.State
 	portals      []*portal
 	all          []*relay
@@ -129,7 +126,6 @@ func newWorld(seed uint64) *world {
 	}
 	w.found()
 	w.run(upFor)
-	w.after(0, w.claimAll)
 	return w
 }
 
