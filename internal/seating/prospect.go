@@ -46,10 +46,24 @@ func (s *State) Prospect(id HomeID) (p Prospect, serving Relay) {
 		return NoneWillCome, serving
 	case h.served():
 		return Seated, serving
+	case h.deniedAt > 0 && s.awaitsReserve(h):
 	case h.deniedAt > 0 && s.awake-h.deniedAt >= s.patience(h).Milliseconds():
 		return NoneWillCome, serving
 	}
 	return Due, serving
+}
+
+// awaitsReserve reports whether h may have a successor, and the reserve has relays that a silent portal may yet bring back.
+func (s *State) awaitsReserve(h *home) bool {
+	if s.unseated() == 0 || s.awake-h.deniedAt >= timing.SilenceBound.Milliseconds() || !s.withinBudgets(h) || s.mayStillServe(h) {
+		return false
+	}
+	for portal := range s.heard {
+		if s.silent[portal] && !s.longSilent(portal) {
+			return true
+		}
+	}
+	return false
 }
 
 // patience is how long h is still Due after it was refused a successor. A portal that has spent over

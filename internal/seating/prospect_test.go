@@ -68,6 +68,34 @@ func TestNoneWillComeOnlyOnceTheCouncilHasTriedAndWaited(t *testing.T) {
 	n.expect(home, Due, "when it goes again")
 }
 
+func TestNoHomeIsToldToPayBecauseTheReserveIsAtASilentPortal(t *testing.T) {
+	for _, lasts := range []time.Duration{time.Minute, timing.SilenceBound + 2*time.Second} {
+		n := found(t, 200, 6000)
+		silent, home := portals[1], HomeID(0)
+		for _, id := range n.homes.names {
+			if _, r := n.Prospect(id); r.Portal != silent {
+				home = id
+			}
+		}
+		_, serving := n.Prospect(home)
+		n.tick(time.Second, silent)
+		for _, r := range slices.Collect(n.Relays()) {
+			if r.Portal != silent && (r.State != Serving || r.Key == serving.Key) {
+				n.must(n.Gone(r.Key, r.Portal, false))
+			}
+		}
+		n.Refill(home)
+		if n.tick(lasts, silent); lasts > timing.SilenceBound {
+			n.expect(home, NoneWillCome, "after the bound")
+			continue
+		}
+		n.expect(home, Due, "while the portal is silent")
+		n.tick(time.Second)
+		n.Refill(home)
+		n.expect(home, Seated, "once it is heard")
+	}
+}
+
 func TestASilentPortalsHomesGetSuccessorsAfterTheBoundAndWithinTheNetworksBudget(t *testing.T) {
 	n := found(t, 200, 6000)
 	silent := portals[0]
