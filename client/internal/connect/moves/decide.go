@@ -154,10 +154,12 @@ func (e Evidence) blame() (v Verdict) {
 	}
 
 	failures := e.failures()
-	if len(failures) == 0 {
-		if e.Fact.Carrying().After(e.Fact.Heard()) && slices.ContainsFunc(e.Relay.Attempts, pastTheRelay) {
-			return Verdict{Lacks: AVouchedPort} // The portal is busy, and dials would add to that.
-		}
+	switch {
+	case len(failures) == 0 && e.Fact.Carrying().After(e.Fact.Heard()) && slices.ContainsFunc(e.Relay.Attempts, pastTheRelay):
+		return Verdict{Lacks: AVouchedPort} // The portal is busy, and dials would add to that.
+	case e.Now.Time.Before(e.passedBy()): // The search's own dials will do until then.
+		return Verdict{Lacks: Failures, At: e.passedBy()}
+	case len(failures) == 0:
 		return Verdict{Lacks: Failures, Dials: e.dialsFor(e.Line.failuresNeeded())}
 	}
 	if slices.ContainsFunc(failures, func(f failure) bool { return f.How != paths.Silent }) {
@@ -219,18 +221,16 @@ func (e Evidence) anticipate() Verdict {
 
 // passedBy returns when a passing fault of the path to the relay would be over.
 func (e Evidence) passedBy() time.Time {
-	return e.Relay.Lost.Add(timing.Settle + e.roundTrip()) // It may have begun while the first answer was on its way.
+	if e.Relay.Connected {
+		return e.Relay.Lost.Add(timing.Settle)
+	}
+	return e.Relay.Lost.Add(timing.Settle + e.roundTrip()) // It may have begun while the first dial's answer was on its way.
 }
 
-// seemsBlocked reports whether half the failures are in.
+// seemsBlocked reports whether the relay has served its portal since it failed the client. No successor is then on its way.
 func (e Evidence) seemsBlocked() bool {
-	weight := 0
-	for _, f := range e.failures() {
-		if e.Now.Time.Sub(f.Began) > e.roundTrip() {
-			weight += f.weight
-		}
-	}
-	return e.Fact.State() == fact.Serving && 2*weight >= e.Line.failuresNeeded()
+	lost := e.Now.SpanAt(e.Relay.Lost.Add(e.roundTrip()))
+	return e.Fact.State() == fact.Serving && lost.Known() && e.Fact.Heard().After(lost.Latest)
 }
 
 // A failure is an attempt that counts against the relay, once it is overdue.

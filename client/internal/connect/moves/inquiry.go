@@ -117,10 +117,6 @@ func (m *Machine) weigh() []machine.Rule {
 	if q.verdict.Lacks == AFreshFact && !proven {
 		q.answering = m.step.Time
 	}
-	if !q.surveyed && q.evidence.seemsBlocked() {
-		q.surveyed = true
-		m.step.Do(machine.Survey{})
-	}
 	rules := []machine.Rule{
 		{At: m.controls.giveUpAt(q.evidence.Line.RTT), Do: m.giveUpControl},
 		{At: machine.Latest(m.controlAt(), m.controls.open.sent.Add(m.step.Slack)), Do: m.sendControl},
@@ -128,6 +124,9 @@ func (m *Machine) weigh() []machine.Rule {
 	}
 	if dials := m.dialsWanted(); dials > 0 {
 		rules = append(rules, machine.Rule{At: m.paths.PressAt(m.accused()), Do: func() { m.paths.Press(m.accused(), dials) }})
+	}
+	if !q.surveyed && q.evidence.seemsBlocked() {
+		rules = append(rules, machine.Rule{At: q.evidence.passedBy().Add(-paths.LongStall), Do: func() { q.surveyed = true; m.step.Do(machine.Survey{}) }})
 	}
 	if m.paths.Untested() && q.carrying() {
 		rules = append(rules, machine.Rule{At: m.step.Time, Do: m.paths.Test})
@@ -179,6 +178,8 @@ func (m *Machine) askAt() time.Time {
 		gap = 0
 	case q.leaving != "" && !m.gathering():
 		gap = timing.AskEvery
+	case q.verdict.Lacks == Failures && q.evidence.seemsBlocked():
+		gap = max(gap, q.evidence.passedBy().Add(timing.Beat).Sub(q.asked)) // No fact can be of use sooner.
 	}
 	return machine.Latest(q.ask.At(), machine.Earliest(q.asked.Add(gap), q.askedAll.Add(timing.AskEvery)))
 }

@@ -115,6 +115,9 @@ const (
 // tamper plants the flaws that are in the client's decision.
 func (w *world) tamper(e *moves.Evidence) {
 	w.evidence = *e
+	if w.flaw == noFaultPasses || w.flaw == gapsAreIgnored || w.flaw == oneFailureIsEnough { // The wait hides the other two, unless faults come together.
+		e.Relay.Lost = time.Time{}
+	}
 	f := e.Fact
 	claim := fact.Claim{Relay: f.Relay(), State: f.State(), Since: f.Since(), Heard: f.Heard(), Gap: f.Gap(), Carrying: f.Carrying()}
 	switch w.flaw {
@@ -122,8 +125,6 @@ func (w *world) tamper(e *moves.Evidence) {
 		e.Line = moves.Line{Since: epoch, Until: w.now, Prompt: 100, RTT: e.Line.RTT}
 	case oneFailureIsEnough:
 		e.Relay.Attempts = slices.SortedStableFunc(slices.Values(slices.Repeat(e.Relay.Attempts, 12)), func(a, b paths.Attempt) int { return a.Began.Compare(b.Began) })
-	case noFaultPasses:
-		e.Relay.Lost = time.Time{}
 	case doubtHasNoBound:
 		e.Unserved = wallet.Unserved{Poorly: min(e.Unserved.Poorly, timing.Minute)}
 	case silenceIsEvidence:
