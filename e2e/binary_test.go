@@ -45,7 +45,7 @@ var build = sync.OnceValue(func() error {
 func binary(t *testing.T, command string) string {
 	t.Helper()
 	check(t, build())
-	if slices.Contains([]string{"connect", "invite", "share", "relay", "status", "lookup"}, command) {
+	if slices.Contains([]string{"page", "connect", "invite", "share", "relay", "status", "lookup"}, command) {
 		return filepath.Join(binDir, "hopscotch")
 	}
 	return filepath.Join(binDir, "hopscotchd")

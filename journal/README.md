@@ -313,6 +313,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [440](440-attacking-invitations-and-the-proxy.md) Eight faults in invitations, private relays and the proxy, among them a key that made a voucher last for ever.
 - [443](443-following-the-guides.md) Following the guides as a newcomer: a revocation that did nothing, and a friend's puzzle that held up the inviter.
 - [445](445-after-the-cuts.md) Sizes and speed after the cuts; `frozen-lines` is slower, and why it may be.
+- [1001](1001-a-page-with-buttons.md) A page with buttons.
 
 ## The reviews' bugs
 

@@ -13,5 +13,6 @@ func main() {
 		Name:     "hopscotch",
 		About:    "Hopscotch gets people past a censor through volunteers' relays.\nServers, and the demo, are in the program hopscotchd.",
 		Commands: user.Commands,
+		Default:  "page",
 	}.Main()
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/client"
+	"example.com/hopscotch/internal/phrase"
 )
 
 // Stopped is the phase of a client that is not running.
@@ -25,11 +26,11 @@ const renewEvery = time.Minute
 
 func (r Report) String() string {
 	return strings.Join(append([]string{
-		describe(r.Status, time.Now()),
+		describe(phrase.English, r.Status, time.Now()),
 		"SOCKS5 and HTTP proxy on " + r.SOCKS,
-		fmt.Sprintf("Spare vouchers: %d. %s", r.Spares, explainSpares(r.Status)),
+		fmt.Sprintf("Spare vouchers: %d. %s", r.Spares, explainSpares(phrase.English, r.Status)),
 		fmt.Sprintf("Puzzles today: %.0f minutes, of the %.0f that --puzzle-cap allows", r.PuzzleToday.Minutes(), r.PuzzleCap.Minutes()),
-	}, warnings(r.Status)...), "\n")
+	}, warnings(phrase.English, r.Status)...), "\n")
 }
 
 func reportFile(dir string) string { return filepath.Join(dir, "status.json") }

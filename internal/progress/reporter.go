@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.com/hopscotch/client"
+	"example.com/hopscotch/internal/phrase"
 )
 
 // A Reporter prints each notable change of a client's status, and keeps its [Report] up to date.
@@ -38,7 +39,7 @@ func (r *Reporter) Status(s client.Status) {
 
 // PrintError prints an error of one proxied connection, unless another was printed in the last ten seconds.
 func (r *Reporter) PrintError(err error) {
-	r.errors.Do(func() { r.print(strings.TrimSpace(sentence(err.Error()))) })
+	r.errors.Do(func() { r.print(strings.TrimSpace(Sentence(phrase.English, err.Error()))) })
 }
 
 // Run reports until ctx ends. Now is the clock that the client was given.
@@ -48,13 +49,13 @@ func (r *Reporter) Run(ctx context.Context, now func() time.Time) {
 		writeReport(r.dir, Report{Running: true, SOCKS: r.socks, Status: last})
 		select {
 		case s := <-r.statuses:
-			for _, warning := range warnings(s) {
-				if !slices.Contains(warnings(last), warning) {
+			for _, warning := range warnings(phrase.English, s) {
+				if !slices.Contains(warnings(phrase.English, last), warning) {
 					r.print(warning)
 				}
 			}
 			if notable(last, s) {
-				r.print(describe(s, now()))
+				r.print(describe(phrase.English, s, now()))
 			}
 			last = s
 		case <-time.After(renewEvery):

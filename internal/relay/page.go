@@ -2,19 +2,22 @@ package relay
 
 import (
 	"fmt"
+	"time"
 
+	"example.com/hopscotch/internal/phrase"
 	"example.com/hopscotch/internal/statuspage"
 )
 
 // page returns the volunteer's status page. Like the Status, it holds no address.
-func (r *relay) page() statuspage.Page {
+func (r *relay) page(phrase.Language) statuspage.Page {
 	status := r.reporter.read()
 	people, days := r.meter.history.update(r.date(), r.meter.total.Value)
 	today := days[keptDays-1]
 	p := statuspage.Page{
-		Title:  "Hopscotch relay",
-		Text:   []string{fmt.Sprintf("State: %s, since %s. Why: %s.", status.State, status.Since.Local().Format("2 Jan 15:04"), status.Reason)},
-		Footer: "People are counted by address, and only while connected: a household counts as one, and your portal's tests as none. No address is kept.",
+		Refresh: 10 * time.Second,
+		Title:   "Hopscotch relay",
+		Text:    []string{fmt.Sprintf("State: %s, since %s. Why: %s.", status.State, status.Since.Local().Format("2 Jan 15:04"), status.Reason)},
+		Footer:  "People are counted by address, and only while connected: a household counts as one, and your portal's tests as none. No address is kept.",
 	}
 	p.Mood, p.Headline = headline(status.State, people)
 	if status.State == Serving && people == 0 {

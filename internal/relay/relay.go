@@ -141,7 +141,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	r.reporter = newReporter(r)
 	if cfg.Page {
-		defer statuspage.Serve(cfg.Dir, r.page)()
+		defer statuspage.Serve(cfg.Dir, r.page, nil)()
 	}
 
 	var tasks sync.WaitGroup

@@ -1,11 +1,16 @@
 package statuspage
 
 import (
+	"cmp"
 	_ "embed"
+	"encoding/base64"
 	"fmt"
 	"html"
 	"io"
 	"strings"
+	"time"
+
+	"example.com/hopscotch/internal/phrase"
 )
 
 // A Page is what to show. All its strings are plain text.
@@ -18,7 +23,27 @@ type Page struct {
 	Figures  []Figure
 	Charts   []Chart
 	Footer   string
+
+	Language *phrase.Language // if not nil, the page offers the others
+	Notice   string           // about the page itself
+	Refresh  time.Duration    // zero for never, as while the person may be typing
+
+	Error   string // why the last button failed
+	Field   *Field
+	Picture []byte // a PNG, which shows the same as Field
+	buttons []button
 }
+
+// A Field is a box of text. A button sends it as "text".
+type Field struct {
+	Label, Text string
+	ReadOnly    bool
+}
+
+type button struct{ name, label string }
+
+// AddButton adds one that sends its name as "do".
+func (p *Page) AddButton(name, label string) { p.buttons = append(p.buttons, button{name, label}) }
 
 // A Mood colours the headline.
 type Mood string
@@ -57,8 +82,16 @@ func (p Page) render(w io.Writer) {
 		}
 		fmt.Fprintf(w, format+"\n", values...)
 	}
-	fmt.Fprintf(w, `<!doctype html><html lang="en"><meta name="viewport" content="width=device-width"><style>%s</style>`, style)
-	write(`<title>%s</title><header>%[1]s</header><section class="%s"><h1>%s</h1>`, p.Title, p.Mood, p.Headline)
+	l := cmp.Or(p.Language, &phrase.English)
+	write(`<!doctype html><html lang="%s" dir="%s"><meta name="viewport" content="width=device-width">`, l.Tag, map[bool]string{false: "ltr", true: "rtl"}[l.RightToLeft])
+	fmt.Fprintf(w, `<style>%s</style>`, style)
+	write(`<header>%s<span>%s</span><nav>`, p.Title, p.Notice) // A <title> would be kept in the browser's history.
+	if p.Language != nil {
+		for _, other := range phrase.Languages {
+			write(`<a lang="%s" href="?lang=%[1]s">%s</a>`, other.Tag, other.Name)
+		}
+	}
+	write(`</nav></header><section class="%s"><h1>%s</h1>`, p.Mood, p.Headline)
 	for _, text := range p.Text {
 		write(`<p>%s</p>`, text)
 	}
@@ -66,9 +99,10 @@ func (p Page) render(w io.Writer) {
 	for _, warning := range p.Warnings {
 		write(`<section class="waiting">%s</section>`, warning)
 	}
+	p.renderForm(write)
 	write(`<div class="figures">`)
 	for _, f := range p.Figures {
-		write(`<section><h2>%s</h2><strong>%s</strong><small>%s</small></section>`, f.Label, f.Value, f.Note)
+		write(`<section><h2>%s</h2><strong><bdi>%s</bdi></strong><small>%s</small></section>`, f.Label, f.Value, f.Note)
 	}
 	write(`</div><div class="charts">`)
 	for _, c := range p.Charts {
@@ -83,6 +117,28 @@ func (p Page) render(w io.Writer) {
 		write(`</div><small class="axis"><span>%s</span><span>%s</span></small></section>`, c.Bars[0].Label, c.Bars[len(c.Bars)-1].Label)
 	}
 	write(`</div><footer>%s</footer>`, p.Footer)
+}
+
+func (p Page) renderForm(write func(format string, values ...any)) {
+	if p.Error != "" {
+		write(`<section class="failing" role="alert">%s</section>`, p.Error)
+	}
+	if len(p.buttons) == 0 {
+		return
+	}
+	write(`<form method="post" autocomplete="off">`)
+	if f := p.Field; f != nil { // A spelling checker may send the text to its maker.
+		write(`<label>%s<textarea name="text" rows="8" dir="ltr" spellcheck="false" translate="no" autofocus %s>%s</textarea></label>`,
+			f.Label, map[bool]string{true: "readonly"}[f.ReadOnly], f.Text)
+	}
+	if p.Picture != nil {
+		write(`<img alt="" src="data:image/png;base64,%s">`, base64.StdEncoding.EncodeToString(p.Picture))
+	}
+	write(`<div class="buttons">`)
+	for _, b := range p.buttons {
+		write(`<button name="do" value="%s">%s</button>`, b.name, b.label)
+	}
+	write(`</div></form>`)
 }
 
 // Bytes formats an amount of traffic, in the decimal units that the flags use.

@@ -1,14 +1,17 @@
-// Package statuspage serves one read-only web page about a running client or relay, to
+// Package statuspage serves one web page about a running client or relay, to
 // browsers on the same machine. The page has no script, and loads nothing from elsewhere.
 //
 // It trusts whoever can read the process's directory, where the page's address is kept.
 // That address ends in a secret, so other users of the machine and the web sites that a
-// browser visits can neither read the page nor learn what serves it.
+// browser visits can neither read the page, press its buttons, nor learn what serves it.
 package statuspage
 
 import (
+	"bytes"
+	"context"
 	"crypto/rand"
 	"crypto/subtle"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -22,6 +25,7 @@ import (
 	"golang.org/x/net/netutil"
 
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/phrase"
 )
 
 // maxConns keeps other programs on the machine from using up the process's sockets.
@@ -36,29 +40,34 @@ func URL(dir string) string {
 }
 
 // Serve serves the page that current returns, at a new address, until stop is called.
-// If it cannot, it logs why: the process carries on without a page.
-func Serve(dir string, current func() Page) (stop func()) {
+// Press, if not nil, is given each button's form. If Serve fails it logs why: the process carries on without a page.
+func Serve(dir string, current func(phrase.Language) Page, press func(url.Values)) (stop func()) {
 	os.Remove(addressFile(dir))
 	ln, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		slog.Warn("cannot serve the status page", "err", err)
 		return func() {}
 	}
-	h := handler{"/" + rand.Text(), current}
+	h := handler{"/" + rand.Text(), current, press}
 	if err := host.WriteFile(addressFile(dir), []byte("http://"+ln.Addr().String()+h.path), 0o600); err != nil {
 		slog.Warn("cannot save the status page's address", "err", err)
 	}
 	server := &http.Server{Handler: h, ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second, DisableGeneralOptionsHandler: true}
 	server.SetKeepAlivesEnabled(false) // A browser would lend the connection to a site's next request.
-	go server.Serve(quietListener{netutil.LimitListener(ln, maxConns), "GET " + h.path})
-	return func() { server.Close() }
+	go server.Serve(quietListener{netutil.LimitListener(ln, maxConns), h.path})
+	return func() {
+		ctx, cancel := context.WithTimeout(context.Background(), time.Second) // for the answer to a button that stops the process
+		defer cancel()
+		server.Shutdown(ctx)
+		server.Close()
+	}
 }
 
 // A quietListener's connections are never written to, unless they begin with a request for the secret path.
 // Package http would answer one that it cannot parse before any handler saw it, and so show what listens here.
 type quietListener struct {
 	net.Listener
-	opening string
+	path string
 }
 
 func (l quietListener) Accept() (net.Conn, error) {
@@ -66,20 +75,21 @@ func (l quietListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &quietConn{Conn: conn, opening: l.opening}, nil
+	return &quietConn{Conn: conn, path: l.path}, nil
 }
 
 type quietConn struct {
 	net.Conn
-	opening string
-	first   []byte // what has been read, up to the length of opening
+	path    string
+	first   []byte // what has been read, as far as the path can reach
 	invited atomic.Bool
 }
 
 func (c *quietConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
-	c.first = append(c.first, p[:min(n, len(c.opening)-len(c.first))]...)
-	c.invited.Store(subtle.ConstantTimeCompare(c.first, []byte(c.opening)) == 1)
+	c.first = append(c.first, p[:min(n, len("POST "+c.path)-len(c.first))]...)
+	_, target, _ := bytes.Cut(c.first, []byte(" "))
+	c.invited.Store(subtle.ConstantTimeCompare(target[:min(len(target), len(c.path))], []byte(c.path)) == 1)
 	return n, err
 }
 
@@ -93,23 +103,39 @@ func (c *quietConn) Write(p []byte) (int, error) {
 
 type handler struct {
 	path    string
-	current func() Page
+	current func(phrase.Language) Page
+	press   func(url.Values)
 }
 
 func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	knowsSecret := subtle.ConstantTimeCompare([]byte(r.URL.Path), []byte(h.path)) == 1
-	if !knowsSecret || !isLoopback(r.Host) || r.Method != http.MethodGet {
+	pressed := r.Method == http.MethodPost && h.press != nil && new(http.CrossOriginProtection).Check(r) == nil
+	if !knowsSecret || !isLoopback(r.Host) || r.Method != http.MethodGet && !pressed {
 		panic(http.ErrAbortHandler) // It hangs up, so a web site's request fails as it would at a closed port.
 	}
 	header := w.Header()
 	header.Set("Content-Type", "text/html; charset=utf-8")
-	header.Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'")
+	header.Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; img-src data:; form-action 'self'; frame-ancestors 'none'")
 	header.Set("Cross-Origin-Resource-Policy", "same-origin")
 	header.Set("X-Content-Type-Options", "nosniff")
-	header.Set("Referrer-Policy", "no-referrer")
+	header.Set("Referrer-Policy", "same-origin") // With none, an older browser would not name its own origin either.
 	header.Set("Cache-Control", "no-store")
-	header.Set("Refresh", "10")
-	h.current().render(w)
+	language := phrase.Choose(r.URL.Query().Get("lang"), r.Header.Get("Accept-Language"))
+	if pressed && r.ParseForm() != nil {
+		http.Error(w, language.Say("That is too long to be a link. Go back, and paste only the link."), http.StatusBadRequest)
+		return
+	} else if pressed {
+		h.press(r.PostForm)
+	}
+	page := h.current(language)
+	if pressed && len(page.buttons) > 0 { // so that reloading presses nothing. A page without any is the last.
+		http.Redirect(w, r, r.URL.RequestURI(), http.StatusSeeOther)
+		return
+	}
+	if page.Refresh > 0 {
+		header.Set("Refresh", fmt.Sprint(page.Refresh.Seconds()))
+	}
+	page.render(w)
 }
 
 // isLoopback reports whether a Host header names this machine. A site that has pointed its

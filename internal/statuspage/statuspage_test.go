@@ -7,18 +7,22 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"testing"
+
+	"example.com/hopscotch/internal/phrase"
 )
 
 const hostile = `"><script>alert(1)</script>`
 
-func serve(t *testing.T, dir string) *url.URL {
-	stop := Serve(dir, func() Page {
+func serve(t *testing.T, dir string, press func(url.Values)) *url.URL {
+	stop := Serve(dir, func(phrase.Language) Page {
 		return Page{
+			Notice: hostile, Error: hostile, Field: &Field{Label: hostile, Text: "</textarea>" + hostile}, buttons: []button{{hostile, hostile}},
 			Title: hostile, Headline: hostile, Text: []string{hostile}, Warnings: []string{hostile}, Footer: hostile,
 			Figures: []Figure{{hostile, hostile, hostile}}, Charts: []Chart{{hostile, []Bar{{hostile, 0}}, Bytes}},
 		}
-	})
+	}, press)
 	t.Cleanup(stop)
 	address, _ := url.Parse(URL(dir))
 	return address
@@ -37,7 +41,7 @@ func ask(t *testing.T, address *url.URL, request, host string) string {
 }
 
 func TestOnlyTheSecretAtALoopbackNameIsAnswered(t *testing.T) {
-	address := serve(t, t.TempDir())
+	address := serve(t, t.TempDir(), nil)
 	get := "GET " + address.Path
 	for _, host := range []string{address.Host, "localhost:8080", "[::1]:8080"} {
 		if answer := ask(t, address, get, host); !strings.HasPrefix(answer, "HTTP/1.1 200") {
@@ -55,8 +59,28 @@ func TestOnlyTheSecretAtALoopbackNameIsAnswered(t *testing.T) {
 	}
 }
 
+func TestOnlyThePageItselfPressesItsButtons(t *testing.T) {
+	var presses atomic.Int32
+	address := serve(t, t.TempDir(), func(url.Values) { presses.Add(1) })
+	post := "POST " + address.Path
+	for _, r := range [][2]string{
+		{"POST /", address.Host}, {post + "x", address.Host}, {"PUT " + address.Path, address.Host}, {post, "rebound.example"},
+		{post, address.Host + "\r\nSec-Fetch-Site: cross-site"}, {post, address.Host + "\r\nSec-Fetch-Site: same-site"},
+		{post, address.Host + "\r\nOrigin: http://127.0.0.1:1"}, {post, address.Host + "\r\nOrigin: null"},
+	} {
+		if answer := ask(t, address, r[0], r[1]); answer != "" {
+			t.Errorf("%q got %q", r, answer)
+		}
+	}
+	ask(t, address, "GET "+address.Path+"?do=quit", address.Host)
+	answer := ask(t, address, post+"?lang=fa", address.Host+"\r\nOrigin: http://"+address.Host)
+	if presses.Load() != 1 || !strings.Contains(answer, "Location: "+address.Path+"?lang=fa") {
+		t.Errorf("there were %d presses, and the page's own got %q", presses.Load(), answer)
+	}
+}
+
 func TestWhatAPortalSaysCannotBecomeMarkup(t *testing.T) {
-	address := serve(t, t.TempDir())
+	address := serve(t, t.TempDir(), nil)
 	resp, err := http.Get(address.String())
 	if err != nil {
 		t.Fatal(err)
@@ -82,7 +106,7 @@ func TestBytes(t *testing.T) {
 // Package http answers a request that it cannot parse before any handler sees it. A browser sends
 // this one for any page that asks, with fetch("http://127.0.0.1:PORT/%zz", {mode: "no-cors"}).
 func TestAWebPageGetsNoAnswerForABadPath(t *testing.T) {
-	address := serve(t, t.TempDir())
+	address := serve(t, t.TempDir(), nil)
 	for _, request := range []string{"GET /", "GET /%zz"} { // The first is the control.
 		if answer := ask(t, address, request, address.Host); answer != "" {
 			t.Errorf("%q got %q", request, answer)

@@ -25,6 +25,7 @@ import (
 type Program struct {
 	Name, About string
 	Commands    []Command
+	Default     string // the command to run if none is named; without one they are listed
 }
 
 // A Command is one subcommand.
@@ -72,6 +73,8 @@ func hideSecrets(args []string) (copied []string) {
 
 func (p Program) run(ctx context.Context, args []string) (status int) {
 	switch {
+	case len(args) == 0 && p.Default != "":
+		args = []string{p.Default}
 	case len(args) == 0:
 		p.printCommands(os.Stderr)
 		return exitUsage
@@ -81,6 +84,8 @@ func (p Program) run(ctx context.Context, args []string) (status int) {
 	case args[0] == "version" || args[0] == "--version":
 		fmt.Printf("%s %s %s %s/%s\n", p.Name, Version(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 		return 0
+	case strings.HasPrefix(args[0], "-") && p.Default != "":
+		args = append([]string{p.Default}, args...)
 	}
 	i := slices.IndexFunc(p.Commands, func(c Command) bool { return c.Name == args[0] })
 	if i < 0 {

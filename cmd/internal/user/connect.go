@@ -19,6 +19,7 @@ import (
 	"example.com/hopscotch/client"
 	"example.com/hopscotch/cmd/internal/cli"
 	"example.com/hopscotch/internal/host/socksudp"
+	"example.com/hopscotch/internal/phrase"
 	"example.com/hopscotch/internal/progress"
 	"example.com/hopscotch/internal/proto/ladder"
 	"example.com/hopscotch/internal/proto/record"
@@ -29,7 +30,7 @@ import (
 )
 
 // Commands are listed in the order that help shows.
-var Commands = []cli.Command{connectCommand, inviteCommand, relayCommand, shareCommand, statusCommand, doctorCommand, lookupCommand}
+var Commands = []cli.Command{pageCommand, connectCommand, inviteCommand, relayCommand, shareCommand, statusCommand, doctorCommand, lookupCommand}
 
 var connectCommand = cli.Command{
 	Name:    "connect",
@@ -56,16 +57,8 @@ It is also a pluggable transport. In torrc:
   ClientTransportPlugin hopscotch exec /usr/bin/hopscotch connect LINK
   Bridge hopscotch ADDR FINGERPRINT`,
 	Setup: func(fs *cli.Flags) cli.Action {
-		c := &connection{socks: "127.0.0.1:1080"}
+		c := declareConnection(fs)
 		link := fs.String("link", "", "the `LINK`, for a config file or the environment, where other users cannot see it")
-		fs.Address(&c.socks, "socks", "offer the proxy on `ADDR`")
-		// Lets sites that refuse foreign addresses, such as banks, work. Empty, since each listed site sees the user's own
-		// address; list only those that need it. Gain not measured; journal 430.
-		fs.Func("direct", "reach this `LIST` of domains and networks without the tunnel; may be repeated", c.direct.Add)
-		fs.DurationVar(&c.puzzleCap, "puzzle-cap", ladder.DailyCap, "spend at most this `TIME` on puzzles in a day")
-		// Gets a relay while every front is blocked (journal 992). Off, since the line's resolver then learns that this person
-		// uses Hopscotch; the status offers it once nothing else is left.
-		fs.BoolVar(&c.overDNS, "over-dns", false, "if all else fails, ask for a relay through DNS; your provider can then tell that you use Hopscotch")
 		run := fs.Process("client", c.run)
 		return func(ctx context.Context) (err error) {
 			if c.link = cmp.Or(fs.Arg(0), *link); !pt.Managed(os.Getenv) {
@@ -105,6 +98,21 @@ type connection struct {
 	overDNS     bool
 	direct      proxy.Direct
 	tor         *pt.Tor // nil unless Tor started it
+	// started is nil unless a page with buttons started it.
+	started func(user *client.Client, proxy string)
+}
+
+func declareConnection(fs *cli.Flags) *connection {
+	c := &connection{socks: "127.0.0.1:1080"}
+	fs.Address(&c.socks, "socks", "offer the proxy on `ADDR`")
+	// Lets sites that refuse foreign addresses, such as banks, work. Empty, since each listed site sees the user's own
+	// address; list only those that need it. Gain not measured; journal 430.
+	fs.Func("direct", "reach this `LIST` of domains and networks without the tunnel; may be repeated", c.direct.Add)
+	fs.DurationVar(&c.puzzleCap, "puzzle-cap", ladder.DailyCap, "spend at most this `TIME` on puzzles in a day")
+	// Gets a relay while every front is blocked (journal 992). Off, since the line's resolver then learns that this person
+	// uses Hopscotch; the status offers it once nothing else is left.
+	fs.BoolVar(&c.overDNS, "over-dns", false, "if all else fails, ask for a relay through DNS; your provider can then tell that you use Hopscotch")
+	return c
 }
 
 func clientStore(dir string) client.Store { return client.Dir(filepath.Join(dir, "data")) }
@@ -137,7 +145,13 @@ func (c *connection) run(ctx context.Context, p cli.Process) error {
 		return nil
 	})
 	c.announce(p, ln.Addr().(*net.TCPAddr))
-	defer statuspage.Serve(p.Dir, func() statuspage.Page { return progress.Page(user.Status(), ln.Addr().String(), p.Host.Now()) })()
+	if c.started != nil {
+		c.started(user, ln.Addr().String())
+	} else {
+		defer statuspage.Serve(p.Dir, func(l phrase.Language) statuspage.Page {
+			return progress.Page(l, user.Status(), ln.Addr().String(), p.Host.Now())
+		}, nil)()
+	}
 	server := proxy.Proxy{Dial: c.direct.Route(sockets, user.DialContext), Refused: func(r tunnel.Refusal) { reporter.PrintError(r) }}
 	server.Mistaken = reporter.PrintError
 	server.Obstacle = func() string { return user.Status().Obstacle }

@@ -2,7 +2,6 @@ package record
 
 import (
 	"errors"
-	"fmt"
 
 	"example.com/hopscotch/internal/proto/wire"
 )
@@ -82,7 +81,7 @@ func ParseUserLink(text string) (UserLink, error) {
 func parseUserLink(text string, schemes ...string) (u UserLink, err error) {
 	switch scheme, body, problem := FindLink(text, schemes...); {
 	case errors.Is(problem, ErrNoLink):
-		return u, fmt.Errorf("not a user's link to a network: that begins with %s", linkScheme)
+		return u, errors.New("not a user's link to a network: that begins with hopscotch://")
 	case problem != nil:
 		return u, problem
 	case scheme == invitationScheme:

@@ -1,0 +1,62 @@
+package user
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"example.com/hopscotch/client"
+	"example.com/hopscotch/cmd/internal/cli"
+	"example.com/hopscotch/internal/panel"
+	"example.com/hopscotch/internal/progress"
+	"example.com/hopscotch/internal/statuspage"
+)
+
+var pageCommand = cli.Command{
+	Name:    "page",
+	Summary: "open a page in your browser, to connect, disconnect and invite a friend",
+	Help: `This is what "hopscotch" does with no command. It stays disconnected until you press
+Connect, and then runs as "hopscotch connect" does. If a client
+is already running in --dir, its page is opened instead.
+
+The page's address is a secret: whoever on this machine has it can press the buttons.`,
+	Setup: func(fs *cli.Flags) cli.Action {
+		run := fs.Process("client", declareConnection(fs).runPanel)
+		return func(ctx context.Context) error {
+			if dir := fs.Lookup("dir").Value.String(); cli.DirInUse(dir) && statuspage.URL(dir) != "" {
+				showPage(ctx, dir)
+				return nil
+			}
+			return run(ctx)
+		}
+	},
+}
+
+func (c *connection) runPanel(ctx context.Context, p cli.Process) error {
+	ctx, quit := context.WithCancel(ctx)
+	defer quit()
+	controls := &panel.Panel{Quit: quit, Now: p.Host.Now}
+	controls.Run = func(ctx context.Context, choice panel.Choice, started func(panel.Client, string)) error {
+		defer progress.ReportStopped(p.Dir)
+		chosen := *c
+		chosen.link, chosen.overDNS = choice.Link, c.overDNS || choice.OverDNS
+		chosen.started = func(user *client.Client, proxy string) { started(user, proxy) }
+		return chosen.run(ctx, p)
+	}
+	progress.ReportStopped(p.Dir)
+	defer controls.Close()
+	defer statuspage.Serve(p.Dir, controls.Page, controls.Press)()
+	if statuspage.URL(p.Dir) == "" {
+		return errors.New(`there is no page to open; "hopscotch connect LINK" needs none`)
+	}
+	showPage(ctx, p.Dir)
+	<-ctx.Done()
+	return nil
+}
+
+func showPage(ctx context.Context, dir string) {
+	fmt.Printf("Hopscotch's page is at %s\nRun \"hopscotch help\" for its commands.\n", statuspage.URL(dir))
+	if err := statuspage.Open(ctx, dir); err != nil {
+		fmt.Printf("Open that address in your browser, which could not be started: %v\n", err)
+	}
+}

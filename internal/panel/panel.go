@@ -1,0 +1,170 @@
+// Package panel is the page on which a person pastes a link, connects, disconnects and invites a friend.
+// It trusts package statuspage to let nobody else press its buttons.
+package panel
+
+import (
+	"context"
+	"net/url"
+	"strings"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/client"
+)
+
+// A Client is what the page needs of a [client.Client].
+type Client interface {
+	Status() client.Status
+	Invite(ctx context.Context, effort int) (link string, err error)
+	LastInvitation() (link string)
+}
+
+// A Choice is what the person has asked for.
+type Choice struct {
+	Link    string // as they pasted it; empty for the saved network
+	OverDNS bool
+}
+
+// A Panel is safe for concurrent use.
+type Panel struct {
+	// Run runs a client and its proxy until ctx ends. It calls started once both exist.
+	Run  func(ctx context.Context, c Choice, started func(c Client, proxy string)) error
+	Quit func()
+	Now  func() time.Time
+
+	pressing sync.Mutex // Buttons take effect in turn.
+	running  *task
+	inviting *task
+
+	mu sync.Mutex
+	state
+}
+
+// state is all that the page shows.
+type state struct {
+	link       string
+	client     Client // nil while disconnected
+	proxy      string
+	err        error // of the last thing that the person asked for
+	awaited    bool  // an invitation is being made
+	invitation string
+	closed     bool
+}
+
+// These are the buttons.
+const (
+	connect    = "connect"
+	overDNS    = "over-dns"
+	disconnect = "disconnect"
+	invite     = "invite"
+	cancel     = "cancel"
+	showAgain  = "again"
+	dismiss    = "dismiss"
+	quit       = "quit"
+)
+
+// Press does what a form asks. A button of a page that is out of date, or one that is pressed twice, does nothing.
+func (p *Panel) Press(form url.Values) {
+	p.pressing.Lock()
+	defer p.pressing.Unlock()
+	switch s, button := p.snapshot(), form.Get("do"); {
+	case s.closed:
+	case button == connect && s.client == nil:
+		p.connect(Choice{Link: strings.TrimSpace(form.Get("text"))})
+	case button == overDNS && s.client != nil && s.client.Status().OfferDNS:
+		p.connect(Choice{Link: s.link, OverDNS: true})
+	case button == disconnect && s.client != nil:
+		if s.client.Status().Phase == client.Connected { // The link has done its work, and may be a secret.
+			p.update(func() { p.link = "" })
+		}
+		p.disconnect()
+	case button == invite && s.client != nil && !s.awaited && s.invitation == "":
+		p.invite(s.client)
+	case button == cancel:
+		p.inviting.stop()
+	case button == showAgain && s.client != nil:
+		p.update(func() { p.invitation = s.client.LastInvitation() })
+	case button == dismiss:
+		p.update(func() { p.invitation = "" })
+	case button == quit:
+		p.update(func() { p.closed = true })
+		p.Quit()
+	}
+}
+
+// Close disconnects for good.
+func (p *Panel) Close() {
+	p.pressing.Lock()
+	defer p.pressing.Unlock()
+	p.update(func() { p.closed = true })
+	p.disconnect()
+}
+
+func (p *Panel) disconnect() {
+	p.inviting.stop()
+	p.running.stop()
+}
+
+// connect returns once the client has started or failed.
+func (p *Panel) connect(c Choice) {
+	p.disconnect()
+	p.update(func() { p.link, p.err = c.Link, nil })
+	started := make(chan struct{})
+	p.running = start(func(ctx context.Context) {
+		err := p.Run(ctx, c, func(c Client, proxy string) {
+			p.update(func() { p.client, p.proxy = c, proxy })
+			close(started)
+		})
+		p.update(func() { p.client, p.err = nil, err })
+	})
+	select {
+	case <-started:
+	case <-p.running.done:
+	}
+}
+
+func (p *Panel) invite(c Client) {
+	p.update(func() { p.awaited, p.err = true, nil })
+	p.inviting = start(func(ctx context.Context) {
+		link, err := c.Invite(ctx, 1)
+		if ctx.Err() != nil {
+			err = nil // A link that was made all the same has cost a voucher, so it is shown.
+		}
+		p.update(func() { p.awaited, p.invitation, p.err = false, link, err })
+	})
+}
+
+func (p *Panel) update(change func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	change()
+}
+
+func (p *Panel) snapshot() (s state) {
+	p.update(func() { s = p.state })
+	return s
+}
+
+type task struct {
+	cancel context.CancelFunc
+	done   chan struct{}
+}
+
+func start(run func(context.Context)) *task {
+	ctx, cancel := context.WithCancel(context.Background())
+	t := &task{cancel, make(chan struct{})}
+	go func() {
+		defer close(t.done)
+		defer cancel()
+		run(ctx)
+	}()
+	return t
+}
+
+// stop ends a task, which may be nil, and waits for it.
+func (t *task) stop() {
+	if t != nil {
+		t.cancel()
+		<-t.done
+	}
+}

@@ -1,0 +1,90 @@
+package panel
+
+import (
+	"context"
+	"errors"
+	"net/url"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/hopscotch/client"
+	"example.com/hopscotch/internal/phrase"
+)
+
+// A rig is a panel, and the client behind it. Its puzzles take a minute.
+type rig struct {
+	Panel
+	status         client.Status
+	runs           []Choice
+	running, given int
+}
+
+func newRig(t *testing.T) *rig {
+	r := &rig{status: client.Status{Phase: client.Connected}}
+	r.Now = time.Now
+	r.Run = func(ctx context.Context, c Choice, started func(Client, string)) error {
+		if c.Link == "bad" {
+			return errors.New("the link is damaged or cut short: copy all of it again")
+		}
+		r.runs, r.running = append(r.runs, c), r.running+1
+		started(r, "proxy")
+		<-ctx.Done()
+		r.running--
+		return nil
+	}
+	t.Cleanup(r.Close)
+	return r
+}
+
+func (r *rig) Status() client.Status  { return r.status }
+func (r *rig) LastInvitation() string { return "" }
+
+func (r *rig) Invite(ctx context.Context, _ int) (string, error) {
+	select {
+	case <-ctx.Done():
+		return "", ctx.Err()
+	case <-time.After(time.Minute):
+		r.given++
+		return "invitation", nil
+	}
+}
+
+func (r *rig) press(text string, buttons ...string) {
+	for _, button := range buttons {
+		r.Press(url.Values{"do": {button}, "text": {text}})
+	}
+}
+
+func TestPressingTwiceGivesAwayOneVoucher(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.press("", invite, connect, connect, invite, cancel, invite, invite)
+		time.Sleep(time.Hour)
+		r.press("", invite)
+		time.Sleep(time.Hour)
+		r.press("", disconnect)
+		if page := r.Page(phrase.English); r.given != 1 || len(r.runs) != 1 || r.running != 0 || page.Field.Text != "invitation" || page.Refresh != 0 {
+			t.Errorf("%d given, %d of %d clients still run, and the page is %+v", r.given, r.running, len(r.runs), page)
+		}
+	})
+}
+
+func TestABadLinkIsKeptAndExplained(t *testing.T) {
+	r := newRig(t)
+	r.press(" bad\n", connect)
+	if page := r.Page(phrase.Choose("ru")); page.Field.Text != "bad" || page.Error != "Ссылка повреждена или обрезана: скопируйте её заново целиком. " {
+		t.Errorf("%+v", page)
+	}
+}
+
+func TestDNSIsUsedOnlyOnceOfferedAndOnlyUntilDisconnecting(t *testing.T) {
+	r := newRig(t)
+	r.status = client.Status{Phase: client.Starting}
+	r.press("link", overDNS, connect, overDNS)
+	r.status.OfferDNS = true
+	r.press("", overDNS, disconnect, connect)
+	if want := [3]Choice{{"link", false}, {"link", true}, {}}; len(r.runs) != 3 || [3]Choice(r.runs) != want || r.running != 1 {
+		t.Errorf("%d still run, of %v", r.running, r.runs)
+	}
+}

@@ -1,0 +1,76 @@
+// Package phrase translates what the user's page says. Each language has a file here, from the
+// English text to its own. They were made by a machine, and no native speaker has checked them.
+package phrase
+
+import (
+	"embed"
+	"encoding/json"
+	"fmt"
+	"strings"
+	"sync"
+
+	"golang.org/x/text/language"
+)
+
+//go:embed *.json
+var files embed.FS
+
+// A Language is one that the page comes in.
+type Language struct {
+	Tag, Name   string // Name is in the language itself
+	RightToLeft bool
+	phrases     func() map[string]string
+}
+
+var (
+	// English is what the code is written in.
+	English = Language{"en", "English", false, func() map[string]string { return nil }}
+	// Languages begins with the one for people who ask for none of them.
+	Languages = []Language{English, {"fa", "فارسی", true, load("fa")}, {"ru", "Русский", false, load("ru")}, {"zh", "中文", false, load("zh")}}
+)
+
+func load(tag string) func() map[string]string {
+	return sync.OnceValue(func() (phrases map[string]string) {
+		text, _ := files.ReadFile(tag + ".json")
+		if err := json.Unmarshal(text, &phrases); err != nil {
+			panic(err) // The file is built in, and tested.
+		}
+		return phrases
+	})
+}
+
+// Choose returns the first language that is asked for, in lists with the form of an Accept-Language header.
+func Choose(lists ...string) Language {
+	for _, list := range lists {
+		tags, _, _ := language.ParseAcceptLanguage(list)
+		for _, tag := range tags {
+			base, _ := tag.Base()
+			for _, l := range Languages {
+				if l.Tag == base.String() {
+					return l
+				}
+			}
+		}
+	}
+	return English
+}
+
+// Say is fmt.Sprintf in the language.
+func (l Language) Say(format string, args ...any) string {
+	if translated, ok := l.phrases()[format]; ok {
+		return fmt.Sprintf(translated, args...)
+	}
+	return fmt.Sprintf(format, args...)
+}
+
+// Repeat translates text that was made elsewhere, such as an error's. What has no translation stays in
+// English, as may the details after a colon.
+func (l Language) Repeat(text string) string {
+	if translated, ok := l.phrases()[text]; ok {
+		return translated
+	}
+	if head, details, ok := strings.Cut(text, ": "); ok {
+		return l.Repeat(head) + ": " + l.Repeat(details)
+	}
+	return text
+}
