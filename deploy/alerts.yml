@@ -19,11 +19,21 @@ groups:
 
       - alert: BlockingWave
         expr: |
-          max(sum by (instance) (rate(hopscotch_council_moves_total[10m]))) * 600
+          max(sum by (instance) (increase(hopscotch_council_cut_off_total[10m])))
+            - (max(sum by (instance) (increase(hopscotch_council_cut_off_total[1d] offset 10m))) / 144 or vector(0))
             > 0.01 * max(hopscotch_council_users) + 64
         labels: {severity: page}
         annotations:
-          summary: In ten minutes over 1% of users paid to leave their relay.
+          summary: In ten minutes, over 1% more users than usual could not reach a relay that is up.
+
+      - alert: FewRelaysOnTLS
+        expr: |
+          max(sum by (instance) (hopscotch_council_carrier_relays{carrier=~"tls|web"}))
+            < max(sum by (instance) (hopscotch_council_carrier_relays)) / 8
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: Under an eighth of the relays speak TLS at port 443, which is all that strict lines pass.
 
       - alert: CouncilStalled
         expr: min(hopscotch_council_commit_age_seconds) > 60

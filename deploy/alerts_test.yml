@@ -29,14 +29,26 @@ tests:
     input_series:
       - {series: 'hopscotch_council_users{instance="a"}', values: 10000x40}
       - {series: 'hopscotch_council_questions_total{instance="a",prospect="due"}', values: 0+800x40}
-      - {series: 'hopscotch_council_moves_total{instance="a",reason="block"}', values: 0+8x20 240+80x19}
+      - {series: 'hopscotch_council_cut_off_total{instance="a",carrier="tls"}', values: 0+8x20 240+80x19}
     alert_rule_test:
       - {eval_time: 20m, alertname: BlockingWave}
       - eval_time: 30m
         alertname: BlockingWave
         exp_alerts:
           - exp_labels: {severity: page}
-            exp_annotations: {summary: "In ten minutes over 1% of users paid to leave their relay."}
+            exp_annotations: {summary: "In ten minutes, over 1% more users than usual could not reach a relay that is up."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'hopscotch_council_carrier_relays{instance="a",carrier="tls"}', values: 200x70 96x70}
+      - {series: 'hopscotch_council_carrier_relays{instance="a",carrier="tls elsewhere"}', values: 800x140}
+    alert_rule_test:
+      - {eval_time: 70m, alertname: FewRelaysOnTLS}
+      - eval_time: 135m
+        alertname: FewRelaysOnTLS
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "Under an eighth of the relays speak TLS at port 443, which is all that strict lines pass."}
 
   # One member that lags is not a stall.
   - interval: 1m

@@ -126,8 +126,9 @@ func TestAPastedLinkWithSeveralFrontsWorksOnAnOpenLine(t *testing.T) {
 }
 
 func TestPoisonedDNSIsPassedByTheLinksAddress(t *testing.T) {
+	const gatewayMetrics = "127.0.0.1:9101"
 	c := newCountry(t)
-	link := c.openFronted(nil)
+	link := c.openFronted(nil, "--metrics", gatewayMetrics)
 	c.resolver(c.border, ownResolver, poisonedNames)
 	c.censor("ip daddr { 1.1.1.1, 8.8.8.8, 9.9.9.9 } drop")
 	c.addRelays(3)
@@ -136,6 +137,13 @@ func TestPoisonedDNSIsPassedByTheLinksAddress(t *testing.T) {
 	said, _ := r.doctor()
 	check(t, contains(said, "FAILS gateway 1, front 1, by name: something else answers in its place"))
 	check(t, contains(said, "ok    gateway 1, front 1, by its saved address"))
+	figures, err := exec.Command("nsenter", c.on(0, "curl", "--silent", "--noproxy", "*", gatewayMetrics+"/metrics")...).Output()
+	check(t, err)
+	for _, figure := range []string{`"by name",outcome="failed"} [1-9]`, `"by name",outcome="worked"} 0`, `"by its saved address",outcome="worked"} [1-9]`} {
+		if !regexp.MustCompile(`front="shop.abroad",found=` + figure).Match(figures) {
+			t.Errorf("the operator does not see %s in:\n%s", figure, figures)
+		}
+	}
 }
 
 // The link is made while the front has an address that it then loses.

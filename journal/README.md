@@ -314,6 +314,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [443](443-following-the-guides.md) Following the guides as a newcomer: a revocation that did nothing, and a friend's puzzle that held up the inviter.
 - [445](445-after-the-cuts.md) Sizes and speed after the cuts; `frozen-lines` is slower, and why it may be.
 - [1001](1001-a-page-with-buttons.md) A page with buttons.
+- [1002](1002-seeing-what-is-blocked.md) Seeing what is blocked.
 
 ## The reviews' bugs
 

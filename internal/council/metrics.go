@@ -12,6 +12,7 @@ import (
 	"example.com/hopscotch/internal/host/metrics"
 	"example.com/hopscotch/internal/proto/ladder"
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/reach"
 	"example.com/hopscotch/internal/seating"
 )
 
@@ -27,6 +28,7 @@ type counters struct {
 	stays                                *metrics.Count
 	prospects                            [message.Prospects]*metrics.Count
 	moves                                [message.Reasons]*metrics.Count
+	cutOff                               [len(reach.WayNames)]*metrics.Count
 	voucherLatency, homeLatency          *metrics.Histogram
 }
 
@@ -45,6 +47,9 @@ func (m *member) publishMetrics() {
 	}
 	for why := range message.Reasons {
 		m.counts.moves[why] = r.Counter("council_moves_total", "Moves paid for, by the client's reason.", "reason", why.String())
+	}
+	for way, name := range reach.WayNames {
+		m.counts.cutOff[way] = r.Counter("council_cut_off_total", "People who could not reach a relay that its portal could, each at most once in ten minutes.", "carrier", name)
 	}
 	m.counts.stays = r.Counter("council_stays_total", "Moves refused unspent, since a successor existed or was due.")
 	r.Check("council", m.health)
@@ -143,6 +148,14 @@ func (m *member) publishSeating() {
 	r := m.Metrics
 	for st := range seating.Gone + 1 {
 		r.GaugeFunc("council_relays", "Relays.", func() int64 { return int64(counts().Relays[st]) }, "state", st.String())
+	}
+	for way, name := range reach.WayNames {
+		for _, st := range []seating.RelayState{seating.InReserve, seating.Serving} {
+			r.GaugeFunc("council_carrier_relays", "Relays, by carrier.", func() (n int64) {
+				m.machine.view(func(s *state.State) { n = int64(s.Seating().CountOn(seating.Carrier(way), st)) })
+				return n
+			}, "carrier", name, "state", st.String())
+		}
 	}
 	for rung := range ladder.Rungs {
 		r.GaugeFunc("council_credit_homes", "Homes that a rung may open at once.", func() int64 { return int64(counts().Credit[rung]) }, "rung", strconv.Itoa(rung))

@@ -9,6 +9,7 @@ import (
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/fact"
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/reach"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/seating"
@@ -55,6 +56,9 @@ func (m *member) question(req *message.RawRequest) message.Reply {
 		standing.Fact = m.watch(h.Portal, h.Relay)
 	}
 	m.counts.prospects[h.Prospect].Inc()
+	if f := standing.Fact; f != nil && f.Claim.State == fact.Serving && q.Have == h.Relay && m.cutOffLately.first(q.Identity, 10*time.Minute) {
+		m.machine.view(func(s *state.State) { m.counts.cutOff[reach.Named(uint8(s.Seating().CarrierOf(h.Relay)))].Inc() })
+	}
 	return standing.Reply()
 }
 

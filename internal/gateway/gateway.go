@@ -113,7 +113,7 @@ func Run(ctx context.Context, cfg Config) error {
 	cfg.Log.Info("gateway started", "listen", metrics.Public(ln.Addr().String()))
 	return frontdoor.Serve(running, ln, frontdoor.Config{
 		Role: "gateway", Seed: cfg.Seed, Plain: cfg.Plain, Host: cfg.Host, Metrics: cfg.Metrics,
-		Parse: g.parse, OnShed: g.noteShed, OnJunk: g.junk.Inc,
+		Parse: g.parse, OnShed: g.noteShed, OnJunk: g.junk.Inc, OnQuery: wayCounter(cfg),
 	})
 }
 

@@ -58,7 +58,7 @@ type Client struct {
 	url        string // by which the gateway is known
 	dial       Dialer
 	experience *Experience
-	resolves   bool         // it may ask public resolvers
+	censored   bool         // it may ask public resolvers, and says which ways it tried
 	waiting    atomic.Int32 // callers, for a dial
 	ctx        context.Context
 	stop       context.CancelFunc
@@ -81,7 +81,7 @@ func New(g record.Gateway, dial Dialer) *Client { return NewCensored(g, dial, ni
 
 // NewCensored is New for someone behind a censor, unless e is nil. It adds to their experience, and if all else fails asks public resolvers.
 func NewCensored(g record.Gateway, dial Dialer, e *Experience) *Client {
-	c := &Client{url: g.URL, dial: dial, experience: cmp.Or(e, new(Experience)), resolves: e != nil}
+	c := &Client{url: g.URL, dial: dial, experience: cmp.Or(e, new(Experience)), censored: e != nil}
 	c.SetFronts([]record.Gateway{g})
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.session, c.endSession = context.WithCancel(c.ctx)
@@ -164,7 +164,7 @@ func (c *Client) post(ctx context.Context, body []byte, work time.Duration, limi
 }
 
 func (c *Client) exchange(ctx context.Context, cn *conn, body []byte, limit int) (*http.Response, []byte, error) {
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, cn.way.Front.URL, bytes.NewReader(cn.padding.pad(body)))
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, cn.target(), bytes.NewReader(cn.padding.pad(body)))
 	if err != nil {
 		cn.Release()
 		return nil, nil, err

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/url"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -44,6 +45,7 @@ type conn struct {
 	progress line.Progress
 	idle     *time.Timer // closes it, unless a request is under way
 	stalled  atomic.Bool
+	tried    atomic.Pointer[url.Values]
 }
 
 // A Dial is the state of a connection attempt. It outlives the request that began it.

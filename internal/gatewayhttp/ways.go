@@ -68,7 +68,7 @@ func (c *Client) SetFronts(fronts []record.Gateway) {
 	if slices.Equal(fronts, c.fronts) {
 		return
 	}
-	c.fronts, c.ways = fronts, Ways(fronts, c.resolves)
+	c.fronts, c.ways = fronts, Ways(fronts, c.censored)
 	c.shunned = slices.DeleteFunc(c.shunned, c.lacks)
 	c.conns = slices.DeleteFunc(c.conns, func(cn *conn) bool {
 		if c.lacks(cn.way.Front) {
@@ -130,7 +130,8 @@ func (c *Client) connect(session context.Context) (*conn, error) {
 	var open []*trial
 	var worst Fault // of those that have ended, the one that got furthest
 	var err error
-	for untried, ended := c.order(), make(chan *trial); ; {
+	order := c.order()
+	for untried, ended := order, make(chan *trial); ; {
 		patience := suspectAfter
 		if len(untried) > 0 {
 			if patience = nextAfter; untried[0].Method == ByHTTPS {
@@ -159,6 +160,9 @@ func (c *Client) connect(session context.Context) (*conn, error) {
 		case <-time.After(cmp.Or(wait, nextAfter)):
 		case t := <-ended:
 			if t.err == nil {
+				if c.censored {
+					t.conn.noteTried(order)
+				}
 				return t.conn, nil
 			}
 			open = slices.DeleteFunc(open, func(o *trial) bool { return o == t })

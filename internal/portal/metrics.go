@@ -4,10 +4,12 @@ import (
 	"errors"
 
 	"example.com/hopscotch/internal/host/metrics"
+	ways "example.com/hopscotch/internal/proto/reach"
 )
 
 type counters struct {
 	probes, gone, writes *metrics.Count
+	joined               [len(ways.WayNames)]*metrics.Count
 	connects             *metrics.Histogram
 }
 
@@ -19,6 +21,10 @@ func (p *portal) publish(reg *metrics.Registry) {
 
 		connects: reg.Histogram("portal_connect_seconds", "Time to resolve and connect to a client's destination, or to fail."),
 	}
+	for way, name := range ways.WayNames {
+		p.count.joined[way] = reg.Counter("portal_connections_total", "Clients' connections that got through a relay.", "carrier", name)
+	}
+	reg.BytesFunc("portal_bytes_total", "Bytes to and from sites.", p.tunnels.Carried)
 	reg.GaugeFunc("portal_relays", "Relays attached.", p.uplinks.Held)
 	reg.GaugeFunc("portal_relays_silent", "Relays enrolled here whose uplink is silent.", p.countSilent)
 	reg.GaugeFunc("portal_sessions", "Clients' sessions.", func() int64 { return int64(p.tunnels.Sessions()) })

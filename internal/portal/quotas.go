@@ -5,6 +5,7 @@ import (
 
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/proto/message"
+	ways "example.com/hopscotch/internal/proto/reach"
 	"example.com/hopscotch/internal/tunnel/tunnelserver"
 	"example.com/hopscotch/internal/uplink"
 )
@@ -23,6 +24,9 @@ func (p *portal) origin(r *relay, client uplink.ClientGroups) tunnelserver.Origi
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	from := tunnelserver.Origin{Client: client.Owner()}
+	if c := r.contact; c != nil {
+		from.Joined = p.count.joined[ways.Named(ways.WayOf(c.Carrier, c.Addr.Port()))].Inc
+	}
 	switch key := string(r.key[:]); {
 	case p.inService(r):
 		from.Relay = quota.Owner{key}

@@ -26,3 +26,14 @@ func (s *State) counted(on carriers, states ...RelayState) (n int) {
 	}
 	return n
 }
+
+// CountOn returns how many relays on a carrier, in either family, are in a state.
+func (s *State) CountOn(c Carrier, state RelayState) int { return s.counted(inAnyFamily(c), state) }
+
+// CarrierOf returns a relay's, without its family.
+func (s *State) CarrierOf(key Key) (c Carrier) {
+	if r := s.relays.get(key); r != nil {
+		c = r.Carrier &^ IPv6
+	}
+	return c
+}

@@ -8,7 +8,9 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -171,6 +173,16 @@ func (s *Server) Health() string {
 	page := httptest.NewRecorder()
 	s.process.Metrics.Handler().ServeHTTP(page, httptest.NewRequest("GET", "/healthz", nil))
 	return strings.TrimSpace(page.Body.String())
+}
+
+// Figures returns what its operator reads at /metrics, by series.
+func (s *Server) Figures() map[string]float64 {
+	page, figures := httptest.NewRecorder(), map[string]float64{}
+	s.process.Metrics.Handler().ServeHTTP(page, httptest.NewRequest("GET", "/metrics", nil))
+	for _, line := range regexp.MustCompile(`(?m)^(\w.*) (\S+)$`).FindAllStringSubmatch(page.Body.String(), -1) {
+		figures[line[1]] = must(strconv.ParseFloat(line[2], 64))
+	}
+	return figures
 }
 
 // Servers are several servers, to which things happen together.

@@ -116,6 +116,7 @@ func (fs *Flags) Process(role string, run func(context.Context, Process) error) 
 				return fmt.Errorf("cannot serve metrics; choose another address with --metrics: %w", err)
 			}
 			p.Metrics.PublishProcess()
+			p.Metrics.ExactFunc("build_info", "Always 1.", func() float64 { return 1 }, "role", role, "version", Version())
 			server := &http.Server{Handler: p.Metrics.Handler(), ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second}
 			go server.Serve(ln)
 			defer server.Close()

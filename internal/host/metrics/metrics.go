@@ -74,6 +74,11 @@ func (r *Registry) GaugeFunc(name, help string, read func() int64, labels ...str
 	r.ExactFunc(name, help, func() float64 { return float64(Round(read())) }, labels...)
 }
 
+// BytesFunc publishes a count of bytes that only grows. It is rounded up to a multiple of Bin MiB, so no one page shows.
+func (r *Registry) BytesFunc(name, help string, read func() int64) {
+	r.add(series{name: prefix + name, kind: "counter", help: help, read: func() float64 { return float64(Round(read()>>20) << 20) }})
+}
+
 // ExactFunc publishes a gauge without rounding. It is for what does not count
 // people or relays, such as an epoch, an age or a number of servers.
 func (r *Registry) ExactFunc(name, help string, read func() float64, labels ...string) {

@@ -10,6 +10,17 @@ const (
 	Punched = 6
 )
 
+// WayNames are for metrics, by number. The first stands for any way that this program does not know.
+var WayNames = [...]string{"other", "tcp", "udp", Web: "web", TLS: "tls", TLSElsewhere: "tls elsewhere", Punched: "punched"}
+
+// Named returns the way, or 0 if it has no name.
+func Named(way uint8) uint8 {
+	if int(way) >= len(WayNames) {
+		return 0
+	}
+	return way
+}
+
 // WebPort is the one port that every line passes.
 const WebPort = 443
 

@@ -11,6 +11,7 @@ import (
 	"log"
 	"net"
 	"net/http"
+	"net/url"
 	"sync"
 	"time"
 
@@ -46,6 +47,8 @@ type Config struct {
 	Parse func(body []byte) (Job, error)
 	// OnShed is called for each connection or request that is turned away, and OnJunk for each that is malformed.
 	OnShed, OnJunk func()
+	// OnQuery, if not nil, is called for each admitted request whose URL has a query.
+	OnQuery func(url.Values)
 }
 
 type door struct {

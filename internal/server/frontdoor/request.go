@@ -43,6 +43,9 @@ func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	c.refusals.Store(0)
 	c.conn.MarkProven()
+	if d.OnQuery != nil && r.URL.RawQuery != "" {
+		d.OnQuery(r.URL.Query())
+	}
 	d.send(w, padding.PadReply(w.Header(), serve(r.Context())))
 }
 

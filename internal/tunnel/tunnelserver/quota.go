@@ -42,6 +42,8 @@ type Origin struct {
 	Lifeline bool
 	// Roll, if not nil, lists the connection while it has a session.
 	Roll *Roll
+	// Joined, if not nil, is called once the connection has opened or resumed a session.
+	Joined func()
 }
 
 func (o Origin) owner() quota.Owner { return slices.Concat(o.Relay, o.Client) }
@@ -161,7 +163,10 @@ func (m *meteredStream) Write(p []byte) (int, error) {
 }
 
 // pay waits for the session's share of the portal's rate.
-func (s *session) pay(bytes int) error { return s.server.rate.Wait(s.ctx, *s.owner.Load(), bytes) }
+func (s *session) pay(bytes int) error {
+	s.server.carried.Add(int64(bytes))
+	return s.server.rate.Wait(s.ctx, *s.owner.Load(), bytes)
+}
 
 // silence returns for how long nothing has moved.
 func (m *meteredStream) silence() time.Duration {

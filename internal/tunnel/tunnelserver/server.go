@@ -20,6 +20,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -91,6 +92,7 @@ type Server struct {
 	rate                               *quota.Rate
 	bequests                           *rate.Limiter // see maxBequests
 	offers                             offers
+	carried                            atomic.Int64
 	refusals                           sync.Map // by relay, the time of the last
 
 	mu       sync.Mutex
@@ -135,6 +137,9 @@ func (s *Server) Serve(raw net.Conn, from Origin) {
 	if session == nil {
 		raw.Close()
 		return
+	}
+	if from.Joined != nil {
+		from.Joined()
 	}
 	if from.Roll != nil {
 		from.Roll.conns.Store(conn, nil)
@@ -255,6 +260,9 @@ func (s *Server) open(h resumable.Hello, conn *resumable.Conn, from Origin, dire
 	})
 	return session
 }
+
+// Carried returns the bytes to and from targets so far.
+func (s *Server) Carried() int64 { return s.carried.Load() }
 
 // Sessions counts the sessions, with or without a connection.
 func (s *Server) Sessions() int {

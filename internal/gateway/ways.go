@@ -1,0 +1,49 @@
+package gateway
+
+import (
+	"net/url"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"example.com/hopscotch/internal/gatewayhttp"
+	"example.com/hopscotch/internal/host/metrics"
+	"example.com/hopscotch/internal/proto/record"
+)
+
+// wayCounter returns a function that counts what a client says of the ways by which it tried to reach the gateway.
+// Anyone can say anything, so nothing acts on the counts.
+func wayCounter(cfg Config) func(url.Values) {
+	type count struct {
+		key, id string
+		*metrics.Count
+	}
+	var counts atomic.Pointer[[]count]
+	own, refresh := cfg.Seed.Signer().Key(), &rate.Sometimes{Interval: 10 * time.Second}
+	list := func() {
+		var fronts []record.Gateway
+		for _, g := range cfg.Network.Roster().Gateways {
+			if g.Key == own || g.Key == (record.Key{}) { // Without a key, any may be this one.
+				fronts = append(fronts, cfg.Network.FrontsOf(g)...)
+			}
+		}
+		var all []count
+		for _, w := range gatewayhttp.Ways(fronts, true) {
+			for key, outcome := range map[string]string{gatewayhttp.Worked: "worked", gatewayhttp.Failed: "failed"} {
+				all = append(all, count{key, w.ID(), cfg.Metrics.Counter("gateway_dials_total", "Clients' attempts to reach this gateway, as they report them.",
+					"front", w.Front.ServerName(), "found", w.Method.String(), "outcome", outcome)})
+			}
+		}
+		counts.Store(&all)
+	}
+	return func(query url.Values) {
+		refresh.Do(list)
+		for _, c := range *counts.Load() {
+			if slices.Contains(query[c.key], c.id) {
+				c.Inc()
+			}
+		}
+	}
+}
