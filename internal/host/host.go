@@ -25,6 +25,8 @@ type Host struct {
 	// Proxy, if not nil, is a SOCKS5 proxy for all outgoing connections, as
 	// returned by ParseProxy.
 	Proxy *url.URL
+	// VPN, if not nil, is one that outgoing connections and their lookups must go past.
+	VPN *VPN
 
 	// DialFunc, if not nil, replaces Dial, and with it Bind and Proxy.
 	DialFunc func(ctx context.Context, addr string) (net.Conn, error)
@@ -63,8 +65,8 @@ func (h *Host) dialTCP(ctx context.Context, direct *net.Dialer, addr string) (ne
 	if h.Bind.IsValid() {
 		direct.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(h.Bind, 0))
 	}
-	if h.Proxy == nil {
-		return dialDirect(ctx, direct, "tcp", addr)
+	if h.escape(direct); h.Proxy == nil {
+		return h.dialDirect(ctx, direct, "tcp", addr)
 	}
 	return dialProxy(ctx, direct, h.Proxy, addr)
 }

@@ -11,26 +11,30 @@ import (
 const anyIPv4, anyIPv6 = "192.0.2.1:443", "[2001:db8::1]:443"
 
 // routed reports whether the system has a route to addr. It sends nothing.
-func routed(from netip.Addr, addr string) bool {
-	conn, err := udpDialer(from).Dial("udp", addr)
-	if err == nil {
-		conn.Close()
+func (h *Host) routed(addr string) bool { return h.source(addr).IsValid() }
+
+// source returns the address that a connection to addr would leave from, or zero if there is no route.
+func (h *Host) source(addr string) netip.Addr {
+	conn, err := h.udpDialer().Dial("udp", addr)
+	if err != nil {
+		return netip.Addr{}
 	}
-	return err == nil
+	defer conn.Close()
+	return conn.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap()
 }
 
 // dialDirect is direct.DialContext, except that on a network with only IPv6 it reaches a public
 // IPv4 address through NAT64. The prefix is looked up each time, since the device may change networks.
-func dialDirect(ctx context.Context, direct *net.Dialer, network, addr string) (net.Conn, error) {
+func (h *Host) dialDirect(ctx context.Context, direct *net.Dialer, network, addr string) (net.Conn, error) {
 	conn, err := direct.DialContext(ctx, network, addr)
 	if err == nil || direct.LocalAddr != nil {
 		return conn, err
 	}
 	to, _ := netip.ParseAddrPort(addr)
-	if ip := to.Addr(); !ip.Is4() || !ip.IsGlobalUnicast() || ip.IsPrivate() || routed(netip.Addr{}, addr) || !routed(netip.Addr{}, anyIPv6) {
+	if ip := to.Addr(); !ip.Is4() || !ip.IsGlobalUnicast() || ip.IsPrivate() || h.routed(addr) || !h.routed(anyIPv6) {
 		return nil, err
 	}
-	examples, _ := net.DefaultResolver.LookupNetIP(ctx, "ip6", "ipv4only.arpa.")
+	examples, _ := direct.Resolver.LookupNetIP(ctx, "ip6", "ipv4only.arpa.")
 	for _, example := range examples {
 		if ip, ok := Translate(to.Addr(), example); ok {
 			return direct.DialContext(ctx, network, netip.AddrPortFrom(ip, to.Port()).String())

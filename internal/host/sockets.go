@@ -48,20 +48,21 @@ func (h *Host) Sockets() carrier.Sockets {
 		sockets.DialUDP = h.dialUDP
 	}
 	if sockets.ListenUDP == nil && h.ListenFunc == nil {
-		sockets.ListenUDP = listenUDP
+		sockets.ListenUDP = h.listenUDP
 	}
 	return sockets
 }
 
 func (h *Host) dialUDP(ctx context.Context, addr string) (net.Conn, error) {
-	return dialDirect(ctx, udpDialer(h.Bind), "udp", addr)
+	return h.dialDirect(ctx, h.udpDialer(), "udp", addr)
 }
 
-func udpDialer(from netip.Addr) *net.Dialer {
-	if from.IsValid() {
-		return &net.Dialer{LocalAddr: net.UDPAddrFromAddrPort(netip.AddrPortFrom(from, 0))}
+func (h *Host) udpDialer() *net.Dialer {
+	d := new(net.Dialer)
+	if h.escape(d); h.Bind.IsValid() {
+		d.LocalAddr = net.UDPAddrFromAddrPort(netip.AddrPortFrom(h.Bind, 0))
 	}
-	return new(net.Dialer)
+	return d
 }
 
 // HasOnlyIPv4 reports whether the system has a route to the internet over IPv4, and none over IPv6. It sends
@@ -73,7 +74,9 @@ func (h *Host) HasOnlyIPv4() bool {
 	if h.OnlyIPv4Func != nil {
 		return h.OnlyIPv4Func()
 	}
-	return h.DialFunc == nil && h.Proxy == nil && routed(h.Bind, anyIPv4) && !routed(h.Bind, anyIPv6)
+	return h.DialFunc == nil && h.Proxy == nil && h.routed(anyIPv4) && !h.routed(anyIPv6)
 }
 
-func listenUDP(addr string) (net.PacketConn, error) { return net.ListenPacket("udp", addr) }
+func (h *Host) listenUDP(addr string) (net.PacketConn, error) {
+	return (&net.ListenConfig{Control: h.protecting(nil)}).ListenPacket(context.Background(), "udp", addr)
+}
