@@ -47,6 +47,16 @@ func (d *Direct) Add(list string) error {
 	return nil
 }
 
+// PrivateNetworks returns those of the listed networks that are not on the internet.
+func (d *Direct) PrivateNetworks() (private []netip.Prefix) {
+	for _, n := range d.networks {
+		if n = n.Masked(); n.Addr().IsPrivate() || n.Addr().IsLinkLocalUnicast() {
+			private = append(private, n)
+		}
+	}
+	return private
+}
+
 func (d *Direct) lists(target string) bool {
 	host, _, _ := net.SplitHostPort(target)
 	if ip, err := netip.ParseAddr(host); err == nil {

@@ -18,6 +18,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/hopscotch/internal/proxy/flows"
 	"example.com/hopscotch/internal/tunnel"
 )
 
@@ -55,7 +56,7 @@ type Proxy struct {
 	readFile func(string) ([]byte, error)
 
 	// These are set by Serve.
-	flows      *flowList
+	flows      *flows.Table
 	strangers  *strangerList
 	lingering  chan struct{} // see [tunnel.Linger]
 	largeHeads chan struct{} // holds one for each: see [answerHead]
@@ -64,6 +65,8 @@ type Proxy struct {
 // Serve accepts connections until ctx ends. It then closes ln and every
 // connection, and returns nil.
 func (p Proxy) Serve(ctx context.Context, ln net.Listener) error {
+	p.flows = &flows.Table{Dial: p.dial, Failed: p.report}
+	defer p.flows.Wait()
 	var conns sync.WaitGroup
 	defer conns.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -72,7 +75,7 @@ func (p Proxy) Serve(ctx context.Context, ln net.Listener) error {
 		<-ctx.Done()
 		ln.Close()
 	})
-	p.flows, p.strangers, p.lingering = new(flowList), new(strangerList), make(chan struct{}, maxLingering)
+	p.strangers, p.lingering = new(strangerList), make(chan struct{}, maxLingering)
 	p.largeHeads = make(chan struct{}, maxLargeHeads)
 	origins := p.newTransport()
 	defer origins.CloseIdleConnections()

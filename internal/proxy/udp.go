@@ -9,23 +9,12 @@ import (
 	"slices"
 	"strconv"
 	"sync"
-	"time"
 
 	"example.com/hopscotch/internal/tunnel"
 )
 
-const (
-	// maxFlows bounds the flows of all associations together. Each takes one of the 256
-	// streams that a portal allows a client. A further one ends the flow that sent least recently.
-	maxFlows = 128
-	// flowQueue is how many datagrams may wait for the tunnel. More are dropped.
-	flowQueue = 64
-	// flowIdle is the silence, both ways, that ends a flow. The next datagram starts
-	// another, from a new port, as it would through a NAT.
-	flowIdle = time.Minute
-	// maxHeader is the longest that a datagram's SOCKS header can be.
-	maxHeader = 3 + 2 + 255 + 2
-)
+// maxHeader is the longest that a datagram's SOCKS header can be.
+const maxHeader = 3 + 2 + 255 + 2
 
 // An association carries one program's datagrams (UDP ASSOCIATE, in RFC 1928).
 type association struct {
@@ -34,25 +23,6 @@ type association struct {
 	program netip.AddrPort // a port of 0 gives way to that of the first datagram
 	secret  *secret        // nil unless that datagram needs a password
 	running sync.WaitGroup
-}
-
-// A flow is what one association sends to one target.
-type flow struct {
-	from   *association
-	target string
-	queue  chan []byte // what waits to be sent
-	end    context.CancelFunc
-}
-
-// A flowList has all of a proxy's flows. The one that sent most recently is last.
-type flowList struct {
-	mu   sync.Mutex
-	open []*flow
-}
-
-// remove is called with the lock held.
-func (l *flowList) remove(f *flow) {
-	l.open = slices.DeleteFunc(l.open, func(other *flow) bool { return other == f })
 }
 
 // associate carries datagrams for as long as the connection that asked for that is open.
@@ -101,11 +71,10 @@ func (a *association) readProgram(ctx context.Context) {
 		if err != nil || r.err != nil || !known || head[2] != 0 || rest.Len() > tunnel.MaxDatagram || !a.isProgram(from) {
 			continue
 		}
-		header, data := buf[:n-rest.Len()], buf[n-rest.Len():n]
-		select {
-		case a.queueFor(ctx, target, header) <- slices.Clone(data):
-		default:
-		}
+		header, program := slices.Clone(buf[:n-rest.Len()]), a.program
+		a.proxy.flows.Send(ctx, a, target, buf[len(header):n], func(answer []byte) {
+			a.socket.WriteToUDPAddrPort(slices.Concat(header, answer), program)
+		})
 	}
 }
 
@@ -117,68 +86,4 @@ func (a *association) isProgram(from netip.AddrPort) bool {
 		}
 	}
 	return from == a.program
-}
-
-// queueFor returns a target's queue, starting its flow if need be.
-func (a *association) queueFor(ctx context.Context, target string, header []byte) chan<- []byte {
-	flows := a.proxy.flows
-	flows.mu.Lock()
-	defer flows.mu.Unlock()
-	if i := slices.IndexFunc(flows.open, func(f *flow) bool { return f.from == a && f.target == target }); i >= 0 {
-		f := flows.open[i]
-		flows.remove(f)
-		flows.open = append(flows.open, f)
-		return f.queue
-	}
-	if len(flows.open) == maxFlows {
-		flows.open[0].end()
-		flows.remove(flows.open[0])
-	}
-	ctx, end := context.WithCancel(ctx)
-	f, header := &flow{a, target, make(chan []byte, flowQueue), end}, slices.Clone(header)
-	flows.open = append(flows.open, f)
-	a.running.Go(func() {
-		defer end()
-		a.carry(ctx, target, header, f.queue)
-		flows.mu.Lock()
-		defer flows.mu.Unlock()
-		flows.remove(f)
-	})
-	return f.queue
-}
-
-// carry sends a queue to its target, and the answers to the program with header before each.
-func (a *association) carry(ctx context.Context, target string, header []byte, queue <-chan []byte) {
-	conn, err := a.proxy.dial(ctx, "udp", target)
-	if err != nil {
-		return
-	}
-	ctx, end := context.WithCancel(ctx)
-	defer end()
-	context.AfterFunc(ctx, func() { conn.Close() })
-	idle := time.AfterFunc(flowIdle, end)
-	defer idle.Stop()
-	a.running.Go(func() {
-		for {
-			select {
-			case datagram := <-queue:
-				idle.Reset(flowIdle)
-				conn.Write(datagram) // If the flow has broken, Read says so too.
-			case <-ctx.Done():
-				return
-			}
-		}
-	})
-	buf := slices.Concat(header, make([]byte, tunnel.MaxDatagram+1))
-	for {
-		n, err := conn.Read(buf[len(header):])
-		if err != nil {
-			a.proxy.report(err)
-			return
-		}
-		idle.Reset(flowIdle)
-		if n <= tunnel.MaxDatagram {
-			a.socket.WriteToUDPAddrPort(buf[:len(header)+n], a.program)
-		}
-	}
 }
