@@ -34,7 +34,9 @@ const (
 	PortalTarget = "portal "
 	// UDPSuffix follows "host:port" to ask for a stream of [Datagrams].
 	UDPSuffix = "/udp"
-	maxTarget = 255
+	// ConfirmSuffix follows "host:port" to ask for one byte, before the target's, once the portal has connected.
+	ConfirmSuffix = "/confirm"
+	maxTarget     = 255
 )
 
 // A TimeAnswer is in milliseconds since 1970. Both are zero if the portal does not know the time.

@@ -30,7 +30,7 @@ import (
 )
 
 // Commands are listed in the order that help shows.
-var Commands = []cli.Command{pageCommand, connectCommand, inviteCommand, relayCommand, shareCommand, statusCommand, doctorCommand, lookupCommand}
+var Commands = []cli.Command{pageCommand, connectCommand, inviteCommand, relayCommand, shareCommand, statusCommand, doctorCommand, lookupCommand, tunOffCommand}
 
 var connectCommand = cli.Command{
 	Name:    "connect",
@@ -51,6 +51,11 @@ domain, out of the tunnel. They and your provider then see your own address, eve
 if it is another site's page that loads them. A network matches only programs
 that ask for an address, since no name is resolved to check it.
 
+With --tun, on Linux and as root, every program's TCP, UDP and DNS goes through
+the tunnel, with no proxy to set. If it is killed the machine stays offline, until
+it is started again or you run "hopscotch tun-off". Your own network is reached
+only if --direct lists it.
+
 It is also a pluggable transport. In torrc:
 
   UseBridges 1
@@ -59,6 +64,8 @@ It is also a pluggable transport. In torrc:
 	Setup: func(fs *cli.Flags) cli.Action {
 		c := declareConnection(fs)
 		link := fs.String("link", "", "the `LINK`, for a config file or the environment, where other users cannot see it")
+		// Carries programs that heed no proxy. Off, since it needs root; set it wherever you have that. Journal 1071.
+		fs.BoolVar(&c.tun, "tun", false, "carry every program on this machine, and let nothing out by another way (Linux, as root)")
 		run := fs.Process("client", c.run)
 		return func(ctx context.Context) (err error) {
 			if c.link = cmp.Or(fs.Arg(0), *link); !pt.Managed(os.Getenv) {
@@ -96,6 +103,7 @@ type connection struct {
 	link, socks string
 	puzzleCap   time.Duration
 	overDNS     bool
+	tun         bool
 	direct      proxy.Direct
 	tor         *pt.Tor // nil unless Tor started it
 	// started is nil unless a page with buttons started it.
@@ -119,6 +127,9 @@ func clientStore(dir string) client.Store { return client.Dir(filepath.Join(dir,
 
 func (c *connection) run(ctx context.Context, p cli.Process) error {
 	tunnel.LimitMemory()
+	if err := c.escapeTUN(p.Host); err != nil {
+		return err
+	}
 	ln, err := net.Listen("tcp", c.socks)
 	if err != nil {
 		return fmt.Errorf("cannot offer the proxy; choose another address with --socks: %w", err)
@@ -131,7 +142,7 @@ func (c *connection) run(ctx context.Context, p cli.Process) error {
 	if c.overDNS && (p.Host.Proxy != nil || p.Host.Bind.IsValid()) {
 		return cli.Usagef("--over-dns would bypass --proxy and --bind: give only one of them")
 	} else if c.overDNS {
-		cfg.OverDNS = &net.Resolver{PreferGo: true}
+		cfg.OverDNS = p.Host.Resolver()
 	}
 	user, err := client.New(cfg)
 	if err != nil {
@@ -155,7 +166,12 @@ func (c *connection) run(ctx context.Context, p cli.Process) error {
 	server := proxy.Proxy{Dial: c.direct.Route(sockets, user.DialContext), Refused: func(r tunnel.Refusal) { reporter.PrintError(r) }}
 	server.Mistaken = reporter.PrintError
 	server.Obstacle = func() string { return user.Status().Obstacle }
+	stopped := ctx.Err
 	tasks, ctx := errgroup.WithContext(ctx)
+	if c.tun {
+		tasks.Go(func() error { return c.serveTUN(ctx, stopped, p, user, server.Refused) })
+	}
+	go p.Host.WatchNetwork(ctx, user.NetworkChanged)
 	tasks.Go(func() error { return server.Serve(ctx, ln) })
 	tasks.Go(func() error {
 		serveInvitations(ctx, p, user)

@@ -46,6 +46,9 @@ and the demo's client, in that order. It exits with 1 if none is running.`,
 					fmt.Println("Status page:", url)
 				}
 			}
+			if err := keptOffline(); err != nil {
+				return err
+			}
 			if !running {
 				return fmt.Errorf("no client or relay is running in %s: start one with \"hopscotch connect\" or \"hopscotch relay\", or give its --dir", *dir)
 			}

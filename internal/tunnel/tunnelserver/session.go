@@ -205,6 +205,7 @@ func (s *session) serveStream(place *place) error {
 	stream.call = tunnel.MayBeCall(target)
 	dial := s.server.cfg.Dial
 	target, udp := strings.CutSuffix(target, tunnel.UDPSuffix)
+	target, confirm := strings.CutSuffix(target, tunnel.ConfirmSuffix)
 	if udp {
 		dial = s.server.cfg.DialUDP
 	}
@@ -231,6 +232,9 @@ func (s *session) serveStream(place *place) error {
 	if udp {
 		tunnel.Join(tunnel.Datagrams(stream), &limitedSocket{Conn: conn, limits: s.datagrams})
 	} else {
+		if confirm {
+			stream.Write([]byte{0}) // If that fails, so does Join.
+		}
 		tunnel.Join(stream, tunnel.Linger(ctx, conn, s.lingering))
 	}
 	return nil

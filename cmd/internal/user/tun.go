@@ -1,0 +1,79 @@
+package user
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+
+	"example.com/hopscotch/client"
+	"example.com/hopscotch/cmd/internal/cli"
+	"example.com/hopscotch/internal/device"
+	"example.com/hopscotch/internal/device/capture"
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/host/socksudp"
+	"example.com/hopscotch/internal/tunnel"
+)
+
+const wayBack = `run "sudo hopscotch connect --tun" again, or "sudo hopscotch tun-off" to go online without the tunnel`
+
+var errKeptOffline = errors.New(`this machine is kept offline, so that nothing leaks, since "connect --tun" did not stop cleanly: ` + wayBack)
+
+var tunOffCommand = cli.Command{
+	Name:    "tun-off",
+	Summary: "get the network back after \"connect --tun\" was killed",
+	Help: `If "hopscotch connect --tun" is killed or fails, the machine stays offline, so that
+nothing leaks. This puts its routes and firewall back, as restarting the machine
+also does. Your provider then sees what every program does. It needs root.`,
+	Setup: func(*cli.Flags) cli.Action {
+		return func(context.Context) error { return release() }
+	},
+}
+
+func release() error {
+	err := capture.Release()
+	if err == nil {
+		fmt.Println("Programs now go online without the tunnel.")
+	}
+	return err
+}
+
+// keptOffline says why, if an earlier "connect --tun" still holds the machine's traffic.
+func keptOffline() error {
+	if capture.Abandoned() {
+		return errKeptOffline
+	}
+	return nil
+}
+
+// escapeTUN lets the client's own sockets past the TUN interface. It must come before h is used.
+func (c *connection) escapeTUN(h *host.Host) error {
+	if !c.tun {
+		return keptOffline()
+	}
+	if h.Proxy != nil {
+		if ip, _ := netip.ParseAddr(h.Proxy.Hostname()); ip.IsLoopback() || h.Proxy.Hostname() == "localhost" {
+			return cli.Usagef("--tun would take the traffic of a --proxy on this machine too: give only one of them")
+		}
+	}
+	h.VPN = &host.VPN{Protect: capture.Protect, NameServers: capture.NameServers}
+	return nil
+}
+
+// serveTUN carries the machine's traffic until ctx ends. It gives the network back only if the person has stopped it.
+func (c *connection) serveTUN(ctx context.Context, stopped func() error, p cli.Process, user *client.Client, refused func(tunnel.Refusal)) error {
+	tun, err := capture.Start(c.direct.PrivateNetworks())
+	if err != nil {
+		return err
+	}
+	fmt.Println("Every program on this machine now goes through the tunnel. Ctrl-C puts the network back.")
+	fmt.Println("If this is killed, the machine stays offline: " + wayBack + ".")
+	err = device.Serve(ctx, tun, device.Config{
+		Tunnel: user.DialContext, Direct: &c.direct, Sockets: socksudp.Sockets(p.Host), NameServers: capture.NameServers, Refused: refused,
+	})
+	if err != nil || stopped() == nil {
+		p.Log.Error(errKeptOffline.Error())
+		return err
+	}
+	return release()
+}

@@ -1,0 +1,27 @@
+//go:build !linux
+
+package capture
+
+import (
+	"errors"
+	"net/netip"
+
+	"example.com/hopscotch/internal/device"
+)
+
+var errSystem = errors.New("--tun works only on Linux, since on this system it could not keep traffic from leaking; leave it out, and set programs to use the proxy")
+
+// Start refuses.
+func Start([]netip.Prefix) (device.TUN, error) { return nil, errSystem }
+
+// Release has nothing to do.
+func Release() error { return nil }
+
+// Abandoned is false.
+func Abandoned() bool { return false }
+
+// Protect refuses.
+func Protect(uintptr) error { return errSystem }
+
+// NameServers knows none.
+func NameServers() []netip.Addr { return nil }

@@ -1,0 +1,99 @@
+package capture
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"slices"
+
+	"github.com/google/nftables"
+	"github.com/google/nftables/expr"
+	"golang.org/x/sys/unix"
+)
+
+var firewall = &nftables.Table{Family: nftables.TableFamilyINet, Name: "hopscotch"}
+
+// withoutFirewall begins a transaction that removes the table, if there is one.
+func withoutFirewall() *nftables.Conn {
+	change := new(nftables.Conn)
+	change.DelTable(change.AddTable(firewall))
+	return change
+}
+
+func removeFirewall() error { return withoutFirewall().Flush() }
+
+// raiseFirewall replaces the table in one step. "nft list table inet hopscotch" shows it.
+func raiseFirewall(local []netip.Prefix) error {
+	change := withoutFirewall()
+	change.AddTable(firewall)
+	chain := func(c nftables.Chain, rules ...match) {
+		c.Table = firewall
+		change.AddChain(&c)
+		for _, rule := range rules {
+			change.AddRule(&nftables.Rule{Table: firewall, Chain: &c, Exprs: rule})
+		}
+	}
+	accept, exempt := verdict(expr.VerdictAccept), match{&expr.Verdict{Kind: expr.VerdictJump, Chain: "exempt"}}
+	capture := match{&expr.Immediate{Register: 1, Data: native(captured)}, &expr.Meta{Key: expr.MetaKeyMARK, SourceRegister: true, Register: 1}}
+	udp, icmp6 := meta(expr.MetaKeyL4PROTO, unix.IPPROTO_UDP), meta(expr.MetaKeyL4PROTO, unix.IPPROTO_ICMPV6)
+
+	exempted := []match{
+		all(meta(expr.MetaKeyMARK, native(protected)...), accept),
+		all(transport(2, 0, 53), verdict(expr.VerdictReturn)), // DNS, even to a local network
+		// The line itself needs DHCP, and IPv6 its neighbours and their groups. Only a privileged program can send these.
+		all(udp, transport(0, 0, 68, 0, 67), accept),
+		all(udp, transport(0, 546>>8, 546&0xff, 547>>8, 547&0xff), accept),
+	}
+	for _, kind := range []byte{131, 132, 133, 135, 136, 143} {
+		exempted = append(exempted, all(icmp6, transport(0, kind), accept))
+	}
+	for _, network := range local {
+		exempted = append(exempted, all(to(network), accept))
+	}
+	chain(nftables.Chain{Name: "exempt"}, exempted...)
+
+	chain(nftables.Chain{Name: "own", Type: nftables.ChainTypeRoute, Hooknum: nftables.ChainHookOutput, Priority: nftables.ChainPriorityMangle},
+		all(named(expr.MetaKeyOIFNAME, "lo"), accept), exempt, capture)
+	forAnother := match{&expr.Fib{Register: 1, FlagDADDR: true, ResultADDRTYPE: true}, equals(native(unix.RTN_UNICAST))}
+	chain(nftables.Chain{Name: "forwarded", Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookPrerouting, Priority: nftables.ChainPriorityMangle},
+		all(named(expr.MetaKeyIIFNAME, Interface), accept), exempt, all(forAnother, capture))
+
+	// Only here is it settled where a packet leaves.
+	chain(nftables.Chain{Name: "leaving", Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookPostrouting, Priority: nftables.ChainPriorityFilter},
+		all(named(expr.MetaKeyOIFNAME, Interface), accept), all(named(expr.MetaKeyOIFNAME, "lo"), accept),
+		exempt, all(named(expr.MetaKeyIIFNAME, Interface), accept), verdict(expr.VerdictDrop))
+	return change.Flush()
+}
+
+// A match is a rule, or a part of one.
+type match = []expr.Any
+
+func all(parts ...match) match { return slices.Concat(parts...) }
+
+func verdict(kind expr.VerdictKind) match { return match{&expr.Verdict{Kind: kind}} }
+
+func native(n uint32) []byte { return binary.NativeEndian.AppendUint32(nil, n) }
+
+func equals(value []byte) expr.Any { return &expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: value} }
+
+func meta(key expr.MetaKey, value ...byte) match {
+	return match{&expr.Meta{Key: key, Register: 1}, equals(value)}
+}
+
+func named(key expr.MetaKey, name string) match { return meta(key, []byte(name+"\x00")...) }
+
+// transport matches bytes of the header that follows IP's.
+func transport(offset uint32, value ...byte) match {
+	return match{&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseTransportHeader, Offset: offset, Len: uint32(len(value))}, equals(value)}
+}
+
+func to(network netip.Prefix) match {
+	family, offset := byte(unix.NFPROTO_IPV4), uint32(16)
+	if network.Addr().Is6() {
+		family, offset = unix.NFPROTO_IPV6, 24
+	}
+	n := ipNet(network)
+	size := uint32(len(n.IP))
+	return append(meta(expr.MetaKeyNFPROTO, family),
+		&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: offset, Len: size},
+		&expr.Bitwise{SourceRegister: 1, DestRegister: 1, Len: size, Mask: n.Mask, Xor: make([]byte, size)}, equals(n.IP))
+}

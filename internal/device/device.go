@@ -1,0 +1,157 @@
+// Package device carries a whole device's TCP, UDP and DNS. It takes the IP packets of a TUN interface, ends
+// their connections in gVisor's stack, and opens a stream for each. Other packets, such as pings, are dropped.
+//
+// It trusts the system to send it everything: see package capture.
+package device
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"gvisor.dev/gvisor/pkg/tcpip"
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/network/ipv4"
+	"gvisor.dev/gvisor/pkg/tcpip/network/ipv6"
+	"gvisor.dev/gvisor/pkg/tcpip/stack"
+	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
+	"gvisor.dev/gvisor/pkg/tcpip/transport/udp"
+
+	"example.com/hopscotch/internal/carrier"
+	"example.com/hopscotch/internal/proxy"
+	"example.com/hopscotch/internal/proxy/flows"
+	"example.com/hopscotch/internal/tunnel"
+)
+
+const (
+	// MTU suits the interface. No packet crosses a wire, and large ones cost less.
+	MTU = 9000
+	// IPv4 and IPv6 suit it as addresses. Both are private, and the same for everyone.
+	IPv4, IPv6 = "198.18.0.1", "fd68:6f70:7363::1"
+	// NameServer is an address for a system that must be given one. The portal answers there.
+	NameServer = "198.18.0.2"
+
+	// dialTimeout is how long a program is kept waiting for a tunnel.
+	dialTimeout = 2 * time.Minute
+
+	nic tcpip.NICID = 1
+)
+
+// Config says where the traffic goes.
+type Config struct {
+	// Tunnel is a client's DialContext.
+	Tunnel proxy.DialFunc
+	// Direct lists the networks that are reached through Sockets instead.
+	Direct  *proxy.Direct
+	Sockets carrier.Sockets
+	// NameServers returns those of the network that the device is on. They may be the
+	// censor's, so the portal answers in their place, as it does at any private address.
+	NameServers func() []netip.Addr
+	// Refused, if not nil, is told why the portal refused a connection, since a reset cannot say.
+	Refused func(tunnel.Refusal)
+}
+
+type device struct {
+	Config
+	ctx   context.Context
+	stack *stack.Stack
+	flows flows.Table
+
+	reached                *lru.Cache[string, time.Time] // see dialTunnel
+	conns, queries, asking chan struct{}                 // each holds one for each in progress
+
+	mu      sync.Mutex // orders the starting of tasks before the wait for them
+	running sync.WaitGroup
+}
+
+// Serve carries the packets of tun until ctx ends or tun fails. It then resets every connection, and closes tun.
+func Serve(ctx context.Context, tun TUN, cfg Config) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	d := &device{
+		Config: cfg, ctx: ctx,
+		conns: make(chan struct{}, maxConns), queries: make(chan struct{}, maxQueries), asking: make(chan struct{}, maxAsking),
+	}
+	d.reached, _ = lru.New[string, time.Time](maxReached)
+	d.flows.Dial, d.flows.Failed = d.dial, d.report
+	link := newLink(tun)
+	if err := d.newStack(link); err != nil {
+		return errors.Join(fmt.Errorf("making the TCP/IP stack: %s", err), tun.Close())
+	}
+	failed := make(chan error, 1)
+	go func() {
+		if err := link.receive(); ctx.Err() == nil {
+			failed <- fmt.Errorf("the TUN interface failed: %w", err)
+		}
+		close(failed)
+		cancel()
+	}()
+	<-ctx.Done()
+	d.mu.Lock()
+	d.stack.Close() // while the resets can still be delivered
+	d.mu.Unlock()
+	tun.Close()
+	err := <-failed
+	d.stack.Destroy() // also what began meanwhile
+	d.running.Wait()
+	d.flows.Wait()
+	return err
+}
+
+// newStack makes a stack that answers at every address.
+func (d *device) newStack(link *link) tcpip.Error {
+	s := stack.New(stack.Options{
+		NetworkProtocols:   []stack.NetworkProtocolFactory{ipv4.NewProtocol, ipv6.NewProtocol},
+		TransportProtocols: []stack.TransportProtocolFactory{tcp.NewProtocol, udp.NewProtocol},
+	})
+	d.stack = s
+	for _, option := range tcpOptions {
+		if err := s.SetTransportProtocolOption(tcp.ProtocolNumber, option); err != nil {
+			return err
+		}
+	}
+	s.SetTransportProtocolHandler(tcp.ProtocolNumber, tcp.NewForwarder(s, socketBuffer, maxConns, d.acceptTCP).HandlePacket)
+	s.SetTransportProtocolHandler(udp.ProtocolNumber, d.acceptUDP)
+	s.SetRouteTable([]tcpip.Route{{Destination: header.IPv4EmptySubnet, NIC: nic}, {Destination: header.IPv6EmptySubnet, NIC: nic}})
+	return cmp.Or(s.CreateNIC(nic, link), s.SetPromiscuousMode(nic, true), s.SetSpoofing(nic, true))
+}
+
+// start runs a task that Serve waits for, if there is a place for it.
+func (d *device) start(places chan struct{}, task func()) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.ctx.Err() != nil || len(places) == cap(places) {
+		return false
+	}
+	places <- struct{}{}
+	d.running.Go(func() {
+		task()
+		<-places
+	})
+	return true
+}
+
+func (d *device) dial(ctx context.Context, network, target string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	conn, err := d.Direct.Route(d.Sockets, d.dialTunnel)(ctx, network, target)
+	return tunnel.Guard(conn), err
+}
+
+func (d *device) report(err error) {
+	if refusal, ok := errors.AsType[tunnel.Refusal](err); ok && d.Refused != nil {
+		d.Refused(refusal)
+	}
+}
+
+// targetOf returns where a program has sent a packet.
+func targetOf(id stack.TransportEndpointID) netip.AddrPort {
+	ip, _ := netip.AddrFromSlice(id.LocalAddress.AsSlice())
+	return netip.AddrPortFrom(ip, id.LocalPort)
+}

@@ -1,0 +1,84 @@
+package device
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"slices"
+	"time"
+
+	"golang.org/x/net/dns/dnsmessage"
+
+	"example.com/hopscotch/internal/tunnel"
+)
+
+const (
+	// Of maxQueries that wait, maxAsking have a stream each.
+	maxQueries, maxAsking = 256, 32
+	queryTimeout          = 15 * time.Second
+	// plainAnswer is the most that a program takes over UDP unless it says otherwise.
+	plainAnswer = 512
+)
+
+// providersOwn are private too, though netip does not say so. The last has [NameServer].
+var providersOwn = []netip.Prefix{netip.MustParsePrefix("100.64.0.0/10"), netip.MustParsePrefix("192.0.0.0/24"), netip.MustParsePrefix("198.18.0.0/15")}
+
+// isNameServer reports whether the portal answers in target's place. Any other name server is reached as a site is.
+func (d *device) isNameServer(target netip.AddrPort) bool {
+	ip := target.Addr()
+	return target.Port() == 53 && (!ip.IsGlobalUnicast() || ip.IsPrivate() ||
+		slices.ContainsFunc(providersOwn, func(p netip.Prefix) bool { return p.Contains(ip) }) || slices.Contains(d.NameServers(), ip))
+}
+
+// ask returns the portal's answer to a query.
+func (d *device) ask(query []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(d.ctx, queryTimeout)
+	defer cancel()
+	select {
+	case d.asking <- struct{}{}:
+		defer func() { <-d.asking }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	conn, err := d.Tunnel(ctx, "udp", tunnel.NameServer)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { conn.Close() })
+	conn.Write(query) // If that fails, so does Read.
+	answer := make([]byte, tunnel.MaxDatagram)
+	n, err := conn.Read(answer)
+	return answer[:n], err
+}
+
+func (d *device) answerOverTCP(program net.Conn) {
+	messages := tunnel.Datagrams(program) // DNS frames its messages in the same way.
+	for buf := make([]byte, tunnel.MaxDatagram); ; {
+		program.SetDeadline(time.Now().Add(2 * queryTimeout))
+		n, err := messages.Read(buf)
+		if err != nil {
+			return
+		}
+		answer, err := d.ask(buf[:n])
+		if err != nil {
+			return
+		}
+		messages.Write(answer)
+	}
+}
+
+// fitToUDP empties an answer that is larger than its query allows, so that the program asks again over TCP.
+func fitToUDP(answer, query []byte) []byte {
+	var m dnsmessage.Message
+	if len(answer) <= plainAnswer || m.Unpack(query) != nil {
+		return answer
+	}
+	for _, r := range m.Additionals {
+		if r.Header.Type == dnsmessage.TypeOPT && int(r.Header.Class) >= len(answer) {
+			return answer
+		}
+	}
+	m.Response, m.Truncated, m.RecursionAvailable = true, true, true
+	answer, _ = m.Pack()
+	return answer
+}

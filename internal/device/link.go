@@ -1,0 +1,86 @@
+package device
+
+import (
+	"errors"
+	"io"
+	"os"
+	"sync"
+
+	"gvisor.dev/gvisor/pkg/buffer"
+	"gvisor.dev/gvisor/pkg/tcpip"
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/link/channel"
+	"gvisor.dev/gvisor/pkg/tcpip/stack"
+)
+
+// A TUN is the part of wireguard-go's tun.Device that moves packets.
+type TUN interface {
+	Read(bufs [][]byte, sizes []int, offset int) (int, error)
+	Write(bufs [][]byte, offset int) (int, error)
+	BatchSize() int
+	io.Closer
+}
+
+const (
+	headroom   = 16 // before each packet, for the system's own header
+	maxPacket  = 1 << 16
+	maxHeaders = 256
+)
+
+// A link joins the stack to a TUN. It has no queue, and so loses nothing.
+type link struct {
+	*channel.Endpoint
+	tun TUN
+
+	mu  sync.Mutex
+	out [1][]byte
+}
+
+func newLink(tun TUN) *link {
+	l := &link{Endpoint: channel.New(0, MTU, ""), tun: tun, out: [1][]byte{make([]byte, headroom)}}
+	l.LinkEPCapabilities = stack.CapabilityRXChecksumOffload // Nothing on the way can damage a packet.
+	return l
+}
+
+func (l *link) WritePackets(packets stack.PacketBufferList) (int, tcpip.Error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, packet := range packets.AsSlice() {
+		l.out[0] = l.out[0][:headroom]
+		for _, part := range packet.AsSlices() {
+			l.out[0] = append(l.out[0], part...)
+		}
+		l.tun.Write(l.out[:], headroom) // If the interface has gone, Read says so too.
+	}
+	return packets.Len(), nil
+}
+
+// receive passes packets to the stack until the TUN fails or is closed.
+func (l *link) receive() error {
+	bufs, sizes := make([][]byte, l.tun.BatchSize()), make([]int, l.tun.BatchSize())
+	for i := range bufs { // A batch is one large packet, cut evenly. So the later a piece, the smaller it must be.
+		bufs[i] = make([]byte, headroom+maxHeaders+maxPacket/(i+1))
+	}
+	for {
+		n, err := l.tun.Read(bufs, sizes, headroom)
+		if _, ofFile := errors.AsType[*os.PathError](err); ofFile || errors.Is(err, os.ErrClosed) || err == io.EOF {
+			return err // Any other is about one packet.
+		}
+		for i, buf := range bufs[:n] {
+			packet := buf[headroom:][:sizes[i]]
+			if protocol, ok := protocolOf(packet); ok {
+				copied := stack.NewPacketBuffer(stack.PacketBufferOptions{Payload: buffer.MakeWithData(packet)})
+				l.InjectInbound(protocol, copied)
+				copied.DecRef()
+			}
+		}
+	}
+}
+
+// protocolOf keeps ICMP from the stack, which would answer a ping to any address.
+func protocolOf(packet []byte) (_ tcpip.NetworkProtocolNumber, ok bool) {
+	if header.IPVersion(packet) == header.IPv4Version {
+		return header.IPv4ProtocolNumber, len(packet) >= header.IPv4MinimumSize && header.IPv4(packet).TransportProtocol() != header.ICMPv4ProtocolNumber
+	}
+	return header.IPv6ProtocolNumber, len(packet) >= header.IPv6MinimumSize && header.IPv6(packet).TransportProtocol() != header.ICMPv6ProtocolNumber
+}
