@@ -48,6 +48,10 @@ type Config struct {
 	// DialUDP does the same for relays on UDP. With Dial and without this, the
 	// client sends no UDP, and those relays are of no use to it.
 	DialUDP func(ctx context.Context, addr string) (net.Conn, error)
+	// ListenUDP likewise opens the unconnected sockets by which relays behind NAT are reached.
+	// LookupIP, which is that of a [net.Resolver], finds the STUN servers for those.
+	ListenUDP func(addr string) (net.PacketConn, error)
+	LookupIP  func(ctx context.Context, network, name string) ([]netip.Addr, error)
 	// OnlyIPv4, if set, reports whether Dial now cannot reach IPv6. The Client then buys
 	// no relay that needs it. It must not block. Without Dial, the system's routes tell.
 	OnlyIPv4 func() bool
@@ -143,7 +147,7 @@ func (cfg Config) parse() (connect.Config, error) {
 	if cfg.Store == nil {
 		return connect.Config{}, errors.New("a client needs a Store: try client.Dir")
 	}
-	inner := connect.Config{Store: cfg.Store, PuzzleCap: cfg.PuzzleCap, OnStatus: cfg.OnStatus, Host: &host.Host{DialFunc: cfg.Dial, DialUDPFunc: cfg.DialUDP, OnlyIPv4Func: cfg.OnlyIPv4, NowFunc: cfg.Now}}
+	inner := connect.Config{Store: cfg.Store, PuzzleCap: cfg.PuzzleCap, OnStatus: cfg.OnStatus, Host: &host.Host{DialFunc: cfg.Dial, DialUDPFunc: cfg.DialUDP, ListenUDPFunc: cfg.ListenUDP, LookupFunc: cfg.LookupIP, OnlyIPv4Func: cfg.OnlyIPv4, NowFunc: cfg.Now}}
 	if cfg.OverDNS != nil {
 		inner.OverDNS = cfg.OverDNS.LookupTXT
 	}

@@ -23,7 +23,7 @@ var (
 		"github.com/andybalholm/brotli", "github.com/cloudflare/circl",
 		"github.com/klauspost/compress", "github.com/refraction-networking/utls", "golang.org/x",
 		"github.com/bwesterb/go-ristretto",
-		"filippo.io/edwards25519", "github.com/apernet/quic-go", "github.com/flynn/noise",
+		"filippo.io/edwards25519", "github.com/apernet/quic-go", "github.com/flynn/noise", "tailscale.com/net/stun",
 		"github.com/drand/kyber", "github.com/drand/kyber-bls12381", "github.com/kilic/bls12-381",
 	}
 	operatorsOnly = []string{

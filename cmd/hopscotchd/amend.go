@@ -32,6 +32,7 @@ run "hopscotchd approve". Identities survive it.
 		var add []founding.Descriptor
 		var remove []string
 		listFlag(fs, &add, "add", "list the party whose descriptor is in `FILE`", readDescriptor)
+		stunFlag(fs, &add)
 		listFlag(fs, &remove, "remove", "unlist the party with this `FINGERPRINT`", anyText)
 		var clientEffort, nodeEffort, minNodes, minRevision uint32
 		countFlag(fs, &clientEffort, "client-effort", "make each of the 16 searches in a client's puzzle take `N` hashes")

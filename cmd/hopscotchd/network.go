@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net"
 	"os"
 	"strings"
 	"time"
@@ -35,12 +36,13 @@ one gateway and one portal. It holds no secret. Each party should read it with
 		// Lets a test run many relays on one address. Off, since a censor blocks whole addresses, and it also loosens the limits
 		// on nodes. Never use it for a real network. Gain not measured; journal 141.
 		fs.BoolVar(&params.SharedHosts, "shared-hosts", false, "let relays share an IP address; only for tests")
+		var descriptors []founding.Descriptor
+		stunFlag(fs, &descriptors)
 		return func(context.Context) error {
 			if params.Epoch < 3*time.Second {
 				return cli.Usagef("the epoch must be at least 3s")
 			}
 			params.Lease = min(params.Lease, (params.Epoch / 3).Truncate(time.Second))
-			var descriptors []founding.Descriptor
 			for _, file := range fs.Args() {
 				descriptor, err := readDescriptor(file)
 				if err != nil {
@@ -57,6 +59,15 @@ one gateway and one portal. It holds no secret. Each party should read it with
 			return err
 		}
 	},
+}
+
+// stunFlag has no default, since those servers see users' addresses, and so are the operators' to choose. Without any,
+// volunteers behind NAT cannot help (journal 1050).
+func stunFlag(fs *cli.Flags, descriptors *[]founding.Descriptor) {
+	listFlag(fs, descriptors, "stun", "list the public STUN server at `HOST:PORT`; relays behind NAT need two or more", func(server string) (founding.Descriptor, error) {
+		_, _, err := net.SplitHostPort(server)
+		return founding.Descriptor{STUN: server}, err
+	})
 }
 
 func describe(n *record.Network) string {

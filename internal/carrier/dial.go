@@ -53,8 +53,8 @@ func (d Dialer) Dial(ctx context.Context, c Carrier, route Route, first []byte) 
 	if shape == (Shape{}) {
 		shape = route.Secret.Shape()
 	}
-	flight := Flight{Route: route, Timestamp: d.timestamp(route.Seen), Shape: shape, First: first, Answered: d.Answered}
-	flight.redate = func() time.Time { return d.timestamp(route.Seen) }
+	flight := Flight{Route: route, Timestamp: d.Timestamp(route.Seen), Shape: shape, First: first, Answered: d.Answered}
+	flight.redate = func() time.Time { return d.Timestamp(route.Seen) }
 	return c.Dial(ctx, d.Sockets, flight)
 }
 
@@ -74,8 +74,8 @@ func (f *Flight) DialTCP(ctx context.Context, sockets Sockets) (net.Conn, error)
 	return conn, err
 }
 
-// timestamp returns this attempt's timestamp.
-func (d Dialer) timestamp(seen time.Time) time.Time {
+// Timestamp returns this attempt's timestamp, given the route's Seen.
+func (d Dialer) Timestamp(seen time.Time) time.Time {
 	n := max(d.Attempt-1, 0)
 	if d.Span != nil {
 		if span := d.Span(); span.Known() {

@@ -33,7 +33,7 @@ func TestADialerThatWasToldTheTimeGetsThroughAtOnce(t *testing.T) {
 			}
 			got := never
 			for d.Attempt = 6; d.Attempt > 0; d.Attempt-- {
-				if filter.Admit(NewFlightID(), d.timestamp(now.Add(-c.seenAgo))) {
+				if filter.Admit(NewFlightID(), d.Timestamp(now.Add(-c.seenAgo))) {
 					got = d.Attempt
 				}
 			}
@@ -67,7 +67,7 @@ func TestAWrongClockFindsARestartedListener(t *testing.T) {
 				filter := newFilter(time.Now)
 				time.Sleep(uptime)
 				began, d := time.Now(), Dialer{Now: func() time.Time { return time.Now().Add(skew) }}
-				for d.Attempt = 1; !filter.Admit(NewFlightID(), d.timestamp(began.Add(-day))); d.Attempt++ {
+				for d.Attempt = 1; !filter.Admit(NewFlightID(), d.Timestamp(began.Add(-day))); d.Attempt++ {
 					if time.Sleep(5 * time.Second); time.Since(began) > 2*time.Hour {
 						t.Fatalf("up for %v, with a clock %v out: it is not reached", uptime, skew)
 					}
@@ -85,7 +85,7 @@ func TestALostDateFindsAJustRestartedListenerWithinTwoHours(t *testing.T) {
 		filter := newFilter(time.Now)
 		time.Sleep(10 * time.Minute)
 		began, d := time.Now(), Dialer{Now: func() time.Time { return time.Unix(0, 0) }}
-		for d.Attempt = 1; !filter.Admit(NewFlightID(), d.timestamp(began.Add(-24*time.Hour))); d.Attempt++ {
+		for d.Attempt = 1; !filter.Admit(NewFlightID(), d.Timestamp(began.Add(-24*time.Hour))); d.Attempt++ {
 			if time.Sleep(5 * time.Second); time.Since(began) > 2*time.Hour {
 				t.Fatal("it is not reached")
 			}
@@ -99,7 +99,7 @@ func TestALostDateFindsAJustRestartedListenerPromptly(t *testing.T) {
 		filter := newFilter(time.Now)
 		time.Sleep(10 * time.Minute)
 		began, d := time.Now(), Dialer{Now: func() time.Time { return time.Unix(0, 0) }}
-		for d.Attempt = 1; !filter.Admit(NewFlightID(), d.timestamp(began.Add(-24*time.Hour))); d.Attempt++ {
+		for d.Attempt = 1; !filter.Admit(NewFlightID(), d.Timestamp(began.Add(-24*time.Hour))); d.Attempt++ {
 			if time.Sleep(5 * time.Second); time.Since(began) > time.Minute {
 				t.Fatal("it is not reached within a minute")
 			}

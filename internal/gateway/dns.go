@@ -11,7 +11,7 @@ import (
 )
 
 // byDNS are the requests that clients need.
-var byDNS = []message.Kind{message.KindUpdate, message.KindShard, message.KindBatch, message.KindPing}
+var byDNS = []message.Kind{message.KindUpdate, message.KindShard, message.KindBatch, message.KindPing, message.KindCall}
 
 // listenDNS returns what serves the gateway's zone until its context ends. That must be called.
 func (g *gateway) listenDNS(cfg Config) (serve func(context.Context), err error) {

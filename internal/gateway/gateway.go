@@ -16,6 +16,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"example.com/hopscotch/internal/gateway/switchboard"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/metrics"
 	"example.com/hopscotch/internal/limit/quota"
@@ -67,6 +68,7 @@ type gateway struct {
 	vault       *directory.Vault
 	offers      *directory.Offers
 	forwarder   *forward.Forwarder
+	calls       *switchboard.Board
 	answer      Answerer
 	directories *directory.Budget
 	callers     callers
@@ -137,6 +139,7 @@ func newGateway(cfg Config, client, own *rpc.Client) *gateway {
 	g.callers.councilUpFor, g.callers.depositors = g.drafts.CouncilUpFor, g.vault.Depositors
 	g.offers = g.mirror.TakeOffers()
 	g.forwarder = forward.New(cfg.Network, g.mirror.Table, client.Pool, cmp.Or(cfg.MaxRequests, 4096))
+	g.calls = switchboard.New(cfg.Network)
 	g.answer = g.dispatch
 	if cfg.Wrap != nil {
 		g.answer = cfg.Wrap(g.answer)

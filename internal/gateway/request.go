@@ -39,6 +39,8 @@ func (g *gateway) dispatch(ctx context.Context, req *message.RawRequest) message
 	switch {
 	case req.Kind == message.KindBatch && req.Decode(&batch) == nil:
 		return message.Answer(g.forwarder.Deliver(ctx, &batch))
+	case req.Kind == message.KindCall || req.Kind == message.KindCollect:
+		return g.calls.Answer(ctx, req)
 	case asksForWhole(req) && !g.directories.Take(ctx, frontdoor.CallerOf(ctx), directoryCost):
 		return message.Later(5*time.Second, "too many are asking for whole directories")
 	case req.Kind == message.KindDrafts || req.Kind == message.KindDraft:

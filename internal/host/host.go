@@ -35,6 +35,8 @@ type Host struct {
 	// DialUDPFunc and ListenUDPFunc, if not nil, replace the UDP of Sockets.
 	DialUDPFunc   func(ctx context.Context, addr string) (net.Conn, error)
 	ListenUDPFunc func(addr string) (net.PacketConn, error)
+	// LookupFunc, if not nil, replaces LookupNetIP.
+	LookupFunc func(ctx context.Context, network, name string) ([]netip.Addr, error)
 	// OnlyIPv4Func, if not nil, replaces HasOnlyIPv4.
 	OnlyIPv4Func func() bool
 	// NowFunc, if not nil, replaces Now.

@@ -53,6 +53,29 @@ func (h *Host) Sockets() carrier.Sockets {
 	return sockets
 }
 
+// OpenUDP returns a new socket that can send to any address. It never bypasses a proxy, or a replacement for dialling.
+func (h *Host) OpenUDP() (net.PacketConn, error) {
+	if h == nil {
+		h = &Host{}
+	}
+	local, listen := ":0", h.Sockets().ListenUDP
+	if h.Bind.IsValid() {
+		local = netip.AddrPortFrom(h.Bind, 0).String()
+	}
+	if listen == nil || h.ListenUDPFunc == nil && (h.DialFunc != nil || h.DialUDPFunc != nil || h.Proxy != nil) {
+		return nil, carrier.ErrNoSocket
+	}
+	return listen(local)
+}
+
+// LookupNetIP is that of a [net.Resolver]. It does not go through the proxy.
+func (h *Host) LookupNetIP(ctx context.Context, network, name string) ([]netip.Addr, error) {
+	if h != nil && h.LookupFunc != nil {
+		return h.LookupFunc(ctx, network, name)
+	}
+	return net.DefaultResolver.LookupNetIP(ctx, network, name)
+}
+
 func (h *Host) dialUDP(ctx context.Context, addr string) (net.Conn, error) {
 	return h.dialDirect(ctx, h.udpDialer(), "udp", addr)
 }

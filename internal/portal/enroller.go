@@ -109,6 +109,9 @@ func (p *portal) decide(ctx context.Context, v visitor, from netip.Addr, a *upli
 	if room.Outcome != uplink.Admitted || hasToken {
 		return room
 	}
+	if isPunched(a.Contact) && len(p.Network.Roster().STUN) == 0 {
+		return uplink.Decision{Outcome: uplink.Unreachable}
+	}
 
 	day := uint64(p.clock.Now().Unix()) / (24 * 60 * 60)
 	today := p.operator.Puzzle(v.Relay, a.Contact.Addr, day)
@@ -125,6 +128,9 @@ func (p *portal) decide(ctx context.Context, v visitor, from netip.Addr, a *upli
 		return uplink.Decision{Outcome: uplink.Busy, Price: price}
 	}
 	v.MarkProven()
+	if isPunched(a.Contact) { // It can be called only through an uplink. It must still pass a probe to be enrolled.
+		return room
+	}
 	return uplink.Decision{Outcome: p.callBack(ctx, v, a.Contact)}
 }
 

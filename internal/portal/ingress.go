@@ -96,6 +96,9 @@ func (p *portal) serveIngress(ctx context.Context, v visitor) {
 		writes: rate.NewLimiter(writesPerSecond, writeBurst), private: hello.Private, grantsChanged: make(chan struct{}, 1),
 		roll: new(tunnelserver.Roll), rollCalls: rate.NewLimiter(rate.Every(uplink.RollCallGap), 1),
 	}
+	if isPunched(&contact) {
+		defer p.calls.Attach(contact, t.Ring)()
+	}
 	if !a.attach(v.Relay, contact, hello.MaxClients) {
 		return
 	}

@@ -90,7 +90,7 @@ func (p *portal) pingCouncil(ctx context.Context) liveness.Outcome {
 // handshake opens a new connection to a relay's public port, where the relay must prove its key.
 func (p *portal) handshake(key record.Key, contact *record.Contact) func(context.Context) liveness.Outcome {
 	return func(ctx context.Context) liveness.Outcome {
-		err := p.provesKey(ctx, p.timedDialer(key), contact)
+		err := p.provesKey(ctx, p.timedDialer(key, contact), contact)
 		if errors.Is(err, syscall.ECONNREFUSED) {
 			return liveness.Refused
 		}
@@ -118,7 +118,7 @@ func (p *portal) probe(r *relay) func(context.Context) liveness.Outcome {
 		probing, cancel := context.WithTimeout(ctx, liveness.ProbeTimeout)
 		defer cancel()
 		refusals := p.refusals.Load()
-		err := tunnelserver.Probe(probing, p.timedDialer(r.key), p.route(contact))
+		err := tunnelserver.Probe(probing, p.timedDialer(r.key, contact), p.route(contact))
 		switch full := errors.Is(err, tunnel.ErrRelayFull); {
 		case err == nil, full && mayBeFull: // A relay at its cap on clients is doing all that it offered to.
 			return liveness.Passed
@@ -163,8 +163,8 @@ func (p *portal) provesKey(ctx context.Context, dialer carrier.Dialer, contact *
 }
 
 // timedDialer is for one dial of a relay, and tells the machine its round trip.
-func (p *portal) timedDialer(key record.Key) carrier.Dialer {
-	began, dialer := time.Now(), p.dialer(p.ingress)
+func (p *portal) timedDialer(key record.Key, contact *record.Contact) carrier.Dialer {
+	began, dialer := time.Now(), p.dialerTo(contact)
 	dialer.Answered = func() { p.observe(liveness.Trip{Relay: key, Took: time.Since(began)}) }
 	return dialer
 }

@@ -77,7 +77,7 @@ func (p *portal) look(ctx context.Context, q *uplink.Look) uplink.Seen {
 	if consent := p.unrecordedConsent(q.Relay); consent != nil {
 		return uplink.Seen{Sighting: uplink.Reached, Consent: consent}
 	}
-	if !p.mayDialForSibling(q.Contact.Addr) {
+	if !p.mayDialForSibling(q.Contact.Addr) || isPunched(&q.Contact) { // Only its own portal can have that one make a hole.
 		return uplink.Seen{}
 	}
 	began := host.Steady()

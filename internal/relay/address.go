@@ -39,6 +39,8 @@ func (cfg *Config) Complete() error {
 	switch {
 	case behindWeb != (cfg.Domain != ""):
 		return errors.New("the carrier web needs your site's --domain, and no other carrier takes one")
+	case cfg.Carrier == kinds.Punched && cfg.Private != nil:
+		return errors.New("a private relay needs an open port, since its friends have no other relay if they cannot punch a hole")
 	case behindWeb && (!web.IsDomain(cfg.Domain) || len(cfg.Domain) > record.MaxDomain):
 		return fmt.Errorf("write the domain in lower case, as in www.example.org, and in %d characters at most", record.MaxDomain)
 	}
@@ -100,7 +102,7 @@ func (r *relay) addressAt(seen netip.Addr) netip.AddrPort {
 }
 
 func (r *relay) mapsPort() bool {
-	return r.MapPort && !r.Advertise.IsValid() && !r.listensInPublic() && r.Carrier != kinds.Web
+	return r.MapPort && !r.Advertise.IsValid() && !r.listensInPublic() && r.Carrier != kinds.Web && r.Carrier != kinds.Punched
 }
 
 // mapPort has a home router forward the relay's port until ctx ends. The relay does

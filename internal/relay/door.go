@@ -7,16 +7,22 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/hopscotch/internal/carrier/kinds"
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/reach"
 	"example.com/hopscotch/internal/uplink"
 )
 
-// closedAfter is how long a new relay stays at one of two ports while no portal can reach it there.
-// It leaves a router time to forward the port.
-const closedAfter = 12 * time.Second
+const (
+	// closedAfter is how long a new relay stays at a port while no portal can reach it there.
+	// It leaves a router time to forward the port.
+	closedAfter = 12 * time.Second
+	// holesFailAfter is the same for holes. It leaves the portal time for a second probe.
+	holesFailAfter = 80 * time.Second
+)
 
 var (
 	errPortTaken  = errors.New("the port is another's")
@@ -29,8 +35,8 @@ type door struct {
 	Port    uint16     `json:"port"`
 }
 
-// doors returns the relay's carrier, and the ports to try in turn. The volunteer has given one, or 0.
-func (cfg *Config) doors(given uint16, enrolled door) (kinds.Kind, []uint16) {
+// openPorts returns the relay's carrier if it can open a port, and the ports to try in turn. The volunteer has given one, or 0.
+func (cfg *Config) openPorts(given uint16, enrolled door) (kinds.Kind, []uint16) {
 	kind := kinds.Draw(cfg.Seed)
 	switch {
 	case enrolled.Carrier == kinds.TCP || enrolled.Carrier == kinds.TLS:
@@ -46,44 +52,107 @@ func (cfg *Config) doors(given uint16, enrolled door) (kinds.Kind, []uint16) {
 	return kind, []uint16{reach.WebPort, own.Port}
 }
 
-func (r *relay) hasOtherPort() bool { return len(r.ports) > 1 }
+// allDoors returns the doors to try in turn. A hole comes last, since not every client can use one,
+// and only if the volunteer has chosen nothing.
+func (r *relay) allDoors(enrolled door) (doors []door) {
+	kind, ports := r.openPorts(r.local.Port(), enrolled)
+	for _, port := range ports {
+		doors = append(doors, door{kind, port})
+	}
+	switch hole := (door{kinds.Punched, kinds.Port(r.Seed)}); {
+	case r.Carrier != 0, r.local.Port() != 0, r.Advertise.IsValid(), r.Private != nil, r.listensInPublic():
+		return doors
+	case enrolled == hole:
+		return slices.Insert(doors, 0, hole)
+	default:
+		return append(doors, hole)
+	}
+}
 
-// runAtSomePort tries the ports by turns until the relay has enrolled at one, since its volunteer may open either.
-func (r *relay) runAtSomePort(ctx context.Context) error {
-	for announced := map[uint16]bool{}; ; {
-		port := r.ports[0]
-		if !announced[port] {
-			r.Log.Info("starting", "carrier", r.Carrier.String(), "port", port)
+// ports returns those that could be opened, the best first.
+func (r *relay) ports() (open []door) {
+	open = slices.DeleteFunc(slices.Clone(r.doors), func(d door) bool { return d.Carrier == kinds.Punched })
+	slices.SortFunc(open, func(a, b door) int { return cmp.Compare(a.Port, b.Port) })
+	return open
+}
+
+func (r *relay) hasOtherPort() bool { return r.Carrier != kinds.Punched && len(r.ports()) > 1 }
+
+// runAtSomeDoor tries the doors by turns until the relay has enrolled at one, since its volunteer may open any.
+func (r *relay) runAtSomeDoor(ctx context.Context) error {
+	for announced := map[door]bool{}; ; {
+		d := r.doors[0]
+		if !announced[d] {
+			r.Log.Info("starting", "carrier", d.Carrier.String(), "port", d.Port)
 		}
-		r.local, announced[port] = netip.AddrPortFrom(r.local.Addr(), port), true
-		switch err := r.runAtPort(ctx); {
+		if r.OnCarrier != nil {
+			r.OnCarrier(d.Carrier)
+		}
+		r.Carrier, r.local, announced[d] = d.Carrier, netip.AddrPortFrom(r.local.Addr(), d.Port), true
+		switch err := r.runAtDoor(ctx); {
 		case errors.Is(err, errPortTaken):
-			r.ports = r.ports[1:]
+			r.doors = r.doors[1:]
 		case errors.Is(err, errPortClosed):
-			slices.Reverse(r.ports)
+			r.doors = append(r.doors[1:], d)
 		default:
 			return err
 		}
 	}
 }
 
-// advice is closedPortAdvice, in the same words whichever port is being tried.
-func (in *instance) advice() string {
-	if !in.hasOtherPort() {
-		return closedPortAdvice(in.Contact)
+// awaitFailedHoles returns errPortClosed once the portal has been unable to punch through for holesFailAfter.
+func (in *instance) awaitFailedHoles(ctx context.Context) error {
+	for worked := time.Now(); host.Sleep(ctx, holesFailAfter/8); {
+		if status := in.lastStatus.Load(); status == nil || !status.Failing {
+			worked = time.Now()
+		} else if time.Since(worked) > holesFailAfter {
+			in.noHoles.Store(new(holesFail))
+			return errPortClosed
+		}
 	}
-	best := in.Contact
-	best.Addr = netip.AddrPortFrom(best.Addr.Addr(), reach.WebPort)
-	return fmt.Sprintf("%s; port %d will do instead, but helps fewer people", closedPortAdvice(best), slices.Max(in.ports))
+	return ctx.Err()
 }
 
-// application keeps each port's, so that going back to one costs no new puzzle.
-func (in *instance) application() *uplink.Application {
-	port := in.local.Port()
-	if a := in.applications[port]; a == nil || *a.Contact != in.Contact {
-		in.applications[port] = in.Application(in.Link.Operator, nil)
+// Why a relay cannot be reached through a hole.
+const (
+	holesFail = "no hole can be punched through your router or your provider's: it gives each destination another port, or passes no UDP"
+	noSTUN    = "this network cannot use relays behind NAT, since its operators have listed no STUN servers"
+)
+
+// closed returns what to tell the volunteer when no portal can reach the present door.
+func (in *instance) closed() *refusal {
+	if len(in.doors) > len(in.ports()) && in.noHoles.Load() == nil {
+		return &refusal{Connecting, "no port is open to this machine; asking the router for one, and otherwise punching holes through it"}
 	}
-	return in.applications[port]
+	return &refusal{Unreachable, in.advice()}
+}
+
+// advice says why the relay cannot be reached, and what to do, in the same words whichever door is being tried.
+func (in *instance) advice() string {
+	var parts []string
+	if why := in.noHoles.Load(); why != nil {
+		parts = append(parts, *why)
+	} else if in.Carrier == kinds.Punched {
+		parts = append(parts, holesFail)
+	}
+	switch open := in.ports(); {
+	case len(in.doors) == 1 && len(open) == 1: // Its outside port may be another.
+		parts = append(parts, closedPortAdvice(in.Carrier, in.Contact.Addr.Port()))
+	case len(open) == 1:
+		parts = append(parts, closedPortAdvice(open[0].Carrier, open[0].Port))
+	case len(open) > 1:
+		parts = append(parts, closedPortAdvice(open[0].Carrier, open[0].Port), fmt.Sprintf("port %d will do instead, but helps fewer people", open[1].Port))
+	}
+	return strings.Join(parts, "; ")
+}
+
+// application keeps each door's, so that going back to one costs no new puzzle.
+func (in *instance) application() *uplink.Application {
+	d := in.doors[0]
+	if a := in.applications[d]; a == nil || *a.Contact != in.Contact {
+		in.applications[d] = in.Application(in.Link.Operator, nil)
+	}
+	return in.applications[d]
 }
 
 // isTaken reports whether something already answers at the relay's public address. A router that

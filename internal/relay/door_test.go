@@ -18,7 +18,7 @@ import (
 func TestVolunteersWhoChooseNothingAreAMixOfTLSAndTCP(t *testing.T) {
 	counts := map[door]int{}
 	for i := range 900 {
-		kind, ports := (&Config{Seed: recordtest.Seed("volunteer %d", i)}).doors(0, door{})
+		kind, ports := (&Config{Seed: recordtest.Seed("volunteer %d", i)}).openPorts(0, door{})
 		counts[door{kind, min(ports[0], 1024)}]++
 	}
 	if onTLS, onTCP := counts[door{kinds.TLS, 443}], counts[door{kinds.TCP, 1024}]; onTLS < 550 || onTCP < 250 || onTLS+onTCP != 900 {
@@ -52,7 +52,7 @@ func TestARelayKeepsItsDoorUnlessItsVolunteerChooses(t *testing.T) {
 		"udp is given up":     {enrolled: door{kinds.UDP, own}, kind: kinds.TCP, ports: []uint16{own}},
 	} {
 		c.cfg.Seed = seed
-		if kind, ports := c.cfg.doors(c.given, c.enrolled); kind != c.kind || !slices.Equal(ports, c.ports) {
+		if kind, ports := c.cfg.openPorts(c.given, c.enrolled); kind != c.kind || !slices.Equal(ports, c.ports) {
 			t.Errorf("%s: %v at %v, want %v at %v", name, kind, ports, c.kind, c.ports)
 		}
 	}
@@ -68,7 +68,7 @@ func TestARelayOfRevision2StaysTheSameRelay(t *testing.T) {
 		t.Fatal(err)
 	}
 	saved := loadStore("testdata/revision2", link, slog.New(slog.DiscardHandler)).read()
-	if kind, ports := cfg.doors(0, saved.Door); saved.Token == nil || kind != kinds.TCP || !slices.Equal(ports, []uint16{kinds.Port(cfg.Seed)}) {
+	if kind, ports := cfg.openPorts(0, saved.Door); saved.Token == nil || kind != kinds.TCP || !slices.Equal(ports, []uint16{kinds.Port(cfg.Seed)}) {
 		t.Errorf("it is now on %v at %v", kind, ports)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/metrics"
 	"example.com/hopscotch/internal/proto/puzzle"
@@ -108,33 +109,38 @@ func (in *instance) refusalIn(d *uplink.Decision) error {
 	case uplink.Solve:
 		return errNoToken
 	case uplink.Unreachable:
+		if in.Carrier == kinds.Punched { // An enroller has no other reason to say so.
+			in.noHoles.Store(new(noSTUN))
+		}
 		if !in.answers() {
 			return &refusal{Connecting, noTime}
 		}
-		return &refusal{Unreachable, in.advice()}
+		return errors.Join(in.closed(), errUnreachable)
 	case uplink.Busy:
 		return &refusal{Connecting, "the portal is busy; trying again"}
 	}
 	return &refusal{Connecting, "the portal refused this relay: " + printable(d.Reason)}
 }
 
-var errNoToken = errors.New("the portal does not take the relay's token")
+var (
+	errNoToken     = errors.New("the portal does not take the relay's token")
+	errUnreachable = errors.New("the portal's call did not get through")
+)
 
 // enrol gets a token, however long that takes.
 func (in *instance) enrol(ctx context.Context) error {
 	application := in.application()
 	for retry, began := new(backoff), time.Now(); ctx.Err() == nil; {
 		var failures error
-		lastTry := in.hasOtherPort() && time.Since(began) > closedAfter
 		for _, enroller := range in.enrollers() {
+			lastTry := len(in.doors) > 1 && (time.Since(began) > closedAfter || in.Carrier == kinds.Punched)
 			err := in.enrolAt(ctx, enroller, application)
 			if err == nil || errors.Is(err, errAddressChanged) {
 				return err
+			} else if lastTry && errors.Is(err, errUnreachable) {
+				return errPortClosed
 			}
 			failures = errors.Join(failures, err)
-		}
-		if said, refused := errors.AsType[*refusal](failures); lastTry && refused && said.state == Unreachable {
-			return errPortClosed
 		}
 		in.reportNoPortal(ctx, failures)
 		if errors.As(failures, new(*refusal)) {

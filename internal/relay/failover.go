@@ -216,7 +216,7 @@ func (a *attacher) attach(ctx context.Context, old *uplink.Uplink, portals []por
 	a.stranger.Store(false)
 	a.current.Store(u)
 	a.changed.Notify()
-	a.receiving.Go(func() { a.receiveStatus(ctx, u) })
+	a.receiving.Go(func() { a.receiveStatus(ctx, u, ingressAddr(first.portal.ingress, first.conn)) })
 	if a.addressHasChanged(seen) {
 		host.Wake(a.addressChanged) // The uplink stays, to carry the withdrawals.
 	}

@@ -11,6 +11,7 @@ import (
 	"example.com/hopscotch/internal/carrier/tls/site"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/punch"
 	"example.com/hopscotch/internal/uplink"
 )
 
@@ -26,6 +27,7 @@ type Identity struct {
 	Signer   record.Signer
 	Contact  record.Contact
 	listener *carrier.Key
+	callBox  record.Box // only behind NAT
 }
 
 // NewIdentity returns the identity of the relay that has seed and is reached at
@@ -38,14 +40,18 @@ func NewIdentity(seed record.Seed, addr netip.AddrPort, kind kinds.Kind, domain 
 	}
 	here := seed.Derive("relay at", wire.Marshal(&contact))
 	key := carrier.NewKey(here.Derive("listener"))
+	var callBox record.Box
 	switch kind {
 	case kinds.Web:
 		key = webKey(seed, domain)
 	case kinds.TLS:
 		contact.Name = site.LookOf(key.Secret).Name
+	case kinds.Punched:
+		callBox = here.Box()
+		contact.Name = punch.Name(callBox.Key())
 	}
 	contact.Salt, contact.Secret, contact.Public = here.Derive("salt"), record.Seed(key.Secret), record.Key(key.Public)
-	return Identity{Signer: here.Signer(), Contact: contact, listener: key}
+	return Identity{Signer: here.Signer(), Contact: contact, listener: key, callBox: callBox}
 }
 
 // webKey returns the listener's key for a relay behind a web server. It does not

@@ -10,10 +10,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/punch"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/uplink"
 )
@@ -54,6 +54,8 @@ type instance struct {
 	lastStatus  atomic.Pointer[uplink.Status]
 	changed     host.Notifier // when the uplink is replaced, or the clock is corrected
 
+	holes *punch.Door // nil unless it is behind NAT
+
 	// Only for a private relay:
 	revoked chan struct{}
 	granted atomic.Pointer[privateSeats]
@@ -86,6 +88,9 @@ func (in *instance) run(ctx context.Context, ln net.Listener) error {
 	tasks.Go(func() { in.callRolls(life) })
 	tasks.Go(func() { in.tellRefusals(life) })
 	tasks.Go(func() { in.tellRoom(life) })
+	if in.holes != nil && len(in.doors) > 1 {
+		tasks.Go(func() { end(in.awaitFailedHoles(life)) })
+	}
 	if in.Private != nil {
 		tasks.Go(func() { in.keepPrivateSeats(life) })
 		compared := make(chan struct{}, 1)
@@ -138,7 +143,7 @@ func (in *instance) forward(ctx context.Context, conn net.Conn) {
 	// Whoever has the secret can forge the source of a datagram. So connections over udp
 	// share one quota until their clients answer, and are evicted before the others.
 	holder := client
-	if in.Carrier == kinds.UDP {
+	if in.Carrier.OverUDP() {
 		holder = slices.Concat(quota.Owner{"unverified"}, client)
 	}
 	slot := in.meter.clients.Take(holder, evict)
@@ -146,7 +151,7 @@ func (in *instance) forward(ctx context.Context, conn net.Conn) {
 		return
 	}
 	defer slot.Close()
-	if in.Carrier == kinds.UDP {
+	if in.Carrier.OverUDP() {
 		conn = &verifyingConn{Conn: conn, verified: func() { slot.Move(client) }}
 	}
 	backlog := in.meter.backlogs.Open(client, evict)
@@ -191,14 +196,25 @@ func (in *instance) awaitUplink(ctx context.Context) (*uplink.Uplink, error) {
 }
 
 // receiveStatus handles the portal's status messages, in order, until the uplink closes.
-func (in *instance) receiveStatus(ctx context.Context, u *uplink.Uplink) {
+func (in *instance) receiveStatus(ctx context.Context, u *uplink.Uplink, ingress netip.AddrPort) {
+	var punching sync.WaitGroup
+	defer punching.Wait()
+	attached, detach := context.WithCancel(ctx)
+	defer detach()
 	defer u.Close()
+	if in.holes != nil {
+		punching.Go(func() { in.holes.Beacon(attached, ingress) })
+	}
 	for {
 		stream, err := u.Accept()
 		if err != nil {
 			return
 		}
 		purpose, err := uplink.ReadPurpose(stream)
+		if err == nil && purpose == uplink.Punch {
+			punching.Go(func() { in.answerRing(attached, stream, ingress.Addr()) })
+			continue
+		}
 		if err == nil && purpose != uplink.SendStatus {
 			in.serveBackups(purpose, stream)
 			stream.Close()
@@ -267,7 +283,7 @@ func (in *instance) applyStatus(ctx context.Context, u *uplink.Uplink, status *u
 		}
 	}
 	homes := in.seats.homes()
-	state, reason := describe(status, homes, in.Contact)
+	state, reason := describe(status, homes, in.advice())
 	if !in.answers() {
 		state, reason = Connecting, noTime
 	}

@@ -111,7 +111,7 @@ func (in *instance) keepPrivateSeats(ctx context.Context) {
 				reason += "; until the council answers, only those who already know its address can reach it"
 			}
 			if in.lastStatus.Load().Failing {
-				state, reason = Unreachable, closedPortAdvice(in.Contact)
+				state, reason = Unreachable, in.advice()
 			}
 			in.reporter.set(state, reason, 1)
 		}

@@ -39,8 +39,10 @@ type Config struct {
 	// Domain, Private and Caps.Clients are off by default. Their flags in cmd/internal/user/relay.go say why.
 
 	// Carrier is the relay's disguise. Zero means web if there is a Domain, and otherwise
-	// tls or tcp: see door.go. A client can fill a udp relay's memory, so that is never the default.
+	// tls or tcp, or punch if no port can be opened: see door.go.
 	Carrier kinds.Kind
+	// OnCarrier, if not nil, is told each carrier that the relay tries.
+	OnCarrier func(kinds.Kind)
 	// Domain is that of the volunteer's web server, if the relay is behind one.
 	Domain string
 	// Listen is the local address. If it has no port, or 0, the relay chooses one.
@@ -107,12 +109,13 @@ type relay struct {
 	opening  chan struct{}             // opened has changed
 	horizon  time.Time                 // of the last run
 	local    netip.AddrPort            // that it listens on
-	ports    []uint16                  // that it may listen on, the present one first
+	doors    []door                    // that it may use, the present one first
+	noHoles  atomic.Pointer[string]    // why punching has failed, if it has
 	saved    *store
 	meter    *meter
 	reporter *reporter
 
-	applications map[uint16]*uplink.Application // by port
+	applications map[door]*uplink.Application
 }
 
 // Run runs a relay until ctx ends, and then withdraws its registrations.
@@ -132,8 +135,8 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	r := &relay{Config: cfg, clock: cfg.Host.NewClock(), calendar: cfg.Host.NewClock(), local: local.AddrPort()}
 	r.saved = loadStore(cfg.Dir, cfg.Link, cfg.Log)
-	r.Carrier, r.ports = cfg.doors(r.local.Port(), r.saved.read().Door)
-	r.applications = map[uint16]*uplink.Application{}
+	r.doors = r.allDoors(r.saved.read().Door)
+	r.applications = map[door]*uplink.Application{}
 	r.horizon, r.opening = loadHorizon(cfg.Dir), make(chan struct{}, 1)
 	r.meter = newMeter(cfg.Caps, r.saved, r.date, cfg.Metrics)
 	if cfg.Private != nil { // It may well have one user.
@@ -152,17 +155,20 @@ func Run(ctx context.Context, cfg Config) error {
 	defer cancel()
 	tasks.Go(func() { r.saveUsage(ctx) })
 	tasks.Go(func() { r.keepHorizon(ctx) })
-	return r.runAtSomePort(ctx)
+	return r.runAtSomeDoor(ctx)
 }
 
-// runAtPort runs one instance after another.
-func (r *relay) runAtPort(ctx context.Context) error {
+// runAtDoor runs one instance after another.
+func (r *relay) runAtDoor(ctx context.Context) error {
 	for ctx.Err() == nil {
 		switch err := r.serve(ctx); {
 		case errors.Is(err, errCapReached):
 			r.awaitNextMonth(ctx)
 		case errors.Is(err, errAddressChanged):
 			r.Log.Warn("this machine's address has changed, so it starts again as a new relay")
+			if r.Carrier == kinds.Punched { // Its new router may forward a port.
+				return errPortClosed
+			}
 		case errors.Is(err, errRevoked):
 			r.Log.Info("the link has been revoked, so it starts again as a new relay")
 		case ctx.Err() == nil:
@@ -190,7 +196,7 @@ func (r *relay) serve(ctx context.Context) error {
 		return errPortTaken
 	}
 	ip, _, _ := net.SplitHostPort(r.Listen)
-	ln, err := in.listen(carrier.ListenConfig{
+	ln, err := in.openDoor(carrier.ListenConfig{
 		Sockets: r.Host.Sockets(), Addr: net.JoinHostPort(ip, fmt.Sprint(r.local.Port())), Meter: r.meter.forPeer,
 		Now: r.networkTime, NotBefore: r.notBefore,
 	})

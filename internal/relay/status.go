@@ -14,7 +14,6 @@ import (
 	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/message"
-	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/uplink"
 )
 
@@ -68,11 +67,11 @@ func CheckStatus(dir string) error {
 }
 
 // describe puts a portal's status message into words.
-func describe(status *uplink.Status, homes int, contact record.Contact) (State, string) {
+func describe(status *uplink.Status, homes int, advice string) (State, string) {
 	said := printable(status.Reason)
 	switch {
 	case status.Failing:
-		return Unreachable, closedPortAdvice(contact)
+		return Unreachable, advice
 	case homes > 0 || status.State == message.Serving:
 		// A relay is seated before its home has anyone in it, and is not told who joins.
 		return Serving, "the council has put this relay in service, and may give it to people at any time; keep it running at this address"
@@ -84,14 +83,13 @@ func describe(status *uplink.Status, homes int, contact record.Contact) (State, 
 	return Connecting, cmp.Or(said, "attached to a portal, and waiting for the council to enrol this relay")
 }
 
-func closedPortAdvice(c record.Contact) string {
-	kind := kinds.Kind(c.Carrier)
+func closedPortAdvice(kind kinds.Kind, port uint16) string {
 	if kind == kinds.Web {
 		return fmt.Sprintf("the portal cannot reach the relay through your web site, at port %d: check that the web server has a valid "+
-			"certificate, and the lines that the relay printed when it started", c.Addr.Port())
+			"certificate, and the lines that the relay printed when it started", port)
 	}
 	return fmt.Sprintf("the portal cannot reach %s port %d from outside: allow it in your firewall, and forward it to this machine "+
-		"in your router; if the outside address or port differs, give it with --advertise", strings.ToUpper(kind.Network()), c.Addr.Port())
+		"in your router; if the outside address or port differs, give it with --advertise", strings.ToUpper(kind.Network()), port)
 }
 
 // printable removes control characters, so that a portal cannot send commands to the volunteer's terminal.

@@ -126,7 +126,7 @@ func DialEvenIfFull(ctx context.Context, dialer carrier.Dialer, route Route, pro
 	}
 	var connecting time.Duration
 	dialer.Answered = func() {
-		if route.Kind != kinds.UDP { // There it is the portal's answer too.
+		if !route.Kind.OverUDP() { // There it is the portal's answer too.
 			connecting = time.Since(began)
 		}
 		progress(ReachedAddress)

@@ -86,9 +86,10 @@ type Client struct {
 	cancel context.CancelFunc
 	wg     sync.WaitGroup
 
-	saving, notifying sync.Mutex                   // keep saves, and calls of OnStatus, in order
-	inviting          chan struct{}                // filled by the call of Invite that is being served
-	changed           host.Notifier                // after each update
+	saving, notifying sync.Mutex    // keep saves, and calls of OnStatus, in order
+	inviting          chan struct{} // filled by the call of Invite that is being served
+	changed           host.Notifier // after each update
+	relayPort         atomic.Pointer[relayPort]
 	lastView          atomic.Pointer[machine.View] // for those that cannot take the lock
 
 	mu        sync.Mutex

@@ -209,7 +209,7 @@ func (c *Client) hasOnlyIPv4() bool {
 	return !c.servers.Line().ReachedIPv6() && c.cfg.Host.HasOnlyIPv4()
 }
 
-// avoid returns the ways to avoid: those of the carriers, and udp and IPv6 if this machine cannot use them. It leaves room for one more.
+// avoid returns the ways to avoid: those of the carriers, and udp and IPv6 if this machine cannot use them. It leaves room for two more.
 func (c *Client) avoid(carriers []uint8) []uint8 {
 	carriers = reach.Ways(carriers)
 	if c.cfg.Host.Sockets().DialUDP == nil || c.wallet.Frozen { // Its handshake alone can be enough to freeze.
@@ -218,7 +218,7 @@ func (c *Client) avoid(carriers []uint8) []uint8 {
 	if c.hasOnlyIPv4() {
 		carriers = slices.Insert(carriers, 0, message.AvoidIPv6)
 	}
-	return carriers[:min(len(carriers), message.MaxAvoid-1)]
+	return carriers[:min(len(carriers), message.MaxAvoid-2)]
 }
 
 func (c *Client) dial(ctx context.Context, a machine.Dial) {
@@ -226,7 +226,9 @@ func (c *Client) dial(ctx context.Context, a machine.Dial) {
 	braided := c.suspectsFreezing(a.Relay.Key)
 	c.mu.Unlock()
 	conn, err := c.dialRelay(ctx, a.Relay, a.Attempt, braided, func(stage tunnel.Stage) {
-		if stage < tunnel.ReachedPortal {
+		if stage == tunnel.ReachedNothing {
+			c.update(func() { c.step(machine.Introduced{ID: a.ID}) })
+		} else if stage < tunnel.ReachedPortal {
 			c.update(func() { c.step(machine.Reached{ID: a.ID, Stage: stage}) })
 		}
 	})
@@ -260,11 +262,16 @@ func (c *Client) dialEnded(failed machine.DialFailed, conn *tunnel.Conn, err err
 var errRemoved = errors.New("the relay's operator has been removed")
 
 // dialRelay dials through the line's meter, and timestamps the handshake by the network's clock.
+// If the relay is behind NAT, reached is also given ReachedNothing, once there is a hole.
 func (c *Client) dialRelay(ctx context.Context, relay wallet.Relay, attempt int, braided bool, reached func(tunnel.Stage)) (*tunnel.Conn, error) {
 	if c.servers.Network().Removed(relay.Operator) {
 		return nil, errRemoved
 	}
-	dialer := carrier.Dialer{Sockets: c.servers.Line().Sockets(c.cfg.Host.Sockets()), Now: c.clock.Now, Span: c.clock.Span, Attempt: attempt}
+	dialer := carrier.Dialer{Sockets: c.cfg.Host.Sockets(), Now: c.clock.Now, Span: c.clock.Span, Attempt: attempt}
+	if relay.Contact.Carrier == reach.Punched {
+		dialer = c.punching(dialer, relay, reached)
+	}
+	dialer.Sockets = c.servers.Line().Sockets(dialer.Sockets)
 	route := tunnel.RouteTo(relay.Contact, relay.Operator)
 	route.Seen = relay.Seen
 	if braided {

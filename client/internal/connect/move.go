@@ -67,6 +67,9 @@ func (c *Client) move(ctx context.Context, id machine.ID, req discover.HomeReque
 	if c.claimsStrictLine(ctx) {
 		req.Avoid = append(req.Avoid, reach.StrictLine)
 	}
+	if !c.claimsToPunch(ctx) {
+		req.Avoid = append(req.Avoid, reach.NoPunch)
+	}
 	answer, err := c.requestHome(ctx, req)
 	if errors.Is(err, discover.ErrUnknown) && req.Identity != nil {
 		req.Identity = nil // The council has forgotten it, so the client joins as a newcomer.

@@ -2,6 +2,7 @@ package connect
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"example.com/hopscotch/client/internal/survey"
@@ -16,6 +17,7 @@ type lineSurvey struct {
 	began   time.Time
 	done    chan struct{}
 	strict  bool
+	punches bool // see canPunch
 }
 
 // surveyLine returns a recent survey, or begins one. It returns nil if no front has been reached on this
@@ -33,6 +35,9 @@ func (c *Client) surveyLine() *lineSurvey {
 	c.survey = s
 	c.wg.Go(func() {
 		defer close(s.done)
+		var beside sync.WaitGroup
+		defer beside.Wait()
+		beside.Go(func() { s.punches = c.canPunch(s.network) })
 		ctx, cancel := context.WithTimeout(s.network, survey.Patience(meter.Read().RTT))
 		defer cancel()
 		s.strict = survey.IsStrict(ctx, c.cfg.Host.Dial, front)

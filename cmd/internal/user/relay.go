@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"net/netip"
 	"os"
 	"runtime"
@@ -20,13 +21,23 @@ import (
 // udpMemory is what a relay on udp stays within, by dropping connections.
 const udpMemory = 256 << 20
 
+func limitMemory(kind kinds.Kind) {
+	switch {
+	case os.Getenv("GOMEMLIMIT") != "":
+	case kind.OverUDP():
+		debug.SetMemoryLimit(udpMemory)
+	default:
+		debug.SetMemoryLimit(math.MaxInt64)
+	}
+}
+
 var relayCommand = cli.Command{
 	Name:    "relay",
 	Arg:     "[LINK]",
 	Summary: "carry people's encrypted traffic to a portal",
 	Help: `Runs a relay, given a portal operator's hopscotch-relay:// link. It picks a
 TCP port, usually 443 if it is free, asks your router to forward it, and checks
-that the internet can reach it.
+that the internet can reach it. If not, it punches holes through the router.
 It cannot read what it carries, and web sites never see its address.
 If you have a web site on this machine, --domain hides it best.
 
@@ -41,7 +52,7 @@ is. Before you start, read docs/volunteering.md for what you carry and risk.`,
 		// At 150 ms and 1% loss, udp carried about 40 Mbit/s, where a kernel's CUBIC gave 1.2 and tcp on BBR 42.6. It is not the
 		// default, since it costs far more memory and processor time. Choose it on a fast line whose kernel lacks BBR, or if TCP
 		// is blocked (journal 152).
-		fs.Func("carrier", "use the disguise `KIND`: tls, tcp, or udp, which needs a fast line and 256 MiB (default one of the first two)", func(name string) (err error) {
+		fs.Func("carrier", "use the disguise `KIND`: tls, tcp, udp or punch; the last two need 256 MiB (default tls or tcp, and punch if no port opens)", func(name string) (err error) {
 			cfg.Carrier, err = kinds.Parse(name)
 			return err
 		})
@@ -89,9 +100,7 @@ is. Before you start, read docs/volunteering.md for what you carry and risk.`,
 			}
 			runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 2)) // More cores add overhead, and no throughput.
 			debug.SetGCPercent(25)                            // A volunteer's machine has less memory than processor time to spare.
-			if cfg.Carrier == kinds.UDP && os.Getenv("GOMEMLIMIT") == "" {
-				debug.SetMemoryLimit(udpMemory)
-			}
+			cfg.OnCarrier = limitMemory
 			return relay.Run(ctx, cfg)
 		})
 	},

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"net"
 	"os"
 	"slices"
 	"time"
@@ -122,7 +123,8 @@ func openClient(dir string, store client.Store, h *host.Host) (*client.Client, e
 // clientConfig is the same for every command, or a relay that one reaches would seem blocked to another.
 func clientConfig(store client.Store, h *host.Host) client.Config {
 	sockets := socksudp.Sockets(h)
-	return client.Config{Store: store, Dial: sockets.DialTCP, DialUDP: sockets.DialUDP, OnlyIPv4: h.HasOnlyIPv4, Now: h.Now}
+	open := func(string) (net.PacketConn, error) { return h.OpenUDP() }
+	return client.Config{Store: store, Dial: sockets.DialTCP, DialUDP: sockets.DialUDP, ListenUDP: open, LookupIP: h.LookupNetIP, OnlyIPv4: h.HasOnlyIPv4, Now: h.Now}
 }
 
 func noIdentity(dir string) error {

@@ -28,7 +28,7 @@ const (
 )
 
 // budgets are what is left of 15,500 bytes after each carrier's handshake, its acknowledgements and its end.
-var budgets = map[kinds.Kind]uint16{kinds.TCP: 13_500, kinds.TLS: 9_500, kinds.UDP: 4_500, kinds.Web: 4_000}
+var budgets = map[kinds.Kind]uint16{kinds.TCP: 13_500, kinds.TLS: 9_500, kinds.UDP: 4_500, kinds.Punched: 4_500, kinds.Web: 4_000}
 
 // LooksFrozen reports whether a connection that has stalled did so where such a line would stop it.
 // Of the bytes that were sent, any number may have been lost.

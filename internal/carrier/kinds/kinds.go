@@ -25,6 +25,8 @@ const (
 	UDP Kind = 2
 	Web Kind = reach.Web
 	TLS Kind = reach.TLS // The next number is taken too.
+	// Punched is UDP, over the sockets of package punch.
+	Punched Kind = reach.Punched
 )
 
 var table = map[Kind]struct {
@@ -35,6 +37,8 @@ var table = map[Kind]struct {
 	UDP: {"udp", udp.Carrier{}},
 	Web: {"web", web.Carrier{}},
 	TLS: {"tls", tls.Carrier{}},
+
+	Punched: {"punch", udp.Carrier{}},
 }
 
 // All returns every kind, in order.
@@ -66,9 +70,12 @@ func (k Kind) Carrier() (carrier.Carrier, error) {
 	return entry.carrier, nil
 }
 
+// OverUDP reports whether the kind uses the udp carrier.
+func (k Kind) OverUDP() bool { return k == UDP || k == Punched }
+
 // Network returns "tcp" or "udp".
 func (k Kind) Network() string {
-	if k == UDP {
+	if k.OverUDP() {
 		return "udp"
 	}
 	return "tcp"

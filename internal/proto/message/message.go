@@ -34,6 +34,9 @@ const (
 	// From portals to gateways.
 	KindOfferRoster    Kind = 12
 	KindOfferDirectory Kind = 13
+	// To gateways, for relays behind NAT.
+	KindCall    Kind = 14
+	KindCollect Kind = 15
 
 	// To nodes. The council takes KindPing too.
 	KindPing     Kind = 16

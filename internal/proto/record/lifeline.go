@@ -23,30 +23,32 @@ func (l *Lifeline) Code(c *wire.Codec) {
 	l.Front.Code(c)
 }
 
-type lifelines []Lifeline
-
-func (l *lifelines) Code(c *wire.Codec) { wire.List(c, (*[]Lifeline)(l), MaxLifelines) }
-
-// codeExtension codes the roster's extension, in which any lifelines follow the first byte.
+// codeExtension codes the roster's extension, in which any lifelines and STUN servers follow the first byte.
 // So a roster that has none keeps the hash by which its network is named.
 func (r *Roster) codeExtension(c *wire.Codec) {
 	whole := string(r.Extension)
-	if len(r.Lifelines) > 0 {
+	if len(r.Lifelines)+len(r.STUN) > 0 {
 		first := min(1, len(whole))
-		whole = whole[:first] + string(wire.Marshal((*lifelines)(&r.Lifelines))) + whole[first:]
+		whole = whole[:first] + string(wire.Marshal(wire.Func(r.codeOptional))) + whole[first:]
 	}
 	if c.String(&whole, maxRosterExtension); c.Reading() {
-		r.Extension, r.Lifelines = splitExtension(Extension(whole))
+		r.splitExtension(Extension(whole))
 	}
 }
 
-// splitExtension takes any lifelines out of an extension, and leaves what a later revision has put after them.
-func splitExtension(e Extension) (Extension, []Lifeline) {
-	var listed lifelines
-	if len(e) < 2 || wire.UnmarshalPrefix([]byte(e[1:]), &listed) != nil || len(listed) == 0 {
-		return e, nil
+func (r *Roster) codeOptional(c *wire.Codec) {
+	wire.List(c, &r.Lifelines, MaxLifelines)
+	r.codeSTUN(c)
+}
+
+// splitExtension takes those out of an extension, and leaves what a later revision has put after them.
+func (r *Roster) splitExtension(e Extension) {
+	optional := wire.Func(r.codeOptional)
+	if len(e) < 2 || wire.UnmarshalPrefix([]byte(e[1:]), optional) != nil || len(r.Lifelines)+len(r.STUN) == 0 {
+		r.Extension, r.Lifelines, r.STUN = e, nil, nil
+		return
 	}
-	return e[:1] + e[1+len(wire.Marshal(&listed)):], listed
+	r.Extension = e[:1] + e[1+len(wire.Marshal(optional)):]
 }
 
 func (r *Roster) validateLifelines() error {

@@ -50,7 +50,7 @@ func NamedNetwork(id Hash, rosters []Roster) (*Network, error) {
 // canonical returns a validated deep copy of r, made by encoding and decoding it. That
 // drops anything that a signature would not cover, such as fractions of a millisecond.
 func canonical(r Roster) (*Roster, error) {
-	if err := r.validateLifelines(); err != nil { // Any that cannot be decoded would pass for an unknown extension.
+	if err := errors.Join(r.validateLifelines(), r.validateSTUN()); err != nil { // Any that cannot be decoded would pass for an unknown extension.
 		return nil, err
 	}
 	var clean Roster

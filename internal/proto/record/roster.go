@@ -26,6 +26,7 @@ type Roster struct {
 	Gateways   []Gateway  `json:"gateways"`
 	Portals    []Portal   `json:"portals"`
 	Lifelines  []Lifeline `json:"lifelines,omitempty"`
+	STUN       []string   `json:"stun,omitempty"` // other people's servers, which tell a client its outside address
 	// Extension also switches on whatever a later revision changes in the council's state.
 	Extension Extension `json:"extension,omitempty"`
 
@@ -168,5 +169,5 @@ func (r *Roster) Validate() error {
 			return fmt.Errorf("portal %v is listed twice", p.Key)
 		}
 	}
-	return cmp.Or(validateGateways(r.Gateways), r.validateLifelines())
+	return cmp.Or(validateGateways(r.Gateways), r.validateLifelines(), r.validateSTUN())
 }

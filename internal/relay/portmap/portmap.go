@@ -1,4 +1,4 @@
-// Package portmap asks a home router, by UPnP, to forward a port to this machine, and
+// Package portmap asks a home router, by PCP, NAT-PMP or UPnP, to forward a port to this machine, and
 // keeps it forwarded. It is for IPv4 only.
 //
 // Any machine on the local network can answer a UPnP search and name any URL, so HTTP requests go
@@ -42,10 +42,14 @@ const (
 // again at every interval. It calls changed with the first result, and whenever success
 // turns to failure or back.
 func Keep(ctx context.Context, protocol string, port uint16, interval time.Duration, changed func(error)) {
-	m := mapping{protocol: strings.ToUpper(protocol), port: fmt.Sprint(port)}
+	direct, m := newDirect(protocol, port), mapping{protocol: strings.ToUpper(protocol), port: fmt.Sprint(port)}
 	defer m.remove()
+	defer direct.remove()
 	for first, wasMapped := true, false; ctx.Err() == nil; host.Sleep(ctx, interval) {
-		err := m.renew(ctx)
+		var err error
+		if !direct.renew(ctx) {
+			err = m.renew(ctx)
+		}
 		if mapped := err == nil; ctx.Err() == nil && (first || mapped != wasMapped) {
 			changed(err)
 			first, wasMapped = false, mapped
@@ -84,7 +88,7 @@ func (m *mapping) renew(ctx context.Context) error {
 		})
 	}
 	if mapped == nil {
-		return errors.Join(fmt.Errorf("turn on UPnP in the router's settings, or forward port %s by hand", m.port), err)
+		return errors.Join(fmt.Errorf("turn on UPnP, NAT-PMP or PCP in the router's settings, or forward port %s by hand", m.port), err)
 	}
 	m.services = mapped
 	return nil

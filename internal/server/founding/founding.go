@@ -25,12 +25,13 @@ type Descriptor struct {
 	Gateway  *record.Gateway  `json:"gateway,omitempty"`
 	Portal   *record.Portal   `json:"portal,omitempty"`
 	Lifeline *record.Lifeline `json:"lifeline,omitempty"`
+	STUN     string           `json:"stun,omitempty"` // host:port
 }
 
 // ParseDescriptor reads a descriptor's JSON.
 func ParseDescriptor(file []byte) (d Descriptor, err error) {
 	err = parse(file, &d)
-	atMostOne := d == Descriptor{Member: d.Member} || d == Descriptor{Gateway: d.Gateway} || d == Descriptor{Portal: d.Portal} || d == Descriptor{Lifeline: d.Lifeline}
+	atMostOne := d == Descriptor{Member: d.Member} || d == Descriptor{Gateway: d.Gateway} || d == Descriptor{Portal: d.Portal} || d == Descriptor{Lifeline: d.Lifeline} || d == Descriptor{STUN: d.STUN}
 	if !atMostOne || d == (Descriptor{}) {
 		err = errors.Join(err, errors.New("it must describe one council member, gateway, portal or lifeline"))
 	}
@@ -63,6 +64,8 @@ func (d Descriptor) name() string {
 		return d.Portal.Key.String()
 	case d.Lifeline != nil:
 		return d.Lifeline.Key.String()
+	case d.Gateway == nil:
+		return d.STUN
 	default:
 		return d.Gateway.URL
 	}
@@ -85,6 +88,8 @@ func (d Descriptor) String() string {
 		return fmt.Sprintf("%s portal  of operator %.16s", d.Fingerprint(), d.Portal.Operator)
 	case d.Lifeline != nil:
 		return fmt.Sprintf("%s lifeline %s, which portals dial at %+q", d.Fingerprint(), d.Lifeline.Front.Describe(), d.Lifeline.Addr)
+	case d.Gateway == nil:
+		return fmt.Sprintf("%s stun    %+q", d.Fingerprint(), d.STUN)
 	default:
 		return fmt.Sprintf("%s gateway %s", d.Fingerprint(), d.Gateway.Describe())
 	}
@@ -104,6 +109,9 @@ func Descriptors(r *record.Roster) (descriptors []Descriptor) {
 	for _, l := range r.Lifelines {
 		descriptors = append(descriptors, Descriptor{Lifeline: &l})
 	}
+	for _, server := range r.STUN {
+		descriptors = append(descriptors, Descriptor{STUN: server})
+	}
 	return descriptors
 }
 
@@ -118,6 +126,8 @@ func list(r *record.Roster, d Descriptor, id uint16) {
 		r.Portals = append(r.Portals, *d.Portal)
 	case d.Lifeline != nil:
 		r.Lifelines = append(r.Lifelines, *d.Lifeline)
+	case d.Gateway == nil:
+		r.STUN = append(r.STUN, d.STUN)
 	default:
 		r.Gateways = append(r.Gateways, *d.Gateway)
 	}

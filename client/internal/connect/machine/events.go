@@ -94,6 +94,8 @@ type (
 		ID    ID
 		Stage tunnel.Stage
 	}
+	// Introduced says that a relay behind NAT has opened a hole for a dial.
+	Introduced struct{ ID ID }
 	// DialFailed ends a dial.
 	DialFailed struct {
 		ID       ID

@@ -128,6 +128,8 @@ func (m *Machine) take(event machine.Event) {
 			m.look = machine.Task{ID: m.look.ID}
 			m.save()
 		}
+	case machine.Introduced:
+		m.paths.Introduced(e)
 	case machine.DialFailed:
 		m.paths.DialFailed(e)
 	case machine.Found:

@@ -46,6 +46,7 @@ type tries struct {
 	reached   tunnel.Stage // the furthest that any has got
 	gained    time.Time    // when one first got there
 	refused   bool         // one has ended in an error
+	holeless  bool         // the relay is behind NAT, and has opened no hole since the last round
 }
 
 type dial struct {
@@ -55,7 +56,8 @@ type dial struct {
 	guessed bool // see Attempt
 }
 
-func (r *relay) overUDP() bool { return kinds.Kind(r.Contact.Carrier) == kinds.UDP }
+func (r *relay) overUDP() bool { return kinds.Kind(r.Contact.Carrier).OverUDP() }
+func (r *relay) punched() bool { return kinds.Kind(r.Contact.Carrier) == kinds.Punched }
 
 // roundTrip is how long the relay's address takes to answer. A dial's own age is never
 // taken for that, since the kernel may have repeated it after any length of outage.
@@ -64,6 +66,9 @@ func (m *Machine) roundTrip(r *relay) time.Duration { return m.step.Line.RTT + r
 // stageTime is how long a dial that loses no packet takes to get further.
 func (m *Machine) stageTime(r *relay) time.Duration {
 	rtt := m.roundTrip(r)
+	if r.reached == tunnel.ReachedNothing && r.punched() { // It must first open a gateway, and call through that.
+		return 4*rtt + PortalLeg + m.step.Slack
+	}
 	if r.reached == tunnel.ReachedNothing {
 		return rtt + rtt/16 + m.step.Slack
 	}
@@ -129,7 +134,7 @@ func (m *Machine) OverdueAt() time.Time {
 // last such is overdue, and something has crossed the line since that began.
 func (m *Machine) PressAt(key record.Key) time.Time {
 	r := m.find(key)
-	if r == nil || r.full != nil || !m.Adrift() || !m.step.Line.Heard.After(machine.Latest(r.first, r.pressedAt)) {
+	if r == nil || r.full != nil || r.holeless || !m.Adrift() || !m.step.Line.Heard.After(machine.Latest(r.first, r.pressedAt)) {
 		return machine.Never
 	}
 	rest := min(time.Duration(r.pressed/oneTry)*LongStall, slowestDial) // Those that have proved nothing may be what keeps it slow.
@@ -162,8 +167,9 @@ func (m *Machine) dial(r *relay, n, most int) {
 		}
 		return d.id == 0
 	})
+	r.holeless = r.punched()
 	for range n {
-		d := dial{id: m.step.NewID(), began: now, guessed: !m.step.Clock.Known()}
+		d := dial{id: m.step.NewID(), began: now, guessed: !m.step.Clock.Known() || r.punched()}
 		r.open, r.started = append(r.open, d), r.started+1
 		m.step.Do(machine.Dial{ID: d.id, Relay: r.Relay, Attempt: r.started})
 	}
@@ -199,6 +205,13 @@ func (m *Machine) findDial(id machine.ID) (r *relay, i int) {
 		}
 	}
 	return nil, 0
+}
+
+// Introduced takes a relay's receipt for a dial. That shows the timestamp to be good and the way to be open, so the dial counts from now.
+func (m *Machine) Introduced(e machine.Introduced) {
+	if r, i := m.findDial(e.ID); r != nil {
+		r.open[i].began, r.open[i].guessed, r.holeless = m.step.Time, false, false
+	}
 }
 
 // Reached takes a dial's progress, and reports whether a relay has come into use.

@@ -36,7 +36,7 @@ type Attempt struct {
 	Began   time.Time // the wait for the answer that did not come
 	Ended   time.Time // zero if the dial is still open, and may yet work
 	How     How
-	Guessed bool // its timestamp was a guess, so a relay may have been right to ignore it
+	Guessed bool // its timestamp was a guess, or it had no hole, so the relay may be blameless
 }
 
 // history is what a relay has done since a connection through it last served.

@@ -1,0 +1,89 @@
+package connect
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"time"
+
+	"example.com/hopscotch/client/internal/wallet"
+	"example.com/hopscotch/internal/carrier"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/punch"
+	"example.com/hopscotch/internal/tunnel"
+)
+
+// This file reaches relays that are behind NAT, and finds out whether the line can.
+
+// holeLife is less than any NAT keeps an unused hole. A later receipt would make evidence of a dial that had no chance.
+const holeLife = 10 * time.Second
+
+// A relayPort is where a relay's last receipt said that it was.
+type relayPort struct {
+	relay record.Key
+	port  uint16
+}
+
+func (c *Client) locate(ctx context.Context, socket net.PacketConn, like netip.Addr) (punch.Mapping, error) {
+	ctx, cancel := context.WithTimeout(ctx, 4*c.servers.Line().RTT()+time.Second) // for a name, and three tries
+	defer cancel()
+	return punch.Locate(ctx, socket, c.servers.Network().Roster().STUN, c.cfg.Host.LookupNetIP, like)
+}
+
+// canPunch reports whether the line passes UDP, and keeps one outside port for a socket, whoever that sends to.
+func (c *Client) canPunch(ctx context.Context) bool {
+	if len(c.servers.Network().Roster().STUN) == 0 || c.snapshot().Frozen { // Each strand of a braid would need a call.
+		return false
+	}
+	socket, err := c.cfg.Host.OpenUDP()
+	if err != nil {
+		return false
+	}
+	defer socket.Close()
+	mapping, _ := c.locate(ctx, socket, netip.IPv4Unspecified())
+	return mapping.Steady
+}
+
+// claimsToPunch reports what the survey of the line found of that.
+func (c *Client) claimsToPunch(ctx context.Context) bool {
+	c.mu.Lock()
+	s := c.surveyLine()
+	c.mu.Unlock()
+	if s == nil {
+		return c.canPunch(ctx)
+	}
+	select {
+	case <-s.done:
+		return s.punches
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// punching returns a dialer for a relay behind NAT. Reached is as for dialRelay, and may be nil.
+func (c *Client) punching(dialer carrier.Dialer, relay wallet.Relay, reached func(tunnel.Stage)) carrier.Dialer {
+	contact := relay.Contact
+	if last := c.relayPort.Load(); last != nil && last.relay == relay.Key {
+		contact.Addr = netip.AddrPortFrom(contact.Addr.Addr(), last.port)
+	}
+	return punch.Caller{
+		Open: c.cfg.Host.OpenUDP,
+		Locate: func(ctx context.Context, socket net.PacketConn, relay netip.Addr) (netip.AddrPort, error) {
+			go c.servers.Connect(ctx) // The call will need a gateway, and this ends with the dial.
+			mapping, err := c.locate(ctx, socket, relay)
+			return mapping.Addr, err
+		},
+		Send: func(ctx context.Context, call *punch.Call) (message.Receipt, error) {
+			ctx, cancel := context.WithTimeout(ctx, holeLife)
+			defer cancel()
+			call.Operator = relay.Operator
+			return c.servers.Call(ctx, &call.Call, call.Accepts, dialer.Attempt)
+		},
+		Opened: func(port uint16) {
+			if c.relayPort.Store(&relayPort{relay.Key, port}); reached != nil {
+				reached(tunnel.ReachedNothing)
+			}
+		},
+	}.Through(dialer, contact, relay.Seen)
+}

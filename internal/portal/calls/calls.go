@@ -1,0 +1,183 @@
+// Package calls is a portal's part in reaching relays behind NAT. It learns each one's outside port from
+// its beacons, collects clients' calls from the gateways (collect.go), and passes each to the relay whose secret it shows.
+//
+// It cannot read a call, so it learns no client's address. It trusts no gateway, and no relay.
+package calls
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/limit/quota"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/punch"
+)
+
+const (
+	// maxRinging bounds the clients' calls that await their relays. The places are shared by relay, and then by gateway.
+	maxRinging = 8192
+	// maxPerGateway bounds those from one gateway to one relay, so that a hostile one cannot crowd out the others there.
+	maxPerGateway = 128
+	ringTimeout   = 3 * time.Second
+)
+
+var (
+	errNotAttached = errors.New("the relay is not attached here")
+	errBusy        = errors.New("too many calls await the relay")
+)
+
+// A Ring gives a relay a call, and the port at which the portal sees it.
+type Ring func(ctx context.Context, sealed *message.SealedCall, port uint16) (message.Receipt, error)
+
+type relay struct {
+	contact record.Contact
+	ring    Ring
+	ringing quota.Counter[string] // by gateway
+
+	// These are under the Exchange's lock.
+	port   uint16
+	beacon time.Time // when the newest was sent
+}
+
+// An Exchange knows the attached relays that are behind NAT. It is safe for concurrent use.
+type Exchange struct {
+	places   *quota.Pool
+	attached host.Notifier
+
+	mu        sync.Mutex
+	byBucket  index[uint8]
+	byAddress index[netip.Prefix]
+}
+
+// An index lists relays, the newest first. Its slices are replaced, and never altered.
+type index[K comparable] map[K][]*relay
+
+func (x index[K]) add(k K, r *relay) { x[k] = append([]*relay{r}, x[k]...) }
+
+func (x index[K]) remove(k K, r *relay) {
+	if x[k] = slices.DeleteFunc(slices.Clone(x[k]), func(o *relay) bool { return o == r }); len(x[k]) == 0 {
+		delete(x, k)
+	}
+}
+
+// NewExchange returns one with no relays.
+func NewExchange() *Exchange {
+	return &Exchange{places: quota.NewPool(maxRinging), byBucket: index[uint8]{}, byAddress: index[netip.Prefix]{}}
+}
+
+// Attach adds a relay, until detach is called. Until its first beacon, its NAT is taken to keep its port's number.
+func (e *Exchange) Attach(contact record.Contact, ring Ring) (detach func()) {
+	r := &relay{contact: contact, ring: ring, port: contact.Addr.Port()}
+	bucket, address := punch.Bucket(contact.Secret), record.HostPrefix(contact.Addr.Addr())
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.byBucket.add(bucket, r)
+	e.byAddress.add(address, r)
+	e.attached.Notify()
+	return func() {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		e.byBucket.remove(bucket, r)
+		e.byAddress.remove(address, r)
+	}
+}
+
+func (e *Exchange) find(bucket uint8, match func(secret record.Seed) bool) (_ *relay, port uint16) {
+	e.mu.Lock()
+	candidates := e.byBucket[bucket]
+	e.mu.Unlock()
+	i := slices.IndexFunc(candidates, func(r *relay) bool { return match(r.contact.Secret) })
+	if i < 0 {
+		return nil, 0
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return candidates[i], candidates[i].port
+}
+
+func (e *Exchange) callee(call *message.Call) (_ *relay, port uint16) {
+	return e.find(call.Bucket, func(secret record.Seed) bool { return punch.IsFor(call, secret) })
+}
+
+// Present returns a relay's contact with the port at which it was last seen, and whether it is attached.
+func (e *Exchange) Present(c record.Contact) (_ record.Contact, attached bool) {
+	r, port := e.find(punch.Bucket(c.Secret), func(secret record.Seed) bool { return secret == c.Secret })
+	if r != nil {
+		c.Addr = netip.AddrPortFrom(c.Addr.Addr(), port)
+	}
+	return c, r != nil
+}
+
+// Send is the [punch.Caller.Send] of the portal's own dials. They take no place, so no flood of calls can fail them here.
+func (e *Exchange) Send(ctx context.Context, call *punch.Call) (message.Receipt, error) {
+	r, port := e.callee(&call.Call)
+	if r == nil {
+		return message.Receipt{}, errNotAttached
+	}
+	return r.ring(ctx, &call.Sealed, port)
+}
+
+// pass gives r a client's call that came through a gateway.
+func (e *Exchange) pass(ctx context.Context, gateway string, r *relay, sealed *message.SealedCall, port uint16) (none message.Receipt, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, ringTimeout)
+	defer cancel()
+	defer r.ringing.Add(gateway, -1)
+	if r.ringing.Add(gateway, +1) > maxPerGateway {
+		return none, errBusy
+	}
+	place := e.places.Take(quota.Owner{string(r.contact.Public[:]), gateway}, cancel)
+	if place == nil {
+		return none, errBusy
+	}
+	defer place.Close()
+	return r.ring(ctx, sealed, port)
+}
+
+// Hear reads beacons until ctx ends, and then closes the socket. It sends nothing.
+func (e *Exchange) Hear(ctx context.Context, socket net.PacketConn) {
+	context.AfterFunc(ctx, func() { socket.Close() })
+	for buf := make([]byte, 256); ctx.Err() == nil; {
+		n, from, err := socket.ReadFrom(buf)
+		if udp, ok := from.(*net.UDPAddr); ok && err == nil {
+			e.hear(buf[:n], udp.AddrPort())
+		} else if errors.Is(err, net.ErrClosed) {
+			return
+		}
+	}
+}
+
+func (e *Exchange) hear(datagram []byte, from netip.AddrPort) {
+	e.mu.Lock()
+	candidates := e.byAddress[record.HostPrefix(from.Addr().Unmap())]
+	e.mu.Unlock()
+	for _, r := range candidates {
+		if sent, ok := punch.ReadBeacon(datagram, r.contact.Secret); ok {
+			e.mu.Lock()
+			defer e.mu.Unlock()
+			if sent.After(r.beacon) {
+				r.beacon, r.port = sent, from.Port()
+			}
+			return
+		}
+	}
+}
+
+// awaitRelay returns once a relay is attached, and reports whether ctx is still live.
+func (e *Exchange) awaitRelay(ctx context.Context) bool {
+	for {
+		attached := e.attached.Next()
+		e.mu.Lock()
+		any := len(e.byBucket) > 0
+		e.mu.Unlock()
+		if any || !host.Await(ctx, time.Hour, attached, nil) {
+			return ctx.Err() == nil
+		}
+	}
+}

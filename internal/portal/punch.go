@@ -1,0 +1,64 @@
+package portal
+
+// This file joins package calls to the portal. It dials a relay behind NAT as a client
+// does, through a new hole each time, so its handshakes fail whenever a client's would.
+
+import (
+	"context"
+	"errors"
+	"net"
+	"time"
+
+	"example.com/hopscotch/internal/carrier"
+	"example.com/hopscotch/internal/carrier/kinds"
+	"example.com/hopscotch/internal/gatewayhttp"
+	"example.com/hopscotch/internal/portal/calls"
+	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/punch"
+)
+
+func isPunched(c *record.Contact) bool { return kinds.Kind(c.Carrier) == kinds.Punched }
+
+// dialerTo returns a dialer from the ingress to one relay.
+func (p *portal) dialerTo(c *record.Contact) carrier.Dialer {
+	if !isPunched(c) {
+		return p.dialer(p.ingress)
+	}
+	present, _ := p.calls.Present(*c)
+	direct := *p.ingress
+	direct.Proxy = nil // The relay opens its hole to the ingress, whose address it knows anyway.
+	return punch.Caller{Open: direct.OpenUDP, Send: p.calls.Send}.Through(p.dialer(p.ingress), present, time.Time{})
+}
+
+// hearBeacons listens at the ingress's address. Without that, only relays whose NATs keep their ports' numbers can be reached.
+func (p *portal) hearBeacons(ctx context.Context, ingress net.Addr) {
+	listen := p.Host.Sockets().ListenUDP
+	if listen == nil {
+		return
+	}
+	socket, err := listen(ingress.String())
+	if err != nil {
+		p.Log.Warn("cannot listen for UDP at the ingress's port, so some relays behind NAT cannot serve")
+		return
+	}
+	p.calls.Hear(ctx, socket)
+}
+
+func (p *portal) collectCalls(ctx context.Context) {
+	p.calls.Collect(ctx, p.Network, func(g record.Gateway) calls.Gateway { return collector{gatewayhttp.New(g, p.egress.Dial), p} })
+}
+
+type collector struct {
+	*gatewayhttp.Client
+	portal *portal
+}
+
+func (c collector) Collect(ctx context.Context, q *control.Collect) (*control.Calls, error) {
+	p, waiting := c.portal, new(control.Calls)
+	if p.clock.IsSet() {
+		c.SetPassed(p.clock.Span().Earliest)
+	}
+	reply, err := c.Ask(ctx, control.Sign(p.Network.ID(), p.signer, p.clock.Now(), q))
+	return waiting, errors.Join(err, reply.Decode(waiting))
+}

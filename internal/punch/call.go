@@ -1,0 +1,89 @@
+// Package punch lets the udp carrier reach a relay that is behind NAT. The dialer learns its own outside
+// address (stun.go), and sends that to the relay in a sealed call, by way of a gateway and the relay's
+// portal. The relay sends one datagram there, which opens its NAT, and returns a receipt (door.go).
+// docs/nat.md is the specification.
+//
+// Gateways and portals are trusted with nothing: they cannot read a call, replay it, or forge its
+// receipt. Two STUN servers that agree are believed.
+package punch
+
+import (
+	"crypto/subtle"
+	"encoding/binary"
+	"encoding/hex"
+	"net/netip"
+	"time"
+
+	"github.com/cloudflare/circl/hpke"
+
+	"example.com/hopscotch/internal/carrier"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
+)
+
+const callLabel = "punch call"
+
+// A request is what a call holds.
+type request struct {
+	id        carrier.FlightID
+	timestamp time.Time      // as for a first flight
+	from      netip.AddrPort // an unspecified address stands for that of the relay's portal
+}
+
+func (r *request) Code(c *wire.Codec) {
+	c.Fixed(r.id[:])
+	nanos := uint64(r.timestamp.UnixNano())
+	if c.U64(&nanos); c.Reading() {
+		r.timestamp = time.Unix(0, int64(nanos))
+	}
+	record.CodeAddr(c, &r.from)
+}
+
+// Name returns what a relay that opens calls with box puts in its contact's Name.
+func Name(box record.BoxKey) string { return hex.EncodeToString(box[:]) }
+
+// Bucket returns that of every call to the relay with this secret.
+func Bucket(secret record.Seed) uint8 { return secret.Derive("punch bucket")[0] }
+
+func proof(secret record.Seed, sealed *message.SealedCall) [16]byte {
+	whole := secret.Derive("punch proof", sealed[:])
+	return [16]byte(whole[:])
+}
+
+// IsFor reports whether a call was made by someone who has a relay's secret.
+func IsFor(call *message.Call, secret record.Seed) bool {
+	want := proof(secret, &call.Sealed)
+	return subtle.ConstantTimeCompare(want[:], call.Proof[:]) == 1
+}
+
+// A Call is one that has been made, and awaits its receipt. Its sender fills in the Operator.
+type Call struct {
+	message.Call
+	shared hpke.Context
+}
+
+func newCall(to record.Contact, r request) (*Call, error) {
+	var box record.BoxKey
+	if box.UnmarshalText([]byte(to.Name)) != nil {
+		return nil, errNoBox
+	}
+	sealed, shared, err := box.Seal(record.Hash{}, callLabel, wire.Marshal(&r))
+	if err != nil {
+		return nil, errNoBox
+	}
+	c := &Call{Call: message.Call{Bucket: Bucket(to.Secret), Sealed: message.SealedCall(sealed)}, shared: shared}
+	c.Proof = proof(to.Secret, &c.Sealed)
+	return c, nil
+}
+
+// Accepts reports whether a receipt is the relay's own, for this call.
+func (c *Call) Accepts(r message.Receipt) bool {
+	want := receipt(c.shared, r.Port)
+	return subtle.ConstantTimeCompare(want.Proof[:], r.Proof[:]) == 1
+}
+
+func receipt(shared hpke.Context, port uint16) message.Receipt {
+	about := binary.BigEndian.AppendUint16([]byte("hopscotch/1 receipt"), port)
+	return message.Receipt{Port: port, Proof: [16]byte(shared.Export(about, 16))}
+}

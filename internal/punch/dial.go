@@ -1,0 +1,143 @@
+package punch
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/internal/carrier"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
+)
+
+// maxHeld is more datagrams than a first flight has.
+const maxHeld = 12
+
+var errNoBox = fmt.Errorf("the relay's contact has no key for calls: %w", carrier.ErrNoSocket)
+
+// A Caller is what a client or a portal needs in order to dial a relay behind NAT.
+type Caller struct {
+	// Open returns a new socket that is not connected.
+	Open func() (net.PacketConn, error)
+	// Locate returns where the relay will see a socket's datagrams come from. A portal leaves it nil.
+	Locate func(ctx context.Context, socket net.PacketConn, relay netip.Addr) (netip.AddrPort, error)
+	// Send takes a call to the relay, and returns its answer.
+	Send func(context.Context, *Call) (message.Receipt, error)
+	// Opened, if not nil, is given the relay's present port once it has opened a hole. Until then a dial's
+	// failure says nothing about the relay. It is called from another goroutine, perhaps after the dial has ended.
+	Opened func(port uint16)
+}
+
+// Through returns a dialer for one relay, each of whose sockets has a hole of its own. Seen is that of its [carrier.Route].
+func (c Caller) Through(d carrier.Dialer, relay record.Contact, seen time.Time) carrier.Dialer {
+	d.Sockets.DialUDP = func(ctx context.Context, _ string) (net.Conn, error) {
+		socket, err := c.Open()
+		if err != nil {
+			return nil, err
+		}
+		call, err := c.prepare(ctx, socket, relay, d.Timestamp(seen))
+		if err != nil {
+			socket.Close()
+			return nil, err
+		}
+		calling, hangUp := context.WithCancel(ctx)
+		h := &hole{PacketConn: socket, hangUp: hangUp, to: relay.Addr}
+		go func() {
+			if r, err := c.Send(calling, call); err == nil && call.Accepts(r) {
+				if h.opened(r.Port); c.Opened != nil {
+					c.Opened(r.Port)
+				}
+			}
+		}()
+		return h, nil
+	}
+	return d
+}
+
+func (c Caller) prepare(ctx context.Context, socket net.PacketConn, relay record.Contact, timestamp time.Time) (_ *Call, err error) {
+	from := netip.AddrPortFrom(netip.IPv6Unspecified(), addrOf(socket.LocalAddr()).Port())
+	if c.Locate != nil {
+		if from, err = c.Locate(ctx, socket, relay.Addr.Addr()); err != nil {
+			return nil, err
+		}
+	}
+	return newCall(relay, request{carrier.NewFlightID(), timestamp, from})
+}
+
+func addrOf(a net.Addr) netip.AddrPort {
+	udp, _ := a.(*net.UDPAddr)
+	addr := udp.AddrPort()
+	return netip.AddrPortFrom(addr.Addr().Unmap(), addr.Port())
+}
+
+// A hole is a socket's way to one relay. The first flight goes out at once, which opens the dialer's own NAT
+// and is enough for a relay whose NAT lets anyone in. It goes again once the relay has opened its side.
+type hole struct {
+	net.PacketConn
+	hangUp context.CancelFunc
+
+	mu   sync.Mutex
+	to   netip.AddrPort
+	open bool     // at that port
+	held [][]byte // the first datagrams
+}
+
+func (h *hole) Write(p []byte) (int, error) {
+	h.mu.Lock()
+	to := h.to
+	if !h.open && len(h.held) < maxHeld {
+		h.held = append(h.held, bytes.Clone(p))
+	}
+	h.mu.Unlock()
+	return h.WriteTo(p, net.UDPAddrFromAddrPort(to))
+}
+
+func (h *hole) opened(port uint16) {
+	h.mu.Lock()
+	to, again := netip.AddrPortFrom(h.to.Addr(), port), h.held
+	if h.open && to == h.to {
+		again = nil
+	}
+	h.to, h.open = to, true
+	h.mu.Unlock()
+	for _, datagram := range again {
+		h.WriteTo(datagram, net.UDPAddrFromAddrPort(to)) // If it is lost, the carrier repeats it.
+	}
+}
+
+func (h *hole) Read(p []byte) (int, error) {
+	for {
+		n, from, err := h.ReadFrom(p)
+		if err != nil {
+			return 0, err
+		}
+		if to := h.remote(); addrOf(from) == to {
+			h.opened(to.Port()) // The relay's datagram is quicker than its receipt.
+			return n, nil
+		}
+	}
+}
+
+func (h *hole) remote() netip.AddrPort {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.to
+}
+
+func (h *hole) RemoteAddr() net.Addr { return net.UDPAddrFromAddrPort(h.remote()) }
+
+func (h *hole) SetReadBuffer(size int) error {
+	if udp, ok := h.PacketConn.(interface{ SetReadBuffer(int) error }); ok {
+		return udp.SetReadBuffer(size)
+	}
+	return nil
+}
+
+func (h *hole) Close() error {
+	h.hangUp()
+	return h.PacketConn.Close()
+}

@@ -1,0 +1,109 @@
+package punch
+
+import (
+	"context"
+	crand "crypto/rand"
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"time"
+
+	"example.com/hopscotch/internal/carrier"
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
+)
+
+const (
+	// MaxOpener bounds the one datagram that a call makes a relay send. It is under half the size of a call.
+	MaxOpener = 64
+	// callCost is about what a call, its receipt and that datagram take on the volunteer's line.
+	callCost = 512
+	// beaconGap is the least time between beacons, and the first wait of a relay that has just attached.
+	beaconGap = 250 * time.Millisecond
+)
+
+var (
+	errReplay    = errors.New("the call is a replay, or its timestamp does not fit")
+	errNotPublic = errors.New("the call names an address that is not public")
+
+	carrierGrade = netip.MustParsePrefix("100.64.0.0/10")
+)
+
+// A Door is a relay's side of punching. It shares the socket of the relay's listener, and only writes to it.
+type Door struct {
+	socket net.PacketConn
+	box    record.Box
+	self   record.Contact
+	filter *carrier.ReplayFilter
+	meter  func(net.Addr) carrier.Pay
+	now    func() time.Time
+	called chan struct{}
+}
+
+// NewDoor returns the door of a relay that has just begun to listen on socket, as cfg says. That must have a Meter.
+func NewDoor(socket net.PacketConn, box record.Box, self record.Contact, cfg carrier.ListenConfig) *Door {
+	return &Door{socket, box, self, cfg.NewReplayFilter(), cfg.Meter, cfg.Now, make(chan struct{}, 1)}
+}
+
+// Open answers a call that the portal at ingress has brought, with the port at which it sees the relay.
+func (d *Door) Open(ctx context.Context, sealed *message.SealedCall, ingress netip.Addr, port uint16) (none message.Receipt, _ error) {
+	var r request
+	plain, shared, err := d.box.Open(record.Hash{}, callLabel, sealed[:])
+	if err := errors.Join(err, wire.Unmarshal(plain, &r)); err != nil {
+		return none, err
+	}
+	switch ip, own := r.from.Addr(), d.self.Addr.Addr(); {
+	case ip.IsUnspecified():
+		r.from = netip.AddrPortFrom(ingress, r.from.Port())
+	case isPublic(ip), own.IsLoopback() && ip.IsLoopback(), own.IsPrivate() && ip.IsPrivate():
+	default:
+		return none, errNotPublic
+	}
+	if !d.filter.Admit(r.id, r.timestamp) || !host.Sleep(ctx, d.filter.Early(r.timestamp)) {
+		return none, errReplay
+	}
+	host.Wake(d.called)
+	to := net.UDPAddrFromAddrPort(r.from)
+	if err := d.meter(to)(ctx, callCost); err != nil {
+		return none, err
+	}
+	opener := make([]byte, MaxOpener-rand.IntN(MaxOpener/2))
+	crand.Read(opener)
+	if _, err := d.socket.WriteTo(opener, to); err != nil {
+		return none, err
+	}
+	return receipt(shared, port), nil
+}
+
+// Beacon sends beacons to a portal until ctx ends. They keep the relay's outside port, and show it to the portal,
+// which never answers. One follows each call too, so that a port that has changed costs only one dial.
+func (d *Door) Beacon(ctx context.Context, ingress netip.AddrPort) {
+	box, shape := beaconBox(d.self.Secret), carrier.Secret(d.self.Secret).Shape()
+	for wait, live := time.Duration(0), true; live; wait = min(2*wait+beaconGap, shape.KeepAlive()) {
+		if now := d.now(); !now.IsZero() {
+			plain := make([]byte, 8+rand.IntN(MaxOpener))
+			binary.BigEndian.PutUint64(plain, uint64(now.UnixNano()))
+			d.socket.WriteTo(box.Seal(nil, plain, nil), net.UDPAddrFromAddrPort(ingress)) // If it is lost, another follows.
+		}
+		live = host.Sleep(ctx, beaconGap) && host.Await(ctx, wait, d.called, nil)
+	}
+}
+
+func beaconBox(secret record.Seed) carrier.Box { return carrier.Secret(secret).Box("a beacon") }
+
+// ReadBeacon returns when a datagram was sent, if it is a beacon of the relay with this secret.
+func ReadBeacon(datagram []byte, secret record.Seed) (sent time.Time, ok bool) {
+	plain, err := beaconBox(secret).Open(datagram, nil)
+	if err != nil || len(plain) < 8 {
+		return sent, false
+	}
+	return time.Unix(0, int64(binary.BigEndian.Uint64(plain))), true
+}
+
+func isPublic(ip netip.Addr) bool {
+	return ip.IsGlobalUnicast() && !ip.IsPrivate() && !carrierGrade.Contains(ip)
+}

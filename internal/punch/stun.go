@@ -1,0 +1,108 @@
+package punch
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"strconv"
+	"sync"
+	"time"
+
+	"tailscale.com/net/stun"
+
+	"example.com/hopscotch/internal/host"
+)
+
+// firstRepeat is the wait before a STUN request is sent again. It doubles each time.
+const firstRepeat = 250 * time.Millisecond
+
+// bindingRequest begins one that has no attributes, like a browser's. The library's own would name its maker.
+const bindingRequest = "\x00\x01\x00\x00\x21\x12\xa4\x42"
+
+// ErrNoSTUN means that under two STUN servers answered. They may be down, or the line may pass no UDP.
+var ErrNoSTUN = errors.New("too few STUN servers answer")
+
+// A Mapping is how a socket looks from outside.
+type Mapping struct {
+	Addr netip.AddrPort
+	// Steady says that two servers saw the same port. Otherwise a relay will probably see yet another.
+	Steady bool
+}
+
+// A Resolver is [net.Resolver.LookupNetIP].
+type Resolver func(ctx context.Context, network, name string) ([]netip.Addr, error)
+
+// Locate asks STUN servers for a socket's mapping, in the family of the address like. It returns once
+// two agree, all have answered, or ctx ends. One server is never believed: by naming its own address
+// it could have the relay send to it, and so learn the relay.
+func Locate(ctx context.Context, socket net.PacketConn, servers []string, resolve Resolver, like netip.Addr) (Mapping, error) {
+	var asked sync.Map // each server's netip.Addr, by transaction
+	var tasks sync.WaitGroup
+	ctx, cancel := context.WithCancel(ctx)
+	defer socket.SetReadDeadline(time.Time{})
+	defer tasks.Wait()
+	defer cancel()
+	tasks.Go(func() {
+		<-ctx.Done()
+		socket.SetReadDeadline(time.Now())
+	})
+	for _, server := range servers {
+		tasks.Go(func() {
+			to, ok := find(ctx, server, resolve, like)
+			transaction := stun.NewTxID()
+			asked.Store(transaction, to.Addr())
+			for wait := firstRepeat; ok; wait *= 2 {
+				socket.WriteTo(append([]byte(bindingRequest), transaction[:]...), net.UDPAddrFromAddrPort(to)) // A failure is a lost datagram.
+				ok = host.Sleep(ctx, wait)
+			}
+		})
+	}
+
+	var best Mapping
+	seen, buf := map[netip.Addr]netip.AddrPort{}, make([]byte, 1500)
+	for answers := 0; answers < len(servers) && ctx.Err() == nil; {
+		n, _, err := socket.ReadFrom(buf)
+		if errors.Is(err, net.ErrClosed) {
+			break
+		}
+		transaction, addr, err := stun.ParseResponse(buf[:n])
+		if err != nil {
+			continue
+		}
+		server, known := asked.LoadAndDelete(transaction)
+		if !known {
+			continue
+		}
+		answers++
+		for other, saw := range seen {
+			if other != server && saw == addr {
+				return Mapping{addr, true}, nil
+			} else if other != server && saw.Addr() == addr.Addr() {
+				best.Addr = addr
+			}
+		}
+		seen[server.(netip.Addr)] = addr
+	}
+	if !best.Addr.IsValid() {
+		return best, ErrNoSTUN
+	}
+	return best, nil
+}
+
+func find(ctx context.Context, server string, resolve Resolver, like netip.Addr) (_ netip.AddrPort, ok bool) {
+	if addr, err := netip.ParseAddrPort(server); err == nil {
+		return addr, addr.Addr().Is4() == like.Is4()
+	}
+	name, digits, _ := net.SplitHostPort(server)
+	port, _ := strconv.ParseUint(digits, 10, 16)
+	family := "ip6"
+	if like.Is4() {
+		family = "ip4"
+	}
+	ips, _ := resolve(ctx, family, name)
+	if len(ips) == 0 {
+		return netip.AddrPort{}, false
+	}
+	return netip.AddrPortFrom(ips[0].Unmap(), uint16(port)), true
+}

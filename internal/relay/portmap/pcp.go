@@ -1,0 +1,89 @@
+package portmap
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"net"
+	"slices"
+	"time"
+)
+
+// PCP (RFC 6887) and its forerunner NAT-PMP (RFC 6886) each take one datagram, at the same port of the router.
+const (
+	pcpPort = 5351
+	// A request is sent twice, and each has this long for its answer.
+	pcpWait = 250 * time.Millisecond
+)
+
+// A dialect returns a request for a lease of so many seconds, and a test for an answer that grants it at the same port.
+type dialect func(self net.IP, seconds uint32) (request []byte, granted func(answer []byte) bool)
+
+// A direct mapping is made by either.
+type direct struct {
+	dialects []dialect
+	made     dialect // by the last success
+}
+
+func newDirect(protocol string, port uint16) *direct {
+	ports := binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(nil, port), port) // inside, and outside
+	number, opcode := byte(6), byte(2)
+	if protocol == "udp" {
+		number, opcode = 17, 1
+	}
+	nonce := make([]byte, 12)
+	rand.Read(nonce)
+	pcp := func(self net.IP, seconds uint32) ([]byte, func([]byte) bool) {
+		wish := slices.Concat(nonce, []byte{number, 0, 0, 0}, ports)
+		return slices.Concat(binary.BigEndian.AppendUint32([]byte{2, 1, 0, 0}, seconds), self.To16(), wish, net.IPv4zero.To16()),
+			func(a []byte) bool {
+				return len(a) >= 60 && a[0] == 2 && a[1] == 0x81 && a[3] == 0 && bytes.HasPrefix(a[24:], wish)
+			}
+	}
+	pmp := func(_ net.IP, seconds uint32) ([]byte, func([]byte) bool) {
+		return binary.BigEndian.AppendUint32(slices.Concat([]byte{0, opcode, 0, 0}, ports), seconds),
+			func(a []byte) bool {
+				return len(a) >= 16 && bytes.HasPrefix(a, []byte{0, 0x80 | opcode, 0, 0}) && bytes.HasPrefix(a[8:], ports)
+			}
+	}
+	return &direct{dialects: []dialect{pcp, pmp}}
+}
+
+// renew reports whether the router forwards the port.
+func (d *direct) renew(ctx context.Context) bool {
+	for _, speak := range d.dialects {
+		if ask(ctx, speak, lease) {
+			d.made = speak
+			return true
+		}
+	}
+	return false
+}
+
+func (d *direct) remove() {
+	if d.made != nil {
+		ask(context.Background(), d.made, 0)
+	}
+}
+
+func ask(ctx context.Context, speak dialect, lease time.Duration) bool {
+	self, router, err := defaultRoute()
+	if err != nil {
+		return false
+	}
+	conn, err := net.DialUDP("udp4", &net.UDPAddr{IP: self}, &net.UDPAddr{IP: router, Port: pcpPort})
+	if err != nil {
+		return false
+	}
+	defer conn.Close()
+	request, granted := speak(self, uint32(lease.Seconds()))
+	for try, answer := 0, make([]byte, 1100); try < 2 && ctx.Err() == nil; try++ {
+		conn.SetDeadline(time.Now().Add(pcpWait))
+		conn.Write(request) // If this fails, so does the read.
+		if n, err := conn.Read(answer); err == nil {
+			return granted(answer[:n])
+		}
+	}
+	return false
+}
