@@ -30,7 +30,7 @@ var (
 	errReplay    = errors.New("the call is a replay, or its timestamp does not fit")
 	errNotPublic = errors.New("the call names an address that is not public")
 
-	carrierGrade = netip.MustParsePrefix("100.64.0.0/10")
+	carrierGrade, thisNetwork = netip.MustParsePrefix("100.64.0.0/10"), netip.MustParsePrefix("0.0.0.0/8")
 )
 
 // A Door is a relay's side of punching. It shares the socket of the relay's listener, and only writes to it.
@@ -59,7 +59,7 @@ func (d *Door) Open(ctx context.Context, sealed *message.SealedCall, ingress net
 	switch ip, own := r.from.Addr(), d.self.Addr.Addr(); {
 	case ip.IsUnspecified():
 		r.from = netip.AddrPortFrom(ingress, r.from.Port())
-	case isPublic(ip), own.IsLoopback() && ip.IsLoopback(), own.IsPrivate() && ip.IsPrivate():
+	case isPublic(ip) && ip.Is4() == own.Is4(), own.IsLoopback() && ip.IsLoopback(), own.IsPrivate() && ip.IsPrivate():
 	default:
 		return none, errNotPublic
 	}
@@ -105,5 +105,5 @@ func ReadBeacon(datagram []byte, secret record.Seed) (sent time.Time, ok bool) {
 }
 
 func isPublic(ip netip.Addr) bool {
-	return ip.IsGlobalUnicast() && !ip.IsPrivate() && !carrierGrade.Contains(ip)
+	return ip.IsGlobalUnicast() && !ip.IsPrivate() && !carrierGrade.Contains(ip) && !thisNetwork.Contains(ip)
 }

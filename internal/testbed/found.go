@@ -62,6 +62,7 @@ func (w *World) found() {
 	for _, s := range w.Lifelines {
 		w.roster.Lifelines = append(w.roster.Lifelines, record.Lifeline{Peer: s.Seed.Peer(s.inner()), Front: s.front()})
 	}
+	w.foundSTUN()
 	w.Relays = w.NewServers("relay", w.plan.Relays, w.runRelay)
 	for _, s := range w.Relays {
 		id, at := w.identity(s), w.FirstPortal(s)
@@ -160,7 +161,7 @@ func (w *World) runPortal(ctx context.Context, p Process) error {
 
 func (w *World) runRelay(ctx context.Context, p Process) error {
 	return relay.Run(ctx, adjusted(w.plan.Relay, p, relay.Config{
-		Dir: p.Dir, Seed: p.Server.Seed, Host: p.Host, Log: p.Log, Metrics: p.Metrics,
+		Dir: p.Dir, Seed: p.Server.Seed, Host: p.Server.behindRouter(p.Host), Log: p.Log, Metrics: p.Metrics,
 		Link:     uplink.Link{Network: w.Network().ID(), Operator: operator.Signer().Key(), Enrollers: w.Portals.addrs()},
 		Enroller: w.FirstPortal(p.Server).Addr.String(), Carrier: w.plan.Carrier, Listen: p.Server.Addr.String(), Advertise: p.Server.Addr,
 		Hooks: relay.Hooks{Status: func(s relay.Status) { p.serving.Store(s.State == relay.Serving) }},

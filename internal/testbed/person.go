@@ -70,6 +70,7 @@ func (p *Person) Open() {
 	h, shown := p.machine.Host(), ""
 	p.Client = must(client.New(client.Config{
 		Link: p.world.Network().Link().String(), Store: p.wallet, Dial: p.metered(h.DialFunc), DialUDP: p.metered(h.DialUDPFunc), Now: h.NowFunc,
+		ListenUDP: p.behindNAT(h.ListenUDPFunc),
 		OnStatus: func(s client.Status) {
 			if line := fmt.Sprintln(s.Phase, s.Reason); line != shown {
 				shown = line

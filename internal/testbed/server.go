@@ -38,6 +38,7 @@ type Server struct {
 	process Process                                   // the latest
 	stop    func(cause error) (ended <-chan struct{}) // nil unless it is running
 	running sync.WaitGroup
+	router  atomic.Pointer[router] // of a relay behind NAT
 }
 
 // A Process is what one run of a Server's program is given.

@@ -72,6 +72,7 @@ type Plan struct {
 // A World is a running network. Its methods, and those of its parts, are for the test's own goroutine.
 type World struct {
 	Members, Nodes, Gateways, Portals, Lifelines, Relays Servers
+	STUN                                                 Servers // only if the relays are behind NAT
 	People                                               []*Person
 	// Net is there for faults that have no method here.
 	Net *memnet.Network

@@ -10,6 +10,7 @@ import (
 	"bytes"
 	"encoding/gob"
 	"fmt"
+	"net/netip"
 	"os"
 	"runtime"
 	"sync"
@@ -105,6 +106,9 @@ func each[T any](n int, f func(int) T) []T {
 	return all
 }
 
+// STUN are the servers that a network with relays behind NAT lists. Nothing is sent there: clients' links answer for them.
+var STUN = []netip.AddrPort{netip.MustParseAddrPort("127.255.0.1:3478"), netip.MustParseAddrPort("127.255.0.2:3478"), netip.MustParseAddrPort("127.255.0.3:3478")}
+
 // Begin fixes time zero, and with it the network's name and the rest of the plan.
 func (w *World) Begin(start time.Time, warmup time.Duration) (err error) {
 	w.Start, w.Warmup = time.UnixMilli(start.UnixMilli()), warmup
@@ -120,6 +124,9 @@ func (w *World) Begin(start time.Time, warmup time.Duration) (err error) {
 	}
 	for _, m := range w.Members(scenario.Lifeline) {
 		roster.Lifelines = append(roster.Lifelines, record.Lifeline{Peer: w.SeedOf(m).Peer(m.Inner.String()), Front: w.frontOf(m)})
+	}
+	if w.Scenario.Population.RelayNAT > 0 {
+		roster.STUN = []string{STUN[0].String(), STUN[1].String(), STUN[2].String()}
 	}
 	if w.Network, err = record.NewNetwork(roster); err != nil {
 		return err
@@ -177,6 +184,9 @@ func (w *World) Identity(m *plan.Member) relay.Identity {
 
 // CarrierOf returns what a relay's volunteer has chosen: tcp or udp by halves, or tls and tcp if the scenario has a share for tls.
 func (w *World) CarrierOf(m *plan.Member) kinds.Kind {
+	if w.BehindNAT(m) {
+		return kinds.Punched
+	}
 	r := carrier.Secret(w.SeedOf(m)).Shape().Rand("the kind and the port")
 	kind := []kinds.Kind{kinds.TCP, kinds.UDP}[r.IntN(2)]
 	if tls := w.Scenario.Population.TLS; r.Float64() < tls {

@@ -17,7 +17,7 @@ import (
 const frozenAfter = 16_000
 
 // looks says what the border takes each carrier for.
-var looks = map[kinds.Kind]border.Look{kinds.TCP: border.Opaque, kinds.UDP: border.Datagrams, kinds.Web: border.TLS, kinds.TLS: border.TLS}
+var looks = map[kinds.Kind]border.Look{kinds.TCP: border.Opaque, kinds.UDP: border.Datagrams, kinds.Punched: border.Datagrams, kinds.Web: border.TLS, kinds.TLS: border.TLS}
 
 func (c *country) carrierOf(relay *plan.Member) kinds.Kind {
 	kind, ok := c.carriers.Load(relay)

@@ -166,24 +166,28 @@ func (p *person) host() *host.Host {
 		direct = markedDialer(line.Source).host()
 	}
 	up, down := border.NewLine(network.ClientKbit), border.NewLine(network.ClientKbit)
-	dial := func(ctx context.Context, protocol, addr string) (net.Conn, error) {
-		to, err := p.destination(addr)
-		if err != nil {
-			return nil, err
-		}
-		conn, err := dialOver(ctx, border.Link{Grain: linkGrain, Up: up, Down: down, Record: p.recorder(addr), Conditions: func() border.Conditions {
+	linkTo := func(to *plan.Member, addr string) border.Link {
+		return border.Link{Grain: linkGrain, Up: up, Down: down, Record: p.recorder(addr), Conditions: func() border.Conditions {
 			link := p.filter(plain, to)
 			if p.news.blocked(to, p.now()) {
 				link.CutOut, link.CutIn = true, true
 			}
 			return p.conditions(link, p.befallen(), to)
-		}}, direct, protocol, addr)
+		}}
+	}
+	dial := func(ctx context.Context, protocol, addr string) (net.Conn, error) {
+		to, err := p.destination(addr)
+		if err != nil {
+			return nil, err
+		}
+		conn, err := dialOver(ctx, linkTo(to, addr), direct, protocol, addr)
 		if err == nil && to != nil && to.Role == scenario.Lifeline {
 			conn = countedConn{conn, &p.lifelineBytes}
 		}
 		return conn, err
 	}
 	h := dialer(dial).host()
+	h.ListenUDPFunc = func(string) (net.PacketConn, error) { return p.openBehindNAT(line.Source, linkTo) }
 	h.NowFunc = func() time.Time { return time.Now().Add(p.state().Skew) }
 	return h
 }

@@ -68,7 +68,7 @@ func (c *country) relayConfig(r *packedRelay, eye *censor.Eye) relay.Config {
 	cfg := relay.Config{
 		Seed: c.SeedOf(r.Member), Enroller: c.PortalOf(r.Member).Addr.String(),
 		Link:    uplink.Link{Network: c.Network.ID(), Operator: c.Operator().Signer().Key()},
-		Carrier: c.CarrierOf(r.Member), Listen: r.Addr.String(), Advertise: r.Addr, Host: c.hostOf(r.Member), Log: packedLog(r.Member),
+		Carrier: c.CarrierOf(r.Member), Listen: r.Addr.String(), Advertise: r.Addr, Host: c.behindRouter(r.Member, c.hostOf(r.Member)), Log: packedLog(r.Member),
 	}
 	// Thousands of relays that sync their notes would hold up the nodes' one disk.
 	if r.Origin != r.Member || slices.ContainsFunc(r.Faults, needsDisk) {

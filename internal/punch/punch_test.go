@@ -1,0 +1,142 @@
+package punch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/hopscotch/internal/carrier"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/punch/punchtest"
+	"example.com/hopscotch/internal/testbed/memnet"
+)
+
+var ingress, caller = netip.MustParseAddr("203.0.113.2"), netip.MustParseAddrPort("198.51.100.7:4000")
+
+// A testDoor records what it would send.
+type testDoor struct {
+	net.PacketConn
+	*Door
+	to    []string
+	bytes int
+}
+
+func (d *testDoor) WriteTo(p []byte, to net.Addr) (int, error) {
+	d.to, d.bytes = append(d.to, to.String()), d.bytes+len(p)
+	return len(p), nil
+}
+
+func newTestDoor() *testDoor {
+	d, box := new(testDoor), record.Seed{1}.Box()
+	free := func(net.Addr) carrier.Pay { return func(context.Context, int) error { return nil } }
+	contact := record.Contact{Addr: netip.MustParseAddrPort("192.0.2.9:5000"), Secret: record.Seed{2}, Name: Name(box.Key())}
+	d.Door = NewDoor(d, box, contact, carrier.ListenConfig{Now: time.Now, Meter: free})
+	return d
+}
+
+func (d *testDoor) callFrom(from netip.AddrPort) *Call {
+	call, _ := newCall(d.self, request{carrier.NewFlightID(), time.Now(), from})
+	return call
+}
+
+func TestACallBuysOneSmallerDatagramOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newTestDoor()
+		call := d.callFrom(caller)
+		if r, err := d.Open(t.Context(), &call.Sealed, ingress, 6000); err != nil || !call.Accepts(r) || r.Port != 6000 {
+			t.Fatal(r, err)
+		}
+		time.Sleep(time.Second)
+		restarted := newTestDoor()
+		for _, door := range []*testDoor{d, restarted} {
+			if _, err := door.Open(t.Context(), &call.Sealed, ingress, 6000); err == nil {
+				t.Error("a replay got a receipt")
+			}
+		}
+		if len(d.to) != 1 || d.to[0] != caller.String() || 2*d.bytes > len(wire.Marshal(&call.Call)) || restarted.bytes > 0 {
+			t.Errorf("it sent %d bytes to %v, and %d after a restart", d.bytes, d.to, restarted.bytes)
+		}
+	})
+}
+
+func TestNobodyOnTheWayCanAlterACallOrItsReceipt(t *testing.T) {
+	d := newTestDoor()
+	call := d.callFrom(caller)
+	if !IsFor(&call.Call, d.self.Secret) || IsFor(&call.Call, record.Seed{3}) {
+		t.Error("a portal cannot tell whose call it is")
+	}
+	for i := range call.Sealed {
+		altered := call.Call
+		altered.Sealed[i] ^= 1
+		if _, err := d.Open(t.Context(), &altered.Sealed, ingress, 1); err == nil || IsFor(&altered, d.self.Secret) || d.bytes > 0 {
+			t.Fatalf("byte %d can be altered", i)
+		}
+	}
+	moved := receipt(call.shared, 1)
+	if moved.Port++; call.Accepts(moved) || d.callFrom(caller).Accepts(receipt(call.shared, 1)) {
+		t.Error("a receipt passes for another port or call")
+	}
+}
+
+func TestARelaySendsNothingIntoItsOwnNetworks(t *testing.T) {
+	d := newTestDoor()
+	for _, ip := range []string{"192.168.1.1", "10.0.0.1", "100.64.0.1", "127.0.0.1", "169.254.0.9", "224.0.0.251", "255.255.255.255", "0.0.0.1", "::1", "fd00::1", "fe80::1", "::ffff:192.168.1.1", "64:ff9b::c0a8:101"} {
+		call := d.callFrom(netip.AddrPortFrom(netip.MustParseAddr(ip), 53))
+		if _, err := d.Open(t.Context(), &call.Sealed, ingress, 1); !errors.Is(err, errNotPublic) || d.bytes > 0 {
+			t.Fatalf("%s: %v", ip, err)
+		}
+	}
+}
+
+func TestOnlyTwoSTUNServersThatAgreeAreBelieved(t *testing.T) {
+	type lie = func(netip.AddrPort) netip.AddrPort
+	own := netip.MustParseAddr("10.9.0.1")
+	honest := func(a netip.AddrPort) netip.AddrPort { return a }
+	elsewhere := func(netip.AddrPort) netip.AddrPort { return caller }
+	port := func(n uint16) lie {
+		return func(a netip.AddrPort) netip.AddrPort { return netip.AddrPortFrom(a.Addr(), n) }
+	}
+	for name, c := range map[string]struct {
+		servers           []lie // nil is down
+		oneMachine        bool
+		located, isSteady bool
+	}{
+		"honest":                {servers: []lie{honest, honest}, located: true, isSteady: true},
+		"one of three is down":  {servers: []lie{nil, honest, honest}, located: true, isSteady: true},
+		"one of three lies":     {servers: []lie{elsewhere, honest, honest}, located: true, isSteady: true},
+		"one lies about a port": {servers: []lie{port(1), honest, honest}, located: true, isSteady: true},
+		"random ports":          {servers: []lie{port(1), port(2), port(3)}, located: true},
+		"one of two lies":       {servers: []lie{elsewhere, honest}},
+		"only a liar is up":     {servers: []lie{elsewhere, nil}},
+		"a liar has two names":  {servers: []lie{elsewhere, elsewhere}, oneMachine: true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			network := memnet.New(10 * time.Millisecond)
+			var listed []string
+			var machine *memnet.Machine
+			for i, says := range c.servers {
+				if i == 0 || !c.oneMachine {
+					machine = network.Machine(netip.AddrFrom4([4]byte{10, byte(i), 0, 1}))
+				}
+				listed = append(listed, fmt.Sprint(machine.IP, ":", 3478+i))
+				if socket, _ := machine.Host().ListenUDPFunc(listed[i]); says != nil {
+					defer socket.Close()
+					go punchtest.ServeSTUN(socket, says)
+				}
+			}
+			socket, _ := network.Machine(own).Host().OpenUDP()
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			m, err := Locate(ctx, socket, listed, nil, own)
+			if (err == nil) != c.located || m.Steady != c.isSteady || c.located && m.Addr.Addr() != own {
+				t.Errorf("%s: %+v, %v", name, m, err)
+			}
+		})
+	}
+}

@@ -1,0 +1,157 @@
+package testbed_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/carrier/kinds"
+	"example.com/hopscotch/internal/gateway"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/timing"
+	"example.com/hopscotch/internal/testbed"
+	"example.com/hopscotch/internal/testbed/memnet"
+	"example.com/hopscotch/internal/testbed/tier"
+)
+
+var behindNAT = testbed.Plan{Carrier: kinds.Punched, Nodes: 1}
+
+func TestABlockedRelayBehindNATLetsItsPeopleMove(t *testing.T) {
+	t.Parallel()
+	testbed.Run(t, behindNAT, func(w *testbed.World) {
+		p := w.People[0]
+		w.Block(p.Relay())
+		p.AwaitRelay(time.Minute)
+		time.Sleep(time.Minute)
+		w.Expect(testbed.Cost{Payments: 1, Revealed: 1})
+	})
+}
+
+func TestADeadRelayBehindNATIsReplacedForNothing(t *testing.T) {
+	t.Parallel()
+	for name, end := range map[string]func(*testbed.Server){"stopped": (*testbed.Server).Stop, "without power": (*testbed.Server).PowerOff} {
+		run(t, name, behindNAT, func(w *testbed.World) {
+			p := w.People[0]
+			end(p.Relay())
+			p.AwaitRelay(time.Minute)
+			w.Expect(testbed.Cost{Revealed: 1, Successors: 1})
+		})
+	}
+}
+
+// Each person must dial during the fault, since an open connection needs no signalling.
+func TestAPunchThatFailsForLackOfSignallingCostsNothing(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	for name, fault := range map[string]func(*testbed.World) (heal func()){
+		"no gateway":     func(w *testbed.World) func() { return w.CutOff(w.Gateways) },
+		"no STUN server": func(w *testbed.World) func() { return w.CutOff(w.STUN) },
+		"slow STUN":      func(w *testbed.World) func() { return w.Delay(600*time.Millisecond, w.STUN) },
+		"portals miss the gateways": func(w *testbed.World) func() {
+			return w.Between(w.Portals, w.Gateways, memnet.Fault{Drop: true})
+		},
+		"portals are far from the gateways": func(w *testbed.World) func() {
+			return w.Between(w.Portals, w.Gateways, memnet.Fault{Delay: 1800 * time.Millisecond})
+		},
+		"the relay misses its portal": func(w *testbed.World) func() {
+			relay := w.People[0].Relay()
+			return w.Between(relay, w.FirstPortal(relay), memnet.Fault{Drop: true})
+		},
+	} {
+		run(t, name, behindNAT, func(w *testbed.World) {
+			p, heal := w.People[0], fault(w)
+			p.Open()
+			time.Sleep(70 * time.Second)
+			heal()
+			p.AwaitRelay(time.Minute)
+			w.Expect(testbed.Cost{})
+		})
+	}
+}
+
+func TestARouterThatKeepsChangingItsPortCostsNothing(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	for _, every := range []time.Duration{9 * time.Second, 20 * time.Second} {
+		run(t, "every "+every.String(), behindNAT, func(w *testbed.World) {
+			p := w.People[0]
+			relay := p.Relay()
+			for range 3 {
+				relay.RestartRouter()
+				time.Sleep(every)
+			}
+			p.AwaitRelay(time.Minute)
+			w.T.Log("the longest wait was", p.LongestWait())
+			time.Sleep(time.Minute)
+			w.Expect(testbed.Cost{})
+		})
+	}
+}
+
+func TestARelayBehindNATIsReachedWithoutTheCouncil(t *testing.T) {
+	t.Parallel()
+	testbed.Run(t, behindNAT, func(w *testbed.World) {
+		w.Members.PowerOff()
+		w.Nodes.PowerOff()
+		w.STUN[0].PowerOff()
+		w.Gateways[0].PowerOff()
+		w.Gateways[1].Restart()
+		time.Sleep(30 * time.Second)
+		w.People[0].Open()
+		w.People[0].AwaitRelay(30 * time.Second)
+		w.Expect(testbed.Cost{})
+	})
+}
+
+func TestGatewaysThatForgeReceiptsCostNothing(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	var forging atomic.Bool
+	plan := behindNAT
+	plan.Gateways, plan.Gateway = 5, func(i int, cfg *gateway.Config) {
+		cfg.Wrap = func(honest gateway.Answerer) gateway.Answerer {
+			return func(ctx context.Context, req *message.RawRequest) message.Reply {
+				if req.Kind == message.KindCall && forging.Load() && i > 0 {
+					return message.Answer(&message.Receipt{Port: 443})
+				}
+				return honest(ctx, req)
+			}
+		}
+	}
+	testbed.Run(t, plan, func(w *testbed.World) {
+		forging.Store(true)
+		w.People[0].Open()
+		w.People[0].AwaitRelay(2 * time.Minute)
+		w.Expect(testbed.Cost{})
+	})
+}
+
+func TestANewcomerWithAWrongClockPunchesThrough(t *testing.T) {
+	t.Parallel()
+	testbed.Run(t, behindNAT, func(w *testbed.World) {
+		p := w.Newcomer()
+		p.SetClock(-36 * time.Hour)
+		for range 2 {
+			p.Open()
+			p.AwaitRelay(30 * time.Second)
+		}
+		if p.Paid() != 1 {
+			t.Errorf("it paid %d vouchers", p.Paid())
+		}
+	})
+}
+
+// The client cannot tell this from STUN servers that are down, so it waits out the bound on doubt.
+func TestALineThatLosesUDPIsNotTrappedBehindNAT(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	plan := behindNAT
+	plan.Lifelines = 1
+	testbed.Run(t, plan, func(w *testbed.World) {
+		p := w.People[0]
+		w.Block(append(w.STUN.But(), w.Relays...)...)
+		p.AwaitPage(time.Minute)
+		w.Await("it asks to move", timing.DoubtBound+time.Minute, func() bool { return p.Client.Status().Phase == "moving" })
+	})
+}
