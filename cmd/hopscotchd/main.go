@@ -14,7 +14,7 @@ func main() {
 		About: "Hopscotch gets people past a censor through volunteers' relays. This program runs its servers.",
 		Commands: append([]cli.Command{
 			launcher.Demo, launcher.Standalone, councilCommand, gatewayCommand, portalCommand, lifelineCommand, nodeCommand,
-			keygenCommand, foundCommand, showCommand, linkCommand, fetchCommand, frontsCommand, amendCommand, approveCommand, restoreCommand, confirmTimeCommand,
+			keygenCommand, foundCommand, showCommand, linkCommand, fetchCommand, frontsCommand, amendCommand, approveCommand, restoreCommand, confirmTimeCommand, drainCommand,
 		}, user.Commands...),
 	}.Main()
 }

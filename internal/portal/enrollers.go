@@ -23,6 +23,7 @@ import (
 const enrollerSlack = time.Minute
 
 func (p *portal) enrollersFile() string { return filepath.Join(p.Dir, "data", "enrollers") }
+func (p *portal) siblingsFile() string  { return filepath.Join(p.Dir, "data", "siblings") }
 
 func (p *portal) ownEnroller() *control.Enroller {
 	return control.SignEnroller(p.Network.ID(), p.signer, p.AdvertiseEnroller, p.clock.Now())
@@ -38,21 +39,54 @@ func (p *portal) peersEnrollers() (known control.Enrollers) {
 	return known
 }
 
+// provenSiblings returns the enrollers at which the operator's key has answered. Only those may be told
+// to relays: any portal can be listed under that key, and it learns the address of each relay that calls.
+func (p *portal) provenSiblings() (proven control.Enrollers) {
+	for _, s := range p.siblings() {
+		if peer := p.peer(s.Key); peer != nil && peer.proven.Load() != nil {
+			proven = append(proven, *peer.proven.Load())
+		}
+	}
+	return proven
+}
+
+// siblingEnrollers returns where relays find the operator's other portals.
+func (p *portal) siblingEnrollers() []string {
+	all := slices.Clone(p.Siblings)
+	for _, e := range p.provenSiblings() {
+		if addr := e.Addr.String(); len(all) < uplink.MaxEnrollers && !slices.Contains(all, addr) {
+			all = append(all, addr)
+		}
+	}
+	return all
+}
+
 // keepEnrollers loads the saved enrollers, and saves them whenever they have changed. A file that is
 // lost or damaged costs only time, so a failed write is just tried again.
 func (p *portal) keepEnrollers(ctx context.Context) {
-	saved, _ := os.ReadFile(p.enrollersFile())
-	var loaded control.Enrollers
-	if wire.Unmarshal(saved, &loaded) == nil {
-		p.learnEnrollers(ctx, loaded...)
-	}
-	for host.Sleep(ctx, saveEvery) {
-		known := p.peersEnrollers()
-		data := wire.Marshal(&known)
-		write := func() error { return host.WriteFile(p.enrollersFile(), data, 0o600) }
-		if len(known) > 0 && !bytes.Equal(data, saved) && p.disk.Try(write) == nil {
-			saved = data
+	saved := map[string][]byte{}
+	load := func(file string) (loaded control.Enrollers) {
+		if saved[file], _ = os.ReadFile(file); wire.Unmarshal(saved[file], &loaded) != nil {
+			return nil
 		}
+		return loaded
+	}
+	save := func(file string, known control.Enrollers) {
+		data := wire.Marshal(&known)
+		write := func() error { return host.WriteFile(file, data, 0o600) }
+		if len(known) > 0 && !bytes.Equal(data, saved[file]) && p.disk.Try(write) == nil {
+			saved[file] = data
+		}
+	}
+	for _, e := range load(p.siblingsFile()) {
+		if peer := p.peer(e.Portal); peer != nil && e.Verify(p.Network.ID()) {
+			peer.proven.CompareAndSwap(nil, &e)
+		}
+	}
+	p.learnEnrollers(ctx, load(p.enrollersFile())...)
+	for host.Sleep(ctx, saveEvery) {
+		save(p.enrollersFile(), p.peersEnrollers())
+		save(p.siblingsFile(), p.provenSiblings())
 	}
 }
 

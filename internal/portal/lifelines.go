@@ -29,6 +29,9 @@ func (p *portal) keepLifelines(ctx context.Context) {
 	kept := map[record.Peer]context.CancelFunc{}
 	for live := true; live; live = host.Sleep(ctx, lifelineRedial) {
 		listed := p.Network.Roster().Lifelines
+		if p.handsOver() { // or lifelines would go on bringing new sessions
+			listed = nil
+		}
 		for peer, drop := range kept {
 			if !slices.ContainsFunc(listed, func(l record.Lifeline) bool { return l.Peer == peer }) {
 				drop()

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/portal/liveness"
+	"example.com/hopscotch/internal/portal/drain"
 	"example.com/hopscotch/internal/portal/load"
 	"example.com/hopscotch/internal/portal/siblings"
-	"example.com/hopscotch/internal/uplink"
+	"example.com/hopscotch/internal/proto/message/control"
 )
 
 // This file tells package load what the portal sees, and asks the relays that it names to try a sibling.
@@ -24,36 +24,43 @@ const (
 func (p *portal) watchLoad(ctx context.Context) {
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	var self load.Portal
-	var room chan liveness.Outcome // nil unless the siblings are being asked
+	var room chan bool // nil unless the siblings are being asked
+	var asked time.Time
 	for host.Sleep(ctx, load.ReviewEvery) {
 		select {
 		case found := <-room:
-			if room = nil; found != liveness.Passed {
+			if room = nil; !found {
 				self.RoomSince = time.Time{}
 			} else if self.RoomSince.IsZero() {
 				self.RoomSince = time.Now()
 			}
-			self.SiblingUnheard = found != liveness.Passed && slices.ContainsFunc(p.siblings(), func(s siblings.Sibling) bool { return !s.Heard() })
+			self.SiblingUnheard = !found && slices.ContainsFunc(p.siblings(), func(s siblings.Sibling) bool { return !s.Heard() })
 		default:
 		}
-		switch needsRoom := p.reviewLoad(self, random); {
-		case room != nil:
-		case needsRoom:
-			room = p.askForRoom()
-		default:
+		needsRoom := p.reviewLoad(self, random)
+		if !needsRoom {
 			self = load.Portal{}
+		}
+		if room == nil && (needsRoom || time.Since(asked) >= load.CensusEvery) {
+			room, asked = p.takeCensus(), time.Now()
 		}
 	}
 }
 
-func (p *portal) askForRoom() chan liveness.Outcome {
-	found := make(chan liveness.Outcome, 1)
+// takeCensus finds whether a sibling has room, and then what this portal's share is.
+func (p *portal) takeCensus() chan bool {
+	room := make(chan bool, 2) // Only the first is read.
 	p.spawn(func(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, roomWait)
 		defer cancel()
-		found <- siblings.Any(ctx, p.siblings(), uplink.Room, nil)
+		own := int(p.uplinks.Held())
+		withRoom, theirs := siblings.Census(ctx, p.siblings(), control.MaxRelays, func() { room <- true })
+		room <- false
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.share = load.Share(own+theirs, withRoom)
 	})
-	return found
+	return room
 }
 
 func (p *portal) reviewLoad(self load.Portal, random *rand.Rand) (needsRoom bool) {
@@ -63,6 +70,7 @@ func (p *portal) reviewLoad(self load.Portal, random *rand.Rand) (needsRoom bool
 	now := time.Now()
 	self.Full, self.DiskFails, self.Quorum = full, p.diskFails(now), p.conditions.quorum
 	self.Sole, self.Lacking = len(p.Network.Roster().Portals) == 1, p.reach.lacking(now)
+	self.Draining, self.Share = p.draining, p.share
 	var attached []load.Relay
 	for _, r := range p.relays {
 		if r.uplink != nil {
@@ -108,11 +116,50 @@ func (p *portal) onlyWithheld(r *relay) bool {
 
 // isSpare reports whether the portal would take a relay that has another. The caller holds p.mu.
 func (p *portal) isSpare() bool {
-	return !p.overloaded && p.conditions.quorum && p.disk.Check() == nil && !p.reach.cutOff(time.Now())
+	return !p.overloaded && !p.draining && p.conditions.quorum && p.disk.Check() == nil && !p.reach.cutOff(time.Now())
 }
 
 func (p *portal) offersRoom() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.isSpare() && p.uplinks.Held() < int64(p.MaxRelays)
+}
+
+// hasItsShare reports whether a relay that has another portal should stay there. The caller holds p.mu.
+func (p *portal) hasItsShare() bool { return p.share > 0 && p.uplinks.Held() >= int64(p.share) }
+
+func (p *portal) watchDrain(ctx context.Context) {
+	drain.Watch(ctx, p.Dir, func(draining bool) {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if draining != p.draining {
+			p.Log.Info("the operator has begun or ended a drain", "draining", draining)
+		}
+		p.draining = draining
+	}, p.leftToDrain)
+}
+
+// leftToDrain counts a relay until the council has it at a sibling, since till then only this portal can speak for it.
+func (p *portal) leftToDrain() drain.Left {
+	left := drain.Left{Connections: p.tunnels.Sockets()}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, r := range p.relays {
+		if r.uplink != nil || r.enrolledHere() {
+			left.Relays++
+		}
+	}
+	if !p.conditions.quorum {
+		left.Obstacle = "it cannot reach the council, without which no sibling has its relays' grants"
+	} else if p.share == 0 {
+		left.Obstacle = "no other portal of yours is up and has room"
+	}
+	return left
+}
+
+// handsOver reports whether the portal drains, and a sibling can take its place.
+func (p *portal) handsOver() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.draining && p.share > 0
 }

@@ -30,6 +30,7 @@ const firstPeerWait, lastPeerWait = 250 * time.Millisecond, 15 * time.Second
 type peer struct {
 	key      record.Key
 	enroller atomic.Pointer[control.Enroller] // the latest that it has signed, or nil
+	proven   atomic.Pointer[control.Enroller] // the latest at which its operator's key has answered, or nil
 	to       atomic.Pointer[uplink.Uplink]    // takes our clients there
 	from     atomic.Pointer[uplink.Uplink]    // brings its clients here
 	streams  *quota.Pool                      // places on to
@@ -59,11 +60,13 @@ func (p *portal) mayDial(e control.Enroller) bool {
 
 func (p *portal) keepUplinkTo(ctx context.Context, peer *peer) {
 	for wait := time.Duration(0); host.Sleep(ctx, wait); wait = min(2*wait+firstPeerWait, lastPeerWait) {
-		t, err := p.dialPeer(ctx, peer.enroller.Load())
+		enroller := peer.enroller.Load()
+		t, err := p.dialPeer(ctx, enroller)
 		if err != nil {
 			continue
 		}
 		opened, stop := time.Now(), context.AfterFunc(ctx, t.Close)
+		peer.proven.Store(enroller)
 		peer.to.Store(t)
 		p.tasks.Go(func() { p.introduce(ctx, t) })
 		t.Accept() // A peer never opens a stream, so this returns when the uplink ends.

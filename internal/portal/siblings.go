@@ -38,7 +38,7 @@ func (p *portal) serveSibling(ctx context.Context, from record.Key, purpose upli
 	}
 	stream.SetDeadline(time.Now().Add(uplink.Timeout))
 	if purpose == uplink.Room {
-		uplink.Send(stream, new(uplink.Spare(p.offersRoom())))
+		uplink.Send(stream, &uplink.Load{Spare: uplink.Spare(p.offersRoom()), Relays: uint32(p.uplinks.Held())})
 		return
 	}
 	ctx, evict := context.WithCancel(ctx)

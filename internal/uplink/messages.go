@@ -18,7 +18,7 @@ const (
 	maxStore  = 4 << 10  // bytes in its sealed Store, with the endorsements of the largest council and an assurance
 	MaxAnswer = 4 << 20  // bytes in anything that a portal sends
 
-	MaxEnrollers = 32
+	MaxEnrollers = 128
 	MaxSeats     = 512      // in a Status
 	MaxRosters   = 16       // in a Status
 	MaxBackups   = 80       // one for each epoch
@@ -258,6 +258,17 @@ func (d *Doors) Code(c *wire.Codec) {
 type Spare bool
 
 func (s *Spare) Code(c *wire.Codec) { c.Bool((*bool)(s)) }
+
+// A Load is how a portal stands, as it tells a sibling.
+type Load struct {
+	Spare  Spare
+	Relays uint32 // attached
+}
+
+func (l *Load) Code(c *wire.Codec) {
+	l.Spare.Code(c)
+	c.U32(&l.Relays)
+}
 
 // A Shard names the replicas that a relay needs its portal to reach.
 type Shard struct{ Epoch, Index uint32 }

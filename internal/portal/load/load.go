@@ -1,5 +1,5 @@
 // Package load decides when a portal is overloaded, and which of its relays should try a sibling:
-// those whose clients it turns away, or all of them if it cannot save or cannot reach the network.
+// those whose clients it turns away, those beyond its fair share, or all of them if it drains, cannot save or cannot reach the network.
 //
 // It has no network, disk, clock or lock. It trusts no single relay, since a hostile
 // one can have its own clients refused by taking all of its share.
@@ -26,16 +26,32 @@ const (
 	// A sibling that cannot be asked may be well, since the question leaves from the same egress. So after tryAnywayAfter
 	// the relays ask it themselves. If it shares the outage it is cut off by then, and refuses them.
 	tryAnywayAfter = CutOffAfter * 3 / 2
+
+	// CensusEvery is how often to count the siblings' relays, unless the plan needs room.
+	CensusEvery = 10 * time.Second
+	// fewRelays are no burden to any portal, so no users are disturbed to even out so small a difference.
+	fewRelays = 16
 )
+
+// Share returns the most relays that a portal should have, when it and so many siblings that have room share these.
+// It is an eighth over the mean, which lets most relays have their nearest portal. It is 0, for no limit, if none has room.
+func Share(relays, siblings int) int {
+	if siblings == 0 {
+		return 0
+	}
+	return relays/(siblings+1)*9/8 + fewRelays
+}
 
 // A Portal is the state of the portal and its siblings.
 type Portal struct {
 	Full      bool          // a limit on sessions or sockets is nearly reached
 	DiskFails bool          // so it uses no new grant
+	Draining  bool          // its operator wants it empty
 	Quorum    bool          // of the council
 	Sole      bool          // the network has no other
 	Lacking   time.Duration // for which it has been without the council, or without the nodes
 
+	Share          int       // as of the last census
 	RoomSince      time.Time // since when some sibling has had room; zero if none has
 	SiblingUnheard bool      // none has said that it has, but one is out of reach
 }
@@ -77,17 +93,22 @@ func Review(now time.Time, p Portal, relays []Relay, random *rand.Rand) (plan Pl
 	// A relay can choose a portal that has no others, unless there is only one.
 	plan.Overloaded = len(turnedAway) > 0 && (inService > 1 || p.Sole) && 3*(pressed-1) >= inService-1
 	cutOff, room := p.Lacking > CutOffAfter, !p.RoomSince.IsZero()
-	plan.NeedsRoom = len(turnedAway) > 0 || p.DiskFails || cutOff
+	surplus := p.Share > 0 && len(relays) > p.Share
+	plan.NeedsRoom = len(turnedAway) > 0 || p.DiskFails || cutOff || p.Draining || surplus
 
 	switch {
 	case cutOff && room && now.Sub(p.RoomSince) > CutOffAfter, p.SiblingUnheard && p.Lacking > tryAnywayAfter:
 		shed(relays)
 	case !p.Quorum: // A sibling would not have the relays' grants.
+	case room && p.Draining:
+		shed(relays)
 	case room && p.DiskFails:
 		shed(only(func(r Relay) bool { return r.Enrolled && r.Waiting })) // So are their homes.
 		shed(only(func(r Relay) bool { return r.Enrolled || r.InService && r.Refused }))
 	case room && p.Full, plan.Overloaded: // A burst of handshakes at one relay passes, and a move would only add to it.
 		shed(turnedAway)
+	case room && surplus:
+		shed(only(func(r Relay) bool { return r.Enrolled }))
 	}
 	return plan
 }

@@ -26,6 +26,10 @@ func TestRelaysMoveOnlyWhenThatHelps(t *testing.T) {
 		"that, with the council down":     {Portal{}, 8, 4, true, 0},
 		"the disk fails":                  {Portal{Quorum: true, DiskFails: true, RoomSince: lately}, 8, 0, false, 8},
 		"every sibling's does too":        {Portal{Quorum: true, DiskFails: true}, 8, 0, false, 0},
+		"it drains":                       {Portal{Quorum: true, Draining: true, RoomSince: lately}, 8, 0, false, 8},
+		"that, with nowhere to go":        {Portal{Quorum: true, Draining: true}, 8, 0, false, 0},
+		"that, without the council":       {Portal{Draining: true, RoomSince: lately}, 8, 0, false, 0},
+		"it has just its share":           {Portal{Quorum: true, Share: 8, RoomSince: long}, 8, 0, false, 0},
 		"it alone is cut off":             {Portal{Lacking: time.Minute, RoomSince: long}, 8, 0, false, 8},
 		"a shared outage is ending":       {Portal{Lacking: time.Minute, RoomSince: lately}, 8, 0, false, 0},
 		"it is cut off from siblings too": {Portal{Lacking: time.Minute, SiblingUnheard: true}, 8, 0, false, 8},
@@ -47,5 +51,21 @@ func TestRelaysMoveOnlyWhenThatHelps(t *testing.T) {
 		if len(asked) != c.moves || slices.ContainsFunc(asked, func(key record.Key) bool { return int(key[0]) >= c.moves }) {
 			t.Errorf("%s: %d were asked to move, or the wrong ones", name, len(asked))
 		}
+	}
+}
+
+func TestAPortalShedsDownToItsShareAndNoFurther(t *testing.T) {
+	now, random := time.Unix(1e9, 0), rand.New(rand.NewPCG(1, 2))
+	var relays []Relay
+	for i := range 2400 {
+		relays = append(relays, Relay{Key: record.Key{byte(i), byte(i >> 8)}, Enrolled: true})
+	}
+	self := Portal{Quorum: true, RoomSince: now, Share: Share(len(relays), 2)}
+	for range 2 * time.Minute / ReviewEvery {
+		shed := Review(now, self, relays, random).Shed
+		relays = slices.DeleteFunc(relays, func(r Relay) bool { return slices.Contains(shed, r.Key) })
+	}
+	if len(relays) < 900 || len(relays) > 916 {
+		t.Errorf("one portal of three keeps %d of 2,400 relays", len(relays))
 	}
 }

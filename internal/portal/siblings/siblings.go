@@ -91,6 +91,20 @@ func Any(ctx context.Context, siblings []Sibling, purpose uplink.Purpose, reques
 	return found
 }
 
+// Census returns how many siblings have room, and how many relays all that answer have. It believes at most limit of each.
+// It calls roomy at the first that has room, so that the caller need not wait for the slowest.
+func Census(ctx context.Context, siblings []Sibling, limit int, roomy func()) (withRoom, relays int) {
+	ask(ctx, siblings, uplink.Room, nil, func(_ Sibling, l uplink.Load) bool {
+		if relays += int(min(int64(l.Relays), int64(limit))); l.Spare {
+			if withRoom++; withRoom == 1 {
+				roomy()
+			}
+		}
+		return true
+	})
+	return withRoom, relays
+}
+
 // Look has witnesses dial a relay. One that reaches it outweighs one that does not.
 func Look(ctx context.Context, witnesses []Sibling, network record.Hash, q *uplink.Look) (found liveness.Outcome) {
 	ctx, cancel := context.WithTimeout(ctx, q.Wait+liveness.LookSlack)

@@ -271,6 +271,9 @@ func (s *Server) Sessions() int {
 	return len(s.sessions)
 }
 
+// Sockets counts the open streams of all sessions.
+func (s *Server) Sockets() int { return int(s.sockets.Held()) }
+
 // Close ends every session, and waits for their streams. It leaves what remains of finished uploads to the kernel.
 func (s *Server) Close() {
 	s.mu.Lock()
