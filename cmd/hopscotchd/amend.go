@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/term"
+
 	"example.com/hopscotch/cmd/internal/cli"
 	"example.com/hopscotch/internal/council"
 	"example.com/hopscotch/internal/host"
@@ -29,11 +31,8 @@ run "hopscotchd approve". Identities survive it.
   hopscotchd fetch LINK > network.json
   hopscotchd amend --network network.json --add new.descriptor --remove FINGERPRINT > amendment.json`,
 	Setup: func(fs *cli.Flags) cli.Action {
-		var add []founding.Descriptor
-		var remove []string
-		listFlag(fs, &add, "add", "list the party whose descriptor is in `FILE`", readDescriptor)
-		stunFlag(fs, &add)
-		listFlag(fs, &remove, "remove", "unlist the party with this `FINGERPRINT`", anyText)
+		parties := addPartyFlags(fs)
+		stunFlag(fs, &parties.add)
 		var clientEffort, nodeEffort, minNodes, minRevision uint32
 		countFlag(fs, &clientEffort, "client-effort", "make each of the 16 searches in a client's puzzle take `N` hashes")
 		countFlag(fs, &nodeEffort, "node-effort", "make each of the 16 searches in a node's puzzle take `N` hashes")
@@ -50,7 +49,7 @@ run "hopscotchd approve". Identities survive it.
 			params.NodeEffort = cmp.Or(nodeEffort, params.NodeEffort)
 			params.MinNodes = cmp.Or(minNodes, params.MinNodes)
 			params.MinRevision = cmp.Or(minRevision, params.MinRevision)
-			next, err := founding.Amend(n, params, add, remove)
+			next, err := founding.Amend(n, params, parties.add, parties.remove)
 			if err != nil && !(*unchanged && errors.Is(err, founding.ErrUnchanged)) {
 				return err
 			}
@@ -60,21 +59,61 @@ run "hopscotchd approve". Identities survive it.
 	},
 }
 
+// partyChanges are the servers that an amendment lists and unlists.
+type partyChanges struct {
+	add    []founding.Descriptor
+	remove []string
+}
+
+func addPartyFlags(fs *cli.Flags) *partyChanges {
+	c := new(partyChanges)
+	listFlag(fs, &c.add, "add", "list the party with this `DESCRIPTOR`: a file, or the word that \"hopscotchd join\" prints", readDescriptor)
+	listFlag(fs, &c.remove, "remove", "unlist the party with this `FINGERPRINT`", anyText)
+	return c
+}
+
+// madeIn reports whether the network has had these changes.
+func (c *partyChanges) madeIn(n *record.Network) bool {
+	lists := func(fingerprint string) func(record.Roster) bool {
+		return func(r record.Roster) bool {
+			return slices.ContainsFunc(founding.Descriptors(&r), func(d founding.Descriptor) bool { return strings.EqualFold(d.Fingerprint(), fingerprint) })
+		}
+	}
+	missing := func(d founding.Descriptor) bool { return !lists(d.Fingerprint())(*n.Roster()) }
+	notRemoved := func(f string) bool { return lists(f)(*n.Roster()) || !slices.ContainsFunc(n.Rosters(0), lists(f)) }
+	return !slices.ContainsFunc(c.add, missing) && !slices.ContainsFunc(c.remove, notRemoved)
+}
+
 var approveCommand = cli.Command{
 	Name:    "approve",
-	Arg:     "AMENDMENT",
+	Arg:     "[AMENDMENT]",
 	Summary: "have your council member vote for an amendment",
-	Help: `Says what an amendment changes and, with --yes, has the council member that runs in
---dir vote for it. "hopscotchd fetch" shows when it has passed. A change of members
+	Help: `Shows all that an amendment changes and, if you agree, has the council member that runs in
+--dir vote for it. Give the file from "hopscotchd amend", or the same --add and --remove
+as the other members. "hopscotchd fetch" shows when it has passed. A change of members
 waits until all those that it lists are running, and reach one another. Until then
 /healthz says what it waits for, and approving another amendment replaces it.`,
 	Setup: func(fs *cli.Flags) cli.Action {
 		dir, h := fs.Dir("council"), fs.Host()
 		// Casts the vote. Off, so that an operator first reads what would change; give it after that. Gain not measured; no
 		// journal entry.
-		yes := fs.Bool("yes", false, "vote for it, rather than only show it")
-		return networkAction(fs, func(ctx context.Context, n *record.Network) error {
-			next, err := cli.ParseFile(fs.Arg(0), founding.ParseAmendment, `draft an amendment with "hopscotchd amend"`)
+		yes := fs.Bool("yes", false, "vote for it without being asked")
+		parties := addPartyFlags(fs)
+		return networkAction(fs, func(ctx context.Context, n *record.Network) (err error) {
+			learnRosters := func() {
+				directory.NewSource(directory.Config{Dir: filepath.Join(*dir, "data"), Network: n, Clock: h.NewClock()}) // which adds the member's to n
+			}
+			var next record.Roster
+			if (fs.NArg() == 0) == (len(parties.add)+len(parties.remove) == 0) {
+				return cli.Usagef("give either an amendment's file, or --add and --remove")
+			} else if fs.NArg() > 0 {
+				next, err = cli.ParseFile(fs.Arg(0), founding.ParseAmendment, `draft an amendment with "hopscotchd amend"`)
+			} else if learnRosters(); parties.madeIn(n) {
+				fmt.Println("It has passed already.")
+				return nil
+			} else {
+				next, err = founding.Amend(n, n.Params(), parties.add, parties.remove)
+			}
 			if err != nil {
 				return err
 			}
@@ -92,11 +131,12 @@ waits until all those that it lists are running, and reach one another. Until th
 				return fmt.Errorf("the key in %s is not on the council: check --dir", *dir)
 			}
 			fmt.Println(describeAmendment(n, next))
-			if !*yes {
+			fmt.Printf("Nothing else changes. Every member that approves it should see the name %.32s.\n", next.Hash())
+			if !*yes && !confirmed(ctx) {
 				return errors.New("not approved: check the fingerprints with their owners, then run this again with --yes")
 			}
 			// The member would ignore an approval for a version that it already has.
-			directory.NewSource(directory.Config{Dir: filepath.Join(*dir, "data"), Network: n, Clock: h.NewClock()}) // which adds its rosters to n
+			learnRosters()
 			if passed := n.Rosters(next.Version); len(passed) > 0 {
 				if len(founding.Changes(&passed[0], &next)) > 0 {
 					return fmt.Errorf("another roster %d has passed: fetch the network file, and draft the amendment again", next.Version)
@@ -120,6 +160,26 @@ waits until all those that it lists are running, and reach one another. Until th
 			return nil
 		})
 	},
+}
+
+// confirmed asks the operator, if there is one at a terminal.
+func confirmed(ctx context.Context) bool {
+	if !term.IsTerminal(int(os.Stdin.Fd())) || !term.IsTerminal(int(os.Stdout.Fd())) {
+		return false
+	}
+	fmt.Print("Check the fingerprints with their owners. To approve it, type yes: ")
+	answered := make(chan bool, 1)
+	go func() { // It ends with the process.
+		var answer string
+		fmt.Scanln(&answer)
+		answered <- strings.EqualFold(answer, "yes")
+	}()
+	select {
+	case yes := <-answered:
+		return yes
+	case <-ctx.Done():
+		return false
+	}
 }
 
 // checkGateways refuses an amendment that removes a gateway, and lists none that works.

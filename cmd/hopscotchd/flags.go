@@ -64,7 +64,11 @@ func parseNumber[T uint16 | uint32](s string) (T, error) {
 // anyText is for items that are checked where they are used.
 func anyText(s string) (string, error) { return s, nil }
 
+// readDescriptor takes a file's path, or a descriptor's text.
 func readDescriptor(path string) (founding.Descriptor, error) {
+	if strings.HasPrefix(strings.ToLower(path), founding.DescriptorScheme) {
+		return founding.ParseDescriptor([]byte(path))
+	}
 	return cli.ParseFile(path, founding.ParseDescriptor, `have its owner make a descriptor with "hopscotchd keygen"`)
 }
 

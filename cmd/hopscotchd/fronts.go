@@ -3,12 +3,10 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"net/netip"
 	"os"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -16,6 +14,7 @@ import (
 	"example.com/hopscotch/cmd/internal/cli"
 	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/server/founding"
 	"example.com/hopscotch/internal/server/fronts"
 )
 
@@ -46,7 +45,7 @@ place, and =URL if it knows the gateway by another URL, as a second CDN would.
 			}
 			var list []record.Gateway
 			for _, text := range fs.Args() {
-				front, err := parseFront(text, entry)
+				front, err := founding.ParseFront(text, entry)
 				if err != nil {
 					return cli.Usagef("front %d: %w", len(list)+1, err)
 				}
@@ -65,7 +64,7 @@ place, and =URL if it knows the gateway by another URL, as a second CDN would.
 				return err
 			}
 			n.AddFronts(signed)
-			fmt.Fprintln(os.Stderr, strings.Join(describeFronts(n), "\n"))
+			fmt.Fprintln(os.Stderr, strings.Join(founding.DescribeFronts(n), "\n"))
 			_, err = fmt.Println(n.NewestLink().Dated(time.Now()))
 			return err
 		})
@@ -76,11 +75,9 @@ place, and =URL if it knows the gateway by another URL, as a second CDN would.
 // it needs a domain that is delegated to the gateway, and shows that machine's address; set it if you can bear both.
 func addZoneFlag(fs *cli.Flags) func(record.Seed) record.Zone {
 	var name string
-	fs.Func("zone", "gateway: also take requests as DNS queries under this `NAME`, which is delegated to it", func(s string) error {
-		if name = strings.ToLower(strings.TrimSuffix(s, ".")); len(name) > record.MaxZone {
-			return fmt.Errorf("it may have %d letters at most", record.MaxZone)
-		}
-		return checkName(name)
+	fs.Func("zone", "gateway: also take requests as DNS queries under this `NAME`, which is delegated to it", func(s string) (err error) {
+		name, err = founding.ParseZone(s)
+		return err
 	})
 	return func(seed record.Seed) record.Zone {
 		if name == "" {
@@ -88,31 +85,6 @@ func addZoneFlag(fs *cli.Flags) func(record.Seed) record.Zone {
 		}
 		return record.Zone{Name: name, Box: seed.Box().Key()}
 	}
-}
-
-var hostName = regexp.MustCompile(`^([\w-]{1,63}\.)*[\w-]{1,63}$`)
-
-func checkName(name string) error {
-	if !hostName.MatchString(name) {
-		return errors.New("write one name, such as shop.example")
-	}
-	return nil
-}
-
-// parseFront reads NAME[@HOST:PORT][=URL]. The URL and any pin are otherwise those of the gateway's entry.
-func parseFront(text string, entry record.Gateway) (record.Gateway, error) {
-	front := record.Gateway{URL: entry.URL, Pin: entry.Pin}
-	text, url, hasURL := strings.Cut(text, "=")
-	if hasURL {
-		front.URL = url
-	}
-	var hasAddr bool
-	if front.Front, front.Addr, hasAddr = strings.Cut(text, "@"); hasAddr {
-		if err := cli.CheckAddress(front.Addr); err != nil {
-			return front, err
-		}
-	}
-	return front, errors.Join(checkName(front.Front), front.Validate())
 }
 
 // withAddress adds an address that a front's name has now, of IPv4 if it can.
@@ -129,16 +101,4 @@ func withAddress(ctx context.Context, front record.Gateway) record.Gateway {
 		front.IP = slices.MinFunc(ips, netip.Addr.Compare).Unmap()
 	}
 	return front
-}
-
-// describeFronts has a line for each front that a gateway has signed.
-func describeFronts(n *record.Network) (lines []string) {
-	for _, g := range n.Roster().Gateways {
-		if now := n.FrontsOf(g); !slices.Equal(now, []record.Gateway{g.AsFront()}) {
-			for _, front := range now {
-				lines = append(lines, fmt.Sprintf("clients reach gateway %+q as %s", g.URL, front.Describe()))
-			}
-		}
-	}
-	return lines
 }

@@ -37,7 +37,7 @@ confirm its fingerprint by another channel. The key never leaves this machine.
 		// there is one. The gain against blocking was not measured. Journal 191 has a front's padding.
 		var front string
 		fs.Func("front", "gateway, lifeline: the `NAME` that the censor sees, if not the URL's", func(name string) error {
-			if front != "" || checkName(name) != nil {
+			if front != "" || founding.CheckName(name) != nil {
 				return errors.New(`write one name; a gateway that is listed can have more, by "hopscotchd fronts"`)
 			}
 			front = name

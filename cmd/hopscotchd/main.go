@@ -3,8 +3,11 @@
 package main
 
 import (
+	"slices"
+
 	"example.com/hopscotch/cmd/internal/cli"
 	"example.com/hopscotch/cmd/internal/launcher"
+	"example.com/hopscotch/cmd/internal/setup"
 	"example.com/hopscotch/cmd/internal/user"
 )
 
@@ -12,9 +15,9 @@ func main() {
 	cli.Program{
 		Name:  "hopscotchd",
 		About: "Hopscotch gets people past a censor through volunteers' relays. This program runs its servers.",
-		Commands: append([]cli.Command{
-			launcher.Demo, launcher.Standalone, councilCommand, gatewayCommand, portalCommand, lifelineCommand, nodeCommand,
+		Commands: slices.Concat([]cli.Command{launcher.Demo, launcher.Standalone}, setup.Commands, []cli.Command{
+			councilCommand, gatewayCommand, portalCommand, lifelineCommand, nodeCommand,
 			keygenCommand, foundCommand, showCommand, linkCommand, fetchCommand, frontsCommand, amendCommand, approveCommand, restoreCommand, confirmTimeCommand, drainCommand,
-		}, user.Commands...),
+		}, user.Commands),
 	}.Main()
 }

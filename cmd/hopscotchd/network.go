@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"strings"
 	"time"
 
 	"example.com/hopscotch/cmd/internal/cli"
@@ -27,12 +26,9 @@ one gateway and one portal. It holds no secret. Each party should read it with
 	Setup: func(fs *cli.Flags) cli.Action {
 		params := record.DefaultParams(time.Now())
 		fs.DurationVar(&params.Epoch, "epoch", params.Epoch, "the `TIME` that a region stays in one place; can never change")
-		countFlag(fs, &params.PuzzleKiB, "puzzle-kib", "a puzzle's hash fills `N` KiB")
-		countFlag(fs, &params.ClientEffort, "client-effort", "each of the 16 searches in a client's puzzle takes `N` hashes")
-		countFlag(fs, &params.NodeEffort, "node-effort", "each of the 16 searches in a node's puzzle takes `N` hashes")
-		countFlag(fs, &params.MinNodes, "min-nodes", "the first directory waits for `N` nodes")
-		countFlag(fs, &params.NodeProbation, "node-probation", "later nodes must stay up for `N` epochs")
-		countFlag(fs, &params.NodesPerPrefix, "nodes-per-prefix", "admit at most `N` nodes from one prefix")
+		for _, s := range founding.Settings(&params) {
+			countFlag(fs, s.Value, s.Name, s.Usage)
+		}
 		// Lets a test run many relays on one address. Off, since a censor blocks whole addresses, and it also loosens the limits
 		// on nodes. Never use it for a real network. Gain not measured; journal 141.
 		fs.BoolVar(&params.SharedHosts, "shared-hosts", false, "let relays share an IP address; only for tests")
@@ -54,7 +50,7 @@ one gateway and one portal. It holds no secret. Each party should read it with
 			if err != nil {
 				return err
 			}
-			fmt.Fprintln(os.Stderr, describe(network))
+			fmt.Fprintln(os.Stderr, founding.DescribeNetwork(network))
 			_, err = os.Stdout.Write(network.File())
 			return err
 		}
@@ -70,10 +66,6 @@ func stunFlag(fs *cli.Flags, descriptors *[]founding.Descriptor) {
 	})
 }
 
-func describe(n *record.Network) string {
-	return fmt.Sprintf("network %v, roster %d\n%s", n.ID(), n.Roster().Version, strings.Join(append(founding.Describe(n.Roster()), describeFronts(n)...), "\n"))
-}
-
 var showCommand = cli.Command{
 	Name:    "show",
 	Summary: "say in words what a network file holds",
@@ -81,7 +73,7 @@ var showCommand = cli.Command{
 party that it lists, and its settings.`,
 	Setup: func(fs *cli.Flags) cli.Action {
 		return networkAction(fs, func(_ context.Context, n *record.Network) error {
-			_, err := fmt.Println(describe(n))
+			_, err := fmt.Println(founding.DescribeNetwork(n))
 			return err
 		})
 	},

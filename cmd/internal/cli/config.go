@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -41,12 +42,12 @@ func (fs *Flags) readEnvironment() (err error) {
 // readConfig sets the flags that have not been given yet. It fails unless it understands every line.
 // Its errors give a line's number and not its text, which may be a secret.
 func (fs *Flags) readConfig(path string) error {
-	text, err := readText(path, maxConfig)
+	conf, err := ReadConfig(path)
 	if err != nil {
 		return err
 	}
 	given := fs.given()
-	for i, line := range lineEnd.Split(string(text), -1) {
+	for i, line := range conf.lines {
 		if err := fs.readLine(strings.TrimSpace(line), given); err != nil {
 			return fmt.Errorf("%s, line %d: %w", path, i+1, err)
 		}
@@ -58,11 +59,11 @@ func (fs *Flags) readLine(line string, given map[string]bool) error {
 	if line == "" || line[0] == '#' {
 		return nil
 	}
-	parts := setting.FindStringSubmatch(line)
-	if parts == nil {
+	name, value := splitSetting(line)
+	if name == "" {
 		return errors.New("write a flag's name, a space and its value")
 	}
-	f, value := fs.Lookup(strings.ToLower(parts[1])), strings.Join(parts[2:], "")
+	f := fs.Lookup(name)
 	if f == nil {
 		return errors.New("it does not begin with the name of a flag")
 	}
@@ -83,3 +84,58 @@ func (fs *Flags) readLine(line string, given map[string]bool) error {
 	}
 	return nil
 }
+
+// splitSetting returns no name for a line that is not a setting.
+func splitSetting(line string) (name, value string) {
+	if parts := setting.FindStringSubmatch(strings.TrimSpace(line)); parts != nil {
+		return strings.ToLower(parts[1]), strings.Join(parts[2:], "")
+	}
+	return "", ""
+}
+
+// A Config is a file of flags, which a program may edit without losing what a person wrote there.
+type Config struct {
+	lines   []string
+	changed bool
+}
+
+// ReadConfig returns an empty Config with any error.
+func ReadConfig(path string) (*Config, error) {
+	text, err := readText(path, maxConfig)
+	if err != nil || len(text) == 0 {
+		return new(Config), err
+	}
+	return &Config{lines: lineEnd.Split(strings.TrimRight(string(text), "\r\n"), -1)}, nil
+}
+
+// last returns the index of the line that decides a flag, or -1.
+func (c *Config) last(flag string) (int, string) {
+	for i, line := range slices.Backward(c.lines) {
+		if name, value := splitSetting(line); name == flag {
+			return i, value
+		}
+	}
+	return -1, ""
+}
+
+// Get returns a flag's value, or "".
+func (c *Config) Get(flag string) string {
+	_, value := c.last(flag)
+	return value
+}
+
+// Set gives a flag a value that is not empty.
+func (c *Config) Set(flag, value string) {
+	switch i, old := c.last(flag); {
+	case i < 0:
+		c.lines, c.changed = append(c.lines, flag+" "+value), true
+	case old != value:
+		c.lines[i], c.changed = flag+" "+value, true
+	}
+}
+
+// Changed reports whether Set has made a difference.
+func (c *Config) Changed() bool { return c.changed }
+
+// Bytes returns the file.
+func (c *Config) Bytes() []byte { return []byte(strings.Join(c.lines, "\n") + "\n") }

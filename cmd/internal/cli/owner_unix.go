@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"syscall"
 )
 
@@ -44,4 +46,51 @@ func become(dir string, info os.FileInfo) error {
 		return fmt.Errorf("%s belongs to user %d: run this as that user, or as root", dir, owner.Uid)
 	}
 	return nil
+}
+
+func ownerOf(path string) (*syscall.Stat_t, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	return info.Sys().(*syscall.Stat_t), nil
+}
+
+// RunAsOwner is BecomeOwner for a child that has yet to start.
+func RunAsOwner(cmd *exec.Cmd, dir string) error {
+	owner, err := ownerOf(dir)
+	if err != nil || int(owner.Uid) == os.Geteuid() {
+		return err
+	}
+	if os.Geteuid() != 0 {
+		return fmt.Errorf("%s belongs to user %d: run this as root", dir, owner.Uid)
+	}
+	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: owner.Uid, Gid: owner.Gid}}
+	return nil
+}
+
+// ShareWithOwner gives a file the group of dir.
+func ShareWithOwner(file, dir string) error {
+	owner, err := ownerOf(dir)
+	if err != nil {
+		return err
+	}
+	return os.Lchown(file, -1, int(owner.Gid))
+}
+
+// Adopt gives a secret file to the owner of its directory alone. It refuses a link, which that owner may have made.
+func Adopt(file string) error {
+	owner, err := ownerOf(filepath.Dir(file))
+	if err != nil {
+		return err
+	}
+	f, err := os.OpenFile(file, os.O_RDONLY|noFollow|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	if info, err := f.Stat(); err != nil || !info.Mode().IsRegular() || info.Sys().(*syscall.Stat_t).Nlink != 1 {
+		return fmt.Errorf("%s must be an ordinary file, with no other name", file)
+	}
+	return errors.Join(f.Chmod(0o600), f.Chown(int(owner.Uid), int(owner.Gid)))
 }

@@ -153,7 +153,7 @@ func (s *standalone) main(ctx context.Context) error {
 
 // create founds the network, and writes each role's flags.
 func (s *standalone) create(ctx context.Context) error {
-	local, err := localAddress(s.ip)
+	local, err := cli.LocalAddress(s.ip)
 	if err != nil {
 		return err
 	}
@@ -211,23 +211,6 @@ func (s *standalone) create(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// localAddress returns the address to listen on. Many hosting providers give a
-// server only a private one, to which they forward the public one.
-func localAddress(public netip.Addr) (netip.Addr, error) {
-	if !public.IsUnspecified() && checkFree(netip.AddrPortFrom(public, 0).String()) == nil {
-		return public, nil
-	}
-	route, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(netip.AddrPortFrom(public, 9))) // It sends nothing.
-	if err == nil {
-		defer route.Close()
-		if local := route.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap(); local.IsPrivate() {
-			fmt.Printf("This server does not have the address %v, so that must be forwarded to %v.\n", public, local)
-			return local, nil
-		}
-	}
-	return public, cli.Usagef("%v is not this server's address", public)
 }
 
 // awaitHealth returns once each process has passed its health check, or ctx has ended. A node that only holds serves users, and so passes.

@@ -31,7 +31,7 @@ func Fetch(ctx context.Context, link record.Link, dial gatewayhttp.Dialer) (*rec
 	calls.Wait()
 	var newest *record.Network
 	for i, n := range networks {
-		if errs[i] == nil && (newest == nil || cmp.Or(cmp.Compare(n.Roster().Era, newest.Roster().Era), cmp.Compare(n.Roster().Version, newest.Roster().Version)) > 0) {
+		if errs[i] == nil && (newest == nil || Newer(n, newest)) {
 			newest = n
 		}
 	}
@@ -44,6 +44,11 @@ func Fetch(ctx context.Context, link record.Link, dial gatewayhttp.Dialer) (*rec
 		}
 	}
 	return newest, nil
+}
+
+// Newer reports whether n has a later roster than another file of the same network.
+func Newer(n, other *record.Network) bool {
+	return cmp.Or(cmp.Compare(n.Roster().Era, other.Roster().Era), cmp.Compare(n.Roster().Version, other.Roster().Version)) > 0
 }
 
 // fetchFrom gets a gateway's rosters, a page at a time, and closes the client.

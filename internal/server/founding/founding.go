@@ -8,10 +8,14 @@ package founding
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/netip"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -28,12 +32,16 @@ type Descriptor struct {
 	STUN     string           `json:"stun,omitempty"` // host:port
 }
 
-// ParseDescriptor reads a descriptor's JSON.
+// ParseDescriptor reads a descriptor's JSON, or its Text.
 func ParseDescriptor(file []byte) (d Descriptor, err error) {
-	err = parse(file, &d)
+	if _, body, linkErr := record.FindLink(string(file), DescriptorScheme); json.Valid(file) || errors.Is(linkErr, record.ErrNoLink) {
+		err = parse(file, &d)
+	} else {
+		err = cmp.Or(linkErr, wire.Unmarshal(body, &d))
+	}
 	atMostOne := d == Descriptor{Member: d.Member} || d == Descriptor{Gateway: d.Gateway} || d == Descriptor{Portal: d.Portal} || d == Descriptor{Lifeline: d.Lifeline} || d == Descriptor{STUN: d.STUN}
 	if !atMostOne || d == (Descriptor{}) {
-		err = errors.Join(err, errors.New("it must describe one council member, gateway, portal or lifeline"))
+		err = cmp.Or(err, errors.New("it must describe one council member, gateway, portal or lifeline"))
 	}
 	if err != nil {
 		return Descriptor{}, fmt.Errorf("not a descriptor (make one with \"hopscotchd keygen\"): %w", err)
@@ -54,6 +62,53 @@ func parse(file []byte, into any) error {
 	decoder.DisallowUnknownFields()
 	return decoder.Decode(into)
 }
+
+// DescriptorScheme begins a descriptor's Text.
+const DescriptorScheme = "hopscotch-server://"
+
+// Text returns the descriptor as one word, which survives mail and chats as a link does.
+func (d Descriptor) Text() string { return DescriptorScheme + record.EncodeLink(&d) }
+
+func (d *Descriptor) Code(c *wire.Codec) {
+	wire.Option(c, &d.Member)
+	wire.Option(c, &d.Gateway)
+	wire.Option(c, &d.Portal)
+	wire.Option(c, &d.Lifeline)
+	c.String(&d.STUN, record.MaxName)
+}
+
+// Role returns the name of the command that runs the server.
+func (d Descriptor) Role() string {
+	switch {
+	case d.Member != nil:
+		return "council"
+	case d.Portal != nil:
+		return "portal"
+	case d.Lifeline != nil:
+		return "lifeline"
+	case d.STUN != "":
+		return "stun"
+	}
+	return "gateway"
+}
+
+// Same reports whether two descriptors differ at most in where a front was last seen.
+func (d Descriptor) Same(o Descriptor) bool {
+	lasting := func(d Descriptor) string {
+		if d.Gateway != nil {
+			d.Gateway = new(*d.Gateway)
+			d.Gateway.IP = netip.Addr{}
+		} else if d.Lifeline != nil {
+			d.Lifeline = new(*d.Lifeline)
+			d.Lifeline.Front.IP = netip.Addr{}
+		}
+		return d.Fingerprint()
+	}
+	return lasting(d) == lasting(o)
+}
+
+// Displaces reports whether a roster can list only one of the two.
+func (d Descriptor) Displaces(o Descriptor) bool { return d.name() == o.name() }
 
 // name is a member's, portal's or lifeline's key, or a gateway's URL.
 func (d Descriptor) name() string {
@@ -144,7 +199,7 @@ func draft(params record.Params, descriptors []Descriptor, earlier []record.Rost
 	}
 	r := record.Roster{Version: uint32(len(earlier)), Params: params}
 	for i, c := range descriptors {
-		if slices.ContainsFunc(descriptors[:i], func(o Descriptor) bool { return o.name() == c.name() }) {
+		if slices.ContainsFunc(descriptors[:i], c.Displaces) {
 			return r, fmt.Errorf("%v would be listed twice: to change a listing, remove the old one too", c)
 		}
 		var id uint16
@@ -196,9 +251,21 @@ func Amend(n *record.Network, params record.Params, add []Descriptor, remove []s
 	return next, n.Follows(next)
 }
 
-// Changes says in a line each how next differs from old.
+// Changes says how next differs from old, with every field of each party that it adds or removes.
+// It returns nothing only if a council that signed one would sign the other.
 func Changes(old, next *record.Roster) (lines []string) {
 	before, after := Describe(old), Describe(next)
+	spellOut := func(lines []string, r *record.Roster) {
+		for i, d := range Descriptors(r) {
+			fields, _ := json.MarshalIndent(d, "  ", "  ")
+			for _, field := range innerFields.FindAll(fields, -1) {
+				quoted := strconv.QuoteToASCII(strings.ReplaceAll(string(field), `"`, "")) // A name must not drive the terminal.
+				lines[i] += "\n" + strings.TrimRight(quoted[1:len(quoted)-1], ",")
+			}
+		}
+	}
+	spellOut(before, old)
+	spellOut(after, next)
 	for _, line := range before {
 		if !slices.Contains(after, line) {
 			lines = append(lines, "- "+line)
@@ -209,7 +276,42 @@ func Changes(old, next *record.Roster) (lines []string) {
 			lines = append(lines, "+ "+line)
 		}
 	}
+	// The order decides which gateways a link names. Amend keeps it, and lists newcomers last.
+	var usual record.Roster
+	listed := map[string]bool{}
+	for _, d := range Descriptors(next) {
+		listed[d.Fingerprint()] = true
+	}
+	for _, d := range slices.Concat(Descriptors(old), Descriptors(next)) {
+		if listed[d.Fingerprint()] {
+			delete(listed, d.Fingerprint())
+			list(&usual, d, 0)
+		}
+	}
+	if order := fingerprints(next); !slices.Equal(order, fingerprints(&usual)) {
+		lines = append(lines, "+ the parties are reordered or repeated: "+strings.Join(order, ", "))
+	}
+	// This covers whatever Describe has no words for.
+	rest := *next
+	if rest.Version, rest.Since = old.Version, old.Since; lines == nil && rest.Hash() != old.Hash() {
+		lines = append(lines, "+ something that this version cannot show")
+	}
 	return lines
+}
+
+// innerFields matches the lines of indented JSON that have a value.
+var innerFields = regexp.MustCompile(`(?m)^ *"\w+": [^{].*`)
+
+func fingerprints(r *record.Roster) (all []string) {
+	for _, d := range Descriptors(r) {
+		all = append(all, d.Fingerprint())
+	}
+	return all
+}
+
+// DescribeNetwork gives a network's name, and all that its newest roster and its gateways say.
+func DescribeNetwork(n *record.Network) string {
+	return fmt.Sprintf("network %v, roster %d\n%s", n.ID(), n.Roster().Version, strings.Join(append(Describe(n.Roster()), DescribeFronts(n)...), "\n"))
 }
 
 // Describe says all that a roster holds, in a line each.

@@ -1,0 +1,118 @@
+package setup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"example.com/hopscotch/cmd/internal/cli"
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/server/founding"
+	"example.com/hopscotch/internal/server/founding/inventory"
+	"example.com/hopscotch/internal/uplink"
+)
+
+// networkOf fetches a network that runs, and derives one that does not.
+func networkOf(ctx context.Context, inv *inventory.Inventory, h *host.Host) (*record.Network, error) {
+	if inv.Link != nil {
+		return founding.Fetch(ctx, *inv.Link, h.Dial)
+	}
+	return inv.Found(time.Now())
+}
+
+var checkCommand = cli.Command{
+	Name:    "check",
+	Arg:     "INVENTORY",
+	Summary: "say what an inventory lacks, or which network it makes",
+	Help: `Lists an inventory's mistakes, and the keys that are still missing. Once there are none, it
+describes the network. Compare the first line with every other party, over another
+channel, before any of you joins: whoever collected the keys could have swapped some.`,
+	Setup: func(fs *cli.Flags) cli.Action {
+		h := fs.Host()
+		return func(ctx context.Context) error {
+			inv, err := readInventory(fs.Arg(0))
+			if err != nil {
+				return err
+			}
+			n, err := networkOf(ctx, inv, h)
+			if err == nil {
+				_, err = fmt.Println(founding.DescribeNetwork(n))
+			}
+			return err
+		}
+	},
+}
+
+var linksCommand = cli.Command{
+	Name:    "links",
+	Arg:     "INVENTORY",
+	Summary: "print the links to publish, once the servers have joined",
+	Help: `Asks the gateways for their fronts, and prints the users' link, and then the volunteers'
+link of each party that runs portals. It fails if the link would lack one of the inventory's fronts.`,
+	Setup: func(fs *cli.Flags) cli.Action {
+		h := fs.Host()
+		return func(ctx context.Context) error {
+			inv, err := readInventory(fs.Arg(0))
+			if err != nil {
+				return err
+			}
+			n, err := networkOf(ctx, inv, h)
+			if err == nil && inv.Link == nil {
+				n, err = founding.Fetch(ctx, n.NewestLink(), h.Dial)
+			}
+			if err != nil {
+				return err
+			}
+			if err := checkFronts(inv, n); err != nil {
+				return err
+			}
+			fmt.Printf("For users:\n\n    hopscotch connect %v\n\n", n.NewestLink().Dated(time.Now()))
+			for _, s := range inv.Servers {
+				if portals := inv.Portals(s.Party); len(portals) > 0 && portals[0] == s {
+					printVolunteersLink(n, portals)
+				}
+			}
+			if inv.Link == nil {
+				fmt.Fprintln(os.Stderr, `Now put the users' link at the top of the inventory, as link = "...".`)
+			}
+			return nil
+		}
+	},
+}
+
+// checkFronts fails if a listed gateway has yet to sign fronts that only the inventory has.
+func checkFronts(inv *inventory.Inventory, n *record.Network) (err error) {
+	for _, g := range n.Roster().Gateways {
+		signed := slices.ContainsFunc(n.Fronts(), func(f record.Fronts) bool { return f.Of == g.Hash() })
+		for _, s := range inv.Servers {
+			if s.URL == g.URL && len(s.Fronts) > 1 && !signed {
+				err = errors.Join(err, fmt.Errorf(`%s has not answered with its fronts: run "hopscotchd join" there, and check its CDN`, s.Name))
+			}
+		}
+	}
+	return err
+}
+
+// linkEnrollers keeps a volunteers' link short. Relays learn the other portals from these.
+const linkEnrollers = 8
+
+func printVolunteersLink(n *record.Network, portals []*inventory.Server) {
+	link := uplink.Link{Network: n.ID()}
+	for _, s := range portals {
+		if len(link.Enrollers) < linkEnrollers {
+			link.Enrollers = append(link.Enrollers, s.Address.String())
+		}
+		if s.Descriptor != nil && slices.ContainsFunc(n.Roster().Portals, func(p record.Portal) bool { return p.Operator == s.Descriptor.Portal.Operator }) {
+			link.Operator = s.Descriptor.Portal.Operator
+		}
+	}
+	if link.Operator == (record.Key{}) {
+		fmt.Fprintf(os.Stderr, "The inventory has no key of a listed portal of %+q. Make their volunteers' link with \"hopscotchd link\".\n", portals[0].Party)
+		return
+	}
+	fmt.Printf("For the volunteers of %q:\n\n    hopscotch relay %v\n\n", portals[0].Party, link)
+}

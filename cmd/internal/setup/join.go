@@ -1,0 +1,124 @@
+package setup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"slices"
+
+	"example.com/hopscotch/cmd/internal/cli"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/server/founding"
+)
+
+var joinCommand = cli.Command{
+	Name:    "join",
+	Arg:     "INVENTORY NAME",
+	Summary: "configure and start this server, as an inventory says",
+	Help: `Writes the network file and the flags of the server that the inventory calls NAME, signs
+a gateway's fronts, gives nginx its site, and starts the service. If the inventory has the
+link of a running network, it also prints the command by which the council adds the server.
+
+It may be repeated, after a failure or a change to the inventory. It keeps keys, and flags
+that you have added, and restarts nothing.
+
+  hopscotchd join inventory.toml c1
+  hopscotchd join inventory.toml p1 --ingress IP:443 --egress IP`,
+	Setup: func(fs *cli.Flags) cli.Action {
+		var secret secretAddresses
+		fs.TextVar(&secret.ingress, "ingress", netip.AddrPort{}, "portal: accept admitted relays on this secret `IP:PORT`")
+		fs.TextVar(&secret.egress, "egress", netip.Addr{}, "portal: reach everything but relays from this `IP`")
+		h := fs.Host()
+		return machineAction(fs, func(ctx context.Context, m *machine) error {
+			conf, err := m.configure(secret)
+			if err != nil {
+				return err
+			}
+			n, err := networkOf(ctx, m.inventory, h)
+			if err != nil {
+				return err
+			}
+			if n, err = m.newerOf(n); err != nil {
+				return err
+			}
+			amendment, err := m.amendmentFor(ctx, n)
+			if err != nil {
+				return err
+			}
+			if err := errors.Join(install(m.etc(networkFile), n.File()), m.save(conf), m.installSite()); err != nil {
+				return err
+			}
+			if m.Role == "gateway" && m.Fronts != nil && amendment == "" {
+				if err := m.signFronts(ctx); err != nil {
+					return err
+				}
+			}
+			fmt.Printf("%s is set up for network %v.\n%s", m.Name, n.ID(), m.firewall(conf))
+			if err := m.start(ctx, conf); err != nil {
+				return err
+			}
+			if amendment != "" {
+				fmt.Printf("Have %d members of the council run this, and confirm the fingerprint with them:\n\n", n.Roster().Threshold)
+				fmt.Printf("    hopscotchd approve --dir /var/lib/hopscotch/council --network /etc/hopscotch/%s %s\n\n", networkFile, amendment)
+				if len(m.Fronts) > 1 {
+					fmt.Println("Then run this command again, to sign the other fronts.")
+				}
+			}
+			return nil
+		})
+	},
+}
+
+const networkFile = "network.json"
+
+// newerOf returns n, or the machine's own network file if that is newer. It fails if that is of another network.
+func (m *machine) newerOf(n *record.Network) (*record.Network, error) {
+	own, err := cli.ParseFile(m.etc(networkFile), record.ParseNetwork, "")
+	switch {
+	case errors.Is(err, os.ErrNotExist):
+		return n, nil
+	case err != nil:
+		return nil, fmt.Errorf("%w: delete it, and run this again", err)
+	case own.ID() != n.ID():
+		return nil, fmt.Errorf("this machine has joined the network %.16s, and the inventory now makes %.16s. If the first runs, put its link in the inventory. "+
+			"To give it up, stop the service, move %s and %s away, and prepare again", own.ID(), n.ID(), m.etc(networkFile), m.state(m.Role))
+	case founding.Newer(own, n):
+		return own, nil
+	}
+	return n, nil
+}
+
+// amendmentFor returns the flags of the amendment that the server needs, if it needs one.
+func (m *machine) amendmentFor(ctx context.Context, n *record.Network) (string, error) {
+	if m.Role == "node" {
+		return "", nil
+	}
+	own, err := m.describe(ctx)
+	if err != nil {
+		return "", err
+	}
+	listed := founding.Descriptors(n.Roster())
+	i := slices.IndexFunc(listed, own.Displaces)
+	switch {
+	case i >= 0 && listed[i].Same(own):
+		return "", nil
+	case m.inventory.Link == nil:
+		return "", fmt.Errorf(`[key.%s] is not this machine's key: find out why, and replace it with what "hopscotchd prepare" prints here`, m.Name)
+	case i < 0:
+		return "--add " + own.Text(), nil
+	case m.Role == "gateway" && m.Fronts != nil && listed[i].Gateway.Key == own.Gateway.Key && listed[i].Gateway.Pin == own.Gateway.Pin:
+		return "", nil // It signs its own fronts and zone.
+	}
+	return "--remove " + listed[i].Fingerprint() + " --add " + own.Text(), nil
+}
+
+func (m *machine) signFronts(ctx context.Context) error {
+	args := []string{"fronts", "--network", m.etc(networkFile)}
+	if m.Zone != "" {
+		args = append(args, "--zone="+m.Zone)
+	}
+	_, err := m.hopscotchd(ctx, append(args, m.Fronts...)...)
+	return err
+}
