@@ -50,12 +50,30 @@ func (p *portal) provenSiblings() (proven control.Enrollers) {
 	return proven
 }
 
-// siblingEnrollers returns where relays find the operator's other portals.
+// offerPortals tells the relays of any change in the operator's portals.
+func (p *portal) offerPortals() {
+	var offered []uplink.Portal
+	for _, e := range append(control.Enrollers{{Portal: p.signer.Key(), Addr: p.AdvertiseEnroller}}, p.provenSiblings()...) {
+		if len(offered) < uplink.MaxEnrollers && !e.Addr.Addr().IsUnspecified() {
+			offered = append(offered, uplink.Portal{Key: e.Portal, Enroller: e.Addr.String()})
+		}
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !slices.Equal(offered, p.offered) {
+		p.offered = offered
+		for _, r := range p.relays {
+			host.Wake(r.statusChanged)
+		}
+	}
+}
+
+// siblingEnrollers returns where relays find the operator's other portals. The caller holds p.mu.
 func (p *portal) siblingEnrollers() []string {
 	all := slices.Clone(p.Siblings)
-	for _, e := range p.provenSiblings() {
-		if addr := e.Addr.String(); len(all) < uplink.MaxEnrollers && !slices.Contains(all, addr) {
-			all = append(all, addr)
+	for _, o := range p.offered {
+		if o.Key != p.signer.Key() && len(all) < uplink.MaxEnrollers && !slices.Contains(all, o.Enroller) {
+			all = append(all, o.Enroller)
 		}
 	}
 	return all
@@ -84,7 +102,7 @@ func (p *portal) keepEnrollers(ctx context.Context) {
 		}
 	}
 	p.learnEnrollers(ctx, load(p.enrollersFile())...)
-	for host.Sleep(ctx, saveEvery) {
+	for p.offerPortals(); host.Sleep(ctx, saveEvery); p.offerPortals() {
 		save(p.enrollersFile(), p.peersEnrollers())
 		save(p.siblingsFile(), p.provenSiblings())
 	}

@@ -61,11 +61,11 @@ func (p *portal) serveIngress(ctx context.Context, v visitor) {
 	if hasToken {
 		p.mu.Lock()
 		welcome = p.hasRoom(v.Relay, contact)
-		if hello.IfSpare && (!p.isSpare() || p.hasItsShare()) {
+		if hello.IfSpare && (!p.isSpare() || hello.Optional && p.hasItsShare()) {
 			welcome = uplink.Decision{Outcome: uplink.Busy}
 		}
-		p.mu.Unlock()
 		welcome.Portal, welcome.Enrollers = p.signer.Key(), p.siblingEnrollers()
+		p.mu.Unlock()
 		welcome.Seen = addrOf(v.RemoteAddr())
 		welcome.Guessed = !p.clock.IsSet() // before the time is read, since it may be set in between
 		welcome.Time = p.clock.Now()

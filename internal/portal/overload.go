@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"example.com/hopscotch/internal/host"
@@ -26,6 +27,7 @@ func (p *portal) watchLoad(ctx context.Context) {
 	var self load.Portal
 	var room chan bool // nil unless the siblings are being asked
 	var asked time.Time
+	listed := len(p.siblings())
 	for host.Sleep(ctx, load.ReviewEvery) {
 		select {
 		case found := <-room:
@@ -37,9 +39,13 @@ func (p *portal) watchLoad(ctx context.Context) {
 			self.SiblingUnheard = !found && slices.ContainsFunc(p.siblings(), func(s siblings.Sibling) bool { return !s.Heard() })
 		default:
 		}
-		needsRoom := p.reviewLoad(self, random)
+		before := listed
+		if listed = len(p.siblings()); listed > before {
+			self.Grown = time.Now()
+		}
+		needsRoom := p.reviewLoad(&self, random)
 		if !needsRoom {
-			self = load.Portal{}
+			self.RoomSince, self.SiblingUnheard = time.Time{}, false
 		}
 		if room == nil && (needsRoom || time.Since(asked) >= load.CensusEvery) {
 			room, asked = p.takeCensus(), time.Now()
@@ -49,21 +55,22 @@ func (p *portal) watchLoad(ctx context.Context) {
 
 // takeCensus finds whether a sibling has room, and then what this portal's share is.
 func (p *portal) takeCensus() chan bool {
-	room := make(chan bool, 2) // Only the first is read.
+	room := make(chan bool, 1)
+	var found sync.Once
 	p.spawn(func(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, roomWait)
 		defer cancel()
 		own := int(p.uplinks.Held())
-		withRoom, theirs := siblings.Census(ctx, p.siblings(), control.MaxRelays, func() { room <- true })
-		room <- false
+		ready, theirs := siblings.Census(ctx, p.siblings(), control.MaxRelays, func() { found.Do(func() { room <- true }) })
+		found.Do(func() { room <- false })
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		p.share = load.Share(own+theirs, withRoom)
+		p.share = load.Share(own+theirs, ready)
 	})
 	return room
 }
 
-func (p *portal) reviewLoad(self load.Portal, random *rand.Rand) (needsRoom bool) {
+func (p *portal) reviewLoad(self *load.Portal, random *rand.Rand) (needsRoom bool) {
 	refused, pressed, full := p.tunnels.Pressure()
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -81,20 +88,24 @@ func (p *portal) reviewLoad(self load.Portal, random *rand.Rand) (needsRoom bool
 			})
 		}
 	}
-	plan := load.Review(now, self, attached, random)
+	if p.share == 0 || len(attached) <= p.share {
+		self.Fair = now
+	}
+	plan := load.Review(now, *self, attached, random)
 	if plan.Overloaded && !p.overloaded {
 		p.Log.Warn("the portal is overloaded, and tells clients to wait; raise its limits, or add a portal")
 	}
 	p.overloaded = plan.Overloaded
 	for _, key := range plan.Shed {
 		p.relays[key].askToMove(now)
+		p.relays[key].surplus = plan.Surplus
 	}
 	return plan.NeedsRoom
 }
 
 func (r *relay) askToMove(now time.Time) {
 	if load.MayShed(now, r.shed) {
-		r.shed = now
+		r.shed, r.surplus = now, false
 		host.Wake(r.statusChanged)
 	}
 }

@@ -25,7 +25,7 @@ func (p *portal) siblings() (all []siblings.Sibling) {
 			continue
 		}
 		if peer := p.peer(listed.Key); peer != nil {
-			all = append(all, siblings.Sibling{Key: peer.key, Link: peer.to.Load()})
+			all = append(all, siblings.Sibling{Key: peer.key, Link: peer.to.Load(), Passes: peer.from.Load().Open()})
 		}
 	}
 	return all

@@ -130,6 +130,7 @@ type Attach struct {
 	Rosters    uint32 // how many versions of the roster it has
 	Private    bool   // it is not to be enrolled with the council
 	IfSpare    bool   // it has a portal, and wants this one only if that is not overloaded too
+	Optional   bool   // with IfSpare: and only if that has less than its share of the operator's relays
 }
 
 func (a *Attach) Code(c *wire.Codec) {
@@ -139,6 +140,7 @@ func (a *Attach) Code(c *wire.Codec) {
 	c.U32(&a.Rosters)
 	c.Bool(&a.Private)
 	c.Bool(&a.IfSpare)
+	c.Bool(&a.Optional)
 }
 
 // MaxStatusDelay is how long a status message may wait, before the relay ignores its seats.
@@ -161,6 +163,20 @@ type Status struct {
 	TrySibling bool
 	// Stranger says that the portal has lost the council, and has no grants for the relay though a sibling may.
 	Stranger bool
+	// Surplus, with TrySibling, says that the portal only has more than its share, so the move is optional.
+	Surplus bool
+	Portals []Portal // of the operator, this one first
+}
+
+// A Portal is one that a relay may choose. Its address may change, but only the council can give it another key.
+type Portal struct {
+	Key      record.Key
+	Enroller string
+}
+
+func (p *Portal) Code(c *wire.Codec) {
+	p.Key.Code(c)
+	c.String(&p.Enroller, record.MaxName)
 }
 
 func (status *Status) Code(c *wire.Codec) {
@@ -175,6 +191,8 @@ func (status *Status) Code(c *wire.Codec) {
 	c.Bool(&status.Final)
 	c.Bool(&status.TrySibling)
 	c.Bool(&status.Stranger)
+	c.Bool(&status.Surplus)
+	wire.List(c, &status.Portals, MaxEnrollers)
 }
 
 // A Seat is a grant, with all that is needed to register under it.

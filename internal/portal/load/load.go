@@ -29,8 +29,9 @@ const (
 
 	// CensusEvery is how often to count the siblings' relays, unless the plan needs room.
 	CensusEvery = 10 * time.Second
-	// fewRelays are no burden to any portal, so no users are disturbed to even out so small a difference.
-	fewRelays = 16
+	// A surplus is shed once it has lasted for evenOutAfter, so that a sibling which keeps failing,
+	// or a round of restarts, moves no relay to and fro. After a portal has been added there is no such wait.
+	evenOutAfter = 10 * time.Minute
 )
 
 // Share returns the most relays that a portal should have, when it and so many siblings that have room share these.
@@ -39,7 +40,7 @@ func Share(relays, siblings int) int {
 	if siblings == 0 {
 		return 0
 	}
-	return relays/(siblings+1)*9/8 + fewRelays
+	return relays/(siblings+1)*9/8 + 1
 }
 
 // A Portal is the state of the portal and its siblings.
@@ -51,7 +52,10 @@ type Portal struct {
 	Sole      bool          // the network has no other
 	Lacking   time.Duration // for which it has been without the council, or without the nodes
 
-	Share          int       // as of the last census
+	Share int       // as of the last census
+	Fair  time.Time // when it last had no more than that
+	Grown time.Time // when the roster last gained a sibling
+
 	RoomSince      time.Time // since when some sibling has had room; zero if none has
 	SiblingUnheard bool      // none has said that it has, but one is out of reach
 }
@@ -72,6 +76,7 @@ type Plan struct {
 	Overloaded bool
 	NeedsRoom  bool // ask the siblings whether they have any
 	Shed       []record.Key
+	Surplus    bool // they are asked only to even out the load
 }
 
 // Review makes a plan.
@@ -93,14 +98,14 @@ func Review(now time.Time, p Portal, relays []Relay, random *rand.Rand) (plan Pl
 	// A relay can choose a portal that has no others, unless there is only one.
 	plan.Overloaded = len(turnedAway) > 0 && (inService > 1 || p.Sole) && 3*(pressed-1) >= inService-1
 	cutOff, room := p.Lacking > CutOffAfter, !p.RoomSince.IsZero()
-	surplus := p.Share > 0 && len(relays) > p.Share
+	surplus := p.Share > 0 && len(relays) > p.Share && (now.Sub(p.Fair) > evenOutAfter || now.Sub(p.Grown) < evenOutAfter)
 	plan.NeedsRoom = len(turnedAway) > 0 || p.DiskFails || cutOff || p.Draining || surplus
 
 	switch {
 	case cutOff && room && now.Sub(p.RoomSince) > CutOffAfter, p.SiblingUnheard && p.Lacking > tryAnywayAfter:
 		shed(relays)
 	case !p.Quorum: // A sibling would not have the relays' grants.
-	case room && p.Draining:
+	case room && p.Draining && p.Share > 0:
 		shed(relays)
 	case room && p.DiskFails:
 		shed(only(func(r Relay) bool { return r.Enrolled && r.Waiting })) // So are their homes.
@@ -109,6 +114,7 @@ func Review(now time.Time, p Portal, relays []Relay, random *rand.Rand) (plan Pl
 		shed(turnedAway)
 	case room && surplus:
 		shed(only(func(r Relay) bool { return r.Enrolled }))
+		plan.Surplus, plan.Shed = true, plan.Shed[:min(len(plan.Shed), len(relays)-p.Share)]
 	}
 	return plan
 }

@@ -26,9 +26,9 @@ func TestRelaysMoveOnlyWhenThatHelps(t *testing.T) {
 		"that, with the council down":     {Portal{}, 8, 4, true, 0},
 		"the disk fails":                  {Portal{Quorum: true, DiskFails: true, RoomSince: lately}, 8, 0, false, 8},
 		"every sibling's does too":        {Portal{Quorum: true, DiskFails: true}, 8, 0, false, 0},
-		"it drains":                       {Portal{Quorum: true, Draining: true, RoomSince: lately}, 8, 0, false, 8},
+		"it drains":                       {Portal{Quorum: true, Draining: true, Share: 8, RoomSince: lately}, 8, 0, false, 8},
 		"that, with nowhere to go":        {Portal{Quorum: true, Draining: true}, 8, 0, false, 0},
-		"that, without the council":       {Portal{Draining: true, RoomSince: lately}, 8, 0, false, 0},
+		"that, without the council":       {Portal{Draining: true, Share: 8, RoomSince: lately}, 8, 0, false, 0},
 		"it has just its share":           {Portal{Quorum: true, Share: 8, RoomSince: long}, 8, 0, false, 0},
 		"it alone is cut off":             {Portal{Lacking: time.Minute, RoomSince: long}, 8, 0, false, 8},
 		"a shared outage is ending":       {Portal{Lacking: time.Minute, RoomSince: lately}, 8, 0, false, 0},
@@ -65,7 +65,7 @@ func TestAPortalShedsDownToItsShareAndNoFurther(t *testing.T) {
 		shed := Review(now, self, relays, random).Shed
 		relays = slices.DeleteFunc(relays, func(r Relay) bool { return slices.Contains(shed, r.Key) })
 	}
-	if len(relays) < 900 || len(relays) > 916 {
+	if len(relays) != 901 {
 		t.Errorf("one portal of three keeps %d of 2,400 relays", len(relays))
 	}
 }

@@ -33,8 +33,9 @@ const (
 
 // A Sibling is another portal of the same operator.
 type Sibling struct {
-	Key  record.Key
-	Link *uplink.Uplink // nil if there has been none
+	Key    record.Key
+	Link   *uplink.Uplink // nil if there has been none
+	Passes bool           // clients to this portal, so a relay can move there without ending their downloads
 }
 
 // Heard reports whether s can be asked anything.
@@ -91,18 +92,18 @@ func Any(ctx context.Context, siblings []Sibling, purpose uplink.Purpose, reques
 	return found
 }
 
-// Census returns how many siblings have room, and how many relays all that answer have. It believes at most limit of each.
-// It calls roomy at the first that has room, so that the caller need not wait for the slowest.
-func Census(ctx context.Context, siblings []Sibling, limit int, roomy func()) (withRoom, relays int) {
-	ask(ctx, siblings, uplink.Room, nil, func(_ Sibling, l uplink.Load) bool {
+// Census returns how many siblings have room and pass clients back, and how many relays all that answer have.
+// It believes at most limit of each. It calls roomy for each that has room, so that the caller need not wait for the slowest.
+func Census(ctx context.Context, siblings []Sibling, limit int, roomy func()) (ready, relays int) {
+	ask(ctx, siblings, uplink.Room, nil, func(s Sibling, l uplink.Load) bool {
 		if relays += int(min(int64(l.Relays), int64(limit))); l.Spare {
-			if withRoom++; withRoom == 1 {
-				roomy()
+			if roomy(); s.Passes {
+				ready++
 			}
 		}
 		return true
 	})
-	return withRoom, relays
+	return ready, relays
 }
 
 // Look has witnesses dial a relay. One that reaches it outweighs one that does not.

@@ -35,7 +35,7 @@ func (s script) start(t *testing.T, key record.Key, asked *atomic.Int32) Sibling
 			}
 		}
 	}()
-	return Sibling{key, link}
+	return Sibling{key, link, true}
 }
 
 func TestALookWaitsForNoSiblingThatIsDownAndTrustsNoneThatLies(t *testing.T) {
