@@ -46,7 +46,9 @@ func TestANetworkFoundedFromTheExampleInventoryLetsPeopleIn(t *testing.T) {
 	root := func(machine string, path ...string) string {
 		return filepath.Join(c.dir, "root-"+machine, filepath.Join(path...))
 	}
-	command := func(name, machine string) []string { return []string{name, inventory, machine, "--root", root(machine)} }
+	command := func(name, machine string) []string {
+		return []string{name, inventory, machine, "--root", root(machine)}
+	}
 	put := func(from, to string) {
 		check(t, os.MkdirAll(filepath.Dir(to), 0o755))
 		check(t, os.WriteFile(to, read(t, from), 0o644))
@@ -106,7 +108,7 @@ func TestANetworkFoundedFromTheExampleInventoryLetsPeopleIn(t *testing.T) {
 			file, _ := filepath.Glob(root(machine, "etc/nginx/conf.d/*"))
 			own := fmt.Sprint("127.0.0.1:", 8100+i)
 			flags = append(flags, "--listen", own)
-			sites += strings.NewReplacer("127.0.0.1:8080", own, "127.0.0.1:8081", own, "hopscotch_", machine, "zone=hopscotch", "zone="+machine,
+			sites += strings.NewReplacer("127.0.0.1:8080", own, "127.0.0.1:8081", own, "hopscotch_gateway", machine, "=hopscotch:", "="+machine+":", "=hopscotch ", "="+machine+" ",
 				"listen 443", fmt.Sprintf("listen %s:443 ssl http2; listen %s:443 ssl http2; listen %s:443", shopAddr, newsAddr, blogAddr)).Replace(string(read(t, file[0])))
 		}
 		c.daemon(0, machine, slices.Concat([]string{binary(t, role)}, printedCommand(t, said, role), flags)...)
@@ -114,6 +116,7 @@ func TestANetworkFoundedFromTheExampleInventoryLetsPeopleIn(t *testing.T) {
 	}
 	c.refuses("no gateway answered", "links", inventory)
 	c.daemon(0, "cdn", "nginx", "-e", "stderr", "-p", c.dir, "-c", c.write("nginx.conf", fmt.Sprintf(frontConfig, shopAddr+":443", sites)))
+	c.awaitListener(0, blogAddr+":443")
 	for _, monitor := range monitors {
 		eventually(t, monitor+" is healthy", func() error {
 			return contains(c.shell(0, "curl -si --noproxy '*' http://"+monitor+"/healthz || true"), "200 OK")

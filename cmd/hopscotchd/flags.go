@@ -30,35 +30,38 @@ func addOperatorKeyFlag(fs *cli.Flags) *string {
 	return fs.String("operator-key", "", "the `FILE` with the secret that all your portals share")
 }
 
-// listFlag declares a flag that may be repeated, or hold items separated by commas.
-func listFlag[T any](fs *cli.Flags, list *[]T, name, usage string, parse func(string) (T, error)) {
+// eachFlag declares a flag that may be repeated, or hold items separated by commas.
+func eachFlag(fs *cli.Flags, name, usage string, take func(string) error) {
 	fs.Func(name, usage+" (repeatable)", func(s string) error {
 		for text := range strings.SplitSeq(s, ",") {
-			item, err := parse(strings.TrimSpace(text))
-			if err != nil {
+			if err := take(strings.TrimSpace(text)); err != nil {
 				return err
 			}
-			*list = append(*list, item)
 		}
 		return nil
 	})
 }
 
-// countFlag declares a flag whose default is in *n.
-func countFlag(fs *cli.Flags, n *uint32, name, usage string) {
-	fs.Func(name, usage, func(s string) (err error) {
-		*n, err = parseNumber[uint32](s)
+// listFlag is eachFlag, for items that go in a list.
+func listFlag[T any](fs *cli.Flags, list *[]T, name, usage string, parse func(string) (T, error)) {
+	eachFlag(fs, name, usage, func(text string) error {
+		item, err := parse(text)
+		*list = append(*list, item)
 		return err
 	})
-	fs.Lookup(name).DefValue = fmt.Sprint(*n)
 }
 
-func parseNumber[T uint16 | uint32](s string) (T, error) {
-	n, err := strconv.ParseUint(s, 10, 64)
-	if err != nil || uint64(T(n)) != n {
-		return 0, fmt.Errorf("write a whole number up to %d", ^T(0))
-	}
-	return T(n), nil
+// countFlag declares a flag whose default is in *n.
+func countFlag(fs *cli.Flags, n *uint32, name, usage string) {
+	fs.Func(name, usage, func(s string) error {
+		given, err := strconv.ParseUint(s, 10, 32)
+		if err != nil {
+			return fmt.Errorf("write a whole number up to %d", ^uint32(0))
+		}
+		*n = uint32(given)
+		return nil
+	})
+	fs.Lookup(name).DefValue = fmt.Sprint(*n)
 }
 
 // anyText is for items that are checked where they are used.

@@ -146,7 +146,8 @@ var portalCommand = cli.Command{
 unrelated IP addresses: volunteers know the enroller, web sites see the egress, and
 only admitted relays learn the ingress.
 
-Clients may reach any public address but the portal's own.`,
+Clients may reach any public address but the portal's own. On SIGHUP it reads deny and
+deny-port from --config again, and open connections go on.`,
 	Setup: func(fs *cli.Flags) cli.Action {
 		var cfg portal.Config
 		fs.Required = []string{"operator-key", "enroller", "ingress", "egress"}
@@ -156,16 +157,14 @@ Clients may reach any public address but the portal's own.`,
 		fs.Address(&cfg.Ingress, "ingress", "accept admitted relays on this secret `ADDR`")
 		fs.Address(&cfg.AdvertiseIngress, "advertise", "the `ADDR` that relays dial, if it is not --ingress")
 		fs.Var(egresses{&cfg}, "egress", "reach everything but relays from this `IP`; repeat it for the other family, to reach sites on both IPv4 and IPv6")
-		// Relays fail over to a sibling, which also checks a relay before it is reported gone. Empty, since only the operator
-		// knows them; list them all. In a test, failover from a killed portal took 0.47 s (journal 041, 547).
-		listFlag(fs, &cfg.Siblings, "sibling", "the enroller `ADDR` of another portal of yours, for relays to fail over to", anyText)
+		// Brings together portals that have lost their disks while the council is down. Empty, since they otherwise learn one
+		// another's addresses. Gain not measured; journal 1081.
+		listFlag(fs, &cfg.Siblings, "sibling", "the enroller `ADDR` of another portal of yours, besides those that it learns", anyText)
 		// These two let clients reach private or own addresses. Empty, since that is inside the firewall. Use --allow-port for a
 		// gateway on this machine, and --allow only for a network that all may use. Gain not measured; journal 420.
 		listFlag(fs, &cfg.Exit.Allow, "allow", "let clients reach this private `PREFIX`, such as 10.0.0.0/8", netip.ParsePrefix)
 		listFlag(fs, &cfg.Exit.AllowPorts, "allow-port", "let clients reach this one private or own `IP:PORT`", netip.ParseAddrPort)
-		// Keeps abuse such as spam off the egress. Empty, since the policy is the operator's; the guide sets 25, as most should.
-		// Gain not measured; no journal entry.
-		listFlag(fs, &cfg.Exit.DenyPorts, "deny-port", "keep clients from this `PORT`, such as 25", parseNumber)
+		denied := addDenyFlags(fs)
 		// Keeps abuse complaints from naming the egress. Off, since clients then reach only Tor, and have no UDP; set it if you
 		// cannot run an exit. Gain not measured; journal 431 has only its effect on UDP.
 		fs.Address(&cfg.Exit.Bridge, "tor-bridge", "send all traffic to the Tor bridge at `ADDR`, and nowhere else")
@@ -190,6 +189,7 @@ Clients may reach any public address but the portal's own.`,
 				return err
 			}
 			cfg.Dir, cfg.Seed, cfg.Network, cfg.Host, cfg.Log, cfg.Metrics = s.Dir, s.seed, s.network, s.Host, s.Log, s.Metrics
+			cfg.Exit.Denied = reloadDenied(ctx, fs, s.Process, denied)
 			return portal.Run(ctx, cfg)
 		})
 	},

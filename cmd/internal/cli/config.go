@@ -70,7 +70,7 @@ func (fs *Flags) readLine(line string, given map[string]bool) error {
 	if f.Name == "config" {
 		return errors.New("one file cannot include another")
 	}
-	if b, ok := f.Value.(interface{ IsBoolFlag() bool }); ok && b.IsBoolFlag() && value == "" {
+	if isSwitch(f) && value == "" {
 		value = "true"
 	}
 	if value == "" {

@@ -19,6 +19,9 @@ import (
 type Flags struct {
 	*flag.FlagSet
 	Required []string // the names of those that must not be empty
+
+	args   []string // as parse was given them
+	wanted string
 }
 
 var (
@@ -47,6 +50,7 @@ func reword(err error) string {
 // parse allows flags after positional arguments, as in "relay LINK --dir D".
 func (fs *Flags) parse(args []string, wanted string) error {
 	fs.SetOutput(io.Discard)
+	fs.args, fs.wanted = args, wanted
 	config := fs.String("config", "", "read flags from `FILE`, one \"name value\" to a line")
 	var positional []string
 	err := fs.Parse(args)

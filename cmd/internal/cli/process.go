@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/gofrs/flock"
+	"golang.org/x/term"
 	"golang.org/x/time/rate"
 
 	"example.com/hopscotch/internal/host"
@@ -99,6 +100,10 @@ func (fs *Flags) Process(role string, run func(context.Context, Process) error) 
 	// Gain not measured; no journal entry.
 	unsafe := fs.Bool("unsafe-logging", false, "leave addresses and regions in the log, which endangers people")
 	return func(ctx context.Context) error {
+		// Someone who closes the window of a client or a relay means to stop it.
+		if role != "client" && (role != "relay" || !term.IsTerminal(int(os.Stderr.Fd()))) {
+			SurviveHangups()
+		}
 		lock, err := LockDir(*dir)
 		if err != nil {
 			return err

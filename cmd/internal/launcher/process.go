@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -33,6 +34,7 @@ type process struct {
 
 	stop   context.CancelFunc // nil until it has started
 	exited chan struct{}
+	latest atomic.Pointer[os.Process]
 }
 
 func (p *process) logFile() string { return filepath.Join(p.Dir, p.Role+".log") }
@@ -86,7 +88,18 @@ func (n *network) spawn(ctx context.Context, p *process) (*exec.Cmd, error) {
 		return nil
 	}
 	cmd.WaitDelay = stopGrace
-	return cmd, cmd.Start()
+	err := cmd.Start()
+	p.latest.Store(cmd.Process)
+	return cmd, err
+}
+
+// reload passes SIGHUP on to the portals.
+func (n *network) reload() {
+	for _, p := range n.processes {
+		if running := p.latest.Load(); running != nil && p.Role == "portal" {
+			_ = running.Signal(syscall.SIGHUP) // One that has stopped reads its flags as it starts.
+		}
+	}
 }
 
 // A labelledLog copies whole lines to the standard error, each after its label.

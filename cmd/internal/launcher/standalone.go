@@ -93,6 +93,7 @@ type standalone struct {
 func (s *standalone) configFile(p *process) string { return filepath.Join(s.dir, p.Role+".conf") }
 
 func (s *standalone) main(ctx context.Context) error {
+	cli.SurviveHangups()
 	lock, err := s.open(ctx, s.create)
 	if err != nil {
 		return err
@@ -125,6 +126,7 @@ func (s *standalone) main(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	return s.run(ctx, running, func() error {
+		cli.OnHangup(ctx, s.reload)
 		announce := func(state string) error {
 			l, err := s.links(ctx)
 			if err == nil {

@@ -20,7 +20,7 @@ import (
 // secretAddresses are those of a portal that no inventory has. Zero keeps what its file of flags says.
 type secretAddresses struct {
 	ingress netip.AddrPort
-	egress  netip.Addr
+	egress  []netip.Addr
 }
 
 func (m *machine) configFile() string { return m.etc(m.Role + ".conf") }
@@ -69,7 +69,7 @@ func (m *machine) configure(secret secretAddresses) (*cli.Config, error) {
 }
 
 func (s secretAddresses) configure(conf *cli.Config) error {
-	for _, ip := range []netip.Addr{s.ingress.Addr(), s.egress} {
+	for _, ip := range append(s.egress, s.ingress.Addr()) {
 		if ip.IsValid() && !cli.HasAddress(ip) {
 			return cli.Usagef("this machine does not have the address %v; if that is forwarded, give the private one, and set the portal's flag advertise", ip)
 		}
@@ -77,8 +77,12 @@ func (s secretAddresses) configure(conf *cli.Config) error {
 	if s.ingress.IsValid() {
 		conf.Set("ingress", s.ingress.String())
 	}
-	if s.egress.IsValid() {
-		conf.Set("egress", s.egress.String())
+	var egresses []string
+	for _, ip := range s.egress {
+		egresses = append(egresses, ip.String())
+	}
+	if egresses != nil {
+		conf.Set("egress", strings.Join(egresses, ","))
 	}
 	if conf.Get("ingress") == "" || conf.Get("egress") == "" {
 		return cli.Usagef("a portal needs --ingress IP:PORT and --egress IP")

@@ -29,7 +29,11 @@ that you have added, and restarts nothing.
 	Setup: func(fs *cli.Flags) cli.Action {
 		var secret secretAddresses
 		fs.TextVar(&secret.ingress, "ingress", netip.AddrPort{}, "portal: accept admitted relays on this secret `IP:PORT`")
-		fs.TextVar(&secret.egress, "egress", netip.Addr{}, "portal: reach everything but relays from this `IP`")
+		fs.Func("egress", "portal: reach everything but relays from this `IP`; repeat it for the other family", func(s string) error {
+			ip, err := netip.ParseAddr(s)
+			secret.egress = append(secret.egress, ip)
+			return err
+		})
 		h := fs.Host()
 		return machineAction(fs, func(ctx context.Context, m *machine) error {
 			conf, err := m.configure(secret)

@@ -32,8 +32,8 @@ type Policy struct {
 	Allow []netip.Prefix
 	// AllowPorts lists single ports on such addresses, such as a gateway on the portal's machine.
 	AllowPorts []netip.AddrPort
-	// DenyPorts lists ports that clients may not reach, such as 25.
-	DenyPorts []uint16
+	// Denied returns what clients may not reach at present, even if it is allowed. Open connections are not judged again.
+	Denied func() *Denied
 	// Bridge, if set, is the host:port of a Tor bridge. Every stream but
 	// those to gateways then goes there, whatever the client asked for, and UDP is refused.
 	Bridge string
@@ -168,7 +168,7 @@ func (e *Exit) OpenUDP(ctx context.Context, target string) (net.Conn, error) {
 // reach races the addresses of target that clients may reach. It begins as soon as one family's are known.
 func (e *Exit) reach(ctx context.Context, target string, connect func(context.Context, netip.AddrPort) (net.Conn, error), families ...dnsmessage.Type) (net.Conn, error) {
 	s, ok := parseSite(target)
-	if !ok || slices.Contains(e.policy.DenyPorts, s.port) {
+	if !ok || e.denied().port(s.port) || e.denied().name(s.name) {
 		return nil, tunnel.ErrNotAllowed
 	}
 	if s.ip.IsValid() {
@@ -206,7 +206,7 @@ func (e *Exit) reach(ctx context.Context, target string, connect func(context.Co
 // allowed returns those of ips that clients may reach, in their plain forms. It fails if there is none.
 func (e *Exit) allowed(ips []netip.Addr, port uint16) (addrs []netip.AddrPort, _ error) {
 	for _, ip := range ips {
-		if addr := netip.AddrPortFrom(e.plain(ip), port); IsPublic(addr.Addr()) || e.exempt(addr) {
+		if addr := netip.AddrPortFrom(e.plain(ip), port); (IsPublic(addr.Addr()) || e.exempt(addr)) && !e.denied().address(addr.Addr()) {
 			addrs = append(addrs, addr)
 		}
 	}

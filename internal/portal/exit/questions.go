@@ -59,7 +59,7 @@ func (e *Exit) answer(ctx context.Context, query *dnsmessage.Message) *dnsmessag
 	const firstMetaType = 128 // such as transfers of zones
 	if query.OpCode != 0 || q.Class != dnsmessage.ClassINET || q.Type >= firstMetaType && q.Type <= dnsmessage.TypeALL {
 		reply.RCode = dnsmessage.RCodeNotImplemented
-	} else if isLocal(ctx, q.Name, q.Type) {
+	} else if e.denied().name(plainName(q.Name.String())) || isLocal(ctx, q.Name, q.Type) {
 		reply.RCode = dnsmessage.RCodeNameError
 	} else if told, err := e.ask(ctx, q, signed); err != nil {
 		reply.RCode = dnsmessage.RCodeServerFailure

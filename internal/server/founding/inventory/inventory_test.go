@@ -110,11 +110,11 @@ func TestAMistakeIsNamedWithItsLine(t *testing.T) {
 func TestANetworkIsNotFoundedOnStaleOrMissingKeys(t *testing.T) {
 	text := example(t)
 	for want, changed := range map[string]string{
-		"c2 has changed":                       strings.Replace(text, `"192.0.2.2"`, `"192.0.2.9"`, 1),
-		"g1 has changed":                       strings.Replace(text, `"shop.`, `"store.`, 1),
-		`prepare" on l1,`:                      text[:strings.Index(text, "[key.l1]")],
+		"c2 has changed":                        strings.Replace(text, `"192.0.2.2"`, `"192.0.2.9"`, 1),
+		"g1 has changed":                        strings.Replace(text, `"shop.`, `"store.`, 1),
+		`prepare" on l1,`:                       text[:strings.Index(text, "[key.l1]")],
 		"p2 and p1 must have the same operator": strings.Replace(text, "p2]\nparty = \"cy", "p2]\nparty = \"bob", 1),
-		"has not begun in UTC":                 strings.Replace(text, "2026-01-01", "2030-02-01", 1),
+		"has not begun in UTC":                  strings.Replace(text, "2026-01-01", "2030-02-01", 1),
 	} {
 		if _, err := found(changed); !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("no %q in: %v", want, err)
