@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 	"time"
+
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // invent has a portal report relays that do not exist, each in a network of its
@@ -218,4 +220,27 @@ func TestSilentOperatorsGiveAnInventorNoMoreThanAShare(t *testing.T) {
 	if won > draws*2/3+slack {
 		t.Errorf("one of two operators that can be heard won %d of %d draws", won, draws)
 	}
+}
+
+// A gone relay that a client knew is remembered for a week, and counts against the bounds.
+func TestOneOperatorsHundredPortalsHoldAllOfAChurningNetwork(t *testing.T) {
+	tier.Slow(t)
+	const live, daily, count = 100_000, 20_000, 100
+	n := found(t, 0, 0)
+	var relays [count][]Key
+	for epoch := range 9 * 4 {
+		for i := range relays {
+			portal, leaving := key('q', i), min(len(relays[i]), daily/4/count)
+			for _, k := range relays[i][:leaving] {
+				n.relays.get(k).exposed = true
+				n.must(n.Withdraw(k, portal))
+			}
+			relays[i] = relays[i][leaving:]
+			if relays[i] = append(relays[i], n.invent(portal, testOperator, live/count-len(relays[i]))...); len(relays[i]) < live/count {
+				t.Fatalf("in epoch %d a relay was refused, with %d remembered", epoch, len(n.relays.values))
+			}
+		}
+		n.pass(testEpoch)
+	}
+	t.Log(len(n.relays.values), " are remembered")
 }

@@ -12,7 +12,7 @@ import (
 // so what one party may enrol is a small part of the whole.
 const (
 	maxPerPortal   = 1 << 15
-	maxPerOperator = 1 << 17
+	maxPerOperator = 1 << 18 // holds 100,000 live ones, of which a fifth are replaced each day
 	maxRelays      = 1 << 20
 )
 

@@ -113,7 +113,8 @@ func Review(now time.Time, p Portal, relays []Relay, random *rand.Rand) (plan Pl
 	case room && p.Full, plan.Overloaded: // A burst of handshakes at one relay passes, and a move would only add to it.
 		shed(turnedAway)
 	case room && surplus:
-		shed(only(func(r Relay) bool { return r.Enrolled }))
+		shed(only(func(r Relay) bool { return !r.Enrolled })) // This portal may have enrolled all that the council allows one.
+		shed(relays)
 		plan.Surplus, plan.Shed = true, plan.Shed[:min(len(plan.Shed), len(relays)-p.Share)]
 	}
 	return plan

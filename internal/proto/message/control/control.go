@@ -18,7 +18,7 @@ import (
 
 // Bounds on a portal's requests, and on their answers.
 const (
-	MaxRelays        = 1 << 17   // of one operator
+	MaxRelays        = 1 << 18   // of one operator
 	MaxEvents        = 256       // in one Events
 	MaxRegistrations = 64        // in one Report
 	MaxFacts         = 1024      // in one Report
@@ -118,10 +118,11 @@ func (s *RelayStatus) Code(c *wire.Codec) {
 	s.Relay.Code(c)
 	wire.Enum(c, &s.State, message.Serving)
 	c.Bool(&s.Gone)
-	c.Bool(&s.Here)
-	c.U64(&s.Attachment)
-	c.U32(&s.MaxClients)
-	c.Bytes(&s.ContactBackup, message.MaxToken)
+	if c.Bool(&s.Here); s.Here { // All of an operator's must fit in one reply.
+		c.U64(&s.Attachment)
+		c.U32(&s.MaxClients)
+		c.Bytes(&s.ContactBackup, message.MaxToken)
+	}
 }
 
 // Grants replaces one member's endorsements for an epoch: those of some relays, or
