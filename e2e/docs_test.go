@@ -98,3 +98,12 @@ func TestDocsKnownIssuesAreTheMarkedBugs(t *testing.T) {
 		t.Errorf("tests mark the bugs %v, and docs/limits.md lists %v", marked, listed)
 	}
 }
+
+// A release has the guides and the changelog, but neither the source nor the journal.
+func TestDocsTheOperatingGuideLinksOnlyToWhatIsShipped(t *testing.T) {
+	for _, link := range linkTarget.FindAllStringSubmatch(string(read(t, "../docs/operating.md")), -1) {
+		if strings.HasPrefix(link[1], "../") && link[1] != "../CHANGELOG.md" {
+			t.Errorf("it links to %s", link[1])
+		}
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"testing"
 
@@ -19,16 +20,26 @@ func shell(t *testing.T, script string, args ...string) {
 
 func TestAReleaseIsReproducibleAndItsPackageInstalls(t *testing.T) {
 	tier.Slow(t)
-	for _, program := range []string{"git", "dpkg-deb", "systemd-analyze", "unshare"} {
+	for _, program := range []string{"git", "dpkg-deb", "systemd-analyze", "unshare", "ssh-keygen"} {
 		need(t, program)
 	}
 	t.Parallel()
 	// The second is built later, under another umask and time zone.
-	first, second, target := t.TempDir(), t.TempDir(), "linux/"+runtime.GOARCH
-	shell(t, `../deploy/release "$1" "$3"; umask 077; TZ=Asia/Tehran ../deploy/release "$2" "$3"
+	first, second, keys, target := t.TempDir(), t.TempDir(), t.TempDir(), "linux/"+runtime.GOARCH
+	shell(t, `ssh-keygen -q -t ed25519 -N '' -f "$4/key"
+		RELEASE_KEY=$4/key ../deploy/release "$1" "$3"; umask 077; RELEASE_KEY=none TZ=Asia/Tehran ../deploy/release "$2" "$3"
 		cmp "$1/SHA256SUMS" "$2/SHA256SUMS"
 		cd "$2"; sha256sum --check SHA256SUMS
-		tar -xf *.tar.gz; */hopscotch version | grep '^hopscotch v[0-9]'`, first, second, target)
+		tar -xf *.tar.gz; */hopscotch version | grep '^hopscotch v[0-9]'`, first, second, target, keys)
+
+	// The guide's check passes the release, and neither an altered one nor a stranger's.
+	verify := regexp.MustCompile(`(?m)^echo .*RELEASE_KEY.*\n.*\n.*`).Find(read(t, "../docs/operating.md"))
+	shell(t, `cp -r "$1" "$2/copy"; cd "$2/copy"; export RELEASE_KEY=$(cat ../key.pub)
+		bash -c "$3" | grep 'deb: OK'
+		echo >>"$(ls *.deb)"; bash -c "$3" && exit 1
+		sha256sum hopscotch* >SHA256SUMS; bash -c "$3" && exit 1
+		ssh-keygen -q -t ed25519 -N '' -f ../stranger; rm SHA256SUMS.sig; ssh-keygen -Y sign -n hopscotch-release -f ../stranger SHA256SUMS
+		! bash -c "$3"`, first, keys, string(verify))
 
 	if out, err := exec.Command("unshare", "--mount", "--net", "--pid", "--fork", "true").CombinedOutput(); err != nil || os.Geteuid() != 0 {
 		t.Skipf("installing needs root, and namespaces: %s", out)
@@ -45,7 +56,7 @@ func TestAReleaseIgnoresGoEnvW(t *testing.T) {
 	need(t, "dpkg-deb")
 	t.Parallel()
 	shell(t, `cp "$(go env GOENV)" "$1/env" || touch "$1/env"
-		export GOENV=$1/env
+		export GOENV=$1/env RELEASE_KEY=none
 		../deploy/release "$1/first" "$2"
 		go env -w GOFIPS140=latest
 		../deploy/release "$1/second" "$2"

@@ -84,7 +84,7 @@ func (p *plan) lint() []*job {
 
 func (p *plan) release() []*job {
 	return []*job{
-		shell("desktops", "", 4, fmt.Sprintf("deploy/release %q/release", p.work)),
+		shell("desktops", "", 4, fmt.Sprintf("RELEASE_KEY=none deploy/release %q/release", p.work)),
 		shell("android", "", 1, "CGO_ENABLED=0 GOOS=android GOARCH=arm64 go build ./client ./mobile"),
 	}
 }

@@ -155,7 +155,7 @@ func (m *machine) firewall(conf *cli.Config) (advice string) {
 		"gateway":  "port " + web,
 		"lifeline": fmt.Sprintf("port %s, and %d", web, port),
 		"node":     fmt.Sprint("port ", port),
-		"portal":   fmt.Sprintf("at %v and %s, and nothing else at the ingress", m.Address, conf.Get("ingress")),
+		"portal":   fmt.Sprintf("at %v, and both TCP and UDP at %s, but no other port there", m.Address, conf.Get("ingress")),
 	}[m.Role] + ".\n"
 	if m.Zone != "" {
 		advice += fmt.Sprintf("Open port %d for UDP and TCP, and give %s an NS record whose name has the address %v.\n", port, m.Zone, m.Address.Addr())

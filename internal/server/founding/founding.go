@@ -291,11 +291,6 @@ func Changes(old, next *record.Roster) (lines []string) {
 	if order := fingerprints(next); !slices.Equal(order, fingerprints(&usual)) {
 		lines = append(lines, "+ the parties are reordered or repeated: "+strings.Join(order, ", "))
 	}
-	// This covers whatever Describe has no words for.
-	rest := *next
-	if rest.Version, rest.Since = old.Version, old.Since; lines == nil && rest.Hash() != old.Hash() {
-		lines = append(lines, "+ something that this version cannot show")
-	}
 	return lines
 }
 

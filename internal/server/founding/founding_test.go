@@ -5,6 +5,8 @@ import (
 	"errors"
 	"net/netip"
 	"reflect"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -89,7 +91,7 @@ func TestChangesShowsEveryField(t *testing.T) {
 		default:
 			v.SetUint(v.Uint() + 1)
 		}
-		if councilSetsIt := path == ".Version" || path == ".Since" || path == ".Signatures"; !councilSetsIt && Changes(old, next) == nil {
+		if councilSetsIt := path == ".Version" || path == ".Since" || path == ".Signatures"; !councilSetsIt && slices.Equal(Describe(old), Describe(next)) {
 			t.Errorf("a change to %s does not show", path)
 		}
 		v.Set(saved)
@@ -127,5 +129,28 @@ func TestARestoredNetworkCanBeAmended(t *testing.T) {
 	}
 	if next, err := Amend(n, n.Params(), nil, nil); !errors.Is(err, ErrUnchanged) || n.Follows(next) != nil {
 		t.Errorf("changing nothing: %v, %v", err, n.Follows(next))
+	}
+}
+
+func TestAnApproverSeesEveryValueAndAnyReordering(t *testing.T) {
+	n := found(t, record.Seed{1})
+	seed := record.Seed{2}
+	gateway := record.Gateway{URL: "https://b.example/", Front: "\x1b[2J\u202e\n+ x", Zone: record.Zone{Name: "z.example", Box: seed.Box().Key()}, Key: seed.Signer().Key()}
+	next, err := Amend(n, n.Params(), []Descriptor{{Gateway: &gateway}}, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	changes := Changes(n.Roster(), &next)
+	box, _ := gateway.Zone.Box.MarshalText()
+	if shown := changes[0]; len(changes) != 1 || !strings.Contains(shown, string(box)) || !strings.Contains(shown, gateway.Key.String()) {
+		t.Errorf("a key is not shown whole, or more is shown: %s", changes)
+	} else if strings.ContainsAny(shown, "\x1b\u202e") || strings.Contains(shown, "\n+") {
+		t.Errorf("a name can hide or forge a line: %q", shown)
+	}
+	for _, gateways := range [][]record.Gateway{{gateway, next.Gateways[0]}, {next.Gateways[0], gateway, gateway}} {
+		other := next
+		if other.Gateways = gateways; !strings.Contains(strings.Join(Changes(&next, &other), ""), "reordered or repeated") {
+			t.Error("a change to the gateways that a link names does not show")
+		}
 	}
 }

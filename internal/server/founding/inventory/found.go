@@ -45,6 +45,7 @@ var safeguards = []struct {
 	{"separation", "one party runs a lifeline and a portal, so it sees both who people are and where they go: give the lifeline to another", func(inv *Inventory) bool {
 		return !slices.ContainsFunc(inv.withRole("lifeline"), func(s *Server) bool { return len(inv.Portals(s.Party)) > 0 })
 	}},
+	{"stun", "under two STUN servers are listed, so volunteers behind NAT cannot help: list three", func(inv *Inventory) bool { return len(inv.stun) >= 2 }},
 	{"nodes", "fewer /16s have a node than min-nodes, which is 8 unless you set it: add nodes at other providers", func(inv *Inventory) bool {
 		prefixes := map[netip.Prefix]bool{}
 		for _, s := range inv.withRole("node") {
@@ -106,7 +107,7 @@ func (inv *Inventory) Found(now time.Time) (*record.Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	return founding.Found(inv.params, descriptors)
+	return founding.Found(inv.params, append(descriptors, inv.stun...))
 }
 
 // checkOperator fails if s is a portal, and shares its operator's key with other earlier ones than its party's.

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net"
 	"net/netip"
 	"regexp"
 	"slices"
@@ -27,6 +28,7 @@ type Inventory struct {
 	Servers []*Server    // in order of role and name
 
 	params  record.Params
+	stun    []founding.Descriptor
 	without []string // the safeguards that its founders have waived
 }
 
@@ -79,6 +81,13 @@ func Parse(text []byte) (*Inventory, error) {
 	top.texts("without", func(s string) error {
 		inv.without = append(inv.without, s)
 		return checkSafeguard(s)
+	})
+	top.texts("stun", func(s string) error {
+		inv.stun = append(inv.stun, founding.Descriptor{STUN: s})
+		if _, _, err := net.SplitHostPort(s); err != nil {
+			return errors.New("write it as host:port, such as stun.example:3478")
+		}
+		return nil
 	})
 	inv.readSettings(top.table("settings"))
 	for _, role := range roles {
