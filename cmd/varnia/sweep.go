@@ -59,6 +59,10 @@ var columns = []column{
 	{"a phone's day, mean", "%.0f s", highest, figure("phone_seconds_a_day_mean", 1)},
 	{"p99", "%.0f s", highest, figure("phone_seconds_a_day_p99", 1)},
 	{"most", "%.0f s", highest, figure("phone_seconds_a_day_most", 1)},
+	{"open ports known, peak", "%.3g%%", highest, percent("open_ports_known_peak")},
+	{"mean", "%.3g%%", highest, percent("open_ports_known_mean")},
+	{"hard NATs served, worst", "%.1f%%", lowest, percent("hard_nat_served_worst")},
+	{"at the end", "%.1f%%", lowest, percent("hard_nat_served_final")},
 }
 
 // runSweep prints a Markdown table with a row for each scenario, and in each

@@ -71,9 +71,9 @@ func (s *State) auditHomes() error {
 
 func (s *State) auditRungs() error {
 	listed := map[*home]bool{}
-	for rung, g := range s.rungs {
+	for lane, g := range s.lanes {
 		for _, h := range g.open {
-			if listed[h] || h.rung != rung || len(h.held) != 1 || h.held[0].absence != present {
+			if listed[h] || h.lane != lane || len(h.held) != 1 || h.held[0].absence != present {
 				return errors.New("an open home does not have exactly one live relay")
 			}
 			listed[h] = true
@@ -131,7 +131,7 @@ func (s *State) Home(id HomeID) (st homeStatus, ok bool) {
 	if h == nil {
 		return st, false
 	}
-	st = homeStatus{Rung: h.rung, Open: h.open, Retired: h.retired(), Seated: s.Seated(id)}
+	st = homeStatus{Rung: rungOfLane(h.lane), Open: h.open, Retired: h.retired(), Seated: s.Seated(id)}
 	for _, r := range h.held {
 		st.Held = append(st.Held, r.status())
 	}

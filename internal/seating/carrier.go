@@ -34,6 +34,7 @@ func (s *State) countCarrier(r *relay, n int) {
 	}
 	if r.state < Gone && r.state != MaybeBlocked {
 		r.operator.usable[r.Carrier] += n
+		r.operator.countPort(r, n)
 	}
 }
 
@@ -71,31 +72,44 @@ func (s *State) common(set, reach carriers) bool {
 const StrictLine Carrier = reach.StrictLine
 
 // strictWays are what a line passes if it wants TLS to port 443, and if it only wants TLS.
+// A client says NoPunch unless it has seen that its line passes UDP too.
 var strictWays = [...]carriers{
-	inAnyFamily(reach.Web) | inAnyFamily(reach.TLS),
-	inAnyFamily(reach.Web) | inAnyFamily(reach.TLS) | inAnyFamily(reach.TLSElsewhere),
+	punched | inAnyFamily(reach.Web) | inAnyFamily(reach.TLS),
+	punched | inAnyFamily(reach.Web) | inAnyFamily(reach.TLS) | inAnyFamily(reach.TLSElsewhere),
 }
 
 // placeAvoiding is place for someone who is leaving from. A strict line waits for credit, since any other
 // home would waste its voucher. But it may only seem strict, so it does not wait for relays that there are not.
-func (s *State) placeAvoiding(rung int, key Key, from *home, avoid []Carrier) *home {
-	h := s.place(rung, key, s.wishOf(from, avoid))
-	if h == nil && s.Credit(rung) > 0 && slices.Contains(avoid, StrictLine) {
+func (s *State) placeAvoiding(lane int, key Key, from *home, avoid []Carrier) *home {
+	h := s.place(lane, key, s.wishOf(from, avoid))
+	if h == nil && s.Credit(lane) > 0 && slices.Contains(avoid, StrictLine) {
 		avoid = slices.DeleteFunc(slices.Clone(avoid), func(c Carrier) bool { return c == StrictLine })
-		return s.place(rung, key, s.wishOf(from, avoid))
+		return s.place(lane, key, s.wishOf(from, avoid))
 	}
 	return h
 }
 
-// wishOf returns the wish of someone who is leaving from, which may be nil. Each carrier to
-// avoid is left out in turn, if the rest are still common. But a relay that has gone is
-// no evidence against its carrier, so those who leave it keep that carrier.
+// wishOf returns the wish of someone who is leaving from, which may be nil. Whoever
+// can do without an open port is kept off them while they are scarce.
 func (s *State) wishOf(from *home, avoid []Carrier) wish {
-	w := noWish
-	if slices.Contains(avoid, NoIPv6) {
-		w.carriers, w.reach = onIPv4, onIPv4
+	w := s.ownWish(from, avoid)
+	if w.carriers&punched != 0 && s.portsScarce() {
+		w.carriers &= punched
 	}
-	family := w.reach // What is common is judged among all of these, or two wishes would single out a sixty-fourth.
+	return w
+}
+
+// ownWish is what the client asks for. Each carrier to avoid is left out in turn, if the rest are still
+// common. But a relay that has gone is no evidence against its carrier, so those who leave it keep that carrier.
+func (s *State) ownWish(from *home, avoid []Carrier) wish {
+	family := anyCarrier // What is common is judged among all of these, or two wishes would single out a sixty-fourth.
+	if slices.Contains(avoid, NoIPv6) {
+		family &= onIPv4
+	}
+	if slices.Contains(avoid, NoPunch) {
+		family &= openPorts
+	}
+	w := wish{carriers: family, reach: family}
 	if slices.Contains(avoid, StrictLine) {
 		if i := slices.IndexFunc(strictWays[:], func(ways carriers) bool { return s.common(ways&family, family) }); i >= 0 {
 			w.carriers, w.reach = strictWays[i]&family, strictWays[i]&family

@@ -133,7 +133,7 @@ func TestSuccessorKeepsTheCarrier(t *testing.T) {
 
 func TestAHomeIsOpenedForACarrierThatNoOpenHomeHas(t *testing.T) {
 	n := foundOn(t, 800, 40_000, evenly)
-	for _, h := range n.rungs[0].open {
+	for _, h := range n.lanes[0].open {
 		r := h.held[0].Relay
 		r.Carrier = 1
 		n.must(n.Enrol(r))

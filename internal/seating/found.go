@@ -10,8 +10,8 @@ import (
 // while: the reserve is full and proven, and the identities are spread at random
 // over old, closed homes. Nothing sets a censor's identities apart, so any in the
 // list are spread with the rest. Relays beyond the limits for their prefix are
-// left out. It is for tests and models.
-func Found(set Settings, now int64, seed [32]byte, relays []Relay, identities []Key) (*State, error) {
+// left out. Those identities that are also in noPunch get open ports. It is for tests and models.
+func Found(set Settings, now int64, seed [32]byte, relays []Relay, identities []Key, noPunch ...Key) (*State, error) {
 	s := New(set, now)
 	s.seed = seed
 	for _, r := range relays {
@@ -23,13 +23,31 @@ func Found(set Settings, now int64, seed [32]byte, relays []Relay, identities []
 
 	// A home is made when its first identity is drawn, so that none is empty.
 	homes := make([]*home, max(1, s.usable()*(Whole-set.Reserve)/Whole))
+	onPorts := len(homes) - len(homes)*s.counted(punched, InReserve)/max(1, s.usable()) // The first so many are.
+	needsPort := map[Key]bool{}
+	for _, key := range noPunch {
+		needsPort[key] = true
+	}
 	for _, key := range identities {
 		if s.identities.Has(shorten(key)) {
 			return nil, errors.New("seating: an identity is listed twice")
 		}
-		i := s.draw(len(homes))
+		from, to := 0, len(homes)
+		if needsPort[key] {
+			to = onPorts
+		} else if s.portsScarce() && onPorts < to {
+			from = onPorts
+		}
+		if from == to {
+			return nil, errors.New("seating: some identities need an open port, and no relay has one")
+		}
+		i := from + s.draw(to-from)
 		if homes[i] == nil {
-			r := s.drawAny(len(identities)/len(homes), nil, anyCarrier, Exposed)
+			on := openPorts
+			if i >= onPorts {
+				on = punched
+			}
+			r := s.drawAny(len(identities)/len(homes), nil, on, Exposed)
 			if r == nil {
 				return nil, errors.New("seating: too few relays can carry the identities")
 			}
@@ -39,9 +57,11 @@ func Found(set Settings, now int64, seed [32]byte, relays []Relay, identities []
 		}
 		s.identities.Add(shorten(key), identity{})
 		s.join(homes[i], key)
+		homes[i].needsPort = homes[i].needsPort || needsPort[key]
 	}
-	s.maintainRung(ladder.Newcomers)
-	s.maintainRung(ladder.Movers)
+	for lane := range s.lanes {
+		s.maintainLane(lane)
+	}
 	for _, r := range s.relays.values {
 		r.seatedAt -= set.Epoch.Milliseconds() + set.Warmup.Milliseconds()
 	}

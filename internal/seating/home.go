@@ -4,7 +4,7 @@ import "slices"
 
 type home struct {
 	id       HomeID
-	rung     int   // on which it was opened, or a cheaper one that has joined since
+	lane     int   // in which it was opened, or a cheaper one that has joined since
 	open     bool  // it takes new identities
 	closedIn int64 // the epoch in which it was closed or last joined; negative for founders
 	queued   bool  // in State.waiting
@@ -22,6 +22,7 @@ type home struct {
 	// been given away since the backup was made, so they are never given again.
 	restored  bool
 	needsIPv4 bool  // someone without IPv6 has joined
+	needsPort bool  // someone who cannot punch a hole may have joined
 	deniedAt  int64 // since when, by State.awake, it has had no relay and been refused a successor
 }
 
@@ -143,10 +144,10 @@ func (s *State) addRelay(h *home, r *relay) {
 	s.reseat(h)
 }
 
-func (s *State) newHome(rung int, r *relay) *home {
+func (s *State) newHome(lane int, r *relay) *home {
 	s.homesMade++
 	salt := HomeID(s.era)<<24 | HomeID(s.draw(1<<24))
-	h := &home{id: salt<<32 | HomeID(s.homesMade), rung: rung}
+	h := &home{id: salt<<32 | HomeID(s.homesMade), lane: lane}
 	s.homes.add(h.id, h)
 	s.addRelay(h, r)
 	return h

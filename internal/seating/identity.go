@@ -50,6 +50,7 @@ func (s *State) Redeem(v Redemption) (id HomeID, hint time.Duration) {
 		return id, 0
 	}
 	rung, from := s.RungOf(v), s.homeLeft(v.From)
+	lane := s.laneOf(rung, s.wishOf(from, v.Avoid))
 	voucher := *cmp.Or(v.Given, &v.Identity)
 	handedOver := shorten(voucher) != shorten(v.Identity) // A key and its negative have one record.
 	isNew, claim := !s.identities.Has(shorten(voucher)), s.identities.Edit(claimKey(voucher, v.Identity))
@@ -64,11 +65,11 @@ func (s *State) Redeem(v Redemption) (id HomeID, hint time.Duration) {
 		} else {
 			claim.status = given
 		}
-		s.rungs[rung].credit.repay(s.VouchersPerHome(rung), s.overdraft(rung), s.now)
+		s.lanes[lane].credit.repay(s.VouchersPerHome(lane), s.overdraft(lane), s.now)
 	}
-	h := s.placeAvoiding(rung, voucher, from, v.Avoid)
+	h := s.placeAvoiding(lane, voucher, from, v.Avoid)
 	switch {
-	case h == nil && s.Credit(rung) == 0:
+	case h == nil && s.Credit(lane) == 0:
 		return 0, ladder.LongHint
 	case h == nil: // there are no relays to be had, so a costlier voucher would not help
 		return 0, 2 * time.Second
@@ -77,6 +78,7 @@ func (s *State) Redeem(v Redemption) (id HomeID, hint time.Duration) {
 		s.drop(from, s.identities.Edit(shorten(v.From)))
 	}
 	h.needsIPv4 = h.needsIPv4 || slices.Contains(v.Avoid, NoIPv6)
+	h.needsPort = h.needsPort || slices.Contains(v.Avoid, NoPunch)
 	if handedOver {
 		s.handOver(voucher, v.Identity)
 	}

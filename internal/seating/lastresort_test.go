@@ -49,8 +49,8 @@ func TestClosedHomesDoNotRevealARelayForEachPuzzle(t *testing.T) {
 				if home == 0 {
 					continue
 				}
-				if h := n.homes.get(home); h.rung > ladder.Movers || n.age(h) > 0 {
-					t.Fatalf("a home that has just been joined counts as of rung %d, and closed for %d epochs", h.rung, n.age(h))
+				if h := n.homes.get(home); h.lane > ladder.Movers || n.age(h) > 0 {
+					t.Fatalf("a home that has just been joined counts as of rung %d, and closed for %d epochs", h.lane, n.age(h))
 				}
 				r, _ := n.relayOf(home)
 				if known[r.Key] = true; moves {

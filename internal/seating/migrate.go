@@ -4,6 +4,14 @@ import "example.com/hopscotch/internal/proto/wire"
 
 // A snapshot in the first format has no prospects, so reading one starts every wait afresh.
 
+// endFirstFormat finishes reading such a snapshot. None of its clients has said that it can punch a hole.
+func (c coder) endFirstFormat() {
+	for _, h := range c.s.homes.values {
+		h.needsPort = true
+	}
+	c.skipEvidence()
+}
+
 // skipEvidence reads past the end of a snapshot in the first format: moves that were to count against a
 // home within 15 s, and each home's budget for excusing them. Those moves are given the benefit of the doubt.
 func (c coder) skipEvidence() {

@@ -17,6 +17,8 @@ type operator struct {
 	pools        [MaybeBlocked + 1]pool // the relays in the reserve, by state
 	relays       int                    // how many are in wide prefixes
 	usable       carrierTally           // those that are live, and not MaybeBlocked
+
+	openIn, punchedIn map[Key]int // how many of those are in each wide prefix that has any
 }
 
 func (s *State) findOperator(key Key) (i int, ok bool) {
@@ -30,7 +32,7 @@ func (s *State) index(r *relay) {
 	s.addresses[r.Address] = append(s.addresses[r.Address], r)
 	i, ok := s.findOperator(r.Operator)
 	if !ok {
-		s.operators = slices.Insert(s.operators, i, &operator{key: r.Operator, widePrefixes: map[Key][]*relay{}})
+		s.operators = slices.Insert(s.operators, i, &operator{key: r.Operator, widePrefixes: map[Key][]*relay{}, openIn: map[Key]int{}, punchedIn: map[Key]int{}})
 	}
 	r.operator = s.operators[i]
 	r.operator.widePrefixes[r.WidePrefix] = append(r.operator.widePrefixes[r.WidePrefix], r)

@@ -9,6 +9,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"example.com/hopscotch/internal/proto/reach"
 	"example.com/hopscotch/internal/testbed/tier"
 )
 
@@ -70,7 +71,7 @@ func (w *witness) actions() map[string]func(*rapid.T) {
 		"enrol": func(t *rapid.T) {
 			r := testRelay(w.relays)
 			r.MaxUsers = rapid.SampledFrom([]int{0, 0, 2}).Draw(t, "cap")
-			r.Carrier = rapid.SampledFrom([]Carrier{1, 1, 2}).Draw(t, "carrier")
+			r.Carrier = rapid.SampledFrom([]Carrier{1, 1, 2, reach.Punched, reach.Punched}).Draw(t, "carrier")
 			w.relays++
 			w.both(func(s *State) { _ = s.Enrol(r) })
 		},
@@ -120,7 +121,7 @@ func (w *witness) actions() map[string]func(*rapid.T) {
 
 func (w *witness) redeem(t *rapid.T) {
 	v := Redemption{Identity: key('i', len(w.identities)), From: rapid.SampledFrom(w.identities).Draw(t, "from"), Effort: rapid.SampledFrom([]int{1, 1, 1, 16, 256}).Draw(t, "effort")}
-	v.Avoid = rapid.SampledFrom([][]Carrier{nil, nil, {1}, {2, 1}}).Draw(t, "avoid")
+	v.Avoid = rapid.SampledFrom([][]Carrier{nil, nil, {1}, {2, 1}, {NoPunch}}).Draw(t, "avoid")
 	v.Blame = rapid.SampledFrom([]Blame{BlameHome, BlameRelay}).Draw(t, "blame")
 	if rapid.IntRange(0, 4).Draw(t, "again") == 0 {
 		v.Identity = rapid.SampledFrom(w.identities[1:]).Draw(t, "who")
@@ -132,9 +133,9 @@ func (w *witness) redeem(t *rapid.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	rung := spare.RungOf(v)
+	rung := spare.laneOf(spare.RungOf(v), spare.wishOf(spare.homeLeft(v.From), v.Avoid))
 	if spare.identities.Edit(shorten(v.Identity)) == nil {
-		spare.rungs[rung].credit.repay(spare.VouchersPerHome(rung), spare.overdraft(rung), spare.now)
+		spare.lanes[rung].credit.repay(spare.VouchersPerHome(rung), spare.overdraft(rung), spare.now)
 	}
 	open := len(spare.widened(rung, spare.wishOf(spare.homeLeft(v.From), v.Avoid)).best) > 0
 	w.twin.Redeem(v)
@@ -157,6 +158,8 @@ func (w *witness) redeem(t *rapid.T) {
 		t.Fatal("an identity joined a closed home needlessly, or the one that it left")
 	case len(h.Seated) != 1 || h.Seated[0].State == Gone:
 		t.Fatalf("one puzzle bought %+v", h.Seated)
+	case slices.Contains(v.Avoid, NoPunch) && h.Seated[0].Carrier == reach.Punched:
+		t.Fatal("someone who cannot punch was placed behind NAT")
 	default:
 		w.identities, w.homeOf[v.Identity] = append(w.identities, v.Identity), id
 	}

@@ -19,15 +19,18 @@ func (s *State) Epoch() uint64 { return s.epoch }
 // Silent reports whether a portal is not reporting at present.
 func (s *State) Silent(portal Key) bool { return s.silent[portal] }
 
-// Credit returns the number of homes that a rung may open now.
-func (s *State) Credit(rung int) int {
-	return int(s.rungs[rung].credit.left(s.overdraft(rung), s.now))
+// Lane returns the lane of a newcomer's voucher on a rung. It is the rung itself, unless the voucher asks for a scarce open port.
+func (s *State) Lane(rung int, avoid []Carrier) int { return s.laneOf(rung, s.wishOf(nil, avoid)) }
+
+// Credit returns the number of homes that a lane may open now.
+func (s *State) Credit(lane int) int {
+	return int(s.lanes[lane].credit.left(s.overdraft(lane), s.now))
 }
 
-// Offered returns the homes among which a voucher on a rung would now be placed,
+// Offered returns the homes among which a voucher in a lane would now be placed,
 // if it asked for no carrier.
-func (s *State) Offered(rung int) (ids []HomeID) {
-	for _, h := range s.choiceOf(rung, noWish).best {
+func (s *State) Offered(lane int) (ids []HomeID) {
+	for _, h := range s.choiceOf(lane, wish{carriers: s.carriersOf(lane), reach: anyCarrier}).best {
 		ids = append(ids, h.id)
 	}
 	return ids
@@ -163,7 +166,7 @@ func (s *State) Counts() Counts {
 		Homes:      len(s.homes.values),
 		Waiting:    len(s.waiting),
 	}
-	for rung := range s.rungs {
+	for rung := range c.Credit {
 		c.Credit[rung] = s.Credit(rung)
 	}
 	return c

@@ -34,9 +34,9 @@ func (s *State) rebuildLists() error {
 		}
 		w.home.queued = true
 	}
-	for rung, g := range s.rungs {
+	for lane, g := range s.lanes {
 		for _, h := range g.open {
-			if h.open || h.rung != rung || len(h.held) != 1 || h.last().absence != present {
+			if h.open || h.lane != lane || len(h.held) != 1 || h.last().absence != present {
 				return errors.New("an open home is misplaced, or lacks its one live relay")
 			}
 			h.open = true

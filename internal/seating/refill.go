@@ -141,7 +141,7 @@ func (s *State) successor(h *home) *relay {
 		if r := s.successorOn(only(last.Carrier), h, last); r != nil {
 			return r
 		}
-		next := onIPv4 // Some of its clients may have no IPv6.
+		next := onIPv4 & openPorts // Some of its clients may have no IPv6, or be unable to punch.
 		if onIPv6.has(last) {
 			next = inAnyFamily(last.Carrier)
 		}
@@ -151,7 +151,10 @@ func (s *State) successor(h *home) *relay {
 	}
 	reach := anyCarrier
 	if h.needsIPv4 {
-		reach = onIPv4
+		reach &= onIPv4
+	}
+	if h.needsPort {
+		reach &= openPorts
 	}
 	if r := s.successorOn(reach, h, last); r != nil {
 		return r
@@ -207,5 +210,5 @@ func (s *State) sharedSuccessor(h *home, load int, suits func(*relay) bool) *rel
 func (s *State) alike(a, b *home) bool {
 	young, old := min(s.age(a), s.age(b)), max(s.age(a), s.age(b))
 	similarAge := old <= young+young/2+4
-	return a.rung == b.rung && similarAge && a.left+b.left == 0 && !b.open
+	return rungOfLane(a.lane) == rungOfLane(b.lane) && similarAge && a.left+b.left == 0 && !b.open
 }

@@ -162,7 +162,7 @@ func (s *State) loadOn(c Carrier) int {
 	return s.fairLoad() * max(1, reserve, s.set.comfortable(usable)) / max(1, reserve)
 }
 
-// VouchersPerHome returns the number of vouchers that now pay for a new home on a rung. It is the
+// VouchersPerHome returns the number of vouchers that now pay for a new home in a lane. It is the
 // fair load while the reserve is comfortable, and otherwise the greater of two curves.
 //
 // The "early" curve rises evenly to nine times the fair load as the reserve empties, so that a
@@ -171,8 +171,9 @@ func (s *State) loadOn(c Carrier) int {
 // of the reserve, so that the last relays are kept for successors.
 //
 // Anyone can ask for IPv4, so a reserve on IPv6 must not make the last relays on IPv4 cheap.
-func (s *State) VouchersPerHome(rung int) int {
-	return max(s.vouchersPerHomeOn(rung, anyCarrier), s.vouchersPerHomeOn(rung, onIPv4))
+func (s *State) VouchersPerHome(lane int) int {
+	rung, on := rungOfLane(lane), s.carriersOf(lane)
+	return max(s.vouchersPerHomeOn(rung, on), s.vouchersPerHomeOn(rung, on&onIPv4))
 }
 
 func (s *State) vouchersPerHomeOn(rung int, on carriers) int {

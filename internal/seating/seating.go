@@ -46,6 +46,8 @@
 //  14. A client that says it has no IPv6 is placed only on IPv4, or keeps its voucher. A censor can say
 //     so too, so the reserve on IPv4 alone can raise VouchersPerHome. A home that such a client has joined stays on IPv4.
 //     Any other that is there stays if it can.
+//  15. The same goes for a client that says it cannot punch a hole, and open ports. While those are scarce,
+//     everyone else is placed behind NAT, and each rung has a separate lane for them, with its own credit and price.
 //
 // A State is a deterministic state machine with no network, disk or clock. The council
 // runs it under consensus, and the model of Varnia runs it on a simulated clock. It trusts its
@@ -62,7 +64,6 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"example.com/hopscotch/internal/proto/ladder"
 	"example.com/hopscotch/internal/seating/table"
 )
 
@@ -107,7 +108,7 @@ type State struct {
 	homesMade uint32
 	era       uint8  // see HomeID
 	waiting   []wait // homes without a relay, in order of due time
-	rungs     [ladder.Rungs]rung
+	lanes     [lanes]lane
 
 	awake       int64          // see prospect.go
 	silentSince map[Key]int64  // by awake, for each portal that is silent
@@ -148,8 +149,8 @@ func (s *State) Advance(now int64, seed [32]byte) {
 	}
 	s.refillDue()
 	if step := s.set.Warmup.Milliseconds(); s.now/step != before/step {
-		for rung := range s.rungs {
-			s.maintainRung(rung)
+		for lane := range s.lanes {
+			s.maintainLane(lane)
 		}
 	}
 }

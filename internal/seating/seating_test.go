@@ -269,7 +269,7 @@ func TestARestoredHomeKeepsItsRelayAndGetsNoOther(t *testing.T) {
 	n := found(t, 400, 20_000)
 	kept, lost := n.homeOf(key('i', 0)), n.homeOf(key('i', 1))
 	_, open := n.redeem(Key{})
-	empty := n.rungs[1].open[0].id
+	empty := n.lanes[1].open[0].id
 	n.register()
 	n.Restored(1)
 	if !n.Refill(empty) {

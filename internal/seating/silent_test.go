@@ -54,7 +54,7 @@ func TestTheLastResortIsNotAtASilentPortal(t *testing.T) {
 		t.Fatal("a newcomer was turned away")
 	}
 	n.SetSilent(map[Key]bool{portals[0]: true, portals[1]: true})
-	if n.relayInNeed(noWish, impossible) != nil {
+	if n.relayInNeed(n.wishOf(nil, nil), impossible) != nil {
 		t.Fatal("a new home would share a relay of which there is no word")
 	}
 }

@@ -137,14 +137,18 @@ func (c coder) tail(pooled *[MaybeBlocked + 1][]*relay) {
 		c.homeRef(&w.home)
 		c.long(&w.due)
 	})
-	for i := range s.rungs {
-		wire.ListOf(codec, &s.rungs[i].open, openPerWidth*s.set.Width, c.homeRef)
-		c.bucket(&s.rungs[i].credit)
+	if c.lanes(s.lanes[:portLanes]); c.Before(format) {
+		c.endFirstFormat()
+		return
 	}
-	if c.Before(format) {
-		c.skipEvidence()
-	} else {
-		c.prospects()
+	c.lanes(s.lanes[portLanes:])
+	c.prospects()
+}
+
+func (c coder) lanes(lanes []lane) {
+	for i := range lanes {
+		wire.ListOf(c.Codec, &lanes[i].open, openPerWidth*c.s.set.Width, c.homeRef)
+		c.bucket(&lanes[i].credit)
 	}
 }
 
@@ -153,6 +157,7 @@ func (c coder) prospects() {
 	c.long(&c.s.awake)
 	for _, h := range c.s.homes.values {
 		c.Bool(&h.needsIPv4)
+		c.Bool(&h.needsPort)
 		c.long(&h.deniedAt)
 	}
 	codeByPortal(c, c.s.silentSince, func(since *int64) { c.long(since) })
@@ -206,7 +211,7 @@ func (c coder) home(id *HomeID, p **home) {
 	}
 	h := *p
 	c.long(&h.closedIn)
-	c.int(&h.rung, &h.joined, &h.left)
+	c.int(&h.lane, &h.joined, &h.left)
 	c.Bool(&h.restored)
 	c.bucket(&h.refills)
 	c.U32(&h.term)

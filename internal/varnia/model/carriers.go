@@ -20,6 +20,8 @@ const (
 // carrierOf uses no randomness, since nothing else about a relay follows from its number.
 func (w *world) carrierOf(id relayID) seating.Carrier {
 	switch tls := w.sc.Population.TLS; {
+	case w.relays[id].behindNAT:
+		return reach.Punched
 	case id%rareOneIn == 0:
 		return rareCarrier
 	case among(int(id), tls):
@@ -51,7 +53,7 @@ func (w *world) blockCarrier(o scenario.Occurrence) {
 
 // passes returns r if the client's network lets its carrier through, and otherwise 0.
 func (w *world) passes(c *client, r relayID) relayID {
-	if c.filters > 0 && w.carrierOf(r) == commonCarrier {
+	if c.filters > 0 && w.carrierOf(r) == commonCarrier || c.hardNAT && w.relays[r].behindNAT {
 		return 0
 	}
 	return r
@@ -78,6 +80,9 @@ func (w *world) avoided(c *client) (avoid []seating.Carrier) {
 	if c.filters > 0 && w.sc.Population.TLS > 0 { // All that such a line passes is TLS, and its survey says so.
 		avoid = append(avoid, seating.StrictLine)
 	}
+	if c.hardNAT {
+		avoid = append(avoid, seating.NoPunch)
+	}
 	return avoid
 }
 
@@ -99,7 +104,7 @@ func (w *world) filteredOut() (n int) {
 func (w *world) rareKnown() float64 {
 	var live, known int
 	for id := rareOneIn; id < len(w.relays); id += rareOneIn {
-		if r := &w.relays[id]; !r.left && !r.hostile {
+		if r := &w.relays[id]; !r.left && !r.hostile && !r.behindNAT {
 			live, known = live+1, known+oneIf(r.known)
 		}
 	}

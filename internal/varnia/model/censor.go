@@ -3,6 +3,7 @@ package model
 import (
 	"time"
 
+	"example.com/hopscotch/internal/seating"
 	"example.com/hopscotch/internal/varnia/scenario"
 )
 
@@ -21,6 +22,7 @@ type censor struct {
 	sybils []sybil
 	purse  purse
 	border border
+	claims []seating.Carrier // what its Sybils say of their lines
 	// The strategies that are consulted on every ask.
 	follows, rides, eager, choosy bool
 }
@@ -33,6 +35,12 @@ func (w *world) foundCensor(d Design) int {
 	w.censor.rides = c.Uses(scenario.Ride) && d == Hopscotch
 	w.censor.choosy = (c.Uses(scenario.Grind) || c.Uses(scenario.Shadow)) && d == Hopscotch
 	w.censor.eager = c.Uses(scenario.Race) || c.Uses(scenario.CryWolf)
+	if c.Uses(scenario.Strict) {
+		w.censor.claims = append(w.censor.claims, seating.StrictLine)
+	}
+	if c.Uses(scenario.ClaimOpen) {
+		w.censor.claims = append(w.censor.claims, seating.NoPunch)
+	}
 	if w.censor.rides {
 		w.censor.purse.held = float64(founders * 3 / 5)
 		founders -= founders * 3 / 5

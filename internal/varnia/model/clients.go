@@ -31,6 +31,7 @@ type client struct {
 	log     reach.Log
 	filters int8  // events that block the commonest carrier for it
 	habit   uint8 // its index in the scenario
+	hardNAT bool
 	asking  bool
 	left    bool
 }
@@ -58,7 +59,7 @@ func (w *world) foundClients() {
 		if h.clients++; h.clients == 1 {
 			w.refresh(id)
 		}
-		w.clients[i] = client{who: who, home: id, last: h.seats[0], phone: w.foundPhone(), habit: w.drawHabit(), checkedIn: -w.rng.Int32N(checkInGap)}
+		w.clients[i] = client{who: who, home: id, last: h.seats[0], phone: w.foundPhone(), habit: w.drawHabit(), hardNAT: w.hardNAT(i), checkedIn: -w.rng.Int32N(checkInGap)}
 	}
 	w.meter.clients = len(w.clients)
 }
@@ -123,7 +124,7 @@ func (w *world) arrive(i int, g *group) {
 	if i == len(w.clients) {
 		w.clients = append(w.clients, client{})
 	}
-	w.clients[i] = client{asking: true, habit: w.drawHabit(), filters: w.clients[i].filters}
+	w.clients[i] = client{asking: true, habit: w.drawHabit(), hardNAT: w.hardNAT(i), filters: w.clients[i].filters}
 	w.homes[0].clients++
 	w.meter.clients++
 	w.move(w.meter.begin(&ask{client: i, group: g, start: w.now, newcomer: true}))

@@ -63,7 +63,7 @@ func (d Design) found(w *world) (dealer, error) {
 		for i := range keys {
 			keys[i] = keyOf(i + 1)
 		}
-		state, err := seating.Found(w.set, 0, w.seed(), relays, keys)
+		state, err := seating.Found(w.set, 0, w.seed(), relays, keys, w.needPorts(keys)...)
 		return council{state, map[homeID]seating.HomeID{}}, err
 	case Ring, Rotating:
 		return newRing(w, relays, d == Rotating), nil

@@ -47,6 +47,7 @@ type meter struct {
 	series struct {
 		known, blocked, knownInService, blockedInService []float64
 		served, reserve, newcomers, rareKnown            []float64
+		portsKnown, hardServed                           []float64
 		loadP50, loadP99, loadMax                        []float64
 	}
 }
@@ -199,6 +200,7 @@ func (w *world) sample() {
 	s.reserve = append(s.reserve, report.Ratio(reserve, m.honest))
 	s.rareKnown = append(s.rareKnown, w.rareKnown())
 	s.served = append(s.served, w.served())
+	w.samplePorts()
 
 	s.newcomers = append(s.newcomers, float64(m.working[1])/float64(m.landings[1])) // NaN leaves a gap
 	m.working[1], m.landings[1] = 0, 0

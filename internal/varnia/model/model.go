@@ -174,6 +174,9 @@ func (w *world) seed() (seed [32]byte) {
 	return seed
 }
 
+// chance draws nothing if p is zero, so a key that a scenario lacks does not shift its other draws.
+func (w *world) chance(p float64) bool { return p > 0 && w.rng.Float64() < p }
+
 // exponential draws a duration, capped far beyond any run so that sums cannot overflow.
 func (w *world) exponential(mean float64) time.Duration {
 	return time.Duration(min(w.rng.ExpFloat64()*mean, float64(20_000*day)))

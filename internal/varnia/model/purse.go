@@ -86,12 +86,13 @@ func (w *world) bargain() (best int, cryWolf bool) {
 		if w.now < p.closed[rung] {
 			continue
 		}
-		offered, unseen := state.Offered(rung), 0
+		lane := state.Lane(rung, w.censor.claims)
+		offered, unseen := state.Offered(lane), 0
 		for _, id := range offered {
 			unseen += oneIf(w.home(homeID(id.Serial())).sybils == 0)
 		}
 		tries, leaves := math.Inf(1), false
-		switch hasCredit := state.Credit(rung) > 0; {
+		switch hasCredit := state.Credit(lane) > 0; {
 		case unseen > 0:
 			tries = float64(len(offered)) / float64(unseen)
 		case hasCredit && len(offered) == 0:
@@ -99,7 +100,7 @@ func (w *world) bargain() (best int, cryWolf bool) {
 		case hasCredit && w.awake() && c.BlockDelay == scenario.BlockDelay{}:
 			tries, leaves = 2, true
 		}
-		if perHome := float64(state.VouchersPerHome(rung)); c.Uses(scenario.Grind) && perHome < tries {
+		if perHome := float64(state.VouchersPerHome(lane)); c.Uses(scenario.Grind) && perHome < tries {
 			tries, leaves = perHome, false
 		}
 		if price := tries * effort; price <= least {
@@ -161,11 +162,7 @@ func (w *world) enter(who identity, rung int, cryWolf bool) bool {
 	case rung == ladder.Movers:
 		from = w.movable()
 	}
-	var avoid []seating.Carrier
-	if w.sc.Censor.Uses(scenario.Strict) {
-		avoid = append(avoid, seating.StrictLine)
-	}
-	id, _ := w.dealer.redeem(who, from, ladder.Effort(rung), avoid)
+	id, _ := w.dealer.redeem(who, from, ladder.Effort(rung), w.censor.claims)
 	if id == 0 {
 		return false
 	}

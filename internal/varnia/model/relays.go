@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/seating"
 )
 
@@ -17,6 +18,7 @@ type relay struct {
 	hostile   bool
 	fake      bool // hostile, and with no other address to go to
 	flaps     bool
+	behindNAT bool
 	known     bool
 	blocked   bool
 	withdrawn bool
@@ -45,6 +47,8 @@ func (w *world) volunteer() relay {
 	return relay{
 		flaps:  w.rng.Float64() < w.sc.Churn.Flapping,
 		stable: w.sc.Churn.Lifetime == "two_class" && w.rng.Float64() < stableShare,
+
+		behindNAT: w.chance(w.sc.Population.RelayNAT),
 	}
 }
 
@@ -53,7 +57,7 @@ const stableShare, stableFactor = 0.3, 20
 func (w *world) addRelay(kind relay) relayID {
 	id := relayID(len(w.relays))
 	w.relays = append(w.relays, relay{
-		hostile: kind.hostile, flaps: kind.flaps, stable: kind.stable,
+		hostile: kind.hostile, flaps: kind.flaps, stable: kind.stable, behindNAT: kind.behindNAT,
 		portal: w.servers.anyPortal(w.rng), site: w.site(), slot: int32(len(w.live)), seenUp: w.now,
 	})
 	w.relays[id].address = w.newAddress(id)
@@ -127,6 +131,8 @@ func (w *world) fellSilent(id relayID) {
 	delay, asked := detection, false
 	if r := &w.relays[id]; r.withdrawn || r.known && w.watchesClosely() {
 		delay, asked = 0, true
+	} else if r.behindNAT { // No sibling can look for it.
+		delay = timing.Failover
 	}
 	w.after(delay, func() {
 		if !w.answers(id) {

@@ -99,6 +99,7 @@ func (w *world) figures() map[string]report.Number {
 		f[fmt.Sprint("vouchers_on_rung_", rung)] = report.Number(n)
 	}
 	w.addPhoneFigures(f)
+	w.addPortFigures(f)
 	if m.landings[0] > 0 {
 		clean := 0
 		for _, h := range w.homes {

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// openPerWidth bounds a rung's open homes, with room or without.
+	// openPerWidth bounds a lane's open homes, with room or without.
 	openPerWidth = 4
 	// keptBack is the number of relays that are never seated ahead of need.
 	keptBack = 2
@@ -17,17 +17,28 @@ const (
 	overfill = 4
 )
 
-// A rung holds the open homes for one kind of voucher. A censor that floods one
-// rung gets into no home of the others.
-type rung struct {
+// A lane holds the open homes for one kind of voucher: see portLanes. A censor that floods one
+// lane gets into no home of the others.
+type lane struct {
 	open []*home // oldest first; each holds exactly one relay, which is alive
 	// credit limits how fast the censor can enumerate relays. Each new home takes one from it,
 	// and every VouchersPerHome vouchers put one back. Blocking or leaving a home does not.
 	credit bucket
 }
 
-// overdraft is the homes that a rung may open beyond those that its vouchers have paid for.
-func (s *State) overdraft(rung int) Budget { return s.set.Overdraft(rung, s.usable()) }
+// overdraft is the homes that a lane may open beyond those that its vouchers have paid for.
+func (s *State) overdraft(lane int) Budget {
+	return s.set.Overdraft(rungOfLane(lane), s.usableIn(lane))
+}
+
+func (s *State) width(lane int) int { return s.set.width(rungOfLane(lane), s.usableIn(lane)) }
+
+func (s *State) usableIn(lane int) int {
+	if on := s.carriersOf(lane); on != anyCarrier {
+		return s.counted(on, InReserve, OnProbation, Exposed, Serving)
+	}
+	return s.usable()
+}
 
 // A fit is the set of things that are wrong with an open home for one voucher.
 // The worse flaws have the higher bits, so the lowest fit is the best.
@@ -52,8 +63,6 @@ type wish struct {
 	leaving  []*relay
 }
 
-var noWish = wish{carriers: anyCarrier, reach: anyCarrier}
-
 // fit returns the flaws of a home that is served, which is meant to have size identities.
 func (s *State) fit(h *home, size int, w wish) (f fit) {
 	r := h.last()
@@ -72,7 +81,7 @@ func (s *State) fit(h *home, size int, w wish) (f fit) {
 	return f
 }
 
-// A choice sorts a rung's open homes by how they suit one voucher.
+// A choice sorts a lane's open homes by how they suit one voucher.
 type choice struct {
 	best     []*home // those that fit best
 	fit      fit     // of those
@@ -80,10 +89,10 @@ type choice struct {
 	withRoom int
 }
 
-func (s *State) choiceOf(rung int, w wish) choice {
+func (s *State) choiceOf(lane int, w wish) choice {
 	options := choice{fit: impossible}
-	perHome, fair := s.VouchersPerHome(rung), s.fairLoad()
-	for _, h := range s.rungs[rung].open {
+	perHome, fair := s.VouchersPerHome(lane), s.fairLoad()
+	for _, h := range s.lanes[lane].open {
 		// Even a small home grows as its own carrier's reserve runs short.
 		f := s.fit(h, max(perHome, min(perHome, fair)*s.loadOn(h.held[0].Carrier)/fair), w)
 		if f.hasRoom() {
@@ -102,11 +111,11 @@ func (s *State) choiceOf(rung int, w wish) choice {
 }
 
 // place chooses the home of a new identity, at random among those that fit best, and
-// then opens more homes if too few had room. It returns nil if the rung has none.
-func (s *State) place(rung int, key Key, w wish) *home {
-	options := s.widened(rung, w)
+// then opens more homes if too few had room. It returns nil if the lane has none.
+func (s *State) place(lane int, key Key, w wish) *home {
+	options := s.widened(lane, w)
 	if len(options.best) == 0 {
-		h := s.lastResort(rung, w)
+		h := s.lastResort(lane, w)
 		if h != nil {
 			s.join(h, key)
 		}
@@ -114,21 +123,21 @@ func (s *State) place(rung int, key Key, w wish) *home {
 	}
 	h := options.best[s.draw(len(options.best))]
 	s.join(h, key)
-	want := s.set.width(rung, s.usable())
-	if w.carriers != w.reach { // To lack IPv6 leaves the choice as wide, so a censor wastes as many vouchers.
+	want := s.width(lane)
+	if w.carriers != w.reach&s.carriersOf(lane) { // To lack IPv6 leaves the choice as wide, so a censor wastes as many vouchers.
 		want = (want + 1) / 2
 	}
-	s.openAhead(rung, w.carriers, want-options.withRoom)
+	s.openAhead(lane, w.carriers, want-options.withRoom)
 	return h
 }
 
-// widened is choiceOf, but first opens a home if none has room and the rung has credit.
-func (s *State) widened(rung int, w wish) choice {
-	options := s.choiceOf(rung, w)
-	if options.withRoom == 0 && s.Credit(rung) > 0 {
+// widened is choiceOf, but first opens a home if none has room and the lane has credit.
+func (s *State) widened(lane int, w wish) choice {
+	options := s.choiceOf(lane, w)
+	if options.withRoom == 0 && s.Credit(lane) > 0 {
 		if r := s.relayInNeed(w, options.fit); r != nil {
-			s.openHome(rung, r)
-			return s.choiceOf(rung, w)
+			s.openHome(lane, r)
+			return s.choiceOf(lane, w)
 		}
 	}
 	return options
@@ -160,9 +169,9 @@ func (s *State) relayInNeed(w wish, best fit) *relay {
 // lastResort finds a closed home for a voucher that would otherwise be turned away from a small
 // network. Each restart of a relay closes a home, so a few relays soon hold all the homes that they may.
 //
-// Rule 3 holds: it takes one from the rung's credit, as a new home would, unless the relay is that of the
-// rung's newest home. Without credit there is only that home, which was paid for with its successors.
-func (s *State) lastResort(rung int, w wish) *home {
+// Rule 3 holds: it takes one from the lane's credit, as a new home would, unless the relay is that of the
+// lane's newest home. Without credit there is only that home, which was paid for with its successors.
+func (s *State) lastResort(lane int, w wish) *home {
 	if len(s.relays.values) > searchDepth {
 		return nil
 	}
@@ -171,11 +180,11 @@ func (s *State) lastResort(rung int, w wish) *home {
 		return cmp.Or(cmp.Compare(s.age(a), s.age(b)), cmp.Compare(b.id.Serial(), a.id.Serial()))
 	})
 	var paidFor *relay
-	newest := slices.IndexFunc(homes, func(h *home) bool { return h.rung == rung })
+	newest := slices.IndexFunc(homes, func(h *home) bool { return h.lane == lane })
 	if newest >= 0 && homes[newest].served() {
 		paidFor = homes[newest].last()
 	}
-	if s.Credit(rung) == 0 {
+	if s.Credit(lane) == 0 {
 		if paidFor == nil {
 			return nil
 		}
@@ -185,7 +194,7 @@ func (s *State) lastResort(rung int, w wish) *home {
 	if len(w.leaving) > 0 { // A mover keeps its voucher, sooner than spend it on a relay that others have left.
 		barred |= maybeBlocked
 	}
-	size := s.VouchersPerHome(rung)
+	size := s.VouchersPerHome(lane)
 	homes = slices.DeleteFunc(homes, func(h *home) bool {
 		// A predecessor that went lately may still have a registration.
 		lately := func(r *relay) bool { return r.absence != present && s.now-r.goneAt < s.set.Doubt.Milliseconds() }
@@ -198,42 +207,51 @@ func (s *State) lastResort(rung int, w wish) *home {
 		return cmp.Or(cmp.Compare(s.fit(a, size, w), s.fit(b, size, w)), cmp.Compare(a.last().load(), b.last().load()), cmp.Compare(len(a.held), len(b.held)))
 	})
 	if h.last() != paidFor {
-		s.rungs[rung].credit.take(s.overdraft(rung), s.now)
+		s.lanes[lane].credit.take(s.overdraft(lane), s.now)
 	}
 	// It is now as likely to hold a Sybil as a new home, and must share no successor with older or costlier ones.
-	h.rung, h.closedIn = min(h.rung, rung), int64(s.epoch)
+	if h.closedIn = int64(s.epoch); rungOfLane(lane) < rungOfLane(h.lane) {
+		h.lane = lane
+	}
 	return h
 }
 
 // openAhead opens up to n homes ahead of need, as far as the credit and the reserve go.
-func (s *State) openAhead(rung int, on carriers, n int) {
-	for ; n > 0 && s.unseated() > keptBack && s.Credit(rung) > 0; n-- {
-		if s.counted(onIPv4, InReserve, OnProbation, Exposed) <= keptBack {
-			on &= onIPv6
+func (s *State) openAhead(lane int, on carriers, n int) {
+	for ; n > 0 && s.unseated() > keptBack && s.Credit(lane) > 0; n-- {
+		for _, needed := range [...]carriers{onIPv4, openPorts} {
+			if s.counted(needed, InReserve, OnProbation, Exposed) <= keptBack {
+				on &^= needed
+			}
 		}
 		r := s.drawAny(1, nil, on, Exposed)
 		if r == nil {
 			return
 		}
-		s.openHome(rung, r)
+		s.openHome(lane, r)
 	}
 }
 
-// openHome makes a home on r, and charges it to the rung.
-func (s *State) openHome(rung int, r *relay) {
-	g := &s.rungs[rung]
-	if len(g.open) >= openPerWidth*s.set.width(rung, s.usable()) {
+// openHome makes a home on r, and charges it to the lane.
+func (s *State) openHome(lane int, r *relay) {
+	g := &s.lanes[lane]
+	if len(g.open) >= openPerWidth*s.set.width(lane, s.usable()) {
 		s.closeHome(g.open[0])
 	}
-	g.credit.take(s.overdraft(rung), s.now)
-	h := s.newHome(rung, r)
+	g.credit.take(s.overdraft(lane), s.now)
+	h := s.newHome(lane, r)
 	h.open, g.open = true, append(g.open, h)
 }
 
-// maintainRung closes the homes that have no room, once enough others are ready to take their
+// maintainLane closes the homes that have no room, once enough others are ready to take their
 // place. It keeps the cheap rungs stocked, since a crowd may come at any moment.
-func (s *State) maintainRung(rung int) {
-	options, width := s.choiceOf(rung, noWish), s.set.width(rung, s.usable())
+func (s *State) maintainLane(lane int) {
+	stocked := rungOfLane(lane) < ladder.FirstCostly && (lane < portLanes || s.portsScarce())
+	if !stocked && len(s.lanes[lane].open) == 0 {
+		return
+	}
+	on := s.carriersOf(lane)
+	options, width := s.choiceOf(lane, wish{carriers: on, reach: anyCarrier}), s.width(lane)
 	if options.fit == 0 && 2*len(options.best) >= width {
 		// Homes on IPv6 cannot take the place of those on IPv4.
 		onIPv4 := func(h *home) bool { return onIPv4.has(h.last()) }
@@ -244,19 +262,19 @@ func (s *State) maintainRung(rung int) {
 			}
 		}
 	}
-	if rung < ladder.FirstCostly {
-		s.openAhead(rung, anyCarrier, width-options.withRoom)
+	if stocked {
+		s.openAhead(lane, on, width-options.withRoom)
 	}
 }
 
 // closeHome closes h to new identities for good (but see lastResort), and dissolves it if it has none.
 func (s *State) closeHome(h *home) {
 	if h.open {
-		g := &s.rungs[h.rung]
+		g := &s.lanes[h.lane]
 		g.open = without(g.open, h)
 		h.open, h.closedIn = false, int64(s.epoch)
 		if h.joined == 0 { // nobody learnt the relay
-			g.credit.repay(1, s.overdraft(h.rung), s.now)
+			g.credit.repay(1, s.overdraft(h.lane), s.now)
 		}
 	}
 	if h.deserted() {
