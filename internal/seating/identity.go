@@ -151,12 +151,23 @@ func (s *State) Spent(voucher Key) bool {
 func (who identity) inHome() bool { return who.status == active || who.status == idle }
 
 // RungOf returns the rung on which a voucher would be redeemed.
+//
+// Someone who leaves a dead relay that nobody found blocked is put with the newcomers. Among movers they would meet
+// people whom the censor follows, lose that home with them, and be followed from then on.
 func (s *State) RungOf(v Redemption) int {
 	rung := ladder.Rung(v.Effort)
-	if rung == ladder.Movers && s.homeLeft(v.From) == nil {
+	if rung != ladder.Movers {
+		return rung
+	}
+	if h := s.homeLeft(v.From); h == nil || !h.served() && h.left == 0 && !s.newcomersPressed(v.Avoid) {
 		return ladder.Newcomers
 	}
 	return rung
+}
+
+// newcomersPressed reports whether newcomers are being refused, or crowded more than movers are.
+func (s *State) newcomersPressed(avoid []Carrier) bool {
+	return !s.canRemember(ladder.Newcomers) || s.VouchersPerHome(s.Lane(ladder.Newcomers, avoid)) > s.VouchersPerHome(s.Lane(ladder.Movers, avoid))
 }
 
 // homeLeft returns the home that an identity would leave by moving, or nil.

@@ -157,9 +157,19 @@ func (s *State) fairLoad() int {
 // loadOn is the number of users to put on a relay of one carrier. It is the fair load
 // while that carrier's reserve is comfortable, and grows without limit as it runs out.
 func (s *State) loadOn(c Carrier) int {
-	reserve := s.byCarrier[InReserve][c] + s.byCarrier[Exposed][c]
-	usable := reserve + s.byCarrier[OnProbation][c] + s.byCarrier[Serving][c]
-	return s.fairLoad() * max(1, reserve, s.set.comfortable(usable)) / max(1, reserve)
+	n := &s.byCarrier
+	reserve, comfortable := s.stock(n[InReserve][c]+n[Exposed][c], n[OnProbation][c], n[Serving][c])
+	return s.fairLoad() * comfortable / reserve
+}
+
+// stock returns the reserve, which is at least one, and the size at which it would be comfortable, which is no less.
+//
+// When relays come and go quickly, more are on probation than was expected. Those count too, or homes would
+// grow although relays abound. But no more count than are proven, since they may never be.
+func (s *State) stock(proven, onProbation, serving int) (reserve, comfortable int) {
+	comfortable = s.set.comfortable(proven + onProbation + serving)
+	reserve = max(1, proven+min(proven, max(0, onProbation-comfortable/4)))
+	return reserve, max(reserve, comfortable)
 }
 
 // VouchersPerHome returns the number of vouchers that now pay for a new home in a lane. It is the
@@ -177,8 +187,8 @@ func (s *State) VouchersPerHome(lane int) int {
 }
 
 func (s *State) vouchersPerHomeOn(rung int, on carriers) int {
-	fair, reserve := s.fairLoad(), max(1, s.counted(on, InReserve, Exposed))
-	comfortable := max(reserve, s.set.comfortable(s.counted(on, InReserve, OnProbation, Exposed, Serving)))
+	fair := s.fairLoad()
+	reserve, comfortable := s.stock(s.counted(on, InReserve, Exposed), s.counted(on, OnProbation), s.counted(on, Serving))
 	early := fair + 8*fair*(comfortable-reserve)/comfortable
 	if rung > ladder.Newcomers {
 		early = min(early, 3*fair)

@@ -244,10 +244,7 @@ func (w *world) redeem(a *ask) {
 		w.serial++
 		a.voucher = w.serial
 	}
-	epoch, rung := uint32(w.epoch()), ladder.Rung(a.effort)
-	if c.who == 0 && rung == ladder.Movers {
-		rung = ladder.Newcomers
-	}
+	epoch, rung := uint32(w.epoch()), w.rungOf(c.who, a.effort)
 	id, hint := w.dealer.redeem(a.voucher, c.who, a.effort, w.avoided(c))
 	w.absorb()
 	if id == 0 {

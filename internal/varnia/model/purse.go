@@ -184,7 +184,12 @@ func (w *world) movable() identity {
 	return 0
 }
 
-func (w *world) canMove(who identity) bool {
-	c, ok := w.dealer.(council)
-	return ok && c.state.RungOf(seating.Redemption{From: keyOf(who)}) == ladder.Movers
+func (w *world) canMove(who identity) bool { return w.rungOf(who, 1) == ladder.Movers }
+
+// rungOf returns the rung on which an identity would spend a voucher. A baseline has only newcomers.
+func (w *world) rungOf(who identity, effort int) int {
+	if c, ok := w.dealer.(council); ok {
+		return c.state.RungOf(seating.Redemption{From: keyOf(who), Effort: effort})
+	}
+	return ladder.Newcomers
 }
