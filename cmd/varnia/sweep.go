@@ -63,6 +63,7 @@ var columns = []column{
 	{"mean", "%.3g%%", highest, percent("open_ports_known_mean")},
 	{"hard NATs served, worst", "%.1f%%", lowest, percent("hard_nat_served_worst")},
 	{"at the end", "%.1f%%", lowest, percent("hard_nat_served_final")},
+	{"part-timers used on day one", "%.0f%%", lowest, percent("part_timers_used_on_first_day")},
 }
 
 // runSweep prints a Markdown table with a row for each scenario, and in each

@@ -63,7 +63,7 @@ func Found(set Settings, now int64, seed [32]byte, relays []Relay, identities []
 		s.maintainLane(lane)
 	}
 	for _, r := range s.relays.values {
-		r.seatedAt -= set.Epoch.Milliseconds() + set.Warmup.Milliseconds()
+		r.seatedAt -= int64(set.Absence)*set.Epoch.Milliseconds() + set.Warmup.Milliseconds()
 	}
 	return s, nil
 }

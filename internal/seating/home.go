@@ -81,7 +81,12 @@ func (s *State) reseat(h *home) {
 		h.seats[i] = seat{relay: serving, term: h.term, unused: true}
 		s.markChanged(serving)
 	}
-	h.seats[i].until = s.epoch + s.set.Ahead
+	if st, until := &h.seats[i], s.epoch+s.seatAhead(serving); until > st.until {
+		if st.until+1 < s.epoch+s.set.Ahead { // Its portal has already asked about the next epoch, and got nothing.
+			s.markChanged(serving)
+		}
+		st.until = until
+	}
 	h.deniedAt = notDenied
 }
 

@@ -85,8 +85,8 @@ type charge struct {
 // charges returns the budgets that apply to h's next successor. That of its portal, if any, is a copy.
 func (s *State) charges(h *home) (all []charge, portal *bucket) {
 	all = append(all, charge{&h.refills, s.set.Refills})
-	doubtful := count(h.held, func(r *relay) bool {
-		return (r.absence == silent || r.absence >= givenUp) && s.now-r.goneAt < s.set.Doubt.Milliseconds()
+	doubtful := count(h.held, func(r *relay) bool { // The end of a shift was expected.
+		return !r.shift && (r.absence == silent || r.absence >= givenUp) && s.now-r.goneAt < s.set.Doubt.Milliseconds()
 	})
 	how := present
 	if h.served() {
@@ -138,6 +138,9 @@ func (s *State) successor(h *home) *relay {
 	var last *relay
 	if len(h.held) > 0 {
 		last = h.last()
+		if r := s.partTimer(h, last); r != nil {
+			return r
+		}
 		if r := s.successorOn(only(last.Carrier), h, last); r != nil {
 			return r
 		}
@@ -170,7 +173,7 @@ func (s *State) successorOn(on carriers, h *home, last *relay) *relay {
 	load := s.fairLoad()
 	if last != nil {
 		load = s.loadOn(last.Carrier)
-		r = s.sharedSuccessor(h, load, func(r *relay) bool { return on.has(r) && r.Portal == last.Portal })
+		r = s.sharedSuccessor(h, load, func(r *relay) bool { return on.has(r) && r.Portal == last.Portal && !s.onShift(r) })
 	}
 	if r == nil {
 		r = s.drawAny(h.users, last, on, Exposed)

@@ -32,7 +32,8 @@ type Relay struct {
 	Portal   Key
 	Operator Key
 	Carrier  Carrier
-	MaxUsers int // the volunteer's cap; 0 for none
+	MaxUsers int  // the volunteer's cap; 0 for none
+	PartTime bool // it expects to be up for only a few hours
 }
 
 // A RelayState says whether a relay is in the reserve, in service or gone.
@@ -76,6 +77,7 @@ type relay struct {
 	seatedAt     int64   // when it left the reserve
 	exposed      bool    // some identity has been entitled to its address
 	maybeBlocked bool    // someone has paid to leave it since seatedAt
+	shift        bool    // see onShift
 	homes        []*home // in order of ID
 }
 
@@ -97,7 +99,7 @@ func (r *relay) carries(users int) bool { return r.MaxUsers == 0 || users <= r.M
 
 // Enrol records that a relay is alive at a portal, which has found it reachable.
 //
-// One that is known keeps its tags and its seats, and may change its cap, its carrier, and
+// One that is known keeps its tags and its seats, and may change its cap, its hours, its carrier, and
 // its portal within the operator. If it was gone it returns to its own homes, where it
 // stands by if it has a live successor, or else starts its probation afresh.
 func (s *State) Enrol(e Relay) error {
@@ -122,6 +124,7 @@ func (s *State) Enrol(e Relay) error {
 	s.countCarrier(r, -1)
 	r.Portal, r.MaxUsers, r.Carrier = e.Portal, min(max(0, e.MaxUsers), math.MaxInt32), min(e.Carrier, MaxCarrier)
 	s.countCarrier(r, 1)
+	r.PartTime = e.PartTime
 	if r.absence != present {
 		s.revive(r)
 	}
@@ -227,7 +230,7 @@ func (s *State) revive(r *relay) {
 // lose marks a relay as gone, and refills its homes now or after Settings.Grace.
 func (s *State) lose(r *relay, how absence, refillNow bool) {
 	if r.absence == present {
-		r.absence, r.goneAt = how, s.now
+		r.absence, r.goneAt, r.shift = how, s.now, s.onShift(r)
 		s.updateState(r)
 	}
 	for _, h := range slices.Clone(r.homes) {

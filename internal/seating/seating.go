@@ -48,6 +48,9 @@
 //     Any other that is there stays if it can.
 //  15. The same goes for a client that says it cannot punch a hole, and open ports. While those are scarce,
 //     everyone else is placed behind NAT, and each rung has a separate lane for them, with its own credit and price.
+//  16. A part-time relay need not finish its probation. It is the first choice to succeed in a home that has its whole budget
+//     and three free seats, if its wide prefix has had no relay seated for a week. Until it is proven it is seated only one
+//     epoch ahead, and its silence is not one of the two in rule 6.
 //
 // A State is a deterministic state machine with no network, disk or clock. The council
 // runs it under consensus, and the model of Varnia runs it on a simulated clock. It trusts its

@@ -142,6 +142,10 @@ func (c coder) tail(pooled *[MaybeBlocked + 1][]*relay) {
 		return
 	}
 	c.lanes(s.lanes[portLanes:])
+	for _, r := range s.relays.values {
+		c.Bool(&r.PartTime)
+		c.Bool(&r.shift)
+	}
 	c.prospects()
 }
 

@@ -175,7 +175,7 @@ func (w *world) connect(i int, r relayID) {
 	}
 	if r != c.last {
 		w.follow(c.last, r)
-		c.last = r
+		c.last, w.relays[r].carried = r, true
 	}
 	if epoch := int32(w.epoch()); epoch-c.checkedIn >= checkInGap && w.servers.councilUp() {
 		c.checkedIn = epoch

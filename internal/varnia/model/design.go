@@ -55,7 +55,9 @@ type dealer interface {
 func (d Design) found(w *world) (dealer, error) {
 	var relays []seating.Relay
 	for _, id := range w.live {
-		relays = append(relays, w.enrolment(id))
+		if w.answers(id) { // or else it is between shifts
+			relays = append(relays, w.enrolment(id))
+		}
 	}
 	switch d {
 	case Hopscotch:

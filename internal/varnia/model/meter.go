@@ -42,6 +42,8 @@ type meter struct {
 	byRung                  [ladder.Rungs]int // honest people's vouchers
 	phoneDays               []float64         // seconds of puzzles, for each day on which a phone did any
 
+	partTimers, carriedAtOnce int // those that finished a first shift, and that carried someone in it
+
 	landings, working [2]int // of newcomers' first puzzles: in all, and since the last sample
 
 	series struct {

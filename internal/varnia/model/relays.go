@@ -19,6 +19,8 @@ type relay struct {
 	fake      bool // hostile, and with no other address to go to
 	flaps     bool
 	behindNAT bool
+	partTime  bool
+	carried   bool // someone has connected through it
 	known     bool
 	blocked   bool
 	withdrawn bool
@@ -49,6 +51,7 @@ func (w *world) volunteer() relay {
 		stable: w.sc.Churn.Lifetime == "two_class" && w.rng.Float64() < stableShare,
 
 		behindNAT: w.chance(w.sc.Population.RelayNAT),
+		partTime:  w.chance(w.sc.Churn.PartTime),
 	}
 }
 
@@ -57,7 +60,7 @@ const stableShare, stableFactor = 0.3, 20
 func (w *world) addRelay(kind relay) relayID {
 	id := relayID(len(w.relays))
 	w.relays = append(w.relays, relay{
-		hostile: kind.hostile, flaps: kind.flaps, stable: kind.stable, behindNAT: kind.behindNAT,
+		hostile: kind.hostile, flaps: kind.flaps, stable: kind.stable, behindNAT: kind.behindNAT, partTime: kind.partTime && !kind.flaps,
 		portal: w.servers.anyPortal(w.rng), site: w.site(), slot: int32(len(w.live)), seenUp: w.now,
 	})
 	w.relays[id].address = w.newAddress(id)
@@ -68,6 +71,8 @@ func (w *world) addRelay(kind relay) relayID {
 	w.meter.honest++
 	if kind.flaps {
 		w.longOutages(id, 0)
+	} else if kind.partTime {
+		w.beginShifts(id)
 	}
 	if w.sc.Churn.Relays > 0 {
 		w.after(w.lifetime(kind), func() {
@@ -162,7 +167,10 @@ func (w *world) tell(id relayID, asked bool) {
 
 func (w *world) enrolment(id relayID) seating.Relay {
 	portal := int(w.relays[id].portal)
-	return seating.Relay{Key: keyOf(id), Tags: w.relays[id].address.tags(portal), Carrier: w.carrierOf(id), Portal: keyOf(portal), Operator: keyOf(portal / portalsPerOperator)}
+	return seating.Relay{
+		Key: keyOf(id), Tags: w.relays[id].address.tags(portal), Carrier: w.carrierOf(id), PartTime: w.relays[id].partTime,
+		Portal: keyOf(portal), Operator: keyOf(portal / portalsPerOperator),
+	}
 }
 
 // answers reports whether a relay would pass its portal's probe.

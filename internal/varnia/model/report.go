@@ -100,6 +100,9 @@ func (w *world) figures() map[string]report.Number {
 	}
 	w.addPhoneFigures(f)
 	w.addPortFigures(f)
+	if m.partTimers > 0 {
+		f["part_timers_used_on_first_day"] = report.Number(report.Ratio(m.carriedAtOnce, m.partTimers))
+	}
 	if m.landings[0] > 0 {
 		clean := 0
 		for _, h := range w.homes {

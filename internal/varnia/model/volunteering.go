@@ -50,7 +50,7 @@ func (w *world) enrolFakes() {
 		}
 		for i := range w.servers.portals {
 			portal := (n + i) % len(w.servers.portals)
-			id := w.addRelay(relay{hostile: true})
+			id := w.addRelay(relay{hostile: true, partTime: c.Uses(scenario.ClaimPartTime)})
 			r := &w.relays[id]
 			r.fake, r.address, r.portal = true, at, int16(portal)
 			w.tell(id, false)
