@@ -12,9 +12,6 @@ const (
 	openPerWidth = 4
 	// keptBack is the number of relays that are never seated ahead of need.
 	keptBack = 2
-	// overfill is how many times its size a home may grow before a relay that has
-	// not registered yet is the better choice.
-	overfill = 4
 )
 
 // A lane holds the open homes for one kind of voucher: see portLanes. A censor that floods one
@@ -45,9 +42,9 @@ func (s *State) usableIn(lane int) int {
 type fit uint8
 
 const (
-	full         fit = 1 << iota // it has VouchersPerHome identities
+	full         fit = 1 << iota // it has VouchersPerHome identities, and is not cold
 	cold                         // its relay may not have registered yet
-	overfull                     // see overfill
+	overfull                     // it has all that it should take even in a crowd
 	avoided                      // the client would rather have another carrier
 	silentPortal                 // its portal is silent
 	maybeBlocked                 // someone has paid to leave its relay
@@ -64,6 +61,9 @@ type wish struct {
 }
 
 // fit returns the flaws of a home that is served, which is meant to have size identities.
+//
+// A crowd comes faster than relays can register. Ready homes then take up to one more fair load before
+// a cold one is used. Cold ones take as many, so the crowd is spread evenly, and shown few relays.
 func (s *State) fit(h *home, size int, w wish) (f fit) {
 	r := h.last()
 	add := func(flaw fit, applies bool) {
@@ -71,9 +71,9 @@ func (s *State) fit(h *home, size int, w wish) (f fit) {
 			f |= flaw
 		}
 	}
-	add(full, h.joined >= size)
 	add(cold, s.now-r.seatedAt < s.set.Warmup.Milliseconds())
-	add(overfull, h.joined >= overfill*size)
+	add(full, f != cold && h.joined >= size)
+	add(overfull, h.joined >= size+min(size, s.fairLoad()))
 	add(avoided, !w.carriers.has(r))
 	add(silentPortal, s.silent[r.Portal])
 	add(maybeBlocked, r.maybeBlocked)

@@ -7,6 +7,8 @@ const (
 	maxRecent = 256
 	// maxShared is the most homes on one relay. Each costs it a registration.
 	maxShared = 8
+	// overfill is how many times the usual load a successor may be given, if there is no reserve.
+	overfill = 4
 )
 
 // A wait is a home that will be refilled at a time, unless one of its relays returns.
