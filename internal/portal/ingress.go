@@ -99,7 +99,7 @@ func (p *portal) serveIngress(ctx context.Context, v visitor) {
 	if isPunched(&contact) {
 		defer p.calls.Attach(contact, t.Ring)()
 	}
-	if !a.attach(v.Relay, contact, hello.MaxClients) {
+	if !a.attach(v.Relay, contact, hello.MaxClients, hello.PartTime) {
 		return
 	}
 	defer a.detach()
@@ -111,7 +111,7 @@ func (p *portal) serveIngress(ctx context.Context, v visitor) {
 }
 
 // attach makes this the relay's uplink, in place of any other.
-func (a *attachment) attach(key record.Key, contact record.Contact, maxClients uint32) bool {
+func (a *attachment) attach(key record.Key, contact record.Contact, maxClients uint32, partTime bool) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.hasRoom(key, contact).Outcome != uplink.Admitted { // others may have attached meanwhile
@@ -130,7 +130,7 @@ func (a *attachment) attach(key record.Key, contact record.Contact, maxClients u
 		return false
 	}
 	a.relay, r.uplink, r.statusChanged, r.maxClients = r, a.uplink, a.statusChanged, maxClients
-	r.consent, r.private, r.grantsChanged = a.consent, a.private, a.grantsChanged
+	r.consent, r.private, r.partTime, r.grantsChanged = a.consent, a.private, partTime, a.grantsChanged
 	r.attached, r.attachment, r.refused = time.Now(), rand.Uint64(), false
 	a.reach.doors = r.attached
 	a.step(liveness.Attached{Relay: key})

@@ -215,6 +215,7 @@ func (p *portal) event(r *relay, change control.Change, now time.Time) control.E
 		tags := enrolment.Tags(p.Seed, p.Network.Params(), r.contact.Addr, p.addressTags[p.hostOf(r)])
 		e := p.operator.Attached(r.key, *r.contact, tags, r.maxClients)
 		e.Attachment, e.ContactBackup, e.Consent = r.attachment, p.backups.Seal(r.key, *r.contact), r.consent
+		e.PartTime = r.partTime
 		return e
 	case change == control.Withdrawn && r.spent:
 		p.count.gone.Inc()

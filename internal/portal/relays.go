@@ -27,6 +27,7 @@ type relay struct {
 	attached      time.Time
 	maxClients    uint32
 	private       bool // it last attached as a private relay
+	partTime      bool
 	consent       record.Signature
 
 	// Its state is in portal.liveness.

@@ -116,6 +116,8 @@ func (r *relay) describe(state liveness.State) (message.RelayState, string) {
 		return message.NotEnrolled, ""
 	case r.agreed.Gone: // The council does not say whether it withdrew or was lost.
 		return message.NotEnrolled, "it has been out of service, and is waiting for the council to take it back"
+	case r.agreed.State == message.Probation && r.partTime:
+		return message.Probation, "it is part-time, so it may be given users once it has been up for a short while, normally half an hour"
 	}
 	return r.agreed.State, reasons[r.agreed.State]
 }

@@ -228,7 +228,7 @@ func (in *instance) startUplink(ctx context.Context, conn net.Conn, token []byte
 	ctx, cancel := context.WithTimeout(ctx, attachTimeout)
 	defer cancel()
 	var d uplink.Decision
-	attach := &uplink.Attach{Token: token, MaxClients: in.meter.users(), Rosters: in.rosterCount(), Private: in.Private != nil, IfSpare: ifSpare}
+	attach := &uplink.Attach{Token: token, MaxClients: in.meter.users(), Rosters: in.rosterCount(), Private: in.Private != nil, IfSpare: ifSpare, PartTime: in.PartTime}
 	sent := time.Now()
 	if err := uplink.Exchange(ctx, conn, attach, &d); err != nil {
 		return nil, seen, err

@@ -53,6 +53,8 @@ type Config struct {
 	// MapPort lets the relay ask a home router to forward its port.
 	MapPort bool
 	Caps    Caps
+	// PartTime says that the relay may be up for only a few hours, and so should be used before its probation ends.
+	PartTime bool
 	// Private, if not nil, makes the relay private. It reads the secret behind the relay's link,
 	// and is called every second: see private.go.
 	Private func() (record.Seed, error)

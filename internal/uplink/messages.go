@@ -131,6 +131,7 @@ type Attach struct {
 	Private    bool   // it is not to be enrolled with the council
 	IfSpare    bool   // it has a portal, and wants this one only if that is not overloaded too
 	Optional   bool   // with IfSpare: and only if that has less than its share of the operator's relays
+	PartTime   bool   // it expects to be up for only a few hours
 }
 
 func (a *Attach) Code(c *wire.Codec) {
@@ -141,6 +142,7 @@ func (a *Attach) Code(c *wire.Codec) {
 	c.Bool(&a.Private)
 	c.Bool(&a.IfSpare)
 	c.Bool(&a.Optional)
+	c.Bool(&a.PartTime)
 }
 
 // MaxStatusDelay is how long a status message may wait, before the relay ignores its seats.

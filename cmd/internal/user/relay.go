@@ -10,6 +10,8 @@ import (
 	"runtime"
 	"runtime/debug"
 
+	"golang.org/x/term"
+
 	"example.com/hopscotch/cmd/internal/cli"
 	relaysite "example.com/hopscotch/deploy/relay-site"
 	"example.com/hopscotch/internal/carrier/kinds"
@@ -60,6 +62,9 @@ is. Before you start, read docs/volunteering.md for what you carry and risk.`,
 		// site with a certificate; set it if you have one.
 		fs.StringVar(&cfg.Domain, "domain", "", "hide behind your nginx or Caddy site `NAME`, and print the lines to add to it")
 		fs.BoolVar(&cfg.MapPort, "map-port", true, "ask a home router to forward the port, by UPnP")
+		// A relay that is up three hours a day is then used on its first (journal 1060). A service is taken to stay up, and leaves
+		// those places to relays that will not; turn it on for one on a laptop.
+		fs.BoolVar(&cfg.PartTime, "part-time", term.IsTerminal(int(os.Stdin.Fd())), "say that this machine is on for only a few hours at a time (the default in a terminal)")
 		fs.Size(&cfg.Caps.Rate, "max-rate", "carry at most `SIZE` a second; \"none\" for no cap (default 5MB)")
 		fs.Size(&cfg.Caps.MonthlyBytes, "max-monthly", "carry at most `SIZE` a month, which your line sees twice; \"none\" for no cap (default 500GB)")
 		// Bounds the load on a small machine. Off, since the other caps already do, and low caps cost service: in a model of a

@@ -81,6 +81,7 @@ func (s *State) applyEvent(portal record.Portal, at time.Time, e control.Event) 
 		err = s.seating.Enrol(seating.Relay{
 			Key: e.Relay, Tags: seating.Tags{Address: e.Tags.Address, Prefix: e.Tags.Prefix, WidePrefix: e.Tags.WidePrefix},
 			Portal: portal.Key, Operator: portal.Operator, Carrier: s.carrierOf(e), MaxUsers: int(min(e.MaxClients, control.MostClients)),
+			PartTime: e.PartTime,
 		})
 	}
 	if err != nil {

@@ -248,6 +248,7 @@ type Event struct {
 	Carrier    uint8  // as in the relay's contact
 	IPv6       bool   // its address is a public IPv6 one; coded at the end of the Events
 	MaxClients uint32 // the volunteer's cap; 0 for none
+	PartTime   bool   // it expects to be up for only a few hours
 	// ContactBackup is the relay's contact, sealed under the portal's own key, so that
 	// it can find the relay again if it loses its disk.
 	ContactBackup []byte
@@ -271,6 +272,7 @@ func (e *Event) Code(c *wire.Codec) {
 		e.Tags.Code(c)
 		c.U8(&e.Carrier)
 		c.U32(&e.MaxClients)
+		c.Bool(&e.PartTime)
 		c.Bytes(&e.ContactBackup, message.MaxToken)
 		e.Consent.Code(c)
 	}
