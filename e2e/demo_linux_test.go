@@ -15,6 +15,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 )
 
 func TestDemo(t *testing.T) {
@@ -68,9 +69,29 @@ func TestEveryRoleStopsCleanlyOnSIGTERM(t *testing.T) {
 }
 
 func TestDownloadSurvivesItsRelays(t *testing.T) {
-	const size = 100 << 20
 	need(t, "curl")
 	n := startDemo(t)
+	n.downloadDespite(n.kill)
+}
+
+func TestAStoppingRelayHandsADownloadToItsSuccessor(t *testing.T) {
+	need(t, "curl")
+	n := startDemo(t)
+	home := n.wallet().Identity.Home
+	n.downloadDespite(func(relay ...*member) {
+		began := time.Now()
+		n.end(syscall.SIGTERM, relay...)
+		t.Log("the relay stopped in", time.Since(began))
+	})
+	if n.wallet().Identity.Home != home {
+		t.Error("the client paid for a new home")
+	}
+}
+
+// downloadDespite checks a large download, during which the client's relay is twice ended.
+func (n *network) downloadDespite(end func(...*member)) {
+	const size = 100 << 20
+	t := n.t
 	content := func() io.Reader { return io.LimitReader(rand.NewChaCha8([32]byte{}), size) }
 	want := sha256.New()
 	io.Copy(want, content())
@@ -92,7 +113,7 @@ func TestDownloadSurvivesItsRelays(t *testing.T) {
 		check(t, err)
 		region, err := n.lookup()
 		check(t, err)
-		n.kill(n.at(region.Relays[0].Address.String())) // the newest
+		end(n.at(region.Relays[0].Address.String())) // the newest
 	}
 	io.Copy(got, body)
 	check(t, curl.Wait())

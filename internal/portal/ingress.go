@@ -184,7 +184,8 @@ func (a *attachment) serveStream(ctx context.Context, purpose uplink.Purpose, st
 	case purpose == uplink.Bears:
 		a.resize(stream)
 	case purpose == uplink.Leave, purpose == uplink.CapReached:
-		a.leave(purpose)
+		stream.SetDeadline(time.Now().Add(uplink.Timeout))
+		uplink.Send(stream, new(a.leave(purpose)))
 	}
 }
 
@@ -264,11 +265,14 @@ func (p *portal) forReplicas(b *message.Batch, g record.Grant) bool {
 	return true
 }
 
-func (a *attachment) leave(why uplink.Purpose) {
+// leave has the relay reported as withdrawn. Its users still need it until the council says that they have another, or will get none.
+func (a *attachment) leave(why uplink.Purpose) uplink.Needed {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if r := a.relay; r.uplink == a.uplink && a.liveness.State(r.key) != liveness.Withdrawn {
+	r := a.relay
+	if r.uplink == a.uplink && a.liveness.State(r.key) != liveness.Withdrawn {
 		r.spent = why == uplink.CapReached
 		a.step(liveness.Withdrew{Relay: r.key})
 	}
+	return uplink.Needed(a.conditions.quorum && r.seated() && (!r.agreed.Gone || r.agreed.Needed))
 }

@@ -23,7 +23,7 @@ const (
 	failoverWait = 3 * time.Second
 	// uplinkRecheck is how often a silent uplink is checked, by those that wait for it.
 	uplinkRecheck = 150 * time.Millisecond
-	// leaveTimeout bounds a withdrawal, and leaves a second of the 5 within which a relay stops.
+	// leaveTimeout bounds a withdrawal with the wait for a successor, and leaves a second of the 5 within which a relay stops.
 	leaveTimeout = 4 * time.Second
 )
 
@@ -116,23 +116,44 @@ func (in *instance) run(ctx context.Context, ln net.Listener) error {
 			}
 		case <-ctx.Done():
 			if !errors.Is(context.Cause(ctx), ErrVanish) {
-				in.leave(life, uplink.Leave)
+				in.handOver(life)
 			}
 			return nil
 		}
 	}
 }
 
-// leave withdraws every registration, and has the council find a successor.
-func (in *instance) leave(ctx context.Context, why uplink.Purpose) {
+// leave withdraws every registration, and has the council find a successor. It reports whether one is on its way.
+func (in *instance) leave(ctx context.Context, why uplink.Purpose) bool {
 	ctx, cancel := context.WithTimeout(ctx, leaveTimeout)
 	defer cancel()
 	if !in.seats.withdraw(ctx) {
 		in.Log.Warn("could not withdraw in time; the registrations will run out by themselves")
 	}
-	if u := in.current.Load(); u.Silence() < uplink.Quiet {
-		u.Call(ctx, why, nil, nil) // if it fails, the portal notices the silence
+	return in.sayLeaving(ctx, why)
+}
+
+// sayLeaving tells the portal, and reports whether the relay is still needed. If it fails, the portal notices the silence.
+func (in *instance) sayLeaving(ctx context.Context, why uplink.Purpose) bool {
+	u, needed := in.current.Load(), uplink.Needed(false)
+	return u.Silence() < uplink.Quiet && u.Call(ctx, why, nil, &needed) == nil && bool(needed)
+}
+
+// handOver leaves, but carries the relay's clients until its successor can.
+func (in *instance) handOver(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, leaveTimeout)
+	defer cancel()
+	needed := in.leave(ctx, uplink.Leave)
+	for needed && in.hasClients() && host.Sleep(ctx, uplinkRecheck) {
+		needed = in.sayLeaving(ctx, uplink.Leave)
 	}
+}
+
+func (in *instance) hasClients() bool {
+	for range in.conns.Range {
+		return true
+	}
+	return false
 }
 
 // forward copies a client's connection to and from the portal, until either ends or the client is evicted.

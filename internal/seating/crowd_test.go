@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/proto/ladder"
 	"example.com/hopscotch/internal/testbed/tier"
 )
 
@@ -60,6 +61,24 @@ func TestFlashCrowd(t *testing.T) {
 			}
 			n.must(n.audit())
 		})
+	}
+}
+
+func TestASuddenCrowdIsSpreadEvenlyOverFewRelays(t *testing.T) {
+	const movers = 12_000 // in 6 s
+	n, load := found(t, 4000, 200_000), map[HomeID]int{}
+	size := n.VouchersPerHome(ladder.Movers)
+	for i := range movers {
+		if i%500 == 0 {
+			n.pass(250 * time.Millisecond)
+		}
+		_, home := n.redeem(key('i', i))
+		if load[home]++; home == 0 || load[home] > 2*size {
+			t.Fatalf("home %d has %d movers, and is meant for %d", home, load[home], size)
+		}
+	}
+	if most := movers/(2*size) + n.width(ladder.Movers); len(load) > most {
+		t.Errorf("they were shown %d relays, where %d would do", len(load), most)
 	}
 }
 

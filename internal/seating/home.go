@@ -80,6 +80,7 @@ func (s *State) reseat(h *home) {
 		h.term++
 		h.seats[i] = seat{relay: serving, term: h.term, unused: true}
 		s.markChanged(serving)
+		s.tellWithdrawn(h)
 	}
 	if st, until := &h.seats[i], s.epoch+s.seatAhead(serving); until > st.until {
 		if st.until+1 < s.epoch+s.set.Ahead { // Its portal has already asked about the next epoch, and got nothing.
@@ -129,6 +130,16 @@ func (s *State) mayStillServe(h *home) bool {
 func (s *State) Used(id HomeID, key Key) {
 	if h, r := s.homes.get(id), s.relays.get(key); h != nil && r != nil && h.seatOf(r) >= 0 {
 		h.seats[h.seatOf(r)].unused = false
+		s.tellWithdrawn(h)
+	}
+}
+
+// tellWithdrawn notes that Needed may have changed for h's relays.
+func (s *State) tellWithdrawn(h *home) {
+	for _, r := range h.held {
+		if r.absence == withdrawn {
+			s.markChanged(r)
+		}
 	}
 }
 

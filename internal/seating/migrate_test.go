@@ -20,6 +20,9 @@ func TestASnapshotInTheFirstFormatOpensWhole(t *testing.T) {
 	if got := n.Counts(); got != want || home != 22754058129375233 || n.expect(home, Seated, "at first").Key != key('r', 8) {
 		t.Errorf("home %d, and %+v", home, got)
 	}
+	if !n.homes.get(home).needsPort {
+		t.Error("its clients never said that they can punch a hole")
+	}
 	n.kill(home)
 	n.expect(home, Seated, "after a death")
 }

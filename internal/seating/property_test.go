@@ -72,6 +72,7 @@ func (w *witness) actions() map[string]func(*rapid.T) {
 			r := testRelay(w.relays)
 			r.MaxUsers = rapid.SampledFrom([]int{0, 0, 2}).Draw(t, "cap")
 			r.Carrier = rapid.SampledFrom([]Carrier{1, 1, 2, reach.Punched, reach.Punched}).Draw(t, "carrier")
+			r.PartTime = rapid.Bool().Draw(t, "part-time")
 			w.relays++
 			w.both(func(s *State) { _ = s.Enrol(r) })
 		},

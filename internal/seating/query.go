@@ -107,6 +107,14 @@ func (s *State) Relay(key Key) (st RelayStatus, ok bool) {
 	return st, false
 }
 
+// Needed reports whether a relay has withdrawn from a home whose successor has yet to register.
+func (s *State) Needed(key Key) bool {
+	r := s.relays.get(key)
+	return r != nil && r.absence == withdrawn && slices.ContainsFunc(r.homes, func(h *home) bool {
+		return h.served() && h.seats[h.seatOf(h.last())].unused
+	})
+}
+
 // PortalOf returns a relay's portal, or zero if the relay is unknown.
 func (s *State) PortalOf(key Key) (portal Key) {
 	if r := s.relays.get(key); r != nil {

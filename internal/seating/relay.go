@@ -224,6 +224,7 @@ func (s *State) revive(r *relay) {
 	s.updateState(r)
 	for _, h := range r.homes {
 		s.reseat(h)
+		s.tellWithdrawn(h)
 	}
 }
 
@@ -240,6 +241,7 @@ func (s *State) lose(r *relay, how absence, refillNow bool) {
 			continue
 		}
 		s.reseat(h)
+		s.tellWithdrawn(h)
 		if !refillNow || !s.refill(h) {
 			s.postpone(h)
 		}

@@ -145,6 +145,11 @@ func (a *Attach) Code(c *wire.Codec) {
 	c.Bool(&a.PartTime)
 }
 
+// Needed tells a relay that has withdrawn whether to carry on, and ask again, because a successor is on its way.
+type Needed bool
+
+func (n *Needed) Code(c *wire.Codec) { c.Bool((*bool)(n)) }
+
 // MaxStatusDelay is how long a status message may wait, before the relay ignores its seats.
 // The relay also allows one round trip, which it measures when the message arrives. The portal
 // repeats a message that took longer.

@@ -83,7 +83,7 @@ func (s *State) Status(portal record.Portal, key record.Key) control.RelayStatus
 	status.Gone, status.Here = r.State == seating.Gone, r.Portal == portal.Key
 	if status.Here {
 		status.Attachment, status.ContactBackup = s.relays[key].Attachment, s.relays[key].ContactBackup
-		status.MaxClients = uint32(r.MaxUsers)
+		status.MaxClients, status.Needed = uint32(r.MaxUsers), s.seating.Needed(key)
 	}
 	return status
 }

@@ -109,6 +109,7 @@ type RelayState struct {
 	Here       bool   // it is with the portal that asks, and not with a sibling
 	Attachment uint64 // as last reported: see Event
 	MaxClients uint32 // likewise
+	Needed     bool   // it has withdrawn, and a successor of its has yet to register
 }
 
 // Live reports whether the council counts the relay as enrolled and alive.
@@ -121,6 +122,7 @@ func (s *RelayStatus) Code(c *wire.Codec) {
 	if c.Bool(&s.Here); s.Here { // All of an operator's must fit in one reply.
 		c.U64(&s.Attachment)
 		c.U32(&s.MaxClients)
+		c.Bool(&s.Needed)
 		c.Bytes(&s.ContactBackup, message.MaxToken)
 	}
 }
