@@ -143,6 +143,9 @@ func (in *instance) sayLeaving(ctx context.Context, why uplink.Purpose) bool {
 func (in *instance) handOver(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, leaveTimeout)
 	defer cancel()
+	if in.hasClients() {
+		in.Log.Info("stopping in a few seconds, once this relay's users have another")
+	}
 	needed := in.leave(ctx, uplink.Leave)
 	for needed && in.hasClients() && host.Sleep(ctx, uplinkRecheck) {
 		needed = in.sayLeaving(ctx, uplink.Leave)
