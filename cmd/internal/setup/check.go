@@ -52,7 +52,7 @@ var linksCommand = cli.Command{
 	Arg:     "INVENTORY",
 	Summary: "print the links to publish, once the servers have joined",
 	Help: `Asks the gateways for their fronts, and prints the users' link, and then the volunteers'
-link of each party that runs portals. It fails if the link would lack one of the inventory's fronts.`,
+link of each party that runs portals. It fails if a gateway has yet to sign the inventory's fronts.`,
 	Setup: func(fs *cli.Flags) cli.Action {
 		h := fs.Host()
 		return func(ctx context.Context) error {
@@ -87,9 +87,11 @@ link of each party that runs portals. It fails if the link would lack one of the
 // checkFronts fails if a listed gateway has yet to sign fronts that only the inventory has.
 func checkFronts(inv *inventory.Inventory, n *record.Network) (err error) {
 	for _, g := range n.Roster().Gateways {
-		signed := slices.ContainsFunc(n.Fronts(), func(f record.Fronts) bool { return f.Of == g.Hash() })
+		unsigned := func(way record.Gateway) bool {
+			return !slices.ContainsFunc(n.FrontsOf(g), func(f record.Gateway) bool { return f.Front == way.Front })
+		}
 		for _, s := range inv.Servers {
-			if s.URL == g.URL && len(s.Fronts) > 1 && !signed {
+			if s.URL == g.URL && slices.ContainsFunc(s.Ways(), unsigned) {
 				err = errors.Join(err, fmt.Errorf(`%s has not answered with its fronts: run "hopscotchd join" there, and check its CDN`, s.Name))
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"example.com/hopscotch/cmd/internal/cli"
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/server/founding"
 )
@@ -40,11 +41,8 @@ that you have added, and restarts nothing.
 			if err != nil {
 				return err
 			}
-			n, err := networkOf(ctx, m.inventory, h)
+			n, err := m.network(ctx, h)
 			if err != nil {
-				return err
-			}
-			if n, err = m.newerOf(n); err != nil {
 				return err
 			}
 			amendment, err := m.amendmentFor(ctx, n)
@@ -77,14 +75,20 @@ that you have added, and restarts nothing.
 
 const networkFile = "network.json"
 
-// newerOf returns n, or the machine's own network file if that is newer. It fails if that is of another network.
-func (m *machine) newerOf(n *record.Network) (*record.Network, error) {
-	own, err := cli.ParseFile(m.etc(networkFile), record.ParseNetwork, "")
-	switch {
-	case errors.Is(err, os.ErrNotExist):
-		return n, nil
+// network returns the inventory's, or the machine's own file of it if that is newer or no gateway answers.
+func (m *machine) network(ctx context.Context, h *host.Host) (*record.Network, error) {
+	n, err := networkOf(ctx, m.inventory, h)
+	own, ownErr := cli.ParseFile(m.etc(networkFile), record.ParseNetwork, "")
+	switch link := m.inventory.Link; {
+	case errors.Is(ownErr, os.ErrNotExist):
+		return n, err
+	case ownErr != nil:
+		return nil, fmt.Errorf("%w: delete it, and run this again", ownErr)
+	case err != nil && link != nil && link.Network == own.ID(): // This may be the gateway that needs mending.
+		fmt.Fprintln(os.Stderr, "No gateway answered, so this machine's network file is used.")
+		return own, nil
 	case err != nil:
-		return nil, fmt.Errorf("%w: delete it, and run this again", err)
+		return nil, err
 	case own.ID() != n.ID():
 		return nil, fmt.Errorf("this machine has joined the network %.16s, and the inventory now makes %.16s. If the first runs, put its link in the inventory. "+
 			"To give it up, stop the service, move %s and %s away, and prepare again", own.ID(), n.ID(), m.etc(networkFile), m.state(m.Role))

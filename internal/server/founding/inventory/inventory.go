@@ -51,13 +51,15 @@ var (
 	roles       = []string{"council", "gateway", "portal", "lifeline", "node"}
 	defaultPort = map[string]uint16{"council": 7100, "gateway": 53, "portal": 443, "lifeline": 7200, "node": 7000}
 	serverName  = regexp.MustCompile(`^\w[\w-]{0,62}$`)
+	// pasted undoes what mail and chats do to spaces and the ends of lines.
+	pasted = strings.NewReplacer("\r\n", "\n", "\r", "\n", "\u00a0", " ")
 )
 
 // Parse reads an inventory. Its error has every mistake that it found, with its line.
 func Parse(text []byte) (*Inventory, error) {
 	top := &table{document: new(document)}
 	var err error
-	if top.meta, err = toml.Decode(string(text), &top.values); err != nil {
+	if top.meta, err = toml.Decode(pasted.Replace(string(text)), &top.values); err != nil {
 		if syntax, ok := errors.AsType[toml.ParseError](err); ok {
 			err = atLine(syntax.Position.Line, `%s (write headings as [council.ann], and text in straight quotes)`, syntax.Message)
 		}

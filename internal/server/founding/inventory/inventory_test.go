@@ -63,6 +63,7 @@ func TestEveryCopyOfAnInventoryMakesOneNetwork(t *testing.T) {
 	for name, other := range map[string]string{
 		"reordered":            strings.Join(sections, "\n["),
 		"with Windows's lines": strings.ReplaceAll(text, "\n", "\r\n"),
+		"pasted from mail":     strings.NewReplacer("\n", "\r", " ", "\u00a0").Replace(text),
 		"with a time zone":     strings.Replace(text, "2026-01-01", "2026-01-01T01:00:00+12:00", 1),
 	} {
 		if n, err := found(other); err != nil || n.ID() != first.ID() {
