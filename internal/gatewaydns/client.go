@@ -1,6 +1,7 @@
 package gatewaydns
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -42,13 +43,14 @@ type Channel struct {
 	network record.Hash
 	pace    *rate.Limiter
 
-	mu     sync.Mutex
-	slowed time.Time
+	mu      sync.Mutex
+	slowed  time.Time
+	cookies map[string]Cookie // by zone
 }
 
 // NewChannel returns a Channel to a network's gateways. Lookup is like net.Resolver.LookupTXT.
 func NewChannel(network record.Hash, lookup func(context.Context, string) ([]string, error)) *Channel {
-	return &Channel{lookup: lookup, network: network, pace: rate.NewLimiter(firstRate, 2)}
+	return &Channel{lookup: lookup, network: network, pace: rate.NewLimiter(firstRate, 2), cookies: map[string]Cookie{}}
 }
 
 // Post sends an encoded request, and returns the encoded reply. Work is the longest that the gateway should take over it.
@@ -123,25 +125,47 @@ func (e exchange) askAll(ctx context.Context, count int, query func(int) Query) 
 	return answers, all.Wait()
 }
 
-// ask repeats a query until it is answered.
+// ask repeats a query until it is answered. Until the gateway has given a cookie it shows a wrong one, which
+// sends the resolver to TCP. Every second try asks for a new one, in case the resolver cannot go there.
 func (e exchange) ask(ctx context.Context, q Query) (Answer, error) {
 	for try := range time.Duration(tries) {
-		if err := e.pace.Wait(ctx); err != nil {
-			return Answer{}, err
+		if q.Cookie = (Cookie{}); try%2 == 0 {
+			e.mu.Lock()
+			q.Cookie = cmp.Or(e.cookies[e.zone], Cookie{1})
+			e.mu.Unlock()
 		}
-		q.Exchange, q.Nonce = e.id, uint16(rand.Uint32())
-		sent := time.Now()
-		a, ok := e.askOnce(ctx, q, (try+1)*firstTimeout)
-		if ctx.Err() != nil {
-			return Answer{}, ctx.Err()
+		a, err := e.askInTurn(ctx, q, (try+1)*firstTimeout)
+		if err == nil && a.State == Unproved {
+			copy(q.Cookie[:], a.Piece)
+			e.mu.Lock()
+			e.cookies[e.zone] = q.Cookie
+			e.mu.Unlock()
+			a, err = e.askInTurn(ctx, q, (try+1)*firstTimeout)
 		}
-		if e.adapt(sent, ok); ok && a.State == Dropped {
+		if a.State == Dropped {
 			return a, ErrDropped
-		} else if ok {
-			return a, nil
+		} else if err != errUnanswered && a.State != Unproved {
+			return a, err
 		}
 	}
 	return Answer{}, errUnanswered
+}
+
+// askInTurn keeps to the rate.
+func (e exchange) askInTurn(ctx context.Context, q Query, timeout time.Duration) (Answer, error) {
+	if err := e.pace.Wait(ctx); err != nil {
+		return Answer{}, err
+	}
+	q.Exchange, q.Nonce = e.id, uint16(rand.Uint32())
+	sent := time.Now()
+	a, ok := e.askOnce(ctx, q, timeout)
+	if ctx.Err() != nil {
+		return Answer{}, ctx.Err()
+	}
+	if e.adapt(sent, ok); !ok {
+		return a, errUnanswered
+	}
+	return a, nil
 }
 
 // askOnce takes the whole timeout to fail, since a resolver may refuse at once what is over its limit.

@@ -17,19 +17,24 @@ const (
 	// SealLabel is the purpose for which requests are sealed.
 	SealLabel = "dns request"
 	// Every name has about nameSize letters, and an answer at most PieceSize bytes of the reply.
-	// So an answer fits in 512 bytes, and is less than twice its query.
+	// So an answer fits in 512 bytes.
 	nameSize, PieceSize = 238, 220
 	// MaxReply bounds a sealed reply.
 	MaxReply = 256 << 10
 
-	labelSize = 63
-	queryHead = 8 + 2 + 1 + 1 + 4 + 2 // all of a Query but the bytes of its Part
+	labelSize  = 63
+	cookieSize = 8 + 1                 // as a label
+	queryHead  = 8 + 2 + 1 + 1 + 4 + 2 // all of a Query but its Cookie and the bytes of its Part
 )
 
 var letters = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPadding(base32.NoPadding)
 
+// A Cookie is what a gateway has sent to one address. A query that brings it back from there is not forged.
+type Cookie [5]byte
+
 // A Query gives a part of a request, or none, and asks for a piece of its reply.
 type Query struct {
+	Cookie       Cookie // zero to ask for one
 	Exchange     uint64
 	Nonce        uint16 // keeps a resolver from answering out of its cache
 	Index, Parts uint8  // Parts is 0 if there is no Part
@@ -48,11 +53,12 @@ func (q *Query) Code(c *wire.Codec) {
 
 // room returns how many bytes a name in a zone holds.
 func room(zone string) int {
-	free := nameSize - len(zone)
+	free := nameSize - cookieSize - len(zone)
 	return letters.DecodedLen(free - (free+labelSize)/(labelSize+1))
 }
 
-// Name returns the query as a whole name, with its final dot.
+// Name returns the query as a whole name, with its final dot. The cookie is next to the zone,
+// so that a resolver which asks for the ends of a name first shows it each time.
 func (q Query) Name(zone string) string {
 	padded := make([]byte, room(zone))
 	copy(padded, wire.Marshal(&q))
@@ -60,14 +66,31 @@ func (q Query) Name(zone string) string {
 	for label := range slices.Chunk(letters.AppendEncode(nil, padded), labelSize) {
 		name = append(append(name, label...), '.')
 	}
-	return string(name) + zone + "."
+	return string(name) + letters.EncodeToString(q.Cookie[:]) + "." + zone + "."
+}
+
+// CookieOf returns the cookie in a query's name or in an end of that, or else zero.
+func CookieOf(name, zone string) Cookie {
+	_, cookie := split(name, zone)
+	return cookie
+}
+
+func split(name, zone string) (labels string, _ Cookie) {
+	labels, inZone := strings.CutSuffix(strings.ToLower(name), "."+strings.ToLower(zone)+".")
+	last := strings.LastIndexByte(labels, '.') + 1
+	cookie, err := letters.DecodeString(labels[last:])
+	if !inZone || err != nil || len(cookie) != len(Cookie{}) {
+		return "", Cookie{}
+	}
+	return labels[:last], Cookie(cookie)
 }
 
 // ParseName reverses Query.Name, whatever a resolver has done to its case.
 func ParseName(name, zone string) (q Query, ok bool) {
-	labels, ok := strings.CutSuffix(strings.ToLower(name), "."+strings.ToLower(zone)+".")
+	var labels string
+	labels, q.Cookie = split(name, zone)
 	b, err := letters.DecodeString(strings.ReplaceAll(labels, ".", ""))
-	ok = ok && err == nil && len(b) == room(zone) && wire.UnmarshalPrefix(b, &q) == nil
+	ok = err == nil && len(b) == room(zone) && wire.UnmarshalPrefix(b, &q) == nil
 	return q, ok && (q.Parts == 0 || q.Index < q.Parts)
 }
 
@@ -77,7 +100,8 @@ type State uint8
 const (
 	Pending State = iota // parts are missing, or the gateway is at work
 	Ready
-	Dropped // the gateway has no room for it, has forgotten it, or cannot open it
+	Dropped  // the gateway has no room for it, has forgotten it, or cannot open it
+	Unproved // the query had no cookie, and was not taken. The piece is one
 )
 
 // An Answer is the text of the TXT record that answers a Query.
@@ -88,7 +112,7 @@ type Answer struct {
 }
 
 func (a *Answer) Code(c *wire.Codec) {
-	wire.Enum(c, &a.State, Dropped)
+	wire.Enum(c, &a.State, Unproved)
 	c.U32(&a.Size)
 	c.Bytes(&a.Piece, PieceSize)
 }

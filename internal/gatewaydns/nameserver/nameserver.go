@@ -1,5 +1,5 @@
 // Package nameserver is a gateway's end of package gatewaydns: the name server of its zone.
-// It bounds the memory, the work and the answers that strangers can cause.
+// It bounds the memory, the work and the answers that strangers can cause, and sends a forged source no more than the forger sent.
 //
 // It trusts nobody. It sees resolvers' addresses and not clients', and keeps and logs none.
 package nameserver
@@ -8,7 +8,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"hash/maphash"
 	"io"
 	"net"
 	"net/netip"
@@ -18,10 +17,10 @@ import (
 
 	"golang.org/x/net/dns/dnsmessage"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"example.com/hopscotch/internal/gatewaydns"
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/server/listener"
@@ -29,12 +28,9 @@ import (
 
 const (
 	maxMessage = 512
-	// So many datagrams are being answered at once, and so many connections are open.
-	maxQueries, maxConns = 4096, 1024
-	idleTimeout          = 10 * time.Second
-	// surplusRate is by how many bytes a second the datagrams sent to one network may exceed those that claim to
-	// be from it. Beyond that they are truncated, and a real resolver asks again by TCP. Networks share surplusShares limits.
-	surplusRate, surplusShares = 32 << 10, 1024
+	// So many datagrams are being answered at once. So many connections are open, and each has so many queries.
+	maxQueries, maxConns, maxPipelined = 4096, 1024, 8
+	idleTimeout                        = 10 * time.Second
 	// emptyTTL is for how many seconds a resolver may remember that a name has no record.
 	emptyTTL = 60
 )
@@ -51,25 +47,20 @@ type Config struct {
 
 type server struct {
 	*exchanges
-	seed    maphash.Seed
-	surplus [surplusShares]*rate.Limiter
+	sources *sources
 }
 
-func newServer(cfg Config) *server {
-	s := &server{exchanges: newExchanges(cfg), seed: maphash.MakeSeed()}
-	for i := range s.surplus {
-		s.surplus[i] = rate.NewLimiter(surplusRate, surplusRate)
-	}
-	return s
-}
+func newServer(cfg Config) *server { return &server{newExchanges(cfg), newSources()} }
 
 // Serve answers queries until ctx ends, and closes both sockets.
 func Serve(ctx context.Context, udp net.PacketConn, tcp net.Listener, cfg Config) {
 	s := newServer(cfg)
-	defer s.serving.Wait()
+	defer s.workers.Wait()
 	var streams errgroup.Group
 	defer streams.Wait()
-	streams.Go(func() error { return host.Serve(ctx, listener.New(tcp, maxConns), s.serveStream) })
+	streams.Go(func() error { // Exchanges outlast connections, so they get the server's context.
+		return host.Serve(ctx, listener.New(tcp, maxConns), func(_ context.Context, conn net.Conn) { s.serveStream(ctx, conn) })
+	})
 	s.serveDatagrams(ctx, udp)
 }
 
@@ -87,8 +78,8 @@ func (s *server) serveDatagrams(ctx context.Context, socket net.PacketConn) {
 			continue
 		}
 		query := slices.Clone(buffer[:n])
-		queries.TryGo(func() error {
-			if answer := s.respond(ctx, query, func(surplus int) bool { return s.mayExceed(from, surplus) }); answer != nil {
+		queries.Go(func() error {
+			if answer := s.respond(ctx, query, from); answer != nil {
 				socket.WriteTo(answer, from)
 			}
 			return nil
@@ -96,17 +87,10 @@ func (s *server) serveDatagrams(ctx context.Context, socket net.PacketConn) {
 	}
 }
 
-func (s *server) mayExceed(to net.Addr, bytes int) bool {
-	addr, _ := netip.ParseAddrPort(to.String())
-	ip, bits := addr.Addr().Unmap(), 48
-	if ip.Is4() {
-		bits = 24
-	}
-	network, _ := ip.Prefix(bits)
-	return s.surplus[maphash.Comparable(s.seed, network)%surplusShares].AllowN(time.Now(), bytes)
-}
-
 func (s *server) serveStream(ctx context.Context, conn net.Conn) {
+	var queries errgroup.Group
+	defer queries.Wait()
+	queries.SetLimit(maxPipelined)
 	for {
 		conn.SetDeadline(time.Now().Add(idleTimeout))
 		var size uint16
@@ -117,18 +101,21 @@ func (s *server) serveStream(ctx context.Context, conn net.Conn) {
 		if _, err := io.ReadFull(conn, query); err != nil {
 			return
 		}
-		answer := s.respond(ctx, query, func(int) bool { return true })
-		if answer == nil {
-			return
-		}
-		if _, err := conn.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(answer))), answer...)); err != nil {
-			return
-		}
+		queries.Go(func() error {
+			answer := s.respond(ctx, query, conn.RemoteAddr())
+			if answer == nil {
+				return conn.Close()
+			}
+			if _, err := conn.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(answer))), answer...)); err != nil {
+				return conn.Close()
+			}
+			return nil
+		})
 	}
 }
 
-// respond returns the answer to a DNS message, or nil. That is longer than the message only by leave of mayExceed, and never twice as long.
-func (s *server) respond(ctx context.Context, query []byte, mayExceed func(bytes int) bool) []byte {
+// respond returns the answer to a DNS message, or nil.
+func (s *server) respond(ctx context.Context, query []byte, from net.Addr) []byte {
 	var parser dnsmessage.Parser
 	header, err := parser.Start(query)
 	if err != nil || header.Response || header.OpCode != 0 {
@@ -138,36 +125,45 @@ func (s *server) respond(ctx context.Context, query []byte, mayExceed func(bytes
 	if err != nil {
 		return nil
 	}
-	m := dnsmessage.Message{Header: dnsmessage.Header{ID: header.ID, Response: true, RecursionDesired: header.RecursionDesired}, Questions: []dnsmessage.Question{question}}
-	s.fill(ctx, &m, question)
-	answer, _ := m.Pack()
-	if surplus := len(answer) - len(query); surplus >= len(query) || surplus > 0 && !mayExceed(surplus) {
-		m.Truncated, m.Answers, m.Authorities = true, nil, nil
-		if answer, _ = m.Pack(); len(answer) > len(query) { // Its name was compressed.
-			return nil
+	name, zone := question.Name.String(), s.Zone()
+	apex := len(name) - len(zone) - 1
+	addr, _ := netip.ParseAddrPort(from.String())
+	source := addr.Addr()
+	proved := from.Network() == "tcp" || s.sources.proves(source, gatewaydns.CookieOf(name, zone))
+
+	m := dnsmessage.Message{Questions: []dnsmessage.Question{question}}
+	m.ID, m.Response, m.Authoritative, m.RecursionDesired = header.ID, true, true, header.RecursionDesired
+	switch q, ok := gatewaydns.ParseName(name, zone); {
+	case zone == "" || apex < 0 || !strings.EqualFold(("." + name)[apex:], "."+zone+"."):
+		m.RCode, m.Authoritative = dnsmessage.RCodeRefused, false
+	case !ok || question.Type != dnsmessage.TypeTXT: // Every name exists, since resolvers ask for the ends of one before the whole (RFC 9156).
+		if proved {
+			m.Authorities = startOfAuthority(dnsmessage.MustNewName(name[apex:]))
 		}
+	case proved:
+		m.Answers = text(question.Name, s.answer(ctx, quota.ByAddress(source), q))
+	case q.Cookie == gatewaydns.Cookie{}:
+		cookie := s.sources.cookie(source, time.Now())
+		m.Answers = text(question.Name, gatewaydns.Answer{State: gatewaydns.Unproved, Piece: cookie[:]})
+	default: // Most likely the resolver has many addresses. It will ask again by TCP.
+		m.Truncated = true
+	}
+	answer, _ := m.Pack()
+	if !proved && !s.sources.covers(source, len(query), len(answer)) {
+		return nil
 	}
 	return answer
 }
 
-// fill adds the records. Every name in the zone exists, since resolvers ask for the ends of a name before the whole (RFC 9156).
-func (s *server) fill(ctx context.Context, m *dnsmessage.Message, question dnsmessage.Question) {
-	name, zone := question.Name.String(), s.Zone()
-	start := len(name) - len(zone) - 1
-	if zone == "" || start < 0 || !strings.EqualFold(("." + name)[start:], "."+zone+".") {
-		m.RCode = dnsmessage.RCodeRefused
-		return
-	}
-	m.Authoritative = true
-	if q, ok := gatewaydns.ParseName(name, zone); ok && question.Type == dnsmessage.TypeTXT {
-		m.Answers = []dnsmessage.Resource{{
-			Header: dnsmessage.ResourceHeader{Name: question.Name, Class: dnsmessage.ClassINET},
-			Body:   &dnsmessage.TXTResource{TXT: []string{string(wire.Marshal(new(s.answer(ctx, q))))}},
-		}}
-		return
-	}
-	apex := dnsmessage.MustNewName(name[start:])
-	m.Authorities = []dnsmessage.Resource{{
+func text(name dnsmessage.Name, a gatewaydns.Answer) []dnsmessage.Resource {
+	return []dnsmessage.Resource{{
+		Header: dnsmessage.ResourceHeader{Name: name, Class: dnsmessage.ClassINET},
+		Body:   &dnsmessage.TXTResource{TXT: []string{string(wire.Marshal(&a))}},
+	}}
+}
+
+func startOfAuthority(apex dnsmessage.Name) []dnsmessage.Resource {
+	return []dnsmessage.Resource{{
 		Header: dnsmessage.ResourceHeader{Name: apex, Class: dnsmessage.ClassINET, TTL: emptyTTL},
 		Body:   &dnsmessage.SOAResource{NS: apex, MBox: apex, MinTTL: emptyTTL},
 	}}

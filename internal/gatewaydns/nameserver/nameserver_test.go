@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"runtime"
 	"strings"
 	"sync"
@@ -19,6 +20,7 @@ import (
 
 	"example.com/hopscotch/internal/gatewaydns"
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/testbed/tier"
 )
@@ -43,14 +45,28 @@ func queryFor(name string) []byte {
 	return query
 }
 
-func always(int) bool { return true }
+var resolver = &net.UDPAddr{IP: net.IPv4(198, 51, 100, 53)}
 
-// lookup is a resolver that changes the case of names, and passes at most 512 bytes.
+// lookup is a resolver that changes the case of names, passes at most 512 bytes, and has no TCP.
 func (s *server) lookup(ctx context.Context, name string) ([]string, error) {
+	return s.lookupFrom(ctx, name, resolver)
+}
+
+var errTruncated = errors.New("truncated")
+
+func (s *server) lookupFrom(ctx context.Context, name string, from net.Addr) ([]string, error) {
 	var m dnsmessage.Message
 	const edns = 11
-	if answer := s.respond(context.WithoutCancel(ctx), queryFor(strings.ToUpper(name)), always); len(answer)+edns > 512 || m.Unpack(answer) != nil || len(m.Answers) != 1 {
+	query := queryFor(strings.ToUpper(name))
+	answer := s.respond(context.WithoutCancel(ctx), query, from)
+	if answer == nil && host.Sleep(ctx, 400*time.Millisecond) {
+		answer = s.respond(context.WithoutCancel(ctx), query, from)
+	}
+	switch {
+	case len(answer)+edns > 512 || m.Unpack(answer) != nil:
 		return nil, errors.New("no answer")
+	case m.Truncated:
+		return nil, errTruncated
 	}
 	return m.Answers[0].Body.(*dnsmessage.TXTResource).TXT, nil
 }
@@ -88,6 +104,9 @@ func TestAResolverCanNeitherReadNorAlter(t *testing.T) {
 		s, secret := newServer(tripling(0, new(atomic.Int32))), []byte("swordfish")
 		channel := gatewaydns.NewChannel(record.Hash{}, func(ctx context.Context, name string) ([]string, error) {
 			texts, err := s.lookup(ctx, name)
+			if err != nil || gatewaydns.State(texts[0][0]) == gatewaydns.Unproved {
+				return texts, err
+			}
 			text := []byte(texts[0])
 			if q, _ := gatewaydns.ParseName(name, zone.Name); bytes.Contains(q.Part, secret) || bytes.Contains(text, secret) {
 				t.Error("it read the message")
@@ -101,25 +120,101 @@ func TestAResolverCanNeitherReadNorAlter(t *testing.T) {
 	})
 }
 
-func TestAForgedSourceIsSentLittleMoreThanTheForgerSent(t *testing.T) {
+func TestAForgedSourceIsSentNoMoreThanTheForgerSent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newServer(tripling(0, new(atomic.Int32)))
-		sealed, _, _ := zone.Box.Seal(record.Hash{}, gatewaydns.SealLabel, make([]byte, 65))
-		names := []string{gatewaydns.Query{Parts: 1, Part: sealed}.Name(zone.Name), zone.Name + ".", "a." + zone.Name + ".", "."}
-		const seconds, each = 2, 1000
-		surplus := 0
-		for i := range seconds * each {
-			query, victim := queryFor(names[i%len(names)]), &net.UDPAddr{IP: net.IPv4(192, 0, 2, byte(i)), Port: i}
-			answer := s.respond(t.Context(), query, func(bytes int) bool { return s.mayExceed(victim, bytes) })
-			if surplus += len(answer) - len(query); len(answer) >= 2*len(query) {
-				t.Fatalf("%d bytes brought %d", len(query), len(answer))
-			}
-			time.Sleep(time.Second / each)
+		sealed, _, _ := zone.Box.Seal(record.Hash{}, gatewaydns.SealLabel, make([]byte, 60))
+		// The forger has a reply waiting, a cookie of the victim's neighbour, and a stale one of the victim's.
+		victim := &net.UDPAddr{IP: net.IP{192, 0, 2, 1}}
+		stale := s.sources.cookie(victim.AddrPort().Addr(), time.Now().Add(-2*cookiePeriod))
+		neighbours := s.sources.cookie(victim.AddrPort().Addr().Next(), time.Now())
+		if a := s.answer(t.Context(), nil, gatewaydns.Query{Parts: 1, Part: sealed}); a.State != gatewaydns.Ready {
+			t.Fatal("the forger has no reply")
 		}
-		if surplus < surplusRate || surplus > (seconds+1)*surplusRate {
-			t.Errorf("the victim was sent %d bytes more", surplus)
+		names := []string{zone.Name + ".", "a." + zone.Name + ".", "."}
+		for _, cookie := range []gatewaydns.Cookie{stale, neighbours, {}} {
+			names = append(names, gatewaydns.Query{Cookie: cookie}.Name(zone.Name), gatewaydns.Query{Cookie: cookie, Exchange: 1, Parts: 1, Part: sealed}.Name(zone.Name))
+		}
+		for _, name := range names {
+			s.sources.credit = [maxAccounts]int16{}
+			for sent, reflected := 0, 0; sent < 20_000; {
+				query := queryFor(name)
+				if sent, reflected = sent+len(query), reflected+len(s.respond(t.Context(), query, victim)); reflected > sent {
+					t.Fatalf("%d bytes brought %d, for %s", sent, reflected, name)
+				}
+			}
+		}
+		if len(s.byID) > 1 {
+			t.Error("a forged query was kept")
 		}
 	})
+}
+
+func TestAResolverWithManyAddressesIsServedByTCP(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newServer(tripling(0, new(atomic.Int32)))
+		var queries atomic.Int32
+		channel := gatewaydns.NewChannel(record.Hash{}, func(ctx context.Context, name string) (texts []string, err error) {
+			ip := net.IPv4(198, 18, byte(queries.Add(1)), 1)
+			if texts, err = s.lookupFrom(ctx, name, &net.UDPAddr{IP: ip}); err == errTruncated {
+				return s.lookupFrom(ctx, name, &net.TCPAddr{IP: ip})
+			}
+			return texts, err
+		})
+		if reply, err := channel.Post(t.Context(), zone, make([]byte, 1000), 0); len(reply) != 3000 {
+			t.Errorf("it got %d bytes, and %v", len(reply), err)
+		}
+	})
+}
+
+func TestAClientGetsANewCookieOnceItsOwnHasExpired(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		channel := gatewaydns.NewChannel(record.Hash{}, newServer(tripling(0, new(atomic.Int32))).lookup)
+		for range 30 {
+			if _, err := channel.Post(t.Context(), zone, []byte("ping"), 0); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(2 * cookiePeriod)
+		}
+	})
+}
+
+func TestAFloodDoesNotDelayThoseOfAnotherResolver(t *testing.T) {
+	tier.Slow(t)
+	sealed, _, _ := zone.Box.Seal(record.Hash{}, gatewaydns.SealLabel, nil)
+	for name, query := range map[string]func(i uint64) gatewaydns.Query{
+		"whole requests":      func(i uint64) gatewaydns.Query { return gatewaydns.Query{Exchange: i, Parts: 1, Part: sealed} },
+		"junk":                func(i uint64) gatewaydns.Query { return gatewaydns.Query{Exchange: i, Parts: 1} },
+		"polls that are held": func(i uint64) gatewaydns.Query { return gatewaydns.Query{Exchange: i / 1000, Parts: 1, Part: sealed} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := newServer(tripling(time.Second, new(atomic.Int32)))
+				ctx, stop := context.WithCancel(t.Context())
+				var flood sync.WaitGroup
+				flood.Go(func() { // 10,000 a second, from ten networks
+					for i := uint64(0); i%100 > 0 || host.Sleep(ctx, 10*time.Millisecond); i++ {
+						flood.Go(func() {
+							s.answer(ctx, quota.ByAddress(netip.AddrFrom4([4]byte{10, byte(i % 10), byte(i), 1})), query(i))
+						})
+					}
+				})
+				time.Sleep(time.Second)
+				var clients sync.WaitGroup
+				for range 20 {
+					clients.Go(func() {
+						began := time.Now()
+						if _, err := gatewaydns.NewChannel(record.Hash{}, s.lookup).Post(ctx, zone, make([]byte, 300), time.Second); err != nil || time.Since(began) > 6*time.Second {
+							t.Errorf("after %v: %v", time.Since(began), err)
+						}
+					})
+				}
+				clients.Wait()
+				stop()
+				flood.Wait()
+			})
+		})
+	}
 }
 
 func TestAFloodTakesBoundedMemoryAndLeavesRoomForAClient(t *testing.T) {
@@ -127,9 +222,10 @@ func TestAFloodTakesBoundedMemoryAndLeavesRoomForAClient(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newServer(tripling(0, new(atomic.Int32)))
 		var flood sync.WaitGroup
-		flood.Go(func() { // 20,000 a second, of requests that are never finished
+		same := quota.ByAddress(resolver.AddrPort().Addr())
+		flood.Go(func() { // 20,000 a second, of requests that are never finished, by the client's own resolver
 			for i := range uint64(300_000) {
-				if s.answer(t.Context(), gatewaydns.Query{Exchange: i, Parts: 255, Part: make([]byte, 110)}); i%1000 == 0 {
+				if s.answer(t.Context(), same, gatewaydns.Query{Exchange: i, Parts: 255, Part: make([]byte, 110)}); i%1000 == 0 {
 					time.Sleep(50 * time.Millisecond)
 				}
 			}
@@ -141,8 +237,8 @@ func TestAFloodTakesBoundedMemoryAndLeavesRoomForAClient(t *testing.T) {
 		flood.Wait()
 		var memory runtime.MemStats
 		runtime.GC()
-		if runtime.ReadMemStats(&memory); memory.HeapAlloc > maxHeld*5/4 || s.held > maxHeld {
-			t.Errorf("it holds %d bytes, and counts %d", memory.HeapAlloc, s.held)
+		if runtime.ReadMemStats(&memory); memory.HeapAlloc > maxHeld*5/4 || s.memory.Held() > maxHeld {
+			t.Errorf("it holds %d bytes, and counts %d", memory.HeapAlloc, s.memory.Held())
 		}
 	})
 }
@@ -166,20 +262,23 @@ func TestItAnswersByUDPAndByTCP(t *testing.T) {
 	}
 }
 
-func FuzzNoAnswerIsTwiceItsQuery(f *testing.F) {
+func FuzzNoFirstAnswerIsLongerThanItsQuery(f *testing.F) {
 	f.Add(queryFor(gatewaydns.Query{Parts: 1}.Name(zone.Name)))
 	f.Add(queryFor(zone.Name + "."))
-	s := newServer(tripling(0, new(atomic.Int32)))
 	f.Fuzz(func(t *testing.T, query []byte) {
-		if answer := s.respond(t.Context(), query, always); answer != nil && len(answer) >= 2*len(query) {
+		if answer := newServer(tripling(0, new(atomic.Int32))).respond(t.Context(), query, resolver); len(answer) > len(query) {
 			t.Errorf("%d bytes brought %d", len(query), len(answer))
 		}
 	})
 }
 
 func BenchmarkAQueryOfAFlood(b *testing.B) {
-	s := newServer(tripling(0, new(atomic.Int32)))
-	for b.Loop() {
-		s.respond(b.Context(), queryFor(gatewaydns.Query{Exchange: rand.Uint64(), Parts: 1, Part: make([]byte, 100)}.Name(zone.Name)), always)
+	for name, from := range map[string]net.Addr{"forged": resolver, "proved": &net.TCPAddr{IP: resolver.IP}} {
+		b.Run(name, func(b *testing.B) {
+			s := newServer(tripling(0, new(atomic.Int32)))
+			for b.Loop() {
+				s.respond(b.Context(), queryFor(gatewaydns.Query{Exchange: rand.Uint64(), Parts: 1, Part: make([]byte, 100)}.Name(zone.Name)), from)
+			}
+		})
 	}
 }
