@@ -279,6 +279,8 @@ func TestWithEveryFrontBlockedRequestsGoByDNSOnceTheUserAgrees(t *testing.T) {
 	queries := func() int { return strings.Count(string(c.log("resolver-"+ownResolver)), ".z.gateway.abroad.") }
 	c.addRelays(4)
 	r := c.newcomer(link)
+	said, _ := r.doctor(link)
+	check(t, contains(said, "through DNS: not tried"))
 	if c.awaitStatus(r.name, "--over-dns"); queries() > 0 {
 		t.Fatal("it asked through DNS before the user had agreed")
 	}
@@ -299,6 +301,9 @@ func TestWithEveryFrontBlockedRequestsGoByDNSOnceTheUserAgrees(t *testing.T) {
 		}
 		r.blockRelay()
 	}
+
+	said, _ = r.doctor("--over-dns")
+	check(t, contains(said, "ok    gateway 1, through DNS"))
 
 	lift()
 	before := queries()

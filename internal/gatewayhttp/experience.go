@@ -129,6 +129,11 @@ func (e *Experience) FailedAt(url string) time.Time {
 	return e.failedAt[url]
 }
 
+// Examined notes that [Examine] has failed for every way to a gateway.
+func (e *Experience) Examined(url string) {
+	e.failed(url, time.Now().Add(-failuresCount), NoConnection)
+}
+
 // NetworkChanged forgets what has failed.
 func (e *Experience) NetworkChanged() {
 	e.update(func() { e.workedAt, e.obstacle, e.failedAt = time.Now(), NoFault, nil })

@@ -9,6 +9,7 @@ import (
 
 	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host/line"
+	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 )
 
@@ -28,7 +29,7 @@ func (c *Client) Examine(ctx context.Context, report func(Finding)) bool {
 
 // ExamineLink is Examine for a network of which only the link is known.
 func ExamineLink(ctx context.Context, cfg Config, link record.Link, report func(Finding)) bool {
-	g := NewGateways(line.NewMeter(cfg.Host.Dial), nil, func() []record.Gateway { return link.Gateways })
+	g := newGateways(line.NewMeter(cfg.Host.Dial), cfg, func() []listing { return byURL(link.Gateways) })
 	defer g.Close()
 	g.notePassed(link.Passed())
 	return g.examine(ctx, report)
@@ -53,6 +54,32 @@ func (g *Gateways) examine(ctx context.Context, report func(Finding)) bool {
 				return ctx.Err() == nil
 			}
 		}
+	}
+	return g.examineZones(ctx, listed, report)
+}
+
+// examineZones follows the failure of every front. If a zone answers, later requests go by DNS too.
+func (g *Gateways) examineZones(ctx context.Context, listed []listing, report func(Finding)) bool {
+	for number, l := range listed {
+		zone, step := l.fronts[0].Zone, fmt.Sprintf("gateway %d, through DNS", number+1)
+		if zone.Name == "" {
+			continue
+		} else if g.dns == nil {
+			report(Finding{step, "not tried, since your provider could then tell for certain that you use Hopscotch; to accept that, add --over-dns"})
+			return false
+		}
+		pinging, cancel := context.WithTimeout(ctx, ExamineFor)
+		_, err := path{set: g, zone: zone}.Ask(pinging, &message.Ping{})
+		if cancel(); err != nil {
+			report(Finding{step, "the resolver brings no answer, so the zone is blocked or the gateway is down"})
+			continue
+		}
+		report(Finding{Step: step})
+		for _, l := range listed {
+			g.experience.Examined(l.URL)
+		}
+		g.promote(l.URL)
+		return true
 	}
 	return false
 }

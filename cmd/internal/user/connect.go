@@ -102,7 +102,7 @@ It is also a pluggable transport. In torrc:
 type connection struct {
 	link, socks string
 	puzzleCap   time.Duration
-	overDNS     bool
+	overDNS     dnsConsent
 	tun         bool
 	direct      proxy.Direct
 	tor         *pt.Tor // nil unless Tor started it
@@ -117,9 +117,7 @@ func declareConnection(fs *cli.Flags) *connection {
 	// address; list only those that need it. Gain not measured; journal 430.
 	fs.Func("direct", "reach this `LIST` of domains and networks without the tunnel; may be repeated", c.direct.Add)
 	fs.DurationVar(&c.puzzleCap, "puzzle-cap", ladder.DailyCap, "spend at most this `TIME` on puzzles in a day")
-	// Gets a relay while every front is blocked (journal 992). Off, since the line's resolver then learns that this person
-	// uses Hopscotch; the status offers it once nothing else is left.
-	fs.BoolVar(&c.overDNS, "over-dns", false, "if all else fails, ask for a relay through DNS; your provider can then tell that you use Hopscotch")
+	c.overDNS.declare(fs)
 	return c
 }
 
@@ -139,10 +137,8 @@ func (c *connection) run(ctx context.Context, p cli.Process) error {
 	cfg := clientConfig(clientStore(p.Dir), p.Host)
 	cfg.Link, cfg.OnStatus = c.link, reporter.Status
 	cfg.PuzzleCap = max(c.puzzleCap, time.Nanosecond) // Zero would mean the default.
-	if c.overDNS && (p.Host.Proxy != nil || p.Host.Bind.IsValid()) {
-		return cli.Usagef("--over-dns would bypass --proxy and --bind: give only one of them")
-	} else if c.overDNS {
-		cfg.OverDNS = p.Host.Resolver()
+	if cfg.OverDNS, err = c.overDNS.resolver(p.Host); err != nil {
+		return err
 	}
 	user, err := client.New(cfg)
 	if err != nil {

@@ -24,9 +24,14 @@ It does show that you use Hopscotch.`,
 	Setup: func(fs *cli.Flags) cli.Action {
 		dir, h := fs.Dir("client"), fs.Host()
 		link := fs.String("link", "", "the `LINK`, for a config file or the environment, where other users cannot see it")
-		return func(ctx context.Context) error {
+		var overDNS dnsConsent
+		overDNS.declare(fs)
+		return func(ctx context.Context) (err error) {
 			cfg := clientConfig(client.ReadOnly(clientStore(*dir)), h)
 			cfg.Link = cmp.Or(fs.Arg(0), *link)
+			if cfg.OverDNS, err = overDNS.resolver(h); err != nil {
+				return err
+			}
 			fmt.Println("hopscotch", cli.Version(), "on", runtime.GOOS)
 			ok, err := client.Examine(ctx, cfg, func(f client.Finding) {
 				if f.Fault == "" {
