@@ -40,6 +40,11 @@ func rules() {
 	fmt.Printf("China's rule for fully encrypted streams blocks %d of those %d\n", blocked(encrypted, 0), len(encrypted))
 	printHellos("Chromium and curl", browsers)
 	others := observeAll(shuffled(slices.Concat(browsers, encrypted)))
+	var covers []flow
+	if chosen("tls") && webServers != "" {
+		covers = shuffled(visitCovers(600 + relays))
+		keep("covers", covers)
+	}
 	site := startSite(newLine(path{}), webtest.Nginx).near.String()
 
 	for _, s := range chosenSetups() {
@@ -65,6 +70,12 @@ func rules() {
 		flows = oneForEachServer(flows)
 		tryRules(s.name+": client to relay", flows, others)
 
+		if s.kind == kinds.TLS && covers != nil {
+			control, wider := covers[:relays], observeAll(shuffled(slices.Concat(browsers, encrypted, covers[relays:])))
+			tryRules("a control: Chromium to the real Traefik and Caddy", control, others)
+			tryRules("tls, with those among the others", flows, wider)
+			tryRules("the control, likewise", control, wider)
+		}
 		if s.kind == kinds.Web {
 			for i, f := range flows {
 				end, _ := closed.Load(f[0].server)
@@ -215,19 +226,25 @@ func chromium(at netip.AddrPort, all []netip.AddrPort, socks string) {
 	for range 8 {
 		fmt.Fprintf(&frames, `<iframe src="https://%s:%d%s"></iframe>`, webtest.Name, at.Port(), somePage())
 	}
+	flags := []string{fmt.Sprintf("--host-resolver-rules=MAP %s %s, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", webtest.Name, at.Addr())}
+	if socks != "" {
+		flags = append(flags, "--proxy-server=socks5://"+socks)
+	}
+	openInChromium(frames.String(), func() { time.Sleep(12 * time.Second) }, flags...)
+}
+
+// openInChromium shows a page until wait returns.
+func openInChromium(page string, wait func(), flags ...string) {
 	dir := tempDir()
-	check(os.WriteFile(filepath.Join(dir, "start.html"), []byte(frames.String()), 0o600))
+	check(os.WriteFile(filepath.Join(dir, "start.html"), []byte(page), 0o600))
 	args := []string{
 		"--headless", "--no-sandbox", "--disable-gpu", "--no-first-run", "--disable-background-networking",
 		"--disable-component-update", "--disable-sync", "--ignore-certificate-errors", "--user-data-dir=" + dir,
-		"--remote-debugging-port=0", fmt.Sprintf("--host-resolver-rules=MAP %s %s, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", webtest.Name, at.Addr()),
+		"--remote-debugging-port=0",
 	}
-	if socks != "" {
-		args = append(args, "--proxy-server=socks5://"+socks)
-	}
-	cmd := exec.Command("chromium", append(args, "file://"+dir+"/start.html")...)
+	cmd := exec.Command("chromium", slices.Concat(args, flags, []string{"file://" + dir + "/start.html"})...)
 	check(cmd.Start())
-	time.Sleep(12 * time.Second)
+	wait()
 	cmd.Process.Signal(os.Interrupt)
 	cmd.Wait()
 }
