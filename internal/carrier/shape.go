@@ -18,6 +18,16 @@ func (s Secret) Shape() Shape {
 	return Shape(key[:])
 }
 
+// Frugal returns a shape for a connection that can carry only a few kilobytes, as on a line that freezes.
+// Both ends then spend none on cover, and are slow to send anything again. It still differs between relays.
+func (s Shape) Frugal() Shape {
+	clear(s[:5])
+	return s
+}
+
+// IsFrugal reports whether the shape came from Frugal.
+func (s Shape) IsFrugal() bool { return s != Shape{} && s == s.Frugal() }
+
 // Rand returns a generator that gives the same numbers for the same shape and
 // purpose. The two ends need not agree on them.
 func (s Shape) Rand(purpose string) *rand.Rand {
@@ -76,12 +86,16 @@ type Sizer struct {
 // Sizer returns the sizer for one side of a new connection.
 func (s Shape) Sizer(side Side) *Sizer {
 	r := s.Rand("sizes from the " + string(side))
-	return &Sizer{
+	z := &Sizer{
 		small:   minSmall + r.IntN(maxSmall-minSmall),
 		large:   minLarge + r.IntN(maxLarge-minLarge),
 		early:   16 + r.IntN(16),
 		padding: r.IntN(maxPadding),
 	}
+	if s.IsFrugal() {
+		z.small, z.early = z.small/2, 0
+	}
+	return z
 }
 
 // Next returns the size of the next packet, when need bytes wait to be sent.
@@ -89,17 +103,22 @@ func (s Shape) Sizer(side Side) *Sizer {
 func (z *Sizer) Next(need int) int {
 	isEarly := z.early > 0
 	z.early = max(z.early-1, 0)
-	switch {
-	case need <= z.small:
-		return z.small
-	case !isEarly:
-		return need + z.padding
+	if need <= z.small || !isEarly {
+		return z.Later(need)
 	}
 	pieces := 1 + (need-PacketCost-1)/(z.small-PacketCost)
 	if pieces <= maxPieces && pieces*z.small < z.large {
 		return z.small
 	}
 	return z.large
+}
+
+// Later is Next for a packet that is not among the first.
+func (z *Sizer) Later(need int) int {
+	if need <= z.small {
+		return z.small
+	}
+	return need + z.padding
 }
 
 // MostSent returns the most that a later packet of need bytes takes of a line, whatever the shape.

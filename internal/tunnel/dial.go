@@ -45,6 +45,7 @@ func (r Route) DialRelay(ctx context.Context, dialer carrier.Dialer, first []byt
 	if r.Thawed == nil {
 		return dialer.Dial(ctx, disguise, r.Route, first)
 	}
+	dialer.Shape = r.Secret.Shape().Frugal()
 	strand := func(ctx context.Context, first []byte, answered func()) (net.Conn, error) {
 		each := dialer
 		if each.Answered = answered; answered != nil && dialer.Answered != nil {
@@ -82,7 +83,7 @@ type portalID struct {
 }
 
 // LooksFrozen reports whether the connection has carried about as much as some lines allow, before they drop the rest.
-func (c *Conn) LooksFrozen() bool { return c.wire != nil && braid.LooksFrozen(c.wire.Bytes()) }
+func (c *Conn) LooksFrozen() bool { return c.wire != nil && c.wire.LooksFrozen() }
 
 // Close closes a connection that no client has taken.
 func (c *Conn) Close() error { return WithoutAddress(c.raw.Close()) }

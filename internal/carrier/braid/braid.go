@@ -49,7 +49,7 @@ const (
 	trialBytes = 32 << 10
 
 	// writeCost is what each piece spends beside its bytes: the most that a carrier pads it by.
-	writeCost   = 1300
+	writeCost   = 350
 	leastBudget = 2 * writeCost
 
 	// flushWait is how long Close waits for a strand to take what has been written.

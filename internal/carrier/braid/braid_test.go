@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"fmt"
 	"io"
 	"net"
 	"net/netip"
@@ -23,7 +24,7 @@ import (
 	"example.com/hopscotch/internal/testbed/tier"
 )
 
-// A world is a client, and a relay that echoes each braid, 150 ms apart.
+// A world is a client, and a relay that echoes each braid.
 type world struct {
 	*testing.T
 	net    *memnet.Network
@@ -38,8 +39,12 @@ type world struct {
 }
 
 func run(t *testing.T, kind kinds.Kind, seed byte, test func(*world)) {
+	runApart(t, 150*time.Millisecond, kind, seed, test)
+}
+
+func runApart(t *testing.T, roundTrip time.Duration, kind kinds.Kind, seed byte, test func(*world)) {
 	fakeclock.Run(t, func(t *testing.T) {
-		w := &world{T: t, net: memnet.New(75 * time.Millisecond), loom: NewLoom()}
+		w := &world{T: t, net: memnet.New(roundTrip / 2), loom: NewLoom()}
 		addr, key := netip.MustParseAddrPort("192.0.2.1:443"), carrier.NewKey([32]byte{seed})
 		disguise, _ := kind.Carrier()
 		ln, err := disguise.Listen(carrier.ListenConfig{Sockets: w.net.Host("192.0.2.1").Sockets(), Addr: addr.String(), Key: key, Now: time.Now})
@@ -64,7 +69,7 @@ func run(t *testing.T, kind kinds.Kind, seed byte, test func(*world)) {
 			w.strands = append(w.strands, counter)
 			w.mu.Unlock()
 			counted := carrier.Sockets{DialTCP: counter.Dialer(sockets.DialTCP), DialUDP: counter.Dialer(sockets.DialUDP)}
-			return disguise.Dial(ctx, counted, carrier.Flight{Route: route, Timestamp: time.Now(), Shape: key.Secret.Shape(), First: first, Answered: answered})
+			return disguise.Dial(ctx, counted, carrier.Flight{Route: route, Timestamp: time.Now(), Shape: key.Secret.Shape().Frugal(), First: first, Answered: answered})
 		}}
 		test(w)
 	})
@@ -114,11 +119,16 @@ func (w *world) traffic() (strands int, most int64) {
 }
 
 func TestNoStrandCarriesEnoughToFreeze(t *testing.T) {
+	t.Run("near", func(t *testing.T) { noStrandFreezes(t, 150*time.Millisecond, 10*time.Second, tier.Pick[byte](1, 20)) })
+	t.Run("far", func(t *testing.T) { noStrandFreezes(t, 500*time.Millisecond, 15*time.Second, tier.Pick[byte](1, 3)) })
+}
+
+func noStrandFreezes(t *testing.T, roundTrip, limit time.Duration, seeds byte) {
 	for _, kind := range []kinds.Kind{kinds.TCP, kinds.TLS, kinds.UDP} {
 		var worst int64
 		var slowest time.Duration
-		for seed := range tier.Pick[byte](1, 20) { // Each relay pads in its own way.
-			run(t, kind, seed, func(w *world) {
+		for seed := range seeds { // Each relay pads in its own way.
+			runApart(t, roundTrip, kind, seed, func(w *world) {
 				w.trialsFail = true
 				began, conn := time.Now(), w.open()
 				w.echo(conn, 200_000)
@@ -134,7 +144,7 @@ func TestNoStrandCarriesEnoughToFreeze(t *testing.T) {
 				worst = max(worst, most)
 			})
 		}
-		if t.Logf("%v: %d bytes, %v", kind, worst, slowest); worst >= 16_000 || slowest > 10*time.Second {
+		if t.Logf("%v: %d bytes, %v", kind, worst, slowest); worst >= 16_000 || slowest > limit {
 			t.Errorf("on %v a strand carried %d bytes, and 200 KB each way took %v", kind, worst, slowest)
 		}
 	}

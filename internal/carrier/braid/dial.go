@@ -14,11 +14,8 @@ import (
 )
 
 const (
-	// A line that freezes does so once a connection has carried between these, both ways together.
-	leastAllowance, mostAllowance = 13_000, 24_000
-
 	// A lane is one strand after another. A braid starts with fewLanes each way, and gains one
-	// for each strand that is spent within busy of being dialled. Those go again when it is idle.
+	// for each strand that is spent within busy of opening. Those go again when it is idle.
 	fewLanes, mostLanes = 2, 8
 	busy                = 2 * time.Second
 
@@ -28,13 +25,7 @@ const (
 )
 
 // budgets are what is left of 15,500 bytes after each carrier's handshake, its acknowledgements and its end.
-var budgets = map[kinds.Kind]uint16{kinds.TCP: 13_500, kinds.TLS: 9_500, kinds.UDP: 4_500, kinds.Punched: 4_500, kinds.Web: 4_000}
-
-// LooksFrozen reports whether a connection that has stalled did so where such a line would stop it.
-// Of the bytes that were sent, any number may have been lost.
-func LooksFrozen(received, sent int64) bool {
-	return received <= mostAllowance && received+sent >= leastAllowance
-}
+var budgets = map[kinds.Kind]uint16{kinds.TCP: 13_500, kinds.TLS: 8_400, kinds.UDP: 6_000, kinds.Punched: 6_000, kinds.Web: 3_000}
 
 // A Dialer opens braids to one relay.
 type Dialer struct {
@@ -100,18 +91,19 @@ func (d *dialing) addLane(r role) {
 	}
 	go func() {
 		for d.ctx.Err() == nil {
-			budget, began := budgets[d.Kind], time.Now()
+			budget := budgets[d.Kind]
 			if d.thawed.Load() {
 				if budget = 0; lanes.settled.Swap(true) {
 					return
 				}
 			}
 			conn, err := d.dial(r, budget)
+			opened := time.Now()
 			if err != nil || !d.carry(conn, budget, r == up) {
 				d.fail()
 				return
 			}
-			if time.Since(began) < busy {
+			if time.Since(opened) < busy {
 				d.addLane(r)
 			} else if n := lanes.count.Load(); n > fewLanes && lanes.count.CompareAndSwap(n, n-1) {
 				return

@@ -5,8 +5,6 @@ import (
 	"io"
 	"net"
 	"sync"
-
-	"example.com/hopscotch/internal/carrier"
 )
 
 const (
@@ -35,7 +33,7 @@ type conn struct {
 
 	writing  sync.Mutex
 	out      *batcher // under the TLS
-	sizer    *carrier.Sizer
+	sizes    sizes
 	writeErr error
 }
 
@@ -84,29 +82,29 @@ func (c *conn) Write(p []byte) (written int, _ error) {
 	defer c.writing.Unlock()
 	for written < len(p) && c.writeErr == nil {
 		payload := p[written:min(len(p), written+maxPayload)]
-		if c.writeErr = c.writeFrame(nil, payload); c.writeErr == nil {
+		size := c.sizes.next(headerSize + len(payload))
+		payload = payload[:min(len(payload), size-headerSize)]
+		if c.writeErr = c.writeFrame(nil, payload, size); c.writeErr == nil {
 			written += len(payload)
 		}
 	}
 	return written, c.writeErr
 }
 
-// writeFrame sends before, and then a frame, in the shape's sizes.
-func (c *conn) writeFrame(before, payload []byte) error {
-	sizes, padding := c.sizer.Plan(len(before) + headerSize + len(payload))
+// writeFrame sends before and then a frame, which is padded so that they have at least size bytes.
+func (c *conn) writeFrame(before, payload []byte, size int) error {
+	padding := max(0, size-len(before)-headerSize-len(payload))
 	buf := buffers.Get().(*buffer)
 	defer buffers.Put(buf)
 	b := append(buf[:0], before...)
 	b = binary.BigEndian.AppendUint16(b, uint16(len(payload)))
 	b = binary.BigEndian.AppendUint16(b, uint16(padding))
 	b = append(append(b, make([]byte, padding)...), payload...)
-	for _, size := range sizes {
-		if err := c.out.writeThrough(c.Conn, b[:size]); err != nil {
-			return err
-		}
-		b = b[size:]
+	if c.sizes.early > 0 { // A web server sends each record by itself.
+		_, err := c.Conn.Write(b)
+		return err
 	}
-	return nil
+	return c.out.writeThrough(c.Conn, b)
 }
 
 // A batcher lies under TLS, which would otherwise make a system call for each record.

@@ -29,7 +29,7 @@ import (
 
 // startOriginal runs the program that a relay takes after, on the same port of another address.
 // Debian's Caddy is too old to be common, so WEB_SERVERS names the directory of both.
-func startOriginal(t *testing.T, r *relay) (addr string) {
+func startOriginal(t testing.TB, r *relay) (addr string) {
 	program, dir, ip := filepath.Join(os.Getenv("WEB_SERVERS"), string(r.look.Program)), t.TempDir(), hosttest.Loopback()
 	if os.Getenv("WEB_SERVERS") == "" {
 		t.Skip("set WEB_SERVERS to a directory that has Traefik 3.7 and Caddy 2.11")
@@ -82,6 +82,74 @@ func TestAProberGetsWhatTheRealProgramGives(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// BenchmarkAProbersStopwatch reports the median wait for each step, from a relay and the real program by turns.
+func BenchmarkAProbersStopwatch(b *testing.B) {
+	for _, program := range []site.Program{site.Traefik, site.Caddy} {
+		b.Run(string(program), func(b *testing.B) {
+			r := startRelay(b, program, hosttest.Loopback()+":18443")
+			addrs, waits := map[string]string{"relay": r.Addr().String(), "real": startOriginal(b, r)}, map[string][]time.Duration{}
+			for b.Loop() {
+				for whose, addr := range addrs {
+					conn := tls.Client(must(net.Dial("tcp", addr)), &tls.Config{ServerName: r.look.Name, InsecureSkipVerify: true})
+					timed := func(step string, do func()) {
+						time.Sleep(3 * time.Millisecond) // which also keeps within what strangers may have
+						began := time.Now()
+						do()
+						waits[step+"/"+whose] = append(waits[step+"/"+whose], time.Since(began))
+					}
+					timed("handshake", func() { must(0, conn.Handshake()) })
+					for step, header := range map[string]string{"page": "Another-Field", "token": tokenHeader} {
+						timed(step, func() {
+							fmt.Fprintf(conn, "GET / HTTP/1.1\r\nHost: %s\r\n%s: %s%067d\r\n\r\n", r.look.Name, header, tokenScheme, 0)
+							must(conn.Read(make([]byte, 1024)))
+						})
+					}
+					conn.Close()
+				}
+			}
+			for name, all := range waits {
+				slices.Sort(all)
+				b.ReportMetric(float64(all[len(all)/2].Microseconds()), "µs/"+name)
+			}
+		})
+	}
+}
+
+// BenchmarkAProbersPatience reports after how long a relay and the real program each hang up. It takes five minutes.
+func BenchmarkAProbersPatience(b *testing.B) {
+	var all sync.WaitGroup
+	defer all.Wait()
+	for _, program := range []site.Program{site.Traefik, site.Caddy} {
+		r := startRelay(b, program, hosttest.Loopback()+":18443")
+		addrs, get := []string{r.Addr().String(), startOriginal(b, r)}, "GET / HTTP/1.1\r\nHost: "+r.look.Name+"\r\n"
+		const settings = http2.ClientPreface + "\x00\x00\x00\x04\x00\x00\x00\x00\x00"
+		for name, probe := range map[string]struct{ protocol, text string }{
+			"nothing": {}, "half a hello": {"", string(r.visit(b)[0][:900])}, "a hello": {"", string(r.visit(b)[0])}, "plain HTTP": {"", get + "\r\n"},
+			"a handshake": {"http/1.1", ""}, "half a request": {"http/1.1", get}, "a request": {"http/1.1", get + "\r\n"},
+			"half a body": {"http/1.1", get + "Content-Length: 9\r\n\r\n"}, "no preface": {"h2", ""}, "a preface": {"h2", http2.ClientPreface}, "settings": {"h2", settings},
+		} {
+			all.Go(func() {
+				var both sync.WaitGroup
+				var waits [2]time.Duration
+				for i, addr := range addrs {
+					both.Go(func() {
+						conn, began := must(net.Dial("tcp", addr)), time.Now()
+						defer conn.Close()
+						if conn.SetDeadline(began.Add(310 * time.Second)); probe.protocol != "" {
+							conn = tls.Client(conn, &tls.Config{ServerName: r.look.Name, InsecureSkipVerify: true, NextProtos: []string{probe.protocol}})
+						}
+						io.WriteString(conn, probe.text)
+						io.Copy(io.Discard, conn)
+						waits[i] = time.Since(began).Round(time.Second)
+					})
+				}
+				both.Wait()
+				fmt.Printf("%s, after %s: the relay %v, the real one %v\n", program, name, waits[0], waits[1])
+			})
+		}
 	}
 }
 
@@ -192,8 +260,11 @@ func (v visit) make(addr string, seen io.Writer) error {
 }
 
 func describeFrames(conn net.Conn, seen io.Writer) error {
-	io.WriteString(conn, http2.ClientPreface)
 	frames := http2.NewFramer(conn, conn)
+	unasked := make([]byte, 1024)
+	n, _ := conn.Read(unasked)
+	fmt.Fprintln(seen, unasked[:n])
+	io.WriteString(conn, http2.ClientPreface)
 	frames.ReadMetaHeaders = hpack.NewDecoder(4096, nil)
 	frames.WriteSettings()
 	frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: headerBlock(), EndStream: true, EndHeaders: true})

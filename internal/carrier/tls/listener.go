@@ -6,7 +6,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
-	"errors"
+	"encoding/binary"
 	"io"
 	"net"
 	"net/http"
@@ -20,8 +20,6 @@ import (
 
 // closeWait is how long Close tries to send TLS's last alert.
 const closeWait = 100 * time.Millisecond
-
-var errMalformed = errors.New("the peer broke the carrier's protocol")
 
 type listener struct {
 	*carrier.Listener
@@ -51,7 +49,7 @@ func (Carrier) Listen(cfg carrier.ListenConfig) (net.Listener, error) {
 	l := &listener{carrier.NewListener(socket.Addr(), cfg.Key, socket.Close), cfg, hints, newBudgets(cfg.Key.Secret), cover.Handler}
 	cover.Handler = l
 	cover.TLS.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		return nil, site.Accepted(hello.Conn).(*visitor).awaitTurn()
+		return nil, site.Accepted(hello.Conn).(*visitor).awaitTurn(hello)
 	}
 	l.Go(func(context.Context) { cover.Serve(visitors{socket, l}) })
 	return l, nil
@@ -60,10 +58,10 @@ func (Carrier) Listen(cfg carrier.ListenConfig) (net.Listener, error) {
 // ServeHTTP opens a stream for a request that shows the secret, and leaves any other to the site.
 func (l *listener) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	v := site.ConnOf(r).(*visitor)
-	shape, binding, ok := l.authenticate(r)
+	t, binding, ok := l.authenticate(r)
 	if !ok {
-		clear(r.Header) // HTTP/2 joins cookies, so a kilobyte sent can be a megabyte here.
-		v.hold(requestCost)
+		r.Header = nil // HTTP/2 joins cookies, so a kilobyte sent can be a megabyte here.
+		v.holdRequest(r)
 		l.page.ServeHTTP(w, r)
 		return
 	}
@@ -71,7 +69,7 @@ func (l *listener) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		return
 	}
-	c, err := l.answer(v, secured, buffered.Reader, shape, binding)
+	c, err := l.answer(v, secured, buffered.Reader, t, binding)
 	if err != nil || !v.keep() {
 		v.Close()
 		return
@@ -80,39 +78,37 @@ func (l *listener) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	l.Deliver(v.pending, c)
 }
 
-func (l *listener) authenticate(r *http.Request) (shape carrier.Shape, binding []byte, ok bool) {
+func (l *listener) authenticate(r *http.Request) (t token, binding []byte, ok bool) {
 	if r.TLS == nil || r.TLS.Version != tls.VersionTLS13 || r.ProtoMajor != 1 {
-		return shape, nil, false
+		return t, nil, false
 	}
 	binding, err := r.TLS.ExportKeyingMaterial(bindingLabel, nil, bindingSize)
 	if err != nil {
-		return shape, nil, false
+		return t, nil, false
 	}
 	// A long header is cut, or the time taken to decode it would show which one is read.
 	text := strings.TrimPrefix(r.Header.Get(tokenHeader), tokenScheme)
-	token, _ := encoding.DecodeString(text[:min(len(text), encoding.EncodedLen(carrier.BoxOverhead+len(shape)))])
-	plain, err := l.cfg.Key.Secret.Box(tokenPurpose).Open(token, binding)
-	if err != nil || len(plain) != len(shape) {
-		return shape, nil, false
+	sealed, _ := encoding.DecodeString(text[:min(len(text), encoding.EncodedLen(carrier.BoxOverhead+binary.Size(t)))])
+	plain, err := l.cfg.Key.Secret.Box(tokenPurpose).Open(sealed, binding)
+	if err == nil {
+		_, err = binary.Decode(plain, binary.BigEndian, &t)
 	}
-	return carrier.Shape(plain), binding, true
+	return t, binding, err == nil && t.First <= carrier.MaxFirst
 }
 
-// answer reads the dialer's first bytes, and proves the listener's key.
-func (l *listener) answer(v *visitor, secured net.Conn, buffered *bufio.Reader, shape carrier.Shape, binding []byte) (*conn, error) {
+// answer proves the listener's key, and reads the dialer's first bytes.
+func (l *listener) answer(v *visitor, secured net.Conn, buffered *bufio.Reader, t token, binding []byte) (*conn, error) {
 	v.recognise()
 	carrier.DisableKeepAlive(v.socket)
 	early, _ := buffered.Peek(buffered.Buffered())
-	c := &conn{Conn: promptClose{secured, v}, in: io.MultiReader(bytes.NewReader(early), secured), out: &v.batcher, sizer: shape.Sizer(carrier.Listening)}
-	if err := c.findPayload(); err != nil || c.payload > carrier.MaxFirst {
-		return nil, errMalformed
-	}
-	first := make([]byte, c.payload)
-	if _, err := io.ReadFull(c, first); err != nil {
+	c := &conn{Conn: promptClose{secured, v}, in: io.MultiReader(bytes.NewReader(early), secured), out: &v.batcher, sizes: newSizes(t.Shape, carrier.Listening)}
+	if err := c.writeFrame(nil, ed25519.Sign(l.cfg.Key.Private, proof(binding)), c.sizes.opening(leastAnswer, moreAnswer)); err != nil {
 		return nil, err
 	}
+	first := make([]byte, t.First)
+	_, err := io.ReadFull(c, first)
 	c.first = first
-	return c, c.writeFrame(nil, ed25519.Sign(l.cfg.Key.Private, proof(binding)))
+	return c, err
 }
 
 // promptClose is TLS whose Close does not wait long for a peer that is not reading.

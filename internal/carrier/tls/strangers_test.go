@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"runtime"
 	"slices"
 	"strings"
@@ -53,6 +54,30 @@ func TestAClientDoesNotWaitBehindStrangersHandshakes(t *testing.T) {
 	}
 }
 
+func TestAStrangerMaySendAnyAmountOnOneConnection(t *testing.T) {
+	tier.Slow(t)
+	for _, program := range []site.Program{site.Traefik, site.Caddy} {
+		r := startRelay(t, program, "127.0.0.1:0")
+		for _, h2 := range []bool{false, true} {
+			transport := &http.Transport{ForceAttemptHTTP2: h2, TLSClientConfig: &tls.Config{ServerName: r.look.Name, InsecureSkipVerify: true}}
+			conn := must(transport.NewClientConn(t.Context(), "https", r.Addr().String()))
+			defer conn.Close()
+			for i := range 5000 {
+				request := must(http.NewRequest("GET", "https://"+r.look.Name, nil))
+				if i < 20 {
+					request.Header.Set("Cookie", strings.Repeat("#", 900_000))
+				}
+				response, err := conn.RoundTrip(request)
+				if err != nil {
+					t.Fatalf("as %s, with HTTP/2 %v, request %d: %v", program, h2, i, err)
+				}
+				io.Copy(io.Discard, response.Body)
+				response.Body.Close()
+			}
+		}
+	}
+}
+
 func heldMiB() int {
 	runtime.GC()
 	runtime.GC() // for what pools hold
@@ -67,6 +92,10 @@ func TestStrangersHoldBoundedMemory(t *testing.T) {
 	var tinyFields strings.Builder
 	for i := range 60_000 {
 		fmt.Fprintf(&tinyFields, "%x:\n", i)
+	}
+	var fields []string
+	for i := range 25_000 {
+		fields = append(fields, fmt.Sprintf("%x", i), "")
 	}
 	unread := func(streams int, block []byte) func(net.Conn) {
 		return func(conn net.Conn) {
@@ -84,11 +113,13 @@ func TestStrangersHoldBoundedMemory(t *testing.T) {
 		conns    int
 		send     func(net.Conn)
 	}{
-		"a head that never ends":    {"http/1.1", 60, text("GET / HTTP/1.1\r\n" + tinyFields.String())},
-		"frames that never come":    {"h2", 300, text(http2.ClientPreface + "\x00\x00\x00\x04\x00\x00\x00\x00\x00" + "\x10\x00\x00\x00\x00\x00\x00\x00\x01")},
-		"fields of one byte":        {"h2", 300, unread(1, headerBlock(slices.Repeat([]string{"a", ""}, 16_000)...))},
-		"answers that are not read": {"h2", 100, unread(250, headerBlock())},
-		"one cookie, many times":    {"h2", 2, unread(150, headerBlock(slices.Repeat([]string{"cookie", strings.Repeat("a", 1000)}, 900)...))},
+		"a head that never ends":      {"http/1.1", 60, text("GET / HTTP/1.1\r\n" + tinyFields.String())},
+		"frames that never come":      {"h2", 300, text(http2.ClientPreface + "\x00\x00\x00\x04\x00\x00\x00\x00\x00" + "\x10\x00\x00\x00\x00\x00\x00\x00\x01")},
+		"fields of one byte":          {"h2", 300, unread(1, headerBlock(slices.Repeat([]string{"a", ""}, 16_000)...))},
+		"answers that are not read":   {"h2", 100, unread(250, headerBlock())},
+		"many fields in each stream":  {"h2", 1, unread(100, headerBlock(fields...))},
+		"trailers that are announced": {"h2", 1, unread(100, headerBlock("trailer", strings.Join(fields, ",")))},
+		"one cookie, many times":      {"h2", 2, unread(150, headerBlock(slices.Repeat([]string{"cookie", strings.Repeat("a", 1000)}, 900)...))},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r, before := startRelay(t, site.Traefik, "127.0.0.1:0"), heldMiB()

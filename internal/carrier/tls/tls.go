@@ -12,6 +12,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"encoding/base64"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -38,6 +39,12 @@ var (
 	errNotVouched = errors.New("another server answered in the relay's place")
 	errUnproved   = errors.New("the listener did not prove its key")
 )
+
+// A token is what a dialer seals into its request.
+type token struct {
+	Shape carrier.Shape
+	First uint16 // how many first bytes will follow
+}
 
 // proof returns what a listener signs.
 func proof(binding []byte) []byte { return append([]byte("hopscotch carrier tls 1"), binding...) }
@@ -82,11 +89,17 @@ func open(ctx context.Context, raw *batcher, flight carrier.Flight) (*conn, erro
 	if err != nil {
 		return nil, err
 	}
-	token := flight.Secret.Box(tokenPurpose).Seal(nil, flight.Shape[:], binding)
-	request := fmt.Appendf(nil, "GET / HTTP/1.1\r\nHost: %s\r\n%s: %s%s\r\n\r\n", flight.Addr, tokenHeader, tokenScheme, encoding.EncodeToString(token))
+	plain, _ := binary.Append(nil, binary.BigEndian, token{flight.Shape, uint16(len(flight.First))}) // Its size is fixed.
+	sealed := flight.Secret.Box(tokenPurpose).Seal(nil, plain, binding)
+	request := fmt.Appendf(nil, "GET / HTTP/1.1\r\nHost: %s\r\n%s: %s%s\r\n\r\n", flight.Addr, tokenHeader, tokenScheme, encoding.EncodeToString(sealed))
 
-	c := &conn{Conn: secured, in: secured, out: raw, sizer: flight.Shape.Sizer(carrier.Dialing)}
-	if err := c.writeFrame(request, flight.First); err != nil {
+	c := &conn{Conn: secured, in: secured, out: raw, sizes: newSizes(flight.Shape, carrier.Dialing)}
+	// A browser sends nothing more until it is answered. That costs the first bytes a round trip.
+	now, later := []byte(nil), flight.First
+	if flight.Shape.IsFrugal() {
+		now, later = later, now
+	}
+	if err := c.writeFrame(request, now, c.sizes.opening(leastRequest, moreRequest)); err != nil {
 		return nil, err
 	}
 	signature := make([]byte, ed25519.SignatureSize)
@@ -96,5 +109,6 @@ func open(ctx context.Context, raw *batcher, flight carrier.Flight) (*conn, erro
 	if !ed25519.Verify(flight.Public[:], proof(binding), signature) {
 		return nil, errUnproved
 	}
-	return c, nil
+	_, err = c.Write(later)
+	return c, err
 }

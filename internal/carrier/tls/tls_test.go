@@ -8,6 +8,7 @@ import (
 	"net"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/carrier/carriertest"
@@ -37,12 +38,23 @@ func TestATokenOpensOnlyItsOwnSession(t *testing.T) {
 		if c.binding != nil {
 			binding = c.binding
 		}
-		token := encoding.EncodeToString(c.secret.Box(tokenPurpose).Seal(nil, make([]byte, 8), binding))
+		token := encoding.EncodeToString(c.secret.Box(tokenPurpose).Seal(nil, make([]byte, 10), binding))
 		fmt.Fprintf(conn, "GET / HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\n\r\n\x00\x00\x00\x00", token)
 		reply := must(io.ReadAll(io.LimitReader(conn, 20)))
 		if isPage := strings.HasPrefix(string(reply), "HTTP/1.1 404"); len(reply) < 20 || isPage == c.opens {
 			t.Errorf("%s token got %q", name, reply)
 		}
+	}
+}
+
+func TestADialerWithAnyDateGetsInAtItsFirstFlight(t *testing.T) {
+	r := startRelay(t, site.Caddy, "127.0.0.1:0")
+	for _, date := range []time.Time{time.Unix(0, 0), time.Now().AddDate(9, 0, 0)} {
+		conn, err := Carrier{}.Dial(t.Context(), carriertest.SystemSockets(), carrier.Flight{Route: r.route, Timestamp: date})
+		if err != nil {
+			t.Fatalf("in %d: %v", date.Year(), err)
+		}
+		conn.Close()
 	}
 }
 

@@ -2,10 +2,13 @@ package tls
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"net"
+	"net/http"
 	"net/netip"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,12 +16,25 @@ import (
 	"example.com/hopscotch/internal/limit/quota"
 )
 
-// Estimates of the memory that a visitor can make the site keep. None is given back until it leaves.
+// Estimates of the memory that a visitor can make the site keep. A server's own limits
+// bound most of them, so that a visitor is not dropped merely for having sent much.
 const (
 	freeBytes     = 4 << 10 // of what it sends: enough for a hello, so a client is known before it needs room
-	byteCost      = 48      // for each byte after those, since one byte of HTTP/2 can be a whole header
 	handshakeCost = 48 << 10
-	requestCost   = 24 << 10
+
+	// HTTP/2 keeps so many requests open. Their names may be so long at no further cost.
+	maxStreams, streamCost, freeNames = 250, 24 << 10, 4 << 10
+	// It also keeps a request's trailer, if that was announced, and each name that was.
+	trailerCost, trailerNameCost = 5 << 20, 128
+)
+
+// A tariff is what each byte of a request's head may become, and the most that all can.
+type tariff struct{ each, most int }
+
+var (
+	http1Tariff = tariff{24, 25 << 20}
+	http2Tariff = tariff{48, 10 << 20} // One byte can be a whole field.
+	plainTariff = tariff{48, 25 << 20} // It may be either.
 )
 
 var errNoRoom = errors.New("strangers have had their share")
@@ -59,6 +75,10 @@ type visitor struct {
 
 	head [helloHead]byte // its first bytes
 	read int
+
+	mu                sync.Mutex
+	tariff            tariff
+	forBytes, streams int // what it has been charged for
 }
 
 // visitors is the socket, as the site sees it.
@@ -73,7 +93,7 @@ func (vs visitors) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	from, _ := netip.ParseAddrPort(socket.RemoteAddr().String())
-	v := &visitor{l: vs.l, socket: socket, owner: quota.ByAddress(from.Addr())}
+	v := &visitor{l: vs.l, socket: socket, owner: quota.ByAddress(from.Addr()), tariff: plainTariff}
 	v.Conn = carrier.Paid(socket, v.pay)
 	v.pending, v.release = vs.l.TrackPending(socket.RemoteAddr())
 	v.memory = vs.l.budgets.memory.Open(slices.Concat(quota.Owner{"strangers"}, v.owner), v.release)
@@ -87,21 +107,52 @@ func (v *visitor) Read(p []byte) (int, error) {
 	if v.pending.Err() == nil {
 		copy(v.head[min(v.read, helloHead):], p[:n])
 		if v.read += n; v.read > freeBytes {
-			v.hold(min(n, v.read-freeBytes) * byteCost)
+			v.holdBytes(min(n, v.read-freeBytes))
 		}
 	}
 	return n, err
 }
 
+func (v *visitor) holdBytes(n int) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	cost := max(0, min(n*v.tariff.each, v.tariff.most-v.forBytes))
+	v.forBytes += cost
+	v.hold(cost)
+}
+
+// holdRequest counts a stranger's request, whose fields have been dropped.
+func (v *visitor) holdRequest(r *http.Request) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	cost := 3 * max(0, len(r.Method)+len(r.Host)+len(r.RequestURI)-freeNames)
+	if r.Trailer != nil {
+		cost += trailerCost + len(r.Trailer)*trailerNameCost
+	}
+	if r.ProtoMajor == 1 { // It is all that is left of what came before.
+		v.memory.Shrink(int64(v.forBytes))
+		v.forBytes = cost
+	} else if v.streams++; v.streams <= maxStreams {
+		cost += streamCost
+	}
+	v.hold(cost)
+}
+
 // hold counts memory against a visitor, and drops it if there is none.
 func (v *visitor) hold(bytes int) {
 	if !v.memory.Grow(int64(bytes)) {
+		v.memory.Close()
 		v.Close()
 	}
 }
 
 // awaitTurn returns when a hello may be answered.
-func (v *visitor) awaitTurn() error {
+func (v *visitor) awaitTurn(hello *tls.ClientHelloInfo) error {
+	v.mu.Lock()
+	if v.tariff = http1Tariff; slices.Contains(hello.SupportedProtos, "h2") {
+		v.tariff = http2Tariff
+	}
+	v.mu.Unlock()
 	if id, timestamp, ok := openHint(v.l.cfg.Key.Secret, &v.head); ok && v.l.hints.Admit(id, timestamp) {
 		v.recognise()
 		v.hold(handshakeCost)

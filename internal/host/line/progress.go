@@ -59,6 +59,16 @@ func (p *Progress) Silence(began time.Time) time.Duration {
 // Bytes returns what has been read from the connections that it wraps, and written to them.
 func (p *Progress) Bytes() (received, sent int64) { return p.received.Load(), p.sent.Load() }
 
+// A line that freezes connections does so once each has carried between these, both ways together.
+const leastAllowance, mostAllowance = 13_000, 24_000
+
+// LooksFrozen reports whether a connection that has stalled did so where such a line would stop it.
+// Of the bytes that were sent, any number may have been lost.
+func (p *Progress) LooksFrozen() bool {
+	received, sent := p.Bytes()
+	return received <= mostAllowance && received+sent >= leastAllowance
+}
+
 // Conn wraps c, so that the bytes read from it count as progress.
 func (p *Progress) Conn(c net.Conn) net.Conn { return &watched{c, p} }
 

@@ -13,7 +13,6 @@ import (
 	"crypto/x509/pkix"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -43,7 +42,7 @@ func (s *Site) dressAsCaddy(secret carrier.Secret, name string) {
 	})
 	server := s.complete(&http.Server{ReadHeaderTimeout: time.Minute, IdleTimeout: 5 * time.Minute})
 	h2 := new(http2.Server)
-	http2By(server, func(conn net.Conn) {
+	http2By(server, func(conn *wholeFrames) {
 		h2.ServeConn(conn, &http2.ServeConnOpts{Context: server.ConnContext(context.Background(), conn), BaseConfig: server})
 	})
 	s.route = func(conn *peeked) { hand(server, tls.Server(conn, s.TLS)) }

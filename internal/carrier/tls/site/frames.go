@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/http"
 	"os"
 	"time"
 
@@ -14,6 +15,9 @@ import (
 
 // From RFC 9113, but for maxFrame, which is Go's default.
 const frameHeader, maxFrame = 9, 1 << 20
+
+// prefaceWait is Go's.
+const prefaceWait = 10 * time.Second
 
 // wholeFrames holds back each frame of HTTP/2 until all of it has come. The server would
 // otherwise set a megabyte aside for whoever sends nine bytes.
@@ -26,13 +30,38 @@ type wholeFrames struct {
 	prefaced   bool
 	idle       time.Duration
 	lastStream uint32
+	greeted    int // how many of the server's first bytes have been sent for it
+}
+
+// greet sends a server's first frame. Over TLS it would do so at once, but given a plain connection it first awaits the preface.
+func (c *wholeFrames) greet(frame []byte) {
+	c.greeted, _ = c.Conn.Write(frame) // If this fails, so will the server's own.
+}
+
+func (c *wholeFrames) Write(p []byte) (int, error) {
+	skipped := min(c.greeted, len(p))
+	c.greeted -= skipped
+	n, err := c.Conn.Write(p[skipped:])
+	return skipped + n, err
+}
+
+// firstFrame returns what a server of plain HTTP/2 begins with.
+func firstFrame(server *http.Server) []byte {
+	near, far := net.Pipe()
+	defer near.Close()
+	hand(server, &peeked{Conn: far, unread: []byte(http2.ClientPreface), closed: make(chan struct{})})
+	var frame bytes.Buffer
+	http2.NewFramer(nil, io.TeeReader(near, &frame)).ReadFrame()
+	return frame.Bytes()
 }
 
 func (c *wholeFrames) Read(p []byte) (int, error) {
 	if c.unread.Len() == 0 {
-		c.SetReadDeadline(time.Now().Add(c.idle))
+		if c.SetReadDeadline(time.Now().Add(c.idle)); !c.prefaced {
+			c.SetReadDeadline(time.Now().Add(prefaceWait))
+		}
 		if err := c.fill(); err != nil {
-			if errors.Is(err, os.ErrDeadlineExceeded) {
+			if errors.Is(err, os.ErrDeadlineExceeded) && c.prefaced {
 				c.SetWriteDeadline(time.Now().Add(time.Second))
 				http2.NewFramer(c.Conn, nil).WriteGoAway(c.lastStream, http2.ErrCodeNo, nil)
 			}

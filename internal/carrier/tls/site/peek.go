@@ -61,15 +61,19 @@ func (c *peeked) begins(prefix string) bool {
 func (c *peeked) hasHello() bool {
 	seen := bytes.NewBuffer(c.unread)
 	in := io.MultiReader(bytes.NewReader(c.unread), io.TeeReader(c.Conn, seen))
-	err := tls.Server(muted{c.Conn, in}, parseOnly).Handshake()
+	_, ok := ReadHello(c.Conn, in)
 	c.unread = seen.Bytes()
-	return errors.Is(err, errParsed)
+	return ok
 }
 
-var (
-	errParsed = errors.New("the hello is sound")
-	parseOnly = &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return nil, errParsed }}
-)
+// ReadHello reads conn's ClientHello from in, and returns the server's name in it. It sends nothing.
+func ReadHello(conn net.Conn, in io.Reader) (name string, ok bool) {
+	tls.Server(muted{conn, in}, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		name, ok = hello.ServerName, true
+		return nil, io.EOF
+	}}).Handshake()
+	return name, ok
+}
 
 type muted struct {
 	net.Conn

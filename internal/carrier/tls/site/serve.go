@@ -70,7 +70,7 @@ func (s *Site) complete(server *http.Server) *http.Server {
 }
 
 // http2By has a server pass its connections of HTTP/2 to serve. They are closed when that returns.
-func http2By(server *http.Server, serve func(net.Conn)) {
+func http2By(server *http.Server, serve func(*wholeFrames)) {
 	server.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){
 		"h2": func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
 			serve(&wholeFrames{Conn: conn, idle: server.IdleTimeout})

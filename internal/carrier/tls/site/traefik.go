@@ -7,7 +7,6 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"fmt"
-	"net"
 	"net/http"
 	"slices"
 	"time"
@@ -43,7 +42,9 @@ func (s *Site) dressAsTraefik(secret carrier.Secret) error {
 	plain.Protocols.SetUnencryptedHTTP2(true) // None reaches it, but it then waits for as many bytes as Traefik does.
 	h2 := s.complete(&http.Server{ReadTimeout: readTimeout, IdleTimeout: -1, Protocols: new(http.Protocols)})
 	h2.Protocols.SetUnencryptedHTTP2(true)
-	http2By(server, func(conn net.Conn) { // Traefik has net/http's own HTTP/2, whose settings differ from Caddy's.
+	settings := firstFrame(h2)
+	http2By(server, func(conn *wholeFrames) { // Traefik has net/http's own HTTP/2, whose settings differ from Caddy's.
+		conn.greet(settings)
 		hand(h2, conn)
 		<-underlying(conn).closed
 	})
