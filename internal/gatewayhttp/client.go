@@ -138,6 +138,8 @@ func (c *Client) post(ctx context.Context, body []byte, work time.Duration, limi
 		givenUp := watched.Err() != nil
 		cancel()
 		cn.idle.Reset(idleTimeout())
+		received, sent := cn.progress.Bytes()
+		cn.spent.Store(received+sent > spentAfter)
 		if err == nil {
 			reply, err = interpret(resp, reply)
 			if err == nil || errors.As(err, new(*BusyError)) {
@@ -151,7 +153,9 @@ func (c *Client) post(ctx context.Context, body []byte, work time.Duration, limi
 		}
 		if cn.progress.Silence(start) > max(stalledAfter, stalledRTTs*cn.rtt) {
 			cn.stalled.Store(true)
-			c.shun(cn)
+			if c.shun(cn); cn.progress.LooksFrozen() && c.censored {
+				c.experience.noteFrozen()
+			}
 		}
 		// One retry covers a connection that the front closed while it was idle.
 		if retried && !givenUp {

@@ -31,6 +31,9 @@ const (
 	// trips, when a request on it fails, may be silently blocked. It takes no further requests.
 	stalledAfter = 2 * time.Second
 	stalledRTTs  = 5
+
+	// On a line that freezes, a connection takes one request at a time, and none once it has carried so many bytes.
+	spentAfter = 9_000
 )
 
 // idleTimeout is how long an unused connection is kept. It is random, so that an observer cannot use it as a fingerprint.
@@ -45,6 +48,7 @@ type conn struct {
 	progress line.Progress
 	idle     *time.Timer // closes it, unless a request is under way
 	stalled  atomic.Bool
+	spent    atomic.Bool // see spentAfter; never by its handshake alone
 	tried    atomic.Pointer[url.Values]
 }
 
@@ -73,9 +77,11 @@ func (c *Client) reserve(ctx context.Context) (*conn, error) {
 	defer c.waiting.Add(-1)
 	for c.ctx.Err() == nil {
 		c.mu.Lock()
-		c.conns = slices.DeleteFunc(c.conns, func(cn *conn) bool { return cn.Err() != nil || cn.stalled.Load() })
+		c.conns = slices.DeleteFunc(c.conns, func(cn *conn) bool {
+			return cn.Err() != nil || cn.stalled.Load() || cn.spent.Load() && c.experience.mayFreeze()
+		})
 		for _, cn := range c.conns {
-			if cn.Reserve() == nil {
+			if busy := cn.InFlight() > 0 && c.experience.mayFreeze(); !busy && cn.Reserve() == nil {
 				c.mu.Unlock()
 				return cn, nil
 			}

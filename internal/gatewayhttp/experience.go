@@ -98,6 +98,8 @@ type Experience struct {
 	since    time.Time            // when the failures began
 	until    time.Time            // when to forget them
 	failedAt map[string]time.Time // by the URLs of gateways, since workedAt
+	freezes  bool                 // see SetFreezes
+	froze    time.Time            // when a connection to a front last seemed to
 }
 
 // NewExperience begins with what Worked returned in an earlier run. It calls changed, with no lock held, when Obstacle has, or another gateway has failed.
@@ -132,6 +134,19 @@ func (e *Experience) FailedAt(url string) time.Time {
 // Examined notes that [Examine] has failed for every way to a gateway.
 func (e *Experience) Examined(url string) {
 	e.failed(url, time.Now().Add(-failuresCount), NoConnection)
+}
+
+// SetFreezes says whether the line is known to freeze each connection after some kilobytes.
+func (e *Experience) SetFreezes(freezes bool) {
+	e.update(func() { e.freezes, e.froze = freezes, time.Time{} })
+}
+
+func (e *Experience) noteFrozen() { e.update(func() { e.froze = time.Now() }) }
+
+func (e *Experience) mayFreeze() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.freezes || time.Since(e.froze) < failuresLast
 }
 
 // NetworkChanged forgets what has failed.

@@ -153,6 +153,7 @@ func New(cfg Config) (*Client, error) {
 			c.update(func() {})
 		}
 	})
+	c.experience.SetFreezes(w.Frozen)
 	if network != nil {
 		network.AddFronts(w.Fronts...)
 		c.servers = discover.New(c.discovery(network))

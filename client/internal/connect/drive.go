@@ -212,7 +212,7 @@ func (c *Client) hasOnlyIPv4() bool {
 // avoid returns the ways to avoid: those of the carriers, and udp and IPv6 if this machine cannot use them. It leaves room for two more.
 func (c *Client) avoid(carriers []uint8) []uint8 {
 	carriers = reach.Ways(carriers)
-	if c.cfg.Host.Sockets().DialUDP == nil || c.wallet.Frozen { // Its handshake alone can be enough to freeze.
+	if c.cfg.Host.Sockets().DialUDP == nil || c.wallet.Frozen { // Its strands carry the least.
 		carriers = slices.Insert(carriers, 0, uint8(kinds.UDP))
 	}
 	if c.hasOnlyIPv4() {

@@ -25,6 +25,7 @@ func (c *Client) suspectsFreezing(relay record.Key) bool {
 func (c *Client) rememberFreezing(frozen bool) {
 	if c.wallet.Frozen != frozen && c.ctx.Err() == nil {
 		c.wallet.Frozen = frozen
+		c.experience.SetFreezes(frozen)
 		c.wg.Go(c.save)
 	}
 }

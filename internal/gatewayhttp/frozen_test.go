@@ -1,0 +1,59 @@
+package gatewayhttp
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"example.com/hopscotch/internal/host/line"
+	"example.com/hopscotch/internal/testbed/fakeclock"
+)
+
+// freezing sends nothing once it has carried 16 KB.
+type freezing struct {
+	net.Conn
+	carried *line.Progress
+}
+
+func (c freezing) Write(p []byte) (int, error) {
+	if received, sent := c.carried.Bytes(); received+sent+int64(len(p)) > 16_000 {
+		return len(p), nil
+	}
+	return c.Conn.Write(p)
+}
+
+func TestAConnectionToAFrontIsLeftBeforeItFreezes(t *testing.T) {
+	for name, c := range map[string]struct {
+		told          bool
+		callers, lost int32
+	}{"once the client is told": {true, 5, 0}, "once one has frozen": {false, 1, 1}} {
+		t.Run(name, func(t *testing.T) {
+			fakeclock.Run(t, func(t *testing.T) {
+				l, e := newCensoredLine(t, "", "a.abroad"), new(Experience)
+				e.SetFreezes(c.told)
+				client := NewCensored(l.fronts[0], func(ctx context.Context, addr string) (net.Conn, error) {
+					carried := new(line.Progress)
+					conn, err := carried.Dialer(l.dial)(ctx, addr)
+					return freezing{conn, carried}, err
+				}, e)
+				defer client.Close()
+				var lost atomic.Int32
+				var callers sync.WaitGroup
+				for range c.callers {
+					callers.Go(func() {
+						for range 20 {
+							if _, err := client.Post(t.Context(), make([]byte, 3000), 0); err != nil {
+								lost.Add(1)
+							}
+						}
+					})
+				}
+				if callers.Wait(); lost.Load() > c.lost {
+					t.Errorf("%d requests were lost", lost.Load())
+				}
+			})
+		})
+	}
+}
