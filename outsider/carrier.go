@@ -1,6 +1,6 @@
 package main
 
-// The three carriers of docs/carriers.md, behind one way to dial.
+// The four carriers of docs/carriers.md, behind one way to dial.
 
 import (
 	"bytes"
@@ -13,9 +13,9 @@ import (
 	"time"
 )
 
-const tcpCarrier, udpCarrier, webCarrier = 1, 2, 3
+const tcpCarrier, udpCarrier, webCarrier, tlsCarrier = 1, 2, 3, 4
 
-var carrierNames = map[int]string{tcpCarrier: "tcp", udpCarrier: "udp", webCarrier: "web"}
+var carrierNames = map[int]string{tcpCarrier: "tcp", udpCarrier: "udp", webCarrier: "web", tlsCarrier: "tls"}
 
 // dial returns a stream to a relay, which lasts until the deadline. The carrier's
 // handshake is made by the first Write.
@@ -34,7 +34,9 @@ func (c *client) dial(to *contact, deadline time.Time) (net.Conn, error) {
 		return nil, err
 	}
 	conn.SetDeadline(deadline)
-	if to.carrier == webCarrier {
+	if to.carrier == tlsCarrier {
+		return overTLS(conn, to), nil
+	} else if to.carrier == webCarrier {
 		conn = tls.Client(conn, &tls.Config{ServerName: to.name})
 	}
 	return &stream{Conn: conn, to: to, timestamp: timestamp}, nil

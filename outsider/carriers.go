@@ -26,8 +26,8 @@ import (
 // relayCarriers are given to a scenario's relays in turn.
 var relayCarriers = []string{"tcp", "udp", "web"}
 
-// tcpOnly has the scenarios that do something to TCP's own packets.
-var tcpOnly = map[string]bool{"cuts": true}
+// onlyCarrier has the scenarios whose relays are all on one. Cuts does something to TCP's own packets.
+var onlyCarrier = map[string]string{"cuts": "tcp", "tls": "tls"}
 
 // trustSites makes the certificate of every web relay's site, and has this process and its children trust it.
 func trustSites(dir string) tls.Certificate {
@@ -67,11 +67,11 @@ func (n *network) carrierFlags(m *member) []string {
 // come afterwards, since a home that they leave on their way may get no successor.
 func carriers(w *world) {
 	var wg sync.WaitGroup
-	for carrier := range carrierNames {
+	for _, carrier := range []int{tcpCarrier, udpCarrier, webCarrier} {
 		wg.Go(func() { w.useCarrier(carrier) })
 	}
 	wg.Wait()
-	for _, name := range carrierNames {
+	for _, name := range relayCarriers {
 		w.real()
 		user := w.roles["connect"][len(w.roles["connect"])-1]
 		others := slices.DeleteFunc(slices.Clone(w.roles["relay"]), func(m *member) bool { return m.carrier == name })

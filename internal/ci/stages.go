@@ -40,7 +40,7 @@ var (
 	// modules are the directories that have a go.mod.
 	modules = []string{".", "bench", "outsider"}
 	// scenarios are those of outsider that CI runs.
-	scenarios = []string{"restore", "stall", "cuts", "liars", "unnoticed", "greedy", "carriers"}
+	scenarios = []string{"restore", "stall", "cuts", "liars", "unnoticed", "greedy", "carriers", "tls"}
 	// liveRuns are the packages whose slow tests are the stage varnia.
 	liveRuns = []string{"cmd/varnia", "internal/varnia/trial"}
 	// longRuns are the trees whose slow tests would take too long under the race detector. It sees their quick ones.
