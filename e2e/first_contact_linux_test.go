@@ -162,7 +162,7 @@ func TestPoisonedDNSAndAStaleAddressArePassedByHTTPS(t *testing.T) {
 
 // The prefix is not the well-known one, so it has to be found. Both fronts and relays are dialled by address.
 func TestALineWithOnlyIPv6IsPassedByNAT64(t *testing.T) {
-	for _, carrier := range []string{"tcp", "udp"} {
+	for _, carrier := range []string{"tls", "tcp", "udp"} {
 		t.Run(carrier, func(t *testing.T) {
 			need(t, "tayga")
 			tun, err := os.OpenFile("/dev/net/tun", os.O_RDWR, 0)

@@ -36,6 +36,18 @@ func TestAStrictLineCostsOnePuzzleForEachRelay(t *testing.T) {
 	}
 }
 
+func TestOneServerIsEnoughForALineThatPassesOnlyTLSToPort443(t *testing.T) {
+	c := newCountry(t)
+	c.env = append(c.env, "HOPSCOTCH_PUZZLE_KIB=64", "HOPSCOTCH_CLIENT_EFFORT=8", "HOPSCOTCH_ALLOW=203.0.113.0/24")
+	c.launch(0, "standalone", "standalone", "--ip", "11.0.0.1", "--metrics", councilMetrics)
+	eventually(t, "it is ready", func() error { return contains(c.log("standalone"), "complaints about users") })
+	link, _ := printedLinks(t, c.log("standalone"))
+	c.censor(append([]string{"iifname inside tcp dport != 443 drop"}, onlyTLS...)...)
+	r := c.newcomer(link)
+	r.browses()
+	r.spent(1)
+}
+
 // addDefaultRelays adds relays that choose for themselves, until so many have taken port 443.
 func (c *country) addDefaultRelays(count int) {
 	for count > 0 {
@@ -67,7 +79,7 @@ func TestARelayLeavesPort443ToWhoeverHasIt(t *testing.T) {
 
 // The border counts headers too, and 16 KB take about 2 KB of them.
 func TestALineThatFreezesConnectionsCarriesLargePagesForOnePuzzle(t *testing.T) {
-	for _, carrier := range []string{"tls", "tcp"} {
+	for _, carrier := range []string{"tls", "tcp", "udp"} {
 		t.Run(carrier, func(t *testing.T) {
 			c := newCountry(t)
 			link := c.open()
@@ -78,7 +90,7 @@ func TestALineThatFreezesConnectionsCarriesLargePagesForOnePuzzle(t *testing.T) 
 			defer ln.Close()
 			go http.Serve(ln, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(page) }))
 
-			lift := c.censor("ip daddr 11.0.0.0/8 ct bytes > 18000 drop", "ip saddr 11.0.0.0/8 ct bytes > 18000 drop")
+			lift := c.censor("ct bytes > 18000 drop")
 			r := c.newcomer(link)
 			fetch := func() error {
 				got, _ := exec.Command("nsenter", at(c.inside, "curl", "--silent", "--max-time", "60", "--noproxy", "", "--socks5-hostname", r.socks, "http://203.0.113.80/")...).Output()

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/host/handoff"
 	"example.com/hopscotch/internal/host/metrics"
 )
 
@@ -84,6 +85,15 @@ type Process struct {
 // returns locks the directory and serves the metrics while it calls run.
 func (fs *Flags) Process(role string, run func(context.Context, Process) error) Action {
 	dir, h := fs.Dir(role), fs.Host()
+	if shared := os.Getenv(handoff.Env); shared != "" { // by "hopscotchd standalone"
+		chute, plain := os.NewFile(3, "chute"), new(host.Host)
+		h.ListenUDPFunc, h.ListenFunc = plain.Sockets().ListenUDP, func(addr string) (net.Listener, error) {
+			if addr == shared {
+				return handoff.Listen(chute, addr)
+			}
+			return plain.Listen(addr)
+		}
+	}
 	var monitor string
 	// Shows the role's health and counts. Off, since it opens a port with no password; set it, on a private address, wherever
 	// something monitors the role. Gain not measured; journal 421.

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/host/handoff"
 )
 
 const (
@@ -31,6 +32,10 @@ type process struct {
 	Dir   string            `json:"dir"` // holds any log file too
 	Addrs map[string]string `json:"addrs"`
 	Args  []string          `json:"args"` // give these to hopscotchd to start it again
+
+	// If it shares a port, that is its address, and its connections come by the chute.
+	handed string
+	chute  *handoff.Chute
 
 	stop   context.CancelFunc // nil until it has started
 	exited chan struct{}
@@ -81,6 +86,9 @@ func (n *network) spawn(ctx context.Context, p *process) (*exec.Cmd, error) {
 	}
 	cmd := n.command(ctx, p.Args...)
 	cmd.Stdout, cmd.Stderr = log, log
+	if p.chute != nil {
+		cmd.Env, cmd.ExtraFiles = append(cmd.Env, handoff.Env+"="+p.handed), []*os.File{p.chute.End}
+	}
 	cmd.Cancel = func() error {
 		if cmd.Process.Signal(syscall.SIGTERM) != nil {
 			return cmd.Process.Kill() // Windows has no SIGTERM.

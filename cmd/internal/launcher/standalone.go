@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/netip"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -22,6 +23,7 @@ import (
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/node"
 	"example.com/hopscotch/internal/proto/puzzle"
+	"example.com/hopscotch/internal/proto/reach"
 )
 
 const unprotected = `A network on one server does not protect against:
@@ -119,12 +121,19 @@ func (s *standalone) main(ctx context.Context) error {
 		running = append(running, p)
 	}
 	slices.Sort(ports)
-	firewall := "Open these TCP ports in any firewall: " + strings.Join(ports, ", ")
+	firewall := "Open these TCP ports in any firewall: " + strings.Join(slices.Compact(ports), ", ")
 	fmt.Println(firewall)
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	sort, err := s.sharePort()
+	if err != nil {
+		return fmt.Errorf("cannot open the port of the gateway and the relay: %w", err)
+	}
+	sorting, stopSorting := context.WithCancel(context.Background()) // The relay withdraws through the gateway, after ctx has ended.
+	defer stopSorting()
+	watching.Go(func() { sort(sorting) })
 	return s.run(ctx, running, func() error {
 		cli.OnHangup(ctx, s.reload)
 		announce := func(state string) error {
@@ -159,11 +168,14 @@ func (s *standalone) create(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// Only the gateway has a well-known port, so that scanning for a set of ports finds no such servers.
+	// Only one port is well known, so that scanning for a set of ports finds no such servers.
 	ports := rand.Perm(22000)
 	port := map[string]uint{"gateway": s.gatewayPort}
 	for i, name := range []string{"council", "consensus", "node", "enroller", "ingress", "relay", "lifeline", "lifeline's uplink"} {
 		port[name] = uint(10000 + ports[i]) // Outgoing connections take ports from 32768 up.
+	}
+	if s.gatewayPort == reach.WebPort && runtime.GOOS == "linux" {
+		port["relay"] = reach.WebPort
 	}
 	public := func(name string) string { return net.JoinHostPort(s.ip.String(), fmt.Sprint(port[name])) }
 	listen := func(name string) string { return net.JoinHostPort(local.String(), fmt.Sprint(port[name])) }

@@ -39,7 +39,7 @@ func (c *connection) runPanel(ctx context.Context, p cli.Process) error {
 	controls.Run = func(ctx context.Context, choice panel.Choice, started func(panel.Client, string)) error {
 		defer progress.ReportStopped(p.Dir)
 		chosen := *c
-		chosen.link, chosen.overDNS = choice.Link, c.overDNS || choice.OverDNS
+		chosen.link, chosen.overDNS = choice.Link, c.overDNS || dnsConsent(choice.OverDNS)
 		chosen.started = func(user *client.Client, proxy string) { started(user, proxy) }
 		return chosen.run(ctx, p)
 	}

@@ -1,0 +1,92 @@
+package launcher
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net"
+	"net/netip"
+	"os"
+	"regexp"
+	"slices"
+	"time"
+
+	"example.com/hopscotch/cmd/internal/cli"
+	"example.com/hopscotch/internal/carrier/kinds"
+	"example.com/hopscotch/internal/carrier/tls/site"
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/host/handoff"
+	"example.com/hopscotch/internal/relay"
+	"example.com/hopscotch/internal/server/listener"
+)
+
+// A line that passes only port 443 needs both the gateway and the relay there. So if they have the same
+// address the launcher listens for them, and gives the relay each connection whose hello has its name.
+
+// So many connections may each take so long over their hellos.
+const maxUnsorted, helloWait = 4096, 30 * time.Second
+
+var listenLine = regexp.MustCompile(`(?m)^listen (\S+)`)
+
+// sharePort must be called before the processes start. What it returns must be too, and serves until its context ends.
+func (s *standalone) sharePort() (serve func(context.Context), err error) {
+	gateway, relay := s.process("gateway"), s.process("relay")
+	addr := s.listensOn(gateway)
+	if addr == "" || addr != s.listensOn(relay) {
+		return func(context.Context) {}, nil
+	}
+	name, err := siteName(relay)
+	if err != nil {
+		return nil, err
+	}
+	for _, p := range []*process{gateway, relay} {
+		if p.chute, err = handoff.NewChute(); err != nil {
+			return nil, err
+		}
+		p.handed = addr
+	}
+	ln, err := new(host.Host).Sockets().ListenTCP(addr)
+	return func(ctx context.Context) {
+		defer gateway.chute.Close()
+		defer relay.chute.Close()
+		host.Serve(ctx, listener.New(ln, maxUnsorted), func(_ context.Context, conn net.Conn) {
+			var read bytes.Buffer
+			conn.SetReadDeadline(time.Now().Add(helloWait))
+			to := gateway
+			if asked, _ := site.ReadHello(conn, io.TeeReader(io.LimitReader(conn, handoff.MaxRead), &read)); asked != "" && asked == name {
+				to = relay
+			}
+			to.chute.Pass(conn.(*listener.Conn).Conn.(*net.TCPConn), read.Bytes()) // If this fails, the caller is hung up on.
+		})
+	}, err
+}
+
+func (s *standalone) process(role string) *process {
+	if i := slices.IndexFunc(s.processes, func(p *process) bool { return p.Role == role }); i >= 0 {
+		return s.processes[i]
+	}
+	return &process{}
+}
+
+// listensOn returns "" for a role that does not run.
+func (s *standalone) listensOn(p *process) string {
+	flags, _ := os.ReadFile(s.configFile(p))
+	if found := listenLine.FindSubmatch(flags); found != nil {
+		return string(found[1])
+	}
+	return ""
+}
+
+// siteName returns the name that a relay's clients ask for. One key in three gives none, so if the relay has no key yet, it is given one that does.
+func siteName(p *process) (string, error) {
+	file := cli.KeyFile(p.Dir)
+	addr, _ := netip.ParseAddrPort(p.Addrs["listen"])
+	for hadKey := exists(file); ; {
+		seed, err := cli.EnsureKey(file)
+		if name := relay.NewIdentity(seed, addr, kinds.TLS, "").Contact.Name; name != "" || hadKey || err != nil {
+			return name, err
+		} else if err := os.Remove(file); err != nil {
+			return "", err
+		}
+	}
+}
