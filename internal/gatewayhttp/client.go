@@ -138,8 +138,6 @@ func (c *Client) post(ctx context.Context, body []byte, work time.Duration, limi
 		givenUp := watched.Err() != nil
 		cancel()
 		cn.idle.Reset(idleTimeout())
-		received, sent := cn.progress.Bytes()
-		cn.spent.Store(received+sent > spentAfter)
 		if err == nil {
 			reply, err = interpret(resp, reply)
 			if err == nil || errors.As(err, new(*BusyError)) {

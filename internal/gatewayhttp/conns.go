@@ -48,8 +48,14 @@ type conn struct {
 	progress line.Progress
 	idle     *time.Timer // closes it, unless a request is under way
 	stalled  atomic.Bool
-	spent    atomic.Bool // see spentAfter; never by its handshake alone
+	used     bool // under the Client's lock
 	tried    atomic.Pointer[url.Values]
+}
+
+// isSpent reports whether a line that freezes might stop it during another request.
+func (cn *conn) isSpent() bool {
+	received, sent := cn.progress.Bytes()
+	return cn.used && received+sent > spentAfter
 }
 
 // A Dial is the state of a connection attempt. It outlives the request that began it.
@@ -76,12 +82,14 @@ func (c *Client) reserve(ctx context.Context) (*conn, error) {
 	c.waiting.Add(1)
 	defer c.waiting.Add(-1)
 	for c.ctx.Err() == nil {
+		freezes := c.experience.mayFreeze()
 		c.mu.Lock()
 		c.conns = slices.DeleteFunc(c.conns, func(cn *conn) bool {
-			return cn.Err() != nil || cn.stalled.Load() || cn.spent.Load() && c.experience.mayFreeze()
+			return cn.Err() != nil || cn.stalled.Load() || freezes && cn.isSpent()
 		})
 		for _, cn := range c.conns {
-			if busy := cn.InFlight() > 0 && c.experience.mayFreeze(); !busy && cn.Reserve() == nil {
+			if unfit := freezes && (cn.InFlight() > 0 || cn.isSpent()); !unfit && cn.Reserve() == nil {
+				cn.used = true
 				c.mu.Unlock()
 				return cn, nil
 			}

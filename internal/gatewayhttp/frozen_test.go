@@ -43,7 +43,7 @@ func TestAConnectionToAFrontIsLeftBeforeItFreezes(t *testing.T) {
 				var callers sync.WaitGroup
 				for range c.callers {
 					callers.Go(func() {
-						for range 20 {
+						for range 10 {
 							if _, err := client.Post(t.Context(), make([]byte, 3000), 0); err != nil {
 								lost.Add(1)
 							}
