@@ -108,7 +108,14 @@ type ListenConfig struct {
 	// Meter, if not nil, is called for each flight that is admitted. The listener then
 	// pays for every packet that it sends to that peer, from its answer on.
 	Meter func(peer net.Addr) Pay
+
+	// Refused, if not nil, lets a listener that is short of processor time answer a flight with
+	// just [NoRoom], if that is cheaper than a stream. It is called each time, and must not wait.
+	Refused func()
 }
+
+// NoRoom is the whole of a stream that was refused.
+const NoRoom = 0
 
 // Pay returns nil once so many bytes may be sent. After an error they must not be.
 type Pay func(ctx context.Context, bytes int) error

@@ -14,13 +14,15 @@
 // No error from this package names a client's or a relay's address.
 package tunnel
 
+import "example.com/hopscotch/internal/carrier"
+
 // This file has the parts of the protocol that lie outside package resumable.
 
 const (
 	// NoRoom is the one byte that a full relay sends, or a portal that has no time for a
 	// handshake. No TLS record begins with it. Only the relay's key authenticates it,
 	// so in both cases the client sees [ErrRelayFull].
-	NoRoom = 0
+	NoRoom = carrier.NoRoom
 
 	// A stream opens with its target: one byte of length, and then "host:port" or one of these.
 

@@ -25,12 +25,13 @@ import (
 //	data      all or part of a QUIC packet
 //	padding
 type datagram struct {
-	flow   carrier.FlightID
-	number uint32
-	part   uint8
-	last   bool
-	open   *opening
-	data   []byte
+	flow    carrier.FlightID
+	number  uint32
+	part    uint8
+	last    bool
+	refusal bool
+	open    *opening
+	data    []byte
 }
 
 // An opening is in each of the dialer's datagrams until it has heard an answer.
@@ -42,6 +43,7 @@ type opening struct {
 const (
 	flagLast    = 1 << iota // the last part of its packet
 	flagOpening             // may open a flow
+	flagRefusal             // its data is the listener's signature: see refusal.go
 )
 
 const (
@@ -91,6 +93,9 @@ func (d *datagram) sealIn(scratch []byte, box carrier.Box, size int) []byte {
 	if d.open != nil {
 		flags |= flagOpening
 	}
+	if d.refusal {
+		flags |= flagRefusal
+	}
 	plain := scratch[size : size : 2*size-carrier.BoxOverhead]
 	plain = append(plain, d.flow[:]...)
 	plain = binary.BigEndian.AppendUint32(plain, d.number)
@@ -114,7 +119,7 @@ func openDatagram(box carrier.Box, sealed []byte) (d datagram, ok bool) {
 	d.number = binary.BigEndian.Uint32(plain[8:])
 	d.part = plain[12]
 	flags, length, rest := plain[13], int(binary.BigEndian.Uint16(plain[14:])), plain[headerSize:]
-	d.last = flags&flagLast != 0
+	d.last, d.refusal = flags&flagLast != 0, flags&flagRefusal != 0
 	if flags&flagOpening != 0 {
 		if len(rest) < openingSize {
 			return d, false

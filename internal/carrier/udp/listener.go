@@ -3,9 +3,7 @@ package udp
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"net"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,10 +13,6 @@ import (
 	"example.com/hopscotch/internal/carrier"
 )
 
-// After readsInTurn datagrams the reader lets QUIC catch up. Packets that wait in
-// QUIC's queues may grow thirtyfold when it gets to them, and cannot be taken back.
-const readsInTurn = 32
-
 // A datagram that cannot be paid for within payTimeout is lost, as at a full router.
 const payTimeout = 5 * time.Second
 
@@ -27,13 +21,16 @@ const payTimeout = 5 * time.Second
 type listener struct {
 	*carrier.Listener
 	socket net.PacketConn
-	secret carrier.Secret
+	key    *carrier.Key
 	cert   tls.Certificate
 	filter *carrier.ReplayFilter
 	meter  func(net.Addr) carrier.Pay
 	singly atomic.Bool // see train
 
-	intake sync.Mutex // route holds it for each datagram, and freeMemory to stop all intake
+	arrivals, refusals chan *arrival
+	routing            atomic.Pointer[arrival] // the oldest, or nil
+	refused            func()
+	intake             sync.Mutex // route holds it for each datagram, and freeMemory to stop all intake
 
 	mu    sync.Mutex
 	flows map[carrier.FlightID]*flow
@@ -44,43 +41,9 @@ func (l *listener) Close() error {
 	return l.socket.Close()
 }
 
-func (l *listener) readDatagrams(ctx context.Context) {
-	box := boxFrom(l.secret, carrier.Dialing)
-	buf := make([]byte, readSize)
-	for count := 1; ctx.Err() == nil; count++ {
-		if count%readsInTurn == 0 {
-			runtime.Gosched()
-		}
-		n, from, err := l.socket.ReadFrom(buf)
-		if errors.Is(err, net.ErrClosed) {
-			return
-		}
-		if err != nil { // Windows gives the start of an oversize datagram with an error, and no address.
-			continue
-		}
-		if d, ok := openDatagram(box, buf[:n]); ok {
-			l.route(d, from)
-		}
-	}
-}
-
-func (l *listener) route(d datagram, from net.Addr) {
-	l.intake.Lock()
-	defer l.intake.Unlock()
-	l.mu.Lock()
-	f := l.flows[d.flow]
-	l.mu.Unlock()
-	if f == nil && d.open != nil && l.filter.Admit(d.flow, d.open.timestamp) {
-		f = l.start(d, from)
-	}
-	if f != nil {
-		f.receive(d)
-	}
-}
-
 // start opens a flow, which only ever sends to the address that opened it.
 func (l *listener) start(d datagram, from net.Addr) *flow {
-	f := newFlow(d.flow, l.secret, d.open.shape, carrier.Listening)
+	f := newFlow(d.flow, l.key.Secret, d.open.shape, carrier.Listening)
 	f.local, f.remote = l.Addr(), from
 	f.send = l.sender(f)
 	l.mu.Lock()
@@ -112,13 +75,17 @@ func (l *listener) start(d datagram, from net.Addr) *flow {
 	return f
 }
 
+func (l *listener) payer(peer net.Addr) carrier.Pay {
+	if l.meter == nil {
+		return func(context.Context, int) error { return nil }
+	}
+	return l.meter(peer)
+}
+
 // sender returns a flow's way to the socket. Acknowledgements and packets that are sent
 // again are paid for like the rest, since the peer decides how many there are.
 func (l *listener) sender(f *flow) func(datagram []byte) {
-	pay := func(context.Context, int) error { return nil }
-	if l.meter != nil {
-		pay = l.meter(f.remote)
-	}
+	pay := l.payer(f.remote)
 	train := &train{socket: l.socket, to: f.remote, singly: &l.singly}
 	patience, cancel, since := f.alive, func() {}, time.Time{}
 	return func(datagram []byte) {

@@ -47,6 +47,7 @@ const (
 
 var (
 	errWrongListener = errors.New("the listener did not prove its key")
+	errRefused       = errors.New("the listener has no room")
 	errProtocol      = errors.New("the peer broke the carrier's protocol")
 )
 

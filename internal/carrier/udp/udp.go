@@ -13,6 +13,7 @@ package udp
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"net"
 	"sync"
@@ -62,7 +63,9 @@ func (Carrier) Dial(ctx context.Context, sockets carrier.Sockets, flight carrier
 
 	c, err := dialQUIC(ctx, transport, f, flight)
 	if err != nil {
-		release()
+		if release(); context.Cause(f.alive) == errRefused {
+			return newRefusedConn(socket), nil
+		}
 		return nil, err
 	}
 	context.AfterFunc(c.quic.Context(), release)
@@ -96,8 +99,12 @@ func readAnswers(socket net.Conn, f *flow, flight carrier.Flight) {
 				f.fail(errProtocol)
 				return
 			}
-			answered()
-			f.receive(d)
+			if answered(); !d.refusal {
+				f.receive(d)
+			} else if ed25519.Verify(flight.Public[:], refusalOf(f.id), d.data) {
+				f.fail(errRefused)
+				return
+			}
 		}
 	}
 }
@@ -120,7 +127,10 @@ func (Carrier) Listen(cfg carrier.ListenConfig) (net.Listener, error) {
 	l := &listener{
 		Listener: carrier.NewListener(socket.LocalAddr(), cfg.Key, stopReading),
 		socket:   socket,
-		secret:   cfg.Key.Secret,
+		key:      cfg.Key,
+		refused:  cfg.Refused,
+		arrivals: make(chan *arrival, maxArrivals),
+		refusals: make(chan *arrival, maxRefusals),
 		cert:     cert,
 		filter:   cfg.NewReplayFilter(),
 		meter:    cfg.Meter,
@@ -128,6 +138,8 @@ func (Carrier) Listen(cfg carrier.ListenConfig) (net.Listener, error) {
 	}
 	l.singly.Store(!canSegment(socket))
 	l.Go(l.readDatagrams)
+	l.Go(l.routeDatagrams)
+	l.Go(l.sendRefusals)
 	l.Go(l.boundMemory)
 	return l, nil
 }
