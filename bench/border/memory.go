@@ -27,15 +27,22 @@ func peerMemory() {
 		stopDownload()
 		stopUpload()
 		stalled := make([]net.Conn, 250)
-		inParallel(len(stalled), len(stalled), func(i int) {
+		stall := func(i int, after int64) {
 			stalled[i] = u.dial()
 			ask(stalled[i], endless, 0)
-			io.CopyN(io.Discard, stalled[i], 100e3)
-		})
-		time.Sleep(8 * time.Second)
-		report("250 stalled downloads")
-		for _, conn := range stalled {
-			conn.Close()
+			io.CopyN(io.Discard, stalled[i], after)
+		}
+		// The worst case is that a few first take all that streams share.
+		for _, large := range []int{0, 3} {
+			for i := range large {
+				stall(i, 30e6>>(2*i))
+			}
+			inParallel(len(stalled)-large, len(stalled), func(i int) { stall(large+i, 100e3) })
+			time.Sleep(8 * time.Second)
+			report(fmt.Sprintf("250 stalled, %d large", large))
+			for _, conn := range stalled {
+				conn.Close()
+			}
 		}
 	})
 }

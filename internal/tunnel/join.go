@@ -21,12 +21,40 @@ const (
 	MaxCopy = 64 << 10
 	// idleCopy is what it holds while it waits to read, unless the source is an awaiter.
 	idleCopy = 16 << 10
+	// smallCopy is for a client with many copies under way.
+	smallCopy = 4 << 10
 )
 
-var copyBuffers = sync.Pool{New: func() any { return new([MaxCopy]byte) }}
+var (
+	largeBuffers = sync.Pool{New: func() any { return new(make([]byte, MaxCopy)) }}
+	smallBuffers = sync.Pool{New: func() any { return new(make([]byte, smallCopy)) }}
+	// A stalled copy keeps its buffer. So a process may limit the large ones, unless this is zero.
+	mostLargeCopies, largeCopies atomic.Int64
+)
 
-// An awaiter can wait until its Read would not, and so needs no buffer while it is idle.
+// withBuffer lends pass a buffer.
+func withBuffer(pass func([]byte) (error, error)) (readErr, writeErr error) {
+	pool := &largeBuffers
+	if most := mostLargeCopies.Load(); most > 0 && largeCopies.Load() >= most {
+		pool = &smallBuffers
+	} else if most > 0 {
+		largeCopies.Add(1)
+		defer largeCopies.Add(-1)
+	}
+	buf := pool.Get().(*[]byte)
+	defer pool.Put(buf)
+	return pass(*buf)
+}
+
+// An awaiter can wait until its Read would not, and so needs no buffer while it is idle. It is never one of datagrams.
 type awaiter interface{ AwaitRead() }
+
+// AwaitRead waits until a Read of conn would not, if conn can tell.
+func AwaitRead(conn net.Conn) {
+	if waits, ok := conn.(awaiter); ok {
+		waits.AwaitRead()
+	}
+}
 
 // A Progress tells whether the writes to a connection are getting anywhere.
 type Progress struct {
@@ -135,9 +163,7 @@ func copyOneWay(dst, src net.Conn, write func([]byte) (int, error), moved *atomi
 	if waits, ok := src.(awaiter); ok {
 		next = func() (error, error) {
 			waits.AwaitRead()
-			buf := copyBuffers.Get().(*[MaxCopy]byte)
-			defer copyBuffers.Put(buf)
-			return pass(buf[:])
+			return withBuffer(pass)
 		}
 	} else {
 		buf := make([]byte, idleCopy)

@@ -1,24 +1,18 @@
 package tunnel
 
 import (
-	"os"
-	"runtime/debug"
-
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/tunnel/mux"
 	"example.com/hopscotch/internal/tunnel/resumable"
 )
 
-// SessionLimits keep what a client holds unread to 16 MiB, with the 256 streams that a portal serves at once.
-var SessionLimits = mux.Limits{Streams: 1024, Shared: 12 << 20}
+// SessionLimits keep what a client holds unread to 12 MiB, with the 256 streams that a portal serves at once.
+var SessionLimits = mux.Limits{Streams: 1024, Shared: 8 << 20}
 
-// clientMemory has room for that, and leaves some of 40 MiB for the program's code.
-const clientMemory = 28 << 20
-
-// LimitMemory is for a process that is one client and nothing else. Go would let garbage double what that holds.
+// LimitMemory is for a process that is one client and nothing else. It keeps that within 40 MiB, for phones.
 func LimitMemory() {
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(clientMemory)
-	}
+	host.LimitGarbage(2<<20, 10)
+	mostLargeCopies.Store(8)
 }
 
 // sessionGrowth is high, since each step takes a round trip across the border. A window that is

@@ -15,6 +15,7 @@ import (
 	"example.com/hopscotch/cmd/internal/cli"
 	relaysite "example.com/hopscotch/deploy/relay-site"
 	"example.com/hopscotch/internal/carrier/kinds"
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/uplink"
@@ -104,7 +105,7 @@ is. Before you start, read docs/volunteering.md for what you carry and risk.`,
 				fmt.Print("# Keep these lines to yourself: the path shows that you run a relay.\n\n", relaysite.Lines(cfg.WebPath(), cfg.Listen))
 			}
 			runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 2)) // More cores add overhead, and no throughput.
-			debug.SetGCPercent(25)                            // A volunteer's machine has less memory than processor time to spare.
+			host.LimitGarbage(4<<20, 25)                      // A volunteer's machine has less memory than processor time to spare.
 			cfg.OnCarrier = limitMemory
 			return relay.Run(ctx, cfg)
 		})

@@ -58,7 +58,7 @@ type Mux struct {
 	signals      fifo // streams that may owe a frame which need not wait for their data
 	sparse, bulk fifo // streams that wait for a turn
 	bulkIsDue    bool
-	lent         int // of Shared, by what has been written
+	lent         int // of Shared, by the weight of what has been written
 	ping         ping
 	pong         *uint32 // owed
 

@@ -55,7 +55,7 @@ func (s *Stream) awaitTurn() {
 
 // credit returns how much more the other end has room for.
 func (s *Stream) credit() int {
-	left := s.mux.cfg.Shared - s.mux.lent + beyondReserve(s.ahead)
+	left := max(0, s.mux.cfg.Shared-s.mux.lent+weightOf(s.ahead))
 	return min(s.allowed, share(left)) - s.ahead
 }
 
@@ -73,7 +73,7 @@ func (s *Stream) enqueue(p []byte) {
 }
 
 func (s *Stream) setAhead(n int) {
-	s.mux.lent += beyondReserve(n) - beyondReserve(s.ahead)
+	s.mux.lent += weightOf(n) - weightOf(s.ahead)
 	s.ahead = n
 }
 

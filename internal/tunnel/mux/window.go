@@ -56,6 +56,15 @@ func (w *window) noteRead(n, unread int) (changed bool) {
 // beyondReserve is what so many unread bytes of one stream take of [Limits.Shared].
 func beyondReserve(unread int) int { return max(0, unread-Reserve) }
 
+// weightOf is what a sender counts for them. That is more, since a stream that is behind also costs
+// its reader the reserve, a buffer and goroutines. So the more such streams, the fewer bytes they get.
+func weightOf(unread int) int {
+	if unread < Reserve {
+		return 0
+	}
+	return unread + Reserve
+}
+
 // share is the most that a stream may have unread, when the others leave so much of [Limits.Shared].
-// It leaves a third of that in turn, so that a few stalled streams do not slow the next.
-func share(left int) int { return Reserve + left/3*2 }
+// It leaves a quarter of that in turn, so that a few stalled streams do not slow the next.
+func share(left int) int { return Reserve + left/4*3 }
