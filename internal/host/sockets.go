@@ -36,10 +36,14 @@ func (h *Host) Sockets() carrier.Sockets {
 	}
 	sockets := carrier.Sockets{
 		DialTCP: func(ctx context.Context, addr string) (net.Conn, error) {
-			return h.dialTCP(ctx, &net.Dialer{KeepAlive: noKeepAlive, Control: prepare}, addr)
+			return keepQueueShort(h.dialTCP(ctx, &net.Dialer{KeepAlive: noKeepAlive, Control: prepare}, addr))
 		},
 		ListenTCP: func(addr string) (net.Listener, error) {
-			return h.listenTCP(&net.ListenConfig{KeepAlive: noKeepAlive, Control: preferBBR}, addr)
+			ln, err := h.listenTCP(&net.ListenConfig{KeepAlive: noKeepAlive, Control: preferBBR}, addr)
+			if err != nil {
+				return nil, err
+			}
+			return shortQueueing{ln}, nil
 		},
 		DialUDP:   h.DialUDPFunc,
 		ListenUDP: h.ListenUDPFunc,

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"syscall"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -64,7 +65,7 @@ func TestCarriersSendNoKeepAlives(t *testing.T) {
 	}
 	defer accepted.Close()
 	for name, conn := range map[string]net.Conn{"dialed": dialed, "accepted": accepted} {
-		raw, err := conn.(*net.TCPConn).SyscallConn()
+		raw, err := conn.(syscall.Conn).SyscallConn()
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -2,13 +2,18 @@
 
 package host
 
-import "syscall"
+import (
+	"net"
+	"syscall"
+)
 
 // deferPortChoice has no equivalent outside Linux.
 func deferPortChoice(_, _ string, _ syscall.RawConn) error { return nil }
 
 // preferBBR has no equivalent outside Linux.
 func preferBBR(_, _ string, _ syscall.RawConn) error { return nil }
+
+func limitUnsent(*net.TCPConn, int) bool { return false }
 
 // resetOnClose is left to the caller outside Linux, once the socket has connected.
 func resetOnClose(_, _ string, _ syscall.RawConn) error { return nil }

@@ -242,9 +242,3 @@ func (c bufferedConn) Read(p []byte) (int, error) { return c.in.Read(p) }
 func (c bufferedConn) Abort()                     { tunnel.Abort(c.Conn) }
 func (c bufferedConn) Fate() tunnel.Fate          { return tunnel.FateOf(c.Conn) }
 func (c bufferedConn) CloseWrite() error          { return tunnel.CloseWrite(c.Conn) }
-
-func (c bufferedConn) AwaitRead() {
-	if c.in.Buffered() == 0 {
-		tunnel.AwaitRead(c.Conn)
-	}
-}

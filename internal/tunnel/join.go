@@ -19,10 +19,10 @@ const (
 const (
 	// MaxCopy is the most that [Join] holds while it waits to write.
 	MaxCopy = 64 << 10
-	// idleCopy is what it holds while it waits to read, unless the source is an awaiter.
+	// idleCopy is the most that it holds while it waits to read, unless the source is an awaiter.
 	idleCopy = 16 << 10
-	// smallCopy is for a client with many copies under way.
-	smallCopy = 4 << 10
+	// smallCopy is for a client with many copies under way, and for a source that has said little. No datagram fills it.
+	smallCopy = MaxDatagram + 512
 )
 
 var (
@@ -48,13 +48,6 @@ func withBuffer(pass func([]byte) (error, error)) (readErr, writeErr error) {
 
 // An awaiter can wait until its Read would not, and so needs no buffer while it is idle. It is never one of datagrams.
 type awaiter interface{ AwaitRead() }
-
-// AwaitRead waits until a Read of conn would not, if conn can tell.
-func AwaitRead(conn net.Conn) {
-	if waits, ok := conn.(awaiter); ok {
-		waits.AwaitRead()
-	}
-}
 
 // A Progress tells whether the writes to a connection are getting anywhere.
 type Progress struct {
@@ -151,8 +144,9 @@ func (e ending) abortIfShort() {
 // copyOneWay leaves dst open if a write fails, so that the other direction can still
 // deliver what dst sent before it closed.
 func copyOneWay(dst, src net.Conn, write func([]byte) (int, error), moved *atomic.Bool) ending {
+	var n int // of the latest read
 	pass := func(buf []byte) (readErr, writeErr error) {
-		n, readErr := src.Read(buf)
+		n, readErr = src.Read(buf)
 		if n > 0 {
 			_, writeErr = write(buf[:n])
 			moved.Store(true)
@@ -166,8 +160,13 @@ func copyOneWay(dst, src net.Conn, write func([]byte) (int, error), moved *atomi
 			return withBuffer(pass)
 		}
 	} else {
-		buf := make([]byte, idleCopy)
-		next = func() (error, error) { return pass(buf) }
+		buf := make([]byte, smallCopy)
+		next = func() (error, error) {
+			if n == len(buf) && n < idleCopy {
+				buf = make([]byte, idleCopy)
+			}
+			return pass(buf)
+		}
 	}
 	for {
 		switch err, writeErr := next(); {

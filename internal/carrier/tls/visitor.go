@@ -207,7 +207,9 @@ func (v *visitor) CloseWrite() error {
 }
 
 func (v *visitor) SetKeepAliveConfig(cfg net.KeepAliveConfig) error {
-	if tcp, ok := v.socket.(*net.TCPConn); ok {
+	if tcp, ok := v.socket.(interface {
+		SetKeepAliveConfig(net.KeepAliveConfig) error
+	}); ok {
 		return tcp.SetKeepAliveConfig(cfg)
 	}
 	return errors.ErrUnsupported

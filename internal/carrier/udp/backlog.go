@@ -8,11 +8,14 @@ import "sync/atomic"
 // Headers and acknowledgements never come out, so an eighth of the stream's bytes,
 // in either direction, is subtracted too. A peer can hide buffered bytes behind eight
 // times as much real traffic, which is why a listener also measures its heap, and a dialer has a [hoard].
-type backlog struct{ unread, read atomic.Int64 }
+type backlog struct {
+	unread, read atomic.Int64
+	headStart    int64 // by which its first window exceeds minWindow
+}
 
 // add counts a packet, and reports whether the flow is within its allowance.
 func (b *backlog) add(size int) bool {
-	window := min(minWindow+2*b.read.Load(), maxWindow) // at most: QUIC doubles it once half is read
+	window := min(minWindow+b.headStart+2*b.read.Load(), maxWindow) // at most: QUIC doubles it once half is read
 	return b.unread.Add(int64(size)) <= window*3/2
 }
 

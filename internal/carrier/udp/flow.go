@@ -143,6 +143,7 @@ type flow struct {
 	limit         int
 	box           carrier.Box
 	send          func(datagram []byte) // which must not keep it
+	flush         func()                // ends a burst of those
 
 	sending sync.Mutex
 	sizer   *carrier.Sizer
@@ -171,15 +172,29 @@ func newFlow(id carrier.FlightID, secret carrier.Secret, shape carrier.Shape, si
 		box:     boxFrom(secret, side),
 		sizer:   shape.Sizer(side),
 		packets: make(chan []byte, maxQueued),
+		flush:   func() {},
 		alive:   alive,
 		fail:    fail,
 	}
 }
 
-// WriteTo sends a QUIC packet, in several datagrams if the shape says so.
 func (f *flow) WriteTo(packet []byte, _ net.Addr) (int, error) {
+	f.writeBurst(packet, len(packet))
+	return len(packet), nil
+}
+
+// writeBurst sends QUIC packets of which all but the last have one size.
+func (f *flow) writeBurst(packets []byte, each int) {
 	f.sending.Lock()
 	defer f.sending.Unlock()
+	for packet := range slices.Chunk(packets, max(each, 1)) {
+		f.writePacket(packet)
+	}
+	f.flush()
+}
+
+// writePacket uses several datagrams if the shape says so.
+func (f *flow) writePacket(packet []byte) {
 	fixed := overhead
 	if f.open != nil {
 		fixed += openingSize
@@ -195,7 +210,6 @@ func (f *flow) WriteTo(packet []byte, _ net.Addr) (int, error) {
 		f.send(d.sealIn(scratch[:], f.box, size))
 		rest = rest[n:]
 	}
-	return len(packet), nil
 }
 
 // answered stops the flow's datagrams from carrying its opening.

@@ -45,7 +45,8 @@ func (l *listener) Close() error {
 func (l *listener) start(d datagram, from net.Addr) *flow {
 	f := newFlow(d.flow, l.key.Secret, d.open.shape, carrier.Listening)
 	f.local, f.remote = l.Addr(), from
-	f.send = l.sender(f)
+	train := &train{socket: l.socket, to: from, singly: &l.singly}
+	f.send, f.flush = l.sender(f, train), train.leave
 	l.mu.Lock()
 	l.flows[f.id] = f
 	l.mu.Unlock()
@@ -56,7 +57,7 @@ func (l *listener) start(d datagram, from net.Addr) *flow {
 		case <-pending.Done():
 			f.Close()
 		}
-		transport := &quic.Transport{Conn: f, DisableVersionNegotiationPackets: true}
+		transport := &quic.Transport{Conn: forQUIC(f), DisableVersionNegotiationPackets: true}
 		stop := context.AfterFunc(pending, func() { f.Close() }) // A flow that is dropped must not wait to pay.
 		c, ok := l.handshake(pending, transport, f, d.open.shape)
 		stop()
@@ -84,9 +85,8 @@ func (l *listener) payer(peer net.Addr) carrier.Pay {
 
 // sender returns a flow's way to the socket. Acknowledgements and packets that are sent
 // again are paid for like the rest, since the peer decides how many there are.
-func (l *listener) sender(f *flow) func(datagram []byte) {
+func (l *listener) sender(f *flow, train *train) func(datagram []byte) {
 	pay := l.payer(f.remote)
-	train := &train{socket: l.socket, to: f.remote, singly: &l.singly}
 	patience, cancel, since := f.alive, func() {}, time.Time{}
 	return func(datagram []byte) {
 		if time.Since(since) > payTimeout/50 { // A timer for each datagram would cost more than sealing it.

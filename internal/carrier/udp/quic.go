@@ -39,6 +39,8 @@ const (
 	// round trips in which a lost packet is sent again.
 	minWindow = 512 << 10
 	maxWindow = 6 << 20
+	// A dialer has few flows, so it can begin with more.
+	dialerWindow = 2 << 20
 
 	// dialerPacket is the largest QUIC packet that the library allows. Its least for a
 	// dialer, 1,200 bytes, would need two datagrams as well. A listener's fit in one.
@@ -82,6 +84,7 @@ func dialQUIC(ctx context.Context, transport *quic.Transport, f *flow, flight ca
 	}
 	cfg := quicConfig(dialerPacket)
 	cfg.MaxIncomingStreams = 1
+	cfg.InitialStreamReceiveWindow, cfg.InitialConnectionReceiveWindow = dialerWindow, dialerWindow
 	cfg.Tracer = (&hoard{flow: f}).trace
 	cfg.KeepAlivePeriod = flight.Shape.KeepAlive()
 	qc, err := transport.Dial(ctx, f.remote, &tls.Config{
@@ -99,7 +102,9 @@ func dialQUIC(ctx context.Context, transport *quic.Transport, f *flow, flight ca
 	if err != nil {
 		return nil, err
 	}
-	qc.SetCongestionControl(bbr.New(qc.InitialPacketSize(), &f.inFlight))
+	sender := bbr.New(qc.InitialPacketSize(), &f.inFlight)
+	sender.Datagrams = 2
+	qc.SetCongestionControl(sender)
 	stop := context.AfterFunc(ctx, func() { qc.CloseWithError(0, "") })
 	stream, err := qc.AcceptStream(ctx)
 	if err == nil {

@@ -5,9 +5,16 @@ import (
 	"errors"
 	"net"
 	"sync/atomic"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
+
+// A udpSocket is a [net.UDPConn], or embeds one.
+type udpSocket interface {
+	syscall.Conn
+	WriteMsgUDP(b, control []byte, to *net.UDPAddr) (int, int, error)
+}
 
 // writeSegments has the kernel cut b into datagrams, and reports whether it did. It sets singly if it never will.
 func writeSegments(socket net.PacketConn, b []byte, each int, to net.Addr, singly *atomic.Bool) bool {
@@ -16,7 +23,7 @@ func writeSegments(socket net.PacketConn, b []byte, each int, to net.Addr, singl
 	control := make([]byte, unix.CmsgSpace(2))
 	binary.Encode(control, binary.NativeEndian, header)
 	binary.NativeEndian.PutUint16(control[unix.CmsgLen(0):], uint16(each))
-	_, _, err := socket.(*net.UDPConn).WriteMsgUDP(b, control, to.(*net.UDPAddr))
+	_, _, err := socket.(udpSocket).WriteMsgUDP(b, control, to.(*net.UDPAddr))
 	if errors.Is(err, unix.EIO) { // The device cannot.
 		singly.Store(true)
 	}
@@ -25,7 +32,7 @@ func writeSegments(socket net.PacketConn, b []byte, each int, to net.Addr, singl
 
 // canSegment asks first, since an old kernel would send a train as one datagram.
 func canSegment(socket net.PacketConn) (can bool) {
-	if udp, ok := socket.(*net.UDPConn); ok {
+	if udp, ok := socket.(udpSocket); ok {
 		if raw, err := udp.SyscallConn(); err == nil {
 			raw.Control(func(fd uintptr) {
 				_, err := unix.GetsockoptInt(int(fd), unix.IPPROTO_UDP, unix.UDP_SEGMENT)

@@ -10,3 +10,5 @@ import (
 func canSegment(net.PacketConn) bool { return false }
 
 func writeSegments(net.PacketConn, []byte, int, net.Addr, *atomic.Bool) bool { return false }
+
+func forQUIC(f *flow) net.PacketConn { return f }

@@ -25,6 +25,7 @@ func TestATrainArrivesAsTheDatagramsThatMadeIt(t *testing.T) {
 	for i, size := range sizes {
 		train.send(bytes.Repeat([]byte{byte(i)}, size))
 	}
+	train.leave()
 	buf := make([]byte, maxTrain)
 	for i, size := range sizes {
 		if n, _, err := sockets[1].ReadFrom(buf); !bytes.Equal(buf[:n], bytes.Repeat([]byte{byte(i)}, size)) {

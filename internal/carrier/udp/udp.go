@@ -42,6 +42,7 @@ func (Carrier) Dial(ctx context.Context, sockets carrier.Sockets, flight carrier
 	enlargeBuffer(socket)
 	f := newFlow(carrier.NewFlightID(), flight.Secret, flight.Shape, carrier.Dialing)
 	f.local, f.remote = socket.LocalAddr(), net.UDPAddrFromAddrPort(flight.Addr)
+	f.backlog.headStart = dialerWindow - minWindow
 	f.open = &opening{flight.Timestamp, flight.Shape}
 
 	f.send = func(datagram []byte) {
@@ -53,7 +54,7 @@ func (Carrier) Dial(ctx context.Context, sockets carrier.Sockets, flight carrier
 	}
 	var reading sync.WaitGroup
 	reading.Go(func() { readAnswers(socket, f, flight) })
-	transport := &quic.Transport{Conn: f}
+	transport := &quic.Transport{Conn: forQUIC(f)}
 	release := func() {
 		f.Close()
 		transport.Close()

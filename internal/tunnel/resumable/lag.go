@@ -1,10 +1,15 @@
 package resumable
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// maxLag leaves time for a packet to be lost several times over.
 	maxLag = 1200 * time.Millisecond
+	// The best rate stands for bestLife. A frame that waited behind lost packets shows a lower one than the line has.
+	bestLife = 4 * time.Second
 	// These bound what a lag allows, at first and at least.
 	firstAhead, leastAhead = 2 << 20, 2 * ackEvery
 )
@@ -13,22 +18,30 @@ const (
 // less anyway. But a web server, or a kernel other than Linux, would queue a whole [Window].
 type lag struct {
 	limit int
-	rate  float64 // bytes a second that the line has lately shown
-	// One frame at a time is timed: where it ends, the bytes in flight with it, and when it was sent.
-	end   uint64
-	ahead int
-	at    time.Time
+	rate  float64   // bytes a second that the line has lately shown
+	setAt time.Time // when limit was
+	marks []mark    // frames that are being timed
 }
 
 func (l *lag) sent(end uint64, ahead int) {
-	if l.ahead == 0 && ahead >= l.limit/4 {
-		l.end, l.ahead, l.at = end, ahead, time.Now()
+	if ahead >= l.limit/4 && (len(l.marks) == 0 || end >= l.marks[len(l.marks)-1].end+uint64(l.limit/16)) {
+		l.marks = append(l.marks, mark{acked: end - uint64(ahead), end: end, at: time.Now()})
 	}
 }
 
 func (l *lag) acked(offset uint64) {
-	if l.ahead > 0 && offset >= l.end {
-		l.rate = float64(l.ahead) / (1 + time.Since(l.at)).Seconds()
-		l.limit, l.ahead = int(min(max(l.rate*maxLag.Seconds(), float64(l.limit/2), leastAhead), Window)), 0
+	var m mark
+	for ; len(l.marks) > 0 && l.marks[0].end <= offset; l.marks = l.marks[1:] {
+		m = l.marks[0]
+	}
+	if m.at.IsZero() {
+		return
+	}
+	took := (1 + time.Since(m.at)).Seconds()
+	l.rate, l.setAt = float64(m.end-m.acked)/took, cmp.Or(l.setAt, m.at)
+	if limit := int(min(max(float64(offset-m.acked)/took*maxLag.Seconds(), leastAhead), Window)); limit >= l.limit {
+		l.limit, l.setAt = limit, time.Now()
+	} else if time.Since(l.setAt) > bestLife {
+		l.limit = max(limit, l.limit-l.limit/16)
 	}
 }
