@@ -67,9 +67,30 @@ func (c *conn) Read(p []byte) (int, error) {
 func (c *conn) Write(p []byte) (int, error) {
 	c.writing.Lock()
 	defer c.writing.Unlock()
-	n, err := c.Stream.Write(p)
+	n, err := c.writeFitting(p)
 	c.flow.backlog.subtract(0, n)
 	return n, c.closedOr(err)
+}
+
+// writeFitting fills each packet only as far as fits one datagram. One that took two would be lost twice as often.
+func (c *conn) writeFitting(p []byte) (written int, err error) {
+	const framing = 64 // QUIC's headers, with a short acknowledgement
+	fits := c.flow.limit - overhead
+	excess := int(c.quic.InitialPacketSize()) - fits
+	if excess <= 0 || len(p) <= fits-framing {
+		return c.Stream.Write(p)
+	}
+	for err = quic.ErrWriteLimitReached; err == quic.ErrWriteLimitReached; {
+		rest, n := p[written:], 0
+		n, err = c.WriteWithLimit(rest, func(offered int) int {
+			if fillsPacket := offered > fits && offered < len(rest); fillsPacket {
+				return offered - excess
+			}
+			return min(offered, fits-framing)
+		})
+		written += n
+	}
+	return written, err
 }
 
 func (c *conn) closedOr(err error) error {

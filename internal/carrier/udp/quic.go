@@ -43,7 +43,7 @@ const (
 	dialerWindow = 2 << 20
 
 	// dialerPacket is the largest QUIC packet that the library allows. Its least for a
-	// dialer, 1,200 bytes, would need two datagrams as well. A listener's fit in one.
+	// dialer, 1,200 bytes, would need two datagrams as well: see writeFitting. A listener's fit in one.
 	dialerPacket = 1452
 )
 
@@ -102,9 +102,7 @@ func dialQUIC(ctx context.Context, transport *quic.Transport, f *flow, flight ca
 	if err != nil {
 		return nil, err
 	}
-	sender := bbr.New(qc.InitialPacketSize(), &f.inFlight)
-	sender.Datagrams = 2
-	qc.SetCongestionControl(sender)
+	qc.SetCongestionControl(bbr.New(qc.InitialPacketSize(), &f.inFlight))
 	stop := context.AfterFunc(ctx, func() { qc.CloseWithError(0, "") })
 	stream, err := qc.AcceptStream(ctx)
 	if err == nil {

@@ -56,9 +56,6 @@ const (
 
 // A Sender is the congestion controller of one connection.
 type Sender struct {
-	// Datagrams is how many each packet travels in. It is so many times as likely to be lost.
-	Datagrams float64
-
 	packet bytes
 	gauge  *atomic.Int64
 	rtt    congestion.RTTStatsProvider
@@ -88,7 +85,7 @@ type Sender struct {
 // New returns a controller for a connection whose packets have this size.
 // It keeps gauge at the number of bytes that are not yet acknowledged.
 func New(packet congestion.ByteCount, gauge *atomic.Int64) *Sender {
-	return &Sender{Datagrams: 1, packet: packet, gauge: gauge, window: initialPackets * packet, limit: maxWindow}
+	return &Sender{packet: packet, gauge: gauge, window: initialPackets * packet, limit: maxWindow}
 }
 
 func (s *Sender) rate() float64 { return slices.Max(s.rates[:]) }
@@ -142,7 +139,7 @@ func (s *Sender) OnCongestionEventEx(inFlight bytes, now monotime.Time, acked []
 }
 
 func (s *Sender) endRound(now monotime.Time) {
-	heavyLoss := s.lost > heavyLossPackets*s.packet && float64(s.lost) > s.Datagrams*heavyLossShare*float64(s.lost+s.acked)
+	heavyLoss := s.lost > heavyLossPackets*s.packet && float64(s.lost) > heavyLossShare*float64(s.lost+s.acked)
 	if heavyLoss {
 		// Leave room to probe. Otherwise random loss would lower the measured
 		// rate, and with it this floor, round after round.
