@@ -40,12 +40,10 @@ func (b *backoff) next(limit time.Duration) time.Duration {
 	return b.last/2 + rand.N(b.last/2+1)
 }
 
-// enrollers returns every enroller that the relay knows: its own first, and the rest
-// shuffled, so that a dead portal's relays spread over all its siblings.
+// enrollers returns every enroller that the relay knows: its present one first, and the rest by rank.
 func (r *relay) enrollers() []string {
-	saved := r.saved.read()
-	enrollers := slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.Link.Enrollers, saved.Siblings))))
-	rand.Shuffle(len(enrollers), func(i, j int) { enrollers[i], enrollers[j] = enrollers[j], enrollers[i] })
+	saved, ranking := r.saved.read(), r.ranking()
+	enrollers := slices.Concat(ranking.Own, ranking.Rest)
 	for _, first := range []string{r.Enroller, saved.Enroller} {
 		if first != "" {
 			enrollers = slices.Insert(slices.DeleteFunc(enrollers, func(d string) bool { return d == first }), 0, first)
@@ -170,6 +168,7 @@ func (in *instance) enrolAt(ctx context.Context, enroller string, a *uplink.Appl
 	}
 	if err == nil {
 		in.saved.update(func(s *savedState) {
+			s.Trips = nil // The machine may have moved.
 			s.Token, s.Enroller, s.Ingress, s.Door = d.Token, enroller, d.Ingress, door{in.Carrier, in.local.Port()}
 		})
 	}

@@ -3,15 +3,14 @@ package relay
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"net"
-	"net/netip"
 	"slices"
 	"sync"
 	"time"
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/uplink"
 )
 
@@ -34,9 +33,6 @@ const (
 	// before it tries the last one that did.
 	returnAfter = 5 * time.Second
 
-	// siblingEvery bounds how often a portal can have its relay try the others.
-	siblingEvery = 30 * time.Second
-
 	// unlistedAfter keeps a passing fault of the nodes or the council from the volunteer.
 	unlistedAfter = time.Minute
 )
@@ -54,6 +50,7 @@ type attacher struct {
 	*instance
 	uplink    *uplink.Uplink
 	portal    portalAddr // at the other end of uplink
+	portalKey record.Key
 	receiving sync.WaitGroup
 	refusedAt string // the enroller of the portal that refused it last, since it was last attached
 
@@ -63,13 +60,16 @@ type attacher struct {
 	// visited has the enrollers of the portals that did not know a relay which has just enrolled. It is otherwise nil.
 	visited   map[string]bool
 	siblingAt time.Time // before which it does not leave a portal that is only overloaded
+	evictions int       // see choice.Ranking.Instead
+	wishAt    time.Time // before which it seeks no nearer portal
+	wishes    backoff
 	listedAt  time.Time // when it last had no reason to think that lookups miss it
 }
 
 // stayAttached keeps an uplink until ctx ends or the address changes. It closes a silent
 // uplink only once it has another, because a failover breaks every client's connection.
 func (in *instance) stayAttached(ctx context.Context) error {
-	a := &attacher{instance: in, silenceLimit: uplink.Quiet, listedAt: time.Now()}
+	a := &attacher{instance: in, silenceLimit: uplink.Quiet, listedAt: time.Now(), wishes: backoff{firstWish}}
 	defer a.detach()
 	for retry := new(backoff); ctx.Err() == nil; {
 		if a.uplink.Silence() < a.silenceLimit {
@@ -82,11 +82,12 @@ func (in *instance) stayAttached(ctx context.Context) error {
 			}
 			a.seekGrants(ctx)
 			a.saveOrReturn(ctx)
-			a.leaveIfOverloaded(ctx)
+			a.leaveIfAsked(ctx)
+			a.seekNearer(ctx)
 			a.reviewSeats()
 			continue
 		}
-		switch err := a.attach(ctx, a.uplink, a.candidates(), false); {
+		switch err := a.attach(ctx, a.uplink, a.candidates(), uplink.Attach{}); {
 		case errors.Is(err, errAddressChanged):
 			return err
 		case errors.Is(err, errNoToken):
@@ -115,7 +116,7 @@ func (a *attacher) saveOrReturn(ctx context.Context) {
 	case a.knownToPortal.Load() || last.enroller == a.portal.enroller:
 		a.saved.update(func(s *savedState) { s.Enroller, s.Ingress = a.portal.enroller, a.portal.ingress })
 	case time.Now().After(a.returnAt) && a.uplink.Silence() < a.silenceLimit:
-		a.attach(ctx, nil, []portalAddr{last, {enroller: last.enroller}}, false)
+		a.attach(ctx, nil, []portalAddr{last, {enroller: last.enroller}}, uplink.Attach{})
 		a.returnAt = time.Now().Add(returnAfter)
 	}
 }
@@ -131,22 +132,8 @@ func (a *attacher) seekGrants(ctx context.Context) {
 	}
 	a.visited[a.portal.enroller] = true
 	if left := slices.DeleteFunc(a.enrollers(), func(enroller string) bool { return a.visited[enroller] }); len(left) > 0 {
-		a.attach(ctx, nil, []portalAddr{{enroller: left[rand.IntN(len(left))]}}, false)
+		a.attach(ctx, nil, []portalAddr{{enroller: left[0]}}, uplink.Attach{})
 		a.returnAt = time.Now().Add(returnAfter)
-	}
-}
-
-// leaveIfOverloaded tries one of the other portals, if this one has asked for that.
-func (a *attacher) leaveIfOverloaded(ctx context.Context) {
-	select {
-	case <-a.trySibling:
-	default:
-		return
-	}
-	others := slices.DeleteFunc(a.enrollers(), func(enroller string) bool { return enroller == a.portal.enroller })
-	if len(others) > 0 && time.Now().After(a.siblingAt) {
-		a.siblingAt = time.Now().Add(siblingEvery)
-		a.attach(ctx, nil, []portalAddr{{enroller: others[rand.IntN(len(others))]}}, true) // If it fails, the relay stays.
 	}
 }
 
@@ -192,7 +179,8 @@ func (a *attacher) candidates() (portals []portalAddr) {
 }
 
 // attach replaces the uplink. It returns errRecovered if old, which may be nil, is heard first.
-func (a *attacher) attach(ctx context.Context, old *uplink.Uplink, portals []portalAddr, ifSpare bool) error {
+// Terms has just the conditions on which the relay wants the new portal.
+func (a *attacher) attach(ctx context.Context, old *uplink.Uplink, portals []portalAddr, terms uplink.Attach) error {
 	token := a.saved.read().Token
 	if token == nil {
 		return errNoToken
@@ -201,50 +189,50 @@ func (a *attacher) attach(ctx context.Context, old *uplink.Uplink, portals []por
 	if first.err != nil {
 		return first.err
 	}
-	u, seen, err := a.startUplink(ctx, first.conn, token, ifSpare)
+	terms.Token = token
+	u, welcome, err := a.startUplink(ctx, first.conn, &terms)
 	if err != nil {
-		if errors.As(err, new(*refusal)) && !ifSpare {
+		if errors.As(err, new(*refusal)) && !terms.IfSpare {
 			a.refusedAt = first.portal.enroller
 		}
 		first.conn.Close()
 		return err
 	}
 	a.detach()
-	a.refusedAt = ""
+	a.refusedAt, a.portalKey = "", welcome.Portal
 	a.uplink, a.portal, a.returnAt = u, first.portal, time.Now().Add(returnAfter)
 	a.knownToPortal.Store(false)
 	a.stranger.Store(false)
 	a.current.Store(u)
 	a.changed.Notify()
 	a.receiving.Go(func() { a.receiveStatus(ctx, u, ingressAddr(first.portal.ingress, first.conn)) })
-	if a.addressHasChanged(seen) {
+	if a.addressHasChanged(welcome.Seen.Addr()) {
 		host.Wake(a.addressChanged) // The uplink stays, to carry the withdrawals.
 	}
 	return nil
 }
 
-// startUplink presents the token to an ingress. It also returns the address that the portal sees.
-func (in *instance) startUplink(ctx context.Context, conn net.Conn, token []byte, ifSpare bool) (_ *uplink.Uplink, seen netip.Addr, _ error) {
+// startUplink presents the token to an ingress.
+func (in *instance) startUplink(ctx context.Context, conn net.Conn, attach *uplink.Attach) (_ *uplink.Uplink, d uplink.Decision, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, attachTimeout)
 	defer cancel()
-	var d uplink.Decision
-	attach := &uplink.Attach{Token: token, MaxClients: in.meter.users(), Rosters: in.rosterCount(), Private: in.Private != nil, IfSpare: ifSpare, PartTime: in.PartTime}
+	attach.MaxClients, attach.Rosters, attach.Private, attach.PartTime = in.meter.users(), in.rosterCount(), in.Private != nil, in.PartTime
 	sent := time.Now()
 	if err := uplink.Exchange(ctx, conn, attach, &d); err != nil {
-		return nil, seen, err
+		return nil, d, err
 	}
 	if err := in.refusalIn(&d); err != nil {
-		return nil, seen, err
+		return nil, d, err
 	}
 	in.takeTime(&d, sent)
 	in.saved.update(func(s *savedState) { s.Siblings = d.Enrollers })
 	consent := in.Signer.Sign(message.Consent(in.Link.Network, d.Portal))
 	if err := uplink.Send(conn, &consent); err != nil {
-		return nil, seen, err
+		return nil, d, err
 	}
 	in.toldUsers.Store(attach.MaxClients)
 	u, err := uplink.RelayEnd(conn, uplink.Shape(in.Signer))
-	return u, d.Seen.Addr(), err
+	return u, d, err
 }
 
 // A dialed is the result of connecting to one portal's ingress.

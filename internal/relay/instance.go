@@ -35,7 +35,9 @@ type instance struct {
 	secret            record.Seed // that the Identity derives from
 	addressFromPortal bool        // a portal reported the address, so it may change
 	addressChanged    chan struct{}
-	trySibling        chan struct{} // the portal is overloaded or cut off
+	askedToLeave      atomic.Pointer[uplink.Status] // that has yet to be acted on
+	portalsChanged    chan struct{}
+	measured          chan struct{} // the round trips to them have changed
 	knownToPortal     atomic.Bool   // the present portal has heard of this relay from the council
 	stranger          atomic.Bool   // see uplink.Status
 	seats             *seats
@@ -68,7 +70,8 @@ type instance struct {
 func newInstance(r *relay, secret record.Seed, addr netip.AddrPort, fromPortal bool) *instance {
 	in := &instance{relay: r, secret: secret, Identity: NewIdentity(secret, addr, r.Carrier, r.Domain), addressFromPortal: fromPortal}
 	in.addressChanged, in.revoked = make(chan struct{}, 1), make(chan struct{}, 1)
-	in.trySibling, in.full, in.refused = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
+	in.portalsChanged, in.measured = make(chan struct{}, 1), make(chan struct{}, 1)
+	in.full, in.refused = make(chan struct{}, 1), make(chan struct{}, 1)
 	in.seats = &seats{instance: in, held: make(map[record.Grant]*seat), released: make(map[record.Grant]*seat)}
 	return in
 }
@@ -85,6 +88,7 @@ func (in *instance) run(ctx context.Context, ln net.Listener) error {
 		end(tunnel.ServeRelay(life, ln, tunnel.RelayConfig{Admit: in.admit, Forward: in.forward}))
 	})
 	tasks.Go(func() { end(in.stayAttached(life)) })
+	tasks.Go(func() { in.measurePortals(life) })
 	tasks.Go(func() { in.callRolls(life) })
 	tasks.Go(func() { in.tellRefusals(life) })
 	tasks.Go(func() { in.tellRoom(life) })
@@ -289,8 +293,9 @@ func (in *instance) applyStatus(ctx context.Context, u *uplink.Uplink, status *u
 	in.knownToPortal.Store(len(status.Seats) > 0 || status.Final)
 	in.stranger.Store(status.Stranger)
 	in.lastStatus.Store(status)
+	in.notePortals(status.Portals)
 	if status.TrySibling {
-		host.Wake(in.trySibling)
+		in.askedToLeave.Store(status)
 	}
 	if in.Private != nil { // It takes no seat but its own, whatever a portal offers.
 		in.told.Notify()

@@ -33,7 +33,7 @@ type Config struct {
 	Dir  string // if empty, nothing is kept on disk
 	Seed record.Seed
 	Link uplink.Link
-	// Enroller, if set, is the enroller to try first. Otherwise one is drawn from the link.
+	// Enroller, if set, is the enroller to try first, and the relay then seeks no nearer portal.
 	Enroller string
 
 	// Domain, Private and Caps.Clients are off by default. Their flags in cmd/internal/user/relay.go say why.

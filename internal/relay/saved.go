@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/relay/choice"
 	"example.com/hopscotch/internal/uplink"
 )
 
@@ -24,6 +25,8 @@ type savedState struct {
 	Ingress  uplink.Endpoint `json:"ingress,omitzero"`   // of the same
 	Seen     netip.Addr      `json:"seen,omitzero"`      // the address that portals last saw
 	Siblings []string        `json:"siblings,omitempty"`
+	Portals  []uplink.Portal `json:"portals,omitempty"`
+	Trips    choice.Trips    `json:"trips,omitempty"`
 	Month    string          `json:"month,omitempty"`
 	Bytes    int64           `json:"bytes,omitempty"`   // a step ahead, while the relay is sending
 	Undated  int64           `json:"undated,omitempty"` // of Bytes, carried since Month was last known to be the present one
@@ -77,7 +80,7 @@ func (st *store) update(change func(*savedState)) {
 	if st.path == "" {
 		return
 	}
-	state := st.state // whose slices are replaced, and never altered
+	state := st.state // whose slices and maps are replaced, and never altered
 	err := st.disk.Try(func() error { return host.WriteJSON(st.path, state, 0o600) })
 	if st.disk.Note(st.path, err); err != nil {
 		st.log.Warn("cannot save the relay's state; check that the disk has room", "err", err)
