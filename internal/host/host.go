@@ -39,6 +39,8 @@ type Host struct {
 	LookupFunc func(ctx context.Context, network, name string) ([]netip.Addr, error)
 	// OnlyIPv4Func, if not nil, replaces HasOnlyIPv4.
 	OnlyIPv4Func func() bool
+	// NoBBR is what LacksBBR says of ListenFunc.
+	NoBBR bool
 	// NowFunc, if not nil, replaces Now.
 	NowFunc func() time.Time
 }

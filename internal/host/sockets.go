@@ -80,6 +80,14 @@ func (h *Host) LookupNetIP(ctx context.Context, network, name string) ([]netip.A
 	return net.DefaultResolver.LookupNetIP(ctx, network, name)
 }
 
+// LacksBBR reports whether the host's TCP is known to take every lost packet for congestion.
+func (h *Host) LacksBBR() bool {
+	if h != nil && h.ListenFunc != nil {
+		return h.NoBBR
+	}
+	return !hasBBR()
+}
+
 func (h *Host) dialUDP(ctx context.Context, addr string) (net.Conn, error) {
 	return h.dialDirect(ctx, h.udpDialer(), "udp", addr)
 }

@@ -13,6 +13,8 @@ func deferPortChoice(_, _ string, _ syscall.RawConn) error { return nil }
 // preferBBR has no equivalent outside Linux.
 func preferBBR(_, _ string, _ syscall.RawConn) error { return nil }
 
+func hasBBR() bool { return false }
+
 func limitUnsent(*net.TCPConn, int) bool { return false }
 
 // resetOnClose is left to the caller outside Linux, once the socket has connected.

@@ -59,8 +59,14 @@ func (r *relay) allDoors(enrolled door) (doors []door) {
 	for _, port := range ports {
 		doors = append(doors, door{kind, port})
 	}
+	if r.Carrier != 0 || r.local.Port() != 0 || r.Advertise.IsValid() || r.Private != nil {
+		return doors
+	}
+	if quick := r.quickDoor(); enrolled == quick || enrolled == (door{}) && r.Host.LacksBBR() {
+		doors = slices.Insert(doors, 0, quick)
+	}
 	switch hole := (door{kinds.Punched, kinds.Port(r.Seed)}); {
-	case r.Carrier != 0, r.local.Port() != 0, r.Advertise.IsValid(), r.Private != nil, r.listensInPublic():
+	case r.listensInPublic():
 		return doors
 	case enrolled == hole:
 		return slices.Insert(doors, 0, hole)
@@ -69,14 +75,22 @@ func (r *relay) allDoors(enrolled door) (doors []door) {
 	}
 }
 
-// ports returns those that could be opened, the best first.
+// quickDoor is tried first on a system without BBR. Where 1% of packets are lost, that system's TCP
+// gives a thirtieth of what udp does. The port tells it from a door that a volunteer once chose.
+func (r *relay) quickDoor() door { return door{kinds.UDP, kinds.Port(r.Seed.Derive("without BBR"))} }
+
+func (d door) isHole() bool { return d.Carrier == kinds.Punched }
+
+// ports returns those that a volunteer should open, the best first.
 func (r *relay) ports() (open []door) {
-	open = slices.DeleteFunc(slices.Clone(r.doors), func(d door) bool { return d.Carrier == kinds.Punched })
+	open = slices.DeleteFunc(slices.Clone(r.doors), func(d door) bool { return d.isHole() || d == r.quickDoor() })
 	slices.SortFunc(open, func(a, b door) int { return cmp.Compare(a.Port, b.Port) })
 	return open
 }
 
-func (r *relay) hasOtherPort() bool { return r.Carrier != kinds.Punched && len(r.ports()) > 1 }
+func (r *relay) hasOtherPort() bool {
+	return r.doors[0] == r.quickDoor() && len(r.doors) > 1 || r.Carrier != kinds.Punched && len(r.ports()) > 1
+}
 
 // runAtSomeDoor tries the doors by turns until the relay has enrolled at one, since its volunteer may open any.
 func (r *relay) runAtSomeDoor(ctx context.Context) error {
@@ -121,7 +135,7 @@ const (
 
 // closed returns what to tell the volunteer when no portal can reach the present door.
 func (in *instance) closed() *refusal {
-	if len(in.doors) > len(in.ports()) && in.noHoles.Load() == nil {
+	if slices.ContainsFunc(in.doors, door.isHole) && in.noHoles.Load() == nil {
 		return &refusal{Connecting, "no port is open to this machine; asking the router for one, and otherwise punching holes through it"}
 	}
 	return &refusal{Unreachable, in.advice()}

@@ -39,7 +39,7 @@ type Config struct {
 	// Domain, Private and Caps.Clients are off by default. Their flags in cmd/internal/user/relay.go say why.
 
 	// Carrier is the relay's disguise. Zero means web if there is a Domain, and otherwise
-	// tls or tcp, or punch if no port can be opened: see door.go.
+	// tls or tcp; udp without BBR; or punch if no port can be opened: see door.go.
 	Carrier kinds.Kind
 	// OnCarrier, if not nil, is told each carrier that the relay tries.
 	OnCarrier func(kinds.Kind)

@@ -52,9 +52,8 @@ is. Before you start, read docs/volunteering.md for what you carry and risk.`,
 		link := fs.String("link", "", "the `LINK`, for a config file or the environment")
 		fs.Address(&cfg.Listen, "listen", "accept clients on `ADDR`; with port 0, on one of the relay's own choosing")
 		fs.TextVar(&cfg.Advertise, "advertise", netip.AddrPort{}, "the public `IP:PORT`, if the relay cannot find it; connections must leave from that IP too")
-		// At 150 ms and 1% loss, udp carried about 40 Mbit/s, where a kernel's CUBIC gave 1.2 and tcp on BBR 42.6. It is not the
-		// default, since it costs far more memory and processor time. Choose it on a fast line whose kernel lacks BBR, or if TCP
-		// is blocked (journal 152).
+		// At 150 ms and 1% loss, udp carried about 40 Mbit/s, where a kernel's CUBIC gave 1.2 and tcp on BBR 42.6. It is the default
+		// only without BBR, since it costs more memory and processor time, and more lines block it (journals 152 and 1042).
 		fs.Func("carrier", "use the disguise `KIND`: tls, tcp, udp or punch; the last two need 256 MiB (default tls or tcp, and punch if no port opens)", func(name string) (err error) {
 			cfg.Carrier, err = kinds.Parse(name)
 			return err

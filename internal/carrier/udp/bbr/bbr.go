@@ -141,6 +141,8 @@ func (s *Sender) OnCongestionEventEx(inFlight bytes, now monotime.Time, acked []
 func (s *Sender) endRound(now monotime.Time) {
 	heavyLoss := s.lost > heavyLossPackets*s.packet && float64(s.lost) > heavyLossShare*float64(s.lost+s.acked)
 	if heavyLoss {
+		// With a queue too, the path is full. The sender then often waits for its peer's window, so no round would count.
+		s.cruising = s.cruising || s.rtt.LatestRTT() > s.minRTT*3/2
 		// Leave room to probe. Otherwise random loss would lower the measured
 		// rate, and with it this floor, round after round.
 		s.limit = max(bytes(backoff*float64(s.GetCongestionWindow())), s.product(probeGain))
