@@ -167,6 +167,10 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [985](985-no-worse-than-a-direct-connection.md) No timer ends a half-closed connection. What is left of bugs 326 and 336, a direct connection loses too.
 - [986](986-one-multiplexer.md) One multiplexer replaces yamux, in sessions and uplinks.
 - [987](987-a-call-beside-a-download.md) During a call, a session keeps little more in flight than fills the line.
+- [1040](1040-a-crowd-at-a-udp-relay.md) A `udp` relay that is behind refuses a crowd with signed datagrams.
+- [1041](1041-a-clients-memory.md) A client bounds its garbage, and holds less for stalled downloads.
+- [1042](1042-without-bbr.md) The service loads BBR, and a relay without it takes `udp`.
+- [1043](1043-the-nearest-of-three.md) A relay takes the nearest of three portals, which its secret fixes.
 
 ## The lifeline
 
