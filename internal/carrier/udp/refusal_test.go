@@ -85,7 +85,8 @@ func TestDownloadsThatFillAListenerDoNotKeepEveryoneOut(t *testing.T) {
 			var g gate
 			got := 0
 			for range 1000 {
-				if id := carrier.NewFlightID(); g.lets(id, lag) && g.lets(id, lag) { // A flight has several datagrams.
+				id := carrier.NewFlightID()
+				if first, second := g.lets(id, lag), g.lets(id, lag); first && second { // of its datagrams
 					got++
 				}
 				time.Sleep(time.Millisecond)
