@@ -92,9 +92,13 @@ type choice struct {
 func (s *State) choiceOf(lane int, w wish) choice {
 	options := choice{fit: impossible}
 	perHome, fair := s.VouchersPerHome(lane), s.fairLoad()
+	var sizes carrierTally
 	for _, h := range s.lanes[lane].open {
-		// Even a small home grows as its own carrier's reserve runs short.
-		f := s.fit(h, max(perHome, min(perHome, fair)*s.loadOn(h.held[0].Carrier)/fair), w)
+		c := h.last().Carrier
+		if sizes[c] == 0 { // Even a small home grows as its own carrier's reserve runs short.
+			sizes[c] = max(perHome, min(perHome, fair)*s.loadOn(c)/fair)
+		}
+		f := s.fit(h, sizes[c], w)
 		if f.hasRoom() {
 			options.withRoom++
 		} else {
