@@ -90,11 +90,11 @@ func (s *State) placeAvoiding(lane int, key Key, from *home, avoid []Carrier) *h
 }
 
 // wishOf returns the wish of someone who is leaving from, which may be nil. Whoever
-// can do without an open port is kept off them while they are scarce.
+// can do without an open port is kept off them while they are scarce, whatever it would rather have.
 func (s *State) wishOf(from *home, avoid []Carrier) wish {
 	w := s.ownWish(from, avoid)
-	if w.carriers&punched != 0 && s.portsScarce() {
-		w.carriers &= punched
+	if w.reach&punched != 0 && s.portsScarce() {
+		w.carriers = w.reach & punched
 	}
 	return w
 }

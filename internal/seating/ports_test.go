@@ -1,6 +1,7 @@
 package seating
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -8,12 +9,13 @@ import (
 	"example.com/hopscotch/internal/proto/reach"
 )
 
-// behindNAT returns an old network in which one relay in ten has an open port. So many of the identities need one.
+// behindNAT returns an old network in which one relay in five has an open port. So many of the identities need one.
 func behindNAT(t *testing.T, relays, needPorts int) *network {
 	var list []Relay
 	var keys []Key
+	rng := rand.New(rand.NewPCG(1, 1))
 	for i := range relays {
-		if list = append(list, testRelay(i)); i/2%10 > 0 {
+		if list = append(list, testRelay(i)); rng.IntN(5) > 0 {
 			list[i].Carrier = reach.Punched
 		}
 	}
@@ -39,7 +41,7 @@ func (n *network) saying(from Key, avoid ...Carrier) (who Key, r RelayStatus, ok
 func TestScarcePortsGoToJustThoseWhoCannotPunch(t *testing.T) {
 	n := behindNAT(t, 2000, 20_000)
 	for i := range 3000 {
-		avoid := [][]Carrier{{NoPunch}, nil, {NoIPv6}, {StrictLine}, {1}}[i%5]
+		avoid := [][]Carrier{{NoPunch}, nil, {NoIPv6}, {StrictLine}, {reach.Punched}}[i%5]
 		if _, r, ok := n.saying(Key{}, avoid...); !ok || (r.Carrier != reach.Punched) != (i%5 == 0) {
 			t.Fatalf("saying %v bought %+v", avoid, r)
 		}

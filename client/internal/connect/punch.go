@@ -45,11 +45,14 @@ func (c *Client) canPunch(ctx context.Context) bool {
 	return mapping.Steady
 }
 
-// claimsToPunch reports what the survey of the line found of that.
+// claimsToPunch reports what the survey of the line found of that, unless experience says otherwise.
 func (c *Client) claimsToPunch(ctx context.Context) bool {
 	c.mu.Lock()
-	s := c.surveyLine()
+	s, fails := c.surveyLine(), c.wallet.Failures.PunchingKeepsFailing(c.clock.Now())
 	c.mu.Unlock()
+	if fails {
+		return false
+	}
 	if s == nil {
 		return c.canPunch(ctx)
 	}

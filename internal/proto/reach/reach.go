@@ -121,6 +121,13 @@ func (l Log) TLSKeepsFailing(now time.Time) bool {
 	return len(moves) >= 2 && !slices.ContainsFunc(moves[len(moves)-2:], func(f failure) bool { return f.carrier != TLS && f.carrier != Web })
 }
 
+// PunchingKeepsFailing reports whether two relays behind NAT have failed since one worked, and no carrier has done worse.
+// The client should then say NoPunch, whatever its NAT seems to allow: to avoid them is not enough while open ports are scarce.
+func (l Log) PunchingKeepsFailing(now time.Time) bool {
+	punched := slices.DeleteFunc(l.current(now), func(f failure) bool { return f.carrier != Punched })
+	return len(punched) >= 2 && l.Avoid(now)[0] == Punched
+}
+
 // streak returns the failures since anything worked.
 func (l Log) streak(now time.Time) []failure {
 	return slices.DeleteFunc(l.current(now), func(f failure) bool { return f.ended })

@@ -102,3 +102,17 @@ func TestALineThatSeemsStrictTriesAnotherCarrierNowAndThen(t *testing.T) {
 		log = log.Left(left, false, now)
 	}
 }
+
+func TestALineThatBlocksPunchedRelaysAsksForAnOpenPort(t *testing.T) {
+	var log Log
+	now := time.Unix(1e9, 0)
+	for i, left := range []uint8{Punched, Punched, TLS, TLS, Punched} {
+		if got, want := log.PunchingKeepsFailing(now), i == 2 || i == 3; got != want {
+			t.Errorf("after %d moves: %v", i, got)
+		}
+		log = log.Left(left, false, now)
+	}
+	if log, _ = log.Worked(Punched, 1, now); log.PunchingKeepsFailing(now) {
+		t.Error("it still asks after one has worked")
+	}
+}

@@ -80,7 +80,7 @@ func (w *world) avoided(c *client) (avoid []seating.Carrier) {
 	if c.filters > 0 && w.sc.Population.TLS > 0 { // All that such a line passes is TLS, and its survey says so.
 		avoid = append(avoid, seating.StrictLine)
 	}
-	if c.hardNAT {
+	if c.hardNAT || c.log.PunchingKeepsFailing(w.date()) {
 		avoid = append(avoid, seating.NoPunch)
 	}
 	return avoid
