@@ -8,6 +8,8 @@ import (
 	"net"
 	"net/http"
 	"os/exec"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 )
@@ -123,6 +125,27 @@ func TestALineThatFreezesConnectionsCarriesLargePagesForOnePuzzle(t *testing.T) 
 			}
 		})
 	}
+}
+
+// The rosters are more than one connection can carry, and the newcomer does not yet know that its line freezes.
+func TestANewcomerOnALineThatFreezesJoinsAMuchAmendedNetwork(t *testing.T) {
+	c := newCountry(t)
+	link := c.open()
+	c.addRelays(1)
+	var bulk []string // which makes each roster as large as a real network's
+	for i := range 8 {
+		bulk = append(bulk, "--stun", fmt.Sprintf("%ss%d.abroad:3478", strings.Repeat("filler.", 20), i))
+	}
+	for version := 1; version <= 10; version, bulk = version+1, nil {
+		file := c.write("fetched.json", c.tool("fetch", link))
+		amendment := c.tool(append([]string{"amend", "--network", file, "--node-effort", fmt.Sprint(8 + version)}, bulk...)...)
+		c.tool("approve", "--yes", "--network", file, "--dir", filepath.Join(c.dir, "council"), c.write("amendment", amendment))
+		eventually(t, "the gateway has the amendment", func() error { return contains([]byte(c.tool("fetch", link)), fmt.Sprintf(`"version": %d,`, version)) })
+	}
+	c.censor("ct bytes > 18000 drop")
+	r := c.newcomer(link)
+	r.browses()
+	r.spent(1)
 }
 
 func TestARelayComesBackToPort443WhenThatIsOpenedLate(t *testing.T) {

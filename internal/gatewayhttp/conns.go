@@ -82,7 +82,7 @@ func (c *Client) reserve(ctx context.Context) (*conn, error) {
 	c.waiting.Add(1)
 	defer c.waiting.Add(-1)
 	for c.ctx.Err() == nil {
-		freezes := c.experience.mayFreeze()
+		freezes := c.experience.MayFreeze()
 		c.mu.Lock()
 		c.conns = slices.DeleteFunc(c.conns, func(cn *conn) bool {
 			return cn.Err() != nil || cn.stalled.Load() || freezes && cn.isSpent()

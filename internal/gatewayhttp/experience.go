@@ -143,7 +143,8 @@ func (e *Experience) SetFreezes(freezes bool) {
 
 func (e *Experience) noteFrozen() { e.update(func() { e.froze = time.Now() }) }
 
-func (e *Experience) mayFreeze() bool {
+// MayFreeze reports whether a connection should carry only a few kilobytes.
+func (e *Experience) MayFreeze() bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	return e.freezes || time.Since(e.froze) < failuresLast

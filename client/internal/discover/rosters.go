@@ -23,28 +23,42 @@ func Bootstrap(ctx context.Context, cfg Config, link record.Link) (*Client, erro
 	})
 	c.gateways.notePassed(link.Passed())
 	var update message.Update
-	err := c.gateways.send(ctx, &message.AskUpdate{Fronts: true}, timing{}, func(a *attempt) (err error) {
+	ask := message.AskUpdate{Fronts: true, Brief: c.gateways.mayFreeze()}
+	err := c.gateways.send(ctx, &ask, timing{}, func(a *attempt) (err error) {
 		update = message.Update{}
 		if err = a.reply.Decode(&update); err == nil {
 			c.network, err = record.NamedNetwork(link.Network, update.Rosters)
 		}
 		return err
 	})
+	if err == nil {
+		c.updateRosters(ctx) // a long chain takes more than one request
+	}
+	if err == nil && ask.Brief { // The fronts come once no roster is lacking.
+		err = c.askUpdate(ctx, c.gateways, ask, func(last *message.Update) error {
+			if len(last.Rosters) > 0 {
+				return errIncomplete
+			}
+			return nil
+		})
+	}
 	if err != nil {
 		c.Close()
 		return nil, err
 	}
-	c.updateRosters(ctx) // a long chain takes more than one request
 	c.network.AddFronts(update.Fronts...)
 	joined = true
 	return c, nil
 }
+
+func (g *Gateways) mayFreeze() bool { return g.experience != nil && g.experience.MayFreeze() }
 
 // askUpdate asks one of g's gateways for new rosters, and for any headers that ask names.
 // It tries other gateways until accept takes an answer, which has fronts only if some were new.
 func (c *Client) askUpdate(ctx context.Context, g *Gateways, ask message.AskUpdate, accept func(*message.Update) error) error {
 	request := message.AskHeaders(c.network, ask.Epoch, ask.Epochs)
 	request.Fronts = ask.Fronts || g.hiding() // Then nobody waits, and a portal cannot withhold them for long.
+	request.Brief = g.mayFreeze() && !g.hiding()
 	return g.send(ctx, request, timing{}, func(a *attempt) error {
 		var update message.Update
 		if err := a.reply.Decode(&update); err != nil {

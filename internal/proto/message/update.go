@@ -19,6 +19,7 @@ type AskUpdate struct {
 	Epochs uint8  // how many; those that the server lacks are left out
 	Era    uint32 // that of the asker's newest roster. Those of later eras are wanted too
 	Fronts bool   // whether those that gateways have signed are wanted
+	Brief  bool   // for a line that freezes: one roster at most, and fronts only with none
 }
 
 // AskRosters asks for the rosters that n lacks.
@@ -45,6 +46,7 @@ func (a *AskUpdate) Code(c *wire.Codec) {
 	c.U8(&a.Epochs)
 	c.U32(&a.Era)
 	c.Bool(&a.Fronts)
+	c.Bool(&a.Brief)
 }
 
 // An Update holds rosters, headers and fronts, which the receiver must verify.

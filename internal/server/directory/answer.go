@@ -58,7 +58,9 @@ func update(network *record.Network, tables Tables, q *message.AskUpdate) *messa
 			update.Headers = append(update.Headers, t.Header())
 		}
 	}
-	if q.Fronts {
+	if q.Brief && len(rosters) > 0 {
+		update.Rosters = rosters[:1]
+	} else if q.Fronts {
 		update.Fronts = network.Fronts()
 	}
 	return update
