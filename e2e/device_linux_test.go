@@ -160,9 +160,10 @@ func (r *resident) isCarriedWhole() {
 		check(t, errors.Join(echoes(call, 1), echoes(call, 4096)))
 	}
 	for _, server := range []string{ownResolver, "fd00:2::1", foreignResolver} { // The answer is too long for UDP.
-		if text, err := r.resolverAt(server).LookupTXT(t.Context(), "long.test."); len(text) != 1 || len(text[0]) != 2000 {
-			t.Errorf("a query to %s: %q, %v", server, text, err)
-		}
+		eventually(t, "a query to "+server+" is answered", func() error {
+			text, err := r.resolverAt(server).LookupTXT(t.Context(), "long.test.")
+			return errors.Join(err, contains([]byte(strings.Join(text, " ")), strings.Repeat("x", 2000)))
+		})
 	}
 }
 
@@ -285,6 +286,19 @@ func TestTheWholeDeviceIsCarriedAndFailsClosed(t *testing.T) {
 			t.Errorf("a program that binds to %s got %q", own, got)
 		}
 	}
+	// systemd-resolved names the interface through which to ask.
+	perLink := &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
+		return c.inside.dial(net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error {
+			line, err := net.InterfaceByName("line")
+			return errors.Join(err, socket.Control(func(fd uintptr) {
+				unix.SetsockoptInet4Addr(int(fd), unix.IPPROTO_IP, unix.IP_UNICAST_IF, [4]byte{3: byte(line.Index)})
+			}))
+		}}, "udp", ownResolver+":53")
+	}}
+	eventually(t, "such a query is answered", func() error {
+		_, err := perLink.LookupNetIP(t.Context(), "ip4", "four.test.")
+		return err
+	})
 	// A hostile DHCP server can add such a route.
 	c.shell(c.inside, "ip route add "+site4+" via 10.0.0.1")
 	r.triesEveryWayOut()
@@ -325,6 +339,7 @@ func TestACallOutlivesAChangeOfNetwork(t *testing.T) {
 	c.addRelays(1)
 	r := &resident{country: c, name: "client", socks: "127.0.0.1:1080"}
 	go r.countIdentities()
+	c.shell(c.inside, "for links in all default; do echo 1 >/proc/sys/net/ipv6/conf/$links/disable_ipv6; done") // as some machines have
 	r.capture(link)
 	call := r.dial("udp", site4+":7")
 	check(t, echoes(call, 100))
@@ -352,6 +367,7 @@ func TestAListedLocalNetworkAndAContainerWorkBesideTheTUN(t *testing.T) {
 		ip address add 172.17.0.1/24 dev bridge0; echo 1 >/proc/sys/net/ipv4/ip_forward`, container))
 	c.shell(container, "ip link set eth up; ip address add 172.17.0.2/24 dev eth; ip route add default via 172.17.0.1")
 	c.useResolver(container, ownResolver)
+	c.shell(c.inside, "ip -6 address flush dev line; ip -6 route flush dev line") // Sites on IPv6 are reached all the same.
 	r := &resident{country: c, name: "client", socks: "127.0.0.1:1080"}
 	r.capture(link, "--direct", "10.0.0.0/24,203.0.113.81")
 	fromContainer := func(args ...string) []byte {

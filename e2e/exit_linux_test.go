@@ -52,6 +52,8 @@ func (c *country) addSites(moreRecords string) {
 		case "/bytes":
 			n, _ := strconv.ParseInt(r.FormValue("n"), 10, 64)
 			io.CopyN(w, sameBytes(), n)
+		case "/discard":
+			io.Copy(io.Discard, r.Body)
 		case "/echo":
 			body, _ := io.ReadAll(r.Body)
 			w.Write(body)

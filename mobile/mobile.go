@@ -2,8 +2,8 @@
 //
 //	gomobile bind -target android example.com/hopscotch/mobile
 //
-// It runs a client and its proxy, which speaks SOCKS5 (with UDP) and HTTP on loopback. The app
-// points a web view or a tun2socks at that, and must keep its own sockets out of any VPN that it sets up.
+// It runs a client and its proxy, which speaks SOCKS5 (with UDP) and HTTP on loopback. The app points
+// a web view at that, or gives [StartVPN] the TUN interface of its VPN service, to carry every app.
 //
 // Its bindings are generated in a test, but it has never been built for a phone's app or run on one.
 package mobile
@@ -19,11 +19,13 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gofrs/flock"
 
 	"example.com/hopscotch/client"
+	"example.com/hopscotch/internal/device"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/progress"
 	"example.com/hopscotch/internal/proxy"
@@ -70,11 +72,17 @@ type Client struct {
 	port     int
 	password string
 	stop     func()
+	lostVPN  atomic.Bool
 	inviting sync.Mutex // held by Invite, which saves the wallet
 }
 
 // Start returns once the proxy is listening, and connects in the background. The listener may be nil.
 func Start(cfg *Config, listener Listener) (*Client, error) {
+	return start(cfg, listener, new(host.Host), nil)
+}
+
+// start also serves tun, unless that is nil.
+func start(cfg *Config, listener Listener, h *host.Host, tun device.TUN) (*Client, error) {
 	if cfg == nil || cfg.Dir == "" {
 		return nil, errors.New("a client needs a directory")
 	}
@@ -82,7 +90,7 @@ func Start(cfg *Config, listener Listener) (*Client, error) {
 	if err := errors.Join(direct.Add(cfg.Direct), os.MkdirAll(cfg.Dir, 0o700)); err != nil {
 		return nil, err
 	}
-	resolver, err := resolverAt(cfg.OverDNS)
+	resolver, err := resolverAt(h, cfg.OverDNS)
 	if err != nil {
 		return nil, err
 	}
@@ -91,7 +99,11 @@ func Start(cfg *Config, listener Listener) (*Client, error) {
 		return nil, errors.Join(errors.New("cannot lock the directory: is another client using it?"), err)
 	}
 	changed := make(chan struct{}, 1)
-	inner, err := client.New(client.Config{Link: cfg.Link, Store: client.Dir(cfg.Dir), OverDNS: resolver, OnStatus: func(client.Status) { host.Wake(changed) }})
+	sockets := h.Sockets()
+	inner, err := client.New(client.Config{
+		Link: cfg.Link, Store: client.Dir(cfg.Dir), OverDNS: resolver, OnStatus: func(client.Status) { host.Wake(changed) },
+		Dial: sockets.DialTCP, DialUDP: sockets.DialUDP, ListenUDP: sockets.ListenUDP, LookupIP: h.LookupNetIP, OnlyIPv4: h.HasOnlyIPv4,
+	})
 	if err != nil {
 		return nil, errors.Join(err, lock.Unlock())
 	}
@@ -101,12 +113,20 @@ func Start(cfg *Config, listener Listener) (*Client, error) {
 	}
 
 	c := &Client{inner: inner, port: ln.Addr().(*net.TCPAddr).Port, password: rand.Text()}
-	server := proxy.Proxy{Dial: direct.Route(new(host.Host).Sockets(), inner.DialContext), Password: c.password}
+	server := proxy.Proxy{Dial: direct.Route(sockets, inner.DialContext), Password: c.password}
 	server.Obstacle = func() string { return inner.Status().Obstacle }
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { server.Serve(ctx, ln) })
 	running.Go(func() { inner.Connect(ctx) })
+	if tun != nil {
+		running.Go(func() {
+			if err := device.Serve(ctx, tun, device.Config{Tunnel: inner.DialContext, Direct: &direct, Sockets: sockets, NameServers: h.VPN.NameServers}); err != nil {
+				c.lostVPN.Store(true)
+				host.Wake(changed)
+			}
+		})
+	}
 	c.stop = sync.OnceFunc(func() {
 		cancel()
 		running.Wait()
@@ -142,6 +162,9 @@ func (c *Client) Password() string { return c.password }
 func (c *Client) Status() *Status {
 	s := c.inner.Status()
 	text, warnings := progress.Words(s, time.Now())
+	if c.lostVPN.Load() {
+		warnings = append(warnings, "The VPN's interface has failed, so apps are no longer carried. Start it again.")
+	}
 	return &Status{
 		Phase: string(s.Phase), Text: text, Warnings: strings.Join(warnings, "\n"),
 		PuzzleDone: s.PuzzleDone, Spares: s.Spares, Dormant: s.Dormant, OfferDNS: s.OfferDNS,
@@ -173,13 +196,13 @@ func (c *Client) SetCharging(charging bool) { c.inner.SetOnBattery(!charging) }
 func (c *Client) Stop() { c.stop() }
 
 // resolverAt returns nil if there is no address.
-func resolverAt(ip string) (*net.Resolver, error) {
+func resolverAt(h *host.Host, ip string) (*net.Resolver, error) {
 	if ip == "" {
 		return nil, nil
 	} else if _, err := netip.ParseAddr(ip); err != nil {
 		return nil, errors.New("OverDNS must be an IP address")
 	}
 	return &net.Resolver{PreferGo: true, Dial: func(ctx context.Context, network, _ string) (net.Conn, error) {
-		return new(net.Dialer).DialContext(ctx, network, net.JoinHostPort(ip, "53"))
+		return h.DialNameServer(ctx, network, net.JoinHostPort(ip, "53"))
 	}}, nil
 }

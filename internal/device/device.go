@@ -31,7 +31,7 @@ import (
 
 const (
 	// MTU suits the interface. No packet crosses a wire, and large ones cost less.
-	MTU = 9000
+	MTU = 8192
 	// IPv4 and IPv6 suit it as addresses. Both are private, and the same for everyone.
 	IPv4, IPv6 = "198.18.0.1", "fd68:6f70:7363::1"
 	// NameServer is an address for a system that must be given one. The portal answers there.
@@ -59,12 +59,14 @@ type Config struct {
 
 type device struct {
 	Config
-	ctx   context.Context
-	stack *stack.Stack
-	flows flows.Table
+	ctx       context.Context
+	stack     *stack.Stack
+	forwarder *tcp.Forwarder
+	windows   *windows
+	flows     flows.Table
 
-	reached                *lru.Cache[string, time.Time] // see dialTunnel
-	conns, queries, asking chan struct{}                 // each holds one for each in progress
+	reached         *lru.Cache[string, time.Time] // see dialTunnel
+	queries, asking chan struct{}                 // each holds one for each in progress
 
 	mu      sync.Mutex // orders the starting of tasks before the wait for them
 	running sync.WaitGroup
@@ -75,12 +77,12 @@ func Serve(ctx context.Context, tun TUN, cfg Config) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	d := &device{
-		Config: cfg, ctx: ctx,
-		conns: make(chan struct{}, maxConns), queries: make(chan struct{}, maxQueries), asking: make(chan struct{}, maxAsking),
+		Config: cfg, ctx: ctx, windows: newWindows(),
+		queries: make(chan struct{}, maxQueries), asking: make(chan struct{}, maxAsking),
 	}
 	d.reached, _ = lru.New[string, time.Time](maxReached)
 	d.flows.Dial, d.flows.Failed = d.dial, d.report
-	link := newLink(tun)
+	link := newLink(tun, d.windows)
 	if err := d.newStack(link); err != nil {
 		return errors.Join(fmt.Errorf("making the TCP/IP stack: %s", err), tun.Close())
 	}
@@ -116,24 +118,21 @@ func (d *device) newStack(link *link) tcpip.Error {
 			return err
 		}
 	}
-	s.SetTransportProtocolHandler(tcp.ProtocolNumber, tcp.NewForwarder(s, socketBuffer, maxConns, d.acceptTCP).HandlePacket)
+	d.forwarder = tcp.NewForwarder(s, 2*leastBuffer, maxConns, d.forward)
+	s.SetTransportProtocolHandler(tcp.ProtocolNumber, d.acceptTCP)
 	s.SetTransportProtocolHandler(udp.ProtocolNumber, d.acceptUDP)
 	s.SetRouteTable([]tcpip.Route{{Destination: header.IPv4EmptySubnet, NIC: nic}, {Destination: header.IPv6EmptySubnet, NIC: nic}})
 	return cmp.Or(s.CreateNIC(nic, link), s.SetPromiscuousMode(nic, true), s.SetSpoofing(nic, true))
 }
 
-// start runs a task that Serve waits for, if there is a place for it.
-func (d *device) start(places chan struct{}, task func()) bool {
+// begin adds a task for Serve to wait for, unless that is ending.
+func (d *device) begin() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.ctx.Err() != nil || len(places) == cap(places) {
+	if d.ctx.Err() != nil {
 		return false
 	}
-	places <- struct{}{}
-	d.running.Go(func() {
-		task()
-		<-places
-	})
+	d.running.Add(1)
 	return true
 }
 

@@ -2,7 +2,6 @@ package device
 
 import (
 	"context"
-	"net"
 	"net/netip"
 	"slices"
 	"time"
@@ -51,7 +50,22 @@ func (d *device) ask(query []byte) ([]byte, error) {
 	return answer[:n], err
 }
 
-func (d *device) answerOverTCP(program net.Conn) {
+// answerOverUDP is called for one query at a time, and does not wait.
+func (d *device) answerOverUDP(query []byte, reply func([]byte)) {
+	if len(d.queries) == maxQueries || !d.begin() {
+		return
+	}
+	d.queries <- struct{}{}
+	go func() {
+		defer d.running.Done()
+		if answer, err := d.ask(query); err == nil {
+			reply(fitToUDP(answer, query))
+		}
+		<-d.queries
+	}()
+}
+
+func (d *device) answerOverTCP(program *programConn) {
 	messages := tunnel.Datagrams(program) // DNS frames its messages in the same way.
 	for buf := make([]byte, tunnel.MaxDatagram); ; {
 		program.SetDeadline(time.Now().Add(2 * queryTimeout))

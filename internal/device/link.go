@@ -30,14 +30,15 @@ const (
 // A link joins the stack to a TUN. It has no queue, and so loses nothing.
 type link struct {
 	*channel.Endpoint
-	tun TUN
+	tun     TUN
+	windows *windows
 
 	mu  sync.Mutex
 	out [1][]byte
 }
 
-func newLink(tun TUN) *link {
-	l := &link{Endpoint: channel.New(0, MTU, ""), tun: tun, out: [1][]byte{make([]byte, headroom)}}
+func newLink(tun TUN, ws *windows) *link {
+	l := &link{Endpoint: channel.New(0, MTU, ""), tun: tun, windows: ws, out: [1][]byte{make([]byte, headroom)}}
 	l.LinkEPCapabilities = stack.CapabilityRXChecksumOffload // Nothing on the way can damage a packet.
 	return l
 }
@@ -67,20 +68,27 @@ func (l *link) receive() error {
 			return err // Any other is about one packet.
 		}
 		for i, buf := range bufs[:n] {
-			packet := buf[headroom:][:sizes[i]]
-			if protocol, ok := protocolOf(packet); ok {
-				copied := stack.NewPacketBuffer(stack.PacketBufferOptions{Payload: buffer.MakeWithData(packet)})
-				l.InjectInbound(protocol, copied)
-				copied.DecRef()
-			}
+			l.deliver(buf[headroom:][:sizes[i]])
 		}
 	}
 }
 
-// protocolOf keeps ICMP from the stack, which would answer a ping to any address.
-func protocolOf(packet []byte) (_ tcpip.NetworkProtocolNumber, ok bool) {
-	if header.IPVersion(packet) == header.IPv4Version {
-		return header.IPv4ProtocolNumber, len(packet) >= header.IPv4MinimumSize && header.IPv4(packet).TransportProtocol() != header.ICMPv4ProtocolNumber
+func (l *link) deliver(packet []byte) {
+	var ip header.Network = header.IPv4(packet)
+	protocol, valid := header.IPv4ProtocolNumber, header.IPv4(packet).IsValid(len(packet))
+	if !valid {
+		ip, protocol, valid = header.IPv6(packet), header.IPv6ProtocolNumber, header.IPv6(packet).IsValid(len(packet))
 	}
-	return header.IPv6ProtocolNumber, len(packet) >= header.IPv6MinimumSize && header.IPv6(packet).TransportProtocol() != header.ICMPv6ProtocolNumber
+	if !valid {
+		return
+	}
+	switch ip.TransportProtocol() {
+	case header.ICMPv4ProtocolNumber, header.ICMPv6ProtocolNumber:
+		return // The stack would answer a ping to any address.
+	case header.TCPProtocolNumber:
+		l.windows.see(ip, ip.Payload())
+	}
+	copied := stack.NewPacketBuffer(stack.PacketBufferOptions{Payload: buffer.MakeWithData(packet)})
+	defer copied.DecRef()
+	l.InjectInbound(protocol, copied)
 }

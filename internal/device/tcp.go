@@ -5,11 +5,11 @@ import (
 	"errors"
 	"io"
 	"net"
-	"syscall"
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip"
-	"gvisor.dev/gvisor/pkg/tcpip/adapters/gonet"
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/stack"
 	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
 	"gvisor.dev/gvisor/pkg/waiter"
 
@@ -18,26 +18,42 @@ import (
 )
 
 const (
-	// maxConns has room for a portal's 256 streams, and for some that are direct or are ending.
-	maxConns = 320
-	// socketBuffer is what each holds, each way. It can be small, since a round trip to a program takes microseconds.
-	socketBuffer = 32 << 10
-
 	maxReached  = 512
 	reachedLife = 2 * time.Minute
 )
 
 var tcpOptions = []tcpip.SettableTransportProtocolOption{
-	&tcpip.TCPSendBufferSizeRangeOption{Min: socketBuffer, Default: socketBuffer, Max: socketBuffer},
-	&tcpip.TCPReceiveBufferSizeRangeOption{Min: socketBuffer, Default: socketBuffer, Max: socketBuffer},
+	&tcpip.TCPSendBufferSizeRangeOption{Min: leastBuffer, Default: 2 * mostBuffer, Max: 2 * mostBuffer},
+	&tcpip.TCPReceiveBufferSizeRangeOption{Min: leastBuffer, Default: 2 * leastBuffer, Max: 2 * mostBuffer},
 	new(tcpip.TCPModerateReceiveBufferOption(false)),
 	new(tcpip.TCPTimeWaitTimeoutOption(time.Millisecond)), // No packet can be late.
 }
 
-func (d *device) acceptTCP(request *tcp.ForwarderRequest) {
-	if !d.start(d.conns, func() { d.serveTCP(request) }) {
-		request.Complete(true)
+// acceptTCP is given the segments that belong to no connection. Those that it does not take are answered with a reset.
+func (d *device) acceptTCP(id stack.TransportEndpointID, packet *stack.PacketBuffer) bool {
+	syn := header.TCP(packet.TransportHeader().Slice())
+	if !syn.Flags().Contains(header.TCPFlagSyn) {
+		return false
 	}
+	if fresh, ok := d.windows.add(id, syn); !fresh || !ok {
+		return ok
+	}
+	taken := d.forwarder.HandlePacket(id, packet)
+	if !taken {
+		d.windows.remove(id)
+	}
+	return taken
+}
+
+// forward is called on a goroutine of the request's own.
+func (d *device) forward(request *tcp.ForwarderRequest) {
+	defer d.windows.remove(request.ID())
+	if !d.begin() {
+		request.Complete(true)
+		return
+	}
+	defer d.running.Done()
+	d.serveTCP(request)
 }
 
 func (d *device) serveTCP(request *tcp.ForwarderRequest) {
@@ -51,7 +67,7 @@ func (d *device) serveTCP(request *tcp.ForwarderRequest) {
 		request.Complete(true)
 	} else {
 		defer context.AfterFunc(d.ctx, func() { tunnel.Abort(site) })()
-		if !d.accept(request, func(program net.Conn) { err = tunnel.Join(program, site) }) {
+		if !d.accept(request, func(program *programConn) { err = tunnel.Join(program, pacedSite{site, program}) }) {
 			tunnel.Abort(site)
 		}
 	}
@@ -81,48 +97,18 @@ func (d *device) dialTunnel(ctx context.Context, network, target string) (net.Co
 }
 
 // accept shakes hands with a program, and calls serve if that works. It returns once the stack holds nothing more for it.
-func (d *device) accept(request *tcp.ForwarderRequest, serve func(net.Conn)) bool {
+func (d *device) accept(request *tcp.ForwarderRequest, serve func(*programConn)) bool {
+	window := d.windows.get(request.ID())
 	var events waiter.Queue
 	endpoint, err := request.CreateEndpoint(&events)
 	if request.Complete(err != nil); err != nil {
 		return false
 	}
-	program := programConn{gonet.NewTCPConn(&events, endpoint), endpoint}
+	program := newProgramConn(endpoint, &events, d.windows, window)
 	defer context.AfterFunc(d.ctx, program.Abort)()
 	serve(program)
 	program.Close()
-	for pause := time.Millisecond; !program.Fate().Gone() && host.Sleep(d.ctx, pause); {
-		pause = min(2*pause, tunnel.FateCheck)
+	for !program.Fate().Gone() && host.Await(d.ctx, tunnel.FateCheck, window.changed, nil) {
 	}
 	return true
-}
-
-// A programConn does for the stack's connections what [tunnel.Guard] does for the kernel's.
-type programConn struct {
-	*gonet.TCPConn
-	endpoint tcpip.Endpoint
-}
-
-func (c programConn) Read(p []byte) (int, error) {
-	n, err := c.TCPConn.Read(p)
-	if err == io.EOF {
-		if c.Fate() == tunnel.Failed { // The stack reports a reset only once, perhaps to Write.
-			return n, syscall.ECONNRESET
-		}
-		c.endpoint.SetSockOpt(new(tcpip.KeepaliveIdleOption(tunnel.FateCheck))) // to tell a close from a half-close
-		c.endpoint.SocketOptions().SetKeepAlive(true)
-	}
-	return n, err
-}
-
-func (c programConn) Abort() { c.endpoint.Abort() }
-
-func (c programConn) Fate() tunnel.Fate {
-	switch tcp.EndpointState(c.endpoint.State()) {
-	case tcp.StateError:
-		return tunnel.Failed
-	case tcp.StateClose, tcp.StateTimeWait:
-		return tunnel.Left
-	}
-	return tunnel.Present
 }

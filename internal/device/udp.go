@@ -19,11 +19,7 @@ func (d *device) acceptUDP(id stack.TransportEndpointID, packet *stack.PacketBuf
 	switch {
 	case len(datagram) == 0 || len(datagram) > tunnel.MaxDatagram:
 	case d.isNameServer(target):
-		d.start(d.queries, func() {
-			if answer, err := d.ask(datagram); err == nil {
-				reply(fitToUDP(answer, datagram))
-			}
-		})
+		d.answerOverUDP(datagram, reply)
 	case target.Addr().IsGlobalUnicast():
 		d.flows.Send(d.ctx, id, target.String(), datagram, reply)
 	}

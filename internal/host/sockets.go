@@ -77,6 +77,9 @@ func (h *Host) LookupNetIP(ctx context.Context, network, name string) ([]netip.A
 	if h != nil && h.LookupFunc != nil {
 		return h.LookupFunc(ctx, network, name)
 	}
+	if h != nil && h.VPN != nil {
+		return h.Resolver().LookupNetIP(ctx, network, name)
+	}
 	return net.DefaultResolver.LookupNetIP(ctx, network, name)
 }
 
