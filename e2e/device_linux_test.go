@@ -20,6 +20,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"example.com/hopscotch/internal/device"
 )
 
 // gatewayRecord lets the client find its gateway, so that it has a lookup of its own to get past the tunnel.
@@ -36,6 +38,7 @@ func newWatchedCountry(t *testing.T) (*country, string) {
 		set leaks6 { typeof ip6 daddr . meta l4proto; flags dynamic; }
 		chain seen { type filter hook prerouting priority -300; iifname != "inside*" accept
 			ip daddr { 11.0.0.0/8, `+countryGateway+` } accept; ip daddr `+ownResolver+` udp dport 53 accept; icmpv6 type 130-143 accept
+			ip daddr { 1.1.1.1, 8.8.8.8, 9.9.9.9 } tcp dport 443 drop # The client asks these if its resolver is slow.
 			add @leaks4 { ip daddr . meta l4proto }; add @leaks6 { ip6 daddr . meta l4proto }; }; }'`)
 	c.shell(c.inside, `ip address add fd00:2::2/64 dev line nodad; ip -6 route add default via fd00:2::1
 		echo 1 >/proc/sys/net/ipv4/conf/all/rp_filter`)
@@ -231,6 +234,26 @@ func (r *resident) triesEveryWayOut() {
 	r.resolverAt(ownResolver).LookupTXT(ctx, "secret.test.")
 }
 
+// ignoresNeighbours checks that one can neither forge what comes through the tunnel, nor be answered through it.
+func (r *resident) ignoresNeighbours() {
+	t := r.t
+	var service net.PacketConn
+	check(t, r.inside.do(func() (err error) { service, err = net.ListenPacket("udp6", "[::]:9"); return err }))
+	defer service.Close()
+	r.shell(r.border, "ip route add "+device.IPv6+" via fd00:2::2")
+	for _, ip := range []string{device.IPv6, "fd00:2::2"} {
+		neighbour, err := r.border.dial(net.Dialer{}, "udp", "["+ip+"]:9")
+		check(t, err)
+		io.WriteString(neighbour, ip)
+		neighbour.Close()
+	}
+	service.SetDeadline(time.Now().Add(300 * time.Millisecond))
+	got := make([]byte, 100)
+	if n, _, err := service.ReadFrom(got); err == nil {
+		t.Errorf("a neighbour reached a service at %s", got[:n])
+	}
+}
+
 // run runs a short command of Hopscotch's on the resident's machine.
 func (r *resident) run(args ...string) []byte {
 	out, _ := exec.Command("nsenter", r.on(r.inside, append([]string{binary(r.t, "connect")}, args...)...)...).CombinedOutput()
@@ -263,6 +286,10 @@ func TestTheWholeDeviceIsCarriedAndFailsClosed(t *testing.T) {
 		return string(c.shell(c.inside, "ip rule; ip -6 rule; ip -4 route show table all; ip -6 route show default table all; nft list ruleset"))
 	}
 	before := settings()
+
+	unprivileged := c.on(c.inside, "setpriv", "--bounding-set=-net_admin", binary(t, "connect"), "connect", "--tun", link, "--dir", t.TempDir())
+	refusal, _ := exec.Command("nsenter", unprivileged...).CombinedOutput()
+	check(t, contains(refusal, "run this as root"))
 
 	// The machine has a stub resolver, and a connection that is already open. The border sees that, as the control.
 	c.resolver(c.inside, "127.0.0.53", "local-zone: \"test.\" nodefault\nforward-zone:\nname: \".\"\nforward-addr: "+ownResolver)
@@ -302,6 +329,7 @@ func TestTheWholeDeviceIsCarriedAndFailsClosed(t *testing.T) {
 	// A hostile DHCP server can add such a route.
 	c.shell(c.inside, "ip route add "+site4+" via 10.0.0.1")
 	r.triesEveryWayOut()
+	r.ignoresNeighbours()
 	check(t, contains(r.run("tun-off"), "is running"))
 	c.sawNothing()
 
@@ -390,4 +418,16 @@ func TestAListedLocalNetworkAndAContainerWorkBesideTheTUN(t *testing.T) {
 	if fromContainer("--max-time", "0.5", "http://"+site4); contains(c.shell(c.border, "nft list sets inet"), site4) == nil {
 		t.Error("the container went past the tunnel")
 	}
+}
+
+func TestAHoleIsPunchedPastTheTUN(t *testing.T) {
+	c := newCountry(t)
+	c.addSites("")
+	link := c.openWithSTUN()
+	relay, _, _ := c.relayAtHome(keepsPorts)
+	c.awaitEnrolled(relay)
+	c.inside = c.newHouse(c.border, "13.0.0", keepsPorts).machine
+	r := &resident{country: c, name: "client", socks: "127.0.0.1:1080"}
+	r.capture(link)
+	eventually(t, "plain curl has fetched a page", func() error { return contains([]byte(r.curl("http://four.test")), egress4) })
 }

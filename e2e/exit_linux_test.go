@@ -83,6 +83,9 @@ func TestASiteIsReachedHoweverItIsAskedFor(t *testing.T) {
 	c.addRelays(1)
 	r := c.newcomer(link)
 	r.browses()
+	eventually(t, "the portal has learnt its network's NAT64 prefix", func() error {
+		return contains([]byte(r.curl("--proxy", "socks5h://"+r.socks, "http://[2001:db8:5:64::"+site4+"]/")), egress4)
+	})
 	for host, want := range map[string]string{
 		"four.test": egress4, "FOUR.Test.": egress4, "Bücher.test": egress4, "-a_b-.test": egress4, "0xcb.0.0161.80": egress4,
 		"[::ffff:" + site4 + "]": egress4, "[64:ff9b::" + site4 + "]": egress4,

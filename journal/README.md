@@ -142,6 +142,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [286](286-what-the-request-layer-could-not-lose.md) Cuts in the client's request layer.
 - [380](380-what-the-client-could-lose.md) More cuts in the client. It supersedes 286 on saved headers and shards.
 - [290](290-one-rule-for-paying.md) When a voucher is spent.
+- [1071](1071-a-tun-that-fails-closed.md) Carrying the whole device: failing closed, DNS, and changes of network.
+- [1072](1072-a-stack-that-holds-nothing.md) The TUN's memory and speed.
 - [430](430-one-port-and-a-direct-list.md) HTTP on the proxy's port, and destinations that go direct.
 - [432](432-an-idle-client-hangs-up.md) An idle client closes its connection, and what a phone can tell it.
 - [910](910-the-clients-evidence.md) The evidence on which a client pays, and what a joint simulation found in it.
@@ -202,6 +204,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [947](947-a-full-relay-calls-the-roll.md) A full relay calls the roll (bug 367).
 - [906](906-what-no-portal-can-tell.md) Why what is left of bugs 47, 49, 324 and 348 cannot be fixed. *Partly superseded by [951](951-which-limits-hold.md).*
 - [945](945-a-spent-relay-stands-down.md) A relay that has spent its month stands down (bug 270). Why 293 is a limit. *Partly superseded by [951](951-which-limits-hold.md).*
+- [1070](1070-an-exit-like-a-browser.md) An exit that reaches what a browser would.
 
 ## Carriers
 

@@ -32,7 +32,8 @@ func raiseFirewall(local []netip.Prefix) error {
 			change.AddRule(&nftables.Rule{Table: firewall, Chain: &c, Exprs: rule})
 		}
 	}
-	accept, exempt := verdict(expr.VerdictAccept), match{&expr.Verdict{Kind: expr.VerdictJump, Chain: "exempt"}}
+	accept, drop := verdict(expr.VerdictAccept), verdict(expr.VerdictDrop)
+	exempt := match{&expr.Verdict{Kind: expr.VerdictJump, Chain: "exempt"}}
 	capture := match{&expr.Immediate{Register: 1, Data: native(captured)}, &expr.Meta{Key: expr.MetaKeyMARK, SourceRegister: true, Register: 1}}
 	udp, icmp6 := meta(expr.MetaKeyL4PROTO, unix.IPPROTO_UDP), meta(expr.MetaKeyL4PROTO, unix.IPPROTO_ICMPV6)
 
@@ -40,8 +41,8 @@ func raiseFirewall(local []netip.Prefix) error {
 		all(meta(expr.MetaKeyMARK, native(protected)...), accept),
 		all(transport(2, 0, 53), verdict(expr.VerdictReturn)), // DNS, even to a local network
 		// The line itself needs DHCP, and IPv6 its neighbours and their groups. Only a privileged program can send these.
-		all(udp, transport(0, 0, 68, 0, 67), accept),
-		all(udp, transport(0, 546>>8, 546&0xff, 547>>8, 547&0xff), accept),
+		all(udp, ports(68, 67), accept),
+		all(udp, ports(546, 547), accept),
 	}
 	for _, kind := range []byte{131, 132, 133, 135, 136, 143} {
 		exempted = append(exempted, all(icmp6, transport(0, kind), accept))
@@ -51,16 +52,30 @@ func raiseFirewall(local []netip.Prefix) error {
 	}
 	chain(nftables.Chain{Name: "exempt"}, exempted...)
 
+	// Whoever sends to the machine's address, and is answered from a portal's, knows that it runs Hopscotch.
+	// On TCP the stack resets such an answer.
+	arriving := []match{
+		all(named(expr.MetaKeyIIFNAME, Interface), accept), all(named(expr.MetaKeyIIFNAME, "lo"), accept),
+		all(ports(67, 68), accept), all(ports(547, 546), accept),
+	}
+	for _, network := range local {
+		arriving = append(arriving, all(from(network), accept))
+	}
+	chain(nftables.Chain{Name: "arriving", Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookInput, Priority: nftables.ChainPriorityFilter},
+		append(arriving, all(udp, direction(original), drop))...)
+
 	chain(nftables.Chain{Name: "own", Type: nftables.ChainTypeRoute, Hooknum: nftables.ChainHookOutput, Priority: nftables.ChainPriorityMangle},
 		all(named(expr.MetaKeyOIFNAME, "lo"), accept), exempt, capture)
 	forAnother := match{&expr.Fib{Register: 1, FlagDADDR: true, ResultADDRTYPE: true}, equals(native(unix.RTN_UNICAST))}
 	chain(nftables.Chain{Name: "forwarded", Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookPrerouting, Priority: nftables.ChainPriorityMangle},
-		all(named(expr.MetaKeyIIFNAME, Interface), accept), exempt, all(forAnother, capture))
+		all(named(expr.MetaKeyIIFNAME, Interface), accept), all(named(expr.MetaKeyIIFNAME, "lo"), accept),
+		all(to(addresses[0]), drop), all(to(addresses[1]), drop), // or a neighbour could forge what comes through the tunnel
+		exempt, all(forAnother, udp, direction(reply), drop), all(forAnother, capture))
 
 	// Only here is it settled where a packet leaves.
 	chain(nftables.Chain{Name: "leaving", Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookPostrouting, Priority: nftables.ChainPriorityFilter},
 		all(named(expr.MetaKeyOIFNAME, Interface), accept), all(named(expr.MetaKeyOIFNAME, "lo"), accept),
-		exempt, all(named(expr.MetaKeyIIFNAME, Interface), accept), verdict(expr.VerdictDrop))
+		exempt, all(named(expr.MetaKeyIIFNAME, Interface), accept), drop)
 	return change.Flush()
 }
 
@@ -86,10 +101,24 @@ func transport(offset uint32, value ...byte) match {
 	return match{&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseTransportHeader, Offset: offset, Len: uint32(len(value))}, equals(value)}
 }
 
-func to(network netip.Prefix) match {
-	family, offset := byte(unix.NFPROTO_IPV4), uint32(16)
+func ports(from, to uint16) match {
+	return transport(0, byte(from>>8), byte(from), byte(to>>8), byte(to))
+}
+
+const original, reply = 0, 1
+
+func direction(way byte) match {
+	return match{&expr.Ct{Key: expr.CtKeyDIRECTION, Register: 1}, equals([]byte{way})}
+}
+
+func from(network netip.Prefix) match { return within(network, 12, 8) }
+func to(network netip.Prefix) match   { return within(network, 16, 24) }
+
+// within matches an address in the header of IPv4, or of IPv6.
+func within(network netip.Prefix, offset, offset6 uint32) match {
+	family := byte(unix.NFPROTO_IPV4)
 	if network.Addr().Is6() {
-		family, offset = unix.NFPROTO_IPV6, 24
+		family, offset = unix.NFPROTO_IPV6, offset6
 	}
 	n := ipNet(network)
 	size := uint32(len(n.IP))

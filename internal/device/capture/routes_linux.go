@@ -20,6 +20,8 @@ const (
 	firstRule, localRule, openRule, lastRule = 70, 71, 72, 74
 )
 
+var addresses = []netip.Prefix{netip.MustParsePrefix(device.IPv4 + "/32"), netip.MustParsePrefix(device.IPv6 + "/128")}
+
 // addRoutes changes no route of the machine's. Its own are in a table that empties when the interface goes.
 func addRoutes(local []netip.Prefix) error {
 	link, err := netlink.LinkByName(Interface)
@@ -31,7 +33,7 @@ func addRoutes(local []netip.Prefix) error {
 	if err := errors.Join(netlink.LinkSetUp(link), removeRules()); err != nil {
 		return err
 	}
-	for _, own := range []netip.Prefix{netip.MustParsePrefix(device.IPv4 + "/32"), netip.MustParsePrefix(device.IPv6 + "/128")} {
+	for _, own := range addresses {
 		err := netlink.AddrAdd(link, &netlink.Addr{IPNet: ipNet(own), Flags: unix.IFA_F_NODAD})
 		if err != nil && own.Addr().Is6() {
 			break // The machine has turned IPv6 off. The firewall covers it anyway.

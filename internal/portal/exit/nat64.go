@@ -22,7 +22,7 @@ var wellKnownTranslator = netip.MustParseAddr("64:ff9b::192.0.0.170")
 // translators are the NAT64 prefixes of the portal's network, each as its example: see [host.Translate].
 type translators struct {
 	mu       sync.Mutex
-	asked    time.Time
+	due      time.Time     // of the next question
 	known    chan struct{} // closed once the first question has ended
 	examples []netip.Addr
 }
@@ -31,18 +31,21 @@ type translators struct {
 func (e *Exit) translators() []netip.Addr {
 	t := &e.nat64
 	t.mu.Lock()
-	if time.Since(t.asked) > translatorsLife {
+	if time.Now().After(t.due) {
 		answered := make(chan struct{})
-		if t.asked = time.Now(); t.known == nil {
+		if t.due = time.Now().Add(translatorsLife); t.known == nil {
 			t.known = answered
 		}
 		go func() {
 			defer close(answered)
 			ctx, cancel := context.WithTimeout(context.Background(), translatorsTimeout)
 			defer cancel()
-			if examples, _ := e.resolve(ctx, "ipv4only.arpa", dnsmessage.TypeAAAA); len(examples) > 0 {
-				t.mu.Lock()
-				defer t.mu.Unlock()
+			examples, err := e.resolve(ctx, "ipv4only.arpa", dnsmessage.TypeAAAA)
+			t.mu.Lock()
+			defer t.mu.Unlock()
+			if err != nil {
+				t.due = time.Now().Add(translatorsTimeout)
+			} else if len(examples) > 0 {
 				t.examples = examples
 			}
 		}()
