@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 )
 
 const (
@@ -37,6 +38,7 @@ const siteRecords = `local-zone: "." static
 
 // addSites gives the portal IPv6, so call it before open. Every address abroad then has a site, which
 // says who is asking. At /bytes?n=N it sends that many of sameBytes, and at /echo what it is sent.
+// At /discard?PAUSE it takes an upload, after that long.
 func (c *country) addSites(moreRecords string) {
 	c.shell(0, `ip route add local 2001:db8:5::/48 dev lo; ip address add `+egress6+` dev lo nodad; ip address add `+site6+` dev lo nodad
 		ip route add 2001:db8:dead::/48 via fe80::1 dev abroad; ip neighbour add fe80::1 lladdr 02:00:00:00:00:01 dev abroad`)
@@ -53,7 +55,10 @@ func (c *country) addSites(moreRecords string) {
 			n, _ := strconv.ParseInt(r.FormValue("n"), 10, 64)
 			io.CopyN(w, sameBytes(), n)
 		case "/discard":
-			io.Copy(io.Discard, r.Body)
+			pause, _ := time.ParseDuration(r.URL.RawQuery)
+			time.Sleep(pause)
+			n, _ := io.Copy(io.Discard, r.Body)
+			fmt.Fprint(w, "took ", n)
 		case "/echo":
 			body, _ := io.ReadAll(r.Body)
 			w.Write(body)

@@ -58,9 +58,22 @@ func TestAPhonesVPNIsCarriedWithinItsMemory(t *testing.T) {
 		conn := r.dial("tcp", site4+":80")
 		io.WriteString(conn, "GET /bytes?n=1000000 HTTP/1.0\r\n\r\n")
 		apps.Go(func() {
+			defer conn.Close()
 			time.Sleep(3 * time.Second)
 			if n, err := io.Copy(io.Discard, conn); err != nil || n < 1000000 {
 				t.Errorf("a download ended after %d bytes: %v", n, err)
+			}
+		})
+	}
+	apps.Wait()
+	// Then it is sites that do not read.
+	upload := append([]byte("PUT /discard?3s HTTP/1.0\r\nContent-Length: 1000000\r\n\r\n"), make([]byte, 1000000)...)
+	for range 240 {
+		conn := r.dial("tcp", site4+":80")
+		apps.Go(func() {
+			conn.Write(upload)
+			if answer, err := io.ReadAll(conn); contains(answer, "took 1000000") != nil {
+				t.Errorf("an upload was answered with %q: %v", answer, err)
 			}
 		})
 	}
