@@ -119,10 +119,12 @@ func (h namespace) dial(d net.Dialer, network, addr string) (conn net.Conn, err 
 	return conn, err
 }
 
-func (r *resident) dial(network, addr string) net.Conn {
+func (r *resident) dial(network, addr string) (conn net.Conn) {
 	r.t.Helper()
-	conn, err := r.inside.dial(net.Dialer{}, network, addr)
-	check(r.t, err)
+	eventually(r.t, "a program has reached "+addr, func() (err error) { // Those that have just ended may still hold their places.
+		conn, err = r.inside.dial(net.Dialer{}, network, addr)
+		return err
+	})
 	r.t.Cleanup(func() { conn.Close() })
 	return conn
 }
