@@ -278,6 +278,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [320](320-a-generator-behind-on-idle-cores.md) A load generator that fell behind.
 - [935](935-a-whole-network-on-a-fake-clock.md) A whole network on a fake clock.
 - [936](936-tiers-and-stages.md) Quick and slow tests, and CI's stages side by side.
+- [1000](1000-tests-that-failed-once.md) Tests that failed once.
 
 ## Test results and reviews
 

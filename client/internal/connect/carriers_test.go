@@ -15,6 +15,7 @@ import (
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/testbed/fakeclock"
 	"example.com/hopscotch/internal/testbed/tier"
 )
 
@@ -49,7 +50,7 @@ func (w *world) openFiltered(d *disk, fault machine.LineFault, filter func(net.C
 			}
 		},
 		Host: &host.Host{DialFunc: func(ctx context.Context, addr string) (net.Conn, error) {
-			conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+			conn, err := w.host.Dial(ctx, addr)
 			toGateway := slices.ContainsFunc(w.council.Roster().Gateways, func(g record.Gateway) bool { return strings.HasSuffix(g.URL, addr) })
 			if err != nil || toGateway {
 				return conn, err
@@ -67,49 +68,53 @@ func (w *world) openFiltered(d *disk, fault machine.LineFault, filter func(net.C
 func TestAFrozenLineIsResumedAndCostsNoVoucher(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
-	w := newWorld(t)
-	s, reported := w.openFiltered(new(disk), machine.LineFrozen, func(c net.Conn) net.Conn { return &frozenConn{c, 16_000} })
-	conn := w.dial(s)
-	page := bytes.Repeat([]byte("page"), 15_000)
-	go conn.Write(page)
-	got := make([]byte, len(page))
-	if _, err := io.ReadFull(conn, got); err != nil || !bytes.Equal(got, page) {
-		t.Fatal("the page did not get through:", err)
-	}
-	select {
-	case <-reported:
-	default:
-		t.Error("the person was not told")
-	}
-	w.wantHomes(1)
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t)
+		s, reported := w.openFiltered(new(disk), machine.LineFrozen, func(c net.Conn) net.Conn { return &frozenConn{c, 16_000} })
+		conn := w.dial(s)
+		page := bytes.Repeat([]byte("page"), 15_000)
+		go conn.Write(page)
+		got := make([]byte, len(page))
+		if _, err := io.ReadFull(conn, got); err != nil || !bytes.Equal(got, page) {
+			t.Fatal("the page did not get through:", err)
+		}
+		select {
+		case <-reported:
+		default:
+			t.Error("the person was not told")
+		}
+		w.wantHomes(1)
+	})
 }
 
 func TestMovesSlowDownWhenFreshRelaysFailAlike(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
-	w, d := newWorld(t), new(disk)
-	w.with(func() {
-		w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
-			var r message.HomeRequest
-			if req.Kind == message.KindHome && req.Decode(&r) == nil && r.Voucher != nil {
-				if len(r.Avoid) == 0 || r.Avoid[0] != uint8(kinds.UDP) {
-					t.Error("a client with no UDP did not say so")
+	fakeclock.Run(t, func(t *testing.T) {
+		w, d := newWorld(t), new(disk)
+		w.with(func() {
+			w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
+				var r message.HomeRequest
+				if req.Kind == message.KindHome && req.Decode(&r) == nil && r.Voucher != nil {
+					if len(r.Avoid) == 0 || r.Avoid[0] != uint8(kinds.UDP) {
+						t.Error("a client with no UDP did not say so")
+					}
 				}
+				return reply
 			}
-			return reply
+		})
+		mute := func(c net.Conn) net.Conn { return &frozenConn{c, 0} }
+		for range 2 { // a restart earns no more moves
+			s, reported := w.openFiltered(d, machine.LineFiltered, mute)
+			ctx := w.context()
+			go s.Connect(ctx)
+			select {
+			case <-reported:
+			case <-ctx.Done():
+				t.Fatalf("the person was not told, with status %+v", s.Status())
+			}
+			s.Close()
+			w.wantHomes(4)
 		}
 	})
-	mute := func(c net.Conn) net.Conn { return &frozenConn{c, 0} }
-	for range 2 { // a restart earns no more moves
-		s, reported := w.openFiltered(d, machine.LineFiltered, mute)
-		ctx := w.context()
-		go s.Connect(ctx)
-		select {
-		case <-reported:
-		case <-ctx.Done():
-			t.Fatalf("the person was not told, with status %+v", s.Status())
-		}
-		s.Close()
-		w.wantHomes(4)
-	}
 }

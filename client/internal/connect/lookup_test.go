@@ -13,12 +13,14 @@ import (
 	"time"
 
 	"example.com/hopscotch/client/internal/connect"
+	"example.com/hopscotch/client/internal/connect/machine"
 	"example.com/hopscotch/client/internal/discover"
 	"example.com/hopscotch/client/internal/wallet"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/record/recordtest"
+	"example.com/hopscotch/internal/testbed/fakeclock"
 	"example.com/hopscotch/internal/testbed/tier"
 )
 
@@ -36,24 +38,26 @@ func TestAPausedClientReturnsNoExpiredEntry(t *testing.T) {
 	for name, pause := range map[string]time.Duration{"control, no pause": 0, "paused": 20 * time.Minute} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w := newWorld(t)
-			d := w.knowingTheTime(pause)
-			w.with(func() {
-				old, asked := w.relays[1][0].Register(time.Now().Add(-15*time.Minute)), 0
-				w.relays[1][0].stop()
-				w.records[1] = nil
-				w.replica = func(reply message.Reply) message.Reply {
-					if asked++; asked%7 == 1 {
-						return message.Answer(&message.Found{Records: [][]byte{old}})
+			fakeclock.Run(t, func(t *testing.T) {
+				w := newWorld(t)
+				d := w.knowingTheTime(pause)
+				w.with(func() {
+					old, asked := w.relays[1][0].Register(time.Now().Add(-15*time.Minute)), 0
+					w.relays[1][0].stop()
+					w.records[1] = nil
+					w.replica = func(reply message.Reply) message.Reply {
+						if asked++; asked%7 == 1 {
+							return message.Answer(&message.Found{Records: [][]byte{old}})
+						}
+						return reply
 					}
-					return reply
+					w.silenceCouncil()
+				})
+				l := w.lookup(w.open(d, -pause))
+				for _, r := range l.Relays {
+					t.Errorf("the lookup returned a relay whose lease ended %v ago (error: %v)", time.Since(r.Expires()).Round(time.Second), l.Err)
 				}
-				w.silenceCouncil()
 			})
-			l := w.lookup(w.open(d, -pause))
-			for _, r := range l.Relays {
-				t.Errorf("the lookup returned a relay whose lease ended %v ago (error: %v)", time.Since(r.Expires()).Round(time.Second), l.Err)
-			}
 		})
 	}
 }
@@ -65,25 +69,27 @@ func TestAJumpedClockCompletesLookupsWithoutTheCouncil(t *testing.T) {
 	for name, jump := range map[string]time.Duration{"control, no jump": 0, "ten minutes ahead": 10 * time.Minute, "seven hours ahead": 7 * time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w := newWorld(t)
-			d := w.knowingTheTime(0)
-			w.with(func() {
-				w.blocked[w.relays[1][0].Contact.Addr.String()] = true
-				w.silenceCouncil()
-			})
-			s := w.open(d, jump)
-			ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
-			defer cancel()
-			var first error
-			for host.Sleep(ctx, time.Second) {
-				r, err := s.Lookup(ctx)
-				if len(r.Relays) == 1 {
-					return
-				} else if first == nil {
-					first = err
+			fakeclock.Run(t, func(t *testing.T) {
+				w := newWorld(t)
+				d := w.knowingTheTime(0)
+				w.with(func() {
+					w.blocked[w.relays[1][0].Contact.Addr.String()] = true
+					w.silenceCouncil()
+				})
+				s := w.open(d, jump)
+				ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
+				defer cancel()
+				var first error
+				for host.Sleep(ctx, time.Second) {
+					r, err := s.Lookup(ctx)
+					if len(r.Relays) == 1 {
+						return
+					} else if first == nil {
+						first = err
+					}
 				}
-			}
-			t.Errorf("no lookup returned the relay in 40 s; the first said: %v", first)
+				t.Errorf("no lookup returned the relay in 40 s; the first said: %v", first)
+			})
 		})
 	}
 }
@@ -93,22 +99,24 @@ func TestARefusedLookupReturnsNoWithdrawnRelay(t *testing.T) {
 	for name, reachable := range map[string]bool{"control, a majority answers": true, "only the three that missed it answer": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w := newWorld(t)
-			d := w.knowingTheTime(0)
-			w.with(func() {
-				withdrawal, asked := w.relays[1][0].Withdraw(w.council.Params().End(worldEpoch)), 0
-				w.replica = func(stale message.Reply) message.Reply {
-					if asked++; asked <= 3 {
-						return stale
-					} else if reachable {
-						return message.Answer(&message.Found{Records: [][]byte{withdrawal}})
+			fakeclock.Run(t, func(t *testing.T) {
+				w := newWorld(t)
+				d := w.knowingTheTime(0)
+				w.with(func() {
+					withdrawal, asked := w.relays[1][0].Withdraw(w.council.Params().End(worldEpoch)), 0
+					w.replica = func(stale message.Reply) message.Reply {
+						if asked++; asked <= 3 {
+							return stale
+						} else if reachable {
+							return message.Answer(&message.Found{Records: [][]byte{withdrawal}})
+						}
+						return message.Later(time.Second, "")
 					}
-					return message.Later(time.Second, "")
+				})
+				if l := w.lookup(w.open(d, 0)); len(l.Relays) > 0 {
+					t.Errorf("the lookup returned a relay whose withdrawal four replicas hold (error: %v)", l.Err)
 				}
 			})
-			if l := w.lookup(w.open(d, 0)); len(l.Relays) > 0 {
-				t.Errorf("the lookup returned a relay whose withdrawal four replicas hold (error: %v)", l.Err)
-			}
 		})
 	}
 }
@@ -128,51 +136,53 @@ func TestAnHonestWordSavesAPausedClient(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w := newWorld(t)
-			d, gateways := w.knowingTheTime(-test.behind), w.council.Roster().Gateways
-			d.edit(t, func(saved *wallet.Wallet) { saved.Gateways = []string{gateways[0].URL, gateways[1].URL} })
-			w.with(func() {
-				w.eclipse(test.behind, false)
-				w.records[1] = [][]byte{w.relays[1][0].Register(time.Now().Add(-time.Second))}
-				if w.relays[1][0].stop(); test.councilIsUp {
-					w.member = nil
-				}
-				w.setGatewayTimes(func(n int) time.Time {
-					if n < test.liars {
-						return time.Now().Add(test.behind)
+			fakeclock.Run(t, func(t *testing.T) {
+				w := newWorld(t)
+				d, gateways := w.knowingTheTime(-test.behind), w.council.Roster().Gateways
+				d.edit(t, func(saved *wallet.Wallet) { saved.Gateways = []string{gateways[0].URL, gateways[1].URL} })
+				w.with(func() {
+					w.eclipse(test.behind, false)
+					w.records[1] = [][]byte{w.relays[1][0].Register(time.Now().Add(-time.Second))}
+					if w.relays[1][0].stop(); test.councilIsUp {
+						w.member = nil
 					}
-					return time.Now()
+					w.setGatewayTimes(func(n int) time.Time {
+						if n < test.liars {
+							return time.Now().Add(test.behind)
+						}
+						return time.Now()
+					})
+					var toCouncil bool
+					answer, timed := w.member, w.gateway
+					w.member = func(id uint16, req *message.RawRequest, reply message.Reply) message.Reply {
+						if toCouncil = true; answer != nil {
+							return answer(id, req, reply)
+						}
+						return reply
+					}
+					w.gateway = func(n int, b []byte) []byte {
+						withhold := toCouncil && n < test.liars
+						if toCouncil = false; withhold {
+							return nil
+						}
+						return timed(n, b)
+					}
+					// The honest gateway cannot reach the replicas, so it carries no round of the lookup.
+					var toReplica bool
+					replay, carry := w.replica, w.gateway
+					w.replica = func(reply message.Reply) message.Reply { toReplica = true; return replay(reply) }
+					w.gateway = func(n int, b []byte) []byte {
+						lost := toReplica && n > 0
+						if toReplica = false; lost {
+							return nil
+						}
+						return carry(n, b)
+					}
 				})
-				var toCouncil bool
-				answer, timed := w.member, w.gateway
-				w.member = func(id uint16, req *message.RawRequest, reply message.Reply) message.Reply {
-					if toCouncil = true; answer != nil {
-						return answer(id, req, reply)
-					}
-					return reply
-				}
-				w.gateway = func(n int, b []byte) []byte {
-					withhold := toCouncil && n < test.liars
-					if toCouncil = false; withhold {
-						return nil
-					}
-					return timed(n, b)
-				}
-				// The honest gateway cannot reach the replicas, so it carries no round of the lookup.
-				var toReplica bool
-				replay, carry := w.replica, w.gateway
-				w.replica = func(reply message.Reply) message.Reply { toReplica = true; return replay(reply) }
-				w.gateway = func(n int, b []byte) []byte {
-					lost := toReplica && n > 0
-					if toReplica = false; lost {
-						return nil
-					}
-					return carry(n, b)
+				if l := w.lookup(w.open(d, test.behind)); l.Err == nil || len(l.Relays) > 0 {
+					t.Errorf("got %+v", l)
 				}
 			})
-			if l := w.lookup(w.open(d, test.behind)); l.Err == nil || len(l.Relays) > 0 {
-				t.Errorf("got %+v", l)
-			}
 		})
 	}
 }
@@ -187,18 +197,20 @@ func TestAnHonestPortalSavesAnEclipsedClient(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w := newWorld(t)
-			d := diskOf(w)
-			w.with(func() {
-				w.eclipse(behind, true)
-				r := w.relays[1][0]
-				r.stop()
-				r.longUp = true
-				w.startRelay(r, 1, r.Contact.Addr.String())
+			fakeclock.Run(t, func(t *testing.T) {
+				w := newWorld(t)
+				d := diskOf(w)
+				w.with(func() {
+					w.eclipse(behind, true)
+					r := w.relays[1][0]
+					r.stop()
+					r.longUp = true
+					w.startRelay(r, 1, r.Contact.Addr.String())
+				})
+				if l := w.lookup(w.open(d, behind)); l.Err == nil || len(l.Relays) > 0 {
+					t.Errorf("got %+v", l)
+				}
 			})
-			if l := w.lookup(w.open(d, behind)); l.Err == nil || len(l.Relays) > 0 {
-				t.Errorf("got %+v", l)
-			}
 		})
 	}
 }
@@ -206,18 +218,20 @@ func TestAnHonestPortalSavesAnEclipsedClient(t *testing.T) {
 // After most of a shard restart, lookups are refused for 22 s. A relay's write and the client's next try take up to 3 s more.
 func TestALookupIsInTimeAfterAHoldAndABlockedRelay(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t)
-	d := w.knowingTheTime(0)
-	w.with(func() {
-		w.blocked[w.relays[1][0].Contact.Addr.String()] = true
-		w.silenceCouncil()
-	})
-	c := w.open(d, 0)
-	l := w.lookup(c)
-	w.with(func() {
-		if len(l.Relays) != 1 || w.longestWait <= 0 || w.longestWait > 5*time.Second {
-			t.Errorf("it waited up to %v for the relay, and got %+v", w.longestWait, l)
-		}
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t)
+		d := w.knowingTheTime(0)
+		w.with(func() {
+			w.blocked[w.relays[1][0].Contact.Addr.String()] = true
+			w.silenceCouncil()
+		})
+		c := w.open(d, 0)
+		l := w.lookup(c)
+		w.with(func() {
+			if len(l.Relays) != 1 || w.longestWait <= 0 || w.longestWait > 5*time.Second {
+				t.Errorf("it waited up to %v for the relay, and got %+v", w.longestWait, l)
+			}
+		})
 	})
 }
 
@@ -242,25 +256,27 @@ func (w *world) hold(d time.Duration, show bool) {
 func TestALookupIsInTimeAfterAHoldOnASlowLine(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
-	w := newWorld(t)
-	d := w.knowingTheTime(0)
-	w.with(func() {
-		w.roundTrip, w.blocked[w.relays[1][0].Contact.Addr.String()] = time.Second, true
-		w.silenceCouncil()
-		w.hold(22*time.Second, true)
-	})
-	var l looked
-	start := time.Now()
-	for ; len(l.Relays) == 0 && time.Since(start) < 30*time.Second; time.Sleep(time.Second) {
-		c := w.open(d, 0)
-		if l = w.lookup(c); len(l.Relays) > 0 {
-			break
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t)
+		d := w.knowingTheTime(0)
+		w.with(func() {
+			w.roundTrip, w.blocked[w.relays[1][0].Contact.Addr.String()] = time.Second, true
+			w.silenceCouncil()
+			w.hold(22*time.Second, true)
+		})
+		var l looked
+		start := time.Now()
+		for ; len(l.Relays) == 0 && time.Since(start) < 30*time.Second; time.Sleep(time.Second) {
+			c := w.open(d, 0)
+			if l = w.lookup(c); len(l.Relays) > 0 {
+				break
+			}
+			c.Close()
 		}
-		c.Close()
-	}
-	if took := time.Since(start); len(l.Relays) != 1 || took > 30*time.Second {
-		t.Errorf("it took %v to find %d relays: %v", took, len(l.Relays), l.Err)
-	}
+		if took := time.Since(start); len(l.Relays) != 1 || took > 30*time.Second {
+			t.Errorf("it took %v to find %d relays: %v", took, len(l.Relays), l.Err)
+		}
+	})
 }
 
 // Hostile replicas put a lookup off, and only then name the relay whose portal could tell the time.
@@ -270,20 +286,22 @@ func TestALookupThatWasPutOffStillHearsAPortal(t *testing.T) {
 	for name, show := range map[string]bool{"the refusals name the relay": true, "they do not": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w := newWorld(t)
-			d := w.knowingTheTime(-behind)
-			d.edit(t, func(saved *wallet.Wallet) { saved.Relays = nil })
-			w.with(func() {
-				w.eclipse(behind, true)
-				r := w.relays[1][0]
-				r.stop()
-				r.longUp = true
-				w.startRelay(r, 1, r.Contact.Addr.String())
-				w.hold(3*time.Second, show)
+			fakeclock.Run(t, func(t *testing.T) {
+				w := newWorld(t)
+				d := w.knowingTheTime(-behind)
+				d.edit(t, func(saved *wallet.Wallet) { saved.Relays = nil })
+				w.with(func() {
+					w.eclipse(behind, true)
+					r := w.relays[1][0]
+					r.stop()
+					r.longUp = true
+					w.startRelay(r, 1, r.Contact.Addr.String())
+					w.hold(3*time.Second, show)
+				})
+				if l := w.lookup(w.open(d, behind)); l.Err == nil || len(l.Relays) > 0 {
+					t.Errorf("got %+v", l)
+				}
 			})
-			if l := w.lookup(w.open(d, behind)); l.Err == nil || len(l.Relays) > 0 {
-				t.Errorf("got %+v", l)
-			}
 		})
 	}
 }
@@ -295,18 +313,20 @@ func TestALookupThatIsPutOffEndsWithAHint(t *testing.T) {
 	for _, patience := range []time.Duration{10 * time.Second, time.Minute} {
 		t.Run(patience.String(), func(t *testing.T) {
 			t.Parallel()
-			w := newWorld(t)
-			d := w.knowingTheTime(0)
-			w.with(func() {
-				w.silenceCouncil()
-				w.hold(time.Hour, true)
+			fakeclock.Run(t, func(t *testing.T) {
+				w := newWorld(t)
+				d := w.knowingTheTime(0)
+				w.with(func() {
+					w.silenceCouncil()
+					w.hold(time.Hour, true)
+				})
+				ctx, cancel := context.WithTimeout(t.Context(), patience)
+				defer cancel()
+				r, err := w.open(d, 0).Lookup(ctx)
+				if _, hint := errors.AsType[*discover.RetryError](err); !hint || len(r.Relays) > 0 || patience == time.Minute && ctx.Err() != nil {
+					t.Errorf("got %+v, %v", r, err)
+				}
 			})
-			ctx, cancel := context.WithTimeout(t.Context(), patience)
-			defer cancel()
-			r, err := w.open(d, 0).Lookup(ctx)
-			if _, hint := errors.AsType[*discover.RetryError](err); !hint || len(r.Relays) > 0 || patience == time.Minute && ctx.Err() != nil {
-				t.Errorf("got %+v, %v", r, err)
-			}
 		})
 	}
 }
@@ -338,31 +358,38 @@ func TestALookupIsInTimeAfterTwoUnsaidHoldsOnASlowLine(t *testing.T) {
 }
 
 func slowLineAndTwoHolds(t *testing.T, said bool) {
-	w := newWorld(t)
-	d := w.knowingTheTime(0)
-	w.with(func() {
-		w.roundTrip, w.blocked[w.relays[1][0].Contact.Addr.String()] = time.Second, true
-		w.silenceCouncil()
-		w.hold(42*time.Second, true)
-		if first := time.Now(); said {
-			w.sayHold(func() time.Duration {
-				if time.Since(first) < 20*time.Second {
-					return 22*time.Second - time.Since(first)
-				}
-				return 42*time.Second - time.Since(first)
-			})
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t)
+		d := w.knowingTheTime(0)
+		w.with(func() {
+			w.roundTrip, w.blocked[w.relays[1][0].Contact.Addr.String()] = time.Second, true
+			w.silenceCouncil()
+			w.hold(42*time.Second, true)
+			if first := time.Now(); said {
+				w.sayHold(func() time.Duration {
+					if time.Since(first) < 20*time.Second {
+						return 22*time.Second - time.Since(first)
+					}
+					return 42*time.Second - time.Since(first)
+				})
+			}
+			var busy time.Time // Replies take turns.
+			w.gateway = func(_ int, reply []byte) []byte {
+				busy = machine.Latest(busy, time.Now()).Add(800 * time.Millisecond)
+				w.sleepUnlocked(time.Until(busy))
+				return reply
+			}
+		})
+		start := time.Now()
+		for found := false; !found && time.Since(start) < time.Minute; time.Sleep(time.Second) {
+			c := w.open(d, 0)
+			found = len(w.lookup(c).Relays) > 0
+			c.Close()
 		}
-		w.gateway = func(_ int, reply []byte) []byte { time.Sleep(800 * time.Millisecond); return reply }
+		if took := time.Since(start) - time.Second - 20*time.Second; took > 30*time.Second {
+			t.Errorf("it took %v from the last restart", took)
+		}
 	})
-	start := time.Now()
-	for found := false; !found && time.Since(start) < time.Minute; time.Sleep(time.Second) {
-		c := w.open(d, 0)
-		found = len(w.lookup(c).Relays) > 0
-		c.Close()
-	}
-	if took := time.Since(start) - time.Second - 20*time.Second; took > 30*time.Second {
-		t.Errorf("it took %v from the last restart", took)
-	}
 }
 
 // The round trip is 1.5 s, and the council and three replicas are paused. The waits for them and for a portal add up.
@@ -378,28 +405,30 @@ func TestOneLookupOnASlowLineEndsInTime(t *testing.T) {
 }
 
 func oneLookupOnASlowLine(t *testing.T, known bool) {
-	const roundTrip = 1500 * time.Millisecond
-	w := newWorld(t)
-	d := w.knowingTheTime(0)
-	if !known {
-		d.edit(t, func(saved *wallet.Wallet) { saved.Relays = nil })
-	}
-	w.with(func() {
-		w.roundTrip, w.blocked[w.relays[1][0].Contact.Addr.String()] = roundTrip, true
-		w.paused = map[record.Key]bool{}
-		for _, m := range w.council.Roster().Members {
-			w.paused[m.Key] = true
+	fakeclock.Run(t, func(t *testing.T) {
+		const roundTrip = 1500 * time.Millisecond
+		w := newWorld(t)
+		d := w.knowingTheTime(0)
+		if !known {
+			d.edit(t, func(saved *wallet.Wallet) { saved.Relays = nil })
 		}
-		for i := range 3 {
-			w.paused[recordtest.NodeSeed(i).Signer().Key()] = true
+		w.with(func() {
+			w.roundTrip, w.blocked[w.relays[1][0].Contact.Addr.String()] = roundTrip, true
+			w.paused = map[record.Key]bool{}
+			for _, m := range w.council.Roster().Members {
+				w.paused[m.Key] = true
+			}
+			for i := range 3 {
+				w.paused[recordtest.NodeSeed(i).Signer().Key()] = true
+			}
+			w.gateway = func(_ int, reply []byte) []byte { w.sleepUnlocked(roundTrip); return reply }
+		})
+		start := time.Now()
+		if l := w.lookup(w.open(d, 0)); len(l.Relays) != 1 || time.Since(start) > 30*time.Second {
+			t.Errorf("it took %v to find %d relays: %v", time.Since(start), len(l.Relays), l.Err)
 		}
-		w.gateway = func(_ int, reply []byte) []byte { w.sleepUnlocked(roundTrip); return reply }
+		t.Logf("it took %v", time.Since(start))
 	})
-	start := time.Now()
-	if l := w.lookup(w.open(d, 0)); len(l.Relays) != 1 || time.Since(start) > 30*time.Second {
-		t.Errorf("it took %v to find %d relays: %v", time.Since(start), len(l.Relays), l.Err)
-	}
-	t.Logf("it took %v", time.Since(start))
 }
 
 // Close waits on the WaitGroup of the gateways' workers, while a Lookup that is under way adds to it.
@@ -452,32 +481,32 @@ func TestCloseEndsALookup(t *testing.T) {
 func TestALookupThroughFarGatewaysWastesNoRound(t *testing.T) {
 	t.Parallel()
 	const far = 1500 * time.Millisecond
-	// wasted returns how many rounds one Lookup wastes.
-	wasted := func(t *testing.T, prepare func(*world)) (rounds int) {
-		w := newWorld(t)
-		d := w.knowingTheTime(0)
-		w.with(func() { w.farReplicas = far; prepare(w) })
-		if l := w.lookup(w.open(d, 0)); len(l.Relays) != 1 {
-			t.Fatalf("it found %d relays: %v", len(l.Relays), l.Err)
-		}
-		w.with(func() { rounds = w.wastedRounds })
-		return rounds
+	// wastes checks how many rounds one Lookup wastes.
+	wastes := func(t *testing.T, most int, prepare func(*world)) {
+		fakeclock.Run(t, func(t *testing.T) {
+			w := newWorld(t)
+			d := w.knowingTheTime(0)
+			w.with(func() { w.farReplicas = far; prepare(w) })
+			if l := w.lookup(w.open(d, 0)); len(l.Relays) != 1 {
+				t.Fatalf("it found %d relays: %v", len(l.Relays), l.Err)
+			}
+			w.with(func() {
+				if w.wastedRounds > most {
+					t.Errorf("%d rounds were wasted", w.wastedRounds)
+				}
+			})
+		})
 	}
 	t.Run("and as far from the client", func(t *testing.T) {
 		t.Parallel()
-		if n := wasted(t, func(w *world) { w.roundTrip = far }); n > 0 {
-			t.Errorf("%d rounds were wasted", n)
-		}
+		wastes(t, 0, func(w *world) { w.roundTrip = far })
 	})
 	t.Run("and the council is silent", func(t *testing.T) {
 		t.Parallel()
-		n := wasted(t, func(w *world) {
+		wastes(t, 1, func(w *world) { // A copy of the first pass's last request may come late.
 			w.silenceCouncil()
 			heard := sync.OnceFunc(func() { w.wastedRounds = 0 }) // The first pass cannot know better.
 			w.replica = func(reply message.Reply) message.Reply { heard(); return reply }
 		})
-		if n > 1 { // A copy of the first pass's last request may come late.
-			t.Errorf("%d rounds were wasted in the second pass", n)
-		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"example.com/hopscotch/internal/proto/ladder"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/testbed/fakeclock"
 )
 
 // blockedWithOldSpares returns the disk of a client whose relay is blocked, and
@@ -37,30 +38,32 @@ func TestVoidSparesAreNotTried(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w := newWorld(t)
-			d, tried := w.blockedWithOldSpares(), map[record.Key]bool{}
-			w.with(func() {
-				next := *w.council.Roster()
-				next.Version, next.Era = 1, 1
-				next.Signatures = w.council.Votes(next.Statement(w.council.ID()))[:c.signing]
-				if w.council.Extend(next) != nil {
-					w.rumoured = []record.Roster{next}
-				}
-				w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
-					var q message.HomeRequest
-					isRedemption := req.Kind == message.KindHome && req.Decode(&q) == nil && q.Voucher != nil
-					if isRedemption && q.Voucher.Epoch < worldEpoch {
-						tried[q.Identity] = true
+			fakeclock.Run(t, func(t *testing.T) {
+				w := newWorld(t)
+				d, tried := w.blockedWithOldSpares(), map[record.Key]bool{}
+				w.with(func() {
+					next := *w.council.Roster()
+					next.Version, next.Era = 1, 1
+					next.Signatures = w.council.Votes(next.Statement(w.council.ID()))[:c.signing]
+					if w.council.Extend(next) != nil {
+						w.rumoured = []record.Roster{next}
 					}
-					return reply
-				}
-			})
-			w.dial(w.open(d, 0))
-			w.wantHomes(2)
-			w.with(func() {
-				if len(tried) != c.wantTried {
-					t.Errorf("%d old spares were tried, want %d", len(tried), c.wantTried)
-				}
+					w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
+						var q message.HomeRequest
+						isRedemption := req.Kind == message.KindHome && req.Decode(&q) == nil && q.Voucher != nil
+						if isRedemption && q.Voucher.Epoch < worldEpoch {
+							tried[q.Identity] = true
+						}
+						return reply
+					}
+				})
+				w.dial(w.open(d, 0))
+				w.wantHomes(2)
+				w.with(func() {
+					if len(tried) != c.wantTried {
+						t.Errorf("%d old spares were tried, want %d", len(tried), c.wantTried)
+					}
+				})
 			})
 		})
 	}
@@ -68,22 +71,24 @@ func TestVoidSparesAreNotTried(t *testing.T) {
 
 func TestASuccessorThatComesDuringAPuzzleCostsNoVoucher(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t)
-	d := w.restarted()
-	d.edit(t, func(saved *wallet.Wallet) { saved.Spares = nil })
-	w.with(func() {
-		w.blocked[w.relays[1][0].Contact.Addr.String()] = true
-		// The relay dies after the decision, so only another check brings a successor.
-		w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
-			if req.Kind != message.KindVouch {
-				return reply
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t)
+		d := w.restarted()
+		d.edit(t, func(saved *wallet.Wallet) { saved.Spares = nil })
+		w.with(func() {
+			w.blocked[w.relays[1][0].Contact.Addr.String()] = true
+			// The relay dies after the decision, so only another check brings a successor.
+			w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
+				if req.Kind != message.KindVouch {
+					return reply
+				}
+				w.relays[1][0].dead = true
+				return message.Later(time.Second, "")
 			}
-			w.relays[1][0].dead = true
-			return message.Later(time.Second, "")
-		}
+		})
+		w.dial(w.open(d, 0))
+		w.wantHomes(1)
 	})
-	w.dial(w.open(d, 0))
-	w.wantHomes(1)
 }
 
 // The relay comes back just as the client offers a voucher, and no answer to that arrives.
@@ -92,52 +97,54 @@ func TestAClientLearnsThatItsVoucherWasSpent(t *testing.T) {
 	for name, spent := range map[string]bool{"it was spent": true, "it was not": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w := newWorld(t)
-			d := w.restarted()
-			invitation, err := w.open(new(disk), 0).Invite(w.context(), 1)
-			if err != nil {
-				t.Fatal(err)
-			}
-			offer := wallet.Spare{Seed: invitation.Seed, Voucher: invitation.Voucher}
-			var old wallet.Identity
-			d.edit(t, func(saved *wallet.Wallet) { old, saved.Spares = *saved.Identity, []wallet.Spare{offer} })
-			var asked bool
-			w.with(func() {
-				addr := w.relays[1][0].Contact.Addr.String()
-				w.blocked[addr] = true
-				w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
-					var q message.HomeRequest
-					if req.Kind != message.KindHome || req.Decode(&q) != nil || q.Identity != offer.Voucher.Key {
-						return reply
+			fakeclock.Run(t, func(t *testing.T) {
+				w := newWorld(t)
+				d := w.restarted()
+				invitation, err := w.open(new(disk), 0).Invite(w.context(), 1)
+				if err != nil {
+					t.Fatal(err)
+				}
+				offer := wallet.Spare{Seed: invitation.Seed, Voucher: invitation.Voucher}
+				var old wallet.Identity
+				d.edit(t, func(saved *wallet.Wallet) { old, saved.Spares = *saved.Identity, []wallet.Spare{offer} })
+				var asked bool
+				w.with(func() {
+					addr := w.relays[1][0].Contact.Addr.String()
+					w.blocked[addr] = true
+					w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
+						var q message.HomeRequest
+						if req.Kind != message.KindHome || req.Decode(&q) != nil || q.Identity != offer.Voucher.Key {
+							return reply
+						}
+						if q.Voucher == nil {
+							asked = true
+							return reply
+						}
+						if w.blocked[addr] = false; !spent {
+							delete(w.homes, q.Identity)
+						}
+						return message.NoHomeYet(time.Minute)
 					}
-					if q.Voucher == nil {
-						asked = true
-						return reply
+				})
+				conn := w.dial(w.open(d, 0))
+				want := old.Seed
+				if spent {
+					want = offer.Seed
+				}
+				for end := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
+					w.echo(conn)
+					raw, _ := d.Load()
+					saved, _ := wallet.Decode(raw)
+					var done bool
+					w.with(func() { done = asked })
+					if done && saved.Identity.Seed == want && len(saved.Relays) > 0 && saved.Took(offer.Voucher.Key) != spent {
+						return
 					}
-					if w.blocked[addr] = false; !spent {
-						delete(w.homes, q.Identity)
+					if time.Now().After(end) {
+						t.Fatalf("it has home %d, %d relays and %d spares; asked: %v", saved.Identity.Home.ID, len(saved.Relays), len(saved.Spares), done)
 					}
-					return message.NoHomeYet(time.Minute)
 				}
 			})
-			conn := w.dial(w.open(d, 0))
-			want := old.Seed
-			if spent {
-				want = offer.Seed
-			}
-			for end := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
-				w.echo(conn)
-				raw, _ := d.Load()
-				saved, _ := wallet.Decode(raw)
-				var done bool
-				w.with(func() { done = asked })
-				if done && saved.Identity.Seed == want && len(saved.Relays) > 0 && saved.Took(offer.Voucher.Key) != spent {
-					return
-				}
-				if time.Now().After(end) {
-					t.Fatalf("it has home %d, %d relays and %d spares; asked: %v", saved.Identity.Home.ID, len(saved.Relays), len(saved.Spares), done)
-				}
-			}
 		})
 	}
 }
@@ -145,25 +152,27 @@ func TestAClientLearnsThatItsVoucherWasSpent(t *testing.T) {
 // An offer was spent just before the app was closed, and the wallet has no note of it. None of format 1 has.
 func TestAnOfferThatWasNeverNotedGivesItsHome(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t)
-	d, inviter := w.restarted(), w.open(new(disk), 0)
-	var spares []wallet.Spare
-	for range ladder.Spares {
-		invitation, err := inviter.Invite(w.context(), 1)
-		if err != nil {
-			t.Fatal(err)
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t)
+		d, inviter := w.restarted(), w.open(new(disk), 0)
+		var spares []wallet.Spare
+		for range ladder.Spares {
+			invitation, err := inviter.Invite(w.context(), 1)
+			if err != nil {
+				t.Fatal(err)
+			}
+			spares = append(spares, wallet.Spare{Seed: invitation.Seed, Voucher: invitation.Voucher})
 		}
-		spares = append(spares, wallet.Spare{Seed: invitation.Seed, Voucher: invitation.Voucher})
-	}
-	d.edit(t, func(saved *wallet.Wallet) { saved.Spares = spares })
-	for _, spent := range spares {
-		w.with(func() {
-			w.blocked[w.relays[1][0].Contact.Addr.String()], w.homes[spent.Voucher.Key] = true, 3
-			w.seat(3)
-			w.member = amending(func(s *message.Standing) { s.Left = true })
-		})
-		w.dial(w.open(&disk{saved: d.saved}, 0))
-		w.wantHomes(3)
-		w.with(func() { delete(w.homes, spent.Voucher.Key) })
-	}
+		d.edit(t, func(saved *wallet.Wallet) { saved.Spares = spares })
+		for _, spent := range spares {
+			w.with(func() {
+				w.blocked[w.relays[1][0].Contact.Addr.String()], w.homes[spent.Voucher.Key] = true, 3
+				w.seat(3)
+				w.member = amending(func(s *message.Standing) { s.Left = true })
+			})
+			w.dial(w.open(&disk{saved: d.saved}, 0))
+			w.wantHomes(3)
+			w.with(func() { delete(w.homes, spent.Voucher.Key) })
+		}
+	})
 }

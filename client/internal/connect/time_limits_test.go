@@ -8,6 +8,7 @@ import (
 
 	"example.com/hopscotch/client/internal/discover"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/testbed/fakeclock"
 	"example.com/hopscotch/internal/testbed/tier"
 )
 
@@ -31,25 +32,27 @@ func TestAReplayOfThePastGivesOnlyTheHomesOwnRelayAndEndsWithOneHonestGateway(t 
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w := newWorld(t)
-			d := diskOf(w)
-			var own record.Contact
-			w.with(func() {
-				w.eclipse(behind, true)
-				w.relays[1][0].stop()
-				own = w.relays[1][0].Contact
+			fakeclock.Run(t, func(t *testing.T) {
+				w := newWorld(t)
+				d := diskOf(w)
+				var own record.Contact
+				w.with(func() {
+					w.eclipse(behind, true)
+					w.relays[1][0].stop()
+					own = w.relays[1][0].Contact
+				})
+				s := w.open(d, behind)
+				if l := w.lookup(s); len(l.Relays) != 1 || l.Relays[0].Contact().Addr != own.Addr {
+					t.Errorf("got %+v", l)
+				}
+				w.with(func() {
+					w.setGatewayTimes(func(n int) time.Time { return time.Now().Add(time.Duration(1-n) * behind) })
+				})
+				l := w.lookup(s)
+				if wantRefusalForTheTime(t, l.Err); len(l.Relays) > 0 {
+					t.Errorf("with an honest gateway, got %+v", l)
+				}
 			})
-			s := w.open(d, behind)
-			if l := w.lookup(s); len(l.Relays) != 1 || l.Relays[0].Contact().Addr != own.Addr {
-				t.Errorf("got %+v", l)
-			}
-			w.with(func() {
-				w.setGatewayTimes(func(n int) time.Time { return time.Now().Add(time.Duration(1-n) * behind) })
-			})
-			l := w.lookup(s)
-			if wantRefusalForTheTime(t, l.Err); len(l.Relays) > 0 {
-				t.Errorf("with an honest gateway, got %+v", l)
-			}
 		})
 	}
 }
@@ -72,28 +75,30 @@ func TestADisputedTimeCostsOnlyARefusalUntilTheCouncilIsBack(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w := newWorld(t)
-			d := c.disk(w)
-			twin := &disk{saved: slices.Clone(d.saved)}
-			block := func(blocked bool) { w.with(func() { w.blocked[w.relays[1][0].Contact.Addr.String()] = blocked }) }
-			block(true)
-			w.with(func() {
-				w.silenceCouncil()
-				w.aDayAhead(c.liars...)
-			})
-			s := w.open(d, c.clockError)
-			l := w.lookup(s)
-			if wantRefusalForTheTime(t, l.Err); len(l.Relays) > 0 || len(l.Candidates) != 1 {
-				t.Errorf("got %+v", l)
-			}
+			fakeclock.Run(t, func(t *testing.T) {
+				w := newWorld(t)
+				d := c.disk(w)
+				twin := &disk{saved: slices.Clone(d.saved)}
+				block := func(blocked bool) { w.with(func() { w.blocked[w.relays[1][0].Contact.Addr.String()] = blocked }) }
+				block(true)
+				w.with(func() {
+					w.silenceCouncil()
+					w.aDayAhead(c.liars...)
+				})
+				s := w.open(d, c.clockError)
+				l := w.lookup(s)
+				if wantRefusalForTheTime(t, l.Err); len(l.Relays) > 0 || len(l.Candidates) != 1 {
+					t.Errorf("got %+v", l)
+				}
 
-			block(false)
-			w.dial(w.open(twin, c.clockError)) // Connecting needs no council.
-			block(true)
-			w.with(func() { w.member = nil })
-			if l := w.lookup(s); l.Err != nil || len(l.Relays) != 1 {
-				t.Errorf("with the council back, got %+v", l)
-			}
+				block(false)
+				w.dial(w.open(twin, c.clockError)) // Connecting needs no council.
+				block(true)
+				w.with(func() { w.member = nil })
+				if l := w.lookup(s); l.Err != nil || len(l.Relays) != 1 {
+					t.Errorf("with the council back, got %+v", l)
+				}
+			})
 		})
 	}
 }
@@ -101,8 +106,10 @@ func TestADisputedTimeCostsOnlyARefusalUntilTheCouncilIsBack(t *testing.T) {
 func TestAPortalAndAGatewayThatLieKeepNobodyFromConnecting(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
-	w := newWorld(t)
-	wantRefusalForTheTime(t, w.connectDespiteALyingPortal(t, func() {
-		w.setGatewayTimes(func(n int) time.Time { return time.Now().Add(time.Duration(n) * time.Hour) })
-	}))
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t)
+		wantRefusalForTheTime(t, w.connectDespiteALyingPortal(t, func() {
+			w.setGatewayTimes(func(n int) time.Time { return time.Now().Add(time.Duration(n) * time.Hour) })
+		}))
+	})
 }

@@ -16,6 +16,7 @@ import (
 	"example.com/hopscotch/internal/proto/record/recordtest"
 	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/testbed/fakeclock"
 	"example.com/hopscotch/internal/testbed/tier"
 	"example.com/hopscotch/internal/tunnel/tunnelserver"
 )
@@ -52,28 +53,30 @@ func (w *world) silenceCouncil() {
 func TestAnEclipsedPhoneThatIsBehindGetsNoExpiredEntry(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
-	const behind = -20 * time.Minute
-	for _, down := range []string{"nothing", "the council", "the council and the relay"} {
-		w := newWorld(t)
-		d := w.restarted()
-		w.with(func() {
-			w.records[1] = [][]byte{w.relays[1][0].Register(time.Now().Add(behind + 5*time.Minute))}
-			w.replica = func(reply message.Reply) message.Reply {
-				reply.Time = time.Now().Add(behind)
-				return reply
+	fakeclock.Run(t, func(t *testing.T) {
+		const behind = -20 * time.Minute
+		for _, down := range []string{"nothing", "the council", "the council and the relay"} {
+			w := newWorld(t)
+			d := w.restarted()
+			w.with(func() {
+				w.records[1] = [][]byte{w.relays[1][0].Register(time.Now().Add(behind + 5*time.Minute))}
+				w.replica = func(reply message.Reply) message.Reply {
+					reply.Time = time.Now().Add(behind)
+					return reply
+				}
+				if down != "nothing" {
+					w.silenceCouncil()
+				}
+				if down == "the council and the relay" {
+					w.relays[1][0].stop()
+				}
+			})
+			l := w.lookup(w.open(d, behind))
+			if retry, ok := errors.AsType[*discover.RetryError](l.Err); !ok || retry.After <= 0 || len(l.Relays) > 0 {
+				t.Errorf("with %s down: got %+v", down, l)
 			}
-			if down != "nothing" {
-				w.silenceCouncil()
-			}
-			if down == "the council and the relay" {
-				w.relays[1][0].stop()
-			}
-		})
-		l := w.lookup(w.open(d, behind))
-		if retry, ok := errors.AsType[*discover.RetryError](l.Err); !ok || retry.After <= 0 || len(l.Relays) > 0 {
-			t.Errorf("with %s down: got %+v", down, l)
 		}
-	}
+	})
 }
 
 // eclipse has every replica, and the gateways if they lie too, turn the time back to when an expired lease was live.
@@ -95,19 +98,21 @@ func (w *world) eclipse(behind time.Duration, gatewaysLie bool) {
 
 func TestOnePortalCannotPutTheTimeBack(t *testing.T) {
 	t.Parallel()
-	const behind = -20 * time.Minute
-	w := newWorld(t)
-	d := w.knowingTheTime(0)
-	liar, _ := tunnelserver.New(tunnelserver.Config{
-		Key: recordtest.Seed("%s", "operator").Signer().Private(), Dial: dialOrEcho,
-		Time: func() timebound.Span { return timebound.Exactly(time.Now().Add(behind)) },
+	fakeclock.Run(t, func(t *testing.T) {
+		const behind = -20 * time.Minute
+		w := newWorld(t)
+		d := w.knowingTheTime(0)
+		liar, _ := tunnelserver.New(tunnelserver.Config{
+			Key: recordtest.Seed("%s", "operator").Signer().Private(), Dial: w.dialOrEcho,
+			Time: func() timebound.Span { return timebound.Exactly(time.Now().Add(behind)) },
+		})
+		t.Cleanup(liar.Close)
+		w.portal.Store(liar)
+		w.with(func() { w.eclipse(behind, true) })
+		if l := w.lookup(w.open(d, 0)); l.Err == nil || len(l.Relays) > 0 {
+			t.Errorf("got %+v", l)
+		}
 	})
-	t.Cleanup(liar.Close)
-	w.portal.Store(liar)
-	w.with(func() { w.eclipse(behind, true) })
-	if l := w.lookup(w.open(d, 0)); l.Err == nil || len(l.Relays) > 0 {
-		t.Errorf("got %+v", l)
-	}
 }
 
 // Without the council or a portal, it takes the machine, the replicas and the gateway together to put the time back.
@@ -123,15 +128,17 @@ func TestAnUnaidedLookupBelievesNoTwoOfItsThreeClocks(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w := newWorld(t)
-			d := test.disk(w)
-			w.with(func() {
-				w.eclipse(behind, test.gatewaysLie)
-				w.relays[1][0].stop()
+			fakeclock.Run(t, func(t *testing.T) {
+				w := newWorld(t)
+				d := test.disk(w)
+				w.with(func() {
+					w.eclipse(behind, test.gatewaysLie)
+					w.relays[1][0].stop()
+				})
+				if l := w.lookup(w.open(d, 0)); l.Err == nil || len(l.Relays) > 0 {
+					t.Errorf("got %+v", l)
+				}
 			})
-			if l := w.lookup(w.open(d, 0)); l.Err == nil || len(l.Relays) > 0 {
-				t.Errorf("got %+v", l)
-			}
 		})
 	}
 }
@@ -139,15 +146,17 @@ func TestAnUnaidedLookupBelievesNoTwoOfItsThreeClocks(t *testing.T) {
 func TestARestartedMachineCompletesALookupUnaided(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
-	w := newWorld(t)
-	d := w.restarted()
-	w.with(func() {
-		w.blocked[w.relays[1][0].Contact.Addr.String()] = true
-		w.silenceCouncil()
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t)
+		d := w.restarted()
+		w.with(func() {
+			w.blocked[w.relays[1][0].Contact.Addr.String()] = true
+			w.silenceCouncil()
+		})
+		if l := w.lookup(w.open(d, 0)); l.Err != nil || len(l.Relays) != 1 {
+			t.Errorf("got %+v", l)
+		}
 	})
-	if l := w.lookup(w.open(d, 0)); l.Err != nil || len(l.Relays) != 1 {
-		t.Errorf("got %+v", l)
-	}
 }
 
 // setGatewayTimes has each gateway give the time that said returns.
@@ -168,30 +177,32 @@ func TestAnUnaidedLookupNeedsTheWordOfEveryGateway(t *testing.T) {
 		for _, honest := range []string{"is up", "has no time", "is down"} {
 			t.Run(fmt.Sprintf("the machine %s, the honest gateway %s", machine, honest), func(t *testing.T) {
 				t.Parallel()
-				w := newWorld(t)
-				d, clockError := w.knowingTheTime(-behind), time.Duration(0)
-				if machine == "has restarted behind" {
-					d.edit(t, func(saved *wallet.Wallet) { saved.Clock = nil })
-					clockError = behind
-				}
-				w.with(func() {
-					w.eclipse(behind, true)
-					w.relays[1][0].stop()
-					w.setGatewayTimes(func(n int) time.Time {
-						if n == 0 {
-							return time.Now().Add(behind)
-						} else if honest == "has no time" {
-							return time.UnixMilli(0)
+				fakeclock.Run(t, func(t *testing.T) {
+					w := newWorld(t)
+					d, clockError := w.knowingTheTime(-behind), time.Duration(0)
+					if machine == "has restarted behind" {
+						d.edit(t, func(saved *wallet.Wallet) { saved.Clock = nil })
+						clockError = behind
+					}
+					w.with(func() {
+						w.eclipse(behind, true)
+						w.relays[1][0].stop()
+						w.setGatewayTimes(func(n int) time.Time {
+							if n == 0 {
+								return time.Now().Add(behind)
+							} else if honest == "has no time" {
+								return time.UnixMilli(0)
+							}
+							return time.Now()
+						})
+						if timed := w.gateway; honest == "is down" {
+							w.gateway = func(n int, b []byte) []byte { return timed(n, b)[:len(b)*(1-n)] }
 						}
-						return time.Now()
 					})
-					if timed := w.gateway; honest == "is down" {
-						w.gateway = func(n int, b []byte) []byte { return timed(n, b)[:len(b)*(1-n)] }
+					if l := w.lookup(w.open(d, clockError)); l.Err == nil || len(l.Relays) > 0 {
+						t.Errorf("got %+v", l)
 					}
 				})
-				if l := w.lookup(w.open(d, clockError)); l.Err == nil || len(l.Relays) > 0 {
-					t.Errorf("got %+v", l)
-				}
 			})
 		}
 	}
@@ -200,21 +211,23 @@ func TestAnUnaidedLookupNeedsTheWordOfEveryGateway(t *testing.T) {
 // The machine has no way to notice its pause, but the gateways were not paused.
 func TestHonestGatewaysSaveAPausedClientInAnEclipsedRegion(t *testing.T) {
 	t.Parallel()
-	const behind = -20 * time.Minute
-	for _, councilIsUp := range []bool{true, false} {
-		w := newWorld(t)
-		d := w.knowingTheTime(-behind)
-		w.with(func() {
-			w.eclipse(behind, false)
-			if w.relays[1][0].stop(); councilIsUp {
-				w.member = nil
+	fakeclock.Run(t, func(t *testing.T) {
+		const behind = -20 * time.Minute
+		for _, councilIsUp := range []bool{true, false} {
+			w := newWorld(t)
+			d := w.knowingTheTime(-behind)
+			w.with(func() {
+				w.eclipse(behind, false)
+				if w.relays[1][0].stop(); councilIsUp {
+					w.member = nil
+				}
+			})
+			l := w.lookup(w.open(d, behind))
+			if retry, ok := errors.AsType[*discover.RetryError](l.Err); !ok || retry.After <= 0 || len(l.Relays) > 0 {
+				t.Errorf("the council is up: %v; got %+v", councilIsUp, l)
 			}
-		})
-		l := w.lookup(w.open(d, behind))
-		if retry, ok := errors.AsType[*discover.RetryError](l.Err); !ok || retry.After <= 0 || len(l.Relays) > 0 {
-			t.Errorf("the council is up: %v; got %+v", councilIsUp, l)
 		}
-	}
+	})
 }
 
 // aDayAhead has some gateways say that it is a day later.
@@ -229,54 +242,60 @@ func (w *world) aDayAhead(liars ...int) {
 
 func TestAGatewayThatSaysALeaseHasEndedStopsNoLookup(t *testing.T) {
 	t.Parallel()
-	for _, liars := range [][]int{{0}, {1}, {0, 1}} {
-		w := newWorld(t)
-		d := w.knowingTheTime(0)
-		w.with(func() {
-			w.relays[1][0].stop()
-			w.aDayAhead(liars...)
-		})
-		if l := w.lookup(w.open(d, 0)); l.Err != nil || len(l.Relays) != 1 {
-			t.Errorf("liars %v: got %+v", liars, l)
+	fakeclock.Run(t, func(t *testing.T) {
+		for _, liars := range [][]int{{0}, {1}, {0, 1}} {
+			w := newWorld(t)
+			d := w.knowingTheTime(0)
+			w.with(func() {
+				w.relays[1][0].stop()
+				w.aDayAhead(liars...)
+			})
+			if l := w.lookup(w.open(d, 0)); l.Err != nil || len(l.Relays) != 1 {
+				t.Errorf("liars %v: got %+v", liars, l)
+			}
 		}
-	}
+	})
 }
 
 // Its relays are only dialled, so a gateway's word need not be believed.
 func TestAGatewayStopsNoLookupOfAConnectingClient(t *testing.T) {
 	t.Parallel()
-	for liar := range 2 {
-		w, looked := newWorld(t), make(chan error, 1)
-		d := w.knowingTheTime(0)
-		d.edit(t, func(saved *wallet.Wallet) { saved.Relays = nil })
-		w.with(func() {
-			w.silenceCouncil()
-			w.aDayAhead(liar)
-		})
-		s := w.openConfig(connect.Config{OnLookup: func(_ *wallet.Identity, _ discover.Result, err error, _ time.Duration) {
-			select {
-			case looked <- err:
-			default:
+	fakeclock.Run(t, func(t *testing.T) {
+		for liar := range 2 {
+			w, looked := newWorld(t), make(chan error, 1)
+			d := w.knowingTheTime(0)
+			d.edit(t, func(saved *wallet.Wallet) { saved.Relays = nil })
+			w.with(func() {
+				w.silenceCouncil()
+				w.aDayAhead(liar)
+			})
+			s := w.openConfig(connect.Config{OnLookup: func(_ *wallet.Identity, _ discover.Result, err error, _ time.Duration) {
+				select {
+				case looked <- err:
+				default:
+				}
+			}}, d, 0)
+			if w.dial(s); <-looked != nil {
+				t.Errorf("gateway %d had its lookup refused", liar)
 			}
-		}}, d, 0)
-		if w.dial(s); <-looked != nil {
-			t.Errorf("gateway %d had its lookup refused", liar)
 		}
-	}
+	})
 }
 
 func TestOnePortalCannotPutTheTimeForward(t *testing.T) {
 	t.Parallel()
-	if err := newWorld(t).connectDespiteALyingPortal(t, func() {}); err != nil {
-		t.Error(err)
-	}
+	fakeclock.Run(t, func(t *testing.T) {
+		if err := newWorld(t).connectDespiteALyingPortal(t, func() {}); err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 // connectDespiteALyingPortal silences the council, and calls fault with the world locked. It returns the outcome of the first lookup after the lie.
 func (w *world) connectDespiteALyingPortal(t *testing.T, fault func()) error {
 	d, told := w.knowingTheTime(0), make(chan struct{}, 1)
 	liar, _ := tunnelserver.New(tunnelserver.Config{
-		Key: recordtest.Seed("%s", "operator").Signer().Private(), Dial: dialOrEcho,
+		Key: recordtest.Seed("%s", "operator").Signer().Private(), Dial: w.dialOrEcho,
 		Time: func() timebound.Span {
 			select {
 			case told <- struct{}{}:
@@ -304,92 +323,102 @@ func (w *world) connectDespiteALyingPortal(t *testing.T, fault func()) error {
 // The portal cannot move the span's start into the present epoch. The replicas can then, whatever a gateway says.
 func TestAPausedClientLearnsTheTimeFromAPortalAndTheReplicas(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t)
-	d := w.knowingTheTime(2 * time.Hour)
-	w.with(func() {
-		w.silenceCouncil()
-		w.setGatewayTimes(func(n int) time.Time { return time.Now().Add(time.Duration(n) * time.Minute) })
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t)
+		d := w.knowingTheTime(2 * time.Hour)
+		w.with(func() {
+			w.silenceCouncil()
+			w.setGatewayTimes(func(n int) time.Time { return time.Now().Add(time.Duration(n) * time.Minute) })
+		})
+		if l := w.lookup(w.open(d, 0)); l.Err != nil || len(l.Relays) != 1 {
+			t.Errorf("got %+v", l)
+		}
 	})
-	if l := w.lookup(w.open(d, 0)); l.Err != nil || len(l.Relays) != 1 {
-		t.Errorf("got %+v", l)
-	}
 }
 
 // A reply to a request that was held up looks as if its replica's clock were fast.
 func TestRepliesThatLookLateAreAskedForAgain(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t)
-	d := w.knowingTheTime(0)
-	w.with(func() {
-		asked := 0
-		w.replica = func(reply message.Reply) message.Reply {
-			if asked++; asked <= record.Replicas {
-				reply.Time = time.Now().Add(10 * time.Minute)
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t)
+		d := w.knowingTheTime(0)
+		w.with(func() {
+			asked := 0
+			w.replica = func(reply message.Reply) message.Reply {
+				if asked++; asked <= record.Replicas {
+					reply.Time = time.Now().Add(10 * time.Minute)
+				}
+				return reply
 			}
-			return reply
+		})
+		if l := w.lookup(w.open(d, 0)); l.Err != nil {
+			t.Error(l.Err)
 		}
 	})
-	if l := w.lookup(w.open(d, 0)); l.Err != nil {
-		t.Error(l.Err)
-	}
 }
 
 func TestWithoutTheCouncilThePortalTellsTheTime(t *testing.T) {
 	t.Parallel()
-	const year = 365 * 24 * time.Hour
-	for _, clockError := range []time.Duration{0, -3 * year, 3 * year} {
-		w := newWorld(t)
-		d := w.restarted()
-		d.edit(t, func(saved *wallet.Wallet) { saved.Relays = nil })
-		w.with(w.silenceCouncil)
-		if l := w.lookup(w.open(d, clockError)); l.Err != nil || len(l.Relays) != 1 {
-			t.Errorf("clock off by %v: got %+v", clockError, l)
+	fakeclock.Run(t, func(t *testing.T) {
+		const year = 365 * 24 * time.Hour
+		for _, clockError := range []time.Duration{0, -3 * year, 3 * year} {
+			w := newWorld(t)
+			d := w.restarted()
+			d.edit(t, func(saved *wallet.Wallet) { saved.Relays = nil })
+			w.with(w.silenceCouncil)
+			if l := w.lookup(w.open(d, clockError)); l.Err != nil || len(l.Relays) != 1 {
+				t.Errorf("clock off by %v: got %+v", clockError, l)
+			}
+			w.dial(w.open(d, clockError))
 		}
-		w.dial(w.open(d, clockError))
-	}
+	})
 }
 
 // A relay answers only flights stamped since it started. This client has no such
 // time: not from its own clock, nor from the relay's last registration.
 func TestARestartedRelayIsNotTakenForBlocked(t *testing.T) {
 	t.Parallel()
-	for _, clockError := range []time.Duration{0, -9 * time.Hour, 5 * time.Hour} {
-		w := newWorld(t)
-		d := w.restarted()
-		w.with(func() {
-			r := w.relays[1][0]
-			r.stop()
-			w.startRelay(r, 1, r.Contact.Addr.String())
-		})
-		w.dial(w.open(d, clockError))
-		w.with(func() {
-			if len(w.homes) != 1 {
-				t.Errorf("with its clock off by %v, the client moved", clockError)
-			}
-		})
-	}
+	fakeclock.Run(t, func(t *testing.T) {
+		for _, clockError := range []time.Duration{0, -9 * time.Hour, 5 * time.Hour} {
+			w := newWorld(t)
+			d := w.restarted()
+			w.with(func() {
+				r := w.relays[1][0]
+				r.stop()
+				w.startRelay(r, 1, r.Contact.Addr.String())
+			})
+			w.dial(w.open(d, clockError))
+			w.with(func() {
+				if len(w.homes) != 1 {
+					t.Errorf("with its clock off by %v, the client moved", clockError)
+				}
+			})
+		}
+	})
 }
 
 func TestReplicasCannotCostAClientItsVouchers(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t)
-	d := w.restarted()
-	var spare wallet.Spare
-	d.edit(t, func(saved *wallet.Wallet) {
-		spare.Voucher.Epoch = worldEpoch
-		saved.Spares = []wallet.Spare{spare}
-	})
-	w.with(func() {
-		w.replica = func(reply message.Reply) message.Reply {
-			reply.Time = time.Now().AddDate(0, 0, 400)
-			return reply
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t)
+		d := w.restarted()
+		var spare wallet.Spare
+		d.edit(t, func(saved *wallet.Wallet) {
+			spare.Voucher.Epoch = worldEpoch
+			saved.Spares = []wallet.Spare{spare}
+		})
+		w.with(func() {
+			w.replica = func(reply message.Reply) message.Reply {
+				reply.Time = time.Now().AddDate(0, 0, 400)
+				return reply
+			}
+		})
+		s := w.open(d, 0)
+		w.lookup(s)
+		if w.dial(s); s.Status().ClockError != 0 || s.Status().Spares == 0 {
+			t.Errorf("got %+v", s.Status())
 		}
 	})
-	s := w.open(d, 0)
-	w.lookup(s)
-	if w.dial(s); s.Status().ClockError != 0 || s.Status().Spares == 0 {
-		t.Errorf("got %+v", s.Status())
-	}
 }
 
 // Package client "does not depend on the device's clock". This phone has been switched off and on,
@@ -398,22 +427,24 @@ func TestARestartedRelayIsReachedWithAWrongDeviceClock(t *testing.T) {
 	for _, clockError := range []time.Duration{0, -10 * time.Minute, 10 * time.Minute} {
 		t.Run(fmt.Sprint("wrong by ", clockError), func(t *testing.T) {
 			t.Parallel()
-			w := newWorld(t)
-			d := w.restarted()
-			w.with(func() {
-				r := w.relays[1][0]
-				r.stop()
-				w.startRelay(r, 1, r.Contact.Addr.String())
-				for _, g := range w.council.Roster().Gateways {
-					w.blocked[g.DialAddr()] = true
+			fakeclock.Run(t, func(t *testing.T) {
+				w := newWorld(t)
+				d := w.restarted()
+				w.with(func() {
+					r := w.relays[1][0]
+					r.stop()
+					w.startRelay(r, 1, r.Contact.Addr.String())
+					for _, g := range w.council.Roster().Gateways {
+						w.blocked[g.DialAddr()] = true
+					}
+				})
+				s := w.open(d, clockError)
+				ctx, cancel := context.WithTimeout(t.Context(), 45*time.Second)
+				defer cancel()
+				if err := s.Connect(ctx); err != nil {
+					t.Errorf("it does not reach its working relay, and says: %s", s.Status().Reason)
 				}
 			})
-			s := w.open(d, clockError)
-			ctx, cancel := context.WithTimeout(t.Context(), 45*time.Second)
-			defer cancel()
-			if err := s.Connect(ctx); err != nil {
-				t.Errorf("it does not reach its working relay, and says: %s", s.Status().Reason)
-			}
 		})
 	}
 }
@@ -421,16 +452,18 @@ func TestARestartedRelayIsReachedWithAWrongDeviceClock(t *testing.T) {
 func TestACouncilThatIsSecondsLateStillSettlesADispute(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
-	w := newWorld(t)
-	d := w.knowingTheTime(0)
-	w.with(func() {
-		w.aDayAhead(0, 1)
-		w.late = map[record.Key]time.Duration{}
-		for _, m := range w.council.Roster().Members {
-			w.late[m.Key] = 4 * time.Second
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t)
+		d := w.knowingTheTime(0)
+		w.with(func() {
+			w.aDayAhead(0, 1)
+			w.late = map[record.Key]time.Duration{}
+			for _, m := range w.council.Roster().Members {
+				w.late[m.Key] = 4 * time.Second
+			}
+		})
+		if l := w.lookup(w.open(d, 0)); l.Err != nil || len(l.Relays) != 1 {
+			t.Errorf("got %+v", l)
 		}
 	})
-	if l := w.lookup(w.open(d, 0)); l.Err != nil || len(l.Relays) != 1 {
-		t.Errorf("got %+v", l)
-	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"io"
+	"log"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -19,11 +20,9 @@ import (
 	"example.com/hopscotch/client/internal/connect/machine"
 	"example.com/hopscotch/client/internal/discover"
 	"example.com/hopscotch/internal/carrier"
-	"example.com/hopscotch/internal/carrier/carriertest"
 	"example.com/hopscotch/internal/carrier/tcp"
 	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/host/hosttest"
 	"example.com/hopscotch/internal/proto/fact"
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/keyspace/placement"
@@ -36,16 +35,18 @@ import (
 	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/server/puzzlecheck"
+	"example.com/hopscotch/internal/testbed/memnet"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/tunnel/tunnelserver"
 )
 
-const worldEpoch = 5
+const worldEpoch, worldIP = 5, "192.0.2.1"
 
-// A world is a network that a test can make lie: real gateways' sockets, relays
-// and a portal, with a scripted council and shard behind them.
+// A world is a network that a test can make lie: gateways' sockets, relays and
+// a portal, with a scripted council and shard behind them.
 type world struct {
 	t       *testing.T
+	host    *host.Host // of every party
 	council recordtest.Council
 	table   *placement.Table
 	portal  atomic.Pointer[tunnelserver.Server]
@@ -90,18 +91,17 @@ type relay struct {
 
 func newWorld(t *testing.T) *world {
 	w := &world{
-		t: t, servers: map[record.Key]record.Seed{}, homes: map[record.Key]uint64{}, owners: map[record.Key]record.Key{},
+		t: t, host: memnet.New(100 * time.Microsecond).Host(worldIP), servers: map[record.Key]record.Seed{}, homes: map[record.Key]uint64{}, owners: map[record.Key]record.Key{},
 		records: map[uint64][][]byte{}, relays: map[uint64][]*relay{}, blocked: map[string]bool{},
 	}
 	roster := recordtest.Roster(4, time.Now().Add(-(worldEpoch*6+1)*time.Hour))
 	roster.Params.PuzzleKiB, roster.Params.ClientEffort, roster.Gateways = puzzle.Cheap.MemoryKiB, puzzle.Cheap.Effort, nil
 	for n := range 2 {
-		server := httptest.NewTLSServer(http.HandlerFunc(func(out http.ResponseWriter, in *http.Request) {
+		server := w.serveTLS(http.HandlerFunc(func(out http.ResponseWriter, in *http.Request) {
 			body, _ := io.ReadAll(in.Body)
 			body, padding := gatewayhttp.Unpad(body)
 			out.Write(padding.PadReply(out.Header(), w.serve(n, body)))
 		}))
-		t.Cleanup(server.Close)
 		roster.Gateways = append(roster.Gateways, record.Gateway{URL: server.URL, Pin: sha256.Sum256(server.Certificate().RawSubjectPublicKeyInfo)})
 	}
 	w.mu.Lock()
@@ -117,6 +117,17 @@ func newWorld(t *testing.T) *world {
 	return w
 }
 
+func (w *world) serveTLS(h http.Handler) *httptest.Server {
+	ln, err := w.host.Listen(worldIP + ":0")
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	server := &httptest.Server{Listener: ln, Config: &http.Server{Handler: h, ErrorLog: log.New(io.Discard, "", 0)}}
+	server.StartTLS()
+	w.t.Cleanup(server.Close)
+	return server
+}
+
 // startPortal replaces any portal that is running.
 func (w *world) startPortal() {
 	if old := w.portal.Swap(w.newPortal("operator")); old != nil {
@@ -126,16 +137,16 @@ func (w *world) startPortal() {
 }
 
 func (w *world) newPortal(operator string) *tunnelserver.Server {
-	portal, _ := tunnelserver.New(tunnelserver.Config{Key: recordtest.Seed("%s", operator).Signer().Private(), Dial: dialOrEcho, Time: trueTime})
+	portal, _ := tunnelserver.New(tunnelserver.Config{Key: recordtest.Seed("%s", operator).Signer().Private(), Dial: w.dialOrEcho, Time: trueTime})
 	w.t.Cleanup(portal.Close)
 	return portal
 }
 
 func trueTime() timebound.Span { return timebound.Exactly(time.Now()) }
 
-func dialOrEcho(ctx context.Context, target string) (net.Conn, error) {
+func (w *world) dialOrEcho(ctx context.Context, target string) (net.Conn, error) {
 	if target != "echo:7" {
-		return new(net.Dialer).DialContext(ctx, "tcp", target)
+		return w.host.Dial(ctx, target)
 	}
 	near, far := net.Pipe()
 	go func() {
@@ -157,7 +168,7 @@ func (w *world) seat(id uint64) {
 	seat := len(w.relays[id])
 	r := &relay{Relay: w.council.Seat(id, worldEpoch, w.regionSecret(id).Region(), uint8(seat), uint32(10*id)+uint32(seat)), key: key}
 	r.Contact.Public, r.Contact.Secret = record.Key(key.Public), record.Seed(key.Secret)
-	r.Contact.Addr = w.startRelay(r, id, hosttest.Loopback()+":0")
+	r.Contact.Addr = w.startRelay(r, id, worldIP+":0")
 	r.Regrant(w.council, id)
 	r.Registration.Sequence = uint64(time.Now().UnixMilli()) // as a relay numbers it
 	w.relays[id] = append(w.relays[id], r)
@@ -166,7 +177,7 @@ func (w *world) seat(id uint64) {
 
 // startRelay runs a relay of a home until it is stopped, and returns its address.
 func (w *world) startRelay(r *relay, id uint64, addr string) netip.AddrPort {
-	listener, err := tcp.Carrier{}.Listen(carrier.ListenConfig{Sockets: carriertest.SystemSockets(), Addr: addr, Key: r.key, Now: time.Now, Leeway: 2 * time.Second, IgnoreTimestamps: r.longUp})
+	listener, err := tcp.Carrier{}.Listen(carrier.ListenConfig{Sockets: w.host.Sockets(), Addr: addr, Key: r.key, Now: time.Now, Leeway: 2 * time.Second, IgnoreTimestamps: r.longUp})
 	if err != nil {
 		w.t.Error(err)
 		return netip.AddrPort{}
@@ -425,7 +436,7 @@ func (w *world) openConfig(cfg connect.Config, d *disk, clockError time.Duration
 				<-ctx.Done()
 			}
 			time.Sleep(roundTrip)
-			conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+			conn, err := w.host.Dial(ctx, addr)
 			if err != nil || roundTrip == 0 {
 				return conn, err
 			}
@@ -445,10 +456,12 @@ type farConn struct {
 	net.Conn
 	first time.Duration
 	once  sync.Once
+	until time.Time
 }
 
 func (c *farConn) Write(p []byte) (int, error) {
-	c.once.Do(func() { time.Sleep(c.first) })
+	c.once.Do(func() { c.until = time.Now().Add(c.first) })
+	time.Sleep(time.Until(c.until))
 	return c.Conn.Write(p)
 }
 
