@@ -142,3 +142,56 @@ func TestALonePortalReloadsItsListsAndDoesNotDrain(t *testing.T) {
 		}
 	}
 }
+
+// relaysAt counts by the relays' own files, since a portal rounds its counts.
+func (n *network) relaysAt(portal *member) (count int) {
+	for _, m := range n.all("relay") {
+		var saved struct{ Enroller string }
+		if text, _ := os.ReadFile(filepath.Join(m.Dir, "data", "relay.json")); json.Unmarshal(text, &saved) == nil && saved.Enroller == portal.Addrs["enroller"] {
+			count++
+		}
+	}
+	return count
+}
+
+func TestAPortalIsAddedInThreeCommandsAndGetsItsShare(t *testing.T) {
+	n := startDemo(t)
+	n.healthy(n.all("relay")...)
+	defer n.costsNothing()()
+	_, finish := steadyDownload(t, n.client)
+	portal, root := n.newMember("portal", "enroller", "ingress"), t.TempDir()
+	inventory := filepath.Join(root, "inventory.toml")
+	check(t, os.WriteFile(inventory, fmt.Appendf(nil, "link = %q\n[portal.p3]\nparty = 'cy'\naddress = %q\n", n.link(), portal.Addrs["enroller"]), 0o644))
+	join := []string{"join", inventory, "p3", "--root", root, "--ingress", portal.Addrs["ingress"], "--egress", portal.ip("ingress").String()}
+	_, err := hopscotch(t, join...)
+	check(t, contains(fmt.Append(nil, err), "your portals share one key"))
+
+	shell(t, `install -D "$1/operator.key" "$2/var/lib/hopscotch/operator.key"`, n.dir, root)
+	said := string(read(t, save(t, join...)))
+	portal.Args = append(printedCommand(t, said, "portal"), "--metrics", portal.Addrs["metrics"], "--allow", "127.0.0.0/8")
+	n.run(portal) // as join does where there is systemd
+	approve := func(m *member) []byte {
+		return read(t, save(t, append(printedCommand(t, said, "approve"), "--dir", m.Dir, "--network", n.file(), "--yes")...))
+	}
+	for _, m := range n.all("council")[:3] {
+		check(t, contains(approve(m), "operator: "+n.rosters().Roster().Portals[0].Operator.String()))
+	}
+
+	began := time.Now()
+	eventually(t, "the 20 relays are spread", func() error {
+		if got := n.relaysAt(portal); got < 6 || got > 7 {
+			return fmt.Errorf("the new portal has %d", got)
+		}
+		return nil
+	})
+	t.Log("they were spread after ", time.Since(began))
+	n.healthy(portal)
+	finish()
+	eventually(t, "a late member has nothing to approve", func() error { return contains(approve(n.all("council")[3]), "passed already") })
+	eventually(t, "joining again needs no amendment", func() error {
+		if contains(read(t, save(t, join...)), "approve") == nil {
+			return fmt.Errorf("it asks for one")
+		}
+		return nil
+	})
+}

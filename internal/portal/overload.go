@@ -47,7 +47,7 @@ func (p *portal) watchLoad(ctx context.Context) {
 		if !needsRoom {
 			self.RoomSince, self.SiblingUnheard = time.Time{}, false
 		}
-		if room == nil && (needsRoom || time.Since(asked) >= load.CensusEvery) {
+		if room == nil && (needsRoom || time.Since(asked) >= load.CensusEvery(listed)) {
 			room, asked = p.takeCensus(), time.Now()
 		}
 	}

@@ -27,12 +27,13 @@ const (
 	// the relays ask it themselves. If it shares the outage it is cut off by then, and refuses them.
 	tryAnywayAfter = CutOffAfter * 3 / 2
 
-	// CensusEvery is how often to count the siblings' relays, unless the plan needs room.
-	CensusEvery = 10 * time.Second
 	// A surplus is shed once it has lasted for evenOutAfter, so that a sibling which keeps failing,
 	// or a round of restarts, moves no relay to and fro. After a portal has been added there is no such wait.
 	evenOutAfter = 10 * time.Minute
 )
+
+// CensusEvery returns how often to count so many siblings' relays, unless the plan needs room. That is at most one call a second.
+func CensusEvery(siblings int) time.Duration { return time.Duration(max(10, siblings)) * time.Second }
 
 // Share returns the most relays that a portal should have, when it and so many siblings that have room share these.
 // It is an eighth over the mean, which lets most relays have their nearest portal. It is 0, for no limit, if none has room.
@@ -99,7 +100,7 @@ func Review(now time.Time, p Portal, relays []Relay, random *rand.Rand) (plan Pl
 	plan.Overloaded = len(turnedAway) > 0 && (inService > 1 || p.Sole) && 3*(pressed-1) >= inService-1
 	cutOff, room := p.Lacking > CutOffAfter, !p.RoomSince.IsZero()
 	surplus := p.Share > 0 && len(relays) > p.Share && (now.Sub(p.Fair) > evenOutAfter || now.Sub(p.Grown) < evenOutAfter)
-	plan.NeedsRoom = len(turnedAway) > 0 || p.DiskFails || cutOff || p.Draining || surplus
+	plan.NeedsRoom = len(turnedAway) > 0 || p.DiskFails || cutOff || p.Draining
 
 	switch {
 	case cutOff && room && now.Sub(p.RoomSince) > CutOffAfter, p.SiblingUnheard && p.Lacking > tryAnywayAfter:
@@ -112,7 +113,7 @@ func Review(now time.Time, p Portal, relays []Relay, random *rand.Rand) (plan Pl
 		shed(only(func(r Relay) bool { return r.Enrolled || r.InService && r.Refused }))
 	case room && p.Full, plan.Overloaded: // A burst of handshakes at one relay passes, and a move would only add to it.
 		shed(turnedAway)
-	case room && surplus:
+	case surplus:
 		shed(only(func(r Relay) bool { return !r.Enrolled })) // This portal may have enrolled all that the council allows one.
 		shed(relays)
 		plan.Surplus, plan.Shed = true, plan.Shed[:min(len(plan.Shed), len(relays)-p.Share)]
