@@ -57,7 +57,7 @@ func addLiveFlags(flags *flag.FlagSet) *live.Config {
 	// Lets a machine of nodes and relays fail without taking its clients, and their asks, out of the count. Off, since it needs hosts
 	// to spare; use it when you cut machines' power or links (journal 980).
 	flags.IntVar(&cfg.Layout.Inland, "inland", 0, "live: keep the last `N` hosts for the clients")
-	flags.Func("start", "live: `time` zero on all machines, in Unix seconds or RFC 3339", func(text string) (err error) {
+	flags.Func("start", "live: `time` zero on all machines, in Unix seconds or RFC 3339 (default: a warm-up after all are ready)", func(text string) (err error) {
 		cfg.Start, err = parseTime(text)
 		return err
 	})

@@ -1,5 +1,5 @@
-// Package gather brings the output of a run on many machines to one of them, where it
-// can be judged. It moves files, and nothing that it receives is run.
+// Package gather has the machines of a run wait for each other, and brings their output to the
+// first, where it can be judged. It moves times and files, and nothing that it receives is run.
 //
 // It is test equipment, and trusts whoever can reach it with all but paths.
 package gather
@@ -7,6 +7,7 @@ package gather
 import (
 	"archive/tar"
 	"bufio"
+	"compress/flate"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -24,9 +25,22 @@ import (
 	"example.com/hopscotch/internal/host"
 )
 
-// A sender gives its index in four bytes, a tar archive, and the index again to show that it is whole. It is answered
+// A sender gives its index in four bytes, a tar archive, and the index again to show that it is whole, all deflated. It is answered
 // with one byte once all of that is in files. Until then it keeps trying.
 const retryEvery = 250 * time.Millisecond
+
+// A roll is a set of machines.
+type roll map[int]bool
+
+func (r roll) String() string { return fmt.Sprint(slices.Sorted(maps.Keys(r))) }
+
+func allButFirst(machines int) roll {
+	r := roll{}
+	for machine := 1; machine < machines; machine++ {
+		r[machine] = true
+	}
+	return r
+}
 
 // Send delivers a machine's directory to the receiver at addr, which may start later.
 func Send(ctx context.Context, addr string, machine int, dir string) error {
@@ -47,15 +61,16 @@ func sendOnce(ctx context.Context, addr string, machine int, dir string) error {
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	out := bufio.NewWriterSize(conn, 1<<20)
+	buffered := bufio.NewWriterSize(conn, 1<<20)
+	out, _ := flate.NewWriter(buffered, flate.DefaultCompression) // Only a bad level fails.
 	index := binary.BigEndian.AppendUint32(nil, uint32(machine))
-	out.Write(index) // Flush reports the error.
+	out.Write(index) // Close reports the error.
 	archive := tar.NewWriter(out)
 	if err := errors.Join(archive.AddFS(os.DirFS(dir)), archive.Close()); err != nil {
 		return err
 	}
 	out.Write(index)
-	if err := out.Flush(); err != nil {
+	if err := errors.Join(out.Close(), buffered.Flush()); err != nil {
 		return err
 	}
 	_, err = io.ReadFull(conn, make([]byte, 1))
@@ -71,12 +86,9 @@ func Receive(ctx context.Context, ln net.Listener, machines int, dir string) err
 	var (
 		senders sync.WaitGroup
 		mu      sync.Mutex
-		missing = map[int]bool{}
+		missing = allButFirst(machines)
 		failure error
 	)
-	for machine := 1; machine < machines; machine++ {
-		missing[machine] = true
-	}
 	for machines > 1 {
 		conn, err := ln.Accept()
 		if err != nil {
@@ -97,13 +109,13 @@ func Receive(ctx context.Context, ln net.Listener, machines int, dir string) err
 	}
 	senders.Wait()
 	if len(missing) > 0 {
-		return errors.Join(fmt.Errorf("the output of machines %v is missing", slices.Sorted(maps.Keys(missing))), failure)
+		return errors.Join(fmt.Errorf("the output of machines %v is missing", missing), failure)
 	}
 	return nil
 }
 
 func receive(conn net.Conn, dir string) (machine int, err error) {
-	in := bufio.NewReaderSize(conn, 1<<20)
+	in := flate.NewReader(bufio.NewReaderSize(conn, 1<<20))
 	var index, again uint32
 	if err := binary.Read(in, binary.BigEndian, &index); err != nil {
 		return 0, err
@@ -113,6 +125,9 @@ func receive(conn net.Conn, dir string) (machine int, err error) {
 	}
 	if err := binary.Read(in, binary.BigEndian, &again); err != nil || again != index {
 		return 0, fmt.Errorf("the output of machine %d was cut short", index)
+	}
+	if _, err := io.Copy(io.Discard, in); err != nil { // Closing with bytes unread could lose the answer.
+		return 0, err
 	}
 	_, err = conn.Write([]byte{1})
 	return int(index), err

@@ -74,7 +74,7 @@ func (m *machine) watchLinks(c *crew) error {
 	c.Go(func() {
 		monitor.run(c.ctx)
 		// Outside these times other machines need not be running.
-		from, until := m.at(0), earlier(m.at(m.end()+auditTime), time.Now()).Add(-lastEchoes)
+		from, until := m.at(0), m.ended.Add(-lastEchoes)
 		for _, peer := range peers {
 			for _, failure := range failures(monitor.sent, monitor.echoed[m.Layout.Proxy(peer)], from, until) {
 				failure.Machines = [2]int{m.Machine, peer}
@@ -83,13 +83,6 @@ func (m *machine) watchLinks(c *crew) error {
 		}
 	})
 	return nil
-}
-
-func earlier(a, b time.Time) time.Time {
-	if a.Before(b) {
-		return a
-	}
-	return b
 }
 
 // probed lists the machines that this one probes.

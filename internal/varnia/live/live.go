@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/varnia/founding"
+	"example.com/hopscotch/internal/varnia/gather"
 	"example.com/hopscotch/internal/varnia/history"
 	"example.com/hopscotch/internal/varnia/plan"
 	"example.com/hopscotch/internal/varnia/scenario"
@@ -29,7 +30,7 @@ type Config struct {
 	Scenario *scenario.Scenario
 	Layout   plan.Layout
 	Machine  int
-	// Start is time zero. On one machine it may be left to follow from Warmup.
+	// Start is time zero. If it is left out, the warm-up begins when every machine is ready.
 	Start time.Time
 	// Warmup is how long before time zero members start. Zero suits the scenario.
 	Warmup time.Duration
@@ -106,7 +107,7 @@ func (cfg *Config) run(ctx context.Context, mayBeginAgain bool) error {
 	if rejoining = rejoining && last.Start.Equal(cfg.Start); rejoining {
 		s.Boot, prepare = last.Boot+1, cfg.rejoin
 	}
-	w, err := prepare()
+	w, err := prepare(ctx)
 	if err != nil {
 		return err
 	}
@@ -135,8 +136,6 @@ func (cfg *Config) complete() error {
 	switch {
 	case cfg.Machine < 0 || cfg.Machine >= l.Machines():
 		return fmt.Errorf("this machine's index must be from 0 to %d", l.Machines()-1)
-	case l.Shared() && cfg.Start.IsZero():
-		return errors.New("several machines need one start time: give them all the same --start")
 	case s.Machines > 1 && !l.Shared():
 		return fmt.Errorf("the scenario is for %d machines: name them with --hosts", s.Machines)
 	case s.Censor.Council > 0 && cfg.HostileCouncil == "":
@@ -157,7 +156,7 @@ func (cfg *Config) complete() error {
 }
 
 // found begins a run, in place of any that used the same directories.
-func (cfg *Config) found() (*founding.World, error) {
+func (cfg *Config) found(ctx context.Context) (*founding.World, error) {
 	for _, dir := range []string{
 		filepath.Join(cfg.Out, "history"), filepath.Join(cfg.Out, "logs"),
 		filepath.Join(cfg.State, "members"), filepath.Join(cfg.State, "old"),
@@ -173,9 +172,9 @@ func (cfg *Config) found() (*founding.World, error) {
 	}
 	fmt.Fprintf(cfg.Progress, "founded %d nodes, %d relays and %d clients in %.1f s\n",
 		people.Nodes, people.Relays, people.Clients, time.Since(began).Seconds())
-	start := cfg.Start
-	if start.IsZero() {
-		start = time.Now().Add(cfg.Warmup + time.Second)
+	start, err := cfg.timeZero(ctx, w.Plan)
+	if err != nil {
+		return nil, err
 	}
 	if left := time.Until(start); left < max(cfg.Warmup/2, cfg.Warmup-maxLateness) {
 		return nil, fmt.Errorf("only %v is left to start the members, of the %v that they need: choose a later --start", left.Round(time.Second), cfg.Warmup)
@@ -193,8 +192,30 @@ func (cfg *Config) found() (*founding.World, error) {
 	return w, w.Save(filepath.Join(cfg.State, worldFile))
 }
 
+// meetingPatience is how long machines wait for the last of them to be ready.
+const meetingPatience = 5 * time.Minute
+
+func (cfg *Config) timeZero(ctx context.Context, p *plan.Plan) (time.Time, error) {
+	lead := cfg.Warmup + time.Second
+	switch {
+	case !cfg.Start.IsZero():
+		return cfg.Start, nil
+	case !p.Layout.Shared():
+		return time.Now().Add(lead), nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, meetingPatience)
+	defer cancel()
+	met, err := gather.Meet(ctx, p.Meeting.String(), cfg.Machine, p.Layout.Machines())
+	if err != nil {
+		return time.Time{}, fmt.Errorf("waiting for the other machines: %w", err)
+	}
+	start := met.Add(lead).Round(time.Second)
+	fmt.Fprintf(cfg.Progress, "all machines are ready; to rejoin this run, add --start %d\n", start.Unix())
+	return start, nil
+}
+
 // rejoin takes up a run that this machine dropped out of.
-func (cfg *Config) rejoin() (*founding.World, error) {
+func (cfg *Config) rejoin(context.Context) (*founding.World, error) {
 	if err := history.Seal(filepath.Join(cfg.Out, "history")); err != nil {
 		return nil, err
 	}

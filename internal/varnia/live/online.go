@@ -46,7 +46,10 @@ type online struct {
 	ask     *asking // the open one, if any
 }
 
-// onlineLead is the end of the warm-up, in which online people connect.
+// relaysSettle is how much of a long warm-up is kept for servers and relays. Online people connect over the rest.
+const relaysSettle = 90 * time.Second
+
+// onlineLead is the least time, at the end of the warm-up, in which online people can connect.
 func onlineLead(s *scenario.Scenario, l plan.Layout) time.Duration {
 	const least, each = 12 * time.Second, 4 * time.Millisecond
 	if s.Demand.Online == 0 {
@@ -60,6 +63,7 @@ func onlineLead(s *scenario.Scenario, l plan.Layout) time.Duration {
 // their clients, once the town's work is done.
 func (t *town) keepOnline(ctx context.Context) (closeAll func()) {
 	var all []*online
+	lead := max(onlineLead(t.Scenario, t.Layout), t.Warmup-relaysSettle)
 	for _, p := range t.people {
 		rng := t.Rand("online", p.index)
 		if rng.Float64() >= t.Scenario.Demand.Online {
@@ -68,7 +72,7 @@ func (t *town) keepOnline(ctx context.Context) (closeAll func()) {
 		o := &online{person: p, downloads: rng.Float64() < downloading, cut: make(chan time.Duration, 1)}
 		p.online, all = o, append(all, o)
 		// The last quarter of the lead is for the chores that follow a connection.
-		arrives := -time.Duration(float64(onlineLead(t.Scenario, t.Layout)) * (1 - 0.75*rng.Float64()))
+		arrives := -time.Duration(float64(lead) * (1 - 0.75*rng.Float64()))
 		t.work.Go(func() { o.run(ctx, arrives) })
 	}
 	if len(all) == 0 {

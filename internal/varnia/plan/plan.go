@@ -71,6 +71,8 @@ type Plan struct {
 	// Web is the server that asks fetch from, and Feed the censor's list of
 	// addresses. Both are addresses of the first machine, but each portal's proxy answers for Web.
 	Web, Feed netip.AddrPort
+	// Meeting is where several machines wait for each other, to begin and to end.
+	Meeting netip.AddrPort
 
 	members map[scenario.Role][]*Member
 	byAddr  map[netip.AddrPort]*Member
@@ -91,6 +93,9 @@ func New(s *scenario.Scenario, l Layout) (*Plan, error) {
 		placer:  newPlacer(l),
 	}
 	p.Web, p.Feed = p.nextAddr(0), p.nextAddr(0)
+	if l.Shared() {
+		p.Meeting = p.nextAddr(0)
+	}
 	p.drawSiteRTTs()
 	for _, group := range []struct {
 		role         scenario.Role
