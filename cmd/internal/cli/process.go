@@ -160,8 +160,9 @@ func LockDir(dir string) (*flock.Flock, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
 	lock := NewLock(filepath.Join(dir, lockFile))
-	switch _, err := lock.TryLockContext(ctx, 20*time.Millisecond); {
-	case errors.Is(err, context.DeadlineExceeded):
+	_, _ = lock.TryLockContext(ctx, 20*time.Millisecond) // A stalled process may pass that deadline without trying.
+	switch locked, err := lock.TryLock(); {
+	case err == nil && !locked:
 		return nil, fmt.Errorf("another hopscotch is using %s; stop it, or choose another directory with --dir", dir)
 	case err != nil:
 		return nil, fmt.Errorf("cannot use the directory; choose another with --dir: %w", err)
