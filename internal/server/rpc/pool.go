@@ -18,11 +18,13 @@ type PoolConfig struct {
 	MaxConns int           // servers remembered; the longest unused goes first [1024]
 	MaxReply int           // bytes in one reply [16 MiB]
 	Idle     time.Duration // since the last call, before a connection is closed [12 minutes]
+	Many     int           // servers, among which so few calls would find a connection that none is kept for long [no limit]
 }
 
 const (
 	dialTimeout = 4 * time.Second
 	maxUnsent   = 32 << 20
+	briefIdle   = 30 * time.Second // outlasts any call
 	// holdDown is how long calls fail at once, after their server was found unreachable.
 	holdDown = 200 * time.Millisecond
 )
@@ -104,7 +106,7 @@ func (p *Pool) linkTo(addr string) *link {
 	case p.ctx.Err() != nil:
 		return nil
 	case known && last.live.Err() == nil:
-		last.idle.Reset(p.cfg.Idle)
+		last.idle.Reset(p.idle())
 		return last
 	case known && last.down.Load() && time.Since(last.ended) < holdDown:
 		return nil
@@ -112,12 +114,19 @@ func (p *Pool) linkTo(addr string) *link {
 	live, hangUp := context.WithCancel(p.ctx)
 	l := &link{
 		out: outbox{memory: &p.unsent, writers: &p.tasks}, pending: make(map[uint64]waiter),
-		began: time.Now(), dialed: make(chan struct{}), live: live, hangUp: hangUp, idle: time.AfterFunc(p.cfg.Idle, hangUp),
+		began: time.Now(), dialed: make(chan struct{}), live: live, hangUp: hangUp, idle: time.AfterFunc(p.idle(), hangUp),
 	}
 	l.down.Store(known && last.down.Load())
 	p.links.Add(addr, l)
 	p.tasks.Go(func() { p.run(addr, l) })
 	return l
+}
+
+func (p *Pool) idle() time.Duration {
+	if p.cfg.Many > 0 && p.links.Len() >= p.cfg.Many {
+		return briefIdle
+	}
+	return p.cfg.Idle
 }
 
 // run dials a server, and then reads its answers until the connection ends.
