@@ -61,7 +61,7 @@ func (c *country) foundersArrive() (first, spread time.Duration) {
 	if spread = span / 4; c.Layout.Shared() {
 		spread = min(max(spread, time.Duration(len(c.local(scenario.Relay)))*each), span*3/8)
 	}
-	return -c.Warmup + span/2 - spread, spread
+	return c.councilLoaded() + span/2 - spread, spread
 }
 
 func (c *country) relayConfig(r *packedRelay, eye *censor.Eye) relay.Config {
