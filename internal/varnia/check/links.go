@@ -67,10 +67,19 @@ func outagesOf(failures []history.LinkFailure, faults []history.Fault) (outages 
 	return outages
 }
 
-// declaredFaults returns those that were made from outside, by machine.
+// silencing has the kinds of fault that keep a machine from answering probes.
+var silencing = []scenario.Kind{
+	scenario.Kill, scenario.Pause, scenario.Restart, scenario.RestartEmpty, scenario.RestartOld, scenario.Shutdown,
+	scenario.Partition, scenario.PartitionIn, scenario.PartitionOut,
+}
+
+// declaredFaults returns those that were made from outside and explain a failed link, by machine.
 func declaredFaults(faults []history.Fault) map[int][]*history.Fault {
 	declared := map[int][]*history.Fault{}
 	for i := range faults {
+		if !slices.Contains(silencing, faults[i].Kind) {
+			continue
+		}
 		for _, machine := range faults[i].Machines {
 			declared[machine] = append(declared[machine], &faults[i])
 		}

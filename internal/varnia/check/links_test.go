@@ -63,6 +63,23 @@ func TestAShortDeclaredFaultExcusesNoLongerFailure(t *testing.T) {
 	}
 }
 
+func TestOnlyAFaultThatSilencesAMachineExplainsItsLinks(t *testing.T) {
+	for kind, explains := range map[scenario.Kind]bool{
+		scenario.Partition: true, scenario.Pause: true, scenario.Restart: true,
+		scenario.ClockSkew: false, scenario.DiskFull: false, scenario.Degrade: false, scenario.Throttle: false,
+	} {
+		s := newStory(t)
+		s.Add(history.Fault{Kind: kind, Machines: []int{1}, From: at(100), Until: at(400)})
+		s.Add(history.LinkFailure{Machines: [2]int{1, 2}, From: at(100), Until: at(400)})
+		if blamed := s.judge(t).LinkFailures[0].Machine; (blamed == 1) != explains {
+			t.Errorf("with %s on machine 1, the link was laid to machine %d", kind, blamed)
+		}
+		if s.voidBecause(t, "links") == explains {
+			t.Errorf("%s: want void to be %t", kind, !explains)
+		}
+	}
+}
+
 // The story lasts 20 minutes.
 func TestTooMuchLinkFailureVoidsARun(t *testing.T) {
 	failed := func(machine, from, until int) history.Event {
