@@ -74,8 +74,9 @@ func (c *country) relayConfig(r *packedRelay, eye *censor.Eye) relay.Config {
 	if r.Origin != r.Member || slices.ContainsFunc(r.Faults, needsDisk) {
 		cfg.Dir = c.dirOf(r.Member)
 	}
-	for _, portal := range c.Members(scenario.Portal) {
-		cfg.Link.Enrollers = append(cfg.Link.Enrollers, portal.Addr.String())
+	portals, own := c.Members(scenario.Portal), c.PortalOf(r.Member).Index
+	for i := range min(len(portals), uplink.MaxEnrollers) {
+		cfg.Link.Enrollers = append(cfg.Link.Enrollers, portals[(own+i)%len(portals)].Addr.String())
 	}
 	logWrite, carry := witness.Relay(c.history, who(r.Member)), func(conn net.Conn) net.Conn { return conn }
 	if r.Hostile && !r.Fake {
