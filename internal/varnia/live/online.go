@@ -47,7 +47,7 @@ type online struct {
 }
 
 // relaysSettle is how much of a long warm-up is kept for servers and relays. Online people connect over the rest.
-const relaysSettle = 115 * time.Second
+const relaysSettle = 75 * time.Second
 
 // onlineLead is the least time, at the end of the warm-up, in which online people can connect.
 func onlineLead(s *scenario.Scenario, l plan.Layout) time.Duration {
