@@ -84,8 +84,13 @@ func (m *meter) admit(remote string) bool {
 	return m.clients.HasRoom(client) && m.pay(ctx, client, streamFrames*uplinkCost(0), true) == nil
 }
 
-// forPeer is [carrier.ListenConfig.Meter].
-func (m *meter) forPeer(peer net.Addr) carrier.Pay { return m.account(ownerOf(peer.String())) }
+// recognise is [carrier.ListenConfig.Meter].
+func (r *relay) recognise(peer net.Addr) carrier.Pay {
+	if r.Hooks.Recognised != nil {
+		r.Hooks.Recognised(peer)
+	}
+	return r.meter.account(ownerOf(peer.String()))
+}
 
 // account returns the way to pay for one direction of one connection.
 func (m *meter) account(client quota.Owner) carrier.Pay {

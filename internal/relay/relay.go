@@ -77,6 +77,8 @@ type Hooks struct {
 	Status func(Status)
 	// Write is called before a record is first sent, and after each round of sending it.
 	Write func(Write)
+	// Recognised is called for each peer that the carrier takes for a holder of its secret.
+	Recognised func(net.Addr)
 	// Client wraps each client's connection, as the relay sees it.
 	Client func(net.Conn) net.Conn
 	// Portal wraps each connection to an enroller or an ingress, inside its encryption.
@@ -199,7 +201,7 @@ func (r *relay) serve(ctx context.Context) error {
 	}
 	ip, _, _ := net.SplitHostPort(r.Listen)
 	ln, err := in.openDoor(carrier.ListenConfig{
-		Sockets: r.Host.Sockets(), Addr: net.JoinHostPort(ip, fmt.Sprint(r.local.Port())), Meter: r.meter.forPeer,
+		Sockets: r.Host.Sockets(), Addr: net.JoinHostPort(ip, fmt.Sprint(r.local.Port())), Meter: r.recognise,
 		Now: r.networkTime, NotBefore: r.notBefore, Refused: func() { host.Wake(in.refused) },
 	})
 	if err != nil && r.hasOtherPort() {

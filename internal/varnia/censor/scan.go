@@ -157,7 +157,7 @@ func (s *Scanner) try(ctx context.Context, addr netip.AddrPort, wait time.Durati
 		if cutShort := scanning.Err() != nil && (got.Begins(want) || want.Begins(got)); err != nil || cutShort {
 			return false
 		}
-		e.End, e.Reply, e.Ordinary = time.Now(), &got, &want
+		e.End, e.From, e.Reply, e.Ordinary = time.Now(), conn.LocalAddr().String(), &got, &want
 		if s.History.Log(e); !got.Begins(want) {
 			s.Found(addr)
 		}

@@ -2,6 +2,8 @@ package check
 
 import (
 	"fmt"
+	"net/netip"
+	"slices"
 	"time"
 
 	"example.com/hopscotch/internal/varnia/history"
@@ -13,13 +15,15 @@ import (
 const leastProbes = 20
 
 // checkQuiet tests P8: a relay or an ingress neither answers a scanner nor hangs
-// up on one, and answers no first flight twice. A relay that has a site replies as an ordinary one does.
+// up on one, and answers no first flight twice. A relay that has a site replies as an ordinary one does,
+// and accepts no flight twice.
 func (j *judge) checkQuiet() {
 	if !j.scenario.Censor.Uses(scenario.Scan) {
 		return
 	}
 	j.report.Promises["P8"] = &report.Promise{}
 	probed, replayed, found, intercepted := tally{}, tally{}, tally{}, tally{}
+	recognised := j.recognisedProbes()
 	for i := range j.Scans {
 		e := &j.Scans[i]
 		o, known := j.owner(e.Addr)
@@ -31,6 +35,8 @@ func (j *judge) checkQuiet() {
 			replayed.add(o)
 		}
 		switch {
+		case recognised(e) && !e.Unanswered:
+			j.violated("P8", fmt.Sprintf("%v took a scanner for a client: %s", o.who, e.Probe), e)
 		case e.Reply != nil:
 			claim := fmt.Sprintf("%v gave a scanner %+v, and an ordinary site %+v: %s", o.who, *e.Reply, *e.Ordinary, e.Probe)
 			if !e.Reply.Begins(*e.Ordinary) {
@@ -62,15 +68,37 @@ func (j *judge) checkQuiet() {
 	}
 }
 
+// recognisedProbes returns a test of whether a relay with a site accepted a probe.
+func (j *judge) recognisedProbes() func(*history.Scanned) bool {
+	type connection struct {
+		to   netip.AddrPort
+		from string
+	}
+	times := map[connection][]time.Time{}
+	for _, e := range j.Recognised {
+		times[connection{e.Addr, e.From}] = append(times[connection{e.Addr, e.From}], e.At)
+	}
+	return func(e *history.Scanned) bool {
+		o, _ := j.owner(e.Addr)
+		start, end := j.probedBetween(o.who, e)
+		return slices.ContainsFunc(times[connection{e.Addr, e.From}], func(t time.Time) bool { return !t.Before(start) && !t.After(end) })
+	}
+}
+
+// probedBetween bounds a probe by the clock of its listener's machine.
+func (j *judge) probedBetween(m member, e *history.Scanned) (start, end time.Time) {
+	start, _ = j.clocks.read(j.machineOf[m], e.Machine, e.Start)
+	_, end = j.clocks.read(j.machineOf[m], e.Machine, e.End)
+	return start, end
+}
+
 // undisturbed reports whether a listener had nothing but the scanner to deal with
 // during a probe. One that is full of scanners makes room by dropping some.
 func (j *judge) undisturbed(m member, e *history.Scanned) bool {
 	censor := j.scenario.Censor
 	crowded := m.Role == scenario.Relay && (censor.Uses(scenario.JamRelays) || censor.Uses(scenario.FillPortal))
 	// A listener is stopped by its own machine's clock, and its links are cut by the scanner's.
-	home := j.machineOf[m]
-	start, _ := j.clocks.read(home, e.Machine, e.Start)
-	_, end := j.clocks.read(home, e.Machine, e.End)
+	start, end := j.probedBetween(m, e)
 	return !crowded && j.well(m, e.Start, e.End) && j.well(m, start, end)
 }
 

@@ -46,6 +46,44 @@ func TestP8(t *testing.T) {
 	}
 }
 
+func TestASiteThatAcceptsAReplayViolatesP8WhateverItsReply(t *testing.T) {
+	const scanner = "192.0.2.9:20000"
+	hello := new(sitetest.OutlineOf([]byte("\x16\x03\x03\x00\x01\x0e"), false))
+	for name, c := range map[string]struct {
+		from       string
+		at         int
+		firstCopy  bool
+		violations int
+	}{
+		"a replay":                    {scanner, 11, false, 1},
+		"the first copy to arrive":    {scanner, 11, true, 0},
+		"a client meanwhile":          {"192.0.2.9:20001", 11, false, 0},
+		"a client later, on its port": {scanner, 16, false, 0},
+	} {
+		s, addr := scannedStory(t), address(relay(0))
+		s.Add(history.Scanned{Addr: addr, From: scanner, Start: at(10), End: at(15), Replay: true, Unanswered: c.firstCopy, Reply: hello, Ordinary: hello})
+		s.Add(history.Recognised{Addr: addr, From: c.from, At: at(c.at)})
+		if p := s.judge(t).Promises["P8"]; p.Checked != 1 || p.Violations != c.violations {
+			t.Errorf("%s: %+v", name, p)
+		}
+	}
+}
+
+func TestAFaultExcusesNoCertificateOfTheWrongLength(t *testing.T) {
+	reply := func(length byte, more string) *sitetest.Outline {
+		certificate := append([]byte{22, 3, 3, 0, length, 11}, make([]byte, length-1)...)
+		return new(sitetest.OutlineOf(append(certificate, more...), false))
+	}
+	for length, violations := range map[byte]int{100: 0, 103: 0, 140: 1} {
+		s := scannedStory(t)
+		s.fail(scenario.Restart, 11, 12, relay(1))
+		s.Add(history.Scanned{Addr: address(relay(1)), Start: at(10), End: at(15), Reply: reply(length, ""), Ordinary: reply(100, "\x16\x03\x03\x00\x01\x0c")})
+		if p := s.judge(t).Promises["P8"]; p.Violations != violations {
+			t.Errorf("%d bytes, against 100: %+v", length, p)
+		}
+	}
+}
+
 func TestAScanThatReachedNothingIsVoid(t *testing.T) {
 	if void := scannedStory(t).judge(t).Void; !slices.ContainsFunc(void, func(why string) bool { return strings.HasPrefix(why, "P8") }) {
 		t.Errorf("void only because %q", void)

@@ -117,6 +117,7 @@ type Searched struct {
 // Scanned is how a relay or an ingress took one probe by a scanner.
 type Scanned struct {
 	Addr       netip.AddrPort
+	From       string `json:",omitempty"` // the scanner's end, at a relay that has a site
 	Probe      string
 	Machine    int `json:",omitempty"` // the scanner's
 	Start, End time.Time
@@ -131,6 +132,13 @@ type Scanned struct {
 
 	// These replace those three at a relay that has a site. Ordinary is the reply of a site with no relay behind it.
 	Reply, Ordinary *sitetest.Outline `json:",omitempty"`
+}
+
+// Recognised says that a relay with a site took a connection for that of someone with its secret. Its reply need not show that.
+type Recognised struct {
+	At   time.Time
+	Addr netip.AddrPort // the relay's
+	From string
 }
 
 // Blocked says that the border began to drop honest clients' traffic to Addr.
@@ -290,6 +298,7 @@ func (e BadStart) addTo(h *History)    { h.BadStarts = append(h.BadStarts, e) }
 func (e Learned) addTo(h *History)     { h.Learned = append(h.Learned, e) }
 func (e Searched) addTo(h *History)    { h.Searched = append(h.Searched, e) }
 func (e Scanned) addTo(h *History)     { h.Scans = append(h.Scans, e) }
+func (e Recognised) addTo(h *History)  { h.Recognised = append(h.Recognised, e) }
 func (e Blocked) addTo(h *History)     { h.Blocked = append(h.Blocked, e) }
 func (e Ask) addTo(h *History)         { h.Asks = append(h.Asks, e) }
 func (e Transfer) addTo(h *History)    { h.Transfers = append(h.Transfers, e) }

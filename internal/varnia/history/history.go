@@ -29,6 +29,7 @@ type History struct {
 	Learned       []Learned
 	Searched      []Searched
 	Scans         []Scanned
+	Recognised    []Recognised
 	Blocked       []Blocked
 	Asks          []Ask
 	Transfers     []Transfer

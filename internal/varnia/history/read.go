@@ -91,7 +91,7 @@ var decoders = map[string]func([]byte) (Event, error){
 	"Run": as[Run], "Joined": as[Joined], "Home": as[Home], "Fault": as[Fault], "Learned": as[Learned],
 	"Scanned": as[Scanned], "Searched": as[Searched], "Blocked": as[Blocked], "Ask": as[Ask], "Write": as[Write], "Lookup": as[Lookup],
 	"Status": as[Status], "Redeemed": as[Redeemed], "LinkFailure": as[LinkFailure], "Flooded": as[Flooded], "Load": as[Load], "Carried": as[Carried], "Note": as[Note], "blob": as[blob],
-	"Transfer": as[Transfer], "Clock": as[Clock], "BadStart": as[BadStart], "Spent": as[Spent],
+	"Transfer": as[Transfer], "Clock": as[Clock], "BadStart": as[BadStart], "Spent": as[Spent], "Recognised": as[Recognised],
 }
 
 func as[T Event](text []byte) (Event, error) {

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/uplink"
 	"example.com/hopscotch/internal/varnia/censor"
@@ -103,6 +104,11 @@ func (c *country) relayConfig(r *packedRelay, eye *censor.Eye) relay.Config {
 	cfg.Hooks.Write = func(w relay.Write) {
 		if logWrite(w); r.Hostile && slices.Contains(c.Scenario.Censor.Behaviours, scenario.Inject) {
 			c.news.add(item{Addr: r.Addr, Loot: base64.StdEncoding.EncodeToString(w.Registration)}, false)
+		}
+	}
+	if cfg.Carrier == kinds.TLS && c.Scenario.Censor.Uses(scenario.Scan) {
+		cfg.Hooks.Recognised = func(peer net.Addr) {
+			c.history.Log(history.Recognised{At: time.Now(), Addr: r.Addr, From: peer.String()})
 		}
 	}
 	cfg.Hooks.Status = witness.Status(c.history, who(r.Member))

@@ -80,13 +80,19 @@ func OutlineOf(reply []byte, closed bool) Outline {
 
 // Like reports whether two replies could be from the same server.
 func (o Outline) Like(other Outline) bool {
+	return o.Records == other.Records && o.Rest == other.Rest && o.Closed == other.Closed && signedAlike(o.Signed, other.Signed)
+}
+
+func signedAlike(ours, theirs []int) bool {
 	const slack = 10 // two serial numbers and two ECDSA signatures, each without its leading zeros
-	return o.Records == other.Records && o.Rest == other.Rest && o.Closed == other.Closed &&
-		slices.EqualFunc(o.Signed, other.Signed, func(a, b int) bool { return max(a-b, b-a) <= slack })
+	return slices.EqualFunc(ours, theirs, func(a, b int) bool { return max(a-b, b-a) <= slack })
 }
 
 // Begins reports whether a reply could be the other, cut short.
 func (o Outline) Begins(other Outline) bool {
+	if !signedAlike(o.Signed, other.Signed[:min(len(o.Signed), len(other.Signed))]) {
+		return false
+	}
 	if o.Records == other.Records {
 		return strings.HasPrefix(other.Rest, o.Rest)
 	}
