@@ -47,6 +47,8 @@ type country struct {
 	news          *news
 	stalls        witness.Stalls // watched only in the processes that run clients
 	lifelineBytes atomic.Int64   // that this process's clients have exchanged with lifelines
+	// abandon ends this process, and so its machine's part, with an error.
+	abandon context.CancelCauseFunc
 	// zero is the scenario's time zero, on the monotonic clock.
 	zero time.Time
 	// commonest returns the carrier that block_carrier drops.

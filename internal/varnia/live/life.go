@@ -86,6 +86,9 @@ func (l *life) tend(ctx context.Context, t time.Duration) bool {
 	}
 }
 
+// errCannotRun ends a run that is void before it has begun, so that no more machines' time goes into it.
+var errCannotRun = errors.New("ended in the warm-up, so the run is given up")
+
 // crashed deals with an exit that was not planned. Only a full disk excuses one.
 func (l *life) crashed(ctx context.Context, err error) {
 	from := time.Now()
@@ -96,6 +99,9 @@ func (l *life) crashed(ctx context.Context, err error) {
 		l.note("A %s ended when its disk was full, and was started again.", l.member.Role)
 	} else {
 		l.void("%s ended by itself: %v", l.member.Name(), err)
+		if l.now() < 0 {
+			l.abandon(fmt.Errorf("%s %w: %w", l.member.Name(), errCannotRun, err))
+		}
 	}
 	if l.sleepUntil(ctx, l.now()+restartDelay) {
 		l.reconcile(l.now())

@@ -78,8 +78,12 @@ func RunPart(ctx context.Context, args []string) error {
 			}
 		})
 	}
+	ctx, c.abandon = context.WithCancelCause(ctx)
 	c.replayer = c.newReplayer(ctx)
 	err = run(c, ctx, plan.Portion{Index: index, Of: c.parts(kind)})
+	if cause := context.Cause(ctx); errors.Is(cause, errCannotRun) {
+		err = cause
+	}
 	c.replayer.stop()
 	listener.stop()
 	return errors.Join(err, c.history.Close())
