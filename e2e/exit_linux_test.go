@@ -88,6 +88,10 @@ func TestASiteIsReachedHoweverItIsAskedFor(t *testing.T) {
 	c.addRelays(1)
 	r := c.newcomer(link)
 	r.browses()
+	eventually(t, "the client has explained a wrong kind of proxy", func() error {
+		r.curl("--proxy", "https://"+r.socks, "http://four.test/")
+		return contains(r.log(r.name), "not https://")
+	})
 	eventually(t, "the portal has learnt its network's NAT64 prefix", func() error {
 		return contains([]byte(r.curl("--proxy", "socks5h://"+r.socks, "http://[2001:db8:5:64::"+site4+"]/")), egress4)
 	})
@@ -107,8 +111,4 @@ func TestASiteIsReachedHoweverItIsAskedFor(t *testing.T) {
 			t.Errorf("%s: got %q", scheme, got)
 		}
 	}
-	eventually(t, "the client has explained a wrong kind of proxy", func() error {
-		r.curl("--proxy", "https://"+r.socks, "http://four.test/")
-		return contains(r.log(r.name), "not https://")
-	})
 }

@@ -16,7 +16,7 @@ A stalled download then stays in the multiplexer, which has one bound for all. S
 
 **A wrong guess.** We expected that to settle memory. The peak rose: when all read again, 240 copies queued for the link, each with a buffer, and gVisor's handling of acknowledgements queued behind them. Taking turns removed both.
 
-**What is left** is mostly the multiplexer's bound, and 5 MiB of stacks. Counting the file's pages, the peak is 49 MiB, over the target. The test leaves those out, since they can be dropped and read again. No phone has run it.
+**What is left** is mostly the multiplexer's bound, and 5 MiB of stacks. That bound has since fallen from 16 MiB to 12, and five runs peaked at 30 to 31 MiB. Counting the file's pages that is 45 to 46, over the target; with 100 downloads it was 38. The test leaves those out, since they can be dropped and read again. No phone has run it.
 
 **Small transfers** cost the same as through SOCKS here: about 2 ms for 1 KB, and 3 ms for 100 KB. On a real line a new site takes two more round trips, for its name and its handshake.
 That was not measured. [1071](1071-a-tun-that-fails-closed.md) says why both are kept.
