@@ -32,11 +32,13 @@ func (b bursting) WriteMsgUDP(burst, control []byte, _ *net.UDPAddr) (n, control
 }
 
 func (b bursting) ReadBatch(into []ipv4.Message, _ int) (n int, err error) {
-	m := &into[0]
-	if m.N, m.Addr, err = b.ReadFrom(m.Buffers[0]); err != nil {
-		return 0, err
+	for ; n < len(into) && (n == 0 || len(b.packets) > 0); n++ {
+		m := &into[n]
+		if m.N, m.Addr, err = b.ReadFrom(m.Buffers[0]); err != nil {
+			return 0, err
+		}
 	}
-	return 1, nil
+	return n, nil
 }
 
 // ReadMsgUDP is required, but ReadBatch is used in its place.
