@@ -19,10 +19,13 @@ func LimitMemory() {
 // too large makes no queue here: that would be at the relay, and the uplink's windows keep it short.
 const sessionGrowth = 8
 
+// sessionWindow lets a page's larger pictures and scripts come without such a step.
+const sessionWindow = 1 << 20
+
 // NewSession returns the two layers of one end of a session. With a nil accept it is the client's.
 func NewSession(accept func(*mux.Stream)) (*mux.Mux, *resumable.Stream) {
 	var below *resumable.Stream
-	streams := mux.New(mux.Config{Limits: SessionLimits, Client: accept == nil, Growth: sessionGrowth, Accept: accept, Wake: func() { below.Wake() }})
+	streams := mux.New(mux.Config{Limits: SessionLimits, Client: accept == nil, Growth: sessionGrowth, Window: sessionWindow, Accept: accept, Wake: func() { below.Wake() }})
 	below = resumable.New(streams)
 	return streams, below
 }

@@ -34,6 +34,7 @@ type Config struct {
 	Limits
 	Client bool // true at one end
 	Growth int  // the factor by which a window that proves too small grows
+	Window int  // if not zero, what this end gives each new stream in place of [FirstWindow]
 
 	// Wake says that Fill has something to give. It must not wait, or call the Mux.
 	Wake func()
@@ -119,6 +120,9 @@ func (m *Mux) Open(first []byte) (*Stream, error) {
 func (m *Mux) add(id uint32) *Stream {
 	s := &Stream{mux: m, id: id, allowed: FirstWindow, window: newWindow()}
 	s.readable.L, s.writable.L = &m.mu, &m.mu
+	if m.cfg.Window > 0 && s.window.resize(m.cfg.Window) {
+		s.oweLater(Window)
+	}
 	m.streams[id] = s
 	side := m.sideOf(id)
 	side.last = id
