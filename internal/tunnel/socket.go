@@ -37,6 +37,7 @@ type socket struct {
 	writing sync.Mutex
 	failure atomic.Pointer[error] // why the connection broke before the other end had finished
 	closing sync.Once
+	filled  atomic.Bool // the last Read did, so more is probably there
 
 	whole     context.Context // ends once the kernel has been given all of the bytes, and their end
 	markWhole func()
@@ -44,7 +45,7 @@ type socket struct {
 
 func (s *socket) Read(p []byte) (int, error) {
 	n, err := s.tcp.Read(p)
-	if err != io.EOF {
+	if s.filled.Store(n == MaxCopy); err != io.EOF {
 		s.note(err)
 		return n, err
 	}

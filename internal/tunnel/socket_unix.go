@@ -34,7 +34,7 @@ func takeError(conn *net.TCPConn) error {
 // AwaitRead implements [awaiter].
 func (s *socket) AwaitRead() {
 	raw, err := s.tcp.SyscallConn()
-	if err != nil {
+	if err != nil || s.filled.Load() {
 		return
 	}
 	raw.Read(func(fd uintptr) bool {

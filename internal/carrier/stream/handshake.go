@@ -106,7 +106,7 @@ func Begin(flight carrier.Flight, prefix []byte) (*Handshake, error) {
 
 	sizer := flight.Shape.Sizer(carrier.Dialing)
 	sizes, padding := planMessage(sizer, flight.Shape, carrier.Dialing, len(prefix)+frameOverhead+len(payload))
-	message, _, _, err := state.WriteMessage(nil, append(payload, make([]byte, padding)...))
+	message, _, _, err := state.WriteMessage(nil, append(payload, newPadding(padding, hasAES)...))
 	if err != nil {
 		return nil, err
 	}
@@ -120,11 +120,11 @@ func (h *Handshake) Finish(conn net.Conn) (*Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	_, toListener, toDialer, err := h.noise.ReadMessage(nil, message)
+	padding, toListener, toDialer, err := h.noise.ReadMessage(nil, message)
 	if err != nil {
 		return nil, fmt.Errorf("the listener did not prove its key: %w", err)
 	}
-	c := newConn(conn, h.noise, toDialer, toListener, h.sizer, nil)
+	c := newConn(conn, h.noise, cipherFor(padding, toDialer), cipherFor(padding, toListener), h.sizer, nil)
 	c.dialed = true
 	return c, nil
 }
@@ -172,6 +172,7 @@ type Admitted struct {
 	noise  *noise.HandshakeState
 	server *Server
 	first  []byte
+	aes    bool
 }
 
 // Admit reads a first flight, and fails unless it is authentic and new.
@@ -209,14 +210,15 @@ func (s *Server) Admit(r io.Reader) (*Admitted, error) {
 			return nil, s.pending.Err()
 		}
 	}
-	return &Admitted{Shape: h.Shape, noise: state, server: s, first: first[:h.Length]}, nil
+	return &Admitted{Shape: h.Shape, noise: state, server: s, first: first[:h.Length], aes: hasAES && saysAES(first[h.Length:])}, nil
 }
 
 // Answer ends the handshake on conn. It never closes conn.
 func (a *Admitted) Answer(conn net.Conn, prefix []byte) (*Conn, error) {
 	sizer := a.Shape.Sizer(carrier.Listening)
 	sizes, padding := planMessage(sizer, a.Shape, carrier.Listening, len(prefix)+frameOverhead)
-	message, toListener, toDialer, err := a.noise.WriteMessage(nil, make([]byte, padding))
+	payload := newPadding(padding, a.aes)
+	message, toListener, toDialer, err := a.noise.WriteMessage(nil, payload)
 	if err != nil {
 		return nil, err
 	}
@@ -234,7 +236,7 @@ func (a *Admitted) Answer(conn net.Conn, prefix []byte) (*Conn, error) {
 	if pay != nil {
 		conn = carrier.Paid(conn, pay)
 	}
-	return newConn(conn, a.noise, toListener, toDialer, sizer, a.first), nil
+	return newConn(conn, a.noise, cipherFor(payload, toListener), cipherFor(payload, toDialer), sizer, a.first), nil
 }
 
 // planMessage is Plan for a handshake message. It adds padding that follows from the
