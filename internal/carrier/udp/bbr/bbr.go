@@ -90,9 +90,10 @@ func New(packet congestion.ByteCount, gauge *atomic.Int64) *Sender {
 
 func (s *Sender) rate() float64 { return slices.Max(s.rates[:]) }
 
-// product returns a multiple of the path's rate times its round trip.
+// product returns a multiple of the path's rate times its round trip. On a very short
+// path that would hold less than a burst, and both ends would wake for every few packets.
 func (s *Sender) product(gain float64) bytes {
-	return bytes(min(gain*s.rate()*s.minRTT.Seconds(), maxWindow))
+	return bytes(min(gain*s.rate()*max(s.minRTT, 2*burst).Seconds(), maxWindow))
 }
 
 // OnPacketSent is given inFlight with this packet counted in.
