@@ -10,9 +10,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// forQUIC has a flow pose as a socket that can cut a burst into packets. QUIC then hands over
+// inBursts has a flow pose as a socket that can cut a burst into packets. QUIC then hands over
 // a burst at a time, where it would wake a goroutine for each packet.
-func forQUIC(f *flow) net.PacketConn { return bursting{f} }
+func inBursts(f *flow) net.PacketConn { return bursting{f} }
 
 type bursting struct{ *flow }
 

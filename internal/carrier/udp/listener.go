@@ -57,7 +57,7 @@ func (l *listener) start(d datagram, from net.Addr) *flow {
 		case <-pending.Done():
 			f.Close()
 		}
-		transport := &quic.Transport{Conn: forQUIC(f), DisableVersionNegotiationPackets: true}
+		transport := &quic.Transport{Conn: f, DisableVersionNegotiationPackets: true}
 		stop := context.AfterFunc(pending, func() { f.Close() }) // A flow that is dropped must not wait to pay.
 		c, ok := l.handshake(pending, transport, f, d.open.shape)
 		stop()

@@ -24,7 +24,7 @@ func underQUIC(f *flow, shape carrier.Shape) net.PacketConn {
 	if shape.IsFrugal() {
 		return &patient{flow: f}
 	}
-	return f
+	return inBursts(f)
 }
 
 func (p *patient) WriteTo(packet []byte, to net.Addr) (int, error) {

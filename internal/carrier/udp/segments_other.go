@@ -11,4 +11,4 @@ func canSegment(net.PacketConn) bool { return false }
 
 func writeSegments(net.PacketConn, []byte, int, net.Addr, *atomic.Bool) bool { return false }
 
-func forQUIC(f *flow) net.PacketConn { return f }
+func inBursts(f *flow) net.PacketConn { return f }

@@ -54,7 +54,7 @@ func (Carrier) Dial(ctx context.Context, sockets carrier.Sockets, flight carrier
 	}
 	var reading sync.WaitGroup
 	reading.Go(func() { readAnswers(socket, f, flight) })
-	transport := &quic.Transport{Conn: forQUIC(f)}
+	transport := &quic.Transport{Conn: f}
 	release := func() {
 		f.Close()
 		transport.Close()
