@@ -52,6 +52,8 @@ const (
 
 	// burst is how far the pacer may fall behind and still catch up, since timers are coarse.
 	burst = 2 * time.Millisecond
+	// No round trip counts as under leastRTT. The window would not hold a burst, and both ends would wake for every few packets.
+	leastRTT = burst
 )
 
 // A Sender is the congestion controller of one connection.
@@ -90,10 +92,9 @@ func New(packet congestion.ByteCount, gauge *atomic.Int64) *Sender {
 
 func (s *Sender) rate() float64 { return slices.Max(s.rates[:]) }
 
-// product returns a multiple of the path's rate times its round trip. On a very short
-// path that would hold less than a burst, and both ends would wake for every few packets.
+// product returns a multiple of the path's rate times its round trip.
 func (s *Sender) product(gain float64) bytes {
-	return bytes(min(gain*s.rate()*max(s.minRTT, 2*burst).Seconds(), maxWindow))
+	return bytes(min(gain*s.rate()*s.minRTT.Seconds(), maxWindow))
 }
 
 // OnPacketSent is given inFlight with this packet counted in.
@@ -117,7 +118,7 @@ func (s *Sender) OnPacketSent(now monotime.Time, inFlight bytes, _ congestion.Pa
 
 // OnCongestionEventEx takes all that one acknowledgement, or one timeout, has shown.
 func (s *Sender) OnCongestionEventEx(inFlight bytes, now monotime.Time, acked []congestion.AckedPacketInfo, lost []congestion.LostPacketInfo) {
-	rtt := max(s.rtt.LatestRTT(), time.Microsecond)
+	rtt := max(s.rtt.LatestRTT(), leastRTT)
 	if s.minRTT > 0 && now.Sub(s.minRTTAt) > rttLifetime {
 		s.minRTT, s.probeRTTEnds = 0, now.Add(rtt+probeRTTTime) // The path takes rtt to empty.
 	}
