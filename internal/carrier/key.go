@@ -75,9 +75,12 @@ func (b Box) Seal(dst, message, context []byte) []byte {
 }
 
 // Open returns the message, in memory of its own.
-func (b Box) Open(sealed, context []byte) ([]byte, error) {
+func (b Box) Open(sealed, context []byte) ([]byte, error) { return b.OpenInto(nil, sealed, context) }
+
+// OpenInto appends the message to dst.
+func (b Box) OpenInto(dst, sealed, context []byte) ([]byte, error) {
 	if len(sealed) < BoxOverhead {
 		return nil, errShortBox
 	}
-	return b.aead.Open(nil, sealed[:nonceSize], sealed[nonceSize:], context)
+	return b.aead.Open(dst, sealed[:nonceSize], sealed[nonceSize:], context)
 }

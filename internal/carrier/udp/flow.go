@@ -110,8 +110,15 @@ func (d *datagram) sealIn(scratch []byte, box carrier.Box, size int) []byte {
 	return box.Seal(scratch[:0:size], plain[:cap(plain)], nil)
 }
 
+// fullPackets has the buffers of large datagrams. [flow.ReadFrom] gives them back.
+var fullPackets = sync.Pool{New: func() any { return new([readSize]byte) }}
+
 func openDatagram(box carrier.Box, sealed []byte) (d datagram, ok bool) {
-	plain, err := box.Open(sealed, nil)
+	var buf []byte
+	if len(sealed) >= minLimit {
+		buf = fullPackets.Get().(*[readSize]byte)[:0]
+	}
+	plain, err := box.OpenInto(buf, sealed, nil)
 	if err != nil || len(plain) < headerSize {
 		return d, false
 	}
@@ -130,7 +137,7 @@ func openDatagram(box carrier.Box, sealed []byte) (d datagram, ok bool) {
 	if length > len(rest) || d.part >= maxParts {
 		return d, false
 	}
-	d.data = rest[:length]
+	d.data = append(plain[:0], rest[:length]...)
 	return d, true
 }
 
@@ -268,7 +275,11 @@ func (f *flow) ReadFrom(p []byte) (int, net.Addr, error) {
 			f.drop()
 			return 0, nil, errProtocol
 		}
-		return copy(p, packet), f.remote, nil
+		n := copy(p, packet)
+		if cap(packet) == readSize {
+			fullPackets.Put((*[readSize]byte)(packet[:readSize]))
+		}
+		return n, f.remote, nil
 	case <-f.alive.Done():
 		return 0, nil, context.Cause(f.alive)
 	}
