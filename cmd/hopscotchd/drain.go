@@ -27,7 +27,7 @@ A drained portal stays empty until it is restarted, or this is run with --cancel
 		cancel := fs.Bool("cancel", false, "have the portal take relays again")
 		return func(ctx context.Context) error {
 			if err := cli.BecomeOwner(*dir); err != nil {
-				return fmt.Errorf("check --dir: %w", err)
+				return fmt.Errorf("give --dir, which for the service is /var/lib/hopscotch/portal: %w", err)
 			}
 			if *cancel {
 				return drain.End(*dir)

@@ -24,12 +24,15 @@ var repeatAfter = []time.Duration{0, 0, time.Second, time.Second, 4 * time.Secon
 func (a *attachment) sendStatus(ctx context.Context) {
 	defer a.uplink.Close()
 	var told gist
-	var due time.Time
+	var due, asked time.Time
 	for repeats := 0; ; {
 		status := a.status()
 		if told.update(status) {
 			host.Wake(a.grantsChanged) // They may have been confirmed.
 			repeats, due = 0, time.Time{}
+		}
+		if shed := a.lastShed(); status.TrySibling && shed != asked { // A second request looks just like the first.
+			asked, due = shed, time.Time{}
 		}
 		if sent := time.Now(); !sent.Before(due) {
 			status.Time = a.clock.Now()
@@ -52,6 +55,12 @@ func (a *attachment) sendStatus(ctx context.Context) {
 			return
 		}
 	}
+}
+
+func (a *attachment) lastShed() time.Time {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.relay.shed
 }
 
 // A gist is what a relay has been told so far. It leaves out members' signatures, and ignores

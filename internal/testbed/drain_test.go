@@ -46,6 +46,16 @@ func TestADrainCostsNothingWhateverFails(t *testing.T) {
 		time.Sleep(time.Minute)
 		w.Expect(testbed.Cost{})
 	})
+	// A relay ignores a request that comes soon after its last move, so it must be asked again.
+	run(t, "its relays have only just come", plan, func(w *testbed.World) {
+		for _, portal := range w.Portals {
+			left := beginDrain(w, portal)
+			w.Await("no relay is left", 90*time.Second, func() bool { return left().Relays == 0 })
+			drain.End(portal.Dir())
+			time.Sleep(5 * time.Second)
+		}
+		w.Expect(testbed.Cost{})
+	})
 	run(t, "the sibling dies", plan, func(w *testbed.World) {
 		left := beginDrain(w, w.Portals[0])
 		w.Await("no relay is left", 3*time.Minute, func() bool { return left().Relays == 0 })

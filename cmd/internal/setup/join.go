@@ -62,7 +62,7 @@ that you have added, and restarts nothing.
 				return err
 			}
 			if amendment != "" {
-				fmt.Printf("Have %d members of the council run this, and confirm the fingerprint with them:\n\n", n.Roster().Threshold)
+				fmt.Printf("Have %d of the council run this, and confirm the fingerprint with them:\n\n", n.Roster().Threshold)
 				fmt.Printf("    hopscotchd approve --dir /var/lib/hopscotch/council --network /etc/hopscotch/%s %s\n\n", networkFile, amendment)
 				if len(m.Fronts) > 1 {
 					fmt.Println("Then run this command again, to sign the other fronts.")
