@@ -150,7 +150,7 @@ func (p *portal) callBack(ctx context.Context, v visitor, contact *record.Contac
 	defer place.Close()
 	enroller := p.Host.From(addrOf(v.LocalAddr()).Addr().Unmap())
 	switch {
-	case p.provesKey(ctx, p.dialer(enroller), contact) == nil:
+	case p.provesKey(ctx, p.dialer(enroller), contact, 0) == nil:
 		return uplink.Admitted
 	case ctx.Err() != nil:
 		return uplink.Busy

@@ -36,7 +36,7 @@ func (p *portal) put(q liveness.Question) {
 	case q.Kind == liveness.Ping:
 		ask = hear(r.uplink)
 	case q.Kind == liveness.Dial:
-		ask = p.handshake(r.key, r.contact)
+		ask = p.handshake(r.key, r.contact, q.Wait)
 	case q.Kind == liveness.Probe:
 		ask = p.probe(r)
 	case q.Kind == liveness.Look:
@@ -88,9 +88,9 @@ func (p *portal) pingCouncil(ctx context.Context) liveness.Outcome {
 }
 
 // handshake opens a new connection to a relay's public port, where the relay must prove its key.
-func (p *portal) handshake(key record.Key, contact *record.Contact) func(context.Context) liveness.Outcome {
+func (p *portal) handshake(key record.Key, contact *record.Contact, extra time.Duration) func(context.Context) liveness.Outcome {
 	return func(ctx context.Context) liveness.Outcome {
-		err := p.provesKey(ctx, p.timedDialer(key, contact), contact)
+		err := p.provesKey(ctx, p.timedDialer(key, contact), contact, extra)
 		if errors.Is(err, syscall.ECONNREFUSED) {
 			return liveness.Refused
 		}
@@ -156,8 +156,8 @@ func (p *portal) admitHandshake(ctx context.Context, owner quota.Owner, known bo
 }
 
 // provesKey returns nil if whoever answers at a contact's address holds its key.
-func (p *portal) provesKey(ctx context.Context, dialer carrier.Dialer, contact *record.Contact) error {
-	ctx, cancel := context.WithTimeout(ctx, liveness.DialTimeout)
+func (p *portal) provesKey(ctx context.Context, dialer carrier.Dialer, contact *record.Contact, extra time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, liveness.DialTimeout+extra)
 	defer cancel()
 	return tunnelserver.Handshake(ctx, dialer, p.route(contact))
 }

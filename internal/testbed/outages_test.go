@@ -3,9 +3,11 @@ package testbed_test
 import (
 	"context"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/testbed"
 	"example.com/hopscotch/internal/testbed/tier"
 )
@@ -114,5 +116,20 @@ func TestACalmNetworkCostsNothingAndKeepsNobodyWaiting(t *testing.T) {
 			}
 		}
 		w.Expect(testbed.Cost{})
+	})
+}
+
+func TestARelayThatReturnsWithoutTheCouncilSaysWhatItWaitsFor(t *testing.T) {
+	t.Parallel()
+	testbed.Run(t, testbed.Plan{}, func(w *testbed.World) {
+		r := w.Relays[0]
+		r.Stop()
+		time.Sleep(10 * time.Second)
+		w.Members.Stop()
+		r.Start()
+		time.Sleep(20 * time.Second)
+		if s, err := relay.ReadStatus(r.Dir()); s.State != relay.Connecting || !strings.Contains(s.Reason, "waiting for the council") {
+			t.Errorf("it says %v (%v)", s, err)
+		}
 	})
 }

@@ -83,7 +83,7 @@ type Question struct {
 	Kind  Kind
 	Relay record.Key
 	At    time.Time
-	Wait  time.Duration // of a Look: for how long the sibling is to dial
+	Wait  time.Duration // of a Look, for how long the sibling is to dial; of a Dial, how much longer than DialTimeout it may take
 
 	round uint64 // of a control, or of PingCouncil
 }

@@ -125,3 +125,16 @@ func TestHostileControlsCannotHurryADecision(t *testing.T) {
 		}
 	}
 }
+
+// In this world a relay that has left takes just over DialTimeout for each handshake, and the hostile controls vouch for the portal.
+func TestAHandshakeOnASlowLinkIsNotCutShort(t *testing.T) {
+	w, g := newSim(322, ""), gang{honest: 30, hostile: 20}
+	g.populate(w)
+	w.end = faults["the portal's link fills and queues, while some relays move"](w) + 20*s
+	w.complainAllAlong()
+	g.join(w, ms)
+	w.run()
+	if i := slices.IndexFunc(w.relays, func(r *host) bool { return r.gone != never }); i >= 0 {
+		t.Errorf("relay %d was well, and was found %v at %v", i, w.relays[i].verdict, w.relays[i].gone)
+	}
+}

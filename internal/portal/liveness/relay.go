@@ -141,7 +141,7 @@ func (m *Machine) examine(r *relay) {
 	if r.dialled = m.now; r.fault == Unregistered && m.listed > smallPanel {
 		return // Its port can change nothing, where others serve as controls.
 	}
-	m.ask(Question{Kind: Dial, Relay: r.key})
+	m.ask(Question{Kind: Dial, Relay: r.key, Wait: lagTrips * r.lag}) // A fixed limit would cut every handshake on a slow link short.
 	r.dialOwed = earliest(r.dialOwed, m.now)
 	r.silence.dials++
 	switch {

@@ -194,7 +194,7 @@ func (w *sim) connect(h *host) time.Duration {
 }
 
 // dial answers a handshake on a fresh connection, or a probe.
-func (w *sim) dial(r *host, answer func(time.Duration, liveness.Outcome)) {
+func (w *sim) dial(r *host, limit time.Duration, answer func(time.Duration, liveness.Outcome)) {
 	began := w.now
 	if r.hostile {
 		answer(began+r.answerAfter, liveness.Passed)
@@ -204,16 +204,16 @@ func (w *sim) dial(r *host, answer func(time.Duration, liveness.Outcome)) {
 		answer(began+r.rtt, liveness.Refused)
 		return
 	}
-	if connected := w.connect(r); !r.flooded && connected <= began+dialTimeout {
+	if connected := w.connect(r); !r.flooded && connected <= began+limit {
 		if w.flaw != noLag {
 			w.at(connected, func() { w.step(liveness.Trip{Relay: r.key, Took: w.now - began}) })
 		}
-		if proved := w.exchange(r, connected); proved <= began+dialTimeout {
+		if proved := w.exchange(r, connected); proved <= began+limit {
 			answer(proved, liveness.Passed)
 			return
 		}
 	}
-	answer(began+dialTimeout, liveness.Failed)
+	answer(began+limit, liveness.Failed)
 }
 
 func (w *sim) attach(r *host) {
@@ -383,11 +383,11 @@ func (w *sim) put(q liveness.Question) {
 	case q.Kind == liveness.Probe && !r.attached:
 		answer(w.now+r.rtt, liveness.Failed)
 	case q.Kind == liveness.Probe:
-		w.dial(r, func(at time.Duration, o liveness.Outcome) { answer(at, min(o, liveness.Failed)) })
+		w.dial(r, dialTimeout, func(at time.Duration, o liveness.Outcome) { answer(at, min(o, liveness.Failed)) })
 	case w.flaw == noDial && !ofARound, w.flaw == neverAnswered && ofARound:
 	default:
 		w.dials++
-		w.dial(r, answer)
+		w.dial(r, dialTimeout+q.Wait, answer)
 	}
 }
 
