@@ -120,6 +120,7 @@ func (c *Client) step(event machine.Event) {
 	actions, next := c.machine.Step(now, event)
 	c.view, c.due = c.machine.View(), next
 	c.lastView.Store(new(c.view))
+	c.servers.Line().SetSlack(c.view.Slack)
 	for _, action := range actions {
 		c.do(action, spare)
 	}

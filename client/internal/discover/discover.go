@@ -169,7 +169,7 @@ func (c *Client) Shard(ctx context.Context, number uint32, secret record.Seed) (
 	if shard != nil && shard.Epoch().Header().Same(epoch.Header()) && shard.Covers(region) {
 		return shard, nil
 	}
-	err = c.gateways.send(ctx, &message.AskShard{Epoch: number, Index: epoch.ShardOf(region)}, timing{}, func(a *attempt) (err error) {
+	err = c.gateways.send(ctx, &message.AskShard{Epoch: number, Index: epoch.ShardOf(region)}, timing{brief: true}, func(a *attempt) (err error) {
 		var proof keyspace.Proof
 		if err := a.reply.Decode(&proof); err != nil {
 			return err

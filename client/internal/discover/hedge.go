@@ -33,6 +33,8 @@ const (
 	// maxHeld is how long requests may be held up before more gateways are tried: twice as many
 	// after each retryEvery, so that a lookup reaches the last of them within P1's 30 s.
 	maxHeld = 15 * time.Second
+	// tunnelLeg is allowed for a round trip through a relay and a portal, either of which may be busy. Each hedge would add to that.
+	tunnelLeg = time.Second
 	// maxHidden is how long a request goes unanswered through the tunnel before it is sent directly.
 	maxHidden = 10 * time.Second
 )
@@ -41,6 +43,7 @@ const (
 type timing struct {
 	usual, most time.Duration
 	urgent      bool // a person is waiting, so on a slow line several gateways are tried at once
+	brief       bool // it is a small step of a lookup, so there the guards are
 }
 
 // An attempt is a request sent on one path.
@@ -69,7 +72,7 @@ func (g *Gateways) send(ctx context.Context, request message.Request, t timing, 
 	if t.urgent && ctx.Err() == nil { // The person has no working relay.
 		g.distrustTunnel()
 	}
-	if err := g.connect(ctx); err != nil {
+	if err := g.hedge(ctx, nil, timing{brief: t.brief}, func(*attempt) error { return nil }); err != nil {
 		return err
 	}
 	return g.hedge(ctx, wire.Marshal(message.Encode(request)), t, accept)
@@ -157,9 +160,21 @@ func (g *Gateways) hedge(ctx context.Context, body []byte, t timing, accept func
 		}
 		g.distrustTunnel()
 	}
-	h = &hedging{timing: t, paths: g.pathsTo, width: maxGateways, untried: g.paths()}
+	h = &hedging{timing: t, paths: g.pathsTo, width: maxGateways, untried: byGateway(g.paths())}
 	h.widenAt, h.slowAt = heldSince.Add(maxHeld), time.Now().Add(prompt)
 	return g.race(ctx, h, body, accept)
+}
+
+// byGateway puts each gateway's paths together. Those through the tunnel share one connection, so they are late together.
+func byGateway(paths []path) (sorted []path) {
+	for _, first := range paths {
+		for _, p := range paths {
+			if p.route == first.route && !slices.Contains(sorted, p) && (p == first || !first.isDirect()) {
+				sorted = append(sorted, p)
+			}
+		}
+	}
+	return sorted
 }
 
 // race tries one path, and adds the next whenever all open attempts are late, until accept
@@ -244,9 +259,14 @@ func (h *hedging) step(now time.Time, reading line.Reading) (due *attempt, wait 
 	wanted := 1
 	if h.timing.urgent && !h.answered {
 		wanted = reading.Copies()
+	} else if h.timing.brief && !h.answered && !h.hidden {
+		wanted = min(reading.Copies(), guards)
+	}
+	if h.hidden {
+		reading.RTT += tunnelLeg
 	}
 	for _, a := range h.open {
-		if left := min(a.lateAt(h.timing, reading).Sub(now), maxAlone<<a.number-now.Sub(a.began)); left > 0 {
+		if left := min(a.lateAt(h.timing, reading).Sub(now), maxAlone<<a.number-now.Sub(a.began)) + reading.Slack; left > 0 {
 			wanted, wait = wanted-1, min(wait, left)
 		}
 	}

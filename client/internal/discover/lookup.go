@@ -44,6 +44,7 @@ func (c *Client) nextRound(l *epochLookup, number, replied int) (*round, []int) 
 		last := lookupTimings[maxRounds-1]
 		r.want, r.linger, r.timing = lacking, r.timing.most, timing{usual: last.usual, most: MaxLate}
 	}
+	r.timing.brief = true
 	for _, i := range asks {
 		r.servers = append(r.servers, l.Shard.Replicas()[i])
 	}

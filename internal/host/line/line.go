@@ -39,6 +39,7 @@ type Meter struct {
 	progress atomic.Pointer[Progress] // of all its connections on the present network
 	front    atomic.Pointer[string]   // see LastFront
 	ipv6     atomic.Bool              // one of those is over IPv6
+	slack    atomic.Int64
 
 	mu       sync.Mutex
 	quickest time.Duration // of the recent handshakes
@@ -209,17 +210,25 @@ func (m *Meter) RTT() time.Duration {
 type Reading struct {
 	RTT   time.Duration
 	Heard time.Time // when something last arrived; zero if nothing has
+	// Slack is added to the waits before anything is tried again. It is zero unless this machine
+	// is short of processors: answers are then read late, and more work would only make that worse.
+	Slack time.Duration
 }
 
+// SetSlack sets that of later readings.
+func (m *Meter) SetSlack(d time.Duration) { m.slack.Store(int64(d)) }
+
 // Read returns the present state of the line.
-func (m *Meter) Read() Reading { return Reading{m.RTT(), m.progress.Load().Last()} }
+func (m *Meter) Read() Reading {
+	return Reading{m.RTT(), m.progress.Load().Last(), time.Duration(m.slack.Load())}
+}
 
 // Copies returns how many parallel attempts to make when a person is waiting. TCP takes
 // about two round trips to recover a lost packet, so if round trips are long it is
 // worth sending a few kilobytes more than once.
 func (r Reading) Copies() int {
 	switch {
-	case r.RTT < 400*time.Millisecond:
+	case r.RTT < 400*time.Millisecond, r.Slack > 0:
 		return 1
 	case r.RTT < 1200*time.Millisecond:
 		return 2
@@ -231,7 +240,9 @@ func (r Reading) Copies() int {
 const Pings = 4
 
 // PingGap returns how long each is waited for before the next is asked.
-func (r Reading) PingGap() time.Duration { return min(r.RTT, 2*time.Second) + 250*time.Millisecond }
+func (r Reading) PingGap() time.Duration {
+	return min(r.RTT, 2*time.Second) + 250*time.Millisecond + r.Slack
+}
 
 // PingLimit returns how long it takes to hear the last of them, if the line works.
 func (r Reading) PingLimit() time.Duration {

@@ -44,10 +44,7 @@ type Step struct {
 	Now
 	Random  Random
 	Actions []Action
-	// Slack is added to the waits before anything is tried again. It is zero unless steps keep
-	// coming late: answers are then read late too, and more work would only make that worse.
-	Slack  time.Duration
-	lastID ID
+	lastID  ID
 }
 
 // Do adds an action.

@@ -31,7 +31,8 @@ type View struct {
 	Reason       string
 	RetryAt      time.Time // while Waiting
 	Line         LineFault
-	NeedsVoucher bool // it would move, but has none
+	NeedsVoucher bool          // it would move, but has none
+	Slack        time.Duration // see line.Reading
 	Dormant      bool
 	Lifeline     bool   // the tunnel runs through one
 	NoLifeline   string // why one has turned the client away

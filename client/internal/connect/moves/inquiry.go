@@ -119,8 +119,8 @@ func (m *Machine) weigh() []machine.Rule {
 	}
 	rules := []machine.Rule{
 		{At: m.controls.giveUpAt(q.evidence.Line.RTT), Do: m.giveUpControl},
-		{At: machine.Latest(m.controlAt(), m.controls.open.sent.Add(m.step.Slack)), Do: m.sendControl},
-		{At: machine.Latest(m.askAt(), q.asked.Add(m.step.Slack)), Do: m.ask},
+		{At: machine.Latest(m.controlAt(), m.controls.open.sent.Add(m.step.Line.Slack)), Do: m.sendControl},
+		{At: machine.Latest(m.askAt(), q.asked.Add(m.step.Line.Slack)), Do: m.ask},
 	}
 	if dials := m.dialsWanted(); dials > 0 {
 		rules = append(rules, machine.Rule{At: m.paths.PressAt(m.accused()), Do: func() { m.paths.Press(m.accused(), dials) }})
@@ -312,7 +312,7 @@ func (m *Machine) lookAt() time.Time {
 	case q.ask.Failure != nil:
 		return m.look.At()
 	case q.ask.ID != 0 && q.word.At.IsZero():
-		return machine.Latest(m.look.At(), m.step.Line.Deadline(q.asked, m.step.Line.RTT+councilWait+m.step.Slack))
+		return machine.Latest(m.look.At(), m.step.Line.Deadline(q.asked, m.step.Line.RTT+councilWait+m.step.Line.Slack))
 	case q.word.Relay != record.Key{} && !q.word.Sealed:
 		if _, known := m.paths.Record(q.word.Relay); !known {
 			return m.look.At()

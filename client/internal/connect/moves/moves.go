@@ -27,7 +27,7 @@ import (
 const (
 	// A step that is leastPause overdue shows that the process was paused, as a phone's apps often are.
 	leastPause = 3 * time.Second
-	// These give machine.Step.Slack.
+	// These give line.Reading.Slack.
 	usualLateness, slackPerLateness, mostSlack = 100 * time.Millisecond, 16, timing.GiveUp
 )
 
@@ -61,6 +61,7 @@ func New(hasHome bool, saved wallet.Paths, random machine.Random) *Machine {
 // first, call it at next with the [machine.Tunnel]'s state.
 func (m *Machine) Step(now machine.Now, event machine.Event) (actions []machine.Action, next time.Time) {
 	now.Line.Heard = machine.Earliest(now.Line.Heard, now.Time) // The caller may have read the line later than the clock.
+	now.Line.Slack = m.step.Line.Slack
 	first := m.step.Time.IsZero()
 	m.step.Now, m.step.Actions = now, nil
 	if first {
@@ -81,12 +82,12 @@ func (m *Machine) Step(now machine.Now, event machine.Event) (actions []machine.
 // noteLateness tells a pause, which makes one step late, from a lack of processors, which makes them all so.
 func (m *Machine) noteLateness(late time.Duration) {
 	before := m.late
-	if m.late = late; late >= leastPause+m.step.Slack && before < leastPause {
+	if m.late = late; late >= leastPause+m.step.Line.Slack && before < leastPause {
 		m.forgetLine()
 		m.paths.Resume()
 		return
 	}
-	m.step.Slack = max(m.step.Slack/4-usualLateness, min(slackPerLateness*(late-usualLateness), mostSlack), 0)
+	m.step.Line.Slack = max(m.step.Line.Slack/4-usualLateness, min(slackPerLateness*(late-usualLateness), mostSlack), 0)
 }
 
 func (m *Machine) rules() []machine.Rule {

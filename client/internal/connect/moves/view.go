@@ -32,6 +32,7 @@ var reasonsToWait = map[Lack]string{
 func (m *Machine) View() machine.View {
 	v, q := m.phase(), m.inquiry
 	v.Dormant, v.Sound = m.paths.State() == paths.Dormant, m.paths.State() == paths.OnRelay && q == nil
+	v.Slack = m.step.Line.Slack
 	v.Lifeline, v.NoLifeline = m.paths.HasLifeline(), m.paths.LifelineRefusal()
 	switch {
 	case m.paths.SeenToFreeze():

@@ -67,12 +67,12 @@ func (m *Machine) roundTrip(r *relay) time.Duration { return m.step.Line.RTT + r
 func (m *Machine) stageTime(r *relay) time.Duration {
 	rtt := m.roundTrip(r)
 	if r.reached == tunnel.ReachedNothing && r.punched() { // It must first open a gateway, and call through that.
-		return 4*rtt + PortalLeg + m.step.Slack
+		return 4*rtt + PortalLeg + m.step.Line.Slack
 	}
 	if r.reached == tunnel.ReachedNothing {
-		return rtt + rtt/16 + m.step.Slack
+		return rtt + rtt/16 + m.step.Line.Slack
 	}
-	return rtt + PortalLeg + m.step.Slack
+	return rtt + PortalLeg + m.step.Line.Slack
 }
 
 // dueAfter returns when a dial should have got further than it was at some time. An answer may be queued behind other bytes.
@@ -90,7 +90,7 @@ func (m *Machine) dueAfter(r *relay, t time.Time) time.Time {
 // dialsDue returns when a relay is next to be dialled, and how many times at once.
 func (m *Machine) dialsDue(r *relay, outlook Outlook) (at time.Time, n int) {
 	switch {
-	case r.started == 0 && (r.overUDP() || m.step.Slack > 0):
+	case r.started == 0 && r.overUDP():
 		return r.restUntil, 1
 	case r.started == 0:
 		return r.restUntil, m.step.Line.Copies()
@@ -105,7 +105,7 @@ func (m *Machine) dialsDue(r *relay, outlook Outlook) (at time.Time, n int) {
 	if r == m.conn.via { // It may only be busy. The old connection will tell as soon as a new one could.
 		least += r.round.Sub(r.first)
 	}
-	soonest := machine.Earliest(m.dueAfter(r, machine.Latest(r.round, r.gained)).Add(least), r.round.Add(2*slowestDial+m.step.Slack))
+	soonest := machine.Earliest(m.dueAfter(r, machine.Latest(r.round, r.gained)).Add(least), r.round.Add(2*slowestDial+m.step.Line.Slack))
 	return machine.Latest(soonest, r.round.Add(min(r.round.Sub(r.first)/2, most))), 1
 }
 

@@ -37,7 +37,7 @@ func (m *Machine) lifelineAt(outlook Outlook) time.Time {
 	case m.state == OnLifeline || !m.step.Lifeline:
 		return machine.Never
 	case l.ID != 0:
-		return l.began.Add(line.Patience(rtt) + m.step.Slack)
+		return l.began.Add(line.Patience(rtt) + m.step.Line.Slack)
 	case outlook == Stranded, m.Suspect() && !m.Frozen(): // An empty connection may just have displaced the lifeline.
 		return l.After
 	}
@@ -45,7 +45,7 @@ func (m *Machine) lifelineAt(outlook Outlook) time.Time {
 	if outlook == Imminent || due.Sub(m.learned) < time.Second { // The relay would be in use before the lifeline was.
 		due = due.Add(time.Second)
 	}
-	return machine.Latest(l.After, due).Add(m.step.Slack)
+	return machine.Latest(l.After, due).Add(m.step.Line.Slack)
 }
 
 // dialLifeline begins a dial, or gives up one that has taken too long.
