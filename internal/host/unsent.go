@@ -11,9 +11,9 @@ import (
 // is written in unsentTime. With much less it runs dry between two writes. BBR then
 // takes the sender for idle, never ends its start, and keeps the line's queue overflowing.
 const (
-	unsentTime              = 50 * time.Millisecond
+	unsentTime              = 30 * time.Millisecond
 	leastUnsent, mostUnsent = 16 << 10, 512 << 10
-	unsentPeriod            = 4 * unsentTime
+	unsentPeriod            = 200 * time.Millisecond
 )
 
 // An unsentLimit follows the rate at which a connection is written to.

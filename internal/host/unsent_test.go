@@ -13,7 +13,7 @@ func TestTheKernelHoldsAboutAsLongOnAnyLine(t *testing.T) {
 			now = now.Add(1000 * time.Second / time.Duration(rate))
 			u.wrote(1000, now)
 		}
-		if want := min(max(rate/20, leastUnsent), mostUnsent); u.limit > want || u.limit <= want/2 {
+		if want := min(max(rate*3/100, leastUnsent), mostUnsent); u.limit > want || u.limit <= want/2 {
 			t.Errorf("at %d bytes a second it may hold %d", rate, u.limit)
 		}
 	}
