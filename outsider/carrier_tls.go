@@ -53,7 +53,7 @@ func (f *framed) open(first int) error {
 	}
 	state := f.ConnectionState()
 	binding := must(state.ExportKeyingMaterial("EXPORTER-Channel-Binding", nil, 32))
-	token := sealBox(f.to.secret, "a tls request", cat(shapeOf(f.to.secret), u16(first)), binding)
+	token := sealBox(f.to.secret, "a tls request", cat(shapeOf(f.to.secret), u16(first), u16(0)), binding)
 	if _, err := f.Conn.Write([]byte("GET / HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer " + base64.RawURLEncoding.EncodeToString(token) + "\r\n\r\n")); err != nil {
 		return err
 	}

@@ -93,7 +93,7 @@ func (l *listener) authenticate(r *http.Request) (t token, binding []byte, ok bo
 	if err == nil {
 		_, err = binary.Decode(plain, binary.BigEndian, &t)
 	}
-	return t, binding, err == nil && t.First <= carrier.MaxFirst
+	return t, binding, err == nil && t.Pause <= t.First && t.First <= carrier.MaxFirst
 }
 
 // answer proves the listener's key, and reads the dialer's first bytes.
@@ -106,7 +106,15 @@ func (l *listener) answer(v *visitor, secured net.Conn, buffered *bufio.Reader, 
 		return nil, err
 	}
 	first := make([]byte, t.First)
-	_, err := io.ReadFull(c, first)
+	if t.Pause > 0 {
+		if _, err := io.ReadFull(c, first[:t.Pause]); err != nil {
+			return nil, err
+		}
+		if _, err := c.Write([]byte{0}); err != nil {
+			return nil, err
+		}
+	}
+	_, err := io.ReadFull(c, first[t.Pause:])
 	c.first = first
 	return c, err
 }

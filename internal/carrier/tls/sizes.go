@@ -10,11 +10,12 @@ import (
 // The least that Chromium sends to open a WebSocket, and that a site answers. Paths and cookies add up to about as much as follows each.
 const (
 	leastRequest, moreRequest = 470, 1 << 10
-	leastAnswer, moreAnswer   = 160, 1 << 8
+	leastAnswer, moreAnswer   = 160, 384
+	requestText               = 160 // about what ours needs of that
 )
 
-// mostEarly is the size beyond which an early message is not padded.
-const mostEarly = 12 << 10
+// An early message may be cut if it is over leastCut, and is not padded beyond mostEarly.
+const leastCut, mostEarly = 16, 12 << 10
 
 // sizes chooses the sizes of the messages that one side sends.
 //
@@ -33,12 +34,21 @@ func newSizes(shape carrier.Shape, side carrier.Side) sizes {
 	return sizes{16 + rand.N(16), shape.Sizer(side)}
 }
 
-// opening returns the size of a side's first message. Half are near the least.
+// opening returns the size of a side's first message. Small ones are the commoner.
 func (z *sizes) opening(least, more int) int {
 	if z.early == 0 {
 		return z.later.Later(least)
 	}
-	return least + rand.N(64) + rand.N(2)*rand.N(more)
+	return least + int(float64(more)*math.Pow(rand.Float64(), 2))
+}
+
+// turns spreads a dialer's first bytes. So many go in the room that its request has, and the rest after the answer, which
+// a browser waits for. Half of dialers pause once more, so that the large messages to come are not always in the same turns.
+func (z *sizes) turns(first, room int) (withRequest, pause int) {
+	if z.early == 0 || first <= room {
+		return first, 0
+	}
+	return room, rand.N(2) * (room + 1 + rand.N(first-room))
 }
 
 // next returns the size of the next message, when need bytes wait. If that is less, the rest must wait.
@@ -47,8 +57,8 @@ func (z *sizes) next(need int) int {
 		return z.later.Later(need)
 	}
 	z.early--
-	if need > 2*leastAnswer && rand.N(3) == 0 {
-		return between(16, need)
+	if need > leastCut && rand.N(3) == 0 {
+		return between(leastCut, need)
 	}
 	return between(need, max(need, min(mostEarly, 3*need+1024)))
 }

@@ -44,6 +44,7 @@ var (
 type token struct {
 	Shape carrier.Shape
 	First uint16 // how many first bytes will follow
+	Pause uint16 // if not 0, after how many of them the dialer waits for one byte
 }
 
 // proof returns what a listener signs.
@@ -89,17 +90,13 @@ func open(ctx context.Context, raw *batcher, flight carrier.Flight) (*conn, erro
 	if err != nil {
 		return nil, err
 	}
-	plain, _ := binary.Append(nil, binary.BigEndian, token{flight.Shape, uint16(len(flight.First))}) // Its size is fixed.
+	c := &conn{Conn: secured, in: secured, out: raw, sizes: newSizes(flight.Shape, carrier.Dialing)}
+	first, size := flight.First, c.sizes.opening(leastRequest, moreRequest)
+	sent, pause := c.sizes.turns(len(first), size-requestText)
+	plain, _ := binary.Append(nil, binary.BigEndian, token{flight.Shape, uint16(len(first)), uint16(pause)}) // Its size is fixed.
 	sealed := flight.Secret.Box(tokenPurpose).Seal(nil, plain, binding)
 	request := fmt.Appendf(nil, "GET / HTTP/1.1\r\nHost: %s\r\n%s: %s%s\r\n\r\n", flight.Addr, tokenHeader, tokenScheme, encoding.EncodeToString(sealed))
-
-	c := &conn{Conn: secured, in: secured, out: raw, sizes: newSizes(flight.Shape, carrier.Dialing)}
-	// A browser sends nothing more until it is answered. That costs the first bytes a round trip.
-	now, later := []byte(nil), flight.First
-	if flight.Shape.IsFrugal() {
-		now, later = later, now
-	}
-	if err := c.writeFrame(request, now, c.sizes.opening(leastRequest, moreRequest)); err != nil {
+	if err := c.writeFrame(request, first[:sent], size); err != nil {
 		return nil, err
 	}
 	signature := make([]byte, ed25519.SignatureSize)
@@ -109,6 +106,14 @@ func open(ctx context.Context, raw *batcher, flight carrier.Flight) (*conn, erro
 	if !ed25519.Verify(flight.Public[:], proof(binding), signature) {
 		return nil, errUnproved
 	}
-	_, err = c.Write(later)
+	if pause > 0 {
+		if _, err := c.Write(first[sent:pause]); err != nil {
+			return nil, err
+		}
+		if _, err := io.ReadFull(c, make([]byte, 1)); err != nil {
+			return nil, err
+		}
+	}
+	_, err = c.Write(first[max(sent, pause):])
 	return c, err
 }

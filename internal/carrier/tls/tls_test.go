@@ -38,7 +38,7 @@ func TestATokenOpensOnlyItsOwnSession(t *testing.T) {
 		if c.binding != nil {
 			binding = c.binding
 		}
-		token := encoding.EncodeToString(c.secret.Box(tokenPurpose).Seal(nil, make([]byte, 10), binding))
+		token := encoding.EncodeToString(c.secret.Box(tokenPurpose).Seal(nil, make([]byte, 12), binding))
 		fmt.Fprintf(conn, "GET / HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\n\r\n\x00\x00\x00\x00", token)
 		reply := must(io.ReadAll(io.LimitReader(conn, 20)))
 		if isPage := strings.HasPrefix(string(reply), "HTTP/1.1 404"); len(reply) < 20 || isPage == c.opens {
