@@ -15,7 +15,7 @@ const (
 )
 
 // An early message may be cut if it is over leastCut, and is not padded beyond mostEarly.
-const leastCut, mostEarly = 16, 12 << 10
+const leastCut, mostEarly = 64, 12 << 10
 
 // sizes chooses the sizes of the messages that one side sends.
 //
@@ -39,7 +39,7 @@ func (z *sizes) opening(least, more int) int {
 	if z.early == 0 {
 		return z.later.Later(least)
 	}
-	return least + int(float64(more)*math.Pow(rand.Float64(), 2))
+	return between(least, least+more)
 }
 
 // turns spreads a dialer's first bytes. So many go in the room that its request has, and the rest after the answer, which
@@ -58,7 +58,7 @@ func (z *sizes) next(need int) int {
 	}
 	z.early--
 	if need > leastCut && rand.N(3) == 0 {
-		return between(leastCut, need)
+		return leastCut + rand.N(need-leastCut)
 	}
 	return between(need, max(need, min(mostEarly, 3*need+1024)))
 }
