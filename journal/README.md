@@ -156,6 +156,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [990](990-links-that-survive-pasting.md) Links are base32, and end where their checksum fits.
 - [991](991-a-gateway-signs-its-fronts.md) A gateway signs its own fronts, portals pass them on, and a client has several ways to each.
 - [992](992-requests-as-dns-queries.md) With consent, requests go as DNS queries while every front is blocked.
+- [1030](1030-a-resolver-proves-its-address.md) A resolver proves its address, so DNS amplifies nothing and its bounds are shared.
 
 ## The tunnel
 
@@ -228,6 +229,9 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [995](995-a-site-of-its-own.md) A TLS carrier that needs no domain, and where its cover comes from.
 - [996](996-surveying-the-line.md) Finding out what a line passes before paying.
 - [997](997-a-braid-for-frozen-lines.md) Many short connections, for lines that freeze each.
+- [1031](1031-first-bursts.md) Disguising the first bursts of `tls`, and what that costs.
+- [1032](1032-frugal-connections.md) Frozen lines, on `udp` and at the front.
+- [1033](1033-probers-surveys-and-one-port.md) What a prober and a survey still show, and one port for two roles.
 
 ## Overload and quotas
 
