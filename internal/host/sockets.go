@@ -36,7 +36,7 @@ func (h *Host) Sockets() carrier.Sockets {
 	}
 	sockets := carrier.Sockets{
 		DialTCP: func(ctx context.Context, addr string) (net.Conn, error) {
-			return keepQueueShort(h.dialTCP(ctx, &net.Dialer{KeepAlive: noKeepAlive, Control: prepare}, addr))
+			return KeepQueueShort(h.dialTCP(ctx, &net.Dialer{KeepAlive: noKeepAlive, Control: prepare}, addr))
 		},
 		ListenTCP: func(addr string) (net.Listener, error) {
 			ln, err := h.listenTCP(&net.ListenConfig{KeepAlive: noKeepAlive, Control: preferBBR}, addr)

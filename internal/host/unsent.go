@@ -44,7 +44,8 @@ type shortQueued struct {
 	unsent unsentLimit
 }
 
-func keepQueueShort(conn net.Conn, err error) (net.Conn, error) {
+// KeepQueueShort wraps a TCP connection, as Sockets does its own.
+func KeepQueueShort(conn net.Conn, err error) (net.Conn, error) {
 	if tcp, ok := conn.(*net.TCPConn); ok && limitUnsent(tcp, leastUnsent) {
 		return &shortQueued{TCPConn: tcp, unsent: unsentLimit{limit: leastUnsent, since: time.Now()}}, err
 	}
@@ -63,4 +64,4 @@ func (c *shortQueued) Write(p []byte) (int, error) {
 
 type shortQueueing struct{ net.Listener }
 
-func (ln shortQueueing) Accept() (net.Conn, error) { return keepQueueShort(ln.Listener.Accept()) }
+func (ln shortQueueing) Accept() (net.Conn, error) { return KeepQueueShort(ln.Listener.Accept()) }

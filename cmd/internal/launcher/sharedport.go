@@ -9,6 +9,7 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"syscall"
 	"time"
 
 	"example.com/hopscotch/cmd/internal/cli"
@@ -56,7 +57,9 @@ func (s *standalone) sharePort() (serve func(context.Context), err error) {
 			if asked, _ := site.ReadHello(conn, io.TeeReader(io.LimitReader(conn, handoff.MaxRead), &read)); asked != "" && asked == name {
 				to = relay
 			}
-			to.chute.Pass(conn.(*listener.Conn).Conn.(*net.TCPConn), read.Bytes()) // If this fails, the caller is hung up on.
+			if socket, ok := conn.(*listener.Conn).Conn.(syscall.Conn); ok {
+				to.chute.Pass(socket, read.Bytes()) // If this fails, the caller is hung up on.
+			}
 		})
 	}, err
 }

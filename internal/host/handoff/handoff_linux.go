@@ -6,6 +6,8 @@ import (
 	"net"
 	"os"
 	"syscall"
+
+	"example.com/hopscotch/internal/host"
 )
 
 // NewChute returns a chute, which must be closed.
@@ -26,7 +28,7 @@ func NewChute() (*Chute, error) {
 }
 
 // Pass sends a copy of conn, and what has been read of it. It fails if the chute is full, as a socket's backlog can be.
-func (c *Chute) Pass(conn *net.TCPConn, read []byte) error {
+func (c *Chute) Pass(conn syscall.Conn, read []byte) error {
 	raw, err := conn.SyscallConn()
 	if err != nil {
 		return err
@@ -88,7 +90,7 @@ func socketIn(control []byte) socket {
 	}
 	file := os.NewFile(uintptr(fds[0]), "socket")
 	defer file.Close()
-	conn, _ := net.FileConn(file)
+	conn, _ := host.KeepQueueShort(net.FileConn(file))
 	s, _ := conn.(socket)
 	return s
 }

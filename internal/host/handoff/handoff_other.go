@@ -6,8 +6,9 @@ import (
 	"errors"
 	"net"
 	"os"
+	"syscall"
 )
 
 func NewChute() (*Chute, error)                     { return nil, errors.ErrUnsupported }
-func (*Chute) Pass(*net.TCPConn, []byte) error      { return errors.ErrUnsupported }
+func (*Chute) Pass(syscall.Conn, []byte) error      { return errors.ErrUnsupported }
 func Listen(*os.File, string) (net.Listener, error) { return nil, errors.ErrUnsupported }
