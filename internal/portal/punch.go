@@ -25,10 +25,9 @@ func (p *portal) dialerTo(c *record.Contact) carrier.Dialer {
 	if !isPunched(c) {
 		return p.dialer(p.ingress)
 	}
-	present, _ := p.calls.Present(*c)
 	direct := *p.ingress
 	direct.Proxy = nil // The relay opens its hole to the ingress, whose address it knows anyway.
-	return punch.Caller{Open: direct.OpenUDP, Send: p.calls.Send}.Through(p.dialer(p.ingress), present, time.Time{})
+	return punch.Caller{Open: direct.OpenUDP, Send: p.calls.Send}.Through(p.dialer(p.ingress), p.calls.Present(*c), time.Time{})
 }
 
 // hearBeacons listens at the ingress's address. Without that, only relays whose NATs keep their ports' numbers can be reached.

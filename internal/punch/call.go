@@ -28,7 +28,7 @@ const callLabel = "punch call"
 type request struct {
 	id        carrier.FlightID
 	timestamp time.Time      // as for a first flight
-	from      netip.AddrPort // an unspecified address stands for that of the relay's portal
+	from      netip.AddrPort // of a portal's, only the port counts
 }
 
 func (r *request) Code(c *wire.Codec) {
@@ -79,11 +79,17 @@ func newCall(to record.Contact, r request) (*Call, error) {
 
 // Accepts reports whether a receipt is the relay's own, for this call.
 func (c *Call) Accepts(r message.Receipt) bool {
-	want := receipt(c.shared, r.Port)
+	want := receipt(c.shared, c.portIn(r))
 	return subtle.ConstantTimeCompare(want.Proof[:], r.Proof[:]) == 1
+}
+
+func (c *Call) portIn(r message.Receipt) uint16 { return r.Port ^ mask(c.shared) }
+
+func mask(shared hpke.Context) uint16 {
+	return binary.BigEndian.Uint16(shared.Export([]byte("hopscotch/1 port"), 2))
 }
 
 func receipt(shared hpke.Context, port uint16) message.Receipt {
 	about := binary.BigEndian.AppendUint16([]byte("hopscotch/1 receipt"), port)
-	return message.Receipt{Port: port, Proof: [16]byte(shared.Export(about, 16))}
+	return message.Receipt{Port: port ^ mask(shared), Proof: [16]byte(shared.Export(about, 16))}
 }

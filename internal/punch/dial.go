@@ -48,8 +48,8 @@ func (c Caller) Through(d carrier.Dialer, relay record.Contact, seen time.Time) 
 		h := &hole{PacketConn: socket, hangUp: hangUp, to: relay.Addr}
 		go func() {
 			if r, err := c.Send(calling, call); err == nil && call.Accepts(r) {
-				if h.opened(r.Port); c.Opened != nil {
-					c.Opened(r.Port)
+				if h.opened(call.portIn(r)); c.Opened != nil {
+					c.Opened(call.portIn(r))
 				}
 			}
 		}()

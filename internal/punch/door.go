@@ -10,6 +10,8 @@ import (
 	"net/netip"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/message"
@@ -22,12 +24,16 @@ const (
 	MaxOpener = 64
 	// callCost is about what a call, its receipt and that datagram take on the volunteer's line.
 	callCost = 512
+	// Each hole takes a place in the volunteer's router for about 30 s, and is a datagram from their
+	// address to one of the caller's choosing. These leave room for a whole home that is finding itself blocked.
+	holesPerSecond, holesAtOnce = 100, 2048
 	// beaconGap is the least time between beacons, and the first wait of a relay that has just attached.
 	beaconGap = 250 * time.Millisecond
 )
 
 var (
 	errReplay    = errors.New("the call is a replay, or its timestamp does not fit")
+	errTooMany   = errors.New("too many holes are open")
 	errNotPublic = errors.New("the call names an address that is not public")
 
 	carrierGrade, thisNetwork = netip.MustParsePrefix("100.64.0.0/10"), netip.MustParsePrefix("0.0.0.0/8")
@@ -42,14 +48,15 @@ type Door struct {
 	meter  func(net.Addr) carrier.Pay
 	now    func() time.Time
 	called chan struct{}
+	holes  *rate.Limiter // for clients
 }
 
 // NewDoor returns the door of a relay that has just begun to listen on socket, as cfg says. That must have a Meter.
 func NewDoor(socket net.PacketConn, box record.Box, self record.Contact, cfg carrier.ListenConfig) *Door {
-	return &Door{socket, box, self, cfg.NewReplayFilter(), cfg.Meter, cfg.Now, make(chan struct{}, 1)}
+	return &Door{socket, box, self, cfg.NewReplayFilter(), cfg.Meter, cfg.Now, make(chan struct{}, 1), rate.NewLimiter(holesPerSecond, holesAtOnce)}
 }
 
-// Open answers a call that the portal at ingress has brought, with the port at which it sees the relay.
+// Open answers a call, with the port at which the portal sees the relay. Ingress is valid only for that portal's own calls.
 func (d *Door) Open(ctx context.Context, sealed *message.SealedCall, ingress netip.Addr, port uint16) (none message.Receipt, _ error) {
 	var r request
 	plain, shared, err := d.box.Open(record.Hash{}, callLabel, sealed[:])
@@ -57,7 +64,7 @@ func (d *Door) Open(ctx context.Context, sealed *message.SealedCall, ingress net
 		return none, err
 	}
 	switch ip, own := r.from.Addr(), d.self.Addr.Addr(); {
-	case ip.IsUnspecified():
+	case ingress.IsValid():
 		r.from = netip.AddrPortFrom(ingress, r.from.Port())
 	case isPublic(ip) && ip.Is4() == own.Is4(), own.IsLoopback() && ip.IsLoopback(), own.IsPrivate() && ip.IsPrivate():
 	default:
@@ -65,6 +72,9 @@ func (d *Door) Open(ctx context.Context, sealed *message.SealedCall, ingress net
 	}
 	if !d.filter.Admit(r.id, r.timestamp) || !host.Sleep(ctx, d.filter.Early(r.timestamp)) {
 		return none, errReplay
+	}
+	if !ingress.IsValid() && !d.holes.Allow() {
+		return none, errTooMany
 	}
 	host.Wake(d.called)
 	to := net.UDPAddrFromAddrPort(r.from)

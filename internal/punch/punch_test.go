@@ -49,13 +49,13 @@ func TestACallBuysOneSmallerDatagramOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := newTestDoor()
 		call := d.callFrom(caller)
-		if r, err := d.Open(t.Context(), &call.Sealed, ingress, 6000); err != nil || !call.Accepts(r) || r.Port != 6000 {
+		if r, err := d.Open(t.Context(), &call.Sealed, netip.Addr{}, 6000); err != nil || !call.Accepts(r) || call.portIn(r) != 6000 {
 			t.Fatal(r, err)
 		}
 		time.Sleep(time.Second)
 		restarted := newTestDoor()
 		for _, door := range []*testDoor{d, restarted} {
-			if _, err := door.Open(t.Context(), &call.Sealed, ingress, 6000); err == nil {
+			if _, err := door.Open(t.Context(), &call.Sealed, netip.Addr{}, 6000); err == nil {
 				t.Error("a replay got a receipt")
 			}
 		}
@@ -74,7 +74,7 @@ func TestNobodyOnTheWayCanAlterACallOrItsReceipt(t *testing.T) {
 	for i := range call.Sealed {
 		altered := call.Call
 		altered.Sealed[i] ^= 1
-		if _, err := d.Open(t.Context(), &altered.Sealed, ingress, 1); err == nil || IsFor(&altered, d.self.Secret) || d.bytes > 0 {
+		if _, err := d.Open(t.Context(), &altered.Sealed, netip.Addr{}, 1); err == nil || IsFor(&altered, d.self.Secret) || d.bytes > 0 {
 			t.Fatalf("byte %d can be altered", i)
 		}
 	}
@@ -86,9 +86,9 @@ func TestNobodyOnTheWayCanAlterACallOrItsReceipt(t *testing.T) {
 
 func TestARelaySendsNothingIntoItsOwnNetworks(t *testing.T) {
 	d := newTestDoor()
-	for _, ip := range []string{"192.168.1.1", "10.0.0.1", "100.64.0.1", "127.0.0.1", "169.254.0.9", "224.0.0.251", "255.255.255.255", "0.0.0.1", "::1", "fd00::1", "fe80::1", "::ffff:192.168.1.1", "64:ff9b::c0a8:101"} {
+	for _, ip := range []string{"192.168.1.1", "10.0.0.1", "100.64.0.1", "127.0.0.1", "169.254.0.9", "224.0.0.251", "255.255.255.255", "0.0.0.1", "0.0.0.0", "::", "::1", "fd00::1", "fe80::1", "::ffff:192.168.1.1", "64:ff9b::c0a8:101"} {
 		call := d.callFrom(netip.AddrPortFrom(netip.MustParseAddr(ip), 53))
-		if _, err := d.Open(t.Context(), &call.Sealed, ingress, 1); !errors.Is(err, errNotPublic) || d.bytes > 0 {
+		if _, err := d.Open(t.Context(), &call.Sealed, netip.Addr{}, 1); !errors.Is(err, errNotPublic) || d.bytes > 0 {
 			t.Fatalf("%s: %v", ip, err)
 		}
 	}
@@ -139,4 +139,17 @@ func TestOnlyTwoSTUNServersThatAgreeAreBelieved(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAFloodOfCallsIsBoundedAndSparesThePortals(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newTestDoor()
+		for range holesAtOnce + 10 {
+			d.Open(t.Context(), &d.callFrom(caller).Sealed, netip.Addr{}, 1)
+		}
+		d.Open(t.Context(), &d.callFrom(caller).Sealed, ingress, 1)
+		if len(d.to) != holesAtOnce+1 || d.to[holesAtOnce] != netip.AddrPortFrom(ingress, caller.Port()).String() {
+			t.Errorf("it sent %d datagrams, the last to %v", len(d.to), d.to[len(d.to)-1])
+		}
+	})
 }

@@ -313,6 +313,9 @@ func (in *instance) applyStatus(ctx context.Context, u *uplink.Uplink, status *u
 	}
 	homes := in.seats.homes()
 	state, reason := describe(status, homes, in.advice())
+	if in.holes != nil && state != Unreachable {
+		reason += "; people reach it through holes punched in your router, and an open port would let more of them in"
+	}
 	if !in.answers() {
 		state, reason = Connecting, noTime
 	}

@@ -47,6 +47,9 @@ func (in *instance) answerRing(ctx context.Context, stream net.Conn, ingress net
 	if in.holes == nil || uplink.Receive(stream, &ring, uplink.MaxHello) != nil {
 		return
 	}
+	if !ring.Own {
+		ingress = netip.Addr{}
+	}
 	if receipt, err := in.holes.Open(ctx, &ring.Sealed, ingress, ring.Port); err == nil {
 		uplink.Send(stream, &receipt) // If it is lost, the client calls again.
 	}

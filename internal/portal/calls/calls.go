@@ -18,6 +18,7 @@ import (
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/punch"
+	"example.com/hopscotch/internal/uplink"
 )
 
 const (
@@ -33,8 +34,8 @@ var (
 	errBusy        = errors.New("too many calls await the relay")
 )
 
-// A Ring gives a relay a call, and the port at which the portal sees it.
-type Ring func(ctx context.Context, sealed *message.SealedCall, port uint16) (message.Receipt, error)
+// A Ring is that of a relay's uplink.
+type Ring func(context.Context, *uplink.Ring) (message.Receipt, error)
 
 type relay struct {
 	contact record.Contact
@@ -106,13 +107,13 @@ func (e *Exchange) callee(call *message.Call) (_ *relay, port uint16) {
 	return e.find(call.Bucket, func(secret record.Seed) bool { return punch.IsFor(call, secret) })
 }
 
-// Present returns a relay's contact with the port at which it was last seen, and whether it is attached.
-func (e *Exchange) Present(c record.Contact) (_ record.Contact, attached bool) {
+// Present returns a relay's contact with the port at which it was last seen.
+func (e *Exchange) Present(c record.Contact) record.Contact {
 	r, port := e.find(punch.Bucket(c.Secret), func(secret record.Seed) bool { return secret == c.Secret })
 	if r != nil {
 		c.Addr = netip.AddrPortFrom(c.Addr.Addr(), port)
 	}
-	return c, r != nil
+	return c
 }
 
 // Send is the [punch.Caller.Send] of the portal's own dials. They take no place, so no flood of calls can fail them here.
@@ -121,7 +122,7 @@ func (e *Exchange) Send(ctx context.Context, call *punch.Call) (message.Receipt,
 	if r == nil {
 		return message.Receipt{}, errNotAttached
 	}
-	return r.ring(ctx, &call.Sealed, port)
+	return r.ring(ctx, &uplink.Ring{Sealed: call.Sealed, Port: port, Own: true})
 }
 
 // pass gives r a client's call that came through a gateway.
@@ -137,7 +138,7 @@ func (e *Exchange) pass(ctx context.Context, gateway string, r *relay, sealed *m
 		return none, errBusy
 	}
 	defer place.Close()
-	return r.ring(ctx, sealed, port)
+	return r.ring(ctx, &uplink.Ring{Sealed: *sealed, Port: port})
 }
 
 // Hear reads beacons until ctx ends, and then closes the socket. It sends nothing.
@@ -174,9 +175,9 @@ func (e *Exchange) awaitRelay(ctx context.Context) bool {
 	for {
 		attached := e.attached.Next()
 		e.mu.Lock()
-		any := len(e.byBucket) > 0
+		some := len(e.byBucket) > 0
 		e.mu.Unlock()
-		if any || !host.Await(ctx, time.Hour, attached, nil) {
+		if some || !host.Await(ctx, time.Hour, attached, nil) {
 			return ctx.Err() == nil
 		}
 	}

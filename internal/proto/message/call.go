@@ -28,7 +28,7 @@ type SealedCall [record.EncapsulationSize + 8 + 8 + 18 + 16]byte
 
 // A Receipt is a relay's word that it has opened a hole for one call.
 type Receipt struct {
-	Port  uint16 // on the outside of its NAT
+	Port  uint16 // on the outside of its NAT; masked, so that only the caller can read it
 	Proof [16]byte
 }
 
