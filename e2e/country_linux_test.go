@@ -28,6 +28,7 @@ type country struct {
 	*isolatedNetwork
 	border, inside namespace
 	relays, tables int
+	lineDelay      map[namespace]time.Duration // each way, for the houses that hang from there
 }
 
 const (

@@ -60,14 +60,14 @@ func TestEveryPairOfNATs(t *testing.T) {
 	for relays, layers := range kinds {
 		t.Run(relays, func(t *testing.T) {
 			c := newCountry(t)
+			c.lineDelay = map[namespace]time.Duration{c.border: 75 * time.Millisecond, 0: 20 * time.Millisecond}
 			link, relay := c.openWithSTUN(), c.relayAtHome(layers...)
 			if relays == "random ports" || relays == "no firewall" {
+				eventually(t, "it has tried a hole", func() error { return contains(c.log(relay), "carrier=punch") })
 				c.awaitStatus(relay, "no hole can be punched")
 				return
 			}
 			c.awaitEnrolled(relay)
-			c.shell(c.border, "tc qdisc add dev outside root netem delay 75ms")
-			c.shell(0, "tc qdisc add dev abroad root netem delay 75ms; tc qdisc add dev to12-1-0 root netem delay 40ms; tc qdisc add dev lo root netem delay 20ms")
 			for clients, layers := range kinds {
 				if clients == "random ports" && relays != "none" { // It is given no such relay.
 					continue

@@ -3,7 +3,11 @@ package e2e
 import (
 	"fmt"
 	"net"
+	"os"
 	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"example.com/hopscotch/internal/punch/punchtest"
 )
@@ -48,8 +52,14 @@ func (c *country) newHouse(parent namespace, network string, layers ...nat) (mac
 	down := "to" + strings.ReplaceAll(network, ".", "-")
 	for i := range len(layers) + 1 {
 		machine = c.newNamespace()
-		c.shell(parent, fmt.Sprintf(`ip link add %[1]s type veth peer name wan netns %[2]d; ip link set %[1]s up
-			ip address add %[3]s.1/24 dev %[1]s; echo 1 >/proc/sys/net/ipv4/ip_forward`, down, machine, network))
+		if delay := c.lineDelay[parent]; delay > 0 {
+			near, far := c.lineEnd(parent, down), c.lineEnd(machine, "wan")
+			go carryLate(near, far, delay)
+			go carryLate(far, near, delay)
+		} else {
+			c.shell(parent, fmt.Sprintf("ip link add %s type veth peer name wan netns %d", down, machine))
+		}
+		c.shell(parent, fmt.Sprintf("ip link set %[1]s up; ip address add %[2]s.1/24 dev %[1]s; echo 1 >/proc/sys/net/ipv4/ip_forward", down, network))
 		c.shell(machine, fmt.Sprintf("ip link set lo up; ip link set wan up; ip address add %[1]s.2/24 dev wan; ip route add default via %[1]s.1", network))
 		parent, down, network = machine, "lan", fmt.Sprint("192.168.", i)
 		if i < len(layers) {
@@ -58,6 +68,45 @@ func (c *country) newHouse(parent namespace, network string, layers ...nat) (mac
 	}
 	c.useResolver(machine, foreignResolver)
 	return machine
+}
+
+// lineEnd gives h an interface whose packets the test carries. Not every kernel has netem.
+func (c *country) lineEnd(h namespace, name string) *os.File {
+	fd, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	check(c.t, err)
+	request, err := unix.NewIfreq(name)
+	check(c.t, err)
+	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
+	check(c.t, unix.IoctlIfreq(fd, unix.TUNSETIFF, request))
+	if h != 0 {
+		c.shell(0, fmt.Sprintf("ip link set %s netns %d", name, h))
+	}
+	end := os.NewFile(uintptr(fd), name)
+	c.t.Cleanup(func() { end.Close() })
+	return end
+}
+
+func carryLate(from, to *os.File, delay time.Duration) {
+	type packet struct {
+		data []byte
+		due  time.Time
+	}
+	underWay := make(chan packet, 4096)
+	defer close(underWay)
+	go func() {
+		for p := range underWay {
+			time.Sleep(time.Until(p.due))
+			to.Write(p.data)
+		}
+	}()
+	for {
+		data := make([]byte, 1500)
+		n, err := from.Read(data)
+		if err != nil {
+			return
+		}
+		underWay <- packet{data[:n], time.Now().Add(delay)}
+	}
 }
 
 func (n nat) table() string {
