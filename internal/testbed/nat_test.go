@@ -2,6 +2,7 @@ package testbed_test
 
 import (
 	"context"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -153,5 +154,17 @@ func TestALineThatLosesUDPIsNotTrappedBehindNAT(t *testing.T) {
 		w.Block(append(w.STUN.But(), w.Relays...)...)
 		p.AwaitPage(time.Minute)
 		w.Await("it asks to move", timing.DoubtBound+time.Minute, func() bool { return p.Client.Status().Phase == "moving" })
+	})
+}
+
+func TestAPortalThatCanCollectNoCallsSaysSo(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	testbed.Run(t, behindNAT, func(w *testbed.World) {
+		heal := w.Between(w.Portals, w.Gateways, memnet.Fault{Drop: true})
+		w.Await("it says so", 2*time.Minute, func() bool { return strings.Contains(w.Portals[0].Health(), "behind NAT") })
+		heal()
+		w.Await("it no longer does", 2*time.Minute, func() bool { return !strings.Contains(w.Portals[0].Health(), "behind NAT") })
+		w.T.Log(w.Portals[0].Health())
 	})
 }

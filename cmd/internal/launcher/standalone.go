@@ -75,6 +75,10 @@ The network can grow by amendments, and keep its users.
 		fs.Required = []string{"ip", "dir"}
 		fs.TextVar(&s.ip, "ip", netip.Addr{}, "this server's public `IP` address")
 		fs.UintVar(&s.gatewayPort, "gateway-port", 443, "at the first run, put the gateway on this `PORT`")
+		fs.Func("stun", "at the first run, list the public STUN server at `HOST:PORT`; relays behind NAT need two or more", func(server string) error {
+			s.stun = append(s.stun, "--stun", server)
+			return nil
+		})
 		fs.TextVar(&s.metrics, "metrics", netip.MustParseAddrPort("127.0.0.1:9700"), "serve the six roles' metrics on this private `ADDR` and the next ports")
 		return func(ctx context.Context) (err error) {
 			if s.dir, err = filepath.Abs(*dir); err != nil {
@@ -89,6 +93,7 @@ type standalone struct {
 	network
 	ip          netip.Addr
 	gatewayPort uint
+	stun        []string // flags for "found"
 	metrics     netip.AddrPort
 }
 
@@ -195,7 +200,7 @@ func (s *standalone) create(ctx context.Context) error {
 	add("lifeline", map[string]string{"listen": public("lifeline"), "portal-listen": public("lifeline's uplink")})
 
 	// The usual puzzle for a node would keep the operator waiting for minutes.
-	if err := s.found(ctx, "--min-nodes", "1", "--node-effort", fmt.Sprint(puzzle.Shipped.Effort)); err != nil {
+	if err := s.found(ctx, append(s.stun, "--min-nodes", "1", "--node-effort", fmt.Sprint(puzzle.Shipped.Effort))...); err != nil {
 		return err
 	}
 	l, err := s.links(ctx)

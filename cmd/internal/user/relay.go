@@ -61,7 +61,7 @@ is. Before you start, read docs/volunteering.md for what you carry and risk.`,
 		// A scanner then sees only the volunteer's site: to nmap, the same as with no relay (journal 154). Off, since it needs a
 		// site with a certificate; set it if you have one.
 		fs.StringVar(&cfg.Domain, "domain", "", "hide behind your nginx or Caddy site `NAME`, and print the lines to add to it")
-		fs.BoolVar(&cfg.MapPort, "map-port", true, "ask a home router to forward the port, by UPnP")
+		fs.BoolVar(&cfg.MapPort, "map-port", true, "ask a home router to forward the port, by PCP, NAT-PMP or UPnP")
 		// A relay that is up three hours a day is then used on its first (journal 1060). A service is taken to stay up, and leaves
 		// those places to relays that will not; turn it on for one on a laptop.
 		fs.BoolVar(&cfg.PartTime, "part-time", term.IsTerminal(int(os.Stdin.Fd())), "say that this machine is on for only a few hours at a time (the default in a terminal)")

@@ -55,6 +55,8 @@ type Exchange struct {
 	mu        sync.Mutex
 	byBucket  index[uint8]
 	byAddress index[netip.Prefix]
+	collected time.Time // when a gateway last answered, or the first relay came
+	beaconed  time.Time // likewise for a beacon
 }
 
 // An index lists relays, the newest first. Its slices are replaced, and never altered.
@@ -79,6 +81,9 @@ func (e *Exchange) Attach(contact record.Contact, ring Ring) (detach func()) {
 	bucket, address := punch.Bucket(contact.Secret), record.HostPrefix(contact.Addr.Addr())
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	if len(e.byBucket) == 0 {
+		e.collected, e.beaconed = time.Now(), time.Now()
+	}
 	e.byBucket.add(bucket, r)
 	e.byAddress.add(address, r)
 	e.attached.Notify()
@@ -163,11 +168,25 @@ func (e *Exchange) hear(datagram []byte, from netip.AddrPort) {
 			e.mu.Lock()
 			defer e.mu.Unlock()
 			if sent.After(r.beacon) {
-				r.beacon, r.port = sent, from.Port()
+				r.beacon, r.port, e.beaconed = sent, from.Port(), time.Now()
 			}
 			return
 		}
 	}
+}
+
+// Check says what the portal's operator must mend.
+func (e *Exchange) Check() error {
+	const several = 8 // Fewer relays may all lack UDP themselves.
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	switch {
+	case len(e.byAddress) > 0 && time.Since(e.collected) > time.Minute:
+		return errors.New("no gateway has answered this portal for a minute, so nobody can dial its relays behind NAT: see that its egress reaches their fronts")
+	case len(e.byAddress) >= several && time.Since(e.beaconed) > time.Minute:
+		return errors.New("no relay behind NAT has been heard by UDP for a minute: open the ingress's port for UDP too")
+	}
+	return nil
 }
 
 // awaitRelay returns once a relay is attached, and reports whether ctx is still live.
