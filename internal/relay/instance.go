@@ -313,7 +313,7 @@ func (in *instance) applyStatus(ctx context.Context, u *uplink.Uplink, status *u
 	}
 	homes := in.seats.homes()
 	state, reason := describe(status, homes, in.advice())
-	if in.holes != nil && state != Unreachable {
+	if in.holes != nil && state != Unreachable && state != Connecting {
 		reason += "; people reach it through holes punched in your router, and an open port would let more of them in"
 	}
 	if !in.answers() {

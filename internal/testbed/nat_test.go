@@ -164,7 +164,6 @@ func TestAPortalThatCanCollectNoCallsSaysSo(t *testing.T) {
 		heal := w.Between(w.Portals, w.Gateways, memnet.Fault{Drop: true})
 		w.Await("it says so", 2*time.Minute, func() bool { return strings.Contains(w.Portals[0].Health(), "behind NAT") })
 		heal()
-		w.Await("it no longer does", 2*time.Minute, func() bool { return !strings.Contains(w.Portals[0].Health(), "behind NAT") })
-		w.T.Log(w.Portals[0].Health())
+		w.Await("it is well", 2*time.Minute, func() bool { return w.Portals[0].Health() == "ok" })
 	})
 }

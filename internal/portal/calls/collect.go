@@ -57,7 +57,9 @@ func (e *Exchange) collectAt(ctx context.Context, g Gateway, name string, listed
 			host.Sleep(ctx, retry)
 			continue
 		}
-		after = calls.Last
+		e.mu.Lock()
+		after, e.collected = calls.Last, time.Now()
+		e.mu.Unlock()
 		for _, c := range calls.Waiting {
 			r, port := e.callee(&c.Call)
 			if r == nil { // It is a sibling's, or junk.
