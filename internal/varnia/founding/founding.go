@@ -77,6 +77,11 @@ func Found(s *scenario.Scenario, l plan.Layout, realPuzzle bool) (*World, error)
 	f.Identities = each(s.Population.Clients+censor.Founders(s), func(i int) record.Key {
 		return p.Seed("identity", i).Signer().Key()
 	})
+	for i, key := range f.Identities[:s.Population.Clients] {
+		if s.Population.ClientHardNAT > 0 && p.HardNAT(i) {
+			f.NoPunch = append(f.NoPunch, key)
+		}
+	}
 	if w.genesis, err = genesis.Found(f); err != nil {
 		return nil, fmt.Errorf("founding the network: %w", err)
 	}

@@ -25,6 +25,7 @@ type Founding struct {
 	Nodes      []record.Peer
 	Relays     []Relay
 	Identities []record.Key
+	NoPunch    []record.Key // those of them that need a relay with an open port
 }
 
 // A Relay is what a portal would have reported of a relay.
@@ -67,7 +68,11 @@ func Found(f Founding) (*Genesis, error) {
 	for i, key := range f.Identities {
 		identities[i] = key
 	}
-	seats, err := seating.Found(f.Settings, f.Settings.Genesis, f.Secret.Derive("draw"), relays, identities)
+	var noPunch []seating.Key
+	for _, key := range f.NoPunch {
+		noPunch = append(noPunch, key)
+	}
+	seats, err := seating.Found(f.Settings, f.Settings.Genesis, f.Secret.Derive("draw"), relays, identities, noPunch...)
 	if err != nil {
 		return nil, err
 	}

@@ -20,7 +20,7 @@ func (p *person) openBehindNAT(source netip.Addr, linkTo func(to *plan.Member, a
 	if err != nil {
 		return nil, err
 	}
-	own, hard := punchtest.AddrOf(real.LocalAddr()), p.HardNAT(p.index) && !p.founder() // Founders were seated without being asked.
+	own, hard := punchtest.AddrOf(real.LocalAddr()), p.HardNAT(p.index)
 	return border.Socket{
 		Link: func(addr netip.AddrPort) (border.Link, error) {
 			to, err := p.destination(addr.String())
