@@ -13,8 +13,10 @@ import (
 	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/portal/calls"
+	"example.com/hopscotch/internal/portal/liveness"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/punch"
 )
 
@@ -28,6 +30,15 @@ func (p *portal) dialerTo(c *record.Contact) carrier.Dialer {
 	direct := *p.ingress
 	direct.Proxy = nil // The relay opens its hole to the ingress, whose address it knows anyway.
 	return punch.Caller{Open: direct.OpenUDP, Send: p.calls.Send}.Through(p.dialer(p.ingress), p.calls.Present(*c), time.Time{})
+}
+
+// weighLook discounts a sibling that has missed a relay behind NAT. It misses any that is
+// not attached to it, so that is evidence only once the relay has had time to fail over.
+func weighLook(found liveness.Outcome, c *record.Contact, mute time.Duration) liveness.Outcome {
+	if missed := found == liveness.Failed || found == liveness.Unchecked; missed && isPunched(c) && mute < timing.Failover {
+		return liveness.Unsure
+	}
+	return found
 }
 
 // hearBeacons listens at the ingress's address. Without that, only relays whose NATs keep their ports' numbers can be reached.

@@ -42,7 +42,7 @@ func (p *portal) put(q liveness.Question) {
 	case q.Kind == liveness.Look:
 		look := &uplink.Look{Relay: r.key, Contact: *r.contact, Wait: q.Wait}
 		ask = func(ctx context.Context) liveness.Outcome {
-			return siblings.Look(ctx, siblings.Witnesses(p.siblings(), q.Relay), p.Network.ID(), look)
+			return weighLook(siblings.Look(ctx, siblings.Witnesses(p.siblings(), q.Relay), p.Network.ID(), look), &look.Contact, q.Mute)
 		}
 	}
 	p.spawn(func(ctx context.Context) {

@@ -77,13 +77,13 @@ func (p *portal) look(ctx context.Context, q *uplink.Look) uplink.Seen {
 	if consent := p.unrecordedConsent(q.Relay); consent != nil {
 		return uplink.Seen{Sighting: uplink.Reached, Consent: consent}
 	}
-	if !p.mayDialForSibling(q.Contact.Addr) || isPunched(&q.Contact) { // Only its own portal can have that one make a hole.
+	if !p.mayDialForSibling(q.Contact.Addr) {
 		return uplink.Seen{}
 	}
 	began := host.Steady()
 	p.observe(liveness.Witnessing{})
 	dial := func(ctx context.Context) error {
-		return tunnelserver.Handshake(ctx, p.dialer(p.ingress), p.route(&q.Contact))
+		return tunnelserver.Handshake(ctx, p.dialerTo(&q.Contact), p.route(&q.Contact))
 	}
 	found := siblings.Seek(ctx, q.Wait, dial)
 	p.mu.Lock()

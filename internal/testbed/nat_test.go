@@ -167,3 +167,19 @@ func TestAPortalThatCanCollectNoCallsSaysSo(t *testing.T) {
 		w.Await("it is well", 2*time.Minute, func() bool { return w.Portals[0].Health() == "ok" })
 	})
 }
+
+// Its living relays fail over, so the portal has none to compare the dead one with.
+func TestARelayBehindNATThatDiesAsItsPortalRestartsIsReplaced(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	testbed.Run(t, behindNAT, func(w *testbed.World) {
+		p := w.People[0]
+		relay := p.Relay()
+		relay.PowerOff()
+		w.FirstPortal(relay).Kill()
+		time.Sleep(5 * time.Second)
+		w.FirstPortal(relay).Start()
+		p.AwaitRelay(time.Minute)
+		w.Expect(testbed.Cost{Revealed: 1, Successors: 1})
+	})
+}

@@ -84,6 +84,7 @@ type Question struct {
 	Relay record.Key
 	At    time.Time
 	Wait  time.Duration // of a Look, for how long the sibling is to dial; of a Dial, how much longer than DialTimeout it may take
+	Mute  time.Duration // of a Look: for how long the relay has been silent, if it is
 
 	round uint64 // of a control, or of PingCouncil
 }

@@ -96,7 +96,11 @@ func (m *Machine) count(r *relay) {
 		t.doubt > timing.Settle && (r.fault == Unattached || r.fault == Shut && m.health != sound)
 	if wanted && !m.lone && !s.pathSound && !m.now.Before(t.lookAt) {
 		t.lookAt = m.now.Add(r.lookWait() + LookSlack)
-		m.ask(Question{Kind: Look, Relay: r.key, Wait: r.lookWait()})
+		q := Question{Kind: Look, Relay: r.key, Wait: r.lookWait()}
+		if r.fault == Silent {
+			q.Mute = m.now.Sub(s.since)
+		}
+		m.ask(q)
 	}
 }
 
