@@ -206,6 +206,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [906](906-what-no-portal-can-tell.md) Why what is left of bugs 47, 49, 324 and 348 cannot be fixed. *Partly superseded by [951](951-which-limits-hold.md).*
 - [945](945-a-spent-relay-stands-down.md) A relay that has spent its month stands down (bug 270). Why 293 is a limit. *Partly superseded by [951](951-which-limits-hold.md).*
 - [1070](1070-an-exit-like-a-browser.md) An exit that reaches what a browser would.
+- [1050](1050-holes-and-receipts.md) Relays behind NAT: calls through gateways, and why a dial counts only from its receipt.
 
 ## Carriers
 

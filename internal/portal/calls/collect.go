@@ -13,7 +13,7 @@ import (
 
 const (
 	// pace is the least time between two requests of one sort to a gateway. In a wave each then carries many calls.
-	pace = 25 * time.Millisecond
+	pace = 100 * time.Millisecond
 	// retry is the pause after a failure, and between looks at the roster.
 	retry = time.Second
 )

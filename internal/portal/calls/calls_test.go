@@ -1,0 +1,60 @@
+package calls
+
+import (
+	"context"
+	"encoding/binary"
+	"net/netip"
+	"testing"
+	"testing/synctest"
+
+	"example.com/hopscotch/internal/carrier"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/punch"
+	"example.com/hopscotch/internal/uplink"
+)
+
+var contact = record.Contact{Addr: netip.MustParseAddrPort("192.0.2.9:5000"), Secret: record.Seed{1}}
+
+func TestOnlyTheRelaysOwnNewBeaconMovesItsPort(t *testing.T) {
+	beacon := func(secret record.Seed, sent uint64) []byte {
+		return carrier.Secret(secret).Box("a beacon").Seal(nil, binary.BigEndian.AppendUint64(nil, sent), nil)
+	}
+	e := NewExchange()
+	e.Attach(contact, nil)
+	for _, c := range []struct {
+		what, from string
+		datagram   []byte
+		port       uint16
+	}{
+		{"a stranger's", "192.0.2.9:1", beacon(record.Seed{2}, 9), 5000},
+		{"its own", "192.0.2.9:2", beacon(contact.Secret, 5), 2},
+		{"a replay", "192.0.2.9:3", beacon(contact.Secret, 5), 2},
+		{"one that was sent on from elsewhere", "192.0.2.8:4", beacon(contact.Secret, 6), 2},
+		{"its next", "192.0.2.9:5", beacon(contact.Secret, 6), 5},
+	} {
+		if e.hear(c.datagram, netip.MustParseAddrPort(c.from)); e.Present(contact).Addr.Port() != c.port {
+			t.Errorf("after %s it is at %v", c.what, e.Present(contact).Addr)
+		}
+	}
+}
+
+func TestOneGatewayCannotCrowdTheOthersFromARelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := NewExchange()
+		e.Attach(contact, func(ctx context.Context, ring *uplink.Ring) (message.Receipt, error) {
+			if ring.Sealed[0] == 0 {
+				<-ctx.Done()
+			}
+			return message.Receipt{}, ctx.Err()
+		})
+		r, port := e.find(punch.Bucket(contact.Secret), func(record.Seed) bool { return true })
+		for range 2 * maxPerGateway {
+			go e.pass(t.Context(), "hostile", r, &message.SealedCall{}, port)
+		}
+		synctest.Wait()
+		if _, err := e.pass(t.Context(), "honest", r, &message.SealedCall{1}, port); err != nil || r.ringing.Add("hostile", 0) != maxPerGateway {
+			t.Errorf("%v, beside %d hostile calls", err, r.ringing.Add("hostile", 0))
+		}
+	})
+}
