@@ -426,9 +426,9 @@ func TestAHoleIsPunchedPastTheTUN(t *testing.T) {
 	c := newCountry(t)
 	c.addSites("")
 	link := c.openWithSTUN()
-	relay, _, _ := c.relayAtHome(keepsPorts)
+	relay := c.relayAtHome(keepsPorts)
 	c.awaitEnrolled(relay)
-	c.inside = c.newHouse(c.border, "13.0.0", keepsPorts).machine
+	c.inside = c.newHouse(c.border, "13.0.0", keepsPorts)
 	r := &resident{country: c, name: "client", socks: "127.0.0.1:1080"}
 	r.capture(link)
 	eventually(t, "plain curl has fetched a page", func() error { return contains([]byte(r.curl("http://four.test")), egress4) })
