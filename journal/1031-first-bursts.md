@@ -15,9 +15,12 @@ Each cell is the best of twenty rules: exact / within 16 bytes / any range. One 
 | part rides in the request, and half of dialers take one more turn | 5 / 9 / 18 | 10,470 | where the closing alert falls |
 | small messages are cut too* | 18 / 19 / 13 | 10,390 | a pile of pieces at the least size |
 | **pieces spread evenly** | 12 / 10 / 15 | 9,840 | |
+| the same* | 8 / 11 / 20 | 9,950 | a small request, and a large third answer |
 | a control: more of the real WebSockets | 2 to 7 | | |
 
-**Cost,** by `first-byte` at 150 ms, 33 runs of each, one row before the last change:
+So it sits at the target, with no margin. The rule that found 20 also matched 8 of 1,016 others, and that which found 15 matched 3.
+
+**Cost,** by `first-byte` at 150 ms, 33 runs of each, before pieces were spread evenly:
 
 | | before | after |
 |---|---|---|
