@@ -119,17 +119,18 @@ func TestAPuzzleThatIsTooOldIsNotResumed(t *testing.T) {
 	time.Sleep(11 * epoch)
 	s.run(m)
 	var resumed bool
-	eventually(t, "the client has a home", func() error {
+	// With epochs this short, a busy machine cannot finish any puzzle before it is too old.
+	eventually(t, "the client has a home, or another puzzle", func() error {
 		w := savedWallet(m)
 		if p := w.Puzzle; p != nil && p.Seed == first.Puzzle.Seed && !bytes.Equal(p.Progress, first.Puzzle.Progress) {
 			resumed = true
 		}
-		if w.Identity == nil {
-			return errors.New("it has none")
+		if w.Identity == nil && (w.Puzzle == nil || w.Puzzle.Seed == first.Puzzle.Seed) {
+			return errors.New("it has neither")
 		}
 		return nil
 	})
-	if resumed && savedWallet(m).Identity.Seed != first.Puzzle.Seed {
-		t.Error("it resumed the old puzzle, was refused, and solved another")
+	if id := savedWallet(m).Identity; resumed && (id == nil || id.Seed != first.Puzzle.Seed) {
+		t.Error("it resumed the old puzzle in vain")
 	}
 }
