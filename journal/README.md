@@ -207,6 +207,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [945](945-a-spent-relay-stands-down.md) A relay that has spent its month stands down (bug 270). Why 293 is a limit. *Partly superseded by [951](951-which-limits-hold.md).*
 - [1070](1070-an-exit-like-a-browser.md) An exit that reaches what a browser would.
 - [1050](1050-holes-and-receipts.md) Relays behind NAT: calls through gateways, and why a dial counts only from its receipt.
+- [1081](1081-portals-share-and-drain.md) Portals learn their siblings, even out their relays, and drain. The bound on one operator.
+- [1082](1082-deny-lists-on-sighup.md) Deny lists, reloaded on SIGHUP.
 
 ## Carriers
 
@@ -328,6 +330,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [445](445-after-the-cuts.md) Sizes and speed after the cuts; `frozen-lines` is slower, and why it may be.
 - [1001](1001-a-page-with-buttons.md) A page with buttons.
 - [1002](1002-seeing-what-is-blocked.md) Seeing what is blocked.
+- [1080](1080-one-inventory.md) One inventory founds a network. What `approve` shows, and signed releases.
 
 ## The reviews' bugs
 
