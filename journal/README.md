@@ -281,6 +281,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [236](236-the-second-client-on-every-carrier.md) The second client on all three carriers.
 - [237](237-clocks-links-and-floods-across-machines.md) Clocks, links and floods across machines.
 - [980](980-rehearsing-the-surge.md) Rehearsing the surge at a tenth, on many machines.
+- [1010](1010-the-whole-country.md) The whole country: a failed try, and two fifths of it.
 - [981](981-a-cheaper-varnia.md) A cheaper Varnia.
 - [320](320-a-generator-behind-on-idle-cores.md) A load generator that fell behind.
 - [935](935-a-whole-network-on-a-fake-clock.md) A whole network on a fake clock.
