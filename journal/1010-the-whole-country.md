@@ -46,7 +46,7 @@ As in `surge`, half the relays were `tcp` and half `udp`.
 **One machine collapsed.** It had 276 relays and 2,750 people online, and its host took up to 3.5 of its cores. The others were full for about 20 s, and it for nearly two minutes.
 
 - All 60 asks that failed were its clients', and so were all 61 lookups that took over 20 s. That accounts for P1, whose three shown lookups were answered after 30 to 31 s.
-- Its relays were alive and unblocked, but portals replaced them between about 115 and 140 s. The status of 86 of its 95 founding `udp` relays in service changed then, and of 43 of the 101 on `tcp`. It dropped 141,000 datagrams, and no other machine dropped any.
+- Its relays were alive, but portals replaced many between about 115 and 140 s. The status of 86 of its 95 founding `udp` relays in service changed then, and of 43 of the 101 on `tcp`. It dropped 141,000 datagrams, and no other machine dropped any.
   The three violations of P5 that the checker shows are all there; the rest were not traced one by one. It looks like limit 49, with a full processor for a full line. But P5 says that a slow relay is not silent, so this is **open**.
 - 63 people on other machines paid after those relays slowed. The checker counts 19 as mistaken. The others that we looked at had been given a successor that was blocked.
 - Redials fed it. Its busiest relay took 2,838 connections for 300 people, and no other machine's took over 788.
@@ -75,6 +75,9 @@ The first moves came 6 s after the wave, since a block is outwaited. Six members
 A member peaked at 1.0 GiB. 47,000 movers went to 222 homes in 40 s, up to 300 each.
 In the warm-up one portal ran out of room and ended 33 downloads. A client that connects keeps a stream to a gateway for about 40 s, which probably filled its 10,000 sockets.
 
+**`tls` relays** were in none of these runs. On three cores, with 50 relays and 300 online, of whom 92 were cut off, two runs with every relay on `tls` were valid and clean.
+The relays took 18.0 and 17.8 s of processor time, against 14.0 and 14.7 s with half on `tcp` and half on `udp`. Clients and portals took about the same as before.
+
 ## What was changed
 
 | found | by | change |
@@ -82,7 +85,7 @@ In the warm-up one portal ran out of room and ended 33 downloads. A client that 
 | A start time chosen by hand needed slack, and machines ran on for 135 s | reading | They wait for each other, to begin and to end. Two fifths were over and gathered 13 s after the scenario |
 | Nodes would all turn to the gateways while members loaded their state | reading | The other servers start later |
 | A node that got no processor for a second said that its directory was in use, and exited | 2 | It tries the lock once more |
-| A portal kept some 6,500 idle connections to nodes, and spent 23% of its time finding free ports | 2 | Beyond 1,024 servers it hangs up after 30 s. The gain was not measured by itself |
+| A portal kept an estimated 6,500 idle connections to nodes, and spent 23% of its time finding free ports | 2 | Beyond 1,024 servers it hangs up after 30 s. The gain was not measured by itself |
 | A link named too many portals | 3 | It names as many as fit. A machine now gives up when a member ends in the warm-up |
 
 ## Left as they are
