@@ -17,6 +17,7 @@ Each change, in `braid`'s test on a fake clock:
 |---|---|---|---|---|
 | `frozen-lines`, on seven cores | 2,485 | 4.2 s; the crowd 4.7 s | 5.0 s; the crowd 5.1 s | 0 |
 | `frozen-lines-small`, on three of those, beside a compiler | 300 | 4.3 s; 5.4 s | 9.2 s; 14.2 s | 0 |
+| `frozen-default-mix` at f6e33648, whose p99 was 5.8 s before 1031 | 450 | 5.7 s | 7.3 s; 7.1 s | 0 |
 
 **Both tests had spared the front.** With nftables freezing every connection, a person whose relay was blocked had not moved after two minutes, on any carrier. Their connection to the gateway kept freezing, which looks like a failing line, and so is no evidence.
 Such a connection is now left at 9 KB, and the move took 7 s, or 15 s on `udp`. Doing so always would cost an open line two round trips for every few requests.
