@@ -87,8 +87,11 @@ type charge struct {
 // charges returns the budgets that apply to h's next successor. That of its portal, if any, is a copy.
 func (s *State) charges(h *home) (all []charge, portal *bucket) {
 	all = append(all, charge{&h.refills, s.set.Refills})
-	doubtful := count(h.held, func(r *relay) bool { // The end of a shift was expected.
-		return !r.shift && (r.absence == silent || r.absence >= givenUp) && s.now-r.goneAt < s.set.Doubt.Milliseconds()
+	doubtful := count(h.held, func(r *relay) bool {
+		if i := h.seatOf(r); r.shift || i >= 0 && h.seats[i].unused { // The end of a shift was expected, and nobody can knock out a relay that never registered.
+			return false
+		}
+		return (r.absence == silent || r.absence >= givenUp) && s.now-r.goneAt < s.set.Doubt.Milliseconds()
 	})
 	how := present
 	if h.served() {

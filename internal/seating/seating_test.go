@@ -104,6 +104,7 @@ func (n *network) kill(id HomeID) RelayStatus {
 	if !ok {
 		n.t.Fatal("the home has no live relay")
 	}
+	n.Used(id, r.Key)
 	n.must(n.Gone(r.Key, r.Portal, true))
 	return r
 }
@@ -437,6 +438,18 @@ func TestNewKeyOnAKnownAddressIsOnlyASpare(t *testing.T) {
 	n.must(n.Enrol(again))
 	if got := n.state(again.Key); got != Exposed {
 		t.Fatalf("it is %v", got)
+	}
+}
+
+// In a die-off, a slow portal has yet to report the dead in its reserve.
+func TestASuccessorThatWasDeadAlreadyIsReplacedFree(t *testing.T) {
+	n := found(t, 1000, 50_000)
+	for _, home := range n.oldestHomes(40) {
+		n.kill(home)
+		dead, _ := n.relayOf(home)
+		if n.must(n.Gone(dead.Key, dead.Portal, true)); !n.Refill(home) {
+			t.Fatal("a home was left to pay")
+		}
 	}
 }
 

@@ -93,7 +93,15 @@ func (c council) refill(h homeID)                          { c.state.Refill(c.id
 
 func (c council) alive(r seating.Relay) { _ = c.state.Enrol(r) }
 
+// registered is called before a relay is lost, since relays register at once in the model.
+func (c council) registered(relay seating.Key) {
+	for _, seat := range c.state.Seats(relay, c.state.Epoch()) {
+		c.state.Used(seat.Home, relay)
+	}
+}
+
 func (c council) gone(r seating.Relay, withdrawn, asked bool) {
+	c.registered(r.Key)
 	if withdrawn {
 		_ = c.state.Withdraw(r.Key, r.Portal)
 	} else {

@@ -156,6 +156,7 @@ func (w *world) tell(id relayID, asked bool) {
 	case w.answers(id):
 		w.dealer.alive(w.enrolment(id))
 	case shipped && w.shutPorts && !r.left && w.now < r.knockedTo:
+		c.registered(keyOf(id))
 		_ = c.state.GiveUp(keyOf(id), keyOf(int(r.portal)))
 	case shipped && !r.left && w.now < r.spentTo:
 		_ = c.state.Spend(keyOf(id), keyOf(int(r.portal)))
