@@ -51,6 +51,21 @@ func TestAClientThatIsShortOfProcessorsDoesNotKeepBeginningAgain(t *testing.T) {
 	}
 }
 
+func TestOneLateStepDoesNotSlowALaterSearch(t *testing.T) {
+	w := newWorld(1)
+	r := w.know(kinds.TCP)
+	w.lateness = 2 * time.Second
+	w.launch()
+	w.run(time.Minute)
+	w.lateness = 0
+	w.run(15 * time.Second)
+	w.set(r, dead)
+	w.run(time.Second)
+	if wrong := w.backWithin(4 * time.Second); wrong != "" {
+		t.Error(wrong)
+	}
+}
+
 func TestOneMembersHintIsNotAnsweredByAskingAll(t *testing.T) {
 	w := newWorld(1)
 	w.set(w.know(kinds.TCP), dead)
