@@ -35,11 +35,11 @@ const sampleLife = 30 * time.Second
 // A Meter learns a line's round trip from the connections made over it. It is
 // safe for concurrent use.
 type Meter struct {
-	dial     Dialer
-	progress atomic.Pointer[Progress] // of all its connections on the present network
-	front    atomic.Pointer[string]   // see LastFront
-	ipv6     atomic.Bool              // one of those is over IPv6
-	slack    atomic.Int64
+	dial      Dialer
+	progress  atomic.Pointer[Progress] // of all its connections on the present network
+	front     atomic.Pointer[string]   // see LastFront
+	ipv6      atomic.Bool              // one of those is over IPv6
+	slackEnds atomic.Pointer[time.Time]
 
 	mu       sync.Mutex
 	quickest time.Duration // of the recent handshakes
@@ -215,12 +215,12 @@ type Reading struct {
 	Slack time.Duration
 }
 
-// SetSlack sets that of later readings.
-func (m *Meter) SetSlack(d time.Duration) { m.slack.Store(int64(d)) }
+// SetSlack sets that of later readings. It runs out as time passes.
+func (m *Meter) SetSlack(d time.Duration) { m.slackEnds.Store(new(time.Now().Add(d))) }
 
 // Read returns the present state of the line.
 func (m *Meter) Read() Reading {
-	return Reading{m.RTT(), m.progress.Load().Last(), time.Duration(m.slack.Load())}
+	return Reading{m.RTT(), m.progress.Load().Last(), max(time.Until(*cmp.Or(m.slackEnds.Load(), new(time.Time))), 0)}
 }
 
 // Copies returns how many parallel attempts to make when a person is waiting. TCP takes

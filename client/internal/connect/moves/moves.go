@@ -27,8 +27,8 @@ import (
 const (
 	// A step that is leastPause overdue shows that the process was paused, as a phone's apps often are.
 	leastPause = 3 * time.Second
-	// Each late step adds to line.Reading.Slack, which drains slackDrain times as fast as time passes. Meanwhile a step is due each second.
-	usualLateness, slackPerLateness, mostSlack, slackDrain = 100 * time.Millisecond, 8, timing.GiveUp, 2
+	// These give line.Reading.Slack.
+	usualLateness, slackPerLateness, mostSlack = 100 * time.Millisecond, 16, timing.GiveUp
 )
 
 // A Machine is one client's state. It is not safe for concurrent use.
@@ -61,7 +61,9 @@ func New(hasHome bool, saved wallet.Paths, random machine.Random) *Machine {
 // first, call it at next with the [machine.Tunnel]'s state.
 func (m *Machine) Step(now machine.Now, event machine.Event) (actions []machine.Action, next time.Time) {
 	now.Line.Heard = machine.Earliest(now.Line.Heard, now.Time) // The caller may have read the line later than the clock.
-	now.Line.Slack = max(m.step.Line.Slack-slackDrain*min(now.Time.Sub(m.step.Time), mostSlack), 0)
+	if now.Line.Slack = m.step.Line.Slack; !m.paths.Adrift() {  // No step may be due, to show that the machine has recovered.
+		now.Line.Slack = max(now.Line.Slack-now.Time.Sub(m.step.Time), 0)
+	}
 	first := m.step.Time.IsZero()
 	m.step.Now, m.step.Actions = now, nil
 	if first {
@@ -75,9 +77,7 @@ func (m *Machine) Step(now machine.Now, event machine.Event) (actions []machine.
 	}
 	m.take(event)
 	next = m.step.Run(m.rules)
-	if m.noteFiltering(); m.step.Line.Slack > 0 {
-		next = machine.Earliest(next, now.Time.Add(time.Second))
-	}
+	m.noteFiltering()
 	return m.step.Actions, next
 }
 
@@ -89,7 +89,7 @@ func (m *Machine) noteLateness(late time.Duration) {
 		m.paths.Resume()
 		return
 	}
-	m.step.Line.Slack = min(m.step.Line.Slack+slackPerLateness*max(late-usualLateness, 0), mostSlack)
+	m.step.Line.Slack = max(m.step.Line.Slack/4-usualLateness, min(slackPerLateness*(late-usualLateness), mostSlack), 0)
 }
 
 func (m *Machine) rules() []machine.Rule {

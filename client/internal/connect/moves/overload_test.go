@@ -58,7 +58,6 @@ func TestOneLateStepDoesNotSlowALaterSearch(t *testing.T) {
 	w.launch()
 	w.run(time.Minute)
 	w.lateness = 0
-	w.run(15 * time.Second)
 	w.set(r, dead)
 	w.run(time.Second)
 	if wrong := w.backWithin(4 * time.Second); wrong != "" {
