@@ -56,7 +56,9 @@ func (m *member) question(req *message.RawRequest) message.Reply {
 		standing.Fact = m.watch(h.Portal, h.Relay)
 	}
 	m.counts.prospects[h.Prospect].Inc()
-	if f := standing.Fact; f != nil && f.Claim.State == fact.Serving && q.Have == h.Relay && m.cutOffLately.first(q.Identity, 10*time.Minute) {
+	f := standing.Fact
+	isUp := f != nil && f.Claim.State == fact.Serving && m.clock.Now().Sub(f.Claim.Heard) < timing.MaxGap // An older fact may be from before it died.
+	if isUp && q.Have == h.Relay && m.cutOffLately.first(q.Identity, 10*time.Minute) {
 		m.machine.view(func(s *state.State) { m.counts.cutOff[reach.Named(uint8(s.Seating().CarrierOf(h.Relay)))].Inc() })
 	}
 	return standing.Reply()
