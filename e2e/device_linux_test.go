@@ -335,6 +335,15 @@ func TestTheWholeDeviceIsCarriedAndFailsClosed(t *testing.T) {
 	check(t, contains(r.run("tun-off"), "is running"))
 	c.sawNothing()
 
+	for _, removal := range []string{"ip rule del priority 70; ip -6 rule del priority 72", "ip link set hopscotch0 down", "nft flush ruleset"} {
+		whole := settings()
+		c.shell(c.inside, removal)
+		if !holdsWithin(patience, func() bool { return settings() == whole }) {
+			t.Fatalf("after %q the machine has\n%s\nand before it had\n%s", removal, settings(), whole)
+		}
+	}
+	c.shell(c.border, "nft flush set inet watch leaks4; nft flush set inet watch leaks6") // It has had no firewall for a moment.
+
 	download := r.dial("tcp", site4+":80")
 	io.WriteString(download, "GET /bytes?n=1000000000 HTTP/1.0\r\n\r\n")
 	r.kill()
@@ -399,14 +408,26 @@ func TestAListedLocalNetworkAndAContainerWorkBesideTheTUN(t *testing.T) {
 	c.useResolver(container, ownResolver)
 	c.shell(c.inside, "ip -6 address flush dev line; ip -6 route flush dev line") // Sites on IPv6 are reached all the same.
 	r := &resident{country: c, name: "client", socks: "127.0.0.1:1080"}
-	r.capture(link, "--direct", "10.0.0.0/24,203.0.113.81")
+	r.capture(link, "--direct", "10.0.0.0/24,203.0.113.81,"+foreignResolver)
 	fromContainer := func(args ...string) []byte {
 		out, _ := exec.Command("nsenter", c.on(container, append([]string{"curl", "--silent", "--proxy", ""}, args...)...)...).Output()
 		return out
 	}
 	eventually(t, "the container is carried", func() error { return contains(fromContainer("--max-time", "20", "http://four.test"), egress4) })
 	check(t, contains([]byte(r.curl("http://six.test")), egress6))
-	c.sawNothing() // though the resolver is on the listed network
+	eventually(t, "a listed name server has answered", func() error {
+		_, err := r.resolverAt(foreignResolver).LookupNetIP(t.Context(), "ip4", "four.test.")
+		return err
+	})
+	r.curl("--max-time", "1", "http://"+ownResolver+":853", "http://"+foreignResolver+":853")
+	posesAsDHCP := func() {
+		conn, err := container.dial(net.Dialer{LocalAddr: &net.UDPAddr{Port: 68}}, "udp", site4+":67")
+		check(t, err)
+		io.WriteString(conn, "secret")
+		conn.Close()
+	}
+	posesAsDHCP()
+	c.sawNothing() // though both resolvers are on listed networks
 
 	check(t, contains([]byte(r.curl("http://203.0.113.81")), "10.0.0.2"))
 	var ln net.Listener
@@ -417,6 +438,7 @@ func TestAListedLocalNetworkAndAContainerWorkBesideTheTUN(t *testing.T) {
 	neighbour.Close()
 
 	r.kill()
+	posesAsDHCP()
 	if fromContainer("--max-time", "0.5", "http://"+site4); contains(c.shell(c.border, "nft list sets inet"), site4) == nil {
 		t.Error("the container went past the tunnel")
 	}

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -139,7 +140,11 @@ func (d *device) begin() bool {
 func (d *device) dial(ctx context.Context, network, target string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	conn, err := d.Direct.Route(d.Sockets, d.dialTunnel)(ctx, network, target)
+	dial := d.dialTunnel
+	if addr, _ := netip.ParseAddrPort(target); !slices.Contains(DNSPorts, addr.Port()) {
+		dial = d.Direct.Route(d.Sockets, dial)
+	}
+	conn, err := dial(ctx, network, target)
 	return tunnel.Guard(conn), err
 }
 

@@ -1,12 +1,15 @@
 package capture
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
 	"net/netip"
 	"os"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -25,9 +28,9 @@ const (
 var errRunning = errors.New(`another "hopscotch connect --tun" is running; stop that first`)
 
 // Start captures all traffic, but that to the local networks other than DNS. It takes over from a process that was killed,
-// without a gap. If it fails, the machine is left as open or closed as it was.
+// without a gap. If it fails, the machine is left as open or closed as it was. Until the TUN is closed, what others remove is put back.
 func Start(local []netip.Prefix) (device.TUN, error) {
-	abandoned := Abandoned()
+	abandoned, routes := Abandoned(), 0
 	created, err := tun.CreateTUN(Interface, device.MTU)
 	if errors.Is(err, unix.EBUSY) {
 		return nil, errRunning
@@ -35,7 +38,8 @@ func Start(local []netip.Prefix) (device.TUN, error) {
 		return nil, explain("make a TUN interface", err)
 	}
 	if err = explain("set up the firewall, which needs nftables in the kernel", raiseFirewall(local)); err == nil {
-		err = explain("set up the routes", addRoutes(local))
+		routes, err = addRoutes(local)
+		err = explain("set up the routes", err)
 	}
 	if err != nil {
 		if created.Close(); !abandoned {
@@ -43,7 +47,37 @@ func Start(local []netip.Prefix) (device.TUN, error) {
 		}
 		return nil, err
 	}
-	return created, nil
+	ctx, stop := context.WithCancel(context.Background())
+	kept := &keptTUN{TUN: created, stop: stop}
+	kept.keeper.Go(func() { keep(ctx, local, routes) })
+	return kept, nil
+}
+
+type keptTUN struct {
+	device.TUN
+	stop   context.CancelFunc
+	keeper sync.WaitGroup
+}
+
+func (t *keptTUN) Close() error {
+	t.stop()
+	t.keeper.Wait()
+	return t.TUN.Close()
+}
+
+// keep puts back what other programs remove, until ctx ends. Some systems flush every table when their
+// firewall is reloaded, and network managers delete rules that they did not make. A failure is tried again.
+func keep(ctx context.Context, local []netip.Prefix, routes int) {
+	for host.Sleep(ctx, time.Second) {
+		if !firewallStands() {
+			raiseFirewall(local)
+		}
+		if left, err := countRoutes(); err == nil && left < routes {
+			if made, err := addRoutes(local); err == nil {
+				routes = made
+			}
+		}
+	}
 }
 
 // Release puts the routes and the firewall back, once the interface has been closed.

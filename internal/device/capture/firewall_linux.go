@@ -8,6 +8,8 @@ import (
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
 	"golang.org/x/sys/unix"
+
+	"example.com/hopscotch/internal/device"
 )
 
 var firewall = &nftables.Table{Family: nftables.TableFamilyINet, Name: "hopscotch"}
@@ -21,6 +23,11 @@ func withoutFirewall() *nftables.Conn {
 
 func removeFirewall() error { return withoutFirewall().Flush() }
 
+func firewallStands() bool {
+	rules, _ := new(nftables.Conn).GetRules(firewall, &nftables.Chain{Name: "leaving"})
+	return len(rules) > 0
+}
+
 // raiseFirewall replaces the table in one step. "nft list table inet hopscotch" shows it.
 func raiseFirewall(local []netip.Prefix) error {
 	change := withoutFirewall()
@@ -33,22 +40,30 @@ func raiseFirewall(local []netip.Prefix) error {
 		}
 	}
 	accept, drop := verdict(expr.VerdictAccept), verdict(expr.VerdictDrop)
-	exempt := match{&expr.Verdict{Kind: expr.VerdictJump, Chain: "exempt"}}
+	exempt, listed := jump("exempt"), jump("listed")
 	capture := match{&expr.Immediate{Register: 1, Data: native(captured)}, &expr.Meta{Key: expr.MetaKeyMARK, SourceRegister: true, Register: 1}}
 	udp, icmp6 := meta(expr.MetaKeyL4PROTO, unix.IPPROTO_UDP), meta(expr.MetaKeyL4PROTO, unix.IPPROTO_ICMPV6)
 
+	var direct []match
+	for _, port := range device.DNSPorts {
+		direct = append(direct, all(transport(2, byte(port>>8), byte(port)), verdict(expr.VerdictReturn)))
+	}
+	for _, network := range local {
+		direct = append(direct, all(to(network), accept))
+	}
+	chain(nftables.Chain{Name: "listed"}, direct...)
+
 	exempted := []match{
 		all(meta(expr.MetaKeyMARK, native(protected)...), accept),
-		all(transport(2, 0, 53), verdict(expr.VerdictReturn)), // DNS, even to a local network
-		// The line itself needs DHCP, and IPv6 its neighbours and their groups. Only a privileged program can send these.
+		all(meta(expr.MetaKeyMARK, native(captured)...), verdict(expr.VerdictReturn)),
+		listed,
+		// The line itself needs DHCP, and IPv6 its neighbours and their groups. Only a privileged
+		// program can send these, or a container, whose packets have been marked as they came in.
 		all(udp, ports(68, 67), accept),
 		all(udp, ports(546, 547), accept),
 	}
 	for _, kind := range []byte{131, 132, 133, 135, 136, 143} {
 		exempted = append(exempted, all(icmp6, transport(0, kind), accept))
-	}
-	for _, network := range local {
-		exempted = append(exempted, all(to(network), accept))
 	}
 	chain(nftables.Chain{Name: "exempt"}, exempted...)
 
@@ -70,7 +85,7 @@ func raiseFirewall(local []netip.Prefix) error {
 	chain(nftables.Chain{Name: "forwarded", Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookPrerouting, Priority: nftables.ChainPriorityMangle},
 		all(named(expr.MetaKeyIIFNAME, Interface), accept), all(named(expr.MetaKeyIIFNAME, "lo"), accept),
 		all(to(addresses[0]), drop), all(to(addresses[1]), drop), // or a neighbour could forge what comes through the tunnel
-		exempt, all(forAnother, udp, direction(reply), drop), all(forAnother, capture))
+		listed, all(forAnother, udp, direction(reply), drop), all(forAnother, capture))
 
 	// Only here is it settled where a packet leaves.
 	chain(nftables.Chain{Name: "leaving", Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookPostrouting, Priority: nftables.ChainPriorityFilter},
@@ -85,6 +100,8 @@ type match = []expr.Any
 func all(parts ...match) match { return slices.Concat(parts...) }
 
 func verdict(kind expr.VerdictKind) match { return match{&expr.Verdict{Kind: kind}} }
+
+func jump(chain string) match { return match{&expr.Verdict{Kind: expr.VerdictJump, Chain: chain}} }
 
 func native(n uint32) []byte { return binary.NativeEndian.AppendUint32(nil, n) }
 

@@ -23,31 +23,41 @@ const (
 var addresses = []netip.Prefix{netip.MustParsePrefix(device.IPv4 + "/32"), netip.MustParsePrefix(device.IPv6 + "/128")}
 
 // addRoutes changes no route of the machine's. Its own are in a table that empties when the interface goes.
-func addRoutes(local []netip.Prefix) error {
+// It returns how many routes and rules it has made.
+func addRoutes(local []netip.Prefix) (made int, _ error) {
 	link, err := netlink.LinkByName(Interface)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	// Answers come through the interface for the machine's other addresses too.
 	os.WriteFile("/proc/sys/net/ipv4/conf/"+Interface+"/rp_filter", []byte("2"), 0)
 	if err := errors.Join(netlink.LinkSetUp(link), removeRules()); err != nil {
-		return err
+		return 0, err
 	}
 	for _, own := range addresses {
-		err := netlink.AddrAdd(link, &netlink.Addr{IPNet: ipNet(own), Flags: unix.IFA_F_NODAD})
+		err := netlink.AddrReplace(link, &netlink.Addr{IPNet: ipNet(own), Flags: unix.IFA_F_NODAD})
 		if err != nil && own.Addr().Is6() {
 			break // The machine has turned IPv6 off. The firewall covers it anyway.
 		}
 		everywhere := ipNet(netip.PrefixFrom(own.Addr(), 0))
-		err = errors.Join(err, netlink.RouteAdd(&netlink.Route{LinkIndex: link.Attrs().Index, Dst: everywhere, Table: routeTable}))
-		for _, rule := range rulesFor(own, local) {
+		err = errors.Join(err, netlink.RouteReplace(&netlink.Route{LinkIndex: link.Attrs().Index, Dst: everywhere, Table: routeTable}))
+		rules := rulesFor(own, local)
+		for _, rule := range rules {
 			err = errors.Join(err, netlink.RuleAdd(rule))
 		}
 		if err != nil {
-			return err
+			return 0, err
 		}
+		made += 1 + len(rules)
 	}
-	return nil
+	return made, nil
+}
+
+// countRoutes counts the routes and rules that addRoutes has made, and that are still there.
+func countRoutes() (int, error) {
+	rules, err := ownRules()
+	routes, routesErr := netlink.RouteListFiltered(netlink.FAMILY_ALL, &netlink.Route{Table: routeTable}, netlink.RT_FILTER_TABLE)
+	return len(rules) + len(routes), errors.Join(err, routesErr)
 }
 
 // rulesFor returns those of one family. A socket that has no address yet gets the interface's, and so outlives a change
