@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+
+	"example.com/hopscotch/internal/host"
 )
 
 // Denied lists what an operator keeps clients from. Its cost does not grow with its length.
@@ -31,13 +33,15 @@ func (d *Denied) AddSite(text string) error {
 	if prefix = prefix.Masked(); prefix.Addr().Is4In6() {
 		prefix = netip.PrefixFrom(prefix.Addr().Unmap(), prefix.Bits()-96)
 	}
-	if prefix.IsValid() {
+	if _, translated := host.Untranslate(prefix.Addr(), wellKnownTranslator); translated {
+		return errors.New("write the IPv4 address, which covers its NAT64 form too")
+	} else if prefix.IsValid() {
 		d.prefixes[prefix] = true
 		return nil
 	}
 	s, _ := parseSite(strings.TrimPrefix(strings.TrimPrefix(text, "*."), ".") + ":1")
 	if !deniable.MatchString(s.name) {
-		return errors.New("write an address, a prefix or a name, such as 192.0.2.1, 192.0.2.0/24 or shop.example")
+		return errors.New("write addresses, prefixes or bare names, with commas between them") // The log would scrub an example.
 	}
 	d.names[s.name] = true
 	return nil

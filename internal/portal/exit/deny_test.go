@@ -17,7 +17,7 @@ func denying(add func(*Denied, string) error, items ...string) Policy {
 }
 
 func TestAnEntryThatWouldDenyNothingIsRefused(t *testing.T) {
-	for _, site := range []string{"", "*", "192.0.2.256", "192.0.2", "192.0.2.010", "192.0.2.1-192.0.2.9", "192.0.2.0/33", "192.0.2.1:80", "shop.example:443", "https://shop.example/", "a.example b.example", "shop*.example", "a..example"} {
+	for _, site := range []string{"", "*", "192.0.2.256", "192.0.2", "192.0.2.010", "192.0.2.1-192.0.2.9", "192.0.2.0/33", "192.0.2.1:80", "shop.example:443", "https://shop.example/", "a.example b.example", "shop*.example", "a..example", "64:ff9b::192.0.2.1"} {
 		if new(Denied).AddSite(site) == nil {
 			t.Errorf("the site %q is taken", site)
 		}
