@@ -13,6 +13,8 @@ Peaks in MiB, from `bench/border`'s `peer-memory`, one run each. Each row includ
 | a stream that is behind counts 16 KiB more, for its goroutines | 33 | 39 |
 | the worst order: three fast downloads stall first, and take all that is shared | 38 | **41** |
 
+[Later](1044-the-tunnel-on-quiet-cores.md), on quiet cores and with a program 3 MiB larger, the last two rows were 38 and 42 on `tls`, and 46 and 47 on `udp`.
+
 A bound on garbage cannot thrash, since the goal always lies above what is live. Relays use it too, with 4 MiB or a quarter: a quarter alone made a small heap collect after each megabyte.
 
 **Cost.** One download is bounded by 6 MiB a round trip, not 8. Beside hundreds of stalled ones, another still gets only 16 KiB a round trip.

@@ -12,7 +12,7 @@ But a portal learns the address of any relay that measures it, so "measure all, 
 | Move whenever the first in rank changes | It would spread relays with no word from a portal, but move a third of them for no gain when a third portal comes |
 | **Move only for 20 ms, or from a portal outside the three, and only while idle** | Chosen. Portals even out the rest, by asking their surplus to go |
 
-A portal that claims to be empty can have its siblings ask relays to go. Those then try only their own three, so it sees no more.
+A portal that claims to be empty can have its siblings ask relays to go. Those then try only their own three, so it sees no more addresses. But it would carry more of them, so a portal must not take a sibling's count on trust.
 
 **Cost.** A portal sees three times its share of relays: all of them, if its operator has three portals or fewer. A new relay is also seen by the portal that its link names.
 

@@ -174,6 +174,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1041](1041-a-clients-memory.md) A client bounds its garbage, and holds less for stalled downloads.
 - [1042](1042-without-bbr.md) The service loads BBR, and a relay without it takes `udp`.
 - [1043](1043-the-nearest-of-three.md) A relay takes the nearest of three portals, which its secret fixes.
+- [1044](1044-the-tunnel-on-quiet-cores.md) The tunnel beside Hysteria on quiet cores: what gained, and what still misses.
 
 ## The lifeline
 
