@@ -52,14 +52,14 @@ func (p *portal) provenSiblings() (proven control.Enrollers) {
 
 // offerPortals tells the relays of any change in the operator's portals.
 func (p *portal) offerPortals() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	var offered []uplink.Portal
 	for _, e := range append(control.Enrollers{{Portal: p.signer.Key(), Addr: p.AdvertiseEnroller}}, p.provenSiblings()...) {
 		if len(offered) < uplink.MaxEnrollers && !e.Addr.Addr().IsUnspecified() {
 			offered = append(offered, uplink.Portal{Key: e.Portal, Enroller: e.Addr.String()})
 		}
 	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
 	if !slices.Equal(offered, p.offered) {
 		p.offered = offered
 		for _, r := range p.relays {

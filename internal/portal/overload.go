@@ -27,7 +27,7 @@ func (p *portal) watchLoad(ctx context.Context) {
 	var self load.Portal
 	var room chan bool // nil unless the siblings are being asked
 	var asked time.Time
-	listed := len(p.siblings())
+	listed, counted := len(p.siblings()), 0
 	for host.Sleep(ctx, load.ReviewEvery) {
 		select {
 		case found := <-room:
@@ -39,16 +39,20 @@ func (p *portal) watchLoad(ctx context.Context) {
 			self.SiblingUnheard = !found && slices.ContainsFunc(p.siblings(), func(s siblings.Sibling) bool { return !s.Heard() })
 		default:
 		}
-		before := listed
-		if listed = len(p.siblings()); listed > before {
+		all, before := p.siblings(), listed
+		if listed = len(all); listed > before {
 			self.Grown = time.Now()
 		}
 		needsRoom := p.reviewLoad(&self, random)
 		if !needsRoom {
 			self.RoomSince, self.SiblingUnheard = time.Time{}, false
 		}
-		if room == nil && (needsRoom || time.Since(asked) >= load.CensusEvery(listed)) {
-			room, asked = p.takeCensus(), time.Now()
+		linked, every := len(slices.DeleteFunc(all, func(s siblings.Sibling) bool { return !s.Passes || !s.Link.Open() })), load.CensusEvery(listed)
+		if linked != counted { // The share is then of the wrong whole.
+			every /= 10
+		}
+		if room == nil && (needsRoom || time.Since(asked) >= every) {
+			room, asked, counted = p.takeCensus(), time.Now(), linked
 		}
 	}
 }
@@ -63,6 +67,7 @@ func (p *portal) takeCensus() chan bool {
 		own := int(p.uplinks.Held())
 		ready, theirs := siblings.Census(ctx, p.siblings(), control.MaxRelays, func() { found.Do(func() { room <- true }) })
 		found.Do(func() { room <- false })
+		p.offerPortals() // Relays must know a sibling before they are sent to it.
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		p.share = load.Share(own+theirs, ready)
