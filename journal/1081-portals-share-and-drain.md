@@ -16,15 +16,18 @@ So a portal offers only addresses at which the operator's key has answered, and 
 
 | run, on three shared cores | result |
 |---|---|
-| 2 portals and one more, 20 relays, real processes | The new one had its share 8 to 15 s after the approvals (3 runs) |
+| 2 portals and one more, 20 relays, real processes | The new one had its share 5 to 17 s after the approvals (15 runs, three at a time) |
 | 2 and 18 more, 60 relays, 24 downloads at a time | From 43 and 17 to at most 4 each within 30 s. Two portals then drained in 4 s each, and restarted. 168 of 168 downloads were whole, with no move and no relay reported gone |
 | 100 portals, 60 relays that all enrol at one, fake clock | All healthy. Every relay knew all 100, 46 portals had relays, and the fullest had 4. No cost |
 | 2 and 98 more, real processes | **Did not settle.** Portals took 2.5 of the 3 cores, at 2% of a core each with no one hot spot. After a minute 44 lacked the council, and relays had not spread. No download broke, but one portal reported a sound relay gone |
 
 That last run needs a larger machine. It had a census every 10 s, which is now one call a second at most; that was not measured by itself.
 
+At first a portal kept a share that it had worked out from only some siblings. A new one then refused relays, and 2 of 12 runs took over 45 s. It now counts again when a link opens or closes.
+A review found that a stolen sibling could claim to be empty, and so be sent every relay. The total is now at least what a threshold of members say.
+
 **Draining** uses the same request to move. It counts a relay until the council has it elsewhere, and still takes relays that have nowhere else.
-The first run with 20 portals stalled with one relay left. That relay had ignored a request that came soon after its last move, and the second was the same status, so it was never sent. The fault was older than draining.
+The first run with 20 portals stalled with one relay left. That relay had ignored a request that came soon after its last move, and the second was the same status, so it was never sent. The fault was older than draining. Before the fix one of five runs of the test of adding a portal stalled too, probably for this reason.
 
 **The bound on one operator.** Gone relays that clients knew count against it for a week. With 100,000 live relays, a fifth replaced daily and all of those known, 131,072 refused newcomers on the second day, and 240,000 are needed. It is now 262,144.
 So that a full list fits one reply of 16 MiB, a sibling's relay now takes 35 bytes in it, not 48. A list of that size has not been sent.

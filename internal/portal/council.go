@@ -26,9 +26,40 @@ import (
 // A member is the portal's view of one council member. It is guarded by portal.mu.
 type member struct {
 	record.Member
-	relays map[record.Key]control.RelayState // nil until it has answered a poll
-	polled time.Time                         // when it last did
-	broken bool                              // a poll has failed since
+	relays    map[record.Key]control.RelayState // nil until it has answered a poll
+	polled    time.Time                         // when it last did
+	broken    bool                              // a poll has failed since
+	elsewhere int                               // how many of relays are live at siblings
+}
+
+// take applies an answer to the copy of what the member says.
+func (m *member) take(changes *control.Changes) {
+	if changes.All || m.relays == nil {
+		m.relays, m.elsewhere = map[record.Key]control.RelayState{}, 0
+	}
+	count := func(relay record.Key, n int) {
+		if state := m.relays[relay]; state.Live() && !state.Here {
+			m.elsewhere += n
+		}
+	}
+	for _, said := range changes.Relays {
+		count(said.Relay, -1)
+		delete(m.relays, said.Relay)
+		if said.State != message.NotEnrolled && len(m.relays) < control.MaxRelays {
+			m.relays[said.Relay] = said.RelayState
+		}
+		count(said.Relay, +1)
+	}
+}
+
+// liveElsewhere returns how many relays, at least, a threshold of members put at siblings. The caller holds p.mu.
+func (p *portal) liveElsewhere() int {
+	counts := make([]int, 1+p.threshold)
+	for _, m := range p.members {
+		counts = append(counts, m.elsewhere)
+	}
+	slices.Sort(counts)
+	return counts[len(counts)-max(p.threshold, 1)]
 }
 
 // followCouncil polls every member, and starts again whenever the roster changes.
@@ -205,14 +236,8 @@ func (p *portal) learn(m *member, changes *control.Changes, saved bool) (work in
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	m.polled, m.broken = time.Now(), false
-	if changes.All || m.relays == nil {
-		m.relays = map[record.Key]control.RelayState{}
-	}
+	m.take(changes)
 	for _, said := range changes.Relays {
-		delete(m.relays, said.Relay)
-		if said.State != message.NotEnrolled && len(m.relays) < control.MaxRelays {
-			m.relays[said.Relay] = said.RelayState
-		}
 		p.learnRelay(&said, !changes.All)
 	}
 	if work = len(changes.Relays); changes.All {

@@ -70,7 +70,8 @@ func (p *portal) takeCensus() chan bool {
 		p.offerPortals() // Relays must know a sibling before they are sent to it.
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		p.share = load.Share(own+theirs, ready)
+		// A stolen sibling that claimed to be empty would otherwise be sent every relay.
+		p.share = load.Share(max(own+theirs, int(p.uplinks.Held())+p.liveElsewhere()), ready)
 	})
 	return room
 }
