@@ -13,9 +13,10 @@ import (
 
 func TestAPartTimeRelayCarriesPeopleBeforeItsProbationEnds(t *testing.T) {
 	t.Parallel()
-	const epoch = 12 * time.Minute // and so is a probation
+	const epoch = 6 * time.Minute // and so is a probation
 	for name, partTime := range map[string]bool{"part-time": true, "control": false} {
 		run(t, name, testbed.Plan{
+			Nodes:  1,
 			Params: func(p *record.Params) { p.Epoch, p.Lease = epoch, epoch/4 },
 			Relay:  func(_ int, cfg *relay.Config) { cfg.PartTime = partTime },
 		}, func(w *testbed.World) {
@@ -24,7 +25,7 @@ func TestAPartTimeRelayCarriesPeopleBeforeItsProbationEnds(t *testing.T) {
 			laptop.Stop()
 			time.Sleep(10 * time.Second)
 			laptop.Start() // Its probation begins again.
-			time.Sleep(epoch/12 + 20*time.Second)
+			time.Sleep(epoch/12 + 15*time.Second)
 
 			p.Relay().Kill()
 			p.AwaitRelay(time.Minute)
@@ -41,7 +42,7 @@ func TestAPartTimeRelayCarriesPeopleBeforeItsProbationEnds(t *testing.T) {
 func TestAStoppingRelayCarriesOnUntilItsSuccessorHasRegistered(t *testing.T) {
 	t.Parallel()
 	var wrote sync.Map // by relay
-	plan := testbed.Plan{Relay: func(i int, cfg *relay.Config) {
+	plan := testbed.Plan{Nodes: 1, Relay: func(i int, cfg *relay.Config) {
 		cfg.Hooks.Write = func(relay.Write) { wrote.Store(i, true) }
 	}}
 	testbed.Run(t, plan, func(w *testbed.World) {
@@ -74,7 +75,7 @@ func TestARelayStopsInFiveSecondsThoughNoSuccessorServes(t *testing.T) {
 		"the council is down":    func(w *testbed.World, _ *testbed.Server) { w.Members.PowerOff() },
 		"the successor has died": func(w *testbed.World, old *testbed.Server) { w.Relays.But(old).PowerOff() },
 	} {
-		run(t, name, testbed.Plan{}, func(w *testbed.World) {
+		run(t, name, testbed.Plan{Nodes: 1}, func(w *testbed.World) {
 			old := w.People[0].Relay()
 			fault(w, old)
 			began := time.Now()
