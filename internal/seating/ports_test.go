@@ -77,7 +77,7 @@ func TestOtherPeoplesVouchersBuyACensorNoOpenPorts(t *testing.T) {
 	n := behindNAT(t, 4000, 40_000)
 	const puzzles = 200
 	lane, known := n.Lane(ladder.Movers, []Carrier{NoPunch}), map[Key]bool{}
-	most := int(n.overdraft(lane).Burst) + puzzles/n.VouchersPerHome(lane) + 1 // rounded up
+	most := int(n.set.Overdraft(ladder.Movers, 4000/5).Burst) + puzzles/n.VouchersPerHome(lane) + 1 // rounded up
 	sybil := key('i', 0)
 	for i := range puzzles {
 		for j := range 60 {
