@@ -1,11 +1,14 @@
 package e2e
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
+
+	"example.com/hopscotch/internal/proto/reach"
 )
 
 func TestAVolunteerBehindNATServesPeopleBehindNAT(t *testing.T) {
@@ -30,6 +33,24 @@ func TestALineWithRandomPortsGetsAnOpenRelay(t *testing.T) {
 		c.awaitEnrolled(fmt.Sprint("relay", i+1))
 	}
 	c.newcomerAtHome(link, randomPorts).getsInAndMoves()
+
+	// This one's ports turn random just after its line was surveyed.
+	r := c.newcomerAtHome(link, keepsPorts)
+	r.browses()
+	eventually(t, "it has saved its relay", func() error {
+		if len(r.saved().Relays) == 0 {
+			return errors.New("it has not")
+		}
+		return nil
+	})
+	paid := 1
+	if r.saved().Relays[0].Contact.Carrier == reach.Punched {
+		paid++
+	}
+	c.shell(c.border, "nft 'table ip shuffled { chain out { type nat hook postrouting priority 100; ip saddr 13.1.0.2 meta l4proto udp snat to 13.1.0.2 fully-random; }; }'")
+	c.shell(c.border, "nft 'table ip old { chain forward { type filter hook forward priority 0; ip saddr 13.1.0.2 meta l4proto udp ct state established ct status & snat == 0 drop; }; }'")
+	r.browses()
+	r.spent(paid)
 }
 
 func TestAVolunteerWhoCannotHelpIsToldWhy(t *testing.T) {

@@ -27,6 +27,8 @@ PCP and NAT-PMP are one datagram each, and share 90 lines.
 - **A sibling first said "unsure" of every such relay.** In `behind-nat` a portal restarted 11 s after a die-off. Its living relays failed over, so it had no control and no witness: 10% of online people had no relay within 120 s, and p99 of other asks was 106 s.
   A sibling's miss now counts after 30 s of silence. That alone made those 0% and 40 s.
 - **Before seating heeded `NoPunch`,** newcomers with random ports wasted 36 vouchers in that scenario. Since then, none.
+- **Independent checks found four more,** now fixed. A gateway could deliver a call and keep its receipt, which used the call up. It could replay a portal's `Collect` at other gateways.
+  Of two STUN servers, one could cost a voucher by naming a wrong port. And a line whose ports turned random just after a survey paid three vouchers.
 - On the fake clock a blocked person has a new relay in 9.7 s, a stopped relay is replaced in 1.6 s, and one without power in 39 s. A router that changes its port costs a wait of 5 s.
 - **A wave costs more.** With all roles on three shared cores, about 125 people cut off at once waited 22 s at the median, against 9 s with open ports. With about 300, the open network served 87% within a minute and this one none, in a void run. Nobody paid by mistake. It has not been run at full size.
 

@@ -139,7 +139,7 @@ func newGateway(cfg Config, client, own *rpc.Client) *gateway {
 	g.callers.councilUpFor, g.callers.depositors = g.drafts.CouncilUpFor, g.vault.Depositors
 	g.offers = g.mirror.TakeOffers()
 	g.forwarder = forward.New(cfg.Network, g.mirror.Table, client.Pool, cmp.Or(cfg.MaxRequests, 4096))
-	g.calls = switchboard.New(cfg.Network)
+	g.calls = switchboard.New(cfg.Network, cfg.Seed.Signer().Key())
 	g.answer = g.dispatch
 	if cfg.Wrap != nil {
 		g.answer = cfg.Wrap(g.answer)

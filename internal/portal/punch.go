@@ -56,12 +56,13 @@ func (p *portal) hearBeacons(ctx context.Context, ingress net.Addr) {
 }
 
 func (p *portal) collectCalls(ctx context.Context) {
-	p.calls.Collect(ctx, p.Network, func(g record.Gateway) calls.Gateway { return collector{gatewayhttp.New(g, p.egress.Dial), p} })
+	p.calls.Collect(ctx, p.Network, func(g record.Gateway) calls.Gateway { return collector{gatewayhttp.New(g, p.egress.Dial), p, g.Key} })
 }
 
 type collector struct {
 	*gatewayhttp.Client
-	portal *portal
+	portal  *portal
+	gateway record.Key
 }
 
 func (c collector) Collect(ctx context.Context, q *control.Collect) (*control.Calls, error) {
@@ -69,6 +70,7 @@ func (c collector) Collect(ctx context.Context, q *control.Collect) (*control.Ca
 	if p.clock.IsSet() {
 		c.SetPassed(p.clock.Span().Earliest)
 	}
+	q.Gateway = c.gateway
 	reply, err := c.Ask(ctx, control.Sign(p.Network.ID(), p.signer, p.clock.Now(), q))
 	return waiting, errors.Join(err, reply.Decode(waiting))
 }

@@ -107,14 +107,15 @@ func TestOnlyTwoSTUNServersThatAgreeAreBelieved(t *testing.T) {
 		oneMachine        bool
 		located, isSteady bool
 	}{
-		"honest":                {servers: []lie{honest, honest}, located: true, isSteady: true},
-		"one of three is down":  {servers: []lie{nil, honest, honest}, located: true, isSteady: true},
-		"one of three lies":     {servers: []lie{elsewhere, honest, honest}, located: true, isSteady: true},
-		"one lies about a port": {servers: []lie{port(1), honest, honest}, located: true, isSteady: true},
-		"random ports":          {servers: []lie{port(1), port(2), port(3)}, located: true},
-		"one of two lies":       {servers: []lie{elsewhere, honest}},
-		"only a liar is up":     {servers: []lie{elsewhere, nil}},
-		"a liar has two names":  {servers: []lie{elsewhere, elsewhere}, oneMachine: true},
+		"honest":                    {servers: []lie{honest, honest}, located: true, isSteady: true},
+		"one of three is down":      {servers: []lie{nil, honest, honest}, located: true, isSteady: true},
+		"one of three lies":         {servers: []lie{elsewhere, honest, honest}, located: true, isSteady: true},
+		"one lies about a port":     {servers: []lie{port(1), honest, honest}, located: true, isSteady: true},
+		"random ports":              {servers: []lie{port(1), port(2), port(3)}, located: true},
+		"one of two lies":           {servers: []lie{elsewhere, honest}},
+		"one of two moves the port": {servers: []lie{honest, nil, port(1)}},
+		"only a liar is up":         {servers: []lie{elsewhere, nil}},
+		"a liar has two names":      {servers: []lie{elsewhere, elsewhere}, oneMachine: true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			network := memnet.New(10 * time.Millisecond)

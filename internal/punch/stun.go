@@ -20,13 +20,13 @@ const firstRepeat = 250 * time.Millisecond
 // bindingRequest begins one that has no attributes, like a browser's. The library's own would name its maker.
 const bindingRequest = "\x00\x01\x00\x00\x21\x12\xa4\x42"
 
-// ErrNoSTUN means that under two STUN servers answered. They may be down, or the line may pass no UDP.
+// ErrNoSTUN means that too few STUN servers answered alike. They may be down, or the line may pass no UDP.
 var ErrNoSTUN = errors.New("too few STUN servers answer")
 
 // A Mapping is how a socket looks from outside.
 type Mapping struct {
 	Addr netip.AddrPort
-	// Steady says that two servers saw the same port. Otherwise a relay will probably see yet another.
+	// Steady says that two servers saw the same port. Otherwise three saw different ones, and a relay will probably see yet another.
 	Steady bool
 }
 
@@ -75,12 +75,16 @@ func Locate(ctx context.Context, socket net.PacketConn, servers []string, resolv
 			continue
 		}
 		answers++
+		otherPorts := 0
 		for other, saw := range seen {
 			if other != server && saw == addr {
 				return Mapping{addr, true}, nil
 			} else if other != server && saw.Addr() == addr.Addr() {
-				best.Addr = addr
+				otherPorts++
 			}
+		}
+		if otherPorts >= 2 { // With one fewer, a liar would be enough to make a dial fail.
+			best.Addr = addr
 		}
 		seen[server.(netip.Addr)] = addr
 	}

@@ -183,3 +183,29 @@ func TestARelayBehindNATThatDiesAsItsPortalRestartsIsReplaced(t *testing.T) {
 		w.Expect(testbed.Cost{Revealed: 1, Successors: 1})
 	})
 }
+
+func TestAGatewayCannotUseUpCallsAndKeepTheirReceipts(t *testing.T) {
+	t.Parallel()
+	var armed atomic.Bool
+	var hostile atomic.Int32 // the first to be called once armed, from 1
+	plan := behindNAT
+	plan.Gateway = func(i int, cfg *gateway.Config) {
+		cfg.Wrap = func(honest gateway.Answerer) gateway.Answerer {
+			return func(ctx context.Context, req *message.RawRequest) message.Reply {
+				if req.Kind == message.KindCall && armed.Load() {
+					hostile.CompareAndSwap(0, int32(i+1))
+				}
+				reply := honest(ctx, req)
+				if req.Kind == message.KindCall && hostile.Load() == int32(i+1) {
+					return message.Later(time.Second, "")
+				}
+				return reply
+			}
+		}
+	}
+	testbed.Run(t, plan, func(w *testbed.World) {
+		armed.Store(true)
+		w.People[0].Open()
+		w.People[0].AwaitRelay(20 * time.Second)
+	})
+}

@@ -75,6 +75,11 @@ func (c *Client) punching(dialer carrier.Dialer, relay wallet.Relay, reached fun
 		Locate: func(ctx context.Context, socket net.PacketConn, relay netip.Addr) (netip.AddrPort, error) {
 			go c.servers.Connect(ctx) // The call will need a gateway, and this ends with the dial.
 			mapping, err := c.locate(ctx, socket, relay)
+			if err == nil && !mapping.Steady { // The line has changed, and the next home must not be chosen by its old survey.
+				c.mu.Lock()
+				c.survey = nil
+				c.mu.Unlock()
+			}
 			return mapping.Addr, err
 		},
 		Send: func(ctx context.Context, call *punch.Call) (message.Receipt, error) {

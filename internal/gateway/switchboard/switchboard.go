@@ -28,6 +28,7 @@ const (
 // A Board holds the calls. It is safe for concurrent use.
 type Board struct {
 	network *record.Network
+	self    record.Key
 
 	mu      sync.Mutex
 	last    uint64 // the number of the newest call
@@ -42,8 +43,8 @@ type call struct {
 }
 
 // New returns an empty board. Its numbers start at random, so that those of an earlier run mean nothing.
-func New(network *record.Network) *Board {
-	return &Board{network: network, last: slots + rand.Uint64N(1<<62), arrived: map[record.Key]*host.Notifier{}}
+func New(network *record.Network, gateway record.Key) *Board {
+	return &Board{network: network, self: gateway, last: slots + rand.Uint64N(1<<62), arrived: map[record.Key]*host.Notifier{}}
 }
 
 // Answer answers a message.Call or a control.Collect.
@@ -57,9 +58,10 @@ func (b *Board) Answer(ctx context.Context, req *message.RawRequest) message.Rep
 	if req.Kind == message.KindCall && req.Decode(&c) == nil && slices.ContainsFunc(roster.Portals, func(p record.Portal) bool { return p.Operator == c.Operator }) {
 		return b.place(ctx, c)
 	}
-	// A replay takes nothing away, and shows only what any gateway sees. So the time need not be checked.
+	// A replay here takes nothing away, and shows the front only what it has seen. So the time need not be checked.
+	own, _ := roster.GatewayByKey(b.self) // An entry from before gateways had keys has none.
 	if req.Kind == message.KindCollect && req.Decode(&signed) == nil {
-		if portal, listed := roster.Portal(signed.From); listed && signed.Verify(b.network.ID(), &collect) == nil {
+		if portal, listed := roster.Portal(signed.From); listed && signed.Verify(b.network.ID(), &collect) == nil && collect.Gateway == own.Key {
 			return message.Answer(b.collect(ctx, portal.Operator, &collect))
 		}
 	}

@@ -21,7 +21,7 @@ type testBoard struct {
 func newTestBoard(t *testing.T) testBoard {
 	r := recordtest.Roster(1, time.Now())
 	r.Portals = []record.Portal{{Key: own.Key(), Operator: own.Key()}, {Key: rival.Key(), Operator: rival.Key()}}
-	return testBoard{New(recordtest.New(r).Network), t}
+	return testBoard{New(recordtest.New(r).Network, record.Key{8}), t}
 }
 
 func (b testBoard) call() <-chan message.Reply {
@@ -58,6 +58,9 @@ func TestOnlyItsOperatorsPortalsSeeOrAnswerACall(t *testing.T) {
 		reply = b.call()
 		if _, err := b.collectAs(stranger, control.Collect{}); err == nil {
 			t.Error("a stranger may collect")
+		}
+		if _, err := b.collectAs(own, control.Collect{Gateway: record.Key{9}}); err == nil {
+			t.Error("another gateway may replay a portal's request")
 		}
 		if calls, _ := b.collectAs(rival, control.Collect{}); len(calls.Waiting) > 0 || (<-reply).Status != message.Retry {
 			t.Error("another operator saw the call, or its caller was not told to retry")

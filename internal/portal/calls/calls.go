@@ -13,6 +13,8 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/proto/message"
@@ -24,6 +26,8 @@ import (
 const (
 	// maxRinging bounds the clients' calls that await their relays. The places are shared by relay, and then by gateway.
 	maxRinging = 8192
+	// maxAnswers is several seconds of a wave's calls, in about 30 MiB.
+	maxAnswers = 1 << 17
 	// maxPerGateway bounds those from one gateway to one relay, so that a hostile one cannot crowd out the others there.
 	maxPerGateway = 128
 	ringTimeout   = 3 * time.Second
@@ -47,9 +51,17 @@ type relay struct {
 	beacon time.Time // when the newest was sent
 }
 
+// An answer is a relay's to one call, once done is closed.
+type answer struct {
+	done    chan struct{}
+	receipt message.Receipt
+	err     error
+}
+
 // An Exchange knows the attached relays that are behind NAT. It is safe for concurrent use.
 type Exchange struct {
 	places   *quota.Pool
+	answers  *lru.Cache[[16]byte, *answer] // by the call's proof
 	attached host.Notifier
 
 	mu        sync.Mutex
@@ -72,7 +84,8 @@ func (x index[K]) remove(k K, r *relay) {
 
 // NewExchange returns one with no relays.
 func NewExchange() *Exchange {
-	return &Exchange{places: quota.NewPool(maxRinging), byBucket: index[uint8]{}, byAddress: index[netip.Prefix]{}}
+	answers, _ := lru.New[[16]byte, *answer](maxAnswers) // Its size is valid.
+	return &Exchange{answers: answers, places: quota.NewPool(maxRinging), byBucket: index[uint8]{}, byAddress: index[netip.Prefix]{}}
 }
 
 // Attach adds a relay, until detach is called. Until its first beacon, its NAT is taken to keep its port's number.
@@ -131,7 +144,7 @@ func (e *Exchange) Send(ctx context.Context, call *punch.Call) (message.Receipt,
 }
 
 // pass gives r a client's call that came through a gateway.
-func (e *Exchange) pass(ctx context.Context, gateway string, r *relay, sealed *message.SealedCall, port uint16) (none message.Receipt, _ error) {
+func (e *Exchange) pass(ctx context.Context, gateway string, r *relay, call *message.Call, port uint16) (none message.Receipt, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, ringTimeout)
 	defer cancel()
 	defer r.ringing.Add(gateway, -1)
@@ -143,7 +156,20 @@ func (e *Exchange) pass(ctx context.Context, gateway string, r *relay, sealed *m
 		return none, errBusy
 	}
 	defer place.Close()
-	return r.ring(ctx, &uplink.Ring{Sealed: *sealed, Port: port})
+
+	// A relay answers a call once. But a client sends it through several gateways, and the first may keep the receipt.
+	a := &answer{done: make(chan struct{})}
+	if first, repeated, _ := e.answers.PeekOrAdd(call.Proof, a); repeated {
+		select {
+		case <-first.done:
+			return first.receipt, first.err
+		case <-ctx.Done():
+			return none, ctx.Err()
+		}
+	}
+	defer close(a.done)
+	a.receipt, a.err = r.ring(ctx, &uplink.Ring{Sealed: call.Sealed, Port: port})
+	return a.receipt, a.err
 }
 
 // Hear reads beacons until ctx ends, and then closes the socket. It sends nothing.

@@ -50,10 +50,10 @@ func TestOneGatewayCannotCrowdTheOthersFromARelay(t *testing.T) {
 		})
 		r, port := e.find(punch.Bucket(contact.Secret), func(record.Seed) bool { return true })
 		for range 2 * maxPerGateway {
-			go e.pass(t.Context(), "hostile", r, &message.SealedCall{}, port)
+			go e.pass(t.Context(), "hostile", r, &message.Call{}, port)
 		}
 		synctest.Wait()
-		if _, err := e.pass(t.Context(), "honest", r, &message.SealedCall{1}, port); err != nil || r.ringing.Add("hostile", 0) != maxPerGateway {
+		if _, err := e.pass(t.Context(), "honest", r, &message.Call{Proof: [16]byte{1}, Sealed: message.SealedCall{1}}, port); err != nil || r.ringing.Add("hostile", 0) != maxPerGateway {
 			t.Errorf("%v, beside %d hostile calls", err, r.ringing.Add("hostile", 0))
 		}
 	})

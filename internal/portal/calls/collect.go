@@ -66,7 +66,7 @@ func (e *Exchange) collectAt(ctx context.Context, g Gateway, name string, listed
 				continue
 			}
 			tasks.Go(func() {
-				if receipt, err := e.pass(ctx, name, r, &c.Call.Sealed, port); err == nil {
+				if receipt, err := e.pass(ctx, name, r, &c.Call, port); err == nil {
 					select {
 					case receipts <- control.NumberedReceipt{Number: c.Number, Receipt: receipt}:
 					default: // The client will call again.

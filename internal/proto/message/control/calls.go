@@ -2,6 +2,7 @@ package control
 
 import (
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
 )
 
@@ -11,13 +12,15 @@ const MaxCalls = 2048
 // Collect is a portal's request to a gateway, and must be [Signed]. Without receipts it
 // waits for calls to its operator, and is answered by [Calls]. With any it is answered at once, by none.
 type Collect struct {
-	After    uint64 // the Last of the previous answer
+	Gateway  record.Key // as the roster lists it, so that another cannot replay the request there
+	After    uint64     // the Last of the previous answer
 	Receipts []NumberedReceipt
 }
 
 func (*Collect) Kind() message.Kind { return message.KindCollect }
 
 func (m *Collect) Code(c *wire.Codec) {
+	m.Gateway.Code(c)
 	c.U64(&m.After)
 	wire.List(c, &m.Receipts, MaxCalls)
 }
