@@ -9,6 +9,7 @@ But a portal learns the address of any relay that measures it, so "measure all, 
 | **Rank by a hash of the portal's key, under the relay's secret** | Chosen. Only the council changes a key. A new portal takes its share, and shows the others nothing new |
 | Time an exchange with the enroller | A busy portal would seem far |
 | **Time TCP's handshake** | Chosen. A proxy can fake it, but only to relays that it sees anyway |
+| Eight handshakes with each, over seconds | Built first. The relay then came back to the enrollers after it had joined, and again if it restarted meanwhile. Now three begin at once |
 | Move whenever the first in rank changes | It would spread relays with no word from a portal, but move a third of them for no gain when a third portal comes |
 | **Move only for 20 ms, or from a portal outside the three, and only while idle** | Chosen. Portals even out the rest, by asking their surplus to go |
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"example.com/hopscotch/internal/host"
@@ -14,8 +15,9 @@ import (
 
 // This file has a relay's moves from a portal that still works. Package choice says where to.
 const (
-	// A round trip is the least of so many connections, tripGap apart.
-	tripSamples, tripGap = 8, 250 * time.Millisecond
+	// A round trip is the least of so many connections. If two differ by over maxSpread the
+	// machine was busy, and all are measured again later, but only so many times.
+	tripSamples, maxSpread, maxRepeats = 3, 10 * time.Millisecond, 2
 	// A move that the relay wants is tried ever more seldom, between these. So is measuring a portal that is silent.
 	firstWish, lastWish = time.Minute, time.Hour
 	// siblingEvery bounds how often a portal can have its relay try the others.
@@ -36,15 +38,16 @@ func (in *instance) notePortals(portals []uplink.Portal) {
 
 // measurePortals finds the round trip to each of the relay's few. It does so only once, since enrollers are public, and may be watched.
 func (in *instance) measurePortals(ctx context.Context) {
+	repeats := 0
 	for retry := (backoff{firstWish}); ctx.Err() == nil; host.Await(ctx, retry.next(lastWish), in.portalsChanged, nil) {
-		own, known, trips := in.ranking().Own, in.saved.read().Trips, choice.Trips{}
+		own, known := in.ranking().Own, in.saved.read().Trips
 		if len(own) < 2 || in.Enroller != "" {
 			continue
 		}
-		for _, enroller := range own {
-			if trips[enroller] = known[enroller]; trips[enroller] == 0 {
-				trips[enroller] = in.tripTo(ctx, enroller)
-			}
+		trips, noisy := in.tripsTo(ctx, own, known)
+		if noisy && repeats < maxRepeats {
+			repeats++
+			continue
 		}
 		if ctx.Err() == nil && !maps.Equal(trips, known) {
 			in.saved.update(func(s *savedState) { s.Trips = trips })
@@ -53,22 +56,35 @@ func (in *instance) measurePortals(ctx context.Context) {
 	}
 }
 
-// tripTo returns zero if the enroller does not answer. It times TCP's handshake, which a busy
-// portal's kernel answers as soon as an idle one's, and which does not say that this is a relay.
-func (r *relay) tripTo(ctx context.Context, enroller string) (least time.Duration) {
-	for range tripSamples {
-		dialling, cancel := context.WithTimeout(ctx, attachTimeout)
-		began := time.Now()
-		conn, err := r.Host.Dial(dialling, enroller)
-		took := max(time.Since(began), 1)
-		if cancel(); err != nil {
-			return 0
-		}
-		conn.Close()
-		least = min(cmp.Or(least, took), took)
-		host.Sleep(ctx, randomFraction(tripGap, 0.5, 1.5))
+// tripsTo gives zero for an enroller that does not answer. It times TCP's handshake, which a busy portal's kernel
+// answers as soon as an idle one's. All begin at once, so that a queue on the volunteer's line favours none.
+func (r *relay) tripsTo(ctx context.Context, enrollers []string, known choice.Trips) (trips choice.Trips, noisy bool) {
+	ctx, cancel := context.WithTimeout(ctx, attachTimeout)
+	defer cancel()
+	trips = choice.Trips{}
+	for _, enroller := range enrollers {
+		trips[enroller] = known[enroller]
 	}
-	return least
+	var mu sync.Mutex
+	var dials sync.WaitGroup
+	for _, enroller := range slices.Repeat(enrollers, tripSamples) {
+		if known[enroller] > 0 {
+			continue
+		}
+		dials.Go(func() {
+			began := time.Now()
+			conn, err := r.Host.Dial(ctx, enroller)
+			if took := max(time.Since(began), 1); err == nil {
+				defer conn.Close()
+				mu.Lock()
+				defer mu.Unlock()
+				least := cmp.Or(trips[enroller], took)
+				trips[enroller], noisy = min(least, took), noisy || (took-least).Abs() > maxSpread
+			}
+		})
+	}
+	dials.Wait()
+	return trips, noisy
 }
 
 // seekNearer moves to a better portal, but only while no client would notice, and the council has been heard.
