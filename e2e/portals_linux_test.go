@@ -162,9 +162,14 @@ func TestAPortalIsAddedInThreeCommandsAndGetsItsShare(t *testing.T) {
 	portal, root := n.newMember("portal", "enroller", "ingress"), t.TempDir()
 	inventory := filepath.Join(root, "inventory.toml")
 	check(t, os.WriteFile(inventory, fmt.Appendf(nil, "link = %q\n[portal.p3]\nparty = 'cy'\naddress = %q\n", n.link(), portal.Addrs["enroller"]), 0o644))
-	join := []string{"join", inventory, "p3", "--root", root, "--ingress", portal.Addrs["ingress"], "--egress", portal.ip("ingress").String()}
+	join := []string{"join", inventory, "p3", "--root", root, "--ingress", portal.ip("ingress").Prev().String() + ":7001", "--egress", portal.ip("ingress").String()}
 	_, err := hopscotch(t, join...)
 	check(t, contains(fmt.Append(nil, err), "your portals share one key"))
+	_, err = hopscotch(t, append(join, "--ingress", portal.Addrs["enroller"])...)
+	check(t, contains(fmt.Append(nil, err), "the ingress is secret"))
+	shell(t, `install -D "$1/key" "$2/var/lib/hopscotch/operator.key"`, n.all("portal")[0].Dir, root)
+	_, err = hopscotch(t, join...)
+	check(t, contains(fmt.Append(nil, err), "no listed portal has the key"))
 
 	shell(t, `install -D "$1/operator.key" "$2/var/lib/hopscotch/operator.key"`, n.dir, root)
 	said := string(read(t, save(t, join...)))

@@ -74,6 +74,9 @@ func (s secretAddresses) configure(conf *cli.Config) error {
 			return cli.Usagef("this machine does not have the address %v; if that is forwarded, give the private one, and set the portal's flag advertise", ip)
 		}
 	}
+	if enroller, _ := netip.ParseAddrPort(conf.Get("enroller")); slices.Contains(append(s.egress, enroller.Addr()), s.ingress.Addr()) {
+		return cli.Usagef("the ingress is secret, so it needs another IP address than the enroller and the egress")
+	}
 	if s.ingress.IsValid() {
 		conf.Set("ingress", s.ingress.String())
 	}

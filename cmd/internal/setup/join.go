@@ -114,6 +114,8 @@ func (m *machine) amendmentFor(ctx context.Context, n *record.Network) (string, 
 		return "", nil
 	case m.inventory.Link == nil:
 		return "", fmt.Errorf(`[key.%s] is not this machine's key: find out why, and replace it with what "hopscotchd prepare" prints here`, m.Name)
+	case own.Portal != nil && !m.newOperator && !slices.ContainsFunc(n.Roster().Portals, func(p record.Portal) bool { return p.Operator == own.Portal.Operator }):
+		return "", fmt.Errorf("no listed portal has the key in %s: copy that file from another of yours, or if this is your first, give --new-operator", m.state(operatorKey))
 	case i < 0:
 		return "--add " + own.Text(), nil
 	case m.Role == "gateway" && m.Fronts != nil && listed[i].Gateway.Key == own.Gateway.Key && listed[i].Gateway.Pin == own.Gateway.Pin:

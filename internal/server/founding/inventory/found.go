@@ -3,6 +3,7 @@ package inventory
 import (
 	"errors"
 	"fmt"
+	"net"
 	"net/netip"
 	"slices"
 	"strings"
@@ -45,7 +46,14 @@ var safeguards = []struct {
 	{"separation", "one party runs a lifeline and a portal, so it sees both who people are and where they go: give the lifeline to another", func(inv *Inventory) bool {
 		return !slices.ContainsFunc(inv.withRole("lifeline"), func(s *Server) bool { return len(inv.Portals(s.Party)) > 0 })
 	}},
-	{"stun", "under two STUN servers are listed, so volunteers behind NAT cannot help: list three", func(inv *Inventory) bool { return len(inv.stun) >= 2 }},
+	{"stun", "under two STUN servers are listed on different hosts, so volunteers behind NAT cannot help: list three", func(inv *Inventory) bool {
+		hosts := map[string]bool{}
+		for _, d := range inv.stun {
+			name, _, _ := net.SplitHostPort(d.STUN)
+			hosts[strings.ToLower(name)] = true
+		}
+		return len(hosts) >= 2
+	}},
 	{"nodes", "fewer /16s have a node than min-nodes, which is 8 unless you set it: add nodes at other providers", func(inv *Inventory) bool {
 		prefixes := map[netip.Prefix]bool{}
 		for _, s := range inv.withRole("node") {

@@ -214,6 +214,8 @@ func (inv *Inventory) add(t *table, s *Server) {
 			t.refuse("", "the server at line %d has this name too", o.line)
 		case s.Address.IsValid() && slices.ContainsFunc(s.Ports(), func(a netip.AddrPort) bool { return slices.Contains(o.Ports(), a) }):
 			t.refuse("address", "the server at line %d has this address and port too", o.line)
+		case s.servesWebAt(o) || o.servesWebAt(s):
+			t.refuse("address", "the server at line %d has this address too, and both need one port for HTTPS", o.line)
 		case s.URL != "" && s.URL == o.URL:
 			t.refuse("url", "the server at line %d has this url too", o.line)
 		case s.Zone != "" && s.Zone == o.Zone:
@@ -267,6 +269,20 @@ func (s *Server) Ports() []netip.AddrPort {
 		return []netip.AddrPort{s.Address, netip.AddrPortFrom(s.Address.Addr(), s.Address.Port()+1)}
 	}
 	return []netip.AddrPort{s.Address}
+}
+
+// web returns where a gateway or lifeline, or its nginx, takes HTTPS.
+func (s *Server) web() string {
+	port := "443"
+	if s.Fronts == nil {
+		_, port, _ = net.SplitHostPort(s.Ways()[0].DialAddr())
+	}
+	return net.JoinHostPort(s.Address.Addr().String(), port)
+}
+
+// servesWebAt reports whether that is an address which o needs. One nginx can serve two.
+func (s *Server) servesWebAt(o *Server) bool {
+	return s.URL != "" && (s.web() == o.Address.String() || o.URL != "" && o.Fronts == nil && s.web() == o.web())
 }
 
 // Ways returns the fronts of a gateway or lifeline, or if it has none its URL alone. The roster lists the first.

@@ -87,6 +87,7 @@ func TestAMistakeIsNamedWithItsLine(t *testing.T) {
 		{`"192.0.2.2"`, `"192.0.2.256"`, "address: write the machine's public IP"},
 		{`"192.0.2.2"`, `“192.0.2.2”`, "expected value"},
 		{`"192.0.2.2"`, `7100`, `"address" must be text`},
+		{`"192.0.2.22"`, `"192.0.2.12"`, "the server at line"},
 		{`"10.5.0.1"`, `"0.0.0.0"`, "address: write"},
 		{`address = "192.0.2.22"`, `ingress = "192.0.2.99:443"`, "the other parties must not learn"},
 		{`"https://g2.`, `"http://g2.`, "url: write it as https"},
@@ -116,6 +117,7 @@ func TestANetworkIsNotFoundedOnStaleOrMissingKeys(t *testing.T) {
 		`prepare" on l1,`:                       text[:strings.Index(text, "[key.l1]")],
 		"p2 and p1 must have the same operator": strings.Replace(text, "p2]\nparty = \"cy", "p2]\nparty = \"bob", 1),
 		"under two STUN":                        strings.Replace(text, "\nstun", "\n#", 1),
+		"on different hosts":                    strings.NewReplacer(".net:3478", ".com:1", ".org:3478", ".com:2").Replace(text),
 		"has not begun in UTC":                  strings.Replace(text, "2026-01-01", "2030-02-01", 1),
 	} {
 		if _, err := found(changed); !strings.Contains(fmt.Sprint(err), want) {
