@@ -12,6 +12,7 @@ import (
 	"example.com/hopscotch/internal/portal/load"
 	"example.com/hopscotch/internal/portal/siblings"
 	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 // This file tells package load what the portal sees, and asks the relays that it names to try a sibling.
@@ -82,11 +83,18 @@ func (p *portal) reviewLoad(self *load.Portal, random *rand.Rand) (needsRoom boo
 	defer p.mu.Unlock()
 	now := time.Now()
 	self.Full, self.DiskFails, self.Quorum = full, p.diskFails(now), p.conditions.quorum
-	self.Sole, self.Lacking = len(p.Network.Roster().Portals) == 1, p.reach.lacking(now)
+	self.Sole, self.Lacking = len(p.Network.Roster().Portals) == 1, p.lacking(now)
 	self.Draining, self.Share = p.draining, p.share
 	var attached []load.Relay
+	var unheard map[record.Key]bool
+	if self.Quorum && p.share > 0 { // A sibling can take them.
+		unheard = p.calls.Unheard()
+	}
 	for _, r := range p.relays {
 		if r.uplink != nil {
+			if r.contact != nil && unheard[r.contact.Public] {
+				r.askToMove(now)
+			}
 			attached = append(attached, load.Relay{
 				Key: r.key, Enrolled: r.enrolledHere(), InService: len(refused) > 0 && p.inService(r),
 				Refused: refused[string(r.key[:])], Pressed: pressed[string(r.key[:])],
@@ -133,7 +141,7 @@ func (p *portal) onlyWithheld(r *relay) bool {
 
 // isSpare reports whether the portal would take a relay that has another. The caller holds p.mu.
 func (p *portal) isSpare() bool {
-	return !p.overloaded && !p.draining && p.conditions.quorum && p.disk.Check() == nil && !p.reach.cutOff(time.Now())
+	return !p.overloaded && !p.draining && p.conditions.quorum && p.disk.Check() == nil && p.lacking(time.Now()) <= load.CutOffAfter
 }
 
 func (p *portal) offersRoom() bool {

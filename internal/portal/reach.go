@@ -35,6 +35,11 @@ func (r reach) lacking(now time.Time) time.Duration { return max(now.Sub(r.quoru
 
 func (r reach) cutOff(now time.Time) bool { return r.lacking(now) > load.CutOffAfter }
 
+// lacking counts the gateways too, without which nobody can dial a relay behind NAT. The caller holds p.mu.
+func (p *portal) lacking(now time.Time) time.Duration {
+	return max(p.reach.lacking(now), p.calls.WithoutGateways())
+}
+
 func (p *portal) watchNodes(ctx context.Context) {
 	for host.Sleep(ctx, pingNodesEvery) {
 		if p.mostNodesAnswer(ctx) {

@@ -15,7 +15,6 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
@@ -49,6 +48,7 @@ type relay struct {
 	// These are under the Exchange's lock.
 	port   uint16
 	beacon time.Time // when the newest was sent
+	due    time.Time // by when the next should have come
 }
 
 // An answer is a relay's to one call, once done is closed.
@@ -60,15 +60,16 @@ type answer struct {
 
 // An Exchange knows the attached relays that are behind NAT. It is safe for concurrent use.
 type Exchange struct {
-	places   *quota.Pool
-	answers  *lru.Cache[[16]byte, *answer] // by the call's proof
-	attached host.Notifier
+	places  *quota.Pool
+	answers *lru.Cache[[16]byte, *answer] // by the call's proof
 
 	mu        sync.Mutex
 	byBucket  index[uint8]
 	byAddress index[netip.Prefix]
-	collected time.Time // when a gateway last answered, or the first relay came
-	beaconed  time.Time // likewise for a beacon
+	collected time.Time                // when a gateway last answered, or none was needed
+	beaconed  time.Time                // when a beacon last came, or the first relay
+	sentAway  map[record.Key]time.Time // see Unheard
+	lost      int                      // how many have been since the last beacon
 }
 
 // An index lists relays, the newest first. Its slices are replaced, and never altered.
@@ -85,21 +86,23 @@ func (x index[K]) remove(k K, r *relay) {
 // NewExchange returns one with no relays.
 func NewExchange() *Exchange {
 	answers, _ := lru.New[[16]byte, *answer](maxAnswers) // Its size is valid.
-	return &Exchange{answers: answers, places: quota.NewPool(maxRinging), byBucket: index[uint8]{}, byAddress: index[netip.Prefix]{}}
+	return &Exchange{
+		answers: answers, places: quota.NewPool(maxRinging), byBucket: index[uint8]{}, byAddress: index[netip.Prefix]{},
+		collected: time.Now(), sentAway: map[record.Key]time.Time{},
+	}
 }
 
 // Attach adds a relay, until detach is called. Until its first beacon, its NAT is taken to keep its port's number.
 func (e *Exchange) Attach(contact record.Contact, ring Ring) (detach func()) {
-	r := &relay{contact: contact, ring: ring, port: contact.Addr.Port()}
+	r := &relay{contact: contact, ring: ring, port: contact.Addr.Port(), due: time.Now().Add(firstBeaconWait)}
 	bucket, address := punch.Bucket(contact.Secret), record.HostPrefix(contact.Addr.Addr())
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if len(e.byBucket) == 0 {
-		e.collected, e.beaconed = time.Now(), time.Now()
+		e.beaconed = time.Now()
 	}
 	e.byBucket.add(bucket, r)
 	e.byAddress.add(address, r)
-	e.attached.Notify()
 	return func() {
 		e.mu.Lock()
 		defer e.mu.Unlock()
@@ -194,36 +197,10 @@ func (e *Exchange) hear(datagram []byte, from netip.AddrPort) {
 			e.mu.Lock()
 			defer e.mu.Unlock()
 			if sent.After(r.beacon) {
-				r.beacon, r.port, e.beaconed = sent, from.Port(), time.Now()
+				r.beacon, r.port, r.due = sent, from.Port(), time.Now().Add(beaconWait)
+				e.beaconed, e.lost = time.Now(), 0
 			}
 			return
-		}
-	}
-}
-
-// Check says what the portal's operator must mend.
-func (e *Exchange) Check() error {
-	const several = 8 // Fewer relays may all lack UDP themselves.
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	switch {
-	case len(e.byAddress) > 0 && time.Since(e.collected) > time.Minute:
-		return errors.New("no gateway has answered this portal for a minute, so nobody can dial its relays behind NAT: see that its egress reaches their fronts")
-	case len(e.byAddress) >= several && time.Since(e.beaconed) > time.Minute:
-		return errors.New("no relay behind NAT has been heard by UDP for a minute: open the ingress's port for UDP too")
-	}
-	return nil
-}
-
-// awaitRelay returns once a relay is attached, and reports whether ctx is still live.
-func (e *Exchange) awaitRelay(ctx context.Context) bool {
-	for {
-		attached := e.attached.Next()
-		e.mu.Lock()
-		some := len(e.byBucket) > 0
-		e.mu.Unlock()
-		if some || !host.Await(ctx, time.Hour, attached, nil) {
-			return ctx.Err() == nil
 		}
 	}
 }

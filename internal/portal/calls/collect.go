@@ -24,19 +24,27 @@ type Gateway interface {
 	Close()
 }
 
-// Collect keeps a request open at each listed gateway, while any relay is attached, until ctx ends.
+// Collect keeps a request open at each listed gateway, until ctx ends. It does so even with no relay,
+// since a portal that is out of their reach must know better than to offer its siblings room.
 func (e *Exchange) Collect(ctx context.Context, network *record.Network, connect func(record.Gateway) Gateway) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	var kept sync.Map
-	for ; e.awaitRelay(ctx); host.Sleep(ctx, retry) {
-		for _, listed := range network.Roster().Gateways {
+	gateways := func() []record.Gateway {
+		if roster := network.Roster(); len(roster.STUN) > 0 {
+			return roster.Gateways
+		}
+		e.noteCollected() // Nobody can call.
+		return nil
+	}
+	for ; ctx.Err() == nil; host.Sleep(ctx, retry) {
+		for _, listed := range gateways() {
 			if _, has := kept.LoadOrStore(listed, true); !has {
 				tasks.Go(func() {
 					defer kept.Delete(listed)
 					g := connect(listed)
 					defer g.Close()
-					e.collectAt(ctx, g, listed.URL, func() bool { return slices.Contains(network.Roster().Gateways, listed) })
+					e.collectAt(ctx, g, listed.URL, func() bool { return slices.Contains(gateways(), listed) })
 				})
 			}
 		}
@@ -50,16 +58,15 @@ func (e *Exchange) collectAt(ctx context.Context, g Gateway, name string, listed
 	defer cancel()
 	receipts := make(chan control.NumberedReceipt, control.MaxCalls)
 	tasks.Go(func() { deliver(ctx, g, receipts) })
-	for after := uint64(0); listed() && e.awaitRelay(ctx); {
+	for after := uint64(0); listed() && ctx.Err() == nil; {
 		began := time.Now()
 		calls, err := g.Collect(ctx, &control.Collect{After: after})
 		if err != nil {
 			host.Sleep(ctx, retry)
 			continue
 		}
-		e.mu.Lock()
-		after, e.collected = calls.Last, time.Now()
-		e.mu.Unlock()
+		after = calls.Last
+		e.noteCollected()
 		for _, c := range calls.Waiting {
 			r, port := e.callee(&c.Call)
 			if r == nil { // It is a sibling's, or junk.
@@ -77,6 +84,12 @@ func (e *Exchange) collectAt(ctx context.Context, g Gateway, name string, listed
 		// The second term holds a gateway to 10,000 calls a second, which bounds what its junk can cost.
 		host.Sleep(ctx, max(pace, time.Duration(len(calls.Waiting))*100*time.Microsecond)-time.Since(began))
 	}
+}
+
+func (e *Exchange) noteCollected() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.collected = time.Now()
 }
 
 // deliver sends receipts to a gateway until ctx ends.

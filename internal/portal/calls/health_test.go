@@ -1,0 +1,30 @@
+package calls
+
+import (
+	"encoding/binary"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/hopscotch/internal/carrier"
+)
+
+func TestOnlyAnUnheardRelayIsSentAwayAndOnlyOnceAnHour(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e, times := NewExchange(), 0
+		e.Attach(contact, nil)
+		for sent := range uint64(10) {
+			e.hear(carrier.Secret(contact.Secret).Box("a beacon").Seal(nil, binary.BigEndian.AppendUint64(nil, sent), nil), contact.Addr)
+			if time.Sleep(3 * 25 * time.Second); len(e.Unheard()) > 0 {
+				t.Fatal("two lost beacons sent it away")
+			}
+		}
+		for range 90 {
+			time.Sleep(time.Minute)
+			times += len(e.Unheard())
+		}
+		if times != 2 {
+			t.Errorf("it was sent away %d times in 90 minutes", times)
+		}
+	})
+}
