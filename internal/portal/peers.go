@@ -15,7 +15,6 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/limit/quota"
-	"example.com/hopscotch/internal/portal/exit"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/tunnel"
@@ -53,9 +52,9 @@ func (p *portal) mayDial(e control.Enroller) bool {
 	listed, _ := roster.Portal(e.Portal)
 	onInternet := slices.ContainsFunc(roster.Members, func(m record.Member) bool {
 		addr, err := netip.ParseAddrPort(m.Addr)
-		return err != nil || exit.IsPublic(addr.Addr().Unmap())
+		return err != nil || host.IsPublic(addr.Addr().Unmap())
 	})
-	return exit.IsPublic(e.Addr.Addr()) || !exit.IsPublic(p.AdvertiseEnroller.Addr()) && (listed.Operator == p.operatorKey || !onInternet)
+	return host.IsPublic(e.Addr.Addr()) || !host.IsPublic(p.AdvertiseEnroller.Addr()) && (listed.Operator == p.operatorKey || !onInternet)
 }
 
 func (p *portal) keepUplinkTo(ctx context.Context, peer *peer) {

@@ -8,7 +8,6 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/limit/quota"
-	"example.com/hopscotch/internal/portal/exit"
 	"example.com/hopscotch/internal/portal/liveness"
 	"example.com/hopscotch/internal/portal/siblings"
 	"example.com/hopscotch/internal/proto/record"
@@ -69,7 +68,7 @@ func (p *portal) serveSibling(ctx context.Context, from record.Key, purpose upli
 
 // mayDialForSibling keeps a stolen one from having this portal call into its own network.
 func (p *portal) mayDialForSibling(addr netip.AddrPort) bool {
-	return addr.IsValid() && (exit.IsPublic(addr.Addr()) || !exit.IsPublic(p.AdvertiseEnroller.Addr()))
+	return addr.IsValid() && (host.IsPublic(addr.Addr()) || !host.IsPublic(p.AdvertiseEnroller.Addr()))
 }
 
 // look dials a relay for a sibling.

@@ -35,8 +35,6 @@ var (
 	errReplay    = errors.New("the call is a replay, or its timestamp does not fit")
 	errTooMany   = errors.New("too many holes are open")
 	errNotPublic = errors.New("the call names an address that is not public")
-
-	carrierGrade, thisNetwork = netip.MustParsePrefix("100.64.0.0/10"), netip.MustParsePrefix("0.0.0.0/8")
 )
 
 // A Door is a relay's side of punching. It shares the socket of the relay's listener, and only writes to it.
@@ -66,7 +64,7 @@ func (d *Door) Open(ctx context.Context, sealed *message.SealedCall, ingress net
 	switch ip, own := r.from.Addr(), d.self.Addr.Addr(); {
 	case ingress.IsValid():
 		r.from = netip.AddrPortFrom(ingress, r.from.Port())
-	case isPublic(ip) && ip.Is4() == own.Is4(), own.IsLoopback() && ip.IsLoopback(), own.IsPrivate() && ip.IsPrivate():
+	case isElsewhere(ip, own), own.IsLoopback() && ip.IsLoopback(), own.IsPrivate() && ip.IsPrivate():
 	default:
 		return none, errNotPublic
 	}
@@ -114,6 +112,9 @@ func ReadBeacon(datagram []byte, secret record.Seed) (sent time.Time, ok bool) {
 	return time.Unix(0, int64(binary.BigEndian.Uint64(plain))), true
 }
 
-func isPublic(ip netip.Addr) bool {
-	return ip.IsGlobalUnicast() && !ip.IsPrivate() && !carrierGrade.Contains(ip) && !thisNetwork.Contains(ip)
+// isElsewhere reports whether ip is on the internet, in own's family. The relay's own address leads to
+// its router, from the inside. In IPv6 the whole home has public addresses, usually in one /56.
+func isElsewhere(ip, own netip.Addr) bool {
+	home, _ := own.Prefix(min(own.BitLen(), 56))
+	return host.IsPublic(ip) && ip.Is4() == own.Is4() && !home.Contains(ip)
 }

@@ -85,11 +85,17 @@ func TestNobodyOnTheWayCanAlterACallOrItsReceipt(t *testing.T) {
 }
 
 func TestARelaySendsNothingIntoItsOwnNetworks(t *testing.T) {
-	d := newTestDoor()
-	for _, ip := range []string{"192.168.1.1", "10.0.0.1", "100.64.0.1", "127.0.0.1", "169.254.0.9", "224.0.0.251", "255.255.255.255", "0.0.0.1", "0.0.0.0", "::", "::1", "fd00::1", "fe80::1", "::ffff:192.168.1.1", "64:ff9b::c0a8:101"} {
-		call := d.callFrom(netip.AddrPortFrom(netip.MustParseAddr(ip), 53))
-		if _, err := d.Open(t.Context(), &call.Sealed, netip.Addr{}, 1); !errors.Is(err, errNotPublic) || d.bytes > 0 {
-			t.Fatalf("%s: %v", ip, err)
+	for _, own := range []string{"192.0.2.9", "2001:db8:0:1::9"} {
+		d := newTestDoor()
+		d.self.Addr = netip.AddrPortFrom(netip.MustParseAddr(own), 5000)
+		for _, ip := range []string{
+			"192.168.1.1", "10.0.0.1", "100.64.0.1", "127.0.0.1", "169.254.0.9", "224.0.0.251", "255.255.255.255", "0.0.0.1", "0.0.0.0", "192.0.0.1", "198.18.0.2",
+			"::", "::1", "fd00::1", "fe80::1", "::ffff:192.168.1.1", "64:ff9b::c0a8:101", own, "2001:db8:0:1::1", "2001:db8:0:2::1",
+		} {
+			call := d.callFrom(netip.AddrPortFrom(netip.MustParseAddr(ip), 53))
+			if _, err := d.Open(t.Context(), &call.Sealed, netip.Addr{}, 1); !errors.Is(err, errNotPublic) || d.bytes > 0 {
+				t.Fatalf("from %s to %s: %v", own, ip, err)
+			}
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/net/dns/dnsmessage"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/tunnel"
 )
 
@@ -73,7 +74,7 @@ func (e *Exit) answer(ctx context.Context, query *dnsmessage.Message) *dnsmessag
 	return reply
 }
 
-func (e *Exit) mayName(ip netip.Addr) bool { return IsPublic(ip) || within(e.policy.Allow, ip) }
+func (e *Exit) mayName(ip netip.Addr) bool { return host.IsPublic(ip) || within(e.policy.Allow, ip) }
 
 // isLocal reports whether such a record could be the machine's or its network's own.
 func isLocal(ctx context.Context, owner dnsmessage.Name, kind dnsmessage.Type) bool {
