@@ -11,6 +11,6 @@
 
 A relay keeps the door that it enrolled with, even if BBR comes or goes, since a new door is a new relay and would cost its home a successor.
 
-**Cost.** Such relays are lost to lines that block UDP. If most volunteers run Windows or macOS, `tls` becomes scarce, so operators should watch the dashboard's mix of carriers.
+**Cost.** Such relays are lost to lines that block UDP. If most volunteers run Windows or macOS, `tls` would become scarce, and one rule against UDP would stop nearly every relay. So one in three stays on `tls`, slow or not.
 
 **Left.** A relay that was given a port, or is private, stays on TCP. So do uplinks, which seldom lose packets. A user's uploads over TCP depend on the user's own system.

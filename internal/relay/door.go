@@ -13,6 +13,7 @@ import (
 	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/reach"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/uplink"
 )
 
@@ -62,7 +63,7 @@ func (r *relay) allDoors(enrolled door) (doors []door) {
 	if r.Carrier != 0 || r.local.Port() != 0 || r.Advertise.IsValid() || r.Private != nil {
 		return doors
 	}
-	if quick := r.quickDoor(); enrolled == quick || enrolled == (door{}) && r.Host.LacksBBR() {
+	if quick := r.quickDoor(); enrolled == quick || enrolled == (door{}) && r.Host.LacksBBR() && !KeepsTLS(r.Seed) {
 		doors = slices.Insert(doors, 0, quick)
 	}
 	switch hole := (door{kinds.Punched, kinds.Port(r.Seed)}); {
@@ -78,6 +79,12 @@ func (r *relay) allDoors(enrolled door) (doors []door) {
 // quickDoor is tried first on a system without BBR. Where 1% of packets are lost, that system's TCP
 // gives a thirtieth of what udp does. The port tells it from a door that a volunteer once chose.
 func (r *relay) quickDoor() door { return door{kinds.UDP, kinds.Port(r.Seed.Derive("without BBR"))} }
+
+// KeepsTLS is true for one relay in three, which stays on tls even without BBR.
+// Strict lines pass nothing else, and a slow relay is better than none.
+func KeepsTLS(seed record.Seed) bool {
+	return kinds.Draw(seed) == kinds.TLS && seed.Derive("keeps tls")[0] < 128
+}
 
 func (d door) isHole() bool { return d.Carrier == kinds.Punched }
 

@@ -1,6 +1,7 @@
 package tls
 
 import (
+	"bufio"
 	"crypto/tls"
 	"fmt"
 	"io"
@@ -59,15 +60,29 @@ func TestAStrangerMaySendAnyAmountOnOneConnection(t *testing.T) {
 	for _, program := range []site.Program{site.Traefik, site.Caddy} {
 		r := startRelay(t, program, "127.0.0.1:0")
 		for _, h2 := range []bool{false, true} {
-			transport := &http.Transport{ForceAttemptHTTP2: h2, TLSClientConfig: &tls.Config{ServerName: r.look.Name, InsecureSkipVerify: true}}
-			conn := must(transport.NewClientConn(t.Context(), "https", r.Addr().String()))
-			defer conn.Close()
+			config := &tls.Config{ServerName: r.look.Name, InsecureSkipVerify: true}
+			var ask func(*http.Request) (*http.Response, error)
+			if h2 {
+				conn := must((&http.Transport{ForceAttemptHTTP2: true, TLSClientConfig: config}).NewClientConn(t.Context(), "https", r.Addr().String()))
+				defer conn.Close()
+				ask = conn.RoundTrip
+			} else { // A Transport would hang up if its writer were held up for 50 ms.
+				conn := must(tls.Dial("tcp", r.Addr().String(), config))
+				defer conn.Close()
+				answers := bufio.NewReader(conn)
+				ask = func(request *http.Request) (*http.Response, error) {
+					if err := request.Write(conn); err != nil {
+						return nil, err
+					}
+					return http.ReadResponse(answers, request)
+				}
+			}
 			for i := range 5000 {
 				request := must(http.NewRequest("GET", "https://"+r.look.Name, nil))
 				if i < 20 {
 					request.Header.Set("Cookie", strings.Repeat("#", 900_000))
 				}
-				response, err := conn.RoundTrip(request)
+				response, err := ask(request)
 				if err != nil {
 					t.Fatalf("as %s, with HTTP/2 %v, request %d: %v", program, h2, i, err)
 				}
