@@ -90,6 +90,10 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [308](308-the-ladders-figures.md) The model's results for the ladder.
 - [407](407-the-models-tables-at-d4b81a6.md) The full tables of those results, with targets and bounds.
 - [310](310-five-seats.md) Five seats that are never revoked.
+- [1060](1060-a-shift-for-a-part-time-relay.md) A shift for a part-time relay, and the handover when one stops.
+- [1061](1061-a-lane-for-open-ports.md) Scarce open ports have a lane of their own.
+- [1062](1062-the-followed-and-the-unlucky.md) People who only lost a relay are kept apart from those who are followed.
+- [1063](1063-spreading-a-crowd.md) How far a crowd can be spread for nothing.
 
 ## Puzzles
 
