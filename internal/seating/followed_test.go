@@ -9,10 +9,15 @@ import (
 
 func TestPeopleWhoOnlyLostARelayAreKeptApartFromTheBlocked(t *testing.T) {
 	n := found(t, 400, 20_000)
-	for i, want := range []int{ladder.Newcomers, ladder.Movers} {
-		home := n.oldestHomes(2)[i]
+	for i, want := range []int{ladder.Movers, ladder.Newcomers, ladder.Movers} {
+		home := n.oldestHomes(3)[i]
 		people := n.membersOf(home)
-		if want == ladder.Movers {
+		switch i {
+		case 1: // Churn becomes high.
+			for j := range 60 {
+				n.must(n.Enrol(testRelay(400 + j)))
+			}
+		case 2: // Someone has found the relay blocked.
 			n.redeem(people[1])
 		}
 		for n.next(home) != (Key{}) {

@@ -152,18 +152,22 @@ func (who identity) inHome() bool { return who.status == active || who.status ==
 
 // RungOf returns the rung on which a voucher would be redeemed.
 //
-// Someone who leaves a dead relay that nobody found blocked is put with the newcomers. Among movers they would meet
-// people whom the censor follows, lose that home with them, and be followed from then on.
+// At high churn, someone who leaves a dead relay that nobody found blocked is put with the newcomers. Among movers they would meet
+// people whom the censor follows, lose that home with them, and be followed from then on. At low churn they are too few to matter
+// to that censor, and a patient one would gain by finding them among its Sybils.
 func (s *State) RungOf(v Redemption) int {
 	rung := ladder.Rung(v.Effort)
 	if rung != ladder.Movers {
 		return rung
 	}
-	if h := s.homeLeft(v.From); h == nil || !h.served() && h.left == 0 && !s.newcomersPressed(v.Avoid) {
+	if h := s.homeLeft(v.From); h == nil || !h.served() && h.left == 0 && s.highChurn() && !s.newcomersPressed(v.Avoid) {
 		return ladder.Newcomers
 	}
 	return rung
 }
+
+// highChurn reports whether over a tenth of the relays are on probation, which is twice the expected share.
+func (s *State) highChurn() bool { return 2*s.tally[OnProbation] > s.set.comfortable(s.usable()) }
 
 // newcomersPressed reports whether newcomers are being refused, or crowded more than movers are.
 func (s *State) newcomersPressed(avoid []Carrier) bool {

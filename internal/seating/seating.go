@@ -7,7 +7,7 @@
 // relays each can reveal. These are all of them:
 //
 //  1. Vouchers are graded into rungs by their puzzle's effort (see package ladder). Only
-//     vouchers of one rung share a new home. Whoever leaves a dead relay that nobody found blocked counts as a newcomer.
+//     vouchers of one rung share a new home. At high churn, whoever leaves a dead relay that nobody found blocked counts as a newcomer.
 //  2. A rung keeps some homes open, and places each voucher at random among those that suit
 //     it best (by room, carrier and portal: see fit). It closes a home at once if its relay goes.
 //     One that is full, that people have paid to leave, or whose portal is silent is closed once
