@@ -1,7 +1,7 @@
 # The followed and the unlucky
 
 **Result.** At high churn, someone who leaves a dead relay that nobody found blocked is placed with newcomers, not movers. And relays on probation count towards the reserve. In `followed` the censor now knows
-7.9% of relays on average, not 23.2%, and 93.3% of people are served at the end, not 83.1% (worst of three seeds; the targets were 12% and 93%). The unluckiest 1% solve puzzles for 30 minutes a day, not 50.
+7.9% of relays on average, not 23.2%, and 93.3% of people are served at the end, not 83.1% (worst of three seeds; the targets were 12% and 93%). At full size, with one seed and before the condition on churn, it was 8.2% and 93.0%. The unluckiest 1% solve puzzles for 30 minutes a day, not 50.
 
 **The cause.** We guessed that followed people carry the censor into movers' homes. They do, but that alone would fade. We counted how each person first came to be blocked:
 
