@@ -2,6 +2,7 @@ package testbed_test
 
 import (
 	"net/netip"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,7 +16,7 @@ import (
 
 func TestANewRelayWithoutBBRTakesUDPIfThatIsOpenAndKeepsItsChoice(t *testing.T) {
 	t.Parallel()
-	for name, open := range map[string]bool{"open": true, "only TCP's ports are open": false} {
+	for name, c := range map[string]struct{ open, keepsTLS bool }{"open": {true, false}, "only TCP's ports are open": {}, "kept for strict lines": {true, true}} {
 		var volunteer *testbed.Server
 		var carrier, state atomic.Value
 		hasBBR := false
@@ -28,17 +29,18 @@ func TestANewRelayWithoutBBRTakesUDPIfThatIsOpenAndKeepsItsChoice(t *testing.T) 
 			}
 		}}
 		run(t, name, plan, func(w *testbed.World) {
-			volunteer = w.Relays.But(w.People[0].Relay())[0]
+			others := w.Relays.But(w.People[0].Relay())
+			volunteer = others[slices.IndexFunc(others, func(s *testbed.Server) bool { return relay.KeepsTLS(s.Seed) == c.keepsTLS })]
 			w.Net.Impair(func(_, to netip.AddrPort) memnet.Fault {
 				listens := to.Addr() == volunteer.Addr.Addr() && to.Port() < 1<<15
-				return memnet.Fault{Drop: !open && listens && to.Port() != reach.WebPort && to.Port() != kinds.Port(volunteer.Seed)}
+				return memnet.Fault{Drop: !c.open && listens && to.Port() != reach.WebPort && to.Port() != kinds.Port(volunteer.Seed)}
 			})
 			volunteer.Kill()
 			volunteer.LoseDisk()
 			for _, hasBBR = range []bool{false, false, true} {
 				volunteer.Start()
 				time.Sleep(time.Minute)
-				if s := state.Load(); carrier.Load() == kinds.UDP != open || s == relay.Connecting || s == relay.Unreachable {
+				if s := state.Load(); carrier.Load() == kinds.UDP != (c.open && !c.keepsTLS) || s == relay.Connecting || s == relay.Unreachable {
 					w.T.Errorf("it is on %v, and %v; it has BBR: %v", carrier.Load(), s, hasBBR)
 				}
 				volunteer.Kill()
