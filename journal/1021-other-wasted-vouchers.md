@@ -19,6 +19,7 @@ In two overloaded runs of `wave`, 150 homes got a successor where 153 should hav
 By reading, a slow portal leaves the dead in its reserve. A home that drew one then had two silent relays, as after a knock-out, and the network has only eight successors for that.
 
 A relay that never registered was shown to nobody, so it no longer counts (`TestASuccessorThatWasDeadAlreadyIsReplacedFree`). The model's relays register at once, so its censors gain nothing.
+The next two runs on 16 threads had 153 and 154 successors, and at most one move too many.
 
 ## Seed 322: fixed
 
@@ -31,7 +32,7 @@ A handshake now gets four of the relay's round trips more, 8 s at most. That fau
 
 ## P5 on a full machine: open
 
-Six overloaded copies of `wave` on three cores did not violate P5. A valid run of `shaky-lines` did, once, and its history was kept.
+Six overloaded copies of `wave` on three cores did not violate P5, and one of three on 16 threads did, with no history kept. A valid run of `shaky-lines` did, once, and its history was kept.
 The cores were full from 87 to 96 s. At 90.4 s the portals suspected eight relays of one process at once. Seven answered a sibling's look. The eighth, on `udp`, read its datagram at 90.6 s, but nothing was heard from it in time.
 It was found gone, and told so on its uplink at 93.2 s.
 

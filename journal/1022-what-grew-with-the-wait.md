@@ -13,7 +13,19 @@ They collapsed before any fault, from people connecting. One who is answered mak
 
 The small copy could not rank designs. Its p99 ran from 30 s to never, with the other load on its host.
 
-RESULTS
+These are for people online, on a machine of 32 threads, one run each. On all 32 the scenario was cut to its first 45 s. Nobody moved by mistake, and every run on 16 was void.
+
+| | 32 threads: p50, p99 | 16: came back | p50, p99 | violations on 16 |
+|---|---|---|---|---|
+| 2c2c532b | 9.0 s, 11.0 s | | | |
+| the first three rows (6fdfe407, before a rebase) | 7.7 s, 17.0 s | 100% | 18.2 s, 38.7 s | none |
+| slack grows half as fast, and always drains within 10 s (1634b96d) | 9.0 s, 11.6 s | 99.9% | 27.4 s, 103 s | 115 of P1, one of P5, 1,425 of `recovery` |
+| **slack drains only between searches** (74f64763) | 7.2 s, 21.4 s | 100% | 17.2 s, 38.2 s | none |
+
+Four more runs of the first two rows met a busy host. Three did not finish, and the second row's had a p99 of 29.3 s.
+
+So slack both ends the collapse and, it seems, makes the tail when the clients' processes stall for a second. We kept the row that breaks no promise. Something between the two was not tried.
+The first 55 s of `rough-crowd` had a p50 of 3.6 s and a p99 of 18.7 s. Four of its 3,000 never connected, and `recovery` was violated once. That was not traced.
 
 ## `shaky-lines`
 
