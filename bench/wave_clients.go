@@ -52,6 +52,7 @@ type person struct {
 type sealedRequest struct {
 	batch     *message.Batch
 	replyKeys []*message.ReplyKey
+	usual     time.Duration // how long a client expects the council to take
 }
 
 type memberDecision struct {
@@ -78,7 +79,10 @@ func (w *wave) moveOf(c *person, at time.Time) message.Request {
 
 func (w *wave) seal(q message.Request) sealedRequest {
 	roster := w.network.Roster()
-	s := sealedRequest{batch: &message.Batch{Want: roster.Threshold, Linger: 10 * time.Millisecond}}
+	s := sealedRequest{batch: &message.Batch{Want: roster.Threshold, Linger: 10 * time.Millisecond}, usual: 700 * time.Millisecond}
+	if q.Kind() == message.KindQuestion {
+		s.batch.Want, s.usual = uint8(roster.HonestAmong()), s.usual/2
+	}
 	var members []record.Peer
 	for _, m := range roster.Members {
 		members = append(members, m.Peer)
@@ -149,11 +153,35 @@ func (w *wave) load(share, shares int) {
 	w.summarise(people)
 }
 
+// hedged delivers a batch as a client does: again whenever all copies are late, up to four, until one brings an answer.
+func hedged(ctx context.Context, gateway *forward.Forwarder, batch *message.Batch, usual time.Duration) *message.Delivered {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	ended, late := make(chan *message.Delivered, 4), time.NewTimer(0)
+	for sent, open := 0, 0; ; {
+		select {
+		case <-late.C:
+			go func() { ended <- gateway.Deliver(ctx, batch) }()
+			if sent+1 < cap(ended) {
+				late.Reset(3*clientRTT/2 + usual<<sent)
+			}
+			sent, open = sent+1, open+1
+		case d := <-ended:
+			if open--; open == 0 || slices.ContainsFunc(d.Outcomes, func(o message.Outcome) bool { return o.Delivery == message.Answered }) {
+				return d
+			}
+		}
+	}
+}
+
 // post sends a request to some of the members, and returns their answers. Otherwise it waits as they say.
 func (w *wave) post(ctx context.Context, gateway *forward.Forwarder, c *person, s sealedRequest, first, members int) map[uint16]message.Reply {
 	batch := *s.batch
 	batch.SealedRequests, batch.Want = batch.SealedRequests[first:first+members], min(batch.Want, uint8(members))
-	delivered, answers := gateway.Deliver(ctx, &batch), map[uint16]message.Reply{}
+	if members < len(w.members) {
+		batch.Deadline = time.Second + c.heard
+	}
+	delivered, answers := hedged(ctx, gateway, &batch, s.usual), map[uint16]message.Reply{}
 	var hints []time.Duration
 	why := "unopened"
 	for i, outcome := range delivered.Outcomes {
