@@ -66,6 +66,8 @@ type Client struct {
 	dialing    atomic.Pointer[Dial]
 	passed     atomic.Pointer[time.Time]
 
+	minIdle, maxIdle time.Duration
+
 	mu      sync.Mutex
 	fronts  []record.Gateway
 	ways    []Way
@@ -79,9 +81,16 @@ type Client struct {
 // New returns a Client, which must be closed. It does not connect yet.
 func New(g record.Gateway, dial Dialer) *Client { return NewCensored(g, dial, nil) }
 
+// NewTunnelled is New for a dial that goes through a portal. It hangs up sooner.
+func NewTunnelled(g record.Gateway, dial Dialer) *Client {
+	c := New(g, dial)
+	c.minIdle, c.maxIdle = minTunnelledIdle, maxTunnelledIdle
+	return c
+}
+
 // NewCensored is New for someone behind a censor, unless e is nil. It adds to their experience, and if all else fails asks public resolvers.
 func NewCensored(g record.Gateway, dial Dialer, e *Experience) *Client {
-	c := &Client{url: g.URL, dial: dial, experience: cmp.Or(e, new(Experience)), censored: e != nil}
+	c := &Client{url: g.URL, dial: dial, experience: cmp.Or(e, new(Experience)), censored: e != nil, minIdle: minIdle, maxIdle: maxIdle}
 	c.SetFronts([]record.Gateway{g})
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.session, c.endSession = context.WithCancel(c.ctx)
@@ -137,7 +146,7 @@ func (c *Client) post(ctx context.Context, body []byte, work time.Duration, limi
 		resp, reply, err := c.exchange(watched, cn, body, limit)
 		givenUp := watched.Err() != nil
 		cancel()
-		cn.idle.Reset(idleTimeout())
+		cn.idle.Reset(c.idleTimeout())
 		if err == nil {
 			reply, err = interpret(resp, reply)
 			if err == nil || errors.As(err, new(*BusyError)) {

@@ -19,13 +19,17 @@ import (
 	"example.com/hopscotch/internal/carrier/browser"
 	"example.com/hopscotch/internal/host/line"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/timing"
 )
 
 const (
 	dialTimeout = 15 * time.Second // for TCP's handshake, which shows no progress until it is over
 	minIdle     = 25 * time.Second // see idleTimeout
 	maxIdle     = 45 * time.Second // shorter than a gateway's, a CDN's or a NAT's
-	maxConns    = 16               // more than one are needed only if the front speaks HTTP/1.1
+	// A stream through a tunnel holds one of a portal's sockets, so it is kept only between the requests of one task.
+	minTunnelledIdle, maxTunnelledIdle = timing.AskEvery + time.Second, timing.AskEvery + 4*time.Second
+
+	maxConns = 16 // more than one are needed only if the front speaks HTTP/1.1
 
 	// A connection that has brought nothing back for this long, and for so many round
 	// trips, when a request on it fails, may be silently blocked. It takes no further requests.
@@ -37,7 +41,7 @@ const (
 )
 
 // idleTimeout is how long an unused connection is kept. It is random, so that an observer cannot use it as a fingerprint.
-func idleTimeout() time.Duration { return minIdle + rand.N(maxIdle-minIdle) }
+func (c *Client) idleTimeout() time.Duration { return c.minIdle + rand.N(c.maxIdle-c.minIdle) }
 
 // A conn is one connection to the front.
 type conn struct {
@@ -130,11 +134,11 @@ func (c *Client) addConn() (any, error) {
 		return nil, err
 	}
 	forget := context.AfterFunc(session, func() { cn.Close() })
-	cn.idle = time.AfterFunc(idleTimeout(), func() {
+	cn.idle = time.AfterFunc(c.idleTimeout(), func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if cn.Err() == nil && cn.InFlight() > 0 {
-			cn.idle.Reset(idleTimeout())
+			cn.idle.Reset(c.idleTimeout())
 			return
 		}
 		forget()

@@ -149,7 +149,7 @@ func (g *Gateways) setRoutes(listed []listing) {
 		if at < 0 {
 			r := &route{gateway: l.Gateway}
 			r.direct = path{Client: gatewayhttp.NewCensored(l.Gateway, g.line.Dial, g.experience), route: r}
-			r.tunnelled = path{Client: gatewayhttp.New(l.Gateway, throughTunnel), route: r}
+			r.tunnelled = path{Client: gatewayhttp.NewTunnelled(l.Gateway, throughTunnel), route: r}
 			at, g.routes, g.hidden = len(g.routes), append(g.routes, r), nil
 		}
 		r := g.routes[at]
