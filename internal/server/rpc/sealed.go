@@ -6,6 +6,7 @@ import (
 	"iter"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,21 +23,36 @@ type Answerer func(ctx context.Context, from netip.AddrPort, req *message.RawReq
 
 // SealedRequests returns a Handler that opens requests that are sealed to box, and seals each
 // reply after filling in its Roster and, if it has none, its Time.
-func SealedRequests(network *record.Network, box record.Box, now func() time.Time, answer Answerer) Handler {
+//
+// A copy of a request of a shared kind that is still in progress gets the same reply, and is not opened.
+// The answers to those kinds must not depend on the sender's address.
+func SealedRequests(network *record.Network, box record.Box, now func() time.Time, answer Answerer, shared ...message.Kind) Handler {
+	var inProgress originals
 	return func(ctx context.Context, from netip.AddrPort, sealedRequest []byte) ([]byte, error) {
+		if r, ok := inProgress.await(ctx, sealedRequest); ok {
+			return r.reply, r.err
+		}
 		req, replier, err := recipient.Open(network.ID(), box, sealedRequest)
 		if err != nil {
 			return nil, err
 		}
-		reply := answer(ctx, from, req)
-		if reply.Time.IsZero() {
-			reply.Time = now()
+		var reply message.Reply
+		work := func() { reply = answer(ctx, from, req) }
+		seal := func() (_ []byte, err error) {
+			if reply.Time.IsZero() {
+				reply.Time = now()
+			}
+			reply.Roster = network.Roster().Version
+			if reply.Status != message.OK && reply.Status != message.Retry {
+				err = ErrRefused
+			}
+			return replier.Seal(reply), err
 		}
-		reply.Roster = network.Roster().Version
-		if reply.Status != message.OK && reply.Status != message.Retry {
-			err = ErrRefused
+		if slices.Contains(shared, req.Kind) {
+			return inProgress.share(ctx, sealedRequest, work, seal)
 		}
-		return replier.Seal(reply), err
+		work()
+		return seal()
 	}
 }
 
