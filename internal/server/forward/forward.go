@@ -132,7 +132,7 @@ func (f *Forwarder) send(ctx context.Context, epoch uint32, rank uint16, p messa
 	waiting := f.waiting.Add(p.To, +1)
 	defer f.waiting.Add(p.To, -1)
 	if member, ok := f.network.Roster().MemberByKey(p.To); ok {
-		return outcome(f.pool.Forward(ctx, member.Addr, rank, p.SealedRequest, message.MaxSealedRequestReply))
+		return outcome(f.pool.Consult(ctx, member.Addr, rank, p.SealedRequest, message.MaxSealedRequestReply))
 	}
 	table := f.tables(epoch)
 	if table == nil {
@@ -145,6 +145,7 @@ func (f *Forwarder) send(ctx context.Context, epoch uint32, rank uint16, p messa
 	if waiting > maxPerNode {
 		return message.Outcome{Delivery: message.Busy, RetryAfter: admission.Hint()}
 	}
+	// A registration must reach even the replicas that nobody waits for, so this is never withdrawn.
 	return outcome(f.pool.Forward(ctx, node.Addr, rank, p.SealedRequest, message.MaxSealedRequestReply))
 }
 

@@ -33,11 +33,12 @@ const (
 type kind byte
 
 const (
-	kindRequest kind = 1 + iota // body: the request
-	kindReply                   // body: the reply
-	kindBusy                    // body: 4 bytes, milliseconds to wait
-	kindRefused                 // no body: the request made no sense
-	kindPing                    // no body: answered with an empty reply
+	kindRequest  kind = 1 + iota // body: the request
+	kindReply                    // body: the reply
+	kindBusy                     // body: 4 bytes, milliseconds to wait
+	kindRefused                  // no body: the request made no sense
+	kindPing                     // no body: answered with an empty reply
+	kindWithdraw                 // no body: the request with this id is refused, unless it has been begun
 )
 
 // MaxHint is the longest wait that a busy server can ask for.
@@ -80,7 +81,7 @@ func readHeader(r io.Reader, limit int) (header, error) {
 		return header{}, err
 	}
 	k, size := kind(b[1]), binary.BigEndian.Uint32(b[10:])
-	if b[0] != frameVersion || k < kindRequest || k > kindPing || int64(size) > int64(limit) {
+	if b[0] != frameVersion || k < kindRequest || k > kindWithdraw || int64(size) > int64(limit) {
 		return header{}, errBadFrame
 	}
 	return header{k, binary.BigEndian.Uint64(b[2:]), int(size)}, nil

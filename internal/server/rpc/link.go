@@ -48,6 +48,15 @@ type link struct {
 	check   *time.Timer       // nil while nothing is awaited
 }
 
+// A call is a frame to be answered.
+type call struct {
+	kind     kind
+	rank     uint16
+	body     []byte
+	limit    int  // bytes in the reply
+	withdraw bool // if the caller stops waiting
+}
+
 // A waiter is a call that awaits its answer.
 type waiter struct {
 	limit int // bytes
@@ -59,7 +68,7 @@ type result struct {
 	err   error
 }
 
-func (l *link) call(ctx context.Context, k kind, rank uint16, request []byte, limit int) ([]byte, error) {
+func (l *link) call(ctx context.Context, c call) ([]byte, error) {
 	if l.down.Load() && time.Since(l.began) > redialWait {
 		return nil, ErrUnreachable
 	}
@@ -69,7 +78,7 @@ func (l *link) call(ctx context.Context, k kind, rank uint16, request []byte, li
 		return nil, ctx.Err()
 	}
 	done := make(chan result, 1)
-	id, err := l.start(k, rank, request, waiter{limit, done})
+	id, err := l.start(c.kind, c.rank, c.body, waiter{c.limit, done})
 	if err != nil {
 		return nil, err
 	}
@@ -79,6 +88,9 @@ func (l *link) call(ctx context.Context, k kind, rank uint16, request []byte, li
 	case <-ctx.Done():
 		l.mu.Lock()
 		defer l.mu.Unlock()
+		if _, unanswered := l.pending[id]; unanswered && c.withdraw {
+			l.out.send(kindWithdraw, id, nil, len(l.pending) > busyCalls)
+		}
 		delete(l.pending, id)
 		return nil, ctx.Err()
 	}

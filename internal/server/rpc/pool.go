@@ -65,23 +65,29 @@ func (p *Pool) Close() {
 // a *BusyError, ErrRefused, ErrUnreachable or ctx's. A dead server is noticed
 // within seconds, but one that is alive may take until ctx ends.
 func (p *Pool) Call(ctx context.Context, addr string, request []byte) ([]byte, error) {
-	return p.call(ctx, addr, kindRequest, 0, request, p.cfg.MaxReply)
+	return p.call(ctx, addr, call{kind: kindRequest, body: request, limit: p.cfg.MaxReply})
 }
 
 // Forward is like Call, for a request that somebody else made. A busy server takes
 // this Pool's requests by rank, lowest first, and Call's have the lowest. A reply
 // of over limit bytes is not kept, and counts as ErrRefused.
 func (p *Pool) Forward(ctx context.Context, addr string, rank uint16, request []byte, limit int) ([]byte, error) {
-	return p.call(ctx, addr, kindRequest, rank, request, limit)
+	return p.call(ctx, addr, call{kind: kindRequest, rank: rank, body: request, limit: limit})
+}
+
+// Consult is like Forward, for a request that is of no use without its reply. If ctx
+// ends first the request is withdrawn, so that a busy server spends nothing on it.
+func (p *Pool) Consult(ctx context.Context, addr string, rank uint16, request []byte, limit int) ([]byte, error) {
+	return p.call(ctx, addr, call{kind: kindRequest, rank: rank, body: request, limit: limit, withdraw: true})
 }
 
 // Ping checks that the server at addr answers, and leaves a connection ready.
 func (p *Pool) Ping(ctx context.Context, addr string) error {
-	_, err := p.call(ctx, addr, kindPing, 0, nil, 0)
+	_, err := p.call(ctx, addr, call{kind: kindPing})
 	return err
 }
 
-func (p *Pool) call(ctx context.Context, addr string, k kind, rank uint16, request []byte, limit int) (reply []byte, err error) {
+func (p *Pool) call(ctx context.Context, addr string, c call) (reply []byte, err error) {
 	// A connection may have been closed while idle, or by a server that has
 	// since restarted, so a second one gets a try.
 	for range 2 {
@@ -89,7 +95,7 @@ func (p *Pool) call(ctx context.Context, addr string, k kind, rank uint16, reque
 		if l == nil {
 			return nil, ErrUnreachable
 		}
-		if reply, err = l.call(ctx, k, rank, request, limit); !errors.Is(err, ErrUnreachable) {
+		if reply, err = l.call(ctx, c); !errors.Is(err, ErrUnreachable) {
 			break
 		}
 	}

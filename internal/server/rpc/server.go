@@ -82,6 +82,7 @@ type caller struct {
 	out     outbox
 	open    atomic.Int64 // frames read and not answered
 	running atomic.Int64
+	queued  queued
 }
 
 func (s *server) serve(ctx context.Context, conn net.Conn) {
@@ -104,9 +105,14 @@ func (s *server) serve(ctx context.Context, conn net.Conn) {
 // next reads one frame and sets about answering it.
 func (c *caller) next(ctx context.Context, r *bufio.Reader) error {
 	h, err := readHeader(r, c.MaxRequest)
-	switch c.open.Add(1); {
-	case err != nil:
+	if err != nil {
 		return err
+	}
+	if h.kind == kindWithdraw && h.size == 0 {
+		c.queued.withdraw(h.id)
+		return nil
+	}
+	switch c.open.Add(1); {
 	case h.kind == kindPing && h.size == 0:
 		c.answer(kindReply, h.id, nil)
 		return nil
@@ -126,14 +132,28 @@ func (c *caller) next(ctx context.Context, r *bufio.Reader) error {
 	}
 	run := func() {
 		defer c.inbound.give(held)
-		c.handle(ctx, h.id, request)
+		if c.dequeue(h.id) {
+			c.handle(ctx, h.id, request)
+		}
 	}
 	refuse := func() {
 		c.inbound.give(held)
-		c.shed(h.id, h.size)
+		if c.dequeue(h.id) {
+			c.shed(h.id, h.size)
+		}
 	}
+	c.queued.add(h.id)
 	c.gate.Submit(c.priority(h.id, h.size), run, refuse)
 	return nil
+}
+
+// dequeue reports whether a request that leaves the gate is still wanted. If not, it answers it.
+func (c *caller) dequeue(id uint64) bool {
+	withdrawn := c.queued.remove(id)
+	if withdrawn {
+		c.answer(kindRefused, id, nil)
+	}
+	return !withdrawn
 }
 
 // readRequest reads a request's body. The sender chooses how long a large one takes to arrive, so when room
