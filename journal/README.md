@@ -289,6 +289,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [237](237-clocks-links-and-floods-across-machines.md) Clocks, links and floods across machines.
 - [980](980-rehearsing-the-surge.md) Rehearsing the surge at a tenth, on many machines.
 - [1010](1010-the-whole-country.md) The whole country: a failed try, and two fifths of it.
+- [1011](1011-work-that-nobody-awaits.md) A member's work that nobody awaits.
+- [1012](1012-idle-streams-to-gateways.md) Idle streams to gateways.
 - [981](981-a-cheaper-varnia.md) A cheaper Varnia.
 - [320](320-a-generator-behind-on-idle-cores.md) A load generator that fell behind.
 - [935](935-a-whole-network-on-a-fake-clock.md) A whole network on a fake clock.
