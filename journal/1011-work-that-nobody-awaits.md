@@ -40,7 +40,7 @@ In one more run we counted at three members. Each dropped 3,800 to 7,200 request
 
 These remove waste in overload. A member that keeps up gains nothing, and 972's 3,000 a second had no copies in it. Nothing was run on many machines.
 
-Real clients ran once, on three cores: 432 online, a die-off and a block, and a pause and a restart in the council at the peak. All connected, none of 165 moves was mistaken, and no promise was broken.
+Real clients ran once, on three cores: 432 online, a die-off and a block, and a pause and a restart in a council of four at the peak. All connected, none of 165 moves was mistaken, and no promise was broken.
 
 **The price.** While members are saturated, a question may reach only three of them. If hostile ones are the quickest, and do not pass it on, the relay is watched only once more honest members have been asked, by anyone.
 A member's counts of questions and of people cut off also miss what was withdrawn.
