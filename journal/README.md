@@ -317,6 +317,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [952](952-four-last-wrong-answers.md) A removed portal's relays get time to fail over; bugs 109, 110 and 348.
 - [955](955-the-second-half-on-real-processes.md) Notices, the multiplexer, `tls`, braids and fronts, checked independently on real processes.
 - [956](956-which-new-limits-hold.md) A second independent check of limits and fault tests. Parts of 324 and 326 are open.
+- [1003](1003-nat-and-the-whole-device-on-real-processes.md) NAT, the whole device and the operator's commands, checked independently on real processes.
 
 ## Programs and documentation
 
