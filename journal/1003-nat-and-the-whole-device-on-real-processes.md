@@ -1,7 +1,7 @@
 # 1003. NAT, the whole device and the operator's commands, on real processes
 
 These were checked independently, in network namespaces, against the guides. Residents kept long and short transfers going to an echo site, and compared every byte.
-Their wallets gave the vouchers spent. The runs under load were repeated after the fixes, at 8abc7466. Each case ran two or three times, so a rare fault would be missed.
+Their wallets gave the vouchers spent. The runs under load, but for the flood of DNS, were repeated after the fixes, at 8abc7466. No case ran more than a few times, so a rare fault would be missed.
 
 ## Findings
 
