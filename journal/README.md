@@ -318,6 +318,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [955](955-the-second-half-on-real-processes.md) Notices, the multiplexer, `tls`, braids and fronts, checked independently on real processes.
 - [956](956-which-new-limits-hold.md) A second independent check of limits and fault tests. Parts of 324 and 326 are open.
 - [1003](1003-nat-and-the-whole-device-on-real-processes.md) NAT, the whole device and the operator's commands, checked independently on real processes.
+- [1004](1004-checking-the-new-designs.md) An independent check of NAT, shifts, shares and the changed tests. A line that loses UDP waits 5 minutes.
 
 ## Programs and documentation
 
