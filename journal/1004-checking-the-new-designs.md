@@ -18,6 +18,39 @@ A client that hears the council and its lifeline, and none of three STUN servers
 
 **Limit 324** holds as it is now worded. It costs the target for waves: see [1020](1020-every-block-is-outwaited.md).
 
+## Live runs
+
+One run each, mostly on three cores. Waits are for a relay, in the worst group.
+
+| scenario | size | at | result | p99 |
+|---|---|---|---|---|
+| `blips` | whole | cd812e80 | clean; nobody paid | 3.8 s |
+| `trapped` | a quarter | cd812e80 | clean | 8.4 s |
+| `fake-relays` | half | cd812e80 | clean | 4.6 s |
+| `online-under-faults` | two fifths | cd812e80 | clean | 16 s |
+| `nat-lost-udp` | whole | cd812e80 | **`recovery`, 18 times** | over 75 s |
+| `nat-short-lives` | whole | 948651bb | **`recovery`, once** | 65 s |
+| `portals-cut` | a third of its nodes and asks | 948651bb | clean | 23 s |
+| `newcomers-hostile-member`; `broken-answers-a-stranger` | whole | fd3ba13b | passed; caught | |
+
+**The wait of 65 s.** A relay ended its shift 35 s after a portal died, and the council said for a minute that a successor was due. The likely cause is the new rule that waits for a silent portal's reserve (`awaitsReserve`), but that is not proved.
+The rule saves a voucher, which outranks the wait. The checker has no such excuse, and was left as it is.
+
+**Five runs were void,** for lack of processors: a quarter of `cheap-attacks`, which was not tried again; first tries of `blips` and `online-under-faults`; and two of `nat-short-lives` with twice the people.
+Four of them broke P1's 30 s and `recovery`, and none broke P2 to P8. In the fifth, a portal's pause of 8 s reset a download.
+
+## Seating
+
+The model at a tenth of the size, one seed, at 716a06f2 and cd812e80. Later changes to seating were only read.
+
+| | before | after |
+|---|---|---|
+| known at the peak: `enumeration`; `6-knock-out`; `follow` | 11.7%; 23.5%; 39.7% | 11.7%; 23.5%; 38.4% |
+| served at worst: `hostile-relays`; `fakes-many-networks` | 91.4%; 94.8% | 91.4%; 95.0% |
+
+Fakes that claim to be part-time leave 95.1% served. With nine honest relays in ten behind NAT, fakes leave 98.4% served, and 92.2% of those who cannot punch.
+Two results of others are at or over two points: knocking out shifts ([1060](1060-a-shift-for-a-part-time-relay.md)), and a sleeper whose fakes make churn seem high, which was not run but would gain about 3.5.
+
 ## Strictness
 
 | change | verdict |
