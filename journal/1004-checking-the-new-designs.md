@@ -32,8 +32,9 @@ One run each, mostly on three cores. Waits are for a relay, in the worst group.
 | `nat-short-lives` | whole | 948651bb | **`recovery`, once** | 65 s |
 | `portals-cut` | a third of its nodes and asks | 948651bb | clean | 23 s |
 | `newcomers-hostile-member`; `broken-answers-a-stranger` | whole | fd3ba13b | passed; caught | |
+| `dead-portal-split` | whole | 92ba1824 | clean | 76 s |
 
-**The wait of 65 s.** A relay ended its shift 35 s after a portal died, and the council said for a minute that a successor was due. The likely cause is the new rule that waits for a silent portal's reserve (`awaitsReserve`), but that is not proved.
+**The wait of 65 s.** A relay ended its shift 35 s after a portal died, and the council said for a minute that a successor was due. The cause seems to be the new rule that waits for a silent portal's reserve (`awaitsReserve`): in one run at 92ba1824 without it, that person paid and had a relay in 10 s, and nothing was violated.
 The rule saves a voucher, which outranks the wait. The checker has no such excuse, and was left as it is.
 
 **Five runs were void,** for lack of processors: a quarter of `cheap-attacks`, which was not tried again; first tries of `blips` and `online-under-faults`; and two of `nat-short-lives` with twice the people.
