@@ -119,7 +119,7 @@ func TestLiveAbandonedConnections(t *testing.T) {
 				})
 			}}
 			raw, err = narrow.DialContext(ctx, "tcp", addr)
-			return raw, err
+			return struct{ net.Conn }{raw}, err // A bare socket would be given a client's short queue, and its writes would block.
 		}}
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 		defer cancel()
