@@ -53,8 +53,8 @@ func TestHostileControlsCannotStopADecision(t *testing.T) {
 		gang
 		median, worst time.Duration
 	}{
-		{gang{honest: 10, hostile: 5}, 4 * s, 5 * s},
-		{gang{honest: 10, hostile: 8}, 4 * s, 5 * s},
+		{gang{honest: 10, hostile: 5}, 7 * s, 8 * s},
+		{gang{honest: 10, hostile: 8}, 7 * s, 8 * s},
 		{gang{honest: 32, hostile: 29}, 6 * s, 8 * s},
 		{gang{honest: 200, hostile: 100}, 5 * s, 8 * s},
 		{gang{honest: 200, hostile: 100, honestWidePrefixes: 4}, 5 * s, 8 * s},

@@ -39,7 +39,7 @@ func TestARelayThatDiesWhileItWaitsItsTurnIsFound(t *testing.T) {
 	b.step(liveness.Brought{Relay: r.key})
 	b.wait(s, r)
 	r.dies = b.now
-	b.loses(r, liveness.Gone, s, 5*s)
+	b.loses(r, liveness.Gone, s, 8*s)
 }
 
 // After a restart that is every relay, and each is waiting for the portal's processors.

@@ -614,7 +614,7 @@ func TestDieOffsAreFoundPromptly(t *testing.T) {
 		share float64
 		limit time.Duration
 	}{
-		{0.05, 4 * s}, {0.2, 4 * s}, {0.5, 4 * s}, {0.8, 4 * s},
+		{0.05, 7 * s}, {0.2, 7 * s}, {0.5, 7 * s}, {0.8, 7 * s},
 		{0.95, 40 * s}, // it looks like the portal's own trouble, until the relays have had time to fail over
 	} {
 		var took []time.Duration
@@ -645,7 +645,7 @@ func TestOneDeathLeadsToTheRestOfADieOff(t *testing.T) {
 		complaints int
 		limit      time.Duration
 	}{
-		{0.2, 1, 5 * s}, {0.5, 1, 5 * s}, {0.2, 0, 6 * s}, {0.01, 0, longestIdle + 4*s},
+		{0.2, 1, 8 * s}, {0.5, 1, 8 * s}, {0.2, 0, 9 * s}, {0.01, 0, longestIdle + 4*s},
 	} {
 		var last []time.Duration
 		for seed := range seeds() {

@@ -169,13 +169,19 @@ func (m *Machine) clearlyDead(r *relay) bool {
 	if s.rounds < needed || m.now.Sub(s.counted) < lagTrips*r.lag || m.health == sound && m.now.Before(m.recovered) {
 		return false
 	}
-	if r.attachedAt.IsZero() && m.now.Sub(s.since) < comeBack {
+	if r.attachedAt.IsZero() && m.now.Sub(s.since) < comeBack || m.mayStandStill(r) {
 		return false
 	}
 	if m.lone {
 		return s.pathSound || m.health == sound && m.refuses(r) && !r.attached // A firewall refuses too, but ends no uplink.
 	}
 	return s.pathSound || !r.silence.reached && (word == Failed || word == Unchecked)
+}
+
+// mayStandStill reports whether r's silence could be a passing one. A relay that waits for a processor
+// is missed by every witness, but its machine neither ends its uplink nor refuses connections.
+func (m *Machine) mayStandStill(r *relay) bool {
+	return r.attached && !m.refuses(r) && m.now.Sub(latest(r.owed, r.shook.answered)) < timing.Settle
 }
 
 // judge gives the verdicts that are due. One on a watched relay seats a successor at once, which must not

@@ -18,10 +18,10 @@ func TestEveryDeathIsReportedAndCostsNoVoucher(t *testing.T) {
 		refuses         bool // the machine stays up
 		soonest, latest time.Duration
 	}{
-		{sibling, 20, 1, false, s, 1700 * ms},
-		{sibling, 20, 10, false, s, 2500 * ms},
-		{sibling, 2500, 500, false, s, 2500 * ms},
-		{standby, 1, 1, false, s, 1700 * ms},
+		{sibling, 20, 1, false, s, 5100 * ms},
+		{sibling, 20, 10, false, s, 5500 * ms},
+		{sibling, 2500, 500, false, s, 5500 * ms},
+		{standby, 1, 1, false, s, 5100 * ms},
 		{lone, 20, 1, true, s, 1200 * ms},
 		// The portal may only have lost its path.
 		{lone, 6, 1, false, 19 * s, 22 * s},

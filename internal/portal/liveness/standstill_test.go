@@ -1,0 +1,77 @@
+package liveness_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/portal/liveness"
+	"example.com/hopscotch/internal/proto/timing"
+)
+
+// standStill has r answer nobody for a while from now, and keep its uplink. Then it reads the ping that was waiting.
+func (b *bench) standStill(r *host, lasts time.Duration) {
+	r.dies = b.now
+	b.at(b.now+lasts, func() {
+		r.dies, r.pong = never, 0
+		ping := liveness.Question{Kind: liveness.Ping, Relay: r.key, At: zero.Add(b.now - lasts)}
+		b.step(liveness.Answer{Question: ping, Outcome: liveness.Passed})
+	})
+}
+
+func TestARelayThatStandsStillForAMomentIsKept(t *testing.T) {
+	for _, with := range []company{sibling, standby, siblingDown, lone} {
+		for _, lasts := range []time.Duration{2 * s, 3 * s, timing.Settle - step} {
+			for _, watched := range []int{0, 1} {
+				t.Run(fmt.Sprintf("%s/%v/%d watched", with, lasts, watched), func(t *testing.T) {
+					b := newBench(t, 20, with)
+					b.wait(2*s, b.relays[:watched]...)
+					b.standStill(b.relays[0], lasts)
+					b.step(liveness.Owes{Relay: b.relays[0].key, Since: zero.Add(b.now)})
+					b.wait(time.Minute, b.relays[:watched]...)
+					b.noneLost()
+				})
+			}
+		}
+	}
+}
+
+func TestOnlyMereSilenceIsGivenTimeToPass(t *testing.T) {
+	for name, c := range map[string]struct {
+		sign            func(*bench, *host)
+		soonest, latest time.Duration
+	}{
+		"its port refuses": {func(_ *bench, r *host) { r.refuses = true }, s, 1700 * ms},
+		"its uplink ends":  {func(b *bench, r *host) { b.leave(r)() }, s, 1700 * ms},
+		"there is no sign": {func(*bench, *host) {}, timing.Settle, timing.Settle + 2*step},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench(t, 20, sibling)
+			b.relays[0].dies = b.now
+			c.sign(b, b.relays[0])
+			b.loses(b.relays[0], liveness.Gone, c.soonest, c.latest)
+		})
+	}
+}
+
+func TestNoRelayHoldsItsUsersByStandingStillAgainAndAgain(t *testing.T) {
+	for _, up := range []time.Duration{ms, 100 * ms, 500 * ms, 2 * s, 4 * s, 9 * s} {
+		for _, down := range []time.Duration{2 * s, 3 * s, 4 * s, timing.Settle - step} {
+			b := newBench(t, 8, sibling)
+			r, began := b.relays[0], b.now
+			b.keepAsking(r, began)
+			for at := began; at < began+timing.Minute; at += up + down {
+				b.at(at, func() { b.standStill(r, down) })
+			}
+			b.wait(45 * s)
+			var longest time.Duration
+			for _, k := range r.facts {
+				longest = max(longest, k.Heard.Sub(k.Since)-k.Gap)
+			}
+			t.Logf("still for %v after each %v: %v after %v, with evidence for %v", down, up, r.verdict, r.gone-began, longest)
+			if r.gone == never && longest < 4*s {
+				t.Error("its users have neither a verdict nor evidence")
+			}
+		}
+	}
+}
