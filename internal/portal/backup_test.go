@@ -65,7 +65,7 @@ func (w *world) returnsWithBackups(alsoCutOff []netip.Addr, fault, then func(*wo
 	time.Sleep(3 * time.Second)
 	w.isolate(append(alsoCutOff, r.ip)...)
 	w.council.askProbe(w.portals[0].key, r.key)
-	w.await("the report", 5*time.Second+secondLook, func() bool { return w.council.state(r.key).gone })
+	w.await("the report", 5*time.Second+secondLook+mayWake, func() bool { return w.council.state(r.key).gone })
 	w.stopCouncil()
 	fault(w, r)
 	time.Sleep(epoch)

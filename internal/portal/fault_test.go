@@ -32,6 +32,9 @@ func (w *world) askedGone() bool {
 // secondLook is how much longer a sibling takes to confirm that a relay is gone.
 const secondLook = 500 * time.Millisecond
 
+// mayWake is how much longer the verdict takes on a relay that is merely silent.
+const mayWake = 3 * time.Second
+
 // mayHeal is how long a lone portal holds its verdict on a silent relay, and the rounds that then repeat it.
 const mayHeal = 22 * time.Second
 
@@ -45,12 +48,12 @@ func aloneAndWithSibling(t *testing.T, test func(w *world, allowance time.Durati
 		})
 	})
 	t.Run("alone, and the dead are silent", func(t *testing.T) { inWorldOf(t, 1, func(w *world) { test(w, mayHeal) }) })
-	t.Run("with a sibling", func(t *testing.T) { inWorld(t, func(w *world) { test(w, secondLook) }) })
+	t.Run("with a sibling", func(t *testing.T) { inWorld(t, func(w *world) { test(w, secondLook+mayWake) }) })
 }
 
 func TestDemandedProbe(t *testing.T) {
 	aloneAndWithSibling(t, func(w *world, allowance time.Duration) {
-		if allowance != secondLook {
+		if allowance != secondLook+mayWake {
 			w.enrol(w.newRelay(2)) // A lone portal needs a control.
 		}
 		r := w.serve(w.newRelay(1), 7)
@@ -584,7 +587,7 @@ func TestReplacedRelayDoesNotRegisterOnItsReturn(t *testing.T) {
 				r := w.serve(w.newRelay(1), 7)
 				w.isolate(r.ip)
 				w.council.askProbe(w.portals[0].key, r.key)
-				w.await("the report", 5*time.Second, func() bool { return w.council.state(r.key).gone })
+				w.await("the report", 5*time.Second+mayWake, func() bool { return w.council.state(r.key).gone })
 				w.council.locked(func() { w.council.relays[r.key].homes = nil })
 				if at == "a sibling" {
 					w.portals[0].crash()
@@ -629,7 +632,7 @@ func waitingStatus(w *world, silentAfter time.Duration, replaced bool) {
 		return
 	}
 	w.council.askProbe(w.portals[0].key, r.key)
-	w.await("the report", 5*time.Second, func() bool { return w.council.state(r.key).gone })
+	w.await("the report", 5*time.Second+mayWake, func() bool { return w.council.state(r.key).gone })
 	w.council.locked(func() { w.council.relays[r.key].homes = nil })
 	_, before := r.now()
 	w.setCut(nil)

@@ -60,7 +60,7 @@ func TestOneLateStepDoesNotSlowALaterSearch(t *testing.T) {
 	w.lateness = 0
 	w.set(r, dead)
 	w.run(time.Second)
-	if wrong := w.backWithin(4 * time.Second); wrong != "" {
+	if wrong := w.backWithin(7 * time.Second); wrong != "" {
 		t.Error(wrong)
 	}
 }

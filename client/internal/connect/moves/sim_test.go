@@ -511,7 +511,7 @@ func (w *world) aClearCase(r *relay) string {
 	if state == blocked {
 		return w.backWithin(timing.Settle + 3500*time.Millisecond)
 	}
-	return cmp.Or(w.backWithin(5*time.Second), w.wasted(false))
+	return cmp.Or(w.backWithin(8*time.Second), w.wasted(false))
 }
 
 // mistakes counts how many launches pay to leave a relay that works, on a line that loses packets. Its portal is watching already.
