@@ -27,7 +27,7 @@ A dead relay's users now wait past `timing.LifelineAfter`, so a die-off loads th
 **Slow relays are still replaced** ([1010](1010-the-whole-country.md)). By reading, one that is heard on its uplink, but whose handshakes keep stopping for 2.5 s, is given up after 20 s.
 A hostile relay that holds its users looks the same, so that wait must stay well under the minute. Those relays were starved for nearly two. A longer wait was not tried.
 
-**Two tests are still to be replaced.**
+**Tests.** Bounds on replacing a silent relay grew by 3 to 3.5 s, and those on a refused port did not. That was checked independently. Two needed more:
 
-- No simulation in `liveness` now notices the planted flaw "a relay's own lag is ignored", probably because 5 s covers the lag of an attached relay. A fault in which slow relays also lose their uplinks may notice it.
-- `TestALateRegistrationWinsASuccessorNoTime` takes a successor to exist 5 s after a silent death. It should count from when one is drawn.
+- The 5 s hid the planted flaw "a relay's own lag is ignored". A new fault, in which slow relays also lose their uplinks, catches it again.
+- `TestALateRegistrationWinsASuccessorNoTime` took a successor to exist 5 s after a silent death. It now waits for one, and still allows only the minute.

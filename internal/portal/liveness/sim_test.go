@@ -547,6 +547,17 @@ var faults = map[string]fault{
 		w.degrade(w.some(w.relays, 0.2), w.between(400*ms, 800*ms), 0.05)
 		return faultAt + 30*s
 	},
+	"a few relays' links are slow, and lose their uplinks": func(w *sim) time.Duration {
+		for _, h := range slices.Concat(w.relays, w.council) {
+			h.rtt /= 4
+		}
+		slow := w.some(w.relays, 0.2)
+		w.degrade(slow, w.between(400*ms, 800*ms), 0)
+		for _, r := range slow {
+			w.at(w.between(faultAt, faultAt+30*s), w.leave(r))
+		}
+		return faultAt + 30*s
+	},
 	"the portal is swamped": func(w *sim) time.Duration {
 		mean := float64(w.between(100*ms, 3*s))
 		w.swamp = func() time.Duration {

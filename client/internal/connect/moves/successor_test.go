@@ -25,7 +25,15 @@ func TestALateRegistrationWinsASuccessorNoTime(t *testing.T) {
 		w.run(20 * time.Second)
 		w.fresh = []string{unregistered}
 		w.set(w.relays[0], dead)
-		w.after(withheld, func() { w.set(w.relays[1], blocked) })
+		var register func()
+		register = func() {
+			if len(w.relays) > 1 {
+				w.set(w.relays[1], blocked)
+			} else { // It has yet to be seated.
+				w.after(100*time.Millisecond, register)
+			}
+		}
+		w.after(withheld, register)
 		if w.run(time.Minute); !w.online() {
 			t.Errorf("withheld for %v: it is not back after a minute", withheld)
 		}
