@@ -16,6 +16,7 @@ func (w *world) invitedAndBlocked() (record.Invitation, *disk) {
 	d.edit(w.t, func(saved *wallet.Wallet) { saved.Spares = nil })
 	inviter := w.open(new(disk), 0)
 	defer inviter.Close()
+	w.dial(inviter) // or its own voucher might be redeemed later, and counted
 	invitation, err := inviter.Invite(w.context(), 1)
 	if err != nil {
 		w.t.Fatal(err)

@@ -440,7 +440,8 @@ func (w *world) openConfig(cfg connect.Config, d *disk, clockError time.Duration
 			if err != nil || roundTrip == 0 {
 				return conn, err
 			}
-			return &farConn{Conn: conn, first: roundTrip}, nil
+			open, end := context.WithCancel(w.t.Context())
+			return &farConn{conn, roundTrip, open, end}, nil
 		},
 	}
 	s, err := connect.New(cfg)
@@ -455,14 +456,24 @@ func (w *world) openConfig(cfg connect.Config, d *disk, clockError time.Duration
 type farConn struct {
 	net.Conn
 	first time.Duration
-	once  sync.Once
-	until time.Time
+	open  context.Context
+	close context.CancelFunc
 }
 
-func (c *farConn) Write(p []byte) (int, error) {
-	c.once.Do(func() { c.until = time.Now().Add(c.first) })
-	time.Sleep(time.Until(c.until))
-	return c.Conn.Write(p)
+// Read does the waiting, until Close at most. Callers hold locks meanwhile, and to wait for one stops a fake clock.
+func (c *farConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if wait := c.first; wait > 0 && n > 0 {
+		if c.first = 0; !host.Sleep(c.open, wait) {
+			return 0, net.ErrClosed
+		}
+	}
+	return n, err
+}
+
+func (c *farConn) Close() error {
+	c.close()
+	return c.Conn.Close()
 }
 
 func (w *world) context() context.Context {
