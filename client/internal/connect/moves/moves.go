@@ -89,11 +89,7 @@ func (m *Machine) noteLateness(late time.Duration) {
 		m.paths.Resume()
 		return
 	}
-	most := mostSlack
-	if m.paths.Adrift() { // Slack puts off the very steps that would show a stall to be over, so only a long search earns much.
-		most = min(most, m.paths.Searched()/2)
-	}
-	m.step.Line.Slack = min(max(m.step.Line.Slack/4-usualLateness, slackPerLateness*(late-usualLateness), 0), most)
+	m.step.Line.Slack = max(m.step.Line.Slack/4-usualLateness, min(slackPerLateness*(late-usualLateness), mostSlack), 0)
 }
 
 func (m *Machine) rules() []machine.Rule {
