@@ -157,6 +157,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1020](1020-every-block-is-outwaited.md) Every block is outwaited for 5 s, even in a wave (bug 324).
 - [1021](1021-other-wasted-vouchers.md) Vouchers spent on a silent portal's account or a dead successor's, and sound relays that were found gone.
 - [1022](1022-what-grew-with-the-wait.md) The work that grew with a client's wait, and a slack that outlived its cause.
+- [1024](1024-slack-and-a-waves-tail.md) Two bounds on slack, and a tail that was not explained.
 - [1023](1023-a-relay-that-stands-still.md) Mere silence must last 5 s before a relay is gone.
 - [911](911-what-no-client-can-tell.md) Why what is left of bugs 44, 162, 281 and 322 cannot be fixed. *Partly superseded by [951](951-which-limits-hold.md).*
 - [912](912-claiming-an-invitation.md) An invitation is claimed as soon as it is opened.
