@@ -14,7 +14,7 @@ These are for people online in the first 45 s of `wave`, one run each, at fd3ba1
 **The 21 s did not recur in these, so its cause is not proved.** Timers were late by only 0.44 s at p99. The second row had almost no slack and the longest tail, so slack is not the only cause.
 The trace of the slowest searches failed: it counted a dormant client's sleep as a search.
 
-**Nothing was changed.** The third row is the one to pursue. It is a bound in `noteLateness`. It needs repeated runs, some with stalls put in on purpose, and the first row on 16 threads beside it.
+**Nothing was changed.** The third row is the one to pursue. It is a bound in `noteLateness`, in 07b0434a. It needs repeated runs, some with stalls put in on purpose, and the first row on 16 threads beside it.
 
     sed 's/"90s"/"45s"/; s/3_000, lasts = "60s"/1_250, lasts = "25s"/' scenarios/wave.toml > short.toml
     go run ./cmd/varnia run short.toml --out out
