@@ -35,7 +35,8 @@ func passing(d time.Duration) func() bool {
 	return func() bool { return time.Now().After(end) }
 }
 
-// A relay is frozen and replaced. It wakes in a later epoch, while the council and its successor are down.
+// A relay is frozen and replaced. It wakes while the council and its successor are down, in an epoch for which that never registered.
+// In an earlier one, the replicas would see that the successor's lease has run out, and rightly list the relay.
 func TestAPortalsLostDiskListsNoReplacedRelay(t *testing.T) {
 	for name, script := range map[string]string{"empty": `rm -r "$1/data"`, "old": `rm -r "$1/data"; mv "$1/old" "$1/data"`} {
 		t.Run(name, func(t *testing.T) {
@@ -58,7 +59,8 @@ func TestAPortalsLostDiskListsNoReplacedRelay(t *testing.T) {
 				return nil
 			})
 			n.kill(slices.DeleteFunc(n.all("council", "relay", "client"), func(m *member) bool { return m == relay })...)
-			time.Sleep(20 * time.Second)
+			p := n.rosters().Params()
+			time.Sleep(max(p.Epoch, time.Until(p.End(p.EpochAt(time.Now().Add(p.Lease+p.Slack()))))) + p.Slack())
 			n.kill(portals...)
 			for _, m := range portals {
 				shell(t, script, m.Dir)

@@ -53,7 +53,8 @@ func within(prefixes []netip.Prefix, ip netip.Addr) bool {
 type Exit struct {
 	policy        Policy
 	own           []netip.Addr
-	ingress       map[netip.AddrPort]string // where the ingress listens, by each address at which a stranger finds it
+	machine       func() ([]netip.Addr, error) // its addresses now
+	ingress       map[netip.AddrPort]string    // where the ingress listens, by each address at which a stranger finds it
 	isGateway     func(target string) bool
 	resolve       func(ctx context.Context, name string, family dnsmessage.Type) ([]netip.Addr, error)
 	ask           func(ctx context.Context, q dnsmessage.Question, signed bool) (*dnsmessage.Message, error)
@@ -93,7 +94,7 @@ func New(cfg Config) *Exit {
 	guard, local := cfg.newResolverGuard(cfg.Ingress.Addr()), cfg.Ingress.String()
 	names := &resolver{guard: guard, spare: make(chan struct{}, maxSpare)}
 	e := &Exit{
-		policy: cfg.Policy, own: append(own, cfg.Egress, cfg.OtherEgress), isGateway: cfg.IsGateway,
+		policy: cfg.Policy, own: append(own, cfg.Egress, cfg.OtherEgress), machine: interfaceAddresses, isGateway: cfg.IsGateway,
 		ingress: map[netip.AddrPort]string{cfg.Ingress: local, cfg.AdvertisedIngress: local},
 		resolve: names.resolve, ask: names.ask, spare: names.spare, guard: guard, first: egressOf(cfg.Host),
 	}
@@ -246,7 +247,7 @@ func (e *Exit) hides(addr netip.AddrPort) bool {
 	if e.exempt(addr) {
 		return false
 	}
-	now, err := interfaceAddresses()
+	now, err := e.machine()
 	outOfFiles := errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) // A client can cause that.
 	return outOfFiles || slices.Contains(e.own, addr.Addr()) || slices.Contains(now, addr.Addr())
 }
