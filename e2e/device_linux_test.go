@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	endian "encoding/binary"
 	"errors"
@@ -350,8 +351,8 @@ func TestTheWholeDeviceIsCarriedAndFailsClosed(t *testing.T) {
 	r.triesEveryWayOut()
 	check(t, contains(r.run("status", "--dir", filepath.Join(c.dir, r.name)), "tun-off"))
 	r.capture()
-	io.WriteString(download, "anyone there?")
-	if _, err := io.Copy(io.Discard, download); !errors.Is(err, syscall.ECONNRESET) {
+	_, told := io.WriteString(download, "anyone there?") // A socket reports its reset once, to whichever call comes first.
+	if _, err := io.Copy(io.Discard, download); !errors.Is(cmp.Or(told, err), syscall.ECONNRESET) {
 		t.Errorf("a download that was cut short ended with %v", err)
 	}
 	r.isCarriedWhole()
