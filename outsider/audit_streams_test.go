@@ -159,8 +159,8 @@ func echoCalls() {
 	}
 }
 
-// streamers starts three clients, each with a dozen flows at a time, on relays of one carrier.
-func (s *stage) streamers(carrier string) (users []*proc, f *flows) {
+// streamers starts three clients, each with n flows at a time, on relays of one carrier.
+func (s *stage) streamers(carrier string, n int) (users []*proc, f *flows) {
 	for range 14 {
 		s.addRelay("--carrier", carrier)
 	}
@@ -172,7 +172,7 @@ func (s *stage) streamers(carrier string) (users []*proc, f *flows) {
 	for _, p := range users {
 		s.homeOf(p)
 		need(s.online(p, 60*sec), p.name+" is online")
-		for range 12 {
+		for range n {
 			s.every(sec/2, func() { f.one(p) })
 		}
 	}
@@ -185,7 +185,7 @@ func TestAuditStreams(t *testing.T) {
 	for _, carrier := range []string{"tls", "tcp", "udp"} {
 		t.Run(carrier, func(t *testing.T) {
 			audit(t, plan{2 * time.Minute, 4, 8, 0, seedOr(55)}, func(s *stage) {
-				users, f := s.streamers(carrier)
+				users, f := s.streamers(carrier, 12)
 				portals := s.of("portal")
 				for round := range 15 {
 					switch round % 5 {

@@ -32,19 +32,30 @@ event = [
 nodes = 21
 relays = 30
 clients = 1_000
+tls = %[5]v
+relay_nat = %[6]v
+client_hard_nat = 0.2
+
+[churn]
+part_time = %[7]v
+shift = "100s"
+shift_every = "160s"
 
 [demand]
 rate = 5
+online = %[8]v
 
 [censor]
 identities = 5
 strategies = ["harvest", "race", "time_shift", "cry_wolf", "scan"]
 block_delay = "wave"
+lifelines = %[9]d
 %[4]s`
 
 // Random returns a scenario of 6 to 12 faults on any roles, which may overlap.
 // Some also have a one-way partition of whole sites, partial cuts, a restore, slow lines, a
-// lost carrier or frozen lines.
+// lost carrier, frozen lines, a held council or a failing lifeline. Some have relays on tls, behind NAT
+// or on short shifts, people who stay online, or a lifeline that the censor runs.
 func Random(seed int64) []byte {
 	rng := rand.New(rand.NewPCG(uint64(seed), 0))
 	var events strings.Builder
@@ -68,8 +79,15 @@ func Random(seed int64) []byte {
 	if rare.IntN(3) == 0 && lines == "" {
 		events.WriteString(randomFilter(rare, scenario.Freeze))
 	}
+	// Whoever restores a council checks their clock first.
+	if rare.IntN(4) == 0 && !restored {
+		events.WriteString(randomJump(rare))
+	}
 	for cuts := rand.New(rand.NewPCG(uint64(seed), 2)); cuts.IntN(2) == 0; {
 		events.WriteString(randomCut(cuts))
+	}
+	for lifelines := rand.New(rand.NewPCG(uint64(seed), 3)); lifelines.IntN(2) == 0; {
+		events.WriteString(randomLifelineFault(lifelines))
 	}
 	irreplaceable := restored
 	for range 6 + rng.IntN(7) {
@@ -103,7 +121,17 @@ func Random(seed int64) []byte {
 		fmt.Fprintf(&events, `  { at = "%dms", do = %q, role = %q, %s, lasts = "%ds"%s },`+"\n",
 			rng.IntN(1000*lastStart), kind, role, who, 1+rng.IntN(longestFault), randomOffset(rng, kind, role))
 	}
-	return fmt.Appendf(nil, randomWorld, seed, randomSeconds, events.String(), lines)
+	world := rand.New(rand.NewPCG(uint64(seed), 4))
+	tls, behindNAT, partTime := pick(world, 0, 0.667, 1), pick(world, 0, 0, 0.3, 0.6), pick(world, 0, 0, 0.2)
+	online, hostileLifelines := pick(world, 0, 0.03), pick(world, 0, 0, 1)
+	return fmt.Appendf(nil, randomWorld, seed, randomSeconds, events.String(), lines, tls, behindNAT, partTime, online, hostileLifelines)
+}
+
+func randomLifelineFault(rng *rand.Rand) string {
+	kind := pick(rng, scenario.Kill, scenario.Pause, scenario.Restart, scenario.RestartEmpty, scenario.DiskFull,
+		scenario.Partition, scenario.PartitionIn, scenario.PartitionOut, scenario.Degrade, scenario.ClockSkew)
+	return fmt.Sprintf(`  { at = "%dms", do = %q, role = "lifeline", share = 1, lasts = "%ds"%s },`+"\n",
+		rng.IntN(1000*lastStart), kind, 1+rng.IntN(longestFault), randomOffset(rng, kind, scenario.Lifeline))
 }
 
 // randomSites mutes or deafens the largest hosting sites.
@@ -128,6 +156,12 @@ func randomFilter(rng *rand.Rand, kind scenario.Kind) string {
 	at := rng.IntN(lastStart)
 	return fmt.Sprintf(`  { at = "%ds", do = %q, pick = "site", share = %v, lasts = "%ds" },`+"\n",
 		at, kind, pick(rng, 0.15, 0.4, 1), 1+rng.IntN(randomSeconds-calmSeconds-at))
+}
+
+// randomJump sets every member's clock so far ahead that the council is held until they are mended.
+func randomJump(rng *rand.Rand) string {
+	return fmt.Sprintf(`  { at = "%ds", do = "clock_skew", role = "council", share = 1, offset = "30d", lasts = "%ds" },`+"\n",
+		rng.IntN(lastStart), 1+rng.IntN(longestFault))
 }
 
 func randomRestore(rng *rand.Rand) string {
