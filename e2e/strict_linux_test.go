@@ -12,6 +12,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"example.com/hopscotch/internal/proto/wire"
 )
 
 // A connection is marked by the first bytes that leave. No others pass, until they are a TLS record's.
@@ -79,6 +81,23 @@ func TestARelayLeavesPort443ToWhoeverHasIt(t *testing.T) {
 	c.newcomer(link).browses()
 }
 
+var largePage = bytes.Repeat([]byte("a large page "), 200_000/13)
+
+func (c *country) serveLargePage() {
+	ln, err := net.Listen("tcp", "203.0.113.80:80")
+	check(c.t, err)
+	c.t.Cleanup(func() { ln.Close() })
+	go http.Serve(ln, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(largePage) }))
+}
+
+func (r *resident) fetchLargePage() error {
+	got, _ := exec.Command("nsenter", at(r.inside, "curl", "--silent", "--max-time", "60", "--noproxy", "", "--socks5-hostname", r.socks, "http://203.0.113.80/")...).Output()
+	if !bytes.Equal(got, largePage) {
+		return fmt.Errorf("it got %d bytes of %d", len(got), len(largePage))
+	}
+	return nil
+}
+
 // The border counts headers too, and 16 KB take about 2 KB of them.
 func TestALineThatFreezesConnectionsCarriesLargePagesForOnePuzzle(t *testing.T) {
 	for _, carrier := range []string{"tls", "tcp", "udp"} {
@@ -86,24 +105,12 @@ func TestALineThatFreezesConnectionsCarriesLargePagesForOnePuzzle(t *testing.T) 
 			c := newCountry(t)
 			link := c.open()
 			c.addRelays(3, "--carrier", carrier)
-			page := bytes.Repeat([]byte("a large page "), 200_000/13)
-			ln, err := net.Listen("tcp", "203.0.113.80:80")
-			check(t, err)
-			defer ln.Close()
-			go http.Serve(ln, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(page) }))
-
+			c.serveLargePage()
 			lift := c.censor("ct bytes > 18000 drop")
 			r := c.newcomer(link)
-			fetch := func() error {
-				got, _ := exec.Command("nsenter", at(c.inside, "curl", "--silent", "--max-time", "60", "--noproxy", "", "--socks5-hostname", r.socks, "http://203.0.113.80/")...).Output()
-				if !bytes.Equal(got, page) {
-					return fmt.Errorf("it got %d bytes of %d", len(got), len(page))
-				}
-				return nil
-			}
 			timed := func(when string) {
 				began := time.Now()
-				eventually(t, "the page comes "+when, fetch)
+				eventually(t, "the page comes "+when, r.fetchLargePage)
 				t.Logf("%s it took %v", when, time.Since(began))
 			}
 			timed("at first")
@@ -120,7 +127,7 @@ func TestALineThatFreezesConnectionsCarriesLargePagesForOnePuzzle(t *testing.T) 
 			lift()
 			r.connect()
 			timed("on an open line")
-			if !holdsWithin(patience, func() bool { return fetch() == nil && !r.saved().Frozen }) {
+			if !holdsWithin(patience, func() bool { return r.fetchLargePage() == nil && !r.saved().Frozen }) {
 				t.Error("the client does not notice that its line is open again")
 			}
 		})
@@ -146,6 +153,48 @@ func TestANewcomerOnALineThatFreezesJoinsAMuchAmendedNetwork(t *testing.T) {
 	r := c.newcomer(link)
 	r.browses()
 	r.spent(1)
+}
+
+// Lifelines with long names stand for a large network's many servers.
+func TestANewcomerOnALineThatFreezesFetchesARosterThatNoConnectionCarries(t *testing.T) {
+	c := newCountry(t)
+	servers := []string{c.keygen("gateway", "--url", "https://"+countryGateway+"/", "--pin")}
+	for i := range 34 {
+		name := fmt.Sprint("lifeline", i)
+		long := strings.Repeat("filler.", 30) + name + ".abroad"
+		servers = append(servers, c.write(name+".descriptor", c.tool("keygen", "lifeline", "--dir", filepath.Join(c.dir, name),
+			"--url", "https://"+long+"/", "--front", "www."+long, "--addr", "203.0.113.11:443", "--portal-addr", "203.0.113.11:7200")))
+	}
+	link := c.foundWith(servers...)
+	c.launch(0, "gateway", "gateway", "--network", c.file(), "--listen", countryGateway+":443")
+	c.addRelays(1)
+	c.censor("ct bytes > 18000 drop")
+	r := c.newcomer(link)
+	r.browses()
+	r.spent(1)
+	if size := len(wire.Marshal(&r.saved().Rosters[0])); size < 18000 {
+		t.Errorf("the roster has only %d bytes", size)
+	}
+}
+
+func TestTheLifelineCarriesALargePageOnALineThatFreezes(t *testing.T) {
+	const ip = "203.0.113.11"
+	c := newCountry(t)
+	c.env = append(c.env, withAllowance)
+	link := c.foundWith(c.keygen("gateway", "--url", "https://"+countryGateway+"/", "--pin"),
+		c.keygen("lifeline", "--url", "https://"+ip+"/", "--pin", "--portal-addr", ip+":7200"))
+	c.launch(0, "gateway", "gateway", "--network", c.file(), "--listen", countryGateway+":443")
+	c.launch(0, "lifeline", "lifeline", "--network", c.file(), "--listen", ip+":443", "--portal-listen", ip+":7200")
+	c.addRelays(1)
+	c.serveLargePage()
+	c.censor("ct bytes > 18000 drop")
+	r := c.newcomer(link)
+	eventually(t, "the page comes through the relay", r.fetchLargePage)
+	c.awaitPass(c.members[0])
+	c.censor("ip daddr 11.0.0.0/8 drop")
+	began := time.Now()
+	eventually(t, "the page comes with every relay blocked", r.fetchLargePage)
+	t.Logf("that took %v", time.Since(began))
 }
 
 func TestARelayComesBackToPort443WhenThatIsOpenedLate(t *testing.T) {

@@ -102,6 +102,12 @@ func NewCensored(g record.Gateway, dial Dialer, e *Experience) *Client {
 // machine's date, if not by that time: see [browser.Trusting]. Until it is called the date is believed.
 func (c *Client) SetPassed(t time.Time) { c.passed.Store(&t) }
 
+// SetFreezes is [Experience.SetFreezes], for a Client that shares no experience.
+func (c *Client) SetFreezes(freezes bool) { c.experience.SetFreezes(freezes) }
+
+// MayFreeze reports whether a request and its reply must keep to a few kilobytes.
+func (c *Client) MayFreeze() bool { return c.experience.MayFreeze() }
+
 // Close ends all dials and connections, and fails the requests on them.
 func (c *Client) Close() { c.stop() }
 
@@ -146,7 +152,11 @@ func (c *Client) post(ctx context.Context, body []byte, work time.Duration, limi
 		resp, reply, err := c.exchange(watched, cn, body, limit)
 		givenUp := watched.Err() != nil
 		cancel()
-		cn.idle.Reset(c.idleTimeout())
+		if c.MayFreeze() && cn.isSpent() { // A lifeline would otherwise have a hundred of them open.
+			cn.idle.Reset(0)
+		} else {
+			cn.idle.Reset(c.idleTimeout())
+		}
 		if err == nil {
 			reply, err = interpret(resp, reply)
 			if err == nil || errors.As(err, new(*BusyError)) {

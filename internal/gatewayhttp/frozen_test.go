@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"example.com/hopscotch/internal/host/line"
 	"example.com/hopscotch/internal/testbed/fakeclock"
@@ -56,4 +57,36 @@ func TestAConnectionToAFrontIsLeftBeforeItFreezes(t *testing.T) {
 			})
 		})
 	}
+}
+
+type closeCounted struct {
+	net.Conn
+	closed func()
+}
+
+func (c closeCounted) Close() error {
+	c.closed()
+	return c.Conn.Close()
+}
+
+func TestAConnectionThatHasBeenLeftIsClosed(t *testing.T) {
+	fakeclock.Run(t, func(t *testing.T) {
+		var open atomic.Int32
+		l := newCensoredLine(t, "", "a.abroad")
+		client := New(l.fronts[0], func(ctx context.Context, addr string) (net.Conn, error) {
+			conn, err := l.dial(ctx, addr)
+			open.Add(1)
+			return closeCounted{conn, sync.OnceFunc(func() { open.Add(-1) })}, err
+		})
+		defer client.Close()
+		client.SetFreezes(true)
+		for range 10 {
+			if _, err := client.Post(t.Context(), make([]byte, 3000), 0); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if time.Sleep(time.Second); open.Load() > 1 {
+			t.Errorf("%d connections are open", open.Load())
+		}
+	})
 }

@@ -33,6 +33,8 @@ var errStray = errors.New("the lifeline's answer is not for this request")
 // It gives up by itself if none comes. [gatewayhttp.Client] is one.
 type Poster interface {
 	Post(ctx context.Context, body []byte, hold time.Duration) ([]byte, error)
+	// MayFreeze reports whether the line passes only minPull bytes in a request or an answer.
+	MayFreeze() bool
 	Close()
 }
 
@@ -91,6 +93,14 @@ func (c *Conn) Close() error {
 	return c.Conn.Close()
 }
 
+// largest returns the most bytes to push or pull at once, given the most that an open line would.
+func (c *Conn) largest(usual uint32) uint32 {
+	if c.poster.MayFreeze() {
+		return minPull
+	}
+	return usual
+}
+
 func (c *Conn) pullAll() error {
 	most, quickest := uint32(minPull), maxWait
 	for a := c.opened; ; {
@@ -111,7 +121,7 @@ func (c *Conn) pullAll() error {
 		took := time.Since(began)
 		a, quickest = next, min(quickest, took)
 		if full := len(a.Data) == int(most); full && took < quickest+pullTime {
-			most = min(2*most, maxPull)
+			most = min(2*most, c.largest(maxPull))
 		} else if full {
 			most = max(most/2, minPull)
 		}
@@ -120,7 +130,7 @@ func (c *Conn) pullAll() error {
 
 func (c *Conn) pushAll() error {
 	var pushes sync.WaitGroup
-	slots, buffer := make(chan struct{}, maxPushes), make([]byte, maxPush)
+	slots, buffer := make(chan struct{}, maxPushes), make([]byte, c.largest(maxPush))
 	for offset := c.opened.Taken; ; {
 		slots <- struct{}{}
 		data := c.gatherWrites(buffer)

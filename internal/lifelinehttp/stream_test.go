@@ -86,7 +86,8 @@ func (r *rig) deliver(ctx context.Context, body []byte) []byte {
 
 type front struct{ *rig }
 
-func (front) Close() {}
+func (front) Close()          {}
+func (front) MayFreeze() bool { return false }
 
 func (f front) Post(ctx context.Context, body []byte, _ time.Duration) ([]byte, error) {
 	if f.draw() < f.faults {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/hopscotch/client"
@@ -34,6 +35,7 @@ type Person struct {
 	founding *Server // their first relay; nil for a newcomer
 	hurry    chan struct{}
 	rest     func() // ends the browsing
+	freezes  atomic.Bool
 
 	mu      sync.Mutex
 	carried map[*Server]int // bytes from each relay, since the present page was asked for
@@ -69,7 +71,7 @@ func (p *Person) Open() {
 	p.world.logf("%s opens the client", p)
 	h, shown := p.machine.Host(), ""
 	p.Client = must(client.New(client.Config{
-		Link: p.world.Network().Link().String(), Store: p.wallet, Dial: p.metered(h.DialFunc), DialUDP: p.metered(h.DialUDPFunc), Now: h.NowFunc,
+		Link: p.world.Network().Link().String(), Store: p.wallet, Dial: p.metered(p.freezing(h.DialFunc)), DialUDP: p.metered(h.DialUDPFunc), Now: h.NowFunc,
 		ListenUDP: p.behindNAT(h.ListenUDPFunc),
 		OnStatus: func(s client.Status) {
 			if line := fmt.Sprintln(s.Phase, s.Reason); line != shown {

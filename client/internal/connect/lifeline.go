@@ -120,6 +120,7 @@ func (c *Client) call(ctx context.Context, lifeline record.Lifeline, held *pass.
 	// Its bytes may be the only sign that the line works, if the gateways are blocked.
 	front, began := gatewayhttp.New(lifeline.Front, c.servers.Line().Dial), time.Now()
 	front.SetPassed(network.Params().Start(uint32(held.Week) * pass.WeekEpochs))
+	front.SetFreezes(c.snapshot().Frozen)
 	if err := front.Connect(ctx); err != nil {
 		front.Close()
 		if _, busy := errors.AsType[*gatewayhttp.BusyError](err); busy {

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -28,13 +29,16 @@ func TestANewcomerOnALineThatFreezesFetchesALongHistoryInSmallReplies(t *testing
 		wire.Unmarshal(body, &request)
 		reply := directory.Answer(council.Network, nil, &request)
 		reply.Time, reply.Roster = time.Now(), council.Roster().Version
-		if n, _ := out.Write(wire.Marshal(&reply)); n > 8000 {
+		if n, _ := out.Write(wire.Marshal(&reply)); n > 5000 {
 			t.Errorf("a reply has %d bytes", n)
 		}
 	}))
 	defer server.Close()
 	roster := recordtest.Roster(7, time.Now().Add(-time.Minute))
 	roster.Gateways = []record.Gateway{{URL: server.URL, Pin: sha256.Sum256(server.Certificate().RawSubjectPublicKeyInfo)}}
+	for i := range 200 {
+		roster.Portals = append(roster.Portals, record.Portal{Key: record.Seed{1, byte(i)}.Signer().Key(), Operator: record.Seed{2}.Signer().Key()})
+	}
 	council = recordtest.New(roster)
 	for range 10 {
 		next := *council.Roster()
@@ -54,5 +58,22 @@ func TestANewcomerOnALineThatFreezesFetchesALongHistoryInSmallReplies(t *testing
 	}
 	if c.Close(); c.Network().Roster().Version != 10 {
 		t.Error("it has roster", c.Network().Roster().Version)
+	}
+}
+
+func TestAGatewayCannotSendPartsForEver(t *testing.T) {
+	var parts atomic.Int32
+	endless := message.Answer(&message.UpdatePart{Bytes: []byte{0xff}, More: true})
+	server := httptest.NewTLSServer(http.HandlerFunc(func(out http.ResponseWriter, _ *http.Request) {
+		parts.Add(1)
+		out.Write(wire.Marshal(&endless))
+	}))
+	defer server.Close()
+	front := gatewayhttp.New(record.Gateway{URL: server.URL, Pin: sha256.Sum256(server.Certificate().RawSubjectPublicKeyInfo)}, new(host.Host).Dial)
+	defer front.Close()
+	a := &attempt{path: path{Client: front}, reply: endless}
+	// A request may be delivered twice.
+	if err := a.gather(t.Context(), message.AskUpdate{Part: 1}); err == nil && a.reply.Decode(new(message.Update)) == nil || parts.Load() > 2*255 {
+		t.Errorf("after %d parts it gave %v", parts.Load(), err)
 	}
 }

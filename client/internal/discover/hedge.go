@@ -44,6 +44,8 @@ type timing struct {
 	usual, most time.Duration
 	urgent      bool // a person is waiting, so on a slow line several gateways are tried at once
 	brief       bool // it is a small step of a lookup, so there the guards are
+	// sequel, if not nil, makes more requests on a path that has answered. They are part of its attempt, so they are hedged too.
+	sequel func(context.Context, *attempt) error
 }
 
 // An attempt is a request sent on one path.
@@ -200,7 +202,9 @@ func (g *Gateways) race(ctx context.Context, h *hedging, body []byte, accept fun
 				a.route.missed.Store(true) // until it answers
 			}
 			started := g.start(func() {
-				a.err = a.run(ctx, body, h.timing.most)
+				if a.err = a.run(ctx, body, h.timing.most); a.err == nil && h.timing.sequel != nil {
+					a.err = h.timing.sequel(ctx, a)
+				}
 				select {
 				case ended <- a:
 				case <-ctx.Done():

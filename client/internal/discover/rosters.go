@@ -2,6 +2,7 @@ package discover
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"example.com/hopscotch/internal/host"
@@ -9,6 +10,7 @@ import (
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timebound"
+	"example.com/hopscotch/internal/proto/wire"
 )
 
 // Bootstrap is New for a network of which only the link is known. It asks the link's gateways
@@ -23,8 +25,8 @@ func Bootstrap(ctx context.Context, cfg Config, link record.Link) (*Client, erro
 	})
 	c.gateways.notePassed(link.Passed())
 	var update message.Update
-	ask := message.AskUpdate{Fronts: true, Brief: c.gateways.mayFreeze()}
-	err := c.gateways.send(ctx, &ask, timing{}, func(a *attempt) (err error) {
+	ask, inParts := message.AskUpdate{Fronts: true}, c.gateways.mayFreeze()
+	err := c.gateways.sendForUpdate(ctx, ask, inParts, func(a *attempt) (err error) {
 		update = message.Update{}
 		if err = a.reply.Decode(&update); err == nil {
 			c.network, err = record.NamedNetwork(link.Network, update.Rosters)
@@ -34,7 +36,7 @@ func Bootstrap(ctx context.Context, cfg Config, link record.Link) (*Client, erro
 	if err == nil {
 		c.updateRosters(ctx) // a long chain takes more than one request
 	}
-	if err == nil && ask.Brief { // The fronts come once no roster is lacking.
+	if err == nil && inParts { // The fronts come once no roster is lacking.
 		err = c.askUpdate(ctx, c.gateways, ask, func(last *message.Update) error {
 			if len(last.Rosters) > 0 {
 				return errIncomplete
@@ -53,13 +55,41 @@ func Bootstrap(ctx context.Context, cfg Config, link record.Link) (*Client, erro
 
 func (g *Gateways) mayFreeze() bool { return g.experience != nil && g.experience.MayFreeze() }
 
+// sendForUpdate is send for an update. One that comes in parts is whole by the time that accept has it.
+func (g *Gateways) sendForUpdate(ctx context.Context, ask message.AskUpdate, inParts bool, accept func(*attempt) error) error {
+	var t timing
+	if inParts {
+		ask.Part, t.sequel = 1, func(ctx context.Context, a *attempt) error { return a.gather(ctx, ask) }
+	}
+	return g.send(ctx, &ask, t, accept)
+}
+
+// gather follows the reply to ask. It fetches the other parts from the same gateway, and leaves the whole as the reply's body.
+func (a *attempt) gather(ctx context.Context, ask message.AskUpdate) error {
+	var whole []byte
+	for a.reply.Status == message.OK {
+		var part message.UpdatePart
+		if err := a.reply.Decode(&part); err != nil {
+			return err
+		}
+		if whole = append(whole, part.Bytes...); !part.More || ask.Part == math.MaxUint8 {
+			a.reply.Body = whole
+			break
+		}
+		ask.Part++
+		if err := a.run(ctx, wire.Marshal(message.Encode(&ask)), 0); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // askUpdate asks one of g's gateways for new rosters, and for any headers that ask names.
 // It tries other gateways until accept takes an answer, which has fronts only if some were new.
 func (c *Client) askUpdate(ctx context.Context, g *Gateways, ask message.AskUpdate, accept func(*message.Update) error) error {
 	request := message.AskHeaders(c.network, ask.Epoch, ask.Epochs)
 	request.Fronts = ask.Fronts || g.hiding() // Then nobody waits, and a portal cannot withhold them for long.
-	request.Brief = g.mayFreeze() && !g.hiding()
-	return g.send(ctx, request, timing{}, func(a *attempt) error {
+	return g.sendForUpdate(ctx, *request, g.mayFreeze() && !g.hiding(), func(a *attempt) error {
 		var update message.Update
 		if err := a.reply.Decode(&update); err != nil {
 			return err

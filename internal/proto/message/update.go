@@ -19,7 +19,9 @@ type AskUpdate struct {
 	Epochs uint8  // how many; those that the server lacks are left out
 	Era    uint32 // that of the asker's newest roster. Those of later eras are wanted too
 	Fronts bool   // whether those that gateways have signed are wanted
-	Brief  bool   // for a line that freezes: one roster at most, and fronts only with none
+	// Part, if not 0, is for a line that freezes. The update then has one roster
+	// at most, and fronts only with none. The answer is that UpdatePart of it, from 1.
+	Part uint8
 }
 
 // AskRosters asks for the rosters that n lacks.
@@ -46,7 +48,7 @@ func (a *AskUpdate) Code(c *wire.Codec) {
 	c.U8(&a.Epochs)
 	c.U32(&a.Era)
 	c.Bool(&a.Fronts)
-	c.Bool(&a.Brief)
+	c.U8(&a.Part)
 }
 
 // An Update holds rosters, headers and fronts, which the receiver must verify.
@@ -60,6 +62,28 @@ func (update *Update) Code(c *wire.Codec) {
 	wire.List(c, &update.Rosters, MaxUpdateRosters)
 	wire.List(c, &update.Headers, MaxUpdateHeaders)
 	wire.List(c, &update.Fronts, record.MaxGateways)
+}
+
+// UpdatePartSize is the size of every UpdatePart but the last.
+const UpdatePartSize = 4 << 10
+
+// An UpdatePart is a piece of an encoded Update. The server keeps nothing between them. If its
+// records change meanwhile the pieces do not fit, and what they make fails to decode or to verify.
+type UpdatePart struct {
+	Bytes []byte
+	More  bool
+}
+
+// Part returns the update's nth part, from 1. Those past its end are empty.
+func (update *Update) Part(n uint8) *UpdatePart {
+	whole := wire.Marshal(update)
+	rest := whole[min(len(whole), int(n-1)*UpdatePartSize):]
+	return &UpdatePart{rest[:min(len(rest), UpdatePartSize)], len(rest) > UpdatePartSize}
+}
+
+func (p *UpdatePart) Code(c *wire.Codec) {
+	c.Bytes(&p.Bytes, UpdatePartSize)
+	c.Bool(&p.More)
 }
 
 // AskShard asks for one shard of a directory. The answer is a keyspace.Proof.

@@ -13,6 +13,7 @@ import (
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
 )
 
 // Tables returns an epoch's signed directory, or nil if it is missing.
@@ -50,7 +51,7 @@ func from(t *placement.Table, answer func(*placement.Table) message.Reply) messa
 	return answer(t)
 }
 
-func update(network *record.Network, tables Tables, q *message.AskUpdate) *message.Update {
+func update(network *record.Network, tables Tables, q *message.AskUpdate) wire.Coder {
 	rosters := network.Lacked(q.Roster, q.Era)
 	update := &message.Update{Rosters: rosters[:min(len(rosters), message.MaxUpdateRosters)]}
 	for i := range uint32(min(q.Epochs, message.MaxUpdateHeaders)) {
@@ -58,10 +59,13 @@ func update(network *record.Network, tables Tables, q *message.AskUpdate) *messa
 			update.Headers = append(update.Headers, t.Header())
 		}
 	}
-	if q.Brief && len(rosters) > 0 {
+	if q.Part > 0 && len(rosters) > 0 {
 		update.Rosters = rosters[:1]
 	} else if q.Fronts {
 		update.Fronts = network.Fronts()
+	}
+	if q.Part > 0 {
+		return update.Part(q.Part)
 	}
 	return update
 }
