@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"example.com/hopscotch/internal/knownbug"
 )
 
 const rtt = 100 * time.Millisecond
@@ -76,4 +78,19 @@ func TestALineIsOpenOnlyIfTheFrontIsHeard(t *testing.T) {
 			time.Sleep(time.Second)
 		})
 	}
+}
+
+func TestASurveySendsAFrontNothingThatABrowserWouldNot(t *testing.T) {
+	knownbug.Open(t, 441, "does not begin like TLS")
+	IsStrict(t.Context(), func(_ context.Context, addr string) (net.Conn, error) {
+		near, far := net.Pipe()
+		go func() {
+			defer far.Close()
+			opening := make([]byte, 4096)
+			if n, _ := far.Read(opening); n > 0 && string(opening[:2]) != "\x16\x03" {
+				t.Errorf("a connection to %s does not begin like TLS", addr)
+			}
+		}()
+		return near, nil
+	}, "front.test:443")
 }
