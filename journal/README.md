@@ -244,6 +244,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1031](1031-first-bursts.md) Disguising the first bursts of `tls`, and what that costs.
 - [1032](1032-frugal-connections.md) Frozen lines, on `udp` and at the front.
 - [1033](1033-probers-surveys-and-one-port.md) What a prober and a survey still show, and one port for two roles.
+- [1160](1160-large-replies-on-frozen-lines.md) Rosters come in parts on a line that freezes, and the lifeline changes its connections.
+- [1161](1161-what-a-prober-and-a-survey-give-away.md) Bugs 440 and 441: a prober fills a relay's bounds, and a survey marks a client.
 
 ## Overload and quotas
 

@@ -1,0 +1,33 @@
+# 1161: Bugs 440 and 441: what a prober and a survey give away
+
+[1033](1033-probers-surveys-and-one-port.md) knew both from reading the code. Each now has a test, and stays open.
+
+## 440: filling a relay's bounds
+
+One run, by HTTP/2, against Traefik 3.7 and Caddy 2.11. The bytes leave out handshakes.
+
+| probe | bytes | connections ended: by a relay as Traefik; as Caddy | by the real programs |
+|---|---|---|---|
+| 250 pages on each of 24 connections | 108,792 | 10; 11 | 0 |
+| 25 requests that announce a trailer, on one connection | **708** | 1; 1 | 0 |
+
+So 1033's 100 KB was far too high. A trailer is charged at 5 MiB when it is announced.
+
+| option | why it was not built |
+|---|---|
+| Charge a trailer as its bytes come, and a stream only while it is open | By arithmetic the probe then costs about 16 KB. One indexed field can announce 1,300 names, and Go's server keeps them for each of 250 streams that the prober does not read |
+| No bound | Anyone could then use up a volunteer's memory |
+| Offer only HTTP/1.1 | Both programs offer HTTP/2, so one handshake would tell |
+| A server of our own that keeps almost nothing for a stream | It would have to match two others in every error. The likeness now comes from running the same code |
+
+The last could work, so this is no limit. The bounds on handshakes and on bytes sent could still be found.
+
+## 441: the survey
+
+| option | why it was not built |
+|---|---|
+| Send TLS to port 8443 | The bytes to port 443 mark the client as surely |
+| Try port 443 only once 8443 has passed | It spares only lines that block ports, and doubles the wait on an open one |
+| Believe a survey for days | The first one marks the client. A stale "open" wastes a voucher |
+
+A network whose relays all spoke TLS at port 443 would need no survey, so this is no limit either.
