@@ -67,8 +67,10 @@ func spawn(t *testing.T, log string, env []string, program string, args ...strin
 		close(p.exited)
 	}()
 	t.Cleanup(func() {
-		p.Process.Kill()
-		<-p.exited
+		ended := p.Process.Kill() != nil
+		if <-p.exited; ended && t.Failed() {
+			t.Logf("the writer of %s had ended: %v", log, p.ProcessState)
+		}
 	})
 	return p
 }
