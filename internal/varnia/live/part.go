@@ -104,7 +104,7 @@ func (c *country) parts(kind string) int {
 	case relaysPart:
 		needed := (len(c.local(scenario.Relay)) - len(c.fakes()) + relaysPerPart - 1) / relaysPerPart
 		if needed > 0 {
-			needed = max(needed, int(s.Demand.Online*float64(s.Population.Clients))/c.Layout.Volunteers().Count/carriedPerPart)
+			needed = max(needed, c.carried()/carriedPerPart)
 		}
 		if s.Censor.Uses(scenario.JamRelays) {
 			return (needed + jammers - 1) / jammers * jammers

@@ -36,6 +36,9 @@ func (c *country) runRelays(ctx context.Context, portion plan.Portion) error {
 			relays = append(relays, &packedRelay{Member: m})
 		}
 	}
+	if carried := c.carried() / portion.Of; c.Layout.Shared() && carried > carriedPerPart/2 {
+		lives.Go(func() { claimMemory(carried * memoryPerCarried) })
+	}
 	first, spread := c.foundersArrive()
 	for i, r := range relays {
 		if r.Hostile && eye == nil {
@@ -52,6 +55,11 @@ func (c *country) runRelays(ctx context.Context, portion plan.Portion) error {
 	lives.Wait()
 	c.logBusiest(relays)
 	return nil
+}
+
+// carried returns about how many online clients this machine's relays carry.
+func (c *country) carried() int {
+	return int(c.Scenario.Demand.Online*float64(c.Scenario.Population.Clients)) / c.Layout.Volunteers().Count
 }
 
 // foundersArrive returns when this machine's first relay starts, once portals are there, and over how long the rest do.

@@ -27,8 +27,11 @@ func (c *country) priority(kind string) func() error {
 	return nil
 }
 
-// memoryPerOnline is about what a part comes to hold in a wave, for each of its online clients.
-const memoryPerOnline = 1500 << 10
+// About what a part comes to hold in a wave, for each online client that it runs, or that its relays carry.
+const (
+	memoryPerOnline  = 1500 << 10
+	memoryPerCarried = 500 << 10
+)
 
 // claimMemory touches memory that the heap will need. Otherwise the kernel would
 // find and clear those pages for all the part's phones at once, at the height of a wave.
