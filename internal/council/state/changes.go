@@ -65,6 +65,11 @@ func (s *State) Changed(operator record.Key, since uint64) (keys []record.Key, a
 	return slices.Compact(keys), false
 }
 
+// AtPortal returns those of the relays whose portal it is, alive or not.
+func (s *State) AtPortal(portal record.Key, relays []record.Key) []record.Key {
+	return slices.DeleteFunc(slices.Clone(relays), func(key record.Key) bool { return s.seating.PortalOf(key) != portal })
+}
+
 // Status returns what a portal may know of a relay.
 func (s *State) Status(portal record.Portal, key record.Key) control.RelayStatus {
 	status := control.RelayStatus{Relay: key}
