@@ -1,10 +1,13 @@
 package censor
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"example.com/hopscotch/client/clienttest"
 	"example.com/hopscotch/internal/proto/keyspace"
@@ -22,7 +25,8 @@ type sybil struct {
 	log    witness.Client
 	runner *clienttest.Requester
 
-	shards sync.Map // by epoch; a client keeps only the last
+	shards   sync.Map           // by epoch; a client keeps only the last
+	fetching singleflight.Group // a race needs one shard for all its gateways
 
 	mu     sync.Mutex
 	opened map[record.Hash]record.Relay // since its last round
@@ -81,11 +85,12 @@ func (s *sybil) shard(epoch uint32) (*keyspace.Shard, error) {
 	if shard, ok := s.shards.Load(epoch); ok {
 		return shard.(*keyspace.Shard), nil
 	}
-	shard, err := s.runner.Shard(s.c.ctx, epoch, s.id.Home.Secret)
-	if err == nil {
-		s.shards.Store(epoch, shard)
+	shard, err, _ := s.fetching.Do(fmt.Sprint(epoch), func() (any, error) { return s.runner.Shard(s.c.ctx, epoch, s.id.Home.Secret) })
+	if err != nil {
+		return nil, err
 	}
-	return shard, err
+	s.shards.Store(epoch, shard)
+	return shard.(*keyspace.Shard), nil
 }
 
 // harvest asks every replica for all that it holds, and takes every answer.

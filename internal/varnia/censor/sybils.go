@@ -89,12 +89,15 @@ func Run(ctx context.Context, cfg Config) {
 	if !c.sleepUntil(cfg.Start) {
 		return
 	}
+	// All tell what they know before any sets to work, or a wave could find a busy censor with only some of that.
 	for i := range Founders(cfg.Scenario) {
 		w := cfg.Wallet(i)
 		s := c.enlist(w.Identity)
 		for _, relay := range w.Relays {
 			s.learn(relay)
 		}
+	}
+	for _, s := range c.sybils { // Nothing else enlists yet.
 		c.wg.Go(s.run)
 	}
 	if cfg.Scenario.Censor.Uses(scenario.FillPortal) {

@@ -14,6 +14,10 @@ func (c *country) tuning(kind string) []string {
 	case clientsPart, relaysPart:
 		// Each collection scans all their heaps and stalls them together, as no phone's would.
 		return []string{processors(serverProcessors), "GOGC=400", "GODEBUG=madvdontneed=0"}
+	case censorPart:
+		if c.Layout.Large > 0 { // It races through every gateway, on a machine that has little else to do.
+			return nil
+		}
 	}
 	return []string{processors(serverProcessors)}
 }
