@@ -60,6 +60,8 @@ const (
 	lookWait  = 900 * time.Millisecond
 	lookTrips = 3
 	failover  = timing.Failover
+	// A relay that has lately been slow may stand still for stallGrowth times as long again.
+	stallGrowth = 4
 	// comeBack is how long a relay has to find a portal that has just started. One that has
 	// started too answers nobody until it has, since it does not know the time.
 	comeBack = 2 * timing.Settle

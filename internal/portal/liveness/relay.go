@@ -64,6 +64,7 @@ type relay struct {
 	probeAt     time.Time // when the next is due
 	since       time.Time // before which a probe does not count
 	run         run
+	stall       stall
 
 	silence silence
 	trial   trial
@@ -168,6 +169,7 @@ func (m *Machine) pingAnswered(r *relay, a Answer) {
 	if a.Outcome != Passed || !r.attached {
 		return
 	}
+	m.noteAnswer(r, earliest(r.owed, a.At))
 	r.heard, r.owed, r.swept = m.now, time.Time{}, false
 	if m.round != nil && !m.round.dials {
 		m.vouch(r)

@@ -178,12 +178,6 @@ func (m *Machine) clearlyDead(r *relay) bool {
 	return s.pathSound || !r.silence.reached && (word == Failed || word == Unchecked)
 }
 
-// mayStandStill reports whether r's silence could be a passing one. A relay that waits for a processor
-// is missed by every witness, but its machine neither ends its uplink nor refuses connections.
-func (m *Machine) mayStandStill(r *relay) bool {
-	return r.attached && !m.refuses(r) && m.now.Sub(latest(r.owed, r.shook.answered)) < timing.Settle
-}
-
 // judge gives the verdicts that are due. One on a watched relay seats a successor at once, which must not
 // be a relay that died at the same time. So it comes last, and waits a little for those on the reserve.
 func (m *Machine) judge() {

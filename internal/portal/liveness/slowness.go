@@ -1,0 +1,43 @@
+package liveness
+
+import (
+	"time"
+
+	"example.com/hopscotch/internal/proto/timing"
+)
+
+// A relay that waits for a processor is missed by every witness, just as a broken one is. What tells them
+// apart is that its answers come in the end, and its machine neither ends its uplink nor refuses connections.
+
+// A stall is the longest that a relay has lately taken over an answer, if that was long enough to end a run.
+type stall struct {
+	length time.Duration
+	ended  time.Time // when the last such answer came
+}
+
+func (s stall) before(t time.Time) time.Duration {
+	if t.Sub(s.ended) > timing.GiveUp {
+		return 0
+	}
+	return s.length
+}
+
+// noteAnswer takes one that comes late to explain all that is held against a relay in service.
+// Any relay can be late on purpose, so that ends in time for a verdict before its users' doubt does.
+func (m *Machine) noteAnswer(r *relay, asked time.Time) {
+	if m.now.Sub(asked) <= slowBeat || !r.seated || m.refuses(r) {
+		return
+	}
+	if took := m.now.Sub(latest(asked, m.late)); took > slowBeat { // Otherwise it may have been waiting unread.
+		r.stall = stall{max(took, r.stall.before(asked)), m.now}
+	}
+	if m.now.Sub(r.trial.since) < timing.SilenceBound {
+		r.trial.spent = 0
+	}
+}
+
+// mayStandStill reports whether r's silence could be a passing one.
+func (m *Machine) mayStandStill(r *relay) bool {
+	since := latest(r.owed, r.shook.answered)
+	return r.attached && !m.refuses(r) && m.now.Sub(since) < max(timing.Settle, stallGrowth*r.stall.before(since))
+}
