@@ -178,7 +178,7 @@ func (a *attachment) serveStream(ctx context.Context, purpose uplink.Purpose, st
 		stream.SetDeadline(time.Now().Add(uplink.Timeout))
 		uplink.Send(stream, new(uplink.Count(a.roll.Call())))
 	case purpose == uplink.NoRoom:
-		a.observe(liveness.TurnedAway{Relay: a.relay.key, At: host.Steady()})
+		a.observe(liveness.Strained{Relay: a.relay.key})
 		stream.SetDeadline(time.Now().Add(uplink.Timeout))
 		uplink.Send(stream, new(uplink.Count))
 	case purpose == uplink.Bears:

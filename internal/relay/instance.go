@@ -91,6 +91,7 @@ func (in *instance) run(ctx context.Context, ln net.Listener) error {
 	tasks.Go(func() { in.measurePortals(life) })
 	tasks.Go(func() { in.callRolls(life) })
 	tasks.Go(func() { in.tellRefusals(life) })
+	tasks.Go(func() { in.watchPace(life, host.Sleep) })
 	tasks.Go(func() { in.tellRoom(life) })
 	if in.holes != nil && len(in.doors) > 1 {
 		tasks.Go(func() { end(in.awaitFailedHoles(life)) })

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"runtime"
 	"time"
 
 	"example.com/hopscotch/internal/host"
@@ -13,6 +14,10 @@ const (
 	rollWait = 15 * time.Second
 	// rollRest follows each, since a ping costs an idle phone battery.
 	rollRest = 15 * time.Second
+
+	// A relay is short of processors if a check, made every paceCheck, comes longWait late.
+	paceCheck = time.Second
+	longWait  = 500 * time.Millisecond
 )
 
 // admit reports whether there is room for a connection. A lack of places calls the roll, since dead connections may hold some.
@@ -25,6 +30,16 @@ func (in *instance) admit(remote string) bool {
 		host.Wake(in.refused)
 	}
 	return admitted
+}
+
+// watchPace counts a wait for a processor as a refusal, since no client was served meanwhile. To the portal it looks like a failing line.
+func (in *instance) watchPace(ctx context.Context, sleep func(context.Context, time.Duration) bool) {
+	for began := time.Now(); sleep(ctx, paceCheck); began = time.Now() {
+		runtime.Gosched() // A timer goes ahead of other work that is waiting.
+		if time.Since(began) > paceCheck+longWait {
+			host.Wake(in.refused)
+		}
+	}
 }
 
 // tellRefusals tells the portal whenever a client has been turned away. Clients pay to leave a relay that hides that.

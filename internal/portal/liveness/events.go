@@ -52,6 +52,8 @@ type (
 		Relay record.Key
 		At    time.Time
 	}
+	// Strained says that a relay is short of room or of processors, by its own word.
+	Strained struct{ Relay record.Key }
 	// Registration says whether a relay has registered in the seat that it has been given.
 	Registration struct {
 		Relay record.Key
@@ -152,6 +154,7 @@ func (e Owes) relay() record.Key         { return e.Relay }
 func (e Trip) relay() record.Key         { return e.Relay }
 func (e Brought) relay() record.Key      { return e.Relay }
 func (e TurnedAway) relay() record.Key   { return e.Relay }
+func (e Strained) relay() record.Key     { return e.Relay }
 func (e Registration) relay() record.Key { return e.Relay }
 
 func (Tick) event()         {}
@@ -165,6 +168,7 @@ func (Owes) event()         {}
 func (Trip) event()         {}
 func (Brought) event()      {}
 func (TurnedAway) event()   {}
+func (Strained) event()     {}
 func (Registration) event() {}
 func (Witnessing) event()   {}
 func (Answer) event()       {}

@@ -169,7 +169,7 @@ func (m *Machine) pingAnswered(r *relay, a Answer) {
 	if a.Outcome != Passed || !r.attached {
 		return
 	}
-	m.noteAnswer(r, earliest(r.owed, a.At))
+	m.noteStall(r, earliest(r.owed, a.At))
 	r.heard, r.owed, r.swept = m.now, time.Time{}, false
 	if m.round != nil && !m.round.dials {
 		m.vouch(r)

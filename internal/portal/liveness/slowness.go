@@ -7,7 +7,7 @@ import (
 )
 
 // A relay that waits for a processor is missed by every witness, just as a broken one is. What tells them
-// apart is that its answers come in the end, and its machine neither ends its uplink nor refuses connections.
+// apart is that it answers in the end and says why, and that its machine neither ends its uplink nor refuses connections.
 
 // A stall is the longest that a relay has lately taken over an answer, if that was long enough to end a run.
 type stall struct {
@@ -22,16 +22,18 @@ func (s stall) before(t time.Time) time.Duration {
 	return s.length
 }
 
-// noteAnswer takes one that comes late to explain all that is held against a relay in service.
-// Any relay can be late on purpose, so that ends in time for a verdict before its users' doubt does.
-func (m *Machine) noteAnswer(r *relay, asked time.Time) {
-	if m.now.Sub(asked) <= slowBeat || !r.seated || m.refuses(r) {
-		return
-	}
-	if took := m.now.Sub(latest(asked, m.late)); took > slowBeat { // Otherwise it may have been waiting unread.
+// noteStall is for an answer on r's uplink. While the portal was late itself, that may have been waiting unread.
+func (m *Machine) noteStall(r *relay, asked time.Time) {
+	if took := m.now.Sub(latest(asked, m.late)); took > slowBeat {
 		r.stall = stall{max(took, r.stall.before(asked)), m.now}
 	}
-	if m.now.Sub(r.trial.since) < timing.SilenceBound {
+}
+
+// excuse takes a shortage to explain all that is held against a relay in service.
+// Any relay can claim one, so that ends in time for a verdict before its users' doubt does.
+func (m *Machine) excuse(r *relay) {
+	r.turnedAway = m.now
+	if r.seated && m.now.Sub(r.trial.since) < timing.SilenceBound {
 		r.trial.spent = 0
 	}
 }

@@ -1,0 +1,95 @@
+package liveness_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/portal/liveness"
+	"example.com/hopscotch/internal/proto/timing"
+)
+
+// stutter has r wait for a processor again and again from now, and say so after each wait.
+func (b *bench) stutter(r *host, up, down, lasts time.Duration) {
+	for at := b.now; at < b.now+lasts; at += up + down {
+		b.at(at, func() { b.standStill(r, down) })
+		b.at(at+down, func() { b.step(liveness.Strained{Relay: r.key}) })
+	}
+}
+
+// Limits 44 and 47. A hostile relay can say the same, to hold its users.
+func TestARelayThatIsShortOfProcessorsIsKeptOnlyUntilTheBound(t *testing.T) {
+	for _, up := range []time.Duration{ms, 100 * ms, 500 * ms, 2 * s, 4 * s, 9 * s} {
+		for _, down := range []time.Duration{2 * s, 3 * s, 4 * s, timing.Settle - step} {
+			t.Run(fmt.Sprintf("for %v after each %v", down, up), func(t *testing.T) {
+				b := newBench(t, 8, sibling)
+				r, began := b.relays[0], b.now
+				b.stutter(r, up, down, timing.DoubtBound)
+				b.wait(45*s, r)
+				var longest time.Duration
+				for _, k := range r.facts {
+					longest = max(longest, k.Heard.Sub(k.Since)-k.Gap)
+				}
+				b.wait(bound-45*s, r)
+				b.noneLost()
+				b.wait(45*s, r)
+				t.Logf("%v after %v, with evidence for %v", r.verdict, r.gone-began, longest)
+				if r.gone == never && longest < 4*s {
+					t.Error("its users have neither a verdict nor evidence")
+				}
+			})
+		}
+	}
+}
+
+func TestARelayTooBusyForAnyHandshakeIsKeptOnlyUntilTheBound(t *testing.T) {
+	b := newBench(t, 8, sibling)
+	r := b.relays[0]
+	r.flooded = true
+	for at := b.now; at < b.now+timing.DoubtBound; at += 10 * s {
+		b.at(at, func() { b.step(liveness.Strained{Relay: r.key}) })
+	}
+	b.loses(r, liveness.GivenUp, bound, bound+10*s)
+}
+
+func TestARelayThatGrowsSlowerIsKept(t *testing.T) {
+	for _, with := range []company{sibling, standby, siblingDown, lone} {
+		t.Run(string(with), func(t *testing.T) {
+			b := newBench(t, 8, with)
+			for _, down := range []time.Duration{2 * s, 6 * s, 18 * s, 2 * s, 18 * s, 18 * s, 9 * s} {
+				b.stutter(b.relays[0], s, down, down)
+				b.wait(down+s, b.relays[0])
+			}
+			b.wait(time.Minute, b.relays[0])
+			b.noneLost()
+		})
+	}
+}
+
+func TestASlowRelayThatDiesIsFoundGone(t *testing.T) {
+	for name, c := range map[string]struct {
+		stalls       []time.Duration
+		well, latest time.Duration
+		refuses      bool
+	}{
+		"in silence":          {[]time.Duration{2 * s}, s, 8500 * ms, false},
+		"after long stalls":   {[]time.Duration{4 * s, 15 * s, 25 * s}, s, 35 * s, false},
+		"with a sign":         {[]time.Duration{4 * s, 15 * s}, s, timing.Settle, true},
+		"once it is well too": {[]time.Duration{4 * s, 15 * s}, timing.GiveUp + s, 5500 * ms, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench(t, 8, sibling)
+			r := b.relays[0]
+			for _, down := range c.stalls {
+				b.stutter(r, s, down, down)
+				b.wait(down+s, r)
+			}
+			b.wait(c.well, r)
+			if r.dies = b.now; c.refuses {
+				b.stop(r)
+			}
+			b.loses(r, liveness.Gone, s, c.latest)
+			t.Log(r.gone - r.dies)
+		})
+	}
+}
