@@ -173,6 +173,18 @@ func TestEndedConnectionsLeaveTheirPlaces(t *testing.T) {
 	}
 }
 
+func TestAConnectionThatFindsNoPlaceWaitsForOne(t *testing.T) {
+	m := newMachine(t)
+	var ending []*end
+	for range maxConns { // Their sites have yet to hear that they are closed.
+		program, site := m.connect()
+		program.CloseWrite()
+		ending = append(ending, site)
+	}
+	time.AfterFunc(100*time.Millisecond, func() { ending[0].Close() })
+	m.connect()
+}
+
 func TestOnlyAnAddressThatHasJustWorkedIsSparedTheWait(t *testing.T) {
 	m := newMachine(t)
 	for _, want := range []string{"192.0.2.1:80" + tunnel.ConfirmSuffix, "192.0.2.1:80"} {

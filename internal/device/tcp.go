@@ -35,8 +35,8 @@ func (d *device) acceptTCP(id stack.TransportEndpointID, packet *stack.PacketBuf
 	if !syn.Flags().Contains(header.TCPFlagSyn) {
 		return false
 	}
-	if fresh, ok := d.windows.add(id, syn); !fresh || !ok {
-		return ok
+	if !d.windows.add(id, syn) {
+		return true // The system sends it again, as to a busy server. Places are often held by connections that are just ending.
 	}
 	taken := d.forwarder.HandlePacket(id, packet)
 	if !taken {

@@ -40,14 +40,15 @@ type window struct {
 	size        int
 }
 
-// add takes note of a program's SYN. It reports whether that is new, and whether there is a place for it.
-func (ws *windows) add(id stack.TransportEndpointID, syn header.TCP) (fresh, ok bool) {
+// add takes note of a program's SYN. It reports whether that is new, and has got a place.
+func (ws *windows) add(id stack.TransportEndpointID, syn header.TCP) bool {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
-	if fresh = ws.open[id] == nil; fresh && len(ws.open) < maxConns {
-		ws.open[id] = &window{scale: max(0, header.ParseSynOptions(syn.Options(), false).WS), changed: make(chan struct{}, 1)}
+	if ws.open[id] != nil || len(ws.open) >= maxConns {
+		return false
 	}
-	return fresh, ws.open[id] != nil
+	ws.open[id] = &window{scale: max(0, header.ParseSynOptions(syn.Options(), false).WS), changed: make(chan struct{}, 1)}
+	return true
 }
 
 func (ws *windows) get(id stack.TransportEndpointID) *window {
