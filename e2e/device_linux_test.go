@@ -367,6 +367,21 @@ func TestTheWholeDeviceIsCarriedAndFailsClosed(t *testing.T) {
 	}
 }
 
+// Seen through the tunnel, a blocked gateway would seem open. With no tunnel, an open one would seem blocked.
+func TestTheDoctorExaminesTheLineBeneathTheTUN(t *testing.T) {
+	c, link := newWatchedCountry(t)
+	r := &resident{country: c, name: "client", socks: "127.0.0.1:1080"}
+	c.censor("ip daddr 11.0.0.0/8 reject")
+	r.capture(link)
+	eventually(t, "the doctor finds the gateway open", func() error {
+		said, _ := r.doctor(link)
+		return contains(said, "ok    gateway 1, front 1, by name")
+	})
+	r.kill()
+	check(t, contains(r.run("doctor", "--dir", filepath.Join(c.dir, r.name), link), "tun-off"))
+	c.sawNothing()
+}
+
 // addLine gives the resident's machine a further way out. It prefers that with the lowest metric.
 func (r *resident) addLine(name, network string, metric int) {
 	r.shell(r.border, fmt.Sprintf("ip link add %s type veth peer name %[1]s netns %d; ip link set %[1]s up; ip address add %[3]s.1/24 dev %[1]s", name, r.inside, network))

@@ -27,6 +27,9 @@ It does show that you use Hopscotch.`,
 		var overDNS dnsConsent
 		overDNS.declare(fs)
 		return func(ctx context.Context) (err error) {
+			if err := useOwnLine(h); err != nil {
+				return err
+			}
 			cfg := clientConfig(client.ReadOnly(clientStore(*dir)), h)
 			cfg.Link = cmp.Or(fs.Arg(0), *link)
 			if cfg.OverDNS, err = overDNS.resolver(h); err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"os"
 
 	"example.com/hopscotch/client"
 	"example.com/hopscotch/cmd/internal/cli"
@@ -46,6 +47,8 @@ func keptOffline() error {
 	return nil
 }
 
+var pastTUN = &host.VPN{Protect: capture.Protect, NameServers: capture.NameServers}
+
 // escapeTUN lets the client's own sockets past the TUN interface. It must come before h is used.
 func (c *connection) escapeTUN(h *host.Host) error {
 	if !c.tun {
@@ -56,7 +59,20 @@ func (c *connection) escapeTUN(h *host.Host) error {
 			return cli.Usagef("--tun would take the traffic of a --proxy on this machine too: give only one of them")
 		}
 	}
-	h.VPN = &host.VPN{Protect: capture.Protect, NameServers: capture.NameServers}
+	h.VPN = pastTUN
+	return nil
+}
+
+// useOwnLine puts h's sockets on the line that the client's are on. Inside its tunnel,
+// every gateway would seem open while that works, and blocked while it does not.
+func useOwnLine(h *host.Host) error {
+	if !capture.Running() {
+		return keptOffline()
+	}
+	if os.Geteuid() != 0 {
+		return errors.New(`while "connect --tun" is running, only root can reach the line beneath it: run this with sudo`)
+	}
+	h.VPN = pastTUN
 	return nil
 }
 

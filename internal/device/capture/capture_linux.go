@@ -82,7 +82,7 @@ func keep(ctx context.Context, local []netip.Prefix, routes int) {
 
 // Release puts the routes and the firewall back, once the interface has been closed.
 func Release() error {
-	if running() {
+	if Running() {
 		return errRunning
 	}
 	if err := removeFirewall(); err != nil {
@@ -94,10 +94,11 @@ func Release() error {
 // Abandoned reports whether the machine is offline because a process ended without calling Release. It needs no privilege.
 func Abandoned() bool {
 	rules, _ := ownRules()
-	return len(rules) > 0 && !running()
+	return len(rules) > 0 && !Running()
 }
 
-func running() bool {
+// Running reports whether a process has the machine's traffic now. It needs no privilege.
+func Running() bool {
 	_, err := net.InterfaceByName(Interface)
 	return err == nil
 }

@@ -20,6 +20,9 @@ func Release() error { return nil }
 // Abandoned is false.
 func Abandoned() bool { return false }
 
+// Running is false.
+func Running() bool { return false }
+
 // Protect refuses.
 func Protect(uintptr) error { return errSystem }
 
