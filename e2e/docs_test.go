@@ -35,7 +35,14 @@ func hasAnchor(page []byte, anchor string) bool {
 }
 
 func TestDocsLinksLeadSomewhere(t *testing.T) {
-	for _, page := range append(pages(t), glob(t, "journal/*.md")...) {
+	checkLinks(t, append(pages(t), glob(t, "journal/*.md")...))
+}
+
+func checkLinks(t *testing.T, pages []string) {
+	if len(pages) == 0 {
+		t.Error("there are no pages")
+	}
+	for _, page := range pages {
 		for _, link := range linkTarget.FindAllStringSubmatch(string(read(t, page)), -1) {
 			if strings.Contains(link[1], "://") {
 				continue
@@ -96,14 +103,5 @@ func TestDocsKnownIssuesAreTheMarkedBugs(t *testing.T) {
 	slices.Sort(listed)
 	if marked = slices.Compact(marked); !slices.Equal(marked, listed) {
 		t.Errorf("tests mark the bugs %v, and docs/limits.md lists %v", marked, listed)
-	}
-}
-
-// A release has the guides and the changelog, but neither the source nor the journal.
-func TestDocsTheOperatingGuideLinksOnlyToWhatIsShipped(t *testing.T) {
-	for _, link := range linkTarget.FindAllStringSubmatch(string(read(t, "../docs/operating.md")), -1) {
-		if strings.HasPrefix(link[1], "../") && link[1] != "../CHANGELOG.md" {
-			t.Errorf("it links to %s", link[1])
-		}
 	}
 }

@@ -32,6 +32,13 @@ func TestAReleaseIsReproducibleAndItsPackageInstalls(t *testing.T) {
 		cd "$2"; sha256sum --check SHA256SUMS
 		tar -xf *.tar.gz; */hopscotch version | grep '^hopscotch v[0-9]'`, first, second, target, keys)
 
+	// A release has the guides, but neither the source nor the journal.
+	shell(t, `cd "$1"; dpkg-deb --extract *.deb package`, second)
+	for _, pattern := range []string{"*/*.md", "*/docs/*.md", "package/usr/share/doc/*/*.md", "package/usr/share/doc/*/docs/*.md"} {
+		shipped, _ := filepath.Glob(filepath.Join(second, pattern))
+		checkLinks(t, shipped)
+	}
+
 	// The guide's check passes the release, and neither an altered one nor a stranger's.
 	verify := regexp.MustCompile(`(?m)^echo .*RELEASE_KEY.*\n.*\n.*`).Find(read(t, "../docs/operating.md"))
 	shell(t, `cp -r "$1" "$2/copy"; cd "$2/copy"; export RELEASE_KEY=$(cat ../key.pub)
