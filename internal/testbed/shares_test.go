@@ -1,0 +1,60 @@
+package testbed_test
+
+import (
+	"encoding/json"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strconv"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/testbed"
+)
+
+// spread counts by the relays' own files, since a portal rounds its counts.
+func spread(relays testbed.Servers) (portals, most int) {
+	at := map[string]int{}
+	for _, r := range relays {
+		var saved struct{ Enroller string }
+		text, _ := os.ReadFile(filepath.Join(r.Dir(), "data", "relay.json"))
+		json.Unmarshal(text, &saved)
+		at[saved.Enroller]++
+		most = max(most, at[saved.Enroller])
+	}
+	return len(at), most
+}
+
+func TestRelaysSpreadFromTwoPortalsToMany(t *testing.T) {
+	portals, _ := strconv.Atoi(os.Getenv("PORTALS"))
+	if portals == 0 {
+		t.Skip("a measurement: set PORTALS, of which 100 take ten minutes and 4 GiB")
+	}
+	testbed.Run(t, testbed.Plan{Portals: portals, Relays: portals * 3 / 2, People: 3, Log: slog.LevelWarn}, func(w *testbed.World) {
+		broken := func() (times int) {
+			for _, p := range w.People {
+				times += p.Broken()
+			}
+			return times
+		}
+		fullest := func() int {
+			_, most := spread(w.Relays)
+			return most
+		}
+		w.Portals[2:].Stop()
+		time.Sleep(2 * time.Minute)
+		w.Portals[2:].Start()
+		w.Await("one portal has a third of the relays", time.Minute, func() bool { return fullest() > len(w.Relays)/3 })
+		before, began := broken(), time.Now()
+		for fullest() > 3 {
+			if time.Sleep(10 * time.Second); time.Since(began) > 25*time.Minute {
+				w.T.Fatalf("a portal still has %d relays, which is over twice the mean", fullest())
+			}
+		}
+		used, most := spread(w.Relays)
+		w.T.Logf("after %v, %d portals have relays, and the fullest has %d", time.Since(began), used, most)
+		if w.Expect(testbed.Cost{}); broken() > before {
+			w.T.Error("a connection broke as its relay moved")
+		}
+	})
+}
