@@ -18,6 +18,8 @@ const (
 	// maxAccounts take about 200 MiB. The default budget pays for as many calls in under two days,
 	// but each needs a pass of its own.
 	maxAccounts = 1 << 22
+	// An allowance has so many steps, and so has the budget. The disk has each step before any of it is carried.
+	steps = 128
 )
 
 // A date has the periods by which bytes are counted.
@@ -40,7 +42,10 @@ type accounts struct {
 
 	mu sync.Mutex
 	tally
-	changed bool // since the last call of unsaved
+	changed bool               // since the last call of unsaved
+	begun   uint64             // counts the steps that have been begun
+	recent  map[account]uint64 // the number of each one's last, until the whole tally has been saved
+	dayStep uint64             // the same for the day
 }
 
 type tally struct {
@@ -50,7 +55,7 @@ type tally struct {
 }
 
 func newAccounts(limits Limits, now func() date) *accounts {
-	return &accounts{limits: limits, now: now, carried: new(metrics.Count), tally: tally{used: map[account]uint64{}}}
+	return &accounts{limits: limits, now: now, carried: new(metrics.Count), tally: tally{used: map[account]uint64{}}, recent: map[account]uint64{}}
 }
 
 // turnDay begins a new day's budget if it is time, and forgets the passes that have expired. A date that has
@@ -94,8 +99,7 @@ func (a *accounts) chargeCall(of account) {
 			}
 		}
 	}
-	a.used[of] += callCost
-	a.changed = true
+	a.add(of, callCost, 0)
 }
 
 // charge counts n bytes, unless the pass or the day has none left. The last may go over by one exchange.
@@ -105,11 +109,64 @@ func (a *accounts) charge(of account, n int64) error {
 	if err := a.refusal(of); err != nil {
 		return err
 	}
-	a.used[of] += uint64(n)
-	a.today += uint64(n)
+	a.add(of, uint64(n), uint64(n))
 	a.carried.Add(n)
-	a.changed = true
 	return nil
+}
+
+// add counts bytes for a pass and for the day, and notes any step that they begin. The lock must be held.
+func (a *accounts) add(of account, used, today uint64) {
+	if stepEnd(a.used[of], a.limits.Allowance) < a.used[of]+used {
+		a.begun++
+		a.recent[of] = a.begun
+	}
+	if stepEnd(a.today, a.limits.Daily) < a.today+today {
+		a.begun++
+		a.dayStep = a.begun
+	}
+	a.used[of] += used
+	a.today += today
+	a.changed = true
+}
+
+// stepEnd rounds a count up to a whole number of a limit's steps.
+func stepEnd(count uint64, limit int64) uint64 {
+	step := uint64(max(limit/steps, 1))
+	return (count + step - 1) / step * step
+}
+
+// lastStep returns the number of the last step that a pass depends on.
+func (a *accounts) lastStep(of account) uint64 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return max(a.recent[of], a.dayStep)
+}
+
+// since returns the part of the tally that has begun steps after the one given, and the number of the last.
+func (a *accounts) since(saved uint64) (*tally, uint64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	maps.DeleteFunc(a.recent, func(_ account, step uint64) bool { return step <= saved })
+	t := &tally{a.day, a.today, make(map[account]uint64, len(a.recent))}
+	for of := range a.recent {
+		t.used[of] = a.used[of]
+	}
+	return t, a.begun
+}
+
+// afterCrash adds the recent part of a tally, and takes every step that was begun for spent.
+func (a *accounts) afterCrash(recent tally) {
+	if recent.day > a.day || recent.day == a.day && recent.today > a.today {
+		a.day, a.today = recent.day, recent.today
+	}
+	for of, used := range recent.used {
+		a.begun++
+		a.used[of], a.recent[of] = max(a.used[of], used), a.begun
+	}
+	for of, used := range a.used {
+		a.used[of] = stepEnd(used, a.limits.Allowance)
+	}
+	a.today, a.changed = stepEnd(a.today, a.limits.Daily), true
 }
 
 func (a *accounts) spentToday() int64 {
@@ -126,15 +183,15 @@ func (a *accounts) check() error {
 	return nil
 }
 
-// unsaved returns a copy of the tally if it has changed since the last call, or if again is set.
-func (a *accounts) unsaved(again bool) *tally {
+// unsaved returns a copy of the tally if it has changed since the last call, or if again is set. It also returns the number of its last step.
+func (a *accounts) unsaved(again bool) (*tally, uint64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if !a.changed && !again {
-		return nil
+		return nil, 0
 	}
 	a.changed = false
-	return &tally{a.day, a.today, maps.Clone(a.used)}
+	return &tally{a.day, a.today, maps.Clone(a.used)}, a.begun
 }
 
 func (t *tally) Code(c *wire.Codec) {

@@ -57,13 +57,40 @@ func TestARestartRenewsNothingAndADamagedFileStopsNothing(t *testing.T) {
 	}
 	b := start()
 	drain(b.accounts, passNumber(1))
-	b.save()
+	b.close()
 	if a := start().accounts; a.admit(passNumber(1)) != lifelinehttp.ErrSpent || a.spentToday() != 500 {
 		t.Errorf("after a restart it has spent %d", a.spentToday())
 	}
 	os.Truncate(path, 40)
 	if got, _ := drain(start().accounts, passNumber(2)); got != 500 {
 		t.Errorf("with a damaged file a pass got %d", got)
+	}
+}
+
+// It crashes after every few exchanges, and in every third run has saved the whole tally midway.
+func TestCrashesRenewNoAllowanceAndNoBudget(t *testing.T) {
+	const exchange, limit = 30, 100 * steps
+	for name, limits := range map[string]Limits{"allowance": {Daily: 1e9, Allowance: limit}, "budget": {Daily: limit, Allowance: 1e9}} {
+		path, got, crashes := filepath.Join(t.TempDir(), "accounts"), 0, 0
+		for spent := false; !spent && got < 2*limit; crashes++ {
+			b := openBooks(path, newAccounts(limits, func() date { return date{day: 9} }), slog.New(slog.DiscardHandler))
+			of := passNumber(1)
+			if name == "budget" {
+				of.serial[9] = byte(crashes)
+			}
+			c := &carried{books: b, account: of, place: newCallers(Limits{Rate: 1e9, MaxClients: 9}).enter(of.serial, func() {})}
+			for i := 0; i < 1+crashes%4*17 && !spent; i++ {
+				if spent = c.Charge(t.Context(), exchange) != nil; !spent {
+					got += exchange
+				}
+				if crashes%3 == 0 && i == 9 {
+					b.save()
+				}
+			}
+		}
+		if got >= limit+exchange || got < limit-crashes*limit/steps {
+			t.Errorf("with %d crashes, a pass got %d bytes of the %s of %d", crashes, got, name, limit)
+		}
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/hopscotch/internal/host"
@@ -12,16 +14,23 @@ import (
 	"example.com/hopscotch/internal/proto/wire"
 )
 
-// saveEvery is how much of the accounts a crash can lose.
+// saveEvery is how often the whole tally is saved. Steps that are begun in between go to a small file of their own.
 const saveEvery = 30 * time.Second
 
-// books keep the accounts on disk, so that a restart renews no allowance and no budget. The file has
-// serials and totals, and no address or time of day. To lose it costs only bytes, so the lifeline goes on without.
+// books keep the accounts on disk, so that no restart or crash renews an allowance or a budget. The files have
+// serials and totals, and no address or time of day. To lose them costs only bytes, so the lifeline goes on without.
 type books struct {
 	path     string
 	accounts *accounts
 	disk     host.Faults
+
+	covered atomic.Uint64 // the number of the last step that is in either file
+	writing sync.Mutex    // held while the small one is written
+	saved   uint64        // the number of the last step in the whole tally's
 }
+
+// recentPath is that of the small file. It is there until the books are closed, so it also shows a crash.
+func (b *books) recentPath() string { return b.path + "-recent" }
 
 // openBooks loads the accounts, which must not be in use yet.
 func openBooks(path string, a *accounts, log *slog.Logger) *books {
@@ -30,7 +39,12 @@ func openBooks(path string, a *accounts, log *slog.Logger) *books {
 	} else if !errors.Is(err, os.ErrNotExist) {
 		log.Warn("cannot read the accounts, so allowances and today's budget begin again", "err", err)
 	}
-	return &books{path: path, accounts: a}
+	b := &books{path: path, accounts: a}
+	if recent, err := readTally(b.recentPath()); !errors.Is(err, os.ErrNotExist) {
+		a.afterCrash(recent)
+	}
+	b.writeRecent()
+	return b
 }
 
 func readTally(path string) (t tally, _ error) {
@@ -52,11 +66,44 @@ func (b *books) keep(ctx context.Context) {
 	}
 }
 
-// save makes the accounts durable, or else leaves a fault for the health check.
-func (b *books) save() {
-	if t := b.accounts.unsaved(b.disk.Check() != nil); t != nil {
-		data := wire.Marshal(t)
-		sum := record.Sum("accounts", data)
-		b.disk.Note("accounts", b.disk.Try(func() error { return host.WriteFile(b.path, append(data, sum[:]...), 0o600) }))
+// cover returns once a crash would forget nothing that a pass has been charged, or the disk has failed. Those who wait share a write.
+func (b *books) cover(of account) {
+	if step := b.accounts.lastStep(of); step > b.covered.Load() {
+		b.writing.Lock()
+		defer b.writing.Unlock()
+		if step > b.covered.Load() {
+			b.writeRecent()
+		}
 	}
+}
+
+func (b *books) writeRecent() {
+	t, step := b.accounts.since(b.saved)
+	b.write(b.recentPath(), t)
+	b.covered.Store(step)
+}
+
+// save makes the whole tally durable, unless the disk fails.
+func (b *books) save() {
+	if t, step := b.accounts.unsaved(b.disk.Check() != nil); t != nil {
+		b.write(b.path, t)
+		b.writing.Lock()
+		defer b.writing.Unlock()
+		b.saved = step // even after a failure, or the recent part would grow for as long as that lasts
+		b.writeRecent()
+	}
+}
+
+// close saves the exact counts. Nothing may be charged after it.
+func (b *books) close() {
+	if b.save(); b.disk.Check() == nil {
+		_ = b.disk.Try(func() error { return os.Remove(b.recentPath()) }) // If it stays, each count is only rounded up.
+	}
+}
+
+// write makes a file durable, or else leaves a fault for the health check.
+func (b *books) write(path string, t *tally) {
+	data := wire.Marshal(t)
+	sum := record.Sum("accounts", data)
+	b.disk.Note(path, b.disk.Try(func() error { return host.WriteFile(path, append(data, sum[:]...), 0o600) }))
 }

@@ -37,7 +37,7 @@ func (l *lifeline) accept(ctx context.Context, call []byte, evict func()) (_ lif
 	} else if err != nil {
 		return nil, lifelinehttp.ErrBadPass
 	}
-	c := &carried{accounts: l.accounts, account: account{who.Week(), who.Serial()}}
+	c := &carried{books: l.books, account: account{who.Week(), who.Serial()}}
 	if err := l.accounts.admit(c.account); err != nil {
 		return nil, err
 	}
@@ -88,15 +88,16 @@ func (c *checks) do(ctx context.Context, check func()) bool {
 // A carried connection leads to a portal, and is paid for by a pass.
 type carried struct {
 	net.Conn
-	accounts *accounts
-	account  account
-	place    *place
+	books   *books
+	account account
+	place   *place
 }
 
 func (c *carried) Charge(ctx context.Context, n int) error {
-	if err := c.accounts.charge(c.account, int64(n)); err != nil {
+	if err := c.books.accounts.charge(c.account, int64(n)); err != nil {
 		return err
 	}
+	c.books.cover(c.account)
 	return c.place.caller.pace.WaitN(ctx, min(n, burst))
 }
 

@@ -66,6 +66,7 @@ type lifeline struct {
 	box      record.Box
 	clock    *host.Clock
 	accounts *accounts
+	books    *books
 	callers  *callers
 	checks   *checks
 	portals  portals
@@ -87,18 +88,18 @@ func Run(ctx context.Context, cfg Config) error {
 	defer council.Close()
 	data := filepath.Join(l.Dir, "data")
 	source := directory.NewSource(directory.Config{Dir: data, Network: l.Network, Clock: l.clock, Client: council, Dial: l.Host.Dial, Log: l.Log})
-	books := openBooks(filepath.Join(data, "accounts"), l.accounts, l.Log)
-	defer books.save()
+	l.books = openBooks(filepath.Join(data, "accounts"), l.accounts, l.Log)
+	defer l.books.close()
 	streams := lifelinehttp.NewServer(l.accept)
 	defer streams.Close()
-	l.publish(streams, func() error { return cmp.Or(source.CheckDisk(), books.disk.Check()) })
+	l.publish(streams, func() error { return cmp.Or(source.CheckDisk(), l.books.disk.Check()) })
 
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	tasks.Go(func() { l.portals.serve(ctx, forPortals) })
-	tasks.Go(func() { books.keep(ctx) })
+	tasks.Go(func() { l.books.keep(ctx) })
 	tasks.Go(func() {
 		directory.Follow(ctx, refreshEvery, nil, func() bool {
 			source.Refresh(ctx, func(uint32) bool { return true }) // It needs no directory.
