@@ -77,6 +77,7 @@ type route struct {
 	direct, tunnelled path
 
 	missed     atomic.Bool // it has not answered the last request that was sent through the tunnel
+	unreached  atomic.Bool // nor the last attempt that was made directly
 	rechecking atomic.Bool // see byDNS
 	bypassed   time.Time   // see bypassMissed; under the lock of Gateways
 }
@@ -294,11 +295,16 @@ func (g *Gateways) endBypass(r *route) {
 
 // bypassMissed follows a failure. The portal may be letting only hostile gateways answer, so a guard that was missed
 // is dialled directly for a while. No other is, or a gateway could learn the client's address by ignoring portals.
+// A guard that was missed both ways is of no use, and gives its place to the next.
 func (g *Gateways) bypassMissed() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	for _, r := range g.routes[:min(guards, len(g.routes))] {
-		if r.missed.Swap(false) {
+	for _, r := range slices.Clone(g.routes[:min(guards, len(g.routes))]) {
+		switch missed, unreached := r.missed.Swap(false), r.unreached.Swap(false); {
+		case missed && unreached && time.Since(r.bypassed) < bypassFor && len(g.routes) > guards:
+			r.bypassed = time.Time{}
+			g.routes = append(slices.DeleteFunc(g.routes, func(other *route) bool { return other == r }), r)
+		case missed:
 			r.bypassed = time.Now()
 		}
 	}

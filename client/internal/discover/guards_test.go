@@ -248,17 +248,14 @@ func TestAPollReachesABypassedGuardThatIsBlocked(t *testing.T) {
 	}
 }
 
-// The client's first guard is hostile and its second is down. Five other gateways are honest, and can be reached directly.
+// This is as far as bug 210 goes. Both of the client's guards are hostile. Five other gateways are honest, and can be reached directly.
 // It cannot tell that from gateways that want its address, so it is refused for as long as the tunnel stays up.
 func TestAPortalHidesTheOtherGatewaysOnlyWhileItCarriesTheClient(t *testing.T) {
 	t.Parallel()
 	w, tunnel := newWorld(t, 4, 7), new(narrowTunnel)
 	var guards []string
 	h := &host.Host{DialFunc: func(ctx context.Context, addr string) (net.Conn, error) {
-		if strings.HasSuffix(guards[1], addr) {
-			return nil, net.ErrClosed
-		}
-		if !tunnel.down.Load() && !strings.HasSuffix(guards[0], addr) {
+		if !tunnel.down.Load() && !slices.Contains(guards, "https://"+addr) {
 			t.Errorf("it shows its address to %s", addr)
 		}
 		return new(net.Dialer).DialContext(ctx, "tcp", addr)
@@ -268,7 +265,7 @@ func TestAPortalHidesTheOtherGatewaysOnlyWhileItCarriesTheClient(t *testing.T) {
 	guards = w.client.Guards()
 	tunnel.only = guards[0]
 	w.tamper = func(nth int, outcomes []message.Outcome) {
-		if nth == 0 {
+		if nth < 2 {
 			clear(outcomes)
 		}
 	}
@@ -349,13 +346,14 @@ func TestTheLifelineIsTheLastWayToAGateway(t *testing.T) {
 	}
 }
 
+// The client's first guard is hostile and its second is down. One other gateway takes that one's place.
 func TestAPortalCannotHideTheOtherGateways(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, 210, "it never hears the council")
 	w, tunnel := newWorld(t, 4, 7), new(narrowTunnel)
 	var guards []string
+	dialled := new(sync.Map)
 	h := &host.Host{DialFunc: func(ctx context.Context, addr string) (net.Conn, error) {
-		if strings.HasSuffix(guards[1], addr) {
+		if dialled.Store(addr, true); strings.HasSuffix(guards[1], addr) {
 			return nil, net.ErrClosed
 		}
 		return new(net.Dialer).DialContext(ctx, "tcp", addr)
@@ -363,9 +361,29 @@ func TestAPortalCannotHideTheOtherGateways(t *testing.T) {
 	w.client = New(Config{Host: h, Clock: h.NewClock(), Tunnel: tunnel, Network: w.Network})
 	t.Cleanup(w.client.Close)
 	guards = w.client.Guards()
+	withNext := w.client.gateways.urls(false)[:3]
 	tunnel.only = guards[0]
 	w.tamper = func(nth int, outcomes []message.Outcome) {
 		if nth == 0 {
+			clear(outcomes)
+		}
+	}
+	for failures := 0; !w.client.askTime(t.Context()); failures++ {
+		if failures == 7 {
+			t.Fatal("it never hears the council")
+		}
+	}
+	wantOnly(t, withNext, dialled)
+}
+
+func TestAPortalAndBothGuardsCannotHideTheOtherGateways(t *testing.T) {
+	t.Parallel()
+	knownbug.Open(t, 210, "it never hears the council")
+	w, tunnel := newWorld(t, 4, 7), new(narrowTunnel)
+	w.connectedBy(t, tunnel)
+	tunnel.only = w.client.Guards()[0]
+	w.tamper = func(nth int, outcomes []message.Outcome) {
+		if nth < guards {
 			clear(outcomes)
 		}
 	}

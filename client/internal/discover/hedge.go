@@ -200,6 +200,8 @@ func (g *Gateways) race(ctx context.Context, h *hedging, body []byte, accept fun
 		if a != nil {
 			if body != nil && !a.isDirect() {
 				a.route.missed.Store(true) // until it answers
+			} else if a.isDirect() {
+				a.route.unreached.Store(true)
 			}
 			started := g.start(func() {
 				if a.err = a.run(ctx, body, h.timing.most); a.err == nil && h.timing.sequel != nil {
@@ -332,6 +334,8 @@ func (g *Gateways) finish(h *hedging, a *attempt, accept func(*attempt) error) b
 		if a.err == nil && a.sentAt.Load() != nil {
 			g.endBypass(a.route)
 		}
+	} else if a.err == nil || isBusy {
+		a.route.unreached.Store(false)
 	}
 	if (a.err == nil || isBusy) && (!h.answered || took < h.quickest) {
 		h.answered, h.quickest = true, took
