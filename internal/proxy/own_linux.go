@@ -22,30 +22,6 @@ func usesPort(port uint16) bool {
 	})
 }
 
-// ownConnections returns this process's TCP connections.
-func ownConnections() map[ends]bool {
-	own := map[ends]bool{}
-	anyDescriptor(func(fd int) bool {
-		if protocol, _ := syscall.GetsockoptInt(fd, syscall.SOL_SOCKET, syscall.SO_PROTOCOL); protocol == syscall.IPPROTO_TCP {
-			local, _ := syscall.Getsockname(fd)
-			remote, _ := syscall.Getpeername(fd)
-			own[ends{addrOf(local), addrOf(remote)}] = true
-		}
-		return false
-	})
-	return own
-}
-
-func addrOf(name syscall.Sockaddr) netip.AddrPort {
-	switch name := name.(type) {
-	case *syscall.SockaddrInet4:
-		return netip.AddrPortFrom(netip.AddrFrom4(name.Addr), uint16(name.Port))
-	case *syscall.SockaddrInet6:
-		return netip.AddrPortFrom(netip.AddrFrom16(name.Addr).Unmap(), uint16(name.Port))
-	}
-	return netip.AddrPort{}
-}
-
 func anyDescriptor(matches func(fd int) bool) bool {
 	open, _ := os.ReadDir("/proc/self/fd")
 	return slices.ContainsFunc(open, func(entry os.DirEntry) bool {

@@ -16,8 +16,6 @@ import (
 	"syscall"
 	"testing"
 	"time"
-
-	"example.com/hopscotch/internal/knownbug"
 )
 
 // Each app is a user of its own.
@@ -192,22 +190,39 @@ func TestALoginFromTheAppsOwnProcessSurvivesAFlood(t *testing.T) {
 	}
 }
 
-// The same, where the proxy cannot tell whose the connections are. Here that is because all are its own process's.
-func TestALoginSurvivesAFloodOfStrangers(t *testing.T) {
-	knownbug.Open(t, 175, "the password got no answer")
-	addr := serve(t, Proxy{Password: "p"})
-	greet := func() net.Conn {
-		conn := dialProxy(t, addr, "\x05\x01\x02")
-		conn.SetDeadline(time.Now().Add(handshakeTimeout))
-		io.ReadFull(conn, make([]byte, 2))
-		return conn
+// Limit 175. The proxy cannot tell whose the connections are. Here that is because all are its own process's.
+func TestAFloodOfStrangersClosesOnlyALoginThatItOvertakes(t *testing.T) {
+	addr := serve(t, Proxy{Password: "p", Dial: func(context.Context, string, string) (net.Conn, error) {
+		near, far := net.Pipe()
+		go io.Copy(far, far)
+		return near, nil
+	}})
+	says := func(conn net.Conn, text string, answer int) error {
+		conn.SetDeadline(time.Now().Add(time.Minute))
+		io.WriteString(conn, text)
+		_, err := io.ReadFull(conn, make([]byte, answer))
+		return err
 	}
-	program := greet()
-	for range maxStrangers {
-		greet()
+	overtakenBy := func(strangers int) net.Conn {
+		var conns []net.Conn
+		for i := range 1 + strangers {
+			conns = append(conns, dialProxy(t, addr, "\x05"))
+			says(conns[i], "\x01\x02", 2)
+		}
+		return conns[0]
 	}
-	io.WriteString(program, "\x01\x01u\x01p")
-	if _, err := io.ReadFull(program, make([]byte, 2)); err != nil {
-		t.Errorf("the password got no answer: %v", err)
+	const password, connect = "\x01\x01u\x01p", "\x05\x01\x00\x03\x01x\x00\x50"
+	first := overtakenBy(maxStrangers - 1)
+	if err := says(first, password+connect, 12); err != nil {
+		t.Fatalf("a smaller flood closed a login: %v", err)
+	}
+	if says(overtakenBy(maxStrangers), password, 2) == nil {
+		t.Fatal("the flood closed no login, so this shows nothing")
+	}
+	if err := says(first, "echo", 4); err != nil {
+		t.Errorf("it closed a connection that had logged in: %v", err)
+	}
+	if err := says(overtakenBy(0), password, 2); err != nil {
+		t.Errorf("with every place held, the next try failed too: %v", err)
 	}
 }
