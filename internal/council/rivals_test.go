@@ -675,3 +675,57 @@ func TestARosterThatAHostileGatewayAloneHeldGetsNoRival(t *testing.T) {
 		}
 	})
 }
+
+// Limit 109. No witness tells a restore of the last amendment, so the restored council signs a rival roster.
+func TestAnAmendmentThatIsHiddenFromARestoreCostsOnlyWhatFollowed(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	for name, size := range map[string]int{"one member": 1, "four": 4} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			fakeclock.Run(t, func(t *testing.T) { hidesAnAmendment(t, size) })
+		})
+	}
+}
+
+func hidesAnAmendment(t *testing.T, size int) {
+	w := newWorld(t, size, testParams())
+	w.found(7, 40, clients(100))
+	members, first, request := w.members[:size], w.members[0], w.homeRequest(seedOf("client", 5), nil, nil)
+	home := w.home(first, request)
+	first.stop()
+	backup, old, before := w.backUp(first), first.checkpoint, *w.network.Roster()
+	w.start(first)
+	next := before
+	next.Version++
+	for _, m := range members {
+		must(0, Approve(m.dir, w.network, next))
+	}
+	lost := w.rosterWithin(10*time.Minute, first)
+	if lost == nil {
+		t.Fatal("the amendment does not pass")
+	}
+	for _, m := range members {
+		m.wipe()
+		os.Remove(filepath.Join(m.dir, amendmentFile))
+	}
+	for _, m := range members {
+		m.checkpoint = old
+	}
+	w.keepDeposits(t.TempDir())
+	w.declare(backup, members...)
+	w.start(members...)
+	rival := w.rosterWithin(10*time.Minute, first)
+	if rival == nil || rival.Hash() == lost.Hash() {
+		t.Fatalf("the amendment was not hidden, so this shows nothing: %s", first.health())
+	}
+
+	// Whoever has the lost roster follows a council of one, and otherwise keeps what it has.
+	holder := must(record.NewNetwork(before, *lost))
+	if must(0, holder.Extend(*rival)); (holder.Roster().Hash() == rival.Hash()) != (size == 1) {
+		t.Errorf("a holder of the lost roster is now in era %d", holder.Roster().Era)
+	}
+	if must(0, w.network.Extend(*rival)); w.home(first, request) != home {
+		t.Error("an identity from before the backup was moved")
+	}
+}

@@ -17,6 +17,7 @@ import (
 	"example.com/hopscotch/client/internal/discover"
 	"example.com/hopscotch/client/internal/wallet"
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/record/recordtest"
@@ -347,30 +348,38 @@ func (w *world) sayHold(left func() time.Duration) {
 func TestALookupIsInTimeAfterTwoHoldsOnASlowLine(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
-	slowLineAndTwoHolds(t, true)
+	slowLineAndTwoHolds(t, true, 20*time.Second)
 }
 
 // The replicas understate their hold.
 func TestALookupIsInTimeAfterTwoUnsaidHoldsOnASlowLine(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
-	slowLineAndTwoHolds(t, false)
+	slowLineAndTwoHolds(t, false, 20*time.Second)
 }
 
-func slowLineAndTwoHolds(t *testing.T, said bool) {
+// The second hold ends just after the first lookup has given up.
+func TestALookupIsInTimeWheneverAnUnsaidHoldEnds(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	knownbug.Open(t, 431, "from the last restart")
+	slowLineAndTwoHolds(t, false, 12*time.Second)
+}
+
+func slowLineAndTwoHolds(t *testing.T, said bool, again time.Duration) {
 	fakeclock.Run(t, func(t *testing.T) {
 		w := newWorld(t)
 		d := w.knowingTheTime(0)
 		w.with(func() {
 			w.roundTrip, w.blocked[w.relays[1][0].Contact.Addr.String()] = time.Second, true
 			w.silenceCouncil()
-			w.hold(42*time.Second, true)
+			w.hold(again+22*time.Second, true)
 			if first := time.Now(); said {
 				w.sayHold(func() time.Duration {
-					if time.Since(first) < 20*time.Second {
+					if time.Since(first) < again {
 						return 22*time.Second - time.Since(first)
 					}
-					return 42*time.Second - time.Since(first)
+					return again + 22*time.Second - time.Since(first)
 				})
 			}
 			var busy time.Time // Replies take turns.
@@ -386,7 +395,7 @@ func slowLineAndTwoHolds(t *testing.T, said bool) {
 			found = len(w.lookup(c).Relays) > 0
 			c.Close()
 		}
-		if took := time.Since(start) - time.Second - 20*time.Second; took > 30*time.Second {
+		if took := time.Since(start) - time.Second - again; took > 30*time.Second {
 			t.Errorf("it took %v from the last restart", took)
 		}
 	})

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 )
@@ -98,6 +99,21 @@ func TestLostDataLocksNoFriendOut(t *testing.T) {
 		if copyBy(t, dir, script); latest == first || startPrivate(t, dir, true) != latest {
 			t.Errorf("after %s it does not go by its latest link", script)
 		}
+	}
+}
+
+// Windows cannot tell that a key is untouched, so it never makes the file that this removes.
+func TestLostDataLocksNoFriendOutOnWindows(t *testing.T) {
+	knownbug.Open(t, 432, "it lost its link")
+	dir := filepath.Join(t.TempDir(), "relay")
+	first := startPrivate(t, dir, true)
+	os.Remove(originalFile(dir))
+	os.RemoveAll(filepath.Join(dir, "data"))
+	if _, err := preparePrivate(dir); err != nil {
+		t.Fatal(err)
+	}
+	if now, _ := keyInUse(dir); now != first {
+		t.Error("it lost its link with its data")
 	}
 }
 

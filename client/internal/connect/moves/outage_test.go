@@ -8,6 +8,7 @@ import (
 
 	"example.com/hopscotch/client/internal/connect/machine"
 	"example.com/hopscotch/internal/carrier/kinds"
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/testbed/tier"
 	"example.com/hopscotch/internal/tunnel"
@@ -145,25 +146,48 @@ func TestMuteGatewaysKeepNoClientPastTheMinute(t *testing.T) {
 		"the lifeline is the control":       {true, works, time.Minute},
 		"that and all gateways are hostile": {true, blocked, timing.DoubtBound + 2*time.Minute},
 	} {
-		t.Run(name, func(t *testing.T) { leavesDespiteLongRests(t, c.mute, c.lifeline, c.limit) })
+		t.Run(name, func(t *testing.T) { leavesDespiteLongRests(t, c.mute, c.lifeline, c.limit, "") })
 	}
 }
 
 func TestMuteGatewaysKeepNoClientWithoutALifelinePastTheMinute(t *testing.T) {
 	tier.Slow(t)
-	leavesDespiteLongRests(t, true, blocked, time.Minute)
+	leavesDespiteLongRests(t, true, blocked, time.Minute, "")
 }
 
-func leavesDespiteLongRests(t *testing.T, mute bool, lifeline string, limit time.Duration) {
+// This is as far as bug 322 goes. The usual gateways feign a line that loses packets.
+func TestUnevenGatewaysKeepAClientOnlyForAsLongAsDoubtLasts(t *testing.T) {
+	tier.Slow(t)
+	for _, answers := range []string{"+-", "+--", "++-"} {
+		t.Run(answers, func(t *testing.T) {
+			leavesDespiteLongRests(t, false, works, time.Minute, answers)
+			leavesDespiteLongRests(t, false, blocked, timing.DoubtBound+2*time.Minute, answers)
+		})
+	}
+}
+
+func TestUnevenGatewaysKeepNoClientWithoutALifelinePastTheMinute(t *testing.T) {
+	tier.Slow(t)
+	knownbug.Open(t, 322, "it stays for over")
+	leavesDespiteLongRests(t, false, blocked, time.Minute, "+-")
+}
+
+// Unless answers is empty, it says which pings the usual gateways answer, over and over.
+func leavesDespiteLongRests(t *testing.T, mute bool, lifeline string, limit time.Duration, answers string) {
 	for seed := range uint64(50) {
 		w := newWorld(seed)
 		w.muteGateways, w.allMute, w.councilDelay = mute, limit > time.Minute, 4*time.Second
 		w.addLifeline(lifeline)
 		w.command(t, "relay", []string{unseated})
-		r, asked, uses := w.relays[0], false, 0
+		r, asked, uses, pings := w.relays[0], false, 0, 0
 		var relent time.Time
 		w.onAction = func(a machine.Action) {
-			switch a.(type) {
+			switch a := a.(type) {
+			case machine.Ping:
+				if answers != "" && !a.Lifeline {
+					w.muteGateways = answers[pings%len(answers)] == '-'
+					pings++
+				}
 			case machine.Move:
 				asked = true
 			case machine.Use:
