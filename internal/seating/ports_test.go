@@ -7,6 +7,7 @@ import (
 
 	"example.com/hopscotch/internal/proto/ladder"
 	"example.com/hopscotch/internal/proto/reach"
+	"example.com/hopscotch/internal/proto/timing"
 )
 
 // behindNAT returns an old network in which one relay in five has an open port. So many of the identities need one.
@@ -70,6 +71,25 @@ func TestAHomeThatNeedsAPortNeverGetsASuccessorBehindNAT(t *testing.T) {
 			t.Errorf("a voucher was spent on %+v", r)
 		}
 	}
+}
+
+func TestAHomeThatNeedsAPortAwaitsNoReserveBehindNAT(t *testing.T) {
+	n := behindNAT(t, 200, 2000)
+	who, serving, _ := n.saying(Key{}, NoPunch)
+	silent := portals[0]
+	if serving.Portal == silent {
+		silent = portals[1]
+	}
+	n.tick(time.Second, silent)
+	for _, r := range n.relays.values {
+		if r.Key == serving.Key || r.Carrier != reach.Punched && r.state != Serving {
+			n.must(n.Gone(r.Key, r.Portal, false))
+		}
+	}
+	n.tick(time.Second, silent)
+	n.Refill(n.homeOf(who))
+	n.tick(2*timing.RestartWait, silent)
+	n.expect(n.homeOf(who), NoneWillCome, "while a portal is silent")
 }
 
 // The censor leaves each home at once, so that another must be opened.

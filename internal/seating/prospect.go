@@ -53,9 +53,10 @@ func (s *State) Prospect(id HomeID) (p Prospect, serving Relay) {
 	return Due, serving
 }
 
-// awaitsReserve reports whether h may have a successor, and the reserve has relays that a silent portal may yet bring back.
+// awaitsReserve reports whether h may have a successor, and the reserve has relays for it that a silent portal may yet bring back.
 func (s *State) awaitsReserve(h *home) bool {
-	if s.unseated() == 0 || s.awake-h.deniedAt >= timing.SilenceBound.Milliseconds() || !s.withinBudgets(h) || s.mayStillServe(h) {
+	suitable := s.counted(h.reach(), InReserve, OnProbation, Exposed)
+	if suitable == 0 || s.awake-h.deniedAt >= timing.SilenceBound.Milliseconds() || !s.withinBudgets(h) || s.mayStillServe(h) {
 		return false
 	}
 	for portal := range s.heard {

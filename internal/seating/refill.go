@@ -157,6 +157,14 @@ func (s *State) successor(h *home) *relay {
 			return r
 		}
 	}
+	if r := s.successorOn(h.reach(), h, last); r != nil {
+		return r
+	}
+	return s.drawAny(h.users, last, h.reach(), MaybeBlocked)
+}
+
+// reach returns the carriers that nobody in h has said that they cannot use.
+func (h *home) reach() carriers {
 	reach := anyCarrier
 	if h.needsIPv4 {
 		reach &= onIPv4
@@ -164,10 +172,7 @@ func (s *State) successor(h *home) *relay {
 	if h.needsPort {
 		reach &= openPorts
 	}
-	if r := s.successorOn(reach, h, last); r != nil {
-		return r
-	}
-	return s.drawAny(h.users, last, reach, MaybeBlocked)
+	return reach
 }
 
 // successorOn prefers a fresh successor at the same portal that has room for h, since
