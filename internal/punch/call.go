@@ -31,6 +31,9 @@ type request struct {
 	from      netip.AddrPort // of a portal's, only the port counts
 }
 
+// nowhere is the address in a blind call: that of a client which hears no STUN server.
+var nowhere = netip.AddrPortFrom(netip.IPv6Unspecified(), 0)
+
 func (r *request) Code(c *wire.Codec) {
 	c.Fixed(r.id[:])
 	nanos := uint64(r.timestamp.UnixNano())

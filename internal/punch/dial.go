@@ -3,6 +3,7 @@ package punch
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -27,8 +28,8 @@ type Caller struct {
 	Locate func(ctx context.Context, socket net.PacketConn, relay netip.Addr) (netip.AddrPort, error)
 	// Send takes a call to the relay, and returns its answer.
 	Send func(context.Context, *Call) (message.Receipt, error)
-	// Opened, if not nil, is given the relay's present port once it has opened a hole. Until then a dial's
-	// failure says nothing about the relay. It is called from another goroutine, perhaps after the dial has ended.
+	// Opened, if not nil, is given the relay's present port once it has opened a hole, or the line has proved unable to ask for one.
+	// Until then a dial's failure is no evidence. It may be called from another goroutine, and after the dial has ended.
 	Opened func(port uint16)
 }
 
@@ -39,7 +40,7 @@ func (c Caller) Through(d carrier.Dialer, relay record.Contact, seen time.Time) 
 		if err != nil {
 			return nil, err
 		}
-		call, err := c.prepare(ctx, socket, relay, d.Timestamp(seen))
+		call, err := c.prepare(ctx, socket, relay, func() time.Time { return d.Timestamp(seen) })
 		if err != nil {
 			socket.Close()
 			return nil, err
@@ -58,14 +59,39 @@ func (c Caller) Through(d carrier.Dialer, relay record.Contact, seen time.Time) 
 	return d
 }
 
-func (c Caller) prepare(ctx context.Context, socket net.PacketConn, relay record.Contact, timestamp time.Time) (_ *Call, err error) {
+func (c Caller) prepare(ctx context.Context, socket net.PacketConn, relay record.Contact, timestamp func() time.Time) (_ *Call, err error) {
 	from := netip.AddrPortFrom(netip.IPv6Unspecified(), addrOf(socket.LocalAddr()).Port())
 	if c.Locate != nil {
-		if from, err = c.Locate(ctx, socket, relay.Addr.Addr()); err != nil {
+		if from, err = c.locate(ctx, socket, relay, timestamp); err != nil {
 			return nil, err
 		}
 	}
-	return newCall(relay, request{carrier.NewFlightID(), timestamp, from})
+	return newCall(relay, request{carrier.NewFlightID(), timestamp(), from})
+}
+
+// locate makes a blind call if no STUN server answers. That has a receipt only if they answer
+// the relay's portal, and so tells a line that has lost UDP from servers that are down.
+func (c Caller) locate(ctx context.Context, socket net.PacketConn, relay record.Contact, timestamp func() time.Time) (from netip.AddrPort, err error) {
+	silent := func() bool {
+		from, err = c.Locate(ctx, socket, relay.Addr.Addr())
+		return errors.Is(err, errSilence) && ctx.Err() == nil
+	}
+	if !silent() || c.Opened == nil {
+		return from, err
+	}
+	call, err := newCall(relay, request{carrier.NewFlightID(), timestamp(), nowhere})
+	if err != nil {
+		return from, err
+	}
+	// The whole line may have been out until just before the receipt. So the dial
+	// counts only after another silence, and like any other it can then still succeed.
+	if r, lost := c.Send(ctx, call); lost != nil || !call.Accepts(r) {
+		return from, errSilence
+	} else if silent() {
+		c.Opened(call.portIn(r))
+		silent()
+	}
+	return from, err
 }
 
 func addrOf(a net.Addr) netip.AddrPort {

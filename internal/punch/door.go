@@ -37,6 +37,9 @@ var (
 	errNotPublic = errors.New("the call names an address that is not public")
 )
 
+// ErrBlind means that a call named no address, so no hole was opened.
+var ErrBlind = errors.New("the caller hears no STUN server")
+
 // A Door is a relay's side of punching. It shares the socket of the relay's listener, and only writes to it.
 type Door struct {
 	socket net.PacketConn
@@ -55,6 +58,7 @@ func NewDoor(socket net.PacketConn, box record.Box, self record.Contact, cfg car
 }
 
 // Open answers a call, with the port at which the portal sees the relay. Ingress is valid only for that portal's own calls.
+// With [ErrBlind] the receipt is good too.
 func (d *Door) Open(ctx context.Context, sealed *message.SealedCall, ingress netip.Addr, port uint16) (none message.Receipt, _ error) {
 	var r request
 	plain, shared, err := d.box.Open(record.Hash{}, callLabel, sealed[:])
@@ -64,7 +68,7 @@ func (d *Door) Open(ctx context.Context, sealed *message.SealedCall, ingress net
 	switch ip, own := r.from.Addr(), d.self.Addr.Addr(); {
 	case ingress.IsValid():
 		r.from = netip.AddrPortFrom(ingress, r.from.Port())
-	case isElsewhere(ip, own), own.IsLoopback() && ip.IsLoopback(), own.IsPrivate() && ip.IsPrivate():
+	case r.from == nowhere, isElsewhere(ip, own), own.IsLoopback() && ip.IsLoopback(), own.IsPrivate() && ip.IsPrivate():
 	default:
 		return none, errNotPublic
 	}
@@ -78,6 +82,9 @@ func (d *Door) Open(ctx context.Context, sealed *message.SealedCall, ingress net
 	to := net.UDPAddrFromAddrPort(r.from)
 	if err := d.meter(to)(ctx, callCost); err != nil {
 		return none, err
+	}
+	if r.from == nowhere {
+		return receipt(shared, port), ErrBlind
 	}
 	opener := make([]byte, MaxOpener-rand.IntN(MaxOpener/2))
 	crand.Read(opener)

@@ -3,10 +3,12 @@ package punch
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/netip"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tailscale.com/net/stun"
@@ -23,6 +25,9 @@ const bindingRequest = "\x00\x01\x00\x00\x21\x12\xa4\x42"
 // ErrNoSTUN means that too few STUN servers answered alike. They may be down, or the line may pass no UDP.
 var ErrNoSTUN = errors.New("too few STUN servers answer")
 
+// errSilence is the case that no one server can bring about.
+var errSilence = fmt.Errorf("%w: several were asked, and none did", ErrNoSTUN)
+
 // A Mapping is how a socket looks from outside.
 type Mapping struct {
 	Addr netip.AddrPort
@@ -37,7 +42,8 @@ type Resolver func(ctx context.Context, network, name string) ([]netip.Addr, err
 // two agree, all have answered, or ctx ends. One server is never believed: by naming its own address
 // it could have the relay send to it, and so learn the relay.
 func Locate(ctx context.Context, socket net.PacketConn, servers []string, resolve Resolver, like netip.Addr) (Mapping, error) {
-	var asked sync.Map // each server's netip.Addr, by transaction
+	var asked sync.Map    // each server's netip.Addr, by transaction
+	var sent atomic.Int32 // how many of them the first request left for
 	var tasks sync.WaitGroup
 	ctx, cancel := context.WithCancel(ctx)
 	defer socket.SetReadDeadline(time.Time{})
@@ -53,7 +59,10 @@ func Locate(ctx context.Context, socket net.PacketConn, servers []string, resolv
 			transaction := stun.NewTxID()
 			asked.Store(transaction, to.Addr())
 			for wait := firstRepeat; ok; wait *= 2 {
-				socket.WriteTo(append([]byte(bindingRequest), transaction[:]...), net.UDPAddrFromAddrPort(to)) // A failure is a lost datagram.
+				_, err := socket.WriteTo(append([]byte(bindingRequest), transaction[:]...), net.UDPAddrFromAddrPort(to))
+				if err == nil && wait == firstRepeat {
+					sent.Add(1)
+				}
 				ok = host.Sleep(ctx, wait)
 			}
 		})
@@ -87,6 +96,9 @@ func Locate(ctx context.Context, socket net.PacketConn, servers []string, resolv
 			best.Addr = addr
 		}
 		seen[server.(netip.Addr)] = addr
+	}
+	if len(seen) == 0 && sent.Load() >= 2 {
+		return best, errSilence
 	}
 	if !best.Addr.IsValid() {
 		return best, ErrNoSTUN

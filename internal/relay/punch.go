@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/netip"
 	"time"
@@ -50,7 +51,7 @@ func (in *instance) answerRing(ctx context.Context, stream net.Conn, ingress net
 	if !ring.Own {
 		ingress = netip.Addr{}
 	}
-	if receipt, err := in.holes.Open(ctx, &ring.Sealed, ingress, ring.Port); err == nil {
-		uplink.Send(stream, &receipt) // If it is lost, the client calls again.
+	if receipt, err := in.holes.Open(ctx, &ring.Sealed, ingress, ring.Port); err == nil || errors.Is(err, punch.ErrBlind) {
+		uplink.Send(stream, &uplink.Rung{Receipt: receipt, Blind: err != nil}) // If it is lost, the client calls again.
 	}
 }

@@ -34,6 +34,7 @@ type router struct {
 	net.PacketConn // the first outside socket
 	listen         listenFunc
 	outside        atomic.Pointer[net.PacketConn]
+	jammed         atomic.Bool
 }
 
 // behindRouter puts a relay's socket behind one, if the plan says so.
@@ -60,20 +61,29 @@ func (s *Server) RestartRouter() {
 	(*r.outside.Swap(&fresh)).Close()
 }
 
+// JamRouter has a relay's NAT pass no more UDP.
+func (s *Server) JamRouter() { s.router.Load().jammed.Store(true) }
+
 func (r *router) socket() net.PacketConn { return *r.outside.Load() }
 
 func (r *router) ReadFrom(p []byte) (int, net.Addr, error) {
 	for {
 		socket := r.socket()
-		if n, from, err := socket.ReadFrom(p); socket == r.socket() {
+		if n, from, err := socket.ReadFrom(p); socket == r.socket() && (err != nil || !r.jammed.Load()) {
 			return n, from, err
 		}
 	}
 }
 
-func (r *router) WriteTo(p []byte, to net.Addr) (int, error) { return r.socket().WriteTo(p, to) }
-func (r *router) SetReadDeadline(t time.Time) error          { return r.socket().SetReadDeadline(t) }
-func (r *router) Close() error                               { return r.socket().Close() }
+func (r *router) WriteTo(p []byte, to net.Addr) (int, error) {
+	if r.jammed.Load() {
+		return len(p), nil
+	}
+	return r.socket().WriteTo(p, to)
+}
+
+func (r *router) SetReadDeadline(t time.Time) error { return r.socket().SetReadDeadline(t) }
+func (r *router) Close() error                      { return r.socket().Close() }
 
 // behindNAT puts a person's unconnected sockets behind NAT, and counts what each relay delivers.
 func (p *Person) behindNAT(listen listenFunc) listenFunc {

@@ -2,6 +2,7 @@ package testbed_test
 
 import (
 	"net"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -69,5 +70,59 @@ func TestARelayBehindNATLeavesAPortalThatGetsNoUDP(t *testing.T) {
 		relay.RestartRouter()
 		p.AwaitRelay(150 * time.Second)
 		w.Expect(testbed.Cost{})
+	})
+}
+
+// The other relays keep their ports and so serve, and the portal has no reason to doubt itself.
+func TestAPortalThatGetsNoBeaconsReplacesNoSoundRelay(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	for name, fault := range map[string]func(w *testbed.World, relay *testbed.Server, deafen func(portal int)){
+		"its own": func(w *testbed.World, relay *testbed.Server, deafen func(int)) {
+			deafen(w.FirstPortal(relay).Index)
+			relay.RestartRouter()
+		},
+		"one that it fails over to": func(w *testbed.World, relay *testbed.Server, deafen func(int)) {
+			deafen(1 - w.FirstPortal(relay).Index)
+			w.FirstPortal(relay).Kill()
+			time.Sleep(5 * time.Second)
+			w.FirstPortal(relay).Start()
+		},
+		"one that it alone fails over to": func(w *testbed.World, relay *testbed.Server, deafen func(int)) {
+			deafen(1 - w.FirstPortal(relay).Index)
+			heal := w.Between(relay, w.FirstPortal(relay), memnet.Fault{Drop: true})
+			time.Sleep(8 * time.Second) // Much longer would be limit 47.
+			heal()
+		},
+	} {
+		var deaf [2]atomic.Bool
+		plan := behindNAT
+		plan.Portal = func(i int, cfg *portal.Config) {
+			inside, listen := *cfg.Host, cfg.Host.ListenUDPFunc
+			inside.ListenUDPFunc = func(addr string) (net.PacketConn, error) {
+				socket, err := listen(addr)
+				return firewalled{socket, func() bool { return deaf[i].Load() && !strings.HasSuffix(addr, ":0") }}, err
+			}
+			cfg.Host = &inside
+		}
+		run(t, name, plan, func(w *testbed.World) {
+			p := w.People[0]
+			fault(w, p.Relay(), func(i int) { deaf[i].Store(true) })
+			p.AwaitRelay(time.Minute)
+			time.Sleep(2 * time.Minute)
+			w.T.Log("the longest wait was", p.LongestWait())
+			w.Expect(testbed.Cost{})
+		})
+	}
+}
+
+func TestARelayBehindNATThatLosesUDPIsReplacedWithinTheMinute(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	testbed.Run(t, behindNAT, func(w *testbed.World) {
+		p := w.People[0]
+		p.Relay().JamRouter()
+		w.T.Log("the longest wait was", p.AwaitRelay(time.Minute))
+		w.Expect(testbed.Cost{Revealed: 1, Successors: 1})
 	})
 }

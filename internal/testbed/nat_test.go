@@ -143,7 +143,7 @@ func TestANewcomerWithAWrongClockPunchesThrough(t *testing.T) {
 	})
 }
 
-// The client cannot tell this from STUN servers that are down, so it waits out the bound on doubt.
+// With no word of STUN from the portal, the client waits out the bound on doubt.
 func TestALineThatLosesUDPIsNotTrappedBehindNAT(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
@@ -151,9 +151,40 @@ func TestALineThatLosesUDPIsNotTrappedBehindNAT(t *testing.T) {
 	plan.Lifelines = 1
 	testbed.Run(t, plan, func(w *testbed.World) {
 		p := w.People[0]
+		w.Between(w.Portals, w.STUN, memnet.Fault{Drop: true})
 		w.Block(append(w.STUN.But(), w.Relays...)...)
 		p.AwaitPage(time.Minute)
 		w.Await("it asks to move", timing.DoubtBound+time.Minute, func() bool { return p.Client.Status().Phase == "moving" })
+	})
+}
+
+func TestALineThatLosesUDPLeavesItsRelayBehindNATWithinTheMinute(t *testing.T) {
+	t.Parallel()
+	testbed.Run(t, behindNAT, func(w *testbed.World) {
+		w.Block(append(w.STUN.But(), w.Relays...)...)
+		w.T.Log("it asked after", w.Await("it asks to move", time.Minute, func() bool { return w.People[0].Client.Status().Phase == "moving" }))
+	})
+}
+
+// Its blind calls all get their receipts as it comes back.
+func TestALineThatGoesOutCostsNothingBehindNAT(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	testbed.Run(t, behindNAT, func(w *testbed.World) {
+		p := w.People[0]
+		for _, seconds := range []time.Duration{3, 6, 9, 14, 25} {
+			heal := w.CutOff(p)
+			p.Open()
+			time.Sleep(seconds * time.Second)
+			heal()
+			p.AwaitRelay(time.Minute)
+		}
+		heal := w.Block(append(w.STUN.But(), w.Relays...)...)
+		p.Open()
+		time.Sleep(timing.Settle - time.Second)
+		heal()
+		p.AwaitRelay(time.Minute)
+		w.Expect(testbed.Cost{})
 	})
 }
 

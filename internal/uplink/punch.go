@@ -7,7 +7,7 @@ import (
 	"example.com/hopscotch/internal/proto/wire"
 )
 
-// Punch comes from the portal: a Ring, answered by a message.Receipt.
+// Punch comes from the portal: a Ring, answered by a Rung.
 const Punch Purpose = 18
 
 // A Ring brings a call to a relay behind NAT.
@@ -23,16 +23,27 @@ func (r *Ring) Code(c *wire.Codec) {
 	c.Bool(&r.Own)
 }
 
-// Ring sends one, and returns the relay's answer.
-func (u *Uplink) Ring(ctx context.Context, ring *Ring) (receipt message.Receipt, err error) {
+// Rung is the relay's answer.
+type Rung struct {
+	Receipt message.Receipt
+	Blind   bool // the caller hears no STUN server, and may have the receipt only if the portal does
+}
+
+func (r *Rung) Code(c *wire.Codec) {
+	r.Receipt.Code(c)
+	c.Bool(&r.Blind)
+}
+
+// Ring sends a Ring, and returns the relay's answer.
+func (u *Uplink) Ring(ctx context.Context, ring *Ring) (rung Rung, err error) {
 	stream, err := u.open(ctx, []byte{byte(Punch)})
 	if err != nil {
-		return receipt, err
+		return rung, err
 	}
 	defer stream.Close()
 	defer context.AfterFunc(ctx, func() { stream.Close() })()
 	if err = Send(stream, ring); err == nil {
-		err = Receive(stream, &receipt, MaxHello) // Call would let a relay send far more.
+		err = Receive(stream, &rung, MaxHello) // Call would let a relay send far more.
 	}
-	return receipt, err
+	return rung, err
 }

@@ -58,9 +58,18 @@ func (c *Client) claimsToPunch(ctx context.Context) bool {
 	}
 	select {
 	case <-s.done:
-		return s.punches
+		return s.punches.Load()
 	case <-ctx.Done():
 		return false
+	}
+}
+
+// forgetPunching drops a survey which a dial has belied, so that the next home is not chosen by it.
+func (c *Client) forgetPunching() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if s := c.survey; s != nil && s.punches.Load() {
+		c.survey = nil
 	}
 }
 
@@ -75,10 +84,8 @@ func (c *Client) punching(dialer carrier.Dialer, relay wallet.Relay, reached fun
 		Locate: func(ctx context.Context, socket net.PacketConn, relay netip.Addr) (netip.AddrPort, error) {
 			go c.servers.Connect(ctx) // The call will need a gateway, and this ends with the dial.
 			mapping, err := c.locate(ctx, socket, relay)
-			if err == nil && !mapping.Steady { // The line has changed, and the next home must not be chosen by its old survey.
-				c.mu.Lock()
-				c.survey = nil
-				c.mu.Unlock()
+			if !mapping.Steady && ctx.Err() == nil {
+				c.forgetPunching()
 			}
 			return mapping.Addr, err
 		},

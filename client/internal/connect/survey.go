@@ -3,6 +3,7 @@ package connect
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/hopscotch/client/internal/survey"
@@ -17,7 +18,7 @@ type lineSurvey struct {
 	began   time.Time
 	done    chan struct{}
 	strict  bool
-	punches bool // see canPunch
+	punches atomic.Bool // see canPunch
 }
 
 // surveyLine returns a recent survey, or begins one. It returns nil if no front has been reached on this
@@ -37,7 +38,7 @@ func (c *Client) surveyLine() *lineSurvey {
 		defer close(s.done)
 		var beside sync.WaitGroup
 		defer beside.Wait()
-		beside.Go(func() { s.punches = c.canPunch(s.network) })
+		beside.Go(func() { s.punches.Store(c.canPunch(s.network)) })
 		ctx, cancel := context.WithTimeout(s.network, survey.Patience(meter.Read().RTT))
 		defer cancel()
 		s.strict = survey.IsStrict(ctx, c.cfg.Host.Dial, front)

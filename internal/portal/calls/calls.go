@@ -38,7 +38,7 @@ var (
 )
 
 // A Ring is that of a relay's uplink.
-type Ring func(context.Context, *uplink.Ring) (message.Receipt, error)
+type Ring func(context.Context, *uplink.Ring) (uplink.Rung, error)
 
 type relay struct {
 	contact record.Contact
@@ -49,6 +49,7 @@ type relay struct {
 	port   uint16
 	beacon time.Time // when the newest was sent
 	due    time.Time // by when the next should have come
+	owed   int       // the portal's calls that it has answered since
 }
 
 // An answer is a relay's to one call, once done is closed.
@@ -62,6 +63,9 @@ type answer struct {
 type Exchange struct {
 	places  *quota.Pool
 	answers *lru.Cache[[16]byte, *answer] // by the call's proof
+
+	checkSTUN    STUNCheck
+	stun4, stun6 stunWitness
 
 	mu        sync.Mutex
 	byBucket  index[uint8]
@@ -84,17 +88,17 @@ func (x index[K]) remove(k K, r *relay) {
 }
 
 // NewExchange returns one with no relays.
-func NewExchange() *Exchange {
+func NewExchange(checkSTUN STUNCheck) *Exchange {
 	answers, _ := lru.New[[16]byte, *answer](maxAnswers) // Its size is valid.
 	return &Exchange{
 		answers: answers, places: quota.NewPool(maxRinging), byBucket: index[uint8]{}, byAddress: index[netip.Prefix]{},
-		collected: time.Now(), sentAway: map[record.Key]time.Time{},
+		checkSTUN: checkSTUN, collected: time.Now(), sentAway: map[record.Key]time.Time{},
 	}
 }
 
 // Attach adds a relay, until detach is called. Until its first beacon, its NAT is taken to keep its port's number.
 func (e *Exchange) Attach(contact record.Contact, ring Ring) (detach func()) {
-	r := &relay{contact: contact, ring: ring, port: contact.Addr.Port(), due: time.Now().Add(firstBeaconWait)}
+	r := &relay{contact: contact, ring: ring, port: contact.Addr.Port(), due: time.Now().Add(promptWait)}
 	bucket, address := punch.Bucket(contact.Secret), record.HostPrefix(contact.Addr.Addr())
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -143,7 +147,11 @@ func (e *Exchange) Send(ctx context.Context, call *punch.Call) (message.Receipt,
 	if r == nil {
 		return message.Receipt{}, errNotAttached
 	}
-	return r.ring(ctx, &uplink.Ring{Sealed: call.Sealed, Port: port, Own: true})
+	rung, err := r.ring(ctx, &uplink.Ring{Sealed: call.Sealed, Port: port, Own: true})
+	if err == nil {
+		e.expectBeacon(r)
+	}
+	return rung.Receipt, err
 }
 
 // pass gives r a client's call that came through a gateway.
@@ -171,8 +179,21 @@ func (e *Exchange) pass(ctx context.Context, gateway string, r *relay, call *mes
 		}
 	}
 	defer close(a.done)
-	a.receipt, a.err = r.ring(ctx, &uplink.Ring{Sealed: call.Sealed, Port: port})
+	a.receipt, a.err = e.ring(ctx, r, &uplink.Ring{Sealed: call.Sealed, Port: port})
 	return a.receipt, a.err
+}
+
+// ring keeps the receipt for a blind call unless STUN works, since the client will take that for evidence.
+func (e *Exchange) ring(ctx context.Context, r *relay, ring *uplink.Ring) (message.Receipt, error) {
+	rung, err := r.ring(ctx, ring)
+	like, witness := r.contact.Addr.Addr(), &e.stun6
+	if like.Is4() {
+		witness = &e.stun4
+	}
+	if err == nil && rung.Blind && !witness.hears(ctx, e.checkSTUN, like) {
+		return message.Receipt{}, punch.ErrNoSTUN
+	}
+	return rung.Receipt, err
 }
 
 // Hear reads beacons until ctx ends, and then closes the socket. It sends nothing.
@@ -197,7 +218,7 @@ func (e *Exchange) hear(datagram []byte, from netip.AddrPort) {
 			e.mu.Lock()
 			defer e.mu.Unlock()
 			if sent.After(r.beacon) {
-				r.beacon, r.port, r.due = sent, from.Port(), time.Now().Add(beaconWait)
+				r.beacon, r.port, r.due, r.owed = sent, from.Port(), time.Now().Add(beaconWait), 0
 				e.beaconed, e.lost = time.Now(), 0
 			}
 			return

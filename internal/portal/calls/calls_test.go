@@ -20,7 +20,7 @@ func TestOnlyTheRelaysOwnNewBeaconMovesItsPort(t *testing.T) {
 	beacon := func(secret record.Seed, sent uint64) []byte {
 		return carrier.Secret(secret).Box("a beacon").Seal(nil, binary.BigEndian.AppendUint64(nil, sent), nil)
 	}
-	e := NewExchange()
+	e := NewExchange(nil)
 	e.Attach(contact, nil)
 	for _, c := range []struct {
 		what, from string
@@ -41,12 +41,12 @@ func TestOnlyTheRelaysOwnNewBeaconMovesItsPort(t *testing.T) {
 
 func TestOneGatewayCannotCrowdTheOthersFromARelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		e := NewExchange()
-		e.Attach(contact, func(ctx context.Context, ring *uplink.Ring) (message.Receipt, error) {
+		e := NewExchange(nil)
+		e.Attach(contact, func(ctx context.Context, ring *uplink.Ring) (uplink.Rung, error) {
 			if ring.Sealed[0] == 0 {
 				<-ctx.Done()
 			}
-			return message.Receipt{}, ctx.Err()
+			return uplink.Rung{}, ctx.Err()
 		})
 		r, port := e.find(punch.Bucket(contact.Secret), func(record.Seed) bool { return true })
 		for range 2 * maxPerGateway {

@@ -6,13 +6,16 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/timing"
 )
 
 const (
-	// Each wait covers at least three beacons. By the first, a relay that has just moved is willing to move again.
-	firstBeaconWait, beaconWait = 40 * time.Second, 90 * time.Second
-	// sendAwayEvery keeps a relay that no portal hears from going to and fro.
-	sendAwayEvery = time.Hour
+	// beaconWait covers at least three beacons. So does promptWait, for a relay that has just attached or has
+	// answered promptCalls of the portal's calls. It ends well before the portal would give the relay up.
+	beaconWait, promptWait = 90 * time.Second, timing.GiveUp / 2
+	promptCalls            = 4
+	// sendAwayFor outlasts the refusal of a relay that has just moved. sendAwayEvery keeps one that no portal hears from going to and fro.
+	sendAwayFor, sendAwayEvery = 40 * time.Second, time.Hour
 )
 
 // WithoutGateways returns for how long no call could have been collected.
@@ -20,6 +23,15 @@ func (e *Exchange) WithoutGateways() time.Duration {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	return time.Since(e.collected)
+}
+
+// expectBeacon follows a call of the portal's that r has answered.
+func (e *Exchange) expectBeacon(r *relay) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if r.owed++; r.owed >= promptCalls && time.Until(r.due) > promptWait {
+		r.due = time.Now().Add(promptWait)
+	}
 }
 
 // Unheard returns the relays whose beacons do not come, by their contacts' Public.
@@ -31,9 +43,13 @@ func (e *Exchange) Unheard() map[record.Key]bool {
 	maps.DeleteFunc(e.sentAway, func(_ record.Key, when time.Time) bool { return now.Sub(when) > sendAwayEvery })
 	for _, bucket := range e.byBucket {
 		for _, r := range bucket {
-			if key := r.contact.Public; now.After(r.due) && e.sentAway[key].IsZero() {
-				unheard[key], e.sentAway[key] = true, now
+			key := r.contact.Public
+			if now.After(r.due) && e.sentAway[key].IsZero() {
+				e.sentAway[key] = now
 				e.lost++
+			}
+			if now.After(r.due) && now.Sub(e.sentAway[key]) < sendAwayFor {
+				unheard[key] = true
 			}
 		}
 	}

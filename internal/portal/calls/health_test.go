@@ -11,7 +11,7 @@ import (
 
 func TestOnlyAnUnheardRelayIsSentAwayAndOnlyOnceAnHour(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		e, times := NewExchange(), 0
+		e, times := NewExchange(nil), 0
 		e.Attach(contact, nil)
 		for sent := range uint64(10) {
 			e.hear(carrier.Secret(contact.Secret).Box("a beacon").Seal(nil, binary.BigEndian.AppendUint64(nil, sent), nil), contact.Addr)
