@@ -50,6 +50,7 @@ func (j *judge) measure() {
 	j.measureCost()
 	j.measureMoves()
 	j.measureRetired()
+	j.measureShifts()
 	j.measureCostliest()
 	j.markFaults()
 }

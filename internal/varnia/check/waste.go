@@ -118,6 +118,17 @@ func (j *judge) measureRetired() {
 	j.report.Figures["sound_relays_retired"] = number(len(retired))
 }
 
+// measureShifts counts the relays that were seated before their probation ended.
+func (j *judge) measureShifts() {
+	early := map[member]bool{}
+	for _, e := range j.Statuses {
+		if e.Early {
+			early[e.Relay] = true
+		}
+	}
+	j.report.Figures["relays_seated_on_probation"] = number(len(early))
+}
+
 // statusesAt returns what each relay was telling its volunteer at t.
 func (j *judge) statusesAt(t time.Time) map[member]history.Status {
 	latest := map[member]history.Status{}

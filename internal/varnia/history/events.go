@@ -197,6 +197,8 @@ type Status struct {
 	Relay Member
 	// Unless it is in reserve, it is serving, or not yet enrolled, or stopped.
 	Reserve bool `json:",omitempty"`
+	// Early says that it has just gone from probation into service.
+	Early bool `json:",omitempty"`
 }
 
 // Lookup is one lookup, or one other answer that gave a client relays.

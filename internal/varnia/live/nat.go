@@ -1,7 +1,6 @@
 package live
 
 import (
-	"context"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -41,19 +40,6 @@ func (p *person) openBehindNAT(source netip.Addr, linkTo func(to *plan.Member, a
 			return punchtest.Answer(datagram, own)
 		},
 	}.Over(real), nil
-}
-
-// serveSTUN answers this machine's portals. The servers keep no state, so runs can share their addresses.
-func (m *machine) serveSTUN(c *crew) error {
-	for _, addr := range m.Network.Roster().STUN {
-		socket, err := (&net.ListenConfig{Control: sharePort}).ListenPacket(c.ctx, "udp", addr)
-		if err != nil {
-			return err
-		}
-		context.AfterFunc(c.ctx, func() { socket.Close() })
-		c.Go(func() { punchtest.ServeSTUN(socket, nil) })
-	}
-	return nil
 }
 
 // behindRouter puts a relay's socket behind a NAT, if the plan says so.

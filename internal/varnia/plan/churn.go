@@ -43,6 +43,7 @@ func (s *scheduler) drawFates() {
 			if role == scenario.Relay && !m.Hostile && rng.Float64() < s.Scenario.Churn.Flapping {
 				s.flap(m, rng)
 			} else if role == scenario.Relay && !m.Hostile && rng.Float64() < s.Scenario.Churn.PartTime {
+				m.PartTime = true
 				s.workShifts(m, rng)
 			}
 		}

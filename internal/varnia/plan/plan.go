@@ -48,6 +48,7 @@ type Member struct {
 	Replaces *Member
 	Born     time.Duration
 	Faults   []Fault
+	PartTime bool // a relay that works shifts, and says so
 
 	lasting bool          // of the long-lived class of relays
 	churns  time.Duration // when churn takes it

@@ -5,6 +5,7 @@ package witness
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/hopscotch/internal/relay"
@@ -46,7 +47,9 @@ func Relay(log *history.Writer, who history.Member) func(relay.Write) {
 
 // Status returns a relay's Status hook.
 func Status(log *history.Writer, who history.Member) func(relay.Status) {
+	var onProbation atomic.Bool
 	return func(s relay.Status) {
-		log.Log(history.Status{At: time.Now(), Relay: who, Reserve: s.State == relay.Reserve})
+		early := onProbation.Swap(s.State == relay.Probation) && s.State == relay.Serving
+		log.Log(history.Status{At: time.Now(), Relay: who, Reserve: s.State == relay.Reserve, Early: early})
 	}
 }
