@@ -218,6 +218,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [945](945-a-spent-relay-stands-down.md) A relay that has spent its month stands down (bug 270). Why 293 is a limit. *Partly superseded by [951](951-which-limits-hold.md).*
 - [1070](1070-an-exit-like-a-browser.md) An exit that reaches what a browser would.
 - [1050](1050-holes-and-receipts.md) Relays behind NAT: calls through gateways, and why a dial counts only from its receipt.
+- [1140](1140-lost-udp-and-short-lives.md) Lost UDP at a client or a portal, a reserve that cannot help, and a day of short lives.
+- [1141](1141-whose-holes.md) Open bug 420: one member can use up a relay's holes.
 - [1081](1081-portals-share-and-drain.md) Portals learn their siblings, even out their relays, and drain. The bound on one operator.
 - [1082](1082-deny-lists-on-sighup.md) Deny lists, reloaded on SIGHUP.
 

@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"net/netip"
 	"time"
 
 	"example.com/hopscotch/internal/carrier"
@@ -57,14 +56,9 @@ func (p *portal) hearBeacons(ctx context.Context, ingress net.Addr) {
 }
 
 // hearsSTUN is a [calls.STUNCheck]. It asks from the egress, so the servers learn no more than a web site does.
-func (p *portal) hearsSTUN(ctx context.Context, like netip.Addr) bool {
-	socket, err := p.egress.OpenUDP()
-	if err != nil {
-		return false
-	}
-	defer socket.Close()
-	_, err = punch.Locate(ctx, socket, p.Network.Roster().STUN, p.egress.LookupNetIP, like)
-	return err == nil
+func (p *portal) hearsSTUN(ctx context.Context) bool {
+	dial := p.dialer(p.egress).Sockets.DialUDP
+	return dial != nil && punch.STUNWorks(ctx, dial, p.Network.Roster().STUN)
 }
 
 func (p *portal) collectCalls(ctx context.Context) {

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/carrier"
+	"example.com/hopscotch/internal/knownbug"
+	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/punch/punchtest"
@@ -112,12 +114,14 @@ func TestOnlyTwoSTUNServersThatAgreeAreBelieved(t *testing.T) {
 		servers           []lie // nil is down
 		oneMachine        bool
 		located, isSteady bool
+		silent            bool
 	}{
 		"honest":                    {servers: []lie{honest, honest}, located: true, isSteady: true},
 		"one of three is down":      {servers: []lie{nil, honest, honest}, located: true, isSteady: true},
 		"one of three lies":         {servers: []lie{elsewhere, honest, honest}, located: true, isSteady: true},
 		"one lies about a port":     {servers: []lie{port(1), honest, honest}, located: true, isSteady: true},
 		"random ports":              {servers: []lie{port(1), port(2), port(3)}, located: true},
+		"all are down":              {servers: []lie{nil, nil, nil}, silent: true},
 		"one of two lies":           {servers: []lie{elsewhere, honest}},
 		"one of two moves the port": {servers: []lie{honest, nil, port(1)}},
 		"only a liar is up":         {servers: []lie{elsewhere, nil}},
@@ -141,7 +145,7 @@ func TestOnlyTwoSTUNServersThatAgreeAreBelieved(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
 			m, err := Locate(ctx, socket, listed, nil, own)
-			if (err == nil) != c.located || m.Steady != c.isSteady || c.located && m.Addr.Addr() != own {
+			if (err == nil) != c.located || m.Steady != c.isSteady || errors.Is(err, errSilence) != c.silent || c.located && m.Addr.Addr() != own {
 				t.Errorf("%s: %+v, %v", name, m, err)
 			}
 		})
@@ -159,4 +163,51 @@ func TestAFloodOfCallsIsBoundedAndSparesThePortals(t *testing.T) {
 			t.Errorf("it sent %d datagrams, the last to %v", len(d.to), d.to[len(d.to)-1])
 		}
 	})
+}
+
+// Calls are anonymous, and may name any address. So the relay cannot tell whose they are.
+func TestOneMemberCannotUseUpItsHomesHoles(t *testing.T) {
+	knownbug.Open(t, 420, errTooMany.Error())
+	synctest.Test(t, func(t *testing.T) {
+		d := newTestDoor()
+		for i := range holesAtOnce {
+			invented := netip.AddrPortFrom(netip.AddrFrom4([4]byte{11, byte(i), byte(i >> 8), 1}), 4000)
+			d.Open(t.Context(), &d.callFrom(invented).Sealed, netip.Addr{}, 1)
+		}
+		if _, err := d.Open(t.Context(), &d.callFrom(caller).Sealed, netip.Addr{}, 1); err != nil {
+			t.Errorf("its neighbour's first call: %v", err)
+		}
+	})
+}
+
+func TestABlindDialCountsOnlyAfterItsReceiptAndAnotherSilence(t *testing.T) {
+	for name, c := range map[string]struct {
+		stun             []error // what each try at STUN gives
+		receipt, counted bool
+	}{
+		"the line has lost UDP":  {[]error{errSilence, errSilence, errSilence}, true, true},
+		"the servers are down":   {[]error{errSilence}, false, false},
+		"one server answers":     {[]error{ErrNoSTUN}, true, false},
+		"the line is on its way": {[]error{errSilence, ErrNoSTUN}, true, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			d, counted := newTestDoor(), false
+			_, err := Caller{
+				Locate: func(context.Context, net.PacketConn, netip.Addr) (none netip.AddrPort, err error) {
+					err, c.stun = c.stun[0], c.stun[1:]
+					return none, err
+				},
+				Send: func(ctx context.Context, call *Call) (message.Receipt, error) {
+					if r, err := d.Open(ctx, &call.Sealed, netip.Addr{}, 1); errors.Is(err, ErrBlind) && c.receipt {
+						return r, nil
+					}
+					return message.Receipt{}, nil
+				},
+				Opened: func(uint16) { counted = true },
+			}.locate(t.Context(), nil, d.self, time.Now)
+			if err == nil || counted != c.counted || d.bytes > 0 {
+				t.Errorf("%s: %v; it counted: %v; the relay sent %d bytes", name, err, counted, d.bytes)
+			}
+		})
+	}
 }

@@ -63,9 +63,7 @@ type answer struct {
 type Exchange struct {
 	places  *quota.Pool
 	answers *lru.Cache[[16]byte, *answer] // by the call's proof
-
-	checkSTUN    STUNCheck
-	stun4, stun6 stunWitness
+	stun    stunWitness
 
 	mu        sync.Mutex
 	byBucket  index[uint8]
@@ -92,7 +90,7 @@ func NewExchange(checkSTUN STUNCheck) *Exchange {
 	answers, _ := lru.New[[16]byte, *answer](maxAnswers) // Its size is valid.
 	return &Exchange{
 		answers: answers, places: quota.NewPool(maxRinging), byBucket: index[uint8]{}, byAddress: index[netip.Prefix]{},
-		checkSTUN: checkSTUN, collected: time.Now(), sentAway: map[record.Key]time.Time{},
+		stun: stunWitness{check: checkSTUN}, collected: time.Now(), sentAway: map[record.Key]time.Time{},
 	}
 }
 
@@ -186,11 +184,7 @@ func (e *Exchange) pass(ctx context.Context, gateway string, r *relay, call *mes
 // ring keeps the receipt for a blind call unless STUN works, since the client will take that for evidence.
 func (e *Exchange) ring(ctx context.Context, r *relay, ring *uplink.Ring) (message.Receipt, error) {
 	rung, err := r.ring(ctx, ring)
-	like, witness := r.contact.Addr.Addr(), &e.stun6
-	if like.Is4() {
-		witness = &e.stun4
-	}
-	if err == nil && rung.Blind && !witness.hears(ctx, e.checkSTUN, like) {
+	if err == nil && rung.Blind && !e.stun.hears(ctx) {
 		return message.Receipt{}, punch.ErrNoSTUN
 	}
 	return rung.Receipt, err

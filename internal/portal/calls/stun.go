@@ -2,7 +2,6 @@ package calls
 
 import (
 	"context"
-	"net/netip"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -15,23 +14,24 @@ const (
 	stunLife = time.Second
 )
 
-// A STUNCheck reports whether two of the network's STUN servers answer the portal, in the family of an address.
-type STUNCheck func(ctx context.Context, like netip.Addr) bool
+// A STUNCheck reports whether two of the network's STUN servers answer the portal.
+type STUNCheck func(context.Context) bool
 
-// A stunWitness tells a client that hears no STUN server whether the fault is its line's. It is for one family.
+// A stunWitness tells a client that hears no STUN server whether the fault is its line's.
 type stunWitness struct {
+	check    STUNCheck
 	once     singleflight.Group // guards the rest
 	asked    time.Time
 	answered bool
 }
 
-func (w *stunWitness) hears(ctx context.Context, check STUNCheck, like netip.Addr) bool {
+func (w *stunWitness) hears(ctx context.Context) bool {
 	answered, _, _ := w.once.Do("", func() (any, error) {
 		if time.Since(w.asked) >= stunLife {
 			ctx, cancel := context.WithTimeout(ctx, stunWait)
 			defer cancel()
 			w.asked = time.Now()
-			w.answered = check(ctx, like)
+			w.answered = w.check(ctx)
 		}
 		return w.answered, nil
 	})

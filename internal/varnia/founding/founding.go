@@ -111,7 +111,7 @@ func each[T any](n int, f func(int) T) []T {
 	return all
 }
 
-// STUN are the servers that a network with relays behind NAT lists. Nothing is sent there: clients' links answer for them.
+// STUN are the servers that a network with relays behind NAT lists. Nothing is sent there: clients' and portals' links answer for them.
 var STUN = []netip.AddrPort{netip.MustParseAddrPort("127.255.0.1:3478"), netip.MustParseAddrPort("127.255.0.2:3478"), netip.MustParseAddrPort("127.255.0.3:3478")}
 
 // Begin fixes time zero, and with it the network's name and the rest of the plan.

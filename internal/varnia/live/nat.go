@@ -1,6 +1,7 @@
 package live
 
 import (
+	"context"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -40,6 +41,26 @@ func (p *person) openBehindNAT(source netip.Addr, linkTo func(to *plan.Member, a
 			return punchtest.Answer(datagram, own)
 		},
 	}.Over(real), nil
+}
+
+func isSTUN(addr string) bool {
+	parsed, _ := netip.ParseAddrPort(addr)
+	return slices.Contains(founding.STUN, parsed)
+}
+
+// dialSTUN stands in for a STUN server towards a portal, which asks only whether it answers.
+func dialSTUN(context.Context) (net.Conn, error) {
+	near, far := net.Pipe()
+	go func() {
+		for buf := make([]byte, 1500); ; {
+			n, err := far.Read(buf)
+			if err != nil {
+				return
+			}
+			_, _ = far.Write(punchtest.Answer(buf[:n], founding.STUN[0])) // It fails only once near is closed.
+		}
+	}()
+	return near, nil
 }
 
 // behindRouter puts a relay's socket behind a NAT, if the plan says so.

@@ -181,6 +181,11 @@ func (c *country) runProxy(ctx context.Context, _ plan.Portion) error {
 		if addr == c.sink().String() {
 			return dialSink(), nil
 		}
+		if isSTUN(addr) && network == "udp" {
+			link := c.linkOf(m, nil, addr)
+			link.Record = nil
+			return link.DialUDP(ctx, dialSTUN)
+		}
 		if addr == c.Web.String() && network == "tcp" {
 			return c.linkOf(m, nil, addr).Dial(ctx, dialWeb)
 		}

@@ -75,7 +75,7 @@ func (c *country) foundersArrive() (first, spread time.Duration) {
 
 func (c *country) relayConfig(r *packedRelay, eye *censor.Eye) relay.Config {
 	cfg := relay.Config{
-		Seed: c.SeedOf(r.Member), Enroller: c.PortalOf(r.Member).Addr.String(),
+		Seed: c.SeedOf(r.Member), Enroller: c.PortalOf(r.Member).Addr.String(), PartTime: r.PartTime,
 		Link:    uplink.Link{Network: c.Network.ID(), Operator: c.Operator().Signer().Key()},
 		Carrier: c.CarrierOf(r.Member), Listen: r.Addr.String(), Advertise: r.Addr, Host: c.behindRouter(r.Member, c.hostOf(r.Member)), Log: packedLog(r.Member),
 	}
