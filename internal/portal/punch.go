@@ -20,6 +20,10 @@ import (
 	"example.com/hopscotch/internal/punch"
 )
 
+// closeFailover is timing.Failover for a relay that notices a dead uplink 17 s sooner: see [uplink.Uplink.WatchClosely].
+// Two in a row, for a successor that has just died too, fit in the minute.
+const closeFailover = timing.Minute / 3
+
 func isPunched(c *record.Contact) bool { return kinds.Kind(c.Carrier) == kinds.Punched }
 
 // dialerTo returns a dialer from the ingress to one relay.
@@ -35,7 +39,7 @@ func (p *portal) dialerTo(c *record.Contact) carrier.Dialer {
 // weighLook discounts a sibling that has missed a relay behind NAT. It misses any that is
 // not attached to it, so that is evidence only once the relay has had time to fail over.
 func weighLook(found liveness.Outcome, c *record.Contact, mute time.Duration) liveness.Outcome {
-	if missed := found == liveness.Failed || found == liveness.Unchecked; missed && isPunched(c) && mute < timing.Failover {
+	if missed := found == liveness.Failed || found == liveness.Unchecked; missed && isPunched(c) && mute < closeFailover {
 		return liveness.Unsure
 	}
 	return found

@@ -233,6 +233,7 @@ func (in *instance) receiveStatus(ctx context.Context, u *uplink.Uplink, ingress
 	defer u.Close()
 	if in.holes != nil {
 		punching.Go(func() { in.holes.Beacon(attached, ingress) })
+		punching.Go(u.WatchClosely)
 	}
 	for {
 		stream, err := u.Accept()

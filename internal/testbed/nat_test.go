@@ -2,6 +2,7 @@ package testbed_test
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/gateway"
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/testbed"
@@ -39,6 +41,59 @@ func TestADeadRelayBehindNATIsReplacedForNothing(t *testing.T) {
 			w.Expect(testbed.Cost{Revealed: 1, Successors: 1})
 		})
 	}
+}
+
+// successionOfDeaths returns how long a person waits if so many relays die in a row, each just as it is seated.
+func successionOfDeaths(w *testbed.World, deaths int) time.Duration {
+	p, began := w.People[0], time.Now()
+	reserve := slices.DeleteFunc(slices.Clone(w.Relays), (*testbed.Server).Serving)
+	for p.Relay().PowerOff(); deaths > 1; time.Sleep(10 * time.Millisecond) {
+		if i := slices.IndexFunc(reserve, (*testbed.Server).Serving); i >= 0 {
+			reserve[i].PowerOff()
+			deaths--
+		} else if time.Since(began) > timing.DoubtBound {
+			w.T.Fatal("no successor came")
+		}
+	}
+	p.AwaitRelay(timing.DoubtBound)
+	return time.Since(began)
+}
+
+func TestTwoDeathsInARowBehindNATFitInTheMinute(t *testing.T) {
+	t.Parallel()
+	testbed.Run(t, behindNAT, func(w *testbed.World) {
+		wait := successionOfDeaths(w, 2)
+		if w.T.Log(wait); wait > time.Minute || w.Cost().Payments > 0 {
+			w.T.Errorf("the wait was %v, and cost %+v", wait, w.Cost())
+		}
+	})
+}
+
+func TestThreeDeathsInARowBehindNATFitInTheMinute(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	knownbug.Open(t, 421, "over a minute")
+	testbed.Run(t, behindNAT, func(w *testbed.World) {
+		if wait := successionOfDeaths(w, 3); wait > time.Minute {
+			w.T.Error("the wait was over a minute:", wait)
+		}
+	})
+}
+
+// No call reaches it, so only its own pings can tell it to fail over.
+func TestAnIdleRelayBehindNATFailsOverBeforeItIsTakenForDead(t *testing.T) {
+	t.Parallel()
+	testbed.Run(t, behindNAT, func(w *testbed.World) {
+		p := w.People[0]
+		relay := p.Relay()
+		p.Close()
+		time.Sleep(timing.Settle)
+		w.Between(relay, w.FirstPortal(relay), memnet.Fault{Drop: true})
+		p.Open()
+		p.AwaitRelay(time.Minute)
+		time.Sleep(timing.Failover)
+		w.Expect(testbed.Cost{})
+	})
 }
 
 // Each person must dial during the fault, since an open connection needs no signalling.

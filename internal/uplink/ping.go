@@ -108,13 +108,17 @@ func (u *Uplink) Heard() time.Time {
 	return u.conn.began.Add(u.conn.lastRead())
 }
 
+// WatchClosely pings after 3 to 8 s of idleness, until the uplink closes. A relay behind NAT
+// does so, since its portal cannot take it for dead until it has had time to fail over.
+func (u *Uplink) WatchClosely() { u.keepAlive(usualKeepAlive / 3) }
+
 // keepAlive pings whenever the uplink has been idle for a while, until it closes.
-func (u *Uplink) keepAlive() {
-	for idle := u.shape.KeepAlive(); ; {
+func (u *Uplink) keepAlive(usual time.Duration) {
+	for idle := u.Pace(usual); ; {
 		wait := idle - time.Since(u.Heard())
 		if wait < time.Second { // not worth waking again for
 			u.Ping()
-			idle = u.shape.KeepAlive()
+			idle = u.Pace(usual)
 			wait = idle
 		}
 		if !u.sleep(wait) {

@@ -59,7 +59,7 @@ func start(conn net.Conn, shape carrier.Shape, cfg mux.Config, wrap func(*mux.St
 	u.mux = mux.New(cfg)
 	go u.send(sendable)
 	go u.receive()
-	go u.keepAlive()
+	go u.keepAlive(usualKeepAlive)
 	return u, nil
 }
 
