@@ -89,7 +89,11 @@ func (m *Machine) noteLateness(late time.Duration) {
 		m.paths.Resume()
 		return
 	}
-	m.step.Line.Slack = max(m.step.Line.Slack/4-usualLateness, min(slackPerLateness*(late-usualLateness), mostSlack), 0)
+	most := mostSlack
+	if m.paths.Adrift() { // Slack puts off the very steps that would show a stall to be over, so only a long search earns much.
+		most = min(most, m.paths.Searched()/2)
+	}
+	m.step.Line.Slack = min(max(m.step.Line.Slack/4-usualLateness, slackPerLateness*(late-usualLateness), 0), most)
 }
 
 func (m *Machine) rules() []machine.Rule {

@@ -65,6 +65,18 @@ func TestOneLateStepDoesNotSlowALaterSearch(t *testing.T) {
 	}
 }
 
+func TestAShortStallDelaysASearchLittle(t *testing.T) {
+	w := newWorld(1)
+	w.set(w.know(kinds.TCP), blocked)
+	w.lateness = time.Second
+	w.launch()
+	w.run(2 * time.Second)
+	w.lateness = 0
+	if wrong := w.backWithin(8 * time.Second); wrong != "" {
+		t.Error(wrong)
+	}
+}
+
 func TestOneMembersHintIsNotAnsweredByAskingAll(t *testing.T) {
 	w := newWorld(1)
 	w.set(w.know(kinds.TCP), dead)

@@ -91,6 +91,9 @@ func (m *Machine) State() State { return m.state }
 // Adrift reports whether a search is going on.
 func (m *Machine) Adrift() bool { return m.state == Searching || m.state == OnLifeline }
 
+// Searched returns how long that has lasted.
+func (m *Machine) Searched() time.Duration { return m.step.Time.Sub(m.began) }
+
 // Relays returns the home's relays, the last that worked first.
 func (m *Machine) Relays() (relays []wallet.Relay) {
 	for _, r := range m.relays {
