@@ -88,7 +88,7 @@ func (c *Client) findChecked(ctx context.Context, id *wallet.Identity) (discover
 	defer w.dismiss()
 	askPortals := func(found []record.Relay) { w.askThrough(found, !c.clock.IsSet()) }
 	shard := w.fetchShard(id)
-	told, err := c.servers.AskUsualTime(ctx, func() { askPortals(nil) })
+	told, err := w.askUsual(func() { askPortals(nil) })
 	if err != nil {
 		return discover.Result{}, err
 	} else if told {
@@ -101,7 +101,10 @@ func (c *Client) findChecked(ctx context.Context, id *wallet.Identity) (discover
 
 	until := time.Now().Add(maxPutOff)
 	asked := 0 // how many witnesses the last pass came after
-	r, err := c.servers.Scout(ctx, id, askPortals)
+	r, err := c.servers.Scout(w.untimed, id, askPortals)
+	if w.council.Load() { // That pass began too soon to count, and may have been cut short.
+		r = discover.Result{Unsure: true}
+	}
 	for ctx.Err() == nil {
 		w.askThrough(r.Candidates, r.Unsure)
 		if r.PutOff { // It waits for the end of the replicas' hold, since the caller's next lookup would have to ask the time again.
@@ -111,7 +114,7 @@ func (c *Client) findChecked(ctx context.Context, id *wallet.Identity) (discover
 			}
 		} else if asked == w.asked || !r.Unsure && len(r.Relays) == 0 {
 			// A council that is only late can still settle a doubt.
-			if r, err = w.judge(r, err); !r.Unsure || w.council.Load() || !w.poll(discover.MaxLate) {
+			if r, err = w.judge(r, err); !r.Unsure || w.council.Load() || !w.poll(ctx, discover.MaxLate) {
 				return r, err
 			}
 		}

@@ -25,9 +25,15 @@ type witnesses struct {
 	client *Client
 	ctx    context.Context
 	cancel context.CancelFunc
+	// untimed ends once the council has told the time.
+	untimed context.Context
+	timed   context.CancelFunc
 	// portalWanted ends once a portal or the council has told the time.
 	portalWanted context.Context
 	enough       context.CancelFunc
+	// councilWanted ends once the council has told the time, or every gateway has had its first try at that.
+	councilWanted context.Context
+	councilTried  context.CancelFunc
 
 	asking   sync.WaitGroup
 	asked    int                 // how many questions have been started
@@ -42,7 +48,9 @@ type witnesses struct {
 func (c *Client) newWitnesses(ctx context.Context) *witnesses {
 	w := &witnesses{client: c, tried: map[record.Key]bool{}}
 	w.ctx, w.cancel = context.WithCancel(ctx)
-	w.portalWanted, w.enough = context.WithCancel(w.ctx)
+	w.untimed, w.timed = context.WithCancel(w.ctx)
+	w.portalWanted, w.enough = context.WithCancel(w.untimed)
+	w.councilWanted, w.councilTried = context.WithCancel(w.untimed)
 	return w
 }
 
@@ -85,17 +93,39 @@ func (w *witnesses) judge(r discover.Result, err error) (discover.Result, error)
 	return w.doubts.Apply(r, err)
 }
 
+// askUsual reports whether the usual gateways bring the council's time within their turn. It calls late if that is overdue.
+// The question stays open until askGateways ends, since only the line may be slow. To give it up would cost its connections too.
+func (w *witnesses) askUsual(late func()) (told bool, _ error) {
+	ended := make(chan error, 2)
+	w.ask(func() {
+		told, err := w.client.servers.AskUsualTime(w.councilWanted, late, func() { ended <- nil })
+		w.noteCouncil(told)
+		ended <- err
+	})
+	err := <-ended
+	return w.council.Load(), err
+}
+
 // askGateways gives the council only a second, so that each gateway's own time comes back promptly.
-func (w *witnesses) askGateways() { w.ask(func() { w.poll(time.Second) }) }
+func (w *witnesses) askGateways() {
+	w.ask(func() {
+		defer w.councilTried()
+		w.poll(w.councilWanted, time.Second)
+	})
+}
 
 // poll reports whether some gateway brings the council's time.
-func (w *witnesses) poll(wait time.Duration) bool {
-	told := w.client.servers.PollTime(w.ctx, wait, &w.doubts)
+func (w *witnesses) poll(ctx context.Context, wait time.Duration) bool {
+	told := w.client.servers.PollTime(ctx, wait, &w.doubts)
+	w.noteCouncil(told)
+	return told
+}
+
+func (w *witnesses) noteCouncil(told bool) {
 	if told {
 		w.council.Store(true)
-		w.enough()
+		w.timed()
 	}
-	return told
 }
 
 // askTunnel asks the portal at the end of the client's tunnel, if it has one, and only once.

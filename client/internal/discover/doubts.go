@@ -30,19 +30,24 @@ func (d *Doubts) Add(sample timebound.Sample) {
 
 // AskUsualTime comes before a lookup whose relays will be returned, and not just dialled. A machine cannot tell that it was
 // paused, so the council is asked the time however good the span looks. It reports whether the usual gateways brought an answer.
-// If that is overdue it calls late, on another goroutine, and returns only after that has.
-func (c *Client) AskUsualTime(ctx context.Context, late func()) (told bool, _ error) {
-	// Connecting is outside the time limit, which a slow line or a useless tunnel would otherwise use up.
+// If that is overdue it calls late, and then turnOver once others should be asked too. It does so on another goroutine, which it waits for.
+func (c *Client) AskUsualTime(ctx context.Context, late, turnOver func()) (told bool, _ error) {
+	// Connecting is outside their turn, which a slow line or a useless tunnel would otherwise use up.
 	if err := c.gateways.connect(ctx); err != nil {
 		return false, err
 	}
 	var waiting sync.WaitGroup
 	defer waiting.Wait()
-	ctx, cancel := context.WithTimeout(ctx, c.pollLimit()/2)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	waiting.Go(func() {
-		if host.Sleep(ctx, time.Second+3*c.Line().RTT()/2) {
+		turn := c.pollLimit() / 2
+		due := min(time.Second+3*c.Line().RTT()/2, turn)
+		if host.Sleep(ctx, due) {
 			late()
+		}
+		if host.Sleep(ctx, turn-due) {
+			turnOver()
 		}
 	})
 	return c.askTime(ctx), nil
