@@ -18,7 +18,7 @@ const (
 	// maxAccounts take about 200 MiB. The default budget pays for as many calls in under two days,
 	// but each needs a pass of its own.
 	maxAccounts = 1 << 22
-	// An allowance has so many steps, and so has the budget. The disk has each step before any of it is carried.
+	// An allowance has so many steps, and so has the budget. A sound disk has each step before any of it is carried.
 	steps = 128
 )
 

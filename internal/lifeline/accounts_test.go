@@ -67,8 +67,11 @@ func TestARestartRenewsNothingAndADamagedFileStopsNothing(t *testing.T) {
 	}
 }
 
+// On the fake clock no disk is late.
+func TestCrashesRenewNoAllowanceAndNoBudget(t *testing.T) { synctest.Test(t, crashAgainAndAgain) }
+
 // It crashes after every few exchanges, and in every third run has saved the whole tally midway.
-func TestCrashesRenewNoAllowanceAndNoBudget(t *testing.T) {
+func crashAgainAndAgain(t *testing.T) {
 	const exchange, limit = 30, 100 * steps
 	for name, limits := range map[string]Limits{"allowance": {Daily: 1e9, Allowance: limit}, "budget": {Daily: limit, Allowance: 1e9}} {
 		path, got, crashes := filepath.Join(t.TempDir(), "accounts"), 0, 0
@@ -92,6 +95,35 @@ func TestCrashesRenewNoAllowanceAndNoBudget(t *testing.T) {
 			t.Errorf("with %d crashes, a pass got %d bytes of the %s of %d", crashes, got, name, limit)
 		}
 	}
+}
+
+func TestADiskThatHangsHoldsPeopleUpOnlyForAMoment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path, mended := filepath.Join(t.TempDir(), "accounts"), make(chan struct{})
+		start := func() *books {
+			return openBooks(path, newAccounts(DefaultLimits, func() date { return date{day: 9} }), slog.New(slog.DiscardHandler))
+		}
+		b, began := start(), time.Now()
+		b.writeFile = func(path string, data []byte, mode os.FileMode) error {
+			<-mended
+			return os.WriteFile(path, data, mode)
+		}
+		const passes = 100
+		for i := range passes {
+			if i == passes-1 {
+				close(mended)
+				synctest.Wait()
+			}
+			b.accounts.chargeCall(passNumber(i))
+			b.cover(passNumber(i))
+		}
+		if took := time.Since(began); took > diskWait {
+			t.Errorf("they waited %v", took)
+		}
+		if saved := len(start().accounts.used); saved != passes {
+			t.Errorf("once the disk was back it saved %d passes of %d", saved, passes)
+		}
+	})
 }
 
 func TestNobodyKeepsOthersOutByStaying(t *testing.T) {

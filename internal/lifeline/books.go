@@ -14,15 +14,23 @@ import (
 	"example.com/hopscotch/internal/proto/wire"
 )
 
-// saveEvery is how often the whole tally is saved. Steps that are begun in between go to a small file of their own.
-const saveEvery = 30 * time.Second
+const (
+	// saveEvery is how often the whole tally is saved. Steps that are begun in between go to a small file of their own.
+	saveEvery = 30 * time.Second
+	// diskWait is how long people are kept waiting for one write of that.
+	diskWait = time.Second
+)
 
 // books keep the accounts on disk, so that no restart or crash renews an allowance or a budget. The files have
 // serials and totals, and no address or time of day. To lose them costs only bytes, so the lifeline goes on without.
 type books struct {
-	path     string
-	accounts *accounts
-	disk     host.Faults
+	path      string
+	accounts  *accounts
+	disk      host.Faults
+	writeFile func(string, []byte, os.FileMode) error
+
+	waiting  sync.Mutex  // held by the exchange that waits for a write
+	covering atomic.Bool // that write is under way, perhaps with nobody waiting any longer
 
 	covered atomic.Uint64 // the number of the last step that is in either file
 	writing sync.Mutex    // held while the small one is written
@@ -39,7 +47,7 @@ func openBooks(path string, a *accounts, log *slog.Logger) *books {
 	} else if !errors.Is(err, os.ErrNotExist) {
 		log.Warn("cannot read the accounts, so allowances and today's budget begin again", "err", err)
 	}
-	b := &books{path: path, accounts: a}
+	b := &books{path: path, accounts: a, writeFile: host.WriteFile}
 	if recent, err := readTally(b.recentPath()); !errors.Is(err, os.ErrNotExist) {
 		a.afterCrash(recent)
 	}
@@ -66,14 +74,28 @@ func (b *books) keep(ctx context.Context) {
 	}
 }
 
-// cover returns once a crash would forget nothing that a pass has been charged, or the disk has failed. Those who wait share a write.
+// cover returns once a crash would forget nothing that a pass has been charged, or the disk has failed or is late. Those who wait share a write.
 func (b *books) cover(of account) {
-	if step := b.accounts.lastStep(of); step > b.covered.Load() {
+	step := b.accounts.lastStep(of)
+	if step <= b.covered.Load() {
+		return
+	}
+	b.waiting.Lock()
+	defer b.waiting.Unlock()
+	if step <= b.covered.Load() || b.covering.Swap(true) {
+		return
+	}
+	written := make(chan struct{})
+	go func() {
+		defer close(written)
+		defer b.covering.Store(false)
 		b.writing.Lock()
 		defer b.writing.Unlock()
-		if step > b.covered.Load() {
-			b.writeRecent()
-		}
+		b.writeRecent()
+	}()
+	select {
+	case <-written:
+	case <-time.After(diskWait):
 	}
 }
 
@@ -105,5 +127,5 @@ func (b *books) close() {
 func (b *books) write(path string, t *tally) {
 	data := wire.Marshal(t)
 	sum := record.Sum("accounts", data)
-	b.disk.Note(path, b.disk.Try(func() error { return host.WriteFile(path, append(data, sum[:]...), 0o600) }))
+	b.disk.Note(path, b.disk.Try(func() error { return b.writeFile(path, append(data, sum[:]...), 0o600) }))
 }
