@@ -16,6 +16,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"example.com/hopscotch/internal/knownbug"
 )
 
 // Each app is a user of its own.
@@ -163,22 +165,23 @@ func TestATun2socksInItsOwnProcessGetsUDP(t *testing.T) {
 	}
 }
 
+func beginLogin(t *testing.T, addr string) net.Conn {
+	conn := dialProxy(t, addr, "\x05\x01\x02")
+	conn.SetDeadline(time.Now().Add(handshakeTimeout))
+	io.ReadFull(conn, make([]byte, 2))
+	return conn
+}
+
 // The program is in the proxy's process, as a web view is. Another app opens many connections between its greeting and its password.
 func TestALoginFromTheAppsOwnProcessSurvivesAFlood(t *testing.T) {
-	greet := func(addr string) net.Conn {
-		conn := dialProxy(t, addr, "\x05\x01\x02")
-		conn.SetDeadline(time.Now().Add(handshakeTimeout))
-		io.ReadFull(conn, make([]byte, 2))
-		return conn
-	}
 	if addr := os.Getenv("OTHER_APP_FLOODS"); addr != "" { // This process is the other app.
 		for range maxStrangers + 100 {
-			greet(addr)
+			beginLogin(t, addr)
 		}
 		return
 	}
 	addr := serve(t, Proxy{Password: "p"})
-	program := greet(addr)
+	program := beginLogin(t, addr)
 	app := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
 	app.Env = append(os.Environ(), "OTHER_APP_FLOODS="+addr)
 	if out, err := app.CombinedOutput(); err != nil {
@@ -187,6 +190,33 @@ func TestALoginFromTheAppsOwnProcessSurvivesAFlood(t *testing.T) {
 	io.WriteString(program, "\x01\x01u\x01p")
 	if _, err := io.ReadFull(program, make([]byte, 2)); err != nil {
 		t.Errorf("the password got no answer: %v", err)
+	}
+}
+
+// The program is another process of the proxy's user. The system lists each socket's user, as before Android 10.
+func TestALoginFromTheAppsOwnUserSurvivesAFlood(t *testing.T) {
+	play := func(role, addr string) {
+		app := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+		app.Env = append(os.Environ(), role+"="+addr)
+		if out, err := app.CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+	}
+	if addr := os.Getenv("OTHER_APP_FLOODS"); addr != "" {
+		syscall.Setuid(otherUser)
+		for range maxStrangers {
+			beginLogin(t, addr)
+		}
+	} else if addr := os.Getenv("PROGRAM_LOGS_IN"); addr != "" {
+		program := beginLogin(t, addr)
+		play("OTHER_APP_FLOODS", addr)
+		io.WriteString(program, "\x01\x01u\x01p")
+		if _, err := io.ReadFull(program, make([]byte, 2)); err != nil {
+			t.Errorf("the password got no answer: %v", err)
+		}
+	} else {
+		knownbug.Open(t, 480, "the password got no answer")
+		play("PROGRAM_LOGS_IN", serve(t, Proxy{Password: "p"}))
 	}
 }
 
