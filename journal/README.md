@@ -158,6 +158,10 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1021](1021-other-wasted-vouchers.md) Vouchers spent on a silent portal's account or a dead successor's, and sound relays that were found gone.
 - [1022](1022-what-grew-with-the-wait.md) The work that grew with a client's wait, and a slack that outlived its cause.
 - [1024](1024-slack-and-a-waves-tail.md) Two bounds on slack, and a tail that was not explained.
+- [1130](1130-the-bound-on-slack.md) That tail is explained, and the bound on slack is kept.
+- [1131](1131-late-lookups.md) Which waits of a lookup a shaky line does not force.
+- [1132](1132-the-tail-on-rough-lines.md) Why a few people on rough lines wait for minutes.
+- [1133](1133-a-block-that-others-have-seen.md) Why a block that others have seen is outwaited afresh.
 - [1023](1023-a-relay-that-stands-still.md) Mere silence must last 5 s before a relay is gone.
 - [1120](1120-slow-is-not-broken.md) A relay that waits for a processor says so, and is kept.
 - [911](911-what-no-client-can-tell.md) Why what is left of bugs 44, 162, 281 and 322 cannot be fixed. *Partly superseded by [951](951-which-limits-hold.md).*

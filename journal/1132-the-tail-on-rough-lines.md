@@ -1,0 +1,24 @@
+# 1132: The tail on rough lines, bug 410
+
+**Problem.** In a shortened `rough-crowd`, four people of 3,000 never connected ([1022](1022-what-grew-with-the-wait.md)). That history was not kept. We traced three copies with 150 relays, 8% of them hostile, on three cores.
+
+| copy | asks | never connected | longest wait |
+|---|---|---|---|
+| its cores were full | 704 | 13 | |
+| another seed | 709 | 0 | 43 s |
+| the first seed at half the rate, with [the bound on slack](1130-the-bound-on-slack.md) | 683 | 0 | 55 s |
+
+**Two causes.** People there restart the app every 30 s, and evidence is not kept across that.
+
+- On full cores, one late timer gave 13 to 20 s of slack, in launch after launch. The bound now allows half the time since the launch.
+- With 3% of packets lost, a tenth of controls were late. After three such, a client needs ten prompt ones with no break, one after another. At a round trip of 1.1 s that took 29 s.
+
+In the simulation, with a round trip of 1.2 s, these many of 300 took over a minute to pay for leaving a blocked `tcp` relay:
+
+| loss | left alone | restarted every 30 s |
+|---|---|---|
+| 3% | 0 | 0 |
+| 7%, which delays controls about as often as those runs did | 0 | 2 |
+
+**The second is open.** Asking for less evidence would waste vouchers on such lines ([910](910-the-clients-evidence.md)).
+Not tried: controls that overlap, keeping them in the wallet, and holding the routine lookup back, which shares the lifeline with them.
