@@ -28,13 +28,13 @@ var (
 	}
 	operatorsOnly = []string{
 		"internal/council", "internal/gateway", "internal/node", "internal/portal", "cmd/internal/launcher", "internal/server/founding",
-		"internal/server/listener", "internal/server/directory", "internal/server/forward",
+		"internal/server/listener", "internal/limit/admission", "internal/server/directory", "internal/server/forward",
 		"internal/proto/keyspace/placement", "internal/proto/message/control", "internal/proto/message/recipient", "internal/node/replica", "internal/server/rpc", "internal/seating",
 		"internal/tunnel/tunnelserver", "internal/uplink/uplinkserver", "internal/lifeline", "internal/server/frontdoor", "internal/server/fronts", "internal/gatewaydns/nameserver",
 		"internal/server/puzzlecheck", "internal/proto/bls/blssign",
 		"github.com/cometbft", "github.com/libp2p/go-libp2p",
 	}
-	serversOnly = append([]string{"internal/host/metrics", "internal/limit/admission", "internal/relay", "internal/uplink"}, operatorsOnly...)
+	serversOnly = append([]string{"internal/host/metrics", "internal/relay", "internal/uplink"}, operatorsOnly...)
 )
 
 // list returns the packages that a template of "go list" prints, by the paths

@@ -19,8 +19,6 @@ import (
 	"net"
 	"net/netip"
 	"time"
-
-	"example.com/hopscotch/internal/limit/quota"
 )
 
 // MaxFirst is the most bytes that may travel with a first flight. It has room
@@ -114,10 +112,6 @@ type ListenConfig struct {
 	// Refused, if not nil, lets a listener that is short of processor time answer a flight with
 	// just [NoRoom], if that is cheaper than a stream. It is called each time, and must not wait.
 	Refused func()
-
-	// AwaitProcessor, if not nil, is for a listener whose cheapest answer is a costly handshake. It is called for each
-	// flight that is admitted, and reports whether its turn came. If not, the listener hangs up.
-	AwaitProcessor func(context.Context, quota.Owner) bool
 }
 
 // NoRoom is the whole of a stream that was refused.

@@ -202,7 +202,7 @@ func (r *relay) serve(ctx context.Context) error {
 	ip, _, _ := net.SplitHostPort(r.Listen)
 	ln, err := in.openDoor(carrier.ListenConfig{
 		Sockets: r.Host.Sockets(), Addr: net.JoinHostPort(ip, fmt.Sprint(r.local.Port())), Meter: r.recognise,
-		Now: r.networkTime, NotBefore: r.notBefore, Refused: func() { host.Wake(in.refused) }, AwaitProcessor: newHandshakeQueue(),
+		Now: r.networkTime, NotBefore: r.notBefore, Refused: func() { host.Wake(in.refused) },
 	})
 	if err != nil && r.hasOtherPort() {
 		return errPortTaken

@@ -2,7 +2,6 @@ package tls
 
 import (
 	"bufio"
-	"context"
 	"crypto/tls"
 	"fmt"
 	"io"
@@ -11,14 +10,11 @@ import (
 	"runtime"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"golang.org/x/net/http2"
 
-	"example.com/hopscotch/internal/carrier"
-	"example.com/hopscotch/internal/carrier/carriertest"
 	"example.com/hopscotch/internal/carrier/tls/site"
 	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/limit/quota"
@@ -56,27 +52,6 @@ func TestAClientDoesNotWaitBehindStrangersHandshakes(t *testing.T) {
 	replay.SetReadDeadline(time.Now().Add(200 * time.Millisecond))
 	if n, _ := replay.Read(make([]byte, 1)); n > 0 {
 		t.Error("a replay went ahead too")
-	}
-}
-
-// A stranger who was refused there would learn that the site is not the real program.
-func TestOnlyClientsHellosWaitForAProcessor(t *testing.T) {
-	var free atomic.Bool
-	r := startRelay(t, site.Caddy, "127.0.0.1:0", func(cfg *carrier.ListenConfig) {
-		cfg.AwaitProcessor = func(context.Context, quota.Owner) bool { return free.Load() }
-	})
-	free.Store(true)
-	recorded := r.visit(t)[0]
-	free.Store(false)
-	if conn, err := r.dial(carriertest.SystemSockets()); err == nil {
-		conn.Close()
-		t.Error("it made a handshake that had no turn")
-	}
-	replay := r.connect()
-	defer replay.Close()
-	replay.Write(recorded)
-	if _, err := replay.Read(make([]byte, 1)); err != nil {
-		t.Error("a replay was not answered as the site would:", err)
 	}
 }
 

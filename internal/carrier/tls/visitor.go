@@ -37,10 +37,7 @@ var (
 	plainTariff = tariff{48, 25 << 20} // It may be either.
 )
 
-var (
-	errNoRoom = errors.New("strangers have had their share")
-	errNoTurn = errors.New("a hello has waited too long for a processor")
-)
+var errNoRoom = errors.New("strangers have had their share")
 
 // budgets bound what all who lack the secret can cost a volunteer.
 type budgets struct {
@@ -162,9 +159,6 @@ func (v *visitor) awaitTurn(hello *tls.ClientHelloInfo) error {
 		select {
 		case <-time.After(v.l.hints.Early(timestamp)):
 		case <-v.pending.Done():
-		}
-		if await := v.l.cfg.AwaitProcessor; await != nil && !await(v.pending, v.owner) {
-			return errNoTurn
 		}
 		return v.pending.Err()
 	}

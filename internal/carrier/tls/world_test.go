@@ -31,18 +31,14 @@ type relay struct {
 	look  site.Look
 }
 
-func startRelay(t testing.TB, program site.Program, addr string, adjust ...func(*carrier.ListenConfig)) *relay {
+func startRelay(t testing.TB, program site.Program, addr string) *relay {
 	var key *carrier.Key
 	var look site.Look
 	for i := byte(0); look.Program != program || look.Name == ""; i++ {
 		key = carrier.NewKey([32]byte{i})
 		look = site.LookOf(key.Secret)
 	}
-	cfg := carrier.ListenConfig{Sockets: carriertest.SystemSockets(), Addr: addr, Key: key, Now: time.Now}
-	for _, f := range adjust {
-		f(&cfg)
-	}
-	ln := must(Carrier{}.Listen(cfg))
+	ln := must(Carrier{}.Listen(carrier.ListenConfig{Sockets: carriertest.SystemSockets(), Addr: addr, Key: key, Now: time.Now}))
 	t.Cleanup(func() { ln.Close() })
 	go func() {
 		for conn, err := ln.Accept(); err == nil; conn, err = ln.Accept() {
