@@ -32,7 +32,7 @@ func crowd() {
 		pid, target, users := n.pid("relay0"), serveLocally(webSite), setting("USERS", 350)
 		go starve(ctx, pid, float64(setting("PERCENT", 10))/100)
 		answered, connected, stalled := make([]float64, users), make([]float64, users), make([]float64, users)
-		var bytes atomic.Int64
+		var bytes, in atomic.Int64
 		inParallel(users, users, func(i int) {
 			time.Sleep(2 * time.Second * time.Duration(i) / time.Duration(users))
 			began := time.Now()
@@ -40,6 +40,7 @@ func crowd() {
 			c := n.insist(ctx, answer)
 			answer()
 			if connected[i] = since(began); c != nil {
+				in.Add(1)
 				stalled[i] = longestStall(ctx, tunnel.Over(c), target, &bytes)
 			}
 		})
@@ -48,8 +49,8 @@ func crowd() {
 			slices.Sort(all)
 			return fmt.Sprintf("p50 %.1f p99 %.1f", all[users/2]/1e3, all[users*99/100]/1e3)
 		}
-		fmt.Printf("%-4s seconds to an answer %s; to connect %s; longest stall %s; %d MB; the relay's peak %.0f MiB\n",
-			name, seconds(answered), seconds(connected), seconds(stalled), bytes.Load()/1e6, procField(pid, "status", "VmHWM")/1024)
+		fmt.Printf("%-4s %d of %d connected; seconds to an answer %s; to connect %s; longest stall %s; %d MB; the relay's peak %.0f MiB\n",
+			name, in.Load(), users, seconds(answered), seconds(connected), seconds(stalled), bytes.Load()/1e6, procField(pid, "status", "VmHWM")/1024)
 		n.close()
 	}
 }

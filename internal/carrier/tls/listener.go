@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"runtime"
 	"strings"
 	"time"
 
@@ -27,6 +28,8 @@ type listener struct {
 	hints   *carrier.ReplayFilter
 	budgets budgets
 	page    http.Handler
+	// processors has an entry for each hello of a client's that is being answered.
+	processors chan struct{}
 }
 
 // Listen serves the site that follows from the key's secret.
@@ -46,7 +49,7 @@ func (Carrier) Listen(cfg carrier.ListenConfig) (net.Listener, error) {
 	hints := cfg.NewReplayFilter()
 	addr, _ := netip.ParseAddrPort(socket.Addr().String())
 	cover.Port = addr.Port()
-	l := &listener{carrier.NewListener(socket.Addr(), cfg.Key, socket.Close), cfg, hints, newBudgets(cfg.Key.Secret), cover.Handler}
+	l := &listener{carrier.NewListener(socket.Addr(), cfg.Key, socket.Close), cfg, hints, newBudgets(cfg.Key.Secret), cover.Handler, make(chan struct{}, runtime.GOMAXPROCS(0))}
 	cover.Handler = l
 	cover.TLS.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		return nil, site.Accepted(hello.Conn).(*visitor).awaitTurn(hello)

@@ -76,6 +76,9 @@ type visitor struct {
 	head [helloHead]byte // its first bytes
 	read int
 
+	ahead chan byteAhead         // see watchForHangUp
+	yield atomic.Pointer[func()] // set once it has a processor
+
 	mu                sync.Mutex
 	tariff            tariff
 	forBytes, streams int // what it has been charged for
@@ -103,7 +106,7 @@ func (vs visitors) Accept() (net.Conn, error) {
 }
 
 func (v *visitor) Read(p []byte) (int, error) {
-	n, err := v.Conn.Read(p)
+	n, err := v.readNext(p)
 	if v.pending.Err() == nil {
 		copy(v.head[min(v.read, helloHead):], p[:n])
 		if v.read += n; v.read > freeBytes {
@@ -158,6 +161,7 @@ func (v *visitor) awaitTurn(hello *tls.ClientHelloInfo) error {
 		v.hold(handshakeCost)
 		select {
 		case <-time.After(v.l.hints.Early(timestamp)):
+			v.awaitProcessor()
 		case <-v.pending.Done():
 		}
 		return v.pending.Err()
@@ -183,6 +187,7 @@ func (v *visitor) recognise() {
 }
 
 func (v *visitor) pay(ctx context.Context, bytes int) error {
+	v.yieldProcessor()
 	if pay := v.meter.Load(); pay != nil {
 		return (*pay)(ctx, bytes)
 	}

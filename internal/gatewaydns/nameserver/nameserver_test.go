@@ -20,6 +20,7 @@ import (
 
 	"example.com/hopscotch/internal/gatewaydns"
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/testbed/tier"
@@ -175,6 +176,37 @@ func TestAClientGetsANewCookieOnceItsOwnHasExpired(t *testing.T) {
 				t.Fatal(err)
 			}
 			time.Sleep(2 * cookiePeriod)
+		}
+	})
+}
+
+// A client pays to leave a blocked relay only while its pings are steady: none may be later than a lost packet of TCP would make it.
+func TestALostQueryDoesNotMakeALineSeemUnsteady(t *testing.T) {
+	knownbug.Open(t, 443, "one lost query delayed a ping")
+	synctest.Test(t, func(t *testing.T) {
+		const rtt = 100 * time.Millisecond
+		var lose atomic.Bool
+		s := newServer(tripling(0, new(atomic.Int32)))
+		channel := gatewaydns.NewChannel(record.Hash{}, func(ctx context.Context, name string) ([]string, error) {
+			if time.Sleep(rtt); lose.Swap(false) {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			return s.lookup(ctx, name)
+		})
+		ping := func() time.Duration {
+			time.Sleep(time.Second)
+			began := time.Now()
+			if _, err := channel.Post(t.Context(), zone, []byte("ping"), 0); err != nil {
+				t.Fatal(err)
+			}
+			return time.Since(began)
+		}
+		ping() // for the cookie
+		usual := ping()
+		lose.Store(true)
+		if late := ping() - usual; late > 2*usual+600*time.Millisecond {
+			t.Errorf("one lost query delayed a ping of %v by %v", usual, late)
 		}
 	})
 }
