@@ -184,6 +184,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [986](986-one-multiplexer.md) One multiplexer replaces yamux, in sessions and uplinks.
 - [987](987-a-call-beside-a-download.md) During a call, a session keeps little more in flight than fills the line.
 - [1040](1040-a-crowd-at-a-udp-relay.md) A `udp` relay that is behind refuses a crowd with signed datagrams.
+- [1162](1162-a-crowd-at-a-tls-relay.md) A `tls` relay answers hellos in order, and skips those that were given up.
 - [1041](1041-a-clients-memory.md) A client bounds its garbage, and holds less for stalled downloads.
 - [1042](1042-without-bbr.md) The service loads BBR, and a relay without it takes `udp`.
 - [1043](1043-the-nearest-of-three.md) A relay takes the nearest of three portals, which its secret fixes.
@@ -254,6 +255,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1033](1033-probers-surveys-and-one-port.md) What a prober and a survey still show, and one port for two roles.
 - [1160](1160-large-replies-on-frozen-lines.md) Rosters come in parts on a line that freezes, and the lifeline changes its connections.
 - [1161](1161-what-a-prober-and-a-survey-give-away.md) Bugs 440 and 441: a prober fills a relay's bounds, and a survey marks a client.
+- [1163](1163-lost-queries.md) Bug 443: lost DNS queries keep a person with a blocked relay.
 
 ## Overload and quotas
 
