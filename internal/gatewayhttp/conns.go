@@ -52,14 +52,14 @@ type conn struct {
 	progress line.Progress
 	idle     *time.Timer // closes it, unless a request is under way
 	stalled  atomic.Bool
-	used     bool // under the Client's lock
+	used     atomic.Bool
 	tried    atomic.Pointer[url.Values]
 }
 
 // isSpent reports whether a line that freezes might stop it during another request.
 func (cn *conn) isSpent() bool {
 	received, sent := cn.progress.Bytes()
-	return cn.used && received+sent > spentAfter
+	return cn.used.Load() && received+sent > spentAfter
 }
 
 // A Dial is the state of a connection attempt. It outlives the request that began it.
@@ -93,7 +93,7 @@ func (c *Client) reserve(ctx context.Context) (*conn, error) {
 		})
 		for _, cn := range c.conns {
 			if unfit := freezes && (cn.InFlight() > 0 || cn.isSpent()); !unfit && cn.Reserve() == nil {
-				cn.used = true
+				cn.used.Store(true)
 				c.mu.Unlock()
 				return cn, nil
 			}
