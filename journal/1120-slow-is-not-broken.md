@@ -31,6 +31,7 @@ The checker was told of no fault. There was one valid run each, side by side, an
 
 **What remains is limit 47.** In one run a relay that has never been late stands still for 6 s. In the other it has hung for good, or lost its power.
 For those 6 s it runs no code and nobody hears it, so the runs are the same to everyone. The second needs a successor within some bound, and the first gets one if it outlasts that.
-Likewise, a relay that says for ever that it is short may be hostile, so its word must have a bound too. Ours are 5 s and 4 minutes.
+Likewise, a relay that says for ever that it is short may be hostile, so its word must have a bound too. Ours are 5 s and 4 minutes. This was checked independently.
 
 **Cost.** An idle relay now wakes once a second. It sends nothing unless it was late. A relay whose *line* is too bad for handshakes is still given up in 20 to 30 s (limit 49).
+While a relay keeps being late, a censor that cuts its connections after the handshake cannot be told from that. Its users then stay on the lifeline until their doubt ends.
