@@ -201,9 +201,10 @@ func compile(ctx context.Context, bin string, trials []*trial, hostile *Build) e
 
 // size is how many small runs the trial counts as.
 func (t *trial) size() int64 {
-	const smallNodes, smallRelays, smallClients, flood = 200, 400, 10_000, 8
+	const smallNodes, smallRelays, smallClients, smallOnline, flood = 200, 400, 10_000, 300, 8
 	people := t.scenario.Population
-	size := 1 + people.Nodes/smallNodes + people.Relays/smallRelays + people.Clients/smallClients
+	online := int(t.scenario.Demand.Online * float64(people.Clients))
+	size := 1 + people.Nodes/smallNodes + people.Relays/smallRelays + people.Clients/smallClients + online/smallOnline
 	flooded := slices.ContainsFunc(t.scenario.Events, func(e scenario.Event) bool { return e.Do == scenario.JunkFlood })
 	if flooded || t.scenario.Censor.Uses(scenario.JamRelays) {
 		size += flood - 1
