@@ -48,3 +48,12 @@ A relay behind NAT now pings three times as often, and its portal waits 20 s. So
 
 On the fake clock two deaths in a row take 54 s, and **three take 78 s: bug 421.** By arithmetic, with 40,000 relays and independent deaths, two come about ten times a day, and three about once a year. `nat-day` can meet it by chance.
 A wait of 12 s would fit three, but would replace each relay whose router restarts. A quick verdict when the uplink is closed would not help, since a laptop that is shut closes nothing.
+
+## As a new volunteer
+
+The guide was followed with a signed release's Debian package, unpacked, as a user without privileges behind an nftables NAT. The network was a `standalone` with its default puzzles.
+The relay said `reserve` after 29 and 40 s, and served a newcomer behind another NAT. One behind random ports said why it could not after 63 s. Ctrl-C took under a second. systemd was not run.
+
+One thing tripped. Started again behind a router that moves ports, a sound relay said `unreachable`, and served only after 17 s. The portal's first probe had overtaken the first beacon, and spent 12 s on the wrong port. It now waits up to a second for that beacon.
+
+The router also changed its port six times in 75 s. The longest stall was 3 s, so the 30 s of entry 1003 did not recur, and its cause is still unknown. The client twice took the cuts for a frozen line, and said so for up to 18 s.

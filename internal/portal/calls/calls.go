@@ -15,6 +15,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
@@ -30,6 +31,8 @@ const (
 	// maxPerGateway bounds those from one gateway to one relay, so that a hostile one cannot crowd out the others there.
 	maxPerGateway = 128
 	ringTimeout   = 3 * time.Second
+	// firstBeaconWait covers three beacons.
+	firstBeaconWait = time.Second
 )
 
 var (
@@ -41,9 +44,11 @@ var (
 type Ring func(context.Context, *uplink.Ring) (uplink.Rung, error)
 
 type relay struct {
-	contact record.Contact
-	ring    Ring
-	ringing quota.Counter[string] // by gateway
+	contact  record.Contact
+	ring     Ring
+	ringing  quota.Counter[string] // by gateway
+	attached time.Time
+	heard    chan struct{} // closed at its first beacon
 
 	// These are under the Exchange's lock.
 	port   uint16
@@ -96,7 +101,7 @@ func NewExchange(checkSTUN STUNCheck) *Exchange {
 
 // Attach adds a relay, until detach is called. Until its first beacon, its NAT is taken to keep its port's number.
 func (e *Exchange) Attach(contact record.Contact, ring Ring) (detach func()) {
-	r := &relay{contact: contact, ring: ring, port: contact.Addr.Port(), due: time.Now().Add(promptWait)}
+	r := &relay{contact: contact, ring: ring, attached: time.Now(), heard: make(chan struct{}), port: contact.Addr.Port(), due: time.Now().Add(promptWait)}
 	bucket, address := punch.Bucket(contact.Secret), record.HostPrefix(contact.Addr.Addr())
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -141,11 +146,13 @@ func (e *Exchange) Present(c record.Contact) record.Contact {
 
 // Send is the [punch.Caller.Send] of the portal's own dials. They take no place, so no flood of calls can fail them here.
 func (e *Exchange) Send(ctx context.Context, call *punch.Call) (message.Receipt, error) {
-	r, port := e.callee(&call.Call)
+	r, _ := e.callee(&call.Call)
 	if r == nil {
 		return message.Receipt{}, errNotAttached
 	}
-	rung, err := r.ring(ctx, &uplink.Ring{Sealed: call.Sealed, Port: port, Own: true})
+	// The first probe would overtake the first beacon, and fail at a port that the router has not kept.
+	host.Await(ctx, firstBeaconWait-time.Since(r.attached), r.heard, nil)
+	rung, err := r.ring(ctx, &uplink.Ring{Sealed: call.Sealed, Port: e.Present(r.contact).Addr.Port(), Own: true})
 	if err == nil {
 		e.expectBeacon(r)
 	}
@@ -211,6 +218,9 @@ func (e *Exchange) hear(datagram []byte, from netip.AddrPort) {
 		if sent, ok := punch.ReadBeacon(datagram, r.contact.Secret); ok {
 			e.mu.Lock()
 			defer e.mu.Unlock()
+			if r.beacon.IsZero() {
+				close(r.heard)
+			}
 			if sent.After(r.beacon) {
 				r.beacon, r.port, r.due, r.owed = sent, from.Port(), time.Now().Add(beaconWait), 0
 				e.beaconed, e.lost = time.Now(), 0

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/proto/message"
@@ -55,6 +56,23 @@ func TestOneGatewayCannotCrowdTheOthersFromARelay(t *testing.T) {
 		synctest.Wait()
 		if _, err := e.pass(t.Context(), "honest", r, &message.Call{Proof: [16]byte{1}, Sealed: message.SealedCall{1}}, port); err != nil || r.ringing.Add("hostile", 0) != maxPerGateway {
 			t.Errorf("%v, beside %d hostile calls", err, r.ringing.Add("hostile", 0))
+		}
+	})
+}
+
+func TestThePortalsFirstCallAwaitsTheFirstBeacon(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e, call := NewExchange(nil), new(punch.Call)
+		e.Attach(contact, func(_ context.Context, ring *uplink.Ring) (uplink.Rung, error) {
+			return uplink.Rung{Receipt: message.Receipt{Port: ring.Port}}, nil
+		})
+		proof := contact.Secret.Derive("punch proof", call.Sealed[:])
+		call.Bucket, call.Proof = punch.Bucket(contact.Secret), [16]byte(proof[:])
+		time.AfterFunc(firstBeaconWait/2, func() {
+			e.hear(carrier.Secret(contact.Secret).Box("a beacon").Seal(nil, make([]byte, 8), nil), netip.MustParseAddrPort("192.0.2.9:2"))
+		})
+		if r, err := e.Send(t.Context(), call); err != nil || r.Port != 2 {
+			t.Errorf("it dials port %d: %v", r.Port, err)
 		}
 	})
 }
