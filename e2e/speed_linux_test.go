@@ -14,6 +14,8 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -87,10 +89,13 @@ func (w inlet) transfer(requests int, up, down int64) error {
 	for answers := bufio.NewReaderSize(conn, 32<<10); requests > 0; requests-- {
 		if up > 0 {
 			fmt.Fprintf(conn, "PUT %s/discard HTTP/1.1\r\nHost: site\r\nContent-Length: %d\r\n\r\n", w.prefix, up)
-			io.CopyN(conn, sameBytes(), up)
+			_, err = io.CopyN(conn, sameBytes(), up)
 			down = int64(len(fmt.Sprint("took ", up)))
 		} else {
-			fmt.Fprintf(conn, "GET %s/bytes?n=%d HTTP/1.1\r\nHost: site\r\n\r\n", w.prefix, down)
+			_, err = fmt.Fprintf(conn, "GET %s/bytes?n=%d HTTP/1.1\r\nHost: site\r\n\r\n", w.prefix, down)
+		}
+		if err != nil {
+			return err
 		}
 		answer, err := http.ReadResponse(answers, nil)
 		if err != nil {
@@ -106,15 +111,22 @@ func (w inlet) transfer(requests int, up, down int64) error {
 // crowd has so many programs make so many transfers each.
 func (w inlet) crowd(programs, each int, down int64) error {
 	var all sync.WaitGroup
+	var reset atomic.Int32
 	errs := make([]error, programs)
 	for i := range programs {
 		all.Go(func() {
-			for n := 0; n < each && errs[i] == nil; n++ {
-				errs[i] = w.transfer(1, 0, down)
+			for range each {
+				if err := w.transfer(1, 0, down); errors.Is(err, syscall.ECONNRESET) {
+					reset.Add(1)
+				} else if err != nil {
+					errs[i] = err
+				}
 			}
 		})
 	}
-	all.Wait()
+	if all.Wait(); reset.Load() > 0 {
+		errs = append(errs, fmt.Errorf("%d were reset", reset.Load()))
+	}
 	return errors.Join(errs...)
 }
 
@@ -130,7 +142,8 @@ func (w inlet) echo(count, size int) error {
 	return err
 }
 
-// It prints the figures in docs/performance.md. TIMES says how often to measure each.
+// It prints the figures in docs/performance.md. TIMES says how often to measure each. With 200 at
+// a time, it may report resets: those that are just ending count towards the 256 that a client may have.
 func TestTimeEachInterface(t *testing.T) {
 	times, _ := strconv.Atoi(os.Getenv("TIMES"))
 	if times == 0 {
@@ -140,6 +153,9 @@ func TestTimeEachInterface(t *testing.T) {
 	c.addSites("")
 	c.addEchoAndSTUN()
 	c.portalFlags = nil // Older versions take only one egress.
+	for _, h := range []namespace{0, c.inside} { // After 14,000 connections to one address, Linux takes 5 ms to find each a port.
+		c.shell(h, "echo 1000 >/proc/sys/net/ipv4/tcp_max_tw_buckets")
+	}
 	link := c.open()
 	c.addRelays(1, "--carrier", "tcp", "--max-rate", "none", "--max-monthly", "none")
 	r := c.newcomer(link)
@@ -159,6 +175,7 @@ func TestTimeEachInterface(t *testing.T) {
 		}{
 			{"1,000 connections in turn, of 1 KB", false, func() error { return w.crowd(1, 1000, 1e3) }},
 			{"1,000 requests of 10 KB on one", false, func() error { return w.transfer(1000, 0, 1e4) }},
+			{"2,000 of 100 KB, 100 at a time", false, func() error { return w.crowd(100, 20, 1e5) }},
 			{"2,000 of 100 KB, 200 at a time", false, func() error { return w.crowd(200, 10, 1e5) }},
 			{"500 MB down", false, func() error { return w.transfer(1, 0, 5e8) }},
 			{"500 MB up", false, func() error { return w.transfer(1, 5e8, 0) }},
