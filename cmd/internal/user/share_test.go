@@ -1,6 +1,8 @@
 package user
 
 import (
+	"context"
+	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -9,10 +11,18 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/cmd/internal/cli"
 	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 )
+
+func run(ctx context.Context, c cli.Command, args ...string) error {
+	fs := &cli.Flags{FlagSet: flag.NewFlagSet(c.Name, flag.PanicOnError)}
+	action := c.Setup(fs)
+	fs.Parse(args)
+	return action(ctx)
+}
 
 // startPrivate returns the secret that a private relay in dir would go by.
 func startPrivate(t *testing.T, dir string, wantKept bool) record.Seed {

@@ -3,7 +3,6 @@ package user
 import (
 	"context"
 	"errors"
-	"flag"
 	"net"
 	"os"
 	"path/filepath"
@@ -11,13 +10,6 @@ import (
 
 	"example.com/hopscotch/cmd/internal/cli"
 )
-
-func run(ctx context.Context, c cli.Command, args ...string) error {
-	fs := &cli.Flags{FlagSet: flag.NewFlagSet(c.Name, flag.PanicOnError)}
-	action := c.Setup(fs)
-	fs.Parse(args)
-	return action(ctx)
-}
 
 // If root replaced the file, a relay that runs as its own user could not read the
 // new secret, and would go on serving the old link.
