@@ -152,7 +152,7 @@ func TestTimeEachInterface(t *testing.T) {
 	c := newCountry(t)
 	c.addSites("")
 	c.addEchoAndSTUN()
-	c.portalFlags = nil // Older versions take only one egress.
+	c.portalFlags = nil                          // Older versions take only one egress.
 	for _, h := range []namespace{0, c.inside} { // After 14,000 connections to one address, Linux takes 5 ms to find each a port.
 		c.shell(h, "echo 1000 >/proc/sys/net/ipv4/tcp_max_tw_buckets")
 	}

@@ -148,6 +148,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [290](290-one-rule-for-paying.md) When a voucher is spent.
 - [1071](1071-a-tun-that-fails-closed.md) Carrying the whole device: failing closed, DNS, and changes of network.
 - [1072](1072-a-stack-that-holds-nothing.md) The TUN's memory and speed.
+- [1170](1170-following-the-guides.md) The guides followed from a release, each interface timed, and 100 portals.
 - [430](430-one-port-and-a-direct-list.md) HTTP on the proxy's port, and destinations that go direct.
 - [432](432-an-idle-client-hangs-up.md) An idle client closes its connection, and what a phone can tell it.
 - [910](910-the-clients-evidence.md) The evidence on which a client pays, and what a joint simulation found in it.
