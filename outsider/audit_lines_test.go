@@ -144,15 +144,22 @@ func zone(s *stage) []string {
 	return nil
 }
 
-// Newcomers reach no front, and a tenth of their queries are lost. Their relays die and are blocked, while servers fail.
+// Newcomers reach no front. Their relays die and are blocked, while servers fail.
+// A line that loses queries is not steady, so it is promised the bound on doubt, and not the minute.
 func TestAuditOverDNS(t *testing.T) {
+	t.Parallel()
+	t.Run("steady", func(t *testing.T) { overDNS(t, 0, 0) })
+	t.Run("lossy", func(t *testing.T) { overDNS(t, 10, 5*time.Minute) })
+}
+
+func overDNS(t *testing.T, percentLost int, doubt time.Duration) {
 	auditOf(binaries, t, plan{2 * time.Minute, 4, 8, 0, seedOr(77)}, func(s *stage) {
 		const promise = "D78 requests go by DNS"
 		for range 12 {
 			s.addRelay("--carrier", "tls")
 		}
 		queries := s.meter("ip saddr 127.9.0.0/16 udp dport 53")
-		s.filter("ip saddr 127.9.0.0/16 ip daddr 127.12.0.0/16 tcp dport 7000 drop", "udp dport 53 numgen random mod 100 < 10 drop")
+		s.filter("ip saddr 127.9.0.0/16 ip daddr 127.12.0.0/16 tcp dport 7000 drop", fmt.Sprintf("udp dport 53 numgen random mod 100 < %d drop", percentLost))
 		unwilling := s.connect(s.link)
 		time.Sleep(20 * sec)
 		s.expect("D78 no request goes by DNS unasked", queries() == 0 && walletOf(unwilling) == nil, "%d bytes did", queries())
@@ -176,7 +183,14 @@ func TestAuditOverDNS(t *testing.T) {
 			s.hurt(kind, s.serving(h))
 			time.Sleep(s.upTo(8 * sec))
 			s.hurt("kill", s.of("gateway")[0])()
-			s.expect(promise, s.online(users[0], 60*sec), "after %q, it is online: %+v", kind, users[0].status())
+			began, patience := time.Now(), time.Minute
+			if kind == "block" {
+				patience += doubt
+			}
+			for _, p := range users {
+				s.expect(promise, s.online(p, time.Until(began.Add(patience))), "after %q, %s is online: %+v", kind, p.name, p.status())
+			}
+			s.remark("after %q, both were online in %v", kind, time.Since(began).Round(sec))
 			if kind != "block" {
 				s.keepHome("D18 a dead relay is replaced for nothing", users[:1], h)
 			}
