@@ -87,3 +87,22 @@ func TestAuditASuccessorAtAPausedPortal(t *testing.T) {
 		s.keepHome("D18 a dead relay is replaced free", users, h)
 	})
 }
+
+// For over a minute a relay runs only for a moment every few seconds. It keeps its seat, but not once it has stopped for good.
+func TestAuditARelayThatStandsStill(t *testing.T) {
+	audit(t, plan{30 * time.Minute, 4, 8, 8, seedOr(1120)}, func(s *stage) {
+		users, h := s.neighbours(3)
+		relay := s.serving(h)
+		for _, p := range users {
+			s.every(sec/4, func() { s.transfer(p, "open", 1<<16, sec, 45*sec) })
+		}
+		for range 20 {
+			during(2*sec+s.upTo(2500*time.Millisecond), s.hurt("stop", relay))
+			time.Sleep(sec / 5)
+		}
+		s.keepHome("D18 a passing fault costs no voucher", users, h)
+		s.expect("D7 a slow relay is not replaced", s.serving(h) == relay, "%s keeps its seat", relay.name)
+		s.hurt("stop", relay)
+		s.keepHome("D18 a dead relay is replaced for nothing", users, h)
+	})
+}
