@@ -104,6 +104,44 @@ func TestAuditBehindNAT(t *testing.T) {
 	}, stunServers, lifeline())
 }
 
+// While clients start, two or all of the STUN servers fall silent, once or again and again. That is no block. A line that loses UDP is one.
+func TestAuditBlindCalls(t *testing.T) {
+	auditOf(binaries, t, plan{30 * time.Minute, 4, 8, 0, seedOr(1140)}, func(s *stage) {
+		for range 6 {
+			s.behindRouters(s.addRelay("--carrier", "punch").ips[0])
+		}
+		users, h := s.neighbours(3)
+		for range 6 {
+			s.addRelay("--carrier", "tls")
+		}
+		for _, p := range users {
+			s.every(sec/4, func() { s.online(p, 2*sec) })
+		}
+		silence := func(servers int, d time.Duration) {
+			for i := range servers {
+				stunFaults[i].Store("silent")
+				defer stunFaults[i].Store("")
+			}
+			for _, p := range users {
+				s.hurt("kill", p)()
+				time.Sleep(d / time.Duration(len(users)))
+			}
+		}
+		for i, d := range []time.Duration{3, 7, 9, 12, 40, 6, 8, 11, 14} {
+			silence(3-i%2, d*sec)
+			time.Sleep(s.upTo(4 * sec))
+		}
+		s.keepHome("D62 an outage of STUN costs no voucher", users, h)
+
+		s.mark("block", s.inService())
+		s.filter("ip saddr 127.9.0.0/16 meta l4proto udp drop")
+		deadline := time.Now().Add(time.Minute)
+		for _, p := range users {
+			s.expect("D17 a line that loses UDP gets another relay", s.online(p, time.Until(deadline)), "%s: %+v", p.name, p.status())
+		}
+	}, stunServers)
+}
+
 // The line begins and ceases to freeze connections to relays, under open streams, while relays fail.
 func TestAuditBraids(t *testing.T) {
 	t.Parallel()
