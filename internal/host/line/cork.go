@@ -2,7 +2,6 @@ package line
 
 import (
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -20,7 +19,7 @@ const (
 // so many packets, they are that much likelier to lose one, which holds up all the rest.
 // The very first write is a whole flight, and does not wait. If held bytes cannot be sent,
 // a later Write returns the error.
-func Cork(c net.Conn) net.Conn { return &corked{Conn: c} }
+func Cork(c net.Conn) net.Conn { return &corked{Conn: c, mu: make(turn, 1)} }
 
 // CorkAll returns ln, whose connections are corked.
 func CorkAll(ln net.Listener) net.Listener { return corking{ln} }
@@ -35,11 +34,18 @@ func (ln corking) Accept() (net.Conn, error) {
 	return Cork(c), nil
 }
 
+// A turn is a mutex that may be held during a write that waits, as a braid's can.
+// Whoever waited for a sync.Mutex meanwhile would stop the fake clock of tests.
+type turn chan struct{}
+
+func (t turn) Lock()   { t <- struct{}{} }
+func (t turn) Unlock() { <-t }
+
 type corked struct {
 	net.Conn
 	uncorked atomic.Bool // nothing is held, or ever will be
 
-	mu      sync.Mutex
+	mu      turn
 	held    []byte
 	timer   *time.Timer // sends held
 	written int         // held bytes too
