@@ -54,6 +54,17 @@ A wait of 12 s would fit three, but would replace each relay whose router restar
 The guide was followed with a signed release's Debian package, unpacked, as a user without privileges behind an nftables NAT. The network was a `standalone` with its default puzzles.
 The relay said `reserve` after 29 and 40 s, and served a newcomer behind another NAT. One behind random ports said why it could not after 63 s. Ctrl-C took under a second. systemd was not run.
 
-One thing tripped. Started again behind a router that moves ports, a sound relay said `unreachable`, and served only after 17 s. The portal's first probe had overtaken the first beacon, and spent 12 s on the wrong port. It now waits up to a second for that beacon.
+One thing tripped. Started again behind a router that moves ports, a sound relay said `unreachable`, and served only after 17 s. The portal's first probe had overtaken the first beacon, and spent 12 s on the wrong port. It now waits up to a second for that beacon, and the relay served after 0.04 s.
 
 The router also changed its port six times in 75 s. The longest stall was 3 s, so the 30 s of entry 1003 did not recur, and its cause is still unknown. The client twice took the cuts for a frozen line, and said so for up to 18 s.
+
+## A wave
+
+[1050](1050-holes-and-receipts.md) had a median of 22 s behind NAT, against 9. That did not recur. With half of 60 relays blocked at once, on three cores, about 105 online people waited:
+
+| | p50 | p99 | p50 of connecting; checking; moving | portals' processor time | moves |
+|---|---|---|---|---|---|
+| nine relays in ten behind NAT | 10.0 s | 19 s | 2.2; 5.6; 0.9 s | 16 s | 142 |
+| open ports | 17.1 s | 26 s | 1.7; 13.3; 1.8 s | 15 s | 272 |
+
+This does not show that NAT is quicker: the second run had nearly twice the moves, probably into homes that were blocked too. The old gap may have had that cause, or a lack of processors.
