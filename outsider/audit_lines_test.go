@@ -183,7 +183,7 @@ func zone(s *stage) []string {
 }
 
 // Newcomers reach no front. Their relays die and are blocked, while servers fail.
-// A line that loses queries is not steady, so it is promised the bound on doubt, and not the minute.
+// On a line that loses queries, a miss of the minute is bug 443, and no pass. A miss of the bound on doubt fails.
 func TestAuditOverDNS(t *testing.T) {
 	t.Parallel()
 	t.Run("steady", func(t *testing.T) { overDNS(t, 0, 0) })
@@ -191,7 +191,8 @@ func TestAuditOverDNS(t *testing.T) {
 }
 
 func overDNS(t *testing.T, percentLost int, doubt time.Duration) {
-	auditOf(binaries, t, plan{2 * time.Minute, 4, 8, 0, seedOr(77)}, func(s *stage) {
+	const overdue = "bug 443 is open: a blocked relay was kept for over a minute"
+	record := auditOf(binaries, t, plan{2 * time.Minute, 4, 8, 0, seedOr(77)}, func(s *stage) {
 		const promise = "D78 requests go by DNS"
 		for range 12 {
 			s.addRelay("--carrier", "tls")
@@ -229,6 +230,9 @@ func overDNS(t *testing.T, percentLost int, doubt time.Duration) {
 				s.expect(promise, s.online(p, time.Until(began.Add(patience))), "after %q, %s is online: %+v", kind, p.name, p.status())
 			}
 			s.remark("after %q, both were online in %v", kind, time.Since(began).Round(sec))
+			if patience > time.Minute && time.Since(began) > time.Minute {
+				s.remark(overdue)
+			}
 			if kind != "block" {
 				s.keepHome("D18 a dead relay is replaced for nothing", users[:1], h)
 			}
@@ -236,6 +240,11 @@ func overDNS(t *testing.T, percentLost int, doubt time.Duration) {
 			s.recovers(users)
 		}
 	}, zone)
+	for _, f := range record {
+		if f.Note == overdue {
+			t.Skip(overdue)
+		}
+	}
 }
 
 // A storm on a network that has a lifeline, and relays of every kind but web.
