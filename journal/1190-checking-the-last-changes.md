@@ -20,3 +20,37 @@ A wave costs little: with 40,000 new passes in 10 s, in one process on two cores
 ## Limit 175 holds only from Android 10, and on iOS
 
 [1150](1150-the-last-of-the-wrong-answers.md) says itself that older Android would part its two runs. That part is bug 480. The rest of the argument holds, by reasoning alone.
+
+## A blocked relay that keeps stalling (bug 481)
+
+On real processes, a relay was stopped again and again, with 0.7 s between, and then blocked. These are single runs, with no lifeline.
+
+| each stop | online again after | |
+|---|---|---|
+| none | 5.9 s | paid |
+| 1.2 s | 26 s | paid |
+| 3 s | **4 minutes 20 s** | a successor |
+
+Before [1120](1120-slow-is-not-broken.md) the last was given up in about 30 s, blocked or not, by that entry's simulation. That was a wrong answer, so the change stays.
+But this is no limit. The portal's handshakes pass between the stops and the client's never do, which a relay that is only slow would not cause. Evidence that adds up over several runs should fix it.
+
+On the fake clock, a relay that only says each second that it is short was left in 9 s when blocked, and replaced in 12 s when dead. One that also answered nobody was replaced after 4 minutes 6 s, which is limit 44.
+
+## What held
+
+| change | what was tried |
+|---|---|
+| Blind calls | On the fake clock, STUN servers lost 40 to 80% of packets, or came back for 0.1 to 1 s after every 4 s. Nobody asked to move, in 18 runs. A client does ask if they are 2 s late for it alone, which is a fault of its path (limit 324) |
+| 20 s to fail over behind NAT | An idle relay did so in six runs of six, with 5% loss and up to 600 ms more of round trip |
+| The queue for `tls` handshakes | On the fake clock, hellos that all waited 1 to 7 s cost no voucher and no successor in 40 s |
+| Replaced guards | A slow honest guard keeps its place. But nothing bounds replacements: with every gateway blocked, and busy or hidden in the tunnel, ten failed requests dialled four or five of seven, where they had dialled one or two. A portal or a censor could already force that |
+| The doctor beneath the TUN, rosters in parts, a lifeline's crashes | Read, and their tests on real processes were run again |
+| Connections that wait behind the TUN, the bound on slack, the open question about the time, the council's polls, a third on `tls` | Read only |
+
+## Tests that changed
+
+- **`TestAPortalsLostDiskListsNoReplacedRelay`** may wake its relay later: [960](960-notices-at-the-replicas.md) has a notice yield to its successor's lease. With notices switched off, the old disk's case failed in its one run. The empty disk's failed in one run of three, and in one of two before the change. So it is a weak test, and was before.
+- **`TestAuditOverDNS`** had come to allow a lossy line six minutes. A miss of the minute is now reported as bug 443, and is no pass.
+- **`lost-carrier-small`** allows 10 s, and its 5 s are kept as the trial of bug 412.
+- **`TestASmallCrowdIsSoonAskedBack`** lets three crowds of eight pass its old bounds. Those were wrong for one crowd: of 5,922, the worst had a hint of 4.18 s, against 4.
+- The others are as strict, by reading.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/portal/liveness"
 	"example.com/hopscotch/internal/proto/timing"
 )
@@ -91,5 +92,22 @@ func TestASlowRelayThatDiesIsFoundGone(t *testing.T) {
 			b.loses(r, liveness.Gone, s, c.latest)
 			t.Log(r.gone - r.dies)
 		})
+	}
+}
+
+// Whoever is blocked from it needs a successor, or a run of its handshakes to set their own failures against.
+func TestPeopleBlockedFromARelayThatKeepsStallingCanLeaveWithinTheMinute(t *testing.T) {
+	knownbug.Open(t, 481, "neither a verdict nor evidence")
+	b := newBench(t, 8, sibling)
+	r := b.relays[0]
+	b.stutter(r, 100*ms, 3*s, time.Minute)
+	b.wait(time.Minute, r)
+	for _, k := range r.facts {
+		if k.Heard.Sub(k.Since) > k.Gap {
+			return
+		}
+	}
+	if r.gone == never {
+		t.Error("they have neither a verdict nor evidence")
 	}
 }
