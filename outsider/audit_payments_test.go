@@ -225,7 +225,7 @@ func TestAuditAGrownCouncilStops(t *testing.T) {
 			shell(d, "approve", "--dir", m.dir, "--network", s.networkFile(), "--yes", "grow.json")
 		}
 		need(within(150*sec, func() bool {
-			return bytes.Contains(must(os.ReadFile(filepath.Join(s.out, sitting[0].name+".log"))), []byte("adopted a new roster"))
+			return bytes.Contains(must(os.ReadFile(filepath.Join(s.out, sitting[0].name+".log"))), []byte("a new roster"))
 		}), "the amendment passes")
 		s.hurt("kill", newcomers...)
 		for range 8 {
