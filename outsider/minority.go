@@ -41,7 +41,7 @@ func redRestore(w *world) {
 
 	c, portal, taken := w.newClient(), seedOf(w.roles["portal"][0]), false
 	for range 10 {
-		watch := c.asPortal(portal, c.members[0], kindPoll, cat(u64(0), blob(nil), count(0)))
+		watch := c.asPortal(portal, c.members[0], kindPoll, cat(u64(0), blob(nil), count(0), u8(0), u32(0), u64(0)))
 		answers := c.askAll(kindPoll, func(int) []byte { return watch })
 		taken = taken || answers[0].ok()
 		w.refused("a portal's request that was meant for another member", event{Answers: answers[1:]})
