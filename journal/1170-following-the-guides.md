@@ -41,7 +41,8 @@ Some resets also looked like clean ends. The test had ignored its write's error,
 ## A hundred portals
 
 On the fake clock, 98 of 100 portals were stopped for two minutes, which left 78 of 150 relays at one. That lasted the ten minutes for which a surplus is borne. Within a minute more, 85 portals had relays and the fullest had 3.
-Nobody paid, no relay was replaced, and no connection broke in the spreading. The run needs 4 GiB and ten minutes of a core, so CI leaves it out. These portals came back, and were not added by an amendment.
+**In a second run one portal still had 6 after 25 minutes,** against a share of 2. That is bug 450. The likely cause, which was not confirmed: a surplus relay tries only its own three portals, so that a stolen one cannot learn every relay, and late in the spreading all three can be full.
+No connection broke in either spreading. In the first, nobody paid and no relay was replaced; the second ended before that check. A run needs 4 GiB and 10 to 15 minutes of a core, so CI leaves it out. These portals came back, and were not added by an amendment.
 [The run on real processes](1081-portals-share-and-drain.md) that did not settle has not been repeated.
 
 By arithmetic, a portal that joins eight or more evenly loaded ones leaves none of them over its share, and so is sent no relays.
