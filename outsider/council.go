@@ -152,8 +152,9 @@ func stalePortal(w *world) {
 	lost := w.doomed()
 	time.Sleep(15 * sec)
 	upCurrent := w.down(portals[0])
-	w.loseCouncil()
-	upStale()
+	w.loseCouncilsDisks()
+	upStale() // No era begins without it, since a restart hears all witnesses but one.
+	w.declareRestore(w.roles["council"][0], w.roles["council"])
 	time.Sleep(15 * sec)
 	w.crowd(33)
 	w.redeemAgain(lost, "with the current portal down")
