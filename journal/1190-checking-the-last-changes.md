@@ -50,7 +50,7 @@ On the fake clock, a relay that only says each second that it is short was left 
 ## Tests that changed
 
 - **`TestAPortalsLostDiskListsNoReplacedRelay`** may wake its relay later: [960](960-notices-at-the-replicas.md) has a notice yield to its successor's lease. With notices switched off, the old disk's case failed in its one run. The empty disk's failed in one run of three, and in one of two before the change. So it is a weak test, and was before.
-- **`TestAuditOverDNS`** had come to allow a lossy line six minutes. A miss of the minute is now reported as bug 443, and is no pass.
+- **`TestAuditOverDNS`** had come to allow a lossy line six minutes. A miss of the minute is now reported as bug 443, and is no pass. Its one run since was cut off after 9 minutes, before it was judged.
 - **`lost-carrier-small`** allows 10 s, and its 5 s are kept as the trial of bug 412.
 - **`TestASmallCrowdIsSoonAskedBack`** lets three crowds of eight pass its old bounds. Those were wrong for one crowd: of 5,922, the worst had a hint of 4.18 s, against 4.
 - The others are as strict, by reading.
