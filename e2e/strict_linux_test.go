@@ -98,7 +98,14 @@ func (r *resident) fetchLargePage() error {
 	return nil
 }
 
-// The border counts headers too, and 16 KB take about 2 KB of them.
+// freeze has the border stop each connection after 16 KB. It counts headers too, which take about 2 KB more.
+// Packets must cross one by one, as on a wire, or it would drop a burst of ten for the last of them.
+func (c *country) freeze() (lift func()) {
+	c.shell(0, "ip link set abroad gso_max_segs 1")
+	c.shell(c.inside, "ip link set line gso_max_segs 1")
+	return c.censor("ct bytes > 18000 drop")
+}
+
 func TestALineThatFreezesConnectionsCarriesLargePagesForOnePuzzle(t *testing.T) {
 	for _, carrier := range []string{"tls", "tcp", "udp"} {
 		t.Run(carrier, func(t *testing.T) {
@@ -106,7 +113,7 @@ func TestALineThatFreezesConnectionsCarriesLargePagesForOnePuzzle(t *testing.T) 
 			link := c.open()
 			c.addRelays(3, "--carrier", carrier)
 			c.serveLargePage()
-			lift := c.censor("ct bytes > 18000 drop")
+			lift := c.freeze()
 			r := c.newcomer(link)
 			timed := func(when string) {
 				began := time.Now()
@@ -149,7 +156,7 @@ func TestANewcomerOnALineThatFreezesJoinsAMuchAmendedNetwork(t *testing.T) {
 		c.tool("approve", "--yes", "--network", file, "--dir", filepath.Join(c.dir, "council"), c.write("amendment", amendment))
 		eventually(t, "the gateway has the amendment", func() error { return contains([]byte(c.tool("fetch", link)), fmt.Sprintf(`"version": %d,`, version)) })
 	}
-	c.censor("ct bytes > 18000 drop")
+	c.freeze()
 	r := c.newcomer(link)
 	r.browses()
 	r.spent(1)
@@ -168,7 +175,7 @@ func TestANewcomerOnALineThatFreezesFetchesARosterThatNoConnectionCarries(t *tes
 	link := c.foundWith(servers...)
 	c.launch(0, "gateway", "gateway", "--network", c.file(), "--listen", countryGateway+":443")
 	c.addRelays(1)
-	c.censor("ct bytes > 18000 drop")
+	c.freeze()
 	r := c.newcomer(link)
 	r.browses()
 	r.spent(1)
@@ -187,7 +194,7 @@ func TestTheLifelineCarriesALargePageOnALineThatFreezes(t *testing.T) {
 	c.launch(0, "lifeline", "lifeline", "--network", c.file(), "--listen", ip+":443", "--portal-listen", ip+":7200")
 	c.addRelays(1)
 	c.serveLargePage()
-	c.censor("ct bytes > 18000 drop")
+	c.freeze()
 	r := c.newcomer(link)
 	eventually(t, "the page comes through the relay", r.fetchLargePage)
 	c.awaitPass(c.members[0])
