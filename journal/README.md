@@ -165,6 +165,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1133](1133-a-block-that-others-have-seen.md) Why a block that others have seen is outwaited afresh.
 - [1023](1023-a-relay-that-stands-still.md) Mere silence must last 5 s before a relay is gone.
 - [1120](1120-slow-is-not-broken.md) A relay that waits for a processor says so, and is kept.
+- [1121](1121-the-trials-of-overload.md) The trials of overload, and why bugs 31 and 50 stay open.
 - [911](911-what-no-client-can-tell.md) Why what is left of bugs 44, 162, 281 and 322 cannot be fixed. *Partly superseded by [951](951-which-limits-hold.md).*
 - [912](912-claiming-an-invitation.md) An invitation is claimed as soon as it is opened.
 - [990](990-links-that-survive-pasting.md) Links are base32, and end where their checksum fits.
