@@ -36,6 +36,11 @@ But this is no limit. The portal's handshakes pass between the stops and the cli
 
 On the fake clock, a relay that only says each second that it is short was left in 9 s when blocked, and replaced in 12 s when dead. One that also answered nobody was replaced after 4 minutes 6 s, which is limit 44.
 
+## A line that freezes early (bug 482)
+
+The border in `e2e` dropped bursts whole, and so sometimes froze a connection before 13 KB. One run in 15 then paid. It now freezes at 16 KB, as its tests say.
+But a real line may freeze sooner. On the fake clock, 12 KB cost two vouchers in two minutes, in five runs of five. That is not limit 162, which is for a line that no braid passes: here none is tried.
+
 ## What held
 
 | change | what was tried |
@@ -50,7 +55,7 @@ On the fake clock, a relay that only says each second that it is short was left 
 ## Tests that changed
 
 - **`TestAPortalsLostDiskListsNoReplacedRelay`** may wake its relay later: [960](960-notices-at-the-replicas.md) has a notice yield to its successor's lease. With notices switched off, the old disk's case failed in its one run. The empty disk's failed in one run of three, and in one of two before the change. So it is a weak test, and was before.
-- **`TestAuditOverDNS`** had come to allow a lossy line six minutes. A miss of the minute is now reported as bug 443, and is no pass. Its one run since was cut off after 9 minutes, before it was judged.
+- **`TestAuditOverDNS`** had come to allow a lossy line six minutes. A miss of the minute is now reported as bug 443, and is no pass. Its one run since was cut off after 9 minutes, before it was judged. One block in it had taken 5 minutes 49 s.
 - **`lost-carrier-small`** allows 10 s, and its 5 s are kept as the trial of bug 412.
 - **`TestASmallCrowdIsSoonAskedBack`** lets three crowds of eight pass its old bounds. Those were wrong for one crowd: of 5,922, the worst had a hint of 4.18 s, against 4.
 - The others are as strict, by reading.

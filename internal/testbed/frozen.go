@@ -6,20 +6,20 @@ import (
 	"sync/atomic"
 )
 
-// freezeAfter is how many bytes a line that freezes lets a connection carry, both ways together.
-const freezeAfter = 16_000
-
 // FreezeLine has the border freeze each TCP connection that the person opens from now on, once it has carried 16 KB.
-func (p *Person) FreezeLine() {
+func (p *Person) FreezeLine() { p.FreezeLineAfter(16_000) }
+
+// FreezeLineAfter is FreezeLine at any number of bytes, both ways together.
+func (p *Person) FreezeLineAfter(bytes int64) {
 	p.world.logf("the line of %s freezes connections", p)
-	p.freezes.Store(true)
+	p.freezes.Store(bytes)
 }
 
 func (p *Person) freezing(dial dialFunc) dialFunc {
 	return func(ctx context.Context, addr string) (net.Conn, error) {
 		conn, err := dial(ctx, addr)
-		if err == nil && p.freezes.Load() {
-			conn = &freezingConn{Conn: conn}
+		if after := p.freezes.Load(); err == nil && after > 0 {
+			conn = &freezingConn{Conn: conn, after: after}
 		}
 		return conn, err
 	}
@@ -27,12 +27,13 @@ func (p *Person) freezing(dial dialFunc) dialFunc {
 
 type freezingConn struct {
 	net.Conn
+	after   int64
 	carried atomic.Int64
 }
 
 // pass returns how many of n more bytes get through.
 func (c *freezingConn) pass(n int) int {
-	return max(0, n-max(0, int(c.carried.Add(int64(n)))-freezeAfter))
+	return max(0, n-max(0, int(c.carried.Add(int64(n))-c.after)))
 }
 
 func (c *freezingConn) Read(b []byte) (int, error) {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/testbed"
 	"example.com/hopscotch/internal/testbed/tier"
@@ -55,6 +56,19 @@ func TestAPersonMovesOnALineThatBeginsToFreezeAsTheRelayIsBlocked(t *testing.T) 
 		w.Block(p.Relay())
 		p.AwaitRelay(time.Minute)
 		w.Expect(testbed.Cost{Payments: 1, Revealed: 1})
+	})
+}
+
+func TestALineThatFreezesEarlyCostsNothing(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	knownbug.Racy(t, 482, "it cost {Payments:")
+	testbed.Run(t, testbed.Plan{Carrier: kinds.TCP, Nodes: 1}, func(w *testbed.World) {
+		p := w.People[0]
+		p.FreezeLineAfter(12_000)
+		p.Open()
+		time.Sleep(2 * time.Minute)
+		w.Expect(testbed.Cost{})
 	})
 }
 

@@ -34,8 +34,8 @@ type Person struct {
 	wallet   *wallet
 	founding *Server // their first relay; nil for a newcomer
 	hurry    chan struct{}
-	rest     func() // ends the browsing
-	freezes  atomic.Bool
+	rest     func()       // ends the browsing
+	freezes  atomic.Int64 // after so many bytes, unless it is 0
 
 	mu      sync.Mutex
 	carried map[*Server]int // bytes from each relay, since the present page was asked for
