@@ -313,6 +313,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [935](935-a-whole-network-on-a-fake-clock.md) A whole network on a fake clock.
 - [936](936-tiers-and-stages.md) Quick and slow tests, and CI's stages side by side.
 - [1000](1000-tests-that-failed-once.md) Tests that failed once.
+- [1100](1100-more-tests-that-failed-once.md) More tests that failed once, and the model run again
 
 ## Test results and reviews
 
