@@ -306,7 +306,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [980](980-rehearsing-the-surge.md) Rehearsing the surge at a tenth, on many machines.
 - [1010](1010-the-whole-country.md) The whole country: a failed try, and two fifths of it.
 - [1011](1011-work-that-nobody-awaits.md) A member's work that nobody awaits.
-- [1110](1110-the-whole-country-at-last.md) The whole country.
+- [1110](1110-the-whole-country-at-last.md) The whole country, run once: void, and why.
 - [1012](1012-idle-streams-to-gateways.md) Idle streams to gateways.
 - [981](981-a-cheaper-varnia.md) A cheaper Varnia.
 - [320](320-a-generator-behind-on-idle-cores.md) A load generator that fell behind.
