@@ -16,6 +16,7 @@ But six of the 150 machines that held the phones collapsed, and one of them ran 
 | 1 | 2; 8 | under 1 | Raising the limit was refused, so we kept it and ran more gateways. A lower priority gets a ninth of a full core |
 | 2 | 66; 528 | 42 | Yes, within 65 s. It found two faults: [below](#the-rehearsal) |
 | 3 | 256, of which 252 ran; 2,016 | 579 | No. Too little machine time was left for a second run |
+| 4 | 15; 120 | 37 | [Still 3,000](#the-council-alone) |
 
 The machines were virtual, on shared hosts, with traffic through tunnels. The fastest was 2.3 times as fast as the slowest.
 
@@ -97,3 +98,18 @@ It had all 40,000 relays, 2,000,000 identities and 5,000 Sybils, but 1,500 nodes
 | Fresh memory took 5 s a GiB there, and page faults 18% of the relays' time in 1010 | Varnia's packed relays claim theirs in the warm-up, as its clients do | not measured |
 
 Each portal is still told of every change at its siblings, once for each of 14 epochs. So that work grows with the square of an operator's size.
+
+## The council alone
+
+At 970915cc, as in [972](972-ten-thousand-moves-a-second.md), but with people who hedge, played by eight machines. A first try measured nothing: we left out `-port`, so machines chose different ones.
+
+    go run . wave -members A,B,C,D,E,F,G -port 7100 -at TIME -play "member 0" -blocked -identities 10000000 -relays 100000 -gateways 48 \
+        -n 180000 -over 60s -then 240000/60s -then 300000/30s
+
+| offered a second, in turn | moved a second: mean; worst 5 s | waits | gave up after 25 s |
+|---|---|---|---|
+| 3,000 for 60 s | all | p50 1.5 s, p99 2.1 s. In 972 p99 was 3.6 to 5.8 s | none |
+| 4,000 for 60 s | 2,640; 2,120 | p50 10 s, of those moved | 25% |
+| 10,000 for 30 s | 2,450; 1,260 | p50 11 s, likewise | 74% |
+
+So 1011 did not raise the ceiling. Each member used 770 to 800 s of processor time for 437,762 moves, or 1.8 ms each, and up to 3.1 GiB. No answer was wrong, though seven gave a home without its registration. The generators were at most 0.8 s late.
