@@ -163,6 +163,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1131](1131-late-lookups.md) Which waits of a lookup a shaky line does not force.
 - [1132](1132-the-tail-on-rough-lines.md) Why a few people on rough lines wait for minutes.
 - [1133](1133-a-block-that-others-have-seen.md) Why a block that others have seen is outwaited afresh.
+- [1134](1134-old-against-new.md) The waits, timed in turn with 2c2c532b.
 - [1023](1023-a-relay-that-stands-still.md) Mere silence must last 5 s before a relay is gone.
 - [1120](1120-slow-is-not-broken.md) A relay that waits for a processor says so, and is kept.
 - [1121](1121-the-trials-of-overload.md) The trials of overload, and why bugs 31 and 50 stay open.
