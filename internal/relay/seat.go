@@ -98,13 +98,13 @@ func (s *seat) step(ctx context.Context, u *uplink.Uplink, now time.Time, leavin
 	if pending.superseded {
 		return s.network.Params().Lease
 	}
-	retryDue := !time.Now().Before(pending.nextWrite())
+	retryDue := !time.Now().Before(pending.nextWrite(u))
 	if newUplink := s.sentOn != u; newUplink || retryDue { // A new portal needs its own copy.
 		s.write(ctx, u)
 		s.unsaved.Store(!pending.saved() && !pending.superseded)
 		return 0
 	}
-	return min(pending.renewAt.Sub(now), time.Until(pending.nextWrite()))
+	return min(pending.renewAt.Sub(now), time.Until(pending.nextWrite(u)))
 }
 
 // signIfDue signs a new record, if the last will no longer do.

@@ -70,9 +70,9 @@ func (pending *pendingWrite) settled() bool {
 	return pending.superseded || (pending.entry.Withdrawn() && pending.saved())
 }
 
-// nextWrite returns when the record is next to be sent.
-func (pending *pendingWrite) nextWrite() time.Time {
-	if !pending.saved() || !pending.complete() && pending.retryAt.Before(pending.checkAt) {
+// nextWrite returns when the record is next to be sent through u. A portal that lacks its copy will give the relay up.
+func (pending *pendingWrite) nextWrite(u *uplink.Uplink) time.Time {
+	if !pending.saved() || pending.copied != u || !pending.complete() && pending.retryAt.Before(pending.checkAt) {
 		return pending.retryAt
 	}
 	return pending.checkAt
@@ -152,7 +152,9 @@ func (s *seat) write(ctx context.Context, u *uplink.Uplink) {
 	switch {
 	case pending.saved():
 		s.savedUntil = pending.entry.Expires()
-		limit = min(p.Lease/4, maxRepairRetry)
+		if pending.copied == u {
+			limit = min(p.Lease/4, maxRepairRetry)
+		}
 		if wasSaved && checking && store.Assurance == nil && len(pending.catchingUp) > 0 {
 			limit, hint = minRetry, 0 // They are waiting for an assurance.
 		}
