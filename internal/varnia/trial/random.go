@@ -124,6 +124,9 @@ func Random(seed int64) []byte {
 	world := rand.New(rand.NewPCG(uint64(seed), 4))
 	tls, behindNAT, partTime := pick(world, 0, 0.667, 1), pick(world, 0, 0, 0.3, 0.6), pick(world, 0, 0, 0.2)
 	online, hostileLifelines := pick(world, 0, 0.03), pick(world, 0, 0, 1)
+	if lines != "" { // They might not all connect in the warm-up, which voids a run.
+		online = 0
+	}
 	return fmt.Appendf(nil, randomWorld, seed, randomSeconds, events.String(), lines, tls, behindNAT, partTime, online, hostileLifelines)
 }
 
