@@ -161,7 +161,7 @@ func (s *Scanner) try(ctx context.Context, addr netip.AddrPort, wait time.Durati
 		if s.History.Log(e); !got.Begins(want) {
 			s.Found(addr)
 		}
-		return true
+		return got.Records != "" // A paused relay has read no copy yet, and may take any one of them first.
 	}
 	answer, err := p.send(conn)
 	if p.datagrams && errors.Is(err, syscall.ECONNREFUSED) {
