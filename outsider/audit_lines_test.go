@@ -52,6 +52,7 @@ func (s *stage) behindRouters(addresses string) {
 }
 
 // Relays and clients are behind NAT. Each party to the signalling fails in turn while a client starts, and then the relay dies.
+// Its longest fault of a portal is just long enough to show bug 460 in some runs.
 func TestAuditBehindNAT(t *testing.T) {
 	auditOf(binaries, t, plan{2 * time.Minute, 4, 8, 0, seedOr(60)}, func(s *stage) {
 		s.behindRouters("{127.9.0.0/16, 127.17.0.0/16}")

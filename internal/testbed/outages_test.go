@@ -133,3 +133,24 @@ func TestARelayThatReturnsWithoutTheCouncilSaysWhatItWaitsFor(t *testing.T) {
 		}
 	})
 }
+
+// A portal that has just started may refuse a relay's first write, and gives the relay up unless it has another in time.
+func TestARelayThatReturnsBeforeItsGrantsKeepsItsSeat(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	testbed.Run(t, testbed.Plan{Relays: 4}, func(w *testbed.World) {
+		reserve := slices.DeleteFunc(slices.Clone(w.Relays), (*testbed.Server).Serving)
+		for round := range 6 {
+			if w.Portals.Kill(); round%2 == 1 {
+				w.Portals.LoseDisk()
+			}
+			time.Sleep(22 * time.Second)
+			w.Portals.Start()
+			for end := time.Now().Add(30 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+				if slices.ContainsFunc(reserve, (*testbed.Server).Serving) {
+					w.T.Fatalf("round %d: a sound relay was given a successor", round)
+				}
+			}
+		}
+	})
+}

@@ -37,6 +37,10 @@ func (t *trial) judge(reportJSON []byte) error {
 		t.expected = errors.Join(t.report.Err(), missed)
 		return nil
 	}
+	if t.terms.Racy && t.report.Err() == nil {
+		t.expected = errors.New("it did not show in this run")
+		return nil
+	}
 	return cmp.Or(t.report.Err(), fmt.Errorf("bug %d did not show. If it is fixed, take it out of terms.toml and the README", t.terms.Bug))
 }
 

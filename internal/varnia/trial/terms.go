@@ -26,6 +26,7 @@ type terms struct {
 	Control     string
 	PortalCores float64 `toml:"portal_cores"`
 	Bug         int
+	Racy        bool
 	Breaks      []string
 	Most, Least map[string]float64
 }
