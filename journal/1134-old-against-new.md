@@ -19,6 +19,19 @@ Unless a row says otherwise, its run was valid, everyone connected, no promise w
 In the first run 83% of those online came back, 4,531 moves were mistaken, and P1 and `recovery` were violated 311 and 1,409 times. The new code met no such host here, but [did earlier](1130-the-bound-on-slack.md).
 On a quiet host it is slower: by 2.5 s at the median, and by 1 to 3 s at p99.
 
+## `flash-crowd`, shortened
+
+The command is that of [967](967-a-waiting-clients-work.md#flash-crowd-on-a-machine-of-its-own).
+
+| commit | first crowd: p50, p99, any path | stranded | second crowd: p99 | known | servers' time an ask | cores waited for the host |
+|---|---|---|---|---|---|---|
+| 2c2c532b | 1.08, 5.16 | 46.7% | 4.72 | 14.5% | 0.142 | 112 |
+| 47bc7342 | 1.43, 7.95, 4.13 | 47.3% | 7.12 | 14.5% | 0.153 | 70 |
+| 2c2c532b | 1.07, 4.88 | 46.7% | 4.65 | 14.5% | 0.112 | 4 |
+| 47bc7342 | 1.37, 7.84, 4.08 | 47.1% | 7.10 | 14.6% | 0.141 | 7 |
+| 2c2c532b | 1.07, 4.85 | 46.6% | 4.61 | 14.5% | 0.110 | 8 |
+| 47bc7342 | 1.36, 7.84, 4.06 | 47.2% | 7.10 | 14.6% | 0.143 | 5 |
+
 ## One run each
 
 These ran side by side, on 6 to 10 cores each, with a2865049 as the new code.
