@@ -25,10 +25,12 @@ That time does not count while other bytes arrive: beside other traffic, a downl
 A refusal should move `carrying`, and so be no evidence. We did not find why that failed. The trial had passed at 8bc4d202.
 
 **463: `with-the-portal` broke `recovery` 52 times.** No sibling knows the addresses of relays that die with their portal, so the council waits out the 4 minutes for a silent portal. That is Moving's design, and we found no run of this trial since it came.
-The lifeline gave 99% of asks a first byte within 3.9 s, and nobody paid.
+The lifeline gave 99% of asks a first byte within 3.9 s, and nobody paid. `found-716777455` broke it 17 times with the same symptom: there a relay dies 3.6 s before a portal.
 
 **464: seed 956665896 broke `recovery` 39 times.** One member of four was killed, and another lost its disk. That one signs nothing until it has heard all three others, so 18 of 26 newcomers never got in. Everyone who had a home connected.
 It is probably a limit, since the dead member may hold a vote that the other has forgotten. Nobody has checked that argument.
+
+**465: one lookup took 30.04 s,** against P1, in a valid run of `overload-late-then-stalled` on quiet cores. The next slowest took 23.2 s. It was a connected client's, and began 6 s before the portals stalled. Perhaps it waited in the tunnel; that was not traced.
 
 ## Checks that were wrong
 

@@ -338,7 +338,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [956](956-which-new-limits-hold.md) A second independent check of limits and fault tests. Parts of 324 and 326 are open.
 - [1003](1003-nat-and-the-whole-device-on-real-processes.md) NAT, the whole device and the operator's commands, checked independently on real processes.
 - [1004](1004-checking-the-new-designs.md) An independent check of NAT, shifts, shares and the changed tests. A line that loses UDP waits 5 minutes.
-- [1180](1180-the-final-check.md) The final check of revision 3. Sound relays were replaced after their portals restarted, and four more bugs.
+- [1180](1180-the-final-check.md) The final check of revision 3. Sound relays were replaced after their portals restarted, and five bugs remain.
 - [1190](1190-checking-the-last-changes.md) The last changes, checked independently. A lifeline waits only a second for its disk.
 - [1150](1150-the-last-of-the-wrong-answers.md) Bug 210 is narrowed, the rest of 175 is a limit, and five suspected faults are now bugs with tests. Why 54, 78 and 293 stay open.
 
