@@ -10,6 +10,29 @@ Random schedules now draw `tls`, NAT, shifts, people online, a failing or hostil
 
 The new schedules found bugs 443 and 460, and showed a crashing lifeline carry 13.5 MB of an allowance of 8, before that was fixed.
 
+## The runs
+
+They took 47 minutes on 30 cores, which were about four fifths busy. The first 31 minutes used 47bc7342. The rest had e4d2f7ed too, the fix of bug 461, and **the earlier runs were not repeated with it,** except for 10 that were chosen for their faults of portals or their results.
+
+| | runs at 47bc7342; with the fix | result |
+|---|---|---|
+| 104 of the 110 fixed trials | 72; 38 | Four broke a promise: bugs 462, 463 twice, and 465. Two showed bugs 31 and 412, as marked. See below for three more. The rest passed |
+| 20 fresh random schedules | 19; 1 | 16 passed, two were void, one showed bug 464, and one a fault of the scanner |
+| 20 broken builds | earlier that day | All were caught, one only after a repair. Their controls passed with the fix |
+| all 203 of the audit's schedules and cases, with the soak | 122; 85 | Two failed, by bugs 460 and 461. One showed bug 443, and some limit 100, as marked |
+| all 31 of outsider's scenarios | 26; 5 | Passed |
+
+Beside twenty other runs, `overload-wave` **failed** with a p99 of 13.3 s against 10 s, and `starved-wave` and `overload-late-then-stalled` were **void**. None broke a promise.
+They were run again on cores that were about half busy, to tell load from a fault. The first took 8.3 s, the second passed, and the third showed bug 465. A later pass does not undo a failure.
+
+| in the 149 valid runs of trials | P1 | P2 | P3 | P4 | P5 | P6 | P7 | P8 | `identities` | `recovery` |
+|---|---|---|---|---|---|---|---|---|---|---|
+| checks | 247,241 | 316,055 | 98,377 | 258,949 | 68,217 | 17,628 | 209,358 | 46,159 | 11,496 | 297,836 |
+| violations | 1 | 0 | 0 | 0 | 0 | 0 | 0 | 3, all false | 0 | 109 |
+| `apart` | 29 | 0 | 0 | 0 | 0 | 0 | 0 | 207 | 382 | 506 |
+
+**Not run:** `poisoned`, `rough-crowd` and `slow-council`, each of which needs most of the machine; `hostile-nodes-02`; the two trials of bug 50; and `--council 7`.
+
 ## Failures
 
 **461, fixed: sound relays were replaced after their portals restarted,** against P5. An old schedule found it, `TestAuditPrivateRelays/long`: both relays in service were given up 20 s after they had come back, one while it carried downloads.
@@ -44,3 +67,4 @@ It is probably a limit, since the dead member may hold a vote that the other has
 | Random schedules | On slow lines, people online were late for the start, which voided two runs | Slow lines have none online |
 
 Seed 720171032 was void on three full cores, and broke P8 12 times. In the cases that were read, the *ordinary* site had not answered in 5 s, since it runs in a starved process. The checker was left as it is.
+`offers` failed once on those three cores too: no member answered two of its last check-ins within 4 s, just as three more networks started. None denied an identity. It passed in the runs above.
