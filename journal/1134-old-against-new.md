@@ -32,6 +32,22 @@ The command is that of [967](967-a-waiting-clients-work.md#flash-crowd-on-a-mach
 | 2c2c532b | 1.07, 4.85 | 46.6% | 4.61 | 14.5% | 0.110 | 8 |
 | 47bc7342 | 1.36, 7.84, 4.06 | 47.2% | 7.10 | 14.6% | 0.143 | 5 |
 
+## `rough-crowd`, shortened
+
+    sed 's/"330s"/"65s"/; /"1[78]0s", do/d; s/6_000, lasts = "110s"/3_000, lasts = "55s"/' scenarios/rough-crowd.toml > short.toml
+    go run ./cmd/varnia run short.toml --out out
+
+| commit | crowd: p50, p99, any path | stranded | known | servers' time an ask | cores waited for the host |
+|---|---|---|---|---|---|
+| 2c2c532b | 3.19, 11.5 | 42.0% | 12.6% | 0.178 | 8 |
+| 47bc7342 | 3.75, 18.0, 12.3 | 42.7% | 12.8% | 0.267 | 117 |
+| 2c2c532b | 3.18, 12.1 | 42.1% | 12.9% | 0.180 | 22 |
+| 47bc7342 | 3.73, 17.2, 12.3 | 43.1% | 12.6% | 0.244 | 3 |
+| 2c2c532b | 3.23, 11.4 | 42.0% | 12.8% | 0.207 | 3 |
+| 47bc7342, one violation of `recovery` | 3.76, 17.6, 12.9 | 43.3% | 12.9% | 0.286 | 10 |
+
+In the last, one person stayed for a minute with a relay that carried nothing. That fits [bug 410](1132-the-tail-on-rough-lines.md), but was not traced.
+
 ## One run each
 
 These ran side by side, on 6 to 10 cores each, with a2865049 as the new code.
