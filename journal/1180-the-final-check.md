@@ -46,6 +46,7 @@ That time does not count while other bytes arrive: beside other traffic, a downl
 
 **462: a full portal cost a voucher.** In a valid run of `overload-full-portal`, one person paid after 50 s of the portal's refusals, with the reason `room`. Another had only the lifeline for 70 s.
 A refusal should move `carrying`, and so be no evidence. We did not find why that failed. The trial had passed at 8bc4d202.
+By reading, `noteRefusal` misses three cases that a client takes for a lack of room: an idle session that is evicted, a relay whose seat is unconfirmed, and one that is not in service. None was tested.
 
 **463: `with-the-portal` broke `recovery` 52 times.** No sibling knows the addresses of relays that die with their portal, so the council waits out the 4 minutes for a silent portal. That is Moving's design, and we found no run of this trial since it came.
 The lifeline gave 99% of asks a first byte within 3.9 s, and nobody paid. `found-716777455` broke it 17 times with the same symptom: there a relay dies 3.6 s before a portal.
@@ -65,6 +66,8 @@ It is probably a limit, since the dead member may hold a vote that the other has
 | `stale-portal` | It awaited the new era with both portals down, which the rule for witnesses forbids | The stale portal starts first |
 | `TestAuditAGrownCouncilStops` | It missed an amendment that a member was given by its peers | It sees both messages |
 | Random schedules | On slow lines, people online were late for the start, which voided two runs | Slow lines have none online |
+
+The first five changes were checked independently, by reading.
 
 Seed 720171032 was void on three full cores, and broke P8 12 times. In the cases that were read, the *ordinary* site had not answered in 5 s, since it runs in a starved process. The checker was left as it is.
 `offers` failed once on those three cores too: no member answered two of its last check-ins within 4 s, just as three more networks started. None denied an identity. It passed in the runs above.
