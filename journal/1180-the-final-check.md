@@ -31,7 +31,8 @@ They were run again on cores that were about half busy, to tell load from a faul
 | violations | 1 | 0 | 0 | 0 | 0 | 0 | 0 | 3, all false | 0 | 109 |
 | `apart` | 29 | 0 | 0 | 0 | 0 | 0 | 0 | 207 | 382 | 506 |
 
-**Not run:** `poisoned`, `rough-crowd` and `slow-council`, each of which needs most of the machine; `hostile-nodes-02`; the two trials of bug 50; and `--council 7`.
+`poisoned` passed afterwards, with the fix, and is not in those counts. `slow-council` and `hostile-nodes-02` were stopped unfinished, for lack of time.
+**Not run:** the whole of `rough-crowd`, the two trials of bug 50, and `--council 7`.
 
 ## Failures
 
