@@ -22,8 +22,11 @@ func TestAMemberThatIsABlockBehindWaitsForItButNotForLong(t *testing.T) {
 		}
 		ready := make(chan bool)
 		go func() { ready <- laggard.AwaitReady(t.Context()) }()
-		if c.advance(0, 1); !<-ready {
-			t.Error("it did not wait for the block")
+		time.Sleep(blockWait / 2) // A further block would do too, but one in twenty takes longer than blockWait.
+		c.members[3].node().height.Add(1)
+		c.members[3].node().applied.Notify()
+		if came := time.Now(); !<-ready || time.Since(came) > blockWait/4 {
+			t.Error("it did not wait for the block, or waited on after it")
 		}
 	})
 }
