@@ -66,7 +66,7 @@ func (p *portal) serveIngress(ctx context.Context, v visitor) {
 		}
 		welcome.Portal, welcome.Enrollers = p.signer.Key(), p.siblingEnrollers()
 		p.mu.Unlock()
-		welcome.Seen = addrOf(v.RemoteAddr())
+		welcome.Seen, welcome.KeyedBeacons = addrOf(v.RemoteAddr()), true
 		welcome.Guessed = !p.clock.IsSet() // before the time is read, since it may be set in between
 		welcome.Time = p.clock.Now()
 	}
@@ -97,7 +97,7 @@ func (p *portal) serveIngress(ctx context.Context, v visitor) {
 		roll: new(tunnelserver.Roll), rollCalls: rate.NewLimiter(rate.Every(uplink.RollCallGap), 1),
 	}
 	if isPunched(&contact) {
-		defer p.calls.Attach(contact, t.Ring)()
+		defer p.calls.Attach(contact, hello.BeaconKey, t.Ring)()
 	}
 	if !a.attach(v.Relay, contact, hello.MaxClients, hello.PartTime) {
 		return

@@ -33,7 +33,7 @@ func (p *portal) dialerTo(c *record.Contact) carrier.Dialer {
 	}
 	direct := *p.ingress
 	direct.Proxy = nil // The relay opens its hole to the ingress, whose address it knows anyway.
-	return punch.Caller{Open: direct.OpenUDP, Send: p.calls.Send}.Through(p.dialer(p.ingress), p.calls.Present(*c), time.Time{})
+	return punch.Caller{Open: direct.OpenUDP, Send: p.calls.SendTo(*c)}.Through(p.dialer(p.ingress), p.calls.Present(*c), time.Time{})
 }
 
 // weighLook discounts a sibling that has missed a relay behind NAT. It misses any that is

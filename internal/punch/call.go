@@ -49,14 +49,29 @@ func Name(box record.BoxKey) string { return hex.EncodeToString(box[:]) }
 // Bucket returns that of every call to the relay with this secret.
 func Bucket(secret record.Seed) uint8 { return secret.Derive("punch bucket")[0] }
 
-func proof(secret record.Seed, sealed *message.SealedCall) [16]byte {
-	whole := secret.Derive("punch proof", sealed[:])
+func proof(secret record.Seed, purpose string, about ...[]byte) [16]byte {
+	whole := secret.Derive(purpose, about...)
 	return [16]byte(whole[:])
 }
 
-// IsFor reports whether a call was made by someone who has a relay's secret.
-func IsFor(call *message.Call, secret record.Seed) bool {
-	want := proof(secret, &call.Sealed)
+// keyedProof names one relay. Any of its users can volunteer with its secret, but not with its key.
+func keyedProof(to record.Contact, sealed *message.SealedCall) [16]byte {
+	return proof(to.Secret, "punch proof for key", to.Public[:], sealed[:])
+}
+
+func unkeyedProof(to record.Contact, sealed *message.SealedCall) [16]byte {
+	return proof(to.Secret, "punch proof", sealed[:])
+}
+
+// IsFor reports whether a call was made to this very relay, by someone who has its secret.
+func IsFor(call *message.Call, relay record.Contact) bool {
+	want := keyedProof(relay, &call.Sealed)
+	return subtle.ConstantTimeCompare(want[:], call.Proof[:]) == 1
+}
+
+// MayBeFor reports whether a call names no key, and was made by someone who has a relay's secret.
+func MayBeFor(call *message.Call, relay record.Contact) bool {
+	want := unkeyedProof(relay, &call.Sealed)
 	return subtle.ConstantTimeCompare(want[:], call.Proof[:]) == 1
 }
 
@@ -76,9 +91,12 @@ func newCall(to record.Contact, r request) (*Call, error) {
 		return nil, errNoBox
 	}
 	c := &Call{Call: message.Call{Bucket: Bucket(to.Secret), Sealed: message.SealedCall(sealed)}, shared: shared}
-	c.Proof = proof(to.Secret, &c.Sealed)
+	c.Proof = keyedProof(to, &c.Sealed)
 	return c, nil
 }
+
+// OmitKey makes the call one that a portal which knows no keyed proof can pass on.
+func (c *Call) OmitKey(to record.Contact) { c.Proof = unkeyedProof(to, &c.Sealed) }
 
 // Accepts reports whether a receipt is the relay's own, for this call.
 func (c *Call) Accepts(r message.Receipt) bool {

@@ -72,15 +72,20 @@ func (d *Door) Open(ctx context.Context, sealed *message.SealedCall, ingress net
 	default:
 		return none, errNotPublic
 	}
-	if !d.filter.Admit(r.id, r.timestamp) || !host.Sleep(ctx, d.filter.Early(r.timestamp)) {
-		return none, errReplay
-	}
-	if !ingress.IsValid() && !d.holes.Allow() {
-		return none, errTooMany
+	// The portal judges the relay by its own calls, so those need nothing that a client can use up.
+	to := net.UDPAddrFromAddrPort(r.from)
+	payer := to
+	if !ingress.IsValid() {
+		if !d.filter.Admit(r.id, r.timestamp) || !host.Sleep(ctx, d.filter.Early(r.timestamp)) {
+			return none, errReplay
+		}
+		if !d.holes.Allow() {
+			return none, errTooMany
+		}
+		payer = net.UDPAddrFromAddrPort(nowhere) // A call can name anyone's address, so all have one share.
 	}
 	host.Wake(d.called)
-	to := net.UDPAddrFromAddrPort(r.from)
-	if err := d.meter(to)(ctx, callCost); err != nil {
+	if err := d.meter(payer)(ctx, callCost); err != nil {
 		return none, err
 	}
 	if r.from == nowhere {
@@ -96,23 +101,24 @@ func (d *Door) Open(ctx context.Context, sealed *message.SealedCall, ingress net
 
 // Beacon sends beacons to a portal until ctx ends. They keep the relay's outside port, and show it to the portal,
 // which never answers. One follows each call too, so that a port that has changed costs only one dial.
-func (d *Door) Beacon(ctx context.Context, ingress netip.AddrPort) {
-	box, shape := beaconBox(d.self.Secret), carrier.Secret(d.self.Secret).Shape()
+func (d *Door) Beacon(ctx context.Context, ingress netip.AddrPort, key record.Seed) {
+	box, shape, sent := beaconBox(key), carrier.Secret(d.self.Secret).Shape(), int64(0)
 	for wait, live := time.Duration(0), true; live; wait = min(2*wait+beaconGap, shape.KeepAlive()) {
 		if now := d.now(); !now.IsZero() {
 			plain := make([]byte, 8+rand.IntN(MaxOpener))
-			binary.BigEndian.PutUint64(plain, uint64(now.UnixNano()))
+			sent = max(sent+1, now.UnixNano()) // The portal heeds only the latest, and the clock may be set back.
+			binary.BigEndian.PutUint64(plain, uint64(sent))
 			d.socket.WriteTo(box.Seal(nil, plain, nil), net.UDPAddrFromAddrPort(ingress)) // If it is lost, another follows.
 		}
 		live = host.Sleep(ctx, beaconGap) && host.Await(ctx, wait, d.called, nil)
 	}
 }
 
-func beaconBox(secret record.Seed) carrier.Box { return carrier.Secret(secret).Box("a beacon") }
+func beaconBox(key record.Seed) carrier.Box { return carrier.Secret(key).Box("a beacon") }
 
-// ReadBeacon returns when a datagram was sent, if it is a beacon of the relay with this secret.
-func ReadBeacon(datagram []byte, secret record.Seed) (sent time.Time, ok bool) {
-	plain, err := beaconBox(secret).Open(datagram, nil)
+// ReadBeacon returns when a datagram was sent, if it is a beacon under this key.
+func ReadBeacon(datagram []byte, key record.Seed) (sent time.Time, ok bool) {
+	plain, err := beaconBox(key).Open(datagram, nil)
 	if err != nil || len(plain) < 8 {
 		return sent, false
 	}

@@ -70,13 +70,13 @@ func TestACallBuysOneSmallerDatagramOnce(t *testing.T) {
 func TestNobodyOnTheWayCanAlterACallOrItsReceipt(t *testing.T) {
 	d := newTestDoor()
 	call := d.callFrom(caller)
-	if !IsFor(&call.Call, d.self.Secret) || IsFor(&call.Call, record.Seed{3}) {
+	if !IsFor(&call.Call, d.self) || IsFor(&call.Call, record.Contact{Secret: record.Seed{3}}) {
 		t.Error("a portal cannot tell whose call it is")
 	}
 	for i := range call.Sealed {
 		altered := call.Call
 		altered.Sealed[i] ^= 1
-		if _, err := d.Open(t.Context(), &altered.Sealed, netip.Addr{}, 1); err == nil || IsFor(&altered, d.self.Secret) || d.bytes > 0 {
+		if _, err := d.Open(t.Context(), &altered.Sealed, netip.Addr{}, 1); err == nil || IsFor(&altered, d.self) || d.bytes > 0 {
 			t.Fatalf("byte %d can be altered", i)
 		}
 	}

@@ -189,7 +189,7 @@ func (a *attacher) attach(ctx context.Context, old *uplink.Uplink, portals []por
 	if first.err != nil {
 		return first.err
 	}
-	terms.Token = token
+	terms.Token, terms.BeaconKey = token, record.NewSeed()
 	u, welcome, err := a.startUplink(ctx, first.conn, &terms)
 	if err != nil {
 		if errors.As(err, new(*refusal)) && !terms.IfSpare {
@@ -198,6 +198,9 @@ func (a *attacher) attach(ctx context.Context, old *uplink.Uplink, portals []por
 		first.conn.Close()
 		return err
 	}
+	if !welcome.KeyedBeacons {
+		terms.BeaconKey = a.Contact.Secret
+	}
 	a.detach()
 	a.refusedAt, a.portalKey = "", welcome.Portal
 	a.uplink, a.portal, a.returnAt = u, first.portal, time.Now().Add(returnAfter)
@@ -205,7 +208,7 @@ func (a *attacher) attach(ctx context.Context, old *uplink.Uplink, portals []por
 	a.stranger.Store(false)
 	a.current.Store(u)
 	a.changed.Notify()
-	a.receiving.Go(func() { a.receiveStatus(ctx, u, ingressAddr(first.portal.ingress, first.conn)) })
+	a.receiving.Go(func() { a.receiveStatus(ctx, u, ingressAddr(first.portal.ingress, first.conn), terms.BeaconKey) })
 	if a.addressHasChanged(welcome.Seen.Addr()) {
 		host.Wake(a.addressChanged) // The uplink stays, to carry the withdrawals.
 	}

@@ -225,14 +225,14 @@ func (in *instance) awaitUplink(ctx context.Context) (*uplink.Uplink, error) {
 }
 
 // receiveStatus handles the portal's status messages, in order, until the uplink closes.
-func (in *instance) receiveStatus(ctx context.Context, u *uplink.Uplink, ingress netip.AddrPort) {
+func (in *instance) receiveStatus(ctx context.Context, u *uplink.Uplink, ingress netip.AddrPort, beaconKey record.Seed) {
 	var punching sync.WaitGroup
 	defer punching.Wait()
 	attached, detach := context.WithCancel(ctx)
 	defer detach()
 	defer u.Close()
 	if in.holes != nil {
-		punching.Go(func() { in.holes.Beacon(attached, ingress) })
+		punching.Go(func() { in.holes.Beacon(attached, ingress, beaconKey) })
 		punching.Go(u.WatchClosely)
 	}
 	for {

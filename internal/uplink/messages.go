@@ -90,6 +90,8 @@ type Decision struct {
 	Guessed bool // the council has not confirmed Time
 	// IngressTime, from an enroller whose time is Guessed, is what its ingress goes by meanwhile, in Unix nanoseconds.
 	IngressTime int64
+	// KeyedBeacons, from an ingress, says that it heeds [Attach.BeaconKey].
+	KeyedBeacons bool
 }
 
 // ForIngress returns the timestamp with which to dial the ingress that an enroller has named.
@@ -117,6 +119,9 @@ func (d *Decision) Code(c *wire.Codec) {
 	bits := uint64(d.IngressTime)
 	c.U64(&bits)
 	d.IngressTime = int64(bits)
+	if c.More() {
+		c.Bool(&d.KeyedBeacons)
+	}
 }
 
 func codeEnrollers(c *wire.Codec, enrollers *[]string) {
@@ -132,6 +137,8 @@ type Attach struct {
 	IfSpare    bool   // it has a portal, and wants this one only if that is not overloaded too
 	Optional   bool   // with IfSpare: and only if that has less than its share of the operator's relays
 	PartTime   bool   // it expects to be up for only a few hours
+	// BeaconKey seals its beacons, and is new for each uplink. If it is zero they are under the contact's secret, which its users have.
+	BeaconKey record.Seed
 }
 
 func (a *Attach) Code(c *wire.Codec) {
@@ -143,6 +150,9 @@ func (a *Attach) Code(c *wire.Codec) {
 	c.Bool(&a.IfSpare)
 	c.Bool(&a.Optional)
 	c.Bool(&a.PartTime)
+	if c.More() {
+		c.Fixed(a.BeaconKey[:])
+	}
 }
 
 // Needed tells a relay that has withdrawn whether to carry on, and ask again, because a successor is on its way.

@@ -93,6 +93,9 @@ func (c *Client) punching(dialer carrier.Dialer, relay wallet.Relay, reached fun
 			ctx, cancel := context.WithTimeout(ctx, holeLife)
 			defer cancel()
 			call.Operator = relay.Operator
+			if dialer.Attempt > 0 && dialer.Attempt%2 == 0 { // The portal may not have been updated.
+				call.OmitKey(contact)
+			}
 			return c.servers.Call(ctx, &call.Call, call.Accepts, dialer.Attempt)
 		},
 		Opened: func(port uint16) {

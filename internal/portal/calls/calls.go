@@ -1,10 +1,12 @@
 // Package calls is a portal's part in reaching relays behind NAT. It learns each one's outside port from
-// its beacons, collects clients' calls from the gateways (collect.go), and passes each to the relay whose secret it shows.
+// its beacons, collects clients' calls from the gateways (collect.go), and passes each to the relay whose key it names.
 //
 // It cannot read a call, so it learns no client's address. It trusts no gateway, and no relay.
+// All of a relay's users have its secret, so that never tells one relay from another.
 package calls
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -30,7 +32,9 @@ const (
 	maxAnswers = 1 << 17
 	// maxPerGateway bounds those from one gateway to one relay, so that a hostile one cannot crowd out the others there.
 	maxPerGateway = 128
-	ringTimeout   = 3 * time.Second
+	// maxPerRelay leaves its uplink streams for the portal's own calls, however many gateways there are.
+	maxPerRelay = uplink.MaxStreams / 4
+	ringTimeout = 3 * time.Second
 	// firstBeaconWait covers three beacons.
 	firstBeaconWait = time.Second
 )
@@ -44,11 +48,13 @@ var (
 type Ring func(context.Context, *uplink.Ring) (uplink.Rung, error)
 
 type relay struct {
-	contact  record.Contact
-	ring     Ring
-	ringing  quota.Counter[string] // by gateway
-	attached time.Time
-	heard    chan struct{} // closed at its first beacon
+	contact   record.Contact
+	ring      Ring
+	beaconKey record.Seed
+	ringing   quota.Counter[string] // by gateway
+	streams   *quota.Pool           // of its uplink, that clients' calls may hold
+	attached  time.Time
+	heard     chan struct{} // closed at its first beacon
 
 	// These are under the Exchange's lock.
 	port   uint16
@@ -100,8 +106,9 @@ func NewExchange(checkSTUN STUNCheck) *Exchange {
 }
 
 // Attach adds a relay, until detach is called. Until its first beacon, its NAT is taken to keep its port's number.
-func (e *Exchange) Attach(contact record.Contact, ring Ring) (detach func()) {
+func (e *Exchange) Attach(contact record.Contact, beaconKey record.Seed, ring Ring) (detach func()) {
 	r := &relay{contact: contact, ring: ring, attached: time.Now(), heard: make(chan struct{}), port: contact.Addr.Port(), due: time.Now().Add(promptWait)}
+	r.beaconKey, r.streams = cmp.Or(beaconKey, contact.Secret), quota.NewPool(maxPerRelay)
 	bucket, address := punch.Bucket(contact.Secret), record.HostPrefix(contact.Addr.Addr())
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -118,35 +125,47 @@ func (e *Exchange) Attach(contact record.Contact, ring Ring) (detach func()) {
 	}
 }
 
-func (e *Exchange) find(bucket uint8, match func(secret record.Seed) bool) (_ *relay, port uint16) {
-	e.mu.Lock()
-	candidates := e.byBucket[bucket]
-	e.mu.Unlock()
-	i := slices.IndexFunc(candidates, func(r *relay) bool { return match(r.contact.Secret) })
-	if i < 0 {
-		return nil, 0
-	}
+// attachedAs returns the newest attachment of the relay that has just this contact, or nil.
+func (e *Exchange) attachedAs(c record.Contact) (_ *relay, port uint16) {
+	bucket := punch.Bucket(c.Secret)
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return candidates[i], candidates[i].port
+	for _, r := range e.byBucket[bucket] {
+		if r.contact == c {
+			return r, r.port
+		}
+	}
+	return nil, 0
 }
 
+// callee gives a call that names no key to the first that attached with its secret, since a copy usually comes later.
 func (e *Exchange) callee(call *message.Call) (_ *relay, port uint16) {
-	return e.find(call.Bucket, func(secret record.Seed) bool { return punch.IsFor(call, secret) })
+	e.mu.Lock()
+	candidates := e.byBucket[call.Bucket]
+	e.mu.Unlock()
+	for _, r := range slices.Backward(candidates) {
+		if punch.IsFor(call, r.contact) || punch.MayBeFor(call, r.contact) {
+			return e.attachedAs(r.contact)
+		}
+	}
+	return nil, 0
 }
 
 // Present returns a relay's contact with the port at which it was last seen.
 func (e *Exchange) Present(c record.Contact) record.Contact {
-	r, port := e.find(punch.Bucket(c.Secret), func(secret record.Seed) bool { return secret == c.Secret })
-	if r != nil {
+	if r, port := e.attachedAs(c); r != nil {
 		c.Addr = netip.AddrPortFrom(c.Addr.Addr(), port)
 	}
 	return c
 }
 
-// Send is the [punch.Caller.Send] of the portal's own dials. They take no place, so no flood of calls can fail them here.
-func (e *Exchange) Send(ctx context.Context, call *punch.Call) (message.Receipt, error) {
-	r, _ := e.callee(&call.Call)
+// SendTo returns the [punch.Caller.Send] of the portal's own dials. They take no place, so no flood of calls can fail them here.
+func (e *Exchange) SendTo(c record.Contact) func(context.Context, *punch.Call) (message.Receipt, error) {
+	return func(ctx context.Context, call *punch.Call) (message.Receipt, error) { return e.send(ctx, c, call) }
+}
+
+func (e *Exchange) send(ctx context.Context, to record.Contact, call *punch.Call) (message.Receipt, error) {
+	r, _ := e.attachedAs(to)
 	if r == nil {
 		return message.Receipt{}, errNotAttached
 	}
@@ -167,11 +186,13 @@ func (e *Exchange) pass(ctx context.Context, gateway string, r *relay, call *mes
 	if r.ringing.Add(gateway, +1) > maxPerGateway {
 		return none, errBusy
 	}
-	place := e.places.Take(quota.Owner{string(r.contact.Public[:]), gateway}, cancel)
-	if place == nil {
-		return none, errBusy
+	for _, pool := range []*quota.Pool{r.streams, e.places} {
+		place := pool.Take(quota.Owner{string(r.contact.Public[:]), gateway}, cancel)
+		if place == nil {
+			return none, errBusy
+		}
+		defer place.Close()
 	}
-	defer place.Close()
 
 	// A relay answers a call once. But a client sends it through several gateways, and the first may keep the receipt.
 	a := &answer{done: make(chan struct{})}
@@ -215,7 +236,7 @@ func (e *Exchange) hear(datagram []byte, from netip.AddrPort) {
 	candidates := e.byAddress[record.HostPrefix(from.Addr().Unmap())]
 	e.mu.Unlock()
 	for _, r := range candidates {
-		if sent, ok := punch.ReadBeacon(datagram, r.contact.Secret); ok {
+		if sent, ok := punch.ReadBeacon(datagram, r.beaconKey); ok {
 			e.mu.Lock()
 			defer e.mu.Unlock()
 			if r.beacon.IsZero() {

@@ -17,22 +17,25 @@ import (
 
 var contact = record.Contact{Addr: netip.MustParseAddrPort("192.0.2.9:5000"), Secret: record.Seed{1}}
 
+var beaconKey = record.Seed{3}
+
 func TestOnlyTheRelaysOwnNewBeaconMovesItsPort(t *testing.T) {
 	beacon := func(secret record.Seed, sent uint64) []byte {
 		return carrier.Secret(secret).Box("a beacon").Seal(nil, binary.BigEndian.AppendUint64(nil, sent), nil)
 	}
 	e := NewExchange(nil)
-	e.Attach(contact, nil)
+	e.Attach(contact, beaconKey, nil)
 	for _, c := range []struct {
 		what, from string
 		datagram   []byte
 		port       uint16
 	}{
 		{"a stranger's", "192.0.2.9:1", beacon(record.Seed{2}, 9), 5000},
-		{"its own", "192.0.2.9:2", beacon(contact.Secret, 5), 2},
-		{"a replay", "192.0.2.9:3", beacon(contact.Secret, 5), 2},
-		{"one that was sent on from elsewhere", "192.0.2.8:4", beacon(contact.Secret, 6), 2},
-		{"its next", "192.0.2.9:5", beacon(contact.Secret, 6), 5},
+		{"a user's", "192.0.2.9:1", beacon(contact.Secret, 9), 5000},
+		{"its own", "192.0.2.9:2", beacon(beaconKey, 5), 2},
+		{"a replay", "192.0.2.9:3", beacon(beaconKey, 5), 2},
+		{"one that was sent on from elsewhere", "192.0.2.8:4", beacon(beaconKey, 6), 2},
+		{"its next", "192.0.2.9:5", beacon(beaconKey, 6), 5},
 	} {
 		if e.hear(c.datagram, netip.MustParseAddrPort(c.from)); e.Present(contact).Addr.Port() != c.port {
 			t.Errorf("after %s it is at %v", c.what, e.Present(contact).Addr)
@@ -43,13 +46,13 @@ func TestOnlyTheRelaysOwnNewBeaconMovesItsPort(t *testing.T) {
 func TestOneGatewayCannotCrowdTheOthersFromARelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		e := NewExchange(nil)
-		e.Attach(contact, func(ctx context.Context, ring *uplink.Ring) (uplink.Rung, error) {
+		e.Attach(contact, beaconKey, func(ctx context.Context, ring *uplink.Ring) (uplink.Rung, error) {
 			if ring.Sealed[0] == 0 {
 				<-ctx.Done()
 			}
 			return uplink.Rung{}, ctx.Err()
 		})
-		r, port := e.find(punch.Bucket(contact.Secret), func(record.Seed) bool { return true })
+		r, port := e.attachedAs(contact)
 		for range 2 * maxPerGateway {
 			go e.pass(t.Context(), "hostile", r, &message.Call{}, port)
 		}
@@ -63,15 +66,13 @@ func TestOneGatewayCannotCrowdTheOthersFromARelay(t *testing.T) {
 func TestThePortalsFirstCallAwaitsTheFirstBeacon(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		e, call := NewExchange(nil), new(punch.Call)
-		e.Attach(contact, func(_ context.Context, ring *uplink.Ring) (uplink.Rung, error) {
+		e.Attach(contact, beaconKey, func(_ context.Context, ring *uplink.Ring) (uplink.Rung, error) {
 			return uplink.Rung{Receipt: message.Receipt{Port: ring.Port}}, nil
 		})
-		proof := contact.Secret.Derive("punch proof", call.Sealed[:])
-		call.Bucket, call.Proof = punch.Bucket(contact.Secret), [16]byte(proof[:])
 		time.AfterFunc(firstBeaconWait/2, func() {
-			e.hear(carrier.Secret(contact.Secret).Box("a beacon").Seal(nil, make([]byte, 8), nil), netip.MustParseAddrPort("192.0.2.9:2"))
+			e.hear(carrier.Secret(beaconKey).Box("a beacon").Seal(nil, make([]byte, 8), nil), netip.MustParseAddrPort("192.0.2.9:2"))
 		})
-		if r, err := e.Send(t.Context(), call); err != nil || r.Port != 2 {
+		if r, err := e.SendTo(contact)(t.Context(), call); err != nil || r.Port != 2 {
 			t.Errorf("it dials port %d: %v", r.Port, err)
 		}
 	})

@@ -12,9 +12,9 @@ import (
 func TestOnlyAnUnheardRelayIsSentAwayAndOnlyOnceAnHour(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		e, times := NewExchange(nil), 0
-		e.Attach(contact, nil)
+		e.Attach(contact, beaconKey, nil)
 		for sent := range uint64(10) {
-			e.hear(carrier.Secret(contact.Secret).Box("a beacon").Seal(nil, binary.BigEndian.AppendUint64(nil, sent), nil), contact.Addr)
+			e.hear(carrier.Secret(beaconKey).Box("a beacon").Seal(nil, binary.BigEndian.AppendUint64(nil, sent), nil), contact.Addr)
 			if time.Sleep(3 * 25 * time.Second); len(e.Unheard()) > 0 {
 				t.Fatal("two lost beacons sent it away")
 			}
