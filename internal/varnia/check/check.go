@@ -32,10 +32,11 @@ const (
 const (
 	identities = "identities" // no issued identity is lost
 	recovery   = "recovery"   // renewals and asks resume once faults heal
+	vouchers   = "vouchers"   // nobody pays to leave a sound relay
 )
 
 // leastChecks is how often each promise must be put to the test in a valid run.
-var leastChecks = map[string]int{"P1": 20, "P2": 20, "P3": 5, "P4": 20, "P5": 5, "P6": 1, "P7": 1, identities: 0, recovery: 0}
+var leastChecks = map[string]int{"P1": 20, "P2": 20, "P3": 5, "P4": 20, "P5": 5, "P6": 1, "P7": 1, identities: 0, recovery: 0, vouchers: 0}
 
 const (
 	// A run is void if over 1% of its asks began more than maxLag late.
@@ -106,6 +107,7 @@ func Judge(h *history.History) (*report.Report, error) {
 	j.checkSeats()
 	j.checkIdentities()
 	j.checkRefills()
+	j.checkPayments()
 	j.checkSightings()
 	j.checkSearches()
 	j.checkTunnels()

@@ -48,7 +48,6 @@ func (j *judge) measure() {
 	j.measureLoad()
 	j.measureServerCPU()
 	j.measureCost()
-	j.measureMoves()
 	j.measureRetired()
 	j.measureShifts()
 	j.measureCostliest()

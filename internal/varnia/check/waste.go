@@ -1,101 +1,12 @@
 package check
 
 import (
-	"slices"
 	"time"
 
 	"example.com/hopscotch/internal/varnia/history"
 	"example.com/hopscotch/internal/varnia/report"
 	"example.com/hopscotch/internal/varnia/scenario"
 )
-
-// measureMoves counts the vouchers that honest clients spent to leave a sound relay.
-func (j *judge) measureMoves() {
-	lookups := map[history.Key][]*history.Lookup{}
-	// held is the identity that each client began with, and later the last that it bought.
-	held := map[member]history.Key{}
-	for _, e := range slices.Backward(j.Lookups) {
-		held[e.Client] = e.Identity
-	}
-	for i, e := range j.Lookups {
-		lookups[e.Identity] = append(lookups[e.Identity], &j.Lookups[i])
-	}
-	asks := map[member][]history.Ask{}
-	for _, a := range j.Asks {
-		asks[a.Client] = append(asks[a.Client], a)
-	}
-	// A voucher may be presented many times. The first is when the client decided,
-	// unless the council did not know its key afterwards.
-	decided, spent := map[history.Key]history.Redeemed{}, map[history.Key]bool{}
-	for _, e := range j.Redeemed {
-		if e.Client.Role != scenario.Client || e.Voucher == "" {
-			continue
-		}
-		if provedUnspent := e.Unknown && e.From == "" && !spent[e.Identity]; provedUnspent {
-			delete(decided, e.Identity)
-			continue
-		}
-		// A move counts even if it does not name the identity that it leaves.
-		if e.From == "" && held[e.Client] != e.Identity {
-			e.From = held[e.Client]
-		}
-		if _, again := decided[e.Identity]; !again && e.From != "" {
-			decided[e.Identity] = e
-		}
-		if !e.Unknown {
-			spent[e.Identity], held[e.Client] = true, e.Identity
-		}
-	}
-	moves, mistaken := 0, 0
-	for identity, e := range decided {
-		if !spent[identity] {
-			continue
-		}
-		moves++
-		left := j.lastShown(lookups[e.From], e.Start)
-		if left == nil {
-			left = j.foundingRelay(asks[e.Client], e.Start)
-		}
-		// A frozen line is no reason to leave, since it freezes the next relay too.
-		worthKeeping := func(relay member) bool {
-			return j.sound(relay, e.Start) && !j.filtered(e.Client, relay, e.Start, e.Start, scenario.BlockCarrier)
-		}
-		if slices.ContainsFunc(left, worthKeeping) {
-			mistaken++
-		}
-	}
-	j.report.Figures["rehops"] = number(moves)
-	j.report.Figures["mistaken_rehops"] = number(mistaken)
-}
-
-// lastShown returns the relays of the last of the lookups that found any by t.
-func (j *judge) lastShown(lookups []*history.Lookup, t time.Time) (relays []member) {
-	for _, e := range slices.Backward(lookups) {
-		if e.End.After(t) {
-			continue
-		}
-		for _, g := range j.found(e) {
-			relays = append(relays, j.byKey[history.KeyOf(g.relay[:])])
-		}
-		if relays != nil {
-			break
-		}
-	}
-	return relays
-}
-
-// foundingRelay returns the relay that a client remembered from before the run,
-// going by the home that it had in the ask that was open at t.
-func (j *judge) foundingRelay(asks []history.Ask, t time.Time) []member {
-	i := slices.IndexFunc(asks, func(a history.Ask) bool { return !a.Start.After(t) && !a.End.Before(t) })
-	if i < 0 {
-		return nil
-	}
-	if hm := j.homes[asks[i].Home]; hm != nil && len(hm.tenants) > 0 {
-		return []member{hm.tenants[0].who}
-	}
-	return nil
-}
 
 // measureRetired counts the sound relays that have had users, and end the run with none.
 func (j *judge) measureRetired() {

@@ -23,6 +23,7 @@ var Meanings = map[string]string{
 	"P7":         "A relay cannot read or alter what it carries, and learns no other relay. A portal's ingress stays secret.",
 	"P8":         "A relay shows nothing of Hopscotch to a scanner that lacks its secret.",
 	"identities": "The council never forgets or reassigns an identity that is in use.",
+	"vouchers":   "Nobody pays to leave a sound relay.",
 	"recovery":   "Once faults heal, relays register again and people connect again. No sound relay is replaced because its portal failed.",
 }
 

@@ -1,0 +1,66 @@
+package check
+
+import (
+	"testing"
+
+	"example.com/hopscotch/internal/varnia/history"
+	"example.com/hopscotch/internal/varnia/scenario"
+)
+
+// pay has a founding client leave its home at 100 s.
+func (s *story) pay(i int) {
+	s.Add(history.Redeemed{
+		Client: client(i), Start: at(100), End: at(101), Voucher: "v", Home: 5,
+		From: history.KeyOf(key(client(i))), Identity: history.KeyOf(key(client(100 + i))),
+	})
+}
+
+func TestAMistakenPaymentIsAViolationUnlessALimitShows(t *testing.T) {
+	line := func(kind scenario.Kind, carrier string, from, until int) func(*story) {
+		return func(s *story) {
+			s.filter(kind, carrier)
+			f := &s.Faults[len(s.Faults)-1]
+			f.From, f.Until = at(from), at(until)
+		}
+	}
+	lossy := func(loss float64) func(*story) {
+		return func(s *story) {
+			s.Add(history.Fault{Kind: scenario.Degrade, From: at(50), Loss: loss, Who: []member{client(0), client(1)}})
+			s.Add(history.Ask{Client: client(0), Due: at(90), Start: at(90), End: at(102)})
+		}
+	}
+	waitFrom := func(from int) func(*story) {
+		return func(s *story) { s.Add(history.Ask{Client: client(0), Due: at(from), Start: at(from), End: at(102)}) }
+	}
+	for name, c := range map[string]struct {
+		befall            func(*story)
+		violations, apart int
+	}{
+		"nothing is wrong":                 {func(*story) {}, 1, 0},
+		"the relay is blocked":             {func(s *story) { s.Add(history.Blocked{At: at(90), Addr: address(relay(0))}) }, 0, 0},
+		"it is dead":                       {func(s *story) { s.fail(scenario.Kill, 90, 5000, relay(0)) }, 0, 0},
+		"its line is out for two seconds":  {func(s *story) { s.fail(scenario.Partition, 99, 101, relay(0)) }, 1, 0},
+		"it is just back, and not listed":  {func(s *story) { s.fail(scenario.Restart, 60, 98, relay(0)) }, 0, 0},
+		"it has long been back":            {func(s *story) { s.fail(scenario.Restart, 20, 60, relay(0)) }, 1, 0},
+		"its portal is down":               {func(s *story) { s.fail(scenario.Kill, 10, 5000, portal) }, 1, 0},
+		"the client's whole line was out":  {func(s *story) { s.fail(scenario.Partition, 80, 99, client(0)) }, 1, 0},
+		"its carrier was blocked for 8 s":  {line(scenario.BlockCarrier, "udp", 91, 99), 0, 1},
+		"for 4 s":                          {line(scenario.BlockCarrier, "udp", 95, 99), 1, 0},
+		"long ago":                         {line(scenario.BlockCarrier, "udp", 10, 60), 1, 0},
+		"another carrier was":              {line(scenario.BlockCarrier, "tcp", 91, 99), 1, 0},
+		"the line has frozen for 40 s":     {line(scenario.Freeze, "", 60, 200), 0, 1},
+		"for 20 s":                         {line(scenario.Freeze, "", 80, 200), 1, 0},
+		"doubt has lasted five minutes":    {waitFrom(-200), 0, 1},
+		"four":                             {waitFrom(-140), 1, 0},
+		"a fifth of packets are lost":      {lossy(0.2), 0, 1},
+		"a twentieth":                      {lossy(0.05), 1, 0},
+		"a fifth, and two pay in few asks": {func(s *story) { lossy(0.2)(s); s.pay(1) }, 1, 1},
+	} {
+		s := newStory(t)
+		c.befall(s)
+		s.pay(0)
+		if got := s.judge(t).Promises[vouchers]; got.Violations != c.violations || got.Apart != c.apart {
+			t.Errorf("%s: %d violations and %d apart, want %d and %d", name, got.Violations, got.Apart, c.violations, c.apart)
+		}
+	}
+}
