@@ -100,7 +100,9 @@ func (m *machine) Members() (version uint64, keys []ledger.Key) {
 
 func (m *machine) Apply(block [32]byte, entries [][]byte) []byte {
 	effects, digest := m.apply(block, entries)
-	m.blockAt.Store(new(time.Now()))
+	if len(entries) > 0 { // An empty block decides nothing.
+		m.blockAt.Store(new(time.Now()))
+	}
 	m.applied(effects)
 	m.blocks.Notify()
 	for i, entry := range entries {

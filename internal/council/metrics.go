@@ -134,7 +134,7 @@ func (m *member) health() error {
 
 func (m *member) publishLedger() {
 	r := m.Metrics
-	r.ExactFunc("council_commit_age_seconds", "Time since the last block.", func() float64 { return m.blockAge().Seconds() })
+	r.ExactFunc("council_commit_age_seconds", "Time since the last block with entries.", func() float64 { return m.blockAge().Seconds() })
 	r.ExactFunc("council_height", "Blocks decided.", func() float64 { return float64(m.ledger.Status().Height) })
 	r.ExactFunc("council_members_linked", "Other members heard lately.", func() float64 { return float64(m.ledger.Status().Linked) })
 	r.GaugeFunc("council_entries_waiting", "Entries waiting for a block.", func() int64 { return int64(m.ledger.Status().Waiting) })

@@ -42,6 +42,8 @@ type pool struct {
 	mempool mempool.Mempool
 	lag     atomic.Int64 // added to entryLife, when blocks are slow
 
+	offering sync.Mutex // see offer
+
 	mu      sync.Mutex
 	waiting map[types.TxKey]waiting
 	used    map[p2p.ID]int
@@ -113,7 +115,7 @@ func (p *pool) addWith(from p2p.ID, height int64, entry types.Tx, verify func([]
 	if added, err := p.charge(entry.Key(), height, waiting{from, len(entry) + entryOverhead, version, time.Now()}); !added {
 		return false, err
 	}
-	if p.mempool.CheckTx(entry, nil, mempool.TxInfo{}) != nil {
+	if p.offer(entry) != nil {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		p.forget(entry.Key())
@@ -217,4 +219,12 @@ func (p *pool) applied(height int64, entries [][]byte) {
 }
 
 // wake makes CometBFT start on a block, with an empty entry that is never proposed.
-func (p *pool) wake() { _ = p.mempool.CheckTx(nil, nil, mempool.TxInfo{}) }
+func (p *pool) wake() { _ = p.offer(nil) }
+
+// offer is the only way into the mempool. That looks for a copy of an entry and then adds it, with no lock
+// over both. Two calls at once could list one entry twice, and it can only ever remove the second.
+func (p *pool) offer(entry types.Tx) error {
+	p.offering.Lock()
+	defer p.offering.Unlock()
+	return p.mempool.CheckTx(entry, nil, mempool.TxInfo{})
+}
