@@ -146,7 +146,7 @@ func (r *lightRelay) start(ctx context.Context, e edgeServers, registered func()
 // join returns once a session has had an answer through r. It obeys the portal's hints, and counts them.
 func (r *lightRelay) join(ctx context.Context, session *tunnel.Client, operator record.Key) (hints int) {
 	for pause := time.Duration(0); ; hints++ {
-		conn, err := tunnel.DialOver(ctx, r.inside.dial, operator, time.Minute)
+		conn, err := tunnel.NewClient().DialOver(ctx, r.inside.dial, operator, time.Minute)
 		if err == nil {
 			session.Use(conn, false)
 			must(session.Time(ctx))

@@ -96,7 +96,7 @@ func (p *portal) reviewLoad(self *load.Portal, random *rand.Rand) (needsRoom boo
 				r.askToMove(now)
 			}
 			attached = append(attached, load.Relay{
-				Key: r.key, Enrolled: r.enrolledHere(), InService: len(refused) > 0 && p.inService(r),
+				Key: r.key, Enrolled: r.enrolledHere(), InService: len(pressed) > 0 && p.inService(r),
 				Refused: refused[string(r.key[:])], Pressed: pressed[string(r.key[:])],
 				Waiting: self.DiskFails && p.onlyWithheld(r), Shed: r.shed,
 			})
@@ -109,7 +109,7 @@ func (p *portal) reviewLoad(self *load.Portal, random *rand.Rand) (needsRoom boo
 	if plan.Overloaded && !p.overloaded {
 		p.Log.Warn("the portal is overloaded, and tells clients to wait; raise its limits, or add a portal")
 	}
-	p.overloaded = plan.Overloaded
+	p.overloaded, p.crowded = plan.Overloaded, plan.Crowded
 	for _, key := range plan.Shed {
 		p.relays[key].askToMove(now)
 		p.relays[key].surplus = plan.Surplus
@@ -141,7 +141,7 @@ func (p *portal) onlyWithheld(r *relay) bool {
 
 // isSpare reports whether the portal would take a relay that has another. The caller holds p.mu.
 func (p *portal) isSpare() bool {
-	return !p.overloaded && !p.draining && p.conditions.quorum && p.disk.Check() == nil && p.lacking(time.Now()) <= load.CutOffAfter
+	return !p.crowded && !p.draining && p.conditions.quorum && p.disk.Check() == nil && p.lacking(time.Now()) <= load.CutOffAfter
 }
 
 func (p *portal) offersRoom() bool {

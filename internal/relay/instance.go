@@ -85,7 +85,7 @@ func (in *instance) run(ctx context.Context, ln net.Listener) error {
 	defer tasks.Wait()
 	defer end(nil)
 	tasks.Go(func() {
-		end(tunnel.ServeRelay(life, ln, tunnel.RelayConfig{Admit: in.admit, Forward: in.forward}))
+		end(tunnel.ServeRelay(life, ln, tunnel.RelayConfig{Admit: in.admit, Refusing: in.refusing, Forward: in.forward}))
 	})
 	tasks.Go(func() { end(in.stayAttached(life)) })
 	tasks.Go(func() { in.measurePortals(life) })
@@ -166,8 +166,9 @@ func (in *instance) hasClients() bool {
 
 // forward copies a client's connection to and from the portal, until either ends or the client is evicted.
 func (in *instance) forward(ctx context.Context, conn net.Conn) {
-	ctx, evict := context.WithCancel(ctx)
-	defer evict()
+	ctx, end := context.WithCancel(ctx)
+	defer end()
+	evict := func() { in.refusing(); end() }
 	client := ownerOf(conn.RemoteAddr().String())
 	// Whoever has the secret can forge the source of a datagram. So connections over udp
 	// share one quota until their clients answer, and are evicted before the others.
@@ -177,6 +178,7 @@ func (in *instance) forward(ctx context.Context, conn net.Conn) {
 	}
 	slot := in.meter.clients.Take(holder, evict)
 	if slot == nil {
+		evict()
 		return
 	}
 	defer slot.Close()

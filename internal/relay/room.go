@@ -25,12 +25,11 @@ func (in *instance) admit(remote string) bool {
 	if !in.meter.clients.HasRoom(ownerOf(remote)) {
 		host.Wake(in.full)
 	}
-	admitted := in.meter.admit(remote)
-	if !admitted {
-		host.Wake(in.refused)
-	}
-	return admitted
+	return in.meter.admit(remote)
 }
+
+// refusing comes before a client is turned away or evicted: see tellRefusals.
+func (in *instance) refusing() { host.Wake(in.refused) }
 
 // watchPace counts a wait for a processor as a refusal, since no client was served meanwhile. To the portal it looks like a failing line.
 func (in *instance) watchPace(ctx context.Context, sleep func(context.Context, time.Duration) bool) {

@@ -59,7 +59,7 @@ func (c *Client) Use(conn *Conn, expectFreeze bool) {
 	}
 	c.lastUse = time.Now()
 	// Handovers go on if the session that carries them does. New ones would have to wait behind all that the old ones had sent.
-	moves := c.present == nil || c.present.portal != conn.portal || c.present.finished()
+	moves := c.present == nil || !c.present.goesOnOver(conn)
 	if moves {
 		c.moveTo(conn)
 	}

@@ -96,27 +96,7 @@ func (c *Conn) Close() error { return WithoutAddress(c.raw.Close()) }
 // If progress is not nil, Dial calls it at each stage that it reaches, in order.
 // The error is a [*FullError] if the relay or the portal has no room.
 func Dial(ctx context.Context, dialer carrier.Dialer, route Route, progress func(Stage)) (*Conn, error) {
-	c, err := DialEvenIfFull(ctx, dialer, route, progress)
-	if err != nil {
-		return nil, err
-	}
-	return c.ifVacant()
-}
-
-// ifVacant returns c if its portal will take a session, and otherwise closes it.
-func (c *Conn) ifVacant() (_ *Conn, err error) {
-	switch vacancy := c.TLS.OCSPResponse(); {
-	case len(vacancy) == 0:
-		err = errProtocol
-	case Vacancy(vacancy[0]) == HasRoom:
-		return c, nil
-	case Vacancy(vacancy[0]) == NotInService:
-		err = ErrNotInService
-	default: // PortalFull, or a reason that only a later revision knows
-		err = ErrPortalFull
-	}
-	c.Close()
-	return nil, err
+	return NewClient().Dial(ctx, dialer, route, progress)
 }
 
 // DialEvenIfFull is Dial, except that it ignores the portal's [Vacancy].

@@ -16,18 +16,18 @@ import (
 // It is kept short, since a stream at a portal that has died is given up only after six times as long.
 const lifelineMargin = time.Second
 
-// DialOver is [Dial] for a lifeline. Open returns a stream to one of the operator's portals, which begins with first.
+// DialOver is [Client.Dial] for a lifeline. Open returns a stream to one of the operator's portals, which begins with first.
 // The connection to the lifeline's front is open already, and took toFront.
-func DialOver(ctx context.Context, open func(first []byte) (net.Conn, error), operator record.Key, toFront time.Duration) (*Conn, error) {
+func (c *Client) DialOver(ctx context.Context, open func(first []byte) (net.Conn, error), operator record.Key, toFront time.Duration) (*Conn, error) {
 	began := time.Now()
 	var shape carrier.Shape
 	rand.Read(shape[:])
-	c, err := connect(ctx, open, operator, new(line.Progress))
+	conn, err := connect(ctx, open, operator, new(line.Progress))
 	if err != nil {
 		return nil, err
 	}
 	// A far longer call was spent looking for a live portal, and says nothing of later answers.
 	call := min(time.Since(began), toFront+lateMargin)
-	c.lateAfter, c.timing = lifelineMargin+toFront+call, resumable.TimingOf(shape)
-	return c.ifVacant()
+	conn.lateAfter, conn.timing = lifelineMargin+toFront+call, resumable.TimingOf(shape)
+	return c.ifAdmitted(conn)
 }

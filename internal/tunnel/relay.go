@@ -58,6 +58,8 @@ type RelayConfig struct {
 	// the address remote. It may wait briefly. A client that is turned away
 	// gets [ErrRelayFull].
 	Admit func(remote string) bool
+	// Refusing, if not nil, is called before any client is turned away. It must not wait.
+	Refusing func()
 	// Forward copies a connection to and from the portal. It must return when ctx
 	// ends. The connection is closed then, or when Forward returns.
 	Forward func(ctx context.Context, conn net.Conn)
@@ -67,7 +69,10 @@ type RelayConfig struct {
 // carrier has made. It then closes ln and every connection, waits for each Forward,
 // and returns nil.
 func ServeRelay(ctx context.Context, ln net.Listener, cfg RelayConfig) error {
-	portal, loom := new(brake), braid.NewLoom()
+	if cfg.Refusing == nil {
+		cfg.Refusing = func() {}
+	}
+	portal, loom := new(brake), braid.NewLoom(cfg.Refusing)
 	return WithoutAddress(host.Serve(ctx, ln, func(serving context.Context, conn net.Conn) {
 		first := firstBytes(conn)
 		if braid.IsStrand(first) {
@@ -80,6 +85,7 @@ func ServeRelay(ctx context.Context, ln net.Listener, cfg RelayConfig) error {
 			return // A portal is checking the port, and wants only the handshake.
 		}
 		if !portal.lets() || (cfg.Admit != nil && !cfg.Admit(conn.RemoteAddr().String())) {
+			cfg.Refusing()
 			conn.Write([]byte{NoRoom}) // If this fails, the client retries all the same.
 			return
 		}

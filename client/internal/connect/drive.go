@@ -284,7 +284,7 @@ func (c *Client) dialRelay(ctx context.Context, relay wallet.Relay, attempt int,
 		since := host.Steady().Sub(c.loaded)
 		route.Seen = loaded.Add(since - since/1000) // This clock may run a little fast.
 	}
-	return tunnel.Dial(ctx, dialer, route, reached)
+	return c.tunnel.Dial(ctx, dialer, route, reached)
 }
 
 func (c *Client) test(ctx context.Context) {

@@ -128,7 +128,7 @@ func (c *Client) call(ctx context.Context, lifeline record.Lifeline, held *pass.
 		}
 		return nil, tunnel.WithoutAddress(err)
 	}
-	return tunnel.DialOver(ctx, func(first []byte) (net.Conn, error) {
+	return c.tunnel.DialOver(ctx, func(first []byte) (net.Conn, error) {
 		stream, err := lifelinehttp.Open(ctx, front, call, first)
 		if err != nil {
 			front.Close()

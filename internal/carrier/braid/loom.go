@@ -15,7 +15,8 @@ import (
 
 // A Loom is a relay's side: it joins the strands that arrive into their braids. It is safe for concurrent use.
 type Loom struct {
-	strands *quota.Pool
+	strands  *quota.Pool
+	refusing func()
 
 	mu     sync.Mutex
 	braids map[id]*woven
@@ -29,8 +30,9 @@ type woven struct {
 }
 
 // NewLoom returns a loom that holds a bounded number of strands, and shares them among networks.
-func NewLoom() *Loom {
-	return &Loom{strands: quota.NewPool(int64(min(2048, carrier.MaxOpenFiles()/4))), braids: map[id]*woven{}}
+// It calls refusing before it ends a braid for lack of room.
+func NewLoom(refusing func()) *Loom {
+	return &Loom{refusing: refusing, strands: quota.NewPool(int64(min(2048, carrier.MaxOpenFiles()/4))), braids: map[id]*woven{}}
 }
 
 // IsStrand reports whether a connection that begins so is a strand.
@@ -46,9 +48,10 @@ func (l *Loom) Take(ctx context.Context, conn net.Conn, first []byte) (_ net.Con
 	}
 	from, _ := netip.ParseAddrPort(conn.RemoteAddr().String())
 	w, opens := l.join(ctx, h)
-	place := l.strands.Take(quota.ByAddress(from.Addr()), w.end)
+	evict := func() { l.refusing(); w.end() }
+	place := l.strands.Take(quota.ByAddress(from.Addr()), evict)
 	if place == nil {
-		w.end()
+		evict()
 		l.leave(w)
 		return nil, nil
 	}

@@ -77,15 +77,19 @@ func (p *Pool) Held() int64 {
 	return p.root.Value.held
 }
 
-// SharesIfNearlyFull returns what each of the widest groups holds, or nil if over an eighth of the pool is free.
+// SharesIfNearlyFull returns what each of the widest groups holds, or nil if over an eighth of the pool is free. What is [Idle] counts as free.
 func (p *Pool) SharesIfNearlyFull() map[string]int64 {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.limit-p.root.Value.held > p.limit/8 {
+	free, groups := p.limit-p.root.Value.held, p.root.Value.ranking
+	if len(groups) > 0 && groups[0].Name == Idle {
+		free, groups = free+groups[0].Value.held, groups[1:]
+	}
+	if free > p.limit/8 {
 		return nil
 	}
 	shares := map[string]int64{}
-	for _, a := range p.root.Value.ranking {
+	for _, a := range groups {
 		shares[a.Name] += a.Value.held
 	}
 	return shares

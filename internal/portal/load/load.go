@@ -75,6 +75,7 @@ type Relay struct {
 // A Plan is what the portal should do.
 type Plan struct {
 	Overloaded bool
+	Crowded    bool // it is, or would be with a few more clients, so it wants no more relays
 	NeedsRoom  bool // ask the siblings whether they have any
 	Shed       []record.Key
 	Surplus    bool // they are asked only to even out the load
@@ -97,7 +98,9 @@ func Review(now time.Time, p Portal, relays []Relay, random *rand.Rand) (plan Pl
 	pressed := len(only(func(r Relay) bool { return r.InService && r.Pressed }))
 	turnedAway := only(func(r Relay) bool { return r.InService && r.Refused })
 	// A relay can choose a portal that has no others, unless there is only one.
-	plan.Overloaded = len(turnedAway) > 0 && (inService > 1 || p.Sole) && 3*(pressed-1) >= inService-1
+	widespread := (inService > 1 || p.Sole) && 3*(pressed-1) >= inService-1
+	plan.Overloaded = widespread && len(turnedAway) > 0
+	plan.Crowded = widespread && p.Full || plan.Overloaded
 	cutOff, room := p.Lacking > CutOffAfter, !p.RoomSince.IsZero()
 	surplus := p.Share > 0 && len(relays) > p.Share && (now.Sub(p.Fair) > evenOutAfter || now.Sub(p.Grown) < evenOutAfter)
 	plan.NeedsRoom = len(turnedAway) > 0 || p.DiskFails || cutOff || p.Draining

@@ -15,12 +15,13 @@ const (
 	nearShare = 4
 )
 
-// noteRefusal records that a client was turned away, or evicted, for lack of room. Only
-// relays that have a share to themselves count, which bounds the record.
-func (s *Server) noteRefusal(from Origin) {
+// refuse turns a client away, or evicts it, for lack of room. It records that before it tells the client, who would pay to
+// leave a relay for a refusal that the portal does not know of. Only relays that have a share to themselves count, which bounds the record.
+func (s *Server) refuse(from Origin, tell func()) {
 	if len(from.Relay) == 1 && !from.Portal {
 		s.refusals.Store(from.Relay[0], time.Now())
 	}
+	tell()
 }
 
 // TurnedAway returns when a client of a relay was last refused, if that was lately.

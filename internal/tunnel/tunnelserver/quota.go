@@ -9,6 +9,7 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/limit/quota"
+	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/tunnel/mux"
 	"example.com/hopscotch/internal/tunnel/resumable"
@@ -18,6 +19,8 @@ const (
 	// chargeInterval is how often the sessions' buffers are counted. They can exceed
 	// their limit by what the portal's links deliver in that time.
 	chargeInterval = 500 * time.Millisecond
+	// abandonedAfter is ample for a client to resume by its relay, another relay or a lifeline.
+	abandonedAfter = timing.Failover
 
 	// streamCost is about the memory of the goroutines that copy a stream. A
 	// session's first freeStreams, about what a browser keeps open, are not charged:
@@ -52,20 +55,20 @@ func (o Origin) owner() quota.Owner { return slices.Concat(o.Relay, o.Client) }
 // first, so abandoned sessions cannot crowd out connected ones.
 func (o Origin) idleOwner() quota.Owner { return slices.Concat(o.Relay, quota.Owner{quota.Idle}) }
 
-// vacancy says whether a connection may open a session.
+// vacancy says whether a connection may open a session. One that resumes a session needs no vacancy.
 func (s *Server) vacancy(from Origin) tunnel.Vacancy {
+	vacancy := tunnel.HasRoom
 	switch {
 	case from.NotInService:
-		return tunnel.NotInService
+		vacancy = tunnel.NotInService
 	case from.Portal: // Its session has a slot already.
 	case !s.slots.HasRoom(from.owner()), !s.sockets.HasRoom(from.owner()):
-		s.noteRefusal(from)
-		return tunnel.PortalFull
+		s.refuse(from, func() { vacancy = tunnel.PortalFull })
 	}
-	return tunnel.HasRoom
+	return vacancy
 }
 
-// chargeMemory keeps each session's claim on memory up to date, until the server closes.
+// chargeMemory keeps each session's claims up to date, until the server closes.
 func (s *Server) chargeMemory() {
 	for host.Sleep(s.ctx, chargeInterval) {
 		s.mu.Lock()
@@ -74,6 +77,7 @@ func (s *Server) chargeMemory() {
 		// Claims shrink first, so that nobody is evicted for bytes that have been freed.
 		grown := map[*session]int64{}
 		for _, session := range sessions {
+			session.yieldIfAbandoned()
 			change := session.buffered() - session.charged
 			session.charged += change
 			if change > 0 {
@@ -87,6 +91,17 @@ func (s *Server) chargeMemory() {
 				session.evict()
 			}
 		}
+	}
+}
+
+// yieldIfAbandoned lets any relay's client have the slot of a session that has no connection, if it has nothing to lose or has
+// waited long. Until then it stays in its relay's share, or whoever filled the portal could break everyone's transfers.
+func (s *session) yieldIfAbandoned() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.lost.IsZero() && (time.Since(s.lost) >= abandonedAfter || s.streams.Load() == 0 && !s.mux.Status().Unsent && s.stream.Status().Unacked == 0) {
+		s.lost = time.Time{}
+		s.slot.Move(quota.Owner{quota.Idle})
 	}
 }
 

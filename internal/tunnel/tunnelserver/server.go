@@ -153,11 +153,11 @@ func (s *Server) Serve(raw net.Conn, from Origin) {
 func (s *Server) handshake(raw net.Conn, conn *resumable.Conn, from Origin) *session {
 	ctx, cancel := context.WithTimeout(s.ctx, helloTimeout)
 	defer cancel()
-	slot := s.handshakes.Take(from.owner(), cancel)
+	slot := s.handshakes.Take(from.owner(), func() { s.refuse(from, cancel) })
+	noRoom := func() { raw.Write([]byte{tunnel.NoRoom}) }
 	defer context.AfterFunc(ctx, func() { raw.Close() })()
 	if slot == nil {
-		s.noteRefusal(from)
-		raw.Write([]byte{tunnel.NoRoom})
+		s.refuse(from, noRoom)
 		return nil
 	}
 	defer slot.Close()
@@ -167,8 +167,7 @@ func (s *Server) handshake(raw net.Conn, conn *resumable.Conn, from Origin) *ses
 		admitting, cancel := context.WithTimeout(ctx, admitTimeout)
 		defer cancel()
 		if s.cfg.Admit != nil && !s.cfg.Admit(admitting, from.owner(), !from.NotInService && !from.Lifeline) {
-			s.noteRefusal(from)
-			raw.Write([]byte{tunnel.NoRoom})
+			s.refuse(from, noRoom)
 			raw.Close() // before TLS can spend a write on an alert
 			return nil, tunnel.ErrRelayFull
 		}
@@ -249,9 +248,6 @@ func (s *Server) open(h resumable.Hello, conn *resumable.Conn, from Origin, dire
 	s.sessions[id] = session
 	s.running.Go(func() {
 		session.serve()
-		if idle := slices.Contains(*session.owner.Load(), quota.Idle); !idle && context.Cause(ctx) == resumable.ErrEvicted {
-			s.noteRefusal(session.origin())
-		}
 		end(nil)
 		s.mu.Lock()
 		defer s.mu.Unlock()

@@ -47,6 +47,7 @@ type session struct {
 
 	mu        sync.Mutex
 	conn      *resumable.Conn // the latest
+	lost      time.Time       // when that ended; zero if it has not, or the slot has been yielded
 	direct    context.Context // lasts while connections come from relays, and not from another portal
 	endDirect func()
 	lastRelay Origin // of the latest direct connection; the session is charged to it
@@ -77,7 +78,7 @@ func (s *Server) newSession(ctx context.Context, turn uint32, conn *resumable.Co
 	created.owner.Store(&owner)
 	created.stream.Accept(resumable.Hello{Turn: turn}, conn)
 	if !created.slot.Grow(1) {
-		created.stream.Fail(resumable.ErrEvicted)
+		created.fail(resumable.ErrEvicted)
 	}
 	return created
 }
@@ -94,6 +95,7 @@ func (s *session) resume(h resumable.Hello, conn *resumable.Conn, from Origin) b
 	} else if s.lastRelay = from; s.direct.Err() != nil {
 		s.direct, s.endDirect = context.WithCancel(context.Background())
 	}
+	s.lost = time.Time{}
 	s.chargeTo(s.lastRelay.owner())
 	return true
 }
@@ -103,15 +105,20 @@ func (s *session) disconnected(conn *resumable.Conn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.conn == conn {
+		s.lost = time.Now()
 		s.chargeTo(s.lastRelay.idleOwner())
 	}
 }
 
-// origin returns who is charged for the session.
-func (s *session) origin() Origin {
-	s.mu.Lock()
+// fail ends the session. An eviction is a refusal, if there is a client to hear of it.
+func (s *session) fail(err error) {
+	s.mu.Lock() // so that no connection resumes it meanwhile
 	defer s.mu.Unlock()
-	return s.lastRelay
+	if err == resumable.ErrEvicted && !s.stream.Status().Lost {
+		s.server.refuse(s.lastRelay, func() { s.stream.Fail(err) })
+	} else {
+		s.stream.Fail(err)
+	}
 }
 
 // chargeTo moves all that the session holds to another owner. The caller holds mu.
@@ -133,7 +140,7 @@ func (s *session) serve() {
 	select {
 	case <-s.stream.Done():
 	case <-s.ctx.Done():
-		s.stream.Fail(context.Cause(s.ctx))
+		s.fail(context.Cause(s.ctx))
 	}
 	s.slot.Close()
 	for s.streams.Load() > 0 && s.ctx.Err() == nil {
