@@ -1,6 +1,7 @@
 package council
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -129,7 +130,7 @@ func (m *member) health() error {
 	if time.Since(*m.polled.Load()) > unpolledAfter {
 		return errors.New("no portal is polling this member: see that the portals are up, and can reach the address that the roster gives for its requests")
 	}
-	return m.witnesses.Check()
+	return cmp.Or(m.witnesses.Check(), m.checkState())
 }
 
 func (m *member) publishLedger() {

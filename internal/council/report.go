@@ -65,7 +65,7 @@ func (m *member) composeReport() (report *state.MemberReport) {
 		report.Used = slices.DeleteFunc(m.used.take(state.MaxSightings), func(seat state.Seat) bool { return !s.Unused(seat) })
 		report.Up, report.Down = m.up.take(state.MaxSightings), m.down.take(state.MaxSightings)
 		report.Wanted = slices.DeleteFunc(m.wanted.take(state.MaxWanted), func(home seating.HomeID) bool { return !s.Seating().NeedsRefill(home) })
-		if silent := m.silentPortals(s, id); !slices.Equal(silent, s.SilentTo(id)) {
+		if silent := s.WithUpgradeMark(m.silentPortals(s, id)); !slices.Equal(silent, s.SilentTo(id)) {
 			report.Silent = &silent
 		}
 		if next := m.approved.Load(); next != nil && s.AwaitsApproval(id, *next) && m.witnesses.MayApprove(s, id, next) {

@@ -33,6 +33,12 @@ type unsavedHomes struct {
 	heights map[record.Key]int64
 }
 
+// unsigned returns what a key has in common with its negative, which seating's earlier rules take for the same identity.
+func unsigned(key record.Key) record.Key {
+	key[len(key)-1] &^= 0x80
+	return key
+}
+
 // noteUnsaved is called with the state locked, so nobody sees a block's effects before they are noted.
 func (m *member) noteUnsaved(effects *state.Effects) {
 	height := m.ledger.Applying()
@@ -43,7 +49,7 @@ func (m *member) noteUnsaved(effects *state.Effects) {
 	m.unsaved.mu.Lock()
 	defer m.unsaved.mu.Unlock()
 	for _, identity := range effects.Homed {
-		m.unsaved.heights[identity] = height
+		m.unsaved.heights[unsigned(identity)] = height
 	}
 }
 
@@ -57,7 +63,7 @@ func (m *member) forgetHomes() {
 // awaitWitness returns once a checkpoint has been saved that covers an identity's home.
 func (m *member) awaitWitness(ctx context.Context, identity record.Key) error {
 	m.unsaved.mu.Lock()
-	height := m.unsaved.heights[identity]
+	height := m.unsaved.heights[unsigned(identity)]
 	m.unsaved.mu.Unlock()
 	if !m.witnesses.Await(ctx, func() bool { return m.witnesses.Saved(height) }) {
 		return errUnsaved

@@ -55,7 +55,6 @@ func Found(set Settings, now int64, seed [32]byte, relays []Relay, identities []
 			s.Used(homes[i].id, r.Key)
 			homes[i].closedIn = int64(s.epoch) - int64(set.Forget)
 		}
-		s.identities.Add(shorten(key), identity{})
 		s.join(homes[i], key)
 		homes[i].needsPort = homes[i].needsPort || needsPort[key]
 	}

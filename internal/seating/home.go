@@ -56,10 +56,6 @@ func (h *home) freeSeat() int {
 	return h.seatOf(nil)
 }
 
-// standsBy reports whether r has returned to find another relay in its place.
-// Were it to register too, clients could learn two working relays.
-func (h *home) standsBy(r *relay) bool { return r.absence == present && r != h.last() }
-
 // reseat frees the seats whose grants have run out, and keeps one of h's live
 // relays in service, seated as far ahead as grants are signed.
 func (s *State) reseat(h *home) {
@@ -89,35 +85,6 @@ func (s *State) reseat(h *home) {
 		st.until = until
 	}
 	h.deniedAt = notDenied
-}
-
-// chooseServing returns the relay in service. If that one is gone, one that stands by
-// takes its place. Of those that can be seated now, it is the one that served longest
-// before it went, since the clients are likeliest to know that one already.
-func (s *State) chooseServing(h *home) (serving *relay) {
-	if s.mayStillServe(h) {
-		return nil
-	}
-	rank := func(r *relay) int64 {
-		if h.seatOf(r) < 0 && h.freeSeat() < 0 {
-			return -1
-		}
-		return max(0, r.goneAt-r.seatedAt)
-	}
-	for i, r := range slices.Backward(h.held) {
-		switch {
-		case r.absence != present:
-		case i == len(h.held)-1:
-			return r
-		case serving == nil || rank(r) >= rank(serving):
-			serving = r
-		}
-	}
-	if serving != nil {
-		h.held = append(without(h.held, serving), serving)
-		s.markChanged(serving)
-	}
-	return serving
 }
 
 // mayStillServe reports whether h's relay is gone only by its portal's silence, and has grants

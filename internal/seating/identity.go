@@ -16,6 +16,41 @@ type identity struct {
 	home   HomeID // 0 while it waits for one
 	seen   uint32 // epoch of the last check-in, or in which it became homeless; see also excuse
 	status status
+	sign   sign
+}
+
+// A sign tells a key from its negative. Whoever can sign with one can sign with the other, and both have one shortKey.
+type sign uint8
+
+const (
+	eitherSign sign = iota // the identity has not been seen since the earlier rules, which kept none
+	positive
+	negative
+)
+
+// signOf returns the sign to record for a key.
+func (s *State) signOf(key Key) sign {
+	if s.earlier {
+		return eitherSign
+	}
+	return positive + sign(key[len(key)-1]>>7)
+}
+
+// identityOf returns a key's record. It is zero if there is none, or it is that of the key's negative.
+func (s *State) identityOf(key Key) identity {
+	if who := s.identities.Get(shorten(key)); who.sign == eitherSign || who.sign == s.signOf(key) {
+		return who
+	}
+	return identity{}
+}
+
+// record sets a key's record, which no home may be counting.
+func (s *State) record(key Key, who identity) {
+	if old := s.identities.Edit(shorten(key)); old != nil {
+		*old = who
+	} else {
+		s.identities.Add(shorten(key), who)
+	}
 }
 
 type status uint8
@@ -54,7 +89,8 @@ func (s *State) Redeem(v Redemption) (id HomeID, hint time.Duration) {
 	voucher := *cmp.Or(v.Given, &v.Identity)
 	handedOver := shorten(voucher) != shorten(v.Identity) // A key and its negative have one record.
 	isNew, claim := !s.identities.Has(shorten(voucher)), s.identities.Edit(claimKey(voucher, v.Identity))
-	if needsRoom := isNew || handedOver; s.Spent(voucher) && claim == nil || needsRoom && !s.canRemember(rung) {
+	taken := s.identities.Get(shorten(v.Identity)).home != 0 // by its negative
+	if needsRoom := isNew || handedOver; taken || s.Spent(voucher) && claim == nil || needsRoom && !s.canRemember(rung) {
 		return 0, ladder.LongHint
 	}
 	if isNew || claim != nil && claim.status == homeless {
@@ -67,7 +103,11 @@ func (s *State) Redeem(v Redemption) (id HomeID, hint time.Duration) {
 		}
 		s.lanes[lane].credit.repay(s.VouchersPerHome(lane), s.overdraft(lane), s.now)
 	}
-	h := s.placeAvoiding(lane, voucher, from, v.Avoid)
+	joiner := v.Identity
+	if s.earlier {
+		joiner = voucher
+	}
+	h := s.placeAvoiding(lane, joiner, from, v.Avoid)
 	switch {
 	case h == nil && s.Credit(lane) == 0:
 		return 0, ladder.LongHint
@@ -104,13 +144,15 @@ func (s *State) blame(h *home, what Blame) {
 	}
 }
 
-// handOver gives a voucher's place in a home to another key, and remembers only that the voucher is spent.
+// handOver records that a voucher has bought a home for another key. If its own key has
+// become an identity since it was claimed, that record stays, and shows as well that it is spent.
 func (s *State) handOver(voucher, to Key) {
-	if !s.identities.Has(shorten(to)) {
-		s.identities.Add(shorten(to), identity{})
+	if s.earlier {
+		s.handOverEarlier(voucher, to)
 	}
-	spent := s.identities.Edit(shorten(voucher))
-	*s.identities.Edit(shorten(to)), *spent = *spent, identity{seen: spent.seen, status: given}
+	if s.identities.Get(shorten(voucher)).home == 0 {
+		s.record(voucher, identity{seen: uint32(s.epoch), status: given})
+	}
 	if s.Claimed(voucher, to) {
 		s.identities.Remove(claimKey(voucher, to))
 	}
@@ -176,7 +218,7 @@ func (s *State) newcomersPressed(avoid []Carrier) bool {
 
 // homeLeft returns the home that an identity would leave by moving, or nil.
 func (s *State) homeLeft(key Key) *home {
-	if who := s.identities.Get(shorten(key)); key != (Key{}) && who.home != 0 && who.inHome() {
+	if who := s.identityOf(key); key != (Key{}) && who.home != 0 && who.inHome() {
 		return s.homes.get(who.home)
 	}
 	return nil
@@ -185,9 +227,9 @@ func (s *State) homeLeft(key Key) *home {
 // canRemember reports whether there is room for one more identity.
 func (s *State) canRemember(rung int) bool { return s.identities.Len() < s.set.room(rung) }
 
-// join makes a homeless identity one of h's.
+// join makes a key that has no home one of h's identities.
 func (s *State) join(h *home, key Key) {
-	*s.identities.Edit(shorten(key)) = identity{home: h.id, seen: uint32(s.epoch)}
+	s.record(key, identity{home: h.id, seen: uint32(s.epoch), sign: s.signOf(key)})
 	h.last().exposed = true
 	h.joined++
 	h.identities++
@@ -213,10 +255,11 @@ func (s *State) drop(h *home, who *identity) {
 // CheckIn records that an identity is still in use, and returns its home. A
 // client should check in at least every Settings.Idle/3 epochs.
 func (s *State) CheckIn(key Key) (id HomeID, ok bool) {
-	who := s.identities.Edit(shorten(key))
-	if who == nil || who.home == 0 {
+	if s.identityOf(key).home == 0 {
 		return 0, false
 	}
+	who := s.identities.Edit(shorten(key))
+	who.sign = s.signOf(key)
 	if who.status == idle {
 		s.addUsers(s.homes.get(who.home), 1)
 	}

@@ -200,9 +200,7 @@ func (s *State) lastResort(lane int, w wish) *home {
 	}
 	size := s.VouchersPerHome(lane)
 	homes = slices.DeleteFunc(homes, func(h *home) bool {
-		// A predecessor that went lately may still have a registration.
-		lately := func(r *relay) bool { return r.absence != present && s.now-r.goneAt < s.set.Doubt.Milliseconds() }
-		return h.open || !h.served() || h.retired() || slices.ContainsFunc(h.held, lately) || s.fit(h, size, w)&barred != 0
+		return h.open || !h.served() || h.retired() || s.predecessorBars(h, w) || s.fit(h, size, w)&barred != 0
 	})
 	if len(homes) == 0 {
 		return nil

@@ -39,25 +39,25 @@ func (s *State) Offered(lane int) (ids []HomeID) {
 // HomeOf returns an identity's home. One that has moved keeps its old answer,
 // though that home may have been dissolved.
 func (s *State) HomeOf(identity Key) (id HomeID, ok bool) {
-	who := s.identities.Get(shorten(identity))
+	who := s.identityOf(identity)
 	return who.home, who.home != 0
 }
 
 // Left reports whether an identity has moved out of its home.
 func (s *State) Left(identity Key) bool {
-	who := s.identities.Get(shorten(identity))
+	who := s.identityOf(identity)
 	return who.home != 0 && !who.inHome()
 }
 
 // NeedsCheckIn reports whether a check-in would put off the day on which an identity is forgotten.
 func (s *State) NeedsCheckIn(identity Key) bool {
-	who := s.identities.Get(shorten(identity))
+	who := s.identityOf(identity)
 	return who.home != 0 && who.inHome() && (who.status == idle || uint64(who.seen) < s.epoch)
 }
 
 // SeenThisEpoch reports whether an identity was made, or has checked in, in the present epoch.
 func (s *State) SeenThisEpoch(identity Key) bool {
-	return uint64(s.identities.Get(shorten(identity)).seen) >= s.epoch
+	return uint64(s.identityOf(identity).seen) >= s.epoch
 }
 
 // A Seat is a relay's right to register for a home in one epoch.

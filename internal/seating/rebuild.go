@@ -12,6 +12,14 @@ func (s *State) rebuild(pooled *[MaybeBlocked + 1][]*relay) error {
 	if s.now < s.set.Genesis || s.epoch != s.set.epochAt(s.now) {
 		return errors.New("the epoch does not match the time")
 	}
+	return cmp.Or(s.countIdentities(), s.rebuildLists(), s.rebuildHomes(), s.rebuildRelays(pooled))
+}
+
+func (s *State) countIdentities() error {
+	s.users = 0
+	for _, h := range s.homes.values {
+		h.identities, h.users = 0, 0
+	}
 	for _, who := range s.identities.All() {
 		if !who.inHome() {
 			continue
@@ -24,7 +32,7 @@ func (s *State) rebuild(pooled *[MaybeBlocked + 1][]*relay) error {
 			s.addUsers(h, 1)
 		}
 	}
-	return cmp.Or(s.rebuildLists(), s.rebuildHomes(), s.rebuildRelays(pooled))
+	return nil
 }
 
 func (s *State) rebuildLists() error {
@@ -47,15 +55,19 @@ func (s *State) rebuildLists() error {
 
 func (s *State) rebuildHomes() error {
 	for _, h := range s.homes.values {
-		misnamed, empty := h.id == 0 || h.id.Serial() > s.homesMade, h.identities == 0 && !h.restored
-		if misnamed || (empty && !h.open) {
+		misnamed, empty := h.id == 0 || h.id.Serial() > s.homesMade, h.identities == 0 && !h.restored && !h.open
+		if misnamed || empty && !s.earlier {
 			return errors.New("a home is misnamed, or closed and empty")
+		}
+		if empty { // The state that was saved counted someone in it.
+			h.identities++
+			s.addUsers(h, 1)
 		}
 		if h.deniedAt == justDenied {
 			s.undated = append(s.undated, h)
 		}
 		for _, r := range h.held {
-			if slices.Contains(r.homes, h) {
+			if slices.Contains(r.homes, h) && !s.earlier {
 				return errors.New("a home holds a relay twice")
 			}
 			r.addHome(h)

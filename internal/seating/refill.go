@@ -65,17 +65,25 @@ func (s *State) refill(h *home) bool {
 }
 
 // replaceUnheard gives up h's relay if its portal has been silent too long. It may well
-// be working, so it stays unless there is a successor.
+// be working, so it stays unless another can take its place.
 func (s *State) replaceUnheard(h *home) {
 	old := h.last()
-	if !s.longSilent(old.Portal) || !s.withinBudgets(h) {
+	if !s.mayReplaceUnheard(h) {
 		return
 	}
-	if r := s.successor(h); r != nil {
+	if !s.hasSoundStandby(h) {
+		r := s.successor(h)
+		if r == nil {
+			return
+		}
 		s.closeHome(h)
 		s.succeed(h, r)
-		s.lose(old, s.doubtAt(old.Portal), false)
 	}
+	s.lose(old, s.doubtAt(old.Portal), false)
+}
+
+func (s *State) mayReplaceUnheard(h *home) bool {
+	return s.longSilent(h.last().Portal) && (s.hasSoundStandby(h) || s.withinBudgets(h))
 }
 
 // A charge is a budget from which a successor takes one token.
@@ -206,7 +214,7 @@ func (s *State) sharedSuccessor(h *home, load int, suits func(*relay) bool) *rel
 		if s.now-r.seatedAt > s.set.Epoch.Milliseconds() {
 			break
 		}
-		if !suits(r) || !s.mayShare(r) {
+		if !suits(r) || !s.mayShare(r) || !s.earlier && slices.Contains(h.held, r) {
 			continue
 		}
 		users := r.load() + h.users

@@ -24,7 +24,7 @@
 //     lately fallen silent, a limit for the whole network applies too: the censor may be knocking
 //     them offline to see their successors. So does one for each portal, if the relay was only given up.
 //  7. A home has K (five) seats. A relay keeps its seat until the grants for it have run out.
-//     One that returns after it was replaced does not register unless its successor goes.
+//     One that returns after it was replaced does not register unless its successor goes, or is given up. It then comes before any new relay.
 //  8. A home gets no successor once a quarter of its people have paid to leave it (it is retired),
 //     since an informer is probably among the rest. Nor does one that was restored from a backup.
 //     It keeps its relay until its last identity has gone. Leaving a dead relay does not count (see blame).
@@ -86,7 +86,8 @@ const K = 5
 
 // State is everything that seating remembers.
 type State struct {
-	set Settings
+	set     Settings
+	earlier bool // see earlier.go
 
 	now        int64
 	epoch      uint64
@@ -205,6 +206,9 @@ func (s *State) Restored(era uint32) {
 				h.held, st.relay.homes = without(h.held, st.relay), without(st.relay.homes, h)
 				h.seats[i] = seat{}
 			}
+		}
+		if !s.earlier {
+			s.reseat(h)
 		}
 		s.closeHome(h)
 	}

@@ -14,6 +14,7 @@ const Whole = 10_000
 type Settings struct {
 	Genesis int64         // when epoch 0 begins
 	Epoch   time.Duration // length of an epoch
+	Lease   time.Duration // of a registration
 	Ahead   uint64        // seats are granted this many epochs ahead
 
 	Reserve   int           // fraction of relays kept out of service in calm times
@@ -60,6 +61,7 @@ func Defaults(genesis int64, epoch time.Duration, ahead uint64) Settings {
 		Genesis: genesis,
 		Epoch:   epoch,
 		Ahead:   ahead,
+		Lease:   epoch / 36, // 10 minutes
 
 		Reserve:   2500,
 		Probation: epoch,

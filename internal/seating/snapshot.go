@@ -13,8 +13,11 @@ import (
 	"example.com/hopscotch/internal/seating/table"
 )
 
-// format numbers the layout of a snapshot. See migrate.go for earlier ones.
-const format = 2
+// The formats of a snapshot, which also say what rules the state follows. See migrate.go for the first.
+const (
+	earlierFormat = 2
+	format        = 3 // identities have signs
+)
 
 // identitySize is what an identity takes in a snapshot.
 const identitySize = 29
@@ -96,7 +99,11 @@ type coder struct {
 // head codes what comes before the identities.
 func (c coder) head() {
 	s := c.s
-	c.Format(format)
+	if s.earlier {
+		c.Format(earlierFormat)
+	} else if c.Format(format); c.Before(format) {
+		s.earlier = true
+	}
 	c.long(&s.now, &s.founding)
 	c.U64(&s.epoch)
 	c.U64(&s.epochsSeen)
@@ -137,7 +144,7 @@ func (c coder) tail(pooled *[MaybeBlocked + 1][]*relay) {
 		c.homeRef(&w.home)
 		c.long(&w.due)
 	})
-	if c.lanes(s.lanes[:portLanes]); c.Before(format) {
+	if c.lanes(s.lanes[:portLanes]); c.Before(earlierFormat) {
 		c.endFirstFormat()
 		return
 	}
@@ -234,7 +241,9 @@ func (c coder) identity(key *shortKey, who *identity) {
 	c.Fixed(key[:])
 	c.U64((*uint64)(&who.home))
 	c.U32(&who.seen)
-	wire.Enum(c.Codec, &who.status, given)
+	both := uint8(who.sign)<<2 | uint8(who.status)
+	wire.Enum(c.Codec, &both, uint8(negative)<<2|uint8(given))
+	who.sign, who.status = sign(both>>2), status(both&3)
 }
 
 func (c coder) relayRef(p **relay) { codeRef(c, &c.s.relays, p, func(r *relay) Key { return r.Key }) }

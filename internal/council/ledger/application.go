@@ -63,20 +63,17 @@ func (e *engine) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBlock) 
 		e.weight = 0
 		e.snapshotBefore(before)
 	}
-	switched := e.migrating.switched()
-	digest := e.cfg.Machine.Apply([32]byte(r.Hash), r.Txs)
-	if switched != e.migrating.switched() {
-		e.weight = e.snapshotGap() // so that no later start needs the earlier Machine
+	results, err := e.apply(r, before)
+	if err != nil {
+		return nil, err
 	}
 	e.height.Store(r.Height)
 	defer e.applied.Notify()
 	e.pool.applied(r.Height, r.Txs)
 	e.weight += snapshotBytes / e.cfg.snapshotBlocks
-	response := &abci.ResponseFinalizeBlock{AppHash: e.appHash(), ValidatorUpdates: e.memberChanges(before)}
+	response := &abci.ResponseFinalizeBlock{TxResults: results, AppHash: e.appHash(), ValidatorUpdates: e.memberChanges(before)}
 	for _, entry := range r.Txs {
 		e.weight += len(entry)
-		response.TxResults = append(response.TxResults, &abci.ExecTxResult{Data: digest})
-		digest = nil
 	}
 
 	// Do not wait for a proposer that is down, or each of its turns would cost a whole timeout.
@@ -121,11 +118,13 @@ func (e *engine) snapshotBefore(state sm.State) {
 	e.snapshotting.Wait()
 	commit, save := e.blocks.LoadBlockCommit(state.LastBlockHeight), e.migrating.Freeze()
 	state = state.Copy()
+	var census []byte
+	if e.migrating.switched() {
+		census = e.audited.Census()
+	}
 	e.snapshotting.Go(func() { // No block is pruned on its account until it is durable.
 		defer e.listed.Store(nil)
-		if err := e.takeSnapshot(state, commit, save); err != nil {
-			e.cfg.Log.Error("could not take a snapshot; check that the disk has room", "err", err)
-		}
+		e.noteSoundness(e.takeSnapshot(state, commit, save, census))
 	})
 }
 

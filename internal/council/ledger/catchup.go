@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,9 +23,10 @@ import (
 
 // Every fetch has a deadline, and is from a random member, so a hostile one cannot stall catching up.
 const (
-	fetchTimeout = 5 * time.Second
-	minFetchRate = 1 << 20 // bytes a second, for a snapshot
-	blocksPath   = "/blocks/%d"
+	fetchTimeout   = 5 * time.Second
+	minFetchRate   = 1 << 20 // bytes a second, for a snapshot
+	maxSlowFetches = 10      // times that the time for a snapshot is doubled, because it ran out
+	blocksPath     = "/blocks/%d"
 )
 
 // catchUp fetches what this member lacks, until ctx ends or it has a new snapshot.
@@ -144,15 +146,30 @@ func (c *chain) fetchSnapshot(ctx context.Context, beyond int64) bool {
 		return false
 	}
 	c.cfg.Log.Info("fetching a snapshot", "height", best.Height, "bytes", best.Size)
-	err := c.get(ctx, from, "/"+best.name(), best.Size, best.timeout()+c.lag(), func(r io.Reader) error {
-		return saveSnapshot(c.dir, best, func(w io.Writer) error {
-			_, err := io.Copy(w, r)
-			return err
-		})
-	})
+	try, cancel := context.WithTimeout(ctx, (best.timeout()+c.lag())<<c.slowFetches)
+	defer cancel()
+	err := c.saveSnapshot(best, nil, func(w io.Writer) error { return c.download(try, from, best, w) })
+	if err != nil && try.Err() != nil {
+		c.slowFetches = min(c.slowFetches+1, maxSlowFetches)
+	}
 	if err != nil {
 		c.cfg.Log.Warn("could not fetch a snapshot; trying again", "err", err)
 		host.Sleep(ctx, reopenDelay)
 	}
 	return err == nil
+}
+
+// download copies a snapshot from one member. That member gives each answer a fixed time, so it may take several.
+func (c *chain) download(ctx context.Context, from Key, s snapshot, w io.Writer) error {
+	for have := int64(0); have < s.Size; {
+		var n int64
+		err := c.getFrom(ctx, from, "/"+s.name(), have, s.Size-have, (s.timeout()+c.lag())<<c.slowFetches, func(r io.Reader) (err error) {
+			n, err = io.Copy(w, r)
+			return err
+		})
+		if have += n; n == 0 {
+			return cmp.Or(err, io.ErrUnexpectedEOF)
+		}
+	}
+	return nil
 }

@@ -92,6 +92,8 @@ type chain struct {
 	sure   atomic.Bool            // see isSure
 	doubt  atomic.Pointer[error]  // why it was not, when last asked
 
+	slowFetches int // see maxSlowFetches
+
 	mu     sync.Mutex
 	wanted *checkpoint  // the highest checkpoint not yet found in the chain
 	votes  atomic.Int32 // how many members signed it

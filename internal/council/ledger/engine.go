@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -66,6 +68,7 @@ type engine struct {
 	opened int64             // the height at which it was opened
 
 	listed       atomic.Pointer[listing]
+	unsound      atomic.Bool    // see unsoundFile
 	snapshotting sync.WaitGroup // while one is being written
 
 	proposerDown bool        // the first of the next block
@@ -115,6 +118,8 @@ func (e *engine) open(ctx context.Context, fail func(error)) error {
 		return err
 	}
 	e.height.Store(state.LastBlockHeight)
+	_, err = os.Stat(filepath.Join(e.dir, unsoundFile))
+	e.unsound.Store(err == nil)
 	e.config, e.pool, e.signer = settings(e.dir), newPool(e.migrating), newSigner(e.chain)
 	own := e.signer.record()
 	if e.signedUpTo = own.Height - 1; own.Lock != nil && len(e.cfg.Peers()) == 1 {

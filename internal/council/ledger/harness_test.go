@@ -172,6 +172,8 @@ type member struct {
 	lax     bool
 	old     bool // see list
 	tooOld  func() error
+	wrap    func(*list) Machine // if set, gives the ledger another Machine
+	rate    atomic.Int64        // if set, the bytes a second that each connection it dials brings it
 	addr    atomic.Pointer[string]
 	cut     atomic.Bool
 	ledger  atomic.Pointer[Ledger]
@@ -214,8 +216,12 @@ func (c *council) start(which ...int) {
 		}
 		machine := &list{size: c.size, lax: m.lax, old: m.old, disk: c.disk}
 		machine.Load(strings.NewReader(""))
+		var wrapped Machine = machine
+		if m.wrap != nil {
+			wrapped = m.wrap(machine)
+		}
 		l, err := New(Config{
-			Dir: m.dir, Key: testKey(m.key), Machine: machine, snapshotBlocks: c.every, TooOld: m.tooOld,
+			Dir: m.dir, Key: testKey(m.key), Machine: wrapped, snapshotBlocks: c.every, TooOld: m.tooOld,
 			Era: func() Era { return *cmp.Or(m.knownEra.Load(), c.era.Load()) },
 			Peers: func() (peers []Peer) {
 				keys := machine.peers()
@@ -282,7 +288,7 @@ func (c *council) dial(ctx context.Context, from *member, index int) (net.Conn, 
 	ours, theirs := net.Pipe()
 	cut := func() bool { return from.cut.Load() || to.cut.Load() }
 	go carry(far, theirs, c.delay, cut)
-	go carry(theirs, far, c.delay, cut)
+	go carry(theirs, slowLine{far, &from.rate}, c.delay, cut)
 	return ours, nil
 }
 

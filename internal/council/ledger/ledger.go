@@ -5,6 +5,7 @@
 //   - links.go, peer.go: connections through the host's dialer, and a status that members poll from one another
 //   - pool.go: a fair quota of waiting entries for each member
 //   - catchup.go, snapshot.go, database.go: fetching the blocks or the snapshot that a member lacks
+//   - audit.go: the check of each snapshot, before older ones are dropped for it
 //   - gate.go, log.go, unstick.go: what keeps other members, or a bad log, from stopping CometBFT
 //   - checkpoint.go, signer.go, forgot.go: the rules that stop a member with an old disk from answering, or voting twice
 //   - migrate.go: the switch from an earlier program's rules
@@ -133,6 +134,7 @@ type Config struct {
 type Ledger struct {
 	cfg       Config
 	migrating *Migrating // which cfg.Machine is
+	audited   Audited
 	self      Key
 	cert      tls.Certificate
 	client    *http.Transport // takes a member's key, in hex, for a host's name
@@ -153,9 +155,13 @@ type failure struct {
 // New returns a Ledger that is idle until Run.
 func New(cfg Config) (_ *Ledger, err error) {
 	cfg.snapshotBlocks = cmp.Or(cfg.snapshotBlocks, 2048)
+	audited, ok := cfg.Machine.(Audited)
+	if !ok {
+		audited = unaudited{}
+	}
 	migrating := Migrate(cfg.Machine, cfg.Earlier)
 	cfg.Machine = migrating
-	l := &Ledger{cfg: cfg, migrating: migrating, self: Key(cfg.Key.Public().(ed25519.PublicKey))}
+	l := &Ledger{cfg: cfg, migrating: migrating, audited: audited, self: Key(cfg.Key.Public().(ed25519.PublicKey))}
 	l.client = &http.Transport{DialTLSContext: l.dialHTTP, MaxResponseHeaderBytes: 4096}
 	l.current()
 	l.cert, err = certificate(cfg.Key)

@@ -214,11 +214,19 @@ func (l *Ledger) dialHTTP(ctx context.Context, _, addr string) (net.Conn, error)
 
 // get asks a member for a path, and passes its answer to read, within bounds of size and time.
 func (l *Ledger) get(ctx context.Context, from Key, path string, limit int64, timeout time.Duration, read func(io.Reader) error) error {
+	return l.getFrom(ctx, from, path, 0, limit, timeout, read)
+}
+
+// getFrom is get, from an offset in a file.
+func (l *Ledger) getFrom(ctx context.Context, from Key, path string, offset, limit int64, timeout time.Duration, read func(io.Reader) error) error {
 	ctx, cancel := context.WithTimeout(context.WithValue(ctx, timeoutKey{}, timeout), timeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("https://%x%s", from, path), nil)
 	if err != nil {
 		return err
+	}
+	if offset > 0 {
+		request.Header.Set("Range", fmt.Sprintf("bytes=%d-", offset))
 	}
 	response, err := l.client.RoundTrip(request)
 	if err != nil {

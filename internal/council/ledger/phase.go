@@ -23,6 +23,7 @@ func (e *engine) enter(p Phase) { e.entered.Store(int32(p)) }
 type Status struct {
 	Phase   Phase
 	Why     error // it Failed, or is Unsure though it hears enough members
+	Unsound error // if the latest snapshot was: see Audited
 	Loaded  bool  // the machine has the present era's state
 	Height  int64
 	Linked  int // other members heard lately
@@ -34,6 +35,9 @@ func (l *Ledger) Status() Status {
 	s, e := Status{Linked: len(l.heard())}, l.chain.Load().engine.Load()
 	if e != nil {
 		s.Loaded, s.Height, s.Waiting = e.Era == l.cfg.Era(), e.height.Load(), e.comet.Mempool().Size()
+	}
+	if e != nil && e.unsound.Load() {
+		s.Unsound = errUnsound
 	}
 	switch f := l.stopped.Load(); {
 	case l.Ready():

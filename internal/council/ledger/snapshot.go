@@ -75,9 +75,10 @@ func measure(f *os.File, height int64) (snapshot, error) {
 	return snapshot{height, size, fmt.Sprintf("%x", h.Sum(nil))}, err
 }
 
-// saveSnapshot durably adds a snapshot to dir, and removes the oldest. If want has
+// saveSnapshot durably adds a snapshot that passes checkSnapshot, and removes the oldest. If want has
 // a hash, no other content is accepted.
-func saveSnapshot(dir string, want snapshot, write func(io.Writer) error) error {
+func (c *chain) saveSnapshot(want snapshot, census []byte, write func(io.Writer) error) error {
+	dir := c.dir
 	f, err := os.CreateTemp(dir, partialName)
 	if err != nil {
 		return err
@@ -86,11 +87,14 @@ func saveSnapshot(dir string, want snapshot, write func(io.Writer) error) error 
 	w := bufio.NewWriterSize(f, 1<<20)
 	failed := errors.Join(write(w), w.Flush(), f.Sync())
 	got, err := measure(f, want.Height)
-	if err := errors.Join(failed, err, f.Close()); err != nil {
-		return err
+	if err = errors.Join(failed, err); err == nil && want.Hash != "" && got != want {
+		err = errors.New("a member sent a snapshot that was not agreed")
 	}
-	if want.Hash != "" && got != want {
-		return errors.New("a member sent a snapshot that was not agreed")
+	if err == nil {
+		err = c.checkSnapshot(io.NewSectionReader(f, 0, got.Size), census)
+	}
+	if err := errors.Join(err, f.Close()); err != nil {
+		return err
 	}
 	if err := errors.Join(os.Rename(f.Name(), filepath.Join(dir, got.name())), host.SyncDir(dir)); err != nil {
 		return err
@@ -102,7 +106,7 @@ func saveSnapshot(dir string, want snapshot, write func(io.Writer) error) error 
 }
 
 // takeSnapshot saves the Machine as it stood after state's last block.
-func (c *chain) takeSnapshot(state sm.State, commit *types.Commit, save func(io.Writer) error) error {
+func (c *chain) takeSnapshot(state sm.State, commit *types.Commit, save func(io.Writer) error, census []byte) error {
 	// These differ between members, or point to records that a fetcher lacks.
 	state.Version.Software = ""
 	state.LastHeightValidatorsChanged = state.LastBlockHeight + 2
@@ -111,7 +115,7 @@ func (c *chain) takeSnapshot(state sm.State, commit *types.Commit, save func(io.
 	if err != nil {
 		return err
 	}
-	return saveSnapshot(c.dir, snapshot{Height: state.LastBlockHeight}, func(w io.Writer) error {
+	return c.saveSnapshot(snapshot{Height: state.LastBlockHeight}, census, func(w io.Writer) error {
 		_, stateErr := protoio.NewDelimitedWriter(w).WriteMsg(pb)
 		_, commitErr := protoio.NewDelimitedWriter(w).WriteMsg(commit.ToProto())
 		return errors.Join(stateErr, commitErr, save(w))
@@ -142,13 +146,19 @@ func loadSnapshot(dir string, m Machine) (*sm.State, *types.Commit, error) {
 
 // readSnapshot loads what takeSnapshot wrote into m.
 func readSnapshot(f io.Reader, m Machine) (*sm.State, *types.Commit, error) {
+	state, commit, err := readSnapshotHead(f)
+	return state, commit, errors.Join(err, m.Load(f))
+}
+
+// readSnapshotHead reads what comes before the Machine's state.
+func readSnapshotHead(f io.Reader) (*sm.State, *types.Commit, error) {
 	var statePB cmtstate.State
 	var commitPB cmtproto.Commit
 	_, stateErr := protoio.NewDelimitedReader(f, maxBlock).ReadMsg(&statePB)
 	_, commitErr := protoio.NewDelimitedReader(f, maxBlock).ReadMsg(&commitPB)
 	commit, _ := types.CommitFromProto(&commitPB) // there is none at height 0
 	state, err := sm.FromProto(&statePB)
-	return state, commit, errors.Join(stateErr, commitErr, err, m.Load(f))
+	return state, commit, errors.Join(stateErr, commitErr, err)
 }
 
 // removeAll removes the files that match a pattern, or else leaves them for next time.
@@ -217,7 +227,7 @@ func (c *chain) begin() (bool, error) {
 		if err := stamp(c.stamp()); err != nil {
 			return true, err
 		}
-		if err := c.takeSnapshot(state, new(types.Commit), c.cfg.Machine.Save); err != nil {
+		if err := c.takeSnapshot(state, new(types.Commit), c.cfg.Machine.Save, nil); err != nil {
 			return true, err
 		}
 	}

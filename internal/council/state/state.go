@@ -41,6 +41,7 @@ type State struct {
 	prefixes, widePrefixes tally // nodes on each; derived
 	log                    changeLog
 	changed                []record.Key // relays, in the block being applied
+	last                   *Effects     // of the last block applied, for Reconcile
 }
 
 // A member is what a council member has said in its reports.
@@ -67,13 +68,15 @@ func New(first record.Roster) (*State, error) {
 		network: network, now: time.UnixMilli(0),
 		members: map[uint16]*member{}, nodes: map[record.Key]*node{},
 		directories: map[uint32]*directory{}, relays: map[record.Key]*relay{}, prefixes: tally{}, widePrefixes: tally{},
-		seating: seating.New(Settings(first.Params), seatingGenesis),
+		seating: seating.NewEarlier(Settings(first.Params), seatingGenesis),
 	}, nil
 }
 
 // Settings returns those of a network's seating.
 func Settings(p record.Params) seating.Settings {
-	return seating.Defaults(seatingGenesis, p.Epoch, uint64(p.Ahead))
+	set := seating.Defaults(seatingGenesis, p.Epoch, uint64(p.Ahead))
+	set.Lease = p.Lease
+	return set
 }
 
 // Network returns the rosters agreed so far. It alone may be used during Apply.
@@ -117,6 +120,7 @@ type Outcome struct {
 func (s *State) Apply(block record.Hash, raw [][]byte) (*Effects, []byte) {
 	effects := &Effects{Outcomes: make([]Outcome, len(raw))}
 	s.height++
+	s.last = effects
 
 	// Member reports go first, so that everything else happens at the latest time.
 	// Only one of each member's counts, which bounds the work that a liar can cause.
@@ -149,6 +153,9 @@ func (s *State) Apply(block record.Hash, raw [][]byte) (*Effects, []byte) {
 		}
 	}
 	s.applyWanted(wanted)
+	if len(raw) > 0 && s.upgradeIsDue() { // An empty block has no digest to stop an earlier program by.
+		s.seating.Upgrade()
+	}
 	s.logSeatingChanges()
 	effects.Changed, s.changed = s.changed, nil
 	// The roster changes last, since the whole block was verified against the roster before it.
@@ -186,7 +193,7 @@ func (s *State) advance(block record.Hash) {
 	}
 	if !s.Founded() {
 		s.secret = record.Seed(record.Sum("council secret", salts))
-		s.seating = seating.New(s.seating.Settings(), s.seatingTime())
+		s.seating = seating.NewEarlier(s.seating.Settings(), s.seatingTime())
 	}
 	s.hearPortals()
 	s.seating.Advance(s.seatingTime(), s.secret.Derive("draw", block[:]))
@@ -213,6 +220,9 @@ func (s *State) digest(effects *Effects) []byte {
 		}
 		for _, n := range append(counts.Relays[:], counts.Identities, counts.Users, counts.Homes, len(s.nodes), len(s.directories)) {
 			c.U64(new(uint64(n)))
+		}
+		if !s.seating.Earlier() {
+			c.Fixed(upgradeMark[:])
 		}
 	})))
 	return sum[:]

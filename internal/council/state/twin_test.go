@@ -1,0 +1,141 @@
+package state
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"reflect"
+	"slices"
+	"testing"
+
+	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/testbed/tier"
+)
+
+var (
+	walks     = flag.Uint64("walks", 6, "how many TestAStateThatIsLoadedIsTheStateThatWasSaved takes")
+	firstWalk = flag.Uint64("first-walk", 0, "the seed of the first")
+)
+
+// A twin is saved and loaded before every block, and must stay like the state that never is.
+func TestAStateThatIsLoadedIsTheStateThatWasSaved(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	origin, tried := walkOrigin(t), coverage{}
+	for seed := *firstWalk; seed < *firstWalk+*walks; seed++ {
+		w := newWalk(origin, seed)
+		// What the earlier rules damage meanwhile must be mended.
+		upgradeAt, restoreAt := oneOf(w, 0, 0, 120), 130+w.IntN(500)
+		homes, bought := map[record.Key]record.Home{}, map[record.Key]record.Key{}
+		for i := range 250 {
+			if i == upgradeAt {
+				w.mark = func(silent Portals) Portals { return w.WithUpgradeMark(silent) }
+			}
+			if i == restoreAt {
+				w.beginEra(w.copied())
+				w.State = must(Load(w.network, w.saved())) // as the ledger does
+			}
+			fail := func(what any) { t.Fatalf("walk %d, block %d: %v", seed, i, what) }
+			twin, err := Load(w.network, w.saved())
+			if err != nil {
+				fail(err)
+			}
+			hash, block := w.block()
+			effects, digest := w.Apply(hash, encoded(block))
+			if twin.seating.Earlier() {
+				continue
+			}
+			if _, other := twin.Apply(hash, encoded(block)); !bytes.Equal(digest, other) {
+				fail("the twin has another digest")
+			}
+			if !bytes.Equal(w.saved(), (&table{State: twin, t: t}).saved()) || w.answers(w.State) != w.answers(twin) {
+				fail("the twin has another state")
+			}
+			for _, e := range block {
+				tried.add(e)
+			}
+			if uint64(w.Epoch()) < w.seating.Settings().Spent { // so nobody may have been forgotten
+				if err := w.checkHomes(block, effects, homes, bought); err != nil {
+					fail(err)
+				}
+			}
+		}
+	}
+	for what, done := range tried {
+		if !done {
+			t.Errorf("no walk has tried %s", what)
+		}
+	}
+}
+
+// checkHomes checks that each identity keeps its home, and each voucher buys one.
+func (w *walk) checkHomes(block []Entry, effects *Effects, homes map[record.Key]record.Home, bought map[record.Key]record.Key) error {
+	for _, key := range effects.Homed {
+		homes[key], _ = w.HomeOf(key)
+		for i, e := range block {
+			if q := e.HomeRequest; q != nil && q.Identity == key && !q.Claim && effects.Outcomes[i] == (Outcome{}) {
+				if _, again := bought[q.Voucher.Key]; again {
+					return fmt.Errorf("voucher %v has bought two homes", q.Voucher.Key)
+				}
+				bought[q.Voucher.Key] = key
+				break
+			}
+		}
+	}
+	for key, home := range homes {
+		if now, _ := w.HomeOf(key); now != home || w.hasHome(negative(key)) {
+			return fmt.Errorf("identity %v has lost its home, or shares it with its negative", key)
+		}
+	}
+	return nil
+}
+
+// answers returns what s tells clients and portals. Much of that is not saved, but worked out.
+func (w *walk) answers(s *State) string {
+	all := []any{s.seating.Counts(), s.prefixes, s.widePrefixes}
+	for r := range s.seating.Relays() {
+		all = append(all, r.State, r.Homes, r.Users, s.seating.Needed(r.Key), s.seating.Seats(r.Key, s.seating.Epoch()))
+	}
+	for _, q := range w.asked {
+		home, _ := s.seating.HomeOf(q.Identity)
+		prospect, relay := s.seating.Prospect(home)
+		all = append(all, prospect, relay.Key[0], s.seating.NeedsRefill(home))
+	}
+	return fmt.Sprint(all...)
+}
+
+// A coverage says which kinds of entry, and which of their fields, have been tried. It finds new ones by itself.
+type coverage map[string]bool
+
+func (c coverage) add(e Entry) {
+	c.fields(e)
+	for _, kind := range reflect.ValueOf(e).Fields() {
+		if !kind.IsZero() {
+			c.fields(kind.Elem().Interface())
+		}
+	}
+	var events control.Events
+	if e.PortalEvents == nil || e.PortalEvents.Request.Decode(&events) != nil {
+		return
+	}
+	for _, event := range events {
+		c.fields(event)
+		for change := control.Change(0); wire.Unmarshal(wire.Marshal(&control.Event{Change: change}), new(control.Event)) == nil; change++ {
+			name := fmt.Sprint("change ", change)
+			c[name] = c[name] || change == event.Change
+		}
+	}
+}
+
+// inert are the fields that a founded state ignores, or only stores.
+var inert = []string{"MemberReport.Salt", "HomeRequest.ReplyKey", "HomeRequest.Signature", "Event.Attachment", "Event.Commitment", "Event.ContactBackup"}
+
+func (c coverage) fields(of any) {
+	v := reflect.ValueOf(of)
+	for field, value := range v.Fields() {
+		name := v.Type().Name() + "." + field.Name
+		c[name] = c[name] || !value.IsZero() || slices.Contains(inert, name)
+	}
+}

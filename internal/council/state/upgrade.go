@@ -1,0 +1,63 @@
+package state
+
+import (
+	"slices"
+	"time"
+
+	"example.com/hopscotch/internal/proto/record"
+)
+
+// A council leaves seating's earlier rules by itself, in the first block after which that stops no member who is taking part.
+// A member shows that it knows the present rules by listing upgradeMark among the portals that it does not hear. An
+// earlier program keeps that list as it does any other, so the states stay alike, and takes the mark off its own.
+
+var upgradeMark = record.Key(record.Sum("seating's present rules"))
+
+// absentAfter is the time without a report after which a member is not waited for.
+const absentAfter = time.Hour
+
+// WithUpgradeMark returns what a member reports as MemberReport.Silent, if it does not hear these portals.
+func (s *State) WithUpgradeMark(silent Portals) Portals {
+	if !s.seating.Earlier() || len(silent) >= record.MaxPortals {
+		return silent
+	}
+	return append(silent, upgradeMark)
+}
+
+// NotUpgraded returns the members who have not shown that they know the present rules, while those are not in force.
+func (s *State) NotUpgraded() []record.Member {
+	return slices.DeleteFunc(slices.Clone(s.network.Roster().Members), func(m record.Member) bool {
+		return !s.seating.Earlier() || slices.Contains(s.SilentTo(m.ID), upgradeMark)
+	})
+}
+
+// upgradeIsDue reports whether a threshold of members know the present rules, and any others are absent.
+func (s *State) upgradeIsDue() bool {
+	if !s.seating.Earlier() {
+		return false
+	}
+	roster, others := s.network.Roster(), s.NotUpgraded()
+	takesPart := func(m record.Member) bool {
+		return s.members[m.ID] == nil || s.now.Sub(s.members[m.ID].Clock) < absentAfter
+	}
+	return len(roster.Members)-len(others) >= int(roster.Threshold) && !slices.ContainsFunc(others, takesPart)
+}
+
+// maxMiscount bounds the search in Reconcile.
+const maxMiscount = 1024
+
+// Reconcile is for a state whose digest of its last block is not the one that the council confirmed. The earlier
+// rules can count users that no snapshot has, so it looks for the count that the council had. It returns the digest as it then is.
+func (s *State) Reconcile(confirmed func(digest []byte) bool) []byte {
+	for users := -maxMiscount; users <= maxMiscount && s.seating.Earlier(); users++ {
+		s.seating.Miscount(users)
+		if confirmed(s.digest(s.last)) {
+			break
+		}
+		s.seating.Miscount(-users)
+	}
+	return s.digest(s.last)
+}
+
+// Census sums up what a state counts for itself, and a snapshot leaves out. It must be the same after Save and Load.
+func (s *State) Census() []byte { return s.digest(new(Effects)) }
