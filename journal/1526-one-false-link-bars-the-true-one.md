@@ -1,0 +1,13 @@
+# 1526: One try of a false link bars the true one
+
+**Found by** an independent model's test of forged links, on unchanged programs at ec0de8b0.
+
+**How it showed.** A newcomer runs `connect` for 5 s with a link to another network, of which only a gateway is up. No puzzle is solved, and no identity given. With the true link, `connect` then exits: "the saved identity belongs to another network: if you did not mean to change networks this one may be a fake, so do not use it". Only a client that has an identity should refuse (D53). A censor's link that never worked thus turns people away from the real network.
+
+**Runs.** 2 of 2. With a fresh directory the true link works.
+
+**Cause.** `chooseNetwork` goes by the saved rosters, and `watchLink` saves those as soon as they are fetched.
+
+**Likely fix, untried.** Start afresh if the wallet has no identity, parked identity, voucher or solved puzzle.
+
+**Test.** `TestALinkThatGaveNoIdentityBarsNoOther`.

@@ -1,0 +1,13 @@
+# 1529: The lines for Caddy fail in a site that rewrites paths
+
+**Found by** an independent model's test of the `web` carrier, on unchanged programs at ec0de8b0.
+
+**How it showed.** The lines that `relay --domain` prints are put first in a Caddy 2.6 site that has `try_files {path} /index.html`, as a single-page application does. After 70 s the relay is `unreachable`, and says to check those lines. The site's access log has the secret path, and the address that the portal called from.
+
+**Runs.** 2 of 2. The relay enrols behind a plain file server, and one with `encode` and `templates`, `header`, or `php_fastcgi`.
+
+**Cause.** Caddy sorts directives. `rewrite`, `uri` and `try_files` come before `handle`, whose matcher then sees the new path.
+
+**Likely fix, untried.** Match `{http.request.orig_uri.path}`. The relay ignores the path that reaches it.
+
+**Test.** `TestCaddysLinesWorkInASiteThatRewritesPaths`.
