@@ -39,6 +39,14 @@ func (n Now) SpanAt(t time.Time) timebound.Span {
 	return timebound.Span{Earliest: n.Clock.Earliest.Add(-ago), Latest: n.Clock.Latest.Add(-ago)}
 }
 
+// Surely returns the moment by which the network's time had certainly reached a date that is past.
+func (n Now) Surely(date time.Time) time.Time {
+	if !n.Clock.Known() {
+		return n.Time
+	}
+	return Earliest(n.Time, n.Time.Add(date.Sub(n.Clock.Earliest)))
+}
+
 // A Step holds the inputs and the actions of the step in progress.
 type Step struct {
 	Now

@@ -32,6 +32,7 @@ type Evidence struct {
 	Line     Line         // the client's own
 	Relay    paths.Record // the client's attempts
 	Unserved wallet.Unserved
+	Excused  time.Time // until then the line was not known to work, or the relay's portal saw a fault too
 	HeldUp   time.Time // when a move last failed, or a puzzle ended
 }
 
@@ -74,16 +75,21 @@ func Decide(e Evidence) Verdict {
 		return Verdict{Lacks: Patience}
 	case w.Prospect == message.NoneWillCome:
 		return Verdict{Reason: message.ForVacancy}
-	case w.Sealed || e.Relay.Unusable:
+	case w.Sealed:
 		return Verdict{Reason: message.ForUnusable}
 	}
 
 	v, retried := e.blame(), e.retry(e.HeldUp)
+	if e.Relay.Unusable { // That needs no word from the portal, but it may pass like any other fault.
+		v = e.retry(e.passedBy())
+	}
 	switch {
 	case v.Lacks != Nothing && !e.doubtIsOver():
 		return v
 	case retried.Lacks != Nothing:
 		return retried
+	case e.Relay.Unusable:
+		return Verdict{Reason: message.ForUnusable}
 	case e.Word.Forgotten:
 		return Verdict{Reason: message.ForVacancy}
 	case e.turnedAway():
@@ -219,13 +225,21 @@ func (e Evidence) anticipate() Verdict {
 	return v
 }
 
-// passedBy returns when a passing fault of the path to the relay would be over.
+// passedBy returns when the present fault would be over, if it were a passing one. Every fault that only the
+// client has seen gets this time, which runs only while the line works and nothing else explains the failures.
 func (e Evidence) passedBy() time.Time {
-	if e.Relay.Connected {
-		return e.Relay.Lost.Add(timing.Settle)
+	began := e.Relay.Lost
+	if !e.Relay.Connected {
+		began = began.Add(e.roundTrip()) // It may have begun while the first dial's answer was on its way.
 	}
-	return e.Relay.Lost.Add(timing.Settle + e.roundTrip()) // It may have begun while the first dial's answer was on its way.
+	if e.Fact.Carrying().After(e.Fact.Since()) && slices.ContainsFunc(e.Relay.Attempts, heldByPortal) {
+		began = machine.Latest(began, e.Now.Surely(e.Fact.Carrying()).Add(e.Fact.Gap()))
+	}
+	return e.Line.workedFor(timing.Settle, machine.Latest(began, e.Excused))
 }
+
+// heldByPortal reports whether an attempt failed as it would if the portal were too busy to say so.
+func heldByPortal(a paths.Attempt) bool { return pastTheRelay(a) && a.How != paths.TurnedAway }
 
 // seemsBlocked reports whether the relay has served its portal since it failed the client. No successor is then on its way.
 func (e Evidence) seemsBlocked() bool {
@@ -250,7 +264,7 @@ func (e Evidence) failures() (list []failure) {
 		}
 		switch {
 		case e.Line.Since.IsZero(), a.Began.Before(e.Line.Since), e.Now.Time.Sub(a.Began) > timing.EvidenceLife:
-		case a.How == paths.TurnedAway, a.Guessed && a.How != paths.Silent:
+		case a.How == paths.TurnedAway, a.How == paths.Unusable, a.Guessed && a.How != paths.Silent:
 		case a.How.Stalled() && a.Ended.Sub(a.Began) < e.blipStall():
 		case !e.Word.Forgotten && !e.Now.SpanAt(a.Began).Past(since):
 		default:

@@ -37,6 +37,7 @@ type inquiry struct {
 	surveyed  bool
 	word      Word
 	fact      fact.Fact
+	excused   time.Time // see Evidence
 
 	evidence Evidence // as of the present step
 	verdict  Verdict
@@ -67,6 +68,9 @@ func (m *Machine) onTrial() bool {
 
 func (m *Machine) inquire() {
 	m.inquiry = &inquiry{began: m.step.Time, counted: m.step.Time, hopeful: m.step.Time.Add(paths.LongStall)}
+	if m.inquiry.excused = m.step.Time; m.step.Time.Sub(m.step.Line.Heard) < m.paths.Searched() {
+		m.inquiry.excused = m.step.Line.Heard
+	}
 }
 
 // endInquiry also gives up a move, so that it is not sent again.
@@ -97,7 +101,7 @@ func (m *Machine) accused() record.Key {
 func (m *Machine) weigh() []machine.Rule {
 	q := m.inquiry
 	proven, before := q.verdict.Lacks == AFreshFact, q.evidence
-	q.evidence = Evidence{Now: m.step.Now, Word: q.word, Fact: q.fact, Line: m.controls.read(m.step.Line.RTT), Unserved: m.unserved, HeldUp: m.heldUp}
+	q.evidence = Evidence{Now: m.step.Now, Word: q.word, Fact: q.fact, Line: m.controls.read(m.step.Line.RTT), Unserved: m.unserved, Excused: q.excused, HeldUp: m.heldUp}
 	q.evidence.Relay, _ = m.paths.Record(m.accused())
 	m.paths.Linger(q.evidence.blipStall())
 	if earlier := q.evidence; proven { // What the line showed of those attempts stands, whatever it has done since.
@@ -246,6 +250,9 @@ func (m *Machine) told(e machine.Told) {
 	if e.Fact.Relay() == q.word.Relay && !e.Fact.Said().Before(q.fact.Said()) {
 		if e.Fact.State() == fact.Gone && q.fact.State() != fact.Gone {
 			q.answering = m.step.Time
+		}
+		if e.Fact.State() == fact.Serving && !q.fact.Said().IsZero() && (q.fact.State() != fact.Serving || e.Fact.Since().After(q.fact.Said().Add(timing.Beat*2))) {
+			q.excused = machine.Latest(q.excused, m.step.Surely(e.Fact.Since()))
 		}
 		q.fact = e.Fact
 	}

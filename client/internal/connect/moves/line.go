@@ -40,6 +40,20 @@ type Line struct {
 	Breaks       int           // those that ended a steady time
 	Rate         float64       // of setbacks in the last long series; 1 if there is none
 	RTT          time.Duration // the usual round trip
+	lapses       []lapse       // the oldest first
+}
+
+// A lapse is a time in which the line may have been down: from one control's answer until a later one got through.
+type lapse struct{ from, to time.Time }
+
+// workedFor returns when the line will have worked for d since some time, if it lapses no more.
+func (l Line) workedFor(d time.Duration, since time.Time) time.Time {
+	for _, p := range l.lapses {
+		if p.to.After(since) && p.from.Before(since.Add(d)) {
+			d, since = d-machine.Latest(p.from, since).Sub(since), p.to
+		}
+	}
+	return since.Add(d)
 }
 
 // A control is one exchange with a server.
@@ -77,10 +91,8 @@ func (c *controls) read(handshake time.Duration) (l Line) {
 	steady := true
 	setbacks := 0
 	for _, k := range slices.Backward(c.done) {
-		trips := time.Duration(k.trips)
-		late := k.took - trips*usual // TCP takes a round trip and 200 ms, or more, to repeat a packet.
-		broken := k.failed || late > mostLate(usual) || l.RTT > slowestControl
-		prompt := !broken && late <= usual+150*time.Millisecond
+		broken := k.failed || k.late(usual) > mostLate(usual) || l.RTT > slowestControl
+		prompt := !broken && k.prompt(usual)
 		if broken || !prompt && k.trips == 1 {
 			setbacks++
 		}
@@ -103,7 +115,35 @@ func (c *controls) read(handshake time.Duration) (l Line) {
 	if l.Rate = 1; len(c.done) >= longSeries {
 		l.Rate = float64(setbacks) / float64(len(c.done))
 	}
+	l.lapses = c.lapses(usual)
 	return l
+}
+
+func (k control) late(usual time.Duration) time.Duration {
+	return k.took - time.Duration(k.trips)*usual
+}
+
+// prompt reports whether no packet was lost. TCP takes a round trip and 200 ms, or more, to repeat one.
+func (k control) prompt(usual time.Duration) bool {
+	return !k.failed && k.late(usual) <= usual+150*time.Millisecond
+}
+
+func (c *controls) lapses(usual time.Duration) (list []lapse) {
+	var from time.Time
+	down := false
+	for _, k := range c.done {
+		ended := k.sent.Add(k.took)
+		switch {
+		case k.failed:
+			list = append(list, lapse{from, ended})
+		case !k.prompt(usual):
+			list = append(list, lapse{from, k.sent.Add(k.late(usual))})
+		case down:
+			list = append(list, lapse{from, k.sent})
+		}
+		from, down = ended, k.failed
+	}
+	return list
 }
 
 // mostLate is the most by which one lost packet can delay a control.

@@ -237,8 +237,8 @@ func TestTheOldNetworkDoesNotVouchForTheNew(t *testing.T) {
 		w.command(t, "changed", nil)
 		w.run(outage)
 		w.offline = false
-		if w.run(2500 * time.Millisecond); w.paid > 0 {
-			t.Errorf("after an outage of %v, it paid within 2.5 s", outage)
+		if w.run(5 * time.Second); w.paid > 0 {
+			t.Errorf("after an outage of %v, it paid within 5 s", outage)
 		}
 		if w.run(10 * time.Second); w.paid != 1 || !w.online() {
 			t.Fatalf("after an outage of %v: paid %d, online %v\n%s", outage, w.paid, w.online(), strings.Join(w.log, "\n"))

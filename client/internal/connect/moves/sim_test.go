@@ -52,6 +52,9 @@ var promises = map[string]promise{
 	"nobody pays for a relay's own fault":            {time.Second, (*world).aRelayFails},
 	"nor for a blip that its portal does not see":    {100 * time.Millisecond, (*world).aRelayBlips},
 	"nor for a passing fault of one path":            {time.Second, (*world).aPathFails},
+	"nor for one that follows other faults":          {time.Second, (*world).faultsFollowOneAnother},
+	"nor for a long history of them":                 {400 * time.Millisecond, (*world).aLongHistory},
+	"a relay that the machine cannot dial is left":   {time.Second, (*world).aRouteIsLost},
 	"a bad line costs no voucher and no relay":       {time.Second, (*world).theLineFails},
 	"nor does an outage of the servers":              {time.Second, (*world).serversFail},
 	"a late move is needed, and never lost":          {time.Second, (*world).aMoveIsHeldUp},
@@ -116,7 +119,7 @@ const (
 func (w *world) tamper(e *moves.Evidence) {
 	w.evidence = *e
 	if w.flaw == noFaultPasses || w.flaw == gapsAreIgnored || w.flaw == oneFailureIsEnough { // The wait hides the other two, unless faults come together.
-		e.Relay.Lost = time.Time{}
+		e.ForgetWhenTheFaultBegan()
 	}
 	f := e.Fact
 	claim := fact.Claim{Relay: f.Relay(), State: f.State(), Since: f.Since(), Heard: f.Heard(), Gap: f.Gap(), Carrying: f.Carrying()}

@@ -40,6 +40,7 @@ type world struct {
 	offline      bool
 	earlyProxy   bool          // a local proxy says "succeeded" before it dials, and its round trip is taken for the line's
 	resets       bool          // while the line is down, what is sent fails at once
+	noRoute      bool          // the machine lacks the family of the first relay's address, so dials of that fail at once
 	dropsUDP     bool          // its queue is full, and only TCP gets through
 	muteGateways bool          // the first line.Pings of them ignore pings
 	allMute      bool          // and so do the rest
@@ -363,7 +364,7 @@ func (w *world) cross(id machine.ID, packets int, timeout time.Duration, dropped
 // exchange calls answered when a relay has answered, or a gateway if that is nil.
 func (w *world) exchange(id machine.ID, r *relay, f flight, answered func()) {
 	dropped := func() bool {
-		return r != nil && (r.state == blocked || r.state == dead || r.state == away || r.state == shut || w.dropsUDP && f == datagrams)
+		return r != nil && (w.unroutable(r) || r.state == blocked || r.state == dead || r.state == away || r.state == shut || w.dropsUDP && f == datagrams)
 	}
 	timeout := f.trips*w.rtt + f.wait
 	w.cross(id, f.out, timeout, dropped, func() {
@@ -397,7 +398,13 @@ func (w *world) end(id machine.ID, e machine.Event) {
 	}
 }
 
+func (w *world) unroutable(r *relay) bool { return w.noRoute && r == w.relays[0] }
+
 func (w *world) dial(id machine.ID, r *relay) {
+	if w.unroutable(r) {
+		w.later(time.Millisecond, func() { w.end(id, machine.DialFailed{ID: id, Unusable: true}) })
+		return
+	}
 	greeted := func() {
 		w.step(machine.Reached{ID: id, Stage: tunnel.ReachedRelay})
 		refusal := map[string]*tunnel.FullError{full: tunnel.ErrPortalFull, capped: tunnel.ErrRelayFull, feigns: tunnel.ErrRelayFull, unseated: tunnel.ErrNotInService}[r.state]
@@ -448,7 +455,7 @@ func (w *world) carry(c *conn) {
 		if w.patience > 0 {
 			lateAfter, passes = w.patience, passes && c.State == tunnel.Up
 		}
-		lineFails := w.offline || w.random.Float64() > math.Pow(1-w.loss, 2) || w.dropsUDP && kinds.Kind(r.Contact.Carrier) == kinds.UDP
+		lineFails := w.offline || w.unroutable(r) || w.random.Float64() > math.Pow(1-w.loss, 2) || w.dropsUDP && kinds.Kind(r.Contact.Carrier) == kinds.UDP
 		switch silence := w.now.Sub(c.heard); {
 		case bytes == 0 && c.Answered && c.Owed == 0:
 			c.heard = w.now

@@ -46,6 +46,7 @@ type tries struct {
 	reached   tunnel.Stage // the furthest that any has got
 	gained    time.Time    // when one first got there
 	refused   bool         // one has ended in an error
+	unusable  time.Time    // when the first ended that this machine could not make
 	holeless  bool         // the relay is behind NAT, and has opened no hole since the last round
 }
 
@@ -158,6 +159,9 @@ func (m *Machine) dial(r *relay, n, most int) {
 	if r.round = now; r.started == 0 {
 		r.first, r.gained, r.full = now, now, nil
 	}
+	if len(r.open) == 0 && r.explained() { // If these fail in another way, that is a new fault.
+		r.lost = now
+	}
 	spare, leads := len(r.open)+n-most, r.reached > tunnel.ReachedNothing
 	r.open = slices.DeleteFunc(r.open, func(d dial) bool {
 		if leads && d.stage == r.reached {
@@ -234,7 +238,7 @@ func (m *Machine) Reached(e machine.Reached) (used bool) {
 	if r.open[i].stage = e.Stage; e.Stage > r.reached {
 		r.reached, r.gained = e.Stage, m.step.Time
 	}
-	if r.unusable = false; e.Stage < tunnel.ReachedPortal {
+	if e.Stage < tunnel.ReachedPortal {
 		return false
 	}
 	r.open = slices.Delete(r.open, i, i+1)
@@ -262,6 +266,12 @@ func (m *Machine) DialFailed(e machine.DialFailed) {
 		m.turnedAway(r, d.began, e.Full)
 		return
 	}
-	r.refused, r.unusable = true, e.Unusable
-	r.note(Attempt{Began: d.began, Ended: m.step.Time, How: r.how(), Guessed: d.guessed})
+	how := Unusable
+	if !e.Unusable {
+		r.refused = true
+		how = r.how()
+	} else if r.unusable.IsZero() {
+		r.unusable = m.step.Time
+	}
+	r.note(Attempt{Began: d.began, Ended: m.step.Time, How: how, Guessed: d.guessed})
 }

@@ -61,10 +61,19 @@ type Machine struct {
 type connection struct {
 	via     *relay // nil if it is through a lifeline
 	began   time.Time
-	service Service
+	service Service // the most that any spell has given
+	spell   spell
 	counted bool       // it has stalled, and that has been held against its relay
 	watched time.Time  // until when its latest stall is waited out: see Linger
 	test    machine.ID // see Machine.Test
+}
+
+// A spell is a connection's work since it last stalled. Each must earn its own service, which undoes what the stall cost the relay.
+type spell struct {
+	began   time.Time
+	service Service
+	stalled uint64 // what the connection had delivered by then
+	served  uint64 // and by the end of the last spell that served
 }
 
 func (c connection) exists() bool { return !c.began.IsZero() }
@@ -121,7 +130,7 @@ const (
 
 // Rules returns what there is to do.
 func (m *Machine) Rules(outlook Outlook) (rules []machine.Rule) {
-	if m.state == OnRelay && m.conn.service != Served {
+	if m.state == OnRelay && m.conn.spell.service != Served {
 		return []machine.Rule{{At: m.step.Time.Add(goodLife / 3)}} // The tunnel does not say when that changes.
 	}
 	if !m.Adrift() {
@@ -162,7 +171,7 @@ func (m *Machine) setConnection(c connection) {
 // Tunnel takes the state of the connection. If that is through a relay it returns
 // the relay, and the service that the connection has just attained, if any.
 func (m *Machine) Tunnel(e machine.Tunnel) (via wallet.Relay, gained Service, ok bool) {
-	r, before := m.conn.via, m.conn.service
+	r := m.conn.via
 	switch {
 	case !m.conn.exists():
 	case r == nil:
@@ -170,8 +179,11 @@ func (m *Machine) Tunnel(e machine.Tunnel) (via wallet.Relay, gained Service, ok
 	case e.State == tunnel.Up:
 		if m.state != OnRelay {
 			r.failed = slices.DeleteFunc(r.failed, func(a Attempt) bool { return a.How.Stalled() && a.Ended.Equal(m.conn.watched) })
+			if m.conn.service == Served {
+				m.conn.spell.began = m.step.Time
+			}
 		}
-		m.noteService(e)
+		gained = m.noteService(e)
 		m.enter(OnRelay)
 	case e.Full != nil:
 		if m.enter(Searching); m.conn.service != Served {
@@ -179,15 +191,12 @@ func (m *Machine) Tunnel(e machine.Tunnel) (via wallet.Relay, gained Service, ok
 		}
 		m.turnedAway(r, m.step.Time, e.Full)
 	case m.state == OnRelay:
-		m.noteService(e)
+		gained = m.noteService(e)
 		m.enter(Searching)
 		m.noteStall(e)
 	}
 	if ok = r != nil; ok {
 		via = r.Relay
-	}
-	if m.conn.service > before {
-		gained = m.conn.service
 	}
 	if e.State == tunnel.Down {
 		m.setConnection(connection{})
@@ -195,17 +204,19 @@ func (m *Machine) Tunnel(e machine.Tunnel) (via wallet.Relay, gained Service, ok
 	return via, gained, ok
 }
 
-// noteService forgets the failures that the connection's traffic has disproved.
-func (m *Machine) noteService(e machine.Tunnel) {
-	c, r := &m.conn, m.conn.via
+// noteService forgets the failures that the connection's traffic has disproved, and returns any service that it has just attained.
+func (m *Machine) noteService(e machine.Tunnel) (gained Service) {
+	c, s, r := &m.conn, &m.conn.spell, m.conn.via
 	answeredUntil := m.step.Time.Add(-max(e.Owed, 3*m.step.Line.RTT)) // The silence at its end does not count.
 	switch {
-	case c.service == Served:
-	case e.Delivered >= tunnel.TestBytes, e.Answered && answeredUntil.Sub(c.began) > goodLife:
-		c.service, r.history = Served, history{}
-	case c.service == Nothing && e.Delivered >= leastProgress:
-		c.service, r.empties, r.rests = Something, 0, machine.Backoff{}
+	case s.service == Served:
+	case e.Delivered >= s.served+tunnel.TestBytes, e.Answered && answeredUntil.Sub(s.began) > goodLife:
+		gained, r.history = Served, history{}
+	case s.service == Nothing && e.Delivered >= s.stalled+leastProgress:
+		gained, r.empties, r.rests = Something, 0, machine.Backoff{}
 	}
+	s.service, c.service = max(s.service, gained), max(c.service, gained)
+	return gained
 }
 
 // noteStall counts a connection that has not served as cut short, or as empty.
@@ -215,6 +226,10 @@ func (m *Machine) noteStall(e machine.Tunnel) {
 		r.lost = now
 	}
 	if c.service == Served {
+		if c.spell.service == Served {
+			c.spell.served = e.Delivered
+		}
+		c.spell.service, c.spell.stalled = Nothing, e.Delivered
 		return
 	}
 	began := machine.Latest(now.Add(-e.Owed), m.resumed)
@@ -255,7 +270,7 @@ func (m *Machine) Untested() bool {
 
 // use ends the search with a dial that has reached a portal.
 func (m *Machine) use(r *relay, id machine.ID) {
-	m.setConnection(connection{via: r, began: m.step.Time})
+	m.setConnection(connection{via: r, began: m.step.Time, spell: spell{began: m.step.Time}})
 	m.step.Do(machine.Use{ID: id, ExpectFreeze: r.frozen(m.step.Time)})
 	m.enter(OnRelay)
 	i := slices.Index(m.relays, r)

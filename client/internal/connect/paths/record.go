@@ -22,6 +22,7 @@ type How int
 const (
 	Silent     How = iota // nothing came back over TCP, where even a busy relay's kernel answers
 	Unproven              // the relay did not prove its key
+	Unusable              // this machine could not dial it: see machine.DialFailed
 	Swallowed             // it did, and no portal answered
 	Empty                 // the connection was used, and delivered nothing
 	Cut                   // it delivered a little, and stalled
@@ -41,15 +42,14 @@ type Attempt struct {
 
 // history is what a relay has done since a connection through it last served.
 type history struct {
-	failed   []Attempt // the latest that have ended
-	since    time.Time // when the first began, if there are any
-	lost     time.Time // when the last stall began that may have been a fault by itself
-	stalls   int       // connections that stalled
-	cuts     int       // those that were Cut
-	lastCut  time.Time
-	froze    bool // one fell silent, and was not closed, while the relay was frozen
-	empties  int  // those that were Empty, since one delivered something
-	unusable bool
+	failed  []Attempt // the latest that have ended
+	since   time.Time // when the first began, if there are any
+	lost    time.Time // when the last stall or dial began that may have met a fault of its own
+	stalls  int       // connections that stalled
+	cuts    int       // those that were Cut
+	lastCut time.Time
+	froze   bool // one fell silent, and was not closed, while the relay was frozen
+	empties int  // those that were Empty, since one delivered something
 
 	restUntil time.Time         // it is not dialled before this
 	full      *tunnel.FullError // why it is resting; nil if that is because its connections were empty
@@ -61,6 +61,12 @@ func (h *history) note(a Attempt) {
 		h.since = a.Began
 	}
 	h.failed = append(h.failed[max(0, len(h.failed)+1-MaxOpen):], a)
+}
+
+// explained reports whether the last attempt failed for a cause that says nothing against the path.
+func (h *history) explained() bool {
+	n := len(h.failed)
+	return n > 0 && (h.failed[n-1].How == TurnedAway || h.failed[n-1].How == Unusable)
 }
 
 func (h *history) suspect() bool { return h.stalls >= suspectStalls }
@@ -86,14 +92,14 @@ func (r *relay) how() How {
 type Record struct {
 	Attempts  []Attempt     // the oldest first
 	Since     time.Time     // when they began, though the first may have been forgotten
-	Lost      time.Time     // when the present outage began: that is Since, unless a connection has worked in between
+	Lost      time.Time     // when the present fault began: that is Since, unless a connection has worked or another fault has ended in between
 	Dialled   time.Time     // since when every dial has failed; zero if the relay is suspect
 	Gained    time.Time     // when a dial last got further than those before it; zero if none has got anywhere
 	ExtraRTT  time.Duration // see wallet.Relay
 	Connected bool          // its last connection is still open
 	OverUDP   bool
 	Frozen    bool
-	Unusable  bool // see machine.DialFailed
+	Unusable  bool // so was the latest attempt
 }
 
 // Record returns a relay's record, and whether the relay is known.
@@ -102,7 +108,7 @@ func (m *Machine) Record(key record.Key) (_ Record, known bool) {
 	if r == nil {
 		return Record{}, false
 	}
-	rec := Record{Attempts: slices.Clone(r.failed), ExtraRTT: r.ExtraRTT, Connected: r == m.conn.via, OverUDP: r.overUDP(), Frozen: r.frozen(m.step.Time), Unusable: r.unusable}
+	rec := Record{Attempts: slices.Clone(r.failed), ExtraRTT: r.ExtraRTT, Connected: r == m.conn.via, OverUDP: r.overUDP(), Frozen: r.frozen(m.step.Time)}
 	if rec.Since = r.first; len(r.failed) > 0 {
 		rec.Since = r.since
 	}
@@ -117,6 +123,9 @@ func (m *Machine) Record(key record.Key) (_ Record, known bool) {
 		rec.Attempts = append(rec.Attempts, Attempt{Began: d.began, How: r.how(), Guessed: d.guessed})
 	}
 	slices.SortStableFunc(rec.Attempts, func(a, b Attempt) int { return a.Began.Compare(b.Began) })
+	if n := len(rec.Attempts); n > 0 && rec.Attempts[n-1].How == Unusable && !r.unusable.IsZero() {
+		rec.Unusable, rec.Lost = true, r.unusable
+	}
 	return rec, true
 }
 
