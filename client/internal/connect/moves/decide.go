@@ -81,7 +81,7 @@ func Decide(e Evidence) Verdict {
 
 	v, retried := e.blame(), e.retry(e.HeldUp)
 	if e.Relay.Unusable { // That needs no word from the portal, but it may pass like any other fault.
-		v = e.retry(e.passedBy())
+		v = e.outlasted()
 	}
 	switch {
 	case v.Lacks != Nothing && !e.doubtIsOver():
@@ -236,6 +236,15 @@ func (e Evidence) passedBy() time.Time {
 		began = machine.Latest(began, e.Now.Surely(e.Fact.Carrying()).Add(e.Fact.Gap()))
 	}
 	return e.Line.workedFor(timing.Settle, machine.Latest(began, e.Excused))
+}
+
+// outlasted says what is lacking to show that the relay has failed since then.
+func (e Evidence) outlasted() Verdict {
+	v := e.retry(e.passedBy())
+	if v.Lacks == Nothing && e.Line.Until.Before(e.passedBy()) {
+		v.Lacks = SteadyLine // It may be down still.
+	}
+	return v
 }
 
 // heldByPortal reports whether an attempt failed as it would if the portal were too busy to say so.

@@ -207,7 +207,7 @@ func (m *Machine) giveUpControl() {
 func (m *Machine) controlEnded(f *machine.Failure) {
 	c, now := &m.controls, m.step.Time
 	c.open.took, c.open.failed = now.Sub(c.open.sent), f != nil
-	if n := len(c.done); n > 0 && now.Sub(c.done[n-1].sent) > controlLife {
+	if n := len(c.done); n > 0 && now.Sub(c.done[n-1].sent)-c.done[n-1].took > controlLife {
 		c.done = nil
 	}
 	for len(c.done) >= longSeries && now.Sub(c.done[0].sent) > controlLife {
