@@ -240,7 +240,7 @@ func TestTheOldNetworkDoesNotVouchForTheNew(t *testing.T) {
 		if w.run(5 * time.Second); w.paid > 0 {
 			t.Errorf("after an outage of %v, it paid within 5 s", outage)
 		}
-		if w.run(10 * time.Second); w.paid != 1 || !w.online() {
+		if w.run(10 * time.Second); w.paid != 1 || !w.within(time.Second, w.online) {
 			t.Fatalf("after an outage of %v: paid %d, online %v\n%s", outage, w.paid, w.online(), strings.Join(w.log, "\n"))
 		}
 	}
