@@ -73,7 +73,7 @@ func (m *member) dispatch(ctx context.Context, from netip.AddrPort, req *message
 		return m.vouch(ctx, req)
 	case message.KindHome:
 		defer m.counts.homeLatency.ObserveSince(time.Now())
-		return m.homeRequest(ctx, req)
+		return explainRefusal(req, m.homeRequest(ctx, req))
 	case message.KindQuestion:
 		return m.question(req)
 	case message.KindJoin:

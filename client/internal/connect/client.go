@@ -109,6 +109,8 @@ type Client struct {
 	invitationEffort int                  // of the voucher that Invite is waiting for, or 0
 	unspent          map[record.Seed]bool // spares that this run began and has not offered, by their seeds
 	drawn            record.Seed          // of the last puzzle that this run began
+	earned           record.Seed          // of the last voucher that this run had signed
+	aside            map[record.Seed]bool // see setAside
 	unsaved          *wallet.Spare        // an invitation's, which may not be redeemed until its seed is on the disk
 	view             machine.View         // as of the machine's last step
 	puzzleStatus     Status               // of the puzzle being solved, if any
@@ -138,7 +140,7 @@ func New(cfg Config) (*Client, error) {
 	cfg.PuzzleCap = cmp.Or(cfg.PuzzleCap, ladder.DailyCap)
 	cfg.DormantAfter = cmp.Or(cfg.DormantAfter, 30*time.Second)
 	c := &Client{cfg: cfg, clock: cfg.Host.NewClock(), tunnel: tunnel.NewClient(), wallet: w, view: machine.View{Phase: machine.Idle}}
-	c.inviting, c.unspent = make(chan struct{}, 1), map[record.Seed]bool{}
+	c.inviting, c.unspent, c.aside = make(chan struct{}, 1), map[record.Seed]bool{}, map[record.Seed]bool{}
 	c.lastView.Store(new(c.view))
 	c.clock.Restore(w.Clock)
 	c.loaded, c.loadedSeen = host.Steady(), map[record.Key]time.Time{}

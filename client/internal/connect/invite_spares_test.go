@@ -195,7 +195,7 @@ func TestAnInvitationThatIsKeptAsASpareGoesToNobodyElse(t *testing.T) {
 				return reply
 			}
 			if owner != (record.Key{}) && owner != q.Identity {
-				return message.Decline(message.Refused, "")
+				return message.Worthless("")
 			}
 			owner = q.Identity
 			return reply

@@ -207,7 +207,7 @@ func TestACopiedWalletDoesNotGiveAVoucherThatAFriendHasUsed(t *testing.T) {
 		w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
 			var q message.HomeRequest
 			if req.Kind == message.KindHome && req.Decode(&q) == nil && q.Identity == saved.Spares[0].Voucher.Key {
-				return message.Decline(message.Refused, "")
+				return message.Worthless("")
 			}
 			return reply
 		}

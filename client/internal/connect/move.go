@@ -81,11 +81,13 @@ func (c *Client) move(ctx context.Context, id machine.ID, req discover.HomeReque
 		case f == nil:
 			c.moved(*req.Offer, answer)
 			return
-		case f.Refused || f.Unknown:
+		case f.Refused:
 			c.dropSpare(*req.Offer)
 			c.noteRefusal(*req.Offer)
 			c.wg.Go(c.save)
-			f.Refused, f.RetryAfter = true, 0
+			f.RetryAfter = 0
+		case f.Unknown || errors.Is(err, discover.ErrRefused):
+			c.setAside(*req.Offer)
 		case f.Reason == string(discover.NoHome) && f.RetryAfter >= ladder.LongHint: // Another rung may have one.
 			c.wallet.Climb.PutOff(c.servers.Epoch(), c.effortOf(*req.Offer))
 			c.needsMoreEffort = true

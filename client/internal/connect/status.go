@@ -101,6 +101,6 @@ func failure(err error) *machine.Failure {
 	}
 	return &machine.Failure{
 		Reason: err.Error(), RetryAfter: lookup.DefaultHint,
-		Unknown: errors.Is(err, discover.ErrUnknown), Refused: errors.Is(err, discover.ErrRefused), Stay: errors.Is(err, discover.ErrStay),
+		Unknown: errors.Is(err, discover.ErrUnknown), Refused: errors.Is(err, discover.ErrWorthless), Stay: errors.Is(err, discover.ErrStay),
 	}
 }

@@ -72,7 +72,7 @@ func (c *Client) validSpares() (spares []wallet.Spare, efforts []int) {
 
 // spare returns the voucher to spend next, or nil. One that may have been spent comes before its equals, lest a move cost two.
 func (c *Client) spare() *wallet.Spare {
-	spares, efforts := c.validSpares()
+	spares, efforts := c.sparesToOffer()
 	i := c.wallet.Climb.Choose(c.servers.Epoch(), efforts)
 	if i < 0 {
 		return nil
@@ -99,9 +99,10 @@ func (c *Client) anyoneIsWaiting() bool { return c.userIsWaiting() || c.invitati
 // wantedEffort returns the effort of the puzzle to solve now, or 0.
 func (c *Client) wantedEffort() int {
 	_, efforts := c.validSpares()
+	_, offerable := c.sparesToOffer()
 	climb, epoch := c.wallet.Climb, c.servers.Epoch()
 	switch bid := climb.Bid(epoch); {
-	case c.userIsWaiting() && (len(efforts) == 0 || slices.Max(efforts) < bid):
+	case c.userIsWaiting() && (len(offerable) == 0 || slices.Max(offerable) < bid):
 		return bid
 	case c.invitationEffort > 0 && c.spareToGive(c.invitationEffort) == nil:
 		return c.invitationEffort
@@ -224,6 +225,7 @@ func (c *Client) getVoucher(ctx context.Context, effort int, waiting bool) error
 			begun := p.Voucher.Epoch - min(p.Voucher.Epoch, network.Params().Ahead+1)
 			w.Spares = slices.DeleteFunc(slices.Clone(w.Spares), func(s wallet.Spare) bool { return !c.validIn(begun, s.Voucher) })
 			w.AddSpare(p.Spare)
+			c.earned = p.Seed
 			if p.Seed == c.drawn { // An earlier run that could not save may have finished and spent any other.
 				c.unspent[p.Seed] = true
 			}

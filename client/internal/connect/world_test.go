@@ -305,14 +305,14 @@ func (w *world) asMember(id uint16, req *message.RawRequest) message.Reply {
 		var r message.HomeRequest
 		req.Decode(&r)
 		if r.Verify(network) != nil || r.Voucher != nil && !w.honours(r.Voucher) {
-			return message.Decline(message.Refused, "")
+			return message.Worthless("")
 		}
 		if r.Voucher == nil && w.homes[r.Identity] == 0 {
 			return message.Decline(message.Unknown, "")
 		}
 		if r.Claim {
 			if owner, used := w.owners[r.Voucher.Key]; used && owner != r.Identity {
-				return message.Decline(message.Refused, "")
+				return message.Worthless("")
 			}
 			return message.Answer(&message.Decision{Result: message.Claimed})
 		} else if r.Voucher != nil {

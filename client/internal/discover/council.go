@@ -3,6 +3,7 @@ package discover
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -14,10 +15,12 @@ import (
 	"example.com/hopscotch/internal/proto/timebound"
 )
 
-// These are returned only if a threshold of members agree, since the caller then discards a voucher or an identity.
+// These are returned only if a threshold of members agree, since the caller may then discard a puzzle, a voucher or an identity.
 var (
 	ErrRefused = errors.New("the council refused the request")
-	ErrUnknown = errors.New("the council does not know this identity")
+	// ErrWorthless is the ErrRefused that is about the voucher itself.
+	ErrWorthless = fmt.Errorf("%w: the voucher is spent, expired, void or forged", ErrRefused)
+	ErrUnknown   = errors.New("the council does not know this identity")
 )
 
 // maxCouncilHint is the longest that a client goes without asking the council again.
@@ -79,11 +82,15 @@ func (c *Client) askCouncil(ctx context.Context, roster *record.Roster, q counci
 		statuses := make(map[message.Status]int)
 		var hints, homeless []time.Duration
 		var versions []uint32
+		worthless := 0
 		for _, reply := range replies {
 			statuses[reply.Status]++
 			versions = append(versions, reply.Roster)
 			if reply.Status == message.Retry {
 				hints = append(hints, reply.RetryAfter)
+			}
+			if reply.IsWorthless() {
+				worthless++
 			}
 			if reply.IsNoHome() {
 				homeless = append(homeless, reply.RetryAfter)
@@ -100,6 +107,8 @@ func (c *Client) askCouncil(ctx context.Context, roster *record.Roster, q counci
 			return nil
 		case refusalIsFinal && statuses[message.Unknown] >= threshold:
 			return ErrUnknown
+		case refusalIsFinal && refusals >= threshold && worthless >= honest:
+			return ErrWorthless
 		case refusalIsFinal && refusals >= threshold:
 			return ErrRefused
 		case len(homeless) >= honest:

@@ -214,7 +214,7 @@ func (t *homeTally) missing(rounds int, _ bool) int {
 	return max(1, int(t.roster.Threshold)-parts)
 }
 
-// Claim has the council keep an invitation's voucher for a spare's seed. The error is ErrRefused if that is too late.
+// Claim has the council keep an invitation's voucher for a spare's seed. The error is ErrWorthless if that is too late.
 func (c *Client) Claim(ctx context.Context, s wallet.Spare) error {
 	roster, kept := c.network.Roster(), 0
 	return c.askCouncil(ctx, roster, councilQuery{

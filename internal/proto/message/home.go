@@ -40,7 +40,7 @@ const AvoidIPv6 = 255
 //   - Without one it is a check-in, which fetches that answer again.
 //
 // Every member gets the same home request, so that the council orders it once. One from an
-// identity that the council has forgotten is Unknown; a voucher that is no good is Refused.
+// identity that the council has forgotten is Unknown; for a voucher that is no good, see Worthless.
 type HomeRequest struct {
 	Identity record.Key
 	Epoch    uint32 // the present one, so that an old request cannot be replayed as a check-in
@@ -152,6 +152,8 @@ const (
 	Claimed
 	// NoHome: there is none to give for this voucher. It comes only in a Retry: see NoHomeYet.
 	NoHome
+	// NoGood: the voucher is spent, expired, void or forged. It comes only in a Refused: see Worthless.
+	NoGood
 )
 
 // A Decision is one member's answer to a HomeRequest.
@@ -198,6 +200,18 @@ func NoHomeYet(after time.Duration) Reply {
 // IsNoHome reports whether r, which answers a HomeRequest, is from NoHomeYet.
 func (r Reply) IsNoHome() bool {
 	return r.Status == Retry && len(r.Body) == 1 && Result(r.Body[0]) == NoHome
+}
+
+// Worthless returns the refusal of a voucher that can never buy a home. No other makes a client give one up.
+func Worthless(reason string) Reply {
+	reply := Decline(Refused, reason)
+	reply.Body = []byte{byte(NoGood)}
+	return reply
+}
+
+// IsWorthless reports whether r, which answers a HomeRequest, is from Worthless.
+func (r Reply) IsWorthless() bool {
+	return r.Status == Refused && len(r.Body) > 0 && Result(r.Body[0]) == NoGood
 }
 
 // SealPart sets Part, for the holder of a home request's ReplyKey.
