@@ -66,12 +66,6 @@ type Config struct {
 // ErrClosed is returned by a Client that has been closed.
 var ErrClosed = errors.New("the client is closed")
 
-// A save that takes longer than diskPatience is not waited for, and the Status says diskHangs.
-const (
-	diskPatience = 5 * time.Second
-	diskHangs    = "the disk does not answer"
-)
-
 // A Client is one user of a network. It is safe for concurrent use.
 type Client struct {
 	cfg        Config
@@ -88,6 +82,7 @@ type Client struct {
 
 	saving, notifying sync.Mutex    // keep saves, and calls of OnStatus, in order
 	inviting          chan struct{} // filled by the call of Invite that is being served
+	saveFailed        chan struct{} // wakes keepSaving
 	changed           host.Notifier // after each update
 	relayPort         atomic.Pointer[relayPort]
 	lastView          atomic.Pointer[machine.View] // for those that cannot take the lock
@@ -141,6 +136,7 @@ func New(cfg Config) (*Client, error) {
 	cfg.DormantAfter = cmp.Or(cfg.DormantAfter, 30*time.Second)
 	c := &Client{cfg: cfg, clock: cfg.Host.NewClock(), tunnel: tunnel.NewClient(), wallet: w, view: machine.View{Phase: machine.Idle}}
 	c.inviting, c.unspent, c.aside = make(chan struct{}, 1), map[record.Seed]bool{}, map[record.Seed]bool{}
+	c.saveFailed = make(chan struct{}, 1)
 	c.lastView.Store(new(c.view))
 	c.clock.Restore(w.Clock)
 	c.loaded, c.loadedSeen = host.Steady(), map[record.Key]time.Time{}
@@ -203,9 +199,10 @@ func chooseNetwork(cfg Config, saved []record.Roster) (*record.Network, error) {
 	return nil, nil
 }
 
-// Close ends the tunnel and everything in progress.
+// Close ends the tunnel and everything in progress. It fails if the wallet could not be saved.
 func (c *Client) Close() error {
 	c.mu.Lock()
+	first := c.ctx.Err() == nil
 	c.cancel()
 	c.mu.Unlock()
 	c.wg.Wait()
@@ -213,7 +210,10 @@ func (c *Client) Close() error {
 	if c.servers != nil {
 		c.servers.Close()
 	}
-	return nil
+	if !first { // The Store may be another Client's by now.
+		return nil
+	}
+	return c.saveAtClose()
 }
 
 // enter makes a caller's work part of the Client's: Close ends the context returned, and waits for leave.
@@ -258,6 +258,7 @@ func (c *Client) begin() {
 	if !c.started && c.ctx.Err() == nil {
 		c.started = true
 		c.wg.Go(c.run)
+		c.wg.Go(c.keepSaving)
 	}
 }
 
@@ -333,55 +334,4 @@ func (c *Client) snapshot() wallet.Wallet {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return *c.wallet
-}
-
-// save writes the wallet out, and is saveOrFail for those who carry on if the disk fails.
-// That loses nothing: the voucher in the old wallet still redeems to the same home.
-// A disk that hangs is treated as one that fails, and is given the wallet once it answers.
-func (c *Client) save() {
-	c.mu.Lock()
-	if c.nextSave == nil {
-		done := make(chan struct{})
-		c.nextSave = done
-		c.wg.Go(func() {
-			defer close(done)
-			c.saveOrFail()
-		})
-	}
-	done, hung := c.nextSave, c.status.SaveError == diskHangs
-	c.mu.Unlock()
-	if hung {
-		return
-	}
-	select {
-	case <-done:
-	case <-time.After(diskPatience):
-		c.update(func() {
-			if c.writing {
-				c.status.SaveError = diskHangs
-			}
-		})
-	}
-}
-
-// saveOrFail returns nil once the wallet, as it was at the call, is durable. After an
-// error the disk may hold it or an older one, and the Status says what went wrong.
-func (c *Client) saveOrFail() error {
-	c.saving.Lock()
-	defer c.saving.Unlock()
-	c.mu.Lock()
-	w := *c.wallet
-	c.nextSave, c.writing = nil, true
-	c.mu.Unlock()
-	w.Rosters, w.Gateways, w.Clock = c.servers.Network().Rosters(0), c.servers.Guards(), c.clock.Save()
-	w.Fronts, w.Ways = c.servers.Network().Fronts(), c.experience.Worked()
-	if c.clock.Span().Past(w.GaveUntil) {
-		w.Gave = nil
-	}
-	problem, err := "", c.cfg.Store.Save(w.Encode())
-	if err != nil {
-		problem = err.Error()
-	}
-	c.update(func() { c.status.SaveError, c.writing = problem, false })
-	return err
 }
