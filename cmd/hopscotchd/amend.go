@@ -72,18 +72,6 @@ func addPartyFlags(fs *cli.Flags) *partyChanges {
 	return c
 }
 
-// madeIn reports whether the network has had these changes.
-func (c *partyChanges) madeIn(n *record.Network) bool {
-	lists := func(fingerprint string) func(record.Roster) bool {
-		return func(r record.Roster) bool {
-			return slices.ContainsFunc(founding.Descriptors(&r), func(d founding.Descriptor) bool { return strings.EqualFold(d.Fingerprint(), fingerprint) })
-		}
-	}
-	missing := func(d founding.Descriptor) bool { return !lists(d.Fingerprint())(*n.Roster()) }
-	notRemoved := func(f string) bool { return lists(f)(*n.Roster()) || !slices.ContainsFunc(n.Rosters(0), lists(f)) }
-	return !slices.ContainsFunc(c.add, missing) && !slices.ContainsFunc(c.remove, notRemoved)
-}
-
 var approveCommand = cli.Command{
 	Name:    "approve",
 	Arg:     "[AMENDMENT]",
@@ -108,7 +96,7 @@ waits until all those that it lists are running, and reach one another. Until th
 				return cli.Usagef("give either an amendment's file, or --add and --remove")
 			} else if fs.NArg() > 0 {
 				next, err = cli.ParseFile(fs.Arg(0), founding.ParseAmendment, `draft an amendment with "hopscotchd amend"`)
-			} else if learnRosters(); parties.madeIn(n) {
+			} else if learnRosters(); founding.HasPassed(n, parties.add, parties.remove) {
 				fmt.Println("It has passed already.")
 				return nil
 			} else {

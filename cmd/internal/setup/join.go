@@ -107,21 +107,27 @@ func (m *machine) amendmentFor(ctx context.Context, n *record.Network) (string, 
 	if err != nil {
 		return "", err
 	}
-	listed := founding.Descriptors(n.Roster())
-	i := slices.IndexFunc(listed, own.Displaces)
+	listed := slices.DeleteFunc(founding.Descriptors(n.Roster()), func(d founding.Descriptor) bool { return !own.Displaces(d) })
 	switch {
-	case i >= 0 && listed[i].Same(own):
+	case len(listed) == 1 && listed[0].Same(own):
 		return "", nil
 	case m.inventory.Link == nil:
 		return "", fmt.Errorf(`[key.%s] is not this machine's key: find out why, and replace it with what "hopscotchd prepare" prints here`, m.Name)
 	case own.Portal != nil && !m.newOperator && !slices.ContainsFunc(n.Roster().Portals, func(p record.Portal) bool { return p.Operator == own.Portal.Operator }):
 		return "", fmt.Errorf("no listed portal has the key in %s: copy that file from another of yours, or if this is your first, give --new-operator", m.state(operatorKey))
-	case i < 0:
-		return "--add " + own.Text(), nil
-	case m.Role == "gateway" && m.Fronts != nil && listed[i].Gateway.Key == own.Gateway.Key && listed[i].Gateway.Pin == own.Gateway.Pin:
-		return "", nil // It signs its own fronts and zone.
+	case len(listed) == 1 && m.Role == "gateway" && m.Fronts != nil && differInFronts(*listed[0].Gateway, *own.Gateway):
+		return "", nil
 	}
-	return "--remove " + listed[i].Fingerprint() + " --add " + own.Text(), nil
+	var flags string
+	for _, d := range listed {
+		flags += "--remove " + d.Fingerprint() + " "
+	}
+	return flags + "--add " + own.Text(), nil
+}
+
+// differInFronts reports whether two entries differ at most in the fronts and the zone, which a gateway signs itself.
+func differInFronts(a, b record.Gateway) bool {
+	return a.Key == b.Key && a.Pin == b.Pin && a.URL == b.URL
 }
 
 func (m *machine) signFronts(ctx context.Context) error {

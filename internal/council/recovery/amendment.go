@@ -62,13 +62,12 @@ func (w *Witnesses) holdUp() []witness {
 	switch {
 	case a.excused:
 		return nil
-	case len(a.stay)-len(lacking) < needed:
+	case w.tally.disks(a.stay, lacking) < needed:
 		return lacking
 	case a.height > w.tally.saved:
 		return w.tally.behind(a.height)
 	case a.draft != nil:
-		all := w.tally.witnesses
-		if lacking = w.lacking(all); len(all)-len(lacking) < QuorumOf(len(all)).Save {
+		if lacking = w.lacking(w.tally.witnesses); !w.tally.savesWithout(lacking) {
 			return lacking
 		}
 	}

@@ -70,7 +70,7 @@ func (w *Witnesses) depositAt(ctx context.Context, g record.Gateway) {
 
 // dueAt returns the deposit to make at a gateway now, or nil.
 func (w *Witnesses) dueAt(g record.Gateway, roster *record.Roster) *control.Deposit {
-	who, status := gatewayWitness(g), w.Ledger.Status()
+	who, status := gatewayWitness(roster, g), w.Ledger.Status()
 	d := &control.Deposit{Roster: roster.Version}
 	serving := status.Phase == ledger.Serving
 	urgent := serving && w.needs(who)
@@ -109,7 +109,7 @@ func (w *Witnesses) deposit(ctx context.Context, client *gatewayhttp.Client, g r
 	if offer := directory.NextRoster(w.Network, reply); err == nil && offer != nil {
 		_, _ = client.Ask(ctx, offer) // or else with the next deposit
 	}
-	var held control.Deposit
+	var held control.HeldDeposit
 	if err != nil || reply.Decode(&held) != nil {
 		return false
 	}
@@ -117,14 +117,17 @@ func (w *Witnesses) deposit(ctx context.Context, client *gatewayhttp.Client, g r
 	if len(held.Checkpoint) == 0 {
 		said = forgetful
 	}
-	w.take(gatewayWitness(g), roster, held.Checkpoint, reply.Roster, said)
+	who := gatewayWitness(roster, g)
+	w.lock().vaults[who] = held.Vault
+	w.mu.Unlock()
+	w.take(who, roster, held.Checkpoint, reply.Roster, said)
 
 	w.lock()
 	defer w.mu.Unlock()
-	r := w.receipts[gatewayWitness(g)]
+	r := w.receipts[who]
 	if r.asked = asked; held.Draft != nil {
 		r.draft = held.Draft.Hash()
 	}
-	w.receipts[gatewayWitness(g)] = r
+	w.receipts[who] = r
 	return true
 }

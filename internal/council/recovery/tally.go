@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/server/founding"
 )
@@ -30,8 +31,11 @@ type witness struct {
 	gateway record.Gateway
 }
 
-// gatewayWitness counts a gateway once, though it may be listed with several fronts.
-func gatewayWitness(g record.Gateway) witness {
+// gatewayWitness counts a gateway once, though a roster may list it with several fronts or URLs.
+func gatewayWitness(r *record.Roster, g record.Gateway) witness {
+	if i := slices.IndexFunc(r.Gateways, g.SameServer); i >= 0 {
+		g = r.Gateways[i]
+	}
 	g.Front, g.IP = "", netip.Addr{}
 	return witness{gateway: g}
 }
@@ -46,7 +50,7 @@ func (w witness) String() string {
 
 func gatewaysOf(r *record.Roster) (all []witness) {
 	for _, g := range r.Gateways {
-		if w := gatewayWitness(g); !slices.Contains(all, w) {
+		if w := gatewayWitness(r, g); !slices.Contains(all, w) {
 			all = append(all, w)
 		}
 	}
@@ -75,11 +79,12 @@ type tally struct {
 	roster    *record.Roster
 	witnesses []witness
 	words     map[witness]word
-	recalls   map[witness]word  // of portals, as to drafts
-	heights   map[witness]int64 // of the member's own block whose checkpoint each last showed
-	applied   int64             // by the member
-	saved     int64             // the highest that a quorum have had
-	wanted    int64             // the highest that anything waits for
+	recalls   map[witness]word              // of portals, as to drafts
+	heights   map[witness]int64             // of the member's own block whose checkpoint each last showed
+	vaults    map[witness]control.VaultName // by which gateways last answered
+	applied   int64                         // by the member
+	saved     int64                         // the highest that a quorum have had
+	wanted    int64                         // the highest that anything waits for
 }
 
 // follow takes the newest roster. A new era starts afresh.
@@ -88,7 +93,7 @@ func (t *tally) follow(r *record.Roster) {
 		return
 	}
 	if t.roster == nil || !t.roster.SameEra(r) {
-		*t = tally{words: map[witness]word{}, recalls: map[witness]word{}, heights: map[witness]int64{}}
+		*t = tally{words: map[witness]word{}, recalls: map[witness]word{}, heights: map[witness]int64{}, vaults: map[witness]control.VaultName{}}
 	}
 	t.roster, t.witnesses = r, witnessesOf(r)
 }
@@ -99,16 +104,30 @@ func (t *tally) show(w witness, height int64) {
 	if height <= t.saved {
 		return
 	}
-	var higher []int64
 	for _, w := range t.witnesses {
-		if t.heights[w] > t.saved {
-			higher = append(higher, t.heights[w])
+		if h := t.heights[w]; h > t.saved && t.savesWithout(t.behind(h)) {
+			t.saved = h
 		}
 	}
-	if surplus := len(higher) - QuorumOf(len(t.witnesses)).Save; surplus >= 0 {
-		slices.Sort(higher)
-		t.saved = higher[surplus]
+}
+
+// savesWithout reports whether the other witnesses are enough for a save.
+func (t *tally) savesWithout(lacking []witness) bool {
+	return t.disks(t.witnesses, lacking) >= QuorumOf(len(t.witnesses)).Save
+}
+
+// disks counts those of some witnesses that are not lacking. Entries with no key or pin may lead to one gateway, whose vault counts once.
+func (t *tally) disks(some, lacking []witness) int {
+	count, seen := len(some)-len(lacking), map[control.VaultName]bool{}
+	for _, w := range some {
+		if name := t.vaults[w]; name != (control.VaultName{}) && !slices.Contains(lacking, w) {
+			if seen[name] {
+				count--
+			}
+			seen[name] = true
+		}
 	}
+	return count
 }
 
 // behind returns the witnesses that have not shown a height.
@@ -122,7 +141,7 @@ func (t *tally) savedWith(w witness, height int64) bool {
 		return true
 	}
 	others := slices.DeleteFunc(t.behind(height), func(o witness) bool { return o == w })
-	return len(t.witnesses)-len(others) >= QuorumOf(len(t.witnesses)).Save
+	return t.savesWithout(others)
 }
 
 // hearing returns the witnesses of a roster that a restart has yet to hear, and whether it can do without them.

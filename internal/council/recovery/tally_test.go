@@ -29,7 +29,7 @@ func TestNoRestartMissesASave(t *testing.T) {
 		for set := range uint(1) << n {
 			var x tally
 			x.follow(roster)
-			x.show(gatewayWitness(record.Gateway{URL: "unlisted"}), 7)
+			x.show(gatewayWitness(roster, record.Gateway{URL: "unlisted"}), 7)
 			for i, w := range x.witnesses {
 				if x.show(w, 3); set>>i&1 == 1 {
 					x.show(w, 7)

@@ -105,6 +105,14 @@ func (g Gateway) Validate() error {
 	return nil
 }
 
+// SameServer reports whether two entries show that they are for one gateway. An entry from before gateways had keys may have a pin.
+func (g Gateway) SameServer(o Gateway) bool {
+	if g.Key != (Key{}) && o.Key != (Key{}) {
+		return g.Key == o.Key
+	}
+	return g.Pin == o.Pin && (g.Pin != Hash{} || g.URL == o.URL && g.Addr == o.Addr)
+}
+
 // AsFront returns g without its key.
 func (g Gateway) AsFront() Gateway {
 	g.Key = Key{}

@@ -3,6 +3,7 @@ package directory
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -41,7 +42,19 @@ type box struct {
 	file    string
 	writing sync.Mutex
 	writes  *rate.Limiter
-	held    atomic.Pointer[control.Deposit]
+	held    atomic.Pointer[control.HeldDeposit]
+}
+
+// A savedDeposit is the content of a depositFile. Earlier programs wrote only the Deposit.
+type savedDeposit struct {
+	control.HeldDeposit
+	network record.Hash
+}
+
+func (d *savedDeposit) Code(c *wire.Codec) {
+	if d.HeldDeposit.Code(c); c.More() {
+		d.network.Code(c)
+	}
 }
 
 // Vault returns the deposits that are kept beside a mirror's files.
@@ -52,15 +65,19 @@ func (v *Vault) open(member uint16) (*box, error) {
 	if found, ok := v.boxes.Load(member); ok {
 		return found.(*box), nil
 	}
-	b, held := &box{file: fmt.Sprintf(depositFile, member), writes: rate.NewLimiter(rate.Every(DepositInterval), depositBurst)}, new(control.Deposit)
+	b := &box{file: fmt.Sprintf(depositFile, member), writes: rate.NewLimiter(rate.Every(DepositInterval), depositBurst)}
 	data, err := os.ReadFile(filepath.Join(v.source.Dir, b.file))
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, errors.New("the gateway cannot read its disk")
 	}
-	if wire.Unmarshal(data, held) != nil {
-		held = new(control.Deposit) // as after a lost disk
+	saved := savedDeposit{network: v.source.Network.ID()}
+	if wire.Unmarshal(data, &saved) != nil || saved.network != v.source.Network.ID() {
+		saved = savedDeposit{} // as after a lost disk
 	}
-	b.held.Store(held)
+	if saved.Vault == (control.VaultName{}) {
+		rand.Read(saved.Vault[:])
+	}
+	b.held.Store(&saved.HeldDeposit)
 	found, _ := v.boxes.LoadOrStore(member, b)
 	return found.(*box), nil
 }
@@ -87,7 +104,7 @@ func (v *Vault) Answer(req *message.RawRequest) message.Reply {
 }
 
 // keep returns what is durable, which includes all that is newer in d. So a replay, or a member that has gone back, erases nothing.
-func (v *Vault) keep(from record.Key, d *control.Deposit) (*control.Deposit, error) {
+func (v *Vault) keep(from record.Key, d *control.Deposit) (*control.HeldDeposit, error) {
 	roster, saved := v.source.Network.Roster(), v.source.saved.Load()
 	member, listed := roster.MemberByKey(from)
 	if listed {
@@ -113,7 +130,7 @@ func (v *Vault) keep(from record.Key, d *control.Deposit) (*control.Deposit, err
 	if next.Draft == held.Draft && !b.writes.Allow() {
 		return nil, errors.New("too many deposits")
 	}
-	err = v.source.write(b.file, wire.Marshal(next))
+	err = v.source.write(b.file, wire.Marshal(&savedDeposit{*next, v.source.Network.ID()}))
 	if v.source.disk.Note("deposits", err); err != nil {
 		return nil, errors.New("the gateway cannot write to its disk")
 	}
@@ -132,7 +149,7 @@ func (v *Vault) Depositors(within time.Duration) (n int) {
 }
 
 // merge returns held itself, unless d has something newer.
-func merge(held, d *control.Deposit) *control.Deposit {
+func merge(held *control.HeldDeposit, d *control.Deposit) *control.HeldDeposit {
 	next, result := *held, held
 	if d.Height > 0 && cmp.Or(cmp.Compare(d.Era, held.Era), cmp.Compare(d.Roster, held.Roster), cmp.Compare(d.Height, held.Height)) > 0 {
 		next.Era, next.Roster, next.Height, next.Checkpoint, result = d.Era, d.Roster, d.Height, d.Checkpoint, &next

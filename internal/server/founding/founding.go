@@ -108,7 +108,9 @@ func (d Descriptor) Same(o Descriptor) bool {
 }
 
 // Displaces reports whether a roster can list only one of the two.
-func (d Descriptor) Displaces(o Descriptor) bool { return d.name() == o.name() }
+func (d Descriptor) Displaces(o Descriptor) bool {
+	return d.name() == o.name() || d.Gateway != nil && o.Gateway != nil && d.Gateway.SameServer(*o.Gateway)
+}
 
 // name is a member's, portal's or lifeline's key, or a gateway's URL.
 func (d Descriptor) name() string {
@@ -189,8 +191,8 @@ func list(r *record.Roster, d Descriptor, id uint16) {
 }
 
 // draft lists the descriptors. Those who have sat on the council keep their IDs, and
-// the others get IDs that were never used.
-func draft(params record.Params, descriptors []Descriptor, earlier []record.Roster) (record.Roster, error) {
+// the others get IDs that were never used. The first kept of them are listed already, so they hold up no amendment.
+func draft(params record.Params, descriptors []Descriptor, kept int, earlier []record.Roster) (record.Roster, error) {
 	ids, last := map[record.Key]uint16{}, uint16(0)
 	for _, r := range earlier {
 		for _, m := range r.Members {
@@ -199,8 +201,8 @@ func draft(params record.Params, descriptors []Descriptor, earlier []record.Rost
 	}
 	r := record.Roster{Version: uint32(len(earlier)), Params: params}
 	for i, c := range descriptors {
-		if slices.ContainsFunc(descriptors[:i], c.Displaces) {
-			return r, fmt.Errorf("%v would be listed twice: to change a listing, remove the old one too", c)
+		if j := slices.IndexFunc(descriptors[:i], c.Displaces); j >= 0 && i >= kept {
+			return r, fmt.Errorf("%v would be listed twice: to change a listing, remove the old one too, which is %s", c, descriptors[j].Fingerprint())
 		}
 		var id uint16
 		if c.Member != nil {
@@ -217,7 +219,7 @@ func draft(params record.Params, descriptors []Descriptor, earlier []record.Rost
 
 // Found returns a new network.
 func Found(params record.Params, descriptors []Descriptor) (*record.Network, error) {
-	r, err := draft(params, descriptors, nil)
+	r, err := draft(params, descriptors, 0, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -235,11 +237,14 @@ func Amend(n *record.Network, params record.Params, add []Descriptor, remove []s
 	for _, fingerprint := range remove {
 		i := slices.IndexFunc(descriptors, func(d Descriptor) bool { return d.Fingerprint() == strings.ToLower(fingerprint) })
 		if i < 0 {
+			if now, _ := listings(n, fingerprint); len(now) > 0 {
+				return record.Roster{}, fmt.Errorf("the server that had the fingerprint %q is still listed, with another: %v", fingerprint, now[0])
+			}
 			return record.Roster{}, fmt.Errorf("nothing listed has the fingerprint %q: see \"hopscotchd show\"", fingerprint)
 		}
 		descriptors = slices.Delete(descriptors, i, i+1)
 	}
-	next, err := draft(params, append(descriptors, add...), n.Rosters(0))
+	next, err := draft(params, append(descriptors, add...), len(descriptors), n.Rosters(0))
 	if err != nil {
 		return next, err
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 // A Deposit is what a council member leaves with a gateway, in case the council loses its disks.
-// It is Signed under Network.EraID. The answer is the Deposit that the gateway then has on its disk for that member.
+// It is Signed under Network.EraID. The answer is a HeldDeposit.
 type Deposit struct {
 	Roster uint32 // the version in the member's state, which the gateway must have saved first
 
@@ -28,6 +28,21 @@ func (d *Deposit) Code(c *wire.Codec) {
 	c.U64(&d.Height)
 	c.Bytes(&d.Checkpoint, MaxCheckpoint)
 	wire.Option(c, &d.Draft)
+}
+
+// A VaultName is drawn by a gateway for each member, so that the member can tell when two URLs lead to one disk.
+type VaultName [16]byte
+
+// A HeldDeposit is what a gateway has on its disk for one member.
+type HeldDeposit struct {
+	Deposit
+	Vault VaultName // zero if the gateway is too old to have one
+}
+
+func (d *HeldDeposit) Code(c *wire.Codec) {
+	if d.Deposit.Code(c); c.More() {
+		c.Fixed(d.Vault[:])
+	}
 }
 
 // DraftStatement says that no other roster may take this one's version. Only a restore acts on it.
