@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"example.com/hopscotch/cmd/internal/cli"
+	"example.com/hopscotch/internal/council"
 	"example.com/hopscotch/internal/council/recovery"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/keyspace/placement"
@@ -61,10 +62,16 @@ A declaration cannot be taken back.`,
 			if err != nil {
 				return fmt.Errorf("%w\nAn epoch could get two directories without it. If it has been replaced, fetch the newest network file. If it is lost for good, name it with --without", err)
 			}
+			if *replace {
+				amendment = nil
+			}
 			// An amendment waits only for the gateways that it keeps, so those that answered may never have heard of one.
 			skipped := func(g record.Gateway) bool { return slices.Contains(without, g.URL) }
 			if slices.ContainsFunc(n.Roster().Gateways, skipped) && !*newest {
 				return fmt.Errorf("not every gateway of roster %d was asked, so there may be a later roster, and this restore would split the network. Get the newest network file from any operator or server. If there is none newer, add --newest", n.Roster().Version)
+			}
+			if err := checkRules(n.Roster(), amendment); err != nil {
+				return err
 			}
 			if recovery.Superseded(fs.Arg(0), n) && !*again {
 				return fmt.Errorf("the council has been restored since %s was copied, and a member joins era %d by being started. If that era is lost too, and has no backup, add --again", fs.Arg(0), n.Roster().Era)
@@ -81,7 +88,7 @@ A declaration cannot be taken back.`,
 				return err
 			}
 			shared := filepath.Join(*dir, "origin")
-			if amendment != nil && !*replace {
+			if amendment != nil {
 				if err := recovery.DeclareAmendment(*dir, seed, n, origin, *amendment); err != nil {
 					return err
 				}
@@ -91,6 +98,9 @@ A declaration cannot be taken back.`,
 				return host.WriteFile(shared, origin, 0o600)
 			}
 			origin = recovery.NameEra(*dir, n, origin, h.Now())
+			if err := recovery.CheckEra(n, origin, h.Now()); err != nil {
+				return err
+			}
 			next, err := recovery.Declare(*dir, seed, n, origin, *replace)
 			if err != nil {
 				return err
@@ -101,4 +111,17 @@ A declaration cannot be taken back.`,
 			return host.WriteFile(shared, origin, 0o600)
 		})
 	},
+}
+
+// checkRules refuses to sign for rosters under which this program's members would not run.
+func checkRules(rosters ...*record.Roster) error {
+	for _, r := range rosters {
+		if r == nil {
+			continue
+		}
+		if err := council.CheckRevision(r); err != nil {
+			return fmt.Errorf("nothing was signed, since the restore must be made by a version that can run this council: %w", err)
+		}
+	}
+	return nil
 }

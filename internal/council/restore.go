@@ -56,7 +56,7 @@ func (m *member) followRosters(ctx context.Context) {
 	for ; ctx.Err() == nil; host.Sleep(ctx, askWhenStopped) {
 		var keys []byte
 		m.machine.view(func(s *state.State) { keys = recovery.PublicKeys(s) })
-		recovery.NoteKeys(m.Dir, keys)
+		recovery.NoteKeys(m.Dir, m.Network.ID(), keys)
 		m.readOperatorFiles()
 		_, well := m.id()
 		if well {

@@ -11,15 +11,12 @@
 package recovery
 
 import (
-	"bytes"
 	"crypto/sha256"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"example.com/hopscotch/internal/council/ledger"
@@ -35,39 +32,6 @@ const (
 	keysFile        = "council-keys"
 	LedgerDir       = "data/ledger"
 )
-
-// An origin file ends with the number and the name of the era that it is for, and eraMark.
-const eraMark = "hopscotch era"
-
-// withEra returns an origin file that is for an era.
-func withEra(file []byte, era uint32, name record.EraName) []byte {
-	file, _, _ = cutEra(file)
-	return slices.Concat(file, binary.BigEndian.AppendUint32(nil, era), name[:], []byte(eraMark))
-}
-
-// cutEra reverses withEra. The era is 0 if the file names none.
-func cutEra(file []byte) (rest []byte, era uint32, name record.EraName) {
-	rest, marked := bytes.CutSuffix(file, []byte(eraMark))
-	start := len(rest) - 4 - len(name)
-	if !marked || start < 0 {
-		return file, 0, name
-	}
-	return rest[:start], binary.BigEndian.Uint32(rest[start:]), record.EraName(rest[start+4:])
-}
-
-// NameEra makes an origin file ready for Declare. The first operator draws the era, and the others take it from the file.
-// A council of one always draws its own, since the file may have begun an era before.
-func NameEra(dir string, n *record.Network, file []byte, now time.Time) []byte {
-	if _, era, _ := cutEra(file); era != 0 && len(n.Roster().Members) > 1 {
-		return file
-	}
-	origin, _ := splitOrigin(file)
-	if earlier, _ := ReadRoster(dir, DeclarationFile, n); earlier != nil && earlier.Origin == sha256.Sum256(origin) {
-		return withEra(file, earlier.Era, earlier.EraName) // The command is being repeated.
-	}
-	era, name := n.Roster().NewEra(now)
-	return withEra(file, era, name)
-}
 
 // Declare signs, for the member in dir, the roster that begins the next era from a file that NameEra has returned.
 // Two rosters of one version could both pass, so it signs a second only if told to replace the first.
@@ -85,11 +49,14 @@ func Declare(dir string, seed record.Seed, n *record.Network, origin []byte, rep
 	if err != nil {
 		return nil, err
 	}
-	if noted, err := os.ReadFile(filepath.Join(dir, keysFile)); err == nil && !bytes.Equal(noted, PublicKeys(s)) {
-		return nil, fmt.Errorf("the backup does not have the council's keys, which are in %s: trust neither it nor whoever made it", keysFile)
+	if err := checkKeys(dir, s); err != nil {
+		return nil, err
 	}
 	next.Version, next.Origin = next.Version+1, sha256.Sum256(origin)
 	next.FirstEpoch = s.FirstUndrawn(next.Params.EpochAt(time.Unix(int64(next.Era), 0)))
+	if err := n.Follows(next); err != nil {
+		return nil, fmt.Errorf("the era could never begin: %w", err)
+	}
 	earlier, err := ReadRoster(dir, DeclarationFile, n)
 	if err != nil && !replace {
 		return nil, fmt.Errorf("%w. It may have declared another origin: see --replace, and the operating guide", err)
@@ -126,6 +93,9 @@ func DeclareAmendment(dir string, seed record.Seed, n *record.Network, origin []
 	if err != nil {
 		return err
 	}
+	if err := checkKeys(dir, s); err != nil {
+		return err
+	}
 	if !s.Key().CanPassTo(&next) || !s.TagKey().CanPassTo(&next) {
 		return errors.New("an amendment may have passed that keeps too few of the backup's members: use a newer copy, or see --replace, and the operating guide")
 	}
@@ -145,14 +115,6 @@ func saveDeclaration(dir string, n *record.Network, next record.Roster) error {
 		return err
 	}
 	return host.WriteJSON(filepath.Join(dir, DeclarationFile), next, 0o600)
-}
-
-// PublicKeys returns the council's two keys as text, or nil until both are made.
-func PublicKeys(s *state.State) []byte {
-	if s.Key().Public() == nil || s.TagKey().Public() == nil {
-		return nil
-	}
-	return fmt.Appendf(nil, "%x\n%x\n", s.Key().Public(), s.TagKey().Public())
 }
 
 // ReadRoster returns the roster in one of the operator's files, if that is yet to pass.
@@ -195,13 +157,4 @@ func Declared(dir string, n *record.Network) (*record.Roster, error) {
 // AddDeclaredRosters adds those that the member in dir keeps beside its declaration, as far as they verify.
 func AddDeclaredRosters(dir string, n *record.Network) {
 	addRosters(filepath.Join(dir, RostersFile), n)
-}
-
-// NoteKeys writes down the council's PublicKeys, once. Declare checks an origin against them,
-// so that whoever made the origin cannot put in keys of their own.
-func NoteKeys(dir string, keys []byte) {
-	path := filepath.Join(dir, keysFile)
-	if _, err := os.Stat(path); err != nil && keys != nil {
-		_ = host.WriteFile(path, keys, 0o600) // The caller keeps trying.
-	}
 }

@@ -1,0 +1,53 @@
+package council
+
+import (
+	"encoding/binary"
+	"math"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/council/recovery"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/testbed/fakeclock"
+)
+
+// runAndBackUp returns a backup of a council that has served, and is stopped.
+func (w *world) runAndBackUp() string {
+	w.found(7, 40, clients(10))
+	w.home(w.members[0], w.homeRequest(seedOf("client", 5), nil, nil))
+	time.Sleep(2 * askWhenStopped)
+	w.stopAll()
+	return w.backUp(w.members[0])
+}
+
+func TestAnErasNumberIsTheTimeOfItsRestore(t *testing.T) {
+	t.Parallel()
+	fakeclock.Run(t, func(t *testing.T) {
+		time.Sleep(time.Until(time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)))
+		w := newWorld(t, 4, testParams())
+		origin, now := w.named(w.members[0], w.runAndBackUp()), time.Now()
+		for _, clock := range []time.Duration{0, -time.Minute, 72 * time.Hour} {
+			if err := recovery.CheckEra(w.network, origin, now.Add(clock)); err != nil {
+				t.Errorf("%v later: %v", clock, err)
+			}
+		}
+		number := origin[len(origin)-len("hopscotch era")-len(record.EraName{})-4:]
+		for _, era := range []int64{math.MaxUint32, now.Unix() + 3600, now.AddDate(-1, 0, 0).Unix(), 7} {
+			if binary.BigEndian.PutUint32(number, uint32(era)); recovery.CheckEra(w.network, origin, now) == nil {
+				t.Errorf("era %d would be signed", era)
+			}
+		}
+	})
+}
+
+func TestAnEarlierNetworksKeysHoldUpNoRestore(t *testing.T) {
+	t.Parallel()
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t, 4, testParams())
+		must(0, os.WriteFile(filepath.Join(w.members[0].dir, "council-keys"), []byte("aa\nbb\n"), 0o600))
+		recovery.NoteKeys(w.members[1].dir, record.Hash{1}, []byte("aa\nbb\n"))
+		w.declare(w.runAndBackUp(), w.members[:2]...)
+	})
+}
