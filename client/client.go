@@ -253,5 +253,5 @@ func (c *Client) Lookup(ctx context.Context) (Region, error) {
 // Status returns what the Client is doing.
 func (c *Client) Status() Status { return c.inner.Status() }
 
-// Close ends the tunnel and every connection in it.
+// Close ends the tunnel and every connection in it. It fails if the Store still cannot save.
 func (c *Client) Close() error { return c.inner.Close() }

@@ -123,7 +123,7 @@ func declareConnection(fs *cli.Flags) *connection {
 
 func clientStore(dir string) client.Store { return client.Dir(filepath.Join(dir, "data")) }
 
-func (c *connection) run(ctx context.Context, p cli.Process) error {
+func (c *connection) run(ctx context.Context, p cli.Process) (err error) {
 	tunnel.LimitMemory()
 	if err := c.escapeTUN(p.Host); err != nil {
 		return err
@@ -144,7 +144,7 @@ func (c *connection) run(ctx context.Context, p cli.Process) error {
 	if err != nil {
 		return err
 	}
-	defer user.Close()
+	defer func() { err = cmp.Or(user.Close(), err) }()
 	p.Metrics.Check("tunnel", func() error {
 		if user.Status().Phase != client.Connected {
 			return errors.New("not connected")
