@@ -336,7 +336,7 @@ func TestAGatewayShowsThatMembersAndPortalsWentBack(t *testing.T) {
 		w.await("the gateway has a checkpoint that covers the newcomer", func() bool {
 			var held control.Deposit
 			data, _ := os.ReadFile(filepath.Join(vault, "deposit-1"))
-			return wire.Unmarshal(data, &held) == nil && held.Height >= now.Height
+			return wire.UnmarshalPrefix(data, &held) == nil && held.Height >= now.Height
 		})
 		putBack()
 		m.checkpoint = old
