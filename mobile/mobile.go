@@ -113,7 +113,7 @@ func start(cfg *Config, listener Listener, h *host.Host, tun device.TUN) (*Clien
 	}
 
 	c := &Client{inner: inner, port: ln.Addr().(*net.TCPAddr).Port, password: rand.Text()}
-	server := proxy.Proxy{Dial: direct.Route(sockets, inner.DialContext), Password: c.password}
+	server := proxy.Proxy{Dial: direct.Route(h, inner.DialContext), Password: c.password}
 	server.Obstacle = func() string { return inner.Status().Obstacle }
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
@@ -121,7 +121,7 @@ func start(cfg *Config, listener Listener, h *host.Host, tun device.TUN) (*Clien
 	running.Go(func() { inner.Connect(ctx) })
 	if tun != nil {
 		running.Go(func() {
-			if err := device.Serve(ctx, tun, device.Config{Tunnel: inner.DialContext, Direct: &direct, Sockets: sockets, NameServers: h.VPN.NameServers}); err != nil {
+			if err := device.Serve(ctx, tun, device.Config{Tunnel: inner.DialContext, Direct: &direct, Host: h, NameServers: h.VPN.NameServers}); err != nil {
 				c.lostVPN.Store(true)
 				host.Wake(changed)
 			}

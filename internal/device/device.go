@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"slices"
 	"sync"
 	"time"
 
@@ -24,7 +23,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
 	"gvisor.dev/gvisor/pkg/tcpip/transport/udp"
 
-	"example.com/hopscotch/internal/carrier"
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proxy"
 	"example.com/hopscotch/internal/proxy/flows"
 	"example.com/hopscotch/internal/tunnel"
@@ -48,9 +47,9 @@ const (
 type Config struct {
 	// Tunnel is a client's DialContext.
 	Tunnel proxy.DialFunc
-	// Direct lists the networks that are reached through Sockets instead.
-	Direct  *proxy.Direct
-	Sockets carrier.Sockets
+	// Direct lists the networks that are reached through Host instead.
+	Direct *proxy.Direct
+	Host   *host.Host
 	// NameServers returns those of the network that the device is on. They may be the
 	// censor's, so the portal answers in their place, as it does at any private address.
 	NameServers func() []netip.Addr
@@ -140,12 +139,7 @@ func (d *device) begin() bool {
 func (d *device) dial(ctx context.Context, network, target string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	dial := d.dialTunnel
-	if addr, _ := netip.ParseAddrPort(target); !slices.Contains(DNSPorts, addr.Port()) {
-		dial = d.Direct.Route(d.Sockets, dial)
-	}
-	conn, err := dial(ctx, network, target)
-	return tunnel.Guard(conn), err
+	return d.Direct.Route(d.Host, d.dialTunnel)(ctx, network, target)
 }
 
 func (d *device) report(err error) {

@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sys/unix"
 	"golang.zx2c4.com/wireguard/tun"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proxy"
 	"example.com/hopscotch/internal/tunnel"
 )
@@ -89,7 +90,7 @@ func newMachine(t *testing.T) *machine {
 	m, served := &machine{t: t, sites: make(chan *end, 1)}, make(chan error)
 	ctx, cancel := context.WithCancel(context.Background())
 	go func() {
-		served <- Serve(ctx, created, Config{Tunnel: m.dialTunnel, Direct: new(proxy.Direct), NameServers: func() []netip.Addr { return nil }})
+		served <- Serve(ctx, created, Config{Tunnel: m.dialTunnel, Direct: new(proxy.Direct), Host: new(host.Host), NameServers: func() []netip.Addr { return nil }})
 	}()
 	m.stop = sync.OnceFunc(func() {
 		cancel()

@@ -19,10 +19,6 @@ const (
 	plainAnswer = 512
 )
 
-// DNSPorts are those of plain DNS, and of DNS over TLS or QUIC. They are never reached
-// directly, since a network that a person lists may well have their provider's name server.
-var DNSPorts = []uint16{53, 853}
-
 // providersOwn are private too, though netip does not say so. The last has [NameServer].
 var providersOwn = []netip.Prefix{netip.MustParsePrefix("100.64.0.0/10"), netip.MustParsePrefix("192.0.0.0/24"), netip.MustParsePrefix("198.18.0.0/15")}
 

@@ -2,15 +2,22 @@ package proxy
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
-	"unicode"
+
+	"golang.org/x/net/publicsuffix"
 
 	"example.com/hopscotch/internal/carrier"
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/host/socksudp"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/tunnel"
 )
 
 // Direct lists the destinations that are reached without the tunnel. Its zero value lists none.
@@ -22,28 +29,58 @@ type Direct struct {
 	networks []netip.Prefix
 }
 
+// DNSPorts are those of plain DNS, and of DNS over TLS or QUIC. They are never reached
+// directly, since a network that a person lists may well have their provider's name server.
+var DNSPorts = []uint16{53, 853}
+
 var (
-	comment = regexp.MustCompile(`#.*`)
+	comment = regexp.MustCompile(`#[^\r\n]*`)
 	// The last label has a letter, so that a mistyped address is not taken for a domain.
-	domain = regexp.MustCompile(`^([a-z0-9_-]+\.)*[a-z0-9-]*[a-z][a-z0-9-]*$`)
+	domain = regexp.MustCompile(`^([a-z0-9_-]+\.)*[a-z0-9-]*[a-z]([a-z0-9-]*[a-z0-9])?$`)
 )
 
 // Add lists domains, addresses and networks, which are separated by commas or white
 // space. A # begins a comment. A domain includes all names below it.
+//
+// A piece of an entry lists far more than the whole did. So invisible marks
+// separate nothing, and what looks like a piece is refused.
 func (d *Direct) Add(list string) error {
-	separates := func(r rune) bool { return r == ',' || unicode.In(r, unicode.White_Space, unicode.Cf) } // such as a byte-order mark
-	for entry := range strings.FieldsFuncSeq(comment.ReplaceAllString(list, ""), separates) {
-		name := strings.Trim(strings.TrimPrefix(strings.ToLower(entry), "*."), ".")
-		if network, err := netip.ParsePrefix(entry); err == nil {
-			d.networks = append(d.networks, network)
-		} else if ip, err := netip.ParseAddr(entry); err == nil {
-			d.networks = append(d.networks, netip.PrefixFrom(ip, ip.BitLen()))
-		} else if domain.MatchString(name) {
-			d.domains = append(d.domains, "."+name)
-		} else {
-			return fmt.Errorf("%q is not a domain, such as bank.example (in ASCII), or a network, such as 192.168.0.0/16", entry)
+	list = comment.ReplaceAllString(record.Visible(list), "")
+	for entry := range strings.FieldsSeq(strings.ReplaceAll(list, ",", " ")) {
+		if err := d.add(entry); err != nil {
+			return fmt.Errorf("%+q %w", entry, err)
 		}
 	}
+	return nil
+}
+
+func (d *Direct) add(entry string) error {
+	if network, err := netip.ParsePrefix(entry); err == nil {
+		return d.addNetwork(network)
+	}
+	if ip, err := netip.ParseAddr(entry); err == nil {
+		return d.addNetwork(netip.PrefixFrom(ip, ip.BitLen()))
+	}
+	name, starred := strings.CutPrefix(strings.ToLower(entry), "*.")
+	if name = strings.Trim(name, "."); !domain.MatchString(name) {
+		return errors.New("is not a domain, such as bank.example (in ASCII), or a network, such as 192.168.0.0/16")
+	}
+	if suffix, _ := publicsuffix.PublicSuffix(name); suffix == name && !starred && name != "localhost" {
+		return fmt.Errorf("would list everyone's sites that end in .%s: look for a space or a line break inside an entry, or write *.%[1]s if you mean that", name)
+	}
+	d.domains = append(d.domains, "."+name)
+	return nil
+}
+
+func (d *Direct) addNetwork(n netip.Prefix) error {
+	if n.Addr().Is4In6() && n.Bits() >= 96 {
+		n = netip.PrefixFrom(n.Addr().Unmap(), n.Bits()-96)
+	}
+	// People write a machine's address for its network, but none is on a network as wide as this.
+	if n != n.Masked() && n.Bits() < n.Addr().BitLen()/4 {
+		return fmt.Errorf("would list all of %v: see whether a digit is missing, or write that if you mean it", n.Masked())
+	}
+	d.networks = append(d.networks, n.Masked())
 	return nil
 }
 
@@ -58,26 +95,38 @@ func (d *Direct) PrivateNetworks() (private []netip.Prefix) {
 }
 
 func (d *Direct) lists(target string) bool {
-	host, _, _ := net.SplitHostPort(target)
-	if ip, err := netip.ParseAddr(host); err == nil {
+	site, service, _ := net.SplitHostPort(target)
+	if port, err := strconv.ParseUint(service, 10, 16); err != nil || slices.Contains(DNSPorts, uint16(port)) {
+		return false
+	}
+	if ip, err := netip.ParseAddr(site); err == nil {
 		return slices.ContainsFunc(d.networks, func(n netip.Prefix) bool { return n.Contains(ip.Unmap()) })
 	}
-	name := "." + strings.TrimSuffix(strings.ToLower(host), ".")
+	name := "." + strings.TrimSuffix(strings.ToLower(site), ".")
 	return slices.ContainsFunc(d.domains, func(domain string) bool { return strings.HasSuffix(name, domain) })
 }
 
-// Route returns a DialFunc that uses sockets for the listed destinations, and tunnel for all others.
+// Route returns a DialFunc that uses h for the listed destinations, and others for the rest.
 // Neither is ever tried in place of the other.
-func (d *Direct) Route(sockets carrier.Sockets, tunnel DialFunc) DialFunc {
+func (d *Direct) Route(h *host.Host, others DialFunc) DialFunc {
+	dialUDP := socksudp.Sockets(h).DialUDP
 	return func(ctx context.Context, network, target string) (net.Conn, error) {
 		switch {
 		case !d.lists(target):
-			return tunnel(ctx, network, target)
+			return others(ctx, network, target)
 		case network == "tcp":
-			return sockets.DialTCP(ctx, target)
-		case sockets.DialUDP == nil:
+			return dialSite(ctx, h, target)
+		case dialUDP == nil:
 			return nil, carrier.ErrNoSocket
 		}
-		return sockets.DialUDP(ctx, target)
+		return dialUDP(ctx, target)
 	}
+}
+
+func dialSite(ctx context.Context, h *host.Host, target string) (net.Conn, error) {
+	conn, err := h.DialResetting(ctx, target)
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		tcp.SetKeepAlive(false) // Go's, every 15 s, would show the provider that this is no browser.
+	}
+	return tunnel.Guard(conn), err
 }

@@ -5,7 +5,7 @@ import (
 	"net"
 	"testing"
 
-	"example.com/hopscotch/internal/carrier"
+	"example.com/hopscotch/internal/host"
 )
 
 func TestOnlyListedDestinationsGoDirect(t *testing.T) {
@@ -20,7 +20,7 @@ func TestOnlyListedDestinationsGoDirect(t *testing.T) {
 			return nil, net.ErrClosed
 		}
 	}
-	dial := d.Route(carrier.Sockets{DialTCP: direct("tcp"), DialUDP: direct("udp")}, func(_ context.Context, network, _ string) (net.Conn, error) {
+	dial := d.Route(&host.Host{DialFunc: direct("tcp"), DialUDPFunc: direct("udp")}, func(_ context.Context, network, _ string) (net.Conn, error) {
 		went += "tunnel " + network
 		return nil, net.ErrClosed
 	})

@@ -19,7 +19,7 @@ import (
 // The other end sees a clean end only after Close or CloseWrite. If this process dies before, it sees a reset.
 // And Read fails after a reset, even if the kernel has reported that to another call.
 func Guard(conn net.Conn) net.Conn {
-	tcp, ok := conn.(*net.TCPConn)
+	tcp, ok := conn.(tcpSocket)
 	if !ok {
 		return conn
 	}
@@ -30,9 +30,18 @@ func Guard(conn net.Conn) net.Conn {
 	return s
 }
 
+// A tcpSocket is the kernel's: a [net.TCPConn], or whatever embeds one.
+type tcpSocket interface {
+	net.Conn
+	syscall.Conn
+	CloseWrite() error
+	SetLinger(seconds int) error
+	SetKeepAliveConfig(net.KeepAliveConfig) error
+}
+
 type socket struct {
 	net.Conn // tcp, without the methods that would get around Read and Write
-	tcp      *net.TCPConn
+	tcp      tcpSocket
 
 	writing sync.Mutex
 	failure atomic.Pointer[error] // why the connection broke before the other end had finished

@@ -1,18 +1,14 @@
 package tunnel
 
-import (
-	"net"
-
-	"golang.org/x/sys/unix"
-)
+import "golang.org/x/sys/unix"
 
 // unsent returns how much of what was written to conn the kernel has yet to send, or 0 if conn is closed.
-func unsent(conn *net.TCPConn) int { return queued(conn, unix.SIOCOUTQNSD) }
+func unsent(conn tcpSocket) int { return queued(conn, unix.SIOCOUTQNSD) }
 
 // unread returns how much the kernel has received on conn that has not been read, or 0 if conn is closed.
-func unread(conn *net.TCPConn) int { return queued(conn, unix.SIOCINQ) }
+func unread(conn tcpSocket) int { return queued(conn, unix.SIOCINQ) }
 
-func queued(conn *net.TCPConn, queue uint) int {
+func queued(conn tcpSocket, queue uint) int {
 	var n uint32
 	if raw, err := conn.SyscallConn(); err == nil {
 		raw.Control(func(fd uintptr) { n, _ = unix.IoctlGetUint32(int(fd), queue) })

@@ -2,10 +2,8 @@
 
 package tunnel
 
-import "net"
-
 // unsent cannot tell on this system.
-func unsent(*net.TCPConn) int { return 0 }
+func unsent(tcpSocket) int { return 0 }
 
 // unread cannot tell on this system.
-func unread(*net.TCPConn) int { return 0 }
+func unread(tcpSocket) int { return 0 }

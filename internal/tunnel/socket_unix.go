@@ -2,15 +2,12 @@
 
 package tunnel
 
-import (
-	"net"
-	"syscall"
-)
+import "syscall"
 
 const seesDisconnects = true
 
 // disconnected reports whether the kernel is done with conn, so that no write to it can wait.
-func disconnected(conn *net.TCPConn) bool {
+func disconnected(conn tcpSocket) bool {
 	raw, err := conn.SyscallConn()
 	if err != nil {
 		return true
@@ -20,7 +17,7 @@ func disconnected(conn *net.TCPConn) bool {
 }
 
 // takeError returns why conn broke, unless the kernel has told another call. It then tells no other.
-func takeError(conn *net.TCPConn) error {
+func takeError(conn tcpSocket) error {
 	var errno int
 	if raw, err := conn.SyscallConn(); err == nil {
 		raw.Control(func(fd uintptr) { errno, _ = syscall.GetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_ERROR) })

@@ -2,18 +2,14 @@
 
 package tunnel
 
-import (
-	"net"
-
-	"golang.org/x/sys/unix"
-)
+import "golang.org/x/sys/unix"
 
 // maxUnsent does not count the bytes in flight, so it does not limit a long path.
 const maxUnsent = 128 << 10
 
 // limitUnsent makes writes keep pace with the reader, which is how [Join] sees that it moves.
 // The kernel would otherwise take megabytes, which last a slow reader longer than [leftStall].
-func limitUnsent(conn *net.TCPConn) {
+func limitUnsent(conn tcpSocket) {
 	if raw, err := conn.SyscallConn(); err == nil {
 		raw.Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsent) })
 	}
@@ -23,7 +19,7 @@ func limitUnsent(conn *net.TCPConn) {
 const lastBuffer = 512 << 10
 
 // unlimitUnsent makes the kernel take the rest of a stream at once.
-func unlimitUnsent(conn *net.TCPConn) {
+func unlimitUnsent(conn tcpSocket) {
 	if raw, err := conn.SyscallConn(); err == nil {
 		raw.Control(func(fd uintptr) {
 			unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 2*lastBuffer)

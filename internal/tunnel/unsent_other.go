@@ -2,9 +2,7 @@
 
 package tunnel
 
-import "net"
-
 // limitUnsent has no way to do so on this system.
-func limitUnsent(*net.TCPConn) {}
+func limitUnsent(tcpSocket) {}
 
-func unlimitUnsent(*net.TCPConn) {}
+func unlimitUnsent(tcpSocket) {}

@@ -18,7 +18,6 @@ import (
 
 	"example.com/hopscotch/client"
 	"example.com/hopscotch/cmd/internal/cli"
-	"example.com/hopscotch/internal/host/socksudp"
 	"example.com/hopscotch/internal/phrase"
 	"example.com/hopscotch/internal/progress"
 	"example.com/hopscotch/internal/proto/ladder"
@@ -133,7 +132,7 @@ func (c *connection) run(ctx context.Context, p cli.Process) (err error) {
 		return fmt.Errorf("cannot offer the proxy; choose another address with --socks: %w", err)
 	}
 	defer ln.Close()
-	reporter, sockets := progress.NewReporter(p.Dir, ln.Addr().String(), c.printer(p)), socksudp.Sockets(p.Host)
+	reporter := progress.NewReporter(p.Dir, ln.Addr().String(), c.printer(p))
 	cfg := clientConfig(clientStore(p.Dir), p.Host)
 	cfg.Link, cfg.OnStatus = c.link, reporter.Status
 	cfg.PuzzleCap = max(c.puzzleCap, time.Nanosecond) // Zero would mean the default.
@@ -159,7 +158,7 @@ func (c *connection) run(ctx context.Context, p cli.Process) (err error) {
 			return progress.Page(l, user.Status(), ln.Addr().String(), p.Host.Now())
 		}, nil)()
 	}
-	server := proxy.Proxy{Dial: c.direct.Route(sockets, user.DialContext), Refused: func(r tunnel.Refusal) { reporter.PrintError(r) }}
+	server := proxy.Proxy{Dial: c.direct.Route(p.Host, user.DialContext), Refused: func(r tunnel.Refusal) { reporter.PrintError(r) }}
 	server.Mistaken = reporter.PrintError
 	server.Obstacle = func() string { return user.Status().Obstacle }
 	stopped := ctx.Err

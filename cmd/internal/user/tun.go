@@ -12,7 +12,6 @@ import (
 	"example.com/hopscotch/internal/device"
 	"example.com/hopscotch/internal/device/capture"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/host/socksudp"
 	"example.com/hopscotch/internal/tunnel"
 )
 
@@ -85,7 +84,7 @@ func (c *connection) serveTUN(ctx context.Context, stopped func() error, p cli.P
 	fmt.Println("Every program on this machine now goes through the tunnel. Ctrl-C puts the network back.")
 	fmt.Println("If this is killed, the machine stays offline: " + wayBack + ".")
 	err = device.Serve(ctx, tun, device.Config{
-		Tunnel: user.DialContext, Direct: &c.direct, Sockets: socksudp.Sockets(p.Host), NameServers: capture.NameServers, Refused: refused,
+		Tunnel: user.DialContext, Direct: &c.direct, Host: p.Host, NameServers: capture.NameServers, Refused: refused,
 	})
 	if err != nil || stopped() == nil {
 		p.Log.Error(errKeptOffline.Error())

@@ -9,7 +9,7 @@ import (
 	"github.com/google/nftables/expr"
 	"golang.org/x/sys/unix"
 
-	"example.com/hopscotch/internal/device"
+	"example.com/hopscotch/internal/proxy"
 )
 
 var firewall = &nftables.Table{Family: nftables.TableFamilyINet, Name: "hopscotch"}
@@ -45,7 +45,7 @@ func raiseFirewall(local []netip.Prefix) error {
 	udp, icmp6 := meta(expr.MetaKeyL4PROTO, unix.IPPROTO_UDP), meta(expr.MetaKeyL4PROTO, unix.IPPROTO_ICMPV6)
 
 	var direct []match
-	for _, port := range device.DNSPorts {
+	for _, port := range proxy.DNSPorts {
 		direct = append(direct, all(transport(2, byte(port>>8), byte(port)), verdict(expr.VerdictReturn)))
 	}
 	for _, network := range local {

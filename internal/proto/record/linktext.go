@@ -44,7 +44,7 @@ func EncodeLink(v wire.Coder) string {
 
 // FindLink returns the scheme and the encoded record of the link, with one of these schemes, in pasted text.
 func FindLink(text string, schemes ...string) (scheme string, body []byte, err error) {
-	text, err = strings.Map(visible, text[:min(len(text), maxPasted)]), ErrNoLink
+	text, err = Visible(text[:min(len(text), maxPasted)]), ErrNoLink
 	rests := anyScheme.Split(text, -1)
 	for i, found := range anyScheme.FindAllString(text, -1) {
 		if found = strings.ToLower(found); !slices.Contains(schemes, found) {
@@ -66,12 +66,14 @@ func FindLink(text string, schemes ...string) (scheme string, body []byte, err e
 	return scheme, body, err
 }
 
-// visible drops the marks that set the direction of text, or allow a line to break.
-func visible(r rune) rune {
-	if unicode.Is(unicode.Cf, r) {
-		return -1
-	}
-	return r
+// Visible drops the marks that pasted text brings along, which set its direction or allow a line to break.
+func Visible(text string) string {
+	return strings.Map(func(r rune) rune {
+		if r > unicode.MaxASCII && unicode.In(r, unicode.Cf, unicode.Variation_Selector, unicode.Other_Default_Ignorable_Code_Point) {
+			return -1
+		}
+		return r
+	}, text)
 }
 
 // untilChecksum joins pieces until they end in their checksum, and returns what precedes that, or nil.
