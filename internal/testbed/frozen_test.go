@@ -62,7 +62,6 @@ func TestAPersonMovesOnALineThatBeginsToFreezeAsTheRelayIsBlocked(t *testing.T) 
 func TestALineThatFreezesEarlyCostsNothing(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
-	knownbug.Racy(t, 482, "it cost {Payments:")
 	testbed.Run(t, testbed.Plan{Carrier: kinds.TCP, Nodes: 1}, func(w *testbed.World) {
 		p := w.People[0]
 		p.FreezeLineAfter(12_000)

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"crypto/tls"
+	"math"
 	"net"
 	"time"
 
@@ -23,7 +24,8 @@ type Route struct {
 	Operator record.Key // the key that the portal must prove
 
 	// Thawed, if not nil, has the relay reached by a braid, for a line that freezes connections. See [braid.Dialer].
-	Thawed func()
+	Thawed    func()
+	Allowance int
 }
 
 // RouteTo returns the route through a relay to one of an operator's portals.
@@ -53,7 +55,7 @@ func (r Route) DialRelay(ctx context.Context, dialer carrier.Dialer, first []byt
 		}
 		return each.Dial(ctx, disguise, r.Route, first)
 	}
-	return braid.Dialer{Kind: r.Kind, Strand: strand, Thawed: r.Thawed}.Dial(ctx, first)
+	return braid.Dialer{Kind: r.Kind, Allowance: r.Allowance, Strand: strand, Thawed: r.Thawed}.Dial(ctx, first)
 }
 
 // lateMargin is added to the time that a dial took, to give the time after which an answer
@@ -84,6 +86,14 @@ type portalID struct {
 
 // LooksFrozen reports whether the connection has carried about as much as some lines allow, before they drop the rest.
 func (c *Conn) LooksFrozen() bool { return c.wire != nil && c.wire.LooksFrozen() }
+
+// Carried returns about how many bytes the line has passed for it. That is zero for a braid or a lifeline.
+func (c *Conn) Carried() int {
+	if c.wire == nil {
+		return 0
+	}
+	return int(min(c.wire.Carried(), math.MaxInt32))
+}
 
 // Close closes a connection that no client has taken.
 func (c *Conn) Close() error { return WithoutAddress(c.raw.Close()) }

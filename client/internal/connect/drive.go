@@ -136,7 +136,7 @@ func (c *Client) do(action machine.Action, spare *wallet.Spare) {
 	case machine.DialLifeline:
 		c.start(a.ID, func(ctx context.Context) {
 			conn, err := c.dialLifeline(ctx, a.Attempt)
-			c.dialEnded(machine.DialFailed{ID: a.ID}, conn, err, func() { c.lastUsed = usedConn{} })
+			c.dialEnded(machine.DialFailed{ID: a.ID}, conn, err, func() { c.lastUsed.Conn = nil })
 		})
 	case machine.Use:
 		c.dialled.LateLimit = line.Patience(c.servers.Line().Read().RTT)
@@ -224,9 +224,9 @@ func (c *Client) avoid(carriers []uint8) []uint8 {
 
 func (c *Client) dial(ctx context.Context, a machine.Dial) {
 	c.mu.Lock()
-	braided := c.suspectsFreezing(a.Relay.Key)
+	guess := c.guessFreezing(a.Relay.Key)
 	c.mu.Unlock()
-	conn, err := c.dialRelay(ctx, a.Relay, a.Attempt, braided, func(stage tunnel.Stage) {
+	conn, err := c.dialRelay(ctx, a.Relay, a.Attempt, guess, func(stage tunnel.Stage) {
 		if stage == tunnel.ReachedNothing {
 			c.update(func() { c.step(machine.Introduced{ID: a.ID}) })
 		} else if stage < tunnel.ReachedPortal {
@@ -236,8 +236,8 @@ func (c *Client) dial(ctx context.Context, a machine.Dial) {
 	lacksFamily := func() bool { return ctx.Err() == nil && a.Relay.Contact.Addr.Addr().Unmap().Is6() && c.hasOnlyIPv4() }
 	unusable := errors.Is(err, carrier.ErrNoSocket) || errors.Is(err, errRemoved) || err != nil && lacksFamily()
 	c.dialEnded(machine.DialFailed{ID: a.ID, Unusable: unusable}, conn, err, func() {
-		c.lastUsed = usedConn{conn, a.Relay.Key}
-		c.rememberFreezing(braided)
+		c.lastUsed = usedConn{conn, a.Relay.Key, guess}
+		c.rememberFreezing(guess.braided)
 	})
 }
 
@@ -264,7 +264,7 @@ var errRemoved = errors.New("the relay's operator has been removed")
 
 // dialRelay dials through the line's meter, and timestamps the handshake by the network's clock.
 // If the relay is behind NAT, reached is also given ReachedNothing, once there is a hole.
-func (c *Client) dialRelay(ctx context.Context, relay wallet.Relay, attempt int, braided bool, reached func(tunnel.Stage)) (*tunnel.Conn, error) {
+func (c *Client) dialRelay(ctx context.Context, relay wallet.Relay, attempt int, guess freezeGuess, reached func(tunnel.Stage)) (*tunnel.Conn, error) {
 	if c.servers.Network().Removed(relay.Operator) {
 		return nil, errRemoved
 	}
@@ -275,7 +275,8 @@ func (c *Client) dialRelay(ctx context.Context, relay wallet.Relay, attempt int,
 	dialer.Sockets = c.servers.Line().Sockets(dialer.Sockets)
 	route := tunnel.RouteTo(relay.Contact, relay.Operator)
 	route.Seen = relay.Seen
-	if braided {
+	if guess.braided {
+		route.Allowance = guess.allowance
 		route.Thawed = func() { c.update(func() { c.rememberFreezing(false) }) }
 	}
 	// Time since the wallet was loaded has certainly passed since then too, so this comes

@@ -53,7 +53,7 @@ func (c *Client) examineRelay(ctx context.Context, relay wallet.Relay) (fault st
 	ctx, cancel := context.WithTimeout(ctx, discover.ExamineFor)
 	defer cancel()
 	var reached atomic.Int32
-	conn, err := c.dialRelay(ctx, relay, 1, false, func(stage tunnel.Stage) { reached.Store(max(reached.Load(), int32(stage))) })
+	conn, err := c.dialRelay(ctx, relay, 1, freezeGuess{}, func(stage tunnel.Stage) { reached.Store(max(reached.Load(), int32(stage))) })
 	switch stage := tunnel.Stage(reached.Load()); {
 	case err == nil:
 		conn.Close()

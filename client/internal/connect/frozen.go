@@ -1,25 +1,48 @@
 package connect
 
 import (
+	"cmp"
+
+	"example.com/hopscotch/internal/carrier/braid"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/tunnel"
 )
 
-// This file decides when to reach a relay by a braid of short connections. Both methods are called with the lock held.
+// This file decides when to reach a relay by a braid of short connections. Its methods are called with the lock held.
+
+// mostAllowance is what a connection has carried by the time that it has served. A line that freezes later costs only stalls.
+const mostAllowance = tunnel.TestBytes * 5 / 4
+
+// A freezeGuess is what a dial takes the line to do.
+type freezeGuess struct {
+	braided   bool
+	allowance int // see braid.Dialer
+	stalledAt int // what the connection before had carried, if it stalled early
+}
 
 // A usedConn is the connection that the tunnel was last given through a relay.
 type usedConn struct {
-	*tunnel.Conn
-	relay record.Key
+	*tunnel.Conn // nil once a lifeline has replaced it
+	relay        record.Key
+	guess        freezeGuess
 }
 
-// suspectsFreezing reports whether the line has frozen before, or the last connection through a relay
-// has just stalled where such a line would stop it. A braid finds out for itself if that was a mistake.
-func (c *Client) suspectsFreezing(relay record.Key) bool {
-	if last := c.lastUsed; last.Conn != nil && last.relay == relay && c.tunnel.Status().State == tunnel.Late && last.LooksFrozen() {
-		return true
+// guessFreezing asks for a braid if the line has frozen before, if a connection has just stalled where such lines usually stop it, or
+// if two in a row have stalled at about one size. A braid finds out for itself if that was a mistake. If it stalls early, the next has shorter strands.
+func (c *Client) guessFreezing(relay record.Key) freezeGuess {
+	last, status := c.lastUsed, c.tunnel.Status()
+	g := freezeGuess{braided: c.wallet.Frozen, allowance: last.guess.allowance}
+	if last.Conn == nil || last.relay != relay || status.State != tunnel.Late {
+		return g
 	}
-	return c.wallet.Frozen
+	switch carried := last.Carried(); {
+	case last.guess.braided && status.Delivered < tunnel.TestBytes:
+		g.allowance = max(min(cmp.Or(g.allowance, braid.UsualAllowance), braid.UsualAllowance)*3/4, braid.LeastAllowance)
+	case !last.guess.braided && carried <= mostAllowance:
+		again := carried >= braid.LeastAllowance && 4*max(carried, last.guess.stalledAt) <= 5*min(carried, last.guess.stalledAt)
+		g = freezeGuess{g.braided || again || last.LooksFrozen(), max(carried-carried/32, braid.LeastAllowance), carried}
+	}
+	return g
 }
 
 func (c *Client) rememberFreezing(frozen bool) {

@@ -166,7 +166,7 @@ func (w *witnesses) askThrough(found []record.Relay, unsure bool) {
 }
 
 func (w *witnesses) dial(ctx context.Context, relay wallet.Relay, attempt int) {
-	if conn, err := w.client.dialRelay(ctx, relay, attempt, false, nil); err == nil {
+	if conn, err := w.client.dialRelay(ctx, relay, attempt, freezeGuess{}, nil); err == nil {
 		t := tunnel.Over(conn)
 		defer t.Close()
 		w.hear(ctx, t)

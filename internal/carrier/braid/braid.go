@@ -39,7 +39,7 @@ const (
 	opener role = iota // to the client. The stream's first bytes follow its header
 	down               // to the client
 	up                 // to the relay
-	trial              // is sent trialBytes, and is no part of a stream
+	trial              // is sent trialBytes and its budget, and is no part of a stream
 )
 
 const (

@@ -1,10 +1,12 @@
 package braid
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
 	"io"
+	"math"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -24,16 +26,31 @@ const (
 	trialAfter = 64 << 10
 )
 
-// budgets are what is left of 15,500 bytes after each carrier's handshake, its acknowledgements and its end.
-var budgets = map[kinds.Kind]uint16{kinds.TCP: 13_500, kinds.TLS: 8_400, kinds.UDP: 6_000, kinds.Punched: 6_000, kinds.Web: 3_000}
+// Strands are cut for a line that lets a connection carry between these, both ways together.
+// Shorter ones would be nearly all handshake, and a relay can make any connection stall.
+const LeastAllowance, UsualAllowance = 7_000, 15_500
+
+// overheads are what each carrier's handshake, its acknowledgements and its end may take of that.
+var overheads = map[kinds.Kind]int{kinds.TCP: 2_000, kinds.TLS: 7_100, kinds.UDP: 9_500, kinds.Punched: 9_500, kinds.Web: 12_500}
 
 // A Dialer opens braids to one relay.
 type Dialer struct {
 	Kind kinds.Kind
+	// Allowance is what the line is thought to let a connection carry. Zero means UsualAllowance.
+	Allowance int
 	// Strand opens a connection that begins with first. It calls answered, if that is not nil, as [carrier.Dialer] does.
 	Strand func(ctx context.Context, first []byte, answered func()) (net.Conn, error)
 	// Thawed is called if the line turns out not to freeze. The braid then goes on with one strand each way.
 	Thawed func()
+}
+
+func (d Dialer) budget() uint16 {
+	return uint16(max(min(cmp.Or(d.Allowance, UsualAllowance), UsualAllowance)-overheads[d.Kind], 2*leastBudget))
+}
+
+// trialExtra is what takes a trial well beyond the allowance.
+func (d Dialer) trialExtra() uint16 {
+	return uint16(min(max(d.Allowance*4/3-trialBytes, 0), math.MaxUint16))
 }
 
 type dialing struct {
@@ -51,7 +68,7 @@ type dialing struct {
 func (dialer Dialer) Dial(ctx context.Context, first []byte) (net.Conn, error) {
 	d := &dialing{braid: newBraid(context.WithoutCancel(ctx)), Dialer: dialer}
 	rand.Read(d.id[:])
-	budget := max(int(budgets[d.Kind])-len(first)-writeCost, leastBudget)
+	budget := max(int(d.budget())-len(first)-writeCost, leastBudget)
 	conn, err := d.Strand(ctx, append(d.header(opener, uint16(budget)), first...), func() {
 		for range fewLanes {
 			d.addLane(down)
@@ -91,7 +108,7 @@ func (d *dialing) addLane(r role) {
 	}
 	go func() {
 		for d.ctx.Err() == nil {
-			budget := budgets[d.Kind]
+			budget := d.budget()
 			if d.thawed.Load() {
 				if budget = 0; lanes.settled.Swap(true) {
 					return
@@ -114,14 +131,14 @@ func (d *dialing) addLane(r role) {
 
 // try finds out whether a connection can carry more than a line that freezes would let it.
 func (d *dialing) try() {
-	conn, err := d.dial(trial, 0)
+	conn, err := d.dial(trial, d.trialExtra())
 	if err != nil {
 		return
 	}
 	defer conn.Close()
 	defer context.AfterFunc(d.ctx, func() { conn.Close() })()
 	conn.SetReadDeadline(time.Now().Add(dialTimeout))
-	if _, err := io.CopyN(io.Discard, conn, trialBytes); err == nil {
+	if _, err := io.CopyN(io.Discard, conn, trialBytes+int64(d.trialExtra())); err == nil {
 		d.thawed.Store(true)
 		d.Thawed()
 	}

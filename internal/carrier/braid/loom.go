@@ -64,7 +64,7 @@ func (l *Loom) Take(ctx context.Context, conn net.Conn, first []byte) (_ net.Con
 		}
 		defer context.AfterFunc(w.ctx, func() { conn.Close() })()
 		defer time.AfterFunc(dialTimeout, func() { conn.Close() }).Stop()
-		conn.Write(make([]byte, trialBytes)) // If this fails, so does the trial.
+		conn.Write(make([]byte, trialBytes+int(h.Budget))) // If this fails, so does the trial.
 		io.CopyN(io.Discard, conn, 1)
 	}
 	if !opens {

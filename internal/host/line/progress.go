@@ -28,6 +28,7 @@ type Progress struct {
 	pending int // bytes since then
 
 	received, sent atomic.Int64
+	answered       atomic.Int64 // what had been sent by the last read
 }
 
 // Note records an advance.
@@ -59,7 +60,10 @@ func (p *Progress) Silence(began time.Time) time.Duration {
 // Bytes returns what has been read from the connections that it wraps, and written to them.
 func (p *Progress) Bytes() (received, sent int64) { return p.received.Load(), p.sent.Load() }
 
-// A line that freezes connections does so once each has carried between these, both ways together.
+// Carried estimates what has got through, both ways together. It leaves out what was sent after the last answer.
+func (p *Progress) Carried() int64 { return p.received.Load() + p.answered.Load() }
+
+// A line that freezes connections usually does so once each has carried between these, both ways together.
 const leastAllowance, mostAllowance = 13_000, 24_000
 
 // LooksFrozen reports whether a connection that has stalled did so where such a line would stop it.
@@ -94,7 +98,9 @@ type watched struct {
 func (w *watched) Read(b []byte) (int, error) {
 	n, err := w.Conn.Read(b)
 	w.progress.received.Add(int64(n))
-	w.progress.add(n)
+	if w.progress.add(n); n > 0 {
+		w.progress.answered.Store(w.progress.sent.Load())
+	}
 	return n, err
 }
 

@@ -1,0 +1,49 @@
+package testbed_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/carrier/kinds"
+	"example.com/hopscotch/internal/knownbug"
+	"example.com/hopscotch/internal/testbed"
+	"example.com/hopscotch/internal/testbed/tier"
+)
+
+func TestABraidPassesLinesThatFreezeAtAnySize(t *testing.T) {
+	tier.Slow(t)
+	for kind, sizes := range map[kinds.Kind][]int64{
+		kinds.TCP: {8_000, 10_000, 13_500, 20_000, 28_000, 32_000, 48_000},
+		kinds.TLS: {10_000, 12_000, 13_500, 20_000, 28_000, 32_000},
+	} {
+		for _, size := range sizes {
+			t.Run(fmt.Sprint(kind, " ", size), func(t *testing.T) {
+				t.Parallel()
+				passesFrozenLine(t, kind, size)
+			})
+		}
+	}
+}
+
+func TestALineThatFreezesWithinTheHandshakesCarriesPages(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	knownbug.Open(t, 1449, "a page took")
+	passesFrozenLine(t, kinds.TLS, 7_000)
+}
+
+func passesFrozenLine(t *testing.T, kind kinds.Kind, size int64) {
+	testbed.Run(t, testbed.Plan{Carrier: kind, Nodes: 1}, func(w *testbed.World) {
+		p := w.People[0]
+		p.FreezeLineAfter(size)
+		p.Open()
+		time.Sleep(time.Minute)
+		p.LongestWait()
+		time.Sleep(30 * time.Second)
+		if wait := p.LongestWait(); wait > 3*time.Second {
+			w.T.Errorf("a page took %v", wait)
+		}
+		w.Expect(testbed.Cost{})
+	})
+}
