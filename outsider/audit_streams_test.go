@@ -15,8 +15,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"outsider/knownbug"
 )
 
 var flowSite = &net.TCPAddr{IP: net.IPv4(127, 8, 0, 3).To4(), Port: 9000}
@@ -220,7 +218,6 @@ func TestAuditStreams(t *testing.T) {
 
 // The portal keeps the session for two minutes, and a direct connection would outlast such an outage.
 func TestAuditADownloadOutlastsItsPortalsOutage(t *testing.T) {
-	knownbug.Open(t, 460, "broken: D31 a download outlasts a short outage of its portal")
 	audit(t, plan{30 * time.Minute, 4, 8, 6, seedOr(460)}, func(s *stage) {
 		users, h := s.neighbours(1)
 		portal, ended := s.portalOf(s.serving(h)), make(chan fact)

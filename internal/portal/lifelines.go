@@ -56,7 +56,7 @@ func (p *portal) keepLifelines(ctx context.Context) {
 func (p *portal) serveLifeline(ctx context.Context, l record.Peer) {
 	dialing, cancel := context.WithTimeout(ctx, uplink.Timeout)
 	defer cancel()
-	conn, err := uplink.Dial(dialing, p.egress, uplink.Enroller(p.Network.ID(), l.Key, l.Addr), p.signer, p.clock.Now())
+	conn, err := uplink.Dial(dialing, p.egressTo(l.Addr), uplink.Enroller(p.Network.ID(), l.Key, l.Addr), p.signer, p.clock.Now())
 	if err != nil {
 		return
 	}

@@ -7,10 +7,12 @@ package portal
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/netip"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"example.com/hopscotch/internal/host"
@@ -33,6 +35,9 @@ type peer struct {
 	to       atomic.Pointer[uplink.Uplink]    // takes our clients there
 	from     atomic.Pointer[uplink.Uplink]    // brings its clients here
 	streams  *quota.Pool                      // places on to
+	wanted   chan struct{}                    // signalled when a client waits for to
+	dialled  host.Notifier                    // when to has opened, or failed to
+	refused  atomic.Bool                      // by its machine, at the last dial
 }
 
 // peer returns another portal, or nil if the roster does not list it.
@@ -41,7 +46,7 @@ func (p *portal) peer(key record.Key) *peer {
 		return nil
 	}
 	// Some places are left for streams that are still closing.
-	known, _ := p.peers.LoadOrStore(key, &peer{key: key, streams: quota.NewPool(uplink.MaxStreams * 15 / 16)})
+	known, _ := p.peers.LoadOrStore(key, &peer{key: key, wanted: make(chan struct{}, 1), streams: quota.NewPool(uplink.MaxStreams * 15 / 16)})
 	return known.(*peer)
 }
 
@@ -58,15 +63,16 @@ func (p *portal) mayDial(e control.Enroller) bool {
 }
 
 func (p *portal) keepUplinkTo(ctx context.Context, peer *peer) {
-	for wait := time.Duration(0); host.Sleep(ctx, wait); wait = min(2*wait+firstPeerWait, lastPeerWait) {
+	for wait := time.Duration(0); peer.rest(ctx, wait); wait = min(2*wait+firstPeerWait, lastPeerWait) {
 		enroller := peer.enroller.Load()
 		t, err := p.dialPeer(ctx, enroller)
-		if err != nil {
+		if peer.refused.Store(errors.Is(err, syscall.ECONNREFUSED)); err != nil {
 			continue
 		}
 		opened, stop := time.Now(), context.AfterFunc(ctx, t.Close)
 		peer.proven.Store(enroller)
 		peer.to.Store(t)
+		peer.dialled.Notify()
 		p.tasks.Go(func() { p.introduce(ctx, t) })
 		t.Accept() // A peer never opens a stream, so this returns when the uplink ends.
 		t.Close()
@@ -88,18 +94,55 @@ func (p *portal) dialPeer(ctx context.Context, e *control.Enroller) (*uplink.Upl
 func (p *portal) dialEnroller(ctx context.Context, operator record.Key, addr string) (*uplink.Uplink, error) {
 	ctx, cancel := context.WithTimeout(ctx, uplink.Timeout)
 	defer cancel()
-	conn, err := uplink.Dial(ctx, p.egress, uplink.Enroller(p.Network.ID(), operator, addr), p.signer, p.clock.Now())
+	conn, err := uplink.Dial(ctx, p.egressTo(addr), uplink.Enroller(p.Network.ID(), operator, addr), p.signer, p.clock.Now())
 	if err != nil {
 		return nil, err
 	}
 	return uplink.RelayEnd(conn, uplink.Shape(p.signer))
 }
 
+// rest follows a failed dial, or the end of an uplink. A client that wants one cuts it short, to firstPeerWait.
+func (peer *peer) rest(ctx context.Context, wait time.Duration) bool {
+	peer.dialled.Notify()
+	return host.Sleep(ctx, min(wait, firstPeerWait)) && host.Await(ctx, wait-firstPeerWait, peer.wanted, nil)
+}
+
+// reach returns the uplink to the peer, after the next dial if there is none. [tunnel.ErrRefused] has
+// the client end its session there, so no earlier dial may cause it: the peer may have started since.
+func (peer *peer) reach(ctx context.Context) (*uplink.Uplink, error) {
+	if dialled := peer.dialled.Next(); !peer.to.Load().Open() {
+		host.Wake(peer.wanted)
+		select {
+		case <-dialled:
+			if peer.refused.Load() {
+				return nil, tunnel.ErrRefused
+			}
+		case <-time.After(uplink.Timeout): // Its enroller may not be known yet.
+		case <-ctx.Done():
+		}
+	}
+	if t := peer.to.Load(); t.Open() {
+		return t, nil
+	}
+	return nil, tunnel.ErrUnreachable
+}
+
+// egressTo returns the egress that can reach an address, which may be of either family.
+func (p *portal) egressTo(addr string) *host.Host {
+	if to, err := netip.ParseAddrPort(addr); err == nil && p.OtherEgress.IsValid() && p.egress.Proxy == nil && to.Addr().Unmap().Is4() == p.OtherEgress.Is4() {
+		return p.egress.From(p.OtherEgress)
+	}
+	return p.egress
+}
+
 // pass is [tunnelserver.Config.Pass].
 func (p *portal) pass(ctx context.Context, to record.Key, owner quota.Owner, stream net.Conn) error {
+	if to == p.signer.Key() {
+		return tunnel.ErrRefused // The session was with an earlier process.
+	}
 	peer := p.peer(to)
-	if peer == nil || peer.to.Load() == nil {
-		return tunnel.ErrUnreachable
+	if peer == nil {
+		return tunnel.ErrUnreachable // This portal's roster may be the older.
 	}
 	ctx, evict := context.WithCancel(ctx)
 	defer evict()
@@ -114,7 +157,11 @@ func (p *portal) pass(ctx context.Context, to record.Key, owner quota.Owner, str
 		id := p.Seed.Derive("label for a peer", to[:], []byte(owner[i]))
 		copy(groups[i][:], id[:])
 	}
-	onward, err := peer.to.Load().OpenForward(ctx, groups)
+	link, err := peer.reach(ctx)
+	if err != nil {
+		return err
+	}
+	onward, err := link.OpenForward(ctx, groups)
 	if err != nil {
 		return err
 	}

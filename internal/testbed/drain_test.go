@@ -61,7 +61,8 @@ func TestADrainCostsNothingWhateverFails(t *testing.T) {
 		w.Await("no relay is left", 3*time.Minute, func() bool { return left().Relays == 0 })
 		w.Portals[1].PowerOff()
 		w.Await("all have come back", 3*time.Minute, func() bool { return left().Relays == len(w.Relays) && left().Obstacle != "" })
-		w.People[0].AwaitRelay(time.Minute)
+		w.People[0].AwaitNewConnection(failoverWithin)
+		w.People[0].AwaitRelay(sessionLife + 3*time.Second) // A connection that was open at the sibling waits for it.
 		w.Expect(testbed.Cost{})
 	})
 }

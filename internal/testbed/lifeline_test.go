@@ -60,14 +60,14 @@ func TestWithoutTheCouncilAnyPartOfTheLifelineMayFail(t *testing.T) {
 		within time.Duration
 		breaks int
 	}{
-		"lifelines restart":     {func(w *testbed.World) { w.Lifelines.Restart() }, lifelineWithin, 0},
-		"they lose their disks": {func(w *testbed.World) { w.Lifelines.PowerOff(); w.Lifelines.LoseDisk(); w.Lifelines.Start() }, 20 * time.Second, 0},
-		"the first dies":        {func(w *testbed.World) { w.Lifelines[0].PowerOff() }, lifelineWithin, 0},
-		"the second dies":       {func(w *testbed.World) { w.Lifelines[1].PowerOff() }, lifelineWithin, 0},
-		"the first portal dies": {func(w *testbed.World) { w.Portals[0].PowerOff() }, 20 * time.Second, 1},
-		"the other dies":        {func(w *testbed.World) { w.Portals[1].PowerOff() }, 20 * time.Second, 1},
-		"portals restart":       {func(w *testbed.World) { w.Portals.Restart() }, lifelineWithin, 1},
-		"the app is relaunched": {func(w *testbed.World) { w.People[0].SetClock(-9000 * time.Hour); w.People[0].Open() }, lifelineWithin, 0},
+		"lifelines restart":          {func(w *testbed.World) { w.Lifelines.Restart() }, lifelineWithin, 0},
+		"they lose their disks":      {func(w *testbed.World) { w.Lifelines.PowerOff(); w.Lifelines.LoseDisk(); w.Lifelines.Start() }, 20 * time.Second, 0},
+		"the first dies":             {func(w *testbed.World) { w.Lifelines[0].PowerOff() }, lifelineWithin, 0},
+		"the second dies":            {func(w *testbed.World) { w.Lifelines[1].PowerOff() }, lifelineWithin, 0},
+		"the first portal is killed": {func(w *testbed.World) { w.Portals[0].Kill() }, lifelineWithin, 1},
+		"the other is killed":        {func(w *testbed.World) { w.Portals[1].Kill() }, lifelineWithin, 1},
+		"portals restart":            {func(w *testbed.World) { w.Portals.Restart() }, lifelineWithin, 1},
+		"the app is relaunched":      {func(w *testbed.World) { w.People[0].SetClock(-9000 * time.Hour); w.People[0].Open() }, lifelineWithin, 0},
 	} {
 		run(t, name, testbed.Plan{Lifelines: 2}, func(w *testbed.World) {
 			p := w.People[0]
@@ -78,6 +78,32 @@ func TestWithoutTheCouncilAnyPartOfTheLifelineMayFail(t *testing.T) {
 			c.fail(w)
 			p.AwaitPage(c.within)
 			if staysOnline(w, p, 20*time.Second); p.Broken() > c.breaks {
+				w.T.Errorf("the connection broke %d times", p.Broken())
+			}
+			w.Expect(testbed.Cost{})
+		})
+	}
+}
+
+// It may only be cut off, so a connection that was open there waits for it. No other does.
+func TestOnTheLifelineOnlyItsOwnConnectionsWaitForAPortalThatHasLostPower(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	for i, name := range []string{"the first", "the other"} {
+		run(t, name, testbed.Plan{Lifelines: 2}, func(w *testbed.World) {
+			p := w.People[0]
+			w.Members.Kill()
+			w.Block(p.Relay())
+			p.AwaitPage(lifelineWithin)
+			time.Sleep(10 * time.Second)
+			w.Portals[i].PowerOff()
+			p.AwaitNewConnection(20 * time.Second)
+			moved := time.Now()
+			for ; time.Since(moved) < 20*time.Second; time.Sleep(time.Second) {
+				p.AwaitNewConnection(2 * time.Second)
+			}
+			p.AwaitPage(sessionLife + 3*time.Second - time.Since(moved))
+			if staysOnline(w, p, 20*time.Second); p.Broken() > 1 {
 				w.T.Errorf("the connection broke %d times", p.Broken())
 			}
 			w.Expect(testbed.Cost{})

@@ -131,9 +131,8 @@ func (p *Person) fetchPages(ctx context.Context, c *client.Client) {
 	}
 }
 
-func (p *Person) fetchPage(conn net.Conn) error {
-	asked, sent, got := time.Now(), make([]byte, pageSize), make([]byte, pageSize)
-	p.note(func() { clear(p.carried) })
+func (p *Person) echo(conn net.Conn) error {
+	sent, got := make([]byte, pageSize), make([]byte, pageSize)
 	rand.Read(sent)
 	if _, err := conn.Write(sent); err != nil {
 		return err
@@ -143,6 +142,15 @@ func (p *Person) fetchPage(conn net.Conn) error {
 	}
 	if !bytes.Equal(got, sent) {
 		p.world.T.Errorf("%s got a page that had been altered", p)
+	}
+	return nil
+}
+
+func (p *Person) fetchPage(conn net.Conn) error {
+	asked := time.Now()
+	p.note(func() { clear(p.carried) })
+	if err := p.echo(conn); err != nil {
+		return err
 	}
 	p.note(func() {
 		p.endWait()
@@ -179,6 +187,33 @@ func (p *Person) AwaitRelay(limit time.Duration) time.Duration {
 func (p *Person) AwaitPage(limit time.Duration) time.Duration {
 	p.world.T.Helper()
 	return p.await("has a page", limit, func(page) bool { return true })
+}
+
+// AwaitNewConnection opens a further connection every second, until one of them has carried a page. It returns
+// how long that took, and ends the test if that is over limit. The person's own connection is left as it is.
+func (p *Person) AwaitNewConnection(limit time.Duration) time.Duration {
+	p.world.T.Helper()
+	ctx, cancel := context.WithCancel(p.world.T.Context())
+	var opening sync.WaitGroup
+	defer opening.Wait()
+	defer cancel()
+	fetch := func() {
+		if conn, err := p.Client.DialContext(ctx, "tcp", site); err == nil {
+			defer conn.Close()
+			defer context.AfterFunc(ctx, func() { conn.Close() })()
+			if p.echo(conn) == nil {
+				cancel()
+			}
+		}
+	}
+	opening.Go(func() {
+		for opening.Go(fetch); host.Sleep(ctx, pageEvery); {
+			opening.Go(fetch)
+		}
+	})
+	took := p.world.Await(p.Name+" has a page on a new connection", limit, func() bool { return ctx.Err() != nil })
+	p.world.logf("%s has a page on a new connection after %v", p, took)
+	return took
 }
 
 func (p *Person) await(what string, limit time.Duration, good func(page) bool) time.Duration {

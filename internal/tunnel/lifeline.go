@@ -13,7 +13,6 @@ import (
 )
 
 // lifelineMargin is lateMargin for a lifeline, whose bytes come in whole answers, and wait for their turn.
-// It is kept short, since a stream at a portal that has died is given up only after six times as long.
 const lifelineMargin = time.Second
 
 // DialOver is [Client.Dial] for a lifeline. Open returns a stream to one of the operator's portals, which begins with first.

@@ -140,7 +140,11 @@ func (c *Client) do(action machine.Action, spare *wallet.Spare) {
 		})
 	case machine.Use:
 		c.dialled.LateLimit = line.Patience(c.servers.Line().Read().RTT)
+		left, had := c.tunnel.Portal()
 		c.tunnel.Use(c.dialled, a.ExpectFreeze)
+		if present, _ := c.tunnel.Portal(); had && present != left {
+			c.servers.PortalChanged()
+		}
 		c.dialled, c.used = nil, time.Now()
 	case machine.Test:
 		c.start(a.ID, c.test)

@@ -103,6 +103,9 @@ func New(cfg Config) *Client {
 // Close ends every connection and every request.
 func (c *Client) Close() { c.gateways.Close() }
 
+// PortalChanged gives up the connections through the tunnel, or requests would wait for the old portal.
+func (c *Client) PortalChanged() { c.gateways.resetTunnelled() }
+
 // NetworkChanged gives up the connections on the old network. If that still carried them, their
 // answers would show that the line works, while relays are dialled on a new one that may not.
 func (c *Client) NetworkChanged() {

@@ -201,6 +201,15 @@ func (g *Gateways) reset() {
 	}
 }
 
+// resetTunnelled gives up the others.
+func (g *Gateways) resetTunnelled() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, r := range g.routes {
+		r.tunnelled.Reset()
+	}
+}
+
 // start runs work in a goroutine that Close waits for. If Close has begun it reports false instead.
 func (g *Gateways) start(work func()) bool {
 	g.mu.Lock()

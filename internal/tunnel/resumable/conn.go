@@ -33,6 +33,9 @@ type Conn struct {
 	Heard func() time.Time
 	// MayFreeze says that silence is more likely a frozen connection than a queue at the relay.
 	MayFreeze bool
+	// Nested says that Transport is a stream of another session. That ends it if the path fails, and may hold
+	// an answer up for any time. So the client does not give it up, and pings on so that the portal does not.
+	Nested bool
 
 	stream          *Stream
 	hello           []byte          // a client sends it before the first frame
@@ -376,7 +379,9 @@ func (c *Conn) onTimer() {
 	if passed(c.lateAt) {
 		c.judgeLateness()
 	}
-	if passed(c.giveUpAt) {
+	if passed(c.giveUpAt) && c.Nested && c.stream.err == nil {
+		c.pingNow, c.giveUpAt = true, now.Add(clientTimeout)
+	} else if passed(c.giveUpAt) {
 		c.lose()
 	}
 	host.Wake(c.sendable)
