@@ -10,15 +10,12 @@ import (
 // A relay whose portal lacks the council may have been replaced. So before it shows
 // anyone a signed record, it asks the replicas whether a successor has registered, or they have had notice of its end.
 
-// advise tells a relay whether it has been replaced. S may be nil.
+// advise tells a relay whether it has been replaced. Anyone can ask, so it shows no record. S may be nil.
 func (r *Replica) advise(s *store, claim *record.Registration, confirmed time.Time, now Now) message.Reply {
 	if s == nil {
 		return message.Later(retryHint, "the region is not in this node's shards")
 	}
-	if other := s.replacedBy(claim, now); other != nil {
-		return message.Answer(&message.Stored{Newer: other.Bytes()})
-	}
-	if s.dismissed(r.network.Params(), claim, confirmed) {
+	if s.replacedBy(claim, now) != nil || s.dismissed(r.network.Params(), claim, confirmed) {
 		return replaced
 	}
 	if !r.knows(s, claim.Grant.Region, now) {

@@ -57,7 +57,7 @@ func TestAnUnconfirmedWriteNeverJoinsTheRelayThatTookOver(t *testing.T) {
 		}
 		var advice message.Stored
 		asking := &message.Store{Registration: r.seated(r.register(0, 10), test.writer), Asking: true}
-		if reply, _ := r.replicas[0].Store(asking, r.now); reply.Decode(&advice) != nil || (advice.Newer == nil) != test.taken {
+		if reply, _ := r.replicas[0].Store(asking, r.now); (reply.Decode(&advice) == nil) != test.taken || advice.Newer != nil {
 			t.Errorf("%+v: it was advised otherwise", test)
 		}
 		if send(r.register(0, 10)) != test.taken {

@@ -55,8 +55,7 @@ type Store struct {
 	Assurance    *Assurance
 	// Unconfirmed says that the relay's present portal has not had the council confirm its seats, so it may have been replaced.
 	Unconfirmed bool
-	// Asking says that Registration has no signature, and only asks whether its relay has been replaced. Stored.Newer is then
-	// the registration of the relay that took over, if one has.
+	// Asking says that Registration has no signature, and only asks whether its relay has been replaced. The answer is Retry if it has.
 	Asking bool
 	// Confirmed is when the relay last heard that the council has it serve this home, or zero. Older notices do not count.
 	Confirmed time.Time
