@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"os"
 	"path/filepath"
 	"sync"
@@ -109,12 +110,20 @@ func (l *Ledger) current() *chain {
 		return c
 	}
 	c := &chain{Ledger: l, Era: era, dir: filepath.Join(l.cfg.Dir, era.Chain)}
-	saved, _ := os.ReadFile(filepath.Join(c.dir, checkpointFile)) // there is seldom one
-	if c.wanted = decodeCheckpoint(saved); c.wanted != nil {
-		c.votes.Store(int32(c.signers(c.wanted.Commit, c.peerKeys())))
-	}
 	l.chain.Store(c)
 	return c
+}
+
+// readWanted takes in the checkpoint that the chain lacked when it last ran. There is seldom one.
+func (c *chain) readWanted() error {
+	data, err := os.ReadFile(filepath.Join(c.dir, checkpointFile))
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	if saved := decodeCheckpoint(data); saved != nil {
+		c.want(saved, c.signers(saved.Commit, c.peerKeys()), false)
+	}
+	return err
 }
 
 // Checkpoint returns the votes that decided this member's last block, or nil.
@@ -156,6 +165,11 @@ func (c *chain) noteCheckpoint(commit *checkpoint) {
 	if votes < witnesses(len(members)) { // even for a fork, or a founder could stop the council for ever after
 		return
 	}
+	c.want(commit, votes, forked)
+}
+
+// want keeps a checkpoint that so many members signed, if it says more than the one that is wanted already.
+func (c *chain) want(commit *checkpoint, votes int, forked bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.forked && (forked || c.wanted == nil || commit.Height > c.wanted.Height || commit.Height == c.wanted.Height && votes > int(c.votes.Load())) {

@@ -34,7 +34,7 @@ func (c *chain) run(ctx context.Context) (err error) {
 	defer recoverError(&err)
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	if err := c.makeDir(); err != nil {
+	if err := errors.Join(c.makeDir(), c.readWanted()); err != nil {
 		return err
 	}
 	removeAll(filepath.Join(c.dir, partialName))

@@ -48,8 +48,8 @@ func (r *Revocations) Take(operator record.Key, q *message.Revocations) (found r
 		if err != nil && !errors.Is(err, os.ErrNotExist) {
 			return found, err
 		}
-		if wire.Unmarshal(data, &list) != nil {
-			list = nil // as after a lost disk
+		if err == nil && wire.Unmarshal(data, &list) != nil {
+			return found, fmt.Errorf("%s is damaged: put another member's copy in its place, or else remove it", file)
 		}
 	}
 	same := func(o message.Revocations) bool { return slices.Equal(o.Revoked, q.Revoked) }
