@@ -5,15 +5,44 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
-// The hashes are what commit ec0de8b0 gives with walk_test.go copied into it. Make them so again if the walk changes.
-func TestTheEarlierRulesAreThoseOfTheLastRelease(t *testing.T) {
+// The traces are what commit ec0de8b0 gives with walk_test.go copied into it. Make them so again if the walk changes.
+func TestWhatTheLastReleaseDamagesIsReplayedAlikeAndThenMended(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	origin := walkOrigin(t)
-	for seed, want := range map[uint64]string{0: "cf7b864f6b17bb67", 1: "4c6147d0f723da5e"} {
-		if got := newWalk(origin, seed).trace(150).String(); !strings.HasPrefix(got, want) {
-			t.Errorf("walk %d ends in %s", seed, got)
+	for damage, c := range map[string]struct {
+		seed   uint64
+		blocks int
+		trace  string
+	}{
+		"a relay held twice":      {16, 105, "7f3e99c5b7189486"},
+		"an identity overwritten": {32, 145, "a24aebc804fa35cb"},
+	} {
+		w := newWalk(origin, c.seed)
+		if got := w.trace(c.blocks).String(); !strings.HasPrefix(got, c.trace) {
+			t.Fatalf("%s: the trace is %s", damage, got)
+		}
+		restarted := w.copied()
+		for i := range 20 {
+			if i == 5 {
+				w.mark = w.WithUpgradeMark
+			}
+			hash, block := w.block()
+			_, want := w.Apply(hash, encoded(block))
+			_, got := restarted.Apply(hash, encoded(block))
+			if i == 0 {
+				got = restarted.Reconcile(func(digest []byte) bool { return bytes.Equal(digest, want) })
+			}
+			if !bytes.Equal(got, want) {
+				t.Fatalf("%s: a member that restarted disagrees at block %d", damage, i)
+			}
+		}
+		if w.copied().seating.Earlier() || !bytes.Equal(w.saved(), restarted.saved()) {
+			t.Errorf("%s: it is not mended alike", damage)
 		}
 	}
 }

@@ -20,6 +20,7 @@ type walk struct {
 	*table
 	*rand.Rand
 	relays, keys int
+	calm int // one block in so many has clients' requests
 	carriers     []uint8
 	steps        []time.Duration
 	silent       Portals
@@ -46,7 +47,7 @@ func walkPortals() (portals []record.Portal) {
 
 func newWalk(origin *table, seed uint64) *walk {
 	w := &walk{table: origin.copied(), Rand: rand.New(rand.NewPCG(seed, 0)), mark: func(p Portals) Portals { return p }}
-	w.relays, w.keys = 1+w.IntN(7), oneOf(w, 4, 10, 60)
+	w.relays, w.keys, w.calm = 1+w.IntN(7), oneOf(w, 3, 3, 20), oneOf(w, 1, 1, 20)
 	w.carriers = oneOf(w, []uint8{1}, []uint8{1, 1, 2, reach.Web, reach.Punched})
 	epoch := w.network.Params().Epoch
 	w.steps = oneOf(w, []time.Duration{time.Minute}, []time.Duration{time.Hour, epoch}, []time.Duration{epoch, 3 * epoch, 40 * epoch})
@@ -59,7 +60,7 @@ func (w *walk) oneIn(n int) bool { return w.IntN(n) == 0 }
 
 // key returns one of a few, which slowly give way to others.
 func (w *walk) key() record.Key {
-	key := keyOf("any", len(w.asked)/4+w.IntN(w.keys))
+	key := keyOf("any", len(w.asked)/2+w.IntN(w.keys))
 	if w.oneIn(8) {
 		key = negative(key)
 	}
@@ -84,7 +85,7 @@ func (w *walk) block() (record.Hash, []Entry) {
 	if w.time = w.time.Add(15 * time.Second); w.oneIn(20 / len(w.steps) / len(w.steps)) {
 		w.time = w.time.Add(oneOf(w, w.steps...))
 	}
-	if w.oneIn(25) {
+	if w.oneIn(5 + 20*len(w.silent)) {
 		w.silent = nil
 		for range w.IntN(3) {
 			w.silent = append(w.silent, keyOf("portal", w.IntN(3)))
@@ -107,7 +108,9 @@ func (w *walk) block() (record.Hash, []Entry) {
 		block = append(block, w.event())
 	}
 	for range w.IntN(3) {
-		block = append(block, Entry{HomeRequest: w.request()})
+		if w.oneIn(w.calm) {
+			block = append(block, Entry{HomeRequest: w.request()})
+		}
 	}
 	w.Shuffle(len(block), func(i, j int) { block[i], block[j] = block[j], block[i] })
 	return record.Hash{byte(w.Uint32()), byte(w.Uint32())}, block
@@ -165,16 +168,17 @@ func (w *walk) request() *message.HomeRequest {
 			q.Identity, q.Voucher = w.usedKey(), nil
 		case 1, 2:
 			q.From, q.Claim = &q.Voucher.Key, w.oneIn(2)
+			if v := w.lately(q).Voucher; v != nil && w.oneIn(3) {
+				q.Identity = v.Key
+			}
 		case 3:
 			q.From, q.GiftSignature = new(w.usedKey()), new(record.Signature)
 			home, _ := w.seating.HomeOf(*q.From)
 			_, relay := w.seating.Prospect(home)
 			q.Move = &message.Move{Time: w.time, Relay: relay.Key, Reason: oneOf(w, message.ForBlock, message.ForRoom, message.ForVacancy)}
 		case 4:
-			if len(w.asked) > 0 {
-				q = oneOf(w, w.asked[max(0, len(w.asked)-8):]...)
-				q.Claim = false
-			}
+			q = w.lately(q)
+			q.Claim = false
 		}
 		if q.Epoch, q.Revision = w.Epoch(), record.Revision; q.From != nil {
 			q.FromSignature = new(record.Signature)
@@ -185,6 +189,14 @@ func (w *walk) request() *message.HomeRequest {
 			return &q
 		}
 	}
+}
+
+// lately returns one of the latest requests, or else the first.
+func (w *walk) lately(first message.HomeRequest) message.HomeRequest {
+	if len(w.asked) == 0 {
+		return first
+	}
+	return oneOf(w, w.asked[max(0, len(w.asked)-6):]...)
 }
 
 func encoded(block []Entry) (raw [][]byte) {
