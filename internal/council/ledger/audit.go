@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"bufio"
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -86,21 +88,47 @@ func (e *engine) apply(r *abci.RequestFinalizeBlock, stored sm.State) ([]*abci.E
 	if !switched || upgraded || r.Height > stored.LastBlockHeight {
 		return results(len(r.Txs), digest), nil
 	}
-	want := stored.LastResultsHash
-	if next := e.blocks.LoadBlockMeta(r.Height + 1); next != nil {
-		want = next.Header.LastResultsHash
+	hash := func(digest []byte) []byte { return types.NewResults(results(len(r.Txs), digest)).Hash() }
+	next := e.disputed.Load()
+	if meta := e.blocks.LoadBlockMeta(r.Height + 1); meta != nil {
+		next = &meta.Header
 	}
-	confirmed := func(digest []byte) bool {
-		return bytes.Equal(types.NewResults(results(len(r.Txs), digest)).Hash(), want)
-	}
-	switch {
-	case confirmed(digest):
-	case !upgrades:
+	confirmed := func(digest []byte) bool { return bytes.Equal(hash(digest), next.LastResultsHash) }
+	if next != nil && next.Height == r.Height+1 && !confirmed(digest) {
 		digest = e.audited.Reconcile(confirmed)
-	case len(e.cfg.Peers()) > 1: // CometBFT would refuse the next block for ever.
-		return nil, errors.New("an earlier version has applied a block that was not for it")
+	}
+	// The last results on the disk are only this member's word. If they are wrong, CometBFT refuses the next block for ever.
+	if r.Height == stored.LastBlockHeight && !bytes.Equal(stored.LastResultsHash, hash(digest)) {
+		stored.LastResultsHash = hash(digest)
+		return results(len(r.Txs), digest), e.states.Save(stored)
 	}
 	return results(len(r.Txs), digest), nil
+}
+
+// findDispute is for a member that has had to stop. It reports, once, whether the
+// council's next block confirms other results than this member's. The next replay then knows which.
+func (e *engine) findDispute(ctx context.Context) (found bool) {
+	own, noted := e.consensus.GetState(), e.disputed.Load()
+	height := own.LastBlockHeight + 1
+	if e.stopped.Load() == nil || e.audited.Upgraded() || noted != nil && noted.Height == height {
+		return false
+	}
+	for key, s := range e.heardInEra() {
+		var next *types.Block
+		var commit *types.Commit
+		read := func(r io.Reader) (err error) {
+			next, commit, err = readBlock(bufio.NewReader(r))
+			return err
+		}
+		if s.Height < height || e.get(ctx, key, fmt.Sprintf(blocksPath, height), 4*maxBlock, fetchTimeout+e.lag(), read) != nil {
+			continue
+		}
+		if commit.Height == height && next.HashesTo(commit.BlockID.Hash) && e.decided(commit) {
+			e.disputed.Store(&next.Header)
+			return !bytes.Equal(next.LastResultsHash, own.LastResultsHash)
+		}
+	}
+	return false
 }
 
 // results returns those of a block with so many entries. The first holds the digest.

@@ -54,10 +54,14 @@ func (m *faulty) Reconcile(confirmed func([]byte) bool) []byte {
 	return append(m.Census(), m.digest...)
 }
 
-// careless is a faulty that finds every snapshot sound.
+// careless is a faulty that finds every snapshot sound. If it is old, it reconciles nothing.
 type careless struct{ *faulty }
 
 func (m careless) Census() []byte { return nil }
+
+func (m careless) Reconcile(confirmed func([]byte) bool) []byte {
+	return m.faulty.Reconcile(func(digest []byte) bool { return !m.old && confirmed(digest) })
+}
 
 func TestNoSoundSnapshotIsDroppedForAnUnsoundOne(t *testing.T) {
 	t.Parallel()
@@ -86,24 +90,38 @@ func TestNoSoundSnapshotIsDroppedForAnUnsoundOne(t *testing.T) {
 }
 
 func TestAMemberFindsTheCountThatItsSnapshotLacks(t *testing.T) {
-	t.Parallel()
-	fakeclock.Run(t, func(t *testing.T) {
-		c := newCouncil(t, 4)
-		for _, m := range c.members {
-			m.wrap = func(l *list) Machine { return careless{&faulty{list: l}} }
-		}
-		c.start(c.all()...)
-		c.decide(0, "miscount")
-		c.advance(0, c.every+5)
-		c.agree(c.all()...)
-		c.stop(3)
-		c.start(3)
-		c.advance(3, 3)
-		c.agree(c.all()...)
-		if f := c.members[3].ledger.Load().stopped.Load(); f != nil {
-			t.Error(f.err)
-		}
-	})
+	for name, prepare := range map[string]func(*council){
+		"after a restart":    func(*council) {},
+		"with an empty disk": func(c *council) { c.setDisk(3, c.t.TempDir()) },
+		"after it has diverged": func(c *council) {
+			c.members[3].old = true
+			c.advance(0, 3)
+			c.start(3)
+			c.awaitFailures(c.members[3], 1)
+			c.stop(3)
+			c.members[3].old = false
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			fakeclock.Run(t, func(t *testing.T) {
+				c := newCouncil(t, 4)
+				for _, m := range c.members {
+					m.wrap = func(l *list) Machine { return careless{&faulty{list: l}} }
+				}
+				c.start(c.all()...)
+				c.decide(0, "miscount")
+				c.advance(0, c.every+5)
+				c.agree(c.all()...)
+				c.stop(3)
+				prepare(c)
+				c.start(3)
+				c.advance(3, 3)
+				c.agree(c.all()...)
+				c.honest()
+			})
+		})
+	}
 }
 
 func TestAMemberThatIsUpgradedLateCatchesUp(t *testing.T) {

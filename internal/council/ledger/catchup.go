@@ -92,19 +92,26 @@ func (e *engine) sendBlocks(w io.Writer, first, last int64) (err error) {
 	return err
 }
 
+// readBlock reads one block that sendBlocks wrote, and its commit.
+func readBlock(r *bufio.Reader) (*types.Block, *types.Commit, error) {
+	var blockPB cmtproto.Block
+	var commitPB cmtproto.Commit
+	in := protoio.NewDelimitedReader(r, 2*maxBlock)
+	_, _ = in.ReadMsg(&blockPB) // what is cut short will not decode
+	_, _ = in.ReadMsg(&commitPB)
+	block, blockErr := types.BlockFromProto(&blockPB)
+	commit, commitErr := types.CommitFromProto(&commitPB)
+	return block, commit, errors.Join(blockErr, commitErr)
+}
+
 // takeBlocks has CometBFT check and apply what sendBlocks wrote.
 func (e *engine) takeBlocks(r io.Reader) (err error) {
 	defer recoverError(&err)
-	in := protoio.NewDelimitedReader(bufio.NewReader(r), 2*maxBlock)
+	in := bufio.NewReader(r)
 	validate := sm.NewBlockExecutor(nil, nil, nil, nil, sm.EmptyEvidencePool{}, nil).ValidateBlock
 	for {
-		var blockPB cmtproto.Block
-		var commitPB cmtproto.Commit
-		_, _ = in.ReadMsg(&blockPB) // what is cut short will not decode
-		_, _ = in.ReadMsg(&commitPB)
-		block, blockErr := types.BlockFromProto(&blockPB)
-		commit, commitErr := types.CommitFromProto(&commitPB)
-		if err := errors.Join(blockErr, commitErr); err != nil {
+		block, commit, err := readBlock(in)
+		if err != nil {
 			return err
 		}
 		state := e.consensus.GetState()

@@ -93,7 +93,8 @@ type chain struct {
 	sure   atomic.Bool            // see isSure
 	doubt  atomic.Pointer[error]  // why it was not, when last asked
 
-	slowFetches int // see maxSlowFetches
+	disputed    atomic.Pointer[types.Header] // see findDispute
+	slowFetches int                          // see maxSlowFetches
 
 	mu     sync.Mutex
 	wanted *checkpoint  // the highest checkpoint not yet found in the chain

@@ -86,6 +86,9 @@ func (e *engine) run(ctx context.Context, end func(error)) error {
 			return err
 		}
 	}
+	if e.findDispute(ctx) {
+		return context.Canceled
+	}
 	if err := errors.Join(e.signer.learnOwnVotes(e.heardInEra()), e.recall()); err != nil {
 		return err
 	}

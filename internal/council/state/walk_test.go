@@ -20,7 +20,7 @@ type walk struct {
 	*table
 	*rand.Rand
 	relays, keys int
-	calm int // one block in so many has clients' requests
+	calm         int // one block in so many has clients' requests
 	carriers     []uint8
 	steps        []time.Duration
 	silent       Portals
