@@ -1,0 +1,62 @@
+package gatewayhttp
+
+import (
+	"encoding/pem"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"golang.org/x/net/dns/dnsmessage"
+
+	"example.com/hopscotch/internal/knownbug"
+	"example.com/hopscotch/internal/testbed/fakeclock"
+)
+
+func TestAFrontThatAlwaysAnswers503IsLeft(t *testing.T) {
+	knownbug.Open(t, 1310, "the second front is never tried")
+	fakeclock.Run(t, func(t *testing.T) {
+		noOrigin := func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }
+		first, dial := serveEach(t, map[string]http.HandlerFunc{"a.abroad:443": noOrigin, "b.abroad:443": answerAsAGateway})
+		second := first
+		if second.Front = "b.abroad"; !answersInAMinute(t, dial, new(Experience), second) {
+			t.Fatal("the second front does not work")
+		}
+		if !answersInAMinute(t, dial, new(Experience), first, second) {
+			t.Error("the second front is never tried")
+		}
+	})
+}
+
+// The system's roots are read once, so this needs a process of its own.
+func TestEveryAddressFromAPublicResolverIsTried(t *testing.T) {
+	knownbug.Open(t, 1312, "the second address is never tried")
+	sample, roots := httptest.NewTLSServer(nil), filepath.Join(t.TempDir(), "roots")
+	sample.Close()
+	if err := os.WriteFile(roots, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: sample.Certificate().Raw}), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	t.Setenv("SSL_CERT_FILE", roots)
+	defer func(shipped []string) { resolvers = shipped }(resolvers)
+	resolvers = []string{"https://example.com/dns-query"}
+	fakeclock.Run(t, func(t *testing.T) {
+		getsIn := func(hosts ...byte) bool {
+			var m dnsmessage.Message
+			for _, h := range hosts {
+				header := dnsmessage.ResourceHeader{Name: dnsmessage.MustNewName("a.abroad."), Class: dnsmessage.ClassINET}
+				m.Answers = append(m.Answers, dnsmessage.Resource{Header: header, Body: &dnsmessage.AResource{A: [4]byte{192, 0, 2, h}}})
+			}
+			answer, _ := m.Pack()
+			resolver := func(w http.ResponseWriter, _ *http.Request) { w.Write(answer) }
+			front, dial := serveEach(t, map[string]http.HandlerFunc{"example.com:443": resolver, "192.0.2.1:443": answerAsAGateway})
+			return answersInAMinute(t, dial, new(Experience), front)
+		}
+		if !getsIn(1, 2) {
+			t.Fatal("the resolver is not heeded")
+		}
+		if !getsIn(2, 1) {
+			t.Error("the second address is never tried")
+		}
+	})
+}

@@ -1,0 +1,32 @@
+package testbed_test
+
+import (
+	"io"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/knownbug"
+	"example.com/hopscotch/internal/testbed"
+)
+
+// The relay restarts, so the portal's two minutes begin before the client's.
+func TestARequestThatWaitedForTheLineIsNotPutOnALostSession(t *testing.T) {
+	t.Parallel()
+	knownbug.Open(t, 1304, "was accepted, and then")
+	testbed.Run(t, testbed.Plan{}, func(w *testbed.World) {
+		p := w.People[0]
+		heal := w.CutOff(p)
+		p.Relay().Restart()
+		time.Sleep(sessionLife + 5*time.Second)
+		time.AfterFunc(2*time.Second, heal)
+		conn, err := p.Client.DialContext(w.T.Context(), "tcp", "192.0.2.80:7")
+		if err != nil {
+			w.T.Fatal(err)
+		}
+		defer conn.Close()
+		conn.Write([]byte("page"))
+		if _, err := io.ReadFull(conn, make([]byte, 4)); err != nil {
+			w.T.Errorf("the connection was accepted, and then: %v", err)
+		}
+	})
+}
