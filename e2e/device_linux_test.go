@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	endian "encoding/binary"
 	"errors"
@@ -21,8 +20,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"example.com/hopscotch/internal/device"
 )
 
 // gatewayRecord lets the client find its gateway, so that it has a lookup of its own to get past the tunnel.
@@ -243,8 +240,9 @@ func (r *resident) ignoresNeighbours() {
 	var service net.PacketConn
 	check(t, r.inside.do(func() (err error) { service, err = net.ListenPacket("udp6", "[::]:9"); return err }))
 	defer service.Close()
-	r.shell(r.border, "ip route add "+device.IPv6+" via fd00:2::2")
-	for _, ip := range []string{device.IPv6, "fd00:2::2"} {
+	own := r.tunAddress("-6")
+	r.shell(r.border, "ip route add "+own+" via fd00:2::2")
+	for _, ip := range []string{own, "fd00:2::2"} {
 		neighbour, err := r.border.dial(net.Dialer{}, "udp", "["+ip+"]:9")
 		check(t, err)
 		io.WriteString(neighbour, ip)
@@ -351,10 +349,7 @@ func TestTheWholeDeviceIsCarriedAndFailsClosed(t *testing.T) {
 	r.triesEveryWayOut()
 	check(t, contains(r.run("status", "--dir", filepath.Join(c.dir, r.name)), "tun-off"))
 	r.capture()
-	_, told := io.WriteString(download, "anyone there?") // A socket reports its reset once, to whichever call comes first.
-	if _, err := io.Copy(io.Discard, download); !errors.Is(cmp.Or(told, err), syscall.ECONNRESET) {
-		t.Errorf("a download that was cut short ended with %v", err)
-	}
+	breaks(t, "a download that was cut short", download)
 	r.isCarriedWhole()
 	c.sawNothing()
 	c.shell(c.inside, "ip route del "+site4)

@@ -12,12 +12,15 @@ import (
 	"example.com/hopscotch/internal/tunnel"
 )
 
-// acceptUDP must not wait. It keeps broadcasts and multicasts, which name the device, from the portal.
+const dhcpServer, dhcp6Server = 67, 547
+
+// acceptUDP must not wait. It keeps DHCP, broadcasts and multicasts, which name the device, from the portal.
 func (d *device) acceptUDP(id stack.TransportEndpointID, packet *stack.PacketBuffer) bool {
 	target, protocol, datagram := targetOf(id), packet.NetworkProtocolNumber, packet.Data().AsRange().ToSlice()
 	reply := func(answer []byte) { d.sendUDP(protocol, id, answer) }
 	switch {
 	case len(datagram) == 0 || len(datagram) > tunnel.MaxDatagram:
+	case target.Port() == dhcpServer || target.Port() == dhcp6Server:
 	case d.isNameServer(target):
 		d.answerOverUDP(datagram, reply)
 	case target.Addr().IsGlobalUnicast():

@@ -84,15 +84,8 @@ func (d *Direct) addNetwork(n netip.Prefix) error {
 	return nil
 }
 
-// PrivateNetworks returns those of the listed networks that are not on the internet.
-func (d *Direct) PrivateNetworks() (private []netip.Prefix) {
-	for _, n := range d.networks {
-		if n = n.Masked(); n.Addr().IsPrivate() || n.Addr().IsLinkLocalUnicast() {
-			private = append(private, n)
-		}
-	}
-	return private
-}
+// Networks returns the listed networks.
+func (d *Direct) Networks() []netip.Prefix { return d.networks }
 
 func (d *Direct) lists(target string) bool {
 	site, service, _ := net.SplitHostPort(target)

@@ -38,10 +38,15 @@ func release() error {
 	return err
 }
 
-// keptOffline says why, if an earlier "connect --tun" still holds the machine's traffic.
+// keptOffline says what is left of an earlier "connect --tun", if anything is.
 func keptOffline() error {
-	if capture.Abandoned() {
+	switch capture.Abandoned() {
+	case capture.Firewall:
 		return errKeptOffline
+	case capture.Routes:
+		return errors.New(`"connect --tun" did not stop cleanly, and another program has removed its firewall. Its routes still hold ordinary programs back: ` + wayBack)
+	case capture.Traces:
+		return errors.New(`this machine is online WITHOUT the tunnel, since "connect --tun" did not stop cleanly, and other programs have removed its firewall and routes: ` + wayBack)
 	}
 	return nil
 }
@@ -77,7 +82,7 @@ func useOwnLine(h *host.Host) error {
 
 // serveTUN carries the machine's traffic until ctx ends. It gives the network back only if the person has stopped it.
 func (c *connection) serveTUN(ctx context.Context, stopped func() error, p cli.Process, user *client.Client, refused func(tunnel.Refusal)) error {
-	tun, err := capture.Start(c.direct.PrivateNetworks())
+	tun, err := capture.Start(c.direct.Networks())
 	if err != nil {
 		return err
 	}

@@ -1,10 +1,25 @@
-// Package capture makes Linux send all of a machine's traffic to a TUN interface, but that of protected sockets.
+// Package capture makes Linux send all of a machine's traffic to a TUN interface.
 //
-// Routes and marks lead packets to the interface. A firewall drops whatever is about to leave by another all the same,
-// so a mistake in the first, or a change of routes, shows nothing. Both outlive the process until [Release] is called.
+// Only this crosses any other interface, in either direction:
+//   - the connections of protected sockets, which are the client's own;
+//   - what the line itself needs: DHCP, ARP and IPv6's neighbour discovery;
+//   - traffic with listed networks, except for DNS queries to them.
+//
+// None of it may have an address of the TUN's. A firewall drops the rest, and routing rules lead it to the TUN or
+// nowhere. Other programs remove the one or the other, so each holds alone. Both outlive the process until [Release] is called.
 //
 // It trusts the machine's privileged programs, which can alter the firewall or write past it.
 package capture
 
 // Interface is the TUN interface's name.
 const Interface = "hopscotch0"
+
+// Remains says what the kernel has now of a capture whose process ended without calling Release.
+type Remains int
+
+const (
+	Nothing  Remains = iota // there is no such capture
+	Traces                  // others have removed so much that the machine is open
+	Routes                  // only the routing rules keep it offline
+	Firewall                // nothing gets out
+)

@@ -2,6 +2,7 @@ package capture
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net"
@@ -21,25 +22,50 @@ import (
 
 // Only a privileged program can set a mark. These use none of the bits that Tailscale or Kubernetes test.
 const (
-	protected = 0x68000001 // on the client's own sockets
-	captured  = 0x68000002 // on all other packets
+	protected = 0x68000001 // on the client's own sockets, and on other packets that may cross the line
+	captured  = 0x68000002 // on the rest
+	// Until it is routed, a packet that has come in has one of these. The routing rules take both for protected.
+	arrived, toCapture = protected | 4, protected | 8
 )
 
 var errRunning = errors.New(`another "hopscotch connect --tun" is running; stop that first`)
 
-// Start captures all traffic, but that to the local networks other than DNS. It takes over from a process that was killed,
-// without a gap. If it fails, the machine is left as open or closed as it was. Until the TUN is closed, what others remove is put back.
-func Start(local []netip.Prefix) (device.TUN, error) {
-	abandoned, routes := Abandoned(), 0
+// A plan is what the kernel should have.
+type plan struct {
+	own4, own6 netip.Prefix // the interface's addresses
+	listed     []netip.Prefix
+	rules      []*netlink.Rule
+}
+
+// newPlan draws the addresses, so that they name no product. Programs can read them, and may still send from them after a stop.
+func newPlan(listed []netip.Prefix) *plan {
+	v4, v6 := [4]byte{198, 19}, [16]byte{0xfd}
+	rand.Read(v4[2:])
+	rand.Read(v6[1:])
+	p := &plan{own4: single(netip.AddrFrom4(v4)), own6: single(netip.AddrFrom16(v6)), listed: listed}
+	p.rules = rulesFor(p.own4, listed)
+	if _, err := os.Stat("/proc/sys/net/ipv6"); err == nil {
+		p.rules = append(p.rules, rulesFor(p.own6, listed)...)
+	}
+	return p
+}
+
+func (p *plan) cutsOff(peer netip.Addr) bool {
+	return !slices.ContainsFunc(p.listed, func(n netip.Prefix) bool { return n.Contains(peer) })
+}
+
+// Start captures the machine's traffic. It takes over from a process that was killed, without a gap.
+// If it fails, the machine is left as open or closed as it was. Until the TUN is closed, what others remove is put back.
+func Start(listed []netip.Prefix) (device.TUN, error) {
+	abandoned, p := Abandoned() != Nothing, newPlan(listed)
 	created, err := tun.CreateTUN(Interface, device.MTU)
 	if errors.Is(err, unix.EBUSY) {
 		return nil, errRunning
 	} else if err != nil {
 		return nil, explain("make a TUN interface", err)
 	}
-	if err = explain("set up the firewall, which needs nftables in the kernel", raiseFirewall(local)); err == nil {
-		routes, err = addRoutes(local)
-		err = explain("set up the routes", err)
+	if err = explain("set up the firewall, which needs nftables in the kernel", p.raiseFirewall()); err == nil {
+		err = explain("set up the routes", errors.Join(p.addRoutes(), p.replaceRules()))
 	}
 	if err != nil {
 		if created.Close(); !abandoned {
@@ -47,9 +73,10 @@ func Start(local []netip.Prefix) (device.TUN, error) {
 		}
 		return nil, err
 	}
+	endStranded(p.cutsOff)
 	ctx, stop := context.WithCancel(context.Background())
 	kept := &keptTUN{TUN: created, stop: stop}
-	kept.keeper.Go(func() { keep(ctx, local, routes) })
+	kept.keeper.Go(func() { p.keep(ctx) })
 	return kept, nil
 }
 
@@ -67,15 +94,16 @@ func (t *keptTUN) Close() error {
 
 // keep puts back what other programs remove, until ctx ends. Some systems flush every table when their
 // firewall is reloaded, and network managers delete rules that they did not make. A failure is tried again.
-func keep(ctx context.Context, local []netip.Prefix, routes int) {
+func (p *plan) keep(ctx context.Context) {
 	for host.Sleep(ctx, time.Second) {
 		if !firewallStands() {
-			raiseFirewall(local)
+			p.raiseFirewall()
 		}
-		if left, err := countRoutes(); err == nil && left < routes {
-			if made, err := addRoutes(local); err == nil {
-				routes = made
-			}
+		if routes, err := ownRoutes(); err == nil && len(routes) <= len(p.addresses()) {
+			p.addRoutes()
+		}
+		if rules, err := ownRules(); err == nil && len(rules) < len(p.rules) {
+			p.replaceRules()
 		}
 	}
 }
@@ -85,16 +113,40 @@ func Release() error {
 	if Running() {
 		return errRunning
 	}
+	if Abandoned() != Nothing {
+		endStranded(func(netip.Addr) bool { return false }) // while their resets cannot get out
+	}
 	if err := removeFirewall(); err != nil {
 		return explain("remove the firewall", err)
 	}
-	return explain("remove the routes", removeRules())
+	err := netlink.RouteDel(deadEnd())
+	if errors.Is(err, unix.ESRCH) {
+		err = nil
+	}
+	return explain("remove the routes", errors.Join(err, removeRules()))
 }
 
-// Abandoned reports whether the machine is offline because a process ended without calling Release. It needs no privilege.
-func Abandoned() bool {
+// Abandoned asks the kernel what is left by a process that ended without calling Release. It needs no privilege.
+func Abandoned() Remains {
+	if Running() {
+		return Nothing
+	}
+	if firewallStands() {
+		return Firewall
+	}
 	rules, _ := ownRules()
-	return len(rules) > 0 && !Running()
+	routes, _ := ownRoutes()
+	if len(rules)+len(routes) == 0 {
+		return Nothing
+	}
+	for _, wanted := range newPlan(nil).rules {
+		i := slices.IndexFunc(rules, func(r netlink.Rule) bool { return r.Family == wanted.Family && r.Priority == wanted.Priority })
+		if i < 0 || len(routes) == 0 {
+			return Traces
+		}
+		rules = slices.Delete(rules, i, i+1)
+	}
+	return Routes
 }
 
 // Running reports whether a process has the machine's traffic now. It needs no privilege.

@@ -17,8 +17,8 @@ func Start([]netip.Prefix) (device.TUN, error) { return nil, errSystem }
 // Release has nothing to do.
 func Release() error { return nil }
 
-// Abandoned is false.
-func Abandoned() bool { return false }
+// Abandoned finds nothing.
+func Abandoned() Remains { return Nothing }
 
 // Running is false.
 func Running() bool { return false }

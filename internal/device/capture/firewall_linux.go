@@ -1,7 +1,8 @@
 package capture
 
 import (
-	"encoding/binary"
+	"errors"
+	"net"
 	"net/netip"
 	"slices"
 
@@ -12,134 +13,186 @@ import (
 	"example.com/hopscotch/internal/proxy"
 )
 
-var firewall = &nftables.Table{Family: nftables.TableFamilyINet, Name: "hopscotch"}
+var (
+	firewall    = &nftables.Table{Family: nftables.TableFamilyINet, Name: "hopscotch"}
+	arpFirewall = &nftables.Table{Family: nftables.TableFamilyARP, Name: "hopscotch"}
+	// The firewall refuses datagrams to probe, which is on this machine, so that anyone can tell that it stands.
+	probe = netip.MustParseAddrPort("127.104.111.112:9")
 
-// withoutFirewall begins a transaction that removes the table, if there is one.
-func withoutFirewall() *nftables.Conn {
-	change := new(nftables.Conn)
-	change.DelTable(change.AddTable(firewall))
-	return change
+	accept, drop     = verdict(expr.VerdictAccept), verdict(expr.VerdictDrop)
+	tcp, udp         = meta(expr.MetaKeyL4PROTO, unix.IPPROTO_TCP), meta(expr.MetaKeyL4PROTO, unix.IPPROTO_UDP)
+	fromTUN, toTUN   = named(expr.MetaKeyIIFNAME, Interface), named(expr.MetaKeyOIFNAME, Interface)
+	fromSelf, toSelf = named(expr.MetaKeyIIFNAME, "lo"), named(expr.MetaKeyOIFNAME, "lo")
+)
+
+// These priorities are before and after those of other firewalls' chains, and of NAT.
+const earliest, mangle, filter, sourceNAT, latest = -350, -150, 0, 100, 1000
+
+// A change is one transaction.
+type change struct{ *nftables.Conn }
+
+// withoutFirewall begins one that removes the tables, if they are there.
+func withoutFirewall() change {
+	conn, _ := nftables.New(nftables.WithSockOptions(makeRoom)) // It opens nothing yet.
+	conn.DelTable(conn.AddTable(firewall))
+	conn.DelTable(conn.AddTable(arpFirewall))
+	return change{conn}
+}
+
+// makeRoom lets a transaction, which is one message, hold the longest list.
+func makeRoom[Socket interface {
+	SetReadBuffer(int) error
+	SetWriteBuffer(int) error
+}](s Socket) error {
+	return errors.Join(s.SetReadBuffer(128<<20), s.SetWriteBuffer(128<<20))
 }
 
 func removeFirewall() error { return withoutFirewall().Flush() }
 
+// firewallStands needs no privilege.
 func firewallStands() bool {
-	rules, _ := new(nftables.Conn).GetRules(firewall, &nftables.Chain{Name: "leaving"})
-	return len(rules) > 0
+	if rules, err := new(nftables.Conn).GetRules(firewall, &nftables.Chain{Name: "leaving"}); err == nil {
+		return len(rules) > 0
+	}
+	conn, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(probe))
+	if err != nil {
+		return false
+	}
+	defer conn.Close()
+	_, err = conn.Write([]byte{0})
+	return errors.Is(err, unix.EPERM)
 }
 
-// raiseFirewall replaces the table in one step. "nft list table inet hopscotch" shows it.
-func raiseFirewall(local []netip.Prefix) error {
-	change := withoutFirewall()
-	change.AddTable(firewall)
-	chain := func(c nftables.Chain, rules ...match) {
-		c.Table = firewall
-		change.AddChain(&c)
-		for _, rule := range rules {
-			change.AddRule(&nftables.Rule{Table: firewall, Chain: &c, Exprs: rule})
-		}
+// raiseFirewall replaces the tables in one step. "nft list ruleset" shows them.
+func (p *plan) raiseFirewall() error {
+	c := withoutFirewall()
+	c.AddTable(firewall)
+	c.AddTable(arpFirewall)
+	if err := c.list(p.listed); err != nil {
+		return err
 	}
-	accept, drop := verdict(expr.VerdictAccept), verdict(expr.VerdictDrop)
-	exempt, listed := jump("exempt"), jump("listed")
-	capture := match{&expr.Immediate{Register: 1, Data: native(captured)}, &expr.Meta{Key: expr.MetaKeyMARK, SourceRegister: true, Register: 1}}
-	udp, icmp6 := meta(expr.MetaKeyL4PROTO, unix.IPPROTO_UDP), meta(expr.MetaKeyL4PROTO, unix.IPPROTO_ICMPV6)
+	c.markOwn(p)
+	c.markForwarded()
+	c.filterArriving(p)
+	c.filterLeaving(p)
+	return c.Flush()
+}
 
-	var direct []match
+func (c change) chain(chain *nftables.Chain, rules ...match) {
+	c.AddChain(chain)
+	for _, rule := range rules {
+		c.AddRule(&nftables.Rule{Table: chain.Table, Chain: chain, Exprs: rule})
+	}
+}
+
+func hook(name string, kind nftables.ChainType, at *nftables.ChainHook, priority nftables.ChainPriority) *nftables.Chain {
+	return &nftables.Chain{Table: firewall, Name: name, Type: kind, Hooknum: at, Priority: &priority}
+}
+
+// Each of these accepts one kind of traffic that may cross the line. toListed also marks it as protected.
+var toListed, fromListed, neighbours = jump("to_listed"), jump("from_listed"), jump("neighbours")
+
+func (c change) list(networks []netip.Prefix) error {
+	var out, in, discovery []match
 	for _, port := range proxy.DNSPorts {
-		direct = append(direct, all(transport(2, byte(port>>8), byte(port)), verdict(expr.VerdictReturn)))
+		query := all(transport(2, byte(port>>8), byte(port)), verdict(expr.VerdictReturn))
+		out = append(out, all(tcp, query), all(udp, query))
 	}
-	for _, network := range local {
-		direct = append(direct, all(to(network), accept))
+	for _, f := range []*family{ipv4, ipv6} {
+		set := &nftables.Set{Table: firewall, Name: "listed_" + f.key.Name, KeyType: f.key, Interval: true}
+		err := c.AddSet(set, nil)
+		for edges := range slices.Chunk(f.intervals(networks), 1000) { // An attribute holds 64 KiB.
+			err = errors.Join(err, c.SetAddElements(set, edges))
+		}
+		if err != nil {
+			return err
+		}
+		listed := &expr.Lookup{SourceRegister: 1, SetName: set.Name, SetID: set.ID}
+		out = append(out, all(f.address(f.destination, listed), setMark(protected), accept))
+		in = append(in, all(f.address(f.source, listed), accept))
 	}
-	chain(nftables.Chain{Name: "listed"}, direct...)
-
-	exempted := []match{
-		all(meta(expr.MetaKeyMARK, native(protected)...), accept),
-		all(meta(expr.MetaKeyMARK, native(captured)...), verdict(expr.VerdictReturn)),
-		listed,
-		// The line itself needs DHCP, and IPv6 its neighbours and their groups. Only a privileged
-		// program can send these, or a container, whose packets have been marked as they came in.
-		all(udp, ports(68, 67), accept),
-		all(udp, ports(546, 547), accept),
+	for _, kind := range []byte{130, 131, 132, 133, 134, 135, 136, 143} {
+		discovery = append(discovery, all(meta(expr.MetaKeyL4PROTO, unix.IPPROTO_ICMPV6), transport(0, kind), accept))
 	}
-	for _, kind := range []byte{131, 132, 133, 135, 136, 143} {
-		exempted = append(exempted, all(icmp6, transport(0, kind), accept))
-	}
-	chain(nftables.Chain{Name: "exempt"}, exempted...)
-
-	// Whoever sends to the machine's address, and is answered from a portal's, knows that it runs Hopscotch.
-	// On TCP the stack resets such an answer.
-	arriving := []match{
-		all(named(expr.MetaKeyIIFNAME, Interface), accept), all(named(expr.MetaKeyIIFNAME, "lo"), accept),
-		all(ports(67, 68), accept), all(ports(547, 546), accept),
-	}
-	for _, network := range local {
-		arriving = append(arriving, all(from(network), accept))
-	}
-	chain(nftables.Chain{Name: "arriving", Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookInput, Priority: nftables.ChainPriorityFilter},
-		append(arriving, all(udp, direction(original), drop))...)
-
-	chain(nftables.Chain{Name: "own", Type: nftables.ChainTypeRoute, Hooknum: nftables.ChainHookOutput, Priority: nftables.ChainPriorityMangle},
-		all(named(expr.MetaKeyOIFNAME, "lo"), accept), exempt, capture)
-	forAnother := match{&expr.Fib{Register: 1, FlagDADDR: true, ResultADDRTYPE: true}, equals(native(unix.RTN_UNICAST))}
-	chain(nftables.Chain{Name: "forwarded", Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookPrerouting, Priority: nftables.ChainPriorityMangle},
-		all(named(expr.MetaKeyIIFNAME, Interface), accept), all(named(expr.MetaKeyIIFNAME, "lo"), accept),
-		all(to(addresses[0]), drop), all(to(addresses[1]), drop), // or a neighbour could forge what comes through the tunnel
-		listed, all(forAnother, udp, direction(reply), drop), all(forAnother, capture))
-
-	// Only here is it settled where a packet leaves.
-	chain(nftables.Chain{Name: "leaving", Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookPostrouting, Priority: nftables.ChainPriorityFilter},
-		all(named(expr.MetaKeyOIFNAME, Interface), accept), all(named(expr.MetaKeyOIFNAME, "lo"), accept),
-		exempt, all(named(expr.MetaKeyIIFNAME, Interface), accept), drop)
-	return change.Flush()
+	c.chain(&nftables.Chain{Table: firewall, Name: "to_listed"}, out...)
+	c.chain(&nftables.Chain{Table: firewall, Name: "from_listed"}, in...)
+	c.chain(&nftables.Chain{Table: firewall, Name: "neighbours"}, discovery...)
+	return nil
 }
 
-// A match is a rule, or a part of one.
-type match = []expr.Any
-
-func all(parts ...match) match { return slices.Concat(parts...) }
-
-func verdict(kind expr.VerdictKind) match { return match{&expr.Verdict{Kind: kind}} }
-
-func jump(chain string) match { return match{&expr.Verdict{Kind: expr.VerdictJump, Chain: chain}} }
-
-func native(n uint32) []byte { return binary.NativeEndian.AppendUint32(nil, n) }
-
-func equals(value []byte) expr.Any { return &expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: value} }
-
-func meta(key expr.MetaKey, value ...byte) match {
-	return match{&expr.Meta{Key: key, Register: 1}, equals(value)}
-}
-
-func named(key expr.MetaKey, name string) match { return meta(key, []byte(name+"\x00")...) }
-
-// transport matches bytes of the header that follows IP's.
-func transport(offset uint32, value ...byte) match {
-	return match{&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseTransportHeader, Offset: offset, Len: uint32(len(value))}, equals(value)}
-}
-
-func ports(from, to uint16) match {
-	return transport(0, byte(from>>8), byte(from), byte(to>>8), byte(to))
-}
-
-const original, reply = 0, 1
-
-func direction(way byte) match {
-	return match{&expr.Ct{Key: expr.CtKeyDIRECTION, Register: 1}, equals([]byte{way})}
-}
-
-func from(network netip.Prefix) match { return within(network, 12, 8) }
-func to(network netip.Prefix) match   { return within(network, 16, 24) }
-
-// within matches an address in the header of IPv4, or of IPv6.
-func within(network netip.Prefix, offset, offset6 uint32) match {
-	family := byte(unix.NFPROTO_IPV4)
-	if network.Addr().Is6() {
-		family, offset = unix.NFPROTO_IPV6, offset6
+// dhcp returns rules for a client's messages and a server's. Only a privileged program can have these ports.
+func dhcp(then match) []match {
+	return []match{
+		all(ipv4.only(), udp, ports(68, 67), then), all(ipv4.only(), udp, ports(67, 68), then),
+		all(ipv6.only(), udp, ports(546, 547), then), all(ipv6.only(), udp, ports(547, 546), then),
 	}
-	n := ipNet(network)
-	size := uint32(len(n.IP))
-	return append(meta(expr.MetaKeyNFPROTO, family),
-		&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: offset, Len: size},
-		&expr.Bitwise{SourceRegister: 1, DestRegister: 1, Len: size, Mask: n.Mask, Xor: make([]byte, size)}, equals(n.IP))
+}
+
+// markOwn decides where the machine's own packets go.
+func (c change) markOwn(p *plan) {
+	c.chain(hook("own", nftables.ChainTypeRoute, nftables.ChainHookOutput, mangle), slices.Concat(
+		[]match{all(udp, to(single(probe.Addr())), drop), all(toSelf, accept), all(marked(protected), accept), neighbours},
+		dhcp(all(setMark(protected), accept)),
+		[]match{setMark(captured), all(from(p.own4), accept), all(from(p.own6), accept), toListed},
+	)...)
+}
+
+// markForwarded decides where the packets of containers and guests go. Another firewall may ask the routes whether a
+// packet came the right way. So until that has had its turn, each has a mark that leads back to where it came from.
+func (c change) markForwarded() {
+	c.chain(hook("came", nftables.ChainTypeFilter, nftables.ChainHookPrerouting, earliest),
+		all(fromSelf, accept), all(fromTUN, setMark(captured), accept), setMark(arrived))
+
+	notForAnother := match{
+		&expr.Fib{Register: 1, FlagDADDR: true, ResultADDRTYPE: true},
+		&expr.Range{Op: expr.CmpOpEq, Register: 1, FromData: native(unix.RTN_LOCAL), ToData: native(unix.RTN_MULTICAST)},
+	}
+	rules := []match{all(fromSelf, accept), all(fromTUN, accept), all(notForAnother, accept), all(direction(reply), accept)}
+	for _, network := range private { // The client must not dial these for a stranger.
+		rules = append(rules, all(to(network), toListed))
+	}
+	c.chain(hook("forwarded", nftables.ChainTypeFilter, nftables.ChainHookPrerouting, mangle), append(rules, setMark(toCapture))...)
+
+	c.chain(hook("goes", nftables.ChainTypeFilter, nftables.ChainHookPrerouting, latest),
+		all(fromTUN, setMark(0)), all(marked(toCapture), setMark(captured)), all(marked(arrived), setMark(protected)))
+}
+
+// filterArriving drops what nobody may answer. Whoever sends to the machine's address, and is answered from a portal's, can link the two.
+func (c change) filterArriving(p *plan) {
+	c.chain(hook("forged", nftables.ChainTypeFilter, nftables.ChainHookPrerouting, earliest),
+		all(fromSelf, accept), all(fromTUN, accept), all(to(p.own4), drop), all(to(p.own6), drop))
+
+	ofClient := match{&expr.Ct{Key: expr.CtKeyMARK, Register: 1}, equals(native(protected))}
+	// A connection from before the firewall was raised has no mark until the client next sends.
+	forClient := match{&expr.Socket{Key: expr.SocketKeyMark, Register: 1}, equals(native(protected))}
+	c.chain(hook("arriving", nftables.ChainTypeFilter, nftables.ChainHookInput, filter), slices.Concat(
+		[]match{all(fromSelf, accept), all(fromTUN, accept), all(ofClient, accept), all(tcp, forClient, accept), fromListed, neighbours},
+		dhcp(accept), []match{drop},
+	)...)
+
+	c.chain(hook("passing_from", nftables.ChainTypeFilter, nftables.ChainHookForward, filter),
+		all(fromTUN, accept), all(toTUN, marked(captured), accept), fromListed, drop)
+	c.chain(hook("passing_to", nftables.ChainTypeFilter, nftables.ChainHookForward, filter),
+		all(fromTUN, accept), all(toTUN, accept), toListed, drop)
+}
+
+// filterLeaving comes after routing, since only then is it settled where a packet leaves.
+func (c change) filterLeaving(p *plan) {
+	remember := match{&expr.Immediate{Register: 1, Data: native(protected)}, &expr.Ct{Key: expr.CtKeyMARK, SourceRegister: true, Register: 1}}
+	c.chain(hook("leaving", nftables.ChainTypeFilter, nftables.ChainHookPostrouting, filter),
+		all(toTUN, accept), all(toSelf, accept), all(fromTUN, accept),
+		all(marked(protected), remember), all(marked(protected), accept), neighbours, drop)
+
+	// A DHCP client that has chosen no address was given the TUN's before its packet was marked.
+	c.chain(hook("renewing", nftables.ChainTypeNAT, nftables.ChainHookPostrouting, sourceNAT),
+		all(toTUN, accept), all(toSelf, accept),
+		all(from(p.own4), udp, ports(68, 67), match{&expr.Masq{}}), all(from(p.own6), udp, ports(546, 547), match{&expr.Masq{}}))
+	c.chain(hook("telltale", nftables.ChainTypeFilter, nftables.ChainHookPostrouting, latest),
+		all(toTUN, accept), all(toSelf, accept), all(from(p.own4), drop), all(from(p.own6), drop))
+
+	// Linux answers ARP on every interface for the addresses of all.
+	const arpOutput, arpSender = 1, 14
+	arp := hook("telltale", nftables.ChainTypeFilter, nftables.ChainHookRef(arpOutput), filter)
+	arp.Table = arpFirewall
+	c.chain(arp, all(match{&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: arpSender, Len: 4}, equals(p.own4.Addr().AsSlice())}, drop))
 }
