@@ -197,7 +197,9 @@ func TestTheBrowserThatThePageNamesShowsNothingOnTheLine(t *testing.T) {
 	c.shell(c.border, `nft 'insert rule inet watch seen ip protocol igmp accept; insert rule inet watch seen ip daddr 239.255.255.250 accept
 		insert rule inet watch seen udp dport 5353 @th,96,16 1 @th,160,96 0x0b5f676f6f676c6563617374 accept'`)
 	r.connect(link)
-	eventually(t, "the proxy works", func() error { return contains([]byte(r.curl("--proxy", "http://"+r.socks, "http://four.test")), egress4) })
+	eventually(t, "the proxy works", func() error {
+		return contains([]byte(r.curl("--proxy", "http://"+r.socks, "http://four.test")), egress4)
+	})
 	text := progress.Page(phrase.English, client.Status{Phase: client.Connected}, r.socks, time.Now()).Text
 	if len(text) == 0 {
 		t.Fatal("the page names no browser")

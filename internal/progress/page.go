@@ -2,6 +2,7 @@ package progress
 
 import (
 	"fmt"
+	"runtime"
 	"time"
 
 	"example.com/hopscotch/client"
@@ -27,7 +28,7 @@ func Page(l phrase.Language, s client.Status, socks string, now time.Time) statu
 	p := Frame(l)
 	p.Mood, p.Refresh, p.Headline, p.Warnings = statuspage.Waiting, 2*time.Second, describe(l, s, now), warnings(l, s)
 	p.Figures = []statuspage.Figure{
-		{Label: l.Say("Proxy"), Value: socks, Note: l.Say("Give this to your browser or app, as a SOCKS5 or HTTP proxy.")},
+		{Label: l.Say("Proxy"), Value: socks, Note: l.Say("Give this to other apps as an HTTP proxy. Do not put it in a browser's settings: sites could still read your address.")},
 		{Label: l.Say("Spare vouchers"), Value: fmt.Sprint(s.Spares), Note: explainSpares(l, s)},
 		{
 			Label: l.Say("Puzzles today"), Value: l.Say("%.0f min", s.PuzzleToday.Minutes()),
@@ -35,6 +36,7 @@ func Page(l phrase.Language, s client.Status, socks string, now time.Time) statu
 		},
 	}
 	if s.Phase == client.Connected {
+		p.Text = []string{l.Say("To browse, copy this command into a terminal (on Windows, press Win+R). Only the window that it opens is protected."), BrowserCommand(runtime.GOOS, socks)}
 		p.Mood, p.Refresh = statuspage.Working, 10*time.Second
 	}
 	return p
