@@ -85,7 +85,7 @@ func (in *instance) run(ctx context.Context, ln net.Listener) error {
 	defer tasks.Wait()
 	defer end(nil)
 	tasks.Go(func() {
-		end(tunnel.ServeRelay(life, ln, tunnel.RelayConfig{Admit: in.admit, Refusing: in.refusing, Forward: in.forward}))
+		end(tunnel.ServeRelay(life, ln, tunnel.RelayConfig{Admit: in.admit, Refusing: in.refusing, Strands: in.meter.countStrands, Forward: in.forward}))
 	})
 	tasks.Go(func() { end(in.stayAttached(life)) })
 	tasks.Go(func() { in.measurePortals(life) })

@@ -37,7 +37,8 @@ type meter struct {
 	clients, backlogs *quota.Pool
 	rate              pace
 	rations           *rations
-	line              *quota.Rate // all that rate has passed, so that what its lanes have saved does not leave at once
+	strands           quota.Counter[string] // by address and port
+	line              *quota.Rate           // all that rate has passed, so that what its lanes have saved does not leave at once
 
 	monthBytes atomic.Int64
 	covered    atomic.Int64 // monthBytes may rise to this before it must be saved again
@@ -89,17 +90,28 @@ func (r *relay) recognise(peer net.Addr) carrier.Pay {
 	if r.Hooks.Recognised != nil {
 		r.Hooks.Recognised(peer)
 	}
-	return r.meter.account(ownerOf(peer.String()))
+	return r.meter.accountAt(peer.String())
 }
 
 // account returns the way to pay for one direction of one connection.
 func (m *meter) account(client quota.Owner) carrier.Pay {
+	return m.openAccount(client, func() bool { return false })
+}
+
+// accountAt is account for a connection that may turn out to be a strand. A braid is all new connections, but only its first is a handshake.
+func (m *meter) accountAt(remote string) carrier.Pay {
+	return m.openAccount(ownerOf(remote), func() bool { return m.strands.Add(remote, 0) > 0 })
+}
+
+func (m *meter) countStrands(remote string, change int) { m.strands.Add(remote, change) }
+
+func (m *meter) openAccount(client quota.Owner, isStrand func() bool) carrier.Pay {
 	var paid atomic.Int64
 	opened := time.Now()
 	return func(ctx context.Context, bytes int) error {
 		for ; bytes > 0; bytes -= turnBytes {
 			n := min(bytes, turnBytes)
-			handshake := paid.Add(int64(n))-int64(n) < handshakeBytes && time.Since(opened) < handshakeTime
+			handshake := paid.Add(int64(n))-int64(n) < handshakeBytes && time.Since(opened) < handshakeTime && !isStrand()
 			if err := m.pay(ctx, client, n, handshake); err != nil {
 				return err
 			}

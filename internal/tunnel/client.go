@@ -32,6 +32,8 @@ type Client struct {
 	lastUse time.Time  // when a connection was given, or a stream was opened or seen to be open
 	closed  bool
 
+	bulletins atomic.Int32 // that are being read
+
 	stopHandovers func()
 }
 
@@ -184,6 +186,8 @@ func (c *Client) Open(ctx context.Context, target string) (*Stream, error) {
 
 // Bulletin reads at most limit bytes of one of the portal's bulletins. That is no use of the tunnel, to CloseIfIdle.
 func (c *Client) Bulletin(ctx context.Context, name string, limit int64) ([]byte, error) {
+	c.bulletins.Add(1)
+	defer c.bulletins.Add(-1)
 	stream, err := c.open(ctx, BulletinTarget+name)
 	if err != nil {
 		return nil, err
@@ -251,10 +255,16 @@ func (c *Client) Disconnect() {
 func (c *Client) CloseIfIdle(idle time.Duration) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if slices.ContainsFunc(c.sessions(), func(s *session) bool { return !s.finished() }) {
+	streams, finished := 0, true
+	for _, s := range c.sessions() {
+		if !s.finished() {
+			streams, finished = streams+s.mux.Status().Streams, false
+		}
+	}
+	if streams > int(c.bulletins.Load()) {
 		c.lastUse = time.Now()
 	}
-	if time.Since(c.lastUse) < idle {
+	if !finished || time.Since(c.lastUse) < idle {
 		return false
 	}
 	for _, s := range c.sessions() {

@@ -25,3 +25,5 @@ func (s *session) Open(_ context.Context, target string) (*Stream, error) {
 }
 
 func (c *Conn) LateAfter() time.Duration { return c.lateAfter }
+
+func (s *session) Finished() bool { return s.finished() }

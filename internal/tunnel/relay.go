@@ -60,6 +60,8 @@ type RelayConfig struct {
 	Admit func(remote string) bool
 	// Refusing, if not nil, is called before any client is turned away. It must not wait.
 	Refusing func()
+	// Strands, if not nil, is told as connections from remote begin and cease to be later strands of a braid.
+	Strands func(remote string, change int)
 	// Forward copies a connection to and from the portal. It must return when ctx
 	// ends. The connection is closed then, or when Forward returns.
 	Forward func(ctx context.Context, conn net.Conn)
@@ -72,7 +74,10 @@ func ServeRelay(ctx context.Context, ln net.Listener, cfg RelayConfig) error {
 	if cfg.Refusing == nil {
 		cfg.Refusing = func() {}
 	}
-	portal, loom := new(brake), braid.NewLoom(cfg.Refusing)
+	if cfg.Strands == nil {
+		cfg.Strands = func(string, int) {}
+	}
+	portal, loom := new(brake), braid.NewLoom(cfg.Refusing, cfg.Strands)
 	return WithoutAddress(host.Serve(ctx, ln, func(serving context.Context, conn net.Conn) {
 		first := firstBytes(conn)
 		if braid.IsStrand(first) {

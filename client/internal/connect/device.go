@@ -9,13 +9,15 @@ import (
 )
 
 // idleChecks is how many times in Config.DormantAfter the tunnel is checked for streams.
-const idleChecks = 4
+const idleChecks = 8
 
 // sleepWhenIdle closes the tunnel whenever nothing is using it, because the packets that would
 // keep it open wake a phone's radio. The wait is random, so that it is no fingerprint.
 func (c *Client) sleepWhenIdle() {
 	for least := c.cfg.DormantAfter; c.await(c.ctx, c.up) == nil; {
-		idle := least + rand.N(least)
+		// The last use is known only to within a check, so this leaves room for one at each end.
+		shortest, longest := least*idleChecks/(idleChecks-1), 2*least*idleChecks/(idleChecks+2)
+		idle := shortest + rand.N(longest-shortest)
 		for dormant := false; !dormant && host.Sleep(c.ctx, idle/idleChecks); {
 			c.update(func() {
 				c.stepTunnel()                                     // The machine notes what the connection has carried.

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"net"
+	"net/http/httptrace"
 	"slices"
 	"time"
 
@@ -230,6 +232,9 @@ func (c *Client) dial(ctx context.Context, a machine.Dial) {
 	c.mu.Lock()
 	guess := c.guessFreezing(a.Relay.Key)
 	c.mu.Unlock()
+	if a.Relay.Contact.Carrier != reach.Punched { // Those count only from their receipts.
+		ctx = c.watchResolver(ctx, a.ID)
+	}
 	conn, err := c.dialRelay(ctx, a.Relay, a.Attempt, guess, func(stage tunnel.Stage) {
 		if stage == tunnel.ReachedNothing {
 			c.update(func() { c.step(machine.Introduced{ID: a.ID}) })
@@ -242,6 +247,18 @@ func (c *Client) dial(ctx context.Context, a machine.Dial) {
 	c.dialEnded(machine.DialFailed{ID: a.ID, Unusable: unusable}, conn, err, func() {
 		c.lastUsed = usedConn{conn, a.Relay.Key, guess}
 		c.rememberFreezing(guess.braided)
+	})
+}
+
+// watchResolver tells the machine while a dial waits for a name, as it does for a proxy's, or for NAT64's prefix.
+func (c *Client) watchResolver(ctx context.Context, id machine.ID) context.Context {
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		DNSStart: func(httptrace.DNSStartInfo) { c.update(func() { c.step(machine.Held{ID: id}) }) },
+		DNSDone: func(done httptrace.DNSDoneInfo) {
+			if dns, _ := errors.AsType[*net.DNSError](done.Err); done.Err == nil || dns != nil && dns.IsNotFound {
+				c.update(func() { c.step(machine.Held{ID: id, Released: true}) })
+			}
+		},
 	})
 }
 

@@ -3,6 +3,7 @@ package discover
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"example.com/hopscotch/internal/proto/message"
@@ -23,6 +24,9 @@ var errNoReceipt = errors.New("no gateway brought the relay's receipt")
 func (c *Client) Call(ctx context.Context, call *message.Call, genuine func(message.Receipt) bool, attempt int) (message.Receipt, error) {
 	g := c.gateways
 	paths := g.pathsTo(record.MaxGateways, false)
+	if g.tunnelUp() { // It runs through that relay, and may be a braid that waits for this very call.
+		paths = slices.DeleteFunc(paths, func(p path) bool { return !p.isDirect() })
+	}
 	if others := len(paths) - guards; others > 0 && attempt > loyalCalls {
 		paths = append(paths[:guards], paths[guards+attempt%others])
 	} else if others > 0 && !paths[len(paths)-1].isDirect() { // It runs through a lifeline.

@@ -43,7 +43,7 @@ func run(t *testing.T, kind kinds.Kind, seed byte, test func(*world)) {
 
 func runApart(t *testing.T, roundTrip time.Duration, kind kinds.Kind, seed byte, test func(*world)) {
 	fakeclock.Run(t, func(t *testing.T) {
-		w := &world{T: t, net: memnet.New(roundTrip / 2), loom: NewLoom(func() {})}
+		w := &world{T: t, net: memnet.New(roundTrip / 2), loom: NewLoom(func() {}, func(string, int) {})}
 		addr, key := netip.MustParseAddrPort("192.0.2.1:443"), carrier.NewKey([32]byte{seed})
 		disguise, _ := kind.Carrier()
 		ln, err := disguise.Listen(carrier.ListenConfig{Sockets: w.net.Host("192.0.2.1").Sockets(), Addr: addr.String(), Key: key, Now: time.Now})

@@ -17,6 +17,7 @@ import (
 type Loom struct {
 	strands  *quota.Pool
 	refusing func()
+	carrying func(remote string, change int)
 
 	mu     sync.Mutex
 	braids map[id]*woven
@@ -30,9 +31,9 @@ type woven struct {
 }
 
 // NewLoom returns a loom that holds a bounded number of strands, and shares them among networks.
-// It calls refusing before it ends a braid for lack of room.
-func NewLoom(refusing func()) *Loom {
-	return &Loom{refusing: refusing, strands: quota.NewPool(int64(min(2048, carrier.MaxOpenFiles()/4))), braids: map[id]*woven{}}
+// It calls refusing before it ends a braid for lack of room, and carrying with 1 and -1 around each strand but an opener.
+func NewLoom(refusing func(), carrying func(remote string, change int)) *Loom {
+	return &Loom{refusing: refusing, carrying: carrying, strands: quota.NewPool(int64(min(2048, carrier.MaxOpenFiles()/4))), braids: map[id]*woven{}}
 }
 
 // IsStrand reports whether a connection that begins so is a strand.
@@ -68,6 +69,9 @@ func (l *Loom) Take(ctx context.Context, conn net.Conn, first []byte) (_ net.Con
 		io.CopyN(io.Discard, conn, 1)
 	}
 	if !opens {
+		remote := conn.RemoteAddr().String()
+		l.carrying(remote, 1)
+		defer l.carrying(remote, -1)
 		run()
 		return nil, nil
 	}

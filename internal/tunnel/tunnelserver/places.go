@@ -17,6 +17,9 @@ import (
 // givesWayAfter is the silence after which it may be taken for closed.
 const givesWayAfter = time.Second
 
+// givesWayAt is how many places there must be before any is needed. Until then such streams are kept beside the open ones.
+const givesWayAt = 2*maxStreams - maxStreams/8
+
 var errGaveWay = errors.New("a new stream needs the place")
 
 // A place is what one stream holds of its session's maxStreams.
@@ -27,17 +30,24 @@ type place struct {
 	site   atomic.Pointer[net.Conn] // nil while it is being dialled
 }
 
+// delivered reports whether the site has taken all of the client's bytes, or has yet to answer the dial.
+func (p *place) delivered() bool {
+	site := p.site.Load()
+	return site == nil || p.stream.drained.Load() && tunnel.AllSent(*site)
+}
+
 // places belongs to [session.accept].
 type places []*place
 
 // take returns a place for a new stream, or nil if the client is using them all.
 func (ps *places) take(ctx context.Context, stream *meteredStream) *place {
 	*ps = slices.DeleteFunc(*ps, func(p *place) bool { return p.ctx.Err() != nil })
-	if len(*ps) >= maxStreams {
+	if len(*ps) >= maxStreams && ps.open() >= maxStreams {
+		return nil
+	}
+	if len(*ps) >= givesWayAt {
 		if abandoned := ps.longestAbandoned(); abandoned != nil {
 			abandoned.free(errGaveWay)
-		} else if ps.open() >= maxStreams {
-			return nil
 		}
 	}
 	p := &place{stream: stream}
@@ -46,10 +56,10 @@ func (ps *places) take(ctx context.Context, stream *meteredStream) *place {
 	return p
 }
 
-// open counts all but those that only have an upload left to deliver.
+// open counts all but those that only have an upload left to deliver, and those that may have been closed.
 func (ps places) open() (n int) {
 	for _, p := range ps {
-		if p.stream.Live() {
+		if p.stream.Live() && !(p.stream.finished() && p.delivered()) {
 			n++
 		}
 	}
@@ -60,9 +70,9 @@ func (ps places) open() (n int) {
 func (ps places) longestAbandoned() (found *place) {
 	longest := time.Duration(-1)
 	for _, p := range ps {
-		silence, site := p.stream.silence(), p.site.Load()
+		silence := p.stream.silence()
 		abandoned := p.stream.Fate() != tunnel.Present || p.stream.finished() && silence >= givesWayAfter
-		if abandoned && silence > longest && (site == nil || p.stream.drained.Load() && tunnel.AllSent(*site)) {
+		if abandoned && silence > longest && p.delivered() {
 			found, longest = p, silence
 		}
 	}

@@ -96,6 +96,11 @@ type (
 	}
 	// Introduced says that a relay behind NAT has opened a hole for a dial.
 	Introduced struct{ ID ID }
+	// Held says that a dial has sent nothing yet, because it waits for the line's resolver, or that the resolver has answered.
+	Held struct {
+		ID       ID
+		Released bool
+	}
 	// DialFailed ends a dial.
 	DialFailed struct {
 		ID       ID

@@ -273,7 +273,7 @@ func (e Evidence) failures() (list []failure) {
 		}
 		switch {
 		case e.Line.Since.IsZero(), a.Began.Before(e.Line.Since), e.Now.Time.Sub(a.Began) > timing.EvidenceLife:
-		case a.How == paths.TurnedAway, a.How == paths.Unusable, a.Guessed && a.How != paths.Silent:
+		case a.How.Explained(), a.Guessed && a.How != paths.Silent:
 		case a.How.Stalled() && a.Ended.Sub(a.Began) < e.blipStall():
 		case !e.Word.Forgotten && !e.Now.SpanAt(a.Began).Past(since):
 		default:

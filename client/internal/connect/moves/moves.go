@@ -137,6 +137,8 @@ func (m *Machine) take(event machine.Event) {
 		}
 	case machine.Introduced:
 		m.paths.Introduced(e)
+	case machine.Held:
+		m.paths.Held(e)
 	case machine.DialFailed:
 		m.paths.DialFailed(e)
 	case machine.Found:

@@ -41,6 +41,7 @@ type world struct {
 	earlyProxy   bool          // a local proxy says "succeeded" before it dials, and its round trip is taken for the line's
 	resets       bool          // while the line is down, what is sent fails at once
 	noRoute      bool          // the machine lacks the family of the first relay's address, so dials of that fail at once
+	resolver     string        // if set, each dial of a relay first asks one that works, is dead, or refuses
 	dropsUDP     bool          // its queue is full, and only TCP gets through
 	muteGateways bool          // the first line.Pings of them ignore pings
 	allMute      bool          // and so do the rest
@@ -273,7 +274,7 @@ func (w *world) do(action machine.Action) {
 	case machine.Dial:
 		w.open[a.ID], w.dials = a, w.dials+1
 		w.say("dial %s", w.relay(a.Relay.Key).name)
-		w.dial(a.ID, w.relay(a.Relay.Key))
+		w.resolve(a.ID, func() { w.dial(a.ID, w.relay(a.Relay.Key)) })
 	case machine.DialLifeline:
 		w.open[a.ID] = a
 		w.say("dial the lifeline")

@@ -55,6 +55,7 @@ type dial struct {
 	began   time.Time
 	stage   tunnel.Stage
 	guessed bool // see Attempt
+	held    bool // see machine.Held
 }
 
 func (r *relay) overUDP() bool { return kinds.Kind(r.Contact.Carrier).OverUDP() }
@@ -218,6 +219,21 @@ func (m *Machine) Introduced(e machine.Introduced) {
 	}
 }
 
+// Held takes a dial's wait for the resolver. It counts from the end of that, and so does the fault if no other dial has left.
+func (m *Machine) Held(e machine.Held) {
+	r, i := m.findDial(e.ID)
+	if r == nil {
+		return
+	}
+	if e.Released {
+		r.open[i].began = m.step.Time
+		if (len(r.failed) == 0 || r.explained()) && !slices.ContainsFunc(r.open, func(d dial) bool { return !d.held }) {
+			r.lost = m.step.Time
+		}
+	}
+	r.open[i].held = !e.Released
+}
+
 // Reached takes a dial's progress, and reports whether a relay has come into use.
 func (m *Machine) Reached(e machine.Reached) (used bool) {
 	r, i := m.findDial(e.ID)
@@ -268,8 +284,8 @@ func (m *Machine) DialFailed(e machine.DialFailed) {
 	}
 	how := Unusable
 	if !e.Unusable {
-		r.refused = true
-		how = r.how()
+		r.refused = r.refused || !d.held
+		how = r.howOf(d)
 	} else if r.unusable.IsZero() {
 		r.unusable = m.step.Time
 	}

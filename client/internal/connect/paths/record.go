@@ -23,6 +23,7 @@ const (
 	Silent     How = iota // nothing came back over TCP, where even a busy relay's kernel answers
 	Unproven              // the relay did not prove its key
 	Unusable              // this machine could not dial it: see machine.DialFailed
+	Unsent                // it waited for the line's resolver, which did not answer
 	Swallowed             // it did, and no portal answered
 	Empty                 // the connection was used, and delivered nothing
 	Cut                   // it delivered a little, and stalled
@@ -31,6 +32,9 @@ const (
 
 // Stalled reports whether a connection failed, and not a dial.
 func (h How) Stalled() bool { return h == Empty || h == Cut }
+
+// Explained reports whether the failure has a known cause, and so says nothing against the path.
+func (h How) Explained() bool { return h == TurnedAway || h == Unusable || h == Unsent }
 
 // An Attempt is a dial or a connection that has not worked.
 type Attempt struct {
@@ -63,10 +67,10 @@ func (h *history) note(a Attempt) {
 	h.failed = append(h.failed[max(0, len(h.failed)+1-MaxOpen):], a)
 }
 
-// explained reports whether the last attempt failed for a cause that says nothing against the path.
+// explained reports that of the last failure.
 func (h *history) explained() bool {
 	n := len(h.failed)
-	return n > 0 && (h.failed[n-1].How == TurnedAway || h.failed[n-1].How == Unusable)
+	return n > 0 && h.failed[n-1].How.Explained()
 }
 
 func (h *history) suspect() bool { return h.stalls >= suspectStalls }
@@ -77,9 +81,11 @@ func (h *history) frozen(now time.Time) bool {
 	return h.cuts >= suspectStalls && now.Sub(h.lastCut) < frozenLife
 }
 
-// how says how the relay's dials are failing. One that gets anywhere shows that the others may only have lost a packet.
-func (r *relay) how() How {
+// howOf says how a dial is failing. One that gets anywhere shows that the others may only have lost a packet.
+func (r *relay) howOf(d dial) How {
 	switch {
+	case d.held:
+		return Unsent
 	case r.reached >= tunnel.ReachedRelay:
 		return Swallowed
 	case r.reached > tunnel.ReachedNothing, r.refused, r.overUDP(), r.suspect():
@@ -120,7 +126,7 @@ func (m *Machine) Record(key record.Key) (_ Record, known bool) {
 		rec.Gained = r.gained
 	}
 	for _, d := range r.open {
-		rec.Attempts = append(rec.Attempts, Attempt{Began: d.began, How: r.how(), Guessed: d.guessed})
+		rec.Attempts = append(rec.Attempts, Attempt{Began: d.began, How: r.howOf(d), Guessed: d.guessed})
 	}
 	slices.SortStableFunc(rec.Attempts, func(a, b Attempt) int { return a.Began.Compare(b.Began) })
 	if n := len(rec.Attempts); n > 0 && rec.Attempts[n-1].How == Unusable && !r.unusable.IsZero() {
