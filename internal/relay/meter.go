@@ -37,7 +37,7 @@ type meter struct {
 	clients, backlogs *quota.Pool
 	rate              pace
 	rations           *rations
-	strands           quota.Counter[string] // by address and port
+	strands           quota.Counter[string] // by address
 	line              *quota.Rate           // all that rate has passed, so that what its lanes have saved does not leave at once
 
 	monthBytes atomic.Int64
@@ -98,12 +98,16 @@ func (m *meter) account(client quota.Owner) carrier.Pay {
 	return m.openAccount(client, func() bool { return false })
 }
 
-// accountAt is account for a connection that may turn out to be a strand. A braid is all new connections, but only its first is a handshake.
+// accountAt is account for a connection that may be a strand. A braid is all new connections, but only its first counts as a
+// handshake. Most of a strand's is sent before it is known for one, so that goes by whether its address has others.
 func (m *meter) accountAt(remote string) carrier.Pay {
-	return m.openAccount(ownerOf(remote), func() bool { return m.strands.Add(remote, 0) > 0 })
+	client := ownerOf(remote)
+	return m.openAccount(client, func() bool { return m.strands.Add(client[quota.Levels-1], 0) > 0 })
 }
 
-func (m *meter) countStrands(remote string, change int) { m.strands.Add(remote, change) }
+func (m *meter) countStrands(remote string, change int) {
+	m.strands.Add(ownerOf(remote)[quota.Levels-1], change)
+}
 
 func (m *meter) openAccount(client quota.Owner, isStrand func() bool) carrier.Pay {
 	var paid atomic.Int64

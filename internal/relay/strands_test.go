@@ -15,6 +15,7 @@ func weave(ctx context.Context, m *meter, ip string, lane int, total *atomic.Int
 	remote := fmt.Sprintf("%s:%d", ip, 1000+lane)
 	for ctx.Err() == nil {
 		pay := m.accountAt(remote)
+		pay(ctx, 4000) // the carrier's answer
 		m.countStrands(remote, 1)
 		if pay(ctx, 3000) == nil {
 			total.Add(3000)
@@ -35,7 +36,7 @@ func TestBraidsLeaveRoomForHandshakes(t *testing.T) {
 		}
 		time.Sleep(20 * time.Second)
 		began := time.Now()
-		if !m.admit("192.0.1.1:1") || m.accountAt("192.0.1.1:1")(ctx, 4000) != nil || time.Since(began) > time.Second {
+		if !m.admit("192.0.9.1:1") || m.accountAt("192.0.9.1:1")(ctx, 4000) != nil || time.Since(began) > time.Second {
 			t.Errorf("a new braid was refused, or its handshake took %v", time.Since(began))
 		}
 	})
