@@ -91,6 +91,7 @@ type portal struct {
 	machine  *liveness.Machine
 	backlog  []liveness.Event // while it is stalled
 	reported time.Time
+	lost     time.Duration // by its monotonic clock, while its virtual machine was paused
 }
 
 // found starts two portals of one operator, their relays, and a council that has seated the client.
@@ -258,12 +259,12 @@ func (w *world) observe(p *portal, e liveness.Event) {
 		p.backlog = append(p.backlog, e)
 		return
 	}
-	for _, action := range slices.Clone(p.machine.Step(w.now, e)) {
+	for _, action := range slices.Clone(p.machine.Step(w.now.Add(-p.lost), e)) {
 		switch a := action.(type) {
 		case liveness.Question:
 			w.put(p, a)
 		case liveness.Fact:
-			claim := a.Dated(w.now, timebound.Span{Earliest: w.now.Add(-serverTrip / 2), Latest: w.now.Add(serverTrip / 2)})
+			claim := a.Dated(w.now.Add(-p.lost), timebound.Span{Earliest: w.now.Add(-serverTrip / 2), Latest: w.now.Add(serverTrip / 2)})
 			if r := w.relay(a.Relay); w.hears(p) && w.random.Float64() >= w.reportLoss {
 				w.after(serverTrip/2+w.councilDelay, func() { r.facts, r.factAt = append(r.facts, claim), w.now })
 			}

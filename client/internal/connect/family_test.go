@@ -1,0 +1,33 @@
+package connect
+
+import (
+	"context"
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/client/internal/discover"
+	"example.com/hopscotch/client/internal/wallet"
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/knownbug"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record/recordtest"
+)
+
+func TestAClientWhoseAppDialsOnlyIPv4SaysSo(t *testing.T) {
+	knownbug.Open(t, 1415, "may be given a relay on IPv6")
+	h := &host.Host{DialFunc: func(_ context.Context, addr string) (net.Conn, error) {
+		if addr[0] == '[' {
+			return nil, net.UnknownNetworkError("tcp6")
+		}
+		near, _ := net.Pipe()
+		return near, nil
+	}}
+	network := recordtest.New(recordtest.Roster(1, time.Now())).Network
+	c := &Client{wallet: new(wallet.Wallet), cfg: Config{Host: h}, servers: discover.New(discover.Config{Host: h, Network: network})}
+	defer c.servers.Close()
+	if !slices.Contains(c.avoid(nil), message.AvoidIPv6) {
+		t.Error("it may be given a relay on IPv6")
+	}
+}
