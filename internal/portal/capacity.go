@@ -1,6 +1,8 @@
 package portal
 
 import (
+	"net/netip"
+
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/uplink"
@@ -20,10 +22,18 @@ func (p *portal) uplinkOwner(key record.Key, contact record.Contact) quota.Owner
 	return quota.Owner{quota.Idle, record.WidePrefix(contact.Addr.Addr()).String()}
 }
 
+// dialsFamilyOf reports whether a connection from the ingress can reach such an address.
+func (p *portal) dialsFamilyOf(ip netip.Addr) bool {
+	return p.ingress.Proxy != nil || p.ingress.Bind.Is4() == ip.Unmap().Is4()
+}
+
 // hasRoom says whether a relay may attach. The limits on addresses and networks
 // are the council's, so the answer says nothing of an applicant's neighbours. The
 // caller holds p.mu.
 func (p *portal) hasRoom(key record.Key, contact record.Contact) uplink.Decision {
+	if !p.dialsFamilyOf(contact.Addr.Addr()) {
+		return uplink.Decision{Outcome: uplink.Refused, Reason: "one of the two is on IPv4 and the other on IPv6; the relay needs a portal of its own kind"}
+	}
 	r := p.relays[key]
 	if r != nil && r.contact != nil && *r.contact != contact {
 		return uplink.Decision{Outcome: uplink.Refused, Reason: "its key is enrolled at another address"}

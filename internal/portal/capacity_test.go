@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"testing"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
@@ -13,7 +14,7 @@ import (
 
 func TestAnEnrolledRelayDisplacesAWaitingOneThatIsAloneInItsPrefix(t *testing.T) {
 	const places = 3
-	p := &portal{Config: Config{MaxRelays: places}, relays: map[record.Key]*relay{}, uplinks: quota.NewPool(places)}
+	p := &portal{ingress: &host.Host{Bind: netip.IPv4Unspecified()}, Config: Config{MaxRelays: places}, relays: map[record.Key]*relay{}, uplinks: quota.NewPool(places)}
 	contact := func(i byte) record.Contact {
 		return record.Contact{Addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, i, 0, 1}), 1)}
 	}

@@ -6,7 +6,6 @@ package portal
 import (
 	"bytes"
 	"context"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,6 +14,7 @@ import (
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/portal/siblings"
 	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/uplink"
 )
@@ -23,7 +23,7 @@ import (
 const enrollerSlack = time.Minute
 
 func (p *portal) enrollersFile() string { return filepath.Join(p.Dir, "data", "enrollers") }
-func (p *portal) siblingsFile() string  { return filepath.Join(p.Dir, "data", "siblings") }
+func (p *portal) siblingsFile() string  { return filepath.Join(p.Dir, "data", "proven-siblings") }
 
 func (p *portal) ownEnroller() *control.Enroller {
 	return control.SignEnroller(p.Network.ID(), p.signer, p.AdvertiseEnroller, p.clock.Now())
@@ -39,8 +39,8 @@ func (p *portal) peersEnrollers() (known control.Enrollers) {
 	return known
 }
 
-// provenSiblings returns the enrollers at which the operator's key has answered. Only those may be told
-// to relays: any portal can be listed under that key, and it learns the address of each relay that calls.
+// provenSiblings returns the enrollers at which a sibling has answered as itself, under the operator's key. Only
+// those may be told to relays: any portal can be listed under that key, and it learns the address of each relay that calls.
 func (p *portal) provenSiblings() (proven control.Enrollers) {
 	for _, s := range p.siblings() {
 		if peer := p.peer(s.Key); peer != nil && peer.proven.Load() != nil {
@@ -96,9 +96,11 @@ func (p *portal) keepEnrollers(ctx context.Context) {
 			saved[file] = data
 		}
 	}
+	os.Remove(filepath.Join(p.Dir, "data", "siblings")) // An earlier version's, in which a forwarder could pass for one.
 	for _, e := range load(p.siblingsFile()) {
 		if peer := p.peer(e.Portal); peer != nil && e.Verify(p.Network.ID()) {
 			peer.proven.CompareAndSwap(nil, &e)
+			peer.sibling.Store(true)
 		}
 	}
 	p.learnEnrollers(ctx, load(p.enrollersFile())...)
@@ -130,28 +132,11 @@ func (p *portal) findPeers(ctx context.Context) {
 				p.tasks.Go(func() {
 					if t, err := p.dialEnroller(ctx, p.operatorKey, addr); err == nil {
 						defer t.Close()
-						p.introduce(ctx, t)
+						p.introduce(ctx, t, record.Key{})
 					}
 				})
 			}
 		}
-	}
-}
-
-// introduce tells a peer where this portal's enroller is, and learns those that it knows. An older one closes the stream.
-func (p *portal) introduce(ctx context.Context, t *uplink.Uplink) {
-	var enrollers control.Enrollers
-	if t.Call(ctx, uplink.Introduce, p.ownEnroller(), &enrollers) == nil {
-		p.learnEnrollers(ctx, enrollers...)
-	}
-}
-
-func (p *portal) serveIntroduction(ctx context.Context, stream net.Conn) {
-	stream.SetDeadline(time.Now().Add(uplink.Timeout))
-	var e control.Enroller
-	if uplink.Receive(stream, &e, uplink.MaxHello) == nil {
-		p.learnEnrollers(ctx, e)
-		uplink.Send(stream, new(append(p.peersEnrollers(), *p.ownEnroller())))
 	}
 }
 

@@ -31,9 +31,11 @@ const firstPeerWait, lastPeerWait = 250 * time.Millisecond, 15 * time.Second
 type peer struct {
 	key      record.Key
 	enroller atomic.Pointer[control.Enroller] // the latest that it has signed, or nil
-	proven   atomic.Pointer[control.Enroller] // the latest at which its operator's key has answered, or nil
+	proven   atomic.Pointer[control.Enroller] // the latest at which it has answered under our operator's key, or nil
+	sibling  atomic.Bool                      // it has shown that it has that key
 	to       atomic.Pointer[uplink.Uplink]    // takes our clients there
 	from     atomic.Pointer[uplink.Uplink]    // brings its clients here
+	arriving atomic.Pointer[uplink.Uplink]    // will be from, once it is introduced
 	streams  *quota.Pool                      // places on to
 	wanted   chan struct{}                    // signalled when a client waits for to
 	dialled  host.Notifier                    // when to has opened, or failed to
@@ -65,29 +67,29 @@ func (p *portal) mayDial(e control.Enroller) bool {
 func (p *portal) keepUplinkTo(ctx context.Context, peer *peer) {
 	for wait := time.Duration(0); peer.rest(ctx, wait); wait = min(2*wait+firstPeerWait, lastPeerWait) {
 		enroller := peer.enroller.Load()
-		t, err := p.dialPeer(ctx, enroller)
+		listed, ok := p.Network.Roster().Portal(peer.key)
+		if !ok {
+			continue
+		}
+		t, err := p.dialEnroller(ctx, listed.Operator, enroller.Addr.String())
 		if peer.refused.Store(errors.Is(err, syscall.ECONNREFUSED)); err != nil {
 			continue
 		}
 		opened, stop := time.Now(), context.AfterFunc(ctx, t.Close)
-		peer.proven.Store(enroller)
-		peer.to.Store(t)
-		peer.dialled.Notify()
-		p.tasks.Go(func() { p.introduce(ctx, t) })
-		t.Accept() // A peer never opens a stream, so this returns when the uplink ends.
+		if answerer := p.introduce(ctx, t, peer.key); answerer.Portal == peer.key && answerer.Addr == enroller.Addr {
+			if listed.Operator == p.operatorKey {
+				peer.proven.Store(enroller)
+				peer.sibling.Store(true)
+			}
+			peer.to.Store(t)
+			peer.dialled.Notify()
+			t.Accept() // A peer never opens a stream, so this returns when the uplink ends.
+		}
 		t.Close()
 		if stop(); time.Since(opened) > lastPeerWait {
 			wait = 0
 		}
 	}
-}
-
-func (p *portal) dialPeer(ctx context.Context, e *control.Enroller) (*uplink.Uplink, error) {
-	listed, ok := p.Network.Roster().Portal(e.Portal)
-	if !ok {
-		return nil, tunnel.ErrNotAllowed
-	}
-	return p.dialEnroller(ctx, listed.Operator, e.Addr.String())
 }
 
 // dialEnroller dials from the egress, so that a peer learns no address that a client could not.
@@ -173,7 +175,13 @@ func (p *portal) pass(ctx context.Context, to record.Key, owner quota.Owner, str
 	return nil
 }
 
-// servePeer is the other end of keepUplinkTo. A peer has one such uplink at a time.
+func replaceUplink(slot *atomic.Pointer[uplink.Uplink], t *uplink.Uplink) {
+	if old := slot.Swap(t); old != nil {
+		old.Close()
+	}
+}
+
+// servePeer is the other end of keepUplinkTo. A peer has one such uplink at a time, and one that is arriving.
 func (p *portal) servePeer(ctx context.Context, v visitor, peer *peer) {
 	owner := quota.Owner{string(v.Relay[:])}
 	t, unread, err := p.openUplink(v, owner)
@@ -182,20 +190,18 @@ func (p *portal) servePeer(ctx context.Context, v visitor, peer *peer) {
 		return
 	}
 	defer t.Close()
-	if old := peer.from.Swap(t); old != nil {
-		old.Close()
-	}
+	replaceUplink(&peer.arriving, t)
 	var introduced atomic.Bool // The answer may be long, so an uplink gets only one.
 	p.serveStreams(t, func(purpose uplink.Purpose, stream net.Conn) {
 		stillListed := p.peer(v.Relay) != nil
 		switch purpose {
 		case uplink.Introduce:
 			if stillListed && !introduced.Swap(true) {
-				p.serveIntroduction(ctx, stream)
+				p.serveIntroduction(ctx, peer, t, stream)
 			}
 			return
 		case uplink.Witness, uplink.Knock, uplink.Room, uplink.RoomFor:
-			p.serveSibling(ctx, v.Relay, purpose, stream)
+			p.serveSibling(ctx, peer, purpose, stream)
 			return
 		}
 		if groups, err := uplink.ReadClientGroups(stream); err == nil && purpose == uplink.Forward && stillListed {

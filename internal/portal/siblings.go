@@ -17,22 +17,24 @@ import (
 
 // This file answers the questions of package siblings.
 
-// siblings returns the operator's other portals.
+// siblings returns the operator's other portals. One that has not shown the operator's key counts as down.
 func (p *portal) siblings() (all []siblings.Sibling) {
 	for _, listed := range p.Network.Roster().Portals {
 		if listed.Operator != p.operatorKey {
 			continue
 		}
-		if peer := p.peer(listed.Key); peer != nil {
+		if peer := p.peer(listed.Key); peer != nil && peer.sibling.Load() {
 			all = append(all, siblings.Sibling{Key: peer.key, Link: peer.to.Load(), Passes: peer.from.Load().Open()})
+		} else if peer != nil {
+			all = append(all, siblings.Sibling{Key: peer.key})
 		}
 	}
 	return all
 }
 
 // serveSibling answers one question, if a sibling asks it and there is a place for it.
-func (p *portal) serveSibling(ctx context.Context, from record.Key, purpose uplink.Purpose, stream net.Conn) {
-	if listed, _ := p.Network.Roster().Portal(from); listed.Operator != p.operatorKey {
+func (p *portal) serveSibling(ctx context.Context, from *peer, purpose uplink.Purpose, stream net.Conn) {
+	if listed, _ := p.Network.Roster().Portal(from.key); listed.Operator != p.operatorKey || !from.sibling.Load() {
 		return
 	}
 	stream.SetDeadline(time.Now().Add(uplink.Timeout))
@@ -42,7 +44,7 @@ func (p *portal) serveSibling(ctx context.Context, from record.Key, purpose upli
 	}
 	ctx, evict := context.WithCancel(ctx)
 	defer evict()
-	place := p.probes.Take(quota.Owner{"sibling", string(from[:])}, evict)
+	place := p.probes.Take(quota.Owner{"sibling", string(from.key[:])}, evict)
 	if place == nil {
 		return
 	}
@@ -67,8 +69,9 @@ func (p *portal) serveSibling(ctx context.Context, from record.Key, purpose upli
 }
 
 // mayDialForSibling keeps a stolen one from having this portal call into its own network.
+// Nor does it try the other address family, since its failure there would be taken for evidence.
 func (p *portal) mayDialForSibling(addr netip.AddrPort) bool {
-	return addr.IsValid() && (host.IsPublic(addr.Addr()) || !host.IsPublic(p.AdvertiseEnroller.Addr()))
+	return addr.IsValid() && p.dialsFamilyOf(addr.Addr()) && (host.IsPublic(addr.Addr()) || !host.IsPublic(p.AdvertiseEnroller.Addr()))
 }
 
 // look dials a relay for a sibling.
