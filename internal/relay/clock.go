@@ -39,12 +39,17 @@ func (r *relay) takeDate(d *uplink.Decision) {
 func monthOf(t time.Time) string { return t.UTC().Format("2006-01") }
 
 // askDate asks one enroller after another until the date is known.
-func (r *relay) askDate(ctx context.Context) {
-	for _, enroller := range r.enrollers() {
-		if r.calendar.IsSet() {
+func (s *search) askDate(ctx context.Context) {
+	answered := false
+	for _, enroller := range s.enrollers() {
+		if s.calendar.IsSet() {
 			return
 		}
-		_, _ = r.callEnroller(ctx, enroller, record.NewSeed().Signer(), &uplink.Application{}) // The caller tries again.
+		_, err := s.callEnroller(ctx, enroller, record.NewSeed().Signer(), &uplink.Application{}) // The caller tries again.
+		answered = answered || err == nil
+	}
+	if !answered {
+		s.widen(ctx)
 	}
 }
 

@@ -114,7 +114,7 @@ func (r *relay) runAtSomeDoor(ctx context.Context) error {
 		case errors.Is(err, errPortTaken):
 			r.doors = r.doors[1:]
 		case errors.Is(err, errPortClosed):
-			r.doors = append(r.doors[1:], d)
+			r.doors, r.closedDoors = append(r.doors[1:], d), r.closedDoors+1
 		default:
 			return err
 		}
@@ -179,11 +179,5 @@ func (in *instance) application() *uplink.Application {
 // isTaken reports whether something already answers at the relay's public address. A router that
 // leads that port to another of the volunteer's machines must not be asked to lead it here.
 func (r *relay) isTaken(ctx context.Context, addr netip.AddrPort) bool {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	conn, err := r.Host.Dial(ctx, addr.String())
-	if err == nil {
-		conn.Close()
-	}
-	return err == nil
+	return r.connects(ctx, addr.String())
 }

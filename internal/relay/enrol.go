@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
-	"slices"
 	"time"
 
 	"example.com/hopscotch/internal/carrier/kinds"
@@ -38,18 +37,6 @@ type backoff struct{ last time.Duration }
 func (b *backoff) next(limit time.Duration) time.Duration {
 	b.last = min(max(2*b.last, minRetry), limit)
 	return b.last/2 + rand.N(b.last/2+1)
-}
-
-// enrollers returns every enroller that the relay knows: its present one first, and the rest by rank.
-func (r *relay) enrollers() []string {
-	saved, ranking := r.saved.read(), r.ranking()
-	enrollers := slices.Concat(ranking.Own, ranking.Rest)
-	for _, first := range []string{r.Enroller, saved.Enroller} {
-		if first != "" {
-			enrollers = slices.Insert(slices.DeleteFunc(enrollers, func(d string) bool { return d == first }), 0, first)
-		}
-	}
-	return enrollers
 }
 
 func (r *relay) dial(ctx context.Context, to uplink.Endpoint, self record.Signer, timestamp time.Time) (net.Conn, error) {
@@ -111,7 +98,7 @@ func (in *instance) refusalIn(d *uplink.Decision) error {
 			in.noHoles.Store(new(noSTUN))
 		}
 		if !in.answers() {
-			return &refusal{Connecting, noTime}
+			return errors.Join(&refusal{Connecting, noTime}, errUnreachable)
 		}
 		return errors.Join(in.closed(), errUnreachable)
 	case uplink.Busy:
@@ -125,22 +112,39 @@ var (
 	errUnreachable = errors.New("the portal's call did not get through")
 )
 
-// enrol gets a token, however long that takes.
+// enrol gets a token, however long that takes. An enroller that cannot reach the relay has told it something about
+// itself, so no other is asked until every door has had its time. The fault may then be that enroller's.
 func (in *instance) enrol(ctx context.Context) error {
-	application := in.application()
+	application, search := in.application(), &search{relay: in.relay}
 	for retry, began := new(backoff), time.Now(); ctx.Err() == nil; {
 		var failures error
-		for _, enroller := range in.enrollers() {
-			lastTry := len(in.doors) > 1 && (time.Since(began) > closedAfter || in.Carrier == kinds.Punched)
+		overdue := time.Since(began) > closedAfter || in.Carrier == kinds.Punched
+		opinions := 1
+		if overdue && (len(in.doors) == 1 || !in.answers()) || in.closedDoors >= len(in.doors) {
+			opinions = 2
+		}
+		for _, enroller := range search.enrollers() {
 			err := in.enrolAt(ctx, enroller, application)
 			if err == nil || errors.Is(err, errAddressChanged) {
 				return err
-			} else if lastTry && errors.Is(err, errUnreachable) {
-				return errPortClosed
 			}
-			failures = errors.Join(failures, err)
+			if errors.Is(err, errUnreachable) {
+				if opinions--; !errors.Is(failures, errUnreachable) {
+					in.greeter = enroller
+				}
+			}
+			if failures = errors.Join(failures, err); opinions == 0 {
+				break
+			}
+		}
+		closed := errors.Is(failures, errUnreachable)
+		if closed && len(in.doors) > 1 && overdue && in.answers() {
+			return errPortClosed
 		}
 		in.reportNoPortal(ctx, failures)
+		if !closed && search.widen(ctx) {
+			continue
+		}
 		if errors.As(failures, new(*refusal)) {
 			host.Sleep(ctx, retry.next(maxEnrolRetry))
 		} else {
@@ -167,6 +171,7 @@ func (in *instance) enrolAt(ctx context.Context, enroller string, a *uplink.Appl
 		a.Solution = puzzle.Solver{}.Strengthen(ctx, a.Puzzle[:], d.Price, a.Solution)
 	}
 	if err == nil {
+		in.greeter = ""
 		in.saved.update(func(s *savedState) {
 			s.Trips = nil // The machine may have moved.
 			s.Token, s.Enroller, s.Ingress, s.Door = d.Token, enroller, d.Ingress, door{in.Carrier, in.local.Port()}

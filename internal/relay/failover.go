@@ -29,6 +29,9 @@ const (
 	maxSilence       = 4 * uplink.Quiet
 	falseAlarmMemory = time.Minute
 
+	// An uplink has lasted if it was still heard so long after it began.
+	lasting = 10 * time.Second
+
 	// returnAfter is how long a relay stays with a portal that does not know it,
 	// before it tries the last one that did.
 	returnAfter = 5 * time.Second
@@ -48,11 +51,13 @@ type portalAddr struct {
 // An attacher keeps an instance attached to one of its operator's portals.
 type attacher struct {
 	*instance
-	uplink    *uplink.Uplink
-	portal    portalAddr // at the other end of uplink
-	portalKey record.Key
-	receiving sync.WaitGroup
-	refusedAt string // the enroller of the portal that refused it last, since it was last attached
+	uplink     *uplink.Uplink
+	portal     portalAddr // at the other end of uplink
+	portalKey  record.Key
+	receiving  sync.WaitGroup
+	attachedAt time.Time
+	// letDown has the enrollers of the portals whose uplinks have not lasted, the latest last, since one did.
+	letDown []string
 
 	silenceLimit time.Duration // the silence that starts a failover
 	falseAlarmAt time.Time     // when that last proved too short
@@ -71,9 +76,12 @@ type attacher struct {
 func (in *instance) stayAttached(ctx context.Context) error {
 	a := &attacher{instance: in, silenceLimit: uplink.Quiet, listedAt: time.Now(), wishes: backoff{firstWish}}
 	defer a.detach()
-	for retry := new(backoff); ctx.Err() == nil; {
+	for retry, seeking := new(backoff), (search{relay: in.relay}); ctx.Err() == nil; {
 		if a.uplink.Silence() < a.silenceLimit {
-			*retry = backoff{}
+			*retry, seeking = backoff{}, search{relay: in.relay}
+			if a.hasLasted() {
+				a.letDown = nil
+			}
 			// Silence counts from a write, but shows only once a ping has followed
 			// that write. Checking twice in each uplink.Quiet leaves time for the ping.
 			host.Await(ctx, min(a.silenceLimit-a.uplink.Silence(), uplink.Quiet/2), a.uplink.Done(), nil)
@@ -87,7 +95,10 @@ func (in *instance) stayAttached(ctx context.Context) error {
 			a.reviewSeats()
 			continue
 		}
-		switch err := a.attach(ctx, a.uplink, a.candidates(), uplink.Attach{}); {
+		if a.uplink != nil && !a.hasLasted() {
+			a.letDown = append(without(a.letDown, a.portal.enroller), a.portal.enroller)
+		}
+		switch err := a.attach(ctx, a.uplink, a.candidates(seeking.enrollers()), uplink.Attach{}); {
 		case errors.Is(err, errAddressChanged):
 			return err
 		case errors.Is(err, errNoToken):
@@ -100,12 +111,16 @@ func (in *instance) stayAttached(ctx context.Context) error {
 			// More handshakes would add to the load that made the uplink slow.
 			a.silenceLimit, a.falseAlarmAt = min(2*a.silenceLimit, maxSilence), time.Now()
 		case err != nil:
-			in.reportNoPortal(ctx, err)
+			if in.reportNoPortal(ctx, err); seeking.widen(ctx) {
+				continue
+			}
 		}
 		host.Sleep(ctx, retry.next(maxRetry))
 	}
 	return ctx.Err()
 }
+
+func (a *attacher) hasLasted() bool { return a.uplink.Heard().Sub(a.attachedAt) >= lasting }
 
 // saveOrReturn saves the present portal as the one to use after a restart, once that portal
 // knows the relay. Until then it tries now and then to return to the last one that did:
@@ -121,7 +136,7 @@ func (a *attacher) saveOrReturn(ctx context.Context) {
 	}
 }
 
-// seekGrants visits each of the other portals once, while the council is down. A relay
+// seekGrants visits each other portal of its circle once, while the council is down. A relay
 // that has just enrolled may have lost its disk, and with it the name of the one that has its grants.
 func (a *attacher) seekGrants(ctx context.Context) {
 	if a.knownToPortal.Load() || a.Private != nil {
@@ -131,7 +146,7 @@ func (a *attacher) seekGrants(ctx context.Context) {
 		return
 	}
 	a.visited[a.portal.enroller] = true
-	if left := slices.DeleteFunc(a.enrollers(), func(enroller string) bool { return a.visited[enroller] }); len(left) > 0 {
+	if left := slices.DeleteFunc(a.circle(), func(enroller string) bool { return a.visited[enroller] }); len(left) > 0 {
 		a.attach(ctx, nil, []portalAddr{{enroller: left[0]}}, uplink.Attach{})
 		a.returnAt = time.Now().Add(returnAfter)
 	}
@@ -159,10 +174,9 @@ func (a *attacher) detach() {
 	a.receiving.Wait()
 }
 
-// candidates lists the portals to try: the last ingress, and then every enroller. Enrollers
+// candidates lists the portals to try: the last ingress, and then the enrollers. Enrollers
 // come last because their addresses are public, so a censor may watch who visits them.
-func (a *attacher) candidates() (portals []portalAddr) {
-	enrollers := a.enrollers()
+func (a *attacher) candidates(enrollers []string) (portals []portalAddr) {
 	if a.uplink != nil {
 		portals = []portalAddr{a.portal}
 		enrollers = append(enrollers[1:], enrollers[0]) // Its own enroller has probably failed with its ingress.
@@ -172,10 +186,11 @@ func (a *attacher) candidates() (portals []portalAddr) {
 	for _, enroller := range enrollers {
 		portals = append(portals, portalAddr{enroller: enroller})
 	}
-	// The first to answer is the only one that is asked, so one that has refused must not stay first.
-	refused := func(p portalAddr) bool { return p.enroller == a.refusedAt }
-	others := slices.DeleteFunc(slices.Clone(portals), refused)
-	return append(others, slices.DeleteFunc(portals, func(p portalAddr) bool { return !refused(p) })...)
+	// The first to admit the relay gets it, so one that then stalls must not stay first.
+	slices.SortStableFunc(portals, func(p, q portalAddr) int {
+		return slices.Index(a.letDown, p.enroller) - slices.Index(a.letDown, q.enroller)
+	})
+	return portals
 }
 
 // attach replaces the uplink. It returns errRecovered if old, which may be nil, is heard first.
@@ -185,16 +200,29 @@ func (a *attacher) attach(ctx context.Context, old *uplink.Uplink, portals []por
 	if token == nil {
 		return errNoToken
 	}
-	first := a.dialFirst(ctx, old, portals, token)
-	if first.err != nil {
-		return first.err
+	var failures error
+	for terms.Token = token; len(portals) > 0; {
+		first := a.dialFirst(ctx, old, portals, token)
+		if errors.Is(first.err, errRecovered) {
+			return first.err
+		} else if first.err != nil {
+			return errors.Join(failures, first.err)
+		}
+		err := a.attachAt(ctx, first, terms)
+		if err == nil {
+			return nil
+		}
+		failures = errors.Join(failures, err)
+		portals = slices.DeleteFunc(portals, func(p portalAddr) bool { return p.enroller == first.portal.enroller })
 	}
-	terms.Token, terms.BeaconKey = token, record.NewSeed()
+	return failures
+}
+
+// attachAt makes a connection to an ingress the uplink, or closes it.
+func (a *attacher) attachAt(ctx context.Context, first dialed, terms uplink.Attach) error {
+	terms.BeaconKey = record.NewSeed()
 	u, welcome, err := a.startUplink(ctx, first.conn, &terms)
 	if err != nil {
-		if errors.As(err, new(*refusal)) && !terms.IfSpare {
-			a.refusedAt = first.portal.enroller
-		}
 		first.conn.Close()
 		return err
 	}
@@ -202,7 +230,7 @@ func (a *attacher) attach(ctx context.Context, old *uplink.Uplink, portals []por
 		terms.BeaconKey = a.Contact.Secret
 	}
 	a.detach()
-	a.refusedAt, a.portalKey = "", welcome.Portal
+	a.attachedAt, a.portalKey = time.Now(), welcome.Portal
 	a.uplink, a.portal, a.returnAt = u, first.portal, time.Now().Add(returnAfter)
 	a.knownToPortal.Store(false)
 	a.stranger.Store(false)

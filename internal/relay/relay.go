@@ -120,6 +120,8 @@ type relay struct {
 	reporter *reporter
 
 	applications map[door]*uplink.Application
+	closedDoors  int    // how often it has left a door that could not be reached
+	greeter      string // the enroller that last answered it, while it is enrolling
 }
 
 // Run runs a relay until ctx ends, and then withdraws its registrations.
@@ -222,9 +224,9 @@ func (r *relay) serve(ctx context.Context) error {
 func (r *relay) awaitNextMonth(ctx context.Context) {
 	r.meter.save() // or a crash would end the rest
 	r.reporter.set(Resting, "this month's cap on bytes is used up; the relay starts again on the 1st, or when you raise the cap", 0)
-	retry := new(backoff)
-	for r.askDate(ctx); r.meter.spent() && host.Sleep(ctx, retry.next(time.Minute)); {
-		r.askDate(ctx)
+	retry, search := new(backoff), &search{relay: r}
+	for search.askDate(ctx); r.meter.spent() && host.Sleep(ctx, retry.next(time.Minute)); {
+		search.askDate(ctx)
 	}
 }
 

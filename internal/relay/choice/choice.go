@@ -71,6 +71,9 @@ func Rank(secret record.Seed, portals []uplink.Portal, others []string, trips Tr
 	return Ranking{all[:few:few], all[few:], trips}
 }
 
+// All returns them all, in order.
+func (r Ranking) All() []string { return slices.Concat(r.Own, r.Rest) }
+
 // Better returns those for which a relay should leave its present portal, the best first.
 func (r Ranking) Better(present string) []string {
 	limit := unmeasured
