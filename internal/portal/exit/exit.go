@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"runtime"
 	"slices"
 	"sync"
 	"syscall"
@@ -52,9 +53,9 @@ func within(prefixes []netip.Prefix, ip netip.Addr) bool {
 // An Exit opens clients' connections from the egress.
 type Exit struct {
 	policy        Policy
-	own           []netip.Addr
-	machine       func() ([]netip.Addr, error) // its addresses now
-	ingress       map[netip.AddrPort]string    // where the ingress listens, by each address at which a stranger finds it
+	own           []netip.Prefix
+	machine       func() ([]netip.Prefix, error) // its addresses now
+	ingress       map[netip.AddrPort]string      // where the ingress listens, by each address at which a stranger finds it
 	isGateway     func(target string) bool
 	resolve       func(ctx context.Context, name string, family dnsmessage.Type) ([]netip.Addr, error)
 	ask           func(ctx context.Context, q dnsmessage.Question, signed bool) (*dnsmessage.Message, error)
@@ -89,12 +90,12 @@ type Config struct {
 func New(cfg Config) *Exit {
 	own, _ := interfaceAddresses() // without them, those that follow still stand
 	for _, addr := range []netip.AddrPort{cfg.Ingress, cfg.AdvertisedIngress, cfg.Enroller, cfg.AdvertisedEnroller} {
-		own = append(own, addr.Addr().Unmap())
+		own = append(own, just(addr.Addr()))
 	}
 	guard, local := cfg.newResolverGuard(cfg.Ingress.Addr()), cfg.Ingress.String()
-	names := &resolver{guard: guard, spare: make(chan struct{}, maxSpare)}
+	names := &resolver{dial: dialNameServer, guard: guard, spare: make(chan struct{}, maxSpare)}
 	e := &Exit{
-		policy: cfg.Policy, own: append(own, cfg.Egress, cfg.OtherEgress), machine: interfaceAddresses, isGateway: cfg.IsGateway,
+		policy: cfg.Policy, own: append(own, just(cfg.Egress), just(cfg.OtherEgress)), machine: interfaceAddresses, isGateway: cfg.IsGateway,
 		ingress: map[netip.AddrPort]string{cfg.Ingress: local, cfg.AdvertisedIngress: local},
 		resolve: names.resolve, ask: names.ask, spare: names.spare, guard: guard, first: egressOf(cfg.Host),
 	}
@@ -249,7 +250,7 @@ func (e *Exit) hides(addr netip.AddrPort) bool {
 	}
 	now, err := e.machine()
 	outOfFiles := errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) // A client can cause that.
-	return outOfFiles || slices.Contains(e.own, addr.Addr()) || slices.Contains(now, addr.Addr())
+	return outOfFiles || within(e.own, addr.Addr()) || within(now, addr.Addr())
 }
 
 // exempt reports whether the operator has opened addr to clients, though it may be private or the portal's own.
@@ -257,18 +258,37 @@ func (e *Exit) exempt(addr netip.AddrPort) bool {
 	return within(e.policy.Allow, addr.Addr()) || slices.Contains(e.policy.AllowPorts, addr)
 }
 
+func just(ip netip.Addr) netip.Prefix { return netip.PrefixFrom(ip.Unmap(), ip.Unmap().BitLen()) }
+
 // interfaceAddresses returns the addresses that reach the machine now.
-func interfaceAddresses() (own []netip.Addr, err error) {
-	interfaces, err := net.InterfaceAddrs()
-	for _, addr := range interfaces {
+func interfaceAddresses() (own []netip.Prefix, err error) {
+	addrs, err := net.InterfaceAddrs()
+	hasBlock := false
+	for _, addr := range addrs {
 		if prefix, err := netip.ParsePrefix(addr.String()); err == nil {
-			own = append(own, prefix.Addr().Unmap())
+			own = append(own, just(prefix.Addr()))
 			if prefix.Addr().Is4() && prefix.Bits() <= 30 { // Smaller networks have no broadcast address.
-				own = append(own, broadcastAddress(prefix))
+				own = append(own, just(broadcastAddress(prefix)))
 			}
+			hasBlock = hasBlock || prefix.Addr().Is4() && !prefix.IsSingleIP() && host.IsPublic(prefix.Addr())
 		}
 	}
-	return own, err
+	if !hasBlock {
+		return own, err
+	}
+	blocks, err := loopbackBlocks()
+	return append(own, blocks...), err
+}
+
+// loopbackBlocks returns the IPv4 prefixes of the loopback interface. Linux answers at every address of those.
+func loopbackBlocks() (blocks []netip.Prefix, err error) {
+	addrs, err := (&net.Interface{Index: 1}).Addrs() // It always has that index there.
+	for _, addr := range addrs {
+		if prefix, _ := netip.ParsePrefix(addr.String()); prefix.Addr().Is4() && runtime.GOOS == "linux" {
+			blocks = append(blocks, prefix)
+		}
+	}
+	return blocks, err
 }
 
 // broadcastAddress returns the address at which UDP reaches every machine of an IPv4 network, this one too.

@@ -41,7 +41,7 @@ func parseSite(target string) (s site, ok bool) {
 		return s, true
 	}
 	s.name = name
-	return s, name != "" && !strings.ContainsFunc(name, func(r rune) bool { return r <= ' ' || strings.ContainsRune(`#%/:<>?@[\]^|`, r) })
+	return s, !strings.Contains("."+name+".", "..") && !strings.ContainsFunc(name, func(r rune) bool { return r <= ' ' || strings.ContainsRune(`#%/:<>?@[\]^|`, r) })
 }
 
 func plainName(name string) string { return strings.TrimSuffix(strings.ToLower(name), ".") }

@@ -66,8 +66,8 @@ func (e *Exit) answer(ctx context.Context, query *dnsmessage.Message) *dnsmessag
 		reply.RCode = dnsmessage.RCodeServerFailure
 	} else {
 		withheld := func(r dnsmessage.Resource) bool {
-			ip, isAddress := addressIn(r)
-			return isLocal(ctx, r.Header.Name, r.Header.Type) || isAddress && !e.mayName(e.plain(ip))
+			private := func(ip netip.Addr) bool { return !e.mayName(e.plain(ip)) }
+			return isLocal(ctx, r.Header.Name, r.Header.Type) || slices.ContainsFunc(addressesIn(r), private)
 		}
 		reply.RCode, reply.Answers, reply.Authorities = told.RCode, slices.DeleteFunc(told.Answers, withheld), slices.DeleteFunc(told.Authorities, withheld)
 	}

@@ -2,6 +2,7 @@ package exit
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"math/rand/v2"
 	"net"
@@ -38,6 +39,7 @@ type resolver struct {
 	egresses []netip.Addr // a zero one is the machine's default address
 	guard    *resolverGuard
 	spare    chan struct{}
+	dial     func(ctx context.Context, egress netip.Addr, guard *resolverGuard, network, server string) (net.Conn, error)
 }
 
 var hostsFile = &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) { return nil, errNameServer }}
@@ -105,7 +107,7 @@ func (r *resolver) ask(ctx context.Context, q dnsmessage.Question, signed bool) 
 		if err == nil && answer.Truncated {
 			answer, err = r.exchange(ctx, "tcp", server, query)
 		}
-		if err == nil && answer.RCode != dnsmessage.RCodeSuccess && answer.RCode != dnsmessage.RCodeNameError {
+		if err == nil && !isFinal(answer) {
 			return nil, errNameServer
 		}
 		return answer, err
@@ -126,27 +128,29 @@ func (r *resolver) exchange(ctx context.Context, network string, server netip.Ad
 			egress = ip
 		}
 	}
-	conn, err := dialNameServer(ctx, egress, r.guard, network, netip.AddrPortFrom(server, 53).String())
+	conn, err := r.dial(ctx, egress, r.guard, network, netip.AddrPortFrom(server, 53).String())
 	if err != nil {
 		return nil, err
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	messages := conn
 	if network == "tcp" {
-		messages = tunnel.Datagrams(conn) // DNS frames its messages in the same way.
+		packed = append(binary.BigEndian.AppendUint16(nil, uint16(len(packed))), packed...)
 	}
-	if _, err := messages.Write(packed); err != nil {
+	if _, err := conn.Write(packed); err != nil {
 		return nil, err
 	}
-	for buf := make([]byte, tunnel.MaxDatagram); ; {
-		n, err := messages.Read(buf)
-		if err != nil {
+	for {
+		if packed, err = readMessage(conn, network); err != nil {
 			return nil, err
 		}
-		var answer dnsmessage.Message
-		if err := answer.Unpack(buf[:n]); (err == nil || answer.Truncated) && answers(&answer, query) {
-			return &answer, nil
+		switch answer, err := unpack(packed); {
+		case !answers(answer, query):
+		case err != nil && !answer.Truncated:
+			return nil, errNameServer
+		default:
+			seeFromOutside(answer.Answers)
+			return answer, nil
 		}
 	}
 }
@@ -219,7 +223,7 @@ func (g *resolverGuard) shows(server netip.Addr) (bool, error) {
 		return false, nil
 	}
 	own, err := interfaceAddresses()
-	return server.IsLoopback() || server.IsUnspecified() || slices.Contains(own, server), err
+	return server.IsLoopback() || server.IsUnspecified() || within(own, server), err
 }
 
 // mayAskAny fails if no server that a resolv.conf names may be asked.
