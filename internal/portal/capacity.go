@@ -5,6 +5,7 @@ import (
 
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/punch"
 	"example.com/hopscotch/internal/uplink"
 )
 
@@ -33,6 +34,9 @@ func (p *portal) dialsFamilyOf(ip netip.Addr) bool {
 func (p *portal) hasRoom(key record.Key, contact record.Contact) uplink.Decision {
 	if !p.dialsFamilyOf(contact.Addr.Addr()) {
 		return uplink.Decision{Outcome: uplink.Refused, Reason: "one of the two is on IPv4 and the other on IPv6; the relay needs a portal of its own kind"}
+	}
+	if isPunched(&contact) && !punch.CanLocate(p.Network.Roster().STUN, contact.Addr.Addr()) {
+		return uplink.Decision{Outcome: uplink.Unreachable}
 	}
 	r := p.relays[key]
 	if r != nil && r.contact != nil && *r.contact != contact {

@@ -109,9 +109,6 @@ func (p *portal) decide(ctx context.Context, v visitor, from netip.Addr, a *upli
 	if room.Outcome != uplink.Admitted || hasToken {
 		return room
 	}
-	if isPunched(a.Contact) && len(p.Network.Roster().STUN) == 0 {
-		return uplink.Decision{Outcome: uplink.Unreachable}
-	}
 
 	day := uint64(p.clock.Now().Unix()) / (24 * 60 * 60)
 	today := p.operator.Puzzle(v.Relay, a.Contact.Addr, day)

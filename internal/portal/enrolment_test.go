@@ -167,6 +167,11 @@ func TestARelayEnrolsOnlyAtItsOwnAddress(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
 				at := netip.AddrPortFrom(netip.MustParseAddr(c.at), 443)
+				if p, ingress := w.portals[0], "[2a00:8::1]:9000"; at.Addr().Is6() { // Only such an ingress can probe it.
+					p.crash()
+					p.Ingress, p.Host.ListenFunc = ingress, func(addr string) (net.Listener, error) { return w.listen(ipOf(addr), addr), nil }
+					p.start()
+				}
 				r := w.newRelayAt(at)
 				r.Advertise = at
 				r.Host.DialFunc = w.host(netip.MustParseAddr(c.from)).DialFunc

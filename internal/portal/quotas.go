@@ -49,6 +49,9 @@ func (p *portal) inService(r *relay) bool {
 	return granted || r.agreed != nil && r.agreed.State == message.Serving
 }
 
-// mayHaveUsers reports whether the council is unavailable and has said nothing of r.
+// mayHaveUsers reports whether the council is unavailable, and has said nothing of r since that attached.
 // Such a relay may be in service, and have failed over from a sibling portal.
-func (p *portal) mayHaveUsers(r *relay) bool { return r.agreed == nil && p.alone(r) }
+func (p *portal) mayHaveUsers(r *relay) bool {
+	stale := !p.conditions.quorum && (!r.confirmed() || r.attached.After(p.reach.quorum.Add(-quorumGap)) && !r.enrolled())
+	return (r.agreed == nil || stale) && p.alone(r)
+}

@@ -106,6 +106,17 @@ func Locate(ctx context.Context, socket net.PacketConn, servers []string, resolv
 	return best, nil
 }
 
+// CanLocate reports whether two of the servers are in the family of like. A name counts for IPv4 alone, since many have no other address.
+func CanLocate(servers []string, like netip.Addr) bool {
+	alike := 0
+	for _, server := range servers {
+		if addr, _ := netip.ParseAddrPort(server); addr.Addr().Is6() == like.Is6() {
+			alike++
+		}
+	}
+	return alike >= 2
+}
+
 // STUNWorks reports whether two STUN servers answer one request each before ctx ends. Unlike Locate, it can go through a proxy.
 func STUNWorks(ctx context.Context, dialUDP func(context.Context, string) (net.Conn, error), servers []string) bool {
 	var answers atomic.Int32

@@ -137,7 +137,7 @@ func (in *instance) awaitFailedHoles(ctx context.Context) error {
 // Why a relay cannot be reached through a hole.
 const (
 	holesFail = "no hole can be punched through your router or your provider's: it gives each destination another port, keeps strangers' datagrams for itself, or passes no UDP"
-	noSTUN    = "this network cannot use relays behind NAT, since its operators have listed no STUN servers"
+	noSTUN    = "this network cannot use relays behind NAT, since its operators have listed no STUN servers, or too few for your kind of address"
 )
 
 // closed returns what to tell the volunteer when no portal can reach the present door.

@@ -58,10 +58,12 @@ type attacher struct {
 	attachedAt time.Time
 	// letDown has the enrollers of the portals whose uplinks have not lasted, the latest last, since one did.
 	letDown []string
+	shaky   bool // the uplink before this one did not last. One alone may be chance.
 
 	silenceLimit time.Duration // the silence that starts a failover
 	falseAlarmAt time.Time     // when that last proved too short
 	returnAt     time.Time     // when to try the last portal that knew the relay
+	enrolled     bool          // since it started
 	// visited has the enrollers of the portals that did not know a relay which has just enrolled. It is otherwise nil.
 	visited   map[string]bool
 	siblingAt time.Time // before which it does not leave a portal that is only overloaded
@@ -80,7 +82,7 @@ func (in *instance) stayAttached(ctx context.Context) error {
 		if a.uplink.Silence() < a.silenceLimit {
 			*retry, seeking = backoff{}, search{relay: in.relay}
 			if a.hasLasted() {
-				a.letDown = nil
+				a.letDown, a.shaky = nil, false
 			}
 			// Silence counts from a write, but shows only once a ping has followed
 			// that write. Checking twice in each uplink.Quiet leaves time for the ping.
@@ -95,7 +97,7 @@ func (in *instance) stayAttached(ctx context.Context) error {
 			a.reviewSeats()
 			continue
 		}
-		if a.uplink != nil && !a.hasLasted() {
+		if a.shaky && !a.hasLasted() {
 			a.letDown = append(without(a.letDown, a.portal.enroller), a.portal.enroller)
 		}
 		switch err := a.attach(ctx, a.uplink, a.candidates(seeking.enrollers()), uplink.Attach{}); {
@@ -105,7 +107,7 @@ func (in *instance) stayAttached(ctx context.Context) error {
 			if err := in.enrol(ctx); err != nil {
 				return err
 			}
-			a.visited = map[string]bool{}
+			a.enrolled, a.visited = true, map[string]bool{}
 			continue
 		case errors.Is(err, errRecovered):
 			// More handshakes would add to the load that made the uplink slow.
@@ -122,13 +124,14 @@ func (in *instance) stayAttached(ctx context.Context) error {
 
 func (a *attacher) hasLasted() bool { return a.uplink.Heard().Sub(a.attachedAt) >= lasting }
 
-// saveOrReturn saves the present portal as the one to use after a restart, once that portal
-// knows the relay. Until then it tries now and then to return to the last one that did:
-// while the council is down, only that one has the relay's future grants.
+// saveOrReturn saves the present portal as the one to use after a restart, once the council has confirmed the relay
+// there. Until then it tries now and then to return to the last such portal: while the council is down, any other
+// has older grants, or none. A relay that has just enrolled knows of no such portal, and saves any that has grants.
 func (a *attacher) saveOrReturn(ctx context.Context) {
+	best := a.confirmedOn.Load() == a.uplink || a.knownToPortal.Load() && (a.Private != nil || a.enrolled && a.confirmedOn.Load() == nil)
 	switch last := a.savedPortal(); {
 	case last == a.portal || ctx.Err() != nil:
-	case a.knownToPortal.Load() || last.enroller == a.portal.enroller:
+	case best || last.enroller == a.portal.enroller:
 		a.saved.update(func(s *savedState) { s.Enroller, s.Ingress = a.portal.enroller, a.portal.ingress })
 	case time.Now().After(a.returnAt) && a.uplink.Silence() < a.silenceLimit:
 		a.attach(ctx, nil, []portalAddr{last, {enroller: last.enroller}}, uplink.Attach{})
@@ -230,6 +233,7 @@ func (a *attacher) attachAt(ctx context.Context, first dialed, terms uplink.Atta
 		terms.BeaconKey = a.Contact.Secret
 	}
 	a.detach()
+	a.shaky = a.uplink != nil && !a.hasLasted()
 	a.attachedAt, a.portalKey = time.Now(), welcome.Portal
 	a.uplink, a.portal, a.returnAt = u, first.portal, time.Now().Add(returnAfter)
 	a.knownToPortal.Store(false)

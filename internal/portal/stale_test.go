@@ -1,0 +1,63 @@
+package portal_test
+
+import (
+	"net/netip"
+	"os"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/knownbug"
+	"example.com/hopscotch/internal/testbed/tier"
+)
+
+func TestASiblingWithStaleNewsServesARelayThatFailsOver(t *testing.T) {
+	inWorld(t, func(w *world) {
+		r := w.enrol(w.newRelay(1))[0]
+		time.Sleep(3 * time.Second)
+		w.cutOff(w.members[:], w.portals[1])
+		w.council.seat(r.key, 7)
+		time.Sleep(10 * time.Second)
+		w.portals[0].crash()
+		w.awaitService(r)
+	})
+}
+
+func TestARelayReturnsFromAPortalWithOlderGrants(t *testing.T) {
+	inWorld(t, func(w *world) {
+		old, newer, r := w.portals[0], w.portals[1], w.serve(w.newRelay(1), 7)
+		time.Sleep(3 * time.Second)
+		old.crash()
+		time.Sleep(3 * epoch)
+		w.stopCouncil()
+		old.start()
+		time.Sleep(11 * time.Second)
+		w.setCut(func(from, to netip.Addr) bool {
+			return from == r.ip && to == newer.ip || from == newer.ip && to == r.ip
+		})
+		w.awaitService(r)
+		time.Sleep(2 * time.Second)
+		w.setCut(nil)
+		w.staysListed(7, 3*epoch)
+	})
+}
+
+func TestAPortalWithAnOldDiskGetsGrantsBackFromItsRelays(t *testing.T) {
+	tier.Slow(t)
+	knownbug.Open(t, 1292, "home 7 has no relay")
+	inWorldOf(t, 1, func(w *world) {
+		p, old := w.portals[0], w.TempDir()
+		p.crash()
+		if err := os.CopyFS(old, os.DirFS(p.Dir)); err != nil {
+			w.Fatal(err)
+		}
+		p.start()
+		time.Sleep(11 * time.Second)
+		w.serve(w.newRelay(1), 7)
+		time.Sleep(3 * time.Second)
+		w.stopCouncil()
+		p.crash()
+		p.Dir = old
+		p.start()
+		w.staysListed(7, 2*epoch)
+	})
+}
