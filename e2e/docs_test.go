@@ -97,11 +97,12 @@ func TestDocsKnownIssuesAreTheMarkedBugs(t *testing.T) {
 		}
 		return err
 	}))
-	_, open, _ := strings.Cut(string(read(t, "../docs/limits.md")), "\n## Open bugs\n")
-	listed := numbers(`(?m)^\| (\d+) \|`, []byte(open))
+	_, open, _ := strings.Cut(string(read(t, "../README.md")), "\n## Known issues\n")
+	untested := numbers(`(?m)^\| (\d+) \|.*\| no test`, []byte(open))
+	listed := slices.DeleteFunc(numbers(`(?m)^\| (\d+) \|`, []byte(open)), func(bug string) bool { return slices.Contains(untested, bug) })
 	slices.Sort(marked)
 	slices.Sort(listed)
 	if marked = slices.Compact(marked); !slices.Equal(marked, listed) {
-		t.Errorf("tests mark the bugs %v, and docs/limits.md lists %v", marked, listed)
+		t.Errorf("tests mark the bugs %v, and the README names tests for %v", marked, listed)
 	}
 }

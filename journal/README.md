@@ -754,6 +754,28 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [871](871-leases-that-outlive-a-time-set-back.md) Bug 371: after the time is set back, lookups return a relay that has withdrawn (narrowed, open).
 - [872](872-a-narrow-route-for-ipv6.md) Bug 372: a client with a narrow route for IPv6 claims to have none (open).
 
+## Bugs found from ec0de8b0 on
+
+- [1203](1203-entries-that-never-left-the-mempool.md) Entries that never left the mempool.
+- [1221](1221-a-timer-for-a-silent-portal.md) A timer for a silent portal.
+- [1222](1222-mistaken-payments-were-only-counted.md) Mistaken payments were only counted.
+- [1301](1301-one-reset-between-two-portals.md) One reset between two portals ended every handover.
+- [1302](1302-handovers-behind-a-transfer.md) Handovers behind a slow transfer were reset.
+- [1303](1303-handovers-between-families-and-at-256.md) Handovers between address families, and with 256 connections.
+- [1450](1450-a-failover-just-after-a-start.md) A failover just after a portal's start ended open connections.
+- [1501](1501-one-wrong-clock-after-a-reboot.md) One wrong clock stops a council that reboots with a member down.
+- [1521](1521-a-port-forwarded-to-another-program.md) A port is forwarded to another program.
+- [1522](1522-a-front-that-answers-with-its-own-page.md) A front that answers with its own page is never left.
+- [1523](1523-a-fronts-former-address.md) A front's former address is never left.
+- [1524](1524-a-front-that-is-back-in-use.md) A fresh link to a front that is back in use is not tried.
+- [1525](1525-a-true-link-called-forged.md) A true link is called forged once a gateway is removed.
+- [1526](1526-one-false-link-bars-the-true-one.md) One try of a false link bars the true one.
+- [1527](1527-nat64-without-a-resolver.md) On NAT64, an outage of the resolver costs a voucher.
+- [1528](1528-udp-answers-from-another-address.md) A relay on udp answers from the machine's other address.
+- [1529](1529-caddy-rewrites-the-path.md) The lines for Caddy fail in a site that rewrites paths.
+- [1530](1530-a-public-resolver-at-once.md) A brief refusal sends a client to a public resolver at once.
+- [1701](1701-a-short-outage-reset-downloads.md) A portal's short outage reset downloads (bug 460).
+
 ## Old words
 
 | in older entries | now |

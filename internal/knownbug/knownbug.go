@@ -1,4 +1,4 @@
-// Package knownbug marks the tests of open bugs as expected to fail. docs/limits.md lists the
+// Package knownbug marks the tests of open bugs as expected to fail. The README lists the
 // bugs by the same numbers. Only tests import it.
 //
 // A marked test really runs, in a child process, so that its failure, panic or hang is contained.
@@ -28,7 +28,7 @@ const variable = "KNOWNBUG"
 func Open(t *testing.T, bug int, want string) {
 	t.Helper()
 	if rerun(t, bug, want) {
-		t.Fatalf("bug %d did not show. If it is fixed, take it out of docs/limits.md and remove this mark", bug)
+		t.Fatalf("bug %d did not show. If it is fixed, take it out of the README and remove this mark", bug)
 	}
 }
 
