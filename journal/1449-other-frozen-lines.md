@@ -1,0 +1,9 @@
+# 1449: Other kinds of frozen line get no braid
+
+**Found by.** A model's reading of what the journal and docs admit.
+
+**Fixed.** Lines that freeze above 24 KB: see [1682](1682-strands-fit-the-line.md).
+
+**Open.** At 8 KB, `tls` carried nothing in 90 s, though nobody paid. By the sizes, its handshake and the portal's do not fit in one connection. `udp`, `web`, and lines that count packets or connections were not tried.
+
+**Test.** `TestALineThatFreezesWithinTheHandshakesCarriesPages`, marked.
