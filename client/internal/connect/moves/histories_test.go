@@ -47,26 +47,22 @@ func (w *world) faultsFollowOneAnother(*relay) string {
 	})
 }
 
-// One connection outlives over five minutes of short stalls.
+// One connection outlives over five minutes of stalls, which its portal knows of.
 func (w *world) aLongHistory(r *relay) string {
 	w.lifeline, w.rate = nil, pick[uint64](w, 30, 3500)
 	w.launch()
 	w.run(time.Minute)
-	w.onAction = func(a machine.Action) {
-		if dial, ok := a.(machine.Dial); ok {
-			w.later(w.rtt/4, func() { w.end(dial.ID, machine.DialFailed{ID: dial.ID}) })
+	for range 40 {
+		w.set(r, crowded)
+		w.run(15 * time.Second)
+		for id, a := range w.open { // so that it is the old connection that comes back
+			if _, ok := a.(machine.Dial); ok {
+				delete(w.open, id)
+			}
 		}
-	}
-	for range 120 {
-		w.set(r, blocked)
-		w.run(4 * time.Second)
 		w.set(r, works)
 		w.run(21 * time.Second)
 	}
-	w.onAction = nil
-	w.set(r, crowded)
-	w.run(20 * time.Second)
-	w.set(r, works)
 	w.run(timing.MoveLife)
 	return w.wasted(false)
 }
