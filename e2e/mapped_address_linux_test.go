@@ -7,14 +7,12 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // A router leads a port to the address that a PCP or NAT-PMP request comes from. Another program may have the port there.
 func TestARelayHasNoPortForwardedToAnAddressAtWhichItDoesNotListen(t *testing.T) {
 	tier.Slow(t)
-	knownbug.Open(t, 1521, "the router is asked to forward the port to 192.168.1.2")
 	n := newIsolatedNetwork(t)
 	home := n.newNamespace()
 	n.shell(0, fmt.Sprintf(`ip link add lan type veth peer name home netns %d; ip link set lan up

@@ -114,7 +114,7 @@ func (r *relay) mapPort(ctx context.Context) {
 	if !r.mapsPort() {
 		return
 	}
-	portmap.Keep(ctx, r.Carrier.Network(), r.local.Port(), time.Minute, func(err error) {
+	portmap.Keep(ctx, r.Carrier.Network(), r.local, time.Minute, func(err error) {
 		if err == nil {
 			r.Log.Info("the router forwards a port to this relay")
 		} else {

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"net"
+	"net/netip"
 	"slices"
 	"time"
 )
@@ -22,11 +23,12 @@ type dialect func(self net.IP, seconds uint32) (request []byte, granted func(ans
 
 // A direct mapping is made by either.
 type direct struct {
+	at       netip.Addr
 	dialects []dialect
 	made     dialect // by the last success
 }
 
-func newDirect(protocol string, port uint16) *direct {
+func newDirect(protocol string, at netip.Addr, port uint16) *direct {
 	ports := binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(nil, port), port) // inside, and outside
 	number, opcode := byte(6), byte(2)
 	if protocol == "udp" {
@@ -47,13 +49,13 @@ func newDirect(protocol string, port uint16) *direct {
 				return len(a) >= 16 && bytes.HasPrefix(a, []byte{0, 0x80 | opcode, 0, 0}) && bytes.HasPrefix(a[8:], ports)
 			}
 	}
-	return &direct{dialects: []dialect{pcp, pmp}}
+	return &direct{at: at, dialects: []dialect{pcp, pmp}}
 }
 
 // renew reports whether the router forwards the port.
 func (d *direct) renew(ctx context.Context) bool {
 	for _, speak := range d.dialects {
-		if ask(ctx, speak, lease) {
+		if d.ask(ctx, speak, lease) {
 			d.made = speak
 			return true
 		}
@@ -63,12 +65,12 @@ func (d *direct) renew(ctx context.Context) bool {
 
 func (d *direct) remove() {
 	if d.made != nil {
-		ask(context.Background(), d.made, 0)
+		d.ask(context.Background(), d.made, 0)
 	}
 }
 
-func ask(ctx context.Context, speak dialect, lease time.Duration) bool {
-	self, router, err := defaultRoute()
+func (d *direct) ask(ctx context.Context, speak dialect, lease time.Duration) bool {
+	self, router, err := routeFrom(d.at)
 	if err != nil {
 		return false
 	}

@@ -13,6 +13,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/netip"
 	"strings"
 	"time"
 
@@ -37,12 +38,13 @@ const (
 	onlyPermanentLeases = 725
 )
 
-// Keep forwards a port of protocol "tcp" or "udp", under the same number, until ctx ends.
+// Keep forwards a listener's port, of protocol "tcp" or "udp", under the same number, until ctx ends.
 // It then removes the mapping. A router that restarts forgets its mappings, so Keep asks
 // again at every interval. It calls changed with the first result, and whenever success
 // turns to failure or back.
-func Keep(ctx context.Context, protocol string, port uint16, interval time.Duration, changed func(error)) {
-	direct, m := newDirect(protocol, port), mapping{protocol: strings.ToUpper(protocol), port: fmt.Sprint(port)}
+func Keep(ctx context.Context, protocol string, listener netip.AddrPort, interval time.Duration, changed func(error)) {
+	at, port := listener.Addr().Unmap(), listener.Port()
+	direct, m := newDirect(protocol, at, port), mapping{at: at, protocol: strings.ToUpper(protocol), port: fmt.Sprint(port)}
 	defer m.remove()
 	defer direct.remove()
 	for first, wasMapped := true, false; ctx.Err() == nil; host.Sleep(ctx, interval) {
@@ -58,6 +60,7 @@ func Keep(ctx context.Context, protocol string, port uint16, interval time.Durat
 }
 
 type mapping struct {
+	at             netip.Addr
 	protocol, port string
 	services       []*goupnp.Service // that made it, at the last success
 }
@@ -67,7 +70,7 @@ type mapping struct {
 func (m *mapping) renew(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, mapTimeout)
 	defer cancel()
-	self, _, err := defaultRoute()
+	self, _, err := routeFrom(m.at)
 	if err != nil {
 		return err
 	}
@@ -147,6 +150,14 @@ type boundedConn struct {
 }
 
 func (c boundedConn) Read(p []byte) (int, error) { return c.bounded.Read(p) }
+
+// routeFrom is defaultRoute for a listener at one address, or at all. At the machine's others, another program may have its port.
+func routeFrom(at netip.Addr) (self, router net.IP, err error) {
+	if self, router, err = defaultRoute(); at.IsValid() && !at.IsUnspecified() {
+		self = at.AsSlice()
+	}
+	return self, router, err
+}
 
 // defaultRoute returns this machine's private address and its router's. It sends nothing.
 func defaultRoute() (self, router net.IP, err error) {
