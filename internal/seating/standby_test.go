@@ -54,7 +54,8 @@ func TestAStandbyAtAPortalThatIsHeardComesFirst(t *testing.T) {
 	n.must(n.Enrol(first.Relay))
 	n.must(n.Enrol(second.Relay))
 	n.tick(timing.SilenceBound+time.Second, portals[0])
-	if n.Refill(home); n.expect(home, Seated, "after the silence").Key != second.Key {
+	n.Refill(home)
+	if n.tick(time.Second, portals[0]); n.expect(home, Seated, "after the silence").Key != second.Key {
 		t.Error("the home is still at the silent portal")
 	}
 }

@@ -21,7 +21,7 @@ func TestAStateThatIsLoadedIsTheStateThatWasSaved(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
 	origin, tried := walkOrigin(t), coverage{}
-	seeds := []uint64{0, 1, 2, 16, 32, 56}
+	seeds := []uint64{0, 1, 2, 16, 56, 104} // 16 shows bug 1201, and 104 bug 1202
 	for i := range *moreWalks {
 		seeds = append(seeds, 100+i)
 	}
