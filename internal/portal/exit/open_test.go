@@ -1,0 +1,68 @@
+package exit
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"slices"
+	"syscall"
+	"testing"
+	"testing/synctest"
+
+	"golang.org/x/net/dns/dnsmessage"
+
+	"example.com/hopscotch/internal/knownbug"
+)
+
+// dialled returns what an exit that touches no network would dial for target.
+func dialled(t *testing.T, target string, adjust func(*Exit)) (addr string) {
+	e := exitWith(map[string][]netip.Addr{"cdn.example": {netip.MustParseAddr("192.0.2.1")}}, func(_ context.Context, to string) (net.Conn, error) { addr = to; return nil, nil })
+	adjust(e)
+	e.Open(t.Context(), target)
+	return addr
+}
+
+func TestWithABridgeNoStreamGoesStraightToAFront(t *testing.T) {
+	knownbug.Open(t, 1237, "it dialled 192.0.2.1:443")
+	const bridge = "192.0.2.9:9001"
+	if got := dialled(t, "cdn.example:443", func(e *Exit) {
+		e.policy.Bridge, e.isGateway = bridge, func(target string) bool { return target == "cdn.example:443" }
+	}); got != bridge {
+		t.Error("it dialled", got)
+	}
+}
+
+func TestAnUnannouncedTranslatorLeadsToNoPrivateAddress(t *testing.T) {
+	knownbug.Open(t, 1409, "it dialled")
+	if got := dialled(t, "[2001:db8:64::10.0.0.1]:80", func(*Exit) {}); got != "" {
+		t.Error("it dialled", got)
+	}
+}
+
+func TestTheIngressRefusesAsItsNeighboursDo(t *testing.T) {
+	knownbug.Open(t, 1440, "the portal's own address gives")
+	synctest.Test(t, func(t *testing.T) {
+		e := exitWith(nil, func(context.Context, string) (net.Conn, error) { return nil, syscall.ECONNREFUSED })
+		_, neighbour := e.Open(t.Context(), "8.0.0.3:81")
+		if _, own := e.Open(t.Context(), "8.0.0.2:81"); !errors.Is(own, neighbour) {
+			t.Errorf("the portal's own address gives %q, and the next %q", own, neighbour)
+		}
+	})
+}
+
+func TestADeviceGetsALongAnswer(t *testing.T) {
+	knownbug.Open(t, 1306, "no answer came")
+	query := &dnsmessage.Message{Questions: []dnsmessage.Question{{Name: dnsmessage.MustNewName("site.example."), Type: dnsmessage.TypeTXT, Class: dnsmessage.ClassINET}}}
+	e := exitWith(nil, nil)
+	e.ask = func(context.Context, dnsmessage.Question, bool) (*dnsmessage.Message, error) {
+		return &dnsmessage.Message{Answers: slices.Repeat(recordsFor(query, &dnsmessage.TXTResource{TXT: []string{string(make([]byte, 250))}}), 18)}, nil
+	}
+	conn := e.openNameServer()
+	defer conn.Close()
+	packed, _ := query.Pack()
+	conn.Write(packed)
+	if _, err := conn.Read(make([]byte, 1<<16)); err != nil {
+		t.Error("no answer came:", err)
+	}
+}

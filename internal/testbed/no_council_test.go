@@ -1,0 +1,27 @@
+package testbed_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/knownbug"
+	"example.com/hopscotch/internal/testbed"
+	"example.com/hopscotch/internal/testbed/tier"
+)
+
+func TestARelayServesAfterItAndItsPortalRebootWithOtherClocks(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	knownbug.Open(t, 1431, "in vain until person0 has a relay")
+	testbed.Run(t, testbed.Plan{Nodes: 1, Portals: 1, Relays: 3}, func(w *testbed.World) {
+		p := w.People[0]
+		own := p.Relay()
+		w.Members.Kill()
+		own.Kill()
+		w.Portals[0].LoseDisk() // The machine's boot ID cannot change, so this is how it forgets the council's time.
+		w.Portals[0].Start()
+		own.SetClock(time.Minute)
+		own.Start()
+		p.AwaitRelay(3 * time.Minute)
+	})
+}
