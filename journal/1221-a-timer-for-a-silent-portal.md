@@ -13,7 +13,10 @@ It began that time again if the new session had brought 1 KiB meanwhile, since t
 
 **A fault of the fix,** found by reading before it was merged: the client's own connection to a gateway now waited at the old portal too, so a lookup took 9.5 s. The client gives those connections up when its portal changes (`TestAClientsOwnRequestsDoNotWaitForItsOldPortal`).
 
-**Cost.** A connection that was open at a portal which has lost power hangs for two minutes, where it was reset after 4 to 22 s. So does one at a killed portal, if a firewall hides the refusal or the new portal runs an earlier release. New connections do not wait.
+**Two more,** found by an independent model's test of the fix: a new request to the HTTP proxy could be put on an idle connection at the dead portal, and a UDP flow stayed there. Each waited two minutes.
+A stream now says when its client has moved (`tunnel.Movable`). The proxy then drops its idle connections, and a flow ends unless it is answered within 4 s, so a quiet one gets a new port (`TestWhatTheProxyKeepsOpenDoesNotWaitForAnOldPortal`).
+
+**Cost.** A connection that was open at a portal which has lost power hangs for two minutes, where it was reset after 4 to 22 s. So does one at a killed portal, if a firewall hides the refusal or the new portal runs an earlier release. New connections do not wait, but a browser that reuses one of its own does. If the portal falls silent after the handover, it takes 150 s.
 
 **Tests that were replaced.**
 - The two cases of a portal without power are now `TestOnTheLifelineOnlyItsOwnConnectionsWaitForAPortalThatHasLostPower`. A new connection must carry a page within the same 20 s, each later one within 2 s, and the old one must end with its two minutes. Two new cases kill the portal, and allow 8 s.

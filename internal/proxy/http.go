@@ -48,14 +48,24 @@ var (
 var noLog = log.New(io.Discard, "", 0)
 
 // newTransport returns what makes plain requests of web servers.
-func (p Proxy) newTransport() *http.Transport {
+func (p Proxy) newTransport() (t *http.Transport) {
 	dial := func(ctx context.Context, network, target string) (net.Conn, error) {
 		conn, err := p.dialOrExplain(ctx, network, target)
 		if err != nil {
 			return nil, err
 		}
-		site := &siteConn{Conn: conn}
+		open, closed := context.WithCancel(context.Background())
+		site := &siteConn{Conn: conn, closed: closed}
 		site.head.Store(new(answerHead))
+		if moved := tunnel.Moved(conn); moved != nil {
+			go func() {
+				select {
+				case <-moved:
+					t.CloseIdleConnections() // or a new request could wait for a dead portal
+				case <-open.Done():
+				}
+			}()
+		}
 		return site, nil
 	}
 	return &http.Transport{
@@ -89,6 +99,12 @@ type siteConn struct {
 	net.Conn
 	progress tunnel.Progress
 	head     atomic.Pointer[answerHead] // Each answer has its own, since the next request may begin before it is looked at.
+	closed   func()
+}
+
+func (c *siteConn) Close() error {
+	c.closed()
+	return c.Conn.Close()
 }
 
 func (c *siteConn) Read(p []byte) (int, error) {

@@ -7,6 +7,7 @@ import (
 
 	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/testbed"
+	"example.com/hopscotch/internal/testbed/memnet"
 )
 
 // The relay restarts, so the portal's two minutes begin before the client's.
@@ -27,6 +28,22 @@ func TestARequestThatWaitedForTheLineIsNotPutOnALostSession(t *testing.T) {
 		conn.Write([]byte("page"))
 		if _, err := io.ReadFull(conn, make([]byte, 4)); err != nil {
 			w.T.Errorf("the connection was accepted, and then: %v", err)
+		}
+	})
+}
+
+func TestAConnectionOutlastsABriefRefusalBetweenItsPortals(t *testing.T) {
+	t.Parallel()
+	knownbug.Open(t, 1702, "the connection broke")
+	testbed.Run(t, testbed.Plan{}, func(w *testbed.World) {
+		p := w.People[0]
+		leaveFirstPortal(w, p)
+		p.AwaitRelay(failoverWithin)
+		heal := w.Between(w.Portals[0], w.Portals[1], memnet.Fault{Reset: true})
+		time.Sleep(4 * time.Second)
+		heal()
+		if p.AwaitRelay(failoverWithin); p.Broken() > 0 {
+			w.T.Error("the connection broke")
 		}
 	})
 }

@@ -25,6 +25,7 @@ import (
 type Client struct {
 	changed chan struct{}
 	running sync.WaitGroup
+	moved   host.Notifier // to another session
 
 	mu      sync.Mutex
 	present *session   // at the portal of the latest connection; takes all new streams
@@ -87,6 +88,7 @@ func (c *Client) Use(conn *Conn, expectFreeze bool) {
 // moveTo makes the session at conn's portal the present one, and leaves all without a connection. The caller holds mu.
 func (c *Client) moveTo(conn *Conn) {
 	kept := c.disconnectAll()
+	c.moved.Notify()
 	c.present = newSession(conn)
 	if i := slices.IndexFunc(kept, func(s *session) bool { return s.portal == conn.portal }); i >= 0 {
 		c.present = kept[i]
@@ -210,6 +212,8 @@ func (c *Client) open(ctx context.Context, target string) (*Stream, error) {
 	stream, err := s.open(target)
 	if err != nil && s.status().State == Down {
 		return nil, ErrDown
+	} else if err == nil {
+		stream.moved = c.moved.Next()
 	}
 	return stream, err
 }
@@ -359,7 +363,7 @@ func (s *session) open(target string) (*Stream, error) {
 	case err != nil:
 		return nil, err
 	case MayBeCall(target):
-		return &Stream{stream, s.stream}, nil
+		return &Stream{Stream: stream, call: s.stream}, nil
 	}
 	return &Stream{Stream: stream}, nil
 }

@@ -32,6 +32,9 @@ func Datagrams(stream net.Conn) net.Conn {
 	return &datagramConn{stream, bufio.NewReaderSize(stream, 2+MaxDatagram)}
 }
 
+// Moved implements [Movable].
+func (c *datagramConn) Moved() <-chan struct{} { return Moved(c.Conn) }
+
 // Read consumes nothing until a datagram is whole, so it can be called again after a deadline.
 func (c *datagramConn) Read(p []byte) (int, error) {
 	length, err := c.in.Peek(2)

@@ -1,6 +1,8 @@
 package tunnel
 
 import (
+	"net"
+
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/tunnel/mux"
 	"example.com/hopscotch/internal/tunnel/resumable"
@@ -33,7 +35,26 @@ func NewSession(accept func(*mux.Stream)) (*mux.Mux, *resumable.Stream) {
 // A Stream is one connection within a session, as the client has it. Its error is a [Refusal] if the portal did not connect it.
 type Stream struct {
 	*mux.Stream
-	call *resumable.Stream // its session, if it may carry a call
+	call  *resumable.Stream // its session, if it may carry a call
+	moved <-chan struct{}
+}
+
+// Moved implements [Movable].
+func (s *Stream) Moved() <-chan struct{} { return s.moved }
+
+// A Movable is a connection through the tunnel.
+type Movable interface {
+	// Moved is closed once the client has gone to another portal. The connection may then wait two minutes
+	// for its own, so whoever could open another and lose nothing should not count on it.
+	Moved() <-chan struct{}
+}
+
+// Moved returns a connection's [Movable.Moved], or nil for one that does not go through the tunnel.
+func Moved(conn net.Conn) <-chan struct{} {
+	if m, ok := conn.(Movable); ok {
+		return m.Moved()
+	}
+	return nil
 }
 
 func (s *Stream) Read(p []byte) (int, error) {

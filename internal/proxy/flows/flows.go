@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/tunnel"
 )
 
@@ -19,6 +20,8 @@ const (
 	Max = 128
 	// Idle is the silence, both ways, that ends a flow. The next datagram starts another, from a new port.
 	Idle = time.Minute
+	// provenWithin is how soon after a change of portal a flow must be answered. Otherwise it ends, since its own portal may be dead.
+	provenWithin = 4 * time.Second
 	// A flow may have maxQueued datagrams waiting for the tunnel, and all together maxWaiting bytes. More are dropped.
 	maxQueued  = 64
 	maxWaiting = 1 << 20
@@ -108,12 +111,27 @@ func (t *Table) carry(ctx context.Context, f *flow, reply func([]byte)) {
 			conn.Write(datagram) // If the flow has broken, Read says so too.
 		}
 	})
+	var answers host.Notifier
+	t.running.Go(func() {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tunnel.Moved(conn):
+		}
+		select {
+		case <-ctx.Done():
+		case <-answers.Next():
+		case <-time.After(provenWithin):
+			f.end()
+		}
+	})
 	for buf := make([]byte, tunnel.MaxDatagram+1); ; {
 		n, err := conn.Read(buf)
 		if err != nil {
 			t.Failed(err)
 			return
 		}
+		answers.Notify()
 		if idle.Reset(Idle); n <= tunnel.MaxDatagram {
 			reply(buf[:n])
 		}

@@ -12,7 +12,6 @@ import (
 // The numbers of the limits in docs/limits.md that let a sound relay cost a voucher.
 const (
 	passing      = 5 * time.Second  // a fault that is shorter costs none (324)
-	frozenFor    = 30 * time.Second // 162
 	doubtFor     = 5 * time.Minute  // 44 and 281
 	evidenceLife = 30 * time.Second // for which a client may act on what it saw
 	// On a line that loses chanceLoss of its packets, one launch in chanceOdds may look blocked (281).
@@ -69,12 +68,10 @@ func (j *judge) returning(relay member, t time.Time) bool {
 }
 
 // withinALimit reports whether the history shows why a client could not tell a sound relay from a bad one.
+// Limit 162 never shows, since a braid gets through the lines that Varnia freezes.
 func (j *judge) withinALimit(p payment, relay member) bool {
 	return p.waited >= doubtFor || slices.ContainsFunc(j.filters[p.Client], func(f *history.Fault) bool {
-		if f.Kind == scenario.Freeze {
-			return lasted(f, frozenFor, p.Start)
-		}
-		return j.joined[relay].Carrier == f.Carrier && lasted(f, passing, p.Start)
+		return f.Kind == scenario.BlockCarrier && j.joined[relay].Carrier == f.Carrier && lasted(f, passing, p.Start)
 	})
 }
 
