@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -52,7 +51,7 @@ place, and =URL if it knows the gateway by another URL, as a second CDN would.
 				list = append(list, withAddress(ctx, front))
 			}
 			fronts.Load(*dir, n)
-			list[0].Zone = cmp.Or(zone(seed), n.FrontsOf(entry)[0].Zone)
+			list[0].Zone = zone(seed, n.FrontsOf(entry)[0].Zone)
 			signed, err := n.SignFronts(seed.Signer(), list, time.Now())
 			if err != nil {
 				return err
@@ -73,14 +72,17 @@ place, and =URL if it knows the gateway by another URL, as a second CDN would.
 
 // addZoneFlag declares --zone. A zone gets people in while every front is blocked (journal 992). It is unset, since
 // it needs a domain that is delegated to the gateway, and shows that machine's address; set it if you can bear both.
-func addZoneFlag(fs *cli.Flags) func(record.Seed) record.Zone {
+func addZoneFlag(fs *cli.Flags) func(seed record.Seed, otherwise record.Zone) record.Zone {
 	var name string
-	fs.Func("zone", "gateway: also take requests as DNS queries under this `NAME`, which is delegated to it", func(s string) (err error) {
+	fs.Func("zone", "gateway: also take requests as DNS queries under this `NAME`, which is delegated to it; \"none\" gives it up", func(s string) (err error) {
 		name, err = founding.ParseZone(s)
 		return err
 	})
-	return func(seed record.Seed) record.Zone {
-		if name == "" {
+	return func(seed record.Seed, otherwise record.Zone) record.Zone {
+		switch name {
+		case "":
+			return otherwise
+		case "none":
 			return record.Zone{}
 		}
 		return record.Zone{Name: name, Box: seed.Box().Key()}

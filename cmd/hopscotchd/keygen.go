@@ -88,7 +88,7 @@ confirm its fingerprint by another channel. The key never leaves this machine.
 					listed.Pin = frontdoor.Pin(seed)
 				}
 				if err = listed.Validate(); role == "gateway" {
-					listed.Key, listed.Zone = seed.Signer().Key(), zone(seed)
+					listed.Key, listed.Zone = seed.Signer().Key(), zone(seed, record.Zone{})
 					descriptor.Gateway = &listed
 				} else {
 					descriptor.Lifeline = &record.Lifeline{Peer: seed.Peer(forPortals), Front: listed}

@@ -124,6 +124,16 @@ func (c *Config) Get(flag string) string {
 	return value
 }
 
+// All returns the value on each line that has a flag.
+func (c *Config) All(flag string) (values []string) {
+	for _, line := range c.lines {
+		if name, value := splitSetting(line); name == flag {
+			values = append(values, value)
+		}
+	}
+	return values
+}
+
 // Set gives a flag a value that is not empty.
 func (c *Config) Set(flag, value string) {
 	switch i, old := c.last(flag); {

@@ -127,8 +127,8 @@ func (n *network) run(ctx context.Context, processes []*process, announce func()
 			return err
 		}
 	}
-	if err := host.WriteJSON(n.membersFile(), n.processes, 0o644); err != nil {
-		return err
+	if err := host.WriteJSON(n.membersFile(), n.processes, 0o644); err != nil { // The roles run on a full disk.
+		fmt.Fprintln(os.Stderr, "The roles' process IDs could not be noted:", err)
 	}
 	if err := announce(); err != nil && ctx.Err() == nil {
 		return err

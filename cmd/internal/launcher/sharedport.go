@@ -2,13 +2,16 @@ package launcher
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"io"
 	"net"
 	"net/netip"
 	"os"
-	"regexp"
+	"path/filepath"
 	"slices"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -27,14 +30,20 @@ import (
 // So many connections may each take so long over their hellos.
 const maxUnsorted, helloWait = 4096, 30 * time.Second
 
-var listenLine = regexp.MustCompile(`(?m)^listen (\S+)`)
-
 // sharePort must be called before the processes start. What it returns must be too, and serves until its context ends.
 func (s *standalone) sharePort() (serve func(context.Context), err error) {
 	gateway, relay := s.process("gateway"), s.process("relay")
-	addr := s.listensOn(gateway)
-	if addr == "" || addr != s.listensOn(relay) {
+	gatewayFlags, gatewayErr := s.flagsOf(gateway)
+	relayFlags, err := s.flagsOf(relay)
+	if err := errors.Join(gatewayErr, err); err != nil {
+		return nil, err
+	}
+	addr := gatewayFlags.Get("listen")
+	if addr == "" || addr != relayFlags.Get("listen") {
 		return func(context.Context) {}, nil
+	}
+	if !canShare(relay, relayFlags) {
+		return nil, cli.Usagef("only a public relay with the carrier tls can share it: in %s, give listen and advertise another port, and open that in any firewall", s.configFile(relay))
 	}
 	name, err := siteName(relay)
 	if err != nil {
@@ -71,13 +80,21 @@ func (s *standalone) process(role string) *process {
 	return &process{}
 }
 
-// listensOn returns "" for a role that does not run.
-func (s *standalone) listensOn(p *process) string {
-	flags, _ := os.ReadFile(s.configFile(p))
-	if found := listenLine.FindSubmatch(flags); found != nil {
-		return string(found[1])
+// flagsOf returns none for a role that does not run.
+func (s *standalone) flagsOf(p *process) (*cli.Config, error) {
+	flags, err := cli.ReadConfig(s.configFile(p))
+	if errors.Is(err, os.ErrNotExist) {
+		err = nil
 	}
-	return ""
+	return flags, err
+}
+
+// canShare reports whether a relay's clients will ask for its siteName.
+func canShare(relay *process, flags *cli.Config) bool {
+	private, _ := strconv.ParseBool(flags.Get("private"))
+	private = private || slices.Contains(flags.All("private"), "") || exists(filepath.Join(relay.Dir, "private-link-key"))
+	kind, _ := kinds.Parse(cmp.Or(flags.Get("carrier"), "tls"))
+	return !private && kind == kinds.TLS && flags.Get("domain") == ""
 }
 
 // siteName returns the name that a relay's clients ask for. One key in three gives none, so if the relay has no key yet, it is given one that does.

@@ -59,6 +59,9 @@ Leave this running. If the clock is wrong, mend it. If it is right, run:
 with the present time from your own watch, in the form 2030-01-31T18:45Z.
 `
 
+// The roles of Standalone serve their metrics on so many ports, by default from this one up.
+const StandaloneRoles, MetricsPort = 6, 9700
+
 // Standalone prints a line that begins "ready" once every role is healthy.
 var Standalone = cli.Command{
 	Name:    "standalone",
@@ -79,7 +82,7 @@ The network can grow by amendments, and keep its users.
 			s.stun = append(s.stun, "--stun", server)
 			return nil
 		})
-		fs.TextVar(&s.metrics, "metrics", netip.MustParseAddrPort("127.0.0.1:9700"), "serve the six roles' metrics on this private `ADDR` and the next ports")
+		fs.TextVar(&s.metrics, "metrics", netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), MetricsPort), "serve the six roles' metrics on this private `ADDR` and the next ports")
 		return func(ctx context.Context) (err error) {
 			if s.dir, err = filepath.Abs(*dir); err != nil {
 				return err
@@ -110,23 +113,16 @@ func (s *standalone) main(ctx context.Context) error {
 		return cli.Usagef("the network in %s was founded at %s, and only amendments can move it", s.dir, first)
 	}
 	var running []*process
-	var ports []string
 	for i, p := range s.processes {
 		if !exists(s.configFile(p)) {
 			continue
-		}
-		delete(p.Addrs, "metrics")
-		for _, public := range p.Addrs {
-			_, port, _ := net.SplitHostPort(public)
-			ports = append(ports, port)
 		}
 		p.Addrs["metrics"] = netip.AddrPortFrom(s.metrics.Addr(), s.metrics.Port()+uint16(i)).String()
 		p.Dir = filepath.Join(s.dir, p.Role)
 		p.Args = []string{p.Role, "--dir", p.Dir, "--config", s.configFile(p), "--metrics", p.Addrs["metrics"]}
 		running = append(running, p)
 	}
-	slices.Sort(ports)
-	firewall := "Open these TCP ports in any firewall: " + strings.Join(slices.Compact(ports), ", ")
+	firewall := firewallAdvice(running)
 	fmt.Println(firewall)
 	var watching sync.WaitGroup
 	defer watching.Wait()
@@ -165,6 +161,25 @@ func (s *standalone) main(ctx context.Context) error {
 		awaitHealth(ctx, running, nil)
 		return announce("ready.")
 	})
+}
+
+// firewallAdvice says what must reach the processes.
+func firewallAdvice(running []*process) string {
+	var tcp []string
+	var udp string
+	for _, p := range running {
+		for name, addr := range p.Addrs {
+			_, port, _ := net.SplitHostPort(addr)
+			if name != "metrics" {
+				tcp = append(tcp, port)
+			}
+			if name == "ingress" {
+				udp = "\nFor relays behind NAT, open this UDP port too: " + port
+			}
+		}
+	}
+	slices.Sort(tcp)
+	return "Open these TCP ports in any firewall: " + strings.Join(slices.Compact(tcp), ", ") + udp
 }
 
 // create founds the network, and writes each role's flags.

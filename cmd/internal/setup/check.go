@@ -84,14 +84,16 @@ link of each party that runs portals. It fails if a gateway has yet to sign the 
 	},
 }
 
-// checkFronts fails if a listed gateway has yet to sign fronts that only the inventory has.
+// checkFronts fails if a listed gateway has other fronts, or another zone, than the inventory gives it.
 func checkFronts(inv *inventory.Inventory, n *record.Network) (err error) {
 	for _, g := range n.Roster().Gateways {
-		unsigned := func(way record.Gateway) bool {
-			return !slices.ContainsFunc(n.FrontsOf(g), func(f record.Gateway) bool { return f.Front == way.Front })
-		}
+		signed := n.FrontsOf(g)
 		for _, s := range inv.Servers {
-			if s.URL == g.URL && slices.ContainsFunc(s.Ways(), unsigned) {
+			same := func(way, f record.Gateway) bool {
+				return way.URL == f.URL && way.Front == f.Front && (way.Addr == f.Addr || s.Fronts == nil)
+			}
+			isIt := s.URL == g.URL || s.Descriptor != nil && s.Descriptor.Displaces(founding.Descriptor{Gateway: &g})
+			if isIt && (!slices.EqualFunc(s.Ways(), signed, same) || signed[0].Zone.Name != s.Zone) {
 				err = errors.Join(err, fmt.Errorf(`%s has not answered with its fronts: run "hopscotchd join" there, and check its CDN`, s.Name))
 			}
 		}

@@ -8,11 +8,12 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"example.com/hopscotch/cmd/internal/cli"
+	"example.com/hopscotch/cmd/internal/launcher"
 	"example.com/hopscotch/deploy"
 	"example.com/hopscotch/internal/host"
 )
@@ -74,9 +75,6 @@ func (s secretAddresses) configure(conf *cli.Config) error {
 			return cli.Usagef("this machine does not have the address %v; if that is forwarded, give the private one, and set the portal's flag advertise", ip)
 		}
 	}
-	if enroller, _ := netip.ParseAddrPort(conf.Get("enroller")); slices.Contains(append(s.egress, enroller.Addr()), s.ingress.Addr()) {
-		return cli.Usagef("the ingress is secret, so it needs another IP address than the enroller and the egress")
-	}
 	if s.ingress.IsValid() {
 		conf.Set("ingress", s.ingress.String())
 	}
@@ -90,22 +88,47 @@ func (s secretAddresses) configure(conf *cli.Config) error {
 	if conf.Get("ingress") == "" || conf.Get("egress") == "" {
 		return cli.Usagef("a portal needs --ingress IP:PORT and --egress IP")
 	}
+	public := addressesIn(conf, "enroller", "advertise-enroller", "egress")
+	if slices.ContainsFunc(addressesIn(conf, "ingress", "advertise"), func(ip netip.Addr) bool { return slices.Contains(public, ip) }) {
+		return cli.Usagef("the ingress is secret, so it needs another IP address than the enroller and the egress")
+	}
 	return nil
+}
+
+// addressesIn returns the IP addresses that some flags have.
+func addressesIn(conf *cli.Config, flags ...string) (ips []netip.Addr) {
+	for _, flag := range flags {
+		for text := range strings.SplitSeq(strings.Join(conf.All(flag), ","), ",") {
+			text = strings.TrimSpace(text)
+			if addr, err := netip.ParseAddrPort(text); err == nil {
+				ips = append(ips, addr.Addr().Unmap())
+			} else if ip, err := netip.ParseAddr(text); err == nil {
+				ips = append(ips, ip.Unmap())
+			}
+		}
+	}
+	return ips
 }
 
 // unusedMetrics returns the first usual address for metrics that no role on this machine has.
 func (m *machine) unusedMetrics() string {
-	var used []string
+	used := map[int]bool{}
 	files, _ := filepath.Glob(m.etc("*.conf"))
 	for _, file := range files {
 		conf, _ := cli.ReadConfig(file)
-		used = append(used, conf.Get("metrics"))
-	}
-	for port := 9700; ; port++ {
-		if addr := fmt.Sprint("127.0.0.1:", port); !slices.Contains(used, addr) {
-			return addr
+		_, text, _ := net.SplitHostPort(conf.Get("metrics"))
+		port, _ := strconv.Atoi(text)
+		if used[port] = true; filepath.Base(file) == "standalone.conf" {
+			for i := range launcher.StandaloneRoles {
+				used[cmp.Or(port, launcher.MetricsPort)+i] = true
+			}
 		}
 	}
+	port := launcher.MetricsPort
+	for used[port] {
+		port++
+	}
+	return fmt.Sprint("127.0.0.1:", port)
 }
 
 // save lets only root and the service read the flags, which may name the ingress.
@@ -116,35 +139,6 @@ func (m *machine) save(conf *cli.Config) error {
 // install makes a public file durable.
 func install(path string, data []byte) error {
 	return cmp.Or(os.MkdirAll(filepath.Dir(path), 0o755), host.WriteFile(path, data, 0o644))
-}
-
-func (m *machine) siteFile() string {
-	return filepath.Join(m.root, "etc/nginx/conf.d", map[string]string{"gateway": "hopscotch.conf", "lifeline": "hopscotch-lifeline.conf"}[m.Role])
-}
-
-var serverNames = regexp.MustCompile(`(?m)^\s*server_name .*;`)
-
-// installSite puts a server that has fronts behind nginx. Of a site that is there already, it changes only the names.
-func (m *machine) installSite() error {
-	if m.Fronts == nil {
-		return nil
-	}
-	var names []string
-	for _, way := range m.Ways() {
-		way.Front = ""
-		names = append(names, way.ServerName())
-	}
-	site, _ := deploy.Nginx(m.Role, slices.Compact(slices.Sorted(slices.Values(names))))
-	if old, err := os.ReadFile(m.siteFile()); err == nil {
-		return install(m.siteFile(), serverNames.ReplaceAllLiteral(old, []byte(serverNames.FindString(site))))
-	}
-	// Without these nginx would not start, and nor would its other sites.
-	for _, name := range []string{"front.crt", "front.key"} {
-		if _, err := os.Stat(m.etc(name)); err != nil {
-			return fmt.Errorf("put the certificate and key for %s in %s and front.key, and run this again", names[0], m.etc("front.crt"))
-		}
-	}
-	return install(m.siteFile(), []byte(strings.ReplaceAll(site, "/etc/hopscotch", m.etc(""))))
 }
 
 // firewall says what must reach the server.

@@ -1,6 +1,7 @@
 package setup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,6 +51,9 @@ that you have added, and restarts nothing.
 				return err
 			}
 			if err := errors.Join(install(m.etc(networkFile), n.File()), m.save(conf), m.installSite()); err != nil {
+				return err
+			}
+			if err := m.checkSites(conf); err != nil {
 				return err
 			}
 			if m.Role == "gateway" && m.Fronts != nil && amendment == "" {
@@ -131,10 +135,7 @@ func differInFronts(a, b record.Gateway) bool {
 }
 
 func (m *machine) signFronts(ctx context.Context) error {
-	args := []string{"fronts", "--network", m.etc(networkFile)}
-	if m.Zone != "" {
-		args = append(args, "--zone="+m.Zone)
-	}
+	args := []string{"fronts", "--network", m.etc(networkFile), "--zone=" + cmp.Or(m.Zone, "none")}
 	_, err := m.hopscotchd(ctx, append(args, m.Fronts...)...)
 	return err
 }

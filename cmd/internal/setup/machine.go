@@ -23,7 +23,11 @@ import (
 var Commands = []cli.Command{prepareCommand, checkCommand, joinCommand, linksCommand}
 
 func readInventory(path string) (*inventory.Inventory, error) {
-	return cli.ParseFile(path, inventory.Parse, "begin with a copy of deploy/inventory.toml")
+	inv, err := cli.ParseFile(path, inventory.Parse, "begin with a copy of deploy/inventory.toml")
+	if err == nil && inv.Link != nil { // Otherwise founding the network checks them.
+		err = inv.CheckSafeguards()
+	}
+	return inv, err
 }
 
 // A machine is this one, in its role as one of an inventory's servers.

@@ -84,8 +84,14 @@ func (inv *Inventory) Check(now time.Time) (err error) {
 	if inv.params.Genesis.After(now) {
 		err = errors.Join(err, fmt.Errorf("the day of founding has not begun in UTC: write founded = %s, or mend this machine's clock", now.UTC().Format(time.DateOnly)))
 	}
+	return errors.Join(err, inv.CheckSafeguards())
+}
+
+// CheckSafeguards reports those that are neither met nor waived. An inventory with a link
+// may leave servers out, and then can disprove only separation.
+func (inv *Inventory) CheckSafeguards() (err error) {
 	for _, s := range safeguards {
-		if !slices.Contains(inv.without, s.name) && !s.holds(inv) {
+		if (inv.Link == nil || s.name == "separation") && !slices.Contains(inv.without, s.name) && !s.holds(inv) {
 			err = errors.Join(err, fmt.Errorf("%s, or write without = [%q] above the first heading", s.lack, s.name))
 		}
 	}

@@ -280,6 +280,11 @@ func (s *Server) web() string {
 	return net.JoinHostPort(s.Address.Addr().String(), port)
 }
 
+// TakesWebPort reports whether the server listens at port 443 itself, and not through nginx.
+func (s *Server) TakesWebPort() bool {
+	return s.Address.Port() == 443 || s.URL != "" && s.Fronts == nil && strings.HasSuffix(s.web(), ":443")
+}
+
 // servesWebAt reports whether that is an address which o needs. One nginx can serve two.
 func (s *Server) servesWebAt(o *Server) bool {
 	return s.URL != "" && (s.web() == o.Address.String() || o.URL != "" && o.Fronts == nil && s.web() == o.web())
