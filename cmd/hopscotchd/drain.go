@@ -32,10 +32,14 @@ A drained portal stays empty until it is restarted, or this is run with --cancel
 			if *cancel {
 				return drain.End(*dir)
 			}
-			if err := drainPortal(ctx, *dir, time.Now().Add(*wait)); err != nil {
-				return errors.Join(fmt.Errorf("not drained: %w", err), drain.End(*dir))
+			keep, err := drain.Hold(*dir)
+			if err != nil {
+				return fmt.Errorf("not drained: %w", err)
 			}
-			return nil
+			if err := drainPortal(ctx, *dir, time.Now().Add(*wait)); err != nil {
+				return errors.Join(fmt.Errorf("not drained: %w", err), drain.End(*dir), keep())
+			}
+			return keep()
 		}
 	},
 }

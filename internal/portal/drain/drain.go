@@ -1,5 +1,5 @@
 // Package drain carries an operator's wish to empty a portal, and the portal's account of what
-// is left, through two files in its directory. It trusts whoever can write there.
+// is left, through files in its directory. It trusts whoever can write there.
 //
 // A wish counts for one run of the portal, so nothing here need be durable.
 package drain
@@ -12,6 +12,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/gofrs/flock"
 
 	"example.com/hopscotch/internal/host"
 )
@@ -34,13 +36,32 @@ type account struct {
 
 func wishFile(dir string) string    { return filepath.Join(dir, "drain") }
 func accountFile(dir string) string { return filepath.Join(dir, "drain-left") }
+func holdFile(dir string) string    { return filepath.Join(dir, "drain-hold") }
+
+// Hold makes any drain end with this process, however that ends, unless keep is called first.
+func Hold(dir string) (keep func() error, _ error) {
+	lock := flock.New(holdFile(dir))
+	return func() error {
+		os.Remove(holdFile(dir)) // while it is locked, except on Windows
+		return errors.Join(lock.Close(), os.RemoveAll(holdFile(dir)))
+	}, lock.RLock()
+}
+
+// abandoned reports whether all who called Hold have gone, and none has kept the drain.
+func abandoned(dir string) bool {
+	lock := flock.New(holdFile(dir), flock.SetFlag(os.O_RDONLY))
+	defer lock.Close()
+	free, _ := lock.TryLock()
+	_, gone := os.Stat(holdFile(dir))
+	return free && gone == nil
+}
 
 // Begin has the portal that runs in dir drain, until End or its next start.
 func Begin(dir string) error { return host.WriteFile(wishFile(dir), []byte(rand.Text()), 0o600) }
 
 // End has it take relays again. It may be repeated.
 func End(dir string) error {
-	return errors.Join(os.RemoveAll(wishFile(dir)), os.RemoveAll(accountFile(dir)))
+	return errors.Join(os.RemoveAll(wishFile(dir)), os.RemoveAll(accountFile(dir)), os.RemoveAll(holdFile(dir)))
 }
 
 // Read returns the portal's latest account, or nil if it has yet to give one.
@@ -62,7 +83,7 @@ func Watch(ctx context.Context, dir string, follow func(draining bool), left fun
 	_ = End(dir)
 	for host.Sleep(ctx, Every) {
 		wish, err := os.ReadFile(wishFile(dir))
-		draining := err == nil && string(wish) != string(earlier)
+		draining := err == nil && string(wish) != string(earlier) && !abandoned(dir)
 		if follow(draining); draining {
 			_ = host.WriteJSON(accountFile(dir), account{string(wish), left()}, 0o600) // The operator then sees no progress.
 		}
