@@ -180,18 +180,22 @@ func (s *savedTime) Code(c *wire.Codec) {
 }
 
 // load takes up what keepTimeFiles wrote in dir. Without that, the time comes from the others or the wall clocks.
-func (c *clock) load(dir string) {
+func (c *clock) load(dir string) error {
 	var saved savedTime
 	if data, _ := os.ReadFile(filepath.Join(dir, clockFile)); wire.Unmarshal(data, &saved) != nil {
 		saved = savedTime{}
 	}
-	text, _ := os.ReadFile(filepath.Join(dir, refusedFile))
+	text, err := host.ReadIfWritten(filepath.Join(dir, refusedFile))
+	if err != nil {
+		return fmt.Errorf("cannot tell whether a jump of the clocks was refused: %w", err)
+	}
 	refused, _ := time.Parse(time.RFC3339, string(text))
 	var now time.Time
 	if c.Restore(saved.steady); c.IsSet() {
 		now = c.Now()
 	}
 	c.machine = nettime.Resume(nettime.Saved{Lead: time.Duration(saved.lead), Gained: saved.gained, Refused: refused}, host.Steady(), now)
+	return nil
 }
 
 // keepTimeFiles saves the clock whenever it has strayed from the saved one, and takes the operator's word, until ctx ends.

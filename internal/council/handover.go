@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -156,11 +158,24 @@ func (m *member) answerHandover(ctx context.Context, req *message.RawRequest) me
 	if m.inProgress.Add(signed.From, 1) > 1 {
 		return m.busy()
 	}
+	if err := m.tryDisk(); err != nil {
+		return m.failed(err)
+	}
 	pledge, err := m.pledge(ctx, &h)
 	if err != nil {
 		return m.failed(err)
 	}
 	return message.Answer(pledge)
+}
+
+// tryDisk fails if a newcomer could save nothing. Once seated, it might then stop the council.
+func (m *member) tryDisk() error {
+	path := filepath.Join(m.Dir, "data", "trial")
+	defer os.Remove(path)
+	if host.WriteFile(path, make([]byte, 1<<20), 0o600) != nil {
+		return errors.New("its disk is full, or cannot be written")
+	}
+	return nil
 }
 
 // pledge answers a handover. Once the keys are dealt, it first tries every other member's addresses.

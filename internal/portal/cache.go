@@ -34,7 +34,7 @@ func (s *cached) Code(c *wire.Codec) {
 
 func (p *portal) cacheDir() string { return filepath.Join(p.Dir, "data", "grants") }
 
-// loadCache reads the files that are sound, and removes the others.
+// loadCache reads the files that are sound, and removes those that it finds damaged.
 func (p *portal) loadCache() {
 	_, err := os.Lstat(p.informedFile())
 	p.informed = !errors.Is(err, fs.ErrNotExist)
@@ -43,7 +43,11 @@ func (p *portal) loadCache() {
 		var key record.Key
 		var grants cached
 		path := filepath.Join(p.cacheDir(), file.Name())
-		data, _ := os.ReadFile(path)
+		data, err := os.ReadFile(path)
+		if err != nil {
+			p.Log.Warn("cannot read some cached grants; check the disk")
+			continue
+		}
 		if key.UnmarshalText([]byte(file.Name())) == nil && wire.Unmarshal(data, &grants) == nil {
 			if !p.informed { // It may be from a version that also saved grants which the council had taken back.
 				all := len(grants)

@@ -63,6 +63,7 @@ func (r *relay) takeTime(d *uplink.Decision, sent time.Time) {
 	switch wall := r.clock.Wall(); {
 	case !d.Guessed:
 		r.open(d.Time)
+	case r.horizon.Equal(unknownHorizon):
 	case r.notBefore().IsZero() && wall.Sub(d.Time).Abs() <= timestampLeeway+time.Since(sent):
 		r.open(slices.MaxFunc([]time.Time{wall, d.Time, r.horizon}, time.Time.Compare))
 	}

@@ -2,7 +2,6 @@ package relay
 
 import (
 	"context"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -18,10 +17,16 @@ const (
 
 func horizonFile(dir string) string { return filepath.Join(dir, "data", "horizon") }
 
+// unknownHorizon stands for one that could not be read. Only the council's time then opens the relay.
+var unknownHorizon = time.Unix(1<<40, 0)
+
 // loadHorizon returns that of the last run in dir, or zero.
 func loadHorizon(dir string) (horizon time.Time) {
 	if dir != "" {
-		text, _ := os.ReadFile(horizonFile(dir))
+		text, err := host.ReadIfWritten(horizonFile(dir))
+		if err != nil {
+			return unknownHorizon
+		}
 		horizon, _ = time.Parse(time.RFC3339Nano, string(text))
 	}
 	return horizon

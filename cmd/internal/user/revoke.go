@@ -18,6 +18,7 @@ import (
 // revokedFile has the revocation of each link that was revoked, one a line, for the relay to tell the council.
 func revokedFile(dir string) string { return filepath.Join(dir, "data", "revoked-links") }
 
+// readRevoked returns the latest, as many as the council keeps.
 func readRevoked(dir string) (revocations []record.Hash) {
 	text, _ := os.ReadFile(revokedFile(dir)) // Most relays have none.
 	for line := range strings.FieldsSeq(string(text)) {
@@ -25,31 +26,40 @@ func readRevoked(dir string) (revocations []record.Hash) {
 			revocations = append(revocations, *revocation)
 		}
 	}
-	return revocations
+	return revocations[max(len(revocations)-message.MaxRevoked, 0):]
+}
+
+// noteRevoked adds to revokedFile without reading it, so that a failed read erases nothing. That is durable once useKey has returned.
+func noteRevoked(dir string, secrets []record.Seed) error {
+	if err := host.MakeDir(filepath.Dir(revokedFile(dir))); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(revokedFile(dir), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	text := []byte("\n") // The last line may be torn.
+	for _, secret := range secrets {
+		text = fmt.Appendln(text, message.RevocationOf(secret))
+	}
+	_, err = file.Write(text)
+	return errors.Join(err, file.Sync(), file.Close())
 }
 
 // revokeLinks durably replaces every secret that the relay in dir has by a new one, which it returns. The caller holds lockLink.
 func revokeLinks(dir string) (record.Seed, error) {
-	secrets, _ := readEarlier(dir) // What cannot be read must not keep the rest from being revoked.
+	secrets, unread := readEarlier(dir) // What cannot be read must not keep the rest from being revoked.
 	for _, file := range []string{privateKeyFile(dir), keyInUseFile(dir)} {
 		if secret, err := cli.ReadKey(file); err == nil && !slices.Contains(secrets, secret) {
 			secrets = append(secrets, secret)
 		}
 	}
-	revocations, next := readRevoked(dir), record.NewSeed()
-	for _, secret := range secrets {
-		revocations = append(revocations, message.RevocationOf(secret))
-	}
-	var text []byte
-	for _, revocation := range revocations[max(len(revocations)-message.MaxRevoked, 0):] {
-		text = fmt.Appendln(text, revocation)
-	}
 	// First, since a running relay reads it as soon as it sees the new secret.
-	noted := host.WriteFile(revokedFile(dir), text, 0o600)
+	noted, next := noteRevoked(dir, secrets), record.NewSeed()
 	if err := useNewKey(dir, next); err != nil {
 		return next, err
 	}
-	return next, errors.Join(noted, overwriteKey(privateKeyFile(dir), next))
+	return next, errors.Join(unread, noted, overwriteKey(privateKeyFile(dir), next))
 }
 
 // revokeAgain is revokeLinks for a running relay, if it still goes by a secret.

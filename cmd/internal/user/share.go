@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/gofrs/flock"
+
 	"example.com/hopscotch/cmd/internal/cli"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/record"
@@ -28,19 +30,31 @@ func keyInUseFile(dir string) string { return filepath.Join(dir, "data", "privat
 // linkLockFile is held by whatever changes these files: --revoke, --restore, and a relay as it starts.
 func linkLockFile(dir string) string { return filepath.Join(dir, "private-link-lock") }
 
-// lockLink waits for linkLockFile, and returns what releases it, which may be called twice.
-// If the disk cannot make or lock that file, the caller goes on without: a full disk must not stop the relay.
+// lockLink waits for linkLockFile, and returns what releases it, which may be called twice. It also locks
+// dir itself, where the system allows that, since a full disk may keep it from making the file.
 func lockLink(ctx context.Context, dir string) (unlock func(), _ error) {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
-	lock := cli.NewLock(linkLockFile(dir))
-	locked, err := lock.TryLock()
-	if !locked && err == nil {
+	folder, file := flock.New(dir, flock.SetFlag(os.O_RDONLY)), cli.NewLock(linkLockFile(dir))
+	unlock = func() {
+		file.Close()
+		folder.Close()
+	}
+	var err error
+	for _, lock := range []*flock.Flock{folder, file} {
+		var locked bool
+		if locked, err = lock.TryLock(); locked || err != nil {
+			continue
+		}
 		if locked, _ = lock.TryLockContext(ctx, 20*time.Millisecond); !locked {
+			unlock()
 			return nil, fmt.Errorf("another hopscotch is changing the link in %s, so this one has changed nothing: end it, and try again", dir)
 		}
 	}
-	return func() { lock.Close() }, nil
+	if !folder.Locked() && !file.Locked() {
+		return nil, fmt.Errorf("cannot lock the link, so nothing has changed: %w", err)
+	}
+	return unlock, nil
 }
 
 // stampFile shows whether data has been put back from a copy, which may be from before a revocation.
