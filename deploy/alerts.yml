@@ -36,7 +36,12 @@ groups:
           summary: Under an eighth of the relays speak TLS at port 443, which is all that strict lines pass.
 
       - alert: CouncilStalled
-        expr: min(hopscotch_council_commit_age_seconds) > 60
+        # Members that are down have no series. Then only a portal can say that the council is well.
+        expr: |
+          min(hopscotch_council_commit_age_seconds) > 60
+            or (count(last_over_time(hopscotch_council_commit_age_seconds[1d])) or count(hopscotch_portal_council_reachable))
+              unless count(hopscotch_council_commit_age_seconds)
+              unless max(hopscotch_portal_council_reachable) == 1
         for: 1m
         labels: {severity: page}
         annotations:
@@ -50,7 +55,7 @@ groups:
           summary: "{{ $labels.instance }} has directories for only {{ $value }} more epochs. Lookups stop when they run out."
 
       - alert: ReplicasMissing
-        expr: hopscotch_node_replicas_missing >= 3 * hopscotch_node_shards and hopscotch_node_shards > 0
+        expr: hopscotch_node_worst_shard_missing >= 3
         for: 5m
         labels: {severity: page}
         annotations:

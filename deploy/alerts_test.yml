@@ -50,6 +50,19 @@ tests:
           - exp_labels: {severity: ticket}
             exp_annotations: {summary: "Under an eighth of the relays speak TLS at port 443, which is all that strict lines pass."}
 
+  # Every member that is scraped goes down, and later the rest.
+  - interval: 1m
+    input_series:
+      - {series: 'hopscotch_council_commit_age_seconds{instance="a"}', values: 2x5 stale}
+      - {series: 'hopscotch_portal_council_reachable{instance="p"}', values: 1x10 0x10}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: CouncilStalled}
+      - eval_time: 13m
+        alertname: CouncilStalled
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "The council decides nothing, so newcomers and refills wait."}
+
   # One member that lags is not a stall.
   - interval: 1m
     input_series:
@@ -83,10 +96,9 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'hopscotch_node_shards{instance="idle"}', values: 0x20}
-      - {series: 'hopscotch_node_replicas_missing{instance="idle"}', values: 0x20}
-      - {series: 'hopscotch_node_shards{instance="a"}', values: 1x20}
-      - {series: 'hopscotch_node_replicas_missing{instance="a"}', values: 2x10 3x10}
+      - {series: 'hopscotch_node_worst_shard_missing{instance="idle"}', values: 0x20}
+      - {series: 'hopscotch_node_shards{instance="a"}', values: 2x20}
+      - {series: 'hopscotch_node_worst_shard_missing{instance="a"}', values: 2x10 3x10}
     alert_rule_test:
       - {eval_time: 10m, alertname: ReplicasMissing}
       - eval_time: 20m

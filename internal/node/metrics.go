@@ -30,6 +30,7 @@ func (n *node) publish() {
 	m.GaugeFunc("node_registrations", "Registrations held.", func() int64 { return int64(n.status().Registrations) })
 	m.ExactFunc("node_shards", "Shards served now.", func() float64 { return float64(n.status().Shards) })
 	m.ExactFunc("node_replicas_missing", "Replicas of those shards that do not answer.", func() float64 { return float64(n.status().PeersMissing) })
+	m.ExactFunc("node_worst_shard_missing", "The most of them in any one shard.", func() float64 { return float64(n.status().MostMissing) })
 	m.Check("node", n.health)
 }
 

@@ -96,7 +96,7 @@ func (p *portal) checkRelays() error {
 	case time.Since(p.reach.relays) > reachPatience:
 		return errors.New("none of its relays has been heard for a minute, so it carries no traffic: let them reach the ingress and the enroller; if they have all died, keep this portal running")
 	case time.Since(p.reach.doors) > reachPatience:
-		return errors.New("its ingress or its enroller has taken no connection from outside for a minute: if any relay is running, open both to the whole internet, and check --advertise-ingress and --advertise-enroller")
+		return errors.New("its ingress or its enroller has taken no connection from outside for a minute: if any relay is running, open both to the whole internet, and check --advertise and --advertise-enroller")
 	}
 	return nil
 }

@@ -14,6 +14,7 @@ import (
 	"example.com/hopscotch/internal/council/ledger"
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/host/metrics"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/server/directory"
@@ -241,8 +242,8 @@ func (w *Witnesses) hearing(next *record.Roster, copied, alone bool) error {
 	if done {
 		return nil
 	}
-	return fmt.Errorf(`most members have just started, and wait for these portals and gateways to show that their disks are not old: %s. `+
-		`Start them, or see "After a restart" in the operating guide`, t.names(missing))
+	return metrics.Public(fmt.Sprintf(`most members have just started, and wait for these portals and gateways to show that their disks are not old: %s. `+
+		`Start them, or see "After a restart" in the operating guide`, t.names(missing)))
 }
 
 func (t *tally) names(some []witness) string {
@@ -265,8 +266,8 @@ func (w *Witnesses) Check() error {
 	t := w.lock()
 	defer w.mu.Unlock()
 	if t.wanted > t.saved && time.Since(w.progressAt) > stuckAfter {
-		return fmt.Errorf("the council gives out no new home, grant or directory until %d portals or gateways save its checkpoints, and these do not: %s. "+
-			"Start them, or remove them by an amendment", QuorumOf(len(t.witnesses)).Save, t.names(t.behind(t.wanted)))
+		return metrics.Public(fmt.Sprintf("the council gives out no new home, grant or directory until %d portals or gateways save its checkpoints, and these do not: %s. "+
+			"Start them, or remove them by an amendment", QuorumOf(len(t.witnesses)).Save, t.names(t.behind(t.wanted))))
 	}
 	if slices.ContainsFunc(w.drafts, (*pendingDraft).overdue) {
 		return errUndrafted

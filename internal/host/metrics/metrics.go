@@ -110,6 +110,12 @@ func (r *Registry) Check(name string, check func() error) {
 	r.checks[name] = check
 }
 
+// Starting keeps the role unhealthy until started is called, which should be once it has added all its checks.
+func (r *Registry) Starting() (started func()) {
+	r.Check("start", func() error { return Public("starting") })
+	return func() { r.Check("start", func() error { return nil }) }
+}
+
 // snapshot lets the callers' functions run without the lock, since they take
 // locks of their own.
 func (r *Registry) snapshot() (map[string]series, map[string]func() error) {

@@ -251,6 +251,7 @@ type Status struct {
 	CatchingUp    int // shards in which it does not answer yet
 	Holding       int // those of them that it alone serves, and that wait only for the Hold
 	PeersMissing  int // whose last exchange failed
+	MostMissing   int // of those, in any one shard
 	Registrations int
 }
 
@@ -268,9 +269,11 @@ func (r *Replica) Status(now Now) (st Status) {
 				st.Holding++
 			}
 		}
+		missing := 0
 		for _, p := range s.peers {
-			st.PeersMissing += min(p.failures, 1)
+			missing += min(p.failures, 1)
 		}
+		st.PeersMissing, st.MostMissing = st.PeersMissing+missing, max(st.MostMissing, missing)
 	}
 	return st
 }
