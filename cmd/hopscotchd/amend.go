@@ -135,7 +135,7 @@ waits until all those that it lists are running, and reach one another. Until th
 			if err := checkGateways(ctx, n, next, h); err != nil {
 				return err
 			}
-			if err := cli.BecomeOwner(*dir); err != nil {
+			if err := readyToSign(ctx, *dir); err != nil {
 				return err
 			}
 			if err := council.Approve(*dir, n, next); err != nil {

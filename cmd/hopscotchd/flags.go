@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"strconv"
@@ -24,6 +25,14 @@ func networkAction(fs *cli.Flags, run func(context.Context, *record.Network) err
 		}
 		return run(ctx, network)
 	}
+}
+
+// readyToSign comes just before a command leaves a signature in a role's directory, which cannot be taken back.
+func readyToSign(ctx context.Context, dir string) error {
+	if ctx.Err() != nil {
+		return errors.New("interrupted, so nothing was signed")
+	}
+	return cli.BecomeOwner(dir)
 }
 
 func addOperatorKeyFlag(fs *cli.Flags) *string {

@@ -56,7 +56,7 @@ place, and =URL if it knows the gateway by another URL, as a second CDN would.
 			if err != nil {
 				return err
 			}
-			if err := cli.BecomeOwner(*dir); err != nil {
+			if err := readyToSign(ctx, *dir); err != nil {
 				return err
 			}
 			if err := fronts.Save(*dir, signed); err != nil {

@@ -84,7 +84,7 @@ A declaration cannot be taken back.`,
 			if err != nil {
 				return fmt.Errorf("%s: %w", fs.Arg(0), err)
 			}
-			if err := cli.BecomeOwner(*dir); err != nil {
+			if err := readyToSign(ctx, *dir); err != nil {
 				return err
 			}
 			shared := filepath.Join(*dir, "origin")
