@@ -109,8 +109,10 @@ func TestANetworkFoundedFromTheExampleInventoryLetsPeopleIn(t *testing.T) {
 			file, _ := filepath.Glob(root(machine, "etc/nginx/conf.d/*"))
 			own := fmt.Sprint("127.0.0.1:", 8100+i)
 			flags = append(flags, "--listen", own)
+			// Every role is on this machine, so the site has been kept to its server's address.
+			site := regexp.MustCompile(`listen [\d.]+:443`).ReplaceAllString(string(read(t, file[0])), "listen 443")
 			sites += strings.NewReplacer("127.0.0.1:8080", own, "127.0.0.1:8081", own, "hopscotch_gateway", machine, "=hopscotch:", "="+machine+":", "=hopscotch ", "="+machine+" ",
-				"listen 443", fmt.Sprintf("listen %s:443 ssl http2; listen %s:443 ssl http2; listen %s:443", shopAddr, newsAddr, blogAddr)).Replace(string(read(t, file[0])))
+				"listen 443", fmt.Sprintf("listen %s:443 ssl http2; listen %s:443 ssl http2; listen %s:443", shopAddr, newsAddr, blogAddr)).Replace(site)
 		}
 		c.daemon(0, machine, slices.Concat([]string{binary(t, role)}, printedCommand(t, said, role), flags)...)
 		monitors = append(monitors, flags[1])
