@@ -1,0 +1,26 @@
+package user
+
+import (
+	"slices"
+	"testing"
+
+	"example.com/hopscotch/internal/knownbug"
+	"example.com/hopscotch/internal/proto/message"
+)
+
+func TestEveryRevocationReachesTheCouncil(t *testing.T) {
+	knownbug.Open(t, 1437, "would revive")
+	dir := t.TempDir()
+	if _, err := preparePrivate(dir); err != nil {
+		t.Fatal(err)
+	}
+	first, _ := keyInUse(dir)
+	for range message.MaxRevoked + 1 {
+		if _, err := revokeLinks(dir); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if !slices.Contains(readRevoked(dir), message.RevocationOf(first)) {
+		t.Error("a snapshot would revive the first link")
+	}
+}
