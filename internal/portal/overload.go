@@ -166,7 +166,7 @@ func (p *portal) watchDrain(ctx context.Context) {
 
 // leftToDrain counts a relay until the council has it at a sibling, since till then only this portal can speak for it.
 func (p *portal) leftToDrain() drain.Left {
-	left := drain.Left{Connections: p.tunnels.Sockets()}
+	left := drain.Left{Connections: p.tunnels.Unfinished()}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, r := range p.relays {
