@@ -1,0 +1,11 @@
+# 1408: a lone server's restore with a slow clock
+
+**Found by.** An independent model's reading of the guides and this journal for faults that they admit.
+
+**How it showed.** A client that has heard of a lost restore ignores a later one whose clock was behind.
+
+**Cause.** Eras are ordered by the restoring machine's clock.
+
+**Fix.** None; it is open. No fix was tried. With every disk gone back, only clients know the lost number, so they would have to show it to the server. The cases of an old network file and of replaced gateways were not run.
+
+**Test.** `TestALoneServersLaterRestoreWinsThoughItsClockIsBehind`, which is expected to fail.
