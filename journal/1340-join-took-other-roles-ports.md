@@ -1,0 +1,13 @@
+# 1340: join took other roles' ports
+
+**Found by.** An independent model's test of the operator's tools.
+
+**How it showed.** A lifeline took the metrics port of a standalone council, and nginx a portal's 443.
+
+**Cause.** `join` did not know that `standalone.conf` means six ports, and its site listened on every address.
+
+**Fix.** It skips the six. It keeps the site to the server's address if another role on the machine needs 443, and tells a role that joins later. Doing so always was rejected: nginx would give its other sites nothing at that address.
+
+**Cost.** None.
+
+**Test.** `TestJoinLeavesStandaloneItsMetricsPorts`, `TestASiteLeavesAPortalItsPort`.

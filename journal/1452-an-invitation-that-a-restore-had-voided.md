@@ -1,0 +1,13 @@
+# 1452: an invitation that a restore had voided
+
+**Found by.** An independent model's reading of the guides and this journal for faults that they admit.
+
+**How it showed.** With the council out of reach, `invite` gave a spare that might be void.
+
+**Cause.** Silence was taken for yes.
+
+**Fix.** It fails, and keeps the spare.
+
+**Cost.** No invitation while the council is out of reach.
+
+**Test.** `TestNoSpareIsGivenWhileTheCouncilCannotConfirmIt`.
