@@ -1,6 +1,6 @@
 # 1601: what the council still gets wrong
 
-An independent model's review of the code and of this journal listed these. No fix was built for any, so the reasons are arguments, which nobody else has checked.
+An independent model's review of the code and of this journal listed these, but for the last two, which fixes left over. No fix was built for any, so the reasons are arguments, which nobody else has checked.
 
 | bug | what goes wrong | why it is open | test |
 |---|---|---|---|
@@ -22,3 +22,5 @@ An independent model's review of the code and of this journal listed these. No f
 | 1464 | While members are saturated a question may reach only three, and hostile ones among them can delay a relay's watch | Not shown. The client stops at, and the portal needs, the same number of members, which was confirmed by reading. It takes saturated members and a hostile one that is quick; no such test was built. | none |
 | 1216 | Two void runs with starved servers returned expired registrations | Not shown, and not run again. The history blames a pause of the whole machine, for which `TestAPauseWhileAskingCannotTurnBackTheClock` and `TestTheTimeCatchesUpAfterMachinesWerePaused` now exist. That is not established. | none |
 | 1427 | Four faults were each seen once and never explained, among them two identities lost in a void trial of a restore | Not shown, and not run again. A home without its registration is what `giveHome` answers if `awaitRegistration` finds none in time. The other three were not looked into. | none |
+| 1603 | An identity from before the upgrade that never checks in again can get a second weekly pass with its key's negative, until it is forgotten | Its sign was never kept: see entry 1214. | [marked](../internal/seating/open_test.go) |
+| 1604 | A new member with the last release's program that pledges just before the last sitting member is upgraded is seated, and stops until it is upgraded; a council of under four stops with it | It is what is left of entry 1602. | [marked](../internal/council/state/open_test.go) |

@@ -81,3 +81,14 @@ func TestAPortalsBriefReturnDoesNotOutlastAClientsDoubt(t *testing.T) {
 		t.Error("when its people pay, the home still has the dead relay")
 	}
 }
+
+func TestTheNegativeOfAKeyThatNeverChecksInIsNoIdentity(t *testing.T) {
+	knownbug.Open(t, 1603, "still has the home")
+	n := &network{State: NewEarlier(testSettings(), 0), t: t}
+	n.must(n.Enrol(testRelay(0)))
+	who, home := n.redeem(Key{})
+	n.Upgrade()
+	if who[31] ^= 0x80; n.homeOf(who) == home {
+		t.Error("the key's negative still has the home")
+	}
+}

@@ -32,6 +32,8 @@ type Handover struct {
 	Next     record.Roster
 	Dealt    bool // and so all that is left is to pledge
 	Dealings [keyCount]*sharedkey.Dealing
+	// Upgraded says that seating's earlier rules have ended. A program that knows only those cannot pledge to it.
+	Upgraded bool
 }
 
 func (*Handover) Kind() message.Kind { return message.KindHandover }
@@ -41,6 +43,9 @@ func (h *Handover) Code(c *wire.Codec) {
 	c.Bool(&h.Dealt)
 	for i := range h.Dealings {
 		wire.Option(c, &h.Dealings[i])
+	}
+	if h.Upgraded || c.Reading() && c.More() {
+		c.Bool(&h.Upgraded)
 	}
 }
 
@@ -127,7 +132,7 @@ func (s *State) Handover() *Handover {
 	if !s.changesMembers() || len(s.Awaited()) == 0 {
 		return nil
 	}
-	h := &Handover{Next: *s.amendment, Dealt: s.dealt()}
+	h := &Handover{Next: *s.amendment, Dealt: s.dealt(), Upgraded: !s.seating.Earlier()}
 	for i := range s.keys {
 		if s.keys[i].Sharing() != nil {
 			h.Dealings[i] = s.keys[i].Dealing()

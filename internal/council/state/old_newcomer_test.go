@@ -1,0 +1,31 @@
+package state
+
+import (
+	"testing"
+
+	"example.com/hopscotch/internal/proto/wire"
+)
+
+// Once seated, it would stop at the change of rules, and a council of two with it.
+func TestANewcomerThatLacksThePresentRulesIsNotSeated(t *testing.T) {
+	t.Parallel()
+	for _, old := range []bool{true, false} {
+		x := openCouncil(t, 1)
+		x.say(x.upgraded, 1)
+		x.unstarted = []int{2}
+		x.say(approving(x.rosterOf(1, 2)), 1)
+		for range 3 {
+			if x.run(nil, 1); x.Handover() == nil {
+				break
+			}
+			h := new(Handover)
+			if must(0, wire.Unmarshal(wire.Marshal(x.Handover()), h)); old {
+				h = &Handover{Next: h.Next, Dealt: h.Dealt, Dealings: h.Dealings}
+			}
+			x.apply(Entry{Pledge: must(h.Pledge(x.network.EraID(), seedOf("member", 2)))})
+		}
+		if seated := len(x.seated(2)) > 0; seated == old {
+			t.Errorf("it is old: %v; it is seated: %v", old, seated)
+		}
+	}
+}
