@@ -2,8 +2,8 @@
 
 **Found by.** A model's reading of what the journal and docs admit.
 
-**Fixed.** Lines that freeze above 24 KB: see [1682](1682-strands-fit-the-line.md).
+**Fixed.** Lines that freeze at 24 to 32 KB: see [1682](1682-strands-fit-the-line.md).
 
-**Open.** At 8 KB, `tls` carried nothing in 90 s, though nobody paid. By the sizes, its handshake and the portal's do not fit in one connection. `udp`, `web`, and lines that count packets or connections were not tried.
+**Open.** At 8 KB, `tls` carried nothing in 90 s, though nobody paid. By the sizes, its handshake and the portal's do not fit in one connection. A line that freezes at 40 KB can cost a voucher. Lines that count packets or connections were not tried.
 
 **Test.** `TestALineThatFreezesWithinTheHandshakesCarriesPages`, marked.

@@ -10,8 +10,8 @@ import (
 
 // This file decides when to reach a relay by a braid of short connections. Its methods are called with the lock held.
 
-// mostAllowance is what a connection has carried by the time that it has served. A line that freezes later costs only stalls.
-const mostAllowance = tunnel.TestBytes * 5 / 4
+// mostAllowance covers lines that freeze at up to 32 KB. A later stall is held against the relay, and not worked around.
+const mostAllowance = 40_000
 
 // A freezeGuess is what a dial takes the line to do.
 type freezeGuess struct {
