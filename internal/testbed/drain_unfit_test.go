@@ -1,0 +1,65 @@
+package testbed_test
+
+import (
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/knownbug"
+	"example.com/hopscotch/internal/portal"
+	"example.com/hopscotch/internal/testbed"
+	"example.com/hopscotch/internal/testbed/tier"
+)
+
+func TestADrainSendsNoRelayToASiblingThatIsTooSmall(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	knownbug.Open(t, 1541, "waited 20s in vain")
+	var restarted atomic.Bool
+	plan := testbed.Plan{Nodes: 1, People: 3, Relays: 6, Portal: func(_ int, cfg *portal.Config) {
+		if restarted.Load() {
+			cfg.MaxSessions = 1
+		}
+	}}
+	testbed.Run(t, plan, func(w *testbed.World) {
+		own := w.FirstPortal(w.People[0].Relay())
+		restarted.Store(true)
+		w.Portals.But(own).Restart()
+		time.Sleep(30 * time.Second)
+		beginDrain(w, own)
+		time.Sleep(time.Minute)
+		for _, p := range w.People {
+			p.Open()
+			p.AwaitRelay(20 * time.Second)
+		}
+	})
+}
+
+func TestADrainToASiblingThatGetsNoUDPReplacesNoRelay(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	knownbug.Open(t, 1542, "has lost its relay")
+	var deaf [2]atomic.Bool
+	plan := behindNAT
+	plan.Portal = func(i int, cfg *portal.Config) {
+		inside, listen := *cfg.Host, cfg.Host.ListenUDPFunc
+		inside.ListenUDPFunc = func(addr string) (net.PacketConn, error) {
+			socket, err := listen(addr)
+			return firewalled{socket, func() bool { return deaf[i].Load() && addr == cfg.Ingress }}, err
+		}
+		cfg.Host = &inside
+	}
+	testbed.Run(t, plan, func(w *testbed.World) {
+		p := w.People[0]
+		sound := p.Relay()
+		deaf[1-w.FirstPortal(sound).Index].Store(true)
+		beginDrain(w, w.FirstPortal(sound))
+		time.Sleep(90 * time.Second)
+		p.Open()
+		p.LongestWait()
+		if time.Sleep(20 * time.Second); p.Relay() != sound || p.LongestWait() > 15*time.Second {
+			w.T.Error("the home has lost its relay")
+		}
+	})
+}
