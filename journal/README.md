@@ -756,25 +756,136 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 
 ## Bugs found from ec0de8b0 on
 
+- [1201](1201-a-standby-succeeded-in-its-own-home.md) a standby succeeded in its own home, and no snapshot would load.
+- [1202](1202-a-claim-overwrote-an-identity.md) redeeming a claimed voucher overwrote an identity.
 - [1203](1203-entries-that-never-left-the-mempool.md) Entries that never left the mempool.
+- [1204](1204-an-upgrade-destroyed-spare-vouchers.md) an upgrade destroyed spare vouchers.
+- [1205](1205-updating-first-lost-an-invitation.md) updating first lost an invitation.
+- [1206](1206-one-gateway-was-two-witnesses.md) one gateway was two witnesses.
+- [1207](1207-a-failed-save-was-never-repeated.md) a failed save was never repeated.
+- [1208](1208-an-origin-could-take-the-last-era.md) an origin could take the last era.
+- [1209](1209-a-restore-that-no-release-could-run.md) a restore that no release could run.
+- [1211](1211-damaged-revocations.md) a member took damaged revocations, or an unreadable checkpoint, for none.
+- [1212](1212-a-standby-was-passed-over.md) a home was shown a third relay while its standby was sound.
+- [1213](1213-a-closed-homes-standby.md) a newcomer learnt a closed home's standby.
+- [1214](1214-a-keys-negative.md) a key's negative passed for the identity.
+- [1215](1215-a-snapshot-on-a-slow-line.md) a member on a slow line never got its snapshot.
 - [1221](1221-a-timer-for-a-silent-portal.md) A timer for a silent portal.
 - [1222](1222-mistaken-payments-were-only-counted.md) Mistaken payments were only counted.
+- [1231](1231-a-copied-secret-took-a-relays-calls.md) a copied secret took a relay's calls.
+- [1232](1232-a-user-could-write-beacons.md) a user could write beacons.
+- [1233](1233-a-closed-port-showed-a-relay-to-every-portal.md) a closed port showed a relay to every portal.
+- [1234](1234-a-line-that-dropped-showed-a-relay-to-more-portals.md) a line that dropped showed a relay to more portals.
+- [1235](1235-calls-that-named-the-ingress.md) calls that named the ingress.
+- [1236](1236-a-forwarder-passed-for-a-sibling.md) a forwarder passed for a sibling.
+- [1237](1237-a-front-is-reached-past-the-bridge.md) a front is reached past the bridge.
+- [1238](1238-own-addresses-that-come-as-a-block.md) own addresses that come as a block.
+- [1240](1240-an-unsigned-store-read-registrations.md) an unsigned Store read registrations.
+- [1241](1241-private-addresses-in-hints.md) private addresses in hints.
+- [1242](1242-names-that-amazon-resolves-privately.md) names that Amazon resolves privately.
+- [1243](1243-two-final-dots.md) two final dots.
+- [1244](1244-braids-are-rationed.md) A braid escaped the ration.
+- [1277](1277-dormant-in-time.md) An idle client sent for up to 104 s.
+- [1281](1281-local-errors-pass-too.md) A second without a route cost a voucher.
+- [1282](1282-service-clears-doubt.md) Short stalls added up to five minutes of doubt.
+- [1283](1283-each-fault-has-its-time.md) Other faults used up the 5 s that a path is given.
+- [1284](1284-a-session-needs-no-new-place.md) A full portal refused a client the place that it held.
+- [1286](1286-a-sibling-of-the-other-address-family.md) a sibling of the other address family.
+- [1287](1287-a-relay-behind-nat-with-no-stun-of-its-family.md) a relay behind NAT with no STUN of its family.
+- [1288](1288-a-sound-standby-was-given-up.md) a sound standby was given up every 4 minutes.
+- [1289](1289-a-portal-with-stale-news-refused-clients.md) a portal with stale news refused clients.
+- [1290](1290-a-relays-brake.md) A relay's brake refused clients unknown to its portal.
+- [1291](1291-a-portal-that-shook-hands-and-stalled.md) a portal that shook hands and stalled.
+- [1292](1292-old-grants-unlisted-sound-relays.md) old grants unlisted sound relays.
 - [1301](1301-one-reset-between-two-portals.md) One reset between two portals ended every handover.
 - [1302](1302-handovers-behind-a-transfer.md) Handovers behind a slow transfer were reset.
 - [1303](1303-handovers-between-families-and-at-256.md) Handovers between address families, and with 256 connections.
+- [1305](1305-a-dot-in-a-mailbox.md) a dot in a mailbox.
+- [1306](1306-referrals-and-long-answers.md) referrals and long answers.
+- [1307](1307-strands-are-no-handshakes.md) Braids filled a capped relay's lane for handshakes.
+- [1308](1308-calls-go-directly.md) A braid to a relay behind NAT waited for itself.
+- [1314](1314-a-mapping-at-another-port.md) a mapping at another port.
+- [1315](1315-a-slow-disk-delays-a-stop.md) a slow disk delays a stop.
+- [1322](1322-a-verdict-expires-behind-the-disk.md) a verdict expires behind the disk.
+- [1323](1323-abandoned-sessions.md) A full portal kept other relays' abandoned sessions.
+- [1324](1324-a-lookup-begins-again.md) One slow replica makes a lookup take over 30 s.
+- [1325](1325-a-newcomer-restarts.md) A newcomer who restarts repeats the opening exchanges.
+- [1331](1331-a-member-that-had-moved-passed-for-removed.md) a member that had moved passed for removed.
+- [1332](1332-council-keys-outlived-its-network.md) council-keys outlived its network.
+- [1333](1333-links-had-fronts-that-were-dropped.md) links had fronts that were dropped.
+- [1334](1334-a-member-with-a-full-disk-was-seated.md) a member with a full disk was seated.
+- [1335](1335-three-untruths-in-healthz.md) three untruths in healthz.
+- [1336](1336-two-pages-stayed-silent.md) two pages stayed silent.
+- [1337](1337-a-repeated-join-exposed-the-ingress.md) a repeated join exposed the ingress.
+- [1338](1338-a-link-switched-the-safeguards-off.md) a link switched the safeguards off.
+- [1339](1339-standalone-did-not-start-on-a-full-disk.md) standalone did not start on a full disk.
+- [1340](1340-join-took-other-roles-ports.md) join took other roles' ports.
+- [1341](1341-a-gateway-kept-another-networks-deposits.md) a gateway kept another network's deposits.
+- [1342](1342-a-drain-outlived-its-terminal.md) a drain outlived its terminal.
+- [1343](1343-an-edit-cut-off-standalones-relay.md) an edit cut off standalone's relay.
+- [1344](1344-standalone-left-out-a-udp-port.md) standalone left out a UDP port.
+- [1345](1345-an-early-reload-ended-a-role.md) an early reload ended a role.
+- [1346](1346-nginx-refused-large-drafts.md) nginx refused large drafts.
+- [1402](1402-closed-streams-hold-no-place.md) Connections were reset well below the limit of 256.
+- [1405](1405-a-link-was-changed-with-no-lock.md) a link was changed with no lock.
+- [1408](1408-a-lone-servers-restore-with-a-slow-clock.md) a lone server's restore with a slow clock.
+- [1409](1409-an-unannounced-nat64-prefix.md) an unannounced NAT64 prefix.
+- [1410](1410-forged-refusals-and-floods-over-udp.md) forged refusals and floods over UDP.
+- [1412](1412-gateways-that-see-a-client.md) Nothing bounds the gateways that see a client.
+- [1414](1414-two-lying-stun-servers.md) two lying STUN servers.
+- [1415](1415-unknown-lack-of-ipv6.md) A client that cannot tell that it lacks IPv6 may be given it.
+- [1416](1416-a-relays-full-line.md) A relay whose line is full is lost.
+- [1417](1417-a-paused-portal.md) A portal on a paused virtual machine vouches for the pause.
+- [1422](1422-strangers-can-outvote-a-lone-servers-node.md) strangers can outvote a lone server's node.
+- [1423](1423-a-killed-upload.md) The site of a killed client's upload saw no error.
+- [1424](1424-uploads-left-to-the-kernel.md) The end of some transfers is left to the kernel.
+- [1425](1425-resets-overtake.md) A reset can overtake the bytes before it.
+- [1428](1428-a-late-status-taken-for-fresh.md) a late status taken for fresh.
+- [1429](1429-false-notices-after-a-failover.md) false notices after a failover.
+- [1431](1431-no-council-and-two-clocks.md) no council and two clocks.
+- [1435](1435-a-consent-never-ends.md) a consent never ends.
+- [1436](1436-one-private-relay-fills-a-shard.md) one private relay fills a shard.
+- [1437](1437-old-revocations-are-dropped.md) old revocations are dropped.
+- [1438](1438-enrollers-answer-recorded-flights.md) enrollers answer recorded flights.
+- [1440](1440-silent-ports-show-the-ingress.md) silent ports show the ingress.
+- [1441](1441-floods-of-a-third-party.md) floods of a third party.
+- [1443](1443-connections-take-a-gateways-last-descriptor.md) connections take a gateway's last descriptor.
+- [1446](1446-a-router-that-keeps-changing.md) A router that keeps changing its port stalled its people for 30 s.
+- [1447](1447-stun-and-udp-both-lost.md) Without STUN, a blocked relay behind NAT is left late.
+- [1448](1448-borders-that-spare-fronts.md) A strict line can be taken for open.
+- [1449](1449-other-frozen-lines.md) Other kinds of frozen line get no braid.
 - [1450](1450-a-failover-just-after-a-start.md) A failover just after a portal's start ended open connections.
+- [1451](1451-a-trickle.md) A relay that carries a trickle keeps its people.
+- [1452](1452-an-invitation-that-a-restore-had-voided.md) an invitation that a restore had voided.
+- [1454](1454-grants-lost-at-both-ends.md) grants lost at both ends.
+- [1455](1455-a-false-date-resets-the-month.md) a false date resets the month.
+- [1456](1456-a-gateway-can-mark-one-client.md) a gateway can mark one client.
+- [1459](1459-a-replayed-deposit-reads-new-checkpoints.md) a replayed deposit reads new checkpoints.
+- [1462](1462-slowed-with-a-neighbour.md) An address can be slowed with a heavy user.
+- [1465](1465-a-node-that-nobody-reaches-says-ok.md) a node that nobody reaches says ok.
 - [1501](1501-one-wrong-clock-after-a-reboot.md) One wrong clock stops a council that reboots with a member down.
-- [1521](1521-a-port-forwarded-to-another-program.md) A port is forwarded to another program.
+- [1521](1521-a-port-forwarded-to-another-program.md) a port forwarded to the wrong address.
 - [1522](1522-a-front-that-answers-with-its-own-page.md) A front that answers with its own page is never left.
 - [1523](1523-a-fronts-former-address.md) A front's former address is never left.
 - [1524](1524-a-front-that-is-back-in-use.md) A fresh link to a front that is back in use is not tried.
 - [1525](1525-a-true-link-called-forged.md) A true link is called forged once a gateway is removed.
 - [1526](1526-one-false-link-bars-the-true-one.md) One try of a false link bars the true one.
+- [1527](1527-dials-that-never-left.md) On NAT64, an outage of the resolver cost a voucher.
 - [1527](1527-nat64-without-a-resolver.md) On NAT64, an outage of the resolver costs a voucher.
 - [1528](1528-udp-answers-from-another-address.md) A relay on udp answers from the machine's other address.
 - [1529](1529-caddy-rewrites-the-path.md) The lines for Caddy fail in a site that rewrites paths.
 - [1530](1530-a-public-resolver-at-once.md) A brief refusal sends a client to a public resolver at once.
+- [1541](1541-a-drain-to-a-small-sibling.md) a drain to a small sibling.
+- [1542](1542-a-drain-to-a-sibling-with-no-udp.md) a drain to a sibling with no UDP.
+- [1543](1543-commands-signed-after-ctrl-c.md) commands signed after Ctrl-C.
+- [1544](1544-a-drain-missed-the-end-of-a-download.md) a drain missed the end of a download.
+- [1601](1601-what-the-council-still-gets-wrong.md) what the council still gets wrong.
+- [1602](1602-an-old-newcomer-stopped-the-council.md) a new member with an earlier program stopped the council.
+- [1621](1621-unreadable-files-outside-the-ledger-bug-1210.md) unreadable files outside the ledger (bug 1210).
+- [1681](1681-refusals-are-recorded.md) A full portal did not record two kinds of refusal (bug 462).
+- [1682](1682-strands-fit-the-line.md) A line that froze early cost vouchers (bug 482).
 - [1701](1701-a-short-outage-reset-downloads.md) A portal's short outage reset downloads (bug 460).
+- [1702](1702-a-refusal-between-two-portals.md) A brief refusal between two portals ends handovers.
 
 ## Old words
 
