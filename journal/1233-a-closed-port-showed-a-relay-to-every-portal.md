@@ -9,3 +9,5 @@
 **Cost.** An enroller that cannot call out may put a relay with an open port on `punch`. With no disk and no council, a relay finds its grants only within its circle.
 
 **Test.** `TestARelayWithNoOpenPortAppliesAtOnePortal`.
+
+**Fixed only in part.** An independent model's test of the fix still had a relay show its address to every portal: when all portals restarted together, and with a wrong `--advertise` or a firewall that rejects the ingresses. It also found that the fix causes bug 1641: if two of three enrollers cannot call back, the third is never asked. No test shows these yet.

@@ -9,3 +9,5 @@
 **Cost.** With the whole circle killed, an idle relay moved in 0.8 s. With it silent, that took 32 s (one simulated run each). Silent portals look like a dead line, so a drop of over 15 s can still end just in that moment: by calculation, at most one in twenty, and fewer as it lasts longer.
 
 **Test.** `TestALineThatDropsShowsItsRelayToNoMorePortals`, `TestARelayWhoseOwnPortalsAreDownGoesToOneMore`.
+
+**Fixed only in part.** An independent model's test of the fix still had a relay show its address to every portal: when all portals restarted together, and with a wrong `--advertise` or a firewall that rejects the ingresses. It also found that the fix causes bug 1641: if two of three enrollers cannot call back, the third is never asked. No test shows these yet.

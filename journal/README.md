@@ -785,6 +785,32 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1242](1242-names-that-amazon-resolves-privately.md) names that Amazon resolves privately.
 - [1243](1243-two-final-dots.md) two final dots.
 - [1244](1244-braids-are-rationed.md) A braid escaped the ration.
+- [1251](1251-unguarded-direct-connections.md) Unguarded direct connections.
+- [1252](1252-a-list-that-widened.md) A list that widened.
+- [1253](1253-names-that-chromium-looked-up.md) Names that Chromium looked up.
+- [1254](1254-a-reload-after-a-kill.md) A reload after a kill.
+- [1255](1255-dhcp-through-the-portal.md) DHCP through the portal.
+- [1256](1256-earlier-conversations.md) Earlier conversations.
+- [1257](1257-the-tuns-addresses-on-the-line.md) The TUN's addresses on the line.
+- [1258](1258-guests-that-pass-the-tun.md) Guests that pass the TUN.
+- [1259](1259-pages-in-the-log.md) Pages in the log.
+- [1260](1260-dns-by-the-proxy.md) DNS by the proxy.
+- [1261](1261-a-broken-link-in-the-process-list.md) A broken link in the process list.
+- [1262](1262-bind-addresses-that-are-ignored.md) Bind addresses that are ignored.
+- [1263](1263-two-readers-of-datagrams.md) Two readers of datagrams.
+- [1264](1264-sloppy-http.md) Sloppy HTTP.
+- [1265](1265-a-doctor-who-gives-up.md) A doctor who gives up.
+- [1266](1266-connected-after-closing.md) Connected after closing.
+- [1267](1267-large-pings.md) Large pings.
+- [1268](1268-readers-after-a-kill.md) Readers after a kill.
+- [1269](1269-stalled-dns.md) Stalled DNS.
+- [1270](1270-a-listed-network-locked-out.md) A listed network locked out.
+- [1271](1271-packet-too-big.md) Packet too big.
+- [1272](1272-guests-under-the-tun.md) Guests under the TUN.
+- [1273](1273-ipv6-that-stayed-dead.md) IPv6 that stayed dead.
+- [1274](1274-long-lists-under-the-tun.md) Long lists under the TUN.
+- [1275](1275-root-takes-a-wallet.md) Root takes a wallet.
+- [1276](1276-a-link-broken-in-its-scheme.md) A link broken in its scheme.
 - [1277](1277-dormant-in-time.md) An idle client sent for up to 104 s.
 - [1281](1281-local-errors-pass-too.md) A second without a route cost a voucher.
 - [1282](1282-service-clears-doubt.md) Short stalls added up to five minutes of doubt.
@@ -804,6 +830,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1306](1306-referrals-and-long-answers.md) referrals and long answers.
 - [1307](1307-strands-are-no-handshakes.md) Braids filled a capped relay's lane for handshakes.
 - [1308](1308-calls-go-directly.md) A braid to a relay behind NAT waited for itself.
+- [1313](1313-tor-behind-a-login.md) Tor behind a login.
 - [1314](1314-a-mapping-at-another-port.md) a mapping at another port.
 - [1315](1315-a-slow-disk-delays-a-stop.md) a slow disk delays a stop.
 - [1322](1322-a-verdict-expires-behind-the-disk.md) a verdict expires behind the disk.
@@ -826,8 +853,11 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1344](1344-standalone-left-out-a-udp-port.md) standalone left out a UDP port.
 - [1345](1345-an-early-reload-ended-a-role.md) an early reload ended a role.
 - [1346](1346-nginx-refused-large-drafts.md) nginx refused large drafts.
+- [1401](1401-the-page-invited-a-leak.md) The page invited a leak.
 - [1402](1402-closed-streams-hold-no-place.md) Connections were reset well below the limit of 256.
+- [1404](1404-without-the-firewall.md) Without the firewall.
 - [1405](1405-a-link-was-changed-with-no-lock.md) a link was changed with no lock.
+- [1406](1406-expired-certificates.md) Expired certificates.
 - [1408](1408-a-lone-servers-restore-with-a-slow-clock.md) a lone server's restore with a slow clock.
 - [1409](1409-an-unannounced-nat64-prefix.md) an unannounced NAT64 prefix.
 - [1410](1410-forged-refusals-and-floods-over-udp.md) forged refusals and floods over UDP.
@@ -860,7 +890,10 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1454](1454-grants-lost-at-both-ends.md) grants lost at both ends.
 - [1455](1455-a-false-date-resets-the-month.md) a false date resets the month.
 - [1456](1456-a-gateway-can-mark-one-client.md) a gateway can mark one client.
+- [1457](1457-secrets-in-arguments.md) Secrets in arguments.
 - [1459](1459-a-replayed-deposit-reads-new-checkpoints.md) a replayed deposit reads new checkpoints.
+- [1460](1460-a-stolen-association.md) A stolen association.
+- [1461](1461-valid-http-that-is-refused.md) Valid HTTP that is refused.
 - [1462](1462-slowed-with-a-neighbour.md) An address can be slowed with a heavy user.
 - [1465](1465-a-node-that-nobody-reaches-says-ok.md) a node that nobody reaches says ok.
 - [1501](1501-one-wrong-clock-after-a-reboot.md) One wrong clock stops a council that reboots with a member down.
@@ -882,6 +915,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1601](1601-what-the-council-still-gets-wrong.md) what the council still gets wrong.
 - [1602](1602-an-old-newcomer-stopped-the-council.md) a new member with an earlier program stopped the council.
 - [1621](1621-unreadable-files-outside-the-ledger-bug-1210.md) unreadable files outside the ledger (bug 1210).
+- [1661](1661-a-neighbour-in-the-tunnel.md) A neighbour in the tunnel.
 - [1681](1681-refusals-are-recorded.md) A full portal did not record two kinds of refusal (bug 462).
 - [1682](1682-strands-fit-the-line.md) A line that froze early cost vouchers (bug 482).
 - [1701](1701-a-short-outage-reset-downloads.md) A portal's short outage reset downloads (bug 460).
