@@ -11,3 +11,5 @@
 **Cost.** No invitation while the council is out of reach.
 
 **Test.** `TestNoSpareIsGivenWhileTheCouncilCannotConfirmIt`.
+
+**That fix (2b591fe4) was undone, and the bug is open.** `TestASpareFromThisRunIsGivenAtOnce` demands an invitation while the council is silent. It needs a replacement that has been checked independently. Until then the test above is expected to fail.
