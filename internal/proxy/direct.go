@@ -73,7 +73,10 @@ func (d *Direct) add(entry string) error {
 }
 
 func (d *Direct) addNetwork(n netip.Prefix) error {
-	if n.Addr().Is4In6() && n.Bits() >= 96 {
+	if n.Addr().Is4In6() {
+		if n.Bits() < 96+8 { // Lists of reserved networks have ::ffff:0:0/96.
+			return errors.New("would list much or all of IPv4: leave it out, or write the network that you mean in IPv4's own form")
+		}
 		n = netip.PrefixFrom(n.Addr().Unmap(), n.Bits()-96)
 	}
 	// People write a machine's address for its network, but none is on a network as wide as this.

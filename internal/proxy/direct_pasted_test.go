@@ -55,3 +55,16 @@ func TestDNSNeverGoesDirect(t *testing.T) {
 		}
 	}
 }
+
+func TestNoReservedNetworkOfIPv6ListsIPv4(t *testing.T) {
+	for _, entry := range []string{"::ffff:0:0/96", "::ffff:0.0.0.0/96", "::ffff:0:0/97", "::ffff:0:0/95", "::/96", "::/8", "::/0", "64:ff9b::/96"} {
+		var d Direct
+		if d.Add(entry); d.lists("11.0.0.1:443") || d.lists("[::ffff:11.0.0.1]:443") {
+			t.Errorf("%s lists %v", entry, d.Networks())
+		}
+	}
+	var d Direct
+	if err := d.Add("::ffff:10.0.0.0/104"); !d.lists("10.1.2.3:443") {
+		t.Errorf("one network in that form is not listed: %v", err)
+	}
+}
