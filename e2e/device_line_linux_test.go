@@ -120,12 +120,21 @@ func TestOnlyWhatTheLineNeedsCrossesIt(t *testing.T) {
 	}
 }
 
+// These remove parts of a capture, as other programs do.
+const (
+	reloadFirewall = "nft flush ruleset"
+	tidyRules      = "for f in -4 -6; do for i in $(seq 30); do ip $f rule del protocol 104 2>/dev/null || true; done; done"
+	tidyFilters    = "tc qdisc del dev line clsact"
+)
+
 func TestAKilledTUNStaysClosedWithoutItsFirewallOrItsRules(t *testing.T) {
 	c, link := newWatchedCountry(t)
 	r, guest := &resident{country: c, name: "client", socks: "127.0.0.1:1080"}, c.addGuest()
-	const reload, tidy = "nft flush ruleset", "for f in -4 -6; do for i in $(seq 30); do ip $f rule del protocol 104 2>/dev/null || true; done; done"
 	status := func() []byte { return r.run("status", "--dir", filepath.Join(c.dir, r.name)) }
-	for _, step := range [][2]string{{reload, "removed its firewall"}, {tidy, "nothing leaks"}} {
+	for _, step := range [][2]string{
+		{reloadFirewall, "removed its firewall"}, {reloadFirewall + "; " + tidyRules, "removed its firewall"},
+		{reloadFirewall + "; " + tidyFilters, "only its routes"}, {tidyRules + "; " + tidyFilters, "nothing leaks"},
+	} {
 		r.capture(link, "--direct", "10.0.0.0/24")
 		r.awaitCarried()
 		readers := []net.Conn{r.dial("tcp", site4+":80"), r.dial("tcp", "["+site6+"]:80")}
@@ -146,7 +155,7 @@ func TestAKilledTUNStaysClosedWithoutItsFirewallOrItsRules(t *testing.T) {
 		}
 		r.kill()
 	}
-	c.shell(c.inside, reload+"; "+tidy)
+	c.shell(c.inside, reloadFirewall+"; "+tidyRules+"; "+tidyFilters)
 	check(t, contains(status(), "WITHOUT the tunnel"))
 }
 

@@ -3,7 +3,9 @@ package e2e
 import (
 	"context"
 	"fmt"
+	"io"
 	"net"
+	"os/exec"
 	"testing"
 	"time"
 
@@ -21,7 +23,6 @@ func newCarriedResident(t *testing.T) *resident {
 
 func TestAGuestOnMacvlanDoesNotPassTheTUN(t *testing.T) {
 	tier.Slow(t)
-	knownbug.Open(t, 1258, "own address")
 	r := newCarriedResident(t)
 	guest := r.addGuest()
 	r.shell(r.inside, fmt.Sprintf("ip link add link line name own netns %d type macvlan mode bridge", guest))
@@ -33,22 +34,109 @@ func TestAGuestOnMacvlanDoesNotPassTheTUN(t *testing.T) {
 
 func TestANeighbourIsNotCarriedByTheTUN(t *testing.T) {
 	tier.Slow(t)
-	knownbug.Open(t, 1661, "came out at the portal")
 	r := newCarriedResident(t)
 	r.addGuest()
 	r.shell(r.border, "ip route add "+site4+" via 10.0.0.2")
 	if string(r.curlIn(r.border, "20", site4)) == egress4 {
 		t.Error("a neighbour came out at the portal")
 	}
+	r.stop()
+	r.capture("--direct", "10.0.0.0/24")
+	r.shell(r.border, "ip route del "+site4+"; ip rule add iif lo table 9; ip route add "+site4+" via 10.0.0.2 table 9")
+	eventually(t, "a listed neighbour is carried", func() error { return contains(r.curlIn(r.border, "5", site4), egress4) })
 }
 
 func TestRootsBoundProgramStaysOfflineWithoutTheFirewall(t *testing.T) {
 	tier.Slow(t)
-	knownbug.Open(t, 1404, "own address")
 	r := newCarriedResident(t)
 	r.kill()
 	r.shell(r.inside, "nft flush ruleset")
 	if r.curl("--max-time", "20", "--interface", "10.0.0.2", "http://"+site4) == "10.0.0.2" {
+		t.Error("the site saw the machine's own address")
+	}
+}
+
+func TestABridgedGuestDoesNotPassTheTUN(t *testing.T) {
+	tier.Slow(t)
+	c, link := newWatchedCountry(t)
+	r, guest := &resident{country: c, name: "client", socks: "127.0.0.1:1080"}, c.addGuest()
+	c.shell(c.inside, `ip link add shared type bridge; ip link set shared up
+		for port in line guests; do ip address flush dev $port; ip link set $port master shared; done
+		ip address add 10.0.0.2/24 dev shared; ip route replace default via 10.0.0.1; ip -6 route flush dev line`)
+	c.shell(guest, `ip address flush dev eth scope global; ip address add 10.0.0.9/24 dev eth; ip address add fd00:2::9/64 dev eth nodad
+		ip route replace default via 10.0.0.1; ip route replace default via fd00:2::1`)
+	eventually(t, "the guest is online", func() error { return contains(c.curlIn(guest, "5", site4), "10.0.0.9") })
+	r.capture(link)
+	c.shell(c.border, "nft flush set inet watch leaks4; nft flush set inet watch leaks6")
+	r.awaitCarried()
+	c.shell(c.inside, "for f in /proc/sys/net/bridge/bridge-nf-call-*; do [ ! -e $f ] || echo 0 >$f; done")
+	c.curlIn(guest, "2", site4)
+	c.curlIn(guest, "2", site6)
+	c.sawNothing()
+}
+
+func TestNoNameLeaksAfterAKillAndAReload(t *testing.T) {
+	tier.Slow(t)
+	c, link := newWatchedCountry(t)
+	r := &resident{country: c, name: "client", socks: "127.0.0.1:1080"}
+	c.shell(c.border, "ip address add fe80::1/64 dev inside nodad")
+	r.capture(link, "--direct", "10.0.0.0/24,fd00:2::/64")
+	r.awaitCarried()
+	r.kill()
+	c.shell(c.inside, "nft flush ruleset")
+	for _, server := range []string{"fe80::1", "fd00:2::1", foreignResolver} {
+		if query, err := c.inside.dial(boundTo("line"), "udp", net.JoinHostPort(server, "53")); err == nil {
+			io.WriteString(query, "secret")
+			query.Close()
+		}
+	}
+	r.triesEveryWayOut()
+	c.sawNothing()
+	check(t, contains(r.run("status", "--dir", t.TempDir()), "still kept offline"))
+	r.addLine("inside1", "10.0.1", 1)
+	check(t, contains(r.run("status", "--dir", t.TempDir()), "WITHOUT the tunnel"))
+}
+
+func TestAnotherFirewallIsNotTakenForTheTUNs(t *testing.T) {
+	tier.Slow(t)
+	c := newCountry(t)
+	c.shell(c.inside, "nft 'table inet strict { chain out { type filter hook output priority 0; policy drop; ip daddr 127.0.0.1 accept; meta l4proto tcp accept; }; }'")
+	said, _ := exec.Command("nsenter", c.on(c.inside, "setpriv", "--bounding-set=-net_admin", binary(t, "connect"), "connect", "--dir", t.TempDir())...).CombinedOutput()
+	if check(t, contains(said, "link")); contains(said, "tun-off") == nil {
+		t.Errorf("it said %s", said)
+	}
+}
+
+func TestTheTUNLeavesOthersFiltersAsTheyWere(t *testing.T) {
+	tier.Slow(t)
+	c, link := newWatchedCountry(t)
+	r := &resident{country: c, name: "client", socks: "127.0.0.1:1080"}
+	filters := func() string {
+		return string(c.shell(c.inside, "tc qdisc show; tc filter show dev line egress; nft list ruleset"))
+	}
+	for _, other := range []string{"true", "tc qdisc add dev line clsact; tc filter add dev line egress bpf da bytecode '1,6 0 0 0'"} {
+		c.shell(c.inside, other)
+		before := filters()
+		r.capture(link)
+		if r.stop(); filters() != before {
+			t.Errorf("the machine has\n%s\nand before it had\n%s", filters(), before)
+		}
+	}
+	c.shell(c.inside, "tc qdisc del dev line clsact; tc qdisc add dev line ingress")
+	before := filters()
+	if check(t, contains(r.run("connect", "--tun", link, "--dir", t.TempDir()), "in the way")); filters() != before {
+		t.Errorf("a refusal left\n%s", filters())
+	}
+}
+
+// A restart is imitated: the kernel forgets all that it was told, and the disk stays.
+func TestAMachineStaysOfflineAfterARestart(t *testing.T) {
+	tier.Slow(t)
+	knownbug.Open(t, 1404, "own address")
+	r := newCarriedResident(t)
+	r.kill()
+	r.shell(r.inside, reloadFirewall+"; "+tidyRules+"; "+tidyFilters)
+	if r.curl("--max-time", "20", "http://"+site4) == "10.0.0.2" {
 		t.Error("the site saw the machine's own address")
 	}
 }

@@ -920,6 +920,9 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1682](1682-strands-fit-the-line.md) A line that froze early cost vouchers (bug 482).
 - [1701](1701-a-short-outage-reset-downloads.md) A portal's short outage reset downloads (bug 460).
 - [1702](1702-a-refusal-between-two-portals.md) A brief refusal between two portals ends handovers.
+- [1771](1771-all-of-ipv4-listed.md) All of IPv4 listed.
+- [1772](1772-names-after-a-reload.md) Names after a kill and a reload.
+- [1773](1773-another-firewall.md) Another firewall taken for ours.
 
 ## Old words
 

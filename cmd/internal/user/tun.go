@@ -43,8 +43,10 @@ func keptOffline() error {
 	switch capture.Abandoned() {
 	case capture.Firewall:
 		return errKeptOffline
+	case capture.Seals:
+		return errors.New(`"connect --tun" did not stop cleanly, and another program has removed its firewall. The machine is still kept offline, unless it gains an interface: ` + wayBack)
 	case capture.Routes:
-		return errors.New(`"connect --tun" did not stop cleanly, and another program has removed its firewall. Its routes still hold ordinary programs back: ` + wayBack)
+		return errors.New(`DNS and some programs are online WITHOUT the tunnel, since "connect --tun" did not stop cleanly, and only its routes are whole: ` + wayBack)
 	case capture.Traces:
 		return errors.New(`this machine is online WITHOUT the tunnel, since "connect --tun" did not stop cleanly, and other programs have removed its firewall and routes: ` + wayBack)
 	}

@@ -6,9 +6,10 @@
 //   - traffic with listed networks, except for DNS queries to them.
 //
 // None of it may have an address of the TUN's. A firewall drops the rest, and routing rules lead it to the TUN or
-// nowhere. Other programs remove the one or the other, so each holds alone. Both outlive the process until [Release] is called.
+// nowhere. A seal on each way out drops what has passed both, or is sent while another program has removed them.
+// All three outlive the process until [Release] is called.
 //
-// It trusts the machine's privileged programs, which can alter the firewall or write past it.
+// It trusts the privileged programs of the machine and of guests on its line, which can alter the firewall or write past it.
 package capture
 
 // Interface is the TUN interface's name.
@@ -20,6 +21,7 @@ type Remains int
 const (
 	Nothing  Remains = iota // there is no such capture
 	Traces                  // others have removed so much that the machine is open
-	Routes                  // only the routing rules keep it offline
+	Routes                  // only the routing rules are whole, which a program passes by naming an interface
+	Seals                   // the firewall has gone, but nothing gets out by the interfaces that there are now
 	Firewall                // nothing gets out
 )

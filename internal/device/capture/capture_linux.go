@@ -35,6 +35,7 @@ type plan struct {
 	own4, own6 netip.Prefix // the interface's addresses
 	listed     []netip.Prefix
 	rules      []*netlink.Rule
+	lines      []int // see findLines
 }
 
 // newPlan draws the addresses, so that they name no product. Programs can read them, and may still send from them after a stop.
@@ -64,10 +65,7 @@ func Start(listed []netip.Prefix) (device.TUN, error) {
 	} else if err != nil {
 		return nil, explain("make a TUN interface", err)
 	}
-	if err = explain("set up the firewall, which needs nftables in the kernel", p.raiseFirewall()); err == nil {
-		err = explain("set up the routes", errors.Join(p.addRoutes(), p.replaceRules()))
-	}
-	if err != nil {
+	if err := p.apply(); err != nil {
 		if created.Close(); !abandoned {
 			Release()
 		}
@@ -78,6 +76,19 @@ func Start(listed []netip.Prefix) (device.TUN, error) {
 	kept := &keptTUN{TUN: created, stop: stop}
 	kept.keeper.Go(func() { p.keep(ctx) })
 	return kept, nil
+}
+
+func (p *plan) apply() (err error) {
+	if p.lines, err = findLines(); err != nil {
+		return explain("read the routes", err)
+	}
+	if err := p.raiseFirewall(); err != nil {
+		return explain("set up the firewall, which needs nftables in the kernel", err)
+	}
+	if err := seal(p.lines); err != nil {
+		return explain("filter the interfaces, which needs clsact and cls_bpf in the kernel", err)
+	}
+	return explain("set up the routes", errors.Join(p.addRoutes(), p.replaceRules()))
 }
 
 type keptTUN struct {
@@ -92,13 +103,18 @@ func (t *keptTUN) Close() error {
 	return t.TUN.Close()
 }
 
-// keep puts back what other programs remove, until ctx ends. Some systems flush every table when their
+// keep puts back what other programs remove, and follows the lines as they change, until ctx ends. Some systems flush every table when their
 // firewall is reloaded, and network managers delete rules that they did not make. A failure is tried again.
 func (p *plan) keep(ctx context.Context) {
+	raisedFor := p.lines
 	for host.Sleep(ctx, time.Second) {
-		if !firewallStands() {
-			p.raiseFirewall()
+		if lines, err := findLines(); err == nil {
+			p.lines = lines
 		}
+		if (!firewallStands() || !slices.Equal(raisedFor, p.lines)) && p.raiseFirewall() == nil {
+			raisedFor = p.lines
+		}
+		seal(p.lines)
 		if routes, err := ownRoutes(); err == nil && len(routes) <= len(p.addresses()) {
 			p.addRoutes()
 		}
@@ -123,7 +139,7 @@ func Release() error {
 	if errors.Is(err, unix.ESRCH) {
 		err = nil
 	}
-	return explain("remove the routes", errors.Join(err, removeRules()))
+	return explain("remove the routes and filters", errors.Join(err, removeRules(), removeSeals()))
 }
 
 // Abandoned asks the kernel what is left by a process that ended without calling Release. It needs no privilege.
@@ -133,6 +149,9 @@ func Abandoned() Remains {
 	}
 	if firewallStands() {
 		return Firewall
+	}
+	if sealsStand() {
+		return Seals
 	}
 	rules, _ := ownRules()
 	routes, _ := ownRoutes()

@@ -54,7 +54,12 @@ func firewallStands() bool {
 	if rules, err := new(nftables.Conn).GetRules(firewall, &nftables.Chain{Name: "leaving"}); err == nil {
 		return len(rules) > 0
 	}
-	conn, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(probe))
+	// Another firewall may refuse the probe too, but would not spare the address beside it.
+	return isRefused(probe) && !isRefused(netip.AddrPortFrom(probe.Addr().Next(), probe.Port()))
+}
+
+func isRefused(to netip.AddrPort) bool {
+	conn, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(to))
 	if err != nil {
 		return false
 	}
@@ -92,6 +97,9 @@ func hook(name string, kind nftables.ChainType, at *nftables.ChainHook, priority
 // Each of these accepts one kind of traffic that may cross the line. toListed also marks it as protected.
 var toListed, fromListed, neighbours = jump("to_listed"), jump("from_listed"), jump("neighbours")
 
+// discoveryKinds are the types of ICMPv6 by which neighbours and routers are found.
+var discoveryKinds = []byte{130, 131, 132, 133, 134, 135, 136, 143}
+
 func (c change) list(networks []netip.Prefix) error {
 	var out, in, discovery []match
 	for _, port := range proxy.DNSPorts {
@@ -111,7 +119,7 @@ func (c change) list(networks []netip.Prefix) error {
 		out = append(out, all(f.address(f.destination, listed), setMark(protected), accept))
 		in = append(in, all(f.address(f.source, listed), accept))
 	}
-	for _, kind := range []byte{130, 131, 132, 133, 134, 135, 136, 143} {
+	for _, kind := range discoveryKinds {
 		discovery = append(discovery, all(meta(expr.MetaKeyL4PROTO, unix.IPPROTO_ICMPV6), transport(0, kind), accept))
 	}
 	c.chain(&nftables.Chain{Table: firewall, Name: "to_listed"}, out...)
@@ -170,6 +178,11 @@ func (c change) filterArriving(p *plan) {
 		dhcp(accept), []match{drop},
 	)...)
 
+	strangers := []match{fromListed} // A neighbour on a line is no guest, and must not use the tunnel.
+	for _, line := range p.lines {
+		strangers = append(strangers, all(meta(expr.MetaKeyIIF, native(uint32(line))...), drop))
+	}
+	c.chain(hook("strangers", nftables.ChainTypeFilter, nftables.ChainHookForward, filter), strangers...)
 	c.chain(hook("passing_from", nftables.ChainTypeFilter, nftables.ChainHookForward, filter),
 		all(fromTUN, accept), all(toTUN, marked(captured), accept), fromListed, drop)
 	c.chain(hook("passing_to", nftables.ChainTypeFilter, nftables.ChainHookForward, filter),
@@ -180,7 +193,7 @@ func (c change) filterArriving(p *plan) {
 func (c change) filterLeaving(p *plan) {
 	remember := match{&expr.Immediate{Register: 1, Data: native(protected)}, &expr.Ct{Key: expr.CtKeyMARK, SourceRegister: true, Register: 1}}
 	c.chain(hook("leaving", nftables.ChainTypeFilter, nftables.ChainHookPostrouting, filter),
-		all(toTUN, accept), all(toSelf, accept), all(fromTUN, accept),
+		all(toTUN, accept), all(toSelf, accept), all(fromTUN, setMark(protected), accept), // A guest may be behind a seal.
 		all(marked(protected), remember), all(marked(protected), accept), neighbours, drop)
 
 	// A DHCP client that has chosen no address was given the TUN's before its packet was marked.

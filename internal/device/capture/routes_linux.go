@@ -31,6 +31,10 @@ var (
 	}
 )
 
+func isPrivate(network netip.Prefix) bool {
+	return slices.ContainsFunc(private, func(p netip.Prefix) bool { return p.Overlaps(network) && p.Bits() <= network.Bits() })
+}
+
 // deadEnd is what the table still has for IPv4 when the interface has gone.
 func deadEnd() *netlink.Route {
 	return &netlink.Route{Table: routeTable, Type: unix.RTN_UNREACHABLE, Dst: ipNet(netip.MustParsePrefix("0.0.0.0/0")), Priority: 1 << 16}
@@ -79,7 +83,7 @@ func rulesFor(own netip.Prefix, listed []netip.Prefix) (rules []*netlink.Rule) {
 	take := func(priority int) *netlink.Rule { return add(priority, routeTable, -1) }
 	leave := func(priority int) *netlink.Rule { return add(priority, 0, lastRule) }
 	// For IPv4 the kernel asks these rules where a packet should have come from, as if root were answering it with no mark.
-	// A rule for everything would have it drop the relay's. So a socket of root's that has chosen its address is left to the firewall.
+	// A rule for everything would have it drop the relay's. So a socket of root's that has chosen its address is left to the firewall and the seals.
 	takePrograms := func(priority int, ports *netlink.RulePortRange) {
 		r := take(priority)
 		if r.Dport = ports; own.Addr().Is6() {
@@ -100,8 +104,7 @@ func rulesFor(own netip.Prefix, listed []netip.Prefix) (rules []*netlink.Rule) {
 		takePrograms(dnsRule, netlink.NewRulePortRange(port, port))
 	}
 	for _, network := range slices.Compact(slices.SortedFunc(slices.Values(append(slices.Clip(listed), linkLocal)), netip.Prefix.Compare)) {
-		covers := func(p netip.Prefix) bool { return p.Overlaps(network) && p.Bits() <= network.Bits() }
-		if familyOf(network) == familyOf(own) && slices.ContainsFunc(private, covers) {
+		if familyOf(network) == familyOf(own) && isPrivate(network) {
 			leave(localRule).Dst = ipNet(network)
 		}
 	}

@@ -1,0 +1,47 @@
+package capture
+
+import (
+	"net"
+	"net/netip"
+	"slices"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+)
+
+// findLines returns, in order, the indices of the interfaces that lead to the internet. Whoever is behind any other is a guest.
+func findLines() (lines []int, err error) {
+	routes, err := netlink.RouteListFiltered(netlink.FAMILY_ALL, &netlink.Route{Table: unix.RT_TABLE_UNSPEC}, netlink.RT_FILTER_TABLE)
+	for _, route := range routes {
+		if !leadsOut(route) {
+			continue
+		}
+		if route.LinkIndex != 0 {
+			lines = append(lines, route.LinkIndex)
+		}
+		for _, hop := range route.MultiPath {
+			lines = append(lines, hop.LinkIndex)
+		}
+	}
+	slices.Sort(lines)
+	return slices.Compact(lines), err
+}
+
+// leadsOut reports whether a route is for public addresses, and has a router or is wider than any one network.
+func leadsOut(route netlink.Route) bool {
+	if route.Type != unix.RTN_UNICAST || route.Table == routeTable {
+		return false
+	}
+	to, err := netip.ParsePrefix(route.Dst.String())
+	return err == nil && !isPrivate(to) && (to.Bits() < 8 || route.Gw != nil || route.Via != nil || len(route.MultiPath) > 0)
+}
+
+// waysOut returns the interfaces by which a frame can leave the machine: lines, the ports of those that are bridges, and all hardware.
+func waysOut(lines []int) ([]netlink.Link, error) {
+	links, err := netlink.LinkList()
+	return slices.DeleteFunc(links, func(link netlink.Link) bool {
+		a := link.Attrs()
+		return a.Flags&net.FlagLoopback != 0 || a.Name == Interface ||
+			link.Type() != "device" && !slices.Contains(lines, a.Index) && !slices.Contains(lines, a.MasterIndex)
+	}), err
+}
