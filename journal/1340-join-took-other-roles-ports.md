@@ -8,6 +8,6 @@
 
 **Fix.** It skips the six. It keeps the site to the server's address if another role on the machine needs 443, and tells a role that joins later. Doing so always was rejected: nginx would give its other sites nothing at that address.
 
-**Cost.** None.
+**Cost.** On a machine with a `standalone.conf`, the first role that joins has its metrics at 9706. `join` prints that. The package's test assumed 9700, and now reads the port from the role's file.
 
 **Test.** `TestJoinLeavesStandaloneItsMetricsPorts`, `TestASiteLeavesAPortalItsPort`.

@@ -923,6 +923,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1771](1771-all-of-ipv4-listed.md) All of IPv4 listed.
 - [1772](1772-names-after-a-reload.md) Names after a kill and a reload.
 - [1773](1773-another-firewall.md) Another firewall taken for ours.
+- [1811](1811-notices-that-outlived-a-cut.md) A test's cut delivered notices that it should have lost.
 
 ## Old words
 

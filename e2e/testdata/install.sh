@@ -55,7 +55,8 @@ END
 umask 077
 for server in c g p; do hopscotchd prepare inventory.toml $server >>inventory.toml; done
 for server in c g n 'p --ingress 127.0.0.6:443 --egress 127.0.0.7'; do PATH=$2/bin:$PATH hopscotchd join inventory.toml $server; done
-timeout 120 sh -c "until curl -fs --noproxy '*' 127.0.0.1:9700/healthz; do sleep 0.2; done" || { cat /run/roles.log; exit 1; }
+council=$(sed -n 's/^metrics //p' /etc/hopscotch/council.conf) # The usual port is the standalone's.
+timeout 120 sh -c "until curl -fs --noproxy '*' $council/healthz; do sleep 0.2; done" || { cat /run/roles.log; exit 1; }
 hopscotchd links inventory.toml | grep hopscotch-relay://
 [[ -z $(find /var/lib/hopscotch ! -user hopscotch) && $(stat -c '%U %G %a' /etc/hopscotch/portal.conf) == 'root hopscotch 640' ]]
 rm -r /run/systemd

@@ -141,6 +141,7 @@ func TestAReplacedRelaysBackupsAreNotTaken(t *testing.T) {
 // This is as far as limit 147 can go. No replica could be told of the replacement.
 func TestAReplacedRelayThatAnEmptyPortalSeatsGivesWay(t *testing.T) {
 	inWorld(t, func(w *world) {
+		w.forgets.Store(true) // or some notices would arrive when the cut heals
 		w.returnsWithBackups(w.nodeIPs(), func(w *world, _ *testRelay) {
 			w.portals[1].crash() // or the relay may return to that one, which knows better
 			w.loseGrants(w.portals[0])

@@ -63,6 +63,7 @@ func returnsToAStaleCache(t *testing.T, shardCutOff bool, then func(*world, *tes
 		w.portals[0].crash()
 		w.await("the failover", 10*time.Second, func() bool { return w.council.state(r.key).portal == w.portals[1].key })
 		if shardCutOff {
+			w.forgets.Store(true) // or some notices would arrive when the cut heals
 			w.isolate(w.nodeIPs()...)
 		}
 		r.crash()

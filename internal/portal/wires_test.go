@@ -35,6 +35,7 @@ type wires struct {
 	grounded   sync.Map    // a set of netip.Addr that can make none
 	rejects    atomic.Bool // a cut refuses new connections, as a firewall does
 	resets     atomic.Bool // it does that, and resets an old one that is written to, as a machine does that has rebooted
+	forgets    atomic.Bool // what it holds back is lost once the sender has closed, as when a machine loses power
 }
 
 func newWires() *wires {
@@ -259,6 +260,9 @@ func (c *conn) Write(p []byte) (int, error) {
 
 func (c *conn) Close() error {
 	c.change(func() { c.closed = true })
+	if c.wires.forgets.Load() && c.wires.blocked(c.local.Addr(), c.remote.Addr()) != nil {
+		c.peer.change(func() { c.peer.inbox = nil })
+	}
 	c.send(nil)
 	return nil
 }
