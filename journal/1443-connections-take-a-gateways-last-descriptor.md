@@ -1,11 +1,13 @@
-# 1443: connections take a gateway's last descriptor
+# 1443: connections took a gateway's last descriptor
 
 **Found by.** An independent model's reading of the guides and this journal for faults that they admit.
 
 **How it showed.** With 128 open files allowed, idle connections kept a real gateway from saving a deposit.
 
-**Cause.** Its bounds on connections do not follow from the process's limit.
+**Cause.** The servers' bounds on connections did not follow from the process's limit. Members, nodes and lifelines use the same listener and pool.
 
-**Fix.** None; it is open. No fix was tried. The listener and both pools would have to share what the limit leaves after a reserve for files.
+**Fix.** A listener takes at most half of the limit, a pool of outgoing connections a quarter, and a gateway's name server a sixteenth.
 
-**Test.** `TestAGatewayWithFewOpenFilesStillSavesCheckpoints`, which is expected to fail.
+**Cost.** A gateway needs 32,768 open files for its 16,384 connections. The systemd unit gives it 262,144.
+
+**Test.** `TestAGatewayWithFewOpenFilesStillSavesCheckpoints`. It once missed the bug, since no deposit came while the descriptors were taken. So it also counts them.

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/net/dns/dnsmessage"
 	"golang.org/x/sync/errgroup"
 
+	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/gatewaydns"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/limit/quota"
@@ -59,7 +60,7 @@ func Serve(ctx context.Context, udp net.PacketConn, tcp net.Listener, cfg Config
 	var streams errgroup.Group
 	defer streams.Wait()
 	streams.Go(func() error { // Exchanges outlast connections, so they get the server's context.
-		return host.Serve(ctx, listener.New(tcp, maxConns), func(_ context.Context, conn net.Conn) { s.serveStream(ctx, conn) })
+		return host.Serve(ctx, listener.New(tcp, min(maxConns, carrier.MaxOpenFiles()/16)), func(_ context.Context, conn net.Conn) { s.serveStream(ctx, conn) })
 	})
 	s.serveDatagrams(ctx, udp)
 }

@@ -20,6 +20,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/limit/quota"
 )
 
@@ -42,8 +43,11 @@ type Listener struct {
 	sources  quota.Node[*Conn] // the unproven again, as leaves under their addresses
 }
 
-// New returns a listener that keeps at most limit connections open.
+// New returns a listener that keeps at most limit connections open. It never takes over half of the
+// files that the process may open, which needs the others to dial and to save.
 func New(ln net.Listener, limit int) *Listener { return &Listener{Listener: ln, limit: limit} }
+
+func (l *Listener) places() int { return min(l.limit, carrier.MaxOpenFiles()/2) }
 
 // Accept returns the next connection, closing another if there is no room.
 // It fails only once the listener is closed.
@@ -64,7 +68,7 @@ func (l *Listener) Accept() (net.Conn, error) {
 		c.leaf.Value = c
 		source := c.leaf.Parent
 		l.mu.Unlock()
-		l.shrinkTo(l.limit, source)
+		l.shrinkTo(l.places(), source)
 		return c, nil
 	}
 }
@@ -104,7 +108,7 @@ func (l *Listener) victim(n int, source *quota.Node[*Conn]) *Conn {
 		return l.proven.Front().Value.(*Conn)
 	}
 	oldest := l.unproven.Front().Value.(*Conn)
-	sourceIsBusy := source != nil && source.Len() > max(l.limit/busyShare, minBusy)
+	sourceIsBusy := source != nil && source.Len() > max(l.places()/busyShare, minBusy)
 	if sourceIsBusy && time.Since(oldest.arrived) < fairTime {
 		return source.Rotate().Value // its oldest
 	}

@@ -10,12 +10,14 @@ import (
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"example.com/hopscotch/internal/carrier"
 )
 
 // PoolConfig sets up a Pool. Zero means the default in brackets.
 type PoolConfig struct {
 	Dial     func(ctx context.Context, addr string) (net.Conn, error)
-	MaxConns int           // servers remembered; the longest unused goes first [1024]
+	MaxConns int           // servers remembered, up to a quarter of the open files; the longest unused goes first [1024]
 	MaxReply int           // bytes in one reply [16 MiB]
 	Idle     time.Duration // since the last call, before a connection is closed [12 minutes]
 	Many     int           // servers, among which so few calls would find a connection that none is kept for long [no limit]
@@ -47,7 +49,8 @@ func NewPool(cfg PoolConfig) *Pool {
 	cfg.MaxReply = cmp.Or(cfg.MaxReply, 16<<20)
 	cfg.Idle = cmp.Or(cfg.Idle, 12*time.Minute) // outlasts the gap between two renewals
 	p := &Pool{cfg: cfg}
-	p.links, _ = simplelru.NewLRU(cmp.Or(cfg.MaxConns, 1024), func(_ string, l *link) { l.hangUp() }) // fails only for a size below 1
+	size := min(cmp.Or(cfg.MaxConns, 1024), max(carrier.MaxOpenFiles()/4, 1))
+	p.links, _ = simplelru.NewLRU(size, func(_ string, l *link) { l.hangUp() }) // fails only for a size below 1
 	p.unsent.limit = maxUnsent
 	p.ctx, p.stop = context.WithCancel(context.Background())
 	return p
