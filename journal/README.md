@@ -772,6 +772,10 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1215](1215-a-snapshot-on-a-slow-line.md) a member on a slow line never got its snapshot.
 - [1221](1221-a-timer-for-a-silent-portal.md) A timer for a silent portal.
 - [1222](1222-mistaken-payments-were-only-counted.md) Mistaken payments were only counted.
+- [1223](1223-faults-that-excused-too-much.md) Mild faults excused waits and successors.
+- [1224](1224-a-mark-excused-every-figure.md) A trial's mark excused every figure.
+- [1226](1226-excuses-beyond-the-limits.md) The checker excused waits beyond the limits.
+- [1227](1227-a-closed-download-had-resumed.md) A download on the lifeline counted as not resumed.
 - [1231](1231-a-copied-secret-took-a-relays-calls.md) a copied secret took a relay's calls.
 - [1232](1232-a-user-could-write-beacons.md) a user could write beacons.
 - [1233](1233-a-closed-port-showed-a-relay-to-every-portal.md) a closed port showed a relay to every portal.

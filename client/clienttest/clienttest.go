@@ -5,6 +5,7 @@ package clienttest
 
 import (
 	"context"
+	"errors"
 
 	"example.com/hopscotch/client/internal/connect"
 	"example.com/hopscotch/client/internal/connect/machine"
@@ -47,6 +48,12 @@ var (
 	ErrRefused = discover.ErrRefused
 	ErrUnknown = discover.ErrUnknown
 )
+
+// Declined reports whether an error is the council's own answer: a refusal, "stay", or that it has no relay.
+func Declined(err error) bool {
+	later, ok := errors.AsType[*RetryError](err)
+	return ok && later.Cause == discover.NoHome || errors.Is(err, ErrRefused) || errors.Is(err, ErrUnknown) || errors.Is(err, discover.ErrStay)
+}
 
 // NewGateways returns a fixed set of gateways, which must be closed.
 func NewGateways(h *host.Host, gateways ...record.Gateway) *Gateways {

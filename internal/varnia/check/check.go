@@ -10,6 +10,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"reflect"
+	"slices"
+	"strings"
 	"time"
 
 	"example.com/hopscotch/internal/varnia/history"
@@ -137,7 +139,9 @@ func (j *judge) require(promise string, ok bool, claim string, proof ...any) {
 func (j *judge) violated(promise, claim string, proof ...any) {
 	p := j.report.Promises[promise]
 	p.Checked++
-	if p.Violations++; len(p.Proofs) == maxProofs {
+	// Each kind is shown, so that a known bug's many violations cannot hide another.
+	alike := func(shown report.Proof) bool { return kindOf(shown.Claim) == kindOf(claim) }
+	if p.Violations++; len(p.Proofs) >= maxProofs && slices.ContainsFunc(p.Proofs, alike) || len(p.Proofs) == 4*maxProofs {
 		return
 	}
 	shown := report.Proof{Claim: claim}
@@ -145,6 +149,14 @@ func (j *judge) violated(promise, claim string, proof ...any) {
 		shown.Events = append(shown.Events, j.describe(e))
 	}
 	p.Proofs = append(p.Proofs, shown)
+}
+
+// kindOf returns a claim up to its first figure.
+func kindOf(claim string) string {
+	if i := strings.IndexAny(claim, "0123456789"); i >= 0 {
+		return claim[:i]
+	}
+	return claim
 }
 
 // describe shows an event as it stands in the history, so that it can be searched for.

@@ -43,3 +43,14 @@ func TestARunIsVoidIfItsOnlineClientsWereNot(t *testing.T) {
 		t.Errorf("void: %q", void)
 	}
 }
+
+func TestADownloadThatFlowsUntilItsAppIsClosedHasResumed(t *testing.T) {
+	s := onlineStory(t)
+	for i, last := range []int{40, 20} {
+		s.Add(history.Transfer{Client: client(i), Download: true, Start: at(-5), Last: at(last), End: at(40)})
+		s.Add(history.Ask{Client: client(i), Online: true, Due: at(10), Start: at(10), End: at(50), OK: true})
+	}
+	if share := s.judge(t).Figures["downloads_resumed_share"]; share != 0.5 {
+		t.Errorf("a share of %v resumed", share)
+	}
+}

@@ -136,6 +136,9 @@ func (j *judge) silentTogether(tenants []*tenant, within span, portalsToo bool) 
 	return false
 }
 
+// slowFor is how long a relay must be too slow to serve before it counts as silent (limit 47).
+const slowFor = 4 * time.Minute
+
 // silences lists the times when a relay may have carried nothing.
 func (j *judge) silences(t *tenant, portalsToo bool) []span {
 	spans := slices.Clone(t.withdrawals)
@@ -150,8 +153,12 @@ func (j *judge) silences(t *tenant, portalsToo bool) []span {
 		for _, f := range j.faults[m] {
 			// Anyone can flood a relay, so that must not earn its home another.
 			flooded := f.Kind == scenario.JunkFlood && m == t.who
-			if !slices.Contains(mild, f.Kind) && !flooded {
-				spans = append(spans, span{f.From, until(f)})
+			from := f.From
+			if f.Kind == scenario.Throttle && m == t.who {
+				from = from.Add(slowFor)
+			}
+			if !slices.Contains(mild, f.Kind) && !flooded && !from.After(until(f)) {
+				spans = append(spans, span{from, until(f)})
 			}
 		}
 	}

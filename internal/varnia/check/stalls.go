@@ -207,8 +207,8 @@ func (j *judge) longGone(m member, t time.Time) bool {
 	return j.fault(m, t, t, scenario.Kill) != nil
 }
 
-// calm reports whether, from a to b, nothing was wrong with any gateway, portal, node or council
-// member, save that a few may have been killed earlier, and that nodes may fail which every shard can spare.
+// calm reports whether, from a to b, every gateway, portal, node and council member
+// was well, save that a few may have been killed earlier, and that nodes may fail which every shard can spare.
 func (j *judge) calm(a, b time.Time) bool {
 	key := [2]period{j.periodOf(a), j.periodOf(b)}
 	if _, known := j.calmIn[key]; !known {
@@ -234,8 +234,13 @@ func (j *judge) findCalm(a, b time.Time) bool {
 	for role, need := range map[scenario.Role]int{
 		scenario.Gateway: 1, scenario.Portal: 1, scenario.Council: j.net.threshold, scenario.Node: majority(replicas),
 	} {
-		disturbed := func(m member) bool { return j.fault(m, a, b) != nil && !j.longGone(m, a) }
-		if j.countWell(j.byRole[role], a, b) < need ||
+		disturbed := func(m member) bool { return j.hurt(m, a, b, mild) && !j.longGone(m, a) }
+		// No seat is given before a threshold of members and a portal have saved it.
+		mustSave := role == scenario.Council || role == scenario.Portal
+		saves := func(m member) bool {
+			return j.well(m, a, b) && !(mustSave && j.fault(m, a, b, scenario.DiskFull) != nil)
+		}
+		if count(j.byRole[role], saves) < need ||
 			slices.ContainsFunc(j.byRole[role], disturbed) && (role != scenario.Node || !j.shardsHaveMajorities(a, b)) {
 			return false
 		}

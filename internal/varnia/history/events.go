@@ -244,6 +244,8 @@ type Redeemed struct {
 	From       Key `json:",omitempty"` // the identity that a mover left
 	// Unknown means that no home was given: in a check-in, that the council knew of no such identity.
 	Unknown bool `json:",omitempty"`
+	// Unheard means that a move failed without the council's having declined it or put it off.
+	Unheard bool `json:",omitempty"`
 	// Unanswered means that a check-in at the end of the run got no answer at all.
 	Unanswered bool   `json:",omitempty"`
 	Home       uint64 `json:",omitempty"`

@@ -25,9 +25,12 @@ func (t *trial) judge(reportJSON []byte) error {
 		return errors.Join(t.report.Err(), missed)
 	}
 	for _, name := range slices.Sorted(maps.Keys(t.report.Promises)) {
-		if t.report.Promises[name].Violations > 0 && !slices.Contains(t.terms.Breaks, name) {
+		if p := t.report.Promises[name]; p.Violations > 0 && !t.terms.explains(name, p) {
 			return t.report.Err() // The known bug is no excuse for it.
 		}
+	}
+	if beyond := t.terms.withBug().check(reportJSON); beyond != nil {
+		return errors.Join(t.report.Err(), beyond)
 	}
 	// A broken promise counts even in a void run, and a missed limit does not.
 	broken := slices.ContainsFunc(slices.Collect(maps.Keys(t.report.Promises)), func(name string) bool {

@@ -28,7 +28,9 @@ type terms struct {
 	Bug         int
 	Racy        bool
 	Breaks      []string
+	Claims      []string
 	Most, Least map[string]float64
+	Known       map[string]float64
 }
 
 //go:embed terms.toml
@@ -51,6 +53,23 @@ func (t terms) coreScale(control *report.Report) (float64, error) {
 		}
 	}
 	return 0, errors.New("there is no figure for a portal's cores")
+}
+
+// withBug returns the terms that hold in spite of the bug.
+func (t terms) withBug() terms {
+	most := map[string]float64{}
+	maps.Copy(most, t.Most)
+	maps.Copy(most, t.Known)
+	t.Most = most
+	return t
+}
+
+// explains reports whether the bug accounts for the ways in which a promise was broken.
+func (t terms) explains(name string, p *report.Promise) bool {
+	other := func(proof report.Proof) bool {
+		return !slices.ContainsFunc(t.Claims, func(claim string) bool { return strings.Contains(proof.Claim, claim) })
+	}
+	return slices.Contains(t.Breaks, name) && !slices.ContainsFunc(p.Proofs, other)
 }
 
 // check says which limits a report.json misses. A limit on a number that is not

@@ -71,9 +71,10 @@ func TestATrialOfAKnownBugMustFailWithoutBeingVoid(t *testing.T) {
 	}{
 		{`{"p99": 9}`, nil, true},
 		{`{"p99": 1}`, nil, false},
+		{`{"p99": 11}`, nil, false},
 		{`{"p99": 9}`, []string{"asks began late"}, false},
 	} {
-		marked := &trial{terms: terms{Bug: 1, Most: map[string]float64{"p99": 5}}, report: &report.Report{Void: c.void}}
+		marked := &trial{terms: terms{Bug: 1, Most: map[string]float64{"p99": 5}, Known: map[string]float64{"p99": 10}}, report: &report.Report{Void: c.void}}
 		if err := marked.judge([]byte(c.report)); (err == nil) != c.skipped {
 			t.Errorf("%+v: %v", c, err)
 		}

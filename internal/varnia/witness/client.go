@@ -75,7 +75,7 @@ func (c Client) HomeRequest(homeRequest clienttest.HomeOutcome) {
 	case homeRequest.Err == nil:
 		e.Home, e.Secret = homeRequest.Identity.Home.ID, c.Log.Intern(homeRequest.Identity.Home.Secret[:])
 	case homeRequest.From != nil, errors.Is(homeRequest.Err, clienttest.ErrUnknown), errors.Is(homeRequest.Err, clienttest.ErrRefused):
-		e.Unknown = true
+		e.Unknown, e.Unheard = true, !clienttest.Declined(homeRequest.Err)
 	default:
 		return
 	}
