@@ -1,6 +1,6 @@
 # 1501: One wrong clock stops a council that reboots with a member down
 
-Found by an independent model's test of the core, under wrong clocks together with other faults. The bug is open.
+Found by an independent model's test of the core, under wrong clocks together with other faults.
 
 ## How it showed
 
@@ -26,10 +26,12 @@ The programs were unchanged, and separate processes. The wrong date was given to
 
 ## Cause
 
-`Clock.start` in `internal/council/nettime/nettime.go` returns `Starting` unless the wall clocks of a majority of the roster agree within the slack, which is 30 s by default. With one of four down, that takes all three.
-It consults the portals, and the operators' confirmations, only after that test. So by the code the wait has no end, and `confirm-time` does not help.
+`Clock.start` in `internal/council/nettime/nettime.go` returned `Starting` unless the wall clocks of a majority of the roster agree within the slack, which is 30 s by default. With one of four down, that takes all three.
+It consulted the portals, and the operators' confirmations, only after that test. So by the code the wait has no end, and `confirm-time` does not help.
 
-## Likely fix
+## Fix
 
-This is untried. If the wall clocks do not agree, but the portals vouch for a time, begin from the wall clocks of enough members to include an honest one, provided that they agree with the portals.
-While a member has no time, have `/healthz` give each member's wall clock against its own.
+If no majority of the wall clocks agree, a member begins from those that the portals bear out, provided that they are enough to include an honest one and a majority of members are heard.
+So neither stolen portals with one hostile member, nor wrong clocks alone, can choose the time: `TestAMinorityOfWallClocksNeedThePortalsAndThePortalsNeedThem`. Once it has a time, the wrong member's skew shows.
+
+With no portal that ran on, the council still waits for a majority's clocks to agree.

@@ -13,6 +13,7 @@
 package nettime
 
 import (
+	"slices"
 	"time"
 
 	"example.com/hopscotch/internal/proto/record"
@@ -150,6 +151,9 @@ func (c *Clock) start(in Input, council council) State {
 		walls = council.agreed(Note.wall, in.Roster.Majority())
 	}
 	if !walls.Known() {
+		walls = c.vouchedWalls(in, council)
+	}
+	if !walls.Known() {
 		return Starting
 	}
 	date, last, slack := walls.Clamp(in.Wall), in.Decided, in.Roster.Params.Slack()
@@ -178,6 +182,20 @@ func (c *Clock) start(in Input, council council) State {
 		return c.begin(in, last.Add(in.Roster.Params.Lease+2*slack))
 	}
 	return c.begin(in, date)
+}
+
+// vouchedWalls is for wall clocks of which no majority agree. It returns the date of enough of them to include an
+// honest one, counting only those that the portals bear out. A majority of the members must still be heard.
+func (c *Clock) vouchedWalls(in Input, all council) timebound.Span {
+	vouched, settled := c.portals.reached(in)
+	if !known(vouched) || !settled || !known(in.Decided) || len(all.notes) < in.Roster.Majority() {
+		return timebound.Span{}
+	}
+	latest := vouched.Add(shortfall(max(vouched.Sub(in.Decided), 0)))
+	samples := slices.DeleteFunc(all.samples(Note.wall), func(s timebound.Sample) bool {
+		return !s.At(in.Steady).Meets(timebound.Span{Earliest: vouched, Latest: latest}, all.slack)
+	})
+	return timebound.Agree(samples, in.Roster.HonestAmong(), all.slack, in.Steady)
 }
 
 // mayBeOutage reports whether nothing speaks against the council's having been away until a date.
