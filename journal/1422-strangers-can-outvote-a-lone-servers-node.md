@@ -6,6 +6,10 @@
 
 **Cause.** `standalone` lowers the price of a node, and the list of nodes always grows by one an epoch.
 
-**Fix.** None; it is open. No fix was tried. A higher price only delays it; the roster would have to name the nodes that it trusts.
+**Fix.** While the roster has one member, asks for one node and has that price, the member attests new nodes only at its own address or that of a node it has. The amendment in "Grow it" ends that. It is the member's choice and no rule of the ledger, so old blocks replay as before.
 
-**Test.** `TestStrangersCannotOutvoteALoneServersNode`, which is expected to fail.
+**Rejected.** A higher price only delays it. Admitting them without a place would let strangers queue cheaply ahead of the owner's later nodes.
+
+**Cost.** The owner's nodes on other machines wait for that amendment. Nodes that were admitted before stay, since nothing says whose they are.
+
+**Tests.** `TestStrangersCannotOutvoteALoneServersNode` and `TestALoneServerTakesOthersNodesOnceItIsAmended`.

@@ -116,7 +116,7 @@ func (m *member) settledReply(peer record.Peer) (reply message.Reply, settled bo
 	m.machine.view(func(s *state.State) {
 		if admitted, probation := s.Node(peer); admitted {
 			reply, settled = message.Answer(&control.Joined{Probation: probation}), true
-		} else if err := s.Admissible(peer); err != nil {
+		} else if err := s.MayAttest(peer); err != nil {
 			reply, settled = message.Decline(message.Refused, err.Error()), true
 		}
 	})

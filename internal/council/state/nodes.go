@@ -28,6 +28,7 @@ var (
 	ErrNodeAddress = errors.New("a node must advertise an IP address and a port")
 	ErrPrefixFull  = errors.New("this network prefix runs as many nodes as it may: use an address elsewhere")
 	ErrNodesFull   = errors.New("the network has all the nodes that it can list")
+	ErrNodesClosed = errors.New(`the network is on one server, and takes no nodes from elsewhere until its operator amends it with "--min-nodes 8 --node-effort 1250"`)
 )
 
 // A node is admitted once enough members to include an honest one have attested it: they
@@ -92,6 +93,26 @@ func (s *State) Admissible(peer record.Peer) error {
 		return ErrNodesFull
 	}
 	return nil
+}
+
+// MayAttest reports why a member should not attest a node, whatever its puzzle.
+//
+// A network of one member and one node, at a client's price, would belong to the first stranger with two.
+// So once it has opened it takes nodes only at the addresses of its members and its nodes.
+func (s *State) MayAttest(peer record.Peer) error {
+	roster := s.network.Roster()
+	lone := len(roster.Members) == 1 && roster.Params.MinNodes == 1 && roster.Params.NodeEffort <= roster.Params.ClientEffort
+	if !lone || len(s.directories) == 0 || s.nodes[peer.Key] != nil {
+		return s.Admissible(peer)
+	}
+	familiar := slices.ContainsFunc(roster.Members, func(m record.Member) bool { return ipOf(m.Peer) == ipOf(peer) })
+	for _, n := range s.nodes {
+		familiar = familiar || ipOf(n.Peer) == ipOf(peer)
+	}
+	if !familiar {
+		return ErrNodesClosed
+	}
+	return s.Admissible(peer)
 }
 
 // Node reports whether exactly this node is admitted, and whether it is still
