@@ -29,3 +29,40 @@ func TestANewcomerThatLacksThePresentRulesIsNotSeated(t *testing.T) {
 		}
 	}
 }
+
+func TestAPledgeFromBeforeTheRulesChangedSeatsNobody(t *testing.T) {
+	t.Parallel()
+	x := openCouncil(t, 1)
+	x.say(approving(x.rosterOf(1, 2)), 1)
+	for i := 0; i < 18 && !x.AmendmentIsFinal(); i++ {
+		x.together(nil, 1)
+	}
+	if x.say(x.upgraded, 1); !x.seating.Earlier() && len(x.seated(2)) > 0 {
+		t.Error("the new member may not know the rules")
+	}
+}
+
+func TestANewcomerPledgesAgainOnceTheRulesHaveChanged(t *testing.T) {
+	t.Parallel()
+	x := openCouncil(t, 1)
+	x.unstarted = []int{1, 2}
+	x.say(approving(x.rosterOf(1, 2)), 1)
+	for i := 0; i < 20 && len(x.progress.Pledged) == 0; i++ {
+		x.apply(x.memberReport(1, nil))
+		if h := x.Handover(); h != nil {
+			x.apply(Entry{Pledge: must(h.Pledge(x.network.EraID(), seedOf("member", 2)))})
+		}
+	}
+	if len(x.progress.Pledged) != 1 {
+		t.Fatal("the pledges are those of", x.progress.Pledged)
+	}
+	x.apply(x.memberReport(1, x.upgraded))
+	x.unstarted = []int{2}
+	if x.run(nil, 1); x.seating.Earlier() || len(x.seated(2)) > 0 {
+		t.Error("the rules have not changed, or the old pledge has seated it")
+	}
+	x.unstarted = nil
+	if x.run(nil, 1); len(x.seated(2)) == 0 {
+		t.Error("a new pledge has not seated it")
+	}
+}

@@ -27,16 +27,3 @@ func TestOneMemberCannotHoldUpAChangeOfMembers(t *testing.T) {
 		t.Error("the amendment has not passed without member 4's pledge")
 	}
 }
-
-func TestAPledgeFromBeforeTheRulesChangedSeatsNobody(t *testing.T) {
-	t.Parallel()
-	knownbug.Open(t, 1604, "may not know the rules")
-	x := openCouncil(t, 1)
-	x.say(approving(x.rosterOf(1, 2)), 1)
-	for i := 0; i < 18 && !x.AmendmentIsFinal(); i++ {
-		x.together(nil, 1)
-	}
-	if x.say(x.upgraded, 1); !x.seating.Earlier() && len(x.seated(2)) > 0 {
-		t.Error("the new member may not know the rules")
-	}
-}

@@ -32,8 +32,9 @@ func (s *State) NotUpgraded() []record.Member {
 }
 
 // upgradeIsDue reports whether a threshold of members know the present rules, and any others are absent.
+// A change of members that can no longer be stopped passes first, so that its newcomers count.
 func (s *State) upgradeIsDue() bool {
-	if !s.seating.Earlier() {
+	if !s.seating.Earlier() || s.AmendmentIsFinal() && s.changesMembers() {
 		return false
 	}
 	roster, others := s.network.Roster(), s.NotUpgraded()
@@ -41,6 +42,12 @@ func (s *State) upgradeIsDue() bool {
 		return s.members[m.ID] == nil || s.now.Sub(s.members[m.ID].Clock) < absentAfter
 	}
 	return len(roster.Members)-len(others) >= int(roster.Threshold) && !slices.ContainsFunc(others, takesPart)
+}
+
+// upgrade ends the earlier rules. A pledge that was made under them does not show that its member knows the present ones.
+func (s *State) upgrade() {
+	s.seating.Upgrade()
+	s.progress.Pledged = nil
 }
 
 // maxMiscount bounds the search in Reconcile.
