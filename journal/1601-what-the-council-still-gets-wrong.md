@@ -4,9 +4,7 @@ An independent model's review of the code and of this journal listed these, but 
 
 | bug | what goes wrong | why it is open | test |
 |---|---|---|---|
-| 1285 | A portal's brief return restarts the council's 4 minutes but not the client's 5, so people pay for a relay that died with it | Keeping the silence's date through a short return would give up sound relays at a portal that flaps. The wait must restart only on word of that relay, which the ledger does not have. | [marked](../internal/seating/open_test.go) |
 | 1321 | With one gateway of two and one portal of two down, no successor gets its grant | If two of four may save, a restart must hear all four to outvote one liar. A fifth witness avoids it. The test shows the quorum only. | [marked](../internal/council/recovery/half_down_test.go) |
-| 1407 | A restore loses the identities since its backup and voids spare vouchers, and no restored home ever gets a successor | The lost history may have shown the home another relay that still lives, so a successor could break P5. | [marked](../internal/seating/open_test.go) |
 | 1411 | The limits on relays in a prefix are counted for each portal, so more portals let one /24 enrol more | Tags under a shared key would let one stolen portal and one member list every portal's prefixes. | [marked](../internal/portal/enrolment/shared_prefix_test.go) |
 | 1413 | The council's shared keys never change, so a threshold of any past council, or an old disk of a grown standalone, can open every relay's address | New keys need new home keys at every client. | [marked](../internal/council/state/open_test.go) |
 | 1418 | A council that reboots with clocks up to three days fast, and no portal that ran on, keeps that time for good | At the reboot it looks like an outage. Going back later would revive leases. | [marked](../internal/council/nettime/open_test.go) |
@@ -22,5 +20,3 @@ An independent model's review of the code and of this journal listed these, but 
 | 1464 | While members are saturated a question may reach only three, and hostile ones among them can delay a relay's watch | Not shown. The client stops at, and the portal needs, the same number of members, which was confirmed by reading. It takes saturated members and a hostile one that is quick; no such test was built. | none |
 | 1216 | Two void runs with starved servers returned expired registrations | Not shown, and not run again. The history blames a pause of the whole machine, for which `TestAPauseWhileAskingCannotTurnBackTheClock` and `TestTheTimeCatchesUpAfterMachinesWerePaused` now exist. That is not established. | none |
 | 1427 | Four faults were each seen once and never explained, among them two identities lost in a void trial of a restore | Not shown, and not run again. A home without its registration is what `giveHome` answers if `awaitRegistration` finds none in time. The other three were not looked into. | none |
-| 1603 | An identity from before the upgrade that never checks in again can get a second weekly pass with its key's negative, until it is forgotten | Its sign was never kept: see entry 1214. | [marked](../internal/seating/open_test.go) |
-| 1604 | A new member with the last release's program that pledges just before the last sitting member is upgraded is seated, and stops until it is upgraded; a council of under four stops with it | It is what is left of entry 1602. | [marked](../internal/council/state/open_test.go) |

@@ -820,6 +820,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1282](1282-service-clears-doubt.md) Short stalls added up to five minutes of doubt.
 - [1283](1283-each-fault-has-its-time.md) Other faults used up the 5 s that a path is given.
 - [1284](1284-a-session-needs-no-new-place.md) A full portal refused a client the place that it held.
+- [1285](1285-a-portals-brief-return.md) a portal's brief return restarted the council's wait.
 - [1286](1286-a-sibling-of-the-other-address-family.md) a sibling of the other address family.
 - [1287](1287-a-relay-behind-nat-with-no-stun-of-its-family.md) a relay behind NAT with no STUN of its family.
 - [1288](1288-a-sound-standby-was-given-up.md) a sound standby was given up every 4 minutes.
@@ -862,6 +863,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1404](1404-without-the-firewall.md) Without the firewall.
 - [1405](1405-a-link-was-changed-with-no-lock.md) a link was changed with no lock.
 - [1406](1406-expired-certificates.md) Expired certificates.
+- [1407](1407-successors-after-a-restore.md) a restored home never got a successor.
 - [1408](1408-a-lone-servers-restore-with-a-slow-clock.md) a lone server's restore with a slow clock.
 - [1409](1409-an-unannounced-nat64-prefix.md) an unannounced NAT64 prefix.
 - [1410](1410-forged-refusals-and-floods-over-udp.md) forged refusals and floods over UDP.
@@ -918,6 +920,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1544](1544-a-drain-missed-the-end-of-a-download.md) a drain missed the end of a download.
 - [1601](1601-what-the-council-still-gets-wrong.md) what the council still gets wrong.
 - [1602](1602-an-old-newcomer-stopped-the-council.md) a new member with an earlier program stopped the council.
+- [1603](1603-a-second-pass-for-an-old-identity.md) an old identity's negative got a second pass.
+- [1604](1604-a-pledge-from-before-the-rules-changed.md) a pledge from before the rules changed seated an old program.
 - [1621](1621-unreadable-files-outside-the-ledger-bug-1210.md) unreadable files outside the ledger (bug 1210).
 - [1661](1661-a-neighbour-in-the-tunnel.md) A neighbour in the tunnel.
 - [1681](1681-refusals-are-recorded.md) A full portal did not record two kinds of refusal (bug 462).

@@ -81,7 +81,7 @@ func (m *member) dispatch(ctx context.Context, from netip.AddrPort, req *message
 	case message.KindTag:
 		return m.tag(req)
 	case message.KindPass:
-		return m.signPass(req)
+		return m.signPass(ctx, req)
 	case message.KindRevocations:
 		return m.revocations(req)
 	case message.KindPrivate:

@@ -18,8 +18,7 @@ type home struct {
 	refills bucket
 	seats   [K]seat
 	term    uint32 // rises each time that a seat is given
-	// restored is set if the home comes from a backup. Its free seats may have
-	// been given away since the backup was made, so they are never given again.
+	// restored is set while the home's free seats may have been given away in a lost history: see restore.go.
 	restored  bool
 	needsIPv4 bool  // someone without IPv6 has joined
 	needsPort bool  // someone who cannot punch a hole may have joined

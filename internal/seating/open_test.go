@@ -9,17 +9,6 @@ import (
 	"example.com/hopscotch/internal/proto/timing"
 )
 
-func TestARestoredHomeGetsASuccessorOnceTheLostGrantsHaveRunOut(t *testing.T) {
-	knownbug.Open(t, 1407, "gets no successor")
-	n := found(t, 40, 1000)
-	home := n.homeOf(key('i', 0))
-	n.Restored(1)
-	n.pass(time.Duration(n.set.Ahead+2) * testEpoch)
-	if n.kill(home); !n.Refill(home) {
-		t.Error("the home gets no successor")
-	}
-}
-
 func TestAHomeOnAShiftOutlastsTheCouncilsOutage(t *testing.T) {
 	knownbug.Open(t, 1430, "runs out of grants")
 	n := found(t, 400, 20_000)
@@ -69,26 +58,13 @@ func TestNoHomeWaitsForAReserveThatIsTooSmallForIt(t *testing.T) {
 	n.expect(home, NoneWillCome, "after a minute")
 }
 
-func TestAPortalsBriefReturnDoesNotOutlastAClientsDoubt(t *testing.T) {
-	knownbug.Open(t, 1285, "still has the dead relay")
+func TestNobodyPaysForARelayThatDiesSoonAfterARestore(t *testing.T) {
+	knownbug.Open(t, 1407, "gets no successor")
 	n := found(t, 40, 1000)
 	home := n.homeOf(key('i', 0))
-	dead := n.expect(home, Seated, "at first")
-	n.tick(90*time.Second, dead.Portal)
-	n.tick(4 * time.Second)
-	n.tick(timing.DoubtBound-94*time.Second, dead.Portal)
-	if n.Refill(home); n.expect(home, Seated, "at last") == dead {
-		t.Error("when its people pay, the home still has the dead relay")
-	}
-}
-
-func TestTheNegativeOfAKeyThatNeverChecksInIsNoIdentity(t *testing.T) {
-	knownbug.Open(t, 1603, "still has the home")
-	n := &network{State: NewEarlier(testSettings(), 0), t: t}
-	n.must(n.Enrol(testRelay(0)))
-	who, home := n.redeem(Key{})
-	n.Upgrade()
-	if who[31] ^= 0x80; n.homeOf(who) == home {
-		t.Error("the key's negative still has the home")
+	n.Restored(1)
+	n.pass(testEpoch)
+	if n.kill(home); !n.Refill(home) {
+		t.Error("the home gets no successor")
 	}
 }

@@ -1,7 +1,6 @@
 package seating
 
 import (
-	"maps"
 	"time"
 
 	"example.com/hopscotch/internal/proto/timing"
@@ -89,7 +88,7 @@ func (s *State) NeedsRefill(id HomeID) bool {
 	case h == nil || s.AllSilent():
 		return false
 	case h.served():
-		return s.mayReplaceUnheard(h)
+		return s.longSilent(h.last().Portal) && s.mayReplace(h)
 	}
 	return h.deniedAt == notDenied || s.withinBudgets(h) && !s.mayStillServe(h)
 }
@@ -127,16 +126,13 @@ func (s *State) deny(h *home) {
 
 // stayAwake advances State.awake by the time that has passed, and dates what began meanwhile.
 func (s *State) stayAwake(passed int64) {
-	maps.DeleteFunc(s.silentSince, func(portal Key, _ int64) bool { return !s.silent[portal] || s.lost(portal) })
+	s.endSilences()
 	if passed == 0 || s.AllSilent() {
 		return
 	}
-	s.awake += min(passed, maxStep.Milliseconds())
-	for portal := range s.heard {
-		if _, dated := s.silentSince[portal]; s.silent[portal] && !dated {
-			s.silentSince[portal] = s.awake
-		}
-	}
+	step := min(passed, maxStep.Milliseconds())
+	s.awake += step
+	s.dateSilences(step)
 	for _, h := range s.undated {
 		if h.deniedAt == justDenied {
 			h.deniedAt = s.awake

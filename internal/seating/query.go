@@ -55,6 +55,12 @@ func (s *State) NeedsCheckIn(identity Key) bool {
 	return who.home != 0 && who.inHome() && (who.status == idle || uint64(who.seen) < s.epoch)
 }
 
+// NeedsSign reports whether an identity will be told from its key's negative only after a check-in.
+func (s *State) NeedsSign(identity Key) bool {
+	who := s.identityOf(identity)
+	return !s.earlier && who.home != 0 && who.sign == eitherSign
+}
+
 // SeenThisEpoch reports whether an identity was made, or has checked in, in the present epoch.
 func (s *State) SeenThisEpoch(identity Key) bool {
 	return uint64(s.identityOf(identity).seen) >= s.epoch

@@ -50,7 +50,9 @@ func (s *State) refillDue() {
 // if that should be tried again later.
 func (s *State) refill(h *home) bool {
 	if h.served() {
-		s.replaceUnheard(h)
+		if s.longSilent(h.last().Portal) {
+			s.replaceUnheard(h)
+		}
 		return true
 	}
 	awaitsSeat := slices.ContainsFunc(h.held, func(r *relay) bool { return r.absence == present })
@@ -64,11 +66,11 @@ func (s *State) refill(h *home) bool {
 	return awaitsSeat || h.retired() || h.restored
 }
 
-// replaceUnheard gives up h's relay if its portal has been silent too long. It may well
+// replaceUnheard gives up h's relay, whose portal has been silent too long. It may well
 // be working, so it stays unless another can take its place.
 func (s *State) replaceUnheard(h *home) {
 	old := h.last()
-	if !s.mayReplaceUnheard(h) {
+	if !s.mayReplace(h) {
 		return
 	}
 	if !s.hasSoundStandby(h) {
@@ -82,9 +84,7 @@ func (s *State) replaceUnheard(h *home) {
 	s.lose(old, s.doubtAt(old.Portal), false)
 }
 
-func (s *State) mayReplaceUnheard(h *home) bool {
-	return s.longSilent(h.last().Portal) && (s.hasSoundStandby(h) || s.withinBudgets(h))
-}
+func (s *State) mayReplace(h *home) bool { return s.hasSoundStandby(h) || s.withinBudgets(h) }
 
 // A charge is a budget from which a successor takes one token.
 type charge struct {

@@ -65,7 +65,6 @@ package seating
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"slices"
 
 	"example.com/hopscotch/internal/seating/table"
 )
@@ -108,14 +107,16 @@ type State struct {
 	doubt     bucket                // the use of Settings.DoubtfulRefills
 	changed   orderedMap[Key, bool] // see Changed
 
-	homes     orderedMap[HomeID, *home]
-	homesMade uint32
-	era       uint8  // see HomeID
-	waiting   []wait // homes without a relay, in order of due time
-	lanes     [lanes]lane
+	homes      orderedMap[HomeID, *home]
+	homesMade  uint32
+	era        uint8  // see HomeID
+	restoredAt uint64 // the value of epochsSeen at the last restore
+	waiting    []wait // homes without a relay, in order of due time
+	lanes      [lanes]lane
 
-	awake       int64          // see prospect.go
-	silentSince map[Key]int64  // by awake, for each portal that is silent
+	awake       int64         // see prospect.go
+	silentSince map[Key]int64 // by awake, for each portal that is silent, or lately was: see silence.go
+	troubles    map[Key]trouble
 	undated     []*home        // those that are justDenied
 	givenUp     map[Key]bucket // each portal's use of Settings.PortalRefills
 
@@ -127,6 +128,7 @@ type State struct {
 func New(set Settings, now int64) *State {
 	s := &State{set: set, now: max(now, set.Genesis), heard: map[Key]uint64{}, enrolled: map[Key]int{}, addresses: map[Key][]*relay{}}
 	s.awake, s.silentSince, s.givenUp = 1, map[Key]int64{}, map[Key]bucket{}
+	s.troubles = map[Key]trouble{}
 	s.epoch = set.epochAt(s.now)
 	s.founding = s.now + set.Probation.Milliseconds()
 	return s
@@ -168,6 +170,7 @@ func (s *State) beginEpoch(epoch uint64) {
 	s.epochsSeen++
 	for _, h := range s.homes.values {
 		s.reseat(h)
+		s.reclaimSeats(h)
 	}
 	s.sweepRelays()
 	if s.epochsSeen%sweepEvery == 0 {
@@ -187,34 +190,6 @@ func (s *State) excuse(epochs uint64) {
 			r.goneAt += away
 			r.seatedAt += away // so that it has served no longer: see chooseServing
 		}
-	}
-}
-
-// Restored records that the state has been put back to a backup, and that what
-// was decided after that backup is lost. Call it before time is advanced.
-//
-// In the lost history any home may have been given another relay, so none gets a successor,
-// and its clients move when its relay goes. Any relay may have been shown to a home, so none
-// counts as secret. A relay that had not yet used its seat may have been replaced unseen, so
-// it loses the seat: the home would otherwise learn one relay too many.
-func (s *State) Restored(era uint32) {
-	s.era = uint8(era)
-	for _, h := range slices.Clone(s.homes.values) {
-		h.restored = true
-		for i, st := range h.seats {
-			if st.unused {
-				h.held, st.relay.homes = without(h.held, st.relay), without(st.relay.homes, h)
-				h.seats[i] = seat{}
-			}
-		}
-		if !s.earlier {
-			s.reseat(h)
-		}
-		s.closeHome(h)
-	}
-	for _, r := range s.relays.values {
-		r.exposed = true
-		s.updateState(r)
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 // The formats of a snapshot, which also say what rules the state follows. See migrate.go for the first.
 const (
 	earlierFormat = 2
-	format        = 3 // identities have signs
+	format        = 3 // identities have signs, and restores and troubles have dates
 )
 
 // identitySize is what an identity takes in a snapshot.
@@ -153,7 +153,10 @@ func (c coder) tail(pooled *[MaybeBlocked + 1][]*relay) {
 		c.Bool(&r.PartTime)
 		c.Bool(&r.shift)
 	}
-	c.prospects()
+	if c.prospects(); !s.earlier {
+		c.U64(&s.restoredAt)
+		codeByPortal(c, s.troubles, func(t *trouble) { c.long(&t.began, &t.lastSilent) })
+	}
 }
 
 func (c coder) lanes(lanes []lane) {

@@ -57,7 +57,9 @@ func Judge(h Home, m message.Move, now time.Time) Verdict {
 // Decide is Judge as the ledger does it: the home first gets a successor, if it may have one.
 func Decide(s *seating.State, from record.Key, m message.Move, now time.Time) Verdict {
 	if id, known := s.HomeOf(from); known && Judge(Home{}, m, now) != Expired {
-		s.Refill(id)
+		if s.Refill(id); m.Reason == message.ForDoubt && Of(s, from).Relay == m.Relay {
+			s.RefillInDoubt(id)
+		}
 	}
 	return Judge(Of(s, from), m, now)
 }

@@ -6,6 +6,7 @@ import (
 	"example.com/hopscotch/internal/council/batch"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/pass"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
 )
@@ -16,6 +17,7 @@ type Entry struct {
 	HomeRequest  *message.HomeRequest
 	PortalEvents *control.Signed // holds control.Events
 	Pledge       *Pledge
+	PassRequest  *pass.Request // only of an identity that needs its sign: see seating.State.NeedsSign
 }
 
 func (e *Entry) Code(c *wire.Codec) {
@@ -24,8 +26,14 @@ func (e *Entry) Code(c *wire.Codec) {
 	wire.Option(c, &e.HomeRequest)
 	wire.Option(c, &e.PortalEvents)
 	wire.Option(c, &e.Pledge)
+	if e.PassRequest != nil || c.Reading() && c.More() { // The others keep the bytes that earlier programs know.
+		if c.Reading() {
+			e.PassRequest = new(pass.Request)
+		}
+		e.PassRequest.Code(c)
+	}
 	fields := 0
-	for _, set := range []bool{e.MemberReport != nil, e.HomeRequest != nil, e.PortalEvents != nil, e.Pledge != nil} {
+	for _, set := range []bool{e.MemberReport != nil, e.HomeRequest != nil, e.PortalEvents != nil, e.Pledge != nil, e.PassRequest != nil} {
 		if set {
 			fields++
 		}
@@ -56,6 +64,8 @@ func Verify(n *record.Network, raw []byte) error {
 		return nil
 	case e.HomeRequest != nil:
 		return batch.One(n.Roster(), CheckOf(n, e.HomeRequest))
+	case e.PassRequest != nil:
+		return e.PassRequest.Verify(n.ID())
 	case e.Pledge != nil: // whether its signer is in the amendment depends on the state, so Apply checks that
 		if !e.Pledge.From.Verify(e.Pledge.statement(n.EraID()), e.Pledge.Signature) {
 			return record.ErrForged

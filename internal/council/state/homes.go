@@ -8,6 +8,7 @@ import (
 	"example.com/hopscotch/internal/council/moves"
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/pass"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/seating"
 )
@@ -70,6 +71,15 @@ func (s *State) applyHomeRequest(c *message.HomeRequest) Outcome {
 	if id, hint := s.seating.Redeem(redemption); id == 0 {
 		return Outcome{Retry: max(hint, time.Second)}
 	}
+	return Outcome{}
+}
+
+// applyPassRequest settles whether a key or its negative is the identity. Any other is refused, as an earlier program refuses all.
+func (s *State) applyPassRequest(q *pass.Request) Outcome {
+	if !s.seating.NeedsSign(q.Identity) {
+		return Outcome{Refused: true}
+	}
+	s.seating.CheckIn(q.Identity)
 	return Outcome{}
 }
 

@@ -141,6 +141,8 @@ func (s *State) Apply(block record.Hash, raw [][]byte) (*Effects, []byte) {
 		homeless := e.HomeRequest != nil && !s.hasHome(e.HomeRequest.Identity)
 		switch {
 		case e.MemberReport != nil, e.Pledge != nil, effects.Outcomes[i].Refused:
+		case e.PassRequest != nil:
+			effects.Outcomes[i] = s.applyPassRequest(e.PassRequest)
 		case !s.Founded(), OfferIsTooOld(s.network, e.HomeRequest):
 			effects.Outcomes[i].Retry = time.Second
 		case e.HomeRequest != nil:
@@ -154,7 +156,7 @@ func (s *State) Apply(block record.Hash, raw [][]byte) (*Effects, []byte) {
 	}
 	s.applyWanted(wanted)
 	if len(raw) > 0 && s.upgradeIsDue() { // An empty block has no digest to stop an earlier program by.
-		s.seating.Upgrade()
+		s.upgrade()
 	}
 	s.logSeatingChanges()
 	effects.Changed, s.changed = s.changed, nil

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/pass"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/testbed/tier"
@@ -44,6 +45,9 @@ func TestAStateThatIsLoadedIsTheStateThatWasSaved(t *testing.T) {
 				fail(err)
 			}
 			hash, block := w.block()
+			if len(w.asked) > 0 { // The last release cannot walk these, and they use up no draw.
+				block = append(block, Entry{PassRequest: &pass.Request{Identity: w.asked[i%len(w.asked)].Identity}})
+			}
 			effects, digest := w.Apply(hash, encoded(block))
 			if twin.seating.Earlier() {
 				continue
@@ -131,7 +135,8 @@ func (c coverage) add(e Entry) {
 }
 
 // inert are the fields that a founded state ignores, or only stores.
-var inert = []string{"MemberReport.Salt", "HomeRequest.ReplyKey", "HomeRequest.Signature", "Event.Attachment", "Event.Commitment", "Event.ContactBackup"}
+var inert = []string{"MemberReport.Salt", "HomeRequest.ReplyKey", "HomeRequest.Signature", "Event.Attachment", "Event.Commitment", "Event.ContactBackup",
+	"Request.Week", "Request.Holder", "Request.Signature"}
 
 func (c coverage) fields(of any) {
 	v := reflect.ValueOf(of)

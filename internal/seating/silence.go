@@ -1,0 +1,63 @@
+package seating
+
+import (
+	"maps"
+
+	"example.com/hopscotch/internal/proto/timing"
+)
+
+// A client's doubt runs on through a portal's brief return, which says nothing of the relay. So must the council's wait.
+
+// A trouble is a run of a portal's silences, by State.awake. It ends once the portal has been heard
+// for timing.Minute without a break, in which it will have judged every relay that was asked about.
+type trouble struct{ began, lastSilent int64 }
+
+// endSilences forgets the silences that are over.
+func (s *State) endSilences() {
+	maps.DeleteFunc(s.troubles, func(portal Key, t trouble) bool {
+		return s.awake-t.lastSilent >= timing.Minute.Milliseconds() || s.lost(portal)
+	})
+	maps.DeleteFunc(s.silentSince, func(portal Key, since int64) bool {
+		_, troubled := s.troubles[portal]
+		return !s.silent[portal] && (!troubled || since == dismissed) || s.lost(portal)
+	})
+}
+
+// dateSilences accounts for a step of State.awake. Time in which a portal is heard is taken off its
+// silence, so short silences at a portal that mostly works never add up to a long one.
+func (s *State) dateSilences(step int64) {
+	for portal := range s.heard {
+		switch since, dated := s.silentSince[portal]; {
+		case s.silent[portal] && !dated:
+			s.silentSince[portal] = s.awake
+		case !s.silent[portal] && dated:
+			s.silentSince[portal] = min(since+2*step, s.awake)
+		}
+		if s.silent[portal] && !s.earlier {
+			t, troubled := s.troubles[portal]
+			if t.lastSilent = s.awake; !troubled {
+				t.began = s.awake
+			}
+			s.troubles[portal] = t
+		}
+	}
+}
+
+// RefillInDoubt follows Refill, for a home in which someone is about to pay because their doubt has run out. If its portal has
+// been in trouble for timing.SilenceBound, that counts as one silence, however much of the time it was heard.
+func (s *State) RefillInDoubt(id HomeID) {
+	h := s.homes.get(id)
+	if h == nil || !h.served() {
+		return
+	}
+	portal := h.last().Portal
+	if t, troubled := s.troubles[portal]; !troubled || s.awake-t.began < timing.SilenceBound.Milliseconds() {
+		return
+	}
+	defer s.SetSilent(s.silent)
+	silent := map[Key]bool{}
+	maps.Copy(silent, s.silent)
+	silent[portal] = true
+	s.SetSilent(silent)
+	s.replaceUnheard(h)
+}
