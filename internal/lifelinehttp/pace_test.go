@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
-
-	"example.com/hopscotch/internal/knownbug"
 )
 
 // A paced upstream is charged as package lifeline does it.
@@ -22,7 +20,6 @@ type paced struct {
 func (p paced) Charge(ctx context.Context, n int) error { return p.WaitN(ctx, n) }
 
 func TestPushesThatAreGivenUpAreHeldToTheRate(t *testing.T) {
-	knownbug.Open(t, 1245, "bytes passed in 10 s")
 	synctest.Test(t, func(t *testing.T) {
 		const perSecond, size = 64_000, 16_000
 		near, far := net.Pipe()

@@ -88,12 +88,26 @@ func (s *Server) serve(ctx context.Context, q *request, size int) (*answer, erro
 		return nil, ErrBusy
 	}
 	st.abandon.Reset(abandonAfter)
-	a, err := st.serve(ctx, q)
-	if err == nil { // Repeats are charged too, since each costs the operator as much.
-		err = st.upstream.Charge(ctx, overhead+size+len(a.Data))
-	}
+	a, err := st.chargeAndServe(ctx, q, size)
 	if refusal, refused := errors.AsType[Refusal](err); refused && refusal != ErrBusy {
 		st.end()
+	}
+	return a, err
+}
+
+// chargeAndServe has bytes paid for before they pass, either way, since a client may give up
+// a request while it waits. Repeats are charged too: each costs the operator as much.
+func (s *stream) chargeAndServe(ctx context.Context, q *request, size int) (*answer, error) {
+	owed := overhead + size
+	if len(q.Data) > 0 {
+		if err := s.upstream.Charge(ctx, owed); err != nil {
+			return nil, err
+		}
+		owed = 0
+	}
+	a, err := s.serve(ctx, q)
+	if owed += len(a.Data); err == nil && owed > 0 {
+		err = s.upstream.Charge(ctx, owed)
 	}
 	return a, err
 }
