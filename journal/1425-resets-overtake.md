@@ -1,9 +1,13 @@
 # 1425: A reset can overtake the bytes before it
 
-**Found by.** A model's reading of what the journal and docs admit.
+**Found by** a model's reading of what the journal and docs admit.
 
-**Shown.** A program that reads late got 119,296 of 200,000 bytes, and then an error. An answer of 10 KB crossed the tunnel whole in 200 tries.
+**How it showed.** A program that reads late got 119,296 of 200,000 bytes, and then an error.
 
-**Still open.** `Join` would have to wait for the kernel before it resets, without hanging a program that is stuck in a write. That was not tried. The loss of half-closed streams at 256 is fixed: see [1402](1402-closed-streams-hold-no-place.md).
+**Cause.** `Join` reset the socket as soon as the other end had failed, and the kernel then drops what it has yet to send. The plain HTTP proxy and the stack behind `--tun` did the same.
 
-**Test.** `TestAnAnswerThatIsFollowedByAResetCanBeRead`, marked.
+**Fix.** The reset waits until those bytes are acknowledged (`tunnel.Flush`), unless they stand still for an hour at a program, or for 5 s at a site. A program that has sent bytes which nobody will read may be stuck in a write, so it gets 8 s. Systems that do not tell what they hold remain in [1424](1424-uploads-left-to-the-kernel.md). For half-closed streams at 256, see [1402](1402-closed-streams-hold-no-place.md).
+
+**Cost.** A reset comes up to a second after the last bytes were taken. A program that never reads holds a socket for an hour, or until the proxy needs it.
+
+**Tests.** `TestAnAnswerThatIsFollowedByAResetCanBeRead`, `TestAResetDoesNotOvertakeAnAnswer` in `proxy` and `device`, and `TestAResetReachesAProgramThatIsStuckInAWrite`.

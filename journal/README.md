@@ -789,6 +789,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1242](1242-names-that-amazon-resolves-privately.md) names that Amazon resolves privately.
 - [1243](1243-two-final-dots.md) two final dots.
 - [1244](1244-braids-are-rationed.md) A braid escaped the ration.
+- [1245](1245-cancelled-pushes.md) Cancelled pushes escaped the lifeline's rate.
 - [1251](1251-unguarded-direct-connections.md) Unguarded direct connections.
 - [1252](1252-a-list-that-widened.md) A list that widened.
 - [1253](1253-names-that-chromium-looked-up.md) Names that Chromium looked up.
@@ -831,6 +832,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1301](1301-one-reset-between-two-portals.md) One reset between two portals ended every handover.
 - [1302](1302-handovers-behind-a-transfer.md) Handovers behind a slow transfer were reset.
 - [1303](1303-handovers-between-families-and-at-256.md) Handovers between address families, and with 256 connections.
+- [1304](1304-a-request-on-a-lost-session.md) A request was put on a session that its portal had given up.
 - [1305](1305-a-dot-in-a-mailbox.md) a dot in a mailbox.
 - [1306](1306-referrals-and-long-answers.md) referrals and long answers.
 - [1307](1307-strands-are-no-handshakes.md) Braids filled a capped relay's lane for handshakes.

@@ -1,9 +1,11 @@
 package device
 
 import (
+	"context"
 	"io"
 	"net"
 	"syscall"
+	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip"
 	"gvisor.dev/gvisor/pkg/tcpip/adapters/gonet"
@@ -69,6 +71,17 @@ func (c *programConn) endTurn() {
 
 func (c *programConn) Abort() { c.endpoint.Abort() }
 
+// Flush implements [tunnel.Flusher]. The program has room for all that the stack holds, so its reading is not waited for.
+func (c *programConn) Flush(patience time.Duration) {
+	ctx, cancel := context.WithTimeout(context.Background(), min(patience, flushTimeout))
+	defer cancel()
+	for !c.Fate().Gone() && c.windows.unacknowledged(c.window) && host.Await(ctx, flushTimeout, c.window.changed, nil) {
+	}
+}
+
+// flushTimeout leaves time for a packet to be lost several times over.
+const flushTimeout = 5 * time.Second
+
 func (c *programConn) Fate() tunnel.Fate {
 	switch tcp.EndpointState(c.endpoint.State()) {
 	case tcp.StateError:
@@ -117,6 +130,7 @@ func (s pacedSite) Taken() int64 {
 	return 0
 }
 
-func (s pacedSite) Abort()            { tunnel.Abort(s.Conn) }
-func (s pacedSite) Fate() tunnel.Fate { return tunnel.FateOf(s.Conn) }
-func (s pacedSite) CloseWrite() error { return tunnel.CloseWrite(s.Conn) }
+func (s pacedSite) Abort()                       { tunnel.Abort(s.Conn) }
+func (s pacedSite) Fate() tunnel.Fate            { return tunnel.FateOf(s.Conn) }
+func (s pacedSite) CloseWrite() error            { return tunnel.CloseWrite(s.Conn) }
+func (s pacedSite) Flush(patience time.Duration) { tunnel.Flush(s.Conn, patience) }

@@ -227,3 +227,15 @@ func TestABatchOfDatagramsIsCarried(t *testing.T) {
 		}
 	}
 }
+
+func TestAResetDoesNotOvertakeAnAnswer(t *testing.T) {
+	const size = 300_000
+	m := newMachine(t)
+	for range 50 {
+		program, site := m.connect()
+		go func() { site.Write(make([]byte, size)); site.Abort() }()
+		if n, err := io.Copy(io.Discard, program); n != size || !errors.Is(err, syscall.ECONNRESET) {
+			t.Fatalf("the program got %d bytes, and then %v", n, err)
+		}
+	}
+}

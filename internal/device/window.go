@@ -97,6 +97,13 @@ func (ws *windows) room(w *window, given int) int {
 	return min(w.size, ws.shareLocked()) - held
 }
 
+// unacknowledged reports whether the stack still holds bytes for w.
+func (ws *windows) unacknowledged(w *window) bool {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	return int32(w.next-w.acked) > 0
+}
+
 // share returns what each connection may now hold.
 func (ws *windows) share() int {
 	ws.mu.Lock()

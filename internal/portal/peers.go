@@ -19,6 +19,7 @@ import (
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/tunnel/tunnelserver"
 	"example.com/hopscotch/internal/uplink"
@@ -39,7 +40,22 @@ type peer struct {
 	streams  *quota.Pool                      // places on to
 	wanted   chan struct{}                    // signalled when a client waits for to
 	dialled  host.Notifier                    // when to has opened, or failed to
-	refused  atomic.Bool                      // by its machine, at the last dial
+	refusals atomic.Pointer[refusals]         // nil unless its machine refused the last dial
+}
+
+// refusals is an unbroken run of dials that were refused.
+type refusals struct{ first, last time.Time }
+
+func (peer *peer) noteDial(err error) {
+	if !errors.Is(err, syscall.ECONNREFUSED) {
+		peer.refusals.Store(nil)
+		return
+	}
+	run := refusals{time.Now(), time.Now()}
+	if before := peer.refusals.Load(); before != nil {
+		run.first = before.first
+	}
+	peer.refusals.Store(&run)
 }
 
 // peer returns another portal, or nil if the roster does not list it.
@@ -72,7 +88,7 @@ func (p *portal) keepUplinkTo(ctx context.Context, peer *peer) {
 			continue
 		}
 		t, err := p.dialEnroller(ctx, listed.Operator, enroller.Addr.String())
-		if peer.refused.Store(errors.Is(err, syscall.ECONNREFUSED)); err != nil {
+		if peer.noteDial(err); err != nil {
 			continue
 		}
 		opened, stop := time.Now(), context.AfterFunc(ctx, t.Close)
@@ -111,15 +127,19 @@ func (peer *peer) rest(ctx context.Context, wait time.Duration) bool {
 
 // reach returns the uplink to the peer, after the next dial if there is none. [tunnel.ErrRefused] has
 // the client end its session there, so no earlier dial may cause it: the peer may have started since.
+// Nor may refusals that have yet to outlast a passing fault, since a firewall can send them too.
 func (peer *peer) reach(ctx context.Context) (*uplink.Uplink, error) {
-	if dialled := peer.dialled.Next(); !peer.to.Load().Open() {
+	ctx, cancel := context.WithTimeout(ctx, uplink.Timeout) // Its enroller may not be known yet.
+	defer cancel()
+	for dialled := peer.dialled.Next(); !peer.to.Load().Open() && ctx.Err() == nil; dialled = peer.dialled.Next() {
 		host.Wake(peer.wanted)
 		select {
 		case <-dialled:
-			if peer.refused.Load() {
+			if run := peer.refusals.Load(); run == nil {
+				cancel()
+			} else if run.last.Sub(run.first) >= timing.Settle {
 				return nil, tunnel.ErrRefused
 			}
-		case <-time.After(uplink.Timeout): // Its enroller may not be known yet.
 		case <-ctx.Done():
 		}
 	}

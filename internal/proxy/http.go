@@ -317,7 +317,7 @@ func (c *programConn) Write(p []byte) (int, error) {
 func (c *programConn) Close() error {
 	defer c.markClosed()
 	if c.midAnswer.Load() {
-		c.Abort()
+		tunnel.AbortAfterAnswer(c.Conn)
 	}
 	return c.Conn.Close()
 }

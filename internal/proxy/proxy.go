@@ -18,6 +18,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proxy/flows"
 	"example.com/hopscotch/internal/tunnel"
 )
@@ -26,8 +27,7 @@ const (
 	maxConns = 1024
 	// maxStrangers bounds the connections that have yet to give the password. They have places of their own.
 	maxStrangers = 512
-	// maxLingering bounds those that only wait for a program to read the end of a download.
-	maxLingering     = maxConns / 4
+
 	handshakeTimeout = 30 * time.Second
 	// dialTimeout is how long a program is kept waiting for a tunnel.
 	dialTimeout = 2 * time.Minute
@@ -58,7 +58,7 @@ type Proxy struct {
 	// These are set by Serve.
 	flows      *flows.Table
 	strangers  *strangerList
-	lingering  chan struct{} // see [tunnel.Linger]
+	giveWay    chan struct{} // see waitingRoom
 	largeHeads chan struct{} // holds one for each: see [answerHead]
 }
 
@@ -75,7 +75,7 @@ func (p Proxy) Serve(ctx context.Context, ln net.Listener) error {
 		<-ctx.Done()
 		ln.Close()
 	})
-	p.strangers, p.lingering = new(strangerList), make(chan struct{}, maxLingering)
+	p.strangers, p.giveWay = new(strangerList), make(chan struct{})
 	p.largeHeads = make(chan struct{}, maxLargeHeads)
 	origins := p.newTransport()
 	defer origins.CloseIdleConnections()
@@ -86,7 +86,11 @@ func (p Proxy) Serve(ctx context.Context, ln net.Listener) error {
 	}
 	slots := make(chan struct{}, places)
 	for {
-		slots <- struct{}{}
+		select {
+		case slots <- struct{}{}:
+		default:
+			p.awaitSlot(slots)
+		}
 		conn, err := ln.Accept()
 		switch {
 		case err == nil:
@@ -109,6 +113,30 @@ func (p Proxy) Serve(ctx context.Context, ln net.Listener) error {
 			time.Sleep(50 * time.Millisecond)
 		}
 	}
+}
+
+// awaitSlot takes one when all are in use. A connection that only waits for its program to read the last bytes gives way.
+func (p Proxy) awaitSlot(slots chan<- struct{}) {
+	select {
+	case slots <- struct{}{}:
+	case p.giveWay <- struct{}{}:
+		slots <- struct{}{}
+	}
+}
+
+// waitingRoom is a [tunnel.WaitingRoom].
+func (p Proxy) waitingRoom(ctx context.Context, wait func(context.Context)) {
+	ctx, leave := context.WithCancel(ctx)
+	defer leave()
+	go func() {
+		defer leave()
+		host.Sleep(ctx, time.Second) // A program that is reading needs no longer.
+		select {
+		case <-p.giveWay:
+		case <-ctx.Done():
+		}
+	}()
+	wait(ctx)
 }
 
 // A strangerList has the connections that have yet to give the password, the oldest first.
@@ -169,7 +197,7 @@ func endOf(addr net.Addr) netip.AddrPort {
 
 // serve tells the protocols apart by their first byte. It calls admitted once the program has given any password needed.
 func (p Proxy) serve(ctx context.Context, raw net.Conn, origins http.RoundTripper, admitted func()) {
-	raw = tunnel.LingerForProgram(ctx, tunnel.Guard(raw), p.lingering)
+	raw = tunnel.LingerForProgram(tunnel.Guard(raw), p.waitingRoom)
 	defer func() {
 		if ctx.Err() != nil {
 			tunnel.Abort(raw)
@@ -238,7 +266,8 @@ type bufferedConn struct {
 	in *bufio.Reader
 }
 
-func (c bufferedConn) Read(p []byte) (int, error) { return c.in.Read(p) }
-func (c bufferedConn) Abort()                     { tunnel.Abort(c.Conn) }
-func (c bufferedConn) Fate() tunnel.Fate          { return tunnel.FateOf(c.Conn) }
-func (c bufferedConn) CloseWrite() error          { return tunnel.CloseWrite(c.Conn) }
+func (c bufferedConn) Read(p []byte) (int, error)   { return c.in.Read(p) }
+func (c bufferedConn) Abort()                       { tunnel.Abort(c.Conn) }
+func (c bufferedConn) Fate() tunnel.Fate            { return tunnel.FateOf(c.Conn) }
+func (c bufferedConn) CloseWrite() error            { return tunnel.CloseWrite(c.Conn) }
+func (c bufferedConn) Flush(patience time.Duration) { tunnel.Flush(c.Conn, patience) }

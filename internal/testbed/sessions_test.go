@@ -13,7 +13,6 @@ import (
 // The relay restarts, so the portal's two minutes begin before the client's.
 func TestARequestThatWaitedForTheLineIsNotPutOnALostSession(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, 1304, "was accepted, and then")
 	testbed.Run(t, testbed.Plan{}, func(w *testbed.World) {
 		p := w.People[0]
 		heal := w.CutOff(p)
@@ -34,13 +33,22 @@ func TestARequestThatWaitedForTheLineIsNotPutOnALostSession(t *testing.T) {
 
 func TestAConnectionOutlastsABriefRefusalBetweenItsPortals(t *testing.T) {
 	t.Parallel()
+	outlastRefusal(t, 4*time.Second)
+}
+
+func TestAConnectionOutlastsALongRefusalBetweenItsPortals(t *testing.T) {
+	t.Parallel()
 	knownbug.Open(t, 1702, "the connection broke")
+	outlastRefusal(t, 20*time.Second)
+}
+
+func outlastRefusal(t *testing.T, lasts time.Duration) {
 	testbed.Run(t, testbed.Plan{}, func(w *testbed.World) {
 		p := w.People[0]
 		leaveFirstPortal(w, p)
 		p.AwaitRelay(failoverWithin)
 		heal := w.Between(w.Portals[0], w.Portals[1], memnet.Fault{Reset: true})
-		time.Sleep(4 * time.Second)
+		time.Sleep(lasts)
 		heal()
 		if p.AwaitRelay(failoverWithin); p.Broken() > 0 {
 			w.T.Error("the connection broke")

@@ -178,7 +178,7 @@ func (c *Client) Changed() <-chan struct{} { return c.changed }
 
 // Open opens a stream to target, a "host:port" that the portal resolves. It does not
 // wait for the portal: a [Refusal] comes from the stream's Read. While the client is
-// Down it returns [ErrDown].
+// Down it returns [ErrDown]. Only if the portal may have given the session up does it wait to hear that it has not.
 func (c *Client) Open(ctx context.Context, target string) (*Stream, error) {
 	c.mu.Lock()
 	c.lastUse = time.Now()
@@ -200,22 +200,36 @@ func (c *Client) Bulletin(ctx context.Context, name string, limit int64) ([]byte
 }
 
 func (c *Client) open(ctx context.Context, target string) (*Stream, error) {
-	if err := ctx.Err(); err != nil {
-		return nil, err
+	for ctx.Err() == nil {
+		stream, doubt, err := c.openUnlessInDoubt(target)
+		if doubt == nil {
+			return stream, err
+		}
+		select {
+		case <-doubt:
+		case <-ctx.Done():
+		}
 	}
+	return nil, ctx.Err()
+}
+
+func (c *Client) openUnlessInDoubt(target string) (_ *Stream, doubt <-chan struct{}, _ error) {
 	c.mu.Lock() // throughout, or the session might be found finished just before it has the stream
 	defer c.mu.Unlock()
 	s := c.present
-	if s == nil || s.status().State == Down {
-		return nil, ErrDown
+	if s == nil {
+		return nil, nil, ErrDown
+	}
+	if doubt = s.stream.InDoubt(); doubt != nil || s.status().State == Down {
+		return nil, doubt, ErrDown
 	}
 	stream, err := s.open(target)
 	if err != nil && s.status().State == Down {
-		return nil, ErrDown
+		return nil, nil, ErrDown
 	} else if err == nil {
 		stream.moved = c.moved.Next()
 	}
-	return stream, err
+	return stream, nil, err
 }
 
 // Time returns what the portal knows of the network's time, which may be

@@ -51,10 +51,7 @@ func TestASocketThatHoldsTheEndOfAnUploadStaysOpen(t *testing.T) {
 // The site has a small window, has finished sending, and never reads.
 func TestSocketsThatWaitForOneSiteDoNotFillASession(t *testing.T) {
 	w := newWorld(t)
-	small := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error {
-		return raw.Control(func(fd uintptr) { syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 2048) })
-	}}
-	ln := must(small.Listen(w.ctx, "tcp", "127.0.0.1:0"))
+	ln := listenWithSmallWindow(w.ctx)
 	defer ln.Close()
 	go func() {
 		for site, err := ln.Accept(); err == nil; site, err = ln.Accept() {
@@ -73,4 +70,11 @@ func TestSocketsThatWaitForOneSiteDoNotFillASession(t *testing.T) {
 		stream.Close()
 	}
 	w.checkEcho(c, 10)
+}
+
+func listenWithSmallWindow(ctx context.Context) net.Listener {
+	small := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error {
+		return raw.Control(func(fd uintptr) { syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 2048) })
+	}}
+	return must(small.Listen(ctx, "tcp", "127.0.0.1:0"))
 }

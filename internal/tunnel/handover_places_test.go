@@ -3,12 +3,9 @@ package tunnel_test
 import (
 	"testing"
 	"time"
-
-	"example.com/hopscotch/internal/knownbug"
 )
 
 func TestAHandoverNeedsNoneOfItsSessionsPlaces(t *testing.T) {
-	knownbug.Open(t, 1303, "the connection at the other portal stands still")
 	m := newMesh(t, 2)
 	c, _ := m.start()
 	for range 255 {

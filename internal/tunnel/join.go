@@ -79,7 +79,7 @@ func (p *Progress) Check() (moved, waiting bool) {
 }
 
 // Join copies between a and b, both ways, and then closes them. It passes on a
-// half-close as one, and a failure as a reset, so that a download that was cut
+// half-close as one, and a failure as a reset behind the bytes that came, so that a download that was cut
 // short never looks complete. It returns the first error in reading.
 // For that, a TCP connection must come from [Guard]. As on a direct connection, an end
 // that has finished sending can wait for its answer for as long as it is there.
@@ -89,8 +89,8 @@ func (p *Progress) Check() (moved, waiting bool) {
 func Join(a, b net.Conn) error {
 	var moved atomic.Bool
 	ended := make(chan ending, 2)
-	go func() { ended <- copyOneWay(a, b, a.Write, &moved) }()
-	go func() { ended <- copyOneWay(b, a, writerFor(b, a), &moved) }()
+	go func() { ended <- copyOneWay(a, b, a.Write, &moved, stallCheck) }()
+	go func() { ended <- copyOneWay(b, a, writerFor(b, a), &moved, leftStall) }()
 	defer a.Close()
 	defer b.Close()
 
@@ -99,6 +99,7 @@ func Join(a, b net.Conn) error {
 		Abort(b)
 	}
 	first := <-ended
+	first.flushIfFailed()
 	defer first.abortIfShort()
 	// What has no halves is gone altogether, so the other direction has nothing to wait for.
 	if _, hasHalves := first.dst.(halfCloser); first.readErr != nil || !hasHalves {
@@ -113,6 +114,7 @@ func Join(a, b net.Conn) error {
 	for {
 		select {
 		case second := <-ended:
+			second.flushIfFailed()
 			if second.abortIfShort(); second.readErr != nil {
 				abort()
 			}
@@ -133,6 +135,14 @@ type ending struct {
 	dst, src net.Conn
 	whole    bool // dst has been given all of the bytes, and their end
 	readErr  error
+	patience time.Duration // for dst to take what came before that
+}
+
+func (e ending) flushIfFailed() {
+	if e.readErr != nil {
+		Abort(e.src)
+		Flush(e.dst, e.patience)
+	}
 }
 
 func (e ending) abortIfShort() {
@@ -143,7 +153,7 @@ func (e ending) abortIfShort() {
 
 // copyOneWay leaves dst open if a write fails, so that the other direction can still
 // deliver what dst sent before it closed.
-func copyOneWay(dst, src net.Conn, write func([]byte) (int, error), moved *atomic.Bool) ending {
+func copyOneWay(dst, src net.Conn, write func([]byte) (int, error), moved *atomic.Bool, patience time.Duration) ending {
 	var n int // of the latest read
 	pass := func(buf []byte) (readErr, writeErr error) {
 		n, readErr = src.Read(buf)
@@ -175,7 +185,7 @@ func copyOneWay(dst, src net.Conn, write func([]byte) (int, error), moved *atomi
 		case err == io.EOF:
 			return ending{dst: dst, src: src, whole: CloseWrite(dst) == nil}
 		case err != nil:
-			return ending{dst: dst, src: src, readErr: WithoutAddress(err)}
+			return ending{dst: dst, src: src, readErr: WithoutAddress(err), patience: patience}
 		}
 	}
 }

@@ -1,9 +1,9 @@
-//go:build !linux
+//go:build !linux && !darwin
 
 package tunnel
 
-// unsent cannot tell on this system.
-func unsent(tcpSocket) int { return 0 }
+// This system does not tell what it holds for a socket.
 
-// unread cannot tell on this system.
-func unread(tcpSocket) int { return 0 }
+func unsent(tcpSocket) int         { return 0 }
+func unacknowledged(tcpSocket) int { return 0 }
+func unread(tcpSocket) int         { return 0 }

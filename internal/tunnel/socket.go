@@ -27,6 +27,7 @@ func Guard(conn net.Conn) net.Conn {
 	limitUnsent(tcp)
 	s := &socket{Conn: tcp, tcp: tcp}
 	s.whole, s.markWhole = context.WithCancel(context.Background())
+	s.open, s.markClosed = context.WithCancel(context.Background())
 	return s
 }
 
@@ -50,6 +51,9 @@ type socket struct {
 
 	whole     context.Context // ends once the kernel has been given all of the bytes, and their end
 	markWhole func()
+
+	open       context.Context
+	markClosed func()
 }
 
 func (s *socket) Read(p []byte) (int, error) {
@@ -115,10 +119,14 @@ func (s *socket) CloseWrite() error {
 // Close lets the other end read all that was written, unless Abort came first.
 func (s *socket) Close() error {
 	s.closing.Do(func() { s.tcp.SetLinger(-1) })
+	defer s.markClosed()
 	return s.tcp.Close()
 }
 
-func (s *socket) Abort() { s.closing.Do(func() { Abort(s.tcp) }) }
+func (s *socket) Abort() {
+	s.closing.Do(func() { Abort(s.tcp) })
+	s.markClosed()
+}
 
 // Bequeath closes a connection from [Guard] to which the last bytes are being copied. The kernel is told to take them all,
 // and goes on sending them for some minutes. If it has not been given their end within patience, the connection is reset.
@@ -135,52 +143,4 @@ func Bequeath(conn net.Conn, patience time.Duration) {
 func AllSent(conn net.Conn) bool {
 	s, ok := conn.(*socket)
 	return !ok || unsent(s.tcp) == 0
-}
-
-// Linger makes the Close of a connection from [Guard] wait until the kernel has sent everything, since it soon
-// drops a closed socket whose reader is slow. It gives up if ctx ends, or if the bytes stand still for [leftStall].
-// It takes a place in places while it waits, and does not wait if there is none.
-func Linger(ctx context.Context, conn net.Conn, places chan struct{}) net.Conn {
-	if s, ok := conn.(*socket); ok {
-		return lingering{s, ctx, places, leftStall}
-	}
-	return conn
-}
-
-// LingerForProgram is [Linger], but soon gives up on an end that has sent bytes which nobody will read.
-// That may be stuck in a write, and only the reset tells it. A site gets longer, since its upload's sender could not be told.
-func LingerForProgram(ctx context.Context, conn net.Conn, places chan struct{}) net.Conn {
-	if s, ok := conn.(*socket); ok {
-		return lingering{s, ctx, places, stallCheck}
-	}
-	return conn
-}
-
-type lingering struct {
-	*socket
-	ctx    context.Context
-	places chan struct{}
-	// unreadStall takes the place of leftStall while the other end's bytes are unread.
-	unreadStall time.Duration
-}
-
-func (l lingering) Close() error {
-	select {
-	case l.places <- struct{}{}:
-		defer func() { <-l.places }()
-	default:
-		return l.socket.Close()
-	}
-	l.closing.Do(func() { l.tcp.SetLinger(-1) }) // All has been written, so the kernel may finish if this process dies.
-	left, since := unsent(l.tcp), time.Now()
-	for pause := time.Millisecond; left > 0 && !disconnected(l.tcp); pause = min(2*pause, stallCheck) {
-		stalled := time.Since(since)
-		if stalled >= leftStall || stalled >= l.unreadStall && unread(l.tcp) > 0 || !host.Sleep(l.ctx, pause) {
-			break
-		}
-		if now := unsent(l.tcp); now < left {
-			left, since = now, time.Now()
-		}
-	}
-	return l.socket.Close()
 }

@@ -117,6 +117,7 @@ func (c *Conn) lose() {
 	c.timer.Stop()
 	host.Wake(c.sendable)
 	c.stream.expireUnlessResumed(c)
+	c.stream.news.Notify()
 	host.Wake(c.Changed)
 }
 
@@ -263,10 +264,12 @@ func (c *Conn) noteAnswer() {
 	}
 	if !c.answered || c.late {
 		c.answered, c.late = true, false
+		c.stream.news.Notify()
 		host.Wake(c.sendable)
 		host.Wake(c.Changed)
 	}
 	c.resetSilenceDeadlines()
+	c.stream.lastHeard = c.answeredAt
 }
 
 // resetSilenceDeadlines sets what happens if nothing more arrives: a client pings, and a portal gives up.

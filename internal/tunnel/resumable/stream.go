@@ -61,10 +61,14 @@ type Stream struct {
 	err      error       // why the stream has ended
 
 	lastDatagram time.Time
+	lastHeard    time.Time     // at a client, when a frame last arrived, or the stream began
+	news         host.Notifier // of a connection's first frame, and of its loss
 }
 
 // New returns a stream that has no connection yet.
-func New(payload Payload) *Stream { return &Stream{payload: payload, done: make(chan struct{})} }
+func New(payload Payload) *Stream {
+	return &Stream{payload: payload, done: make(chan struct{}), lastHeard: time.Now()}
+}
 
 // Done returns a channel that is closed once the stream has ended.
 func (s *Stream) Done() <-chan struct{} { return s.done }
@@ -116,6 +120,18 @@ func (s *Stream) attach(c *Conn, offset uint64) {
 	}
 	s.conn = c
 	c.start(s, offset)
+}
+
+// InDoubt returns nil, unless the portal has been silent for so long that it may have given the stream up,
+// and has yet to answer on the present connection. The channel is closed when that may have changed.
+func (s *Stream) InDoubt() <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	silence := max(time.Since(s.lastHeard), time.Since(s.lastHeard.Round(0))) // Only the wall's clock runs while a device sleeps.
+	if s.conn.answered || s.conn.lost() || silence < doubtAfter {
+		return nil
+	}
+	return s.news.Next()
 }
 
 // Disconnect closes the present connection. The stream waits for another.

@@ -35,6 +35,8 @@ const (
 	portalTimeout = maxIdlePing + clientTimeout
 	// resumeTimeout is how long a stream waits for a new connection.
 	resumeTimeout = 2 * time.Minute
+	// doubtAfter is the silence after which a client cannot count on its portal's still having the stream.
+	doubtAfter = (maxIdlePing + resumeTimeout) / 2
 	// closeTimeout is how long a stream that has ended tries to tell the other end.
 	closeTimeout = time.Second
 )

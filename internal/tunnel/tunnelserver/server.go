@@ -89,6 +89,7 @@ type Server struct {
 	running sync.WaitGroup
 
 	handshakes, slots, sockets, memory *quota.Pool
+	lingering                          *quota.Pool // see session.waitingRoom
 	rate                               *quota.Rate
 	bequests                           *rate.Limiter // see maxBequests
 	offers                             offers
@@ -111,12 +112,14 @@ func New(cfg Config) (*Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("making the portal's certificate: %w", err)
 	}
+	maxSockets, maxBuffered := int64(cmp.Or(cfg.MaxSockets, 100_000)), cmp.Or(cfg.MaxBuffered, 1<<30)
 	s := &Server{
 		cfg: cfg, cert: der, sessions: map[resumable.SessionID]*session{}, ended: endedSessions{newGeneration(), newGeneration()},
 		handshakes: quota.NewPool(maxHandshakes),
 		slots:      quota.NewPool(int64(cmp.Or(cfg.MaxSessions, 100_000))),
-		sockets:    quota.NewPool(int64(cmp.Or(cfg.MaxSockets, 100_000))),
-		memory:     quota.NewPool(cmp.Or(cfg.MaxBuffered, 1<<30)),
+		sockets:    quota.NewPool(maxSockets),
+		memory:     quota.NewPool(maxBuffered),
+		lingering:  quota.NewPool(max(maxStreams/2, min(maxSockets/4, maxBuffered/stalledCost))),
 		rate:       quota.NewRate(cfg.MaxRate),
 		bequests:   rate.NewLimiter(rate.Every(bequestEvery), maxBequests),
 		offers:     offers{room: quota.NewPool(maxOffers)},

@@ -25,8 +25,6 @@ import (
 const (
 	// maxStreams bounds the open streams of one session.
 	maxStreams = 256
-	// maxLingering bounds those that only wait for the kernel, so that one site cannot fill a session with them.
-	maxLingering = maxStreams / 2
 	// exitTimeout bounds reading a stream's target and connecting to it.
 	exitTimeout = 30 * time.Second
 	// bequestTimeout is how long the kernel has to take a finished upload, when the portal stops or evicts its session.
@@ -59,19 +57,19 @@ type session struct {
 	charged               int64  // bytes in the claim on memory; only chargeMemory uses it
 
 	datagrams datagramLimits
-	lingering chan struct{} // see [tunnel.Linger]
 
-	streams atomic.Int64
-	writing atomic.Int64 // streams that are waiting to pass on their target's data
-	copying atomic.Int64 // streams that are waiting to pass on their client's
+	streams   atomic.Int64
+	lingering atomic.Int64 // streams that only wait for the kernel
+	writing   atomic.Int64 // streams that are waiting to pass on their target's data
+	copying   atomic.Int64 // streams that are waiting to pass on their client's
 }
 
 func (s *Server) newSession(ctx context.Context, turn uint32, conn *resumable.Conn, from Origin, evict func()) *session {
 	owner := from.owner()
 	created := &session{
 		server: s, ctx: ctx, conn: conn, lastRelay: from, evict: evict, datagrams: newDatagramLimits(),
-		lingering: make(chan struct{}, maxLingering), released: make(chan struct{}, 1),
-		slot: s.slots.Open(owner, evict), sockets: s.sockets.Open(owner, evict), memory: s.memory.Open(owner, evict),
+		released: make(chan struct{}, 1),
+		slot:     s.slots.Open(owner, evict), sockets: s.sockets.Open(owner, evict), memory: s.memory.Open(owner, evict),
 	}
 	created.mux, created.stream = tunnel.NewSession(created.accept)
 	created.direct, created.endDirect = context.WithCancel(context.Background())
@@ -154,7 +152,7 @@ func (s *session) serve() {
 // accept is called for one stream at a time, and must not wait.
 func (s *session) accept(raw *mux.Stream) {
 	// A stream that its client has closed no longer counts in the mux, but may still be dialing or draining.
-	if s.streams.Load() >= 2*maxStreams || !s.sockets.Grow(1) {
+	if s.streams.Load()-s.lingering.Load() >= 2*maxStreams || !s.sockets.Grow(1) {
 		raw.Reset(mux.Reset(tunnel.ErrNoRoom))
 		return
 	}
@@ -209,6 +207,9 @@ func (s *session) serveStream(place *place) error {
 	if key, ok := strings.CutPrefix(target, tunnel.PortalTarget); ok && len(key) == len(record.Key{}) {
 		return s.passToPortal(ctx, stream, record.Key([]byte(key)))
 	}
+	if place.spare {
+		return tunnel.ErrNoRoom
+	}
 	stream.call = tunnel.MayBeCall(target)
 	dial := s.server.cfg.Dial
 	target, udp := strings.CutSuffix(target, tunnel.UDPSuffix)
@@ -242,9 +243,27 @@ func (s *session) serveStream(place *place) error {
 		if confirm {
 			stream.Write([]byte{0}) // If that fails, so does Join.
 		}
-		tunnel.Join(stream, tunnel.Linger(ctx, conn, s.lingering))
+		tunnel.Join(stream, tunnel.Linger(conn, s.waitingRoom(place)))
 	}
 	return nil
+}
+
+// waitingRoom is for a stream that only waits for the kernel to send the end of its upload. That takes
+// a share of the portal's room for such, in exchange for its place, so one site cannot fill a session with them.
+func (s *session) waitingRoom(place *place) tunnel.WaitingRoom {
+	return func(ctx context.Context, wait func(context.Context)) {
+		ctx, giveWay := context.WithCancel(ctx)
+		defer giveWay()
+		share := s.server.lingering.Take(*s.owner.Load(), giveWay)
+		if share == nil {
+			return
+		}
+		defer share.Close()
+		s.lingering.Add(1)
+		defer s.lingering.Add(-1)
+		place.vacated.Store(true)
+		wait(ctx)
+	}
 }
 
 var testBytes [tunnel.TestBytes]byte

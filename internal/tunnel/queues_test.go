@@ -1,0 +1,33 @@
+package tunnel
+
+import (
+	"net"
+	"runtime"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/knownbug"
+)
+
+// Otherwise neither a reset nor a close waits for the last bytes.
+func TestTheKernelTellsWhatItHolds(t *testing.T) {
+	if runtime.GOOS != "linux" && runtime.GOOS != "darwin" {
+		knownbug.Open(t, 1424, "cannot tell")
+	}
+	ln, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer ln.Close()
+	conn, err := net.DialTCP("tcp", nil, ln.Addr().(*net.TCPAddr))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	go conn.Write(make([]byte, 32<<20))
+	for began := time.Now(); unsent(conn) == 0 || unacknowledged(conn) == 0; time.Sleep(time.Millisecond) {
+		if time.Since(began) > 20*time.Second {
+			t.Fatal("this system cannot tell")
+		}
+	}
+}
