@@ -10,4 +10,8 @@
 
 **Test.** `TestARelayWithNoOpenPortAppliesAtOnePortal`.
 
-**Fixed only in part.** An independent model's test of the fix still had a relay show its address to every portal: when all portals restarted together, and with a wrong `--advertise` or a firewall that rejects the ingresses. It also found that the fix causes bug 1641: if two of three enrollers cannot call back, the third is never asked. No test shows these yet.
+**That fixed only a part.** An independent model's test of it still had a relay show its address to every portal, with a wrong `--advertise` or a firewall that rejects the ingresses. A circle that answered but would not do was left at once. It also caused bug 1641.
+
+**Second fix.** The relay cannot tell its own fault from three portals', and no timer helps against a fault that lasts. But a portal can tell. So its `Decision` now says whether it is `sound`: siblings reach its ingress, its calls get out, and the answer does not depend on its room or its family of address. While two say so, the relay dials no stranger. One is not enough, since the path to it may be at fault. `TestARelayThatIsSetUpWronglyKeepsToItsCircle` counts 3 of 8 portals after three minutes, where it counted 8.
+
+**Cost.** A field that older programs ignore. Older portals never say it, so among those such a relay still goes round them all, slowly. A relay that is cut off from just the ingresses of two sound portals stays in its circle. Once it is mended it learns the portals' keys, and its own three may be others than the link's first three.

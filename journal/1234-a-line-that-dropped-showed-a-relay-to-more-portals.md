@@ -10,4 +10,25 @@
 
 **Test.** `TestALineThatDropsShowsItsRelayToNoMorePortals`, `TestARelayWhoseOwnPortalsAreDownGoesToOneMore`.
 
-**Fixed only in part.** An independent model's test of the fix still had a relay show its address to every portal: when all portals restarted together, and with a wrong `--advertise` or a firewall that rejects the ingresses. It also found that the fix causes bug 1641: if two of three enrollers cannot call back, the third is never asked. No test shows these yet.
+**That fixed only a part.** An independent model's test of it had relays dial every portal when all restarted together, and more portals on a lossy or one-way line. Refusals take no time, so neither did twenty times as long. And getting past paused portals took up to 54 s, against 12 s at ec0de8b0.
+
+**Second fix.** The length of the present outage bounds how far down its ranking a relay may go (`choice.Beyond`). The ranking is fixed, so faults do not add up. A machine that takes or refuses a connection shows that the line works, so the wait for a silent circle does not apply to a paused one.
+
+| simulated, with 8 portals | before | after |
+|---|---|---|
+| all restart in 8 s: further portals dialled | all 4 | 0 |
+| in 35 s | all 4 | at most 2 |
+| a one-way line for 55 s | 2 | at most 1 |
+| the circle is paused: time to move | 23 s | 12 s |
+| killed | 0.8 s | 10 s |
+| without power | 32 s | 33 s |
+
+Two minutes with 30% or 50% lost each way had it dial no more portals in 5 runs of each, and with 70% up to two more.
+
+**Cost.** If the next in rank are down too, a relay waits 20 s for its fifth portal, 40 s for its sixth and 160 s for its eighth; if they are silent, 1, 3 and 27 minutes. It may be replaced meanwhile. No design escapes the choice: until it dials the eighth, seven portals that are down look the same as eight.
+
+**Reasoned, and not built.** A cap on the circle would strand a relay whose link has aged. Taking a portal that answers only now and then as proof of a lossy line would hold a relay with 5% loss at three paused portals.
+
+**Still open.** A line that only sends, for over 20 s, looks like portals without power. Only a third party could tell the two apart, and it would see the relay.
+
+**Tests.** `TestAPassingFaultOfAllPortalsShowsARelayToFewMore`, `TestARelayIsSoonPastPausedPortals`. `TestALineThatOnlySendsForMinutesShowsItsRelayToNoMorePortals` is marked.

@@ -780,6 +780,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1232](1232-a-user-could-write-beacons.md) a user could write beacons.
 - [1233](1233-a-closed-port-showed-a-relay-to-every-portal.md) a closed port showed a relay to every portal.
 - [1234](1234-a-line-that-dropped-showed-a-relay-to-more-portals.md) a line that dropped showed a relay to more portals.
+- [1641](1641-a-third-enroller-was-never-asked.md) a third enroller was never asked.
 - [1235](1235-calls-that-named-the-ingress.md) calls that named the ingress.
 - [1236](1236-a-forwarder-passed-for-a-sibling.md) a forwarder passed for a sibling.
 - [1237](1237-a-front-is-reached-past-the-bridge.md) a front is reached past the bridge.

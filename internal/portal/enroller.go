@@ -6,16 +6,21 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
 	"time"
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/limit/quota"
+	"example.com/hopscotch/internal/portal/siblings"
 	"example.com/hopscotch/internal/proto/puzzle"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/server/listener"
 	"example.com/hopscotch/internal/uplink"
 	"example.com/hopscotch/internal/uplink/uplinkserver"
 )
+
+// controlTimeout lets a failed call and two controls end before the applicant gives up.
+const controlTimeout = time.Second
 
 // A visitor is a connection to the enroller or the ingress, once it has proved a key.
 type visitor struct {
@@ -74,6 +79,7 @@ func (p *portal) serveEnroller(ctx context.Context, v visitor) {
 	defer cancel()
 	seen := addrOf(v.RemoteAddr())
 	d := p.decide(ctx, v, seen.Addr().Unmap(), &a)
+	d.Sound = d.Sound && p.doorsAreOpen()
 	if d.Outcome == uplink.Admitted {
 		d.Token, d.Ingress = p.operator.Tokens.Seal(v.Relay, *a.Contact), uplinkserver.Ingress(p.Seed, p.AdvertiseIngress)
 	}
@@ -97,7 +103,7 @@ func (p *portal) decide(ctx context.Context, v visitor, from netip.Addr, a *upli
 	// it, such as a CDN's, and have the portal call into its operator's own network.
 	fromLocal := from.IsLoopback() || from.IsPrivate()
 	if !hasToken && !fromLocal && record.HostPrefix(from) != record.HostPrefix(a.Contact.Addr.Addr()) {
-		return uplink.Decision{Outcome: uplink.Refused, Reason: "it must connect from the address that it offers; check --advertise, or give that address with --bind"}
+		return uplink.Decision{Outcome: uplink.Refused, Reason: "it must connect from the address that it offers; check --advertise, or give that address with --bind", Sound: true}
 	}
 	// Without this one an applicant could offer somebody else's relay, and let that answer the call.
 	if !hasToken && !ed25519.Verify(a.Contact.Public[:], uplink.ListenerProof(p.operatorKey, v.Relay, *a.Contact), a.Signature) {
@@ -106,6 +112,8 @@ func (p *portal) decide(ctx context.Context, v visitor, from netip.Addr, a *upli
 	p.mu.Lock()
 	room := p.hasRoom(v.Relay, *a.Contact)
 	p.mu.Unlock()
+	// A lack of STUN servers is the whole network's. A sibling may have more room, or the other family of address.
+	room.Sound = room.Outcome == uplink.Admitted || room.Outcome == uplink.Unreachable
 	if room.Outcome != uplink.Admitted || hasToken {
 		return room
 	}
@@ -128,7 +136,7 @@ func (p *portal) decide(ctx context.Context, v visitor, from netip.Addr, a *upli
 	if isPunched(a.Contact) { // It can be called only through an uplink. It must still pass a probe to be enrolled.
 		return room
 	}
-	return uplink.Decision{Outcome: p.callBack(ctx, v, a.Contact)}
+	return p.callBack(ctx, v, a.Contact)
 }
 
 // callBack checks that whoever answers at a contact's address holds the key
@@ -137,20 +145,37 @@ func (p *portal) decide(ctx context.Context, v visitor, from netip.Addr, a *upli
 //
 // A solution can be replayed for two days, so the places are shared by where the
 // applicants connect from.
-func (p *portal) callBack(ctx context.Context, v visitor, contact *record.Contact) uplink.Outcome {
+func (p *portal) callBack(ctx context.Context, v visitor, contact *record.Contact) uplink.Decision {
 	ctx, evict := context.WithCancel(ctx)
 	defer evict()
 	place := p.callbacks.Take(quota.ByAddress(addrOf(v.RemoteAddr()).Addr()), evict)
 	if place == nil {
-		return uplink.Busy
+		return uplink.Decision{Outcome: uplink.Busy}
 	}
 	defer place.Close()
 	enroller := p.Host.From(addrOf(v.LocalAddr()).Addr().Unmap())
 	switch {
 	case p.provesKey(ctx, p.dialer(enroller), contact, 0) == nil:
-		return uplink.Admitted
+		return uplink.Decision{Outcome: uplink.Admitted, Sound: true}
 	case ctx.Err() != nil:
-		return uplink.Busy
+		return uplink.Decision{Outcome: uplink.Busy}
 	}
-	return uplink.Unreachable
+	return uplink.Decision{Outcome: uplink.Unreachable, Sound: p.callsOut(ctx, enroller)}
+}
+
+// callsOut is the control for a call that has failed. It reports whether a sibling's enroller takes a connection from this one.
+func (p *portal) callsOut(ctx context.Context, enroller *host.Host) bool {
+	return slices.ContainsFunc(siblings.Witnesses(p.siblings(), p.signer.Key()), func(s siblings.Sibling) bool {
+		peer := p.peer(s.Key)
+		if peer == nil || peer.proven.Load() == nil {
+			return false
+		}
+		ctx, cancel := context.WithTimeout(ctx, controlTimeout)
+		defer cancel()
+		conn, err := enroller.Dial(ctx, peer.proven.Load().Addr.String())
+		if err == nil {
+			conn.Close()
+		}
+		return err == nil
+	})
 }

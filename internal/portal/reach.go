@@ -89,6 +89,13 @@ func (p *portal) watchDoors(ctx context.Context) {
 	}
 }
 
+// doorsAreOpen reports whether the last knock, or a relay since, has found them so.
+func (p *portal) doorsAreOpen() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return time.Since(p.reach.doors) < 2*knockEvery
+}
+
 func (p *portal) checkRelays() error {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -74,18 +74,18 @@ func (r *relay) findAddress(ctx context.Context) (addr netip.AddrPort, fromPorta
 	if seen := r.saved.read().Seen; seen.IsValid() { // a portal will say if that has changed
 		return r.addressAt(seen), true, nil
 	}
-	search := &search{relay: r}
 	for retry := new(backoff); ctx.Err() == nil; host.Sleep(ctx, retry.next(maxRetry)) {
-		for _, enroller := range search.enrollers() {
+		for _, enroller := range r.search.round() {
 			var d *uplink.Decision
 			// The relay's key depends on its address, so it uses a random one to ask.
 			if d, err = r.callEnroller(ctx, enroller, record.NewSeed().Signer(), &uplink.Application{}); err == nil {
 				r.greeter = enroller
+				r.endSearch()
 				return r.addressAt(d.Seen.Addr()), true, nil
 			}
 		}
 		r.reportNoPortal(ctx, err)
-		search.widen(ctx)
+		r.search.widen(ctx)
 	}
 	return addr, false, ctx.Err()
 }

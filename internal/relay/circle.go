@@ -1,14 +1,17 @@
 package relay
 
 // A portal learns the address of each relay that dials it, even in vain. So a relay keeps to a circle of a few.
-// When all of those fail, the fault is usually in its own line, and whichever portal it is dialling as
-// the line returns will see it. So it dials a stranger seldom, once, and just after the circle has failed again.
+// When all of those fail, the fault is usually its own, or one that every portal shares. So it dials no stranger while
+// portals tell it that they are sound, and otherwise only as many as the length of the outage allows: see [choice.Beyond].
+// Whichever it is dialling as a dead line returns will see it, so it dials each once, and just after the circle has failed again.
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"example.com/hopscotch/internal/proto/record"
@@ -24,16 +27,40 @@ const (
 	// A line that returns during a last call shows the relay to the stranger. So the wait
 	// for each stranger is so many times what that call takes, and grows with the outage.
 	leastOdds, mostOdds = 20, 400
+	// If so many portals have lately said that they are sound, the fault is the relay's. With one it may be the path's.
+	witnesses, testimonyLife = 2, time.Minute
 )
 
-// A search is for a portal that will do. It lasts until one does.
+// A search is for a portal that will do. It lasts until one does, whichever doors and addresses the relay tries meanwhile.
 type search struct {
 	*relay
-	met       []string  // strangers that have answered
-	strangers int       // how many have been dialled
-	began     time.Time // when the circle first failed
-	widened   time.Time // when a stranger was last dialled, or else began
-	heard     bool      // the circle answered its last call
+	met     []string             // strangers that have answered
+	dialled map[string]time.Time // when each stranger last was
+	began   time.Time            // the first of the rounds that have failed with no sign that the fault is the relay's
+	widened time.Time            // when a stranger was last dialled, or else began
+	heard   bool                 // the circle answered its last call
+	sound   sync.Map             // by enroller, the time.Time of its last answer, if that was [uplink.Decision.Sound]
+}
+
+func (r *relay) endSearch() { r.search = &search{relay: r, dialled: map[string]time.Time{}} }
+
+// note takes a portal's word for whether it is sound. It alone may be called from many goroutines.
+func (s *search) note(enroller string, sound bool) {
+	if sound {
+		s.sound.Store(enroller, time.Now())
+	} else {
+		s.sound.Delete(enroller)
+	}
+}
+
+func (s *search) faultIsOwn() bool {
+	sound := 0
+	for _, when := range s.sound.Range {
+		if time.Since(when.(time.Time)) < testimonyLife {
+			sound++
+		}
+	}
+	return sound >= witnesses
 }
 
 // circle returns the enrollers that the relay may dial at will: its present one first, and then its first few by rank.
@@ -52,37 +79,45 @@ func without(enrollers []string, some ...string) []string {
 	return slices.DeleteFunc(slices.Clone(enrollers), func(e string) bool { return slices.Contains(some, e) })
 }
 
-// enrollers returns those to try in each round.
-func (s *search) enrollers() []string { return append(without(s.circle(), s.met...), s.met...) }
+// round begins one, and returns the enrollers to try in it.
+func (s *search) round() []string {
+	if s.began.IsZero() {
+		s.began, s.widened = time.Now(), time.Now()
+	}
+	return append(without(s.circle(), s.met...), s.met...)
+}
 
-// widen follows a round in which all of them failed. It may add the next in rank, and reports whether it has.
+// widen follows a round in which all of them failed. It may add a stranger, and reports whether it has.
 func (s *search) widen(ctx context.Context) bool {
 	rest := without(s.ranking().All(), s.circle()...)
-	if len(without(rest, s.met...)) == 0 {
+	if len(without(rest, s.met...)) == 0 || s.faultIsOwn() {
+		s.began, s.heard = time.Time{}, false
 		return false
 	}
-	called := time.Now()
-	if s.began.IsZero() {
-		s.began, s.widened = called, called
-	}
-	heardBefore := s.heard
-	s.heard = s.anyAnswers(ctx, lastCall, s.enrollers()...)
+	called, heardBefore := time.Now(), s.heard
+	heard, lineWorks := s.call(ctx, lastCall, s.round()...)
 	took := time.Since(called)
 	wait := min(max(s.widened.Sub(s.began)/2, leastOdds*took), mostOdds*took)
 	// A round that failed between two answers was no fault of the line's.
-	if s.heard && !heardBefore || !s.heard && time.Since(s.widened) < wait {
+	if s.heard = heard; heard && !heardBefore {
 		return false
 	}
-	for slices.Contains(s.met, rest[s.strangers%len(rest)]) {
-		s.strangers++
-	}
-	stranger := rest[s.strangers%len(rest)]
-	s.strangers, s.widened = s.strangers+1, time.Now()
-	if !s.connects(ctx, stranger) || !s.anyAnswers(ctx, attachTimeout, stranger) {
+	allowed := without(rest[:min(len(rest), choice.Beyond(time.Since(s.began), lineWorks))], s.met...)
+	if len(allowed) == 0 {
 		return false
 	}
-	s.met = append(s.met, stranger)
-	return true
+	stranger := slices.MinFunc(allowed, func(a, b string) int { return s.dialled[a].Compare(s.dialled[b]) })
+	if isNew := lineWorks && s.dialled[stranger].IsZero(); !heard && !isNew && time.Since(s.widened) < wait {
+		return false
+	}
+	s.dialled[stranger], s.widened = time.Now(), time.Now()
+	if !s.connects(ctx, stranger) {
+		return false
+	}
+	if heard, _ = s.call(ctx, attachTimeout, stranger); heard {
+		s.met = append(s.met, stranger)
+	}
+	return heard
 }
 
 func (r *relay) connects(ctx context.Context, addr string) bool {
@@ -95,11 +130,12 @@ func (r *relay) connects(ctx context.Context, addr string) bool {
 	return err == nil
 }
 
-// anyAnswers reports whether one of some enrollers proves the operator's key in time. A hotel's login page cannot.
-func (r *relay) anyAnswers(ctx context.Context, within time.Duration, enrollers ...string) bool {
+// call reports whether one of some enrollers proves the operator's key in time, which a hotel's
+// login page cannot, and whether each of their machines takes the connection or refuses it.
+func (r *relay) call(ctx context.Context, within time.Duration, enrollers ...string) (proved, reached bool) {
 	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
-	var answered atomic.Bool
+	var answered, silent atomic.Bool
 	var dials sync.WaitGroup
 	for _, enroller := range enrollers {
 		dials.Go(func() {
@@ -107,10 +143,11 @@ func (r *relay) anyAnswers(ctx context.Context, within time.Duration, enrollers 
 			if err == nil {
 				conn.Close()
 				answered.Store(true)
-				cancel()
+			} else if errors.Is(err, uplink.ErrNoConnection) && !errors.Is(err, syscall.ECONNREFUSED) {
+				silent.Store(true)
 			}
 		})
 	}
 	dials.Wait()
-	return answered.Load()
+	return answered.Load(), !silent.Load()
 }

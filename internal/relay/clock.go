@@ -39,17 +39,18 @@ func (r *relay) takeDate(d *uplink.Decision) {
 func monthOf(t time.Time) string { return t.UTC().Format("2006-01") }
 
 // askDate asks one enroller after another until the date is known.
-func (s *search) askDate(ctx context.Context) {
+func (r *relay) askDate(ctx context.Context) {
 	answered := false
-	for _, enroller := range s.enrollers() {
-		if s.calendar.IsSet() {
-			return
+	for _, enroller := range r.search.round() {
+		if !r.calendar.IsSet() {
+			_, err := r.callEnroller(ctx, enroller, record.NewSeed().Signer(), &uplink.Application{}) // The caller tries again.
+			answered = answered || err == nil
 		}
-		_, err := s.callEnroller(ctx, enroller, record.NewSeed().Signer(), &uplink.Application{}) // The caller tries again.
-		answered = answered || err == nil
 	}
-	if !answered {
-		s.widen(ctx)
+	if answered || r.calendar.IsSet() {
+		r.endSearch()
+	} else {
+		r.search.widen(ctx)
 	}
 }
 

@@ -62,6 +62,7 @@ func (r *relay) callEnroller(ctx context.Context, enroller string, self record.S
 	}
 	r.takeTime(d, sent)
 	r.takeDate(d)
+	r.search.note(enroller, d.Sound)
 	return d, nil
 }
 
@@ -112,38 +113,36 @@ var (
 	errUnreachable = errors.New("the portal's call did not get through")
 )
 
-// enrol gets a token, however long that takes. An enroller that cannot reach the relay has told it something about
-// itself, so no other is asked until every door has had its time. The fault may then be that enroller's.
+// enrol gets a token, however long that takes. An enroller that cannot reach the relay has most likely told it something about
+// itself, so no other is asked until every door has had its time. The fault may then be the enrollers'.
 func (in *instance) enrol(ctx context.Context) error {
-	application, search := in.application(), &search{relay: in.relay}
+	application := in.application()
 	for retry, began := new(backoff), time.Now(); ctx.Err() == nil; {
 		var failures error
 		overdue := time.Since(began) > closedAfter || in.Carrier == kinds.Punched
-		opinions := 1
-		if overdue && (len(in.doors) == 1 || !in.answers()) || in.closedDoors >= len(in.doors) {
-			opinions = 2
-		}
-		for _, enroller := range search.enrollers() {
+		askAll := overdue && (len(in.doors) == 1 || !in.answers()) || in.closedDoors >= len(in.doors)
+		for _, enroller := range in.search.round() {
 			err := in.enrolAt(ctx, enroller, application)
 			if err == nil || errors.Is(err, errAddressChanged) {
 				return err
 			}
-			if errors.Is(err, errUnreachable) {
-				if opinions--; !errors.Is(failures, errUnreachable) {
-					in.greeter = enroller
-				}
-			}
-			if failures = errors.Join(failures, err); opinions == 0 {
+			if failures = errors.Join(failures, err); errors.Is(err, errUnreachable) && !askAll {
+				in.greeter = enroller
 				break
 			}
 		}
 		closed := errors.Is(failures, errUnreachable)
-		if closed && len(in.doors) > 1 && overdue && in.answers() {
-			return errPortClosed
+		leavesDoor := closed && len(in.doors) > 1 && overdue && in.answers()
+		if !leavesDoor {
+			in.reportNoPortal(ctx, failures)
 		}
-		in.reportNoPortal(ctx, failures)
-		if !closed && search.widen(ctx) {
+		if closed && !askAll {
+			in.endSearch() // Its circle has not failed.
+		} else if in.search.widen(ctx) {
 			continue
+		}
+		if leavesDoor {
+			return errPortClosed
 		}
 		if errors.As(failures, new(*refusal)) {
 			host.Sleep(ctx, retry.next(maxEnrolRetry))
@@ -172,6 +171,7 @@ func (in *instance) enrolAt(ctx context.Context, enroller string, a *uplink.Appl
 	}
 	if err == nil {
 		in.greeter = ""
+		in.endSearch()
 		in.saved.update(func(s *savedState) {
 			s.Trips = nil // The machine may have moved.
 			s.Token, s.Enroller, s.Ingress, s.Door = d.Token, enroller, d.Ingress, door{in.Carrier, in.local.Port()}

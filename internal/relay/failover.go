@@ -78,9 +78,10 @@ type attacher struct {
 func (in *instance) stayAttached(ctx context.Context) error {
 	a := &attacher{instance: in, silenceLimit: uplink.Quiet, listedAt: time.Now(), wishes: backoff{firstWish}}
 	defer a.detach()
-	for retry, seeking := new(backoff), (search{relay: in.relay}); ctx.Err() == nil; {
+	for retry := new(backoff); ctx.Err() == nil; {
 		if a.uplink.Silence() < a.silenceLimit {
-			*retry, seeking = backoff{}, search{relay: in.relay}
+			*retry = backoff{}
+			in.endSearch()
 			if a.hasLasted() {
 				a.letDown, a.shaky = nil, false
 			}
@@ -100,7 +101,7 @@ func (in *instance) stayAttached(ctx context.Context) error {
 		if a.shaky && !a.hasLasted() {
 			a.letDown = append(without(a.letDown, a.portal.enroller), a.portal.enroller)
 		}
-		switch err := a.attach(ctx, a.uplink, a.candidates(seeking.enrollers()), uplink.Attach{}); {
+		switch err := a.attach(ctx, a.uplink, a.candidates(in.search.round()), uplink.Attach{}); {
 		case errors.Is(err, errAddressChanged):
 			return err
 		case errors.Is(err, errNoToken):
@@ -113,7 +114,7 @@ func (in *instance) stayAttached(ctx context.Context) error {
 			// More handshakes would add to the load that made the uplink slow.
 			a.silenceLimit, a.falseAlarmAt = min(2*a.silenceLimit, maxSilence), time.Now()
 		case err != nil:
-			if in.reportNoPortal(ctx, err); seeking.widen(ctx) {
+			if in.reportNoPortal(ctx, err); in.search.widen(ctx) {
 				continue
 			}
 		}
@@ -216,6 +217,7 @@ func (a *attacher) attach(ctx context.Context, old *uplink.Uplink, portals []por
 			return nil
 		}
 		failures = errors.Join(failures, err)
+		a.search.note(first.portal.enroller, false) // Its ingress was reached, and would not do.
 		portals = slices.DeleteFunc(portals, func(p portalAddr) bool { return p.enroller == first.portal.enroller })
 	}
 	return failures

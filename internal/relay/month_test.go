@@ -54,6 +54,7 @@ func TestARelaysRestSurvivesACrash(t *testing.T) {
 	r.meter.monthBytes.Store(100)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
+	r.endSearch()
 	r.awaitNextMonth(ctx)
 	if !newMeter(r.meter.caps, loadStore(dir, uplink.Link{}, log), r.date, nil).spent() {
 		t.Error("it rests, but would serve again after a crash")

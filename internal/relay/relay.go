@@ -120,8 +120,9 @@ type relay struct {
 	reporter *reporter
 
 	applications map[door]*uplink.Application
-	closedDoors  int    // how often it has left a door that could not be reached
-	greeter      string // the enroller that last answered it, while it is enrolling
+	closedDoors  int     // how often it has left a door that could not be reached
+	search       *search // belongs to whichever goroutine is seeking a portal
+	greeter      string  // the enroller that last answered it, while it is enrolling
 }
 
 // Run runs a relay until ctx ends, and then withdraws its registrations.
@@ -141,6 +142,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	r := &relay{Config: cfg, clock: cfg.Host.NewClock(), calendar: cfg.Host.NewClock(), local: local.AddrPort()}
 	r.saved = loadStore(cfg.Dir, cfg.Link, cfg.Log)
+	r.endSearch()
 	r.doors = r.allDoors(r.saved.read().Door)
 	r.applications = map[door]*uplink.Application{}
 	r.horizon, r.opening = loadHorizon(cfg.Dir), make(chan struct{}, 1)
@@ -224,9 +226,9 @@ func (r *relay) serve(ctx context.Context) error {
 func (r *relay) awaitNextMonth(ctx context.Context) {
 	r.meter.save() // or a crash would end the rest
 	r.reporter.set(Resting, "this month's cap on bytes is used up; the relay starts again on the 1st, or when you raise the cap", 0)
-	retry, search := new(backoff), &search{relay: r}
-	for search.askDate(ctx); r.meter.spent() && host.Sleep(ctx, retry.next(time.Minute)); {
-		search.askDate(ctx)
+	retry := new(backoff)
+	for r.askDate(ctx); r.meter.spent() && host.Sleep(ctx, retry.next(time.Minute)); {
+		r.askDate(ctx)
 	}
 }
 

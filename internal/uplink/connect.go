@@ -2,6 +2,8 @@ package uplink
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"net"
 	"time"
 
@@ -63,6 +65,9 @@ func Shape(relay record.Signer) carrier.Shape {
 	return carrier.Shape(seed[:])
 }
 
+// ErrNoConnection marks a dial that failed before the portal's handshake could begin.
+var ErrNoConnection = errors.New("no connection")
+
 // Dial connects to an enroller or an ingress, and proves the relay's key. An ingress answers
 // only if timestamp, by its portal's clock, lies between its start and the present.
 // A refusal is silent, so ctx must have a deadline.
@@ -70,7 +75,13 @@ func Dial(ctx context.Context, h *host.Host, to Endpoint, relay record.Signer, t
 	hello := Hello{Relay: relay.Key(), Shape: Shape(relay)}
 	dialer := carrier.Dialer{Now: func() time.Time { return timestamp }, Shape: hello.Shape}
 	// A route holds only an IP address, and to.Addr may have a host's name.
-	dialer.Sockets.DialTCP = func(ctx context.Context, _ string) (net.Conn, error) { return h.Sockets().DialTCP(ctx, to.Addr) }
+	dialer.Sockets.DialTCP = func(ctx context.Context, _ string) (net.Conn, error) {
+		conn, err := h.Sockets().DialTCP(ctx, to.Addr)
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrNoConnection, err)
+		}
+		return conn, nil
+	}
 	route := carrier.Route{Secret: carrier.Secret(to.Secret), Public: carrier.PublicKey(to.Public), Seen: timestamp}
 	conn, err := dialer.Dial(ctx, tcp.Carrier{}, route, nil)
 	if err != nil {

@@ -92,6 +92,9 @@ type Decision struct {
 	IngressTime int64
 	// KeyedBeacons, from an ingress, says that it heeds [Attach.BeaconKey].
 	KeyedBeacons bool
+	// Sound, from an enroller, says that any portal would answer the same, and that its own ingress
+	// takes connections. So a relay that still fails has no reason to show itself to more of them.
+	Sound bool
 }
 
 // ForIngress returns the timestamp with which to dial the ingress that an enroller has named.
@@ -121,6 +124,9 @@ func (d *Decision) Code(c *wire.Codec) {
 	d.IngressTime = int64(bits)
 	if c.More() {
 		c.Bool(&d.KeyedBeacons)
+	}
+	if c.More() {
+		c.Bool(&d.Sound)
 	}
 }
 

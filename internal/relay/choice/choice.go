@@ -93,3 +93,18 @@ func (r Ranking) Instead(present string, attempts int) []string {
 	}
 	return others
 }
+
+// Beyond returns how many of the rest a relay may dial, in order of rank, once its few have failed for so long. It cannot tell
+// their fault from one that all portals share, as in a restart, or while they are silent from a line that only sends.
+// Such faults pass, and however many there are, they show it to no more portals than the longest does.
+func Beyond(outage time.Duration, lineWorks bool) (n int) {
+	first, ratio := 20*time.Second, time.Duration(3)
+	if lineWorks {
+		first, ratio = 10*time.Second, 2
+	}
+	// One more each hour, so that it gets through a long list of portals that are gone.
+	for n = int(outage / time.Hour); outage >= first; outage /= ratio {
+		n++
+	}
+	return n
+}
