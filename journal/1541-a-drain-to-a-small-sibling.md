@@ -4,6 +4,8 @@
 
 **Cause.** A sibling has room until it has refused someone, and a draining portal takes no relay back.
 
-**Open.** No fix was tried.
+**Fix.** A drained relay says so when it attaches. A full portal that refuses one of its people then sends it away, and the draining portal takes it back. Counting its people beforehand would not do, since most may be offline.
 
-**Test.** `TestADrainSendsNoRelayToASiblingThatIsTooSmall`, which is marked.
+**Cost.** Three flags that older programs ignore; both portals and the relay must be updated. A drain that had ended can have relays again. If the operator stops that portal all the same, there is no room anywhere, which is limit 44.
+
+**Test.** `TestADrainSendsNoRelayToASiblingThatIsTooSmall`.

@@ -2,8 +2,10 @@
 
 **Found** by an independent model's test of the operator's tools. A sound relay behind NAT was replaced after a drain to a sibling whose ingress gets no UDP.
 
-**Cause.** By reading: the sibling hears no beacon and sends the relay away, but a draining portal takes no relay back.
+**Cause.** A draining portal took no relay back. Mending just that changed nothing: the sibling never sent the relay away, since it knew of no portal with room.
 
-**Open.** No fix was tried.
+**Fix.** That of bug 1541: a drained relay whose beacons do not come is sent away in any case, and may go back at once.
 
-**Test.** `TestADrainToASiblingThatGetsNoUDPReplacesNoRelay`, which is marked.
+**Cost.** While the drain lasts, the relay tries that sibling again every ten minutes, and may not be dialled for some 10 s each time.
+
+**Test.** `TestADrainToASiblingThatGetsNoUDPReplacesNoRelay`.

@@ -61,7 +61,7 @@ func (p *portal) serveIngress(ctx context.Context, v visitor) {
 	if hasToken {
 		p.mu.Lock()
 		welcome = p.hasRoom(v.Relay, contact)
-		if hello.IfSpare && (!p.isSpare() || hello.Optional && p.hasItsShare()) {
+		if hello.IfSpare && (!p.isFit() || p.draining && !hello.Returning || hello.Optional && p.hasItsShare()) {
 			welcome = uplink.Decision{Outcome: uplink.Busy}
 		}
 		welcome.Portal, welcome.Enrollers = p.signer.Key(), p.siblingEnrollers()
@@ -99,7 +99,7 @@ func (p *portal) serveIngress(ctx context.Context, v visitor) {
 	if isPunched(&contact) {
 		defer p.calls.Attach(contact, hello.BeaconKey, t.Ring)()
 	}
-	if !a.attach(v.Relay, contact, hello.MaxClients, hello.PartTime) {
+	if !a.attach(v.Relay, contact, &hello) {
 		return
 	}
 	defer a.detach()
@@ -111,7 +111,7 @@ func (p *portal) serveIngress(ctx context.Context, v visitor) {
 }
 
 // attach makes this the relay's uplink, in place of any other.
-func (a *attachment) attach(key record.Key, contact record.Contact, maxClients uint32, partTime bool) bool {
+func (a *attachment) attach(key record.Key, contact record.Contact, terms *uplink.Attach) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.hasRoom(key, contact).Outcome != uplink.Admitted { // others may have attached meanwhile
@@ -129,9 +129,12 @@ func (a *attachment) attach(key record.Key, contact record.Contact, maxClients u
 	if r.place = a.uplinks.Take(a.uplinkOwner(key, contact), func() { a.tasks.Go(a.uplink.Close) }); r.place == nil {
 		return false
 	}
-	a.relay, r.uplink, r.statusChanged, r.maxClients = r, a.uplink, a.statusChanged, maxClients
-	r.consent, r.private, r.partTime, r.grantsChanged = a.consent, a.private, partTime, a.grantsChanged
+	a.relay, r.uplink, r.statusChanged, r.maxClients = r, a.uplink, a.statusChanged, terms.MaxClients
+	r.consent, r.private, r.partTime, r.grantsChanged = a.consent, a.private, terms.PartTime, a.grantsChanged
 	r.attached, r.attachment, r.refused = time.Now(), rand.Uint64(), false
+	if r.drained = (time.Time{}); terms.Drained {
+		r.drained = r.attached
+	}
 	a.reach.doors = r.attached
 	a.step(liveness.Attached{Relay: key})
 	a.review(r, time.Now())

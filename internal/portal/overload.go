@@ -13,6 +13,7 @@ import (
 	"example.com/hopscotch/internal/portal/siblings"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/uplink"
 )
 
 // This file tells package load what the portal sees, and asks the relays that it names to try a sibling.
@@ -86,13 +87,18 @@ func (p *portal) reviewLoad(self *load.Portal, random *rand.Rand) (needsRoom boo
 	self.Sole, self.Lacking = len(p.Network.Roster().Portals) == 1, p.lacking(now)
 	self.Draining, self.Share = p.draining, p.share
 	var attached []load.Relay
-	var unheard map[record.Key]bool
-	if self.Quorum && p.share > 0 { // A sibling can take them.
-		unheard = p.calls.Unheard()
+	// A sibling that drains offers no room, but takes back a relay that cannot be served here.
+	mayReturn := map[record.Key]bool{}
+	for _, r := range p.relays {
+		if r.contact != nil && self.Quorum && now.Sub(r.drained) < uplink.MayReturn {
+			mayReturn[r.contact.Public] = true
+		}
 	}
+	unheard := p.calls.Unheard(func(public record.Key) bool { return self.Quorum && p.share > 0 || mayReturn[public] })
 	for _, r := range p.relays {
 		if r.uplink != nil {
-			if r.contact != nil && unheard[r.contact.Public] {
+			cramped := full && refused[string(r.key[:])]
+			if r.contact != nil && (unheard[r.contact.Public] || cramped && mayReturn[r.contact.Public]) {
 				r.askToMove(now)
 			}
 			attached = append(attached, load.Relay{
@@ -139,15 +145,15 @@ func (p *portal) onlyWithheld(r *relay) bool {
 	return slices.ContainsFunc(r.grants, p.stands) && !slices.ContainsFunc(r.grants, usable)
 }
 
-// isSpare reports whether the portal would take a relay that has another. The caller holds p.mu.
-func (p *portal) isSpare() bool {
-	return !p.crowded && !p.draining && p.conditions.quorum && p.disk.Check() == nil && p.lacking(time.Now()) <= load.CutOffAfter
+// isFit reports whether the portal could serve one more relay. The caller holds p.mu.
+func (p *portal) isFit() bool {
+	return !p.crowded && p.conditions.quorum && p.disk.Check() == nil && p.lacking(time.Now()) <= load.CutOffAfter
 }
 
 func (p *portal) offersRoom() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.isSpare() && p.uplinks.Held() < int64(p.MaxRelays)
+	return p.isFit() && !p.draining && p.uplinks.Held() < int64(p.MaxRelays)
 }
 
 // hasItsShare reports whether a relay that has another portal should stay there. The caller holds p.mu.

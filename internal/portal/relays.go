@@ -38,6 +38,7 @@ type relay struct {
 	judged     time.Time // when it was last found lost
 	spent      bool      // it last withdrew because its monthly cap was used up
 
+	drained    time.Time     // when it came from a sibling that drains
 	shed       time.Time     // when it was last asked to try a sibling
 	surplus    bool          // that was only to even out the load
 	unanswered *uplink.Shard // to which a write of its got no answer, until that has been looked into

@@ -106,6 +106,7 @@ func (a *attachment) status() *uplink.Status {
 	status.Failing, status.Timed = state == liveness.Closed, a.clock.IsSet()
 	status.Final = r.confirmed() && current.quorum && status.Timed && current.directories == [2]bool{true, true} && !a.withholds(r, current.firm)
 	status.Seats, status.TrySibling = a.seats(r), time.Since(r.shed) < shedWait
+	status.Draining = status.TrySibling && a.draining
 	status.Surplus, status.Portals = status.TrySibling && r.surplus, a.offered
 	status.Stranger = !current.quorum && current.settled && current.directories[0] && !r.confirmed() && len(r.grants) == 0
 	return status

@@ -67,6 +67,7 @@ type attacher struct {
 	// visited has the enrollers of the portals that did not know a relay which has just enrolled. It is otherwise nil.
 	visited   map[string]bool
 	siblingAt time.Time // before which it does not leave a portal that is only overloaded
+	drained   drained
 	evictions int       // see choice.Ranking.Instead
 	wishAt    time.Time // before which it seeks no nearer portal
 	wishes    backoff
@@ -235,11 +236,15 @@ func (a *attacher) attachAt(ctx context.Context, first dialed, terms uplink.Atta
 		terms.BeaconKey = a.Contact.Secret
 	}
 	a.detach()
+	if a.drained.from = ""; terms.Drained {
+		a.drained.from = a.portal.enroller
+	}
 	a.shaky = a.uplink != nil && !a.hasLasted()
 	a.attachedAt, a.portalKey = time.Now(), welcome.Portal
 	a.uplink, a.portal, a.returnAt = u, first.portal, time.Now().Add(returnAfter)
 	a.knownToPortal.Store(false)
 	a.stranger.Store(false)
+	a.askedToLeave.Store(nil)
 	a.current.Store(u)
 	a.changed.Notify()
 	a.receiving.Go(func() { a.receiveStatus(ctx, u, ingressAddr(first.portal.ingress, first.conn), terms.BeaconKey) })

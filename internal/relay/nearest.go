@@ -104,16 +104,27 @@ func (a *attacher) seekNearer(ctx context.Context) {
 // leaveIfAsked tries other portals, if this one has asked for that.
 func (a *attacher) leaveIfAsked(ctx context.Context) {
 	asked := a.askedToLeave.Swap(nil)
-	if asked == nil || time.Now().Before(a.siblingAt) {
-		return
+	if asked != nil && !a.trySiblings(ctx, asked) && !asked.Surplus && !asked.Draining {
+		a.undoDrain(ctx)
+	}
+}
+
+func (a *attacher) trySiblings(ctx context.Context, asked *uplink.Status) (moved bool) {
+	if time.Now().Before(a.siblingAt) {
+		return false
 	}
 	if a.evictions++; asked.Surplus { // A sibling can cause that, by claiming to be empty.
 		a.evictions = 0
 	}
 	a.siblingAt = time.Now().Add(siblingEvery)
-	if a.moveToFirst(ctx, a.ranking().Instead(a.present(), a.evictions), uplink.Attach{IfSpare: true, Optional: asked.Surplus}) {
+	siblings := a.ranking().Instead(a.present(), a.evictions)
+	if asked.Draining {
+		siblings = slices.DeleteFunc(siblings, a.drained.isUnfit)
+	}
+	if moved = a.moveToFirst(ctx, siblings, uplink.Attach{IfSpare: true, Optional: asked.Surplus, Drained: asked.Draining}); moved {
 		a.evictions, a.wishAt = 0, time.Now().Add(lastWish)
 	}
+	return moved
 }
 
 // present returns the enroller of the relay's portal, as that is listed. A link may have another name for it.

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/portal"
 	"example.com/hopscotch/internal/testbed"
 	"example.com/hopscotch/internal/testbed/tier"
@@ -15,7 +14,6 @@ import (
 func TestADrainSendsNoRelayToASiblingThatIsTooSmall(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
-	knownbug.Open(t, 1541, "waited 20s in vain")
 	var restarted atomic.Bool
 	plan := testbed.Plan{Nodes: 1, People: 3, Relays: 6, Portal: func(_ int, cfg *portal.Config) {
 		if restarted.Load() {
@@ -39,7 +37,6 @@ func TestADrainSendsNoRelayToASiblingThatIsTooSmall(t *testing.T) {
 func TestADrainToASiblingThatGetsNoUDPReplacesNoRelay(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
-	knownbug.Open(t, 1542, "has lost its relay")
 	var deaf [2]atomic.Bool
 	plan := behindNAT
 	plan.Portal = func(i int, cfg *portal.Config) {
@@ -58,8 +55,9 @@ func TestADrainToASiblingThatGetsNoUDPReplacesNoRelay(t *testing.T) {
 		time.Sleep(90 * time.Second)
 		p.Open()
 		p.LongestWait()
-		if time.Sleep(20 * time.Second); p.Relay() != sound || p.LongestWait() > 15*time.Second {
-			w.T.Error("the home has lost its relay")
+		time.Sleep(20 * time.Second)
+		if wait := p.LongestWait(); p.Relay() != sound || wait > 15*time.Second {
+			w.T.Errorf("the home had %v and has %v, and a page took %v", sound, p.Relay(), wait)
 		}
 	})
 }

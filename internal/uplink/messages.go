@@ -145,6 +145,8 @@ type Attach struct {
 	PartTime   bool   // it expects to be up for only a few hours
 	// BeaconKey seals its beacons, and is new for each uplink. If it is zero they are under the contact's secret, which its users have.
 	BeaconKey record.Seed
+	Drained   bool // it comes from a portal that drains, and can go back if this one will not do
+	Returning bool // with IfSpare: it is going back, so the portal's drain is no reason to refuse it
 }
 
 func (a *Attach) Code(c *wire.Codec) {
@@ -159,7 +161,14 @@ func (a *Attach) Code(c *wire.Codec) {
 	if c.More() {
 		c.Fixed(a.BeaconKey[:])
 	}
+	if c.More() {
+		c.Bool(&a.Drained)
+		c.Bool(&a.Returning)
+	}
 }
+
+// MayReturn is for how long a relay that was drained may go back. It outlasts the operator's usual wait.
+const MayReturn = time.Hour
 
 // Needed tells a relay that has withdrawn whether to carry on, and ask again, because a successor is on its way.
 type Needed bool
@@ -189,6 +198,8 @@ type Status struct {
 	// Surplus, with TrySibling, says that the portal only has more than its share, so the move is optional.
 	Surplus bool
 	Portals []Portal // of the operator, this one first
+	// Draining, with TrySibling, says that the portal is about to stop.
+	Draining bool
 }
 
 // A Portal is one that a relay may choose. Its address may change, but only the council can give it another key.
@@ -216,6 +227,9 @@ func (status *Status) Code(c *wire.Codec) {
 	c.Bool(&status.Stranger)
 	c.Bool(&status.Surplus)
 	wire.List(c, &status.Portals, MaxEnrollers)
+	if c.More() {
+		c.Bool(&status.Draining)
+	}
 }
 
 // A Seat is a grant, with all that is needed to register under it.

@@ -35,8 +35,8 @@ func (e *Exchange) expectBeacon(r *relay) {
 }
 
 // Unheard returns the relays whose beacons do not come, by their contacts' Public.
-// The fault may be in this portal's firewall, so they should try a sibling.
-func (e *Exchange) Unheard() map[record.Key]bool {
+// The fault may be in this portal's firewall, so they should try a sibling. It leaves out those that cannot go to one.
+func (e *Exchange) Unheard(canGo func(record.Key) bool) map[record.Key]bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	now, unheard := time.Now(), map[record.Key]bool{}
@@ -44,6 +44,9 @@ func (e *Exchange) Unheard() map[record.Key]bool {
 	for _, bucket := range e.byBucket {
 		for _, r := range bucket {
 			key := r.contact.Public
+			if !canGo(key) {
+				continue
+			}
 			if now.After(r.due) && e.sentAway[key].IsZero() {
 				e.sentAway[key] = now
 				e.lost++

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/carrier"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 func TestOnlyAnUnheardRelayIsSentAwayAndOnlyOnceAnHour(t *testing.T) {
@@ -15,13 +16,13 @@ func TestOnlyAnUnheardRelayIsSentAwayAndOnlyOnceAnHour(t *testing.T) {
 		e.Attach(contact, beaconKey, nil)
 		for sent := range uint64(10) {
 			e.hear(carrier.Secret(beaconKey).Box("a beacon").Seal(nil, binary.BigEndian.AppendUint64(nil, sent), nil), contact.Addr)
-			if time.Sleep(3 * 25 * time.Second); len(e.Unheard()) > 0 {
+			if time.Sleep(3 * 25 * time.Second); len(e.Unheard(func(record.Key) bool { return true })) > 0 {
 				t.Fatal("two lost beacons sent it away")
 			}
 		}
 		for range 90 {
 			time.Sleep(time.Minute)
-			times += len(e.Unheard())
+			times += len(e.Unheard(func(record.Key) bool { return true }))
 		}
 		if times != 2 {
 			t.Errorf("it was sent away %d times in 90 minutes", times)
