@@ -8,8 +8,8 @@
 
 **Fix.** It fails, and keeps the spare.
 
+**What failed.** The same fix (2b591fe4) was once undone, since `TestASpareFromThisRunIsGivenAtOnce` demanded an invitation from a silent council. That test silenced the council to show that no new puzzle is solved. `TestASpareFromThisRunIsGivenWithNoNewPuzzle` replaces it: the council signs no further voucher, and the one given must have been earned before.
+
 **Cost.** No invitation while the council is out of reach.
 
 **Test.** `TestNoSpareIsGivenWhileTheCouncilCannotConfirmIt`.
-
-**That fix (2b591fe4) was undone, and the bug is open.** `TestASpareFromThisRunIsGivenAtOnce` demands an invitation while the council is silent. It needs a replacement that has been checked independently. Until then the test above is expected to fail.

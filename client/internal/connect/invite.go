@@ -25,6 +25,8 @@ const (
 	InvitationInvalid InvitationFault = "invalid" // it has expired, or the council never signed it
 )
 
+var errEraUnconfirmed = errors.New("the council does not answer, so the invitation might be void: try again later")
+
 // keepGiven is how long the last invitation can be shown again. Whoever takes the device meanwhile has it too.
 const keepGiven = 24 * time.Hour
 
@@ -71,7 +73,9 @@ func (c *Client) give(ctx context.Context, effort int) (wallet.Spare, error) {
 	case <-ctx.Done():
 		return wallet.Spare{}, ctx.Err()
 	}
-	c.confirmEra(ctx, effort)
+	if !c.confirmEra(ctx, effort) {
+		return wallet.Spare{}, cmp.Or(ctx.Err(), errEraUnconfirmed)
+	}
 	before := c.snapshot()
 	spare, err := c.takeSpare(ctx, effort)
 	if err != nil {
@@ -91,18 +95,18 @@ func (c *Client) give(ctx context.Context, effort int) (wallet.Spare, error) {
 	return spare, err
 }
 
-// confirmEra asks the council whether a restore has voided the spare that would be given. If nobody answers, it is taken to be good.
-func (c *Client) confirmEra(ctx context.Context, effort int) {
+// confirmEra asks the council whether a restore has voided the spare that would be given. It reports false if nobody answers.
+func (c *Client) confirmEra(ctx context.Context, effort int) bool {
 	var hasSpare bool
 	if c.update(func() { hasSpare = c.spareToGive(effort) != nil }); !hasSpare {
-		return // A new puzzle begins with the newest roster.
+		return true // A new puzzle begins with the newest roster.
 	}
 	if c.Status().Dormant { // The gateways are reached through the tunnel where possible.
 		waking, cancel := context.WithTimeout(ctx, line.Patience(c.servers.Line().RTT()))
 		defer cancel()
 		c.Connect(waking)
 	}
-	c.servers.ConfirmRoster(ctx)
+	return c.servers.ConfirmRoster(ctx)
 }
 
 // takeSpare waits for a voucher that is certainly unspent, and moves it to the wallet's Gave.

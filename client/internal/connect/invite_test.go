@@ -162,7 +162,8 @@ func TestASpareFromAnEarlierRunIsKept(t *testing.T) {
 	}
 }
 
-func TestASpareFromThisRunIsGivenAtOnce(t *testing.T) {
+// The council need only confirm its roster. It signs no other voucher here, so the spare must do.
+func TestASpareFromThisRunIsGivenWithNoNewPuzzle(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
 	w := newWorld(t)
@@ -171,9 +172,19 @@ func TestASpareFromThisRunIsGivenAtOnce(t *testing.T) {
 	s := w.open(d, 0)
 	w.dial(s)
 	w.eventually("a spare", func() bool { return s.Status().Spares == 1 })
-	w.with(w.silenceCouncil)
-	if _, err := s.Invite(w.context(), 1); err != nil {
-		t.Error(err)
+	var earned []record.Voucher
+	w.with(func() {
+		earned = slices.Clone(w.vouched)
+		w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
+			if req.Kind == message.KindVouch {
+				return message.Later(time.Hour, "")
+			}
+			return reply
+		}
+	})
+	invitation, err := s.Invite(w.context(), 1)
+	if err != nil || !slices.ContainsFunc(earned, func(v record.Voucher) bool { return v.Key == invitation.Voucher.Key }) {
+		t.Errorf("the spare was not given: %v", err)
 	}
 }
 

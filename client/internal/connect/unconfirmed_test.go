@@ -5,14 +5,12 @@ import (
 	"errors"
 	"testing"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/testbed/fakeclock"
 )
 
 // A restore may have voided it.
 func TestNoSpareIsGivenWhileTheCouncilCannotConfirmIt(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, 1452, "got <nil>")
 	fakeclock.Run(t, func(t *testing.T) {
 		w, d := newWorld(t), &disk{err: errors.New("the disk is full")}
 		s := w.open(d, 0)
