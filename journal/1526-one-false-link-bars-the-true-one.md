@@ -8,6 +8,8 @@
 
 **Cause.** `chooseNetwork` goes by the saved rosters, and `watchLink` saves those as soon as they are fetched.
 
-**Likely fix, untried.** Start afresh if the wallet has no identity, parked identity, voucher or solved puzzle.
+**Fix.** A wallet that has no identity, voucher or private relay starts afresh when it is given another network's link. An unsigned puzzle does not count, or a false network would need only to set one.
+
+**Cost.** That puzzle is lost. A false network that does give an identity or an invitation still bars the true one from that directory, as the true one bars it.
 
 **Test.** `TestALinkThatGaveNoIdentityBarsNoOther`.

@@ -124,6 +124,10 @@ func New(cfg Config) (*Client, error) {
 		return nil, fmt.Errorf("%w: restore it from a backup, or move it away to start afresh", err)
 	}
 	network, err := chooseNetwork(cfg, w.Rosters)
+	if errors.Is(err, errOtherNetwork) && w.HoldsNothing() {
+		w = new(wallet.Wallet) // Even its times may be false.
+		network, err = chooseNetwork(cfg, nil)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -173,13 +177,14 @@ func (c *Client) discovery(network *record.Network) discover.Config {
 	return cfg
 }
 
+var errOtherNetwork = errors.New("the saved identity belongs to another network: if you did not mean to change networks this one may be a fake, so do not use it; if you did, use a separate directory for each")
+
 // chooseNetwork returns nil if the network has yet to be fetched.
 func chooseNetwork(cfg Config, saved []record.Roster) (*record.Network, error) {
-	other := errors.New("the saved identity belongs to another network: if you did not mean to change networks this one may be a fake, so do not use it; if you did, use a separate directory for each")
 	switch {
 	case cfg.Network != nil:
 		if len(saved) > 0 && saved[0].Hash() != cfg.Network.ID() {
-			return nil, other
+			return nil, errOtherNetwork
 		}
 		if len(saved) > 0 && saved[len(saved)-1].Era < cfg.Network.Roster().Era { // A restore may have lost the client's.
 			return cfg.Network, nil
@@ -190,7 +195,7 @@ func chooseNetwork(cfg Config, saved []record.Roster) (*record.Network, error) {
 		return cfg.Network, nil
 	case len(saved) > 0:
 		if cfg.Link != nil && saved[0].Hash() != cfg.Link.Network {
-			return nil, other
+			return nil, errOtherNetwork
 		}
 		return record.NewNetwork(saved[0], saved[1:]...)
 	case cfg.Link == nil:

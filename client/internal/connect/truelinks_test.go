@@ -75,7 +75,6 @@ func TestALinkWithARemovedGatewaysFrontIsNotCalledForged(t *testing.T) {
 
 func TestALinkThatGaveNoIdentityBarsNoOther(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, 1526, "the saved identity belongs to another network")
 	fakeclock.Run(t, func(t *testing.T) {
 		fake, d := newWorld(t), new(disk)
 		fake.with(func() {

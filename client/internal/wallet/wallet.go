@@ -63,6 +63,11 @@ type Wallet struct {
 	Own, Friend Shelved
 }
 
+// HoldsNothing reports whether its network has given it no identity, voucher or relay.
+func (w *Wallet) HoldsNothing() bool {
+	return (w.Identity == nil || w.Private) && w.Parked == nil && w.Gave == nil && len(w.Spares)+len(w.Relays)+len(w.Friend.Relays) == 0
+}
+
 // Shelved are the Paths of an identity that is not in use.
 type Shelved struct {
 	Of record.Hash // of the identity's key
