@@ -238,7 +238,7 @@ func preparePrivate(dir string) (isKept bool, err error) {
 	}
 	if err == nil && missing != nil {
 		err = useKey(dir, inUse)
-	} else if _, none := os.Stat(stampFile(dir)); err == nil && none != nil {
+	} else if stamp, none := os.Stat(stampFile(dir)); err == nil && (none != nil || stamp.Size() == 0) {
 		_ = host.Stamp(stampFile(dir)) // It may have been lost. A full disk must not stop the relay, so the next start tries again.
 	}
 	return keptErr == nil && inUse == kept, err

@@ -273,10 +273,7 @@ func (e *engine) unused(now *cstypes.RoundState) bool {
 // use durably removes those stamps.
 func (c *chain) use() error {
 	for _, name := range [][32]byte{c.self, c.Origin, {}} {
-		err := os.Remove(unusedPath(c.cfg.Dir, name))
-		if err == nil {
-			err = host.SyncDir(c.cfg.Dir)
-		}
+		err := host.RemoveStamp(unusedPath(c.cfg.Dir, name))
 		if err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
 		}
