@@ -765,6 +765,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1207](1207-a-failed-save-was-never-repeated.md) a failed save was never repeated.
 - [1208](1208-an-origin-could-take-the-last-era.md) an origin could take the last era.
 - [1209](1209-a-restore-that-no-release-could-run.md) a restore that no release could run.
+- [1210](1210-unreadable-is-not-absent.md) a relay's and a gateway's unreadable files.
 - [1211](1211-damaged-revocations.md) a member took damaged revocations, or an unreadable checkpoint, for none.
 - [1212](1212-a-standby-was-passed-over.md) a home was shown a third relay while its standby was sound.
 - [1213](1213-a-closed-homes-standby.md) a newcomer learnt a closed home's standby.
@@ -879,6 +880,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1423](1423-a-killed-upload.md) The site of a killed client's upload saw no error.
 - [1424](1424-uploads-left-to-the-kernel.md) The end of some transfers is left to the kernel.
 - [1425](1425-resets-overtake.md) A reset can overtake the bytes before it.
+- [1426](1426-backups-of-hard-links.md) a backup of hard links passed for the newest data.
 - [1428](1428-a-late-status-taken-for-fresh.md) a late status taken for fresh.
 - [1429](1429-false-notices-after-a-failover.md) false notices after a failover.
 - [1431](1431-no-council-and-two-clocks.md) no council and two clocks.

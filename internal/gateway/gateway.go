@@ -91,6 +91,9 @@ func Run(ctx context.Context, cfg Config) error {
 	own := rpc.NewClient(cfg.Network, rpc.PoolConfig{Dial: cfg.Host.Dial})
 	defer own.Close()
 	g := newGateway(cfg, client, own)
+	if err := g.mirror.Unread(); err != nil {
+		return fmt.Errorf("the gateway cannot read what it keeps for the council; mend that file, or else remove its data folder: %w", err)
+	}
 	serveDNS, err := g.listenDNS(cfg)
 	if err != nil {
 		ln.Close()

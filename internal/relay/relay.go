@@ -141,7 +141,9 @@ func Run(ctx context.Context, cfg Config) error {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
 	r := &relay{Config: cfg, clock: cfg.Host.NewClock(), calendar: cfg.Host.NewClock(), local: local.AddrPort()}
-	r.saved = loadStore(cfg.Dir, cfg.Link, cfg.Log)
+	if r.saved = loadStore(cfg.Dir, cfg.Link, cfg.Log); r.saved.unread != nil {
+		return fmt.Errorf("cannot read the relay's saved state; mend that file, or remove it to enrol and count traffic afresh: %w", r.saved.unread)
+	}
 	r.endSearch()
 	r.doors = r.allDoors(r.saved.read().Door)
 	r.applications = map[door]*uplink.Application{}

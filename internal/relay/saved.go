@@ -2,11 +2,8 @@ package relay
 
 import (
 	"encoding/json"
-	"errors"
-	"io/fs"
 	"log/slog"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"sync"
 
@@ -38,6 +35,8 @@ type store struct {
 	path string // empty for none
 	log  *slog.Logger
 	disk host.Faults
+	// unread is why the file could not be read. The relay must not run then: it would pass its cap, and call other portals than its own.
+	unread error
 
 	mu    sync.Mutex
 	state savedState
@@ -52,12 +51,13 @@ func loadStore(dir string, link uplink.Link, log *slog.Logger) *store {
 	}
 	st.path = filepath.Join(dir, "data", "relay.json")
 	var saved savedState
-	text, err := os.ReadFile(st.path)
-	if err == nil {
-		err = json.Unmarshal(text, &saved)
+	text, err := host.ReadIfWritten(st.path)
+	if st.unread = err; err != nil || text == nil {
+		return st
 	}
+	err = json.Unmarshal(text, &saved)
 	switch saved.migrate(); {
-	case err != nil && !errors.Is(err, fs.ErrNotExist):
+	case err != nil:
 		log.Warn("cannot read the relay's saved state, so it will enrol again", "err", err)
 	case saved.Link == st.state.Link:
 		st.state = saved

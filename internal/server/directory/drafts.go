@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -42,8 +41,7 @@ type DraftKeeper struct {
 // KeepDrafts returns a DraftKeeper with the files that it finds and can verify. Call Run to keep it current.
 func (m *Mirror) KeepDrafts() *DraftKeeper {
 	k := &DraftKeeper{source: m.source, drafts: map[uint32]placement.Draft{}}
-	files, _ := os.ReadDir(k.source.Dir)
-	for _, file := range files {
+	for _, file := range k.source.files() {
 		var epoch uint32
 		var d placement.Draft
 		if _, err := fmt.Sscanf(file.Name(), draftFile, &epoch); err == nil && wire.Unmarshal(k.source.load(file.Name()), &d) == nil {

@@ -48,8 +48,7 @@ func (m *Mirror) Reached() time.Time { return m.source.Reached() }
 // Open returns a Mirror with the files that it finds and can verify. Call Run to keep it current.
 func Open(cfg Config) *Mirror {
 	m := &Mirror{source: NewSource(cfg), doubtful: map[uint32]uint32{}, tables: make(map[uint32]*placement.Table)}
-	files, _ := os.ReadDir(cfg.Dir)
-	for _, file := range files {
+	for _, file := range m.source.files() {
 		var epoch uint32
 		if _, err := fmt.Sscanf(file.Name(), directoryFile, &epoch); err != nil {
 			continue
@@ -62,6 +61,10 @@ func Open(cfg Config) *Mirror {
 	}
 	return m
 }
+
+// Unread says whether Open or KeepDrafts failed to read rosters, a directory or a draft. A witness must not run
+// then, since it would deny what it has confirmed, and write over it. Call it before Run.
+func (m *Mirror) Unread() error { return m.source.unread }
 
 // load serves an epoch's file if it verifies. Otherwise the file stays until it is replaced or outdated.
 func (m *Mirror) load(epoch uint32) {

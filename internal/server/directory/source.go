@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -59,6 +60,8 @@ type Source struct {
 	unsaved map[string][]byte // by name, the files whose last write failed
 	disk    host.Faults
 
+	unread error // the first failure to read the cache
+
 	reached atomic.Pointer[floor] // nil until the council has given a time
 
 	// What the last Refresh found.
@@ -72,6 +75,7 @@ func NewSource(cfg Config) *Source {
 	s.saved.Store(&cfg.Network.Rosters(0)[0])
 	cfg.Clock.Restore(s.load(clockFile))
 	s.restoreFloor()
+	s.unread = nil // The council gives the time again.
 	if cached, err := record.ParseNetwork(s.load(rostersFile)); err == nil && cached.ID() == cfg.Network.ID() {
 		if cfg.Network.Extend(cached.Rosters(0)...) == nil {
 			s.saved.Store(cached.Roster())
@@ -82,8 +86,18 @@ func NewSource(cfg Config) *Source {
 
 // load returns a file from the cache, or nothing. The caller must verify it.
 func (s *Source) load(name string) []byte {
-	content, _ := os.ReadFile(filepath.Join(s.Dir, name))
+	content, err := host.ReadIfWritten(filepath.Join(s.Dir, name))
+	s.unread = cmp.Or(s.unread, err)
 	return content
+}
+
+// files lists the cache.
+func (s *Source) files() []os.DirEntry {
+	files, err := os.ReadDir(s.Dir)
+	if !host.NeverWritten(err) {
+		s.unread = cmp.Or(s.unread, err)
+	}
+	return files
 }
 
 // write makes one attempt at a file, which is durable if the result is nil.
