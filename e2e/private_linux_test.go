@@ -194,9 +194,11 @@ func TestASnapshotRevivesNoLinkThatWasRevokedOnline(t *testing.T) {
 	s.browse(s.unableToSolve(revoked))
 	s.end(syscall.SIGTERM, private)
 	check(t, exec.Command("sh", "-c", `cp -a "$0" "$1" && rm -r "$1/data" && cp -al "$0/data" "$1"`, private.Dir, rebuilt.Dir).Run())
+	stamp := read(t, rebuilt.Dir, "data/private-link-stamp")
 	s.run(private)
 	s.browse(s.unableToSolve(s.share(private, "--revoke")))
 	s.end(syscall.SIGTERM, private)
+	check(t, os.WriteFile(filepath.Join(rebuilt.Dir, "data/private-link-stamp"), []byte(stamp), 0o600)) // The relay has marked the link, but could not mark a snapshot.
 
 	rebuilt.Args = append(rebuilt.Args, s.volunteers, "--listen", rebuilt.Addrs["listen"])
 	s.run(rebuilt)

@@ -10,7 +10,7 @@
 
 **What was rejected.** The time of change would show a link, but taking the backup changes that for the original too.
 
-**Cost.** Six bytes are added to those files in the backup. Their data stays readable.
+**Cost.** Six bytes are added to those files in the backup. Their data stays readable. The tests that stand in for a snapshot by a link now put the old bytes back too.
 
 **Not covered.** The code for macOS and Windows was compiled, and never run. A lower layer of an overlay cannot be written, and so is a snapshot (limits 90 and 146). So is a copy on a disk that numbers no files, and a link whose server crashed between the two steps.
 

@@ -1,6 +1,8 @@
 package portal_test
 
 import (
+	"bytes"
+	"errors"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -46,7 +48,7 @@ func TestSnapshotsHideNoWriteThatOthersKnow(t *testing.T) {
 				for _, n := range w.nodes {
 					n.crash()
 				}
-				each(func(file, snapshot string) error { return os.Rename(snapshot, file) })
+				each(putBack)
 				for _, n := range w.nodes {
 					n.start()
 				}
@@ -55,6 +57,12 @@ func TestSnapshotsHideNoWriteThatOthersKnow(t *testing.T) {
 			})
 		})
 	}
+}
+
+// putBack gives a linked file its name again, and the bytes that it had: a node marks a link that it leaves, but cannot mark a snapshot.
+func putBack(file, snapshot string) error {
+	content, err := os.ReadFile(snapshot)
+	return errors.Join(err, os.WriteFile(snapshot, bytes.TrimSuffix(content, []byte("spoilt")), 0o600), os.Rename(snapshot, file))
 }
 
 // snapshot keeps every replica's file. It returns a function that crashes the nodes, and puts those files back.
@@ -71,7 +79,7 @@ func (w *shardWorld) snapshot() (goBack func()) {
 		for _, n := range w.nodes {
 			n.crash()
 		}
-		each(func(file, snapshot string) error { return os.Rename(snapshot, file) })
+		each(putBack)
 	}
 }
 
@@ -146,7 +154,7 @@ func TestOneSnapshotInAMajorityUndoesNoWithdrawal(t *testing.T) {
 		w.relay.stop(nil)
 		w.await("a saved withdrawal", 10*time.Second, func() bool { return w.lastWrite().Saved && w.lastWrite().Withdrawal })
 		w.crash(false, nodeA, nodeB, nodeC, nodeD)
-		if err := os.Rename(snapshot, file); err != nil {
+		if err := putBack(file, snapshot); err != nil {
 			w.Fatal(err)
 		}
 		w.split()

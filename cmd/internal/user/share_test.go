@@ -303,13 +303,14 @@ func TestARebuiltPrivateRelayGetsItsLinkBackByOneCommand(t *testing.T) {
 }
 
 // Limit 214. The relay never ran between the revocation and the snapshot's return.
-// A link keeps the very file, as a snapshot of the whole disk does. The other key is written in place, so that is copied.
+// A link keeps the very file, as a snapshot of the whole disk does. The other key and the stamp are written in place, so their bytes are copied.
 func TestASnapshotRevivesALinkOnlyUntilItIsRevokedAgain(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("it needs GNU cp")
 	}
 	dir := filepath.Join(t.TempDir(), "relay")
-	revoked := goesBack(t, dir, `mkdir "$2"; cp -al "$1/data" "$2"; cp -a "$1/private-link-key" "$2"`, `rm -r "$1"; mv "$2" "$1"`)
+	revoked := goesBack(t, dir, `mkdir "$2"; cp -al "$1/data" "$2"; cp -a "$1/private-link-key" "$2"; cp "$1/data/private-link-stamp" "$2.stamp"`,
+		`cat "$2.stamp" > "$2/data/private-link-stamp"; rm -r "$1"; mv "$2" "$1"`)
 	startPrivate(t, dir, true)
 	run(t.Context(), shareCommand, "--dir", dir, "--revoke")
 	if startPrivate(t, dir, true) == revoked || !slices.Contains(readRevoked(dir), message.RevocationOf(revoked)) {
