@@ -8,6 +8,8 @@
 
 **Cause.** `gatewayhttp.Client.post` takes any 200 for success, and ranks that way first. The body fails to decode only in its callers, which cannot shun a front.
 
-**Likely fix, untried.** Judge the body before the way is credited, at least by its padding. Let callers shun the front of a reply that they reject.
+**Fix.** A body counts only if it has a gateway's padding, or decodes as a reply. Any other shuns its way, as a 404 does. That includes an empty one, which Caddy gives for a site that it lacks.
+
+**Cost.** None. The scripted front of the older tests answered with no body, and now answers as a gateway.
 
 **Test.** `TestAFrontThatAnswersWithItsOwnPageIsLeft`.

@@ -8,6 +8,8 @@
 
 **Cause.** `shun` puts a whole front last, and not one way to it. Among that front's ways the last to have worked stays first. Its handshake succeeds, so `connect` begins no other.
 
-**Likely fix, untried.** Shun ways, and leave the connection if any other way exists.
+**Fix.** Ways are shunned. Other fronts come first, and then the failed front's other ways. The connection is left whenever another way comes first. A public resolver that has never helped stays last, or every outage of a gateway would send its clients there.
+
+**Cost.** While a gateway is down behind a front with a saved address, each request makes new connections.
 
 **Test.** `TestAFrontsFormerAddressIsLeftForItsName`.

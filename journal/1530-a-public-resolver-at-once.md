@@ -8,6 +8,8 @@
 
 **Cause.** `connect` in `gatewayhttp` applies `resolveAfter` only to trials that are still open. If all have failed it waits for nothing. By reading, a way by the resolver that then succeeds is ranked first from then on, even on an open line.
 
-**Likely fix, untried.** Begin no such way until the others have been failing for 3 s, counted across dials.
+**Fix.** If the other ways fail at once, the dial repeats them each second, and asks a resolver only once one that began after 3 s has failed too. A gateway that says that it is busy sends nobody there.
+
+**Cost.** Where DNS is poisoned and the address is stale, the first dial takes up to 3 s longer, and tries each way four times. A way by a resolver that has worked still comes first later, as the guide says.
 
 **Test.** `TestABriefRefusalSendsNobodyToAPublicResolver`.

@@ -68,11 +68,12 @@ type Client struct {
 
 	minIdle, maxIdle time.Duration
 
-	mu      sync.Mutex
-	fronts  []record.Gateway
-	ways    []Way
-	shunned []record.Gateway // the worst last
-	conns   []*conn
+	mu           sync.Mutex
+	fronts       []record.Gateway
+	ways         []Way
+	shunned      []Way     // the worst last
+	refusedSince time.Time // see noteAnswer
+	conns        []*conn
 	// session ends at the next Reset, and with it the connections and the dial.
 	session    context.Context
 	endSession context.CancelFunc
@@ -160,7 +161,7 @@ func (c *Client) post(ctx context.Context, body []byte, work time.Duration, limi
 		if err == nil {
 			reply, err = interpret(resp, reply)
 			if err == nil || errors.As(err, new(*BusyError)) {
-				c.experience.succeeded(cn.way)
+				c.noteAnswer(cn, err != nil)
 			} else if c.shun(cn); cn.stalled.Load() && !retried {
 				continue
 			} else {
@@ -199,17 +200,20 @@ func (c *Client) exchange(ctx context.Context, cn *conn, body []byte, limit int)
 	}
 	defer resp.Body.Close()
 	reply, err := io.ReadAll(http.MaxBytesReader(nil, resp.Body, int64(limit+preambleSize+maxPadding)))
-	reply, _ = Unpad(reply)
 	return resp, reply, err
 }
 
-func interpret(resp *http.Response, reply []byte) ([]byte, error) {
+// interpret returns the message in a response's body.
+func interpret(resp *http.Response, body []byte) ([]byte, error) {
+	reply, padding := Unpad(body)
 	switch code := resp.StatusCode; {
 	case code == http.StatusServiceUnavailable || code == http.StatusTooManyRequests:
 		seconds, _ := strconv.ParseUint(resp.Header.Get("Retry-After"), 10, 8)
 		return nil, &BusyError{RetryAfter: min(cmp.Or(time.Duration(seconds)*time.Second, busyWait), maxBusyWait)}
 	case code != http.StatusOK:
 		return nil, fmt.Errorf("the gateway answered %d %s", code, http.StatusText(code))
+	case padding == (Padding{}) && wire.Unmarshal(reply, new(message.Reply)) != nil:
+		return nil, errors.New("the front answered with a page of its own")
 	}
 	return reply, nil
 }

@@ -160,11 +160,7 @@ func (c *Client) open(session context.Context, trial *trial, reached func()) err
 	cn, began := trial.conn, trial.began
 	dialing, cancel := context.WithTimeout(session, dialTimeout)
 	defer cancel()
-	addr, err := c.address(dialing, cn.way)
-	if err != nil {
-		return err
-	}
-	raw, err := c.dial(dialing, addr)
+	raw, err := c.reach(dialing, cn.way)
 	if err != nil {
 		return err
 	}
@@ -190,7 +186,7 @@ func (c *Client) open(session context.Context, trial *trial, reached func()) err
 	}
 	t.Protocols.SetHTTP1(!http2)
 	t.Protocols.SetUnencryptedHTTP2(http2)
-	if cn.ClientConn, err = t.NewClientConn(ctx, "http", addr); err != nil {
+	if cn.ClientConn, err = t.NewClientConn(ctx, "http", cn.way.Front.DialAddr()); err != nil {
 		raw.Close()
 		return err
 	}

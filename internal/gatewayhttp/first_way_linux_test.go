@@ -5,17 +5,16 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 
 	"golang.org/x/net/dns/dnsmessage"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/testbed/fakeclock"
 )
 
 func TestAFrontThatAlwaysAnswers503IsLeft(t *testing.T) {
-	knownbug.Open(t, 1310, "the second front is never tried")
 	fakeclock.Run(t, func(t *testing.T) {
 		noOrigin := func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }
 		first, dial := serveEach(t, map[string]http.HandlerFunc{"a.abroad:443": noOrigin, "b.abroad:443": answerAsAGateway})
@@ -31,7 +30,14 @@ func TestAFrontThatAlwaysAnswers503IsLeft(t *testing.T) {
 
 // The system's roots are read once, so this needs a process of its own.
 func TestEveryAddressFromAPublicResolverIsTried(t *testing.T) {
-	knownbug.Open(t, 1312, "the second address is never tried")
+	if os.Getenv("ALONE") != t.Name() {
+		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+		child.Env = append(os.Environ(), "ALONE="+t.Name())
+		if out, err := child.CombinedOutput(); err != nil {
+			t.Fatalf("%v\n%s", err, out)
+		}
+		return
+	}
 	sample, roots := httptest.NewTLSServer(nil), filepath.Join(t.TempDir(), "roots")
 	sample.Close()
 	if err := os.WriteFile(roots, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: sample.Certificate().Raw}), 0o600); err != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/netip"
@@ -24,6 +25,9 @@ var resolvers = []string{"https://1.1.1.1/dns-query", "https://8.8.8.8/dns-query
 // resolverTimeout lets all be asked, in turn, within dialTimeout.
 const resolverTimeout = 4 * time.Second
 
+// One dial tries so many of a name's addresses, and each but the last for so long.
+const maxAddresses, addressTimeout = 4, 3 * time.Second
+
 // reserved matches the names that no public resolver should be asked for (RFC 6761).
 var reserved = regexp.MustCompile(`(?i)^[^.]*$|(^|\.)(example(\.com|\.net|\.org)?|test|invalid|localhost|local|internal|onion)$`)
 
@@ -37,58 +41,71 @@ func PublicName(front record.Gateway) string {
 	return name
 }
 
-// address returns the host:port to dial.
-func (c *Client) address(ctx context.Context, way Way) (string, error) {
+// reach opens a TCP connection by a way.
+func (c *Client) reach(ctx context.Context, way Way) (net.Conn, error) {
 	_, port, _ := net.SplitHostPort(way.Front.DialAddr())
 	switch way.Method {
 	case ByName:
-		return way.Front.DialAddr(), nil
+		return c.dial(ctx, way.Front.DialAddr())
 	case ByAddress:
-		return net.JoinHostPort(way.Front.IP.String(), port), nil
+		return c.dial(ctx, net.JoinHostPort(way.Front.IP.String(), port))
 	}
 	for _, url := range resolvers {
-		if ip, err := c.resolve(ctx, url, PublicName(way.Front)); err == nil {
-			return net.JoinHostPort(ip.String(), port), nil
+		if ips, err := c.resolve(ctx, url, PublicName(way.Front)); err == nil && len(ips) > 0 {
+			return c.dialAny(ctx, ips, port)
 		}
 	}
-	return "", &net.DNSError{Err: "no public resolver gave an address"}
+	return nil, &net.DNSError{Err: "no public resolver gave an address"}
 }
 
-func (c *Client) resolve(ctx context.Context, url, name string) (ip netip.Addr, err error) {
+// dialAny takes the addresses in a new order each time, so that none which connects and then fails can hide the rest.
+func (c *Client) dialAny(ctx context.Context, ips []netip.Addr, port string) (net.Conn, error) {
+	rand.Shuffle(len(ips), func(i, j int) { ips[i], ips[j] = ips[j], ips[i] })
+	for _, ip := range ips[1:min(len(ips), maxAddresses)] {
+		dialing, cancel := context.WithTimeout(ctx, addressTimeout)
+		conn, err := c.dial(dialing, net.JoinHostPort(ip.String(), port))
+		if cancel(); err == nil {
+			return conn, nil
+		}
+	}
+	return c.dial(ctx, net.JoinHostPort(ips[0].String(), port))
+}
+
+func (c *Client) resolve(ctx context.Context, url, name string) (ips []netip.Addr, err error) {
 	ctx, cancel := context.WithTimeout(ctx, resolverTimeout)
 	defer cancel()
 	question := dnsmessage.Question{Type: dnsmessage.TypeA, Class: dnsmessage.ClassINET}
 	if question.Name, err = dnsmessage.NewName(name + "."); err != nil {
-		return ip, err
+		return nil, err
 	}
 	m := dnsmessage.Message{Header: dnsmessage.Header{RecursionDesired: true}, Questions: []dnsmessage.Question{question}}
 	query, err := m.Pack()
 	if err != nil {
-		return ip, err
+		return nil, err
 	}
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(query))
 	if err != nil {
-		return ip, err
+		return nil, err
 	}
 	req.Header = http.Header{"Content-Type": {"application/dns-message"}, "Accept": {"application/dns-message"}, "User-Agent": {""}}
 	t := newTrial(Way{Front: record.Gateway{URL: url}})
 	if err := c.open(ctx, t, func() {}); err != nil {
-		return ip, err
+		return nil, err
 	}
 	defer t.conn.Close()
 	resp, err := t.conn.RoundTrip(req)
 	if err != nil {
-		return ip, err
+		return nil, err
 	}
 	defer resp.Body.Close()
 	answer, err := io.ReadAll(io.LimitReader(resp.Body, 1<<16))
 	if err = errors.Join(err, m.Unpack(answer)); err != nil {
-		return ip, err
+		return nil, err
 	}
 	for _, r := range m.Answers {
 		if a, ok := r.Body.(*dnsmessage.AResource); ok {
-			return netip.AddrFrom4(a.A), nil
+			ips = append(ips, netip.AddrFrom4(a.A))
 		}
 	}
-	return ip, errors.New("the name has no address")
+	return ips, nil
 }

@@ -14,7 +14,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
@@ -63,7 +62,6 @@ func answersInAMinute(t *testing.T, dial Dialer, e *Experience, fronts ...record
 }
 
 func TestAFrontThatAnswersWithItsOwnPageIsLeft(t *testing.T) {
-	knownbug.Open(t, 1522, "the second front is never tried")
 	fakeclock.Run(t, func(t *testing.T) {
 		page := func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "<html>Down for maintenance</html>") }
 		first, dial := serveEach(t, map[string]http.HandlerFunc{"a.abroad:443": page, "b.abroad:443": answerAsAGateway})
@@ -78,7 +76,6 @@ func TestAFrontThatAnswersWithItsOwnPageIsLeft(t *testing.T) {
 }
 
 func TestAFrontsFormerAddressIsLeftForItsName(t *testing.T) {
-	knownbug.Open(t, 1523, "the name is never tried again")
 	fakeclock.Run(t, func(t *testing.T) {
 		front, dial := serveEach(t, map[string]http.HandlerFunc{"192.0.2.1:443": answerAsAGateway})
 		e := new(Experience)
@@ -96,7 +93,6 @@ func TestAFrontsFormerAddressIsLeftForItsName(t *testing.T) {
 }
 
 func TestABriefRefusalSendsNobodyToAPublicResolver(t *testing.T) {
-	knownbug.Open(t, 1530, "a public resolver was dialled")
 	fakeclock.Run(t, func(t *testing.T) {
 		front, dial := serveEach(t, map[string]http.HandlerFunc{"a.abroad:443": answerAsAGateway})
 		began, others := time.Now(), new(atomic.Int32)

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/record"
 )
 
@@ -17,6 +18,8 @@ const (
 	nextAfter, resolveAfter = time.Second, 3 * time.Second
 	// suspectAfter is how long the last way may be silent before the gateway is reported as out of reach.
 	suspectAfter = 5 * time.Second
+	// leaveBusyAfter also bounds the handshakes that a real overload adds.
+	leaveBusyAfter = 10 * time.Second
 )
 
 // A Method is how a front's address is found.
@@ -69,7 +72,7 @@ func (c *Client) SetFronts(fronts []record.Gateway) {
 		return
 	}
 	c.fronts, c.ways = fronts, Ways(fronts, c.censored)
-	c.shunned = slices.DeleteFunc(c.shunned, c.lacks)
+	c.shunned = slices.DeleteFunc(c.shunned, func(w Way) bool { return c.lacks(w.Front) })
 	c.conns = slices.DeleteFunc(c.conns, func(cn *conn) bool {
 		if c.lacks(cn.way.Front) {
 			go cn.Close()
@@ -83,23 +86,49 @@ func (c *Client) lacks(front record.Gateway) bool {
 	return !slices.ContainsFunc(c.ways, func(w Way) bool { return w.Front == front })
 }
 
-// shun puts last a front that shakes hands and then fails, and leaves it if there is another.
+// shun puts last a way that shakes hands and then fails, and leaves it if another then comes first.
 func (c *Client) shun(cn *conn) {
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	front := cn.way.Front
-	c.shunned = append(slices.DeleteFunc(c.shunned, func(g record.Gateway) bool { return g == front }), front)
-	if slices.ContainsFunc(c.ways, func(w Way) bool { return w.Front != front }) {
+	c.shunned = append(slices.DeleteFunc(c.shunned, func(w Way) bool { return w == cn.way }), cn.way)
+	c.refusedSince = time.Time{}
+	c.mu.Unlock()
+	if c.order()[0] != cn.way {
 		cn.stalled.Store(true)
 	}
 }
 
-// order returns the ways, the most promising first.
+// noteAnswer shuns a way that has long said only "busy", since a front also says that when it has lost its gateway.
+func (c *Client) noteAnswer(cn *conn, busy bool) {
+	c.experience.succeeded(cn.way)
+	c.mu.Lock()
+	if !busy {
+		c.refusedSince = time.Time{}
+	} else if c.refusedSince.IsZero() {
+		c.refusedSince = time.Now()
+	}
+	long := busy && time.Since(c.refusedSince) >= leaveBusyAfter
+	c.mu.Unlock()
+	if long {
+		c.shun(cn)
+	}
+}
+
+// order returns the ways, the most promising first. Other fronts come before the other ways to one that has failed.
 func (c *Client) order() []Way {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	fronts := map[record.Gateway]int{}
+	for i, w := range c.shunned {
+		fronts[w.Front] = i + 1
+	}
+	blame := func(w Way) int {
+		if w.Method == ByHTTPS && c.experience.rank(w) < 0 { // A gateway that is down is no reason to ask a public resolver.
+			return len(c.shunned)
+		}
+		return slices.Index(c.shunned, w)
+	}
 	return slices.SortedStableFunc(slices.Values(c.ways), func(a, b Way) int {
-		return cmp.Or(slices.Index(c.shunned, a.Front)-slices.Index(c.shunned, b.Front), c.experience.rank(b)-c.experience.rank(a))
+		return cmp.Or(fronts[a.Front]-fronts[b.Front], blame(a)-blame(b), c.experience.rank(b)-c.experience.rank(a))
 	})
 }
 
@@ -130,6 +159,7 @@ func (c *Client) connect(session context.Context) (*conn, error) {
 	var open []*trial
 	var worst Fault // of those that have ended, the one that got furthest
 	var err error
+	var lastBegun time.Time
 	order := c.order()
 	for untried, ended := order, make(chan *trial); ; {
 		patience := suspectAfter
@@ -147,8 +177,16 @@ func (c *Client) connect(session context.Context) (*conn, error) {
 		case wait > 0:
 		case len(untried) == 0:
 			c.experience.failed(c.url, dial.Began, fault)
+		case len(open) == 0 && err != nil && patience == resolveAfter && lastBegun.Sub(dial.Began) < resolveAfter && time.Since(lastBegun) < resolveAfter:
+			// The others have failed at once, as when a front restarts. They get that long too.
+			if c.experience.failed(c.url, dial.Began, fault); worst == Overloaded || !host.Sleep(ctx, nextAfter) || c.waiting.Load() == 0 {
+				return nil, err
+			}
+			untried = order
+			continue
 		case c.waiting.Load() > 0 || len(open) == 0 && err == nil:
 			open, untried = append(open, c.begin(ctx, untried[0], dial, ended)), untried[1:]
+			lastBegun = time.Now()
 			continue
 		}
 		if len(open) == 0 {

@@ -41,6 +41,8 @@ func newCensoredLine(t *testing.T, refusing string, open ...string) *censoredLin
 	server := &httptest.Server{Listener: ln, Config: &http.Server{ErrorLog: log.New(io.Discard, "", 0), Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.TLS.ServerName == refusing {
 			w.WriteHeader(http.StatusMisdirectedRequest)
+		} else {
+			answerAsAGateway(w, r)
 		}
 	})}}
 	server.StartTLS()
