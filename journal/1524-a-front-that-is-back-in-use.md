@@ -8,6 +8,10 @@
 
 **Cause.** `CheckLink` finds A among the `Former` fronts of its own older record, and does not return it as unlisted. So `WatchLink` never asks it for updates, even when every listed front fails.
 
-**Likely fix, untried.** When the listed fronts fail, ask a link's former fronts for updates too. A link could carry the serial of its fronts, so that a truly old one is still not dialled.
+**Fix.** While the listed fronts fail, the client asks a link's dropped fronts for updates too, as it does one that it has never heard of. A gateway that the council has removed is asked only if the link is dated after the client's newest roster.
+
+**What was rejected.** A serial in the link would change its format, and would stop no forger.
+
+**Cost.** During such a failure, whoever now holds an old link's front sees the client's address.
 
 **Test.** `TestAFreshLinkToAFrontThatIsBackInUseWorks`.

@@ -8,6 +8,10 @@
 
 **Cause.** `Network.Listed` knows signed fronts only for gateways in the newest roster. By reading, the same follows from an amendment to a gateway's entry, and from dropping more than 16 fronts.
 
-**Likely fix, untried.** Have gateways keep and serve the last `Fronts` of entries in earlier rosters, and judge links by those too.
+**Fix.** Gateways, network files and wallets keep the `Fronts` of the last eight entries that were removed or amended, and pass them on after those of the listed ones. Links are judged by them, and nobody dials them. Older programs ignore them.
 
-**Test.** `TestALinkWithARemovedGatewaysFrontIsNotCalledForged`. Its scripted gateway must serve whatever the fix adds.
+**Cost.** Up to eight more records in an update. Whoever has a removed gateway's key can have a link to their own server called out of date, and not forged.
+
+**What remains.** Both lists are bounded. A link from before 16 later fronts of its gateway, or eight later entries, is still said to be possibly forged. Only a signature in the link would settle that, at 64 bytes for each of up to eight fronts, and it would not help links that exist.
+
+**Tests.** `TestALinkWithARemovedGatewaysFrontIsNotCalledForged`, `TestARemovedGatewaysFrontsOutlastARestart`, and for what remains the marked `TestALinkFromManyFrontsAgoIsNotCalledForged`.

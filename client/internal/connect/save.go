@@ -59,7 +59,7 @@ func (c *Client) saveOrFail() error {
 	c.nextSave, c.writing = nil, true
 	c.mu.Unlock()
 	w.Rosters, w.Gateways, w.Clock = c.servers.Network().Rosters(0), c.servers.Guards(), c.clock.Save()
-	w.Fronts, w.Ways = c.servers.Network().Fronts(), c.experience.Worked()
+	w.Fronts, w.Ways = c.servers.Network().FrontsEver(), c.experience.Worked()
 	if c.clock.Span().Past(w.GaveUntil) {
 		w.Gave = nil
 	}

@@ -8,7 +8,6 @@ import (
 	"example.com/hopscotch/client/internal/connect"
 	"example.com/hopscotch/client/internal/discover"
 	"example.com/hopscotch/client/internal/wallet"
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/testbed/fakeclock"
@@ -30,7 +29,6 @@ func (w *world) listSigningGateway() func(record.Gateway) record.Fronts {
 
 func TestAFreshLinkToAFrontThatIsBackInUseWorks(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, 1524, "the fresh link's front is never tried")
 	fakeclock.Run(t, func(t *testing.T) {
 		w := newWorld(t)
 		moveTo, a, b := w.listSigningGateway(), w.newTap(2), w.newTap(2)
@@ -58,7 +56,6 @@ func TestAFreshLinkToAFrontThatIsBackInUseWorks(t *testing.T) {
 
 func TestALinkWithARemovedGatewaysFrontIsNotCalledForged(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, 1525, "the true link is called forged")
 	fakeclock.Run(t, func(t *testing.T) {
 		w := newWorld(t)
 		kept := w.council.Roster().Gateways

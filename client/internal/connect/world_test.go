@@ -209,7 +209,7 @@ func (w *world) serve(n int, body []byte) []byte {
 	var reply message.Reply
 	switch req.Kind {
 	case message.KindUpdate:
-		reply = message.Answer(&message.Update{Rosters: append(w.council.Rosters(0), w.rumoured...), Headers: []keyspace.Header{w.table.Header()}})
+		reply = message.Answer(&message.Update{Rosters: append(w.council.Rosters(0), w.rumoured...), Headers: []keyspace.Header{w.table.Header()}, Fronts: w.council.FrontsEver()})
 		w.rumoured = nil
 	case message.KindShard:
 		proof, _ := w.table.Proof(0)

@@ -1,6 +1,7 @@
 package discover
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"time"
@@ -204,14 +205,20 @@ func (c *Client) ConfirmRoster(ctx context.Context) bool {
 	return false
 }
 
-// CheckLink returns what is wrong with a link by the rosters now known, and the link's gateways that no roster has listed.
+// CheckLink returns what is wrong with a link by the rosters and fronts now known, and those of its fronts that
+// may have been listed since. One that the council has removed is among them only if the link is newer than that roster.
 func (c *Client) CheckLink(link record.Link) (fault LinkFault, unlisted []record.Gateway) {
+	newer := link.Passed().After(c.network.Params().Start(c.network.Roster().Since + 1))
 	for _, g := range link.Gateways {
-		switch now, ever := c.network.Listed(g); {
-		case !ever:
-			fault, unlisted = LinkUnsigned, append(unlisted, g)
-		case !now && fault == "":
-			fault = LinkStale
+		now, ever := c.network.Listed(g)
+		if now {
+			continue
+		}
+		if fault = cmp.Or(fault, LinkStale); !ever {
+			fault = LinkUnsigned
+		}
+		if !ever || newer || c.network.Dropped(g) {
+			unlisted = append(unlisted, g)
 		}
 	}
 	return fault, unlisted

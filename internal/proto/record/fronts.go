@@ -14,6 +14,8 @@ const (
 	MaxFronts = 8
 	// maxFormer is how many of a gateway's earlier fronts are remembered.
 	maxFormer = 16
+	// maxRetired is for how many entries of earlier rosters the fronts are remembered, by which to judge old links.
+	maxRetired = 8
 )
 
 // Fronts are the ways to a gateway, as it has signed them itself. Clients use them in
@@ -76,20 +78,29 @@ func (f *Fronts) validate() error {
 	return errors.Join(validateGateways(f.Now), wire.Unmarshal(wire.Marshal(f), new(Fronts)))
 }
 
-// AddFronts takes those that a listed gateway has signed, and that are newer than the ones known. It reports whether any were.
+// AddFronts takes those that a gateway of any roster has signed, and that are newer than the ones known.
+// It reports whether any of those were a listed gateway's.
 func (n *Network) AddFronts(offered ...Fronts) (added bool) {
 	if len(offered) == 0 {
 		return false
 	}
 	n.extending.Lock()
 	defer n.extending.Unlock()
-	all := map[Gateway]Fronts{}
-	for _, g := range n.Roster().Gateways {
-		all[g] = n.signedBy(g)
-		entry := g.Hash()
-		f, _ := find(offered, func(f Fronts) bool { return f.Of == entry })
-		if f.Serial > all[g].Serial && g.Key != (Key{}) && f.validate() == nil && g.Key.Verify(f.statement(n.id), f.Signature) {
-			all[g], added = f, true
+	all, seen := map[Gateway]Fronts{}, map[Gateway]bool{}
+	for _, r := range slices.Backward(n.rosters()) {
+		for _, g := range r.Gateways {
+			if seen[g] || g.Key == (Key{}) {
+				continue
+			}
+			seen[g] = true
+			known, entry := n.signedBy(g), g.Hash()
+			f, _ := find(offered, func(f Fronts) bool { return f.Of == entry })
+			if f.Serial > known.Serial && f.validate() == nil && g.Key.Verify(f.statement(n.id), f.Signature) {
+				known, added = f, added || r == n.Roster()
+			}
+			if known.Now != nil {
+				all[g] = known
+			}
 		}
 	}
 	n.mu.Lock()
@@ -114,6 +125,23 @@ func (n *Network) Fronts() (all []Fronts) {
 	return all
 }
 
+// FrontsEver is Fronts, followed by what the last gateways to have been removed or amended had signed.
+// Nobody dials those. They show that a link which names them is old, and not forged.
+func (n *Network) FrontsEver() []Fronts {
+	all := n.Fronts()
+	most := min(len(all)+maxRetired, MaxGateways)
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	for i := len(n.chain) - 2; i >= 0 && len(all) < min(most, len(n.fronts)); i-- {
+		for _, g := range n.chain[i].Gateways {
+			if f, ok := n.fronts[g]; ok && len(all) < most && !slices.ContainsFunc(all, func(o Fronts) bool { return o.Of == f.Of }) {
+				all = append(all, f)
+			}
+		}
+	}
+	return all
+}
+
 // FrontsOf returns the fronts by which clients reach a listed gateway. It must not be modified.
 func (n *Network) FrontsOf(g Gateway) []Gateway {
 	if f := n.signedBy(g); f.Now != nil {
@@ -131,9 +159,17 @@ func (n *Network) Listed(front Gateway) (now, ever bool) {
 		}
 	}
 	hash := front.Hash()
-	dropped := func(f Fronts) bool { return slices.Contains(f.Former, hash) }
+	dropped := func(f Fronts) bool { return slices.Contains(f.Former, hash) || slices.Contains(f.Now, front) }
 	lists := func(r *Roster) bool {
 		return slices.ContainsFunc(r.Gateways, func(g Gateway) bool { return g.AsFront() == front })
 	}
-	return false, slices.ContainsFunc(n.Fronts(), dropped) || slices.ContainsFunc(n.rosters(), lists)
+	return false, slices.ContainsFunc(n.FrontsEver(), dropped) || slices.ContainsFunc(n.rosters(), lists)
+}
+
+// Dropped reports whether a listed gateway has itself given up a front, and so may go back to it with no amendment.
+func (n *Network) Dropped(front Gateway) bool {
+	front = front.AsFront()
+	return slices.ContainsFunc(n.Roster().Gateways, func(g Gateway) bool {
+		return !slices.Contains(n.FrontsOf(g), front) && (g.AsFront() == front || slices.Contains(n.signedBy(g).Former, front.Hash()))
+	})
 }

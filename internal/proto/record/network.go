@@ -94,7 +94,7 @@ func (n *Network) File() []byte {
 	for _, r := range n.rosters() {
 		entries = append(entries, fileEntry{Roster: *r})
 	}
-	entries[len(entries)-1].Fronts = n.Fronts()
+	entries[len(entries)-1].Fronts = n.FrontsEver()
 	return append(must(json.MarshalIndent(entries, "", "  ")), '\n')
 }
 

@@ -79,6 +79,7 @@ func NewSource(cfg Config) *Source {
 	if cached, err := record.ParseNetwork(s.load(rostersFile)); err == nil && cached.ID() == cfg.Network.ID() {
 		if cfg.Network.Extend(cached.Rosters(0)...) == nil {
 			s.saved.Store(cached.Roster())
+			cfg.Network.AddFronts(cached.FrontsEver()[len(cached.Fronts()):]...) // Their gateways cannot be asked again.
 		}
 	}
 	return s

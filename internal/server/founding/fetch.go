@@ -40,7 +40,7 @@ func Fetch(ctx context.Context, link record.Link, dial gatewayhttp.Dialer) (*rec
 	}
 	for _, n := range networks {
 		if n != nil {
-			newest.AddFronts(n.Fronts()...)
+			newest.AddFronts(n.FrontsEver()...)
 		}
 	}
 	return newest, nil
