@@ -2,6 +2,8 @@
 
 An independent model's test of the client found it. An invitation that is broken after `://` stays in the process list.
 
-**Open.** The pattern that hides is stricter than the parser. A fix was drafted but not tested: ask the parser.
+**Cause.** The pattern that hid links was stricter than the parser.
 
-**Test.** `TestABrokenLinkIsHiddenFromTheProcessList`.
+**Fix.** The parser is asked too, for the process list and for errors that repeat an argument.
+
+**Test.** `TestABrokenLinkIsHiddenFromTheProcessList`, `TestAnErrorRepeatsNoBrokenLink`.

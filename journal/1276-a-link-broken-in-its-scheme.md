@@ -2,6 +2,8 @@
 
 An independent model's test of the client found it. A link that is broken within its scheme does not open.
 
-**Open.** The pattern allows no gap. A fix was drafted but not tested: allow one between any two letters.
+**Cause.** The pattern allowed no gap.
+
+**Fix.** White space and quoting marks may come between any two characters of a scheme.
 
 **Test.** `TestALinkThatIsBrokenInItsSchemeOpens`.

@@ -2,6 +2,8 @@
 
 An independent model's review of the journal and guides found it. An error repeats a lower-case password that was typed as an argument, and links stay in the process list on Windows or in unquoted pieces.
 
-**Open.** Any short word is taken to be harmless. No fix was tried. Only the first part has a test.
+**Cause.** Any short word was taken to be harmless, and each argument was judged alone.
 
-**Test.** `TestAnErrorRepeatsNoPassword`.
+**Fix.** No stray argument or unknown command is repeated. The arguments between two flags are judged, and blanked, together. On Windows the command line in the process's own block is cleared: **that was compiled, but never run.**
+
+**Test.** `TestAnErrorRepeatsNoPassword`, `TestThePiecesOfAnUnquotedSecretAreHidden`.

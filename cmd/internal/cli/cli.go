@@ -16,9 +16,6 @@ import (
 	"slices"
 	"strings"
 	"syscall"
-	"unsafe"
-
-	"example.com/hopscotch/internal/host/metrics"
 )
 
 // A Program is a set of commands.
@@ -56,19 +53,7 @@ func Usagef(format string, args ...any) error { return usageError{fmt.Errorf(for
 func (p Program) Main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
-	os.Exit(p.run(ctx, hideSecrets(os.Args[1:])))
-}
-
-// hideSecrets returns a copy of the process's arguments, and blanks links and passwords in the originals. On Unix
-// those are the very bytes that the process list shows to every user of the machine. Elsewhere it has no effect.
-func hideSecrets(args []string) (copied []string) {
-	for _, arg := range args {
-		copied = append(copied, strings.Clone(arg))
-		if metrics.HoldsSecret(arg) {
-			copy(unsafe.Slice(unsafe.StringData(arg), len(arg)), strings.Repeat("x", len(arg)))
-		}
-	}
-	return copied
+	os.Exit(p.run(ctx, arguments()))
 }
 
 func (p Program) run(ctx context.Context, args []string) (status int) {
@@ -89,7 +74,7 @@ func (p Program) run(ctx context.Context, args []string) (status int) {
 	}
 	i := slices.IndexFunc(p.Commands, func(c Command) bool { return c.Name == args[0] })
 	if i < 0 {
-		fmt.Fprintf(os.Stderr, "%s: unknown command %q\n\n", p.Name, ifAWord(args[0]))
+		fmt.Fprintf(os.Stderr, "%s: unknown command\n\n", p.Name) // What was typed may be a password.
 		p.printCommands(os.Stderr)
 		return exitUsage
 	}
@@ -105,10 +90,10 @@ func (p Program) run(ctx context.Context, args []string) (status int) {
 		fmt.Printf("Usage: %s\n\n%s\n\n", strings.TrimSpace(name+" [flags] "+c.Arg), c.Help)
 		fs.printHelp()
 	case errors.As(err, new(usageError)):
-		fmt.Fprintf(os.Stderr, "%s: %v\nRun \"%s --help\" for usage.\n", name, metrics.HideSecrets(err.Error()), name)
+		fmt.Fprintf(os.Stderr, "%s: %v\nRun \"%s --help\" for usage.\n", name, withoutSecrets(err, args), name)
 		return exitUsage
 	case err != nil:
-		fmt.Fprintf(os.Stderr, "%s: %v\n", name, metrics.HideSecrets(err.Error()))
+		fmt.Fprintf(os.Stderr, "%s: %v\n", name, withoutSecrets(err, args))
 		return 1
 	}
 	return 0

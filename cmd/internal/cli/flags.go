@@ -70,7 +70,7 @@ func (fs *Flags) parse(args []string, wanted string) error {
 	case err != nil:
 		return Usagef("%s", reword(err))
 	case fs.NArg() > most && !repeatable:
-		return Usagef("unexpected argument %q", ifAWord(fs.Arg(most)))
+		return Usagef("unexpected argument: it takes %d beside its flags, and was given %d; put quotes around one that has spaces", most, fs.NArg())
 	case fs.NArg() < most && !optional:
 		return Usagef("the argument %s is missing", wanted)
 	}

@@ -15,6 +15,8 @@ func BecomeOwner(string) error { return nil }
 // BecomeMaker does nothing either.
 func BecomeMaker(string) error { return nil }
 
+func checkOwner(string) error { return nil }
+
 // RunAsOwner does nothing either.
 func RunAsOwner(*exec.Cmd, string) error { return nil }
 

@@ -56,6 +56,17 @@ func ownerOf(path string) (*syscall.Stat_t, error) {
 	return info.Sys().(*syscall.Stat_t), nil
 }
 
+// checkOwner refuses root a directory of another user's, who could not read what root saved there.
+func checkOwner(dir string) error {
+	if maker, err := ownerOf(filepath.Join(dir, lockFile)); err == nil && maker.Uid == 0 {
+		return nil // Root was the first to use it, so the state is root's.
+	}
+	if owner, err := ownerOf(dir); err == nil && os.Geteuid() == 0 && owner.Uid != 0 {
+		return fmt.Errorf("%s belongs to user %d, who could not read what root saved there: run this as that user, or choose another directory with --dir", dir, owner.Uid)
+	}
+	return nil
+}
+
 // RunAsOwner is BecomeOwner for a child that has yet to start.
 func RunAsOwner(cmd *exec.Cmd, dir string) error {
 	owner, err := ownerOf(dir)

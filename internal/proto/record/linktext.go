@@ -32,8 +32,18 @@ var (
 var (
 	linkEncoding = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPadding(base32.NoPadding)
 	linkLetters  = regexp.MustCompile(`[a-z0-9]+`)
-	anyScheme    = regexp.MustCompile(`(?i)hopscotch(-[a-z]+)?://`)
+	// A line may break anywhere in a scheme. A kind has fewer letters than "hopscotch", so words before a link cannot swallow it.
+	anyScheme = regexp.MustCompile(`(?i)` + breakable("hopscotch") + `(-` + gap + `([a-z]` + gap + `){1,8})?` + breakable(":/") + `/`)
+	gaps      = regexp.MustCompile(gap)
 )
+
+// gap matches a line's break, with the marks that quote the next.
+const gap = `[\s\pZ>|]*`
+
+func breakable(text string) string { return strings.Join(strings.Split(text, ""), gap) + gap }
+
+// HasLink reports whether text has the start of a link of any kind, even a damaged one.
+func HasLink(text string) bool { return anyScheme.MatchString(Visible(text)) }
 
 // EncodeLink returns what follows the scheme in a link of any kind.
 func EncodeLink(v wire.Coder) string {
@@ -47,7 +57,7 @@ func FindLink(text string, schemes ...string) (scheme string, body []byte, err e
 	text, err = Visible(text[:min(len(text), maxPasted)]), ErrNoLink
 	rests := anyScheme.Split(text, -1)
 	for i, found := range anyScheme.FindAllString(text, -1) {
-		if found = strings.ToLower(found); !slices.Contains(schemes, found) {
+		if found = strings.ToLower(gaps.ReplaceAllString(found, "")); !slices.Contains(schemes, found) {
 			continue
 		}
 		b := untilChecksum(linkLetters.FindAllString(strings.ToLower(rests[i+1]), -1), linkEncoding.DecodeString)
