@@ -2,6 +2,8 @@
 
 An independent model's test of the client found it. Under `--tun`, a large IPv6 ping is answered for any address.
 
-**Open.** The filter misses fragments. A fix was drafted but not tested: drop the stack's ICMP as it is written.
+**Cause.** The filter for arriving ICMP missed fragments.
+
+**Fix.** The ICMP that the stack writes is dropped instead, whatever caused it.
 
 **Test.** `TestNoPingIsAnsweredHoweverLarge`.

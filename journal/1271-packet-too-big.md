@@ -2,6 +2,10 @@
 
 An independent model's test of the client found it. `--tun` ignores "packet too big".
 
-**Open.** ICMP never reaches the stack. A fix was drafted but not tested: let it in.
+**Cause.** ICMP never reached the stack, which in any case keeps no path MTU for UDP.
+
+**Fix.** ICMP is let in, for TCP. Datagrams over IPv6 are cut into fragments of 1,280 bytes, which fit every link.
+
+**Cost.** A datagram of over 1,232 bytes is several packets on the TUN. The time was not measured.
 
 **Test.** `TestTheTUNHeedsPacketTooBig`.

@@ -6,6 +6,6 @@
 
 **Fix.** A referral sends the exit to the next server, and it reads answers of any length.
 
-**Open:** a device's query is still answered in one datagram. A longer answer needs a change to the tunnel's protocol, which was not tried.
+The portal answered a device's query in one datagram. It now sends a longer answer as a truncated one, followed by its length and its pieces. An older client passes on the truncated answer, and an older portal fails as before, so no revision is needed.
 
-**Test.** `TestUnusualAnswersAreUnderstood`; `TestADeviceGetsALongAnswer` is marked.
+**Test.** `TestUnusualAnswersAreUnderstood`, `TestADeviceGetsALongAnswer`, `TestALongAnswerComesThroughTheTUN`.

@@ -2,19 +2,23 @@ package device
 
 import (
 	"context"
+	"encoding/binary"
 	"net/netip"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/net/dns/dnsmessage"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/tunnel"
 )
 
 const (
-	// Of maxQueries that wait, maxAsking have a stream each.
-	maxQueries, maxAsking = 256, 32
-	queryTimeout          = 15 * time.Second
+	// Of maxQueries that wait, maxAsking have a stream each. One that is overdue keeps
+	// its stream but gives up its place, and ends if maxOverdue later ones are overdue too.
+	maxQueries, maxAsking, maxOverdue = 256, 32, 96
+	overdueAfter, queryTimeout        = 500 * time.Millisecond, 15 * time.Second
 	// plainAnswer is the most that a program takes over UDP unless it says otherwise.
 	plainAnswer = 512
 )
@@ -35,19 +39,26 @@ func (d *device) ask(query []byte) ([]byte, error) {
 	defer cancel()
 	select {
 	case d.asking <- struct{}{}:
-		defer func() { <-d.asking }()
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+	makeWay := sync.OnceFunc(func() { <-d.asking })
+	defer makeWay()
 	conn, err := d.Tunnel(ctx, "udp", tunnel.NameServer)
 	if err != nil {
 		return nil, err
 	}
-	context.AfterFunc(ctx, func() { conn.Close() })
-	conn.Write(query) // If that fails, so does Read.
-	answer := make([]byte, tunnel.MaxDatagram)
-	n, err := conn.Read(answer)
-	return answer[:n], err
+	go func() {
+		defer conn.Close()
+		if host.Sleep(ctx, overdueAfter) {
+			d.overdue.Add(ctx, cancel)
+			defer d.overdue.Remove(ctx)
+			makeWay()
+			<-ctx.Done()
+		}
+	}()
+	conn.Write(query) // If that fails, so does the reading.
+	return tunnel.ReadAnswer(conn)
 }
 
 // answerOverUDP is called for one query at a time, and does not wait.
@@ -77,7 +88,7 @@ func (d *device) answerOverTCP(program *programConn) {
 		if err != nil {
 			return
 		}
-		messages.Write(answer)
+		program.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(answer))), answer...)) // It may be longer than a datagram.
 	}
 }
 

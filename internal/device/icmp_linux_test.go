@@ -5,8 +5,6 @@ import (
 	"os/exec"
 	"testing"
 	"time"
-
-	"example.com/hopscotch/internal/knownbug"
 )
 
 func (m *machine) shell(script string) {
@@ -16,7 +14,6 @@ func (m *machine) shell(script string) {
 }
 
 func TestNoPingIsAnsweredHoweverLarge(t *testing.T) {
-	knownbug.Open(t, 1267, "answered with")
 	newMachine(t).shell("ip address add " + IPv6 + " dev tun nodad; ip -6 route add default dev tun")
 	for network, to := range map[string]struct {
 		ip   string

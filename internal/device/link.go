@@ -51,9 +51,23 @@ func (l *link) WritePackets(packets stack.PacketBufferList) (int, tcpip.Error) {
 		for _, part := range packet.AsSlices() {
 			l.out[0] = append(l.out[0], part...)
 		}
-		l.tun.Write(l.out[:], headroom) // If the interface has gone, Read says so too.
+		if !isICMP(l.out[0][headroom:]) { // The stack would answer a ping to any address.
+			l.tun.Write(l.out[:], headroom) // If the interface has gone, Read says so too.
+		}
 	}
 	return packets.Len(), nil
+}
+
+// isICMP reports whether a packet that the stack has made is ICMP, or a fragment of that.
+func isICMP(packet []byte) bool {
+	if header.IPVersion(packet) == header.IPv4Version {
+		return header.IPv4(packet).TransportProtocol() == header.ICMPv4ProtocolNumber
+	}
+	next := header.IPv6(packet).NextHeader()
+	if next == header.IPv6FragmentHeader {
+		next = header.IPv6Fragment(packet[header.IPv6MinimumSize:]).NextHeader()
+	}
+	return next == uint8(header.ICMPv6ProtocolNumber)
 }
 
 // receive passes packets to the stack until the TUN fails or is closed.
@@ -82,10 +96,7 @@ func (l *link) deliver(packet []byte) {
 	if !valid {
 		return
 	}
-	switch ip.TransportProtocol() {
-	case header.ICMPv4ProtocolNumber, header.ICMPv6ProtocolNumber:
-		return // The stack would answer a ping to any address.
-	case header.TCPProtocolNumber:
+	if ip.TransportProtocol() == header.TCPProtocolNumber {
 		l.windows.see(ip, ip.Payload())
 	}
 	copied := stack.NewPacketBuffer(stack.PacketBufferOptions{Payload: buffer.MakeWithData(packet)})

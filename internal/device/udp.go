@@ -2,6 +2,9 @@ package device
 
 import (
 	"cmp"
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
 
 	"gvisor.dev/gvisor/pkg/buffer"
 	"gvisor.dev/gvisor/pkg/tcpip"
@@ -45,5 +48,28 @@ func (d *device) sendUDP(protocol tcpip.NetworkProtocolNumber, id stack.Transpor
 	head.Encode(&header.UDPFields{SrcPort: id.LocalPort, DstPort: id.RemotePort, Length: uint16(packet.Size())})
 	sum := checksum.Checksum(datagram, route.PseudoHeaderChecksum(header.UDPProtocolNumber, head.Length()))
 	head.SetChecksum(cmp.Or(^head.CalculateChecksum(sum), 0xffff))
+	if protocol == header.IPv6ProtocolNumber && header.IPv6MinimumSize+packet.Size() > header.IPv6MinimumMTU {
+		sendFragments(route, slices.Concat([]byte(head), datagram))
+		return
+	}
 	route.WritePacket(stack.NetworkHeaderParams{Protocol: header.UDPProtocolNumber, TTL: route.DefaultTTL()}, packet)
+}
+
+// sendFragments cuts a datagram into pieces that fit every link. A guest's may be narrower than the TUN, no
+// router fragments IPv6, and the stack remembers "packet too big" only for TCP.
+func sendFragments(route *stack.Route, whole []byte) {
+	const most = header.IPv6MinimumMTU - header.IPv6MinimumSize - header.IPv6FragmentHeaderSize
+	id := rand.Uint32()
+	for offset := 0; offset < len(whole); offset += most {
+		end, place := min(offset+most, len(whole)), uint16(offset)
+		if end < len(whole) {
+			place |= 1 // More follow.
+		}
+		head := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16([]byte{byte(header.UDPProtocolNumber), 0}, place), id)
+		packet := stack.NewPacketBuffer(stack.PacketBufferOptions{
+			ReserveHeaderBytes: int(route.MaxHeaderLength()), Payload: buffer.MakeWithData(append(head, whole[offset:end]...)),
+		})
+		route.WritePacket(stack.NetworkHeaderParams{Protocol: header.IPv6FragmentHeader, TTL: route.DefaultTTL()}, packet)
+		packet.DecRef()
+	}
 }

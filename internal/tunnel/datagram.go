@@ -6,13 +6,11 @@ import (
 	"fmt"
 	"net"
 	"strings"
+	"sync"
 )
 
 // MaxDatagram is the largest datagram that a stream carries. Calls stay below 1,500 bytes, and DNS below this.
 const MaxDatagram = 4096
-
-// NameServer is a target on UDP at which the portal itself answers one DNS query.
-const NameServer = "portal.invalid:53"
 
 // MayBeCall reports whether a stream's target takes datagrams, other than those of DNS and of the web.
 func MayBeCall(target string) bool {
@@ -23,13 +21,14 @@ func MayBeCall(target string) bool {
 // A datagramConn carries datagrams over a stream, each after two bytes of length.
 type datagramConn struct {
 	net.Conn
-	in *bufio.Reader
+	reading sync.Mutex
+	in      *bufio.Reader
 }
 
 // Datagrams wraps a stream whose target ends in [UDPSuffix], so that each Read and each Write
-// is one datagram. As on a socket, Read drops what does not fit. There may be one reader at a time.
+// is one datagram. As on a socket, Read drops what does not fit.
 func Datagrams(stream net.Conn) net.Conn {
-	return &datagramConn{stream, bufio.NewReaderSize(stream, 2+MaxDatagram)}
+	return &datagramConn{Conn: stream, in: bufio.NewReaderSize(stream, 2+MaxDatagram)}
 }
 
 // Moved implements [Movable].
@@ -37,6 +36,8 @@ func (c *datagramConn) Moved() <-chan struct{} { return Moved(c.Conn) }
 
 // Read consumes nothing until a datagram is whole, so it can be called again after a deadline.
 func (c *datagramConn) Read(p []byte) (int, error) {
+	c.reading.Lock()
+	defer c.reading.Unlock()
 	length, err := c.in.Peek(2)
 	if err != nil {
 		return 0, err

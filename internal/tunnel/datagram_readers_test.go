@@ -3,21 +3,14 @@ package tunnel_test
 import (
 	"bytes"
 	"net"
-	"runtime/debug"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/tunnel"
 )
 
 func TestSeveralReadersGetWholeDatagrams(t *testing.T) {
-	if info, _ := debug.ReadBuildInfo(); strings.Contains(info.String(), "-race=true") {
-		t.Skip("the bug is a data race")
-	}
-	knownbug.Racy(t, 1263, "were whole")
 	near, far := net.Pipe()
 	in, out := tunnel.Datagrams(near), tunnel.Datagrams(far)
 	var whole atomic.Int32

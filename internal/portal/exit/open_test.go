@@ -13,6 +13,7 @@ import (
 	"golang.org/x/net/dns/dnsmessage"
 
 	"example.com/hopscotch/internal/knownbug"
+	"example.com/hopscotch/internal/tunnel"
 )
 
 // dialled returns what an exit that touches no network would dial for target.
@@ -52,7 +53,6 @@ func TestTheIngressRefusesAsItsNeighboursDo(t *testing.T) {
 }
 
 func TestADeviceGetsALongAnswer(t *testing.T) {
-	knownbug.Open(t, 1306, "no answer came")
 	query := &dnsmessage.Message{Questions: []dnsmessage.Question{{Name: dnsmessage.MustNewName("site.example."), Type: dnsmessage.TypeTXT, Class: dnsmessage.ClassINET}}}
 	e := exitWith(nil, nil)
 	e.ask = func(context.Context, dnsmessage.Question, bool) (*dnsmessage.Message, error) {
@@ -62,7 +62,8 @@ func TestADeviceGetsALongAnswer(t *testing.T) {
 	defer conn.Close()
 	packed, _ := query.Pack()
 	conn.Write(packed)
-	if _, err := conn.Read(make([]byte, 1<<16)); err != nil {
-		t.Error("no answer came:", err)
+	var got dnsmessage.Message
+	if answer, err := tunnel.ReadAnswer(conn); err != nil || got.Unpack(answer) != nil || got.Truncated || len(got.Answers) != 18 {
+		t.Errorf("%d records came: %v", len(got.Answers), err)
 	}
 }

@@ -33,8 +33,7 @@ func (e *Exit) openNameServer() net.Conn {
 		}()
 		var query dnsmessage.Message
 		if query.Unpack(buf[:n]) == nil && len(query.Questions) == 1 {
-			if answer, err := e.answer(ctx, &query).Pack(); err == nil && len(answer) <= tunnel.MaxDatagram {
-				server.Write(answer)
+			if tunnel.WriteAnswer(server, *e.answer(ctx, &query)) == nil {
 				<-ctx.Done() // A socket that closed first would reset its stream.
 			}
 		}
