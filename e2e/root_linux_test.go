@@ -4,14 +4,14 @@ import (
 	"os"
 	"testing"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/testbed/tier"
 )
 
 func TestRootLeavesAUsersWalletAlone(t *testing.T) {
 	tier.Slow(t)
-	knownbug.Open(t, 1275, "belongs to user")
 	r, dir := &resident{country: newCountry(t)}, t.TempDir()
 	check(t, os.Chown(dir, 1000, 1000))
 	check(t, contains(r.run("connect", "--dir", dir), "belongs to user 1000"))
+	check(t, os.WriteFile(dir+"/lock", nil, 0o600)) // as after an earlier version has run there only as root
+	check(t, contains(r.run("connect", "--dir", dir), "no network is known"))
 }

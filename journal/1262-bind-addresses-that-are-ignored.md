@@ -2,6 +2,10 @@
 
 An independent model's test of the client found it. `--bind` does not apply to name lookups, nor Tor's bind address to IPv6.
 
-**Open.** A Host has one address, and its resolver ignores it. No fix was tried. Only the second part has a test.
+**Cause.** A Host had one address, and its resolver ignored it.
 
-**Test.** `TestTorsBindAddressForIPv6IsHeeded`.
+**Fix.** It may have a second, for IPv6. A client's lookups leave from its address too. A server's are as before, since its name server is often on another network.
+
+**Cost.** A bound client asks no name server of the other family. One on the machine itself still sends from whatever address it chooses.
+
+**Test.** `TestABoundClientSendsFromNoOtherAddress`, `TestEachFamilyHasItsOwnBindAddress`, `TestTorsBindAddressForIPv6IsHeeded`.

@@ -2,6 +2,8 @@
 
 An independent model's test of the client found it. Running as root in a user's directory locks them out of their wallet.
 
-**Open.** Each save makes a file of root's. A fix was drafted but not tested: refuse such a directory.
+**Cause.** Each save makes a file of root's.
+
+**Fix.** Root is refused the lock on a directory of another user's, in every role, unless root was the first to use it. Becoming that user would lose the privilege that `--tun` needs.
 
 **Test.** `TestRootLeavesAUsersWalletAlone`.

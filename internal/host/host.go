@@ -22,6 +22,10 @@ import (
 type Host struct {
 	// Bind, if valid, is the source address of outgoing connections.
 	Bind netip.Addr
+	// Bind6, if valid, takes Bind's place for IPv6.
+	Bind6 netip.Addr
+	// BindLookups makes lookups heed both. A server leaves it unset, since it may ask a name server on another network.
+	BindLookups bool
 	// Proxy, if not nil, is a SOCKS5 proxy for all outgoing connections, as
 	// returned by ParseProxy.
 	Proxy *url.URL
@@ -72,7 +76,7 @@ func (h *Host) dialTCP(ctx context.Context, direct *net.Dialer, addr string) (ne
 	if h.escape(direct); h.Proxy == nil {
 		return h.dialDirect(ctx, direct, "tcp", addr)
 	}
-	return dialProxy(ctx, direct, h.Proxy, addr)
+	return h.dialProxy(ctx, direct, addr)
 }
 
 // A socksHandshaker is the part of package proxy's SOCKS5 dialer that works on an open connection.
@@ -82,12 +86,12 @@ type socksHandshaker interface {
 
 // dialProxy returns the TCP connection itself rather than the library's
 // wrapper, so that callers can still half-close it.
-func dialProxy(ctx context.Context, direct *net.Dialer, via *url.URL, addr string) (net.Conn, error) {
-	socks, err := proxy.FromURL(via, nil)
+func (h *Host) dialProxy(ctx context.Context, direct *net.Dialer, addr string) (net.Conn, error) {
+	socks, err := proxy.FromURL(h.Proxy, nil)
 	if err != nil {
 		return nil, err
 	}
-	conn, err := direct.DialContext(ctx, "tcp", via.Host)
+	conn, err := h.dialBound(ctx, direct, "tcp", h.Proxy.Host)
 	if err != nil {
 		return nil, err
 	}

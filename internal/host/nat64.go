@@ -15,7 +15,7 @@ func (h *Host) routed(addr string) bool { return h.source(addr).IsValid() }
 
 // source returns the address that a connection to addr would leave from, or zero if there is no route.
 func (h *Host) source(addr string) netip.Addr {
-	conn, err := h.udpDialer().Dial("udp", addr)
+	conn, err := h.dialBound(context.Background(), h.udpDialer(), "udp", addr)
 	if err != nil {
 		return netip.Addr{}
 	}
@@ -26,7 +26,7 @@ func (h *Host) source(addr string) netip.Addr {
 // dialDirect is direct.DialContext, except that on a network with only IPv6 it reaches a public
 // IPv4 address through NAT64. The prefix is looked up each time, since the device may change networks.
 func (h *Host) dialDirect(ctx context.Context, direct *net.Dialer, network, addr string) (net.Conn, error) {
-	conn, err := direct.DialContext(ctx, network, addr)
+	conn, err := h.dialBound(ctx, direct, network, addr)
 	if err == nil || direct.LocalAddr != nil {
 		return conn, err
 	}
@@ -37,7 +37,7 @@ func (h *Host) dialDirect(ctx context.Context, direct *net.Dialer, network, addr
 	examples, _ := direct.Resolver.LookupNetIP(ctx, "ip6", "ipv4only.arpa.")
 	for _, example := range examples {
 		if ip, ok := Translate(to.Addr(), example); ok {
-			return direct.DialContext(ctx, network, netip.AddrPortFrom(ip, to.Port()).String())
+			return h.dialBound(ctx, direct, network, netip.AddrPortFrom(ip, to.Port()).String())
 		}
 	}
 	return nil, err

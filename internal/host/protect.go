@@ -1,12 +1,9 @@
 package host
 
 import (
-	"context"
 	"errors"
 	"net"
 	"net/netip"
-	"slices"
-	"sync/atomic"
 	"syscall"
 )
 
@@ -35,32 +32,7 @@ func (h *Host) protecting(prepare control) control {
 	}
 }
 
-// escape makes a dialer go past any VPN.
+// escape makes a dialer, and its lookups, go past any VPN.
 func (h *Host) escape(d *net.Dialer) {
-	if h.VPN != nil {
-		d.Control, d.Resolver = h.protecting(d.Control), h.Resolver()
-	}
-}
-
-// Resolver returns one in Go that asks the network's name servers, past any VPN. It heeds neither Bind nor Proxy.
-func (h *Host) Resolver() *net.Resolver {
-	if h.VPN == nil {
-		return &net.Resolver{PreferGo: true}
-	}
-	var turn atomic.Uint32
-	return &net.Resolver{PreferGo: true, Dial: func(ctx context.Context, network, server string) (net.Conn, error) {
-		servers := h.VPN.NameServers()
-		if len(servers) == 0 {
-			return nil, errors.New("the network has no name server")
-		}
-		if chosen, _ := netip.ParseAddrPort(server); !slices.Contains(servers, chosen.Addr()) {
-			server = netip.AddrPortFrom(servers[(turn.Add(1)-1)%uint32(len(servers))], 53).String()
-		}
-		return h.DialNameServer(ctx, network, server)
-	}}
-}
-
-// DialNameServer fits net.Resolver.
-func (h *Host) DialNameServer(ctx context.Context, network, server string) (net.Conn, error) {
-	return (&net.Dialer{Control: h.protecting(nil)}).DialContext(ctx, network, server)
+	d.Control, d.Resolver = h.protecting(d.Control), h.usualResolver()
 }

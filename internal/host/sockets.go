@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -65,6 +66,8 @@ func (h *Host) OpenUDP() (net.PacketConn, error) {
 	local, listen := ":0", h.Sockets().ListenUDP
 	if h.Bind.IsValid() {
 		local = netip.AddrPortFrom(h.Bind, 0).String()
+	} else if h.Bind6.IsValid() { // A socket for both families would not heed it.
+		local = netip.AddrPortFrom(cmp.Or(h.source(anyIPv4), h.Bind6), 0).String()
 	}
 	if listen == nil || h.ListenUDPFunc == nil && (h.DialFunc != nil || h.DialUDPFunc != nil || h.Proxy != nil) {
 		return nil, carrier.ErrNoSocket
@@ -77,10 +80,7 @@ func (h *Host) LookupNetIP(ctx context.Context, network, name string) ([]netip.A
 	if h != nil && h.LookupFunc != nil {
 		return h.LookupFunc(ctx, network, name)
 	}
-	if h != nil && h.VPN != nil {
-		return h.Resolver().LookupNetIP(ctx, network, name)
-	}
-	return net.DefaultResolver.LookupNetIP(ctx, network, name)
+	return h.usualResolver().LookupNetIP(ctx, network, name)
 }
 
 // LacksBBR reports whether the host's TCP is known to take every lost packet for congestion.

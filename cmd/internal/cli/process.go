@@ -41,6 +41,13 @@ func (fs *Flags) Host() *host.Host {
 	return h
 }
 
+// ClientHost is Host for a person, whose lookups must not show another of their addresses either.
+func (fs *Flags) ClientHost() *host.Host {
+	h := fs.Host()
+	h.BindLookups = true
+	return h
+}
+
 // offsetClock returns a wall clock that is wrong by the duration, such as "-90s", that
 // the file holds at the moment. It lets tests make a running process's clock jump.
 func offsetClock(file string) func() time.Time {
@@ -85,6 +92,7 @@ type Process struct {
 // returns locks the directory and serves the metrics while it calls run.
 func (fs *Flags) Process(role string, run func(context.Context, Process) error) Action {
 	dir, h := fs.Dir(role), fs.Host()
+	h.BindLookups = role == "client"                    // as in ClientHost
 	if shared := os.Getenv(handoff.Env); shared != "" { // by "hopscotchd standalone"
 		chute, plain := os.NewFile(3, "chute"), new(host.Host)
 		h.ListenUDPFunc, h.ListenFunc = plain.Sockets().ListenUDP, func(addr string) (net.Listener, error) {
@@ -155,6 +163,9 @@ func LockDir(dir string) (*flock.Flock, error) {
 	}
 	if err := host.MakeDir(dir); err != nil {
 		return nil, fmt.Errorf("cannot make the directory; choose another with --dir: %w", err)
+	}
+	if err := checkOwner(dir); err != nil {
+		return nil, err
 	}
 	// Wait a little, for a process that is just exiting, or is only checking the lock.
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)

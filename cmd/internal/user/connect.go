@@ -124,6 +124,9 @@ func clientStore(dir string) client.Store { return client.Dir(filepath.Join(dir,
 
 func (c *connection) run(ctx context.Context, p cli.Process) (err error) {
 	tunnel.LimitMemory()
+	if c.tor != nil && !p.Host.Bind.Is6() {
+		p.Host.Bind6 = c.tor.Bind6
+	}
 	if err := c.escapeTUN(p.Host); err != nil {
 		return err
 	}

@@ -22,7 +22,7 @@ nothing. It exits with 1 if it found no way online.
 What it prints has no address, name or secret, so you can send it to whoever helps you.
 It does show that you use Hopscotch.`,
 	Setup: func(fs *cli.Flags) cli.Action {
-		dir, h := fs.Dir("client"), fs.Host()
+		dir, h := fs.Dir("client"), fs.ClientHost()
 		link := fs.String("link", "", "the `LINK`, for a config file or the environment, where other users cannot see it")
 		var overDNS dnsConsent
 		overDNS.declare(fs)

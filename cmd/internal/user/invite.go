@@ -33,7 +33,7 @@ another voucher. If one is cut short, its puzzle begins again, and
 If a flood of puzzles keeps newcomers waiting, try --effort 16, and then 64 or 256.
 That can take hours, and counts towards the --puzzle-cap that you need if you are blocked.`,
 	Setup: func(fs *cli.Flags) cli.Action {
-		dir, h, show := fs.Dir("client"), fs.Host(), linkPrinter(fs)
+		dir, h, show := fs.Dir("client"), fs.ClientHost(), linkPrinter(fs)
 		effort := fs.Int("effort", 1, "give a voucher that is worth `N` ordinary puzzles: 1, 16, 64 or 256")
 		// Recovers a link that was lost, without giving a second voucher. Off, since a link works for one person only; use it
 		// after a run was cut short. Gain not measured; journal 515.

@@ -95,7 +95,7 @@ is running. If too few servers answer it exits with 1, and says when to try agai
 
 Keep the addresses to yourself: a censor who learns one can block it.`,
 	Setup: func(fs *cli.Flags) cli.Action {
-		dir, h := fs.Dir("client"), fs.Host()
+		dir, h := fs.Dir("client"), fs.ClientHost()
 		asJSON := fs.Bool("json", false, "print JSON")
 		return func(ctx context.Context) error {
 			c, err := openClient(*dir, client.ReadOnly(clientStore(*dir)), h)

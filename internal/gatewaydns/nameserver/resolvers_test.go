@@ -7,10 +7,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"example.com/hopscotch/internal/gatewaydns"
-	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/record"
 )
@@ -40,16 +38,5 @@ func TestAResolverWithManyAddressesIsServedWithoutTCP(t *testing.T) {
 	var queries atomic.Int32
 	postsThrough(t, func(ctx context.Context, s *server, name string) ([]string, error) {
 		return s.lookupFrom(ctx, name, &net.UDPAddr{IP: net.IPv4(198, 18, byte(queries.Add(1)), 1)})
-	})
-}
-
-// The lookup imitates Go's, which begins at the machine's first name server each time, and waits 5 s for it.
-func TestASilentNameServerDoesNotHideTheNext(t *testing.T) {
-	knownbug.Open(t, 1311, "the resolver brings no answer")
-	postsThrough(t, func(ctx context.Context, s *server, name string) ([]string, error) {
-		if !host.Sleep(ctx, 5*time.Second) {
-			return nil, &net.DNSError{Err: "timeout", IsTimeout: true}
-		}
-		return s.lookup(ctx, name)
 	})
 }

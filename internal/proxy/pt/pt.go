@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"net/url"
 	"path/filepath"
 	"slices"
@@ -25,8 +26,9 @@ func Managed(getenv func(string) string) bool { return getenv("TOR_PT_MANAGED_TR
 
 // A Tor is the parent process, and what it asked for.
 type Tor struct {
-	StateDir    string // the transport's own
-	Proxy, Bind string // a SOCKS5 URL and an IP address, or empty
+	StateDir    string     // the transport's own
+	Proxy, Bind string     // a SOCKS5 URL and an IPv4 address, or empty
+	Bind6       netip.Addr // or zero
 
 	closesStdin bool
 	out         io.Writer
@@ -47,6 +49,13 @@ func Greet(getenv func(string) string, out io.Writer) (*Tor, error) {
 		const why = "a client transport needs TOR_PT_CLIENT_TRANSPORTS and TOR_PT_STATE_LOCATION"
 		t.say("ENV-ERROR " + why)
 		return nil, errors.New(why)
+	}
+	if text := getenv("TOR_PT_OUTBOUND_BIND_ADDRESS_V6"); text != "" {
+		if t.Bind6, _ = netip.ParseAddr(strings.Trim(text, "[]")); !t.Bind6.Is6() {
+			const why = "TOR_PT_OUTBOUND_BIND_ADDRESS_V6 is no IPv6 address"
+			t.say("ENV-ERROR " + why)
+			return nil, errors.New(why)
+		}
 	}
 	t.StateDir, t.closesStdin = filepath.Join(state, Method), getenv("TOR_PT_EXIT_ON_STDIN_CLOSE") == "1"
 	if t.Proxy != "" {

@@ -1,0 +1,85 @@
+package host
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"slices"
+	"time"
+
+	"golang.org/x/net/dns/dnsmessage"
+)
+
+const (
+	// nextServerAfter is within the shortest time that any caller gives a lookup. Package net would wait 5 s.
+	nextServerAfter = 500 * time.Millisecond
+	maxUDPAnswer    = 4096
+)
+
+// A query is the socket on which package net asks one name server one question. While
+// that is silent the others are asked too, and a good answer of theirs is taken in its place.
+type query struct {
+	*net.UDPConn
+	host   *Host
+	ctx    context.Context
+	end    context.CancelFunc
+	others []netip.AddrPort
+	prefer func(netip.AddrPort) // is told which server stood in, or zero if the first has failed
+	spare  chan []byte          // holds that one's answer
+}
+
+func (h *Host) newQuery(ctx context.Context, first *net.UDPConn, others []netip.AddrPort, prefer func(netip.AddrPort)) *query {
+	ctx, end := context.WithCancel(ctx)
+	return &query{first, h, ctx, end, others, prefer, make(chan []byte, 1)}
+}
+
+func (q *query) Write(question []byte) (int, error) {
+	question = slices.Clone(question)
+	for i, server := range q.others {
+		go func() {
+			if Sleep(q.ctx, time.Duration(i+1)*nextServerAfter) {
+				q.ask(server, question)
+			}
+		}()
+	}
+	return q.UDPConn.Write(question)
+}
+
+func (q *query) ask(server netip.AddrPort, question []byte) {
+	conn, err := q.host.DialNameServer(q.ctx, "udp", server.String())
+	if err != nil {
+		return
+	}
+	context.AfterFunc(q.ctx, func() { conn.Close() })
+	conn.Write(question) // If that fails, no answer comes.
+	answer := make([]byte, maxUDPAnswer)
+	if n, _ := conn.Read(answer); isGood(answer[:n]) && slices.Equal(answer[:2], question[:2]) {
+		select {
+		case q.spare <- answer[:n]:
+			q.prefer(server)
+			q.UDPConn.Close() // which wakes Read
+		default:
+		}
+	}
+}
+
+func isGood(answer []byte) bool {
+	head, err := new(dnsmessage.Parser).Start(answer)
+	return err == nil && head.Response && head.RCode == dnsmessage.RCodeSuccess
+}
+
+func (q *query) Read(p []byte) (int, error) {
+	n, err := q.UDPConn.Read(p)
+	if err != nil && len(q.spare) > 0 {
+		return copy(p, <-q.spare), nil
+	}
+	if !isGood(p[:n]) {
+		q.prefer(netip.AddrPort{})
+	}
+	return n, err
+}
+
+func (q *query) Close() error {
+	q.end()
+	return q.UDPConn.Close()
+}

@@ -1,0 +1,11 @@
+# 1311: A silent name server
+
+An independent model's check against outside systems found it. One silent name server defeated `--over-dns`, and relays behind NAT under `--tun`.
+
+**Cause.** Go's resolver begins each lookup at the first name server, and waits 5 s for it. Callers give up sooner.
+
+**Fix.** After half a second of silence the next server is asked too, and is then asked first. Only a good answer of its is taken, so that a quick refusal cannot beat a slow answer.
+
+**Cost.** A slow query reaches more of the machine's name servers.
+
+**Test.** `TestASilentNameServerDoesNotHideTheNext`, in package host. It replaces one that only imitated Go's resolver.
