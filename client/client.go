@@ -66,7 +66,7 @@ type Status = connect.Status
 type Phase = machine.Phase
 
 const (
-	Idle       = machine.Idle       // it has not been asked to connect
+	Idle       = machine.Idle       // it has not been asked to connect, or is closed
 	Starting   = machine.Starting   // fetching the network's description
 	Solving    = machine.Solving    // see Status.PuzzleDone and Status.PuzzleLeft
 	Joining    = machine.Joining    // getting its first relay
@@ -134,7 +134,7 @@ func New(cfg Config) (*Client, error) {
 type Finding = discover.Finding
 
 // Examine tries each step that a Client would take, and reports on it. It spends and saves nothing. It
-// returns whether a relay works or, for someone who has none yet, whether they could ask for one.
+// returns whether a relay works or, failing that, whether one could be asked for.
 func Examine(ctx context.Context, cfg Config, report func(Finding)) (bool, error) {
 	inner, err := cfg.parse()
 	if err != nil {

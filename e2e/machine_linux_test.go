@@ -143,7 +143,6 @@ func TestAMachineStaysOfflineAfterARestart(t *testing.T) {
 
 func TestTheTUNHeedsPacketTooBig(t *testing.T) {
 	tier.Slow(t)
-	knownbug.Open(t, 1271, "no large datagram")
 	r := newCarriedResident(t)
 	call, err := r.addGuest().dial(net.Dialer{}, "udp", "["+site6+"]:7")
 	check(t, err)
@@ -163,7 +162,6 @@ func TestTheTUNHeedsPacketTooBig(t *testing.T) {
 
 func TestUnansweredQueriesHoldUpNoOthers(t *testing.T) {
 	tier.Slow(t)
-	knownbug.Racy(t, 1269, "had to wait")
 	c := newCountry(t)
 	silent, err := net.ListenPacket("udp", "203.0.113.99:53")
 	check(t, err)
@@ -188,9 +186,27 @@ func TestUnansweredQueriesHoldUpNoOthers(t *testing.T) {
 	}
 }
 
+func TestALongAnswerComesThroughTheTUN(t *testing.T) {
+	tier.Slow(t)
+	c, records := newCountry(t), ""
+	for i := range 60 {
+		records += fmt.Sprintf("local-data: 'longer.test TXT \"%0200d\"'\n", i)
+	}
+	c.addSites(records)
+	link := c.open()
+	c.addRelays(1)
+	r := &resident{country: c, name: "client", socks: "127.0.0.1:1080"}
+	r.capture(link)
+	eventually(t, "all of the records have come", func() error {
+		if texts, err := r.resolverAt(ownResolver).LookupTXT(t.Context(), "longer.test."); len(texts) != 60 {
+			return fmt.Errorf("%d have: %v", len(texts), err)
+		}
+		return nil
+	})
+}
+
 func TestTheDoctorFindsAWayOnlineIfConnectDoes(t *testing.T) {
 	tier.Slow(t)
-	knownbug.Open(t, 1265, "the doctor said")
 	c := newCountry(t)
 	link := c.open()
 	c.addRelays(2)
@@ -207,7 +223,6 @@ func TestTheDoctorFindsAWayOnlineIfConnectDoes(t *testing.T) {
 
 func TestAStoppedPhoneDoesNotSayThatItIsConnected(t *testing.T) {
 	tier.Slow(t)
-	knownbug.Open(t, 1266, "still says")
 	phone := startPhone(t)
 	eventually(t, "the phone is connected", func() error { return contains([]byte(phone.Status().Text), "Connected") })
 	if phone.Stop(); phone.Status().Phase == "connected" {

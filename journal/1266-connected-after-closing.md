@@ -2,6 +2,8 @@
 
 An independent model's test of the client found it. A closed client says that it is connected.
 
-**Open.** Close leaves the last status. A fix was drafted but not tested: report Idle.
+**Cause.** Close left the last status.
+
+**Fix.** A closed client is Idle, and tells `OnStatus` so.
 
 **Test.** `TestAStoppedPhoneDoesNotSayThatItIsConnected`.

@@ -841,6 +841,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1308](1308-calls-go-directly.md) A braid to a relay behind NAT waited for itself.
 - [1310](1310-a-front-that-answers-503.md) a front that answers 503 is never left.
 - [1312](1312-one-address-from-a-resolver.md) only a resolver's first address was dialled.
+- [1311](1311-a-silent-name-server.md) A silent name server.
 - [1313](1313-tor-behind-a-login.md) Tor behind a login.
 - [1314](1314-a-mapping-at-another-port.md) a mapping at another port.
 - [1315](1315-a-slow-disk-delays-a-stop.md) a slow disk delays a stop.

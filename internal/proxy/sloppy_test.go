@@ -57,7 +57,6 @@ func TestTheLogHoldsNothingOfASites(t *testing.T) {
 }
 
 func TestNoPasswordIsAskedForIfNoneIsNeeded(t *testing.T) {
-	knownbug.Open(t, 1313, "it answered")
 	chosen := make([]byte, 2)
 	if io.ReadFull(dialProxy(t, serve(t, Proxy{}), "\x05\x02\x00\x02"), chosen); string(chosen) != "\x05\x00" {
 		t.Errorf("it answered %q", chosen)
@@ -79,7 +78,6 @@ func TestARadioStationsAnswerIsPassedOn(t *testing.T) {
 }
 
 func TestAnAssociationBelongsToThePortThatItNames(t *testing.T) {
-	knownbug.Racy(t, 1460, "took the association")
 	targets := make(chan string, 2)
 	addr := serve(t, Proxy{Dial: func(_ context.Context, _, target string) (net.Conn, error) {
 		targets <- target

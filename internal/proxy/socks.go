@@ -64,6 +64,8 @@ func (p Proxy) handshake(conn io.ReadWriter) (command byte, target string, err e
 		return 0, "", errUnsupported
 	}
 	switch methods := r.counted(); {
+	case slices.Contains(methods, methodNone) && p.admits(""): // Tor may also offer a password that it cannot give.
+		conn.Write([]byte{version, methodNone})
 	case slices.Contains(methods, methodPassword):
 		conn.Write([]byte{version, methodPassword})
 		if r.byte() != authVersion {
@@ -74,8 +76,6 @@ func (p Proxy) handshake(conn io.ReadWriter) (command byte, target string, err e
 			return 0, "", errUnsupported
 		}
 		conn.Write([]byte{authVersion, succeeded})
-	case slices.Contains(methods, methodNone) && p.admits(""):
-		conn.Write([]byte{version, methodNone})
 	default:
 		conn.Write([]byte{version, methodRefused})
 		return 0, "", errUnsupported

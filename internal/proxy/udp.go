@@ -20,23 +20,30 @@ const maxHeader = 3 + 2 + 255 + 2
 type association struct {
 	proxy   Proxy
 	socket  *net.UDPConn
-	program netip.AddrPort // a port of 0 gives way to that of the first datagram
+	program netip.AddrPort // with a secret, a port of 0 gives way to that of the first datagram
 	secret  *secret        // nil unless that datagram needs a password
 	running sync.WaitGroup
+}
+
+type sender struct {
+	*association
+	socket netip.AddrPort
 }
 
 // associate carries datagrams for as long as the connection that asked for that is open.
 //
 // A datagram has no password. So where one is needed, only the port that the request names may
-// send. If it names none, the socket is at a [secret] address.
+// send. If it names none, the socket is at a [secret] address. Where none is needed, and the request
+// names no socket of its machine, each that sends has flows of its own. So none can take another's.
 func (p Proxy) associate(ctx context.Context, control net.Conn, named string) {
 	local, remote := control.LocalAddr().(*net.TCPAddr), control.RemoteAddr().(*net.TCPAddr)
-	port := 0
-	if p.Password != "" {
-		_, digits, _ := net.SplitHostPort(named)
-		port, _ = strconv.Atoi(digits)
+	machine := remote.AddrPort().Addr().Unmap()
+	from, digits, _ := net.SplitHostPort(named)
+	port, _ := strconv.Atoi(digits)
+	if p.Password == "" && from != machine.String() { // Some programs name their target, or are behind NAT.
+		port = 0
 	}
-	a := &association{proxy: p, program: netip.AddrPortFrom(remote.AddrPort().Addr().Unmap(), uint16(port))}
+	a := &association{proxy: p, program: netip.AddrPortFrom(machine, uint16(port))}
 	err := errUnsupported
 	if p.Password == "" || port != 0 {
 		a.socket, err = net.ListenUDP("udp", &net.UDPAddr{IP: local.IP, Zone: local.Zone})
@@ -71,17 +78,20 @@ func (a *association) readProgram(ctx context.Context) {
 		if err != nil || r.err != nil || !known || head[2] != 0 || rest.Len() > tunnel.MaxDatagram || !a.isProgram(from) {
 			continue
 		}
-		header, program := slices.Clone(buf[:n-rest.Len()]), a.program
-		a.proxy.flows.Send(ctx, a, target, buf[len(header):n], func(answer []byte) {
-			a.socket.WriteToUDPAddrPort(slices.Concat(header, answer), program)
+		header := slices.Clone(buf[:n-rest.Len()])
+		a.proxy.flows.Send(ctx, sender{a, from}, target, buf[len(header):n], func(answer []byte) {
+			a.socket.WriteToUDPAddrPort(slices.Concat(header, answer), from)
 		})
 	}
 }
 
 func (a *association) isProgram(from netip.AddrPort) bool {
 	from = netip.AddrPortFrom(from.Addr().Unmap(), from.Port())
-	if a.program.Port() == 0 && from.Addr() == a.program.Addr() && (a.secret == nil || a.secret.isApp(from)) {
-		if a.program = from; a.secret != nil {
+	if a.program.Port() == 0 && from.Addr() == a.program.Addr() {
+		if a.secret == nil {
+			return true
+		} else if a.secret.isApp(from) {
+			a.program = from
 			a.secret.close()
 		}
 	}

@@ -6,13 +6,17 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 )
 
 func TestDatagramsReachTheirTargetsUnresolved(t *testing.T) {
 	ended := make(chan string, 8)
+	var dials atomic.Int32
 	addr := serve(t, Proxy{Dial: func(_ context.Context, network, target string) (net.Conn, error) {
+		dials.Add(1)
 		near, far := net.Pipe()
 		go func() {
 			for buf := make([]byte, 100); ; {
@@ -38,7 +42,7 @@ func TestDatagramsReachTheirTargetsUnresolved(t *testing.T) {
 	defer other.Close()
 
 	const byName, byAddress = "\x00\x00\x00\x03\x09a.invalid\x00\x35", "\x00\x00\x00\x01\xc0\x00\x02\x01\x00\x07"
-	exchange := func(header, data, want string) {
+	exchange := func(program net.Conn, header, data, want string) {
 		t.Helper()
 		io.WriteString(program, header+data)
 		buf := make([]byte, 100)
@@ -46,16 +50,17 @@ func TestDatagramsReachTheirTargetsUnresolved(t *testing.T) {
 			t.Fatalf("got %q, %v", buf[:n], err)
 		}
 	}
-	exchange(byName, "1", "udp a.invalid:53 1")
-	io.WriteString(other, byName+"from another socket")
+	exchange(other, byName, "first", "udp a.invalid:53 first")
+	exchange(program, byName, "1", "udp a.invalid:53 1")
+	exchange(other, byName, "again", "udp a.invalid:53 again")
 	io.WriteString(program, "\x00\x00\x01"+byName[3:]+"a fragment")
 	io.WriteString(program, byName[:6])
-	exchange(byName, "2", "udp a.invalid:53 2")
-	exchange(byAddress, "3", "udp 192.0.2.1:7 3")
+	exchange(program, byName, "2", "udp a.invalid:53 2")
+	exchange(program, byAddress, "3", "udp 192.0.2.1:7 3")
 
 	control.Close()
-	if first, second := <-ended, <-ended; first == second {
-		t.Errorf("%s had two flows", first)
+	if flows := []string{<-ended, <-ended, <-ended}; !slices.Contains(flows, "192.0.2.1:7") || dials.Load() != 3 {
+		t.Errorf("there were %d flows, and these ended: %v", dials.Load(), flows)
 	}
 }
 

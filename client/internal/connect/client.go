@@ -218,6 +218,7 @@ func (c *Client) Close() error {
 	if !first { // The Store may be another Client's by now.
 		return nil
 	}
+	c.update(func() {})
 	return c.saveAtClose()
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"example.com/hopscotch/client/internal/discover"
@@ -14,7 +15,7 @@ import (
 )
 
 // Examine tries each step towards getting online, and reports on it. It spends and saves nothing. It
-// returns whether a relay works or, for a client that has none yet, whether it could ask for one.
+// returns whether a relay works or, failing that, whether one could be asked for.
 func Examine(ctx context.Context, cfg Config, report func(discover.Finding)) (ok bool, err error) {
 	c, err := New(cfg)
 	if err != nil {
@@ -29,7 +30,7 @@ func Examine(ctx context.Context, cfg Config, report func(discover.Finding)) (ok
 		return works
 	}
 	if c.servers != nil {
-		ok = c.servers.Examine(ctx, report)
+		ok = c.servers.Examine(ctx, report) || c.learnFromLink(ctx) && step("the newer link", true, "") && c.servers.Examine(ctx, report)
 	} else if ok = discover.ExamineLink(ctx, c.discovery(nil), *cfg.Link, report); ok || cfg.Private != nil {
 		servers, err := c.fetchNetwork(ctx)
 		c.update(func() { c.servers = servers })
@@ -40,13 +41,51 @@ func Examine(ctx context.Context, cfg Config, report func(discover.Finding)) (ok
 	}
 	ok = ok && step("the council", c.servers.ConfirmRoster(ctx), string(discover.NoCouncil))
 	c.update(c.rememberPrivateRelay)
-	for i, relay := range c.snapshot().Relays {
-		fault := c.examineRelay(ctx, relay)
-		if ok = step(fmt.Sprintf("relay %d, on %v", i+1, kinds.Kind(relay.Contact.Carrier)), fault == "", fault); ok {
-			break
+	var tried []wallet.Relay
+	works := func(relay wallet.Relay) bool {
+		if slices.ContainsFunc(tried, func(r wallet.Relay) bool { return r.Key == relay.Key && r.Contact.Addr == relay.Contact.Addr }) {
+			return false
 		}
+		tried = append(tried, relay)
+		fault := c.examineRelay(ctx, relay)
+		return step(fmt.Sprintf("relay %d, on %v", len(tried), kinds.Kind(relay.Contact.Carrier)), fault == "", fault)
+	}
+	w := c.snapshot()
+	if slices.ContainsFunc(w.Relays, works) || ok && w.Identity != nil && slices.ContainsFunc(c.presentRelays(ctx, w.Identity), works) {
+		return true, nil
+	}
+	if ok = ok && !w.Private; ok && len(tried) > 0 {
+		step("another relay can be asked for, though only connecting can show whether that one works", true, "")
 	}
 	return ok, nil
+}
+
+// learnFromLink follows a link that names unknown gateways or fronts, as connecting does. It reports whether any proved true.
+func (c *Client) learnFromLink(ctx context.Context) bool {
+	if c.cfg.Link == nil {
+		return false
+	}
+	unknown := func() int {
+		_, unlisted := c.servers.CheckLink(*c.cfg.Link)
+		return len(unlisted)
+	}
+	before := unknown()
+	ctx, cancel := context.WithTimeout(ctx, 4*discover.ExamineFor) // The known gateways are given their time first.
+	defer cancel()
+	c.servers.WatchLink(ctx, *c.cfg.Link, func() {
+		if unknown() < before {
+			cancel()
+		}
+	})
+	return unknown() < before
+}
+
+// presentRelays looks up the home, in which a relay may have been replaced since the client last ran.
+func (c *Client) presentRelays(ctx context.Context, id *wallet.Identity) []wallet.Relay {
+	ctx, cancel := context.WithTimeout(ctx, discover.ExamineFor)
+	defer cancel()
+	found, _ := c.servers.Lookup(ctx, id, nil) // If it fails, there are just no more to try.
+	return wallet.Remember(found.Candidates)
 }
 
 func (c *Client) examineRelay(ctx context.Context, relay wallet.Relay) (fault string) {

@@ -83,6 +83,9 @@ func (c *Client) currentStatus() Status {
 		}
 	}
 	s.Lifeline, s.NoLifeline = c.view.Lifeline, c.view.NoLifeline
+	if c.ctx.Err() != nil { // It is closed. Only what it has is still true, and not what it was doing.
+		s = Status{Phase: machine.Idle, PuzzleToday: s.PuzzleToday, PuzzleCap: s.PuzzleCap, Spares: s.Spares, SaveError: s.SaveError, Link: s.Link, Line: s.Line}
+	}
 	s.Invitation, s.Private = c.status.Invitation, c.wallet.Private
 	s.TooOld = c.servers != nil && c.servers.Network().TooOld()
 	if skew := c.clock.Skew(); c.clock.IsSet() && skew.Abs() > time.Minute {
