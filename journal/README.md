@@ -775,12 +775,14 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1222](1222-mistaken-payments-were-only-counted.md) Mistaken payments were only counted.
 - [1223](1223-faults-that-excused-too-much.md) Mild faults excused waits and successors.
 - [1224](1224-a-mark-excused-every-figure.md) A trial's mark excused every figure.
+- [1225](1225-loosened-fault-tests.md) Fault tests that were reversed or loosened.
 - [1226](1226-excuses-beyond-the-limits.md) The checker excused waits beyond the limits.
 - [1227](1227-a-closed-download-had-resumed.md) A download on the lifeline counted as not resumed.
 - [1231](1231-a-copied-secret-took-a-relays-calls.md) a copied secret took a relay's calls.
 - [1232](1232-a-user-could-write-beacons.md) a user could write beacons.
 - [1233](1233-a-closed-port-showed-a-relay-to-every-portal.md) a closed port showed a relay to every portal.
 - [1234](1234-a-line-that-dropped-showed-a-relay-to-more-portals.md) a line that dropped showed a relay to more portals.
+- [1469](1469-tests-that-miss-their-fault.md) Tests that can miss their fault.
 - [1641](1641-a-third-enroller-was-never-asked.md) a third enroller was never asked.
 - [1235](1235-calls-that-named-the-ingress.md) calls that named the ingress.
 - [1236](1236-a-forwarder-passed-for-a-sibling.md) a forwarder passed for a sibling.

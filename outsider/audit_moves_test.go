@@ -10,6 +10,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"outsider/knownbug"
 )
 
 // inUse returns n real clients of one home, which keep downloading. The puzzle is so cheap that they can pay at any time.
@@ -124,8 +126,16 @@ func TestAuditMovesPutOff(t *testing.T) {
 	}
 }
 
-// A relay's portal is lost for good. Its users wait for it, but get a successor before the bound on doubt.
+// A relay and its portal are lost for good. Its users get a free successor within the minute.
 func TestAuditALostPortalIsLeft(t *testing.T) {
+	knownbug.Open(t, 463, "broken: D16 nobody waits a calm minute\n")
+	losePortal(t, 0)
+}
+
+// However long they wait for it, the successor comes before the bound on doubt.
+func TestAuditALostPortalCostsNoVoucher(t *testing.T) { losePortal(t, 4*time.Minute) }
+
+func losePortal(t *testing.T, grace time.Duration) {
 	audit(t, plan{30 * time.Minute, 4, 8, 10, seedOr(75)}, func(s *stage) {
 		users, h := s.inUse(4)
 		relay := s.serving(h)
@@ -134,7 +144,7 @@ func TestAuditALostPortalIsLeft(t *testing.T) {
 		for _, p := range users {
 			s.every(sec, func() { s.online(p, 2*sec) })
 		}
-		time.Sleep(4 * time.Minute)
+		time.Sleep(grace)
 		s.keepHome("D18 a dead relay is replaced free", users, h)
 		s.noneSpentUnknown(users)
 	})

@@ -78,7 +78,7 @@ func TestACouncilOfOneStopsForANewerGateway(t *testing.T) {
 		gateway := directory.Open(cfg)
 		wg.Go(func() { gateway.WatchRosters(ctx) })
 		w.start(m)
-		if reply, ok := w.answersWithin(loneWait+3*time.Second, m, request); ok {
+		if reply, ok := w.answersWithin(loneWait+10*time.Second, m, request); ok {
 			t.Errorf("a confirmed identity is told %q", reply.Reason)
 		}
 	})

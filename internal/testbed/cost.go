@@ -33,6 +33,16 @@ func (w *World) Cost() Cost {
 	return c
 }
 
+// Seated returns how many relays have ever been put in service. Unlike Cost, it shows a successor that nobody has yet asked for.
+func (w *World) Seated() (n int) {
+	for _, r := range w.Relays {
+		if r.hasServed.Load() {
+			n++
+		}
+	}
+	return n
+}
+
 // Expect fails the test unless Cost is just this.
 func (w *World) Expect(want Cost) {
 	w.T.Helper()

@@ -164,6 +164,10 @@ func (w *World) runRelay(ctx context.Context, p Process) error {
 		Dir: p.Dir, Seed: p.Server.Seed, Host: p.Server.behindRouter(p.Host), Log: p.Log, Metrics: p.Metrics,
 		Link:     uplink.Link{Network: w.Network().ID(), Operator: operator.Signer().Key(), Enrollers: w.Portals.addrs()},
 		Enroller: w.FirstPortal(p.Server).Addr.String(), Carrier: w.plan.Carrier, Listen: p.Server.Addr.String(), Advertise: p.Server.Addr,
-		Hooks: relay.Hooks{Status: func(s relay.Status) { p.serving.Store(s.State == relay.Serving) }},
+		Hooks: relay.Hooks{Status: func(s relay.Status) {
+			if p.serving.Store(s.State == relay.Serving); s.State == relay.Serving {
+				p.Server.hasServed.Store(true)
+			}
+		}},
 	}))
 }

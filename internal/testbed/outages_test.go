@@ -21,13 +21,16 @@ func TestAnOutageOfPortalsCostsNothing(t *testing.T) {
 		"all lose power":     func(w *testbed.World, _ *testbed.Server) func() { w.Portals.PowerOff(); return w.Portals.Start },
 	} {
 		run(t, name, testbed.Plan{}, func(w *testbed.World) {
-			p := w.People[0]
+			p, seated := w.People[0], w.Seated()
 			end := begin(w, w.FirstPortal(p.Relay()))
 			time.Sleep(45 * time.Second)
 			end()
 			p.AwaitRelay(time.Minute)
 			time.Sleep(time.Minute)
 			w.Expect(testbed.Cost{})
+			if more := w.Seated() - seated; more > 0 {
+				w.T.Errorf("%d more relays were put in service", more)
+			}
 		})
 	}
 }

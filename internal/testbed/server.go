@@ -39,6 +39,8 @@ type Server struct {
 	stop    func(cause error) (ended <-chan struct{}) // nil unless it is running
 	running sync.WaitGroup
 	router  atomic.Pointer[router] // of a relay behind NAT
+
+	hasServed atomic.Bool // a relay, in any of its runs
 }
 
 // A Process is what one run of a Server's program is given.

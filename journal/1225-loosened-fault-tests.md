@@ -1,0 +1,7 @@
+# 1225: fault tests that were reversed or loosened
+
+**Found by.** An independent model's review of the tests.
+
+**Restored.** `TestAuditALostPortalIsLeft` had been made to sleep 4 minutes before it timed the minute. It now demands a free successor within the minute, and is marked for bug 463. Its lenient form stays as `TestAuditALostPortalCostsNoVoucher`. `TestACouncilOfOneStopsForANewerGateway` again watches for 10 s, and not 3.
+
+**Open.** These are not restored: the floods of one identity at a member and of hostile relays' claims; one snapshot among replicas with no sound holder in reach; leaving a wave in 5 s, now 15; the bounds of `TestASmallCrowdIsSoonAskedBack`; 500 handshakes a second in `TestScriptHandshakesAtASlowRelay`, now 300; and the program's pages in the phone's memory test.
