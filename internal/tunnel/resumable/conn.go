@@ -53,6 +53,7 @@ type Conn struct {
 	flight          *flight // nil unless a call is under way
 	ackNow, pingNow bool
 	leeway          time.Duration // added to LateAfter because of false alarms
+	arrears         time.Duration // how far frames that came in turns have overrun LateLimit
 	pingAfter       time.Duration // the silence that calls for the next ping
 
 	// Each deadline is zero while it is not set. One timer serves all four.
@@ -242,6 +243,7 @@ func (c *Conn) handleFrame(h frameHeader, payload []byte) bool {
 		c.pingAfter = jitter(c.Timing.FirstPing)
 		c.scheduleAck()
 	}
+	c.noteArrears(len(payload))
 	c.noteAnswer()
 	switch h.kind {
 	case framePing:
@@ -253,6 +255,14 @@ func (c *Conn) handleFrame(h frameHeader, payload []byte) bool {
 		s.fail(ErrEvicted)
 	}
 	return s.err == nil
+}
+
+// noteArrears is called for each frame. If even a small one overruns the limit, the next will be larger and slower still.
+func (c *Conn) noteArrears(size int) {
+	over := c.owed() - c.queueLimit()
+	if c.arrears = 0; c.inTurns && size <= maxPayload/2 {
+		c.arrears = min(max(over, 0), maxArrears)
+	}
 }
 
 // noteAnswer records that a frame has arrived.
@@ -331,8 +341,11 @@ func (c *Conn) queuedFor() time.Duration {
 			left = max(left, time.Until(heard.Add(allowed)))
 		}
 	}
-	return min(left, cmp.Or(c.LateLimit, clientTimeout)-owed)
+	return min(left, c.queueLimit()-owed)
 }
+
+// queueLimit is less after a frame that overran it, or each frame of a trickle would begin the wait afresh.
+func (c *Conn) queueLimit() time.Duration { return cmp.Or(c.LateLimit, clientTimeout) - c.arrears }
 
 func (c *Conn) owed() time.Duration {
 	if !c.atClient() || c.giveUpAt.IsZero() {

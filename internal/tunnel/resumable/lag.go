@@ -21,15 +21,25 @@ type lag struct {
 	rate  float64   // bytes a second that the line has lately shown
 	setAt time.Time // when limit was
 	marks []mark    // frames that are being timed
+
+	offset, end uint64    // how far bytes have been acknowledged, and sent
+	since       time.Time // when that offset was, or when sending began again after it
 }
 
 func (l *lag) sent(end uint64, ahead int) {
+	if l.offset >= l.end {
+		l.since = time.Now()
+	}
+	l.end = end
 	if ahead >= l.limit/4 && (len(l.marks) == 0 || end >= l.marks[len(l.marks)-1].end+uint64(l.limit/16)) {
-		l.marks = append(l.marks, mark{acked: end - uint64(ahead), end: end, at: time.Now()})
+		l.marks = append(l.marks, mark{acked: end - uint64(ahead), end: end, since: l.since, at: time.Now()})
 	}
 }
 
 func (l *lag) acked(offset uint64) {
+	if offset > l.offset {
+		l.offset, l.since = offset, time.Now()
+	}
 	var m mark
 	for ; len(l.marks) > 0 && l.marks[0].end <= offset; l.marks = l.marks[1:] {
 		m = l.marks[0]
@@ -37,7 +47,8 @@ func (l *lag) acked(offset uint64) {
 	if m.at.IsZero() {
 		return
 	}
-	took := (1 + time.Since(m.at)).Seconds()
+	// The bytes count from an acknowledgement, and so must the time. A small frame may be sent long after that.
+	took := (1 + time.Since(m.since)).Seconds()
 	l.rate, l.setAt = float64(m.end-m.acked)/took, cmp.Or(l.setAt, m.at)
 	if limit := int(min(max(float64(offset-m.acked)/took*maxLag.Seconds(), leastAhead), Window)); limit >= l.limit {
 		l.limit, l.setAt = limit, time.Now()

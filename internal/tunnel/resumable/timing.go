@@ -25,6 +25,8 @@ const (
 	smallFrame = 2 << 10
 	turnGap    = 2 * time.Second
 	leastShare = 4 << 10
+	// maxArrears leaves the next frame a few turns, however long the last took.
+	maxArrears = 5 * time.Second
 	// listenEvery is how often a client whose answer is late looks whether part of it has come.
 	listenEvery = 100 * time.Millisecond
 

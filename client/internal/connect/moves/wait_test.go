@@ -224,6 +224,17 @@ func TestUsersOfARelayAtItsCapDoNotPay(t *testing.T) {
 	}
 }
 
+// At this share one run in several has a frame that overruns the limit, but by too little for the client to pay.
+func TestOneLateFrameOfATrickleDoesNotBeginTheWaitAfresh(t *testing.T) {
+	for range 40 {
+		synctest.Test(t, func(t *testing.T) {
+			if paidAfter, _ := (cappedRelay{share: 400, crowded: true}).run(t); paidAfter == 0 || paidAfter > 20*time.Second+timing.Settle {
+				t.Errorf("it paid after %v (0 is never)", paidAfter)
+			}
+		})
+	}
+}
+
 // A sound relay has no room for 50 s.
 func TestAWaitForRoomCostsNoVoucher(t *testing.T) {
 	for name, fault := range map[string]string{"no member answers": "relay full\ncouncil mute\n", "the relay is at its own cap": "relay capped\n"} {
