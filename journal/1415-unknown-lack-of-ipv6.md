@@ -1,9 +1,15 @@
 # 1415: A client that cannot tell that it lacks IPv6 may be given it
 
-**Found by.** A model's reading of what the journal and docs admit.
+**Found by** a model's reading of what the journal and docs admit. It is fixed in part.
 
-**Shown.** A client whose app dials only IPv4 does not ask to avoid IPv6.
+**How it showed.** A client whose app dials only IPv4 did not ask to avoid IPv6. Nor did one behind a proxy.
 
-**Still open.** Asking always would keep every user of a proxy from such relays. No fix was tried.
+**Cause.** Not knowing was taken for having it.
 
-**Test.** `TestAClientWhoseAppDialsOnlyIPv4SaysSo`, marked.
+**Fix.** Such a client avoids IPv6, unless it has connected over that on this network. It still dials a relay on IPv6 that it has already.
+
+**Cost.** Users of a proxy get only relays on IPv4. In a network that has none they wait, and keep their vouchers.
+
+**Still open.** A route for IPv6 is believed, though it may lead nowhere. A client may try only its fronts, so to demand proof would leave every relay on IPv6 idle wherever the fronts have only IPv4.
+
+**Tests.** `TestAClientWhoseAppDialsOnlyIPv4SaysSo`. The case of a proxy in `TestAClientSaysThatItLacksIPv6` demanded the bug, and now demands the opposite. `TestAClientWhoseRouteForIPv6LeadsNowhereSaysSo` is expected to fail.

@@ -912,6 +912,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1461](1461-valid-http-that-is-refused.md) Valid HTTP that is refused.
 - [1462](1462-slowed-with-a-neighbour.md) An address can be slowed with a heavy user.
 - [1465](1465-a-node-that-nobody-reaches-says-ok.md) a node that nobody reaches says ok.
+- [1466](1466-a-trickle-began-the-wait-afresh.md) Each frame of a trickle began the wait afresh.
+- [1467](1467-an-overrated-line.md) A session overrated its line, and so made a longer queue.
 - [1501](1501-one-wrong-clock-after-a-reboot.md) One wrong clock stops a council that reboots with a member down.
 - [1521](1521-a-port-forwarded-to-another-program.md) a port forwarded to the wrong address.
 - [1522](1522-a-front-that-answers-with-its-own-page.md) A front that answers with its own page is never left.

@@ -115,6 +115,11 @@ func (h *Host) HasOnlyIPv4() bool {
 	return h.DialFunc == nil && h.Proxy == nil && h.routed(anyIPv4) && !h.routed(anyIPv6)
 }
 
+// KnowsItsRoutes reports whether HasOnlyIPv4 has anything to go by.
+func (h *Host) KnowsItsRoutes() bool {
+	return h == nil || h.OnlyIPv4Func != nil || h.DialFunc == nil && h.Proxy == nil
+}
+
 func (h *Host) listenUDP(addr string) (net.PacketConn, error) {
 	return (&net.ListenConfig{Control: h.protecting(nil)}).ListenPacket(context.Background(), "udp", addr)
 }

@@ -51,8 +51,11 @@ func (p *portal) sign(facts []liveness.Fact) (signed []fact.Signed) {
 	if span.Known() { // The portal may have been paused between the two readings.
 		span.Earliest = span.Earliest.Add(-host.Steady().Sub(now))
 	}
-	for _, f := range facts {
-		signed = append(signed, f.Dated(now, span).Sign(p.Network.ID(), p.signer))
+	p.mu.Lock()
+	claims := p.liveness.Date(now, span, facts...)
+	p.mu.Unlock()
+	for _, claim := range claims {
+		signed = append(signed, claim.Sign(p.Network.ID(), p.signer))
 	}
 	return signed
 }

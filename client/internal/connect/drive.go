@@ -216,13 +216,18 @@ func (c *Client) hasOnlyIPv4() bool {
 	return !c.servers.Line().ReachedIPv6() && c.cfg.Host.HasOnlyIPv4()
 }
 
+// mayLackIPv6 is also true if it cannot tell. That mistake costs some choice, and the other a voucher.
+func (c *Client) mayLackIPv6() bool {
+	return c.hasOnlyIPv4() || !c.servers.Line().ReachedIPv6() && !c.cfg.Host.KnowsItsRoutes()
+}
+
 // avoid returns the ways to avoid: those of the carriers, and udp and IPv6 if this machine cannot use them. It leaves room for two more.
 func (c *Client) avoid(carriers []uint8) []uint8 {
 	carriers = reach.Ways(carriers)
 	if c.cfg.Host.Sockets().DialUDP == nil || c.wallet.Frozen { // Its strands carry the least.
 		carriers = slices.Insert(carriers, 0, uint8(kinds.UDP))
 	}
-	if c.hasOnlyIPv4() {
+	if c.mayLackIPv6() {
 		carriers = slices.Insert(carriers, 0, message.AvoidIPv6)
 	}
 	return carriers[:min(len(carriers), message.MaxAvoid-2)]

@@ -46,7 +46,7 @@ func TestAClientSaysThatItLacksIPv6(t *testing.T) {
 	check("offline", nil, false)
 	run("ip link set lo up && ip address add 203.0.113.2 dev lo && ip route add default dev lo")
 	check("with only IPv4", nil, true)
-	check("behind a proxy", &host.Host{Proxy: &url.URL{Host: "127.0.0.1:1080"}}, false)
+	check("behind a proxy", &host.Host{Proxy: &url.URL{Host: "127.0.0.1:1080"}}, true)
 	run("ip address add 3fff::1/48 dev lo nodad")
 	for addr, want := range map[string]bool{"[3fff::1]:0": false, "203.0.113.2:0": true, "[::1]:0": true} {
 		gateway, err := net.Listen("tcp", addr)

@@ -15,9 +15,15 @@ import (
 	"example.com/hopscotch/internal/proto/record/recordtest"
 )
 
-func TestAClientWhoseAppDialsOnlyIPv4SaysSo(t *testing.T) {
+func TestAClientWhoseAppDialsOnlyIPv4SaysSo(t *testing.T) { mustAvoidIPv6(t, nil) }
+
+func TestAClientWhoseRouteForIPv6LeadsNowhereSaysSo(t *testing.T) {
 	knownbug.Open(t, 1415, "may be given a relay on IPv6")
-	h := &host.Host{DialFunc: func(_ context.Context, addr string) (net.Conn, error) {
+	mustAvoidIPv6(t, func() bool { return false })
+}
+
+func mustAvoidIPv6(t *testing.T, onlyIPv4 func() bool) {
+	h := &host.Host{OnlyIPv4Func: onlyIPv4, DialFunc: func(_ context.Context, addr string) (net.Conn, error) {
 		if addr[0] == '[' {
 			return nil, net.UnknownNetworkError("tcp6")
 		}

@@ -124,7 +124,11 @@ func openClient(dir string, store client.Store, h *host.Host) (*client.Client, e
 func clientConfig(store client.Store, h *host.Host) client.Config {
 	sockets := socksudp.Sockets(h)
 	open := func(string) (net.PacketConn, error) { return h.OpenUDP() }
-	return client.Config{Store: store, Dial: sockets.DialTCP, DialUDP: sockets.DialUDP, ListenUDP: open, LookupIP: h.LookupNetIP, OnlyIPv4: h.HasOnlyIPv4, Now: h.Now}
+	cfg := client.Config{Store: store, Dial: sockets.DialTCP, DialUDP: sockets.DialUDP, ListenUDP: open, LookupIP: h.LookupNetIP, Now: h.Now}
+	if h.KnowsItsRoutes() {
+		cfg.OnlyIPv4 = h.HasOnlyIPv4
+	}
+	return cfg
 }
 
 func noIdentity(dir string) error {

@@ -5,13 +5,11 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/carrier/kinds"
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/timing"
 )
 
 // The portal's clock stands still, so its run of handshakes shows no gap. Its relay takes a moment to carry clients again.
 func TestAPausedPortalCostsNoVoucher(t *testing.T) {
-	knownbug.Open(t, 1417, "it paid")
 	for seed := range uint64(30) {
 		w := newWorld(seed)
 		r := w.know(kinds.TCP)

@@ -264,7 +264,7 @@ func (w *world) observe(p *portal, e liveness.Event) {
 		case liveness.Question:
 			w.put(p, a)
 		case liveness.Fact:
-			claim := a.Dated(w.now.Add(-p.lost), timebound.Span{Earliest: w.now.Add(-serverTrip / 2), Latest: w.now.Add(serverTrip / 2)})
+			claim := p.machine.Date(w.now.Add(-p.lost), timebound.Span{Earliest: w.now.Add(-serverTrip / 2), Latest: w.now.Add(serverTrip / 2)}, a)[0]
 			if r := w.relay(a.Relay); w.hears(p) && w.random.Float64() >= w.reportLoss {
 				w.after(serverTrip/2+w.councilDelay, func() { r.facts, r.factAt = append(r.facts, claim), w.now })
 			}
