@@ -238,7 +238,7 @@ func TestTwoSnapshotsUndoAWithdrawalOnlyUntilAnotherHolderIsBack(t *testing.T) {
 		w.crash(false, nodeA, nodeB, nodeC, nodeD, nodeE)
 		w.split()
 		for _, i := range []int{nodeA, nodeB} {
-			if err := os.Rename(filepath.Join(w.configs[i].Dir, "snapshot"), filepath.Join(w.configs[i].Dir, "data", "replica")); err != nil {
+			if err := putBack(filepath.Join(w.configs[i].Dir, "data", "replica"), filepath.Join(w.configs[i].Dir, "snapshot")); err != nil {
 				w.Fatal(err)
 			}
 			w.nodes[i].start()
