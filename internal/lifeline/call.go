@@ -37,7 +37,16 @@ func (l *lifeline) accept(ctx context.Context, call []byte, evict func()) (_ lif
 	} else if err != nil {
 		return nil, lifelinehttp.ErrBadPass
 	}
-	c := &carried{books: l.books, account: account{who.Week(), who.Serial()}}
+	undo, isNew := l.answered.claim(call)
+	if !isNew { // The front has made a copy.
+		return nil, lifelinehttp.ErrBusy
+	}
+	defer func() {
+		if err != nil {
+			undo()
+		}
+	}()
+	c := &carried{key: who.Key(), books: l.books, account: account{who.Week(), who.Serial()}}
 	if err := l.accounts.admit(c.account); err != nil {
 		return nil, err
 	}
@@ -91,7 +100,10 @@ type carried struct {
 	books   *books
 	account account
 	place   *place
+	key     []byte
 }
+
+func (c *carried) Key() []byte { return c.key }
 
 func (c *carried) Charge(ctx context.Context, n int) error {
 	if err := c.books.accounts.charge(c.account, int64(n)); err != nil {

@@ -63,6 +63,7 @@ const refreshEvery = 10 * time.Second
 
 type lifeline struct {
 	Config
+	answered answered
 	box      record.Box
 	clock    *host.Clock
 	accounts *accounts

@@ -135,9 +135,9 @@ func (s *site) passOf(person int) *pass.Held {
 
 // call returns a stream, and the number of the portal that it leads to.
 func (s *site) call(held *pass.Held, to record.Portal) (net.Conn, int, error) {
-	sealed, _ := held.Call(s.ID(), s.listed.Box, to)
+	sealed, key, _ := held.Call(s.ID(), s.listed.Box, to)
 	front := gatewayhttp.New(s.listed.Front, new(host.Host).Dial)
-	conn, err := lifelinehttp.Open(s.Context(), front, sealed, nil)
+	conn, err := lifelinehttp.Open(s.Context(), lifelinehttp.Tagging(front, key), sealed, nil)
 	if err != nil {
 		front.Close()
 		return nil, -1, err

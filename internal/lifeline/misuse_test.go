@@ -1,7 +1,10 @@
 package lifeline_test
 
 import (
+	"context"
+	"slices"
 	"testing"
+	"time"
 
 	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
@@ -12,17 +15,44 @@ import (
 
 // The front ends TLS, and so sees each call.
 func TestACopyOfACallOpensNothing(t *testing.T) {
-	knownbug.Open(t, 1239, "the copy opened a stream")
 	s := start(t, lifeline.Config{})
 	s.attach(0)
-	call, _ := s.passOf(0).Call(s.ID(), s.listed.Box, portalNumber(0))
+	call, key, _ := s.passOf(0).Call(s.ID(), s.listed.Box, portalNumber(0))
 	front := gatewayhttp.New(s.listed.Front, new(host.Host).Dial)
 	defer front.Close()
-	if _, err := lifelinehttp.Open(t.Context(), front, call, []byte("the person's hello")); err != nil {
+	if _, err := lifelinehttp.Open(t.Context(), lifelinehttp.Tagging(front, key), call, []byte("the person's hello")); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := lifelinehttp.Open(t.Context(), front, call, []byte("the front's hello")); err == nil {
 		t.Error("the copy opened a stream")
+	}
+}
+
+// A repeating front passes each request on, and then sends it many times more: as it was, and with one byte changed.
+type repeating struct{ *gatewayhttp.Client }
+
+func (r repeating) Post(ctx context.Context, body []byte, hold time.Duration) ([]byte, error) {
+	answer, err := r.Client.Post(ctx, body, hold)
+	for i := range 300 {
+		copied := slices.Clone(body)
+		if at := []int{0, 2, len(body) - 20}[i%3]; at > 0 { // the stream's name, or the request's number
+			copied[at] ^= byte(1 + i/3)
+		}
+		r.Client.Post(ctx, copied, hold)
+	}
+	return answer, err
+}
+
+func TestAFrontsCopiesCostAPassNothing(t *testing.T) {
+	s := start(t, lifeline.Config{Limits: lifeline.Limits{Allowance: 1e5, Daily: 1e9, Rate: 1e9}})
+	s.attach(0)
+	held, front := s.passOf(0), gatewayhttp.New(s.listed.Front, new(host.Host).Dial)
+	defer front.Close()
+	for range 2 {
+		call, key, _ := held.Call(s.ID(), s.listed.Box, portalNumber(0))
+		if _, err := lifelinehttp.Open(t.Context(), lifelinehttp.Tagging(repeating{front}, key), call, []byte("hello")); err != nil {
+			t.Fatal(err)
+		}
 	}
 }
 

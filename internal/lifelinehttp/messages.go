@@ -27,7 +27,7 @@ const (
 	overhead = 1 << 10
 )
 
-// A streamID is random, and is all that authorises a request.
+// A streamID is random. Only the two ends and the front know it.
 type streamID [16]byte
 
 type verb uint8

@@ -17,6 +17,8 @@ type paced struct {
 	*rate.Limiter
 }
 
+func (paced) Key() []byte { return nil }
+
 func (p paced) Charge(ctx context.Context, n int) error { return p.WaitN(ctx, n) }
 
 func TestPushesThatAreGivenUpAreHeldToTheRate(t *testing.T) {
@@ -28,13 +30,13 @@ func TestPushesThatAreGivenUpAreHeldToTheRate(t *testing.T) {
 		s := NewServer(func(context.Context, []byte, func()) (Upstream, error) {
 			return paced{near, rate.NewLimiter(perSecond, perSecond)}, nil
 		})
-		opened, err := s.serve(t.Context(), &request{Verb: open}, 0)
+		opened, err := s.serve(t.Context(), &request{Verb: open}, nil)
 		if err != nil {
 			t.Fatal(err)
 		}
 		for offset, began := uint64(0), time.Now(); time.Since(began) < 10*time.Second; offset += size {
 			ctx, giveUp := context.WithCancel(t.Context())
-			go s.serve(ctx, &request{Verb: push, Stream: opened.Stream, Offset: offset, Wait: time.Second, Data: make([]byte, size)}, size)
+			go s.serve(ctx, &request{Verb: push, Stream: opened.Stream, Offset: offset, Wait: time.Second, Data: make([]byte, size)}, make([]byte, size))
 			time.Sleep(25 * time.Millisecond)
 			giveUp()
 		}

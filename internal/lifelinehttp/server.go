@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,6 +21,8 @@ type Upstream interface {
 	io.ReadWriteCloser
 	// Charge waits until n more bytes may pass. A [Refusal] other than ErrBusy ends the stream.
 	Charge(ctx context.Context, n int) error
+	// Key returns the one that the caller gave to [Tagging], or nil if it uses none.
+	Key() []byte
 }
 
 // An AcceptFunc judges a call, and connects it or returns a [Refusal]. It bounds the number of
@@ -67,9 +70,9 @@ func (s *Server) Parse(body []byte) (serve func(context.Context) []byte, _ error
 	if err := wire.UnmarshalPrefix(body, q); err != nil {
 		return nil, err
 	}
-	size := len(body)
+	body = slices.Clone(body) // The caller may reuse it.
 	return func(ctx context.Context) []byte {
-		a, err := s.serve(ctx, q, size)
+		a, err := s.serve(ctx, q, body)
 		if err != nil {
 			a = &answer{Refusal: ErrBusy}
 			errors.As(err, &a.Refusal)
@@ -78,17 +81,24 @@ func (s *Server) Parse(body []byte) (serve func(context.Context) []byte, _ error
 	}, nil
 }
 
-func (s *Server) serve(ctx context.Context, q *request, size int) (*answer, error) {
+func (s *Server) serve(ctx context.Context, q *request, body []byte) (*answer, error) {
 	st, err := s.find(ctx, q)
 	if err != nil {
 		return nil, err
+	}
+	serve, charge := st.numbers.admit(st.upstream.Key(), body, q)
+	if !serve {
+		return nil, ErrBusy
 	}
 	defer st.held.Add(-1)
 	if st.held.Add(1) > maxHeld {
 		return nil, ErrBusy
 	}
+	if !charge {
+		return st.serve(ctx, q)
+	}
 	st.abandon.Reset(abandonAfter)
-	a, err := st.chargeAndServe(ctx, q, size)
+	a, err := st.chargeAndServe(ctx, q, len(body))
 	if refusal, refused := errors.AsType[Refusal](err); refused && refusal != ErrBusy {
 		st.end()
 	}

@@ -12,6 +12,7 @@ import (
 
 // A stream is the lifeline's end of one: a buffer for each direction, between requests and the upstream.
 type stream struct {
+	numbers  numbers
 	id       streamID
 	upstream Upstream
 	ctx      context.Context

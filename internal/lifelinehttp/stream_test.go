@@ -45,6 +45,8 @@ type paid struct {
 	*rig
 }
 
+func (paid) Key() []byte { return nil }
+
 func (p paid) Charge(_ context.Context, n int) error {
 	if p.charged.Add(int64(n)); p.refusal.Load() != 0 {
 		return Refusal(p.refusal.Load())

@@ -113,7 +113,7 @@ func (c *Client) portalsToCall(roster *record.Roster, others bool) (portals []re
 
 func (c *Client) call(ctx context.Context, lifeline record.Lifeline, held *pass.Held, to record.Portal) (*tunnel.Conn, error) {
 	network := c.servers.Network()
-	call, err := held.Call(network.ID(), lifeline.Box, to)
+	call, key, err := held.Call(network.ID(), lifeline.Box, to)
 	if err != nil {
 		return nil, err
 	}
@@ -129,7 +129,7 @@ func (c *Client) call(ctx context.Context, lifeline record.Lifeline, held *pass.
 		return nil, tunnel.WithoutAddress(err)
 	}
 	return c.tunnel.DialOver(ctx, func(first []byte) (net.Conn, error) {
-		stream, err := lifelinehttp.Open(ctx, front, call, first)
+		stream, err := lifelinehttp.Open(ctx, lifelinehttp.Tagging(front, key), call, first)
 		if err != nil {
 			front.Close()
 			return nil, err

@@ -10,12 +10,15 @@ type call struct {
 	pass      Pass
 	to        record.Portal
 	signature record.Signature
+	tagged    bool // its holder tags each request with the call's key, which older clients do not
 }
 
 func (k *call) Code(c *wire.Codec) {
 	k.pass.Code(c)
 	k.to.Code(c)
-	k.signature.Code(c)
+	if k.signature.Code(c); c.More() {
+		c.Bool(&k.tagged)
+	}
 }
 
 func (k *call) statement(network record.Hash, lifeline record.BoxKey) []byte {
@@ -27,19 +30,29 @@ func (k *call) statement(network record.Hash, lifeline record.BoxKey) []byte {
 
 // Call returns what asks a lifeline for a stream to a portal. If that portal is not to be had, or its key is zero,
 // any other of its operator's will do. The call is sealed, so the lifeline's front cannot recognise the pass.
-func (h *Held) Call(network record.Hash, lifeline record.BoxKey, to record.Portal) ([]byte, error) {
-	k := &call{pass: h.Pass, to: to}
+// Only the lifeline shares the key, with which each request on the stream must be tagged.
+func (h *Held) Call(network record.Hash, lifeline record.BoxKey, to record.Portal) (sealed, key []byte, _ error) {
+	k := &call{pass: h.Pass, to: to, tagged: true}
 	k.signature = h.Secret.Signer().Sign(k.statement(network, lifeline))
-	sealed, _, err := lifeline.Seal(network, "call", wire.Marshal(k))
-	return sealed, err
+	sealed, shared, err := lifeline.Seal(network, "call", wire.Marshal(k))
+	if err != nil {
+		return nil, nil, err
+	}
+	return sealed, shared.Export([]byte(keyLabel), keySize), nil
 }
+
+const keyLabel, keySize = "requests", 32
 
 // A Caller has shown a good pass. Only Answer makes one, and it is all that a lifeline learns.
 type Caller struct {
 	week   Week
 	serial Serial
 	to     record.Portal
+	key    []byte
 }
+
+// Key returns the one that tags the caller's requests, or nil if it is too old to.
+func (c Caller) Key() []byte { return c.key }
 
 // Week returns that of the pass.
 func (c Caller) Week() Week { return c.week }
@@ -52,7 +65,7 @@ func (c Caller) Wants() record.Portal { return c.to }
 
 // Answer opens and verifies a call to the lifeline that has box.
 func Answer(n *record.Network, box record.Box, now Week, sealed []byte) (Caller, error) {
-	plain, _, err := box.Open(n.ID(), "call", sealed)
+	plain, shared, err := box.Open(n.ID(), "call", sealed)
 	if err != nil {
 		return Caller{}, err
 	}
@@ -66,5 +79,9 @@ func Answer(n *record.Network, box record.Box, now Week, sealed []byte) (Caller,
 	if err := k.pass.Verify(n, now); err != nil {
 		return Caller{}, err
 	}
-	return Caller{k.pass.Week, k.pass.Serial, k.to}, nil
+	who := Caller{week: k.pass.Week, serial: k.pass.Serial, to: k.to}
+	if k.tagged {
+		who.key = shared.Export([]byte(keyLabel), keySize)
+	}
+	return who, nil
 }

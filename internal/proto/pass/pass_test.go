@@ -26,7 +26,7 @@ func issue(w Week) *Held {
 }
 
 func callOf(t testing.TB, held *Held) []byte {
-	sealed, err := held.Call(council.ID(), lifeline.Key(), portal)
+	sealed, _, err := held.Call(council.ID(), lifeline.Key(), portal)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -54,7 +54,7 @@ func TestOnlyTheHolderOfALivePassIsAdmitted(t *testing.T) {
 		held := issue(10)
 		c.spoil(held)
 		who, err := Answer(council.Network, lifeline, c.now, callOf(t, held))
-		if !errors.Is(err, c.want) || err == nil && (who != Caller{10, held.Serial, portal}) {
+		if !errors.Is(err, c.want) || err == nil && (who.week != 10 || who.serial != held.Serial || who.to != portal || len(who.key) != keySize) {
 			t.Errorf("%s: got %v, %v; want %v", name, who, err, c.want)
 		}
 	}
