@@ -6,6 +6,10 @@
 
 **Cause.** The gateway does not check the request's time.
 
-**Fix.** None; it is open. No fix was tried. Checking the time would keep a council with a wrong clock from hearing its witnesses. Sealing the answer to the member would do, but older members could not read it.
+**Fix.** Each deposit ends with a new key, under the member's signature, and the gateway seals its answer to that. An older gateway ignores the key, and an older member sends none, so both still work. Once a member has sent a key, the gateway refuses its deposits that have none and are over a minute old. That covers those which were recorded before the upgrade.
 
-**Test.** `TestAReplayedDepositIsShownNoLaterCheckpoint`, which is expected to fail.
+**What was rejected.** Checking every deposit's time would keep a council with a wrong clock from hearing its witnesses.
+
+**Cost.** One key exchange for each deposit. The protection needs both the member and the gateway to be upgraded.
+
+**Test.** `TestAReplayedDepositIsShownNoLaterCheckpoint`.

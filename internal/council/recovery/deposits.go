@@ -104,13 +104,17 @@ func (w *Witnesses) deposit(ctx context.Context, client *gatewayhttp.Client, g r
 	ctx, cancel := context.WithTimeout(ctx, depositTimeout)
 	defer cancel()
 	w.Source.TellTime(client)
-	asked := time.Now()
-	reply, err := client.Ask(ctx, control.Sign(w.Network.EraID(), w.Signer, w.Now(), d))
+	asked, box := time.Now(), record.NewSeed().Box()
+	reply, err := client.Ask(ctx, control.Sign(w.Network.EraID(), w.Signer, w.Now(), &control.SealedDeposit{Deposit: *d, ReplyTo: box.Key()}))
 	if offer := directory.NextRoster(w.Network, reply); err == nil && offer != nil {
 		_, _ = client.Ask(ctx, offer) // or else with the next deposit
 	}
-	var held control.HeldDeposit
-	if err != nil || reply.Decode(&held) != nil {
+	var answer control.SealedHeld
+	if err != nil || reply.Decode(&answer) != nil {
+		return false
+	}
+	held, err := answer.Open(w.Network.ID(), box)
+	if err != nil {
 		return false
 	}
 	said := sound

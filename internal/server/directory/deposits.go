@@ -43,17 +43,22 @@ type box struct {
 	writing sync.Mutex
 	writes  *rate.Limiter
 	held    atomic.Pointer[control.HeldDeposit]
+	seals   atomic.Bool // the member has asked for a sealed answer
 }
 
 // A savedDeposit is the content of a depositFile. Earlier programs wrote only the Deposit.
 type savedDeposit struct {
 	control.HeldDeposit
 	network record.Hash
+	seals   bool
 }
 
 func (d *savedDeposit) Code(c *wire.Codec) {
 	if d.HeldDeposit.Code(c); c.More() {
 		d.network.Code(c)
+	}
+	if c.More() {
+		c.Bool(&d.seals)
 	}
 }
 
@@ -78,6 +83,7 @@ func (v *Vault) open(member uint16) (*box, error) {
 		rand.Read(saved.Vault[:])
 	}
 	b.held.Store(&saved.HeldDeposit)
+	b.seals.Store(saved.seals)
 	found, _ := v.boxes.LoadOrStore(member, b)
 	return found.(*box), nil
 }
@@ -85,7 +91,7 @@ func (v *Vault) open(member uint16) (*box, error) {
 // Answer answers a Deposit or AskRosterDrafts.
 func (v *Vault) Answer(req *message.RawRequest) message.Reply {
 	var signed control.Signed
-	var d control.Deposit
+	var d control.SealedDeposit
 	var ask control.AskRosterDrafts
 	var answer wire.Coder
 	var err error
@@ -93,7 +99,7 @@ func (v *Vault) Answer(req *message.RawRequest) message.Reply {
 	case req.Kind == message.KindRosterDrafts && req.Decode(&ask) == nil:
 		answer, err = v.drafts(ask.Version)
 	case req.Decode(&signed) == nil && signed.Verify(v.source.Network.EraID(), &d) == nil:
-		answer, err = v.keep(signed.From, &d)
+		answer, err = v.answer(&signed, &d)
 	default:
 		err = errors.New("the deposit is not signed for this gateway's era")
 	}
@@ -103,12 +109,11 @@ func (v *Vault) Answer(req *message.RawRequest) message.Reply {
 	return message.Answer(answer)
 }
 
-// keep returns what is durable, which includes all that is newer in d. So a replay, or a member that has gone back, erases nothing.
-func (v *Vault) keep(from record.Key, d *control.Deposit) (*control.HeldDeposit, error) {
+func (v *Vault) answer(signed *control.Signed, d *control.SealedDeposit) (wire.Coder, error) {
 	roster, saved := v.source.Network.Roster(), v.source.saved.Load()
-	member, listed := roster.MemberByKey(from)
+	member, listed := roster.MemberByKey(signed.From)
 	if listed {
-		v.heard.Store(from, time.Now())
+		v.heard.Store(signed.From, time.Now())
 	}
 	if !listed || saved.Version < d.Roster || !saved.SameEra(roster) {
 		return nil, errors.New("the gateway has not saved that member's roster yet")
@@ -117,6 +122,21 @@ func (v *Vault) keep(from record.Key, d *control.Deposit) (*control.HeldDeposit,
 	if err != nil {
 		return nil, err
 	}
+	seals := d.ReplyTo != record.BoxKey{}
+	if seals {
+		b.seals.Store(true)
+	} else if b.seals.Load() && signed.Time.Sub(v.source.Clock.Now()).Abs() > time.Minute { // A fresh one is from a member that has gone back to an older program.
+		return nil, errors.New("the deposit is from before its member was upgraded")
+	}
+	held, err := v.keep(b, &d.Deposit)
+	if err != nil || !seals {
+		return held, err
+	}
+	return held.Seal(v.source.Network.ID(), d.ReplyTo)
+}
+
+// keep returns what is durable, which includes all that is newer in d. So a replay, or a member that has gone back, erases nothing.
+func (v *Vault) keep(b *box, d *control.Deposit) (*control.HeldDeposit, error) {
 	if held := b.held.Load(); merge(held, d) == held {
 		return held, nil
 	}
@@ -130,7 +150,7 @@ func (v *Vault) keep(from record.Key, d *control.Deposit) (*control.HeldDeposit,
 	if next.Draft == held.Draft && !b.writes.Allow() {
 		return nil, errors.New("too many deposits")
 	}
-	err = v.source.write(b.file, wire.Marshal(&savedDeposit{*next, v.source.Network.ID()}))
+	err := v.source.write(b.file, wire.Marshal(&savedDeposit{*next, v.source.Network.ID(), b.seals.Load()}))
 	if v.source.disk.Note("deposits", err); err != nil {
 		return nil, errors.New("the gateway cannot write to its disk")
 	}

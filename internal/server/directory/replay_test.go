@@ -1,11 +1,11 @@
 package directory_test
 
 import (
+	"bytes"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
@@ -13,21 +13,30 @@ import (
 )
 
 func TestAReplayedDepositIsShownNoLaterCheckpoint(t *testing.T) {
-	knownbug.Open(t, 1459, "the newest checkpoint")
 	synctest.Test(t, func(t *testing.T) {
-		seed := record.Seed{1}
+		seed, box, newest := record.Seed{1}, record.Seed{2}.Box(), []byte("the newest checkpoint")
 		cfg := councilOfOne(t, seed)
 		vault := directory.Open(cfg).Vault()
-		deposit := func(height uint64) *message.RawRequest {
-			return message.Encode(control.Sign(cfg.Network.EraID(), seed.Signer(), time.Now(), &control.Deposit{Height: height, Checkpoint: []byte{byte(height)}}))
+		sign := func(r message.Request) *message.RawRequest {
+			return message.Encode(control.Sign(cfg.Network.EraID(), seed.Signer(), time.Now(), r))
 		}
-		seen := deposit(1)
-		vault.Answer(seen)
+		first := control.Deposit{Height: 1, Checkpoint: []byte{1}}
+		seen := []*message.RawRequest{sign(&first), sign(&control.SealedDeposit{Deposit: first, ReplyTo: box.Key()})}
 		time.Sleep(24 * time.Hour)
-		vault.Answer(deposit(2))
-		var held control.Deposit
-		if vault.Answer(seen).Decode(&held); string(held.Checkpoint) == "\x02" {
-			t.Error("a request from yesterday reads the newest checkpoint")
+		// The second is an older program's, and is answered as an older gateway would.
+		for _, r := range []message.Request{&control.SealedDeposit{Deposit: control.Deposit{Height: 2, Checkpoint: newest}, ReplyTo: box.Key()}, &first} {
+			var answer control.SealedHeld
+			vault.Answer(sign(r)).Decode(&answer)
+			if held, err := answer.Open(cfg.Network.ID(), box); !bytes.Equal(held.Checkpoint, newest) {
+				t.Fatalf("the member cannot read the answer to its %T: %v", r, err)
+			}
+		}
+		for _, vault := range []*directory.Vault{vault, directory.Open(cfg).Vault()} {
+			for i, request := range seen {
+				if bytes.Contains(vault.Answer(request).Body, newest) {
+					t.Errorf("yesterday's request %d reads the newest checkpoint", i)
+				}
+			}
 		}
 	})
 }

@@ -45,6 +45,48 @@ func (d *HeldDeposit) Code(c *wire.Codec) {
 	}
 }
 
+// A SealedDeposit is a Deposit whose answer, a SealedHeld, only its sender can read. So a replay learns nothing.
+type SealedDeposit struct {
+	Deposit
+	ReplyTo record.BoxKey // zero if the member is too old to have one
+}
+
+func (d *SealedDeposit) Code(c *wire.Codec) {
+	if d.Deposit.Code(c); c.More() {
+		d.ReplyTo.Code(c)
+	}
+}
+
+// A SealedHeld is an empty HeldDeposit, and the real one sealed. An older gateway sends only the real one, in the open.
+type SealedHeld struct {
+	open   HeldDeposit
+	sealed []byte
+}
+
+func (s *SealedHeld) Code(c *wire.Codec) {
+	if s.open.Code(c); c.More() {
+		c.Bytes(&s.sealed, message.MaxBody)
+	}
+}
+
+// Seal returns the answer for a member that has given a key.
+func (d *HeldDeposit) Seal(network record.Hash, to record.BoxKey) (*SealedHeld, error) {
+	sealed, _, err := to.Seal(network, "deposit", wire.Marshal(d))
+	return &SealedHeld{sealed: sealed}, err
+}
+
+// Open reverses Seal.
+func (s *SealedHeld) Open(network record.Hash, box record.Box) (held HeldDeposit, _ error) {
+	if len(s.sealed) == 0 {
+		return s.open, nil
+	}
+	plain, _, err := box.Open(network, "deposit", s.sealed)
+	if err == nil {
+		err = wire.UnmarshalPrefix(plain, &held)
+	}
+	return held, err
+}
+
 // DraftStatement says that no other roster may take this one's version. Only a restore acts on it.
 func DraftStatement(network record.Hash, next *record.Roster) []byte {
 	return record.Statement(network, "roster draft", new(next.Hash()))
