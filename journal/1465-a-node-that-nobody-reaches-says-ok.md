@@ -6,6 +6,8 @@
 
 **Cause.** Only the council tells a node whether its address works.
 
-**Fix.** None; it is open. No fix was tried. The cases of the gateway, the idle disk and `status` were not run.
+**Fix.** A node that nobody has called for a minute pings the council. If most of that is silent too, it is unhealthy until either is heard. One that its peers, gateways or portals reach stays well through the council's outage.
 
-**Test.** `TestANodeThatNobodyReachesIsUnhealthyWhileTheCouncilIsAway`, which is expected to fail.
+**Cost.** An idle node pings each member once a minute. One that holds no shard may be unhealthy while the council is down, since it cannot tell. The entry's other cases, of the gateway, the idle disk and `status`, were not run.
+
+**Test.** `TestANodeThatNobodyReachesIsUnhealthyWhileTheCouncilIsAway`.

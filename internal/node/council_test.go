@@ -11,6 +11,7 @@ import (
 	"example.com/hopscotch/internal/node"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/testbed/tier"
 	"example.com/hopscotch/internal/varnia/standin"
 )
 
@@ -71,4 +72,20 @@ func TestANodeFollowsAStepOfTheTime(t *testing.T) {
 			store(o.Register(0, 1, time.Now().Add(step+lease)))
 		})
 	}
+}
+
+// No relay writes, so nothing is refused.
+func TestANodeThatOnlyHasLookupsFollowsAStepOfTheTime(t *testing.T) {
+	tier.Slow(t)
+	var ahead atomic.Int64
+	o, _ := settledNode(t, &ahead)
+	time.Sleep(3 * time.Second) // until it has stopped asking
+	ahead.Store(int64(2 * time.Minute))
+	for range 60 {
+		time.Sleep(time.Second)
+		if reply, _ := o.Client.Ask(t.Context(), o.Nodes[0], &message.Lookup{RegionSecret: o.RegionSecret(0, 0)}); time.Until(reply.Time) > time.Minute {
+			return
+		}
+	}
+	t.Error("after a minute it still has the old time")
 }

@@ -64,7 +64,7 @@ func (n *node) health() error {
 	if n.diskErr != nil {
 		return fmt.Errorf("cannot write to disk: %w", n.diskErr)
 	}
-	if err := cmp.Or(n.source.CheckDisk(), n.unlisted); err != nil || status.Holding == 0 {
+	if err := cmp.Or(n.source.CheckDisk(), n.unlisted, n.contact.check()); err != nil || status.Holding == 0 {
 		return err
 	}
 	return ErrHolding

@@ -67,6 +67,7 @@ type node struct {
 
 	toFollow chan struct{} // wakes followShards
 	doubts   *rate.Limiter
+	contact  contact
 
 	mu       sync.Mutex
 	replica  *replica.Replica
@@ -105,6 +106,7 @@ func Run(ctx context.Context, cfg Config) error {
 	tasks.Go(func() { n.confirmClaims(ctx) })
 	tasks.Go(func() { n.followShards(ctx, n.source) })
 	tasks.Go(func() { n.stayListed(ctx) })
+	tasks.Go(func() { n.watch(ctx) })
 
 	answer := rpc.Answerer(n.answer)
 	if cfg.Wrap != nil {
@@ -194,6 +196,7 @@ func (n *node) answer(ctx context.Context, _ netip.AddrPort, req *message.RawReq
 		signed control.Signed
 		step   replica.Sync
 	)
+	n.contact.called.Store(true)
 	switch {
 	case req.Kind == message.KindPing, req.Kind == message.KindPingNode && req.Decode(&ping) == nil && ping.Key == n.self.Key:
 		return message.Answer(nil)
@@ -215,6 +218,7 @@ func (n *node) answer(ctx context.Context, _ netip.AddrPort, req *message.RawReq
 
 func (n *node) lookup(q *message.Lookup) message.Reply {
 	n.counts.lookups.Inc()
+	n.contact.lookedUp.Store(true)
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	now := n.now()
