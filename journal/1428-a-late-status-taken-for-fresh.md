@@ -4,6 +4,8 @@
 
 **Cause.** The allowance is that round trip, however long.
 
-**Open.** No fix was tried. A status would need to answer a question of the relay's. The test shows only that the status is taken.
+**Fix.** A round trip of over 4 s excuses nothing. The portal answers the relay's question only while it has the uplink, and then replaces no relay within 5 s of silence. So neither the status's delay nor the answer's is long enough to hide a replacement.
 
-**Test.** `TestALateStatusIsStaleThoughTheNextRoundTripIsSlow`, which is marked.
+**Cost.** A relay takes no new seat while its round trips take over 4 s. It keeps those that it has.
+
+**Test.** `TestALateStatusIsStaleThoughTheNextRoundTripIsSlow`. It shows that the status is ignored, and was not run with a real successor.

@@ -91,6 +91,10 @@ func (r *relay) answers() bool {
 // noTime tells the volunteer why it does not.
 const noTime = "the portal cannot confirm the time, and its clock differs from this machine's or is before the relay's last run, so the relay cannot safely answer anyone yet; check this machine's date"
 
+// maxStatusLag is the longest round trip that excuses a late status. With uplink.MaxStatusDelay
+// it is under the 5 s of silence after which a relay whose uplink is open can be replaced.
+const maxStatusLag = 4 * time.Second
+
 // checkClock asks the portal for the time if a status message suggests that the relay's clock
 // is wrong. The message's own time is not enough, since it may have been delayed. Replicas'
 // clocks are never used, or four hostile replicas could stop a relay in all of its homes.
@@ -109,7 +113,8 @@ func (in *instance) checkClock(ctx context.Context, u *uplink.Uplink, status *up
 		w.Received = host.Steady()
 		in.clock.Sync([]timebound.Sample{w}, 1, 0)
 		in.changed.Notify()
-		fresh = w.Said.Earliest.Sub(status.Time) <= uplink.MaxStatusDelay+w.Received.Sub(w.Sent)
+		lag := w.Received.Sub(w.Sent)
+		fresh = lag <= maxStatusLag && w.Said.Earliest.Sub(status.Time) <= uplink.MaxStatusDelay+lag
 	}
 	if status.Timed {
 		in.timed.Store(true)

@@ -36,7 +36,6 @@ func TestAPortalsFalseDateErasesNoCount(t *testing.T) {
 }
 
 func TestALateStatusIsStaleThoughTheNextRoundTripIsSlow(t *testing.T) {
-	knownbug.Open(t, 1428, "counts as fresh")
 	synctest.Test(t, func(t *testing.T) {
 		const delay = 10 * time.Second
 		near, far := net.Pipe()
