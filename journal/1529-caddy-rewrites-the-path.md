@@ -8,6 +8,8 @@
 
 **Cause.** Caddy sorts directives. `rewrite`, `uri` and `try_files` come before `handle`, whose matcher then sees the new path.
 
-**Likely fix, untried.** Match `{http.request.orig_uri.path}`. The relay ignores the path that reaches it.
+**Fix.** The lines match `{http.request.orig_uri.path}`. They then put that path back: left as `try_files` made it, it drew a 400. The matcher is named after the path, so that one site can have two relays.
+
+**Cost.** None. Lines that work already need no change.
 
 **Test.** `TestCaddysLinesWorkInASiteThatRewritesPaths`.

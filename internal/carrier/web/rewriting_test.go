@@ -13,14 +13,12 @@ import (
 	"time"
 
 	relaysite "example.com/hopscotch/deploy/relay-site"
-	"example.com/hopscotch/internal/knownbug"
 )
 
 func TestCaddysLinesWorkInASiteThatRewritesPaths(t *testing.T) {
 	if _, err := exec.LookPath("caddy"); err != nil {
 		t.Skip("install caddy to run this test")
 	}
-	knownbug.Open(t, 1529, "the relay's path leads to the site")
 	relay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "the relay") }))
 	defer relay.Close()
 	dir, addr := t.TempDir(), unusedAddr()
