@@ -22,6 +22,9 @@ func (m *machine) start(ctx context.Context, conf *cli.Config) error {
 	if _, err := os.Stat("/run/systemd/system"); err != nil || m.root != "/" {
 		if m.Fronts != nil {
 			fmt.Println("Have nginx load", m.siteFile())
+			if m.nginxMustRestart() {
+				fmt.Println("Restart nginx for that: after a reload it would keep port 443 of every address.")
+			}
 		}
 		fmt.Printf("Nothing was started. Run this as the owner of %s:\n\n    hopscotchd %s --dir %s --config %s\n\n", m.state(""), m.Role, m.state(m.Role), m.configFile())
 		return nil
@@ -35,7 +38,11 @@ func (m *machine) start(ctx context.Context, conf *cli.Config) error {
 		return err
 	}
 	if m.Fronts != nil {
-		if err := systemctl(ctx, "nginx", "reload-or-restart"); err != nil {
+		verb := "reload-or-restart"
+		if m.nginxMustRestart() {
+			verb = "restart"
+		}
+		if err := systemctl(ctx, "nginx", verb); err != nil {
 			return err
 		}
 	}

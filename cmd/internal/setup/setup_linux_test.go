@@ -96,3 +96,26 @@ func TestLinksHaveExactlyTheInventorysFronts(t *testing.T) {
 		}
 	}
 }
+
+func TestASiteLeavesStandaloneAndARelayTheirPort(t *testing.T) {
+	for file, conf := range map[string]string{"standalone.conf": "ip 127.0.0.5\n", "relay.conf": "listen 127.0.0.5:443\n"} {
+		m := machineOf(t, aGateway, "g", map[string]string{"front.crt": "", "front.key": "", file: conf})
+		if must(0, m.installSite()); everyAddress.Match(must(os.ReadFile(m.siteFile()))) {
+			t.Errorf("beside %s the site takes every address", file)
+		}
+	}
+}
+
+func TestNginxIsRestartedOnlyToGiveUpEveryAddress(t *testing.T) {
+	for _, c := range []struct {
+		beside, bound string
+		want          bool
+	}{{aPortal, "00000000", true}, {aPortal, "0600007F", false}, {"", "00000000", false}} {
+		m := machineOf(t, aGateway+c.beside, "g", map[string]string{"front.crt": "", "front.key": ""})
+		must(0, m.installSite())
+		must(0, install(filepath.Join(m.root, "proc/net/tcp"), []byte("   0: "+c.bound+":01BB 00000000:0000 0A\n")))
+		if m.nginxMustRestart() != c.want {
+			t.Errorf("%+v is misjudged", c)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package setup
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"os"
@@ -52,13 +53,21 @@ var everyAddress = regexp.MustCompile(`(?m)^(\s*listen )443\b`)
 func (m *machine) confine(site []byte) []byte {
 	beside := func(s *inventory.Server) bool { return s.TakesWebPort() && cli.HasAddress(s.Address.Addr()) }
 	configured := func(role string) bool {
-		conf, _ := cli.ReadConfig(m.etc(role + ".conf"))
-		return takesWebPort(conf)
+		conf, err := cli.ReadConfig(m.etc(role + ".conf"))
+		return takesWebPort(conf) || role == "standalone" && err == nil && cmp.Or(conf.Get("gateway-port"), "443") == "443"
 	}
-	if !slices.ContainsFunc(m.inventory.Servers, beside) && !slices.ContainsFunc([]string{"portal", "gateway", "lifeline"}, configured) {
+	if !slices.ContainsFunc(m.inventory.Servers, beside) && !slices.ContainsFunc([]string{"portal", "gateway", "lifeline", "relay", "standalone"}, configured) {
 		return site
 	}
 	return everyAddress.ReplaceAll(site, []byte("${1}"+netip.AddrPortFrom(m.local, 443).String()))
+}
+
+// nginxMustRestart reports whether nginx may still hold port 443 of every address, though the site is confined.
+// A reload cannot give that up, and yet succeeds. It asks the kernel, so a join that was cut short can be repeated.
+func (m *machine) nginxMustRestart() bool {
+	site, _ := os.ReadFile(m.siteFile())
+	sockets, _ := os.ReadFile(filepath.Join(m.root, "proc/net/tcp"))
+	return !everyAddress.Match(site) && (sockets == nil || strings.Contains(string(sockets), ": 00000000:01BB "))
 }
 
 func takesWebPort(conf *cli.Config) bool {
