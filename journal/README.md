@@ -788,6 +788,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1236](1236-a-forwarder-passed-for-a-sibling.md) a forwarder passed for a sibling.
 - [1237](1237-a-front-is-reached-past-the-bridge.md) a front is reached past the bridge.
 - [1238](1238-own-addresses-that-come-as-a-block.md) own addresses that come as a block.
+- [1239](1239-a-front-replays-a-call.md) a lifeline's front could use up a pass.
 - [1240](1240-an-unsigned-store-read-registrations.md) an unsigned Store read registrations.
 - [1241](1241-private-addresses-in-hints.md) private addresses in hints.
 - [1242](1242-names-that-amazon-resolves-privately.md) names that Amazon resolves privately.
@@ -940,6 +941,11 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1682](1682-strands-fit-the-line.md) A line that froze early cost vouchers (bug 482).
 - [1701](1701-a-short-outage-reset-downloads.md) A portal's short outage reset downloads (bug 460).
 - [1702](1702-a-refusal-between-two-portals.md) A brief refusal between two portals ends handovers.
+- [1731](1731-a-private-link-with-a-newer-operator.md) a private link with a newer operator needed a front.
+- [1732](1732-private-links-lacked-signed-fronts.md) private links lacked signed fronts.
+- [1733](1733-a-private-relay-changes-operator.md) a friend kept a private relay's former operator.
+- [1734](1734-nodes-learnt-a-step-late.md) nodes learnt a step of the time late.
+- [1735](1735-nginx-still-took-every-address.md) nginx still took port 443 of every address.
 - [1771](1771-all-of-ipv4-listed.md) All of IPv4 listed.
 - [1772](1772-names-after-a-reload.md) Names after a kill and a reload.
 - [1773](1773-another-firewall.md) Another firewall taken for ours.

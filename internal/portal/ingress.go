@@ -174,6 +174,9 @@ func (a *attachment) serveStream(ctx context.Context, purpose uplink.Purpose, st
 		a.servePrivateSeat(ctx, stream)
 	case purpose == uplink.Revocations:
 		a.serveRevocations(ctx, stream)
+	case purpose == uplink.Fronts && a.private:
+		stream.SetDeadline(time.Now().Add(uplink.Timeout))
+		uplink.Send(stream, &message.Update{Fronts: a.Network.Fronts()})
 	case purpose == uplink.Time:
 		stream.SetDeadline(time.Now().Add(uplink.Timeout))
 		uplink.Send(stream, new(timebound.Exactly(a.clock.Now())))

@@ -73,3 +73,26 @@ func TestARelayThatCannotReadItsKeyServesNoOldLink(t *testing.T) {
 		w.await("the stop", 5*time.Second, stopped.Load)
 	})
 }
+
+func TestAPrivateLinkHasTheFrontsThatAGatewayHasSigned(t *testing.T) {
+	inWorldOf(t, 1, func(w *world) {
+		r, n, gateway := w.newPrivateRelay(), w.portals[0].Network, recordtest.Seed("gateway").Signer()
+		next := *n.Roster()
+		next.Version, next.Gateways = 1, []record.Gateway{{URL: "https://first.example/", Key: gateway.Key()}}
+		next.Signatures = recordtest.New(w.roster).Votes(next.Statement(n.ID()))
+		if err := n.Extend(next); err != nil {
+			w.Fatal(err)
+		}
+		r.start()
+		for _, url := range []string{"https://second.example/", "https://third.example/"} {
+			fronts := []record.Gateway{{URL: url}}
+			if signed, err := n.SignFronts(gateway, fronts, time.Now()); err != nil || !n.AddFronts(signed) {
+				w.Fatal("the front was refused: ", err)
+			}
+			w.await("a link with "+url, time.Minute, func() bool {
+				link, _ := relay.PrivateLink(r.Dir, recordtest.Seed("private"))
+				return slices.Equal(link.Gateways, fronts)
+			})
+		}
+	})
+}

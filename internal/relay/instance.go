@@ -102,6 +102,7 @@ func (in *instance) run(ctx context.Context, ln net.Listener) error {
 		tasks.Go(func() { in.compareRevocations(life, compared) })
 		tasks.Go(func() { in.fetchPrivateSeats(life, compared) })
 		tasks.Go(func() { in.watchSecret(life) })
+		tasks.Go(func() { in.followFronts(life) })
 	}
 
 	for {

@@ -56,6 +56,22 @@ func (in *instance) blankLink(network *record.Network) record.PrivateLink {
 	return record.PrivateLink{Link: link, Relay: &record.PrivateRelay{Operator: in.Link.Operator, Contact: at}}
 }
 
+// followFronts keeps the fronts in the link up to date. A portal that is too old does not answer.
+func (in *instance) followFronts(ctx context.Context) {
+	for ctx.Err() == nil {
+		told, u := in.told.Next(), in.current.Load()
+		if in.lastStatus.Load() == nil || u.Silence() >= uplink.Quiet {
+			host.Await(ctx, time.Second, told, nil)
+			continue
+		}
+		var update message.Update
+		if network, _ := in.addRosters(nil); u.Call(ctx, uplink.Fronts, nil, &update) == nil && network.AddFronts(update.Fronts...) {
+			in.told.Notify()
+		}
+		host.Sleep(ctx, u.Pace(30*time.Second))
+	}
+}
+
 // watchSecret has the instance stop once the volunteer has replaced the secret, or may have.
 func (in *instance) watchSecret(ctx context.Context) {
 	for host.Sleep(ctx, time.Second) {

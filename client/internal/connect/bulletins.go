@@ -10,6 +10,7 @@ import (
 
 	"example.com/hopscotch/client/internal/discover"
 	"example.com/hopscotch/internal/carrier"
+	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/bulletin"
 	"example.com/hopscotch/internal/proto/record"
@@ -49,6 +50,19 @@ func (c *Client) fetchNetwork(ctx context.Context) (servers *discover.Client, er
 	if c.cfg.Private == nil || c.cfg.Private.Relay == nil {
 		return discover.Bootstrap(ctx, c.discovery(nil), *c.cfg.Link)
 	}
+	fetched := c.askPrivateRelay(ctx, func(ctx context.Context) bool {
+		servers, err = discover.Bootstrap(ctx, c.discovery(nil), *c.cfg.Link)
+		return err == nil
+	})
+	if err != nil && fetched != nil {
+		return discover.New(c.discovery(fetched)), nil
+	}
+	return servers, err
+}
+
+// askPrivateRelay returns the network as a private link's relay gives it, or nil. After
+// privateFirst it also calls instead, and gives up early if that succeeds.
+func (c *Client) askPrivateRelay(ctx context.Context, instead func(context.Context) bool) *record.Network {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var fetched atomic.Pointer[record.Network]
@@ -64,13 +78,31 @@ func (c *Client) fetchNetwork(ctx context.Context) (servers *discover.Client, er
 		})
 	}
 	host.Sleep(ctx, privateFirst)
-	if servers, err = discover.Bootstrap(ctx, c.discovery(nil), *c.cfg.Link); err == nil {
+	if instead(ctx) {
 		cancel()
 	}
-	if attempts.Wait(); err != nil && fetched.Load() != nil {
-		return discover.New(c.discovery(fetched.Load())), nil
+	attempts.Wait()
+	return fetched.Load()
+}
+
+// learnPrivateOperator fetches new rosters, if a private link names an operator that the saved ones have never listed.
+// It goes on for as long as neither that relay nor any gateway can be reached.
+func (c *Client) learnPrivateOperator() {
+	link, network := c.cfg.Private, c.servers.Network()
+	for link != nil && link.Relay != nil && !c.isOperator(link.Relay.Operator) && !network.Removed(link.Relay.Operator) {
+		if fetched := c.askPrivateRelay(c.presentNetwork(), c.servers.ConfirmRoster); fetched != nil {
+			_ = network.Extend(fetched.Rosters(0)...) // or else the relay is not used
+			network.AddFronts(fetched.Fronts()...)
+			return
+		}
+		if c.experience.Obstacle() == gatewayhttp.NoFault || !host.Sleep(c.ctx, privateFirst) {
+			return
+		}
 	}
-	return servers, err
+}
+
+func (c *Client) isOperator(key record.Key) bool {
+	return slices.ContainsFunc(c.servers.Network().Roster().Portals, func(p record.Portal) bool { return p.Operator == key })
 }
 
 // fetchPrivately gets the network through the relay that a private link names, with no gateway. Attempts count from 1.
@@ -91,8 +123,7 @@ func (c *Client) fetchPrivately(ctx context.Context, attempt int) (*record.Netwo
 // rememberPrivateRelay takes a private link's word for its relay. The link may be
 // forged, so the relay must lead to one of the network's operators. The lock must be held.
 func (c *Client) rememberPrivateRelay() {
-	if link := c.cfg.Private; link != nil && link.Relay != nil &&
-		slices.ContainsFunc(c.servers.Network().Roster().Portals, func(p record.Portal) bool { return p.Operator == link.Relay.Operator }) {
+	if link := c.cfg.Private; link != nil && link.Relay != nil && c.isOperator(link.Relay.Operator) {
 		c.wallet.AddRelay(*link.Relay)
 	}
 }

@@ -38,6 +38,9 @@ type driver struct {
 
 // run is the goroutine that wakes the machine, until the Client is closed.
 func (c *Client) run() {
+	if c.servers != nil {
+		c.learnPrivateOperator()
+	}
 	if !c.bootstrap() {
 		return
 	}
