@@ -784,6 +784,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1234](1234-a-line-that-dropped-showed-a-relay-to-more-portals.md) a line that dropped showed a relay to more portals.
 - [1469](1469-tests-that-miss-their-fault.md) Tests that can miss their fault.
 - [1641](1641-a-third-enroller-was-never-asked.md) a third enroller was never asked.
+- [1751](1751-a-step-in-time-cost-sound-relays.md) a step in the network's time cost sound relays.
 - [1235](1235-calls-that-named-the-ingress.md) calls that named the ingress.
 - [1236](1236-a-forwarder-passed-for-a-sibling.md) a forwarder passed for a sibling.
 - [1237](1237-a-front-is-reached-past-the-bridge.md) a front is reached past the bridge.

@@ -25,6 +25,7 @@ func (a *attachment) sendStatus(ctx context.Context) {
 	defer a.uplink.Close()
 	var told gist
 	var due, asked time.Time
+	var dated clockMark
 	for repeats := 0; ; {
 		status := a.status()
 		if told.update(status) {
@@ -34,8 +35,9 @@ func (a *attachment) sendStatus(ctx context.Context) {
 		if shed := a.lastShed(); status.TrySibling && shed != asked { // A second request looks just like the first.
 			asked, due = shed, time.Time{}
 		}
-		if sent := time.Now(); !sent.Before(due) {
-			status.Time = a.clock.Now()
+		if sent := time.Now(); !sent.Before(due) || a.steppedSince(dated) > maxStep {
+			dated = a.markClock()
+			status.Time = dated.network
 			if a.uplink.Call(ctx, uplink.SendStatus, status, nil) != nil {
 				return
 			}
