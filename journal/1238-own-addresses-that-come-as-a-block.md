@@ -4,8 +4,8 @@
 
 **Cause.** The exit knew only the addresses that interfaces list.
 
-**Fix,** in part. It hides the whole of each IPv4 prefix on loopback.
+**Fix.** At first it hid each IPv4 prefix on loopback, which missed `ip route add local`. It now asks the kernel for the route to each address that it dials.
 
-**Open:** `ip route add local`. Asking the kernel for the route would cover that, but the test networks make their whole internet in this way, and must first be rebuilt.
+**Cost.** One more question to the kernel for each dial. A test network that makes its sites in that way must `allow` them.
 
-**Test.** `TestTheExitHidesABlockOnLoopback`; `TestTheExitHidesABlockThatIsRoutedLocally` is marked.
+**Tests.** `TestTheExitHidesABlockOnLoopback`, `TestTheExitHidesABlockThatIsRoutedLocally`.

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/knownbug"
 )
 
 // hidesABlock gives a machine of the test's own 203.0.113.10, among others, by a command.
@@ -36,6 +35,5 @@ func TestTheExitHidesABlockOnLoopback(t *testing.T) {
 }
 
 func TestTheExitHidesABlockThatIsRoutedLocally(t *testing.T) {
-	knownbug.Open(t, 1238, "a client reached a service")
 	hidesABlock(t, "ip route add local 203.0.113.8/29 dev lo")
 }

@@ -9,7 +9,6 @@ import (
 	"io"
 	"net"
 	"net/netip"
-	"runtime"
 	"slices"
 	"sync"
 	"syscall"
@@ -54,7 +53,7 @@ func within(prefixes []netip.Prefix, ip netip.Addr) bool {
 type Exit struct {
 	policy        Policy
 	own           []netip.Prefix
-	machine       func() ([]netip.Prefix, error) // its addresses now
+	machine       func(netip.Addr) (bool, error) // whether an address reaches it now
 	ingress       map[netip.AddrPort]string      // where the ingress listens, by each address at which a stranger finds it
 	isGateway     func(target string) bool
 	resolve       func(ctx context.Context, name string, family dnsmessage.Type) ([]netip.Addr, error)
@@ -95,7 +94,7 @@ func New(cfg Config) *Exit {
 	guard, local := cfg.newResolverGuard(cfg.Ingress.Addr()), cfg.Ingress.String()
 	names := &resolver{dial: dialNameServer, guard: guard, spare: make(chan struct{}, maxSpare)}
 	e := &Exit{
-		policy: cfg.Policy, own: append(own, just(cfg.Egress), just(cfg.OtherEgress)), machine: interfaceAddresses, isGateway: cfg.IsGateway,
+		policy: cfg.Policy, own: append(own, just(cfg.Egress), just(cfg.OtherEgress)), machine: reachesMachine, isGateway: cfg.IsGateway,
 		ingress: map[netip.AddrPort]string{cfg.Ingress: local, cfg.AdvertisedIngress: local},
 		resolve: names.resolve, ask: names.ask, spare: names.spare, guard: guard, first: egressOf(cfg.Host),
 	}
@@ -243,14 +242,14 @@ func (e *Exit) connectUDP(ctx context.Context, addr netip.AddrPort) (net.Conn, e
 	}
 }
 
-// hides lists the machine's addresses each time, since it may get another at any moment.
+// hides asks the machine each time, since it may get another address at any moment.
 func (e *Exit) hides(addr netip.AddrPort) bool {
 	if e.exempt(addr) {
 		return false
 	}
-	now, err := e.machine()
+	here, err := e.machine(addr.Addr())
 	outOfFiles := errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) // A client can cause that.
-	return outOfFiles || within(e.own, addr.Addr()) || within(now, addr.Addr())
+	return outOfFiles || within(e.own, addr.Addr()) || here
 }
 
 // exempt reports whether the operator has opened addr to clients, though it may be private or the portal's own.
@@ -263,32 +262,21 @@ func just(ip netip.Addr) netip.Prefix { return netip.PrefixFrom(ip.Unmap(), ip.U
 // interfaceAddresses returns the addresses that reach the machine now.
 func interfaceAddresses() (own []netip.Prefix, err error) {
 	addrs, err := net.InterfaceAddrs()
-	hasBlock := false
 	for _, addr := range addrs {
 		if prefix, err := netip.ParsePrefix(addr.String()); err == nil {
 			own = append(own, just(prefix.Addr()))
 			if prefix.Addr().Is4() && prefix.Bits() <= 30 { // Smaller networks have no broadcast address.
 				own = append(own, just(broadcastAddress(prefix)))
 			}
-			hasBlock = hasBlock || prefix.Addr().Is4() && !prefix.IsSingleIP() && host.IsPublic(prefix.Addr())
 		}
 	}
-	if !hasBlock {
-		return own, err
-	}
-	blocks, err := loopbackBlocks()
-	return append(own, blocks...), err
+	return own, err
 }
 
-// loopbackBlocks returns the IPv4 prefixes of the loopback interface. Linux answers at every address of those.
-func loopbackBlocks() (blocks []netip.Prefix, err error) {
-	addrs, err := (&net.Interface{Index: 1}).Addrs() // It always has that index there.
-	for _, addr := range addrs {
-		if prefix, _ := netip.ParsePrefix(addr.String()); prefix.Addr().Is4() && runtime.GOOS == "linux" {
-			blocks = append(blocks, prefix)
-		}
-	}
-	return blocks, err
+func reachesMachine(ip netip.Addr) (bool, error) {
+	listed, listErr := interfaceAddresses()
+	routed, routeErr := isRoutedLocally(ip)
+	return routed || within(listed, ip), errors.Join(listErr, routeErr)
 }
 
 // broadcastAddress returns the address at which UDP reaches every machine of an IPv4 network, this one too.

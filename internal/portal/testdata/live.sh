@@ -40,11 +40,12 @@ await grep -q '^ready' "$work/log"
 LIVE_LINK=$(grep -o 'hopscotch-relay://[^ ]*' "$work/log" | head -1)
 users=$(grep -o 'hopscotch://[^ ]*' "$work/log" | head -1)
 export LIVE_LINK LIVE_OWN=$other:8443 LIVE_RELAY=192.0.2.2:4433 LIVE_RELAY_KEY=$work/volunteer/key
-ip route add local $other dev lo # not an address, or the portal would take it for its own, and keep clients from it
+ip route add local $other dev lo
 
 # volunteer starts a relay in a namespace of its own, behind a router. It is the only relay, and gets a user.
 volunteer() {
 	kill "$standalone"; wait "$standalone" || true
+	echo "allow $other/32" >> "$work/net/portal.conf"
 	mv "$work/net/relay.conf" "$work/relay.conf"
 	: > "$work/log" # or the last run's "ready" could be read
 	hopscotchd standalone --dir "$work/net" --ip $server > "$work/log" 2>&1 &
