@@ -184,7 +184,9 @@ func (e *Exit) reach(ctx context.Context, target string, connect func(context.Co
 // allowed returns those of ips that clients may reach, in their plain forms. It fails if there is none.
 func (e *Exit) allowed(ips []netip.Addr, port uint16) (addrs []netip.AddrPort, _ error) {
 	for _, ip := range ips {
-		if addr := netip.AddrPortFrom(e.plain(ip), port); (host.IsPublic(addr.Addr()) || e.exempt(addr)) && !e.denied().address(addr.Addr()) {
+		addr := netip.AddrPortFrom(e.plain(ip), port)
+		public := host.IsPublic(addr.Addr()) && !mayLeadInside(addr.Addr(), e.nat64.areAnnounced())
+		if (public || e.exempt(addr)) && !e.denied().address(addr.Addr()) {
 			addrs = append(addrs, addr)
 		}
 	}

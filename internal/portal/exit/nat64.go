@@ -1,8 +1,10 @@
 package exit
 
 import (
+	"bytes"
 	"context"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -25,6 +27,7 @@ type translators struct {
 	due      time.Time     // of the next question
 	known    chan struct{} // closed once the first question has ended
 	examples []netip.Addr
+	answered bool // the name server has said whether there are any
 }
 
 // translators waits only for the first answer. Later ones are fetched in passing, and a failure forgets nothing.
@@ -45,9 +48,12 @@ func (e *Exit) translators() []netip.Addr {
 			defer t.mu.Unlock()
 			if err != nil {
 				t.due = time.Now().Add(translatorsTimeout)
-			} else if len(examples) > 0 {
+				return
+			}
+			if len(examples) > 0 {
 				t.examples = examples
 			}
+			t.answered = true
 		}()
 	}
 	t.mu.Unlock()
@@ -68,4 +74,25 @@ func (e *Exit) plain(ip netip.Addr) netip.Addr {
 		}
 	}
 	return ip
+}
+
+// mayLeadInside reports whether ip looks like a private IPv4 address behind a translator that is not known. Real sites'
+// addresses can look so by chance, so once the name server has answered, only the exact forms of RFC 6052 count.
+func mayLeadInside(ip netip.Addr, announced bool) bool {
+	b := ip.As16()
+	if !ip.Is6() || announced && b[8] != 0 {
+		return false
+	}
+	rest := slices.Delete(b[:], 8, 9)
+	return slices.ContainsFunc([]int{4, 5, 6, 7, 8, 11}, func(at int) bool {
+		inner, exact := netip.AddrFrom4([4]byte(rest[at:])), len(bytes.Trim(rest[at+4:], "\x00")) == 0
+		// Many sites' addresses have bytes that read as 0/8, or as 224/3, and those lead to no machine.
+		return (exact || !announced) && 0 < rest[at] && rest[at] < 224 && !host.IsPublic(inner)
+	})
+}
+
+func (t *translators) areAnnounced() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.answered
 }

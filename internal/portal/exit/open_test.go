@@ -35,8 +35,30 @@ func TestWithABridgeNoStreamGoesStraightToAFront(t *testing.T) {
 }
 
 func TestAnUnannouncedTranslatorLeadsToNoPrivateAddress(t *testing.T) {
+	for ip, reached := range map[string]bool{
+		"2001:db8:64::10.0.0.1": false, "2001:db8:64:0:0:1:127.0.0.1": false, "2001:db8:a00:1::": false, "2001:db8:1:2:c0:a800:100:0": false,
+		"2001:db8::1": true, "2001:db8:a00::8888": true, "2001:db8::192.0.2.1": true, "2001:db8::211:22ff:a33:4455": true,
+	} {
+		if got := dialled(t, "["+ip+"]:80", func(*Exit) {}); (got != "") != reached {
+			t.Errorf("for %s it dialled %q", ip, got)
+		}
+	}
+}
+
+// A translator may ignore the bytes that follow the IPv4 address, which here is 192.168.0.1.
+const withASuffix = "[2001:db8:1:2:c0:a800:100:7]:80"
+
+func TestAFailedQuestionLeadsToNoPrivateAddress(t *testing.T) {
+	if got := dialled(t, withASuffix, func(e *Exit) {
+		e.resolve = func(context.Context, string, dnsmessage.Type) ([]netip.Addr, error) { return nil, syscall.ETIMEDOUT }
+	}); got != "" {
+		t.Error("it dialled", got)
+	}
+}
+
+func TestASuffixHidesNoPrivateAddress(t *testing.T) {
 	knownbug.Open(t, 1409, "it dialled")
-	if got := dialled(t, "[2001:db8:64::10.0.0.1]:80", func(*Exit) {}); got != "" {
+	if got := dialled(t, withASuffix, func(*Exit) {}); got != "" {
 		t.Error("it dialled", got)
 	}
 }
