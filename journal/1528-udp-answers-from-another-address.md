@@ -8,6 +8,6 @@
 
 **Cause.** The listener writes to a wildcard socket with no source address, so the kernel chooses one by the route. The dialer's socket is connected, and drops the answers. By reading, `punch` has the same fault.
 
-**Likely fix, untried.** Answer each flow from the address that it was opened to (`IP_PKTINFO`). Where that is not to be had, listen at the address of `--bind`.
+**Fix.** On Linux each flow is answered from the address that it was opened to (`IP_PKTINFO`). On other systems a relay listens at the address of `--bind`. So does one on `punch` everywhere, since its holes and beacons answer nothing.
 
-**Test.** `TestAListenerAnswersFromTheAddressThatWasDialled`.
+**Tests.** `TestAListenerAnswersFromTheAddressThatWasDialled`, `TestHolesAreOpenedFromTheAddressOfBind`. No other system was run.

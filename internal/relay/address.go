@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"runtime"
 	"strconv"
 	"time"
 
@@ -88,6 +89,17 @@ func (r *relay) findAddress(ctx context.Context) (addr netip.AddrPort, fromPorta
 		r.search.widen(ctx)
 	}
 	return addr, false, ctx.Err()
+}
+
+// listenAddr keeps datagrams to the address of --bind, where the socket could not choose their source.
+func (r *relay) listenAddr() string {
+	ip, _, _ := net.SplitHostPort(r.Listen)
+	anywhere := !r.local.Addr().IsValid() || r.local.Addr().Unmap().IsUnspecified()
+	byRoute := r.Carrier == kinds.Punched || r.Carrier == kinds.UDP && runtime.GOOS != "linux"
+	if anywhere && byRoute && r.Host != nil && r.Host.Bind.IsValid() {
+		ip = r.Host.Bind.String()
+	}
+	return net.JoinHostPort(ip, fmt.Sprint(r.local.Port()))
 }
 
 // listensInPublic reports whether the address listened on is also the one for clients.

@@ -205,9 +205,8 @@ func (r *relay) serve(ctx context.Context) error {
 	if r.hasOtherPort() && r.mapsPort() && r.isTaken(ctx, addr) {
 		return errPortTaken
 	}
-	ip, _, _ := net.SplitHostPort(r.Listen)
 	ln, err := in.openDoor(carrier.ListenConfig{
-		Sockets: r.Host.Sockets(), Addr: net.JoinHostPort(ip, fmt.Sprint(r.local.Port())), Meter: r.recognise,
+		Sockets: r.Host.Sockets(), Addr: r.listenAddr(), Meter: r.recognise,
 		Now: r.networkTime, NotBefore: r.notBefore, Refused: func() { host.Wake(in.refused) },
 	})
 	if err != nil && r.hasOtherPort() {

@@ -23,15 +23,25 @@ const (
 
 type arrival struct {
 	datagram
-	from net.Addr
-	at   time.Time
+	from   net.Addr
+	source []byte // see [readerOf]
+	at     time.Time
+}
+
+type reader func(buf []byte) (n int, from net.Addr, source []byte, _ error)
+
+func plainReader(socket net.PacketConn) reader {
+	return func(buf []byte) (int, net.Addr, []byte, error) {
+		n, from, err := socket.ReadFrom(buf)
+		return n, from, nil, err
+	}
 }
 
 func (l *listener) readDatagrams(ctx context.Context) {
 	box := boxFrom(l.key.Secret, carrier.Dialing)
 	var gate gate
 	for buf := make([]byte, readSize); ctx.Err() == nil; {
-		n, from, err := l.socket.ReadFrom(buf)
+		n, from, source, err := l.read(buf)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
@@ -47,7 +57,7 @@ func (l *listener) readDatagrams(ctx context.Context) {
 			queue = l.refusals
 		}
 		select {
-		case queue <- &arrival{d, from, time.Now()}:
+		case queue <- &arrival{d, from, source, time.Now()}:
 		default:
 		}
 	}
@@ -101,7 +111,7 @@ func (l *listener) route(a *arrival) (opened bool) {
 	defer l.intake.Unlock()
 	f := l.flow(a.flow)
 	if opened = f == nil && a.open != nil && l.filter.Admit(a.flow, a.open.timestamp); opened {
-		f = l.start(a.datagram, a.from)
+		f = l.start(a.datagram, a.from, a.source)
 	}
 	if f != nil {
 		f.receive(a.datagram)

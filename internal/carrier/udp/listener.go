@@ -21,6 +21,7 @@ const payTimeout = 5 * time.Second
 type listener struct {
 	*carrier.Listener
 	socket net.PacketConn
+	read   reader
 	key    *carrier.Key
 	cert   tls.Certificate
 	filter *carrier.ReplayFilter
@@ -42,10 +43,10 @@ func (l *listener) Close() error {
 }
 
 // start opens a flow, which only ever sends to the address that opened it.
-func (l *listener) start(d datagram, from net.Addr) *flow {
+func (l *listener) start(d datagram, from net.Addr, source []byte) *flow {
 	f := newFlow(d.flow, l.key.Secret, d.open.shape, carrier.Listening)
 	f.local, f.remote = l.Addr(), from
-	train := &train{socket: l.socket, to: from, singly: &l.singly}
+	train := &train{socket: l.socket, to: from, source: source, singly: &l.singly}
 	f.send, f.flush = l.sender(f, train), train.leave
 	l.mu.Lock()
 	l.flows[f.id] = f

@@ -34,7 +34,7 @@ func (l *listener) sendRefusals(ctx context.Context) {
 			size = max(size, min(a.open.shape.Sizer(carrier.Listening).Next(size), minLimit))
 			paying, cancel := context.WithTimeout(ctx, maxLag)
 			if l.payer(a.from)(paying, size+carrier.PacketCost) == nil {
-				l.socket.WriteTo(d.seal(box, size), a.from)
+				writeOne(l.socket, d.seal(box, size), a.from, a.source)
 			}
 			cancel()
 		}

@@ -17,13 +17,13 @@ type udpSocket interface {
 }
 
 // writeSegments has the kernel cut b into datagrams, and reports whether it did. It sets singly if it never will.
-func writeSegments(socket net.PacketConn, b []byte, each int, to net.Addr, singly *atomic.Bool) bool {
+func writeSegments(socket net.PacketConn, b []byte, each int, to net.Addr, source []byte, singly *atomic.Bool) bool {
 	header := unix.Cmsghdr{Level: unix.IPPROTO_UDP, Type: unix.UDP_SEGMENT}
 	header.SetLen(unix.CmsgLen(2))
 	control := make([]byte, unix.CmsgSpace(2))
 	binary.Encode(control, binary.NativeEndian, header)
 	binary.NativeEndian.PutUint16(control[unix.CmsgLen(0):], uint16(each))
-	_, _, err := socket.(udpSocket).WriteMsgUDP(b, control, to.(*net.UDPAddr))
+	_, _, err := socket.(udpSocket).WriteMsgUDP(b, append(control, source...), to.(*net.UDPAddr))
 	if errors.Is(err, unix.EIO) { // The device cannot.
 		singly.Store(true)
 	}

@@ -8,11 +8,9 @@ import (
 
 	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/carrier/carriertest"
-	"example.com/hopscotch/internal/knownbug"
 )
 
 func TestAListenerAnswersFromTheAddressThatWasDialled(t *testing.T) {
-	knownbug.Open(t, 1528, "no answer comes from 127.0.0.2")
 	key, sockets := carrier.NewKey([32]byte{28}), carriertest.SystemSockets()
 	ln, err := Carrier{}.Listen(carrier.ListenConfig{Sockets: sockets, Addr: ":0", Key: key, Now: time.Now})
 	if err != nil {

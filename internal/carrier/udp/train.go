@@ -21,6 +21,7 @@ var trainBuffers = sync.Pool{New: func() any { return new([maxTrain]byte) }}
 type train struct {
 	socket net.PacketConn
 	to     net.Addr
+	source []byte       // see [readerOf]
 	singly *atomic.Bool // the socket takes only one at a time
 
 	buf       *[maxTrain]byte // nil while none waits
@@ -45,11 +46,20 @@ func (t *train) leave() {
 	if t.buf == nil {
 		return
 	}
-	if t.len == t.each || t.singly.Load() || !writeSegments(t.socket, t.buf[:t.len], t.each, t.to, t.singly) {
+	if t.len == t.each || t.singly.Load() || !writeSegments(t.socket, t.buf[:t.len], t.each, t.to, t.source, t.singly) {
 		for datagram := range slices.Chunk(t.buf[:t.len], t.each) {
-			t.socket.WriteTo(datagram, t.to)
+			writeOne(t.socket, datagram, t.to, t.source)
 		}
 	}
 	trainBuffers.Put(t.buf)
 	t.buf, t.len = nil, 0
+}
+
+// writeOne takes a failure for a lost datagram.
+func writeOne(socket net.PacketConn, datagram []byte, to net.Addr, source []byte) {
+	if source == nil {
+		socket.WriteTo(datagram, to)
+	} else {
+		socket.(*net.UDPConn).WriteMsgUDP(datagram, source, to.(*net.UDPAddr))
+	}
 }

@@ -128,6 +128,7 @@ func (Carrier) Listen(cfg carrier.ListenConfig) (net.Listener, error) {
 	l := &listener{
 		Listener: carrier.NewListener(socket.LocalAddr(), cfg.Key, stopReading),
 		socket:   socket,
+		read:     readerOf(socket),
 		key:      cfg.Key,
 		refused:  cfg.Refused,
 		arrivals: make(chan *arrival, maxArrivals),
