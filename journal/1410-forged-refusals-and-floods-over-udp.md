@@ -4,6 +4,10 @@
 
 **Cause.** A refusal is believed until the relay has answered.
 
-**Open.** No fix was tried. Ignoring it would slow the verdict on a dead relay. The floods were not run.
+**Fix,** in part. A refusal is held until the dial is 0.6 s old, and an answer disproves it.
 
-**Test.** `TestAForgedRefusalFailsNoDialOverUDP`, which is marked.
+**Cost.** A dial to a dead relay's port fails after 0.6 s, and not after one round trip.
+
+**Open.** A slower line. A longer wait would outlast a witness's look, and so delay every dead relay's successor. The floods were not run.
+
+**Tests.** `TestAForgedRefusalFailsNoDialOverUDP`. `TestAForgedRefusalFailsNoDialOnASlowLine` is marked.

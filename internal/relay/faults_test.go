@@ -71,8 +71,21 @@ func (s *refusedSocket) Read(p []byte) (int, error) {
 }
 
 func TestAForgedRefusalFailsNoDialOverUDP(t *testing.T) {
+	tomorrow := time.Now().AddDate(0, 0, 1)
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(tomorrow)) // QUIC spins at any time before the program's start.
+		dialPastARefusal(t, 100*time.Millisecond)
+		time.Sleep(time.Hour) // A closed stream lingers.
+	})
+}
+
+func TestAForgedRefusalFailsNoDialOnASlowLine(t *testing.T) {
 	knownbug.Open(t, 1410, "connection refused")
-	network, addr := memnet.New(time.Millisecond), netip.MustParseAddrPort("10.1.0.1:443")
+	dialPastARefusal(t, time.Second)
+}
+
+func dialPastARefusal(t *testing.T, delay time.Duration) {
+	network, addr := memnet.New(delay), netip.MustParseAddrPort("10.1.0.1:443")
 	id := NewIdentity(record.Seed{1}, addr, kinds.UDP, "")
 	ln, err := id.Listen(network.Host("10.1.0.1").Sockets(), addr.String(), time.Now)
 	if err != nil {

@@ -193,7 +193,7 @@ func (h *hostile) finishHandshake() {
 	f, opened := h.flow, make(chan []byte, 1)
 	f.local, f.remote = h.socket.LocalAddr(), h.socket.RemoteAddr()
 	f.send = h.write
-	go readAnswers(h.socket, f, carrier.Flight{Route: h.route})
+	go readAnswers(h.socket, f, carrier.Flight{Route: h.route}, &hearsay{flow: f})
 	transport := &quic.Transport{Conn: &tapped{f, opened}}
 	defer transport.Close()
 	defer f.Close()

@@ -72,7 +72,7 @@ func TestOnlyTheListenerCanRefuseAFlight(t *testing.T) {
 			far.Write(d.seal(boxFrom(key.Secret, carrier.Listening), 200))
 		}()
 		f := newFlow(id, key.Secret, carrier.Shape{}, carrier.Dialing)
-		readAnswers(near, f, carrier.Flight{Route: carrier.Route{Secret: key.Secret, Public: key.Public}})
+		readAnswers(near, f, carrier.Flight{Route: carrier.Route{Secret: key.Secret, Public: key.Public}}, &hearsay{flow: f})
 		if cause := context.Cause(f.alive); cause == errRefused != (name == "true") {
 			t.Errorf("a refusal that is %s ended in: %v", name, cause)
 		}

@@ -12,6 +12,7 @@
 package udp
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -45,15 +46,16 @@ func (Carrier) Dial(ctx context.Context, sockets carrier.Sockets, flight carrier
 	f.backlog.headStart = dialerWindow - minWindow
 	f.open = &opening{flight.Timestamp, flight.Shape}
 
+	icmp := &hearsay{flow: f, began: time.Now()}
 	f.send = func(datagram []byte) {
-		// Any other failure to send is no more than a lost datagram.
-		_, err := socket.Write(datagram)
-		if unanswered := f.open != nil; unanswered && errors.Is(err, syscall.ECONNREFUSED) {
-			f.fail(err)
+		// The kernel may report an earlier datagram's refusal in place of sending this one. Any other failure is a lost datagram.
+		if _, err := socket.Write(datagram); errors.Is(err, syscall.ECONNREFUSED) {
+			icmp.take(err)
+			socket.Write(datagram)
 		}
 	}
 	var reading sync.WaitGroup
-	reading.Go(func() { readAnswers(socket, f, flight) })
+	reading.Go(func() { readAnswers(socket, f, flight, icmp) })
 	transport := &quic.Transport{Conn: f}
 	release := func() {
 		f.Close()
@@ -67,15 +69,16 @@ func (Carrier) Dial(ctx context.Context, sockets carrier.Sockets, flight carrier
 		if release(); context.Cause(f.alive) == errRefused {
 			return newRefusedConn(socket), nil
 		}
-		return nil, err
+		return nil, cmp.Or(icmp.standing(), err)
 	}
 	context.AfterFunc(c.quic.Context(), release)
 	return c, nil
 }
 
-func readAnswers(socket net.Conn, f *flow, flight carrier.Flight) {
+func readAnswers(socket net.Conn, f *flow, flight carrier.Flight, icmp *hearsay) {
 	box := boxFrom(flight.Secret, carrier.Listening)
 	answered := sync.OnceFunc(func() {
+		icmp.disprove()
 		f.answered()
 		if flight.Answered != nil {
 			flight.Answered()
@@ -84,10 +87,7 @@ func readAnswers(socket net.Conn, f *flow, flight carrier.Flight) {
 	buf, received := make([]byte, readSize), int64(0)
 	for {
 		n, err := socket.Read(buf)
-		// The kernel reports each ICMP error once, and anyone can forge one. It may
-		// end a dial, but not a flow whose listener has answered.
-		_, fromKernel := errors.AsType[syscall.Errno](err)
-		if fromKernel && received > 0 && f.alive.Err() == nil {
+		if icmp.take(err) && f.alive.Err() == nil {
 			continue
 		}
 		if err != nil {
