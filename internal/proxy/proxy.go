@@ -198,13 +198,13 @@ func endOf(addr net.Addr) netip.AddrPort {
 // serve tells the protocols apart by their first byte. It calls admitted once the program has given any password needed.
 func (p Proxy) serve(ctx context.Context, raw net.Conn, origins http.RoundTripper, admitted func()) {
 	raw = tunnel.LingerForProgram(tunnel.Guard(raw), p.waitingRoom)
+	defer context.AfterFunc(ctx, func() { tunnel.Abort(raw) })()
 	defer func() {
 		if ctx.Err() != nil {
 			tunnel.Abort(raw)
 		}
 		raw.Close()
 	}()
-	defer context.AfterFunc(ctx, func() { tunnel.Abort(raw) })()
 	raw.SetDeadline(time.Now().Add(handshakeTimeout))
 	conn := bufferedConn{raw, bufio.NewReader(raw)}
 	switch first, err := conn.in.Peek(1); {

@@ -227,11 +227,11 @@ func (c *Client) mayLackIPv6() bool {
 // avoid returns the ways to avoid: those of the carriers, and udp and IPv6 if this machine cannot use them. It leaves room for two more.
 func (c *Client) avoid(carriers []uint8) []uint8 {
 	carriers = reach.Ways(carriers)
-	if c.cfg.Host.Sockets().DialUDP == nil || c.wallet.Frozen { // Its strands carry the least.
-		carriers = slices.Insert(carriers, 0, uint8(kinds.UDP))
-	}
 	if c.mayLackIPv6() {
 		carriers = slices.Insert(carriers, 0, message.AvoidIPv6)
+	}
+	if c.cfg.Host.Sockets().DialUDP == nil || c.wallet.Frozen { // Its strands carry the least.
+		carriers = slices.Insert(carriers, 0, uint8(kinds.UDP))
 	}
 	return carriers[:min(len(carriers), message.MaxAvoid-2)]
 }
