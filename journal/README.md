@@ -843,6 +843,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1306](1306-referrals-and-long-answers.md) referrals and long answers.
 - [1307](1307-strands-are-no-handshakes.md) Braids filled a capped relay's lane for handshakes.
 - [1308](1308-calls-go-directly.md) A braid to a relay behind NAT waited for itself.
+- [1309](1309-trust-anchors.md) the hello named intermediates that the program lacked.
 - [1310](1310-a-front-that-answers-503.md) a front that answers 503 is never left.
 - [1312](1312-one-address-from-a-resolver.md) only a resolver's first address was dialled.
 - [1311](1311-a-silent-name-server.md) A silent name server.

@@ -2,13 +2,25 @@ package browser
 
 import (
 	"crypto/x509"
+	_ "embed"
 	"errors"
 	"runtime/debug"
 	"slices"
+	"sync"
 	"time"
 
 	utls "github.com/refraction-networking/utls"
 )
+
+//go:embed intermediates.pem
+var intermediatesPEM []byte
+
+// intermediates are those that trustAnchors names, and that a server may therefore leave out.
+var intermediates = sync.OnceValue(func() *x509.CertPool {
+	pool := x509.NewCertPool()
+	pool.AppendCertsFromPEM(intermediatesPEM)
+	return pool
+})
 
 // committed is set by deploy/release, in the form of RFC 3339.
 var committed string
@@ -42,7 +54,7 @@ func verify(chain []*x509.Certificate, name string, roots *x509.CertPool, passed
 	if name == "" || len(chain) == 0 {
 		return errors.New("the server has no name, or no certificate")
 	}
-	options := x509.VerifyOptions{DNSName: name, Roots: roots, Intermediates: x509.NewCertPool()}
+	options := x509.VerifyOptions{DNSName: name, Roots: roots, Intermediates: intermediates().Clone()}
 	issued := later(passed, chain[0].NotBefore)
 	allIssued := issued // An authority's certificate may be newer than the server's.
 	for _, c := range chain[1:] {
