@@ -33,7 +33,7 @@ func (a *attachment) servePrivateSeat(ctx context.Context, stream net.Conn) {
 		return
 	}
 	table := a.mirror.Table(q.Epoch)
-	if table == nil {
+	if table == nil || !a.owners.bind(q.Relay, q.Owner) {
 		return
 	}
 	seat := uplink.Seat{Grant: q.Grant(table.Header().Beacon), Header: table.Header()}
