@@ -6,6 +6,8 @@
 
 **Cause.** The list is bounded, since anyone can store one.
 
-**Fix.** None; it is open. No fix was tried. A counter that links carry would need no list, but changes the link's format. The cases of lost members' disks and of the wait for the council were not run.
+**Fix.** At each start the relay sends its last 240, 16 at a time, and members add them to what they have. They drop none, which also ends bug 430: a flood of relays, or a portal that spoke for one, could make them forget.
 
-**Test.** `TestEveryRevocationReachesTheCouncil`, which is expected to fail.
+**Cost.** Since nothing is dropped, the table can fill: at 16,384 revoking relays of one operator. New revocations are then refused and tried again, and each member logs how to clear it. That is what remains of bug 430. More than 240 revocations with no contact with the council fall under limit 214, as does the wait for its answer.
+
+**Tests.** `TestEveryRevocationReachesTheCouncil`, `TestNobodyCanMakeAMemberForgetARevocation`, `TestRevocationsAreAddedToThoseThatAnEarlierProgramSaved`, `TestASnapshotRevivesNoLinkThatWasRevokedOnline`.

@@ -50,8 +50,8 @@ func (m *member) revocations(req *message.RawRequest) message.Reply {
 	}
 	found, err := m.revoked.Take(portal.Operator, &q)
 	if err != nil {
-		m.Log.Warn("cannot keep private relays' revocations; check the disk", "err", err)
-		return message.Later(time.Second, "the council's disk has failed")
+		m.Log.Warn("cannot keep private relays' revocations", "err", err)
+		return message.Later(time.Second, "the council cannot keep them now")
 	}
 	return message.Answer(&found)
 }

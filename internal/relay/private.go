@@ -85,19 +85,25 @@ func (in *instance) watchSecret(ctx context.Context) {
 // it has an answer. A private relay must outlast the council, so unless it was, compared is signalled after the first try.
 func (in *instance) compareRevocations(ctx context.Context, compared chan<- struct{}) {
 	own := message.RevocationOf(in.secret)
-	for retry := new(backoff); in.Revoked != nil && ctx.Err() == nil; {
+	for retry, sent := new(backoff), 0; in.Revoked != nil && ctx.Err() == nil; {
 		told, u := in.told.Next(), in.current.Load()
 		if in.lastStatus.Load() == nil || u.Silence() >= uplink.Quiet {
 			host.Await(ctx, time.Second, told, nil)
 			continue
 		}
-		q := &message.Revocations{Relay: in.Signer.Key(), Revoked: in.Revoked(), Ask: message.RevocationName(own)}
+		all := in.Revoked()
+		end := min(sent+message.MaxRevoked, len(all)) // The last request is a full one, since an older member keeps no other.
+		q := &message.Revocations{Relay: in.Signer.Key(), Revoked: all[max(end-message.MaxRevoked, 0):end], Ask: message.RevocationName(own)}
 		var found record.Hash
 		if err := u.Call(ctx, uplink.Revocations, q, &found); err != nil {
 			host.Wake(compared)
 			host.Sleep(ctx, 5*time.Second+retry.next(maxEnrolRetry))
 		} else if found != own {
-			break
+			host.Wake(compared)
+			if sent = end; sent == len(all) {
+				break
+			}
+			host.Sleep(ctx, 30*time.Second) // Requests for seats share its allowance.
 		} else {
 			in.Log.Warn(`this relay's disk is from before its link was revoked, so it takes a new one: run "hopscotch share"`)
 			for err := in.Revoke(ctx, in.secret); err != nil && host.Sleep(ctx, 5*time.Second); err = in.Revoke(ctx, in.secret) {

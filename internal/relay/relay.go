@@ -58,7 +58,7 @@ type Config struct {
 	// Private, if not nil, makes the relay private. It reads the secret behind the relay's link,
 	// and is called every second: see private.go.
 	Private func() (record.Seed, error)
-	// Revoked, if not nil, reads the message.RevocationOf each of the last message.MaxRevoked links. Revoke must then
+	// Revoked, if not nil, reads the message.RevocationOf each of the last message.MaxRevokedInAll links. Revoke must then
 	// replace a secret, if Private still gives it. It is called if the council shows that the disk has forgotten its revocation.
 	Revoked func() []record.Hash
 	Revoke  func(context.Context, record.Seed) error

@@ -18,7 +18,7 @@ import (
 // revokedFile has the revocation of each link that was revoked, one a line, for the relay to tell the council.
 func revokedFile(dir string) string { return filepath.Join(dir, "data", "revoked-links") }
 
-// readRevoked returns the latest, as many as the council keeps.
+// readRevoked returns the latest, as many as the council takes at one start.
 func readRevoked(dir string) (revocations []record.Hash) {
 	text, _ := os.ReadFile(revokedFile(dir)) // Most relays have none.
 	for line := range strings.FieldsSeq(string(text)) {
@@ -26,7 +26,7 @@ func readRevoked(dir string) (revocations []record.Hash) {
 			revocations = append(revocations, *revocation)
 		}
 	}
-	return revocations[max(len(revocations)-message.MaxRevoked, 0):]
+	return revocations[max(len(revocations)-message.MaxRevokedInAll, 0):]
 }
 
 // noteRevoked adds to revokedFile without reading it, so that a failed read erases nothing. That is durable once useKey has returned.

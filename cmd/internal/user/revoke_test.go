@@ -4,12 +4,10 @@ import (
 	"slices"
 	"testing"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/message"
 )
 
 func TestEveryRevocationReachesTheCouncil(t *testing.T) {
-	knownbug.Open(t, 1437, "would revive")
 	dir := t.TempDir()
 	if _, err := preparePrivate(dir); err != nil {
 		t.Fatal(err)

@@ -1,11 +1,15 @@
 package recovery
 
 import (
+	"fmt"
+	"path/filepath"
 	"testing"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
 )
 
 func TestARevocationOutlastsARestartAndOneRelaysFlood(t *testing.T) {
@@ -32,7 +36,6 @@ func TestARevocationOutlastsARestartAndOneRelaysFlood(t *testing.T) {
 }
 
 func TestNobodyCanMakeAMemberForgetARevocation(t *testing.T) {
-	knownbug.Open(t, 430, "it is forgotten")
 	operator, revoker, revocation := record.Key{1}, record.Key{2}, message.RevocationOf(record.Seed{1})
 	for name, c := range map[string]struct {
 		others int
@@ -46,5 +49,37 @@ func TestNobodyCanMakeAMemberForgetARevocation(t *testing.T) {
 		} else if found != revocation {
 			t.Errorf("after %s, it is forgotten", name)
 		}
+	}
+}
+
+func TestRevocationsAreAddedToThoseThatAnEarlierProgramSaved(t *testing.T) {
+	dir, operator := t.TempDir(), record.Key{1}
+	saved := wire.Marshal(wire.Func(func(c *wire.Codec) {
+		c.Format(1)
+		wire.List(c, &[]message.Revocations{{Revoked: []record.Hash{{1}}}}, 4096)
+	}))
+	if err := host.WriteFile(filepath.Join(dir, "data", fmt.Sprint("revocations-", operator)), saved, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	r := NewRevocations(dir)
+	for i := range byte(message.MaxRevokedInAll + 1) {
+		if _, err := r.Take(operator, &message.Revocations{Revoked: []record.Hash{{1, i}}}); (err != nil) != (i == message.MaxRevokedInAll) {
+			t.Fatalf("revocation %d gave %v", i, err)
+		}
+	}
+	r = NewRevocations(dir)
+	for i := range byte(message.MaxRevokedInAll) {
+		if found, err := r.Take(operator, &message.Revocations{Ask: message.RevocationName(record.Hash{1, i})}); found != (record.Hash{1, i}) {
+			t.Fatalf("revocation %d is lost: %v", i, err)
+		}
+	}
+}
+
+func TestAFloodLeavesRoomForANewRevocation(t *testing.T) {
+	knownbug.Open(t, 430, "is full")
+	r := NewRevocations(t.TempDir())
+	r.lists[record.Key{}] = make(revokers, maxRevokers)
+	if _, err := r.Take(record.Key{}, &message.Revocations{Relay: record.Key{1}, Revoked: []record.Hash{{1}}}); err != nil {
+		t.Error(err)
 	}
 }

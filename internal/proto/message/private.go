@@ -57,8 +57,8 @@ func (q *PrivateRequest) Grant(beacon record.Hash) record.Grant {
 	}
 }
 
-// MaxRevoked is how many of a private relay's revoked links the council is told of.
-const MaxRevoked = 16
+// At each start a private relay tells the council of its last MaxRevokedInAll revoked links, MaxRevoked at a time.
+const MaxRevoked, MaxRevokedInAll = 16, 240
 
 // RevocationOf returns what a private relay makes known once it has revoked the link with that secret.
 // Nobody else can make it, so the relay believes it from anyone. It tells nothing of the link.
