@@ -68,12 +68,10 @@ type Client struct {
 
 	minIdle, maxIdle time.Duration
 
-	mu           sync.Mutex
-	fronts       []record.Gateway
-	ways         []Way
-	shunned      []Way     // the worst last
-	refusedSince time.Time // see noteAnswer
-	conns        []*conn
+	mu     sync.Mutex
+	fronts []record.Gateway
+	ways   []Way
+	conns  []*conn
 	// session ends at the next Reset, and with it the connections and the dial.
 	session    context.Context
 	endSession context.CancelFunc

@@ -89,6 +89,7 @@ const failuresCount, failuresLast = 2 * time.Second, 5 * time.Minute
 // An Experience is what a person's Clients have learnt of their line. It is safe for concurrent use.
 type Experience struct {
 	changed func()
+	shunned shunned
 
 	mu       sync.Mutex
 	worked   []record.Hash // of ways, the latest last

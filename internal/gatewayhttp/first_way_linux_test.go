@@ -8,9 +8,12 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"golang.org/x/net/dns/dnsmessage"
 
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/testbed/fakeclock"
 )
 
@@ -25,6 +28,17 @@ func TestAFrontThatAlwaysAnswers503IsLeft(t *testing.T) {
 		if !answersInAMinute(t, dial, new(Experience), first, second) {
 			t.Error("the second front is never tried")
 		}
+		e := new(Experience)
+		for range 30 { // A newcomer makes a new client for each try.
+			c := NewCensored(first, dial, e)
+			c.SetFronts([]record.Gateway{first, second})
+			_, err := c.Ask(t.Context(), &message.Ping{})
+			if c.Close(); err == nil {
+				return
+			}
+			time.Sleep(busyWait)
+		}
+		t.Error("a newcomer never tries the second front")
 	})
 }
 

@@ -72,7 +72,6 @@ func (c *Client) SetFronts(fronts []record.Gateway) {
 		return
 	}
 	c.fronts, c.ways = fronts, Ways(fronts, c.censored)
-	c.shunned = slices.DeleteFunc(c.shunned, func(w Way) bool { return c.lacks(w.Front) })
 	c.conns = slices.DeleteFunc(c.conns, func(cn *conn) bool {
 		if c.lacks(cn.way.Front) {
 			go cn.Close()
@@ -88,27 +87,14 @@ func (c *Client) lacks(front record.Gateway) bool {
 
 // shun puts last a way that shakes hands and then fails, and leaves it if another then comes first.
 func (c *Client) shun(cn *conn) {
-	c.mu.Lock()
-	c.shunned = append(slices.DeleteFunc(c.shunned, func(w Way) bool { return w == cn.way }), cn.way)
-	c.refusedSince = time.Time{}
-	c.mu.Unlock()
-	if c.order()[0] != cn.way {
+	if c.experience.shunned.add(cn.way); c.order()[0] != cn.way {
 		cn.stalled.Store(true)
 	}
 }
 
 // noteAnswer shuns a way that has long said only "busy", since a front also says that when it has lost its gateway.
 func (c *Client) noteAnswer(cn *conn, busy bool) {
-	c.experience.succeeded(cn.way)
-	c.mu.Lock()
-	if !busy {
-		c.refusedSince = time.Time{}
-	} else if c.refusedSince.IsZero() {
-		c.refusedSince = time.Now()
-	}
-	long := busy && time.Since(c.refusedSince) >= leaveBusyAfter
-	c.mu.Unlock()
-	if long {
+	if c.experience.succeeded(cn.way); c.experience.shunned.busyFor(cn.way, busy) >= leaveBusyAfter {
 		c.shun(cn)
 	}
 }
@@ -117,15 +103,15 @@ func (c *Client) noteAnswer(cn *conn, busy bool) {
 func (c *Client) order() []Way {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	fronts := map[record.Gateway]int{}
-	for i, w := range c.shunned {
+	shunned, fronts := c.experience.shunned.list(), map[record.Gateway]int{}
+	for i, w := range shunned {
 		fronts[w.Front] = i + 1
 	}
 	blame := func(w Way) int {
 		if w.Method == ByHTTPS && c.experience.rank(w) < 0 { // A gateway that is down is no reason to ask a public resolver.
-			return len(c.shunned)
+			return len(shunned)
 		}
-		return slices.Index(c.shunned, w)
+		return slices.Index(shunned, w)
 	}
 	return slices.SortedStableFunc(slices.Values(c.ways), func(a, b Way) int {
 		return cmp.Or(fronts[a.Front]-fronts[b.Front], blame(a)-blame(b), c.experience.rank(b)-c.experience.rank(a))
