@@ -49,7 +49,7 @@ type Config struct {
 }
 
 // These bounds keep a flood from costing a node more than a few MiB.
-var serverBounds = rpc.ServerConfig{MaxConns: 384, MaxInFlight: 512, MaxRequest: replica.MaxRequest, MaxBuffered: 1 << 20}
+var serverBounds = rpc.ServerConfig{MaxConns: 384, MaxInFlight: 512, MaxRequest: replica.MaxRequest, MaxBuffered: 2 << 20}
 
 type node struct {
 	Config

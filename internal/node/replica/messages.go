@@ -11,8 +11,11 @@ import (
 
 const syncBatch = 32 // records in one reply
 
+// maxSummaries is for a full shard's registrations, and as many notices.
+const maxSummaries = 2 * maxSlots
+
 // MaxRequest bounds the sealed request of a Sync, with room for its wrapping.
-const MaxRequest = 2 * maxSlots * 80
+const MaxRequest = maxSummaries * 80
 
 // A Slot is one seat of one region. That of its notice is record.Seats higher.
 type Slot struct {
@@ -59,7 +62,7 @@ func (*Sync) Kind() message.Kind { return message.KindSync }
 func (s *Sync) Code(c *wire.Codec) {
 	c.U32(&s.Epoch)
 	c.U32(&s.Shard)
-	wire.List(c, &s.Summaries, maxSlots)
+	wire.List(c, &s.Summaries, maxSummaries)
 }
 
 // Synced answers Sync.
