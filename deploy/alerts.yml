@@ -56,7 +56,7 @@ groups:
 
       - alert: ReplicasMissing
         expr: hopscotch_node_worst_shard_missing >= 3
-        for: 5m
+        for: 2m # Nodes notice only at a shard's next write, which takes about three more.
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} cannot reach three of a shard's eight replicas. With a fourth, its lookups stop."

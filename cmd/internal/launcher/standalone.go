@@ -1,6 +1,7 @@
 package launcher
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -122,7 +123,7 @@ func (s *standalone) main(ctx context.Context) error {
 		p.Args = []string{p.Role, "--dir", p.Dir, "--config", s.configFile(p), "--metrics", p.Addrs["metrics"]}
 		running = append(running, p)
 	}
-	firewall := firewallAdvice(running)
+	firewall := firewallAdvice(s.asConfigured(running))
 	fmt.Println(firewall)
 	var watching sync.WaitGroup
 	defer watching.Wait()
@@ -161,6 +162,21 @@ func (s *standalone) main(ctx context.Context) error {
 		awaitHealth(ctx, running, nil)
 		return announce("ready.")
 	})
+}
+
+// asConfigured returns the processes' addresses as their files now have them.
+func (s *standalone) asConfigured(running []*process) (configured []*process) {
+	for _, p := range running {
+		flags, _ := s.flagsOf(p) // The role itself reports a file that it cannot read.
+		now := &process{Addrs: map[string]string{}}
+		for name, founded := range p.Addrs {
+			now.Addrs[name] = cmp.Or(flags.Get(name), flags.Get(name+"-listen"), founded)
+		}
+		if flags.Get("domain") == "" { // Otherwise only its web site reaches it.
+			configured = append(configured, now)
+		}
+	}
+	return configured
 }
 
 // firewallAdvice says what must reach the processes.

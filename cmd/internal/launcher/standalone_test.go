@@ -35,3 +35,11 @@ func TestTheIngressIsToBeOpenedForUDPToo(t *testing.T) {
 		t.Error(advice)
 	}
 }
+
+func TestAPortThatWasChangedIsToBeOpened(t *testing.T) {
+	s := &standalone{network: network{dir: t.TempDir(), processes: []*process{{Role: "relay", Addrs: map[string]string{"listen": "192.0.2.1:443"}}}}}
+	os.WriteFile(s.configFile(s.processes[0]), []byte("listen 192.0.2.1:10001\n"), 0o600)
+	if advice := firewallAdvice(s.asConfigured(s.processes)); !strings.HasSuffix(advice, ": 10001") {
+		t.Error(advice)
+	}
+}
