@@ -52,8 +52,8 @@ func (w *world) startGateway() record.Gateway {
 func (w *world) feignSaving(ctx context.Context, req *message.RawRequest) message.Reply {
 	var signed control.Signed
 	var q control.AskDrafts
-	if req.Kind == message.KindDeposit && req.Decode(&signed) == nil {
-		return message.Reply{Body: signed.Request.Body}
+	if d := new(control.Deposit); req.Kind == message.KindDeposit && req.Decode(&signed) == nil && signed.Request.Decode(d) == nil {
+		return message.Answer(d)
 	} else if req.Kind != message.KindDrafts || req.Decode(&q) != nil {
 		return message.Decline(message.Refused, "")
 	}
