@@ -12,4 +12,4 @@
 
 **Cost.** A censor who keeps interrupting a portal for 4 minutes gains what it did by silencing it, from the same budget. Beyond that budget, or with no reserve at another portal, people still pay: see bug 1433 and limit 44.
 
-**Tests.** `internal/seating/silence_test.go`, and the client's transcript `portal-flaps.txt`.
+**Tests.** `internal/seating/silence_test.go`, `TestAMoveForDoubtAtAPortalThatKeepsFailingGetsASuccessor`, and the client's transcript `portal-flaps.txt`.

@@ -7,6 +7,7 @@ import (
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timing"
+	"example.com/hopscotch/internal/seating"
 )
 
 func TestAMoveIsSpentOnlyWhileWhatWasSignedStillHolds(t *testing.T) {
@@ -32,5 +33,30 @@ func TestAMoveIsSpentOnlyWhileWhatWasSignedStillHolds(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestAMoveForDoubtAtAPortalThatKeepsFailingGetsASuccessor(t *testing.T) {
+	var relays []seating.Relay
+	for i := range byte(40) {
+		tag := record.Key{1 + i}
+		relays = append(relays, seating.Relay{Key: tag, Portal: record.Key{i % 2}, Tags: seating.Tags{Address: tag, WidePrefix: tag}})
+	}
+	who := record.Key{1}
+	s, err := seating.Found(seating.Defaults(0, 6*time.Hour, 13), 0, record.Hash{}, relays, []seating.Key{who})
+	if err != nil {
+		t.Fatal(err)
+	}
+	home := Of(s, who)
+	for second := range timing.DoubtBound / time.Second {
+		s.SetSilent(map[seating.Key]bool{home.Portal: second%10 < 4})
+		s.Advance(s.Now()+1000, record.Hash{})
+	}
+	now := time.UnixMilli(s.Now())
+	if Decide(s, who, message.Move{Time: now, Relay: home.Relay, Reason: message.ForBlock}, now) != Spend {
+		t.Error("a blocked relay was replaced for nothing")
+	}
+	if Decide(s, who, message.Move{Time: now, Relay: home.Relay, Reason: message.ForDoubt}, now) != Stay || Of(s, who).Portal == home.Portal {
+		t.Error("the move is spent, or the home is still at that portal")
 	}
 }
