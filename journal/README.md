@@ -950,6 +950,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1735](1735-nginx-still-took-every-address.md) nginx still took port 443 of every address.
 - [1736](1736-a-big-shard-stopped-repairing.md) a big shard stopped repairing.
 - [1737](1737-a-port-and-a-late-alert.md) a port left out of the advice, and a late alert.
+- [1711](1711-a-restore-of-a-council-that-is-ahead.md) a council whose time was ahead could hardly be restored.
 - [1771](1771-all-of-ipv4-listed.md) All of IPv4 listed.
 - [1772](1772-names-after-a-reload.md) Names after a kill and a reload.
 - [1773](1773-another-firewall.md) Another firewall taken for ours.

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/council/recovery"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/testbed/fakeclock"
 )
@@ -49,5 +51,28 @@ func TestAnEarlierNetworksKeysHoldUpNoRestore(t *testing.T) {
 		must(0, os.WriteFile(filepath.Join(w.members[0].dir, "council-keys"), []byte("aa\nbb\n"), 0o600))
 		recovery.NoteKeys(w.members[1].dir, record.Hash{1}, []byte("aa\nbb\n"))
 		w.declare(w.runAndBackUp(), w.members[:2]...)
+	})
+}
+
+// The council once followed wrong clocks, and the operators' are right.
+func TestACouncilWhoseTimeIsAheadCanBeRestoredAtLeisure(t *testing.T) {
+	t.Parallel()
+	fakeclock.Run(t, func(t *testing.T) {
+		time.Sleep(time.Until(time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)))
+		p := testParams()
+		p.Genesis, p.MinNodes = p.Genesis.AddDate(0, 0, -7), 1
+		w := newWorld(t, 1, p)
+		m := w.members[0]
+		w.start(m)
+		seed, join, _ := w.node(0, "10.0.0.1:1")
+		w.admit(seed, join)
+		w.await("it has opened", func() bool { return w.ask(m, &control.AskDirectory{Epoch: w.epoch()}).Status == message.OK })
+		time.Sleep(2 * askWhenStopped)
+		w.stopAll()
+		now := time.Now().Add(-24 * time.Hour)
+		origin := recovery.NameEra(m.dir, w.network, w.named(m, w.backUp(m)), now)
+		if err := recovery.CheckEra(w.network, origin, now.Add(time.Hour)); err != nil {
+			t.Error(err)
+		}
 	})
 }

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/proto/record"
 )
 
@@ -54,22 +53,11 @@ func eraAt(n *record.Network, t time.Time) uint32 {
 	return era
 }
 
-// CheckEra checks the number in a file from NameEra, which no proof covers. It must be the time of this restore: a
-// higher one leaves too few for later restores, and a lower one voids directories that are in use.
+// CheckEra checks the number in a file from NameEra, which no proof covers. It must be a time since the
+// network was founded, since the file may have been long on its way. A higher one leaves too few for later restores.
 func CheckEra(n *record.Network, file []byte, now time.Time) error {
 	_, era, _ := cutEra(file)
-	least := eraAt(n, time.Time{})
-	if era < eraAt(n, now.Add(-eraSlack)) { // It may have been long on its way, but it is no older than its directories.
-		origin, _ := splitOrigin(file)
-		s, err := state.Load(n, origin)
-		if err != nil {
-			return err
-		}
-		for _, table := range s.Tables() {
-			epoch := table.Header().Epoch
-			least = max(least, eraAt(n, n.Params().Start(epoch-min(epoch, n.Params().Ahead+1)).Add(-eraSlack)))
-		}
-	}
+	least := min(eraAt(n, n.Params().Genesis.Add(-eraSlack)), eraAt(n, now.Add(-eraSlack)))
 	if era > n.Roster().Era && (era < least || era > eraAt(n, now.Add(eraSlack))) { // Declare refuses one that is not new.
 		return fmt.Errorf("the origin is dated %v, which cannot be when it was made. If this machine's clock is right, sign nothing: have another operator make an origin from the copy", time.Unix(int64(era), 0).UTC())
 	}

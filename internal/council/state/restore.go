@@ -63,8 +63,14 @@ func (s *State) Tables() (tables []*placement.Table) {
 
 // FirstUndrawn returns the first epoch, from the present one on, whose directory the state lacks.
 // The lost history may have issued that one, and any later one, to someone who hid it from the restore.
+// The council's time may have been ahead of present, and each directory shows how far it had come at least.
 func (s *State) FirstUndrawn(present uint32) uint32 {
 	epoch := max(present, s.Epoch())
+	for drawn, d := range s.directories {
+		if d.Drawn {
+			epoch = max(epoch, drawn-min(drawn, s.network.Params().Ahead))
+		}
+	}
 	for s.directories[epoch] != nil && s.directories[epoch].Drawn {
 		epoch++
 	}

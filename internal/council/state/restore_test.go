@@ -157,3 +157,15 @@ func TestADirectoryThatWasHiddenFromARestoreIsVoid(t *testing.T) {
 		}
 	}
 }
+
+// The operator's clock is behind the council's time, or the origin was backdated.
+func TestAnEarlyDateVoidsNoRecalledDirectory(t *testing.T) {
+	lost, x := rewound(t, false)
+	x.time = x.network.Params().Start(1)
+	x.beginEra(lost, 4, 5, 6)
+	for epoch := uint32(4); epoch <= 6; epoch++ {
+		if _, err := lost.header(epoch).Verify(x.network); err != nil {
+			t.Errorf("epoch %d: %v", epoch, err)
+		}
+	}
+}
