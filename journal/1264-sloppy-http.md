@@ -2,6 +2,8 @@
 
 An independent model's test of the client found it. The HTTP proxy drops a field with a space before its colon, and refuses a bare `%`.
 
-**Open.** Package http does both. For the first, a fix was drafted but not tested: remove the space as the head is scanned.
+**Cause.** Package http does both.
 
-**Test.** `TestASpaceBeforeAFieldsColonIsRemoved`.
+**Fix.** The space is removed before the head is parsed. A path that cannot be parsed is set aside as its line is read, and sent to the site unchanged. In a pipelined request, that can be missed if a read ends inside its `http://`; it then gets a 400 as before.
+
+**Test.** `TestASpaceBeforeAFieldsColonIsRemoved`, `TestAPathWithABarePercentSignIsPassedOn`.

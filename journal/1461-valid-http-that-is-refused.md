@@ -2,6 +2,10 @@
 
 An independent model's review of the journal and guides found it. The HTTP proxy gives a 502 for `ICY 200 OK` and some large heads, and drops `Upgrade` from a request with a body.
 
-**Open.** Package http parses every answer. No fix was tried. Only the first part has a test.
+**Cause.** http.Transport read every answer, and did not say when it had sent a body. One site could hold every place for large heads.
 
-**Test.** `TestARadioStationsAnswerIsPassedOn`.
+**Fix.** `ICY` is read as HTTP/1.0. A switch of protocols waits for the end of the request's body. Sixteen more places are kept for sites that have no large head open. Someone with many names can still fill them: memory must have a bound.
+
+The abandoned uploads that the review once saw stay open were not traced.
+
+**Test.** `TestARadioStationsAnswerIsPassedOn`, `TestASwitchOfProtocolsFollowsTheRequestsBody`, `TestManyLargeHeadsAreBounded`.

@@ -13,7 +13,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,57 +20,16 @@ import (
 	"example.com/hopscotch/internal/tunnel"
 )
 
-// originIdleTimeout is how long a connection to a web server is kept for another request.
-const originIdleTimeout = 30 * time.Second
-
 const (
 	// maxFirstHead bounds what is read of a request before the password is known to be right.
 	maxFirstHead = 32 << 10
-	// maxSiteHead bounds the head of an answer, which takes over ten times as much memory once it is parsed.
-	maxSiteHead = 256 << 10
-	// maxSiteFields bounds its lines, and the trailers that it announces. However short, each takes hundreds of bytes.
-	maxSiteFields = 1000
-	// A head with more bytes, lines or trailers than these is large. Only maxLargeHeads answers may have one at a time.
-	smallHead, smallFields = 32 << 10, 128
-	maxLargeHeads          = 16
 
 	challenge     = `Basic realm="proxy"`
 	needsPassword = "This proxy needs its password."
 )
 
-var (
-	errManyFields = errors.New("the site's answer has too many fields")
-	errLargeHeads = errors.New("too many answers with large heads are open")
-)
-
 // noLog keeps package http from logging destinations.
 var noLog = log.New(io.Discard, "", 0)
-
-// newTransport returns what makes plain requests of web servers.
-func (p Proxy) newTransport() (t *http.Transport) {
-	dial := func(ctx context.Context, network, target string) (net.Conn, error) {
-		conn, err := p.dialOrExplain(ctx, network, target)
-		if err != nil {
-			return nil, err
-		}
-		open, closed := context.WithCancel(context.Background())
-		site := &siteConn{Conn: conn, closed: closed}
-		site.head.Store(new(answerHead))
-		if moved := tunnel.Moved(conn); moved != nil {
-			go func() {
-				select {
-				case <-moved:
-					t.CloseIdleConnections() // or a new request could wait for a dead portal
-				case <-open.Done():
-				}
-			}()
-		}
-		return site, nil
-	}
-	return &http.Transport{
-		DialContext: dial, DisableCompression: true, MaxIdleConns: 16, IdleConnTimeout: originIdleTimeout, MaxResponseHeaderBytes: maxSiteHead,
-	}
-}
 
 // explainAfter is how long a plain request waits for a tunnel that is not coming, before it gets a page that says why.
 const explainAfter = 10 * time.Second
@@ -92,68 +50,6 @@ func (p Proxy) dialOrExplain(ctx context.Context, network, target string) (net.C
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}
 	return conn, nil
-}
-
-// A siteConn is the connection that an http.Transport is given.
-type siteConn struct {
-	net.Conn
-	progress tunnel.Progress
-	head     atomic.Pointer[answerHead] // Each answer has its own, since the next request may begin before it is looked at.
-	closed   func()
-}
-
-func (c *siteConn) Close() error {
-	c.closed()
-	return c.Conn.Close()
-}
-
-func (c *siteConn) Read(p []byte) (int, error) {
-	n, err := c.Conn.Read(p)
-	head := c.head.Load()
-	if err := head.allow(head.scan(p[:n])); err != nil {
-		return 0, err
-	}
-	return n, err
-}
-
-func (c *siteConn) Write(p []byte) (int, error) { return c.progress.Write(c.Conn, p) }
-
-// uploading reports whether the site may still be taking a request. It is false for nil.
-func (c *siteConn) uploading() bool {
-	if c == nil {
-		return false
-	}
-	moved, waiting := c.progress.Check()
-	return moved || waiting
-}
-
-// An answerHead keeps the head of one answer within the limits.
-type answerHead struct {
-	headScanner
-	takePlace atomic.Pointer[func() bool] // among the large heads; nil until a request has the connection
-}
-
-// own lets the head take one of the places, until ctx ends.
-func (h *answerHead) own(ctx context.Context, places chan struct{}) {
-	h.takePlace.Store(new(sync.OnceValue(func() bool {
-		select {
-		case places <- struct{}{}:
-			context.AfterFunc(ctx, func() { <-places })
-			return true
-		default:
-			return false
-		}
-	})))
-}
-
-func (h *answerHead) allow(size, fields int) error {
-	switch take := h.takePlace.Load(); {
-	case fields > maxSiteFields:
-		return errManyFields
-	case (size > smallHead || fields > smallFields) && (take == nil || !(*take)()):
-		return errLargeHeads
-	}
-	return nil
 }
 
 // serveHTTP serves one connection's requests, and returns once it is closed.
@@ -179,6 +75,7 @@ func (p Proxy) serveHTTP(ctx context.Context, conn bufferedConn, origins http.Ro
 			switch state {
 			case http.StateIdle:
 				program.head.restart()
+				program.inRequest.Store(false)
 			case http.StateHijacked:
 				program.payload.Store(math.MaxInt64)
 			}
@@ -207,7 +104,7 @@ func (p Proxy) serveHTTP(ctx context.Context, conn bufferedConn, origins http.Ro
 // An http.Server would let a stranger keep its connection, and a megabyte of headers.
 func (p Proxy) login(conn *bufferedConn) bool {
 	var head []byte
-	for !bytes.HasSuffix(head, []byte("\n\r\n")) && !bytes.HasSuffix(head, []byte("\n\n")) {
+	for !endsHead(head) {
 		b, err := conn.in.ReadByte()
 		if err != nil || len(head) == maxFirstHead {
 			return false
@@ -275,11 +172,18 @@ type programConn struct {
 	payload    atomic.Int64 // how many of the next bytes are known not to be a head
 	muted      atomic.Bool  // see withholdContinue
 	held       []byte       // read from the program, but not yet by package http
+	inRequest  atomic.Bool  // its first line has been looked at
+	barePath   string       // see holdFirstLine
 }
 
 // Read stops short of the fields of an HTTP/1.0 request. Package http asks for more only once it needs it,
 // or for one byte, so they are scanned after the request before has been answered.
 func (c *programConn) Read(p []byte) (n int, err error) {
+	if !c.inRequest.Swap(true) {
+		if err := c.holdFirstLine(p); err != nil {
+			return 0, err
+		}
+	}
 	if len(c.held) > 0 {
 		n = copy(p, c.held[:c.readable(c.held)])
 		c.held = c.held[n:]
@@ -296,7 +200,8 @@ func (c *programConn) Read(p []byte) (n int, err error) {
 
 func (c *programConn) readable(p []byte) int {
 	payload := int(min(c.payload.Load(), int64(len(p))))
-	return payload + untilHTTP10(p[payload:])
+	rest := p[payload:]
+	return payload + untilURL(rest[:untilHTTP10(rest)])
 }
 
 // withholdContinue leaves it to the site to ask for a request's body. Package http would do so

@@ -68,12 +68,12 @@ func TestManyLargeHeadsAreBounded(t *testing.T) {
 				p := Proxy{Dial: func(context.Context, string, string) (toSite net.Conn, _ error) {
 					site, toSite = net.Pipe()
 					return toSite, nil
-				}, largeHeads: make(chan struct{}, maxLargeHeads)}
-				origins := p.newTransport()
+				}}
+				origins, name := p.newTransport(), "site.invalid"
 				ask := func(fields string) (passed bool, end func()) {
 					program, fromProgram := net.Pipe()
 					go p.serveHTTP(t.Context(), bufferedConn{fromProgram, bufio.NewReader(fromProgram)}, origins, func() {})
-					io.WriteString(program, "GET http://site.invalid/ HTTP/1.1\r\nHost: x\r\n\r\n")
+					io.WriteString(program, "GET http://"+name+"/ HTTP/1.1\r\nHost: x\r\n\r\n")
 					synctest.Wait()
 					site := site
 					http.ReadRequest(bufio.NewReader(site))
@@ -98,6 +98,12 @@ func TestManyLargeHeadsAreBounded(t *testing.T) {
 				endOne()
 				if passed, _ := ask(fields); !passed {
 					t.Error("a place was not given back")
+				}
+				for i := range maxLargeHeads + 1 {
+					name = fmt.Sprint("other", i, ".invalid")
+					if passed, _ := ask(fields); passed != (i < maxLargeHeads) {
+						t.Fatalf("the head of other site %d passed: %v", i, passed)
+					}
 				}
 			})
 		})

@@ -62,8 +62,10 @@ func TestWhatTheProxyKeepsOpenDoesNotWaitForAnOldPortal(t *testing.T) {
 		program := http.Client{Transport: Proxy{Dial: ps.dial}.newTransport(), Timeout: time.Second}
 		defer program.CloseIdleConnections()
 		for range 2 {
-			if _, err := program.Get("http://site.example/"); err != nil {
+			if answer, err := program.Get("http://site.example/"); err != nil {
 				t.Error(err)
+			} else {
+				answer.Body.Close()
 			}
 			synctest.Wait()
 			ps.moved.Notify()

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,8 +24,6 @@ import (
 // errSwitched tells ReverseProxy that the answer has been dealt with.
 var errSwitched = errors.New("the connection has switched protocols")
 
-var errUnaskedSwitch = errors.New("the site switched protocols without being asked to")
-
 // forward passes on one request for an http:// URL, and its answer, unless ctx ends first.
 func (p Proxy) forward(ctx context.Context, program *programConn, origins http.RoundTripper, w http.ResponseWriter, r *http.Request) {
 	// Package http ends a request's context at a half-close, though the program may be waiting for its answer.
@@ -38,24 +37,13 @@ func (p Proxy) forward(ctx context.Context, program *programConn, origins http.R
 		}
 		abandon()
 	})()
-	var site net.Conn
-	head := new(answerHead)
 	// Until the body has been read, package http does not notice that the program has gone.
 	body := &watchedBody{ReadCloser: r.Body, program: program, left: r.ContentLength, request: r, trailer: http.Header{}, watch: tunnel.NewWatch(program, abandon), wanted: wanted}
 	if r.ContentLength != 0 {
 		body.watch.Start()
 	}
 	context.AfterFunc(wanted, body.watch.Stop)
-	gotConn := func(got httptrace.GotConnInfo) {
-		conn := got.Conn.(*siteConn)
-		site = conn.Conn
-		origin.Store(conn)
-		if got.Reused {
-			conn.head.Store(new(answerHead))
-		}
-		head = conn.head.Load()
-		head.own(wanted, p.largeHeads)
-	}
+	gotConn := func(got httptrace.GotConnInfo) { origin.Store(got.Conn.(*siteConn)) }
 	r = r.WithContext(httptrace.WithClientTrace(wanted, &httptrace.ClientTrace{GotConn: gotConn}))
 
 	// Without full duplex, package http throws away part of the body when the answer begins.
@@ -76,33 +64,15 @@ func (p Proxy) forward(ctx context.Context, program *programConn, origins http.R
 	plain := httputil.ReverseProxy{
 		Transport: origins, FlushInterval: -1, ErrorLog: noLog,
 		Rewrite: func(r *httputil.ProxyRequest) {
-			keepTarget(r)
+			keepTarget(r, program.barePath)
 			keepForwarded(r)
-			// The Transport may still be copying a body when the answer comes, and nothing else may then use either connection.
-			if r.In.ContentLength != 0 {
-				r.Out.Header.Del("Connection")
-				r.Out.Header.Del("Upgrade")
-			}
 			maps.Copy(body.trailer, r.Out.Trailer)
 			r.Out.Trailer = body.trailer
 		},
 		ModifyResponse: func(answer *http.Response) error {
-			if _, isConn := answer.Body.(io.Writer); isConn && answer.StatusCode == http.StatusSwitchingProtocols {
-				if answer.Request.Header.Get("Upgrade") == "" {
-					tunnel.Abort(site)
-					return errUnaskedSwitch
-				}
+			if answer.StatusCode == http.StatusSwitchingProtocols {
 				program.midAnswer.Store(false)
-				return p.switchProtocols(ctx, w, answer, site)
-			}
-			if err := head.allow(0, len(answer.Trailer)); err != nil {
-				return err
-			}
-			if !answer.ProtoAtLeast(1, 1) && mayHaveBody(answer) && head.sawCoding() {
-				if answer.Body != http.NoBody { // Otherwise the connection may already serve another request.
-					tunnel.Abort(site)
-				}
-				return errCodedHTTP10
+				return p.switchProtocols(ctx, w, answer, origin.Load().Conn)
 			}
 			prepareHeader()
 			return nil
@@ -121,15 +91,16 @@ func (p Proxy) forward(ctx context.Context, program *programConn, origins http.R
 
 // keepTarget asks for exactly what the program did. ReverseProxy drops the parts of a query that it cannot
 // parse. And if a path has a byte that should have been escaped, package url decodes all of its escapes.
-func keepTarget(r *httputil.ProxyRequest) {
+func keepTarget(r *httputil.ProxyRequest, barePath string) {
 	in, out := r.In.URL, r.Out.URL
 	out.RawQuery = in.RawQuery
-	if in.RawPath == "" || in.RawPath == in.EscapedPath() {
+	path := cmp.Or(barePath, in.RawPath)
+	if path == "" || path == in.EscapedPath() {
 		return
 	}
-	out.Opaque = in.RawPath
-	if strings.HasPrefix(in.RawPath, "//") { // It would be taken for a host, so the whole URL is sent.
-		out.Opaque = "//" + in.Host + in.RawPath
+	out.Opaque = path
+	if strings.HasPrefix(path, "//") { // It would be taken for a host, so the whole URL is sent.
+		out.Opaque = "//" + in.Host + path
 	}
 }
 

@@ -56,10 +56,9 @@ type Proxy struct {
 	readFile func(string) ([]byte, error)
 
 	// These are set by Serve.
-	flows      *flows.Table
-	strangers  *strangerList
-	giveWay    chan struct{} // see waitingRoom
-	largeHeads chan struct{} // holds one for each: see [answerHead]
+	flows     *flows.Table
+	strangers *strangerList
+	giveWay   chan struct{} // see waitingRoom
 }
 
 // Serve accepts connections until ctx ends. It then closes ln and every
@@ -76,7 +75,6 @@ func (p Proxy) Serve(ctx context.Context, ln net.Listener) error {
 		ln.Close()
 	})
 	p.strangers, p.giveWay = new(strangerList), make(chan struct{})
-	p.largeHeads = make(chan struct{}, maxLargeHeads)
 	origins := p.newTransport()
 	defer origins.CloseIdleConnections()
 

@@ -3,16 +3,19 @@ package proxy
 import (
 	"bufio"
 	"context"
+	"fmt"
 	"io"
 	"log"
 	"net"
 	"net/http"
+	"net/textproto"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
-
-	"example.com/hopscotch/internal/knownbug"
+	"testing/synctest"
 )
 
 // fetchFrom asks a site that always gives one answer. The channel is closed once the proxy has hung up on that site.
@@ -33,7 +36,6 @@ func fetchFrom(t *testing.T, path, answer string) (*http.Response, string, <-cha
 }
 
 func TestASpaceBeforeAFieldsColonIsRemoved(t *testing.T) {
-	knownbug.Open(t, 1264, "got ")
 	response, body, _ := fetchFrom(t, "/", "HTTP/1.1 302 Found\r\nLocation\t: /a b\r\nTransfer-Encoding : chunked\r\nContent-Length: 13\r\n\r\n3\r\na :\r\n0\r\n\r\n")
 	if body != "a :" || response.Header.Get("Location") != "/a b" {
 		t.Errorf("got %v and %q", response.Header, body)
@@ -41,7 +43,6 @@ func TestASpaceBeforeAFieldsColonIsRemoved(t *testing.T) {
 }
 
 func TestTheLogHoldsNothingOfASites(t *testing.T) {
-	knownbug.Open(t, 1259, "the log has")
 	file, err := os.Create(filepath.Join(t.TempDir(), "log"))
 	if err != nil {
 		t.Fatal(err)
@@ -64,14 +65,72 @@ func TestNoPasswordIsAskedForIfNoneIsNeeded(t *testing.T) {
 }
 
 func TestAPathWithABarePercentSignIsPassedOn(t *testing.T) {
-	knownbug.Open(t, 1264, "got ")
-	if response, _, _ := fetchFrom(t, "/100%", "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n"); response.StatusCode != http.StatusOK {
-		t.Errorf("got %s", response.Status)
+	const body = "GET http://site.invalid/1% HTTP/1.1\r\n"
+	paths := []string{"/100%", "/a%2Fb", "/%zz%2F?q=%", "/", "/5%"}
+	request := func(path string) string {
+		return fmt.Sprintf("PUT http://site.invalid%s HTTP/1.1\r\nHost: x\r\nContent-Length: %d\r\n\r\n%s", path, len(body), body)
+	}
+	addr := serve(t, Proxy{Dial: toSite(t, func(conn net.Conn) {
+		in := textproto.NewReader(bufio.NewReader(conn))
+		for line, err := in.ReadLine(); err == nil; line, err = in.ReadLine() {
+			in.ReadMIMEHeader()
+			got, _ := io.ReadAll(io.LimitReader(in.R, int64(len(body))))
+			seen := strings.Fields(line)[1] + string(got)
+			fmt.Fprintf(conn, "HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s", len(seen), seen)
+		}
+	})})
+	for _, atOnce := range []int{1, len(paths)} {
+		program := dialProxy(t, addr, "")
+		in := bufio.NewReader(program)
+		for batch := range slices.Chunk(paths, atOnce) {
+			var requests string
+			for _, path := range batch {
+				requests += request(path)
+			}
+			io.WriteString(program, requests)
+			for _, path := range batch {
+				answer, err := http.ReadResponse(in, nil)
+				if err != nil {
+					t.Fatal(err)
+				}
+				if got, _ := io.ReadAll(answer.Body); string(got) != path+body {
+					t.Fatalf("for %s the site got %q", path, got)
+				}
+			}
+		}
+	}
+}
+
+// The site answers one request on each connection, and hangs up at the next.
+func TestOnlyAHarmlessRequestIsRepeated(t *testing.T) {
+	for method, want := range map[string]int{http.MethodGet: 3, http.MethodPost: 2} {
+		synctest.Test(t, func(t *testing.T) {
+			var asked atomic.Int32
+			origins := Proxy{Dial: func(context.Context, string, string) (net.Conn, error) {
+				near, far := net.Pipe()
+				go func() {
+					defer far.Close()
+					for i := range 2 {
+						if _, err := http.ReadRequest(bufio.NewReader(far)); err != nil {
+							return
+						} else if asked.Add(1); i == 0 {
+							io.WriteString(far, "HTTP/1.1 204 No Content\r\n\r\n")
+						}
+					}
+				}()
+				return near, nil
+			}}.newTransport()
+			defer origins.CloseIdleConnections()
+			r, _ := http.NewRequest(method, "http://site.invalid/", nil)
+			origins.RoundTrip(r)
+			if _, err := origins.RoundTrip(r); int(asked.Load()) != want || (err == nil) != (method == http.MethodGet) {
+				t.Errorf("%s was sent %d times: %v", method, asked.Load(), err)
+			}
+		})
 	}
 }
 
 func TestARadioStationsAnswerIsPassedOn(t *testing.T) {
-	knownbug.Open(t, 1461, "got 502")
 	if response, _, _ := fetchFrom(t, "/", "ICY 200 OK\r\nContent-Length: 0\r\n\r\n"); response.StatusCode != http.StatusOK {
 		t.Errorf("got %s", response.Status)
 	}
