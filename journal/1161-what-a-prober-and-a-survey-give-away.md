@@ -31,3 +31,15 @@ The last could work, so this is no limit. The bounds on handshakes and on bytes 
 | Believe a survey for days | The first one marks the client. A stale "open" wastes a voucher |
 
 A network whose relays all spoke TLS at port 443 would need no survey, so this is no limit either.
+
+**No survey at all** was tried in the model: every client says that its line is strict. That is `claimed-strict.toml` for its 14 days, with one seed, and again with 14% of relays on `tls` and 10% of lines strict.
+
+| relays on `tls` | all say so | known: peak | mean | served, worst | users a relay, p99 |
+|---|---|---|---|---|---|
+| 67% | no | 11.48% | 6.57% | 86.4% | 172 |
+| | yes | 11.48% | 6.59% | 85.5% | 169 |
+| 14% | no | 11.48% | 7.5% | 85.7% | 277 |
+| | yes | 11.48% | 7.57% | 85.6% | 315 |
+
+So crowding is mild, though most people had yet to move. It was not shipped for a cost that these runs lack. By the rule in `TLSKeepsFailing`, an open line whose border blocks `tls` relays would pay for two more of them before it got another kind. Today its first move avoids them.
+That is a choice between wasted vouchers under one border, and users who can be found under another. It deserves a longer run, with both borders.
