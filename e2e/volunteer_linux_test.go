@@ -36,7 +36,7 @@ func TestARelayBehindAWebServer(t *testing.T) {
 			n.launch(0, "relay", "relay", n.volunteers, "--domain", webtest.Name, "--bind", site.Addr().String())
 			var printed [][]byte
 			eventually(t, "the relay has printed its lines", func() error {
-				printed = regexp.MustCompile(`handle (\S+) \{\s+reverse_proxy (\S+)`).FindSubmatch(n.log("relay"))
+				printed = regexp.MustCompile(`handle @(\S+) \{\s+rewrite .*\s+reverse_proxy (\S+)`).FindSubmatch(n.log("relay"))
 				if printed == nil {
 					return errors.New("they are not in its log")
 				}
