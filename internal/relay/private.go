@@ -91,19 +91,20 @@ func (in *instance) compareRevocations(ctx context.Context, compared chan<- stru
 			host.Await(ctx, time.Second, told, nil)
 			continue
 		}
-		all := in.Revoked()
-		end := min(sent+message.MaxRevoked, len(all)) // The last request is a full one, since an older member keeps no other.
-		q := &message.Revocations{Relay: in.Signer.Key(), Revoked: all[max(end-message.MaxRevoked, 0):end], Ask: message.RevocationName(own)}
+		batches := revocationBatches(in.Revoked())
+		q := &message.Revocations{Relay: in.Signer.Key(), Revoked: batches[min(sent, len(batches)-1)], Ask: message.RevocationName(own)}
 		var found record.Hash
 		if err := u.Call(ctx, uplink.Revocations, q, &found); err != nil {
 			host.Wake(compared)
 			host.Sleep(ctx, 5*time.Second+retry.next(maxEnrolRetry))
 		} else if found != own {
 			host.Wake(compared)
-			if sent = end; sent == len(all) {
+			if sent++; sent >= len(batches) {
 				break
 			}
-			host.Sleep(ctx, 30*time.Second) // Requests for seats share its allowance.
+			if sent%2 == 1 { // Requests for seats share its allowance.
+				host.Sleep(ctx, 30*time.Second)
+			}
 		} else {
 			in.Log.Warn(`this relay's disk is from before its link was revoked, so it takes a new one: run "hopscotch share"`)
 			for err := in.Revoke(ctx, in.secret); err != nil && host.Sleep(ctx, 5*time.Second); err = in.Revoke(ctx, in.secret) {
@@ -113,6 +114,17 @@ func (in *instance) compareRevocations(ctx context.Context, compared chan<- stru
 		}
 	}
 	host.Wake(compared)
+}
+
+// revocationBatches puts the newest first, since only they may be news. It repeats them
+// after each batch of older ones, since an older member keeps only the last batch.
+func revocationBatches(all []record.Hash) [][]record.Hash {
+	split := max(len(all)-message.MaxRevoked, 0)
+	batches := [][]record.Hash{all[split:]}
+	for older := range slices.Chunk(all[:split], message.MaxRevoked) {
+		batches = append(batches, older, all[split:])
+	}
+	return batches
 }
 
 // keepPrivateSeats holds a seat for this epoch and, in its last lease, the next.
