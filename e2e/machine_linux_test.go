@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"path/filepath"
 	"context"
 	"fmt"
 	"io"
@@ -228,4 +229,15 @@ func TestAStoppedPhoneDoesNotSayThatItIsConnected(t *testing.T) {
 	if phone.Stop(); phone.Status().Phase == "connected" {
 		t.Error("it still says that it is connected")
 	}
+}
+
+func TestInviteAloneKeepsToThePuzzleCap(t *testing.T) {
+	tier.Slow(t)
+	c := newCountry(t)
+	link := c.open()
+	c.addRelays(1)
+	r := c.newcomer(link)
+	r.browses()
+	r.stop()
+	check(t, contains(r.run("invite", "--dir", filepath.Join(c.dir, r.name), "--puzzle-cap", "0"), "today's time for puzzles is used up"))
 }

@@ -954,6 +954,10 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1771](1771-all-of-ipv4-listed.md) All of IPv4 listed.
 - [1772](1772-names-after-a-reload.md) Names after a kill and a reload.
 - [1773](1773-another-firewall.md) Another firewall taken for ours.
+- [1774](1774-private-after-a-refusal.md) Private after a refusal.
+- [1775](1775-a-call-from-onstatus.md) A call from OnStatus.
+- [1776](1776-invite-and-the-cap.md) Invite and the cap.
+- [1777](1777-a-login-of-the-same-user.md) A login of the same user (bug 480).
 - [1811](1811-notices-that-outlived-a-cut.md) A test's cut delivered notices that it should have lost.
 
 ## Old words

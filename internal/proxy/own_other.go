@@ -3,3 +3,5 @@
 package proxy
 
 func ownConnections() map[ends]bool { return nil }
+
+func usersConnections() map[ends]bool { return nil }

@@ -16,8 +16,6 @@ import (
 	"syscall"
 	"testing"
 	"time"
-
-	"example.com/hopscotch/internal/knownbug"
 )
 
 // Each app is a user of its own.
@@ -214,8 +212,9 @@ func TestALoginFromTheAppsOwnUserSurvivesAFlood(t *testing.T) {
 		if _, err := io.ReadFull(program, make([]byte, 2)); err != nil {
 			t.Errorf("the password got no answer: %v", err)
 		}
+	} else if os.Geteuid() != 0 || !canChangeUser() {
+		t.Skip("needs a second user")
 	} else {
-		knownbug.Open(t, 480, "the password got no answer")
 		play("PROGRAM_LOGS_IN", serve(t, Proxy{Password: "p"}))
 	}
 }

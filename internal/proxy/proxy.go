@@ -138,7 +138,8 @@ func (p Proxy) waitingRoom(ctx context.Context, wait func(context.Context)) {
 }
 
 // A strangerList has the connections that have yet to give the password, the oldest first.
-// A program gives it at once, so the oldest are closed to make room. Those of the proxy's own process are spared.
+// A program gives it at once, so the oldest are closed to make room. Those of the proxy's own process
+// are spared, and before any other user's, so are those of its own user, where the system tells.
 type strangerList struct {
 	mu    sync.Mutex
 	conns []stranger
@@ -146,8 +147,17 @@ type strangerList struct {
 
 type stranger struct {
 	net.Conn
-	known, own bool
+	known bool
+	kin   kinship
 }
+
+type kinship int
+
+const (
+	unrelated kinship = iota
+	sameUser
+	sameProcess
+)
 
 func (l *strangerList) add(conn net.Conn) {
 	l.mu.Lock()
@@ -172,11 +182,17 @@ func (l *strangerList) halve() {
 func (l *strangerList) keep(n int) {
 	for len(l.conns) > n {
 		older := l.conns[:(len(l.conns)+1)/2]
-		i := max(0, slices.IndexFunc(older, func(s stranger) bool { return !s.own }))
+		i := slices.Index(older, slices.MinFunc(older, func(a, b stranger) int { return int(a.kin - b.kin) }))
 		if !l.conns[i].known { // One look at the descriptors serves for all, so a flood causes few.
-			own := ownConnections()
+			own, users := ownConnections(), usersConnections()
 			for j, s := range l.conns {
-				l.conns[j].known, l.conns[j].own = true, s.own || own[ends{endOf(s.RemoteAddr()), endOf(s.LocalAddr())}]
+				switch program := (ends{endOf(s.RemoteAddr()), endOf(s.LocalAddr())}); {
+				case own[program]:
+					s.kin = sameProcess
+				case users[program] && s.kin == unrelated:
+					s.kin = sameUser
+				}
+				l.conns[j].known, l.conns[j].kin = true, s.kin
 			}
 			continue
 		}

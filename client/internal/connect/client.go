@@ -80,12 +80,13 @@ type Client struct {
 	cancel context.CancelFunc
 	wg     sync.WaitGroup
 
-	saving, notifying sync.Mutex    // keep saves, and calls of OnStatus, in order
-	inviting          chan struct{} // filled by the call of Invite that is being served
-	saveFailed        chan struct{} // wakes keepSaving
-	changed           host.Notifier // after each update
-	relayPort         atomic.Pointer[relayPort]
-	lastView          atomic.Pointer[machine.View] // for those that cannot take the lock
+	news       statusQueue
+	saving     sync.Mutex    // keeps saves in order
+	inviting   chan struct{} // filled by the call of Invite that is being served
+	saveFailed chan struct{} // wakes keepSaving
+	changed    host.Notifier // after each update
+	relayPort  atomic.Pointer[relayPort]
+	lastView   atomic.Pointer[machine.View] // for those that cannot take the lock
 
 	mu        sync.Mutex
 	servers   *discover.Client // nil until the network is known, and then never replaced
@@ -321,17 +322,15 @@ func (c *Client) await(ctx context.Context, ready func() bool) error {
 
 // update runs change with the lock held, and then notifies OnStatus and any callers of await.
 func (c *Client) update(change func()) {
-	c.notifying.Lock()
-	defer c.notifying.Unlock()
 	c.mu.Lock()
 	before := c.status
 	change()
 	c.status = c.currentStatus()
-	after := c.status
-	c.mu.Unlock()
-	if after != before && c.cfg.OnStatus != nil {
-		c.cfg.OnStatus(after)
+	if c.status != before && c.cfg.OnStatus != nil {
+		c.news.add(c.status)
 	}
+	c.mu.Unlock()
+	c.news.deliver(c.cfg.OnStatus)
 	c.changed.Notify()
 }
 

@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/skip2/go-qrcode"
 	"golang.org/x/term"
@@ -17,6 +18,7 @@ import (
 	"example.com/hopscotch/cmd/internal/cli"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/progress"
+	"example.com/hopscotch/internal/proto/ladder"
 )
 
 var inviteCommand = cli.Command{
@@ -35,6 +37,7 @@ That can take hours, and counts towards the --puzzle-cap that you need if you ar
 	Setup: func(fs *cli.Flags) cli.Action {
 		dir, h, show := fs.Dir("client"), fs.ClientHost(), linkPrinter(fs)
 		effort := fs.Int("effort", 1, "give a voucher that is worth `N` ordinary puzzles: 1, 16, 64 or 256")
+		puzzleCap := fs.Duration("puzzle-cap", ladder.DailyCap, "spend at most this `TIME` on puzzles in a day; a running client keeps to its own")
 		// Recovers a link that was lost, without giving a second voucher. Off, since a link works for one person only; use it
 		// after a run was cut short. Gain not measured; journal 515.
 		again := fs.Bool("again", false, "give nothing away, and show the last link, if it was made within a day")
@@ -46,7 +49,7 @@ That can take hours, and counts towards the --puzzle-cap that you need if you ar
 			invite := askRunningClient
 			if !cli.DirInUse(*dir) {
 				invite = func(ctx context.Context, dir string, effort int) (string, error) {
-					return inviteAlone(ctx, dir, h, effort)
+					return inviteAlone(ctx, dir, h, effort, *puzzleCap)
 				}
 			}
 			link, err := invite(ctx, *dir, *effort)
@@ -91,7 +94,7 @@ func writeSecret(path string, data []byte) error {
 }
 
 func showAgain(dir string, h *host.Host, show func(link string) error) error {
-	c, err := openClient(dir, client.ReadOnly(clientStore(dir)), h)
+	c, err := openClient(dir, clientConfig(client.ReadOnly(clientStore(dir)), h))
 	if err != nil {
 		return err
 	}
@@ -104,7 +107,7 @@ func showAgain(dir string, h *host.Host, show func(link string) error) error {
 	return show(link)
 }
 
-func inviteAlone(ctx context.Context, dir string, h *host.Host, effort int) (string, error) {
+func inviteAlone(ctx context.Context, dir string, h *host.Host, effort int, puzzleCap time.Duration) (string, error) {
 	// The client could not read a wallet of root's. It made the wallet's folder, but may not own dir.
 	if err := cli.BecomeMaker(filepath.Join(dir, "data")); errors.Is(err, os.ErrNotExist) {
 		return "", noIdentity(dir)
@@ -117,7 +120,9 @@ func inviteAlone(ctx context.Context, dir string, h *host.Host, effort int) (str
 	}
 	defer lock.Close()
 	progress.ReportStopped(dir)
-	c, err := openClient(dir, clientStore(dir), h)
+	cfg := clientConfig(clientStore(dir), h)
+	cfg.PuzzleCap = max(puzzleCap, time.Nanosecond) // Zero would mean the default.
+	c, err := openClient(dir, cfg)
 	if err != nil {
 		return "", err
 	}

@@ -82,6 +82,13 @@ is. Before you start, read docs/volunteering.md for what you carry and risk.`,
 				return err
 			}
 			if _, err := os.Stat(privateKeyFile(p.Dir)); *private || !os.IsNotExist(err) {
+				cfg.Private = keyReader(p.Dir)
+			}
+			cfg.Dir, cfg.Host, cfg.Log, cfg.Metrics = p.Dir, p.Host, p.Log, p.Metrics
+			if err := cfg.Complete(); err != nil {
+				return cli.Usagef("%w", err)
+			}
+			if cfg.Private != nil { // This lasts, so it comes after every check.
 				unlock, err := lockLink(ctx, p.Dir)
 				if err != nil {
 					return err
@@ -92,13 +99,8 @@ is. Before you start, read docs/volunteering.md for what you carry and risk.`,
 				} else if !isKept {
 					p.Log.Warn(notTheKeptLink)
 				}
-				cfg.Private = keyReader(p.Dir)
 				cfg.Revoked = func() []record.Hash { return readRevoked(p.Dir) }
 				cfg.Revoke = func(ctx context.Context, secret record.Seed) error { return revokeAgain(ctx, p.Dir, secret) }
-			}
-			cfg.Dir, cfg.Host, cfg.Log, cfg.Metrics = p.Dir, p.Host, p.Log, p.Metrics
-			if err := cfg.Complete(); err != nil {
-				return cli.Usagef("%w", err)
 			}
 			if cfg.Carrier == kinds.Web {
 				fmt.Print("# Keep these lines to yourself: the path shows that you run a relay.\n\n", relaysite.Lines(cfg.WebPath(), cfg.Listen))

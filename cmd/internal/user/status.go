@@ -98,7 +98,7 @@ Keep the addresses to yourself: a censor who learns one can block it.`,
 		dir, h := fs.Dir("client"), fs.ClientHost()
 		asJSON := fs.Bool("json", false, "print JSON")
 		return func(ctx context.Context) error {
-			c, err := openClient(*dir, client.ReadOnly(clientStore(*dir)), h)
+			c, err := openClient(*dir, clientConfig(client.ReadOnly(clientStore(*dir)), h))
 			if err != nil {
 				return err
 			}
@@ -113,11 +113,11 @@ Keep the addresses to yourself: a censor who learns one can block it.`,
 }
 
 // openClient opens the client that has run in dir.
-func openClient(dir string, store client.Store, h *host.Host) (*client.Client, error) {
-	if saved, err := store.Load(); err == nil && len(saved) == 0 {
+func openClient(dir string, cfg client.Config) (*client.Client, error) {
+	if saved, err := cfg.Store.Load(); err == nil && len(saved) == 0 {
 		return nil, noIdentity(dir)
 	}
-	return client.New(clientConfig(store, h))
+	return client.New(cfg)
 }
 
 // clientConfig is the same for every command, or a relay that one reaches would seem blocked to another.

@@ -3,12 +3,15 @@ package user
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"example.com/hopscotch/cmd/internal/cli"
+	"example.com/hopscotch/internal/uplink"
 )
 
 // If root replaced the file, a relay that runs as its own user could not read the
@@ -55,5 +58,15 @@ func TestAnInterruptedInviteSaysSo(t *testing.T) {
 	}()
 	if err := run(ctx, inviteCommand, "--dir", dir); !errors.Is(err, context.Canceled) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestARefusedCommandMakesNoRelayPrivate(t *testing.T) {
+	dir, link := t.TempDir(), uplink.Link{Enrollers: []string{"127.0.0.1:1"}}
+	if err := run(t.Context(), relayCommand, "--dir", dir, "--private", "--carrier", "punch", link.String()); !strings.Contains(fmt.Sprint(err), "open port") {
+		t.Fatalf("got %v", err)
+	}
+	if _, err := os.Stat(privateKeyFile(dir)); err == nil {
+		t.Error("the relay is private from now on")
 	}
 }

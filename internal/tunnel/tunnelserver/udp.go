@@ -23,16 +23,26 @@ const (
 )
 
 // datagramLimits are one session's.
-type datagramLimits struct{ all, unanswered *rate.Limiter }
+type datagramLimits struct{ all, unanswered, repeated *rate.Limiter }
 
 func newDatagramLimits() datagramLimits {
-	return datagramLimits{rate.NewLimiter(maxDatagramRate, maxDatagramRate), rate.NewLimiter(maxUnansweredRate, maxUnansweredRate)}
+	return datagramLimits{
+		rate.NewLimiter(maxDatagramRate, maxDatagramRate), rate.NewLimiter(maxUnansweredRate, maxUnansweredRate),
+		rate.NewLimiter(maxUnansweredRate/2, maxUnansweredRate),
+	}
+}
+
+// allowUnanswered lets streams that go on sending have more than half only while that is spare.
+// The rest is for the first datagram of a stream, which each DNS query is.
+func (l datagramLimits) allowUnanswered(first bool) bool {
+	return (first || l.repeated.Allow() || l.unanswered.Tokens() > maxUnansweredRate/2) && l.unanswered.Allow()
 }
 
 // A limitedSocket is a UDP socket that is connected to a client's target.
 type limitedSocket struct {
 	net.Conn
 	limits   datagramLimits
+	used     atomic.Bool
 	answered atomic.Pointer[time.Time] // when the target last sent something; nil if it has not
 }
 
@@ -54,7 +64,7 @@ func (s *limitedSocket) Read(p []byte) (int, error) {
 func (s *limitedSocket) Write(p []byte) (int, error) {
 	last := s.answered.Load()
 	answers := last != nil && host.Steady().Sub(*last) < answerLife
-	if (answers || s.limits.unanswered.Allow()) && s.limits.all.Allow() {
+	if first := !s.used.Swap(true); (answers || s.limits.allowUnanswered(first)) && s.limits.all.Allow() {
 		s.Conn.Write(p)
 	}
 	return len(p), nil

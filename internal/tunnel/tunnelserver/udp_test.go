@@ -38,3 +38,21 @@ func TestAFloodOfDatagramsIsLimited(t *testing.T) {
 		flood("long after an answer", maxUnansweredRate, func() *limitedSocket { return one })
 	})
 }
+
+func TestAOneWayFlowStarvesNoQueries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limits, deaf, nameServer := newDatagramLimits(), new(countingSocket), new(countingSocket)
+		flow := &limitedSocket{Conn: deaf, limits: limits}
+		const seconds, queries = 25, 500
+		for range queries {
+			time.Sleep(seconds * time.Second / queries)
+			for range 6 {
+				flow.Write([]byte{0})
+			}
+			(&limitedSocket{Conn: nameServer, limits: limits}).Write([]byte{0})
+		}
+		if all := deaf.sent + nameServer.sent; nameServer.sent != queries || all < seconds*maxUnansweredRate || all > (seconds+1)*maxUnansweredRate {
+			t.Errorf("%d queries were sent, and %d other datagrams", nameServer.sent, deaf.sent)
+		}
+	})
+}
