@@ -1,12 +1,12 @@
 package e2e
 
 import (
-	"path/filepath"
 	"context"
 	"fmt"
 	"io"
 	"net"
 	"os/exec"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -128,6 +128,32 @@ func TestTheTUNLeavesOthersFiltersAsTheyWere(t *testing.T) {
 	if check(t, contains(r.run("connect", "--tun", link, "--dir", t.TempDir()), "in the way")); filters() != before {
 		t.Errorf("a refusal left\n%s", filters())
 	}
+}
+
+func TestNoOtherFilterOpensTheTUNUnnoticed(t *testing.T) {
+	tier.Slow(t)
+	r := newCarriedResident(t)
+	status := func() []byte { return r.run("status", "--dir", filepath.Join(r.dir, r.name)) }
+	eventually(t, "the client has given way", func() error { // It may put its own back between the two.
+		return contains(r.shell(r.inside, tidyFilters+"; tc qdisc add dev line ingress || true; tc qdisc show"), "qdisc ingress")
+	})
+	check(t, contains(status(), "WITHOUT the tunnel"))
+	eventually(t, "the log says why", func() error { return contains(r.log(r.name), "in the way") })
+	r.shell(r.inside, "tc qdisc del dev line ingress")
+	eventually(t, "the seal is back", func() error { return contains(r.shell(r.inside, "tc filter show dev line egress"), "bytecode") })
+
+	r.kill()
+	const passAll = " bpf da bytecode '1,6 0 0 0'"
+	r.shell(r.inside, reloadFirewall+"; tc filter add dev line egress prio 2"+passAll)
+	r.triesEveryWayOut()
+	r.sawNothing()
+	r.shell(r.inside, "tc filter add dev line egress prio 1"+passAll)
+	check(t, contains(status(), "WITHOUT the tunnel"))
+	r.capture()
+	r.kill()
+	r.shell(r.inside, reloadFirewall)
+	r.triesEveryWayOut()
+	r.sawNothing()
 }
 
 // A restart is imitated: the kernel forgets all that it was told, and the disk stays.

@@ -47,7 +47,7 @@ and the demo's client, in that order. It exits with 1 if none is running.`,
 					fmt.Println("Status page:", url)
 				}
 			}
-			if err := keptOffline(); err != nil {
+			if err := tunFault(); err != nil {
 				return err
 			}
 			if !running {

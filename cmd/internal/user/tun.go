@@ -19,6 +19,8 @@ const wayBack = `run "sudo hopscotch connect --tun" again, or "sudo hopscotch tu
 
 var errKeptOffline = errors.New(`this machine is kept offline, so that nothing leaks, since "connect --tun" did not stop cleanly: ` + wayBack)
 
+var errUnsealed = errors.New(`an interface lacks the filter of "connect --tun", so any guest that is bridged to it is online WITHOUT the tunnel`)
+
 var tunOffCommand = cli.Command{
 	Name:    "tun-off",
 	Summary: "get the network back after \"connect --tun\" was killed",
@@ -53,6 +55,14 @@ func keptOffline() error {
 	return nil
 }
 
+// tunFault is keptOffline, but also says what is wrong with a "connect --tun" that is running.
+func tunFault() error {
+	if capture.Unsealed() {
+		return errUnsealed
+	}
+	return keptOffline()
+}
+
 var pastTUN = &host.VPN{Protect: capture.Protect, NameServers: capture.NameServers}
 
 // escapeTUN lets the client's own sockets past the TUN interface. It must come before h is used.
@@ -84,7 +94,7 @@ func useOwnLine(h *host.Host) error {
 
 // serveTUN carries the machine's traffic until ctx ends. It gives the network back only if the person has stopped it.
 func (c *connection) serveTUN(ctx context.Context, stopped func() error, p cli.Process, user *client.Client, refused func(tunnel.Refusal)) error {
-	tun, err := capture.Start(c.direct.Networks())
+	tun, err := capture.Start(c.direct.Networks(), func(why error) { p.Log.Error(errUnsealed.Error(), "err", why) })
 	if err != nil {
 		return err
 	}

@@ -56,8 +56,9 @@ func (p *plan) cutsOff(peer netip.Addr) bool {
 }
 
 // Start captures the machine's traffic. It takes over from a process that was killed, without a gap.
-// If it fails, the machine is left as open or closed as it was. Until the TUN is closed, what others remove is put back.
-func Start(listed []netip.Prefix) (device.TUN, error) {
+// If it fails, the machine is left as open or closed as it was. Until the TUN is closed, what others remove is put back,
+// and unsealed is told why if a seal cannot be.
+func Start(listed []netip.Prefix, unsealed func(error)) (device.TUN, error) {
 	abandoned, p := Abandoned() != Nothing, newPlan(listed)
 	created, err := tun.CreateTUN(Interface, device.MTU)
 	if errors.Is(err, unix.EBUSY) {
@@ -74,7 +75,7 @@ func Start(listed []netip.Prefix) (device.TUN, error) {
 	endStranded(p.cutsOff)
 	ctx, stop := context.WithCancel(context.Background())
 	kept := &keptTUN{TUN: created, stop: stop}
-	kept.keeper.Go(func() { p.keep(ctx) })
+	kept.keeper.Go(func() { p.keep(ctx, unsealed) })
 	return kept, nil
 }
 
@@ -105,8 +106,8 @@ func (t *keptTUN) Close() error {
 
 // keep puts back what other programs remove, and follows the lines as they change, until ctx ends. Some systems flush every table when their
 // firewall is reloaded, and network managers delete rules that they did not make. A failure is tried again.
-func (p *plan) keep(ctx context.Context) {
-	raisedFor := p.lines
+func (p *plan) keep(ctx context.Context, unsealed func(error)) {
+	raisedFor, sealed := p.lines, true
 	for host.Sleep(ctx, time.Second) {
 		if lines, err := findLines(); err == nil {
 			p.lines = lines
@@ -114,7 +115,11 @@ func (p *plan) keep(ctx context.Context) {
 		if (!firewallStands() || !slices.Equal(raisedFor, p.lines)) && p.raiseFirewall() == nil {
 			raisedFor = p.lines
 		}
-		seal(p.lines)
+		err := seal(p.lines)
+		if err != nil && sealed {
+			unsealed(err)
+		}
+		sealed = err == nil
 		if routes, err := ownRoutes(); err == nil && len(routes) <= len(p.addresses()) {
 			p.addRoutes()
 		}
@@ -166,6 +171,13 @@ func Abandoned() Remains {
 		rules = slices.Delete(rules, i, i+1)
 	}
 	return Routes
+}
+
+// Unsealed reports whether a process has the machine's traffic, but a way out lacks its seal. It needs no privilege.
+func Unsealed() bool {
+	lines, _ := findLines()
+	links, _ := waysOut(lines)
+	return Running() && len(slices.DeleteFunc(links, isSealed)) > 0
 }
 
 // Running reports whether a process has the machine's traffic now. It needs no privilege.

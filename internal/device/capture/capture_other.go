@@ -12,13 +12,16 @@ import (
 var errSystem = errors.New("--tun works only on Linux, since on this system it could not keep traffic from leaking; leave it out, and set programs to use the proxy")
 
 // Start refuses.
-func Start([]netip.Prefix) (device.TUN, error) { return nil, errSystem }
+func Start([]netip.Prefix, func(error)) (device.TUN, error) { return nil, errSystem }
 
 // Release has nothing to do.
 func Release() error { return nil }
 
 // Abandoned finds nothing.
 func Abandoned() Remains { return Nothing }
+
+// Unsealed is false.
+func Unsealed() bool { return false }
 
 // Running is false.
 func Running() bool { return false }

@@ -14,7 +14,8 @@ import (
 
 // A seal is a filter on the frames that an interface sends: "tc filter show dev NAME egress" shows it. It sees what
 // neither the routes nor the firewall do, such as the frames of bridged guests, and a reload of the firewall leaves it alone.
-const sealPriority, sealHandle = ruleProtocol, routeTable
+// It must come first, since any filter that matches a frame hides it from the rest.
+const sealPriority, sealHandle = 1, routeTable
 
 // sealProgram drops IP packets, unless they are protected, DHCP or neighbour discovery.
 func sealProgram() []bpf.Instruction {
@@ -72,6 +73,9 @@ func addSeal(link netlink.Link) error {
 	} else if slices.ContainsFunc(present, func(q netlink.Qdisc) bool { return q.Type() == "ingress" }) { // It would take the seal for what arrives.
 		return errors.New(`its qdisc "ingress" is in the way: use "clsact" in its place`)
 	}
+	if present, _ := netlink.FilterList(link, netlink.HANDLE_MIN_EGRESS); slices.ContainsFunc(present, isSeal) {
+		netlink.FilterDel(present[slices.IndexFunc(present, isSeal)]) // It has been overtaken. Of one priority, the newest is first.
+	}
 	program, err := bpf.Assemble(sealProgram())
 	if err != nil {
 		return err
@@ -90,7 +94,9 @@ func addSeal(link netlink.Link) error {
 	options.AddRtAttr(nl.TCA_BPF_OPS, encoded)
 	options.AddRtAttr(nl.TCA_BPF_FLAGS, nl.Uint32Attr(nl.TCA_BPF_FLAG_ACT_DIRECT))
 	request.AddData(options)
-	_, err = request.Execute(unix.NETLINK_ROUTE, 0)
+	if _, err = request.Execute(unix.NETLINK_ROUTE, 0); errors.Is(err, unix.EINVAL) && !isEmpty(link, netlink.HANDLE_MIN_EGRESS) {
+		return errors.New("an egress filter of priority 1 is in the way: give that a later one")
+	}
 	return err
 }
 
@@ -98,10 +104,14 @@ func isSeal(f netlink.Filter) bool {
 	return f.Attrs().Priority == sealPriority && f.Attrs().Handle == sealHandle
 }
 
-// isSealed needs no privilege.
+// isSealed reports whether a seal is the first filter. It needs no privilege.
 func isSealed(link netlink.Link) bool {
-	filters, _ := netlink.FilterList(link, netlink.HANDLE_MIN_EGRESS)
-	return slices.ContainsFunc(filters, isSeal)
+	filters, _ := listFilters(link, netlink.HANDLE_MIN_EGRESS, nl.NewRtAttr(nl.TCA_CHAIN, nl.Uint32Attr(0)))
+	if len(filters) < 2 {
+		return false
+	}
+	first := nl.DeserializeTcMsg(filters[1]) // Each priority has a heading.
+	return first.Handle == sealHandle && first.Info>>16 == sealPriority
 }
 
 // sealsStand reports whether there are ways out, and each has its seal.
@@ -129,10 +139,17 @@ func removeSeals() error {
 	return err
 }
 
-// isEmpty reports whether a hook has no filter. The library's list leaves out the kinds that it does not know.
 func isEmpty(link netlink.Link, hook uint32) bool {
+	filters, err := listFilters(link, hook)
+	return err == nil && len(filters) == 0
+}
+
+// listFilters returns the kernel's messages on a hook's filters, in order. The library's list leaves out the kinds that it does not know.
+func listFilters(link netlink.Link, hook uint32, only ...*nl.RtAttr) ([][]byte, error) {
 	request := nl.NewNetlinkRequest(unix.RTM_GETTFILTER, unix.NLM_F_DUMP)
 	request.AddData(&nl.TcMsg{Ifindex: int32(link.Attrs().Index), Parent: hook})
-	filters, err := request.Execute(unix.NETLINK_ROUTE, unix.RTM_NEWTFILTER)
-	return err == nil && len(filters) == 0
+	for _, attr := range only {
+		request.AddData(attr)
+	}
+	return request.Execute(unix.NETLINK_ROUTE, unix.RTM_NEWTFILTER)
 }
