@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -158,6 +159,9 @@ func (c *chain) fetchSnapshot(ctx context.Context, beyond int64) bool {
 	err := c.saveSnapshot(best, nil, func(w io.Writer) error { return c.download(try, from, best, w) })
 	if err != nil && try.Err() != nil {
 		c.slowFetches = min(c.slowFetches+1, maxSlowFetches)
+	}
+	if _, disk := errors.AsType[*fs.PathError](err); disk {
+		c.blameDisk(err)
 	}
 	if err != nil {
 		c.cfg.Log.Warn("could not fetch a snapshot; trying again", "err", err)

@@ -81,6 +81,7 @@ type engine struct {
 	recovery       recovery
 	stepSince      time.Time // when unstick last saw CometBFT take a step
 	prevotesWereIn bool      // it has since seen a quorum's prevotes
+	queued         queued
 }
 
 func settings(dir string) *config.Config {

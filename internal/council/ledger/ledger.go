@@ -183,11 +183,15 @@ func (l *Ledger) Run(ctx context.Context, ln net.Listener) {
 				return
 			}
 			l.cfg.Log.Error("the ledger stopped and will be reopened; check that its disk works and has room", "err", err)
-			err = fmt.Errorf("the ledger stopped; check that its disk works and has room: %w", err)
-			l.stopped.Store(&failure{err, time.Now()})
+			l.blameDisk(err)
 			host.Sleep(ctx, reopenDelay)
 		}
 	}
+}
+
+// blameDisk has Status tell the operator of a failure.
+func (l *Ledger) blameDisk(err error) {
+	l.stopped.Store(&failure{fmt.Errorf("the ledger stopped; check that its disk works and has room: %w", err), time.Now()})
 }
 
 // Ready reports whether this member may answer: it hears enough members, and

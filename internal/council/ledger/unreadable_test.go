@@ -28,3 +28,19 @@ func TestAMemberThatCannotReadItsCheckpointAnswersNothing(t *testing.T) {
 		c.await("it is ready", l.Ready)
 	})
 }
+
+func TestAMemberThatCannotSaveAFetchedSnapshotBlamesItsDisk(t *testing.T) {
+	fakeclock.Run(t, func(t *testing.T) {
+		c := newCouncil(t, 2)
+		c.start(0, 1)
+		c.advance(0, 1)
+		l := c.members[0].ledger.Load()
+		unwritable := &chain{Ledger: l, Era: *c.era.Load(), dir: filepath.Join(t.TempDir(), "absent")}
+		unwritable.fetchSnapshot(t.Context(), -1)
+		c.stop(1)
+		c.await("it stops serving", func() bool { return !l.Ready() })
+		if s := l.Status(); s.Phase != Failed || s.Why == nil {
+			t.Errorf("it is in phase %d: %v", s.Phase, s.Why)
+		}
+	})
+}

@@ -10,6 +10,14 @@ import (
 	"github.com/cometbft/cometbft/types"
 )
 
+// queued is what unstick last gave CometBFT. That syncs each message to its log before it looks at it,
+// so on a slow disk repeats would come faster than they are taken, and hold up all else.
+type queued struct {
+	votes    [precommitting + 1]step // this member's, by kind
+	reminded [2]step                 // the lock whose prevotes it was given, and when
+	parts    *types.PartSet          // that a lock's block was to fill
+}
+
 // unstick gets CometBFT past the places where it could wait for ever. It fails only if the disk does.
 func (e *engine) unstick() error {
 	now, own := e.consensus.GetRoundState(), e.signer.record()
@@ -70,8 +78,13 @@ func (e *engine) supply(now *cstypes.RoundState, kind cmtproto.SignedMsgType, si
 		return nil
 	}
 	vote := &types.Vote{Type: kind, Height: now.Height, Round: now.Round, ValidatorAddress: address, ValidatorIndex: index}
+	at := stepOf(vote)
+	if e.queued.votes[at.Kind] == at {
+		return nil
+	}
 	err := sign(vote, now)
 	if err == nil {
+		e.queued.votes[at.Kind] = at
 		_, _ = e.consensus.AddVote(vote, "") // which only queues it
 	} else if _, disk := errors.AsType[*fs.PathError](err); disk {
 		return err
@@ -81,14 +94,17 @@ func (e *engine) supply(now *cstypes.RoundState, kind cmtproto.SignedMsgType, si
 
 // remind gives CometBFT what it lacks of a lock, having lost its log.
 func (e *engine) remind(l *lock, now *cstypes.RoundState) {
-	if now.Round >= l.Round && !now.Votes.Prevotes(l.Round).HasTwoThirdsMajority() {
+	at := [2]step{l.step, {Height: now.Height, Round: now.Round}}
+	if now.Round >= l.Round && !now.Votes.Prevotes(l.Round).HasTwoThirdsMajority() && len(l.Prevotes) > 0 && e.queued.reminded != at {
+		e.queued.reminded = at
 		for _, data := range l.Prevotes {
 			if vote := decodeVote(data); vote != nil && now.Votes.Prevotes(l.Round).GetByIndex(vote.ValidatorIndex) == nil {
 				_, _ = e.consensus.AddVote(vote, "")
 			}
 		}
 	}
-	if now.ProposalBlock == nil && now.ProposalBlockParts.HasHeader(l.Block.PartSetHeader) && len(l.Data) > 0 {
+	if now.ProposalBlock == nil && now.ProposalBlockParts.HasHeader(l.Block.PartSetHeader) && len(l.Data) > 0 && e.queued.parts != now.ProposalBlockParts {
+		e.queued.parts = now.ProposalBlockParts
 		for _, part := range partsOf(types.NewPartSetFromData(l.Data, types.BlockPartSizeBytes)) {
 			_ = e.consensus.AddProposalBlockPart(now.Height, now.Round, part, "")
 		}
