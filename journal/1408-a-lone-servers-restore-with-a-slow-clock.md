@@ -6,6 +6,6 @@
 
 **Cause.** Eras are ordered by the restoring machine's clock.
 
-**Fix.** None; it is open. No fix was tried. With every disk gone back, only clients know the lost number, so they would have to show it to the server. The cases of an old network file and of replaced gateways were not run.
+**Fix.** None; it is open. No fix was tried. With every disk gone back, only clients know the lost number, so they would have to show it to the server. The server could not simply outbid it: an old copy that is started by mistake sees the same thing, and would discard the living era. The cases of an old network file and of replaced gateways were not run.
 
 **Test.** `TestALoneServersLaterRestoreWinsThoughItsClockIsBehind`, which is expected to fail.

@@ -910,6 +910,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1455](1455-a-false-date-resets-the-month.md) a false date resets the month.
 - [1456](1456-a-gateway-can-mark-one-client.md) a gateway can mark one client.
 - [1457](1457-secrets-in-arguments.md) Secrets in arguments.
+- [1458](1458-secrets-in-variable-time.md) dealing keys and opening a contact are not constant-time.
 - [1459](1459-a-replayed-deposit-reads-new-checkpoints.md) a replayed deposit reads new checkpoints.
 - [1460](1460-a-stolen-association.md) A stolen association.
 - [1461](1461-valid-http-that-is-refused.md) Valid HTTP that is refused.
@@ -951,6 +952,10 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1736](1736-a-big-shard-stopped-repairing.md) a big shard stopped repairing.
 - [1737](1737-a-port-and-a-late-alert.md) a port left out of the advice, and a late alert.
 - [1711](1711-a-restore-of-a-council-that-is-ahead.md) a council whose time was ahead could hardly be restored.
+- [1712](1712-a-slow-disk-stopped-the-council.md) a slow disk stopped the council.
+- [1713](1713-restore-signed-after-ctrl-c.md) restore still signed after Ctrl-C.
+- [1714](1714-a-rebuilt-member-hid-its-full-disk.md) a rebuilt member hid its full disk.
+- [1715](1715-a-restart-hid-a-stall.md) a restart hid a stall from the alert.
 - [1771](1771-all-of-ipv4-listed.md) All of IPv4 listed.
 - [1772](1772-names-after-a-reload.md) Names after a kill and a reload.
 - [1773](1773-another-firewall.md) Another firewall taken for ours.

@@ -59,6 +59,9 @@ A declaration cannot be taken back.`,
 			if err == nil {
 				amendment, err = source.DraftedRoster(ctx, without)
 			}
+			if ctx.Err() != nil {
+				return recovery.ErrInterrupted
+			}
 			if err != nil {
 				return fmt.Errorf("%w\nAn epoch could get two directories without it. If it has been replaced, fetch the newest network file. If it is lost for good, name it with --without", err)
 			}
@@ -89,7 +92,7 @@ A declaration cannot be taken back.`,
 			}
 			shared := filepath.Join(*dir, "origin")
 			if amendment != nil {
-				if err := recovery.DeclareAmendment(*dir, seed, n, origin, *amendment); err != nil {
+				if err := recovery.DeclareAmendment(ctx, *dir, seed, n, origin, *amendment); err != nil {
 					return err
 				}
 				fmt.Printf("NOT RESTORED YET: the council was lost while it signed roster %d, which must pass first. This member has signed it.\n", amendment.Version)
@@ -101,7 +104,7 @@ A declaration cannot be taken back.`,
 			if err := recovery.CheckEra(n, origin, h.Now()); err != nil {
 				return err
 			}
-			next, err := recovery.Declare(*dir, seed, n, origin, *replace)
+			next, err := recovery.Declare(ctx, *dir, seed, n, origin, *replace)
 			if err != nil {
 				return err
 			}

@@ -152,7 +152,7 @@ func TestARestoreWithManyDraftsBegins(t *testing.T) {
 		if err != nil {
 			t.Fatalf("another operator refuses the origin: %v", err)
 		}
-		must(recovery.Declare(m.dir, m.seed, w.network, recovery.NameEra(m.dir, w.network, origin, time.Now()), false))
+		must(recovery.Declare(w.t.Context(), m.dir, m.seed, w.network, recovery.NameEra(m.dir, w.network, origin, time.Now()), false))
 		w.start(m)
 		w.awaitEra(m, 1)
 		for _, d := range []placement.Draft{drafts[0], drafts[len(drafts)-1]} {

@@ -1,6 +1,7 @@
 package council
 
 import (
+	"context"
 	"encoding/binary"
 	"math"
 	"os"
@@ -74,5 +75,20 @@ func TestACouncilWhoseTimeIsAheadCanBeRestoredAtLeisure(t *testing.T) {
 		if err := recovery.CheckEra(w.network, origin, now.Add(time.Hour)); err != nil {
 			t.Error(err)
 		}
+	})
+}
+
+func TestAnInterruptedRestoreDeclaresNothing(t *testing.T) {
+	t.Parallel()
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t, 1, testParams())
+		m, backup := w.members[0], w.runAndBackUp()
+		ctx, interrupt := context.WithCancel(t.Context())
+		interrupt()
+		_, err := recovery.Declare(ctx, m.dir, m.seed, w.network, w.named(m, backup), false)
+		if err != recovery.ErrInterrupted || must(recovery.Declared(m.dir, w.network)) != nil {
+			t.Fatal("it has declared:", err)
+		}
+		w.declare(backup, m)
 	})
 }

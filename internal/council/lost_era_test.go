@@ -128,7 +128,7 @@ func TestALostEraDoesNotOvertakeADeclaration(t *testing.T) {
 		w.home(m, request)
 		m.stop()
 		backup := w.backUp(m)
-		lost := must(recovery.Declare(t.TempDir(), m.seed, w.network, w.named(m, backup), false))
+		lost := must(recovery.Declare(w.t.Context(), t.TempDir(), m.seed, w.network, w.named(m, backup), false))
 		time.Sleep(time.Minute)
 		m.wipe()
 		w.declare(backup, m)

@@ -81,6 +81,13 @@ func (m *member) publishMetrics() {
 
 func (m *member) blockAge() time.Duration { return time.Since(*m.machine.blockAt.Load()) }
 
+// commitAge is blockAge, but outlasts a restart: the state's time moves with the members' reports.
+func (m *member) commitAge() (age time.Duration) {
+	now := m.clock.Now()
+	m.machine.view(func(s *state.State) { age = min(now.Sub(s.Now()), now.Sub(s.Network().Params().Genesis)) })
+	return max(m.blockAge(), age-reportTimeout)
+}
+
 func (m *member) health() error {
 	if err := m.unread.Load(); err != nil && *err != nil {
 		return *err
@@ -135,7 +142,7 @@ func (m *member) health() error {
 
 func (m *member) publishLedger() {
 	r := m.Metrics
-	r.ExactFunc("council_commit_age_seconds", "Time since the last block with entries.", func() float64 { return m.blockAge().Seconds() })
+	r.ExactFunc("council_commit_age_seconds", "Time since the last block with entries.", func() float64 { return m.commitAge().Seconds() })
 	r.ExactFunc("council_height", "Blocks decided.", func() float64 { return float64(m.ledger.Status().Height) })
 	r.ExactFunc("council_members_linked", "Other members heard lately.", func() float64 { return float64(m.ledger.Status().Linked) })
 	r.GaugeFunc("council_entries_waiting", "Entries waiting for a block.", func() int64 { return int64(m.ledger.Status().Waiting) })

@@ -61,7 +61,7 @@ func (m *testMember) putBack(backup string) {
 func (w *world) declare(backup string, members ...*testMember) {
 	origin := w.named(members[0], backup)
 	for _, m := range members {
-		must(recovery.Declare(m.dir, m.seed, w.network, origin, false))
+		must(recovery.Declare(w.t.Context(), m.dir, m.seed, w.network, origin, false))
 	}
 }
 
@@ -328,7 +328,7 @@ func TestTheWayOutOfASplit(t *testing.T) {
 
 		var rival record.Roster
 		for _, m := range members[1:] {
-			signed := must(recovery.Declare(m.dir, m.seed, w.network, dropped, false))
+			signed := must(recovery.Declare(w.t.Context(), m.dir, m.seed, w.network, dropped, false))
 			signed.Signatures = append(signed.Signatures, rival.Signatures...)
 			rival = *signed
 		}
@@ -336,10 +336,10 @@ func TestTheWayOutOfASplit(t *testing.T) {
 		w.declare(backup, first, hostile)
 		w.declare(backup, first) // the same again does no harm
 		for _, m := range members[2:] {
-			if _, err := recovery.Declare(m.dir, m.seed, w.network, kept, false); err == nil {
+			if _, err := recovery.Declare(w.t.Context(), m.dir, m.seed, w.network, kept, false); err == nil {
 				t.Fatal("a member signed two rosters of one number unasked")
 			}
-			must(recovery.Declare(m.dir, m.seed, w.network, kept, true))
+			must(recovery.Declare(w.t.Context(), m.dir, m.seed, w.network, kept, true))
 		}
 		other := must(record.NewNetwork(w.network.Rosters(0)[0], rival))
 		must(0, host.WriteFile(filepath.Join(misled.dir, "data", "network.json"), other.File(), 0o600))
@@ -404,7 +404,7 @@ func TestAnOriginWithOtherKeysIsRefused(t *testing.T) {
 			*key(s) = genesis.DealtKey(w.network.Roster(), forger.Sharing(), sealed)
 			var origin bytes.Buffer
 			must(0, s.Save(&origin))
-			if _, err := recovery.Declare(honest.dir, honest.seed, w.network, recovery.NameEra(honest.dir, w.network, origin.Bytes(), time.Now()), true); err == nil {
+			if _, err := recovery.Declare(w.t.Context(), honest.dir, honest.seed, w.network, recovery.NameEra(honest.dir, w.network, origin.Bytes(), time.Now()), true); err == nil {
 				t.Error("a member signed for a key that one operator had made")
 			}
 		}

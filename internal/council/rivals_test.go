@@ -241,9 +241,9 @@ func TestARestoreGivesARosterNoRival(t *testing.T) {
 			t.Fatal("the restore does not learn of it")
 		}
 		for _, m := range members[:3] {
-			must(0, recovery.DeclareAmendment(m.dir, m.seed, w.network, w.origin(backup), *draft))
+			must(0, recovery.DeclareAmendment(w.t.Context(), m.dir, m.seed, w.network, w.origin(backup), *draft))
 		}
-		if _, err := recovery.Declare(first.dir, first.seed, w.network, w.named(first, backup), false); err == nil {
+		if _, err := recovery.Declare(w.t.Context(), first.dir, first.seed, w.network, w.named(first, backup), false); err == nil {
 			t.Error("a member signs its rival too")
 		}
 		w.start(members...)
@@ -669,7 +669,7 @@ func TestARosterThatAHostileGatewayAloneHeldGetsNoRival(t *testing.T) {
 		if draft == nil {
 			t.Fatal("the next restore does not learn of it")
 		}
-		must(0, recovery.DeclareAmendment(m.dir, m.seed, w.network, w.origin(backup), *draft))
+		must(0, recovery.DeclareAmendment(w.t.Context(), m.dir, m.seed, w.network, w.origin(backup), *draft))
 		if passed := w.rosterWithin(time.Minute, m); passed == nil || passed.Hash() != lost.Hash() {
 			t.Errorf("roster %d has become %v", next.Version, passed)
 		}

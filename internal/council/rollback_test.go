@@ -139,7 +139,7 @@ func TestAnAlteredBackupIsRefused(t *testing.T) {
 		origin, err := recovery.ReadOrigin(backup, w.network, nil)
 		var next *record.Roster
 		if err == nil {
-			next, err = recovery.Declare(honest.dir, honest.seed, w.network, recovery.NameEra(honest.dir, w.network, origin, time.Now()), false)
+			next, err = recovery.Declare(w.t.Context(), honest.dir, honest.seed, w.network, recovery.NameEra(honest.dir, w.network, origin, time.Now()), false)
 		}
 		if err == nil {
 			_, stolen := must(recovery.ReadBackup(backup, w.network)).HomeOf(thief)

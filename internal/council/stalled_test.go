@@ -1,6 +1,9 @@
 package council
 
 import (
+	"fmt"
+	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
@@ -23,5 +26,27 @@ func TestACouncilThatMakesOnlyEmptyBlocksIsStalled(t *testing.T) {
 		if age := m.blockAge(); age <= stalledAfter {
 			t.Errorf("it counts as having decided something %v ago", age)
 		}
+	})
+}
+
+func TestARestartDoesNotHideAStall(t *testing.T) {
+	t.Parallel()
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t, 4, testParams())
+		w.runAndBackUp()
+		time.Sleep(2 * time.Minute)
+		age := func() (seconds float64) {
+			page := httptest.NewRecorder()
+			w.members[0].metrics.Handler().ServeHTTP(page, httptest.NewRequest("GET", "/metrics", nil))
+			_, value, _ := strings.Cut(page.Body.String(), "\nhopscotch_council_commit_age_seconds ")
+			must(fmt.Sscan(value, &seconds))
+			return seconds
+		}
+		w.start(w.members[:2]...)
+		if time.Sleep(10 * time.Second); age() < 120 {
+			t.Errorf("the last decision counts as %v s old", age())
+		}
+		w.start(w.members[2:4]...)
+		w.await("the stall is over", func() bool { return age() < 10 })
 	})
 }

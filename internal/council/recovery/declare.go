@@ -11,6 +11,7 @@
 package recovery
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -33,9 +34,12 @@ const (
 	LedgerDir       = "data/ledger"
 )
 
+// ErrInterrupted means that the context ended before a declaration was signed.
+var ErrInterrupted = errors.New("interrupted, so nothing was signed")
+
 // Declare signs, for the member in dir, the roster that begins the next era from a file that NameEra has returned.
 // Two rosters of one version could both pass, so it signs a second only if told to replace the first.
-func Declare(dir string, seed record.Seed, n *record.Network, origin []byte, replace bool) (*record.Roster, error) {
+func Declare(ctx context.Context, dir string, seed record.Seed, n *record.Network, origin []byte, replace bool) (*record.Roster, error) {
 	next := *n.Roster()
 	self, listed := next.MemberByKey(seed.Signer().Key())
 	if !listed {
@@ -72,6 +76,9 @@ func Declare(dir string, seed record.Seed, n *record.Network, origin []byte, rep
 	if _, err := add(filepath.Join(dir, LedgerDir), origin); err != nil {
 		return nil, err
 	}
+	if ctx.Err() != nil {
+		return nil, ErrInterrupted
+	}
 	next.Signatures = []record.Vote{{Member: self.ID, Signature: seed.Signer().Sign(next.Statement(n.ID()))}}
 	if replace { // The operator gives up any amendment too.
 		if err := markSent(dir, &next); err != nil {
@@ -83,7 +90,7 @@ func Declare(dir string, seed record.Seed, n *record.Network, origin []byte, rep
 
 // DeclareAmendment is Declare for an amendment that the lost history may have signed. It must pass before
 // any restore, which would otherwise be its rival. The origin is only checked, and must be made again afterwards.
-func DeclareAmendment(dir string, seed record.Seed, n *record.Network, origin []byte, next record.Roster) error {
+func DeclareAmendment(ctx context.Context, dir string, seed record.Seed, n *record.Network, origin []byte, next record.Roster) error {
 	self, listed := n.Roster().MemberByKey(seed.Signer().Key())
 	if !listed {
 		return fmt.Errorf("the key in %s is not on the council: check --dir", dir)
@@ -103,6 +110,9 @@ func DeclareAmendment(dir string, seed record.Seed, n *record.Network, origin []
 		return err
 	} else if earlier != nil && earlier.Hash() != next.Hash() {
 		return errors.New("an amendment may have passed, and this member has declared its rival: see --replace, and the operating guide")
+	}
+	if ctx.Err() != nil {
+		return ErrInterrupted
 	}
 	next.Signatures = []record.Vote{{Member: self.ID, Signature: seed.Signer().Sign(next.Statement(n.ID()))}}
 	return saveDeclaration(dir, n, next)
