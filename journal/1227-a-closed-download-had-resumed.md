@@ -8,6 +8,6 @@
 
 **Fix.** A download has also resumed if it was flowing, at least 3 s after its relay stopped, when its person closed the app. Not relaunching was rejected, since that would take a fault out of the runs.
 
-**Cost.** An independent model's review noted that a download which flows over its old relay until then counts too. The figure is no promise.
+**Cost.** An independent model's review noted that a download which flows over its old relay until then counts too. Two trials set a limit on the figure.
 
 **Test.** `TestADownloadThatFlowsUntilItsAppIsClosedHasResumed`.
