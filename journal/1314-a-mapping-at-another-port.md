@@ -4,6 +4,6 @@
 
 **Cause.** Such an answer is taken for a refusal.
 
-**Open.** No fix was tried. It should be deleted at once. PCP's lost nonce was only read.
+**Fix.** It is deleted at once. That a restarted relay has lost its PCP nonce was only read, and is not changed.
 
-**Test.** `TestAMappingAtAnotherPortIsRemoved`, which is marked.
+**Test.** `TestAMappingAtAnotherPortIsRemoved`.

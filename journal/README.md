@@ -784,6 +784,10 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1234](1234-a-line-that-dropped-showed-a-relay-to-more-portals.md) a line that dropped showed a relay to more portals.
 - [1469](1469-tests-that-miss-their-fault.md) Tests that can miss their fault.
 - [1641](1641-a-third-enroller-was-never-asked.md) a third enroller was never asked.
+- [1754](1754-a-new-address-on-the-lan.md) a new address on the LAN.
+- [1753](1753-a-closed-window-left-a-port-open.md) a closed window left a port open.
+- [1752](1752-a-short-lease-ran-out.md) a short lease ran out.
+- [1439](1439-more-ways-to-tell-a-relay.md) more ways to tell a relay.
 - [1751](1751-a-step-in-time-cost-sound-relays.md) a step in the network's time cost sound relays.
 - [1235](1235-calls-that-named-the-ingress.md) calls that named the ingress.
 - [1236](1236-a-forwarder-passed-for-a-sibling.md) a forwarder passed for a sibling.

@@ -121,6 +121,10 @@ func (fs *Flags) Process(role string, run func(context.Context, Process) error) 
 		// Someone who closes the window of a client or a relay means to stop it.
 		if role != "client" && (role != "relay" || !term.IsTerminal(int(os.Stderr.Fd()))) {
 			SurviveHangups()
+		} else if role == "relay" { // It must withdraw, and have the router close its port.
+			var stop func()
+			ctx, stop = untilHangup(ctx)
+			defer stop()
 		}
 		lock, err := LockDir(*dir)
 		if err != nil {

@@ -14,6 +14,14 @@ var hangups = make(chan os.Signal, 1)
 // SurviveHangups keeps SIGHUP from ending the process.
 func SurviveHangups() { signal.Notify(hangups, syscall.SIGHUP) }
 
+// untilHangup returns a context that SIGHUP ends, unless the process runs under nohup.
+func untilHangup(ctx context.Context) (context.Context, context.CancelFunc) {
+	if signal.Ignored(syscall.SIGHUP) {
+		return context.WithCancel(ctx)
+	}
+	return signal.NotifyContext(ctx, syscall.SIGHUP)
+}
+
 // OnHangup calls reload after each SIGHUP, until ctx ends. A process may have only one such function.
 func OnHangup(ctx context.Context, reload func()) {
 	SurviveHangups()

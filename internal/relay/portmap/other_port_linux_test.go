@@ -1,43 +1,70 @@
 package portmap
 
 import (
+	"encoding/binary"
 	"net"
+	"net/netip"
 	"slices"
-	"sync/atomic"
 	"testing"
+	"time"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/testbed/tier"
 )
 
-func TestAMappingAtAnotherPortIsRemoved(t *testing.T) {
-	tier.Slow(t)
-	knownbug.Open(t, 1314, "was left on the router")
-	if !goHome(t) {
-		return
-	}
+// servePMP is a router that always gives one outside port, for so many seconds at most. It passes on each lease that it is asked for.
+func servePMP(t *testing.T, port uint16, most uint32) <-chan uint32 {
 	var router net.PacketConn
 	var err error
 	newNAT(t, "").router.do(func() { router, err = net.ListenPacket("udp4", "192.168.1.1:5351") })
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer router.Close()
-	var mapped atomic.Bool
-	go func() { // It speaks NAT-PMP, and always gives the outside port 1.
+	t.Cleanup(func() { router.Close() })
+	asked := make(chan uint32, 1000)
+	go func() {
 		for q := make([]byte, 100); ; {
 			n, from, err := router.ReadFrom(q)
 			if err != nil {
 				return
 			} else if n == 12 {
-				mapped.Store([4]byte(q[8:]) != [4]byte{})
-				router.WriteTo(slices.Concat([]byte{0, 0x80 | q[1], 0, 0, 0, 0, 0, 0}, q[4:6], []byte{0, 1}, q[8:12]), from)
+				seconds := binary.BigEndian.Uint32(q[8:])
+				asked <- seconds
+				answer := binary.BigEndian.AppendUint16(slices.Concat([]byte{0, 0x80 | q[1], 0, 0, 0, 0, 0, 0}, q[4:6]), port)
+				router.WriteTo(binary.BigEndian.AppendUint32(answer, min(seconds, most)), from)
 			}
 		}
 	}()
-	results, stop := startKeeping(t, "tcp", 4000)
-	<-results
-	if stop(); mapped.Load() {
-		t.Error("a mapping was left on the router")
+	return asked
+}
+
+func TestAMappingAtAnotherPortIsRemoved(t *testing.T) {
+	tier.Slow(t)
+	if !goHome(t) {
+		return
+	}
+	asked := servePMP(t, 1, 3600)
+	_, stop := startKeeping(t, "tcp", 4000)
+	defer stop()
+	for range 20 {
+		if <-asked == 0 {
+			return
+		}
+	}
+	t.Error("a mapping was left on the router")
+}
+
+func TestAShortLeaseIsRenewedEarly(t *testing.T) {
+	tier.Slow(t)
+	if !goHome(t) {
+		return
+	}
+	asked := servePMP(t, 4000, 2)
+	go Keep(t.Context(), "tcp", netip.AddrPortFrom(netip.IPv4Unspecified(), 4000), time.Minute, func(error) {})
+	for range 4 {
+		select {
+		case <-asked:
+		case <-time.After(15 * time.Second):
+			t.Fatal("the lease has run out")
+		}
 	}
 }

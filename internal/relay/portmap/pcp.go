@@ -18,12 +18,23 @@ const (
 	pcpWait = 250 * time.Millisecond
 )
 
-// A dialect returns a request for a lease of so many seconds, and a test for an answer that grants it at the same port.
-type dialect func(self net.IP, seconds uint32) (request []byte, granted func(answer []byte) bool)
+// A dialect returns a request for a lease of so many seconds, and a reader of the answer, which gives nil for a refusal.
+type dialect func(self net.IP, seconds uint32) (request []byte, read func(answer []byte) *grant)
+
+// A grant may be for another port than was asked for, or for less time.
+type grant struct {
+	port  uint16
+	lease time.Duration
+}
+
+func newGrant(port, seconds []byte) *grant {
+	return &grant{binary.BigEndian.Uint16(port), time.Duration(binary.BigEndian.Uint32(seconds)) * time.Second}
+}
 
 // A direct mapping is made by either.
 type direct struct {
 	at       netip.Addr
+	port     uint16
 	dialects []dialect
 	made     dialect // by the last success
 }
@@ -36,31 +47,41 @@ func newDirect(protocol string, at netip.Addr, port uint16) *direct {
 	}
 	nonce := make([]byte, 12)
 	rand.Read(nonce)
-	pcp := func(self net.IP, seconds uint32) ([]byte, func([]byte) bool) {
+	pcp := func(self net.IP, seconds uint32) ([]byte, func([]byte) *grant) {
 		wish := slices.Concat(nonce, []byte{number, 0, 0, 0}, ports)
 		return slices.Concat(binary.BigEndian.AppendUint32([]byte{2, 1, 0, 0}, seconds), self.To16(), wish, net.IPv4zero.To16()),
-			func(a []byte) bool {
-				return len(a) >= 60 && a[0] == 2 && a[1] == 0x81 && a[3] == 0 && bytes.HasPrefix(a[24:], wish)
+			func(a []byte) *grant {
+				if len(a) >= 60 && a[0] == 2 && a[1] == 0x81 && a[3] == 0 && bytes.HasPrefix(a[24:], wish[:len(wish)-2]) {
+					return newGrant(a[42:], a[4:])
+				}
+				return nil
 			}
 	}
-	pmp := func(_ net.IP, seconds uint32) ([]byte, func([]byte) bool) {
+	pmp := func(_ net.IP, seconds uint32) ([]byte, func([]byte) *grant) {
 		return binary.BigEndian.AppendUint32(slices.Concat([]byte{0, opcode, 0, 0}, ports), seconds),
-			func(a []byte) bool {
-				return len(a) >= 16 && bytes.HasPrefix(a, []byte{0, 0x80 | opcode, 0, 0}) && bytes.HasPrefix(a[8:], ports)
+			func(a []byte) *grant {
+				if len(a) >= 16 && bytes.HasPrefix(a, []byte{0, 0x80 | opcode, 0, 0}) && bytes.HasPrefix(a[8:], ports[:2]) {
+					return newGrant(a[10:], a[12:])
+				}
+				return nil
 			}
 	}
-	return &direct{at: at, dialects: []dialect{pcp, pmp}}
+	return &direct{at: at, port: port, dialects: []dialect{pcp, pmp}}
 }
 
-// renew reports whether the router forwards the port.
-func (d *direct) renew(ctx context.Context) bool {
+// renew returns for how long the router forwards the port, or 0.
+func (d *direct) renew(ctx context.Context) time.Duration {
 	for _, speak := range d.dialects {
-		if d.ask(ctx, speak, lease) {
+		switch g := d.ask(ctx, speak, lease); {
+		case g == nil:
+		case g.port == d.port:
 			d.made = speak
-			return true
+			return g.lease
+		default: // No client would dial that port.
+			d.ask(context.WithoutCancel(ctx), speak, 0)
 		}
 	}
-	return false
+	return 0
 }
 
 func (d *direct) remove() {
@@ -69,23 +90,23 @@ func (d *direct) remove() {
 	}
 }
 
-func (d *direct) ask(ctx context.Context, speak dialect, lease time.Duration) bool {
+func (d *direct) ask(ctx context.Context, speak dialect, lease time.Duration) *grant {
 	self, router, err := routeFrom(d.at)
 	if err != nil {
-		return false
+		return nil
 	}
 	conn, err := net.DialUDP("udp4", &net.UDPAddr{IP: self}, &net.UDPAddr{IP: router, Port: pcpPort})
 	if err != nil {
-		return false
+		return nil
 	}
 	defer conn.Close()
-	request, granted := speak(self, uint32(lease.Seconds()))
+	request, read := speak(self, uint32(lease.Seconds()))
 	for try, answer := 0, make([]byte, 1100); try < 2 && ctx.Err() == nil; try++ {
 		conn.SetDeadline(time.Now().Add(pcpWait))
 		conn.Write(request) // If this fails, so does the read.
 		if n, err := conn.Read(answer); err == nil {
-			return granted(answer[:n])
+			return read(answer[:n])
 		}
 	}
-	return false
+	return nil
 }

@@ -40,17 +40,19 @@ const (
 
 // Keep forwards a listener's port, of protocol "tcp" or "udp", under the same number, until ctx ends.
 // It then removes the mapping. A router that restarts forgets its mappings, so Keep asks
-// again at every interval. It calls changed with the first result, and whenever success
+// again at every interval, or halfway through a shorter lease. It calls changed with the first result, and whenever success
 // turns to failure or back.
 func Keep(ctx context.Context, protocol string, listener netip.AddrPort, interval time.Duration, changed func(error)) {
 	at, port := listener.Addr().Unmap(), listener.Port()
 	direct, m := newDirect(protocol, at, port), mapping{at: at, protocol: strings.ToUpper(protocol), port: fmt.Sprint(port)}
 	defer m.remove()
 	defer direct.remove()
-	for first, wasMapped := true, false; ctx.Err() == nil; host.Sleep(ctx, interval) {
+	for first, wasMapped, wait := true, false, interval; ctx.Err() == nil; host.Sleep(ctx, wait) {
 		var err error
-		if !direct.renew(ctx) {
-			err = m.renew(ctx)
+		if granted := direct.renew(ctx); granted > 0 {
+			wait = min(interval, granted/2)
+		} else {
+			wait, err = interval, m.renew(ctx)
 		}
 		if mapped := err == nil; ctx.Err() == nil && (first || mapped != wasMapped) {
 			changed(err)
