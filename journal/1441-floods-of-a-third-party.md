@@ -4,6 +4,10 @@
 
 **Cause.** Limits are for each relay or session, and not for each target.
 
-**Open.** No fix was tried. A limit for each target would let anyone use up a neighbour's. Only the relay was tested.
+**Fix,** in part. A relay sends an address 96 datagrams at once and then 5 a second, until a flight comes from it. So a braid, which needs a hole for each strand, is not slowed.
 
-**Test.** `TestCallsCannotFloodAThirdParty`, which is marked.
+**Cost.** A member of the home who knows a neighbour's address can use up that one's holes more cheaply than all of them (bug 420).
+
+**Open.** A flood that is spread over a network's addresses, and any through a portal. A limit for each network would let a member shut out a provider's customers, and one for each target at a portal would let anyone shut off a public resolver.
+
+**Tests.** `TestCallsCannotFloodAThirdParty`, `TestAnAddressThatAnswersGetsEveryHole`. `TestCallsCannotFloodAThirdPartysNetwork` is marked.

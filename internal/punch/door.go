@@ -5,6 +5,7 @@ import (
 	crand "crypto/rand"
 	"encoding/binary"
 	"errors"
+	"hash/maphash"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -42,19 +43,20 @@ var ErrBlind = errors.New("the caller hears no STUN server")
 
 // A Door is a relay's side of punching. It shares the socket of the relay's listener, and only writes to it.
 type Door struct {
-	socket net.PacketConn
-	box    record.Box
-	self   record.Contact
-	filter *carrier.ReplayFilter
-	meter  func(net.Addr) carrier.Pay
-	now    func() time.Time
-	called chan struct{}
-	holes  *rate.Limiter // for clients
+	socket     net.PacketConn
+	box        record.Box
+	self       record.Contact
+	filter     *carrier.ReplayFilter
+	meter      func(net.Addr) carrier.Pay
+	now        func() time.Time
+	called     chan struct{}
+	holes      *rate.Limiter // for clients
+	unanswered *unanswered
 }
 
 // NewDoor returns the door of a relay that has just begun to listen on socket, as cfg says. That must have a Meter.
 func NewDoor(socket net.PacketConn, box record.Box, self record.Contact, cfg carrier.ListenConfig) *Door {
-	return &Door{socket, box, self, cfg.NewReplayFilter(), cfg.Meter, cfg.Now, make(chan struct{}, 1), rate.NewLimiter(holesPerSecond, holesAtOnce)}
+	return &Door{socket, box, self, cfg.NewReplayFilter(), cfg.Meter, cfg.Now, make(chan struct{}, 1), rate.NewLimiter(holesPerSecond, holesAtOnce), &unanswered{seed: maphash.MakeSeed()}}
 }
 
 // Open answers a call, with the port at which the portal sees the relay. Ingress is valid only for that portal's own calls.
@@ -79,7 +81,7 @@ func (d *Door) Open(ctx context.Context, sealed *message.SealedCall, ingress net
 		if !d.filter.Admit(r.id, r.timestamp) || !host.Sleep(ctx, d.filter.Early(r.timestamp)) {
 			return none, errReplay
 		}
-		if !d.holes.Allow() {
+		if r.from != nowhere && !d.unanswered.allow(r.from.Addr()) || !d.holes.Allow() {
 			return none, errTooMany
 		}
 		payer = net.UDPAddrFromAddrPort(nowhere) // A call can name anyone's address, so all have one share.
@@ -98,6 +100,9 @@ func (d *Door) Open(ctx context.Context, sealed *message.SealedCall, ingress net
 	}
 	return receipt(shared, port), nil
 }
+
+// Heard says that a flight with the relay's secret has come from peer, so holes to it are wanted.
+func (d *Door) Heard(peer net.Addr) { d.unanswered.forgive(addrOf(peer).Addr()) }
 
 // Beacon sends beacons to a portal until ctx ends. They keep the relay's outside port, and show it to the portal,
 // which never answers. One follows each call too, so that a port that has changed costs only one dial.

@@ -155,8 +155,9 @@ func TestOnlyTwoSTUNServersThatAgreeAreBelieved(t *testing.T) {
 func TestAFloodOfCallsIsBoundedAndSparesThePortals(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := newTestDoor()
-		for range holesAtOnce + 10 {
-			d.Open(t.Context(), &d.callFrom(caller).Sealed, netip.Addr{}, 1)
+		for i := range holesAtOnce + 10 {
+			invented := netip.AddrPortFrom(netip.AddrFrom4([4]byte{11, byte(i), byte(i >> 8), 1}), 4000)
+			d.Open(t.Context(), &d.callFrom(invented).Sealed, netip.Addr{}, 1)
 		}
 		d.Open(t.Context(), &d.callFrom(caller).Sealed, ingress, 1)
 		if len(d.to) != holesAtOnce+1 || d.to[holesAtOnce] != netip.AddrPortFrom(ingress, caller.Port()).String() {

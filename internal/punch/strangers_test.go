@@ -1,6 +1,7 @@
 package punch
 
 import (
+	"net"
 	"net/netip"
 	"slices"
 	"testing"
@@ -31,7 +32,6 @@ func TestTwoLyingSTUNServersLearnNoRelay(t *testing.T) {
 }
 
 func TestCallsCannotFloodAThirdParty(t *testing.T) {
-	knownbug.Open(t, 1441, "an address that never answered")
 	synctest.Test(t, func(t *testing.T) {
 		d := newTestDoor()
 		for range 500 {
@@ -39,6 +39,31 @@ func TestCallsCannotFloodAThirdParty(t *testing.T) {
 		}
 		if len(d.to) > 100 {
 			t.Errorf("an address that never answered got %d datagrams at once", len(d.to))
+		}
+	})
+}
+
+func TestAnAddressThatAnswersGetsEveryHole(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newTestDoor()
+		for range 500 {
+			if _, err := d.Open(t.Context(), &d.callFrom(caller).Sealed, netip.Addr{}, 1); err != nil {
+				t.Fatal(err)
+			}
+			d.Heard(net.UDPAddrFromAddrPort(caller))
+		}
+	})
+}
+
+func TestCallsCannotFloodAThirdPartysNetwork(t *testing.T) {
+	knownbug.Open(t, 1441, "a network that never answered")
+	synctest.Test(t, func(t *testing.T) {
+		d := newTestDoor()
+		for i := range 500 {
+			d.Open(t.Context(), &d.callFrom(netip.AddrPortFrom(netip.AddrFrom4([4]byte{11, 0, 0, byte(i)}), 4000)).Sealed, netip.Addr{}, 1)
+		}
+		if len(d.to) > 100 {
+			t.Errorf("a network that never answered got %d datagrams at once", len(d.to))
 		}
 	})
 }

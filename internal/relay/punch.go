@@ -20,9 +20,14 @@ const ringTimeout = 3 * time.Second
 func (in *instance) openDoor(cfg carrier.ListenConfig) (net.Listener, error) {
 	if listen := cfg.Sockets.ListenUDP; listen != nil && in.Carrier == kinds.Punched {
 		cfg.Leeway = timestampLeeway
+		forDoor := cfg
+		cfg.Meter = func(peer net.Addr) carrier.Pay {
+			in.holes.Heard(peer)
+			return forDoor.Meter(peer)
+		}
 		cfg.Sockets.ListenUDP = func(addr string) (net.PacketConn, error) {
 			socket, err := listen(addr)
-			in.holes = punch.NewDoor(socket, in.callBox, in.Contact, cfg)
+			in.holes = punch.NewDoor(socket, in.callBox, in.Contact, forDoor)
 			return socket, err
 		}
 	}
