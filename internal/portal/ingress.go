@@ -97,6 +97,9 @@ func (p *portal) serveIngress(ctx context.Context, v visitor) {
 		roll: new(tunnelserver.Roll), rollCalls: rate.NewLimiter(rate.Every(uplink.RollCallGap), 1),
 	}
 	if isPunched(&contact) {
+		if hello.Drained {
+			p.calls.MayLeaveAgain(contact.Public)
+		}
 		defer p.calls.Attach(contact, hello.BeaconKey, t.Ring)()
 	}
 	if !a.attach(v.Relay, contact, &hello) {

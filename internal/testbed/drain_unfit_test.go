@@ -59,5 +59,12 @@ func TestADrainToASiblingThatGetsNoUDPReplacesNoRelay(t *testing.T) {
 		if wait := p.LongestWait(); p.Relay() != sound || wait > 15*time.Second {
 			w.T.Errorf("the home had %v and has %v, and a page took %v", sound, p.Relay(), wait)
 		}
+		sound.Kill() // It forgets that sibling's fault, and is drained there again.
+		sound.Start()
+		time.Sleep(2 * time.Minute)
+		p.Open()
+		if time.Sleep(20 * time.Second); p.Relay() != sound {
+			w.T.Errorf("the second time, the home had %v and has %v", sound, p.Relay())
+		}
 	})
 }

@@ -59,6 +59,13 @@ func (e *Exchange) Unheard(canGo func(record.Key) bool) map[record.Key]bool {
 	return unheard
 }
 
+// MayLeaveAgain exempts a relay from sendAwayEvery. It is for one that a drain has brought, which has a portal that hears it.
+func (e *Exchange) MayLeaveAgain(public record.Key) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	delete(e.sentAway, public)
+}
+
 // Check says what the portal's operator must mend.
 func (e *Exchange) Check() error {
 	const several = 8 // Fewer relays may all lack UDP themselves.
