@@ -6,8 +6,10 @@
 
 **Cause.** A link added nothing to a relay whose key was known.
 
-**Fix.** The relay takes the link's operator if that differs from the last link's. Always taking it would let an old link, given at each start, undo a later registration.
+**Fix.** If the link and the wallet disagree, the client first dials the relay for the link's operator. It changes the wallet only if that operator answers.
 
-**Cost.** 32 bytes at the wallet's end, which older programs ignore.
+**What failed.** The wallet first remembered the last link's operator, and believed any other. An upgraded wallet remembered none, so an old link undid a later registration. An independent model's test of the fix showed that.
 
-**Test.** `TestOnlyANewLinkChangesAKnownRelaysOperator`.
+**Cost.** 5 s at each start with such an old link, until the friend is given the new one.
+
+**Test.** `TestAPrivateLinkWithANewOperatorNeedsNoFront`.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/client/internal/discover"
+	"example.com/hopscotch/client/internal/wallet"
 	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
@@ -98,6 +99,18 @@ func (c *Client) learnPrivateOperator() {
 		if c.experience.Obstacle() == gatewayhttp.NoFault || !host.Sleep(c.ctx, privateFirst) {
 			return
 		}
+	}
+}
+
+// settlePrivateOperator asks a known relay, if its link names another operator than the wallet does. Either may be the older.
+func (c *Client) settlePrivateOperator() {
+	link := c.cfg.Private
+	differs := func(r wallet.Relay) bool { return r.Key == link.Relay.Key && r.Operator != link.Relay.Operator }
+	if link == nil || link.Relay == nil || !slices.ContainsFunc(c.snapshot().Relays, differs) || !c.isOperator(link.Relay.Operator) {
+		return
+	}
+	if c.askPrivateRelay(c.ctx, func(context.Context) bool { return true }) != nil {
+		c.update(func() { c.wallet.SetOperator(link.Relay.Key, link.Relay.Operator) })
 	}
 }
 

@@ -40,6 +40,7 @@ type driver struct {
 func (c *Client) run() {
 	if c.servers != nil {
 		c.learnPrivateOperator()
+		c.settlePrivateOperator()
 	}
 	if !c.bootstrap() {
 		return

@@ -34,21 +34,17 @@ func TestAPrivateLinkWithANewOperatorNeedsNoFront(t *testing.T) {
 			}
 			cfg.Private.Relay = &record.PrivateRelay{Key: w.relays[1][0].Signer.Key(), Operator: heir.Key(), Contact: w.relays[1][0].Contact}
 		})
-		w.dial(w.openConfig(cfg, d, 0))
-	})
-}
-
-func TestOnlyANewLinkChangesAKnownRelaysOperator(t *testing.T) {
-	w := new(wallet.Wallet)
-	open := func(link, want byte) {
-		t.Helper()
-		w, _ = wallet.Decode(w.Encode())
-		if w.AddRelay(record.PrivateRelay{Operator: record.Key{link}}); len(w.Relays) != 1 || w.Relays[0].Operator != (record.Key{want}) {
-			t.Fatalf("with operator %d in the link, it does not use %d", link, want)
+		connects := func() {
+			t.Helper()
+			s := w.openConfig(cfg, d, 0)
+			defer s.Close()
+			w.dial(s)
 		}
-	}
-	open(1, 1)
-	open(2, 2)
-	w.Relays[0].Operator = record.Key{3} // from a later registration
-	open(2, 3)
+		connects()
+		former := recordtest.Seed("operator").Signer().Key()
+		d.edit(t, func(saved *wallet.Wallet) { saved.Relays[0].Operator = former })
+		connects() // The link is newer than the wallet.
+		cfg.Private.Relay.Operator = former
+		connects() // It is older.
+	})
 }

@@ -61,8 +61,6 @@ type Wallet struct {
 	// Own and Friend are the relays of the parked identity, and of the last private link that was left.
 	// While the gateways are blocked they could not be found again.
 	Own, Friend Shelved
-	// LinkOperator is the one that the last private link named.
-	LinkOperator record.Key
 }
 
 // HoldsNothing reports whether its network has given it no identity, voucher or relay.
@@ -200,17 +198,20 @@ func Remember(relays []record.Relay) (list []Relay) {
 	return list
 }
 
-// AddRelay adds the relay that a private link names. One that is known takes the link's operator,
-// unless the link is the one that it was last opened with, and so may be older than a registration.
-func (w *Wallet) AddRelay(r record.PrivateRelay) {
-	if i := slices.IndexFunc(w.Relays, func(known Relay) bool { return known.Key == r.Key }); i < 0 {
-		kept := slices.Clone(w.Relays[:min(len(w.Relays), MaxRelays-1)])
-		w.Relays = append(kept, Relay{Key: r.Key, Operator: r.Operator, Contact: r.Contact, ExtraRTT: assumedExtraRTT})
-	} else if r.Operator != w.LinkOperator {
-		w.Relays = slices.Clone(w.Relays)
-		w.Relays[i].Operator = r.Operator
+// AddRelay adds the relay that a private link names, unless it is known.
+func (p *Paths) AddRelay(r record.PrivateRelay) {
+	if !slices.ContainsFunc(p.Relays, func(known Relay) bool { return known.Key == r.Key }) {
+		kept := slices.Clone(p.Relays[:min(len(p.Relays), MaxRelays-1)])
+		p.Relays = append(kept, Relay{Key: r.Key, Operator: r.Operator, Contact: r.Contact, ExtraRTT: assumedExtraRTT})
 	}
-	w.LinkOperator = r.Operator
+}
+
+// SetOperator notes that a relay has been seen to lead to another operator.
+func (p *Paths) SetOperator(relay, operator record.Key) {
+	p.Relays = slices.Clone(p.Relays)
+	if i := slices.IndexFunc(p.Relays, func(known Relay) bool { return known.Key == relay }); i >= 0 {
+		p.Relays[i].Operator = operator
+	}
 }
 
 // Renewed returns r with the contact from o, another registration of the same relay, if o is the newer.
@@ -263,9 +264,6 @@ func (w *Wallet) Code(c *wire.Codec) {
 		wire.List(c, &w.Fronts, record.MaxGateways)
 		wire.List(c, &w.Ways, gatewayhttp.MaxWorked)
 		c.Bool(&w.Frozen)
-	}
-	if !c.Before(2) && c.More() {
-		w.LinkOperator.Code(c)
 	}
 }
 
