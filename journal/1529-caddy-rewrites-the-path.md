@@ -10,6 +10,8 @@
 
 **Fix.** The lines match `{http.request.orig_uri.path}`. They then put that path back: left as `try_files` made it, it drew a 400. The matcher is named after the path, so that one site can have two relays.
 
+**What failed.** That block alone broke sites with `handle /*`, which Caddy sorts before a named matcher, as an independent model's test of the fix showed. So the plain block is printed too (`TestCaddysLinesWorkInASiteThatHandlesEveryPath`). A site with both `handle /*` and a `try_files` outside it was not tried.
+
 **Cost.** None. Lines that work already need no change.
 
 **Test.** `TestCaddysLinesWorkInASiteThatRewritesPaths`.

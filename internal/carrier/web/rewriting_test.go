@@ -16,6 +16,15 @@ import (
 )
 
 func TestCaddysLinesWorkInASiteThatRewritesPaths(t *testing.T) {
+	tryCaddysLines(t, "try_files {path} /index.html\nfile_server")
+}
+
+func TestCaddysLinesWorkInASiteThatHandlesEveryPath(t *testing.T) {
+	tryCaddysLines(t, "handle /* {\nfile_server\n}")
+	tryCaddysLines(t, "handle_path /* {\ntry_files {path} /index.html\nfile_server\n}")
+}
+
+func tryCaddysLines(t *testing.T, site string) {
 	if _, err := exec.LookPath("caddy"); err != nil {
 		t.Skip("install caddy to run this test")
 	}
@@ -23,7 +32,7 @@ func TestCaddysLinesWorkInASiteThatRewritesPaths(t *testing.T) {
 	defer relay.Close()
 	dir, addr := t.TempDir(), unusedAddr()
 	lines := regexp.MustCompile(`(?s)# For a relay behind your own Caddy.*`).FindString(relaysite.Lines("/secret", relay.Listener.Addr().String()))
-	config := fmt.Sprintf("{\nadmin off\n}\nhttp://%v {\nbind %v\ntry_files {path} /index.html\nfile_server\n%s\n}\n", addr, addr.Addr(), lines)
+	config := fmt.Sprintf("{\nadmin off\n}\nhttp://%v {\nbind %v\n%s\n%s\n}\n", addr, addr.Addr(), site, lines)
 	for name, text := range map[string]string{"Caddyfile": config, "index.html": "the site"} {
 		if err := os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600); err != nil {
 			t.Fatal(err)
