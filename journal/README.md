@@ -771,6 +771,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1213](1213-a-closed-homes-standby.md) a newcomer learnt a closed home's standby.
 - [1214](1214-a-keys-negative.md) a key's negative passed for the identity.
 - [1215](1215-a-snapshot-on-a-slow-line.md) a member on a slow line never got its snapshot.
+- [1216](1216-expired-registrations-in-starved-runs.md) expired registrations in starved runs were not seen again.
 - [1221](1221-a-timer-for-a-silent-portal.md) A timer for a silent portal.
 - [1222](1222-mistaken-payments-were-only-counted.md) Mistaken payments were only counted.
 - [1223](1223-faults-that-excused-too-much.md) Mild faults excused waits and successors.
