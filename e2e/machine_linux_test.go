@@ -156,6 +156,17 @@ func TestNoOtherFilterOpensTheTUNUnnoticed(t *testing.T) {
 	r.sawNothing()
 }
 
+func TestALineWithAnIngressQdiscStaysClosed(t *testing.T) {
+	tier.Slow(t)
+	knownbug.Open(t, 1779, "own address")
+	r := newCarriedResident(t)
+	r.kill()
+	r.shell(r.inside, reloadFirewall+"; "+tidyFilters+"; tc qdisc add dev line ingress")
+	if r.curl("--max-time", "20", "--interface", "10.0.0.2", "http://"+site4) == "10.0.0.2" {
+		t.Error("the site saw the machine's own address")
+	}
+}
+
 // A restart is imitated: the kernel forgets all that it was told, and the disk stays.
 func TestAMachineStaysOfflineAfterARestart(t *testing.T) {
 	tier.Slow(t)

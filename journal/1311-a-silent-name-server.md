@@ -4,7 +4,7 @@ An independent model's check against outside systems found it. One silent name s
 
 **Cause.** Go's resolver begins each lookup at the first name server, and waits 5 s for it. Callers give up sooner.
 
-**Fix.** After half a second of silence the next server is asked too, and is then asked first. Only a good answer of its is taken, so that a quick refusal cannot beat a slow answer.
+**Fix.** After half a second of silence the next server is asked too, and is then asked first. Only an answer with records is taken from it, so that a quick refusal cannot beat a slow answer. The first fix took any success, and an independent model's test of it showed a referral keeping a newcomer offline.
 
 **Cost.** A slow query reaches more of the machine's name servers.
 

@@ -969,6 +969,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1776](1776-invite-and-the-cap.md) Invite and the cap.
 - [1777](1777-a-login-of-the-same-user.md) A login of the same user (bug 480).
 - [1778](1778-a-filter-before-the-seal.md) A filter before the seal.
+- [1779](1779-a-qdisc-in-the-seals-place.md) A qdisc in the seal's place.
 - [1811](1811-notices-that-outlived-a-cut.md) A test's cut delivered notices that it should have lost.
 
 ## Old words

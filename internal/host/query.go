@@ -63,9 +63,15 @@ func (q *query) ask(server netip.AddrPort, question []byte) {
 	}
 }
 
+// isGood reports whether an answer has records, or had too many. An empty one may only be a referral.
 func isGood(answer []byte) bool {
-	head, err := new(dnsmessage.Parser).Start(answer)
-	return err == nil && head.Response && head.RCode == dnsmessage.RCodeSuccess
+	var p dnsmessage.Parser
+	head, err := p.Start(answer)
+	if err != nil || !head.Response || head.RCode != dnsmessage.RCodeSuccess || p.SkipAllQuestions() != nil {
+		return false
+	}
+	_, err = p.AnswerHeader()
+	return err == nil || head.Truncated
 }
 
 func (q *query) Read(p []byte) (int, error) {

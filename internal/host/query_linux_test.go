@@ -12,6 +12,8 @@ import (
 	"example.com/hopscotch/internal/host/hosttest"
 )
 
+const referral dnsmessage.RCode = 100 // stands for success with no answer
+
 // startNameServer starts one that gives every query this code after a delay.
 func startNameServer(t *testing.T, delay time.Duration, code dnsmessage.RCode) netip.Addr {
 	ip := hosttest.Loopback()
@@ -29,6 +31,9 @@ func startNameServer(t *testing.T, delay time.Duration, code dnsmessage.RCode) n
 			}
 			m.Response, m.RecursionAvailable, m.RCode = true, true, code
 			m.Answers = []dnsmessage.Resource{{Header: dnsmessage.ResourceHeader{Name: m.Questions[0].Name, Class: dnsmessage.ClassINET}, Body: &dnsmessage.TXTResource{TXT: []string{"here"}}}}
+			if code == referral {
+				m.RCode, m.RecursionAvailable, m.Answers = 0, false, nil
+			}
 			answer, _ := m.Pack()
 			socket.WriteTo(answer, from)
 		}
@@ -40,6 +45,7 @@ func TestASilentNameServerDoesNotHideTheNext(t *testing.T) {
 	for name, servers := range map[string][]netip.Addr{
 		"silent, then sound":   {startNameServer(t, time.Hour, 0), startNameServer(t, 0, 0)},
 		"slow, then refusing":  {startNameServer(t, 2*nextServerAfter, 0), startNameServer(t, 0, dnsmessage.RCodeRefused)},
+		"slow, then lame":      {startNameServer(t, 2*nextServerAfter, 0), startNameServer(t, 0, referral)},
 		"refusing, then sound": {startNameServer(t, 0, dnsmessage.RCodeRefused), startNameServer(t, 0, 0)},
 	} {
 		h := &Host{VPN: &VPN{Protect: func(uintptr) error { return nil }, NameServers: func() []netip.Addr { return servers }}}

@@ -111,7 +111,8 @@ func (p Proxy) login(conn *bufferedConn) bool {
 		}
 		head = append(head, b)
 	}
-	r, err := http.ReadRequest(bufio.NewReader(bytes.NewReader(head)))
+	parsable := bytes.ReplaceAll(head, []byte("%"), []byte("_")) // see holdFirstLine
+	r, err := http.ReadRequest(bufio.NewReader(bytes.NewReader(parsable)))
 	if err != nil {
 		return false
 	}

@@ -59,7 +59,7 @@ func (s *headScanner) endLine(line string) {
 		status = strings.TrimSpace(status)
 		s.ended = !strings.HasPrefix(status, "1") || strings.HasPrefix(status, "101") // Another head follows any other 1xx.
 		s.first, s.coded = "", s.coded && s.ended
-	case strings.EqualFold(name, "Transfer-Encoding") && !strings.EqualFold(strings.TrimSpace(value), "identity"):
+	case strings.EqualFold(strings.TrimRight(name, " \t"), "Transfer-Encoding") && !strings.EqualFold(strings.TrimSpace(value), "identity"):
 		s.coded = true
 	}
 }

@@ -160,3 +160,21 @@ func TestAnAssociationBelongsToThePortThatItNames(t *testing.T) {
 		t.Error("another program took the association")
 	}
 }
+
+func TestASpaceHidesNoCodingOfHTTP10(t *testing.T) {
+	if response, body, _ := fetchFrom(t, "/", "HTTP/1.0 200 OK\r\nTransfer-Encoding : chunked\r\nContent-Length: 5\r\n\r\n0\r\n\r\n"); response.StatusCode != http.StatusBadGateway {
+		t.Errorf("got %s and %q", response.Status, body)
+	}
+}
+
+func TestALoginMayHaveABarePercentSign(t *testing.T) {
+	addr := serve(t, Proxy{Password: "p", Dial: toSite(t, func(conn net.Conn) {
+		conn.Read(make([]byte, 4096))
+		io.WriteString(conn, "HTTP/1.1 204 No Content\r\n\r\n")
+		io.Copy(io.Discard, conn)
+	})})
+	program := dialProxy(t, addr, "GET http://site.invalid/100% HTTP/1.1\r\nHost: x\r\nProxy-Authorization: Basic dTpw\r\n\r\n")
+	if answer, err := http.ReadResponse(bufio.NewReader(program), nil); err != nil || answer.StatusCode != http.StatusNoContent {
+		t.Errorf("got %v, %v", answer, err)
+	}
+}

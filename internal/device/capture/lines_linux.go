@@ -27,13 +27,13 @@ func findLines() (lines []int, err error) {
 	return slices.Compact(lines), err
 }
 
-// leadsOut reports whether a route is for public addresses, and has a router or is wider than any one network.
+// leadsOut reports whether a route is for public addresses, and is wider than any network of guests.
 func leadsOut(route netlink.Route) bool {
 	if route.Type != unix.RTN_UNICAST || route.Table == routeTable {
 		return false
 	}
 	to, err := netip.ParsePrefix(route.Dst.String())
-	return err == nil && !isPrivate(to) && (to.Bits() < 8 || route.Gw != nil || route.Via != nil || len(route.MultiPath) > 0)
+	return err == nil && !isPrivate(to) && !to.Addr().IsMulticast() && to.Bits() <= 8
 }
 
 // waysOut returns the interfaces by which a frame can leave the machine: lines, the ports of those that are bridges, and all hardware.
