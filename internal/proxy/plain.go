@@ -66,6 +66,10 @@ func (p Proxy) forward(ctx context.Context, program *programConn, origins http.R
 		Rewrite: func(r *httputil.ProxyRequest) {
 			keepTarget(r, program.barePath)
 			keepForwarded(r)
+			if r.Out.Header.Get("Upgrade") == "h2c" { // Its settings were for this hop, and without them the request would be faulty.
+				r.Out.Header.Del("Connection")
+				r.Out.Header.Del("Upgrade")
+			}
 			maps.Copy(body.trailer, r.Out.Trailer)
 			r.Out.Trailer = body.trailer
 		},

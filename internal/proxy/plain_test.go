@@ -137,6 +137,7 @@ func TestAPlainRequestIsNotAltered(t *testing.T) {
 		{"/", "Forwarded: for=a\r\nX-Forwarded-For: b\r\n\r\n", "/ map[Forwarded:[for=a] X-Forwarded-For:[b]]  map[]"},
 		{"/", "Connection: keep-alive, x-forwarded-for\r\nX-Forwarded-For: b\r\n\r\n", "/ map[]  map[]"},
 		{"/", "Trailer: X-Sum\r\n" + chunked, "/ map[] hi map[X-Sum:[7]]"},
+		{"/", "Connection: Upgrade, HTTP2-Settings\r\nUpgrade: h2c\r\nHTTP2-Settings: AAMAAABk\r\n" + chunked, "/ map[] hi map[X-Sum:[7]]"},
 		{"/", chunked, "/ map[] hi map[X-Sum:[7]]"},
 	} {
 		conn := dialProxy(t, addr, "DELETE http://site.invalid"+c.target+" HTTP/1.1\r\nHost: x\r\n"+c.rest)
