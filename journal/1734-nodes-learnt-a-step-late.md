@@ -8,6 +8,6 @@
 
 **Fix.** A node that has had a lookup pings one member every 10 s. If that one is well ahead it asks them all, within its budget of doubts. A time in each lookup would have marked its client.
 
-**Cost.** One connection to the council for each busy node in 10 s. Lookups are still refused for about that long.
+**Cost.** One connection to the council for each busy node in 10 s. Lookups can still be refused for about that long: 6 s, when that run was repeated.
 
 **Test.** `TestANodeThatOnlyHasLookupsFollowsAStepOfTheTime`.
