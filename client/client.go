@@ -54,7 +54,7 @@ type Config struct {
 	LookupIP  func(ctx context.Context, network, name string) ([]netip.Addr, error)
 	// OnlyIPv4, if set, reports whether Dial now cannot reach IPv6. The Client then buys
 	// no relay that needs it. It must not block. Without Dial, the system's routes tell.
-	// With Dial and without this, it buys such a relay only once Dial has connected over IPv6.
+	// With Dial and without this, it buys such a relay only if Dial has connected over IPv6, or after five minutes without another.
 	OnlyIPv4 func() bool
 	// Now, if not nil, replaces the device's clock.
 	Now func() time.Time

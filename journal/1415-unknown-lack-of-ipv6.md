@@ -8,7 +8,9 @@
 
 **Fix.** Such a client avoids IPv6, unless it has connected over that on this network. It still dials a relay on IPv6 that it has already.
 
-**Cost.** Users of a proxy get only relays on IPv4. In a network that has none they wait, and keep their vouchers.
+**Cost.** Users of a proxy wait five minutes in a network that has no relay on IPv4 to give.
+
+**A fault of the fix,** found by an independent model's test of it: at first they waited for ever, though their proxy had IPv6. Now this doubt ends as any other does, so one whose proxy lacks IPv6 can then still lose a voucher (`TestDoubtAboutIPv6TrapsNobody`).
 
 **Still open.** A route for IPv6 is believed, though it may lead nowhere. A client may try only its fronts, so to demand proof would leave every relay on IPv6 idle wherever the fronts have only IPv4.
 

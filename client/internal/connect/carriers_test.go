@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/hopscotch/client/internal/connect"
 	"example.com/hopscotch/client/internal/connect/machine"
@@ -15,6 +16,7 @@ import (
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/testbed/fakeclock"
 	"example.com/hopscotch/internal/testbed/tier"
 )
@@ -115,6 +117,30 @@ func TestMovesSlowDownWhenFreshRelaysFailAlike(t *testing.T) {
 			}
 			s.Close()
 			w.wantHomes(4)
+		}
+	})
+}
+
+// The network's relays all have only IPv6, and the client cannot tell whether its Dial reaches that.
+func TestDoubtAboutIPv6TrapsNobody(t *testing.T) {
+	t.Parallel()
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.with(func() {
+			w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
+				var r message.HomeRequest
+				if req.Kind == message.KindHome && req.Decode(&r) == nil && slices.Contains(r.Avoid, message.AvoidIPv6) {
+					none := message.NoHomeYet(10 * time.Second)
+					reply.Status, reply.RetryAfter, reply.Body = none.Status, none.RetryAfter, none.Body
+				}
+				return reply
+			}
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), timing.DoubtBound+3*time.Minute)
+		defer cancel()
+		began := time.Now()
+		if err := w.open(new(disk), 0).Connect(ctx); err != nil || time.Since(began) < timing.DoubtBound {
+			t.Errorf("after %v it ended with %v", time.Since(began), err)
 		}
 	})
 }

@@ -102,6 +102,7 @@ type Client struct {
 
 	driver
 	needsMoreEffort  bool                 // the council has no home for vouchers of the effort that the client has
+	refusedSince     time.Time            // when the council began to have no home for it; zero once it has one
 	invitationEffort int                  // of the voucher that Invite is waiting for, or 0
 	unspent          map[record.Seed]bool // spares that this run began and has not offered, by their seeds
 	drawn            record.Seed          // of the last puzzle that this run began

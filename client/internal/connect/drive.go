@@ -21,6 +21,7 @@ import (
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/reach"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/tunnel"
 )
 
@@ -132,6 +133,9 @@ func (c *Client) step(event machine.Event) {
 	}
 	c.alarm.Reset(time.Until(next))
 	c.needsMoreEffort = c.needsMoreEffort && !c.view.Sound
+	if c.view.Sound {
+		c.refusedSince = time.Time{}
+	}
 }
 
 func (c *Client) do(action machine.Action, spare *wallet.Spare) {
@@ -221,8 +225,10 @@ func (c *Client) hasOnlyIPv4() bool {
 }
 
 // mayLackIPv6 is also true if it cannot tell. That mistake costs some choice, and the other a voucher.
+// But that doubt has its bound too, or a network whose relays are all on IPv6 would never seat it.
 func (c *Client) mayLackIPv6() bool {
-	return c.hasOnlyIPv4() || !c.servers.Line().ReachedIPv6() && !c.cfg.Host.KnowsItsRoutes()
+	patient := c.refusedSince.IsZero() || time.Since(c.refusedSince) < timing.DoubtBound
+	return c.hasOnlyIPv4() || patient && !c.servers.Line().ReachedIPv6() && !c.cfg.Host.KnowsItsRoutes()
 }
 
 // avoid returns the ways to avoid: those of the carriers, and udp and IPv6 if this machine cannot use them. It leaves room for two more.

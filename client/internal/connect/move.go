@@ -77,6 +77,9 @@ func (c *Client) move(ctx context.Context, id machine.ID, req discover.HomeReque
 	}
 	c.update(func() {
 		f := failure(err)
+		if f != nil && f.Reason == string(discover.NoHome) && c.refusedSince.IsZero() {
+			c.refusedSince = time.Now()
+		}
 		switch {
 		case f == nil:
 			c.moved(*req.Offer, answer)
@@ -135,5 +138,6 @@ func (c *Client) moved(spent wallet.Spare, answer discover.Answer) {
 	c.dropSpare(spent)
 	w.Climb.Moved(c.servers.Epoch(), c.effortOf(spent))
 	w.Identity, w.Offered, w.SpareDue, c.needsMoreEffort = answer.Identity, record.Key{}, c.nextSpareTime(), false
+	c.refusedSince = time.Time{}
 	c.step(machine.Moved{Relays: wallet.Remember(answer.Relays)})
 }
