@@ -89,8 +89,8 @@ func (p *Progress) Check() (moved, waiting bool) {
 func Join(a, b net.Conn) error {
 	var moved atomic.Bool
 	ended := make(chan ending, 2)
-	go func() { ended <- copyOneWay(a, b, a.Write, &moved, stallCheck) }()
-	go func() { ended <- copyOneWay(b, a, writerFor(b, a), &moved, leftStall) }()
+	go func() { ended <- copyOneWay(a, b, a.Write, &moved, leftStall) }()
+	go func() { ended <- copyOneWay(b, a, writerFor(b, a), &moved, stallCheck) }()
 	defer a.Close()
 	defer b.Close()
 

@@ -30,3 +30,25 @@ func TestAClosedConnectionFreesARelaysMemory(t *testing.T) {
 		}
 	})
 }
+
+// An unreadEnd holds bytes that are never taken.
+type unreadEnd struct{ net.Conn }
+
+func (unreadEnd) Flush(patience time.Duration) { time.Sleep(patience) }
+
+func TestAResetWaitsLongForAProgramAndBrieflyForASite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for want, join := range map[time.Duration]func(unread, failed net.Conn) error{
+			time.Hour:       tunnel.Join,
+			5 * time.Second: func(site, program net.Conn) error { return tunnel.Join(program, site) },
+		} {
+			unread, _ := net.Pipe()
+			failed, _ := net.Pipe()
+			failed.Close()
+			began := time.Now()
+			if join(unreadEnd{unread}, failed); time.Since(began) != want {
+				t.Errorf("it waited %v, want %v", time.Since(began), want)
+			}
+		}
+	})
+}
