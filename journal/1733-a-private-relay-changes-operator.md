@@ -6,10 +6,10 @@
 
 **Cause.** A link added nothing to a relay whose key was known.
 
-**Fix.** If the link and the wallet disagree, the client first dials the relay for the link's operator. It changes the wallet only if that operator answers.
+**Fix.** If the link and the wallet disagree, the client dials the relay for both operators, until either answers. The wallet changes with the next registration.
 
-**What failed.** The wallet first remembered the last link's operator, and believed any other. An upgraded wallet remembered none, so an old link undid a later registration. An independent model's test of the fix showed that.
+**What failed.** The wallet first remembered the last link's operator, and believed any other. An upgraded wallet remembered none, so an old link undid a later registration. An independent model's test of the fix showed that. One try of 5 s before the start then failed on a line with a round trip of 1 s.
 
-**Cost.** 5 s at each start with such an old link, until the friend is given the new one.
+**Cost.** Those further dials, at each start while the two disagree.
 
 **Test.** `TestAPrivateLinkWithANewOperatorNeedsNoFront`.

@@ -102,16 +102,37 @@ func (c *Client) learnPrivateOperator() {
 	}
 }
 
-// settlePrivateOperator asks a known relay, if its link names another operator than the wallet does. Either may be the older.
+// settlePrivateOperator is for a link that names another operator than the wallet has for its relay. Either
+// may be the older. So while the wallet's is dialled as usual, it tries the link's, until either answers.
 func (c *Client) settlePrivateOperator() {
-	link := c.cfg.Private
-	differs := func(r wallet.Relay) bool { return r.Key == link.Relay.Key && r.Operator != link.Relay.Operator }
-	if link == nil || link.Relay == nil || !slices.ContainsFunc(c.snapshot().Relays, differs) || !c.isOperator(link.Relay.Operator) {
+	link, known := c.cfg.Private, c.snapshot().Relays
+	if link == nil || link.Relay == nil || !c.isOperator(link.Relay.Operator) {
 		return
 	}
-	if c.askPrivateRelay(c.ctx, func(context.Context) bool { return true }) != nil {
-		c.update(func() { c.wallet.SetOperator(link.Relay.Key, link.Relay.Operator) })
+	i := slices.IndexFunc(known, func(r wallet.Relay) bool { return r.Key == link.Relay.Key && r.Operator != link.Relay.Operator })
+	if i < 0 {
+		return
 	}
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	c.wg.Go(func() {
+		defer cancel()
+		c.await(ctx, c.onRelay)
+	})
+	for pause := time.Duration(0); host.Sleep(ctx, pause); pause = min(pause+privateFirst, time.Minute) {
+		if c.askPrivateRelay(ctx, func(context.Context) bool { return false }) != nil {
+			c.outdated.Store(&known[i])
+			return
+		}
+	}
+}
+
+// operatorOf returns the one that a relay leads to.
+func (c *Client) operatorOf(relay wallet.Relay) record.Key {
+	if old := c.outdated.Load(); old != nil && old.Key == relay.Key && old.Operator == relay.Operator {
+		return c.cfg.Private.Relay.Operator
+	}
+	return relay.Operator
 }
 
 func (c *Client) isOperator(key record.Key) bool {

@@ -68,6 +68,8 @@ var ErrClosed = errors.New("the client is closed")
 
 // A Client is one user of a network. It is safe for concurrent use.
 type Client struct {
+	outdated atomic.Pointer[wallet.Relay] // see settlePrivateOperator
+
 	cfg        Config
 	clock      *host.Clock
 	tunnel     *tunnel.Client

@@ -41,7 +41,6 @@ type driver struct {
 func (c *Client) run() {
 	if c.servers != nil {
 		c.learnPrivateOperator()
-		c.settlePrivateOperator()
 	}
 	if !c.bootstrap() {
 		return
@@ -60,6 +59,7 @@ func (c *Client) run() {
 	c.wg.Go(c.solvePuzzles)
 	c.wg.Go(c.keepFresh)
 	c.wg.Go(c.followBulletins)
+	c.wg.Go(c.settlePrivateOperator)
 	c.wg.Go(c.keepPasses)
 	c.wg.Go(c.keepClaiming)
 	c.wg.Go(c.sleepWhenIdle)
@@ -301,7 +301,7 @@ var errRemoved = errors.New("the relay's operator has been removed")
 // dialRelay dials through the line's meter, and timestamps the handshake by the network's clock.
 // If the relay is behind NAT, reached is also given ReachedNothing, once there is a hole.
 func (c *Client) dialRelay(ctx context.Context, relay wallet.Relay, attempt int, guess freezeGuess, reached func(tunnel.Stage)) (*tunnel.Conn, error) {
-	if c.servers.Network().Removed(relay.Operator) {
+	if relay.Operator = c.operatorOf(relay); c.servers.Network().Removed(relay.Operator) {
 		return nil, errRemoved
 	}
 	dialer := carrier.Dialer{Sockets: c.cfg.Host.Sockets(), Now: c.clock.Now, Span: c.clock.Span, Attempt: attempt}

@@ -43,7 +43,8 @@ func TestAPrivateLinkWithANewOperatorNeedsNoFront(t *testing.T) {
 		connects()
 		former := recordtest.Seed("operator").Signer().Key()
 		d.edit(t, func(saved *wallet.Wallet) { saved.Relays[0].Operator = former })
-		connects() // The link is newer than the wallet.
+		connects()                                                                      // The link is newer than the wallet.
+		d.edit(t, func(saved *wallet.Wallet) { saved.Relays[0].Operator = heir.Key() }) // as from a registration
 		cfg.Private.Relay.Operator = former
 		connects() // It is older.
 	})

@@ -206,14 +206,6 @@ func (p *Paths) AddRelay(r record.PrivateRelay) {
 	}
 }
 
-// SetOperator notes that a relay has been seen to lead to another operator.
-func (p *Paths) SetOperator(relay, operator record.Key) {
-	p.Relays = slices.Clone(p.Relays)
-	if i := slices.IndexFunc(p.Relays, func(known Relay) bool { return known.Key == relay }); i >= 0 {
-		p.Relays[i].Operator = operator
-	}
-}
-
 // Renewed returns r with the contact from o, another registration of the same relay, if o is the newer.
 func (r Relay) Renewed(o Relay) Relay {
 	if o.Seen.After(r.Seen) {
