@@ -19,4 +19,10 @@ func TestALoneServerTakesOthersNodesOnceItIsAmended(t *testing.T) {
 			t.Errorf("%+v: %v", c, x.MayAttest(stranger))
 		}
 	}
+	cheaper := x.rosterOf(1)
+	cheaper.Params.MinNodes = 1
+	cheaper.Params.ClientEffort--
+	if x.settle(approving(cheaper), 1); x.MayAttest(stranger) != ErrNodesClosed {
+		t.Error("a lower price for clients has let strangers' nodes in")
+	}
 }

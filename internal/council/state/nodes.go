@@ -101,7 +101,8 @@ func (s *State) Admissible(peer record.Peer) error {
 // So once it has opened it takes nodes only at the addresses of its members and its nodes.
 func (s *State) MayAttest(peer record.Peer) error {
 	roster := s.network.Roster()
-	lone := len(roster.Members) == 1 && roster.Params.MinNodes == 1 && roster.Params.NodeEffort <= roster.Params.ClientEffort
+	cheap := max(roster.Params.ClientEffort, s.network.Rosters(0)[0].Params.ClientEffort)
+	lone := len(roster.Members) == 1 && roster.Params.MinNodes == 1 && roster.Params.NodeEffort <= cheap
 	if !lone || len(s.directories) == 0 || s.nodes[peer.Key] != nil {
 		return s.Admissible(peer)
 	}
