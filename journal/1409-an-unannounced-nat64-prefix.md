@@ -6,7 +6,7 @@
 
 **Fix,** in part. The exit refuses any IPv6 address that has a private IPv4 one in one of RFC 6052's six forms. Until the name server has first answered, it ignores the bytes that should be zero.
 
-**Cost.** By arithmetic, about one in a hundred of the addresses whose ninth byte is zero and whose last four are random is refused wrongly. Such a site is still reached at its other addresses.
+**Cost.** By arithmetic, about one in a hundred of the addresses whose ninth byte is zero and whose last four are random is refused wrongly. So is a bare prefix that reads as a private address, such as 2001:db8:7f::. Such a site is still reached at its other addresses.
 
 **Open.** A translator with a shorter prefix may ignore the suffix. Refusing those forms for good would shut out whole providers' blocks. Nor can the exit know of a public address that a router forwards to it; that was not tested.
 

@@ -1,7 +1,7 @@
 package relay
 
 // A portal learns the address of each relay that dials it, even in vain. So a relay keeps to a circle of a few.
-// When all of those fail, the fault is usually its own, or one that every portal shares. So it dials no stranger while
+// When all of those fail, the fault is usually its own, or one that every portal shares. So it dials one stranger at most while
 // portals tell it that they are sound, and otherwise only as many as the length of the outage allows: see [choice.Beyond].
 // Whichever it is dialling as a dead line returns will see it, so it dials each once, and just after the circle has failed again.
 
@@ -34,12 +34,13 @@ const (
 // A search is for a portal that will do. It lasts until one does, whichever doors and addresses the relay tries meanwhile.
 type search struct {
 	*relay
-	met     []string             // strangers that have answered
-	dialled map[string]time.Time // when each stranger last was
-	began   time.Time            // the first of the rounds that have failed with no sign that the fault is the relay's
-	widened time.Time            // when a stranger was last dialled, or else began
-	heard   bool                 // the circle answered its last call
-	sound   sync.Map             // by enroller, the time.Time of its last answer, if that was [uplink.Decision.Sound]
+	met       []string             // strangers that have answered
+	dialled   map[string]time.Time // when each stranger last was
+	began     time.Time            // the first of the rounds that have failed with no sign that the fault is the relay's
+	widened   time.Time            // when a stranger was last dialled, or else began
+	heard     bool                 // the circle answered its last call
+	attaching bool                 // it has a token, so what fails may be the paths to a few ingresses
+	sound     sync.Map             // by enroller, the time.Time of its last answer, if that was [uplink.Decision.Sound]
 }
 
 func (r *relay) endSearch() { r.search = &search{relay: r, dialled: map[string]time.Time{}} }
@@ -53,14 +54,14 @@ func (s *search) note(enroller string, sound bool) {
 	}
 }
 
-func (s *search) faultIsOwn() bool {
-	sound := 0
-	for _, when := range s.sound.Range {
-		if time.Since(when.(time.Time)) < testimonyLife {
-			sound++
+// soundOf counts those of some enrollers that have lately said that they are sound.
+func (s *search) soundOf(enrollers []string) (n int) {
+	for _, enroller := range enrollers {
+		if when, ok := s.sound.Load(enroller); ok && time.Since(when.(time.Time)) < testimonyLife {
+			n++
 		}
 	}
-	return sound >= witnesses
+	return n
 }
 
 // circle returns the enrollers that the relay may dial at will: its present one first, and then its first few by rank.
@@ -90,7 +91,9 @@ func (s *search) round() []string {
 // widen follows a round in which all of them failed. It may add a stranger, and reports whether it has.
 func (s *search) widen(ctx context.Context) bool {
 	rest := without(s.ranking().All(), s.circle()...)
-	if len(without(rest, s.met...)) == 0 || s.faultIsOwn() {
+	vouched := s.soundOf(s.round()) >= witnesses
+	faultIsOwn := vouched && (!s.attaching || s.soundOf(s.met) > 0)
+	if len(without(rest, s.met...)) == 0 || faultIsOwn {
 		s.began, s.heard = time.Time{}, false
 		return false
 	}
@@ -102,7 +105,11 @@ func (s *search) widen(ctx context.Context) bool {
 	if s.heard = heard; heard && !heardBefore {
 		return false
 	}
-	allowed := without(rest[:min(len(rest), choice.Beyond(time.Since(s.began), lineWorks))], s.met...)
+	beyond := min(len(rest), choice.Beyond(time.Since(s.began), lineWorks))
+	if vouched && !lineWorks { // The line may be losing most packets.
+		beyond = min(beyond, 1)
+	}
+	allowed := without(rest[:beyond], s.met...)
 	if len(allowed) == 0 {
 		return false
 	}

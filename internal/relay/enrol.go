@@ -117,6 +117,7 @@ var (
 // itself, so no other is asked until every door has had its time. The fault may then be the enrollers'.
 func (in *instance) enrol(ctx context.Context) error {
 	application := in.application()
+	in.search.attaching = false
 	for retry, began := new(backoff), time.Now(); ctx.Err() == nil; {
 		var failures error
 		overdue := time.Since(began) > closedAfter || in.Carrier == kinds.Punched

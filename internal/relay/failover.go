@@ -102,6 +102,7 @@ func (in *instance) stayAttached(ctx context.Context) error {
 		if a.shaky && !a.hasLasted() {
 			a.letDown = append(without(a.letDown, a.portal.enroller), a.portal.enroller)
 		}
+		in.search.attaching = true
 		switch err := a.attach(ctx, a.uplink, a.candidates(in.search.round()), uplink.Attach{}); {
 		case errors.Is(err, errAddressChanged):
 			return err

@@ -64,7 +64,11 @@ func TestARelayThatIsSetUpWronglyKeepsToItsCircle(t *testing.T) {
 		run(t, name, eightPortals, func(w *testbed.World) {
 			var dialled dials
 			startWatchedRelay(w, func(cfg *relay.Config) { fault(w, cfg); dialled.watch(cfg) })
-			if time.Sleep(3 * time.Minute); dialled.count() != choice.Few {
+			want := choice.Few
+			if name == "its firewall rejects the ingresses" {
+				want++ // Only one more can tell that from cut paths to those three.
+			}
+			if time.Sleep(3 * time.Minute); dialled.count() != want {
 				w.T.Errorf("it dialled %d portals", dialled.count())
 			}
 		})
@@ -183,6 +187,23 @@ func TestALineThatOnlySendsForMinutesShowsItsRelayToNoMorePortals(t *testing.T) 
 		oneWay(w, r)
 		if time.Sleep(2 * time.Minute); dialled.count() > before {
 			w.T.Errorf("it had dialled %d portals, and has now dialled %d", before, dialled.count())
+		}
+	})
+}
+
+func TestARelayThatIsCutOffFromItsCirclesIngressesGoesToOneMore(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	testbed.Run(t, eightPortals, func(w *testbed.World) {
+		r := startEnrolledRelay(w, nil)
+		own := r.seenBy()
+		w.Net.Impair(func(from, to netip.AddrPort) memnet.Fault {
+			isOwn := slices.ContainsFunc(own, func(portal *testbed.Server) bool { return portal.Addr.Addr() == to.Addr() })
+			return memnet.Fault{Drop: from.Addr() == r.Addr.Addr() && isOwn && to.Port() == 8443}
+		})
+		w.Await("it has moved", 45*time.Second, func() bool { return slices.ContainsFunc(w.Portals.But(own...), r.isAt) })
+		if more := r.seenBy().But(own...); len(more) != 1 {
+			w.T.Errorf("besides %v it was seen by %v", own, more)
 		}
 	})
 }

@@ -86,8 +86,8 @@ func mayLeadInside(ip netip.Addr, announced bool) bool {
 	rest := slices.Delete(b[:], 8, 9)
 	return slices.ContainsFunc([]int{4, 5, 6, 7, 8, 11}, func(at int) bool {
 		inner, exact := netip.AddrFrom4([4]byte(rest[at:])), len(bytes.Trim(rest[at+4:], "\x00")) == 0
-		// Many sites' addresses have bytes that read as 0/8, or as 224/3, and those lead to no machine.
-		return (exact || !announced) && 0 < rest[at] && rest[at] < 224 && !host.IsPublic(inner)
+		// Many sites' addresses have bytes that read as 0/8, 224/3 or 10.0.0.0, and those lead to no machine.
+		return (exact || !announced) && inner.As4() != [4]byte{10} && 0 < rest[at] && rest[at] < 224 && !host.IsPublic(inner)
 	})
 }
 

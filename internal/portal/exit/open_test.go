@@ -37,7 +37,7 @@ func TestWithABridgeNoStreamGoesStraightToAFront(t *testing.T) {
 func TestAnUnannouncedTranslatorLeadsToNoPrivateAddress(t *testing.T) {
 	for ip, reached := range map[string]bool{
 		"2001:db8:64::10.0.0.1": false, "2001:db8:64:0:0:1:127.0.0.1": false, "2001:db8:a00:1::": false, "2001:db8:1:2:c0:a800:100:0": false,
-		"2001:db8::1": true, "2001:db8:a00::8888": true, "2001:db8::192.0.2.1": true, "2001:db8::211:22ff:a33:4455": true,
+		"2001:db8::1": true, "2001:db8:a::": true, "2001:db8:a00::8888": true, "2001:db8::192.0.2.1": true, "2001:db8::211:22ff:a33:4455": true,
 	} {
 		if got := dialled(t, "["+ip+"]:80", func(*Exit) {}); (got != "") != reached {
 			t.Errorf("for %s it dialled %q", ip, got)
