@@ -17,6 +17,7 @@ import (
 	"example.com/hopscotch/internal/testbed"
 	"example.com/hopscotch/internal/testbed/memnet"
 	"example.com/hopscotch/internal/testbed/tier"
+	"example.com/hopscotch/internal/uplink"
 )
 
 func startEnrolledRelay(w *testbed.World, adjust func(*relay.Config)) *watchedRelay {
@@ -195,15 +196,39 @@ func TestARelayThatIsCutOffFromItsCirclesIngressesGoesToOneMore(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
 	testbed.Run(t, eightPortals, func(w *testbed.World) {
-		r := startEnrolledRelay(w, nil)
+		var dialled dials
+		r := startEnrolledRelay(w, dialled.watch)
 		own := r.seenBy()
+		dialled.Clear()
 		w.Net.Impair(func(from, to netip.AddrPort) memnet.Fault {
+			if to.Addr() == r.Addr.Addr() { // A relay stays with a portal that it still hears.
+				from, to = to, from
+			}
 			isOwn := slices.ContainsFunc(own, func(portal *testbed.Server) bool { return portal.Addr.Addr() == to.Addr() })
 			return memnet.Fault{Drop: from.Addr() == r.Addr.Addr() && isOwn && to.Port() == 8443}
 		})
-		w.Await("it has moved", 45*time.Second, func() bool { return slices.ContainsFunc(w.Portals.But(own...), r.isAt) })
+		w.T.Log("it noticed after", w.Await("it notices", time.Minute, func() bool { return dialled.count() > 0 }))
+		w.T.Log("it took", w.Await("it has moved", 20*time.Second, func() bool { return slices.ContainsFunc(w.Portals.But(own...), r.isAt) }))
 		if more := r.seenBy().But(own...); len(more) != 1 {
 			w.T.Errorf("besides %v it was seen by %v", own, more)
 		}
+	})
+}
+
+func TestARelaySoonFindsTheOnlyPortalThatHasPower(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	knownbug.Open(t, 1755, "in vain until it has moved")
+	testbed.Run(t, eightPortals, func(w *testbed.World) {
+		r := startEnrolledRelay(w, nil)
+		var listed []uplink.Portal
+		byEnroller := map[string]*testbed.Server{}
+		for _, portal := range w.Portals.But(r.seenBy()...) {
+			listed = append(listed, uplink.Portal{Key: portal.Seed.Signer().Key(), Enroller: portal.Addr.String()})
+			byEnroller[portal.Addr.String()] = portal
+		}
+		last := byEnroller[choice.Rank(r.Seed, listed, nil, nil).All()[len(listed)-1]]
+		w.Portals.But(last).PowerOff()
+		w.Await("it has moved", 3*time.Minute, func() bool { return r.isAt(last) })
 	})
 }
