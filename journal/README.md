@@ -785,6 +785,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1234](1234-a-line-that-dropped-showed-a-relay-to-more-portals.md) a line that dropped showed a relay to more portals.
 - [1469](1469-tests-that-miss-their-fault.md) Tests that can miss their fault.
 - [1641](1641-a-third-enroller-was-never-asked.md) a third enroller was never asked.
+- [1756](1756-four-ingresses-cut.md) four ingresses cut.
 - [1755](1755-slow-past-many-silent-portals.md) slow past many silent portals.
 - [1754](1754-a-new-address-on-the-lan.md) a new address on the LAN.
 - [1753](1753-a-closed-window-left-a-port-open.md) a closed window left a port open.
