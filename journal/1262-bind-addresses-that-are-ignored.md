@@ -8,4 +8,4 @@ An independent model's test of the client found it. `--bind` does not apply to n
 
 **Cost.** A bound client asks no name server of the other family. One on the machine itself still sends from whatever address it chooses.
 
-**Test.** `TestABoundClientSendsFromNoOtherAddress`, `TestEachFamilyHasItsOwnBindAddress`, `TestTorsBindAddressForIPv6IsHeeded`.
+**Test.** `TestABoundClientSendsFromNoOtherAddress`, `TestEachFamilyHasItsOwnBindAddress`, `TestTorsBindAddressForIPv6IsHeeded`. `TestALookupThroughAStubLeavesFromTheBoundAddress` is marked, and shows what remains.

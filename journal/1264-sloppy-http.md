@@ -6,4 +6,4 @@ An independent model's test of the client found it. The HTTP proxy drops a field
 
 **Fix.** The space is removed before the head is parsed. A path that cannot be parsed is set aside as its line is read, and sent to the site unchanged. In a pipelined request, that can be missed if a read ends inside its `http://`; it then gets a 400 as before.
 
-**Test.** `TestASpaceBeforeAFieldsColonIsRemoved`, `TestAPathWithABarePercentSignIsPassedOn`.
+**Test.** `TestASpaceBeforeAFieldsColonIsRemoved`, `TestAPathWithABarePercentSignIsPassedOn`. `TestAPipelinedBarePercentSignMayComeInPieces` is marked, and shows what remains.

@@ -10,4 +10,4 @@ That left a second cause, which the original script still showed: one flow to a 
 
 **Cost.** DNS may hold 128 of the client's 256 streams. Over 64 unanswered queries a second still make others wait.
 
-**Test.** `TestUnansweredQueriesHoldUpNoOthers`, `TestAOneWayFlowStarvesNoQueries`.
+**Test.** `TestUnansweredQueriesHoldUpNoOthers`, `TestAOneWayFlowStarvesNoQueries`. `TestAFloodOfUnansweredQueriesDelaysNoOther` is marked, and shows what remains.

@@ -8,4 +8,4 @@ An independent model's check against outside systems found it. One silent name s
 
 **Cost.** A slow query reaches more of the machine's name servers. An empty answer is never taken from a stand-in, so a name with no IPv6 address still waits 5 s for a silent first server.
 
-**Test.** `TestASilentNameServerDoesNotHideTheNext`, in package host. It replaces one that only imitated Go's resolver.
+**Test.** `TestASilentNameServerDoesNotHideTheNext`, in package host. It replaces one that only imitated Go's resolver. `TestASilentNameServerDelaysNoEmptyAnswer` is marked, and shows what remains.

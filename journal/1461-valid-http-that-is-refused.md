@@ -8,4 +8,4 @@ An independent model's review of the journal and guides found it. The HTTP proxy
 
 The abandoned uploads that the review once saw stay open were not traced.
 
-**Test.** `TestARadioStationsAnswerIsPassedOn`, `TestASwitchOfProtocolsFollowsTheRequestsBody`, `TestManyLargeHeadsAreBounded`.
+**Test.** `TestARadioStationsAnswerIsPassedOn`, `TestASwitchOfProtocolsFollowsTheRequestsBody`, `TestManyLargeHeadsAreBounded`. `TestASiteWithManyNamesLeavesAPlaceForLargeHeads` is marked, and shows what remains.

@@ -4,15 +4,20 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"golang.org/x/net/dns/dnsmessage"
 
 	"example.com/hopscotch/internal/host/hosttest"
+	"example.com/hopscotch/internal/knownbug"
 )
 
-const referral dnsmessage.RCode = 100 // stands for success with no answer
+const (
+	referral  dnsmessage.RCode = 100 // stands for success with no answer
+	noRecords dnsmessage.RCode = 101 // the same, from a server that has looked
+)
 
 // startNameServer starts one that gives every query this code after a delay.
 func startNameServer(t *testing.T, delay time.Duration, code dnsmessage.RCode) netip.Addr {
@@ -33,6 +38,8 @@ func startNameServer(t *testing.T, delay time.Duration, code dnsmessage.RCode) n
 			m.Answers = []dnsmessage.Resource{{Header: dnsmessage.ResourceHeader{Name: m.Questions[0].Name, Class: dnsmessage.ClassINET}, Body: &dnsmessage.TXTResource{TXT: []string{"here"}}}}
 			if code == referral {
 				m.RCode, m.RecursionAvailable, m.Answers = 0, false, nil
+			} else if code == noRecords {
+				m.RCode, m.Answers = 0, nil
 			}
 			answer, _ := m.Pack()
 			socket.WriteTo(answer, from)
@@ -54,5 +61,55 @@ func TestASilentNameServerDoesNotHideTheNext(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		}
 		cancel()
+	}
+}
+
+func networkWith(servers ...netip.Addr) *VPN {
+	return &VPN{Protect: func(uintptr) error { return nil }, NameServers: func() []netip.Addr { return servers }}
+}
+
+func TestASilentNameServerDelaysNoEmptyAnswer(t *testing.T) {
+	knownbug.Open(t, 1311, "waited for the silent server")
+	h := &Host{VPN: networkWith(startNameServer(t, time.Hour, 0), startNameServer(t, 0, noRecords))}
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	_, err := h.Resolver().LookupNetIP(ctx, "ip6", "site.test.")
+	if time.Since(began) >= time.Second { // No resolv.conf makes package net move on sooner.
+		t.Errorf("it waited for the silent server: %v", err)
+	}
+}
+
+// The stub is imitated: like systemd-resolved, it passes a query on from a socket of its own.
+func TestALookupThroughAStubLeavesFromTheBoundAddress(t *testing.T) {
+	knownbug.Open(t, 1262, "the query left from")
+	ip := hosttest.Loopback()
+	onward, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(netip.AddrPortFrom(startNameServer(t, 0, 0), 53)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer onward.Close()
+	stub, err := net.ListenPacket("udp", ip+":53")
+	if err != nil {
+		t.Skip("needs port 53:", err)
+	}
+	defer stub.Close()
+	var passedOn atomic.Bool
+	go func() {
+		for buf := make([]byte, 1500); ; {
+			n, from, err := stub.ReadFrom(buf)
+			if err != nil {
+				return
+			}
+			passedOn.Store(true)
+			onward.Write(buf[:n])
+			n, _ = onward.Read(buf)
+			stub.WriteTo(buf[:n], from)
+		}
+	}()
+	h := &Host{Bind: netip.MustParseAddr("127.0.0.9"), BindLookups: true, VPN: networkWith(netip.MustParseAddr(ip))}
+	h.Resolver().LookupTXT(t.Context(), "site.test.")
+	if from := onward.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap(); passedOn.Load() && from != h.Bind {
+		t.Errorf("the query left from %v, not %v", from, h.Bind)
 	}
 }
