@@ -5,3 +5,5 @@
 **Restored.** `TestAuditALostPortalIsLeft` had been made to sleep 4 minutes before it timed the minute. It now demands a free successor within the minute, and is marked for bug 463. Its lenient form stays as `TestAuditALostPortalCostsNoVoucher`. `TestACouncilOfOneStopsForANewerGateway` again watches for 10 s, and not 3.
 
 **Open.** These are not restored: the floods of one identity at a member and of hostile relays' claims; one snapshot among replicas with no sound holder in reach; leaving a wave in 5 s, now 15; the bounds of `TestASmallCrowdIsSoonAskedBack`; 500 handshakes a second in `TestScriptHandshakesAtASlowRelay`, now 300; and the program's pages in the phone's memory test.
+
+An independent model's review of later changes found three more. `TestTheWholeDeviceIsCarriedAndFailsClosed` takes any error but a timeout where it demanded a reset, and no longer writes to the stale socket. The Chromium test lost its control, which showed that a browser without the flags does leak. `TestTheClientSurvivesAnEarlySwitchOfProtocols` no longer has a request whose body never ends.

@@ -9,3 +9,5 @@
 **Cost.** One more question to the kernel for each dial. A test network that makes its sites in that way must `allow` them.
 
 **Tests.** `TestTheExitHidesABlockOnLoopback`, `TestTheExitHidesABlockThatIsRoutedLocally`.
+
+A test network that makes its sites or gateways with `ip route add local` must now give those blocks to the portal's `--allow`.

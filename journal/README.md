@@ -973,6 +973,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1778](1778-a-filter-before-the-seal.md) A filter before the seal.
 - [1779](1779-a-qdisc-in-the-seals-place.md) A qdisc in the seal's place.
 - [1811](1811-notices-that-outlived-a-cut.md) A test's cut delivered notices that it should have lost.
+- [1812](1812-what-the-fixes-cost-in-a-wave.md) What the fixes cost in a wave.
 
 ## Old words
 
