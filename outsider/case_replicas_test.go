@@ -186,8 +186,13 @@ func TestCaseARestartedMajorityWithoutItsRelayAnswers(t *testing.T) {
 	})
 }
 
-// lieAs takes the place of a node that has been killed, and answers every gateway with one record.
+// lieAs kills a node, takes its place, and answers every gateway with one record.
 func (s *stage) lieAs(node *proc, raw []byte) {
+	for _, g := range s.of("gateway") { // One that called in between would take the node to be down, for a moment longer.
+		g.send(syscall.SIGSTOP)
+		defer g.send(syscall.SIGCONT)
+	}
+	s.hurt("kill", node)
 	key := must(hpke.NewDHKEMPrivateKey(boxKey(seedOf(&member{dir: node.dir}))))
 	serve := func(conn net.Conn) {
 		defer conn.Close()
@@ -230,7 +235,6 @@ func TestCaseABareMajoritySaysNoneThoughOneLies(t *testing.T) {
 				s.hurt("term", relay)
 				need(within(10*sec, func() bool { return h.latest().sealed == nil && len(h.acks(h.latest())) == 5 }), "five save the withdrawal")
 				if s.hurt("kill", nodes[1:4]...); lies {
-					s.hurt("kill", nodes[0])
 					s.lieAs(nodes[0], old)
 				}
 				for range 5 {
