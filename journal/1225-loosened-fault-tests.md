@@ -7,3 +7,5 @@
 **Open.** These are not restored: the floods of one identity at a member and of hostile relays' claims; one snapshot among replicas with no sound holder in reach; leaving a wave in 5 s, now 15; the bounds of `TestASmallCrowdIsSoonAskedBack`; 500 handshakes a second in `TestScriptHandshakesAtASlowRelay`, now 300; and the program's pages in the phone's memory test.
 
 An independent model's review of later changes found three more. `TestTheWholeDeviceIsCarriedAndFailsClosed` takes any error but a timeout where it demanded a reset, and no longer writes to the stale socket. The Chromium test lost its control, which showed that a browser without the flags does leak. `TestTheClientSurvivesAnEarlySwitchOfProtocols` no longer has a request whose body never ends.
+
+Another found two. `TestARelayThatIsCutOffFromItsCirclesIngressesGoesToOneMore` lost its one-way cut ([1756](1756-four-ingresses-cut.md)), and allows 60 s to notice and 20 to move where it allowed 45 for both. `TestAMappingAtAnotherPortIsRemoved` passes at the first removal, and so would miss a mapping that is left at the end.

@@ -6,4 +6,4 @@
 
 **Open.** No fix was tried. To go on would show a relay with such a firewall to every portal, which was bug 1233.
 
-**Test.** None yet. `TestARelayThatIsCutOffFromItsCirclesIngressesGoesToOneMore` leaves the next in rank open.
+**Test.** None yet. `TestARelayThatIsCutOffFromItsCirclesIngressesGoesToOneMore` leaves the next in rank open. With a one-way cut it failed 1 run in 20, as the portal's pings restarted the search. It now cuts both ways, so nothing tests that case.
