@@ -975,6 +975,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1811](1811-notices-that-outlived-a-cut.md) A test's cut delivered notices that it should have lost.
 - [1812](1812-what-the-fixes-cost-in-a-wave.md) What the fixes cost in a wave.
 - [1813](1813-a-gap-before-the-liar.md) A gateway called between a node's death and its liar's start.
+- [1931](1931-ci-starved-its-own-timed-checks.md) CI starved its own timed checks.
 
 ## Old words
 

@@ -56,7 +56,8 @@ func TestCaseTheFirstNodeBackIsNotTheOnlyReplica(t *testing.T) {
 				during(epoch, rest)
 				time.Sleep(2 * epoch)
 				alone := 0
-				for e := s.epochAt(now()); e < s.epochAt(now())+s.ahead; e++ {
+				first := s.epochAt(now())
+				for e := first; e < first+s.ahead; e++ {
 					replicas := s.replicasOf(h.secret, e)
 					s.expect("U3 a shard has eight replicas", len(replicas) == shardSize, "epoch %d has %d", e, len(replicas))
 					if len(replicas) == 1 && alone == 0 {

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"fmt"
 	"go/parser"
 	"go/token"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -62,5 +64,21 @@ func TestEveryFailureIsReportedAndStopsNoOtherJob(t *testing.T) {
 		if j.began.Before(jobs[i].ended) {
 			t.Errorf("%v began while its cores were in use", j)
 		}
+	}
+}
+
+func TestAShiftHasTheMachineToItself(t *testing.T) {
+	if _, err := exec.LookPath("nice"); err != nil {
+		t.Skip("needs a Unix shell")
+	}
+	built := filepath.Join(t.TempDir(), "built")
+	first, second := shell("first", "", 1, fmt.Sprintf("test -e %q", built)), shell("second", "", 1, "true")
+	second.shift, second.needs = auditing, []*build{{script: fmt.Sprintf("touch %q", built)}}
+	runAll(t.Context(), []*job{second, first}, 8, t.TempDir(), func(*job) {})
+	if first.err != nil {
+		t.Errorf("a job began before everything was built: %v", first.err)
+	}
+	if second.began.Before(first.ended) {
+		t.Error("a job began during the shift before its own")
 	}
 }

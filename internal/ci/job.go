@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,6 +13,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // patience ends a job that hangs where no test's own timeout does.
@@ -22,7 +25,8 @@ var word = regexp.MustCompile(`\w+`)
 // A job is one command.
 type job struct {
 	stage, name string
-	cores       int // that it keeps busy, on average
+	shift       shift
+	cores       int // that it may keep busy
 	needs       []*build
 	dir         string
 	env, args   []string
@@ -37,7 +41,7 @@ type job struct {
 
 func (j *job) String() string { return j.stage + ": " + j.name }
 
-// A build is run once, by the first job that needs it.
+// A build is run once, however many jobs need it.
 type build struct {
 	script string
 	once   sync.Once
@@ -53,8 +57,29 @@ func (b *build) run(ctx context.Context) error {
 	return b.err
 }
 
-// runAll starts jobs in their order, each once there are cores for it. It calls ended for one at a time.
+// runAll builds what the jobs need, and then runs one shift after another. It calls ended for one job at a time.
 func runAll(ctx context.Context, jobs []*job, cores int, logs string, ended func(*job)) {
+	var builders errgroup.Group
+	builders.SetLimit((cores + 3) / 4)
+	shifts := map[shift][]*job{}
+	begun := map[*build]bool{}
+	for _, j := range jobs {
+		shifts[j.shift] = append(shifts[j.shift], j)
+		for _, b := range j.needs {
+			if !begun[b] && j.skip == "" {
+				begun[b] = true
+				builders.Go(func() error { return b.run(ctx) })
+			}
+		}
+	}
+	builders.Wait() // A failure is reported by each job that needs that build.
+	for _, s := range slices.Sorted(maps.Keys(shifts)) {
+		runShift(ctx, shifts[s], cores, logs, ended)
+	}
+}
+
+// runShift starts jobs in their order, each once there are cores for it.
+func runShift(ctx context.Context, jobs []*job, cores int, logs string, ended func(*job)) {
 	waiting, free, done := slices.Clone(jobs), cores, make(chan *job)
 	for range jobs {
 		for len(waiting) > 0 && min(waiting[0].cores, cores) <= free {

@@ -1,7 +1,7 @@
 // Ci runs everything that must pass before a change lands. Start it with .ci/run, which installs what it needs.
 //
 // The work is cut into stages, and those into jobs. Each job says how many cores it keeps busy, and waits until
-// that many are free. So stages run side by side on a large machine, and in turn on a small one, and none starves another.
+// that many are free. So the stages of a shift run side by side on a large machine, and in turn on a small one.
 package main
 
 import (
@@ -62,7 +62,7 @@ func run(names []string, only *regexp.Regexp, logs string, list bool) (passed bo
 	var jobs []*job
 	for _, s := range stages {
 		for _, j := range s.jobs(p) {
-			if j.stage = s.name; (len(names) == 0 || slices.Contains(names, s.name)) && only.MatchString(j.name) {
+			if j.stage, j.shift = s.name, s.shift; (len(names) == 0 || slices.Contains(names, s.name)) && only.MatchString(j.name) {
 				jobs = append(jobs, j)
 			}
 		}

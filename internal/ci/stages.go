@@ -18,29 +18,43 @@ const tags = "live,audit"
 
 // A stage is a kind of check, which can be run by its name.
 type stage struct {
+	shift       shift
 	name, about string
 	jobs        func(*plan) []*job
 }
 
-// Stages start in this order: first those that must wait out real time, and last those of many short jobs, which fill the gaps.
+// A shift is some stages that may share the machine. It begins once the last has ended.
+//
+// Counting cores is not enough for checks that hold real processes to promises about time. On a virtual machine,
+// compilers and the race detector have made processes on other cores stand still for seconds.
+type shift int
+
+const (
+	building shift = iota
+	auditing
+	networks
+	inProcess
+)
+
+// Stages start in this order. In each shift, those that must wait out real time come first, and short jobs fill the gaps.
 var stages = []stage{
-	{"e2e", "networks of real processes", (*plan).e2e},
-	{"cases", "the audit's cases, on real processes", (*plan).cases},
-	{"quick", "the README's command, and the same in the other modules", (*plan).quick},
-	{"lint", "gofmt, vet and staticcheck", (*plan).lint},
-	{"outsider", "the second client, against real servers under faults", (*plan).outsider},
-	{"scripts", "hostile peers, against real processes", (*plan).scripts},
-	{"varnia", "short live runs of the simulated country", (*plan).varnia},
-	{"release", "a release for every system", (*plan).release},
-	{"race", "the quick tests of concurrent packages, under the race detector", (*plan).race},
-	{"slow", "the other tests that the README's command skips or shortens", (*plan).slow},
+	{building, "release", "a release for every system", (*plan).release},
+	{building, "lint", "gofmt, vet and staticcheck", (*plan).lint},
+	{auditing, "cases", "the audit's cases, on real processes", (*plan).cases},
+	{auditing, "scripts", "hostile peers, against real processes", (*plan).scripts},
+	{auditing, "outsider", "the second client, against real servers under faults", (*plan).outsider},
+	{networks, "e2e", "networks of real processes", (*plan).e2e},
+	{networks, "varnia", "short live runs of the simulated country", (*plan).varnia},
+	{inProcess, "quick", "the README's command, and the same in the other modules", (*plan).quick},
+	{inProcess, "race", "the quick tests of concurrent packages, under the race detector", (*plan).race},
+	{inProcess, "slow", "the other tests that the README's command skips or shortens", (*plan).slow},
 }
 
 var (
 	// modules are the directories that have a go.mod.
 	modules = []string{".", "bench", "outsider"}
-	// scenarios are those of outsider that CI runs.
-	scenarios = []string{"restore", "stall", "cuts", "liars", "unnoticed", "greedy", "carriers", "tls"}
+	// scenarios are those of outsider that CI runs, the longest first.
+	scenarios = []string{"liars", "greedy", "unnoticed", "restore", "stall", "carriers", "tls", "cuts"}
 	// liveRuns are the packages whose slow tests are the stage varnia.
 	liveRuns = []string{"cmd/varnia", "internal/varnia/trial"}
 	// longRuns are the trees whose slow tests would take too long under the race detector. It sees their quick ones.
@@ -75,16 +89,17 @@ func shell(name, dir string, cores int, script string) *job {
 }
 
 func (p *plan) lint() []*job {
+	cores := max(2, p.cores/5)
 	jobs := []*job{shell("gofmt", "", 1, `files=$(gofmt -l .); [ -z "$files" ] || { echo "run gofmt -w on" $files; exit 1; }`)}
 	for _, dir := range modules {
-		jobs = append(jobs, shell("vet "+dir+"/...", dir, 2, "go vet -tags "+tags+" ./..."), shell("staticcheck "+dir+"/...", dir, 2, "staticcheck -tags "+tags+" ./..."))
+		jobs = append(jobs, shell("vet "+dir+"/...", dir, cores, "go vet -tags "+tags+" ./..."), shell("staticcheck "+dir+"/...", dir, cores, "staticcheck -tags "+tags+" ./..."))
 	}
 	return jobs
 }
 
 func (p *plan) release() []*job {
 	return []*job{
-		shell("desktops", "", 4, fmt.Sprintf("RELEASE_KEY=none deploy/release %q/release", p.work)),
+		shell("desktops", "", (p.cores+1)/2, fmt.Sprintf("RELEASE_KEY=none deploy/release %q/release", p.work)),
 		shell("android", "", 1, "CGO_ENABLED=0 GOOS=android GOARCH=arm64 go build ./client ./mobile"),
 	}
 }
@@ -93,9 +108,9 @@ func (p *plan) quick() (jobs []*job) {
 	for _, dir := range modules {
 		j := &job{name: "go test " + dir + "/...", dir: dir, cores: 1, args: []string{"go", "test", "./...", "-count=1", "-v"}, judge: p.noneIsLeftOut}
 		if dir == "." {
-			j.cores = min(8, p.cores)
+			j.cores = min(16, p.cores)
 		}
-		j.env = []string{fmt.Sprint("GOMAXPROCS=", max(2, j.cores)), "TMPDIR=" + p.disk} // It alone uses the disk, as it would for a user.
+		j.env = []string{fmt.Sprint("GOMAXPROCS=", max(2, j.cores/2)), "TMPDIR=" + p.disk} // It alone uses the disk, as it would for a user.
 		jobs = append(jobs, j)
 	}
 	return jobs
@@ -125,7 +140,7 @@ func (p *plan) test(pkg *pkg, race bool, names []string, flags ...string) *job {
 	if len(names) > 0 {
 		args = append(args, "-test.run=^("+strings.Join(names, "|")+")$")
 	}
-	return &job{name: pkg.dir, dir: pkg.dir, cores: 1, needs: []*build{p.binaries[binary]}, args: args, judge: ranSome}
+	return &job{name: pkg.dir, dir: pkg.dir, cores: 2, needs: []*build{p.binaries[binary]}, args: args, judge: ranSome}
 }
 
 // timeout only has to catch a hang. A small machine runs fewer of a job's tests at once.
@@ -183,7 +198,7 @@ func (p *plan) e2e() (jobs []*job) {
 			hands[i%shards] = append(hands[i%shards], name)
 		}
 		for i, names := range hands {
-			j := p.withPrograms(1, p.test(pkg, true, names, "-test.parallel=2"))
+			j := p.withPrograms(2, p.test(pkg, true, names, "-test.parallel=2"))
 			j.name, jobs = fmt.Sprint("e2e ", i+1), append(jobs, j)
 		}
 	}
@@ -193,7 +208,7 @@ func (p *plan) e2e() (jobs []*job) {
 func (p *plan) varnia() (jobs []*job) {
 	for _, pkg := range p.packages {
 		if slices.Contains(liveRuns, pkg.dir) {
-			jobs = append(jobs, p.withPrograms(3, p.test(pkg, false, pkg.slow())))
+			jobs = append(jobs, p.withPrograms(6, p.test(pkg, false, pkg.slow())))
 		}
 	}
 	return jobs
@@ -217,17 +232,21 @@ func asRoot(env, args []string) []string {
 
 func (p *plan) outsider() (jobs []*job) {
 	for _, name := range scenarios {
-		jobs = append(jobs, p.inNamespaces(name, "", 2, filepath.Join(p.work, "outsider"), "-only", name, filepath.Join(p.work, "hopscotchd")))
+		jobs = append(jobs, p.inNamespaces(name, "", 4, filepath.Join(p.work, "outsider"), "-only", name, filepath.Join(p.work, "hopscotchd")))
 	}
 	return jobs
 }
 
 func (p *plan) cases() []*job {
-	return []*job{p.inNamespaces("outsider", "outsider", 6,
+	return []*job{p.inNamespaces("outsider", "outsider", 12,
 		"go", "test", "-tags=audit", "-count=1", "-v", "-short", p.timeout(), fmt.Sprint("-parallel=", min(8, (p.cores+1)/2)), "-run=TestCase|TestAuditDoctored")}
 }
 
 func (p *plan) scripts() []*job {
-	return []*job{p.inNamespaces("internal/portal", "", 2,
-		"go", "test", "./internal/portal", "-tags=live", "-count=1", "-v", p.timeout(), "-parallel=1", "-run=TestScript")}
+	const longest = "TestScriptAbandonedConnections" // It takes as long as the rest together.
+	some := func(name string, which ...string) *job {
+		return p.inNamespaces("internal/portal "+name, "", 2,
+			append([]string{"go", "test", "./internal/portal", "-tags=live", "-count=1", "-v", p.timeout(), "-parallel=1"}, which...)...)
+	}
+	return []*job{some(longest, "-run="+longest), some("others", "-run=TestScript", "-skip="+longest)}
 }

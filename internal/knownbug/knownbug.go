@@ -24,12 +24,16 @@ import (
 const variable = "KNOWNBUG"
 
 // Open marks a test that shows an open bug. The test is skipped if it fails with a message that contains want.
-// It fails if it passes, or fails in any other way. Call it first, or just after t.Parallel.
+// It fails if it passes five times in a row, or ever fails in any other way. Keys and jitter are random,
+// so a single pass does not show that a bug is gone. Call it first, or just after t.Parallel.
 func Open(t *testing.T, bug int, want string) {
 	t.Helper()
-	if rerun(t, bug, want) {
-		t.Fatalf("bug %d did not show. If it is fixed, take it out of the README and remove this mark", bug)
+	for range 5 {
+		if !rerun(t, bug, want) {
+			return
+		}
 	}
+	t.Fatalf("bug %d did not show. If it is fixed, take it out of the README and remove this mark", bug)
 }
 
 // Racy is Open for a bug that shows only in some runs. A pass proves nothing, so it is skipped too.

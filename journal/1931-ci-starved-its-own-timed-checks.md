@@ -1,0 +1,15 @@
+# 1931: CI starved its own timed checks
+
+**Found by** CI, which failed five tests at cdbfe47a, a commit that had just passed.
+
+**How it showed.** In one of the audit's networks a lookup took 3 to 9 s, and the audit's own timer was up to 3.3 s late. Three relays took 5.2 to 5.6 s to stop, and one lookup printed a lease 58 ms after its end.
+
+**Cause.** The audit began together with the compilers, `go test ./...` and 14 processes under the race detector, on a virtual machine whose host was also taking its processors. Each job's count of cores was its average, and its peak was far more.
+
+**Fix.** Everything is built first, and the stages run in four shifts. Jobs count more cores. No test's limit changed, and nothing that fails is run again.
+
+**Two tests were wrong as well.**
+- `knownbug.Open` took one pass for proof that a bug was fixed, though keys and jitter are random. It now needs five in a row. Any failure but the expected one still fails at once.
+- `TestCaseTheFirstNodeBackIsNotTheOnlyReplica` read the clock again at each step of its loop. If the epoch turned meanwhile it asked for a fourteenth directory, which was not yet drawn. It now asks for thirteen, as it did whenever the epoch did not turn.
+
+**Test.** `TestAShiftHasTheMachineToItself`.
