@@ -783,6 +783,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1232](1232-a-user-could-write-beacons.md) a user could write beacons.
 - [1233](1233-a-closed-port-showed-a-relay-to-every-portal.md) a closed port showed a relay to every portal.
 - [1234](1234-a-line-that-dropped-showed-a-relay-to-more-portals.md) a line that dropped showed a relay to more portals.
+- [1315](1315-a-slow-disk-delays-a-stop.md) A slow disk delayed a stop.
 - [1469](1469-tests-that-miss-their-fault.md) Tests that can miss their fault.
 - [1641](1641-a-third-enroller-was-never-asked.md) a third enroller was never asked.
 - [1756](1756-four-ingresses-cut.md) four ingresses cut.
@@ -856,7 +857,6 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1311](1311-a-silent-name-server.md) A silent name server.
 - [1313](1313-tor-behind-a-login.md) Tor behind a login.
 - [1314](1314-a-mapping-at-another-port.md) a mapping at another port.
-- [1315](1315-a-slow-disk-delays-a-stop.md) a slow disk delays a stop.
 - [1322](1322-a-verdict-expires-behind-the-disk.md) a verdict expires behind the disk.
 - [1323](1323-abandoned-sessions.md) A full portal kept other relays' abandoned sessions.
 - [1324](1324-a-lookup-begins-again.md) One slow replica makes a lookup take over 30 s.

@@ -19,13 +19,15 @@ var errHung = errors.New("it has not finished a write for a long time")
 type Faults struct {
 	mu      sync.Mutex
 	failing map[string]error
-	hung    int // changes that Try has given up on, and that are still under way
+	hung    int      // changes that Try has given up on, and that are still under way
+	ending  Notifier // see GiveUp
 }
 
 // Try makes a change to the disk, and fails if that hangs. The change may then still take effect, as
 // after any failed write, but never after a later one: until it ends, Try fails at once, and so does Check.
 // Its goroutine cannot be stopped, so change must share nothing that the caller will alter.
 func (f *Faults) Try(change func() error) error {
+	ending := f.ending.Next()
 	if f.Hung() {
 		return errHung
 	}
@@ -42,10 +44,17 @@ func (f *Faults) Try(change func() error) error {
 	case err := <-result:
 		return err
 	case <-time.After(hungAfter):
-		f.countHung(1)
-		close(abandoned)
-		return errHung
+	case <-ending:
 	}
+	f.countHung(1)
+	close(abandoned)
+	return errHung
+}
+
+// GiveUp takes the disk to have hung for good, so that every Try fails at once. It is for a role that can wait no longer to stop.
+func (f *Faults) GiveUp() {
+	f.countHung(1)
+	f.ending.Notify()
 }
 
 // Hung reports whether a change that Try has given up on is still under way.

@@ -23,8 +23,10 @@ const (
 	failoverWait = 3 * time.Second
 	// uplinkRecheck is how often a silent uplink is checked, by those that wait for it.
 	uplinkRecheck = 150 * time.Millisecond
-	// leaveTimeout bounds a withdrawal with the wait for a successor, and leaves a second of the 5 within which a relay stops.
-	leaveTimeout = 4 * time.Second
+	// leaveTimeout bounds a withdrawal with the wait for a successor. The disk has the rest of stopTimeout.
+	leaveTimeout = 3 * time.Second
+	// stopTimeout leaves a second of the 5 within which a relay stops. What is not saved by then is left as a crash would leave it.
+	stopTimeout = 4 * time.Second
 )
 
 // An instance is a relay at one public address. If the address changes, the relay

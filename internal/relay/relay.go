@@ -127,22 +127,33 @@ type relay struct {
 
 // Run runs a relay until ctx ends, and then withdraws its registrations.
 func Run(ctx context.Context, cfg Config) error {
-	if err := errors.Join(cfg.Link.Validate(), cfg.Caps.validate()); err != nil {
+	r, err := loadRelay(cfg)
+	if err != nil {
 		return err
 	}
+	if cfg.Page {
+		defer statuspage.Serve(cfg.Dir, r.page, nil)()
+	}
+	return r.run(ctx)
+}
+
+func loadRelay(cfg Config) (*relay, error) {
+	if err := errors.Join(cfg.Link.Validate(), cfg.Caps.validate()); err != nil {
+		return nil, err
+	}
 	if err := cfg.Complete(); err != nil {
-		return err
+		return nil, err
 	}
 	local, err := net.ResolveTCPAddr("tcp", cfg.Listen)
 	if err != nil {
-		return fmt.Errorf("cannot listen; choose another address or port with --listen: %w", err)
+		return nil, fmt.Errorf("cannot listen; choose another address or port with --listen: %w", err)
 	}
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
 	r := &relay{Config: cfg, clock: cfg.Host.NewClock(), calendar: cfg.Host.NewClock(), local: local.AddrPort()}
 	if r.saved = loadStore(cfg.Dir, cfg.Link, cfg.Log); r.saved.unread != nil {
-		return fmt.Errorf("cannot read the relay's saved state; mend that file, or remove it to enrol and count traffic afresh: %w", r.saved.unread)
+		return nil, fmt.Errorf("cannot read the relay's saved state; mend that file, or remove it to enrol and count traffic afresh: %w", r.saved.unread)
 	}
 	r.endSearch()
 	r.doors = r.allDoors(r.saved.read().Door)
@@ -153,14 +164,16 @@ func Run(ctx context.Context, cfg Config) error {
 		r.meter.rations = nil
 	}
 	r.reporter = newReporter(r)
-	if cfg.Page {
-		defer statuspage.Serve(cfg.Dir, r.page, nil)()
-	}
+	return r, nil
+}
 
+// run serves until ctx ends, and then saves what it can within stopTimeout.
+func (r *relay) run(ctx context.Context) error {
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(stopTimeout, r.saved.disk.GiveUp) })()
 	var tasks sync.WaitGroup
 	defer r.reporter.set(Stopped, "the relay is not running", 0)
-	defer r.meter.save()
 	defer tasks.Wait()
+	defer tasks.Go(r.meter.save)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	tasks.Go(func() { r.saveUsage(ctx) })
