@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -65,7 +66,9 @@ func (c *country) curlIn(h namespace, seconds, site string) []byte {
 func breaks(t *testing.T, what string, conn net.Conn) {
 	t.Helper()
 	conn.SetDeadline(time.Now().Add(20 * time.Second))
-	if _, err := io.Copy(io.Discard, conn); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+	_, told := io.WriteString(conn, "anyone there?") // A socket reports its end once, to whichever call comes first.
+	_, err := io.Copy(io.Discard, conn)
+	if err = cmp.Or(told, err); !errors.Is(err, syscall.ECONNRESET) && !errors.Is(err, syscall.ECONNABORTED) {
 		t.Errorf("%s ended with %v", what, err)
 	}
 }
@@ -240,13 +243,19 @@ func TestTheBrowserThatThePageNamesShowsNothingOnTheLine(t *testing.T) {
 	})}
 	go site.Serve(ln)
 	defer site.Close()
-	home, err := os.MkdirTemp("", "chromium-") // Its children may still write there as the test ends.
-	check(t, err)
-	defer os.RemoveAll(home)
-	browser := r.daemon(r.inside, "chromium", "env", "HOME="+home, "sh", "-c", "exec "+command+" --no-sandbox --headless --disable-gpu http://four.test:8080/")
-	defer browser.Process.Signal(syscall.SIGTERM)
-	if !holdsWithin(patience, done.Load) {
-		t.Error("the page did not run")
+	browse := func(name, command string) {
+		home, err := os.MkdirTemp("", "chromium-") // Its children may still write there as the test ends.
+		check(t, err)
+		defer os.RemoveAll(home)
+		done.Store(false)
+		browser := r.daemon(r.inside, name, "env", "HOME="+home, "sh", "-c", "exec "+command+" --no-sandbox --headless --disable-gpu http://four.test:8080/")
+		defer browser.Process.Signal(syscall.SIGTERM)
+		if !holdsWithin(patience, done.Load) {
+			t.Error("the page did not run")
+		}
 	}
+	browse("chromium", command)
 	c.sawNothing()
+	browse("control", "chromium --proxy-server=http://"+r.socks)
+	check(t, contains(c.shell(c.border, "nft list sets inet"), site4))
 }

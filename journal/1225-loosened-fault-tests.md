@@ -9,3 +9,5 @@
 An independent model's review of later changes found three more. `TestTheWholeDeviceIsCarriedAndFailsClosed` takes any error but a timeout where it demanded a reset, and no longer writes to the stale socket. The Chromium test lost its control, which showed that a browser without the flags does leak. `TestTheClientSurvivesAnEarlySwitchOfProtocols` no longer has a request whose body never ends.
 
 Another found two. `TestARelayThatIsCutOffFromItsCirclesIngressesGoesToOneMore` lost its one-way cut ([1756](1756-four-ingresses-cut.md)), and allows 60 s to notice and 20 to move where it allowed 45 for both. `TestAMappingAtAnotherPortIsRemoved` passes at the first removal, and so would miss a mapping that is left at the end.
+
+**Restored since.** Four of those five. The device's test writes to the stale socket, and takes only a reset or an abort; the kernel gives the latter since the TUN's address changes at each start. The Chromium test has its control. `TestASwitchOfProtocolsEndsWithAProgramWhoseBodyNeverDid` has the endless bodies. The mapping's test also checks the last request.

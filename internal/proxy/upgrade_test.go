@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"testing"
+	"time"
 )
 
 // The site switches protocols whatever it was asked, and before it has read any body.
@@ -54,5 +55,27 @@ func TestASwitchOfProtocolsFollowsTheRequestsBody(t *testing.T) {
 			t.Errorf("after %q: got %q, %v", start, echo, err)
 		}
 		program.Close()
+	}
+}
+
+func TestASwitchOfProtocolsEndsWithAProgramWhoseBodyNeverDid(t *testing.T) {
+	const asks = "Connection: Upgrade\r\nUpgrade: x\r\n"
+	for _, start := range []string{"Content-Length: 1000\r\n\r\nthe start", "Transfer-Encoding: chunked\r\n\r\n2\r\nhi\r\n"} {
+		switched, ended := make(chan struct{}), make(chan struct{})
+		addr := serve(t, Proxy{Dial: toSite(t, func(conn net.Conn) {
+			http.ReadRequest(bufio.NewReader(conn))
+			io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\n"+asks+"\r\n")
+			close(switched)
+			io.Copy(io.Discard, conn)
+			close(ended)
+		})})
+		program := dialProxy(t, addr, "POST http://site.invalid/ HTTP/1.1\r\nHost: x\r\n"+asks+start)
+		<-switched
+		program.Close()
+		select {
+		case <-ended:
+		case <-time.After(time.Minute):
+			t.Errorf("after %q the site's connection outlived the program's", start)
+		}
 	}
 }

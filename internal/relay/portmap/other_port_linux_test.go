@@ -44,13 +44,18 @@ func TestAMappingAtAnotherPortIsRemoved(t *testing.T) {
 	}
 	asked := servePMP(t, 1, 3600)
 	_, stop := startKeeping(t, "tcp", 4000)
-	defer stop()
-	for range 20 {
-		if <-asked == 0 {
-			return
-		}
+	removed := false
+	for i := 0; i < 20 && !removed; i++ {
+		removed = <-asked == 0
 	}
-	t.Error("a mapping was left on the router")
+	stop()
+	var lease uint32
+	for len(asked) > 0 {
+		lease = <-asked
+	}
+	if !removed || lease != 0 {
+		t.Errorf("a mapping was left on the router, for %d s; it was removed while the relay ran: %t", lease, removed)
+	}
 }
 
 func TestAShortLeaseIsRenewedEarly(t *testing.T) {
