@@ -8,7 +8,8 @@
 
 **Fix.** Everything is built first, and the stages run in four shifts. Jobs count more cores. No test's limit changed, and nothing that fails is run again.
 
-**Two tests were wrong as well.**
+**Three tests were wrong as well.**
+- `TestABusyCouncilIsAskedTwice` counts requests, and on real time a late answer rightly brings another. It now runs on the fake clock.
 - `knownbug.Open` took one pass for proof that a bug was fixed, though keys and jitter are random. It now needs five in a row. Any failure but the expected one still fails at once.
 - `TestCaseTheFirstNodeBackIsNotTheOnlyReplica` read the clock again at each step of its loop. If the epoch turned meanwhile it asked for a fourteenth directory, which was not yet drawn. It now asks for thirteen, as it did whenever the epoch did not turn.
 

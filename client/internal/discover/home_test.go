@@ -3,6 +3,7 @@ package discover
 import (
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -23,6 +24,8 @@ import (
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/record/recordtest"
 	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/testbed/fakeclock"
+	"example.com/hopscotch/internal/testbed/memnet"
 	"example.com/hopscotch/internal/testbed/tier"
 )
 
@@ -63,12 +66,32 @@ func honest(c recordtest.Council, member uint16) *message.Decision {
 }
 
 func newWorld(t *testing.T, members, gateways int) *world {
+	return newWorldOf(t, members, gateways, new(host.Host), httptest.NewTLSServer)
+}
+
+// newWorldInMemory is newWorld for synctest's clock, by which no gateway is late unless the test makes it so.
+func newWorldInMemory(t *testing.T, members, gateways int) *world {
+	network, made := memnet.New(time.Millisecond), 0
+	return newWorldOf(t, members, gateways, network.Host("10.1.0.1"), func(handler http.Handler) *httptest.Server {
+		made++
+		ip := fmt.Sprint("10.2.0.", made)
+		ln, err := network.Host(ip).Listen(ip + ":443")
+		if err != nil {
+			t.Fatal(err)
+		}
+		server := &httptest.Server{Listener: ln, Config: &http.Server{Handler: handler}}
+		server.StartTLS()
+		return server
+	})
+}
+
+func newWorldOf(t *testing.T, members, gateways int, h *host.Host, serve func(http.Handler) *httptest.Server) *world {
 	w := &world{answer: honest}
 	roster := recordtest.Roster(members, time.Now().Add(-time.Minute))
 	roster.Gateways = nil
 	for range gateways {
 		nth := sync.OnceValue(func() int { return int(w.used.Add(1)) - 1 })
-		server := httptest.NewTLSServer(http.HandlerFunc(func(out http.ResponseWriter, in *http.Request) {
+		server := serve(http.HandlerFunc(func(out http.ResponseWriter, in *http.Request) {
 			body, _ := io.ReadAll(in.Body)
 			body, padding := gatewayhttp.Unpad(body)
 			reply := message.Answer(w.serve(body, nth))
@@ -82,7 +105,6 @@ func newWorld(t *testing.T, members, gateways int) *world {
 	}
 	w.Council = recordtest.New(roster)
 	w.table = w.Table(0, record.Replicas)
-	h := new(host.Host)
 	w.client = New(Config{Host: h, Clock: h.NewClock(), Network: w.Network})
 	t.Cleanup(w.client.Close)
 	return w
@@ -157,20 +179,22 @@ func TestASlowCouncilIsWaitedFor(t *testing.T) {
 
 func TestABusyCouncilIsAskedTwice(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 7, 4)
-	w.tamper = func(_ int, outcomes []message.Outcome) {
-		for i := range outcomes {
-			outcomes[i] = message.Outcome{Delivery: message.Busy, RetryAfter: 3 * time.Second}
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorldInMemory(t, 7, 4)
+		w.tamper = func(_ int, outcomes []message.Outcome) {
+			for i := range outcomes {
+				outcomes[i] = message.Outcome{Delivery: message.Busy, RetryAfter: 3 * time.Second}
+			}
 		}
-	}
-	// Each is connected already, so that none is tried for being late.
-	for _, p := range w.client.gateways.paths() {
-		p.Connect(t.Context())
-	}
-	_, err := w.redeem(t)
-	if retry, ok := errors.AsType[*RetryError](err); !ok || retry.After != 3*time.Second || w.batches.Load() != maxBusy {
-		t.Errorf("%d batches, and %v", w.batches.Load(), err)
-	}
+		// Each is connected already, so that none is tried for being late.
+		for _, p := range w.client.gateways.paths() {
+			p.Connect(t.Context())
+		}
+		_, err := w.redeem(t)
+		if retry, ok := errors.AsType[*RetryError](err); !ok || retry.After != 3*time.Second || w.batches.Load() != maxBusy {
+			t.Errorf("%d batches, and %v", w.batches.Load(), err)
+		}
+	})
 }
 
 func TestHostileGatewaysCannotHoldAClient(t *testing.T) {
