@@ -29,6 +29,14 @@ Two minutes with 30% or 50% lost each way had it dial no more portals in 5 runs 
 
 **Reasoned, and not built.** A cap on the circle would strand a relay whose link has aged. Taking a portal that answers only now and then as proof of a lossy line would hold a relay with 5% loss at three paused portals.
 
-**Still open.** A line that only sends, for over 20 s, looks like portals without power. Only a third party could tell the two apart, and it would see the relay.
+**That left** a line that only sends, for over 20 s. It looks like portals without power. This entry held that any third party which could tell them apart would see the relay.
 
-**Tests.** `TestAPassingFaultOfAllPortalsShowsARelayToFewMore`, `TestARelayIsSoonPastPausedPortals`. `TestALineThatOnlySendsForMinutesShowsItsRelayToNoMorePortals` is marked.
+**Third fix.** The machine's name server already knows its address, and need not be told why it is asked. Time in which it does not answer no longer counts as outage. The names are random, so that no cache in the home can answer, and four must be answered at the first try, which a line with 50% lost each way does once in 256 by arithmetic. Its silence counts only if it answered while the relay was last attached. That is saved, for a relay that restarts meanwhile.
+
+With a one-way line for three minutes and a restart, the relay now dials no more portals.
+
+**Cost.** Four lookups a day, and four in each round while a machine of its circle is silent. Whoever reads the name server's logs and can silence portals might pick relays out by them. A relay whose name server dies with its circle waits an hour.
+
+**What is left is a limit.** In one run nothing comes back because the line only sends. In another the circle is dead, and so is the name server, or there is none. An idle relay receives the same in both: nothing. It must dial a stranger in the second, and so does in the first. Likewise, seven dead portals look like eight whose answers are lost while the name server's arrive. Any design only picks the pace.
+
+**Tests.** `TestAPassingFaultOfAllPortalsShowsARelayToFewMore`, `TestARelayIsSoonPastPausedPortals`, `TestALineThatOnlySendsForMinutesShowsItsRelayToNoMorePortals`. `TestHowManyStrangersASilentCircleShowsARelayTo` bounds the limit.

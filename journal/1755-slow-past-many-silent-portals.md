@@ -4,6 +4,10 @@
 
 **Cause.** While portals are silent, a relay dials one more only each time that the outage triples.
 
-**Open.** The relay cannot tell this from a line that only sends, or from the loss of all 8. Whatever pace finds the last portal before the council gives the relay up shows it to every portal in an outage as long. A bad line is far more common than this, and a successor is within a budget, so the fix was kept. A witness for the line would let it go faster.
+**Fix.** The relay now has a witness for its line: see journal 1234. While that answers, a portal that is silent has not seen the relay. So from a minute into the outage only machines that take or refuse a connection count against the allowance. On the fake clock it found the last of 8 portals 91 s after the others lost power.
 
-**Test.** `TestARelaySoonFindsTheOnlyPortalThatHasPower`, which is marked.
+**Reasoned, and not built.** The pace for portals that refuse would take 160 s for the eighth, and too long for a ninth. Sweeping at once would show the relay to all portals in any short fault of the way back.
+
+**Cost.** Such a fault that lasts over a minute, and spares the name server, does so. A relay without a name server is as slow as before. Both are limit 1234.
+
+**Test.** `TestARelaySoonFindsTheOnlyPortalThatHasPower`, whose relay now has a name server.

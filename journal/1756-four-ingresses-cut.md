@@ -4,6 +4,10 @@
 
 **Cause,** by reading. Those four were its circle and the next in rank. All said `sound`, so it blamed its own firewall.
 
-**Open.** No fix was tried. To go on would show a relay with such a firewall to every portal, which was bug 1233.
+**Fix.** To go on would show a relay with such a firewall to every portal, which was bug 1233. But the enrollers answer, and have seen it already. So it attaches through one of them, before it dials any stranger, and the portal probes it from that address. It goes back to the ingress when it has no client.
 
-**Test.** None yet. `TestARelayThatIsCutOffFromItsCirclesIngressesGoesToOneMore` leaves the next in rank open. With a one-way cut it failed 1 run in 20, as the portal's pings restarted the search. It now cuts both ways, so nothing tests that case.
+With a one-way cut, any byte from the old portal also ended the search. Now only an answer to the relay's own ping does.
+
+**Cost.** A field that older portals never get, since they do not say `sound`. The relay is in the enroller's flow records for longer. One behind a router that moves ports still needs its beacons to reach an ingress.
+
+**Test.** `TestARelayThatIsCutOffFromEveryIngressServesWithinItsCircle`, both ways and one way. It replaces a test that cut only the circle's ingresses, and allowed one more portal.

@@ -75,6 +75,10 @@ func (p *portal) serveEnroller(ctx context.Context, v visitor) {
 	if uplink.Receive(v, &a, uplink.MaxHello) != nil {
 		return
 	}
+	if a.Detour {
+		p.serveAttach(ctx, v, addrOf(v.LocalAddr()).Addr().Unmap())
+		return
+	}
 	ctx, cancel := context.WithTimeout(ctx, uplink.Timeout)
 	defer cancel()
 	seen := addrOf(v.RemoteAddr())

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -27,6 +28,7 @@ type attachment struct {
 	uplink        *uplink.Uplink
 	consent       record.Signature
 	private       bool
+	detour        netip.Addr
 	unread        *quota.Claim
 	statusChanged chan struct{}
 	grantsChanged chan struct{}
@@ -50,8 +52,11 @@ func ingressTime(clock *host.Clock) func() time.Time {
 	}
 }
 
-// serveIngress attaches a relay that shows a token, and serves its uplink until that ends.
-func (p *portal) serveIngress(ctx context.Context, v visitor) {
+func (p *portal) serveIngress(ctx context.Context, v visitor) { p.serveAttach(ctx, v, netip.Addr{}) }
+
+// serveAttach attaches a relay that shows a token, and serves its uplink until that ends.
+// Detour is the enroller's address, if the relay has come there because it cannot reach the ingress.
+func (p *portal) serveAttach(ctx context.Context, v visitor, detour netip.Addr) {
 	var hello uplink.Attach
 	if uplink.Receive(v, &hello, uplink.MaxHello) != nil {
 		return
@@ -69,6 +74,13 @@ func (p *portal) serveIngress(ctx context.Context, v visitor) {
 		welcome.Seen, welcome.KeyedBeacons = addrOf(v.RemoteAddr()), true
 		welcome.Guessed = !p.clock.IsSet() // before the time is read, since it may be set in between
 		welcome.Time = p.clock.Now()
+	}
+	if detour.IsValid() && welcome.Outcome == uplink.Admitted {
+		if place := p.detours.Take(quota.ByAddress(contact.Addr.Addr()), func() { go v.Close() }); place != nil {
+			defer place.Close()
+		} else {
+			welcome.Outcome = uplink.Busy
+		}
 	}
 	if hello.Private && welcome.Outcome == uplink.Admitted {
 		if place := p.admitPrivate(v, contact, &welcome); place != nil {
@@ -94,7 +106,7 @@ func (p *portal) serveIngress(ctx context.Context, v visitor) {
 	a := &attachment{
 		portal: p, uplink: t, consent: consent, unread: unread, statusChanged: make(chan struct{}, 1), rosters: hello.Rosters,
 		writes: rate.NewLimiter(writesPerSecond, writeBurst), private: hello.Private, grantsChanged: make(chan struct{}, 1),
-		roll: new(tunnelserver.Roll), rollCalls: rate.NewLimiter(rate.Every(uplink.RollCallGap), 1),
+		roll: new(tunnelserver.Roll), rollCalls: rate.NewLimiter(rate.Every(uplink.RollCallGap), 1), detour: detour,
 	}
 	if isPunched(&contact) {
 		if hello.Drained {
@@ -134,7 +146,7 @@ func (a *attachment) attach(key record.Key, contact record.Contact, terms *uplin
 	}
 	a.relay, r.uplink, r.statusChanged, r.maxClients = r, a.uplink, a.statusChanged, terms.MaxClients
 	r.consent, r.private, r.partTime, r.grantsChanged = a.consent, a.private, terms.PartTime, a.grantsChanged
-	r.attached, r.attachment, r.refused = time.Now(), rand.Uint64(), false
+	r.attached, r.attachment, r.refused, r.detour = time.Now(), rand.Uint64(), false, a.detour
 	if r.drained = (time.Time{}); terms.Drained {
 		r.drained = r.attached
 	}

@@ -26,14 +26,20 @@ const closeFailover = timing.Minute / 3
 
 func isPunched(c *record.Contact) bool { return kinds.Kind(c.Carrier) == kinds.Punched }
 
-// dialerTo returns a dialer from the ingress to one relay.
-func (p *portal) dialerTo(c *record.Contact) carrier.Dialer {
-	if !isPunched(c) {
-		return p.dialer(p.ingress)
+// dialerTo returns a dialer from the ingress to one relay, or from the enroller if the relay had to attach there.
+func (p *portal) dialerTo(key record.Key, c *record.Contact) carrier.Dialer {
+	from := p.ingress
+	p.mu.Lock()
+	if r := p.relays[key]; r != nil && r.detour.IsValid() {
+		from = p.Host.From(r.detour)
 	}
-	direct := *p.ingress
+	p.mu.Unlock()
+	if !isPunched(c) {
+		return p.dialer(from)
+	}
+	direct := *from
 	direct.Proxy = nil // The relay opens its hole to the ingress, whose address it knows anyway.
-	return punch.Caller{Open: direct.OpenUDP, Send: p.calls.SendTo(*c)}.Through(p.dialer(p.ingress), p.calls.Present(*c), time.Time{})
+	return punch.Caller{Open: direct.OpenUDP, Send: p.calls.SendTo(*c)}.Through(p.dialer(from), p.calls.Present(*c), time.Time{})
 }
 
 // weighLook discounts a sibling that has missed a relay behind NAT. It misses any that is

@@ -164,7 +164,7 @@ func (p *portal) provesKey(ctx context.Context, dialer carrier.Dialer, contact *
 
 // timedDialer is for one dial of a relay, and tells the machine its round trip.
 func (p *portal) timedDialer(key record.Key, contact *record.Contact) carrier.Dialer {
-	began, dialer := time.Now(), p.dialerTo(contact)
+	began, dialer := time.Now(), p.dialerTo(key, contact)
 	dialer.Answered = func() { p.observe(liveness.Trip{Relay: key, Took: time.Since(began)}) }
 	return dialer
 }

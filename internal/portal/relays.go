@@ -1,6 +1,7 @@
 package portal
 
 import (
+	"net/netip"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -25,6 +26,7 @@ type relay struct {
 	statusChanged chan struct{}  // wakes that uplink's sendStatus
 	grantsChanged chan struct{}  // and its backUpGrants
 	attached      time.Time
+	detour        netip.Addr // the enroller's, if it last attached there
 	maxClients    uint32
 	private       bool // it last attached as a private relay
 	partTime      bool

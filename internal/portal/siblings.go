@@ -85,7 +85,7 @@ func (p *portal) look(ctx context.Context, q *uplink.Look) uplink.Seen {
 	began := host.Steady()
 	p.observe(liveness.Witnessing{})
 	dial := func(ctx context.Context) error {
-		return tunnelserver.Handshake(ctx, p.dialerTo(&q.Contact), p.route(&q.Contact))
+		return tunnelserver.Handshake(ctx, p.dialerTo(q.Relay, &q.Contact), p.route(&q.Contact))
 	}
 	found := siblings.Seek(ctx, q.Wait, dial)
 	p.mu.Lock()

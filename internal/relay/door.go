@@ -179,5 +179,5 @@ func (in *instance) application() *uplink.Application {
 // isTaken reports whether something already answers at the relay's public address. A router that
 // leads that port to another of the volunteer's machines must not be asked to lead it here.
 func (r *relay) isTaken(ctx context.Context, addr netip.AddrPort) bool {
-	return r.connects(ctx, addr.String())
+	return r.knock(ctx, addr.String()) == nil
 }

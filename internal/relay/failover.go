@@ -46,6 +46,7 @@ var errRecovered = errors.New("the old uplink was heard again")
 type portalAddr struct {
 	enroller string
 	ingress  uplink.Endpoint
+	detour   bool // the enroller is to carry the uplink, since the ingress cannot be reached
 }
 
 // An attacher keeps an instance attached to one of its operator's portals.
@@ -54,6 +55,7 @@ type attacher struct {
 	uplink     *uplink.Uplink
 	portal     portalAddr // at the other end of uplink
 	portalKey  record.Key
+	onDetour   bool // the uplink ends at its enroller
 	receiving  sync.WaitGroup
 	attachedAt time.Time
 	// letDown has the enrollers of the portals whose uplinks have not lasted, the latest last, since one did.
@@ -82,7 +84,9 @@ func (in *instance) stayAttached(ctx context.Context) error {
 	for retry := new(backoff); ctx.Err() == nil; {
 		if a.uplink.Silence() < a.silenceLimit {
 			*retry = backoff{}
-			in.endSearch()
+			if !a.uplink.IsOwed() { // A portal may be heard, and yet hear nothing.
+				in.endSearch()
+			}
 			if a.hasLasted() {
 				a.letDown, a.shaky = nil, false
 			}
@@ -170,7 +174,7 @@ func (a *attacher) reviewSeats() {
 
 func (a *attacher) savedPortal() portalAddr {
 	saved := a.saved.read()
-	return portalAddr{saved.Enroller, saved.Ingress}
+	return portalAddr{enroller: saved.Enroller, ingress: saved.Ingress}
 }
 
 func (a *attacher) detach() {
@@ -191,6 +195,15 @@ func (a *attacher) candidates(enrollers []string) (portals []portalAddr) {
 	}
 	for _, enroller := range enrollers {
 		portals = append(portals, portalAddr{enroller: enroller})
+	}
+	// If they are sound, it is the paths to their ingresses that fail, and other portals might be no better.
+	// A relay that has never attached is left to tell its volunteer, who has probably yet to open a firewall.
+	if a.search.soundOf(enrollers) >= witnesses && len(a.saved.read().Portals) > 0 {
+		for _, enroller := range enrollers {
+			if a.search.soundOf([]string{enroller}) > 0 {
+				portals = append(portals, portalAddr{enroller: enroller, detour: true})
+			}
+		}
 	}
 	// The first to admit the relay gets it, so one that then stalls must not stay first.
 	slices.SortStableFunc(portals, func(p, q portalAddr) int {
@@ -241,14 +254,15 @@ func (a *attacher) attachAt(ctx context.Context, first dialed, terms uplink.Atta
 		a.drained.from = a.portal.enroller
 	}
 	a.shaky = a.uplink != nil && !a.hasLasted()
-	a.attachedAt, a.portalKey = time.Now(), welcome.Portal
+	a.attachedAt, a.portalKey, a.onDetour = time.Now(), welcome.Portal, first.door != first.portal.ingress
 	a.uplink, a.portal, a.returnAt = u, first.portal, time.Now().Add(returnAfter)
 	a.knownToPortal.Store(false)
 	a.stranger.Store(false)
 	a.askedToLeave.Store(nil)
 	a.current.Store(u)
 	a.changed.Notify()
-	a.receiving.Go(func() { a.receiveStatus(ctx, u, ingressAddr(first.portal.ingress, first.conn), terms.BeaconKey) })
+	ingress, caller := ingressAddr(first.portal.ingress, first.conn), ingressAddr(first.door, first.conn).Addr()
+	a.receiving.Go(func() { a.receiveStatus(ctx, u, ingress, caller, terms.BeaconKey) })
 	if a.addressHasChanged(welcome.Seen.Addr()) {
 		host.Wake(a.addressChanged) // The uplink stays, to carry the withdrawals.
 	}
@@ -281,7 +295,8 @@ func (in *instance) startUplink(ctx context.Context, conn net.Conn, attach *upli
 // A dialed is the result of connecting to one portal's ingress.
 type dialed struct {
 	portal portalAddr
-	conn   net.Conn // nil if err is not
+	door   uplink.Endpoint // that ingress, or on a detour the enroller
+	conn   net.Conn        // nil if err is not
 	err    error
 }
 
@@ -334,6 +349,19 @@ func (in *instance) dialIngress(ctx context.Context, portal portalAddr, token []
 		}
 		portal.ingress, timestamp = d.Ingress, d.ForIngress()
 	}
-	conn, err := in.dial(ctx, portal.ingress, in.Signer, timestamp)
-	return dialed{portal, conn, err}
+	if !portal.detour {
+		conn, err := in.dial(ctx, portal.ingress, in.Signer, timestamp)
+		return dialed{portal, portal.ingress, conn, err}
+	}
+	portal.detour = false // It is the same portal, and its ingress is the first to try next time.
+	door := uplink.Enroller(in.Link.Network, in.Link.Operator, portal.enroller)
+	conn, err := in.dial(ctx, door, in.Signer, in.clock.Now())
+	if err != nil {
+		return dialed{err: err}
+	}
+	if err := uplink.Send(conn, &uplink.Application{Detour: true}); err != nil {
+		conn.Close()
+		return dialed{err: err}
+	}
+	return dialed{portal, door, conn, nil}
 }

@@ -91,6 +91,7 @@ func (in *instance) run(ctx context.Context, ln net.Listener) error {
 	})
 	tasks.Go(func() { end(in.stayAttached(life)) })
 	tasks.Go(func() { in.measurePortals(life) })
+	tasks.Go(func() { in.checkWitness(life) })
 	tasks.Go(func() { in.callRolls(life) })
 	tasks.Go(func() { in.tellRefusals(life) })
 	tasks.Go(func() { in.watchPace(life, host.Sleep) })
@@ -229,8 +230,8 @@ func (in *instance) awaitUplink(ctx context.Context) (*uplink.Uplink, error) {
 	}
 }
 
-// receiveStatus handles the portal's status messages, in order, until the uplink closes.
-func (in *instance) receiveStatus(ctx context.Context, u *uplink.Uplink, ingress netip.AddrPort, beaconKey record.Seed) {
+// receiveStatus handles the portal's status messages, in order, until the uplink closes. The portal's own calls come from caller.
+func (in *instance) receiveStatus(ctx context.Context, u *uplink.Uplink, ingress netip.AddrPort, caller netip.Addr, beaconKey record.Seed) {
 	var punching sync.WaitGroup
 	defer punching.Wait()
 	attached, detach := context.WithCancel(ctx)
@@ -247,7 +248,7 @@ func (in *instance) receiveStatus(ctx context.Context, u *uplink.Uplink, ingress
 		}
 		purpose, err := uplink.ReadPurpose(stream)
 		if err == nil && purpose == uplink.Punch {
-			punching.Go(func() { in.answerRing(attached, stream, ingress.Addr()) })
+			punching.Go(func() { in.answerRing(attached, stream, caller) })
 			continue
 		}
 		if err == nil && purpose != uplink.SendStatus {

@@ -87,7 +87,7 @@ func (r *relay) tripsTo(ctx context.Context, enrollers []string, known choice.Tr
 	return trips, noisy
 }
 
-// seekNearer moves to a better portal, but only while no client would notice, and the council has been heard.
+// seekNearer moves to a better portal, or back to the ingress from a detour, but only while no client would notice, and the council has been heard.
 func (a *attacher) seekNearer(ctx context.Context) {
 	select {
 	case <-a.measured:
@@ -98,6 +98,9 @@ func (a *attacher) seekNearer(ctx context.Context) {
 		return
 	}
 	a.wishAt = time.Now().Add(a.wishes.next(lastWish))
+	if a.onDetour {
+		a.attach(ctx, nil, []portalAddr{a.portal}, uplink.Attach{})
+	}
 	a.moveToFirst(ctx, a.ranking().Better(a.present()), uplink.Attach{IfSpare: true, Optional: true})
 }
 

@@ -15,19 +15,20 @@ import (
 // savedState is what a relay keeps on disk. Losing it costs a puzzle and the
 // counts of traffic, and nothing that a client depends on.
 type savedState struct {
-	Link     string          `json:"link"` // the one that the relay had when it saved this
-	Token    []byte          `json:"token,omitempty"`
-	Door     door            `json:"door,omitzero"`      // that it last enrolled with
-	Enroller string          `json:"enroller,omitempty"` // of the last portal that knew it
-	Ingress  uplink.Endpoint `json:"ingress,omitzero"`   // of the same
-	Seen     netip.Addr      `json:"seen,omitzero"`      // the address that portals last saw
-	Siblings []string        `json:"siblings,omitempty"`
-	Portals  []uplink.Portal `json:"portals,omitempty"`
-	Trips    choice.Trips    `json:"trips,omitempty"`
-	Month    string          `json:"month,omitempty"`
-	Bytes    int64           `json:"bytes,omitempty"`   // a step ahead, while the relay is sending
-	Undated  int64           `json:"undated,omitempty"` // of Bytes, carried since Month was last known to be the present one
-	Days     []day           `json:"days,omitempty"`
+	Link      string          `json:"link"` // the one that the relay had when it saved this
+	Token     []byte          `json:"token,omitempty"`
+	Door      door            `json:"door,omitzero"`      // that it last enrolled with
+	Enroller  string          `json:"enroller,omitempty"` // of the last portal that knew it
+	Ingress   uplink.Endpoint `json:"ingress,omitzero"`   // of the same
+	Seen      netip.Addr      `json:"seen,omitzero"`      // the address that portals last saw
+	Siblings  []string        `json:"siblings,omitempty"`
+	Portals   []uplink.Portal `json:"portals,omitempty"`
+	Trips     choice.Trips    `json:"trips,omitempty"`
+	Witnessed bool            `json:"witnessed,omitempty"` // see checkWitness
+	Month     string          `json:"month,omitempty"`
+	Bytes     int64           `json:"bytes,omitempty"`   // a step ahead, while the relay is sending
+	Undated   int64           `json:"undated,omitempty"` // of Bytes, carried since Month was last known to be the present one
+	Days      []day           `json:"days,omitempty"`
 }
 
 // A store holds the savedState. It is safe for concurrent use.

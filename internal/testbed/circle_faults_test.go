@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/knownbug"
+	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/relay/choice"
 	"example.com/hopscotch/internal/testbed"
@@ -177,50 +177,104 @@ func TestARelayIsSoonPastPausedPortals(t *testing.T) {
 	})
 }
 
+// nameServer starts one beyond the relay's line, which knows no name, and has the relay ask it.
+func nameServer(w *testbed.World) (use func(*relay.Config), stop func()) {
+	const addr = "11.53.53.53:53"
+	socket, err := w.Net.Host("11.53.53.53").ListenUDPFunc(addr)
+	if err != nil {
+		w.T.Fatal(err)
+	}
+	stop = func() { socket.Close() }
+	w.T.Cleanup(stop)
+	go func() {
+		for buf := make([]byte, 64); ; {
+			n, from, err := socket.ReadFrom(buf)
+			if err != nil {
+				return
+			}
+			socket.WriteTo(buf[:n], from)
+		}
+	}()
+	return func(cfg *relay.Config) {
+		dial := cfg.Host.DialUDPFunc
+		cfg.Host.LookupFunc = func(ctx context.Context, _, name string) ([]netip.Addr, error) {
+			conn, err := dial(ctx, addr)
+			if err != nil {
+				return nil, err
+			}
+			context.AfterFunc(ctx, func() { conn.Close() })
+			conn.Write([]byte(name))
+			_, err = conn.Read(make([]byte, 64))
+			return nil, &net.DNSError{IsNotFound: err == nil}
+		}
+	}, stop
+}
+
 func TestALineThatOnlySendsForMinutesShowsItsRelayToNoMorePortals(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
-	knownbug.Open(t, 1234, "has now dialled")
 	testbed.Run(t, eightPortals, func(w *testbed.World) {
 		var dialled dials
-		r := startEnrolledRelay(w, dialled.watch)
+		resolve, _ := nameServer(w)
+		r := startEnrolledRelay(w, func(cfg *relay.Config) { resolve(cfg); dialled.watch(cfg) })
 		before := dialled.count()
-		oneWay(w, r)
-		if time.Sleep(2 * time.Minute); dialled.count() > before {
+		heal := oneWay(w, r)
+		time.Sleep(2 * time.Minute)
+		r.Restart()
+		time.Sleep(time.Minute)
+		heal()
+		if w.Await("it is back", time.Minute, r.isEnrolled); dialled.count() > before {
 			w.T.Errorf("it had dialled %d portals, and has now dialled %d", before, dialled.count())
 		}
 	})
 }
 
-func TestARelayThatIsCutOffFromItsCirclesIngressesGoesToOneMore(t *testing.T) {
+func TestARelayThatIsCutOffFromEveryIngressServesWithinItsCircle(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
-	testbed.Run(t, eightPortals, func(w *testbed.World) {
-		var dialled dials
-		r := startEnrolledRelay(w, dialled.watch)
-		own := r.seenBy()
-		dialled.Clear()
-		w.Net.Impair(func(from, to netip.AddrPort) memnet.Fault {
-			if to.Addr() == r.Addr.Addr() { // A relay stays with a portal that it still hears.
-				from, to = to, from
+	for name, c := range map[string]struct {
+		carrier  kinds.Kind
+		bothWays bool
+	}{"both ways": {kinds.TCP, true}, "one way": {kinds.TCP, false}, "on udp": {kinds.UDP, true}} {
+		run(t, name, eightPortals, func(w *testbed.World) {
+			var dialled dials
+			var heard atomic.Value // where the last bytes from a portal came from
+			r := startEnrolledRelay(w, func(cfg *relay.Config) {
+				dialled.watch(cfg)
+				cfg.Carrier, cfg.Hooks.Portal = c.carrier, func(conn net.Conn) net.Conn {
+					return heardConn{conn, func() { heard.Store(netip.MustParseAddrPort(conn.RemoteAddr().String()).Port()) }}
+				}
+			})
+			own := r.seenBy()
+			dialled.Clear()
+			heal := w.Net.Impair(func(from, to netip.AddrPort) memnet.Fault {
+				if c.bothWays && to.Addr() == r.Addr.Addr() {
+					from, to = to, from
+				}
+				return memnet.Fault{Drop: from.Addr() == r.Addr.Addr() && to.Port() == 8443}
+			})
+			w.T.Log("it noticed after", w.Await("it notices", time.Minute, func() bool { return dialled.count() > 0 }))
+			time.Sleep(20 * time.Second)
+			for range 100 {
+				if time.Sleep(time.Second); !r.isEnrolled() {
+					w.T.Fatal("it is", r.state.Load())
+				}
 			}
-			isOwn := slices.ContainsFunc(own, func(portal *testbed.Server) bool { return portal.Addr.Addr() == to.Addr() })
-			return memnet.Fault{Drop: from.Addr() == r.Addr.Addr() && isOwn && to.Port() == 8443}
+			if more := r.seenBy().But(own...); len(more) > 0 || heard.Load() != uint16(443) {
+				w.T.Errorf("it hears port %v, and besides %v it was seen by %v", heard.Load(), own, more)
+			}
+			heal()
+			w.Await("it is back at an ingress", 10*time.Minute, func() bool { return heard.Load() == uint16(8443) })
 		})
-		w.T.Log("it noticed after", w.Await("it notices", time.Minute, func() bool { return dialled.count() > 0 }))
-		w.T.Log("it took", w.Await("it has moved", 20*time.Second, func() bool { return slices.ContainsFunc(w.Portals.But(own...), r.isAt) }))
-		if more := r.seenBy().But(own...); len(more) != 1 {
-			w.T.Errorf("besides %v it was seen by %v", own, more)
-		}
-	})
+	}
 }
 
 func TestARelaySoonFindsTheOnlyPortalThatHasPower(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
-	knownbug.Open(t, 1755, "in vain until it has moved")
 	testbed.Run(t, eightPortals, func(w *testbed.World) {
-		r := startEnrolledRelay(w, nil)
+		resolve, _ := nameServer(w)
+		r := startEnrolledRelay(w, resolve)
 		var listed []uplink.Portal
 		byEnroller := map[string]*testbed.Server{}
 		for _, portal := range w.Portals.But(r.seenBy()...) {
@@ -229,6 +283,6 @@ func TestARelaySoonFindsTheOnlyPortalThatHasPower(t *testing.T) {
 		}
 		last := byEnroller[choice.Rank(r.Seed, listed, nil, nil).All()[len(listed)-1]]
 		w.Portals.But(last).PowerOff()
-		w.Await("it has moved", 3*time.Minute, func() bool { return r.isAt(last) })
+		w.T.Log("it took", w.Await("it has moved", 3*time.Minute, func() bool { return r.isAt(last) }))
 	})
 }

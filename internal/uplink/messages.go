@@ -35,6 +35,8 @@ type Application struct {
 	Token     []byte // from an earlier Decision, at any of the operator's enrollers
 	Puzzle    record.Hash
 	Solution  []byte
+	// Detour, which comes alone and has no answer, has the connection go on as one to the ingress would.
+	Detour bool
 }
 
 func (a *Application) Code(c *wire.Codec) {
@@ -44,6 +46,9 @@ func (a *Application) Code(c *wire.Codec) {
 	c.Bytes(&a.Token, message.MaxToken)
 	a.Puzzle.Code(c)
 	c.Bytes(&a.Solution, message.MaxSolution)
+	if c.More() {
+		c.Bool(&a.Detour)
+	}
 }
 
 // ListenerProof is what a relay signs with its listener's key, to show that it owns that

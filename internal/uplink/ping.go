@@ -100,6 +100,9 @@ func (u *Uplink) Silence() time.Duration {
 	return u.conn.age() - max(pending.owed, u.conn.lastRead())
 }
 
+// IsOwed reports whether a ping has yet to be answered.
+func (u *Uplink) IsOwed() bool { return u.pending.Load() != nil }
+
 // Heard returns when anything last arrived, or zero if the uplink is nil.
 func (u *Uplink) Heard() time.Time {
 	if u == nil {
