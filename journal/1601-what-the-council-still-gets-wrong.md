@@ -14,9 +14,7 @@ An independent model's review of the code and of this journal listed these, but 
 | 1426 | Data put back from a backup of hard links, or copied off Linux, is not noticed to be old | Such a file is the original. Its time of change would tell, but taking the backup changes that too. | [marked](../internal/host/linked_test.go) |
 | 1430 | A home on a part-time relay has grants for 6 to 12 hours of a council's outage, not 72 | Longer grants would use up a home's seats in days. | [marked](../internal/seating/open_test.go) |
 | 1432 | One member can hold up a change of members until an amendment removes it | Fewer pledges could seat a council that cannot sign: see entry 520. | [marked](../internal/council/state/open_test.go) |
-| 1433 | Few of a silent portal's relays are replaced, so most people whose relay died with it pay after 5 minutes | The budget is what keeps a censor who silences a portal from seeing the reserve. | [marked](../internal/seating/open_test.go) |
 | 1434 | People pay for a dead relay if their home is out of seats or budget, or is retired | Five seats are P3's bound. The test shows that case. | [marked](../internal/seating/open_test.go) |
-| 1445 | A home waits up to 4 minutes for a reserve at a silent portal, even if those relays are too small for it | Each question would have to search the reserve, or the state keep one more index. | [marked](../internal/seating/open_test.go) |
 | 1464 | While members are saturated a question may reach only three, and hostile ones among them can delay a relay's watch | Not shown. The client stops at, and the portal needs, the same number of members, which was confirmed by reading. It takes saturated members and a hostile one that is quick; no such test was built. | none |
 | 1216 | Two void runs with starved servers returned expired registrations | Not shown, and not run again. The history blames a pause of the whole machine, for which `TestAPauseWhileAskingCannotTurnBackTheClock` and `TestTheTimeCatchesUpAfterMachinesWerePaused` now exist. That is not established. | none |
 | 1427 | Four faults were each seen once and never explained, among them two identities lost in a void trial of a restore | Not shown, and not run again. A home without its registration is what `giveHome` answers if `awaitRegistration` finds none in time. The other three were not looked into. | none |

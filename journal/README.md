@@ -942,6 +942,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1543](1543-commands-signed-after-ctrl-c.md) commands signed after Ctrl-C.
 - [1544](1544-a-drain-missed-the-end-of-a-download.md) a drain missed the end of a download.
 - [1601](1601-what-the-council-still-gets-wrong.md) what the council still gets wrong.
+- [463](463-a-sibling-searches.md) a sibling searches for a relay that died with its portal.
+- [1445](1445-a-reserve-that-is-too-small.md) a home waited for a reserve that was too small for it.
 - [1602](1602-an-old-newcomer-stopped-the-council.md) a new member with an earlier program stopped the council.
 - [1603](1603-a-second-pass-for-an-old-identity.md) an old identity's negative got a second pass.
 - [1604](1604-a-pledge-from-before-the-rules-changed.md) a pledge from before the rules changed seated an old program.

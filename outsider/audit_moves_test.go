@@ -10,8 +10,6 @@ import (
 	"sync"
 	"testing"
 	"time"
-
-	"outsider/knownbug"
 )
 
 // inUse returns n real clients of one home, which keep downloading. The puzzle is so cheap that they can pay at any time.
@@ -128,7 +126,6 @@ func TestAuditMovesPutOff(t *testing.T) {
 
 // A relay and its portal are lost for good. Its users get a free successor within the minute.
 func TestAuditALostPortalIsLeft(t *testing.T) {
-	knownbug.Open(t, 463, "broken: D16 nobody waits a calm minute\n")
 	losePortal(t, 0)
 }
 

@@ -61,7 +61,7 @@ func (m *member) dispatch(ctx context.Context, from netip.AddrPort, req *message
 	defer place.Close()
 
 	// These need an up-to-date state, so a member that is catching up does not answer them.
-	if slices.Contains([]message.Kind{message.KindVouch, message.KindHome, message.KindQuestion, message.KindJoin, message.KindTag}, req.Kind) {
+	if slices.Contains([]message.Kind{message.KindVouch, message.KindHome, message.KindQuestion, message.KindJoin, message.KindTag, message.KindSearch}, req.Kind) {
 		m.ledger.AwaitReady(ctx)
 		if _, ready := m.id(); !ready {
 			return m.failed(ledger.ErrNotReady)
@@ -80,6 +80,8 @@ func (m *member) dispatch(ctx context.Context, from netip.AddrPort, req *message
 		return m.join(ctx, from, req)
 	case message.KindTag:
 		return m.tag(req)
+	case message.KindSearch:
+		return m.search(req)
 	case message.KindPass:
 		return m.signPass(ctx, req)
 	case message.KindRevocations:

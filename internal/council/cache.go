@@ -8,6 +8,7 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/fact"
+	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timing"
 )
@@ -25,6 +26,10 @@ type relayInfo struct {
 	askedAt   time.Time    // when its portal was last asked to watch it
 	fact      *fact.Signed // the newest; it is replaced and never changed
 	factAt    time.Time    // when that came
+
+	escrow      *control.Escrow // see search.go
+	escrowUntil time.Time
+
 	// Copies of its registrations, so that a client that gets a new relay needs no lookup.
 	// The slice is replaced and never changed, so it may be read without a lock.
 	registrations []*record.Entry
@@ -93,7 +98,7 @@ func (c *relayCache) expire(now time.Time, keepChanges time.Duration) {
 				r.fact = nil
 			}
 			c[i].relays[key] = r
-			if len(r.registrations) == 0 && r.fact == nil && time.Since(r.changedAt) > keepChanges {
+			if len(r.registrations) == 0 && r.fact == nil && time.Now().After(r.escrowUntil) && time.Since(r.changedAt) > keepChanges {
 				delete(c[i].relays, key)
 			}
 		}

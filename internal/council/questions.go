@@ -64,18 +64,25 @@ func (m *member) question(req *message.RawRequest) message.Reply {
 	return standing.Reply()
 }
 
-// watch asks a relay's portal for facts about it, and returns the newest so far, if any.
+// watch asks a relay's portal for facts about it, and returns the newest so far, if any. If that portal is silent, its siblings may be asked to search.
 func (m *member) watch(portal, relay record.Key) (newest *fact.Signed) {
+	var due bool
 	m.relays.update(relay, func(r *relayInfo) {
-		if time.Since(r.askedAt) >= timing.PassOnEvery {
+		if due = time.Since(r.askedAt) >= timing.PassOnEvery; due {
 			r.askedAt = time.Now()
-			m.portal(portal).asked.add(relay)
-			m.portal(portal).news.Notify()
 		}
 		if r.fact != nil && r.fact.Portal == portal && time.Since(r.factAt) < timing.FactLife {
 			newest = r.fact
 		}
 	})
+	if due {
+		m.machine.view(func(s *state.State) {
+			for _, p := range append(s.Searchers(relay), portal) {
+				m.portal(p).asked.add(relay)
+				m.portal(p).news.Notify()
+			}
+		})
+	}
 	return newest
 }
 

@@ -27,6 +27,7 @@ import (
 type member struct {
 	record.Member
 	relays    map[record.Key]control.RelayState // nil until it has answered a poll
+	sought    map[record.Key]time.Time          // when it last asked for a search, for those of relays that have not changed since
 	polled    time.Time                         // when it last did
 	broken    bool                              // a poll has failed since
 	elsewhere int                               // how many of relays are live at siblings
@@ -35,7 +36,7 @@ type member struct {
 // take applies an answer to the copy of what the member says.
 func (m *member) take(changes *control.Changes) {
 	if changes.All || m.relays == nil {
-		m.relays, m.elsewhere = map[record.Key]control.RelayState{}, 0
+		m.relays, m.sought, m.elsewhere = map[record.Key]control.RelayState{}, map[record.Key]time.Time{}, 0
 	}
 	count := func(relay record.Key, n int) {
 		if state := m.relays[relay]; state.Live() && !state.Here {
@@ -45,6 +46,7 @@ func (m *member) take(changes *control.Changes) {
 	for _, said := range changes.Relays {
 		count(said.Relay, -1)
 		delete(m.relays, said.Relay)
+		delete(m.sought, said.Relay)
 		if said.State != message.NotEnrolled && len(m.relays) < control.MaxRelays {
 			m.relays[said.Relay] = said.RelayState
 		}
@@ -171,6 +173,7 @@ func (p *portal) poll(ctx context.Context, m *member) {
 			continue
 		}
 		p.noteAsked(m.ID, changes.Asked)
+		p.noteSought(m, changes.Asked)
 		unasked := func(g control.Grants) bool { return g.Epoch < present || g.Epoch > last }
 		changes.Grants = slices.DeleteFunc(changes.Grants[:min(len(changes.Grants), len(q.Epochs))], unasked)
 		shown := q.Checkpoint

@@ -19,6 +19,7 @@ import (
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/record/recordtest"
+	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/server/directory"
 	"example.com/hopscotch/internal/server/rpc"
 )
@@ -281,7 +282,9 @@ func (c *council) report(member uint16, signed *control.Signed, q *control.Repor
 	defer c.mu.Unlock()
 	c.stalled[signed.From] = q.Stalled
 	for _, raw := range q.Registrations {
-		c.copies[member][record.Digest(raw)] = raw
+		if wire.Unmarshal(raw, new(control.Escrow)) != nil {
+			c.copies[member][record.Digest(raw)] = raw
+		}
 	}
 	for _, said := range q.Facts {
 		if member != 1 {

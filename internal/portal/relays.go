@@ -55,6 +55,7 @@ type relay struct {
 	pinged   <-chan struct{}     // see stillHere
 	agreed   *control.RelayState // nil until a threshold of members say the same
 	grants   []grant
+	escrow   func() []byte // see escrowOf
 	tenure   tenure
 	saved    host.Notifier // after each write of them to the cache
 	dropped  bool          // the portal has found it gone, and dropped its grants, and the council has not yet taken it back

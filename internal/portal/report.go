@@ -15,16 +15,22 @@ import (
 // registration is renewed within a lease. Until then clients can look it up at the nodes.
 type outbox struct {
 	facts         map[record.Key]liveness.Fact
-	registrations [][]byte
+	registrations []copied
 	news          chan struct{} // wakes report
+}
+
+// A copied is a registration for the members, and what gives its relay's escrow, if anything.
+type copied struct {
+	registration []byte
+	escrow       func() []byte
 }
 
 // report empties the outbox, and sends an empty Report when there is nothing in it.
 func (p *portal) report(ctx context.Context) {
 	for out := &p.outbox; ctx.Err() == nil; {
 		p.mu.Lock()
-		n := min(len(out.registrations), control.MaxRegistrations)
-		q := &control.Report{Registrations: out.registrations[:n]}
+		n := min(len(out.registrations), control.MaxRegistrations/2)
+		q, copies := new(control.Report), out.registrations[:n]
 		var facts []liveness.Fact
 		for key, f := range out.facts {
 			if len(facts) < control.MaxFacts {
@@ -38,6 +44,11 @@ func (p *portal) report(ctx context.Context) {
 			host.Wake(out.news)
 		}
 		p.mu.Unlock()
+		for _, c := range copies {
+			if q.Registrations = append(q.Registrations, c.registration); c.escrow != nil {
+				q.Registrations = append(q.Registrations, c.escrow())
+			}
+		}
 		q.Facts = p.sign(facts)
 		p.broadcast(ctx, q)
 		host.Sleep(ctx, gather)

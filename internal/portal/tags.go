@@ -86,7 +86,8 @@ func (p *portal) askTag(ctx context.Context, roster *record.Roster, address []by
 				mu.Lock()
 				if !ok && a.Sharing.Verify(address, bls.Partial{Member: m.ID, Value: a.Value}) {
 					answers[m.ID] = a
-					if tag, ok = combineTag(roster, a.Sharing, answers); ok {
+					if signature, whole := combine(roster, a.Sharing, answers); whole {
+						tag, ok = record.Sum("address tag", signature[:]), true
 						cancel()
 					}
 				}
@@ -99,9 +100,9 @@ func (p *portal) askTag(ctx context.Context, roster *record.Roster, address []by
 	return tag, ok
 }
 
-// combineTag returns the tag, if a threshold of members have answered under a sharing.
+// combine returns the signature, if a threshold of members have answered under a sharing.
 // Most of those are honest, so it is the council's.
-func combineTag(roster *record.Roster, sharing bls.Sharing, answers map[uint16]control.TagPart) (record.Hash, bool) {
+func combine(roster *record.Roster, sharing bls.Sharing, answers map[uint16]control.TagPart) (bls.Signature, bool) {
 	var parts []bls.Partial
 	for id, a := range answers {
 		if slices.Equal(a.Sharing, sharing) {
@@ -109,5 +110,5 @@ func combineTag(roster *record.Roster, sharing bls.Sharing, answers map[uint16]c
 		}
 	}
 	signature, err := bls.Combine(parts, max(len(sharing), int(roster.Threshold)))
-	return record.Sum("address tag", signature[:]), err == nil
+	return signature, err == nil
 }

@@ -93,6 +93,7 @@ func (w *witness) actions() map[string]func(*rapid.T) {
 				case 2:
 					_ = s.Withdraw(r.Key, r.Portal)
 				case 3:
+					s.Missed(r.Key)
 					_ = s.GiveUp(r.Key, r.Portal)
 				default:
 					_ = s.Gone(r.Key, r.Portal, how == 1)

@@ -58,9 +58,10 @@ func (s *State) awaitsReserve(h *home) bool {
 	if suitable == 0 || s.awake-h.deniedAt >= timing.SilenceBound.Milliseconds() || !s.withinBudgets(h) || s.mayStillServe(h) {
 		return false
 	}
+	mayReturn := func(portal Key) bool { return s.silent[portal] && !s.longSilent(portal) }
 	for portal := range s.heard {
-		if s.silent[portal] && !s.longSilent(portal) {
-			return true
+		if mayReturn(portal) {
+			return s.earlier || s.reserveHas(func(r *relay) bool { return r.carries(h.users) && h.reach().has(r) && mayReturn(r.Portal) })
 		}
 	}
 	return false

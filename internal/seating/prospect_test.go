@@ -244,3 +244,14 @@ func TestARelayThatKeepsReturningIsRetired(t *testing.T) {
 		t.Errorf("%d of %d have paid to leave, %d count, and the home is not retired", len(people)/2, len(people), h.left)
 	}
 }
+
+func TestNoHomeWaitsForAReserveThatIsTooSmallForIt(t *testing.T) {
+	n := found(t, 1, 10)
+	home, small := n.homeOf(key('i', 0)), testRelay(1)
+	small.MaxUsers = 2
+	n.must(n.Enrol(small))
+	n.tick(time.Second, small.Portal)
+	n.kill(home)
+	n.tick(timing.Minute, small.Portal)
+	n.expect(home, NoneWillCome, "after a minute")
+}

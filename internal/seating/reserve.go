@@ -2,6 +2,7 @@ package seating
 
 import (
 	"math"
+	"slices"
 
 	"example.com/hopscotch/internal/proto/ladder"
 )
@@ -77,6 +78,18 @@ func (s *State) pooled(st RelayState) (all []*relay) {
 		}
 	}
 	return all
+}
+
+// reserveHas reports whether any usable relay in the reserve fits.
+func (s *State) reserveHas(fits func(*relay) bool) bool {
+	for _, o := range s.operators {
+		for st := range MaybeBlocked {
+			if slices.ContainsFunc(o.pools[st].widePrefixes.values, func(list []*relay) bool { return slices.ContainsFunc(list, fits) }) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // drawAny picks a relay on one of the carriers that can carry the users, from the

@@ -33,8 +33,8 @@
 //  10. Proven relays that no client has known are drawn first (see RelayState for the order): an operator
 //     at random, then one of its wide prefixes (/16s), then a relay. If the reserve is empty, homes
 //     share the relays in service.
-//  11. The relays of a silent portal (one that has stopped reporting to the council) are not drawn. After
-//     timing.SilenceBound those that clients ask about are given up, within the network's limit in rule 6.
+//  11. The relays of a silent portal (one that has stopped reporting to the council) are not drawn. One that a sibling
+//     has searched for in vain is given up. After timing.SilenceBound any others that clients ask about are given up, within the network's limit in rule 6.
 //     After some epochs the rest count as gone,
 //     and get no more grants. They are replaced once those that they have are used up.
 //  12. An address holds one relay. A prefix, a wide prefix, a portal and an operator may each

@@ -61,3 +61,17 @@ func (s *State) RefillInDoubt(id HomeID) {
 	s.SetSilent(silent)
 	s.replaceUnheard(h)
 }
+
+// MayBeSought reports whether a relay in service has a portal that has been silent for timing.SearchAfter, and could be
+// dialled by another. One behind NAT answers only through its own portal, so to miss it would show nothing.
+func (s *State) MayBeSought(key Key) bool {
+	r := s.relays.get(key)
+	return !s.earlier && r != nil && r.state == Serving && openPorts.has(r) && s.silentFor(r.Portal, timing.SearchAfter)
+}
+
+// Missed is GiveUp, by a sibling that has searched in vain for a relay that MayBeSought.
+func (s *State) Missed(key Key) {
+	if s.MayBeSought(key) {
+		s.lose(s.relays.get(key), givenUp, true)
+	}
+}

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"bytes"
+	"crypto/subtle"
 	"slices"
 
 	"example.com/hopscotch/internal/proto/record"
@@ -65,4 +67,23 @@ func (s *State) hearPortals() {
 			s.seating.Dismiss(key, 0)
 		}
 	}
+}
+
+// Searchers returns the portals that may now learn a relay's address, and give it up, because its own is
+// silent. They are the two siblings that its own would have asked to be witnesses, among those that are heard.
+func (s *State) Searchers(relay record.Key) (siblings []record.Key) {
+	if !s.seating.MayBeSought(relay) {
+		return nil
+	}
+	for _, p := range s.network.Roster().Portals {
+		if r := s.relays[relay]; r != nil && p.Operator == r.Operator && !s.seating.Silent(p.Key) {
+			siblings = append(siblings, p.Key)
+		}
+	}
+	distance := func(portal record.Key) []byte {
+		subtle.XORBytes(portal[:], portal[:], relay[:])
+		return portal[:]
+	}
+	slices.SortFunc(siblings, func(a, b record.Key) int { return bytes.Compare(distance(a), distance(b)) })
+	return siblings[:min(len(siblings), 2)]
 }

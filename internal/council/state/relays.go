@@ -2,6 +2,7 @@ package state
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"example.com/hopscotch/internal/proto/message/control"
@@ -57,6 +58,8 @@ func (s *State) applyEvent(portal record.Portal, at time.Time, e control.Event) 
 	switch {
 	case r != nil && at.Before(r.Reported):
 		return record.ErrExpired
+	case e.Change == control.GivenUp && slices.Contains(s.Searchers(e.Relay), portal.Key):
+		s.seating.Missed(e.Relay)
 	case e.Change == control.GivenUp:
 		err = s.seating.GiveUp(e.Relay, portal.Key)
 	case e.Change == control.Spent:

@@ -19,7 +19,7 @@ import (
 )
 
 // An Operator holds the secret that sibling portals share. Nothing that the
-// council keeps may be made with it, or one stolen portal would open it all.
+// council keeps may open with it alone, or one stolen portal would open it all.
 type Operator struct {
 	seed record.Seed
 	// A token proves to a portal that some sibling's enroller admitted a relay at an

@@ -60,6 +60,7 @@ const (
 	KindSole        Kind = 47
 	KindCopies      Kind = 51
 	KindRevocations Kind = 58
+	KindSearch      Kind = 63
 
 	// Between members.
 	KindDeclaration Kind = 48

@@ -115,6 +115,7 @@ func FuzzDecode(f *testing.F) {
 		new(control.AskTag), &control.Poll{Epochs: make([]control.Cursor, 2)},
 		&control.Changes{Relays: make([]control.RelayStatus, 1), Grants: []control.Grants{{Relays: keys, Endorsed: make([]control.Endorsed, 1)}}, Asked: keys},
 		&control.Report{Facts: make([]fact.Signed, 1), Registrations: records}, new(make(control.Events, 1)),
+		new(control.Search), &control.Lead{Escrow: new(control.Escrow)},
 	)
 }
 

@@ -54,6 +54,9 @@ const (
 	FactLife = WatchLife
 	// RestartWait is how long a relay that has gone may take to return, before its home is told that none will come.
 	RestartWait = Settle
+	// SearchAfter is how long a portal must have been silent before its siblings search for a relay that clients miss.
+	// A search lasts for the rest of Failover.
+	SearchAfter = 4 * Settle
 	// SilenceBound is how long a portal may be silent, while another is heard, before its homes may have successors.
 	// It is also how long a portal that is heard stays unsure of a relay, before it gives it up.
 	SilenceBound = DoubtBound - Minute

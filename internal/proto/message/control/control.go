@@ -160,7 +160,8 @@ type Report struct {
 	// Stalled says that the portal cannot tell which of its relays are gone, or can seat none, so
 	// that it should count as silent.
 	Stalled bool
-	// Registrations are copies, with which the member answers clients.
+	// Registrations are copies, with which the member answers clients. Among them
+	// are their relays' Escrows, which earlier members pass over as malformed.
 	Registrations [][]byte
 	// Events are signed under Network.EraID, for the ledger. The portal sees in its
 	// polls whether they got there.

@@ -1,0 +1,28 @@
+# 463 and 1433: a relay that dies with its portal
+
+**Found by** the trial `with-the-portal`, and by an independent model's review of the code.
+
+**How it showed.** The home waited 4 minutes for a successor. Those came from a budget of one relay in 400, so in a large network most people paid after 5.
+
+**Cause.** Only the relay's own portal knew its address, so nobody could tell a dead relay from a silenced portal.
+
+**Fix.** A sibling dials it. The portal leaves the relay's token with the members, encrypted to the council's key. They release the key for one relay, to the two siblings that would have been its witnesses, once the portal has been silent for 20 s and while clients ask.
+The sibling judges as a second witness does, with controls, for 10 s. A relay that answers is not replaced, so silencing a portal earns no more than it did. The ledger's part is under the mended rules. Clients and relays are unchanged.
+
+| not built | why |
+|---|---|
+| A shorter timer | It gives successors to whoever silences a portal |
+| Seal the contact backup to the operator | One stolen portal and one member could list every sibling's relays |
+| The waiting client seals the contact to the operator | Old clients, and those who come after the lease has ended, have none to give. A Sybil in the home could crowd out the true one |
+| Give the sibling the home's key, to open the registration | That key opens every successor too |
+| Keep the escrow in the ledger | It does not fit the field that earlier members accept |
+
+**Measured.** On the fake clock the person was back after 41, 43 and 46 s, in one run of each of three faults, and paid nothing.
+
+**Cost.** One pairing at the portal for each relay in service, and about 460 bytes with each copy of a registration. A stolen searcher learns the relays that clients miss while a sibling is silent. It can give up that sibling's relays within the sibling's budget, even if nobody asks.
+
+**What remains, as 1433.** A relay behind NAT can be reached only through its own portal, so a sibling that misses it has learnt nothing, and it is not searched for. Nor is a relay whose escrow is lost, because every member has restarted since its last renewal.
+With no sibling that is heard, nobody whom the operator trusts can dial: that is limit 44.
+
+**Tests.** `TestARelayThatDiesWithItsPortalIsReplacedWithinTheMinute`, `TestSilencingAPortalEarnsNoEarlySuccessor`, `TestOnlyTwoSiblingsAreGivenALeadAndOnlyWhileClientsAsk`, and `TestAuditALostPortalIsLeft` on real processes.
+`TestNobodyPaysForARelayThatDiedWithItsPortal` used to demand successors on silence alone. It now has the sibling report, and its twin for NAT is marked.
