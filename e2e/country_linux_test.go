@@ -165,6 +165,7 @@ type resident struct {
 	*process
 	name, socks string
 	identities  atomic.Int32
+	under       []string // a command that runs the client, if any
 }
 
 // newcomer starts a resident. The first has the name "client".
@@ -182,7 +183,7 @@ func (c *country) newcomer(args ...string) *resident {
 // connect starts the resident's client, after stopping it if it runs.
 func (r *resident) connect(args ...string) {
 	r.stop()
-	r.process = r.launch(r.inside, r.name, append([]string{"connect", "--socks", r.socks}, args...)...)
+	r.process = r.daemon(r.inside, r.name, slices.Concat(r.under, []string{binary(r.t, "connect"), "connect", "--socks", r.socks}, args, []string{"--dir", filepath.Join(r.dir, r.name)})...)
 }
 
 func (r *resident) stop() {

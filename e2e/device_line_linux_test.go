@@ -132,7 +132,7 @@ const (
 
 func TestAKilledTUNStaysClosedWithoutItsFirewallOrItsRules(t *testing.T) {
 	c, link := newWatchedCountry(t)
-	r, guest := &resident{country: c, name: "client", socks: "127.0.0.1:1080"}, c.addGuest()
+	r, guest := &resident{country: c, name: "client", socks: "127.0.0.1:1080", under: withoutTCX}, c.addGuest()
 	status := func() []byte { return r.run("status", "--dir", filepath.Join(c.dir, r.name)) }
 	for _, step := range [][2]string{
 		{reloadFirewall, "removed its firewall"}, {reloadFirewall + "; " + tidyRules, "removed its firewall"},

@@ -7,16 +7,23 @@ import (
 	"net"
 	"os/exec"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/cilium/ebpf"
+	attach "github.com/cilium/ebpf/link"
 
 	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/testbed/tier"
 )
 
-func newCarriedResident(t *testing.T) *resident {
+// withoutTCX runs a client as on a kernel before 6.6.
+var withoutTCX = []string{"setpriv", "--bounding-set=-sys_admin"}
+
+func newCarriedResident(t *testing.T, under ...string) *resident {
 	c, link := newWatchedCountry(t)
-	r := &resident{country: c, name: "client", socks: "127.0.0.1:1080"}
+	r := &resident{country: c, name: "client", socks: "127.0.0.1:1080", under: under}
 	r.capture(link)
 	r.awaitCarried()
 	return r
@@ -47,6 +54,20 @@ func TestANeighbourIsNotCarriedByTheTUN(t *testing.T) {
 	eventually(t, "a listed neighbour is carried", func() error { return contains(r.curlIn(r.border, "5", site4), egress4) })
 }
 
+// The client is paused, so that it cannot have seen the line.
+func TestANeighbourOnANewLineIsNotCarried(t *testing.T) {
+	tier.Slow(t)
+	r := newCarriedResident(t)
+	r.shell(r.inside, `echo 1 >/proc/sys/net/ipv4/ip_forward
+		nft 'table ip count { chain out { type filter hook postrouting priority 2000; ip saddr 10.0.1.1 counter; }; }'`)
+	r.Process.Signal(syscall.SIGSTOP)
+	defer r.Process.Signal(syscall.SIGCONT)
+	r.addLine("inside1", "10.0.1", 1)
+	r.shell(r.border, "ip route add "+site4+" via 10.0.1.2")
+	r.curlIn(r.border, "2", site4)
+	check(t, contains(r.shell(r.inside, "nft list table ip count"), "packets 0 "))
+}
+
 func TestRootsBoundProgramStaysOfflineWithoutTheFirewall(t *testing.T) {
 	tier.Slow(t)
 	r := newCarriedResident(t)
@@ -71,6 +92,13 @@ func TestABridgedGuestDoesNotPassTheTUN(t *testing.T) {
 	c.shell(c.border, "nft flush set inet watch leaks4; nft flush set inet watch leaks6")
 	r.awaitCarried()
 	c.shell(c.inside, "for f in /proc/sys/net/bridge/bridge-nf-call-*; do [ ! -e $f ] || echo 0 >$f; done")
+	c.curlIn(guest, "2", site4)
+	c.curlIn(guest, "2", site6)
+	c.sawNothing()
+
+	needTCX(t)
+	r.kill()
+	c.shell(c.inside, shapeTraffic)
 	c.curlIn(guest, "2", site4)
 	c.curlIn(guest, "2", site6)
 	c.sawNothing()
@@ -125,14 +153,15 @@ func TestTheTUNLeavesOthersFiltersAsTheyWere(t *testing.T) {
 	}
 	c.shell(c.inside, "tc qdisc del dev line clsact; tc qdisc add dev line ingress")
 	before := filters()
-	if check(t, contains(r.run("connect", "--tun", link, "--dir", t.TempDir()), "in the way")); filters() != before {
+	said, _ := exec.Command("nsenter", append(c.on(c.inside, withoutTCX...), binary(t, "connect"), "connect", "--tun", link, "--dir", t.TempDir())...).CombinedOutput()
+	if check(t, contains(said, "in the way")); filters() != before {
 		t.Errorf("a refusal left\n%s", filters())
 	}
 }
 
 func TestNoOtherFilterOpensTheTUNUnnoticed(t *testing.T) {
 	tier.Slow(t)
-	r := newCarriedResident(t)
+	r := newCarriedResident(t, withoutTCX...)
 	status := func() []byte { return r.run("status", "--dir", filepath.Join(r.dir, r.name)) }
 	eventually(t, "the client has given way", func() error { // It may put its own back between the two.
 		return contains(r.shell(r.inside, tidyFilters+"; tc qdisc add dev line ingress || true; tc qdisc show"), "qdisc ingress")
@@ -156,22 +185,46 @@ func TestNoOtherFilterOpensTheTUNUnnoticed(t *testing.T) {
 	r.sawNothing()
 }
 
+const shapeTraffic = tidyFilters + "; tc qdisc add dev line ingress"
+
+func needTCX(t *testing.T) {
+	if _, err := attach.QueryPrograms(attach.QueryOptions{Target: 1, Attach: ebpf.AttachTCXEgress}); err != nil {
+		knownbug.Skip(t, fmt.Sprint("it needs Linux 6.6, and root outside any container: ", err))
+	}
+}
+
 func TestALineWithAnIngressQdiscStaysClosed(t *testing.T) {
 	tier.Slow(t)
-	knownbug.Open(t, 1779, "own address")
 	r := newCarriedResident(t)
+	needTCX(t)
 	r.kill()
-	r.shell(r.inside, reloadFirewall+"; "+tidyFilters+"; tc qdisc add dev line ingress")
+	r.shell(r.inside, reloadFirewall+"; "+shapeTraffic)
+	r.triesEveryWayOut()
+	r.sawNothing()
+	check(t, contains(r.run("status", "--dir", t.TempDir()), "still kept offline"))
+	r.capture()
+	r.awaitCarried()
+	r.stop()
+	check(t, contains([]byte(r.curl("http://"+site4)), "10.0.0.2"))
+	check(t, contains(r.shell(r.inside, "tc qdisc show"), "qdisc ingress"))
+}
+
+func TestALineWithAnIngressQdiscStaysClosedOnAnOlderKernel(t *testing.T) {
+	tier.Slow(t)
+	knownbug.Open(t, 1779, "own address")
+	r := newCarriedResident(t, withoutTCX...)
+	r.kill()
+	r.shell(r.inside, reloadFirewall+"; "+shapeTraffic)
 	if r.curl("--max-time", "20", "--interface", "10.0.0.2", "http://"+site4) == "10.0.0.2" {
 		t.Error("the site saw the machine's own address")
 	}
 }
 
 // A restart is imitated: the kernel forgets all that it was told, and the disk stays.
-func TestAMachineStaysOfflineAfterARestart(t *testing.T) {
+func TestAMachineWithoutSystemdStaysOfflineAfterARestart(t *testing.T) {
 	tier.Slow(t)
 	knownbug.Open(t, 1404, "own address")
-	r := newCarriedResident(t)
+	r := newCarriedResident(t, withoutTCX...)
 	r.kill()
 	r.shell(r.inside, reloadFirewall+"; "+tidyRules+"; "+tidyFilters)
 	if r.curl("--max-time", "20", "http://"+site4) == "10.0.0.2" {

@@ -4,6 +4,12 @@ An independent model's review of the journal and guides found it. After a reboot
 
 **Fix.** To the routing rules, root's bound socket looks like the reverse-path check, which must be spared. The [seals](1772-names-after-a-reload.md) hold it.
 
-**Open:** the reboot. The kernel keeps nothing, so a service would have to run before the network comes up. The client installs nothing on the machine, and that was not tried.
+**The reboot.** The kernel keeps nothing, so from the start of `--tun` until a clean stop or `tun-off`, systemd has a unit that raises the firewall, rules and seals before `network-pre.target`. It runs a copy of the program that only root can write. A shutdown sends the same signal as `kill`, so the client asks systemd which it is. Nothing is installed from another network namespace than systemd's.
 
-**Test.** `TestRootsBoundProgramStaysOfflineWithoutTheFirewall`. `TestAMachineStaysOfflineAfterARestart` is marked, and only imitates the restart.
+A unit in the Debian package was rejected: most people have only the program.
+
+**Cost.** A restart no longer gives the network back; `tun-off` does. While `--tun` is in force, four files under `/etc` and `/usr/local` name Hopscotch.
+
+**Open** without systemd, or where those files cannot be written. The client says so as it starts. A desktop that sends its programs SIGTERM before systemd begins to shut down looks like a clean stop.
+
+**Tests.** `TestRootsBoundProgramStaysOfflineWithoutTheFirewall`. `TestAMachineStaysOfflineAfterARestart` has `systemd-analyze` verify the unit, and runs its command: no machine was really restarted. `TestAMachineWithoutSystemdStaysOfflineAfterARestart` is marked.

@@ -29,7 +29,7 @@ import (
 )
 
 // Commands are listed in the order that help shows.
-var Commands = []cli.Command{pageCommand, connectCommand, inviteCommand, relayCommand, shareCommand, statusCommand, doctorCommand, lookupCommand, tunOffCommand}
+var Commands = []cli.Command{pageCommand, connectCommand, inviteCommand, relayCommand, shareCommand, statusCommand, doctorCommand, lookupCommand, tunOffCommand, tunHoldCommand}
 
 var connectCommand = cli.Command{
 	Name:    "connect",

@@ -19,16 +19,26 @@ const wayBack = `run "sudo hopscotch connect --tun" again, or "sudo hopscotch tu
 
 var errKeptOffline = errors.New(`this machine is kept offline, so that nothing leaks, since "connect --tun" did not stop cleanly: ` + wayBack)
 
-var errUnsealed = errors.New(`an interface lacks the filter of "connect --tun", so any guest that is bridged to it is online WITHOUT the tunnel`)
+var errUnsealed = errors.New(`an interface lacks the filter of "connect --tun", so any guest that is bridged to it may be online WITHOUT the tunnel`)
 
 var tunOffCommand = cli.Command{
 	Name:    "tun-off",
 	Summary: "get the network back after \"connect --tun\" was killed",
 	Help: `If "hopscotch connect --tun" is killed or fails, the machine stays offline, so that
-nothing leaks. This puts its routes and firewall back, as restarting the machine
-also does. Your provider then sees what every program does. It needs root.`,
+nothing leaks. This puts its routes and firewall back. Your provider then sees
+what every program does. It needs root.`,
 	Setup: func(*cli.Flags) cli.Action {
 		return func(context.Context) error { return release() }
+	},
+}
+
+var tunHoldCommand = cli.Command{
+	Name:    "tun-hold",
+	Summary: "stay offline until \"connect --tun\" or \"tun-off\"",
+	Help: `systemd runs this when a machine restarts on which "hopscotch connect --tun" was
+running or had been killed. It needs root.`,
+	Setup: func(*cli.Flags) cli.Action {
+		return func(context.Context) error { return capture.Hold() }
 	},
 }
 
@@ -48,9 +58,9 @@ func keptOffline() error {
 	case capture.Seals:
 		return errors.New(`"connect --tun" did not stop cleanly, and another program has removed its firewall. The machine is still kept offline, unless it gains an interface: ` + wayBack)
 	case capture.Routes:
-		return errors.New(`DNS and some programs are online WITHOUT the tunnel, since "connect --tun" did not stop cleanly, and only its routes are whole: ` + wayBack)
+		return errors.New(`DNS and some programs may be online WITHOUT the tunnel, since "connect --tun" did not stop cleanly, and only its routes are whole: ` + wayBack)
 	case capture.Traces:
-		return errors.New(`this machine is online WITHOUT the tunnel, since "connect --tun" did not stop cleanly, and other programs have removed its firewall and routes: ` + wayBack)
+		return errors.New(`this machine may be online WITHOUT the tunnel, since "connect --tun" did not stop cleanly, and other programs have removed its firewall and routes: ` + wayBack)
 	}
 	return nil
 }
@@ -98,12 +108,15 @@ func (c *connection) serveTUN(ctx context.Context, stopped func() error, p cli.P
 	if err != nil {
 		return err
 	}
+	if err := capture.OutlastRestart(c.direct.Networks()); err != nil {
+		fmt.Printf("If this machine restarts, it will be online without the tunnel: %v.\n", err)
+	}
 	fmt.Println("Every program on this machine now goes through the tunnel. Ctrl-C puts the network back.")
 	fmt.Println("If this is killed, the machine stays offline: " + wayBack + ".")
 	err = device.Serve(ctx, tun, device.Config{
 		Tunnel: user.DialContext, Direct: &c.direct, Host: p.Host, NameServers: capture.NameServers, Refused: refused,
 	})
-	if err != nil || stopped() == nil {
+	if err != nil || stopped() == nil || capture.ShuttingDown() {
 		p.Log.Error(errKeptOffline.Error())
 		return err
 	}

@@ -7,7 +7,7 @@
 //
 // None of it may have an address of the TUN's. A firewall drops the rest, and routing rules lead it to the TUN or
 // nowhere. A seal on each way out drops what has passed both, or is sent while another program has removed them.
-// All three outlive the process until [Release] is called.
+// All three outlive the process until [Release] is called, and [OutlastRestart] has them put back at boot.
 //
 // It trusts the privileged programs of the machine and of guests on its line, which can alter the firewall or write past it.
 package capture

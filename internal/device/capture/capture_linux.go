@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"net/netip"
 	"os"
@@ -36,6 +37,7 @@ type plan struct {
 	listed     []netip.Prefix
 	rules      []*netlink.Rule
 	lines      []int // see findLines
+	segments   map[segment]standing
 }
 
 // newPlan draws the addresses, so that they name no product. Programs can read them, and may still send from them after a stop.
@@ -79,8 +81,8 @@ func Start(listed []netip.Prefix, unsealed func(error)) (device.TUN, error) {
 	return kept, nil
 }
 
-func (p *plan) apply() (err error) {
-	if p.lines, err = findLines(); err != nil {
+func (p *plan) apply() error {
+	if err := p.readRoutes(); err != nil {
 		return explain("read the routes", err)
 	}
 	if err := p.raiseFirewall(); err != nil {
@@ -107,13 +109,11 @@ func (t *keptTUN) Close() error {
 // keep puts back what other programs remove, and follows the lines as they change, until ctx ends. Some systems flush every table when their
 // firewall is reloaded, and network managers delete rules that they did not make. A failure is tried again.
 func (p *plan) keep(ctx context.Context, unsealed func(error)) {
-	raisedFor, sealed := p.lines, true
+	raisedFor, sealed := p.guests(), true
 	for host.Sleep(ctx, time.Second) {
-		if lines, err := findLines(); err == nil {
-			p.lines = lines
-		}
-		if (!firewallStands() || !slices.Equal(raisedFor, p.lines)) && p.raiseFirewall() == nil {
-			raisedFor = p.lines
+		p.readRoutes()
+		if guests := p.guests(); (!firewallStands() || !maps.Equal(raisedFor, guests)) && p.raiseFirewall() == nil {
+			raisedFor = guests
 		}
 		err := seal(p.lines)
 		if err != nil && sealed {
@@ -144,7 +144,7 @@ func Release() error {
 	if errors.Is(err, unix.ESRCH) {
 		err = nil
 	}
-	return explain("remove the routes and filters", errors.Join(err, removeRules(), removeSeals()))
+	return explain("remove the routes, the filters and the unit", errors.Join(err, removeRules(), removeSeals(), removeFromBoot()))
 }
 
 // Abandoned asks the kernel what is left by a process that ended without calling Release. It needs no privilege.

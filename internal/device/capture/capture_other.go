@@ -31,3 +31,12 @@ func Protect(uintptr) error { return errSystem }
 
 // NameServers knows none.
 func NameServers() []netip.Addr { return nil }
+
+// OutlastRestart refuses.
+func OutlastRestart([]netip.Prefix) error { return errSystem }
+
+// Hold refuses.
+func Hold() error { return errSystem }
+
+// ShuttingDown is false.
+func ShuttingDown() bool { return false }

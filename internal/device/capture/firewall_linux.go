@@ -178,11 +178,11 @@ func (c change) filterArriving(p *plan) {
 		dhcp(accept), []match{drop},
 	)...)
 
-	strangers := []match{fromListed} // A neighbour on a line is no guest, and must not use the tunnel.
-	for _, line := range p.lines {
-		strangers = append(strangers, all(meta(expr.MetaKeyIIF, native(uint32(line))...), drop))
+	known := []match{all(fromTUN, accept), fromListed} // A neighbour on a line is no guest, and must not use the tunnel.
+	for guests := range p.guests() {
+		known = append(known, all(meta(expr.MetaKeyIIF, native(uint32(guests.link))...), from(guests.network), accept))
 	}
-	c.chain(hook("strangers", nftables.ChainTypeFilter, nftables.ChainHookForward, filter), strangers...)
+	c.chain(hook("strangers", nftables.ChainTypeFilter, nftables.ChainHookForward, filter), append(known, drop)...)
 	c.chain(hook("passing_from", nftables.ChainTypeFilter, nftables.ChainHookForward, filter),
 		all(fromTUN, accept), all(toTUN, marked(captured), accept), fromListed, drop)
 	c.chain(hook("passing_to", nftables.ChainTypeFilter, nftables.ChainHookForward, filter),

@@ -9,22 +9,34 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// findLines returns, in order, the indices of the interfaces that lead to the internet. Whoever is behind any other is a guest.
-func findLines() (lines []int, err error) {
-	routes, err := netlink.RouteListFiltered(netlink.FAMILY_ALL, &netlink.Route{Table: unix.RT_TABLE_UNSPEC}, netlink.RT_FILTER_TABLE)
+func allRoutes() ([]netlink.Route, error) {
+	return netlink.RouteListFiltered(netlink.FAMILY_ALL, &netlink.Route{Table: unix.RT_TABLE_UNSPEC}, netlink.RT_FILTER_TABLE)
+}
+
+// findLines returns, in order, the indices of the interfaces that lead to the internet.
+func findLines() ([]int, error) {
+	routes, err := allRoutes()
+	return linesOf(routes), err
+}
+
+func linesOf(routes []netlink.Route) (lines []int) {
 	for _, route := range routes {
-		if !leadsOut(route) {
-			continue
-		}
-		if route.LinkIndex != 0 {
-			lines = append(lines, route.LinkIndex)
-		}
-		for _, hop := range route.MultiPath {
-			lines = append(lines, hop.LinkIndex)
+		if leadsOut(route) {
+			lines = append(lines, linksOf(route)...)
 		}
 	}
 	slices.Sort(lines)
-	return slices.Compact(lines), err
+	return slices.Compact(lines)
+}
+
+func linksOf(route netlink.Route) (links []int) {
+	if route.LinkIndex != 0 {
+		links = append(links, route.LinkIndex)
+	}
+	for _, hop := range route.MultiPath {
+		links = append(links, hop.LinkIndex)
+	}
+	return links
 }
 
 // leadsOut reports whether a route is for public addresses, and is wider than any network of guests.

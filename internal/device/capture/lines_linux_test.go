@@ -19,3 +19,17 @@ func TestARouteToGuestsMakesNoLine(t *testing.T) {
 		}
 	}
 }
+
+func TestALinesNetworkIsNeverTakenForGuests(t *testing.T) {
+	route := func(link int, to string) netlink.Route {
+		return netlink.Route{Type: unix.RTN_UNICAST, LinkIndex: link, Dst: ipNet(netip.MustParsePrefix(to))}
+	}
+	containers, address, router := route(3, "172.17.0.0/16"), route(2, "10.0.0.0/24"), route(2, "0.0.0.0/0")
+	var p plan
+	for i, routes := range [][]netlink.Route{{address}, {address, router}, {address}, {address}} {
+		p.segments = judge(append(routes, containers), p.segments)
+		if got := p.guests(); len(got) != min(i, 1) || got[segment{2, netip.MustParsePrefix("10.0.0.0/24")}] {
+			t.Errorf("at reading %d the guests are %v", i, got)
+		}
+	}
+}

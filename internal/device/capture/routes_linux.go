@@ -40,6 +40,8 @@ func deadEnd() *netlink.Route {
 	return &netlink.Route{Table: routeTable, Type: unix.RTN_UNREACHABLE, Dst: ipNet(netip.MustParsePrefix("0.0.0.0/0")), Priority: 1 << 16}
 }
 
+func addDeadEnd() error { return netlink.RouteReplace(deadEnd()) }
+
 // addresses returns those that the interface can have now. IPv6 can be switched off and on.
 func (p *plan) addresses() []netip.Prefix {
 	if off, _ := os.ReadFile("/proc/sys/net/ipv6/conf/" + Interface + "/disable_ipv6"); string(off) != "0\n" {
@@ -56,7 +58,7 @@ func (p *plan) addRoutes() error {
 	}
 	// Answers come through the interface for the machine's other addresses too.
 	os.WriteFile("/proc/sys/net/ipv4/conf/"+Interface+"/rp_filter", []byte("2"), 0)
-	err = errors.Join(netlink.LinkSetUp(link), netlink.RouteReplace(deadEnd()))
+	err = errors.Join(netlink.LinkSetUp(link), addDeadEnd())
 	for _, own := range p.addresses() {
 		err = errors.Join(err,
 			netlink.AddrReplace(link, &netlink.Addr{IPNet: ipNet(own), Flags: unix.IFA_F_NODAD}),

@@ -47,11 +47,15 @@ func sealProgram() []bpf.Instruction {
 	)
 }
 
-// seal gives a seal to each way out that lacks one.
+// seal gives each way out a seal, both as a filter and at tcx. Either is enough.
 func seal(lines []int) error {
 	links, err := waysOut(lines)
-	for _, link := range slices.DeleteFunc(links, isSealed) {
-		if failed := addSeal(link); failed != nil {
+	for _, link := range links {
+		held := mayUseTCX() && (hasTCX(link) || addTCX(link) == nil)
+		if hasFilter(link) {
+			continue
+		}
+		if failed := addFilter(link); failed != nil && !held {
 			err = errors.Join(err, fmt.Errorf("%s: %w", link.Attrs().Name, failed))
 		}
 	}
@@ -63,8 +67,8 @@ func hooks(link netlink.Link) netlink.Qdisc {
 	return &netlink.Clsact{QdiscAttrs: netlink.QdiscAttrs{LinkIndex: link.Attrs().Index, Handle: netlink.MakeHandle(0xffff, 0), Parent: netlink.HANDLE_CLSACT}}
 }
 
-// addSeal makes its own request, since the library's takes no classic BPF.
-func addSeal(link netlink.Link) error {
+// addFilter makes its own request, since the library's takes no classic BPF.
+func addFilter(link netlink.Link) error {
 	if err := netlink.QdiscAdd(hooks(link)); err != nil && !errors.Is(err, unix.EEXIST) {
 		return err
 	}
@@ -104,8 +108,10 @@ func isSeal(f netlink.Filter) bool {
 	return f.Attrs().Priority == sealPriority && f.Attrs().Handle == sealHandle
 }
 
-// isSealed reports whether a seal is the first filter. It needs no privilege.
-func isSealed(link netlink.Link) bool {
+func isSealed(link netlink.Link) bool { return hasFilter(link) || hasTCX(link) }
+
+// hasFilter reports whether a seal is the first filter. It needs no privilege.
+func hasFilter(link netlink.Link) bool {
 	filters, _ := listFilters(link, netlink.HANDLE_MIN_EGRESS, nl.NewRtAttr(nl.TCA_CHAIN, nl.Uint32Attr(0)))
 	if len(filters) < 2 {
 		return false
@@ -134,7 +140,7 @@ func removeSeals() error {
 				failed = netlink.QdiscDel(hooks(link))
 			}
 		}
-		err = errors.Join(err, failed)
+		err = errors.Join(err, failed, removeTCX(link))
 	}
 	return err
 }

@@ -1,0 +1,61 @@
+package e2e
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+
+	"example.com/hopscotch/internal/testbed/tier"
+)
+
+// systemd is imitated, in a mount namespace. At a restart the kernel forgets all that it was told, and the enabled units are run.
+func TestAMachineStaysOfflineAfterARestart(t *testing.T) {
+	tier.Slow(t)
+	need(t, "systemd-analyze")
+	c, link := newWatchedCountry(t)
+	disk := t.TempDir()
+	shell(t, `cd "$1"; mkdir units sbin tools; printf '#!/bin/sh\ncat %s/state' "$1" >tools/systemctl; chmod +x tools/systemctl`, disk)
+	r := &resident{country: c, name: "client", socks: "127.0.0.1:1080", under: []string{"sh", "-ec", `
+		mount --bind "$0/units" /etc/systemd/system; mount --bind "$0/sbin" /usr/local/sbin
+		mount -t tmpfs none /run; mkdir -p /run/systemd/system; read self rest </proc/self/stat; mount --bind /proc/$self /proc/1
+		PATH="$0/tools:$PATH" exec "$@"`, disk}}
+	onMachine := func(command ...string) {
+		if out, err := exec.Command("nsenter", c.on(c.inside, slices.Concat(r.under, command)...)...).CombinedOutput(); err != nil {
+			t.Fatalf("%v: %v: %s", command, err, out)
+		}
+	}
+	terminate := func(state string) {
+		check(t, os.WriteFile(filepath.Join(disk, "state"), []byte(state+"\n"), 0o644))
+		r.Process.Signal(syscall.SIGTERM)
+		<-r.exited
+	}
+	restart := func() {
+		r.run("tun-off") // which does not see that disk
+		onMachine("sh", "-ec", `for unit in $(find /etc/systemd/system/*.wants -type l); do
+			systemd-analyze verify --man=no $unit; $(sed -n 's/^ExecStart=//p' $unit); done`)
+	}
+	for _, end := range []func(){r.kill, func() { terminate("stopping") }} {
+		r.capture(link)
+		r.awaitCarried()
+		end()
+		restart()
+		c.shell(c.border, "nft flush set inet watch leaks4; nft flush set inet watch leaks6") // A real restart has the line down until here.
+		r.triesEveryWayOut()
+		r.sawNothing()
+		check(t, contains(r.run("status", "--dir", t.TempDir()), "kept offline"))
+	}
+	for way, giveBack := range map[string]func(){
+		"a clean stop": func() { terminate("running") },
+		"tun-off":      func() { r.kill(); restart(); onMachine(binary(t, "connect"), "tun-off") },
+	} {
+		r.capture()
+		giveBack()
+		check(t, contains([]byte(r.curl("http://"+site4)), "10.0.0.2"))
+		if left, err := exec.Command("find", disk+"/units", disk+"/sbin", "!", "-type", "d").Output(); err != nil || len(left) > 0 {
+			t.Errorf("%s left %s: %v", way, left, err)
+		}
+	}
+}
