@@ -26,17 +26,37 @@ var onlyTLS = []string{
 
 func TestAStrictLineCostsOnePuzzleForEachRelay(t *testing.T) {
 	for name, rules := range map[string][]string{
-		"only ports 80 and 443": {"iifname inside tcp dport != { 80, 443 } drop", "meta l4proto udp drop"},
-		"only TLS":              onlyTLS,
+		"only ports 80 and 443":         {"iifname inside tcp dport != { 80, 443 } drop", "meta l4proto udp drop"},
+		"only TLS":                      onlyTLS,
+		"only TLS, except to the front": append([]string{"ip daddr " + countryGateway + " accept", "ip saddr " + countryGateway + " accept"}, onlyTLS...),
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCountry(t)
 			link := c.open()
 			c.addDefaultRelays(3)
-			c.addRelays(6, "--carrier", "tcp") // so that luck would not do
+			c.addRelays(6, "--carrier", "tcp")                      // so that luck would not do
+			other, err := net.Listen("tcp", countryGateway+":8443") // as many fronts do
+			check(t, err)
+			defer other.Close()
+			go http.Serve(other, http.NotFoundHandler())
 			c.censor(rules...)
 			c.newcomer(link).getsInAndMoves()
 		})
+	}
+}
+
+func TestAClientSendsAFrontNothingThatABrowserWouldNot(t *testing.T) {
+	c := newCountry(t)
+	link := c.open()
+	c.addRelays(3)
+	c.shell(c.border, `nft 'table inet watch { set odd { typeof tcp dport; flags dynamic; }
+		chain seen { type filter hook forward priority -10; ip daddr != `+countryGateway+` accept; ct mark 1 accept
+			tcp dport != 443 add @odd { tcp dport }
+			tcp doff 8 @th,256,16 0x1603 ct mark set 1 accept
+			tcp doff 8 ip length > 52 add @odd { tcp dport }; }; }'`)
+	c.newcomer(link).getsInAndMoves()
+	if seen := c.shell(c.border, "nft list set inet watch odd"); contains(seen, "elements") == nil {
+		t.Errorf("the front was sent something other than TLS to port 443:\n%s", seen)
 	}
 }
 

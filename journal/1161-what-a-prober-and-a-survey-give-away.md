@@ -1,6 +1,6 @@
 # 1161: Bugs 440 and 441: what a prober and a survey give away
 
-[1033](1033-probers-surveys-and-one-port.md) knew both from reading the code. Each now has a test, and stays open.
+[1033](1033-probers-surveys-and-one-port.md) knew both from reading the code. Each was given a test. 441 was [fixed later](1891-no-survey-of-fronts.md).
 
 ## 440: filling a relay's bounds
 

@@ -47,6 +47,9 @@ func (c *Client) canPunch(ctx context.Context) bool {
 
 // claimsToPunch reports what the survey of the line found of that, unless experience says otherwise.
 func (c *Client) claimsToPunch(ctx context.Context) bool {
+	if !c.servers.Line().ReachedFront() {
+		c.servers.Connect(ctx) // which measures the line. If this fails, so will the request.
+	}
 	c.mu.Lock()
 	s, fails := c.surveyLine(), c.wallet.Failures.PunchingKeepsFailing(c.clock.Now())
 	c.mu.Unlock()

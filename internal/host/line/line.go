@@ -37,7 +37,7 @@ const sampleLife = 30 * time.Second
 type Meter struct {
 	dial      Dialer
 	progress  atomic.Pointer[Progress] // of all its connections on the present network
-	front     atomic.Pointer[string]   // see LastFront
+	front     atomic.Bool              // see ReachedFront
 	ipv6      atomic.Bool              // one of those is over IPv6
 	slackEnds atomic.Pointer[time.Time]
 
@@ -59,20 +59,20 @@ func NewMeter(dial Dialer) *Meter {
 func (m *Meter) NetworkChanged() {
 	m.progress.Store(&Progress{last: m.progress.Load().Last()})
 	m.ipv6.Store(false)
-	m.front.Store(nil)
+	m.front.Store(false)
 }
 
 // ReachedIPv6 reports whether a connection has been made over IPv6 on the present network.
 func (m *Meter) ReachedIPv6() bool { return m.ipv6.Load() }
 
-// LastFront returns the address that Dial last reached on the present network, or "".
-func (m *Meter) LastFront() string { return *cmp.Or(m.front.Load(), new(string)) }
+// ReachedFront reports whether Dial has succeeded on the present network.
+func (m *Meter) ReachedFront() bool { return m.front.Load() }
 
 // Dial is a Dialer, for fronts.
 func (m *Meter) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	conn, err := m.connections(m.dial)(ctx, addr)
 	if err == nil {
-		m.front.Store(&addr)
+		m.front.Store(true)
 	}
 	return conn, err
 }

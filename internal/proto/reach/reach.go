@@ -114,11 +114,27 @@ func (l Log) Avoid(now time.Time) (carriers []uint8) {
 	return carriers
 }
 
-// TLSKeepsFailing reports whether the last two moves left relays that speak TLS, and nothing has worked since.
-// A line that seems strict may then only have a silent front, and be one that blocks those relays.
-func (l Log) TLSKeepsFailing(now time.Time) bool {
+// MayBeStrict reports whether to say StrictLine in the next move. A client cannot test its line without marking
+// itself, so it says so until its own relays have shown that the line blocks those that speak TLS.
+func (l Log) MayBeStrict(now time.Time) bool {
 	moves := l.streak(now)
-	return len(moves) >= 2 && !slices.ContainsFunc(moves[len(moves)-2:], func(f failure) bool { return f.carrier != TLS && f.carrier != Web })
+	if l.tlsIsBlocked(now) && len(moves) == 0 { // If that move fails, the client may be on another line.
+		return false
+	}
+	return !l.tlsKeepsFailing(now)
+}
+
+func (f failure) notTLS() bool { return f.carrier != TLS && f.carrier != Web }
+
+// tlsKeepsFailing reports whether the last two moves left relays that speak TLS, and nothing has worked since.
+func (l Log) tlsKeepsFailing(now time.Time) bool {
+	moves := l.streak(now)
+	return len(moves) >= 2 && !slices.ContainsFunc(moves[len(moves)-2:], failure.notTLS)
+}
+
+// tlsIsBlocked reports whether three such relays have failed since one worked, and another kind has worked after them.
+func (l Log) tlsIsBlocked(now time.Time) bool {
+	return len(slices.DeleteFunc(l.current(now), func(f failure) bool { return f.notTLS() || !f.ended })) >= 3
 }
 
 // PunchingKeepsFailing reports whether two relays behind NAT have failed since one worked, and no carrier has done worse.

@@ -96,10 +96,25 @@ func TestALineThatSeemsStrictTriesAnotherCarrierNowAndThen(t *testing.T) {
 	var log Log
 	now := time.Unix(1e9, 0)
 	for i, left := range []uint8{TLS, TLS, TLS, 1, TLS, Web} {
-		if got, want := log.TLSKeepsFailing(now), i == 2 || i == 3; got != want {
+		if got, want := !log.MayBeStrict(now), i == 2 || i == 3; got != want {
 			t.Errorf("at move %d: %v", i+1, got)
 		}
 		log = log.Left(left, false, now)
+	}
+}
+
+func TestALineThatBlocksTLSIsRemembered(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	once := Log{}.Left(TLS, false, now)
+	if log, _ := once.Worked(1, 1, now); !log.MayBeStrict(now) {
+		t.Error("one blocked address made the line open")
+	}
+	log, _ := once.Left(TLS, false, now).Left(TLS, false, now).Worked(1, 1, now)
+	if log.MayBeStrict(now) {
+		t.Error("it would pay for three more relays on tls")
+	}
+	if !log.Left(1, false, now).MayBeStrict(now) {
+		t.Error("on a strict line, it would go on paying for other relays")
 	}
 }
 

@@ -77,7 +77,7 @@ func (w *world) avoided(c *client) (avoid []seating.Carrier) {
 	for _, carrier := range c.log.Avoid(w.date()) {
 		avoid = append(avoid, seating.Carrier(carrier))
 	}
-	if c.filters > 0 && w.sc.Population.TLS > 0 { // All that such a line passes is TLS, and its survey says so.
+	if w.sc.Population.TLS > 0 && c.log.MayBeStrict(w.date()) {
 		avoid = append(avoid, seating.StrictLine)
 	}
 	if c.hardNAT || c.log.PunchingKeepsFailing(w.date()) {
