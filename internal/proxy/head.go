@@ -84,7 +84,8 @@ type largeHeads struct {
 }
 
 // take reports whether there is a place, and if so holds it until ctx ends.
-func (l *largeHeads) take(ctx context.Context, site string) bool {
+func (l *largeHeads) take(ctx context.Context, name string) bool {
+	site := Domain(name)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.sites) == 2*maxLargeHeads || len(l.sites) >= maxLargeHeads && slices.Contains(l.sites, site) {

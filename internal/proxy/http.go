@@ -81,6 +81,7 @@ func (p Proxy) serveHTTP(ctx context.Context, conn bufferedConn, origins http.Ro
 			}
 		},
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			program.payload.Store(r.ContentLength)
 			switch {
 			case !p.admits(proxyPassword(r)):
 				w.Header().Set("Proxy-Authenticate", challenge)
@@ -170,15 +171,15 @@ type programConn struct {
 	midAnswer  atomic.Bool // An answer may end with its connection, so Close must now be a reset.
 	broken     atomic.Bool // a read has failed
 	head       headScanner
-	payload    atomic.Int64 // how many of the next bytes are known not to be a head
+	payload    atomic.Int64 // if positive, how many of the next bytes are known not to be a head
 	muted      atomic.Bool  // see withholdContinue
 	held       []byte       // read from the program, but not yet by package http
 	inRequest  atomic.Bool  // its first line has been looked at
 	barePath   string       // see holdFirstLine
 }
 
-// Read stops short of the fields of an HTTP/1.0 request. Package http asks for more only once it needs it,
-// or for one byte, so they are scanned after the request before has been answered.
+// Read never passes the end of a head or of a body. Package http asks for more only once it needs it,
+// or for one byte, so each head is looked at after the request before has been answered.
 func (c *programConn) Read(p []byte) (n int, err error) {
 	if !c.inRequest.Swap(true) {
 		if err := c.holdFirstLine(p); err != nil {
@@ -195,14 +196,25 @@ func (c *programConn) Read(p []byte) (n int, err error) {
 	} else if err != io.EOF && !errors.Is(err, os.ErrDeadlineExceeded) {
 		c.broken.Store(true)
 	}
+	if c.payload.Load() > 0 {
+		c.payload.Add(-int64(n))
+	}
 	c.head.scan(p[:n])
 	return n, err
 }
 
+// readable returns the length of p, or of its part that may end a head or a body. One in chunks ends as a head does.
 func (c *programConn) readable(p []byte) int {
-	payload := int(min(c.payload.Load(), int64(len(p))))
-	rest := p[payload:]
-	return payload + untilURL(rest[:untilHTTP10(rest)])
+	if payload := c.payload.Load(); payload > 0 {
+		return int(min(payload, int64(len(p))))
+	}
+	n := 0
+	for line := range bytes.Lines(p) {
+		if n += len(line); string(line) == "\n" || string(line) == "\r\n" {
+			break
+		}
+	}
+	return n
 }
 
 // withholdContinue leaves it to the site to ask for a request's body. Package http would do so

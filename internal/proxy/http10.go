@@ -1,7 +1,6 @@
 package proxy
 
 import (
-	"bytes"
 	"errors"
 	"net/http"
 	"strings"
@@ -68,15 +67,6 @@ func (s *headScanner) sawCoding() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.coded
-}
-
-// untilHTTP10 returns the length of p, or of its part that ends one byte into what may be an HTTP/1.0 request's version.
-// It does not wait for the last digit. Package http may read one byte more, and the scanner must still see some of that line.
-func untilHTTP10(p []byte) int {
-	if i := bytes.Index(p, []byte("HTTP/1.")); i >= 0 {
-		return i + 1
-	}
-	return len(p)
 }
 
 // mayHaveBody does not go by the answer's fields.

@@ -14,10 +14,19 @@ import (
 )
 
 func TestASiteWithManyNamesLeavesAPlaceForLargeHeads(t *testing.T) {
+	leavesAPlace(t, "n%d.site.invalid")
+	leavesAPlace(t, "2001:db8::%d")
+}
+
+func TestASiteWithManyDomainsLeavesAPlaceForLargeHeads(t *testing.T) {
 	knownbug.Open(t, 1461, "another site has no place")
+	leavesAPlace(t, "site%d.invalid")
+}
+
+func leavesAPlace(t *testing.T, names string) {
 	var places largeHeads
 	for i := range 2 * maxLargeHeads {
-		places.take(t.Context(), fmt.Sprint("n", i, ".site.invalid"))
+		places.take(t.Context(), fmt.Sprintf(names, i))
 	}
 	if !places.take(t.Context(), "other.invalid") {
 		t.Error("another site has no place")
@@ -25,13 +34,23 @@ func TestASiteWithManyNamesLeavesAPlaceForLargeHeads(t *testing.T) {
 }
 
 func TestAPipelinedBarePercentSignMayComeInPieces(t *testing.T) {
-	knownbug.Open(t, 1264, "/100% got 400")
+	for _, rest := range []string{"\r\n", "\n", "Content-Length: 3\r\n\r\nabc", "Content-Length: 3\r\n\r\na\n\n\r\n", "Transfer-Encoding: chunked\r\n\r\n1\r\na\r\n0\r\n\r\n", "Transfer-Encoding: chunked\r\n\r\n0\r\nA: b\r\n\r\n"} {
+		both := "POST http://site.invalid/ HTTP/1.1\r\nHost: x\r\n" + rest + "GET http://site.invalid/100% HTTP/1.1\r\nHost: x\r\n\r\n"
+		for i := 1; i < len(both); i++ {
+			bothAreAnswered(t, both[:i], both[i:])
+		}
+	}
+}
+
+func bothAreAnswered(t *testing.T, first, second string) {
 	synctest.Test(t, func(t *testing.T) {
 		p := Proxy{Dial: func(context.Context, string, string) (net.Conn, error) {
 			site, toSite := net.Pipe()
 			go func() {
 				defer site.Close()
-				site.Read(make([]byte, 4096))
+				if r, err := http.ReadRequest(bufio.NewReader(site)); err == nil {
+					io.Copy(io.Discard, r.Body)
+				}
 				io.WriteString(site, "HTTP/1.1 204 No Content\r\nConnection: close\r\n\r\n")
 			}()
 			return toSite, nil
@@ -40,8 +59,8 @@ func TestAPipelinedBarePercentSignMayComeInPieces(t *testing.T) {
 		defer program.Close()
 		go p.serveHTTP(t.Context(), bufferedConn{fromProgram, bufio.NewReader(fromProgram)}, p.newTransport(), func() {})
 		go func() {
-			io.WriteString(program, "GET http://site.invalid/ HTTP/1.1\r\nHost: x\r\n\r\nGET ht")
-			io.WriteString(program, "tp://site.invalid/100% HTTP/1.1\r\nHost: x\r\n\r\n")
+			io.WriteString(program, first)
+			io.WriteString(program, second)
 		}()
 		in := bufio.NewReader(program)
 		for _, path := range []string{"/", "/100%"} {
@@ -50,7 +69,7 @@ func TestAPipelinedBarePercentSignMayComeInPieces(t *testing.T) {
 				t.Fatal(err)
 			}
 			if answer.StatusCode != http.StatusNoContent {
-				t.Fatalf("%s got %s", path, answer.Status)
+				t.Fatalf("after %q, %s got %s", first, path, answer.Status)
 			}
 		}
 	})

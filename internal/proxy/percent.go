@@ -11,15 +11,7 @@ import (
 // Browsers send a path such as /100% as it is, and package http refuses it. So that is given a stand-in, and the site the original.
 
 // requestPath finds the path in a request's first line, of which the method and the space may have been read already.
-var requestPath = regexp.MustCompile(`^[A-Z-]* ?http://[^/? ]*(/[^?\x00- \x7f]*)[? ]`)
-
-// untilURL returns the length of p, or of its part before what may be the next request's URL.
-func untilURL(p []byte) int {
-	if i := bytes.Index(p, []byte(" http://")); i >= 0 {
-		return max(i, 1)
-	}
-	return len(p)
-}
+var requestPath = regexp.MustCompile(`^(?:[^\s/]* )?(?i:http)://[^/? ]*(/[^?\x00- \x7f]*)[? ]`)
 
 // holdFirstLine reads ahead to the end of a request's first line, and sets aside a path that cannot be parsed.
 func (c *programConn) holdFirstLine(buf []byte) error {

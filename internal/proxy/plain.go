@@ -38,7 +38,7 @@ func (p Proxy) forward(ctx context.Context, program *programConn, origins http.R
 		abandon()
 	})()
 	// Until the body has been read, package http does not notice that the program has gone.
-	body := &watchedBody{ReadCloser: r.Body, program: program, left: r.ContentLength, request: r, trailer: http.Header{}, watch: tunnel.NewWatch(program, abandon), wanted: wanted}
+	body := &watchedBody{ReadCloser: r.Body, request: r, trailer: http.Header{}, watch: tunnel.NewWatch(program, abandon), wanted: wanted}
 	if r.ContentLength != 0 {
 		body.watch.Start()
 	}
@@ -136,8 +136,6 @@ func (p Proxy) switchProtocols(ctx context.Context, w http.ResponseWriter, answe
 // A watchedBody is a request's body that notes when all of it has been read.
 type watchedBody struct {
 	io.ReadCloser
-	program *programConn
-	left    int64 // or negative, if it comes in chunks
 	ended   atomic.Bool
 	request *http.Request   // as the server has it, which gains its trailer at the end of the body
 	trailer http.Header     // the site's copy, which only the body's reader may touch
@@ -147,10 +145,7 @@ type watchedBody struct {
 
 func (b *watchedBody) Read(p []byte) (int, error) {
 	b.watch.Stop()
-	b.program.payload.Store(max(b.left, 0))
 	n, err := b.ReadCloser.Read(p)
-	b.program.payload.Store(0)
-	b.left -= int64(n)
 	if err == nil {
 		b.watch.Start()
 	}
