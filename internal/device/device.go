@@ -65,9 +65,9 @@ type device struct {
 	windows   *windows
 	flows     flows.Table
 
-	reached         *lru.Cache[string, time.Time]                   // see dialTunnel
-	overdue         *lru.Cache[context.Context, context.CancelFunc] // see ask
-	queries, asking chan struct{}                                   // each holds one for each in progress
+	reached *lru.Cache[string, time.Time]                   // see dialTunnel
+	overdue *lru.Cache[context.Context, context.CancelFunc] // see ask
+	turns   turns
 
 	mu      sync.Mutex // orders the starting of tasks before the wait for them
 	running sync.WaitGroup
@@ -79,7 +79,6 @@ func Serve(ctx context.Context, tun TUN, cfg Config) error {
 	defer cancel()
 	d := &device{
 		Config: cfg, ctx: ctx, windows: newWindows(),
-		queries: make(chan struct{}, maxQueries), asking: make(chan struct{}, maxAsking),
 	}
 	d.reached, _ = lru.New[string, time.Time](maxReached)
 	d.overdue, _ = lru.NewWithEvict(maxOverdue, func(_ context.Context, end context.CancelFunc) { end() })

@@ -1,11 +1,9 @@
 package device
 
 import (
-	"context"
 	"encoding/binary"
 	"net/netip"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/net/dns/dnsmessage"
@@ -15,9 +13,9 @@ import (
 )
 
 const (
-	// Of maxQueries that wait, maxAsking have a stream each. One that is overdue keeps
+	// While maxWaiting queries wait, maxAsking have a place and a stream each. One that is overdue keeps
 	// its stream but gives up its place, and ends if maxOverdue later ones are overdue too.
-	maxQueries, maxAsking, maxOverdue = 256, 32, 96
+	maxWaiting, maxAsking, maxOverdue = 224, 32, 96
 	overdueAfter, queryTimeout        = 500 * time.Millisecond, 15 * time.Second
 	// plainAnswer is the most that a program takes over UDP unless it says otherwise.
 	plainAnswer = 512
@@ -35,15 +33,17 @@ func (d *device) isNameServer(target netip.AddrPort) bool {
 
 // ask returns the portal's answer to a query.
 func (d *device) ask(query []byte) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(d.ctx, queryTimeout)
-	defer cancel()
+	return d.askInTurn(d.turns.join(d.ctx, query), query)
+}
+
+func (d *device) askInTurn(t *turn, query []byte) ([]byte, error) {
+	defer d.turns.leave(t)
+	ctx := t.ctx
 	select {
-	case d.asking <- struct{}{}:
+	case <-t.come:
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	makeWay := sync.OnceFunc(func() { <-d.asking })
-	defer makeWay()
 	conn, err := d.Tunnel(ctx, "udp", tunnel.NameServer)
 	if err != nil {
 		return nil, err
@@ -51,9 +51,9 @@ func (d *device) ask(query []byte) ([]byte, error) {
 	go func() {
 		defer conn.Close()
 		if host.Sleep(ctx, overdueAfter) {
-			d.overdue.Add(ctx, cancel)
+			d.overdue.Add(ctx, t.cancel)
 			defer d.overdue.Remove(ctx)
-			makeWay()
+			d.turns.makeWay(t)
 			<-ctx.Done()
 		}
 	}()
@@ -63,16 +63,15 @@ func (d *device) ask(query []byte) ([]byte, error) {
 
 // answerOverUDP is called for one query at a time, and does not wait.
 func (d *device) answerOverUDP(query []byte, reply func([]byte)) {
-	if len(d.queries) == maxQueries || !d.begin() {
+	if !d.begin() {
 		return
 	}
-	d.queries <- struct{}{}
+	t := d.turns.join(d.ctx, query) // This ends another, or itself, if too many wait.
 	go func() {
 		defer d.running.Done()
-		if answer, err := d.ask(query); err == nil {
+		if answer, err := d.askInTurn(t, query); err == nil {
 			reply(fitToUDP(answer, query))
 		}
-		<-d.queries
 	}()
 }
 

@@ -2,22 +2,37 @@ package device
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/net/dns/dnsmessage"
 
 	"example.com/hopscotch/internal/knownbug"
 )
 
 func TestAFloodOfUnansweredQueriesDelaysNoOther(t *testing.T) {
+	floodDelaysNoOther(t, 80, "n%d.down.test.")
+	floodDelaysNoOther(t, 400, "n%d.down.test.")
+}
+
+func TestAFloodForManyDomainsDelaysNoOtherQuery(t *testing.T) {
 	knownbug.Open(t, 1269, "a sound query waited")
+	floodDelaysNoOther(t, 80, "down%d.test.")
+}
+
+func queryFor(name string) []byte {
+	query, _ := (&dnsmessage.Message{Questions: []dnsmessage.Question{{Name: dnsmessage.MustNewName(name), Type: dnsmessage.TypeA, Class: dnsmessage.ClassINET}}}).Pack()
+	return query
+}
+
+func floodDelaysNoOther(t *testing.T, perSecond int, names string) {
 	synctest.Test(t, func(t *testing.T) {
-		const perSecond = 80
-		sound := string(make([]byte, 12)) // a bare header
-		d := &device{ctx: t.Context(), asking: make(chan struct{}, maxAsking)}
+		sound := string(queryFor("sound.test."))
+		d := &device{ctx: t.Context()}
 		d.overdue, _ = lru.NewWithEvict(maxOverdue, func(_ context.Context, end context.CancelFunc) { end() })
 		d.Tunnel = func(context.Context, string, string) (net.Conn, error) {
 			portal, toPortal := net.Pipe()
@@ -29,9 +44,9 @@ func TestAFloodOfUnansweredQueriesDelaysNoOther(t *testing.T) {
 			}()
 			return toPortal, nil
 		}
-		for range 5 * perSecond {
-			go d.ask([]byte("unanswered"))
-			time.Sleep(time.Second / perSecond)
+		for i := range 5 * perSecond {
+			go d.ask(queryFor(fmt.Sprintf(names, i)))
+			time.Sleep(time.Second / time.Duration(perSecond))
 		}
 		began := time.Now()
 		if _, err := d.ask([]byte(sound)); err != nil {

@@ -46,21 +46,56 @@ func (q *query) Write(question []byte) (int, error) {
 }
 
 func (q *query) ask(server netip.AddrPort, question []byte) {
+	answer := q.exchange(server, question)
+	if !isGood(answer) && !(isEmpty(answer) && q.hasOtherFamily(server, question)) {
+		return
+	}
+	select {
+	case q.spare <- answer:
+		q.prefer(server)
+		q.UDPConn.Close() // which wakes Read
+	default:
+	}
+}
+
+// exchange returns nil if it fails.
+func (q *query) exchange(server netip.AddrPort, question []byte) []byte {
 	conn, err := q.host.DialNameServer(q.ctx, "udp", server.String())
 	if err != nil {
-		return
+		return nil
 	}
 	context.AfterFunc(q.ctx, func() { conn.Close() })
 	conn.Write(question) // If that fails, no answer comes.
 	answer := make([]byte, maxUDPAnswer)
-	if n, _ := conn.Read(answer); isGood(answer[:n]) && slices.Equal(answer[:2], question[:2]) {
-		select {
-		case q.spare <- answer[:n]:
-			q.prefer(server)
-			q.UDPConn.Close() // which wakes Read
-		default:
-		}
+	if n, _ := conn.Read(answer); slices.Equal(answer[:2], question[:2]) {
+		return answer[:n]
 	}
+	return nil
+}
+
+// hasOtherFamily reports whether a question is for addresses of one family, and server gives the name some of the other.
+// It then knows the name and does not hide it, so its empty answer can be believed.
+func (q *query) hasOtherFamily(server netip.AddrPort, question []byte) bool {
+	var m dnsmessage.Message
+	if m.Unpack(question) != nil || len(m.Questions) != 1 {
+		return false
+	}
+	switch kind := &m.Questions[0].Type; *kind {
+	case dnsmessage.TypeA:
+		*kind = dnsmessage.TypeAAAA
+	case dnsmessage.TypeAAAA:
+		*kind = dnsmessage.TypeA
+	default:
+		return false
+	}
+	other, err := m.Pack()
+	return err == nil && isGood(q.exchange(server, other))
+}
+
+// isEmpty reports whether an answer that is not good says that the name has no such records, as a referral does not.
+func isEmpty(answer []byte) bool {
+	head, err := new(dnsmessage.Parser).Start(answer)
+	return err == nil && head.Response && head.RCode == dnsmessage.RCodeSuccess && (head.RecursionAvailable || head.Authoritative)
 }
 
 // isGood reports whether an answer has records, or had too many. An empty one may only be a referral.

@@ -11,12 +11,12 @@ import (
 	"golang.org/x/net/dns/dnsmessage"
 
 	"example.com/hopscotch/internal/host/hosttest"
-	"example.com/hopscotch/internal/knownbug"
 )
 
 const (
 	referral  dnsmessage.RCode = 100 // stands for success with no answer
 	noRecords dnsmessage.RCode = 101 // the same, from a server that has looked
+	onlyIPv4  dnsmessage.RCode = 102 // the same, unless an IPv4 address is asked for
 )
 
 // startNameServer starts one that gives every query this code after a delay.
@@ -38,7 +38,9 @@ func startNameServer(t *testing.T, delay time.Duration, code dnsmessage.RCode) n
 			m.Answers = []dnsmessage.Resource{{Header: dnsmessage.ResourceHeader{Name: m.Questions[0].Name, Class: dnsmessage.ClassINET}, Body: &dnsmessage.TXTResource{TXT: []string{"here"}}}}
 			if code == referral {
 				m.RCode, m.RecursionAvailable, m.Answers = 0, false, nil
-			} else if code == noRecords {
+			} else if code == onlyIPv4 && m.Questions[0].Type == dnsmessage.TypeA {
+				m.RCode, m.Answers[0].Body = 0, &dnsmessage.AResource{A: [4]byte{192, 0, 2, 1}}
+			} else if code == noRecords || code == onlyIPv4 {
 				m.RCode, m.Answers = 0, nil
 			}
 			answer, _ := m.Pack()
@@ -68,21 +70,32 @@ func networkWith(servers ...netip.Addr) *VPN {
 	return &VPN{Protect: func(uintptr) error { return nil }, NameServers: func() []netip.Addr { return servers }}
 }
 
+// It asks as package net does, but would never move on.
 func TestASilentNameServerDelaysNoEmptyAnswer(t *testing.T) {
-	knownbug.Open(t, 1311, "waited for the silent server")
-	h := &Host{VPN: networkWith(startNameServer(t, time.Hour, 0), startNameServer(t, 0, noRecords))}
-	began := time.Now()
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-	defer cancel()
-	_, err := h.Resolver().LookupNetIP(ctx, "ip6", "site.test.")
-	if time.Since(began) >= time.Second { // No resolv.conf makes package net move on sooner.
-		t.Errorf("it waited for the silent server: %v", err)
+	for records, servers := range [][]netip.Addr{
+		{startNameServer(t, time.Hour, 0), startNameServer(t, 0, onlyIPv4)},
+		{startNameServer(t, 2*nextServerAfter, 0), startNameServer(t, 0, noRecords)}, // The second hides the name.
+	} {
+		conn, err := (&Host{VPN: networkWith(servers...)}).Resolver().Dial(t.Context(), "udp", servers[0].String()+":53")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		conn.SetDeadline(time.Now().Add(time.Minute))
+		m := dnsmessage.Message{Questions: []dnsmessage.Question{{Name: dnsmessage.MustNewName("site.test."), Type: dnsmessage.TypeAAAA, Class: dnsmessage.ClassINET}}}
+		question, _ := m.Pack()
+		conn.Write(question)
+		answer := make([]byte, maxUDPAnswer)
+		if n, err := conn.Read(answer); err != nil {
+			t.Errorf("it waited for the silent server: %v", err)
+		} else if m.Unpack(answer[:n]) != nil || len(m.Answers) != records {
+			t.Errorf("it got %d records, not %d", len(m.Answers), records)
+		}
 	}
 }
 
 // The stub is imitated: like systemd-resolved, it passes a query on from a socket of its own.
 func TestALookupThroughAStubLeavesFromTheBoundAddress(t *testing.T) {
-	knownbug.Open(t, 1262, "the query left from")
 	ip := hosttest.Loopback()
 	onward, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(netip.AddrPortFrom(startNameServer(t, 0, 0), 53)))
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -21,6 +22,18 @@ func NameServers(resolvConf []byte) (servers []netip.Addr) {
 	}
 	if len(servers) == 0 {
 		return []netip.Addr{netip.AddrFrom4([4]byte{127, 0, 0, 1}), netip.IPv6Loopback()}
+	}
+	return servers
+}
+
+// resolverFiles name the machine's name servers, or those that the usual local ones ask in turn.
+var resolverFiles = []string{"/etc/resolv.conf", "/run/systemd/resolve/resolv.conf", "/run/NetworkManager/no-stub-resolv.conf", "/run/dnsmasq/resolv.conf"}
+
+// OutsideNameServers returns those that the machine is known to ask, other than its own.
+func OutsideNameServers() (servers []netip.Addr) {
+	for _, file := range resolverFiles {
+		text, _ := os.ReadFile(file)
+		servers = append(servers, slices.DeleteFunc(NameServers(text), netip.Addr.IsLoopback)...)
 	}
 	return servers
 }
@@ -72,7 +85,12 @@ func (h *Host) Resolver() *net.Resolver {
 
 // nameServers returns those that h may ask.
 func (h *Host) nameServers(ctx context.Context) (servers []netip.AddrPort) {
+	stubbed := false
 	add := func(server netip.AddrPort) {
+		if h.bindsLookups() && isOwn(server.Addr()) { // It would pass the query on from an address of its own choice.
+			stubbed = true
+			return
+		}
 		if from := h.asksFrom(server.Addr()); !slices.Contains(servers, server) && (!from.IsValid() || from.Unmap().Is4() == server.Addr().Unmap().Is4()) {
 			servers = append(servers, server)
 		}
@@ -90,7 +108,21 @@ func (h *Host) nameServers(ctx context.Context) (servers []netip.AddrPort) {
 		}
 		return nil, errNoNameServer
 	}}).LookupTXT(ctx, "invalid.")
+	if stubbed {
+		for _, ip := range OutsideNameServers() {
+			add(netip.AddrPortFrom(ip, 53))
+		}
+	}
 	return servers
+}
+
+// isOwn reports whether ip is this machine's.
+func isOwn(ip netip.Addr) bool {
+	addrs, _ := net.InterfaceAddrs()
+	return ip.IsLoopback() || ip.IsUnspecified() || slices.ContainsFunc(addrs, func(a net.Addr) bool {
+		own, ok := a.(*net.IPNet)
+		return ok && own.IP.Equal(ip.AsSlice())
+	})
 }
 
 // asksFrom returns the address from which to ask a name server, or zero for any.

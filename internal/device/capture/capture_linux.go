@@ -200,16 +200,10 @@ func Protect(fd uintptr) error {
 	return unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_MARK, protected)
 }
 
-// resolverFiles name the machine's name servers, or those that the usual local ones ask in turn.
-var resolverFiles = []string{"/etc/resolv.conf", "/run/systemd/resolve/resolv.conf", "/run/NetworkManager/no-stub-resolv.conf", "/run/dnsmasq/resolv.conf"}
-
 // NameServers returns those of the network that the machine is on, or else its routers. One on
 // the machine is of no use to the client, since its own queries are captured, and wait for the tunnel.
-func NameServers() (servers []netip.Addr) {
-	for _, file := range resolverFiles {
-		text, _ := os.ReadFile(file)
-		servers = append(servers, slices.DeleteFunc(host.NameServers(text), netip.Addr.IsLoopback)...)
-	}
+func NameServers() []netip.Addr {
+	servers := host.OutsideNameServers()
 	if len(servers) > 0 {
 		return servers
 	}
