@@ -911,6 +911,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1448](1448-borders-that-spare-fronts.md) A strict line can be taken for open.
 - [1449](1449-other-frozen-lines.md) Other kinds of frozen line get no braid.
 - [1450](1450-a-failover-just-after-a-start.md) A failover just after a portal's start ended open connections.
+- [442](442-a-lifeline-learns-of-freezing.md) The lifeline did not learn that its line freezes.
 - [1451](1451-a-trickle.md) A relay that carries a trickle keeps its people.
 - [1452](1452-an-invitation-that-a-restore-had-voided.md) an invitation that a restore had voided.
 - [1454](1454-grants-lost-at-both-ends.md) grants lost at both ends.

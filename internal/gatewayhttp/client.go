@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -87,6 +88,13 @@ func NewTunnelled(g record.Gateway, dial Dialer) *Client {
 	return c
 }
 
+// NewLifeline is New for a client whose e remembers whether its line freezes connections. It asks no public resolver.
+func NewLifeline(g record.Gateway, dial Dialer, e *Experience) *Client {
+	c := NewCensored(g, dial, e)
+	c.censored = false
+	return c
+}
+
 // NewCensored is New for someone behind a censor, unless e is nil. It adds to their experience, and if all else fails asks public resolvers.
 func NewCensored(g record.Gateway, dial Dialer, e *Experience) *Client {
 	c := &Client{url: g.URL, dial: dial, experience: cmp.Or(e, new(Experience)), censored: e != nil, minIdle: minIdle, maxIdle: maxIdle}
@@ -101,8 +109,18 @@ func NewCensored(g record.Gateway, dial Dialer, e *Experience) *Client {
 // machine's date, if not by that time: see [browser.Trusting]. Until it is called the date is believed.
 func (c *Client) SetPassed(t time.Time) { c.passed.Store(&t) }
 
-// SetFreezes is [Experience.SetFreezes], for a Client that shares no experience.
+// SetFreezes is [Experience.SetFreezes].
 func (c *Client) SetFreezes(freezes bool) { c.experience.SetFreezes(freezes) }
+
+// NoteStall says that an answer is overdue. If a connection has stopped where a line that freezes would stop it, the experience has that for some minutes.
+func (c *Client) NoteStall() {
+	c.mu.Lock()
+	frozen := slices.ContainsFunc(c.conns, func(cn *conn) bool { return cn.InFlight() > 0 && cn.progress.LooksFrozen() })
+	c.mu.Unlock()
+	if frozen {
+		c.experience.noteFrozen()
+	}
+}
 
 // MayFreeze reports whether a request and its reply must keep to a few kilobytes.
 func (c *Client) MayFreeze() bool { return c.experience.MayFreeze() }
@@ -148,7 +166,7 @@ func (c *Client) post(ctx context.Context, body []byte, work time.Duration, limi
 		}
 		start := time.Now()
 		watched, cancel := cn.progress.Watch(ctx, work+line.Patience(cn.rtt))
-		resp, reply, err := c.exchange(watched, cn, body, limit)
+		resp, reply, err := c.exchange(watched, cn, body, limit, cn.padding)
 		givenUp := watched.Err() != nil
 		cancel()
 		if c.MayFreeze() && cn.isSpent() { // A lifeline would otherwise have a hundred of them open.
@@ -183,15 +201,15 @@ func (c *Client) post(ctx context.Context, body []byte, work time.Duration, limi
 	}
 }
 
-func (c *Client) exchange(ctx context.Context, cn *conn, body []byte, limit int) (*http.Response, []byte, error) {
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, cn.target(), bytes.NewReader(cn.padding.pad(body)))
+func (c *Client) exchange(ctx context.Context, cn *conn, body []byte, limit int, padding Padding) (*http.Response, []byte, error) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, cn.target(), bytes.NewReader(padding.pad(body)))
 	if err != nil {
 		cn.Release()
 		return nil, nil, err
 	}
 	req.Header.Set("Content-Type", "application/octet-stream")
 	req.Header.Set("User-Agent", browser.UserAgent)
-	req.Header.Set(paddingHeader, filler(cn.padding.requestHead))
+	req.Header.Set(paddingHeader, filler(padding.requestHead))
 	resp, err := cn.RoundTrip(req)
 	if err != nil {
 		return nil, nil, err

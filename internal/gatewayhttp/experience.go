@@ -67,7 +67,7 @@ func Examine(ctx context.Context, way Way, dial Dialer, passed time.Time) Fault 
 	if t.conn.Reserve() != nil {
 		return NotPassedOn
 	}
-	resp, reply, err := c.exchange(ctx, t.conn, wire.Marshal(message.Encode(&message.Ping{})), maxReply)
+	resp, reply, err := c.exchange(ctx, t.conn, wire.Marshal(message.Encode(&message.Ping{})), maxReply, t.conn.padding)
 	if err == nil {
 		reply, err = interpret(resp, reply)
 	}

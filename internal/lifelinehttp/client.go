@@ -130,10 +130,10 @@ func (c *Conn) pullAll() error {
 
 func (c *Conn) pushAll() error {
 	var pushes sync.WaitGroup
-	slots, buffer := make(chan struct{}, maxPushes), make([]byte, c.largest(maxPush))
+	slots, buffer := make(chan struct{}, maxPushes), make([]byte, maxPush)
 	for offset := c.opened.Taken; ; {
 		slots <- struct{}{}
-		data := c.gatherWrites(buffer)
+		data := c.gatherWrites(buffer[:c.largest(maxPush)])
 		if len(data) == 0 {
 			break
 		}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/carrier/kinds"
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/testbed"
 	"example.com/hopscotch/internal/testbed/tier"
 )
@@ -40,7 +39,6 @@ func TestTheLifelineCarriesALineThatIsKnownToFreeze(t *testing.T) {
 func TestTheLifelineCarriesALineThatBeginsToFreezeAsTheRelayIsBlocked(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
-	knownbug.Open(t, 442, "a page took")
 	testbed.Run(t, testbed.Plan{Lifelines: 1}, func(w *testbed.World) {
 		w.People[0].FreezeLine()
 		fallsBackOnTheLifeline(w, w.People[0])

@@ -10,21 +10,6 @@ import (
 	"example.com/hopscotch/internal/testbed/tier"
 )
 
-func TestARelayThatCarriesATrickleIsLeft(t *testing.T) {
-	tier.Slow(t)
-	t.Parallel()
-	knownbug.Open(t, 1451, "it stays")
-	testbed.Run(t, testbed.Plan{Nodes: 1}, func(w *testbed.World) {
-		p := w.People[0]
-		time.Sleep(20 * time.Second)
-		w.Between(p, p.Relay(), memnet.Fault{Rate: 2200})
-		time.Sleep(6 * time.Minute)
-		if wait := p.LongestWait(); w.Cost().Payments == 0 && wait > 10*time.Second {
-			w.T.Errorf("a page took %v, and it stays", wait)
-		}
-	})
-}
-
 func TestARelayWhoseLineIsFullCostsNoVoucher(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()

@@ -149,6 +149,9 @@ type Status struct {
 	Answered  bool          // the portal has sent something since the handshake
 	Delivered uint64        // bytes that are known to have got through, both ways together
 	Owed      time.Duration // for which an answer has been awaited; zero if none is
+	Crawls    int           // how many large frames have got through more slowly than any sound relay lets them
+	// Received and Sent are the bytes that have got through in the whole session, on any connection.
+	Received, Sent uint64
 	// Err says why it is Down. It is a [*FullError] if the portal needed the room.
 	Err error
 }
@@ -173,7 +176,7 @@ func (c *Client) Portal() (record.Portal, bool) {
 	return record.Portal{Key: c.present.portal.key, Operator: c.present.portal.operator}, true
 }
 
-// Changed is signalled, for one reader, when the Status may have changed in more than Delivered and Owed.
+// Changed is signalled, for one reader, when the Status may have changed in more than Owed and its counts of bytes.
 func (c *Client) Changed() <-chan struct{} { return c.changed }
 
 // Open opens a stream to target, a "host:port" that the portal resolves. It does not
@@ -347,6 +350,7 @@ func newSession(conn *Conn) *session {
 func (s *session) status() Status {
 	stream := s.stream.Status()
 	status := Status{State: Up, Answered: stream.Answered, Delivered: stream.Delivered, Owed: stream.Owed}
+	status.Crawls, status.Received, status.Sent = stream.Crawls, stream.Received, stream.Acked
 	switch {
 	case stream.Err == resumable.ErrEvicted:
 		status.State, status.Err = Down, ErrPortalFull

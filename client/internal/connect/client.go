@@ -74,6 +74,9 @@ type Client struct {
 	clock      *host.Clock
 	tunnel     *tunnel.Client
 	experience *gatewayhttp.Experience
+	// Lifelines have their own, or slow gateways would have a crowd dial them for every 4 KiB.
+	ofLifelines  gatewayhttp.Experience
+	lastLifeline atomic.Pointer[gatewayhttp.Client]
 
 	loaded     time.Time                // when the wallet was, by host.Steady
 	loadedSeen map[record.Key]time.Time // its relays' Seen at that time
@@ -160,6 +163,7 @@ func New(cfg Config) (*Client, error) {
 		}
 	})
 	c.experience.SetFreezes(w.Frozen)
+	c.ofLifelines.SetFreezes(w.Frozen)
 	if network != nil {
 		network.AddFronts(w.Fronts...)
 		c.servers = discover.New(c.discovery(network))

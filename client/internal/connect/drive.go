@@ -3,7 +3,6 @@ package connect
 import (
 	"context"
 	"errors"
-	"io"
 	"math/rand/v2"
 	"net"
 	"net/http/httptrace"
@@ -111,7 +110,7 @@ func (c *Client) stepTunnel() {
 		c.used = time.Time{}
 	}
 	full, _ := errors.AsType[*tunnel.FullError](s.Err)
-	c.step(machine.Tunnel{State: s.State, Answered: s.Answered, Delivered: s.Delivered, Owed: s.Owed, Full: full})
+	c.step(machine.Tunnel{State: s.State, Answered: s.Answered, Delivered: s.Delivered, Owed: s.Owed, Crawls: s.Crawls, Full: full})
 }
 
 // step gives the machine an event, and starts whatever it asks for.
@@ -158,6 +157,11 @@ func (c *Client) do(action machine.Action, spare *wallet.Spare) {
 		c.dialled, c.used = nil, time.Now()
 	case machine.Test:
 		c.start(a.ID, c.test)
+	case machine.Compare:
+		c.start(a.ID, func(ctx context.Context) {
+			narrow := c.compare(ctx)
+			c.update(func() { c.step(machine.Compared{ID: a.ID, Narrow: narrow}) })
+		})
 	case machine.OpenGateway:
 		c.request(a.ID, c.servers.Connect)
 	case machine.Ping:
@@ -325,12 +329,8 @@ func (c *Client) dialRelay(ctx context.Context, relay wallet.Relay, attempt int,
 }
 
 func (c *Client) test(ctx context.Context) {
-	if stream, err := c.tunnel.Open(ctx, tunnel.TestTarget); err == nil {
-		defer stream.Close()
-		defer context.AfterFunc(ctx, stream.Abort)()
-		io.CopyN(io.Discard, stream, tunnel.TestBytes)
-		c.update(c.stepTunnel)
-	}
+	download(ctx, c.tunnel)
+	c.update(c.stepTunnel)
 }
 
 func (c *Client) pingPortal(ctx context.Context) error {

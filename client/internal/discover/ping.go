@@ -46,3 +46,13 @@ func (g *Gateways) ping(ctx context.Context, wide bool) error {
 	}
 	return &RetryError{Cause: Offline}
 }
+
+// Gauge is [gatewayhttp.Client.Gauge], at the first of the usual gateways to answer.
+func (c *Client) Gauge(ctx context.Context, within time.Duration) bool {
+	if c.Ping(ctx, false) != nil {
+		return false
+	}
+	paths := c.gateways.pathsTo(record.MaxGateways, false)
+	i := slices.IndexFunc(paths, path.isDirect)
+	return i >= 0 && paths[i].route.direct.Gauge(ctx, within)
+}

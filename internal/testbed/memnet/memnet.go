@@ -39,7 +39,11 @@ type Fault struct {
 	Loss  float64       // this share of them vanishes
 	Delay time.Duration // they take this much longer
 	Rate  int           // each TCP connection carries this many bytes a second, and queues the rest
+	Queue *Queue        // if not nil, all of them share that rate
 }
+
+// A Queue holds, for each direction, when a line will have carried all that was sent.
+type Queue [2]time.Time
 
 // A Rule gives the fault of each path. It is called with the network locked, so it must not use the network.
 type Rule func(from, to netip.AddrPort) Fault
@@ -88,7 +92,7 @@ func (n *Network) fate(from, to netip.AddrPort) Fault {
 		sum.Reset = sum.Reset || f.Reset
 		sum.Delay += f.Delay
 		if f.Rate > 0 && (sum.Rate == 0 || f.Rate < sum.Rate) {
-			sum.Rate = f.Rate
+			sum.Rate, sum.Queue = f.Rate, f.Queue
 		}
 	}
 	return sum

@@ -145,8 +145,12 @@ func (c *conn) send(size int, delivery func()) {
 		s.wait, s.giveUp = firstSYNWait, now.Add(dialTimeout)
 	}
 	if fate.Rate > 0 {
-		queued := max(0, c.lineFree.Sub(now)) + time.Duration(size)*time.Second/time.Duration(fate.Rate)
-		c.lineFree, s.due = now.Add(queued), s.due.Add(queued)
+		free := &c.lineFree
+		if fate.Queue != nil {
+			free = &fate.Queue[max(c.local.Compare(c.remote), 0)]
+		}
+		queued := max(0, free.Sub(now)) + time.Duration(size)*time.Second/time.Duration(fate.Rate)
+		*free, s.due = now.Add(queued), s.due.Add(queued)
 	}
 	if c.sending = append(c.sending, s); len(c.sending) == 1 {
 		c.owner.net.after(s.due.Sub(now), c.deliver)

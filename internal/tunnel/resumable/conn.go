@@ -28,7 +28,7 @@ type Conn struct {
 	// These are set only at a client, which is the end that pings.
 	LateAfter time.Duration // how long an answer may take
 	LateLimit time.Duration // if not zero, the most that it may take after false alarms
-	Changed   chan struct{} // signalled when Lost, Late or Answered changes in the Status; may be nil
+	Changed   chan struct{} // signalled when Lost, Late, Answered or Crawls changes in the Status; may be nil
 	// Heard, if not nil, tells when bytes last arrived beneath Transport, which gives only whole records.
 	Heard func() time.Time
 	// MayFreeze says that silence is more likely a frozen connection than a queue at the relay.
@@ -49,6 +49,7 @@ type Conn struct {
 	answered, late  bool          // see Status
 	answeredAt      time.Time     // when a frame last arrived, or the connection began
 	inTurns         bool          // a frame has been overdue while its bytes were arriving
+	crawls          int           // see Status
 	lag             lag
 	flight          *flight // nil unless a call is under way
 	ackNow, pingNow bool
@@ -229,6 +230,7 @@ func (c *Conn) handleFrame(h frameHeader, payload []byte) bool {
 	if c.flight != nil || s.out.len() > c.lag.limit-chunkSize {
 		host.Wake(c.sendable)
 	}
+	before := s.delivered()
 	c.lag.acked(h.received)
 	s.out.discard(h.received)
 	c.next = max(c.next, h.received)
@@ -243,6 +245,7 @@ func (c *Conn) handleFrame(h frameHeader, payload []byte) bool {
 		c.pingAfter = jitter(c.Timing.FirstPing)
 		c.scheduleAck()
 	}
+	c.noteCrawl(s.delivered() - before)
 	c.noteArrears(len(payload))
 	c.noteAnswer()
 	switch h.kind {
@@ -255,6 +258,14 @@ func (c *Conn) handleFrame(h frameHeader, payload []byte) bool {
 		s.fail(ErrEvicted)
 	}
 	return s.err == nil
+}
+
+// noteCrawl is called for each frame, with the bytes that it brought or acknowledged.
+func (c *Conn) noteCrawl(bytes uint64) {
+	if bytes >= smallFrame && c.owed() > max(turnGap, time.Duration(bytes)*time.Second/leastShare) {
+		c.crawls++
+		host.Wake(c.Changed)
+	}
 }
 
 // noteArrears is called for each frame. If even a small one overruns the limit, the next will be larger and slower still.

@@ -211,6 +211,7 @@ func (s *Stream) fail(err error) {
 type Status struct {
 	Err      error // why the stream has ended, or nil
 	Received uint64
+	Acked    uint64
 	Unacked  int // bytes that are kept in case they must be sent again
 
 	Lost      bool
@@ -218,6 +219,7 @@ type Status struct {
 	Answered  bool          // a frame has arrived on this connection
 	Delivered uint64        // bytes known to have got through on it, both ways together
 	Owed      time.Duration // at a client, how long it has waited for an answer; zero if it awaits none
+	Crawls    int           // at a client, how many large frames have got through more slowly than any sound relay lets them
 }
 
 // Status returns the present status.
@@ -226,8 +228,8 @@ func (s *Stream) Status() Status {
 	defer s.mu.Unlock()
 	c := s.conn
 	return Status{
-		Err: s.err, Received: s.received, Unacked: s.out.len(),
-		Lost: c.lost(), Late: c.late, Answered: c.answered, Delivered: s.delivered() - c.deliveredBefore, Owed: c.owed(),
+		Err: s.err, Received: s.received, Acked: s.out.start, Unacked: s.out.len(),
+		Lost: c.lost(), Late: c.late, Answered: c.answered, Delivered: s.delivered() - c.deliveredBefore, Owed: c.owed(), Crawls: c.crawls,
 	}
 }
 

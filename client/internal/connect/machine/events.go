@@ -37,6 +37,8 @@ type (
 	}
 	// Test downloads tunnel.TestBytes from the portal. What comes of it shows in [Tunnel].
 	Test struct{ ID ID }
+	// Compare sets what the tunnel carries against what the line does. It ends in [Compared].
+	Compare struct{ ID ID }
 	// OpenGateway connects to a gateway. Whether or not that works, it ends in [Done].
 	OpenGateway struct{ ID ID }
 	// Ping has a gateway answer, or the portal behind the lifeline. It ends in [Done].
@@ -87,6 +89,7 @@ type (
 		Answered  bool
 		Delivered uint64
 		Owed      time.Duration     // for which an answer has been awaited
+		Crawls    int               // see tunnel.Status
 		Full      *tunnel.FullError // if the portal ended the session because it is full
 	}
 	// Reached says how far a dial has come.
@@ -106,6 +109,11 @@ type (
 		ID       ID
 		Full     *tunnel.FullError // if that is why
 		Unusable bool              // this machine lacks the relay's carrier, or its family of addresses
+	}
+	// Compared ends a [Compare].
+	Compared struct {
+		ID     ID
+		Narrow Narrow
 	}
 	// Found reports relays of the current home.
 	Found struct {
@@ -138,6 +146,15 @@ type (
 	Wake struct{}
 	// NetworkChanged says that the line has changed, and that the tunnel's connection has been given up.
 	NetworkChanged struct{}
+)
+
+// A Narrow is where bytes are held to a trickle.
+type Narrow int
+
+const (
+	MaybeTheLine Narrow = iota // it has not shown that it carries more
+	TheRelay                   // or whatever else is on that path alone
+	Nowhere
 )
 
 // A Failure is why a request did not work.

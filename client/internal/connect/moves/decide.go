@@ -32,6 +32,7 @@ type Evidence struct {
 	Line     Line         // the client's own
 	Relay    paths.Record // the client's attempts
 	Unserved wallet.Unserved
+	Trickles bool      // for timing.DoubtBound the relay has carried far less than the line does
 	Excused  time.Time // until then the line was not known to work, or the relay's portal saw a fault too
 	HeldUp   time.Time // when a move last failed, or a puzzle ended
 }
@@ -77,6 +78,8 @@ func Decide(e Evidence) Verdict {
 		return Verdict{Reason: message.ForVacancy}
 	case w.Sealed:
 		return Verdict{Reason: message.ForUnusable}
+	case e.Trickles && !w.Forgotten:
+		return Verdict{Reason: message.ForDoubt}
 	}
 
 	v, retried := e.blame(), e.retry(e.HeldUp)

@@ -60,10 +60,10 @@ func (m *Machine) inquireAt() time.Time {
 	return m.paths.OverdueAt()
 }
 
-// onTrial reports whether the relay's connections keep stalling. One that still carries something
+// onTrial reports whether the relay's connections keep stalling, or trickle. One that still carries something
 // is left in peace until the client will soon be free to move.
 func (m *Machine) onTrial() bool {
-	return m.paths.Suspect() && (!m.paths.Frozen() || m.moveDelay() < timing.Frozen)
+	return m.trickle.proven(m.step.Time) || m.paths.Suspect() && (!m.paths.Frozen() || m.moveDelay() < timing.Frozen)
 }
 
 func (m *Machine) inquire() {
@@ -103,6 +103,7 @@ func (m *Machine) weigh() []machine.Rule {
 	proven, before := q.verdict.Lacks == AFreshFact, q.evidence
 	q.evidence = Evidence{Now: m.step.Now, Word: q.word, Fact: q.fact, Line: m.controls.read(m.step.Line.RTT), Unserved: m.unserved, Excused: q.excused, HeldUp: m.heldUp}
 	q.evidence.Relay, _ = m.paths.Record(m.accused())
+	q.evidence.Trickles = m.trickle.proven(m.step.Time) && q.evidence.Relay.Connected
 	m.paths.Linger(q.evidence.blipStall())
 	if earlier := q.evidence; proven { // What the line showed of those attempts stands, whatever it has done since.
 		if m.paths.Suspect() && earlier.Word.Relay == before.Word.Relay { // Nor does its next handshake undo them.

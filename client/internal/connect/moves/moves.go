@@ -4,8 +4,8 @@
 //
 // It is a pure state machine: see package machine. These are its rules. The transcripts in testdata show them.
 //
-//  1. When the home's relays are overdue, or their connections keep stalling, an inquiry begins. It asks the
-//     council, which may name a successor, and the replicas if the council does not answer.
+//  1. When the home's relays are overdue, or their connections keep stalling or trickling, an inquiry begins. It asks
+//     the council, which may name a successor, and the replicas if the council does not answer.
 //  2. The client pays only when Decide says so. A server's silence is never evidence.
 //  3. If moves keep failing to help, they are spaced further apart: see package reach.
 //  4. A move is given up if the relay serves again. It may be made all the same, so the client asks until it has expired.
@@ -43,6 +43,8 @@ type Machine struct {
 	unserved wallet.Unserved
 	inquiry  *inquiry // nil unless the home's relays are in doubt
 	controls controls
+	trickle  trickle
+	crawls   int  // the connection's, when it was last heard of
 	filtered bool // see noteFiltering
 
 	look, move machine.Task
@@ -86,6 +88,7 @@ func (m *Machine) noteLateness(late time.Duration) {
 	before := m.late
 	if m.late = late; late >= leastPause+m.step.Line.Slack && before < leastPause {
 		m.forgetLine()
+		m.step.Cancel(&m.trickle.ID)
 		m.paths.Resume()
 		return
 	}
@@ -106,6 +109,7 @@ func (m *Machine) rules() []machine.Rule {
 	}
 	rules := append(m.paths.Rules(m.outlook()),
 		machine.Rule{At: m.settleAt(), Do: m.beginSettling},
+		machine.Rule{At: m.compareAt(), Do: m.compare},
 		machine.Rule{At: m.moveAt(), Do: m.beginMove},
 		machine.Rule{At: m.lookAt(), Do: func() { m.step.Do(machine.Lookup{ID: m.look.Begin(m.step)}) }})
 	return append(rules, inquiring...)
@@ -146,6 +150,8 @@ func (m *Machine) take(event machine.Event) {
 			m.paths.KeepOnly(e.Relays)
 			m.save()
 		}
+	case machine.Compared:
+		m.compared(e)
 	case machine.Told:
 		m.told(e)
 	case machine.Done:
@@ -162,6 +168,7 @@ func (m *Machine) take(event machine.Event) {
 			m.paths.SearchAfresh()
 		}
 	case machine.NetworkChanged:
+		m.forgetTrickle()
 		if m.forgetLine(); m.move.Offline() { // The council's own retry hints still hold.
 			m.move.After = time.Time{}
 		}
@@ -179,8 +186,12 @@ func (m *Machine) forgetLine() {
 // tunnelChanged forgets the failures that the connection's traffic has disproved.
 func (m *Machine) tunnelChanged(e machine.Tunnel) {
 	relay, gained, viaRelay := m.paths.Tunnel(e)
-	if !viaRelay {
+	crawls := e.Crawls - m.crawls
+	if m.crawls = e.Crawls; !viaRelay {
 		return
+	}
+	if m.trickle.noteCrawls(crawls, m.step.Time); m.trickle.suspected(m.step.Time) {
+		e.Delivered = min(e.Delivered, reach.ThawBytes) // Given time, a trickle delivers any amount.
 	}
 	before := m.unserved
 	if gained >= paths.Something {
@@ -217,6 +228,7 @@ func (m *Machine) done(e machine.Done) {
 func (m *Machine) learn(relays []wallet.Relay) (added bool) {
 	if added = m.paths.Learn(relays); added {
 		m.endInquiry()
+		m.forgetTrickle()
 		m.save() // On a slow line the app may be closed before any has answered.
 	}
 	return added
@@ -229,7 +241,12 @@ func (m *Machine) save() {
 // moveDelay returns how long it is until another move is allowed. The long waits of a frozen line are for a relay that still carries something.
 func (m *Machine) moveDelay() time.Duration {
 	gone := m.inquiry != nil && m.inquiry.word.Prospect == message.NoneWillCome
-	return m.failures.Wait(m.paths.Frozen() && !gone, m.step.Date)
+	return m.failures.Wait(m.carriesLittle() && !gone, m.step.Date)
+}
+
+// carriesLittle reports whether the relay freezes or trickles. The line may do that to every relay.
+func (m *Machine) carriesLittle() bool {
+	return m.paths.Frozen() || m.trickle.accused(m.step.Time) && (!m.paths.Adrift() || m.paths.Searched() < timing.Settle)
 }
 
 // mayPayAt returns when a voucher may next be spent.
@@ -241,7 +258,7 @@ func (m *Machine) mayPayAt() time.Time {
 }
 
 func (m *Machine) moveAt() time.Time {
-	if m.hasHome && (m.inquiry == nil || m.inquiry.verdict.Lacks != Nothing || !m.paths.Adrift()) {
+	if m.hasHome && (m.inquiry == nil || m.inquiry.verdict.Lacks != Nothing || !m.paths.Adrift() && !m.trickle.proven(m.step.Time)) {
 		return machine.Never
 	}
 	return m.mayPayAt()
@@ -272,7 +289,10 @@ func (m *Machine) moved(e machine.Moved) {
 		*t = machine.Task{}
 	}
 	m.hasHome, m.failures, m.unserved, m.settle.After = true, m.failuresIfMoved(), wallet.Unserved{}, machine.Never
-	m.paths.Replace(e.Relays)
+	if m.paths.Replace(e.Relays); m.trickle.lasted() && m.paths.State() != paths.Dormant { // The old connection would never fail.
+		m.paths.SearchAfresh()
+	}
+	m.forgetTrickle()
 	m.save()
 }
 
@@ -283,7 +303,7 @@ func (m *Machine) failuresIfMoved() reach.Log {
 	if len(relays) == 0 {
 		return m.failures
 	}
-	return m.failures.Left(relays[0].Contact.Carrier, m.paths.Frozen(), m.step.Date)
+	return m.failures.Left(relays[0].Contact.Carrier, m.carriesLittle(), m.step.Date)
 }
 
 // awaitSettling follows a move that has brought no home, in this run or the last.

@@ -48,6 +48,8 @@ type world struct {
 	patience     time.Duration // if set, the tunnel is late only after this, and once late never recovers
 	rate         uint64        // bytes that the person loads in each round trip; if none, nothing is owed
 
+	narrow func() machine.Narrow // if set, frames crawl, and this is what a comparison finds
+
 	// The servers.
 	councilDelay time.Duration // one way, between any member and anyone else
 	reportLoss   float64       // of portals' facts
@@ -286,6 +288,9 @@ func (w *world) do(action machine.Action) {
 	case machine.Test:
 		w.say("test the connection")
 		w.conn.tested = true
+	case machine.Compare:
+		w.open[a.ID] = a
+		w.later(21*time.Second, func() { w.end(a.ID, machine.Compared{ID: a.ID, Narrow: w.narrow()}) })
 	case machine.OpenGateway:
 		w.open[a.ID] = a
 		w.handshake(a.ID, func() { w.end(a.ID, machine.Done{ID: a.ID}) })
@@ -481,7 +486,10 @@ func (w *world) carry(c *conn) {
 		if c.State != tunnel.Down {
 			w.carry(c)
 		}
-		if c.State != before.State || c.Answered != before.Answered || c.tested {
+		if w.narrow != nil {
+			c.Crawls = int(w.now.Sub(c.began) / (5 * time.Second))
+		}
+		if c.State != before.State || c.Answered != before.Answered || c.Crawls != before.Crawls || c.tested {
 			w.stepTunnel()
 		}
 	})
