@@ -1000,3 +1000,4 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 | spare relay, suspect relay (in seating) | exposed, maybe blocked |
 | seeker, errand, atlas, courier | packages `connect`, `discover`, `directory`, `forward` |
 - [1891](1891-no-survey-of-fronts.md) No survey of fronts (bugs 441 and 1448).
+- [433](433-stalled-uploads-on-windows.md) Stalled uploads on Windows.

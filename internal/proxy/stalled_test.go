@@ -1,4 +1,4 @@
-//go:build unix
+//go:build unix || windows
 
 package proxy
 
@@ -6,10 +6,8 @@ import (
 	"context"
 	"net"
 	"testing"
-	"testing/synctest"
 	"time"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/tunnel"
 )
 
@@ -53,20 +51,4 @@ func TestAStalledUploadEndsWithItsProgram(t *testing.T) {
 			}
 		})
 	}
-}
-
-// A pipe, like a socket there, shows its end only to a read or a write.
-func TestAStalledUploadEndsWithItsProgramOnWindows(t *testing.T) {
-	knownbug.Open(t, 433, "is still open")
-	synctest.Test(t, func(t *testing.T) {
-		program, accepted := net.Pipe()
-		target, site := net.Pipe()
-		defer site.Close()
-		closed, markClosed := context.WithTimeout(t.Context(), 24*time.Hour)
-		go Proxy{}.join(t.Context(), accepted, deafSite{target, func() { program.Close() }, markClosed})
-		program.Write(make([]byte, 100))
-		if <-closed.Done(); closed.Err() != context.Canceled {
-			t.Error("the connection to the site is still open")
-		}
-	})
 }

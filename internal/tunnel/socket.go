@@ -48,6 +48,7 @@ type socket struct {
 	failure atomic.Pointer[error] // why the connection broke before the other end had finished
 	closing sync.Once
 	filled  atomic.Bool // the last Read did, so more is probably there
+	ended   atomic.Bool // a Read has given the clean end
 
 	whole     context.Context // ends once the kernel has been given all of the bytes, and their end
 	markWhole func()
@@ -71,6 +72,7 @@ func (s *socket) Read(p []byte) (int, error) {
 	if failure := s.failure.Load(); failure != nil {
 		return n, *failure
 	}
+	s.ended.Store(true)
 	return n, io.EOF
 }
 
@@ -93,6 +95,9 @@ func (s *socket) note(err error) {
 // Fate implements [FateOf].
 func (s *socket) Fate() Fate {
 	if !seesDisconnects {
+		if !s.ended.Load() && wasReset(s.tcp) { // Windows has then dropped what was unread.
+			return Failed
+		}
 		return Unknown
 	}
 	if !disconnected(s.tcp) {

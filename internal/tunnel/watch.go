@@ -45,7 +45,16 @@ func outlasts(stall time.Duration, source Fate) bool {
 // writerFor returns dst's Write, with a [Watch]'s care for the source. It sees even part of a write as progress.
 func writerFor(dst, source net.Conn) func([]byte) (int, error) {
 	if FateOf(source) == Unknown {
-		return dst.Write
+		if seesDisconnects {
+			return dst.Write
+		}
+		// A socket on Windows can tell only once it has failed. No deadline is set, which there cancels a send.
+		watch := NewWatch(source, func() { Abort(dst); Abort(source) })
+		return func(p []byte) (int, error) {
+			watch.Start()
+			defer watch.Stop()
+			return dst.Write(p)
+		}
 	}
 	var taken int64
 	stream, _ := dst.(interface{ Taken() int64 })

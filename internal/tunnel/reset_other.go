@@ -1,0 +1,5 @@
+//go:build !windows
+
+package tunnel
+
+func wasReset(tcpSocket) bool { return false }
