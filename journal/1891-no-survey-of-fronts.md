@@ -11,7 +11,7 @@ A model's reading of the code found [441](1161-what-a-prober-and-a-survey-give-a
 | Probe only after a `tls` relay has failed | A censor then marks a relay's users by blocking it |
 | Ask for another carrier at the first or second move | A strict line would waste a voucher at every block, or whenever a fresh relay is blocked already, against D77 |
 
-**Cost.** Under a border that blocks all `tls` relays and passes others, a newcomer pays for three useless relays, where it paid for at most one. No client that keeps unmarked can tell that border from a strict one that has blocked those addresses. The wallet's log of failures keeps it from paying that again for 28 days; if it moves to a strict line meanwhile, that costs one voucher.
+**Cost.** Under a border that blocks all `tls` relays and passes others, a newcomer pays for three useless relays, where it paid for at most one: that is open bug 1892. No client that keeps unmarked can tell that border from a strict one that has blocked those addresses. The wallet's log of failures keeps it from paying that again for 28 days; if it moves to a strict line meanwhile, that costs one voucher.
 
 People gather on the `tls` relays at port 443, and the others are mostly a reserve. The model's runs in 1161 put the same share of relays in the censor's hands, and 315 users on a relay at the 99th percentile in place of 277, when only 14% of relays are on `tls`. They were not repeated.
 

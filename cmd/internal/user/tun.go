@@ -17,7 +17,7 @@ import (
 
 const wayBack = `run "sudo hopscotch connect --tun" again, or "sudo hopscotch tun-off" to go online without the tunnel`
 
-var errKeptOffline = errors.New(`this machine is kept offline, so that nothing leaks, since "connect --tun" did not stop cleanly: ` + wayBack)
+var errKeptOffline = errors.New(`this machine is kept offline, so that nothing leaks, since "connect --tun" did not stop cleanly, or was running at shutdown: ` + wayBack)
 
 var errUnsealed = errors.New(`an interface lacks the filter of "connect --tun", so any guest that is bridged to it may be online WITHOUT the tunnel`)
 
@@ -38,7 +38,13 @@ var tunHoldCommand = cli.Command{
 	Help: `systemd runs this when a machine restarts on which "hopscotch connect --tun" was
 running or had been killed. It needs root.`,
 	Setup: func(*cli.Flags) cli.Action {
-		return func(context.Context) error { return capture.Hold() }
+		return func(context.Context) error {
+			err := capture.Hold()
+			if err == nil {
+				fmt.Println("Hopscotch:", errKeptOffline)
+			}
+			return err
+		}
 	},
 }
 
@@ -108,11 +114,13 @@ func (c *connection) serveTUN(ctx context.Context, stopped func() error, p cli.P
 	if err != nil {
 		return err
 	}
+	orRestart := ", and after a restart"
 	if err := capture.OutlastRestart(c.direct.Networks()); err != nil {
+		orRestart = ""
 		fmt.Printf("If this machine restarts, it will be online without the tunnel: %v.\n", err)
 	}
 	fmt.Println("Every program on this machine now goes through the tunnel. Ctrl-C puts the network back.")
-	fmt.Println("If this is killed, the machine stays offline: " + wayBack + ".")
+	fmt.Println("If this is killed" + orRestart + ", the machine stays offline: " + wayBack + ".")
 	err = device.Serve(ctx, tun, device.Config{
 		Tunnel: user.DialContext, Direct: &c.direct, Host: p.Host, NameServers: capture.NameServers, Refused: refused,
 	})

@@ -32,6 +32,7 @@ Before=network-pre.target
 [Service]
 Type=oneshot
 RemainAfterExit=yes
+StandardOutput=journal+console
 ExecStart=` + bootProgram + ` tun-hold
 `
 )

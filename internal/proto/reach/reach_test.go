@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/knownbug"
+
 	"example.com/hopscotch/internal/proto/wire"
 )
 
@@ -100,6 +102,18 @@ func TestALineThatSeemsStrictTriesAnotherCarrierNowAndThen(t *testing.T) {
 			t.Errorf("at move %d: %v", i+1, got)
 		}
 		log = log.Left(left, false, now)
+	}
+}
+
+func TestALineThatBlocksTLSCostsOneUselessRelayAtMost(t *testing.T) {
+	knownbug.Open(t, 1892, "useless relays")
+	var log Log
+	now, bought := time.Unix(1e9, 0), 1
+	for ; log.MayBeStrict(now) && bought < maxFailures; bought++ {
+		log = log.Left(TLS, false, now)
+	}
+	if bought > 1 {
+		t.Errorf("it paid for %d useless relays", bought)
 	}
 }
 
