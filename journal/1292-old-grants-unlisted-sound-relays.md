@@ -6,6 +6,10 @@
 
 **Fix,** of the first. A relay saves a portal only on a final status, and keeps returning to that.
 
-**Open:** the old disk. Recalling backups to a copy would list a replaced relay in one more case, when its notices were lost. That was not tried.
+**Fix,** of the old disk. A backup now bears a date that was durable on the portal's disk before it was sealed. So a later date than the disk's proves that the disk has gone back, and the portal then takes the backup as an empty one would. A disk that has not gone back can never meet such a date, even if its writes fail.
 
-**Test.** `TestARelayReturnsFromAPortalWithOlderGrants`; `TestAPortalWithAnOldDiskGetsGrantsBackFromItsRelays` is marked.
+**Reasoned, and not built.** Dating the disk whenever a grant is dropped needs fewer writes. But a full disk can drop a grant and fail to record the date, and would then take the grant back.
+
+**Cost.** At most one small write a second while grants change. A disk from before a relay was seated can now list it though it was replaced, if no replica was told. That is limit 147, whose argument holds here too: the portal, the relay and the replicas see the same as if it had not been replaced. An older portal cannot read the new backups, and replaces them once it hears the council.
+
+**Tests.** `TestARelayReturnsFromAPortalWithOlderGrants`, `TestAPortalWithAnOldDiskGetsGrantsBackFromItsRelays`, `TestARestartedPortalTakesNoBackupThatItHasOutlived`.

@@ -1,9 +1,11 @@
 # 1429: false notices after a failover
 
-**Found** by an independent model's reading of journal 960. It has only been read.
+**Found** by an independent model's reading of journal 960. A sound relay was not listed after it restarted with the council down.
 
 **Cause.** A portal's report can come just after the relay has failed over, and a restarted relay forgets when it was last confirmed.
 
-**Open.** Neither showing nor fixing it was tried.
+**Fix.** The relay saves when it was last confirmed, and in which homes, so older notices do not count after a restart either. A portal cannot know that its report will be late, so such notices are still made.
 
-**Test.** None yet.
+**Cost.** One small write about once a lease.
+
+**Test.** `TestFalseNoticesDoNotUnlistARelayThatRestarts`, which gives the replicas the notices itself.

@@ -4,6 +4,8 @@
 
 **Cause.** A relay keeps its backups in memory alone.
 
-**Open.** No fix was tried. Saving them would list replaced relays in more cases. The other losses of disks were not tested.
+**Fix.** It saves them, in `data/standing`. They were kept off the disk before there were notices, when nothing else stopped a replaced relay from using them.
 
-**Test.** `TestARelayThatRestartsWhileItsPortalLosesItsDiskIsListed`, which is marked.
+**Cost.** Limit 147 now reaches a relay that was down, as it did one that was cut off. It still takes a portal that lost its disk, with the council down and no replica told. Grants that are lost at both ends are nowhere but at the council.
+
+**Test.** `TestARelayThatRestartsWhileItsPortalLosesItsDiskIsListed`. The relay of `TestAReplacedRelaysBackupsAreNotTaken` now has a disk.

@@ -61,7 +61,9 @@ func returnsWithBackups(t *testing.T, fault, then func(*world, *testRelay)) {
 }
 
 func (w *world) returnsWithBackups(alsoCutOff []netip.Addr, fault, then func(*world, *testRelay)) {
-	r := w.serve(w.newRelay(1), 7)
+	r := w.newRelay(1)
+	r.Dir = w.TempDir()
+	w.serve(r, 7)
 	time.Sleep(3 * time.Second)
 	w.isolate(append(alsoCutOff, r.ip)...)
 	w.council.askProbe(w.portals[0].key, r.key)
@@ -136,6 +138,21 @@ func TestAReplacedRelaysBackupsAreNotTaken(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { returnsWithBackups(t, fault, staysUnlisted) })
 	}
+}
+
+// No replica has a notice, so only the date on the portal's disk keeps the relay out.
+func TestARestartedPortalTakesNoBackupThatItHasOutlived(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.forgets.Store(true)
+		w.returnsWithBackups(w.nodeIPs(), func(w *world, _ *testRelay) {
+			w.portals[1].crash()
+			w.portals[0].crash()
+			if err := os.RemoveAll(filepath.Join(w.portals[0].Dir, "data", "notices")); err != nil {
+				w.Fatal(err)
+			}
+			w.portals[0].start()
+		}, staysUnlisted)
+	})
 }
 
 // This is as far as limit 147 can go. No replica could be told of the replacement.

@@ -4,13 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/testbed/tier"
 )
 
 func TestARelayThatRestartsWhileItsPortalLosesItsDiskIsListed(t *testing.T) {
 	tier.Slow(t)
-	knownbug.Open(t, 1454, "home 7 has no relay")
 	inWorldOf(t, 1, func(w *world) {
 		r := w.newRelay(1)
 		r.Dir = w.TempDir()

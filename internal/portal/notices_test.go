@@ -3,6 +3,9 @@ package portal_test
 import (
 	"testing"
 	"time"
+
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 // The council replaces the relay of a portal that is down, so only the successor's portal can give notice. The successor
@@ -31,5 +34,36 @@ func TestARelayThatWasReplacedBehindItsPortalsBackIsNotListed(t *testing.T) {
 		r.start()
 		staysUnlisted(w, r)
 		staysUnlisted(w, r)
+	})
+}
+
+// A portal that the relay has just left reports it lost, too late. The council confirms it at the sibling, and then stops.
+func TestFalseNoticesDoNotUnlistARelayThatRestarts(t *testing.T) {
+	inWorldOf(t, 1, func(w *world) {
+		r := w.newRelay(1)
+		r.Dir = w.TempDir()
+		w.serve(r, 7)
+		present := w.roster.Params.EpochAt(time.Now())
+		for number := present; number < present+5; number++ {
+			n := record.Notice{Since: time.Now()}
+			w.council.locked(func() {
+				for _, m := range w.roster.Members {
+					e := w.council.endorse(line{m.ID, w.portals[0].key}, r.key, number)[0]
+					n.Grant, n.Endorsements = e.Grant, append(n.Endorsements, e.Endorsement)
+				}
+			})
+			q := &message.Store{Registration: n.Sign(w.council.ID(), operator.Signer())}
+			for a := range w.client.AskAll(w.Context(), w.council.table(number).Directory().Nodes, q) {
+				if a.Err != nil || a.Reply.Status != message.OK {
+					w.Fatalf("a notice was not saved: %+v", a)
+				}
+			}
+		}
+		time.Sleep(2 * lease)
+		w.stopCouncil()
+		r.crash()
+		r.start()
+		w.await("its registration", 30*time.Second, func() bool { return w.listed(7) })
+		w.staysListed(7, 2*epoch)
 	})
 }

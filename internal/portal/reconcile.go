@@ -112,7 +112,7 @@ func (p *portal) updateConditions(now time.Time) (changed bool) {
 	if current.quorum {
 		p.reach.quorum = now
 	}
-	p.conditions, p.informed = current, p.informed || current.quorum
+	p.conditions = current
 	return current != before
 }
 

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/testbed/tier"
 )
 
@@ -43,7 +42,6 @@ func TestARelayReturnsFromAPortalWithOlderGrants(t *testing.T) {
 
 func TestAPortalWithAnOldDiskGetsGrantsBackFromItsRelays(t *testing.T) {
 	tier.Slow(t)
-	knownbug.Open(t, 1292, "home 7 has no relay")
 	inWorldOf(t, 1, func(w *world) {
 		p, old := w.portals[0], w.TempDir()
 		p.crash()

@@ -48,13 +48,11 @@ type instance struct {
 	full              chan struct{} // a client has found no place
 	refused           chan struct{} // one has been turned away, for that or any other lack
 	toldUsers         atomic.Uint32 // what the portal takes the relay to bear
-	// The backups are kept in memory alone. A relay that has been down has probably
-	// been replaced, which a portal with an empty disk could not know.
-	backups uplink.Backups // belongs to receiveStatus
+	standing          atomic.Pointer[standing]
+	standingChanged   chan struct{}
 
 	current     atomic.Pointer[uplink.Uplink] // nil before the first
 	confirmedOn atomic.Pointer[uplink.Uplink] // the last on which the council confirmed its seats
-	lastFinal   atomic.Pointer[uplink.Status]
 	lastStatus  atomic.Pointer[uplink.Status]
 	changed     host.Notifier // when the uplink is replaced, or the clock is corrected
 
@@ -75,6 +73,8 @@ func newInstance(r *relay, secret record.Seed, addr netip.AddrPort, fromPortal b
 	in.portalsChanged, in.measured = make(chan struct{}, 1), make(chan struct{}, 1)
 	in.full, in.refused = make(chan struct{}, 1), make(chan struct{}, 1)
 	in.seats = &seats{instance: in, held: make(map[record.Grant]*seat), released: make(map[record.Grant]*seat)}
+	in.standing.Store(in.loadStanding())
+	in.standingChanged = make(chan struct{}, 1)
 	return in
 }
 
@@ -92,6 +92,7 @@ func (in *instance) run(ctx context.Context, ln net.Listener) error {
 	tasks.Go(func() { end(in.stayAttached(life)) })
 	tasks.Go(func() { in.measurePortals(life) })
 	tasks.Go(func() { in.checkWitness(life) })
+	tasks.Go(func() { in.keepStanding(life) })
 	tasks.Go(func() { in.callRolls(life) })
 	tasks.Go(func() { in.tellRefusals(life) })
 	tasks.Go(func() { in.watchPace(life, host.Sleep) })
@@ -281,10 +282,10 @@ func (in *instance) serveBackups(purpose uplink.Purpose, stream net.Conn) {
 	case uplink.BackUp:
 		var backups uplink.Backups
 		if uplink.Receive(stream, &backups, uplink.MaxAnswer) == nil {
-			in.backups = backups
+			in.updateStanding(func(s *standing) { s.backups = backups })
 		}
 	case uplink.Recall:
-		for _, b := range in.backups {
+		for _, b := range in.standing.Load().backups {
 			if uplink.Send(stream, &b) != nil {
 				return
 			}
@@ -312,7 +313,7 @@ func (in *instance) applyStatus(ctx context.Context, u *uplink.Uplink, status *u
 	if status.Final {
 		in.seats.releaseUnlisted(status.Seats)
 		in.confirmedOn.Store(u)
-		in.lastFinal.Store(status)
+		in.updateStanding(func(s *standing) { s.confirm(status) })
 	}
 	for i := range status.Seats {
 		if err := in.seats.take(ctx, network, &status.Seats[i]); err != nil {

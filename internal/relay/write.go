@@ -207,11 +207,10 @@ func (s *seat) mayShow(ctx context.Context, u *uplink.Uplink) bool {
 
 // confirmedAt is message.Store.Confirmed.
 func (s *seat) confirmedAt() time.Time {
-	final := s.instance.lastFinal.Load()
-	if final == nil || !final.Timed || !slices.ContainsFunc(final.Seats, func(held uplink.Seat) bool { return held.Grant.Home == s.grant.Home }) {
-		return time.Time{}
+	if last := s.instance.standing.Load(); slices.Contains(last.homes, s.grant.Home) {
+		return last.confirmed
 	}
-	return final.Time
+	return time.Time{}
 }
 
 // assurance returns the relay's word for the pending record, if some replicas are catching up.
