@@ -44,8 +44,9 @@ func (p *portal) dialerTo(key record.Key, c *record.Contact) carrier.Dialer {
 
 // weighLook discounts a sibling that has missed a relay behind NAT. It misses any that is
 // not attached to it, so that is evidence only once the relay has had time to fail over.
-func weighLook(found liveness.Outcome, c *record.Contact, mute time.Duration) liveness.Outcome {
-	if missed := found == liveness.Failed || found == liveness.Unchecked; missed && isPunched(c) && mute < closeFailover {
+// A successor that has yet to register gets none: its home is waiting, and has not been shown it.
+func weighLook(found liveness.Outcome, c *record.Contact, mute time.Duration, awaited bool) liveness.Outcome {
+	if missed := found == liveness.Failed || found == liveness.Unchecked; missed && isPunched(c) && mute < closeFailover && !awaited {
 		return liveness.Unsure
 	}
 	return found

@@ -41,8 +41,9 @@ func (p *portal) put(q liveness.Question) {
 		ask = p.probe(r)
 	case q.Kind == liveness.Look:
 		look := &uplink.Look{Relay: r.key, Contact: *r.contact, Wait: q.Wait}
+		awaited := r.seated() && r.unshown
 		ask = func(ctx context.Context) liveness.Outcome {
-			return weighLook(siblings.Look(ctx, siblings.Witnesses(p.siblings(), q.Relay), p.Network.ID(), look), &look.Contact, q.Mute)
+			return weighLook(siblings.Look(ctx, siblings.Witnesses(p.siblings(), q.Relay), p.Network.ID(), look), &look.Contact, q.Mute, awaited)
 		}
 	}
 	p.spawn(func(ctx context.Context) {

@@ -9,7 +9,6 @@ import (
 	"net/netip"
 	"runtime"
 	"strconv"
-	"time"
 
 	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/carrier/web"
@@ -126,7 +125,7 @@ func (r *relay) mapPort(ctx context.Context) {
 	if !r.mapsPort() {
 		return
 	}
-	portmap.Keep(ctx, r.Carrier.Network(), r.local, time.Minute, func(err error) {
+	portmap.Keep(ctx, r.Carrier.Network(), r.local, portmap.Interval, func(err error) {
 		if err == nil {
 			r.Log.Info("the router forwards a port to this relay")
 		} else {

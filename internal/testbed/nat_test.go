@@ -10,7 +10,6 @@ import (
 
 	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/gateway"
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/testbed"
@@ -72,11 +71,28 @@ func TestTwoDeathsInARowBehindNATFitInTheMinute(t *testing.T) {
 func TestThreeDeathsInARowBehindNATFitInTheMinute(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
-	knownbug.Open(t, 421, "over a minute")
 	testbed.Run(t, behindNAT, func(w *testbed.World) {
-		if wait := successionOfDeaths(w, 3); wait > time.Minute {
+		wait := successionOfDeaths(w, 3)
+		if w.T.Log(wait); wait > time.Minute {
 			w.T.Error("the wait was over a minute:", wait)
 		}
+	})
+}
+
+// This is as far as limit 421 can go. Each is given time to fail over, since its home may know it.
+func TestDeathsAfterRegisteringCostOnlyTime(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	testbed.Run(t, behindNAT, func(w *testbed.World) {
+		p := w.People[0]
+		for range 3 {
+			began := time.Now()
+			p.Relay().PowerOff()
+			if p.AwaitRelay(45 * time.Second); time.Since(began) < 20*time.Second {
+				w.T.Error("a relay that had registered was replaced after", time.Since(began))
+			}
+		}
+		w.Expect(testbed.Cost{Revealed: 3, Successors: 3})
 	})
 }
 

@@ -25,8 +25,11 @@ import (
 )
 
 const (
-	// lease is how long a mapping outlives a relay that has crashed.
-	lease = 20 * time.Minute
+	// lease is how long a mapping outlives a relay that has crashed, or has got another address at home.
+	// A strict router lets only the old address end it sooner.
+	lease = 150 * time.Second
+	// Interval is for Keep. It lets several renewals fail before the lease ends.
+	Interval = lease / 5
 	// mapTimeout bounds finding the router and making a mapping, and unmapTimeout removing it.
 	mapTimeout, unmapTimeout = 6 * time.Second, time.Second
 	// maxAnswer bounds all that is read on one connection to the router.
@@ -65,6 +68,7 @@ type mapping struct {
 	at             netip.Addr
 	protocol, port string
 	services       []*goupnp.Service // that made it, at the last success
+	self           net.IP            // to which they lead the port
 }
 
 // renew searches for the router each time, since a restart may move its services. A router
@@ -87,6 +91,7 @@ func (m *mapping) renew(ctx context.Context) error {
 			if !isWAN {
 				return
 			}
+			m.removeStale(ctx, s, self)
 			if err = m.add(ctx, s, self, lease); err == nil {
 				mapped = append(mapped, s)
 			}
@@ -95,7 +100,7 @@ func (m *mapping) renew(ctx context.Context) error {
 	if mapped == nil {
 		return errors.Join(fmt.Errorf("turn on UPnP, NAT-PMP or PCP in the router's settings, or forward port %s by hand", m.port), err)
 	}
-	m.services = mapped
+	m.services, m.self = mapped, self
 	return nil
 }
 
@@ -104,7 +109,7 @@ func (m *mapping) add(ctx context.Context, s *goupnp.Service, self net.IP, lease
 	err := call(ctx, s, "AddPortMapping", &struct { // Some routers need the fields in this order.
 		NewRemoteHost, NewExternalPort, NewProtocol, NewInternalPort, NewInternalClient string
 		NewEnabled, NewPortMappingDescription, NewLeaseDuration                         string
-	}{"", m.port, m.protocol, m.port, self.String(), "1", "", fmt.Sprint(int(lease.Seconds()))})
+	}{"", m.port, m.protocol, m.port, self.String(), "1", "", fmt.Sprint(int(lease.Seconds()))}, nil)
 	fault, refused := errors.AsType[*soap.SOAPFaultError](err)
 	switch {
 	case !refused:
@@ -119,14 +124,26 @@ func (m *mapping) remove() {
 	ctx, cancel := context.WithTimeout(context.Background(), unmapTimeout)
 	defer cancel()
 	for _, s := range m.services {
-		call(ctx, s, "DeletePortMapping", &struct{ NewRemoteHost, NewExternalPort, NewProtocol string }{"", m.port, m.protocol})
+		call(ctx, s, "DeletePortMapping", m.entry(), nil)
 	}
 }
 
-func call(ctx context.Context, s *goupnp.Service, action string, arguments any) error {
+// removeStale removes the mapping to this machine's last address, if the router still has that very one. Its lease may be permanent.
+func (m *mapping) removeStale(ctx context.Context, s *goupnp.Service, self net.IP) {
+	var held struct{ NewInternalClient string }
+	if m.self != nil && !m.self.Equal(self) && call(ctx, s, "GetSpecificPortMappingEntry", m.entry(), &held) == nil && held.NewInternalClient == m.self.String() {
+		call(ctx, s, "DeletePortMapping", m.entry(), nil) // If it is refused, so is the new one.
+	}
+}
+
+func (m *mapping) entry() any {
+	return &struct{ NewRemoteHost, NewExternalPort, NewProtocol string }{"", m.port, m.protocol}
+}
+
+func call(ctx context.Context, s *goupnp.Service, action string, arguments, answer any) error {
 	client := s.NewSOAPClient()
 	client.HTTPClient = *goupnp.HTTPClientDefault
-	return client.PerformActionCtx(ctx, s.ServiceType, action, arguments, nil)
+	return client.PerformActionCtx(ctx, s.ServiceType, action, arguments, answer)
 }
 
 func init() {
