@@ -4,10 +4,12 @@
 
 **Cause.** A refusal is believed until the relay has answered.
 
-**Fix,** in part. A refusal is held until the dial is 0.6 s old, and an answer disproves it.
+**First fix.** A refusal was held until the dial was 0.6 s old. That left slower lines, since a longer wait would delay every dead relay's successor.
 
-**Cost.** A dial to a dead relay's port fails after 0.6 s, and not after one round trip.
+**Fix.** Only the portal is in that hurry, and it knows the round trip. So it alone heeds a refusal, after 0.6 s or four round trips. Any other dial runs its time.
 
-**Open.** A slower line. A longer wait would outlast a witness's look, and so delay every dead relay's successor. The floods were not run.
+**Cost.** A client's dial to a dead relay's port takes as long as to a silent one.
 
-**Tests.** `TestAForgedRefusalFailsNoDialOverUDP`. `TestAForgedRefusalFailsNoDialOnASlowLine` is marked.
+**Open.** The floods.
+
+**Test.** `TestAForgedRefusalFailsNoDialOverUDP`, with round trips of 0.2 and 2 s.

@@ -4,6 +4,8 @@
 
 **Cause.** It answers no flight without a time that it can trust, for fear of replays.
 
-**Open.** No fix was tried. That is the safer failure. The hostile former relay was not tested.
+**Fix,** in part. The relay saves the council's time against the machine's steady clock, as the servers do. Until the machine reboots, it needs neither wall clock. Only Linux says whether it has.
 
-**Test.** `TestARelayServesAfterItAndItsPortalRebootWithOtherClocks`, which is marked.
+**Open.** Both machines reboot. To answer from the later of the two clocks would serve when one is right. But both may be behind, and the relay would then answer recorded flights: bug 54 would no longer need equal clocks. So this keeps the safer failure. The hostile former relay was not tested.
+
+**Tests.** `TestARelayKeepsTheCouncilsTimeUntilItsMachineReboots`. `TestARelayServesAfterItAndItsPortalRebootWithOtherClocks` is marked.

@@ -81,6 +81,10 @@ type Flight struct {
 	// Answered, if not nil, is called when TCP connects, or at the first authentic datagram.
 	Answered func()
 
+	// HeedICMPAfter, if not zero, lets an ICMP error end a dial over UDP that has had no answer for so long. Anyone can
+	// forge one, so it is only for a dialer that knows the round trip, and is in a hurry to find the listener dead.
+	HeedICMPAfter time.Duration
+
 	redate func() time.Time // see DialTCP
 }
 

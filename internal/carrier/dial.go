@@ -39,6 +39,9 @@ type Dialer struct {
 	// Answered, if not nil, is called at the first sign that the address can be
 	// reached. That is once at most, before Dial returns, and from any goroutine.
 	Answered func()
+
+	// HeedICMPAfter is that of its flights.
+	HeedICMPAfter time.Duration
 }
 
 // Dial opens a stream that begins with first, and returns once the listener
@@ -53,7 +56,7 @@ func (d Dialer) Dial(ctx context.Context, c Carrier, route Route, first []byte) 
 	if shape == (Shape{}) {
 		shape = route.Secret.Shape()
 	}
-	flight := Flight{Route: route, Timestamp: d.Timestamp(route.Seen), Shape: shape, First: first, Answered: d.Answered}
+	flight := Flight{Route: route, Timestamp: d.Timestamp(route.Seen), Shape: shape, First: first, Answered: d.Answered, HeedICMPAfter: d.HeedICMPAfter}
 	flight.redate = func() time.Time { return d.Timestamp(route.Seen) }
 	return c.Dial(ctx, d.Sockets, flight)
 }

@@ -67,7 +67,7 @@ func (p *portal) serveAttach(ctx context.Context, v visitor, detour netip.Addr) 
 	if hasToken {
 		p.mu.Lock()
 		welcome = p.hasRoom(v.Relay, contact)
-		if hello.IfSpare && (!p.isFit() || p.draining && !hello.Returning || hello.Optional && p.hasItsShare()) {
+		if hello.IfSpare && (!p.isFit() || p.draining && !hello.Returning || hello.Optional && p.hasItsShare(hello.Crowd)) {
 			welcome = uplink.Decision{Outcome: uplink.Busy}
 		}
 		welcome.Portal, welcome.Enrollers = p.signer.Key(), p.siblingEnrollers()

@@ -118,7 +118,7 @@ func (p *portal) reviewLoad(self *load.Portal, random *rand.Rand) (needsRoom boo
 	p.overloaded, p.crowded = plan.Overloaded, plan.Crowded
 	for _, key := range plan.Shed {
 		p.relays[key].askToMove(now)
-		p.relays[key].surplus = plan.Surplus
+		p.relays[key].surplus, p.relays[key].crowd = plan.Surplus, uint32(len(attached))
 	}
 	return plan.NeedsRoom
 }
@@ -157,7 +157,10 @@ func (p *portal) offersRoom() bool {
 }
 
 // hasItsShare reports whether a relay that has another portal should stay there. The caller holds p.mu.
-func (p *portal) hasItsShare() bool { return p.share > 0 && p.uplinks.Held() >= int64(p.share) }
+// One from a portal that is more crowded still may come, since it will try only two, and this one can pass another on.
+func (p *portal) hasItsShare(crowd uint32) bool {
+	return p.share > 0 && p.uplinks.Held() >= max(int64(p.share), int64(crowd)-1)
+}
 
 func (p *portal) watchDrain(ctx context.Context) {
 	drain.Watch(ctx, p.Dir, func(draining bool) {

@@ -20,6 +20,9 @@ import (
 	"example.com/hopscotch/internal/uplink/uplinkserver"
 )
 
+// icmpGrace is the least time that a relay has to disprove an ICMP error.
+const icmpGrace = 600 * time.Millisecond
+
 // put puts one of the machine's questions, and later gives it the answer. The caller holds p.mu.
 func (p *portal) put(q liveness.Question) {
 	var ask func(context.Context) liveness.Outcome
@@ -91,7 +94,9 @@ func (p *portal) pingCouncil(ctx context.Context) liveness.Outcome {
 // handshake opens a new connection to a relay's public port, where the relay must prove its key.
 func (p *portal) handshake(key record.Key, contact *record.Contact, extra time.Duration) func(context.Context) liveness.Outcome {
 	return func(ctx context.Context) liveness.Outcome {
-		err := p.provesKey(ctx, p.timedDialer(key, contact), contact, extra)
+		dialer := p.timedDialer(key, contact)
+		dialer.HeedICMPAfter = max(icmpGrace, extra) // That is several of the relay's round trips.
+		err := p.provesKey(ctx, dialer, contact, extra)
 		if errors.Is(err, syscall.ECONNREFUSED) {
 			return liveness.Refused
 		}

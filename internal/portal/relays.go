@@ -44,6 +44,7 @@ type relay struct {
 	drained    time.Time     // when it came from a sibling that drains
 	shed       time.Time     // when it was last asked to try a sibling
 	surplus    bool          // that was only to even out the load
+	crowd      uint32        // how many relays the portal had then
 	unanswered *uplink.Shard // to which a write of its got no answer, until that has been looked into
 
 	attachment uint64        // see control.Event

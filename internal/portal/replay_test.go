@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"net"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +18,13 @@ import (
 	"example.com/hopscotch/internal/testbed/tier"
 	"example.com/hopscotch/internal/tunnel"
 )
+
+// reboot is a crash after which the saved time is of no use. The machine's boot ID cannot change.
+func (r *testRelay) reboot() {
+	if r.crash(); r.Dir != "" {
+		os.Remove(filepath.Join(r.Dir, "data", "clock"))
+	}
+}
 
 // recordClient has an honest client, which knows the time, reach a relay. It returns the client's first flight.
 func (w *world) recordClient(r *testRelay) []byte {
@@ -91,7 +100,7 @@ func TestARelayBelievesAPortalsOwnClockOnlyIfItsOwnAgrees(t *testing.T) {
 				r.Dir = w.TempDir()
 				w.serve(r, 7)
 				w.stopCouncil()
-				r.crash()
+				r.reboot()
 				p.crash()
 				p.Dir = w.TempDir()
 				r.Host.NowFunc = func() time.Time { return time.Now().Add(-behind) }
@@ -153,7 +162,7 @@ func rebootBehind(w *world, keepsDisk bool) (*testRelay, []byte) {
 	}
 	flight := w.recordClient(w.serve(r, 7))
 	w.stopCouncil()
-	r.crash()
+	r.reboot()
 	p.crash()
 	p.Dir = w.TempDir()
 	p.Host.NowFunc = func() time.Time { return time.Now().Add(-30 * time.Second) }

@@ -3,6 +3,7 @@ package portal
 import (
 	"testing"
 
+	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
@@ -34,4 +35,16 @@ func TestSiblingsRelaysAreCountedWithoutTrustingASiblingOrAMember(t *testing.T) 
 	expect(2)
 	say(true, away)
 	expect(1)
+}
+
+func TestAPortalAtItsShareTakesARelayFromAMoreCrowdedOne(t *testing.T) {
+	p := &portal{share: 2, uplinks: quota.NewPool(10)}
+	for range p.share {
+		p.uplinks.Take(quota.Owner{"a relay"}, func() {})
+	}
+	for crowd, takes := range map[uint32]bool{0: false, 3: false, 4: true, 6: true} {
+		if p.hasItsShare(crowd) == takes {
+			t.Errorf("with 2 relays, it takes one from a portal that has %d: %v", crowd, !takes)
+		}
+	}
 }

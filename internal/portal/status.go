@@ -110,6 +110,9 @@ func (a *attachment) status() *uplink.Status {
 	status.Seats, status.TrySibling = a.seats(r), time.Since(r.shed) < shedWait
 	status.Draining = status.TrySibling && a.draining
 	status.Surplus, status.Portals = status.TrySibling && r.surplus, a.offered
+	if status.Surplus {
+		status.Crowd = r.crowd
+	}
 	status.Stranger = !current.quorum && current.settled && current.directories[0] && !r.confirmed() && len(r.grants) == 0
 	return status
 }

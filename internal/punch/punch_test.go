@@ -106,6 +106,7 @@ func TestOnlyTwoSTUNServersThatAgreeAreBelieved(t *testing.T) {
 	type lie = func(netip.AddrPort) netip.AddrPort
 	own := netip.MustParseAddr("10.9.0.1")
 	honest := func(a netip.AddrPort) netip.AddrPort { return a }
+	late := func(a netip.AddrPort) netip.AddrPort { time.Sleep(100 * time.Millisecond); return a }
 	elsewhere := func(netip.AddrPort) netip.AddrPort { return caller }
 	port := func(n uint16) lie {
 		return func(a netip.AddrPort) netip.AddrPort { return netip.AddrPortFrom(a.Addr(), n) }
@@ -120,6 +121,9 @@ func TestOnlyTwoSTUNServersThatAgreeAreBelieved(t *testing.T) {
 		"one of three is down":      {servers: []lie{nil, honest, honest}, located: true, isSteady: true},
 		"one of three lies":         {servers: []lie{elsewhere, honest, honest}, located: true, isSteady: true},
 		"one lies about a port":     {servers: []lie{port(1), honest, honest}, located: true, isSteady: true},
+		"two of five lie":           {servers: []lie{elsewhere, elsewhere, late, late, late}, located: true, isSteady: true},
+		"two of four lie":           {servers: []lie{elsewhere, elsewhere, late, late}},
+		"three of five are down":    {servers: []lie{nil, nil, nil, honest, honest}, located: true, isSteady: true},
 		"random ports":              {servers: []lie{port(1), port(2), port(3)}, located: true},
 		"all are down":              {servers: []lie{nil, nil, nil}, silent: true},
 		"one of two lies":           {servers: []lie{elsewhere, honest}},

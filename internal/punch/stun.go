@@ -19,6 +19,9 @@ import (
 // firstRepeat is the wait before a STUN request is sent again. It doubles each time.
 const firstRepeat = 250 * time.Millisecond
 
+// dissentWait is how long the others have to contradict two that agree, since liars may be the nearest. It covers one repeat.
+const dissentWait = 2 * firstRepeat
+
 // bindingRequest begins one that has no attributes, like a browser's. The library's own would name its maker.
 const bindingRequest = "\x00\x01\x00\x00\x21\x12\xa4\x42"
 
@@ -39,8 +42,8 @@ type Mapping struct {
 type Resolver func(ctx context.Context, network, name string) ([]netip.Addr, error)
 
 // Locate asks STUN servers for a socket's mapping, in the family of the address like. It returns once
-// two agree, all have answered, or ctx ends. One server is never believed: by naming its own address
-// it could have the relay send to it, and so learn the relay.
+// the rest could not change the result, or have had their time, or ctx ends. A server that is believed could name its own
+// address, have the relay send to it, and so learn the relay. So it takes two, and most of those that answer.
 func Locate(ctx context.Context, socket net.PacketConn, servers []string, resolve Resolver, like netip.Addr) (Mapping, error) {
 	var asked sync.Map    // each server's netip.Addr, by transaction
 	var sent atomic.Int32 // how many of them the first request left for
@@ -68,7 +71,6 @@ func Locate(ctx context.Context, socket net.PacketConn, servers []string, resolv
 		})
 	}
 
-	var best Mapping
 	seen, buf := map[netip.Addr]netip.AddrPort{}, make([]byte, 1500)
 	for answers := 0; answers < len(servers) && ctx.Err() == nil; {
 		n, _, err := socket.ReadFrom(buf)
@@ -84,19 +86,14 @@ func Locate(ctx context.Context, socket net.PacketConn, servers []string, resolv
 			continue
 		}
 		answers++
-		otherPorts := 0
-		for other, saw := range seen {
-			if other != server && saw == addr {
-				return Mapping{addr, true}, nil
-			} else if other != server && saw.Addr() == addr.Addr() {
-				otherPorts++
-			}
-		}
-		if otherPorts >= 2 { // With one fewer, a liar would be enough to make a dial fail.
-			best.Addr = addr
-		}
 		seen[server.(netip.Addr)] = addr
+		if m := agreed(seen, len(servers)-answers); m.Steady {
+			return m, nil
+		} else if agreed(seen, 0).Steady {
+			defer time.AfterFunc(dissentWait, cancel).Stop()
+		}
 	}
+	best := agreed(seen, 0)
 	if len(seen) == 0 && sent.Load() >= 2 {
 		return best, errSilence
 	}
@@ -104,6 +101,29 @@ func Locate(ctx context.Context, socket net.PacketConn, servers []string, resolv
 		return best, ErrNoSTUN
 	}
 	return best, nil
+}
+
+// agreed returns the mapping whose IP most servers saw, even if so many more were to name another, or zero.
+func agreed(seen map[netip.Addr]netip.AddrPort, more int) (m Mapping) {
+	for _, addr := range seen {
+		sameIP, samePort := 0, 0
+		for _, other := range seen {
+			if other.Addr() == addr.Addr() {
+				sameIP++
+			}
+			if other == addr {
+				samePort++
+			}
+		}
+		switch {
+		case 2*sameIP <= len(seen)+more:
+		case samePort >= 2:
+			return Mapping{addr, true}
+		case sameIP >= 3: // With one fewer, a liar would be enough to make a dial fail.
+			m.Addr = addr
+		}
+	}
+	return m
 }
 
 // CanLocate reports whether two of the servers are in the family of like. A name counts for IPv4 alone, since many have no other address.

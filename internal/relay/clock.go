@@ -3,6 +3,7 @@ package relay
 import (
 	"cmp"
 	"context"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -54,9 +55,39 @@ func (r *relay) askDate(ctx context.Context) {
 	}
 }
 
+func clockFile(dir string) string { return filepath.Join(dir, "data", "clock") }
+
+// saveClock keeps the council's time for the next process, until the machine restarts. It reports whether it has.
+func (r *relay) saveClock() bool {
+	if !r.timed.Load() {
+		return false
+	}
+	path, saved := clockFile(r.Dir), r.clock.Save()
+	err := r.saved.disk.Try(func() error { return host.WriteFile(path, saved, 0o600) })
+	r.saved.disk.Note(path, err)
+	return err == nil
+}
+
+// recallTime goes on from the last process's time, if that can be had. It is better than a portal's guess.
+func (r *relay) recallTime() {
+	if r.Dir == "" || r.timed.Load() || r.horizon.Equal(unknownHorizon) {
+		return
+	}
+	saved, _ := host.ReadIfWritten(clockFile(r.Dir)) // Without it the relay only knows less.
+	last := r.Host.NewClock()
+	if last.Restore(saved); last.IsSet() {
+		r.timed.Store(true)
+		r.clock.Set(last.Now())
+		r.open(last.Span().Latest)
+	}
+}
+
 // takeTime sets the clock by a portal's, unless one has already given the council's time. The
 // decision was asked for at sent, and took time to arrive, so the clock is never ahead of the portal's.
 func (r *relay) takeTime(d *uplink.Decision, sent time.Time) {
+	if d.Guessed {
+		r.recalled.Do(r.recallTime)
+	}
 	if !r.timed.Load() {
 		r.clock.Set(d.Time)
 	}

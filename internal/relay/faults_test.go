@@ -2,8 +2,11 @@ package relay
 
 import (
 	"context"
+	"log/slog"
 	"net"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -23,15 +26,55 @@ import (
 )
 
 func TestAPortalsFalseDateErasesNoCount(t *testing.T) {
-	knownbug.Open(t, 1455, "one portal's word has erased")
-	r := &relay{calendar: new(host.Host).NewClock()}
-	r.takeDate(&uplink.Decision{Time: time.Date(2030, time.January, 15, 0, 0, 0, 0, time.UTC)})
-	m := newMeter(Caps{MonthlyBytes: 100}, &store{state: savedState{Month: "2030-01", Bytes: 100}}, r.date, nil)
-	if !m.spent() {
-		t.Fatal("the cap was not used up")
+	start := time.Date(2030, time.January, 15, 0, 0, 0, 0, time.UTC)
+	for name, lie := range map[string]func(hour int) time.Time{
+		"the truth":           func(hour int) time.Time { return start.Add(time.Duration(hour) * time.Hour) },
+		"a month each hour":   func(hour int) time.Time { return start.AddDate(0, hour, 0) },
+		"to and fro":          func(hour int) time.Time { return start.AddDate(0, -hour%2, 0) },
+		"always its last day": func(hour int) time.Time { return start.AddDate(0, hour+1, -15) },
+	} {
+		saved, months := new(store), 0
+		for hour := range 50 * 24 { // It restarts each time, and its clock is years behind.
+			m := newMeter(Caps{MonthlyBytes: 100}, saved, func() time.Time { return lie(hour) }, nil)
+			m.wall = func() time.Time { return time.Unix(int64(hour)*3600, 0) }
+			if !m.spent() {
+				months++
+			}
+			m.monthBytes.Store(100)
+			m.save()
+		}
+		if months != 3 {
+			t.Errorf("told %s, it used %d months' bytes in 50 days", name, months)
+		}
 	}
-	if r.takeDate(&uplink.Decision{Time: r.date().AddDate(0, 1, 0)}); !m.spent() {
-		t.Error("one portal's word has erased the month's count")
+}
+
+func TestAClockThatStartsAfreshAtEachBootEndsNoMonthLate(t *testing.T) {
+	saved, date := new(store), time.Date(2030, time.January, 15, 0, 0, 0, 0, time.UTC)
+	for range 2 {
+		wall := time.Unix(0, 0)
+		m := newMeter(Caps{MonthlyBytes: 100}, saved, func() time.Time { return date }, nil)
+		if m.wall = func() time.Time { return wall }; m.spent() {
+			t.Error("it still rests in", date.Month())
+		}
+		m.monthBytes.Store(100)
+		wall = wall.Add(time.Hour)
+		m.save()
+		date = date.AddDate(0, 1, 0)
+	}
+}
+
+func TestARelayWhoseDiskFailsKeepsToItsCap(t *testing.T) {
+	knownbug.Open(t, 1455, "has forgotten its count")
+	dir := t.TempDir()
+	os.WriteFile(filepath.Join(dir, "data"), nil, 0o600) // in place of the directory
+	start := func() *meter {
+		return newMeter(Caps{MonthlyBytes: 100}, loadStore(dir, uplink.Link{}, slog.New(slog.DiscardHandler)), func() time.Time { return time.Unix(2e9, 0) }, nil)
+	}
+	m := start()
+	m.monthBytes.Store(100)
+	if m.save(); !start().spent() {
+		t.Error("it has forgotten its count")
 	}
 }
 
@@ -75,13 +118,9 @@ func TestAForgedRefusalFailsNoDialOverUDP(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(tomorrow)) // QUIC spins at any time before the program's start.
 		dialPastARefusal(t, 100*time.Millisecond)
+		dialPastARefusal(t, time.Second)
 		time.Sleep(time.Hour) // A closed stream lingers.
 	})
-}
-
-func TestAForgedRefusalFailsNoDialOnASlowLine(t *testing.T) {
-	knownbug.Open(t, 1410, "connection refused")
-	dialPastARefusal(t, time.Second)
 }
 
 func dialPastARefusal(t *testing.T, delay time.Duration) {

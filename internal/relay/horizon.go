@@ -38,18 +38,20 @@ func (r *relay) keepHorizon(ctx context.Context) {
 		return
 	}
 	var saved time.Time
+	clockSaved := false
 	save := func(ahead time.Duration) {
 		if !r.answers() {
 			return
 		}
 		path, horizon := horizonFile(r.Dir), r.clock.Now().Add(ahead)
 		err := r.saved.disk.Try(func() error { return host.WriteFile(path, []byte(horizon.UTC().Format(time.RFC3339Nano)), 0o600) })
+		clockSaved = r.saveClock()
 		if r.saved.disk.Note(path, err); err == nil {
 			saved = horizon
 		}
 	}
 	for host.Await(ctx, horizonCheck, r.opening, nil) {
-		if saved.Sub(r.clock.Now()) < 2*horizonCheck {
+		if saved.Sub(r.clock.Now()) < 2*horizonCheck || r.timed.Load() && !clockSaved {
 			save(horizonAhead)
 		}
 	}

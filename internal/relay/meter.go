@@ -30,6 +30,7 @@ type meter struct {
 	caps       Caps
 	saved      *store
 	now        func() time.Time // zero while the date is unknown
+	wall       func() time.Time // the machine's own clock; at first it is now
 	capReached chan struct{}    // signalled when the month's bytes run out
 	total      *metrics.Count
 	history    *history
@@ -48,6 +49,7 @@ type meter struct {
 
 	mu    sync.Mutex
 	month string
+	end   monthEnd
 	// What was loaded as that month's for certain, until the date is first known. What is carried meanwhile may be a later month's.
 	loaded *int64
 }
@@ -55,7 +57,7 @@ type meter struct {
 func newMeter(caps Caps, saved *store, now func() time.Time, reg *metrics.Registry) *meter {
 	state := saved.read()
 	m := &meter{
-		caps: caps, saved: saved, now: now, month: state.Month, loaded: new(state.Bytes - state.Undated), capReached: make(chan struct{}, 1),
+		caps: caps, saved: saved, now: now, wall: now, end: state.MonthEnd, month: state.Month, loaded: new(state.Bytes - state.Undated), capReached: make(chan struct{}, 1),
 		total: reg.Counter("relay_bytes_total", "Bytes sent to clients, and for them to the portal."),
 	}
 	m.monthBytes.Store(state.Bytes)

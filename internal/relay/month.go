@@ -17,16 +17,54 @@ const (
 	savePatience = 250 * time.Millisecond
 )
 
-// thisMonth starts the count afresh if a later month has begun. A count that bears a month
+// A monthEnd says when the counted month ends by the machine's own clock. That may show any date, but it
+// measures how much time has passed, and so keeps a portal from ending the month early by giving a false one.
+type monthEnd struct {
+	At   time.Time `json:"at"`
+	Read time.Time `json:"read"` // the latest that the clock has shown
+}
+
+const (
+	shortestMonth = 28 * 24 * time.Hour
+	monthSlack    = time.Hour
+)
+
+// read takes a reading of the clock. One that has gone back measures nothing.
+func (e *monthEnd) read(wall time.Time) {
+	if wall.Before(e.Read.Add(-time.Minute)) {
+		e.At = time.Time{}
+	}
+	e.Read = wall
+}
+
+func (e *monthEnd) hasCome() bool { return e.At.Sub(e.Read) <= monthSlack }
+
+// begin is for the month of a date. Whatever that is, months cannot follow one another faster than the shortest.
+func (e *monthEnd) begin(date time.Time) {
+	year, month, _ := date.UTC().Date()
+	said := e.Read.Add(time.Date(year, month+1, 1, 0, 0, 0, 0, time.UTC).Sub(date))
+	if e.At = e.At.Add(shortestMonth); said.After(e.At) {
+		e.At = said
+	}
+}
+
+// thisMonth starts the count afresh if a later month has begun, by both clocks. A count that bears a month
 // still to come was dated by a wrong clock, and is taken for this month's.
 func (m *meter) thisMonth() string {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if now := m.now(); !now.IsZero() {
+		m.end.read(m.wall())
 		month := monthOf(now)
 		if m.month != "" && month > m.month {
+			if !m.end.hasCome() {
+				return m.month
+			}
 			m.monthBytes.Add(-*cmp.Or(m.loaded, new(m.monthBytes.Load())))
 			m.rations.renew()
+			m.end.begin(now)
+		} else if m.end.At.IsZero() {
+			m.end.begin(now)
 		}
 		if month != m.month {
 			m.covered.Store(0)
@@ -97,12 +135,14 @@ func (m *meter) write(ahead int64) {
 	m.thisMonth()
 	m.mu.Lock()
 	month, bytes := m.month, max(m.monthBytes.Load()+ahead, m.covered.Load())
-	undated := bytes - *cmp.Or(m.loaded, &bytes)
+	undated, end := bytes-*cmp.Or(m.loaded, &bytes), m.end
 	m.mu.Unlock()
 	_, days := m.history.update(m.now(), m.total.Value)
 	saved := m.saved.read()
-	if saved.Bytes != bytes || saved.Month != month || saved.Undated != undated || !slices.Equal(saved.Days, days) || m.saved.disk.Check() != nil {
-		m.saved.update(func(s *savedState) { s.Month, s.Bytes, s.Undated, s.Days = month, bytes, undated, days })
+	if saved.Bytes != bytes || saved.Month != month || !saved.MonthEnd.At.Equal(end.At) || saved.Undated != undated || !slices.Equal(saved.Days, days) || m.saved.disk.Check() != nil {
+		m.saved.update(func(s *savedState) {
+			s.Month, s.MonthEnd, s.Bytes, s.Undated, s.Days = month, end, bytes, undated, days
+		})
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -124,7 +124,7 @@ func (a *attacher) trySiblings(ctx context.Context, asked *uplink.Status) (moved
 	if asked.Draining {
 		siblings = slices.DeleteFunc(siblings, a.drained.isUnfit)
 	}
-	if moved = a.moveToFirst(ctx, siblings, uplink.Attach{IfSpare: true, Optional: asked.Surplus, Drained: asked.Draining}); moved {
+	if moved = a.moveToFirst(ctx, siblings, uplink.Attach{IfSpare: true, Optional: asked.Surplus, Crowd: asked.Crowd, Drained: asked.Draining}); moved {
 		a.evictions, a.wishAt = 0, time.Now().Add(lastWish)
 	}
 	return moved

@@ -109,6 +109,7 @@ type relay struct {
 	clock    *host.Clock
 	calendar *host.Clock               // set only to the council's time: see date
 	timed    atomic.Bool               // a portal has given it the council's time
+	recalled sync.Once                 // see recallTime
 	opened   atomic.Pointer[time.Time] // see open
 	opening  chan struct{}             // opened has changed
 	horizon  time.Time                 // of the last run
@@ -160,6 +161,7 @@ func loadRelay(cfg Config) (*relay, error) {
 	r.applications = map[door]*uplink.Application{}
 	r.horizon, r.opening = loadHorizon(cfg.Dir), make(chan struct{}, 1)
 	r.meter = newMeter(cfg.Caps, r.saved, r.date, cfg.Metrics)
+	r.meter.wall = cfg.Host.Now
 	if cfg.Private != nil { // It may well have one user.
 		r.meter.rations = nil
 	}

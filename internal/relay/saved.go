@@ -26,6 +26,7 @@ type savedState struct {
 	Trips     choice.Trips    `json:"trips,omitempty"`
 	Witnessed bool            `json:"witnessed,omitempty"` // see checkWitness
 	Month     string          `json:"month,omitempty"`
+	MonthEnd  monthEnd        `json:"month_end,omitzero"`
 	Bytes     int64           `json:"bytes,omitempty"`   // a step ahead, while the relay is sending
 	Undated   int64           `json:"undated,omitempty"` // of Bytes, carried since Month was last known to be the present one
 	Days      []day           `json:"days,omitempty"`
@@ -64,6 +65,7 @@ func loadStore(dir string, link uplink.Link, log *slog.Logger) *store {
 		st.state = saved
 	default:
 		st.state.Month, st.state.Bytes, st.state.Undated, st.state.Days = saved.Month, saved.Bytes, saved.Undated, saved.Days
+		st.state.MonthEnd = saved.MonthEnd
 	}
 	return st
 }

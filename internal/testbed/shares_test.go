@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/testbed"
 )
 
@@ -31,7 +30,6 @@ func TestRelaysSpreadFromTwoPortalsToMany(t *testing.T) {
 	if portals == 0 {
 		t.Skip("a measurement: set PORTALS, of which 100 take up to 15 minutes and 4 GiB")
 	}
-	knownbug.Racy(t, 450, "which is over twice the mean")
 	testbed.Run(t, testbed.Plan{Portals: portals, Relays: portals * 3 / 2, People: 3, Log: slog.LevelWarn}, func(w *testbed.World) {
 		broken := func() (times int) {
 			for _, p := range w.People {

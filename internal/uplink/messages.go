@@ -150,8 +150,9 @@ type Attach struct {
 	PartTime   bool   // it expects to be up for only a few hours
 	// BeaconKey seals its beacons, and is new for each uplink. If it is zero they are under the contact's secret, which its users have.
 	BeaconKey record.Seed
-	Drained   bool // it comes from a portal that drains, and can go back if this one will not do
-	Returning bool // with IfSpare: it is going back, so the portal's drain is no reason to refuse it
+	Drained   bool   // it comes from a portal that drains, and can go back if this one will not do
+	Returning bool   // with IfSpare: it is going back, so the portal's drain is no reason to refuse it
+	Crowd     uint32 // with Optional: see Status
 }
 
 func (a *Attach) Code(c *wire.Codec) {
@@ -169,6 +170,9 @@ func (a *Attach) Code(c *wire.Codec) {
 	if c.More() {
 		c.Bool(&a.Drained)
 		c.Bool(&a.Returning)
+	}
+	if c.More() {
+		c.U32(&a.Crowd)
 	}
 }
 
@@ -205,6 +209,8 @@ type Status struct {
 	Portals []Portal // of the operator, this one first
 	// Draining, with TrySibling, says that the portal is about to stop.
 	Draining bool
+	// Crowd, with Surplus, is how many relays the portal has. A sibling that would still have fewer takes one, even above its share.
+	Crowd uint32
 }
 
 // A Portal is one that a relay may choose. Its address may change, but only the council can give it another key.
@@ -234,6 +240,9 @@ func (status *Status) Code(c *wire.Codec) {
 	wire.List(c, &status.Portals, MaxEnrollers)
 	if c.More() {
 		c.Bool(&status.Draining)
+	}
+	if c.More() {
+		c.U32(&status.Crowd)
 	}
 }
 

@@ -7,14 +7,11 @@ import (
 	"time"
 )
 
-// icmpGrace is how long a listener has to answer before an ICMP error ends the dial. Anyone can forge
-// one. Never to believe them would slow the verdict on a relay that has died.
-const icmpGrace = 600 * time.Millisecond
-
 // A hearsay holds the first ICMP error of a dial, until the listener disproves it or its time is up.
 type hearsay struct {
 	flow  *flow
 	began time.Time
+	grace time.Duration // see [carrier.Flight.HeedICMPAfter]
 
 	mu       sync.Mutex
 	err      error
@@ -29,8 +26,10 @@ func (h *hearsay) take(err error) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.err == nil && !h.answered {
-		h.err = err
-		time.AfterFunc(icmpGrace-time.Since(h.began), func() {
+		if h.err = err; h.grace == 0 {
+			return true
+		}
+		time.AfterFunc(h.grace-time.Since(h.began), func() {
 			if err := h.standing(); err != nil {
 				h.flow.fail(err)
 			}

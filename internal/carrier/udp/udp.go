@@ -46,7 +46,7 @@ func (Carrier) Dial(ctx context.Context, sockets carrier.Sockets, flight carrier
 	f.backlog.headStart = dialerWindow - minWindow
 	f.open = &opening{flight.Timestamp, flight.Shape}
 
-	icmp := &hearsay{flow: f, began: time.Now()}
+	icmp := &hearsay{flow: f, began: time.Now(), grace: flight.HeedICMPAfter}
 	f.send = func(datagram []byte) {
 		// The kernel may report an earlier datagram's refusal in place of sending this one. Any other failure is a lost datagram.
 		if _, err := socket.Write(datagram); errors.Is(err, syscall.ECONNREFUSED) {
