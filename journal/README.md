@@ -861,6 +861,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1314](1314-a-mapping-at-another-port.md) a mapping at another port.
 - [1322](1322-a-verdict-expires-behind-the-disk.md) a verdict expires behind the disk.
 - [1323](1323-abandoned-sessions.md) A full portal kept other relays' abandoned sessions.
+- [470](470-a-slow-client-does-less.md) A slow client shook hands with every gateway at once.
 - [1324](1324-a-lookup-begins-again.md) One slow replica makes a lookup take over 30 s.
 - [1325](1325-a-newcomer-restarts.md) A newcomer who restarts repeats the opening exchanges.
 - [1331](1331-a-member-that-had-moved-passed-for-removed.md) a member that had moved passed for removed.
@@ -888,7 +889,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1408](1408-a-lone-servers-restore-with-a-slow-clock.md) a lone server's restore with a slow clock.
 - [1409](1409-an-unannounced-nat64-prefix.md) an unannounced NAT64 prefix.
 - [1410](1410-forged-refusals-and-floods-over-udp.md) forged refusals and floods over UDP.
-- [1412](1412-gateways-that-see-a-client.md) Nothing bounds the gateways that see a client.
+- [1412](1412-gateways-that-see-a-client.md) No design bounds the gateways that see a client: a limit.
 - [1414](1414-two-lying-stun-servers.md) two lying STUN servers.
 - [1415](1415-unknown-lack-of-ipv6.md) A client that cannot tell that it lacks IPv6 may be given it.
 - [1416](1416-a-relays-full-line.md) A relay whose line is full is lost.

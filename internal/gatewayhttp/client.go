@@ -76,6 +76,9 @@ type Client struct {
 	// session ends at the next Reset, and with it the connections and the dial.
 	session    context.Context
 	endSession context.CancelFunc
+	// wanted ends with the session, or at the next Abandon, and with it the dial alone.
+	wanted  context.Context
+	abandon context.CancelFunc
 }
 
 // New returns a Client, which must be closed. It does not connect yet.
@@ -101,6 +104,7 @@ func NewCensored(g record.Gateway, dial Dialer, e *Experience) *Client {
 	c.SetFronts([]record.Gateway{g})
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.session, c.endSession = context.WithCancel(c.ctx)
+	c.wanted, c.abandon = context.WithCancel(c.session)
 	c.dialing.Store(new(Dial))
 	return c
 }
@@ -134,7 +138,18 @@ func (c *Client) Reset() {
 	defer c.mu.Unlock()
 	c.endSession()
 	c.session, c.endSession = context.WithCancel(c.ctx)
+	c.wanted, c.abandon = context.WithCancel(c.session)
 	c.conns = nil
+}
+
+// Abandon ends the dial that is under way, unless some caller still waits for it.
+func (c *Client) Abandon() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.waiting.Load() == 0 {
+		c.abandon()
+		c.wanted, c.abandon = context.WithCancel(c.session)
+	}
 }
 
 // Ask sends a request and returns the gateway's reply, which is unverified.

@@ -72,7 +72,7 @@ type Dial struct {
 func (c *Client) Dialing() Dial { return *c.dialing.Load() }
 
 // Connect returns once a request would not have to wait for a handshake. A dial that
-// it begins goes on even if ctx ends.
+// it begins goes on even if ctx ends, until [Client.Abandon].
 func (c *Client) Connect(ctx context.Context) error {
 	cn, err := c.reserve(ctx)
 	if err == nil {
@@ -102,7 +102,8 @@ func (c *Client) reserve(ctx context.Context) (*conn, error) {
 			c.mu.Unlock()
 			return nil, &BusyError{RetryAfter: busyWait, Unproven: true}
 		}
-		dialed := c.dials.DoChan("", c.addConn)
+		session, wanted := c.session, c.wanted
+		dialed := c.dials.DoChan("", func() (any, error) { return nil, c.addConn(session, wanted) })
 		c.mu.Unlock()
 		select {
 		case result := <-dialed:
@@ -116,22 +117,19 @@ func (c *Client) reserve(ctx context.Context) (*conn, error) {
 	return nil, net.ErrClosed
 }
 
-func (c *Client) addConn() (any, error) {
-	c.mu.Lock()
-	session := c.session
-	c.mu.Unlock()
-	cn, err := c.connect(session)
+func (c *Client) addConn(session, wanted context.Context) error {
+	cn, err := c.connect(wanted)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if session != c.session || err == nil && c.lacks(cn.way.Front) { // That is no fault of the gateway's, so the callers dial again.
+	if wanted.Err() != nil || err == nil && c.lacks(cn.way.Front) { // That is no fault of the gateway's, so the callers dial again.
 		if err == nil {
 			go cn.Close()
 		}
-		return nil, nil
+		return nil
 	} else if isBusyAlert(err) {
-		return nil, &BusyError{RetryAfter: busyWait, Unproven: true}
+		return &BusyError{RetryAfter: busyWait, Unproven: true}
 	} else if err != nil {
-		return nil, err
+		return err
 	}
 	forget := context.AfterFunc(session, func() { cn.Close() })
 	cn.idle = time.AfterFunc(c.idleTimeout(), func() {
@@ -145,7 +143,7 @@ func (c *Client) addConn() (any, error) {
 		cn.Close()
 	})
 	c.conns = append(c.conns, cn)
-	return nil, nil
+	return nil
 }
 
 // isBusyAlert matches the error's text, since package utls does not export its alerts.

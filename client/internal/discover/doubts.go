@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/host/line"
 	"example.com/hopscotch/internal/proto/lookup"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
@@ -41,7 +40,7 @@ func (c *Client) AskUsualTime(ctx context.Context, late, turnOver func()) (told 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	waiting.Go(func() {
-		turn := c.pollLimit() / 2
+		turn := c.gateways.pollLimit() / 2
 		due := min(time.Second+3*c.Line().RTT()/2, turn)
 		if host.Sleep(ctx, due) {
 			late()
@@ -53,14 +52,9 @@ func (c *Client) AskUsualTime(ctx context.Context, late, turnOver func()) (told 
 	return c.askTime(ctx), nil
 }
 
-// pollLimit is how long the gateways have to tell the time.
-func (c *Client) pollLimit() time.Duration { return min(line.Patience(c.Line().RTT()), maxPoll) }
-
 // PollTime asks the council through every gateway, since any may be the only honest one. It reports whether
 // one brought the council's time, and adds the others' own times to doubts, if that is not nil. Each gateway waits so long for the members.
 func (c *Client) PollTime(ctx context.Context, wait time.Duration, doubts *Doubts) (told bool) {
-	ctx, cancel := context.WithTimeout(ctx, c.pollLimit())
-	defer cancel()
 	roster := c.network.Roster()
 	batch := &message.Batch{Want: uint8(roster.Threshold), Linger: longLinger, Deadline: wait}
 	replyKeys := batch.Seal(c.network.ID(), &message.Ping{}, peers(roster.Members))

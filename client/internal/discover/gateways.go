@@ -45,6 +45,7 @@ type Gateways struct {
 	dns        *gatewaydns.Channel     // nil unless the user has agreed to it
 	list       func() []listing
 	workers    sync.WaitGroup
+	sweep      sweep
 
 	report  atomic.Pointer[report]
 	refused atomic.Int64 // urgent requests in a row that were told "busy"
@@ -61,6 +62,7 @@ type Gateways struct {
 	// waited is for how long the latest requests have been held up in all, as of waitedAt.
 	waited   time.Duration
 	waitedAt time.Time
+	unswept  bool // a slow answer ended the last of them before every gateway had had a turn, so the next goes on with that
 }
 
 // A report is the time and the newest roster's version, according to the last gateway
@@ -76,10 +78,11 @@ type route struct {
 	gateway           record.Gateway // as it was first listed; only its URL is still certain
 	direct, tunnelled path
 
-	missed     atomic.Bool // it has not answered the last request that was sent through the tunnel
-	unreached  atomic.Bool // nor the last attempt that was made directly
-	rechecking atomic.Bool // see byDNS
-	bypassed   time.Time   // see bypassMissed; under the lock of Gateways
+	missed     atomic.Bool  // it has not answered the last request that was sent through the tunnel
+	unreached  atomic.Bool  // nor the last attempt that was made directly
+	rechecking atomic.Bool  // see byDNS
+	turns      atomic.Int64 // that sweeps have given it since it last shook hands in one
+	bypassed   time.Time    // see bypassMissed; under the lock of Gateways
 }
 
 type path struct {
@@ -126,6 +129,7 @@ func NewGateways(meter *line.Meter, tunnel Tunnel, list func() []record.Gateway)
 
 func newGateways(meter *line.Meter, cfg Config, list func() []listing) *Gateways {
 	g := &Gateways{line: meter, tunnel: cfg.Tunnel, experience: cfg.Experience, dns: cfg.DNS, list: list, noted: host.Steady()}
+	g.sweep.line = meter
 	g.report.Store(new(report))
 	g.setRoutes(list())
 	return g

@@ -1,6 +1,7 @@
 package discover
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -53,7 +54,9 @@ type attempt struct {
 	path
 	number int  // of the attempts that were open when it began
 	retry  bool // it is not of the paths first listed, and is never waited for
+	wide   bool // it is beyond the usual gateways, so it waits its turn in the sweep
 	began  time.Time
+	turnAt atomic.Pointer[time.Time] // when its first turn began
 	sentAt atomic.Pointer[time.Time] // nil until it has connected
 
 	// Its outcome.
@@ -80,8 +83,13 @@ func (g *Gateways) send(ctx context.Context, request message.Request, t timing, 
 	return g.hedge(ctx, wire.Marshal(message.Encode(request)), t, accept)
 }
 
-// poll sends a request to every gateway at once, through the tunnel if that works. It gives take one attempt for
+// pollLimit is how long each gateway has to answer a poll.
+func (g *Gateways) pollLimit() time.Duration { return min(line.Patience(g.line.RTT()), maxPoll) }
+
+// poll sends a request to every gateway, through the tunnel if that works. It gives take one attempt for
 // each gateway as it ends, until that returns false. It reports whether take had them all and wanted more.
+//
+// Any may be the only honest one, so none is cut short as in a sweep. All are asked at once, unless this machine is short of processors.
 func (g *Gateways) poll(ctx context.Context, request message.Request, work time.Duration, take func(*attempt) bool) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -93,13 +101,28 @@ func (g *Gateways) poll(ctx context.Context, request message.Request, work time.
 	}
 	ended, open := make(chan *attempt, len(paths)), map[*route]int{}
 	for _, p := range paths {
-		a := &attempt{path: p}
-		if open[p.route]++; !g.start(func() { a.err = a.run(ctx, body, work); ended <- a }) {
-			return false
-		}
+		open[p.route]++
 	}
-	for len(open) > 0 {
-		a := <-ended
+	limit, next := g.pollLimit(), time.After(0)
+	for begun := 0; len(open) > 0; {
+		var a *attempt
+		select {
+		case a = <-ended:
+		case <-ctx.Done():
+			return false
+		case <-next:
+			slack := g.line.Read().Slack
+			for _, p := range paths[begun:min(begun+maxGateways, len(paths))] {
+				a := &attempt{path: p, wide: begun > 0}
+				if !g.start(func() { a.runWithin(ctx, limit+slack, body, work); ended <- a }) {
+					return false
+				}
+			}
+			if begun, next = begun+maxGateways, nil; begun < len(paths) {
+				next = time.After(slack)
+			}
+			continue
+		}
 		if a.err != nil && open[a.route] > 1 {
 			open[a.route]--
 		} else if open[a.route] > 0 {
@@ -115,6 +138,7 @@ func (g *Gateways) poll(ctx context.Context, request message.Request, work time.
 type hedging struct {
 	timing   timing
 	hidden   bool      // it goes through the tunnel alone
+	online   bool      // the client has a tunnel, so its line works
 	endAt    time.Time // when a hidden one is given up, unless it has been answered
 	paths    func(n int, hidden bool) []path
 	width    int       // how many gateways it may try
@@ -126,6 +150,7 @@ type hedging struct {
 	retrying bool          // untried has been filled again
 	retryAt  time.Time     // when it may next be
 	quickest time.Duration // of the answers
+	accepted time.Duration // how long the one that was accepted took
 	open     []*attempt
 	answered bool            // some gateway has answered, even if its answer was not accepted
 	hints    []time.Duration // of those that said "busy"
@@ -138,9 +163,9 @@ func (g *Gateways) hedge(ctx context.Context, body []byte, t timing, accept func
 	began, prompt := time.Now(), maxAlone+t.most
 	// Delays add up, or gateways could hold each of a lookup's requests for nearly maxHeld.
 	g.mu.Lock()
-	heldSince := began
+	heldSince, resume := began, false
 	if began.Sub(g.waitedAt) < maxAlone {
-		heldSince = began.Add(-g.waited)
+		heldSince, resume = began.Add(-g.waited), g.unswept
 	}
 	g.mu.Unlock()
 	var h *hedging
@@ -148,8 +173,14 @@ func (g *Gateways) hedge(ctx context.Context, body []byte, t timing, accept func
 		g.mu.Lock()
 		defer g.mu.Unlock()
 		g.waited, g.waitedAt = time.Since(heldSince), time.Now()
+		if body == nil {
+			return
+		}
+		g.unswept = h.accepted >= maxAlone && slices.ContainsFunc(h.open, func(a *attempt) bool {
+			return a.wide && a.turnAt.Load() == nil && a.route.turns.Load() == 0
+		})
 		// If all were tried, the quickest has become the first choice.
-		if body != nil && h.answered && (time.Since(began) < prompt || h.width >= len(g.routes)) {
+		if h.answered && !g.unswept && (time.Since(began) < prompt || h.width >= len(g.routes)) {
 			g.waited = 0
 		}
 	}()
@@ -163,7 +194,9 @@ func (g *Gateways) hedge(ctx context.Context, body []byte, t timing, accept func
 		g.distrustTunnel()
 	}
 	h = &hedging{timing: t, paths: g.pathsTo, width: maxGateways, untried: byGateway(g.paths())}
-	h.widenAt, h.slowAt = heldSince.Add(maxHeld), time.Now().Add(prompt)
+	if h.widenAt = heldSince.Add(maxHeld); !resume || body == nil {
+		h.slowAt = time.Now().Add(prompt)
+	}
 	return g.race(ctx, h, body, accept)
 }
 
@@ -196,6 +229,7 @@ func (g *Gateways) race(ctx context.Context, h *hedging, body []byte, accept fun
 		if h.hidden && (!g.hiding() || !h.answered && time.Now().After(h.endAt)) {
 			return &RetryError{lookup.DefaultHint, Offline}
 		}
+		h.online = g.tunnelUp()
 		a, wait := h.step(time.Now(), g.line.Read())
 		if a != nil {
 			if body != nil && !a.isDirect() {
@@ -203,16 +237,21 @@ func (g *Gateways) race(ctx context.Context, h *hedging, body []byte, accept fun
 			} else if a.isDirect() {
 				a.route.unreached.Store(true)
 			}
+			var at *place
+			if a.wide {
+				at = g.sweep.enter(a.path)
+			}
 			started := g.start(func() {
-				if a.err = a.run(ctx, body, h.timing.most); a.err == nil && h.timing.sequel != nil {
-					a.err = h.timing.sequel(ctx, a)
-				}
+				a.err = g.try(ctx, a, at, body, h.timing)
 				select {
 				case ended <- a:
 				case <-ctx.Done():
 				}
 			})
 			if !started {
+				if at != nil {
+					g.sweep.leave(at)
+				}
 				return g.giveUp(h)
 			}
 			continue
@@ -232,6 +271,27 @@ func (g *Gateways) race(ctx context.Context, h *hedging, body []byte, accept fun
 	return ctx.Err()
 }
 
+// try runs an attempt, after its turn in the sweep if it has a place there.
+func (g *Gateways) try(ctx context.Context, a *attempt, at *place, body []byte, t timing) error {
+	if at != nil {
+		if err := g.sweep.connect(ctx, a, at); err != nil {
+			return err
+		}
+	}
+	if err := a.run(ctx, body, t.most); err != nil || t.sequel == nil {
+		return err
+	}
+	return t.sequel(ctx, a)
+}
+
+// age returns how long the gateway has had.
+func (a *attempt) age(now time.Time) time.Duration {
+	if !a.wide {
+		return now.Sub(a.began)
+	}
+	return now.Sub(*cmp.Or(a.turnAt.Load(), &now))
+}
+
 // step returns the next attempt, if one is due. Otherwise it returns how long to wait
 // before calling it again, or zero if it is time to give up.
 func (h *hedging) step(now time.Time, reading line.Reading) (due *attempt, wait time.Duration) {
@@ -248,7 +308,7 @@ func (h *hedging) step(now time.Time, reading line.Reading) (due *attempt, wait 
 		limit := h.timing.most + line.Patience(min(reading.RTT, h.quickest))
 		awaited := slices.ContainsFunc(h.open, func(a *attempt) bool {
 			if h.answered {
-				return now.Sub(a.began) < limit
+				return a.age(now) < limit
 			}
 			return !a.retry
 		})
@@ -290,6 +350,7 @@ func (h *hedging) begin(now time.Time) *attempt {
 	if !h.wasTried(due.path) {
 		h.tried = append(h.tried, due.path)
 	}
+	due.wide = h.width > maxGateways && slices.Index(h.tried, due.path) >= maxGateways
 	return due
 }
 
@@ -303,7 +364,7 @@ func (h *hedging) wasTried(p path) bool { return slices.Contains(h.tried, p) }
 // the line is silent, or every client that was offline for a moment would dial them all.
 // Nor does it as soon as the line is back, before the first gateways have had time to answer.
 func (h *hedging) widen(now time.Time, reading line.Reading) {
-	if h.width <= maxGateways && now.Sub(reading.Heard) >= maxHeld {
+	if h.width <= maxGateways && !h.online && now.Sub(reading.Heard) >= maxHeld {
 		h.slowAt = now.Add(maxAlone)
 	}
 	due := func() bool { return !h.widenAt.IsZero() && !now.Before(h.widenAt) && h.width < record.MaxGateways }
@@ -311,7 +372,9 @@ func (h *hedging) widen(now time.Time, reading line.Reading) {
 		return
 	}
 	for due() {
-		h.width, h.widenAt = 2*h.width, h.widenAt.Add(retryEvery)
+		if h.width, h.widenAt = 2*h.width, h.widenAt.Add(retryEvery); h.width > maxGateways+maxShaking {
+			h.width = record.MaxGateways // The sweep sets the pace from here.
+		}
 	}
 	fresh := slices.DeleteFunc(h.paths(h.width, h.hidden), h.wasTried)
 	rest := slices.DeleteFunc(h.untried, func(p path) bool { return slices.Contains(fresh, p) })
@@ -324,7 +387,7 @@ func (g *Gateways) finish(h *hedging, a *attempt, accept func(*attempt) error) b
 	if a.reply.Time.UnixMilli() > 0 { // A gateway that has just started sends no time.
 		g.report.Store(&report{a.reply.Time, a.received, a.reply.Roster})
 	}
-	err, took := a.err, time.Since(a.began)
+	err, took := a.err, a.age(time.Now())
 	if err == nil {
 		err = accept(a)
 	}
@@ -342,6 +405,7 @@ func (g *Gateways) finish(h *hedging, a *attempt, accept func(*attempt) error) b
 	}
 	switch {
 	case err == nil:
+		h.accepted = took
 		if g.promote(a.route.gateway.URL); h.timing.urgent {
 			g.refused.Store(0)
 		}
@@ -398,6 +462,15 @@ func (a *attempt) run(ctx context.Context, body []byte, work time.Duration) erro
 		return &gatewayhttp.BusyError{RetryAfter: a.reply.RetryAfter}
 	}
 	return err
+}
+
+// runWithin is run with a time limit. It sets err.
+func (a *attempt) runWithin(ctx context.Context, limit time.Duration, body []byte, work time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	if a.err = a.run(ctx, body, work); a.wide {
+		a.Abandon()
+	}
 }
 
 // sample returns the time in a reply that the attempt brought.

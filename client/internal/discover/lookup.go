@@ -301,8 +301,6 @@ func (c *Client) ownTime() timebound.Span {
 // gatewayTimes asks every gateway the time. It returns nil unless all answer, since the one that
 // does not may be the only honest one.
 func (c *Client) gatewayTimes(ctx context.Context) []timebound.Sample {
-	ctx, cancel := context.WithTimeout(ctx, c.pollLimit())
-	defer cancel()
 	var times []timebound.Sample
 	all := c.gateways.poll(ctx, message.AskRosters(c.network), 0, func(a *attempt) bool {
 		times = append(times, a.sample(a.reply))

@@ -3,6 +3,7 @@ package discover
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -25,7 +26,13 @@ func (g *Gateways) ping(ctx context.Context, wide bool) error {
 	defer end(nil)
 	began, gap := time.Now(), g.line.Read().PingGap()
 	direct := slices.DeleteFunc(g.pathsTo(record.MaxGateways, false), func(p path) bool { return !p.isDirect() })
+	if rest := direct[min(line.Pings, len(direct)):]; wide { // A machine that is short of processors gets to only some of them.
+		rand.Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
+	}
 	for i, p := range direct {
+		if i >= line.Pings && !host.Sleep(ctx, g.line.Read().Slack) {
+			break
+		}
 		g.start(func() {
 			_, err := p.Ask(ctx, &message.Ping{})
 			if busy, ok := errors.AsType[*gatewayhttp.BusyError](err); (err == nil || ok && !busy.Unproven) && ctx.Err() == nil {

@@ -166,7 +166,11 @@ func TestNoNumberOfSlowGatewaysHoldsALookup(t *testing.T) {
 		{"slow handshakes", honestLast(slowHandshake)},
 		{"slow handshakes and blocked", honestLast(slowHandshake, gateway{blocked: true})},
 		{"slow answers and junk", honestLast(slowAnswer, slowAnswer, slowAnswer, gateway{junk: true})},
+		{"handshakes that use the whole of each turn", honestLast(gateway{acceptAfter: unansweredTurn - 60*time.Millisecond, gap: time.Second, endlessAnswer: true})},
+		{"slow handshakes and junk", honestLast(gateway{junk: true}, gateway{gap: time.Minute}, gateway{gap: time.Minute}, gateway{gap: time.Second, endlessAnswer: true})},
+		{"an honest handshake that needs a second turn", slices.Insert(slices.Repeat([]gateway{{gap: 5 * time.Second, endlessAnswer: true}}, 23), 10, gateway{gap: 120 * time.Millisecond})},
 		{"each answer comes just in time", honestLast(gateway{answerAfter: 7 * time.Second})},
+		{"so does the first's, before slow handshakes", append([]gateway{{answerAfter: 7 * time.Second}}, honestLast(gateway{gap: time.Minute})[1:]...)},
 	}
 	wantPromptLookups(t, nil, cases)
 	wantPromptLookups(t, muteTunnel{}, cases[:2])
@@ -241,6 +245,7 @@ func wantPromptLookups(t *testing.T, tunnel Tunnel, cases []parkingCase) {
 					}
 					time.Sleep(err.(*RetryError).After)
 				}
+				t.Log(time.Since(began))
 				if took := time.Since(began).Round(time.Second); took > 30*time.Second {
 					t.Errorf("an honest gateway was up after 2 s at most, but a complete lookup took %v; the longest call took %v", took, longest.Round(time.Second))
 				}

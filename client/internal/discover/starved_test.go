@@ -12,44 +12,86 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/line"
-	"example.com/hopscotch/internal/knownbug"
+	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 )
 
+// A crawl is 38 gateways whose handshakes advance, and never end.
+type crawl struct {
+	*Gateways
+	open, begun atomic.Int32
+}
+
+func newCrawl(t *testing.T) *crawl {
+	var listed []record.Gateway
+	for i := range 38 {
+		listed = append(listed, record.Gateway{URL: fmt.Sprintf("https://g%d.example/", i)})
+	}
+	c := new(crawl)
+	c.Gateways = NewGateways(line.NewMeter(func(context.Context, string) (net.Conn, error) {
+		conn, far := net.Pipe()
+		c.open.Add(1)
+		c.begun.Add(1)
+		go func() {
+			defer c.open.Add(-1)
+			io.Copy(io.Discard, far)
+		}()
+		go func() {
+			far.Write([]byte{22, 3, 3, 0x40, 0}) // a handshake record of 16 KiB
+			for host.Sleep(t.Context(), time.Second) {
+				far.Write(make([]byte, 256))
+			}
+		}()
+		return conn, nil
+	}), nil, func() []record.Gateway { return listed })
+	t.Cleanup(c.Close)
+	return c
+}
+
 // To a client that is short of processor time every gateway is slow, and each further handshake slows the rest.
 func TestAClientThatFindsEveryGatewaySlowShakesHandsWithFewAtOnce(t *testing.T) {
-	knownbug.Open(t, 470, "handshakes were under way at once")
 	synctest.Test(t, func(t *testing.T) {
-		var listed []record.Gateway
-		for i := range 38 {
-			listed = append(listed, record.Gateway{URL: fmt.Sprintf("https://g%d.example/", i)})
-		}
+		c := newCrawl(t)
 		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 		defer cancel()
-		var open atomic.Int32
-		g := NewGateways(line.NewMeter(func(context.Context, string) (net.Conn, error) {
-			conn, far := net.Pipe()
-			open.Add(1)
-			go func() {
-				defer open.Add(-1)
-				io.Copy(io.Discard, far)
-			}()
-			go func() {
-				far.Write([]byte{22, 3, 3, 0x40, 0}) // a handshake record of 16 KiB
-				for host.Sleep(ctx, time.Second) {
-					far.Write(make([]byte, 256))
-				}
-			}()
-			return conn, nil
-		}), nil, func() []record.Gateway { return listed })
-		defer g.Close()
-		go g.connect(ctx)
-		var most int32
-		for host.Sleep(ctx, time.Second) {
-			most = max(most, open.Load())
+		for range 3 {
+			go c.connect(ctx)
 		}
-		if most > 4*maxGateways {
-			t.Errorf("%d handshakes were under way at once", most)
+		var most int32
+		for host.Sleep(ctx, 50*time.Millisecond) {
+			synctest.Wait()
+			most = max(most, c.open.Load())
+		}
+		if most > 4*maxGateways || c.begun.Load() < 38 {
+			t.Errorf("%d handshakes were under way at once, of %d", most, c.begun.Load())
+		}
+		if time.Sleep(2 * time.Second); c.open.Load() > maxGateways {
+			t.Errorf("%d handshakes go on, which nobody awaits", c.open.Load())
 		}
 	})
+}
+
+func TestAClientThatIsShortOfProcessorsBeginsFewHandshakes(t *testing.T) {
+	for name, ask := range map[string]func(context.Context, *crawl){
+		"a request":   func(ctx context.Context, c *crawl) { c.connect(ctx) },
+		"a wide ping": func(ctx context.Context, c *crawl) { c.ping(ctx, true) },
+		"a poll": func(ctx context.Context, c *crawl) {
+			c.poll(ctx, &message.Ping{}, 0, func(*attempt) bool { return true })
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newCrawl(t)
+			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+			defer cancel()
+			const slack = 15 * time.Second // as when its timers are a second late
+			c.line.SetSlack(slack)
+			go ask(ctx, c)
+			for host.Sleep(ctx, time.Second) {
+				c.line.SetSlack(slack)
+			}
+			if n := c.begun.Load(); n > 3*maxGateways {
+				t.Errorf("%s began %d handshakes", name, n)
+			}
+		})
+	}
 }
