@@ -28,7 +28,8 @@ const maxCouncilHint = time.Minute
 
 // A councilQuery is one request for every member of the council.
 type councilQuery struct {
-	timing timing
+	atFirst int // how many replies the first round waits for, if that is more than are needed
+	timing  timing
 	// request is called again after a refusal, since that may have corrected the clock.
 	request func() message.Request
 	// take counts a member's reply, and reports whether that member need not be asked again.
@@ -64,6 +65,9 @@ func (c *Client) askCouncil(ctx context.Context, roster *record.Roster, q counci
 	for number := 0; number < maxRounds && len(pending) > 0; number++ {
 		asked := slices.Clone(pending)
 		r := &round{number: number, request: request, want: min(max(1, q.missing(number, false)), len(asked)), timing: q.timing, servers: peers(asked)}
+		if number == 0 {
+			r.want = max(r.want, q.atFirst)
+		}
 		err := c.sendRound(ctx, r, func(i int, reply message.Reply, time timebound.Sample) {
 			m := asked[i]
 			if q.fixedEpoch && reply.Status == message.WrongEpoch {

@@ -61,6 +61,10 @@ func (c *Client) AskStanding(ctx context.Context, q Question) (Standing, error) 
 		take:    t.take,
 		missing: func(int, bool) int { return max(0, t.honest-len(t.largest())) },
 	}
+	if last != nil && c.unwatched.Load() && time.Since(last.at) < followUpWithin {
+		// Busy members drop what the gateway no longer awaits, and those that answered first may have told the portal nothing.
+		query.atFirst = 2*t.honest - 1
+	}
 	var err error
 	if q.One && last != nil {
 		query.timing.most = min(time.Second+last.took, message.MaxDeadline)
@@ -75,6 +79,9 @@ func (c *Client) AskStanding(ctx context.Context, q Question) (Standing, error) 
 	s := t.standing()
 	s.Shown = verify(q.Identity, s.Records)
 	s.Fact = t.newestFact(c.network, s.Relay, append(wallet.Remember(s.Relays), q.Known...))
+	if fresh := c.clock.Now().Sub(s.Fact.Said()) < followUpWithin; fresh || s.Agreed {
+		c.unwatched.Store(!fresh && s.Relay != record.Key{} && (q.Have == s.Relay || q.Have == record.Key{}))
+	}
 	return s, err
 }
 

@@ -84,3 +84,43 @@ func TestOnlyItsOwnRelayCanMakeARegistrationUnusable(t *testing.T) {
 		}
 	}
 }
+
+// Saturated members drop a question once the gateway has the answers that it was told to wait for. The quickest
+// third answer truly, but tell the portal nothing, and it watches a relay only if more than so many ask it to.
+func TestARelayThatNobodyWatchesIsAskedAboutAtEnoughHonestMembers(t *testing.T) {
+	for _, members := range []int{4, 7} {
+		w := newWorld(t, members, 1)
+		w.client.clock.Set(time.Now())
+		relay, needed := record.Key{1}, int32(w.Roster().HonestAmong())
+		var reached atomic.Int32 // the last member that was, in the order of their speed
+		var watched atomic.Bool
+		w.answer = func(_ recordtest.Council, member uint16) *message.Decision {
+			reached.Store(int32(member))
+			return new(message.Decision)
+		}
+		w.reply = func(*message.RawRequest) message.Reply {
+			claim := fact.Claim{Relay: relay, Said: time.Now().Add(-time.Hour)} // from an earlier watch
+			if watched.Load() {
+				claim.Said = time.Now().Add(time.Hour) // so that it is fresh however slowly the test runs
+			}
+			return (&message.Standing{Relay: relay, Fact: new(claim.Sign(w.ID(), recordtest.Seed("portal").Signer()))}).Reply()
+		}
+		honestReached := func() int32 {
+			_, err := w.client.AskStanding(t.Context(), Question{
+				Identity: &wallet.Identity{Seed: identity, Home: recordtest.Home(home)}, Have: relay,
+				Known: []wallet.Relay{{Key: relay, Operator: w.Roster().Portals[0].Operator}},
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+			return reached.Load() - (needed - 1)
+		}
+		if honestReached(); honestReached() < needed {
+			t.Errorf("of %d members, the second question too reached too few honest ones", members)
+		}
+		watched.Store(true)
+		if honestReached(); honestReached() >= needed {
+			t.Errorf("of %d members, as many are asked once the relay is watched", members)
+		}
+	}
+}
