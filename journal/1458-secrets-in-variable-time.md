@@ -1,10 +1,21 @@
-# 1458: dealing keys and opening a contact are not constant-time
+# 1458: dealing keys and opening a contact were not constant-time
 
-**Found by** an independent model's reading of the guides, and confirmed by reading the libraries. No timing attack was tried, so it has no test. It is open.
+**Found by** an independent model's reading of the guides, and confirmed by reading the libraries. No timing attack was tried.
 
-**Cause.** Both multiply by secrets with kilic/bls12-381 and `math/big`. A dealer chooses the point by which a holder multiplies its key, and a relay chooses what a client pairs with its home's key.
+**Cause.** Both multiplied by secrets with kilic/bls12-381 and `math/big`. A dealer chooses the point by which a holder multiplies its key, and a relay chooses what a client pairs with its home's key.
 
-**Tried, and undone.**
+**What failed.** On kyber's adapter for circl, the same seeds gave other keys, which would have lost a council its shares. The adapter draws scalars from a stream in another way.
 
-- *The ceremony on kyber's adapter for circl.* The existing tests of `sharedkey` passed. But the same seeds gave another sum of share key, sharing and partial signature than before, for a reason that was not found. Members keep only their seeds, so that could lose a council its keys. Recomputing a share took 85 ms and not 12 with four members, and 774 and not 128 with sixteen, in one short run of each.
-- *Opening with circl,* by giving kyber's `ibe` a suite with kilic's scalars and circl's pairing and G2. It opened what kilic had sealed, and the tests of `bls` and `record` passed. Its cost to a crowd of clients was not measured, so it was left out. It is the half to finish first.
+**Fix.** Package `consttime` wraps that adapter, and draws as the old suite does. The ceremony and `Decrypt` run on it. Products by a member's number, which is public, take a short path.
+
+**Cost.** Three short runs of each, on a busy machine:
+
+| | before | after |
+|---|---|---|
+| recomputing a share, four members | 11 to 15 ms | 41 to 60 ms |
+| the same, sixteen | 114 to 132 ms | 215 to 319 ms |
+| opening a contact | 2.8 to 4.3 ms | 2.8 to 5.0 ms |
+
+Under the race detector they take 12 and 5 times as long as before. The test of a council of sixteen took 44 s without it, so it is now a slow one.
+
+**Tests.** `TestSeedsGiveTheKeysThatTheyAlwaysHave`, whose sum was recorded before the change, `TestBothSuitesComputeAlike` and `FuzzBothSuitesReadAlike`. None measures time, so none fails without the fix: that the arithmetic is constant-time is circl's claim.

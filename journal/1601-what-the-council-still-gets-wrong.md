@@ -15,6 +15,5 @@ An independent model's review of the code and of this journal listed these, but 
 | 1430 | A home on a part-time relay has grants for 6 to 12 hours of a council's outage, not 72 | Longer grants would use up a home's seats in days. | [marked](../internal/seating/open_test.go) |
 | 1432 | One member can hold up a change of members until an amendment removes it | Fewer pledges could seat a council that cannot sign: see entry 520. | [marked](../internal/council/state/open_test.go) |
 | 1434 | People pay for a dead relay if their home is out of seats or budget, or is retired | Five seats are P3's bound. The test shows that case. | [marked](../internal/seating/open_test.go) |
-| 1464 | While members are saturated a question may reach only three, and hostile ones among them can delay a relay's watch | Not shown. The client stops at, and the portal needs, the same number of members, which was confirmed by reading. It takes saturated members and a hostile one that is quick; no such test was built. | none |
 | 1216 | Two void runs with starved servers returned expired registrations | Not shown, and not run again. The history blames a pause of the whole machine, for which `TestAPauseWhileAskingCannotTurnBackTheClock` and `TestTheTimeCatchesUpAfterMachinesWerePaused` now exist. That is not established. | none |
 | 1427 | Four faults were each seen once and never explained, among them two identities lost in a void trial of a restore | Not shown, and not run again. A home without its registration is what `giveHome` answers if `awaitRegistration` finds none in time. The other three were not looked into. | none |

@@ -921,7 +921,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1455](1455-a-false-date-resets-the-month.md) a false date resets the month.
 - [1456](1456-a-gateway-can-mark-one-client.md) a gateway can mark one client.
 - [1457](1457-secrets-in-arguments.md) Secrets in arguments.
-- [1458](1458-secrets-in-variable-time.md) dealing keys and opening a contact are not constant-time.
+- [1458](1458-secrets-in-variable-time.md) dealing keys and opening a contact were not constant-time.
 - [1459](1459-a-replayed-deposit-reads-new-checkpoints.md) a replayed deposit reads new checkpoints.
 - [1460](1460-a-stolen-association.md) A stolen association.
 - [1461](1461-valid-http-that-is-refused.md) Valid HTTP that is refused.
@@ -945,6 +945,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1542](1542-a-drain-to-a-sibling-with-no-udp.md) a drain to a sibling with no UDP.
 - [1543](1543-commands-signed-after-ctrl-c.md) commands signed after Ctrl-C.
 - [1544](1544-a-drain-missed-the-end-of-a-download.md) a drain missed the end of a download.
+- [1464](1464-a-question-reaches-too-few.md) a question reached too few honest members.
 - [1601](1601-what-the-council-still-gets-wrong.md) what the council still gets wrong.
 - [463](463-a-sibling-searches.md) a sibling searches for a relay that died with its portal.
 - [1445](1445-a-reserve-that-is-too-small.md) a home waited for a reserve that was too small for it.

@@ -31,8 +31,8 @@ func (d *Dealing) Code(c *wire.Codec) {
 	if d.y.Code(c); !c.Reading() {
 		return
 	}
-	badKey := func(m record.Member) bool { _, err := m.ShareKey.Point(); return err != nil }
-	if _, err := d.y.Old.Points(); err != nil || len(d.y.Old) == 0 || slices.ContainsFunc(d.y.Holders, badKey) {
+	badKey := func(m record.Member) bool { _, err := m.ShareKey.PointOf(group); return err != nil }
+	if _, err := d.y.Old.Points(group); err != nil || len(d.y.Old) == 0 || slices.ContainsFunc(d.y.Holders, badKey) {
 		c.Fail("not the dealing of an old key")
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/testbed/tier"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 func seedOf(id uint16) record.Seed { return record.Seed{1, byte(id)} }
@@ -123,6 +124,9 @@ func (c *council) wantNothingPublished() {
 func TestEverySizeMakesAKey(t *testing.T) {
 	for _, n := range []uint16{1, 2, 3, 4, 7, 16} {
 		t.Run(fmt.Sprint(n), func(t *testing.T) {
+			if n == 16 {
+				tier.Slow(t)
+			}
 			t.Parallel()
 			c := newCouncil(t, span(1, n)...)
 			c.finish(span(1, n)...)

@@ -14,6 +14,7 @@ import (
 
 	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/proto/bls/blssign"
+	"example.com/hopscotch/internal/proto/bls/consttime"
 	"example.com/hopscotch/internal/proto/record"
 )
 
@@ -22,7 +23,8 @@ import (
 
 const sealedShareSize = len(bls.Key{}) + 32 + 16
 
-var group = bls.Suite.G2().(dkg.Suite)
+// A dealer chooses the point by which a holder multiplies its key, so that must take constant time.
+var group dkg.Suite = consttime.G2{}
 
 func stream(seed record.Seed) kyber.XOF { return group.XOF(seed[:]) }
 
@@ -68,13 +70,13 @@ func (y *ceremony) config(seed record.Seed, old *blssign.Share) *dkg.Config {
 	}
 	c.Longterm, _ = keyPair(seed)
 	for _, m := range y.Holders {
-		public, _ := m.ShareKey.Point() // checked with the roster
+		public, _ := m.ShareKey.PointOf(group) // checked with the roster
 		c.NewNodes = append(c.NewNodes, dkg.Node{Index: dkg.Index(m.ID), Public: public})
 	}
 	if y.Old == nil {
 		return c
 	}
-	c.PublicCoeffs, _ = y.Old.Points() // an honest member has confirmed them
+	c.PublicCoeffs, _ = y.Old.Points(group) // an honest member has confirmed them
 	private, public := keyPair(dealing)
 	for _, id := range y.Dealers {
 		dealer := dkg.Node{Index: dkg.Index(id), Public: group.Point().Base()}
@@ -105,7 +107,7 @@ func (y *ceremony) bundles(packets []Packet) (deals []*dkg.DealBundle, responses
 		case deal:
 			// The library would evict these without complaints, and holders could then disagree.
 			stray := slices.ContainsFunc(p.Items, func(item Item) bool { return !y.holds(item.Member) })
-			points, err := p.Sharing.Points()
+			points, err := p.Sharing.Points(group)
 			wellFormed := err == nil && !stray && len(points) == y.threshold()
 			if wellFormed && (y.Old != nil || schnorr.Verify(group, points[0], y.proofStatement(p.from), p.Proof) == nil) {
 				d.Public = points

@@ -139,13 +139,13 @@ func TestARogueDealerChoosesFewerSharesThanItHad(t *testing.T) {
 				result := func(at int, rogues kyber.Point) kyber.Point {
 					parts := []*share.PubShare{{I: 1, V: rogues}}
 					for _, p := range y.said(deal) {
-						points, _ := p.Sharing.Points()
+						points, _ := p.Sharing.Points(group)
 						parts = append(parts, &share.PubShare{I: int(p.from), V: share.NewPubPoly(group, nil, points).Eval(at).V})
 					}
 					sum, _ := share.RecoverCommit(group, parts, int(threshold), int(n))
 					return sum
 				}
-				old, _ := y.Old.Points()
+				old, _ := y.Old.Points(group)
 				values := map[int]kyber.Point{-1: share.NewPubPoly(group, nil, old).Eval(1).V}
 				weight := group.Scalar().One() // of the rogue's deal in the result
 				for _, id := range span(2, threshold) {

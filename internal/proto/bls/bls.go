@@ -72,8 +72,11 @@ func Encode[T Key | Signature](p kyber.Point) T {
 }
 
 // Point decodes k, and checks that it is in the group.
-func (k Key) Point() (kyber.Point, error) {
-	p := Suite.G2().Point()
+func (k Key) Point() (kyber.Point, error) { return k.PointOf(Suite.G2()) }
+
+// PointOf is Point, for either implementation of the group.
+func (k Key) PointOf(g kyber.Group) (kyber.Point, error) {
+	p := g.Point()
 	return p, p.UnmarshalBinary(k[:])
 }
 
@@ -84,10 +87,10 @@ func (s Signature) Point() (kyber.Point, error) {
 }
 
 // Points decodes the commitments.
-func (s Sharing) Points() (points []kyber.Point, err error) {
+func (s Sharing) Points(g kyber.Group) (points []kyber.Point, err error) {
 	points = make([]kyber.Point, len(s))
 	for i := 0; i < len(s) && err == nil; i++ {
-		points[i], err = s[i].Point()
+		points[i], err = s[i].PointOf(g)
 	}
 	return points, err
 }
@@ -97,7 +100,7 @@ func (s Sharing) Key() Key { return s[0] }
 
 // Verify reports whether p is its member's part of a message's signature.
 func (s Sharing) Verify(message []byte, p Partial) bool {
-	points, err := s.Points()
+	points, err := s.Points(Suite.G2())
 	signed := slices.Concat(binary.BigEndian.AppendUint16(nil, p.Member), p.Value[:])
 	return err == nil && len(s) > 0 && Scheme.VerifyPartial(share.NewPubPoly(Suite.G2(), nil, points), message, signed) == nil
 }

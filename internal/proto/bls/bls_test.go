@@ -84,3 +84,13 @@ func BenchmarkSignature(b *testing.B) {
 		})
 	}
 }
+
+func BenchmarkDecrypt(b *testing.B) {
+	key := dealer.Sign(message)
+	sealed, _ := sharing.Key().Encrypt(message, [32]byte{})
+	for b.Loop() {
+		if _, ok := key.Decrypt(sealed); !ok {
+			b.Fatal("it does not open")
+		}
+	}
+}
