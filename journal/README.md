@@ -946,6 +946,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1543](1543-commands-signed-after-ctrl-c.md) commands signed after Ctrl-C.
 - [1544](1544-a-drain-missed-the-end-of-a-download.md) a drain missed the end of a download.
 - [1464](1464-a-question-reaches-too-few.md) a question reached too few honest members.
+- [1831](1831-the-council-forgets-revocations.md) the council forgot revocations.
 - [1601](1601-what-the-council-still-gets-wrong.md) what the council still gets wrong.
 - [463](463-a-sibling-searches.md) a sibling searches for a relay that died with its portal.
 - [1445](1445-a-reserve-that-is-too-small.md) a home waited for a reserve that was too small for it.

@@ -104,6 +104,9 @@ A declaration cannot be taken back.`,
 			if err := recovery.CheckEra(n, origin, h.Now()); err != nil {
 				return err
 			}
+			if origin, err = recovery.RestoreRevocations(*dir, fs.Arg(0), n, origin); err != nil {
+				return err
+			}
 			next, err := recovery.Declare(ctx, *dir, seed, n, origin, *replace)
 			if err != nil {
 				return err

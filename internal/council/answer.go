@@ -86,6 +86,8 @@ func (m *member) dispatch(ctx context.Context, from netip.AddrPort, req *message
 		return m.signPass(ctx, req)
 	case message.KindRevocations:
 		return m.revocations(req)
+	case message.KindRevoked:
+		return m.allRevoked(ctx, from, req)
 	case message.KindPrivate:
 		return m.private(req)
 	case message.KindSole:

@@ -48,6 +48,9 @@ func (m *member) revocations(req *message.RawRequest) message.Reply {
 	if !m.portal(portal.Key).privateBudget.Allow() {
 		return m.busy()
 	}
+	if compared, _ := m.compared.Load(portal.Operator); compared != m.Network.EraID() {
+		return message.Later(time.Second, "this member has yet to hear the others' revocations")
+	}
 	found, err := m.revoked.Take(portal.Operator, &q)
 	if err != nil {
 		m.Log.Warn("cannot keep private relays' revocations", "err", err)

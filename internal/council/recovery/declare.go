@@ -5,7 +5,7 @@
 //   - recall.go: the drafts that portals save, and a restore must hear of
 //   - origin.go: making, from a backup, the state that a new era begins with, and checking another operator's
 //   - declare.go: naming that era, and signing the roster that begins it
-//   - revocations.go: what members keep in turn, for private relays whose disks go back
+//   - revocations.go, restored.go: what members keep in turn, for private relays whose disks go back
 //
 // It trusts a threshold of operators together, and a Quorum of witnesses. It trusts no backup that cannot prove itself.
 package recovery

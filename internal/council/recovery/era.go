@@ -25,6 +25,7 @@ func withEra(file []byte, era uint32, name record.EraName) []byte {
 
 // cutEra reverses withEra. The era is 0 if the file names none.
 func cutEra(file []byte) (rest []byte, era uint32, name record.EraName) {
+	file, _ = cutPart(file, revokedMark)
 	rest, marked := bytes.CutSuffix(file, []byte(eraMark))
 	start := len(rest) - 4 - len(name)
 	if !marked || start < 0 {

@@ -31,7 +31,12 @@ func proofOf(x *ledger.Extract, drafts *placement.Drafts) wire.Coder {
 // splitOrigin returns the parts of an origin file. One that was made unchecked has no proof.
 func splitOrigin(file []byte) (origin, proof []byte) {
 	file, _, _ = cutEra(file)
-	rest, marked := bytes.CutSuffix(file, []byte(proofMark))
+	return cutPart(file, proofMark)
+}
+
+// cutPart cuts off a last part that is followed by its length and a mark, if there is one.
+func cutPart(file []byte, mark string) (rest, part []byte) {
+	rest, marked := bytes.CutSuffix(file, []byte(mark))
 	end := len(rest) - 8
 	if !marked || end < 0 || binary.BigEndian.Uint64(rest[end:]) > uint64(end) {
 		return file, nil

@@ -14,7 +14,6 @@ import (
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/testbed/tier"
-	"example.com/hopscotch/internal/testbed/tier"
 )
 
 func seedOf(id uint16) record.Seed { return record.Seed{1, byte(id)} }

@@ -65,6 +65,7 @@ const (
 	// Between members.
 	KindDeclaration Kind = 48
 	KindHandover    Kind = 56
+	KindRevoked     Kind = 62
 )
 
 // MaxBody bounds any request or reply. Only a whole directory comes near it.
