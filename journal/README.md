@@ -984,6 +984,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1812](1812-what-the-fixes-cost-in-a-wave.md) What the fixes cost in a wave.
 - [1813](1813-a-gap-before-the-liar.md) A gateway called between a node's death and its liar's start.
 - [1931](1931-ci-starved-its-own-timed-checks.md) CI starved its own timed checks.
+- [1932](1932-a-new-member-paged-for-an-empty-reserve.md) A new member paged for an empty reserve.
+- [1933](1933-links-printed-a-leaked-key.md) `links` printed the link of a leaked key.
 
 ## Old words
 

@@ -57,14 +57,14 @@ func (m *member) publishMetrics() {
 	m.publishLedger()
 	m.publishSeating()
 	r.ExactFunc("council_clock_skew_seconds", "How far the wall clock is ahead of the network's time.", func() float64 { return m.clock.Skew().Seconds() })
-	r.ExactFunc("council_directories_ahead", "Epochs after this one that have a directory; -1 if this one has none.", func() float64 {
+	r.ExactFunc("council_directories_ahead", "Epochs after this one that have a directory; -1 if this one has none.", m.onceCurrent(func() float64 {
 		first := m.epoch()
 		epoch := first
 		for m.table(epoch) != nil {
 			epoch++
 		}
 		return float64(epoch-first) - 1
-	})
+	}))
 	for name, down := range map[string]bool{"up": false, "down": true} {
 		r.ExactFunc("council_nodes", "Admitted nodes.", func() (count float64) {
 			m.machine.view(func(s *state.State) {
@@ -76,6 +76,16 @@ func (m *member) publishMetrics() {
 			})
 			return count
 		}, "state", name)
+	}
+}
+
+// onceCurrent is for a figure whose low value raises an alarm. It is NaN while this member's state may be empty or old.
+func (m *member) onceCurrent(read func() float64) func() float64 {
+	return func() float64 {
+		if !m.ledger.Ready() {
+			return math.NaN()
+		}
+		return read()
 	}
 }
 
@@ -171,7 +181,7 @@ func (m *member) publishSeating() {
 	r.GaugeFunc("council_identities", "Identities remembered.", func() int64 { return int64(counts().Identities) })
 	r.GaugeFunc("council_users", "Identities that have checked in lately.", func() int64 { return int64(counts().Users) })
 	r.GaugeFunc("council_homes_waiting", "Homes waiting for a refill.", func() int64 { return int64(counts().Waiting) })
-	r.ExactFunc("council_reserve_share", "Share of usable relays that no client knows, in whole hundredths.", func() float64 {
+	r.ExactFunc("council_reserve_share", "Share of usable relays that no client knows, in whole hundredths.", m.onceCurrent(func() float64 {
 		return math.Floor(100*counts().SecretShare()) / 100
-	})
+	}))
 }

@@ -13,7 +13,6 @@ import (
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/server/founding"
 	"example.com/hopscotch/internal/server/founding/inventory"
-	"example.com/hopscotch/internal/uplink"
 )
 
 // networkOf fetches a network that runs, and derives one that does not.
@@ -51,8 +50,9 @@ var linksCommand = cli.Command{
 	Name:    "links",
 	Arg:     "INVENTORY",
 	Summary: "print the links to publish, once the servers have joined",
-	Help: `Asks the gateways for their fronts, and prints the users' link, and then the volunteers'
-link of each party that runs portals. It fails if a gateway has yet to sign the inventory's fronts.`,
+	Help: `Asks the gateways and portals, and prints the users' link, and then the volunteers' link of
+each party that runs portals. It fails if a gateway has yet to sign the inventory's fronts,
+if none of a party's portals answers, or if they have different operator's keys.`,
 	Setup: func(fs *cli.Flags) cli.Action {
 		h := fs.Host()
 		return func(ctx context.Context) error {
@@ -73,13 +73,16 @@ link of each party that runs portals. It fails if a gateway has yet to sign the 
 			fmt.Printf("For users:\n\n    hopscotch connect %v\n\n", n.NewestLink().Dated(time.Now()))
 			for _, s := range inv.Servers {
 				if portals := inv.Portals(s.Party); len(portals) > 0 && portals[0] == s {
-					printVolunteersLink(n, portals)
+					link, unknown := volunteersLink(ctx, h, n, portals)
+					if err = errors.Join(err, unknown); unknown == nil {
+						fmt.Printf("For the volunteers of %q:\n\n    hopscotch relay %v\n\n", s.Party, link)
+					}
 				}
 			}
 			if inv.Link == nil {
 				fmt.Fprintln(os.Stderr, `Now put the users' link at the top of the inventory, as link = "...".`)
 			}
-			return nil
+			return err
 		}
 	},
 }
@@ -99,24 +102,4 @@ func checkFronts(inv *inventory.Inventory, n *record.Network) (err error) {
 		}
 	}
 	return err
-}
-
-// linkEnrollers keeps a volunteers' link short. Relays learn the other portals from these.
-const linkEnrollers = 8
-
-func printVolunteersLink(n *record.Network, portals []*inventory.Server) {
-	link := uplink.Link{Network: n.ID()}
-	for _, s := range portals {
-		if len(link.Enrollers) < linkEnrollers {
-			link.Enrollers = append(link.Enrollers, s.Address.String())
-		}
-		if s.Descriptor != nil && slices.ContainsFunc(n.Roster().Portals, func(p record.Portal) bool { return p.Operator == s.Descriptor.Portal.Operator }) {
-			link.Operator = s.Descriptor.Portal.Operator
-		}
-	}
-	if link.Operator == (record.Key{}) {
-		fmt.Fprintf(os.Stderr, "The inventory has no key of a listed portal of %+q. Make their volunteers' link with \"hopscotchd link\".\n", portals[0].Party)
-		return
-	}
-	fmt.Printf("For the volunteers of %q:\n\n    hopscotch relay %v\n\n", portals[0].Party, link)
 }
