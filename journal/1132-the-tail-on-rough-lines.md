@@ -22,3 +22,18 @@ In the simulation, with a round trip of 1.2 s, these many of 300 took over a min
 
 **The second is open.** Asking for less evidence would waste vouchers on such lines ([910](910-the-clients-evidence.md)).
 Not tried: controls that overlap, keeping them in the wallet, and holding the routine lookup back, which shares the lifeline with them.
+
+## Dials beside the controls
+
+The rule above needs a steady time, which such a line seldom gives. So once a control has been late, three dials now leave with each further one, at most once a second (`moves/pairs.go`).
+Whatever the line is doing then, it passes only the control in at most one pair of four in which it passes anything, and one answered dial ends the matter. Five such pairs are evidence, whatever came between them.
+
+| in the simulation | before | after |
+|---|---|---|
+| of 500 at 1.2 s and 15% lost, stayed for a minute | 63 | 2 |
+| the same, restarted every 30 s | 121 | 21 |
+| of 60,000 launches with a sound relay and 4 or 20% lost, paid | 3 | 3 |
+
+Six pairs of two dials left 89 of those who restart, mostly because a relay that the wallet distrusts got no pairs. The cost is up to three more dials a second, to an address that answers none.
+
+**Narrowed, and still open.** A launch that spends 10 s or more on a gateway's handshakes has time for about ten controls. The rest needs them to overlap, or to be kept in the wallet.

@@ -915,6 +915,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1449](1449-other-frozen-lines.md) Other kinds of frozen line get no braid.
 - [1450](1450-a-failover-just-after-a-start.md) A failover just after a portal's start ended open connections.
 - [442](442-a-lifeline-learns-of-freezing.md) The lifeline did not learn that its line freezes.
+- [481](481-evidence-between-stalls.md) A blocked relay that keeps stalling.
 - [1451](1451-a-trickle.md) A relay that carries a trickle keeps its people.
 - [1452](1452-an-invitation-that-a-restore-had-voided.md) an invitation that a restore had voided.
 - [1454](1454-grants-lost-at-both-ends.md) grants lost at both ends.
@@ -958,6 +959,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1681](1681-refusals-are-recorded.md) A full portal did not record two kinds of refusal (bug 462).
 - [1682](1682-strands-fit-the-line.md) A line that froze early cost vouchers (bug 482).
 - [1701](1701-a-short-outage-reset-downloads.md) A portal's short outage reset downloads (bug 460).
+- [1911](1911-an-open-gateway-vouches.md) An open gateway vouched for a line that was down.
 - [1702](1702-a-refusal-between-two-portals.md) A brief refusal between two portals ends handovers.
 - [1731](1731-a-private-link-with-a-newer-operator.md) a private link with a newer operator needed a front.
 - [1732](1732-private-links-lacked-signed-fronts.md) private links lacked signed fronts.

@@ -78,6 +78,7 @@ func (p *portal) reviewAll(now time.Time) (events control.Events) {
 		p.review(r, now)
 		change, differs := p.news(r, now)
 		if differs && (change != control.Attached || p.stillHere(r, now)) && r.mayReport(change, now) {
+			r.unreported = false
 			if e := p.event(r, change, now); e.Asked {
 				awaited = append(awaited, e)
 			} else {
@@ -145,7 +146,9 @@ func (p *portal) review(r *relay, now time.Time) {
 // news returns what the council should be told of r, if anything.
 func (p *portal) news(r *relay, now time.Time) (_ control.Change, differs bool) {
 	hasNoHome := r.enrolledHere() && r.agreed.State < message.Serving
-	switch state, fresh := p.liveness.State(r.key), now.Sub(r.judged) < liveness.VerdictLife; {
+	// The last report may have kept this review waiting for the disk.
+	fresh := now.Sub(r.judged) < liveness.VerdictLife || r.unreported && p.liveness.Stands(host.Steady(), r.key)
+	switch state := p.liveness.State(r.key); {
 	case r.private && !r.enrolled(), p.awaitsNotices(r, now):
 		return 0, false
 	case state == liveness.Withdrawn:

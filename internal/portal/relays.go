@@ -39,6 +39,7 @@ type relay struct {
 	unshown    bool            // it has had no home, and has been here and sent no registration since
 	askers     []asker
 	judged     time.Time // when it was last found lost
+	unreported bool      // the council has yet to be told of that
 	spent      bool      // it last withdrew because its monthly cap was used up
 
 	drained    time.Time     // when it came from a sibling that drains

@@ -11,7 +11,7 @@ const (
 	TickEvery    = 50 * time.Millisecond
 	DialTimeout  = 4 * time.Second
 	ProbeTimeout = 12 * time.Second
-	// VerdictLife is how long a verdict may wait to be reported. After that it must be given again.
+	// VerdictLife is how long a report of a verdict may be repeated. After that it must be given again. For the first, see Machine.Stands.
 	VerdictLife = 2 * time.Second
 	// MaxLook bounds the Wait of a Look, whose answer may take LookSlack longer.
 	MaxLook   = lookWait + lookTrips*maxLag

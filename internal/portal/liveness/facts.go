@@ -32,7 +32,20 @@ func (n run) gap() (gap time.Duration) {
 	return gap
 }
 
+// with drops what no client can use, so that an old gap does not slow them for ever.
+func (n run) with(h handshake, now time.Time) run {
+	for n = append(n, h); len(n) > 1 && now.Sub(n[1].answered) > timing.EvidenceLife; {
+		n = n[1:]
+	}
+	return n
+}
+
 func (r *relay) endRun(now time.Time) {
+	r.vouched = nil
+	r.breakRun(now)
+}
+
+func (r *relay) breakRun(now time.Time) {
 	if len(r.run) > 0 {
 		r.run, r.trial.since, r.trial.broke = nil, earliest(r.trial.since, now), now
 	}
@@ -40,7 +53,10 @@ func (r *relay) endRun(now time.Time) {
 
 func (r *relay) expireRun(now time.Time) {
 	if len(r.run) > 0 && now.Sub(r.run.last().answered) > timing.MaxGap {
-		r.endRun(now)
+		r.breakRun(now)
+	}
+	if len(r.run) == 0 && len(r.vouched) > 0 && (!r.stutters(now) || now.Sub(r.vouched.last().answered) > timing.Steady) {
+		r.vouched = nil
 	}
 }
 
@@ -53,10 +69,7 @@ func (r *relay) extendRun(now time.Time) bool {
 		return false
 	}
 	r.expireRun(now)
-	// What no client can use is dropped, so that an old gap does not slow them for ever.
-	for r.run = append(r.run, h); len(r.run) > 1 && now.Sub(r.run[1].answered) > timing.EvidenceLife; {
-		r.run = r.run[1:]
-	}
+	r.run, r.vouched = r.run.with(h, now), r.vouched.with(h, now)
 	return true
 }
 
@@ -69,8 +82,8 @@ func (m *Machine) tell(r *relay) {
 	switch {
 	case r.stage.Lost():
 		k.State = fact.Gone
-	case r.fault == Serving && len(r.run) > 0:
-		n := r.run
+	case len(r.vouched) > 0 && (r.fault == Serving || r.stutters(m.now) && r.entry == Registered):
+		n := r.vouched
 		if len(n) > 1 && r.watchBegan.Sub(n[0].began) > timing.Beat { // Every client would have to outwait the gap after it.
 			n = n[1:]
 		}

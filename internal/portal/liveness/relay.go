@@ -64,6 +64,9 @@ type relay struct {
 	probeAt     time.Time // when the next is due
 	since       time.Time // before which a probe does not count
 	run         run
+	vouched     run       // that, and the runs before it if only excused stalls came between; facts tell of this one
+	strained    time.Time // when it last said that it was
+	held        time.Time // when its port last answered a dial that had long waited there; zero if one has been lost since
 	stall       stall
 
 	silence silence
@@ -93,7 +96,7 @@ func (r *relay) rest(now time.Time) bool {
 	if r.examined() && (r.watched(now) || r.fault != Serving || !r.owed.IsZero()) {
 		return false
 	}
-	r.active, r.swept, r.run, r.dialOwed = false, false, nil, time.Time{}
+	r.active, r.swept, r.run, r.vouched, r.dialOwed = false, false, nil, nil, time.Time{}
 	return true
 }
 
@@ -133,7 +136,7 @@ func (m *Machine) examine(r *relay) {
 		return
 	}
 	if m.waitsItsTurn(r) {
-		if r.run, r.dialOwed = nil, (time.Time{}); m.now.Sub(latest(r.heard, r.brought)) >= timing.MaxGap {
+		if r.run, r.vouched, r.dialOwed = nil, nil, (time.Time{}); m.now.Sub(latest(r.heard, r.brought)) >= timing.MaxGap {
 			m.ping(r)
 		}
 		return
@@ -183,6 +186,11 @@ func (m *Machine) pingAnswered(r *relay, a Answer) {
 }
 
 func (r *relay) dialAnswered(now time.Time, a Answer) {
+	if a.Outcome != Passed {
+		r.held = time.Time{}
+	} else if now.Sub(a.At) > slowBeat {
+		r.held = now
+	}
 	switch {
 	case a.At.Before(r.shook.began):
 	case a.Outcome == Passed:

@@ -32,7 +32,7 @@ func (m *Machine) noteStall(r *relay, asked time.Time) {
 // excuse takes a shortage to explain all that is held against a relay in service.
 // Any relay can claim one, so that ends in time for a verdict before its users' doubt does.
 func (m *Machine) excuse(r *relay) {
-	r.turnedAway = m.now
+	r.turnedAway, r.strained = m.now, m.now
 	if r.seated && m.now.Sub(r.trial.since) < timing.SilenceBound {
 		r.trial.spent = 0
 	}
@@ -42,4 +42,11 @@ func (m *Machine) excuse(r *relay) {
 func (m *Machine) mayStandStill(r *relay) bool {
 	since := latest(r.owed, r.shook.answered)
 	return r.attached && !m.refuses(r) && m.now.Sub(since) < max(timing.Settle, stallGrowth*r.stall.before(since))
+}
+
+// stutters reports whether r has lately stood still, and been excused. Its people then get no successor,
+// so whoever is blocked from it needs its handshakes between the stalls as evidence. Those are evidence
+// only if dials wait out a stall. If they are lost in it, a client's may all miss the moments in between.
+func (r *relay) stutters(now time.Time) bool {
+	return r.stall.before(now) > 0 && now.Sub(r.held) < timing.GiveUp && now.Sub(r.strained) < timing.GiveUp
 }

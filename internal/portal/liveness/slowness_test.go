@@ -96,6 +96,7 @@ func TestASlowRelayThatDiesIsFoundGone(t *testing.T) {
 }
 
 // Whoever is blocked from it needs a successor, or a run of its handshakes to set their own failures against.
+// These stalls lose what comes meanwhile, as a paused virtual machine may.
 func TestPeopleBlockedFromARelayThatKeepsStallingCanLeaveWithinTheMinute(t *testing.T) {
 	knownbug.Open(t, 481, "neither a verdict nor evidence")
 	b := newBench(t, 8, sibling)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timing"
 )
 
@@ -201,8 +202,16 @@ func (m *Machine) judge() {
 }
 
 func (m *Machine) condemn(r *relay, to State) {
-	r.judged, r.run, r.silence.rounds = m.now, nil, 0
+	r.judged, r.run, r.vouched, r.silence.rounds = m.now, nil, nil, 0
 	m.hurryUntil = m.now.Add(VerdictLife) // in case the report is lost
 	m.setStage(r, to)
 	m.tell(r)
+}
+
+// Stands reports whether a verdict that has yet to be reported still holds: the
+// relay has not been heard since, and the portal has been there to hear it.
+func (m *Machine) Stands(now time.Time, key record.Key) bool {
+	m.noteDelay(now)
+	r := m.byKey[key]
+	return r != nil && r.stage.Lost() && (r.stage == Withdrawn || !m.paused.After(r.judged))
 }

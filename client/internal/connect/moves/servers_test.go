@@ -75,6 +75,7 @@ type relay struct {
 	portal      *portal
 	number      int
 	seated      time.Time
+	wakes       time.Time          // until then its process stands still, and its kernel keeps what comes
 	pinged      *liveness.Question // that it has yet to answer
 	unlisted    bool               // the council does not take it back
 	cuts        int                // connections that stalled after delivering something
@@ -281,6 +282,9 @@ func (w *world) observe(p *portal, e liveness.Event) {
 // put answers a portal's question, if it has an answer.
 func (w *world) put(p *portal, q liveness.Question) {
 	answer := func(after time.Duration, o liveness.Outcome) {
+		if q.Kind != liveness.PingCouncil && q.Kind != liveness.Knock {
+			after += max(w.relay(q.Relay).wakes.Sub(w.now), 0)
+		}
 		w.after(after, func() {
 			if r := w.relay(q.Relay); r.portal == p && (r.state == full || r.state == capped || r.state == crowded) {
 				w.observe(p, liveness.TurnedAway{Relay: r.Key, At: w.now})

@@ -374,7 +374,12 @@ func (w *world) exchange(id machine.ID, r *relay, f flight, answered func()) {
 	}
 	timeout := f.trips*w.rtt + f.wait
 	w.cross(id, f.out, timeout, dropped, func() {
-		w.cross(id, f.back, timeout, dropped, func() { w.hear(); answered() })
+		answer := func() { w.cross(id, f.back, timeout, dropped, func() { w.hear(); answered() }) }
+		if r != nil && f != syn && r.wakes.After(w.now) {
+			w.later(r.wakes.Sub(w.now), answer)
+		} else {
+			answer()
+		}
 	})
 }
 
@@ -465,7 +470,7 @@ func (w *world) carry(c *conn) {
 		switch silence := w.now.Sub(c.heard); {
 		case bytes == 0 && c.Answered && c.Owed == 0:
 			c.heard = w.now
-		case passes && !c.frozen && !lineFails && r.portal.state != stalled && r.portal.reachesRelays():
+		case passes && !r.wakes.After(w.now) && !c.frozen && !lineFails && r.portal.state != stalled && r.portal.reachesRelays():
 			w.hear()
 			c.State, c.Answered, c.Delivered, c.heard, w.lastBytes = tunnel.Up, true, c.Delivered+bytes, w.now, w.now
 		case silence > 45*time.Second || r.state == refuses:
