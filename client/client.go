@@ -1,6 +1,6 @@
 // Package client connects an application to the internet through a Hopscotch
 // network. It solves a puzzle for an identity, finds a relay, and moves to another when that
-// one dies or is blocked; open connections survive the move where they can.
+// one dies or is blocked; open connections survive the move, unless their portal restarts or two minutes pass.
 //
 // It trusts its Store, and the link or network file to name the right network.
 // It verifies everything else, and does not depend on the device's clock.

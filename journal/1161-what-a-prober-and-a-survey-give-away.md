@@ -20,6 +20,8 @@ So 1033's 100 KB was far too high. A trailer is charged at 5 MiB when it is anno
 | Offer only HTTP/1.1 | Both programs offer HTTP/2, so one handshake would tell |
 | A server of our own that keeps almost nothing for a stream | It would have to match two others in every error. The likeness now comes from running the same code |
 
+The first was later tried, in a simple form: a stream's charge was given back when `CloseNotify` said that it had closed. `TestStrangersHoldBoundedMemory` then found 5 MiB still held after strangers who read no answers had gone. It was dropped, since at best it makes a probe of 708 bytes one of some kilobytes.
+
 The last could work, so this is no limit. The bounds on handshakes and on bytes sent could still be found.
 
 ## 441: the survey

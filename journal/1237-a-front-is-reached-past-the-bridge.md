@@ -4,6 +4,6 @@
 
 **Cause.** Streams to gateways are exempt, and a front's name is its CDN's.
 
-**Open.** No fix was tried. The portal would have to make those requests itself. Dropping the exemption would cut clients off from fronted gateways in the tunnel.
+**Open.** The portal sees only TLS to a CDN, and the site is named inside that. A check of the hello's name was rejected, since the CDNs that serve as fronts are those that ignore it. Dropping the exemption, or sending those streams to the bridge, cuts a client off from a gateway that is blocked, and shows its address to one that is not. If the portal made the requests itself it would read them, unless they were sealed to the gateway, as those by DNS are. That would fix it, with a new kind of stream and a key for every gateway, and the exemption would have to stay for older clients. It was not built.
 
 **Test.** `TestWithABridgeNoStreamGoesStraightToAFront`, which is marked.

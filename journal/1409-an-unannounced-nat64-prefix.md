@@ -10,4 +10,6 @@
 
 **Open.** A translator with a shorter prefix may ignore the suffix. Refusing those forms for good would shut out whole providers' blocks. Nor can the exit know of a public address that a router forwards to it; that was not tested.
 
+Probing for a translator was rejected. One that leads only inside answers no probe for a public address, and the machine behind it can behave exactly as a public site would. From the egress the two are then the same, packet for packet, and so is a forwarded address. Only a second view from outside could tell them apart, and it would have to be told every client's destination.
+
 **Tests.** `TestAnUnannouncedTranslatorLeadsToNoPrivateAddress`, `TestAFailedQuestionLeadsToNoPrivateAddress`. `TestASuffixHidesNoPrivateAddress` is marked.

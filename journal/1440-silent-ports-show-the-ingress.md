@@ -4,6 +4,8 @@
 
 **Cause.** The exit is silent at the portal's own addresses, whatever a stranger would meet.
 
-**Open.** No fix was tried. The portal cannot see its firewall from outside.
+**Open.** A prober compares what a port gives it from outside with what it gives through the exit. Take one portal behind a provider's firewall that drops a port, and one without. Nothing on either machine differs, yet the first must be silent and the second must refuse. So no rule of the exit's is right for both: to refuse, as the marked test asks, would expose every operator who followed the guide. To hide all sites' refusals costs each user 20 s for them, and still leaves ports that are open from outside.
+
+A fix must have such connections made from outside, as by a sibling. That adds a round trip which a client can time, and a lone portal has no sibling. It was not built.
 
 **Test.** `TestTheIngressRefusesAsItsNeighboursDo`, which is marked.

@@ -13,6 +13,17 @@ A model's reading of the code found [441](1161-what-a-prober-and-a-survey-give-a
 
 **Cost.** Under a border that blocks all `tls` relays and passes others, a newcomer pays for three useless relays, where it paid for at most one: that is open bug 1892. No client that keeps unmarked can tell that border from a strict one that has blocked those addresses. The wallet's log of failures keeps it from paying that again for 28 days; if it moves to a strict line meanwhile, that costs one voucher.
 
-People gather on the `tls` relays at port 443, and the others are mostly a reserve. The model's runs in 1161 put the same share of relays in the censor's hands, and 315 users on a relay at the 99th percentile in place of 277, when only 14% of relays are on `tls`. They were not repeated.
+People gather on the `tls` relays at port 443, and the others are mostly a reserve. In the model, with one seed, before and after:
+
+| scenario | relays known, mean | served, worst | newcomers connected | users a relay, p99 |
+|---|---|---|---|---|
+| `claimed-strict` | 6.57%, 6.59% | 86.4%, 85.5% | 100%, 100% | 172, 169 |
+| the same, with 14% of relays on `tls` and 10% of lines strict | 7.50%, 7.57% | 85.7%, 85.6% | 100%, 100% | 277, 315 |
+| `claimed-strict`, with no strict lines and 100 Sybils a day | 2.07%, 2.07% | 99.0%, 98.7% | 100%, 99.8% | |
+| the same, but Sybils do not claim to be strict | 3.29%, 3.03% | 98.4%, 98.6% | 99.5%, 99.9% | 219, 220 |
+| `nat-grind` with `tls = 0.667` | 1.16%, 1.13% | 96.1%, 96.5% | 80.0%, 80.3% | 255, 247 |
+| the same, but Sybils claim to be strict | 0.85%, 0.67% | 96.3%, 96.3% | 97.8%, 86.2% | |
+
+So a censor that claims to be strict does more harm than it did, but less than it always could by not claiming that.
 
 **Tests.** `TestAClientSendsAFrontNothingThatABrowserWouldNot` and a third border in `TestAStrictLineCostsOnePuzzleForEachRelay`, on real processes. `TestALineThatBlocksTLSIsRemembered`.

@@ -1010,3 +1010,5 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 | seeker, errand, atlas, courier | packages `connect`, `discover`, `directory`, `forward` |
 - [1891](1891-no-survey-of-fronts.md) No survey of fronts (bugs 441 and 1448).
 - [433](433-stalled-uploads-on-windows.md) Stalled uploads on Windows.
+- [1347](1347-documents-that-disagree.md) Documents that disagree.
+- [1893](1893-two-attempts-that-stopped-at-a-design.md) Bugs 78 and 432, as far as a design.

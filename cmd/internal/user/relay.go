@@ -54,7 +54,7 @@ is. Before you start, read docs/volunteering.md for what you carry and risk.`,
 		fs.TextVar(&cfg.Advertise, "advertise", netip.AddrPort{}, "the public `IP:PORT`, if the relay cannot find it; connections must leave from that IP too")
 		// At 150 ms and 1% loss, udp carried about 40 Mbit/s, where a kernel's CUBIC gave 1.2 and tcp on BBR 42.6. It is the default
 		// only without BBR, since it costs more memory and processor time, and more lines block it (journals 152 and 1042).
-		fs.Func("carrier", "use the disguise `KIND`: tls, tcp, udp or punch; the last two need 256 MiB (default tls or tcp, and punch if no port opens)", func(name string) (err error) {
+		fs.Func("carrier", "use the disguise `KIND`: tls, tcp, udp or punch; the last two need 256 MiB (default tls or tcp, or udp without BBR, and punch if no port opens)", func(name string) (err error) {
 			cfg.Carrier, err = kinds.Parse(name)
 			return err
 		})
@@ -70,7 +70,7 @@ is. Before you start, read docs/volunteering.md for what you carry and risk.`,
 		// Bounds the load on a small machine. Off, since the other caps already do, and low caps cost service: in a model of a
 		// siege with every relay capped at 100, 83.9% of asks held, against 99.75% at 230 (journal 307). Set it only if the
 		// machine cannot bear more.
-		fs.IntVar(&cfg.Caps.Clients, "max-clients", 0, "serve at most `N` people at once")
+		fs.IntVar(&cfg.Caps.Clients, "max-clients", 0, "hold at most `N` of people's connections at once")
 		// No voucher can then draw the relay, so the censor cannot buy its address. Off, since it then helps no stranger; use it
 		// to serve only friends. Gain not measured; journal 426.
 		private := fs.Bool("private", false, "from now on serve only those who have the link that \"hopscotch share\" prints, if the operator allows it")

@@ -286,8 +286,8 @@ It prints a new link, which works once the relay has solved another puzzle.
 Behind a web site, restart the relay and use the new lines that it prints.
 
 A relay that is rebuilt from a copy of its keys cannot tell whether the link in that
-copy was revoked, so it takes a new one. So does one that loses its data, except on
-Linux. --restore brings back the link in the copy. Use it only if you have not revoked it.
+copy was revoked, so it takes a new one. So does one that loses its data, on
+Windows. --restore brings back the link in the copy. Use it only if you have not revoked it.
 On Linux a copy of its whole directory takes a new link too. If that was copied more
 than once, each --restore goes one link further back. After going back to a
 snapshot from before a revocation, revoke again before starting. The relay does so by
