@@ -6,14 +6,16 @@ A model's reading of the code found [441](1161-what-a-prober-and-a-survey-give-a
 
 **Fix.** The probes are gone. Every client says that its line is strict, until its own relays have shown that `tls` is blocked. The question to STUN servers stays, since browsers ask it too.
 
+At first a newcomer asked for another kind only at its third move. The second client's scenario `carriers` showed that one who can reach only `tcp` then runs out of moves that need no wait. So two relays that never worked are now enough for everyone. A restart forgets that the first never did.
+
 | other option | why not |
 |---|---|
 | Probe only after a `tls` relay has failed | A censor then marks a relay's users by blocking it |
 | Ask for another carrier at the first or second move | A strict line would waste a voucher at every block, or whenever a fresh relay is blocked already, against D77 |
 
-**Cost.** Under a border that blocks all `tls` relays and passes others, a newcomer pays for three useless relays, where it paid for at most one: that is open bug 1892. No client that keeps unmarked can tell that border from a strict one that has blocked those addresses. The wallet's log of failures keeps it from paying that again for 28 days; if it moves to a strict line meanwhile, that costs one voucher.
+**Cost.** Under a border that blocks all `tls` relays and passes others, a client pays for two useless relays, where it paid for at most one: that is open bug 1892. No client that keeps unmarked can tell that border from a strict one that has blocked those addresses. The wallet's log of failures keeps it from paying that again for 28 days; if it moves to a strict line meanwhile, that costs one voucher.
 
-People gather on the `tls` relays at port 443, and the others are mostly a reserve. In the model, with one seed, before and after:
+People gather on the `tls` relays at port 443, and the others are mostly a reserve. In the model, which lacks that rule for newcomers, with one seed, before and after:
 
 | scenario | relays known, mean | served, worst | newcomers connected | users a relay, p99 |
 |---|---|---|---|---|

@@ -188,6 +188,9 @@ func (c *Client) do(action machine.Action, spare *wallet.Spare) {
 		c.start(a.ID, func(ctx context.Context) { c.ask(ctx, a.ID, q) })
 	case machine.Move:
 		req := discover.HomeRequest{Identity: id, Offer: spare, Avoid: c.avoid(a.Avoid), Relay: a.Relay, Reason: a.Reason}
+		if a.Strict {
+			req.Avoid = append(req.Avoid, reach.StrictLine)
+		}
 		c.offer(req)
 		c.start(a.ID, func(ctx context.Context) { c.move(ctx, a.ID, req) })
 	case machine.Settle:

@@ -64,9 +64,6 @@ func (c *Client) mayBeSpent(left bool) []wallet.Spare {
 }
 
 func (c *Client) move(ctx context.Context, id machine.ID, req discover.HomeRequest) {
-	if c.snapshot().Failures.MayBeStrict(c.clock.Now()) {
-		req.Avoid = append(req.Avoid, reach.StrictLine)
-	}
 	if !c.claimsToPunch(ctx) {
 		req.Avoid = append(req.Avoid, reach.NoPunch)
 	}

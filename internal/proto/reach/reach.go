@@ -116,8 +116,12 @@ func (l Log) Avoid(now time.Time) (carriers []uint8) {
 
 // MayBeStrict reports whether to say StrictLine in the next move. A client cannot test its line without marking
 // itself, so it says so until its own relays have shown that the line blocks those that speak TLS.
-func (l Log) MayBeStrict(now time.Time) bool {
+// That takes two in a row that never worked. The first of a streak had worked, unless it was a newcomer's.
+func (l Log) MayBeStrict(newcomer bool, now time.Time) bool {
 	moves := l.streak(now)
+	if newcomer && len(moves) == 1 {
+		return moves[0].notTLS()
+	}
 	if l.tlsIsBlocked(now) && len(moves) == 0 { // If that move fails, the client may be on another line.
 		return false
 	}
@@ -132,9 +136,9 @@ func (l Log) tlsKeepsFailing(now time.Time) bool {
 	return len(moves) >= 2 && !slices.ContainsFunc(moves[len(moves)-2:], failure.notTLS)
 }
 
-// tlsIsBlocked reports whether three such relays have failed since one worked, and another kind has worked after them.
+// tlsIsBlocked reports whether two such relays have failed since one worked, and another kind has worked after them.
 func (l Log) tlsIsBlocked(now time.Time) bool {
-	return len(slices.DeleteFunc(l.current(now), func(f failure) bool { return f.notTLS() || !f.ended })) >= 3
+	return len(slices.DeleteFunc(l.current(now), func(f failure) bool { return f.notTLS() || !f.ended })) >= 2
 }
 
 // PunchingKeepsFailing reports whether two relays behind NAT have failed since one worked, and no carrier has done worse.

@@ -98,7 +98,7 @@ func TestALineThatSeemsStrictTriesAnotherCarrierNowAndThen(t *testing.T) {
 	var log Log
 	now := time.Unix(1e9, 0)
 	for i, left := range []uint8{TLS, TLS, TLS, 1, TLS, Web} {
-		if got, want := !log.MayBeStrict(now), i == 2 || i == 3; got != want {
+		if got, want := !log.MayBeStrict(false, now), i == 2 || i == 3; got != want {
 			t.Errorf("at move %d: %v", i+1, got)
 		}
 		log = log.Left(left, false, now)
@@ -109,7 +109,7 @@ func TestALineThatBlocksTLSCostsOneUselessRelayAtMost(t *testing.T) {
 	knownbug.Open(t, 1892, "useless relays")
 	var log Log
 	now, bought := time.Unix(1e9, 0), 1
-	for ; log.MayBeStrict(now) && bought < maxFailures; bought++ {
+	for ; log.MayBeStrict(true, now) && bought < maxFailures; bought++ {
 		log = log.Left(TLS, false, now)
 	}
 	if bought > 1 {
@@ -117,17 +117,28 @@ func TestALineThatBlocksTLSCostsOneUselessRelayAtMost(t *testing.T) {
 	}
 }
 
+func TestANewcomerTriesBothOtherCarriersWithinItsFreeMoves(t *testing.T) {
+	var log Log
+	now := time.Unix(1e9, 0)
+	for i, left := range [freeMoves]uint8{TLS, Web, 1} {
+		if strict := log.MayBeStrict(true, now); strict != (i == 0) {
+			t.Errorf("at move %d, strict is %v", i+1, strict)
+		}
+		log = log.Left(left, false, now)
+	}
+}
+
 func TestALineThatBlocksTLSIsRemembered(t *testing.T) {
 	now := time.Unix(1e9, 0)
 	once := Log{}.Left(TLS, false, now)
-	if log, _ := once.Worked(1, 1, now); !log.MayBeStrict(now) {
+	if log, _ := once.Worked(1, 1, now); !log.MayBeStrict(false, now) {
 		t.Error("one blocked address made the line open")
 	}
 	log, _ := once.Left(TLS, false, now).Left(TLS, false, now).Worked(1, 1, now)
-	if log.MayBeStrict(now) {
+	if log.MayBeStrict(false, now) {
 		t.Error("it would pay for three more relays on tls")
 	}
-	if !log.Left(1, false, now).MayBeStrict(now) {
+	if !log.Left(1, false, now).MayBeStrict(false, now) {
 		t.Error("on a strict line, it would go on paying for other relays")
 	}
 }

@@ -64,6 +64,7 @@ type (
 		Relay  record.Key // see message.Move
 		Reason message.Reason
 		Avoid  []uint8 // the carriers that the new home should preferably not use
+		Strict bool    // the line may pass nothing but TLS
 	}
 	// Settle asks whether an earlier move was made after all. It ends in [Moved], or else
 	// in [Done], which has no Failure if the answer is no.

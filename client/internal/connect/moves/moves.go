@@ -39,6 +39,7 @@ type Machine struct {
 
 	late     time.Duration // of the last step that was due
 	hasHome  bool
+	newcomer bool // it began with no home, and no relay has carried anything since
 	failures reach.Log
 	unserved wallet.Unserved
 	inquiry  *inquiry // nil unless the home's relays are in doubt
@@ -56,7 +57,7 @@ type Machine struct {
 // New returns a Machine that begins a search at its first step.
 func New(hasHome bool, saved wallet.Paths, random machine.Random) *Machine {
 	step := &machine.Step{Random: random}
-	return &Machine{step: step, paths: paths.New(step, saved.Relays), decide: Decide, hasHome: hasHome, failures: saved.Failures, unserved: saved.Unserved}
+	return &Machine{step: step, paths: paths.New(step, saved.Relays), decide: Decide, hasHome: hasHome, newcomer: !hasHome, failures: saved.Failures, unserved: saved.Unserved}
 }
 
 // Step takes one event, and returns what to do, in order. Unless another event comes
@@ -195,7 +196,7 @@ func (m *Machine) tunnelChanged(e machine.Tunnel) {
 	}
 	before := m.unserved
 	if gained >= paths.Something {
-		m.unserved.AtAll = 0
+		m.unserved.AtAll, m.newcomer = 0, false
 	}
 	if gained == paths.Served {
 		m.unserved.Poorly = 0
@@ -265,7 +266,7 @@ func (m *Machine) moveAt() time.Time {
 }
 
 func (m *Machine) beginMove() {
-	move := machine.Move{ID: m.move.Begin(m.step), Avoid: m.failuresIfMoved().Avoid(m.step.Date)}
+	move := machine.Move{ID: m.move.Begin(m.step), Avoid: m.failuresIfMoved().Avoid(m.step.Date), Strict: m.failures.MayBeStrict(m.newcomer, m.step.Date)}
 	if q := m.inquiry; q != nil {
 		move.Relay, move.Reason = q.word.Relay, q.verdict.Reason
 	}
