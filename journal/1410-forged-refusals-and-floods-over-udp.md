@@ -10,6 +10,15 @@
 
 **Cost.** A client's dial to a dead relay's port takes as long as to a silent one.
 
-**Open.** The floods.
+**The flood of flights.** A listener on loopback was sent 40 Mbit/s, from 1 and from 200 addresses, while 20 honest dials were made (one run each).
 
-**Test.** `TestAForgedRefusalFailsNoDialOverUDP`, with round trips of 0.2 and 2 s.
+| each flight of the flood | dials that failed, before | after |
+|---|---|---|
+| a whole one | 0 and 0; 1 and 7 were told of no room | 0 and 0; 6 and 3 were |
+| one datagram with one byte | 15 and 13 | 0 and 0 |
+
+A datagram of a hundred bytes bought a flow or a signed refusal. Now neither comes before 1,200 bytes have, which every QUIC handshake begins with. That holds at most 4,096 unfinished flights.
+
+**The flood of memory.** A listener that was short of it dropped handshakes and told nobody. It now reports that like any other refusal, so the portal does not vouch for the relay meanwhile. Neither flood was run again on a whole network.
+
+**Tests.** `TestAForgedRefusalFailsNoDialOverUDP`, with round trips of 0.2 and 2 s; `TestDatagramsTooSmallForAFlightOpenNoFlow`; `TestAShortageOfMemoryCountsAsARefusal`.

@@ -114,7 +114,7 @@ type ListenConfig struct {
 	Meter func(peer net.Addr) Pay
 
 	// Refused, if not nil, lets a listener that is short of processor time answer a flight with
-	// just [NoRoom], if that is cheaper than a stream. It is called each time, and must not wait.
+	// just [NoRoom], if that is cheaper than a stream. It is called each time, and before peers are dropped for lack of memory. It must not wait.
 	Refused func()
 }
 

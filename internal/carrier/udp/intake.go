@@ -40,6 +40,7 @@ func plainReader(socket net.PacketConn) reader {
 func (l *listener) readDatagrams(ctx context.Context) {
 	box := boxFrom(l.key.Secret, carrier.Dialing)
 	var gate gate
+	var porch porch
 	for buf := make([]byte, readSize); ctx.Err() == nil; {
 		n, from, source, err := l.read(buf)
 		if errors.Is(err, net.ErrClosed) {
@@ -52,14 +53,25 @@ func (l *listener) readDatagrams(ctx context.Context) {
 		if !ok {
 			continue
 		}
-		queue := l.arrivals
-		if d.open != nil && l.refused != nil && l.refuses(d, &gate) {
-			queue = l.refusals
+		a := &arrival{d, from, source, time.Now()}
+		if d.open == nil || l.flow(d.flow) != nil {
+			offer(l.arrivals, a)
+			continue
 		}
-		select {
-		case queue <- &arrival{d, from, source, time.Now()}:
-		default:
+		for _, a := range porch.pass(a, n) {
+			if a.at = time.Now(); l.refused != nil && l.refuses(a.datagram, &gate) {
+				offer(l.refusals, a)
+			} else {
+				offer(l.arrivals, a)
+			}
 		}
+	}
+}
+
+func offer(queue chan<- *arrival, a *arrival) {
+	select {
+	case queue <- a:
+	default:
 	}
 }
 

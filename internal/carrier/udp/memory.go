@@ -55,6 +55,9 @@ func (l *listener) freeMemory(ctx context.Context, target int64) {
 	l.intake.Lock()
 	defer l.intake.Unlock()
 	for choose := unverified; memoryInUse() > target && ctx.Err() == nil; choose = heavierHalf {
+		if l.refused != nil { // first, or those who are dropped or kept waiting would take it for a block
+			l.refused()
+		}
 		l.mu.Lock()
 		flows := slices.Collect(maps.Values(l.flows))
 		l.mu.Unlock()

@@ -97,3 +97,14 @@ func TestDownloadsThatFillAListenerDoNotKeepEveryoneOut(t *testing.T) {
 		})
 	}
 }
+
+func TestAShortageOfMemoryCountsAsARefusal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), memoryCheck/2)
+		defer cancel()
+		told := false
+		if (&listener{refused: func() { told = true }}).freeMemory(ctx, 0); !told {
+			t.Error("the portal would go on saying that nobody is turned away")
+		}
+	})
+}
