@@ -4,6 +4,13 @@
 
 **Cause.** A consent names no time.
 
-**Open.** No fix was tried. Dating it changes what the council verifies. Invented tags were not tested.
+**Open.** These were reasoned, and none was built.
+
+- A date will not do. A relay takes the time from its portal, which could so collect consents for any day to come.
+- A challenge would: the relay signs the random `Attachment` that the ledger has from its present portal. That needs no more state, and costs a round trip at each failover.
+- But a relay must give the old consent to an older portal, and the council must take it, or a failover during an upgrade would replace sound relays. A thief would claim to be such a portal. So this needs a protocol revision, and the old one's retirement.
+- A challenge in `Look` alone gains nothing while the thief can claim the relay from the council.
+
+An honest portal keeps a consent only in memory, so a thief has those of relays that attach after the theft, or were attached then. Invented tags were not tested.
 
 **Test.** `TestAnOldConsentHoldsUpNoVerdict`, which is marked.

@@ -4,6 +4,12 @@
 
 **Cause.** Siblings share a secret, and ignore timestamps.
 
-**Open.** No fix was tried. A relay learns the time there, so that needs another handshake. The cases at relays were not tested.
+**Open.** These were reasoned, and none was built.
+
+- A new relay knows neither the time nor any portal's key. So to a silent enroller with an empty disk, its flight and a replay of it are the same bytes.
+- Binding a flight to the address that was dialled would stop a sibling's answer. But a portal does not know every name and forwarded address by which links reach it, and older relays' flights must still be answered.
+- No design denies the censor what a replay gives it. It must be able to volunteer, so it can have any enroller answer a flight of its own. A replay gets less: the handshake's answer, which it cannot read.
+
+The cases at relays were not tested.
 
 **Test.** `TestASiblingsEnrollerAnswersNoRecordedFlight`, which is marked.

@@ -12,6 +12,7 @@ import (
 
 	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/carrier/tcp"
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/relay"
@@ -155,16 +156,15 @@ func TestAFlightDatedAheadIsAnsweredOnce(t *testing.T) {
 }
 
 // rebootBehind records a client's flight. Then, with no council, a portal and its relay boot with clocks that are equally behind, as on one machine.
-func rebootBehind(w *world, keepsDisk bool) (*testRelay, []byte) {
+func rebootBehind(w *world, disk func(horizon string)) (*testRelay, []byte) {
 	p, r := w.portals[0], w.newRelay(1)
-	if keepsDisk {
-		r.Dir = w.TempDir()
-	}
+	r.Dir = w.TempDir()
 	flight := w.recordClient(w.serve(r, 7))
 	w.stopCouncil()
 	r.reboot()
 	p.crash()
 	p.Dir = w.TempDir()
+	disk(filepath.Join(r.Dir, "data", "horizon"))
 	p.Host.NowFunc = func() time.Time { return time.Now().Add(-30 * time.Second) }
 	r.Host.NowFunc = p.Host.NowFunc
 	p.start()
@@ -175,7 +175,7 @@ func rebootBehind(w *world, keepsDisk bool) (*testRelay, []byte) {
 
 func TestFlightsAreAnsweredOnceWhenBothClocksAreBehind(t *testing.T) {
 	inWorldOf(t, 1, func(w *world) {
-		r, flight := rebootBehind(w, true)
+		r, flight := rebootBehind(w, func(string) {})
 		w.ignores(r.Contact.Addr.String(), "a flight of its last run", flight)
 		for _, m := range w.members {
 			m.start()
@@ -184,10 +184,15 @@ func TestFlightsAreAnsweredOnceWhenBothClocksAreBehind(t *testing.T) {
 	})
 }
 
-// With an empty disk, that looks to both like the first case of TestARelayBelievesAPortalsOwnClockOnlyIfItsOwnAgrees. That is bug 54.
-func TestWithBothClocksBehindAndNoDiskAFlightIsAnsweredOnlyOnceMore(t *testing.T) {
+// snapshot stands for one of the whole disk, which leaves no trace.
+func snapshot(horizon string) {
+	host.WriteStamped(horizon, []byte(time.Now().Add(-time.Hour).Format(time.RFC3339Nano)))
+}
+
+// With a snapshot, that looks to both like the first case of TestARelayBelievesAPortalsOwnClockOnlyIfItsOwnAgrees. That is bug 54.
+func TestWithBothClocksBehindAndASnapshotAFlightIsAnsweredOnlyOnceMore(t *testing.T) {
 	inWorldOf(t, 1, func(w *world) {
-		r, flight := rebootBehind(w, false)
+		r, flight := rebootBehind(w, snapshot)
 		conn, err := w.dial(w.Context(), clientIP, r.Contact.Addr.String())
 		if err != nil {
 			w.Fatal(err)
@@ -202,11 +207,22 @@ func TestWithBothClocksBehindAndNoDiskAFlightIsAnsweredOnlyOnceMore(t *testing.T
 	})
 }
 
-func TestARelayWithNoDiskAnswersNoFlightTwice(t *testing.T) {
+func TestARelayFromASnapshotAnswersNoFlightTwice(t *testing.T) {
 	tier.Slow(t)
 	knownbug.Open(t, 54, "a flight that the last process answered")
 	inWorldOf(t, 1, func(w *world) {
-		r, flight := rebootBehind(w, false)
+		r, flight := rebootBehind(w, snapshot)
 		w.ignores(r.Contact.Addr.String(), "a flight that the last process answered", flight)
+	})
+}
+
+func TestARelayWithNoDiskAnswersNoFlightTwice(t *testing.T) {
+	inWorldOf(t, 1, func(w *world) {
+		r, flight := rebootBehind(w, func(horizon string) { os.RemoveAll(filepath.Dir(horizon)) })
+		w.ignores(r.Contact.Addr.String(), "a flight that the last process answered", flight)
+		for _, m := range w.members {
+			m.start()
+		}
+		w.await("a client to get through", time.Minute, func() bool { return w.echo(r.Contact, 100) == nil })
 	})
 }

@@ -120,7 +120,7 @@ func (r *relay) answers() bool {
 }
 
 // noTime tells the volunteer why it does not.
-const noTime = "the portal cannot confirm the time, and its clock differs from this machine's or is before the relay's last run, so the relay cannot safely answer anyone yet; check this machine's date"
+const noTime = "the portal cannot confirm the time, so the relay cannot safely answer anyone until the network is back; unless the relay is new, or its data was lost or restored, check this machine's clock"
 
 // maxStatusLag is the longest round trip that excuses a late status. With uplink.MaxStatusDelay
 // it is under the 5 s of silence after which a relay whose uplink is open can be replaced.

@@ -118,7 +118,7 @@ var (
 func (in *instance) enrol(ctx context.Context) error {
 	application := in.application()
 	in.search.attaching = false
-	for retry, began := new(backoff), time.Now(); ctx.Err() == nil; {
+	for retry, began, answered := new(backoff), time.Now(), in.answers(); ctx.Err() == nil; {
 		var failures error
 		overdue := time.Since(began) > closedAfter || in.Carrier == kinds.Punched
 		askAll := overdue && (len(in.doors) == 1 || !in.answers()) || in.closedDoors >= len(in.doors)
@@ -131,6 +131,10 @@ func (in *instance) enrol(ctx context.Context) error {
 				in.greeter = enroller
 				break
 			}
+		}
+		if !answered && in.answers() { // It has only now been told the time, so its door has yet to be tried.
+			*retry, began, answered = backoff{}, time.Now(), true
+			continue
 		}
 		closed := errors.Is(failures, errUnreachable)
 		leavesDoor := closed && len(in.doors) > 1 && overdue && in.answers()

@@ -2,6 +2,8 @@ package relay
 
 import (
 	"context"
+	"crypto/sha256"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -17,17 +19,22 @@ const (
 
 func horizonFile(dir string) string { return filepath.Join(dir, "data", "horizon") }
 
-// unknownHorizon stands for one that could not be read. Only the council's time then opens the relay.
+// unknownHorizon stands for one that is missing, unreadable or a copy. Only the council's time then opens the relay.
 var unknownHorizon = time.Unix(1<<40, 0)
 
-// loadHorizon returns that of the last run in dir, or zero.
-func loadHorizon(dir string) (horizon time.Time) {
-	if dir != "" {
-		text, err := host.ReadIfWritten(horizonFile(dir))
-		if err != nil {
-			return unknownHorizon
-		}
-		horizon, _ = time.Parse(time.RFC3339Nano, string(text))
+// loadHorizon returns that of the last run in dir.
+func loadHorizon(dir string) time.Time {
+	if dir == "" {
+		return unknownHorizon
+	}
+	text, _ := os.ReadFile(horizonFile(dir))
+	// A copy keeps its stamp, and so does not parse. Earlier versions wrote none.
+	if host.Original(horizonFile(dir), text) {
+		text = text[:len(text)-sha256.Size]
+	}
+	horizon, err := time.Parse(time.RFC3339Nano, string(text))
+	if err != nil {
+		return unknownHorizon
 	}
 	return horizon
 }
@@ -44,7 +51,7 @@ func (r *relay) keepHorizon(ctx context.Context) {
 			return
 		}
 		path, horizon := horizonFile(r.Dir), r.clock.Now().Add(ahead)
-		err := r.saved.disk.Try(func() error { return host.WriteFile(path, []byte(horizon.UTC().Format(time.RFC3339Nano)), 0o600) })
+		err := r.saved.disk.Try(func() error { return host.WriteStamped(path, []byte(horizon.UTC().Format(time.RFC3339Nano))) })
 		clockSaved = r.saveClock()
 		if r.saved.disk.Note(path, err); err == nil {
 			saved = horizon

@@ -2,16 +2,27 @@ package relay
 
 import (
 	"os"
+	"slices"
 	"testing"
-	"time"
+
+	"example.com/hopscotch/internal/host"
 )
 
-func TestAHorizonThatCannotBeReadIsNotPast(t *testing.T) {
-	dir := t.TempDir()
-	if !loadHorizon(dir).IsZero() {
-		t.Error("a new relay has one")
-	}
-	if os.MkdirAll(horizonFile(dir), 0o700); !loadHorizon(dir).After(time.Now().AddDate(100, 0, 0)) {
-		t.Error("a slow clock would have the relay answer old flights again")
+func TestOnlyTheLastRunsOwnHorizonIsKnown(t *testing.T) {
+	text := []byte("2030-01-15T00:00:00Z")
+	for name, c := range map[string]struct {
+		write func(path string)
+		known bool
+	}{
+		"missing":    {func(string) {}, false},
+		"unreadable": {func(path string) { os.MkdirAll(path, 0o700) }, false},
+		"its own":    {func(path string) { host.WriteStamped(path, text) }, true},
+		"a copy":     {func(path string) { host.WriteFile(path, slices.Concat(text, make([]byte, 32)), 0o600) }, false},
+		"ec0de8b0's": {func(path string) { host.WriteFile(path, text, 0o600) }, true},
+	} {
+		dir := t.TempDir()
+		if c.write(horizonFile(dir)); loadHorizon(dir).Equal(unknownHorizon) == c.known {
+			t.Errorf("one that is %s reads as %v", name, loadHorizon(dir))
+		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/testbed"
 )
 
@@ -30,7 +31,8 @@ func TestRelaysSpreadFromTwoPortalsToMany(t *testing.T) {
 	if portals == 0 {
 		t.Skip("a measurement: set PORTALS, of which 100 take up to 15 minutes and 4 GiB")
 	}
-	testbed.Run(t, testbed.Plan{Portals: portals, Relays: portals * 3 / 2, People: 3, Log: slog.LevelWarn}, func(w *testbed.World) {
+	atTwo := func(i int, cfg *relay.Config) { cfg.Enroller = cfg.Link.Enrollers[i%2] }
+	testbed.Run(t, testbed.Plan{Portals: portals, Relay: atTwo, Relays: portals * 3 / 2, People: 3, Log: slog.LevelWarn}, func(w *testbed.World) {
 		broken := func() (times int) {
 			for _, p := range w.People {
 				times += p.Broken()
@@ -41,9 +43,6 @@ func TestRelaysSpreadFromTwoPortalsToMany(t *testing.T) {
 			_, most := spread(w.Relays)
 			return most
 		}
-		w.Portals[2:].Stop()
-		time.Sleep(2 * time.Minute)
-		w.Portals[2:].Start()
 		w.Await("one portal has a third of the relays", time.Minute, func() bool { return fullest() > len(w.Relays)/3 })
 		before, began := broken(), time.Now()
 		for fullest() > 3 {
