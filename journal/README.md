@@ -864,8 +864,11 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1322](1322-a-verdict-expires-behind-the-disk.md) a verdict expires behind the disk.
 - [1323](1323-abandoned-sessions.md) A full portal kept other relays' abandoned sessions.
 - [470](470-a-slow-client-does-less.md) A slow client shook hands with every gateway at once.
-- [1324](1324-a-lookup-begins-again.md) One slow replica makes a lookup take over 30 s.
-- [1325](1325-a-newcomer-restarts.md) A newcomer who restarts repeats the opening exchanges.
+- [465](465-deadlines-too-short-for-late-gateways.md) Short deadlines wasted most of a lookup on late gateways.
+- [431](431-a-lookup-gave-up-as-a-hold-ended.md) A lookup gave up just as its replicas' hold ended.
+- [411](411-the-wallet-keeps-the-directory.md) The first lookup after a launch needed four exchanges in a row.
+- [1324](1324-a-lookup-begins-again.md) One slow replica made a lookup take over 30 s.
+- [1325](1325-a-newcomer-restarts.md) A newcomer who restarted repeated the opening exchanges.
 - [1331](1331-a-member-that-had-moved-passed-for-removed.md) a member that had moved passed for removed.
 - [1332](1332-council-keys-outlived-its-network.md) council-keys outlived its network.
 - [1333](1333-links-had-fronts-that-were-dropped.md) links had fronts that were dropped.

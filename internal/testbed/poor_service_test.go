@@ -58,7 +58,6 @@ func TestARouterThatKeepsChangingItsPortStallsNobodyForLong(t *testing.T) {
 func TestOneDelayDoesNotMakeALookupBeginAgain(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
-	knownbug.Racy(t, 1324, "the lookup took")
 	testbed.Run(t, testbed.Plan{Relays: 6}, func(w *testbed.World) {
 		p := w.People[0]
 		w.Members.PowerOff()
@@ -83,7 +82,6 @@ func TestOneDelayDoesNotMakeALookupBeginAgain(t *testing.T) {
 func TestANewcomerOnAVerySlowLineLosesLittleByRestarting(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
-	knownbug.Racy(t, 1325, "it waited")
 	testbed.Run(t, testbed.Plan{Nodes: 1}, func(w *testbed.World) {
 		join := func(restartAfter time.Duration) time.Duration {
 			p := w.Newcomer()

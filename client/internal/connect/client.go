@@ -24,6 +24,7 @@ import (
 	"example.com/hopscotch/internal/gatewaydns"
 	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/ladder"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/tunnel"
@@ -91,7 +92,8 @@ type Client struct {
 	saveFailed chan struct{} // wakes keepSaving
 	changed    host.Notifier // after each update
 	relayPort  atomic.Pointer[relayPort]
-	lastView   atomic.Pointer[machine.View] // for those that cannot take the lock
+	savedShard atomic.Pointer[keyspace.Shard] // see noteLookup
+	lastView   atomic.Pointer[machine.View]   // for those that cannot take the lock
 
 	mu        sync.Mutex
 	servers   *discover.Client // nil until the network is known, and then never replaced
@@ -167,6 +169,7 @@ func New(cfg Config) (*Client, error) {
 	if network != nil {
 		network.AddFronts(w.Fronts...)
 		c.servers = discover.New(c.discovery(network))
+		c.servers.Recall(w.Header, w.Shard)
 	}
 	c.status = c.currentStatus()
 	return c, nil

@@ -17,8 +17,11 @@ import (
 // checkInEvery is how often, in epochs, a client tells the council that its identity is still in use.
 const checkInEvery = 28
 
-// maxPutOff outlasts the hold of replicas that have restarted, and the seconds that they may take to find each other first.
-const maxPutOff = message.StoreEvery + 8*time.Second
+// maxPutOff outlasts the holds of replicas that have restarted twice, and the seconds that they may take to find each other first.
+const maxPutOff = 2*message.StoreEvery + 10*time.Second
+
+// maxHolds ends the wait for replicas that keep saying that their hold is nearly over.
+const maxHolds = 5 * time.Minute
 
 // afterHold allows for a relay's write and a lookup's next try, once a hold is over.
 const afterHold = 4 * time.Second
@@ -58,6 +61,9 @@ func (c *Client) lookup(ctx context.Context, id *wallet.Identity, early func([]r
 }
 
 func (c *Client) noteLookup(id *wallet.Identity, r discover.Result, err error, start time.Time) {
+	if r.Shard != nil && c.savedShard.Swap(r.Shard) != r.Shard {
+		c.wg.Go(c.save) // Leases have been judged, so this is not waited for.
+	}
 	if c.cfg.OnLookup != nil {
 		c.cfg.OnLookup(id, r, err, time.Since(start))
 	}
@@ -99,7 +105,7 @@ func (c *Client) findChecked(ctx context.Context, id *wallet.Identity) (discover
 	w.askGateways()
 	askPortals(nil)
 
-	until := time.Now().Add(maxPutOff)
+	until, atLast, repeated := time.Now().Add(maxPutOff), time.Now().Add(maxHolds), false
 	asked := 0 // how many witnesses the last pass came after
 	r, err := c.servers.Scout(w.untimed, id, askPortals)
 	if w.council.Load() { // That pass began too soon to count, and may have been cut short.
@@ -107,11 +113,16 @@ func (c *Client) findChecked(ctx context.Context, id *wallet.Identity) (discover
 	}
 	for ctx.Err() == nil {
 		w.askThrough(r.Candidates, r.Unsure)
+		retry, hinted := errors.AsType[*discover.RetryError](err)
 		if r.PutOff { // It waits for the end of the replicas' hold, since the caller's next lookup would have to ask the time again.
-			retry, ok := errors.AsType[*discover.RetryError](err)
-			if !ok || time.Until(until) < retry.After || outlasts(r, until) || !host.Sleep(ctx, retry.After) {
+			if r.Ending > 0 { // That would now take longer than the hold.
+				until = machine.Earliest(machine.Latest(until, r.Judged.Add(r.Ending+afterHold)), atLast)
+			}
+			if !hinted || time.Until(until) < retry.After || outlasts(r, until) || !host.Sleep(ctx, retry.After) {
 				return r, err
 			}
+		} else if hinted && retry.Cause == discover.NoQuorum && !repeated { // For the same reason, late replicas get one more pass.
+			repeated = true
 		} else if asked == w.asked || !r.Unsure && len(r.Relays) == 0 {
 			// A council that is only late can still settle a doubt.
 			if r, err = w.judge(r, err); !r.Unsure || w.council.Load() || !w.poll(ctx, discover.MaxLate) {
@@ -125,7 +136,7 @@ func (c *Client) findChecked(ctx context.Context, id *wallet.Identity) (discover
 			pass = c.servers.LookupTimed
 		}
 		next, nextErr := pass(ctx, id, askPortals)
-		if r.PutOff && ctx.Err() != nil { // The caller is still told when to come back.
+		if (r.PutOff || repeated && hinted) && ctx.Err() != nil { // The caller is still told when to come back.
 			return r, err
 		}
 		r, err = next, nextErr

@@ -17,7 +17,6 @@ import (
 	"example.com/hopscotch/client/internal/discover"
 	"example.com/hopscotch/client/internal/wallet"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/record/recordtest"
@@ -358,15 +357,45 @@ func TestALookupIsInTimeAfterTwoUnsaidHoldsOnASlowLine(t *testing.T) {
 	slowLineAndTwoHolds(t, false, 20*time.Second)
 }
 
-// The second hold ends just after the first lookup has given up.
+// The second hold ends just after a lookup that waits for one would have given up.
 func TestALookupIsInTimeWheneverAnUnsaidHoldEnds(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
-	knownbug.Open(t, 431, "from the last restart")
 	slowLineAndTwoHolds(t, false, 12*time.Second)
 }
 
+// They restart again and again, and two replies in three understate the hold.
+func TestALookupIsInTimeAfterAnyNumberOfHolds(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	for last := 25 * time.Second; last < 45*time.Second; last += 3 * time.Second {
+		replies := 0
+		slowLineAndHolds(t, last, func(since time.Duration) time.Duration {
+			if replies++; replies%3 > 0 {
+				return 0
+			} else if since < last {
+				return 22*time.Second - since%(15*time.Second)
+			}
+			return last + 22*time.Second - since
+		})
+	}
+}
+
 func slowLineAndTwoHolds(t *testing.T, said bool, again time.Duration) {
+	if !said {
+		slowLineAndHolds(t, again, nil)
+		return
+	}
+	slowLineAndHolds(t, again, func(since time.Duration) time.Duration {
+		if since < again {
+			return 22*time.Second - since
+		}
+		return again + 22*time.Second - since
+	})
+}
+
+// slowLineAndHolds has the replicas restart for the last time after again. Say, if not nil, gives what they say is left of their hold.
+func slowLineAndHolds(t *testing.T, again time.Duration, say func(since time.Duration) time.Duration) {
 	fakeclock.Run(t, func(t *testing.T) {
 		w := newWorld(t)
 		d := w.knowingTheTime(0)
@@ -374,13 +403,8 @@ func slowLineAndTwoHolds(t *testing.T, said bool, again time.Duration) {
 			w.roundTrip, w.blocked[w.relays[1][0].Contact.Addr.String()] = time.Second, true
 			w.silenceCouncil()
 			w.hold(again+22*time.Second, true)
-			if first := time.Now(); said {
-				w.sayHold(func() time.Duration {
-					if time.Since(first) < again {
-						return 22*time.Second - time.Since(first)
-					}
-					return again + 22*time.Second - time.Since(first)
-				})
+			if first := time.Now(); say != nil {
+				w.sayHold(func() time.Duration { return say(time.Since(first)) })
 			}
 			var busy time.Time // Replies take turns.
 			w.gateway = func(_ int, reply []byte) []byte {
@@ -390,7 +414,7 @@ func slowLineAndTwoHolds(t *testing.T, said bool, again time.Duration) {
 			}
 		})
 		start := time.Now()
-		for found := false; !found && time.Since(start) < time.Minute; time.Sleep(time.Second) {
+		for found := false; !found && time.Since(start) < again+time.Minute; time.Sleep(time.Second) {
 			c := w.open(d, 0)
 			found = len(w.lookup(c).Relays) > 0
 			c.Close()

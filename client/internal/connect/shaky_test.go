@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/client/internal/connect"
+	"example.com/hopscotch/client/internal/wallet"
 	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/testbed/fakeclock"
 )
@@ -42,15 +43,28 @@ func TestALookupIsInTimeWhenTheLineSuddenlySlows(t *testing.T) {
 	})
 }
 
-// The last run had the epoch's header and the shard, but the wallet keeps neither. So two more exchanges come before the replicas'.
+// The last run had the epoch's header and the shard. If the wallet kept neither, two more exchanges would come before the replicas'.
 func TestAFirstLookupIsInTimeOnAVeryBadLine(t *testing.T) {
-	knownbug.Open(t, 411, "the lookup took")
 	fakeclock.Run(t, func(t *testing.T) {
 		w := newWorld(t)
 		d := w.knowingTheTime(0)
 		last := w.open(d, 0)
 		w.timeLookup(last)
 		last.Close()
+		w.worsenLine(7*time.Second, 5*time.Second)
+		if took := w.timeLookup(w.open(d, 0)); took > 30*time.Second {
+			t.Errorf("the lookup took %v", took)
+		}
+	})
+}
+
+// The last run was in another epoch, so the header and the shard must be fetched, one after the other.
+func TestAnEpochsFirstLookupIsInTimeOnAVeryBadLine(t *testing.T) {
+	knownbug.Open(t, 411, "the lookup took")
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t)
+		d := w.knowingTheTime(0)
+		d.edit(t, func(saved *wallet.Wallet) { saved.Header, saved.Shard = nil, nil })
 		w.worsenLine(7*time.Second, 5*time.Second)
 		if took := w.timeLookup(w.open(d, 0)); took > 30*time.Second {
 			t.Errorf("the lookup took %v", took)

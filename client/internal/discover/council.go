@@ -68,6 +68,7 @@ func (c *Client) askCouncil(ctx context.Context, roster *record.Roster, q counci
 		if number == 0 {
 			r.want = max(r.want, q.atFirst)
 		}
+		r.mayBeSilent = number > 0 // They were before.
 		err := c.sendRound(ctx, r, func(i int, reply message.Reply, time timebound.Sample) {
 			m := asked[i]
 			if q.fixedEpoch && reply.Status == message.WrongEpoch {
@@ -143,10 +144,13 @@ func (c *Client) noteRosterVersions(versions []uint32, honest int) {
 }
 
 // askTime asks the council the time, and reports whether that set the clock.
-func (c *Client) askTime(ctx context.Context) bool {
+func (c *Client) askTime(ctx context.Context) bool { return c.askTimeWithin(ctx, time.Second) }
+
+// askTimeWithin is askTime, for which each gateway waits so long for the members.
+func (c *Client) askTimeWithin(ctx context.Context, most time.Duration) bool {
 	roster := c.network.Roster()
 	err := c.askCouncil(ctx, roster, councilQuery{
-		timing:  timing{usual: 200 * time.Millisecond, most: time.Second},
+		timing:  timing{usual: 200 * time.Millisecond, most: most},
 		request: func() message.Request { return &message.Ping{} },
 		take:    func(record.Member, message.Reply) bool { return true },
 		missing: func(_ int, timed bool) int {
@@ -162,7 +166,14 @@ func (c *Client) askTime(ctx context.Context) bool {
 // Challenge returns the header whose beacon a new puzzle should be bound to.
 func (c *Client) Challenge(ctx context.Context) (*keyspace.Epoch, error) {
 	if !c.clock.IsSet() || c.network.TooOld() { // The replies also name the newest roster, which may admit this program again.
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		await := func() {}
+		if !c.gateways.report.Load().time.IsZero() {
+			await = c.guessHeader(ctx, c.reportedEpoch())
+		}
 		c.askTime(ctx) // If this fails, a wrong clock wastes one puzzle, whose refusal then sets it.
+		await()
 	}
 	c.rejoin(ctx)
 	c.updateRosters(ctx) // A puzzle is valid only in the era of its roster.

@@ -81,8 +81,9 @@ type Client struct {
 
 	opened atomic.Pointer[[]record.Relay] // the last that were unsealed
 
-	headers [2]atomic.Pointer[keyspace.Epoch] // the last fetched for an even epoch, and for an odd one
-	shard   atomic.Pointer[keyspace.Shard]    // the last fetched
+	headers  [2]atomic.Pointer[keyspace.Epoch] // the last fetched for an even epoch, and for an odd one
+	shard    atomic.Pointer[keyspace.Shard]    // the last fetched
+	recalled atomic.Pointer[keyspace.Epoch]    // the one that came from the disk
 
 	mu           sync.Mutex
 	newestRoster uint32 // the highest version that an honest member is known to have
@@ -160,6 +161,20 @@ func (c *Client) Header(ctx context.Context, number uint32) (*keyspace.Epoch, er
 	params := c.network.Params()
 	c.gateways.notePassed(params.Start(number - min(number, params.Ahead))) // It was signed no earlier.
 	return epoch, nil
+}
+
+// guessHeader begins to fetch a header. It returns a function that waits for that, unless the council's replies have since shown it to be another epoch.
+func (c *Client) guessHeader(ctx context.Context, number uint32) (await func()) {
+	fetched := make(chan struct{})
+	fetching := c.gateways.start(func() {
+		defer close(fetched)
+		c.Header(ctx, number)
+	})
+	return func() {
+		if fetching && c.Epoch() == number {
+			<-fetched
+		}
+	}
 }
 
 // Shard returns the verified shard that holds a home's region in an epoch.

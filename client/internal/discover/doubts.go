@@ -49,7 +49,7 @@ func (c *Client) AskUsualTime(ctx context.Context, late, turnOver func()) (told 
 			turnOver()
 		}
 	})
-	return c.askTime(ctx), nil
+	return c.askTimeWithin(ctx, MaxLate), nil
 }
 
 // PollTime asks the council through every gateway, since any may be the only honest one. It reports whether

@@ -61,7 +61,7 @@ func TestOneBusyServerEndsNoQuery(t *testing.T) {
 		outcomes[0] = message.Outcome{Delivery: message.Busy, RetryAfter: time.Second}
 	}
 	members := w.Roster().Members
-	r := &round{number: 1, request: &message.Ping{}, want: 1, servers: []record.Peer{members[0].Peer, members[1].Peer}}
+	r := &round{number: 1, mayBeSilent: true, request: &message.Ping{}, want: 1, servers: []record.Peer{members[0].Peer, members[1].Peer}}
 	if err := w.client.sendRound(t.Context(), r, nil); err != nil || !r.delivered {
 		t.Errorf("got %v", err)
 	}

@@ -75,19 +75,16 @@ func (c *Client) RequestHome(ctx context.Context, req HomeRequest) (Answer, erro
 // verifier returns a function that verifies a home's registrations. That takes the
 // epoch's header, so if any are expected it begins to fetch that at once.
 func (c *Client) verifier(ctx context.Context, expected bool) func(*wallet.Identity, [][]byte) Shown {
-	guessedEpoch, headerFetched := c.Epoch(), make(chan struct{})
-	fetching := expected && c.gateways.start(func() {
-		defer close(headerFetched)
-		c.Header(ctx, guessedEpoch)
-	})
+	awaitHeader := func() {}
+	if expected {
+		awaitHeader = c.guessHeader(ctx, c.Epoch())
+	}
 	return func(id *wallet.Identity, records [][]byte) Shown {
 		s := Shown{Records: records}
 		if len(records) == 0 {
 			return s
 		}
-		if fetching && c.Epoch() == guessedEpoch { // The council's replies may have corrected the clock.
-			<-headerFetched
-		}
+		awaitHeader()
 		if s.Epoch, _ = c.Header(ctx, c.Epoch()); s.Epoch == nil {
 			return s
 		}

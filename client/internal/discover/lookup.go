@@ -32,7 +32,9 @@ const MaxLate = 5 * time.Second
 // nextRound returns a round of a lookup, and which of the shard's replicas it asks. So many have replied already.
 //
 // Short rounds are wasted if the gateway is so far away that the replicas may be as far from it, or if they
-// have just been. The first round is then like the last: it asks them all, and waits for a majority.
+// have just been. The first round then asks them all. That and any later round that lacks a majority waits for one.
+//
+// A short round that brings nothing is not sent to other gateways, which would have no longer. The next round is.
 func (c *Client) nextRound(l *epochLookup, number, replied int) (*round, []int) {
 	asks, want := l.tally.Next()
 	r := &round{number: number, want: want, timing: lookupTimings[number]}
@@ -40,9 +42,13 @@ func (c *Client) nextRound(l *epochLookup, number, replied int) (*round, []int) 
 	if far {
 		asks, _ = l.tally.Next()
 	}
-	if lacking := l.Shard.Majority() - replied; lacking > 0 && (far || number == maxRounds-1) {
-		last := lookupTimings[maxRounds-1]
-		r.want, r.linger, r.timing = lacking, r.timing.most, timing{usual: last.usual, most: MaxLate}
+	r.mayBeSilent = true
+	if lacking := l.Shard.Majority() - replied; lacking > 0 && (far || number > 0) {
+		if number != 1 {
+			r.linger = r.timing.most
+		}
+		r.want, r.timing = lacking, timing{usual: lookupTimings[maxRounds-1].usual, most: MaxLate}
+		r.mayBeSilent = replied > 0
 	}
 	r.timing.brief = true
 	for _, i := range asks {
@@ -72,7 +78,8 @@ type Result struct {
 	PutOff     bool // or once the replicas that said Retry are ready
 	Bytes      int  // sent to and received from gateways, for the replicas
 	// Hold is how long, as of Judged, the replicas that put it off say that may be. It is zero if they do not say.
-	Hold time.Duration
+	// For Ending, see [lookup.Result].
+	Hold, Ending time.Duration
 	// Judged is when the leases were last judged, by time.Now. Nothing is waited for after that.
 	Judged time.Time
 }
@@ -207,6 +214,14 @@ func (c *Client) reportedEpoch() uint32 {
 }
 
 func (c *Client) lookupIn(ctx context.Context, epoch uint32, id *wallet.Identity, early func([]record.Relay), b basis) *epochLookup {
+	l := c.askReplicas(ctx, epoch, id, early, b)
+	if c.distrustRecalled(l) {
+		l = c.askReplicas(ctx, epoch, id, early, b)
+	}
+	return l
+}
+
+func (c *Client) askReplicas(ctx context.Context, epoch uint32, id *wallet.Identity, early func([]record.Relay), b basis) *epochLookup {
 	l := &epochLookup{id: id, basis: b}
 	if l.Shard, l.err = c.Shard(ctx, epoch, id.Home.Secret); l.err != nil {
 		l.Unsure = !c.clock.IsSet()
@@ -215,7 +230,7 @@ func (c *Client) lookupIn(ctx context.Context, epoch uint32, id *wallet.Identity
 	replicas := l.Shard.Replicas()
 	request := &message.Lookup{Epoch: epoch, RegionSecret: l.Shard.Epoch().RegionSecret(id.Home.Secret)}
 	l.tally = lookup.New(c.network, l.Shard, request.RegionSecret, rand.Perm(len(replicas)))
-	for number, replied := 0, 0; number < maxRounds && !l.done() && l.err == nil; number++ {
+	for number, replied, silent := 0, 0, false; number < maxRounds && !l.done() && !silent; number++ {
 		r, asks := c.nextRound(l, number, replied)
 		if len(asks) == 0 {
 			break
@@ -232,6 +247,7 @@ func (c *Client) lookupIn(ctx context.Context, epoch uint32, id *wallet.Identity
 		if !r.delivered {
 			l.err = err
 		}
+		silent = err != nil // Each gateway has waited for as long as any will.
 		l.Bytes, l.gatewayTimes = l.Bytes+r.bytes, append(l.gatewayTimes, r.gatewayTimes...)
 		l.evaluate(c)
 		if early != nil && len(l.Candidates) > 0 {
@@ -267,7 +283,7 @@ func (l *epochLookup) evaluate(c *Client) {
 		l.Candidates = c.unseal(l.id, l.state.Candidates)
 	}
 	l.Majority, l.Unsure, l.Relays = l.state.Majority && !l.disputed, l.state.Unsure || l.disputed, nil
-	if l.PutOff, l.Hold = l.state.PutOff, l.state.Hold; l.Majority { // Fewer replicas may all have missed a withdrawal.
+	if l.PutOff, l.Hold, l.Ending = l.state.PutOff, l.state.Hold, l.state.Ending; l.Majority { // Fewer replicas may all have missed a withdrawal.
 		l.Relays = l.Candidates
 	}
 }

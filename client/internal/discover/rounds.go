@@ -31,7 +31,7 @@ type round struct {
 	want    int           // how many replies the gateway should wait for
 	linger  time.Duration // and how long for more after those, if not as usual
 	timing  timing
-	// mayBeSilent says that the servers' silence is not to be held against the gateway, even in the first round.
+	// mayBeSilent says that the servers' silence is not to be held against the gateway.
 	mayBeSilent bool
 
 	// Its outcome.
@@ -41,7 +41,7 @@ type round struct {
 	gatewayTimes []timebound.Sample // of the gateways that returned a genuine reply
 }
 
-// sendRound tries gateways until one returns a genuine reply or, after the first round,
+// sendRound tries gateways until one returns a genuine reply or, if the servers may be silent,
 // until one says that it delivered the batch. It calls take for each genuine reply, with
 // the index of its server and that server's time.
 func (c *Client) sendRound(ctx context.Context, r *round, take func(int, message.Reply, timebound.Sample)) error {
@@ -81,8 +81,7 @@ func (c *Client) sendRound(ctx context.Context, r *round, take func(int, message
 		}
 		// Any server can say at once that it is busy, so it takes most of them to end the query.
 		r.delivered = r.delivered || 2*busy <= len(r.servers)
-		// Later rounds ask servers that were silent before, so silence is not held against the gateway.
-		if genuine || (r.number > 0 || r.mayBeSilent) && r.delivered {
+		if genuine || r.mayBeSilent && r.delivered {
 			return nil
 		}
 		return failure

@@ -12,6 +12,7 @@ import (
 
 	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/ladder"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/pass"
@@ -33,6 +34,9 @@ type Wallet struct {
 	Gateways []string // URLs of the few that it sticks to, the preferred one first
 	Fronts   []record.Fronts
 	Ways     []record.Hash // to gateways, that have worked
+	// These are of the epoch's directory, as last fetched. They are verified again before they are used.
+	Header *keyspace.Header
+	Shard  *keyspace.Proof
 
 	Identity *Identity
 	Spares   []Spare
@@ -256,6 +260,10 @@ func (w *Wallet) Code(c *wire.Codec) {
 		wire.List(c, &w.Fronts, record.MaxGateways)
 		wire.List(c, &w.Ways, gatewayhttp.MaxWorked)
 		c.Bool(&w.Frozen)
+	}
+	if !c.Before(2) && c.More() {
+		wire.Option(c, &w.Header)
+		wire.Option(c, &w.Shard)
 	}
 }
 

@@ -122,6 +122,8 @@ type Result struct {
 	PutOff bool
 	// Hold is then how long those say it may be until enough of them are ready, or zero. It is unverified.
 	Hold time.Duration
+	// Ending is the longest hold that any of them says is in its second half, or zero. No liar can shorten it.
+	Ending time.Duration
 	// RetryAfter is how long to wait before another lookup, if one is needed.
 	RetryAfter time.Duration
 
@@ -179,6 +181,11 @@ func (t *Tally) Result(now time.Time, span timebound.Span) Result {
 	result.PutOff = counted < majority && len(hints) > 0 && counted+len(hints) >= majority
 	if slices.Sort(holds); result.PutOff { // The soonest count, so a replica that is not needed cannot prolong it.
 		result.Hold = holds[max(majority-counted, 1)-1]
+		for _, r := range t.replicas {
+			if r.hint > 0 && r.hold > 0 && r.hold-now.Sub(r.sample.Received) <= message.StoreEvery/2 {
+				result.Ending = max(result.Ending, r.hold)
+			}
+		}
 	}
 	contradicted := reported.Known() && !reported.Meets(span, params.Slack())
 	vague := !span.Known() || span.Latest.Sub(span.Earliest) > params.Slack()
