@@ -5,9 +5,10 @@
 **Cause.** A client pays only while its line is steady: no ping may be over two round trips and 600 ms late. A lost query is repeated after a second, so on a line of 100 ms it makes a ping 1.1 s late, and the evidence begins again.
 By reading the code, each loss also halves the rate, as far as three queries a second, and pings then queue behind questions. Such a person has no lifeline, so they wait, at most until doubt ends after 5 minutes.
 
-Nothing was built.
+**Fix.** A query that is 300 ms overdue is sent once more, while the first stays open. A loss then costs no more time than one of TCP's, which the client's rule allows for. The rate is halved only if both are lost, as they are at a resolver's limit. Copies count towards the rate.
 
-| option | what it needs first |
-|---|---|
-| Repeat a query after about a round trip, and let pings go ahead of the rest | A resolver's limit on rate looks like loss, and early repeats would feed it |
-| Allow pings by DNS more lateness | An outage of a second would then hide among them. The simulation must show how many would pay by mistake |
+**Rejected.** Allowing pings by DNS more lateness: an outage of a second would hide among them, and cost a voucher.
+
+**Cost.** Through a resolver that answers nothing, each try is two queries.
+
+**Tests.** `TestALostQueryDoesNotMakeALineSeemUnsteady`, and `TestAuditOverDNS`, which now demands the minute of its lossy line too.

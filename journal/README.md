@@ -867,6 +867,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [465](465-deadlines-too-short-for-late-gateways.md) Short deadlines wasted most of a lookup on late gateways.
 - [431](431-a-lookup-gave-up-as-a-hold-ended.md) A lookup gave up just as its replicas' hold ended.
 - [411](411-the-wallet-keeps-the-directory.md) The first lookup after a launch needed four exchanges in a row.
+- [1246](1246-one-address-spent-anothers-credit.md) The name server sent an unproved address more than came from it.
+- [1463](1463-a-resolver-with-many-addresses-and-no-tcp.md) DNS did not work through a resolver with many addresses and no TCP.
 - [1324](1324-a-lookup-begins-again.md) One slow replica made a lookup take over 30 s.
 - [1325](1325-a-newcomer-restarts.md) A newcomer who restarted repeated the opening exchanges.
 - [1331](1331-a-member-that-had-moved-passed-for-removed.md) a member that had moved passed for removed.

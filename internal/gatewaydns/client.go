@@ -26,6 +26,8 @@ const (
 	window = 6
 	// A query is sent at most tries times. Each is given firstTimeout more than the last.
 	tries, firstTimeout = 4, time.Second
+	// copyAfter is by how much a query is overdue when its copy is sent. A gateway holds one for less.
+	copyAfter = 300 * time.Millisecond
 	// pollEvery is the least time between questions for a reply that is not ready.
 	pollEvery = 250 * time.Millisecond
 )
@@ -43,14 +45,15 @@ type Channel struct {
 	network record.Hash
 	pace    *rate.Limiter
 
-	mu      sync.Mutex
-	slowed  time.Time
-	cookies map[string]Cookie // by zone
+	mu        sync.Mutex
+	slowed    time.Time
+	roundTrip time.Duration
+	cookies   map[string]Cookie // by zone
 }
 
 // NewChannel returns a Channel to a network's gateways. Lookup is like net.Resolver.LookupTXT.
 func NewChannel(network record.Hash, lookup func(context.Context, string) ([]string, error)) *Channel {
-	return &Channel{lookup: lookup, network: network, pace: rate.NewLimiter(firstRate, 2), cookies: map[string]Cookie{}}
+	return &Channel{lookup: lookup, network: network, pace: rate.NewLimiter(firstRate, 2), roundTrip: firstTimeout, cookies: map[string]Cookie{}}
 }
 
 // Post sends an encoded request, and returns the encoded reply. Work is the longest that the gateway should take over it.
@@ -127,20 +130,24 @@ func (e exchange) askAll(ctx context.Context, count int, query func(int) Query) 
 
 // ask repeats a query until it is answered. Until the gateway has given a cookie it shows a wrong one, which
 // sends the resolver to TCP. Every second try asks for a new one, in case the resolver cannot go there.
+// If even that one fails, the resolver seems to have many addresses too, and the query is sent OnCredit.
 func (e exchange) ask(ctx context.Context, q Query) (Answer, error) {
 	for try := range time.Duration(tries) {
-		if q.Cookie = (Cookie{}); try%2 == 0 {
-			e.mu.Lock()
-			q.Cookie = cmp.Or(e.cookies[e.zone], Cookie{1})
-			e.mu.Unlock()
+		e.mu.Lock()
+		q.Cookie = cmp.Or(e.cookies[e.zone], Cookie{1})
+		e.mu.Unlock()
+		if try == 1 || try%2 == 1 && q.Cookie != OnCredit {
+			q.Cookie = Cookie{}
 		}
 		a, err := e.askInTurn(ctx, q, (try+1)*firstTimeout)
 		if err == nil && a.State == Unproved {
 			copy(q.Cookie[:], a.Piece)
+			if a, err = e.askInTurn(ctx, q, (try+1)*firstTimeout); err == errUnanswered {
+				q.Cookie = OnCredit
+			}
 			e.mu.Lock()
 			e.cookies[e.zone] = q.Cookie
 			e.mu.Unlock()
-			a, err = e.askInTurn(ctx, q, (try+1)*firstTimeout)
 		}
 		if a.State == Dropped {
 			return a, ErrDropped
@@ -151,32 +158,60 @@ func (e exchange) ask(ctx context.Context, q Query) (Answer, error) {
 	return Answer{}, errUnanswered
 }
 
-// askInTurn keeps to the rate.
+// askInTurn keeps to the rate. It sends one copy of a query that is overdue, so that
+// a lost one costs no more time than a lost packet of TCP, by which clients judge their line.
 func (e exchange) askInTurn(ctx context.Context, q Query, timeout time.Duration) (Answer, error) {
 	if err := e.pace.Wait(ctx); err != nil {
 		return Answer{}, err
 	}
-	q.Exchange, q.Nonce = e.id, uint16(rand.Uint32())
-	sent := time.Now()
-	a, ok := e.askOnce(ctx, q, timeout)
+	either, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	sent, answers := time.Now(), make(chan Answer, 2)
+	send := func(q Query) {
+		began := time.Now()
+		q.Exchange, q.Nonce = e.id, uint16(rand.Uint32())
+		if a, ok := e.askOnce(either, q); ok {
+			e.noteRoundTrip(time.Since(began))
+			answers <- a
+		}
+	}
+	go send(q)
+	go func() {
+		if host.Sleep(either, e.overdue()) {
+			e.pace.Reserve() // The next query waits for it.
+			send(q)
+		}
+	}()
+	select {
+	case a := <-answers:
+		e.adapt(sent, true)
+		return a, nil
+	case <-either.Done(): // A failure takes the whole timeout, since a resolver may refuse at once what is over its limit.
+	}
 	if ctx.Err() != nil {
 		return Answer{}, ctx.Err()
 	}
-	if e.adapt(sent, ok); !ok {
-		return a, errUnanswered
-	}
-	return a, nil
+	e.adapt(sent, false)
+	return Answer{}, errUnanswered
 }
 
-// askOnce takes the whole timeout to fail, since a resolver may refuse at once what is over its limit.
-func (e exchange) askOnce(ctx context.Context, q Query, timeout time.Duration) (a Answer, ok bool) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	if texts, _ := e.lookup(ctx, q.Name(e.zone)); len(texts) == 1 && wire.Unmarshal([]byte(texts[0]), &a) == nil {
-		return a, true
-	}
-	<-ctx.Done()
-	return Answer{}, false
+func (e exchange) askOnce(ctx context.Context, q Query) (a Answer, ok bool) {
+	texts, _ := e.lookup(ctx, q.Name(e.zone))
+	ok = len(texts) == 1 && wire.Unmarshal([]byte(texts[0]), &a) == nil
+	return a, ok
+}
+
+// noteRoundTrip lowers the estimate at once, and raises it slowly, since a gateway holds some answers back.
+func (c *Channel) noteRoundTrip(took time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.roundTrip = min(took, c.roundTrip+(took-c.roundTrip)/8)
+}
+
+func (c *Channel) overdue() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.roundTrip + copyAfter
 }
 
 // adapt changes the rate after a query. Of those that are lost together, only one counts.

@@ -32,6 +32,10 @@ var letters = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPadding
 // A Cookie is what a gateway has sent to one address. A query that brings it back from there is not forged.
 type Cookie [5]byte
 
+// OnCredit is shown in place of a cookie through a resolver that can bring none back. Such a
+// query is taken, but is answered only once as many bytes have come from its source as the answer has.
+var OnCredit = Cookie{2}
+
 // A Query gives a part of a request, or none, and asks for a piece of its reply.
 type Query struct {
 	Cookie       Cookie // zero to ask for one

@@ -143,6 +143,8 @@ func (s *server) respond(ctx context.Context, query []byte, from net.Addr) []byt
 		}
 	case proved:
 		m.Answers = text(question.Name, s.answer(ctx, quota.ByAddress(source), q))
+	case q.Cookie == gatewaydns.OnCredit: // Its source may be forged, so all such have one share between them.
+		m.Answers = text(question.Name, s.answer(ctx, quota.Owner{"unproved"}, q))
 	case q.Cookie == gatewaydns.Cookie{}:
 		cookie := s.sources.cookie(source, time.Now())
 		m.Answers = text(question.Name, gatewaydns.Answer{State: gatewaydns.Unproved, Piece: cookie[:]})

@@ -20,7 +20,6 @@ import (
 
 	"example.com/hopscotch/internal/gatewaydns"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/testbed/tier"
@@ -182,7 +181,6 @@ func TestAClientGetsANewCookieOnceItsOwnHasExpired(t *testing.T) {
 
 // A client pays to leave a blocked relay only while its pings are steady: none may be later than a lost packet of TCP would make it.
 func TestALostQueryDoesNotMakeALineSeemUnsteady(t *testing.T) {
-	knownbug.Open(t, 443, "one lost query delayed a ping")
 	synctest.Test(t, func(t *testing.T) {
 		const rtt = 100 * time.Millisecond
 		var lose atomic.Bool

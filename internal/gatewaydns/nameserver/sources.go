@@ -17,7 +17,7 @@ const (
 	// A cookie is taken in the period in which it was made, and in the next.
 	cookiePeriod = 10 * time.Minute
 	// There are so many accounts, of so many bytes at most.
-	maxAccounts, maxCredit = 1 << 16, 2 * maxMessage
+	maxAccounts, maxCredit = 1 << 18, 2 * maxMessage
 )
 
 // sources keeps the server from amplifying traffic. A datagram's source may be forged, so until an
@@ -30,8 +30,9 @@ type sources struct {
 	seed maphash.Seed
 
 	mu sync.Mutex
-	// Addresses share these by a secret hash. A flood from forged ones can add to an account, but cannot evict it.
+	// An address has the account that its secret hash names, and empties it if that was another's.
 	credit [maxAccounts]int16
+	owner  [maxAccounts]uint64
 }
 
 func newSources() *sources {
@@ -57,7 +58,11 @@ func (s *sources) proves(addr netip.Addr, shown gatewaydns.Cookie) bool {
 func (s *sources) covers(addr netip.Addr, query, answer int) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	account := &s.credit[maphash.Comparable(s.seed, addr)%maxAccounts]
+	hash := maphash.Comparable(s.seed, addr)
+	account, owner := &s.credit[hash%maxAccounts], &s.owner[hash%maxAccounts]
+	if *owner != hash {
+		*account, *owner = 0, hash
+	}
 	credit := int(*account) + query
 	covered := credit >= answer
 	if covered {
