@@ -10,6 +10,8 @@
 
 **What was rejected.** A date in the call would shut out clients whose clocks are wrong.
 
-**Cost.** 24 bytes a request, and up to 524,288 remembered calls. After a restart a recorded open can be charged once more, but no later request can. A front that drops answers still makes the client ask, and pay, again.
+**Cost.** 24 bytes a request, and up to 524,288 remembered calls. A front that drops answers still makes the client ask, and pay, again.
 
-**Tests.** `TestACopyOfACallOpensNothing`, `TestAFrontsCopiesCostAPassNothing`.
+**Restarts.** At first the calls were remembered only in memory, so each recorded open could be charged once more after every restart. Their names are now added to `data/calls` before they are charged. That costs a call one shared write, or a second if the disk hangs, and up to 6 MiB.
+
+**Tests.** `TestACopyOfACallOpensNothingAfterACrash`, `TestACopyOfACallOpensNothing`, `TestAFrontsCopiesCostAPassNothing`.

@@ -16,10 +16,13 @@ type answered struct {
 
 type callName [12]byte
 
-// claim reports whether a call is new. It then counts as answered, unless undo is called.
-func (a *answered) claim(call []byte) (undo func(), ok bool) {
+func nameOf(call []byte) callName {
 	sum := sha256.Sum256(call)
-	name := callName(sum[:])
+	return callName(sum[:])
+}
+
+// claim reports whether a call is new. It then counts as answered, unless undo is called.
+func (a *answered) claim(name callName) (undo func(), ok bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	_, newer := a.newer[name]

@@ -37,7 +37,8 @@ func (l *lifeline) accept(ctx context.Context, call []byte, evict func()) (_ lif
 	} else if err != nil {
 		return nil, lifelinehttp.ErrBadPass
 	}
-	undo, isNew := l.answered.claim(call)
+	name := nameOf(call)
+	undo, isNew := l.answered.claim(name)
 	if !isNew { // The front has made a copy.
 		return nil, lifelinehttp.ErrBusy
 	}
@@ -65,6 +66,7 @@ func (l *lifeline) accept(ctx context.Context, call []byte, evict func()) (_ lif
 		c.place.leave()
 		return nil, lifelinehttp.ErrBusy
 	}
+	l.calls.add(name)
 	l.accounts.chargeCall(c.account)
 	return c, nil
 }

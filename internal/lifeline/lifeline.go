@@ -64,6 +64,7 @@ const refreshEvery = 10 * time.Second
 type lifeline struct {
 	Config
 	answered answered
+	calls    *callLog
 	box      record.Box
 	clock    *host.Clock
 	accounts *accounts
@@ -91,6 +92,11 @@ func Run(ctx context.Context, cfg Config) error {
 	source := directory.NewSource(directory.Config{Dir: data, Network: l.Network, Clock: l.clock, Client: council, Dial: l.Host.Dial, Log: l.Log})
 	l.books = openBooks(filepath.Join(data, "accounts"), l.accounts, l.Log)
 	defer l.books.close()
+	l.calls = &callLog{path: filepath.Join(data, "calls"), disk: &l.books.disk}
+	defer l.calls.close()
+	if err := l.calls.load(&l.answered); err != nil {
+		l.Log.Warn("cannot read which calls have been answered, so a front could have each charged once more", "err", err)
+	}
 	streams := lifelinehttp.NewServer(l.accept)
 	defer streams.Close()
 	l.publish(streams, func() error { return cmp.Or(source.CheckDisk(), l.books.disk.Check()) })

@@ -9,6 +9,8 @@ import (
 	"io"
 	"net"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -31,6 +33,7 @@ import (
 
 // A site is a running lifeline whose council is down. Portals 0 and 1 are siblings, and 2 is another operator's.
 type site struct {
+	cfg lifeline.Config
 	*testing.T
 	recordtest.Council
 	listed  record.Lifeline
@@ -55,6 +58,7 @@ func listen(t *testing.T) net.Listener {
 
 func start(t *testing.T, cfg lifeline.Config) *site {
 	t.Parallel()
+	cfg.Dir = t.TempDir()
 	seed, listeners := record.Seed{1}, map[string]net.Listener{"clients": listen(t), "portals": listen(t)}
 	s := &site{T: t, metrics: metrics.New(), listed: record.Lifeline{
 		Peer:  seed.Peer(listeners["portals"].Addr().String()),
@@ -68,15 +72,35 @@ func start(t *testing.T, cfg lifeline.Config) *site {
 		ListenFunc: func(name string) (net.Listener, error) { return listeners[name], nil },
 		DialFunc:   func(context.Context, string) (net.Conn, error) { return nil, errors.New("it is down") },
 	}
-	cfg.Dir, cfg.Seed, cfg.Network, cfg.Host, cfg.Metrics = t.TempDir(), seed, s.Network, alone, s.metrics
+	cfg.Seed, cfg.Network, cfg.Host, cfg.Metrics = seed, s.Network, alone, s.metrics
 	cfg.Listen, cfg.PortalListen = "clients", "portals"
-	t.Cleanup(s.tasks.Wait)
+	s.run(cfg)
+	return s
+}
+
+func (s *site) run(cfg lifeline.Config) {
+	s.cfg = cfg
+	s.Cleanup(s.tasks.Wait)
 	s.tasks.Go(func() {
-		if err := lifeline.Run(t.Context(), cfg); err != nil {
-			t.Error(err)
+		if err := lifeline.Run(s.Context(), cfg); err != nil {
+			s.Error(err)
 		}
 	})
-	return s
+}
+
+// afterCrash starts the same lifeline on other ports, with one file of its data as it is at this moment.
+func (s *site) afterCrash(file string) *site {
+	cfg, listeners := s.cfg, map[string]net.Listener{"clients": listen(s.T), "portals": listen(s.T)}
+	next := &site{T: s.T, Council: s.Council, metrics: metrics.New(), listed: s.listed}
+	next.listed.Peer.Addr, next.listed.Front.Addr = listeners["portals"].Addr().String(), listeners["clients"].Addr().String()
+	cfg.Dir, cfg.Metrics = s.TempDir(), next.metrics
+	cfg.Host = &host.Host{ListenFunc: func(name string) (net.Listener, error) { return listeners[name], nil }, DialFunc: cfg.Host.DialFunc}
+	kept, _ := os.ReadFile(filepath.Join(s.cfg.Dir, "data", file))
+	if err := host.WriteFile(filepath.Join(cfg.Dir, "data", file), append(kept, "torn"...), 0o600); err != nil {
+		s.Fatal(err)
+	}
+	next.run(cfg)
+	return next
 }
 
 // dialAsPortal attaches one that sends its number on each stream, and then echoes it.

@@ -28,6 +28,26 @@ func TestACopyOfACallOpensNothing(t *testing.T) {
 	}
 }
 
+func TestACopyOfACallOpensNothingAfterACrash(t *testing.T) {
+	s := start(t, lifeline.Config{})
+	var recorded [][]byte
+	for range 3 {
+		s.attach(0)
+		front := gatewayhttp.New(s.listed.Front, new(host.Host).Dial)
+		defer front.Close()
+		for i, call := range recorded {
+			if _, err := lifelinehttp.Open(t.Context(), lifelinehttp.Tagging(front, call[:32]), call[32:], []byte("hello")); err == nil {
+				t.Errorf("after %d crashes, a copy opened a stream", len(recorded)-i)
+			}
+		}
+		call, key, _ := s.passOf(0).Call(s.ID(), s.listed.Box, portalNumber(0))
+		if _, err := lifelinehttp.Open(t.Context(), lifelinehttp.Tagging(front, key), call, []byte("hello")); err != nil {
+			t.Fatal(err)
+		}
+		recorded, s = append(recorded, slices.Concat(key, call)), s.afterCrash("calls")
+	}
+}
+
 // A repeating front passes each request on, and then sends it many times more: as it was, and with one byte changed.
 type repeating struct{ *gatewayhttp.Client }
 
