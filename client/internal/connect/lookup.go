@@ -100,7 +100,10 @@ func (c *Client) findChecked(ctx context.Context, id *wallet.Identity) (discover
 	} else if told {
 		shard()
 		w.dismiss()
-		return c.find(ctx, id, nil)
+		if r, err := c.find(ctx, id, nil); !r.Unsure || !c.servers.PollTime(ctx, discover.MaxLate, nil) {
+			return r, err
+		}
+		return c.servers.LookupTimed(ctx, id, nil) // The council was too late for find.
 	}
 	w.askGateways()
 	askPortals(nil)
