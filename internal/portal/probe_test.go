@@ -67,3 +67,16 @@ func TestAnOldProbeCallsNoOpenPortClosed(t *testing.T) {
 		w.neverSays(r, relay.Unreachable, 20*time.Second)
 	})
 }
+
+// The relay still has the council's time, and so ignores the portal's flights.
+func TestAPortalWithoutTheTimeCallsNoPortClosed(t *testing.T) {
+	inWorldOf(t, 1, func(w *world) {
+		p, r := w.portals[0], w.serve(w.newRelay(1), 7)
+		time.Sleep(3 * time.Second)
+		w.stopCouncil()
+		p.crash()
+		p.Host.NowFunc = func() time.Time { return time.Now().Add(10 * time.Second) }
+		w.loseGrants(p)
+		w.neverSays(r, relay.Unreachable, time.Minute)
+	})
+}

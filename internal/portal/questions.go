@@ -123,12 +123,14 @@ func (p *portal) probe(r *relay) func(context.Context) liveness.Outcome {
 		p.count.probes.Inc()
 		probing, cancel := context.WithTimeout(ctx, liveness.ProbeTimeout)
 		defer cancel()
-		refusals := p.refusals.Load()
+		refusals, timed := p.refusals.Load(), p.clock.IsSet()
 		err := tunnelserver.Probe(probing, p.timedDialer(r.key, contact), p.route(contact))
 		switch full := errors.Is(err, tunnel.ErrRelayFull); {
 		case err == nil, full && mayBeFull: // A relay at its cap on clients is doing all that it offered to.
 			return liveness.Passed
 		case ctx.Err() != nil, full && p.refusals.Load() != refusals: // It was evicted, or the portal may have refused it.
+			return liveness.Unsure
+		case !timed && !errors.Is(err, syscall.ECONNREFUSED): // A relay that knows the time better ignores its flights.
 			return liveness.Unsure
 		}
 		return liveness.Failed
