@@ -35,7 +35,7 @@ Two minutes with 30% or 50% lost each way had it dial no more portals in 5 runs 
 
 With a one-way line for three minutes and a restart, the relay now dials no more portals.
 
-**Cost.** Four lookups a day, and four in each round while a machine of its circle is silent. Whoever reads the name server's logs and can silence portals might pick relays out by them. A relay whose name server dies with its circle waits an hour.
+**Cost.** One lookup of `example.com` a day, and four of random names in each round while a machine of its circle is silent. Whoever reads the name server's logs and can silence portals might pick relays out by them. At first the daily check used random names too, which would have marked them all. A relay whose name server dies with its circle waits an hour.
 
 **What is left is a limit.** In one run nothing comes back because the line only sends. In another the circle is dead, and so is the name server, or there is none. An idle relay receives the same in both: nothing. It must dial a stranger in the second, and so does in the first. Likewise, seven dead portals look like eight whose answers are lost while the name server's arrive. Any design only picks the pace.
 

@@ -6,10 +6,8 @@
 
 **Fix,** of the first. A relay saves a portal only on a final status, and keeps returning to that.
 
-**Fix,** of the old disk. A backup now bears a date that was durable on the portal's disk before it was sealed. So a later date than the disk's proves that the disk has gone back, and the portal then takes the backup as an empty one would. A disk that has not gone back can never meet such a date, even if its writes fail.
+**Built for the old disk, and undone** (4ded8eea). Each backup bore a date that was durable on the portal's disk before it was sealed. A later date than the disk's proved that the disk had gone back, and the portal then took the backup. The marked test passed. But a replaced relay was listed in one more case, the second run below.
 
-**Reasoned, and not built.** Dating the disk whenever a grant is dropped needs fewer writes. But a full disk can drop a grant and fail to record the date, and would then take the grant back.
+**The old disk is a limit.** A relay is seated after the copy is made. Its portal and the council are then cut off from it and from its replicas. In one run the council stops at once. In another it first chooses a successor, as it must within a bound. The portal then starts on the copy, and the cut heals. The relay, the portal and the replicas have seen the same, and nobody else is up. So any design that lists the sound relay lists the replaced one. Limit 147 makes that choice for an empty disk. Here it is the other, since showing a home one relay too many is worse than a wait.
 
-**Cost.** At most one small write a second while grants change. A disk from before a relay was seated can now list it though it was replaced, if no replica was told. That is limit 147, whose argument holds here too: the portal, the relay and the replicas see the same as if it had not been replaced. An older portal cannot read the new backups, and replaces them once it hears the council.
-
-**Tests.** `TestARelayReturnsFromAPortalWithOlderGrants`, `TestAPortalWithAnOldDiskGetsGrantsBackFromItsRelays`, `TestARestartedPortalTakesNoBackupThatItHasOutlived`.
+**Tests.** `TestARelayReturnsFromAPortalWithOlderGrants`. `TestARelayThatAnOldDiskDoesNotKnowWaitsForTheCouncil` bounds the limit.

@@ -4,7 +4,7 @@
 
 **Cause.** A portal's report can come just after the relay has failed over, and a restarted relay forgets when it was last confirmed.
 
-**Fix.** The relay saves when it was last confirmed, and in which homes, so older notices do not count after a restart either. A portal cannot know that its report will be late, so such notices are still made.
+**Fix.** The relay saves when it was last confirmed, and in which homes, so older notices do not count after a restart either. A later notice of loss still binds it in full. A portal cannot know that its report will be late, so such notices are still made.
 
 **Cost.** One small write about once a lease.
 

@@ -4,8 +4,8 @@
 
 **Cause.** A relay keeps its backups in memory alone.
 
-**Fix.** It saves them, in `data/standing`. They were kept off the disk before there were notices, when nothing else stopped a replaced relay from using them.
+**Built, and undone** (4ded8eea). The relay saved them, and the marked test passed. But a relay that had been down and was replaced could then be listed, if no replica had been told.
 
-**Cost.** Limit 147 now reaches a relay that was down, as it did one that was cut off. It still takes a portal that lost its disk, with the council down and no replica told. Grants that are lost at both ends are nowhere but at the council.
+**It is a limit.** While the relay is down and its replicas are out of reach, the council stops either just before or just after it chooses a successor. The portal loses its disk. Whatever the relay saved, it, the portal and the replicas then know the same in both runs. See [1292](1292-old-grants-unlisted-sound-relays.md). The other losses of disks were not tested.
 
-**Test.** `TestARelayThatRestartsWhileItsPortalLosesItsDiskIsListed`. The relay of `TestAReplacedRelaysBackupsAreNotTaken` now has a disk.
+**Test.** `TestARelayThatRestartsWhileItsPortalLosesItsDiskWaitsForTheCouncil` bounds it.

@@ -2,14 +2,11 @@ package portal
 
 import (
 	"context"
-	"errors"
-	"io/fs"
 	"maps"
 	"math"
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
@@ -25,7 +22,7 @@ import (
 // While the council is down, a lost cache must come from somewhere else. A portal gives
 // gateways its directories, and each relay holds its own grants, sealed so that only this
 // portal can read them. The portal takes those back only on a disk that has never heard from
-// the council, or is older than they are. Any other disk knows better: it may have dropped them to have the relay replaced.
+// the council. Any other disk knows better: it may have dropped them to have the relay replaced.
 
 const (
 	// supplyEvery is how often a portal that lacks the council asks each gateway what it has.
@@ -55,77 +52,26 @@ func (p *portal) supplyGateways(ctx context.Context) {
 	}
 }
 
-// A backup holds a relay's grants for one epoch.
-type backup struct {
-	grants cached
-	// date was on the disk before the backup was made. So only an older copy of that disk has an earlier one.
-	date uint64
-}
-
-func (b *backup) Code(c *wire.Codec) {
-	if b.grants.Code(c); c.More() {
-		c.U64(&b.date)
-	}
-}
-
-// informedFile exists once the portal has been in touch with the council. It holds the disk's date, in Unix seconds, or nothing.
+// informedFile exists once the portal has been in touch with the council.
 func (p *portal) informedFile() string { return filepath.Join(p.Dir, "data", "informed") }
-
-// A diskDate follows that file.
-type diskDate struct {
-	atStart uint64 // constant
-
-	mu    sync.Mutex
-	saved uint64 // by this process, or 0
-}
-
-// hasHeardCouncil is for this process alone. The caller holds p.mu.
-func (p *portal) hasHeardCouncil() bool { return p.reach.quorum.After(p.started) }
 
 func (p *portal) isInformed() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.hasHeardCouncil()
+	return p.informed
 }
 
-// saveInformed makes it durable that this process has been in touch with the council, if it has.
+// saveInformed makes it durable that the portal has been in touch with the council, if it has.
 func (p *portal) saveInformed() error {
-	_, err := p.dateDisk(false)
-	return err
-}
-
-// dateDisk does so by dating the disk, once unless again is set. It returns the latest date that it has made durable.
-func (p *portal) dateDisk(again bool) (uint64, error) {
-	d, informed := &p.diskDate, p.isInformed()
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	now := uint64(unknownDate)
-	if p.clock.IsSet() {
-		if now = uint64(p.clock.Now().Unix()); d.atStart != unknownDate {
-			now = max(now, d.atStart)
+	if !p.isInformed() {
+		return nil
+	}
+	return p.disk.Try(func() error {
+		if _, err := os.Lstat(p.informedFile()); err == nil {
+			return nil
 		}
-	}
-	if !informed || now <= d.saved || d.saved > 0 && !again {
-		return d.saved, nil
-	}
-	err := p.disk.Try(func() error { return host.WriteFile(p.informedFile(), strconv.AppendUint(nil, now, 10), 0o600) })
-	if err == nil && now != unknownDate {
-		d.saved = now
-	}
-	return d.saved, err
-}
-
-// unknownDate is later than every backup's.
-const unknownDate = math.MaxUint64
-
-func (p *portal) loadDiskDate() {
-	text, err := os.ReadFile(p.informedFile())
-	if p.informed = !errors.Is(err, fs.ErrNotExist); err == nil && len(text) > 0 {
-		p.diskDate.atStart, err = strconv.ParseUint(string(text), 10, 64)
-	}
-	if p.informed && err != nil {
-		p.diskDate.atStart = unknownDate
-	}
+		return host.WriteFile(p.informedFile(), nil, 0o600)
+	})
 }
 
 // backUpGrants keeps the relay's backups current for as long as the uplink lasts.
@@ -136,9 +82,6 @@ func (a *attachment) backUpGrants(ctx context.Context) {
 		<-a.uplink.Done()
 		cancel()
 	})
-	if a.diskDate.atStart > 0 { // After most restarts the council answers, and there is no need.
-		host.Sleep(ctx, startupWait-time.Since(a.started))
-	}
 	for !a.isInformed() && a.uplink.Recall(ctx, a.restoreGrants) != nil && host.Sleep(ctx, time.Second) {
 	}
 	var sent endorsers
@@ -146,10 +89,9 @@ func (a *attachment) backUpGrants(ctx context.Context) {
 	often := rate.NewLimiter(rate.Every(a.Network.Params().Lease/4), 8)
 	for host.Sleep(ctx, a.uplink.Pace(backupGather)) {
 		if byEpoch, held, sure := a.grantsToBackUp(); sure && sent.update(held) && often.Wait(ctx) == nil {
-			date, _ := a.dateDisk(len(held) > 0) // If the disk fails, an earlier date is safe.
 			var backups uplink.Backups
 			for _, grants := range byEpoch {
-				if b := a.grantBackups.SealBytes(a.relay.key, wire.Marshal(&backup{grants, max(date, a.recalled)})); len(b) <= uplink.MaxBackup && len(backups) < uplink.MaxBackups {
+				if b := a.grantBackups.SealBytes(a.relay.key, wire.Marshal(&grants)); len(b) <= uplink.MaxBackup && len(backups) < uplink.MaxBackups {
 					backups = append(backups, b)
 				}
 			}
@@ -199,23 +141,18 @@ func (a *attachment) grantsToBackUp() (byEpoch map[uint32]cached, held endorsers
 }
 
 // restoreGrants takes one backup as if it were the relay's file in the cache. It reports whether to read another.
-func (a *attachment) restoreGrants(sealed []byte) bool {
-	var b backup
-	if plain, ok := a.grantBackups.OpenBytes(a.relay.key, sealed); !ok || wire.Unmarshal(plain, &b) != nil {
+func (a *attachment) restoreGrants(backup []byte) bool {
+	var grants cached
+	if plain, ok := a.grantBackups.OpenBytes(a.relay.key, backup); !ok || wire.Unmarshal(plain, &grants) != nil {
 		return false
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	r := a.relay
-	if a.recalled = b.date; a.hasHeardCouncil() || r.dropped || a.informed && b.date <= a.diskDate.atStart {
+	if a.informed || r.dropped {
 		return false
 	}
-	if a.informed { // The old disk may have it in a home that it has since left.
-		r.grants = slices.DeleteFunc(r.grants, func(old grant) bool {
-			return len(b.grants) > 0 && old.Epoch == b.grants[0].Epoch && old.inherited && !slices.ContainsFunc(b.grants, func(g grant) bool { return g.Grant == old.Grant })
-		})
-	}
-	for _, g := range b.grants {
+	for _, g := range grants {
 		for _, vote := range g.endorsements {
 			// What a member has said since the start replaces the cache, and it will not say it again.
 			if !slices.ContainsFunc(a.members, func(m *member) bool { return m.ID == vote.Member && m.relays != nil }) {

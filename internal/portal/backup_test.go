@@ -140,7 +140,7 @@ func TestAReplacedRelaysBackupsAreNotTaken(t *testing.T) {
 	}
 }
 
-// No replica has a notice, so only the date on the portal's disk keeps the relay out.
+// No replica has a notice, so only the portal's disk keeps the relay out.
 func TestARestartedPortalTakesNoBackupThatItHasOutlived(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.forgets.Store(true)

@@ -7,7 +7,8 @@ import (
 	"example.com/hopscotch/internal/testbed/tier"
 )
 
-func TestARelayThatRestartsWhileItsPortalLosesItsDiskIsListed(t *testing.T) {
+// This is as far as limit 1454 can go.
+func TestARelayThatRestartsWhileItsPortalLosesItsDiskWaitsForTheCouncil(t *testing.T) {
 	tier.Slow(t)
 	inWorldOf(t, 1, func(w *world) {
 		r := w.newRelay(1)
@@ -19,6 +20,10 @@ func TestARelayThatRestartsWhileItsPortalLosesItsDiskIsListed(t *testing.T) {
 		w.loseGrants(w.portals[0])
 		r.start()
 		time.Sleep(2 * epoch)
-		w.staysListed(7, lease)
+		staysUnlisted(w, nil)
+		for _, m := range w.members {
+			m.start()
+		}
+		w.await("its registration", 30*time.Second, func() bool { return w.listed(7) })
 	})
 }

@@ -36,7 +36,8 @@ func (p *portal) cacheDir() string { return filepath.Join(p.Dir, "data", "grants
 
 // loadCache reads the files that are sound, and removes those that it finds damaged.
 func (p *portal) loadCache() {
-	p.loadDiskDate()
+	_, err := os.Lstat(p.informedFile())
+	p.informed = !errors.Is(err, fs.ErrNotExist)
 	files, _ := os.ReadDir(p.cacheDir())
 	for _, file := range files {
 		var key record.Key

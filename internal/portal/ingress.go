@@ -35,7 +35,6 @@ type attachment struct {
 	writes        *rate.Limiter
 	roll          *tunnelserver.Roll
 	rollCalls     *rate.Limiter
-	recalled      uint64 // the date of the backups that the relay had; belongs to backUpGrants
 	rosters       uint32 // how many the relay has; belongs to sendStatus
 }
 

@@ -76,7 +76,8 @@ func TestAPortalWithoutTheTimeCallsNoPortClosed(t *testing.T) {
 		w.stopCouncil()
 		p.crash()
 		p.Host.NowFunc = func() time.Time { return time.Now().Add(10 * time.Second) }
-		w.loseGrants(p)
+		p.Dir = w.TempDir() // That is how it forgets the time.
+		p.start()
 		w.neverSays(r, relay.Unreachable, time.Minute)
 	})
 }

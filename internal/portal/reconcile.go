@@ -113,7 +113,7 @@ func (p *portal) updateConditions(now time.Time) (changed bool) {
 	if current.quorum {
 		p.reach.quorum = now
 	}
-	p.conditions = current
+	p.conditions, p.informed = current, p.informed || current.quorum
 	return current != before
 }
 

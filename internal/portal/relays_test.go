@@ -61,7 +61,7 @@ func TestARefusedGrantStaysRefusedWhenTheQuorumGoes(t *testing.T) {
 	}
 	p, key := open(t.TempDir()), record.Key{1}
 	r, g := p.entry(key), record.Grant{Relay: key, Council: recordtest.Key()}
-	r.contact, p.reach.quorum, p.clock = new(record.Contact), time.Now(), p.Host.NewClock()
+	r.contact, p.informed = new(record.Contact), true
 	if err := p.saveInformed(); err != nil { // as it has once a council has answered
 		t.Fatal(err)
 	}

@@ -40,7 +40,8 @@ func TestARelayReturnsFromAPortalWithOlderGrants(t *testing.T) {
 	})
 }
 
-func TestAPortalWithAnOldDiskGetsGrantsBackFromItsRelays(t *testing.T) {
+// This is as far as limit 1292 can go.
+func TestARelayThatAnOldDiskDoesNotKnowWaitsForTheCouncil(t *testing.T) {
 	tier.Slow(t)
 	inWorldOf(t, 1, func(w *world) {
 		p, old := w.portals[0], w.TempDir()
@@ -56,6 +57,11 @@ func TestAPortalWithAnOldDiskGetsGrantsBackFromItsRelays(t *testing.T) {
 		p.crash()
 		p.Dir = old
 		p.start()
-		w.staysListed(7, 2*epoch)
+		time.Sleep(2 * epoch)
+		staysUnlisted(w, nil)
+		for _, m := range w.members {
+			m.start()
+		}
+		w.await("its registration", 30*time.Second, func() bool { return w.listed(7) })
 	})
 }

@@ -50,6 +50,9 @@ type instance struct {
 	toldUsers         atomic.Uint32 // what the portal takes the relay to bear
 	standing          atomic.Pointer[standing]
 	standingChanged   chan struct{}
+	// The backups are kept in memory alone. A relay that has been down has probably
+	// been replaced, which a portal with an empty disk could not know.
+	backups uplink.Backups // belongs to receiveStatus
 
 	current     atomic.Pointer[uplink.Uplink] // nil before the first
 	confirmedOn atomic.Pointer[uplink.Uplink] // the last on which the council confirmed its seats
@@ -282,10 +285,10 @@ func (in *instance) serveBackups(purpose uplink.Purpose, stream net.Conn) {
 	case uplink.BackUp:
 		var backups uplink.Backups
 		if uplink.Receive(stream, &backups, uplink.MaxAnswer) == nil {
-			in.updateStanding(func(s *standing) { s.backups = backups })
+			in.backups = backups
 		}
 	case uplink.Recall:
-		for _, b := range in.standing.Load().backups {
+		for _, b := range in.backups {
 			if uplink.Send(stream, &b) != nil {
 				return
 			}
@@ -313,7 +316,7 @@ func (in *instance) applyStatus(ctx context.Context, u *uplink.Uplink, status *u
 	if status.Final {
 		in.seats.releaseUnlisted(status.Seats)
 		in.confirmedOn.Store(u)
-		in.updateStanding(func(s *standing) { s.confirm(status) })
+		in.noteStanding(status)
 	}
 	for i := range status.Seats {
 		if err := in.seats.take(ctx, network, &status.Seats[i]); err != nil {

@@ -12,14 +12,13 @@ import (
 	"example.com/hopscotch/internal/uplink"
 )
 
-// A standing is what keeps a relay listed while the council is down. It is saved, so that a relay which restarts is
-// no worse off than one that was cut off. Neither part is a right to a seat: the replicas' notices outrank both.
+// A standing says in which homes the council last confirmed a relay, and when. It is saved, since
+// replicas may hold false notices from before that, which would unlist a relay that restarts without the council.
 type standing struct {
-	relay record.Key
-	// The council last confirmed it in these homes, at this time.
+	relay     record.Key
 	homes     []record.HomeName
 	confirmed time.Time
-	backups   uplink.Backups // of its portal
+	inThisRun bool
 }
 
 func (s *standing) Code(c *wire.Codec) {
@@ -27,16 +26,18 @@ func (s *standing) Code(c *wire.Codec) {
 	s.relay.Code(c)
 	wire.ListOf(c, &s.homes, uplink.MaxSeats, func(home *record.HomeName) { c.Fixed(home[:]) })
 	c.Time(&s.confirmed)
-	s.backups.Code(c)
 }
 
-func (s *standing) confirm(final *uplink.Status) {
-	s.homes, s.confirmed = nil, final.Time
+// noteStanding does not wait for the disk.
+func (in *instance) noteStanding(final *uplink.Status) {
+	s := &standing{relay: in.Signer.Key(), confirmed: final.Time, inThisRun: true}
 	for _, seat := range final.Seats {
 		if final.Timed && !slices.Contains(s.homes, seat.Grant.Home) {
 			s.homes = append(s.homes, seat.Grant.Home)
 		}
 	}
+	in.standing.Store(s)
+	host.Wake(in.standingChanged)
 }
 
 func (in *instance) standingFile() string { return filepath.Join(in.Dir, "data", "standing") }
@@ -51,14 +52,6 @@ func (in *instance) loadStanding() *standing {
 		}
 	}
 	return &standing{relay: in.Signer.Key()}
-}
-
-// updateStanding does not wait for the disk. Only receiveStatus may call it.
-func (in *instance) updateStanding(change func(*standing)) {
-	s := *in.standing.Load()
-	change(&s)
-	in.standing.Store(&s)
-	host.Wake(in.standingChanged)
 }
 
 // keepStanding saves each change, until ctx ends. If a write fails, the portal's next status brings another.

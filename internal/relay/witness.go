@@ -5,12 +5,10 @@ package relay
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"net/netip"
-	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +21,8 @@ const (
 	lineQuestions, lineWait = 4, 2 * time.Second
 	// witnessLife is about how often a relay whose line works checks that its name server does too.
 	witnessLife = 24 * time.Hour
+	// It asks for commonName then, since random ones would mark every relay in the name server's logs.
+	commonName = "example.com."
 )
 
 // askLine reports whether the name server shows the line to work, both ways.
@@ -33,7 +33,7 @@ func (r *relay) askLine(ctx context.Context) bool {
 	var questions sync.WaitGroup
 	for range lineQuestions {
 		questions.Go(func() {
-			if r.isAnswered(ctx, strings.ToLower(rand.Text()[:12])+".com.") {
+			if r.isAnswered(ctx, randomName()) {
 				answers.Add(1)
 			}
 		})
@@ -42,28 +42,46 @@ func (r *relay) askLine(ctx context.Context) bool {
 	return answers.Load() == lineQuestions
 }
 
-// isAnswered asks for a name that no cache has. That it does not exist is an answer too.
+// randomName returns one that no cache has.
+func randomName() string {
+	label := make([]byte, 7+rand.IntN(9))
+	for i := range label {
+		label[i] = 'a' + rand.N[byte](26)
+	}
+	return string(label) + ".com."
+}
+
+// isAnswered asks for a name's address. That it has none is an answer too.
 func (r *relay) isAnswered(ctx context.Context, name string) bool {
 	var h host.Host
 	if r.Host != nil {
 		h = *r.Host
 	}
-	var err error
-	switch h.BindLookups = true; {
-	case h.LookupFunc != nil:
-		_, err = h.LookupFunc(ctx, "ip4", name)
-	case h.Proxy != nil || h.DialFunc != nil || !slices.ContainsFunc(r.Link.Enrollers, isOnTheInternet):
-		return false // The way to the portals is another.
-	default:
-		_, err = h.Resolver().LookupNS(ctx, name) // A lack of addresses may be only the hosts file's.
+	if h.LookupFunc != nil {
+		return isAnswer(h.LookupFunc(ctx, "ip4", name))
 	}
+	if h.BindLookups = true; h.Proxy != nil || h.DialFunc != nil || !r.saved.read().isOnTheInternet() {
+		return false // The way to the portals is another.
+	}
+	var asked atomic.Bool // or only the hosts file was
+	resolver := h.Resolver()
+	dial := resolver.Dial
+	resolver.Dial = func(ctx context.Context, network, server string) (net.Conn, error) {
+		asked.Store(true)
+		return dial(ctx, network, server)
+	}
+	return isAnswer(resolver.LookupNetIP(ctx, "ip4", name)) && asked.Load()
+}
+
+func isAnswer(_ []netip.Addr, err error) bool {
 	said, ok := errors.AsType[*net.DNSError](err)
 	return err == nil || ok && said.IsNotFound
 }
 
-func isOnTheInternet(enroller string) bool {
-	addr, err := netip.ParseAddrPort(enroller)
-	return err != nil || host.IsPublic(addr.Addr())
+// isOnTheInternet reports whether a portal has shown that it, or the relay, has a public address.
+func (s savedState) isOnTheInternet() bool {
+	ingress, _ := netip.ParseAddrPort(s.Ingress.Addr)
+	return host.IsPublic(ingress.Addr()) || host.IsPublic(s.Seen)
 }
 
 // checkWitness finds out whether the name server answers while the line works. Only then is its silence evidence.
@@ -73,8 +91,9 @@ func (in *instance) checkWitness(ctx context.Context) {
 		if err != nil || len(in.strangers()) == 0 {
 			continue
 		}
-		answers := in.askLine(ctx)
-		if answers {
+		asking, cancel := context.WithTimeout(ctx, lineWait)
+		answers := in.isAnswered(asking, commonName)
+		if cancel(); answers {
 			retry = backoff{witnessLife}
 		}
 		if answers != in.saved.read().Witnessed && u.AwaitSign(ctx) {

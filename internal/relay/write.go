@@ -207,10 +207,15 @@ func (s *seat) mayShow(ctx context.Context, u *uplink.Uplink) bool {
 
 // confirmedAt is message.Store.Confirmed.
 func (s *seat) confirmedAt() time.Time {
-	if last := s.instance.standing.Load(); slices.Contains(last.homes, s.grant.Home) {
-		return last.confirmed
+	last := s.instance.standing.Load()
+	if !slices.Contains(last.homes, s.grant.Home) {
+		return time.Time{}
 	}
-	return time.Time{}
+	// A time within the epoch would also outweigh a later notice of loss, which is probably true of a relay that has been down.
+	if opened := s.network.Params().OpensAt(s.grant.Epoch); !last.inThisRun && !last.confirmed.Before(opened) {
+		return opened.Add(-time.Second)
+	}
+	return last.confirmed
 }
 
 // assurance returns the relay's word for the pending record, if some replicas are catching up.
