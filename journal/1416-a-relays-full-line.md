@@ -4,6 +4,16 @@
 
 **Shown.** With its connections held to 500 bytes a second, a sound relay was replaced. Nobody paid in that run.
 
-**Still open.** The relay would have to notice its own queue, and say so. No fix was tried.
+**Tried, and dropped.** A busy relay timed pings on its uplink. If two in a row took 500 ms more than the quickest, it said that it was short of room, which its portal excuses for 4 minutes.
+
+| the relay's line | replaced, with that | without |
+|---|---|---|
+| 500 bytes a second for each connection | 6 runs of 8 | not counted |
+| 2,000 for all together | 4 of 4 | 4 of 4 |
+| 6,000 for all together | 2 of 4 | 2 of 4 |
+
+The likely reasons were not traced: a ping is too small to show a limit on each connection, and on a shared line the excuse waits in the very queue that it reports.
+
+**Still open.** The portal would have to see the queue for itself. Limit 49 already covers a line that is too full for any answer.
 
 **Test.** `TestARelayWhoseLineIsFullCostsNoVoucher`, marked.

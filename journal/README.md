@@ -918,6 +918,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1441](1441-floods-of-a-third-party.md) floods of a third party.
 - [1443](1443-connections-take-a-gateways-last-descriptor.md) Connections took a gateway's last descriptor.
 - [1446](1446-a-router-that-keeps-changing.md) A router that keeps changing its port stalled its people for 30 s.
+- [1442](1442-memory-between-counts.md) Memory is not strictly bounded.
 - [1447](1447-stun-and-udp-both-lost.md) Without STUN, a blocked relay behind NAT is left late.
 - [1448](1448-borders-that-spare-fronts.md) A strict line can be taken for open.
 - [1449](1449-other-frozen-lines.md) Other kinds of frozen line get no braid.

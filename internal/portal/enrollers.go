@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"example.com/hopscotch/internal/host"
@@ -110,22 +111,32 @@ func (p *portal) keepEnrollers(ctx context.Context) {
 	}
 }
 
+// A moment is one by this machine's clock, and by the network's.
+type moment struct{ at, date time.Time }
+
 // findPeers tells each member where this portal's enroller is, and learns the others' from them.
 // If it has no council and no uplink to a sibling, it asks at the addresses that its operator gave.
 func (p *portal) findPeers(ctx context.Context) {
-	for wait := firstPeerWait; host.Sleep(ctx, wait); wait = min(2*wait, lastPeerWait) {
+	for wait, longest := firstPeerWait, signEvery; host.Sleep(ctx, wait); wait = min(2*wait, longest) {
 		own := p.ownEnroller()
+		asked, answers := &moment{time.Now(), own.Time}, new(atomic.Int64)
 		for _, m := range p.Network.Roster().Members {
 			p.tasks.Go(func() {
 				var enrollers control.Enrollers
 				if p.ask(ctx, m.Peer, own, &enrollers) == nil {
 					p.learnEnrollers(ctx, enrollers...)
+					if answers.Add(1) == int64(p.Network.Roster().HonestAmong()) {
+						p.askedForPeers.Store(asked)
+					}
 				}
 			})
 		}
 		p.mu.Lock()
 		alone := !p.conditions.quorum
 		p.mu.Unlock()
+		if longest = signEvery; alone {
+			longest = lastPeerWait
+		}
 		// Once there is an uplink, this would close it.
 		if alone && !slices.ContainsFunc(p.siblings(), func(s siblings.Sibling) bool { return s.Link.Open() }) {
 			for _, addr := range p.Siblings {
@@ -145,6 +156,9 @@ func (p *portal) learnEnrollers(ctx context.Context, enrollers ...control.Enroll
 		peer := p.peer(e.Portal)
 		if peer == nil || !p.mayDial(e) {
 			continue
+		}
+		if signed := e.Time.UnixMilli(); peer.refusals.Load() != nil && signed > peer.signed.Load() && e.Verify(p.Network.ID()) {
+			peer.signed.Store(min(signed, p.clock.Now().UnixMilli()))
 		}
 		old := peer.enroller.Load()
 		news := old == nil || old.Addr != e.Addr && supersedes(e.Time, old.Time, p.clock.Now())

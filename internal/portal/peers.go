@@ -25,8 +25,12 @@ import (
 	"example.com/hopscotch/internal/uplink"
 )
 
-// The waits between asking for enrollers, and between dials of one, double from the first to the last.
-const firstPeerWait, lastPeerWait = 250 * time.Millisecond, 15 * time.Second
+const (
+	// The waits between dials of an enroller double from the first to the last.
+	firstPeerWait, lastPeerWait = 250 * time.Millisecond, 15 * time.Second
+	// A portal signs its enroller afresh for the members every signEvery. One that has not for stoppedAfter may have stopped.
+	signEvery, stoppedAfter = 2 * time.Second, 3500 * time.Millisecond
+)
 
 // A peer is another portal.
 type peer struct {
@@ -41,6 +45,7 @@ type peer struct {
 	wanted   chan struct{}                    // signalled when a client waits for to
 	dialled  host.Notifier                    // when to has opened, or failed to
 	refusals atomic.Pointer[refusals]         // nil unless its machine refused the last dial
+	signed   atomic.Int64                     // the latest time in its enrollers, in milliseconds; followed only during refusals
 }
 
 // refusals is an unbroken run of dials that were refused.
@@ -56,6 +61,14 @@ func (peer *peer) noteDial(err error) {
 		run.first = before.first
 	}
 	peer.refusals.Store(&run)
+}
+
+// hasStopped reports whether a peer's machine has refused dials for longer than a passing fault. A firewall
+// can do that too, so members must also have said since they began that it no longer signs its enroller.
+func (p *portal) hasStopped(peer *peer, run *refusals) bool {
+	asked := p.askedForPeers.Load()
+	return run.last.Sub(run.first) >= timing.Settle && asked != nil && asked.at.After(run.first) &&
+		asked.date.Sub(time.UnixMilli(peer.signed.Load())) >= stoppedAfter
 }
 
 // peer returns another portal, or nil if the roster does not list it.
@@ -125,10 +138,9 @@ func (peer *peer) rest(ctx context.Context, wait time.Duration) bool {
 	return host.Sleep(ctx, min(wait, firstPeerWait)) && host.Await(ctx, wait-firstPeerWait, peer.wanted, nil)
 }
 
-// reach returns the uplink to the peer, after the next dial if there is none. [tunnel.ErrRefused] has
+// reachPeer returns the uplink to the peer, after the next dial if there is none. [tunnel.ErrRefused] has
 // the client end its session there, so no earlier dial may cause it: the peer may have started since.
-// Nor may refusals that have yet to outlast a passing fault, since a firewall can send them too.
-func (peer *peer) reach(ctx context.Context) (*uplink.Uplink, error) {
+func (p *portal) reachPeer(ctx context.Context, peer *peer) (*uplink.Uplink, error) {
 	ctx, cancel := context.WithTimeout(ctx, uplink.Timeout) // Its enroller may not be known yet.
 	defer cancel()
 	for dialled := peer.dialled.Next(); !peer.to.Load().Open() && ctx.Err() == nil; dialled = peer.dialled.Next() {
@@ -137,7 +149,7 @@ func (peer *peer) reach(ctx context.Context) (*uplink.Uplink, error) {
 		case <-dialled:
 			if run := peer.refusals.Load(); run == nil {
 				cancel()
-			} else if run.last.Sub(run.first) >= timing.Settle {
+			} else if p.hasStopped(peer, run) {
 				return nil, tunnel.ErrRefused
 			}
 		case <-ctx.Done():
@@ -179,7 +191,7 @@ func (p *portal) pass(ctx context.Context, to record.Key, owner quota.Owner, str
 		id := p.Seed.Derive("label for a peer", to[:], []byte(owner[i]))
 		copy(groups[i][:], id[:])
 	}
-	link, err := peer.reach(ctx)
+	link, err := p.reachPeer(ctx, peer)
 	if err != nil {
 		return err
 	}

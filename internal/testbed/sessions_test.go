@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/testbed"
 	"example.com/hopscotch/internal/testbed/memnet"
 )
@@ -38,7 +37,6 @@ func TestAConnectionOutlastsABriefRefusalBetweenItsPortals(t *testing.T) {
 
 func TestAConnectionOutlastsALongRefusalBetweenItsPortals(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, 1702, "the connection broke")
 	outlastRefusal(t, 20*time.Second)
 }
 

@@ -31,6 +31,25 @@ func TestAnAnswerThatIsFollowedByAResetCanBeRead(t *testing.T) {
 	}
 }
 
+// The program has sent a further request, which nobody will read, but it is not stuck.
+func TestAResetWaitsForALateReaderThatHasStoppedWriting(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	ln := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer ln.Close()
+	program := must(net.Dial("tcp", ln.Addr().String()))
+	defer program.Close()
+	const size = 200_000
+	near := tunnel.Guard(must(ln.Accept()))
+	must(program.Write([]byte("more")))
+	must(near.Write(make([]byte, size)))
+	go tunnel.AbortAfterAnswer(near)
+	time.Sleep(12 * time.Second)
+	if n, err := io.Copy(io.Discard, program); n != size || err == nil {
+		t.Errorf("the answer ended after %d bytes, with %v", n, err)
+	}
+}
+
 // The program reads only once it has sent everything, which it never will.
 func TestAResetReachesAProgramThatIsStuckInAWrite(t *testing.T) {
 	tier.Slow(t)

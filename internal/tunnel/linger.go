@@ -5,6 +5,7 @@ package tunnel
 
 import (
 	"context"
+	"io"
 	"net"
 	"time"
 
@@ -32,16 +33,29 @@ func AbortAfterAnswer(conn net.Conn) {
 
 // Flush implements [Flusher].
 func (s *socket) Flush(patience time.Duration) {
-	s.awaitEmpty(s.open, unacknowledged, patience, stuckAfter)
+	s.awaitEmpty(s.open, unacknowledged, patience, stuckAfter, s.keepsWriting)
 }
 
-// awaitEmpty waits until the kernel's queue is empty, or has stood still for patience. While the other end's
-// bytes are unread it has only unreadPatience: that end may be stuck in a write, which only a reset ends.
-func (s *socket) awaitEmpty(ctx context.Context, queue func(tcpSocket) int, patience, unreadPatience time.Duration) {
+func (s *socket) hasWritten() bool { return unread(s.tcp) > 0 }
+
+// keepsWriting throws away what is unread, and reports whether more comes. Only a reset may follow, since a close would now seem to accept those bytes.
+func (s *socket) keepsWriting() bool {
+	n := unread(s.tcp)
+	if n == 0 {
+		return false
+	}
+	s.tcp.SetReadDeadline(time.Now().Add(time.Second))
+	_, err := io.CopyN(io.Discard, s.tcp, int64(n))
+	return err != nil || !host.Sleep(s.open, time.Second) || s.hasWritten()
+}
+
+// awaitEmpty waits until the kernel's queue is empty, or has stood still for patience. It has
+// only unreadPatience if the other end may be stuck in a write, which only a reset ends.
+func (s *socket) awaitEmpty(ctx context.Context, queue func(tcpSocket) int, patience, unreadPatience time.Duration, mayBeStuck func() bool) {
 	left, since := queue(s.tcp), time.Now()
 	for pause := time.Millisecond; left > 0 && !disconnected(s.tcp); pause = min(2*pause, time.Second) {
 		stalled := time.Since(since)
-		if stalled >= patience || stalled >= unreadPatience && unread(s.tcp) > 0 || !host.Sleep(ctx, pause) {
+		if stalled >= patience || stalled >= unreadPatience && mayBeStuck() || !host.Sleep(ctx, pause) {
 			return
 		}
 		if now := queue(s.tcp); now < left {
@@ -79,16 +93,16 @@ type lingering struct {
 	unreadPatience time.Duration
 }
 
-func (l lingering) Flush(patience time.Duration) { l.await(unacknowledged, patience) }
+func (l lingering) Flush(patience time.Duration) { l.await(unacknowledged, patience, l.keepsWriting) }
 
 func (l lingering) Close() error {
 	l.closing.Do(func() { l.tcp.SetLinger(-1) }) // All has been written, so the kernel may finish if this process dies.
-	l.await(unsent, leftStall)
+	l.await(unsent, leftStall, l.hasWritten)
 	return l.socket.Close()
 }
 
-func (l lingering) await(queue func(tcpSocket) int, patience time.Duration) {
+func (l lingering) await(queue func(tcpSocket) int, patience time.Duration, mayBeStuck func() bool) {
 	if queue(l.tcp) > 0 {
-		l.room(l.open, func(ctx context.Context) { l.awaitEmpty(ctx, queue, patience, l.unreadPatience) })
+		l.room(l.open, func(ctx context.Context) { l.awaitEmpty(ctx, queue, patience, l.unreadPatience, mayBeStuck) })
 	}
 }

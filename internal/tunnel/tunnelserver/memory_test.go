@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/carrier"
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/tunnel/mux"
 	"example.com/hopscotch/internal/tunnel/resumable"
 )
@@ -49,10 +50,12 @@ type halved struct{ net.Conn }
 
 func (halved) CloseWrite() error { return nil }
 
-func newRawClient(t *testing.T) *rawClient {
+func newRawClient(t *testing.T) *rawClient { return newRawClientWithin(t, 0) }
+
+func newRawClientWithin(t *testing.T, maxBuffered int64) *rawClient {
 	c := &rawClient{sites: make(chan net.Conn, maxStreams)}
 	c.Stream = resumable.New(c)
-	c.server, _ = New(Config{Key: ed25519.NewKeyFromSeed(make([]byte, 32)), Dial: func(context.Context, string) (net.Conn, error) {
+	c.server, _ = New(Config{MaxBuffered: maxBuffered, Key: ed25519.NewKeyFromSeed(make([]byte, 32)), Dial: func(context.Context, string) (net.Conn, error) {
 		near, far := net.Pipe()
 		c.sites <- far
 		return halved{near}, nil
@@ -123,6 +126,36 @@ func TestAStalledSiteIsNoDeadConnection(t *testing.T) {
 		time.Sleep(time.Hour)
 		if _, err := io.CopyN(io.Discard, <-c.sites, size); err != nil || c.Status().Lost || c.Status().Late {
 			t.Errorf("the site got %v, and the client has %+v", err, c.Status())
+		}
+	})
+}
+
+func TestAFloodDoesNotWaitForTheNextCount(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit, size = 1 << 20, 200_000
+		c := newRawClientWithin(t, limit)
+		c.charged()
+		for i := range uint32(2 * limit / size) {
+			open := mux.Frame{Kind: mux.Open, Stream: 2*i + 1}.Append(nil)
+			c.Write(mux.Frame{Kind: mux.Data, Stream: 2*i + 1, Payload: append([]byte("\x03a:1"), make([]byte, size)...)}.Append(open))
+			synctest.Wait()
+		}
+		if err := c.Status().Err; err != resumable.ErrEvicted {
+			t.Errorf("with twice the limit buffered, the session has %v", err)
+		}
+	})
+}
+
+func TestEveryStreamCountsTowardsTheLimitOnMemory(t *testing.T) {
+	knownbug.Open(t, 1442, "are charged")
+	synctest.Test(t, func(t *testing.T) {
+		c := newRawClient(t)
+		for i := range uint32(freeStreams) {
+			open := mux.Frame{Kind: mux.Open, Stream: 2*i + 1}.Append(nil)
+			c.Write(mux.Frame{Kind: mux.Data, Stream: 2*i + 1, Payload: []byte("\x03a:1")}.Append(open))
+		}
+		if held := c.charged(); held < freeStreams*streamCost/2 {
+			t.Errorf("%d bytes are charged", held)
 		}
 	})
 }

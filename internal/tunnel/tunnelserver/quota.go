@@ -16,9 +16,10 @@ import (
 )
 
 const (
-	// chargeInterval is how often the sessions' buffers are counted. They can exceed
-	// their limit by what the portal's links deliver in that time.
+	// chargeInterval is how often the sessions' buffers are counted. They are also counted once
+	// so much has come in that they could exceed their limit by one part in mostExcess.
 	chargeInterval = 500 * time.Millisecond
+	mostExcess     = 8
 	// abandonedAfter is ample for a client to resume by its relay, another relay or a lifeline.
 	abandonedAfter = timing.Failover
 
@@ -70,7 +71,8 @@ func (s *Server) vacancy(from Origin) tunnel.Vacancy {
 
 // chargeMemory keeps each session's claims up to date, until the server closes.
 func (s *Server) chargeMemory() {
-	for host.Sleep(s.ctx, chargeInterval) {
+	for host.Await(s.ctx, chargeInterval, s.mayExceed, nil) {
+		s.intake.Store(0)
 		s.mu.Lock()
 		sessions := slices.Collect(maps.Values(s.sessions))
 		s.mu.Unlock()
@@ -91,7 +93,27 @@ func (s *Server) chargeMemory() {
 				session.evict()
 			}
 		}
+		s.headroom.Store(s.cfg.MaxBuffered + s.cfg.MaxBuffered/mostExcess - s.memory.Held())
 	}
+}
+
+// noteIntake counts bytes that may have to be buffered.
+func (s *Server) noteIntake(bytes int) {
+	if s.intake.Add(int64(bytes)) > s.headroom.Load() {
+		host.Wake(s.mayExceed)
+	}
+}
+
+// A countedTransport notes what comes from a client.
+type countedTransport struct {
+	io.ReadWriter
+	server *Server
+}
+
+func (c countedTransport) Read(p []byte) (int, error) {
+	n, err := c.ReadWriter.Read(p)
+	c.server.noteIntake(n)
+	return n, err
 }
 
 // yieldIfAbandoned lets any relay's client have the slot of a session that has no connection, if it has nothing to lose or has
@@ -174,6 +196,7 @@ func (m *meteredStream) Write(p []byte) (int, error) {
 	if m.call {
 		m.session.stream.NoteDatagram()
 	}
+	m.session.server.noteIntake(len(p))
 	return m.Stream.Write(p)
 }
 

@@ -93,6 +93,8 @@ type Server struct {
 	rate                               *quota.Rate
 	bequests                           *rate.Limiter // see maxBequests
 	offers                             offers
+	intake, headroom                   atomic.Int64 // bytes since the buffers were counted, and how many call for that again
+	mayExceed                          chan struct{}
 	carried                            atomic.Int64
 	refusals                           sync.Map // by relay, the time of the last
 
@@ -124,6 +126,7 @@ func New(cfg Config) (*Server, error) {
 		bequests:   rate.NewLimiter(rate.Every(bequestEvery), maxBequests),
 		offers:     offers{room: quota.NewPool(maxOffers)},
 	}
+	s.cfg.MaxBuffered, s.mayExceed = maxBuffered, make(chan struct{}, 1)
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.running.Go(s.chargeMemory)
 	return s, nil
@@ -215,6 +218,7 @@ func (s *Server) readHello(conn *resumable.Conn, from Origin) *session {
 	case from.NotInService, h.Turn == 0 && from.Portal:
 		return nil
 	}
+	conn.Transport = countedTransport{conn.Transport, s}
 	// A later turn may open a session too, if the first was lost.
 	relay, known := from, true
 	if from.Portal {
