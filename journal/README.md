@@ -1021,3 +1021,4 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [433](433-stalled-uploads-on-windows.md) Stalled uploads on Windows.
 - [1347](1347-documents-that-disagree.md) Documents that disagree.
 - [1893](1893-two-attempts-that-stopped-at-a-design.md) Bugs 78 and 432, as far as a design.
+- [1602](1602-attempts-on-the-councils-open-bugs.md) attempts on the council's open bugs.

@@ -43,3 +43,16 @@ func TestAMinorityOfWallClocksNeedThePortalsAndThePortalsNeedThem(t *testing.T) 
 		w.wantNeverWrong()
 	}
 }
+
+func TestTimeThatFastClocksAddedAtARebootIsGivenBackSlowly(t *testing.T) {
+	w := running(t, 1, 0)
+	w.reboot(0)
+	w.setWalls(day)
+	w.run(time.Minute)
+	w.setWalls(0)
+	before := w.ahead(w.members[0])
+	w.run(100 * time.Minute)
+	if back := before - w.ahead(w.members[0]); before < day/2 || (back-time.Minute).Abs() > time.Second {
+		t.Errorf("it was %v ahead, and gave back %v", before, back)
+	}
+}
