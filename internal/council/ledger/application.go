@@ -92,10 +92,10 @@ func (e *engine) rest() time.Duration {
 	return max(0, ahead-blockBurst*blockEvery)
 }
 
-// pace fits CometBFT's timeouts to the distance between members. They are guarded by its
-// lock, so it may be called only while CometBFT calls, or before it starts.
+// pace fits CometBFT's timeouts to the distance between members, and to the disk, since each message is synced
+// before it leaves. They are guarded by its lock, so it may be called only while CometBFT calls, or before it starts.
 func (e *engine) pace() {
-	timing, trip := e.config.Consensus, e.lag()/lagTrips
+	timing, trip := e.config.Consensus, e.lag()/lagTrips+time.Duration(e.signer.disk.Load())
 	timing.TimeoutPropose, timing.TimeoutProposeDelta = proposeTimeout+lagTrips*trip, proposeGrowth+trip
 	if e.proposerDown {
 		timing.TimeoutPropose, timing.TimeoutProposeDelta = 0, timing.TimeoutPropose

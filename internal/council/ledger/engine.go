@@ -34,6 +34,7 @@ const (
 	proposeTimeout = 500 * time.Millisecond
 	proposeGrowth  = 250 * time.Millisecond // with each round
 	voteGrowth     = 100 * time.Millisecond
+	maxWrite       = 5 * time.Second // the slowest disk for which those are lengthened
 	// A block costs every member the same few milliseconds however little it holds. So members
 	// that are close together make a burst of them at full speed, and then one in each blockEvery.
 	blockEvery, blockBurst = 100 * time.Millisecond, 5

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	cstypes "github.com/cometbft/cometbft/consensus/types"
@@ -43,6 +44,10 @@ type signer struct {
 
 	mu     sync.Mutex
 	signed signed
+	took   [2]time.Duration // its last two writes
+
+	// disk is how long a write takes, as a time.Duration. It is the less of those, since one may span a pause of the machine.
+	disk atomic.Int64
 }
 
 // A step is a moment at which a member signs. Its encoding is that of CometBFT's signer, which wrote the file before.
@@ -145,12 +150,19 @@ func (r signed) voteAt(at step) (ballot, bool) {
 func (s *signer) save(r signed) error {
 	data, err := json.Marshal(r)
 	if err == nil {
+		began := time.Now()
 		err = host.WriteFile(filepath.Join(s.chain.dir, signedFile), data, 0o600)
+		s.noteWrite(time.Since(began))
 	}
 	if err == nil {
 		s.signed = r
 	}
 	return err
+}
+
+func (s *signer) noteWrite(took time.Duration) {
+	s.took = [2]time.Duration{s.took[1], took}
+	s.disk.Store(int64(min(s.took[0], took, maxWrite)))
 }
 
 func (s *signer) record() signed {
