@@ -1022,3 +1022,5 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1347](1347-documents-that-disagree.md) Documents that disagree.
 - [1893](1893-two-attempts-that-stopped-at-a-design.md) Bugs 78 and 432, as far as a design.
 - [1602](1602-attempts-on-the-councils-open-bugs.md) attempts on the council's open bugs.
+- [1832](1832-slow-disks-stall-the-council.md) slow disks stalled the council.
+- [1833](1833-a-drain-before-the-save.md) a drain ended before the witnesses had saved it.

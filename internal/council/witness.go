@@ -46,6 +46,9 @@ func (m *member) noteUnsaved(effects *state.Effects) {
 		return
 	}
 	m.witnesses.Applied(m.roster(), height, len(effects.Homed)+len(effects.Changed) > 0)
+	for _, portal := range effects.Left {
+		m.portal(portal).left.Store(height)
+	}
 	m.unsaved.mu.Lock()
 	defer m.unsaved.mu.Unlock()
 	for _, identity := range effects.Homed {
@@ -55,6 +58,9 @@ func (m *member) noteUnsaved(effects *state.Effects) {
 
 // forgetHomes is for when a whole state has been loaded, which the ledger then counts as unsaved.
 func (m *member) forgetHomes() {
+	for _, p := range m.portals.Range { // Heights begin again in a new era.
+		p.(*portalInfo).left.Store(0)
+	}
 	m.unsaved.mu.Lock()
 	defer m.unsaved.mu.Unlock()
 	clear(m.unsaved.heights)
@@ -97,7 +103,9 @@ type heldAnswer struct {
 func (m *member) onceSaved(ctx context.Context, portal record.Portal, q *control.Poll, fresh *control.Changes) *control.Changes {
 	a := &heldAnswer{q, m.Network.Roster(), *fresh, m.witnesses.Wanted(), time.Now()}
 	saved := func() bool { return m.witnesses.SavedWith(portal, a.height) }
-	if !slices.ContainsFunc(fresh.Grants, func(g control.Grants) bool { return len(g.Endorsed) > 0 }) {
+	// A portal must not give up a relay's grants before the sibling that has taken it over can be given them.
+	handedOver := m.witnesses.SavedWith(portal, m.portal(portal.Key).left.Load())
+	if handedOver && !slices.ContainsFunc(fresh.Grants, func(g control.Grants) bool { return len(g.Endorsed) > 0 }) {
 		return fresh
 	}
 	earlier := m.portal(portal.Key).held.Swap(nil)

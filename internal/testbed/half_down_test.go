@@ -7,6 +7,7 @@ import (
 	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/testbed"
+	"example.com/hopscotch/internal/testbed/memnet"
 )
 
 // loseTwoWitnesses ends a gateway, a portal, and then a relay of the other portal.
@@ -32,4 +33,21 @@ func TestOnePortalAndOneGatewayAreEnoughForASuccessor(t *testing.T) {
 	t.Parallel()
 	knownbug.Open(t, 1321, "has no successor")
 	testbed.Run(t, testbed.Plan{}, loseTwoWitnesses)
+}
+
+// The sibling could be given no grant for the relay, which would drop out of lookups.
+func TestNoDrainEndsBeforeTheWitnessesHaveSavedIt(t *testing.T) {
+	t.Parallel()
+	run(t, "no gateway saves", testbed.Plan{Relays: 6}, func(w *testbed.World) {
+		heal := w.Between(w.Members, w.Gateways, memnet.Fault{Drop: true})
+		left := beginDrain(w, w.FirstPortal(w.People[0].Relay()))
+		for began := time.Now(); time.Since(began) < time.Minute; {
+			if left().Relays == 0 {
+				w.T.Fatal("the portal says that it is drained")
+			}
+		}
+		heal()
+		w.Await("no relay is left", 15*time.Minute, func() bool { return left().Relays == 0 })
+		w.Expect(testbed.Cost{})
+	})
 }

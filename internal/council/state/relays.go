@@ -97,6 +97,9 @@ func (s *State) applyEvent(portal record.Portal, at time.Time, e control.Event) 
 	r.Reported = at
 	if e.Change == control.Attached {
 		r.Attachment, r.ContactBackup = e.Attachment, e.ContactBackup
+		if known && status.Portal != portal.Key && status.Homes > 0 {
+			s.left = append(s.left, status.Portal)
+		}
 	}
 	return nil
 }

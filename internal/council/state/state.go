@@ -41,6 +41,7 @@ type State struct {
 	prefixes, widePrefixes tally // nodes on each; derived
 	log                    changeLog
 	changed                []record.Key // relays, in the block being applied
+	left                   []record.Key // portals, likewise
 	last                   *Effects     // of the last block applied, for Reconcile
 }
 
@@ -106,6 +107,7 @@ type Effects struct {
 	Outcomes []Outcome    // one for each entry
 	Changed  []record.Key // relays
 	Homed    []record.Key // new identities
+	Left     []record.Key // portals from which a sibling took over a relay in service
 	Amended  bool         // the roster changed
 }
 
@@ -160,6 +162,7 @@ func (s *State) Apply(block record.Hash, raw [][]byte) (*Effects, []byte) {
 	}
 	s.logSeatingChanges()
 	effects.Changed, s.changed = s.changed, nil
+	effects.Left, s.left = s.left, nil
 	// The roster changes last, since the whole block was verified against the roster before it.
 	if s.ratified() {
 		effects.Amended = s.adopt(s.amendment) == nil
