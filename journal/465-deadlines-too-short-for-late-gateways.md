@@ -6,9 +6,9 @@
 
 **Cause.** The stall was the lesser part. Gateways were given 1 s for the members, and 0.4 s and then 1 s for the replicas. Those requests could not succeed, and their empty answers were held against the gateway, so the next gateway was sent the same.
 
-**Fix.** The question about the time allows 5 s. A first round that is short is sent once, and every later round that lacks a majority allows 5 s. A gateway still answers as soon as it has enough. The same lookups take 15 to 23 s.
+**Fix.** The question about the time allows the members all of its turn. A first round that is short is sent once, and every later round that lacks a majority allows 5 s. A gateway still answers as soon as it has enough. The same lookups take 15 to 23 s.
 
-**Rejected.** A long first round must ask all eight replicas, or wait 5 s whenever two of its six are down. It would also hold back for 5 s the relays that a minority shows.
+**Rejected.** Allowing the members 5 s held the only connections to fronts that speak HTTP/1.1, and made 3 lookups of 40 take 30.5 s. A long first round must ask all eight replicas, or wait 5 s whenever two of its six are down. It would also hold back for 5 s the relays that a minority shows.
 
 **Cost.** While the council is silent, `Lookup` turns to the other witnesses after its full 4 s, where two gateways could end that sooner. A lookup without a majority is refused up to 4 s later.
 

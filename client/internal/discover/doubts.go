@@ -39,8 +39,8 @@ func (c *Client) AskUsualTime(ctx context.Context, late, turnOver func()) (told 
 	defer waiting.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	turn := c.gateways.pollLimit() / 2
 	waiting.Go(func() {
-		turn := c.gateways.pollLimit() / 2
 		due := min(time.Second+3*c.Line().RTT()/2, turn)
 		if host.Sleep(ctx, due) {
 			late()
@@ -49,7 +49,8 @@ func (c *Client) AskUsualTime(ctx context.Context, late, turnOver func()) (told 
 			turnOver()
 		}
 	})
-	return c.askTimeWithin(ctx, MaxLate), nil
+	// The members have as long as lets the first gateway answer within the turn. The lookup may then need its connection.
+	return c.askTimeWithin(ctx, max(turn-c.Line().RTT()-handshakeWork, time.Second)), nil
 }
 
 // PollTime asks the council through every gateway, since any may be the only honest one. It reports whether
