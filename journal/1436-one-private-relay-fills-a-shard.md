@@ -6,6 +6,10 @@
 
 **Narrowed.** A portal now gets a private relay grants for only the first home that it names, until the portal restarts. So one puzzle buys one place for each of the operator's portals.
 
-**Still open.** A hostile portal needs no puzzle. A limit for each relay's key at the replicas would not stop it, since keys are free. A share for each operator would, but a replica that refuses a record must not then say that its region is empty, so catching up would have to track each share.
+A hostile portal needs no puzzle, and keys are free. So a shard now has 512 more places, of which each operator that has few can take half of what is left. One that has filled the first 2,048 gets none. Catching up need not track shares: a replica with 2,048 already knows that it may have had no room. Peers send the smallest operators' records first, and a replica takes back all that its own disk has.
 
-**Tests.** `TestAPrivateRelayHasOneHome`, of the table alone, and the marked `TestOnePrivateRelayLeavesRoomForAnother`.
+**Cost.** Public relays are sure of 1,536 places in a shard, and not 2,048. They need about 25.
+
+**Still open.** Within one operator the places go to whoever comes first, at the price of the puzzles.
+
+**Tests.** `TestAPrivateRelayHasOneHome`, `TestAHostilePortalLeavesRoomForOtherOperatorsPrivateRelays`, and the marked `TestOnePrivateRelayLeavesRoomForAnother`.

@@ -87,7 +87,7 @@ func (r *Replica) Behind(now Now) (shards []*keyspace.Shard) {
 // TakeCopies keeps those of some registrations that are the newest. It stops at one that it cannot take.
 func (r *Replica) TakeCopies(records [][]byte, now Now) error {
 	for _, raw := range records {
-		if err := r.copyIn(raw, now); err != nil {
+		if err := r.copyIn(raw, elsewhere, now); err != nil {
 			return err
 		}
 	}

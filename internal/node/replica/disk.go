@@ -91,7 +91,7 @@ func (r *Replica) Restore(items [][]byte, now Now) (bad int) {
 func (r *Replica) restore(item []byte, now Now) error {
 	switch {
 	case len(item) > 0 && item[0] == tagRecord:
-		return r.copyIn(item[1:], now)
+		return r.copyIn(item[1:], ownDisk, now)
 	case len(item) > 0 && item[0] == tagShard:
 		var shards control.NodeShards
 		if err := wire.Unmarshal(item[1:], &shards); err != nil || shards.Header.Void(r.network) {

@@ -95,7 +95,7 @@ func (r *Replica) Continue(x *Exchange, reply message.Reply, err error, now Now)
 		err = reply.Decode(&got)
 	}
 	for i := 0; err == nil && i < len(got.Records); i++ {
-		err = r.copyIn(got.Records[i], now)
+		err = r.copyIn(got.Records[i], elsewhere, now)
 	}
 	if err == errNoPrivateRoom && len(x.store.entries)+len(x.store.notices) > len(x.Request.Summaries) {
 		x.ask() // What it has taken in since it asked may be superseded by the rest of this batch.

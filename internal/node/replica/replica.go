@@ -199,12 +199,12 @@ func (r *Replica) admit(s *store, claim *record.Registration, raw []byte, now No
 	if err := e.Admissible(r.network.Params(), now.Time); err != nil {
 		return nil, err
 	}
-	return e, r.put(s, e, now)
+	return e, r.put(s, e, elsewhere, now)
 }
 
 // copyIn keeps a record from a peer or the disk if it is the newest. An
 // expired one is kept too, though never served, so that an older one cannot be replayed.
-func (r *Replica) copyIn(raw []byte, now Now) error {
+func (r *Replica) copyIn(raw []byte, from origin, now Now) error {
 	if record.IsNotice(raw) {
 		return r.takeNotice(raw, now, time.Time{})
 	}
@@ -223,22 +223,23 @@ func (r *Replica) copyIn(raw []byte, now Now) error {
 	if err != nil {
 		return err
 	}
-	return r.put(s, e, now)
+	return r.put(s, e, from, now)
 }
 
-func (r *Replica) put(s *store, e *record.Entry, now Now) error {
+func (r *Replica) put(s *store, e *record.Entry, from origin, now Now) error {
 	slot := slotOf(e.Grant())
 	old, ok := s.entries[slot]
 	switch {
 	case ok && !e.Supersedes(old.Entry):
 		return nil
 	case ok:
-	case e.Grant().Private() && s.private >= maxPrivate:
+	case e.Grant().Private() && !s.hasPrivateRoom(e.Grant().Operator, from):
 		return errNoPrivateRoom
 	case len(s.entries) >= maxSlots:
 		return errFull
 	case e.Grant().Private():
 		s.private++
+		s.ofOperator[e.Grant().Operator]++
 	}
 	s.entries[slot] = entry{e, r.disk.nextMark()}
 	s.changed(now)

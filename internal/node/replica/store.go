@@ -16,18 +16,21 @@ const (
 	maxSlots = 4096
 	// maxPrivate bounds those of private relays. They can choose their shard, so they must not be able to fill it.
 	maxPrivate = maxSlots / 2
+	// privateReserve more are kept for operators that have few, since a hostile portal can make any number of them.
+	privateReserve = maxSlots / 8
 )
 
 // A store holds one shard's registrations for one epoch.
 type store struct {
-	shard   *keyspace.Shard
-	opened  time.Duration // as Now.Up
-	first   bool          // the node has never had this store before
-	run     message.Run
-	entries map[Slot]entry
-	private int // how many of them are private relays'
-	notices map[Slot]notice
-	version uint64 // rises with each change
+	shard      *keyspace.Shard
+	opened     time.Duration // as Now.Up
+	first      bool          // the node has never had this store before
+	run        message.Run
+	entries    map[Slot]entry
+	private    int                // how many of them are private relays'
+	ofOperator map[record.Key]int // the same, by the operator through which each first came
+	notices    map[Slot]notice
+	version    uint64 // rises with each change
 
 	peers      []*peer       // in the order in which they are repaired
 	nextRepair time.Duration // as Now.Up
@@ -41,6 +44,7 @@ type entry struct {
 
 func newStore(shard *keyspace.Shard, self int, now Now) *store {
 	s := &store{shard: shard, opened: now.Up, entries: make(map[Slot]entry), notices: make(map[Slot]notice)}
+	s.ofOperator = make(map[record.Key]int)
 	s.catchUp.holdFrom = now.Up
 	s.catchUp.assured = make(map[record.Region]bool)
 	s.catchUp.claims = make(map[Slot]record.Grant)
@@ -79,6 +83,18 @@ func (s *store) region(region record.Region) (held []*record.Entry) {
 	return held
 }
 
+// hasPrivateRoom reports whether it may take one more of an operator's. Each can have half of what others have left of the reserve.
+// That depends on the order, so what it has taken once is not judged by it again.
+func (s *store) hasPrivateRoom(operator record.Key, from origin) bool {
+	left := maxPrivate + privateReserve - s.private
+	return s.private < maxPrivate || left > 0 && (from == ownDisk || s.ofOperator[operator] < left)
+}
+
+// An origin is where a record comes from.
+type origin bool
+
+const elsewhere, ownDisk origin = false, true
+
 func (s *store) lacks(summary Summary) bool {
 	if n, ok := s.notices[summary.Slot]; ok {
 		return summary.supersedes(n.Summary)
@@ -102,9 +118,10 @@ func (s *store) summaries() []Summary {
 }
 
 // newerThan returns up to syncBatch records that whoever holds the listed ones lacks.
-// Private relays that are new to the asker come last, since it may have no room for them. It is sent no more notices than it has room for.
+// Private relays that are new to the asker come last, since it may have no room for them, and the largest operator's last of all.
+// It is sent no more notices than it has room for.
 func (s *store) newerThan(listed []Summary) (records [][]byte) {
-	var private [][]byte
+	var private []entry
 	room := maxSlots
 	theirs := make(map[Slot]Summary, len(listed))
 	for _, summary := range listed {
@@ -125,11 +142,14 @@ func (s *store) newerThan(listed []Summary) (records [][]byte) {
 				records = append(records, n.raw)
 			}
 		} else if e := s.entries[mine.Slot]; e.Grant().Private() && !known {
-			private = append(private, e.Bytes())
+			private = append(private, e)
 		} else {
 			records = append(records, e.Bytes())
 		}
 	}
-	records = append(records, private...)
+	slices.SortStableFunc(private, func(a, b entry) int { return s.ofOperator[a.Grant().Operator] - s.ofOperator[b.Grant().Operator] })
+	for _, e := range private {
+		records = append(records, e.Bytes())
+	}
 	return records[:min(len(records), syncBatch)]
 }
