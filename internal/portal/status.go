@@ -108,7 +108,8 @@ func (a *attachment) status() *uplink.Status {
 	status.Failing, status.Timed = state == liveness.Closed, a.clock.IsSet()
 	status.Final = r.confirmed() && current.quorum && status.Timed && current.directories == [2]bool{true, true} && !a.withholds(r, current.firm)
 	status.Seats, status.TrySibling = a.seats(r), time.Since(r.shed) < shedWait
-	status.Draining = status.TrySibling && a.draining
+	// A relay that does no better here has nothing to come back to, and is simply asked to move.
+	status.Draining = status.TrySibling && a.draining && !status.Failing && !a.calls.Misses(*r.contact)
 	status.Surplus, status.Portals = status.TrySibling && r.surplus, a.offered
 	if status.Surplus {
 		status.Crowd = r.crowd

@@ -1,12 +1,17 @@
 package testbed_test
 
 import (
+	"encoding/json"
 	"net"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/portal"
+	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/testbed"
 	"example.com/hopscotch/internal/testbed/tier"
 )
@@ -67,4 +72,47 @@ func TestADrainToASiblingThatGetsNoUDPReplacesNoRelay(t *testing.T) {
 			w.T.Errorf("the second time, the home had %v and has %v", sound, p.Relay())
 		}
 	})
+}
+
+func TestARelayThatNoPortalCanReachHoldsUpNoDrain(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	testbed.Run(t, behindNAT, func(w *testbed.World) {
+		own := w.Portals[0]
+		var lost atomic.Bool
+		r := startEnrolledRelay(w, func(cfg *relay.Config) {
+			listen := cfg.Host.ListenUDPFunc
+			cfg.Carrier, cfg.Enroller = kinds.Punched, own.Addr.String()
+			cfg.Host.ListenUDPFunc = func(addr string) (net.PacketConn, error) {
+				socket, err := listen(addr)
+				return mutedSocket{socket, &lost}, err
+			}
+		})
+		lost.Store(true)
+		beginDrain(w, own)
+		time.Sleep(4 * time.Minute)
+		for range 90 {
+			if time.Sleep(time.Second); r.isAttachedTo(own) {
+				w.T.Fatal("it is at the portal that drains")
+			}
+		}
+	})
+}
+
+func (r *watchedRelay) isAttachedTo(portal *testbed.Server) bool {
+	var saved struct{ Enroller string }
+	text, _ := os.ReadFile(filepath.Join(r.Dir(), "data", "relay.json"))
+	return json.Unmarshal(text, &saved) != nil || saved.Enroller == portal.Addr.String()
+}
+
+type mutedSocket struct {
+	net.PacketConn
+	muted *atomic.Bool
+}
+
+func (s mutedSocket) WriteTo(p []byte, to net.Addr) (int, error) {
+	if s.muted.Load() {
+		return len(p), nil
+	}
+	return s.PacketConn.WriteTo(p, to)
 }

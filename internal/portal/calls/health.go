@@ -59,6 +59,14 @@ func (e *Exchange) Unheard(canGo func(record.Key) bool) map[record.Key]bool {
 	return unheard
 }
 
+// Misses reports whether a relay is behind NAT, and its beacon is overdue.
+func (e *Exchange) Misses(c record.Contact) bool {
+	r, _ := e.attachedAs(c)
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return r != nil && time.Now().After(r.due)
+}
+
 // MayLeaveAgain exempts a relay from sendAwayEvery. It is for one that a drain has brought, which has a portal that hears it.
 func (e *Exchange) MayLeaveAgain(public record.Key) {
 	e.mu.Lock()
