@@ -1025,3 +1025,5 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1602](1602-attempts-on-the-councils-open-bugs.md) attempts on the council's open bugs.
 - [1832](1832-slow-disks-stall-the-council.md) slow disks stalled the council.
 - [1833](1833-a-drain-before-the-save.md) a drain ended before the witnesses had saved it.
+- [1894](1894-a-one-way-call.md) A one-way call loses its address.
+- [1895](1895-a-dead-exit.md) A dead exit.

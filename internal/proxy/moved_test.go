@@ -31,6 +31,8 @@ type movable struct {
 
 func (m movable) Moved() <-chan struct{} { return m.moved }
 
+func (m movable) Heard() bool { return !m.dies }
+
 func (m movable) Write(p []byte) (int, error) {
 	select {
 	case <-m.moved:
@@ -88,4 +90,20 @@ func TestWhatTheProxyKeepsOpenDoesNotWaitForAnOldPortal(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAOneWayCallKeepsItsSocketAtASoundPortal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ps := &twoPortals{serve: func(far net.Conn) error { _, err := io.CopyN(io.Discard, far, 1); return err }}
+		table := &flows.Table{Dial: ps.dial, Failed: func(error) {}}
+		t.Cleanup(table.Wait)
+		for range 20 {
+			table.Send(t.Context(), "a program", "site.example:7", []byte{1}, func([]byte) {})
+			time.Sleep(time.Second)
+			ps.moved.Notify()
+		}
+		if n := ps.dials.Load(); n != 1 {
+			t.Errorf("it had %d sockets", n)
+		}
+	})
 }

@@ -381,7 +381,7 @@ func (s *session) open(target string) (*Stream, error) {
 	case err != nil:
 		return nil, err
 	case MayBeCall(target):
-		return &Stream{Stream: stream, call: s.stream}, nil
+		return &Stream{Stream: stream, session: s, call: s.stream}, nil
 	}
-	return &Stream{Stream: stream}, nil
+	return &Stream{Stream: stream, session: s}, nil
 }

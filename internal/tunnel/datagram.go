@@ -34,6 +34,9 @@ func Datagrams(stream net.Conn) net.Conn {
 // Moved implements [Movable].
 func (c *datagramConn) Moved() <-chan struct{} { return Moved(c.Conn) }
 
+// Heard implements [Movable].
+func (c *datagramConn) Heard() bool { return Heard(c.Conn) }
+
 // Read consumes nothing until a datagram is whole, so it can be called again after a deadline.
 func (c *datagramConn) Read(p []byte) (int, error) {
 	c.reading.Lock()

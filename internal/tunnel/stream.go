@@ -35,18 +35,27 @@ func NewSession(accept func(*mux.Stream)) (*mux.Mux, *resumable.Stream) {
 // A Stream is one connection within a session, as the client has it. Its error is a [Refusal] if the portal did not connect it.
 type Stream struct {
 	*mux.Stream
-	call  *resumable.Stream // its session, if it may carry a call
-	moved <-chan struct{}
+	call    *resumable.Stream // its session, if it may carry a call
+	moved   <-chan struct{}
+	session *session
 }
 
 // Moved implements [Movable].
 func (s *Stream) Moved() <-chan struct{} { return s.moved }
+
+// Heard implements [Movable].
+func (s *Stream) Heard() bool {
+	status := s.session.status()
+	return status.Answered && status.State != Down
+}
 
 // A Movable is a connection through the tunnel.
 type Movable interface {
 	// Moved is closed once the client has gone to another portal. The connection may then wait two minutes
 	// for its own, so whoever could open another and lose nothing should not count on it.
 	Moved() <-chan struct{}
+	// Heard reports whether its own portal has answered by the way that now leads there.
+	Heard() bool
 }
 
 // Moved returns a connection's [Movable.Moved], or nil for one that does not go through the tunnel.
@@ -55,6 +64,12 @@ func Moved(conn net.Conn) <-chan struct{} {
 		return m.Moved()
 	}
 	return nil
+}
+
+// Heard returns a connection's [Movable.Heard], or false for one that does not go through the tunnel.
+func Heard(conn net.Conn) bool {
+	m, ok := conn.(Movable)
+	return ok && m.Heard()
 }
 
 func (s *Stream) Read(p []byte) (int, error) {

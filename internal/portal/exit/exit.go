@@ -62,6 +62,7 @@ type Exit struct {
 	spare         chan struct{} // see [race]
 	nat64         translators
 	guard         *resolverGuard
+	silence       *silence
 }
 
 // An egress dials from one address.
@@ -96,7 +97,7 @@ func New(cfg Config) *Exit {
 	e := &Exit{
 		policy: cfg.Policy, own: append(own, just(cfg.Egress), just(cfg.OtherEgress)), machine: reachesMachine, isGateway: cfg.IsGateway,
 		ingress: map[netip.AddrPort]string{cfg.Ingress: local, cfg.AdvertisedIngress: local},
-		resolve: names.resolve, ask: names.ask, spare: names.spare, guard: guard, first: egressOf(cfg.Host),
+		resolve: names.resolve, ask: names.ask, spare: names.spare, guard: guard, silence: &names.silence, first: egressOf(cfg.Host),
 	}
 	var other *egress
 	switch {

@@ -38,6 +38,7 @@ var errNameServer = errors.New("the name server gave no answer")
 type resolver struct {
 	egresses []netip.Addr // a zero one is the machine's default address
 	guard    *resolverGuard
+	silence  silence
 	spare    chan struct{}
 	dial     func(ctx context.Context, egress netip.Addr, guard *resolverGuard, network, server string) (net.Conn, error)
 }
@@ -114,6 +115,9 @@ func (r *resolver) ask(ctx context.Context, q dnsmessage.Question, signed bool) 
 	}
 	servers := only(slices.Repeat(host.NameServers(resolvConf), queryRounds))
 	answer, _, err := race[netip.Addr, *dnsmessage.Message]{gap: queryGap, spare: r.spare, try: try}.run(ctx, servers)
+	if name := q.Name.String(); err != nil && name != "." && name != "ipv4only.arpa." { // Those are the portal's own.
+		r.silence.suspected.Store(true)
+	}
 	return answer, err
 }
 
@@ -144,14 +148,15 @@ func (r *resolver) exchange(ctx context.Context, network string, server netip.Ad
 		if packed, err = readMessage(conn, network); err != nil {
 			return nil, err
 		}
-		switch answer, err := unpack(packed); {
-		case !answers(answer, query):
-		case err != nil && !answer.Truncated:
-			return nil, errNameServer
-		default:
-			seeFromOutside(answer.Answers)
-			return answer, nil
+		answer, err := unpack(packed)
+		if !answers(answer, query) {
+			continue
 		}
+		if r.silence.broken.Store(true); err != nil && !answer.Truncated {
+			return nil, errNameServer
+		}
+		seeFromOutside(answer.Answers)
+		return answer, nil
 	}
 }
 
@@ -252,6 +257,3 @@ func (e *Exit) CanResolve() error {
 	}
 	return nil
 }
-
-// Check is a health check, which fails while clients' names are refused.
-func (e *Exit) Check() error { return e.guard.check() }

@@ -20,7 +20,7 @@ const (
 	Max = 128
 	// Idle is the silence, both ways, that ends a flow. The next datagram starts another, from a new port.
 	Idle = time.Minute
-	// provenWithin is how soon after a change of portal a flow must be answered. Otherwise it ends, since its own portal may be dead.
+	// provenWithin is how soon after a change of portal a flow's own must be heard. Otherwise the flow ends, since that may be dead.
 	provenWithin = 4 * time.Second
 	// A flow may have maxQueued datagrams waiting for the tunnel, and all together maxWaiting bytes. More are dropped.
 	maxQueued  = 64
@@ -111,17 +111,13 @@ func (t *Table) carry(ctx context.Context, f *flow, reply func([]byte)) {
 			conn.Write(datagram) // If the flow has broken, Read says so too.
 		}
 	})
-	var answers host.Notifier
 	t.running.Go(func() {
 		select {
 		case <-ctx.Done():
 			return
 		case <-tunnel.Moved(conn):
 		}
-		select {
-		case <-ctx.Done():
-		case <-answers.Next():
-		case <-time.After(provenWithin):
+		if host.Sleep(ctx, provenWithin) && !tunnel.Heard(conn) {
 			f.end()
 		}
 	})
@@ -131,7 +127,6 @@ func (t *Table) carry(ctx context.Context, f *flow, reply func([]byte)) {
 			t.Failed(err)
 			return
 		}
-		answers.Notify()
 		if idle.Reset(Idle); n <= tunnel.MaxDatagram {
 			reply(buf[:n])
 		}
