@@ -15,3 +15,5 @@ They look the same unless the client calls further gateways during the silence, 
 Such a relay gains little by all this: it needs no gateway to keep its users with [a trickle](../docs/promises.md#the-minute).
 
 **Test.** `TestMuteGatewaysKeepNoClientPastTheMinute`, expected to fail. `TestARelaysLongRestsDoNotRestartTheDeadline` holds the wait to seven minutes in all, and to one if any of the four answers.
+
+**Tried, and dropped,** for gateways that answer unevenly: pinging all gateways after any three lost pings, and not only three in a row. The marked test still failed at its first seed, and more gateways would see clients whose lines drop out.

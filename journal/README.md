@@ -902,6 +902,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1412](1412-gateways-that-see-a-client.md) No design bounds the gateways that see a client: a limit.
 - [1414](1414-two-lying-stun-servers.md) two lying STUN servers.
 - [1415](1415-unknown-lack-of-ipv6.md) A client that cannot tell that it lacks IPv6 may be given it.
+- [1403](1403-overload-that-lasts.md) Servers that are short of processors may not recover (open).
 - [1416](1416-a-relays-full-line.md) A relay whose line is full is lost.
 - [1417](1417-a-paused-portal.md) A portal on a paused virtual machine vouches for the pause.
 - [1422](1422-strangers-can-outvote-a-lone-servers-node.md) strangers can outvote a lone server's node.

@@ -140,8 +140,8 @@ func TestAFloodDoesNotWaitForTheNextCount(t *testing.T) {
 			c.Write(mux.Frame{Kind: mux.Data, Stream: 2*i + 1, Payload: append([]byte("\x03a:1"), make([]byte, size)...)}.Append(open))
 			synctest.Wait()
 		}
-		if err := c.Status().Err; err != resumable.ErrEvicted {
-			t.Errorf("with twice the limit buffered, the session has %v", err)
+		if c.server.Sessions() > 0 { // A client that is still writing may see its connection end before it reads why.
+			t.Error("with twice the limit buffered, the session goes on")
 		}
 	})
 }
