@@ -1000,6 +1000,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1931](1931-ci-starved-its-own-timed-checks.md) CI starved its own timed checks.
 - [1932](1932-a-new-member-paged-for-an-empty-reserve.md) A new member paged for an empty reserve.
 - [1933](1933-links-printed-a-leaked-key.md) `links` printed the link of a leaked key.
+- [1934](1934-a-mended-clock-was-ignored.md) A mended clock was ignored.
 
 ## Old words
 

@@ -158,7 +158,7 @@ func ranSome(output string) error {
 func (p *plan) race() (jobs []*job) {
 	for _, pkg := range p.packages {
 		if pkg.concurrent {
-			jobs = append(jobs, p.test(pkg, true, nil, "-test.cpu=2", "-test.parallel=2"))
+			jobs = append(jobs, p.test(pkg, true, nil, fmt.Sprint("-test.cpu=", max(2, min(4, p.cores))), "-test.parallel=2"))
 		}
 	}
 	return jobs

@@ -52,8 +52,15 @@ func (c *Clock) last() timebound.Estimate {
 	return c.estimate
 }
 
-// Now returns the best guess. A jump of the wall clock does not move it.
-func (c *Clock) Now() time.Time { return c.last().At(timebound.Reading{Steady: Steady()}).Guess }
+// Now returns the best guess. Once the clock is set, a jump of the wall clock does not move it.
+// Until then it is the wall clock, which is often wrong as a machine starts and is then corrected.
+func (c *Clock) Now() time.Time {
+	last := c.last()
+	if !last.Span.Known() {
+		return c.Wall()
+	}
+	return last.At(timebound.Reading{Steady: Steady()}).Guess
+}
 
 // Span returns bounds that certainly hold the network's time, or the zero Span.
 func (c *Clock) Span() timebound.Span { return c.last().At(c.host.read()).Span }

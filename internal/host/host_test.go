@@ -75,6 +75,7 @@ func TestClockIgnoresWallJumps(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var offset time.Duration
 		clock := (&Host{NowFunc: func() time.Time { return time.Now().Add(offset) }}).NewClock()
+		clock.Set(time.Now())
 		offset = 2 * time.Hour
 		time.Sleep(time.Second)
 		if !clock.Now().Equal(time.Now()) || clock.Skew() != 2*time.Hour {
