@@ -19,7 +19,7 @@ import (
 // startWithRealPuzzles starts a network of one server, whose puzzle takes a few seconds.
 func startWithRealPuzzles(t *testing.T, env ...string) *standalone {
 	s := &standalone{network: newNetwork(t), ip: netip.AddrFrom4([4]byte{127, byte(1 + rand.N(240)), 99, byte(2 + rand.N(253))})}
-	s.start(append(env, "HOPSCOTCH_PUZZLE_KIB=1024", "HOPSCOTCH_CLIENT_EFFORT=256", "HOPSCOTCH_ALLOW=127.0.0.0/8")...)
+	s.start(append([]string{"HOPSCOTCH_PUZZLE_KIB=1024", "HOPSCOTCH_CLIENT_EFFORT=256", "HOPSCOTCH_ALLOW=127.0.0.0/8"}, env...)...)
 	check(t, json.Unmarshal(read(t, s.dir, "members.json"), &s.members))
 	s.client = s.members[0] // New members' addresses are made from the client's.
 	return s
@@ -106,7 +106,8 @@ func TestAPuzzleCapOfZeroIsNotTheDefault(t *testing.T) {
 // as its voucher would last (four weeks). It finishes that for nothing, and then begins again.
 func TestAPuzzleThatIsTooOldIsNotResumed(t *testing.T) {
 	const epoch = 4 * time.Second
-	s := startWithRealPuzzles(t, "HOPSCOTCH_EPOCH="+epoch.String())
+	// The node's puzzle has a fixed number of hashes, and must not grow too old either.
+	s := startWithRealPuzzles(t, "HOPSCOTCH_EPOCH="+epoch.String(), "HOPSCOTCH_PUZZLE_KIB=128", "HOPSCOTCH_CLIENT_EFFORT=2048")
 	m := s.newcomerWithCap("4h")
 	eventually(t, "the puzzle has begun", func() error {
 		if savedWallet(m).Puzzle == nil {

@@ -14,3 +14,5 @@
 - `TestCaseTheFirstNodeBackIsNotTheOnlyReplica` read the clock again at each step of its loop. If the epoch turned meanwhile it asked for a fourteenth directory, which was not yet drawn. It now asks for thirteen, as it did whenever the epoch did not turn.
 
 **Test.** `TestAShiftHasTheMachineToItself`.
+
+**Looking for more.** The stages were run at the lowest priority on busy cores, and stopped for up to 0.8 s every few seconds. Two tests failed of that. `TestAPuzzleThatIsTooOldIsNotResumed` could not set up, since its node had only 32 s for a puzzle; that is now an eighth of the size, and the client's is the same. `TestStreamsOutliveMovesAmongPortals` needs 20 to 35 of its 60 s under the race detector, whose jobs now have four threads.
