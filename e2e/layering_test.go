@@ -15,7 +15,7 @@ var (
 	pure = []string{
 		"internal/council/nettime", "internal/council/batch", "internal/council/moves", "internal/proto/fact", "internal/proto/timing",
 		"internal/council/sharedkey", "internal/council/state", "internal/proto/keyspace", "internal/proto/lookup", "internal/proto/message",
-		"internal/portal/liveness", "internal/portal/load", "internal/proto/bls", "internal/proto/ladder", "internal/proto/timebound", "internal/proto/puzzle", "internal/proto/pass", "internal/proto/bulletin", "internal/proto/record",
+		"internal/portal/liveness", "internal/portal/load", "internal/proto/bls", "internal/proto/bls/consttime", "internal/proto/ladder", "internal/proto/timebound", "internal/proto/puzzle", "internal/proto/pass", "internal/proto/bulletin", "internal/proto/record",
 		"internal/seating", "internal/seating/table", "internal/proto/reach", "internal/proto/wire", "internal/proto/keyspace/placement", "internal/proto/message/control", "internal/proto/message/recipient", "internal/proto/bls/blssign", "internal/server/puzzlecheck",
 	}
 	// An app that embeds the client gets these, and nothing else from outside.
