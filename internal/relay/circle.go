@@ -48,11 +48,11 @@ type search struct {
 	excused    time.Duration        // of the time since began, that which had a failed check at either end
 	heard      bool                 // the circle answered its last call
 	attaching  bool                 // it has a token, so what fails may be the paths to a few ingresses
-	sound      sync.Map             // by enroller, the time.Time of its last answer, if that was [uplink.Decision.Sound]
+	sound      *sync.Map            // by enroller, the time.Time of its last answer, if that was [uplink.Decision.Sound]
 }
 
 func (r *relay) endSearch() {
-	r.search = &search{relay: r, dialled: map[string]time.Time{}, dark: map[string]int{}}
+	r.search = &search{relay: r, dialled: map[string]time.Time{}, dark: map[string]int{}, sound: new(sync.Map)}
 }
 
 // note takes a portal's word for whether it is sound. It alone may be called from many goroutines.

@@ -84,8 +84,9 @@ func (in *instance) stayAttached(ctx context.Context) error {
 	for retry := new(backoff); ctx.Err() == nil; {
 		if a.uplink.Silence() < a.silenceLimit {
 			*retry = backoff{}
-			if !a.uplink.IsOwed() { // A portal may be heard, and yet hear nothing.
-				in.endSearch()
+			sound := in.search.sound
+			if in.endSearch(); a.uplink.IsOwed() { // A portal may be heard and yet hear nothing, so a detour may still be needed.
+				in.search.sound = sound
 			}
 			if a.hasLasted() {
 				a.letDown, a.shaky = nil, false
@@ -123,6 +124,8 @@ func (in *instance) stayAttached(ctx context.Context) error {
 			if in.reportNoPortal(ctx, err); in.search.widen(ctx) {
 				continue
 			}
+		default:
+			in.endSearch() // The line may drop again during the sleep.
 		}
 		host.Sleep(ctx, retry.next(maxRetry))
 	}
