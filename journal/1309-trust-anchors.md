@@ -13,3 +13,5 @@
 **Cost.** The file must follow the hello, which a test checks.
 
 **Tests.** `TestTheHelloNamesNoIntermediateThatTheProgramLacks`, `TestAnIntermediateThatIsLeftOutMustStillLeadToARoot`.
+
+**Open** for a front that acknowledges the extension beside its certificate, and does not compress that. uTLS 1.8.2, the newest, hashes the certificate message as it would encode it, without the extension, so the signature fails. Neither the message nor the transcript can be reached from outside, so this needs a change to uTLS. `TestAFrontMayAcknowledgeATrustAnchor` is marked.
