@@ -48,13 +48,13 @@ func (m *member) revocations(req *message.RawRequest) message.Reply {
 	if !m.portal(portal.Key).privateBudget.Allow() {
 		return m.busy()
 	}
-	if compared, _ := m.compared.Load(portal.Operator); compared != m.Network.EraID() {
-		return message.Later(time.Second, "this member has yet to hear the others' revocations")
-	}
 	found, err := m.revoked.Take(portal.Operator, &q)
 	if err != nil {
 		m.Log.Warn("cannot keep private relays' revocations", "err", err)
 		return message.Later(time.Second, "the council cannot keep them now")
+	}
+	if compared, _ := m.compared.Load(portal.Operator); found == (record.Hash{}) && compared != m.Network.EraID() {
+		return message.Later(time.Second, "this member has yet to hear the others' revocations")
 	}
 	return message.Answer(&found)
 }

@@ -40,3 +40,21 @@ func TestARevocationOutlastsEveryMembersDisk(t *testing.T) {
 		}
 	})
 }
+
+func TestAMemberShowsARevocationThoughItHearsNoOther(t *testing.T) {
+	t.Parallel()
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t, 4, testParams())
+		w.found(record.Replicas, 2, nil)
+		m, revocation := w.members[0], record.Hash{1}
+		w.get(m, w.signed(seedOf("portal", 0), &message.Revocations{Revoked: []record.Hash{revocation}}), new(record.Hash))
+		for _, m := range w.members {
+			m.stop()
+		}
+		w.start(m)
+		var found record.Hash
+		if w.get(m, w.signed(seedOf("portal", 0), &message.Revocations{Ask: message.RevocationName(revocation)}), &found); found != revocation {
+			t.Error("it says that the link is not revoked")
+		}
+	})
+}
