@@ -872,6 +872,9 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [411](411-the-wallet-keeps-the-directory.md) The first lookup after a launch needed four exchanges in a row.
 - [1246](1246-one-address-spent-anothers-credit.md) The name server sent an unproved address more than came from it.
 - [1463](1463-a-resolver-with-many-addresses-and-no-tcp.md) DNS did not work through a resolver with many addresses and no TCP.
+- [1851](1851-a-rebuilt-gateway-forgets-its-fronts.md) A rebuilt gateway forgets the fronts that it had dropped.
+- [210](210-a-portal-and-both-guards.md) Why a portal and both guards can still hide the other gateways.
+- [1453](1453-who-has-no-lifeline.md) Who has no lifeline, and who can close one.
 - [1324](1324-a-lookup-begins-again.md) One slow replica made a lookup take over 30 s.
 - [1325](1325-a-newcomer-restarts.md) A newcomer who restarted repeated the opening exchanges.
 - [1331](1331-a-member-that-had-moved-passed-for-removed.md) a member that had moved passed for removed.

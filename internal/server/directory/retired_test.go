@@ -57,3 +57,20 @@ func TestALinkFromManyFrontsAgoIsNotCalledForged(t *testing.T) {
 		t.Error("the first front is forgotten")
 	}
 }
+
+// The only gateway is rebuilt from its keys, and signs its fronts again. A portal still has those that it signed before.
+func TestALinkFromBeforeAGatewayWasRebuiltIsNotCalledForged(t *testing.T) {
+	knownbug.Open(t, 1851, "is forgotten")
+	portal := afterFronts(t, record.Seed{1}, 2)
+	rebuilt, err := record.NewNetwork(*portal.Roster())
+	if err != nil {
+		t.Fatal(err)
+	}
+	signed, err := rebuilt.SignFronts(recordtest.Seed("gateway").Signer(), []record.Gateway{frontNumber(1)}, time.Now().Add(time.Hour))
+	if err != nil || !portal.AddFronts(signed) {
+		t.Fatal("the front was refused: ", err)
+	}
+	if _, ever := portal.Listed(frontNumber(0)); !ever {
+		t.Error("the first front is forgotten")
+	}
+}
