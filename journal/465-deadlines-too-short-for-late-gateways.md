@@ -12,4 +12,7 @@
 
 **Cost.** While the council is silent, `Lookup` turns to the other witnesses after its full 4 s, where two gateways could end that sooner. A lookup without a majority is refused up to 4 s later.
 
-**Test.** `TestALookupIsInTimeThoughItsTunnelStalls`. The trial `overload-late-lookups` has no mark.
+**Only narrowed.** The trial `overload-late-lookups` then ran twice on four cores. Alone it passed, with a p99 of 12.8 s. Beside another network and two builds, it violated P1 9 times in 1,552 checks. The three that it showed took 30.4 to 31.5 s, and began just before the gateways became late.
+They were not traced. Their times fit a long round that waited 15 s in the stalled tunnel, so that is now 11 s, as for a short round. The trial has not been run so since, and keeps its mark.
+
+**Tests.** `TestALookupIsInTimeThoughItsTunnelStalls`, `TestALongRoundWaitsNoLongerInAStalledTunnel`.

@@ -22,3 +22,5 @@
 **Cost.** Hostile gateways that use the whole of each turn hold a lookup for 29 s, where it was 23 s. The other cases take 21 to 28 s. To make room for the turns, the step from 16 gateways is now to all of them, 2 s sooner.
 
 **Tests.** `TestAClientThatFindsEveryGatewaySlowShakesHandsWithFewAtOnce` had 38 handshakes at once, and allows 16. `TestAClientThatIsShortOfProcessorsBeginsFewHandshakes` began 38. `TestNoNumberOfSlowGatewaysHoldsALookup` has four more cases.
+
+**Not shown on real processes.** One run each of the old and new code had 38 gateways, and 1,200 clients that were stopped for 39 parts in 40. Both were void, and neither had the country's burst of sockets. So that this bug caused the collapse is still an inference.

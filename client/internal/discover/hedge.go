@@ -188,6 +188,9 @@ func (g *Gateways) hedge(ctx context.Context, body []byte, t timing, accept func
 	if g.hiding() {
 		h = &hedging{timing: t, paths: g.pathsTo, width: maxGateways, untried: g.pathsTo(record.MaxGateways, true)}
 		h.hidden, h.widenAt, h.endAt = true, began.Add(prompt), began.Add(maxHidden+t.most)
+		if t.brief { // The direct paths need their share of P1's 30 s, however long the replicas are given.
+			h.endAt = began.Add(maxHidden + min(t.most, time.Second))
+		}
 		if err := g.race(ctx, h, body, accept); err == nil || ctx.Err() != nil || h.answered && g.hiding() {
 			return err
 		}
