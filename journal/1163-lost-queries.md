@@ -11,4 +11,6 @@ By reading the code, each loss also halves the rate, as far as three queries a s
 
 **Cost.** Through a resolver that answers nothing, each try is two queries.
 
-**Tests.** `TestALostQueryDoesNotMakeALineSeemUnsteady`, and `TestAuditOverDNS`, which now demands the minute of its lossy line too.
+**Only narrowed.** In two runs of `TestAuditOverDNS`, the slower of two people then left four blocks in about 28, 35, 65 and 115 s. The slow ones were not traced. A ping that loses two queries is still too late, and each loss takes a place in the rate.
+
+**Tests.** `TestALostQueryDoesNotMakeALineSeemUnsteady`, and the marked `TestTwoLostQueriesDoNotMakeALineSeemUnsteady`.

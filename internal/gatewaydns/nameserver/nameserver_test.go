@@ -20,6 +20,7 @@ import (
 
 	"example.com/hopscotch/internal/gatewaydns"
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/testbed/tier"
@@ -180,13 +181,20 @@ func TestAClientGetsANewCookieOnceItsOwnHasExpired(t *testing.T) {
 }
 
 // A client pays to leave a blocked relay only while its pings are steady: none may be later than a lost packet of TCP would make it.
-func TestALostQueryDoesNotMakeALineSeemUnsteady(t *testing.T) {
+func TestALostQueryDoesNotMakeALineSeemUnsteady(t *testing.T) { pingAfterLosing(t, 1) }
+
+func TestTwoLostQueriesDoNotMakeALineSeemUnsteady(t *testing.T) {
+	knownbug.Open(t, 443, "delayed a ping")
+	pingAfterLosing(t, 2)
+}
+
+func pingAfterLosing(t *testing.T, queries int32) {
 	synctest.Test(t, func(t *testing.T) {
 		const rtt = 100 * time.Millisecond
-		var lose atomic.Bool
+		var lose atomic.Int32
 		s := newServer(tripling(0, new(atomic.Int32)))
 		channel := gatewaydns.NewChannel(record.Hash{}, func(ctx context.Context, name string) ([]string, error) {
-			if time.Sleep(rtt); lose.Swap(false) {
+			if time.Sleep(rtt); lose.Add(-1) >= 0 {
 				<-ctx.Done()
 				return nil, ctx.Err()
 			}
@@ -202,9 +210,9 @@ func TestALostQueryDoesNotMakeALineSeemUnsteady(t *testing.T) {
 		}
 		ping() // for the cookie
 		usual := ping()
-		lose.Store(true)
+		lose.Store(queries)
 		if late := ping() - usual; late > 2*usual+600*time.Millisecond {
-			t.Errorf("one lost query delayed a ping of %v by %v", usual, late)
+			t.Errorf("the loss delayed a ping of %v by %v", usual, late)
 		}
 	})
 }
