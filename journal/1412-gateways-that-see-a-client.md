@@ -17,4 +17,4 @@ All that the client hears comes from S. In A nothing of it is signed by X or by 
 
 **What could be chosen instead.** A bound of k gateways, and a P1 that needs an honest one among the client's k. That is a weaker promise, and lets k gateways strand a person.
 
-**How far it goes.** `TestAClientMeetsNewGatewaysOnlyWhileItHearsNoCouncil` plays both runs. It replaces a marked test that asked for at most four in run A, which no client could pass together with `TestALookupGetsPastSixSlowGateways`. A client that is itself the slow one no longer goes round them all: see [470](470-a-slow-client-does-less.md).
+**How far it goes.** `TestAClientMeetsNewGatewaysOnlyWhileItHearsNoCouncil` plays both runs, with gateways that answer at once. Slow ones, or a poll for the time, bring the client to all of them sooner. It replaces a marked test that asked for at most four in run A, which no client could pass together with `TestALookupGetsPastSixSlowGateways`. A client that is itself the slow one goes round them far more slowly: see [470](470-a-slow-client-does-less.md).
