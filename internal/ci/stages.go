@@ -26,13 +26,15 @@ type stage struct {
 // A shift is some stages that may share the machine. It begins once the last has ended.
 //
 // Counting cores is not enough for checks that hold real processes to promises about time. On a virtual machine,
-// compilers and the race detector have made processes on other cores stand still for seconds.
+// compilers and the race detector have made processes on other cores stand still for seconds. Such jobs also count about
+// three times the cores that they use, since a host can take two thirds of them for minutes.
 type shift int
 
 const (
 	building shift = iota
 	auditing
 	networks
+	country
 	inProcess
 )
 
@@ -44,7 +46,7 @@ var stages = []stage{
 	{auditing, "scripts", "hostile peers, against real processes", (*plan).scripts},
 	{auditing, "outsider", "the second client, against real servers under faults", (*plan).outsider},
 	{networks, "e2e", "networks of real processes", (*plan).e2e},
-	{networks, "varnia", "short live runs of the simulated country", (*plan).varnia},
+	{country, "varnia", "short live runs of the simulated country", (*plan).varnia},
 	{inProcess, "quick", "the README's command, and the same in the other modules", (*plan).quick},
 	{inProcess, "race", "the quick tests of concurrent packages, under the race detector", (*plan).race},
 	{inProcess, "slow", "the other tests that the README's command skips or shortens", (*plan).slow},
@@ -198,7 +200,7 @@ func (p *plan) e2e() (jobs []*job) {
 			hands[i%shards] = append(hands[i%shards], name)
 		}
 		for i, names := range hands {
-			j := p.withPrograms(2, p.test(pkg, true, names, "-test.parallel=2"))
+			j := p.withPrograms(4, p.test(pkg, true, names, "-test.parallel=2"))
 			j.name, jobs = fmt.Sprint("e2e ", i+1), append(jobs, j)
 		}
 	}
@@ -232,7 +234,7 @@ func asRoot(env, args []string) []string {
 
 func (p *plan) outsider() (jobs []*job) {
 	for _, name := range scenarios {
-		jobs = append(jobs, p.inNamespaces(name, "", 4, filepath.Join(p.work, "outsider"), "-only", name, filepath.Join(p.work, "hopscotchd")))
+		jobs = append(jobs, p.inNamespaces(name, "", 5, filepath.Join(p.work, "outsider"), "-only", name, filepath.Join(p.work, "hopscotchd")))
 	}
 	return jobs
 }
