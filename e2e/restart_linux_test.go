@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/testbed/tier"
 )
 
@@ -57,5 +58,19 @@ func TestAMachineStaysOfflineAfterARestart(t *testing.T) {
 		if left, err := exec.Command("find", disk+"/units", disk+"/sbin", "!", "-type", "d").Output(); err != nil || len(left) > 0 {
 			t.Errorf("%s left %s: %v", way, left, err)
 		}
+	}
+}
+
+func TestAVirtualLineIsSealedAfterARestart(t *testing.T) {
+	tier.Slow(t)
+	knownbug.Open(t, 1896, "own address")
+	c := newCountry(t)
+	c.addSites("")
+	r := &resident{country: c, name: "client"}
+	c.shell(c.inside, "ip route del default")
+	check(t, contains(r.run("tun-hold"), "kept offline"))
+	c.shell(c.inside, "ip route add default via 10.0.0.1; "+reloadFirewall)
+	if r.curl("--max-time", "20", "--interface", "10.0.0.2", "http://"+site4) == "10.0.0.2" {
+		t.Error("the site saw the machine's own address")
 	}
 }

@@ -1033,3 +1033,4 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1833](1833-a-drain-before-the-save.md) a drain ended before the witnesses had saved it.
 - [1894](1894-a-one-way-call.md) A one-way call loses its address.
 - [1895](1895-a-dead-exit.md) A dead exit.
+- [1896](1896-a-line-that-comes-after-boot.md) A line that comes after boot.
