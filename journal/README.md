@@ -974,6 +974,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1681](1681-refusals-are-recorded.md) A full portal did not record two kinds of refusal (bug 462).
 - [1682](1682-strands-fit-the-line.md) A line that froze early cost vouchers (bug 482).
 - [1701](1701-a-short-outage-reset-downloads.md) A portal's short outage reset downloads (bug 460).
+- [1912](1912-a-line-that-drops-bursts.md) A line that drops bursts costs vouchers on `udp` (open).
 - [1911](1911-an-open-gateway-vouches.md) An open gateway vouched for a line that was down.
 - [1702](1702-a-refusal-between-two-portals.md) A brief refusal between two portals ends handovers.
 - [1731](1731-a-private-link-with-a-newer-operator.md) a private link with a newer operator needed a front.
