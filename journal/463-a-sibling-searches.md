@@ -7,7 +7,7 @@
 **Cause.** Only the relay's own portal knew its address, so nobody could tell a dead relay from a silenced portal.
 
 **Fix.** A sibling dials it. The portal leaves the relay's token with the members, encrypted to the council's key. They release the key for one relay, to the two siblings that would have been its witnesses, once the portal has been silent for 20 s and while clients ask.
-The sibling judges as a second witness does, with controls, for 10 s. A relay that answers is not replaced, so silencing a portal earns no more than it did. The ledger's part is under the mended rules. Clients and relays are unchanged.
+The sibling gives the relay up only if its machine refuses every connection for 10 s. No other is replaced, so silencing a portal earns no more than it did. The ledger's part is under the mended rules. Clients and relays are unchanged.
 
 | not built | why |
 |---|---|
@@ -17,7 +17,10 @@ The sibling judges as a second witness does, with controls, for 10 s. A relay th
 | Give the sibling the home's key, to open the registration | That key opens every successor too |
 | Keep the escrow in the ledger | It does not fit the field that earlier members accept |
 
-**Measured.** On the fake clock the person was back after 41, 43 and 46 s, in one run of each of three faults, and paid nothing.
+**What failed.** At first silence counted too, beside controls, and `with-the-portal` passed. An independent model's test of the fix then cut a portal and its relay off from the council and the sibling, and a sound relay was replaced. `TestASearcherThatHasLostItsPathGivesUpNoRelay` has that case.
+So **463 remains** for a relay whose machine is silent, with a marked test. A firewall that refuses the searcher can still cost a sound relay its place, if its portal is silent and a client asks.
+
+**Measured.** On the fake clock a killed relay's user is back within the minute, and pays nothing.
 
 **Cost.** One pairing at the portal for each relay in service, and about 460 bytes with each copy of a registration. A stolen searcher learns the relays that clients miss while a sibling is silent. It can give up that sibling's relays within the sibling's budget, even if nobody asks.
 
@@ -25,4 +28,4 @@ The sibling judges as a second witness does, with controls, for 10 s. A relay th
 With no sibling that is heard, nobody whom the operator trusts can dial: that is limit 44.
 
 **Tests.** `TestARelayThatDiesWithItsPortalIsReplacedWithinTheMinute`, `TestSilencingAPortalEarnsNoEarlySuccessor`, `TestOnlyTwoSiblingsAreGivenALeadAndOnlyWhileClientsAsk`, and `TestAuditALostPortalIsLeft` on real processes.
-`TestNobodyPaysForARelayThatDiedWithItsPortal` used to demand successors on silence alone. It now has the sibling report, and its twin for NAT is marked.
+`TestNobodyPaysForARelayThatDiedWithItsPortal` used to demand successors on silence alone. It now has the sibling report, and covers only as many homes as the portal's budget allows. Its twins for all homes and for NAT are marked.

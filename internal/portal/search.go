@@ -8,12 +8,13 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/portal/liveness"
+	"example.com/hopscotch/internal/portal/siblings"
 	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/proto/wire"
-	"example.com/hopscotch/internal/uplink"
+	"example.com/hopscotch/internal/tunnel/tunnelserver"
 )
 
 // A relay may die with the only portal that knows its address. So each portal leaves the addresses of those in service
@@ -69,27 +70,26 @@ func (p *portal) noteSought(from *member, keys []record.Key) {
 	}
 }
 
-// search gives up a sibling's relay, if it keeps failing to answer while this portal's own relays do.
+// search gives up a sibling's relay, if its machine keeps saying that nothing listens there.
+// Silence will not do: whatever has cut off its portal may have cut this path too.
 func (p *portal) search(ctx context.Context, key record.Key) {
 	contact, ok := p.openEscrow(ctx, key)
-	if !ok {
+	if !ok || !p.mayDialForSibling(contact.Addr) {
 		return
 	}
-	began := time.Now()
-	for missedSince := began; time.Since(began) < timing.Minute && p.isAtSibling(key); {
-		switch p.look(ctx, &uplink.Look{Relay: key, Contact: contact, Wait: liveness.MaxLook}).Sighting {
-		case uplink.Reached:
+	dial := func(ctx context.Context) error {
+		return tunnelserver.Handshake(ctx, p.dialerTo(key, &contact), p.route(&contact))
+	}
+	for began := time.Now(); time.Since(began) < timing.Minute && p.isAtSibling(key); {
+		if siblings.Seek(ctx, liveness.MaxLook, dial) != liveness.Refused || p.unrecordedConsent(key) != nil {
 			host.Sleep(ctx, timing.WatchLife) // or its clients could have it dialled without a break
 			return
-		case uplink.Missed:
-			if time.Since(missedSince) >= timing.Failover-timing.SearchAfter {
-				events := control.Events{{Change: control.GivenUp, Relay: key, Asked: true}}
-				p.broadcast(ctx, &control.Report{Events: control.Sign(p.Network.EraID(), p.signer, p.clock.Now(), &events)})
-			}
-		default:
-			missedSince = time.Now()
 		}
-		if !host.Sleep(ctx, 2*timing.Beat) {
+		if time.Since(began) >= timing.Failover-timing.SearchAfter {
+			events := control.Events{{Change: control.GivenUp, Relay: key, Asked: true}}
+			p.broadcast(ctx, &control.Report{Events: control.Sign(p.Network.EraID(), p.signer, p.clock.Now(), &events)})
+		}
+		if !host.Sleep(ctx, time.Second) {
 			return
 		}
 	}

@@ -45,5 +45,10 @@ func TestNobodyPaysForARelayThatDiesSoonAfterARestore(t *testing.T) {
 
 func TestNobodyPaysForARelayBehindNATThatDiedWithItsPortal(t *testing.T) {
 	knownbug.Open(t, 1433, "are left to pay")
-	dieWithPortal(t, reach.Punched)
+	dieWithPortal(t, reach.Punched, true)
+}
+
+func TestNobodyPaysThoughAllOfAPortalsRelaysDieWithIt(t *testing.T) {
+	knownbug.Open(t, 1433, "are left to pay")
+	dieWithPortal(t, 0, false)
 }

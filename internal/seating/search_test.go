@@ -9,7 +9,7 @@ import (
 )
 
 // dieWithPortal has every relay of one portal die with it, and a sibling search for those that it can.
-func dieWithPortal(t *testing.T, on Carrier) {
+func dieWithPortal(t *testing.T, on Carrier, withinBudget bool) {
 	n := found(t, 200, 6000)
 	for _, r := range slices.Collect(n.Relays()) {
 		r.Carrier = on
@@ -17,17 +17,19 @@ func dieWithPortal(t *testing.T, on Carrier) {
 	}
 	n.tick(timing.SearchAfter+time.Second, portals[0])
 	homes := slices.DeleteFunc(slices.Clone(n.homes.values), func(h *home) bool { return h.users == 0 || h.last().Portal != portals[0] })
-	homes = homes[:min(len(homes), int(n.portalBudget(portals[0]).Burst))]
+	if withinBudget {
+		homes = homes[:min(len(homes), int(n.portalBudget(portals[0]).Burst))]
+	}
 	for _, h := range homes {
 		n.Missed(h.last().Key)
 	}
 	n.tick(timing.DoubtBound-timing.SearchAfter, portals[0])
 	if left := count(homes, func(h *home) bool { return !n.Refill(h.id) || h.last().Portal == portals[0] }); left > 0 {
-		t.Errorf("%d homes of %d are left to pay, within their portal's budget", left, len(homes))
+		t.Errorf("%d homes of %d are left to pay", left, len(homes))
 	}
 }
 
-func TestNobodyPaysForARelayThatDiedWithItsPortal(t *testing.T) { dieWithPortal(t, 0) }
+func TestNobodyPaysForARelayThatDiedWithItsPortal(t *testing.T) { dieWithPortal(t, 0, true) }
 
 func TestASiblingsWordCountsOnlyOnceThePortalHasLongBeenSilent(t *testing.T) {
 	n := found(t, 40, 1000)

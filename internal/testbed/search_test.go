@@ -6,29 +6,11 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/carrier/kinds"
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/testbed"
 	"example.com/hopscotch/internal/testbed/memnet"
 )
-
-func TestARelayThatDiesWithItsPortalIsReplacedWithinTheMinute(t *testing.T) {
-	t.Parallel()
-	for name, c := range map[string]struct {
-		plan testbed.Plan
-		end  func(testbed.Servers)
-	}{
-		"killed":      {testbed.Plan{Members: 4}, testbed.Servers.Kill},
-		"powered off": {testbed.Plan{}, testbed.Servers.PowerOff},
-		"on udp":      {testbed.Plan{Carrier: kinds.UDP}, testbed.Servers.PowerOff},
-	} {
-		run(t, name, c.plan, func(w *testbed.World) {
-			p := w.People[0]
-			c.end(testbed.Servers{w.FirstPortal(p.Relay()), p.Relay()})
-			w.T.Log("the person was back after", p.AwaitNewConnection(timing.Minute))
-			w.Expect(testbed.Cost{Revealed: 1, Successors: 1})
-		})
-	}
-}
 
 // The relay cannot leave a portal that the council does not hear, and its user keeps asking about it.
 func TestSilencingAPortalEarnsNoEarlySuccessor(t *testing.T) {
@@ -47,4 +29,38 @@ func TestSilencingAPortalEarnsNoEarlySuccessor(t *testing.T) {
 			w.Expect(testbed.Cost{})
 		})
 	}
+}
+
+func TestARelayThatDiesWithItsPortalIsReplacedWithinTheMinute(t *testing.T) {
+	t.Parallel()
+	run(t, "killed", testbed.Plan{Members: 4}, func(w *testbed.World) {
+		p := w.People[0]
+		testbed.Servers{w.FirstPortal(p.Relay()), p.Relay()}.Kill()
+		w.T.Log("the person was back after", p.AwaitNewConnection(timing.Minute))
+		w.Expect(testbed.Cost{Revealed: 1, Successors: 1})
+	})
+}
+
+func TestARelayThatLosesPowerWithItsPortalIsReplacedWithinTheMinute(t *testing.T) {
+	t.Parallel()
+	knownbug.Open(t, 463, "has no successor")
+	testbed.Run(t, testbed.Plan{}, func(w *testbed.World) {
+		relay := w.People[0].Relay()
+		testbed.Servers{w.FirstPortal(relay), relay}.PowerOff()
+		if time.Sleep(timing.Minute); w.Cost().Successors == 0 {
+			w.T.Error("the home has no successor")
+		}
+	})
+}
+
+func TestASearcherThatHasLostItsPathGivesUpNoRelay(t *testing.T) {
+	t.Parallel()
+	run(t, "one partition", testbed.Plan{}, func(w *testbed.World) {
+		relay := w.People[0].Relay()
+		own := w.FirstPortal(relay)
+		w.Between(testbed.Servers{own, relay}, append(w.Portals.But(own), w.Members...), memnet.Fault{Drop: true})
+		w.Block(relay)
+		time.Sleep(90 * time.Second)
+		w.Expect(testbed.Cost{})
+	})
 }
