@@ -791,6 +791,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1754](1754-a-new-address-on-the-lan.md) a new address on the LAN.
 - [1871](1871-a-wrong-clock-closed-every-port.md) a wrong clock closed every port.
 - [1872](1872-a-relay-without-udp-held-up-a-drain.md) a relay without UDP held up a drain.
+- [1873](1873-a-detour-held-up-a-drain.md) a detour held up a drain.
 - [1444](1444-a-hundred-portals.md) a hundred portals never settled.
 - [54](54-a-lost-horizon.md) a lost horizon.
 - [1411](1411-prefixes-are-counted-by-portal.md) prefixes are counted by portal.

@@ -143,6 +143,10 @@ func (a *attacher) present() string {
 // moveToFirst attaches to the first of these that will have the relay. If none will, it stays.
 func (a *attacher) moveToFirst(ctx context.Context, enrollers []string, terms uplink.Attach) (moved bool) {
 	return slices.ContainsFunc(enrollers, func(enroller string) bool {
-		return enroller != a.portal.enroller && a.uplink.Silence() < a.silenceLimit && a.attach(ctx, nil, []portalAddr{{enroller: enroller}}, terms) == nil
+		ways := []portalAddr{{enroller: enroller}}
+		if a.onDetour { // It may be cut off from that ingress too.
+			ways = append(ways, portalAddr{enroller: enroller, detour: true})
+		}
+		return enroller != a.portal.enroller && a.uplink.Silence() < a.silenceLimit && a.attach(ctx, nil, ways, terms) == nil
 	})
 }

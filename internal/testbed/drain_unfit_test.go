@@ -3,8 +3,10 @@ package testbed_test
 import (
 	"encoding/json"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,6 +15,7 @@ import (
 	"example.com/hopscotch/internal/portal"
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/testbed"
+	"example.com/hopscotch/internal/testbed/memnet"
 	"example.com/hopscotch/internal/testbed/tier"
 )
 
@@ -96,6 +99,21 @@ func TestARelayThatNoPortalCanReachHoldsUpNoDrain(t *testing.T) {
 				w.T.Fatal("it is at the portal that drains")
 			}
 		}
+	})
+}
+
+func TestARelayOnADetourCanBeDrained(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	testbed.Run(t, testbed.Plan{Nodes: 1, Relays: 3}, func(w *testbed.World) {
+		r := startEnrolledRelay(w, nil)
+		w.Net.Impair(func(from, to netip.AddrPort) memnet.Fault {
+			return memnet.Fault{Drop: from.Addr() == r.Addr.Addr() && to.Port() == 8443 || to.Addr() == r.Addr.Addr() && from.Port() == 8443}
+		})
+		time.Sleep(90 * time.Second)
+		own := w.Portals[slices.IndexFunc(w.Portals, r.isAttachedTo)]
+		beginDrain(w, own)
+		w.Await("it has left", 3*time.Minute, func() bool { return !r.isAttachedTo(own) })
 	})
 }
 
