@@ -10,8 +10,8 @@ import (
 
 // This file decides when to reach a relay by a braid of short connections. Its methods are called with the lock held.
 
-// mostAllowance covers every line that freezes a connection before it has served, which would be held against the relay.
-const mostAllowance = tunnel.TestBytes * 3 / 2
+// mostAllowance covers lines that freeze at up to 32 KB. A later stall is held against the relay, and not worked around.
+const mostAllowance = 40_000
 
 // A freezeGuess is what a dial takes the line to do.
 type freezeGuess struct {
