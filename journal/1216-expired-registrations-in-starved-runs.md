@@ -13,3 +13,5 @@
 The last two were starved so badly that they show little. Most of their lookups missed P1's 30 s.
 
 **Open.** No cause is known, and no test shows it. `TestAPauseWhileAskingCannotTurnBackTheClock` and `TestTheTimeCatchesUpAfterMachinesWerePaused` cover the suspected one.
+
+**Seen once more,** by the audit on a starved machine ([1931](1931-ci-starved-its-own-timed-checks.md)). A lookup printed a lease 58 ms after its end, and then took 1.1 s to exit. A lease must have 250 ms left when it is judged, so a pause of 0.3 s before the printing would explain it.

@@ -11,3 +11,6 @@ An independent model's review of later changes found three more. `TestTheWholeDe
 Another found two. `TestARelayThatIsCutOffFromItsCirclesIngressesGoesToOneMore` lost its one-way cut ([1756](1756-four-ingresses-cut.md)), and allows 60 s to notice and 20 to move where it allowed 45 for both. `TestAMappingAtAnotherPortIsRemoved` passes at the first removal, and so would miss a mapping that is left at the end.
 
 **Restored since.** Four of those five. The device's test writes to the stale socket, and takes only a reset or an abort; the kernel gives the latter since the TUN's address changes at each start. The Chromium test has its control. `TestASwitchOfProtocolsEndsWithAProgramWhoseBodyNeverDid` has the endless bodies. The mapping's test also checks the last request.
+The fifth has its one-way cut again, with the fix of 1756.
+
+**Weaker since,** by independent models' reading of later changes. `TestWorkThinsOutWhileNoEvidenceCanBeHad` no longer has a mute relay. `TestAFloodDoesNotWaitForTheNextCount` no longer checks the client's error. `TestClockIgnoresWallJumps` covers only a clock that is set ([1934](1934-a-mended-clock-was-ignored.md)).

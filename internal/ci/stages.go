@@ -157,10 +157,16 @@ func ranSome(output string) error {
 	return nil
 }
 
+func runsLong(pkg *pkg) bool {
+	return slices.ContainsFunc(longRuns, func(tree string) bool { return strings.HasPrefix(pkg.dir+"/", tree+"/") })
+}
+
 func (p *plan) race() (jobs []*job) {
-	for _, pkg := range p.packages {
-		if pkg.concurrent {
-			jobs = append(jobs, p.test(pkg, true, nil, fmt.Sprint("-test.cpu=", max(2, min(4, p.cores))), "-test.parallel=2"))
+	for _, long := range []bool{true, false} {
+		for _, pkg := range p.packages {
+			if pkg.concurrent && runsLong(pkg) == long {
+				jobs = append(jobs, p.test(pkg, true, nil, fmt.Sprint("-test.cpu=", max(2, min(4, p.cores))), "-test.parallel=2"))
+			}
 		}
 	}
 	return jobs
@@ -171,9 +177,8 @@ func (p *plan) slow() (jobs []*job) {
 		if pkg.dir == "e2e" || slices.Contains(liveRuns, pkg.dir) {
 			continue
 		}
-		long := slices.ContainsFunc(longRuns, func(tree string) bool { return strings.HasPrefix(pkg.dir+"/", tree+"/") })
 		for _, name := range pkg.slow() {
-			race := pkg.concurrent && !long && !pkg.reaches(name, "knownbug.MeasuresMemory")
+			race := pkg.concurrent && !runsLong(pkg) && !pkg.reaches(name, "knownbug.MeasuresMemory")
 			j := p.test(pkg, race, []string{name}, fmt.Sprint("-test.cpu=", min(4, p.cores)), "-test.parallel=2")
 			j.name, jobs = pkg.dir+" "+name, append(jobs, j)
 		}

@@ -26,7 +26,7 @@ func rogueDeal(y *ceremony, values map[int]kyber.Point, victims []uint16) Packet
 	}
 	for _, id := range victims {
 		private, public := keyPair(record.NewSeed())
-		to, _ := ShareKey(seedOf(id)).Point()
+		to, _ := ShareKey(seedOf(id)).PointOf(group)
 		plain, _ := private.MarshalBinary()
 		sealed, _ := ecies.Encrypt(group, to, plain, nil)
 		p.Items = append(p.Items, Item{id, sealed})
@@ -90,7 +90,7 @@ func TestARogueDealerCannotChooseANewKey(t *testing.T) {
 			_, constant := keyPair(record.Seed{9})
 			wanted := bls.Encode[bls.Key](constant)
 			for _, p := range c.next.said(deal) {
-				theirs, _ := p.Sharing.Key().Point()
+				theirs, _ := p.Sharing.Key().PointOf(group)
 				constant.Sub(constant, theirs)
 			}
 			p := c.next.said(deal)[0] // with all that it can copy from an honest deal
