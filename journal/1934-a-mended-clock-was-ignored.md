@@ -8,6 +8,6 @@
 
 **Cost.** A server that rebooted with no council now also follows a jump to a wrong time, as it would by restarting. Setting its clock ends that. `TestClockIgnoresWallJumps` therefore sets its clock before the jump.
 
-**Open** while a portal's clock stays wrong. Relays that know the council's time ignore its handshakes. No fix was tried; each relay could tell the portal which time to use for it.
+**Open** while the clocks of half a shard stay wrong. No fix was tried. A portal whose clock stays wrong no longer calls its relays unreachable, since the fix of 1871.
 
-**Tests.** `TestLookupsResumeOnceNodesClocksAreMended` and `TestRelaysServeOnceTheirPortalsClockIsMended`. `TestRelaysServeWhileTheirPortalsClockIsWrong` is marked.
+**Tests.** `TestLookupsResumeOnceNodesClocksAreMended`, `TestRelaysServeOnceTheirPortalsClockIsMended` and `TestRelaysServeWhileTheirPortalsClockIsWrong`. `TestLookupsWorkWhileNodesClocksAreWrong` is marked.

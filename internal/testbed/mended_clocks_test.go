@@ -35,9 +35,21 @@ func mendClocks(servers testbed.Servers) {
 func TestLookupsResumeOnceNodesClocksAreMended(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
+	lookupsWorkAfterNodesReboot(t, true)
+}
+
+func TestLookupsWorkWhileNodesClocksAreWrong(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	knownbug.Open(t, 1934, "retry after")
+	lookupsWorkAfterNodesReboot(t, false)
+}
+
+func lookupsWorkAfterNodesReboot(t *testing.T, mended bool) {
 	testbed.Run(t, testbed.Plan{Nodes: 8, Portals: 1, Relays: 3}, func(w *testbed.World) {
-		rebootWithoutCouncil(w, w.Nodes[:4], "data/clock", 5*24*time.Hour)
-		mendClocks(w.Nodes)
+		if rebootWithoutCouncil(w, w.Nodes[:4], "data/clock", 5*24*time.Hour); mended {
+			mendClocks(w.Nodes)
+		}
 		time.Sleep(2 * time.Minute)
 		if _, err := w.People[0].Client.Lookup(w.T.Context()); err != nil {
 			w.T.Error(err)
@@ -66,6 +78,5 @@ func TestRelaysServeOnceTheirPortalsClockIsMended(t *testing.T) {
 func TestRelaysServeWhileTheirPortalsClockIsWrong(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
-	knownbug.Open(t, 1934, "the relay is not serving")
 	relaysAreWellAfterAPortalReboots(t, false)
 }
