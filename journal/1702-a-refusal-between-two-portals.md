@@ -12,7 +12,7 @@
 
 **Longer refusals.** The way in which the link ended is no proof: a killed process with unread bytes sends a reset, as a firewall does. But the council is a second witness. Each portal already signs its enroller for the members, with the time.
 It now does so every 2 s, and not 15. A peer has stopped only if members, asked since the refusals began, have nothing from it in the last 3.5 s. Members need no change. A portal that has not been updated may still be taken for stopped.
-That costs a request to each member every 2 s. While the council is down nothing is proof, so connections at a killed portal hang for their two minutes.
+That costs a request to each member every 2 s. While the council is down the refusals alone count. Taking nothing for proof then left connections at a killed portal hanging, and failed `TestWithoutTheCouncilAnyPartOfTheLifelineMayFail`.
 
 **The limit.** A portal that refuses its peer, and that the members do not hear, shows everyone who is asked what a killed one does. Its connections are ended, or those at every killed portal would hang for two minutes.
 

@@ -64,11 +64,14 @@ func (peer *peer) noteDial(err error) {
 }
 
 // hasStopped reports whether a peer's machine has refused dials for longer than a passing fault. A firewall
-// can do that too, so members must also have said since they began that it no longer signs its enroller.
+// can do that too, so while there is a council, members must also have said since they began that it no longer signs its enroller.
 func (p *portal) hasStopped(peer *peer, run *refusals) bool {
+	p.mu.Lock()
+	alone := !p.conditions.quorum
+	p.mu.Unlock()
 	asked := p.askedForPeers.Load()
-	return run.last.Sub(run.first) >= timing.Settle && asked != nil && asked.at.After(run.first) &&
-		asked.date.Sub(time.UnixMilli(peer.signed.Load())) >= stoppedAfter
+	missed := asked != nil && asked.at.After(run.first) && asked.date.Sub(time.UnixMilli(peer.signed.Load())) >= stoppedAfter
+	return run.last.Sub(run.first) >= timing.Settle && (missed || alone)
 }
 
 // peer returns another portal, or nil if the roster does not list it.
