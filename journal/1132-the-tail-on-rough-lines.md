@@ -36,4 +36,6 @@ Whatever the line is doing then, it passes only the control in at most one pair 
 
 Six pairs of two dials left 89 of those who restart, mostly because a relay that the wallet distrusts got no pairs. The cost is up to three more dials a second, to an address that answers none.
 
-**Narrowed, and still open.** A launch that spends 10 s or more on a gateway's handshakes has time for about ten controls. The rest needs them to overlap, or to be kept in the wallet.
+**Undone;** the code is in cdef9b6c. In one of the 500 worlds of `TestPromisesHoldInRandomWorlds`, a relay that played tricks kept its client for over 90 s. That took both the pairs and the fix of 1911, and the cause was not traced: either may only have changed the course of that world.
+
+Even with pairs, a launch that spends 10 s or more on a gateway's handshakes has time for about ten controls. The rest needs them to overlap, or to be kept in the wallet.

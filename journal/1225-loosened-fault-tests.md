@@ -13,4 +13,4 @@ Another found two. `TestARelayThatIsCutOffFromItsCirclesIngressesGoesToOneMore` 
 **Restored since.** Four of those five. The device's test writes to the stale socket, and takes only a reset or an abort; the kernel gives the latter since the TUN's address changes at each start. The Chromium test has its control. `TestASwitchOfProtocolsEndsWithAProgramWhoseBodyNeverDid` has the endless bodies. The mapping's test also checks the last request.
 The fifth has its one-way cut again, with the fix of 1756.
 
-**Weaker since,** by independent models' reading of later changes. `TestWorkThinsOutWhileNoEvidenceCanBeHad` no longer has a mute relay. `TestAFloodDoesNotWaitForTheNextCount` no longer checks the client's error. `TestClockIgnoresWallJumps` covers only a clock that is set ([1934](1934-a-mended-clock-was-ignored.md)).
+**Weaker since,** by independent models' reading of later changes. The tests of 1234 and 1755 have a name server, those of 1292 and 1454 now expect the relay to stay unlisted, and 412's trial is gone: each went with a new limit. `TestAFloodDoesNotWaitForTheNextCount` no longer checks the client's error. `TestClockIgnoresWallJumps` covers only a clock that is set ([1934](1934-a-mended-clock-was-ignored.md)).

@@ -160,8 +160,6 @@ func (e Evidence) blame() (v Verdict) {
 		return Verdict{Lacks: SteadyLine}
 	case e.Relay.Frozen:
 		steadyFor = timing.Steady
-	case e.losesEveryPair():
-		return Verdict{}
 	}
 
 	failures := e.failures()

@@ -35,7 +35,6 @@ type inquiry struct {
 	answering time.Time  // since when the council has been, or news has been due
 	counted   time.Time  // see countUnserved
 	surveyed  bool
-	pairs     int
 	word      Word
 	fact      fact.Fact
 	excused   time.Time // see Evidence

@@ -40,7 +40,6 @@ type Line struct {
 	Breaks       int           // those that ended a steady time
 	Rate         float64       // of setbacks in the last long series; 1 if there is none
 	RTT          time.Duration // the usual round trip
-	Paired       []time.Time   // when the prompt ones left that had dials beside them, the oldest first
 	lapses       []lapse       // the oldest first
 }
 
@@ -64,16 +63,14 @@ type control struct {
 	trips    int // 1 for a ping, and 2 for the handshakes with a gateway
 	lifeline bool
 	failed   bool
-	paired   bool // see pairs.go
 }
 
 // controls are the latest, and the sending of the next.
 type controls struct {
 	machine.Task
-	done   []control // the oldest first
-	open   control   // the one in progress, or else the last
-	paired time.Time // when one last was
-	told   time.Time // when the council last answered
+	done []control // the oldest first
+	open control   // the one in progress, or else the last
+	told time.Time // when the council last answered
 }
 
 // read judges the controls. Handshake is the round trip of the line's quickest handshake.
@@ -119,11 +116,6 @@ func (c *controls) read(handshake time.Duration) (l Line) {
 		l.Rate = float64(setbacks) / float64(len(c.done))
 	}
 	l.lapses = c.lapses(usual)
-	for _, k := range c.done {
-		if k.paired && k.prompt(usual) && l.RTT <= slowestControl {
-			l.Paired = append(l.Paired, k.sent)
-		}
-	}
 	return l
 }
 
@@ -167,7 +159,6 @@ func (m *Machine) sendControl() {
 		m.step.Do(machine.OpenGateway{ID: id})
 	} else {
 		m.step.Do(machine.Ping{ID: id, Lifeline: lifeline, Wide: c.ignored()})
-		m.pair()
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 // Overload delays one answer in five by a second, so no try at evidence can end. The client must not feed that.
 func TestWorkThinsOutWhileNoEvidenceCanBeHad(t *testing.T) {
 	w := newWorld(1)
-	w.set(w.know(kinds.TCP), swallows) // One that answered nothing would lose every pair.
+	w.set(w.know(kinds.TCP), blocked)
 	pings := 0
 	w.onAction = func(a machine.Action) {
 		if _, ok := a.(machine.Ping); ok {

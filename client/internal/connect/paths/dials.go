@@ -153,9 +153,6 @@ func (m *Machine) Press(key record.Key, dials int) {
 	r.pressed, r.pressedAt = r.pressed+dials, m.step.Time
 }
 
-// Accompany begins a round that leaves the turns of Press as they are.
-func (m *Machine) Accompany(key record.Key, dials int) { m.dial(m.find(key), dials, MaxOpen) }
-
 // dial begins a round of n dials. It ends those that are too old or too many, but
 // never the one that has got furthest, in case the path is only slow.
 func (m *Machine) dial(r *relay, n, most int) {

@@ -101,7 +101,6 @@ type Record struct {
 	Lost      time.Time     // when the present fault began: that is Since, unless a connection has worked or another fault has ended in between
 	Dialled   time.Time     // since when every dial has failed; zero if the relay is suspect
 	Gained    time.Time     // when a dial last got further than those before it; zero if none has got anywhere
-	Mute      time.Time     // since when no dial has got anywhere; zero if one has
 	ExtraRTT  time.Duration // see wallet.Relay
 	Connected bool          // its last connection is still open
 	OverUDP   bool
@@ -120,9 +119,6 @@ func (m *Machine) Record(key record.Key) (_ Record, known bool) {
 		rec.Since = r.since
 	}
 	rec.Lost = machine.Latest(rec.Since, r.lost)
-	if r.reached == tunnel.ReachedNothing {
-		rec.Mute = r.first
-	}
 	if !r.suspect() {
 		rec.Dialled = r.first
 	}
