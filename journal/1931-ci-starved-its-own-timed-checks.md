@@ -6,7 +6,7 @@
 
 **Cause.** The audit began together with the compilers, `go test ./...` and 14 processes under the race detector, on a virtual machine whose host was also taking its processors. Each job's count of cores was its average, and its peak was far more.
 
-**Fix.** Everything is built first, and the stages run in five shifts. Jobs count more cores. No test's limit changed, and nothing that fails is run again.
+**Fix.** Everything is built first, and the stages run in six shifts. Jobs count more cores. No test's limit changed, and nothing that fails is run again.
 
 **Three tests were wrong as well.**
 - `TestABusyCouncilIsAskedTwice` counts requests, and on real time a late answer rightly brings another. It now runs on the fake clock.
@@ -18,3 +18,4 @@
 **Looking for more.** The stages were run at the lowest priority on busy cores, and stopped for up to 0.8 s every few seconds. Two tests failed of that. `TestAPuzzleThatIsTooOldIsNotResumed` could not set up, since its node had only 32 s for a puzzle; that is now an eighth of the size, and the client's is the same. `TestStreamsOutliveMovesAmongPortals` needs 20 to 35 of its 60 s under the race detector, whose jobs now have four threads.
 
 **What failed.** Four shifts, with `varnia` beside all 14 processes of `e2e`. The host took 20 of the 32 cores for minutes, two of Varnia's runs were void, and a lookup in `TestADirectoryThatGatewaysHideFromARestoreGivesWay` found no relay for those two minutes. That it was only starved is likely, and not shown.
+Five shifts, with `outsider` beside the audit, failed its scenario `carriers` while the host left eight cores. A client that can reach only `udp` needed three moves (bug 1892), and the network could not tell why its third relay failed for 20 s.

@@ -33,6 +33,7 @@ type shift int
 const (
 	building shift = iota
 	auditing
+	secondClient
 	networks
 	country
 	inProcess
@@ -44,7 +45,7 @@ var stages = []stage{
 	{building, "lint", "gofmt, vet and staticcheck", (*plan).lint},
 	{auditing, "cases", "the audit's cases, on real processes", (*plan).cases},
 	{auditing, "scripts", "hostile peers, against real processes", (*plan).scripts},
-	{auditing, "outsider", "the second client, against real servers under faults", (*plan).outsider},
+	{secondClient, "outsider", "the second client, against real servers under faults", (*plan).outsider},
 	{networks, "e2e", "networks of real processes", (*plan).e2e},
 	{country, "varnia", "short live runs of the simulated country", (*plan).varnia},
 	{inProcess, "quick", "the README's command, and the same in the other modules", (*plan).quick},
@@ -205,7 +206,7 @@ func (p *plan) e2e() (jobs []*job) {
 			hands[i%shards] = append(hands[i%shards], name)
 		}
 		for i, names := range hands {
-			j := p.withPrograms(4, p.test(pkg, true, names, "-test.parallel=2"))
+			j := p.withPrograms(5, p.test(pkg, true, names, "-test.parallel=2"))
 			j.name, jobs = fmt.Sprint("e2e ", i+1), append(jobs, j)
 		}
 	}
@@ -239,7 +240,7 @@ func asRoot(env, args []string) []string {
 
 func (p *plan) outsider() (jobs []*job) {
 	for _, name := range scenarios {
-		jobs = append(jobs, p.inNamespaces(name, "", 5, filepath.Join(p.work, "outsider"), "-only", name, filepath.Join(p.work, "hopscotchd")))
+		jobs = append(jobs, p.inNamespaces(name, "", 9, filepath.Join(p.work, "outsider"), "-only", name, filepath.Join(p.work, "hopscotchd")))
 	}
 	return jobs
 }
