@@ -19,3 +19,4 @@
 
 **What failed.** Four shifts, with `varnia` beside all 14 processes of `e2e`. The host took 20 of the 32 cores for minutes, two of Varnia's runs were void, and a lookup in `TestADirectoryThatGatewaysHideFromARestoreGivesWay` found no relay for those two minutes. That it was only starved is likely, and not shown.
 Five shifts, with `outsider` beside the audit, failed its scenario `carriers` while the host left eight cores. A client that can reach only `udp` needed three moves (bug 1892), and the network could not tell why its third relay failed for 20 s.
+With 16 slow tests at once on such a host, `TestStreamsStayExactBehindAFrontThatBuffersCutsAndCrashes` took 85 s in place of 15, and counted 41 streams for 40. It calls again when told "busy", which would explain that.

@@ -143,7 +143,7 @@ func (p *plan) test(pkg *pkg, race bool, names []string, flags ...string) *job {
 	if len(names) > 0 {
 		args = append(args, "-test.run=^("+strings.Join(names, "|")+")$")
 	}
-	return &job{name: pkg.dir, dir: pkg.dir, cores: 2, needs: []*build{p.binaries[binary]}, args: args, judge: ranSome}
+	return &job{name: pkg.dir, dir: pkg.dir, cores: 3, needs: []*build{p.binaries[binary]}, args: args, judge: ranSome}
 }
 
 // timeout only has to catch a hang. A small machine runs fewer of a job's tests at once.
