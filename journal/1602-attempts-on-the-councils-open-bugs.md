@@ -15,8 +15,7 @@ A seat stays taken for as long as its grants run, so homes ran out of seats. Tha
 
 ## 1421: a bare majority of an odd shard. A limit
 
-A client reaches nodes A and C of three, and neither B nor the council. In one run a relay's registration is saved and live, so P1 demands that it be returned. In another the relay has withdrawn at A and B, C was cut off, and A lies. Then it must not be.
-The client and C see the same. Any two bare majorities of five or seven can share one node too. Some bare majorities can still answer, if others never do: that is what sitting out achieves. One node more always answers, and clients dial what the replicas hold meanwhile.
+See [1421](1421-a-bare-majority-of-an-odd-shard.md).
 
 ## 464: lost disks beside a member that is down. A limit with four or seven members
 

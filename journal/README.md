@@ -784,6 +784,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [1233](1233-a-closed-port-showed-a-relay-to-every-portal.md) a closed port showed a relay to every portal.
 - [1234](1234-a-line-that-dropped-showed-a-relay-to-more-portals.md) a line that dropped showed a relay to more portals.
 - [1315](1315-a-slow-disk-delays-a-stop.md) A slow disk delayed a stop.
+- [1421](1421-a-bare-majority-of-an-odd-shard.md) A bare majority of an odd shard may not answer.
 - [1469](1469-tests-that-miss-their-fault.md) Tests that can miss their fault.
 - [1641](1641-a-third-enroller-was-never-asked.md) a third enroller was never asked.
 - [1756](1756-four-ingresses-cut.md) four ingresses cut.
