@@ -14,3 +14,11 @@ Another found two. `TestARelayThatIsCutOffFromItsCirclesIngressesGoesToOneMore` 
 The fifth has its one-way cut again, with the fix of 1756.
 
 **Weaker since,** by independent models' reading of later changes. The tests of 1234 and 1755 have a name server, those of 1292 and 1454 now expect the relay to stay unlisted, and 412's trial is gone: each went with a new limit. `TestAFloodDoesNotWaitForTheNextCount` no longer checks the client's error. `TestClockIgnoresWallJumps` covers only a clock that is set ([1934](1934-a-mended-clock-was-ignored.md)).
+
+**Looser than at ec0de8b0,** by an independent model's reading, and not yet settled.
+- `internal/testbed/lifeline_test.go` lets an open connection wait 123 s after its portal loses power. New ones keep the 20 s.
+- `check/online.go` counts a download that was closed cleanly as resumed, even if its ask failed.
+- `mistaken_rehops` leaves out relays that have been back for under 30 s and have not registered.
+- `with-the-portal` is racy, and `overload-slow-council` may break `recovery`.
+- `shares_test.go` no longer restarts portals, so the fix of 450 was shown on another scenario than the bug.
+- `case_replicas_test.go` pauses the gateways while the liar replaces a node.
