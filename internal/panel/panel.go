@@ -3,6 +3,7 @@
 package panel
 
 import (
+	"cmp"
 	"context"
 	"net/url"
 	"strings"
@@ -10,6 +11,8 @@ import (
 	"time"
 
 	"example.com/hopscotch/client"
+	"example.com/hopscotch/internal/phrase"
+	"example.com/hopscotch/internal/statuspage"
 )
 
 // A Client is what the page needs of a [client.Client].
@@ -17,6 +20,15 @@ type Client interface {
 	Status() client.Status
 	Invite(ctx context.Context, effort int) (link string, err error)
 	LastInvitation() (link string)
+}
+
+// A Part adds to the page for as long as a client runs. Its methods may be called at the same time, and must return promptly.
+type Part interface {
+	// Sections returns what to show now, if anything. It is called several times a second.
+	Sections(l phrase.Language) []statuspage.Section
+	// Press is given each button that is not the panel's, and the text of that section's field. It ignores those
+	// of other parts, and those that are out of date. Its error is shown, as [phrase.Language.Repeat] translates it.
+	Press(button, text string) error
 }
 
 // A Choice is what the person has asked for.
@@ -28,7 +40,7 @@ type Choice struct {
 // A Panel is safe for concurrent use.
 type Panel struct {
 	// Run runs a client and its proxy until ctx ends. It calls started once both exist.
-	Run  func(ctx context.Context, c Choice, started func(c Client, proxy string)) error
+	Run  func(ctx context.Context, c Choice, started func(c Client, proxy string, parts ...Part)) error
 	Quit func()
 	Now  func() time.Time
 
@@ -45,6 +57,7 @@ type state struct {
 	link       string
 	client     Client // nil while disconnected
 	proxy      string
+	parts      []Part
 	err        error // of the last thing that the person asked for
 	awaited    bool  // an invitation is being made
 	invitation string
@@ -69,6 +82,8 @@ func (p *Panel) Press(form url.Values) {
 	defer p.pressing.Unlock()
 	switch s, button := p.snapshot(), form.Get("do"); {
 	case s.closed:
+	case p.Run == nil:
+		p.pressParts(s.parts, form)
 	case button == connect && s.client == nil:
 		p.connect(Choice{Link: strings.TrimSpace(form.Get("text"))})
 	case button == overDNS && s.client != nil && s.client.Status().OfferDNS:
@@ -89,7 +104,22 @@ func (p *Panel) Press(form url.Values) {
 	case button == quit:
 		p.update(func() { p.closed = true })
 		p.Quit()
+	default:
+		p.pressParts(s.parts, form)
 	}
+}
+
+func (p *Panel) pressParts(parts []Part, form url.Values) {
+	var err error
+	for _, part := range parts {
+		err = cmp.Or(err, part.Press(form.Get("do"), strings.TrimSpace(form.Get("text"))))
+	}
+	p.update(func() { p.err = err })
+}
+
+// Watch returns the panel of a client that a command has started. It has only its parts' buttons.
+func Watch(now func() time.Time, c Client, proxy string, parts ...Part) *Panel {
+	return &Panel{Now: now, state: state{client: c, proxy: proxy, parts: parts}}
 }
 
 // Close disconnects for good.
@@ -111,11 +141,11 @@ func (p *Panel) connect(c Choice) {
 	p.update(func() { p.link, p.err = c.Link, nil })
 	started := make(chan struct{})
 	p.running = start(func(ctx context.Context) {
-		err := p.Run(ctx, c, func(c Client, proxy string) {
-			p.update(func() { p.client, p.proxy = c, proxy })
+		err := p.Run(ctx, c, func(c Client, proxy string, parts ...Part) {
+			p.update(func() { p.client, p.proxy, p.parts = c, proxy, parts })
 			close(started)
 		})
-		p.update(func() { p.client, p.err = nil, err })
+		p.update(func() { p.client, p.parts, p.err = nil, nil, err })
 	})
 	select {
 	case <-started:

@@ -23,7 +23,7 @@ type rig struct {
 func newRig(t *testing.T) *rig {
 	r := &rig{status: client.Status{Phase: client.Connected}}
 	r.Now = time.Now
-	r.Run = func(ctx context.Context, c Choice, started func(Client, string)) error {
+	r.Run = func(ctx context.Context, c Choice, started func(Client, string, ...Part)) error {
 		if c.Link == "bad" {
 			return errors.New("the link is damaged or cut short: copy all of it again")
 		}

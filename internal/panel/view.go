@@ -19,6 +19,8 @@ func (p *Panel) Page(l phrase.Language) statuspage.Page {
 	switch {
 	case s.closed:
 		page.Headline = l.Say("Hopscotch has stopped. You can close this page.")
+	case p.Run == nil:
+		page = progress.Page(l, s.client.Status(), s.proxy, p.Now())
 	case s.invitation != "":
 		page = s.invitationPage(l)
 	case s.client != nil:
@@ -28,6 +30,9 @@ func (p *Panel) Page(l phrase.Language) statuspage.Page {
 		page.Field = &statuspage.Field{Text: s.link, Label: l.Say("Paste your link or invitation here. If you have connected before, you can leave this empty.")}
 		page.AddButton(connect, l.Say("Connect"))
 		page.AddButton(quit, l.Say("Quit"))
+	}
+	for _, part := range s.parts {
+		page.Sections = append(page.Sections, part.Sections(l)...)
 	}
 	if s.err != nil && !s.closed {
 		page.Error = progress.Sentence(l, metrics.HideSecrets(s.err.Error()))

@@ -20,6 +20,7 @@ type Page struct {
 	Headline string
 	Text     []string // paragraphs under the headline
 	Warnings []string
+	Sections []Section
 	Figures  []Figure
 	Charts   []Chart
 	Footer   string
@@ -31,19 +32,32 @@ type Page struct {
 	Error   string // why the last button failed
 	Field   *Field
 	Picture []byte // a PNG, which shows the same as Field
-	buttons []button
+	buttons []Button
+}
+
+// A Section is a box about one thing. Any part but its ID may be left out.
+type Section struct {
+	ID      string // unique in the page, and the same for as long as it is about the same thing
+	Mood    Mood
+	Heading string
+	Text    []string // paragraphs
+	Field   *Field
+	Picture []byte // a PNG
+	Buttons []Button
 }
 
 // A Field is a box of text. A button sends it as "text".
 type Field struct {
 	Label, Text string
 	ReadOnly    bool
+	OneLine     bool // for a name, in any script. Enter presses the first button
 }
 
-type button struct{ name, label string }
+// A Button sends its name as "do".
+type Button struct{ Name, Label string }
 
 // AddButton adds one that sends its name as "do".
-func (p *Page) AddButton(name, label string) { p.buttons = append(p.buttons, button{name, label}) }
+func (p *Page) AddButton(name, label string) { p.buttons = append(p.buttons, Button{name, label}) }
 
 // A Mood colours the headline.
 type Mood string
@@ -99,7 +113,15 @@ func (p Page) render(w io.Writer) {
 	for _, warning := range p.Warnings {
 		write(`<section class="waiting">%s</section>`, warning)
 	}
-	p.renderForm(write)
+	if p.Error != "" {
+		write(`<section class="failing" role="alert">%s</section>`, p.Error)
+	}
+	if len(p.buttons) > 0 {
+		Section{ID: "controls", Field: p.Field, Picture: p.Picture, Buttons: p.buttons}.render(write)
+	}
+	for _, s := range p.Sections {
+		s.render(write)
+	}
 	write(`<div class="figures">`)
 	for _, f := range p.Figures {
 		write(`<section><h2>%s</h2><strong><bdi>%s</bdi></strong><small>%s</small></section>`, f.Label, f.Value, f.Note)
@@ -119,26 +141,28 @@ func (p Page) render(w io.Writer) {
 	write(`</div><footer>%s</footer>`, p.Footer)
 }
 
-func (p Page) renderForm(write func(format string, values ...any)) {
-	if p.Error != "" {
-		write(`<section class="failing" role="alert">%s</section>`, p.Error)
+func (s Section) render(write func(format string, values ...any)) {
+	write(`<section id="%s" class="%s"><form method="post" autocomplete="off">`, s.ID, s.Mood)
+	if s.Heading != "" {
+		write(`<h2>%s</h2>`, s.Heading)
 	}
-	if len(p.buttons) == 0 {
-		return
+	for _, text := range s.Text {
+		write(`<p>%s</p>`, text)
 	}
-	write(`<form method="post" autocomplete="off">`)
-	if f := p.Field; f != nil { // A spelling checker may send the text to its maker.
+	if f := s.Field; f != nil && f.OneLine { // A spelling checker may send the text to its maker.
+		write(`<label>%s<input name="text" dir="auto" spellcheck="false" value="%s"></label>`, f.Label, f.Text)
+	} else if f != nil {
 		write(`<label>%s<textarea name="text" rows="8" dir="ltr" spellcheck="false" translate="no" autofocus %s>%s</textarea></label>`,
 			f.Label, map[bool]string{true: "readonly"}[f.ReadOnly], f.Text)
 	}
-	if p.Picture != nil {
-		write(`<img alt="" src="data:image/png;base64,%s">`, base64.StdEncoding.EncodeToString(p.Picture))
+	if s.Picture != nil {
+		write(`<img alt="" src="data:image/png;base64,%s">`, base64.StdEncoding.EncodeToString(s.Picture))
 	}
 	write(`<div class="buttons">`)
-	for _, b := range p.buttons {
-		write(`<button name="do" value="%s">%s</button>`, b.name, b.label)
+	for _, b := range s.Buttons {
+		write(`<button name="do" value="%s">%s</button>`, b.Name, b.Label)
 	}
-	write(`</div></form>`)
+	write(`</div></form></section>`)
 }
 
 // Bytes formats an amount of traffic, in the decimal units that the flags use.

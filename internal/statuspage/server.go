@@ -128,7 +128,7 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		h.press(r.PostForm)
 	}
 	page := h.current(language)
-	if pressed && len(page.buttons) > 0 { // so that reloading presses nothing. A page without any is the last.
+	if pressed && len(page.buttons)+len(page.Sections) > 0 { // so that reloading presses nothing. A page without any is the last.
 		http.Redirect(w, r, r.URL.RequestURI(), http.StatusSeeOther)
 		return
 	}

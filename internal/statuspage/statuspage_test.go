@@ -18,7 +18,7 @@ const hostile = `"><script>alert(1)</script>`
 func serve(t *testing.T, dir string, press func(url.Values)) *url.URL {
 	stop := Serve(dir, func(phrase.Language) Page {
 		return Page{
-			Notice: hostile, Error: hostile, Field: &Field{Label: hostile, Text: "</textarea>" + hostile}, buttons: []button{{hostile, hostile}},
+			Notice: hostile, Error: hostile, Field: &Field{Label: hostile, Text: "</textarea>" + hostile}, buttons: []Button{{hostile, hostile}},
 			Title: hostile, Headline: hostile, Text: []string{hostile}, Warnings: []string{hostile}, Footer: hostile,
 			Figures: []Figure{{hostile, hostile, hostile}}, Charts: []Chart{{hostile, []Bar{{hostile, 0}}, Bytes}},
 		}

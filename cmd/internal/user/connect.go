@@ -19,7 +19,7 @@ import (
 	"example.com/hopscotch/client"
 	"example.com/hopscotch/cmd/internal/cli"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/phrase"
+	"example.com/hopscotch/internal/panel"
 	"example.com/hopscotch/internal/progress"
 	"example.com/hopscotch/internal/proto/ladder"
 	"example.com/hopscotch/internal/proto/record"
@@ -110,7 +110,7 @@ type connection struct {
 	direct                proxy.Direct
 	tor                   *pt.Tor // nil unless Tor started it
 	// started is nil unless a page with buttons started it.
-	started func(user *client.Client, proxy string)
+	started func(user panel.Client, proxy string, parts ...panel.Part)
 }
 
 func declareConnection(fs *cli.Flags) *connection {
@@ -158,12 +158,12 @@ func (c *connection) run(ctx context.Context, p cli.Process) (err error) {
 		return nil
 	})
 	c.announce(p, ln.Addr().(*net.TCPAddr))
+	var parts []panel.Part // of the page, in order
 	if c.started != nil {
-		c.started(user, ln.Addr().String())
+		c.started(user, ln.Addr().String(), parts...)
 	} else {
-		defer statuspage.Serve(p.Dir, func(l phrase.Language) statuspage.Page {
-			return progress.Page(l, user.Status(), ln.Addr().String(), p.Host.Now())
-		}, nil)()
+		page := panel.Watch(p.Host.Now, user, ln.Addr().String(), parts...)
+		defer statuspage.Serve(p.Dir, page.Page, page.Press)()
 	}
 	server := proxy.Proxy{Dial: c.direct.Route(p.Host, user.DialContext), Refused: func(r tunnel.Refusal) { reporter.PrintError(r) }}
 	server.Mistaken = reporter.PrintError

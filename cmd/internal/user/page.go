@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"example.com/hopscotch/client"
 	"example.com/hopscotch/cmd/internal/cli"
 	"example.com/hopscotch/internal/panel"
 	"example.com/hopscotch/internal/progress"
@@ -36,11 +35,11 @@ func (c *connection) runPanel(ctx context.Context, p cli.Process) error {
 	ctx, quit := context.WithCancel(ctx)
 	defer quit()
 	controls := &panel.Panel{Quit: quit, Now: p.Host.Now}
-	controls.Run = func(ctx context.Context, choice panel.Choice, started func(panel.Client, string)) error {
+	controls.Run = func(ctx context.Context, choice panel.Choice, started func(panel.Client, string, ...panel.Part)) error {
 		defer progress.ReportStopped(p.Dir)
 		chosen := *c
 		chosen.link, chosen.overDNS = choice.Link, c.overDNS || dnsConsent(choice.OverDNS)
-		chosen.started = func(user *client.Client, proxy string) { started(user, proxy) }
+		chosen.started = started
 		return chosen.run(ctx, p)
 	}
 	progress.ReportStopped(p.Dir)
