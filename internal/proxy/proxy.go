@@ -2,7 +2,7 @@
 // SOCKS5, for TCP and UDP, and SOCKS4 and HTTP. It never resolves a name: that is for the portal,
 // or for this machine if the name is on the [Direct] list.
 //
-// Unless it has a password it trusts whoever can reach its listener, which should be on loopback.
+// It trusts the programs of its own machine, unless it is told not to. Any other must give a password.
 package proxy
 
 import (
@@ -49,8 +49,10 @@ type Proxy struct {
 	Mistaken func(error)
 	// Obstacle, if not nil, says why no way to the network works, or returns "". A plain HTTP request is then not kept waiting.
 	Obstacle func() string
-	// Password, if not empty, must be given by each program, with any user name.
+	// Password, if not empty, must be given by each program, with any user name. Without one, Serve refuses a listener beyond loopback.
 	Password string
+	// SparesLoopback serves those that come by loopback without it, as if they had a listener of their own.
+	SparesLoopback bool
 
 	// readFile, if not nil, replaces os.ReadFile for the system's lists of sockets. Tests use it.
 	readFile func(string) ([]byte, error)
@@ -64,6 +66,9 @@ type Proxy struct {
 // Serve accepts connections until ctx ends. It then closes ln and every
 // connection, and returns nil.
 func (p Proxy) Serve(ctx context.Context, ln net.Listener) error {
+	if p.Password == "" && !endOf(ln.Addr()).Addr().IsLoopback() {
+		return errors.Join(errors.New("a proxy that listens beyond loopback needs a password"), ln.Close())
+	}
 	p.flows = &flows.Table{Dial: p.dial, Failed: p.report}
 	defer p.flows.Wait()
 	var conns sync.WaitGroup
@@ -92,6 +97,10 @@ func (p Proxy) Serve(ctx context.Context, ln net.Listener) error {
 		conn, err := ln.Accept()
 		switch {
 		case err == nil:
+			p := p
+			if p.SparesLoopback && endOf(conn.RemoteAddr()).Addr().IsLoopback() {
+				p.Password = ""
+			}
 			if p.Password != "" {
 				p.strangers.add(conn)
 			}

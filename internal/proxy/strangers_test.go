@@ -59,3 +59,14 @@ func TestAStrangersRequestEndsItsConnection(t *testing.T) {
 		t.Error("an endless head is kept")
 	}
 }
+
+type listenerEverywhere struct{ net.Listener }
+
+func (listenerEverywhere) Addr() net.Addr { return &net.TCPAddr{IP: net.IPv4zero} }
+func (listenerEverywhere) Close() error   { return nil }
+
+func TestNoProxyListensBeyondLoopbackWithoutAPassword(t *testing.T) {
+	if err := (Proxy{SparesLoopback: true}).Serve(t.Context(), listenerEverywhere{}); err == nil {
+		t.Error("it served")
+	}
+}

@@ -115,7 +115,7 @@ type connection struct {
 
 func declareConnection(fs *cli.Flags) *connection {
 	c := &connection{socks: "127.0.0.1:1080"}
-	fs.Address(&c.socks, "socks", "offer the proxy on `ADDR`")
+	fs.Address(&c.socks, "socks", "offer the proxy on `ADDR`; beyond loopback it asks for the password in DIR/proxy-password")
 	// Lets sites that refuse foreign addresses, such as banks, work. Empty, since each listed site sees the user's own
 	// address; list only those that need it. Gain not measured; journal 430.
 	fs.Func("direct", "reach this `LIST` of domains and networks without the tunnel; may be repeated", c.direct.Add)
@@ -139,6 +139,10 @@ func (c *connection) run(ctx context.Context, p cli.Process) (err error) {
 		return fmt.Errorf("cannot offer the proxy; choose another address with --socks: %w", err)
 	}
 	defer ln.Close()
+	password, err := proxyPassword(p.Dir, ln.Addr().(*net.TCPAddr))
+	if err != nil {
+		return err
+	}
 	reporter := progress.NewReporter(p.Dir, ln.Addr().String(), c.printer(p))
 	cfg := clientConfig(clientStore(p.Dir), p.Host)
 	cfg.Link, cfg.OnStatus = c.link, reporter.Status
@@ -166,7 +170,7 @@ func (c *connection) run(ctx context.Context, p cli.Process) (err error) {
 		defer statuspage.Serve(p.Dir, page.Page, page.Press)()
 	}
 	server := proxy.Proxy{Dial: c.direct.Route(p.Host, user.DialContext), Refused: func(r tunnel.Refusal) { reporter.PrintError(r) }}
-	server.Mistaken = reporter.PrintError
+	server.Mistaken, server.Password, server.SparesLoopback = reporter.PrintError, password, true
 	server.Obstacle = func() string { return user.Status().Obstacle }
 	stopped := ctx.Err
 	tasks, ctx := errgroup.WithContext(ctx)
@@ -194,7 +198,7 @@ func (c *connection) announce(p cli.Process, proxy *net.TCPAddr) {
 	}
 	fmt.Printf("SOCKS5 and HTTP proxy on %s\n", proxy)
 	if !proxy.IP.IsLoopback() {
-		fmt.Println("Anyone who can reach that address can use it. For this machine alone, use --socks 127.0.0.1:1080.")
+		fmt.Printf("Other machines must give the password in %s, with any user name. They send it unencrypted, with all that they ask for.\n", passwordFile(p.Dir))
 	}
 	if link, err := record.ParseUserLink(c.link); err == nil {
 		// A link to a network that the censor runs passes every other check.

@@ -3,10 +3,8 @@ package user
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"time"
@@ -133,55 +131,26 @@ func inviteAlone(ctx context.Context, dir string, h *host.Host, effort int, puzz
 	return c.Invite(ctx, effort)
 }
 
-// Only a running client may change its wallet. So "invite" sends it the effort over a socket
-// in its directory, which other users cannot enter, and gets an inviteReply. Both are JSON.
-func inviteSocket(dir string) string { return filepath.Join(dir, "data", "invite") }
+// Only a running client may change its wallet. So "invite" sends it the effort.
+const inviteSocket = "invite"
 
 type inviteReply struct{ Link, Error string }
 
 func askRunningClient(ctx context.Context, dir string, effort int) (string, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, "unix", inviteSocket(dir))
-	if err != nil {
-		return "", fmt.Errorf("cannot ask the running client; stop it, and try again: %w", err)
+	reply, err := askClient[inviteReply](ctx, dir, inviteSocket, effort)
+	if err == nil && reply.Error != "" {
+		err = errors.New(reply.Error)
 	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	var reply inviteReply
-	if err := errors.Join(json.NewEncoder(conn).Encode(effort), json.NewDecoder(conn).Decode(&reply)); err != nil {
-		return "", fmt.Errorf("the running client gave no invitation: %w", err)
-	}
-	if reply.Error != "" {
-		return "", errors.New(reply.Error)
-	}
-	return reply.Link, nil
+	return reply.Link, err
 }
 
-// serveInvitations answers askRunningClient until ctx ends.
+// serveInvitations answers askRunningClient until ctx ends. No voucher is taken for someone who has stopped waiting.
 func serveInvitations(ctx context.Context, p cli.Process, c *client.Client) {
-	socket := inviteSocket(p.Dir)
-	host.MakeDir(filepath.Dir(socket)) // If either of these matters, Listen fails.
-	os.Remove(socket)
-	ln, err := net.Listen("unix", socket)
-	if err != nil {
-		p.Log.Info(`"hopscotch invite" will work only while this client is stopped`, "err", err)
-		return
-	}
-	host.Serve(ctx, ln, func(ctx context.Context, conn net.Conn) {
-		var effort int
-		requests := json.NewDecoder(conn)
-		if requests.Decode(&effort) != nil {
-			return
+	serveRequests(ctx, p, inviteSocket, func(ctx context.Context, effort int) inviteReply {
+		link, err := c.Invite(ctx, effort)
+		if err != nil {
+			return inviteReply{Error: err.Error()}
 		}
-		ctx, cancel := context.WithCancel(ctx)
-		go func() { // No voucher is taken for someone who has stopped waiting.
-			requests.Decode(new(int))
-			cancel()
-		}()
-		var reply inviteReply
-		var err error
-		if reply.Link, err = c.Invite(ctx, effort); err != nil {
-			reply.Error = err.Error()
-		}
-		json.NewEncoder(conn).Encode(reply)
+		return inviteReply{Link: link}
 	})
 }

@@ -42,8 +42,8 @@ func TestAnInterruptedInviteSaysSo(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer lock.Close()
-	os.Mkdir(filepath.Dir(inviteSocket(dir)), 0o700)
-	ln, err := net.Listen("unix", inviteSocket(dir))
+	os.Mkdir(filepath.Dir(controlSocket(dir, inviteSocket)), 0o700)
+	ln, err := net.Listen("unix", controlSocket(dir, inviteSocket))
 	if err != nil {
 		t.Fatal(err)
 	}
