@@ -57,6 +57,7 @@ var columns = []column{
 	{"newcomer's first home clean", "%.0f%%", lowest, percent("newcomers_clear_of_sybils")},
 	{"newcomer's wait, p95", "%.0f s", highest, figure("newcomer_seconds_p95", 1)},
 	{"p99", "%.0f s", highest, figure("newcomer_seconds_p99", 1)},
+	{"moves without a spare", "%.1f%%", highest, percent("moves_without_a_spare")},
 	{"a phone's day, mean", "%.0f s", highest, figure("phone_seconds_a_day_mean", 1)},
 	{"p99", "%.0f s", highest, figure("phone_seconds_a_day_p99", 1)},
 	{"most", "%.0f s", highest, figure("phone_seconds_a_day_most", 1)},

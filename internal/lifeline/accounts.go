@@ -76,6 +76,17 @@ func (a *accounts) refusal(of account) error {
 	return nil
 }
 
+// left returns the bytes that a pass may still have, at most.
+func (a *accounts) left(of account) int64 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	left := a.limits.Allowance - int64(a.used[of])
+	if b := a.budget(); b.inReserve() {
+		left = min(left, b.share(of.week, a.now().week)-int64(a.drawn[of]))
+	}
+	return max(left, 0)
+}
+
 // budget returns the day's. The lock must be held.
 func (a *accounts) budget() budget { return budget{whole: a.limits.Daily, spent: int64(a.today)} }
 

@@ -263,3 +263,18 @@ func TestSavedPassesLeaveAPlaceForSomeoneWhoHasBeenAway(t *testing.T) {
 		}
 	})
 }
+
+func TestABalanceIsToldTooCoarselyToFollowAPassBy(t *testing.T) {
+	a := newAccounts(Limits{Allowance: 128e6, Daily: 100e9}, func() date { return date{} })
+	c := carried{books: &books{accounts: a}}
+	for used, want := range map[uint64]uint32{0: 128, 7.9e6: 128, 8e6: 120, 119e6: 16, 120e6: 8, 127.9e6: 1, 129e6: 0} {
+		a.used[c.account] = used
+		if got := c.Left(); got != want {
+			t.Errorf("after %d bytes, %d MB are said to be left, want %d", used, got, want)
+		}
+	}
+	a.used[c.account], a.today = 0, 30e9
+	if got := c.Left(); got != 4 {
+		t.Errorf("in the reserve, whose shares are 3.75 MB, %d are said to be left", got)
+	}
+}

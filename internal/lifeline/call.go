@@ -2,6 +2,7 @@ package lifeline
 
 import (
 	"context"
+	"math"
 	"net"
 	"runtime"
 	"sync"
@@ -118,6 +119,15 @@ func (c *carried) Charge(ctx context.Context, n int) error {
 func (c *carried) Due(n int) time.Duration {
 	pace := c.place.caller.pace
 	return max(time.Duration((float64(min(n, burst))-pace.Tokens())/float64(pace.Limit())*float64(time.Second)), 0)
+}
+
+// Left rounds up, and coarsely until the end is near, since the front could follow a pass by its exact balance.
+func (c *carried) Left() uint32 {
+	mb := (c.books.accounts.left(c.account) + 1e6 - 1) / 1e6
+	if mb > 8 {
+		mb = (mb + 7) / 8 * 8
+	}
+	return uint32(min(mb, math.MaxInt32))
 }
 
 func (c *carried) Close() error {

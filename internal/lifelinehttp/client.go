@@ -57,15 +57,18 @@ type Poster interface {
 
 // A Conn is the client's end of a stream. Read returns [io.EOF] only after every byte of the other end's.
 type Conn struct {
-	net.Conn          // the caller's end of a pipe
-	inner    net.Conn // the end that Run serves
-	poster   Poster
-	opened   *answer
-	small    *rate.Limiter             // of pushes that are not full
-	refused  atomic.Pointer[time.Time] // when a request last found no room
-	pushed   chan time.Time            // when the last was taken, until a pull has heeded that
-	rides    chan ride                 // from pushAll to a pull that is about to leave
-	taken    atomic.Uint64             // as the last pull's answer had it
+	net.Conn // the caller's end of a pipe
+	// OnLeft, if it is set before Run, hears of each change in the megabytes that the lifeline will still carry.
+	OnLeft func(mb int)
+
+	inner   net.Conn // the end that Run serves
+	poster  Poster
+	opened  *answer
+	small   *rate.Limiter             // of pushes that are not full
+	refused atomic.Pointer[time.Time] // when a request last found no room
+	pushed  chan time.Time            // when the last was taken, until a pull has heeded that
+	rides   chan ride                 // from pushAll to a pull that is about to leave
+	taken   atomic.Uint64             // as the last pull's answer had it
 
 	ctx context.Context
 	end context.CancelCauseFunc
@@ -143,7 +146,12 @@ func (c *Conn) largest(usual uint32) uint32 {
 func (c *Conn) pullAll() error {
 	most, quickest, active := uint32(minPull), maxWait, time.Now()
 	var riding ride
+	var left uint32
 	for a, early := c.opened, false; ; {
+		if a.Left != left && c.OnLeft != nil {
+			left = a.Left
+			c.OnLeft(int(left))
+		}
 		if len(a.Data) > 0 {
 			if _, err := c.inner.Write(a.Data); err != nil {
 				<-c.ctx.Done() // It is closed, and the pushes may finish.

@@ -73,6 +73,7 @@ type answer struct {
 	End     bool // nothing follows Data
 	// Rest is how long the next request like this one would wait for its pass's rate. It had better wait at the client, where it takes no connection.
 	Rest time.Duration
+	Left uint32 // see Upstream.Left
 }
 
 func (a *answer) Code(c *wire.Codec) {
@@ -84,6 +85,7 @@ func (a *answer) Code(c *wire.Codec) {
 	c.Bytes(&a.Data, maxPull)
 	c.Bool(&a.End)
 	c.Duration(&a.Rest)
+	c.U32(&a.Left)
 }
 
 // A Refusal is a lifeline's reason for not serving a request. Nothing proves it.

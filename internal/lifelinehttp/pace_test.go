@@ -19,6 +19,8 @@ type paced struct {
 
 func (paced) Key() []byte { return nil }
 
+func (paced) Left() uint32 { return 1 }
+
 func (p paced) Due(n int) time.Duration {
 	return max(time.Duration((float64(n)-p.Tokens())/float64(p.Limit())*float64(time.Second)), 0)
 }

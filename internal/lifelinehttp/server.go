@@ -27,6 +27,8 @@ type Upstream interface {
 	Charge(ctx context.Context, n int) error
 	// Due returns how long Charge would wait.
 	Due(n int) time.Duration
+	// Left returns roughly how many megabytes Charge will still allow.
+	Left() uint32
 	// Key returns the one that the caller gave to [Tagging], or nil if it uses none.
 	Key() []byte
 }
@@ -136,6 +138,7 @@ func (s *stream) chargeAndServe(ctx, held context.Context, q *request, size int)
 		err = s.upstream.Charge(ctx, owed)
 	}
 	a.Rest = s.upstream.Due(overhead + len(a.Data) + maxPushes*len(q.Data))
+	a.Left = s.upstream.Left()
 	return a, err
 }
 

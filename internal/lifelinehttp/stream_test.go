@@ -50,6 +50,8 @@ type paid struct {
 func (paid) Key() []byte           { return nil }
 func (paid) Due(int) time.Duration { return 0 }
 
+func (paid) Left() uint32 { return 1 }
+
 func oneNode(context.Context) netip.Addr { return netip.Addr{} }
 
 func (p paid) Charge(_ context.Context, n int) error {

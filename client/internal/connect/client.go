@@ -79,6 +79,7 @@ type Client struct {
 	tunnel        *tunnel.Client
 	experience    *gatewayhttp.Experience
 	lastLifeline  atomic.Pointer[gatewayhttp.Client]
+	lifelineMB    int      // as a lifeline last said; guarded by mu
 	lifelineHints sync.Map // of *lifelinehttp.Hint, by the key of each that a roster has listed
 
 	loaded     time.Time                // when the wallet was, by host.Steady

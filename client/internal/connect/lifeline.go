@@ -169,6 +169,7 @@ func (c *Client) call(ctx context.Context, lifeline record.Lifeline, held *pass.
 			front.Close()
 			return nil, err
 		}
+		stream.OnLeft = func(mb int) { c.update(func() { c.lifelineMB = mb }) }
 		c.wg.Go(func() { stream.Run(c.ctx) })
 		return stream, nil
 	}, to.Operator, time.Since(began))

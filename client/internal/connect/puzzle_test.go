@@ -11,6 +11,7 @@ import (
 	"example.com/hopscotch/client/internal/connect"
 	"example.com/hopscotch/internal/ask/client/machine"
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/proto/puzzle"
 	"example.com/hopscotch/internal/testbed/fakeclock"
 	"example.com/hopscotch/internal/testbed/tier"
 )
@@ -45,5 +46,27 @@ func TestNetworkChangedEndsAPuzzlesWaitForAGateway(t *testing.T) {
 			t.Error("it waited to the end")
 		}
 		w.dial(s)
+	})
+}
+
+func TestTheStatusSaysHowLongTheNextPuzzleWouldTake(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	fakeclock.Run(t, func(t *testing.T) {
+		const hash = 500 * time.Millisecond
+		w, d := newWorld(t), new(disk)
+		s := w.openConfig(connect.Config{Network: w.council.Network, Pace: func(ctx context.Context) error {
+			host.Sleep(ctx, hash)
+			return nil
+		}}, d, 0)
+		if got := s.Status().PuzzleNext; got != 0 {
+			t.Errorf("before any puzzle it expects %v", got)
+		}
+		w.dial(s)
+		s.Close()
+		want := hash * puzzle.Searches * time.Duration(w.council.Params().ClientEffort)
+		if got := w.open(d, 0).Status().PuzzleNext; got < want*3/4 || got > want*5/4 {
+			t.Errorf("after a restart it expects %v, and a puzzle takes %v", got, want)
+		}
 	})
 }

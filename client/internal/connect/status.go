@@ -22,6 +22,9 @@ type Status struct {
 	// a relay again. The phase and its reason say why it has none, and are never Connected.
 	Lifeline   bool   `json:"lifeline,omitempty"`
 	NoLifeline string `json:"no_lifeline,omitempty"` // why one has turned the client away
+	// LifelineMB is about how many megabytes the lifeline in use will still carry for this person, before its allowance
+	// for the week or its budget for the day runs out. It is 0 while Lifeline is not set.
+	LifelineMB int `json:"lifeline_mb,omitempty"`
 	// Obstacle says at which step the ways to the gateways fail, while they do and there is no tunnel. It is safe to share.
 	Obstacle string `json:"obstacle,omitempty"`
 	// OfferDNS says that every front has failed, and that requests could go as DNS queries if the user agreed. With OverDNS they do.
@@ -30,6 +33,7 @@ type Status struct {
 
 	PuzzleDone  float64       `json:"puzzle_done,omitempty"`    // from 0 to 1, while Solving
 	PuzzleLeft  time.Duration `json:"puzzle_left_ns,omitempty"` // an estimate
+	PuzzleNext  time.Duration `json:"puzzle_next_ns,omitempty"` // what a move without a spare would wait; 0 until this machine has been timed
 	PuzzleToday time.Duration `json:"puzzle_today_ns"`          // spent on puzzles, to the minute
 	PuzzleCap   time.Duration `json:"puzzle_cap_ns"`            // the most that may be in a day
 
@@ -82,7 +86,10 @@ func (c *Client) currentStatus() Status {
 			s.OfferDNS, s.OverDNS = c.cfg.OverDNS == nil, c.cfg.OverDNS != nil
 		}
 	}
-	s.Lifeline, s.NoLifeline = c.view.Lifeline, c.view.NoLifeline
+	s.Lifeline, s.NoLifeline, s.PuzzleNext = c.view.Lifeline, c.view.NoLifeline, c.puzzleTime()
+	if s.Lifeline {
+		s.LifelineMB = c.lifelineMB
+	}
 	if c.ctx.Err() != nil { // It is closed. Only what it has is still true, and not what it was doing.
 		s = Status{Phase: machine.Idle, PuzzleToday: s.PuzzleToday, PuzzleCap: s.PuzzleCap, Spares: s.Spares, SaveError: s.SaveError, Link: s.Link, Line: s.Line}
 	}

@@ -122,10 +122,19 @@ func (c *Client) wantedEffort() int {
 	return 0
 }
 
-// nextSpareTime returns a random time at which to begin solving for the next spare.
+// nextSpareTime returns a random time at which to begin solving for the next spare. It is called with the lock held.
 func (c *Client) nextSpareTime() time.Time {
-	epoch := c.servers.Network().Params().Epoch
-	return c.clock.Now().Add(epoch/12 + rand.N(epoch/2))
+	spares, _ := c.validSpares()
+	return c.clock.Now().Add(c.wallet.Climb.Rest(c.servers.Epoch(), c.servers.Network().Params().Epoch, len(spares), rand.N))
+}
+
+// puzzleTime returns how long a move without a spare would now wait for its puzzle, or 0 if that is not known. It is called with the lock held.
+func (c *Client) puzzleTime() time.Duration {
+	if c.servers == nil || c.wallet.Private {
+		return 0
+	}
+	effort := c.wallet.Climb.Bid(c.servers.Epoch()) * int(c.servers.Network().Params().ClientEffort)
+	return (time.Duration(c.wallet.HashMicros) * time.Microsecond * puzzle.Searches * time.Duration(min(effort, puzzle.MaxEffort))).Round(time.Second)
 }
 
 // solvePuzzles gets vouchers: at once if the user is waiting for one, and
@@ -303,8 +312,10 @@ func (c *Client) solve(ctx context.Context, p *wallet.Puzzle, seed []byte, price
 			if p.Voucher.Stale(c.servers.Epoch()) { // The app may have been frozen for days.
 				stop(errNotWanted)
 			}
-			left := worked() / time.Duration(max(at.Hashes, 1)) * time.Duration(at.Left)
+			each := worked() / time.Duration(max(at.Hashes, 1))
+			left := each * time.Duration(at.Left)
 			c.update(func() {
+				c.wallet.HashMicros = uint32(each.Microseconds())
 				c.puzzleStatus = Status{Phase: machine.Solving, PuzzleDone: float64(at.Solved) / puzzle.Searches, PuzzleLeft: left.Round(time.Second)}
 			})
 			save()

@@ -48,11 +48,12 @@ type Wallet struct {
 	Armed    []Armed    // for the next moves
 	Puzzle   *Puzzle
 	Pass     *pass.Held // for the lifelines
-	// SpareDue is when to begin the next puzzle. It is random, so that the
-	// council cannot tie a voucher to the identity that was issued before it.
+	// SpareDue is when to begin the next puzzle. It is random: see [ladder.Climb.Rest].
 	SpareDue time.Time
 	Climb    ladder.Climb
 	Work     ladder.Work
+	// HashMicros is how long one hash of the last puzzle took on this machine.
+	HashMicros uint32
 
 	Paths
 	Frozen bool   // the line has frozen a connection, and has not since been seen to carry a long one
@@ -227,6 +228,7 @@ func (w *Wallet) Code(c *wire.Codec) {
 	}
 	if !c.Before(2) && c.More() {
 		wire.List(c, &w.Armed, MaxSpares)
+		c.U32(&w.HashMicros)
 	}
 }
 

@@ -50,7 +50,8 @@ func TestTicketsAreKeptAndAWalletFromBeforeThemOpens(t *testing.T) {
 		t.Errorf("the tickets do not read back: %v", err)
 	}
 	old := new(wallet.Wallet)
-	if err := wire.Unmarshal(before[:len(before)-1], old); err != nil || !bytes.Equal(wire.Marshal(old), before) {
+	const since = 1 + 4 // bytes: an empty list, and HashMicros
+	if err := wire.Unmarshal(before[:len(before)-since], old); err != nil || !bytes.Equal(wire.Marshal(old), before) {
 		t.Errorf("one that ends before their list does not open whole: %v", err)
 	}
 }

@@ -119,6 +119,16 @@ func (c Climb) NextSpare(epoch uint32, spares []int) int {
 	return 0
 }
 
+// Rest returns how long to wait before the puzzle for the next spare, after a move or a voucher in an epoch of some length. Draw
+// returns a random time below its argument. With epochs of six hours that is 1 to 6 minutes for someone who has no spare or is blocked
+// often, and so is past the wave that moved them. Others take up to an hour, or a wave's vouchers would queue at the council.
+func (c Climb) Rest(epoch uint32, length time.Duration, spares int, draw func(time.Duration) time.Duration) time.Duration {
+	if spares == 0 || c.at(epoch).homes > 2 {
+		return length/360 + draw(length/72)
+	}
+	return length/360 + draw(length/6)
+}
+
 // DailyCap is the time that a client spends on puzzles in a day, unless its owner
 // says otherwise. It lets a phone climb the whole ladder once.
 const DailyCap = 4 * time.Hour

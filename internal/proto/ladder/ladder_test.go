@@ -74,3 +74,14 @@ func TestTheCapLastsADay(t *testing.T) {
 		t.Errorf("the cap should hold until %v, and no longer", next)
 	}
 }
+
+func TestOnlyThoseInNeedMakeGoodASpareWithinMinutes(t *testing.T) {
+	longest := func(c Climb, spares int) time.Duration {
+		return c.Rest(100, 6*time.Hour, spares, func(d time.Duration) time.Duration { return d })
+	}
+	var often Climb
+	flee(&often, 100, nil, 3)
+	if none, one, blocked := longest(Climb{}, 0), longest(Climb{}, 1), longest(often, 1); none != 6*time.Minute || one != 61*time.Minute || blocked != none {
+		t.Errorf("the longest rests are %v with no spare, %v with one, and %v after three homes", none, one, blocked)
+	}
+}

@@ -242,6 +242,7 @@ func (w *world) move(a *ask) {
 		w.redeem(a)
 		return
 	}
+	w.meter.unready += oneIf(c.who != 0)
 	a.effort = c.climb.Bid(uint32(w.epoch()))
 	w.solve(a)
 }
@@ -273,6 +274,7 @@ func (w *world) redeem(a *ask) {
 	}
 	w.noteDeparture(a.client)
 	c.climb.Moved(epoch, a.effort)
+	w.rest(&c.phone, 0)
 	w.meter.moves += oneIf(c.who != 0)
 	w.homes[c.home].clients--
 	w.home(id).clients++

@@ -34,6 +34,7 @@ type meter struct {
 	open     []*ask    // by client; nil where none
 	mistaken int       // moves from a relay that worked
 	moves    int       // vouchers that honest people spent to leave a home
+	unready  int       // moves that had to wait for a puzzle
 	repeated int       // asks that spent more than one
 	slow     int       // asks that took over a minute
 	stranded []float64 // waits in seconds, however long

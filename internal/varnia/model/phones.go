@@ -24,6 +24,7 @@ type phone struct {
 	climb  ladder.Climb
 	work   ladder.Work
 	worked time.Duration // when it last did
+	due    time.Duration // when it may begin the next spare
 	spares [ladder.Spares + 1]spare
 
 	effort   uint16  // of the spare in progress
@@ -65,7 +66,8 @@ func (w *world) earnSpares(p *phone) {
 	for left := session; w.servers.councilUp(); {
 		efforts := p.efforts(epoch, room[:0])
 		effort := p.climb.NextSpare(epoch, efforts)
-		if effort == 0 {
+		left = min(left, w.now+session-p.due)
+		if effort == 0 || left <= 0 {
 			return
 		}
 		need := time.Duration(effort)*puzzleTime - p.resume(effort)
@@ -76,7 +78,16 @@ func (w *world) earnSpares(p *phone) {
 			return
 		}
 		p.spares[min(len(efforts), len(p.spares)-1)] = spare{uint16(effort), uint16(epoch + w.params.VoucherLife)}
+		w.rest(p, session-left)
 	}
+}
+
+// rest puts off the next spare, after a move or a voucher that comes so long from now.
+func (w *world) rest(p *phone, after time.Duration) {
+	var room [len(p.spares)]int
+	draw := func(limit time.Duration) time.Duration { return time.Duration(w.rng.Int64N(int64(limit))) }
+	epoch := uint32(w.epoch())
+	p.due = w.now + after + p.climb.Rest(epoch, w.params.Epoch, len(p.efforts(epoch, room[:0])), draw)
 }
 
 // resume returns the work already done on a puzzle of some effort. Any on another is lost.

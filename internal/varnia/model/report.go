@@ -86,6 +86,7 @@ func (w *world) figures() map[string]report.Number {
 		"reserve_least":               report.Number(slices.Min(m.series.reserve)),
 		"rehops":                      report.Number(m.moves),
 		"mistaken_rehops":             report.Number(m.mistaken),
+		"moves_without_a_spare":       report.Number(report.Ratio(m.unready, m.moves)),
 		"asks_with_several_vouchers":  report.Number(m.repeated),
 		"sound_relays_retired":        report.Number(w.soundRetired()),
 		"rare_carrier_known_mean":     report.Number(report.ShareOf(m.series.rareKnown).Mean),
