@@ -36,11 +36,16 @@ func TestAPersonSeesTheirAllowanceRunDown(t *testing.T) {
 		p := w.People[0]
 		left := func(mb int) func() bool { return func() bool { return p.Client.Status().LifelineMB == mb } }
 		w.Members.Kill()
+		blocked := time.Now()
 		unblock := w.Block(p.Relay())
 		w.Await("two megabytes", lifelineWithin, left(2))
 		w.Await("one", time.Minute, left(1))
+		if after := p.Client.Status().CutOffAt.Sub(blocked); after < 0 || after > lifelineWithin {
+			w.T.Errorf("they are said to have been cut off %v after the block", after)
+		}
 		unblock()
 		p.AwaitRelay(time.Minute)
 		w.Await("none to be shown beside a relay", time.Second, left(0))
+		w.Await("the outage to be over", time.Second, func() bool { return p.Client.Status().CutOffAt.IsZero() })
 	})
 }

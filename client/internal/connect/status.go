@@ -15,6 +15,8 @@ type Status struct {
 	Phase   machine.Phase `json:"phase"`
 	Reason  string        `json:"reason,omitempty"`  // why it is waiting or moving, in plain words
 	RetryAt time.Time     `json:"retry_at,omitzero"` // by this machine's clock
+	// CutOffAt is when the phase last ceased to be Connected, by the same clock. It is zero while it is, and until it first has been.
+	CutOffAt time.Time `json:"cut_off_at,omitzero"`
 	// Dormant goes with the phase Connected. Nothing has used the tunnel for a while, so the
 	// client has closed it and sends nothing. It reconnects when the tunnel is next wanted.
 	Dormant bool `json:"dormant,omitempty"`
@@ -89,6 +91,13 @@ func (c *Client) currentStatus() Status {
 	s.Lifeline, s.NoLifeline, s.PuzzleNext = c.view.Lifeline, c.view.NoLifeline, c.puzzleTime()
 	if s.Lifeline {
 		s.LifelineMB = c.lifelineMB
+	}
+	switch {
+	case s.Phase == machine.Connected:
+	case c.status.Phase == machine.Connected:
+		s.CutOffAt = c.cfg.Host.Now()
+	default:
+		s.CutOffAt = c.status.CutOffAt
 	}
 	if c.ctx.Err() != nil { // It is closed. Only what it has is still true, and not what it was doing.
 		s = Status{Phase: machine.Idle, PuzzleToday: s.PuzzleToday, PuzzleCap: s.PuzzleCap, Spares: s.Spares, SaveError: s.SaveError, Link: s.Link, Line: s.Line}
