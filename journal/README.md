@@ -508,4 +508,5 @@ Read these first.
 - [2340](2340-a-mark-that-is-its-own-stamp.md) A private relay on Windows keeps its link when it loses its data.
 - [2341](2341-a-blocked-volunteer.md) A blocked volunteer was told that they help.
 - [2820](2820-what-an-exit-knows.md) What a portal knows of its exit: a vote for each user, and a warning where nothing is known (bugs 2462 and 2463).
+- [2930](2930-sites-that-have-worked.md) A control that may never have been in reach no longer condemns an exit alone (bug 2463).
 - [2460](2460-trying-to-break-relays-and-exits.md) Trying to break the fixes to relays, exits and `--tun`: four faults, and bugs 2460 to 2466.

@@ -143,7 +143,7 @@ func (e *Exit) OpenUDP(ctx context.Context, target string) (net.Conn, error) {
 		return nil, tunnel.ErrNotAllowed
 	}
 	if target == tunnel.NameServer {
-		return e.openNameServer(), nil
+		return e.openNameServer(ctx), nil
 	}
 	// No handshake shows which address is alive, so the family that more services have comes first.
 	conn, err := e.reach(ctx, target, e.connectUDP, dnsmessage.TypeA)
@@ -179,6 +179,9 @@ func (e *Exit) reach(ctx context.Context, target string, connect func(context.Co
 				ips, err := e.resolve(ctx, s.name, family)
 				if err == nil && len(ips) > 0 {
 					addrs, err = e.allowed(ips, s.port)
+				}
+				if len(addrs) > 0 {
+					e.noteResolved(ctx, s.name, addrs[0].Addr())
 				}
 				failures[i] = err
 				arrivals <- addrs

@@ -129,7 +129,7 @@ func TestExitPolicy(t *testing.T) {
 func exitWith(names map[string][]netip.Addr, dial func(context.Context, string) (net.Conn, error)) *Exit {
 	from := &egress{dial: dial}
 	return &Exit{
-		own: []netip.Prefix{netip.MustParsePrefix("8.0.0.2/32")}, first: from, v4: from, v6: from, spare: make(chan struct{}, maxSpare),
+		own: []netip.Prefix{netip.MustParsePrefix("8.0.0.2/32")}, first: from, v4: from, v6: from, spare: make(chan struct{}, maxSpare), names: new(silence),
 		machine: func(netip.Addr) (bool, error) { return false, nil }, // The real one may have an address that a test gives a site.
 		resolve: func(_ context.Context, name string, family dnsmessage.Type) ([]netip.Addr, error) {
 			return slices.DeleteFunc(slices.Clone(names[name]), func(ip netip.Addr) bool { return ip.Is4() != (family == dnsmessage.TypeA) }), nil

@@ -80,7 +80,7 @@ func TestADeviceGetsALongAnswer(t *testing.T) {
 	e.ask = func(context.Context, dnsmessage.Question, bool) (*dnsmessage.Message, error) {
 		return &dnsmessage.Message{Answers: slices.Repeat(recordsFor(query, &dnsmessage.TXTResource{TXT: []string{string(make([]byte, 250))}}), 18)}, nil
 	}
-	conn := e.openNameServer()
+	conn := e.openNameServer(t.Context())
 	defer conn.Close()
 	packed, _ := query.Pack()
 	conn.Write(packed)

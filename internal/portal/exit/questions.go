@@ -19,11 +19,11 @@ import (
 var localZones = []string{"arpa", "corp", "home", "internal", "lan", "local", "localdomain", "localhost"}
 
 // openNameServer returns a socket that answers one DNS query, for a client that carries a whole device.
-func (e *Exit) openNameServer() net.Conn {
+func (e *Exit) openNameServer(ctx context.Context) net.Conn {
 	socket, server := net.Pipe()
 	go func() { // It ends when socket is closed.
 		defer server.Close()
-		ctx, cancel := context.WithCancel(context.Background())
+		ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 		server.SetDeadline(time.Now().Add(exitTimeout))
 		buf := make([]byte, tunnel.MaxDatagram)
 		n, _ := server.Read(buf)
@@ -69,6 +69,11 @@ func (e *Exit) answer(ctx context.Context, query *dnsmessage.Message) *dnsmessag
 			return isLocal(ctx, r.Header.Name, r.Header.Type) || slices.ContainsFunc(addressesIn(r), private)
 		}
 		reply.RCode, reply.Answers, reply.Authorities = told.RCode, slices.DeleteFunc(told.Answers, withheld), slices.DeleteFunc(told.Authorities, withheld)
+		for _, r := range reply.Answers {
+			for _, ip := range addressesIn(r) {
+				e.noteResolved(ctx, plainName(q.Name.String()), ip)
+			}
+		}
 	}
 	return reply
 }

@@ -16,6 +16,7 @@ import (
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/tunnelserver"
 )
 
 const (
@@ -26,7 +27,8 @@ const (
 
 var (
 	errSilentNameServer = errors.New("for a minute no name server has answered about a name that it had not cached, so clients reach no site by name: see that those in /etc/resolv.conf work, and that the egress reaches them; if they are meant to know only some names, name such a site with --control-site")
-	errSilentSites      = errors.New("for a minute most clients have reached no site, and the portal none of its control sites: let the egress reach the whole internet; if it is meant to reach only part, name a site there with --control-site")
+	errSilentSites      = errors.New("for a minute most clients have reached no site, and the portal none of its control sites, nor any that clients reached before: let the egress reach the whole internet; if it is meant to reach only part, name a site there with --control-site")
+	errNoControl        = errors.New("it fails its controls, and reaches only sites or names that clients have used: let the egress and its name server reach the whole internet, or name a site that they are meant to reach with --control-site")
 	errUnproved         = errors.New("it is not known to work: in the last ten minutes no client has used it, or no site or name server has answered, or over a quarter of tries have failed")
 )
 
@@ -45,12 +47,15 @@ func ParseControl(text string) (string, error) {
 }
 
 // A silence is what is known of whether name servers answer, or whether sites do. Clients choose names and sites, so
-// their failures prove nothing. They only lead to a control, which the portal chooses. The zero value has no doubt.
+// their failures prove nothing. They only lead to a control, which the portal chooses. That may never have been in reach,
+// so its failure counts only if nothing works that has worked before. The zero value has no doubt.
 type silence struct {
 	worked, failed atomic.Int64              // for clients, since the last look
 	answered       atomic.Bool               // bytes have come back since then
 	proved         atomic.Pointer[time.Time] // when they last did, while three tries in four worked
 	since          atomic.Pointer[time.Time]
+	known          sample
+	partial        atomic.Pointer[time.Time] // when the controls last failed, and something from that passed
 }
 
 func (s *silence) note(err error) {
@@ -62,7 +67,7 @@ func (s *silence) note(err error) {
 }
 
 // watch runs the control while most users reach nothing. With no census it goes by tries, as it must for names: a cache gives everyone some answers.
-func (s *silence) watch(ctx context.Context, users *census, passes func(context.Context) bool) {
+func (s *silence) watch(ctx context.Context, users *census, controls func() []string, passes func(context.Context, []string) bool) {
 	for host.Sleep(ctx, controlEvery) {
 		began, worked, failed := time.Now(), s.worked.Swap(0), s.failed.Swap(0)
 		if s.answered.Swap(false) && worked >= 3*failed {
@@ -72,10 +77,18 @@ func (s *silence) watch(ctx context.Context, users *census, passes func(context.
 			worked, failed = users.take()
 		}
 		doubted := failed > worked || failed == worked && s.since.Load() != nil
-		if doubted && !passes(ctx) {
-			s.since.CompareAndSwap(nil, &began)
-		} else {
+		known := s.known.draw()
+		switch {
+		case !doubted:
 			s.since.Store(nil)
+		case passes(ctx, controls()):
+			s.since.Store(nil)
+			s.partial.Store(nil)
+		case passes(ctx, known):
+			s.since.Store(nil)
+			s.partial.Store(&began)
+		default:
+			s.since.CompareAndSwap(nil, &began)
 		}
 	}
 }
@@ -87,9 +100,9 @@ func (s *silence) lasted() time.Duration {
 	return 0
 }
 
-func (s *silence) isProved() bool {
-	proved := s.proved.Load()
-	return proved != nil && time.Since(*proved) < proofLife
+func lately(at *atomic.Pointer[time.Time]) bool {
+	last := at.Load()
+	return last != nil && time.Since(*last) < proofLife
 }
 
 // Watch keeps [Exit.DeadFor] up to date until ctx ends.
@@ -99,9 +112,9 @@ func (e *Exit) Watch(ctx context.Context) {
 	}
 	var watches sync.WaitGroup
 	defer watches.Wait()
-	watches.Go(func() { e.names.watch(ctx, nil, e.resolvesNewNames) })
+	watches.Go(func() { e.names.watch(ctx, nil, e.controlZones, e.resolvesNewNames) })
 	if len(e.policy.Controls) > 0 {
-		watches.Go(func() { e.sites.watch(ctx, &e.users, e.reachesControl) })
+		watches.Go(func() { e.sites.watch(ctx, &e.users, func() []string { return e.policy.Controls }, e.reachesAny) })
 	}
 }
 
@@ -113,6 +126,17 @@ func (e *Exit) noteOpened(user quota.Owner, target string, err error) {
 	}
 	e.sites.note(err)
 	e.users.note(user, err == nil)
+	if err == nil && !addr.Addr().IsLoopback() {
+		e.sites.known.offer(user, target)
+	}
+}
+
+// noteResolved is told of an address that a client's name has, and that it may reach. A name server
+// that is cut off still answers for the machine itself, and denies whole zones.
+func (e *Exit) noteResolved(ctx context.Context, name string, ip netip.Addr) {
+	if !ip.IsLoopback() && ctx.Value(isControl{}) == nil {
+		e.names.known.offer(tunnelserver.OwnerOf(ctx), name)
+	}
 }
 
 // Answered is told when a connection from [Exit.Open] has brought its first bytes. A line may connect, and carry nothing.
@@ -128,15 +152,20 @@ func (e *Exit) isWitness(target string) bool {
 	return len(e.policy.Controls) > 0 && addr.Port() != 53 && !e.isGateway(target)
 }
 
-// resolvesNewNames asks for names that no cache can hold. These zones' denials cover no other name, even if they are signed.
-// A closed network's name server may know none of them, so it also asks under each site that the operator has named.
-func (e *Exit) resolvesNewNames(ctx context.Context) bool {
+// controlZones returns some whose denials cover no other name, even if they are signed. A closed
+// network's name server may know none of them, so it adds each site that the operator has named.
+func (e *Exit) controlZones() []string {
 	zones := []string{"com", "net", "org"}
 	for _, control := range e.policy.Controls {
 		if s, _ := parseSite(control); !s.ip.IsValid() && !slices.Contains(DefaultControls, control) {
 			zones = append(zones, s.name)
 		}
 	}
+	return zones
+}
+
+// resolvesNewNames asks for names that no cache can hold.
+func (e *Exit) resolvesNewNames(ctx context.Context, zones []string) bool {
 	return anyPasses(ctx, zones, func(ctx context.Context, zone string) bool {
 		name, err := dnsmessage.NewName(strconv.FormatUint(rand.Uint64(), 36) + "." + zone + ".")
 		if err == nil {
@@ -146,15 +175,15 @@ func (e *Exit) resolvesNewNames(ctx context.Context) bool {
 	})
 }
 
-// reachesControl connects as a client would, and sends nothing. It passes too if the operator has denied every control.
-func (e *Exit) reachesControl(ctx context.Context) bool {
+// reachesAny connects as a client would, and sends nothing. It passes too if the operator has denied them all.
+func (e *Exit) reachesAny(ctx context.Context, targets []string) bool {
 	var denied atomic.Int64
-	return anyPasses(ctx, e.policy.Controls, func(ctx context.Context, target string) bool {
+	return anyPasses(ctx, targets, func(ctx context.Context, target string) bool {
 		conn, err := e.open(ctx, target)
 		if err == nil {
 			conn.Close()
 		}
-		return err == nil || errors.Is(err, tunnel.ErrNotAllowed) && denied.Add(1) == int64(len(e.policy.Controls))
+		return err == nil || errors.Is(err, tunnel.ErrNotAllowed) && denied.Add(1) == int64(len(targets))
 	})
 }
 
@@ -200,8 +229,11 @@ func (e *Exit) Warning() error {
 	if len(e.policy.Controls) == 0 || slices.Contains(e.policy.Controls, NoControl) {
 		return nil
 	}
-	hasNames := e.names.isProved() || e.policy.Bridge != "" // A bridge needs none.
-	if !hasNames || !e.sites.isProved() {
+	if lately(&e.names.partial) || lately(&e.sites.partial) {
+		return errNoControl
+	}
+	hasNames := lately(&e.names.proved) || e.policy.Bridge != "" // A bridge needs none.
+	if !hasNames || !lately(&e.sites.proved) {
 		return errUnproved
 	}
 	return nil

@@ -16,7 +16,6 @@ import (
 
 	"golang.org/x/net/dns/dnsmessage"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/testbed/fakeclock"
 	"example.com/hopscotch/internal/tunnel/tunnelserver"
@@ -260,22 +259,21 @@ func TestOneUserCannotEmptyAPortalThatReachesNoControl(t *testing.T) {
 }
 
 func TestEachUserHasOneVoteOnTheExit(t *testing.T) {
-	for unserved, dead := range map[int]bool{1: false, 2: true} {
+	for unserved, doubted := range map[int]bool{1: false, 2: true} {
 		fakeclock.Run(t, func(t *testing.T) {
 			w := partlyOpenWorld(t)
 			for n := range unserved {
 				go w.browseForTwoMinutes(tunnelserver.WithOwner(t.Context(), user(n+1)), true, slices.Repeat([]string{"11.1.0.1:443"}, 20)...)
 			}
 			w.browseForTwoMinutes(tunnelserver.WithOwner(t.Context(), user(0)), true, aSoundSite)
-			if err := w.Check(); (err != nil) != dead || (w.DeadFor() > 0) != dead {
-				t.Errorf("one user reaches a site and %d reach none, and it says %v", unserved, err)
+			if err := w.Check(); (w.controlDials.Load() > 0) != doubted || err != nil || w.DeadFor() > 0 {
+				t.Errorf("one user reaches a site and %d reach none: it has dialled %d controls, and says %v", unserved, w.controlDials.Load(), err)
 			}
 		})
 	}
 }
 
 func TestNorCanAUserWhoIsAloneThere(t *testing.T) {
-	knownbug.Open(t, 2463, "it is still unhealthy")
 	fakeclock.Run(t, func(t *testing.T) {
 		w := partlyOpenWorld(t)
 		w.visitForTwoMinutes(t, aSoundSite)
@@ -284,4 +282,94 @@ func TestNorCanAUserWhoIsAloneThere(t *testing.T) {
 			t.Error("an hour after its relays have left it is still unhealthy, though every sound site was reached")
 		}
 	})
+}
+
+func TestAnExitThatReachesNoControlIsDeadOnceItLosesTheSitesThatItHad(t *testing.T) {
+	fakeclock.Run(t, func(t *testing.T) {
+		w := partlyOpenWorld(t)
+		w.browseForTwoMinutes(t.Context(), true, aSoundSite)
+		w.visitForTwoMinutes(t, "11.1.0.1:443")
+		if w.Check() != nil || !errors.Is(w.Warning(), errNoControl) {
+			t.Errorf("it reaches a site and no control, and says %v, with the warning %v", w.Check(), w.Warning())
+		}
+		w.dead.Store(true)
+		w.visitForTwoMinutes(t, aSoundSite)
+		if !errors.Is(w.Check(), errSilentSites) {
+			t.Error("it reaches nothing, and says", w.Check())
+		}
+		w.dead.Store(false)
+		if time.Sleep(time.Minute); w.DeadFor() > 0 {
+			t.Error("with no clients, it does not notice that its site is back")
+		}
+	})
+}
+
+// This is as far as limit 2463 can go. The same run comes from an exit that was dead from the start.
+func TestAnExitThatHasNeverReachedAnythingIsTakenForDeadUntilItDoes(t *testing.T) {
+	fakeclock.Run(t, func(t *testing.T) {
+		w := partlyOpenWorld(t)
+		w.visitForTwoMinutes(t, "11.1.0.1:443")
+		if w.Check() == nil {
+			t.Error("nothing has ever worked, and it says that it is well")
+		}
+		w.Open(t.Context(), aSoundSite)
+		w.visitForTwoMinutes(t, "11.1.0.1:443")
+		if w.DeadFor() > 0 {
+			t.Error("one site has been reached, and it says", w.Check())
+		}
+	})
+}
+
+func TestAUserWhoOffersManySitesCrowdsOutNoOther(t *testing.T) {
+	var s sample
+	for look := range 1000 {
+		for i := range 100 {
+			s.offer(user(1), "own "+strconv.Itoa(100*look+i))
+		}
+		for n := range 3 {
+			s.offer(user(2+n), "sound "+strconv.Itoa(3*look+n))
+		}
+		s.draw()
+	}
+	sound := func(site string) bool { return strings.HasPrefix(site, "sound") }
+	if kept := s.draw(); len(kept) != sampleSize || !slices.ContainsFunc(kept, sound) || len(s.offered) > 0 {
+		t.Errorf("it has kept %q, and knows of %d users", kept, len(s.offered))
+	}
+}
+
+func TestNoUserCanEmptyAPortalWhoseNameServerKnowsOnlySomeNames(t *testing.T) {
+	inHostsFile(t.Context(), "a.invalid") // Package net makes a channel at its first lookup, which must not be on the fake clock.
+	for name, use := range map[string]func(*Exit){
+		"a connection": func(e *Exit) { e.Open(context.Background(), "www.closed.example:443") },
+		"a query": func(e *Exit) {
+			q := dnsmessage.Question{Name: dnsmessage.MustNewName("www.closed.example."), Type: dnsmessage.TypeA, Class: dnsmessage.ClassINET}
+			e.answer(context.Background(), &dnsmessage.Message{Questions: []dnsmessage.Question{q}})
+		},
+	} {
+		fakeclock.Run(t, func(t *testing.T) {
+			var onlyCache atomic.Bool
+			r := resolverWith(func(m *dnsmessage.Message, _ string) {
+				switch q := m.Questions[0]; {
+				case q.Name.String() == "www.closed.example." && q.Type == dnsmessage.TypeA:
+					m.Answers = []dnsmessage.Resource{{Header: dnsmessage.ResourceHeader{Name: q.Name, Class: q.Class}, Body: &dnsmessage.AResource{A: [4]byte{11, 0, 0, 3}}}}
+				case strings.HasSuffix(q.Name.String(), ".invalid."): // It needs no help to deny those.
+					m.RCode = dnsmessage.RCodeNameError
+				case onlyCache.Load() || !strings.HasSuffix(q.Name.String(), ".closed.example."):
+					m.RCode = dnsmessage.RCodeRefused
+				}
+			})
+			e := exitWith(nil, func(context.Context, string) (net.Conn, error) { return nil, syscall.ECONNREFUSED })
+			e.resolve, e.ask, e.names, e.guard = r.resolve, r.ask, &r.silence, new(resolverGuard)
+			go e.Watch(t.Context())
+			use(e)
+			e.Open(t.Context(), "a.invalid:443")
+			for _, dead := range []bool{false, true} {
+				onlyCache.Store(dead)
+				lookUpForTwoMinutes(t, e, "www.a.example.")
+				if (e.DeadFor() > 0) != dead {
+					t.Errorf("after %s, with only a cache (%v), it says %v", name, dead, e.Check())
+				}
+			}
+		})
+	}
 }
