@@ -26,6 +26,15 @@ groups:
         annotations:
           summary: In ten minutes, over 1% more users than usual could not reach a relay that is up.
 
+      - alert: PeopleWaiting
+        expr: |
+          max(hopscotch_council_people_waiting{over="1m0s"}) > 8 + max(hopscotch_council_users) / 1000
+            or sum(hopscotch_lifeline_people{over="5m0s"}) > 8 * count(hopscotch_lifeline_portals) + (max(hopscotch_council_users) / 1000 or vector(0))
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: Over a thousandth of the users have had no relay for minutes.
+
       - alert: FewRelaysOnTLS
         expr: |
           max(sum by (instance) (hopscotch_council_carrier_relays{carrier=~"tls|web"}))

@@ -24,6 +24,20 @@ tests:
           - exp_labels: {severity: ticket}
             exp_annotations: {summary: "Homes have lost their relay, and the reserve or the refill budget cannot give them another."}
 
+  # A wave that is over in a minute pages nobody.
+  - interval: 1m
+    input_series:
+      - {series: 'hopscotch_council_users{instance="a"}', values: 10000x20}
+      - {series: 'hopscotch_council_people_waiting{instance="a",over="0s"}', values: 3000x20}
+      - {series: 'hopscotch_council_people_waiting{instance="a",over="1m0s"}', values: 8x10 96x9}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: PeopleWaiting}
+      - eval_time: 13m
+        alertname: PeopleWaiting
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "Over a thousandth of the users have had no relay for minutes."}
+
   # Refills are not blocking, however many there are.
   - interval: 1m
     input_series:

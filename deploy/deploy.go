@@ -1,4 +1,4 @@
-// Package deploy has the web server's configuration that "hopscotchd join" installs.
+// Package deploy has the files for other programs that "hopscotchd join" and "hopscotchd monitor" install.
 // It trusts its caller with what it fills in.
 package deploy
 
@@ -12,6 +12,15 @@ var (
 	gateway string
 	//go:embed nginx-lifeline.conf
 	lifeline string
+
+	// Alerts are rules for Prometheus.
+	//
+	//go:embed alerts.yml
+	Alerts []byte
+	// Dashboard is for Grafana.
+	//
+	//go:embed dashboard.json
+	Dashboard []byte
 )
 
 // Nginx returns the site that serves a gateway or a lifeline under the given names, and where the role must listen for it.

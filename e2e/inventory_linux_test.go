@@ -40,7 +40,7 @@ func TestANetworkFoundedFromTheExampleInventoryLetsPeopleIn(t *testing.T) {
 	tier.Timed(t)
 	need(t, "nginx")
 	c := newCountry(t)
-	text := strings.NewReplacer(`"192.0.2.2"`, `"203.0.113.2"`, `"192.0.2.2`, `"203.0.113.4`, `"192.0.2.`, `"203.0.113.`, `"10.`, `"11.10`,
+	text := strings.NewReplacer(`"192.0.2.2"`, `"203.0.113.2"`, `"192.0.2.2`, `"203.0.113.4`, `"192.0.2.`, `"203.0.113.`, `"10.`, `"11.10`, "198.51.100.1", "192.0.2.1",
 		"shop.example", "shop.abroad", "news.example", "news.abroad", "blog.example", "blog.abroad", "wiki.example", "blog.abroad",
 		"stun.example.com", "203.0.113.61", "stun.example.net", "203.0.113.62", "stun.example.org", "203.0.113.63",
 		"maps.example", "news.abroad", "mail.example", "shop.abroad", "docs.example", "blog.abroad",
@@ -148,7 +148,9 @@ func TestANetworkFoundedFromTheExampleInventoryLetsPeopleIn(t *testing.T) {
 	c.resolver(c.border, ownResolver, poisonedNames)
 	c.censor("ip daddr { 1.1.1.1, 8.8.8.8, 9.9.9.9, " + shopAddr + ", " + newsAddr + " } drop")
 	c.addRelays(3)
+	watched := c.monitor(inventory, len(machines))
 	c.newcomer(users).getsInAndMoves()
+	watched()
 
 	c.write("inventory.toml", strings.Replace(text, "client-effort = 8", "client-effort = 9", 1))
 	c.refuses("has joined the network", command("join", "c1")...)

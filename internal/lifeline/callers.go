@@ -54,6 +54,17 @@ func newCallers(limits Limits) *callers {
 	return &callers{limits: limits, bySerial: map[pass.Serial]*caller{}, byWeek: map[pass.Week]*list.List{}}
 }
 
+// stays yields how long each caller has been here.
+func (cs *callers) stays(yield func(time.Duration) bool) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	for _, c := range cs.bySerial {
+		if !yield(time.Since(c.since)) {
+			return
+		}
+	}
+}
+
 // enter returns a place for one more stream, or nil. Evict must not block.
 func (cs *callers) enter(of account, evict func()) *place {
 	cs.mu.Lock()

@@ -168,6 +168,7 @@ func (l *lifeline) checkListing() error {
 func (l *lifeline) publish(streams *lifelinehttp.Server, checkDisk func() error) {
 	m := l.Metrics
 	l.accounts.carried = m.Counter("lifeline_bytes_total", "Bytes of clients' requests and answers, with an estimate for their headers.")
+	m.WaitsFunc("lifeline_people", "People being carried, by how long they have been.", l.callers.stays)
 	m.GaugeFunc("lifeline_streams", "Connections being carried.", func() int64 { return int64(streams.Streams()) })
 	m.GaugeFunc("lifeline_spent_today_bytes", "Bytes carried since midnight UTC, with the cost of each request.", l.accounts.spentToday)
 	m.ExactFunc("lifeline_budget_bytes", "The most that it carries in a day.", func() float64 { return float64(l.Daily) })

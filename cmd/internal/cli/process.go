@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -102,10 +101,8 @@ func (fs *Flags) Process(role string, run func(context.Context, Process) error) 
 			return plain.Listen(addr)
 		}
 	}
-	var monitor string
-	// Shows the role's health and counts. Off, since it opens a port with no password; set it, on a private address, wherever
-	// something monitors the role. Gain not measured; journal 421.
-	fs.Address(&monitor, "metrics", "serve /metrics and /healthz on this private `ADDR`")
+	var monitor monitoring
+	monitor.declare(fs)
 	level := new(slog.LevelVar)
 	fs.Func("log-level", "log from this `LEVEL` up: debug, info, warn or error", func(s string) error {
 		if level.UnmarshalText([]byte(s)) != nil { // Its error quotes a piece of s, which may be a link.
@@ -137,17 +134,11 @@ func (fs *Flags) Process(role string, run func(context.Context, Process) error) 
 		}
 		p := Process{Dir: *dir, Host: h, Log: slog.New(slog.NewTextHandler(os.Stderr, options)), Metrics: metrics.New()}
 		slog.SetDefault(p.Log) // Libraries that use package log are scrubbed too.
-		if monitor != "" {
-			ln, err := net.Listen("tcp", monitor)
-			if err != nil {
-				return fmt.Errorf("cannot serve metrics; choose another address with --metrics: %w", err)
-			}
-			p.Metrics.PublishProcess()
-			p.Metrics.ExactFunc("build_info", "Always 1.", func() float64 { return 1 }, "role", role, "version", Version())
-			server := &http.Server{Handler: p.Metrics.Handler(), ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second}
-			go server.Serve(ln)
-			defer server.Close()
+		stop, err := monitor.serve(role, p.Metrics)
+		if err != nil {
+			return err
 		}
+		defer stop()
 		return run(ctx, p)
 	}
 }

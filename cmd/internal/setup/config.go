@@ -37,6 +37,7 @@ func (m *machine) configure(secret secretAddresses) (*cli.Config, error) {
 		return nil, err
 	}
 	conf.Set("metrics", cmp.Or(conf.Get("metrics"), m.unusedMetrics()))
+	m.configureMonitor(conf)
 	conf.Set("network", m.etc(networkFile))
 	local := func(public netip.AddrPort) string { return netip.AddrPortFrom(m.local, public.Port()).String() }
 	if _, behindNginx := deploy.Nginx(m.Role, nil); m.Fronts != nil {
@@ -156,6 +157,9 @@ func (m *machine) firewall(conf *cli.Config) (advice string) {
 	}[m.Role] + ".\n"
 	if m.Zone != "" {
 		advice += fmt.Sprintf("Open port %d for UDP and TCP, and give %s an NS record whose name has the address %v.\n", port, m.Zone, m.Address.Addr())
+	}
+	if m.inventory.Monitors != nil {
+		advice += fmt.Sprintf("Open TCP %v to %s alone, for monitoring.\n", m.Monitored(), m.monitors())
 	}
 	return advice
 }

@@ -20,7 +20,7 @@ import (
 )
 
 // Commands are in the order of their use.
-var Commands = []cli.Command{prepareCommand, checkCommand, joinCommand, linksCommand}
+var Commands = []cli.Command{prepareCommand, checkCommand, joinCommand, linksCommand, monitorCommand}
 
 func readInventory(path string) (*inventory.Inventory, error) {
 	inv, err := cli.ParseFile(path, inventory.Parse, "begin with a copy of deploy/inventory.toml")

@@ -54,6 +54,7 @@ type Desk struct {
 	wantedLately member.Recent[seating.HomeID] // homes that went into wanted
 	wanted       member.Outbox[seating.HomeID]
 	urgent       chan struct{}
+	waits        waits
 	counts       counters
 }
 
@@ -98,6 +99,7 @@ type counters struct {
 
 func (d *Desk) publishMetrics() {
 	r := d.Metrics
+	d.waits.publish(r)
 	d.counts = counters{
 		vouchers:    r.Counter("council_vouchers_total", "Vouchers signed."),
 		tickets:     r.Counter("council_tickets_total", "Tickets given."),

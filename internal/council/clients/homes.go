@@ -170,6 +170,7 @@ func (d *Desk) homeRequest(ctx context.Context, req *message.RawRequest) message
 		return d.Failed(errReplyKey)
 	}
 	if q.Voucher != nil { // whoever only checks in has a relay already
+		d.waits.end(*cmp.Or(q.From, &q.Identity))
 		decision.Records = d.relays.AwaitRegistration(ctx, home.ID)
 	}
 	return decision.Reply()
@@ -224,6 +225,7 @@ func (d *Desk) unredeemed(q *message.HomeRequest, outcome state.Outcome) message
 	if outcome.Refused && q.Epoch >= d.Epoch() {
 		return d.Failed(record.ErrExpired)
 	}
+	d.waits.note(*cmp.Or(q.From, &q.Identity), outcome.Retry)
 	return message.NoHomeYet(max(outcome.Retry, time.Second))
 }
 

@@ -76,6 +76,7 @@ func (d *Desk) decided(w *mover, r bundler.Result) {
 	var reply message.Reply
 	switch r.Verdict {
 	case bundler.Moved:
+		d.waits.end(w.Identity)
 		w.Until = time.Now().Add(member.AnswerTimeout)
 		refused, alone := d.moved.add(uint64(r.Home), w)
 		if refused != nil {
@@ -96,6 +97,7 @@ func (d *Desk) decided(w *mover, r bundler.Result) {
 	case bundler.Unarmed:
 		reply = unarmed()
 	case bundler.NoHome:
+		d.waits.note(w.Identity, r.Retry)
 		reply = message.NoHomeYet(r.Retry)
 	case bundler.Forged:
 		reply = d.Failed(record.ErrForged)

@@ -83,6 +83,9 @@ func (s *sitting) hear(w *asker) {
 		s.portals.Watch(home.portal, home.whole.Relay, q.Need)
 	}
 	whole := s.wholeFor(q, home, left)
+	if !endsWait(q, &whole) {
+		s.waits.note(q.Identity, 0)
+	}
 	if ask.HoldFor(q) == 0 || ask.IsNews(q, &whole) {
 		s.tell(w, home, left)
 		return
@@ -174,6 +177,9 @@ func (s *sitting) tell(w *asker, v *sight, left bool) {
 		v.answers[key] = ticket.Prepare(standing.Reply())
 	}
 	s.counts.prospects[whole.Prospect].Inc()
+	if endsWait(q, &whole) {
+		s.waits.end(q.Identity)
+	}
 	if ask.IsCutOff(q, &whole, s.now) && s.cutOffLately.First(q.Identity, 10*time.Minute) {
 		s.counts.cutOff[reach.Named(uint8(v.carrier))].Inc()
 	}

@@ -17,6 +17,7 @@ func (r *Registry) PublishProcess() {
 	started := time.Now()
 	publish("process_start_time_seconds", "gauge", "When the process started.", func() float64 { return float64(started.Unix()) })
 	publish("go_goroutines", "gauge", "Goroutines.", func() float64 { return float64(Round(int64(runtime.NumGoroutine()))) })
+	r.ExactFunc("cores", "Processors that the process may use.", func() float64 { return float64(runtime.GOMAXPROCS(0)) })
 	self, err := procfs.Self()
 	if err != nil {
 		return

@@ -26,6 +26,8 @@ import (
 type Inventory struct {
 	Link    *record.Link // nil until the network runs
 	Servers []*Server    // in order of role and name
+	// Monitors may read the servers' metrics.
+	Monitors []netip.Addr
 
 	params  record.Params
 	stun    []founding.Descriptor
@@ -46,6 +48,8 @@ type Server struct {
 	Descriptor *founding.Descriptor // nil until its machine has made one
 	line       int
 }
+
+const firstMonitoredPort = 9720
 
 var (
 	roles       = []string{"council", "gateway", "portal", "lifeline", "node"}
@@ -89,6 +93,14 @@ func Parse(text []byte) (*Inventory, error) {
 		if _, _, err := net.SplitHostPort(s); err != nil {
 			return errors.New("write it as host:port, such as stun.example:3478")
 		}
+		return nil
+	})
+	top.texts("monitors", func(s string) error {
+		ip, err := netip.ParseAddr(s)
+		if err != nil || ip.IsUnspecified() || ip.Zone() != "" {
+			return errors.New("write the IP address from which Prometheus connects, with no port")
+		}
+		inv.Monitors = append(inv.Monitors, ip.Unmap())
 		return nil
 	})
 	inv.readSettings(top.table("settings"))
@@ -269,6 +281,11 @@ func (s *Server) Ports() []netip.AddrPort {
 		return []netip.AddrPort{s.Address, netip.AddrPortFrom(s.Address.Addr(), s.Address.Port()+1)}
 	}
 	return []netip.AddrPort{s.Address}
+}
+
+// Monitored returns where the inventory's monitors read the server's metrics. Each role has a port of its own.
+func (s *Server) Monitored() netip.AddrPort {
+	return netip.AddrPortFrom(s.Address.Addr(), firstMonitoredPort+uint16(slices.Index(roles, s.Role)))
 }
 
 // web returns where a gateway or lifeline, or its nginx, takes HTTPS.

@@ -1,0 +1,65 @@
+package setup
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/netip"
+	"path/filepath"
+	"strings"
+
+	"example.com/hopscotch/cmd/internal/cli"
+	"example.com/hopscotch/deploy"
+)
+
+var monitorCommand = cli.Command{
+	Name:    "monitor",
+	Arg:     "INVENTORY DIR",
+	Summary: "write what Prometheus and Grafana need to watch an inventory's servers",
+	Help: `Writes hopscotch.yml, hopscotch-alerts.yml and hopscotch-dashboard.json into DIR. Run it on a
+machine that the inventory lists under "monitors", and again when servers change.
+
+  hopscotchd monitor inventory.toml /etc/prometheus`,
+	Setup: func(fs *cli.Flags) cli.Action {
+		return func(context.Context) error {
+			inv, err := readInventory(fs.Arg(0))
+			if err != nil {
+				return err
+			}
+			if inv.Monitors == nil {
+				return cli.Usagef(`no server lets itself be watched: put monitors = ["IP"] at the top of the inventory, with this machine's address, and have each run "join" again and restart`)
+			}
+			// A wave is over in seconds. JSON's strings are YAML's too.
+			config := "global: {scrape_interval: 5s, evaluation_interval: 5s}\nrule_files: [hopscotch-alerts.yml]\nscrape_configs:\n- job_name: hopscotch\n  static_configs:\n"
+			for _, s := range inv.Servers {
+				target, _ := json.Marshal(s.Monitored())
+				config += fmt.Sprintf("  - {targets: [%s], labels: {instance: %q}}\n", target, s.Name)
+			}
+			dir := fs.Arg(1)
+			for name, text := range map[string][]byte{"hopscotch.yml": []byte(config), "hopscotch-alerts.yml": deploy.Alerts, "hopscotch-dashboard.json": deploy.Dashboard} {
+				if err := install(filepath.Join(dir, name), text); err != nil {
+					return err
+				}
+			}
+			fmt.Printf("Start Prometheus with --config.file=%s, and import %s into Grafana.\n", filepath.Join(dir, "hopscotch.yml"), filepath.Join(dir, "hopscotch-dashboard.json"))
+			return nil
+		}
+	},
+}
+
+// configureMonitor opens the role's metrics to the inventory's monitors.
+func (m *machine) configureMonitor(conf *cli.Config) {
+	if m.inventory.Monitors == nil {
+		return
+	}
+	conf.Set("monitor", m.monitors())
+	conf.Set("monitor-listen", netip.AddrPortFrom(m.local, m.Monitored().Port()).String())
+}
+
+func (m *machine) monitors() string {
+	var all []string
+	for _, ip := range m.inventory.Monitors {
+		all = append(all, ip.String())
+	}
+	return strings.Join(all, ",")
+}
