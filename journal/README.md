@@ -131,6 +131,7 @@ Read these first.
 
 ## Puzzles
 
+- [3080](3080-spares-in-time.md) A spent spare is made good in minutes for those in need, and what a following censor gains by that.
 - [091](091-a-stamp-makes-junk-dear.md) Making wrong solutions expensive to send. **Superseded by [139](139-every-hash-costs-a-search.md)**.
 - [139](139-every-hash-costs-a-search.md) Making every hash that a checker computes cost the sender more.
 - [140](140-the-best-stamp-goes-first.md) Checking the best-stamped solutions first.
@@ -419,6 +420,7 @@ Read these first.
 
 ## Programs and documentation
 
+- [3081](3081-an-operator-sees-a-wave.md) Members and lifelines count those who wait, and only listed machines may scrape.
 - [2381](2381-the-portal-and-the-member-in-parts.md) The portal and the member, in parts that own their state.
 - [092](092-founding-is-cards-and-a-file.md) Founding a network without a trusted party. *Partly superseded by [250](250-one-ceremony-from-a-library.md)*.
 - [093](093-following-the-operators-guide.md) Following the operator's guide on 30 hosts.
