@@ -26,6 +26,7 @@ func (c *Client) sleepWhenIdle() {
 				solving := c.puzzleStatus.Phase == machine.Solving // The solution will go through the tunnel.
 				if dormant = c.onRelay() && !solving && c.tunnel.CloseIfIdle(idle); dormant {
 					c.step(machine.Sleep{})
+					c.servers.HangUp()
 				}
 			})
 		}

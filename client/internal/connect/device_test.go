@@ -184,3 +184,46 @@ func TestAClientSleepsAfterACancelledDial(t *testing.T) {
 		})
 	}
 }
+
+// A countedConn takes one from a count when it is closed.
+type countedConn struct {
+	net.Conn
+	closed func()
+}
+
+func (c countedConn) Close() error {
+	c.closed()
+	return c.Conn.Close()
+}
+
+// One that idled out later would wake the phone's radio.
+func TestADormantClientKeepsNoConnectionToAGateway(t *testing.T) {
+	t.Parallel()
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t)
+		var open atomic.Int64
+		s, err := connect.New(connect.Config{Link: new(w.council.Link()), Store: new(disk), DormantAfter: time.Second, Host: &host.Host{
+			DialFunc: func(ctx context.Context, addr string) (net.Conn, error) {
+				conn, err := w.host.Dial(ctx, addr)
+				if err != nil {
+					return nil, err
+				}
+				open.Add(1)
+				return countedConn{conn, sync.OnceFunc(func() { open.Add(-1) })}, nil
+			},
+		}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer s.Close()
+		w.dial(s).Close()
+		w.waitUntil("the client is dormant, and does not wake at once for a spare", func() bool {
+			was := s.Status().Dormant
+			time.Sleep(50 * time.Millisecond)
+			return was && s.Status().Dormant
+		})
+		if n := open.Load(); n != 0 {
+			t.Errorf("%d connections are open", n)
+		}
+	})
+}

@@ -107,6 +107,9 @@ func New(cfg Config) *Client {
 // Close ends every connection and every request.
 func (c *Client) Close() { c.gateways.Close() }
 
+// HangUp gives up the direct connections, which would otherwise idle out while the client is dormant.
+func (c *Client) HangUp() { c.gateways.reset() }
+
 // PortalChanged gives up the connections through the tunnel, or requests would wait for the old portal.
 func (c *Client) PortalChanged() { c.gateways.resetTunnelled() }
 
