@@ -58,6 +58,10 @@ func (c *programConn) Read(p []byte) (int, error) {
 
 func (c *programConn) Write(p []byte) (int, error) {
 	defer c.endTurn()
+	// A device that acknowledges what it was never sent misleads windows, but not the stack.
+	if options, share := c.endpoint.SocketOptions(), 2*int64(c.windows.share()); options.GetSendBufferSize() != share {
+		options.SetSendBufferSize(share, true)
+	}
 	c.windows.room(c.window, len(p))
 	return c.TCPConn.Write(p)
 }

@@ -1,4 +1,4 @@
-// Package device carries a whole device's TCP, UDP and DNS. It takes the IP packets of a TUN interface, ends
+// Package device carries a whole device's TCP, UDP and DNS. It takes the IP packets of a TUN interface or of WireGuard, ends
 // their connections in gVisor's stack, and opens a stream for each. Other packets, such as pings, are dropped.
 //
 // It trusts the system to send it everything: see package capture.
@@ -15,6 +15,7 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"gvisor.dev/gvisor/pkg/buffer"
 	"gvisor.dev/gvisor/pkg/tcpip"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/network/ipv4"
@@ -57,9 +58,12 @@ type Config struct {
 	Refused func(tunnel.Refusal)
 }
 
-type device struct {
+// A Stack ends the connections of one device.
+type Stack struct {
 	Config
 	ctx       context.Context
+	cancel    context.CancelFunc
+	link      *link
 	stack     *stack.Stack
 	forwarder *tcp.Forwarder
 	windows   *windows
@@ -73,45 +77,55 @@ type device struct {
 	running sync.WaitGroup
 }
 
-// Serve carries the packets of tun until ctx ends or tun fails. It then resets every connection, and closes tun.
-func Serve(ctx context.Context, tun TUN, cfg Config) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	d := &device{
-		Config: cfg, ctx: ctx, windows: newWindows(),
-	}
+// Start returns a Stack, which must be closed. It sends packets of at most mtu bytes to out.
+func Start(out Outlet, mtu int, cfg Config) (*Stack, error) {
+	d := &Stack{Config: cfg, link: newLink(out, mtu), windows: newWindows()}
 	d.reached, _ = lru.New[string, time.Time](maxReached)
 	d.overdue, _ = lru.NewWithEvict(maxOverdue, func(_ context.Context, end context.CancelFunc) { end() })
 	d.flows.Dial, d.flows.Failed = d.dial, d.report
-	link := newLink(tun, d.windows)
-	if err := d.newStack(link); err != nil {
-		return errors.Join(fmt.Errorf("making the TCP/IP stack: %s", err), tun.Close())
+	if err := d.newStack(); err != nil {
+		return nil, fmt.Errorf("making the TCP/IP stack: %s", err)
 	}
-	if diverter, ok := tun.(Diverter); ok {
-		d.answerDiverted(diverter.NameSockets())
+	d.ctx, d.cancel = context.WithCancel(context.Background())
+	return d, nil
+}
+
+// Deliver takes a packet from the device. It keeps no reference to it, and waits for nothing but the Outlet.
+func (d *Stack) Deliver(packet []byte) {
+	var ip header.Network = header.IPv4(packet)
+	protocol, valid := header.IPv4ProtocolNumber, header.IPv4(packet).IsValid(len(packet))
+	if !valid {
+		ip, protocol, valid = header.IPv6(packet), header.IPv6ProtocolNumber, header.IPv6(packet).IsValid(len(packet))
 	}
-	failed := make(chan error, 1)
-	go func() {
-		if err := link.receive(); ctx.Err() == nil {
-			failed <- fmt.Errorf("the TUN interface failed: %w", err)
-		}
-		close(failed)
-		cancel()
-	}()
-	<-ctx.Done()
+	if !valid {
+		return
+	}
+	if ip.TransportProtocol() == header.TCPProtocolNumber {
+		d.windows.see(ip, ip.Payload())
+	}
+	copied := stack.NewPacketBuffer(stack.PacketBufferOptions{Payload: buffer.MakeWithData(packet)})
+	defer copied.DecRef()
+	d.link.InjectInbound(protocol, copied)
+}
+
+// reset ends every connection, and lets no other begin.
+func (d *Stack) reset() {
+	d.cancel()
 	d.mu.Lock()
-	d.stack.Close() // while the resets can still be delivered
-	d.mu.Unlock()
-	tun.Close()
-	err := <-failed
-	d.stack.Destroy() // also what began meanwhile
+	defer d.mu.Unlock()
+	d.stack.Close()
+}
+
+// Close resets every connection, and waits for their streams to end. No call of Deliver may be under way, or follow.
+func (d *Stack) Close() {
+	d.reset()
+	d.stack.Destroy()
 	d.running.Wait()
 	d.flows.Wait()
-	return err
 }
 
 // newStack makes a stack that answers at every address.
-func (d *device) newStack(link *link) tcpip.Error {
+func (d *Stack) newStack() tcpip.Error {
 	s := stack.New(stack.Options{
 		NetworkProtocols:   []stack.NetworkProtocolFactory{ipv4.NewProtocol, ipv6.NewProtocol},
 		TransportProtocols: []stack.TransportProtocolFactory{tcp.NewProtocol, udp.NewProtocol},
@@ -126,11 +140,11 @@ func (d *device) newStack(link *link) tcpip.Error {
 	s.SetTransportProtocolHandler(tcp.ProtocolNumber, d.acceptTCP)
 	s.SetTransportProtocolHandler(udp.ProtocolNumber, d.acceptUDP)
 	s.SetRouteTable([]tcpip.Route{{Destination: header.IPv4EmptySubnet, NIC: nic}, {Destination: header.IPv6EmptySubnet, NIC: nic}})
-	return cmp.Or(s.CreateNIC(nic, link), s.SetPromiscuousMode(nic, true), s.SetSpoofing(nic, true))
+	return cmp.Or(s.CreateNIC(nic, d.link), s.SetPromiscuousMode(nic, true), s.SetSpoofing(nic, true))
 }
 
-// begin adds a task for Serve to wait for, unless that is ending.
-func (d *device) begin() bool {
+// begin adds a task for Close to wait for, unless that is ending.
+func (d *Stack) begin() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.ctx.Err() != nil {
@@ -140,13 +154,13 @@ func (d *device) begin() bool {
 	return true
 }
 
-func (d *device) dial(ctx context.Context, network, target string) (net.Conn, error) {
+func (d *Stack) dial(ctx context.Context, network, target string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	return d.Direct.Route(d.Host, d.dialTunnel)(ctx, network, target)
 }
 
-func (d *device) report(err error) {
+func (d *Stack) report(err error) {
 	if refusal, ok := errors.AsType[tunnel.Refusal](err); ok && d.Refused != nil {
 		d.Refused(refusal)
 	}

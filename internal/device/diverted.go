@@ -20,7 +20,7 @@ type Diverter interface {
 }
 
 // answerDiverted returns at once.
-func (d *device) answerDiverted(datagrams net.PacketConn, streams net.Listener) {
+func (d *Stack) answerDiverted(datagrams net.PacketConn, streams net.Listener) {
 	if datagrams == nil {
 		return
 	}

@@ -26,18 +26,18 @@ const (
 var providersOwn = []netip.Prefix{netip.MustParsePrefix("100.64.0.0/10"), netip.MustParsePrefix("192.0.0.0/24"), netip.MustParsePrefix("198.18.0.0/15")}
 
 // isNameServer reports whether the portal answers in target's place. Any other name server is reached as a site is.
-func (d *device) isNameServer(target netip.AddrPort) bool {
+func (d *Stack) isNameServer(target netip.AddrPort) bool {
 	ip := target.Addr()
 	return target.Port() == 53 && (!ip.IsGlobalUnicast() || ip.IsPrivate() ||
 		slices.ContainsFunc(providersOwn, func(p netip.Prefix) bool { return p.Contains(ip) }) || slices.Contains(d.NameServers(), ip))
 }
 
 // ask returns the portal's answer to a query.
-func (d *device) ask(query []byte) ([]byte, error) {
+func (d *Stack) ask(query []byte) ([]byte, error) {
 	return d.askInTurn(d.turns.join(d.ctx, query), query)
 }
 
-func (d *device) askInTurn(t *turn, query []byte) ([]byte, error) {
+func (d *Stack) askInTurn(t *turn, query []byte) ([]byte, error) {
 	defer d.turns.leave(t)
 	ctx := t.ctx
 	select {
@@ -63,7 +63,7 @@ func (d *device) askInTurn(t *turn, query []byte) ([]byte, error) {
 }
 
 // answerOverUDP is called for one query at a time, and does not wait.
-func (d *device) answerOverUDP(query []byte, reply func([]byte)) {
+func (d *Stack) answerOverUDP(query []byte, reply func([]byte)) {
 	if !d.begin() {
 		return
 	}
@@ -76,7 +76,7 @@ func (d *device) answerOverUDP(query []byte, reply func([]byte)) {
 	}()
 }
 
-func (d *device) answerOverTCP(program net.Conn) {
+func (d *Stack) answerOverTCP(program net.Conn) {
 	messages := tunnel.Datagrams(program) // DNS frames its messages in the same way.
 	for buf := make([]byte, tunnel.MaxDatagram); ; {
 		program.SetDeadline(time.Now().Add(2 * queryTimeout))

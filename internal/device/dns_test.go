@@ -32,7 +32,7 @@ func queryFor(name string) []byte {
 func floodDelaysNoOther(t *testing.T, perSecond int, names string) {
 	synctest.Test(t, func(t *testing.T) {
 		sound := string(queryFor("sound.test."))
-		d := &device{ctx: t.Context()}
+		d := &Stack{ctx: t.Context()}
 		d.overdue, _ = lru.NewWithEvict(maxOverdue, func(_ context.Context, end context.CancelFunc) { end() })
 		d.Tunnel = func(context.Context, string, string) (net.Conn, error) {
 			portal, toPortal := net.Pipe()

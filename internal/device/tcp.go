@@ -30,7 +30,7 @@ var tcpOptions = []tcpip.SettableTransportProtocolOption{
 }
 
 // acceptTCP is given the segments that belong to no connection. Those that it does not take are answered with a reset.
-func (d *device) acceptTCP(id stack.TransportEndpointID, packet *stack.PacketBuffer) bool {
+func (d *Stack) acceptTCP(id stack.TransportEndpointID, packet *stack.PacketBuffer) bool {
 	syn := header.TCP(packet.TransportHeader().Slice())
 	if !syn.Flags().Contains(header.TCPFlagSyn) {
 		return false
@@ -46,7 +46,7 @@ func (d *device) acceptTCP(id stack.TransportEndpointID, packet *stack.PacketBuf
 }
 
 // forward is called on a goroutine of the request's own.
-func (d *device) forward(request *tcp.ForwarderRequest) {
+func (d *Stack) forward(request *tcp.ForwarderRequest) {
 	defer d.windows.remove(request.ID())
 	if !d.begin() {
 		request.Complete(true)
@@ -56,7 +56,7 @@ func (d *device) forward(request *tcp.ForwarderRequest) {
 	d.serveTCP(request)
 }
 
-func (d *device) serveTCP(request *tcp.ForwarderRequest) {
+func (d *Stack) serveTCP(request *tcp.ForwarderRequest) {
 	target := targetOf(request.ID())
 	if d.isNameServer(target) {
 		d.accept(request, func(program *programConn) { d.answerOverTCP(program) })
@@ -79,7 +79,7 @@ func (d *device) serveTCP(request *tcp.ForwarderRequest) {
 
 // dialTunnel waits until the portal has connected. A program has chosen this address, and tries
 // the site's others only if its handshake fails. One that has just been reached is spared the round trip.
-func (d *device) dialTunnel(ctx context.Context, network, target string) (net.Conn, error) {
+func (d *Stack) dialTunnel(ctx context.Context, network, target string) (net.Conn, error) {
 	if when, _ := d.reached.Get(target); network != "tcp" || time.Since(when) < reachedLife {
 		return d.Tunnel(ctx, network, target)
 	}
@@ -97,7 +97,7 @@ func (d *device) dialTunnel(ctx context.Context, network, target string) (net.Co
 }
 
 // accept shakes hands with a program, and calls serve if that works. It returns once the stack holds nothing more for it.
-func (d *device) accept(request *tcp.ForwarderRequest, serve func(*programConn)) bool {
+func (d *Stack) accept(request *tcp.ForwarderRequest, serve func(*programConn)) bool {
 	window := d.windows.get(request.ID())
 	var events waiter.Queue
 	endpoint, err := request.CreateEndpoint(&events)

@@ -18,7 +18,7 @@ import (
 const dhcpServer, dhcp6Server = 67, 547
 
 // acceptUDP must not wait. It keeps DHCP, broadcasts and multicasts, which name the device, from the portal.
-func (d *device) acceptUDP(id stack.TransportEndpointID, packet *stack.PacketBuffer) bool {
+func (d *Stack) acceptUDP(id stack.TransportEndpointID, packet *stack.PacketBuffer) bool {
 	target, protocol, datagram := targetOf(id), packet.NetworkProtocolNumber, packet.Data().AsRange().ToSlice()
 	reply := func(answer []byte) { d.sendUDP(protocol, id, answer) }
 	switch {
@@ -33,7 +33,7 @@ func (d *device) acceptUDP(id stack.TransportEndpointID, packet *stack.PacketBuf
 }
 
 // sendUDP gives a program a datagram, as from its target.
-func (d *device) sendUDP(protocol tcpip.NetworkProtocolNumber, id stack.TransportEndpointID, datagram []byte) {
+func (d *Stack) sendUDP(protocol tcpip.NetworkProtocolNumber, id stack.TransportEndpointID, datagram []byte) {
 	route, err := d.stack.FindRoute(nic, id.LocalAddress, id.RemoteAddress, protocol, false)
 	if err != nil {
 		return

@@ -30,7 +30,7 @@ import (
 )
 
 // Commands are listed in the order that help shows.
-var Commands = []cli.Command{pageCommand, connectCommand, inviteCommand, relayCommand, shareCommand, statusCommand, doctorCommand, lookupCommand, tunOffCommand, tunHoldCommand}
+var Commands = []cli.Command{pageCommand, connectCommand, inviteCommand, householdCommand, relayCommand, shareCommand, statusCommand, doctorCommand, lookupCommand, tunOffCommand, tunHoldCommand}
 
 var connectCommand = cli.Command{
 	Name:    "connect",
@@ -163,6 +163,9 @@ func (c *connection) run(ctx context.Context, p cli.Process) (err error) {
 	})
 	c.announce(p, ln.Addr().(*net.TCPAddr))
 	var parts []panel.Part // of the page, in order
+	phones, stopPhones := carryHousehold(ctx, p, user)
+	defer stopPhones()
+	parts = append(parts, phones)
 	if c.started != nil {
 		c.started(user, ln.Addr().String(), parts...)
 	} else {

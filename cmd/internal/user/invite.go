@@ -68,12 +68,12 @@ func linkPrinter(fs *cli.Flags) func(link string) error {
 		}
 		code, err := qrcode.New(link, qrcode.Low)
 		if err != nil {
-			return fmt.Errorf("the link works, but has no QR code: %w", err)
+			return fmt.Errorf("that works, but has no QR code: %w", err)
 		}
 		if width, _, err := term.GetSize(int(os.Stdout.Fd())); err == nil && width >= len(code.Bitmap()) {
 			fmt.Print(code.ToSmallString(false))
 		} else if err == nil {
-			fmt.Fprintf(os.Stderr, "The link works, but its QR code needs a window %d columns wide. Next time, --png can save it as a picture.\n", len(code.Bitmap()))
+			fmt.Fprintf(os.Stderr, "That works, but its QR code needs a window %d columns wide. Next time, --png can save it as a picture.\n", len(code.Bitmap()))
 		}
 		if *png == "" {
 			return nil

@@ -172,10 +172,10 @@ func (c change) filterArriving(p *plan) {
 		all(fromSelf, accept), all(fromTUN, accept), all(to(p.own4), drop), all(to(p.own6), drop))
 
 	ofClient := match{&expr.Ct{Key: expr.CtKeyMARK, Register: 1}, equals(native(protected))}
-	// A connection from before the firewall was raised has no mark until the client next sends.
+	// A connection from before the firewall was raised has no mark until the client next sends. Nor has one that a household's device begins.
 	forClient := match{&expr.Socket{Key: expr.SocketKeyMark, Register: 1}, equals(native(protected))}
 	c.chain(hook("arriving", nftables.ChainTypeFilter, nftables.ChainHookInput, filter), slices.Concat(
-		[]match{all(fromSelf, accept), all(fromTUN, accept), all(ofClient, accept), all(tcp, forClient, accept), fromListed, neighbours},
+		[]match{all(fromSelf, accept), all(fromTUN, accept), all(ofClient, accept), all(tcp, forClient, accept), all(udp, forClient, accept), fromListed, neighbours},
 		dhcp(accept), []match{drop},
 	)...)
 

@@ -1,0 +1,273 @@
+package e2e
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/testbed/tier"
+)
+
+func newConnectedHome(t *testing.T) *home {
+	c, link := newWatchedCountry(t)
+	h := c.newHome()
+	h.connect(link)
+	h.browses()
+	return h
+}
+
+// download begins one of so many bytes, and returns a function that checks the next of them.
+func (r *resident) download(size int) (next func(n int) error) {
+	conn := r.dial("tcp", site4+":80")
+	fmt.Fprintf(conn, "GET /bytes?n=%d HTTP/1.0\r\n\r\n", size)
+	for head := []byte{}; !bytes.HasSuffix(head, []byte("\r\n\r\n")); {
+		b := make([]byte, 1)
+		_, err := io.ReadFull(conn, b)
+		check(r.t, err)
+		head = append(head, b...)
+	}
+	source := sameBytes()
+	return func(n int) error {
+		want, got := make([]byte, n), make([]byte, n)
+		source.Read(want)
+		conn.SetDeadline(time.Now().Add(patience))
+		if _, err := io.ReadFull(conn, got); err != nil {
+			return err
+		} else if !bytes.Equal(got, want) {
+			r.t.Error("a download was altered")
+		}
+		return nil
+	}
+}
+
+func TestAHouseholdsPhonesAreAddedCarriedAndRemoved(t *testing.T) {
+	tier.Slow(t)
+	h := newConnectedHome(t)
+	if sockets := h.shell(h.inside, "ss --udp --listening --numeric"); contains(sockets, routerAddr) == nil {
+		t.Errorf("with no device it listens: %s", sockets)
+	}
+	asked := h.household("add", "Mum's", "phone")
+	check(t, errors.Join(contains(asked, "--address 10.0.0.2"), contains(asked, "--address "+routerAddr)))
+	card := h.card("add", "Mum's", "phone", "--address", routerAddr)
+	mum, son := h.newPhone().switchOn(card), h.newPhone().switchOn(h.card("add", "گوشی علی"))
+	mum.isCarriedWhole()
+	son.awaitCarried()
+	if list := h.devices(); len(list) != 2 || list[0].Name != "Mum's phone" || list[0].Received < 4<<20 || list[0].Sent < 4<<20 || list[1].Received > 1<<20 || list[1].LastSeen.IsZero() {
+		t.Errorf("the list is %+v", list)
+	}
+	private := regexp.MustCompile(`PrivateKey = (.*)`).FindStringSubmatch(card)[1]
+	disk := diskOf(t, &member{Dir: filepath.Join(h.dir, h.name)})
+	if contains(disk, private) == nil || contains(disk, mum.address) == nil || contains(h.log(h.name), "Mum") == nil {
+		t.Error("the router keeps a phone's key or address, or logs its name")
+	}
+
+	h.kill()
+	mum.isOffline()
+	check(t, contains(h.household(), "no device is carried now"))
+	h.connect()
+	mum.awaitCarried()
+	son.awaitCarried()
+
+	hers, his := mum.download(1e9), son.download(1e9)
+	if said := h.household("remove", " mum’s PHONE"); len(said) > 0 {
+		t.Fatalf("%s", said)
+	}
+	if err := hers(20e6); err == nil { // Her own kernel may have had some megabytes.
+		t.Error("a download went on after its phone was removed")
+	}
+	mum.isOffline()
+	check(t, his(20e6))
+
+	renewed := h.card("renew", "گوشي علي") // on an Arabic keyboard
+	son.isOffline()
+	son.switchOn(renewed).awaitCarried()
+
+	h.stop()
+	h.household("remove", "گوشی علی")
+	if _, err := os.Stat(filepath.Join(h.dir, h.name, "data", "devices")); err == nil {
+		t.Error("with no device there is still a list")
+	}
+	h.sawNothing()
+}
+
+func TestAPhoneReachesNothingAtHome(t *testing.T) {
+	tier.Slow(t)
+	c, link := newWatchedCountry(t)
+	h := c.newHome()
+	h.connect(link, "--direct", "192.168.7.0/24,10.0.0.0/24,127.0.0.0/8,198.19.0.0/16,"+site4)
+	h.browses()
+	p, other := h.addPhone("first"), h.addPhone("second") // The site sees the portal, though the router itself goes direct.
+	reached := make(chan string, 100)
+	for name, where := range map[string]namespace{"the router": h.inside, "another phone": other.inside, "the border": h.border} {
+		var ln net.Listener
+		check(t, where.do(func() (err error) { ln, err = net.Listen("tcp", ":8000"); return err }))
+		defer ln.Close()
+		datagrams := c.socketIn(where, ":8000")
+		go func() {
+			if _, err := ln.Accept(); err == nil {
+				reached <- name
+			}
+		}()
+		go func() {
+			if _, _, err := datagrams.ReadFrom(make([]byte, 1)); err == nil {
+				reached <- name
+			}
+		}()
+	}
+	p.shell(p.inside, "echo 1 >/proc/sys/net/ipv4/conf/all/route_localnet; ip address del 127.0.0.1/8 dev lo")
+	for _, ip := range []string{routerAddr, "10.0.0.2", "10.0.0.1", "127.0.0.1", other.address, other.ownAddress(), "198.18.0.2", "fd00:2::2", "64:ff9b::" + routerAddr, "192.168.7.255"} {
+		for _, network := range []string{"udp", "tcp"} {
+			for _, port := range []string{"8000", "1080"} {
+				through := boundTo("home")
+				through.Timeout = time.Second
+				if conn, err := p.inside.dial(through, network, net.JoinHostPort(ip, port)); err == nil {
+					io.WriteString(conn, "hello")
+					if conn.Close(); network == "tcp" {
+						t.Errorf("it connected to %s at %s", ip, port)
+					}
+				}
+			}
+		}
+	}
+
+	abroad, err := net.ListenPacket("udp", site4+":9")
+	check(t, err)
+	defer abroad.Close()
+	p.shell(p.inside, "ip address add "+other.ownAddress()+" dev home")
+	for _, from := range []string{other.ownAddress(), p.ownAddress()} {
+		conn, err := p.inside.dial(net.Dialer{LocalAddr: &net.UDPAddr{IP: net.ParseIP(from)}}, "udp", site4+":9")
+		check(t, err)
+		defer conn.Close()
+		io.WriteString(conn, from)
+	}
+	abroad.SetDeadline(time.Now().Add(patience))
+	for got := make([]byte, 100); ; abroad.SetDeadline(time.Now().Add(time.Second)) {
+		n, _, err := abroad.ReadFrom(got)
+		if err != nil {
+			break
+		}
+		reached <- "a site, as " + string(got[:n])
+	}
+	if len(reached) != 1 || <-reached != "a site, as "+p.ownAddress() {
+		t.Errorf("it should have reached only a site, as itself")
+		for len(reached) > 0 {
+			t.Log(<-reached)
+		}
+	}
+	h.sawNothing()
+}
+
+// A phone that is away has a true card, and its provider happens to route the router's address to the router.
+func TestWireGuardIsNeverSpokenOnTheLine(t *testing.T) {
+	tier.Slow(t)
+	h := newConnectedHome(t)
+	card := h.card("add", "away", "--address", "wifi")
+	there := *h.country
+	there.inside = h.border
+	h.shell(h.border, "ip route add "+routerAddr+" via 10.0.0.2")
+	h.shell(h.inside, `nft 'table ip count { chain out { type filter hook postrouting priority 200; oifname "line" ip saddr `+routerAddr+` ip protocol udp counter; }; }'
+		nft 'table ip before { chain out { type filter hook output priority 0; ip saddr `+routerAddr+` ip protocol udp ip daddr != 192.168.7.0/24 counter; }; }'`)
+	away := &phone{resident: &resident{country: &there, name: "away"}}
+	away.switchOn(strings.NewReplacer("0.0.0.0/0, ::/0", "198.18.0.2/32", "DNS", "#").Replace(card))
+	away.curl("--max-time", "2", "http://198.18.0.2")
+	if list := h.devices(); !list[0].LastSeen.IsZero() {
+		t.Error("it was heard")
+	}
+	away.kill()
+
+	// The wifi goes while the router has something to send, and the default route would take that.
+	p := h.newPhone().switchOn(card)
+	p.awaitCarried()
+	call := p.dial("udp", site4+":9")
+	abroad, err := net.ListenPacket("udp", site4+":9")
+	check(t, err)
+	defer abroad.Close()
+	var portal net.Addr
+	eventually(t, "a call has begun", func() (err error) {
+		io.WriteString(call, "hello")
+		abroad.SetDeadline(time.Now().Add(time.Second))
+		_, portal, err = abroad.ReadFrom(make([]byte, 10))
+		return err
+	})
+	abroad.SetDeadline(time.Time{})
+	for _, loss := range []string{"ip route del 192.168.7.0/24", "ip link set wifi down"} {
+		h.shell(h.inside, loss)
+		for range 20 {
+			abroad.WriteTo([]byte("more"), portal)
+			time.Sleep(20 * time.Millisecond)
+		}
+	}
+	if counted := h.shell(h.inside, "nft list table ip count; nft list table ip before"); bytes.Count(counted, []byte("packets 0 ")) != 2 {
+		t.Errorf("%s", counted)
+	}
+}
+
+func TestAHouseholdFollowsItsComputersAddress(t *testing.T) {
+	tier.Slow(t)
+	h := newConnectedHome(t)
+	p := h.addPhone("phone")
+	h.shell(h.inside, "ip address del "+routerAddr+"/24 dev wifi; ip address add 192.168.7.2/24 dev wifi")
+	check(t, contains(h.household(), "no longer has the address "+routerAddr))
+	p.isOffline()
+	eventually(t, "it listens nowhere", func() error {
+		if sockets := h.shell(h.inside, "ss --udp --listening --numeric"); contains(sockets, "192.168.7.") == nil {
+			return fmt.Errorf("%s", sockets)
+		}
+		return nil
+	})
+	h.shell(h.inside, "ip address add "+routerAddr+"/24 dev wifi")
+	p.awaitCarried()
+
+	h.shell(h.inside, "ip address flush dev wifi; ip address add 192.168.7.2/24 dev wifi")
+	check(t, contains(h.household("renew", "phone"), "--address 192.168.7.2"))
+	p.switchOn(h.card("renew", "phone", "--address", "۱۹۲.۱۶۸.۷.۲")).awaitCarried()
+}
+
+func TestAPhoneKeepsItsConnectionsThroughABlockAndAMove(t *testing.T) {
+	tier.Timed(t)
+	c, link := newWatchedCountry(t)
+	c.addRelays(2, "--max-rate", "none")
+	h := c.newHome()
+	h.connect(link)
+	h.browses()
+	p := h.addPhone("phone")
+	next, call := p.download(1e9), p.dial("udp", site4+":7")
+	check(t, errors.Join(next(1e6), echoes(call, 100)))
+	h.blockRelay()
+	meanwhile := make(chan string)
+	go func() { meanwhile <- p.curl("http://four.test") }()
+	check(t, errors.Join(next(40e6), echoes(call, 200), contains([]byte(<-meanwhile), egress4)))
+	h.spent(2)
+
+	c.censor("ip daddr 11.0.0.0/8 drop")
+	p.isOffline()
+	p.curl("--max-time", "2", "http://secret.test")
+	h.sawNothing()
+}
+
+func TestAHouseholdIsCarriedBesideTheTUN(t *testing.T) {
+	tier.Timed(t)
+	c, link := newWatchedCountry(t)
+	h := c.newHome()
+	h.capture(link)
+	h.awaitCarried()
+	p := h.addPhone("phone")
+	p.isCarriedWhole()
+	h.ignoresNeighbours()
+	next := p.download(1e9)
+	h.stop()
+	if err := next(20e6); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("when the client stopped, a download got %v", err)
+	}
+	p.isOffline()
+	h.sawNothing()
+}

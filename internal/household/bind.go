@@ -1,0 +1,161 @@
+package household
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/net/ipv4"
+	"golang.zx2c4.com/wireguard/conn"
+)
+
+// A bind is WireGuard's sockets, which keep it at home. Each has only this machine's address on one private network.
+// It hears only its neighbours there, and no router passes on what it sends.
+type bind struct {
+	port               uint16
+	listen             func(addr string) (net.PacketConn, error)
+	receiving, sending *gate
+
+	mu      sync.Mutex
+	sockets []*socket
+}
+
+type socket struct {
+	Network
+	*net.UDPConn
+	batches batches
+}
+
+// socketBuffer holds a burst, and more than the system keeps for a neighbour that has gone.
+const socketBuffer = 1 << 20
+
+func newBind(port uint16, listen func(addr string) (net.PacketConn, error)) *bind {
+	return &bind{port: port, listen: listen, receiving: newGate(), sending: newGate()}
+}
+
+// prepare opens and closes sockets. If it has, WireGuard must be told to call Close and Open.
+func (b *bind) prepare(networks []Network) (changed bool, err error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.sockets = slices.DeleteFunc(slices.Clone(b.sockets), func(s *socket) bool {
+		gone := !slices.Contains(networks, s.Network)
+		if gone {
+			s.Close()
+			changed = true
+		}
+		return gone
+	})
+	for _, n := range networks {
+		if slices.ContainsFunc(b.sockets, func(s *socket) bool { return s.Own() == n.Own() }) {
+			continue
+		}
+		s, failed := b.open(n)
+		if failed != nil {
+			err = failure("cannot listen for devices", failed)
+			continue
+		}
+		b.sockets, changed = append(b.sockets, s), true
+	}
+	return changed, err
+}
+
+func (b *bind) open(n Network) (*socket, error) {
+	opened, err := b.listen(netip.AddrPortFrom(n.Own(), b.port).String())
+	if err != nil {
+		return nil, err
+	}
+	s := &socket{Network: n, UDPConn: opened.(*net.UDPConn)}
+	s.SetReadBuffer(socketBuffer) // The system may give less.
+	s.SetWriteBuffer(socketBuffer)
+	if err := errors.Join(ipv4.NewPacketConn(s.UDPConn).SetTTL(1), s.prepare()); err != nil {
+		s.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+func (b *bind) current() []*socket {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.sockets
+}
+
+// Open implements [conn.Bind].
+func (b *bind) Open(uint16) (receivers []conn.ReceiveFunc, port uint16, err error) {
+	for _, s := range b.current() {
+		s.SetReadDeadline(time.Time{})
+		receivers = append(receivers, func(packets [][]byte, sizes []int, from []conn.Endpoint) (int, error) {
+			return b.receive(s, packets, sizes, from)
+		})
+	}
+	return receivers, b.port, nil
+}
+
+// Close ends the functions that Open returned. Only prepare closes a socket.
+func (b *bind) Close() error {
+	for _, s := range b.current() {
+		s.SetReadDeadline(time.Unix(1, 0))
+	}
+	return nil
+}
+
+func (b *bind) receive(s *socket, packets [][]byte, sizes []int, from []conn.Endpoint) (int, error) {
+	b.receiving.await()
+	var senders [batch]netip.AddrPort
+	n, err := s.read(packets, sizes, senders[:])
+	if errors.Is(err, net.ErrClosed) || errors.Is(err, os.ErrDeadlineExceeded) { // Any other is about one packet.
+		return 0, net.ErrClosed
+	}
+	for i, sender := range senders[:n] {
+		if !s.Prefix.Contains(sender.Addr()) {
+			sizes[i] = 0
+			continue
+		}
+		if last, _ := from[i].(endpoint); last.AddrPort != sender {
+			from[i] = endpoint{sender, s.Own()}
+		}
+		b.receiving.enter(1)
+	}
+	return n, nil
+}
+
+// Send implements [conn.Bind].
+func (b *bind) Send(packets [][]byte, to conn.Endpoint) error {
+	defer b.sending.leave(len(packets))
+	for _, s := range b.current() {
+		if s.Own() == to.SrcIP() && s.Prefix.Contains(to.DstIP()) {
+			return s.write(packets, to.(endpoint).AddrPort)
+		}
+	}
+	return net.ErrClosed
+}
+
+func (s *socket) writeEach(packets [][]byte, to netip.AddrPort) error {
+	for _, packet := range packets {
+		if _, err := s.WriteToUDPAddrPort(packet, to); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *bind) BatchSize() int                              { return batch }
+func (b *bind) SetMark(uint32) error                        { return nil }
+func (b *bind) ParseEndpoint(string) (conn.Endpoint, error) { return nil, errors.ErrUnsupported }
+
+// An endpoint is where a device was last heard from, and at which of this machine's addresses.
+type endpoint struct {
+	netip.AddrPort
+	own netip.Addr
+}
+
+func (e endpoint) DstIP() netip.Addr   { return e.Addr() }
+func (e endpoint) DstToString() string { return e.String() }
+func (e endpoint) DstToBytes() []byte  { return e.AppendTo(nil) }
+func (e endpoint) SrcIP() netip.Addr   { return e.own }
+func (e endpoint) SrcToString() string { return e.own.String() }
+func (e endpoint) ClearSrc()           {}
