@@ -30,6 +30,7 @@ func (set carriers) has(r *relay) bool { return set&only(r.Carrier) != 0 }
 
 // countCarrier adds n to the tallies of r's carrier, portal and state.
 func (s *State) countCarrier(r *relay, n int) {
+	s.forgetFits()
 	s.inUse |= only(r.Carrier)
 	if r.state < Gone {
 		s.byCarrier[r.state][r.Carrier] += n

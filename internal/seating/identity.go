@@ -150,6 +150,7 @@ func (s *State) blame(h *home, what Blame) {
 		return
 	}
 	h.last().maybeBlocked = true
+	s.refit(h)
 	if what == BlameHome {
 		h.left++
 		s.note(h.last().left[:])
@@ -254,6 +255,7 @@ func (s *State) join(h *home, key Key) {
 func (s *State) addUsers(h *home, n int) {
 	h.users += n
 	s.users += n
+	s.refit(h)
 }
 
 // drop takes an identity out of h.

@@ -1,6 +1,7 @@
 package seating
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -40,7 +41,7 @@ func (s *State) usableIn(lane int) int {
 
 // A fit is the set of things that are wrong with an open home for one voucher.
 // The worse flaws have the higher bits, so the lowest fit is the best.
-type fit uint8
+type fit = byte
 
 const (
 	full         fit = 1 << iota // it has VouchersPerHome identities, and is not cold
@@ -52,7 +53,7 @@ const (
 	impossible                   // the client is leaving that relay or cannot reach it, or the volunteer's cap is reached
 )
 
-func (f fit) lacksRoom() bool { return f&^cold != 0 }
+func lacksRoom(f fit) bool { return f&^cold != 0 }
 
 // A wish is what one voucher asks of its home: a carrier, and not to get the relays that it is leaving.
 type wish struct {
@@ -61,12 +62,15 @@ type wish struct {
 	leaving  []*relay
 }
 
-// A fitter has all that is the same for every home that one voucher might get. In a wave, going through those homes is most of what a block costs.
+// A fitter has all that is the same for every home that one voucher might get.
 type fitter struct {
 	wish
 	fair   int
 	warm   int64        // a relay that was seated later is cold
 	silent map[Key]bool // nil if no portal is
+
+	perHome int // for sizeOf
+	sizes   carrierTally
 }
 
 func (s *State) fitterFor(w wish) *fitter {
@@ -108,18 +112,26 @@ type choice struct {
 	best, withRoom int   // how many fit that well, unless that is impossible, and how many have room
 }
 
-func (s *State) choiceOf(lane int, w wish) choice {
-	open := s.lanes[lane].open
-	options := choice{open: open, fits: make([]fit, len(open)), fit: impossible}
-	perHome, t := s.VouchersPerHome(lane), s.fitterFor(w)
-	var sizes carrierTally
-	for i, h := range open {
-		c := h.last().Carrier
-		if sizes[c] == 0 { // Even a small home grows as its own carrier's reserve runs short.
-			sizes[c] = max(perHome, min(perHome, t.fair)*s.loadOn(c)/t.fair)
-		}
-		options.fits[i] = t.fit(h, sizes[c])
+// sizeOf returns how many identities an open home is meant to have. Even a small one grows as its own carrier's reserve runs short.
+func (s *State) sizeOf(h *home, t *fitter) int {
+	c := h.last().Carrier
+	if t.sizes[c] == 0 {
+		t.sizes[c] = max(t.perHome, min(t.perHome, t.fair)*s.loadOn(c)/t.fair)
 	}
+	return t.sizes[c]
+}
+
+func (s *State) fitLane(lane int, w wish) fitting {
+	f := fitting{lane, s.fitterFor(w), make([]fit, len(s.lanes[lane].open))}
+	f.perHome = s.VouchersPerHome(lane)
+	for i, h := range s.lanes[lane].open {
+		f.fits[i] = f.fit(h, s.sizeOf(h, f.fitter))
+	}
+	return f
+}
+
+func (s *State) choiceOf(lane int, w wish) choice {
+	options := choice{open: s.lanes[lane].open, fits: s.fitsOf(lane, w), fit: impossible}
 	for _, f := range options.fits {
 		options.fit = min(options.fit, f)
 	}
@@ -130,22 +142,17 @@ func (s *State) choiceOf(lane int, w wish) choice {
 	return options
 }
 
-func (c *choice) count(f fit) (n int) {
-	for _, each := range c.fits {
-		if each == f {
-			n++
-		}
-	}
-	return n
-}
+func (c *choice) count(f fit) int { return bytes.Count(c.fits, []fit{f}) }
 
 // nthBest returns one of the homes that fit best, counting from 0.
 func (c *choice) nthBest(n int) *home {
-	i := -1
-	for range n + 1 {
-		i += 1 + slices.Index(c.fits[i+1:], c.fit)
+	i := 0
+	for ; n >= 0; i++ {
+		if c.fits[i] == c.fit {
+			n--
+		}
 	}
-	return c.open[i]
+	return c.open[i-1]
 }
 
 // homes returns those whose fit passes a test.
@@ -289,6 +296,7 @@ func (s *State) openHome(lane int, r *relay) {
 	g.credit.take(s.overdraft(lane), s.now)
 	h := s.newHome(lane, r)
 	h.open, g.open = true, append(g.open, h)
+	s.forgetFits()
 }
 
 // maintainLane closes the homes that have no room, once enough others are ready to take their
@@ -304,7 +312,7 @@ func (s *State) maintainLane(lane int) {
 		// Homes on IPv6 cannot take the place of those on IPv4.
 		onIPv4 := func(h *home) bool { return onIPv4.has(h.last()) }
 		replaced := slices.ContainsFunc(options.homes(options.isBest), onIPv4)
-		for _, h := range options.homes(fit.lacksRoom) {
+		for _, h := range options.homes(lacksRoom) {
 			if replaced || !onIPv4(h) {
 				s.closeHome(h)
 			}
@@ -320,6 +328,7 @@ func (s *State) closeHome(h *home) {
 	if h.open {
 		g := &s.lanes[h.lane]
 		g.open = without(g.open, h)
+		s.forgetFits()
 		h.open, h.closedIn = false, int64(s.epoch)
 		if h.joined == 0 { // nobody learnt the relay
 			g.credit.repay(1, s.overdraft(h.lane), s.now)

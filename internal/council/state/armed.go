@@ -2,6 +2,7 @@ package state
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"example.com/hopscotch/internal/council/moves"
@@ -70,17 +71,32 @@ type MoveOutcome struct {
 	Retry time.Duration
 }
 
+// expectedTogether is how many moves' rows are fetched from memory at once. More would push the first out again.
+const expectedTogether = 64
+
 func (s *State) applyBundle(bundle []message.ShortMove, effects *Effects) {
-	for i := range bundle {
-		m := &bundle[i]
-		outcome := MoveOutcome{ShortMove: m}
-		r, ok := s.spendable(m)
-		if ok {
-			outcome.Home, outcome.Retry = s.redeem(r, new(m.Move(moves.Of(s.seating, m.From).Relay)), m.Avoid)
+	s.seating.InCrowd(func() {
+		for some := range slices.Chunk(bundle, expectedTogether) {
+			var from, spares [expectedTogether][16]byte
+			for i := range some {
+				from[i], spares[i] = [16]byte(some[i].From[:]), some[i].Spare
+			}
+			s.seating.Expect(from[:len(some)], spares[:len(some)])
+			for i := range some {
+				s.applyMove(&some[i], effects)
+			}
 		}
-		if outcome.Home != 0 {
-			effects.Homed = append(effects.Homed, r.Identity)
-		}
-		effects.Moves = append(effects.Moves, outcome)
+	})
+}
+
+func (s *State) applyMove(m *message.ShortMove, effects *Effects) {
+	outcome := MoveOutcome{ShortMove: m}
+	r, ok := s.spendable(m)
+	if ok {
+		outcome.Home, outcome.Retry = s.redeem(r, new(m.Move(moves.Of(s.seating, m.From).Relay)), m.Avoid)
 	}
+	if outcome.Home != 0 {
+		effects.Homed = append(effects.Homed, r.Identity)
+	}
+	effects.Moves = append(effects.Moves, outcome)
 }

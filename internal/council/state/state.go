@@ -129,6 +129,7 @@ func (s *State) Apply(block record.Hash, raw [][]byte) (*Effects, []byte) {
 	// Only one of each member's counts, which bounds the work that a liar can cause.
 	entries, reported := make([]Entry, len(raw)), map[uint16]bool{}
 	var wanted []seating.HomeID
+	moves := 0
 	for i := range raw {
 		if wire.Unmarshal(raw[i], &entries[i]) != nil || entries[i].isNew() && !s.Upgraded() {
 			entries[i], effects.Outcomes[i].Refused = Entry{}, true
@@ -137,9 +138,11 @@ func (s *State) Apply(block record.Hash, raw [][]byte) (*Effects, []byte) {
 				wanted = append(wanted, report.Wanted...)
 			}
 		}
+		moves += len(entries[i].Bundle)
 	}
 	s.applyPledges(entries)
 	s.advance(block)
+	effects.Moves, effects.Homed = slices.Grow(effects.Moves, moves), slices.Grow(effects.Homed, moves)
 	for i, e := range entries {
 		homeless := e.HomeRequest != nil && !s.hasHome(e.HomeRequest.Identity)
 		switch {

@@ -7,13 +7,15 @@ package table
 import (
 	"hash/maphash"
 	"iter"
+	"runtime"
 	"slices"
+	"weak"
 )
 
 // A Key names a value.
 type Key = [16]byte
 
-// pageSize is how many rows are copied at the first change to one of them after a Freeze.
+// pageSize is how many rows are copied at the first change to one of them while frozen Rows may be read.
 const pageSize = 256
 
 type row[V any] struct {
@@ -33,7 +35,11 @@ func (r *Rows[V]) Len() int { return r.n }
 func (r *Rows[V]) row(i int) *row[V] { return &r.pages[i/pageSize][i%pageSize] }
 
 // At returns the row at a position.
-func (r *Rows[V]) At(i int) (Key, V) { return r.row(i).key, r.row(i).value }
+func (r *Rows[V]) At(i int) (Key, V) {
+	found := *r.row(i)
+	runtime.KeepAlive(r) // or its Table would no longer spare the page
+	return found.key, found.value
+}
 
 // All yields every row.
 func (r *Rows[V]) All() iter.Seq2[Key, V] {
@@ -47,6 +53,7 @@ func (r *Rows[V]) All() iter.Seq2[Key, V] {
 type Table[V any] struct {
 	Rows[V]
 	private []bool // of each page: no frozen Rows share it
+	frozen  []weak.Pointer[Rows[V]]
 	index   [256]shard
 }
 
@@ -93,6 +100,38 @@ func (t *Table[V]) Get(key Key) (v V) {
 	return v
 }
 
+// Fetch brings some keys' rows into the processor's cache, and changes nothing. It waits for
+// memory for many at once, where lookups that are far apart in the program would wait for each in turn.
+func (t *Table[V]) Fetch(keys []Key) {
+	const together = 64
+	var shards [together]*shard
+	var slots [together]slot
+	var sum byte
+	for some := range slices.Chunk(keys, together) {
+		for i, key := range some {
+			shards[i], slots[i].hash = t.shardOf(key)
+		}
+		for i, s := range shards[:len(some)] {
+			slots[i].row = 0
+			if s.used > 0 {
+				slots[i].row = s.slots[s.wrap(slots[i].hash)].row
+			}
+		}
+		for i, s := range shards[:len(some)] { // The slots are at hand now.
+			for at := s.wrap(slots[i].hash); slots[i].row != 0 && s.slots[at].hash != slots[i].hash; {
+				at = s.wrap(at + 1)
+				slots[i].row = s.slots[at].row
+			}
+		}
+		for _, found := range slots[:len(some)] {
+			if found.row != 0 {
+				sum += t.row(int(found.row - 1)).key[0]
+			}
+		}
+	}
+	runtime.KeepAlive(sum)
+}
+
 // Edit returns a key's value for changing, or nil. The pointer is good until the next Remove or Freeze.
 func (t *Table[V]) Edit(key Key) *V {
 	if s, i := t.locate(key); s != nil {
@@ -106,7 +145,12 @@ func (t *Table[V]) EditAt(i int) *V { return &t.own(i).value }
 
 func (t *Table[V]) own(i int) *row[V] {
 	if page := i / pageSize; !t.private[page] {
-		t.pages[page], t.private[page] = new(*t.pages[page]), true
+		// A snapshot is soon written. A wave that comes long after would otherwise copy a page for each move.
+		t.frozen = slices.DeleteFunc(t.frozen, func(rows weak.Pointer[Rows[V]]) bool { return rows.Value() == nil })
+		if len(t.frozen) > 0 {
+			t.pages[page] = new(*t.pages[page])
+		}
+		t.private[page] = true
 	}
 	return t.row(i)
 }
@@ -136,7 +180,9 @@ func (t *Table[V]) Remove(key Key) {
 // It may run beside reads, but not beside a change or another Freeze.
 func (t *Table[V]) Freeze() *Rows[V] {
 	clear(t.private)
-	return &Rows[V]{slices.Clone(t.pages), t.n}
+	rows := &Rows[V]{slices.Clone(t.pages), t.n}
+	t.frozen = append(t.frozen, weak.Make(rows))
+	return rows
 }
 
 func (s *shard) wrap(i uint32) uint32  { return i & uint32(len(s.slots)-1) }
