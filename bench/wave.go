@@ -9,8 +9,10 @@ import (
 	"log"
 	"math"
 	"math/rand/v2"
+	"net/netip"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -21,7 +23,9 @@ import (
 	"example.com/hopscotch/internal/council"
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/proto/bls"
+	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/puzzle"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/server/frontdoor"
@@ -30,18 +34,20 @@ import (
 )
 
 // A wave is the council's side of one: everyone whose relay has just died or been blocked asks. The members are the
-// shipped binary, and so may the gateways be. This program plays the rest: see wave_people.go and wave_portals.go.
+// shipped binary, and so may the gateways and portals be. This program plays the rest: see wave_people.go and wave_portals.go.
 // It fails if anyone is left without a relay, any answer is wrong, or it could not keep to its own times.
 //
 // On several machines, give each the same flags, and its own -play.
 type wave struct {
-	at                time.Time
-	begun             atomic.Bool // at is fixed, and has come
-	crowds            []crowd
-	patience, settle  time.Duration
-	portals, gateways int
-	through           bool          // the shipped gateways
-	kill, wipe        time.Duration // see watch
+	at                      time.Time
+	begun                   atomic.Bool // at is fixed, and has come
+	crowds                  []crowd
+	patience, settle        time.Duration
+	portals, gateways       int
+	through                 bool // the shipped gateways
+	port                    int
+	portalHosts, volunteers []netip.Addr  // if those are real: see wave_relays.go
+	kill, wipe              time.Duration // see watch
 
 	network    *record.Network
 	genesis    *genesis.Genesis
@@ -82,33 +88,50 @@ func councilWave() {
 	cores := flags.Int("cores", 0, "how many each member has to itself, on one machine; by default all are shared")
 	flags.DurationVar(&w.kill, "kill", 0, "when to kill the first member, from the start of the wave")
 	flags.DurationVar(&w.wipe, "wipe", 0, "how long after that it returns, with an empty disk")
-	port := flags.Int("port", 4000+os.Getpid()%4000*3, "the first of three")
+	portals := flags.String("portals", "", "the `hosts` of shipped portals to use instead, with commas; one may be named several times")
+	volunteers := flags.String("volunteers", "127.96.0.1,127.96.1.1,127.96.2.1,127.96.3.1", "with -portals, the `hosts` of the relays and nodes")
+	flags.IntVar(&w.port, "port", 4000+os.Getpid()%4000*3, "the first of three, or with -portals of many")
 	at := flags.Int64("at", 0, "when the wave comes, in seconds since 1970; on one machine, by default when all is ready")
-	play := flags.String("play", "", `"member I", "gateway I" or "load I of N", counting from 0; by default everything`)
+	play := flags.String("play", "", `"member I", "gateway I", "portal I", "volunteers I" or "load I of N", counting from 0; by default everything`)
 	check(flags.Parse(os.Args[2:]))
 	if *at == 0 && *play != "" {
 		log.Fatal("-play needs -at")
 	}
 	w.at, w.portals, w.through = time.Unix(cmp.Or(*at, time.Now().Unix()), 0), max(2, *relays/2500), *through != ""
-	w.list(strings.Split(*hosts, ","), strings.Split(*through, ","), *port)
-
-	var i, of int
-	if strings.HasPrefix(*play, "gateway") {
-		must(fmt.Sscanf(*play, "gateway %d", &i))
-		w.watch(context.Background(), w.newServer("gateway", i, nil))
-		return
+	if *portals != "" {
+		if !*blocked || !w.through {
+			log.Fatal("-portals needs -blocked and -through")
+		}
+		w.portalHosts, w.volunteers = addresses(*portals), addresses(*volunteers)
+		w.portals = len(w.portalHosts)
 	}
-	w.found(*identities, *relays, *blocked)
+	w.list(strings.Split(*hosts, ","), strings.Split(*through, ","), w.port)
+
+	var role string
+	var i, of int
+	_, _ = fmt.Sscanf(*play, "%s %d of %d", &role, &i, &of) // Most have fewer words.
+	ctx, cancel := context.WithDeadline(context.Background(), w.at.Add(w.lasts()))
+	defer cancel()
 	var passed bool
-	switch {
-	case *play == "":
-		passed = w.playAll(*cores, *at == 0)
-	case strings.HasPrefix(*play, "member"):
-		must(fmt.Sscanf(*play, "member %d", &i))
-		passed = w.watch(context.Background(), w.newServer("council", i, w.firstState()))
-	default:
-		must(fmt.Sscanf(*play, "load %d of %d", &i, &of))
+	switch role {
+	case "gateway", "portal":
+		passed = w.watch(ctx, w.newServer(role, i, nil))
+	case "volunteers":
+		passed = w.startVolunteers(context.Background(), *relays, func(host int) bool { return host == i }).watch(ctx)
+	case "member":
+		w.found(*identities, *relays, *blocked)
+		s := w.newServer("council", i, w.firstState())
+		w.genesis = nil
+		debug.FreeOSMemory()
+		passed = w.watch(ctx, s)
+	case "load":
+		w.found(*identities, *relays, *blocked)
 		passed = w.load(i, of, nil)
+	case "":
+		w.found(*identities, *relays, *blocked)
+		passed = w.playAll(*cores, *at == 0)
+	default:
+		log.Fatal("-play has no such part")
 	}
 	if !passed {
 		os.Exit(1)
@@ -159,7 +182,11 @@ func (w *wave) list(members, gateways []string, port int) {
 		roster.Gateways = append(roster.Gateways, record.Gateway{URL: fmt.Sprintf("https://gateway%d.example/", i), Addr: addr, Pin: frontdoor.Pin(standin.Seed("gateway", i))})
 	}
 	for i := range w.portals {
-		roster.Portals = append(roster.Portals, record.Portal{Key: standin.Seed("portal", i).Signer().Key(), Operator: standin.Seed("operator", i/4).Signer().Key()})
+		roster.Portals = append(roster.Portals, record.Portal{Key: standin.Seed("portal", i).Signer().Key(), Operator: operatorOf(i).Signer().Key()})
+	}
+	if p := &roster.Params; w.portalHosts != nil {
+		p.SharedHosts, p.Prefix4, p.Prefix6, p.NodesPerPrefix = true, 32, 128, keyspace.MaxNodes
+		p.PuzzleKiB, p.ClientEffort, p.NodeEffort = puzzle.Cheap.MemoryKiB, puzzle.Cheap.Effort, puzzle.Cheap.Effort
 	}
 	w.network = must(record.NewNetwork(roster))
 }
@@ -172,13 +199,20 @@ func filler(role string, i int) record.Key {
 func (w *wave) found(identities, relays int, blocked bool) {
 	roster := w.network.Roster()
 	f := genesis.Founding{Settings: state.Settings(roster.Params), Secret: standin.Seed("secret", 0), Portals: roster.Portals}
-	for i := range 100 {
-		f.Nodes = append(f.Nodes, standin.Seed("node", i).Peer(fmt.Sprintf("127.97.%d.1:1", i)))
+	for i := range waveNodes {
+		addr := fmt.Sprintf("127.97.%d.1:1", i)
+		if w.portalHosts != nil {
+			addr = w.volunteerAddr(nodePorts, i).String()
+		}
+		f.Nodes = append(f.Nodes, standin.Seed("node", i).Peer(addr))
 	}
 	for i, relay := range inParallel(relays, func(i int) record.Signer { return standin.Seed("relay", i).Signer() }) {
 		tag := record.Hash(relay.Key())
 		w.relays[relay.Key()] = relay
 		f.Relays = append(f.Relays, genesis.Relay{Portal: roster.Portals[i%w.portals].Key, Relay: relay.Key(), Tags: control.Tags{Address: tag, Prefix: tag, WidePrefix: tag}})
+	}
+	if w.portalHosts != nil {
+		f.Relays = inParallel(relays, w.founder)
 	}
 	// Homes go by an identity's place in the list. So a first founding shows who is struck, and only those need real keys.
 	f.Identities = inParallel(identities, func(i int) record.Key { return filler("identity", i) })

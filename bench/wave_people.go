@@ -26,6 +26,7 @@ import (
 const (
 	clientRTT = 150 * time.Millisecond // from a client to its gateway
 	maxCopies = 4                      // of one request
+	maxAlone  = 5 * time.Second        // the longest that the first goes without a second
 	// Times are kept in ticks. A run in which one came later than maxLag does not count.
 	tick, maxLag = 2 * time.Millisecond, 500 * time.Millisecond
 )
@@ -42,6 +43,8 @@ const (
 	served
 )
 
+var stageNames = [...]string{"asked", "held", "moved"}
+
 // A person is one of those in the wave, and cannot tell why its relay is silent.
 type person struct {
 	identity, crowd int
@@ -54,9 +57,11 @@ type person struct {
 	stage     stage
 	round     int
 	known     message.Hold
-	home      uint64 // that it has moved to
-	parts     uint64 // the members who have given theirs of that home's key
+	moveDelay time.Duration // the least that the members said in their last answers
+	home      uint64        // that it has moved to
+	parts     uint64        // the members who have given theirs of that home's key
 	hasRecord bool
+	putOff    bool                      // so it signs its move again
 	reached   [served + 1]time.Duration // when it came to each stage, from due
 }
 
@@ -97,7 +102,9 @@ type band struct {
 func (w *wave) load(share, shares int, up func()) bool {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	w.runPortals(ctx, share, shares)
+	if w.portalHosts == nil {
+		w.runPortals(ctx, share, shares)
+	}
 	if up != nil {
 		up()
 	}
@@ -135,7 +142,7 @@ func (w *wave) load(share, shares int, up func()) bool {
 	}
 	wg.Wait()
 	used := cpuTime() - before
-	if shares > 1 { // The other shares need this one's portals.
+	if shares > 1 && w.portalHosts == nil { // The other shares need this one's portals.
 		time.Sleep(time.Until(w.at.Add(w.lasts())))
 	}
 	cancel()
@@ -173,10 +180,10 @@ func (w *wave) request(c *person, now time.Time) *post {
 		question.Hold, p.held = &c.known, now.Add(message.MaxHold)
 		question.Hold.For = message.MaxHold
 	case moving:
-		if c.move == nil || now.Sub(c.move.Time) > timing.MoveLife*2/3 {
+		if c.move == nil || now.Sub(c.move.Time) > timing.MoveLife*2/3 || c.putOff {
 			w.signMove(c, standin.Seed("identity", c.identity).Signer(), now)
 		}
-		request, p.usual = c.move, 2*p.usual
+		request, p.usual, c.putOff = c.move, 2*p.usual+c.moveDelay, false
 		p.batch.Want = uint8(max(1, int(roster.Threshold)-bits.OnesCount64(c.parts)))
 	}
 	tickets := make(ticket.Set, 0, len(c.tickets))
@@ -229,7 +236,7 @@ func (b *band) ring(p *post, now time.Time) {
 		b.send(p, now)
 	case p.lingers && now.Before(p.giveUp):
 	case p.copies < maxCopies && now.Before(p.giveUp):
-		b.counts["hedges"]++
+		b.counts[stageNames[p.of]+" and hedged"]++
 		b.send(p, now)
 	default:
 		p.why = cmp.Or(p.why, "no answer in time")
@@ -242,7 +249,7 @@ func (b *band) send(p *post, now time.Time) {
 	if p.held.After(now) {
 		next = p.held
 	}
-	next = next.Add(3*clientRTT/2 + p.usual<<p.copies)
+	next = next.Add(min(3*clientRTT/2+p.usual<<p.copies, maxAlone<<p.copies))
 	p.copies, p.open = p.copies+1, p.open+len(p.to)
 	if p.copies == maxCopies || next.After(p.giveUp) {
 		next = p.giveUp.Add(tick)
@@ -299,6 +306,9 @@ func (b *band) stands(p *post, member int, reply message.Reply) {
 	if p.ended || c.stage != p.of {
 		return
 	}
+	if p.agreed == 0 || reply.RetryAfter < c.moveDelay {
+		c.moveDelay = reply.RetryAfter
+	}
 	p.agreed++
 	if s.Fact != nil {
 		c.known.Serving = s.Fact.Claim.State == fact.Serving
@@ -339,8 +349,8 @@ func (b *band) end(p *post, now time.Time) {
 	case c.stage != p.of, p.agreed >= honest:
 		c.round = 0
 	case len(p.hints) >= honest, c.round == len(lingers)-1:
-		b.counts[fmt.Sprintf("%s and turned away: %s", [...]string{"asked", "held", "moved"}[p.of], p.why)]++
-		c.round, c.parts, pause = 0, 0, pause+lookup.Hint(p.hints, honest)
+		b.counts[fmt.Sprintf("%s and turned away: %s", stageNames[p.of], p.why)]++
+		c.round, c.parts, c.putOff, pause = 0, 0, p.of == moving, pause+lookup.Hint(p.hints, honest)
 	default:
 		b.counts["further rounds"]++
 		c.round++

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"example.com/hopscotch/internal/council"
@@ -16,7 +17,7 @@ import (
 	"example.com/hopscotch/internal/varnia/standin"
 )
 
-// A waveServer is a member or a gateway, as a process of the shipped binary.
+// A waveServer is a member, a gateway or a portal, as a process of the shipped binary.
 type waveServer struct {
 	process
 	role, dir string
@@ -31,10 +32,13 @@ func (w *wave) newServer(role string, i int, first []byte) *waveServer {
 	check(host.WriteFile(filepath.Join(s.dir, "key"), must(seed.MarshalText()), 0o600))
 	check(os.WriteFile(network, w.network.File(), 0o600))
 	s.args = []string{shipped(s.dir), role, "--dir", s.dir, "--network", network}
-	if role == "council" {
+	switch role {
+	case "council":
 		check(council.AllowFounding(s.dir, first))
 		check(council.NoteNewKey(s.dir, seed))
-	} else {
+	case "portal":
+		s.args = append(s.args, w.portalFlags(i, s.dir)...)
+	default:
 		s.args = append(s.args, "--listen", w.network.Roster().Gateways[i].Addr)
 	}
 	s.start()
@@ -43,7 +47,7 @@ func (w *wave) newServer(role string, i int, first []byte) *waveServer {
 
 func (s *waveServer) start() {
 	s.Cmd = exec.Command(s.args[0], s.args[1:]...)
-	s.Stderr = os.Stderr
+	s.Stderr, s.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	check(s.Start())
 }
 
@@ -59,10 +63,17 @@ func (w *wave) playAll(coresEach int, whenReady bool) bool {
 			servers = append(servers, w.newServer("gateway", i, nil))
 		}
 	}
+	for i := range w.portalHosts {
+		servers = append(servers, w.newServer("portal", i, nil))
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var watching sync.WaitGroup
 	var failed atomic.Bool
 	passed := w.load(0, 1, func() {
+		var relays *volunteers
+		if w.portalHosts != nil {
+			relays = w.startVolunteers(context.Background(), len(w.relays), func(int) bool { return true })
+		}
 		for _, s := range servers[:len(w.members)] {
 			if coresEach > 0 {
 				confine(coresEach, s.process)
@@ -70,6 +81,9 @@ func (w *wave) playAll(coresEach int, whenReady bool) bool {
 		}
 		if whenReady { // which leaves time to sign for everyone
 			w.at = time.Now().Add(8*time.Second + time.Duration(w.people())*200*time.Microsecond/time.Duration(runtime.NumCPU()-coresEach*len(w.members)))
+		}
+		if relays != nil {
+			watching.Go(func() { failed.CompareAndSwap(false, !relays.watch(ctx)) })
 		}
 		for _, s := range servers {
 			watching.Go(func() { failed.CompareAndSwap(false, !w.watch(ctx, s)) })
