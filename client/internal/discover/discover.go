@@ -80,6 +80,7 @@ type Client struct {
 	ahead atomic.Bool // see [message.Lookup]
 
 	unwatched atomic.Pointer[time.Time] // when the last question about a failing relay ended, if it brought no fresh fact
+	moveDelay atomic.Int64              // how long the last answer said that a move would wait, so that it is not sent again meanwhile
 
 	opened atomic.Pointer[[]record.Relay] // the last that were unsealed
 

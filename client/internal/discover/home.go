@@ -61,8 +61,12 @@ func (c *Client) RequestHome(ctx context.Context, req HomeRequest) (Answer, erro
 	defer cancel()
 	verify := c.verifier(ctx, req.Offer != nil)
 	t := c.newHomeTally(req)
+	usual := usualCouncilDelay
+	if req.Offer != nil && req.Identity != nil {
+		usual += time.Duration(c.moveDelay.Load())
+	}
 	err := c.askCouncil(ctx, t.roster, councilQuery{
-		timing:  timing{usual: usualCouncilDelay, most: message.MaxDeadline, urgent: req.Offer != nil},
+		timing:  timing{usual: usual, most: message.MaxDeadline, urgent: req.Offer != nil},
 		request: func() message.Request { return t.request(c.clock.Now()) },
 		tickets: req.Tickets,
 		short:   func() message.Request { return t.shortMove(c.clock.Now()) },

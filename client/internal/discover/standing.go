@@ -73,6 +73,7 @@ func (c *Client) AskStanding(ctx context.Context, q Question) (Standing, error) 
 		query.atFirst = 2*t.honest - 1
 	}
 	err := c.askCouncil(ctx, roster, query)
+	c.moveDelay.Store(int64(t.moveDelay()))
 	s := t.standing()
 	s.Shown = verify(q.Identity, s.Records)
 	s.Fact = t.newestFact(c.network, s.Relay, append(saved.Remember(s.Relays), q.Known...))
@@ -91,12 +92,13 @@ type standingTally struct {
 }
 
 type memberStanding struct {
-	member record.Member
+	member    record.Member
+	moveDelay time.Duration
 	message.Standing
 }
 
 func (t *standingTally) take(m record.Member, reply message.Reply) bool {
-	a := memberStanding{member: m}
+	a := memberStanding{member: m, moveDelay: reply.RetryAfter}
 	if reply.Decode(&a.Standing) != nil {
 		return false
 	}
@@ -128,6 +130,16 @@ func (t *standingTally) standing() (s Standing) {
 	s.Left = t.enoughSay(func(a memberStanding) bool { return a.Left })
 	s.Deserted = t.enoughSay(func(a memberStanding) bool { return a.Deserted && a.Relay == s.Relay })
 	return s
+}
+
+// moveDelay returns how long a move would wait in the council's queue, as far as an honest member must agree.
+func (t *standingTally) moveDelay() (delay time.Duration) {
+	for _, a := range t.answers {
+		if t.enoughSay(func(o memberStanding) bool { return o.moveDelay >= a.moveDelay }) {
+			delay = max(delay, a.moveDelay)
+		}
+	}
+	return min(delay, message.MaxHold)
 }
 
 // enoughSay reports whether the members that say something include an honest one.

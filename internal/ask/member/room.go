@@ -116,6 +116,9 @@ func (r *Room[V]) leaveHome(w *Waiter[V]) {
 // On returns those who wait on a home. The list is good until the Room is next changed.
 func (r *Room[V]) On(home uint64) []*Waiter[V] { return r.byHome[home] }
 
+// Len returns how many wait.
+func (r *Room[V]) Len() int { return len(r.byDeadline) }
+
 // Homes yields those that have waiters.
 func (r *Room[V]) Homes() iter.Seq[uint64] { return maps.Keys(r.byHome) }
 

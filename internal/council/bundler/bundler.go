@@ -9,10 +9,12 @@ package bundler
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/hopscotch/internal/council/moves"
 	"example.com/hopscotch/internal/council/state"
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timing"
@@ -21,13 +23,14 @@ import (
 )
 
 const (
-	// Capacity is how many moves are held at most: four full blocks. With twice as many, slow members made most wait beyond Patience (journal 2560).
-	Capacity = 1 << 16
+	// Capacity is how many moves are held at most. A whole wave fits, so all members hold the same ones, and each keeps its place.
+	Capacity = 1 << 20
 	// Patience is how long a caller waits for its result.
 	Patience = 4 * time.Second
 
 	maxWaiters = 4 // for one move, which a client may send through several gateways
 	// life is how long a move is held after it was last sent, so that a council that was stalled does not act on old news.
+	// One that is far back in the queue is held until its owner is due to return.
 	life = 10 * time.Second
 	// A move that the ledger turned down is not taken again for a while. After a forgery has spoilt a batch, nor is any for its voucher.
 	declinedRest, forgedRest = time.Second, time.Minute
@@ -51,7 +54,7 @@ const (
 type Result struct {
 	Verdict Verdict
 	Home    seating.HomeID // with Moved
-	Retry   time.Duration  // with NoHome
+	Retry   time.Duration  // with NoHome, and with Late if many are ahead of it
 }
 
 // Config is what a Queue needs of its member.
@@ -64,10 +67,12 @@ type Config struct {
 
 // A Queue is safe for concurrent use.
 type Queue struct {
-	cfg              Config
-	arrived, settled chan struct{} // signal the two loops of Run
+	cfg                      Config
+	arrived, settled, filled chan struct{} // signal the loops of Run
+	size                     atomic.Int64  // of held
+	pace                     pace
 
-	mu         sync.Mutex
+	mu         sync.RWMutex
 	held       map[name]*held
 	order      []*held // oldest first. Those that have gone are cleared out from time to time
 	unverified []*held // likewise
@@ -84,12 +89,22 @@ type name struct {
 func nameOf(m *message.ShortMove) name { return name{m.From, m.Spare} }
 
 type held struct {
-	move    *message.ShortMove // the latest that was signed
-	spare   record.Key
+	move    *message.ShortMove // the latest that was signed, unless that only repeats it
 	stage   stage
 	queued  bool      // it is in Queue.unverified
+	putOff  bool      // its owner was told to come back
 	until   time.Time // when it is forgotten
 	waiters []waiter  // oldest first
+	latest  time.Time // of any move that was sent
+	expires time.Time // when the ledger would no longer take it
+	spare   record.Key
+}
+
+// repeats reports whether m is only h's move signed again, by someone who comes back in time for their turn. It need not be verified.
+func (h *held) repeats(m *message.ShortMove, now time.Time) bool {
+	again := *m
+	again.Time, again.Signature = h.move.Time, h.move.Signature
+	return h.putOff && h.stage == verified && h.expires.Sub(now) >= life && h.move.Equal(&again)
 }
 
 type stage uint8
@@ -117,7 +132,7 @@ type decision struct {
 
 // New returns a Queue that is idle until Run.
 func New(cfg Config) *Queue {
-	return &Queue{cfg: cfg, arrived: make(chan struct{}, 1), settled: make(chan struct{}, 1), held: map[name]*held{}}
+	return &Queue{cfg: cfg, arrived: make(chan struct{}, 1), settled: make(chan struct{}, 1), filled: make(chan struct{}, 1), held: map[name]*held{}}
 }
 
 // Submit has the ledger decide a move that is paid for with spare, and calls done once: at once, or else from Run.
@@ -129,7 +144,7 @@ func (q *Queue) Submit(m *message.ShortMove, spare record.Key, done func(Result)
 	if m.Spends(spare) {
 		q.cfg.View(func(s *state.State) { // No block comes between the two, so Applied misses nothing.
 			result = foregone(s, m, spare, now)
-			if result.Verdict == 0 && !q.add(m, spare, min(life, m.Time.Add(timing.MoveLife).Sub(now)), done) {
+			if result.Verdict == 0 && !q.add(m, spare, m.Time.Add(timing.MoveLife).Sub(now), done) {
 				result.Verdict = Busy
 			}
 		})
@@ -166,13 +181,13 @@ func foregone(s *state.State, m *message.ShortMove, spare record.Key, now time.T
 	return Result{}
 }
 
-// add reports whether there was room. A move that is signed again keeps its place.
-func (q *Queue) add(m *message.ShortMove, spare record.Key, keep time.Duration, done func(Result)) bool {
+// add reports whether there was room for a move that has some time left. One that is signed again keeps its place.
+func (q *Queue) add(m *message.ShortMove, spare record.Key, left time.Duration, done func(Result)) bool {
 	now := time.Now()
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	h := q.held[nameOf(m)]
-	newer := h != nil && m.Time.After(h.move.Time)
+	newer := h != nil && m.Time.After(h.latest)
 	if h != nil && (!now.Before(h.until) || newer && h.stage == declined) {
 		q.forget(h)
 		h = nil
@@ -181,28 +196,32 @@ func (q *Queue) add(m *message.ShortMove, spare record.Key, keep time.Duration, 
 	case h == nil && len(q.held) >= Capacity:
 		return false
 	case h == nil:
-		h = &held{move: m, spare: spare}
+		h = &held{move: m, spare: spare, latest: m.Time, expires: now.Add(left)}
 		q.held[nameOf(m)], q.order = h, append(q.order, h)
+		if q.size.Add(1) == 1 {
+			host.Wake(q.filled)
+		}
 		q.queue(h)
 	case h.stage >= declined, len(h.waiters) >= maxWaiters && !newer:
 		return false
 	case newer:
 		q.giveUp(h, len(h.waiters)+1-maxWaiters) // so that replays cannot keep it out
-		h.move = m
-		q.queue(h)
+		h.latest = m.Time
+		if !h.repeats(m, now) {
+			h.move, h.expires = m, now.Add(left)
+			q.queue(h)
+		}
 	}
-	if !m.Time.Before(h.move.Time) {
-		h.until = now.Add(keep)
+	if !m.Time.Before(h.latest) {
+		h.keep(now, life)
 	}
 	h.waiters = append(h.waiters, waiter{done, now.Add(Patience)})
 	return true
 }
 
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
+// keep has h held for at least so long, or else until it expires.
+func (h *held) keep(now time.Time, d time.Duration) {
+	h.until = now.Add(min(max(d, h.until.Sub(now)), h.expires.Sub(now)))
 }
 
 // queue has a move verified. It is called with the lock held, and so are enter, giveUp, forget and settle.
@@ -210,7 +229,7 @@ func (q *Queue) queue(h *held) {
 	q.enter(h, unverified)
 	if !h.queued {
 		h.queued, q.unverified = true, append(q.unverified, h)
-		signal(q.arrived)
+		host.Wake(q.arrived)
 	}
 }
 
@@ -228,7 +247,7 @@ func (q *Queue) enter(h *held, next stage) {
 func (q *Queue) giveUp(h *held, n int) {
 	if n > 0 {
 		q.decided, h.waiters = append(q.decided, decision{Result: Result{Verdict: Late}, waiters: h.waiters[:n]}), h.waiters[n:]
-		signal(q.settled)
+		host.Wake(q.settled)
 	}
 }
 
@@ -236,12 +255,13 @@ func (q *Queue) forget(h *held) {
 	q.giveUp(h, len(h.waiters))
 	q.enter(h, gone)
 	delete(q.held, nameOf(h.move))
+	q.size.Add(-1)
 }
 
 // settle ends all waits for a move.
 func (q *Queue) settle(h *held, result Result) {
 	q.decided, h.waiters = append(q.decided, decision{result, h.move, h.spare, h.waiters}), nil
-	signal(q.settled)
+	host.Wake(q.settled)
 	switch result.Verdict {
 	case Moved:
 		q.forget(h)
@@ -255,16 +275,17 @@ func (q *Queue) settle(h *held, result Result) {
 }
 
 // Len returns how many moves are held.
-func (q *Queue) Len() int {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	return len(q.held)
+func (q *Queue) Len() int { return int(q.size.Load()) }
+
+// Delay returns about how long a caller would wait for its result, if so many more came first.
+func (q *Queue) Delay(more int) time.Duration {
+	return min(q.pace.timeFor(q.Len()+more), Patience).Truncate(tick)
 }
 
 // Waiting reports whether Propose has anything.
 func (q *Queue) Waiting() bool {
-	q.mu.Lock()
-	defer q.mu.Unlock()
+	q.mu.RLock()
+	defer q.mu.RUnlock()
 	return q.verified > 0
 }
 
@@ -296,8 +317,8 @@ func (q *Queue) oldest(limit int) []message.ShortMove {
 
 // Unchecked removes from a proposed bundle the moves whose signatures this member has verified.
 func (q *Queue) Unchecked(bundle []message.ShortMove) []message.ShortMove {
-	q.mu.Lock()
-	defer q.mu.Unlock()
+	q.mu.RLock()
+	defer q.mu.RUnlock()
 	return slices.DeleteFunc(bundle, func(m message.ShortMove) bool {
 		h := q.held[nameOf(&m)]
 		return h != nil && h.stage == verified && h.move.Equal(&m)
@@ -306,6 +327,7 @@ func (q *Queue) Unchecked(bundle []message.ShortMove) []message.ShortMove {
 
 // Applied is told how the moves of a block went. One that failed settles only itself, or a proposer could displace a good move with an old one.
 func (q *Queue) Applied(outcomes []state.MoveOutcome) {
+	q.pace.count(len(outcomes))
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for _, o := range outcomes {

@@ -12,6 +12,7 @@ import (
 	"example.com/hopscotch/internal/council/moves"
 	"example.com/hopscotch/internal/council/sharedkey"
 	"example.com/hopscotch/internal/council/state"
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
@@ -371,6 +372,40 @@ func TestAStalledCouncilTellsCallersAndForgetsTheirMoves(t *testing.T) {
 		if _, list := d.proposal(); len(list) != 0 || d.Len() != 0 || d.woken.Load() != woken {
 			t.Error("it has not come to rest")
 		}
+	})
+}
+
+func TestAMoveFarBackKeepsItsPlaceUntilItsOwnerIsDue(t *testing.T) {
+	const ahead = 300_000
+	withDesk(t, 2, func(d *desk) {
+		d.mu.Lock()
+		for range ahead {
+			d.order = append(d.order, &held{stage: unverified, until: time.Now().Add(time.Hour)})
+		}
+		d.size.Add(ahead)
+		d.mu.Unlock()
+		host.Wake(d.filled)
+		first, other := d.move(0, 0), d.move(1, 0)
+		calls := []call{d.submit(0, first), d.submit(1, other)}
+		if d.Delay(0) != Patience {
+			t.Errorf("it says that a move waits %v", d.Delay(0))
+		}
+		time.Sleep(Patience + time.Second)
+		hint := d.want("after its patience", calls[0], Late).Retry
+		if turn := ahead * time.Second / leastPace; hint < turn/2 || hint > turn || Patience+hint <= life {
+			t.Fatalf("its hint is %v", hint)
+		}
+		time.Sleep(hint)
+		again := message.Move{Time: time.Now()}
+		copy(again.Relay[:], other.Relay[:])
+		changed := message.NewShortMove(d.network.ID(), seedOf("client", 1).Signer(), keyOf("spare", 1), again, []uint8{1})
+		d.submit(1, changed)
+		c := d.submit(0, d.move(0, 0))
+		if _, list := d.proposal(); len(list) != 2 || !list[0].Equal(first) || !list[1].Equal(changed) {
+			t.Fatalf("it proposes %+v, and not the move that was repeated and then the one that was changed", list)
+		}
+		d.decide()
+		d.want("in its turn", c, Moved)
 	})
 }
 

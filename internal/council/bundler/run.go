@@ -18,8 +18,6 @@ import (
 const (
 	// A signature costs a third as much in a full batch. So after one that was not full, the next waits for company.
 	batchSize, linger = 256, 10 * time.Millisecond
-	// tick is how often waits are ended and the members are woken again, while any move is held.
-	tick = 100 * time.Millisecond
 )
 
 // Run verifies moves and tells their results until ctx ends. Callers that still wait then are not called.
@@ -27,21 +25,18 @@ func (q *Queue) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	wg.Go(func() { q.keepVerifying(ctx) })
-	var due <-chan time.Time
+	wg.Go(func() { q.keepSweeping(ctx) })
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-q.settled:
-		case <-due:
-			due = nil
-			q.expire()
-			q.wake()
 		}
-		q.tell()
-		if due == nil && q.Len() > 0 {
-			due = time.After(tick)
-		}
+		q.mu.Lock()
+		decided := q.decided
+		q.decided = nil
+		q.mu.Unlock()
+		q.tell(decided)
 	}
 }
 
@@ -68,7 +63,6 @@ func (q *Queue) keepVerifying(ctx context.Context) {
 		if idle { // Otherwise blocks already follow one another.
 			q.wake()
 		}
-		signal(q.settled) // which starts the ticks
 		if len(taken) < batchSize {
 			host.Sleep(ctx, linger)
 		}
@@ -93,7 +87,7 @@ func (q *Queue) takeUnverified(limit int) (taken []check) {
 		}
 	}
 	if len(q.unverified) > 0 {
-		signal(q.arrived)
+		host.Wake(q.arrived)
 	} else {
 		q.unverified = nil
 	}
@@ -134,33 +128,8 @@ func markForged(n *record.Network, checks []check) {
 	}
 }
 
-// expire ends the waits that have lasted too long, and forgets old moves.
-func (q *Queue) expire() {
-	now := time.Now()
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	q.order = slices.DeleteFunc(q.order, func(h *held) bool {
-		late := 0
-		for late < len(h.waiters) && !now.Before(h.waiters[late].until) {
-			late++
-		}
-		q.giveUp(h, late)
-		if h.stage != gone && !now.Before(h.until) {
-			q.forget(h)
-		}
-		return h.stage == gone
-	})
-	if len(q.held) == 0 { // Neither gives back the memory of a wave by itself.
-		q.held, q.order = map[name]*held{}, nil
-	}
-}
-
 // tell calls those whose waits have ended. The state says why the ledger turned a move down.
-func (q *Queue) tell() {
-	q.mu.Lock()
-	decided := q.decided
-	q.decided = nil
-	q.mu.Unlock()
+func (q *Queue) tell(decided []decision) {
 	for _, d := range decided {
 		if d.Verdict == NoHome {
 			now := q.cfg.Now()

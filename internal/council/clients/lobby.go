@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	ask "example.com/hopscotch/internal/ask/member"
@@ -16,7 +17,8 @@ const lobbyPause = 5 * time.Millisecond
 
 // A lobby is where requests wait for news of their homes, with no goroutine of their own. Its lock is never held while another is taken.
 type lobby[V any] struct {
-	wake chan struct{}
+	wake    chan struct{}
+	waiters atomic.Int64 // how many there were lately
 
 	mu   sync.Mutex
 	room *ask.Room[V]
@@ -32,6 +34,7 @@ func (l *lobby[V]) add(home uint64, w *ask.Waiter[V]) (refused *ask.Waiter[V], a
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	refused = l.room.Add(home, w)
+	l.waiters.Store(int64(l.room.Len()))
 	if l.room.Next() == w {
 		host.Wake(l.wake)
 	}
@@ -68,7 +71,9 @@ func (l *lobby[V]) on(home uint64) []*ask.Waiter[V] {
 func (l *lobby[V]) take(waiters []*ask.Waiter[V]) []*ask.Waiter[V] {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return slices.DeleteFunc(waiters, func(w *ask.Waiter[V]) bool { return !l.room.Remove(w) })
+	waiters = slices.DeleteFunc(waiters, func(w *ask.Waiter[V]) bool { return !l.room.Remove(w) })
+	l.waiters.Store(int64(l.room.Len()))
+	return waiters
 }
 
 // run calls visit with the homes that have news, and the waiters whose time has ended, until ctx ends. Those wait no longer.
@@ -86,6 +91,7 @@ func (l *lobby[V]) run(ctx context.Context, visit func(homes []uint64, overdue [
 			l.room.Remove(w)
 			late = append(late, w)
 		}
+		l.waiters.Store(int64(l.room.Len()))
 		l.mu.Unlock()
 		if len(news)+len(late) > 0 {
 			visit(slices.Collect(maps.Keys(news)), late)

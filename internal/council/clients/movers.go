@@ -103,6 +103,7 @@ func (d *Desk) decided(w *mover, r bundler.Result) {
 		reply = d.Failed(record.ErrForged)
 	default:
 		reply = d.Failed(context.DeadlineExceeded)
+		reply.RetryAfter = max(reply.RetryAfter, r.Retry)
 	}
 	d.newSitting().send(&w.Request.to, ticket.Prepare(reply))
 }

@@ -18,6 +18,7 @@ import (
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/seating"
+	"example.com/hopscotch/internal/seating/table"
 )
 
 // A client whose relay fails asks how its home stands. The member answers from memory, by the rule in
@@ -111,11 +112,18 @@ type sight struct {
 	news    <-chan struct{}
 
 	recorded bool
-	answers  map[answerKey]*ticket.Answer
+	answers  [8]*ticket.Answer // by answerKey
 }
 
-// An answerKey is all that differs between the answers to a home's people.
-type answerKey struct{ left, record, fact bool }
+// answerKey numbers the ways in which the answers to a home's people differ.
+func answerKey(ways ...bool) (key int) {
+	for i, is := range ways {
+		if is {
+			key |= 1 << i
+		}
+	}
+	return key
+}
 
 // find returns an identity's home, or nil, and whether it has left that.
 func (s *sitting) find(identity record.Key) (_ *sight, left bool) {
@@ -141,7 +149,7 @@ func (s *sitting) look(home uint64) *sight {
 	s.View(func(st *state.State) {
 		h := moves.OfHome(st.Seating(), id)
 		v.whole = message.Standing{Prospect: h.Prospect, Relay: h.Relay, Deserted: h.Deserted}
-		v.portal, v.carrier, needsRefill = h.Portal, st.Seating().CarrierOf(h.Relay), st.Seating().NeedsRefill(id)
+		v.portal, v.carrier, needsRefill = h.Portal, h.Carrier&^seating.IPv6, st.Seating().NeedsRefill(id)
 	})
 	if v.whole.Prospect == message.Seated && v.carrier == reach.Punched && s.portals.STUNIsDown() {
 		v.whole.Prospect = message.NoSTUN
@@ -169,12 +177,11 @@ func (s *sitting) tell(w *asker, v *sight, left bool) {
 	q := &w.Request.Question
 	whole := s.wholeFor(q, v, left)
 	standing := ask.Answer(q, &whole)
-	key := answerKey{left, standing.Record != nil, standing.Fact != nil}
-	if v.answers == nil {
-		v.answers = map[answerKey]*ticket.Answer{}
-	}
+	key := answerKey(left, standing.Record != nil, standing.Fact != nil)
 	if v.answers[key] == nil {
-		v.answers[key] = ticket.Prepare(standing.Reply())
+		reply := standing.Reply()
+		reply.RetryAfter = s.moveDelay
+		v.answers[key] = ticket.Prepare(reply)
 	}
 	s.counts.prospects[whole.Prospect].Inc()
 	if endsWait(q, &whole) {
@@ -188,6 +195,11 @@ func (s *sitting) tell(w *asker, v *sight, left bool) {
 
 // answer answers questions that have been held.
 func (s *sitting) answer(askers []*asker) {
+	identities := make([]table.Key, len(askers))
+	for i, w := range askers {
+		identities[i] = table.Key(w.Identity[:])
+	}
+	s.View(func(st *state.State) { st.Seating().Expect(identities, nil) })
 	for _, w := range askers {
 		switch home, left := s.find(w.Identity); {
 		case !s.ready:
@@ -204,7 +216,9 @@ func (s *sitting) answer(askers []*asker) {
 func (d *Desk) keepQuestions(ctx context.Context) {
 	d.held.run(ctx, func(homes []uint64, overdue []*asker) {
 		d.Ledger.AwaitReady(ctx)
-		d.newSitting().answer(overdue)
+		for some := range slices.Chunk(overdue, perSitting) {
+			d.newSitting().answer(some)
+		}
 		for homes := range slices.Chunk(homes, perSitting) {
 			askers := make([][]*asker, len(homes))
 			for i, home := range homes {

@@ -12,6 +12,7 @@ import (
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/ticket"
 	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/seating/table"
 	"example.com/hopscotch/internal/server/rpc"
 )
 
@@ -65,21 +66,33 @@ func (d *Desk) Lane(request []byte) rpc.Lane {
 // Answer is part of [rpc.Quick].
 func (d *Desk) Answer(ctx context.Context, calls []rpc.Call, requests [][]byte) {
 	d.Ledger.AwaitReady(ctx)
-	s := d.newSitting()
+	type request struct {
+		ticket.Opened
+		call rpc.Call
+	}
+	valid, identities, spares := make([]request, 0, len(calls)), make([]table.Key, 0, len(calls)), make([]table.Key, 0, len(calls))
 	for i, call := range calls {
 		opened, err := d.issuer.Open(requests[i])
 		if err != nil {
 			call.Refuse()
 			continue
 		}
-		to := recipient{call: call, replier: opened.Replier}
+		valid, identities = append(valid, request{opened, call}), append(identities, table.Key(opened.Identity[:]))
+		if opened.Kind == message.KindShortMove {
+			spares = append(spares, table.Key(opened.Spare[:]))
+		}
+	}
+	d.View(func(s *state.State) { s.Seating().Expect(identities, spares) })
+	s := d.newSitting()
+	for i := range valid {
+		r := &valid[i]
+		to, err := recipient{call: r.call, replier: r.Replier}, ledger.ErrNotReady
 		switch {
 		case !s.ready:
-			err = ledger.ErrNotReady
-		case opened.Kind == message.KindQuestion:
-			err = s.ticketedQuestion(&opened, to)
+		case r.Kind == message.KindQuestion:
+			err = s.ticketedQuestion(&r.Opened, to)
 		default:
-			err = s.shortMove(&opened, to)
+			err = s.shortMove(&r.Opened, to)
 		}
 		if err != nil {
 			s.send(&to, ticket.Prepare(d.Failed(err)))
@@ -115,6 +128,7 @@ type sitting struct {
 	ready          bool // the member may speak for the council
 	now, confirmed time.Time
 	roster         uint32
+	moveDelay      time.Duration // if all whose questions are held were to move
 	homes          map[uint64]*sight
 }
 
@@ -122,6 +136,7 @@ func (d *Desk) newSitting() *sitting {
 	s := &sitting{Desk: d, homes: map[uint64]*sight{}}
 	_, s.ready = d.ID()
 	s.now, s.confirmed, s.roster = d.Clock.Now(), d.Clock.Confirmed(), d.Network.Roster().Version
+	s.moveDelay = d.Moves.Delay(int(d.held.waiters.Load()))
 	return s
 }
 

@@ -3,8 +3,8 @@ package clients
 import (
 	"context"
 	"errors"
-	"maps"
 	"math"
+	"slices"
 	"sync"
 
 	"example.com/hopscotch/internal/proto/record"
@@ -19,6 +19,12 @@ var ErrUnsaved = errors.New("too few portals and gateways have saved the council
 type unsavedHomes struct {
 	mu      sync.Mutex
 	heights map[half]int64
+	blocks  []unsavedBlock // oldest first
+}
+
+type unsavedBlock struct {
+	height int64
+	homed  []record.Key
 }
 
 // A half is the first half of a key, by which seating knows an identity.
@@ -42,6 +48,9 @@ func (d *Desk) awaitWitness(ctx context.Context, identities []record.Key) error 
 func (d *Desk) Applying(height int64, homed []record.Key) {
 	d.unsaved.mu.Lock()
 	defer d.unsaved.mu.Unlock()
+	if len(homed) > 0 {
+		d.unsaved.blocks = append(d.unsaved.blocks, unsavedBlock{height, homed})
+	}
 	for _, identity := range homed {
 		d.unsaved.heights[half(identity[:])] = height
 	}
@@ -49,9 +58,17 @@ func (d *Desk) Applying(height int64, homed []record.Key) {
 
 // Saved is told up to which height the witnesses have saved.
 func (d *Desk) Saved(upTo int64) {
-	d.unsaved.mu.Lock()
-	defer d.unsaved.mu.Unlock()
-	maps.DeleteFunc(d.unsaved.heights, func(_ half, height int64) bool { return height <= upTo })
+	u := &d.unsaved
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for len(u.blocks) > 0 && u.blocks[0].height <= upTo {
+		for _, identity := range u.blocks[0].homed {
+			if u.heights[half(identity[:])] <= upTo {
+				delete(u.heights, half(identity[:]))
+			}
+		}
+		u.blocks = slices.Delete(u.blocks, 0, 1)
+	}
 }
 
 // Loaded is told when a whole state has been, which the ledger then counts as unsaved.

@@ -37,9 +37,9 @@ func (e *engine) CheckTx(_ context.Context, r *abci.RequestCheckTx) (*abci.Respo
 	return &abci.ResponseCheckTx{Code: 1}, nil
 }
 
-// PrepareProposal gives the Bundler up to half of the block, so that neither it nor the pool can starve the other.
+// PrepareProposal gives the Bundler half of the block and whatever the pool leaves, so that neither can starve the other.
 func (e *engine) PrepareProposal(_ context.Context, r *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
-	bundles := e.cfg.Bundler.Propose(int(r.MaxTxBytes / 2))
+	bundles := e.cfg.Bundler.Propose(int(r.MaxTxBytes - min(r.MaxTxBytes/2, types.ComputeProtoSizeForTxs(types.ToTxs(r.Txs)))))
 	room := r.MaxTxBytes - types.ComputeProtoSizeForTxs(types.ToTxs(bundles))
 	entries := slices.DeleteFunc(r.Txs, func(entry []byte) bool {
 		if !e.pool.holds(entry) {
@@ -75,10 +75,12 @@ func (e *engine) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBlock) 
 		e.weight = 0
 		e.snapshotBefore(before)
 	}
+	began := time.Now()
 	results, err := e.apply(r, before)
 	if err != nil {
 		return nil, err
 	}
+	e.applying = time.Since(began)
 	e.height.Store(r.Height)
 	defer e.applied.Notify()
 	e.pool.applied(r.Height, r.Txs)
@@ -108,7 +110,9 @@ func (e *engine) rest() time.Duration {
 // before it leaves. They are guarded by its lock, so it may be called only while CometBFT calls, or before it starts.
 func (e *engine) pace() {
 	timing, trip := e.config.Consensus, e.lag()/lagTrips+time.Duration(e.signer.disk.Load())
-	timing.TimeoutPropose, timing.TimeoutProposeDelta = proposeTimeout+lagTrips*trip, proposeGrowth+trip
+	// The proposer may still be applying the last block, and the next is likely to be as large.
+	busy := min(applyings*e.applying, maxBusy)
+	timing.TimeoutPropose, timing.TimeoutProposeDelta = proposeTimeout+lagTrips*trip+busy, proposeGrowth+trip
 	if e.proposerDown {
 		timing.TimeoutPropose, timing.TimeoutProposeDelta = 0, timing.TimeoutPropose
 	}

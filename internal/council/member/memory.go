@@ -1,6 +1,7 @@
 package member
 
 import (
+	"hash/maphash"
 	"sync"
 	"time"
 )
@@ -13,36 +14,50 @@ const (
 )
 
 // A Recent remembers when things last happened, for at least the latest maxRecent of them.
-// The zero Recent is ready to use.
+// It tells them apart by a hash of 64 bits, whose seed is secret. The zero Recent is ready to use.
 type Recent[K comparable] struct {
 	mu          sync.Mutex
-	now, before map[K]time.Time
+	began       time.Time
+	now, before map[uint64]time.Duration // since began
 }
+
+var recentSeed = maphash.MakeSeed()
 
 // Note remembers that key has just happened.
-func (r *Recent[K]) Note(key K) {
+func (r *Recent[K]) Note(key K) { r.First(key, 0) }
+
+// First notes key, unless it was noted within the last d.
+func (r *Recent[K]) First(key K, d time.Duration) bool {
+	hash := maphash.Comparable(recentSeed, key)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.now == nil || len(r.now) >= maxRecent {
-		r.before, r.now = r.now, map[K]time.Time{}
-	}
-	r.now[key] = time.Now()
-}
-
-// First notes key, unless it was noted within the last d. Callers that race may both be first.
-func (r *Recent[K]) First(key K, d time.Duration) bool {
-	if r.Within(key, d) {
+	if r.within(hash, d) {
 		return false
 	}
-	r.Note(key)
+	if r.now == nil {
+		r.began = time.Now()
+	}
+	if r.now == nil || len(r.now) >= maxRecent {
+		r.before, r.now = r.now, make(map[uint64]time.Duration, len(r.now))
+	}
+	r.now[hash] = time.Since(r.began)
 	return true
 }
 
 // Within reports whether key was noted within the last d.
 func (r *Recent[K]) Within(key K, d time.Duration) bool {
+	hash := maphash.Comparable(recentSeed, key)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return time.Since(r.now[key]) < d || time.Since(r.before[key]) < d
+	return r.within(hash, d)
+}
+
+func (r *Recent[K]) within(hash uint64, d time.Duration) bool {
+	at, ok := r.now[hash]
+	if !ok {
+		at, ok = r.before[hash]
+	}
+	return ok && time.Since(r.began)-at < d
 }
 
 // An Outbox holds things until a message can carry them. It drops what does not fit,
