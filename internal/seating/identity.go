@@ -156,7 +156,7 @@ func (s *State) blame(h *home, what Blame) {
 		s.note(h.last().left[:])
 	}
 	if h.retired() && s.rules == PresentRules { // Its volunteer is told.
-		s.markChanged(h.last())
+		s.markLeft(h.last())
 	}
 }
 

@@ -298,10 +298,21 @@ func (s *State) exposedAt(address Key) int {
 
 // markChanged notes that a relay's state, portal or seats have changed.
 func (s *State) markChanged(r *relay) {
-	if !s.changed.get(r.Key) && len(s.changed.names) < maxRelays {
-		s.changed.add(r.Key, true)
+	s.markLeft(r)
+	if reseated := s.changed.find(r.Key); reseated != nil {
+		*reseated = true
 	}
 }
+
+// markLeft is markChanged, for a change to RelayStatus.Left alone.
+func (s *State) markLeft(r *relay) {
+	if s.changed.find(r.Key) == nil && len(s.changed.names) < maxRelays {
+		s.changed.add(r.Key, false)
+	}
+}
+
+// Reseated reports, for each relay that Changed would return, whether its seats may be among what has changed.
+func (s *State) Reseated() []bool { return s.changed.values }
 
 // Changed returns the relays whose state, portal or seats have changed since
 // the last call, and those forgotten since. Extending a seat to a new epoch does not

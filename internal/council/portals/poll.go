@@ -120,14 +120,14 @@ func changesFor(s *state.State, portal record.Portal, q *control.Poll) *control.
 	lists := map[uint64]*list{}
 	changedSince := func(height uint64) *list {
 		if lists[height] == nil {
-			keys, all := s.Changed(portal.Key, height)
+			keys, all := s.Regranted(portal.Key, height)
 			lists[height] = &list{keys, all}
 		}
 		return lists[height]
 	}
-	changed := changedSince(q.Since)
-	changes := &control.Changes{Height: s.Height(), All: changed.all}
-	for _, key := range changed.keys {
+	relays, all := s.Changed(portal.Key, q.Since)
+	changes := &control.Changes{Height: s.Height(), All: all}
+	for _, key := range relays {
 		changes.Relays = append(changes.Relays, s.Status(portal, key))
 	}
 	given := 0

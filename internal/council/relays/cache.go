@@ -69,14 +69,17 @@ func (r *relayInfo) addFact(f *fact.Signed) {
 // a lock for each first byte of a key, since thousands of questions may read it at once.
 type relayCache [256]struct {
 	mu     sync.Mutex
-	relays map[record.Key]relayInfo
+	relays map[record.Key]*relayInfo
 }
 
 func (c *relayCache) get(relay record.Key) relayInfo {
 	part := &c[relay[0]]
 	part.mu.Lock()
 	defer part.mu.Unlock()
-	return part.relays[relay]
+	if r := part.relays[relay]; r != nil {
+		return *r
+	}
+	return relayInfo{}
 }
 
 func (c *relayCache) update(relay record.Key, change func(*relayInfo)) {
@@ -84,11 +87,14 @@ func (c *relayCache) update(relay record.Key, change func(*relayInfo)) {
 	part.mu.Lock()
 	defer part.mu.Unlock()
 	if part.relays == nil {
-		part.relays = map[record.Key]relayInfo{}
+		part.relays = map[record.Key]*relayInfo{}
 	}
 	r := part.relays[relay]
-	change(&r)
-	part.relays[relay] = r
+	if r == nil {
+		r = new(relayInfo)
+		part.relays[relay] = r
+	}
+	change(r)
 }
 
 // expire forgets what is too old to matter.
@@ -100,7 +106,6 @@ func (c *relayCache) expire(now time.Time, keepChanges time.Duration) {
 			if time.Since(r.factAt) >= timing.FactLife {
 				r.fact = nil
 			}
-			c[i].relays[key] = r
 			if len(r.registrations) == 0 && r.fact == nil && time.Now().After(r.escrowUntil) && time.Since(r.changedAt) > keepChanges {
 				delete(c[i].relays, key)
 			}

@@ -28,6 +28,7 @@ type portalLog struct {
 type change struct {
 	height uint64
 	relay  record.Key
+	grants bool // may have changed too
 }
 
 func (l *changeLog) of(portal record.Key) *portalLog {
@@ -41,26 +42,26 @@ func (l *changeLog) of(portal record.Key) *portalLog {
 }
 
 // tell logs a change for a portal. All the portals' logs together hold twice as many as an operator may have relays.
-func (s *State) tell(portal, relay record.Key) {
+func (s *State) tell(portal, relay record.Key, grants bool) {
 	log := s.log.of(portal)
 	delete(log.own, relay)
 	if s.seating.PortalOf(relay) == portal {
 		log.own[relay] = true
 	}
-	s.log.last, log.changes = s.height, append(log.changes, change{s.height, relay})
+	s.log.last, log.changes = s.height, append(log.changes, change{s.height, relay, grants})
 	if len(log.changes)*len(s.log.portals) > 2*control.MaxRelays {
 		log.after, log.changes = log.changes[0].height, log.changes[1:]
 	}
 }
 
 // noteChange tells a relay's portal, and the one that it was last logged at, if it has left that or been forgotten.
-func (s *State) noteChange(key record.Key, r *relay) {
+func (s *State) noteChange(key record.Key, r *relay, grants bool) {
 	s.changed = append(s.changed, key)
 	before := r.portal
 	r.portal = s.seating.PortalOf(key)
 	for _, portal := range slices.Compact([]record.Key{before, r.portal}) {
 		if portal != (record.Key{}) {
-			s.tell(portal, key)
+			s.tell(portal, key, grants)
 		}
 	}
 }
@@ -69,18 +70,19 @@ func (s *State) noteChange(key record.Key, r *relay) {
 func (s *State) noteReport(portal record.Portal, key record.Key) {
 	r := s.relays[key]
 	if r != nil && r.Operator == portal.Operator { // or a portal could make another operator's relay look changed
-		s.noteChange(key, r)
+		s.noteChange(key, r, true)
 	}
 	if r == nil || r.portal != portal.Key {
-		s.tell(portal.Key, key)
+		s.tell(portal.Key, key, true)
 	}
 }
 
 // logSeatingChanges logs the relays that seating has changed, and forgets those that it has forgotten.
 func (s *State) logSeatingChanges() {
-	for _, key := range s.seating.Changed() {
+	reseated := s.seating.Reseated()
+	for i, key := range s.seating.Changed() {
 		if r := s.relays[key]; r != nil {
-			s.noteChange(key, r)
+			s.noteChange(key, r, reseated[i])
 		}
 		if _, known := s.seating.Relay(key); !known {
 			delete(s.relays, key)
@@ -110,12 +112,23 @@ func (s *State) HasChanged(portal record.Key, since uint64) bool {
 // Changed returns a portal's relays that have changed since a height, with any that have left it or that
 // it has reported on. If it cannot tell, it returns all that are its own, alive or not.
 func (s *State) Changed(portal record.Key, since uint64) (keys []record.Key, all bool) {
+	return s.changedIn(portal, since, false)
+}
+
+// Regranted is Changed, without the relays whose grants are as they were. In a wave that is most, since their people leave them.
+func (s *State) Regranted(portal record.Key, since uint64) (keys []record.Key, all bool) {
+	return s.changedIn(portal, since, true)
+}
+
+func (s *State) changedIn(portal record.Key, since uint64, onlyGrants bool) (keys []record.Key, all bool) {
 	changes, whole := s.changesSince(portal, since)
 	if log := s.log.portals[portal]; !whole && log != nil {
 		return slices.Collect(maps.Keys(log.own)), true
 	}
 	for _, c := range changes {
-		keys = append(keys, c.relay)
+		if c.grants || !onlyGrants {
+			keys = append(keys, c.relay)
+		}
 	}
 	slices.SortFunc(keys, compareBytes)
 	return slices.Compact(keys), !whole

@@ -35,7 +35,9 @@ const (
 const (
 	perTurn      = 128
 	leastPerLane = perTurn / 16
-	maxQuick     = 1 << 18 // requests in all lanes
+	// moreFinishing lengthens a turn. To shed one of those requests would waste all that was done for its sender.
+	moreFinishing = 3 * perTurn
+	maxQuick      = 1 << 18 // requests in all lanes
 	// quickWait is how long a request may wait, while those of lower ranks go first.
 	quickWait = 2 * time.Second
 	rankBands = 64
@@ -144,6 +146,7 @@ func (c *caller) takeTurn(ctx context.Context) {
 	for i := range c.lanes {
 		turn = c.lanes[i].take(turn, perTurn-len(turn), now)
 	}
+	turn = c.lanes[Finishing].take(turn, moreFinishing, now)
 	c.quick.places.Give(c.owner, len(turn))
 	late := c.takeAll(now.Add(-quickWait))
 	c.quick.mu.Unlock()
