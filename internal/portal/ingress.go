@@ -204,8 +204,8 @@ func (a *attachment) serveStream(ctx context.Context, purpose uplink.Purpose, st
 	case purpose == uplink.RollCall && a.rollCalls.Allow():
 		stream.SetDeadline(time.Now().Add(uplink.Timeout))
 		uplink.Send(stream, new(uplink.Count(a.roll.Call())))
-	case purpose == uplink.NoRoom:
-		a.observe(liveness.Strained{Relay: a.relay.key})
+	case purpose == uplink.NoRoom, purpose == uplink.Dropping:
+		a.observe(liveness.Strained{Relay: a.relay.key, Drops: purpose == uplink.Dropping})
 		stream.SetDeadline(time.Now().Add(uplink.Timeout))
 		uplink.Send(stream, new(uplink.Count))
 	case purpose == uplink.Keep:

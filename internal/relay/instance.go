@@ -48,6 +48,7 @@ type instance struct {
 	conns             sync.Map      // its keys are the clients' *meteredConn
 	full              chan struct{} // a client has found no place
 	refused           chan struct{} // one has been turned away, for that or any other lack
+	dropping          atomic.Bool   // see watchPace
 	toldUsers         atomic.Uint32 // what the portal takes the relay to bear
 	standing          atomic.Pointer[standing]
 	standingChanged   chan struct{}
@@ -99,7 +100,7 @@ func (in *instance) run(ctx context.Context, ln net.Listener) error {
 	tasks.Go(func() { in.keepStanding(life) })
 	tasks.Go(func() { in.callRolls(life) })
 	tasks.Go(func() { in.tellRefusals(life) })
-	tasks.Go(func() { in.watchPace(life, host.Sleep) })
+	tasks.Go(func() { in.watchPace(life, host.Sleep, host.Drops) })
 	tasks.Go(func() { in.tellRoom(life) })
 	tasks.Go(func() { in.keepDeposit(life) })
 	if len(in.doors) > 1 {

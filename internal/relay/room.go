@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/uplink"
 )
 
@@ -32,11 +33,27 @@ func (in *instance) admit(remote string) bool {
 func (in *instance) refusing() { host.Wake(in.refused) }
 
 // watchPace counts a wait for a processor as a refusal, since no client was served meanwhile. To the portal it looks like a failing line.
-func (in *instance) watchPace(ctx context.Context, sleep func(context.Context, time.Duration) bool) {
+// A kernel that drops packets then makes the relay look blocked, so the portal is told of that too. Without
+// a shortage it is not, or a censor could keep people on a blocked relay with a few bad packets.
+func (in *instance) watchPace(ctx context.Context, sleep func(context.Context, time.Duration) bool, drops func() (uint64, bool)) {
+	var late time.Time // when a check last was
+	var before uint64
 	for began := time.Now(); sleep(ctx, paceCheck); began = time.Now() {
 		runtime.Gosched() // A timer goes ahead of other work that is waiting.
-		if time.Since(began) > paceCheck+longWait {
-			host.Wake(in.refused)
+		lately, isLate := began.Sub(late) < timing.Settle, time.Since(began) > paceCheck+longWait
+		if isLate {
+			late = time.Now()
+		} else if !lately {
+			continue
+		}
+		count, known := drops()
+		dropping := isLate && !known || lately && count != before
+		before = count
+		if dropping {
+			in.dropping.Store(true)
+		}
+		if isLate || dropping {
+			in.refusing()
 		}
 	}
 }
@@ -48,7 +65,11 @@ func (in *instance) tellRefusals(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-in.refused:
-			if u, err := in.awaitUplink(ctx); err == nil && u.Call(ctx, uplink.NoRoom, nil, new(uplink.Count)) != nil {
+			purpose := uplink.NoRoom
+			if in.dropping.Swap(false) {
+				purpose = uplink.Dropping
+			}
+			if u, err := in.awaitUplink(ctx); err == nil && u.Call(ctx, purpose, nil, new(uplink.Count)) != nil {
 				host.Wake(in.refused)
 			}
 			host.Sleep(ctx, time.Second)

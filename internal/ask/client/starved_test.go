@@ -43,3 +43,33 @@ func TestAStarvedRelayCostsNoVoucher(t *testing.T) {
 		}
 	}
 }
+
+// Bug 2802. Nothing of the client's gets through for 30 s, while some or all of the portal's handshakes do. The relay reports as its watchPace would.
+func TestARelayThatSaysItDropsPacketsCostsNoVoucher(t *testing.T) {
+	paid := func(says bool) (paid int) {
+		for seed := range uint64(seeds() / 2) {
+			w, r := online(seed, []kinds.Kind{kinds.TCP, kinds.TLS, kinds.UDP}[seed%3])
+			w.portLoss, r.deserted = pick(w, 0, 0.5), w.random.IntN(2) == 0
+			if w.random.IntN(2) == 0 {
+				w.every(timing.AskEvery, func() { w.watch(r) })
+			}
+			w.run(timing.AskEvery)
+			w.after(timing.Settle, func() { w.every(pick(w, 3*time.Second+w.upTo(10*time.Second), time.Hour), w.launch) })
+			w.set(r, blocked)
+			for checks, end := 0, w.now.Add(30*time.Second); w.now.Before(end); checks++ {
+				w.run(time.Second)
+				stall := 500*time.Millisecond + w.upTo(time.Second)
+				r.wakes = w.now.Add(stall)
+				w.run(stall)
+				w.observe(r.portal, liveness.Strained{Relay: r.Key, Drops: says && checks > 0})
+			}
+			w.set(r, works)
+			w.run(2 * timing.Settle)
+			paid += min(w.paid, 1)
+		}
+		return paid
+	}
+	if says, hides := paid(true), paid(false); says > 0 || hides == 0 {
+		t.Errorf("of %d, %d paid, and %d if the relay does not say so", seeds()/2, says, hides)
+	}
+}

@@ -58,7 +58,10 @@ type (
 		At    time.Time
 	}
 	// Strained says that a relay is short of room or of processors, by its own word.
-	Strained struct{ Relay record.Key }
+	Strained struct {
+		Relay record.Key
+		Drops bool // it may be losing clients' packets, though the portal's pass
+	}
 	// Registration says whether a relay has registered in the seat that it has been given.
 	Registration struct {
 		Relay record.Key

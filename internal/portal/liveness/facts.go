@@ -91,7 +91,7 @@ func (m *Machine) tell(r *relay) {
 			n = n[1:]
 		}
 		k.State, k.Since, k.Heard, k.Gap = fact.Serving, n[0].answered, n.last().began, n.gap()
-		k.Since = latest(k.Since, r.attachedAt.Add(warmUp))
+		k.Since = latest(k.Since, latest(r.attachedAt.Add(warmUp), r.drops))
 		k.Carrying = latest(k.Since, latest(m.prompt, r.turnedAway))
 	}
 	if k.State == fact.Unsure && r.state() == Serving && r.told.Before(r.watchBegan) {
