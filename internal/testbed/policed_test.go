@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/carrier/kinds"
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/testbed"
 	"example.com/hopscotch/internal/testbed/memnet"
 	"example.com/hopscotch/internal/testbed/tier"
@@ -51,7 +50,6 @@ func TestShortVisitsOnALineThatDropsBurstsCostNoVoucher(t *testing.T) {
 func TestShortVisitsAtFiveDatagramsASecondCostNoVoucher(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
-	knownbug.Racy(t, 1912, "it cost")
 	shortVisits(t, time.Second/5)
 }
 

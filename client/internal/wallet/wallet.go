@@ -230,6 +230,9 @@ func (w *Wallet) Code(c *wire.Codec) {
 		wire.List(c, &w.Armed, MaxSpares)
 		c.U32(&w.HashMicros)
 	}
+	if !c.Before(2) && c.More() {
+		c.Bool(&w.Unserved.Thinned)
+	}
 }
 
 func (s *Shelved) Code(c *wire.Codec) {

@@ -137,14 +137,15 @@ func (m *Machine) take(event machine.Event) {
 	case machine.Reached:
 		if m.paths.Reached(e) {
 			m.look = machine.Task{ID: m.look.ID}
+			if m.unserved.Thinned {
+				m.unserved.AtAll = 0
+			}
 			m.save()
 		}
 	case machine.Introduced:
 		m.paths.Introduced(e)
 	case machine.Thinned:
-		if u := m.unserved; u.Relay != e.Relay || u.AtAll < timing.Frozen || !m.unservedLately() { // A restart begins no new patience.
-			m.paths.Thinned(e)
-		}
+		m.thinned(e)
 	case machine.Held:
 		m.resolves = true
 		m.paths.Held(e)
@@ -188,6 +189,15 @@ func (m *Machine) take(event machine.Event) {
 	}
 }
 
+func (m *Machine) thinned(e machine.Thinned) {
+	u := &m.unserved
+	failing := u.Relay == e.Relay && u.Poorly > 0 && m.unservedLately()
+	u.Thinned = u.Thinned || failing
+	if !failing || u.AtAll < timing.Frozen { // A restart begins no new patience.
+		m.paths.Thinned(e)
+	}
+}
+
 func (m *Machine) forgetLine() {
 	m.endInquiry()
 	m.controls, m.look, m.resumed = controls{}, machine.Task{ID: m.look.ID}, true
@@ -210,7 +220,7 @@ func (m *Machine) tunnelChanged(e machine.Tunnel) {
 		m.unserved.AtAll, m.newcomer = 0, false
 	}
 	if gained == paths.Served {
-		m.unserved.Poorly = 0
+		m.unserved.Poorly, m.unserved.Thinned = 0, false
 	}
 	log, changed := m.failures.Worked(wayOf(relay), e.Delivered, m.step.Date)
 	m.failures = log

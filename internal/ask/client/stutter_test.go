@@ -82,3 +82,23 @@ func TestARelayThatAnswersOnlyInScrapsHoldsNobodyForAMinute(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1912. Handshakes get through, and each visit ends before anything else has. A relay can pretend that, as it can a trickle.
+func TestHandshakesOnAThinnedLineAreBorneUntilDoubtEnds(t *testing.T) {
+	for _, reopens := range []time.Duration{15 * time.Second, time.Hour} {
+		for seed := range uint64(seeds() / 50) {
+			w := newWorld(seed)
+			r := w.know(kinds.UDP)
+			w.set(r, empty)
+			w.launch()
+			w.every(reopens, w.launch)
+			w.every(300*time.Millisecond, func() { w.step(machine.Thinned{Relay: r.Key}) })
+			if w.run(timing.DoubtBound); w.paid > 0 {
+				t.Fatalf("seed %d, reopened every %v: it paid after %v", seed, reopens, w.lastPaid.Sub(epoch))
+			}
+			if !w.within(2*time.Minute, func() bool { return w.paid > 0 }) {
+				t.Fatalf("seed %d, reopened every %v: it stays\n%s", seed, reopens, w.lastEvidence())
+			}
+		}
+	}
+}

@@ -28,6 +28,8 @@ type Unserved struct {
 	At     time.Time     // when it was last counted, by the network's clock
 	Poorly time.Duration // since a connection served
 	AtAll  time.Duration // since one delivered anything
+	// Thinned says that its answers have come on a line that passes few datagrams. A handshake with the portal then counts as a delivery.
+	Thinned bool
 }
 
 // A Relay is what is remembered of a verified registration.
