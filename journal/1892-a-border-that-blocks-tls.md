@@ -23,4 +23,4 @@ A model found it while measuring its [fix for 441](1891-no-survey-of-fronts.md),
 
 **No rule can pass the marked test.** Its newcomer sees one silent relay on `tls`, and knows nothing else of its line. So does the newcomer of `TestABlockedAddressCostsAStrictLineNoOtherRelay` with one blocked relay. The first test demands another carrier next, and the second forbids it. Only a new witness can part them, and a border can spare any witness that is not a relay, as in bug 1448.
 
-**Tests.** `TestALineThatShutsPort443AndPassesSTUNCostsOneUselessRelayAtMost`. `TestABorderThatStopsBothWaysToPort443CostsOneUselessRelay`, on real processes and with a restart. `TestALineThatBlocksTLSCostsOneUselessRelayAtMost`, which now says how the relays fail, and `TestABlockedAddressCostsAStrictLineNoOtherRelay`. `TestABorderThatLooksLikeTheOtherKindCostsOneMoreRelay` bounds the limit. `TestALineThatShutsPort443CostsOneUselessRelayAtMost` is marked.
+**Tests.** `TestALineThatShutsPort443AndPassesSTUNCostsOneUselessRelayAtMost`. `TestABorderThatStopsBothWaysToPort443CostsOneUselessRelay`, on real processes and with a restart. `TestALineThatBlocksTLSCostsOneUselessRelayAtMost`, which now says how the relays fail, and `TestABlockedAddressCostsAStrictLineNoOtherRelay`. `TestABorderThatLooksLikeTheOtherKindCostsOneMoreRelay` bounds the limit. The marked test went when [a second reading](bugs/2840-four-wasted-vouchers.md#1892-a-limit-by-a-longer-argument) made its case a limit.

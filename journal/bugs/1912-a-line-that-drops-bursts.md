@@ -60,4 +60,4 @@ A trace showed the last: the connection of the visit before took every place on 
 
 **One datagram a second** still costs a voucher, after about 35 s where it took 7. The marked test wanted none, but it policed only that relay's address. That is a block by throttling, at a quarter of the least that a sound relay gives, and the move cures it. The test now wants exactly that, and no payment if the whole line is so slow.
 
-**Tests.** `TestALineThatDropsBurstsCostsNoVoucherOnUDP`, on eight lines. `TestShortVisitsOnALineThatDropsBurstsCostNoVoucher`, `TestOneDatagramASecondCostsAVoucherOnlyIfAMoveHelps`. `TestShortVisitsAtFiveDatagramsASecondCostNoVoucher` is marked.
+**Tests.** `TestALineThatDropsBurstsCostsNoVoucherOnUDP`, on eight lines. `TestShortVisitsOnALineThatDropsBurstsCostNoVoucher`, `TestOneDatagramASecondCostsAVoucherOnlyIfAMoveHelps`. `TestShortVisitsAtFiveDatagramsASecondCostNoVoucher` passes since [2840](2840-four-wasted-vouchers.md).

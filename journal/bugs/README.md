@@ -607,7 +607,7 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [1701](1701-a-short-outage-reset-downloads.md) A portal's short outage reset downloads (bug 460).
 - [293](293-one-share-for-an-address.md) One share for an address would cost its neighbours vouchers.
 - [1913](1913-strands-that-froze.md) Strands to a relay behind NAT froze (fixed in part).
-- [1912](1912-a-line-that-drops-bursts.md) A line that drops bursts costs vouchers on `udp` (fixed but for the slowest).
+- [1912](1912-a-line-that-drops-bursts.md) A line that drops bursts costs vouchers on `udp`.
 - [1911](1911-an-open-gateway-vouches.md) An open gateway vouched for a line that was down.
 - [1702](1702-a-refusal-between-two-portals.md) A brief refusal between two portals ends handovers.
 - [1731](1731-a-private-link-with-a-newer-operator.md) a private link with a newer operator needed a front.
@@ -652,4 +652,5 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [2532](2532-a-strand-closed-under-its-writer.md) A strand was closed under its writer.
 - [2780](2780-trying-to-break-the-servers.md) Trying to break the nodes' log, the portal's budget and the HTTP/2 server: bugs 2780 to 2782.
 - [2533](2533-controls-crowd-a-lifeline.md) Behind a CDN that refuses, people on a busy machine lose pages (open).
-- [2800](2800-trying-to-break-the-rule-for-paying.md) Trying to break the rule for paying: bugs 2800 and 2801, and 2802 (open).
+- [2800](2800-trying-to-break-the-rule-for-paying.md) Trying to break the rule for paying: bugs 2800 to 2802.
+- [2840](2840-four-wasted-vouchers.md) Four wasted vouchers: 2802 and 1912 are fixed, 1892 is a limit, and so is part of 1434.

@@ -50,7 +50,7 @@ func TestTicketsAreKeptAndAWalletFromBeforeThemOpens(t *testing.T) {
 		t.Errorf("the tickets do not read back: %v", err)
 	}
 	old := new(wallet.Wallet)
-	const since = 1 + 4 // bytes: an empty list, and HashMicros
+	const since = 1 + 4 + 1 // bytes: an empty list, HashMicros and Thinned
 	if err := wire.Unmarshal(before[:len(before)-since], old); err != nil || !bytes.Equal(wire.Marshal(old), before) {
 		t.Errorf("one that ends before their list does not open whole: %v", err)
 	}

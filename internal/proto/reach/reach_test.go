@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/wire"
 )
 
@@ -174,13 +173,6 @@ func TestWish(t *testing.T) {
 		if got := after(c.history).Wish(c.from, c.line, start); !slices.Equal(got, c.want) {
 			t.Errorf("%s: it avoids %v, want %v", name, got, c.want)
 		}
-	}
-}
-
-func TestALineThatShutsPort443CostsOneUselessRelayAtMost(t *testing.T) {
-	knownbug.Open(t, 1892, "useless relays")
-	if n, _ := wasted(Log{}, Home{Newcomer: true}, func(carrier uint8, _ int) (bool, bool) { return carrier != TLS, false }); n > 1 {
-		t.Errorf("it paid for %d useless relays", n)
 	}
 }
 
