@@ -264,7 +264,6 @@ func (a *attachment) acceptRegistration(w *uplink.Write, reg *record.Registratio
 	if !a.mayRegister(a.relay, reg.Grant) {
 		return withdrawal // a relay may give up any seat that it once had
 	}
-	a.relay.unshown = false
 	if reg.Sealed != nil && reg.Signature != (record.Signature{}) && reg.Expires.After(a.relay.registered) {
 		a.relay.registered = reg.Expires
 		a.noteRegistration(a.relay, a.clock.Now())

@@ -15,16 +15,10 @@ import (
 	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/portal/calls"
-	"example.com/hopscotch/internal/portal/liveness"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
-	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/punch"
 )
-
-// closeFailover is timing.Failover for a relay that notices a dead uplink 17 s sooner: see [uplink.Uplink.WatchClosely].
-// Two in a row, for a successor that has just died too, fit in the minute.
-const closeFailover = timing.Minute / 3
 
 func isPunched(c *record.Contact) bool { return kinds.Kind(c.Carrier) == kinds.Punched }
 
@@ -42,16 +36,6 @@ func (p *portal) dialerTo(key record.Key, c *record.Contact) carrier.Dialer {
 	direct := *from
 	direct.Proxy = nil // The relay opens its hole to the ingress, whose address it knows anyway.
 	return punch.Caller{Open: direct.OpenUDP, Send: p.calls.SendTo(*c)}.Through(p.dialer(from), p.calls.Present(*c), time.Time{})
-}
-
-// weighLook discounts a sibling that has missed a relay behind NAT. It misses any that is
-// not attached to it, so that is evidence only once the relay has had time to fail over.
-// A successor that has yet to register gets none: its home is waiting, and has not been shown it.
-func weighLook(found liveness.Outcome, c *record.Contact, mute time.Duration, awaited bool) liveness.Outcome {
-	if missed := found == liveness.Failed || found == liveness.Unchecked; missed && isPunched(c) && mute < closeFailover && !awaited {
-		return liveness.Unsure
-	}
-	return found
 }
 
 // hearBeacons listens at the ingress's address. Without that, only relays whose NATs keep their ports' numbers can be reached.

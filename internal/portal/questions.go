@@ -44,9 +44,8 @@ func (p *portal) put(q liveness.Question) {
 		ask = p.probe(r)
 	case q.Kind == liveness.Look:
 		look := &uplink.Look{Relay: r.key, Contact: *r.contact, Wait: q.Wait}
-		awaited := r.seated() && r.unshown
 		ask = func(ctx context.Context) liveness.Outcome {
-			return weighLook(siblings.Look(ctx, siblings.Witnesses(p.peers.Siblings(), q.Relay), p.Network.ID(), look), &look.Contact, q.Mute, awaited)
+			return siblings.Look(ctx, siblings.Witnesses(p.peers.Siblings(), q.Relay), p.Network.ID(), look)
 		}
 	}
 	p.spawn(func(ctx context.Context) {

@@ -97,6 +97,9 @@ func (p *portal) look(ctx context.Context, q *uplink.Look) uplink.Seen {
 		return tunnelserver.Handshake(ctx, p.dialerTo(q.Relay, &q.Contact), p.route(&q.Contact))
 	}
 	found := siblings.Seek(ctx, q.Wait, dial)
+	if consent := p.unrecordedConsent(q.Relay); consent != nil { // It has come since the last dial.
+		return uplink.Seen{Sighting: uplink.Reached, Consent: consent}
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	switch testimony := p.liveness.Testify(host.Steady(), began); {

@@ -3,14 +3,17 @@ package relay
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/uplink"
 )
 
@@ -29,6 +32,12 @@ const (
 	maxSilence       = 4 * uplink.Quiet
 	falseAlarmMemory = time.Minute
 
+	// A relay behind NAT must be back within timing.CloseFailover. So it bears less silence, and
+	// does not wait for TCP to repeat a first packet, as long as its portal may be waiting for it.
+	maxCloseSilence = timing.Settle - uplink.CloseWatch - timing.Beat
+	knockEvery      = 400 * time.Millisecond
+	knockFor        = uplink.CloseWatch + timing.CloseFailover // after the portal was last heard
+
 	// An uplink has lasted if it was still heard so long after it began.
 	lasting = 10 * time.Second
 
@@ -46,7 +55,8 @@ var errRecovered = errors.New("the old uplink was heard again")
 type portalAddr struct {
 	enroller string
 	ingress  uplink.Endpoint
-	detour   bool // the enroller is to carry the uplink, since the ingress cannot be reached
+	detour   bool      // the enroller is to carry the uplink, since the ingress cannot be reached
+	awaited  time.Time // until when to wait for a path to the ingress, before dialling it
 }
 
 // An attacher keeps an instance attached to one of its operator's portals.
@@ -119,7 +129,7 @@ func (in *instance) stayAttached(ctx context.Context) error {
 			continue
 		case errors.Is(err, errRecovered):
 			// More handshakes would add to the load that made the uplink slow.
-			a.silenceLimit, a.falseAlarmAt = min(2*a.silenceLimit, maxSilence), time.Now()
+			a.silenceLimit, a.falseAlarmAt = min(2*a.silenceLimit, a.mostSilence()), time.Now()
 		case err != nil:
 			if in.reportNoPortal(ctx, err); in.search.widen(ctx) {
 				continue
@@ -130,6 +140,13 @@ func (in *instance) stayAttached(ctx context.Context) error {
 		host.Sleep(ctx, retry.next(maxRetry))
 	}
 	return ctx.Err()
+}
+
+func (a *attacher) mostSilence() time.Duration {
+	if a.holes != nil {
+		return maxCloseSilence
+	}
+	return maxSilence
 }
 
 func (a *attacher) hasLasted() bool { return a.uplink.Heard().Sub(a.attachedAt) >= lasting }
@@ -198,6 +215,11 @@ func (a *attacher) candidates(enrollers []string) (portals []portalAddr) {
 	}
 	for _, enroller := range enrollers {
 		portals = append(portals, portalAddr{enroller: enroller})
+	}
+	if until := a.uplink.Heard().Add(knockFor); a.holes != nil && time.Now().Before(until) {
+		again := a.portal
+		again.awaited = until
+		portals = append(portals, again)
 	}
 	// If they are sound, it is the paths to their ingresses that fail, and other portals might be no better.
 	// A relay that has never attached is left to tell its volunteer, who has probably yet to open a firewall.
@@ -342,6 +364,12 @@ func (in *instance) dialFirst(ctx context.Context, old *uplink.Uplink, portals [
 }
 
 func (in *instance) dialIngress(ctx context.Context, portal portalAddr, token []byte) dialed {
+	if !portal.awaited.IsZero() {
+		if err := in.awaitPath(ctx, portal.ingress.Addr, portal.awaited); err != nil {
+			return dialed{err: err}
+		}
+		portal.awaited = time.Time{}
+	}
 	ctx, cancel := context.WithTimeout(ctx, attachTimeout)
 	defer cancel()
 	timestamp := in.clock.Now()
@@ -367,4 +395,21 @@ func (in *instance) dialIngress(ctx context.Context, portal portalAddr, token []
 		return dialed{err: err}
 	}
 	return dialed{portal, door, conn, nil}
+}
+
+// awaitPath returns nil as soon as the machine at addr answers. It makes no handshake, since a portal that is silent may be overloaded.
+func (in *instance) awaitPath(ctx context.Context, addr string, until time.Time) error {
+	for {
+		next := time.Now().Add(knockEvery)
+		knock, cancel := context.WithDeadline(ctx, next)
+		conn, err := in.Host.Sockets().DialTCP(knock, addr)
+		cancel()
+		if err == nil {
+			conn.Close()
+			return nil
+		}
+		if errors.Is(err, syscall.ECONNREFUSED) || next.After(until) || !host.Sleep(ctx, time.Until(next)) {
+			return fmt.Errorf("%w: %w", uplink.ErrNoConnection, err)
+		}
+	}
 }

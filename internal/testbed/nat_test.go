@@ -2,6 +2,8 @@ package testbed_test
 
 import (
 	"context"
+	"fmt"
+	"math/rand/v2"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -18,6 +20,7 @@ import (
 	"example.com/hopscotch/internal/testbed"
 	"example.com/hopscotch/internal/testbed/memnet"
 	"example.com/hopscotch/internal/testbed/tier"
+	"example.com/hopscotch/internal/uplink"
 )
 
 var behindNAT = testbed.Plan{Carrier: kinds.Punched, Nodes: 1}
@@ -39,7 +42,7 @@ func TestADeadRelayBehindNATIsReplacedForNothing(t *testing.T) {
 		run(t, name, behindNAT, func(w *testbed.World) {
 			p := w.People[0]
 			end(p.Relay())
-			p.AwaitRelay(time.Minute)
+			p.AwaitRelay(12 * time.Second)
 			w.Expect(testbed.Cost{Revealed: 1, Successors: 1})
 		})
 	}
@@ -91,7 +94,7 @@ func TestDeathsAfterRegisteringCostOnlyTime(t *testing.T) {
 		for range 3 {
 			began := time.Now()
 			p.Relay().PowerOff()
-			if p.AwaitRelay(45 * time.Second); time.Since(began) < 20*time.Second {
+			if p.AwaitRelay(12 * time.Second); time.Since(began) < timing.CloseFailover {
 				w.T.Error("a relay that had registered was replaced after", time.Since(began))
 			}
 		}
@@ -109,6 +112,70 @@ func TestAnIdleRelayBehindNATFailsOverBeforeItIsTakenForDead(t *testing.T) {
 		time.Sleep(timing.Settle)
 		w.Between(relay, w.FirstPortal(relay), memnet.Fault{Drop: true})
 		p.Open()
+		p.AwaitRelay(time.Minute)
+		time.Sleep(timing.Failover)
+		w.Expect(testbed.Cost{})
+	})
+}
+
+// forgetConnections has a relay's router lose all its mappings, and pass nothing for a while. Old connections then meet the fault.
+func forgetConnections(w *testbed.World, relay *testbed.Server, old memnet.Fault, down time.Duration) {
+	ports, lost := map[netip.AddrPort]bool{}, time.Now().Add(uplink.CloseWatch+rand.N(uplink.CloseWatch))
+	w.Net.Impair(func(from, to netip.AddrPort) memnet.Fault {
+		if to.Addr() == relay.Addr.Addr() {
+			from = to
+		}
+		switch since := time.Since(lost); {
+		case from.Addr() != relay.Addr.Addr():
+		case since < 0:
+			ports[from] = true
+		case since < down:
+			return memnet.Fault{Drop: true}
+		case ports[from]:
+			return old
+		}
+		return memnet.Fault{}
+	})
+	time.Sleep(time.Until(lost))
+	relay.RestartRouter()
+}
+
+func TestARouterThatForgetsItsConnectionsCostsNoRelay(t *testing.T) {
+	t.Parallel()
+	almost := timing.Settle - 100*time.Millisecond
+	for name, old := range map[string]memnet.Fault{"dropped": {Drop: true}, "reset": {Reset: true}} {
+		for _, down := range tier.Pick([]time.Duration{almost}, []time.Duration{0, time.Second, 3 * time.Second, almost}) {
+			for _, added := range tier.Pick([]time.Duration{0}, []time.Duration{0, 120 * time.Millisecond}) {
+				run(t, fmt.Sprint(name, "-", down, "+", added), behindNAT, func(w *testbed.World) {
+					p := w.People[0]
+					relay := p.Relay()
+					w.Delay(added, relay)
+					p.Open() // so that the portal knows the link
+					p.AwaitRelay(time.Minute)
+					forgetConnections(w, relay, old, down)
+					p.AwaitRelay(time.Minute)
+					time.Sleep(timing.Failover)
+					w.Expect(testbed.Cost{})
+				})
+			}
+		}
+	}
+}
+
+// Each false alarm makes a relay slower to fail over.
+func TestARelayBehindNATWithAShakyLineFailsOverInTime(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	testbed.Run(t, behindNAT, func(w *testbed.World) {
+		p := w.People[0]
+		relay := p.Relay()
+		for range 3 {
+			heal := w.CutOff(relay)
+			time.Sleep(4 * time.Second)
+			heal()
+			time.Sleep(timing.Steady + timing.Settle)
+		}
+		w.Between(relay, w.FirstPortal(relay), memnet.Fault{Drop: true})
 		p.AwaitRelay(time.Minute)
 		time.Sleep(timing.Failover)
 		w.Expect(testbed.Cost{})

@@ -111,15 +111,18 @@ func (u *Uplink) Heard() time.Time {
 	return u.conn.began.Add(u.conn.lastRead())
 }
 
-// WatchClosely pings after 3 to 8 s of idleness, until the uplink closes. A relay behind NAT
-// does so, since its portal cannot take it for dead until it has had time to fail over.
-func (u *Uplink) WatchClosely() { u.keepAlive(usualKeepAlive / 3) }
+// CloseWatch is the longest that WatchClosely leaves an uplink idle.
+const CloseWatch = 2500 * time.Millisecond
+
+// WatchClosely pings after 0.8 to 2.5 s of idleness, until the uplink closes. A relay behind NAT does so. Nobody can
+// reach it once its router has forgotten the uplink, so its portal cannot take it for dead until it would have noticed.
+func (u *Uplink) WatchClosely() { u.keepAlive(usualKeepAlive / 10) }
 
 // keepAlive pings whenever the uplink has been idle for a while, until it closes.
 func (u *Uplink) keepAlive(usual time.Duration) {
 	for idle := u.Pace(usual); ; {
 		wait := idle - time.Since(u.Heard())
-		if wait < time.Second { // not worth waking again for
+		if wait < usual/16 { // not worth waking again for
 			u.Ping()
 			idle = u.Pace(usual)
 			wait = idle

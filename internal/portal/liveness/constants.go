@@ -69,6 +69,8 @@ const (
 	lookWait  = 900 * time.Millisecond
 	lookTrips = 3
 	failover  = timing.Failover
+	// slowReturn bounds the wait for a relay behind NAT, and is that at a portal that has just started. Two fit in the minute.
+	slowReturn = timing.Minute / 3
 	// A relay that has lately been slow may stand still for stallGrowth times as long again.
 	stallGrowth = 4
 	// comeBack is how long a relay has to find a portal that has just started. One that has

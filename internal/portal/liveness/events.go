@@ -25,6 +25,7 @@ type (
 		Relay      record.Key
 		Here       bool // it counts as alive at this portal, which must say if it is not
 		Seated     bool // it has a home
+		BehindNAT  bool // only a portal that has its uplink can dial it
 		WidePrefix netip.Prefix
 		Addr       netip.Addr
 	}
@@ -94,7 +95,6 @@ type Question struct {
 	Relay record.Key
 	At    time.Time
 	Wait  time.Duration // of a Look, for how long the sibling is to dial; of a Dial, how much longer than DialTimeout it may take
-	Mute  time.Duration // of a Look: for how long the relay has been silent, if it is
 
 	round uint64 // of a control, or of PingCouncil
 }

@@ -53,6 +53,9 @@ func (m *Machine) short() bool {
 
 func (m *Machine) beat() time.Duration { return min(max(timing.Beat, beatsPerDelay*m.delay), slowBeat) }
 
+// ownLag returns how much the portal's delay may add to an exchange.
+func (m *Machine) ownLag() time.Duration { return min(beatsPerDelay*m.delay, timing.MaxGap) }
+
 // Delay returns how late the portal has been of late. Whatever else can wait should do so for as long.
 func (m *Machine) Delay() time.Duration { return m.delay }
 

@@ -61,13 +61,30 @@ func (r *relay) lookAnswered(now time.Time, a Answer) {
 	}
 }
 
-// word returns what a sibling has said of r's present fault, unless that is stale.
+// word returns what a sibling has said of r's present fault, unless that is stale. A sibling misses any relay
+// behind NAT that has not attached to it, so that is evidence only once the relay would have.
 func (m *Machine) word(r *relay) Outcome {
-	if t := &r.trial; m.now.Sub(t.looked) <= 2*(r.lookWait()+LookSlack+m.beat()) && !t.looked.Before(r.silence.since) {
-		return t.word
+	t := &r.trial
+	stale := m.now.Sub(t.looked) > 2*(r.lookWait()+LookSlack+m.beat()) || t.looked.Before(r.silence.since)
+	missed := t.word == Failed || t.word == Unchecked
+	if stale || missed && r.behindNAT && !m.wouldBeBack(r) {
+		return Unsure
 	}
-	return Unsure
+	return t.word
 }
+
+// wouldBeBack reports whether a sound relay behind NAT would have attached somewhere by now.
+func (m *Machine) wouldBeBack(r *relay) bool {
+	if r.fault != Silent {
+		return false
+	}
+	free := latest(r.silentSince(), latest(m.recovered, m.paused)) // The portal's own trouble may have kept it away.
+	prompt := !r.attachedAt.IsZero() && m.now.Sub(free) >= timing.CloseFailover+lagTrips*r.lag+m.ownLag()
+	return prompt || m.now.Sub(r.silentSince()) >= slowReturn
+}
+
+// silentSince returns the first moment at which r is known to have been silent.
+func (r *relay) silentSince() time.Time { return latest(r.owed, r.shook.answered) }
 
 func (r *relay) lookWait() time.Duration { return lookWait + lookTrips*r.lag }
 
@@ -104,11 +121,7 @@ func (m *Machine) count(r *relay) {
 		t.doubt > timing.Settle && (r.fault == Unattached || r.fault == Shut && m.health != sound)
 	if wanted && !m.lone && !s.pathSound && !m.now.Before(t.lookAt) {
 		t.lookAt = m.now.Add(r.lookWait() + LookSlack)
-		q := Question{Kind: Look, Relay: r.key, Wait: r.lookWait()}
-		if r.fault == Silent {
-			q.Mute = m.now.Sub(s.since)
-		}
-		m.ask(q)
+		m.ask(Question{Kind: Look, Relay: r.key, Wait: r.lookWait()})
 	}
 }
 
@@ -197,12 +210,12 @@ func (m *Machine) judge() {
 			m.condemn(r, to)
 		}
 	}
-	follows := func(r *relay) bool {
-		return r.state() == Silent && !r.seated && r.silence.ripe.IsZero() && r.silence.rounds >= minRounds/2 && !r.silence.reached
-	}
-	othersFollow := len(awaited) > 0 && slices.ContainsFunc(m.active, follows)
 	for _, r := range awaited {
-		if !othersFollow || m.now.Sub(r.silence.ripe) >= maxHeld {
+		follows := func(other *relay) bool { // A successor is of the same kind, if there is one.
+			s := &other.silence
+			return other.state() == Silent && !other.seated && other.behindNAT == r.behindNAT && s.ripe.IsZero() && s.rounds >= minRounds/2 && !s.reached
+		}
+		if !slices.ContainsFunc(m.active, follows) || m.now.Sub(r.silence.ripe) >= maxHeld {
 			m.condemn(r, Gone)
 		}
 	}

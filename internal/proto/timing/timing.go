@@ -14,6 +14,9 @@ const (
 	MoveLife = 30 * time.Second
 	// Failover covers the 25 s for which an idle relay may not notice that its uplink is dead, and its move to a sibling.
 	Failover = 30 * time.Second
+	// CloseFailover is Failover for a relay behind NAT, which no sibling can dial. It is dialling within Settle of any
+	// fault of its uplink, and goes on until one of that length has passed. The rest is for attaching.
+	CloseFailover = Settle + 2*time.Second
 	// Minute is the promise: the longest that a relay can hold a client while the servers are well.
 	Minute = time.Minute
 	// DoubtBound is the published bound on doubt. A client that has had neither service nor
