@@ -103,6 +103,7 @@ func (p *portal) serveAttach(ctx context.Context, v visitor, detour netip.Addr) 
 		return
 	}
 	defer t.Close()
+	t.PingWithTraffic()
 	a := &attachment{
 		portal: p, uplink: t, consent: consent, unread: unread, statusChanged: make(chan struct{}, 1), rosters: hello.Rosters,
 		writes: rate.NewLimiter(writesPerSecond, writeBurst), private: hello.Private, grantsChanged: make(chan struct{}, 1),

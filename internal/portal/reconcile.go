@@ -148,9 +148,6 @@ func (p *portal) review(r *relay, now time.Time) {
 	p.noteListing(r)
 	p.reviewTenure(r)
 	p.noteRegistration(r, p.clock.Now())
-	if silence := r.uplink.Silence(); silence > 0 && r.uplink.Open() {
-		p.step(liveness.Owes{Relay: r.key, Since: host.Steady().Add(-silence)})
-	}
 	if p.needsTag(r) {
 		p.queueForTag(r)
 	}

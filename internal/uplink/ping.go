@@ -21,6 +21,8 @@ const (
 	// replyWait is, at the usual pace, how long a relay that has sent something
 	// waits to hear anything before it pings.
 	replyWait = 400 * time.Millisecond
+	// lull is how long a relay may have been silent before whatever its portal sends it carries a ping.
+	lull = 200 * time.Millisecond
 	// usualKeepAlive is the middle of the range of [carrier.Shape.KeepAlive].
 	usualKeepAlive = 16 * time.Second
 )
@@ -49,13 +51,12 @@ func (u *Uplink) ping(owed time.Duration) <-chan struct{} {
 			return pending.answered
 		}
 	}
-	go u.await(fresh)
+	go u.await(fresh, u.mux.Ping())
 	return fresh.answered
 }
 
-// await sends a ping, and waits until it is answered or the uplink closes.
-func (u *Uplink) await(p *ping) {
-	answered := u.mux.Ping()
+// await waits until a ping is answered or the uplink closes.
+func (u *Uplink) await(p *ping, answered <-chan struct{}) {
 	for silence := u.Silence(); silence < abandonAfter; silence = u.Silence() {
 		select {
 		case <-answered:
@@ -131,6 +132,14 @@ func (u *Uplink) keepAlive(usual time.Duration) {
 			return
 		}
 	}
+}
+
+// PingWithTraffic has a ping go with whatever is sent after a lull, so that the first bytes which the other end
+// leaves unanswered date its silence. That takes no packet of its own, and nothing on an idle uplink.
+func (u *Uplink) PingWithTraffic() { u.pingsWithTraffic.Store(true) }
+
+func (u *Uplink) pingIsDue() bool {
+	return u.pingsWithTraffic.Load() && !u.IsOwed() && u.conn.age()-u.conn.lastRead() >= lull
 }
 
 // pingWhenUnanswered pings when a relay has sent something and has heard nothing since.

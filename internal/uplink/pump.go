@@ -133,6 +133,10 @@ func (u *Uplink) write(size int) (n int, err error) {
 	// Only streams' frames count, or each answer to a ping would call for another ping.
 	if n > 2*mux.HeaderSize || slices.ContainsFunc(mux.Parse(buf[:n]), func(f mux.Frame) bool { return f.Stream != 0 }) {
 		u.conn.noteSent()
+		if u.pingIsDue() {
+			u.Ping()
+			n += u.mux.Fill(buf[n:size])
+		}
 	}
 	return u.conn.Write(buf[:n])
 }

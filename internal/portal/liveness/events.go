@@ -41,7 +41,7 @@ type (
 		Relay record.Key
 		Need  time.Time // one of them waits for a handshake that begins no sooner; if zero, it wants one at every beat
 	}
-	// Owes says that an uplink's routine ping is unanswered.
+	// Owes says that a ping is unanswered which the uplink sent by itself, as a routine or with clients' traffic.
 	Owes struct {
 		Relay record.Key
 		Since time.Time

@@ -76,7 +76,8 @@ func TestHostileControlsCannotStopADecision(t *testing.T) {
 					if w.relays[0].gone == never {
 						t.Fatalf("answers after %v, seed %d: no decision in %v", answerAfter, seed, c.worst)
 					}
-					took = append(took, w.relays[0].gone-faultAt)
+					trip := (w.relays[0].rtt + step - 1).Truncate(step) // Its silence counts from when an answer was due.
+					took = append(took, w.relays[0].gone-faultAt-trip)
 				}
 				slices.Sort(took)
 				median := took[len(took)/2]

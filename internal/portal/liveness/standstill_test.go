@@ -36,6 +36,41 @@ func TestARelayThatStandsStillForAMomentIsKept(t *testing.T) {
 	}
 }
 
+// It stops just as a ping arrives, so the portal hears nothing for a round trip more than that lasts.
+func TestAFarRelayThatStandsStillForAMomentIsKept(t *testing.T) {
+	b := newBench(t, 20, sibling)
+	r := b.relays[0]
+	r.rtt = 300 * ms
+	b.wait(5*s, r)
+	b.wait(timing.WatchLife + s)
+	b.standStill(r, timing.Settle-100*ms+r.rtt)
+	b.step(liveness.Owes{Relay: r.key, Since: zero.Add(b.now)})
+	b.wait(time.Minute, r)
+	b.noneLost()
+}
+
+// A few are found by the pings that went with their clients' traffic. Nobody has asked about any.
+func TestIdleRelaysAreFoundWithTheBusyOnes(t *testing.T) {
+	b := newBench(t, 300, sibling)
+	for range 100 { // A bad line must not use up the pings for that.
+		b.standStill(b.relays[299], 500*ms)
+		b.step(liveness.Owes{Relay: b.relays[299].key, Since: zero.Add(b.now)})
+		b.wait(600 * ms)
+	}
+	died := b.now
+	for i, r := range b.relays[:30] {
+		if r.dies = died; i < 15 {
+			b.step(liveness.Owes{Relay: r.key, Since: zero.Add(died)})
+		}
+	}
+	b.wait(timing.Settle + 300*ms)
+	for i, r := range b.relays {
+		if (r.gone != never) != (i < 30) || r.gone < died+timing.Settle {
+			t.Errorf("relay %d was found %v after %v", i, r.verdict, r.gone-died)
+		}
+	}
+}
+
 func TestOnlyMereSilenceIsGivenTimeToPass(t *testing.T) {
 	for name, c := range map[string]struct {
 		sign            func(*bench, *host)

@@ -14,9 +14,13 @@ const (
 
 	// A hostile relay can be overdue at will, and must not be able to have the others
 	// pinged without end. So these pings have a budget: as many as there are relays in
-	// each sweepEvery, with a burst of twice that.
+	// each sweepEvery, with a burst of twice that. Half of the burst is kept for when it is
+	// urgent, or a few bad lines would use it all.
 	sweepEvery = 10 * time.Second
 	sweepBurst = 2 * sweepEvery
+
+	// Over one relay in manyLate, and over fewRelays, are seldom late together by chance.
+	manyLate = 64
 )
 
 // A sweep looks for more dead relays when one seems to be.
@@ -27,9 +31,9 @@ type sweep struct {
 
 // spread pings others for each relay that has become overdue. Those that have gone longest unheard come first.
 func (m *Machine) spread() {
-	s, wanted, patience := &m.sweep, 0, overdue
-	if s.urgent {
-		patience = late
+	s, wanted, patience, burst := &m.sweep, 0, overdue, sweepBurst/2
+	if s.urgent || m.manyAreLate() {
+		patience, burst = late, sweepBurst
 	}
 	for _, r := range m.active {
 		if r.examined() && !r.swept && m.overdue(r, patience) {
@@ -45,10 +49,20 @@ func (m *Machine) spread() {
 	slices.SortStableFunc(unasked, func(a, b *relay) int { return a.heard.Compare(b.heard) })
 	s.refilled = latest(s.refilled, m.now)
 	for _, r := range first(unasked, wanted) {
-		if s.refilled.Sub(m.now) >= sweepBurst {
+		if s.refilled.Sub(m.now) >= burst {
 			break
 		}
 		s.refilled = s.refilled.Add(sweepEvery / time.Duration(m.listed))
 		m.ping(r)
 	}
+}
+
+func (m *Machine) manyAreLate() bool {
+	n := 0
+	for _, r := range m.active {
+		if r.examined() && r.attached && m.overdue(r, late) && !m.overdue(r, quiet) {
+			n++
+		}
+	}
+	return n > max(fewRelays, m.listed/manyLate)
 }

@@ -1,6 +1,7 @@
 package uplinkserver
 
 import (
+	"io"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -75,6 +76,34 @@ func TestSilenceCountsOnlyWhileAnAnswerIsOwed(t *testing.T) {
 		case <-relay.Done():
 		default:
 			t.Error("the uplink was never abandoned")
+		}
+	})
+}
+
+func TestSilenceCountsFromTheFirstTrafficThatIsLeftUnanswered(t *testing.T) {
+	onUplink(t, func(t *testing.T, relay, portal *uplink.Uplink, down *line) {
+		portal.PingWithTraffic()
+		stream, err := relay.OpenForward(t.Context(), uplink.ClientGroups{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		go io.Copy(io.Discard, stream)
+		accepted, err := portal.Accept()
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, cut := range []bool{false, true} {
+			time.Sleep(time.Second)
+			down.cut.Store(cut)
+			writes := down.writes.Load()
+			accepted.Write([]byte("a chunk"))
+			time.Sleep(time.Second)
+			if silence := portal.Silence(); cut != (silence == time.Second) || cut != portal.IsOwed() {
+				t.Errorf("with the line cut (%v), the silence is %v", cut, silence)
+			}
+			if more := down.writes.Load() - writes; more > 1 {
+				t.Errorf("the chunk and its ping took %d writes", more)
+			}
 		}
 	})
 }
