@@ -79,7 +79,7 @@ func (m *Machine) wouldBeBack(r *relay) bool {
 		return false
 	}
 	free := latest(r.silentSince(), latest(m.recovered, m.paused)) // The portal's own trouble may have kept it away.
-	prompt := !r.attachedAt.IsZero() && m.now.Sub(free) >= timing.CloseFailover+lagTrips*r.lag+m.ownLag()
+	prompt := !r.attachedAt.IsZero() && m.now.Sub(free) >= timing.CloseFailover+handshakeTrips*r.lag+m.ownLag()
 	return prompt || m.now.Sub(r.silentSince()) >= slowReturn
 }
 
