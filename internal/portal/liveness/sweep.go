@@ -19,8 +19,8 @@ const (
 	sweepEvery = 10 * time.Second
 	sweepBurst = 2 * sweepEvery
 
-	// Over one relay in manyLate, and over fewRelays, are seldom late together by chance.
-	manyLate = 64
+	// Two relays, and over one in manyLate, are seldom late together by chance. Then all are pinged at once.
+	manyLate = 128
 )
 
 // A sweep looks for more dead relays when one seems to be.
@@ -31,13 +31,16 @@ type sweep struct {
 
 // spread pings others for each relay that has become overdue. Those that have gone longest unheard come first.
 func (m *Machine) spread() {
-	s, wanted, patience, burst := &m.sweep, 0, overdue, sweepBurst/2
-	if s.urgent || m.manyAreLate() {
+	s, wanted, each, patience, burst := &m.sweep, 0, fanOut, overdue, sweepBurst/2
+	switch {
+	case m.manyAreLate():
+		each, patience, burst = m.listed, late, sweepBurst
+	case s.urgent:
 		patience, burst = late, sweepBurst
 	}
 	for _, r := range m.active {
 		if r.examined() && !r.swept && m.overdue(r, patience) {
-			r.swept, wanted = true, wanted+fanOut
+			r.swept, wanted = true, wanted+each
 		}
 	}
 	if wanted == 0 {
@@ -64,5 +67,5 @@ func (m *Machine) manyAreLate() bool {
 			n++
 		}
 	}
-	return n > max(fewRelays, m.listed/manyLate)
+	return n > max(1, m.listed/manyLate)
 }
