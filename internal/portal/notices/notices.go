@@ -39,7 +39,8 @@ const (
 // A posting is a notice that too few replicas have saved.
 type posting struct {
 	record.Notice
-	due time.Time
+	due    time.Time
+	prompt bool // few were waiting when it was given
 }
 
 // Config configures Open.
@@ -83,7 +84,8 @@ func (o *Office) rate() int { return noticesPerSecond + int(o.relays.Load())/rel
 func (o *Office) Soon(grants []record.Grant) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return len(o.postings) <= o.rate() && slices.ContainsFunc(grants, func(g record.Grant) bool { return o.postings[g] != nil })
+	prompt := func(g record.Grant) bool { return o.postings[g] != nil && o.postings[g].prompt }
+	return len(o.postings) <= o.rate() && slices.ContainsFunc(grants, prompt)
 }
 
 // Give has the replicas told that a relay has begun to serve under a grant, or has ceased to.
@@ -94,7 +96,8 @@ func (o *Office) Give(g grants.Grant, serving bool) {
 		return
 	}
 	n := &posting{Notice: record.Notice{Grant: g.Grant, Endorsements: g.Endorsements, Serving: serving, Since: o.Clock.Now()}}
-	if len(o.postings) > o.rate() && o.isFar(g.Epoch) {
+	n.prompt = len(o.postings) < o.rate()
+	if !n.prompt && o.isFar(g.Epoch) {
 		n.due = time.Now().Add(timing.Settle + rand.N(noticeSpread))
 	}
 	o.postings[g.Grant] = n
