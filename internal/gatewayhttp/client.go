@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"example.com/hopscotch/internal/carrier/browser"
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/line"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
@@ -78,6 +79,7 @@ type Client struct {
 	stop       context.CancelFunc
 	dials      singleflight.Group
 	passed     atomic.Pointer[time.Time]
+	freed      host.Notifier // a request has ended
 
 	mu     sync.Mutex
 	fronts []record.Gateway
@@ -168,13 +170,15 @@ func (c *Client) SetPassed(t time.Time) { c.passed.Store(&t) }
 // SetFreezes is [Experience.SetFreezes].
 func (c *Client) SetFreezes(freezes bool) { c.experience.SetFreezes(freezes) }
 
-// NoteStall says that an answer is overdue. If a connection has stopped where a line that freezes would stop it, the experience has that for some minutes.
+// NoteStall says that an answer is overdue. If a connection has stopped where a line that freezes
+// would stop it, the experience has that for some minutes, or until the connection goes on.
 func (c *Client) NoteStall() {
 	c.mu.Lock()
-	frozen := slices.ContainsFunc(c.conns, func(cn *conn) bool { return cn.InFlight() > 0 && cn.progress.LooksFrozen() })
-	c.mu.Unlock()
-	if frozen {
-		c.experience.noteFrozen(c.kind)
+	defer c.mu.Unlock()
+	for _, cn := range c.conns {
+		if cn.InFlight() > 0 && cn.progress.LooksFrozen() {
+			c.experience.noteFrozen(c.kind, cn)
+		}
 	}
 }
 
@@ -238,6 +242,11 @@ func (c *Client) post(ctx context.Context, body []byte, work time.Duration, limi
 		resp, reply, err := c.exchange(watched, cn, body, limit, cn.padding)
 		givenUp := watched.Err() != nil
 		cancel()
+		silent := err != nil && cn.progress.Silence(start) > max(stalledAfter, stalledRTTs*cn.rtt)+c.experience.slack()
+		if silent {
+			cn.silent.Store(new(cn.silence()))
+		}
+		c.freed.Notify()
 		if c.MayFreeze() && cn.isSpent() { // A lifeline would otherwise have a hundred of them open.
 			cn.idle.Reset(0)
 		} else {
@@ -259,12 +268,8 @@ func (c *Client) post(ctx context.Context, body []byte, work time.Duration, limi
 			}
 			return reply, err
 		}
-		silent := cn.progress.Silence(start) > max(stalledAfter, stalledRTTs*cn.rtt)
 		if silent && cn.progress.LooksFrozen() && c.kind == censored {
-			c.experience.noteFrozen(c.kind)
-		}
-		if silent {
-			cn.stalled.Store(true)
+			c.experience.noteFrozen(c.kind, cn)
 		}
 		if silent || retried && !givenUp {
 			c.shun(cn)
@@ -284,14 +289,14 @@ func isStray(resp *http.Response) bool {
 // shun puts last a way that shakes hands and then fails. It reports whether the connection has been left, for that or before.
 func (c *Client) shun(cn *conn) (left bool) {
 	c.experience.tell(func(s *schedule.Scheduler, _ time.Time) {
-		cn.stalled.CompareAndSwap(false, s.Shun(&c.target, cn.way))
+		cn.left.CompareAndSwap(false, s.Shun(&c.target, cn.way))
 	})
-	return cn.stalled.Load()
+	return cn.left.Load()
 }
 
 func (c *Client) noteAnswer(cn *conn, busy bool) {
 	c.experience.tell(func(s *schedule.Scheduler, now time.Time) {
-		cn.stalled.CompareAndSwap(false, s.Answered(&c.target, cn.way, busy, now))
+		cn.left.CompareAndSwap(false, s.Answered(&c.target, cn.way, busy, now))
 	})
 }
 

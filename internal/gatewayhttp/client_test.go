@@ -31,8 +31,6 @@ func newFront(t *testing.T, h2 bool) *testFront {
 		switch string(body) {
 		case "busy":
 			w.WriteHeader(http.StatusServiceUnavailable)
-		case "hang":
-			<-r.Context().Done()
 		default:
 			w.Write(padding.PadReply(w.Header(), fmt.Appendf(nil, "%d %s %s %s", r.ProtoMajor, r.TLS.ServerName, r.Host, body)))
 		}
@@ -96,22 +94,6 @@ func TestAnUnknownServerIsRefused(t *testing.T) {
 		if _, err := f.client(t, pin).Post(t.Context(), nil, 10*time.Second); err == nil {
 			t.Errorf("posted with pin %x", pin)
 		}
-	}
-}
-
-func TestASilentConnectionIsNotUsedAgain(t *testing.T) {
-	f := newFront(t, true)
-	c := f.client(t, f.pin())
-	if _, err := c.Post(t.Context(), nil, 10*time.Second); err != nil {
-		t.Fatal(err)
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), 2*stalledAfter)
-	defer cancel()
-	if _, err := c.Post(ctx, []byte("hang"), 10*time.Second); err == nil {
-		t.Fatal("no error")
-	}
-	if _, err := c.Post(t.Context(), nil, 10*time.Second); err != nil || f.dials.Load() != 2 {
-		t.Errorf("%d dials, %v", f.dials.Load(), err)
 	}
 }
 

@@ -34,7 +34,7 @@ const (
 	maxConns = 16 // more than one are needed only if the front speaks HTTP/1.1
 
 	// A connection that has brought nothing back for this long, and for so many round
-	// trips, when a request on it fails, may be silently blocked. It takes no further requests.
+	// trips, when a request on it fails, may be silently blocked. It takes no further requests until it has.
 	stalledAfter = 2 * time.Second
 	stalledRTTs  = 5
 
@@ -58,10 +58,24 @@ type conn struct {
 	padding  Padding
 	progress line.Progress
 	idle     *time.Timer // closes it, unless a request is under way
-	stalled  atomic.Bool
+	left     atomic.Bool // for another way
+	silent   atomic.Pointer[silence]
 	used     atomic.Bool
 	tried    atomic.Pointer[url.Values]
 }
+
+// A silence is held against a connection only for as long as it lasts.
+type silence struct {
+	of       *conn
+	received int64 // when it was noted
+}
+
+func (cn *conn) silence() silence {
+	received, _ := cn.progress.Bytes()
+	return silence{cn, received}
+}
+
+func (s *silence) lasts() bool { return s != nil && s.of != nil && s.of.silence() == *s }
 
 // isSpent reports whether a line that freezes might stop it during another request.
 func (cn *conn) isSpent() bool {
@@ -87,19 +101,17 @@ func (c *Client) connectAs(ctx context.Context, wide bool) error {
 // reserve returns a connection with room held for one request. Callers that find none share a dial.
 func (c *Client) reserve(ctx context.Context, wide bool) (*conn, error) {
 	for waits := false; c.ctx.Err() == nil; waits = true {
-		freezes := c.MayFreeze()
-		c.mu.Lock()
-		c.conns = slices.DeleteFunc(c.conns, func(cn *conn) bool {
-			return cn.Err() != nil || cn.stalled.Load() || freezes && cn.isSpent()
-		})
-		for _, cn := range c.conns {
-			if unfit := freezes && (cn.InFlight() > 0 || cn.isSpent()); !unfit && cn.Reserve() == nil {
-				cn.used.Store(true)
-				c.mu.Unlock()
-				return cn, nil
-			}
+		freed, freezes := c.freed.Next(), c.MayFreeze()
+		if !freezes { // Otherwise the next answer may disprove that, and a busy front is slowest at handshakes.
+			freed = nil
 		}
-		if len(c.conns) >= maxConns {
+		c.mu.Lock()
+		cn, busy := c.takeConn(freezes)
+		if cn != nil {
+			c.mu.Unlock()
+			return cn, nil
+		}
+		if busy >= maxConns {
 			c.mu.Unlock()
 			return nil, &BusyError{RetryAfter: busyWait, Unproven: true}
 		}
@@ -114,11 +126,28 @@ func (c *Client) reserve(ctx context.Context, wide bool) (*conn, error) {
 			if result.Err != nil {
 				return nil, fmt.Errorf("connecting to the gateway: %w", result.Err)
 			}
+		case <-freed:
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
 	}
 	return nil, net.ErrClosed
+}
+
+// takeConn reserves a connection. If there is none it returns how many are only busy. The lock must be held.
+func (c *Client) takeConn(freezes bool) (_ *conn, busy int) {
+	c.conns = slices.DeleteFunc(c.conns, func(cn *conn) bool { return cn.Err() != nil || cn.left.Load() })
+	for _, cn := range c.conns {
+		switch {
+		case cn.silent.Load().lasts(), freezes && cn.isSpent():
+		case freezes && cn.InFlight() > 0, cn.Reserve() != nil:
+			busy++
+		default:
+			cn.used.Store(true)
+			return cn, 0
+		}
+	}
+	return nil, busy
 }
 
 func (c *Client) addConn(session, wanted context.Context) error {

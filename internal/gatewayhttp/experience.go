@@ -30,8 +30,9 @@ type Experience struct {
 	dials     map[*schedule.Dial]*dial
 	trials    map[*schedule.Trial]*trial
 	timer     *time.Timer
-	freezes   bool             // see SetFreezes
-	froze     [kinds]time.Time // when a connection last seemed to. Were it shared, slow gateways would have a crowd dial lifelines for every 4 KiB
+	freezes   bool           // see SetFreezes
+	froze     [kinds]silence // of a connection that seemed to. Were it shared, slow gateways would have a crowd dial lifelines for every 4 KiB
+	frozeLast [kinds]time.Time
 }
 
 // NewExperience begins with what Worked returned in an earlier run. Lookup, if not nil, finds a front's other addresses.
@@ -43,6 +44,13 @@ func NewExperience(worked []record.Hash, lookup Lookup, changed func()) *Experie
 // SetMeter gives the line's meter, which knows whether this machine is short of processors.
 func (e *Experience) SetMeter(m *line.Meter) { e.meter.Store(m) }
 
+func (e *Experience) slack() time.Duration {
+	if m := e.meter.Load(); m != nil {
+		return m.Read().Slack
+	}
+	return 0
+}
+
 // Locked runs f under the scheduler's lock, which guards every [Client.Target]. It must not call the Experience or a Client.
 func (e *Experience) Locked(f func()) {
 	e.mu.Lock()
@@ -52,10 +60,7 @@ func (e *Experience) Locked(f func()) {
 
 // tell gives the scheduler news, and carries out the orders that follow.
 func (e *Experience) tell(news func(s *schedule.Scheduler, now time.Time)) {
-	var slack time.Duration
-	if m := e.meter.Load(); m != nil {
-		slack = m.Read().Slack
-	}
+	slack := e.slack()
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	s, now := &e.scheduler, time.Now()
@@ -116,15 +121,28 @@ func (e *Experience) NetworkChanged() { e.tell((*schedule.Scheduler).NetworkChan
 
 // SetFreezes says whether the line is known to freeze each connection after some kilobytes.
 func (e *Experience) SetFreezes(freezes bool) {
-	e.Locked(func() { e.freezes, e.froze = freezes, [kinds]time.Time{} })
+	e.Locked(func() { e.freezes, e.froze = freezes, [kinds]silence{} })
 }
 
 // MayFreeze reports whether a direct connection to a gateway should carry only a few kilobytes.
 func (e *Experience) MayFreeze() bool { return e.mayFreeze(censored) }
 
 func (e *Experience) mayFreeze(k kind) (may bool) {
-	e.Locked(func() { may = k != tunnelled && (e.freezes || time.Since(e.froze[k]) < schedule.FailuresLast) })
+	e.Locked(func() { may = k != tunnelled && (e.freezes || e.seemsToFreeze(k)) })
 	return may
 }
 
-func (e *Experience) noteFrozen(k kind) { e.Locked(func() { e.froze[k] = time.Now() }) }
+// seemsToFreeze is called with the lock held. A connection that has since brought more was only slow, and
+// to open a new one for every few kilobytes would then add to whatever overload had slowed it.
+func (e *Experience) seemsToFreeze(k kind) bool {
+	return e.froze[k].lasts() && time.Since(e.frozeLast[k]) < schedule.FailuresLast
+}
+
+func (e *Experience) noteFrozen(k kind, cn *conn) {
+	e.Locked(func() {
+		if !e.seemsToFreeze(k) {
+			e.froze[k] = cn.silence()
+		}
+		e.frozeLast[k] = time.Now()
+	})
+}

@@ -3,11 +3,13 @@ package gatewayhttp
 import (
 	"context"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/line"
 	"example.com/hopscotch/internal/testbed/fakeclock"
 )
@@ -89,4 +91,90 @@ func TestAConnectionThatHasBeenLeftIsClosed(t *testing.T) {
 			t.Errorf("%d connections are open", open.Load())
 		}
 	})
+}
+
+// delaying holds up what arrives while it is shut.
+type delaying struct {
+	net.Conn
+	shutUntil *atomic.Pointer[time.Time]
+}
+
+func (c delaying) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	time.Sleep(time.Until(*c.shutUntil.Load()))
+	return n, err
+}
+
+// slowFront returns a lifeline whose connection has carried as much as a line that freezes allows, and then stalls for 5 s.
+// Further dials take a minute, as at a CDN that is short of processors.
+func slowFront(t *testing.T) (_ *Client, dials *atomic.Int32) {
+	l, dials := newLineSpeaking(t, true, "", "a.abroad"), new(atomic.Int32)
+	l.fronts[0].IP = netip.Addr{} // It has no other way to turn to.
+	var shutUntil atomic.Pointer[time.Time]
+	shutUntil.Store(new(time.Time))
+	client := NewLifeline(l.fronts[0], func(ctx context.Context, addr string) (net.Conn, error) {
+		if dials.Add(1) > 1 && !host.Sleep(ctx, time.Minute) {
+			return nil, ctx.Err()
+		}
+		conn, err := l.dial(ctx, addr)
+		return delaying{conn, &shutUntil}, err
+	}, new(Experience))
+	t.Cleanup(client.Close)
+	for len(client.conns) == 0 || !client.conns[0].progress.LooksFrozen() {
+		if _, err := client.Post(t.Context(), make([]byte, 1000), 0); err != nil {
+			t.Fatal(err)
+		}
+	}
+	shutUntil.Store(new(time.Now().Add(5 * time.Second)))
+	return client, dials
+}
+
+// This was bug 2533.
+func TestAConnectionThatWasOnlySlowIsNotTakenForFrozen(t *testing.T) {
+	fakeclock.Run(t, func(t *testing.T) {
+		client, dials := slowFront(t)
+		began := time.Now()
+		post := func() {
+			if _, err := client.Post(t.Context(), make([]byte, 1000), 0); err != nil {
+				t.Error(err)
+			}
+		}
+		var posts sync.WaitGroup
+		posts.Go(post)
+		time.Sleep(2 * time.Second)
+		client.NoteStall()
+		if !client.MayFreeze() {
+			t.Error("the stall was not noted")
+		}
+		posts.Go(post) // It dials, and must not wait for that once the first has its answer.
+		posts.Wait()
+		for range 20 {
+			post()
+		}
+		if client.MayFreeze() || time.Since(began) > 10*time.Second {
+			t.Errorf("that took %d dials and %v", dials.Load(), time.Since(began))
+		}
+	})
+}
+
+func TestASilentConnectionIsNotUsedAgainUntilItHasAnswered(t *testing.T) {
+	for pause, wantDials := range map[time.Duration]int32{0: 2, 3 * time.Second: 1} {
+		fakeclock.Run(t, func(t *testing.T) {
+			client, dials := slowFront(t)
+			post := func(wait time.Duration) error {
+				ctx, cancel := context.WithTimeout(t.Context(), wait)
+				defer cancel()
+				_, err := client.Post(ctx, make([]byte, 1000), 0)
+				return err
+			}
+			if post(3*time.Second) == nil {
+				t.Fatal("it was not silent")
+			}
+			time.Sleep(pause)
+			err := post(time.Second / 2)
+			if dials.Load() != wantDials || (err == nil) != (wantDials == 1) {
+				t.Errorf("after %v it had dialled %d times: %v", pause, dials.Load(), err)
+			}
+		})
+	}
 }

@@ -34,12 +34,16 @@ type censoredLine struct {
 
 // newCensoredLine has the fronts a.abroad and b.abroad. That named by refusing answers every request itself.
 func newCensoredLine(t *testing.T, refusing string, open ...string) *censoredLine {
+	return newLineSpeaking(t, false, refusing, open...)
+}
+
+func newLineSpeaking(t *testing.T, http2 bool, refusing string, open ...string) *censoredLine {
 	network, serverIP := memnet.New(50*time.Millisecond), netip.MustParseAddr("192.0.2.9")
 	ln, err := network.Machine(serverIP).Host().Listen("192.0.2.9:443")
 	if err != nil {
 		t.Fatal(err)
 	}
-	server := &httptest.Server{Listener: ln, Config: &http.Server{ErrorLog: log.New(io.Discard, "", 0), Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	server := &httptest.Server{Listener: ln, EnableHTTP2: http2, Config: &http.Server{ErrorLog: log.New(io.Discard, "", 0), Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.TLS.ServerName == refusing {
 			w.WriteHeader(http.StatusMisdirectedRequest)
 		} else {
