@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http/httptrace"
+	"runtime"
 	"time"
 
 	"example.com/hopscotch/client/internal/discover"
@@ -68,6 +69,7 @@ func (c *Client) run() {
 		c.update(c.stepTunnel)
 		select {
 		case <-c.alarm.C:
+			runtime.Gosched() // A timer jumps the queue for a processor, and the step's lateness must show that queue: see journal 2871.
 		case <-c.tunnel.Changed():
 		case <-connects:
 		case <-c.ctx.Done():
