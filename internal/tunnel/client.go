@@ -27,6 +27,8 @@ type Client struct {
 	running sync.WaitGroup
 	moved   host.Notifier // to another session
 
+	openings openings
+
 	mu      sync.Mutex
 	present *session   // at the portal of the latest connection; takes all new streams
 	earlier []*session // at other portals, oldest first; see handover.go

@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"math"
 	"net"
+	"sync"
 	"time"
 
 	"example.com/hopscotch/internal/carrier"
@@ -139,17 +140,21 @@ func Dial(ctx context.Context, dialer carrier.Dialer, route Route, progress func
 
 // DialEvenIfFull is Dial, except that it ignores the portal's [Vacancy].
 func DialEvenIfFull(ctx context.Context, dialer carrier.Dialer, route Route, progress func(Stage)) (*Conn, error) {
+	return new(openings).dial(ctx, dialer, route, progress)
+}
+
+func (s *openings) dial(ctx context.Context, dialer carrier.Dialer, route Route, progress func(Stage)) (*Conn, error) {
 	began := time.Now()
 	if progress == nil {
 		progress = func(Stage) {}
 	}
 	var connecting time.Duration
-	dialer.Answered = func() {
+	dialer.Answered = sync.OnceFunc(func() {
 		if !route.Kind.OverUDP() { // There it is the portal's answer too.
 			connecting = time.Since(began)
 		}
 		progress(ReachedAddress)
-	}
+	})
 	// A carrier gives only whole records, or what is in order, so what arrives beneath it is watched as well.
 	arrivals := new(line.Progress)
 	dialer.Sockets.DialTCP, dialer.Advanced = arrivals.Dialer(dialer.Sockets.DialTCP), arrivals.Add
@@ -166,13 +171,20 @@ func DialEvenIfFull(ctx context.Context, dialer carrier.Dialer, route Route, pro
 		return nil, WithoutAddress(err)
 	}
 	defer closeUnused()
-	c, err := connect(ctx, func(first []byte) (net.Conn, error) {
+	reached := sync.OnceFunc(func() { progress(ReachedRelay) })
+	open := func(first []byte) (net.Conn, error) {
 		conn, err := route.DialRelay(ctx, dialer, first)
 		if err == nil {
-			progress(ReachedRelay)
+			reached()
 		}
 		return conn, err
-	}, route.Operator, arrivals)
+	}
+	var c *Conn
+	if route.Kind == kinds.UDP && route.Thawed == nil {
+		c, err = s.connect(ctx, open, route.Public, route.Operator, arrivals)
+	} else {
+		c, err = connect(ctx, open, route.Operator, arrivals)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -188,30 +200,6 @@ func DialEvenIfFull(ctx context.Context, dialer carrier.Dialer, route Route, pro
 		c.lateAfter += 2 * rest
 	}
 	return c, nil
-}
-
-// connect does the handshake with a portal, over the stream that open returns, whose arrivals the caller counts. The Conn has yet to be timed.
-func connect(ctx context.Context, open func(first []byte) (net.Conn, error), operator record.Key, arrivals *line.Progress) (*Conn, error) {
-	stopWatching := func() bool { return true } // false if ctx has closed the connection
-	outer := &lazyConn{dial: func(first []byte) (net.Conn, error) {
-		conn, err := open(first)
-		if err == nil {
-			stopWatching = context.AfterFunc(ctx, func() { conn.Close() })
-		}
-		return conn, err
-	}}
-	corked := line.Cork(&noRoomReader{Conn: outer})
-	inner, portal, err := handshakeWithPortal(corked, operator)
-	if !stopWatching() {
-		err = ctx.Err()
-	}
-	if err != nil {
-		if outer.Conn != nil {
-			outer.Close()
-		}
-		return nil, WithoutAddress(err)
-	}
-	return &Conn{TLS: inner, raw: corked, portal: portal, heard: arrivals.Last}, nil
 }
 
 func handshakeWithPortal(outer net.Conn, operator record.Key) (*tls.Conn, portalID, error) {
@@ -231,25 +219,6 @@ func handshakeWithPortal(outer net.Conn, operator record.Key) (*tls.Conn, portal
 	})
 	err := conn.Handshake()
 	return conn, portal, err
-}
-
-// A lazyConn is a connection to a relay that is dialed by its first Write, whose
-// bytes travel in the first flight.
-type lazyConn struct {
-	net.Conn // nil until then
-	dial     func(first []byte) (net.Conn, error)
-}
-
-func (c *lazyConn) Write(p []byte) (int, error) {
-	if c.Conn != nil {
-		return c.Conn.Write(p)
-	}
-	conn, err := c.dial(p)
-	if err != nil {
-		return 0, err
-	}
-	c.Conn = conn
-	return len(p), nil
 }
 
 // noRoomReader is a connection whose Read returns [ErrRelayFull] if the first byte is [NoRoom].

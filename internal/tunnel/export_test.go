@@ -25,3 +25,12 @@ func (s *session) Open(_ context.Context, target string) (*Stream, error) {
 func (c *Conn) LateAfter() time.Duration { return c.lateAfter }
 
 func (s *session) Finished() bool { return s.finished() }
+
+const ShareAfter = shareAfter
+
+// Openings counts the hellos that dials may share.
+func (c *Client) Openings() int {
+	c.openings.mu.Lock()
+	defer c.openings.mu.Unlock()
+	return len(c.openings.pending)
+}

@@ -9,7 +9,7 @@ import (
 
 // Dial is [Dial], except that a portal at which the client has a session is never too full for it.
 func (c *Client) Dial(ctx context.Context, dialer carrier.Dialer, route Route, progress func(Stage)) (*Conn, error) {
-	conn, err := DialEvenIfFull(ctx, dialer, route, progress)
+	conn, err := c.openings.dial(ctx, dialer, route, progress)
 	if err != nil {
 		return nil, err
 	}

@@ -7,11 +7,13 @@ package browser
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	"encoding/hex"
 	"math/rand/v2"
 	"net"
 	"slices"
 
+	"filippo.io/edwards25519"
 	utls "github.com/refraction-networking/utls"
 )
 
@@ -81,6 +83,8 @@ func hello(purpose Purpose) (utls.ClientHelloSpec, error) {
 			if purpose == WebSocket {
 				continue // it is only for HTTP/2
 			}
+		case *utls.GREASEEncryptedClientHelloExtension:
+			e.EncapsulatedKey = decoyKey()
 		case *utls.RenegotiationInfoExtension:
 			e.Renegotiation = utls.RenegotiateNever // It is still sent. A second handshake would have no guard.
 		case *utls.SignatureAlgorithmsExtension:
@@ -95,6 +99,14 @@ func hello(purpose Purpose) (utls.ClientHelloSpec, error) {
 	var added utls.TLSExtension = &utls.GenericExtension{Id: trustAnchorsExtension, Data: anchors}
 	spec.Extensions = slices.Insert(extensions, place, added)
 	return spec, nil
+}
+
+// decoyKey returns a fresh X25519 public key, whose secret is thrown away. uTLS would run a whole key exchange to get one, at ten times the cost.
+func decoyKey() []byte {
+	var secret [32]byte
+	cryptorand.Read(secret[:])
+	scalar, _ := new(edwards25519.Scalar).SetBytesWithClamping(secret[:]) // It fails only for another length.
+	return new(edwards25519.Point).ScalarBaseMult(scalar).BytesMontgomery()
 }
 
 // mlDSA is offered, but cannot be verified: a site with such a certificate fails.

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"example.com/hopscotch/internal/host"
 )
 
 const (
@@ -132,21 +134,19 @@ func (w *watched) SetReadBuffer(size int) error {
 func (p *Progress) Watch(ctx context.Context, patience time.Duration) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	began := time.Now()
-	go func() {
-		for {
+	watch := time.AfterFunc(patience, func() { // Most work ends sooner, and then costs no goroutine.
+		for ctx.Err() == nil {
 			untilStalled := patience - p.Silence(began)
 			untilOverdue := maxPatiences*patience - time.Since(began)
 			left := min(untilStalled, untilOverdue)
 			if left <= 0 {
 				cancel(ErrStalled)
-				return
 			}
-			select {
-			case <-time.After(left):
-			case <-ctx.Done():
-				return
-			}
+			host.Sleep(ctx, left)
 		}
-	}()
-	return ctx, func() { cancel(nil) }
+	})
+	return ctx, func() {
+		watch.Stop()
+		cancel(nil)
+	}
 }
