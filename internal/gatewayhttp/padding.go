@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"net/http"
-	"slices"
 )
 
 const (
@@ -47,13 +46,16 @@ func newPadding() Padding {
 // Unpad returns the message in a body, and the padding that its sender asks for.
 // A body that is not padded, or is padded too much, is returned as it is.
 func Unpad(body []byte) ([]byte, Padding) {
-	var p preamble
-	n, err := binary.Decode(body, binary.BigEndian, &p)
-	tooMuch := max(p.Zeros, p.ReplyHead, p.ReplyZeros) > maxPadding || n+int(p.Zeros) > len(body)
-	if err != nil || p.Marker != 0 || tooMuch {
+	if len(body) < preambleSize {
 		return body, Padding{}
 	}
-	return body[n+int(p.Zeros):], Padding{preamble: p}
+	u16 := binary.BigEndian.Uint16
+	p := preamble{body[0], u16(body[1:]), u16(body[3:]), u16(body[5:])}
+	start := preambleSize + int(p.Zeros)
+	if p.Marker != 0 || max(p.Zeros, p.ReplyHead, p.ReplyZeros) > maxPadding || start > len(body) {
+		return body, Padding{}
+	}
+	return body[start:], Padding{preamble: p}
 }
 
 // PadReply adds padding to a reply's headers, and returns its padded body.
@@ -66,8 +68,13 @@ func (p Padding) PadReply(head http.Header, reply []byte) []byte {
 }
 
 func (p preamble) pad(message []byte) []byte {
-	b, _ := binary.Append(nil, binary.BigEndian, p) // fails only for a type of no fixed size
-	return slices.Concat(b, make([]byte, p.Zeros), message)
+	start := preambleSize + int(p.Zeros)
+	b := make([]byte, start, start+len(message))
+	b[0] = p.Marker
+	for i, n := range [...]uint16{p.Zeros, p.ReplyHead, p.ReplyZeros} {
+		binary.BigEndian.PutUint16(b[1+2*i:], n)
+	}
+	return append(b, message...)
 }
 
 // filler returns n bytes that HTTP/2 cannot shorten: its Huffman code gives each
@@ -75,8 +82,12 @@ func (p preamble) pad(message []byte) []byte {
 func filler(n uint16) string {
 	const alphabet = "XZ*&"
 	b := make([]byte, n)
+	var bits uint64
 	for i := range b {
-		b[i] = alphabet[rand.N(len(alphabet))]
+		if i%32 == 0 {
+			bits = rand.Uint64()
+		}
+		b[i], bits = alphabet[bits&3], bits>>2
 	}
 	return string(b)
 }

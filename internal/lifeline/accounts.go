@@ -2,6 +2,7 @@ package lifeline
 
 import (
 	"errors"
+	"iter"
 	"maps"
 	"sync"
 
@@ -41,6 +42,7 @@ type accounts struct {
 	changed bool               // since the last call of unsaved
 	begun   uint64             // counts the steps that have been begun
 	recent  map[account]uint64 // the number of each one's last, until the whole tally has been saved
+	stepped map[account]bool   // those of recent since the last call of fresh or since
 	dayStep uint64             // the same for the day
 }
 
@@ -52,7 +54,7 @@ type tally struct {
 }
 
 func newAccounts(limits Limits, now func() date) *accounts {
-	return &accounts{limits: limits, now: now, carried: new(metrics.Count), tally: tally{used: map[account]uint64{}, drawn: map[account]uint64{}}, recent: map[account]uint64{}}
+	return &accounts{limits: limits, now: now, carried: new(metrics.Count), tally: tally{used: map[account]uint64{}, drawn: map[account]uint64{}}, recent: map[account]uint64{}, stepped: map[account]bool{}}
 }
 
 // turnDay begins a new day's budget if it is time, and forgets the passes that have expired. A date that has
@@ -133,7 +135,7 @@ func (a *accounts) charge(of account, n int64) error {
 func (a *accounts) add(of account, used, today uint64) {
 	if stepEnd(a.used[of], a.limits.Allowance) < a.used[of]+used {
 		a.begun++
-		a.recent[of] = a.begun
+		a.recent[of], a.stepped[of] = a.begun, true
 	}
 	if stepEnd(a.today, a.limits.Daily) < a.today+today {
 		a.begun++
@@ -162,15 +164,38 @@ func (a *accounts) since(saved uint64) (*tally, uint64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	maps.DeleteFunc(a.recent, func(_ account, step uint64) bool { return step <= saved })
-	t := &tally{day: a.day, today: a.today, used: make(map[account]uint64, len(a.recent))}
-	for of := range a.recent {
-		t.used[of] = a.used[of]
-	}
-	return t, a.begun
+	return a.part(maps.Keys(a.recent)), a.begun
 }
 
-// afterCrash adds the recent part of a tally, and takes every step that was begun for spent.
-func (a *accounts) afterCrash(recent tally) {
+// fresh is since, for the steps that neither has returned yet.
+func (a *accounts) fresh() (*tally, uint64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.part(maps.Keys(a.stepped)), a.begun
+}
+
+// part is called with the lock held.
+func (a *accounts) part(some iter.Seq[account]) *tally {
+	t := &tally{day: a.day, today: a.today, used: map[account]uint64{}}
+	for of := range some {
+		t.used[of] = a.used[of]
+	}
+	a.stepped = map[account]bool{}
+	return t
+}
+
+// afterCrash adds the recent parts of a tally, and takes every step that was begun for spent.
+func (a *accounts) afterCrash(parts []tally) {
+	for _, recent := range parts {
+		a.merge(recent)
+	}
+	for of, used := range a.used {
+		a.used[of] = stepEnd(used, a.limits.Allowance)
+	}
+	a.today, a.changed = stepEnd(a.today, a.limits.Daily), true
+}
+
+func (a *accounts) merge(recent tally) {
 	if recent.day > a.day {
 		clear(a.drawn)
 	}
@@ -181,10 +206,6 @@ func (a *accounts) afterCrash(recent tally) {
 		a.begun++
 		a.used[of], a.recent[of] = max(a.used[of], used), a.begun
 	}
-	for of, used := range a.used {
-		a.used[of] = stepEnd(used, a.limits.Allowance)
-	}
-	a.today, a.changed = stepEnd(a.today, a.limits.Daily), true
 }
 
 func (a *accounts) spentToday() int64 {

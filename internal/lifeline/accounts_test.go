@@ -2,6 +2,7 @@ package lifeline
 
 import (
 	"encoding/hex"
+	"errors"
 	"log/slog"
 	"math"
 	"os"
@@ -180,9 +181,9 @@ func TestADiskThatHangsHoldsPeopleUpOnlyForAMoment(t *testing.T) {
 			return openBooks(path, newAccounts(DefaultLimits, func() date { return date{day: 9} }), slog.New(slog.DiscardHandler))
 		}
 		b, began := start(), time.Now()
-		b.writeFile = func(path string, data []byte, mode os.FileMode) error {
+		b.addTo = func(path string, data []byte) error {
 			<-mended
-			return os.WriteFile(path, data, mode)
+			return addToFile(path, data)
 		}
 		const passes = 100
 		for i := range passes {
@@ -198,6 +199,34 @@ func TestADiskThatHangsHoldsPeopleUpOnlyForAMoment(t *testing.T) {
 		}
 		if saved := len(start().accounts.used); saved != passes {
 			t.Errorf("once the disk was back it saved %d passes of %d", saved, passes)
+		}
+	})
+}
+
+// One write is torn and fails, and a crash tears the last.
+func TestAWaveIsWrittenOnceAndSurvivesTornWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path := filepath.Join(t.TempDir(), "accounts")
+		start := func() *books {
+			return openBooks(path, newAccounts(DefaultLimits, func() date { return date{day: 9} }), slog.New(slog.DiscardHandler))
+		}
+		const passes = 40
+		b, writes, written := start(), 0, 0
+		b.addTo = func(path string, data []byte) error {
+			writes, written = writes+1, written+len(data)
+			if writes == passes/2 {
+				return errors.Join(addToFile(path, data[:len(data)/2]), errors.New("the disk is full"))
+			}
+			return addToFile(path, data)
+		}
+		for i := range passes {
+			b.accounts.chargeCall(passNumber(i))
+			b.cover(passNumber(i))
+		}
+		synctest.Wait()
+		addToFile(b.recentPath(), summed(&b.accounts.tally)[:100])
+		if saved := len(start().accounts.used); saved != passes || written > 100*passes {
+			t.Errorf("it saved %d passes of %d, in %d bytes", saved, passes, written)
 		}
 	})
 }

@@ -14,21 +14,22 @@ import (
 	"example.com/hopscotch/internal/proto/wire"
 )
 
-// saveEvery is how often the whole tally is saved. Steps that are begun in between go to a small file of their own.
+// saveEvery is how often the whole tally is saved. Steps that are begun in between are added to a small file of their own.
 const saveEvery = 30 * time.Second
 
 // books keep the accounts on disk, so that no restart or crash renews an allowance or a budget. The files have
 // serials and totals, and no address or time of day. To lose them costs only bytes, so the lifeline goes on without.
 type books struct {
-	path      string
-	accounts  *accounts
-	disk      host.Faults
-	writeFile func(string, []byte, os.FileMode) error
+	path     string
+	accounts *accounts
+	disk     host.Faults
+	addTo    func(path string, data []byte) error
 
 	recent  sharedWrite
 	covered atomic.Uint64 // the number of the last step that is in either file
 	writing sync.Mutex    // held while the small one is written
 	saved   uint64        // the number of the last step in the whole tally's
+	torn    bool          // the last write of the small one failed
 }
 
 // recentPath is that of the small file. It is there until the books are closed, so it also shows a crash.
@@ -36,30 +37,49 @@ func (b *books) recentPath() string { return b.path + "-recent" }
 
 // openBooks loads the accounts, which must not be in use yet.
 func openBooks(path string, a *accounts, log *slog.Logger) *books {
-	if t, err := readTally(path); err == nil {
-		a.tally = t
+	if t, err := readTallies(path); err == nil {
+		a.tally = t[0]
 	} else if !errors.Is(err, os.ErrNotExist) {
 		log.Warn("cannot read the accounts, so allowances and today's budget begin again", "err", err)
 	}
-	b := &books{path: path, accounts: a, writeFile: host.WriteFile}
-	if recent, err := readTally(b.recentPath()); !errors.Is(err, os.ErrNotExist) {
+	b := &books{path: path, accounts: a, addTo: addToFile}
+	if recent, err := readTallies(b.recentPath()); !errors.Is(err, os.ErrNotExist) {
 		a.afterCrash(recent)
 	}
 	b.writeRecent()
 	return b
 }
 
-func readTally(path string) (t tally, _ error) {
-	saved, err := os.ReadFile(path)
+// summed returns a tally as a file has it.
+func summed(t *tally) []byte {
+	data := wire.Marshal(t)
+	sum := record.Sum("accounts", data)
+	return append(data, sum[:]...)
+}
+
+// readTallies returns those in a file, up to any that a crash has torn. Without an error there is at least one.
+func readTallies(path string) (list []tally, _ error) {
+	rest, err := os.ReadFile(path)
 	if err != nil {
-		return t, err
+		return nil, err
 	}
-	end := len(saved) - len(record.Hash{})
-	if end < 0 || record.Sum("accounts", saved[:end]) != record.Hash(saved[end:]) {
-		return t, errors.New("the file is damaged")
+	const sumSize = len(record.Hash{})
+	for len(rest) > sumSize {
+		var t tally
+		body := rest[:len(rest)-sumSize]
+		if wire.UnmarshalPrefix(body, &t) != nil {
+			break
+		}
+		end := min(len(wire.Marshal(&t)), len(body)) // Revision 3 wrote less.
+		if record.Sum("accounts", body[:end]) != record.Hash(rest[end:]) {
+			break
+		}
+		list, rest = append(list, t), rest[end+sumSize:]
 	}
-	err = wire.Unmarshal(saved[:end], &t)
-	return t, err
+	if len(list) == 0 {
+		return nil, errors.New("the file is damaged")
+	}
+	return list, nil
 }
 
 func (b *books) keep(ctx context.Context) {
@@ -76,13 +96,32 @@ func (b *books) cover(of account) {
 	b.recent.await(func() {
 		b.writing.Lock()
 		defer b.writing.Unlock()
-		b.writeRecent()
+		b.addRecent()
 	})
+}
+
+// addRecent writes only the steps since the last write. To write all of a wave's each time would grow with its square.
+func (b *books) addRecent() {
+	t, step := b.accounts.fresh()
+	if b.torn || b.disk.Try(func() error { return b.addTo(b.recentPath(), summed(t)) }) != nil {
+		b.writeRecent()
+		return
+	}
+	b.covered.Store(step)
+}
+
+func addToFile(path string, data []byte) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(data)
+	return errors.Join(err, f.Sync(), f.Close())
 }
 
 func (b *books) writeRecent() {
 	t, step := b.accounts.since(b.saved)
-	b.write(b.recentPath(), t)
+	b.torn = !b.write(b.recentPath(), t)
 	b.covered.Store(step)
 }
 
@@ -106,8 +145,8 @@ func (b *books) close() {
 }
 
 // write makes a file durable, or else leaves a fault for the health check.
-func (b *books) write(path string, t *tally) {
-	data := wire.Marshal(t)
-	sum := record.Sum("accounts", data)
-	b.disk.Note(path, b.disk.Try(func() error { return b.writeFile(path, append(data, sum[:]...), 0o600) }))
+func (b *books) write(path string, t *tally) (ok bool) {
+	err := b.disk.Try(func() error { return host.WriteFile(path, summed(t), 0o600) })
+	b.disk.Note(path, err)
+	return err == nil
 }
