@@ -31,6 +31,16 @@ func (m *machine) throttle(c *child, faults []plan.Fault) {
 	}
 }
 
+// clientsFaults returns those of every event on clients, as if it hit all of them.
+func (m *machine) clientsFaults() (faults []plan.Fault) {
+	for _, o := range m.Scenario.Timeline() {
+		if o.Event.Role == scenario.Client {
+			faults = append(faults, plan.FaultOf(o, 0, 0, 1))
+		}
+	}
+	return faults
+}
+
 func (m *machine) coreScale() float64 { return cmp.Or(m.cfg.CoreScale, 1) }
 
 // threadsOf returns how many processors a server's process may use at once.
