@@ -42,7 +42,7 @@ At half the peak, straight afterwards, all were served. The second row misses 80
 
 With about a quarter of a core, 500 people in 2 s are the share of 120,000 on 60 cores. Their p99 was 4.8 s, against 10.5. Five times as many all had a page within 40 s, at the same 4.6 ms each: so five times the country needs five times the cores.
 
-Behind real Varnish and HAProxy with 16 connections, the slowest of 48 people had a page after 3.8 s, where it had been 5.3. A first run of that test shared its three cores with other tests, and failed: pages took up to 50 s, and some were lost. That is [bug 2533](bugs/2533-controls-crowd-a-lifeline.md).
+Behind real Varnish and HAProxy with 16 connections, the slowest of 48 people had a page after 3.8 s, where it had been 5.3. A first run of that test shared its three cores with other tests, and failed: pages took up to 50 s, and some were lost. That is [bug 2533](bugs/2533-a-slow-front-seemed-frozen.md).
 
 ## What is left
 

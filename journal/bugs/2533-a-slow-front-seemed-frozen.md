@@ -1,4 +1,4 @@
-# 2533: Behind a CDN that refuses, a busy machine's people lose pages (open)
+# 2533: Behind a CDN that refuses, a busy machine's people lost pages
 
 **How it shows.** `go test ./e2e -run WaveBehindACDN/Varnish` passes by itself, in 3.8 s. With two copies on three cores, one run each:
 
@@ -13,9 +13,9 @@
 
 Behind HAProxy, which queues, the slowest took 5 s under the same load.
 
-**Likely cause,** which was not traced. Held questions fill the gateway's 16 connections, so pings are refused. Each failure turns a client's controls to the lifeline, where they stay, and take the few connections from its pages.
+**The first guess,** which was wrong. Held questions fill the gateway's 16 connections, so pings are refused. Each failure turns a client's controls to the lifeline, where they stay, and take the few connections from its pages.
 
-**To try.** Turn to the lifeline only when no gateway can be reached, and not when one is busy.
+**Its fix** would have been to turn to the lifeline only when no gateway can be reached, and not when one is busy.
 
 **A second look** makes that cause unlikely. It was two copies on three busy cores again, and each run was cut off after about two minutes.
 
@@ -23,3 +23,28 @@ Behind HAProxy, which queues, the slowest took 5 s under the same load.
 - With no control sent through the lifeline, both runs lost pages too: 4 and 6.
 - Those who lost one said that they were on the lifeline, each time. So a few connections seem to stay up and carry no page. That is the thing to trace.
 - The fix above would change little: a ping that fails always says that no gateway was reached, and d667d37d turned to the lifeline by nearly the same rule.
+
+## The cause
+
+A log of each request showed it at once. The pushes of those who lost pages waited 15 s for a *handshake*, while their pulls were answered on the connection that they had.
+
+1. The test's people all solve puzzles, so the one process of nginx gets a hundredth of the cores. An answer takes half a second, and the tunnel is late.
+2. A lifeline's connection has by then carried 13 to 24 KB, which is where a line that freezes would stop it. So the client concluded that its line freezes, for five minutes.
+3. It then sends one request at a time on each connection, and opens another every 9 KB. Handshakes are what a starved front does slowest, and these starved it further.
+
+We did not trace why d667d37d escaped. It made fewer moves in that time, and so fewer puzzles.
+
+## The fix
+
+- **A silence counts only while it lasts.** A frozen connection never brings another byte, so the first byte withdraws the verdict.
+- A request that waits for a dial because of that verdict takes the old connection as soon as it is free.
+- Likewise a gateway's connection that was silent is used again once it has answered, unless there is another way to try. Its 2 s grow with the client's own lateness.
+
+Two copies on three cores, one run each: before, 20 pages were lost and the slowest took 63 s. After, none was lost and the slowest took 6.7 s.
+
+| tried | result |
+|---|---|
+| Let every waiting request take a connection that comes free | `TestAFirstLookupIsInTimeOnAVeryBadLine` took 32 s, in 94 runs of 100, over HTTP/1.1. So only those do that wait because of the verdict |
+| Keep a silent connection although there is another way | Withdrawn on reading: a front that passes nothing on still acknowledges HTTP/2's pings, and would have kept the client for good |
+
+**Tests.** `TestAConnectionThatWasOnlySlowIsNotTakenForFrozen`. `TestASilentConnectionIsNotUsedAgainUntilItHasAnswered` replaces `TestASilentConnectionIsNotUsedAgain`, whose server was not silent: it held one request, and answered pings.

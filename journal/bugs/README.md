@@ -651,6 +651,6 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [2530](2530-a-call-lost-its-exit.md) A call on a slow line lost its exit address.
 - [2532](2532-a-strand-closed-under-its-writer.md) A strand was closed under its writer.
 - [2780](2780-trying-to-break-the-servers.md) Trying to break the nodes' log, the portal's budget and the HTTP/2 server: bugs 2780 to 2782.
-- [2533](2533-controls-crowd-a-lifeline.md) Behind a CDN that refuses, people on a busy machine lose pages (open).
+- [2533](2533-a-slow-front-seemed-frozen.md) Behind a busy CDN people lost pages, because a slow connection was taken for a frozen one.
 - [2800](2800-trying-to-break-the-rule-for-paying.md) Trying to break the rule for paying: bugs 2800 to 2802.
 - [2840](2840-four-wasted-vouchers.md) Four wasted vouchers: 2802 and 1912 are fixed, 1892 is a limit, and so is part of 1434.
