@@ -16,7 +16,7 @@ var (
 		"internal/schedule", "internal/ask/member", "internal/limit/share", "internal/proto/message/ticket", "internal/council/nettime", "internal/council/batch", "internal/council/moves", "internal/proto/fact", "internal/proto/timing",
 		"internal/council/sharedkey", "internal/council/state", "internal/proto/keyspace", "internal/proto/lookup", "internal/proto/message",
 		"internal/portal/liveness", "internal/portal/load", "internal/proto/bls", "internal/proto/bls/consttime", "internal/proto/ladder", "internal/proto/timebound", "internal/proto/puzzle", "internal/proto/pass", "internal/proto/bulletin", "internal/proto/record",
-		"internal/seating", "internal/seating/table", "internal/proto/reach", "internal/proto/wire", "internal/proto/keyspace/placement", "internal/proto/message/control", "internal/proto/message/recipient", "internal/proto/bls/blssign", "internal/server/puzzlecheck",
+		"internal/seating", "internal/seating/table", "internal/proto/reach", "internal/proto/wire", "internal/proto/keyspace/placement", "internal/proto/message/control", "internal/proto/message/recipient", "internal/proto/bls/blssign", "internal/server/puzzlecheck", "internal/proto/release",
 	}
 	// An app that embeds the client gets these, and nothing else from outside.
 	clientMayLink = []string{
@@ -31,7 +31,7 @@ var (
 		"internal/server/listener", "internal/limit/admission", "internal/server/directory", "internal/server/forward",
 		"internal/proto/keyspace/placement", "internal/proto/message/control", "internal/proto/message/recipient", "internal/node/replica", "internal/server/rpc", "internal/seating",
 		"internal/tunnel/tunnelserver", "internal/uplink/uplinkserver", "internal/lifeline", "internal/server/frontdoor", "internal/server/fronts", "internal/gatewaydns/nameserver",
-		"internal/server/puzzlecheck", "internal/proto/bls/blssign",
+		"internal/server/puzzlecheck", "internal/proto/bls/blssign", "internal/server/releases",
 		"github.com/cometbft", "github.com/libp2p/go-libp2p",
 	}
 	serversOnly = append([]string{"internal/host/metrics", "internal/relay", "internal/uplink"}, operatorsOnly...)

@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"testing"
 
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/testbed/tier"
 )
 
@@ -20,17 +21,21 @@ func shell(t *testing.T, script string, args ...string) {
 
 func TestAReleaseIsReproducibleAndItsPackageInstalls(t *testing.T) {
 	tier.Slow(t)
-	for _, program := range []string{"git", "dpkg-deb", "systemd-analyze", "unshare", "ssh-keygen"} {
+	for _, program := range []string{"git", "dpkg-deb", "systemd-analyze", "unshare", "ssh-keygen", "zip", "unzip"} {
 		need(t, program)
 	}
 	t.Parallel()
 	// The second is built later, under another umask and time zone.
 	first, second, keys, target := t.TempDir(), t.TempDir(), t.TempDir(), "linux/"+runtime.GOARCH
 	shell(t, `ssh-keygen -q -t ed25519 -N '' -f "$4/key"
-		RELEASE_KEY=$4/key ../deploy/release "$1" "$3"; umask 077; RELEASE_KEY=none TZ=Asia/Tehran ../deploy/release "$2" "$3"
+		RELEASE_KEY=$4/key ../deploy/release "$1" "$3"; umask 077; RELEASE_KEY=none RELEASE_TRUSTS=$1/hopscotch-keys.pub TZ=Asia/Tehran ../deploy/release "$2" "$3"
 		cmp "$1/SHA256SUMS" "$2/SHA256SUMS"
 		cd "$2"; sha256sum --check SHA256SUMS
-		tar -xf *.tar.gz; */hopscotch version | grep '^hopscotch v[0-9]'`, first, second, target, keys)
+		tar -xf *.tar.gz; */hopscotch version | grep '^hopscotch v[0-9]'
+		*/hopscotch update --dir "$4/client" "$1"/*.update | grep 'no newer version'
+		*/hopscotchd handout "$1"/*.update "$5" "$4/handout"; unzip -q -d "$4/handout" "$4"/handout/*.zip
+		cmp -n "$(wc -c <*/hopscotch)" */hopscotch "$4/handout/hopscotch"; "$4/handout/hopscotch" version`, first, second, target, keys,
+		record.Link{Gateways: []record.Gateway{{URL: "https://gateway.example/"}}}.String())
 
 	// A release has the guides, but neither the source nor the journal.
 	shell(t, `cd "$1"; dpkg-deb --extract *.deb package`, second)

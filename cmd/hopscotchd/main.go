@@ -18,6 +18,7 @@ func main() {
 		Commands: slices.Concat([]cli.Command{launcher.Demo, launcher.Standalone}, setup.Commands, []cli.Command{
 			councilCommand, gatewayCommand, portalCommand, lifelineCommand, nodeCommand,
 			keygenCommand, foundCommand, showCommand, linkCommand, fetchCommand, frontsCommand, amendCommand, approveCommand, restoreCommand, confirmTimeCommand, drainCommand,
+			publishCommand, handoutCommand,
 		}, user.Commands),
 	}.Main()
 }

@@ -86,6 +86,7 @@ HTTPS with a key of its own, or plain HTTP for a web server on the same machine.
 		// Lets nginx or the like hold the certificate. Off, since the port then has no TLS; use it only on loopback, behind such
 		// a server. Gain not measured; journal 360 only mentions it.
 		fs.BoolVar(&cfg.Plain, "plain", false, "serve HTTP without TLS")
+		releaseFlags(fs, &cfg.Releases, true)
 		readKey := func(path string) (record.Seed, error) {
 			if cfg.Plain {
 				return cli.EnsureKey(path)
@@ -119,6 +120,7 @@ Sizes count requests and answers together.`,
 		fs.Size(&cfg.Allowance, "allowance", "carry at most `SIZE` for one pass, of which a user gets one a week")
 		fs.Size(&cfg.Rate, "client-rate", "carry at most `SIZE` a second for one user")
 		fs.IntVar(&cfg.MaxClients, "max-clients", cfg.MaxClients, "carry at most `N` users at once")
+		releaseFlags(fs, &cfg.Releases, true)
 		return serverAction(fs, cli.ReadKey, func(ctx context.Context, s server) error {
 			if min(cfg.Daily, cfg.RequestCost, cfg.Allowance, cfg.Rate, int64(cfg.MaxClients)) <= 0 {
 				return cli.Usagef("a lifeline needs all of its limits: give --max-daily, --request-cost, --allowance, --client-rate and --max-clients values above zero")
@@ -174,6 +176,7 @@ deny-port from --config again, and open connections go on.`,
 		listFlag(fs, &cfg.Exit.AllowPorts, "allow-port", "let clients reach this one private or own `IP:PORT`", netip.ParseAddrPort)
 		listFlag(fs, &cfg.Exit.Controls, "control-site", "while clients' connections mostly fail, test the egress on this `HOST:PORT` (default four large sites); \"none\" tests neither sites nor names", exit.ParseControl)
 		denied := addDenyFlags(fs)
+		releaseFlags(fs, &cfg.Releases, false)
 		// Keeps abuse complaints from naming the egress. Off, since clients then reach only Tor, and have no UDP; set it if you
 		// cannot run an exit. Gain not measured; journal 431 has only its effect on UDP.
 		fs.Address(&cfg.Exit.Bridge, "tor-bridge", "send all traffic to the Tor bridge at `ADDR`, and nowhere else")

@@ -29,6 +29,7 @@ import (
 	"example.com/hopscotch/internal/server/forward"
 	"example.com/hopscotch/internal/server/frontdoor"
 	"example.com/hopscotch/internal/server/fronts"
+	"example.com/hopscotch/internal/server/releases"
 	"example.com/hopscotch/internal/server/rpc"
 )
 
@@ -48,7 +49,8 @@ type Config struct {
 	Plain bool
 
 	ReplaceEvery time.Duration // see [fronts.ReserveConfig.Pace]
-	MaxRequests  int           // batches in progress at once; 32,768 if zero
+	Releases     releases.Config
+	MaxRequests  int // batches in progress at once; 32,768 if zero
 
 	// Wrap, if not nil, wraps the handler of requests. Tests use it to make a hostile gateway.
 	Wrap func(Answerer) Answerer
@@ -130,12 +132,14 @@ func Run(ctx context.Context, cfg Config) error {
 	tasks.Go(func() { reserve.Run(running) })
 	tasks.Go(func() { fronts.Follow(running, cfg.Network, cfg.Host.Dial, cfg.Seed.Signer().Key()) })
 	tasks.Go(func() { g.watchNodes(running, cfg) })
+	store := releases.Open(cfg.Releases, cfg.Dir, cfg.Log, cfg.Metrics)
+	tasks.Go(func() { store.Follow(running, cfg.Network, cfg.Host.Dial) })
 	cfg.Log.Info("gateway started", "listen", metrics.Public(ln.Addr().String()))
-	return frontdoor.Serve(running, ln, frontdoor.Config{
+	return frontdoor.Serve(running, ln, store.AtDoor(frontdoor.Config{
 		Role: "gateway", Seed: cfg.Seed, Plain: cfg.Plain, Host: cfg.Host, Metrics: cfg.Metrics,
 		Parse: g.parse, OnShed: g.noteShed, OnJunk: g.junk.Inc, OnQuery: wayCounter(cfg, reserve),
 		Fronts: func() []record.Gateway { return clientsFronts(cfg.Network, cfg.Seed.Signer().Key()) },
-	})
+	}))
 }
 
 func newGateway(cfg Config, client, own *rpc.Client) *gateway {

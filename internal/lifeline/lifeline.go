@@ -25,6 +25,7 @@ import (
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/server/directory"
 	"example.com/hopscotch/internal/server/frontdoor"
+	"example.com/hopscotch/internal/server/releases"
 	"example.com/hopscotch/internal/server/rpc"
 	"example.com/hopscotch/internal/uplink/uplinkserver"
 )
@@ -56,6 +57,7 @@ type Config struct {
 	PortalListen string
 	Plain        bool // as for a gateway
 	Limits
+	Releases releases.Config
 
 	// Wrap, if not nil, wraps the job of each request. Tests use it to make a hostile lifeline.
 	Wrap func(request []byte, honest frontdoor.Job) frontdoor.Job
@@ -116,6 +118,8 @@ func Run(ctx context.Context, cfg Config) error {
 			return l.clock.IsSet()
 		})
 	})
+	store := releases.Open(l.Releases, l.Dir, l.Log, l.Metrics)
+	tasks.Go(func() { store.Follow(ctx, l.Network, l.Host.Dial) })
 	l.Log.Info("lifeline started", "listen", metrics.Public(forClients.Addr().String()))
 	parse := func(request []byte) (frontdoor.Job, error) {
 		job, err := streams.Parse(request)
@@ -127,10 +131,10 @@ func Run(ctx context.Context, cfg Config) error {
 	turnedAway := func(why string) func() {
 		return l.Metrics.Counter("lifeline_turned_away_total", "Requests that were not looked at.", "why", why).Inc
 	}
-	return frontdoor.Serve(ctx, forClients, frontdoor.Config{
+	return frontdoor.Serve(ctx, forClients, store.AtDoor(frontdoor.Config{
 		Role: "lifeline", Seed: l.Seed, Plain: l.Plain, Host: l.Host, Metrics: l.Metrics, Fronts: l.fronts,
 		Parse: parse, Opens: lifelinehttp.Opens, OnShed: turnedAway("shed"), OnJunk: turnedAway("junk"),
-	})
+	}))
 }
 
 func newLifeline(cfg Config) *lifeline {

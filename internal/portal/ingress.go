@@ -176,6 +176,8 @@ func (a *attachment) serveStream(ctx context.Context, purpose uplink.Purpose, st
 	switch {
 	case purpose == uplink.Forward:
 		a.serveClient(stream)
+	case purpose == uplink.Release:
+		a.serveRelease(ctx, stream)
 	case !a.writes.Allow(): // all other requests share one rate limit
 	case purpose == uplink.Register:
 		stream.SetDeadline(time.Now().Add(uplink.Timeout))

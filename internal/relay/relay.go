@@ -64,6 +64,8 @@ type Config struct {
 	Revoked func() []record.Hash
 	Revoke  func(context.Context, record.Seed) error
 	Page    bool // serve the status page
+	// Releases, if not nil, is given the relay's way to updates.
+	Releases *Releases
 
 	Host    *host.Host
 	Log     *slog.Logger
@@ -243,6 +245,7 @@ func (r *relay) openInstance(ctx context.Context, first bool) (*instance, net.Li
 		return nil, nil, err
 	}
 	in := newInstance(r, secret, addr, fromPortal)
+	r.Releases.follow(in)
 	if first && r.hasOtherPort() && r.mapsPort() && r.isTaken(ctx, addr) {
 		return nil, nil, errPortTaken
 	}

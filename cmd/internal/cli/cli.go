@@ -53,7 +53,7 @@ func Usagef(format string, args ...any) error { return usageError{fmt.Errorf(for
 func (p Program) Main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
-	os.Exit(p.run(ctx, arguments()))
+	os.Exit(p.runOrRestart(ctx, arguments()))
 }
 
 func (p Program) run(ctx context.Context, args []string) (status int) {

@@ -30,7 +30,7 @@ import (
 )
 
 // Commands are listed in the order that help shows.
-var Commands = []cli.Command{pageCommand, connectCommand, inviteCommand, householdCommand, relayCommand, shareCommand, statusCommand, doctorCommand, lookupCommand, tunOffCommand, tunHoldCommand}
+var Commands = []cli.Command{pageCommand, connectCommand, inviteCommand, householdCommand, relayCommand, shareCommand, statusCommand, doctorCommand, updateCommand, lookupCommand, tunOffCommand, tunHoldCommand}
 
 var connectCommand = cli.Command{
 	Name:    "connect",
@@ -128,6 +128,7 @@ func clientStore(dir string) client.Store { return client.Dir(filepath.Join(dir,
 
 func (c *connection) run(ctx context.Context, p cli.Process) (err error) {
 	tunnel.LimitMemory()
+	c.link = cmp.Or(c.link, handedLink(p.Dir))
 	if c.tor != nil && !p.Host.Bind.Is6() {
 		p.Host.Bind6 = c.tor.Bind6
 	}
@@ -163,6 +164,9 @@ func (c *connection) run(ctx context.Context, p cli.Process) (err error) {
 	})
 	c.announce(p, ln.Addr().(*net.TCPAddr))
 	var parts []panel.Part // of the page, in order
+	updates, stopWatching := c.watchReleases(ctx, p, user)
+	defer stopWatching()
+	parts = append(parts, updates...)
 	phones, stopPhones := carryHousehold(ctx, p, user)
 	defer stopPhones()
 	parts = append(parts, phones)
@@ -188,6 +192,7 @@ func (c *connection) run(ctx context.Context, p cli.Process) (err error) {
 		serveInvitations(ctx, p, user)
 		return nil
 	})
+	tasks.Go(func() error { return c.noteHandedLink(ctx, p.Dir, user) })
 	go user.Connect(ctx) // It returns once the client is connected or closed.
 	reporter.Run(ctx, p.Host.Now)
 	return tasks.Wait()

@@ -37,7 +37,7 @@ func serveRequests[Request, Reply any](ctx context.Context, p cli.Process, comma
 	os.Remove(socket)
 	ln, err := net.Listen("unix", socket)
 	if err != nil {
-		p.Log.Info(`"hopscotch `+command+`" will work only while this client is stopped`, "err", err)
+		p.Log.Info(`"hopscotch `+command+`" cannot ask this process`, "err", err)
 		return
 	}
 	host.Serve(ctx, ln, func(ctx context.Context, conn net.Conn) {

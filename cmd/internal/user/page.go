@@ -15,7 +15,7 @@ var pageCommand = cli.Command{
 	Name:    "page",
 	Summary: "open a page in your browser, to connect, disconnect and invite a friend",
 	Help: `This is what "hopscotch" does with no command. It stays disconnected until you press
-Connect, and then runs as "hopscotch connect" does. If a client
+Connect, unless it was handed out with a link, and then runs as "hopscotch connect" does. If a client
 is already running in --dir, its page is opened instead.
 
 The page's address is a secret: whoever on this machine has it can press the buttons.`,
@@ -48,6 +48,7 @@ func (c *connection) runPanel(ctx context.Context, p cli.Process) error {
 	if statuspage.URL(p.Dir) == "" {
 		return errors.New(`there is no page to open; "hopscotch connect LINK" needs none`)
 	}
+	connectAtOnce(p.Dir, controls.Press)
 	showPage(ctx, p.Dir)
 	<-ctx.Done()
 	return nil

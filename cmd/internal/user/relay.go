@@ -74,6 +74,8 @@ is. Before you start, read docs/volunteering.md for what you carry and risk.`,
 		// No voucher can then draw the relay, so the censor cannot buy its address. Off, since it then helps no stranger; use it
 		// to serve only friends. Gain not measured; journal 426.
 		private := fs.Bool("private", false, "from now on serve only those who have the link that \"hopscotch share\" prints, if the operator allows it")
+		var updates relayUpdates
+		updates.declare(fs)
 		return fs.Process("relay", func(ctx context.Context, p cli.Process) (err error) {
 			if cfg.Link, err = uplink.ParseLink(cmp.Or(fs.Arg(0), *link)); err != nil {
 				return cli.Usagef("%w", err)
@@ -108,7 +110,7 @@ is. Before you start, read docs/volunteering.md for what you carry and risk.`,
 			runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 2)) // More cores add overhead, and no throughput.
 			host.LimitGarbage(4<<20, 25)                      // A volunteer's machine has less memory than processor time to spare.
 			cfg.OnCarrier = limitMemory
-			return relay.Run(ctx, cfg)
+			return updates.run(ctx, p, cfg)
 		})
 	},
 }

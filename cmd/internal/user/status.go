@@ -43,6 +43,7 @@ and the demo's client, in that order. It exits with 1 if none is running.`,
 				json.NewEncoder(os.Stdout).Encode(status)
 			} else if running {
 				fmt.Println(status)
+				printNewer(*dir)
 				if url := statuspage.URL(*dir); url != "" {
 					fmt.Println("Status page:", url)
 				}

@@ -22,8 +22,9 @@ type Build struct {
 	// Breaks names the promise that the checker must find violated in Scenario.
 	Breaks, Scenario string
 	// Tags marks its programs, so that they can be told from others.
-	Tags  string
-	Edits []patch.Edit `toml:"edit"`
+	LinkFlags string `toml:"-"` // a caller's own
+	Tags      string
+	Edits     []patch.Edit `toml:"edit"`
 }
 
 // HostileMember names the Build that the censor's council members run.
@@ -76,7 +77,7 @@ func (b *Build) Compile(ctx context.Context, dir string, commands ...string) err
 	if err != nil {
 		return err
 	}
-	cmd := exec.CommandContext(ctx, "go", "build", "-ldflags=-s -w", "-tags", b.Tags, "-overlay", overlay, "-o", dir)
+	cmd := exec.CommandContext(ctx, "go", "build", "-ldflags=-s -w "+b.LinkFlags, "-tags", b.Tags, "-overlay", overlay, "-o", dir)
 	for _, name := range commands {
 		cmd.Args = append(cmd.Args, "./cmd/"+name)
 	}

@@ -1,0 +1,95 @@
+package connect
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/internal/gatewayhttp"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/release"
+	"example.com/hopscotch/internal/schedule"
+	"example.com/hopscotch/internal/tunnel"
+)
+
+// A release is asked of so many gateways and lifelines at most, since each sees the client's address.
+const releaseGateways, releaseLifelines = 8, 2
+
+// ReleaseWays returns a function that lists the ways to a release, the best first.
+// Those that are not Direct are listed only while they are open, so using them never wakes a dormant client.
+func (c *Client) ReleaseWays() func() []release.Way {
+	var mu sync.Mutex
+	fronts := map[record.Gateway]*gatewayhttp.Client{} // of a link, or of lifelines that a roster has listed
+	byFront := func(name string, front record.Gateway, open func(record.Gateway, gatewayhttp.Dialer, *gatewayhttp.Experience) *gatewayhttp.Client, passed time.Time) release.Way {
+		mu.Lock()
+		defer mu.Unlock()
+		if fronts[front] == nil {
+			fronts[front] = open(front, c.cfg.Host.Dial, c.experience)
+			fronts[front].SetPassed(passed)
+			context.AfterFunc(c.ctx, fronts[front].Close)
+		}
+		return fronts[front].ReleaseWay(name, true)
+	}
+	return func() (ways []release.Way) {
+		c.mu.Lock()
+		servers, view, onRelay, held := c.servers, c.view, c.onRelay(), c.wallet.Pass
+		c.mu.Unlock()
+		if servers == nil || !c.isStarted() { // A running client judges its link, and keeps its fronts up to date.
+			for i, front := range linkedFronts(c.cfg.Link) {
+				ways = append(ways, byFront(fmt.Sprint("the link's front ", i+1), front, gatewayhttp.NewCensored, c.cfg.Link.Passed()))
+			}
+		}
+		if servers == nil {
+			return ways
+		}
+		portal := release.Way{Name: "the relay", Direct: view.Dormant, Piece: release.MaxPiece, Get: c.askPortal}
+		if onRelay && view.Sound || view.Dormant {
+			ways = append(ways, portal)
+		}
+		if onRelay && view.Sound {
+			ways = append(ways, servers.ReleaseWays(schedule.Guards, true)...)
+		}
+		direct, network := servers.ReleaseWays(releaseGateways, false), servers.Network()
+		guards := min(schedule.Guards, len(direct))
+		ways = append(ways, direct[:guards]...)
+		lifelines, first := network.Roster().Lifelines, 0
+		if held != nil {
+			first = int(held.Serial[0])
+		}
+		for i := range min(releaseLifelines, len(lifelines)) {
+			i = (first + i) % len(lifelines)
+			ways = append(ways, byFront(fmt.Sprint("lifeline ", i+1), lifelines[i].Front, gatewayhttp.NewLifeline, network.Params().Start(network.Roster().Since)))
+		}
+		if view.Lifeline { // Strangers cannot use this one up, since it takes a pass.
+			portal.Name, portal.Direct = "the lifeline's tunnel", true
+			ways = append(ways, portal)
+		}
+		return slices.Concat(ways, direct[guards:])
+	}
+}
+
+func (c *Client) isStarted() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.started
+}
+
+func linkedFronts(link *record.Link) []record.Gateway {
+	if link == nil {
+		return nil
+	}
+	return link.Gateways
+}
+
+func (c *Client) askPortal(ctx context.Context, a release.Ask) ([]byte, error) {
+	stream, err := c.Dial(ctx, tunnel.BulletinTarget+string(a.Encode()))
+	if err != nil {
+		return nil, err
+	}
+	defer stream.Close()
+	defer context.AfterFunc(ctx, stream.Abort)()
+	return io.ReadAll(io.LimitReader(stream, int64(a.Length)+1))
+}

@@ -1,0 +1,26 @@
+package client
+
+import (
+	"example.com/hopscotch/client/internal/wallet"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/release"
+)
+
+// ReleaseWays is for the program hopscotch, which updates itself. It returns a function that lists the ways
+// to the network's copies of a release. They need no relay, and work however old the Client is.
+func (c *Client) ReleaseWays() func() []release.Way { return c.inner.ReleaseWays() }
+
+// Suits reports whether a hopscotch:// link would leave a person's own choices as they are. It would if the
+// Store has no network, or has that one and uses no private relay. Give a link that came with an app only then.
+func Suits(link string, s Store) bool {
+	parsed, err := record.ParseLink(link)
+	if err != nil {
+		return false
+	}
+	saved, err := s.Load()
+	if err != nil {
+		return false
+	}
+	w, err := wallet.Decode(saved)
+	return err == nil && !w.Private && (len(w.Rosters) == 0 || w.Rosters[0].Hash() == parsed.Network)
+}

@@ -1,0 +1,185 @@
+package user
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"example.com/hopscotch/client"
+	"example.com/hopscotch/cmd/internal/cli"
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/panel"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/relay"
+	"example.com/hopscotch/internal/update"
+)
+
+// self is found as the program starts, since an update moves its file.
+var self = update.Running(cli.Version())
+
+var updateCommand = cli.Command{
+	Name:    "update",
+	Arg:     "[LINK|FILE]",
+	Summary: "fetch a newer version through the network, and install it",
+	Help: `Replaces this program by the newest release, if that is signed by the key that it was built
+with. It needs no download site. A running client or relay fetches the release, through its
+relay or portal if it has one. Otherwise it comes from a gateway or a lifeline, which
+see your address, however old this version is. Give a LINK if you have never connected, or if
+the gateways that you know are blocked. Give a release's .update FILE to use no network at all.
+
+If it fails or is stopped, this version still works, and the next run goes on from there.
+A client or relay that is running uses the new version from its next start.`,
+	Setup: func(fs *cli.Flags) cli.Action {
+		dir, h := fs.Dir("client"), fs.ClientHost()
+		onlyCheck := fs.Bool("check", false, "only say whether there is a newer version")
+		return func(ctx context.Context) error {
+			err := self.TakesReleases()
+			if err == nil && !*onlyCheck {
+				err = self.Replaceable()
+			}
+			if err != nil {
+				return err
+			}
+			if *dir == cli.DefaultDir("client") {
+				*dir = findRunning()
+			}
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			f, tooOld, err := openFetcher(ctx, *dir, h, fs.Arg(0))
+			if err != nil {
+				return err
+			}
+			var known *update.Release
+			if !isFile(fs.Arg(0)) { // That is the person's own choice, and a way past a server that names a release and withholds it.
+				known = self.Known(*dir)
+			}
+			r, err := self.Find(ctx, f, known, tooOld)
+			switch {
+			case r == nil && err != nil:
+				return err
+			case r == nil && tooOld:
+				return errors.New("this version is too old for the network, but no server offers a newer one: tell the network's operators, or get a release's .update file from someone")
+			case r == nil:
+				fmt.Printf("You have %s, and no newer version is offered.\n", self.Version)
+				return nil
+			}
+			fmt.Printf("You have %s, and %s is available.\n", self.Version, r.Version())
+			if *onlyCheck {
+				return nil
+			}
+			sometimes := &rate.Sometimes{Interval: 2 * time.Second}
+			err = self.Install(ctx, f, r, func(done, of int) {
+				sometimes.Do(func() { fmt.Fprintf(os.Stderr, "Downloading: %d%%\n", 100*done/of) })
+			})
+			if err != nil {
+				return fmt.Errorf("this version was kept: %w", err)
+			}
+			fmt.Printf("Installed %s. It is used from the next time that you start Hopscotch.\n", r.Version())
+			return nil
+		}
+	},
+}
+
+func isFile(arg string) bool { return arg != "" && !record.HasLink(arg) }
+
+// openFetcher returns one that works until ctx ends, and whether the council has said that the program is too old.
+func openFetcher(ctx context.Context, dir string, h *host.Host, arg string) (_ *update.Fetcher, tooOld bool, err error) {
+	if isFile(arg) {
+		f, err := update.FromFile(ctx, self.Keys, arg)
+		return f, false, err
+	}
+	if _, err := relay.ReadStatus(dir); err == nil && arg == "" { // A gateway must not learn a relay's address.
+		f, err := borrowWays(ctx, dir)
+		if err != nil {
+			return nil, false, errors.New("a relay's updates come from its portal, but no running relay can be asked: start it, or give a release's .update file")
+		}
+		return f, false, nil
+	}
+	cfg := clientConfig(client.ReadOnly(clientStore(dir)), h)
+	cfg.Link = cmp.Or(arg, handedLink(dir))
+	user, err := client.New(cfg)
+	if err != nil {
+		return nil, false, err
+	}
+	context.AfterFunc(ctx, func() { user.Close() })
+	f, err := borrowWays(ctx, dir)
+	if err != nil || arg != "" {
+		f, err = &update.Fetcher{Keys: self.Keys, Ways: user.ReleaseWays()}, useOwnLine(h)
+	}
+	return f, user.Status().TooOld, err
+}
+
+// watch looks for releases, and lends its ways to "hopscotch update", until stop is called.
+func watch(ctx context.Context, p cli.Process, w *update.Watcher) (stop func()) {
+	w.Program, w.Dir, w.Log = self, p.Dir, p.Log
+	ctx, cancel := context.WithCancel(ctx)
+	var tasks sync.WaitGroup
+	tasks.Go(func() { w.Run(ctx) })
+	tasks.Go(func() { lendWays(ctx, p, w.Ways) })
+	return func() {
+		cancel()
+		tasks.Wait()
+	}
+}
+
+// watchReleases returns the page's part about updates, if the program takes them.
+func (c *connection) watchReleases(ctx context.Context, p cli.Process, user *client.Client) (parts []panel.Part, stop func()) {
+	if self.TakesReleases() != nil {
+		return nil, func() {}
+	}
+	w := &update.Watcher{Ways: user.ReleaseWays(), TooOld: func() bool { return user.Status().TooOld }}
+	if !c.tun && c.tor == nil { // A stop would put the machine online without the tunnel, or end Tor's transport.
+		w.Restart = func() { cli.Restart(self.Path, nil) }
+	}
+	return []panel.Part{w}, watch(ctx, p, w)
+}
+
+// relayUpdates are a relay's flags about updates.
+type relayUpdates struct {
+	unattended bool
+	spread     time.Duration
+}
+
+func (u *relayUpdates) declare(fs *cli.Flags) {
+	// Keeps a relay that nobody looks after in service across revisions. Off, since whoever holds the release key can then run
+	// code on the machine; set it if you would install each release anyway. Journal 3050.
+	fs.BoolVar(&u.unattended, "auto-update", false, "install each signed release, and restart without leaving the network")
+	fs.DurationVar(&u.spread, "auto-update-within", update.DefaultSpread, "do that at a random moment in the last three quarters of this `TIME` after learning of it")
+}
+
+// run is relay.Run, with updates.
+func (u *relayUpdates) run(ctx context.Context, p cli.Process, cfg relay.Config) error {
+	err := self.TakesReleases()
+	if u.unattended && u.spread <= 0 {
+		return cli.Usagef("--auto-update-within must be above zero, such as 96h")
+	}
+	if err == nil {
+		cfg.Releases = new(relay.Releases)
+		w := &update.Watcher{Ways: cfg.Releases.Ways, TooOld: func() bool { return false }}
+		if u.unattended {
+			// It does not withdraw. It is back before its portal gives it up, so its people are shown no other relay.
+			w.Spread, w.Restart = u.spread, func() { cli.Restart(self.Path, relay.ErrVanish) }
+			err = self.Replaceable()
+		}
+		defer watch(ctx, p, w)()
+	}
+	if err != nil && u.unattended {
+		p.Log.Warn("--auto-update cannot work", "err", err)
+		p.Metrics.Warn("update", func() error { return fmt.Errorf("--auto-update cannot work: %w", err) })
+	}
+	return relay.Run(ctx, cfg)
+}
+
+// printNewer tells of a release that the role in dir has learnt of.
+func printNewer(dir string) {
+	r := self.Known(dir)
+	if r != nil {
+		fmt.Printf("Version %s is available: run \"hopscotch update\".\n", r.Version())
+	}
+}

@@ -1,0 +1,96 @@
+package releases
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/host/metrics"
+	"example.com/hopscotch/internal/limit/quota"
+	"example.com/hopscotch/internal/proto/release"
+	"example.com/hopscotch/internal/server/frontdoor"
+	"example.com/hopscotch/internal/update"
+	"example.com/hopscotch/internal/update/updatetest"
+)
+
+// pull asks for pieces from an address until ctx ends, and counts those that it is given.
+func pull(ctx context.Context, b *budget, address [4]byte, pause time.Duration, got *atomic.Int64) {
+	for host.Sleep(ctx, pause) {
+		if b.take(ctx, quota.ByAddress(netip.AddrFrom4(address)), release.MaxPiece) {
+			got.Add(1)
+		}
+	}
+}
+
+func TestAFloodSpendsNoMoreThanTheBudgetAndLeavesOthersTheirShare(t *testing.T) {
+	const daily, span = 20e9, 30 * time.Minute
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), span)
+		defer cancel()
+		b := newBudget(daily)
+		var flood, honest atomic.Int64
+		var callers sync.WaitGroup
+		for i := range byte(12) {
+			callers.Go(func() { pull(ctx, b, [4]byte{198, 51, i, i}, 100*time.Millisecond, &flood) })
+		}
+		time.Sleep(time.Minute)
+		if flood.Load()*release.MaxPiece > 61*maxRate {
+			t.Errorf("it sent %d pieces in the first minute", flood.Load())
+		}
+		time.Sleep(span/2 - time.Minute) // What was saved up has gone.
+		before := flood.Load()
+		pull(ctx, b, [4]byte{203, 0, 113, 1}, time.Millisecond, &honest)
+		callers.Wait()
+		spent := float64(flood.Load()+honest.Load()) * (release.MaxPiece + requestCost)
+		allowed := daily/8 + daily*7/8*span.Hours()/24
+		if spent > allowed || spent < allowed*0.9 || honest.Load() < (flood.Load()-before)/2 {
+			t.Errorf("it spent %.0f of %.0f. One person got %d pieces, beside the flood's %d", spent, allowed, honest.Load(), flood.Load()-before)
+		}
+	})
+}
+
+func TestADoorServesItsReleaseUnlessItIsBusyOrHasNoBudget(t *testing.T) {
+	key := updatetest.NewKey()
+	files, keys := updatetest.Release("v1.0.0", "hopscotch test/64", []byte("program"), key), update.Keys{key.Fingerprint()}
+	synctest.Test(t, func(t *testing.T) {
+		dir, other := t.TempDir(), errors.New("not for a release")
+		open := func(cfg Config) frontdoor.Config {
+			registry := metrics.New()
+			return Open(cfg, dir, slog.New(slog.DiscardHandler), registry).AtDoor(frontdoor.Config{
+				Metrics: registry, OnShed: func() {}, Parse: func([]byte) (frontdoor.Job, error) { return nil, other },
+			})
+		}
+		answers := func(when string, door frontdoor.Config, want []byte, wantErr error) {
+			t.Helper()
+			job, _ := door.Parse(release.Ask{Length: release.MaxPiece}.Encode())
+			got, err := release.Open(job(t.Context()))
+			if !bytes.Equal(got, want) || err != wantErr {
+				t.Errorf("%s it answers %q, %v", when, got, err)
+			}
+		}
+		door := open(Config{Keys: keys, Daily: 1e9})
+		answers("at first", door, nil, nil)
+		r, _ := keys.Verify(files[release.Head])
+		f := &update.Fetcher{Keys: keys, Ways: func() []release.Way { return []release.Way{files.Way("")} }}
+		_, err := door.Parse([]byte{1})
+		if err != other || f.Stock(t.Context(), r, ShelfIn(dir)) != nil {
+			t.Fatal("it took another's request, or could not be stocked")
+		}
+		time.Sleep(rereadEvery)
+		answers("once it is stocked", door, files[release.Head], nil)
+		door.OnShed()
+		answers("in a wave", door, nil, release.ErrBusy)
+		time.Sleep(standAside)
+		answers("after it", door, files[release.Head], nil)
+		answers("with no budget", open(Config{Keys: keys}), nil, release.ErrBusy)
+		answers("with other keys", open(Config{Keys: update.Keys{"SHA256:x"}, Daily: 1e9}), nil, nil)
+	})
+}

@@ -1,0 +1,148 @@
+// Package releases is a server's copy of the newest release of the users' program. It copies one from the gateways,
+// and hands its files to whoever asks, within a budget.
+//
+// It trusts only the release keys. It learns which system a caller runs, and keeps and logs nothing of them.
+package releases
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/hopscotch/internal/gatewayhttp"
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/host/metrics"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/release"
+	"example.com/hopscotch/internal/update"
+)
+
+// Config sets up a Store. With no Keys, a server neither copies nor serves a release.
+type Config struct {
+	Keys  update.Keys
+	Every time.Duration // about how often to ask the gateways for a newer release
+	Daily int64         // bytes that a gateway or a lifeline may spend on releases in a day, with the cost of each request
+}
+
+// Defaults cost $1.70 a day at most, at the prices in docs/lifeline.md.
+var Defaults = Config{Keys: update.BuiltIn(), Every: 5 * time.Minute, Daily: 20e9}
+
+const (
+	// rereadEvery is how soon a server notices what "hopscotchd publish" has done.
+	rereadEvery = 2 * time.Second
+	// mendEvery is how often it replaces files that its disk has spoilt.
+	mendEvery = 24 * time.Hour
+)
+
+// ShelfIn returns where the role in dir keeps its copy.
+func ShelfIn(dir string) update.Shelf { return update.Shelf(filepath.Join(dir, "data", "release")) }
+
+// A Store is safe for concurrent use.
+type Store struct {
+	cfg     Config
+	shelf   update.Shelf
+	log     *slog.Logger
+	budget  *budget
+	failure atomic.Pointer[error] // to copy a release
+	stocked time.Time             // belongs to Follow
+
+	mu    sync.Mutex
+	read  time.Time
+	head  []byte // as it is on the shelf
+	held  *update.Release
+	files map[release.Name][]byte // that Shared has been asked for. They are all on the shelf
+}
+
+// Open returns the Store of the role in dir.
+func Open(cfg Config, dir string, log *slog.Logger, registry *metrics.Registry) *Store {
+	s := &Store{cfg: cfg, shelf: ShelfIn(dir), log: log, budget: newBudget(cfg.Daily)}
+	s.failure.Store(new(error))
+	registry.Warn("release", func() error { return *s.failure.Load() })
+	return s
+}
+
+// release returns the one that is held, or nil.
+func (s *Store) release() *update.Release {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if time.Since(s.read) < rereadEvery || len(s.cfg.Keys) == 0 {
+		return s.held
+	}
+	s.read = time.Now()
+	head := s.shelf.Read(release.Head)
+	if string(head) != string(s.head) {
+		s.head, s.files = head, map[release.Name][]byte{}
+		s.held, _ = s.cfg.Keys.Verify(head)
+		s.log.Info("offering a release", "version", s.held.Version())
+	}
+	return s.held
+}
+
+// Shared returns what is asked for, or nothing. All callers share its memory, so they must not change it.
+func (s *Store) Shared(a release.Ask) []byte {
+	if s.release() == nil {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	file := s.files[a.Name]
+	if file == nil {
+		file = s.shelf.Read(a.Name)
+	}
+	if file != nil {
+		s.files[a.Name] = file
+	}
+	return a.Of(file)
+}
+
+// Beside returns a portal's bulletins, with the release among them.
+func (s *Store) Beside(bulletin func(name string) []byte) func(name string) []byte {
+	return func(name string) []byte {
+		if !strings.HasPrefix(name, release.Mark) {
+			return bulletin(name)
+		}
+		a, ok := release.Parse([]byte(name))
+		if !ok {
+			return nil
+		}
+		return s.Shared(a)
+	}
+}
+
+// Follow copies each newer release from the gateways, until ctx ends.
+func (s *Store) Follow(ctx context.Context, network *record.Network, dial gatewayhttp.Dialer) {
+	for len(s.cfg.Keys) > 0 && host.Sleep(ctx, s.cfg.Every/2+rand.N(s.cfg.Every)) {
+		err := s.copyNewer(ctx, network.Roster().Gateways, dial)
+		s.failure.Store(&err)
+	}
+}
+
+func (s *Store) copyNewer(ctx context.Context, gateways []record.Gateway, dial gatewayhttp.Dialer) error {
+	var ways []release.Way
+	for _, i := range rand.Perm(len(gateways)) {
+		c := gatewayhttp.NewForServer(gateways[i], dial)
+		defer c.Close()
+		ways = append(ways, c.ReleaseWay(fmt.Sprint("gateway ", i+1), false))
+	}
+	f := &update.Fetcher{Keys: s.cfg.Keys, Ways: func() []release.Way { return ways }}
+	held := s.release()
+	r, _ := f.Newest(ctx, held.Version(), false) // Other checks say whether the gateways can be reached.
+	if !r.After(held.Version()) {
+		if held == nil || time.Since(s.stocked) < mendEvery {
+			return nil
+		}
+		r = held
+	}
+	err := f.Stock(ctx, r, s.shelf)
+	if err != nil {
+		return fmt.Errorf("it has yet to copy release %s from the gateways: %w", r.Version(), err)
+	}
+	s.stocked = time.Now()
+	return nil
+}

@@ -1,0 +1,250 @@
+package update
+
+import (
+	"archive/zip"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/proto/release"
+)
+
+const (
+	// atOnce is how many requests are open. Behind a front that speaks HTTP/1.1, each takes a connection.
+	atOnce = 4
+	// opinions is how many servers are asked for their newest release, so that no one of them can hide it.
+	opinions = 2
+
+	headTimeout = 20 * time.Second
+	// pieceTimeout also bounds how slowly a hostile server can keep a download going.
+	pieceTimeout = 40 * time.Second
+	// A busy server is asked busyTries times, about busyWait apart, before the next is shown the caller's address.
+	busyTries, busyWait = 5, time.Second
+	// A file is given up after every way has failed it so often. The pause between rounds doubles from a second.
+	maxRounds = 6
+)
+
+var (
+	errNoAnswer = errors.New("no server that has releases could be reached")
+	errLacking  = errors.New("the server does not have the file")
+	errForged   = errors.New("a file differs from what was signed")
+	errCutOff   = errors.New("the download was cut off, and will go on from there if you try again")
+)
+
+// A Fetcher gets releases. It is safe for concurrent use.
+type Fetcher struct {
+	Keys Keys
+	// Ways returns those that there are now, the best first.
+	Ways func() []release.Way
+
+	mu     sync.Mutex
+	good   string          // the name of the way that last worked
+	forged map[string]bool // those that have sent a false file
+}
+
+// Newest returns the newest release that some servers offer, or nil if they answer and have none. It asks no more
+// once one is after the version have. Unless it is to insist, it also stops once enough have answered.
+func (f *Fetcher) Newest(ctx context.Context, have string, insist bool) (newest *Release, _ error) {
+	answers, failure := 0, errNoAnswer
+	for ways := range slices.Chunk(f.Ways(), opinions) {
+		found, errs := make([]*Release, len(ways)), make([]error, len(ways))
+		var asking sync.WaitGroup
+		for i, way := range ways {
+			asking.Go(func() { found[i], errs[i] = f.head(ctx, way) })
+		}
+		asking.Wait()
+		for i, err := range errs {
+			if err == nil {
+				answers++
+			} else if err == errUnsigned || err == errMalformed {
+				failure = err
+			}
+			if found[i].After(newest.Version()) {
+				newest = found[i]
+				f.note(ways[i], nil)
+			}
+		}
+		if newest.After(have) || answers >= opinions && !insist || ctx.Err() != nil {
+			break
+		}
+	}
+	if answers == 0 || newest == nil && failure != errNoAnswer {
+		return nil, cmp.Or(ctx.Err(), failure)
+	}
+	return newest, nil
+}
+
+func (f *Fetcher) head(ctx context.Context, way release.Way) (*Release, error) {
+	ctx, cancel := context.WithTimeout(ctx, headTimeout)
+	defer cancel()
+	head, err := read(ctx, way, release.Head, nil, maxHead)
+	if err != nil || len(head) == 0 {
+		return nil, err
+	}
+	return f.Keys.Verify(head)
+}
+
+// read appends the rest of a file to its start. With an error it returns what it has so far.
+func read(ctx context.Context, way release.Way, name release.Name, file []byte, limit int) ([]byte, error) {
+	for tries := 1; len(file) < limit; {
+		ask := release.Ask{Name: name, Offset: uint32(len(file)), Length: min(way.Piece, uint32(limit-len(file)))}
+		asking, cancel := context.WithTimeout(ctx, pieceTimeout)
+		piece, err := way.Get(asking, ask)
+		cancel()
+		switch {
+		case errors.Is(err, release.ErrBusy) && tries < busyTries && host.Sleep(ctx, busyWait/2+rand.N(busyWait)):
+			tries++
+		case err != nil:
+			return file, err
+		case len(piece) > int(ask.Length):
+			return nil, errForged
+		case len(piece) < int(ask.Length) || len(piece) == 0:
+			return append(file, piece...), nil
+		default:
+			file, tries = append(file, piece...), 1
+		}
+	}
+	return file, nil
+}
+
+// file returns the one whose content has that name. It joins no two ways' bytes, so it knows whom to blame.
+func (f *Fetcher) file(ctx context.Context, name release.Name) ([]byte, error) {
+	begun, failure := map[string][]byte{}, errNoAnswer
+	for round := 0; round < maxRounds; {
+		ways, further := f.usable(), false
+		for _, way := range ways {
+			file, err := read(ctx, way, name, begun[way.Name], release.MaxFile)
+			further = further || err != nil && len(file) > len(begun[way.Name])
+			begun[way.Name] = nil
+			switch {
+			case err != nil:
+				begun[way.Name] = file
+			case len(file) == 0:
+				err = errLacking
+			case nameOf(file) != name:
+				err = errForged
+			}
+			f.note(way, err)
+			if err == nil || ctx.Err() != nil {
+				return file, cmp.Or(err, ctx.Err())
+			}
+			failure = err
+		}
+		if len(ways) == 0 && len(f.Ways()) > 0 {
+			return nil, errForged
+		}
+		if !further {
+			round++
+		}
+		if round < maxRounds && !host.Sleep(ctx, time.Second<<round/2) {
+			return nil, ctx.Err()
+		}
+	}
+	return nil, fmt.Errorf("%w: %w", errCutOff, failure)
+}
+
+func (f *Fetcher) note(way release.Way, err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.forged == nil {
+		f.forged = map[string]bool{}
+	}
+	if err == nil {
+		f.good = way.Name
+	} else if err == errForged {
+		f.forged[way.Name] = true
+	}
+}
+
+// usable returns the ways that have not lied. The last to have worked comes before the others that are as direct.
+func (f *Fetcher) usable() []release.Way {
+	ways := slices.Clone(f.Ways())
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	ways = slices.DeleteFunc(ways, func(w release.Way) bool { return f.forged[w.Name] })
+	good := slices.IndexFunc(ways, func(w release.Way) bool { return w.Name == f.good })
+	if good >= 0 {
+		way := ways[good]
+		first := slices.IndexFunc(ways, func(w release.Way) bool { return w.Direct == way.Direct })
+		ways = slices.Insert(slices.Delete(ways, good, good+1), first, way)
+	}
+	return ways
+}
+
+// Builds returns what a release has. It keeps the index on a shelf.
+func (f *Fetcher) Builds(ctx context.Context, r *Release, s Shelf) ([]Build, error) {
+	err := f.fill(ctx, s, []release.Name{r.index}, nil)
+	if err != nil {
+		return nil, err
+	}
+	return parseIndex(s.Read(r.index))
+}
+
+// fill fetches those of some files that a shelf lacks. Progress, if not nil, is told how many it has.
+func (f *Fetcher) fill(ctx context.Context, s Shelf, names []release.Name, progress func(done, of int)) error {
+	fetching, ctx := errgroup.WithContext(ctx)
+	fetching.SetLimit(atOnce)
+	var counting sync.Mutex
+	done := 0
+	for _, name := range names {
+		fetching.Go(func() error {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			if s.Read(name) == nil {
+				file, err := f.file(ctx, name)
+				if err == nil {
+					err = s.put(name, file)
+				}
+				if err != nil {
+					return err
+				}
+			}
+			counting.Lock()
+			defer counting.Unlock()
+			done++
+			if progress != nil {
+				progress(done, len(names))
+			}
+			return nil
+		})
+	}
+	return fetching.Wait()
+}
+
+// FromFile returns a Fetcher that reads a release's .update file, which stays open until ctx ends.
+func FromFile(ctx context.Context, keys Keys, path string) (*Fetcher, error) {
+	archive, err := zip.OpenReader(path)
+	if err != nil {
+		return nil, fmt.Errorf("cannot read the release's .update file: %w", err)
+	}
+	context.AfterFunc(ctx, func() { archive.Close() })
+	get := func(_ context.Context, a release.Ask) ([]byte, error) {
+		file, err := readFile(archive, a.Name)
+		if err != nil {
+			return nil, errForged // Trying again would not help.
+		}
+		return a.Of(file), nil
+	}
+	ways := []release.Way{{Name: "the file", Piece: release.MaxFile, Get: get}}
+	return &Fetcher{Keys: keys, Ways: func() []release.Way { return ways }}, nil
+}
+
+func readFile(folder fs.FS, name release.Name) ([]byte, error) {
+	f, err := folder.Open(fileName(name))
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	return io.ReadAll(io.LimitReader(f, release.MaxFile))
+}

@@ -1,0 +1,284 @@
+package update
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/hopscotch/internal/phrase"
+	"example.com/hopscotch/internal/proto/release"
+	"example.com/hopscotch/internal/update/updatetest"
+)
+
+func script(version string) []byte {
+	return fmt.Appendf(nil, "#!/bin/sh\necho hopscotch %s go1 test/64\nexit\n", version)
+}
+
+func releaseOf(version string) updatetest.Files {
+	return updatetest.Release(version, build, script(version), publisher)
+}
+
+func installed(t *testing.T, link string) Program {
+	p := Program{Name: "hopscotch", System: "test/64", Version: "v1.0.0", Keys: keys, Path: filepath.Join(t.TempDir(), "hopscotch")}
+	check(t, os.WriteFile(p.Path, WithLink(script(p.Version), link), 0o750))
+	return p
+}
+
+func (p Program) is(t *testing.T, file []byte) {
+	t.Helper()
+	got, err := os.ReadFile(p.Path)
+	if !bytes.Equal(got, file) {
+		t.Fatalf("the program is %q: %v", got, err)
+	}
+}
+
+func (p Program) take(t *testing.T, files updatetest.Files) error {
+	return p.Install(t.Context(), fetcher(files.Way("")), verify(t, files), nil)
+}
+
+func TestAnUpdateKeepsTheLinkAndTheModeAndLeavesNothingBehind(t *testing.T) {
+	for _, link := range []string{"", "hopscotch://abc"} {
+		p := installed(t, link)
+		check(t, p.take(t, releaseOf("v1.1.0")))
+		check(t, p.take(t, releaseOf("v1.3.0")))
+		check(t, p.take(t, releaseOf("v1.2.0"))) // by a process that is still of the first version
+		p.is(t, WithLink(script("v1.3.0"), link))
+		info, _ := os.Stat(p.Path)
+		entries, _ := os.ReadDir(filepath.Dir(p.Path))
+		if info.Mode().Perm() != 0o750 || len(entries) != 1 {
+			t.Errorf("its mode is %v, among %v", info.Mode(), entries)
+		}
+	}
+}
+
+func TestWhatIsNotTheNextVersionOfThisProgramIsNotInstalled(t *testing.T) {
+	for name, c := range map[string]struct {
+		files updatetest.Files
+		want  error
+	}{
+		"the same":               {releaseOf("v1.0.0"), errNotNewer},
+		"an older one":           {releaseOf("v0.9.9"), errNotNewer},
+		"its own trial version":  {releaseOf("v1.0.0-rc1"), errNotNewer},
+		"another system's":       {updatetest.Release("v2.0.0", "hopscotch test/32", script("v2.0.0"), publisher), errNoBuild},
+		"another program":        {updatetest.Release("v2.0.0", "hopscotchd test/64", script("v2.0.0"), publisher), errNoBuild},
+		"no program at all":      {updatetest.Release("v2.0.0", build, noise(100), publisher), errNoStart},
+		"one that fails":         {updatetest.Release("v2.0.0", build, bytes.Replace(script("v2.0.0"), []byte("exit"), []byte("exit 2"), 1), publisher), errNoStart},
+		"an old one, mislabeled": {updatetest.Release("v2.0.0", build, script("v0.1.0"), publisher), errNoStart},
+	} {
+		p := installed(t, "")
+		err := p.take(t, c.files)
+		if err != c.want {
+			t.Errorf("%s: %v", name, err)
+		}
+		p.is(t, script("v1.0.0"))
+	}
+}
+
+func TestAProgramThatCannotReplaceItselfSaysWhatToDo(t *testing.T) {
+	for path, want := range map[string]error{
+		"/usr/bin/hopscotch": errPackaged, "/opt/homebrew/Cellar/hopscotch/1/bin/hopscotch": errPackaged,
+		`C:\Users\A\scoop\apps\hopscotch\1\hopscotch.exe`: errPackaged, "": errReadOnly,
+		filepath.Join(t.TempDir(), "gone", "hopscotch"): errReadOnly, filepath.Join(t.TempDir(), "hopscotch"): nil,
+	} {
+		if want == nil {
+			check(t, os.WriteFile(path, nil, 0o700))
+		}
+		err := Program{Path: path}.Replaceable()
+		if !errors.Is(err, want) {
+			t.Errorf("%s: %v", path, err)
+		}
+	}
+	if (Program{Name: "hopscotch", Version: "v1.0.0"}).TakesReleases() != errNoKeys || (Program{Name: "hopscotchd", Version: "v1.0.0", Keys: keys}).TakesReleases() != errServers {
+		t.Error("a program without keys, or the servers', takes releases")
+	}
+}
+
+func TestAnotherUsersFolderOrLinkIsNotUsedForTheDownload(t *testing.T) {
+	p, elsewhere := installed(t, ""), installed(t, "")
+	shop := filepath.Join(filepath.Dir(p.Path), ".hopscotch-update")
+	check(t, os.Symlink(filepath.Dir(elsewhere.Path), shop))
+	if p.take(t, releaseOf("v2.0.0")) == nil {
+		t.Error("it followed a link")
+	}
+	elsewhere.is(t, script("v1.0.0"))
+	check(t, errors.Join(os.Remove(shop), os.Mkdir(shop, 0o777)))
+	if os.Chown(shop, 1234, 1234) == nil && p.take(t, releaseOf("v2.0.0")) == nil {
+		t.Error("it used another user's folder")
+	}
+	p.is(t, script("v1.0.0"))
+}
+
+func TestRootsUpdateKeepsTheOwnerAndTheCapabilities(t *testing.T) {
+	p := installed(t, "")
+	bindsLowPorts := []byte{1, 0, 0, 2, 0, 4, 19: 0}
+	if os.Chown(p.Path, 1234, 1234) != nil || syscall.Setxattr(p.Path, capabilities, bindsLowPorts, 0) != nil {
+		t.Skip("this needs root, and a file system with capabilities")
+	}
+	check(t, os.Chmod(p.Path, 0o755))
+	check(t, p.take(t, releaseOf("v2.0.0")))
+	var now syscall.Stat_t
+	got := make([]byte, 64)
+	n, err := syscall.Getxattr(p.Path, capabilities, got)
+	check(t, errors.Join(err, syscall.Stat(p.Path, &now)))
+	if now.Uid != 1234 || !bytes.Equal(got[:n], bindsLowPorts) {
+		t.Errorf("it is %d's, with %x", now.Uid, got[:n])
+	}
+}
+
+// This imitates Windows, by a rename that refuses to overwrite. No Windows has run it.
+func TestARunningProgramStepsAsideAndComesBackIfTheNewOneCannotMoveIn(t *testing.T) {
+	for failing := range 3 {
+		p, renames := installed(t, ""), 0
+		fresh := filepath.Join(t.TempDir(), "new.exe")
+		check(t, os.WriteFile(fresh, script("v2.0.0"), 0o700))
+		err := replace(p.Path, fresh, true, func(from, to string) error {
+			_, absent := os.Stat(to)
+			renames++
+			if absent == nil || renames == failing {
+				return os.ErrPermission
+			}
+			return os.Rename(from, to)
+		})
+		p.is(t, script(map[bool]string{true: "v2.0.0", false: "v1.0.0"}[failing == 0]))
+		removeOld(p.Path)
+		entries, _ := os.ReadDir(filepath.Dir(p.Path))
+		if (err == nil) != (failing == 0) || len(entries) != 1 {
+			t.Errorf("when rename %d fails: %v, leaving %v", failing, err, entries)
+		}
+	}
+}
+
+func run(t *testing.T, w *Watcher) (stop func()) {
+	w.Log = slog.New(slog.DiscardHandler)
+	ctx, cancel := context.WithCancel(t.Context())
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		w.Run(ctx)
+	}()
+	return func() { cancel(); <-done }
+}
+
+func (w *Watcher) says(t *testing.T, want string) {
+	t.Helper()
+	synctest.Wait()
+	said := fmt.Sprint(w.Sections(phrase.English))
+	if !strings.Contains(said, want) {
+		t.Fatalf("the page has %s, and not %q", said, want)
+	}
+}
+
+func TestAClientLooksOnlyInSecretAndInstallsOnlyOnRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var hiddenLooks, directBytes atomic.Int64
+		var offered atomic.Pointer[updatetest.Files]
+		offered.Store(new(updatetest.Files))
+		w := &Watcher{Program: installed(t, ""), Dir: t.TempDir(), TooOld: func() bool { return false }, Ways: func() []release.Way {
+			hidden := altered(offered.Load().Way("hidden"), func(_ context.Context, a release.Ask, piece []byte) ([]byte, error) {
+				hiddenLooks.Add(1)
+				return map[bool][]byte{true: piece}[a.Name == release.Head], nil
+			})
+			direct := counted(releaseOf("v2.0.0").Way("direct"), &directBytes)
+			direct.Direct = true
+			return []release.Way{hidden, direct}
+		}}
+		stop := run(t, w)
+		time.Sleep(10 * 24 * time.Hour)
+		w.says(t, "[]")
+		if hiddenLooks.Load() < 13 || hiddenLooks.Load() > 41 {
+			t.Errorf("it looked %d times in ten days", hiddenLooks.Load())
+		}
+		offered.Store(new(releaseOf("v2.0.0")))
+		time.Sleep(19 * time.Hour)
+		w.says(t, "v2.0.0 is available")
+		w.Program.is(t, script("v1.0.0"))
+		if directBytes.Load() != 0 {
+			t.Error("it showed its address unasked")
+		}
+		w.Press(installButton, "")
+		w.says(t, "v2.0.0 is installed")
+		w.Program.is(t, script("v2.0.0"))
+		stop()
+	})
+}
+
+func TestAReleaseThatWasSeenIsNotReplacedByAnOlderOneAfterARestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, dir := installed(t, ""), t.TempDir()
+		for _, version := range []string{"v3.0.0", "v2.0.0"} {
+			files := releaseOf(version)
+			w := &Watcher{Program: p, Dir: dir, TooOld: func() bool { return false }, Ways: fetcher(files.Way("")).Ways}
+			stop := run(t, w)
+			time.Sleep(time.Hour)
+			w.says(t, "v3.0.0 is available")
+			if version == "v2.0.0" {
+				w.Press(installButton, "")
+				time.Sleep(time.Hour)
+				w.says(t, "The update failed")
+			}
+			stop()
+		}
+		p.is(t, script("v1.0.0"))
+	})
+}
+
+func TestClientsThatBecomeTooOldTogetherDoNotAskTogether(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var tooOld atomic.Bool
+		direct, watchers := releaseOf("v2.0.0").Way("direct"), make([]*Watcher, 40)
+		direct.Direct = true
+		for i := range watchers {
+			ways := fetcher(updatetest.Files{}.Way("hidden"), direct).Ways
+			watchers[i] = &Watcher{Program: installed(t, ""), Dir: t.TempDir(), TooOld: tooOld.Load, Ways: ways}
+			defer run(t, watchers[i])()
+		}
+		time.Sleep(time.Hour)
+		tooOld.Store(true)
+		time.Sleep(4 * time.Minute)
+		for _, w := range watchers {
+			w.says(t, "even without a relay")
+		}
+		time.Sleep(12 * time.Minute)
+		for _, w := range watchers {
+			w.says(t, "v2.0.0 is available")
+		}
+	})
+}
+
+func TestRelaysUpdateAtSpreadOutTimes(t *testing.T) {
+	const relays, spread = 24, 4 * time.Hour
+	synctest.Test(t, func(t *testing.T) {
+		began, restarts := time.Now(), make(chan time.Duration, relays)
+		var watchers []*Watcher
+		for range relays {
+			w := &Watcher{Program: installed(t, ""), Dir: t.TempDir(), TooOld: func() bool { return false }, Ways: fetcher(releaseOf("v2.0.0").Way("")).Ways, Spread: spread}
+			check(t, memory(w.Dir).put(release.Head, releaseOf("v2.0.0")[release.Head]))
+			check(t, os.Chtimes(memory(w.Dir).path(release.Head), began, began)) // The disk has the true clock.
+			ctx, stop := context.WithCancel(t.Context())
+			w.Log, w.Restart = slog.New(slog.DiscardHandler), func() { restarts <- time.Since(began); stop() }
+			watchers = append(watchers, w)
+			go w.Run(ctx)
+		}
+		first := <-restarts
+		last := first
+		for range relays - 1 {
+			last = <-restarts
+		}
+		if first < spread/4 || last > spread+2*time.Minute || last-first < spread/4 {
+			t.Errorf("they restarted after %v to %v", first, last)
+		}
+		for _, w := range watchers {
+			w.Program.is(t, script("v2.0.0"))
+		}
+	})
+}

@@ -1,0 +1,33 @@
+package update
+
+import (
+	"errors"
+	"os"
+	"syscall"
+)
+
+// capabilities is what setcap gives a file. A relay that lost it could not open port 443, and would become another relay.
+const capabilities = "security.capability"
+
+// checkPrivileges tries copyPrivileges on a scratch folder.
+func checkPrivileges(program, scratch string) error {
+	if copyPrivileges(program, scratch) != nil {
+		return errReadOnly
+	}
+	return nil
+}
+
+// copyPrivileges gives a file another's capabilities and, if root runs it, that one's owner.
+func copyPrivileges(from, to string) error {
+	var old syscall.Stat_t
+	err := syscall.Stat(from, &old)
+	if err == nil && os.Geteuid() == 0 && old.Uid+old.Gid != 0 {
+		err = os.Lchown(to, int(old.Uid), int(old.Gid))
+	}
+	value := make([]byte, 64)
+	n, lacks := syscall.Getxattr(from, capabilities, value)
+	if lacks != nil {
+		return err
+	}
+	return errors.Join(err, syscall.Setxattr(to, capabilities, value[:n], 0))
+}
