@@ -10,15 +10,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
-	"example.com/hopscotch/client"
-	"example.com/hopscotch/internal/phrase"
-	"example.com/hopscotch/internal/progress"
 	"example.com/hopscotch/internal/testbed/tier"
 )
 
@@ -205,7 +203,7 @@ func TestTheTUNWorksBesideGuestsFirewallsAndLongLists(t *testing.T) {
 	r.awaitCarried()
 }
 
-func TestTheBrowserThatThePageNamesShowsNothingOnTheLine(t *testing.T) {
+func TestTheBrowserThatTheGuideNamesShowsNothingOnTheLine(t *testing.T) {
 	tier.Timed(t)
 	need(t, "chromium")
 	c, link := newWatchedCountry(t)
@@ -217,12 +215,7 @@ func TestTheBrowserThatThePageNamesShowsNothingOnTheLine(t *testing.T) {
 	eventually(t, "the proxy works", func() error {
 		return contains([]byte(r.curl("--proxy", "http://"+r.socks, "http://four.test")), egress4)
 	})
-	text := progress.Page(phrase.English, client.Status{Phase: client.Connected}, r.socks, time.Now()).Text
-	if len(text) == 0 {
-		t.Fatal("the page names no browser")
-	}
-	command := text[len(text)-1]
-	check(t, contains(read(t, "../docs/proxy.md"), command))
+	command := string(regexp.MustCompile(`chromium --proxy-server.*`).Find(read(t, "../docs/proxy.md")))
 
 	ln, err := net.Listen("tcp", site4+":8080")
 	check(t, err)

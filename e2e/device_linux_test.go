@@ -28,7 +28,8 @@ import (
 const gatewayRecord = `local-data: "gateway.test A ` + countryGateway + `"` + "\n"
 
 // newWatchedCountry has sites, IPv6 on people's line, and a border that notes all that is not the client's own. It returns the link.
-func newWatchedCountry(t *testing.T) (*country, string) {
+// Each of more returns the descriptor of another server to found the network with.
+func newWatchedCountry(t *testing.T, more ...func(*country) string) (*country, string) {
 	c := newCountry(t)
 	c.addSites(gatewayRecord + `local-data: 'long.test TXT` + strings.Repeat(` "`+strings.Repeat("x", 200)+`"`, 10) + `'`)
 	c.addEchoAndSTUN()
@@ -42,7 +43,11 @@ func newWatchedCountry(t *testing.T) (*country, string) {
 			add @leaks4 { ip daddr . meta l4proto }; add @leaks6 { ip6 daddr . meta l4proto }; }; }'`)
 	c.shell(c.inside, `ip address add fd00:2::2/64 dev line nodad; ip -6 route add default via fd00:2::1
 		echo 1 >/proc/sys/net/ipv4/conf/all/rp_filter`)
-	link := c.foundWith(c.keygen("gateway", "--url", "https://gateway.test/", "--pin"))
+	servers := []string{c.keygen("gateway", "--url", "https://gateway.test/", "--pin")}
+	for _, describe := range more {
+		servers = append(servers, describe(c))
+	}
+	link := c.foundWith(servers...)
 	c.launch(0, "gateway", "gateway", "--network", c.file(), "--listen", countryGateway+":443")
 	c.addRelays(1, "--max-rate", "none")
 	return c, link

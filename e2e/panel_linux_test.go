@@ -11,9 +11,14 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
+
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // A tab is one of Chromium's.
@@ -56,11 +61,10 @@ func (b tab) shows(text string) string {
 	return b.run(`document.readyState == "complete" ? document.body.innerText : ""`, text)
 }
 
-// click presses a button, or follows a link, until the page shows some text. A refresh may swallow one press.
+// click presses a button once, or follows a link, and waits until the page shows some text.
 func (b tab) click(selector, text string) string {
 	b.t.Helper()
-	b.run(fmt.Sprintf(`if (!window.pressed && !document.body.innerText.includes(%q)) { document.querySelector(%q).click(); window.pressed = true }
-		document.body.innerText`, text, selector), text)
+	b.run(fmt.Sprintf(`document.querySelector(%q).click(); "pressed"`, selector), "pressed")
 	return b.shows(text)
 }
 
@@ -104,7 +108,10 @@ func TestAPersonConnectsAndInvitesAFriendOnThePage(t *testing.T) {
 	b.run(`document.querySelector("textarea").value`, link[:len(link)-5])
 	b.picture("error-ru")
 
+	b.do(chromedp.SetValue("textarea", "hopscotch-relay://abc"))
 	b.click("a[lang=en]", "Not connected")
+	b.run(`document.querySelector("textarea").value`, "hopscotch-relay://abc")
+	b.click("[value=connect]", "That link is for volunteers")
 	b.do(chromedp.SetValue("textarea", "سلام \u200f"+link+"\u200e.\n"))
 	text := b.click("[value=connect]", "Invite a friend")
 	n.browse(&member{Addrs: map[string]string{"socks": regexp.MustCompile(`127\.77\.0\.1:\d+`).FindString(text)}})
@@ -125,7 +132,9 @@ func TestAPersonConnectsAndInvitesAFriendOnThePage(t *testing.T) {
 	scanned, _ := exec.Command("zbarimg", "--quiet", "--nodbus", b.picture("invitation-zh")).Output()
 	check(t, contains(scanned, invitation))
 	n.browse(n.newcomer(invitation))
-	b.click("[value=dismiss]", "断开连接")
+	b.click("[value=dismiss]", "邀请朋友")
+	b.click("[value=again]", "可能已被使用")
+	b.click("[value=dismiss]", "邀请朋友")
 
 	b.click("[value=disconnect]", "未连接")
 	if conn, err := net.Dial("tcp", regexp.MustCompile(`127\.77\.0\.1:\d+`).FindString(text)); err == nil {
@@ -139,5 +148,71 @@ func TestAPersonConnectsAndInvitesAFriendOnThePage(t *testing.T) {
 	<-app.exited
 	if left, _ := filepath.Glob(filepath.Join(home, "*.html")); len(left) > 0 || !app.ProcessState.Success() || contains(read(t, home, "log"), link[20:60]) == nil {
 		t.Errorf("it left %v, ended with %v, or logged the link", left, app.ProcessState)
+	}
+}
+
+func TestThePageFollowsTheClientAndDisturbsNothing(t *testing.T) {
+	tier.Timed(t)
+	need(t, "chromium")
+	n, home := newNetwork(t), t.TempDir()
+	n.env = append(n.env, withAllowance)
+	n.start()
+	check(t, os.Symlink("/usr/bin/true", filepath.Join(home, "xdg-open")))
+	check(t, os.Symlink("/usr/bin/false", filepath.Join(home, "firefox")))
+	me := &member{Dir: filepath.Join(home, "client")}
+	app := spawn(t, filepath.Join(home, "log"), []string{"HOME=" + home, "PATH=" + home}, binary(t, "page"), "page", "--socks", "127.77.0.2:0", "--dir", me.Dir)
+	eventually(t, "there is a page", func() error { return contains(read(t, home, "log"), "http://") })
+	b := openTab(t)
+	b.do(chromedp.EmulateViewport(360, 1400), chromedp.Navigate(string(read(t, me.Dir, "status-page"))))
+	b.do(chromedp.SetValue("textarea", n.link()))
+	b.click("[value=connect]", "دعوت از یک دوست")
+	b.click("[value=invite]", "کپی")
+	b.run(`"spills: " + (document.documentElement.scrollWidth > innerWidth)`, "spills: false")
+	b.picture("narrow-fa")
+	b.click("a[lang=en]", "Connected.")
+	n.awaitPass(me)
+
+	// lag returns how long after a change the page shows it.
+	lag := func(text string) time.Duration {
+		began := time.Now()
+		b.shows(text)
+		t.Logf("the page said %q after %v", text, time.Since(began).Round(10*time.Millisecond))
+		return time.Since(began)
+	}
+	const touched = `[window.same, getSelection(), document.activeElement.value].join()`
+	b.run(`window.same = "same"; document.querySelector("[value=browse-firefox]").focus(); getSelection().selectAllChildren(
+		[...document.querySelectorAll("bdi")].find(figure => figure.innerText.startsWith("127."))); `+touched, "same,127.77.0.2:")
+	before := b.run(touched, ",browse-firefox")
+	n.kill(n.all("relay")...)
+	eventually(t, "the client is on the lifeline", func() error { return contains(read(t, me.Dir, "status.json"), `"lifeline":true`) })
+	if lag("You are on the lifeline") > time.Second {
+		t.Error("that is over a second")
+	}
+	check(t, contains([]byte(b.shows("An invitation for one friend")), "Open Firefox"))
+	if after := b.run(touched, ""); after != before {
+		t.Errorf("the page, its selection and its focus were %q, and are %q", before, after)
+	}
+	b.picture("outage-en")
+
+	app.Process.Signal(syscall.SIGSTOP)
+	b.shows("does not answer")
+	app.Process.Signal(syscall.SIGCONT)
+	b.shows("Open Firefox")
+	app.Process.Kill()
+	if lag("has stopped") > time.Second {
+		t.Error("that is over a second")
+	}
+	// Another program that takes the port is not believed.
+	<-app.exited
+	ln, err := net.Listen("tcp", b.run("location.host", ":"))
+	check(t, err)
+	defer ln.Close()
+	var asked atomic.Int32
+	go http.Serve(ln, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		asked.Add(1)
+		fmt.Fprint(w, "<main><h1>Connected.</h1></main>")
+	}))
+	if !holdsWithin(patience, func() bool { return asked.Load() > 1 }) || strings.Contains(b.shows("has stopped"), "Connected") {
+		t.Error("the page stopped asking, or believed a stranger")
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/skip2/go-qrcode"
 
 	"example.com/hopscotch/internal/phrase"
-	"example.com/hopscotch/internal/progress"
 	"example.com/hopscotch/internal/statuspage"
 )
 
@@ -66,7 +65,7 @@ func (p *Part) Sections(l phrase.Language) []statuspage.Section {
 	}
 	first := p.step.section(l)
 	if trouble != nil {
-		first.Mood, first.Text = statuspage.Failing, append(first.Text, progress.Sentence(l, trouble.Error()))
+		first.Mood, first.Text = statuspage.Failing, append(first.Text, l.Sentence(trouble.Error()))
 	}
 	return append([]statuspage.Section{first}, sections...)
 }

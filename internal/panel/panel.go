@@ -12,6 +12,7 @@ import (
 
 	"example.com/hopscotch/client"
 	"example.com/hopscotch/internal/phrase"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/statuspage"
 )
 
@@ -55,12 +56,13 @@ type Panel struct {
 // state is all that the page shows.
 type state struct {
 	link       string
+	network    string // that the link names, if any
 	client     Client // nil while disconnected
 	proxy      string
 	parts      []Part
 	err        error // of the last thing that the person asked for
 	awaited    bool  // an invitation is being made
-	invitation string
+	invitation invitation
 	closed     bool
 }
 
@@ -93,14 +95,14 @@ func (p *Panel) Press(form url.Values) {
 			p.update(func() { p.link = "" })
 		}
 		p.disconnect()
-	case button == invite && s.client != nil && !s.awaited && s.invitation == "":
+	case button == invite && s.client != nil && !s.awaited && s.invitation.link == "":
 		p.invite(s.client)
 	case button == cancel:
 		p.inviting.stop()
 	case button == showAgain && s.client != nil:
-		p.update(func() { p.invitation = s.client.LastInvitation() })
+		p.update(func() { p.invitation = newInvitation(s.client.LastInvitation(), true) })
 	case button == dismiss:
-		p.update(func() { p.invitation = "" })
+		p.update(func() { p.invitation = invitation{} })
 	case button == quit:
 		p.update(func() { p.closed = true })
 		p.Quit()
@@ -138,7 +140,11 @@ func (p *Panel) disconnect() {
 // connect returns once the client has started or failed.
 func (p *Panel) connect(c Choice) {
 	p.disconnect()
-	p.update(func() { p.link, p.err = c.Link, nil })
+	network := ""
+	if link, err := record.ParseUserLink(c.Link); err == nil {
+		network = link.Network.String()[:32]
+	}
+	p.update(func() { p.link, p.network, p.err = c.Link, network, nil })
 	started := make(chan struct{})
 	p.running = start(func(ctx context.Context) {
 		err := p.Run(ctx, c, func(c Client, proxy string, parts ...Part) {
@@ -160,7 +166,7 @@ func (p *Panel) invite(c Client) {
 		if ctx.Err() != nil {
 			err = nil // A link that was made all the same has cost a voucher, so it is shown.
 		}
-		p.update(func() { p.awaited, p.invitation, p.err = false, link, err })
+		p.update(func() { p.awaited, p.invitation, p.err = false, newInvitation(link, false), err })
 	})
 }
 

@@ -64,7 +64,7 @@ func TestPressingTwiceGivesAwayOneVoucher(t *testing.T) {
 		r.press("", invite)
 		time.Sleep(time.Hour)
 		r.press("", disconnect)
-		if page := r.Page(phrase.English); r.given != 1 || len(r.runs) != 1 || r.running != 0 || page.Field.Text != "invitation" || page.Refresh != 0 {
+		if page := r.Page(phrase.English); r.given != 1 || len(r.runs) != 1 || r.running != 0 || page.Sections[0].Field.Text != "invitation" {
 			t.Errorf("%d given, %d of %d clients still run, and the page is %+v", r.given, r.running, len(r.runs), page)
 		}
 	})

@@ -9,7 +9,6 @@ import (
 	"example.com/hopscotch/internal/host/metrics"
 	"example.com/hopscotch/internal/phrase"
 	"example.com/hopscotch/internal/progress"
-	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/statuspage"
 )
 
@@ -19,10 +18,9 @@ func (p *Panel) Page(l phrase.Language) statuspage.Page {
 	switch {
 	case s.closed:
 		page.Headline = l.Say("Hopscotch has stopped. You can close this page.")
+		return page
 	case p.Run == nil:
 		page = progress.Page(l, s.client.Status(), s.proxy, p.Now())
-	case s.invitation != "":
-		page = s.invitationPage(l)
 	case s.client != nil:
 		page = s.runningPage(l, p.Now())
 	default:
@@ -31,11 +29,12 @@ func (p *Panel) Page(l phrase.Language) statuspage.Page {
 		page.AddButton(connect, l.Say("Connect"))
 		page.AddButton(quit, l.Say("Quit"))
 	}
+	page.Sections = append(page.Sections, s.invitationSection(l)...)
 	for _, part := range s.parts {
 		page.Sections = append(page.Sections, part.Sections(l)...)
 	}
-	if s.err != nil && !s.closed {
-		page.Error = progress.Sentence(l, metrics.HideSecrets(s.err.Error()))
+	if s.err != nil {
+		page.Error = l.Sentence(metrics.HideSecrets(s.err.Error()))
 	}
 	return page
 }
@@ -45,34 +44,60 @@ func (s state) runningPage(l phrase.Language, now time.Time) statuspage.Page {
 	offerDNS := status.OfferDNS
 	status.OfferDNS = false // Here a button takes the place of the flag.
 	page := progress.Page(l, status, s.proxy, now)
-	if link, err := record.ParseUserLink(s.link); err == nil { // A link to a network that the censor runs passes every other check.
+	if s.network != "" { // A link to a network that the censor runs passes every other check.
 		page.Figures = append(page.Figures, statuspage.Figure{
-			Label: l.Say("Network"), Value: link.Network.String()[:32], Note: l.Say("Check that this is the network that you meant to join."),
+			Label: l.Say("Network"), Value: s.network, Note: l.Say("Check that this is the network that you meant to join."),
 		})
 	}
 	page.AddButton(disconnect, l.Say("Disconnect"))
+	if !s.awaited && s.invitation.link == "" {
+		if status.Phase == client.Connected && !status.Private {
+			page.AddButton(invite, l.Say("Invite a friend"))
+		}
+		if s.client.LastInvitation() != "" {
+			page.AddButton(showAgain, l.Say("Show the last invitation"))
+		}
+	}
 	if offerDNS {
-		page.Warnings = append(page.Warnings, progress.RiskOfDNS(l))
-		page.AddButton(overDNS, l.Say("Accept the risk, and ask through DNS"))
-	}
-	if s.awaited {
-		page.Refresh, page.Text = 2*time.Second, []string{l.Say("Making an invitation. That may take a few minutes, if a puzzle must be solved first.")}
-		page.AddButton(cancel, l.Say("Cancel the invitation"))
-	} else if status.Phase == client.Connected && !status.Private {
-		page.AddButton(invite, l.Say("Invite a friend"))
-	}
-	if !s.awaited && s.client.LastInvitation() != "" {
-		page.AddButton(showAgain, l.Say("Show the last invitation"))
+		page.Sections = append(page.Sections, statuspage.Section{
+			ID: overDNS, Mood: statuspage.Waiting, Text: []string{progress.RiskOfDNS(l)},
+			Buttons: []statuspage.Button{{Name: overDNS, Label: l.Say("Accept the risk, and ask through DNS")}},
+		})
 	}
 	return page
 }
 
-func (s state) invitationPage(l phrase.Language) statuspage.Page {
-	page := progress.Frame(l)
-	page.Headline = l.Say("An invitation for one friend")
-	page.Text = []string{l.Say("It works for the first person who uses it, so send it privately. They get a relay of their own, with no puzzle.")}
-	page.Field = &statuspage.Field{Label: l.Say("Copy all of this, or let them scan the code."), Text: s.invitation, ReadOnly: true}
-	page.Picture, _ = qrcode.Encode(s.invitation, qrcode.Low, -4) // A link that is too long for a code still works.
-	page.AddButton(dismiss, l.Say("Done"))
-	return page
+// An invitation is one that is on show.
+type invitation struct {
+	link  string
+	code  []byte // a PNG
+	again bool   // it has been shown before
+}
+
+func newInvitation(link string, again bool) invitation {
+	code, _ := qrcode.Encode(link, qrcode.Low, -4) // A link that is too long for a code still works.
+	return invitation{link, code, again}
+}
+
+func (s state) invitationSection(l phrase.Language) []statuspage.Section {
+	section := statuspage.Section{ID: "invitation"}
+	switch {
+	case s.awaited:
+		section.Text = []string{l.Say("Making an invitation. That may take a few minutes, if a puzzle must be solved first.")}
+		section.Buttons = []statuspage.Button{{Name: cancel, Label: l.Say("Cancel the invitation")}}
+		return []statuspage.Section{section}
+	case s.invitation.link == "":
+		return nil
+	case s.invitation.again:
+		section.Mood, section.Heading = statuspage.Waiting, l.Say("Your last invitation, which may have been used")
+	default:
+		section.Heading = l.Say("An invitation for one friend")
+	}
+	section.Text = []string{
+		l.Say("It works for the first person who uses it, so send it privately. They get a relay of their own, with no puzzle."),
+		l.Say("Hopscotch is not told when it is used. Once you have sent it to someone, make a new one for the next friend."),
+	}
+	section.Field = &statuspage.Field{Label: l.Say("Copy all of this, or let them scan the code."), Text: s.invitation.link, ReadOnly: true}
+	section.Picture, section.Buttons = s.invitation.code, []statuspage.Button{{Name: dismiss, Label: l.Say("Done")}}
+	return []statuspage.Section{section}
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"unicode"
 
 	"golang.org/x/text/language"
 )
@@ -55,6 +56,14 @@ func Choose(lists ...string) Language {
 	return English
 }
 
+// Direction is the value of HTML's attribute "dir".
+func (l Language) Direction() string {
+	if l.RightToLeft {
+		return "rtl"
+	}
+	return "ltr"
+}
+
 // Say is fmt.Sprintf in the language.
 func (l Language) Say(format string, args ...any) string {
 	if translated, ok := l.phrases()[format]; ok {
@@ -73,4 +82,14 @@ func (l Language) Repeat(text string) string {
 		return l.Repeat(head) + ": " + l.Repeat(details)
 	}
 	return text
+}
+
+// Sentence makes one, with a space after it, of a reason or an error's text.
+func (l Language) Sentence(reason string) string {
+	if reason == "" {
+		return ""
+	}
+	letters := []rune(l.Repeat(reason))
+	letters[0] = unicode.ToUpper(letters[0])
+	return l.Say("%s. ", string(letters))
 }

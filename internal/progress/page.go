@@ -1,8 +1,6 @@
 package progress
 
 import (
-	"fmt"
-	"runtime"
 	"time"
 
 	"example.com/hopscotch/client"
@@ -26,18 +24,18 @@ func Frame(l phrase.Language) statuspage.Page {
 // since that would be a record of when the person used Hopscotch.
 func Page(l phrase.Language, s client.Status, socks string, now time.Time) statuspage.Page {
 	p := Frame(l)
-	p.Mood, p.Refresh, p.Headline, p.Warnings = statuspage.Waiting, 2*time.Second, describe(l, s, now), warnings(l, s)
-	p.Figures = []statuspage.Figure{
-		{Label: l.Say("Proxy"), Value: socks, Note: l.Say("Give this to other apps as an HTTP proxy. Do not put it in a browser's settings: sites could still read your address.")},
-		{Label: l.Say("Spare vouchers"), Value: fmt.Sprint(s.Spares), Note: explainSpares(l, s)},
-		{
-			Label: l.Say("Puzzles today"), Value: l.Say("%.0f min", s.PuzzleToday.Minutes()),
-			Note: l.Say("Of the %.0f that --puzzle-cap allows. Puzzles make it costly for a censor to find relays.", s.PuzzleCap.Minutes()),
-		},
+	p.Mood, p.Headline, p.Text, p.Warnings = statuspage.Waiting, describe(l, s, now), outlook(l, s, now), warnings(l, s)
+	switch { // In an outage the details change every second, so the headline says only what the person can do.
+	case s.Phase == client.Connected:
+		p.Mood = statuspage.Working
+	case s.Lifeline:
+		p.Headline, p.Text = l.Say("You can browse, but slowly."), append([]string{p.Headline}, p.Text...)
+	case !s.CutOffAt.IsZero():
+		p.Mood, p.Headline, p.Text = statuspage.Failing, l.Say("Cut off. Hopscotch is reconnecting."), append([]string{p.Headline}, p.Text...)
 	}
-	if s.Phase == client.Connected {
-		p.Text = []string{l.Say("To browse, copy this command into a terminal (on Windows, press Win+R). Only the window that it opens is protected."), BrowserCommand(runtime.GOOS, socks)}
-		p.Mood, p.Refresh = statuspage.Working, 10*time.Second
-	}
+	p.Figures = append(reserves(l, s), statuspage.Figure{
+		Label: l.Say("Proxy"), Value: socks,
+		Note: l.Say("Give this to other apps as an HTTP proxy. Do not put it in a browser's settings: sites could still read your address."),
+	})
 	return p
 }

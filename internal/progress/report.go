@@ -24,13 +24,17 @@ type Report struct {
 
 const renewEvery = time.Minute
 
-func (r Report) String() string {
-	return strings.Join(append([]string{
-		describe(phrase.English, r.Status, time.Now()),
-		"SOCKS5 and HTTP proxy on " + r.SOCKS,
-		fmt.Sprintf("Spare vouchers: %d. %s", r.Spares, explainSpares(phrase.English, r.Status)),
-		fmt.Sprintf("Puzzles today: %.0f minutes, of the %.0f that --puzzle-cap allows", r.PuzzleToday.Minutes(), r.PuzzleCap.Minutes()),
-	}, warnings(phrase.English, r.Status)...), "\n")
+func (r Report) String() string { return r.In(phrase.English) }
+
+// In returns what "hopscotch status" prints.
+func (r Report) In(l phrase.Language) string {
+	now := time.Now()
+	lines := append([]string{describe(l, r.Status, now)}, outlook(l, r.Status, now)...)
+	lines = append(lines, l.Say("SOCKS5 and HTTP proxy on %s", r.SOCKS))
+	for _, f := range reserves(l, r.Status) {
+		lines = append(lines, fmt.Sprintf("%s: %s%s", f.Label, l.Say("%s. ", f.Value), f.Note))
+	}
+	return strings.Join(append(lines, warnings(l, r.Status)...), "\n")
 }
 
 func reportFile(dir string) string { return filepath.Join(dir, "status.json") }

@@ -39,7 +39,7 @@ func (r *Reporter) Status(s client.Status) {
 
 // PrintError prints an error of one proxied connection, unless another was printed in the last ten seconds.
 func (r *Reporter) PrintError(err error) {
-	r.errors.Do(func() { r.print(strings.TrimSpace(Sentence(phrase.English, err.Error()))) })
+	r.errors.Do(func() { r.print(strings.TrimSpace(phrase.English.Sentence(err.Error()))) })
 }
 
 // Run reports until ctx ends. Now is the clock that the client was given.

@@ -7,7 +7,6 @@ package progress
 
 import (
 	"time"
-	"unicode"
 
 	"example.com/hopscotch/client"
 	"example.com/hopscotch/internal/phrase"
@@ -34,13 +33,13 @@ func describe(l phrase.Language, s client.Status, now time.Time) string {
 		return l.Say("Connecting to your relay.")
 	case client.Checking:
 		if s.Reason != "" {
-			return Sentence(l, s.Reason) + l.Say("Checking whether this machine is online.")
+			return l.Sentence(s.Reason) + l.Say("Checking whether this machine is online.")
 		}
 		return l.Say("Your relay does not answer. Finding out why.")
 	case client.Moving:
-		return Sentence(l, s.Reason) + l.Say("Moving to another relay.")
+		return l.Sentence(s.Reason) + l.Say("Moving to another relay.")
 	case client.Waiting:
-		return Sentence(l, s.Reason) + l.Say("Next try in %s.", roughly(l, s.RetryAt.Sub(now)))
+		return l.Sentence(s.Reason) + l.Say("Next try in %s.", roughly(l, s.RetryAt.Sub(now)))
 	case client.Connected:
 		if s.Dormant {
 			return l.Say("Ready. Nothing is using the proxy, so the connection is closed until something does.")
@@ -103,34 +102,10 @@ func warnings(l phrase.Language, s client.Status) (list []string) {
 	return list
 }
 
-// explainSpares says what spare vouchers are for, and what it means to have none.
-func explainSpares(l phrase.Language, s client.Status) string {
-	switch {
-	case s.Private:
-		return l.Say("A private relay needs none.")
-	case s.TooOld:
-		return l.Say("This version is too old to earn or spend them.")
-	case s.Spares > 0:
-		return l.Say("Each can replace a blocked relay with no wait for a puzzle, or invite a friend.")
-	}
-	return l.Say("That is normal at first, and after one is spent: Hopscotch earns them in the background, within hours of being connected. " +
-		"Until then, replacing a blocked relay waits for a puzzle.")
-}
-
 // RiskOfDNS is what a person must know before they agree to ask through DNS.
 func RiskOfDNS(l phrase.Language) string {
 	return l.Say("No gateway can be reached. Hopscotch could ask for a relay through DNS instead, but your internet provider could then " +
 		"tell for certain that you use it. A newer link would be safer.")
-}
-
-// Sentence makes one, with a space after it, of a reason or an error's text.
-func Sentence(l phrase.Language, reason string) string {
-	if reason == "" {
-		return ""
-	}
-	letters := []rune(l.Repeat(reason))
-	letters[0] = unicode.ToUpper(letters[0])
-	return l.Say("%s. ", string(letters))
 }
 
 func roughly(l phrase.Language, d time.Duration) string {

@@ -2,7 +2,6 @@ package relay
 
 import (
 	"fmt"
-	"time"
 
 	"example.com/hopscotch/internal/phrase"
 	"example.com/hopscotch/internal/statuspage"
@@ -14,10 +13,9 @@ func (r *relay) page(phrase.Language) statuspage.Page {
 	people, days := r.meter.history.update(r.date(), r.meter.total.Value)
 	today := days[keptDays-1]
 	p := statuspage.Page{
-		Refresh: 10 * time.Second,
-		Title:   "Hopscotch relay",
-		Text:    []string{fmt.Sprintf("State: %s, since %s. Why: %s.", status.State, status.Since.Local().Format("2 Jan 15:04"), status.Reason)},
-		Footer:  "People are counted by address, and only while connected: a household counts as one, and your portal's tests as none. No address is kept.",
+		Title:  "Hopscotch relay",
+		Text:   []string{fmt.Sprintf("State: %s, since %s. Why: %s.", status.State, status.Since.Local().Format("2 Jan 15:04"), status.Reason)},
+		Footer: "People are counted by address, and only while connected: a household counts as one, and your portal's tests as none. No address is kept.",
 	}
 	p.Mood, p.Headline = headline(status.State, people)
 	if status.State == Serving && people == 0 {

@@ -1,14 +1,8 @@
 package statuspage
 
 import (
-	"cmp"
-	_ "embed"
-	"encoding/base64"
 	"fmt"
-	"html"
-	"io"
 	"strings"
-	"time"
 
 	"example.com/hopscotch/internal/phrase"
 )
@@ -19,6 +13,9 @@ type Page struct {
 	Mood     Mood
 	Headline string
 	Text     []string // paragraphs under the headline
+	Field    *Field
+	Buttons  []Button
+	Error    string // why the last button failed
 	Warnings []string
 	Sections []Section
 	Figures  []Figure
@@ -27,12 +24,6 @@ type Page struct {
 
 	Language *phrase.Language // if not nil, the page offers the others
 	Notice   string           // about the page itself
-	Refresh  time.Duration    // zero for never, as while the person may be typing
-
-	Error   string // why the last button failed
-	Field   *Field
-	Picture []byte // a PNG, which shows the same as Field
-	buttons []Button
 }
 
 // A Section is a box about one thing. Any part but its ID may be left out.
@@ -43,6 +34,7 @@ type Section struct {
 	Text    []string // paragraphs
 	Field   *Field
 	Picture []byte // a PNG
+	File    *File
 	Buttons []Button
 }
 
@@ -53,11 +45,17 @@ type Field struct {
 	OneLine     bool // for a name, in any script. Enter presses the first button
 }
 
+// A File is offered for saving.
+type File struct {
+	Label, Name string
+	Data        []byte
+}
+
 // A Button sends its name as "do".
 type Button struct{ Name, Label string }
 
 // AddButton adds one that sends its name as "do".
-func (p *Page) AddButton(name, label string) { p.buttons = append(p.buttons, Button{name, label}) }
+func (p *Page) AddButton(name, label string) { p.Buttons = append(p.Buttons, Button{name, label}) }
 
 // A Mood colours the headline.
 type Mood string
@@ -82,87 +80,6 @@ type Chart struct {
 type Bar struct {
 	Label string
 	Value int64
-}
-
-//go:embed page.css
-var style string
-
-// render does not use html/template, which would add megabytes to every user's download.
-// Everything goes through write, which escapes it.
-func (p Page) render(w io.Writer) {
-	write := func(format string, values ...any) {
-		for i, v := range values {
-			values[i] = html.EscapeString(fmt.Sprint(v))
-		}
-		fmt.Fprintf(w, format+"\n", values...)
-	}
-	l := cmp.Or(p.Language, &phrase.English)
-	write(`<!doctype html><html lang="%s" dir="%s"><meta name="viewport" content="width=device-width">`, l.Tag, map[bool]string{false: "ltr", true: "rtl"}[l.RightToLeft])
-	fmt.Fprintf(w, `<style>%s</style>`, style)
-	write(`<header>%s<span>%s</span><nav>`, p.Title, p.Notice) // A <title> would be kept in the browser's history.
-	if p.Language != nil {
-		for _, other := range phrase.Languages {
-			write(`<a lang="%s" href="?lang=%[1]s">%s</a>`, other.Tag, other.Name)
-		}
-	}
-	write(`</nav></header><section class="%s"><h1>%s</h1>`, p.Mood, p.Headline)
-	for _, text := range p.Text {
-		write(`<p>%s</p>`, text)
-	}
-	write(`</section>`)
-	for _, warning := range p.Warnings {
-		write(`<section class="waiting">%s</section>`, warning)
-	}
-	if p.Error != "" {
-		write(`<section class="failing" role="alert">%s</section>`, p.Error)
-	}
-	if len(p.buttons) > 0 {
-		Section{ID: "controls", Field: p.Field, Picture: p.Picture, Buttons: p.buttons}.render(write)
-	}
-	for _, s := range p.Sections {
-		s.render(write)
-	}
-	write(`<div class="figures">`)
-	for _, f := range p.Figures {
-		write(`<section><h2>%s</h2><strong><bdi>%s</bdi></strong><small>%s</small></section>`, f.Label, f.Value, f.Note)
-	}
-	write(`</div><div class="charts">`)
-	for _, c := range p.Charts {
-		var top int64
-		for _, b := range c.Bars {
-			top = max(top, b.Value)
-		}
-		write(`<section><h2>%s</h2><small>highest: %s</small><div class="bars">`, c.Title, c.Format(top))
-		for _, b := range c.Bars {
-			write(`<i role="img" title="%s: %s" style="height:%s%%"></i>`, b.Label, c.Format(b.Value), 100*b.Value/max(top, 1))
-		}
-		write(`</div><small class="axis"><span>%s</span><span>%s</span></small></section>`, c.Bars[0].Label, c.Bars[len(c.Bars)-1].Label)
-	}
-	write(`</div><footer>%s</footer>`, p.Footer)
-}
-
-func (s Section) render(write func(format string, values ...any)) {
-	write(`<section id="%s" class="%s"><form method="post" autocomplete="off">`, s.ID, s.Mood)
-	if s.Heading != "" {
-		write(`<h2>%s</h2>`, s.Heading)
-	}
-	for _, text := range s.Text {
-		write(`<p>%s</p>`, text)
-	}
-	if f := s.Field; f != nil && f.OneLine { // A spelling checker may send the text to its maker.
-		write(`<label>%s<input name="text" dir="auto" spellcheck="false" value="%s"></label>`, f.Label, f.Text)
-	} else if f != nil {
-		write(`<label>%s<textarea name="text" rows="8" dir="ltr" spellcheck="false" translate="no" autofocus %s>%s</textarea></label>`,
-			f.Label, map[bool]string{true: "readonly"}[f.ReadOnly], f.Text)
-	}
-	if s.Picture != nil {
-		write(`<img alt="" src="data:image/png;base64,%s">`, base64.StdEncoding.EncodeToString(s.Picture))
-	}
-	write(`<div class="buttons">`)
-	for _, b := range s.Buttons {
-		write(`<button name="do" value="%s">%s</button>`, b.Name, b.Label)
-	}
-	write(`</div></form></section>`)
 }
 
 // Bytes formats an amount of traffic, in the decimal units that the flags use.

@@ -1,5 +1,5 @@
 // Package statuspage serves one web page about a running client or relay, to
-// browsers on the same machine. The page has no script, and loads nothing from elsewhere.
+// browsers on the same machine. The page loads nothing from elsewhere. Its one script keeps it up to date, and it works without.
 //
 // It trusts whoever can read the process's directory, where the page's address is kept.
 // That address ends in a secret, so other users of the machine and the web sites that a
@@ -11,7 +11,6 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/subtle"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -48,19 +47,34 @@ func Serve(dir string, current func(phrase.Language) Page, press func(url.Values
 		slog.Warn("cannot serve the status page", "err", err)
 		return func() {}
 	}
-	h := handler{"/" + rand.Text(), current, press}
+	h := handler{"/" + rand.Text(), rand.Text(), current, press}
 	if err := host.WriteFile(addressFile(dir), []byte("http://"+ln.Addr().String()+h.path), 0o600); err != nil {
 		slog.Warn("cannot save the status page's address", "err", err)
 	}
-	server := &http.Server{Handler: h, ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second, DisableGeneralOptionsHandler: true}
-	server.SetKeepAlivesEnabled(false) // A browser would lend the connection to a site's next request.
-	go server.Serve(quietListener{netutil.LimitListener(ln, maxConns), h.path})
+	server := Quiet(h.path, h.serve, ln)
 	return func() {
 		ctx, cancel := context.WithTimeout(context.Background(), time.Second) // for the answer to a button that stops the process
 		defer cancel()
 		server.Shutdown(ctx)
 		server.Close()
 	}
+}
+
+// Quiet starts a server that answers only at a secret path, and at a loopback name. It hangs up on any other request,
+// so a web site's fails as it would at a closed port.
+func Quiet(path string, serve http.HandlerFunc, listeners ...net.Listener) *http.Server {
+	server := &http.Server{ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second, DisableGeneralOptionsHandler: true}
+	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if subtle.ConstantTimeCompare([]byte(r.URL.Path), []byte(path)) != 1 || !isLoopback(r.Host) {
+			panic(http.ErrAbortHandler)
+		}
+		serve(w, r)
+	})
+	server.SetKeepAlivesEnabled(false) // A browser would lend the connection to a site's next request.
+	for _, ln := range listeners {
+		go server.Serve(quietListener{netutil.LimitListener(ln, maxConns), path})
+	}
+	return server
 }
 
 // A quietListener's connections are never written to, unless they begin with a request for the secret path.
@@ -103,39 +117,38 @@ func (c *quietConn) Write(p []byte) (int, error) {
 
 type handler struct {
 	path    string
+	run     string // see [Page.render]
 	current func(phrase.Language) Page
 	press   func(url.Values)
 }
 
-func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	knowsSecret := subtle.ConstantTimeCompare([]byte(r.URL.Path), []byte(h.path)) == 1
+func (h handler) serve(w http.ResponseWriter, r *http.Request) {
 	pressed := r.Method == http.MethodPost && h.press != nil && new(http.CrossOriginProtection).Check(r) == nil
-	if !knowsSecret || !isLoopback(r.Host) || r.Method != http.MethodGet && !pressed {
-		panic(http.ErrAbortHandler) // It hangs up, so a web site's request fails as it would at a closed port.
+	if r.Method != http.MethodGet && !pressed {
+		panic(http.ErrAbortHandler)
 	}
 	header := w.Header()
 	header.Set("Content-Type", "text/html; charset=utf-8")
-	header.Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; img-src data:; form-action 'self'; frame-ancestors 'none'")
+	header.Set("Content-Security-Policy", policy)
 	header.Set("Cross-Origin-Resource-Policy", "same-origin")
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set("Referrer-Policy", "same-origin") // With none, an older browser would not name its own origin either.
 	header.Set("Cache-Control", "no-store")
 	language := phrase.Choose(r.URL.Query().Get("lang"), r.Header.Get("Accept-Language"))
-	if pressed && r.ParseForm() != nil {
-		http.Error(w, language.Say("That is too long to be a link. Go back, and paste only the link."), http.StatusBadRequest)
-		return
-	} else if pressed {
+	tooLong := pressed && r.ParseForm() != nil
+	if pressed && !tooLong {
 		h.press(r.PostForm)
 	}
 	page := h.current(language)
-	if pressed && len(page.buttons)+len(page.Sections) > 0 { // so that reloading presses nothing. A page without any is the last.
+	switch {
+	case tooLong:
+		page.Error = language.Say("That is too long to be a link. Paste only the link.")
+		w.WriteHeader(http.StatusBadRequest)
+	case pressed && len(page.Buttons)+len(page.Sections) > 0: // so that reloading presses nothing. A page without any is the last.
 		http.Redirect(w, r, r.URL.RequestURI(), http.StatusSeeOther)
 		return
 	}
-	if page.Refresh > 0 {
-		header.Set("Refresh", fmt.Sprint(page.Refresh.Seconds()))
-	}
-	page.render(w)
+	page.render(w, h.run)
 }
 
 // isLoopback reports whether a Host header names this machine. A site that has pointed its

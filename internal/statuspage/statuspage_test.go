@@ -18,7 +18,11 @@ const hostile = `"><script>alert(1)</script>`
 func serve(t *testing.T, dir string, press func(url.Values)) *url.URL {
 	stop := Serve(dir, func(phrase.Language) Page {
 		return Page{
-			Notice: hostile, Error: hostile, Field: &Field{Label: hostile, Text: "</textarea>" + hostile}, buttons: []Button{{hostile, hostile}},
+			Notice: hostile, Error: hostile, Field: &Field{Label: hostile, Text: "</textarea>" + hostile}, Buttons: []Button{{hostile, hostile}},
+			Sections: []Section{
+				{hostile, hostile, hostile, []string{hostile}, &Field{Label: hostile, Text: hostile, OneLine: true}, nil, &File{hostile, hostile, nil}, []Button{{hostile, hostile}}},
+				{Field: &Field{Label: hostile, Text: "</textarea>" + hostile, ReadOnly: true}},
+			},
 			Title: hostile, Headline: hostile, Text: []string{hostile}, Warnings: []string{hostile}, Footer: hostile,
 			Figures: []Figure{{hostile, hostile, hostile}}, Charts: []Chart{{hostile, []Bar{{hostile, 0}}, Bytes}},
 		}
@@ -87,10 +91,10 @@ func TestWhatAPortalSaysCannotBecomeMarkup(t *testing.T) {
 	}
 	defer resp.Body.Close()
 	page, _ := io.ReadAll(resp.Body)
-	if strings.Contains(string(page), "<script") || strings.Contains(string(page), "%!") || !strings.Contains(string(page), "&lt;script") {
+	if strings.Count(string(page), "<script") != 1 || strings.Contains(string(page), "<script>") || strings.Contains(string(page), "%!") || !strings.Contains(string(page), "&lt;script") {
 		t.Errorf("%s", page)
 	}
-	if policy := resp.Header.Get("Content-Security-Policy"); !strings.Contains(policy, "default-src 'none'") {
+	if policy := resp.Header.Get("Content-Security-Policy"); !strings.Contains(policy, "default-src 'none'") || !strings.Contains(policy, "script-src 'sha256-") {
 		t.Errorf("the policy is %q", policy)
 	}
 }

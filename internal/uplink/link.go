@@ -17,7 +17,7 @@ type Link struct {
 	Enrollers []string // host:port of some of the operator's portals
 }
 
-const linkScheme = "hopscotch-relay://"
+const linkScheme = record.VolunteerScheme
 
 func (l *Link) Code(c *wire.Codec) {
 	c.Version()

@@ -6,4 +6,4 @@ An independent model's test of the client found it. Chromium resolved a page's T
 
 **Cost:** one more flag.
 
-**Test.** `TestTheBrowserThatThePageNamesShowsNothingOnTheLine`.
+**Test.** `TestTheBrowserThatTheGuideNamesShowsNothingOnTheLine`.

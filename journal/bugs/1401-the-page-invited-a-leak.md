@@ -6,4 +6,4 @@ An independent model's review of the journal and guides found it. The page said 
 
 **Cost:** the user pastes a command.
 
-**Test.** `TestTheBrowserThatThePageNamesShowsNothingOnTheLine`.
+**Test.** `TestTheBrowserThatTheGuideNamesShowsNothingOnTheLine`.

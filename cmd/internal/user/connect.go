@@ -18,6 +18,7 @@ import (
 
 	"example.com/hopscotch/client"
 	"example.com/hopscotch/cmd/internal/cli"
+	"example.com/hopscotch/internal/browse"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/panel"
 	"example.com/hopscotch/internal/progress"
@@ -114,7 +115,7 @@ type connection struct {
 }
 
 func declareConnection(fs *cli.Flags) *connection {
-	c := &connection{socks: "127.0.0.1:1080"}
+	c := &connection{socks: usualProxy}
 	fs.Address(&c.socks, "socks", "offer the proxy on `ADDR`; beyond loopback it asks for the password in DIR/proxy-password")
 	// Lets sites that refuse foreign addresses, such as banks, work. Empty, since each listed site sees the user's own
 	// address; list only those that need it. Gain not measured; journal 430.
@@ -135,9 +136,9 @@ func (c *connection) run(ctx context.Context, p cli.Process) (err error) {
 	if err := c.escapeTUN(p.Host); err != nil {
 		return err
 	}
-	ln, err := net.Listen("tcp", c.socks)
+	ln, notices, err := c.listen()
 	if err != nil {
-		return fmt.Errorf("cannot offer the proxy; choose another address with --socks: %w", err)
+		return err
 	}
 	defer ln.Close()
 	password, err := proxyPassword(p.Dir, ln.Addr().(*net.TCPAddr))
@@ -163,7 +164,16 @@ func (c *connection) run(ctx context.Context, p cli.Process) (err error) {
 		return nil
 	})
 	c.announce(p, ln.Addr().(*net.TCPAddr))
+	server := proxy.Proxy{Dial: c.direct.Route(p.Host, user.DialContext), Refused: func(r tunnel.Refusal) { reporter.PrintError(r) }}
+	server.Mistaken, server.Password, server.SparesLoopback = reporter.PrintError, password, true
+	server.Obstacle = func() string { return user.Status().Obstacle }
 	var parts []panel.Part // of the page, in order
+	if !c.tun && c.tor == nil {
+		browsers := browse.New(p.Dir, server)
+		defer browsers.Close()
+		parts = append(parts, browsers)
+	}
+	parts = append(parts, notices...)
 	updates, stopWatching := c.watchReleases(ctx, p, user)
 	defer stopWatching()
 	parts = append(parts, updates...)
@@ -176,9 +186,6 @@ func (c *connection) run(ctx context.Context, p cli.Process) (err error) {
 		page := panel.Watch(p.Host.Now, user, ln.Addr().String(), parts...)
 		defer statuspage.Serve(p.Dir, page.Page, page.Press)()
 	}
-	server := proxy.Proxy{Dial: c.direct.Route(p.Host, user.DialContext), Refused: func(r tunnel.Refusal) { reporter.PrintError(r) }}
-	server.Mistaken, server.Password, server.SparesLoopback = reporter.PrintError, password, true
-	server.Obstacle = func() string { return user.Status().Obstacle }
 	stopped := ctx.Err
 	tasks, ctx := errgroup.WithContext(ctx)
 	if c.tun {

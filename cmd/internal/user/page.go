@@ -13,7 +13,7 @@ import (
 
 var pageCommand = cli.Command{
 	Name:    "page",
-	Summary: "open a page in your browser, to connect, disconnect and invite a friend",
+	Summary: "open a page in your browser, to connect, browse and invite a friend",
 	Help: `This is what "hopscotch" does with no command. It stays disconnected until you press
 Connect, unless it was handed out with a link, and then runs as "hopscotch connect" does. If a client
 is already running in --dir, its page is opened instead.

@@ -9,6 +9,8 @@ import (
 const (
 	invitationScheme = "hopscotch-invite://"
 	privateScheme    = "hopscotch-private://"
+	// VolunteerScheme begins the link that a relay is given.
+	VolunteerScheme = "hopscotch-relay://"
 )
 
 // An Invitation is a link that carries an unspent voucher. Whoever redeems it first
@@ -80,6 +82,8 @@ func ParseUserLink(text string) (UserLink, error) {
 
 func parseUserLink(text string, schemes ...string) (u UserLink, err error) {
 	switch scheme, body, problem := FindLink(text, schemes...); {
+	case errors.Is(problem, ErrNoLink) && hasVolunteersLink(text):
+		return u, errors.New("that link is for volunteers abroad who run a relay: to get online, ask for one that begins with hopscotch://")
 	case errors.Is(problem, ErrNoLink):
 		return u, errors.New("not a user's link to a network: that begins with hopscotch://")
 	case problem != nil:
@@ -99,4 +103,9 @@ func parseUserLink(text string, schemes ...string) (u UserLink, err error) {
 		return UserLink{}, ErrDamagedLink
 	}
 	return u, nil
+}
+
+func hasVolunteersLink(text string) bool {
+	_, _, err := FindLink(text, VolunteerScheme)
+	return !errors.Is(err, ErrNoLink)
 }

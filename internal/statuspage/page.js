@@ -1,0 +1,86 @@
+"use strict";
+// Keeps the page as the program would now write it. Only what differs is touched, so selection, focus and typed text stay.
+const gap = 250, patience = 4000; // in milliseconds
+const run = document.body.dataset.run;
+let sent = 0, shown = 0, failures = 0, pressing = false;
+
+// keyOf tells nodes apart. A button never becomes another under the person's finger.
+const keyOf = node => [node.nodeName, node.id, node.nodeName == "BUTTON" && node.value].join();
+
+function copyAttributes(old, fresh) {
+	for (const {name} of [...old.attributes]) if (!fresh.hasAttribute(name)) old.removeAttribute(name);
+	for (const {name, value} of fresh.attributes) if (old.getAttribute(name) !== value) old.setAttribute(name, value);
+}
+
+function patch(old, fresh) {
+	if (old.isEqualNode(fresh)) return;
+	if (old.nodeType != Node.ELEMENT_NODE) {
+		old.data = fresh.data;
+		return;
+	}
+	copyAttributes(old, fresh);
+	// A node that is moved loses focus. So those that stay are left where they are, and the others go in around them.
+	const spare = [...old.childNodes];
+	const nodes = [...fresh.childNodes].map(node => {
+		const like = spare.filter(other => keyOf(other) == keyOf(node));
+		const twin = like.find(other => other.isEqualNode(node)) ?? like.find(other => ![...fresh.childNodes].some(n => n.isEqualNode(other)));
+		if (!twin) return document.importNode(node, true);
+		spare.splice(spare.indexOf(twin), 1);
+		patch(twin, node);
+		return twin;
+	});
+	spare.forEach(node => node.remove());
+	nodes.forEach((node, i) => old.childNodes[i] == node || old.insertBefore(node, old.childNodes[i] ?? null));
+}
+
+// load asks for the page, or presses a button, and reports whether the program answered.
+async function load(request) {
+	const turn = ++sent;
+	try {
+		const answer = await fetch(location.href, request ?? {signal: AbortSignal.timeout(patience)});
+		const fresh = new DOMParser().parseFromString(await answer.text(), "text/html");
+		if (fresh.body.dataset.run != run) throw new Error("another program has the port");
+		if (request || turn > shown) {
+			shown = request ? sent : turn; // What was asked for during a press may be older than its answer.
+			copyAttributes(document.documentElement, fresh.documentElement);
+			patch(document.body, fresh.body);
+		}
+		failures = 0;
+	} catch (error) {
+		// A browser drops a request when the machine changes networks, so one failure proves nothing.
+		if (++failures > 1 || error.name == "TimeoutError") document.body.className = "ended";
+	}
+	return failures == 0;
+}
+
+async function follow() {
+	if (!document.hidden) await load();
+	setTimeout(follow, failures > 2 ? 4 * gap : gap);
+}
+setTimeout(follow, gap);
+document.addEventListener("visibilitychange", () => document.hidden || load());
+
+document.addEventListener("submit", async event => {
+	event.preventDefault();
+	if (pressing) return;
+	const form = event.target, body = new URLSearchParams(new FormData(form));
+	body.set("do", event.submitter.value);
+	pressing = true;
+	const answered = await load({method: "POST", body});
+	pressing = false;
+	const error = document.getElementById("error");
+	if (error) error.scrollIntoView({block: "nearest"});
+	else if (answered) form.reset();
+});
+
+document.addEventListener("click", event => {
+	const target = event.target;
+	if (target.matches("nav a")) {
+		event.preventDefault();
+		history.replaceState(null, "", target.href);
+		load();
+	} else if (target.matches(".copy")) {
+		target.form.elements.text.select();
+		document.execCommand("copy");
+	}
+});
