@@ -22,11 +22,12 @@ The portal then dates its run from 2.5 s later. Clients already begin their 5 s 
 **Trace.** The marked test paid in 8 of 100 runs. In three of four that were read, dials had reached the portal. The download that tests a suspect relay then filled the line, no whole frame came in the rest of the visit, and so the 30 s of patience ran out over several visits.
 In the fourth the answers paused for 4 s, which is the longest that an answer puts off the verdict.
 
-**Fix.** The wallet keeps that a failing relay's answers were thinned. No failure then counts until nothing has been delivered for 30 s, and a handshake with the portal counts as a delivery.
+**Fix.** The wallet keeps that a failing relay's answers were thinned. No failure then counts in the first 30 s of the next visit, while something has been delivered in the last 30 s of waiting. A handshake with the portal counts as a delivery.
+A first form applied to a visit of any length. At one datagram a second, scraps then kept a person for over 7 minutes.
 
-**Cost.** A relay that passes only handshakes, and pretends to be thinned, keeps its people until doubt ends, and not for a minute. It could already do that by saying that it is full (limit 44). One that is blocked, or swallows dials, is still left within the minute.
+**Cost.** A relay that passes only handshakes, and pretends to be thinned, keeps people whose visits are all that short until doubt ends, and not for a minute. It could already do that by saying that it is full (limit 44). One that is blocked, or swallows dials, is still left within the minute.
 
-**Tests.** The marked test lost its mark. `TestHandshakesOnAThinnedLineAreBorneUntilDoubtEnds` holds both ends of the bound.
+**Tests.** The marked test lost its mark. `TestShortVisitsOnAThinnedLineAreBorneUntilDoubtEnds` holds both ends of the bound.
 
 ## 1892: a limit, by a longer argument
 

@@ -21,7 +21,7 @@ func (e Evidence) blame() Verdict {
 		return e.vouchedFor(e.Proof)
 	case e.Relay.Frozen && borne < timing.Frozen: // It carries something, and a handshake can freeze too.
 		return Verdict{Lacks: Patience}
-	case e.Unserved.Thinned && e.Unserved.AtAll < timing.Frozen: // One dial can crowd out the rest for seconds.
+	case e.Thinned && e.Unserved.AtAll < timing.Frozen:
 		return Verdict{Lacks: Patience}
 	case e.silent():
 		return e.byTrials()

@@ -36,6 +36,7 @@ type Evidence struct {
 	HeldUp   time.Time // when a move last failed, or a puzzle ended
 	Indirect bool      // dials wait for a resolver or a gateway before they leave
 	Resumed  bool      // since the launch the client has slept, been paused or changed network
+	Thinned  bool      // the last visit was on a line that passes few datagrams, and this one is too young for a connection to serve there
 	Proof    Proof     // of the last verdict
 }
 

@@ -101,6 +101,7 @@ func (m *Machine) gather() Evidence {
 		Blamed:   q.leaving != nil && *q.leaving == message.ForBlock,
 		Indirect: m.resolves || relay.Punched,
 		Resumed:  m.resumed,
+		Thinned:  m.unserved.Thinned && !m.step.Past(m.thinUntil),
 	}
 }
 

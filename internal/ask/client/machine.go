@@ -30,18 +30,19 @@ type Machine struct {
 	paths  *paths.Machine
 	decide func(Evidence) Verdict // Decide, but for tests that plant a flaw
 
-	late     time.Duration // of the last step that was due
-	hasHome  bool
-	newcomer bool // see saved.Paths
-	failures reach.Log
-	unserved saved.Unserved
-	inquiry  *inquiry // nil unless the home's relays are in doubt
-	controls controls
-	trickle  trickle
-	crawls   int  // the connection's, when it was last heard of
-	resolves bool // dials on this network wait for its resolver
-	filtered bool // see noteFiltering
-	resumed  bool // see Evidence
+	late      time.Duration // of the last step that was due
+	hasHome   bool
+	newcomer  bool // see saved.Paths
+	failures  reach.Log
+	unserved  saved.Unserved
+	inquiry   *inquiry // nil unless the home's relays are in doubt
+	controls  controls
+	trickle   trickle
+	crawls    int       // the connection's, when it was last heard of
+	resolves  bool      // dials on this network wait for its resolver
+	filtered  bool      // see noteFiltering
+	resumed   bool      // see Evidence
+	thinUntil time.Time // see Evidence.Thinned
 
 	look, move machine.Task
 	heldUp     time.Time    // see Evidence
@@ -67,6 +68,9 @@ func (m *Machine) Step(now machine.Now, event machine.Event) (actions []machine.
 	m.step.Now, m.step.Actions = now, nil
 	if first {
 		m.awaitSettling()
+		if m.unserved.Thinned {
+			m.thinUntil = now.Time.Add(timing.Frozen)
+		}
 		if u := m.unserved; u.Poorly >= timing.Settle && m.unservedLately() {
 			m.paths.Distrust(u.Relay)
 		}

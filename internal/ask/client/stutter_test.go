@@ -83,20 +83,24 @@ func TestARelayThatAnswersOnlyInScrapsHoldsNobodyForAMinute(t *testing.T) {
 	}
 }
 
-// Bug 1912. Handshakes get through, and each visit ends before anything else has. A relay can pretend that, as it can a trickle.
-func TestHandshakesOnAThinnedLineAreBorneUntilDoubtEnds(t *testing.T) {
-	for _, reopens := range []time.Duration{15 * time.Second, time.Hour} {
+// Bug 1912. Handshakes get through, and each visit ends before anything else has. A relay can pretend that, but not through a long visit.
+// Each launch loses some of the time that counts as doubt.
+func TestShortVisitsOnAThinnedLineAreBorneUntilDoubtEnds(t *testing.T) {
+	for reopens, bounds := range map[time.Duration][2]time.Duration{15 * time.Second: {timing.DoubtBound, timing.DoubtBound}, time.Hour: {timing.Frozen, timing.Frozen}} {
 		for seed := range uint64(seeds() / 50) {
 			w := newWorld(seed)
 			r := w.know(kinds.UDP)
 			w.set(r, empty)
 			w.launch()
-			w.every(reopens, w.launch)
 			w.every(300*time.Millisecond, func() { w.step(machine.Thinned{Relay: r.Key}) })
-			if w.run(timing.DoubtBound); w.paid > 0 {
+			w.run(7 * time.Second)
+			w.launch()
+			w.every(reopens, w.launch)
+			w.run(bounds[0])
+			if w.paid > 0 {
 				t.Fatalf("seed %d, reopened every %v: it paid after %v", seed, reopens, w.lastPaid.Sub(epoch))
 			}
-			if !w.within(2*time.Minute, func() bool { return w.paid > 0 }) {
+			if !w.within(bounds[1], func() bool { return w.paid > 0 }) {
 				t.Fatalf("seed %d, reopened every %v: it stays\n%s", seed, reopens, w.lastEvidence())
 			}
 		}
