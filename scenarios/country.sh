@@ -40,7 +40,8 @@ host() {
 		return
 	fi
 	"$bin/varnia" run "${SCENARIO:-$here/surge.toml}" --hopscotch "$bin/hopscotchd" --out "$dir/out" --state "$dir/disks" \
-		--hosts "@$dir/hosts" --index "$index" --large "${LARGE:-$((1 + council + gateways + portals + lifelines))}" \
+		--hosts "@$dir/hosts" --index "$index" --powers "$(order "$dir/probes" | cut -d ' ' -f 2 | paste -sd ,)" \
+		--large "${LARGE:-$((1 + council + gateways + portals + lifelines))}" \
 		--council "$council" --gateways "$gateways" --portals "$portals" --lifelines "$lifelines" --warmup 150s "${@:5}"
 	"$bin/varnia" gather "$dir/out" --hosts "@$dir/hosts" --index "$index"
 }

@@ -70,6 +70,16 @@ func addLiveFlags(flags *flag.FlagSet) *live.Config {
 	// Lets a machine of nodes and relays fail without taking its clients, and their asks, out of the count. Off, since it needs hosts
 	// to spare; use it when you cut machines' power or links (journal 980).
 	flags.IntVar(&cfg.Layout.Inland, "inland", 0, "live: keep the last `N` hosts for the clients")
+	flags.Func("powers", "live: share the clients out by this `list` of what \"varnia probe\" found of each host", func(list string) error {
+		for word := range strings.SplitSeq(list, ",") {
+			power, err := strconv.ParseFloat(word, 64)
+			if err != nil {
+				return err
+			}
+			cfg.Powers = append(cfg.Powers, power)
+		}
+		return nil
+	})
 	flags.Func("start", "live: `time` zero on all machines, in Unix seconds or RFC 3339 (default: a warm-up after all are ready)", func(text string) (err error) {
 		cfg.Start, err = parseTime(text)
 		return err

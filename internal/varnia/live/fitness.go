@@ -64,8 +64,8 @@ func burdenOf(p *plan.Plan, machine int) (b burden) {
 	}
 	for role, c := range costs {
 		share := 0.0
-		if towns := p.Layout.Towns(); role == scenario.Client && towns.Has(machine) {
-			share = 1 / float64(towns.Count)
+		if role == scenario.Client {
+			share = p.Layout.ShareOf(machine)
 		}
 		for _, m := range p.Members(role) {
 			if m.Machine == machine {

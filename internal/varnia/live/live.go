@@ -30,6 +30,8 @@ type Config struct {
 	Scenario *scenario.Scenario
 	Layout   plan.Layout
 	Machine  int
+	// Powers, if not empty, has what a probe found of each host. A weak one then gets fewer clients.
+	Powers []float64
 	// Start is time zero. If it is left out, the warm-up begins when every machine is ready.
 	Start time.Time
 	// Warmup is how long before time zero members start. Zero suits the scenario.
@@ -151,6 +153,12 @@ func (cfg *Config) complete() error {
 		return errors.New("slow motion cannot slow the one processor of --starve, the real network of --outside, or the censor's council members")
 	case s.Censor.Council > 0 && cfg.HostileCouncil == "":
 		return errors.New("the censor has council members: name their program with --hostile-council")
+	}
+	if len(cfg.Powers) > 0 {
+		const leastParts = 4 // With fewer to a machine, the shares would be too coarse.
+		if err := l.Apportion(l.Towns().Count*max(clientParts(s, *l), leastParts), cfg.Powers); err != nil {
+			return err
+		}
 	}
 	lead := onlineLead(s, *l, cfg.SlowMotion)
 	if cfg.Warmup == 0 {

@@ -121,14 +121,10 @@ func (c *country) parts(kind string) int {
 	case fakesPart:
 		return count(len(c.fakes()) > 0)
 	case clientsPart:
-		here := s.Population.Clients / c.Layout.Towns().Count
-		forCrowds := crowdsIn(s) / c.Layout.Towns().Count / crowdPerPart
-		forAsks := min(1+max(here/clientsPerPart, forCrowds), maxClientParts)
-		forOnline := int(s.Demand.Online*float64(here)) / onlinePerPart
-		if c.Layout.Shared() {
-			forOnline++ // Or a machine with nearly two parts' worth would use half of its processors.
+		if c.Layout.Shares != nil {
+			return c.Layout.Shares[c.Machine]
 		}
-		return count(c.Layout.Towns().Has(c.Machine)) * max(forAsks, forOnline)
+		return count(c.Layout.Towns().Has(c.Machine)) * clientParts(s, c.Layout)
 	case vouchersPart:
 		return count(c.Machine == 0 && s.Censor.Uses(scenario.JamVouchers))
 	case hostilePart:
@@ -137,6 +133,18 @@ func (c *country) parts(kind string) int {
 		return count(c.Machine == 0 && (s.Censor.Identities+s.Censor.IdentitiesPerDay > 0 || s.Censor.Uses(scenario.FillPortal)))
 	}
 	return c.floodSenders()
+}
+
+// clientParts returns how many processes a machine needs for an even share of the clients.
+func clientParts(s *scenario.Scenario, l plan.Layout) int {
+	here := s.Population.Clients / l.Towns().Count
+	forCrowds := crowdsIn(s) / l.Towns().Count / crowdPerPart
+	forAsks := min(1+max(here/clientsPerPart, forCrowds), maxClientParts)
+	forOnline := int(s.Demand.Online*float64(here)) / onlinePerPart
+	if l.Shared() {
+		forOnline++ // Or a machine with nearly two parts' worth would use half of its processors.
+	}
+	return max(forAsks, forOnline)
 }
 
 // crowdsIn returns how many people ask in all of a scenario's crowds.

@@ -75,8 +75,11 @@ func (s Portion) Has(n int) bool { return n%s.Of == s.Index }
 // Count returns how many of n the portion has.
 func (s Portion) Count(n int) int { return (n + s.Of - 1 - s.Index) / s.Of }
 
-// TownOf returns the clients of one of a machine's processes.
+// TownOf returns the clients of one of a machine's processes. If there are Shares, it has a process for each of its own.
 func (l Layout) TownOf(machine int, local Portion) Portion {
+	if l.Shares != nil {
+		return Portion{Index: sum(l.Shares[:machine]) + local.Index, Of: sum(l.Shares)}
+	}
 	towns := l.Towns()
 	return Portion{Index: local.Index*towns.Count + machine - towns.First, Of: local.Of * towns.Count}
 }
@@ -87,9 +90,17 @@ func (p *Plan) Residents(machine int) iter.Seq[int] {
 		if !p.Layout.Towns().Has(machine) {
 			return
 		}
-		all := p.Layout.TownOf(machine, Portion{Of: 1})
-		for client := all.Index; client < p.Scenario.Population.Clients && yield(client); {
-			client += all.Of
+		portions := 1
+		if p.Layout.Shares != nil {
+			portions = p.Layout.Shares[machine]
+		}
+		for i := range portions {
+			town := p.Layout.TownOf(machine, Portion{Index: i, Of: portions})
+			for client := town.Index; client < p.Scenario.Population.Clients; client += town.Of {
+				if !yield(client) {
+					return
+				}
+			}
 		}
 	}
 }

@@ -3,6 +3,7 @@ package plan
 import (
 	"errors"
 	"net/netip"
+	"slices"
 
 	"example.com/hopscotch/internal/varnia/scenario"
 )
@@ -18,6 +19,8 @@ type Layout struct {
 	// Inland is how many of the last hosts are kept for the clients. With none, they
 	// share the machines of the nodes and relays.
 	Inland int
+	// Shares has, for each host, how many equal portions of the clients it runs. With none, all towns run as many.
+	Shares []int
 	// Octet ends every loopback address, and Port is the first port. They keep
 	// runs that share a machine apart.
 	Octet uint8
@@ -73,6 +76,52 @@ func (l Layout) Towns() Range {
 		return l.Volunteers()
 	}
 	return Range{l.Machines() - l.Inland, l.Inland}
+}
+
+// Apportion sets Shares, by the power of each host, so that the fullest is as empty as it can be. Each town gets at least one portion.
+func (l *Layout) Apportion(portions int, powers []float64) error {
+	if len(powers) != len(l.Hosts) || !l.Shared() || slices.Min(powers) <= 0 {
+		return errors.New("give each host a power above zero")
+	}
+	// About a third of a usual town's work is for its nodes, its relays and its network, whatever its people.
+	towns := l.Towns()
+	others := float64(portions) / float64(towns.Count) / 2
+	l.Shares = make([]int, len(powers))
+	shares, powers := l.Shares[towns.First:][:towns.Count], powers[towns.First:]
+	fuller := func(town int) float64 {
+		if shares[town] == 0 {
+			return 0
+		}
+		return (others + float64(shares[town]+1)) / powers[town]
+	}
+	for range max(portions, towns.Count) {
+		next := 0
+		for town := range shares {
+			if fuller(town) < fuller(next) {
+				next = town
+			}
+		}
+		shares[next]++
+	}
+	return nil
+}
+
+// ShareOf returns the part of all clients that a machine runs.
+func (l Layout) ShareOf(machine int) float64 {
+	switch {
+	case !l.Towns().Has(machine):
+		return 0
+	case l.Shares == nil:
+		return 1 / float64(l.Towns().Count)
+	}
+	return float64(l.Shares[machine]) / float64(sum(l.Shares))
+}
+
+func sum(all []int) (total int) {
+	for _, n := range all {
+		total += n
+	}
+	return total
 }
 
 // Proxy returns the address of a machine's delaying proxy.

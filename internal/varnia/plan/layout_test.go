@@ -1,0 +1,48 @@
+package plan
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+
+	"example.com/hopscotch/internal/varnia/scenario"
+)
+
+func TestWeakHostsGetFewerClients(t *testing.T) {
+	l := Layout{Hosts: make([]netip.Addr, 6), Large: 1}
+	if err := l.Apportion(20, []float64{9, 10, 8, 8, 5, 0.1}); err != nil {
+		t.Fatal(err)
+	}
+	if want := []int{0, 7, 5, 5, 2, 1}; !slices.Equal(l.Shares, want) {
+		t.Errorf("the shares are %v, want %v", l.Shares, want)
+	}
+	p := &Plan{Layout: l, Scenario: &scenario.Scenario{Population: scenario.Population{Clients: 1000}}}
+	var all []int
+	for machine, share := range l.Shares {
+		residents := slices.Collect(p.Residents(machine))
+		if len(residents) != 50*share || l.ShareOf(machine) != float64(share)/20 {
+			t.Errorf("machine %d has %d clients, and a share of %v", machine, len(residents), l.ShareOf(machine))
+		}
+		for _, client := range residents {
+			runs := 0
+			for part := range share {
+				if l.TownOf(machine, Portion{Index: part, Of: share}).Has(client) {
+					runs++
+				}
+			}
+			if runs != 1 {
+				t.Fatalf("%d of machine %d's processes run its client %d", runs, machine, client)
+			}
+		}
+		all = append(all, residents...)
+	}
+	slices.Sort(all)
+	if n := len(slices.Compact(all)); n != 1000 {
+		t.Errorf("%d of 1000 clients have a machine", n)
+	}
+	for _, powers := range [][]float64{{8, 8}, {8, 8, 8, 8, 8, 0}} {
+		if l.Apportion(20, powers) == nil {
+			t.Errorf("the powers %v were taken", powers)
+		}
+	}
+}
