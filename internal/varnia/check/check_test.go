@@ -287,6 +287,15 @@ func TestARunThatBeginsUnsettledIsVoid(t *testing.T) {
 		"in reserve too late":  {func(s *story) { s.Statuses[0].At = at(1) }, true},
 		"one of two homes":     {func(s *story) { s.Add(history.Home{ID: 77, Relay: relay(0)}) }, true},
 		"serving, but is idle": {func(s *story) { s.Writes[0].Saved, s.Statuses[0].Relay = false, relay(0) }, true},
+		"its home was empty": {func(s *story) {
+			s.Writes[0].Saved, s.Homes[0].Clients = false, 0
+			s.Add(history.Status{At: at(-1), Relay: relay(0), Reserve: true})
+		}, false},
+		"its home had people": {func(s *story) {
+			s.Writes[0].Saved = false
+			s.Add(history.Status{At: at(-1), Relay: relay(0), Reserve: true})
+		}, true},
+		"empty, and not heard of": {func(s *story) { s.Writes[0].Saved, s.Homes[0].Clients = false, 0 }, true},
 	} {
 		s := newStory(t)
 		for i := range s.Joined {

@@ -110,8 +110,8 @@ func (j *judge) checkSettled() {
 
 // Unsettled returns the honest founding relays that were not ready at time zero.
 // One that serves must have saved a registration of that epoch for each of its
-// homes. Any other must have been told that it is in reserve. The history need
-// not go any further than time zero.
+// homes. Any other must have been told that it is in reserve, as may one whose homes were
+// empty: the council drops those if it hears their portal late. The history need not go any further than time zero.
 func Unsettled(h *history.History) (late []member, err error) {
 	net, err := parseNetwork(h.Run.Network)
 	if err != nil {
@@ -119,8 +119,10 @@ func Unsettled(h *history.History) (late []member, err error) {
 	}
 	zero := h.Run.Start
 	homes, registered, reserve := map[member]int{}, map[member]map[place]bool{}, map[member]bool{}
+	peopled := map[member]bool{}
 	for _, e := range h.Homes {
 		homes[e.Relay]++
+		peopled[e.Relay] = peopled[e.Relay] || e.Clients > 0
 	}
 	for _, e := range h.Statuses {
 		reserve[e.Relay] = reserve[e.Relay] || e.Reserve && !e.At.After(zero)
@@ -138,7 +140,7 @@ func Unsettled(h *history.History) (late []member, err error) {
 	}
 	for _, e := range h.Joined {
 		founder := e.Who.Role == scenario.Relay && !e.Hostile && e.At.Before(zero)
-		ready := len(registered[e.Who]) >= max(homes[e.Who], 1) || homes[e.Who] == 0 && reserve[e.Who]
+		ready := len(registered[e.Who]) >= max(homes[e.Who], 1) || !peopled[e.Who] && reserve[e.Who]
 		if founder && !ready {
 			late = append(late, e.Who)
 		}

@@ -156,7 +156,7 @@ func (cfg *Config) complete() error {
 	}
 	if len(cfg.Powers) > 0 {
 		const leastParts = 4 // With fewer to a machine, the shares would be too coarse.
-		if err := l.Apportion(l.Towns().Count*max(clientParts(s, *l), leastParts), cfg.Powers); err != nil {
+		if err := l.Apportion(max(clientParts(s, *l), leastParts), cfg.Powers); err != nil {
 			return err
 		}
 	}

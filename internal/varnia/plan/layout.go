@@ -2,6 +2,7 @@ package plan
 
 import (
 	"errors"
+	"math"
 	"net/netip"
 	"slices"
 
@@ -78,30 +79,19 @@ func (l Layout) Towns() Range {
 	return Range{l.Machines() - l.Inland, l.Inland}
 }
 
-// Apportion sets Shares, by the power of each host, so that the fullest is as empty as it can be. Each town gets at least one portion.
-func (l *Layout) Apportion(portions int, powers []float64) error {
+// Apportion sets Shares by the power of each host: so many portions for a usual town, and fewer for a weak one. A strong one gets no
+// more, since one more portion filled such hosts (journal 2960).
+func (l *Layout) Apportion(usual int, powers []float64) error {
 	if len(powers) != len(l.Hosts) || !l.Shared() || slices.Min(powers) <= 0 {
 		return errors.New("give each host a power above zero")
 	}
-	// About a third of a usual town's work is for its nodes, its relays and its network, whatever its people.
+	const others = 1.0 / 3 // of a usual town's work is for its nodes, its relays and its network, whatever its people
 	towns := l.Towns()
-	others := float64(portions) / float64(towns.Count) / 2
+	median := slices.Sorted(slices.Values(powers[towns.First:][:towns.Count]))[towns.Count/2]
 	l.Shares = make([]int, len(powers))
-	shares, powers := l.Shares[towns.First:][:towns.Count], powers[towns.First:]
-	fuller := func(town int) float64 {
-		if shares[town] == 0 {
-			return 0
-		}
-		return (others + float64(shares[town]+1)) / powers[town]
-	}
-	for range max(portions, towns.Count) {
-		next := 0
-		for town := range shares {
-			if fuller(town) < fuller(next) {
-				next = town
-			}
-		}
-		shares[next]++
+	for machine := towns.First; towns.Has(machine); machine++ {
+		room := (powers[machine]/median - others) / (1 - others)
+		l.Shares[machine] = min(max(int(math.Round(room*float64(usual))), 1), usual)
 	}
 	return nil
 }

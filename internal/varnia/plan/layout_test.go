@@ -10,17 +10,17 @@ import (
 
 func TestWeakHostsGetFewerClients(t *testing.T) {
 	l := Layout{Hosts: make([]netip.Addr, 6), Large: 1}
-	if err := l.Apportion(20, []float64{9, 10, 8, 8, 5, 0.1}); err != nil {
+	if err := l.Apportion(6, []float64{9, 10, 8, 8, 5, 0.1}); err != nil {
 		t.Fatal(err)
 	}
-	if want := []int{0, 7, 5, 5, 2, 1}; !slices.Equal(l.Shares, want) {
+	if want := []int{0, 6, 6, 6, 3, 1}; !slices.Equal(l.Shares, want) {
 		t.Errorf("the shares are %v, want %v", l.Shares, want)
 	}
-	p := &Plan{Layout: l, Scenario: &scenario.Scenario{Population: scenario.Population{Clients: 1000}}}
+	p := &Plan{Layout: l, Scenario: &scenario.Scenario{Population: scenario.Population{Clients: 2200}}}
 	var all []int
 	for machine, share := range l.Shares {
 		residents := slices.Collect(p.Residents(machine))
-		if len(residents) != 50*share || l.ShareOf(machine) != float64(share)/20 {
+		if len(residents) != 100*share || l.ShareOf(machine) != float64(share)/22 {
 			t.Errorf("machine %d has %d clients, and a share of %v", machine, len(residents), l.ShareOf(machine))
 		}
 		for _, client := range residents {
@@ -37,11 +37,11 @@ func TestWeakHostsGetFewerClients(t *testing.T) {
 		all = append(all, residents...)
 	}
 	slices.Sort(all)
-	if n := len(slices.Compact(all)); n != 1000 {
-		t.Errorf("%d of 1000 clients have a machine", n)
+	if n := len(slices.Compact(all)); n != 2200 {
+		t.Errorf("%d of 2200 clients have a machine", n)
 	}
 	for _, powers := range [][]float64{{8, 8}, {8, 8, 8, 8, 8, 0}} {
-		if l.Apportion(20, powers) == nil {
+		if l.Apportion(6, powers) == nil {
 			t.Errorf("the powers %v were taken", powers)
 		}
 	}
