@@ -375,6 +375,8 @@ Read these first.
 - [2710](2710-where-the-time-goes.md) Where the time goes in the whole country's wave.
 - [2711](2711-varnia-on-real-machines.md) Varnia on real machines: Go's runtime, founding, and why no probe finds the machine that will collapse.
 - [2712](2712-a-twentieth-in-real-time.md) A twentieth of the country in real time, after tickets, held questions and the early lifeline.
+- [2960](2960-the-whole-country-in-real-time.md) The whole country in real time: where the time goes after the redesign.
+- [2961](2961-ten-thousand-nodes-on-failing-machines.md) 10,000 nodes on machines that lose power and links.
 - [320](320-a-generator-behind-on-idle-cores.md) A load generator that fell behind.
 - [935](935-a-whole-network-on-a-fake-clock.md) A whole network on a fake clock.
 - [936](936-tiers-and-stages.md) Quick and slow tests, and CI's stages side by side.
