@@ -72,11 +72,15 @@ func (c *country) newHouse(parent namespace, network string, layers ...nat) (mac
 
 // lineEnd gives h an interface whose packets the test carries. Not every kernel has netem.
 func (c *country) lineEnd(h namespace, name string) *os.File {
+	return c.lineEndOfKind(unix.IFF_TUN, h, name)
+}
+
+func (c *country) lineEndOfKind(kind uint16, h namespace, name string) *os.File {
 	fd, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
 	check(c.t, err)
 	request, err := unix.NewIfreq(name)
 	check(c.t, err)
-	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
+	request.SetUint16(kind | unix.IFF_NO_PI)
 	check(c.t, unix.IoctlIfreq(fd, unix.TUNSETIFF, request))
 	if h != 0 {
 		c.shell(0, fmt.Sprintf("ip link set %s netns %d", name, h))

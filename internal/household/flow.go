@@ -17,6 +17,9 @@ import (
 // are taken, the device that has most gives one up to any that has fewer. Its idle ones go first, also for its own.
 const maxStreams = 192
 
+// placeWait is how long a connection waits for one of those. They are often held by some that are just ending.
+const placeWait = time.Second
+
 // idleAfter is the least silence that makes a flow idle. For TCP it is longer than a connection can wait for a relay.
 var idleAfter = map[string]time.Duration{"tcp": 2 * time.Minute, "udp": 5 * time.Second}
 
@@ -41,10 +44,12 @@ const (
 func (m *member) open(ctx context.Context, network, target string) (_ net.Conn, err error) {
 	life, cancel := context.WithCancelCause(m.ctx)
 	f := &flow{member: m, ctx: life}
-	f.claim = m.hub.streams.Take(quota.Owner{m.name, "busy"}, func() { cancel(errCrowded) })
-	if f.claim == nil {
-		cancel(nil)
-		return nil, errCrowded
+	for began := time.Now(); f.claim == nil; {
+		f.claim = m.hub.streams.Take(quota.Owner{m.name(), "busy"}, func() { cancel(errCrowded) })
+		if f.claim == nil && (time.Since(began) >= placeWait || !host.Sleep(ctx, placeWait/20)) {
+			cancel(nil)
+			return nil, errCrowded
+		}
 	}
 	m.connections.Add(1)
 	f.end = sync.OnceFunc(func() {
@@ -55,7 +60,7 @@ func (m *member) open(ctx context.Context, network, target string) (_ net.Conn, 
 	ctx, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	defer context.AfterFunc(life, giveUp)()
-	f.Conn, err = m.hub.Tunnel(ctx, network, target)
+	f.Conn, err = m.hub.Tunnel(tunnel.InGroup(ctx, m.group), network, target)
 	if err != nil {
 		f.end()
 		return nil, err
@@ -68,7 +73,7 @@ func (m *member) open(ctx context.Context, network, target string) (_ net.Conn, 
 func (f *flow) watch(idleAfter time.Duration) {
 	for host.Sleep(f.ctx, idleAfter) {
 		if !f.state.CompareAndSwap(used, quiet) && f.state.CompareAndSwap(quiet, idle) {
-			f.claim.Move(quota.Owner{f.member.name, quota.Idle})
+			f.claim.Move(quota.Owner{f.member.name(), quota.Idle})
 		}
 	}
 	if context.Cause(f.ctx) == errCrowded {
@@ -98,7 +103,7 @@ func (f *flow) count(total *atomic.Int64, n int) {
 	total.Add(int64(n))
 	f.member.hub.ration.charge(&f.member.onLifeline, n)
 	if f.state.Swap(used) == idle {
-		f.claim.Move(quota.Owner{f.member.name, "busy"})
+		f.claim.Move(quota.Owner{f.member.name(), "busy"})
 	}
 }
 

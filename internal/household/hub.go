@@ -15,6 +15,7 @@ import (
 	"golang.zx2c4.com/wireguard/tun"
 
 	"example.com/hopscotch/internal/limit/quota"
+	"example.com/hopscotch/internal/tunnel/mux"
 )
 
 const (
@@ -76,7 +77,11 @@ func (h *hub) carry(devices []entry) (err error) {
 }
 
 func (h *hub) admit(public key) error {
-	m, err := newMember(h, public)
+	group := mux.Group(1)
+	for slices.ContainsFunc(slices.Collect(maps.Values(h.members)), func(m *member) bool { return m.group == group }) {
+		group++
+	}
+	m, err := newMember(h, group)
 	if err != nil {
 		return err
 	}

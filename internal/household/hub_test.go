@@ -196,9 +196,11 @@ func TestADeviceWithManyConnectionsMakesRoomForAnother(t *testing.T) {
 	for range maxStreams/2 - 1 {
 		its = append(its, must(modest.connect(site)))
 	}
+	var tries sync.WaitGroup
 	for range 10 {
-		greedy.connect(site)
+		tries.Go(func() { greedy.connect(site) })
 	}
+	tries.Wait()
 	for _, conn := range append(its, first) {
 		if err := echoes(conn, 100); err != nil {
 			t.Fatal(err)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -13,12 +14,13 @@ import (
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proxy"
 	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/mux"
 )
 
 // A member is a device that is being carried. It shares no stack, table or queue with another.
 type member struct {
 	hub   *hub
-	name  string // to the hub's streams
+	group mux.Group // of its streams, which is its alone
 	stack *device.Stack
 	ctx   context.Context
 	stop  context.CancelFunc
@@ -30,8 +32,8 @@ type member struct {
 	onLifeline     weekly
 }
 
-func newMember(h *hub, public key) (m *member, err error) {
-	m = &member{hub: h, name: public.String()}
+func newMember(h *hub, group mux.Group) (m *member, err error) {
+	m = &member{hub: h, group: group}
 	// The machine's own list of sites that go direct does not hold for its devices.
 	m.stack, err = device.Start(m, mtu, device.Config{Tunnel: m.dial, Direct: new(proxy.Direct), NameServers: func() []netip.Addr { return nil }})
 	if err != nil {
@@ -40,6 +42,9 @@ func newMember(h *hub, public key) (m *member, err error) {
 	m.ctx, m.stop = context.WithCancel(context.Background())
 	return m, nil
 }
+
+// name is its owner's, among the hub's streams.
+func (m *member) name() string { return strconv.Itoa(int(m.group)) }
 
 func (m *member) close() {
 	m.stop()

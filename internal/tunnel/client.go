@@ -207,7 +207,7 @@ func (c *Client) Bulletin(ctx context.Context, name string, limit int64) ([]byte
 
 func (c *Client) open(ctx context.Context, target string) (*Stream, error) {
 	for ctx.Err() == nil {
-		stream, doubt, err := c.openUnlessInDoubt(target)
+		stream, doubt, err := c.openUnlessInDoubt(groupOf(ctx), target)
 		if doubt == nil {
 			return stream, err
 		}
@@ -219,7 +219,7 @@ func (c *Client) open(ctx context.Context, target string) (*Stream, error) {
 	return nil, ctx.Err()
 }
 
-func (c *Client) openUnlessInDoubt(target string) (_ *Stream, doubt <-chan struct{}, _ error) {
+func (c *Client) openUnlessInDoubt(group mux.Group, target string) (_ *Stream, doubt <-chan struct{}, _ error) {
 	c.mu.Lock() // throughout, or the session might be found finished just before it has the stream
 	defer c.mu.Unlock()
 	s := c.present
@@ -229,7 +229,7 @@ func (c *Client) openUnlessInDoubt(target string) (_ *Stream, doubt <-chan struc
 	if doubt = s.stream.InDoubt(); doubt != nil || s.status().State == Down {
 		return nil, doubt, ErrDown
 	}
-	stream, err := s.open(target)
+	stream, err := s.open(group, target)
 	if err != nil && s.status().State == Down {
 		return nil, nil, ErrDown
 	} else if err == nil {
@@ -383,11 +383,11 @@ func (s *session) finished() bool {
 	return status.Err != nil || streams.Streams == 0 && !streams.Unsent && status.Unacked == 0
 }
 
-func (s *session) open(target string) (*Stream, error) {
+func (s *session) open(group mux.Group, target string) (*Stream, error) {
 	if len(target) > maxTarget {
 		return nil, fmt.Errorf("a destination may have %d bytes at most", maxTarget)
 	}
-	stream, err := s.mux.Open(append([]byte{byte(len(target))}, target...))
+	stream, err := s.mux.OpenIn(group, append([]byte{byte(len(target))}, target...))
 	switch {
 	case err == mux.ErrTooMany:
 		return nil, ErrTooMany

@@ -19,7 +19,7 @@ func (s *session) ID() *resumable.SessionID  { return &s.id }
 func (s *session) Stream() *resumable.Stream { return s.stream }
 
 func (s *session) Open(_ context.Context, target string) (*Stream, error) {
-	return s.open(target)
+	return s.open(0, target)
 }
 
 func (c *Conn) LateAfter() time.Duration { return c.lateAfter }

@@ -68,7 +68,7 @@ func (h handover) keepTrying(ctx context.Context) {
 
 // try resumes the session. If that works it returns nil, once the stream that carries it has ended.
 func (h handover) try(ctx context.Context) error {
-	stream, err := h.through.open(PortalTarget + string(h.session.portal.key[:]))
+	stream, err := h.through.open(0, PortalTarget+string(h.session.portal.key[:]))
 	if err != nil {
 		return err
 	}

@@ -43,6 +43,18 @@ type Stream struct {
 	client  *Client
 }
 
+type groupKey struct{}
+
+// InGroup returns a context with which streams are opened in a [mux.Group]. The portal learns which belong together.
+func InGroup(ctx context.Context, group mux.Group) context.Context {
+	return context.WithValue(ctx, groupKey{}, group)
+}
+
+func groupOf(ctx context.Context) mux.Group {
+	group, _ := ctx.Value(groupKey{}).(mux.Group)
+	return group
+}
+
 // heardWithin is the least time that a portal is given to answer by way of another.
 const heardWithin = 4 * time.Second
 

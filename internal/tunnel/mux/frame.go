@@ -22,7 +22,7 @@ const HeaderSize = 9
 type Kind uint8
 
 const (
-	Open    Kind = 1 + iota // with a higher number than the sender's last
+	Open    Kind = 1 + iota // with a higher number than the sender's last: its Group
 	Data                    // the length of the payload
 	End                     // no more data follows, and none is missing
 	Close                   // the sender's last frame on the stream, with a code

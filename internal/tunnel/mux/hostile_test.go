@@ -30,6 +30,7 @@ func TestWhoeverExceedsALimitIsCutOff(t *testing.T) {
 	for name, frames := range map[string][]Frame{
 		"an unknown kind":            {open(1), {Kind: Pong + 1, Stream: 1}},
 		"a number of this end's":     {open(2)},
+		"too high a group":           {{Kind: Open, Stream: 1, Value: Groups}},
 		"a number used again":        {open(1), {Kind: Close, Stream: 1}, open(1)},
 		"a stream that is not open":  {data(1, 1)},
 		"data after the end":         {open(1), {Kind: End, Stream: 1}, data(1, 1)},

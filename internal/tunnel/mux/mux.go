@@ -57,9 +57,10 @@ type Mux struct {
 
 	// Sending: see send.go.
 	signals      fifo // streams that may owe a frame which need not wait for their data
-	sparse, bulk fifo // streams that wait for a turn
+	sparse, bulk rota // streams that wait for a turn
 	bulkIsDue    bool
-	lent         int // of Shared, by the weight of what has been written
+	lent         int   // of Shared, by the weight of what has been written
+	lentTo       []int // the same, by group
 	ping         ping
 	pong         *uint32 // owed
 
@@ -95,7 +96,10 @@ func (m *Mux) sideOf(id uint32) *side {
 }
 
 // Open opens a stream that begins with first, of at most [Reserve] bytes. It waits for nothing.
-func (m *Mux) Open(first []byte) (*Stream, error) {
+func (m *Mux) Open(first []byte) (*Stream, error) { return m.OpenIn(0, first) }
+
+// OpenIn is Open for a stream of some other [Group].
+func (m *Mux) OpenIn(group Group, first []byte) (*Stream, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.own.last >= math.MaxUint32-2 {
@@ -111,14 +115,15 @@ func (m *Mux) Open(first []byte) (*Stream, error) {
 	if m.sideOf(id) != &m.own {
 		id++
 	}
-	s := m.add(id)
+	s := m.add(id, group)
 	s.owe(Open)
 	s.enqueue(first)
 	return s, nil
 }
 
-func (m *Mux) add(id uint32) *Stream {
-	s := &Stream{mux: m, id: id, allowed: FirstWindow, window: newWindow()}
+func (m *Mux) add(id uint32, group Group) *Stream {
+	m.lentTo = withRoomFor(group, m.lentTo)
+	s := &Stream{mux: m, id: id, group: group, allowed: FirstWindow, window: newWindow()}
 	s.readable.L, s.writable.L = &m.mu, &m.mu
 	if m.cfg.Window > 0 && s.window.resize(m.cfg.Window) {
 		s.oweLater(Window)

@@ -51,10 +51,10 @@ func (m *Mux) receiveHeader(f Frame) bool {
 			m.ping.answered = nil
 		}
 	case Open:
-		if m.sideOf(f.Stream) != &m.other || f.Stream <= m.other.last || m.other.open >= m.cfg.Streams {
+		if m.sideOf(f.Stream) != &m.other || f.Stream <= m.other.last || m.other.open >= m.cfg.Streams || f.Value >= Groups {
 			return false
 		}
-		m.add(f.Stream)
+		m.add(f.Stream, Group(f.Value))
 	default:
 		s := m.streams[f.Stream]
 		return s != nil && !s.farClosed && (f.Value <= MaxWindow || f.Kind == Close) && s.receive(f)

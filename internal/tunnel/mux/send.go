@@ -45,7 +45,7 @@ func (s *Stream) pay(b []byte, kind Kind, value int) []byte {
 func (s *Stream) awaitTurn() {
 	switch m := s.mux; {
 	case s.waiting:
-	case s.out.len <= sparseBytes:
+	case s.out.len <= sparseBytes && (s.group == 0 || m.sparse.of(s.group)+m.bulk.of(s.group) < crowd):
 		m.sparse.push(s)
 	default:
 		m.bulk.push(s)
@@ -56,12 +56,15 @@ func (s *Stream) awaitTurn() {
 // credit returns how much more the other end has room for.
 func (s *Stream) credit() int {
 	left := max(0, s.mux.cfg.Shared-s.mux.lent+weightOf(s.ahead))
+	if s.group != 0 { // It leaves the others as much as it has.
+		left = max(0, left-s.mux.lentTo[s.group]+weightOf(s.ahead))
+	}
 	return min(s.allowed, share(left)) - s.ahead
 }
 
 // room returns how much more may wait for Fill.
 func (s *Stream) room() int {
-	return max(sparseBytes, min(stepOf(s.allowed), maxUnsent/(1+s.mux.bulk.len()))) - s.out.len
+	return max(sparseBytes, min(stepOf(s.allowed), maxUnsent/s.mux.bulk.sharers(s.group))) - s.out.len
 }
 
 func (s *Stream) enqueue(p []byte) {
@@ -73,7 +76,9 @@ func (s *Stream) enqueue(p []byte) {
 }
 
 func (s *Stream) setAhead(n int) {
-	s.mux.lent += weightOf(n) - weightOf(s.ahead)
+	change := weightOf(n) - weightOf(s.ahead)
+	s.mux.lent += change
+	s.mux.lentTo[s.group] += change
 	s.ahead = n
 }
 
@@ -82,9 +87,9 @@ func (s *Stream) setAhead(n int) {
 func (m *Mux) Fill(b []byte) int { return m.fill(b, &m.bulk) }
 
 // FillSparse is Fill, but passes over the streams that have much to send.
-func (m *Mux) FillSparse(b []byte) int { return m.fill(b, new(fifo)) }
+func (m *Mux) FillSparse(b []byte) int { return m.fill(b, new(rota)) }
 
-func (m *Mux) fill(b []byte, bulk *fifo) int {
+func (m *Mux) fill(b []byte, bulk *rota) int {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	b = b[:0:len(b)]
@@ -117,7 +122,7 @@ func (m *Mux) fill(b []byte, bulk *fifo) int {
 
 func (s *Stream) signal(b []byte) []byte {
 	s.signalling = false
-	b = s.pay(s.pay(b, Open, 0), Window, s.window.size)
+	b = s.pay(s.pay(b, Open, int(s.group)), Window, s.window.size)
 	if s.owes.has(Credit) {
 		b, s.uncredited = s.pay(b, Credit, s.uncredited), 0
 	}

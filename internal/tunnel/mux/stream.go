@@ -23,6 +23,7 @@ func (Reset) Error() string { return "the other end has reset the stream" }
 type Stream struct {
 	mux                *Mux
 	id                 uint32
+	group              Group
 	readable, writable sync.Cond
 	readBy, writeBy    deadline
 
