@@ -90,8 +90,11 @@ func Start(out Outlet, mtu int, cfg Config) (*Stack, error) {
 	return d, nil
 }
 
-// Deliver takes a packet from the device. It keeps no reference to it, and waits for nothing but the Outlet.
-func (d *Stack) Deliver(packet []byte) {
+// inject gives the stack a packet.
+func (d *Stack) inject(view *buffer.View) {
+	packet := view.AsSlice()
+	copied := stack.NewPacketBuffer(stack.PacketBufferOptions{Payload: buffer.MakeWithView(view)})
+	defer copied.DecRef()
 	var ip header.Network = header.IPv4(packet)
 	protocol, valid := header.IPv4ProtocolNumber, header.IPv4(packet).IsValid(len(packet))
 	if !valid {
@@ -103,8 +106,6 @@ func (d *Stack) Deliver(packet []byte) {
 	if ip.TransportProtocol() == header.TCPProtocolNumber {
 		d.windows.see(ip, ip.Payload())
 	}
-	copied := stack.NewPacketBuffer(stack.PacketBufferOptions{Payload: buffer.MakeWithData(packet)})
-	defer copied.DecRef()
 	d.link.InjectInbound(protocol, copied)
 }
 

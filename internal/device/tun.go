@@ -66,7 +66,7 @@ func (o *tunOutlet) Send(size int) {
 }
 
 // receive passes packets on until the TUN fails or is closed.
-func receive(tun TUN, deliver func([]byte)) error {
+func receive(tun TUN, deliver func(...[]byte)) error {
 	bufs, sizes := make([][]byte, tun.BatchSize()), make([]int, tun.BatchSize())
 	for i := range bufs { // A batch is one large packet, cut evenly. So the later a piece, the smaller it must be.
 		bufs[i] = make([]byte, headroom+maxHeaders+maxPacket/(i+1))

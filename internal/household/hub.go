@@ -130,9 +130,11 @@ func (h *hub) Write(packets [][]byte, offset int) (int, error) {
 	}
 	m.lastSeen.Store(time.Now().UnixNano())
 	m.unanswered.Store(0)
+	bare := make([][]byte, 0, batch)
 	for _, packet := range packets {
-		m.stack.Deliver(packet[offset:])
+		bare = append(bare, packet[offset:])
 	}
+	m.stack.Deliver(bare...)
 	return len(packets), nil
 }
 
