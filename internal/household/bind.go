@@ -28,7 +28,6 @@ type socket struct {
 	Network
 	*net.UDPConn
 	batches batches
-	pace    pace
 }
 
 // socketBuffer holds a burst, and more than the system keeps for a neighbour that has gone.
@@ -106,13 +105,11 @@ func (b *bind) Close() error {
 
 func (b *bind) receive(s *socket, packets [][]byte, sizes []int, from []conn.Endpoint) (int, error) {
 	b.receiving.await()
-	s.pace.await()
 	var senders [batch]netip.AddrPort
 	n, err := s.read(packets, sizes, senders[:])
 	if errors.Is(err, net.ErrClosed) || errors.Is(err, os.ErrDeadlineExceeded) { // Any other is about one packet.
 		return 0, net.ErrClosed
 	}
-	s.pace.note(n)
 	for i, sender := range senders[:n] {
 		if !s.Prefix.Contains(sender.Addr()) {
 			sizes[i] = 0
@@ -131,7 +128,6 @@ func (b *bind) Send(packets [][]byte, to conn.Endpoint) error {
 	defer b.sending.leave(len(packets))
 	for _, s := range b.current() {
 		if s.Own() == to.SrcIP() && s.Prefix.Contains(to.DstIP()) {
-			s.pace.sent.Add(int64(len(packets)))
 			return s.write(packets, to.(endpoint).AddrPort)
 		}
 	}
