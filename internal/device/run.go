@@ -8,9 +8,10 @@ import (
 )
 
 // Deliver takes packets from the device. It keeps none of them, and waits for nothing but the Outlet.
-//
-// The stack's cost is by the packet. So a run of one connection's data, or of its acknowledgements, is given to it as one.
-func (d *Stack) Deliver(packets ...[]byte) {
+func (d *Stack) Deliver(packets ...[]byte) { joinRuns(packets, d.inject) }
+
+// joinRuns makes one packet of each run of a connection's data, or of its acknowledgements. The stack's cost is by the packet.
+func joinRuns(packets [][]byte, inject func(*buffer.View)) {
 	for len(packets) > 0 {
 		first, n := plainSegment(packets[0]), 1
 		last, size := first, len(packets[0])
@@ -22,9 +23,9 @@ func (d *Stack) Deliver(packets ...[]byte) {
 			last, size = next, size+len(next.data)
 		}
 		if n == 1 {
-			d.inject(buffer.NewViewWithData(packets[0]))
+			inject(buffer.NewViewWithData(packets[0]))
 		} else {
-			d.inject(join(packets[:n], first, last, size))
+			inject(join(packets[:n], first, last, size))
 		}
 		packets = packets[n:]
 	}
