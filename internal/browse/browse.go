@@ -13,7 +13,6 @@ import (
 	"os"
 	"os/exec"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -169,8 +168,7 @@ func (l *Launcher) window(b browser, language phrase.Language, started func()) e
 	}
 	args := b.arguments(profile, portOf(port), start.url())
 	cmd := exec.Command(args[0], args[1:]...)
-	// A link may be in the environment. Firefox's crash reporter heeds no proxy.
-	cmd.Env = append(slices.DeleteFunc(os.Environ(), func(s string) bool { return strings.HasPrefix(s, "HOPSCOTCH_") }), "MOZ_CRASHREPORTER_DISABLE=1")
+	cmd.Env = environment()
 	ended, kill, err := keep(cmd, port, profile)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errNoStart, err)

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 )
 
 //go:embed user.js
@@ -45,4 +46,10 @@ func (b browser) arguments(profile string, port int, url string) []string {
 		return slices.Concat(b.command, []string{"--no-remote", "--profile", profile, url})
 	}
 	return slices.Concat(b.command, chromiumFlags, []string{fmt.Sprint("--proxy-server=http://127.0.0.1:", port), "--user-data-dir=" + profile, url})
+}
+
+// environment returns this process's, without its flags, one of which may be a link. Firefox's crash reporter heeds no proxy.
+func environment() []string {
+	inherited := slices.DeleteFunc(os.Environ(), func(s string) bool { return strings.HasPrefix(s, "HOPSCOTCH_") })
+	return append(inherited, "MOZ_CRASHREPORTER_DISABLE=1", "MOZ_REMOTE_SETTINGS_DEVTOOLS=1")
 }

@@ -48,6 +48,8 @@ user_pref("toolkit.telemetry.shutdownPingSender.enabled", false);
 user_pref("toolkit.telemetry.shutdownPingSender.backgroundtask.enabled", false);
 
 // What it fetches unasked would use up the lifeline's allowance.
+user_pref("services.settings.server", "data:,#remote-settings-dummy/v1"); // It heeds this only with MOZ_REMOTE_SETTINGS_DEVTOOLS.
+user_pref("security.OCSP.enabled", 1); // in place of the lists of revoked certificates that come from there
 user_pref("browser.safebrowsing.malware.enabled", false);
 user_pref("browser.safebrowsing.phishing.enabled", false);
 user_pref("browser.safebrowsing.downloads.enabled", false);

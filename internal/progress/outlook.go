@@ -10,9 +10,14 @@ import (
 	"example.com/hopscotch/internal/statuspage"
 )
 
+// isCutOff is false while a client that has woken makes its handshake.
+func isCutOff(s client.Status, now time.Time) bool {
+	return !s.CutOffAt.IsZero() && (s.Phase != client.Connecting || now.Sub(s.CutOffAt) >= timing.LifelineAfter)
+}
+
 // outlook says how long an outage has lasted, and how long it may. It promises no more than package timing does.
 func outlook(l phrase.Language, s client.Status, now time.Time) []string {
-	if s.CutOffAt.IsZero() {
+	if !isCutOff(s, now) {
 		if s.Phase == client.Waiting {
 			return []string{l.Say("Hopscotch keeps trying by itself.")}
 		}

@@ -30,6 +30,7 @@ func TestThePageAndTheCommandSayWhatToExpect(t *testing.T) {
 				client.Status{Phase: client.Waiting, CutOffAt: ago(2 * time.Minute), PuzzleNext: 32 * time.Minute},
 				[]string{"no relay for 2 min", "about 5 min in all", "a puzzle adds about 32 min"}, []string{"within a minute", "MB"},
 			},
+			{client.Status{Phase: client.Connecting, CutOffAt: ago(time.Second)}, []string{"Connecting"}, []string{"Cut off", "no relay"}},
 			{client.Status{Phase: client.Waiting, CutOffAt: ago(time.Hour)}, []string{"no telling"}, []string{"5 min", "next puzzle"}},
 			{client.Status{Phase: client.Waiting, CutOffAt: ago(time.Second), Private: true}, []string{"no telling"}, []string{"within a minute"}},
 			{client.Status{Phase: client.Solving, CutOffAt: ago(time.Second), PuzzleLeft: time.Hour}, []string{"about 60 min left"}, []string{"within a minute"}},

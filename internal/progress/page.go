@@ -30,7 +30,7 @@ func Page(l phrase.Language, s client.Status, socks string, now time.Time) statu
 		p.Mood = statuspage.Working
 	case s.Lifeline:
 		p.Headline, p.Text = l.Say("You can browse, but slowly."), append([]string{p.Headline}, p.Text...)
-	case !s.CutOffAt.IsZero():
+	case isCutOff(s, now):
 		p.Mood, p.Headline, p.Text = statuspage.Failing, l.Say("Cut off. Hopscotch is reconnecting."), append([]string{p.Headline}, p.Text...)
 	}
 	p.Figures = append(reserves(l, s), statuspage.Figure{
