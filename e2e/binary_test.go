@@ -32,6 +32,7 @@ func TestMain(m *testing.M) {
 	os.Setenv("HOPSCOTCH_ALLOWANCE", "1B")
 	os.Setenv("HOPSCOTCH_CONTROL_SITE", "none")       // No test may dial a site that it has not set up.
 	os.Setenv("HOPSCOTCH_OPEN_AFTER_RESTART", "true") // systemd starts no namespace. The tests of restarts unset it.
+	os.Setenv("LC_ALL", "C")                          // The commands speak the locale's language.
 	m.Run()
 }
 

@@ -1,11 +1,13 @@
-// Package phrase translates what the user's page says. Each language has a file here, from the
+// Package phrase translates what the pages and the commands tell people. Each language has a file here, from the
 // English text to its own. They were made by a machine, and no native speaker has checked them.
 package phrase
 
 import (
+	"cmp"
 	"embed"
 	"encoding/json"
 	"fmt"
+	"os"
 	"strings"
 	"sync"
 	"unicode"
@@ -56,6 +58,12 @@ func Choose(lists ...string) Language {
 	return English
 }
 
+// OfTerminal returns the language that the environment asks for, as in LANG=fa_IR.UTF-8.
+func OfTerminal() Language {
+	locale := cmp.Or(os.Getenv("LC_ALL"), os.Getenv("LC_MESSAGES"), os.Getenv("LANG"))
+	return Choose(locale[:strings.IndexAny(locale+".", "_.@")])
+}
+
 // Direction is the value of HTML's attribute "dir".
 func (l Language) Direction() string {
 	if l.RightToLeft {
@@ -72,14 +80,18 @@ func (l Language) Say(format string, args ...any) string {
 	return fmt.Sprintf(format, args...)
 }
 
-// Repeat translates text that was made elsewhere, such as an error's. What has no translation stays in
-// English, as may the details after a colon.
+// joints are where a text that has no translation is cut into pieces that may, the strongest first.
+var joints = []string{"\n", ": ", ". ", "; "}
+
+// Repeat translates text that was made elsewhere, such as an error's. A piece that has no translation stays in English.
 func (l Language) Repeat(text string) string {
 	if translated, ok := l.phrases()[text]; ok {
 		return translated
 	}
-	if head, details, ok := strings.Cut(text, ": "); ok {
-		return l.Repeat(head) + ": " + l.Repeat(details)
+	for _, joint := range joints {
+		if head, rest, ok := strings.Cut(text, joint); ok {
+			return l.Repeat(head) + joint + l.Repeat(rest)
+		}
 	}
 	return text
 }

@@ -26,6 +26,20 @@ func literal(n ast.Node) string {
 	return ""
 }
 
+// notePieces notes a text, and each piece of it that Repeat could look up.
+func notePieces(texts map[string]bool, text string) {
+	if !texts[text] {
+		texts[text] = false
+	}
+	for _, joint := range joints {
+		if head, rest, ok := strings.Cut(text, joint); ok {
+			notePieces(texts, head)
+			notePieces(texts, rest)
+			return
+		}
+	}
+}
+
 // inTheCode returns the programs' strings. Those that are given to Say are true.
 func inTheCode(t *testing.T) map[string]bool {
 	texts := map[string]bool{}
@@ -34,8 +48,8 @@ func inTheCode(t *testing.T) map[string]bool {
 			if method, ok := call.Fun.(*ast.SelectorExpr); ok && method.Sel.Name == "Say" && len(call.Args) > 0 {
 				texts[literal(call.Args[0])] = true
 			}
-		} else if text := literal(n); !texts[text] {
-			texts[text] = false
+		} else {
+			notePieces(texts, literal(n))
 		}
 		return true
 	}
@@ -86,5 +100,18 @@ func TestThePersonsChoiceComesBeforeTheBrowsers(t *testing.T) {
 func TestTextFromElsewhereIsNotAFormat(t *testing.T) {
 	if got := Choose("ru").Repeat("the network is busy: 100%s full"); got != "сеть перегружена: 100%s full" {
 		t.Error(got)
+	}
+}
+
+func TestTheTerminalsLanguageIsTheLocales(t *testing.T) {
+	for locale, want := range map[[3]string]string{
+		{"", "", "fa_IR.UTF-8"}: "fa", {"", "ru", "fa_IR"}: "ru", {"C", "ru", "fa_IR"}: "en", {"zh_CN.utf8@pinyin"}: "zh", {"", "", "de_DE"}: "en", {}: "en",
+	} {
+		for i, name := range []string{"LC_ALL", "LC_MESSAGES", "LANG"} {
+			t.Setenv(name, locale[i])
+		}
+		if got := OfTerminal().Tag; got != want {
+			t.Errorf("%q gave %s, want %s", locale, got, want)
+		}
 	}
 }

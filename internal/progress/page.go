@@ -10,14 +10,10 @@ import (
 
 // Frame returns a page with only what every page of a client's has.
 func Frame(l phrase.Language) statuspage.Page {
-	p := statuspage.Page{
+	return statuspage.Page{
 		Title: "Hopscotch", Language: &l,
 		Footer: l.Say("Only this machine can open this page. Your browser's history may show that you did: use a private window if that matters."),
 	}
-	if l.Tag != phrase.English.Tag {
-		p.Notice = l.Say("This is a machine translation, and may have mistakes.")
-	}
-	return p
 }
 
 // Page returns the status page of a client whose proxy is at socks. It has no history,

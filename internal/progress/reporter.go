@@ -14,6 +14,8 @@ import (
 
 // A Reporter prints each notable change of a client's status, and keeps its [Report] up to date.
 type Reporter struct {
+	Language phrase.Language // of the lines. It may be set before any method is called.
+
 	dir, socks string
 	print      func(line string)
 	statuses   chan client.Status
@@ -23,7 +25,7 @@ type Reporter struct {
 // NewReporter returns a Reporter for the client whose directory and proxy address are
 // given. Print may be called from several goroutines at once.
 func NewReporter(dir, socks string, print func(line string)) *Reporter {
-	return &Reporter{dir, socks, print, make(chan client.Status, 32), rate.Sometimes{Interval: 10 * time.Second}}
+	return &Reporter{phrase.English, dir, socks, print, make(chan client.Status, 32), rate.Sometimes{Interval: 10 * time.Second}}
 }
 
 // Status is for [client.Config.OnStatus]. It never blocks: if Run lags, the oldest status is dropped.
@@ -39,7 +41,7 @@ func (r *Reporter) Status(s client.Status) {
 
 // PrintError prints an error of one proxied connection, unless another was printed in the last ten seconds.
 func (r *Reporter) PrintError(err error) {
-	r.errors.Do(func() { r.print(strings.TrimSpace(phrase.English.Sentence(err.Error()))) })
+	r.errors.Do(func() { r.print(strings.TrimSpace(r.Language.Sentence(err.Error()))) })
 }
 
 // Run reports until ctx ends. Now is the clock that the client was given.
@@ -50,15 +52,15 @@ func (r *Reporter) Run(ctx context.Context, now func() time.Time) {
 		select {
 		case s := <-r.statuses:
 			if last.Link != "" && s.Link == "" { // The warning had to come before the link's server could be asked for its proof.
-				r.print("Your link is good after all: the network has now confirmed every server that it names. Ignore the warning about it.")
+				r.print(r.Language.Say("Your link is good after all: the network has now confirmed every server that it names. Ignore the warning about it."))
 			}
-			for _, warning := range warnings(phrase.English, s) {
-				if !slices.Contains(warnings(phrase.English, last), warning) {
+			for _, warning := range warnings(r.Language, s) {
+				if !slices.Contains(warnings(r.Language, last), warning) {
 					r.print(warning)
 				}
 			}
 			if notable(last, s) {
-				r.print(describe(phrase.English, s, now()))
+				r.print(describe(r.Language, s, now()))
 			}
 			last = s
 		case <-time.After(renewEvery):

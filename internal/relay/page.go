@@ -8,32 +8,33 @@ import (
 )
 
 // page returns the volunteer's status page. Like the Status, it holds no address.
-func (r *relay) page(phrase.Language) statuspage.Page {
+func (r *relay) page(l phrase.Language) statuspage.Page {
 	status := r.reporter.read()
 	people, days := r.meter.history.update(r.date(), r.meter.total.Value)
 	today := days[keptDays-1]
 	p := statuspage.Page{
-		Title:  "Hopscotch relay",
-		Text:   []string{fmt.Sprintf("State: %s, since %s. Why: %s.", status.State, status.Since.Local().Format("2 Jan 15:04"), status.Reason)},
-		Footer: "People are counted by address, and only while connected: a household counts as one, and your portal's tests as none. No address is kept.",
+		Language: &l,
+		Title:    l.Say("Hopscotch relay"),
+		Text:     []string{l.Say("State: %s, since %s. Why: %s.", status.State, status.Since.Local().Format("2006-01-02 15:04"), l.Repeat(status.Reason))},
+		Footer:   l.Say("People are counted by address, and only while connected: a household counts as one, and your portal's tests as none. No address is kept."),
 	}
-	p.Mood, p.Headline = headline(status.State, people)
+	p.Mood, p.Headline = headline(l, status.State, people)
 	if status.State == Serving && people == 0 {
-		p.Text = append(p.Text, "That is usual: people connect only while they are using the internet. If they cannot reach this "+
-			"relay and move to others, this page will say so.")
+		p.Text = append(p.Text, l.Say("That is usual: people connect only while they are using the internet. If they cannot reach this "+
+			"relay and move to others, this page will say so."))
 	}
 
-	monthly := "with no monthly cap"
+	monthly := l.Say("with no monthly cap")
 	if r.Caps.MonthlyBytes > 0 {
-		monthly = "of the " + statuspage.Bytes(r.Caps.MonthlyBytes) + " that --max-monthly allows"
+		monthly = l.Say("of the %s that --max-monthly allows", statuspage.Bytes(r.Caps.MonthlyBytes))
 	}
 	p.Figures = []statuspage.Figure{
-		{Label: "People now", Value: fmt.Sprint(people), Note: fmt.Sprintf("most at once today: %d", today.People)},
-		{Label: "Carried today", Value: statuspage.Bytes(today.Bytes), Note: "by UTC"},
-		{Label: "Carried this month", Value: statuspage.Bytes(r.meter.carried()), Note: monthly},
+		{Label: l.Say("People now"), Value: fmt.Sprint(people), Note: l.Say("most at once today: %d", today.People)},
+		{Label: l.Say("Carried today"), Value: statuspage.Bytes(today.Bytes), Note: l.Say("by UTC")},
+		{Label: l.Say("Carried this month"), Value: statuspage.Bytes(r.meter.carried()), Note: monthly},
 	}
-	helped := statuspage.Chart{Title: "Most people at once, each day", Format: func(n int64) string { return fmt.Sprint(n) }}
-	traffic := statuspage.Chart{Title: "Traffic, each day", Format: statuspage.Bytes}
+	helped := statuspage.Chart{Title: l.Say("Most people at once, each day"), Format: func(n int64) string { return fmt.Sprint(n) }}
+	traffic := statuspage.Chart{Title: l.Say("Traffic, each day"), Format: statuspage.Bytes}
 	for _, d := range days {
 		helped.Bars = append(helped.Bars, statuspage.Bar{Label: d.Date, Value: d.People})
 		traffic.Bars = append(traffic.Bars, statuspage.Bar{Label: d.Date, Value: d.Bytes})
@@ -43,22 +44,22 @@ func (r *relay) page(phrase.Language) statuspage.Page {
 }
 
 // headline says whether the relay is helping, or why it is idle.
-func headline(state State, people int64) (statuspage.Mood, string) {
+func headline(l phrase.Language, state State, people int64) (statuspage.Mood, string) {
 	switch {
 	case state == Unreachable:
-		return statuspage.Failing, "The internet cannot reach this relay"
+		return statuspage.Failing, l.Say("The internet cannot reach this relay")
 	case state == Unlisted:
-		return statuspage.Failing, "People may not find this relay"
+		return statuspage.Failing, l.Say("People may not find this relay")
 	case state == Blocked && people == 0:
-		return statuspage.Failing, "This address is probably blocked"
+		return statuspage.Failing, l.Say("This address is probably blocked")
 	case people == 1:
-		return statuspage.Working, "Helping 1 person"
+		return statuspage.Working, l.Say("Helping 1 person")
 	case people > 1:
-		return statuspage.Working, fmt.Sprintf("Helping %d people", people)
+		return statuspage.Working, l.Say("Helping %d people", people)
 	case state == Serving:
-		return statuspage.Working, "In service, but nobody is connected"
+		return statuspage.Working, l.Say("In service, but nobody is connected")
 	case state == Reserve:
-		return statuspage.Working, "Idle: ready, in reserve"
+		return statuspage.Working, l.Say("Idle: ready, in reserve")
 	}
-	return statuspage.Waiting, "Idle: " + string(state)
+	return statuspage.Waiting, l.Say("Idle: %s", state)
 }

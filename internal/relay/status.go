@@ -13,6 +13,7 @@ import (
 
 	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/phrase"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/statuspage"
@@ -46,8 +47,11 @@ type Status struct {
 	MonthBytes     int64     `json:"month_bytes"`
 }
 
-func (s Status) String() string {
-	return fmt.Sprintf("%s, since %s: %s\ncarried this month: %s", s.State, s.Since.Local().Format(time.DateTime), s.Reason, statuspage.Bytes(s.MonthBytes))
+func (s Status) String() string { return s.In(phrase.English) }
+
+// In returns what "hopscotch status" prints. The state is the word that the guide lists.
+func (s Status) In(l phrase.Language) string {
+	return l.Say("%s, since %s: %s\ncarried this month: %s", s.State, s.Since.Local().Format(time.DateTime), l.Repeat(s.Reason), statuspage.Bytes(s.MonthBytes))
 }
 
 func (s *Status) setCarried(bytes int64) { s.MonthBytes, s.MonthMegabytes = bytes, (bytes+1e6-1)/1e6 }

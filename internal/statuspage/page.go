@@ -23,7 +23,6 @@ type Page struct {
 	Footer   string
 
 	Language *phrase.Language // if not nil, the page offers the others
-	Notice   string           // about the page itself
 }
 
 // A Section is a box about one thing. Any part but its ID may be left out.

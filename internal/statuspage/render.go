@@ -47,7 +47,11 @@ func (p Page) render(out io.Writer, run string) {
 		w.write(`<noscript><meta http-equiv="refresh" content="3"></noscript>`)
 	}
 	fmt.Fprintf(out, `<style>%s</style><script type="module">%s</script>`, style, script)
-	w.write(`<body data-run="%s"><header>%s<span>%s</span><nav>`, run, p.Title, p.Notice) // A <title> would be kept in the browser's history.
+	notice := ""
+	if l.Tag != phrase.English.Tag {
+		notice = l.Say("This is a machine translation, and may have mistakes.")
+	}
+	w.write(`<body data-run="%s"><header>%s<span>%s</span><nav>`, run, p.Title, notice) // A <title> would be kept in the browser's history.
 	if p.Language != nil {
 		for _, other := range phrase.Languages {
 			w.write(`<a lang="%s" href="?lang=%[1]s">%s</a>`, other.Tag, other.Name)
@@ -112,7 +116,7 @@ func (w writer) chart(c Chart) {
 	for _, b := range c.Bars {
 		top = max(top, b.Value)
 	}
-	w.write(`<section><h2>%s</h2><small>highest: %s</small><div class="bars">`, c.Title, c.Format(top))
+	w.write(`<section><h2>%s</h2><small>%s</small><div class="bars">`, c.Title, w.language.Say("highest: %s", c.Format(top)))
 	for _, b := range c.Bars {
 		w.write(`<i role="img" title="%s: %s" style="height:%v%%"></i>`, b.Label, c.Format(b.Value), 100*b.Value/max(top, 1))
 	}

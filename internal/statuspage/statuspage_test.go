@@ -18,7 +18,7 @@ const hostile = `"><script>alert(1)</script>`
 func serve(t *testing.T, dir string, press func(url.Values)) *url.URL {
 	stop := Serve(dir, func(phrase.Language) Page {
 		return Page{
-			Notice: hostile, Error: hostile, Field: &Field{Label: hostile, Text: "</textarea>" + hostile}, Buttons: []Button{{hostile, hostile}},
+			Error: hostile, Field: &Field{Label: hostile, Text: "</textarea>" + hostile}, Buttons: []Button{{hostile, hostile}},
 			Sections: []Section{
 				{hostile, hostile, hostile, []string{hostile}, &Field{Label: hostile, Text: hostile, OneLine: true}, nil, &File{hostile, hostile, nil}, []Button{{hostile, hostile}}},
 				{Field: &Field{Label: hostile, Text: "</textarea>" + hostile, ReadOnly: true}},

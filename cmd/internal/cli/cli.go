@@ -16,6 +16,8 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+
+	"example.com/hopscotch/internal/phrase"
 )
 
 // A Program is a set of commands.
@@ -90,10 +92,10 @@ func (p Program) run(ctx context.Context, args []string) (status int) {
 		fmt.Printf("Usage: %s\n\n%s\n\n", strings.TrimSpace(name+" [flags] "+c.Arg), c.Help)
 		fs.printHelp()
 	case errors.As(err, new(usageError)):
-		fmt.Fprintf(os.Stderr, "%s: %v\nRun \"%s --help\" for usage.\n", name, withoutSecrets(err, args), name)
+		fmt.Fprintf(os.Stderr, "%s: %v\nRun \"%s --help\" for usage.\n", name, phrase.OfTerminal().Repeat(withoutSecrets(err, args)), name)
 		return ExitUsage
 	case err != nil:
-		fmt.Fprintf(os.Stderr, "%s: %v\n", name, withoutSecrets(err, args))
+		fmt.Fprintf(os.Stderr, "%s: %v\n", name, phrase.OfTerminal().Repeat(withoutSecrets(err, args)))
 		return 1
 	}
 	return 0

@@ -21,6 +21,7 @@ import (
 	"example.com/hopscotch/internal/browse"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/panel"
+	"example.com/hopscotch/internal/phrase"
 	"example.com/hopscotch/internal/progress"
 	"example.com/hopscotch/internal/proto/ladder"
 	"example.com/hopscotch/internal/proto/record"
@@ -146,6 +147,9 @@ func (c *connection) run(ctx context.Context, p cli.Process) (err error) {
 		return err
 	}
 	reporter := progress.NewReporter(p.Dir, ln.Addr().String(), c.printer(p))
+	if c.isWatched() {
+		reporter.Language = phrase.OfTerminal()
+	}
 	cfg := clientConfig(clientStore(p.Dir), p.Host)
 	cfg.Link, cfg.OnStatus = c.link, reporter.Status
 	cfg.PuzzleCap = max(c.puzzleCap, time.Nanosecond) // Zero would mean the default.
@@ -221,12 +225,15 @@ func (c *connection) announce(p cli.Process, proxy *net.TCPAddr) {
 	}
 }
 
+// isWatched reports whether progress goes to a terminal. A log stays in English.
+func (c *connection) isWatched() bool { return c.tor == nil && term.IsTerminal(int(os.Stderr.Fd())) }
+
 // printer returns where progress goes: to Tor's log, to the terminal, or else to the log.
 func (c *connection) printer(p cli.Process) func(line string) {
 	switch {
 	case c.tor != nil:
 		return c.tor.Log
-	case term.IsTerminal(int(os.Stderr.Fd())):
+	case c.isWatched():
 		return func(line string) { fmt.Fprintln(os.Stderr, line) }
 	}
 	return func(line string) { p.Log.Info(line) }

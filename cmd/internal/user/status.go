@@ -15,6 +15,7 @@ import (
 	"example.com/hopscotch/cmd/internal/cli"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/socksudp"
+	"example.com/hopscotch/internal/phrase"
 	"example.com/hopscotch/internal/progress"
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/statuspage"
@@ -42,10 +43,10 @@ and the demo's client, in that order. It exits with 1 if none is running.`,
 			if *asJSON {
 				json.NewEncoder(os.Stdout).Encode(status)
 			} else if running {
-				fmt.Println(status)
+				fmt.Println(status.In(phrase.OfTerminal()))
 				printNewer(*dir)
 				if url := statuspage.URL(*dir); url != "" {
-					fmt.Println("Status page:", url)
+					fmt.Println(phrase.OfTerminal().Say("Status page: %s", url))
 				}
 			}
 			if err := tunFault(); err != nil {
@@ -69,7 +70,7 @@ func findRunning() string {
 }
 
 // readStatus returns the status of the client or relay in dir.
-func readStatus(dir string) (status fmt.Stringer, running bool, err error) {
+func readStatus(dir string) (status interface{ In(phrase.Language) string }, running bool, err error) {
 	running = cli.DirInUse(dir)
 	if s, err := relay.ReadStatus(dir); err == nil {
 		if !running { // It may have been killed before it could say so.

@@ -14,6 +14,7 @@ import (
 	"example.com/hopscotch/internal/device"
 	"example.com/hopscotch/internal/device/capture"
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/phrase"
 	"example.com/hopscotch/internal/tunnel"
 )
 
@@ -60,7 +61,7 @@ running or had been killed. It needs root.`,
 func release() error {
 	err := capture.Release()
 	if err == nil {
-		fmt.Println("Programs now go online without the tunnel.")
+		fmt.Println(phrase.OfTerminal().Say("Programs now go online without the tunnel."))
 	}
 	return err
 }
@@ -156,7 +157,8 @@ func (c *connection) serveTUN(ctx context.Context, stopped func() error, p cli.P
 	if err != nil {
 		return err
 	}
-	orRestart := ", and after a restart"
+	l := phrase.OfTerminal()
+	staysOffline := l.Say("If this is killed, and after a restart, the machine stays offline")
 	if err := capture.OutlastRestart(c.direct.Networks()); err != nil {
 		if refusal := c.refuseOpenRestart(err); refusal != nil {
 			tun.Close()
@@ -165,11 +167,11 @@ func (c *connection) serveTUN(ctx context.Context, stopped func() error, p cli.P
 			}
 			return errors.Join(refusal, errKeptOffline)
 		}
-		orRestart = ""
-		fmt.Printf("If this machine restarts, it will be online without the tunnel: %v.\n", err)
+		staysOffline = l.Say("If this is killed, the machine stays offline")
+		fmt.Println(l.Say("If this machine restarts, it will be online without the tunnel: %s.", l.Repeat(err.Error())))
 	}
-	fmt.Println("Every program on this machine now goes through the tunnel. Ctrl-C puts the network back.")
-	fmt.Println("If this is killed" + orRestart + ", the machine stays offline: " + wayBack + ".")
+	fmt.Println(l.Say("Every program on this machine now goes through the tunnel. Ctrl-C puts the network back."))
+	fmt.Println(staysOffline + ": " + l.Repeat(wayBack) + ".")
 	err = device.Serve(ctx, tun, device.Config{
 		Tunnel: user.DialContext, Direct: &c.direct, Host: p.Host, NameServers: capture.NameServers, Refused: refused,
 	})
