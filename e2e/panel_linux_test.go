@@ -192,7 +192,10 @@ func TestThePageFollowsTheClientAndDisturbsNothing(t *testing.T) {
 	if after := b.run(touched, ""); after != before {
 		t.Errorf("the page, its selection and its focus were %q, and are %q", before, after)
 	}
-	b.picture("outage-en")
+	b.click("a[lang=fa]", "حجم ماندهٔ خط اضطراری")
+	b.click("[value=dismiss]", "آخرین دعوت‌نامه")
+	b.picture("outage-fa")
+	b.click("a[lang=en]", "You have had no relay for")
 
 	app.Process.Signal(syscall.SIGSTOP)
 	b.shows("does not answer")
