@@ -179,10 +179,11 @@ func TestThePageFollowsTheClientAndDisturbsNothing(t *testing.T) {
 		t.Logf("the page said %q after %v", text, time.Since(began).Round(10*time.Millisecond))
 		return time.Since(began)
 	}
-	const touched = `[window.same, getSelection(), document.activeElement.value].join()`
+	const touched = `[window.same, getSelection(), document.activeElement.value, document.querySelector("input").value].join()`
+	b.do(chromedp.SetValue("input", "half typed"))
 	b.run(`window.same = "same"; document.querySelector("[value=browse-firefox]").focus(); getSelection().selectAllChildren(
 		[...document.querySelectorAll("bdi")].find(figure => figure.innerText.startsWith("127."))); `+touched, "same,127.77.0.2:")
-	before := b.run(touched, ",browse-firefox")
+	before := b.run(touched, ",browse-firefox,half typed")
 	n.kill(n.all("relay")...)
 	eventually(t, "the client is on the lifeline", func() error { return contains(read(t, me.Dir, "status.json"), `"lifeline":true`) })
 	if lag("You are on the lifeline") > time.Second {
@@ -190,10 +191,10 @@ func TestThePageFollowsTheClientAndDisturbsNothing(t *testing.T) {
 	}
 	check(t, contains([]byte(b.shows("An invitation for one friend")), "Open Firefox"))
 	if after := b.run(touched, ""); after != before {
-		t.Errorf("the page, its selection and its focus were %q, and are %q", before, after)
+		t.Errorf("the page, its selection, its focus and its text were %q, and are %q", before, after)
 	}
-	b.click("a[lang=fa]", "حجم ماندهٔ خط اضطراری")
-	b.click("[value=dismiss]", "آخرین دعوت‌نامه")
+	b.click("a[lang=fa]", "مگابایت از حجم خط اضطراری")
+	b.click("[value=dismiss]", "نمایش آخرین")
 	b.picture("outage-fa")
 	b.click("a[lang=en]", "You have had no relay for")
 

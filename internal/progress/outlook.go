@@ -15,8 +15,17 @@ func isCutOff(s client.Status, now time.Time) bool {
 	return !s.CutOffAt.IsZero() && (s.Phase != client.Connecting || now.Sub(s.CutOffAt) >= timing.LifelineAfter)
 }
 
-// outlook says how long an outage has lasted, and how long it may. It promises no more than package timing does.
+// outlook says what a person without a relay can expect.
 func outlook(l phrase.Language, s client.Status, now time.Time) []string {
+	lines := expectedWait(l, s, now)
+	if s.LifelineMB > 0 {
+		lines = append(lines, l.Say("You have about %d MB left on the lifeline. Video and downloads use that up in minutes.", s.LifelineMB))
+	}
+	return lines
+}
+
+// expectedWait says how long an outage has lasted, and how long it may. It promises no more than package timing does.
+func expectedWait(l phrase.Language, s client.Status, now time.Time) []string {
 	if !isCutOff(s, now) {
 		if s.Phase == client.Waiting {
 			return []string{l.Say("Hopscotch keeps trying by itself.")}
@@ -44,12 +53,6 @@ func outlook(l phrase.Language, s client.Status, now time.Time) []string {
 
 // reserves lists what the person has to fall back on, and what a block would cost them.
 func reserves(l phrase.Language, s client.Status) (list []statuspage.Figure) {
-	if s.LifelineMB > 0 {
-		list = append(list, statuspage.Figure{
-			Label: l.Say("Left on the lifeline"), Value: l.Say("about %d MB", s.LifelineMB),
-			Note: l.Say("Video and downloads use it up in minutes. You then wait for a relay."),
-		})
-	}
 	list = append(list, statuspage.Figure{Label: l.Say("Spare vouchers"), Value: fmt.Sprint(s.Spares), Note: explainSpares(l, s)})
 	if s.PuzzleNext > 0 {
 		list = append(list, statuspage.Figure{

@@ -55,7 +55,7 @@ async function load(request) {
 
 async function follow() {
 	if (!document.hidden) await load();
-	setTimeout(follow, failures > 2 ? 4 * gap : gap);
+	setTimeout(follow, [gap, gap / 2][failures] ?? 4 * gap);
 }
 setTimeout(follow, gap);
 document.addEventListener("visibilitychange", () => document.hidden || load());
