@@ -28,7 +28,7 @@ import (
 	"example.com/hopscotch/internal/varnia/trial"
 )
 
-var updateSize = flag.Int("update-size", 0, "fill the update to about this many bytes, and time the lifeline's tunnel too")
+var updateSize = flag.Int("update-size", 0, "fill the update to about this many bytes, and time the slow ways too")
 
 // A publisher has a key from ssh-keygen, and programs that trust it: v1.0.0 and v2.0.0 of this revision, and v3.0.0 of the next.
 type publisher struct{ dir, fingerprint string }
@@ -221,6 +221,11 @@ func TestAHandedOutFileConnectsAndUpdatesWhileTheDownloadSiteIsBlocked(t *testin
 	}
 	hide("lifeline1")
 	r.updates(p, "by a gateway")
+	if *updateSize > 0 {
+		thaw := c.freeze()
+		r.updates(p, "by a gateway, on a line that freezes")
+		thaw()
+	}
 	check(t, os.Remove(string(releases.ShelfIn(filepath.Join(c.dir, "lifeline1")))))
 	p.awaitCopies(t, "v2.0.0", filepath.Join(c.dir, "lifeline1"))
 	hide("gateway")

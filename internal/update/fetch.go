@@ -25,7 +25,8 @@ const (
 	// opinions is how many servers are asked for their newest release, so that no one of them can hide it.
 	opinions = 2
 
-	headTimeout = 20 * time.Second
+	// Once one has offered a newer release, the other has secondOpinion left of its headTimeout.
+	headTimeout, secondOpinion = 20 * time.Second, 3 * time.Second
 	// pieceTimeout also bounds how slowly a hostile server can keep a download going.
 	pieceTimeout = 40 * time.Second
 	// A busy server is asked busyTries times, about busyWait apart, before the next is shown the caller's address.
@@ -59,10 +60,17 @@ func (f *Fetcher) Newest(ctx context.Context, have string, insist bool) (newest 
 	for ways := range slices.Chunk(f.Ways(), opinions) {
 		found, errs := make([]*Release, len(ways)), make([]error, len(ways))
 		var asking sync.WaitGroup
+		waiting, giveUp := context.WithTimeout(ctx, headTimeout)
 		for i, way := range ways {
-			asking.Go(func() { found[i], errs[i] = f.head(ctx, way) })
+			asking.Go(func() {
+				found[i], errs[i] = f.head(waiting, way)
+				if found[i].After(have) {
+					time.AfterFunc(secondOpinion, giveUp)
+				}
+			})
 		}
 		asking.Wait()
+		giveUp()
 		for i, err := range errs {
 			if err == nil {
 				answers++
@@ -85,8 +93,6 @@ func (f *Fetcher) Newest(ctx context.Context, have string, insist bool) (newest 
 }
 
 func (f *Fetcher) head(ctx context.Context, way release.Way) (*Release, error) {
-	ctx, cancel := context.WithTimeout(ctx, headTimeout)
-	defer cancel()
 	head, err := read(ctx, way, release.Head, nil, maxHead)
 	if err != nil || len(head) == 0 {
 		return nil, err

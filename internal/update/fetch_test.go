@@ -132,8 +132,12 @@ func TestOneServerCannotHideARelease(t *testing.T) {
 		"a forged one": updatetest.Release("v9.0.0", build, nil, stranger).Way("forged"),
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			r, err := fetcher(hostile, fresh.Way("honest")).Newest(t.Context(), "v1.0.0", false)
-			if r.Version() != "v1.10.0" {
+			began, honest := time.Now(), altered(fresh.Way("honest"), func(_ context.Context, _ release.Ask, piece []byte) ([]byte, error) {
+				time.Sleep(2 * time.Second)
+				return piece, nil
+			})
+			r, err := fetcher(hostile, honest).Newest(t.Context(), "v1.0.0", false)
+			if r.Version() != "v1.10.0" || time.Since(began) > 5*time.Second {
 				t.Errorf("beside %s it found %q: %v", name, r.Version(), err)
 			}
 		})
