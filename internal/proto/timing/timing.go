@@ -36,6 +36,10 @@ const (
 	Frozen = Minute / 2
 )
 
+// DoorWait is the longest that a busy gateway or lifeline keeps a connection waiting, before it takes or refuses it.
+// A client that turned to another any sooner would have a wave shake hands several times over.
+const DoorWait = 2 * time.Second
+
 // The portal's.
 const (
 	// WatchLife is how long a portal watches a relay after the last question about it.

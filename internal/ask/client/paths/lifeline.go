@@ -19,8 +19,9 @@ const successorTrips = 5
 // lifelinesInARow may be dialled without a pause. More would add to an overload of them all.
 const lifelinesInARow = 3
 
-// lifelineSilence is how long a dial goes on alone, if there is another lifeline. A CDN takes many seconds to say that one is down.
-const lifelineSilence = 1500 * time.Millisecond
+// lifelineSilence is how long a dial goes on alone, if there is another lifeline. A CDN takes many
+// seconds to say that one is down. One that is only busy has refused by then, or is about to finish.
+const lifelineSilence = timing.DoorWait + 3*time.Second/2
 
 // A lifeline is the dialling of one.
 type lifeline struct {
