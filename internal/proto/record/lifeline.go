@@ -9,8 +9,12 @@ import (
 	"example.com/hopscotch/internal/proto/wire"
 )
 
-// MaxLifelines bounds those in a roster.
-const MaxLifelines = 48
+const (
+	// MaxLifelines bounds those in a roster. At one for 4,000 people, that is enough for 768,000 who are cut off at once.
+	MaxLifelines = 192
+	// maxLifelineBytes leaves room for the rest of a roster's extension. That many fit if each one's names come to 150 bytes, and 48 whatever their names.
+	maxLifelineBytes = 55 << 10
+)
 
 // A Lifeline is a slow public relay, in no home, for people who are without one of their own.
 type Lifeline struct {
@@ -57,8 +61,12 @@ func (r *Roster) splitExtension(e Extension) {
 }
 
 func (r *Roster) validateLifelines() error {
-	if len(r.Lifelines) > 0 && r.Extension == "" || len(r.Lifelines) > MaxLifelines {
-		return errors.New("the roster's extension cannot hold its lifelines")
+	size := 0
+	for _, l := range r.Lifelines {
+		size += len(wire.Marshal(&l))
+	}
+	if len(r.Lifelines) > 0 && r.Extension == "" || len(r.Lifelines) > MaxLifelines || size > maxLifelineBytes {
+		return errors.New("the roster's extension cannot hold its lifelines: list fewer, or give them shorter names")
 	}
 	for i, l := range r.Lifelines {
 		if slices.ContainsFunc(r.Lifelines[:i], func(o Lifeline) bool { return o.Key == l.Key }) {

@@ -10,8 +10,12 @@ import (
 	"example.com/hopscotch/internal/proto/record/recordtest"
 )
 
-func rosterWithLifelines(n int) record.Roster {
-	r, long := recordtest.Roster(4, time.Unix(1e9, 0)), strings.Repeat("a", record.MaxName-8)
+const longest = record.MaxName - 8
+
+func rosterWithLifelines(n int) record.Roster { return rosterWithNames(n, longest) }
+
+func rosterWithNames(n, length int) record.Roster {
+	r, long := recordtest.Roster(4, time.Unix(1e9, 0)), strings.Repeat("a", length)
 	r.Extension = record.Rules
 	for i := range n {
 		front := record.Gateway{URL: "https://" + long, Front: long, Addr: long + ":443"}
@@ -21,14 +25,25 @@ func rosterWithLifelines(n int) record.Roster {
 }
 
 func TestARostersHashCoversAllItsLifelines(t *testing.T) {
-	r := rosterWithLifelines(record.MaxLifelines)
-	r.Extension += "and a later field"
-	n, err := record.ParseNetwork(recordtest.New(r).File())
-	if err != nil || !slices.Equal(n.Roster().Lifelines, r.Lifelines) || n.Roster().Extension != r.Extension {
-		t.Fatalf("they did not survive a network file: %v", err)
+	for count, length := range map[int]int{48: longest, record.MaxLifelines: 33} {
+		r := rosterWithNames(count, length)
+		r.Extension += "and a later field"
+		n, err := record.ParseNetwork(recordtest.New(r).File())
+		if err != nil || !slices.Equal(n.Roster().Lifelines, r.Lifelines) || n.Roster().Extension != r.Extension {
+			t.Fatalf("%d did not survive a network file: %v", count, err)
+		}
+		r.Lifelines[count-1].Box[0]++
+		if r.Hash() == n.ID() {
+			t.Error("a lifeline's key can be replaced")
+		}
 	}
-	if r.Lifelines[record.MaxLifelines-1].Box[0]++; r.Hash() == n.ID() {
-		t.Error("a lifeline's key can be replaced")
+}
+
+func TestMoreLifelinesThanARosterCanHoldAreRefused(t *testing.T) {
+	for count, length := range map[int]int{60: longest, record.MaxLifelines + 1: 1} {
+		if _, err := record.NewNetwork(rosterWithNames(count, length)); err == nil {
+			t.Errorf("%d were accepted", count)
+		}
 	}
 }
 
