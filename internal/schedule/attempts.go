@@ -107,13 +107,11 @@ func (a *Attempt) age(now time.Time) time.Duration {
 
 // lateAt returns when to start another attempt alongside this one. Each late attempt makes it
 // likelier that the line or the servers are slow, so each gets twice as long as the last.
-func (a *Attempt) lateAt(q Request, line timing.Reading) time.Time {
+func (a *Attempt) lateAt(work time.Duration, line timing.Reading) time.Time {
 	began, dial := a.began, a.target().dial
 	switch {
 	case !a.Sent.IsZero():
-		return line.Deadline(a.Sent, 3*line.RTT/2+(max(q.Usual, HandshakeWork)<<a.number))
-	case dial != nil && !dial.reached.IsZero() && q.Crowded && a.number == 0: // Any longer silence is no overload, so the others follow as usual.
-		return dial.reached.Add(5*line.RTT/4 + HandshakeWork + timing.DoorWait)
+		return line.Deadline(a.Sent, 3*line.RTT/2+(max(work, HandshakeWork)<<a.number))
 	case dial != nil && !dial.reached.IsZero():
 		return line.Deadline(dial.reached, 5*line.RTT/4+HandshakeWork)
 	case dial != nil: // An earlier request may have begun it.

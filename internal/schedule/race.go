@@ -16,7 +16,6 @@ type Request struct {
 	Urgent      bool          // a person is waiting, so on a slow line several gateways are tried at once
 	Brief       bool          // it is a small step of a lookup, so there the guards are
 	Empty       bool          // it only connects
-	Crowded     bool          // a whole wave may be making it, so the first gateway may keep it waiting
 }
 
 // A Race tries one path, and adds the next whenever all open attempts are late, until an answer is accepted.
@@ -161,7 +160,7 @@ func (r *Race) Step(v View) (begin *Attempt, wait time.Duration, refusal *Refusa
 		v.Line.RTT += tunnelLeg
 	}
 	for _, a := range r.open {
-		left := min(a.lateAt(r.Request, v.Line).Sub(v.Now), maxAlone<<a.number-v.Now.Sub(a.began)) + v.Line.Slack
+		left := min(a.lateAt(r.Usual, v.Line).Sub(v.Now), maxAlone<<a.number-v.Now.Sub(a.began)) + v.Line.Slack
 		if !a.Sent.IsZero() {
 			left += r.Held
 		}

@@ -100,7 +100,7 @@ func TestALateDialHoldsUpNoLaterRequest(t *testing.T) {
 	w.banned["192.0.2.1"] = NoConnection
 	route := w.gateways.routes[0]
 	newRequestIsLate := func() bool {
-		return w.view.Now.After((&Attempt{Path: Path{route, Direct}, began: w.view.Now}).lateAt(Request{}, w.view.Line))
+		return w.view.Now.After((&Attempt{Path: Path{route, Direct}, began: w.view.Now}).lateAt(0, w.view.Line))
 	}
 	route.Direct.Callers = 1
 	w.s.Dial(route.Direct, w.view.Now)

@@ -136,7 +136,7 @@ func (c *Client) Connect(ctx context.Context) error {
 	if ctx.Err() == nil {
 		c.gateways.distrustTunnel()
 	}
-	return c.gateways.hedge(ctx, nil, timing{crowded: true}, func(*attempt) error { return nil })
+	return c.gateways.connect(ctx)
 }
 
 // Guards returns the URLs of the gateways that the next run should try first.

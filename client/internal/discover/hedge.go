@@ -17,7 +17,6 @@ import (
 type timing struct {
 	usual, most, held time.Duration
 	urgent, brief     bool
-	crowded           bool
 	// sequel, if not nil, makes more requests on a path that has answered. They are part of its attempt, so they are hedged too.
 	sequel func(context.Context, *attempt) error
 }
@@ -57,7 +56,7 @@ func (g *Gateways) hedge(ctx context.Context, body []byte, t timing, accept func
 	var race *schedule.Race
 	g.refresh(g.hiding())
 	g.plan(func(v schedule.View) {
-		race = g.ranking.Race(schedule.Request{Usual: t.usual, Most: t.most, Held: t.held, Urgent: t.urgent, Brief: t.brief, Empty: body == nil, Crowded: t.crowded}, v)
+		race = g.ranking.Race(schedule.Request{Usual: t.usual, Most: t.most, Held: t.held, Urgent: t.urgent, Brief: t.brief, Empty: body == nil}, v)
 	})
 	defer g.plan(func(v schedule.View) { race.End(v.Now) })
 	for again := true; again; {

@@ -14,7 +14,6 @@ import (
 	"example.com/hopscotch/internal/host/line"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
-	times "example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/schedule"
 )
 
@@ -69,22 +68,6 @@ func TestAClientThatFindsEveryGatewaySlowShakesHandsWithFewAtOnce(t *testing.T) 
 		}
 		if time.Sleep(2 * time.Second); c.open.Load() > schedule.Usual {
 			t.Errorf("%d handshakes go on, which nobody awaits", c.open.Load())
-		}
-	})
-}
-
-// A whole wave connects at once, and a gateway may keep each of them waiting. But silence beyond that is no reason to wait for the next.
-func TestSomeoneWhoIsCutOffWaitsForOneBusyGateway(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newCrawl(t)
-		ctx, cancel := context.WithCancel(t.Context())
-		defer cancel()
-		go (&Client{gateways: c.Gateways}).Connect(ctx)
-		time.Sleep(times.DoorWait)
-		early := c.begun.Load()
-		time.Sleep(3 * time.Second / 2)
-		if early != 1 || c.begun.Load() != schedule.Usual {
-			t.Errorf("it had dialled %d gateways, and then %d", early, c.begun.Load())
 		}
 	})
 }

@@ -37,7 +37,6 @@ const (
 )
 
 // DoorWait is the longest that a busy gateway or lifeline keeps a connection waiting, before it takes or refuses it.
-// A client that turned to another any sooner would have a wave shake hands several times over.
 const DoorWait = 2 * time.Second
 
 // The portal's.
