@@ -21,7 +21,7 @@ func (w *Watcher) Sections(l phrase.Language) []statuspage.Section {
 	offer := func(name, label string) { box.Buttons = []statuspage.Button{{Name: name, Label: label}} }
 	switch {
 	case s.installed && w.Restart != nil:
-		say(l.Say("Version %s is installed. Restart Hopscotch to use it. That ends downloads and calls, and this page then has a new address.", s.newest.version))
+		say(l.Say("Version %s is installed. Restart Hopscotch to use it. That ends downloads and calls, and closes the protected browser. This page then has a new address.", s.newest.version))
 		offer(restartButton, l.Say("Restart now"))
 	case s.installed:
 		say(l.Say("Version %s is installed. It is used from the next time that you start Hopscotch.", s.newest.version))

@@ -15,8 +15,8 @@ import (
 	"example.com/hopscotch/internal/tunnel"
 )
 
-// A release is asked of so many gateways and lifelines at most, since each sees the client's address.
-const releaseGateways, releaseLifelines = 8, 2
+// A release is asked of so many gateways, and as many lifelines, at most, since each sees the client's address.
+const releaseServers = 8
 
 // ReleaseWays returns a function that lists the ways to a release, the best first.
 // Those that are not Direct are listed only while they are open, so using them never wakes a dormant client.
@@ -52,22 +52,23 @@ func (c *Client) ReleaseWays() func() []release.Way {
 		if onRelay && view.Sound {
 			ways = append(ways, servers.ReleaseWays(schedule.Guards, true)...)
 		}
-		direct, network := servers.ReleaseWays(releaseGateways, false), servers.Network()
-		guards := min(schedule.Guards, len(direct))
-		ways = append(ways, direct[:guards]...)
+		direct, network := servers.ReleaseWays(releaseServers, false), servers.Network()
 		lifelines, first := network.Roster().Lifelines, 0
 		if held != nil {
 			first = int(held.Serial[0])
 		}
-		for i := range min(releaseLifelines, len(lifelines)) {
+		var doors []release.Way
+		for i := range min(releaseServers, len(lifelines)) {
 			i = (first + i) % len(lifelines)
-			ways = append(ways, byFront(fmt.Sprint("lifeline ", i+1), lifelines[i].Front, gatewayhttp.NewLifeline, network.Params().Start(network.Roster().Since)))
+			doors = append(doors, byFront(fmt.Sprint("lifeline ", i+1), lifelines[i].Front, gatewayhttp.NewLifeline, network.Params().Start(network.Roster().Since)))
 		}
+		guards, usual := min(schedule.Guards, len(direct)), min(schedule.Guards, len(doors))
+		ways = slices.Concat(ways, direct[:guards], doors[:usual])
 		if view.Lifeline { // Strangers cannot use this one up, since it takes a pass.
 			portal.Name, portal.Direct = "the lifeline's tunnel", true
 			ways = append(ways, portal)
 		}
-		return slices.Concat(ways, direct[guards:])
+		return slices.Concat(ways, direct[guards:], doors[usual:])
 	}
 }
 
