@@ -21,7 +21,7 @@ const (
 // Suspicion.
 const (
 	// How much longer than its lag a relay may owe an answer before it is late, overdue and quiet. One that
-	// is overdue has others pinged, and one that is quiet is Silent. While a client waits, late is enough for both.
+	// is overdue has others pinged, and one that is quiet is Silent. While a client waits, late is enough for the first.
 	late    = 100 * time.Millisecond
 	overdue = 400 * time.Millisecond // by when a lost packet has been sent again
 	quiet   = 900 * time.Millisecond
@@ -32,7 +32,7 @@ const (
 	maxLag = time.Second
 
 	// A relay that has just fallen silent is dialled firstDials times, a Tick apart: if its link has only become
-	// slow, the answers to later dials would come after the verdict. Then it is dialled at each beat for hurryFor.
+	// slow, the answers to later dials would come after the verdict. Then it is dialled at each beat for hurryFor, if its verdict may be near.
 	firstDials = 2
 	hurryFor   = 3 * time.Second
 	// slowBeat is the beat when nobody is in a hurry, and the slowest that a run survives.

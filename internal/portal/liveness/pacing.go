@@ -78,14 +78,16 @@ func (m *Machine) mostDraws() int {
 // dialGap returns how long after the last dial of r the next is due.
 func (m *Machine) dialGap(r *relay) time.Duration {
 	switch justSilent := r.fault == Silent && m.now.Sub(r.silence.since) < hurryFor; {
+	case r.needsLastCall(m.now):
+		return 0
 	case m.now.Sub(m.late) < timing.Settle, m.Stalled(): // It may be the handshakes that keep the portal in trouble.
 	case r.dialOwed.IsZero() && r.fault == Serving && m.now.Sub(r.watchBegan) > longWatch:
 	case r.atEase(m.now) && m.now.Sub(r.asked) > timing.AskEvery:
 	case r.atEase(m.now):
 		return min(max(easyBeat, m.beat(), m.share()), slowBeat)
+	case justSilent && r.attached && !m.refuses(r) && len(r.run) == 0: // It has no run to save, and no verdict is near.
 	case justSilent && r.silence.dials < firstDials && m.beat() == timing.Beat:
 		return TickEvery
-	case justSilent && r.attached && m.now.Sub(r.silence.since) > easyBeat && len(r.run) == 0: // It has no run to save, and no verdict is near.
 	case justSilent, r.fault == Serving, len(r.run) > 0, r.fault == Shut && r.watched(m.now):
 		// Handshakes that queue, behind a relay's cap or for a processor, must not lengthen that queue.
 		took := r.shook.answered.Sub(r.shook.began)

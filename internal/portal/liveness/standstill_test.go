@@ -49,6 +49,24 @@ func TestAFarRelayThatStandsStillForAMomentIsKept(t *testing.T) {
 	b.noneLost()
 }
 
+// Its uplink says nothing until TCP next repeats the ping, which is too late.
+func TestARelayWhoseLineIsDownForAMomentIsKept(t *testing.T) {
+	for _, rtt := range []time.Duration{40 * ms, 200 * ms} {
+		for lasts := 3 * s; lasts <= timing.Settle-2*step; lasts += 100 * ms {
+			b := newBench(t, 20, sibling)
+			r := b.relays[0]
+			r.rtt = rtt
+			b.wait(2*s, r)
+			b.wait(timing.WatchLife + s)
+			b.sibling = func(*host) liveness.Outcome { return liveness.Failed }
+			b.sever(lasts, r)
+			if b.wait(20*s, r); r.gone != never {
+				t.Errorf("with a round trip of %v, an outage of %v has cost the relay", rtt, lasts)
+			}
+		}
+	}
+}
+
 // A few are found by the pings that went with their clients' traffic. Nobody has asked about any.
 func TestIdleRelaysAreFoundWithTheBusyOnes(t *testing.T) {
 	b := newBench(t, 300, sibling)

@@ -12,6 +12,7 @@ import (
 type silence struct {
 	since     time.Time
 	dials     int
+	lastCall  time.Time // when it was dialled as the time for a passing fault ended
 	rounds    int       // in a row, that had a control
 	counted   time.Time // when the first of those ended
 	pathSound bool      // no lost path explains it: another relay has just come from its address, or it never had one
@@ -117,12 +118,27 @@ func (m *Machine) count(r *relay) {
 		t.spent += float64(length) / float64(wait)
 	}
 	// Most relays that lose their uplinks are back at once, and a port that is shut matters only in service.
-	wanted := r.fault == Silent && m.now.Sub(s.since) >= timing.Beat ||
+	wanted := r.fault == Silent && m.now.Sub(s.since) >= timing.Beat && m.needsWitness(r) ||
 		t.doubt > timing.Settle && (r.fault == Unattached || r.fault == Shut && m.health != sound)
 	if wanted && !m.lone && !s.pathSound && !m.now.Before(t.lookAt) {
 		t.lookAt = m.now.Add(r.lookWait() + LookSlack)
 		m.ask(Question{Kind: Look, Relay: r.key, Wait: r.lookWait()})
 	}
+}
+
+// needsWitness reports whether a silent relay's verdict could soon wait for a sibling's word. That costs
+// six handshakes, so one is asked in time for a second try, and a miss stands until the verdict is due.
+func (m *Machine) needsWitness(r *relay) bool {
+	left, word := timing.Settle-m.now.Sub(r.silentSince()), m.word(r)
+	switch {
+	case r.behindNAT:
+		left += timing.CloseFailover - timing.Settle
+	case !r.attached || m.refuses(r):
+		return true
+	case word == Failed || word == Unchecked:
+		return left < -slowBeat
+	}
+	return left <= r.lookWait()+slowBeat+timing.Beat
 }
 
 // blames reports whether the last round has shown r's fault to be its own, and not the portal's.
