@@ -98,6 +98,7 @@ HTTPS with a key of its own, or plain HTTP for a web server on the same machine.
 			if cfg.ReplaceEvery <= 0 {
 				return cli.Usagef("--replace-every must be above zero, such as 6h")
 			}
+			go putOffGarbage(ctx)
 			return gateway.Run(ctx, cfg)
 		})
 	},
@@ -127,6 +128,7 @@ Sizes count requests and answers together.`,
 			}
 			yieldProcessors()
 			cfg.Dir, cfg.Seed, cfg.Network, cfg.Host, cfg.Log, cfg.Metrics = s.Dir, s.seed, s.network, s.Host, s.Log, s.Metrics
+			go putOffGarbage(ctx)
 			return lifeline.Run(ctx, cfg)
 		})
 	},
@@ -205,6 +207,7 @@ deny-port from --config again, and open connections go on.`,
 				cfg.Exit.Controls = exit.DefaultControls
 			}
 			cfg.Exit.Denied = reloadDenied(ctx, fs, s.Process, denied)
+			go putOffGarbage(ctx)
 			if err := portal.Run(ctx, cfg); !errors.Is(err, portal.ErrRemoved) {
 				return err
 			}

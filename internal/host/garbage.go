@@ -12,6 +12,11 @@ import (
 //
 // A percentage alone collects too often while little is live. A limit on all memory collects without pause once much is.
 func LimitGarbage(bytes, percent int) {
+	TuneGarbage(func(live uint64) int { return max(percent, int(100*uint64(bytes)/live)) })
+}
+
+// TuneGarbage has percent say, after each collection, how much garbage there may be before the next. It does nothing if $GOGC is set.
+func TuneGarbage(percent func(live uint64) int) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
@@ -22,7 +27,7 @@ func LimitGarbage(bytes, percent int) {
 		const leastHeap = 4 << 20 // Go takes the percentage of at least this
 		live := max(samples[0].Value.Uint64()+samples[1].Value.Uint64()+samples[2].Value.Uint64(), leastHeap)
 		// Each change stops the world, so small ones are left out.
-		if next := max(percent, int(100*uint64(bytes)/live)); next < last-last/8 || next > last+last/8 {
+		if next := percent(live); next < last-last/8 || next > last+last/8 {
 			debug.SetGCPercent(next)
 			last = next
 		}
