@@ -98,7 +98,7 @@ HTTPS with a key of its own, or plain HTTP for a web server on the same machine.
 			if cfg.ReplaceEvery <= 0 {
 				return cli.Usagef("--replace-every must be above zero, such as 6h")
 			}
-			go putOffGarbage(ctx)
+			collectSeldom()
 			return gateway.Run(ctx, cfg)
 		})
 	},
@@ -128,7 +128,7 @@ Sizes count requests and answers together.`,
 			}
 			yieldProcessors()
 			cfg.Dir, cfg.Seed, cfg.Network, cfg.Host, cfg.Log, cfg.Metrics = s.Dir, s.seed, s.network, s.Host, s.Log, s.Metrics
-			go putOffGarbage(ctx)
+			collectSeldom()
 			return lifeline.Run(ctx, cfg)
 		})
 	},
@@ -207,7 +207,7 @@ deny-port from --config again, and open connections go on.`,
 				cfg.Exit.Controls = exit.DefaultControls
 			}
 			cfg.Exit.Denied = reloadDenied(ctx, fs, s.Process, denied)
-			go putOffGarbage(ctx)
+			collectSeldom()
 			if err := portal.Run(ctx, cfg); !errors.Is(err, portal.ErrRemoved) {
 				return err
 			}
