@@ -23,7 +23,7 @@ The last two fall mostly in the first 6 s, where they are about two fifths of wh
 | its own portal's | 9 | 8, or 5 if it was found before anyone asked |
 | two siblings' | 18 to 24 | 6 |
 
-Siblings used to look from the first round on, again and again. They now look once, in time for a second try if they are unsure. [2620](2620-watching-on-demand.md) had tried a later start alone, which saved one look of four.
+Siblings used to look from the first round on, again and again. They now look once, in time for a second try if they are unsure. [2620](2620-handshakes-on-demand.md) had tried a later start alone, which saved one look of four.
 
 **Garbage.** A portal's heap is about 650 MB, and a wave allocates that two or three times. Portals, gateways and lifelines now let garbage reach three times what is live, within a third of what the machine has beyond 2 GiB. A small server or a small machine is as before.
 
