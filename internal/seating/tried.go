@@ -63,6 +63,9 @@ func (s *State) failedTrial(h *home) bool {
 func (s *State) triedHome(lane int, from *home, w wish) *home {
 	trials := s.lanes[lane].trials
 	stood := sort.Search(len(trials), func(i int) bool { return s.within(trials[i].began, trialTakes) })
+	if stood == 0 { // The first to leave may be quicker than that. Such a home is still no worse than a new one.
+		stood = sort.Search(len(trials), func(i int) bool { return s.within(trials[i].began, timing.Settle) })
+	}
 	if stood == 0 || !s.failedTrial(from) {
 		return nil
 	}

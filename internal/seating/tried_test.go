@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/proto/ladder"
+	"example.com/hopscotch/internal/proto/timing"
 )
 
 // thronged sends a crowd of movers to new homes, and returns who is in each.
@@ -25,7 +26,8 @@ func TestWhoeverLeavesANewRelayJoinsOneThatHasStoodItsTrial(t *testing.T) {
 		joins bool
 	}{
 		"nobody has left":            {trialTakes, nil, true},
-		"it has only just begun":     {trialTakes - time.Millisecond, nil, false},
+		"it has only just begun":     {timing.Settle - time.Millisecond, nil, false},
+		"none has stood any longer":  {timing.Settle, nil, true},
 		"it was long ago":            {trialCounts, nil, false},
 		"somebody has left":          {trialTakes, func(n *network, _ HomeID, in []Key) { n.leave(in[0], BlameRelay) }, false},
 		"the home has a successor":   {trialTakes, func(n *network, id HomeID, _ []Key) { n.kill(id) }, false},
