@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"example.com/hopscotch/internal/gatewayhttp"
@@ -30,6 +31,7 @@ func (g *Gateways) ping(ctx context.Context, wide bool) error {
 		rand.Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
 		direct = direct[:min(len(direct), line.Pings+g.widen())]
 	}
+	var refused atomic.Int32 // A gateway that sheds its callers is no reason to wait, nor to leave the next unasked.
 	for i, p := range direct {
 		if i >= line.Pings && !host.Sleep(ctx, g.line.Read().Slack) {
 			break
@@ -40,9 +42,18 @@ func (g *Gateways) ping(ctx context.Context, wide bool) error {
 				g.line.Note() // The answer may be too short to count by itself.
 				g.heardFrom(p.route.URL)
 				end(answered)
+			} else {
+				refused.Add(1)
 			}
 		})
-		if i < line.Pings && !host.Sleep(ctx, gap) || !wide && (i+1 == line.Pings || g.line.Read().Heard.After(began)) {
+		if i < line.Pings && !host.Sleep(ctx, gap) {
+			break
+		}
+		heard, awaited := g.line.Read().Heard.After(began), int(refused.Load()) <= i
+		if heard && !awaited && (i+1 == len(direct) || !wide && i+1 == line.Pings) {
+			return &RetryError{Cause: Offline}
+		}
+		if !wide && (i+1 == line.Pings || heard && awaited) {
 			break
 		}
 	}

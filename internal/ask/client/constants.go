@@ -12,6 +12,8 @@ import (
 const (
 	// factLead is how long before the last trial the one may come that the portal vouches for.
 	factLead = 1500 * time.Millisecond
+	// leastFailures is the weight of those that show a block, on a line that has delayed no control.
+	leastFailures = 6
 	// trialWeight is the most that one trial's dials weigh, since one short fault could lose them all.
 	trialWeight = 3
 	// relayTurn is how long a relay's process may take over its first answer, which over UDP does not wait for the portal.

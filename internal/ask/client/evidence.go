@@ -104,7 +104,7 @@ func (e Evidence) dialsFor(weight int) int {
 
 // Chance must fail every dial and spare every control. A line that has lately lost or delayed controls is
 // known to be bad, so it must do so for longer. Journal 910 has the rates of mistakes that these give.
-func (l Line) failuresNeeded() int { return 6 + 2*l.margin() }
+func (l Line) failuresNeeded() int { return leastFailures + 2*l.margin() }
 func (l Line) promptNeeded() int   { return 4 + 2*l.margin() }
 
 // margin is for the controls that were late. Among many that were prompt they show a fair line, on which a slow client could never gather more in time.

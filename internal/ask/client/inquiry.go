@@ -21,6 +21,7 @@ type inquiry struct {
 	// A relay that has just worked is not replaced before this, so the replicas have no news.
 	replaceable time.Time
 	opened      bool // a gateway has been reached, or has failed to be
+	given       bool // the relay's first dial left as the council's answer came, so the line worked then
 
 	question question
 	counted  time.Time // see countUnserved
@@ -47,7 +48,7 @@ func (m *Machine) inquireAt() time.Time {
 	case m.onTrial():
 		return m.step.Time
 	}
-	return m.paths.OverdueAt()
+	return m.paths.DoubtedAt()
 }
 
 // onTrial reports whether the relay's connections keep stalling, or trickle. One that still carries something
@@ -58,12 +59,19 @@ func (m *Machine) onTrial() bool {
 
 func (m *Machine) inquire() {
 	m.inquiry = &inquiry{began: m.step.Time, counted: m.step.Time, hopeful: m.step.Time.Add(paths.LongStall)}
-	if relay, _ := m.paths.Record(m.accused()); relay.Connected {
-		m.inquiry.replaceable = m.step.Time.Add(timing.Settle)
+	q := m.inquiry
+	relay, _ := m.paths.Record(m.accused())
+	if relay.Connected {
+		q.replaceable = m.step.Time.Add(timing.Settle)
 	}
-	m.inquiry.excused = m.step.Time
-	if m.step.Time.Sub(m.step.Line.Heard) < m.paths.Searched() {
-		m.inquiry.excused = m.step.Line.Heard
+	q.given = !relay.Dialled.IsZero() && relay.Dialled.Equal(m.controls.told)
+	switch {
+	case q.given:
+		q.excused = relay.Dialled
+	case m.step.Time.Sub(m.step.Line.Heard) < m.paths.Searched():
+		q.excused = m.step.Line.Heard
+	default:
+		q.excused = m.step.Time
 	}
 }
 

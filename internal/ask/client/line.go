@@ -52,14 +52,33 @@ type control struct {
 	sparse   bool // the relay was to be judged by trials
 	dials    int  // the weight of those that left with it
 	crossed  bool // the line has worked in this inquiry: the last control was answered, or the first round trip of this one
+	// Other answers came from beyond the border while it was open, from the first to the last of these, and under slowestControl apart.
+	firstOther, lastOther time.Time
 }
 
 // controls are the latest, and the sending of the next.
 type controls struct {
 	machine.Task
-	done []control // the oldest first
-	open control   // the one in progress, or else the last
-	told time.Time // when the council last answered
+	done  []control // the oldest first
+	open  control   // the one in progress, or else the last
+	told  time.Time // when the council last answered
+	other time.Time // when that or a lifeline last did
+}
+
+// noteOther takes such an answer. A front's would prove nothing, since that may be inside the border.
+func (c *controls) noteOther(now time.Time) {
+	c.other = machine.Latest(c.other, now)
+	for i := len(c.done) - 1; i >= 0 && c.done[i].failed && now.Sub(c.done[i].sent) < slowestControl; i-- {
+		if k := &c.done[i]; k.sparse && k.firstOther.IsZero() {
+			k.firstOther, k.lastOther = now, now
+		}
+	}
+	if k := &c.open; c.ID != 0 && k.sparse {
+		if now.Sub(k.lastOther) >= slowestControl {
+			k.firstOther = now
+		}
+		k.lastOther = now
+	}
 }
 
 // roundTrips returns the usual one of gateways or of the lifeline, and what a control is judged against. Handshake is that of the line's quickest.
@@ -145,20 +164,27 @@ func (c *controls) lapses(usual time.Duration) (list []lapse, resumed time.Time)
 		if k.sent.Sub(from) > timing.Settle {
 			resumed = k.sent
 		}
-		if late > paths.LongStall {
-			resumed = k.sent.Add(late)
+		back := k.sent.Add(late)
+		if k.failed {
+			back = ended
+		}
+		// It was then the server that failed, as one does in a wave.
+		covered := ended.Sub(k.lastOther) < slowestControl
+		if first := k.firstOther.Add(-usual); covered && (k.failed || first.Before(back)) {
+			back = first
+		}
+		if back.Sub(k.sent) > paths.LongStall {
+			resumed = back
 		}
 		// A gateway is that slow in a wave, and an outage that short can fall between two trials anyway.
-		excused := k.sparse && k.crossed && late <= slowestControl
+		excused := k.sparse && k.crossed && back.Sub(k.sent) <= slowestControl && (covered || !k.failed)
 		switch {
-		case k.failed:
-			list = append(list, lapse{from, ended})
 		case !k.prompt(usual) && !excused:
-			list = append(list, lapse{from, k.sent.Add(late)})
+			list = append(list, lapse{from, machine.Latest(back, k.sent)})
 		case down:
 			list = append(list, lapse{from, k.sent})
 		}
-		from, down = ended, k.failed
+		from, down = ended, k.failed && !covered
 	}
 	if len(list) > 0 {
 		resumed = machine.Latest(resumed, list[len(list)-1].to)
@@ -180,7 +206,7 @@ func mostLate(usual time.Duration) time.Duration { return 2*usual + 600*time.Mil
 func (m *Machine) sendControl() {
 	c, q := &m.controls, m.inquiry
 	lifeline := m.paths.State() == paths.OnLifeline && c.open.lifeline != (c.Failure != nil) // Each failure turns to the other.
-	crossed := c.Failure == nil && !c.open.sent.Before(q.began) && q.opened
+	crossed := c.Failure == nil && (!c.open.sent.Before(q.began) && q.opened || q.given) || c.other.After(q.began) && m.step.Time.Sub(c.other) < slowestControl
 	c.open = control{sent: m.step.Time, trips: 1, lifeline: lifeline, sparse: q.evidence.silent(), crossed: crossed}
 	id := c.Begin(m.step)
 	if !lifeline && (!q.opened || c.Failure != nil) {
@@ -260,6 +286,9 @@ func (m *Machine) controlEnded(f *machine.Failure) {
 	}
 	for len(c.done) >= longSeries && now.Sub(c.done[0].sent) > controlLife {
 		c.done = c.done[1:]
+	}
+	if f == nil && c.open.trips == 1 {
+		c.noteOther(now)
 	}
 	if f != nil || c.open.trips == 1 || m.step.Line.Heard.After(c.open.sent) {
 		c.done = append(c.done, c.open)

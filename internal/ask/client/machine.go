@@ -22,6 +22,7 @@ import (
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/reach"
 	"example.com/hopscotch/internal/proto/timing"
+	"example.com/hopscotch/internal/tunnel"
 )
 
 // A Machine is one client's state. It is not safe for concurrent use.
@@ -39,6 +40,7 @@ type Machine struct {
 	controls  controls
 	trickle   trickle
 	crawls    int       // the connection's, when it was last heard of
+	delivered uint64    // likewise
 	resolves  bool      // dials on this network wait for its resolver
 	filtered  bool      // see noteFiltering
 	resumed   bool      // see Evidence
@@ -145,6 +147,8 @@ func (m *Machine) take(event machine.Event) {
 				m.unserved.AtAll = 0
 			}
 			m.save()
+		} else if e.Stage == tunnel.ReachedPortal {
+			m.controls.noteOther(m.step.Time)
 		}
 	case machine.Introduced:
 		m.paths.Introduced(e)
@@ -211,7 +215,10 @@ func (m *Machine) forgetLine() {
 func (m *Machine) tunnelChanged(e machine.Tunnel) {
 	relay, gained, viaRelay := m.paths.Tunnel(e)
 	crawls := e.Crawls - m.crawls
-	m.crawls = e.Crawls
+	if m.paths.HasLifeline() && e.Delivered > m.delivered {
+		m.controls.noteOther(m.step.Line.Heard)
+	}
+	m.crawls, m.delivered = e.Crawls, e.Delivered
 	if !viaRelay {
 		return
 	}
@@ -334,7 +341,7 @@ func (m *Machine) moved(e machine.Moved) {
 	if way := m.home().Way; way != 0 { // A move counts against that, whatever its reason.
 		m.failures = m.failures.Left(way, m.carriesLittle(), m.step.Date)
 	}
-	m.hasHome, m.unserved, m.settle.After = true, saved.Unserved{}, machine.Never
+	m.hasHome, m.unserved, m.settle.After, m.controls.told = true, saved.Unserved{}, machine.Never, m.step.Time
 	m.paths.Replace(e.Relays)
 	if m.trickle.lasted() && m.paths.State() != paths.Dormant { // The old connection would never fail.
 		m.paths.SearchAfresh()

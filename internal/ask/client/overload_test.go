@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -106,5 +107,29 @@ func TestAHintHoldsBackTheNextQuestion(t *testing.T) {
 	w.launch()
 	if wrong := w.backWithin(10 * time.Second); wrong != "" || refused.IsZero() {
 		t.Error("it was not refused, or", wrong)
+	}
+}
+
+// keepGatewayBusy has it stand still again and again, for some time from now.
+func (w *world) keepGatewayBusy(d, longest time.Duration) {
+	end := w.now.Add(d)
+	w.every(50*time.Millisecond, func() {
+		if w.now.After(w.gatewayWakes) && w.now.Before(end) {
+			w.gatewayWakes = machine.Earliest(end, w.now.Add(w.upTo(longest)))
+		}
+	})
+}
+
+// The council's answers show that the line works, so the time that a gateway loses is not lost twice.
+func TestAClientDecidesSoonAfterABusyGatewayRecovers(t *testing.T) {
+	for _, longest := range []time.Duration{time.Second, 4 * time.Second} {
+		for seed := range uint64(seeds() / 5) {
+			w, r := online(seed, []kinds.Kind{kinds.TCP, kinds.UDP}[seed%2])
+			w.set(r, blocked)
+			w.keepGatewayBusy(6*time.Second, longest)
+			if !w.within(9500*time.Millisecond, func() bool { return w.offered }) {
+				t.Fatalf("seed %d, stalls of up to %v: it has not decided\n%s", seed, longest, strings.Join(w.log, "\n"))
+			}
+		}
 	}
 }

@@ -23,7 +23,7 @@ type question struct {
 	held    bool
 	known   message.Summary // the last answer
 	timing  bool            // it was for the sake of the clock
-	needs   bool            // it said which fact would help
+	need    time.Time       // see Machine.need
 	renewed time.Time       // when one last asked for the relay's registration
 	lively  time.Time       // since when the council has been answering, or news has been due
 }
@@ -40,7 +40,7 @@ func (m *Machine) askAt() time.Time {
 		return machine.Latest(m.firstAskAt(), m.paths.OverdueAt())
 	case k.sent.IsZero():
 		return m.firstAskAt()
-	case k.ID != 0 && k.held && !k.needs && !m.need().IsZero():
+	case k.ID != 0 && k.held && m.outdated():
 		return k.sent.Add(timing.Beat)
 	case k.ID != 0:
 		return machine.Never
@@ -49,6 +49,18 @@ func (m *Machine) askAt() time.Time {
 		return q.word.At.Add(timing.AskEvery)
 	}
 	return machine.Latest(k.After, k.sent.Add(max(gap, m.step.Line.Slack)))
+}
+
+// outdated reports whether the held question would bring the fact that is needed much later than a new one.
+func (m *Machine) outdated() bool {
+	k, trials := m.inquiry.question, m.inquiry.evidence.Line.Trials
+	recovered := len(trials) > 0 && trials[len(trials)-1].Sent.After(k.sent)
+	return !m.need().IsZero() && (k.need.IsZero() || k.need.Sub(m.need()) > factLead/2 || recovered && m.clockIsWide())
+}
+
+// clockIsWide reports whether a slow answer has left the clock so unsure that facts would come late. A held one does not set it.
+func (m *Machine) clockIsWide() bool {
+	return m.step.Clock.Latest.Sub(m.step.Clock.Earliest) > m.step.Line.RTT+factLead/2
 }
 
 // need returns the time after which the portal should have heard the relay, or zero if no fact would help now.
@@ -95,6 +107,8 @@ func (m *Machine) firstAskAt() time.Time {
 	switch alive := !r.Gained.IsZero() || slices.ContainsFunc(r.Attempts, func(a paths.Attempt) bool { return a.How.Stalled() }); {
 	case l.Setbacks == 0 && l.Prompt > 0 && r.Gained.IsZero(), l.Prompt >= l.promptNeeded(), q.evidence.turnedAway():
 		return q.began
+	case q.evidence.silent() && (q.given || m.controls.other.After(q.began)):
+		return q.began
 	case l.Controls == 1 && m.controls.done[len(m.controls.done)-1].crossed && !m.controls.Offline() && q.evidence.silent():
 		return q.began
 	case q.evidence.Unserved.Poorly >= timing.Settle: // It has been asked about, and has not served since.
@@ -109,8 +123,7 @@ func (m *Machine) ask() {
 	q, k, now := m.inquiry, &m.inquiry.question, m.step.Time
 	m.step.Cancel(&k.ID)
 	a := machine.Ask{Need: m.announce()}
-	// A slow answer leaves the clock too unsure for any fact, and a held one does not set it.
-	k.timing = !k.timing && !k.sent.IsZero() && m.step.Clock.Latest.Sub(m.step.Clock.Earliest) > m.step.Line.RTT+factLead
+	k.timing = !k.timing && !k.sent.IsZero() && m.clockIsWide()
 	if hold := timing.AskEvery - timing.Beat - m.step.Line.RTT; hold > 0 && m.upToDate() && !k.timing && !m.polling() {
 		a.Hold = &message.Hold{For: hold, Known: k.known, Serving: q.fact.State() == fact.Serving || q.evidence.factIsComing()}
 	}
@@ -126,7 +139,7 @@ func (m *Machine) ask() {
 	if q.word.At.IsZero() || k.Failure != nil {
 		k.lively = now
 	}
-	a.ID, k.sent, k.about, k.held, k.needs = k.Begin(m.step), now, a.Have, a.Hold != nil, !m.need().IsZero()
+	a.ID, k.sent, k.about, k.held, k.need = k.Begin(m.step), now, a.Have, a.Hold != nil, m.need()
 	m.step.Do(a)
 }
 
@@ -136,10 +149,11 @@ func (m *Machine) told(e machine.Told) {
 		return
 	}
 	q.question.Task = machine.Task{}
+	m.controls.told = m.step.Time
+	m.controls.noteOther(m.step.Time)
 	if m.learn(e.Relays) {
 		return
 	}
-	m.controls.told = m.step.Time
 	m.paths.Prefer(e.Relay)
 	q.question.known = e.Summary
 	if e.Prospect == message.NoSTUN && e.HearsSTUN { // It is then the members who have lost it, and that excuses no relay.

@@ -39,3 +39,21 @@ func TestRestartsOnARoughLineTrapNobody(t *testing.T) {
 		}
 	}
 }
+
+// A lossy line cuts connections short by itself, and its controls are seldom steady.
+func TestARelayThatSeemedFrozenIsLeftWithinAMinuteOfItsBlock(t *testing.T) {
+	for seed := range uint64(seeds() / 5) {
+		w := newWorld(seed)
+		w.rtt = 250*time.Millisecond + w.upTo(500*time.Millisecond)
+		w.addLifeline(works)
+		r := w.know(pick(w, kinds.TCP, kinds.UDP))
+		w.set(r, freezes)
+		w.launch()
+		w.within(time.Minute, func() bool { return r.cuts > 1 })
+		w.loss = 0.1
+		w.set(r, blocked)
+		if !w.within(time.Minute, func() bool { return w.paid > 0 }) {
+			t.Errorf("seed %d stays: %s", seed, w.lastEvidence())
+		}
+	}
+}

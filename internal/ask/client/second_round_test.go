@@ -46,3 +46,19 @@ func TestANewRelayThatIsBlockedIsLeftInOneRound(t *testing.T) {
 		}
 	}
 }
+
+// Its portal and its line are as they were a moment ago, so nothing but the fault's own time is needed.
+func TestABusyGatewayInTheFirstRoundAddsNothingToTheSecond(t *testing.T) {
+	for _, carrier := range []kinds.Kind{kinds.TCP, kinds.UDP} {
+		for seed := range uint64(seeds() / 10) {
+			w, first := online(seed, carrier)
+			w.fresh = []string{blocked}
+			w.set(first, blocked)
+			w.keepGatewayBusy(8*time.Second, time.Second)
+			w.within(time.Minute, func() bool { return w.adopted > 0 })
+			if !w.within(timing.Settle+time.Second, func() bool { return w.offered }) {
+				t.Fatalf("%v, seed %d: it has not decided\n%s", carrier, seed, strings.Join(w.log, "\n"))
+			}
+		}
+	}
+}

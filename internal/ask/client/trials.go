@@ -37,7 +37,7 @@ type tally struct {
 }
 
 func (e Evidence) tally() tally {
-	t := tally{missing: e.Line.failuresNeeded(), passed: e.passedBy()}
+	t := tally{passed: e.passedBy()}
 	answer := e.roundTrip() + e.roundTrip()/16
 	slowAnswer := answer
 	// No kernel answers for such a relay, and it may be busy. The vouched trial rules that out, so the last only tests the path.
@@ -48,19 +48,32 @@ func (e Evidence) tally() tally {
 		}
 	}
 	from := machine.Latest(e.Relay.Lost, e.Relay.Dialled, e.Now.Time.Add(-timing.EvidenceLife))
-	trials := slices.DeleteFunc(slices.Clone(e.Line.Trials), func(k Trial) bool { return k.Sent.Before(from) || !e.inRun(k.Sent, e.Fact.Since()) })
+	trials := slices.DeleteFunc(slices.Clone(e.Line.Trials), func(k Trial) bool { return k.Sent.Before(from) })
 
 	first := e.Relay.Dialled // One blip that hid from the portal would have to explain all since this.
 	if e.Line.Setbacks > 0 && len(trials) > 0 {
 		first = trials[0].Sent
 	}
 	t.vouchable = machine.Latest(first.Add(e.Fact.Gap()+1), t.passed.Add(-factLead))
+	tried := 0
 	for _, k := range trials {
-		t.missing, t.last = t.missing-k.Weight, k.Sent
+		if !e.inRun(k.Sent, e.Fact.Since()) {
+			continue
+		}
+		tried, t.last = tried+k.Weight, k.Sent
 		if t.vouched.IsZero() && !k.Sent.Before(t.vouchable) {
 			t.vouched = k.Sent
 		}
 	}
+	// A line that loses packets needs more failures. Any dial will do for those: its loss is no likelier without a control.
+	all := 0
+	for i, a := range e.Relay.Attempts {
+		leads := i == 0 || a.Began.After(e.Relay.Attempts[i-1].Began)
+		if leads && !a.Began.Before(from) && !a.Began.After(t.last) && e.inRun(a.Began, e.Fact.Since()) {
+			all += e.dialsLeaving(a.Began, a.Began)
+		}
+	}
+	t.missing = max(leastFailures-tried, e.Line.failuresNeeded()-max(tried, all))
 	t.overdue = machine.Latest(t.last.Add(answer), t.vouched.Add(slowAnswer))
 	return t
 }
@@ -106,9 +119,12 @@ func (m *Machine) trialAt() time.Time {
 	var made int
 	var last time.Time
 	for _, k := range m.controls.done {
-		if k.dials > 0 && m.step.Time.Sub(k.sent) < controlLife {
+		if k.dials > 0 && m.step.Time.Sub(k.sent) < controlLife && !k.sent.Before(q.evidence.Relay.Since) {
 			made, last = made+1, k.sent
 		}
+	}
+	if trials := q.evidence.Line.Trials; len(trials) > 0 && trials[len(trials)-1].Sent.Equal(last) {
+		made -= freeTrials // The line and the gateway are well again.
 	}
 	if made < freeTrials {
 		return at

@@ -138,6 +138,14 @@ func (m *Machine) OverdueAt() time.Time {
 	return at
 }
 
+// DoubtedAt is OverdueAt, but sooner if the relay in use is behind NAT: its dial has gone to a gateway already.
+func (m *Machine) DoubtedAt() time.Time {
+	if r := m.conn.via; m.Adrift() && r != nil && r.punched() && !r.first.IsZero() && r.reached == tunnel.ReachedNothing {
+		return machine.Earliest(r.first.Add(m.roundTrip(r)), m.OverdueAt())
+	}
+	return m.OverdueAt()
+}
+
 // PressAt returns when a relay may have a round of dials ahead of its turn: once the
 // last such is overdue, and something has crossed the line since that began.
 func (m *Machine) PressAt(key record.Key) time.Time {

@@ -83,13 +83,10 @@ func (m *Machine) deadAt() time.Time {
 	if len(m.relays) == 0 || slices.ContainsFunc(m.relays, alive) || m.step.Line.Heard.IsZero() {
 		return machine.Never
 	}
-	if r := m.conn.via; r != nil && r.punched() && !r.first.IsZero() { // Its dial has gone to a gateway, and is no quicker than a lifeline's.
-		return r.first.Add(m.roundTrip(r))
-	}
 	if !m.interrupted { // The relay may have died long ago. Its successor is then one question away, and no lifeline need see the client.
 		return m.OverdueAt().Add(min(successorTrips*m.step.Line.RTT, time.Second))
 	}
-	return m.OverdueAt()
+	return m.DoubtedAt()
 }
 
 // dialLifeline begins a dial, beside one that is slow if there is another lifeline. Otherwise it gives that one up.

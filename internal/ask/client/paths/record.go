@@ -6,6 +6,7 @@ import (
 
 	"example.com/hopscotch/internal/ask/client/machine"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/tunnel"
 )
 
@@ -99,18 +100,19 @@ func (r *relay) howOf(d dial) How {
 
 // A Record is what is known against one relay.
 type Record struct {
-	Attempts  []Attempt     // the oldest first
-	Since     time.Time     // when they began, though the first may have been forgotten
-	Lost      time.Time     // when the present fault began: that is Since, unless a connection has worked or another fault has ended in between
-	Dialled   time.Time     // since when every dial has failed; zero if the relay is suspect, and has answered since the launch
-	Gained    time.Time     // when a dial last got further than those before it; zero if none has got anywhere
-	ExtraRTT  time.Duration // see saved.Relay
-	Connected bool          // its last connection is still open
-	Unmet     bool          // it was in the wallet at launch, and has answered no dial since
-	OverUDP   bool
-	Punched   bool // it is behind NAT
-	Frozen    bool
-	Unusable  bool // so was the latest attempt
+	Attempts   []Attempt     // the oldest first
+	Since      time.Time     // when they began, though the first may have been forgotten
+	Lost       time.Time     // when the present fault began: that is Since, unless a connection has worked or another fault has ended in between
+	Dialled    time.Time     // since when every dial has failed; zero if the relay is suspect, and has answered since the launch
+	Gained     time.Time     // when a dial last got further than those before it; zero if none has got anywhere
+	ExtraRTT   time.Duration // see saved.Relay
+	AssumedRTT time.Duration // the same, if that has never been measured
+	Connected  bool          // its last connection is still open
+	Unmet      bool          // it was in the wallet at launch, and has answered no dial since
+	OverUDP    bool
+	Punched    bool // it is behind NAT
+	Frozen     bool
+	Unusable   bool // so was the latest attempt
 }
 
 // Record returns a relay's record, and whether the relay is known.
@@ -120,13 +122,15 @@ func (m *Machine) Record(key record.Key) (_ Record, known bool) {
 		return Record{}, false
 	}
 	rec := Record{Attempts: slices.Clone(r.failed), ExtraRTT: r.ExtraRTT, Connected: r == m.conn.via, OverUDP: r.overUDP(), Frozen: r.frozen(m.step.Time)}
-	rec.Unmet, rec.Punched = r.unmet, r.punched()
+	rec.Unmet, rec.Punched, rec.AssumedRTT = r.unmet, r.punched(), r.Assumed()
 	if rec.Since = r.first; len(r.failed) > 0 {
 		rec.Since = r.since
 	}
 	rec.Lost = machine.Latest(rec.Since, r.lost)
 	if !r.suspect() || r.unmet {
 		rec.Dialled = r.first
+	} else if rec.Frozen && r.started > 0 && r.reached == tunnel.ReachedNothing && m.step.Time.Sub(r.first) >= timing.Settle {
+		rec.Dialled, rec.Lost = r.first, machine.Latest(rec.Lost, r.first) // A line that freezes lets each dial begin, so this is a new fault.
 	}
 	if r.reached > tunnel.ReachedNothing && (!r.suspect() || r.thinned) {
 		rec.Gained = r.gained
