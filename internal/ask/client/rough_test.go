@@ -24,7 +24,7 @@ func leavesOnARoughLine(seed uint64, limit time.Duration) bool {
 
 func TestABlockedRelayIsLeftWithinAMinuteOnARoughLine(t *testing.T) {
 	knownbug.Open(t, 410, "stayed for a minute")
-	for seed := range uint64(1000) {
+	for seed := range uint64(3000) {
 		if !leavesOnARoughLine(seed, time.Minute) {
 			t.Fatalf("seed %d stayed for a minute", seed)
 		}
