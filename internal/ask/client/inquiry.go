@@ -68,8 +68,6 @@ func (m *Machine) inquire() {
 	switch {
 	case q.given:
 		q.excused = relay.Dialled
-	case relay.Connected:
-		q.excused = relay.Lost
 	case m.step.Time.Sub(m.step.Line.Heard) < m.paths.Searched():
 		q.excused = m.step.Line.Heard
 	default:

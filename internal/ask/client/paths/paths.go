@@ -38,8 +38,6 @@ const (
 	// One that stalls sooner is Cut if it delivered leastProgress bytes, and Empty if not.
 	goodLife      = 15 * time.Second
 	leastProgress = 1 << 10
-	// ackDelay is the longest that a portal holds an acknowledgement.
-	ackDelay = 250 * time.Millisecond
 	// radioWakeUp is how much longer a round trip may take when a phone's radio has been idle.
 	radioWakeUp = 400 * time.Millisecond
 )
@@ -231,7 +229,7 @@ func (m *Machine) noteService(e machine.Tunnel) (gained Service) {
 func (m *Machine) noteStall(e machine.Tunnel) {
 	c, r, now := &m.conn, m.conn.via, m.step.Time
 	if !r.suspect() {
-		r.lost = machine.Earliest(now, now.Add(m.roundTrip(r)+ackDelay-e.Owed))
+		r.lost = now
 	}
 	if c.service == Served {
 		if c.spell.service == Served {

@@ -127,12 +127,6 @@ func (m *Machine) Record(key record.Key) (_ Record, known bool) {
 		rec.Since = r.since
 	}
 	rec.Lost = machine.Latest(rec.Since, r.lost)
-	if !r.lost.IsZero() && r.lost.Before(rec.Since) {
-		rec.Lost = r.lost
-		if !rec.Connected {
-			rec.Lost = r.lost.Add(-m.roundTrip(r))
-		}
-	}
 	if !r.suspect() || r.unmet {
 		rec.Dialled = r.first
 	} else if rec.Frozen && r.started > 0 && r.reached == tunnel.ReachedNothing && m.step.Time.Sub(r.first) >= timing.Settle {
