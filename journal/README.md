@@ -128,6 +128,7 @@ Read these first.
 - [1062](1062-the-followed-and-the-unlucky.md) People who only lost a relay are kept apart from those who are followed.
 - [1063](1063-spreading-a-crowd.md) How far a crowd can be spread for nothing.
 - [2680](2680-second-rounds.md) Someone who is sent to a blocked relay leaves it for one that the crowd has tried. A shorter round was built, and withdrawn.
+- [2841](2841-what-a-round-costs.md) What a round costs, round trip by round trip, and why a busy gateway multiplied it.
 
 ## Puzzles
 
