@@ -102,8 +102,13 @@ func (m *Machine) accused() record.Key {
 func (m *Machine) gather() Evidence {
 	q, accused := m.inquiry, m.accused()
 	relay, _ := m.paths.Record(accused)
+	line := m.controls.read(m.step.Line.RTT)
+	// A lossy line cuts connections short by itself, and is seldom steady. But it lets some dial begin, so silence is a new fault.
+	if since := relay.Unanswered; relay.Frozen && line.lossy() && !since.IsZero() && m.step.Past(since.Add(timing.Settle)) {
+		relay.Dialled, relay.Lost = since, machine.Latest(relay.Lost, since)
+	}
 	return Evidence{
-		Now: m.step.Now, Word: q.word, Fact: q.fact, Line: m.controls.read(m.step.Line.RTT), Relay: relay,
+		Now: m.step.Now, Word: q.word, Fact: q.fact, Line: line, Relay: relay,
 		Unserved: m.unserved, Excused: q.excused, HeldUp: m.heldUp, Proof: q.verdict.Proof,
 		Trickles: m.trickle.proven(m.step.Time) && relay.Connected,
 		Blamed:   q.leaving != nil && *q.leaving == message.ForBlock,

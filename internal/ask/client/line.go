@@ -248,7 +248,7 @@ func (m *Machine) controlAt() time.Time {
 		return machine.Latest(c.At(), m.trialAt())
 	case q.verdict.Lacks == Trials && c.Failure == nil && q.evidence.dialsLeaving(m.step.Time, m.step.Time) > 0 && c.open.sent.Before(m.step.Time):
 		return c.At()
-	case sparse && q.verdict.Lacks != AWord && !l.Until.IsZero():
+	case sparse && q.verdict.Lacks != AWord && !l.Until.IsZero() && c.Failure == nil:
 		return machine.Never
 	case sparse:
 		return machine.Latest(soonest, c.open.sent.Add(l.RTT+controlEvery))

@@ -133,3 +133,21 @@ func TestAClientDecidesSoonAfterABusyGatewayRecovers(t *testing.T) {
 		}
 	}
 }
+
+// A control that broke the line's steady time may not look so bad once the usual round trip has grown.
+func TestControlsGoOnAfterOneThatWasLate(t *testing.T) {
+	for seed := range uint64(seeds() / 5) {
+		w, r := online(seed, kinds.TCP)
+		w.set(r, blocked)
+		w.muteGateways = true
+		w.every(time.Second/4, func() { w.rtt = 100*time.Millisecond + w.upTo(2*time.Second) })
+		w.every(time.Second/4, func() {
+			if w.now.Sub(epoch) > 35*time.Second {
+				w.rtt, w.muteGateways = 160*time.Millisecond, false
+			}
+		})
+		if !w.within(45*time.Second, func() bool { return w.offered }) {
+			t.Fatalf("seed %d: it has not decided\n%s", seed, w.lastEvidence())
+		}
+	}
+}

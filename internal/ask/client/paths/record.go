@@ -6,7 +6,6 @@ import (
 
 	"example.com/hopscotch/internal/ask/client/machine"
 	"example.com/hopscotch/internal/proto/record"
-	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/tunnel"
 )
 
@@ -104,6 +103,7 @@ type Record struct {
 	Since      time.Time     // when they began, though the first may have been forgotten
 	Lost       time.Time     // when the present fault began: that is Since, unless a connection has worked or another fault has ended in between
 	Dialled    time.Time     // since when every dial has failed; zero if the relay is suspect, and has answered since the launch
+	Unanswered time.Time     // since when no dial has had any answer, whether or not it is suspect
 	Gained     time.Time     // when a dial last got further than those before it; zero if none has got anywhere
 	ExtraRTT   time.Duration // see saved.Relay
 	AssumedRTT time.Duration // the same, if that has never been measured
@@ -129,8 +129,9 @@ func (m *Machine) Record(key record.Key) (_ Record, known bool) {
 	rec.Lost = machine.Latest(rec.Since, r.lost)
 	if !r.suspect() || r.unmet {
 		rec.Dialled = r.first
-	} else if rec.Frozen && r.started > 0 && r.reached == tunnel.ReachedNothing && m.step.Time.Sub(r.first) >= timing.Settle {
-		rec.Dialled, rec.Lost = r.first, machine.Latest(rec.Lost, r.first) // A line that freezes lets each dial begin, so this is a new fault.
+	}
+	if r.reached == tunnel.ReachedNothing {
+		rec.Unanswered = r.first
 	}
 	if r.reached > tunnel.ReachedNothing && (!r.suspect() || r.thinned) {
 		rec.Gained = r.gained
