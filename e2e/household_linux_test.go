@@ -271,3 +271,49 @@ func TestAHouseholdIsCarriedBesideTheTUN(t *testing.T) {
 	p.isOffline()
 	h.sawNothing()
 }
+
+func TestAPhoneLeavesItsHostSomeOfTheLifeline(t *testing.T) {
+	tier.Timed(t)
+	c := newCountry(t)
+	c.addSites("")
+	const front, portals = "203.0.113.11", countryServers + ":7301"
+	link := c.foundWith(c.keygen("gateway", "--url", "https://"+countryGateway+"/", "--pin"), c.keygen("lifeline", "--url", "https://"+front+"/", "--pin", "--portal-addr", portals))
+	c.launch(0, "gateway", "gateway", "--network", c.file(), "--listen", countryGateway+":443")
+	c.launch(0, "lifeline", "lifeline", "--network", c.file(), "--listen", front+":443", "--portal-listen", portals, "--allowance", "24MB", "--client-rate", "2MB")
+	c.addRelays(3, "--max-rate", "none")
+	h := c.newHome()
+	h.connect(link)
+	h.awaitPass()
+	p, other := h.addPhone("greedy"), h.addPhone("modest")
+	lift := c.censor("ip daddr 11.0.0.0/8 drop")
+	next, done := p.download(30e6), make(chan error, 1)
+	go func() { done <- next(30e6) }()
+	eventually(t, "the phone has used its share", func() error { return contains(h.household(), "its share of the lifeline") })
+	time.Sleep(3 * time.Second) // for what the portal sends ahead
+	h.browses()
+	other.awaitCarried()
+	if list := h.devices(); !list[0].Paused || list[0].Received > 12e6 || list[1].Paused {
+		t.Errorf("the list is %+v", list)
+	}
+	lift()
+	check(t, <-done)
+}
+
+// 32 bits break sizes and alignment. The program is built as deploy/release builds it.
+func TestARouterOnARMCarriesAPhone(t *testing.T) {
+	tier.Timed(t)
+	need(t, "qemu-arm-static")
+	program := filepath.Join(t.TempDir(), "hopscotch")
+	shell(t, `CGO_ENABLED=0 GOARCH=arm GOARM=6,softfloat go build -trimpath -buildvcs=false -o "$1" ../cmd/hopscotch`, program)
+	c, link := newWatchedCountry(t)
+	c.addRelays(2, "--max-rate", "none")
+	h := c.newHome()
+	h.process = c.daemon(c.inside, h.name, "qemu-arm-static", program, "connect", link, "--dir", filepath.Join(c.dir, h.name))
+	h.browses()
+	p := h.addPhone("phone")
+	p.isCarriedWhole()
+	next := p.download(1e9)
+	h.blockRelay()
+	check(t, next(20e6))
+	h.spent(2)
+}

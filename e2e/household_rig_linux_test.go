@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -52,11 +51,12 @@ func (h *home) card(args ...string) string {
 	h.t.Helper()
 	picture, file := filepath.Join(h.t.TempDir(), "code.png"), filepath.Join(h.t.TempDir(), "home.conf")
 	said := h.household(append(args, "--png", picture, "--file", file)...)
-	scanned, err := exec.Command("zbarimg", "--quiet", "--nodbus", "--raw", "-Sdisable", "-Sqrcode.enable", picture).Output()
-	if err != nil || string(scanned) != string(read(h.t, file)) {
-		h.t.Fatalf("the code reads %q: %v, after %s", scanned, err, said)
+	check(h.t, contains(said, "PrivateKey"))
+	scanned := scan(h.t, picture)
+	if scanned+"\n" != string(read(h.t, file)) {
+		h.t.Fatalf("the code differs from the file, after %s", said)
 	}
-	return string(scanned)
+	return scanned
 }
 
 // A phone is a machine on the home's network. As a resident, it runs programs there.

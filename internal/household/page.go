@@ -75,7 +75,7 @@ func (s step) section(l phrase.Language) statuspage.Section {
 	case s.code != nil:
 		return statuspage.Section{
 			ID: "household-card-" + s.card.ID, Heading: s.card.Name, Text: s.card.Advice(l), Picture: s.code,
-			Field:   &statuspage.Field{Label: l.Say("The same settings, for a device with no camera"), Text: s.card.Config, ReadOnly: true},
+			File:    &statuspage.File{Label: l.Say("Save the same settings as a file, for a device with no camera"), Name: "home.conf", Data: s.card.File()},
 			Buttons: []statuspage.Button{{Name: doneButton, Label: l.Say("Done")}},
 		}
 	case s.networks != nil:

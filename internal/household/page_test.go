@@ -28,8 +28,8 @@ func TestThePageAsksForTheNetworkAndForgetsTheCard(t *testing.T) {
 			t.Fatal("it did not ask")
 		}
 		chosen := press(0, 1, "")
-		card := page.Sections(phrase.English)[0].Field.Text
-		if page.Press(chosen, ""); !strings.Contains(card, "Endpoint = 192.168.1.1:") || page.Sections(phrase.English)[0].Field.Text != card {
+		card := string(page.Sections(phrase.English)[0].File.Data)
+		if page.Press(chosen, ""); !strings.Contains(card, "Endpoint = 192.168.1.1:") || string(page.Sections(phrase.English)[0].File.Data) != card {
 			t.Errorf("the card was %q, or a second press replaced it", card)
 		}
 		if time.Sleep(cardShown + time.Second); showsCard() {
