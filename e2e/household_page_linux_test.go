@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -19,11 +20,14 @@ import (
 	"example.com/hopscotch/internal/testbed/tier"
 )
 
-// forwardPage does as "ssh -L" would, and returns the page's address in the test's own namespace.
+// forwardPage does as "ssh -L" would, and returns the page's address for a tab.
 func (h *home) forwardPage() string {
 	page, err := url.Parse(statuspage.URL(filepath.Join(h.dir, h.name)))
 	check(h.t, err)
-	ln, err := net.Listen("tcp", "127.0.0.1:0")
+	var ln net.Listener
+	var outside sync.WaitGroup // Only the test's own thread is in the country.
+	outside.Go(func() { ln, err = net.Listen("tcp", "127.0.0.1:0") })
+	outside.Wait()
 	check(h.t, err)
 	go host.Serve(h.t.Context(), ln, func(_ context.Context, browser net.Conn) {
 		if conn, err := h.inside.dial(net.Dialer{}, "tcp", page.Host); err == nil {
