@@ -424,6 +424,9 @@ Read these first.
 ## Programs and documentation
 
 - [3050](3050-updates-through-the-network.md) Updates come through the network, under the signature that releases had already, and a link is a line after the program.
+- [3020](3020-a-household-by-wireguard.md) A family's phones, by WireGuard: keeping it at home, what is stored, and the proxy's password.
+- [3021](3021-what-a-phone-costs.md) What a phone costs in processor and memory, and what each change gained.
+- [3022](3022-one-share-for-each-device.md) One share of the line, the connections and the lifeline for each device.
 - [3081](3081-an-operator-sees-a-wave.md) Members and lifelines count those who wait, and only listed machines may scrape.
 - [2381](2381-the-portal-and-the-member-in-parts.md) The portal and the member, in parts that own their state.
 - [092](092-founding-is-cards-and-a-file.md) Founding a network without a trusted party. *Partly superseded by [250](250-one-ceremony-from-a-library.md)*.
