@@ -45,11 +45,11 @@ func TestAPersonAddsAndRemovesAPhoneOnThePage(t *testing.T) {
 	h := newConnectedHome(t)
 	b := openTab(t)
 	b.do(chromedp.EmulateViewport(900, 2000), chromedp.Navigate(h.forwardPage()))
-	b.shows("گوشی‌های خانواده")
+	b.shows("گوشی\u200cهای خانواده")
 	b.click("[value=household-add]", "برای دستگاه نامی بنویسید")
 	const name = "<i>گوشی</i> ۲"
 	b.do(chromedp.SetValue("#household input", " \u200f"+name+" "))
-	b.click("[value=household-add]", "کدام‌یک شبکهٔ خانهٔ خودتان است")
+	b.click("[value=household-add]", "کدام\u200cیک شبکهٔ خانهٔ خودتان است")
 	b.picture("networks-fa")
 	b.click(`[value^="household-network `+routerAddr+`"]`, "این کد را اسکن کنید")
 	card := scan(t, b.picture("card-fa"))

@@ -51,6 +51,6 @@ During such a flood, the median page of the computer took 16 to 18 ms instead of
 
 ## What stands in the way
 
-The rest of the profile is flat: wireguard-go's stages beyond their cipher and their sending 20%, gVisor's TCP 12%, and the scheduler 7%. Sealing packets in the stack's own goroutine would remove most of the first and last, but wireguard-go keeps its session keys to itself, so that means a fork or a protocol of our own.
+The rest of the profile is flat: wireguard-go's stages beyond their cipher and their sending 20%, with the reading of acknowledgements; gVisor's TCP 8%; and the scheduler 7%. Sealing packets in the stack's own goroutine would remove most of the first and last, but wireguard-go keeps its session keys to itself, so that means a fork or a protocol of our own.
 
 With 1% loss the phone gets 1.8 MB/s, where Reno's formula gives 2.4 at 7 ms. gVisor has no BBR. Real wifi repeats most losses itself, so this may not matter; it needs a real phone.
