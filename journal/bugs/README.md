@@ -654,3 +654,4 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [2533](2533-a-slow-front-seemed-frozen.md) Behind a busy CDN people lost pages, because a slow connection was taken for a frozen one.
 - [2800](2800-trying-to-break-the-rule-for-paying.md) Trying to break the rule for paying: bugs 2800 to 2802.
 - [2840](2840-four-wasted-vouchers.md) Four wasted vouchers: 2802 and 1912 are fixed, 1892 is a limit, and so is part of 1434.
+- [3082](3082-three-failures-of-the-rotation.md) Three failures of the rotation, and a dormant client that kept its gateways.
