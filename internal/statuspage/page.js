@@ -2,7 +2,8 @@
 // Keeps the page as the program would now write it. Only what differs is touched, so selection, focus and typed text stay.
 const gap = 250, patience = 4000; // in milliseconds
 const run = document.body.dataset.run;
-let sent = 0, shown = 0, failures = 0, pressing = false;
+const pressing = new Set(); // the buttons whose answers are awaited
+let sent = 0, shown = 0, failures = 0;
 
 // keyOf tells nodes apart. A button never becomes another under the person's finger.
 const keyOf = node => [node.nodeName, node.id, node.nodeName == "BUTTON" && node.value].join();
@@ -62,15 +63,14 @@ document.addEventListener("visibilitychange", () => document.hidden || load());
 
 document.addEventListener("submit", async event => {
 	event.preventDefault();
-	if (pressing) return;
-	const form = event.target, body = new URLSearchParams(new FormData(form));
-	body.set("do", event.submitter.value);
-	pressing = true;
-	const answered = await load({method: "POST", body});
-	pressing = false;
+	const form = event.target, button = event.submitter, field = form.elements.text, text = field?.value ?? "";
+	if (pressing.has(button)) return;
+	pressing.add(button);
+	const answered = await load({method: "POST", body: new URLSearchParams({do: button.value, text})});
+	pressing.delete(button);
 	const error = document.getElementById("error");
 	if (error) error.scrollIntoView({block: "nearest"});
-	else if (answered) form.reset();
+	else if (answered && field?.isConnected && field.value == text) form.reset();
 });
 
 document.addEventListener("click", event => {
