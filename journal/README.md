@@ -448,6 +448,8 @@ Read these first.
 - [443](443-following-the-guides.md) Following the guides as a newcomer: a revocation that did nothing, and a friend's puzzle that held up the inviter.
 - [445](445-after-the-cuts.md) Sizes and speed after the cuts; `frozen-lines` is slower, and why it may be.
 - [1001](1001-a-page-with-buttons.md) A page with buttons.
+- [2990](2990-one-click-to-browse.md) One click to browse: a port that outlasts the browser, a first page that tests it, and what each setting stops.
+- [2991](2991-a-page-that-follows.md) A page that follows the client, and a terminal in the person's language.
 - [1002](1002-seeing-what-is-blocked.md) Seeing what is blocked.
 - [1080](1080-one-inventory.md) One inventory founds a network. What `approve` shows, and signed releases.
 
