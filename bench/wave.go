@@ -99,8 +99,8 @@ func councilWave() {
 	}
 	w.at, w.portals, w.through = time.Unix(cmp.Or(*at, time.Now().Unix()), 0), max(2, *relays/2500), *through != ""
 	if *portals != "" {
-		if !*blocked || !w.through {
-			log.Fatal("-portals needs -blocked and -through")
+		if !*blocked {
+			log.Fatal("-portals needs -blocked")
 		}
 		w.portalHosts, w.volunteers = addresses(*portals), addresses(*volunteers)
 		w.portals = len(w.portalHosts)

@@ -78,6 +78,13 @@ func (s *State) refit(changed *home) {
 func (s *State) Expect(identities, vouchers []table.Key) {
 	s.armed.Fetch(vouchers)
 	s.identities.Fetch(vouchers)
+	if s.crowd != nil { // The last rows will fill the gaps that the vouchers leave.
+		last := make([]table.Key, min(len(vouchers), s.armed.Len()))
+		for i := range last {
+			last[i], _ = s.armed.At(s.armed.Len() - 1 - i)
+		}
+		s.armed.Fetch(last)
+	}
 	s.identities.Fetch(identities)
 	ids, homes, relays := make([]HomeID, len(identities)), make([]*home, 0, len(identities)), make([]*relay, 0, len(identities))
 	for i, key := range identities {

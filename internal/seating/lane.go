@@ -132,8 +132,13 @@ func (s *State) fitLane(lane int, w wish) fitting {
 
 func (s *State) choiceOf(lane int, w wish) choice {
 	options := choice{open: s.lanes[lane].open, fits: s.fitsOf(lane, w), fit: impossible}
-	for _, f := range options.fits {
-		options.fit = min(options.fit, f)
+	for f := fit(0); f < overfull && options.fit == impossible; f++ { // One of these is usual, and a search for it is quicker.
+		if bytes.IndexByte(options.fits, f) >= 0 {
+			options.fit = f
+		}
+	}
+	for i := 0; i < len(options.fits) && options.fit >= overfull; i++ {
+		options.fit = min(options.fit, options.fits[i])
 	}
 	if options.fit < impossible {
 		options.best = options.count(options.fit)

@@ -75,20 +75,20 @@ func (e *engine) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBlock) 
 		e.weight = 0
 		e.snapshotBefore(before)
 	}
-	began := time.Now()
 	results, err := e.apply(r, before)
 	if err != nil {
 		return nil, err
 	}
-	e.applying = time.Since(began)
 	e.height.Store(r.Height)
 	defer e.applied.Notify()
 	e.pool.applied(r.Height, r.Txs)
 	e.weight += snapshotBytes / e.cfg.snapshotBlocks
 	response := &abci.ResponseFinalizeBlock{TxResults: results, AppHash: e.appHash(), ValidatorUpdates: e.memberChanges(before)}
+	e.lastSize = 0
 	for _, entry := range r.Txs {
-		e.weight += len(entry)
+		e.lastSize += len(entry)
 	}
+	e.weight += e.lastSize
 
 	// Do not wait for a proposer that is down, or each of its turns would cost a whole timeout.
 	proposer := Key(before.NextValidators.GetProposer().PubKey.Bytes())
@@ -111,7 +111,7 @@ func (e *engine) rest() time.Duration {
 func (e *engine) pace() {
 	timing, trip := e.config.Consensus, e.lag()/lagTrips+time.Duration(e.signer.disk.Load())
 	// The proposer may still be applying the last block, and the next is likely to be as large.
-	busy := min(applyings*e.applying, maxBusy)
+	busy := time.Duration(e.lastSize) * timePerByte
 	timing.TimeoutPropose, timing.TimeoutProposeDelta = proposeTimeout+lagTrips*trip+busy, proposeGrowth+trip
 	if e.proposerDown {
 		timing.TimeoutPropose, timing.TimeoutProposeDelta = 0, timing.TimeoutPropose

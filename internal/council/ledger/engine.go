@@ -35,8 +35,8 @@ const (
 	proposeGrowth  = 250 * time.Millisecond // with each round
 	voteGrowth     = 100 * time.Millisecond
 	maxWrite       = 5 * time.Second // the slowest disk for which those are lengthened
-	// A proposal is awaited longer by so many times what the last block took to apply, up to maxBusy.
-	applyings, maxBusy = 4, time.Second
+	// timePerByte is what a busy member may need to make, send or verify a block: a second for the largest.
+	timePerByte = time.Second / maxBlock
 	// A block costs every member the same few milliseconds however little it holds. So members
 	// that are close together make a burst of them at full speed, and then one in each blockEvery.
 	blockEvery, blockBurst = 100 * time.Millisecond, 5
@@ -75,12 +75,12 @@ type engine struct {
 	unsound      atomic.Bool    // see unsoundFile
 	snapshotting sync.WaitGroup // while one is being written
 
-	proposerDown bool          // the first of the next block
-	applying     time.Duration // what the last block took
-	blocksDue    time.Time     // see rest
-	weight       int           // bytes of blocks since the last snapshot, with a minimum for each
-	warned       time.Time     // when step last told the operator why there is no progress
-	saved        *checkpoint   // the checkpoint that step last wrote
+	proposerDown bool        // the first of the next block
+	lastSize     int         // of the last block
+	blocksDue    time.Time   // see rest
+	weight       int         // bytes of blocks since the last snapshot, with a minimum for each
+	warned       time.Time   // when step last told the operator why there is no progress
+	saved        *checkpoint // the checkpoint that step last wrote
 
 	signedUpTo     int64 // a height that its votes show to be decided, from when it was opened
 	recovery       recovery

@@ -66,6 +66,18 @@ type Stretch struct {
 	Checkpoint  []byte   // of Last
 }
 
+// Reaches reports whether the Stretch after one height is likely to go as far as another. It reads no block.
+func (l *Ledger) Reaches(after, height int64) bool {
+	defer recoverError(new(error))
+	e, size := l.chain.Load().engine.Load(), 0
+	for h := after + 1; e != nil && h < height && size < maxBlock; h++ {
+		if meta := e.blocks.LoadBlockMeta(h); meta != nil {
+			size += meta.BlockSize
+		}
+	}
+	return size < maxBlock
+}
+
 // Stretch returns the blocks after one height and up to another, as far as this member has them, and they
 // come to about maxBlock bytes. One that this member has never had, or has pruned, is left out with all before it.
 func (l *Ledger) Stretch(after, upTo int64) (s Stretch, err error) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	"github.com/cometbft/cometbft/types"
 
 	"example.com/hopscotch/internal/host"
 )
@@ -46,7 +47,7 @@ func (p gossipPeer) IsRunning() bool {
 
 // Whoever has a block passes it to everyone who has not said that they have it, so seven members would send each
 // block 36 times. They say so once a quorum has prevoted. So a large block of another's is passed on only after
-// that, or after passOnAfter and a round trip. This only delays, and so cannot keep a block from anyone.
+// that, or after passOnAfter, a round trip, and the time to send and verify it. This only delays, and so cannot keep a block from anyone.
 const passOnAfter = 150 * time.Millisecond
 
 // awaitWord holds up the first part of such a block. Only the link's loop for data calls it.
@@ -56,7 +57,7 @@ func (p *peer) awaitWord(m *cmtcons.BlockPart) {
 		return
 	}
 	p.awaited = at
-	for late := time.After(passOnAfter + p.engine.lag()/lagTrips); ; {
+	for late := time.After(passOnAfter + p.engine.lag()/lagTrips + time.Duration(m.Part.Proof.Total*int64(types.BlockPartSizeBytes))*timePerByte); ; {
 		news := p.bustle.resumed.Next()
 		if p.told.Load() >= m.Height {
 			return

@@ -16,6 +16,8 @@ const (
 	spareKeepers = 2
 	// lateAfter is how long a keeper may take over what is wanted, before another witness may take its place.
 	lateAfter = time.Second
+	// lateEach is added to that for each byte that it is sent. Otherwise a busy member would send a wave's blocks to one witness after another.
+	lateEach = time.Second / (2 << 20)
 	// maxBackfill is how many saved blocks a keeper may have missed, and still be given them for one more copy.
 	maxBackfill = 1024
 )
@@ -26,6 +28,7 @@ type keepers map[witness]debt
 type debt struct {
 	height int64
 	since  time.Time
+	sent   int64 // the height up to which it has been given time for its blocks
 }
 
 // keeps reports whether a witness that is in touch now is a keeper. It makes it one if a place is free, or another is late.
@@ -46,8 +49,15 @@ func (t *tally) keeps(w witness, now time.Time) bool {
 	if !is && len(t.keepers) >= places {
 		return false
 	}
-	t.keepers[w] = debt{t.wanted, now}
+	t.keepers[w] = debt{height: t.wanted, since: now}
 	return true
+}
+
+// noteSent gives a keeper time for a parcel that ends at some height, but not again for the same blocks.
+func (t *tally) noteSent(w witness, height int64, size int) {
+	if owed, is := t.keepers[w]; is && height > owed.sent {
+		t.keepers[w] = debt{owed.height, owed.since.Add(time.Duration(size) * lateEach), height}
+	}
 }
 
 // A consignment is what a witness is given at once.
@@ -68,7 +78,7 @@ func (w *Witnesses) consign(who witness) (c consignment, _ error) {
 	if keeper {
 		upTo = math.MaxInt64
 	}
-	if keeper && has >= saved-maxBackfill {
+	if keeper && has >= saved-maxBackfill && w.Ledger.Reaches(has, saved) {
 		after = has
 	}
 	stretch, err := w.Ledger.Stretch(after, upTo)
@@ -83,5 +93,7 @@ func (w *Witnesses) consign(who witness) (c consignment, _ error) {
 		c.after = has
 	}
 	c.parcel, err = w.seal(roster, stretch)
+	w.lock().noteSent(who, c.height, len(c.parcel.Sealed))
+	w.mu.Unlock()
 	return c, err
 }

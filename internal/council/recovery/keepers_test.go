@@ -80,3 +80,26 @@ func TestOnlyTheMembersOfItsTimeOpenAParcel(t *testing.T) {
 		t.Error("a parcel's length shows one more request")
 	}
 }
+
+func TestAKeeperHasLongerForALargeParcelButOnlyOnce(t *testing.T) {
+	roster := new(record.Roster)
+	for i := range 40 {
+		roster.Portals = append(roster.Portals, record.Portal{Key: record.Key{byte(i)}})
+	}
+	var tally tally
+	tally.follow(roster)
+	tally.wanted = 1
+	now, other := time.Now(), tally.witnesses[39]
+	const size = 4 << 20
+	for range 10 {
+		for _, w := range tally.witnesses {
+			if tally.keeps(w, now) {
+				tally.noteSent(w, 1, size)
+			}
+		}
+	}
+	due := now.Add(lateAfter + size*lateEach)
+	if early, late := tally.keeps(other, due), tally.keeps(other, due.Add(1)); early || !late {
+		t.Errorf("another takes a place when the parcel is due: %v, and after that: %v", early, late)
+	}
+}
