@@ -21,7 +21,7 @@ func TestACouncilThatMakesOnlyEmptyBlocksIsStalled(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		m := member.NewMachine(network, first, bundler.New(bundler.Config{}), func(*state.Effects) {}, func(*state.Effects) {})
+		m := member.NewMachine(network, first, bundler.New(bundler.Config{}), func() func(*state.Effects) { return func(*state.Effects) {} }, func(*state.Effects) {})
 		for began := time.Now(); time.Since(began) <= stalledAfter; time.Sleep(time.Second) {
 			m.Apply([32]byte{}, nil)
 		}

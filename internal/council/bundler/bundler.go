@@ -112,6 +112,7 @@ type stage uint8
 const (
 	unverified stage = iota
 	verified
+	inBlock // which is being applied
 	declined
 	forged
 	gone
@@ -323,6 +324,19 @@ func (q *Queue) Unchecked(bundle []message.ShortMove) []message.ShortMove {
 		h := q.held[nameOf(&m)]
 		return h != nil && h.stage == verified && h.move.Equal(&m)
 	})
+}
+
+// Decided is told of bundles that have yet to be applied, so that the next block does not repeat them. Applied must follow.
+func (q *Queue) Decided(bundles [][]message.ShortMove) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, bundle := range bundles {
+		for i := range bundle {
+			if h := q.held[nameOf(&bundle[i])]; h != nil && h.stage < inBlock && h.move.Equal(&bundle[i]) {
+				q.enter(h, inBlock)
+			}
+		}
+	}
 }
 
 // Applied is told how the moves of a block went. One that failed settles only itself, or a proposer could displace a good move with an old one.

@@ -409,6 +409,27 @@ func TestAMoveFarBackKeepsItsPlaceUntilItsOwnerIsDue(t *testing.T) {
 	})
 }
 
+func TestTheNextBlockRepeatsNoMoveThatIsStillBeingApplied(t *testing.T) {
+	withDesk(t, 3, func(d *desk) {
+		c := d.submit(0, d.move(0, 0))
+		entries, _ := d.proposal()
+		d.submit(1, d.move(1, 0))
+		d.submit(2, d.move(2, 0))
+		d.proposal()
+		entries = append(entries, bundleOf(d.move(2, -time.Minute))) // A proposer cannot hold a move back with an old one.
+		d.lock.Lock()
+		effects, _ := d.state.Begin(record.Hash{}, entries)
+		d.Decided(effects.Bundles)
+		if _, list := d.proposal(); len(list) != 2 || list[0].From != keyOf("client", 1) || len(c) > 0 {
+			t.Errorf("it proposes %d, and has given %d results", len(list), len(c))
+		}
+		d.state.Finish(effects)
+		d.lock.Unlock()
+		d.Applied(effects.Moves)
+		d.want("once it has been", c, Moved)
+	})
+}
+
 func TestAFullQueueTakesNoMoreButStillTellsWhoHasMoved(t *testing.T) {
 	withDesk(t, 2, func(d *desk) {
 		m := d.move(0, 0)

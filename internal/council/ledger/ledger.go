@@ -83,6 +83,7 @@ type Machine interface {
 	// Apply applies a decided block, whose entries all passed Verify in the
 	// state before it. The same entry may be decided more than once. Apply
 	// returns a digest of what it did, so that a member whose state diverges is stopped.
+	// Some of its work may go on afterwards, if nobody can see the state until that is done.
 	Apply(block [32]byte, entries [][]byte) (digest []byte)
 	// Save writes the state. Equal states must give equal bytes.
 	Save(w io.Writer) error

@@ -18,13 +18,15 @@ import (
 // A Machine implements ledger.Large. It shares the state between the ledger,
 // which changes it, and the handlers, which read it and wait for their entries.
 type Machine struct {
-	known   *record.Network // has the roster that began the ledger's era
-	moves   *bundler.Queue
-	applied func(*state.Effects)
-	unsaved func(*state.Effects)
-	network atomic.Pointer[record.Network] // the state's
-	blocks  host.Notifier
-	blockAt atomic.Pointer[time.Time]
+	known     *record.Network // has the roster that began the ledger's era
+	moves     *bundler.Queue
+	applied   func(*state.Effects)
+	unsaved   func() func(*state.Effects)
+	rules     atomic.Int32 // the state's, which the ledger asks while that is locked
+	finishing sync.WaitGroup
+	network   atomic.Pointer[record.Network] // the state's
+	blocks    host.Notifier
+	blockAt   atomic.Pointer[time.Time]
 
 	mu    sync.RWMutex
 	state *state.State
@@ -76,10 +78,11 @@ func (m *Machine) wake(id [sha256.Size]byte, outcome state.Outcome) {
 }
 
 // NewMachine returns one that begins from s. It calls applied after each block, and with nil after a whole state has been loaded.
-// It tells unsaved of a block's effects with the state locked, before anyone can see them.
-func NewMachine(known *record.Network, s *state.State, moves *bundler.Queue, unsaved, applied func(*state.Effects)) *Machine {
+// It calls unsaved as a block begins, and tells what that returns of the effects with the state locked, before anyone can see them.
+func NewMachine(known *record.Network, s *state.State, moves *bundler.Queue, unsaved func() func(*state.Effects), applied func(*state.Effects)) *Machine {
 	m := &Machine{known: known, moves: moves, unsaved: unsaved, applied: applied, state: s, waiting: map[[sha256.Size]byte]*waiter{}}
 	m.network.Store(s.Network())
+	m.rules.Store(int32(s.Seating().Rules()))
 	m.blockAt.Store(new(time.Now()))
 	return m
 }
@@ -102,8 +105,40 @@ func (m *Machine) Members() (version uint64, keys []ledger.Key) {
 	return uint64(roster.Version), recovery.ConsensusKeys(roster)
 }
 
+// Apply returns before a block's bundles have been applied, so that the next can be agreed meanwhile. The state stays locked until they have.
 func (m *Machine) Apply(block [32]byte, entries [][]byte) []byte {
-	effects, digest := m.apply(block, entries)
+	m.Wait()
+	unsaved := m.unsaved()
+	m.mu.Lock()
+	unlock := sync.OnceFunc(m.mu.Unlock)
+	handedOn := false
+	defer func() {
+		if !handedOn { // There may have been a panic, after which the ledger loads a snapshot.
+			unlock()
+		}
+	}()
+	effects, digest := m.state.Begin(block, entries)
+	m.rules.Store(int32(m.state.Seating().Rules()))
+	finish := func() {
+		m.state.Finish(effects)
+		unsaved(effects)
+		unlock()
+		m.announce(entries, effects)
+	}
+	if len(effects.Bundles) == 0 || effects.Amended {
+		finish()
+		return digest
+	}
+	m.moves.Decided(effects.Bundles)
+	handedOn = true
+	m.finishing.Go(finish)
+	return digest
+}
+
+// Wait returns once the last block has been applied whole, and announced.
+func (m *Machine) Wait() { m.finishing.Wait() }
+
+func (m *Machine) announce(entries [][]byte, effects *state.Effects) {
 	if len(entries) > 0 { // An empty block decides nothing.
 		m.blockAt.Store(new(time.Now()))
 	}
@@ -113,15 +148,6 @@ func (m *Machine) Apply(block [32]byte, entries [][]byte) []byte {
 	for i, entry := range entries {
 		m.wake(sha256.Sum256(entry), effects.Outcomes[i])
 	}
-	return digest
-}
-
-func (m *Machine) apply(block record.Hash, entries [][]byte) (*state.Effects, []byte) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	effects, digest := m.state.Apply(block, entries)
-	m.unsaved(effects)
-	return effects, digest
 }
 
 func (m *Machine) Save(w io.Writer) (err error) {
@@ -145,8 +171,10 @@ func (m *Machine) Load(r io.Reader) error {
 	if err != nil {
 		return err
 	}
+	m.Wait()
 	m.mu.Lock()
 	m.state = s
+	m.rules.Store(int32(s.Seating().Rules()))
 	m.network.Store(s.Network())
 	m.mu.Unlock()
 	m.applied(nil)
@@ -166,10 +194,7 @@ func (m *Machine) Check(saved io.Reader) ([]byte, error) {
 	return s.Census(), nil
 }
 
-func (m *Machine) Rules() (number int) {
-	m.view(func(s *state.State) { number = int(s.Seating().Rules()) })
-	return number
-}
+func (m *Machine) Rules() int { return int(m.rules.Load()) }
 
 func (m *Machine) Upgraded() (is bool) {
 	m.view(func(s *state.State) { is = s.Upgraded() })

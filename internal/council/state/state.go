@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/council/sharedkey"
+	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/seating"
@@ -104,9 +105,10 @@ func (s *State) seatingTime() int64 {
 
 // Effects are what a block did, for those who wait on it.
 type Effects struct {
-	Outcomes []Outcome     // one for each entry
-	Changed  []record.Key  // relays
-	Moves    []MoveOutcome // one for each short move
+	Outcomes []Outcome    // one for each entry
+	Changed  []record.Key // relays
+	Bundles  [][]message.ShortMove
+	Moves    []MoveOutcome // one for each of their moves
 	Homed    []record.Key  // new identities, of whose keys only the first half may be right
 	Left     []record.Key  // portals from which a sibling took over a relay in service
 	Amended  bool          // the roster changed
@@ -121,6 +123,14 @@ type Outcome struct {
 // Apply applies a block of entries that have passed Verify, and returns its
 // effects and a digest of them.
 func (s *State) Apply(block record.Hash, raw [][]byte) (*Effects, []byte) {
+	effects, digest := s.Begin(block, raw)
+	s.Finish(effects)
+	return effects, digest
+}
+
+// Begin applies all of a block but its bundles, on which neither the digest nor the roster depends. So the next block can be
+// agreed while they are applied, and it is the next digest that shows whether that went the same everywhere. Only Finish may follow.
+func (s *State) Begin(block record.Hash, raw [][]byte) (*Effects, []byte) {
 	effects := &Effects{Outcomes: make([]Outcome, len(raw))}
 	s.height++
 	s.last = effects
@@ -129,7 +139,6 @@ func (s *State) Apply(block record.Hash, raw [][]byte) (*Effects, []byte) {
 	// Only one of each member's counts, which bounds the work that a liar can cause.
 	entries, reported := make([]Entry, len(raw)), map[uint16]bool{}
 	var wanted []seating.HomeID
-	moves := 0
 	for i := range raw {
 		if wire.Unmarshal(raw[i], &entries[i]) != nil || entries[i].isNew() && !s.Upgraded() {
 			entries[i], effects.Outcomes[i].Refused = Entry{}, true
@@ -138,11 +147,9 @@ func (s *State) Apply(block record.Hash, raw [][]byte) (*Effects, []byte) {
 				wanted = append(wanted, report.Wanted...)
 			}
 		}
-		moves += len(entries[i].Bundle)
 	}
 	s.applyPledges(entries)
 	s.advance(block)
-	effects.Moves, effects.Homed = slices.Grow(effects.Moves, moves), slices.Grow(effects.Homed, moves)
 	for i, e := range entries {
 		homeless := e.HomeRequest != nil && !s.hasHome(e.HomeRequest.Identity)
 		switch {
@@ -156,7 +163,7 @@ func (s *State) Apply(block record.Hash, raw [][]byte) (*Effects, []byte) {
 		case e.Arming != nil:
 			effects.Outcomes[i] = s.applyArming(e.Arming)
 		case e.Bundle != nil:
-			s.applyBundle(e.Bundle, effects)
+			effects.Bundles = append(effects.Bundles, e.Bundle)
 		case e.PortalEvents != nil:
 			effects.Outcomes[i] = s.applyEvents(e.PortalEvents)
 		}
@@ -168,9 +175,7 @@ func (s *State) Apply(block record.Hash, raw [][]byte) (*Effects, []byte) {
 	if len(raw) > 0 { // An empty block has no digest to stop an earlier program by.
 		s.upgrade()
 	}
-	s.logSeatingChanges()
-	effects.Changed, s.changed = s.changed, nil
-	effects.Left, s.left = s.left, nil
+	s.collectChanges(effects)
 	// The roster changes last, since the whole block was verified against the roster before it.
 	if s.ratified() {
 		effects.Amended = s.adopt(s.amendment) == nil
@@ -178,6 +183,28 @@ func (s *State) Apply(block record.Hash, raw [][]byte) (*Effects, []byte) {
 	s.advanceKeys()
 	s.advanceAmendment()
 	return effects, s.digest(effects)
+}
+
+// Finish applies the bundles of the block that has been begun.
+func (s *State) Finish(effects *Effects) {
+	if len(effects.Bundles) == 0 {
+		return
+	}
+	most := 0
+	for _, bundle := range effects.Bundles {
+		most += len(bundle)
+	}
+	effects.Moves, effects.Homed = slices.Grow(effects.Moves, most), slices.Grow(effects.Homed, most)
+	for _, bundle := range effects.Bundles {
+		s.applyBundle(bundle, effects)
+	}
+	s.collectChanges(effects)
+}
+
+func (s *State) collectChanges(effects *Effects) {
+	s.logSeatingChanges()
+	effects.Changed, s.changed = append(effects.Changed, s.changed...), nil
+	effects.Left, s.left = append(effects.Left, s.left...), nil
 }
 
 func (s *State) hasHome(identity record.Key) bool {
