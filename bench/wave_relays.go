@@ -44,9 +44,18 @@ func addresses(hosts string) (list []netip.Addr) {
 	return list
 }
 
-// volunteerAddr deals the ith relay or node to a host.
+// volunteerAddr deals the ith relay or node to a host. One that is named several times has a process for each, since each relay needs a few files.
 func (w *wave) volunteerAddr(firstPort, i int) netip.AddrPort {
-	return netip.AddrPortFrom(w.volunteers[i%len(w.volunteers)], uint16(w.port+firstPort+i/len(w.volunteers)))
+	addr, before, all := w.volunteers[i%len(w.volunteers)], 0, 0
+	for place, other := range w.volunteers {
+		if place == i%len(w.volunteers) {
+			before = all
+		}
+		if other == addr {
+			all++
+		}
+	}
+	return netip.AddrPortFrom(addr, uint16(w.port+firstPort+i/len(w.volunteers)*all+before))
 }
 
 func (w *wave) enrollerAddr(portal int) netip.AddrPort {

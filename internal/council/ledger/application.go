@@ -111,7 +111,7 @@ func (e *engine) rest() time.Duration {
 func (e *engine) pace() {
 	timing, trip := e.config.Consensus, e.lag()/lagTrips+time.Duration(e.signer.disk.Load())
 	// The proposer may still be applying the last block, and the next is likely to be as large.
-	busy := time.Duration(e.lastSize) * timePerByte
+	busy := timeFor(e.lastSize)
 	timing.TimeoutPropose, timing.TimeoutProposeDelta = proposeTimeout+lagTrips*trip+busy, proposeGrowth+trip
 	if e.proposerDown {
 		timing.TimeoutPropose, timing.TimeoutProposeDelta = 0, timing.TimeoutPropose

@@ -35,8 +35,6 @@ const (
 	proposeGrowth  = 250 * time.Millisecond // with each round
 	voteGrowth     = 100 * time.Millisecond
 	maxWrite       = 5 * time.Second // the slowest disk for which those are lengthened
-	// timePerByte is what a busy member may need to make, send or verify a block: a second for the largest.
-	timePerByte = time.Second / maxBlock
 	// A block costs every member the same few milliseconds however little it holds. So members
 	// that are close together make a burst of them at full speed, and then one in each blockEvery.
 	blockEvery, blockBurst = 100 * time.Millisecond, 5
@@ -44,6 +42,11 @@ const (
 	// rounds down to a hostile member's vote, and no later block would be valid.
 	votingPower = 2
 )
+
+// timeFor returns what a busy member may need to make, send or verify a block of some size: a second for the largest.
+func timeFor(size int) time.Duration {
+	return time.Duration(size/int(types.BlockPartSizeBytes)) * time.Second / time.Duration(maxBlock/types.BlockPartSizeBytes)
+}
 
 // An engine is a running CometBFT node and its application. A new one is made whenever the disk is opened again.
 type engine struct {

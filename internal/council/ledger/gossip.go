@@ -57,7 +57,7 @@ func (p *peer) awaitWord(m *cmtcons.BlockPart) {
 		return
 	}
 	p.awaited = at
-	for late := time.After(passOnAfter + p.engine.lag()/lagTrips + time.Duration(m.Part.Proof.Total*int64(types.BlockPartSizeBytes))*timePerByte); ; {
+	for late := time.After(passOnAfter + p.engine.lag()/lagTrips + timeFor(int(m.Part.Proof.Total)*int(types.BlockPartSizeBytes))); ; {
 		news := p.bustle.resumed.Next()
 		if p.told.Load() >= m.Height {
 			return
