@@ -47,7 +47,7 @@ const (
 	NoHome                     // there is none to give just now
 	Forged
 	Busy // it was not taken
-	Late // it was not decided within Patience, and still may be
+	Late // it was not or would not be decided within Patience, and still may be
 )
 
 // A Result is the end of one caller's wait.
@@ -92,7 +92,7 @@ type held struct {
 	move    *message.ShortMove // the latest that was signed, unless that only repeats it
 	stage   stage
 	queued  bool      // it is in Queue.unverified
-	putOff  bool      // its owner was told to come back
+	due     time.Time // when its owner was told to come back, if ever
 	until   time.Time // when it is forgotten
 	waiters []waiter  // oldest first
 	latest  time.Time // of any move that was sent
@@ -104,7 +104,7 @@ type held struct {
 func (h *held) repeats(m *message.ShortMove, now time.Time) bool {
 	again := *m
 	again.Time, again.Signature = h.move.Time, h.move.Signature
-	return h.putOff && h.stage == verified && h.expires.Sub(now) >= life && h.move.Equal(&again)
+	return !h.due.IsZero() && h.stage == verified && h.expires.Sub(now) >= life && h.move.Equal(&again)
 }
 
 type stage uint8
@@ -145,8 +145,8 @@ func (q *Queue) Submit(m *message.ShortMove, spare record.Key, done func(Result)
 	if m.Spends(spare) {
 		q.cfg.View(func(s *state.State) { // No block comes between the two, so Applied misses nothing.
 			result = foregone(s, m, spare, now)
-			if result.Verdict == 0 && !q.add(m, spare, m.Time.Add(timing.MoveLife).Sub(now), done) {
-				result.Verdict = Busy
+			if result.Verdict == 0 {
+				result = q.add(m, spare, m.Time.Add(timing.MoveLife).Sub(now), done)
 			}
 		})
 	}
@@ -182,8 +182,8 @@ func foregone(s *state.State, m *message.ShortMove, spare record.Key, now time.T
 	return Result{}
 }
 
-// add reports whether there was room for a move that has some time left. One that is signed again keeps its place.
-func (q *Queue) add(m *message.ShortMove, spare record.Key, left time.Duration, done func(Result)) bool {
+// add takes a move that has some time left, and returns zero if its caller is to wait. One that is signed again keeps its place.
+func (q *Queue) add(m *message.ShortMove, spare record.Key, left time.Duration, done func(Result)) Result {
 	now := time.Now()
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -195,7 +195,7 @@ func (q *Queue) add(m *message.ShortMove, spare record.Key, left time.Duration, 
 	}
 	switch {
 	case h == nil && len(q.held) >= Capacity:
-		return false
+		return Result{Verdict: Busy}
 	case h == nil:
 		h = &held{move: m, spare: spare, latest: m.Time, expires: now.Add(left)}
 		q.held[nameOf(m)], q.order = h, append(q.order, h)
@@ -203,8 +203,11 @@ func (q *Queue) add(m *message.ShortMove, spare record.Key, left time.Duration, 
 			host.Wake(q.filled)
 		}
 		q.queue(h)
+		if turn := q.turnAfter(q.Len()); turn > Patience {
+			h.putOff(now, turn)
+		}
 	case h.stage >= declined, len(h.waiters) >= maxWaiters && !newer:
-		return false
+		return Result{Verdict: Busy}
 	case newer:
 		q.giveUp(h, len(h.waiters)+1-maxWaiters) // so that replays cannot keep it out
 		h.latest = m.Time
@@ -216,8 +219,11 @@ func (q *Queue) add(m *message.ShortMove, spare record.Key, left time.Duration, 
 	if !m.Time.Before(h.latest) {
 		h.keep(now, life)
 	}
+	if hint := h.due.Sub(now); hint > Patience {
+		return Result{Verdict: Late, Retry: hint}
+	}
 	h.waiters = append(h.waiters, waiter{done, now.Add(Patience)})
-	return true
+	return Result{}
 }
 
 // keep has h held for at least so long, or else until it expires.

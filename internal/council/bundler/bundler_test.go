@@ -390,12 +390,14 @@ func TestAMoveFarBackKeepsItsPlaceUntilItsOwnerIsDue(t *testing.T) {
 		if d.Delay(0) != Patience {
 			t.Errorf("it says that a move waits %v", d.Delay(0))
 		}
-		time.Sleep(Patience + time.Second)
-		hint := d.want("after its patience", calls[0], Late).Retry
-		if turn := ahead * time.Second / leastPace; hint < turn/2 || hint > turn || Patience+hint <= life {
+		hint := d.want("at once", calls[0], Late).Retry
+		if turn := ahead * time.Second / leastPace; hint < turn/2 || hint > turn || hint+time.Second <= life {
 			t.Fatalf("its hint is %v", hint)
 		}
-		time.Sleep(hint)
+		if got := d.want("a copy", d.submit(0, first), Late); got.Retry != hint {
+			t.Errorf("a copy's hint is %v", got.Retry)
+		}
+		time.Sleep(hint + time.Second)
 		again := message.Move{Time: time.Now()}
 		copy(again.Relay[:], other.Relay[:])
 		changed := message.NewShortMove(d.network.ID(), seedOf("client", 1).Signer(), keyOf("spare", 1), again, []uint8{1})
@@ -404,6 +406,12 @@ func TestAMoveFarBackKeepsItsPlaceUntilItsOwnerIsDue(t *testing.T) {
 		if _, list := d.proposal(); len(list) != 2 || !list[0].Equal(first) || !list[1].Equal(changed) {
 			t.Fatalf("it proposes %+v, and not the move that was repeated and then the one that was changed", list)
 		}
+		time.Sleep(Patience + time.Second)
+		if again := d.want("since the queue has not moved", c, Late).Retry; again < hint*9/10 {
+			t.Errorf("its second hint is %v", again)
+		}
+		time.Sleep(hint)
+		c = d.submit(0, d.move(0, 0))
 		d.decide()
 		d.want("in its turn", c, Moved)
 	})

@@ -10,7 +10,7 @@ import (
 	"example.com/hopscotch/internal/host"
 )
 
-// A wave can take longer to decide than a gateway waits. A caller that runs out of Patience is then told when its turn
+// A wave can take longer to decide than a gateway waits. A caller that is far back, or runs out of Patience, is then told when its turn
 // is near, and its move keeps its place meanwhile. So a person sends a move about twice, however long the queue is.
 
 const (
@@ -47,6 +47,17 @@ func (p *pace) timeFor(moves int) time.Duration {
 	return time.Duration(float64(moves) / max(p.count(0), leastPace) * float64(time.Second))
 }
 
+// turnAfter returns when to come back for a move that has so many ahead of it. It is better to come early and wait, than late.
+func (q *Queue) turnAfter(ahead int) time.Duration { return min(q.pace.timeFor(ahead)*2/3, maxPutOff) }
+
+// putOff has h held until its owner has had time to come back for its turn, and returns their hint.
+func (h *held) putOff(now time.Time, turn time.Duration) time.Duration {
+	hint := max(0, min(turn, h.expires.Sub(now)-Patience))
+	h.due = now.Add(hint)
+	h.keep(now, hint+Patience)
+	return hint
+}
+
 func (q *Queue) keepSweeping(ctx context.Context) {
 	for {
 		select {
@@ -69,8 +80,7 @@ func (q *Queue) sweep() int {
 	left := make([]*held, 0, q.Len())
 	for some := range slices.Chunk(order, sweptTogether) {
 		var late []decision
-		// It is better to come back early and wait, than late.
-		now, turn := time.Now(), min(q.pace.timeFor(len(left))*2/3, maxPutOff)
+		now, turn := time.Now(), q.turnAfter(len(left))
 		q.mu.Lock()
 		for _, h := range some {
 			if h.stage != gone && !now.Before(h.until) {
@@ -101,9 +111,8 @@ func (h *held) putOffLate(list []decision, now time.Time, turn time.Duration) []
 	if n == 0 {
 		return list
 	}
-	late := decision{Result: Result{Late, 0, max(0, min(turn, h.expires.Sub(now)-Patience))}, waiters: h.waiters[:n]}
-	h.keep(now, late.Retry+Patience)
-	h.putOff, h.waiters = true, h.waiters[n:]
+	late := decision{Result: Result{Verdict: Late, Retry: h.putOff(now, turn)}, waiters: h.waiters[:n]}
+	h.waiters = h.waiters[n:]
 	if len(h.waiters) == 0 {
 		h.waiters = nil // so that their requests can be freed
 	}

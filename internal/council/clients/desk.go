@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/hopscotch/internal/council/bundler"
@@ -40,10 +41,11 @@ type Desk struct {
 	relays  *relays.Known
 	portals Portals
 
-	issuer *ticket.Issuer
-	held   *lobby[question]
-	door   door
-	moved  *lobby[move]
+	issuer   *ticket.Issuer
+	held     *lobby[question]
+	door     door
+	moved    *lobby[move]
+	welcomes [1 << 12]atomic.Pointer[welcome] // by home
 
 	vouchers     *puzzlecheck.Queue
 	homeKeys     blssign.Cache             // this member's parts of homes' keys

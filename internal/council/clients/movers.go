@@ -61,8 +61,11 @@ func (s *sitting) shortMove(opened *ticket.Opened, to recipient) error {
 	}
 	w := &mover{Identity: m.From, Signed: m.Time, Gateway: to.call.Owner(), Rank: to.call.Rank(), Request: move{opened.Spare, to, time.Now()}}
 	d := s.Desk
-	if !d.door.enter(w) { // Whoever has moved already needs no place there, and to shed them would waste the ledger's work.
-		d.decided(w, d.Moves.Made(opened.Spare))
+	// Whoever has moved already needs no place at the door, and to shed them would waste the ledger's work.
+	if made := d.Moves.Made(opened.Spare); made.Verdict == bundler.Moved || !d.door.enter(w) {
+		if !s.welcomeAgain(w, made) {
+			s.decided(w, made)
+		}
 		return nil
 	}
 	d.Moves.Submit(m, opened.Spare, func(r bundler.Result) {
@@ -142,6 +145,7 @@ func (d *Desk) keepMovers(ctx context.Context) {
 func (d *Desk) welcome(ctx context.Context, id uint64, movers []*mover) {
 	ctx, cancel := context.WithTimeout(ctx, member.AnswerTimeout)
 	defer cancel()
+	began, news := time.Now(), d.relays.News(id)
 	var home record.Home
 	var spares []record.Key
 	var housed, strays []*mover
@@ -156,22 +160,57 @@ func (d *Desk) welcome(ctx context.Context, id uint64, movers []*mover) {
 		}
 	})
 	if len(strays) > 0 {
-		d.answerMovers(strays, d.Failed(ledger.ErrNotReady))
+		d.answerMovers(strays, ticket.Prepare(d.Failed(ledger.ErrNotReady)))
 	}
 	if len(housed) == 0 {
 		return
 	}
 	decision, err := d.giveHome(ctx, home, spares...)
 	if err != nil {
-		d.answerMovers(housed, d.Failed(err))
+		d.answerMovers(housed, ticket.Prepare(d.Failed(err)))
 		return
 	}
 	decision.Records = d.relays.AwaitRegistration(ctx, id)
-	d.answerMovers(housed, decision.Reply())
+	answer := ticket.Prepare(decision.Reply())
+	if len(decision.Records) > 0 {
+		d.welcomes[id%uint64(len(d.welcomes))].Store(&welcome{id, answer, began, news})
+	}
+	d.answerMovers(housed, answer)
 }
 
-func (d *Desk) answerMovers(movers []*mover, reply message.Reply) {
-	s, answer := d.newSitting(), ticket.Prepare(reply)
+// A welcome is the answer that a home's movers were last given. Those who were put off come back one by one, and can be given it too.
+type welcome struct {
+	home   uint64
+	answer *ticket.Answer
+	began  time.Time       // before anything in it was looked up
+	news   <-chan struct{} // of the home, since then
+}
+
+// welcomeLife bounds how long a welcome can outlast a change that is no news of its home, such as a new epoch.
+const welcomeLife = time.Second
+
+// welcomeAgain reports whether it could give the last welcome to someone whose move has been made.
+func (s *sitting) welcomeAgain(w *mover, made bundler.Result) bool {
+	last := s.welcomes[uint64(made.Home)%uint64(len(s.welcomes))].Load()
+	if made.Verdict != bundler.Moved || last == nil || last.home != uint64(made.Home) || time.Since(last.began) >= welcomeLife {
+		return false
+	}
+	select {
+	case <-last.news:
+		return false
+	default:
+	}
+	if !s.Witnesses.Saved(s.heightOf(w.Request.spare)) {
+		return false
+	}
+	s.waits.end(w.Identity)
+	s.counts.homeLatency.ObserveSince(w.Request.came)
+	s.send(&w.Request.to, last.answer)
+	return true
+}
+
+func (d *Desk) answerMovers(movers []*mover, answer *ticket.Answer) {
+	s := d.newSitting()
 	for _, w := range d.moved.take(movers) {
 		d.counts.homeLatency.ObserveSince(w.Request.came)
 		s.send(&w.Request.to, answer)

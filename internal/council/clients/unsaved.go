@@ -30,14 +30,19 @@ type unsavedBlock struct {
 // A half is the first half of a key, by which seating knows an identity.
 type half [16]byte
 
-// awaitWitness returns once a checkpoint has been saved that covers some identities' homes.
-func (d *Desk) awaitWitness(ctx context.Context, identities []record.Key) error {
-	var height int64
+// heightOf returns the height that must be saved before some identities are told their homes.
+func (d *Desk) heightOf(identities ...record.Key) (height int64) {
 	d.unsaved.mu.Lock()
+	defer d.unsaved.mu.Unlock()
 	for _, identity := range identities {
 		height = max(height, d.unsaved.heights[half(identity[:])])
 	}
-	d.unsaved.mu.Unlock()
+	return height
+}
+
+// awaitWitness returns once a checkpoint has been saved that covers some identities' homes.
+func (d *Desk) awaitWitness(ctx context.Context, identities []record.Key) error {
+	height := d.heightOf(identities...)
 	if !d.Witnesses.Await(ctx, func() bool { return d.Witnesses.Saved(height) }) {
 		return ErrUnsaved
 	}

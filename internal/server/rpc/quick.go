@@ -37,8 +37,9 @@ const (
 	leastPerLane = perTurn / 16
 	// moreFinishing lengthens a turn. To shed one of those requests would waste all that was done for its sender.
 	moreFinishing = 3 * perTurn
-	maxQuick      = 1 << 18 // requests in all lanes
+	maxQuick      = 1 << 20 // requests in all lanes
 	// quickWait is how long a request may wait, while those of lower ranks go first.
+	// One that is Finishing may wait twice as long.
 	quickWait = 2 * time.Second
 	rankBands = 64
 )
@@ -148,7 +149,7 @@ func (c *caller) takeTurn(ctx context.Context) {
 	}
 	turn = c.lanes[Finishing].take(turn, moreFinishing, now)
 	c.quick.places.Give(c.owner, len(turn))
-	late := c.takeAll(now.Add(-quickWait))
+	late := c.takeOlder(now, quickWait)
 	c.quick.mu.Unlock()
 
 	shedAll(late)
@@ -169,13 +170,13 @@ func (c *caller) takeTurn(ctx context.Context) {
 
 func (c *caller) missTurn() {
 	c.quick.mu.Lock()
-	missed := c.takeAll(time.Now())
+	missed := c.takeOlder(time.Now(), 0)
 	c.hasTurn = false
 	c.quick.mu.Unlock()
 	shedAll(missed)
 }
 
-// queuedQuick and takeAll are called with the lanes' lock held.
+// queuedQuick and takeOlder are called with the lanes' lock held.
 func (c *caller) queuedQuick() (n int) {
 	for _, l := range c.lanes {
 		n += l.len
@@ -183,9 +184,13 @@ func (c *caller) queuedQuick() (n int) {
 	return n
 }
 
-// takeAll removes the requests that came by some time.
-func (c *caller) takeAll(by time.Time) (taken []quickRequest) {
+// takeOlder removes the requests that have waited for so long, or twice that if they are Finishing.
+func (c *caller) takeOlder(now time.Time, wait time.Duration) (taken []quickRequest) {
 	for i := range c.lanes {
+		by := now.Add(-wait)
+		if Lane(i) == Finishing {
+			by = by.Add(-wait)
+		}
 		taken = c.lanes[i].take(taken, maxQuick, by)
 	}
 	c.quick.places.Give(c.owner, len(taken))
