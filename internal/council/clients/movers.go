@@ -107,6 +107,7 @@ func (d *Desk) decided(w *mover, r bundler.Result) {
 	default:
 		reply = d.Failed(context.DeadlineExceeded)
 		reply.RetryAfter = max(reply.RetryAfter, r.Retry)
+		d.waits.note(w.Identity, r.Retry)
 	}
 	d.newSitting().send(&w.Request.to, ticket.Prepare(reply))
 }
