@@ -2,6 +2,7 @@ package council
 
 import (
 	"cmp"
+	"context"
 	"sync"
 	"testing"
 	"time"
@@ -82,6 +83,45 @@ func TestAShortMoveBuysOneHomeHoweverItIsAskedFor(t *testing.T) {
 			if w.homeUnder(m, tickets[i], q) != home || w.home(m, w.move(0, message.Move{Relay: relay})) != home {
 				t.Errorf("member %d gave another home", m.ID)
 			}
+		}
+	})
+}
+
+func TestAHomesLastAnswerIsGivenAgainOnlyForAMoveThatIsSaved(t *testing.T) {
+	t.Parallel()
+	fakeclock.Run(t, func(t *testing.T) {
+		w, _ := readyToMove(t, 4)
+		m := w.members[0]
+		var tickets ticket.Set
+		var moves []*message.ShortMove
+		for client := range 2 {
+			var s message.Standing
+			w.get(m, w.question(client, record.Key{}), &s)
+			tickets, moves = append(tickets, w.ticketFrom(m, client)), append(moves, w.shortMove(client, message.Move{Relay: s.Relay}))
+		}
+		isToldAtOnce := func(client int) bool {
+			var b message.Batch
+			key := ticket.Seal(&b, moves[client], tickets[client:client+1])[0]
+			ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+			defer cancel()
+			sealed, _ := w.client.Call(ctx, m.Addr, b.SealedRequest(0))
+			reply, err := key.Open(sealed)
+			return err == nil && reply.Status == message.OK
+		}
+		home, q := w.homeUnder(m, tickets[0], moves[0]), &message.Question{Time: time.Now()}
+		q.Sign(w.network.ID(), seedOf("spare", 0).Signer())
+		var s message.Standing
+		w.get(m, q, &s)
+		w.register(seedOf("portal", 0), s.Relay)
+		w.homeUnder(m, tickets[0], moves[0])
+
+		w.refusing.Store(true)
+		if first, again, housemate := isToldAtOnce(1), isToldAtOnce(1), isToldAtOnce(0); first || again || !housemate {
+			t.Errorf("before the save it is told: %v, and when it asks again: %v. A housemate whose move is saved is told: %v", first, again, housemate)
+		}
+		w.refusing.Store(false)
+		if w.homeUnder(m, tickets[1], moves[1]) != home {
+			t.Error("the two are no housemates")
 		}
 	})
 }

@@ -124,3 +124,21 @@ func TestARelayThatNobodyWatchesIsAskedAboutAtEnoughHonestMembers(t *testing.T) 
 		}
 	}
 }
+
+func TestTwoMembersCannotPutOffTheHedgeOfAMove(t *testing.T) {
+	for want, said := range map[time.Duration][]time.Duration{
+		0:               {time.Hour, time.Hour, 0},
+		time.Second:     {time.Hour, 0, time.Second, 0, 2 * time.Second},
+		message.MaxHold: {time.Hour, time.Hour, time.Hour},
+	} {
+		tally := standingTally{honest: 3}
+		for i, delay := range said {
+			reply := new(message.Standing).Reply()
+			reply.RetryAfter = delay
+			tally.take(record.Member{ID: uint16(i)}, reply)
+		}
+		if got := tally.moveDelay(); got != want {
+			t.Errorf("after %v it waits %v longer", said, got)
+		}
+	}
+}

@@ -289,3 +289,30 @@ func TestAnArmingSurvivesARestoreJustIfItsVoucherDoes(t *testing.T) {
 		}
 	}
 }
+
+func TestARelayThatPeopleLeaveIsToldSoButNotGrantedAgain(t *testing.T) {
+	const people = 100
+	x := newTableOf(t, people)
+	relay := x.firstRelay()
+	portal := x.seating.PortalOf(relay)
+	x.apply(x.memberReport(1, nil))
+	before := x.Height()
+	for i := 0; i < people && !x.Status(x.network.Roster().Portals[0], relay).Left; i++ {
+		if x.genesis.Homes[i] == x.genesis.Homes[0] {
+			x.apply(x.arming(i, keyOf("client", i)))
+			x.moves(x.shortMove(i, seedOf("client", i), message.ForBlock))
+		}
+	}
+	lists := func() (told, granted bool) {
+		changed, _ := x.Changed(portal, before)
+		regranted, _ := x.Regranted(portal, before)
+		return slices.Contains(changed, relay), slices.Contains(regranted, relay)
+	}
+	if told, granted := lists(); !told || granted {
+		t.Errorf("once people have left, it is told: %v, and granted: %v", told, granted)
+	}
+	x.apply(x.report(0, x.time, control.Event{Change: control.Gone, Relay: relay}))
+	if told, granted := lists(); !told || !granted {
+		t.Errorf("once it has gone, it is told: %v, and granted: %v", told, granted)
+	}
+}
