@@ -325,6 +325,8 @@ Read these first.
 - [390](390-what-the-servers-could-lose.md) Cuts in the portal, node, gateway and limiters.
 - [971](971-finish-what-was-begun.md) An overloaded council serves follow-ups first, and spreads its hints.
 - [2591](2591-turns-and-held-questions.md) A member answers in turns, holds questions without goroutines, and shares its room among gateways.
+- [2900](2900-a-queue-for-a-whole-wave.md) A queue for a whole wave, and applying moves beside consensus.
+- [2901](2901-five-times-the-wave.md) Five times the wave through real gateways, portals and relays: a void run.
 
 ## Performance
 
