@@ -15,7 +15,7 @@ Before, they held 11,000 to 14,000, and the p99 was 52 s with a smaller state ([
 | change | µs before | after |
 |---|---|---|
 | a bundle keeps each open home's fit, and works out again only that of a home that has changed | 4.2 | 1.6 |
-| the links of 64 lookups are fetched from memory together. This lost in 2560, when the row above hid it | 6.1 | 2.6 |
+| the links of 64 lookups are fetched from memory together. This lost in 2560, when the row above hid it | 5.2 | 2.0 |
 
 The fits are kept only within one bundle, where three methods can change the state. To keep them for good, every method would have had to know of them.
 A table also copied a page at its first change after a snapshot, however long ago that was written, so a wave could copy 20 KB for each move. It now does so only while the snapshot is in use. No run here follows a snapshot, so that gain is not measured.
@@ -41,7 +41,7 @@ The price: the relays that moves change are in no digest. A member that differed
 - Bundles may fill all of a block that the pool leaves, which is 31,000 moves. Timeouts for a proposal, for passing a block on, and for a keeper grow with its size.
 - A relay that people merely leave is no longer endorsed again for every epoch. With one epoch that was 3% of a member, and real portals ask for 14.
 
-We first had a far move held for 4 s, so that the ledger's rate would be known by then. Ending 400,000 waits took one goroutine over 3 s, and clients hedged meanwhile.
+We first had a far move held for 4 s, so that the ledger's rate would be known by then. Ending 500,000 waits took one goroutine over 3 s, and clients hedged meanwhile.
 
 ## Seven machines
 
@@ -60,7 +60,7 @@ Six more machines played `wave -blocked -gateways 48`, as in 2560. Each row is o
 Among the full blocks that were traced, saving and applying fell from 0.3–0.5 s to 0.06–0.15, and the rate rose from 21,000 a second to 35,000.
 Collecting garbage is a tenth of a member, so we guessed that more room would help. It doubled the memory, and we suspect that first touching a page is dear in these virtual machines. That was not traced, and the generators had the same setting.
 
-The last run added the longer lanes, the hint at once, and the home's last answer, together. It had 10,000,000 identities. One generator of six was 0.55 s late, where 0.5 is allowed, so `wave` failed it. The others' figures were the same to within 0.3 s.
+The last run added the longer lanes, the hint at once, and the home's last answer, together. It had 10,000,000 identities. One generator of six was 0.55 s late, where 0.5 is allowed, so `wave` failed it. Its p99s were within 0.3 s of the others'.
 
     -n 100000 -over 10s -then 1200000/60s -then 5/12s -then 600000/1s -kill 89s -patience 42s
 
@@ -68,7 +68,7 @@ The last run added the longer lanes, the hint at once, and the home's last answe
 |---|---|---|
 | 10,000 a second | the move's p50 0.78 s, p99 1.9 | 1.7 to 2.0, and 3.1 to 3.4 |
 | 20,000 a second, for a minute | all moved; the move's p50 1.2 s, p99 4.4 | 40% gave up |
-| 600,000 at once | p50 20.6 s, p99 25.7 to 26.0, the last 30.4. The ledger decided 31,000 a second, and 29,000 were served | 54% in 45 s |
+| 600,000 at once | p50 20.6 s, p99 25.7 to 26.0, the last 30.4. The ledger decided 31,000 a second, and 29,000 were served, going by the p99 | 54% in 45 s |
 
 ## On 32 cores
 

@@ -34,4 +34,4 @@ They must register as fast as homes open, which is about 240 a second. The same 
 All 120,000 moved, with no wrong answer, and a p99 of 9.1 to 11.5 s. Three generators of 16 were late, so `wave` failed this run too. 1,387 relays registered: **246, 289, 223 and 301** in the four busiest seconds.
 From a relay's first sending to a majority of its nodes took 1.0 s at the median, and at most 4.2. The median was the same in the large run, at 40 a second, but is 0.26 s on one machine. We did not find why.
 
-On one machine, five cores run 1,000 relays and move 5,000 people in 2 s. With 4,000 relays they collapse, since a watched relay costs its portal about 1.2 ms a second, and its own side more. So that rate could not be measured there.
+On one machine, five cores run 1,000 relays and move 5,000 people in 2 s. With 4,000 relays and 30,000 people they collapse, since a watched relay costs its portal about 1.2 ms a second, and its own side more. So that rate could not be measured there.
