@@ -255,17 +255,26 @@ func TestAClientThatIsTooOldForARelayUpdatesByAGatewayAndGetsOne(t *testing.T) {
 	n.says(user, "too old to be given a relay")
 	eventually(t, "it has learnt of the release", func() error { return contains(read(t, user.Dir, "client.log"), "a newer version is available") })
 
-	// The update is killed part of the way, and then one gateway lies.
+	// The update is killed while it lacks a part, which no server has just then. After that one gateway lies.
+	index, _, _ := strings.Cut(string(read(t, strings.TrimSuffix(release, "update")+"index")), "\n")
+	movePart := func(from, to string) {
+		for _, dir := range dirsOf(n.all("gateway", "lifeline")) {
+			shelf, part := string(releases.ShelfIn(dir)), index[len(index)-64:]
+			check(t, os.Rename(filepath.Join(shelf, from, part), filepath.Join(shelf, to, part)))
+		}
+	}
+	movePart(".", "..")
 	parts := func() int {
 		found, _ := filepath.Glob(filepath.Join(filepath.Dir(program), ".hopscotch-update", "[0-9a-f]*"))
 		return len(found)
 	}
 	cut := spawn(t, filepath.Join(user.Dir, "update.log"), nil, program, "update", "--dir", user.Dir)
-	for began := time.Now(); parts() < 2 && time.Since(began) < patience; {
-		time.Sleep(5 * time.Millisecond)
+	if !holdsWithin(patience, func() bool { return parts() > 2 }) {
+		t.Fatal("nothing was downloaded")
 	}
 	cut.Process.Kill()
 	<-cut.exited
+	movePart("..", ".")
 	isVersion(t, program, "v1.0.0")
 	files, _ := filepath.Glob(filepath.Join(string(releases.ShelfIn(gateways[1].Dir)), "[0-9a-f]*"))
 	for _, file := range files {
