@@ -59,7 +59,7 @@ Every way is within a quarter of its limit but the frozen line, where each 4 KiB
 ## A relay's restart
 
 A relay that stops withdraws, and its home is shown a successor. If 40,000 did that for each release, the censor would learn a second relay in every home. So an update stops as a crash would, except that it saves its counts, and runs the new program in the same process.
-A download through it stood still for 1.1 s, against the 5 s that a fault is given. It was not tried behind a router that forwards a port, which is asked again after the restart.
+A download through it stood still for 1.0 to 1.2 s in five runs, against the 5 s that a fault is given. It was not tried behind a router that forwards a port, which is asked again after the restart.
 
 ## One file to hand out
 
