@@ -45,7 +45,7 @@ What it prints follows $LANG: English, Persian, Russian or Chinese.`,
 		file := fs.String("file", "", "also write the settings to `FILE`, such as home.conf")
 		asJSON := fs.Bool("json", false, "print the list as JSON")
 		return func(ctx context.Context) error {
-			request, l := householdRequest{Verb: strings.ToLower(cmp.Or(fs.Arg(0), "list")), At: *at}, terminalLanguage()
+			request, l := householdRequest{Verb: strings.ToLower(cmp.Or(fs.Arg(0), "list")), At: *at}, phrase.OfTerminal()
 			request.Name = []byte(strings.Join(fs.Args()[min(1, fs.NArg()):], " "))
 			if !slices.Contains([]string{"list", "add", "renew", "remove"}, request.Verb) {
 				return cli.Usagef("write add, renew or remove, and then the device's name")
@@ -68,7 +68,7 @@ What it prints follows $LANG: English, Persian, Russian or Chinese.`,
 				printDevices(l, reply)
 			}
 			if reply.Error != "" {
-				err = errors.Join(err, errors.New(l.Repeat(reply.Error)))
+				err = errors.Join(err, errors.New(reply.Error))
 			}
 			if reply.Stopped && len(reply.Devices) > 0 {
 				fmt.Fprintln(os.Stderr, l.Say("Hopscotch is not connected, so no device is carried now."))
@@ -76,12 +76,6 @@ What it prints follows $LANG: English, Persian, Russian or Chinese.`,
 			return err
 		}
 	},
-}
-
-// terminalLanguage reads a locale, such as fa_IR.UTF-8.
-func terminalLanguage() phrase.Language {
-	locale, _, _ := strings.Cut(cmp.Or(os.Getenv("LC_ALL"), os.Getenv("LC_MESSAGES"), os.Getenv("LANG")), ".")
-	return phrase.Choose(strings.ReplaceAll(locale, "_", "-"))
 }
 
 func printDevices(l phrase.Language, reply householdReply) {
