@@ -16,7 +16,7 @@ A browser cannot tell our proxy from another program that takes its port after w
 | Linux's signal at a parent's death | macOS lacks it, and a snap's privileged starter clears it |
 | **A port for each window, held until the browser is dead** | Chosen |
 
-On Unix the listening socket is inherited by the browser, and by a shell of eight lines that waits for our end of a pipe to close. The shell then ends the browser's process group and erases the profile. Either copy keeps the port, and a test removes each in turn.
+On Unix the listening socket is inherited by the browser, and by a short shell script that waits for our end of a pipe to close. That then ends the browser's process group and erases the profile. Either copy keeps the port, and a test removes each in turn.
 On Windows the browser is born suspended, into a job that ends with our process. The port closes at the same moment, so there the guarantee is only that the browser goes too.
 
 The price is that disconnecting or updating closes the browser.
@@ -47,7 +47,7 @@ One was removed at a time, with the start page left out, while the border noted 
 Debian's script for Chromium switches off the search for televisions, which Chrome does not. So the test runs the program behind the script.
 
 In 100 idle seconds Firefox made 150 attempts to reach its settings server through the proxy, and Chromium 7 to Google. No size could be measured with no internet, but a new profile would fetch it all at each click, perhaps over the lifeline.
-With that server's address replaced, Firefox made none in 30 s. The lists of revoked certificates come from there too, so OCSP is switched on.
+With that server's address replaced, Firefox made none in 30 s, counted from 7 s after its start. The lists of revoked certificates come from there too, so OCSP is switched on.
 
 ## A new profile each time
 
@@ -57,7 +57,7 @@ A kept profile would keep logins. It would also keep a history for whoever takes
 |---|---|---|
 | the browser alone, a kept profile (3 runs) | 0.36 to 0.41 | 1.57 to 1.75 |
 | the browser alone, a new profile (3 runs) | 0.42 to 0.48 | 1.82 to 1.89 |
-| from the click, by a relay, with one other test running (3 runs) | 0.63 to 0.81 | 2.6 to 3.6 |
+| from the click, by a relay, mostly beside other tests (3 runs; 4) | 0.63 to 0.81 | 2.6 to 4.3 |
 
 The figures with busy cores are in [performance.md](../docs/performance.md#each-interface). What is left is the browser's own start, so nothing was tuned.
 
