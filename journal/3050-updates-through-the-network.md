@@ -75,6 +75,7 @@ The link is given to the client only until it has connected once. Otherwise a fi
 ## What failed, and wrong guesses
 
 - Two lifelines seemed enough to ask, to keep the address from the rest. In one run of three the pass chose the two that the CDN had dropped, and the update failed beside a working third. Six more now come last.
+- In the gate the update by a relay failed, and load was blamed. The folder's path was over the 107 bytes that a socket's may have, so the command could not ask the running client, and went to the blocked fronts without a word. Long paths now work on Linux, for `invite` and `household` too, and the command says when it asks directly.
 - The page's Restart did nothing. The wish went through the context, and the page runs its client under a new one.
 - The first draft had every client look for a release as soon as it heard that it was too old. All hear within a minute, so that was a wave of our own making. Each now waits 5 to 15 minutes, and has the button meanwhile.
 - The download's folder is beside the program. In `/tmp`, another user could have made it first, and swapped the program after its check. It must now be the user's own.

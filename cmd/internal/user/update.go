@@ -110,6 +110,7 @@ func openFetcher(ctx context.Context, dir string, h *host.Host, arg string) (_ *
 	context.AfterFunc(ctx, func() { user.Close() })
 	f, err := borrowWays(ctx, dir)
 	if err != nil || arg != "" {
+		fmt.Fprintln(os.Stderr, "Asking gateways and lifelines directly, and not through a running client.")
 		f, err = &update.Fetcher{Keys: self.Keys, Ways: user.ReleaseWays()}, useOwnLine(h)
 	}
 	return f, user.Status().TooOld, err

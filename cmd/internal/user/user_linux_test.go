@@ -42,8 +42,10 @@ func TestAnInterruptedInviteSaysSo(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer lock.Close()
-	os.Mkdir(filepath.Dir(controlSocket(dir, inviteSocket)), 0o700)
-	ln, err := net.Listen("unix", controlSocket(dir, inviteSocket))
+	os.Mkdir(filepath.Join(dir, "data"), 0o700)
+	socket, done := controlSocket(dir, inviteSocket)
+	defer done()
+	ln, err := net.Listen("unix", socket)
 	if err != nil {
 		t.Fatal(err)
 	}
