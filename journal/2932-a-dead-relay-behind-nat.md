@@ -26,6 +26,15 @@ The 1.3 s that are left over are slack for a far sibling, which must also tell t
 
 A successor that had yet to register used to have a shorter time than the rest. That state is gone.
 
+**Measured** on real processes, with 60% of the relays behind NAT: the wait for a relay, at p50 and p99. Each is one run on four busy cores, and nobody paid or lost a sound relay.
+
+| | before | this change alone | with [2931](2931-when-a-dead-relays-time-begins.md) too |
+|---|---|---|---|
+| 200 relays, a tenth dying | 27.5 s; 29.0 s | 11.3 s; 12.2 s | |
+| 100 relays, 15% dying | 25.4 s; 26.4 s | | **9.5 s; 9.9 s** |
+
+The first form waited four of the relay's round trips, and the last waits two. Of the 2.6 s by which it trails an open relay, 2 s are this wait, and the rest is the client's punching.
+
 **Cost.** An idle relay sends about three times the pings: 0.5 GB a month, and 1% of a core for a portal's 750, both by computation. A router that is down for between 5 s and about 17 s now costs its relay the seat, as it always did for an open one.
 
-**Tests.** `TestARouterThatForgetsItsConnectionsCostsNoRelay` drops or resets the old connections, after outages of up to 4.9 s, on round trips of up to 0.3 s. `TestDeathsAfterRegisteringCostOnlyTime` demanded 20 to 45 s for each death, and now demands 7 to 12.
+**Tests.** `TestARouterThatForgetsItsConnectionsCostsNoRelay` drops or resets the old connections, after outages of up to 4.9 s, on round trips of up to 0.3 s. It passes without the bare connections too, since TCP's own tries leave just enough time there. They are for a round that ends as the outage does, after which the relay checks its line for 2 s, and have a test of their own. `TestDeathsAfterRegisteringCostOnlyTime` demanded 20 to 45 s for each death, and now demands 7 to 12.
