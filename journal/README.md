@@ -347,6 +347,9 @@ Read these first.
 - [2531](2531-a-lifelines-cost.md) What a person costs a lifeline, in requests and processor time.
 - [2532](2532-a-clients-processor.md) A client's processor time for one move.
 - [2501](2501-late-arrivals.md) People who come after a block borrow the wait of those who left.
+- [2870](2870-a-clients-processor-again.md) A client's processor time again: shared hellos, and why BLS stays as it is.
+- [2871](2871-a-starved-client.md) A starved client never backed off, because Go's timers jump the queue.
+- [2872](2872-a-wave-at-the-doors.md) A wave at the lifelines' and gateways' doors, and why our HTTP/2 server stays.
 - [2652](2652-a-gateways-cost.md) A gateway serves HTTP/2 itself, and lets a wave wait its turn.
 
 ## How the tests work

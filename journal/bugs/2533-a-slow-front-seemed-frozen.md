@@ -28,11 +28,11 @@ Behind HAProxy, which queues, the slowest took 5 s under the same load.
 
 A log of each request showed it at once. The pushes of those who lost pages waited 15 s for a *handshake*, while their pulls were answered on the connection that they had.
 
-1. The test's people all solve puzzles, so the one process of nginx gets a hundredth of the cores. An answer takes half a second, and the tunnel is late.
+1. The test's people all solve puzzles, beside the one process of nginx. Even a refusal takes half a second, and the tunnel is late.
 2. A lifeline's connection has by then carried 13 to 24 KB, which is where a line that freezes would stop it. So the client concluded that its line freezes, for five minutes.
 3. It then sends one request at a time on each connection, and opens another every 9 KB. Handshakes are what a starved front does slowest, and these starved it further.
 
-We did not trace why d667d37d escaped. It made fewer moves in that time, and so fewer puzzles.
+We did not trace why d667d37d escaped. It may have made fewer moves in that time, and so fewer puzzles.
 
 ## The fix
 
