@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/line"
 	"example.com/hopscotch/internal/schedule"
 )
@@ -83,6 +84,7 @@ func (d *dial) begin(order *schedule.Trial) *trial {
 	t := &trial{order, &conn{way: order.Way, padding: newPadding()}, stop}
 	go func() {
 		defer stop()
+		host.GrowStack()
 		var found []netip.Addr
 		var err error
 		reached := false
