@@ -8,7 +8,6 @@ import (
 	"net/netip"
 	"time"
 
-	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/line"
 	"example.com/hopscotch/internal/schedule"
 )
@@ -84,7 +83,6 @@ func (d *dial) begin(order *schedule.Trial) *trial {
 	t := &trial{order, &conn{way: order.Way, padding: newPadding()}, stop}
 	go func() {
 		defer stop()
-		host.GrowStack()
 		var found []netip.Addr
 		var err error
 		reached := false

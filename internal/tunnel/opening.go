@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/carrier"
-	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/line"
 	"example.com/hopscotch/internal/proto/record"
 )
@@ -28,7 +27,6 @@ type opening struct {
 func newOpening(operator record.Key) *opening {
 	o := new(opening)
 	o.resume, o.drop = iter.Pull(func(yield func([]byte) bool) {
-		host.GrowStack()
 		corked := line.Cork(&noRoomReader{Conn: &lazyConn{dial: func(first []byte) (net.Conn, error) {
 			if !yield(slices.Clone(first)) {
 				return nil, net.ErrClosed

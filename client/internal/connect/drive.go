@@ -216,7 +216,6 @@ func (c *Client) start(id machine.ID, work func(context.Context)) {
 	c.running[id] = cancel
 	c.wg.Go(func() {
 		defer cancel()
-		host.GrowStack()
 		work(ctx)
 		c.mu.Lock()
 		defer c.mu.Unlock()
