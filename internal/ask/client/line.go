@@ -68,7 +68,7 @@ type controls struct {
 // noteOther takes such an answer. A front's would prove nothing, since that may be inside the border.
 func (c *controls) noteOther(now time.Time) {
 	c.other = machine.Latest(c.other, now)
-	for i := len(c.done) - 1; i >= 0 && c.done[i].failed && now.Sub(c.done[i].sent) < slowestControl; i-- {
+	for i := len(c.done) - 1; i >= 0 && c.done[i].failed; i-- {
 		if k := &c.done[i]; k.sparse && k.firstOther.IsZero() {
 			k.firstOther, k.lastOther = now, now
 		}

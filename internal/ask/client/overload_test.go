@@ -7,6 +7,7 @@ import (
 
 	"example.com/hopscotch/internal/ask/client/machine"
 	"example.com/hopscotch/internal/carrier/kinds"
+	"example.com/hopscotch/internal/proto/timing"
 )
 
 // Overload delays one answer in five by a second, so no try at evidence can end. The client must not feed that.
@@ -149,5 +150,22 @@ func TestControlsGoOnAfterOneThatWasLate(t *testing.T) {
 		if !w.within(45*time.Second, func() bool { return w.offered }) {
 			t.Fatalf("seed %d: it has not decided\n%s", seed, w.lastEvidence())
 		}
+	}
+}
+
+// The gateway sheds the client after 4.5 s, and the next control waits for its hint.
+func TestTheCouncilsAnswerEndsALapse(t *testing.T) {
+	w, r := online(1, kinds.TCP)
+	w.lifeline = nil
+	w.set(r, blocked)
+	w.gatewayWakes = w.now.Add(5500 * time.Millisecond)
+	w.onAction = func(a machine.Action) {
+		if open, ok := a.(machine.OpenGateway); ok && w.now.Before(w.gatewayWakes) {
+			w.after(4500*time.Millisecond, func() { w.fail(open.ID, &machine.Failure{RetryAfter: 2500 * time.Millisecond}) })
+		}
+	}
+	w.within(time.Minute, func() bool { return strings.Contains(w.lastTold, "seated") })
+	if !w.within(timing.Settle+time.Second/2, func() bool { return w.offered }) {
+		t.Errorf("it has not decided\n%s", strings.Join(w.log, "\n"))
 	}
 }
