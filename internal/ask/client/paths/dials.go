@@ -12,22 +12,6 @@ import (
 	"example.com/hopscotch/internal/tunnel"
 )
 
-const (
-	// MaxOpen is how many dials of one relay may be open.
-	MaxOpen = 14
-	// PortalLeg is how long a relay may usually take to hear from its portal.
-	PortalLeg = 400 * time.Millisecond
-	// LongStall replaces PortalLeg if the relay is busy, or is changing portals.
-	LongStall = 2500 * time.Millisecond
-	// slowestDial is the longest gap between one round of dials and the next.
-	slowestDial = 5 * time.Second
-	// oneTry is more dials than any one try at evidence presses for.
-	oneTry = 18
-	// These replace slowestDial and MaxOpen while the servers are Awaited. Dials then prove nothing, and may be what keeps them busy.
-	slowestAwaiting = 20 * time.Second
-	maxAwaiting     = 3
-)
-
 // A relay is one of the home's, and what trying it has shown.
 type relay struct {
 	saved.Relay

@@ -10,19 +10,6 @@ import (
 	"example.com/hopscotch/internal/tunnel"
 )
 
-// lifelineTrips replaces timing.LifelineAfter on a slow line, where a lifeline's handshakes would hold up those of a relay that works.
-const lifelineTrips = 6
-
-// successorTrips is how long it takes to open a gateway and hear the council, with some to spare.
-const successorTrips = 5
-
-// lifelinesInARow may be dialled without a pause. More would add to an overload of them all.
-const lifelinesInARow = 3
-
-// lifelineSilence is how long a dial goes on alone, if there is another lifeline. A CDN takes many
-// seconds to say that one is down. One that is only busy has refused by then, or is about to finish.
-const lifelineSilence = timing.DoorWait + 3*time.Second/2
-
 // A lifeline is the dialling of one.
 type lifeline struct {
 	machine.Task

@@ -32,16 +32,6 @@ const (
 	Dormant
 )
 
-const (
-	// A connection has served once it has answered for goodLife, or has delivered tunnel.TestBytes.
-	// A braid must do the first: its strands together can deliver that much, though the relay soon cuts each.
-	// One that stalls sooner is Cut if it delivered leastProgress bytes, and Empty if not.
-	goodLife      = 15 * time.Second
-	leastProgress = 1 << 10
-	// radioWakeUp is how much longer a round trip may take when a phone's radio has been idle.
-	radioWakeUp = 400 * time.Millisecond
-)
-
 // A Machine is one client's paths. It is not safe for concurrent use.
 type Machine struct {
 	step    *machine.Step

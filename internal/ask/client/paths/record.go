@@ -9,13 +9,6 @@ import (
 	"example.com/hopscotch/internal/tunnel"
 )
 
-const (
-	// A relay is suspect once so many of its connections in a row have stalled before they served.
-	// If as many were Cut it is frozen too, and for frozenLife after the last of them.
-	suspectStalls = 2
-	frozenLife    = 2 * time.Minute
-)
-
 // How is a way in which an attempt fails.
 type How int
 
