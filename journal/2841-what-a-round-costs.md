@@ -65,6 +65,20 @@ A relay that seemed frozen, and has then answered no dial for 5 s, is judged by 
 
 **Third rounds.** A quicker round can end before any [tried home](2680-second-rounds.md#tried-homes) has stood its 6 s. Those that have stood 5 s are then used. With a quarter blocked and rounds of 5.6 s, those who need a third voucher fall from 0.33% to 0.13%, and the relays shown from 507 to 493, in 30 seeds. The censor's model was not run for that.
 
+## On real processes
+
+Sixty relays, of which 45% are blocked, on four cores of a busy machine. Gateways are starved for the first 6 s, and the lifeline for 11. The builds took turns, and both have the shorter wait over UDP. Nobody paid by mistake. Figures are p50; p99.
+
+| seed | people | the first decision, before | now | a relay, before | now |
+|---|---|---|---|---|---|
+| 2841 | 183 | 8.7; 13.8 | 7.8; 13.4 | 10.8; 20.2 | 10.1; 16.0 |
+| 2842 | 166 | 7.9; 14.3 | 8.1; 9.0 | 15.2; 18.6 | 14.1; 15.6 |
+| 2843 | 201 | 8.4; 9.3 | 8.4; **14.0** | 15.3; 19.3 | 14.7; 19.1 |
+
+In a trace, those who still took 13 s had been shed by their gateway after 4.6 s, with no answer from beyond the border. That is a lapse by any rule. It now ends with the council's next answer, and not with the next control, which came 1.3 to 1.9 s later. That change is not in these runs.
+
+A tenth of `rough-wave` ran once with each, with 92 people cut off. Its p50 went from 11.3 s to 10.6, its p90 from 17.0 to 14.7, and its last from 46.2 to 41.7. That person was not traced.
+
 ## What is given up
 
 - A new relay's distance is unknown, and is taken to be 250 ms more than a gateway's. The last trial still waits that long, but the start no longer does. So a fault gets up to 0.25 s less than its 5 s, if it begins while a distant relay's first answer is on its way. From the first dial it always gets them all.

@@ -26,3 +26,21 @@ After later changes to the questions it is 4 of 4,000. One of those, which held 
 **What failed.** Remembering restarts from one trial to the next. That gave 8 of 8,000, but gave up a sound relay whose port refused now and then (`TestNoSingleOutageIsTakenForABlock`).
 
 **Left.** Six of the ten have a round trip of over 0.8 s. There one try at evidence takes most of the 25 s between restarts. The rest would need evidence to be kept in the wallet.
+
+## Seed 476
+
+Changes to the portal and the client reshuffled the worlds again. Seven of 4,000 now fail, and the first is among CI's 500. At that rate over half of all reshuffles put one there.
+Its round trip is 1 s. The relay shuts its port once, which widens `gap` to 2.6 s for a run of 20 s. Each stall must then last 4.9 s, and a handshake or one late answer undoes the failures before it.
+
+These were tried, and none was kept. The middle column is a more sensitive count.
+
+| change | over 35 s, of 2,000 | over the minute, of 4,000 |
+|---|---|---|
+| none | 102 | 7 |
+| most dials leave a round before the 5 s end | 99, and a relay that swallows is left 1.3 s later on a slow line | 7, all beyond CI's |
+| the last dials do not wait for those before | 105 | |
+| the first question follows the first stall | 101 | |
+| a dial that another overtakes counts sooner | 101 | |
+| runs of 22.5 and 37.5 s end a trial, after refusals | | 6, with this one |
+
+The first would pass CI, but only by reshuffling.
