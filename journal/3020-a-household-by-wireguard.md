@@ -19,7 +19,7 @@ wireguard-go drops a packet from any address but the device's.
 ## Keeping WireGuard at home
 
 wireguard-go's own sockets listen at every address of both families, so a router would have answered on its provider's line. Ours have one private address, hear only its subnet, and have a hop limit of 1.
-That is not enough when the wifi goes down: for up to a second the socket still has packets to send, and they would take the default route, where the first hop is the provider. So on Linux it is tied to its interface, and has `SO_DONTROUTE`.
+That is not enough when the wifi goes down: for up to a second the socket still has packets to send, and they would take the default route, where the first hop is the provider. So on Linux it is tied to its interface, and has `SO_DONTROUTE`. Without those two, the test counts 40 packets on the line.
 
 **Which network.** The one with the default route is right on a computer, and the worst choice on a router, whose provider often gives it 10.x. Lists of interface names, such as `docker0`, go out of date. So it chooses only when there is one, of at most 1,024 addresses, and otherwise asks once. A café's /24 still looks like a home's.
 
@@ -50,3 +50,12 @@ Programs that come by loopback need none, as with the default listener. `Serve` 
 ## 32-bit ARM
 
 One build, `GOARM=6,softfloat`, suits old Raspberry Pis and routers without floating point. Under `qemu-arm-static` it joins, carries a phone, and moves after a block.
+
+The quick tests of 57 packages that users run were built for it too, and 40 passed under that emulator, `household` among them. None of the other 17 showed a fault of size or alignment:
+
+| why tests failed | how that was checked |
+|---|---|
+| They run their own program again, which the emulator cannot | The error says so. Most are marks on open bugs |
+| They ask the kernel what a socket has yet to send, and got no answer | `proxy` and `tunnel` pass whole as native 32-bit x86 programs. So this is probably the emulator's lack, and **has not been seen to work on ARM** |
+| They ran out of time: one each in `proxy` and `discover`, and the whole of `ask/client` | The first two pass on 32-bit x86. The last was not run again |
+| `carrier/web` finds a file by its source's path, which `-trimpath` had removed | The error says so |

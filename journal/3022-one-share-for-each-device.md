@@ -4,20 +4,20 @@ A household has one session, and so one line, 256 connections and one allowance 
 
 ## The line
 
-The test has a line of 2 MB/s with a round trip of 100 ms. One phone has 100 downloads, and the computer and another phone have one each. These are shares of the line, from one run each.
+The test has a line of 2 MB/s with a round trip of 100 ms. One phone has 100 downloads, and the computer and another phone have one each. These are shares of the line. The first two rows are one run each.
 
 | | the 100 are read: their phone, the computer, the other | they are left unread: the computer, the other |
 |---|---|---|
 | streams take turns, as before | 56%, **0%, 0%** | **7%, 7%** |
 | groups take turns, and borrow no more than they leave | 54%, 6%, 6% | 45%, 45% |
-| and a group with eight streams waiting has none go first | 24%, 24%, 24%; in another run 19% each | 37%, 37% |
+| and a group with eight streams waiting has none go first | 24%, 24%, 24%; in six more runs 16 to 29% each, always within a point of one another | 30 to 37% each |
 
 **I first meant to do it in the client,** by reading a greedy device's streams slowly. On paper that fails twice. The client cannot tell a slow site from a starved one. And streams that are read slowly fill the session's shared 8 MiB, which leaves every other 16 KiB a round trip: that is the 7% above.
 The portal chooses what is sent, so it must know. An open frame had a value to spare. The price is that the portal learns which connections are one device's.
 
 **The second row surprised me.** A group's queue is divided among its streams, so each of 100 had only 2 KiB waiting. That is the mark of a call or a request, and they all went first.
 
-Group 0 is treated as before, so nothing changes for a client with no household. The line was only 56 to 72% used with 100 downloads, before and after. I did not find why.
+Group 0 is treated as before, so nothing changes for a client with no household. The line was only 50 to 87% used with 100 downloads, and 56% before. I did not find why.
 Several devices that stall in turn each take half of what is left, so five of them can still slow the rest.
 
 ## Connections
