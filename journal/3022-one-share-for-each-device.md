@@ -10,7 +10,7 @@ The test has a line of 2 MB/s with a round trip of 100 ms. One phone has 100 dow
 |---|---|---|
 | streams take turns, as before | 56%, **0%, 0%** | **7%, 7%** |
 | groups take turns, and borrow no more than they leave | 54%, 6%, 6% | 45%, 45% |
-| and a group with eight streams waiting has none go first | 24%, 24%, 24%; in six more runs 16 to 29% each, always within a point of one another | 30 to 37% each |
+| and a group with eight streams waiting has none go first | 24%, 24%, 24%; in seven more runs 16 to 29% each, always within a point of one another | 30 to 37% each |
 
 **I first meant to do it in the client,** by reading a greedy device's streams slowly. On paper that fails twice. The client cannot tell a slow site from a starved one. And streams that are read slowly fill the session's shared 8 MiB, which leaves every other 16 KiB a round trip: that is the 7% above.
 The portal chooses what is sent, so it must know. An open frame had a value to spare. The price is that the portal learns which connections are one device's.
