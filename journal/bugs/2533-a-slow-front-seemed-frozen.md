@@ -40,7 +40,7 @@ We did not trace why d667d37d escaped. It may have made fewer moves in that time
 - A request that waits for a dial because of that verdict takes the old connection as soon as it is free.
 - Likewise a gateway's connection that was silent is used again once it has answered, unless there is another way to try. Its 2 s grow with the client's own lateness.
 
-Two copies on three cores, one run each: before, 20 pages were lost and the slowest took 63 s. After, none was lost and the slowest took 6.7 s.
+Two copies on three cores lost 20 pages before, and the slowest took 63 s. In two such trials after, none was lost. The slowest of each copy took 6.7, 4.5, 7.8 and 13.4 s, so **one copy of four still missed the 8 s.** By itself the test takes 2.5 s.
 
 | tried | result |
 |---|---|
