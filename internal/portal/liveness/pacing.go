@@ -100,7 +100,7 @@ func (m *Machine) dialGap(r *relay) time.Duration {
 func (r *relay) atEase(now time.Time) bool {
 	took := r.shook.answered.Sub(r.shook.began)
 	late := !r.dialOwed.IsZero() && now.Sub(r.dialOwed) > took+timing.Beat
-	sound := r.fault == Serving && r.trial.since.IsZero() && len(r.run) > 0
+	sound := r.fault == Serving && r.trial.since.IsZero() && len(r.run) > 0 || r.servesSteadily()
 	return sound && took < easyBeat && !late && !r.needs.Due(now) && !r.isPressed(now)
 }
 

@@ -41,6 +41,20 @@ func (t *trial) steady() time.Duration {
 	return timing.Steady * time.Duration(min(max(t.ended, 1), mostSteadies))
 }
 
+// cleared reports whether r's run ends its trial. The users of a sound relay are back by the time that it is steady. If they still
+// ask, it may be giving them scraps, against which evidence takes longer. So the trial only rests, until the run is of the longest.
+// A portal that watches in turns could see no such run.
+func (m *Machine) cleared(r *relay) bool {
+	if m.now.Sub(r.asked) <= timing.AskEvery+timing.PassOnEvery && !m.short() {
+		return r.run.length() >= mostSteadies*timing.Steady
+	}
+	return r.servesSteadily()
+}
+
+func (r *relay) servesSteadily() bool {
+	return r.fault == Serving && r.run.length() >= r.trial.steady()
+}
+
 // ails reports whether r is in service and alive, but fails in a way that a bad link would explain.
 func (r *relay) ails() bool {
 	return r.seated && !r.trial.since.IsZero() && r.fault != Silent && r.fault != Unregistered
@@ -113,7 +127,7 @@ func (m *Machine) count(r *relay) {
 	if t.doubt += length; r.fault == Serving {
 		t.doubt = 0
 	}
-	if m.blames(r) {
+	if m.blames(r) && !r.servesSteadily() {
 		_, wait := m.sentence(r)
 		t.spent += float64(length) / float64(wait)
 	}

@@ -331,3 +331,26 @@ func TestARelayThatOnlyShakesHandsLeavesTheReserve(t *testing.T) {
 	b.leave(r)()
 	b.loses(r, liveness.Closed, timing.Settle, 13*s)
 }
+
+// Bug 2265. Each run is steady, but too short for evidence against a relay that gives its users scraps.
+func TestARelayThatKeepsBreakingItsRunsIsGivenUpOnlyIfPeopleStillAsk(t *testing.T) {
+	for _, stillAsk := range []bool{true, false} {
+		b := newBench(t, 8, sibling)
+		r := b.relays[0]
+		b.wait(2*s, r)
+		for range 4 {
+			r.flooded = true
+			b.wait(4*s, r)
+			r.flooded = false
+			b.wait(2*s, r)
+			if stillAsk {
+				b.wait(12*s, r)
+			} else {
+				b.wait(12 * s)
+			}
+		}
+		if lost := r.gone != never; lost != stillAsk {
+			t.Errorf("people still ask: %v; it was given up: %v", stillAsk, lost)
+		}
+	}
+}
