@@ -44,3 +44,18 @@ These were tried, and none was kept. The middle column is a more sensitive count
 | runs of 22.5 and 37.5 s end a trial, after refusals | | 6, with this one |
 
 The first would pass CI, but only by reshuffling.
+
+## A trial that rests
+
+Reading all seven showed one cause in five. The portal already charges a relay for the whole of its trial. But a run of 7.5 s ended that, and forgave it all. Evidence against a relay that gives scraps takes longer, so the relay needed only one such run in each 20 s.
+The row above that lengthened runs did nothing, since these trials seldom had two refusals.
+
+The users of a sound relay stop asking once it is back. So while they still ask, a run of 7.5 s only stops the charging, and one of 22.5 s ends the trial. **That leaves 2 of 4,000,** seeds 2564 and 3552, and brings no new one.
+
+**Cost.** If someone keeps asking about a sound relay, its outages of over 2.5 s add up when they are under 22.5 s apart, where that was 7.5 s. Two or three then replace it (limit 47). A Sybil can do the asking, so a knock-out needs fewer floods. The budgets for successors bound that, and the model was not run.
+
+**What failed.** A portal that watches in turns never sees so long a run, and gave up a sound relay (`TestATurnIsLongEnoughToEndATrial`). It keeps the old rule.
+
+**Left.** In both worlds the round trip is near 1 s, the relay never fails its portal, and the app is restarted just before the client would have moved. That needs evidence in the wallet.
+
+**Test.** `TestARelayThatKeepsBreakingItsRunsIsGivenUpOnlyIfPeopleStillAsk`.

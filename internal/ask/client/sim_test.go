@@ -139,7 +139,7 @@ func TestPromisesHoldInRandomWorlds(t *testing.T) {
 	}
 }
 
-// About one world in 800 shows it. The relay changes its trick every second, or the round trip is near 1 s, and the app is restarted every 25 s.
+// About one world in 2,000 shows it. The round trip is near 1 s, and the app is restarted every 25 s.
 func TestARelayThatKeepsChangingItsTricksHoldsNobodyForAMinute(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
