@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/netip"
 	"sync"
@@ -16,6 +17,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"gvisor.dev/gvisor/pkg/buffer"
+	"gvisor.dev/gvisor/pkg/log"
 	"gvisor.dev/gvisor/pkg/tcpip"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/network/ipv4"
@@ -40,9 +42,13 @@ const (
 
 	// dialTimeout is how long a program is kept waiting for a tunnel.
 	dialTimeout = 2 * time.Minute
+	abortEvery  = 5 * time.Millisecond // see Close
 
 	nic tcpip.NICID = 1
 )
+
+// gVisor would write to the terminal, about packets that a device chooses. Its packages have kept this logger, so SetTarget is too late.
+func init() { log.Log().Emitter = &log.Writer{Next: io.Discard} }
 
 // Config says where the traffic goes.
 type Config struct {
@@ -120,8 +126,18 @@ func (d *Stack) reset() {
 // Close resets every connection, and waits for their streams to end. No call of Deliver may be under way, or follow.
 func (d *Stack) Close() {
 	d.reset()
+	// A task that had begun may yet start a handshake. That lasts two minutes, and can be ended only from here.
+	ending, ended := context.WithCancel(context.Background())
+	go func() {
+		defer ended()
+		d.running.Wait()
+	}()
+	for host.Sleep(ending, abortEvery) {
+		for _, endpoint := range d.stack.RegisteredEndpoints() {
+			endpoint.Abort()
+		}
+	}
 	d.stack.Destroy()
-	d.running.Wait()
 	d.flows.Wait()
 }
 

@@ -32,7 +32,7 @@ var tcpOptions = []tcpip.SettableTransportProtocolOption{
 // acceptTCP is given the segments that belong to no connection. Those that it does not take are answered with a reset.
 func (d *Stack) acceptTCP(id stack.TransportEndpointID, packet *stack.PacketBuffer) bool {
 	syn := header.TCP(packet.TransportHeader().Slice())
-	if !syn.Flags().Contains(header.TCPFlagSyn) {
+	if !syn.Flags().Contains(header.TCPFlagSyn) || int(syn.DataOffset()) != len(syn) { // The stack has yet to check that length.
 		return false
 	}
 	if !d.windows.add(id, syn) {
