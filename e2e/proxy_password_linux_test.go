@@ -42,4 +42,24 @@ func TestAProxyBeyondLoopbackServesNoStranger(t *testing.T) {
 	if got, _ := io.ReadAll(stranger); strings.HasPrefix(string(got), "\x05\x00") {
 		t.Errorf("a stranger who asked for UDP got %q", got)
 	}
+
+	// A censor's scan learns nothing, though a wildcard of IPv4 includes IPv6. A neighbour there has a public address too.
+	c.shell(c.inside, "ip address add 2001:db8:7::2/64 dev line nodad; ip -6 route replace default via 2001:db8:7::1")
+	c.shell(c.border, `ip address add 2001:db8:7::1/64 dev "$(ip -o route get 10.0.0.2 | cut -d' ' -f3)" nodad
+		ip address add 2001:db8:8::1/128 dev lo nodad; ip address add 12.0.0.1/32 dev lo`)
+	for from, answered := range map[string]bool{"12.0.0.1": false, "2001:db8:8::1": false, "2001:db8:7::1": true} {
+		to := "10.0.0.2:1080"
+		if strings.Contains(from, ":") {
+			to = "[2001:db8:7::2]:1080"
+		}
+		for _, probe := range []string{"\x05\x01\x00", "\x04\x01\x00\x50\x01\x02\x03\x04\x00", "GET http://four.test/ HTTP/1.0\r\n\r\n"} {
+			scan, err := c.border.dial(net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(from)}}, "tcp", to)
+			check(t, err)
+			io.WriteString(scan, probe)
+			if got, _ := io.ReadAll(scan); (len(got) > 0) != answered {
+				t.Errorf("%q from %s got %q", probe, from, got)
+			}
+			scan.Close()
+		}
+	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/net/ipv4"
 	"golang.zx2c4.com/wireguard/conn"
+	wireguard "golang.zx2c4.com/wireguard/device"
 )
 
 // A bind is WireGuard's sockets, which keep it at home. Each has only this machine's address on one private network.
@@ -19,6 +20,7 @@ type bind struct {
 	port               uint16
 	listen             func(addr string) (net.PacketConn, error)
 	receiving, sending *gate
+	handshakes         wireguard.CookieChecker
 
 	mu      sync.Mutex
 	sockets []*socket
@@ -28,13 +30,16 @@ type socket struct {
 	Network
 	*net.UDPConn
 	batches batches
+	offered [batch]*byte // the buffers of the last packets that entered the gate
 }
 
 // socketBuffer holds a burst, and more than the system keeps for a neighbour that has gone.
 const socketBuffer = 1 << 20
 
-func newBind(port uint16, listen func(addr string) (net.PacketConn, error)) *bind {
-	return &bind{port: port, listen: listen, receiving: newGate(), sending: newGate()}
+func newBind(public key, port uint16, listen func(addr string) (net.PacketConn, error)) *bind {
+	b := &bind{port: port, listen: listen, receiving: newGate(), sending: newGate()}
+	b.handshakes.Init(wireguard.NoisePublicKey(public))
+	return b
 }
 
 // prepare opens and closes sockets. If it has, WireGuard must be told to call Close and Open.
@@ -103,7 +108,14 @@ func (b *bind) Close() error {
 	return nil
 }
 
+// receive keeps a stranger's packets from holding the gate. WireGuard replaces the buffer of each that it keeps.
 func (b *bind) receive(s *socket, packets [][]byte, sizes []int, from []conn.Endpoint) (int, error) {
+	for i, packet := range packets {
+		if s.offered[i] == &packet[0] {
+			b.receiving.leave(1)
+		}
+		s.offered[i] = nil
+	}
 	b.receiving.await()
 	var senders [batch]netip.AddrPort
 	n, err := s.read(packets, sizes, senders[:])
@@ -111,16 +123,23 @@ func (b *bind) receive(s *socket, packets [][]byte, sizes []int, from []conn.End
 		return 0, net.ErrClosed
 	}
 	for i, sender := range senders[:n] {
-		if !s.Prefix.Contains(sender.Addr()) {
+		if !s.Prefix.Contains(sender.Addr()) || !b.isPlausible(packets[i][:sizes[i]]) {
 			sizes[i] = 0
 			continue
 		}
 		if last, _ := from[i].(endpoint); last.AddrPort != sender {
 			from[i] = endpoint{sender, s.Own()}
 		}
+		s.offered[i] = &packets[i][0]
 		b.receiving.enter(1)
 	}
 	return n, nil
+}
+
+// isPlausible reports whether a packet is data, or a handshake from someone who has a card. WireGuard would queue any handshake.
+// Cookies are dropped too. A device sends them only while it is flooded, and its own handshakes need none.
+func (b *bind) isPlausible(packet []byte) bool {
+	return len(packet) >= wireguard.MinMessageSize && (packet[0] == wireguard.MessageTransportType || b.handshakes.CheckMAC1(packet))
 }
 
 // Send implements [conn.Bind].

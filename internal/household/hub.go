@@ -44,7 +44,7 @@ type hub struct {
 
 func newHub(private key, port uint16, cfg Config) *hub {
 	h := &hub{
-		Config: cfg, bind: newBind(port, cfg.Listen), streams: quota.NewPool(maxStreams), ration: new(ration), events: make(chan tun.Event),
+		Config: cfg, bind: newBind(private.public(), port, cfg.Listen), streams: quota.NewPool(maxStreams), ration: new(ration), events: make(chan tun.Event),
 		members: map[key]*member{}, byAddress: map[netip.Addr]*member{},
 	}
 	h.tray = newTray(h.bind.sending)

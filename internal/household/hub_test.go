@@ -182,6 +182,28 @@ func TestTheTunnelIsToldOfNoAddressAtHome(t *testing.T) {
 	}
 }
 
+// Each packet that is counted and never comes out delays the devices, so 26,000 a second would stop them.
+func TestAStrangersPacketsDoNotHoldTheGate(t *testing.T) {
+	const junk = mostQueued / 2
+	h := newHome(t)
+	conn := must(h.addPhone("phone").connect(site))
+	stranger := must(net.Dial("udp", must(h.List())[0].Endpoint.String()))
+	defer stranger.Close()
+	for kind, size := range []int{1, wireguard.MessageInitiationSize, wireguard.MessageResponseSize, wireguard.MessageCookieReplySize, wireguard.MinMessageSize, mtu} {
+		for range junk {
+			stranger.Write(append([]byte{byte(kind)}, make([]byte, size-1)...))
+		}
+		for range 2 { // These come behind the junk, the second in a later batch.
+			if err := echoes(conn, 100); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if inside := h.hub.bind.receiving.inside.Load(); inside > junk/2 {
+			t.Fatalf("after packets of type %d, the gate waits for %d", kind, inside)
+		}
+	}
+}
+
 func TestADeviceWithManyConnectionsMakesRoomForAnother(t *testing.T) {
 	h := newHome(t)
 	greedy, modest := h.addPhone("greedy"), h.addPhone("modest")

@@ -59,7 +59,8 @@ func (m *member) Send(size int) { m.hub.tray.put(size, m.unanswered.Add(1) > 2*m
 
 var errNotPublic = errors.New("a device can reach only the internet")
 
-// dial is the only way out of a member's stack. The portal is not even told of an address that could be at home.
+// dial is the only way out of a member's stack. The portal is not even told of a private address.
+// The home's public ones are treated as any other, since a refusal would confirm a web page's guess at them.
 func (m *member) dial(ctx context.Context, network, target string) (net.Conn, error) {
 	to, _ := netip.ParseAddrPort(strings.TrimSuffix(target, tunnel.ConfirmSuffix))
 	if target != tunnel.NameServer && !host.IsPublic(to.Addr().Unmap()) {

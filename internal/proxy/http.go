@@ -24,8 +24,8 @@ const (
 	// maxFirstHead bounds what is read of a request before the password is known to be right.
 	maxFirstHead = 32 << 10
 
-	challenge     = `Basic realm="proxy"`
-	needsPassword = "This proxy needs its password."
+	// challenge comes with no text, which would tell a stranger whose proxy this is.
+	challenge = `Basic realm="proxy"`
 )
 
 // noLog keeps package http from logging destinations.
@@ -85,7 +85,7 @@ func (p Proxy) serveHTTP(ctx context.Context, conn bufferedConn, origins http.Ro
 			switch {
 			case !p.admits(proxyPassword(r)):
 				w.Header().Set("Proxy-Authenticate", challenge)
-				http.Error(w, needsPassword, http.StatusProxyAuthRequired)
+				w.WriteHeader(http.StatusProxyAuthRequired)
 			case r.Method == http.MethodConnect && r.URL.Port() != "":
 				p.connect(ctx, w, r)
 			case !r.ProtoAtLeast(1, 1) && program.head.sawCoding():
@@ -121,8 +121,7 @@ func (p Proxy) login(conn *bufferedConn) bool {
 		conn.in = bufio.NewReader(io.MultiReader(bytes.NewReader(head), conn.in))
 		return true
 	}
-	fmt.Fprintf(conn, "HTTP/1.1 407 Proxy Authentication Required\r\nProxy-Authenticate: %s\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s",
-		challenge, len(needsPassword), needsPassword)
+	fmt.Fprintf(conn, "HTTP/1.1 407 Proxy Authentication Required\r\nProxy-Authenticate: %s\r\nConnection: close\r\nContent-Length: 0\r\n\r\n", challenge)
 	conn.CloseWrite()
 	io.Copy(io.Discard, conn) // Closing with a body unread would be a reset, which can overtake the answer.
 	return false

@@ -2,7 +2,7 @@
 // SOCKS5, for TCP and UDP, and SOCKS4 and HTTP. It never resolves a name: that is for the portal,
 // or for this machine if the name is on the [Direct] list.
 //
-// It trusts the programs of its own machine, unless it is told not to. Any other must give a password.
+// It trusts the programs of its own machine, unless it is told not to. Any other must be a neighbour, and give a password.
 package proxy
 
 import (
@@ -96,6 +96,10 @@ func (p Proxy) Serve(ctx context.Context, ln net.Listener) error {
 		}
 		conn, err := ln.Accept()
 		switch {
+		case err == nil && isFromAfar(endOf(conn.RemoteAddr()).Addr(), endOf(conn.LocalAddr()).Addr()):
+			conn.Close()
+			<-slots
+			p.explain(errAfar)
 		case err == nil:
 			p := p
 			if p.SparesLoopback && endOf(conn.RemoteAddr()).Addr().IsLoopback() {
@@ -120,6 +124,15 @@ func (p Proxy) Serve(ctx context.Context, ln net.Listener) error {
 			time.Sleep(50 * time.Millisecond)
 		}
 	}
+}
+
+var errAfar = errors.New("a connection from the internet reached the proxy, which serves only your own network; give --socks this machine's address there")
+
+// isFromAfar reports whether a connection has come over the internet. A wildcard address includes
+// IPv6, where no NAT is in the way, and even a demand for the password would show a censor's scan what listens.
+func isFromAfar(remote, local netip.Addr) bool {
+	home, _ := local.Prefix(min(64, local.BitLen()))
+	return host.IsPublic(remote) && !home.Contains(remote)
 }
 
 // awaitSlot takes one when all are in use. A connection that only waits for its program to read the last bytes gives way.
