@@ -67,7 +67,7 @@ var realBrowsers = map[string]string{
 	"chromium": `exec /usr/lib/chromium/chromium --no-sandbox --disable-dev-shm-usage --unsafely-treat-insecure-origin-as-secure=http://four.test:8080 \
 		--use-fake-device-for-media-stream --use-fake-ui-for-media-stream "$@" http://four.test:8080/ 3<&-`,
 	"firefox": `echo 'user_pref("dom.securecontext.allowlist", "four.test"); user_pref("media.navigator.streams.fake", true);
-		user_pref("media.navigator.permission.disabled", true);' >>"$3/user.js"; exec firefox-esr "$@" http://four.test:8080/ 3<&-`,
+		user_pref("media.navigator.permission.disabled", true);' >>"$3/user.js"; exec firefox-esr "$@" http://four.test:8080/mail http://four.test:8080/ 3<&-`,
 }
 
 func newDesktop(t *testing.T, browser string) *desktop {
@@ -85,6 +85,9 @@ func newDesktop(t *testing.T, browser string) *desktop {
 	t.Cleanup(func() { os.RemoveAll(home) })
 	d := &desktop{&resident{country: c, name: "client"}, browser, home, make(chan *http.Request, 1000), make(chan *http.Request, 1000)}
 	check(t, os.Symlink("/usr/bin/true", filepath.Join(home, "xdg-open")))
+	shell(t, `cd "$1"; mkdir -p .config .local/share/applications
+		printf '[Default Applications]\nx-scheme-handler/mailto=mail.desktop\n' >.config/mimeapps.list
+		printf '[Desktop Entry]\nType=Application\nName=mail\nExec=env MAIL=%%u touch %s/mailed\n' "$1" >.local/share/applications/mail.desktop`, home)
 	c.daemon(c.inside, "screen", "Xvfb", ":7", "-nolisten", "unix", "-nolock", "-noreset", "-screen", "0", "1000x700x24")
 	eventually(t, "there is a screen", func() error { return contains(c.shell(c.inside, "ss -xl"), "X11-unix/X7") })
 
@@ -96,6 +99,8 @@ func newDesktop(t *testing.T, browser string) *desktop {
 			d.loaded <- r
 		case "/tried":
 			d.tried <- r
+		case "/mail":
+			fmt.Fprint(w, `<html><script>location = "mailto:a@mail.test"</script>`)
 		default:
 			strings.NewReplacer("SITE4", site4, "SITE6", site6).WriteString(w, pryingPage)
 		}
@@ -198,6 +203,12 @@ func (d *desktop) profiles() []string {
 	return found
 }
 
+// filesOfVisit lists those that name the prying page, but for the script that opens it.
+func (d *desktop) filesOfVisit(folders ...string) []byte {
+	found, _ := exec.Command("grep", append([]string{"-rlF", "--exclude", d.browser, "four.test:8080"}, folders...)...).Output()
+	return found
+}
+
 // groupRuns reports whether any process of a group is alive. One that only waits to be reaped is not.
 func groupRuns(pid int) bool {
 	return exec.Command("pgrep", "--pgroup", fmt.Sprint(pid), "--runstates", "D,R,S,T,I").Run() == nil
@@ -228,11 +239,21 @@ func browsesUnseen(d *desktop, onlyProxy, noProxy string) {
 	t := d.t
 	leave := d.occupy("127.0.0.1:8099", "a site reached a port of the person's machine")
 	pid := d.openSafely("by a relay")
-	if visited, _ := exec.Command("grep", append([]string{"-rlF", "four.test:8080"}, d.profiles()...)...).Output(); len(visited) > 0 {
+	if visited := d.filesOfVisit(d.profiles()...); len(visited) > 0 {
 		t.Errorf("the visit is on the disk, in %s", visited)
+	}
+	if d.browser == "chromium" { // Its tabs crash. Firefox has no reporter.
+		shell(t, `kill -SEGV $(pgrep --pgroup "$1" --full -- --type=renderer) || true`, fmt.Sprint(pid))
+		eventually(t, "there is a dump", func() error { return contains(d.filesOfVisit(append(d.profiles(), d.home)...), ".dmp") })
 	}
 	d.page("--data", "do=disconnect")
 	d.awaitEnd(pid)
+	if left := d.filesOfVisit(d.home); len(left) > 0 {
+		t.Errorf("the visit has outlived the profile, in %s", left)
+	}
+	if _, err := os.Stat(filepath.Join(d.home, "mailed")); err == nil {
+		t.Error("a site started the mail program, with no click")
+	}
 
 	d.page("--data", "do=connect")
 	d.shows("Connected.")

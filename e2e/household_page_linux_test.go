@@ -69,6 +69,31 @@ func TestAPersonAddsAndRemovesAPhoneOnThePage(t *testing.T) {
 	p.isOffline()
 }
 
+// A mouse presses whatever is under it, and sees only what is in the window.
+func TestAPersonWithAMouseRemovesOneDeviceAndSeesANewCode(t *testing.T) {
+	tier.Slow(t)
+	need(t, "chromium")
+	h := newConnectedHome(t)
+	for i := range 8 {
+		h.household("add", fmt.Sprint("phone ", i), "--address", routerAddr)
+	}
+	b := openTab(t)
+	b.do(chromedp.EmulateViewport(900, 700), chromedp.Navigate(h.forwardPage()+"?lang=en"))
+	var x, y float64
+	_, err := fmt.Sscan(b.run(`{ const remove = document.querySelector("[value^=household-remove]"); remove.scrollIntoView({block: "center"});
+		const box = remove.getBoundingClientRect(); [box.x + 5, box.y + 5, "found"].join(" ") }`, "found"), &x, &y)
+	check(t, err)
+	b.do(chromedp.MouseClickXY(x, y))
+	b.run(fmt.Sprintf(`document.elementFromPoint(%v, %v).closest("section").innerText`, x, y), "phone 1")
+	b.do(chromedp.MouseClickXY(x, y, chromedp.ClickCount(2)))
+
+	b.run(`{ const renew = [...document.querySelectorAll("[value^=household-renew]")].pop(); renew.scrollIntoView(); renew.click(); "pressed" }`, "pressed")
+	b.run(`{ const box = document.querySelector("img").getBoundingClientRect(); "in view: " + (box.top >= 0 && box.bottom <= innerHeight) }`, "in view: true")
+	if list := h.devices(); len(list) != 7 {
+		t.Errorf("a double click left %d of 8 devices", len(list))
+	}
+}
+
 // A router has no screen, so its code is scanned from a terminal. That has light letters on a dark ground.
 func TestACodeIsScannedFromATerminal(t *testing.T) {
 	tier.Slow(t)

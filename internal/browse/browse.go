@@ -168,7 +168,7 @@ func (l *Launcher) window(b browser, language phrase.Language, started func()) e
 	}
 	args := b.arguments(profile, portOf(port), start.url())
 	cmd := exec.Command(args[0], args[1:]...)
-	cmd.Env = environment()
+	cmd.Env = environment(profile)
 	ended, kill, err := keep(cmd, port, profile)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errNoStart, err)

@@ -49,7 +49,8 @@ func (b browser) arguments(profile string, port int, url string) []string {
 }
 
 // environment returns this process's, without its flags, one of which may be a link. Firefox's crash reporter heeds no proxy.
-func environment() []string {
+// Chromium's ignores its flags, and would leave dumps that name the sites in the ordinary browser's folder.
+func environment(profile string) []string {
 	inherited := slices.DeleteFunc(os.Environ(), func(s string) bool { return strings.HasPrefix(s, "HOPSCOTCH_") })
-	return append(inherited, "MOZ_CRASHREPORTER_DISABLE=1", "MOZ_REMOTE_SETTINGS_DEVTOOLS=1")
+	return append(inherited, "BREAKPAD_DUMP_LOCATION="+filepath.Join(profile, "crashes"), "MOZ_CRASHREPORTER_DISABLE=1", "MOZ_REMOTE_SETTINGS_DEVTOOLS=1")
 }

@@ -13,6 +13,10 @@ user_pref("network.proxy.allow_bypass", false);
 user_pref("network.file.disable_unc_paths", true);
 user_pref("network.gio.supported-protocols", "");
 
+// Other programs heed no proxy, and a site could start these without a click or a question.
+user_pref("network.protocol-handler.external.mailto", false);
+user_pref("network.protocol-handler.external.ms-windows-store", false);
+
 // No name is looked up here.
 user_pref("network.dns.disabled", true);
 user_pref("network.trr.mode", 5);

@@ -43,7 +43,7 @@ func cleanName(typed string) (string, error) {
 func fold(text string) string {
 	return strings.Map(func(r rune) rune {
 		switch {
-		case !unicode.IsGraphic(r) || unicode.In(r, unicode.Space, unicode.Quotation_Mark, unicode.Variation_Selector):
+		case !unicode.IsGraphic(r) || unicode.In(r, unicode.Space, unicode.Quotation_Mark, unicode.Variation_Selector, unicode.Other_Default_Ignorable_Code_Point):
 			return -1
 		case '۰' <= r && r <= '۹':
 			return '0' + r - '۰'

@@ -53,7 +53,7 @@ func (p *Part) Sections(l phrase.Language) []statuspage.Section {
 	var sections []statuspage.Section
 	stands := false // The terminal may have removed or renewed the device whose card is shown.
 	for _, d := range devices {
-		s := statuspage.Section{ID: "household-" + d.ID, Heading: d.Name, Text: d.Describe(l, time.Now())}
+		s := statuspage.Section{ID: "household-" + d.ID, Heading: ownDirection(d.Name), Text: d.Describe(l, time.Now())}
 		s.Buttons = []statuspage.Button{{Name: renewButton + " " + d.ID, Label: l.Say("New code")}, {Name: removeButton + " " + d.ID, Label: l.Say("Remove")}}
 		if d.Stranded || d.Paused {
 			s.Mood = statuspage.Waiting
@@ -74,7 +74,7 @@ func (s step) section(l phrase.Language) statuspage.Section {
 	switch {
 	case s.code != nil:
 		return statuspage.Section{
-			ID: "household-card-" + s.card.ID, Heading: s.card.Name, Text: s.card.Advice(l), Picture: s.code,
+			ID: "household-card-" + s.card.ID, Heading: ownDirection(s.card.Name), Text: s.card.Advice(l), Picture: s.code,
 			File:    &statuspage.File{Label: l.Say("Save the same settings as a file, for a device with no camera"), Name: "home.conf", Data: s.card.File()},
 			Buttons: []statuspage.Button{{Name: doneButton, Label: l.Say("Done")}},
 		}

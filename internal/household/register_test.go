@@ -57,7 +57,7 @@ func TestANameIsFoundHoweverItIsTypedAgain(t *testing.T) {
 			t.Errorf("%q for %q: %v", c.again, c.kept, err)
 		}
 	}
-	for typed, want := range map[string]error{"": errNoName, " \u200c\u200f\t": errNoName, `""`: errNoName, strings.Repeat("я", 41): errLongName, "\xcc\xe0\xec\xe0": errEncoding} {
+	for typed, want := range map[string]error{"": errNoName, " \u200c\u200f\t": errNoName, `""`: errNoName, "\u3164": errNoName, strings.Repeat("я", 41): errLongName, "\xcc\xe0\xec\xe0": errEncoding} {
 		if _, err := cleanName(typed); err != want {
 			t.Errorf("%q: %v", typed, err)
 		}

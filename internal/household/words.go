@@ -19,6 +19,9 @@ func isolated(l phrase.Language, text string) string {
 	return text
 }
 
+// ownDirection keeps a name in order within text of the other direction.
+func ownDirection(name string) string { return "\u2068" + name + "\u2069" }
+
 // File returns the settings as a file. WireGuard's apps take a name of at most 15 letters, and then ".conf".
 func (c Card) File() []byte { return []byte(c.Config + "\n") }
 

@@ -66,16 +66,19 @@ document.addEventListener("submit", async event => {
 	const form = event.target, button = event.submitter, field = form.elements.text, text = field?.value ?? "";
 	if (pressing.has(button)) return;
 	pressing.add(button);
+	const sections = () => [...document.querySelectorAll("main > section[id]")], before = sections();
 	const answered = await load({method: "POST", body: new URLSearchParams({do: button.value, text})});
 	pressing.delete(button);
 	const error = document.getElementById("error");
-	if (error) error.scrollIntoView({block: "nearest"});
-	else if (answered && field?.isConnected && field.value == text) form.reset();
+	(error ?? sections().find(section => !before.includes(section)))?.scrollIntoView({block: "nearest"});
+	if (!error && answered && field?.isConnected && field.value == text) form.reset();
 });
 
 document.addEventListener("click", event => {
 	const target = event.target;
-	if (target.matches("nav a")) {
+	if (target.matches("button") && event.detail > 1) {
+		event.preventDefault(); // After the first of a double click, another button may have slid under the pointer.
+	} else if (target.matches("nav a")) {
 		event.preventDefault();
 		history.replaceState(null, "", target.href);
 		load();
