@@ -9,7 +9,11 @@ import (
 	"example.com/hopscotch/internal/limit/quota"
 )
 
-const sampleSize = 16
+const (
+	sampleSize = 16
+	// One in leastShare of them must still work. An exit that has lost its upstream may keep a few: its provider's own, or a cache's.
+	leastShare = 4
+)
 
 // A sample holds a few of the sites, or of the names, that have ever worked for clients. It is kept in memory, with no
 // user and no time. Each user offers one between two looks, so nobody can crowd out the others' by trying more.

@@ -27,7 +27,7 @@ const (
 
 var (
 	errSilentNameServer = errors.New("for a minute no name server has answered about a name that it had not cached, so clients reach no site by name: see that those in /etc/resolv.conf work, and that the egress reaches them; if they are meant to know only some names, name such a site with --control-site")
-	errSilentSites      = errors.New("for a minute most clients have reached no site, and the portal none of its control sites, nor any that clients reached before: let the egress reach the whole internet; if it is meant to reach only part, name a site there with --control-site")
+	errSilentSites      = errors.New("for a minute most clients have reached no site, and the portal none of its control sites, and few that clients reached before: let the egress reach the whole internet; if it is meant to reach only part, name a site there with --control-site")
 	errNoControl        = errors.New("it fails its controls, and reaches only sites or names that clients have used: let the egress and its name server reach the whole internet, or name a site that they are meant to reach with --control-site")
 	errUnproved         = errors.New("it is not known to work: in the last ten minutes no client has used it, or no site or name server has answered, or over a quarter of tries have failed")
 )
@@ -48,14 +48,14 @@ func ParseControl(text string) (string, error) {
 
 // A silence is what is known of whether name servers answer, or whether sites do. Clients choose names and sites, so
 // their failures prove nothing. They only lead to a control, which the portal chooses. That may never have been in reach,
-// so its failure counts only if nothing works that has worked before. The zero value has no doubt.
+// so its failure counts only if little works that has worked before. The zero value has no doubt.
 type silence struct {
 	worked, failed atomic.Int64              // for clients, since the last look
 	answered       atomic.Bool               // bytes have come back since then
 	proved         atomic.Pointer[time.Time] // when they last did, while three tries in four worked
 	since          atomic.Pointer[time.Time]
 	known          sample
-	partial        atomic.Pointer[time.Time] // when the controls last failed, and something from that passed
+	partial        atomic.Pointer[time.Time] // when the controls last failed, and enough of those passed
 }
 
 func (s *silence) note(err error) {
@@ -67,7 +67,7 @@ func (s *silence) note(err error) {
 }
 
 // watch runs the control while most users reach nothing. With no census it goes by tries, as it must for names: a cache gives everyone some answers.
-func (s *silence) watch(ctx context.Context, users *census, controls func() []string, passes func(context.Context, []string) bool) {
+func (s *silence) watch(ctx context.Context, users *census, controls func() []string, passes func(context.Context, []string, int) bool) {
 	for host.Sleep(ctx, controlEvery) {
 		began, worked, failed := time.Now(), s.worked.Swap(0), s.failed.Swap(0)
 		if s.answered.Swap(false) && worked >= 3*failed {
@@ -81,10 +81,10 @@ func (s *silence) watch(ctx context.Context, users *census, controls func() []st
 		switch {
 		case !doubted:
 			s.since.Store(nil)
-		case passes(ctx, controls()):
+		case passes(ctx, controls(), 1):
 			s.since.Store(nil)
 			s.partial.Store(nil)
-		case passes(ctx, known):
+		case passes(ctx, known, (len(known)+leastShare-1)/leastShare):
 			s.since.Store(nil)
 			s.partial.Store(&began)
 		default:
@@ -114,7 +114,7 @@ func (e *Exit) Watch(ctx context.Context) {
 	defer watches.Wait()
 	watches.Go(func() { e.names.watch(ctx, nil, e.controlZones, e.resolvesNewNames) })
 	if len(e.policy.Controls) > 0 {
-		watches.Go(func() { e.sites.watch(ctx, &e.users, func() []string { return e.policy.Controls }, e.reachesAny) })
+		watches.Go(func() { e.sites.watch(ctx, &e.users, func() []string { return e.policy.Controls }, e.reaches) })
 	}
 }
 
@@ -165,8 +165,8 @@ func (e *Exit) controlZones() []string {
 }
 
 // resolvesNewNames asks for names that no cache can hold.
-func (e *Exit) resolvesNewNames(ctx context.Context, zones []string) bool {
-	return anyPasses(ctx, zones, func(ctx context.Context, zone string) bool {
+func (e *Exit) resolvesNewNames(ctx context.Context, zones []string, needed int) bool {
+	return enoughPass(ctx, zones, needed, func(ctx context.Context, zone string) bool {
 		name, err := dnsmessage.NewName(strconv.FormatUint(rand.Uint64(), 36) + "." + zone + ".")
 		if err == nil {
 			_, err = e.ask(ctx, dnsmessage.Question{Name: name, Type: dnsmessage.TypeA, Class: dnsmessage.ClassINET}, false)
@@ -175,37 +175,37 @@ func (e *Exit) resolvesNewNames(ctx context.Context, zones []string) bool {
 	})
 }
 
-// reachesAny connects as a client would, and sends nothing. It passes too if the operator has denied them all.
-func (e *Exit) reachesAny(ctx context.Context, targets []string) bool {
+// reaches connects as a client would, and sends nothing. It passes too if the operator has denied every control.
+func (e *Exit) reaches(ctx context.Context, targets []string, needed int) bool {
 	var denied atomic.Int64
-	return anyPasses(ctx, targets, func(ctx context.Context, target string) bool {
+	return enoughPass(ctx, targets, needed, func(ctx context.Context, target string) bool {
 		conn, err := e.open(ctx, target)
 		if err == nil {
 			conn.Close()
 		}
-		return err == nil || errors.Is(err, tunnel.ErrNotAllowed) && denied.Add(1) == int64(len(targets))
+		waived := errors.Is(err, tunnel.ErrNotAllowed) && slices.Contains(e.policy.Controls, target)
+		return err == nil || waived && denied.Add(1) == int64(len(e.policy.Controls))
 	})
 }
 
 // isControl marks the context of the portal's own questions, which must not count as clients'.
 type isControl struct{}
 
-// anyPasses tries all at once, for up to controlEvery.
-func anyPasses(ctx context.Context, controls []string, passes func(context.Context, string) bool) bool {
+// enoughPass tries all at once, for up to controlEvery.
+func enoughPass(ctx context.Context, controls []string, needed int, passes func(context.Context, string) bool) bool {
 	ctx, cancel := context.WithTimeout(context.WithValue(ctx, isControl{}, true), controlEvery)
 	defer cancel()
-	var passed atomic.Bool
+	var passed atomic.Int64
 	var tries sync.WaitGroup
 	for _, control := range controls {
 		tries.Go(func() {
-			if passes(ctx, control) {
-				passed.Store(true)
+			if passes(ctx, control) && passed.Add(1) >= int64(needed) {
 				cancel()
 			}
 		})
 	}
 	tries.Wait()
-	return passed.Load()
+	return passed.Load() >= int64(max(needed, 1))
 }
 
 // DeadFor returns for how long the exit is known to have been without names, or without sites.

@@ -373,3 +373,44 @@ func TestNoUserCanEmptyAPortalWhoseNameServerKnowsOnlySomeNames(t *testing.T) {
 		})
 	}
 }
+
+// Those that are left may be in its provider's own network.
+func TestAnExitThatKeepsOnlyAFewOfItsSitesIsDead(t *testing.T) {
+	for left, dead := range map[int]bool{1: true, 3: true, 4: false} {
+		fakeclock.Run(t, func(t *testing.T) {
+			w := &siteWorld{}
+			w.Exit = exitWith(nil, func(_ context.Context, to string) (net.Conn, error) {
+				if w.dead.Load() && int(netip.MustParseAddrPort(to).Port()) >= 1000+left {
+					return nil, syscall.ECONNREFUSED
+				}
+				conn, _ := net.Pipe()
+				return conn, nil
+			})
+			w.policy.Controls, w.names, w.guard = []string{"11.9.0.1:2000"}, new(silence), new(resolverGuard)
+			w.isGateway = func(string) bool { return false }
+			go w.Watch(t.Context())
+			for n := range sampleSize {
+				if _, err := w.Open(tunnelserver.WithOwner(t.Context(), user(n)), "11.0.0.3:"+strconv.Itoa(1000+n)); err != nil {
+					t.Fatal(err)
+				}
+			}
+			w.dead.Store(true)
+			w.visitForTwoMinutes(t, "11.1.0.1:2000")
+			if err := w.Check(); (err != nil) != dead {
+				t.Errorf("it reaches %d of its sites and no control, and says %v", left, err)
+			}
+		})
+	}
+}
+
+func TestASiteThatIsNowDeniedAcquitsNoExit(t *testing.T) {
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newSiteWorld(t, refuse)
+		w.sites.known.offer(user(0), "10.0.0.1:443") // as when a name has since been given a private address
+		w.dead.Store(true)
+		w.visitForTwoMinutes(t, aSoundSite)
+		if !errors.Is(w.Check(), errSilentSites) {
+			t.Error("it reaches nothing, and says", w.Check())
+		}
+	})
+}
