@@ -156,7 +156,7 @@ func (a *attachment) attach(key record.Key, contact record.Contact, terms *uplin
 		r.drained = r.attached
 	}
 	a.reach.doors = r.attached
-	a.step(liveness.Attached{Relay: key})
+	a.step(liveness.Attached{Relay: key, Prompt: terms.Prompt})
 	a.review(r, time.Now())
 	a.reportSoon(r)
 	return true

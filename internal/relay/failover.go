@@ -299,6 +299,7 @@ func (in *instance) startUplink(ctx context.Context, conn net.Conn, attach *upli
 	ctx, cancel := context.WithTimeout(ctx, attachTimeout)
 	defer cancel()
 	attach.MaxClients, attach.Rosters, attach.Private, attach.PartTime = in.meter.users(), in.rosterCount(), in.Private != nil, in.PartTime
+	attach.Prompt = in.holes != nil
 	sent := time.Now()
 	if err := uplink.Exchange(ctx, conn, attach, &d); err != nil {
 		return nil, d, err
@@ -397,19 +398,40 @@ func (in *instance) dialIngress(ctx context.Context, portal portalAddr, token []
 	return dialed{portal, door, conn, nil}
 }
 
-// awaitPath returns nil as soon as the machine at addr answers. It makes no handshake, since a portal that is silent may be overloaded.
+// awaitPath returns nil as soon as the machine at addr answers. It makes no handshake, since a portal that is silent may be
+// overloaded. Its dials overlap, since a round trip may be longer than the time between them.
 func (in *instance) awaitPath(ctx context.Context, addr string, until time.Time) error {
+	var knocks sync.WaitGroup
+	defer knocks.Wait()
+	ctx, cancel := context.WithDeadline(ctx, until)
+	defer cancel()
+	answers := make(chan error, 1)
 	for {
-		next := time.Now().Add(knockEvery)
-		knock, cancel := context.WithDeadline(ctx, next)
-		conn, err := in.Host.Sockets().DialTCP(knock, addr)
-		cancel()
-		if err == nil {
-			conn.Close()
-			return nil
+		knocks.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, uplink.Quiet)
+			defer cancel()
+			conn, err := in.Host.Sockets().DialTCP(ctx, addr)
+			if err == nil {
+				conn.Close()
+			} else if !errors.Is(err, syscall.ECONNREFUSED) {
+				return
+			}
+			select {
+			case answers <- err:
+			default:
+			}
+		})
+		var err error
+		select {
+		case <-time.After(knockEvery):
+			continue
+		case err = <-answers:
+		case <-ctx.Done():
+			err = ctx.Err()
 		}
-		if errors.Is(err, syscall.ECONNREFUSED) || next.After(until) || !host.Sleep(ctx, time.Until(next)) {
+		if err != nil {
 			return fmt.Errorf("%w: %w", uplink.ErrNoConnection, err)
 		}
+		return nil
 	}
 }

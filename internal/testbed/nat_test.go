@@ -461,3 +461,22 @@ func TestAGatewayCannotUseUpCallsAndKeepTheirReceipts(t *testing.T) {
 		w.People[0].AwaitRelay(20 * time.Second)
 	})
 }
+
+func TestARouterThatForgetsItsConnectionsCostsNoDistantRelay(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	for _, down := range []time.Duration{4 * time.Second, timing.Settle - 100*time.Millisecond} {
+		for _, added := range []time.Duration{280 * time.Millisecond, 400 * time.Millisecond} {
+			run(t, fmt.Sprint(down, "+", added), behindNAT, func(w *testbed.World) {
+				p := w.People[0]
+				relay := p.Relay()
+				w.Delay(added, relay)
+				p.Open() // so that the portal knows the link
+				p.AwaitRelay(time.Minute)
+				forgetConnections(w, relay, memnet.Fault{Drop: true}, down)
+				time.Sleep(timing.Failover)
+				w.Expect(testbed.Cost{})
+			})
+		}
+	}
+}

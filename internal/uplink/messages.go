@@ -153,6 +153,7 @@ type Attach struct {
 	Drained   bool   // it comes from a portal that drains, and can go back if this one will not do
 	Returning bool   // with IfSpare: it is going back, so the portal's drain is no reason to refuse it
 	Crowd     uint32 // with Optional: see Status
+	Prompt    bool   // it is back within timing.CloseFailover of a fault of its uplink, which no relay of revision 3 is
 }
 
 func (a *Attach) Code(c *wire.Codec) {
@@ -173,6 +174,9 @@ func (a *Attach) Code(c *wire.Codec) {
 	}
 	if c.More() {
 		c.U32(&a.Crowd)
+	}
+	if c.More() {
+		c.Bool(&a.Prompt)
 	}
 }
 

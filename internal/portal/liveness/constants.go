@@ -69,7 +69,7 @@ const (
 	lookWait  = 900 * time.Millisecond
 	lookTrips = 3
 	failover  = timing.Failover
-	// slowReturn bounds the wait for a relay behind NAT, and is that at a portal that has just started. Two fit in the minute.
+	// slowReturn bounds the wait for a relay behind NAT, and is that for one that has not told this portal that it is prompt. Two fit in the minute.
 	slowReturn = timing.Minute / 3
 	// A relay that has lately been slow may stand still for stallGrowth times as long again.
 	stallGrowth = 4

@@ -30,7 +30,10 @@ type (
 		Addr       netip.Addr
 	}
 	// Attached says that a relay has a new uplink, and Detached that it has none.
-	Attached struct{ Relay record.Key }
+	Attached struct {
+		Relay  record.Key
+		Prompt bool // it says that it would replace this one within timing.CloseFailover
+	}
 	Detached struct{ Relay record.Key }
 	// Withdrew says that a relay is leaving.
 	Withdrew struct{ Relay record.Key }

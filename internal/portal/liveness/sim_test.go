@@ -46,6 +46,7 @@ type host struct {
 	key      record.Key
 	flooded  bool // its port takes no connections
 	refuses  bool // or refuses them, even when it is dead
+	overUDP  bool // so a refusal is heeded only once it has had time to answer
 	uplink   int  // counts its uplinks, so that an old one's events are ignored
 	attached bool
 	pong     time.Duration // when the last ping is answered
@@ -201,6 +202,10 @@ func (w *sim) dial(r *host, limit time.Duration, answer func(time.Duration, live
 	began := w.now
 	if r.hostile {
 		answer(began+r.answerAfter, liveness.Passed)
+		return
+	}
+	if r.refuses && r.overUDP {
+		answer(began+max(600*ms, limit-dialTimeout), liveness.Refused)
 		return
 	}
 	if r.refuses {

@@ -172,3 +172,13 @@ func TestASlowHandshakeExcusesNoPortThatThenShuts(t *testing.T) {
 		})
 	}
 }
+
+// The portal may have measured that round trip while it was late itself.
+func TestALonePortalHeedsTheRefusalsOfARelayThatWasSlow(t *testing.T) {
+	b := newBench(t, 20, lone)
+	r := b.relays[0]
+	r.overUDP = true
+	b.step(liveness.Trip{Relay: r.key, Took: 2 * s})
+	b.stop(r)
+	b.loses(r, liveness.Gone, 0, 6*s)
+}

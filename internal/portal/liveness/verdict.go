@@ -94,7 +94,7 @@ func (m *Machine) wouldBeBack(r *relay) bool {
 		return false
 	}
 	free := latest(r.silentSince(), latest(m.recovered, m.paused)) // The portal's own trouble may have kept it away.
-	prompt := !r.attachedAt.IsZero() && m.now.Sub(free) >= timing.CloseFailover+handshakeTrips*r.lag+m.ownLag()
+	prompt := r.prompt && m.now.Sub(free) >= timing.CloseFailover+lagTrips*r.lag+m.ownLag()
 	return prompt || m.now.Sub(r.silentSince()) >= slowReturn
 }
 
@@ -103,7 +103,8 @@ func (r *relay) silentSince() time.Time { return latest(r.owed, r.shook.answered
 
 func (r *relay) lookWait() time.Duration { return lookWait + lookTrips*r.lag }
 
-func (m *Machine) refuses(r *relay) bool { return m.now.Sub(r.refused) < DialTimeout }
+// refuses reports whether r's machine has refused a recent dial. Over UDP that is known only after lagTrips of its round trips.
+func (m *Machine) refuses(r *relay) bool { return m.now.Sub(r.refused) < DialTimeout+lagTrips*r.lag }
 
 // inTrouble reports whether the last round has given the portal reason to doubt itself. If it has only a few relays, the council will do as its control.
 func (m *Machine) inTrouble() bool {
@@ -145,8 +146,10 @@ func (m *Machine) count(r *relay) {
 func (m *Machine) needsWitness(r *relay) bool {
 	left, word := timing.Settle-m.now.Sub(r.silentSince()), m.word(r)
 	switch {
-	case r.behindNAT:
+	case r.behindNAT && r.prompt:
 		left += timing.CloseFailover - timing.Settle
+	case r.behindNAT:
+		left += slowReturn - timing.Settle
 	case !r.attached || m.refuses(r):
 		return true
 	case word == Failed || word == Unchecked:
