@@ -144,7 +144,14 @@ func (c *Config) Set(flag, value string) {
 	}
 }
 
-// Changed reports whether Set has made a difference.
+// Unset removes each line that has a flag.
+func (c *Config) Unset(flag string) {
+	for i, _ := c.last(flag); i >= 0; i, _ = c.last(flag) {
+		c.lines, c.changed = slices.Delete(c.lines, i, i+1), true
+	}
+}
+
+// Changed reports whether Set or Unset has made a difference.
 func (c *Config) Changed() bool { return c.changed }
 
 // Bytes returns the file.

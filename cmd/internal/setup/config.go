@@ -65,7 +65,7 @@ func (m *machine) configure(secret secretAddresses) (*cli.Config, error) {
 		conf.Set("operator-key", m.state(operatorKey))
 		conf.Set("enroller", local(m.Address))
 		conf.Set("advertise-enroller", m.Address.String())
-		return conf, secret.configure(conf)
+		return conf, cmp.Or(secret.configure(conf), m.checkEgress(conf))
 	}
 	return conf, nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/netip"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"example.com/hopscotch/cmd/internal/cli"
@@ -47,13 +48,24 @@ machine that the inventory lists under "monitors", and again when servers change
 	},
 }
 
-// configureMonitor opens the role's metrics to the inventory's monitors.
+// configureMonitor opens the role's metrics to the inventory's monitors. If it lists none, it closes what an earlier "join" opened.
 func (m *machine) configureMonitor(conf *cli.Config) {
-	if m.inventory.Monitors == nil {
-		return
+	listen := netip.AddrPortFrom(m.local, m.Monitored().Port()).String()
+	if m.inventory.Monitors != nil {
+		conf.Set("monitor", m.monitors())
+		conf.Set("monitor-listen", listen)
+	} else if conf.Get("monitor-listen") == listen {
+		conf.Unset("monitor")
+		conf.Unset("monitor-listen")
 	}
-	conf.Set("monitor", m.monitors())
-	conf.Set("monitor-listen", netip.AddrPortFrom(m.local, m.Monitored().Port()).String())
+}
+
+// checkEgress refuses a portal whose users would come from a monitor's address.
+func (m *machine) checkEgress(conf *cli.Config) error {
+	if slices.ContainsFunc(addressesIn(conf, "egress"), func(ip netip.Addr) bool { return slices.Contains(m.inventory.Monitors, ip) }) {
+		return cli.Usagef("the inventory lists the egress among its monitors, so every user could read the servers' metrics: run Prometheus at another address")
+	}
+	return nil
 }
 
 func (m *machine) monitors() string {

@@ -48,6 +48,25 @@ func TestARepeatedJoinKeepsTheIngressSecret(t *testing.T) {
 	}
 }
 
+func TestARepeatedJoinShutsOutAMonitorThatIsNoLongerListed(t *testing.T) {
+	joined := must(machineOf(t, "monitors = ['127.0.0.9']\n"+aLifeline, "l", nil).configure(secretAddresses{}))
+	const byHand = "monitor 127.0.0.9\nmonitor-listen 127.0.0.1:1234\n"
+	for before, want := range map[string]int{string(joined.Bytes()): 0, byHand: 2} {
+		after := must(machineOf(t, aLifeline, "l", map[string]string{"lifeline.conf": before}).configure(secretAddresses{}))
+		if len(after.All("monitor"))+len(after.All("monitor-listen")) != want || !after.Changed() {
+			t.Errorf("%sbecame\n%s", before, after.Bytes())
+		}
+	}
+}
+
+func TestAnEgressIsNoMonitor(t *testing.T) {
+	m := machineOf(t, "monitors = ['127.0.0.4']\n"+aPortal, "p", map[string]string{"portal.conf": "ingress 127.0.0.3:443\negress 127.0.0.4\n"})
+	_, err := m.configure(secretAddresses{})
+	if err == nil {
+		t.Error("every user may read the servers' metrics")
+	}
+}
+
 func TestALinkWaivesOnlyTheSafeguardsThatNeedEveryServer(t *testing.T) {
 	link, path := recordtest.New(recordtest.Roster(1, time.Now())).Link(), filepath.Join(t.TempDir(), "inventory.toml")
 	for text, sound := range map[string]bool{aLifeline: true, aPortal + aLifeline: false, "without = ['separation']\n" + aPortal + aLifeline: true} {

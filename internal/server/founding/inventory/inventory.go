@@ -220,12 +220,20 @@ func checkHost(url string) error {
 }
 
 func (inv *Inventory) add(t *table, s *Server) {
+	monitored := inv.Monitors != nil && s.Address.IsValid()
+	if monitored && slices.Contains(s.Ports(), s.Monitored()) {
+		t.refuse("address", "port %d is for its metrics", s.Monitored().Port())
+	} else if monitored && !slices.ContainsFunc(inv.Monitors, func(ip netip.Addr) bool { return ip.Is4() == s.Address.Addr().Is4() }) {
+		t.refuse("address", "none of the monitors could reach it: list an address of theirs with the same version of IP")
+	}
 	for _, o := range inv.Servers {
 		switch {
 		case strings.EqualFold(o.Name, s.Name):
 			t.refuse("", "the server at line %d has this name too", o.line)
 		case s.Address.IsValid() && slices.ContainsFunc(s.Ports(), func(a netip.AddrPort) bool { return slices.Contains(o.Ports(), a) }):
 			t.refuse("address", "the server at line %d has this address and port too", o.line)
+		case monitored && (s.Monitored() == o.Monitored() || slices.Contains(s.Ports(), o.Monitored()) || slices.Contains(o.Ports(), s.Monitored())):
+			t.refuse("address", "the server at line %d has this address too, and both need one port, for the monitors", o.line)
 		case s.servesWebAt(o) || o.servesWebAt(s):
 			t.refuse("address", "the server at line %d has this address too, and both need one port for HTTPS", o.line)
 		case s.URL != "" && s.URL == o.URL:
