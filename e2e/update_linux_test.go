@@ -407,3 +407,46 @@ func TestAHandedOutFileLeavesAPersonsOwnNetworkAloneAndNamesHalfOfTheFronts(t *t
 		t.Error("it has another identity")
 	}
 }
+
+func TestOneGatewayCannotKeepAReleaseFromTheOtherServersByNamingALaterOne(t *testing.T) {
+	p := thePublisher(t)
+	n := newNetwork(t)
+	n.env = p.servers()
+	release, later := p.release(t, "v2.0.0"), t.TempDir()
+	shell(t, `RELEASE_KEY=$1 ../deploy/seal "$2" v2.1.0 windows/amd64=/bin/true`, filepath.Join(p.dir, "key"), later)
+	n.start()
+	gateways := n.all("gateway")
+	n.kill(gateways[2:]...)
+	shell(t, `mkdir -p "$2"; cat "$1"/SHA256SUMS{,.sig} >"$2/head"`, later, string(releases.ShelfIn(gateways[1].Dir)))
+	time.Sleep(2 * time.Second) // It has read its shelf.
+	save(t, "publish", "--release-key", p.fingerprint, "--dir", gateways[0].Dir, release)
+	p.awaitCopies(t, "v2.0.0", dirsOf(n.all("portal", "lifeline"))...)
+}
+
+func TestARelayGoesBackFromAReleaseThatFailsAsItStarts(t *testing.T) {
+	p := thePublisher(t)
+	n := newNetwork(t)
+	n.env = p.servers()
+	program, release, flags := p.install(t, "v1.0.0"), p.release(t, "v2.0.0"), filepath.Join(t.TempDir(), "relay.conf")
+	check(t, os.WriteFile(flags, nil, 0o600))
+	n.start()
+	relay := n.all("relay")[0]
+	n.kill(relay)
+	relay.program, relay.Args = program, append(relay.Args, "--auto-update", "--auto-update-within", "4s", "--config", flags)
+	n.run(relay)
+	n.healthy(relay)
+	said, _ := exec.Command(program, "update", "--dir", relay.Dir, n.link()).CombinedOutput()
+	check(t, contains(said, "give no link"))
+
+	check(t, os.WriteFile(flags, []byte("withdrawn true\n"), 0o600)) // Whatever starts next knows no such flag.
+	save(t, "publish", "--release-key", p.fingerprint, "--dir", n.all("gateway")[0].Dir, release)
+	logs := func(want string) {
+		eventually(t, "the log says: "+want, func() error { return contains(read(t, relay.Dir, "relay.log"), want) })
+	}
+	logs("v2.0.0 has failed, so the one before it is used again")
+	eventually(t, "that has met the flag too", relay.gone)
+	check(t, os.WriteFile(flags, nil, 0o600))
+	n.run(relay)
+	logs("was undone")
+	isVersion(t, program, "v1.0.0")
+}

@@ -14,5 +14,6 @@ func main() {
 		About:    "Hopscotch gets people past a censor through volunteers' relays.\nServers, and the demo, are in the program hopscotchd.",
 		Commands: user.Commands,
 		Default:  "page",
+		Undo:     user.UndoUpdate,
 	}.Main()
 }

@@ -36,10 +36,11 @@ const (
 )
 
 var (
-	errNoAnswer = errors.New("no server that has releases could be reached")
-	errLacking  = errors.New("the server does not have the file")
-	errForged   = errors.New("a file differs from what was signed")
-	errCutOff   = errors.New("the download was cut off, and will go on from there if you try again")
+	errNoAnswer  = errors.New("no server that has releases could be reached")
+	errNoRelease = errors.New("that is not a release's .update file")
+	errLacking   = errors.New("the server does not have the file")
+	errForged    = errors.New("a file differs from what was signed")
+	errCutOff    = errors.New("the download was cut off, and will go on from there if you try again")
 )
 
 // A Fetcher gets releases. It is safe for concurrent use.
@@ -55,15 +56,23 @@ type Fetcher struct {
 
 // Newest returns the newest release that some servers offer, or nil if they answer and have none. It asks no more
 // once one is after the version have. Unless it is to insist, it also stops once enough have answered.
-func (f *Fetcher) Newest(ctx context.Context, have string, insist bool) (newest *Release, _ error) {
-	answers, failure := 0, errNoAnswer
-	for ways := range slices.Chunk(f.Ways(), opinions) {
+func (f *Fetcher) Newest(ctx context.Context, have string, insist bool) (*Release, error) {
+	return f.newestBefore(ctx, have, nil, insist)
+}
+
+// newestBefore is Newest, but passes over a release that is not nil, and all later ones.
+func (f *Fetcher) newestBefore(ctx context.Context, have string, withheld *Release, insist bool) (newest *Release, _ error) {
+	answers, failure, asked := 0, errNoAnswer, map[string]bool{}
+	for ways := f.nextToAsk(asked); len(ways) > 0; ways = f.nextToAsk(asked) {
 		found, errs := make([]*Release, len(ways)), make([]error, len(ways))
 		var asking sync.WaitGroup
 		waiting, giveUp := context.WithTimeout(ctx, headTimeout)
 		for i, way := range ways {
 			asking.Go(func() {
 				found[i], errs[i] = f.head(waiting, way)
+				if withheld != nil && !withheld.After(found[i].Version()) {
+					found[i] = nil
+				}
 				if found[i].After(have) {
 					time.AfterFunc(secondOpinion, giveUp)
 				}
@@ -82,7 +91,7 @@ func (f *Fetcher) Newest(ctx context.Context, have string, insist bool) (newest 
 				f.note(ways[i], nil)
 			}
 		}
-		if newest.After(have) || answers >= opinions && !insist || ctx.Err() != nil {
+		if newest.After(have) && len(asked) >= opinions || answers >= opinions && !insist || ctx.Err() != nil {
 			break
 		}
 	}
@@ -90,6 +99,34 @@ func (f *Fetcher) Newest(ctx context.Context, have string, insist bool) (newest 
 		return nil, cmp.Or(ctx.Err(), failure)
 	}
 	return newest, nil
+}
+
+// nextToAsk returns the best ways that are not yet in asked, and adds them. A direct one never goes beside a hidden one.
+// It lists them anew, since asking a dormant client's relay opens the others that are hidden.
+func (f *Fetcher) nextToAsk(asked map[string]bool) (next []release.Way) {
+	for _, way := range f.Ways() {
+		if !asked[way.Name] && (next == nil || len(next) < opinions && way.Direct == next[0].Direct) {
+			next, asked[way.Name] = append(next, way), true
+		}
+	}
+	return next
+}
+
+// OrEarlier calls take with a release. If that cannot be fetched, it goes on to the newest earlier one that is offered and is
+// after the version have, since anyone can name a release that this network has not published. It returns the one that
+// was taken. If no earlier one is offered, the error is the first release's.
+func (f *Fetcher) OrEarlier(ctx context.Context, r *Release, have string, take func(*Release) error) (*Release, error) {
+	first := take(r)
+	for err := first; err != nil; err = take(r) {
+		if !errors.Is(err, errCutOff) && err != errForged {
+			return nil, err
+		}
+		r, _ = f.newestBefore(ctx, have, r, true)
+		if !r.After(have) {
+			return nil, first
+		}
+	}
+	return r, nil
 }
 
 func (f *Fetcher) head(ctx context.Context, way release.Way) (*Release, error) {
@@ -102,25 +139,32 @@ func (f *Fetcher) head(ctx context.Context, way release.Way) (*Release, error) {
 
 // read appends the rest of a file to its start. With an error it returns what it has so far.
 func read(ctx context.Context, way release.Way, name release.Name, file []byte, limit int) ([]byte, error) {
-	for tries := 1; len(file) < limit; {
+	for len(file) < limit {
 		ask := release.Ask{Name: name, Offset: uint32(len(file)), Length: min(way.Piece, uint32(limit-len(file)))}
-		asking, cancel := context.WithTimeout(ctx, pieceTimeout)
-		piece, err := way.Get(asking, ask)
-		cancel()
+		piece, err := get(ctx, way, ask)
 		switch {
-		case errors.Is(err, release.ErrBusy) && tries < busyTries && host.Sleep(ctx, busyWait/2+rand.N(busyWait)):
-			tries++
 		case err != nil:
 			return file, err
 		case len(piece) > int(ask.Length):
 			return nil, errForged
 		case len(piece) < int(ask.Length) || len(piece) == 0:
 			return append(file, piece...), nil
-		default:
-			file, tries = append(file, piece...), 1
 		}
+		file = append(file, piece...)
 	}
 	return file, nil
+}
+
+// get gives a way one pieceTimeout, however often it says that it is busy.
+func get(ctx context.Context, way release.Way, ask release.Ask) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, pieceTimeout)
+	defer cancel()
+	for tries := 1; ; tries++ {
+		piece, err := way.Get(ctx, ask)
+		if !errors.Is(err, release.ErrBusy) || tries == busyTries || !host.Sleep(ctx, busyWait/2+rand.N(busyWait)) {
+			return piece, err
+		}
+	}
 }
 
 // file returns the one whose content has that name. It joins no two ways' bytes, so it knows whom to blame.
@@ -235,6 +279,10 @@ func FromFile(ctx context.Context, keys Keys, path string) (*Fetcher, error) {
 		return nil, fmt.Errorf("cannot read the release's .update file: %w", err)
 	}
 	context.AfterFunc(ctx, func() { archive.Close() })
+	head, _ := readFile(archive, release.Head)
+	if len(head) == 0 {
+		return nil, errNoRelease
+	}
 	get := func(_ context.Context, a release.Ask) ([]byte, error) {
 		file, err := readFile(archive, a.Name)
 		if err != nil {

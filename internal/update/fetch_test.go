@@ -1,18 +1,21 @@
 package update
 
 import (
+	"archive/zip"
 	"bytes"
 	"context"
 	"errors"
 	"maps"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/release"
 	"example.com/hopscotch/internal/update/updatetest"
 )
@@ -261,4 +264,62 @@ func TestAShelfOffersOnlyWholeReleasesAndNeverGoesBack(t *testing.T) {
 			t.Errorf("it keeps %d files", len(entries))
 		}
 	})
+}
+
+func TestNoServerIsAskedDirectlyWhileHiddenOnesAreLeft(t *testing.T) {
+	files := updatetest.Release("v1.0.0", build, nil, publisher)
+	var shown, awake atomic.Int64
+	down := altered(files.Way("down"), func(context.Context, release.Ask, []byte) ([]byte, error) { return nil, os.ErrDeadlineExceeded })
+	direct, waking := counted(files.Way("direct"), &shown), counted(files.Way("relay"), &awake)
+	direct.Direct, waking.Direct = true, true
+	r, err := fetcher(down, files.Way("first"), files.Way("second"), direct).Newest(t.Context(), "v1.0.0", false)
+	if r == nil || shown.Load() != 0 {
+		t.Errorf("beside one that is down, %d bytes came directly: %v", shown.Load(), err)
+	}
+
+	// A dormant client lists only its relay, and the rest once that has woken it.
+	newer := updatetest.Release("v2.0.0", build, nil, publisher)
+	f := &Fetcher{Keys: keys, Ways: func() []release.Way {
+		if awake.Load() == 0 {
+			return []release.Way{waking}
+		}
+		return []release.Way{files.Way("relay"), newer.Way("hidden"), direct}
+	}}
+	r, err = f.Newest(t.Context(), "v0.9.0", false)
+	if r.Version() != "v2.0.0" || shown.Load() != 0 {
+		t.Errorf("after waking it found %q, and %d bytes came directly: %v", r.Version(), shown.Load(), err)
+	}
+}
+
+func TestSayingBusyBuysASlowServerNoMoreTime(t *testing.T) {
+	files := updatetest.Release("v2.0.0", build, noise(release.MaxFile/2), publisher)
+	synctest.Test(t, func(t *testing.T) {
+		var requests atomic.Int64
+		slow := altered(files.Way("slow"), func(ctx context.Context, _ release.Ask, piece []byte) ([]byte, error) {
+			if !host.Sleep(ctx, pieceTimeout-time.Second) {
+				return nil, ctx.Err()
+			} else if requests.Add(1)%busyTries != 0 {
+				return nil, release.ErrBusy
+			}
+			return piece, nil
+		})
+		began := time.Now()
+		_, err := download(t, fetcher(slow, files.Way("honest")), verify(t, files), Shelf(t.TempDir()))
+		if err != nil || time.Since(began) > 6*pieceTimeout {
+			t.Errorf("six pieces took %v: %v", time.Since(began), err)
+		}
+	})
+}
+
+func TestAFileThatIsNoReleaseIsCalledThat(t *testing.T) {
+	for _, name := range []string{"hopscotch.exe", "head"} {
+		var packed bytes.Buffer
+		archive, path := zip.NewWriter(&packed), filepath.Join(t.TempDir(), "release.zip")
+		archive.Create(name)
+		check(t, errors.Join(archive.Close(), os.WriteFile(path, packed.Bytes(), 0o600)))
+		_, err := FromFile(t.Context(), keys, path)
+		if err != errNoRelease {
+			t.Errorf("with only an empty %s: %v", name, err)
+		}
+	}
 }

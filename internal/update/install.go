@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path"
@@ -121,10 +122,21 @@ func (p Program) Install(ctx context.Context, f *Fetcher, r *Release, progress f
 	}
 	err = p.install(ctx, f, r, shop, progress)
 	unlock()
-	if err == nil {
+	_, unwritten := errors.AsType[*fs.PathError](err)
+	if err == nil || unwritten { // A disk that it has filled must not stay so, or no voucher could be saved.
 		os.RemoveAll(string(shop))
 	}
 	return err
+}
+
+// Update is Install, but a program that is too old for the network settles for an earlier release if r is withheld.
+// It returns the one that it has installed.
+func (p Program) Update(ctx context.Context, f *Fetcher, r *Release, tooOld bool, progress func(done, of int)) (*Release, error) {
+	install := func(r *Release) error { return p.Install(ctx, f, r, progress) }
+	if !tooOld {
+		return r, install(r)
+	}
+	return f.OrEarlier(ctx, r, p.Version, install)
 }
 
 func (p Program) install(ctx context.Context, f *Fetcher, r *Release, shop Shelf, progress func(done, of int)) error {
@@ -166,7 +178,9 @@ func (p Program) install(ctx context.Context, f *Fetcher, r *Release, shop Shelf
 	if err != nil || version != r.version {
 		return cmp.Or(ctx.Err(), errNoStart)
 	}
-	return replace(p.Path, fresh, runtime.GOOS == "windows", os.Rename)
+	p.removeEarlier()
+	os.Remove(p.aside(r.version)) // It has been undone before, and is given another chance.
+	return replace(p.Path, fresh, p.aside(cmp.Or(onDisk, p.Version)), os.Rename)
 }
 
 // try runs a file, and returns its version if it is this program for this system. Every later version must answer in this form.
@@ -185,38 +199,5 @@ func (p Program) try(ctx context.Context, file string) (version string, err erro
 			return "", cmp.Or(err, errNoStart)
 		}
 		return words[1], nil
-	}
-}
-
-// replace gives a program's name to a fresh file. Windows lets a running program be renamed, but not be overwritten.
-// So there it first steps aside, under a name by which it can still be opened if the machine fails just then.
-func replace(program, fresh string, stepAside bool, rename func(from, to string) error) error {
-	if !stepAside {
-		return cmp.Or(rename(fresh, program), host.SyncDir(filepath.Dir(program)))
-	}
-	removeOld(program)
-	aside := fmt.Sprintf("%s%d.exe", oldPrefix(program), time.Now().Unix()) // An earlier one may still be running.
-	err := rename(program, aside)
-	if err != nil {
-		return err
-	}
-	err = rename(fresh, program)
-	if err != nil {
-		return errors.Join(err, rename(aside, program))
-	}
-	return nil
-}
-
-func oldPrefix(program string) string { return strings.TrimSuffix(program, ".exe") + ".old-" }
-
-// removeOld removes what has stepped aside, unless it is running.
-func removeOld(program string) {
-	entries, _ := os.ReadDir(filepath.Dir(program))
-	for _, e := range entries {
-		file := filepath.Join(filepath.Dir(program), e.Name())
-		rest, ok := strings.CutPrefix(file, oldPrefix(program))
-		if ok && strings.TrimLeft(rest, "0123456789") == ".exe" {
-			os.Remove(file)
-		}
 	}
 }

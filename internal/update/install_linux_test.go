@@ -46,7 +46,7 @@ func (p Program) take(t *testing.T, files updatetest.Files) error {
 	return p.Install(t.Context(), fetcher(files.Way("")), verify(t, files), nil)
 }
 
-func TestAnUpdateKeepsTheLinkAndTheModeAndLeavesNothingBehind(t *testing.T) {
+func TestAnUpdateKeepsTheLinkAndTheModeAndOnlyTheVersionsThatMayBeNeeded(t *testing.T) {
 	for _, link := range []string{"", "hopscotch://abc"} {
 		p := installed(t, link)
 		check(t, p.take(t, releaseOf("v1.1.0")))
@@ -55,8 +55,15 @@ func TestAnUpdateKeepsTheLinkAndTheModeAndLeavesNothingBehind(t *testing.T) {
 		p.is(t, WithLink(script("v1.3.0"), link))
 		info, _ := os.Stat(p.Path)
 		entries, _ := os.ReadDir(filepath.Dir(p.Path))
-		if info.Mode().Perm() != 0o750 || len(entries) != 1 {
+		if info.Mode().Perm() != 0o750 || len(entries) != 3 {
 			t.Errorf("its mode is %v, among %v", info.Mode(), entries)
+		}
+		Program{Path: p.aside("v1.0.0")}.is(t, WithLink(script("v1.0.0"), link))
+		p.Version = "v1.3.0"
+		check(t, p.take(t, releaseOf("v1.4.0")))
+		entries, _ = os.ReadDir(filepath.Dir(p.Path))
+		if len(entries) != 2 || entries[1].Name() != "hopscotch.old-v1.3.0" {
+			t.Errorf("it keeps %v", entries)
 		}
 	}
 }
@@ -137,11 +144,11 @@ func TestRootsUpdateKeepsTheOwnerAndTheCapabilities(t *testing.T) {
 
 // This imitates Windows, by a rename that refuses to overwrite. No Windows has run it.
 func TestARunningProgramStepsAsideAndComesBackIfTheNewOneCannotMoveIn(t *testing.T) {
-	for failing := range 3 {
+	for _, failing := range []int{0, 2, 3} { // The first tries to overwrite.
 		p, renames := installed(t, ""), 0
 		fresh := filepath.Join(t.TempDir(), "new.exe")
 		check(t, os.WriteFile(fresh, script("v2.0.0"), 0o700))
-		err := replace(p.Path, fresh, true, func(from, to string) error {
+		err := replace(p.Path, fresh, p.aside(p.Version), func(from, to string) error {
 			_, absent := os.Stat(to)
 			renames++
 			if absent == nil || renames == failing {
@@ -150,7 +157,8 @@ func TestARunningProgramStepsAsideAndComesBackIfTheNewOneCannotMoveIn(t *testing
 			return os.Rename(from, to)
 		})
 		p.is(t, script(map[bool]string{true: "v2.0.0", false: "v1.0.0"}[failing == 0]))
-		removeOld(p.Path)
+		p.Version = "v2.0.0"
+		p.removeEarlier()
 		entries, _ := os.ReadDir(filepath.Dir(p.Path))
 		if (err == nil) != (failing == 0) || len(entries) != 1 {
 			t.Errorf("when rename %d fails: %v, leaving %v", failing, err, entries)
@@ -281,4 +289,74 @@ func TestRelaysUpdateAtSpreadOutTimes(t *testing.T) {
 			w.Program.is(t, script("v2.0.0"))
 		}
 	})
+}
+
+// withheld has the head of a release and nothing else, which anyone can make from its download site.
+func withheld(version string) release.Way {
+	return updatetest.Files{release.Head: releaseOf(version)[release.Head]}.Way("withholding " + version)
+}
+
+func TestAWithheldReleaseDoesNotStrandAClientThatIsTooOld(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ways := fetcher(withheld("v4.0.0"), withheld("v3.0.0"), releaseOf("v0.9.0").Way("behind"), releaseOf("v2.0.0").Way("honest")).Ways
+		w := &Watcher{Program: installed(t, ""), Dir: t.TempDir(), TooOld: func() bool { return true }, Ways: ways}
+		defer run(t, w)()
+		time.Sleep(time.Hour)
+		w.says(t, "v4.0.0 is available")
+		w.Press(installButton, "")
+		time.Sleep(5 * time.Minute)
+		w.says(t, "v2.0.0 is installed")
+		w.Program.is(t, script("v2.0.0"))
+	})
+}
+
+func TestAReleaseThatFailsIsUndoneUntilItHasWorkedAndIsNotInstalledAgainUnasked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		old, ways := installed(t, ""), fetcher(releaseOf("v2.0.0").Way("")).Ways
+		runs := func(p Program, ways func() []release.Way) {
+			w := &Watcher{Program: p, Dir: t.TempDir(), TooOld: func() bool { return false }, Ways: ways, Spread: time.Hour}
+			w.Restart = func() { t.Error("it restarted") }
+			check(t, memory(w.Dir).put(release.Head, releaseOf("v2.0.0")[release.Head]))
+			check(t, os.Chtimes(memory(w.Dir).path(release.Head), time.Now(), time.Now())) // The disk has the true clock.
+			defer run(t, w)()
+			time.Sleep(24 * time.Hour)
+		}
+		fresh := old
+		fresh.Version = "v2.0.0"
+		check(t, old.take(t, releaseOf("v2.0.0")))
+		runs(fresh, fetcher().Ways)
+		if !fresh.Undo() || old.Undo() {
+			t.Fatal("it should go back, once")
+		}
+		runs(old, ways)
+		old.is(t, script("v1.0.0"))
+
+		check(t, old.take(t, releaseOf("v2.0.0")))
+		runs(fresh, ways)
+		entries, _ := os.ReadDir(filepath.Dir(old.Path))
+		if fresh.Undo() || len(entries) != 1 {
+			t.Errorf("a version that has worked keeps %v", entries)
+		}
+		check(t, os.WriteFile(fresh.aside("v1.0.0"), nil, 0o755))
+		if os.Chown(fresh.aside("v1.0.0"), 1234, 1234) == nil && fresh.Undo() {
+			t.Error("it went back to another user's file")
+		}
+		fresh.is(t, script("v2.0.0"))
+	})
+}
+
+func TestAnUpdateThatFillsTheDiskGivesTheRoomBack(t *testing.T) {
+	p := installed(t, "")
+	dir := filepath.Dir(p.Path)
+	if syscall.Mount("none", dir, "tmpfs", 0, "size=1200k") != nil {
+		t.Skip("this needs to mount a small disk")
+	}
+	defer syscall.Unmount(dir, syscall.MNT_DETACH)
+	check(t, os.WriteFile(p.Path, script("v1.0.0"), 0o700))
+	err := p.take(t, updatetest.Release("v2.0.0", build, append(script("v2.0.0"), noise(2*release.MaxFile)...), publisher))
+	entries, _ := os.ReadDir(dir)
+	if !errors.Is(err, syscall.ENOSPC) || len(entries) != 1 {
+		t.Errorf("%v, leaving %v", err, entries)
+	}
+	p.is(t, script("v1.0.0"))
 }

@@ -97,7 +97,6 @@ func (w *Watcher) fetcher(direct bool) *Fetcher {
 
 // Run returns when ctx ends.
 func (w *Watcher) Run(ctx context.Context) {
-	removeOld(w.Program.Path)
 	w.learn(w.Program.Known(w.Dir))
 	scale := func(d time.Duration) time.Duration { // A short spread shortens all waits.
 		if w.Spread > 0 {
@@ -133,6 +132,7 @@ func (w *Watcher) Run(ctx context.Context) {
 			continue
 		}
 		answered, retry, again, soon = tried, scale(tryEvery), scale(lookEvery), scale(tooOldEvery)
+		w.Program.removeEarlier()
 		w.learn(r)
 		if r != nil && w.Spread > 0 {
 			again = min(again, w.installIfDue(ctx, f, r, delay))
@@ -155,6 +155,10 @@ func (w *Watcher) learn(r *Release) {
 
 // installIfDue installs a release and restarts, if it was learnt of a delay ago. It returns when to look again.
 func (w *Watcher) installIfDue(ctx context.Context, f *Fetcher, r *Release, delay time.Duration) time.Duration {
+	if w.Program.wasUndone(r) {
+		w.Log.Warn(`the new version failed as it started, and was undone; "hopscotch update" tries it again`, "version", r.version)
+		return lookEvery
+	}
 	learnt, err := os.Stat(memory(w.Dir).path(release.Head))
 	if err == nil && time.Since(learnt.ModTime()).Abs() < delay {
 		return delay - time.Since(learnt.ModTime()).Abs()
@@ -182,10 +186,13 @@ func (w *Watcher) install(ctx context.Context) {
 	if r == nil {
 		err = cmp.Or(err, errNoneYet)
 	} else {
-		err = w.Program.Install(ctx, f, r, func(done, of int) { w.change(func(s *state) { s.percent = 100 * done / of }) })
+		r, err = w.Program.Update(ctx, f, r, w.TooOld(), func(done, of int) { w.change(func(s *state) { s.percent = 100 * done / of }) })
 	}
 	w.change(func(s *state) {
 		s.cancel, s.installed = nil, err == nil
+		if s.installed {
+			s.newest = r
+		}
 		if ctx.Err() == nil {
 			s.err = err
 		}

@@ -46,11 +46,11 @@ func (c *Client) ReleaseWays() func() []release.Way {
 			return ways
 		}
 		portal := release.Way{Name: "the relay", Direct: view.Dormant, Piece: release.MaxPiece, Get: c.askPortal}
-		if onRelay && view.Sound || view.Dormant {
-			ways = append(ways, portal)
+		if view.Dormant { // Asking it wakes the client, which may then need to show its address to no other.
+			return append(ways, portal)
 		}
 		if onRelay && view.Sound {
-			ways = append(ways, servers.ReleaseWays(schedule.Guards, true)...)
+			ways = append(append(ways, portal), servers.ReleaseWays(schedule.Guards, true)...)
 		}
 		direct, network := servers.ReleaseWays(releaseServers, false), servers.Network()
 		lifelines, first := network.Roster().Lifelines, 0

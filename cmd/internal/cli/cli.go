@@ -25,6 +25,8 @@ type Program struct {
 	Name, About string
 	Commands    []Command
 	Default     string // the command to run if none is named; without one they are listed
+	// Undo, if not nil, may put back the version whose [Restart] started this one, which has failed. It returns its file.
+	Undo func() (program string, ok bool)
 }
 
 // A Command is one subcommand.

@@ -28,12 +28,19 @@ func Restart(program string, cause error) {
 	restart.stop(cause)
 }
 
-// runOrRestart is run, which Restart may follow with another program. A signal overrules that.
+// runOrRestart is run, which another program may follow: a newer one by Restart, or an earlier one by Undo. A signal overrules that.
 func (p Program) runOrRestart(signalled context.Context, args []string) (status int) {
 	var ctx context.Context
 	ctx, restart.stop = context.WithCancelCause(signalled)
 	status = p.run(ctx, args)
 	program := restart.program.Load()
+	if program == nil && status != 0 && signalled.Err() == nil && Restarted() && p.Undo != nil {
+		earlier, undone := p.Undo()
+		if undone {
+			fmt.Fprintf(os.Stderr, "%s: version %s has failed, so the one before it is used again\n", p.Name, Version())
+			program = &earlier
+		}
+	}
 	if program == nil || signalled.Err() != nil {
 		return status
 	}

@@ -23,6 +23,9 @@ import (
 // self is found as the program starts, since an update moves its file.
 var self = update.Running(cli.Version())
 
+// UndoUpdate is the [cli.Program.Undo] of the users' program.
+func UndoUpdate() (program string, ok bool) { return self.Path, self.Undo() }
+
 var updateCommand = cli.Command{
 	Name:    "update",
 	Arg:     "[LINK|FILE]",
@@ -74,7 +77,7 @@ A client or relay that is running uses the new version from its next start.`,
 				return nil
 			}
 			sometimes := &rate.Sometimes{Interval: 2 * time.Second}
-			err = self.Install(ctx, f, r, func(done, of int) {
+			r, err = self.Update(ctx, f, r, tooOld, func(done, of int) {
 				sometimes.Do(func() { fmt.Fprintf(os.Stderr, "Downloading: %d%%\n", 100*done/of) })
 			})
 			if err != nil {
@@ -94,7 +97,10 @@ func openFetcher(ctx context.Context, dir string, h *host.Host, arg string) (_ *
 		f, err := update.FromFile(ctx, self.Keys, arg)
 		return f, false, err
 	}
-	if _, err := relay.ReadStatus(dir); err == nil && arg == "" { // A gateway must not learn a relay's address.
+	if _, err := relay.ReadStatus(dir); err == nil { // A gateway must not learn a relay's address.
+		if arg != "" {
+			return nil, false, cli.Usagef("a relay's updates come from its portal, so give no link: gateways would see this machine's address")
+		}
 		f, err := borrowWays(ctx, dir)
 		if err != nil {
 			return nil, false, errors.New("a relay's updates come from its portal, but no running relay can be asked: start it, or give a release's .update file")

@@ -3,6 +3,7 @@ package releases
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"log/slog"
 	"net/netip"
@@ -14,9 +15,11 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/metrics"
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/proto/release"
 	"example.com/hopscotch/internal/server/frontdoor"
+	"example.com/hopscotch/internal/testbed/tier"
 	"example.com/hopscotch/internal/update"
 	"example.com/hopscotch/internal/update/updatetest"
 )
@@ -92,5 +95,39 @@ func TestADoorServesItsReleaseUnlessItIsBusyOrHasNoBudget(t *testing.T) {
 		answers("after it", door, files[release.Head], nil)
 		answers("with no budget", open(Config{Keys: keys}), nil, release.ErrBusy)
 		answers("with other keys", open(Config{Keys: update.Keys{"SHA256:x"}, Daily: 1e9}), nil, nil)
+	})
+}
+
+func TestAPortalCopiesAReleaseFromAGatewayThatStrangersFlood(t *testing.T) {
+	tier.Slow(t)
+	knownbug.Open(t, 3145, "the portal has no release")
+	key := updatetest.NewKey()
+	program := make([]byte, 9e6)
+	rand.Read(program)
+	files := updatetest.Release("v1.0.0", "hopscotch test/64", program, key)
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		var callers sync.WaitGroup
+		defer callers.Wait()
+		defer cancel()
+		b, shelf := newBudget(Defaults.Daily), ShelfIn(t.TempDir())
+		for i := range byte(8) {
+			callers.Go(func() { pull(ctx, b, [4]byte{11 + i, 0, 0, 1}, 20*time.Millisecond, new(atomic.Int64)) })
+		}
+		way := release.Way{Piece: release.MaxPiece, Get: func(ctx context.Context, a release.Ask) ([]byte, error) {
+			if !b.take(ctx, quota.ByAddress(netip.MustParseAddr("203.0.113.1")), len(a.Of(files[a.Name]))) {
+				return nil, release.ErrBusy
+			}
+			return a.Of(files[a.Name]), nil
+		}}
+		f := &update.Fetcher{Keys: update.Keys{key.Fingerprint()}, Ways: func() []release.Way { return []release.Way{way} }}
+		time.Sleep(15 * time.Minute) // What was saved up has gone.
+		for ; ctx.Err() == nil; host.Sleep(ctx, Defaults.Every) {
+			r, _ := f.Newest(ctx, "", false)
+			if r != nil && f.Stock(ctx, r, shelf) == nil {
+				return
+			}
+		}
+		t.Error("the portal has no release")
 	})
 }

@@ -139,7 +139,7 @@ func (s *Store) copyNewer(ctx context.Context, gateways []record.Gateway, dial g
 		}
 		r = held
 	}
-	err := f.Stock(ctx, r, s.shelf)
+	_, err := f.OrEarlier(ctx, r, held.Version(), func(r *update.Release) error { return f.Stock(ctx, r, s.shelf) })
 	if err != nil {
 		return fmt.Errorf("it has yet to copy release %s from the gateways: %w", r.Version(), err)
 	}
