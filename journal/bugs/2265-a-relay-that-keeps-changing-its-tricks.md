@@ -58,4 +58,18 @@ The users of a sound relay stop asking once it is back. So while they still ask,
 
 **Left.** In both worlds the round trip is near 1 s, the relay never fails its portal, and the app is restarted just before the client would have moved. That needs evidence in the wallet.
 
-**Test.** `TestARelayThatKeepsBreakingItsRunsIsGivenUpOnlyIfPeopleStillAsk`.
+## Narrowed again
+
+That cost was too high. Two silences of 2.5 s, and a Sybil's questions, would have revealed a successor, and we do not buy a shorter wait so. The trial now rests only for a relay that shows more than passing faults.
+
+| the trial rests, while people ask, if | worlds of 8,000 | seed 476 |
+|---|---|---|
+| never | 15 | fails |
+| two runs have ended in a refusal or with the uplink | 13 | fails |
+| **one has, and the present run has a gap of over 2 s** | **12** | passes |
+| one has | 7 | passes |
+| always | 5 | passes |
+
+We took the narrowest form that mends the world which had been read, whose cause was just that gap. It gains little elsewhere, so the next change to these machines may well put another world among CI's. Limit 47 is still a little wider than it was: by a relay that restarts on a link that keeps failing.
+
+**Test.** `TestOnlyARelayThatRefusesAndStaysRaggedIsGivenUpForOutagesFarApart`.

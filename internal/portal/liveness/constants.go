@@ -35,6 +35,8 @@ const (
 	// slow, the answers to later dials would come after the verdict. Then it is dialled at each beat for hurryFor, if its verdict may be near.
 	firstDials = 2
 	hurryFor   = 3 * time.Second
+	// A run with a gap of over raggedGap has missed a handshake.
+	raggedGap = 2 * time.Second
 	// slowBeat is the beat when nobody is in a hurry, and the slowest that a run survives.
 	slowBeat = timing.MaxGap / 2
 	// A relay that answers is dialled when a fact is needed, and otherwise at easyBeat while people ask.

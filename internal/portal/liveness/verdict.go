@@ -41,11 +41,11 @@ func (t *trial) steady() time.Duration {
 	return timing.Steady * time.Duration(min(max(t.ended, 1), mostSteadies))
 }
 
-// cleared reports whether r's run ends its trial. The users of a sound relay are back by the time that it is steady. If they still
-// ask, it may be giving them scraps, against which evidence takes longer. So the trial only rests, until the run is of the longest.
-// A portal that watches in turns could see no such run.
+// cleared reports whether r's run ends its trial. A relay that has refused, and still misses handshakes, leaves its users little
+// room for evidence. So while they ask, its trial only rests, until the run is of the longest. A portal that watches in turns could see no such run.
 func (m *Machine) cleared(r *relay) bool {
-	if m.now.Sub(r.asked) <= timing.AskEvery+timing.PassOnEvery && !m.short() {
+	asked := m.now.Sub(r.asked) <= timing.AskEvery+timing.PassOnEvery
+	if asked && r.trial.ended > 0 && r.run.gap() > raggedGap && !m.short() {
 		return r.run.length() >= mostSteadies*timing.Steady
 	}
 	return r.servesSteadily()

@@ -332,25 +332,33 @@ func TestARelayThatOnlyShakesHandsLeavesTheReserve(t *testing.T) {
 	b.loses(r, liveness.Closed, timing.Settle, 13*s)
 }
 
-// Bug 2265. Each run is steady, but too short for evidence against a relay that gives its users scraps.
-func TestARelayThatKeepsBreakingItsRunsIsGivenUpOnlyIfPeopleStillAsk(t *testing.T) {
-	for _, stillAsk := range []bool{true, false} {
+// Bug 2265. Each run is steady, but a ragged one leaves no room for evidence against a relay that gives its users scraps.
+func TestOnlyARelayThatRefusesAndStaysRaggedIsGivenUpForOutagesFarApart(t *testing.T) {
+	for name, c := range map[string]struct{ refuses, ragged, asked, lost bool }{
+		"all three":         {true, true, true, true},
+		"it never refuses":  {false, true, true, false},
+		"it recovers fully": {true, false, true, false},
+		"nobody asks":       {true, true, false, false},
+	} {
 		b := newBench(t, 8, sibling)
 		r := b.relays[0]
 		b.wait(2*s, r)
-		for range 4 {
-			r.flooded = true
+		for i := range 5 {
+			r.refuses, r.flooded = c.refuses && i == 0, true
 			b.wait(4*s, r)
-			r.flooded = false
+			r.refuses, r.flooded = false, false
 			b.wait(2*s, r)
-			if stillAsk {
-				b.wait(12*s, r)
+			r.flooded = c.ragged
+			b.wait(1900*ms, r)
+			r.flooded = false
+			if c.asked {
+				b.wait(14*s, r)
 			} else {
-				b.wait(12 * s)
+				b.wait(14 * s)
 			}
 		}
-		if lost := r.gone != never; lost != stillAsk {
-			t.Errorf("people still ask: %v; it was given up: %v", stillAsk, lost)
+		if lost := r.gone != never; lost != c.lost {
+			t.Errorf("%s: it was given up: %v", name, lost)
 		}
 	}
 }
