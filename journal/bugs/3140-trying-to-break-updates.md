@@ -35,7 +35,7 @@ That adds to a protocol that is meant never to change, and tells gateways which 
 - By reading, and by the author's tests: other namespaces, lines before and after the signed text, mixed releases, endless data. Unpacking stops at the signed size. Each file is synced before its rename.
 - A release read from a portal is a bulletin, and so pays the session's share of `--max-rate` like any download. The guess that it did not was wrong.
 - The handed-out line is ignored if it is damaged, or if the wallet has another network or a private relay. Of two lines the last counts, and an update keeps only that.
-- A portal's reload sets none of the monitor's flags again. Wallets from before revision 4 end before `HashMicros`.
+- A real process served its monitors over IPv6 and IPv4, and cut off others. By reading, a portal's reload sets none of the monitor's flags again. Wallets from before revision 4 end before `HashMicros`.
 - The changed tests in `e2e/release`, `e2e/inventory`, `e2e/layering`, `user_linux_test.go` and `deploy/alerts_test.yml` are as strict as before.
 
 ## Journal 3080 against its tables
@@ -49,5 +49,5 @@ So **a shorter wait was bought with revealed relays,** against one censor at lea
 
 ## Not tried
 
-A real power cut; Windows and macOS; systemd; a hostile server at the level of HTTP; a flood of requests for releases during a real wave; a scrape over IPv6; the model's runs.
+A real power cut; Windows and macOS; systemd; a hostile server at the level of HTTP; a flood of requests for releases during a real wave; the model's runs.
 By reading only: if two lifelines are dialled at once, the loser's balance can stay in `LifelineMB` until the winner's next changes.
