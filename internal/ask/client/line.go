@@ -206,7 +206,7 @@ func mostLate(usual time.Duration) time.Duration { return 2*usual + 600*time.Mil
 func (m *Machine) sendControl() {
 	c, q := &m.controls, m.inquiry
 	lifeline := m.paths.State() == paths.OnLifeline && c.open.lifeline != (c.Failure != nil) // Each failure turns to the other.
-	crossed := c.Failure == nil && (!c.open.sent.Before(q.began) && q.opened || q.given) || c.other.After(q.began) && m.step.Time.Sub(c.other) < slowestControl
+	crossed := c.Failure == nil && !c.open.sent.Before(q.began) && q.opened || c.other.After(q.began) && m.step.Time.Sub(c.other) < slowestControl
 	c.open = control{sent: m.step.Time, trips: 1, lifeline: lifeline, sparse: q.evidence.silent(), crossed: crossed}
 	id := c.Begin(m.step)
 	if !lifeline && (!q.opened || c.Failure != nil) {

@@ -14,7 +14,7 @@ import (
 func (e Evidence) passedBy() time.Time {
 	began := e.Relay.Lost
 	if !e.Relay.Connected {
-		began = began.Add(e.roundTrip() - e.Relay.AssumedRTT) // It may have begun while the first dial's answer was on its way.
+		began = began.Add(e.roundTrip()) // It may have begun while the first dial's answer was on its way.
 	}
 	if e.Fact.Carrying().After(e.Fact.Since()) && slices.ContainsFunc(e.Relay.Attempts, heldByPortal) {
 		began = machine.Latest(began, e.Now.Surely(e.Fact.Carrying()).Add(e.Fact.Gap()))

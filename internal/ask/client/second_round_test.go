@@ -54,10 +54,64 @@ func TestABusyGatewayInTheFirstRoundAddsNothingToTheSecond(t *testing.T) {
 			w, first := online(seed, carrier)
 			w.fresh = []string{blocked}
 			w.set(first, blocked)
+			recovers := w.now.Add(8 * time.Second)
 			w.keepGatewayBusy(8*time.Second, time.Second)
 			w.within(time.Minute, func() bool { return w.adopted > 0 })
-			if !w.within(timing.Settle+time.Second, func() bool { return w.offered }) {
+			stall := min(max(recovers.Sub(w.now), 0), time.Second) // One that begins the second round may be an outage.
+			if !w.within(stall+timing.Settle+time.Second, func() bool { return w.offered }) {
 				t.Fatalf("%v, seed %d: it has not decided\n%s", carrier, seed, strings.Join(w.log, "\n"))
+			}
+		}
+	}
+}
+
+// atNewRelay has a client move to a sound relay, which is as far away as is assumed. It returns as the first dial leaves.
+func atNewRelay(seed uint64, carrier kinds.Kind) (*world, *relay) {
+	const further = 250 * time.Millisecond
+	w, first := online(seed, carrier)
+	for _, r := range w.all {
+		if r != first {
+			r.Contact.Carrier, r.ExtraRTT, r.further = uint8(carrier), further, further
+		}
+	}
+	w.set(first, blocked)
+	for w.adopted == 0 && w.now.Sub(epoch) < 2*timing.Minute {
+		w.run(5 * time.Millisecond)
+	}
+	return w, w.inService()
+}
+
+// Bug 3200. The fault begins while the first answer is on its way.
+func TestADistantNewRelayGetsAllOfAFaultsTime(t *testing.T) {
+	for _, carrier := range []kinds.Kind{kinds.TCP, kinds.UDP} {
+		for begins := time.Duration(0); begins < 400*time.Millisecond; begins += 40 * time.Millisecond {
+			w, r := atNewRelay(1, carrier)
+			w.run(begins)
+			w.set(r, blocked)
+			w.run(timing.Settle - 10*time.Millisecond)
+			w.set(r, works)
+			w.run(timing.Settle)
+			if w.paid != 1 || !w.online() {
+				t.Errorf("%v: a fault from %v after the move has cost %d more vouchers", carrier, begins, w.paid-1)
+			}
+		}
+	}
+}
+
+// Bug 3201. That the council has just answered does not show that the line still works.
+func TestAnOutageJustAfterAMoveIsNotHeldAgainstTheNewRelay(t *testing.T) {
+	for _, carrier := range []kinds.Kind{kinds.TCP, kinds.UDP} {
+		for outage := time.Second; outage < 6*time.Second; outage += 500 * time.Millisecond {
+			w, r := atNewRelay(1, carrier)
+			w.offline = true
+			w.run(outage)
+			w.offline = false
+			w.set(r, blocked)
+			w.run(4500 * time.Millisecond)
+			w.set(r, works)
+			w.run(timing.Settle)
+			if w.paid != 1 || !w.online() {
+				t.Errorf("%v: an outage of %v and a passing fault have cost %d more vouchers", carrier, outage, w.paid-1)
 			}
 		}
 	}

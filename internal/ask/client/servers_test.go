@@ -77,6 +77,7 @@ type relay struct {
 	number      int
 	seated      time.Time
 	wakes       time.Time          // until then its process stands still, and its kernel keeps what comes
+	further     time.Duration      // from the client than its gateways are, there and back
 	pinged      *liveness.Question // that it has yet to answer
 	unlisted    bool               // the council does not take it back
 	cuts        int                // connections that stalled after delivering something

@@ -378,12 +378,14 @@ func (w *world) exchange(id machine.ID, r *relay, f flight, answered func()) {
 	timeout := f.trips*w.rtt + f.wait
 	w.cross(id, f.out, timeout, dropped, func() {
 		answer := func() { w.cross(id, f.back, timeout, dropped, func() { w.hear(); answered() }) }
-		wakes := w.gatewayWakes
+		wakes, further := w.gatewayWakes, time.Duration(0)
 		if r != nil {
-			wakes = r.wakes
+			wakes, further = r.wakes, r.further
 		}
 		if f != syn && wakes.After(w.now) {
-			w.later(wakes.Sub(w.now), answer)
+			w.later(wakes.Sub(w.now)+further, answer)
+		} else if further > 0 {
+			w.later(further, answer)
 		} else {
 			answer()
 		}

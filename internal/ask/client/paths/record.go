@@ -99,7 +99,6 @@ type Record struct {
 	Unanswered time.Time     // since when no dial has had any answer, whether or not it is suspect
 	Gained     time.Time     // when a dial last got further than those before it; zero if none has got anywhere
 	ExtraRTT   time.Duration // see saved.Relay
-	AssumedRTT time.Duration // the same, if that has never been measured
 	Connected  bool          // its last connection is still open
 	Unmet      bool          // it was in the wallet at launch, and has answered no dial since
 	OverUDP    bool
@@ -115,7 +114,7 @@ func (m *Machine) Record(key record.Key) (_ Record, known bool) {
 		return Record{}, false
 	}
 	rec := Record{Attempts: slices.Clone(r.failed), ExtraRTT: r.ExtraRTT, Connected: r == m.conn.via, OverUDP: r.overUDP(), Frozen: r.frozen(m.step.Time)}
-	rec.Unmet, rec.Punched, rec.AssumedRTT = r.unmet, r.punched(), r.Assumed()
+	rec.Unmet, rec.Punched = r.unmet, r.punched()
 	if rec.Since = r.first; len(r.failed) > 0 {
 		rec.Since = r.since
 	}

@@ -46,14 +46,6 @@ type Relay struct {
 // assumedExtraRTT is assumed of a relay that has not been reached yet.
 const assumedExtraRTT = 250 * time.Millisecond
 
-// Assumed returns as much of ExtraRTT as is only assumed.
-func (r Relay) Assumed() time.Duration {
-	if r.ExtraRTT == assumedExtraRTT {
-		return assumedExtraRTT
-	}
-	return 0
-}
-
 // Measured returns r with ExtraRTT as one connection measured it. A slow one may only
 // have lost a packet, so ExtraRTT falls at once but rises by small steps.
 func (r Relay) Measured(extra time.Duration) Relay {
