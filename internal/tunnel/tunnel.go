@@ -30,6 +30,8 @@ const (
 	TimeTarget = ""
 	// TestTarget asks it for TestBytes of zeros. That is several times what a line that freezes connections lets through.
 	TestTarget, TestBytes = "test", 64 << 10
+	// PieceTarget asks it for a quarter of that.
+	PieceTarget, PieceBytes = "piece", TestBytes / 4
 	// BulletinTarget, followed by a name, asks it for what package bulletin calls by that.
 	BulletinTarget = "bulletin "
 	// PortalTarget, followed by a portal's key, asks for a stream to that portal: see handover.go.

@@ -3,6 +3,7 @@ package connect
 import (
 	"context"
 	"io"
+	"sync"
 	"time"
 
 	"example.com/hopscotch/internal/ask/client/machine"
@@ -26,7 +27,7 @@ func (c *Client) compare(ctx context.Context) machine.Narrow {
 	before, began, braided := c.tunnel.Status(), time.Now(), c.snapshot().Frozen
 	testing, cancel := context.WithTimeout(ctx, testTime)
 	defer cancel()
-	download(testing, c.tunnel)
+	downloadInPieces(testing, c.tunnel)
 	after, took, braided := c.tunnel.Status(), time.Since(began), braided || c.snapshot().Frozen
 	ample := after.Received >= before.Received+tunnel.TestBytes || after.Sent >= before.Sent+tunnel.TestBytes // The person's own bytes count too.
 	switch {
@@ -61,9 +62,28 @@ func (c *Client) strandsTrickle(ctx context.Context) bool {
 
 // download fetches tunnel.TestBytes, or as many as come before ctx ends.
 func download(ctx context.Context, t *tunnel.Client) {
-	if stream, err := t.Open(ctx, tunnel.TestTarget); err == nil {
+	fetchZeros(ctx, t, tunnel.TestTarget, tunnel.TestBytes)
+}
+
+// downloadInPieces is download, for a tunnel that is in use. The person's bytes queue behind
+// all that has been asked for. Two pieces at a time halve that, and still keep a slow path full.
+func downloadInPieces(ctx context.Context, t *tunnel.Client) {
+	const atOnce = 2
+	var fetching sync.WaitGroup
+	defer fetching.Wait()
+	for range atOnce {
+		fetching.Go(func() {
+			for range tunnel.TestBytes / tunnel.PieceBytes / atOnce {
+				fetchZeros(ctx, t, tunnel.PieceTarget, tunnel.PieceBytes)
+			}
+		})
+	}
+}
+
+func fetchZeros(ctx context.Context, t *tunnel.Client, target string, size int64) {
+	if stream, err := t.Open(ctx, target); err == nil {
 		defer stream.Close()
 		defer context.AfterFunc(ctx, stream.Abort)()
-		io.CopyN(io.Discard, stream, tunnel.TestBytes)
+		io.CopyN(io.Discard, stream, size)
 	}
 }

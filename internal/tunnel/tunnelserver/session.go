@@ -197,10 +197,10 @@ func (s *session) serveStream(place *place) error {
 		s.server.tellTime(stream)
 		return nil
 	}
-	if target == tunnel.TestTarget {
+	if size := testSizes[target]; size > 0 {
 		defer stream.Close()
 		stream.SetWriteDeadline(deadline)
-		stream.Write(testBytes[:])
+		stream.Write(testBytes[:size])
 		return nil
 	}
 	if name, ok := strings.CutPrefix(target, tunnel.BulletinTarget); ok && s.server.cfg.Bulletin != nil {
@@ -274,7 +274,10 @@ func (s *session) waitingRoom(place *place) tunnel.WaitingRoom {
 	}
 }
 
-var testBytes [tunnel.TestBytes]byte
+var (
+	testBytes [tunnel.TestBytes]byte
+	testSizes = map[string]int{tunnel.TestTarget: tunnel.TestBytes, tunnel.PieceTarget: tunnel.PieceBytes}
+)
 
 func readTarget(r io.Reader) (string, error) {
 	var length [1]byte
