@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/testbed/tier"
 )
 
@@ -77,6 +78,9 @@ func TestHostileControlsCannotStopADecision(t *testing.T) {
 						t.Fatalf("answers after %v, seed %d: no decision in %v", answerAfter, seed, c.worst)
 					}
 					trip := (w.relays[0].rtt + step - 1).Truncate(step) // Its silence counts from when an answer was due.
+					if c.median == timing.Settle {                      // These may add nothing to the least that is safe, which includes the last call's answer.
+						trip += trip - step
+					}
 					took = append(took, w.relays[0].gone-faultAt-trip)
 				}
 				slices.Sort(took)

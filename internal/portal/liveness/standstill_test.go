@@ -67,6 +67,24 @@ func TestARelayWhoseLineIsDownForAMomentIsKept(t *testing.T) {
 	}
 }
 
+// The ping has reached it, so the outage begins after the silence that the portal counts.
+func TestAFarRelayWhoseLineLosesAnAnswerIsKept(t *testing.T) {
+	for _, rtt := range []time.Duration{300 * ms, 600 * ms} {
+		b := newBench(t, 20, sibling)
+		r := b.relays[0]
+		r.rtt = rtt
+		b.wait(2*s, r)
+		b.wait(timing.WatchLife + s)
+		b.sibling = func(*host) liveness.Outcome { return liveness.Failed }
+		from := b.now + rtt/2
+		r.cut = func(at time.Duration, _ bool) bool { return at >= from && at < from+timing.Settle-2*step }
+		b.step(liveness.Owes{Relay: r.key, Since: zero.Add(b.now)})
+		if b.wait(20 * s); r.gone != never {
+			t.Errorf("with a round trip of %v, a short outage has cost the relay", rtt)
+		}
+	}
+}
+
 // A few are found by the pings that went with their clients' traffic. Nobody has asked about any.
 func TestIdleRelaysAreFoundWithTheBusyOnes(t *testing.T) {
 	b := newBench(t, 300, sibling)
