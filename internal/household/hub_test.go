@@ -23,6 +23,7 @@ import (
 	wireguard "golang.zx2c4.com/wireguard/device"
 	"golang.zx2c4.com/wireguard/tun/netstack"
 
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/tunnel"
 )
 
@@ -97,7 +98,8 @@ func eventually(t *testing.T, what string, holds func() bool) {
 // A phone is wireguard-go with a stack of its own.
 type phone struct {
 	*netstack.Net
-	t *testing.T
+	t   *testing.T
+	hub *wireguard.Peer
 }
 
 func (h *home) addPhone(name string) phone {
@@ -121,7 +123,7 @@ func (h *home) addPhone(name string) phone {
 	if err != nil || app.Up() != nil {
 		h.t.Fatal(err)
 	}
-	return phone{stack, h.t}
+	return phone{stack, h.t, app.LookupPeer(wireguard.NoisePublicKey(public))}
 }
 
 func (p phone) connect(target string) (net.Conn, error) {
@@ -201,6 +203,23 @@ func TestAStrangersPacketsDoNotHoldTheGate(t *testing.T) {
 		if inside := h.hub.bind.receiving.inside.Load(); inside > junk/2 {
 			t.Fatalf("after packets of type %d, the gate waits for %d", kind, inside)
 		}
+	}
+}
+
+func TestADevicesEmptyPacketsDoNotHoldTheGate(t *testing.T) {
+	knownbug.Open(t, 3160, "the gate waits for")
+	const junk = mostQueued / 2
+	h := newHome(t)
+	p := h.addPhone("phone")
+	conn := must(p.connect(site))
+	for range junk {
+		p.hub.SendKeepalive()
+	}
+	if err := echoes(conn, 100); err != nil {
+		t.Fatal(err)
+	}
+	if inside := h.hub.bind.receiving.inside.Load(); inside > junk/2 {
+		t.Errorf("the gate waits for %d", inside)
 	}
 }
 
