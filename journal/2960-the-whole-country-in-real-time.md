@@ -16,7 +16,7 @@
 | 2. `surge-short` | 253, of 256 | 297 | **void,** and clean | 80.0%; 11.8 s; 37.7 s | 70.7% | 99.96% | 99.7% |
 
 The second was to have been all of `surge`. But the first showed that this code could not meet the target, since 7.9% moved twice and took 14.8 s at the median, and that nothing happened after the wave's first minute.
-So `surge-short` was given the crowd's spike and the member's restart, and the 180 core-hours that this saved let the mended code run all of `surge`.
+So `surge-short` was given the crowd's spike and the member's restart, and the 180 core-hours that this saved let the mended code run all of `surge` ([2962](2962-all-of-surge.md)).
 
     DROP=3 LIFELINES=15 SCENARIO=surge-short.toml country.sh host BIN DIR HOSTS INDEX --warmup 165s --profile 15s --overfull
 
@@ -42,11 +42,12 @@ The three slowest hosts were left out beforehand, and none afterwards. The progr
 | 16% | on 6 of the 176 machines of phones | Three were full to the end. Two of those lost a fifth to their hosts; the third had been given a quarter more people than most |
 | the rest | evenly over all homes | They had a fact by 5 s, and 3% of all still decided only at 18 to 26 s |
 
-The record cannot say what the last lacked, so we throttled the gateways and the lifeline of 360 people online, and traced each verdict. That gave waits of up to 18 s, by three routes. That they are the whole's too is an inference.
+The record cannot say what the last lacked, so we throttled the gateways and the lifeline of 360 people online, and traced each verdict. That gave waits of up to 18 s, by three routes, and a fourth was found later. That they are the whole's too is an inference.
 
 1. A control that fails is a lapse, so the 5 s begin again. The next goes to the lifeline, which is slower still but is judged by the gateway's round trip. So the 5 s ended at 9.6, then 13.6, then 15.7 s, while the council's answers were arriving over the same line.
 2. Each late ping wastes a trial and raises the number needed, and further trials are spaced ever wider. That adds 3 to 5 s after the gateway is well.
 3. A slow first answer leaves the clock unsure by 1.5 to 3 s, which every fact must outwait.
+4. A ping that a gateway refused slept for 8 s.
 
 **Second rounds** miss the 15 s nearly always. 3.7% moved twice, at a median of 18.4 s. And 9% of those whose relay died were given a successor that was blocked, at 18.2 s.
 

@@ -26,10 +26,10 @@ order() {
 	tail -n +2 "$1" | LC_ALL=C sort -k2,2gr -k1,1 | head -n "-${DROP:-0}"
 }
 
-# The servers are sized for eight cores each, by what journal 2363 measured.
+# The servers are sized for eight cores each, by what journals 2960 and 2962 measured.
 host() {
 	local bin=$1 dir=$2 address index
-	local council=${COUNCIL:-7} gateways=${GATEWAYS:-22} portals=${PORTALS:-32} lifelines=${LIFELINES:-12}
+	local council=${COUNCIL:-7} gateways=${GATEWAYS:-22} portals=${PORTALS:-42} lifelines=${LIFELINES:-21}
 	mkdir -p "$dir"
 	"$bin/varnia" probe --hosts "@$3" --index "$4" >"$dir/probes"
 	order "$dir/probes" | cut -d ' ' -f 1 >"$dir/hosts"
