@@ -40,7 +40,7 @@ It is void because one machine's clock was known only to within 1.4 s. Of 11,927
 ## What it leaves open
 
 **The five payments are unexplained.** That machine's own meter, which reads once a second, then ran 3.5 s apart. So its relays may have stood still for over 5 s, which people may pay to leave. The record does not show that they did.
-The code had the fix for [2802](bugs/2802-*).
+The code had the fix for [2802](bugs/2840-four-wasted-vouchers.md).
 
 **The violations come from the packing,** by inference: a volunteer starts one node, not 250. A node takes about 0.2 s of processor time to start.
 But the checker was right to count them, since it was told of no overload. We did not lengthen the 2 s afterwards. A run that could be clean needs about 60 nodes on eight cores, or restarts of one site at a time.
