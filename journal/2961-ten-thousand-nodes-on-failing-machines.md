@@ -39,7 +39,7 @@ It is void because one machine's clock was known only to within 1.4 s. Of 11,927
 
 ## What it leaves open
 
-**The five payments are unexplained.** That machine's own meter, which reads once a second, then ran 3.5 s apart. So its relays may have stood still for over 5 s, which people may pay to leave. The record does not show that they did.
+**The five payments are unexplained** (bug 2963). Three left `udp` relays, and two `tcp`. That machine's own meter, which reads once a second, then ran 3.5 s apart. So its relays may have stood still for over 5 s, which people may pay to leave. The record does not show that they did.
 The code had the fix for [2802](bugs/2840-four-wasted-vouchers.md).
 
 **The violations come from the packing,** by inference: a volunteer starts one node, not 250. A node takes about 0.2 s of processor time to start.
