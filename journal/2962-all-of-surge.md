@@ -68,7 +68,7 @@ The fifteenth had the equal of 30, and hid that.
 - **32 were on one with no recorded loss, and are unexplained.**
 
 A phone that is so short of processors that it drops its own datagrams, or reads them late, would look the same. The commit "Wait one round trip for the last trial over UDP" is a suspect too: 2960's run lacked it, and had no such move in 118,696, though on faster machines.
-Nothing tests either yet. This is bug 2963, with [2961](2961-ten-thousand-nodes-on-failing-machines.md)'s five.
+Starvation alone did not do it in one small try: 600 people online, stopped for 85% of 50 s in turns of 0.1 to 1.2 s, paid nothing. No test holds either case yet. This is bug 2963, with [2961](2961-ten-thousand-nodes-on-failing-machines.md)'s five.
 
 **It is void** twice over. Links failed unplanned for 29.5% of the run, all of them at three of those machines. And one gateway's clock was known only to within 2.1 s.
 
