@@ -16,6 +16,7 @@ import (
 	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/seating"
+	"example.com/hopscotch/internal/varnia/genesis"
 )
 
 // arming arms a newcomer's voucher for a key.
@@ -314,5 +315,55 @@ func TestARelayThatPeopleLeaveIsToldSoButNotGrantedAgain(t *testing.T) {
 	x.apply(x.report(0, x.time, control.Event{Change: control.Gone, Relay: relay}))
 	if told, granted := lists(); !told || !granted {
 		t.Errorf("once it has gone, it is told: %v, and granted: %v", told, granted)
+	}
+}
+
+// The counts of two such members are equal, and bundles are applied after their own block's digest.
+func TestAMemberWhoseMoversGotOtherHomesDiffersInTheNextDigest(t *testing.T) {
+	const people = 4
+	next := func(draw byte, restarts bool) (homes []seating.HomeID, digest []byte) {
+		x := newTableWith(t, func(f *genesis.Founding) {
+			for i := range people {
+				f.Identities = append(f.Identities, keyOf("client", i))
+			}
+			for i := range 1000 { // so that several homes are open
+				tag := record.Hash(keyOf("more", i))
+				f.Relays = append(f.Relays, genesis.Relay{Portal: keyOf("portal", 0), Relay: record.Key(tag), Tags: control.Tags{Address: tag, Prefix: tag, WidePrefix: tag}})
+			}
+		})
+		var bundle []message.ShortMove
+		for i := range people {
+			x.apply(x.arming(i, keyOf("client", i)))
+			bundle = append(bundle, x.shortMove(i, seedOf("client", i), message.ForBlock).Bundle...)
+		}
+		effects, _ := x.Apply(record.Hash{draw}, [][]byte{wire.Marshal(&Entry{Bundle: bundle})})
+		for _, outcome := range effects.Moves {
+			homes = append(homes, outcome.Home)
+		}
+		if restarts {
+			var saved bytes.Buffer
+			if err := x.Save(&saved); err != nil {
+				t.Fatal(err)
+			}
+			x.State = must(Load(x.network, saved.Bytes()))
+		}
+		_, digest = x.Apply(record.Hash{}, nil)
+		return homes, digest
+	}
+	homes, digest := next(0, false)
+	if _, again := next(0, true); !bytes.Equal(again, digest) {
+		t.Error("a member that loaded a snapshot differs")
+	}
+	diverged := 0
+	for draw := range byte(3) {
+		if others, theirs := next(1+draw, false); !slices.Equal(others, homes) {
+			diverged++
+			if bytes.Equal(theirs, digest) {
+				t.Errorf("homes %v and %v give one digest", homes, others)
+			}
+		}
+	}
+	if diverged == 0 {
+		t.Error("no draw gave other homes")
 	}
 }

@@ -126,6 +126,9 @@ func (s *State) code(c *wire.Codec, known *record.Network) {
 	codeMap(c, s.nodes, compareBytes, codeKey)
 	codeMap(c, s.directories, cmp.Compare[uint32], c.U32)
 	codeMap(c, s.relays, compareBytes, codeKey)
+	if !c.Before(format) {
+		s.bundled.Code(c)
+	}
 	if c.More() {
 		s.skipConsents(c)
 	}

@@ -38,6 +38,8 @@ type State struct {
 	directories map[uint32]*directory
 	relays      map[record.Key]*relay
 	seating     *seating.State
+	// bundled sums up what all bundles have done. It is kept because they are applied after their own block's digest.
+	bundled record.Hash
 
 	prefixes, widePrefixes tally // nodes on each; derived
 	log                    changeLog
@@ -199,6 +201,15 @@ func (s *State) Finish(effects *Effects) {
 		s.applyBundle(bundle, effects)
 	}
 	s.collectChanges(effects)
+	s.bundled = sha256.Sum256(wire.Marshal(wire.Func(func(c *wire.Codec) {
+		s.bundled.Code(c)
+		for i := range effects.Moves {
+			c.U64((*uint64)(&effects.Moves[i].Home))
+		}
+		for i := range effects.Changed {
+			effects.Changed[i].Code(c)
+		}
+	})))
 }
 
 func (s *State) collectChanges(effects *Effects) {
@@ -266,6 +277,7 @@ func (s *State) digest(effects *Effects) []byte {
 		}
 		if s.Upgraded() {
 			c.U64(new(uint64(s.seating.Armed())))
+			s.bundled.Code(c)
 		}
 	})))
 	return sum[:]
