@@ -28,7 +28,8 @@ type keepers map[witness]debt
 type debt struct {
 	height int64
 	since  time.Time
-	sent   int64 // the height up to which it has been given time for its blocks
+	had    int64 // when it was last sent a parcel
+	sent   int   // the largest parcel since it had that
 }
 
 // keeps reports whether a witness that is in touch now is a keeper. It makes it one if a place is free, or another is late.
@@ -53,11 +54,18 @@ func (t *tally) keeps(w witness, now time.Time) bool {
 	return true
 }
 
-// noteSent gives a keeper time for a parcel that ends at some height, but not again for the same blocks.
-func (t *tally) noteSent(w witness, height int64, size int) {
-	if owed, is := t.keepers[w]; is && height > owed.sent {
-		t.keepers[w] = debt{owed.height, owed.since.Add(time.Duration(size) * lateEach), height}
+// noteSent gives a keeper time for a parcel. Until it saves one, each repeats the last, and only what is new counts.
+func (t *tally) noteSent(w witness, size int) {
+	owed, is := t.keepers[w]
+	if !is {
+		return
 	}
+	if t.heights[w] > owed.had {
+		owed.had, owed.sent = t.heights[w], 0
+	}
+	owed.since = owed.since.Add(time.Duration(max(0, size-owed.sent)) * lateEach)
+	owed.sent = max(owed.sent, size)
+	t.keepers[w] = owed
 }
 
 // A consignment is what a witness is given at once.
@@ -93,7 +101,7 @@ func (w *Witnesses) consign(who witness) (c consignment, _ error) {
 		c.after = has
 	}
 	c.parcel, err = w.seal(roster, stretch)
-	w.lock().noteSent(who, c.height, len(c.parcel.Sealed))
+	w.lock().noteSent(who, len(c.parcel.Sealed))
 	w.mu.Unlock()
 	return c, err
 }

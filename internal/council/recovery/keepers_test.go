@@ -94,12 +94,42 @@ func TestAKeeperHasLongerForALargeParcelButOnlyOnce(t *testing.T) {
 	for range 10 {
 		for _, w := range tally.witnesses {
 			if tally.keeps(w, now) {
-				tally.noteSent(w, 1, size)
+				tally.noteSent(w, size)
 			}
 		}
 	}
 	due := now.Add(lateAfter + size*lateEach)
 	if early, late := tally.keeps(other, due), tally.keeps(other, due.Add(1)); early || !late {
 		t.Errorf("another takes a place when the parcel is due: %v, and after that: %v", early, late)
+	}
+}
+
+// Blocks go on coming while nothing is saved, and each parcel repeats all of the last.
+func TestAKeeperThatSavesNothingGainsNoTimeFromBlocksThatAreSentAgain(t *testing.T) {
+	const block, blocks = 100 << 10, 40
+	for _, saves := range []bool{false, true} {
+		roster := new(record.Roster)
+		for i := range 40 {
+			roster.Portals = append(roster.Portals, record.Portal{Key: record.Key{byte(i)}})
+		}
+		var tally tally
+		tally.follow(roster)
+		tally.wanted = blocks + 1
+		now, other := time.Now(), tally.witnesses[39]
+		for height := range int64(blocks) {
+			for _, w := range tally.witnesses {
+				if !tally.keeps(w, now) {
+					continue
+				}
+				tally.noteSent(w, int(height+1-tally.heights[w])*block)
+				if saves {
+					tally.heights[w] = height + 1
+				}
+			}
+		}
+		due := now.Add(lateAfter + blocks*block*lateEach)
+		if early, late := tally.keeps(other, due), tally.keeps(other, due.Add(1)); early || !late {
+			t.Errorf("if keepers save (%v), another takes a place when the blocks are due: %v, and after that: %v", saves, early, late)
+		}
 	}
 }
