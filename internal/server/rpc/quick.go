@@ -113,6 +113,9 @@ func (l *lane) take(list []quickRequest, most int, by time.Time) []quickRequest 
 		list = append(list, band[:n]...)
 		clear(band[:n])
 		l.bands[i], l.len, most = band[n:], l.len-n, most-n
+		if n == len(band) { // or an idle connection would keep the room of its deepest queue
+			l.bands[i] = nil
+		}
 	}
 	return list
 }

@@ -6,12 +6,14 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+	"weak"
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/testbed/memnet"
@@ -189,4 +191,20 @@ func TestCallersThatDoNotReadCannotCostAGatewayItsConnection(t *testing.T) {
 			t.Errorf("the gateway dialled %d times", dials.Load())
 		}
 	})
+}
+
+// Otherwise each idle connection would keep the memory of the deepest queue that it ever had.
+func TestALaneThatIsEmptiedKeepsNoMemory(t *testing.T) {
+	const depth = 100_000
+	var l lane
+	for range depth {
+		l.add(quickRequest{})
+	}
+	array := weak.Make(&l.bands[0][0])
+	l.take(nil, depth, time.Now())
+	runtime.GC()
+	if l.len != 0 || array.Value() != nil {
+		t.Errorf("it has %d requests, and their room has been freed: %v", l.len, array.Value() == nil)
+	}
+	runtime.KeepAlive(&l)
 }
