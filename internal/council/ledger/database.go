@@ -64,6 +64,23 @@ func (db database) Get(key []byte) ([]byte, error) {
 	return value, err
 }
 
+// An evidenceStore holds members' conflicting votes until they expire, which is after a block or two.
+type evidenceStore struct{ *dbm.MemDB }
+
+// Iterator goes through a copy. CometBFT deletes as it goes, and a MemDB's own iterator locks that out for ever if it has over 64 to go.
+func (s evidenceStore) Iterator(start, end []byte) (dbm.Iterator, error) {
+	all, err := s.MemDB.Iterator(start, end)
+	if err != nil {
+		return nil, err
+	}
+	defer all.Close()
+	copied := dbm.NewMemDB()
+	for ; all.Valid(); all.Next() {
+		_ = copied.Set(all.Key(), all.Value()) // which fails only for what no MemDB holds
+	}
+	return copied.Iterator(start, end)
+}
+
 // openStores opens the database, and starts it afresh from a snapshot's state
 // unless it holds the block after that.
 func (e *engine) openStores(state sm.State, commit *types.Commit) (err error) {

@@ -160,7 +160,7 @@ func (e *engine) replay(ctx context.Context, state sm.State, commit *types.Commi
 	}
 	databases := func(c *config.DBContext) (dbm.DB, error) {
 		if c.ID == "evidence" {
-			return dbm.NewMemDB(), nil
+			return evidenceStore{dbm.NewMemDB()}, nil
 		}
 		return &e.db, nil
 	}

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 
@@ -283,6 +285,34 @@ func TestAMemberCannotCrowdOutTheOthers(t *testing.T) {
 		}
 		if err := connect(2)(); err != nil {
 			t.Errorf("another member is turned away: %v", err)
+		}
+	})
+}
+
+// CometBFT keeps each pair of conflicting votes for a block or two, and then deletes them as it goes through them.
+func TestManyConflictingVotesStopNobody(t *testing.T) {
+	t.Parallel()
+	fakeclock.Run(t, func(t *testing.T) {
+		const liar, votes = 3, 200
+		c, honest := started(t, 4), []int{0, 1, 2}
+		c.stop(liar)
+		c.advance(0, 1)
+		address := publicKey(liar).comet().Address()
+		for _, i := range honest {
+			e := c.members[i].node()
+			for n := range votes {
+				now, hash := e.consensus.GetRoundState(), sha256.Sum256([]byte{byte(n)})
+				index, _ := now.Validators.GetByAddress(address)
+				v := &types.Vote{Type: cmtproto.PrevoteType, Height: now.Height, Timestamp: time.Now(), ValidatorAddress: address, ValidatorIndex: index}
+				v.BlockID = types.BlockID{Hash: hash[:], PartSetHeader: types.PartSetHeader{Total: 1, Hash: hash[:]}}
+				v.Signature = ed25519.Sign(testKey(liar), types.VoteSignBytes(e.Chain, v.ToProto()))
+				e.consensus.AddVote(v, "liar")
+			}
+		}
+		c.advance(0, 8)
+		c.agree(honest...)
+		if seen := c.twice.Load(); seen < votes {
+			t.Errorf("only %d conflicting votes were seen", seen)
 		}
 	})
 }
