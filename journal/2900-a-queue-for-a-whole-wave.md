@@ -30,7 +30,7 @@ A block's digest and roster are now fixed before its bundles are applied. Those 
 | Applying a proposal before it is decided | Seating cannot be rolled back |
 | Letting readers in between bundles | Under a lock that only slices the time. It needs one look at the state for each turn, where a question has four |
 
-The price: the relays that moves change are in no digest. A member that differed only in those would be found by a later count, or by its snapshot.
+The price: the relays that moves change are in no digest. A member that differed only in those would be found by a later count, or by its snapshot. [3102](bugs/3100-trying-to-break-the-councils-pipeline.md) has since put them in the next digest.
 
 ## The queue
 

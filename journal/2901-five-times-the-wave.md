@@ -24,7 +24,7 @@ There were 65 machines of 8 cores: 7 members, 40 ms from each other and from the
 
 - **The generator is not light enough.** Through HTTP/2 it costs nearly what the gateways do, and has a goroutine for each request. A valid run needs about three times the generators, or one that writes its own frames.
 - **The answers that were counted wrong** said that a live relay's home had another relay, was due one or would get none, and stopped some moves from such homes. 541 people were given a successor, which is about ten homes of 11,000. No signature, secret or key was false.
-  One of the relays' machines seems to have been overloaded: its registrations took up to 30 s, and 23 were never saved. A portal gives up a relay that does not serve for 20 s, so we think that those relays really did not. **That is not shown:** the run recorded neither which relays they were, nor why.
+  One of the relays' machines seems to have been overloaded: its registrations took up to 30 s, and 23 were never saved. A portal gives up a relay that does not serve for 20 s, so we think that those relays really did not. **That is not shown:** the run recorded neither which relays they were, nor why. [3100](bugs/3100-trying-to-break-the-councils-pipeline.md#the-live-relays-that-were-replaced) brings it on in small.
 - Members cost about what they do among played gateways. Blocks came at least every 2 s, but for one gap of 3.4 s.
 
 ## New homes' relays
