@@ -81,6 +81,8 @@ A tenth of `rough-wave` ran once with each, with 92 people cut off. Its p50 went
 
 ## What is given up
 
+The first of these, and a like trade for an outage just after a move, [cost vouchers and were taken back](bugs/3200-trying-to-make-people-pay.md). So a second round takes 0.25 s longer than the tables above say.
+
 - A new relay's distance is unknown, and is taken to be 250 ms more than a gateway's. The last trial still waits that long, but the start no longer does. So a fault gets up to 0.25 s less than its 5 s, if it begins while a distant relay's first answer is on its way. From the first dial it always gets them all.
 - Between trials, a control that fails is no longer added to the 5 s, if the line answers within 4 s. One that was only late already was not.
 

@@ -233,6 +233,13 @@ func (w *Wallet) Code(c *wire.Codec) {
 	if !c.Before(2) && c.More() {
 		c.Bool(&w.Unserved.Thinned)
 	}
+	if !c.Before(2) && c.More() {
+		for _, relays := range [][]Relay{w.Relays, w.Own.Relays, w.Friend.Relays} {
+			for i := range relays {
+				c.Duration(&relays[i].RTT)
+			}
+		}
+	}
 }
 
 func (s *Shelved) Code(c *wire.Codec) {

@@ -42,6 +42,15 @@ func TestDamageIsNoticed(t *testing.T) {
 	}
 }
 
+func TestARelaysRoundTripIsKept(t *testing.T) {
+	w := example()
+	w.Relays[0].RTT = time.Second
+	got, err := wallet.Decode(w.Encode())
+	if err != nil || got.Relays[0].RTT != time.Second {
+		t.Errorf("it does not read back: %v", err)
+	}
+}
+
 func TestTicketsAreKeptAndAWalletFromBeforeThemOpens(t *testing.T) {
 	w := example()
 	before := wire.Marshal(w)
@@ -50,7 +59,7 @@ func TestTicketsAreKeptAndAWalletFromBeforeThemOpens(t *testing.T) {
 		t.Errorf("the tickets do not read back: %v", err)
 	}
 	old := new(wallet.Wallet)
-	const since = 1 + 4 + 1 // bytes: an empty list, HashMicros and Thinned
+	const since = 1 + 4 + 1 + 8 // bytes: an empty list, HashMicros, Thinned and one RTT
 	if err := wire.Unmarshal(before[:len(before)-since], old); err != nil || !bytes.Equal(wire.Marshal(old), before) {
 		t.Errorf("one that ends before their list does not open whole: %v", err)
 	}

@@ -65,7 +65,7 @@ func (e Evidence) seemsBlocked() bool {
 }
 
 func (e Evidence) roundTrip() time.Duration {
-	return max(e.Line.RTT, e.Now.Line.RTT) + e.Relay.ExtraRTT
+	return e.Relay.Saved.RoundTrip(max(e.Line.RTT, e.Now.Line.RTT))
 }
 
 // pastTheRelay reports whether an attempt failed where a slow or full portal could be why.

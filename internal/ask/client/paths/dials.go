@@ -261,7 +261,7 @@ func (m *Machine) Reached(e machine.Reached) (used bool) {
 		r.noteAnswer(m.step.Time)
 	}
 	if r.reached == tunnel.ReachedNothing {
-		r.Relay = r.Measured(m.step.Time.Sub(r.open[i].began) - m.step.Line.RTT)
+		r.Relay = r.Measured(m.step.Time.Sub(r.open[i].began), m.step.Line.RTT)
 		if !r.suspect() { // The path worked just now, so any fault of it begins later.
 			r.lost = m.step.Time
 		}

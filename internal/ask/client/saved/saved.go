@@ -41,22 +41,31 @@ type Relay struct {
 	// ExtraRTT is how much longer the relay's round trip is than a gateway's, whose
 	// CDN may be in the client's own city.
 	ExtraRTT time.Duration
+	// RTT is its whole round trip, or zero. At a launch no gateway has been measured, and ExtraRTT comes out as nothing.
+	RTT time.Duration
 }
 
 // assumedExtraRTT is assumed of a relay that has not been reached yet.
 const assumedExtraRTT = 250 * time.Millisecond
 
-// Measured returns r with ExtraRTT as one connection measured it. A slow one may only
-// have lost a packet, so ExtraRTT falls at once but rises by small steps.
-func (r Relay) Measured(extra time.Duration) Relay {
-	r.ExtraRTT = max(0, min(extra, r.ExtraRTT+assumedExtraRTT/2))
+// Measured returns r with the round trip that one connection took, beside the line's. A slow
+// one may only have lost a packet, so the estimates fall at once but rise by small steps.
+func (r Relay) Measured(took, line time.Duration) Relay {
+	const step = assumedExtraRTT / 2
+	r.ExtraRTT = max(0, min(took-line, r.ExtraRTT+step))
+	r.RTT = min(took, max(r.RTT+step, line+r.ExtraRTT))
 	return r
+}
+
+// RoundTrip returns how long an answer may take, on a line with this round trip. RTT may be from a slower network, so it adds only so much.
+func (r Relay) RoundTrip(line time.Duration) time.Duration {
+	return line + max(r.ExtraRTT, min(r.RTT-line, 2*assumedExtraRTT))
 }
 
 // Remember converts verified registrations to the form that is saved.
 func Remember(relays []record.Relay) (list []Relay) {
 	for _, r := range relays {
-		list = append(list, Relay{r.Grant().Relay, r.Grant().Operator, r.Contact(), r.Signed(), assumedExtraRTT})
+		list = append(list, Relay{r.Grant().Relay, r.Grant().Operator, r.Contact(), r.Signed(), assumedExtraRTT, 0})
 	}
 	return list
 }
