@@ -45,7 +45,8 @@ func (t *trial) steady() time.Duration {
 // room for evidence. So while they ask, its trial only rests, until the run is of the longest. A portal that watches in turns could see no such run.
 func (m *Machine) cleared(r *relay) bool {
 	asked := m.now.Sub(r.asked) <= timing.AskEvery+timing.PassOnEvery
-	if asked && r.trial.ended > 0 && r.run.gap() > raggedGap && !m.short() {
+	ragged := r.run.gap() > max(raggedGap, slowBeat+lagTrips*r.quickest) // A gap includes the time that a handshake takes.
+	if asked && r.trial.ended > 0 && ragged && !m.short() {
 		return r.run.length() >= mostSteadies*timing.Steady
 	}
 	return r.servesSteadily()

@@ -362,3 +362,21 @@ func TestOnlyARelayThatRefusesAndStaysRaggedIsGivenUpForOutagesFarApart(t *testi
 		}
 	}
 }
+
+// Its handshakes are slow, and none is missed. A hostile client does the asking.
+func TestAFarRelayThatAttachesAgainNowAndThenIsKept(t *testing.T) {
+	for _, rtt := range []time.Duration{400 * ms, 600 * ms} {
+		b := newBench(t, 20, sibling)
+		r := b.relays[0]
+		r.rtt = rtt
+		b.wait(3*time.Minute, r)
+		for range 4 {
+			b.leave(r)()
+			b.sever(s, r)
+			b.wait(s, r)
+			b.attach(r)
+			b.wait(18*s, r)
+		}
+		b.noneLost()
+	}
+}
