@@ -15,6 +15,7 @@ import (
 
 	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/gateway"
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/testbed"
@@ -479,4 +480,27 @@ func TestARouterThatForgetsItsConnectionsCostsNoDistantRelay(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Attaching to a sibling takes seven round trips.
+func TestARelayBehindNATHasTimeToReachASlowSibling(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	knownbug.Racy(t, 3120, "it was replaced")
+	testbed.Run(t, behindNAT, func(w *testbed.World) {
+		p := w.People[0]
+		relay := p.Relay()
+		portal := w.FirstPortal(relay)
+		w.Between(relay, w.Portals.But(portal), memnet.Fault{Delay: 340 * time.Millisecond})
+		p.Open()
+		p.AwaitRelay(time.Minute)
+		time.Sleep(timing.Settle)
+		p.Close() // An idle relay notices last.
+		time.Sleep(time.Second + rand.N(uplink.CloseWatch))
+		p.Open()
+		w.Between(relay, portal, memnet.Fault{Drop: true})
+		if time.Sleep(timing.Failover); w.Cost().Successors > 0 {
+			w.T.Error("it was replaced while it was attaching to a sibling")
+		}
+	})
 }
