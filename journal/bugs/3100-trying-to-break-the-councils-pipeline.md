@@ -58,8 +58,8 @@ For the cluster's ten that is an inference, since their evidence was not recorde
 - **Seating.** 208 random walks placed 598,376 people, with deaths, returns, doubt and new epochs. Every result and snapshot equalled that of the code before the crowd's fits. 832 frozen snapshots were unchanged after further moves and collections.
 - **`Regranted`.** In those walks 30,654 changes were not endorsed again, and no relay's seats changed without that.
 - **A member that is wiped at the peak** of 30,000 moves: all moved, with no wrong answer. The generator was 1.1 s late, so the times say little.
-- **Crashes in mid-wave,** with a snapshot every 2,000 moves. Among seven members and 1,000 moves a second, one was killed, one put on an old disk, one paused, one wiped, and then all were killed. None of 1.9 million answers was wrong, and no member diverged.
-  **3,423 of 45,000 gave up** after 40 s. The run was void, since the generator was 2.4 s late beside other tests.
+- **Crashes in mid-wave,** with a snapshot every 2,000 moves. Among seven members and 1,000 moves a second, one was killed, one put on an old disk, one paused, one wiped, and then all were killed. In two runs none of 3.9 million answers was wrong. The second compared the members' last two snapshots, and all seven were equal.
+  But **3,423 and 2,417 of 45,000 gave up** after 40 s: for 20 s or so after all had restarted, few were served. Both runs were void, since the generator was over 2 s late beside other tests. We did not show that this is the only reason.
 - **Paying.** By reading: the ledger judges a queued move when it applies it, so a successor still stops it, and the client offers the same voucher again. Someone whose relay comes back can still be moved, as in limit 323. A queued move now outlives its last sending by up to 20 s, not 10, within that limit's 30.
 - **`welcomeAgain`,** a member's word on the wait, and `clients/waits.go`, by reading. That ends a wait when a move is decided, so its histogram leaves out the witnesses' save and the registration.
 - No test of the council became looser. One of the keepers lost an argument with 3101.
