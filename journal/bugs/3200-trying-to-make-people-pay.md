@@ -40,7 +40,8 @@ A comparison now asks for four pieces, two at a time. That halves the queue, and
 |---|---|
 | The whole line down for 4.6 to 4.99 s, for any time up to 15 s, or again and again; a relay that then stands still for 2 s | no payment in the simulation |
 | A path's fault of under 5 s, behind a gateway that stalls or ignores pings at random | none but 3200 |
-| On a whole network: faults of 4.9 to 4.99 s, each way and both, of the path or the line, on three carriers, with a far relay or a far portal | none but 3202, in 18 runs of up to 12 faults. Each lifted block had dials open that shared a hello |
+| On a whole network: faults of 4.9 to 4.99 s, each way and both, of the path or the line, on three carriers, with a far relay or a far portal | none but 3202, in 18 runs of up to 12 faults. Over `udp` they ended with several dials open |
+| Real processes on four busy cores, once each, after the fixes: `blips` with half the people's lines down for 4.9 s every 14 (400 people), `shaky-lines` (600) and `lost-udp` (600) | no violation and no mistaken move. Only the last had moves, 32 |
 | A relay that says it drops packets | It holds people who are blocked from it for 5 min 4 s, if it says so every 4 s, and not at all at 7 s. It could not hold those before. That is within limit 44, and its reports share a rate limit |
 | `accounts-recent` cut at every seventh byte, with and without zeros after; files that bb53a529's code wrote | Every whole step is kept, through a second crash too |
 | A roster of 60 lifelines, in bb53a529's code | It is refused with an error, as the changelog warns |
