@@ -97,3 +97,8 @@ The first of these, and a like trade for an outage just after a move, [cost vouc
 - **Homes that are opened in the wave.** In the twentieth, a move into a home that was ready took 0.65 s, and one into a new home 0.9 to 1.2 s, while its relay registered. Relays could be seated ahead, and opened only when a new one would have been. That needs a new state in the ledger, and the model.
 - **A late ping wastes its trial.** Nothing tells a busy gateway from a line that was down for as long.
 - **The package is no shorter,** at over 2,100 lines. A relay that answers a little still needs a rule of its own.
+
+## The shorter wait over UDP is withdrawn
+
+It gave the last trial one round trip and 100 ms, where it had two and 400 ms. A distant relay's people then paid for a fault of 4.5 s. And in [all of `surge`](2962-all-of-surge.md), 281 people on starved hosts paid to leave sound `udp` relays, where the run before it had none.
+Those runs differ in much else, so that is a suspicion and no proof. But the margin was what kept a late answer from counting as a lost one, and a wait is the lesser harm. The figures above for `udp` are 0.45 s too low for a first round, and 0.7 s for a second.

@@ -16,8 +16,6 @@ const (
 	leastFailures = 6
 	// trialWeight is the most that one trial's dials weigh, since one short fault could lose them all.
 	trialWeight = 3
-	// relayTurn is how long a relay's process may take over its first answer, which over UDP does not wait for the portal.
-	relayTurn = 100 * time.Millisecond
 	// lastRound is the weight of the dials that are held back until they are far enough from the first.
 	lastRound = 2
 	// flights is the most times that one dial waits for its relay: for the disguise, the relay's key and the portal's.

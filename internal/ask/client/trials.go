@@ -28,23 +28,20 @@ func (e Evidence) dialsLeaving(from, to time.Time) (weight int) {
 
 // A tally is how far the trials of the present fault have come.
 type tally struct {
-	missing   int       // how much weight they are short of
-	last      time.Time // when the latest was sent
-	overdue   time.Time // when that and the one that the portal vouches for will have failed
-	passed    time.Time // it must be no earlier than this
-	vouchable time.Time // nor the one that the portal vouches for than this
-	vouched   time.Time // when that was sent, if it has been
+	missing   int           // how much weight they are short of
+	last      time.Time     // when the latest was sent
+	wait      time.Duration // for which that must go unanswered
+	passed    time.Time     // it must be no earlier than this
+	vouchable time.Time     // nor the one that the portal vouches for than this
+	vouched   time.Time     // when that was sent, if it has been
 }
 
 func (e Evidence) tally() tally {
-	t := tally{passed: e.passedBy()}
-	answer := e.roundTrip() + e.roundTrip()/16
-	slowAnswer := answer
-	// No kernel answers for such a relay, and it may be busy. The vouched trial rules that out, so the last only tests the path.
+	t := tally{passed: e.passedBy(), wait: e.roundTrip() + e.roundTrip()/16}
 	if e.Relay.OverUDP || slices.ContainsFunc(e.Relay.Attempts, func(a paths.Attempt) bool { return a.How == paths.Unproven }) {
-		answer, slowAnswer = answer+relayTurn, 2*e.roundTrip()+paths.PortalLeg
+		t.wait = 2*e.roundTrip() + paths.PortalLeg // No kernel answers for it, and it may be busy.
 		if !e.outwaitedByOthers() {
-			t.passed = machine.Latest(t.passed, machine.Latest(e.Relay.Dialled, e.Line.Resumed).Add(paths.LongStall-answer))
+			t.passed = machine.Latest(t.passed, machine.Latest(e.Relay.Dialled, e.Line.Resumed).Add(paths.LongStall-t.wait))
 		}
 	}
 	from := machine.Latest(e.Relay.Lost, e.Relay.Dialled, e.Now.Time.Add(-timing.EvidenceLife))
@@ -74,7 +71,6 @@ func (e Evidence) tally() tally {
 		}
 	}
 	t.missing = max(leastFailures-tried, e.Line.failuresNeeded()-max(tried, all))
-	t.overdue = machine.Latest(t.last.Add(answer), t.vouched.Add(slowAnswer))
 	return t
 }
 
