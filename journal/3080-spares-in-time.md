@@ -1,8 +1,7 @@
 # 3080: A spare in time for the next block
 
-**Result.** A client begins its next spare 1 to 6 minutes after a move if it has none, or has had three homes in a week. Otherwise it begins within an hour.
-Where the same people are blocked every half hour, the moves that wait for a puzzle fall from 65% to 10%.
-**No censor gains against the threat model's tables. Against the client as it really was, one that follows people does:** see [below](#what-a-censor-gains).
+**Result.** A client that has had two homes within about six hours, and has not climbed, begins its next spare after 1 to 6 minutes. All others rest as before.
+Where the same people are blocked every half hour, the moves that wait for a puzzle fall from 65% to 18%. A wider rule did better for people, but helped two censors, and was [narrowed](#the-rule-that-we-kept).
 
 **Problem.** With no spare, three blocks in a row cost a user 23, 98 and 301 s, and would cost a phone 8, 32 and 128 minutes. The cause was one line. Every move, and every voucher, put the next puzzle off by 30 to 210 minutes.
 So whoever was blocked more often than that never had a spare again, and an app that is open for ten minutes earned none in the visit in which it moved.
@@ -19,7 +18,7 @@ The model now rests as the client does, by the same function. `attacks/blocked-o
 |---|---|---|---|---|---|
 | 30 to 210 minutes, as shipped | 65.0% | 59.4% | 22.7% | 4,036 s | 71.0%, 27.4% |
 | minutes with no spare, else an hour (2) | 15.1% | 89.5% | 4.3% | 865 s | 70.8%, 27.5% |
-| **and minutes after three homes in a week** | **9.8%** | **92.2%** | **2.8%** | **629 s** | 71.2%, 27.5% |
+| and minutes after three homes in a week: the wide rule | 9.8% | 92.2% | 2.8% | 629 s | 71.2%, 27.5% |
 | that, with the costly spare first | 48.0% | 69.2% | 16.0% | 3,330 s | 70.6%, 27.5% |
 | that, with the costly one after one cheap one | 15.8% | 89.2% | 4.6% | 1,021 s | 71.0%, 27.5% |
 | at once, as the model had it (2) | 5.5% | 94.2% | 1.8% | 788 s | 71.1%, 27.6% |
@@ -30,7 +29,7 @@ Spares cost phones less than having none, since a move without one must pay the 
 
 Known, peak and mean, in percent; then asks held. The last column has [2680](2680-second-rounds.md)'s means over seeds, from the model that made spares at once.
 
-| censor | as shipped | now | costly spare first | as published |
+| censor | as shipped | the wide rule | costly spare first | as published |
 |---|---|---|---|---|
 | `habits-siege` | 41.9, 31.6; 92.6 | 39.1, 30.4; 99.8 | 44.5, 33.4; 91.2 | |
 | `blind-waves` | 52.0, 32.9; 99.4 | 52.1, 33.3; 99.9 | | 52.0, 33.0 |
@@ -39,9 +38,26 @@ Known, peak and mean, in percent; then asks held. The last column has [2680](268
 | `habits-grind` | 8.8, 8.2; 99.5 | 9.2, **8.4**; 99.5 | 8.7, 8.1; 99.4 | 9.2, 8.6 |
 | `followed` | 7.4, 4.9; 99.3 | 6.9, **6.1**; 99.9 | 10.8, 4.3; 99.2 | 6.8, 6.1 |
 
-In `followed` the mean is 1.2 points higher than with the old rest, and the peak half a point lower. People who had no spare were forced up the ladder, and so left the follower behind, at the price of hours without a relay: 9% of the stranded had none after an hour, and now none is.
+In `followed` the mean is 1.2 points higher than with the old rest, and the peak half a point lower. People who had no spare were forced up the ladder, and so left the follower behind, at the price of hours without a relay: 9% of the stranded had none after an hour, and under the wide rule none was.
 That was an accident of short visits. An app that stays open had its spares within hours, and the model has only visits of ten minutes.
-Making the costly spare first keeps that mean down, but has the highest peak and leaves half of moves without a spare. No rule that we tried was best in every column. We took the one that the published tables describe.
+Making the costly spare first keeps that mean down, but has the highest peak and leaves half of moves without a spare. No rule that we tried was best in every column. 
+
+## The rule that we kept
+
+The wide rule was merged first, on the ground that the published tables assume prompt spares. A model that reviewed it objected: against the client that people run, a follower knows a quarter more relays, and we do not buy a shorter wait with those. It is in the history as "Make good a spent spare within minutes, and tell of puzzles' time and the lifeline's balance".
+The follower's gain came from people who are blocked a day apart, and the users' from those blocked hours apart. So the rule can tell them apart. These are the worst of three seeds, on later seating than the above.
+
+| hurry after | `blocked-often`: no spare; asks held; known, mean | `habits-grind`: known, peak and mean | `followed` |
+|---|---|---|---|
+| nothing | 65.3%; 59.2%; 27.5% | 8.75%, 8.19% | 7.4%, 4.88% |
+| two homes within an epoch or the next | 11.2%; 92.5%; 27.6% | **9.7%, 9.1%** | 7.4%, 4.85% |
+| that, and three in a week | 33.4%; 79.8%; 27.6% | **9.4%, 8.66%** | |
+| that, and a cheap voucher | 64.1%; 59.2%; 27.4% | 8.75%, 8.19% | |
+| **two, and no costly voucher this week** | **17.6%; 87.7%; 27.5%** | 8.7%, 8.14% | not run |
+
+The grinder gains when people who have climbed get cheap spares again, and spend them on the rungs that it holds. The last row hurries only some of those whom the second does, and with the second `habits-siege` and `blind-waves` gained nothing either.
+
+**What it leaves.** Someone who is blocked daily, and opens the app for ten minutes, still has no spare for a quarter to a third of their moves. So the threat model's tables, which made spares at once, overstate asks held for such people: 92.6% in `habits-siege`, against 99.8%.
 
 **Timing.** The old rest hid which identity a voucher followed. A spare is now tied to its owner by [arming](2590-tickets.md) within minutes anyway. It still matters for one that is given away, and the threat model already allows that a member can tell who invited by timing.
 

@@ -132,7 +132,7 @@ Read these first.
 
 ## Puzzles
 
-- [3080](3080-spares-in-time.md) A spent spare is made good in minutes for those in need, and what a following censor gains by that.
+- [3080](3080-spares-in-time.md) A spent spare is made good in minutes only for those blocked hours apart, since a wider rule helped two censors.
 - [091](091-a-stamp-makes-junk-dear.md) Making wrong solutions expensive to send. **Superseded by [139](139-every-hash-costs-a-search.md)**.
 - [139](139-every-hash-costs-a-search.md) Making every hash that a checker computes cost the sender more.
 - [140](140-the-best-stamp-goes-first.md) Checking the best-stamped solutions first.

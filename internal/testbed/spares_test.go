@@ -18,13 +18,15 @@ func TestSomeoneWhoIsBlockedAgainAndAgainHasASpareEachTime(t *testing.T) {
 		p := w.Newcomer()
 		p.Open()
 		p.AwaitRelay(time.Minute)
+		w.Block(p.Relay()) // before a newcomer's first spare is due
+		p.AwaitRelay(time.Minute)
 		for range 3 {
 			w.Await("a spare", time.Minute+5*time.Second, func() bool { return p.Client.Status().Spares > 0 })
 			w.Block(p.Relay())
 			p.AwaitRelay(time.Minute)
 		}
-		if p.Paid() != 4 {
-			w.T.Errorf("a first home and three moves cost %d vouchers", p.Paid())
+		if p.Paid() != 5 {
+			w.T.Errorf("a first home and four moves cost %d vouchers", p.Paid())
 		}
 	})
 }

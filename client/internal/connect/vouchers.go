@@ -124,8 +124,7 @@ func (c *Client) wantedEffort() int {
 
 // nextSpareTime returns a random time at which to begin solving for the next spare. It is called with the lock held.
 func (c *Client) nextSpareTime() time.Time {
-	spares, _ := c.validSpares()
-	return c.clock.Now().Add(c.wallet.Climb.Rest(c.servers.Epoch(), c.servers.Network().Params().Epoch, len(spares), rand.N))
+	return c.clock.Now().Add(c.wallet.Climb.Rest(c.servers.Epoch(), c.servers.Network().Params().Epoch, rand.N))
 }
 
 // puzzleTime returns how long a move without a spare would now wait for its puzzle, or 0 if that is not known. It is called with the lock held.

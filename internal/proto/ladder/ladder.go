@@ -51,6 +51,8 @@ type Climb struct {
 	homes uint8  // homes got in a row, each within streakGap of the last; counted up to 3
 	rung  uint8  // the highest rung of their vouchers
 	since uint32 // the epoch in which it got the last
+	// hurried says that it got the one before in that epoch or the previous, and has not climbed. It is not saved.
+	hurried bool
 }
 
 // Code lays out the climb in a wallet.
@@ -71,6 +73,7 @@ func (c Climb) at(epoch uint32) Climb {
 func (c *Climb) Moved(epoch uint32, effort int) {
 	old := c.at(epoch)
 	*c = Climb{homes: min(old.homes+1, 3), rung: max(old.rung, uint8(Rung(effort))), since: epoch}
+	c.hurried = old.homes > 0 && epoch <= old.since+1 && c.rung < FirstCostly
 }
 
 // PutOff notes that a voucher was told to wait for LongHint or more, because its rung
@@ -120,13 +123,14 @@ func (c Climb) NextSpare(epoch uint32, spares []int) int {
 }
 
 // Rest returns how long to wait before the puzzle for the next spare, after a move or a voucher in an epoch of some length. Draw
-// returns a random time below its argument. With epochs of six hours that is 1 to 6 minutes for someone who has no spare or is blocked
-// often, and so is past the wave that moved them. Others take up to an hour, or a wave's vouchers would queue at the council.
-func (c Climb) Rest(epoch uint32, length time.Duration, spares int, draw func(time.Duration) time.Duration) time.Duration {
-	if spares == 0 || c.at(epoch).homes > 2 {
+// returns a random time below its argument. With epochs of six hours that is 30 to 210 minutes, so that a wave's vouchers do not queue at the
+// council. Someone whose relays are blocked only hours apart would then have none in time, and waits 1 to 6 minutes.
+// To hurry for others too would help a censor that follows people, or that grinds: see journal 3080.
+func (c Climb) Rest(epoch uint32, length time.Duration, draw func(time.Duration) time.Duration) time.Duration {
+	if c.hurried && epoch <= c.since+1 {
 		return length/360 + draw(length/72)
 	}
-	return length/360 + draw(length/6)
+	return length/12 + draw(length/2)
 }
 
 // DailyCap is the time that a client spends on puzzles in a day, unless its owner

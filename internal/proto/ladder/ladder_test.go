@@ -75,13 +75,25 @@ func TestTheCapLastsADay(t *testing.T) {
 	}
 }
 
-func TestOnlyThoseInNeedMakeGoodASpareWithinMinutes(t *testing.T) {
-	longest := func(c Climb, spares int) time.Duration {
-		return c.Rest(100, 6*time.Hour, spares, func(d time.Duration) time.Duration { return d })
-	}
-	var often Climb
-	flee(&often, 100, nil, 3)
-	if none, one, blocked := longest(Climb{}, 0), longest(Climb{}, 1), longest(often, 1); none != 6*time.Minute || one != 61*time.Minute || blocked != none {
-		t.Errorf("the longest rests are %v with no spare, %v with one, and %v after three homes", none, one, blocked)
+func TestOnlyThoseBlockedHoursApartMakeGoodASpareWithinMinutes(t *testing.T) {
+	const hurried, usual = 6 * time.Minute, 210 * time.Minute
+	for name, c := range map[string]struct {
+		homes       []uint32 // their epochs
+		effort, now int
+		want        time.Duration
+	}{
+		"a newcomer":              {[]uint32{100}, 1, 100, usual},
+		"two homes in an evening": {[]uint32{100, 101}, 1, 101, hurried},
+		"a day later":             {[]uint32{100, 101}, 1, 105, usual},
+		"two homes a day apart":   {[]uint32{100, 104}, 1, 104, usual},
+		"someone who has climbed": {[]uint32{100, 101}, 16, 101, usual},
+	} {
+		var climb Climb
+		for _, epoch := range c.homes {
+			climb.Moved(epoch, c.effort)
+		}
+		if got := climb.Rest(uint32(c.now), 6*time.Hour, func(d time.Duration) time.Duration { return d }); got != c.want {
+			t.Errorf("%s rests for up to %v, want %v", name, got, c.want)
+		}
 	}
 }

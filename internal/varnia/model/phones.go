@@ -84,10 +84,8 @@ func (w *world) earnSpares(p *phone) {
 
 // rest puts off the next spare, after a move or a voucher that comes so long from now.
 func (w *world) rest(p *phone, after time.Duration) {
-	var room [len(p.spares)]int
 	draw := func(limit time.Duration) time.Duration { return time.Duration(w.rng.Int64N(int64(limit))) }
-	epoch := uint32(w.epoch())
-	p.due = w.now + after + p.climb.Rest(epoch, w.params.Epoch, len(p.efforts(epoch, room[:0])), draw)
+	p.due = w.now + after + p.climb.Rest(uint32(w.epoch()), w.params.Epoch, draw)
 }
 
 // resume returns the work already done on a puzzle of some effort. Any on another is lost.
