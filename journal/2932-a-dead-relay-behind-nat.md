@@ -38,3 +38,9 @@ The first form waited four of the relay's round trips, and the last waits two. O
 **Cost.** An idle relay sends about three times the pings: 0.5 GB a month, and 1% of a core for a portal's 750, both by computation. A router that is down for between 5 s and about 17 s now costs its relay the seat, as it always did for an open one.
 
 **Tests.** `TestARouterThatForgetsItsConnectionsCostsNoRelay` drops or resets the old connections, after outages of up to 4.9 s, on round trips of up to 0.3 s. It passes without the bare connections too, since TCP's own tries leave just enough time there. They are for a round that ends as the outage does, after which the relay checks its line for 2 s, and have a test of their own. `TestDeathsAfterRegisteringCostOnlyTime` demanded 20 to 45 s for each death, and now demands 7 to 12.
+
+## Switched off
+
+A test of a slow sibling then replaced a sound relay in 5 worlds of 12, where 20 s had replaced none ([3120](bugs/3120-trying-to-break-quick-verdicts.md)). Siblings are slowest in a wave, and we do not buy a shorter wait with a revealed relay.
+So relays no longer claim to be prompt (`claimPrompt`), the tests have their old times again, and a dead relay behind NAT takes about 25 s as before. The quicker pings and knocks stay.
+What is missing is the sibling's word that a relay's handshake has begun, or that it is itself too busy to tell. With that the 7 s could stand.

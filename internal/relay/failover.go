@@ -299,7 +299,7 @@ func (in *instance) startUplink(ctx context.Context, conn net.Conn, attach *upli
 	ctx, cancel := context.WithTimeout(ctx, attachTimeout)
 	defer cancel()
 	attach.MaxClients, attach.Rosters, attach.Private, attach.PartTime = in.meter.users(), in.rosterCount(), in.Private != nil, in.PartTime
-	attach.Prompt = in.holes != nil
+	attach.Prompt = claimPrompt && in.holes != nil
 	sent := time.Now()
 	if err := uplink.Exchange(ctx, conn, attach, &d); err != nil {
 		return nil, d, err
@@ -435,3 +435,8 @@ func (in *instance) awaitPath(ctx context.Context, addr string, until time.Time)
 		return nil
 	}
 }
+
+// claimPrompt has a relay behind NAT replaced after 7 s of silence, and not 20, which gives its people a successor 16 s sooner.
+// It is off, since a sound relay that is slow to reach a far or overloaded sibling is then replaced too. Turn it on once
+// a sibling can say that a relay is on its way in. See journal 2932.
+const claimPrompt = false

@@ -15,7 +15,6 @@ import (
 
 	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/gateway"
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/testbed"
@@ -43,7 +42,7 @@ func TestADeadRelayBehindNATIsReplacedForNothing(t *testing.T) {
 		run(t, name, behindNAT, func(w *testbed.World) {
 			p := w.People[0]
 			end(p.Relay())
-			p.AwaitRelay(12 * time.Second)
+			p.AwaitRelay(time.Minute)
 			w.Expect(testbed.Cost{Revealed: 1, Successors: 1})
 		})
 	}
@@ -95,7 +94,7 @@ func TestDeathsAfterRegisteringCostOnlyTime(t *testing.T) {
 		for range 3 {
 			began := time.Now()
 			p.Relay().PowerOff()
-			if p.AwaitRelay(12 * time.Second); time.Since(began) < timing.CloseFailover {
+			if p.AwaitRelay(45 * time.Second); time.Since(began) < 20*time.Second {
 				w.T.Error("a relay that had registered was replaced after", time.Since(began))
 			}
 		}
@@ -486,7 +485,6 @@ func TestARouterThatForgetsItsConnectionsCostsNoDistantRelay(t *testing.T) {
 func TestARelayBehindNATHasTimeToReachASlowSibling(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
-	knownbug.Racy(t, 3120, "it was replaced")
 	testbed.Run(t, behindNAT, func(w *testbed.World) {
 		p := w.People[0]
 		relay := p.Relay()
