@@ -44,3 +44,4 @@ The first form waited four of the relay's round trips, and the last waits two. O
 A test of a slow sibling then replaced a sound relay in 5 worlds of 12, where 20 s had replaced none ([3120](bugs/3120-trying-to-break-quick-verdicts.md)). Siblings are slowest in a wave, and we do not buy a shorter wait with a revealed relay.
 So relays no longer claim to be prompt (`claimPrompt`), the tests have their old times again, and a dead relay behind NAT takes about 25 s as before. The quicker pings and knocks stay.
 What is missing is the sibling's word that a relay's handshake has begun, or that it is itself too busy to tell. With that the 7 s could stand.
+Switching it off showed that the 7 s had hidden the loss of another rule: a successor that has yet to register gets no time to fail over. Three deaths in a row took 62 s. That rule is back, and they take 32.

@@ -527,6 +527,6 @@ Read these first.
 - [2820](2820-what-an-exit-knows.md) What a portal knows of its exit: a vote for each user, and a warning where nothing is known (bugs 2462 and 2463).
 - [2930](2930-sites-that-have-worked.md) A control that may never have been in reach no longer condemns an exit alone (bug 2463).
 - [2931](2931-when-a-dead-relays-time-begins.md) A relay's silence is dated by the first traffic that it leaves unanswered.
-- [2932](2932-a-dead-relay-behind-nat.md) A relay behind NAT comes back within 7 s, so a dead one is given no longer (limit 421).
+- [2932](2932-a-dead-relay-behind-nat.md) Giving a dead relay behind NAT 7 s, and not 20, was built and switched off (limit 421).
 - [2933](2933-a-portal-near-its-limit.md) What tipped two portals over in the whole country: fewer suspects, fewer dials, and less collecting.
 - [2460](2460-trying-to-break-relays-and-exits.md) Trying to break the fixes to relays, exits and `--tun`: four faults, and bugs 2460 to 2466.

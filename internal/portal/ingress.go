@@ -267,6 +267,10 @@ func (a *attachment) acceptRegistration(w *uplink.Write, reg *record.Registratio
 	if !a.mayRegister(a.relay, reg.Grant) {
 		return withdrawal // a relay may give up any seat that it once had
 	}
+	if a.relay.unshown {
+		a.relay.unshown = false
+		a.noteListing(a.relay)
+	}
 	if reg.Sealed != nil && reg.Signature != (record.Signature{}) && reg.Expires.After(a.relay.registered) {
 		a.relay.registered = reg.Expires
 		a.noteRegistration(a.relay, a.clock.Now())

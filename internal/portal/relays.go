@@ -35,6 +35,7 @@ type relay struct {
 	listing    liveness.Listed // as that was last told
 	entry      liveness.Entry  // likewise
 	registered time.Time       // until when, by what has come through its uplink
+	unshown    bool            // it has had no home, and has been here and sent no registration since
 	askers     []asker
 	judged     time.Time // when it was last found lost
 	unreported bool      // the council has yet to be told of that

@@ -25,6 +25,7 @@ type (
 		Relay      record.Key
 		Here       bool // it counts as alive at this portal, which must say if it is not
 		Seated     bool // it has a home
+		Awaited    bool // it has yet to register, so that home is waiting, and has not been shown it
 		BehindNAT  bool // only a portal that has its uplink can dial it
 		WidePrefix netip.Prefix
 		Addr       netip.Addr

@@ -78,12 +78,12 @@ func (r *relay) lookAnswered(now time.Time, a Answer) {
 }
 
 // word returns what a sibling has said of r's present fault, unless that is stale. A sibling misses any relay
-// behind NAT that has not attached to it, so that is evidence only once the relay would have.
+// behind NAT that has not attached to it, so that is evidence only once the relay would have. To replace an awaited one reveals nothing.
 func (m *Machine) word(r *relay) Outcome {
 	t := &r.trial
 	stale := m.now.Sub(t.looked) > 2*(r.lookWait()+LookSlack+m.beat()) || t.looked.Before(r.silence.since)
 	missed := t.word == Failed || t.word == Unchecked
-	if stale || missed && r.behindNAT && !m.wouldBeBack(r) {
+	if stale || missed && r.behindNAT && !r.awaited && !m.wouldBeBack(r) {
 		return Unsure
 	}
 	return t.word
@@ -149,7 +149,7 @@ func (m *Machine) needsWitness(r *relay) bool {
 	switch {
 	case r.behindNAT && r.prompt:
 		left += timing.CloseFailover - timing.Settle
-	case r.behindNAT:
+	case r.behindNAT && !r.awaited:
 		left += slowReturn - timing.Settle
 	case !r.attached || m.refuses(r):
 		return true
