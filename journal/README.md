@@ -341,6 +341,7 @@ Read these first.
 - [410](410-servers-short-of-processors.md) Servers that are short of processors, and a portal that keeps itself busy.
 - [2382](2382-what-the-fixes-cost-in-a-wave.md) What the fixes of wrong answers cost in a wave: 6 s at p99.
 - [2750](2750-the-wait-after-the-redesign.md) The wait after the redesign: `wave` and `blind-wave`, in turn with bb53a529.
+- [3180](3180-three-waves-timed-again.md) `wave` and `blind-wave` timed again, and `rough-wave` at full size, where each run broke a promise.
 - [2500](2500-trials.md) Where a client's seconds went in a wave, and trials in place of a steady line.
 - [2560](2560-armed-vouchers-and-bundles.md) Vouchers are armed in calm, and the proposer bundles short moves. What seven members then hold.
 - [2530](2530-the-stall.md) The stall from a block to the next byte, and what an early lifeline costs.
