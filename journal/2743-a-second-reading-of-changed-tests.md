@@ -17,4 +17,4 @@ A model that had not made these changes read them against bb53a529. It ran nothi
 | `hostile-member.toml`, `future.toml` | They follow moved code, and the first also lies under tickets |
 | `outsider/moving.go` | It follows revision 4's fields, and accepts one more prospect |
 
-**Since.** 1447's first form is back, unchanged, as the marked test of bug 2443. The excuse in `payments.go` stays: a border that drops one carrier of a look drops the other, so those relays are blocked, and it was wrong to call such moves mistaken ([2360](bugs/2360-a-look-and-not-a-name.md)).
+**Since.** 1447's first form is back, unchanged, as the marked test of bug 2443. A second reader notes that its network has no relay which such a client could take, so a fix must give it one. The excuse in `payments.go` stays: a border that drops one carrier of a look drops the other, so those relays are blocked, and it was wrong to call such moves mistaken ([2360](bugs/2360-a-look-and-not-a-name.md)).

@@ -49,7 +49,7 @@ A comparison now asks for four pieces, two at a time. That halves the queue, and
 ## What is left
 
 - **An answer from just before an outage** covers a control for up to 4 s. A path's fault on both sides of an outage of 4.5 s or more, under 5 s in all, cost 30 payments in 2,700 worlds, where it had cost 12. The relay was out of reach for over 5 s in each. Limit 324 now says so.
-- **A relay that is slow just after a fault.** With 4 to 5 s of fault, and answers up to 0.5 s later than usual, the shorter wait over UDP paid in 24 of 300 launches, against none. Over `tcp` 47 did, before and after.
+- **A relay that is slow just after a fault.** With 4 to 5 s of fault, and answers up to 0.5 s later than usual, the shorter wait over UDP paid in 24 of 300 launches, against none. Over `tcp` 47 did, before and after. That shorter wait has [since been withdrawn](../2841-what-a-round-costs.md#the-shorter-wait-over-udp-is-withdrawn).
 - By reading only: a silent relay sees one portal hello in several dials, which could link two addresses of someone who changes network meanwhile. The dials' timing shows that too. Its keys serve one connection.
 - By reading only: the verdict that a line freezes rests on the first suspect connection. If that was only slow, a second that is frozen must stall once more.
 
