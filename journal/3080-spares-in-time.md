@@ -1,7 +1,7 @@
 # 3080: A spare in time for the next block
 
 **Result.** A client that has had two homes within about six hours, and has not climbed, begins its next spare after 1 to 6 minutes. All others rest as before.
-Where the same people are blocked every half hour, the moves that wait for a puzzle fall from 65% to 18%. A wider rule did better for people, but helped two censors, and was [narrowed](#the-rule-that-we-kept).
+Where the same people are blocked every half hour, the moves that wait for a puzzle fall from 65% to 18%. A wider rule did better for people, but helped two censors, and was [narrowed](#the-rule-that-we-kept). One that follows people still gains a quarter of a point.
 
 **Problem.** With no spare, three blocks in a row cost a user 23, 98 and 301 s, and would cost a phone 8, 32 and 128 minutes. The cause was one line. Every move, and every voucher, put the next puzzle off by 30 to 210 minutes.
 So whoever was blocked more often than that never had a spare again, and an app that is open for ten minutes earned none in the visit in which it moved.
@@ -53,9 +53,13 @@ The follower's gain came from people who are blocked a day apart, and the users'
 | two homes within an epoch or the next | 11.2%; 92.5%; 27.6% | **9.7%, 9.1%** | 7.4%, 4.85% |
 | that, and three in a week | 33.4%; 79.8%; 27.6% | **9.4%, 8.66%** | |
 | that, and a cheap voucher | 64.1%; 59.2%; 27.4% | 8.75%, 8.19% | |
-| **two, and no costly voucher this week** | **17.6%; 87.7%; 27.5%** | 8.7%, 8.14% | not run |
+| **two, and no costly voucher this week** | **17.6%; 87.7%; 27.5%** | 8.7%, 8.14% | 7.9%, 5.3% |
 
-The grinder gains when people who have climbed get cheap spares again, and spend them on the rungs that it holds. The last row hurries only some of those whom the second does, and with the second `habits-siege` and `blind-waves` gained nothing either.
+The grinder gains when people who have climbed get cheap spares again, and spend them on the rungs that it holds. Under the last row `habits-siege` and `blind-waves` gained nothing: their means were 31.4% and 32.8%, against 31.6% and 33.2%.
+
+**A follower still gains a little.** Over eight more seeds of `followed`, the mean rose from 4.56 ± 0.07% to 4.80 ± 0.09%, and the peak from 7.0% to 7.5%. That is a fifth of the wide rule's gain, and the mean is under the published 6.1%. No rule that helped people gained it nothing.
+
+**A slip.** The rests were first drawn from the model's one random stream, which gave every seed another world, and failed `TestFirstStrike`. With a stream of their own, ten seeds of that test give just what they gave before. The figures here are from before that.
 
 **What it leaves.** Someone who is blocked daily, and opens the app for ten minutes, still has no spare for a quarter to a third of their moves. So the threat model's tables, which made spares at once, overstate asks held for such people: 92.6% in `habits-siege`, against 99.8%.
 

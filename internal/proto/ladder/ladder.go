@@ -125,7 +125,7 @@ func (c Climb) NextSpare(epoch uint32, spares []int) int {
 // Rest returns how long to wait before the puzzle for the next spare, after a move or a voucher in an epoch of some length. Draw
 // returns a random time below its argument. With epochs of six hours that is 30 to 210 minutes, so that a wave's vouchers do not queue at the
 // council. Someone whose relays are blocked only hours apart would then have none in time, and waits 1 to 6 minutes.
-// To hurry for others too would help a censor that follows people, or that grinds: see journal 3080.
+// To hurry for others too would do more for a censor that follows people, or that grinds: see journal 3080.
 func (c Climb) Rest(epoch uint32, length time.Duration, draw func(time.Duration) time.Duration) time.Duration {
 	if c.hurried && epoch <= c.since+1 {
 		return length/360 + draw(length/72)

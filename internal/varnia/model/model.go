@@ -50,6 +50,7 @@ type world struct {
 	params record.Params
 	set    seating.Settings
 	rng    *rand.Rand
+	rests  *rand.Rand // apart, so that a change to when phones work leaves a seed its relays and its censor
 	dealer dealer
 
 	shutPorts               bool
@@ -127,6 +128,7 @@ func newWorld(sc *scenario.Scenario, opt Options) (*world, error) {
 	}
 	w := &world{shutPorts: opt.ShutPorts, drainTime: opt.Drain, longFaults: opt.LongFaults, shortFaults: opt.ShortFaults, sc: sc, params: params, set: set, picked: make([][]int, len(sc.Events))}
 	w.rng = rand.New(rand.NewPCG(uint64(sc.Seed), 0))
+	w.rests = rand.New(rand.NewPCG(uint64(sc.Seed), 1))
 	w.homes = make([]home, 1)
 	w.servers = newServers(sc)
 	w.meter = newMeter(sc)

@@ -84,7 +84,7 @@ func (w *world) earnSpares(p *phone) {
 
 // rest puts off the next spare, after a move or a voucher that comes so long from now.
 func (w *world) rest(p *phone, after time.Duration) {
-	draw := func(limit time.Duration) time.Duration { return time.Duration(w.rng.Int64N(int64(limit))) }
+	draw := func(limit time.Duration) time.Duration { return time.Duration(w.rests.Int64N(int64(limit))) }
 	p.due = w.now + after + p.climb.Rest(uint32(w.epoch()), w.params.Epoch, draw)
 }
 
