@@ -44,14 +44,37 @@ func (f *run) provesBlock(failed []int64) bool {
 type standing struct {
 	prospect int
 	relay    []byte
+	summary  []byte
 	run      *run // the newest of that relay's, if any
 }
 
+// left reports whether a move from the identity has been spent.
+func (s standing) left() bool { return len(s.summary) > 0 && s.summary[0] == 1 }
+
 func toss() bool { return mrand.IntN(2) == 0 }
 
-func (n *roster) question(seed []byte, at int64, have []byte) []byte {
-	body := cat(keyOf(seed), u64(at), have, u8(0), u64(0), u8(0))
+// A query is held if hold is not zero: for so long at most, while the member's summary is still this one.
+type query struct {
+	at, need, hold int64
+	have, summary  []byte
+	serving        bool
+}
+
+func (q query) bytes() []byte {
+	b := cat(u64(q.at), q.have, boolean(false), u64(q.need), boolean(q.hold != 0))
+	if q.hold != 0 {
+		b = cat(b, u64(q.hold), q.summary, boolean(q.serving))
+	}
+	return b
+}
+
+func (n *roster) signedQuery(seed []byte, q query) []byte {
+	body := cat(keyOf(seed), q.bytes())
 	return cat(body, n.sign(seed, "question", body))
+}
+
+func (n *roster) question(seed []byte, at int64, have []byte) []byte {
+	return n.signedQuery(seed, query{at: at, have: have})
 }
 
 // fact reads one, and returns its run if it has any. A forged one is malformed.
@@ -69,8 +92,17 @@ func (n *roster) fact(r *reader) (f *run) {
 
 // ask puts a question to every member, and records it.
 func (c *client) ask(id *identity, at int64, have []byte) (standing, event) {
+	q, held := query{at: at, have: have}, id.heldTickets()
+	if len(held) >= c.quorum {
+		return c.askBy(id, c.underTickets(held, kindQuestion, q.bytes()))
+	}
+	return c.askBy(id, c.sealForCouncil(postOf(kindQuestion, c.signedQuery(id.seed, q)), toss()))
+}
+
+// askBy sends a batch of questions about id's home.
+func (c *client) askBy(id *identity, b *sealedBatch) (standing, event) {
 	ev := event{Kind: "check", Who: id.name}
-	c.send(&ev, c.sealForCouncil(postOf(kindQuestion, c.question(id.seed, at, have)), toss()))
+	c.send(&ev, b)
 	s, tally := standing{prospect: -1, relay: noRelay}, map[string]int{}
 	for i := range ev.Answers {
 		a := &ev.Answers[i]
@@ -81,14 +113,14 @@ func (c *client) ask(id *identity, at int64, have []byte) (standing, event) {
 		if r.bool() {
 			a.Run = c.fact(r)
 		}
-		_, _, prospect, relay := r.bool(), r.bool(), r.u8(), r.take(32)
+		left, deserted, prospect, relay := r.bool(), r.bool(), r.u8(), r.take(32)
 		if raw := r.blob(4096); len(raw) > 0 {
 			a.Regs = c.keep([][]byte{raw})
 		}
 		if said := string(cat(u8(prospect), relay)); prospect > noSTUN || r.bad {
 			a.Status, a.Reason, a.Run = -2, "bad Standing", nil
 		} else if tally[said]++; tally[said] > len(c.members)-c.quorum {
-			s.prospect, s.relay = prospect, relay
+			s.prospect, s.relay, s.summary = prospect, relay, cat(boolean(left), boolean(deserted), u8(prospect), relay)
 		}
 	}
 	for _, a := range ev.Answers {
@@ -137,21 +169,27 @@ func (n *roster) offering(spare, from *identity, m move) []byte {
 
 // offer sends a move, and reports whether it gave a home.
 func (c *client) offer(spare, from *identity, m move) bool {
-	return spare != nil && c.sendOffer(c.sealOffer(spare, from, m), spare, from, m)
+	return spare != nil && c.sendOffer(c.sealOffer(spare, from, m), spare, from, m).OK
 }
 
 func (c *client) sealOffer(spare, from *identity, m move) *sealedBatch {
+	if c.armed {
+		held, _ := c.arm(spare, from, now())
+		if len(held) >= c.quorum {
+			return c.underTickets(held, kindShortMove, c.shortMove(from.seed, keyOf(spare.seed), m))
+		}
+	}
 	return c.sealForCouncil(postOf(kindHome, c.offering(spare, from, m)), toss())
 }
 
 // sendOffer sends a batch of requests that make these moves.
-func (c *client) sendOffer(b *sealedBatch, spare, from *identity, moves ...move) bool {
+func (c *client) sendOffer(b *sealedBatch, spare, from *identity, moves ...move) event {
 	for _, m := range moves {
 		c.rec.add(event{Kind: "offer", Who: spare.name, From: from.name, T0: now(), Move: &m})
 	}
 	ev := event{Kind: "redeem", Who: spare.name, Note: "offered"}
 	c.send(&ev, b)
-	return c.takeHome(spare, ev).OK
+	return c.takeHome(spare, ev)
 }
 
 // trace checks a spare in, which shows whether its voucher has been spent and cannot spend it.
