@@ -214,7 +214,7 @@ func (w *world) forgeShortMoves(people []*identity) {
 			w.require(x.said(ev, withStatus(statusRefused)), "a short move %s is refused: %+v", f.what, ev.Answers)
 			w.requireUnspent(x.client, x.spare, "a short move "+f.what)
 
-			// A member that has been sent a false signature under the victim's own ticket may be busy for its short moves.
+			// A member that has been sent a false signature under the victim's own ticket is busy for that spare's short moves.
 			if f.byMember {
 				ev = x.spend(x.spare, x.spare.voucher, x.victim)
 			} else {

@@ -30,7 +30,7 @@ var timedSuite = []stage{
 const rotation = "rotation"
 
 // scenarios are those of outsider that run every time.
-var scenarios = []string{"liars", "greedy", "unnoticed", "restore", "stall", "carriers", "tls", "cuts"}
+var scenarios = []string{"liars", "greedy", "unnoticed", "restore", "stall", "tickets", "carriers", "tls", "cuts"}
 
 func runTimed(ctx context.Context, o options, p *plan, jobs []*job) *report {
 	commit, results := must(cleanCommit()), must(readResults(resultsFile))

@@ -14,6 +14,7 @@ import (
 	"example.com/hopscotch/internal/proto/fact"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/recipient"
+	"example.com/hopscotch/internal/proto/message/ticket"
 	"example.com/hopscotch/internal/proto/pass"
 	"example.com/hopscotch/internal/proto/puzzle"
 	"example.com/hopscotch/internal/proto/record"
@@ -72,6 +73,13 @@ func TestVectors(t *testing.T) {
 		"invitation": invitation.String(), "friend_seed": code(&friend), "invited_home_request": code(&invited), "private_link": private.String(),
 		"server_seed": code(new(recordtest.NodeSeed(0))), "sealed_request_content": code(message.Encode(request)), "reply_content": code(&reply),
 	}
+	// The identity's voucher is also armed for its friend, as in the move.
+	arming := message.NewArming(network, identity.Signer(), voucher, friend.Signer().Key(), at)
+	fixed["arming"] = code(arming)
+	fixed["ticket_request"] = code(ticket.NewRequest(network, arming, friend.Box().Key(), friend.Signer(), identity.Signer()))
+	fixed["short_move"] = code(message.NewShortMove(network, friend.Signer(), voucher.Key, *move.Move, nil))
+	question.Need, question.Hold = at.Add(time.Second), &message.Hold{For: message.MaxHold, Known: message.Summary{Relay: question.Have}, Serving: true}
+	fixed["held_query"] = code(question.Unsigned())
 	passRequest, held := pass.Ask(network, identity, home, 1)
 	held.Votes = council.Votes(held.Statement(network))
 	fixed["pass_request"], fixed["pass"] = code(passRequest), code(&held.Pass)
