@@ -34,6 +34,8 @@ type Caller struct {
 	// Opened, if not nil, is given the relay's present port once it has opened a hole, or the line has proved unable to ask for one.
 	// Until then a dial's failure is no evidence. It may be called from another goroutine, and after the dial has ended.
 	Opened func(port uint16)
+	// Heard, if not nil, is called at each socket's first datagram from the relay's address. Anyone on the way can forge that.
+	Heard func()
 	// Frugal is for a line that lets a connection carry only a few kilobytes. Flights that were sent before the hole would use those up.
 	Frugal bool
 }
@@ -51,7 +53,10 @@ func (c Caller) Through(d carrier.Dialer, relay record.Contact, seen time.Time) 
 			return nil, err
 		}
 		calling, hangUp := context.WithCancel(ctx)
-		h := &hole{PacketConn: socket, hangUp: hangUp, to: relay.Addr}
+		h := &hole{PacketConn: socket, hangUp: hangUp, heard: func() {}, to: relay.Addr}
+		if c.Heard != nil {
+			h.heard = sync.OnceFunc(c.Heard)
+		}
 		shut, noteOpen := context.WithCancel(calling)
 		go func() {
 			if r, err := c.Send(calling, call); err == nil && call.Accepts(r) {
@@ -115,6 +120,7 @@ func addrOf(a net.Addr) netip.AddrPort {
 type hole struct {
 	net.PacketConn
 	hangUp context.CancelFunc
+	heard  func()
 
 	mu   sync.Mutex
 	to   netip.AddrPort
@@ -168,6 +174,7 @@ func (h *hole) Read(p []byte) (int, error) {
 		}
 		if to := h.remote(); addrOf(from) == to {
 			h.opened(to.Port()) // The relay's datagram is quicker than its receipt.
+			h.heard()
 			return n, nil
 		}
 	}

@@ -19,9 +19,6 @@ func TestLateAnswersOnAFrozenLineCostNoVoucher(t *testing.T) {
 		for _, late := range []time.Duration{2 * time.Second, 4 * time.Second} {
 			t.Run(fmt.Sprint(kind, " ", late), func(t *testing.T) {
 				t.Parallel()
-				if kind == kinds.Punched && late == 4*time.Second {
-					knownbug.Racy(t, 3084, "it cost")
-				}
 				testbed.Run(t, testbed.Plan{Carrier: kind, Nodes: 1}, func(w *testbed.World) {
 					p := w.People[0]
 					p.FreezeLine()

@@ -236,6 +236,7 @@ func (c *Client) dial(ctx context.Context, a machine.Dial) {
 	guess := c.guessFreezing(a.Relay.Key)
 	c.mu.Unlock()
 	guess.thinned = func() { c.update(func() { c.step(machine.Thinned{Relay: a.Relay.Key}) }) }
+	guess.heard = func() { c.update(func() { c.step(machine.HoleHeard{ID: a.ID}) }) }
 	guess.uncut, guess.plain = goesUncut(a.Attempt), a.Plain
 	if a.Short {
 		guess.braided, guess.allowance = true, braid.LeastAllowance
@@ -309,7 +310,7 @@ func (c *Client) dialRelay(ctx context.Context, relay wallet.Relay, attempt int,
 		dialer.Thinned = guess.thinned
 	}
 	if relay.Contact.Carrier == reach.Punched {
-		dialer = c.punching(dialer, relay, guess.braided, reached)
+		dialer = c.punching(dialer, relay, guess, reached)
 	}
 	dialer.Sockets = c.servers.Line().Sockets(dialer.Sockets)
 	route := tunnel.RouteTo(relay.Contact, relay.Operator)

@@ -64,14 +64,15 @@ func (c *Client) forgetPunching() {
 }
 
 // punching returns a dialer for a relay behind NAT. Reached is as for dialRelay, and may be nil.
-func (c *Client) punching(dialer carrier.Dialer, relay wallet.Relay, braided bool, reached func(tunnel.Stage)) carrier.Dialer {
+func (c *Client) punching(dialer carrier.Dialer, relay wallet.Relay, guess freezeGuess, reached func(tunnel.Stage)) carrier.Dialer {
 	contact := relay.Contact
 	if last := c.relayPort.Load(); last != nil && last.relay == relay.Key {
 		contact.Addr = netip.AddrPortFrom(contact.Addr.Addr(), last.port)
 	}
 	return punch.Caller{
 		Open:   c.cfg.Host.OpenUDP,
-		Frugal: braided || dialer.Attempt > 1, // The first dial may have frozen in its handshake.
+		Heard:  guess.heard,
+		Frugal: guess.braided || dialer.Attempt > 1, // The first dial may have frozen in its handshake.
 		Locate: func(ctx context.Context, socket net.PacketConn, relay netip.Addr) (netip.AddrPort, error) {
 			go c.servers.Connect(ctx) // The call will need a gateway, and this ends with the dial.
 			mapping, err := c.locate(ctx, socket, relay)

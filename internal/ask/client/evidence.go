@@ -68,6 +68,11 @@ func (e Evidence) roundTrip() time.Duration {
 	return e.Relay.Saved.RoundTrip(max(e.Line.RTT, e.Now.Line.RTT))
 }
 
+// dialTime is how long a dial may take, if it needs more than the relay's kernel to answer.
+func (e Evidence) dialTime() time.Duration {
+	return 2*e.roundTrip() + paths.PortalLeg + 2*e.Relay.Lag
+}
+
 // pastTheRelay reports whether an attempt failed where a slow or full portal could be why.
 func pastTheRelay(a paths.Attempt) bool { return a.How >= paths.Swallowed }
 

@@ -152,6 +152,8 @@ func (m *Machine) take(event machine.Event) {
 		}
 	case machine.Introduced:
 		m.paths.Introduced(e)
+	case machine.HoleHeard:
+		m.paths.HoleHeard(e)
 	case machine.Thinned:
 		m.thinned(e)
 	case machine.Held:

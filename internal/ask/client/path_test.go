@@ -56,3 +56,25 @@ func TestTwoPassingFaultsAreNotAddedUp(t *testing.T) {
 		}
 	}
 }
+
+// Bug 3084. The relay's datagram follows each receipt by some time, and nothing else gets through.
+func TestALateHoleIsWaitedForButHoldsNobody(t *testing.T) {
+	paysAfter := func(lag time.Duration) time.Duration {
+		w := newWorld(1)
+		r := w.know(kinds.Punched)
+		w.every(timing.AskEvery, func() { w.watch(r) })
+		w.run(2 * timing.AskEvery)
+		w.set(r, blocked)
+		w.holeLag = lag
+		w.launch()
+		began := w.now
+		w.within(time.Minute, func() bool { return w.offered })
+		return w.now.Sub(began)
+	}
+	usual := paysAfter(0)
+	for lag, longer := range map[time.Duration]time.Duration{time.Millisecond: 0, 2 * time.Second: 4 * time.Second, 5500 * time.Millisecond: 10 * time.Second} {
+		if took := paysAfter(lag); (took - usual - longer).Abs() > 100*time.Millisecond {
+			t.Errorf("with datagrams %v late it paid after %v, against %v", lag, took, usual)
+		}
+	}
+}

@@ -155,7 +155,7 @@ func (e Evidence) weigh(a paths.Attempt) failure {
 	case a.How == paths.Silent:
 		return failure{a, a.Began.Add(rtt / 2), a.Began.Add(rtt + rtt/16), 1}
 	default:
-		return failure{a, a.Began.Add(2 * rtt), a.Began.Add(2*rtt + paths.PortalLeg), e.dialWeight()}
+		return failure{a, a.Began.Add(2 * rtt), a.Began.Add(e.dialTime()), e.dialWeight()}
 	}
 }
 

@@ -39,7 +39,7 @@ type tally struct {
 func (e Evidence) tally() tally {
 	t := tally{passed: e.passedBy(), wait: e.roundTrip() + e.roundTrip()/16}
 	if e.Relay.OverUDP || slices.ContainsFunc(e.Relay.Attempts, func(a paths.Attempt) bool { return a.How == paths.Unproven }) {
-		t.wait = 2*e.roundTrip() + paths.PortalLeg // No kernel answers for it, and it may be busy.
+		t.wait = e.dialTime() // No kernel answers for it, and it may be busy.
 		if !e.outwaitedByOthers() {
 			t.passed = machine.Latest(t.passed, machine.Latest(e.Relay.Dialled, e.Line.Resumed).Add(paths.LongStall-t.wait))
 		}

@@ -44,6 +44,7 @@ type world struct {
 	resolver     string        // if set, each dial of a relay first asks one that works, is dead, or refuses
 	dropsUDP     bool          // its queue is full, and only TCP gets through
 	gatewayWakes time.Time     // until then it stands still, and its kernel keeps what comes
+	holeLag      time.Duration // if set, the datagram that opens a hole comes so long after its receipt, even in a block
 	muteGateways bool          // the first line.Pings of them ignore pings
 	allMute      bool          // and so do the rest
 	patience     time.Duration // if set, the tunnel is late only after this, and once late never recovers
@@ -433,6 +434,9 @@ func (w *world) call(id machine.ID, r *relay, opened func()) {
 				w.later(2*serverTrip, func() {
 					if w.open[id] != nil && r.reachable() && r.portal.state != stalled {
 						w.step(machine.Introduced{ID: id})
+						if w.holeLag > 0 {
+							w.later(w.holeLag, func() { w.step(machine.HoleHeard{ID: id}) })
+						}
 						opened()
 					}
 				})

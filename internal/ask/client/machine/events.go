@@ -105,6 +105,8 @@ type (
 	}
 	// Introduced says that a relay behind NAT has opened a hole for a dial.
 	Introduced struct{ ID ID }
+	// HoleHeard says that the datagram which opened that hole has come, or one that the border has forged.
+	HoleHeard struct{ ID ID }
 	// Thinned says that a dial or a connection has had another answer, on a line that passes few datagrams: see carrier.Flight.
 	Thinned struct{ Relay record.Key }
 	// Held says that a dial has sent nothing yet, because it waits for the line's resolver, or that the resolver has answered.

@@ -16,6 +16,8 @@ const (
 	PortalLeg = 400 * time.Millisecond
 	// LongStall replaces PortalLeg if the relay is busy, or is changing portals.
 	LongStall = 2500 * time.Millisecond
+	// mostLag bounds Record.Lag, which a border can bring about.
+	mostLag = timing.Settle
 	// slowestDial is the longest gap between one round of dials and the next.
 	slowestDial = 5 * time.Second
 	// oneTry is more dials than any one try at evidence presses for.

@@ -23,18 +23,19 @@ type relay struct {
 
 // tries are a relay's dials since the search began, or since the relay last rested. They are made in rounds.
 type tries struct {
-	open      []dial       // the oldest first
-	started   int          // dials so far
-	pressed   int          // those that were made ahead of their turn
-	pressedAt time.Time    // when the last of them were
-	first     time.Time    // when the first round began
-	round     time.Time    // when the last did
-	reached   tunnel.Stage // the furthest that any has got
-	gained    time.Time    // when one first got there
-	thinned   bool         // see Machine.Thinned
-	refused   bool         // one has ended in an error
-	unusable  time.Time    // when the first ended that this machine could not make
-	holeless  bool         // the relay is behind NAT, and has opened no hole since the last round
+	open      []dial        // the oldest first
+	started   int           // dials so far
+	pressed   int           // those that were made ahead of their turn
+	pressedAt time.Time     // when the last of them were
+	first     time.Time     // when the first round began
+	round     time.Time     // when the last did
+	reached   tunnel.Stage  // the furthest that any has got
+	gained    time.Time     // when one first got there
+	thinned   bool          // see Machine.Thinned
+	refused   bool          // one has ended in an error
+	unusable  time.Time     // when the first ended that this machine could not make
+	holeless  bool          // the relay is behind NAT, and has opened no hole since the last round
+	lag       time.Duration // see Record
 }
 
 type dial struct {
@@ -215,6 +216,14 @@ func (m *Machine) findDial(id machine.ID) (r *relay, i int) {
 func (m *Machine) Introduced(e machine.Introduced) {
 	if r, i := m.findDial(e.ID); r != nil {
 		r.open[i].began, r.open[i].guessed, r.holeless = m.step.Time, false, false
+	}
+}
+
+// HoleHeard takes the datagram that a relay sent with its receipt. If that comes later, the path is so much slower than the gateway's.
+// It is no answer: a block of one direction passes it.
+func (m *Machine) HoleHeard(e machine.HoleHeard) {
+	if r, i := m.findDial(e.ID); r != nil && !r.open[i].guessed {
+		r.lag = min(max(r.lag, m.step.Time.Sub(r.open[i].began)), mostLag)
 	}
 }
 

@@ -93,12 +93,13 @@ func (r *relay) howOf(d dial) How {
 
 // A Record is what is known against one relay.
 type Record struct {
-	Attempts   []Attempt // the oldest first
-	Since      time.Time // when they began, though the first may have been forgotten
-	Lost       time.Time // when the present fault began: that is Since, unless a connection has worked or another fault has ended in between
-	Dialled    time.Time // since when every dial has failed; zero if the relay is suspect, and has answered since the launch
-	Unanswered time.Time // since when no dial has had any answer, whether or not it is suspect
-	Gained     time.Time // when a dial last got further than those before it; zero if none has got anywhere
+	Attempts   []Attempt     // the oldest first
+	Since      time.Time     // when they began, though the first may have been forgotten
+	Lost       time.Time     // when the present fault began: that is Since, unless a connection has worked or another fault has ended in between
+	Dialled    time.Time     // since when every dial has failed; zero if the relay is suspect, and has answered since the launch
+	Unanswered time.Time     // since when no dial has had any answer, whether or not it is suspect
+	Gained     time.Time     // when a dial last got further than those before it; zero if none has got anywhere
+	Lag        time.Duration // how much later than its receipts the datagrams of a relay behind NAT have come
 	Saved      saved.Relay
 	Connected  bool // its last connection is still open
 	Unmet      bool // it was in the wallet at launch, and has answered no dial since
@@ -115,7 +116,7 @@ func (m *Machine) Record(key record.Key) (_ Record, known bool) {
 		return Record{}, false
 	}
 	rec := Record{Attempts: slices.Clone(r.failed), Saved: r.Relay, Connected: r == m.conn.via, OverUDP: r.overUDP(), Frozen: r.frozen(m.step.Time)}
-	rec.Unmet, rec.Punched = r.unmet, r.punched()
+	rec.Unmet, rec.Punched, rec.Lag = r.unmet, r.punched(), r.lag
 	if rec.Since = r.first; len(r.failed) > 0 {
 		rec.Since = r.since
 	}
