@@ -17,6 +17,7 @@ type Attempt struct {
 	number        int  // of the attempts that were open when it began
 	retry         bool // it is not of the paths first listed, and is never waited for
 	began, turnAt time.Time
+	dueAt         time.Time // when it is late but for any grace, as of the last step
 }
 
 // An Outcome is how an attempt has ended. The zero value is a failure.
@@ -62,6 +63,7 @@ func (r *Race) Ended(a *Attempt, o Outcome, v View) {
 	switch {
 	case o.Accepted:
 		r.accepted = took
+		r.excuse(a, v.Now)
 		if !r.Empty {
 			a.servedAt = v.Now
 		}

@@ -31,6 +31,7 @@ type Race struct {
 	g                *Gateways
 	began, heldSince time.Time
 	resumes          bool // see [Gateways.unswept]
+	crowded          bool // a wave may be at the gateways' doors
 	heat
 }
 
@@ -57,7 +58,7 @@ type heat struct {
 
 // Race begins one. The driver calls Step until that gives up or an attempt is accepted, and at last calls End.
 func (g *Gateways) Race(q Request, v View) *Race {
-	r := &Race{Request: q, g: g, began: v.Now, heldSince: v.Now}
+	r := &Race{Request: q, g: g, began: v.Now, heldSince: v.Now, crowded: v.Now.Sub(g.cutOffAt) < maxAlone}
 	if v.Now.Sub(g.waitedAt) < maxAlone { // Delays add up, or gateways could hold each of a lookup's requests for nearly maxHeld.
 		r.heldSince, r.resumes = v.Now.Add(-g.waited), g.unswept
 	}
@@ -99,7 +100,7 @@ func (r *Race) Unhide(v View) bool {
 	if !r.hidden || r.answered && r.g.Hiding(v) {
 		return false
 	}
-	r.g.DistrustTunnel(v)
+	r.g.distrustTunnel(v)
 	r.goDirect(v)
 	return true
 }
@@ -160,10 +161,12 @@ func (r *Race) Step(v View) (begin *Attempt, wait time.Duration, refusal *Refusa
 		v.Line.RTT += tunnelLeg
 	}
 	for _, a := range r.open {
-		left := min(a.lateAt(r.Usual, v.Line).Sub(v.Now), maxAlone<<a.number-v.Now.Sub(a.began)) + v.Line.Slack
+		allowed := v.Line.Slack
 		if !a.Sent.IsZero() {
-			left += r.Held
+			allowed += r.Held
 		}
+		a.dueAt = a.lateAt(r.Usual, v.Line).Add(allowed)
+		left := min(a.dueAt.Sub(v.Now)+r.grace(a), maxAlone<<a.number+allowed-v.Now.Sub(a.began))
 		if left > 0 {
 			wanted, wait = wanted-1, min(wait, left)
 		}

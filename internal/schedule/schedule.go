@@ -2,7 +2,7 @@
 // front, at which address. It has no network, clock or lock. Its drivers, in packages gatewayhttp and discover,
 // tell it the time and what has happened, and do as it says.
 //
-//	a Race      is one request. It adds a path whenever those under way are late         race.go
+//	a Race      is one request. It adds a path whenever those under way are late         race.go, grace.go
 //	Gateways    is the order of the paths, which keeps the client to its guards          gateways.go
 //	a Dial      is one path's connection. It adds a way whenever the others are silent   dials.go
 //	the budget  bounds the handshakes of all dials, to gateways and lifelines alike      budget.go

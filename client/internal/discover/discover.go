@@ -134,7 +134,7 @@ func (c *Client) Epoch() uint32 { return c.network.Params().EpochAt(c.clock.Now(
 // the caller can decide at the last moment what to ask. It is for a client whose relay has failed.
 func (c *Client) Connect(ctx context.Context) error {
 	if ctx.Err() == nil {
-		c.gateways.distrustTunnel()
+		c.gateways.cutOff()
 	}
 	return c.gateways.connect(ctx)
 }

@@ -42,7 +42,7 @@ func (g *Gateways) connect(ctx context.Context) error {
 // slow line carries the request only once, even if connecting takes several dials.
 func (g *Gateways) send(ctx context.Context, request message.Request, t timing, accept func(*attempt) error) error {
 	if t.urgent && ctx.Err() == nil { // The person has no working relay.
-		g.distrustTunnel()
+		g.cutOff()
 	}
 	if err := g.hedge(ctx, nil, timing{brief: t.brief}, func(*attempt) error { return nil }); err != nil {
 		return err
