@@ -184,6 +184,9 @@ func (c *Client) discovery(network *record.Network) discover.Config {
 	cfg := discover.Config{Host: c.cfg.Host, Clock: c.clock, Tunnel: gatewayTunnel{c}, Network: network, Guards: c.wallet.Gateways, Experience: c.experience}
 	if id := c.wallet.Identity; id != nil {
 		cfg.Begun = id.CheckedIn
+		for _, r := range c.wallet.Relays {
+			cfg.Openers = append(cfg.Openers, record.Opener{Relay: r.Key, Home: id.Home.Name(), Secret: r.Opener})
+		}
 	}
 	if c.cfg.OverDNS != nil && network != nil {
 		cfg.DNS = gatewaydns.NewChannel(network.ID(), c.cfg.OverDNS)

@@ -62,6 +62,7 @@ type Config struct {
 	Tunnel     Tunnel      // may be nil
 	Network    *record.Network
 	Guards     []string                // from [Client.Guards] in an earlier run
+	Openers    []record.Opener         // of the relays that an earlier run knew
 	Experience *gatewayhttp.Experience // may be nil
 	DNS        *gatewaydns.Channel     // may be nil, and needs Experience
 	Begun      uint32                  // an epoch in which an earlier run heard from the council, or 0
@@ -82,7 +83,7 @@ type Client struct {
 	unwatched atomic.Pointer[time.Time] // when the last question about a failing relay ended, if it brought no fresh fact
 	moveDelay atomic.Int64              // how long the last answer said that a move would wait, so that it is not sent again meanwhile
 
-	opened atomic.Pointer[[]record.Relay] // the last that were unsealed
+	opened atomic.Pointer[[]record.Opener] // of the last relays that were unsealed
 
 	headers  [2]atomic.Pointer[keyspace.Epoch] // the last fetched for an even epoch, and for an odd one
 	shard    atomic.Pointer[keyspace.Shard]    // the last fetched
@@ -98,6 +99,7 @@ func New(cfg Config) *Client {
 	if c.gateways == nil {
 		c.gateways = newGateways(line.NewMeter(cfg.Host.Dial), cfg, follow(c.network))
 	}
+	c.opened.Store(new(cfg.Openers))
 	c.gateways.notePassed(c.network.Params().Start(cfg.Begun))
 	for _, url := range slices.Backward(cfg.Guards) {
 		c.gateways.reorder(false, url, 0)

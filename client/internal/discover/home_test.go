@@ -284,6 +284,27 @@ func TestAMinorityCannotSpoilAHomesKey(t *testing.T) {
 	}
 }
 
+func TestARelayThatAnEarlierRunKnewOpensWithoutAPairing(t *testing.T) {
+	c := recordtest.New(recordtest.Roster(4, time.Now()))
+	entry, err := record.VerifyRegistration(c.Network, c.Seat(home, 0, record.Region{}, 0, 1).Register(time.Now().Add(time.Minute)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	known, err := entry.Open(c.HomeKey(home))
+	if err != nil {
+		t.Fatal(err)
+	}
+	right, stale := known.Opener(), known.Opener()
+	stale.Secret[0]++
+	for opener, key := range map[record.Opener]record.HomeKey{right: {}, stale: c.HomeKey(home)} {
+		client := New(Config{Host: new(host.Host), Network: c.Network, Openers: []record.Opener{opener}})
+		defer client.Close()
+		if got := client.unseal(&wallet.Identity{Key: key}, []*record.Entry{entry}); len(got) != 1 || got[0].Contact() != known.Contact() {
+			t.Errorf("with the right secret (%v), it opened %d", opener == right, len(got))
+		}
+	}
+}
+
 // BenchmarkNewHome is what a client does with the answers of five members of seven.
 func BenchmarkNewHome(b *testing.B) {
 	c := recordtest.New(recordtest.Roster(7, time.Now()))

@@ -371,14 +371,15 @@ func (c *Client) gatewayTimes(ctx context.Context) []timebound.Sample {
 // unseal decrypts the contacts in an identity's entries. It skips any that its relay sealed wrongly.
 // The last few relays that it has opened cost no time.
 func (c *Client) unseal(id *wallet.Identity, entries []*record.Entry) (relays []record.Relay) {
-	known := *cmp.Or(c.opened.Load(), new([]record.Relay))
+	known := *cmp.Or(c.opened.Load(), new([]record.Opener))
+	var latest []record.Opener
 	for _, entry := range entries {
 		if relay, err := entry.Open(id.Key, known...); err == nil {
-			relays = append(relays, relay)
+			relays, latest = append(relays, relay), append(latest, relay.Opener())
 		}
 	}
 	if len(relays) > 0 {
-		latest := slices.Concat(relays, known)
+		latest = append(latest, known...)
 		c.opened.Store(new(latest[:min(len(latest), max(len(relays), saved.MaxRelays))]))
 	}
 	return relays

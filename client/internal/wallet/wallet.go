@@ -240,6 +240,11 @@ func (w *Wallet) Code(c *wire.Codec) {
 			}
 		}
 	}
+	if !c.Before(2) && c.More() {
+		for i := range w.Relays { // The Friend's would outlast the key that they came by.
+			w.Relays[i].Opener.Code(c)
+		}
+	}
 }
 
 func (s *Shelved) Code(c *wire.Codec) {

@@ -42,11 +42,11 @@ func TestDamageIsNoticed(t *testing.T) {
 	}
 }
 
-func TestARelaysRoundTripIsKept(t *testing.T) {
+func TestARelaysRoundTripAndOpenerAreKept(t *testing.T) {
 	w := example()
-	w.Relays[0].RTT = time.Second
+	w.Relays[0].RTT, w.Relays[0].Opener = time.Second, record.Seed{1}
 	got, err := wallet.Decode(w.Encode())
-	if err != nil || got.Relays[0].RTT != time.Second {
+	if err != nil || got.Relays[0].RTT != time.Second || got.Relays[0].Opener != w.Relays[0].Opener {
 		t.Errorf("it does not read back: %v", err)
 	}
 }
@@ -59,7 +59,7 @@ func TestTicketsAreKeptAndAWalletFromBeforeThemOpens(t *testing.T) {
 		t.Errorf("the tickets do not read back: %v", err)
 	}
 	old := new(wallet.Wallet)
-	const since = 1 + 4 + 1 + 8 // bytes: an empty list, HashMicros, Thinned and one RTT
+	const since = 1 + 4 + 1 + 8 + 32 // bytes: an empty list, HashMicros, Thinned, and one relay's RTT and Opener
 	if err := wire.Unmarshal(before[:len(before)-since], old); err != nil || !bytes.Equal(wire.Marshal(old), before) {
 		t.Errorf("one that ends before their list does not open whole: %v", err)
 	}

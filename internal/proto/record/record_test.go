@@ -72,7 +72,7 @@ func TestARenewalIsNotOpenedAgain(t *testing.T) {
 		t.Fatal(err)
 	}
 	renewal, noKey := renew(), record.HomeKey{}
-	if got, err := renewal.Open(noKey, known); err != nil || got.Entry != renewal || got.Contact() != relay.Contact {
+	if got, err := renewal.Open(noKey, known.Opener()); err != nil || got.Entry != renewal || got.Contact() != relay.Contact {
 		t.Errorf("a renewal: got %+v, %v", got, err)
 	}
 
@@ -80,7 +80,7 @@ func TestARenewalIsNotOpenedAgain(t *testing.T) {
 	relay.Contact.Salt[0]++
 	relay.Regrant(c, home)
 	relay.Registration.Sealed = sealed
-	if _, err := renew().Open(noKey, known); !errors.Is(err, record.ErrForged) {
+	if _, err := renew().Open(noKey, known.Opener()); !errors.Is(err, record.ErrForged) {
 		t.Errorf("a known contact under a grant for another: got %v", err)
 	}
 }
@@ -102,15 +102,15 @@ func TestARelaysNextContactOpensWithoutTheKeyOnlyInTheSameHome(t *testing.T) {
 		t.Fatal(err)
 	}
 	relay.Contact.Carrier++
-	if got, err := sealIn(home, own).Open(noKey, known); err != nil || got.Contact() != relay.Contact {
+	if got, err := sealIn(home, own).Open(noKey, known.Opener()); err != nil || got.Contact() != relay.Contact {
 		t.Errorf("a changed contact: got %+v, %v", got.Contact(), err)
 	}
-	if got, err := sealIn(home, record.NewSeed()).Open(c.HomeKey(home), known); err != nil || got.Contact() != relay.Contact {
+	if got, err := sealIn(home, record.NewSeed()).Open(c.HomeKey(home), known.Opener()); err != nil || got.Contact() != relay.Contact {
 		t.Errorf("under another secret: got %+v, %v", got.Contact(), err)
 	}
 	elsewhere := sealIn(home+1, own)
 	known.Entry = elsewhere // as a client would have it that tried its secret there
-	if _, err := elsewhere.Open(c.HomeKey(home), known); !errors.Is(err, record.ErrSealed) {
+	if _, err := elsewhere.Open(c.HomeKey(home), known.Opener()); !errors.Is(err, record.ErrSealed) {
 		t.Errorf("in another home: got %v", err)
 	}
 }

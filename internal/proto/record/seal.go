@@ -79,7 +79,7 @@ func (k Contact) Seal(network Hash, g Grant) (*Sealed, error) {
 // SealUnder is Seal with a secret that follows from the relay's own and the home. Whoever
 // has opened one of its contacts for that home then opens the next without a pairing.
 func (k Contact) SealUnder(own Seed, network Hash, g Grant) (*Sealed, error) {
-	secret := own.Derive("contact secret", network[:], g.Home[:])
+	secret := ContactSecret(own, network, g.Home)
 	hidden, err := g.Council.Encrypt(g.Home.Statement(network), secret)
 	if err != nil {
 		return nil, err
@@ -87,6 +87,11 @@ func (k Contact) SealUnder(own Seed, network Hash, g Grant) (*Sealed, error) {
 	s := &Sealed{Secret: hidden}
 	copy(s.Contact[:], contactCipher(secret).Seal(nil, nil, wire.Marshal(&k), nil))
 	return s, nil
+}
+
+// ContactSecret returns the secret under which a relay seals its contacts for a home.
+func ContactSecret(own Seed, network Hash, home HomeName) Seed {
+	return own.Derive("contact secret", network[:], home[:])
 }
 
 func (s *Sealed) open(secret Seed) (k Contact, err error) {
@@ -109,16 +114,26 @@ type Relay struct {
 // Contact returns how to reach the relay.
 func (r Relay) Contact() Contact { return r.contact }
 
+// An Opener is the secret that has opened a relay's contact in a home. A wrong one does no harm.
+type Opener struct {
+	Relay  Key
+	Home   HomeName
+	Secret Seed
+}
+
+// Opener returns what will probably open the relay's next registration.
+func (r Relay) Opener() Opener { return Opener{r.grant.Relay, r.grant.Home, r.secret} }
+
 // Open unseals e with a home's key. That takes a pairing, unless e is of a
 // relay that is known in that home, and has the same secret.
-func (e *Entry) Open(key HomeKey, known ...Relay) (_ Relay, err error) {
+func (e *Entry) Open(key HomeKey, known ...Opener) (_ Relay, err error) {
 	if e.withdrawn {
 		return Relay{}, ErrExpired
 	}
 	r, sealed := Relay{Entry: e}, must(ParseRegistration(e.raw)).Sealed
-	i := slices.IndexFunc(known, func(o Relay) bool { return o.grant.Relay == e.grant.Relay && o.grant.Home == e.grant.Home })
+	i := slices.IndexFunc(known, func(o Opener) bool { return o.Relay == e.grant.Relay && o.Home == e.grant.Home })
 	if i >= 0 {
-		r.secret = known[i].secret
+		r.secret = known[i].Secret
 		r.contact, err = sealed.open(r.secret)
 	}
 	if i < 0 || err != nil {

@@ -47,11 +47,11 @@ func (w *World) Wallet(n, spares int) (*clienttest.Wallet, error) {
 	home, m := w.HomeOf(n)
 	id := &clienttest.Identity{Seed: w.Seed("identity", n), Home: state.Home(w.genesis.Secret, home), CheckedIn: last}
 	id.Key = w.homeKey(id.Home)
-	relay := w.Identity(m)
+	relay, opener := w.Identity(m), record.ContactSecret(w.SeedOf(m), network, id.Home.Name())
 	saved := &clienttest.Wallet{
 		Identity: id,
 		Clock:    w.clock(),
-		Paths:    clienttest.Paths{Relays: []clienttest.Relay{{Key: relay.Signer.Key(), Operator: w.Operator().Signer().Key(), Contact: relay.Contact}}},
+		Paths:    clienttest.Paths{Relays: []clienttest.Relay{{Key: relay.Signer.Key(), Operator: w.Operator().Signer().Key(), Contact: relay.Contact, Opener: opener}}},
 	}
 	_, saved.Pass = pass.Ask(network, id.Seed, id.Home, pass.WeekOf(last))
 	saved.Pass.Votes = w.Certify(saved.Pass.Statement(network))

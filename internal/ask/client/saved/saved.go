@@ -43,6 +43,8 @@ type Relay struct {
 	ExtraRTT time.Duration
 	// RTT is its whole round trip, or zero. At a launch no gateway has been measured, and ExtraRTT comes out as nothing.
 	RTT time.Duration
+	// Opener is the secret of its sealed contact, or zero. The first question about it brings its registration, which would otherwise take a pairing.
+	Opener record.Seed
 }
 
 // assumedExtraRTT is assumed of a relay that has not been reached yet.
@@ -65,7 +67,7 @@ func (r Relay) RoundTrip(line time.Duration) time.Duration {
 // Remember converts verified registrations to the form that is saved.
 func Remember(relays []record.Relay) (list []Relay) {
 	for _, r := range relays {
-		list = append(list, Relay{r.Grant().Relay, r.Grant().Operator, r.Contact(), r.Signed(), assumedExtraRTT, 0})
+		list = append(list, Relay{r.Grant().Relay, r.Grant().Operator, r.Contact(), r.Signed(), assumedExtraRTT, 0, r.Opener().Secret})
 	}
 	return list
 }
@@ -81,7 +83,7 @@ func (p *Paths) AddRelay(r record.PrivateRelay) {
 // Renewed returns r with the contact from o, another registration of the same relay, if o is the newer.
 func (r Relay) Renewed(o Relay) Relay {
 	if o.Seen.After(r.Seen) {
-		r.Operator, r.Contact, r.Seen = o.Operator, o.Contact, o.Seen
+		r.Operator, r.Contact, r.Seen, r.Opener = o.Operator, o.Contact, o.Seen, o.Opener
 	}
 	return r
 }
