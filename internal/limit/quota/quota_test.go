@@ -154,7 +154,7 @@ func TestRandomUse(t *testing.T) {
 		for _, e := range open {
 			e.Close()
 		}
-		if p.root.children.Len()+len(p.root.byName) > 0 {
+		if p.root.Len()+len(p.root.byName) > 0 || p.root.named != nil {
 			t.Fatal("accounts outlived their claims")
 		}
 	})
@@ -188,7 +188,7 @@ func TestRateIsSharedByOwnersAndNotByCallers(t *testing.T) {
 				t.Errorf("a share of %.2f, not %.2f", got, want)
 			}
 		}
-		if r.waiting.children.Len() > 0 {
+		if r.waiting.Len() > 0 {
 			t.Error("queues outlived their callers")
 		}
 	})

@@ -86,7 +86,7 @@ func (r *Rate) Charge(owner Owner, n int) {
 	defer r.mu.Unlock()
 	group := &r.waiting
 	for _, name := range owner {
-		if group = group.byName[name]; group == nil {
+		if group = group.child(name); group == nil {
 			return
 		}
 	}
