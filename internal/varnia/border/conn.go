@@ -14,6 +14,8 @@ const (
 	largeBuffer = 32 << 10
 )
 
+var largeBuffers = sync.Pool{New: func() any { return new([largeBuffer]byte) }}
+
 // A conn is a socket behind a link. Its two goroutines end when its close has
 // been delivered, when the peer has closed too, or orphanLife after Close.
 type conn struct {
@@ -37,8 +39,8 @@ func newConn(socket net.Conn, link Link, rtt time.Duration) *conn {
 }
 
 func (c *conn) pumpIn() {
-	buf := make([]byte, smallBuffer)
-	for {
+	small := make([]byte, smallBuffer)
+	for buf := small; ; {
 		n, err := c.Conn.Read(buf)
 		if n > 0 {
 			_ = c.in.send(buf[:n]) // After Close there is nobody to take it.
@@ -49,9 +51,10 @@ func (c *conn) pumpIn() {
 			return
 		}
 		if n == len(buf) && n < largeBuffer {
-			buf = make([]byte, largeBuffer)
+			buf = largeBuffers.Get().(*[largeBuffer]byte)[:]
 		} else if n < smallBuffer && len(buf) > smallBuffer {
-			buf = make([]byte, smallBuffer)
+			largeBuffers.Put((*[largeBuffer]byte)(buf))
+			buf = small
 		}
 	}
 }

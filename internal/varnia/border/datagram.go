@@ -43,7 +43,7 @@ func (c *datagramConn) pumpIn() {
 			c.in.drop()
 			return
 		}
-		c.in.offer(segment{data: slices.Clone(buf[:n]), end: err})
+		c.in.offer(segment{data: buf[:n], end: err})
 	}
 }
 
@@ -76,7 +76,7 @@ func (c *datagramConn) Read(p []byte) (int, error) {
 // Write never waits.
 func (c *datagramConn) Write(p []byte) (int, error) {
 	c.out.seen.sent(p)
-	if !c.out.offer(segment{data: slices.Clone(p)}) {
+	if !c.out.offer(segment{data: p}) {
 		return 0, net.ErrClosed
 	}
 	return len(p), nil
@@ -105,7 +105,7 @@ func (c *datagramConn) SetReadBuffer(bytes int) error {
 	return nil
 }
 
-// offer sends a datagram on its way, and reports whether the flow is open. It
+// offer sends a copy of a datagram on its way, and reports whether the flow is open. It
 // waits in the same line as TCP's segments, and takes its place there even if it
 // is lost further on. One that finds the window full is dropped.
 func (f *flow) offer(s segment) (open bool) {
@@ -123,7 +123,7 @@ func (f *flow) offer(s segment) (open bool) {
 	if lost(c.Loss) || f.cutAhead(c) {
 		return true
 	}
-	s.due = later(f.earliest, f.seen.link.arrival(c, left))
+	s.data, s.due = slices.Clone(s.data), later(f.earliest, f.seen.link.arrival(c, left))
 	f.enqueue(s, size)
 	return true
 }
