@@ -32,10 +32,11 @@ func (c *Client) setAside(s wallet.Spare) {
 
 // sparesToOffer is validSpares without those that are set aside. For want of any, it has those that have only lately lapsed.
 func (c *Client) sparesToOffer() (spares []wallet.Spare, efforts []int) {
-	valid, _ := c.validSpares()
+	valid, room := c.validSpares()
 	if len(valid) == 0 {
-		valid, _ = c.sparesValidIn(c.beforeOutage(c.earliestEpoch()))
+		valid, room = c.sparesValidIn(c.beforeOutage(c.earliestEpoch()))
 	}
+	spares, efforts = valid[:0], room[:0] // Each step of the machine comes here.
 	for _, s := range valid {
 		if !c.aside[s.Seed] {
 			spares, efforts = append(spares, s), append(efforts, c.effortOf(s))

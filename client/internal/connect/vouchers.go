@@ -71,6 +71,7 @@ func (c *Client) sparesValidIn(epoch uint32) (spares []wallet.Spare, efforts []i
 	if c.servers.Network().TooOld() {
 		return nil, nil // They stay in the wallet for a newer program.
 	}
+	spares, efforts = make([]wallet.Spare, 0, len(c.wallet.Spares)), make([]int, 0, len(c.wallet.Spares))
 	for _, s := range c.wallet.Spares {
 		if c.validIn(epoch, s.Voucher) && (c.unsaved == nil || s.Seed != c.unsaved.Seed) {
 			spares, efforts = append(spares, s), append(efforts, c.effortOf(s))
@@ -107,19 +108,23 @@ func (c *Client) anyoneIsWaiting() bool { return c.userIsWaiting() || c.invitati
 
 // wantedEffort returns the effort of the puzzle to solve now, or 0.
 func (c *Client) wantedEffort() int {
-	_, efforts := c.validSpares()
-	_, offerable := c.sparesToOffer()
 	climb, epoch := c.wallet.Climb, c.servers.Epoch()
 	switch bid := climb.Bid(epoch); {
-	case c.userIsWaiting() && (len(offerable) == 0 || slices.Max(offerable) < bid):
+	case c.userIsWaiting() && !c.canOffer(bid):
 		return bid
 	case c.invitationEffort > 0 && c.spareToGive(c.invitationEffort) == nil:
 		return c.invitationEffort
 	case c.wallet.Private, c.servers.Network().TooOld(): // It has no use for spares.
 	case (c.onRelay() || c.view.Dormant) && !c.clock.Now().Before(c.wallet.SpareDue) && !c.waitsForCharger():
+		_, efforts := c.validSpares()
 		return climb.NextSpare(epoch, efforts)
 	}
 	return 0
+}
+
+func (c *Client) canOffer(effort int) bool {
+	_, efforts := c.sparesToOffer()
+	return len(efforts) > 0 && slices.Max(efforts) >= effort
 }
 
 // nextSpareTime returns a random time at which to begin solving for the next spare. It is called with the lock held.

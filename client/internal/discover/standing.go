@@ -66,7 +66,10 @@ func (c *Client) AskStanding(ctx context.Context, q Question) (Standing, error) 
 		tickets: q.Tickets,
 		short:   func() message.Request { return question().Unsigned() },
 		take:    t.take,
-		missing: func(int, bool) int { return max(0, t.honest-len(t.largest())) },
+		missing: func(int, bool) int {
+			_, agree := t.largest()
+			return max(0, t.honest-agree)
+		},
 	}
 	if at := c.unwatched.Load(); at != nil && time.Since(*at) < followUpWithin {
 		// Busy members drop what the gateway no longer awaits, and those that answered first may have told the portal nothing.
@@ -106,21 +109,20 @@ func (t *standingTally) take(m record.Member, reply message.Reply) bool {
 	return true
 }
 
-// largest returns the most answers that agree.
-func (t *standingTally) largest() (group []memberStanding) {
+// largest returns the Prospect and Relay on which the most answers agree, and how many do.
+func (t *standingTally) largest() (said message.Summary, most int) {
 	for _, a := range t.answers {
-		alike := slices.DeleteFunc(slices.Clone(t.answers), func(o memberStanding) bool { return o.Prospect != a.Prospect || o.Relay != a.Relay })
-		if len(alike) > len(group) {
-			group = alike
+		if n := t.count(func(o memberStanding) bool { return o.Prospect == a.Prospect && o.Relay == a.Relay }); n > most {
+			said, most = message.Summary{Prospect: a.Prospect, Relay: a.Relay}, n
 		}
 	}
-	return group
+	return said, most
 }
 
 // standing returns all that needs no verifying.
 func (t *standingTally) standing() (s Standing) {
-	if group := t.largest(); len(group) > 0 {
-		s.Agreed, s.Prospect, s.Relay = len(group) >= t.honest, group[0].Prospect, group[0].Relay
+	if said, agree := t.largest(); agree > 0 {
+		s.Agreed, s.Summary = agree >= t.honest, said
 	}
 	for _, a := range t.answers {
 		if len(a.Record) > 0 {
@@ -144,13 +146,16 @@ func (t *standingTally) moveDelay() (delay time.Duration) {
 
 // enoughSay reports whether the members that say something include an honest one.
 func (t *standingTally) enoughSay(says func(memberStanding) bool) bool {
-	n := 0
+	return t.count(says) >= t.honest
+}
+
+func (t *standingTally) count(says func(memberStanding) bool) (n int) {
 	for _, a := range t.answers {
 		if says(a) {
 			n++
 		}
 	}
-	return n >= t.honest
+	return n
 }
 
 // newestFact returns the newest genuine fact about a relay, if that is among some whose operators are known.

@@ -273,7 +273,8 @@ func (p *Puzzle) Code(c *wire.Codec) {
 
 // Encode returns the bytes to save.
 func (w *Wallet) Encode() []byte {
-	b := wire.Marshal(w)
+	const usualSize = 16 << 10 // To grow to that would take five times as much, at each of a move's saves.
+	b := wire.Append(make([]byte, 0, usualSize), w)
 	sum := record.Sum("wallet", b)
 	return append(b, sum[:]...)
 }

@@ -92,11 +92,14 @@ func (m *Machine) endInquiry() {
 
 // accused returns the relay that the evidence is about.
 func (m *Machine) accused() record.Key {
-	if relays, w := m.paths.Relays(), m.inquiry.word; w.Relay == (record.Key{}) && len(relays) > 0 {
+	if named := m.inquiry.word.Relay; named != (record.Key{}) {
+		return named
+	}
+	if relays := m.paths.Relays(); len(relays) > 0 {
 		slices.Reverse(relays) // Of two that registered together, the one that was found later.
 		return slices.MaxFunc(relays, func(a, b saved.Relay) int { return a.Seen.Compare(b.Seen) }).Key
 	}
-	return m.inquiry.word.Relay
+	return record.Key{}
 }
 
 func (m *Machine) gather() Evidence {

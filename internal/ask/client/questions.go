@@ -94,8 +94,7 @@ func (m *Machine) announce() time.Time {
 // upToDate reports whether the last question was answered, and was about the relay in service. Only then is there nothing to hear but news.
 func (m *Machine) upToDate() bool {
 	q := m.inquiry
-	_, known := m.paths.Record(q.word.Relay)
-	otherRelay := known && q.word.Relay != q.question.about
+	otherRelay := m.paths.Knows(q.word.Relay) && q.word.Relay != q.question.about
 	return q.question.Failure == nil && !q.word.At.IsZero() && !q.word.Forgotten && !otherRelay
 }
 
@@ -127,7 +126,7 @@ func (m *Machine) ask() {
 	if hold := timing.AskEvery - timing.Beat - m.step.Line.RTT; hold > 0 && m.upToDate() && !k.timing && !m.polling() {
 		a.Hold = &message.Hold{For: hold, Known: k.known, Serving: q.fact.State() == fact.Serving || q.evidence.factIsComing()}
 	}
-	if _, known := m.paths.Record(m.accused()); known {
+	if m.paths.Knows(m.accused()) {
 		a.Have, a.Renew = m.accused(), m.step.Past(k.renewed.Add(timing.AskEvery)) // Its address may have changed.
 	}
 	if a.Renew {
@@ -248,7 +247,7 @@ func (m *Machine) lookAt() time.Time {
 	case q.question.ID != 0 && q.word.At.IsZero():
 		return machine.Latest(m.look.At(), q.replaceable, m.councilOverdueAt())
 	case q.word.Relay != record.Key{} && !q.word.Sealed:
-		if _, known := m.paths.Record(q.word.Relay); !known { // A successor takes a moment to register, and a held question will bring that.
+		if !m.paths.Knows(q.word.Relay) { // A successor takes a moment to register, and a held question will bring that.
 			return machine.Latest(m.look.At(), q.word.First.Add(councilWait))
 		}
 	}

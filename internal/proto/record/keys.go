@@ -78,7 +78,15 @@ func labelled(label string, parts ...[]byte) []byte {
 }
 
 // Sum hashes parts under a label. Only the last part may vary in length.
-func Sum(label string, parts ...[]byte) Hash { return sha256.Sum256(labelled(label, parts...)) }
+func Sum(label string, parts ...[]byte) (sum Hash) {
+	h := sha256.New()
+	h.Write(labelled(label))
+	for _, part := range parts {
+		h.Write(part)
+	}
+	h.Sum(sum[:0])
+	return sum
+}
 
 // Statement returns the bytes that a signature on body covers. The label and the network's
 // ID keep it from being used for another purpose, or in another network.

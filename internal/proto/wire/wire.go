@@ -224,9 +224,10 @@ func (c *Codec) Bytes(b *[]byte, limit int) {
 
 // String codes s like Bytes.
 func (c *Codec) String(s *string, limit int) {
-	b := []byte(*s)
-	if c.Bytes(&b, limit); c.reading {
-		*s = string(b)
+	if n := c.length(len(*s), limit); c.reading {
+		*s, c.buf = string(c.buf[:n]), c.buf[n:]
+	} else {
+		c.buf = append(c.buf, *s...)
 	}
 }
 

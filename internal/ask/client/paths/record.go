@@ -115,7 +115,8 @@ func (m *Machine) Record(key record.Key) (_ Record, known bool) {
 	if r == nil {
 		return Record{}, false
 	}
-	rec := Record{Attempts: slices.Clone(r.failed), Saved: r.Relay, Connected: r == m.conn.via, OverUDP: r.overUDP(), Frozen: r.frozen(m.step.Time)}
+	attempts := append(make([]Attempt, 0, len(r.failed)+len(r.open)), r.failed...)
+	rec := Record{Attempts: attempts, Saved: r.Relay, Connected: r == m.conn.via, OverUDP: r.overUDP(), Frozen: r.frozen(m.step.Time)}
 	rec.Unmet, rec.Punched, rec.Lag = r.unmet, r.punched(), r.lag
 	if rec.Since = r.first; len(r.failed) > 0 {
 		rec.Since = r.since
@@ -139,6 +140,9 @@ func (m *Machine) Record(key record.Key) (_ Record, known bool) {
 	}
 	return rec, true
 }
+
+// Knows is Record's second result.
+func (m *Machine) Knows(key record.Key) bool { return m.find(key) != nil }
 
 // Suspect reports whether the connections of the relay that last worked keep stalling.
 func (m *Machine) Suspect() bool {
