@@ -386,6 +386,7 @@ Read these first.
 - [2960](2960-the-whole-country-in-real-time.md) The whole country in real time: where the time goes after the redesign.
 - [2961](2961-ten-thousand-nodes-on-failing-machines.md) 10,000 nodes on machines that lose power and links.
 - [2962](2962-all-of-surge.md) All of `surge` in real time, after the mends.
+- [3340](3340-a-harness-that-fits.md) Why a server had four of its eight cores, and how the country was packed to fit 2,048.
 - [320](320-a-generator-behind-on-idle-cores.md) A load generator that fell behind.
 - [935](935-a-whole-network-on-a-fake-clock.md) A whole network on a fake clock.
 - [936](936-tiers-and-stages.md) Quick and slow tests, and CI's stages side by side.

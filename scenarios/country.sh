@@ -26,10 +26,10 @@ order() {
 	tail -n +2 "$1" | LC_ALL=C sort -k2,2gr -k1,1 | head -n "-${DROP:-0}"
 }
 
-# The servers are sized for eight cores each, by what journals 2960 and 2962 measured.
+# Each portal shares a host of eight cores with a gateway or a lifeline, whose peaks are earlier and shorter (journal 3340).
 host() {
 	local bin=$1 dir=$2 address index
-	local council=${COUNCIL:-7} gateways=${GATEWAYS:-22} portals=${PORTALS:-42} lifelines=${LIFELINES:-21}
+	local council=${COUNCIL:-7} gateways=${GATEWAYS:-42} portals=${PORTALS:-70} lifelines=${LIFELINES:-28}
 	mkdir -p "$dir"
 	"$bin/varnia" probe --hosts "@$3" --index "$4" >"$dir/probes"
 	order "$dir/probes" | cut -d ' ' -f 1 >"$dir/hosts"
@@ -41,7 +41,7 @@ host() {
 	fi
 	"$bin/varnia" run "${SCENARIO:-$here/surge.toml}" --hopscotch "$bin/hopscotchd" --out "$dir/out" --state "$dir/disks" \
 		--hosts "@$dir/hosts" --index "$index" --powers "$(order "$dir/probes" | cut -d ' ' -f 2 | paste -sd ,)" \
-		--large "${LARGE:-$((1 + council + gateways + portals + lifelines))}" \
+		--large "${LARGE:-$((1 + council + portals))}" \
 		--council "$council" --gateways "$gateways" --portals "$portals" --lifelines "$lifelines" --warmup 150s "${@:5}"
 	"$bin/varnia" gather "$dir/out" --hosts "@$dir/hosts" --index "$index"
 }

@@ -70,7 +70,7 @@ func addLiveFlags(flags *flag.FlagSet) *live.Config {
 	// Lets a machine of nodes and relays fail without taking its clients, and their asks, out of the count. Off, since it needs hosts
 	// to spare; use it when you cut machines' power or links (journal 980).
 	flags.IntVar(&cfg.Layout.Inland, "inland", 0, "live: keep the last `N` hosts for the clients")
-	flags.Func("powers", "live: share the clients out by this `list` of what \"varnia probe\" found of each host", func(list string) error {
+	flags.Func("powers", "live: share the clients, nodes and relays out by this `list` of what \"varnia probe\" found of each host", func(list string) error {
 		for word := range strings.SplitSeq(list, ",") {
 			power, err := strconv.ParseFloat(word, 64)
 			if err != nil {

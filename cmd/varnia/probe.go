@@ -16,7 +16,7 @@ import (
 func runProbe(ctx context.Context, args []string) error {
 	const patience = 3 * time.Minute
 	flags := flag.NewFlagSet("probe", flag.ContinueOnError)
-	lasts := flags.Duration("for", 3*time.Second, "how long to keep every processor busy")
+	lasts := flags.Duration("for", 6*time.Second, "how long to keep every processor busy")
 	var (
 		layout  plan.Layout
 		machine int
@@ -28,15 +28,21 @@ func runProbe(ctx context.Context, args []string) error {
 	if machine < 0 || machine >= layout.Machines() {
 		return errors.New("--index must be this machine's place among the --hosts, from 0")
 	}
+	ctx, cancel := context.WithTimeout(ctx, patience+*lasts)
+	defer cancel()
+	meeting := gather.Meeting{Addr: layout.Meeting().String(), Machine: machine, Machines: layout.Machines()}
+	if layout.Shared() { // Virtual machines that share a host are slow only when all are busy.
+		if _, err := meeting.Meet(ctx); err != nil {
+			return err
+		}
+	}
 	p := live.ProbeMachine(*lasts)
-	line := fmt.Sprintf("%.2f power, from %d cores of speed %.2f; %d MiB free", p.Power, p.Cores, p.Speed, p.FreeMiB)
+	line := fmt.Sprintf("%.2f to count on, of %.2f power, from %d cores of speed %.2f; %d MiB free", p.Worth(), p.Power, p.Cores, p.Speed, p.FreeMiB)
 	if !layout.Shared() {
 		_, err := fmt.Println(line)
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	lines, err := gather.Meeting{Addr: layout.Meeting().String(), Machine: machine, Machines: layout.Machines()}.Swap(ctx, line)
+	lines, err := meeting.Swap(ctx, line)
 	if err != nil {
 		return err
 	}

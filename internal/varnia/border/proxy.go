@@ -1,12 +1,14 @@
 package border
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"errors"
 	"io"
 	"net"
 	"net/netip"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -115,38 +117,33 @@ func pass(to, from net.Conn, abort func()) {
 
 // A socksReader keeps the first error, so that a handshake reads straight through.
 type socksReader struct {
-	conn net.Conn
-	err  error
+	in  *bufio.Reader
+	err error
 }
 
 func (r *socksReader) take(n int) []byte {
 	b := make([]byte, n)
 	if r.err == nil {
-		_, r.err = io.ReadFull(r.conn, b)
+		_, r.err = io.ReadFull(r.in, b)
 	}
 	return b
 }
 
 func (r *socksReader) counted() []byte { return r.take(int(r.take(1)[0])) }
 
-func (r *socksReader) reply(b []byte) {
-	if r.err == nil {
-		_, r.err = r.conn.Write(b)
-	}
-}
-
+// handshake sends its first two answers unasked, since they never differ. That saves both sides two wakings.
+// The caller must send nothing more until its request is granted.
 func handshake(c net.Conn) (user string, command byte, addr string, err error) {
 	_ = c.SetDeadline(time.Now().Add(handshakeTime))
 	defer c.SetDeadline(time.Time{})
-	r := &socksReader{conn: c}
+	r := &socksReader{in: bufio.NewReaderSize(c, 128)}
+	_, r.err = c.Write(slices.Concat(socksWantUser, socksWelcome))
 	if r.take(1)[0] != 5 || !bytes.Contains(r.counted(), socksWantUser[1:]) {
 		return "", 0, "", errors.New("not SOCKS5 with a user name")
 	}
-	r.reply(socksWantUser)
 	r.take(1)
 	user = string(r.counted())
 	r.counted() // the password
-	r.reply(socksWelcome)
 
 	var host string
 	request := r.take(4)

@@ -59,7 +59,8 @@ func (c *country) runJammer(ctx context.Context, portion plan.Portion) error {
 func (c *country) nextToJam(portion plan.Portion, turns map[*plan.Member]int) (next *plan.Member) {
 	for _, m := range c.Members(scenario.Relay) {
 		worthJamming := !m.Hostile && c.news.knows(m) && !c.unusable(m, c.now())
-		if worthJamming && portion.Has(m.Origin.Index/c.Layout.Volunteers().Count) && (next == nil || turns[m] < turns[next]) {
+		_, local := c.Layout.Volunteer(m.Origin.Index)
+		if worthJamming && portion.Has(local) && (next == nil || turns[m] < turns[next]) {
 			next = m
 		}
 	}

@@ -29,6 +29,9 @@ const (
 	lastEchoes = 2 * time.Second
 	// Of this many echoes, the quickest is logged as a measurement of the clock.
 	echoesPerClock = 10
+	// A full machine's echoes can all be slow for a while. If those agree with the last measurement, it waits for
+	// one of at most quickEcho, among up to mostEchoes. The checker takes the worse of the two around each moment.
+	quickEcho, mostEchoes = 100 * time.Millisecond, 120
 )
 
 // A probe is one byte of kind, a number that its echo repeats, and room for the
@@ -50,6 +53,7 @@ type linkMonitor struct {
 	sent   []time.Time               // by the probes' number
 	echoed map[netip.AddrPort][]bool // by peer, and then as sent
 	clocks []history.Clock           // not yet logged
+	last   history.Clock             // that was
 }
 
 // watchLinks measures links until the crew stops, and then logs those that failed.
@@ -73,6 +77,7 @@ func (m *machine) watchLinks(c *crew) error {
 	}
 	c.Go(func() {
 		monitor.run(c.ctx)
+		monitor.logClock()
 		// Outside these times other machines need not be running.
 		from, until := m.at(0), m.ended.Add(-lastEchoes)
 		for _, peer := range peers {
@@ -162,10 +167,24 @@ func (l *linkMonitor) heard(peer netip.AddrPort, number uint32, theirs, now time
 	}
 	// Their clock was read at some moment between the probe's leaving and now.
 	l.clocks = append(l.clocks, history.Clock{At: now, Least: l.sent[number].Sub(theirs), Most: now.Sub(theirs)})
-	if len(l.clocks) == echoesPerClock {
-		l.measured(slices.MinFunc(l.clocks, func(a, b history.Clock) int { return cmp.Compare(a.Most-a.Least, b.Most-b.Least) }))
-		l.clocks = nil
+	if len(l.clocks) >= mostEchoes || slices.ContainsFunc(l.clocks, l.isNews) {
+		l.logClock()
 	}
+}
+
+// isNews reports whether an echo was quick, or shows that a clock has jumped since the last measurement.
+func (l *linkMonitor) isNews(e history.Clock) bool {
+	return e.Most-e.Least <= quickEcho || e.Least > l.last.Most || e.Most < l.last.Least
+}
+
+// logClock logs the quickest of the echoes since it last did, unless they are too few.
+func (l *linkMonitor) logClock() {
+	if len(l.clocks) < echoesPerClock {
+		return
+	}
+	l.last = slices.MinFunc(l.clocks, func(a, b history.Clock) int { return cmp.Compare(a.Most-a.Least, b.Most-b.Least) })
+	l.measured(l.last)
+	l.clocks = nil
 }
 
 // failures returns the long runs of lost probes among those sent between two

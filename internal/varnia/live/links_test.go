@@ -66,3 +66,38 @@ func TestTheQuickestEchoMeasuresTheClock(t *testing.T) {
 		t.Errorf("the clock is %v ahead, but this was logged: %+v", ahead, logged)
 	}
 }
+
+func TestSlowEchoesAreWaitedOutButHideNoJumpAndNoLastingDoubt(t *testing.T) {
+	const ms, slow = time.Millisecond, 2 * time.Second
+	type spell struct {
+		echoes      int
+		trip, ahead time.Duration
+	}
+	calm := spell{echoesPerClock, 2 * ms, 0}
+	for name, c := range map[string]struct {
+		spells []spell
+		want   string
+	}{
+		"a full machine":       {[]spell{calm, {40, slow, 0}, {1, 4 * ms, 0}}, "[-1ms 1ms][-2ms 2ms]"},
+		"full for good":        {[]spell{calm, {mostEchoes, slow, 0}}, "[-1ms 1ms][-1s 1s]"},
+		"full to the end":      {[]spell{calm, {40, slow, 0}}, "[-1ms 1ms][-1s 1s]"},
+		"a jump, and one back": {[]spell{calm, {echoesPerClock, slow, 3 * time.Second}, calm}, "[-1ms 1ms][2s 4s][-1ms 1ms]"},
+	} {
+		first, got := netip.MustParseAddrPort("192.0.2.1:1"), ""
+		l := &linkMonitor{
+			first: first, measured: func(e history.Clock) { got += fmt.Sprint([]time.Duration{e.Least, e.Most}) },
+			echoed: map[netip.AddrPort][]bool{first: make([]bool, 2*mostEchoes)},
+		}
+		for _, s := range c.spells {
+			for range s.echoes {
+				sent := time.Unix(int64(len(l.sent)), 0)
+				l.sent = append(l.sent, sent)
+				l.heard(first, uint32(len(l.sent)-1), sent.Add(s.trip/2-s.ahead), sent.Add(s.trip))
+			}
+		}
+		l.logClock() // as at the end of a run
+		if got != c.want {
+			t.Errorf("%s: %s was logged, want %s", name, got, c.want)
+		}
+	}
+}

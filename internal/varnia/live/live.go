@@ -30,7 +30,7 @@ type Config struct {
 	Scenario *scenario.Scenario
 	Layout   plan.Layout
 	Machine  int
-	// Powers, if not empty, has what a probe found of each host. A weak one then gets fewer clients.
+	// Powers, if not empty, has what a probe found of each host. A weak one then gets fewer clients, nodes and relays.
 	Powers []float64
 	// Start is time zero. If it is left out, the warm-up begins when every machine is ready.
 	Start time.Time

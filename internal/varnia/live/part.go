@@ -189,8 +189,10 @@ func (c *country) runProxy(ctx context.Context, _ plan.Portion) error {
 	}
 	proxies, ctx := errgroup.WithContext(ctx)
 	route := c.newRouter()
+	local := net.ListenConfig{Control: sharePort, KeepAlive: -1} // Its callers are on this machine.
+	local.SetMultipathTCP(false)
 	for _, addr := range append(addrs, common) { // The machine waits for the last.
-		ln, err := (&net.ListenConfig{Control: sharePort}).Listen(ctx, "tcp", addr.String())
+		ln, err := local.Listen(ctx, "tcp", addr.String())
 		if err != nil {
 			return err
 		}

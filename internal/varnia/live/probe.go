@@ -20,6 +20,14 @@ type Probe struct {
 	FreeMiB      int64
 }
 
+// Worth is the power to count on. A host that takes a little from processors that spin takes far more
+// from those that sleep and wake (journal 3340).
+func (p Probe) Worth() float64 {
+	const least = 0.01
+	kept := min(p.Power/(p.Speed*float64(p.Cores)), 1)
+	return max(p.Power*kept*kept*kept, least)
+}
+
 // ProbeMachine keeps every processor busy for so long.
 func ProbeMachine(lasts time.Duration) Probe {
 	key, _ := ecdh.X25519().GenerateKey(rand.Reader) // It cannot fail.

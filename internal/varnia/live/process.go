@@ -26,7 +26,7 @@ type child struct {
 }
 
 // spawn starts a child whose output is appended to the named log. Unless prepare is nil, it is
-// called on the thread from which the child takes its processors and its priority.
+// called on the thread from which the child takes its processors, its priority and its timers' slack.
 func spawn(log, program string, args, env []string, prepare func() error) (*child, error) {
 	if err := os.MkdirAll(filepath.Dir(log), 0o755); err != nil {
 		return nil, err

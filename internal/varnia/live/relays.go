@@ -32,7 +32,8 @@ func (c *country) runRelays(ctx context.Context, portion plan.Portion) error {
 		lives  sync.WaitGroup
 	)
 	for _, m := range c.local(scenario.Relay) {
-		if !m.Fake && portion.Has(m.Origin.Index/c.Layout.Volunteers().Count) {
+		_, local := c.Layout.Volunteer(m.Origin.Index)
+		if !m.Fake && portion.Has(local) {
 			relays = append(relays, &packedRelay{Member: m})
 		}
 	}
@@ -60,7 +61,11 @@ func (c *country) runRelays(ctx context.Context, portion plan.Portion) error {
 
 // carried returns about how many online clients this machine's relays carry.
 func (c *country) carried() int {
-	return int(c.Scenario.Demand.Online*float64(c.Scenario.Population.Clients)) / c.Layout.Volunteers().Count
+	online := c.Scenario.Demand.Online * float64(c.Scenario.Population.Clients)
+	if c.Layout.Inland == 0 && c.Layout.Shares != nil {
+		return int(online * c.Layout.ShareOf(c.Machine))
+	}
+	return int(online) / c.Layout.Volunteers().Count
 }
 
 // foundersArrive returns when this machine's first relay starts, once portals are there, and over how long the rest do.

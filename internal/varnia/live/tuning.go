@@ -3,6 +3,7 @@ package live
 import (
 	"os"
 	"runtime"
+	"time"
 
 	"example.com/hopscotch/internal/varnia/plan"
 	"example.com/hopscotch/internal/varnia/scenario"
@@ -34,13 +35,45 @@ func (c *country) tuning(kind string) []string {
 	return []string{processors(serverProcessors)}
 }
 
-// priority returns what lowers a kind of part's priority, or nil. Where thousands of phones share each machine
-// of relays and nodes, they get the processors that those leave. That can only lengthen their own waits.
-func (c *country) priority(kind string) func() error {
-	if kind == clientsPart && c.Layout.Shared() && c.Layout.Inland == 0 && c.Scenario.Demand.Online > 0 {
-		return lowerThread
+// scheduling returns what tells the kernel how to run a kind of process: a part's, or a role's.
+// All of it can only lengthen that process's own waits.
+func (c *country) scheduling(kind string) func() error {
+	return func() (err error) {
+		if c.yields(kind) {
+			err = lowerThread()
+		}
+		if slack := c.timerSlack(kind); slack > 0 && err == nil {
+			err = slackenThread(slack)
+		}
+		return err
 	}
-	return nil
+}
+
+// yields reports whether a kind of process gets only the processors that others on its machine leave. Thousands of phones yield
+// to relays and nodes. Gateways and lifelines yield to a portal, since a client can turn to another of those.
+func (c *country) yields(kind string) bool {
+	if kind == clientsPart {
+		return c.Layout.Shared() && c.Layout.Inland == 0 && c.Scenario.Demand.Online > 0
+	}
+	return c.vast() && scenario.Role(kind).Fronted() && len(c.local(scenario.Portal)) > 0
+}
+
+// vast reports whether a run is populous, and on several machines.
+func (c *country) vast() bool { return c.Layout.Shared() && populous(c.Scenario) }
+
+// How late timers may be in a vast run.
+const serverSlack, otherSlack = time.Millisecond, 3 * time.Millisecond
+
+// timerSlack returns how late a kind of process may be woken, or zero for the usual. Go's runtime naps for microseconds,
+// and on a busy host each waking of a virtual processor costs far more than that (journal 3340).
+func (c *country) timerSlack(kind string) time.Duration {
+	switch role := scenario.Role(kind); {
+	case !c.vast(), role == scenario.Council, kind == censorPart:
+		return 0
+	case role == scenario.Portal, role.Fronted():
+		return serverSlack
+	}
+	return otherSlack
 }
 
 // cramped reports whether a machine has too little memory to let its people's garbage lie.

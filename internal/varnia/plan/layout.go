@@ -20,7 +20,8 @@ type Layout struct {
 	// Inland is how many of the last hosts are kept for the clients. With none, they
 	// share the machines of the nodes and relays.
 	Inland int
-	// Shares has, for each host, how many equal portions of the clients it runs. With none, all towns run as many.
+	// Shares has, for each host, how many equal portions of the clients it runs, and of the nodes and relays unless the clients
+	// are inland. With none, all run as many.
 	Shares []int
 	// Octet ends every loopback address, and Port is the first port. They keep
 	// runs that share a machine apart.
@@ -71,6 +72,20 @@ func (r Range) Has(machine int) bool { return r.First <= machine && machine < r.
 // Volunteers returns the machines that run nodes and relays.
 func (l Layout) Volunteers() Range { return Range{l.Large, l.Machines() - l.Large - l.Inland} }
 
+// Volunteer returns the machine of the nth node or relay, and its number among those there.
+func (l Layout) Volunteer(n int) (machine, local int) {
+	all := l.Volunteers()
+	if l.Shares == nil || l.Inland > 0 {
+		return all.First + n%all.Count, n / all.Count
+	}
+	portions := sum(l.Shares)
+	portion := n % portions
+	for ; portion >= l.Shares[machine]; machine++ {
+		portion -= l.Shares[machine]
+	}
+	return machine, n/portions*l.Shares[machine] + portion
+}
+
 // Towns returns the machines that run clients.
 func (l Layout) Towns() Range {
 	if l.Inland == 0 {
@@ -85,7 +100,7 @@ func (l *Layout) Apportion(usual int, powers []float64) error {
 	if len(powers) != len(l.Hosts) || !l.Shared() || slices.Min(powers) <= 0 {
 		return errors.New("give each host a power above zero")
 	}
-	const others = 1.0 / 3 // of a usual town's work is for its nodes, its relays and its network, whatever its people
+	const others = 1.0 / 3 // of a usual town's work is for its network and its wakings, which hardly shrink with its share
 	towns := l.Towns()
 	median := slices.Sorted(slices.Values(powers[towns.First:][:towns.Count]))[towns.Count/2]
 	l.Shares = make([]int, len(powers))
@@ -152,14 +167,10 @@ func (p *placer) place(m *Member) {
 	l := p.layout
 	switch m.Role {
 	case scenario.Node, scenario.Relay:
-		m.Machine = l.Volunteers().First + m.Origin.Index%l.Volunteers().Count
+		m.Machine, _ = l.Volunteer(m.Origin.Index)
 	default:
-		// The first machine comes last: it has the censor.
 		p.listed++
-		m.Machine = p.listed % (l.Machines() - l.Inland)
-		if l.Large > 0 {
-			m.Machine = p.listed % l.Large
-		}
+		m.Machine = l.machineOfListed(p.listed)
 	}
 	m.Addr = p.nextAddr(m.Machine)
 	m.Source = m.Addr.Addr()
@@ -177,6 +188,19 @@ func (p *placer) place(m *Member) {
 	default:
 		m.Metrics = netip.AddrPortFrom(m.Addr.Addr(), l.Port+2)
 	}
+}
+
+// machineOfListed returns where the nth listed server runs, from 1. The first machine comes last: it has the censor.
+// It and the council's machines get no other server, if the rest are enough to keep those of each role apart.
+func (l Layout) machineOfListed(n int) int {
+	if l.Large == 0 {
+		return n % (l.Machines() - l.Inland)
+	}
+	kept := 1 + l.Council
+	if rest := l.Large - kept; n >= kept && rest >= max(l.Gateways, l.Portals, l.Lifelines) {
+		return kept + (n-kept)%rest
+	}
+	return n % l.Large
 }
 
 // spare is what to add to a new port so that it is free at an old address.

@@ -46,3 +46,38 @@ func TestWeakHostsGetFewerClients(t *testing.T) {
 		}
 	}
 }
+
+func TestServersShareHostsWithOtherRolesButNotWithTheCouncil(t *testing.T) {
+	// Two members, two gateways, three portals and a lifeline are listed in that order.
+	for large, want := range map[int][]int{
+		9: {1, 2, 3, 4, 5, 6, 7, 8},
+		6: {1, 2, 3, 4, 5, 3, 4, 5},
+		5: {1, 2, 3, 4, 0, 1, 2, 3}, // Two portals would otherwise share a host.
+	} {
+		l := Layout{Hosts: make([]netip.Addr, 12), Large: large, Council: 2, Gateways: 2, Portals: 3, Lifelines: 1}
+		var got []int
+		for n := range want {
+			got = append(got, l.machineOfListed(n+1))
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("with %d large hosts they are on %v, want %v", large, got, want)
+		}
+	}
+}
+
+func TestWeakHostsGetFewerVolunteers(t *testing.T) {
+	for inland, want := range [][]int{{0, 300, 100, 200}, {0, 300, 300, 0}} {
+		l := Layout{Hosts: make([]netip.Addr, 4), Large: 1, Inland: inland, Shares: []int{0, 3, 1, 2}}
+		got := make([]int, 4)
+		for n := range 600 {
+			machine, local := l.Volunteer(n)
+			if local != got[machine] {
+				t.Fatalf("volunteer %d is number %d on machine %d, which has %d so far", n, local, machine, got[machine])
+			}
+			got[machine]++
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("with %d inland, the machines have %v, want %v", inland, got, want)
+		}
+	}
+}
