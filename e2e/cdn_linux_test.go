@@ -18,9 +18,16 @@ import (
 type originProxy func(c *country, listen, port string)
 
 // varnish refuses further requests, with a page that asks for 5 s.
-func varnish(c *country, listen, port string) {
+func varnish(c *country, listen, port string) { startVarnish(c, listen, port, "") }
+
+// sternVarnish refuses them with 429, and asks for 10 s.
+func sternVarnish(c *country, listen, port string) {
+	startVarnish(c, listen, port, `sub vcl_backend_error { set beresp.status = 429; set beresp.http.Retry-After = "10"; return (deliver); }`)
+}
+
+func startVarnish(c *country, listen, port, more string) {
 	need(c.t, "varnishd")
-	config := c.write(port+".vcl", fmt.Sprintf(`vcl 4.1; backend b { .host = "127.0.0.1"; .port = %q; .max_connections = 16; }`, port))
+	config := c.write(port+".vcl", fmt.Sprintf(`vcl 4.1; backend b { .host = "127.0.0.1"; .port = %q; .max_connections = 16; } %s`, port, more))
 	c.daemon(0, "varnish"+port, "varnishd", "-F", "-j", "none", "-T", "none", "-n", filepath.Join(c.dir, "varnish"+port, "work"), "-a", listen, "-f", config, "-s", "malloc,8m")
 }
 
@@ -99,12 +106,13 @@ func (r *resident) awaitPass() {
 // Every relay is blocked, so only the lifeline can serve. Of 48 people, the 99th percentile is the slowest.
 func TestAWaveBehindACDNWithEveryLimitHasTrafficWithin8Seconds(t *testing.T) {
 	tier.Timed(t)
-	for name, proxy := range map[string]originProxy{"Varnish": varnish, "HAProxy over IPv6": haproxy} {
+	for name, proxy := range map[string]originProxy{"Varnish": varnish, "Varnish with a long wait": sternVarnish, "HAProxy over IPv6": haproxy} {
 		t.Run(name, func(t *testing.T) {
 			c, edge := newCountry(t), shopAddr
 			if strings.HasSuffix(name, "IPv6") {
 				edge = c.addIPv6()
 			}
+			c.puzzleKiB, c.effort = "8", "1" // Everyone keeps moving, and climbs the ladder. Their puzzles must not starve the one machine.
 			link := c.openBehindCDN(edge, proxy)
 			c.addRelays(3)
 			c.awaitHealth(9701, "ok")

@@ -27,10 +27,11 @@ import (
 // resolver at 10.0.0.1, and those abroad that at 203.0.113.53; neither runs unless the test starts it.
 type country struct {
 	*isolatedNetwork
-	council        *process
-	border, inside namespace
-	relays, tables int
-	lineDelay      map[namespace]time.Duration // each way, for the houses that hang from there
+	council           *process
+	border, inside    namespace
+	relays, tables    int
+	puzzleKiB, effort string                      // of a client's puzzle
+	lineDelay         map[namespace]time.Duration // each way, for the houses that hang from there
 }
 
 const (
@@ -43,7 +44,7 @@ const (
 
 func newCountry(t *testing.T) *country {
 	need(t, "nft")
-	c := &country{isolatedNetwork: newIsolatedNetwork(t)}
+	c := &country{isolatedNetwork: newIsolatedNetwork(t), puzzleKiB: "64", effort: "8"}
 	c.border, c.inside = c.newNamespace(), c.newNamespace()
 	c.shell(0, fmt.Sprintf(`ip link add abroad type veth peer name outside netns %d; ip link set abroad up
 		ip address add 192.0.2.2/24 dev abroad; ip route add default via 192.0.2.1
@@ -114,7 +115,7 @@ func (c *country) open() string {
 // foundWith is open for a test that starts the gateways itself.
 func (c *country) foundWith(gateways ...string) string {
 	operator, enroller := filepath.Join(c.dir, "operator.key"), countryServers+":7200"
-	c.write("network.json", c.tool(append([]string{"found", "--min-nodes", "1", "--puzzle-kib", "64", "--client-effort", "8", "--node-effort", "8",
+	c.write("network.json", c.tool(append([]string{"found", "--min-nodes", "1", "--puzzle-kib", c.puzzleKiB, "--client-effort", c.effort, "--node-effort", "8",
 		c.keygen("council", "--addr", countryServers+":7100", "--consensus-addr", countryServers+":7101"),
 		c.keygen("portal", "--operator-key", operator)}, gateways...)...))
 	c.volunteers = c.tool("link", "--network", c.file(), "--operator-key", operator, "--enroller", enroller)

@@ -248,6 +248,7 @@ Read these first.
 - [2423](2423-what-is-open-at-the-fronts.md) Other forms of the fronts' faults: what held, and what is open.
 - [2320](2320-few-connections-to-the-origin.md) A CDN allows few connections: the lifeline finds the ceiling by itself.
 - [2321](2321-a-cdns-other-limits.md) Small bodies, refusals, `Retry-After`, idle connections, clients' addresses and `/healthz`.
+- [3370](3370-few-connections-to-a-gateway.md) A gateway parks requests to free a CDN's connections, and a front's `Retry-After` is tested (bugs 2429 and 2431).
 - [2322](2322-a-route-that-is-not-in-use.md) A change to a route that is not in use dropped a lifeline, and put off a move.
 
 ## Portals and relays

@@ -46,9 +46,7 @@ func (g *gateway) listenDNS(cfg Config) (serve func(context.Context), err error)
 func (g *gateway) answerDNS(ctx context.Context, body []byte) []byte {
 	var req message.RawRequest
 	if wire.Unmarshal(body, &req) == nil && slices.Contains(byDNS, req.Kind) {
-		if job, err := g.parse(body); err == nil {
-			return job(ctx)
-		}
+		return g.job(&req)(ctx)
 	}
 	g.junk.Inc()
 	return nil

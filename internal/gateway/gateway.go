@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/hopscotch/internal/gateway/parking"
 	"example.com/hopscotch/internal/gateway/switchboard"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/metrics"
@@ -77,6 +78,8 @@ type gateway struct {
 	offers      *directory.Offers
 	forwarder   *forward.Forwarder
 	calls       *switchboard.Board
+	parking     *parking.Lot
+	plain       bool
 	answer      Answerer
 	directories *directory.Budget
 	callers     callers
@@ -119,6 +122,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer tasks.Wait()
 	running, cancel := context.WithCancel(ctx)
 	defer cancel()
+	g.parking = parking.New(running, g.encode, cfg.Metrics.Counter("gateway_parked_total", "Waiting requests that were answered early, to free one of the front's connections.").Inc)
 	tasks.Go(func() { g.mirror.Run(running) })
 	tasks.Go(func() { g.mirror.WatchRosters(running) })
 	tasks.Go(func() { g.drafts.Run(running) })
@@ -148,6 +152,7 @@ func newGateway(cfg Config, client, own *rpc.Client) *gateway {
 	}
 	g := &gateway{
 		network:     cfg.Network,
+		plain:       cfg.Plain,
 		clock:       cfg.Host.NewClock(),
 		directories: directory.NewBudget(10 * directoryCost),
 		served:      requests("served"),

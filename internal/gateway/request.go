@@ -13,20 +13,35 @@ import (
 
 // parse takes a message.RawRequest, whose job returns a message.Reply.
 func (g *gateway) parse(body []byte) (frontdoor.Job, error) {
-	req, received := new(message.RawRequest), time.Now()
+	req := new(message.RawRequest)
 	if err := wire.Unmarshal(body, req); err != nil {
 		return nil, err
 	}
+	job := g.job(req)
+	return func(ctx context.Context) []byte {
+		if !g.plain && !frontdoor.ViaCDN(ctx) && req.Kind != message.KindClaim { // Its connection is its own.
+			return job(ctx)
+		}
+		return g.parking.Serve(ctx, frontdoor.CallerOf(ctx).Addr(), req, job)
+	}, nil
+}
+
+func (g *gateway) job(req *message.RawRequest) frontdoor.Job {
+	received := time.Now()
 	g.callers.called.note()
 	return func(ctx context.Context) []byte {
 		g.served.Inc()
 		reply := g.answer(ctx, req)
 		g.latency.ObserveSince(received)
-		if reply.Time.IsZero() {
-			reply.Time, reply.Roster = g.clock.Now(), g.network.Roster().Version
-		}
-		return wire.Marshal(&reply)
-	}, nil
+		return g.encode(reply)
+	}
+}
+
+func (g *gateway) encode(reply message.Reply) []byte {
+	if reply.Time.IsZero() {
+		reply.Time, reply.Roster = g.clock.Now(), g.network.Roster().Version
+	}
+	return wire.Marshal(&reply)
 }
 
 func (g *gateway) noteShed() {

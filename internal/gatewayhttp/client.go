@@ -35,7 +35,6 @@ const (
 	// busyWait is the retry hint for a refusal that gives none.
 	busyWait    = 2 * time.Second
 	maxBusyWait = 30 * time.Second
-	routineWait = 5 * time.Second // see BusyError
 )
 
 // BusyAlert is what a gateway sends in place of a handshake when it is overloaded:
@@ -49,7 +48,7 @@ type Dialer = line.Dialer
 type BusyError struct {
 	RetryAfter time.Duration
 	Stated     bool // the refusal gave that time. Otherwise it is a guess
-	Routine    bool // it is a page such as Varnish sends, with the same time whatever has failed
+	Doubtful   bool // the time is a front's, which may only lack a connection for a moment: see [Doubt]
 	Unproven   bool // it did not come inside TLS, so anyone on the way may have caused it
 }
 
@@ -80,6 +79,7 @@ type Client struct {
 	dials      singleflight.Group
 	passed     atomic.Pointer[time.Time]
 	freed      host.Notifier // a request has ended
+	doubt      Doubt
 
 	mu     sync.Mutex
 	fronts []record.Gateway
@@ -218,7 +218,7 @@ func (c *Client) Ask(ctx context.Context, r message.Request) (reply message.Repl
 	if r.Kind() == message.KindDirectory || r.Kind() == message.KindDraft {
 		limit += message.MaxBody
 	}
-	b, err := c.send(ctx, wire.Marshal(message.Encode(r)), message.MaxDeadline, limit)
+	b, err := c.request(ctx, wire.Marshal(message.Encode(r)), message.MaxDeadline, limit)
 	if err == nil {
 		err = wire.Unmarshal(b, &reply)
 	}
@@ -228,7 +228,15 @@ func (c *Client) Ask(ctx context.Context, r message.Request) (reply message.Repl
 // Post is like Ask, for a request and a reply that stay encoded. Work is the
 // longest that the gateway should take over it.
 func (c *Client) Post(ctx context.Context, body []byte, work time.Duration) ([]byte, error) {
-	return c.send(ctx, body, work, maxReply)
+	return c.request(ctx, body, work, maxReply)
+}
+
+func (c *Client) request(ctx context.Context, body []byte, work time.Duration, limit int) ([]byte, error) {
+	if c.kind == lifeline { // It parks nothing, and its refusals are weighed across Clients.
+		return c.send(ctx, body, work, limit)
+	}
+	reply, err := Claiming(ctx, body, work, func(body []byte, work time.Duration) ([]byte, error) { return c.send(ctx, body, work, limit) })
+	return reply, c.doubt.Weigh(err)
 }
 
 func (c *Client) post(ctx context.Context, body []byte, work time.Duration, limit int) ([]byte, error) {
@@ -330,12 +338,17 @@ func retryAfter(h http.Header) time.Duration {
 	return time.Duration(seconds) * time.Second
 }
 
+// isFronts reports whether a response is a front's refusal for overload. A gateway's own, or a lifeline's, is 503 with no body.
+func isFronts(code int, body []byte) bool {
+	return code == http.StatusTooManyRequests || code == http.StatusServiceUnavailable && len(body) > 0
+}
+
 // interpret returns the message in a response's body.
 func interpret(resp *http.Response, body []byte) ([]byte, error) {
 	reply, padding := Unpad(body)
 	switch code, wait := resp.StatusCode, retryAfter(resp.Header); {
 	case code >= http.StatusBadRequest && wait > 0:
-		return nil, &BusyError{RetryAfter: min(wait, maxBusyWait), Stated: true, Routine: code == http.StatusServiceUnavailable && len(body) > 0 && wait == routineWait}
+		return nil, &BusyError{RetryAfter: min(wait, maxBusyWait), Stated: true, Doubtful: isFronts(code, body)}
 	case code == http.StatusServiceUnavailable || code == http.StatusTooManyRequests:
 		return nil, &BusyError{RetryAfter: busyWait}
 	case code != http.StatusOK:

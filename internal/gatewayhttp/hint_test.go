@@ -22,7 +22,7 @@ func TestAHintCountsWithAnyRefusalAndAsADate(t *testing.T) {
 	for _, status := range []int{http.StatusForbidden, http.StatusTooManyRequests, http.StatusBadGateway} {
 		for _, header := range []string{"9", "Fri, 01 Jan 1999 00:00:09 GMT"} {
 			_, err := interpret(&http.Response{StatusCode: status, Header: http.Header{"Retry-After": {header}, "Date": {"Fri, 01 Jan 1999 00:00:00 GMT"}}}, nil)
-			if busy, ok := errors.AsType[*BusyError](err); !ok || *busy != (BusyError{RetryAfter: 9 * time.Second, Stated: true}) {
+			if busy, ok := errors.AsType[*BusyError](err); !ok || *busy != (BusyError{RetryAfter: 9 * time.Second, Stated: true, Doubtful: status == http.StatusTooManyRequests}) {
 				t.Errorf("%d, Retry-After %q: %v", status, header, err)
 			}
 		}

@@ -20,7 +20,7 @@ func (c *Client) ReleaseWay(name string, direct bool) release.Way {
 	way.Get = func(ctx context.Context, a release.Ask) ([]byte, error) {
 		answer, err := c.Post(ctx, a.Encode(), releaseWork)
 		busy, isBusy := errors.AsType[*BusyError](err)
-		if isBusy && (busy.Routine || busy.RetryAfter <= busyWait) { // One that asks for longer is left for the next.
+		if isBusy && (busy.RetryAfter <= busyWait || busy.Doubtful && busy.RetryAfter <= DoubtFor) { // One that asks for longer is left for the next.
 			return nil, release.ErrBusy
 		} else if err != nil {
 			c.NoteStall()

@@ -17,6 +17,7 @@ import (
 
 	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/limit/holds"
 	"example.com/hopscotch/internal/proto/wire"
 )
 
@@ -33,7 +34,7 @@ const (
 	// A push that overtakes a refused one waits for it, on a connection that it needs. So after a refusal they go singly for so long.
 	singleFor = 5 * time.Second
 	// reopenAfter is long enough for a lifeline to free some of its front's connections.
-	reopenAfter = (flatTicks + 3) * tick
+	reopenAfter = holds.FreedWithin
 	// An answer can be read only once it is whole. So on a slow line pulls shrink, as far as
 	// minPull, until one takes little over pullTime beyond the round trip.
 	minPull  = 4 << 10

@@ -21,7 +21,7 @@ import (
 	"example.com/hopscotch/internal/testbed/tier"
 )
 
-// A node of a CDN has few connections to the lifeline. Beyond them it refuses as Varnish does, or queues.
+// A node of a CDN has few connections to the lifeline. Beyond them it refuses and asks for a long wait, or queues.
 type node struct {
 	server   *Server
 	addr     netip.Addr
@@ -47,7 +47,7 @@ func (n *node) Post(ctx context.Context, body []byte, _ time.Duration) ([]byte, 
 	case n.conns <- struct{}{}:
 	default:
 		if !n.queues {
-			return nil, &gatewayhttp.BusyError{RetryAfter: 5 * time.Second, Stated: true, Routine: true}
+			return nil, &gatewayhttp.BusyError{RetryAfter: 10 * time.Second, Stated: true, Doubtful: true}
 		}
 		n.conns <- struct{}{}
 	}
@@ -228,7 +228,7 @@ func TestAFrontThatRefusesIsNotPressed(t *testing.T) {
 		"any status":       {errors.New("the gateway answered 421 Misdirected Request"), 2},
 		"busy":             {&gatewayhttp.BusyError{RetryAfter: 2 * time.Second}, 3},
 		"with a time":      {&gatewayhttp.BusyError{RetryAfter: 20 * time.Second, Stated: true}, 1},
-		"its routine page": {&gatewayhttp.BusyError{RetryAfter: 5 * time.Second, Stated: true, Routine: true}, 3},
+		"its front's time": {&gatewayhttp.BusyError{RetryAfter: 5 * time.Second, Stated: true, Doubtful: true}, 3},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			front, began := new(refusing), time.Now()
@@ -242,7 +242,7 @@ func TestAFrontThatRefusesIsNotPressed(t *testing.T) {
 }
 
 func TestAStreamWaitsAsLongAsItsFrontAsks(t *testing.T) {
-	for _, routine := range []bool{false, true} {
+	for _, doubtful := range []bool{false, true} {
 		withCrowd(t, func(c *crowd) {
 			front, hint := &refusing{Poster: c.node(10, false)}, new(Hint)
 			conn, err := Open(c.Context(), Heeding(front, hint), nil, nil)
@@ -251,9 +251,9 @@ func TestAStreamWaitsAsLongAsItsFrontAsks(t *testing.T) {
 			}
 			c.tasks.Go(func() { conn.Run(c.Context()) })
 			c.echo(conn, 100)
-			front.refusal.Store(new(error(&gatewayhttp.BusyError{RetryAfter: 30 * time.Second, Stated: true, Routine: routine})))
+			front.refusal.Store(new(error(&gatewayhttp.BusyError{RetryAfter: 30 * time.Second, Stated: true, Doubtful: doubtful})))
 			conn.Write([]byte("x"))
-			time.Sleep(2 * doubtFor)
+			time.Sleep(2 * gatewayhttp.DoubtFor)
 			front.refusals.Store(0)
 			if time.Sleep(15 * time.Second); front.refusals.Load() > 0 || hint.Left() == 0 {
 				c.Errorf("it sent %d requests meanwhile, and has %v left", front.refusals.Load(), hint.Left())

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/hopscotch/internal/limit/holds"
 	"example.com/hopscotch/internal/proto/wire"
 )
 
@@ -45,7 +46,7 @@ type Server struct {
 	stop    context.CancelFunc
 	running sync.WaitGroup
 	nodeOf  func(context.Context) netip.Addr
-	holds   holds
+	holds   *holds.Table
 
 	mu      sync.Mutex
 	streams map[streamID]*stream
@@ -54,8 +55,7 @@ type Server struct {
 
 // NewServer returns a server, which runs until it is closed. NodeOf returns the address of the front's node that a request has come through.
 func NewServer(accept AcceptFunc, nodeOf func(context.Context) netip.Addr) *Server {
-	s := &Server{accept: accept, nodeOf: nodeOf, streams: map[streamID]*stream{}, opens: map[streamID]*stream{}}
-	s.holds = holds{streams: map[netip.Addr]int{}, pools: map[netip.Addr]*pool{}}
+	s := &Server{accept: accept, nodeOf: nodeOf, holds: holds.New(), streams: map[streamID]*stream{}, opens: map[streamID]*stream{}}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	return s
 }
@@ -98,7 +98,7 @@ func (s *Server) Parse(body []byte) (serve func(context.Context) []byte, _ error
 func (s *Server) serve(ctx context.Context, q *request, body []byte) (*answer, error) {
 	held, end := context.WithTimeout(ctx, min(q.Wait, maxWait))
 	defer end()
-	defer s.holds.enter(s.nodeOf(ctx), end)()
+	defer s.holds.Enter(s.nodeOf(ctx), end)()
 	st, err := s.find(ctx, q)
 	if err != nil {
 		return nil, err
@@ -193,9 +193,9 @@ func (s *Server) list(name streamID, st *stream, node netip.Addr) *stream {
 	}
 	st.abandon = time.AfterFunc(abandonAfter, st.end)
 	s.running.Go(func() {
-		s.holds.count(node, 1)
+		s.holds.Count(node, 1)
 		st.run()
-		s.holds.count(node, -1)
+		s.holds.Count(node, -1)
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		delete(s.opens, name)

@@ -32,6 +32,7 @@ const (
 	KindDeposit      Kind = 8
 	KindRosterDrafts Kind = 9
 	KindLog          Kind = 90
+	KindClaim        Kind = 10
 	// From portals to gateways.
 	KindOfferLog       Kind = 91
 	KindOfferRoster    Kind = 12

@@ -52,6 +52,12 @@ func (s sender) owner() quota.Owner {
 	return append(owner, quota.ByAddress(s.client)...)
 }
 
+// ViaCDN reports whether a Job's request has come from a peer that says that it serves someone else.
+func ViaCDN(ctx context.Context) bool {
+	s, _ := ctx.Value(senderKey{}).(sender)
+	return s.client.IsValid()
+}
+
 // CallerOf returns the address that a Job's request came from, before the operator's own front if there is one.
 func CallerOf(ctx context.Context) netip.AddrPort {
 	s, _ := ctx.Value(senderKey{}).(sender)

@@ -1,4 +1,10 @@
-package lifelinehttp
+// Package holds keeps some of a CDN's connections to a gateway or lifeline free.
+//
+// A request that is held for want of news takes one of them. A CDN may allow few, and refuse or queue all other
+// requests, which the server then never sees. What it does see is that the number in progress has stopped rising.
+// It takes that number for a ceiling, and answers the oldest holds early. Their clients poll. If the number had only
+// run out of clients, that costs next to nothing. It trusts nobody's word. See journal/2320.
+package holds
 
 import (
 	"container/list"
@@ -9,11 +15,6 @@ import (
 	"time"
 )
 
-// A request that is held for want of news takes one of the front's connections to the lifeline. A CDN may allow few,
-// and refuse or queue all other requests, which the lifeline then never sees. What it does see is that the number in
-// progress has stopped rising. It takes that number for a ceiling, and answers the oldest holds early, to keep some
-// connections free. Their clients poll. If the number had only run out of clients, that costs next to nothing.
-// It needs nobody's word, so no client can make the others poll. See journal/2320.
 const (
 	// leastCeiling is the fewest connections that a front is expected to allow.
 	leastCeiling = 4
@@ -29,12 +30,20 @@ const (
 	mostFree = 64
 )
 
-// holds has the requests in progress, in one pool for the whole front and one for each of its nodes,
+// FreedWithin is how soon after a ceiling is reached some connections are free.
+const FreedWithin = (flatTicks + 3) * tick
+
+// A Table has the requests in progress, in one pool for the whole front and one for each of its nodes,
 // since either may have a limit. It is safe for concurrent use.
-type holds struct {
+type Table struct {
 	mu      sync.Mutex
 	pools   map[netip.Addr]*pool // the whole front's is under the zero address
 	streams map[netip.Addr]int   // likewise, by the node through which each was opened
+}
+
+// New returns an empty Table.
+func New() *Table {
+	return &Table{streams: map[netip.Addr]int{}, pools: map[netip.Addr]*pool{}}
 }
 
 type pool struct {
@@ -67,8 +76,8 @@ type hold struct {
 	pools []*pool // the whole front's, and then its node's
 }
 
-// enter counts a request that has come through a node, until leave is called. It calls end, which must not block, if it should wait no longer.
-func (hs *holds) enter(node netip.Addr, end context.CancelFunc) (leave func()) {
+// Enter counts a request that has come through a node, until leave is called. It calls end, which must not block, if it should wait no longer.
+func (hs *Table) Enter(node netip.Addr, end context.CancelFunc) (leave func()) {
 	h := &hold{end: end}
 	hs.mu.Lock()
 	defer hs.mu.Unlock()
@@ -95,8 +104,8 @@ func (hs *holds) enter(node netip.Addr, end context.CancelFunc) (leave func()) {
 	}
 }
 
-// count adds n to the streams of a node.
-func (hs *holds) count(node netip.Addr, n int) {
+// Count adds n to the streams of a node: those who have a request in progress there, or are between two.
+func (hs *Table) Count(node netip.Addr, n int) {
 	hs.mu.Lock()
 	defer hs.mu.Unlock()
 	for _, name := range slices.Compact([]netip.Addr{{}, node}) {
@@ -108,14 +117,14 @@ func (hs *holds) count(node netip.Addr, n int) {
 }
 
 // prune forgets a pool that is not in use. The lock must be held.
-func (hs *holds) prune(p *pool) {
+func (hs *Table) prune(p *pool) {
 	if p.busy.Len() == 0 && !p.watched {
 		delete(hs.pools, p.name)
 	}
 }
 
 // sample runs at each tick, for as long as a pool has a ceiling or may be at one.
-func (hs *holds) sample(p *pool) {
+func (hs *Table) sample(p *pool) {
 	hs.mu.Lock()
 	defer hs.mu.Unlock()
 	streams := hs.streams[netip.Addr{}]
@@ -144,7 +153,9 @@ func (p *pool) add(h *hold) *list.Element {
 	return p.busy.PushBack(h)
 }
 
-func (p *pool) highest() int { return max(p.present.highest, p.previous.highest) }
+func (p *pool) highest() int {
+	return max(p.present.highest, p.previous.highest)
+}
 
 // findCeiling takes the number of all streams, and of those that use this pool. While those all fit, as when a wave
 // has all arrived, the requests that come without a rise have connections already, and need no more freed for them.
