@@ -89,8 +89,9 @@ func (m *Machine) dialGap(r *relay) time.Duration {
 	case justSilent && r.silence.dials < firstDials && m.beat() == timing.Beat:
 		return TickEvery
 	case justSilent, r.fault == Serving, len(r.run) > 0, r.fault == Shut && r.watched(m.now):
-		// Handshakes that queue, behind a relay's cap or for a processor, must not lengthen that queue.
-		took := r.shook.answered.Sub(r.shook.began)
+		// Handshakes that queue, on a full line, behind a relay's cap or for a processor, must not lengthen that queue.
+		// It may outgrow them before any has ended, and then only their first round trips show it.
+		took := max(r.shook.answered.Sub(r.shook.began), r.trip)
 		return min(max(m.beat(), m.share(), took/2), slowBeat)
 	}
 	return slowBeat

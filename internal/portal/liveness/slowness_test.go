@@ -155,6 +155,20 @@ func TestASlowStandbyIsNoWitness(t *testing.T) {
 	}
 }
 
+// Bug 3083: the last handshake to end had found the queue empty, and all later ones outgrew their time in it.
+func TestARelayWhoseLineFillsAllAtOnceIsKept(t *testing.T) {
+	b := newBench(t, 8, sibling)
+	r := b.relays[0]
+	b.wait(3*s, r)
+	r.flooded = true
+	for range 60 {
+		b.step(liveness.Trip{Relay: r.key, Took: 3 * s})
+		b.step(liveness.Answer{Question: liveness.Question{Kind: liveness.Dial, Relay: r.key, At: zero.Add(b.now - 8*s)}, Outcome: liveness.Failed})
+		b.wait(s, r)
+	}
+	b.noneLost()
+}
+
 // One lost packet is no queue, and nor is a queue that has emptied.
 func TestASlowHandshakeExcusesNoPortThatThenShuts(t *testing.T) {
 	for _, slow := range []int{1, 5} {
