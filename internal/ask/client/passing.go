@@ -17,13 +17,23 @@ func (e Evidence) passedBy() time.Time {
 		began = began.Add(e.roundTrip()) // It may have begun while the first dial's answer was on its way.
 	}
 	if e.Fact.Carrying().After(e.Fact.Since()) && slices.ContainsFunc(e.Relay.Attempts, heldByPortal) {
-		began = machine.Latest(began, e.Now.Surely(e.Fact.Carrying()).Add(e.Fact.Gap()))
+		began = machine.Latest(began, e.portalExplainsUntil())
 	}
 	began = machine.Latest(began, e.Excused)
 	if e.outwaitedByOthers() {
 		return began
 	}
 	return e.Line.workedFor(timing.Settle, began)
+}
+
+// portalExplainsUntil returns how long a busy portal could have been the whole fault. It can stall a connection,
+// but cannot keep dials from reaching the relay, unless they need its call.
+func (e Evidence) portalExplainsUntil() time.Time {
+	until := e.Now.Surely(e.Fact.Carrying()).Add(e.Fact.Gap())
+	if e.silent() && !e.Relay.Punched {
+		return machine.Earliest(until, e.Relay.Dialled.Add(e.roundTrip()))
+	}
+	return until
 }
 
 // outwaitedByOthers reports whether those who left the relay have given its fault the time to pass. That holds only
