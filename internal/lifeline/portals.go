@@ -21,6 +21,7 @@ type portals struct {
 	network *record.Network
 	log     *slog.Logger
 	uplinks sync.Map // of *uplink.Uplink, by the portal's key
+	noRoom  sync.Map // of time.Time, by the key of a portal that is attached: when it last said so
 }
 
 // serve keeps the latest uplink of each portal that the roster lists, until ctx ends.
@@ -43,11 +44,30 @@ func (ps *portals) serve(ctx context.Context, ln net.Listener) {
 			old.(*uplink.Uplink).Close()
 		}
 		defer ps.uplinks.CompareAndDelete(hello.Relay, u)
-		// A portal opens no stream, so this returns when the uplink ends.
-		if _, err := u.Accept(); ctx.Err() == nil {
+		if err := ps.hear(hello.Relay, u); ctx.Err() == nil {
 			ps.log.Info("a portal's uplink has ended", "portal", hello.Relay, "err", err)
 		}
 	})
+}
+
+// hear takes what a portal says, until its uplink ends.
+func (ps *portals) hear(portal record.Key, u *uplink.Uplink) error {
+	defer ps.noRoom.Delete(portal)
+	for {
+		stream, err := u.Accept()
+		if err != nil {
+			return err
+		}
+		if purpose, err := uplink.ReadPurpose(stream); err == nil && purpose == uplink.NoRoom {
+			ps.noRoom.Store(portal, time.Now())
+		}
+		stream.Close()
+	}
+}
+
+func (ps *portals) hasRoom(portal record.Key) bool {
+	said, ok := ps.noRoom.Load(portal)
+	return !ok || time.Since(said.(time.Time)) >= uplink.NoRoomLife
 }
 
 func (ps *portals) uplink(portal record.Key) *uplink.Uplink {
@@ -72,22 +92,31 @@ func (ps *portals) reach(ctx context.Context, want record.Portal) *uplink.Uplink
 	return nil
 }
 
-// choose returns the uplink of the portal that is wanted, or if that is quiet of any sibling that is not, or nil.
+// choose returns the uplink of the portal that is wanted, or if that is quiet or has no room of a sibling, or nil.
+// If no sibling has room either, it is best to stay: a session that moves costs both portals a handshake.
 func (ps *portals) choose(want record.Portal) *uplink.Uplink {
-	var siblings []*uplink.Uplink
+	var roomy, full []*uplink.Uplink
+	var wanted *uplink.Uplink
 	for _, listed := range ps.network.Roster().Portals {
-		switch u := ps.uplink(listed.Key); {
+		switch u, room := ps.uplink(listed.Key), ps.hasRoom(listed.Key); {
 		case listed.Operator != want.Operator || u.Silence() >= uplink.Quiet:
-		case listed.Key == want.Key:
+		case listed.Key == want.Key && room:
 			return u
+		case listed.Key == want.Key:
+			wanted = u
+		case room:
+			roomy = append(roomy, u)
 		default:
-			siblings = append(siblings, u)
+			full = append(full, u)
 		}
 	}
-	if len(siblings) == 0 {
-		return nil
+	switch {
+	case len(roomy) > 0:
+		return roomy[rand.N(len(roomy))]
+	case wanted == nil && len(full) > 0:
+		return full[rand.N(len(full))]
 	}
-	return siblings[rand.N(len(siblings))]
+	return wanted
 }
 
 func (ps *portals) attached() (n int) {

@@ -31,15 +31,15 @@ type council struct {
 	recordtest.Council
 	ahead atomic.Int64 // how far its time has jumped
 
-	mu      sync.Mutex
-	tables  map[uint32]*placement.Table
-	relays  map[record.Key]*enrolled
-	log     []change // at each height, from 2
-	news    host.Notifier
-	reports []report
-	facts   map[record.Key]fact.Fact // the newest that member 1 was given
-	stalled map[record.Key]bool      // as each portal last said
-	copies  map[uint16]map[record.Hash][]byte
+	mu                sync.Mutex
+	tables            map[uint32]*placement.Table
+	relays            map[record.Key]*enrolled
+	log               []change // at each height, from 2
+	news              host.Notifier
+	reports           []report
+	facts             map[record.Key]fact.Fact // the newest that member 1 was given
+	stalled, strained map[record.Key]bool      // as each portal last said
+	copies            map[uint16]map[record.Hash][]byte
 	// lie may change a member's answer to a poll.
 	lie        func(member uint16, c *control.Changes)
 	asked      map[line][]record.Key
@@ -320,7 +320,7 @@ func (c *council) sole(member uint16, q *control.AskSole) *control.Sole {
 func (c *council) report(member uint16, signed *control.Signed, q *control.Report) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.stalled[signed.From] = q.Stalled
+	c.stalled[signed.From], c.strained[signed.From] = q.Stalled, q.Strained
 	for _, raw := range q.Registrations {
 		if wire.Unmarshal(raw, new(control.Escrow)) != nil {
 			c.copies[member][record.Digest(raw)] = raw

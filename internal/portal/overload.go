@@ -9,6 +9,7 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/portal/drain"
+	"example.com/hopscotch/internal/portal/liveness"
 	"example.com/hopscotch/internal/portal/load"
 	"example.com/hopscotch/internal/portal/siblings"
 	"example.com/hopscotch/internal/proto/message/control"
@@ -86,6 +87,7 @@ func (p *portal) reviewLoad(self *load.Portal, random *rand.Rand) (needsRoom boo
 	self.Full, self.DiskFails, self.Quorum = full, p.diskFails(now), p.conditions.quorum
 	self.Sole, self.Lacking = len(p.Network.Roster().Portals) == 1, p.lacking(now)
 	self.Draining, self.Share = p.draining, p.share
+	self.Strained, self.Late = p.strainedFor(), p.liveness.Delay() > liveness.TickEvery/5
 	var attached []load.Relay
 	// A sibling that drains offers no room, but takes back a relay that cannot be served here.
 	mayReturn := map[record.Key]bool{}
@@ -102,9 +104,9 @@ func (p *portal) reviewLoad(self *load.Portal, random *rand.Rand) (needsRoom boo
 				r.askToMove(now)
 			}
 			attached = append(attached, load.Relay{
-				Key: r.key, Enrolled: r.enrolledHere(), InService: len(pressed) > 0 && p.inService(r),
+				Key: r.key, Enrolled: r.enrolledHere(), InService: (len(pressed) > 0 || self.Strained > 0) && p.inService(r),
 				Refused: refused[string(r.key[:])], Pressed: pressed[string(r.key[:])],
-				Waiting: self.DiskFails && p.grants.OnlyWithheld(r.key), Shed: r.shed,
+				Waiting: self.DiskFails && p.grants.OnlyWithheld(r.key), Neglected: p.liveness.Neglects(r.key), Shed: r.shed,
 			})
 		}
 	}
@@ -139,9 +141,30 @@ func (p *portal) diskFails(now time.Time) bool {
 	return p.disk.Hung() || now.Sub(p.diskWorked) > diskPatience
 }
 
+// noteStrain has the council and the lifelines told at once that the portal has become short of processors.
+func (p *portal) noteStrain(strained bool) {
+	if !strained {
+		p.strained.Store(nil)
+	} else if p.strained.Load() == nil {
+		p.Log.Warn("the portal is short of processors, so people are sent to others; give it more, or add a portal")
+		p.strained.Store(new(time.Now()))
+		host.Wake(p.outbox.news)
+		p.strainBegan.Notify()
+	}
+}
+
+func (p *portal) isStrained() bool { return p.strained.Load() != nil }
+
+func (p *portal) strainedFor() time.Duration {
+	if since := p.strained.Load(); since != nil {
+		return time.Since(*since)
+	}
+	return 0
+}
+
 // isFit reports whether the portal could serve one more relay. The caller holds p.mu.
 func (p *portal) isFit() bool {
-	return !p.crowded && p.conditions.quorum && p.disk.Check() == nil && p.lacking(time.Now()) <= load.CutOffAfter
+	return !p.crowded && !p.isStrained() && p.conditions.quorum && p.disk.Check() == nil && p.lacking(time.Now()) <= load.CutOffAfter
 }
 
 func (p *portal) offersRoom() bool {

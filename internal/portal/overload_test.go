@@ -2,6 +2,8 @@ package portal_test
 
 import (
 	"errors"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -80,6 +82,43 @@ func TestRelaysLeaveAFullPortalForOneWithRoom(t *testing.T) {
 		if w.council.state(relays[0].key).portal != w.portals[1].key {
 			w.Error("it went back")
 		}
+		w.nobodyGone()
+	})
+}
+
+func TestAStrainedPortalSaysSoAndHandsOverARelayForWhichItCannotVouch(t *testing.T) {
+	inWorld(t, func(w *world) {
+		var busy atomic.Bool
+		first := w.portals[0]
+		first.DelayHandshakesWhile(&busy)
+		relays := w.serveMany(8, 0)
+		strained := func() (is bool) {
+			w.council.locked(func() { is = w.council.strained[first.key] })
+			return is
+		}
+		busy.Store(true)
+		var crowd sync.WaitGroup
+		defer crowd.Wait()
+		defer busy.Store(false)
+		crowd.Go(func() {
+			for i := 0; busy.Load(); i++ {
+				crowd.Go(func() { w.echo(relays[i%6].Contact, 1) })
+				time.Sleep(40 * time.Millisecond)
+			}
+		})
+		w.await("the council to be told", 10*time.Second, strained)
+		neglected, vouched := relays[6], relays[7]
+		w.flooded.Store(neglected.ip, true)
+		for range 6 {
+			w.council.askProbe(first.key, vouched.key)
+			w.complainOf(neglected, time.Second)
+		}
+		if w.council.state(neglected.key).portal == first.key || w.council.state(vouched.key).portal != first.key {
+			w.Error("the wrong relay moved, or none")
+		}
+		w.flooded.Delete(neglected.ip)
+		busy.Store(false)
+		w.await("its recovery", 15*time.Second, func() bool { return !strained() })
 		w.nobodyGone()
 	})
 }

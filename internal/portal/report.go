@@ -80,5 +80,6 @@ func (p *portal) isStalled() bool {
 }
 
 func (p *portal) broadcast(ctx context.Context, q *control.Report) {
+	q.Strained = p.isStrained()
 	p.members.Broadcast(ctx, q, p.isStalled)
 }

@@ -133,7 +133,7 @@ func (w *world) network() *record.Network { return recordtest.New(w.roster).Netw
 func (w *world) startCouncil() {
 	w.council = &council{
 		Council: recordtest.New(w.roster), asked: make(map[line][]record.Key), tables: make(map[uint32]*placement.Table),
-		stalled: make(map[record.Key]bool), facts: make(map[record.Key]fact.Fact),
+		stalled: make(map[record.Key]bool), strained: make(map[record.Key]bool), facts: make(map[record.Key]fact.Fact),
 		relays: make(map[record.Key]*enrolled), copies: make(map[uint16]map[record.Hash][]byte),
 	}
 	for i, m := range w.roster.Members {

@@ -46,7 +46,7 @@ type fit = byte
 const (
 	full         fit = 1 << iota // it has VouchersPerHome identities, and is not cold
 	cold                         // its relay may not have registered yet
-	overfull                     // it has all that it should take even in a crowd
+	overfull                     // it has all that it should take even in a crowd, or its portal is strained
 	avoided                      // the client would rather have another carrier
 	silentPortal                 // its portal is silent
 	maybeBlocked                 // someone has paid to leave its relay
@@ -65,16 +65,17 @@ type wish struct {
 // A fitter has all that is the same for every home that one voucher might get.
 type fitter struct {
 	wish
-	fair   int
-	warm   int64        // a relay that was seated later is cold
-	silent map[Key]bool // nil if no portal is
+	fair     int
+	warm     int64        // a relay that was seated later is cold
+	silent   map[Key]bool // nil if no portal is
+	strained map[Key]bool
 
 	perHome int // for sizeOf
 	sizes   carrierTally
 }
 
 func (s *State) fitterFor(w wish) *fitter {
-	t := &fitter{wish: w, fair: s.fairLoad(), warm: s.now - s.set.Warmup.Milliseconds()}
+	t := &fitter{wish: w, fair: s.fairLoad(), warm: s.now - s.set.Warmup.Milliseconds(), strained: s.strained}
 	for _, is := range s.silent {
 		if is {
 			t.silent = s.silent
@@ -96,7 +97,7 @@ func (t *fitter) fit(h *home, size int) (f fit) {
 	}
 	add(cold, r.seatedAt > t.warm)
 	add(full, f != cold && h.joined >= size)
-	add(overfull, h.joined >= size+min(size, t.fair))
+	add(overfull, h.joined >= size+min(size, t.fair) || t.strained[r.Portal])
 	add(avoided, !t.carriers.has(r))
 	add(silentPortal, t.silent != nil && t.silent[r.Portal])
 	add(maybeBlocked, r.maybeBlocked)

@@ -178,6 +178,10 @@ func (s *State) Spend(key, portal Key) error {
 // The set is not part of a snapshot.
 func (s *State) SetSilent(portals map[Key]bool) { s.silent = portals }
 
+// SetStrained says which portals are short of processors. Their relays are drawn only if the operator has no other
+// as good, and their open homes come after those that are merely full. The set is not part of a snapshot.
+func (s *State) SetStrained(portals map[Key]bool) { s.strained = portals }
+
 // Heard records that a portal is alive, as any report from it does. A portal
 // that has nothing to report must still be heard in every epoch: after
 // Settings.Orphan epochs of silence its relays count as gone until it speaks.

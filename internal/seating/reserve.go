@@ -1,6 +1,7 @@
 package seating
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -132,7 +133,7 @@ func (s *State) AllSilent() bool {
 }
 
 // drawFrom draws a wide prefix, and then a relay in it, so that having many relays in one
-// gains nothing. Within near's operator it prefers near's portal. It may return nil.
+// gains nothing. Within near's operator it prefers near's portal. A strained one comes last. It may return nil.
 func (s *State) drawFrom(p *pool, fits func(*relay) bool, near *relay) (found *relay) {
 	// Neighbours in a pool are often unfit together, so the search takes long strides.
 	// A prime above maxPerOperator visits each wide prefix once.
@@ -144,9 +145,11 @@ func (s *State) drawFrom(p *pool, fits func(*relay) bool, near *relay) (found *r
 			switch r := list[(first%len(list)+j)%len(list)]; {
 			case !fits(r):
 				continue
-			case near == nil || r.operator != near.operator || r.Portal == near.Portal:
+			case s.strained[r.Portal]:
+				found = cmp.Or(found, r)
+			case near == nil || r.operator != near.operator || r.Portal == near.Portal || s.strained[near.Portal]:
 				return r
-			case found == nil:
+			case found == nil || s.strained[found.Portal]:
 				found = r
 			}
 		}

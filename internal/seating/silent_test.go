@@ -140,3 +140,33 @@ func TestAStandbyDoesNotJoinARelayThatMayStillServe(t *testing.T) {
 		t.Error("the standby does not take over once the grants have run out")
 	}
 }
+
+func TestAStrainedPortalGetsNoMoverOrSuccessorWhileAnotherCan(t *testing.T) {
+	for _, strained := range [][]Key{portals[:1], portals[:]} {
+		n := found(t, 400, 20_000)
+		n.pass(time.Minute)
+		for range 200 { // so that both portals have open homes
+			n.redeem(Key{})
+		}
+		n.pass(time.Minute)
+		set := map[Key]bool{}
+		for _, portal := range strained {
+			set[portal] = true
+		}
+		n.SetStrained(set)
+		wrong := func(id HomeID) bool {
+			given, ok := n.relayOf(id)
+			return !ok || len(strained) == 1 && set[given.Portal]
+		}
+		for i, home := range n.oldestHomes(12) {
+			if n.kill(home); wrong(home) {
+				t.Fatalf("with %d strained, home %d has the wrong successor, or none", len(strained), i)
+			}
+		}
+		for range 100 {
+			if _, home := n.redeem(Key{}); wrong(home) {
+				t.Fatalf("with %d strained, someone has the wrong home, or none", len(strained))
+			}
+		}
+	}
+}

@@ -44,10 +44,37 @@ func (s *State) silentPortals() map[seating.Key]bool {
 	return silent
 }
 
+// StrainMark stands in MemberReport.Silent for a portal that is heard, and says that it is short of processors.
+func StrainMark(portal record.Key) record.Key {
+	return record.Key(record.Sum("a strained portal", portal[:]))
+}
+
+// strainedPortals returns those that a majority of members find strained. If over a third are, it returns none:
+// the rest could not bear their people, and whoever floods portals could steer everyone to its own relays.
+func (s *State) strainedPortals() map[seating.Key]bool {
+	roster, strained := s.network.Roster(), map[seating.Key]bool{}
+	listed := map[record.Key]int{}
+	for _, m := range roster.Members {
+		for _, key := range slices.Compact(slices.SortedFunc(slices.Values(s.SilentTo(m.ID)), compareBytes)) {
+			listed[key]++
+		}
+	}
+	for _, p := range roster.Portals {
+		if len(listed) > 0 && listed[StrainMark(p.Key)] >= roster.Majority() {
+			strained[p.Key] = true
+		}
+	}
+	if !s.Upgraded() || len(strained) > max(1, len(roster.Portals)/3) || len(roster.Portals) == 1 {
+		return nil
+	}
+	return strained
+}
+
 // hearPortals tells seating which portals are up. One that stays silent loses its relays.
 func (s *State) hearPortals() {
 	silent := s.silentPortals()
 	s.seating.SetSilent(silent)
+	s.seating.SetStrained(s.strainedPortals())
 	operators, removed := map[record.Key]bool{}, map[record.Key]record.Portal{}
 	for _, r := range s.network.Rosters(0) {
 		for _, p := range r.Portals {

@@ -26,6 +26,26 @@ func TestSilenceTakesAMajority(t *testing.T) {
 	}
 }
 
+func TestStrainTakesAMajorityAndCountsOnlyAtAFewPortals(t *testing.T) {
+	x, portal := newTable(t), keyOf("portal", 0)
+	marks := func(list ...record.Key) func(*MemberReport) {
+		return func(t *MemberReport) { t.Silent = new(Portals(list)) }
+	}
+	mark := StrainMark(portal)
+	if x.say(marks(mark, mark, mark), 1, 2); len(x.strainedPortals()) > 0 {
+		t.Error("half of the members decided it")
+	}
+	if x.say(marks(mark), 3); !x.strainedPortals()[portal] || x.seating.Silent(portal) {
+		t.Error("a majority did not, or silenced it")
+	}
+	if loaded := must(Load(x.network, x.saved())); !loaded.strainedPortals()[portal] {
+		t.Error("a snapshot forgot it")
+	}
+	if x.say(marks(mark, StrainMark(keyOf("portal", 1))), 1, 2, 3); len(x.strainedPortals()) > 0 {
+		t.Error("it counts though every portal is strained")
+	}
+}
+
 func TestAPortalNeedsARelaysConsentToTakeItOver(t *testing.T) {
 	x, relay := newTable(t), seedOf("relay", 0).Signer()
 	sibling := record.Portal{Key: keyOf("sibling", 0), Operator: keyOf("operator", 0)}

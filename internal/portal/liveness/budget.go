@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timing"
 )
 
@@ -12,7 +13,11 @@ import (
 // buys so many places. A relay that has one keeps it for a whole turn, and the rest get no handshakes until theirs.
 
 // usage is how much processor time the portal has had, and for how long it has wanted more. Both fade in about usageSpan.
-type usage struct{ worked, behind time.Duration }
+type usage struct {
+	worked, behind time.Duration
+	strain         time.Duration // behind, but for pauses
+	strained       bool
+}
 
 // add takes in a Tick that came some time after the last.
 func (u *usage) add(t Tick, elapsed time.Duration) {
@@ -20,10 +25,25 @@ func (u *usage) add(t Tick, elapsed time.Duration) {
 	if t.Crowded {
 		behind = elapsed
 	}
-	fade := func(d time.Duration) time.Duration {
-		return time.Duration(float64(d) * float64(usageSpan) / float64(usageSpan+elapsed))
+	u.worked, u.behind = fade(u.worked+t.Worked, elapsed), fade(u.behind+behind, elapsed)
+	u.strain = fade(u.strain+min(behind, mostStrain), min(elapsed, mostStrain))
+	u.strained = u.strain >= strainedAfter || u.strained && u.strain >= strainedAfter/2
+}
+
+func fade(d, elapsed time.Duration) time.Duration {
+	return time.Duration(float64(d) * float64(usageSpan) / float64(usageSpan+elapsed))
+}
+
+// Strained reports whether the portal has been short of processors for longer than a burst explains. People are then better off at another.
+func (m *Machine) Strained() bool { return m.usage.strained }
+
+// Neglects reports whether people are waiting to hear of a relay for which the portal is too strained to vouch.
+func (m *Machine) Neglects(key record.Key) bool {
+	r := m.byKey[key]
+	if !m.Strained() || r == nil || !r.watched(m.now) || m.now.Sub(r.watchBegan) < timing.MaxGap {
+		return false
 	}
-	u.worked, u.behind = fade(u.worked+t.Worked), fade(u.behind+behind)
+	return r.vouched.length() <= 0 || r.vouched.gap() > timing.MaxGap
 }
 
 // cores estimates how many the portal can get. One that has wanted more for a tenth of the time could have had ten times what it took.

@@ -57,6 +57,10 @@ const (
 	leastDials    = 4
 	handshakeCost = 1500 * time.Microsecond // on tls, with its ping and its fact
 	usageSpan     = timing.Settle
+	// A portal that has been behind for strainedAfter of that span is strained, until that has halved.
+	// One Tick counts for mostStrain at most, since a pause is no shortage.
+	strainedAfter = 2 * usageSpan / 5
+	mostStrain    = strainedAfter / 2
 	// A turn lasts for a steady run, or for a verdict at a starved portal.
 	turn = 2 * timing.Settle
 )

@@ -153,3 +153,47 @@ func TestNoFaultOfACrowdedPortalCostsARelay(t *testing.T) {
 		})
 	}
 }
+
+func TestAPortalIsStrainedByAShortageAndNotByABurstOrAPause(t *testing.T) {
+	b := newBench(t, 20, sibling)
+	strainedAfter := func(d time.Duration, crowded bool) bool {
+		b.crowded = crowded
+		b.wait(d)
+		return b.machine.Strained()
+	}
+	if strainedAfter(2*s, true) || strainedAfter(30*s, false) {
+		t.Error("a burst strained it")
+	}
+	if !strainedAfter(3*s, true) || !strainedAfter(time.Minute, true) || !strainedAfter(2*s, false) {
+		t.Error("a shortage did not, or a lull ended it")
+	}
+	if strainedAfter(8*s, false) {
+		t.Error("it outlasted the shortage")
+	}
+	b.machine.Step(zero.Add(b.now+time.Hour), liveness.Tick{})
+	if b.machine.Strained() {
+		t.Error("a pause strained it")
+	}
+}
+
+func TestAStrainedPortalNamesTheRelaysForWhichItCannotVouch(t *testing.T) {
+	b := newBench(t, 120, sibling)
+	b.crowded, b.cores = true, 0.02
+	b.wait(20 * s)
+	asked, began := b.relays[:40], b.now+4*s
+	b.wait(8*s, asked...)
+	neglected := 0
+	for i, r := range b.relays {
+		switch is := b.machine.Neglects(r.key); {
+		case is && i >= len(asked):
+			t.Errorf("relay %d is named, though nobody has asked", i)
+		case is:
+			neglected++
+		case i < len(asked) && !r.provesBlock(began, b.now):
+			t.Errorf("relay %d is not named, though its people have no evidence", i)
+		}
+	}
+	if neglected == 0 || neglected == len(asked) {
+		t.Errorf("%d are neglected, so the test shows nothing", neglected)
+	}
+}

@@ -1,5 +1,5 @@
 // Package load decides when a portal is overloaded, and which of its relays should try a sibling:
-// those whose clients it turns away, those beyond its fair share, or all of them if it drains, cannot save or cannot reach the network.
+// those whose clients it turns away or keeps waiting, those beyond its fair share, or all of them if it drains, cannot save or cannot reach the network.
 //
 // It has no network, disk, clock or lock. It trusts no single relay, since a hostile
 // one can have its own clients refused by taking all of its share.
@@ -27,6 +27,9 @@ const (
 	// the relays ask it themselves. If it shares the outage it is cut off by then, and refuses them.
 	tryAnywayAfter = CutOffAfter * 3 / 2
 
+	// A portal that stays strained for strainPatience has more relays than it can bear. A wave's own strain is over by then.
+	strainPatience = 10 * time.Second
+
 	// A surplus is shed once it has lasted for evenOutAfter, so that a sibling which keeps failing,
 	// or a round of restarts, moves no relay to and fro. After a portal has been added there is no such wait.
 	evenOutAfter = 10 * time.Minute
@@ -52,6 +55,8 @@ type Portal struct {
 	Quorum    bool          // of the council
 	Sole      bool          // the network has no other
 	Lacking   time.Duration // for which it has been without the council, or without the nodes
+	Strained  time.Duration // for which it has been short of processors
+	Late      bool          // so are its timers, which one relay's flood of handshakes cannot bring about
 
 	Share int       // as of the last census
 	Fair  time.Time // when it last had no more than that
@@ -69,6 +74,7 @@ type Relay struct {
 	Refused   bool      // one of its clients has lately been turned away
 	Pressed   bool      // or would be among the next
 	Waiting   bool      // all of its grants wait for the disk
+	Neglected bool      // its people wait for a fact, which the portal is too strained to give
 	Shed      time.Time // when it was last asked to move
 }
 
@@ -103,8 +109,13 @@ func Review(now time.Time, p Portal, relays []Relay, random *rand.Rand) (plan Pl
 	plan.Crowded = widespread && p.Full || plan.Overloaded
 	cutOff, room := p.Lacking > CutOffAfter, !p.RoomSince.IsZero()
 	surplus := p.Share > 0 && len(relays) > p.Share && (now.Sub(p.Fair) > evenOutAfter || now.Sub(p.Grown) < evenOutAfter)
-	plan.NeedsRoom = len(turnedAway) > 0 || p.DiskFails || cutOff || p.Draining
+	overburdened := p.Late && p.Strained > strainPatience
+	plan.NeedsRoom = len(turnedAway) > 0 || p.DiskFails || cutOff || p.Draining || overburdened
 
+	// Such a relay is mostly blocked, so its move interrupts nobody. A sibling takes it only if it is fit itself.
+	for _, r := range only(func(r Relay) bool { return r.Neglected && MayShed(now, r.Shed) }) {
+		plan.Shed = append(plan.Shed, r.Key)
+	}
 	switch {
 	case cutOff && room && now.Sub(p.RoomSince) > CutOffAfter, p.SiblingUnheard && p.Lacking > tryAnywayAfter:
 		shed(relays)
@@ -116,7 +127,9 @@ func Review(now time.Time, p Portal, relays []Relay, random *rand.Rand) (plan Pl
 		shed(only(func(r Relay) bool { return r.Enrolled || r.InService && r.Refused }))
 	case room && p.Full, plan.Overloaded: // A burst of handshakes at one relay passes, and a move would only add to it.
 		shed(turnedAway)
-	case surplus:
+	case room && overburdened:
+		shed(only(func(r Relay) bool { return r.InService }))
+	case surplus && p.Strained == 0:
 		shed(only(func(r Relay) bool { return !r.Enrolled })) // This portal may have enrolled all that the council allows one.
 		shed(relays)
 		plan.Surplus, plan.Shed = true, plan.Shed[:min(len(plan.Shed), len(relays)-p.Share)]

@@ -32,6 +32,10 @@ func TestRelaysMoveOnlyWhenThatHelps(t *testing.T) {
 		"it has just its share":           {Portal{Quorum: true, Share: 8, RoomSince: long}, 8, 0, false, 0},
 		"it alone is cut off":             {Portal{Lacking: time.Minute, RoomSince: long}, 8, 0, false, 8},
 		"a shared outage is ending":       {Portal{Lacking: time.Minute, RoomSince: lately}, 8, 0, false, 0},
+		"a wave strains it":               {Portal{Quorum: true, Strained: 8 * time.Second, Late: true, RoomSince: long}, 8, 0, false, 0},
+		"it stays strained":               {Portal{Quorum: true, Strained: time.Minute, Late: true, RoomSince: lately}, 8, 0, false, 8},
+		"so does every sibling":           {Portal{Quorum: true, Strained: time.Minute, Late: true}, 8, 0, false, 0},
+		"one relay's flood strains it":    {Portal{Quorum: true, Strained: time.Minute, RoomSince: long}, 8, 1, false, 0},
 		"it is cut off from siblings too": {Portal{Lacking: time.Minute, SiblingUnheard: true}, 8, 0, false, 8},
 	} {
 		var relays []Relay
@@ -67,5 +71,13 @@ func TestAPortalShedsDownToItsShareAndNoFurther(t *testing.T) {
 	}
 	if len(relays) != 901 {
 		t.Errorf("one portal of three keeps %d of 2,400 relays", len(relays))
+	}
+}
+
+func TestNeglectedRelaysAreAllAskedToMoveAtOnceButOnlyOnce(t *testing.T) {
+	now, self := time.Unix(1e9, 0), Portal{Strained: time.Second}
+	relays := []Relay{{Key: record.Key{0}}, {Key: record.Key{1}, Neglected: true}, {Key: record.Key{2}, Neglected: true}, {Key: record.Key{3}, Neglected: true, Shed: now}}
+	if plan := Review(now, self, relays, rand.New(rand.NewPCG(1, 2))); !slices.Equal(plan.Shed, []record.Key{{1}, {2}}) || plan.Surplus {
+		t.Errorf("%+v", plan)
 	}
 }

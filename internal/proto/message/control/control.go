@@ -208,6 +208,8 @@ type Report struct {
 	Events *Signed
 	// Facts has the newest of each watched relay, if that is new since the last report.
 	Facts []fact.Signed
+	// Strained says that the portal is short of processors, so that other portals' relays should come first.
+	Strained bool
 }
 
 func (*Report) Kind() message.Kind { return message.KindReport }
@@ -217,6 +219,9 @@ func (r *Report) Code(c *wire.Codec) {
 	c.Blobs(&r.Registrations, MaxRegistrations, record.MaxRegistration)
 	wire.Option(c, &r.Events)
 	wire.List(c, &r.Facts, MaxFacts)
+	if c.More() {
+		c.Bool(&r.Strained)
+	}
 }
 
 // Events correct the council wherever its record of a portal's relays is out of date.
