@@ -47,7 +47,8 @@ type wave struct {
 	through                 bool // the shipped gateways
 	port                    int
 	portalHosts, volunteers []netip.Addr  // if those are real: see wave_relays.go
-	kill, wipe              time.Duration // see watch
+	faults                  []memberFault // see wave_faults.go
+	recalled                bool
 
 	network    *record.Network
 	genesis    *genesis.Genesis
@@ -86,8 +87,8 @@ func councilWave() {
 	through := flags.String("through", "", "the `hosts` of shipped gateways to use instead, with commas")
 	hosts := flags.String("members", "127.98.0.1,127.98.0.2,127.98.0.3,127.98.0.4,127.98.0.5,127.98.0.6,127.98.0.7", "the members' `hosts`, with commas")
 	cores := flags.Int("cores", 0, "how many each member has to itself, on one machine; by default all are shared")
-	flags.DurationVar(&w.kill, "kill", 0, "when to kill the first member, from the start of the wave")
-	flags.DurationVar(&w.wipe, "wipe", 0, "how long after that it returns, with an empty disk")
+	flags.Func("fault", "`when kind member lasts`, like \"6s wipe 0 2s\": the kind is kill, wipe, old or pause, the member may be all, and 0 lasts for good; may be repeated", w.addFault)
+	flags.BoolVar(&w.recalled, "recall", false, "on one machine, then restart every server, and ask each member about everyone who moved")
 	portals := flags.String("portals", "", "the `hosts` of shipped portals to use instead, with commas; one may be named several times")
 	volunteers := flags.String("volunteers", "127.96.0.1,127.96.1.1,127.96.2.1,127.96.3.1", "with -portals, the `hosts` of the relays and nodes")
 	flags.IntVar(&w.port, "port", 4000+os.Getpid()%4000*3, "the first of three, or with -portals of many")
@@ -115,7 +116,9 @@ func councilWave() {
 	var passed bool
 	switch role {
 	case "gateway", "portal":
-		passed = w.watch(ctx, w.newServer(role, i, nil))
+		s := w.newServer(role, i, nil)
+		passed = w.watch(ctx, s)
+		s.remove()
 	case "volunteers":
 		passed = w.startVolunteers(context.Background(), *relays, func(host int) bool { return host == i }).watch(ctx)
 	case "member":
@@ -124,9 +127,10 @@ func councilWave() {
 		w.genesis = nil
 		debug.FreeOSMemory()
 		passed = w.watch(ctx, s)
+		s.remove()
 	case "load":
 		w.found(*identities, *relays, *blocked)
-		passed = w.load(i, of, nil)
+		passed = w.load(i, of, nil, nil)
 	case "":
 		w.found(*identities, *relays, *blocked)
 		passed = w.playAll(*cores, *at == 0)

@@ -99,7 +99,8 @@ type band struct {
 }
 
 // load plays one of some shares of the people, gateways and portals. It calls up, unless that is nil, once the members are.
-func (w *wave) load(share, shares int, up func()) bool {
+// It calls after, unless that is nil, once it has judged the wave, and while its portals still run.
+func (w *wave) load(share, shares int, up func(), after func([]*person) bool) bool {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	if w.portalHosts == nil {
@@ -145,8 +146,8 @@ func (w *wave) load(share, shares int, up func()) bool {
 	if shares > 1 && w.portalHosts == nil { // The other shares need this one's portals.
 		time.Sleep(time.Until(w.at.Add(w.lasts())))
 	}
-	cancel()
-	return w.judge(people, bands, used)
+	passed := w.judge(people, bands, used)
+	return (after == nil || after(people)) && passed
 }
 
 func (w *wave) newPerson(place int, issuers []*ticket.Issuer) *person {
@@ -315,7 +316,7 @@ func (b *band) stands(p *post, member int, reply message.Reply) {
 	}
 	c.known.Known = s.Summary()
 	switch {
-	case len(s.Record) > 0:
+	case len(s.Record) > 0, s.Prospect == message.Seated && s.Relay != c.relay && !s.Left && b.mustLookUp():
 		c.stage = served
 	case s.Prospect == message.NoneWillCome, c.stage == holding && c.known.Serving && s.Fact != nil && s.Fact.Claim.Heard.After(c.due.Add(b.settle)):
 		c.stage = moving
@@ -336,7 +337,7 @@ func (b *band) decided(p *post, member int, reply message.Reply) {
 		return
 	}
 	c.parts, c.hasRecord = c.parts|1<<member, c.hasRecord || len(d.Records) > 0
-	if c.hasRecord && bits.OnesCount64(c.parts) >= int(b.roster.Threshold) {
+	if bits.OnesCount64(c.parts) >= int(b.roster.Threshold) && (c.hasRecord || b.mustLookUp()) {
 		c.stage = served
 	}
 }

@@ -51,6 +51,8 @@ func (s *waveServer) start() {
 	check(s.Start())
 }
 
+func (s *waveServer) remove() { os.RemoveAll(s.dir) }
+
 // playAll plays everyone on this machine.
 func (w *wave) playAll(coresEach int, whenReady bool) bool {
 	var servers []*waveServer
@@ -88,28 +90,27 @@ func (w *wave) playAll(coresEach int, whenReady bool) bool {
 		for _, s := range servers {
 			watching.Go(func() { failed.CompareAndSwap(false, !w.watch(ctx, s)) })
 		}
+	}, func(people []*person) bool {
+		cancel()
+		watching.Wait()
+		return !w.recalled || w.recall(servers, people)
 	})
 	cancel()
 	watching.Wait()
+	for _, s := range servers {
+		s.remove()
+	}
 	return passed && !failed.Load()
 }
 
 // watch lets a server run until ctx ends or the wave is long over, and says what it used. It reports whether the server lasted.
-// The first member is killed, and comes back with an empty disk, as the flags say.
 func (w *wave) watch(ctx context.Context, s *waveServer) bool {
-	defer os.RemoveAll(s.dir)
 	defer func() { s.end() }()
 	ctx, cancel := context.WithDeadline(ctx, w.at.Add(w.lasts()))
 	defer cancel()
 	host.Sleep(ctx, time.Until(w.at))
-	if w.kill > 0 && s.role == "council" && s.index == 0 {
-		host.Sleep(ctx, w.kill)
-		s.end()
-		if w.wipe == 0 || !host.Sleep(ctx, w.wipe) {
-			return true
-		}
-		check(os.RemoveAll(filepath.Join(s.dir, "data")))
-		s.start()
+	if !w.suffer(ctx, s) {
+		return true
 	}
 	before, most, largest := s.cpu(), time.Duration(0), 0.0
 	for was := before; host.Sleep(ctx, time.Second); was = s.cpu() {
