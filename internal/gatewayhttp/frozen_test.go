@@ -178,3 +178,38 @@ func TestASilentConnectionIsNotUsedAgainUntilItHasAnswered(t *testing.T) {
 		})
 	}
 }
+
+// It has carried too little to be taken for frozen, and never answers again.
+func TestASilentConnectionIsNotUsedAgain(t *testing.T) {
+	fakeclock.Run(t, func(t *testing.T) {
+		l, dials := newLineSpeaking(t, true, "", "a.abroad"), new(atomic.Int32)
+		l.fronts[0].IP = netip.Addr{}
+		var shutUntil atomic.Pointer[time.Time]
+		shutUntil.Store(new(time.Time))
+		client := New(l.fronts[0], func(ctx context.Context, addr string) (net.Conn, error) {
+			conn, err := l.dial(ctx, addr)
+			if dials.Add(1) > 1 {
+				return conn, err
+			}
+			return delaying{conn, &shutUntil}, err
+		})
+		post := func() error {
+			ctx, cancel := context.WithTimeout(t.Context(), 2*stalledAfter)
+			defer cancel()
+			_, err := client.Post(ctx, nil, 10*time.Second)
+			return err
+		}
+		if err := post(); err != nil {
+			t.Fatal(err)
+		}
+		shutUntil.Store(new(time.Now().Add(time.Hour)))
+		if post() == nil {
+			t.Fatal("it was not silent")
+		}
+		if err := post(); err != nil || dials.Load() != 2 {
+			t.Errorf("%d dials, %v", dials.Load(), err)
+		}
+		client.Close()
+		time.Sleep(time.Hour)
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/client/clienttest"
+	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/council"
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/gateway"
@@ -100,7 +101,15 @@ func (s *Server) front() record.Gateway {
 func identitySeed(i int) record.Seed { return seedOf(fmt.Sprint("identity", i)) }
 
 func (w *World) identity(s *Server) relay.Identity {
-	return relay.NewIdentity(s.Seed, s.Addr, w.plan.Carrier, "")
+	return relay.NewIdentity(s.Seed, s.Addr, s.Carrier(), "")
+}
+
+// Carrier returns the one that the plan gives a relay.
+func (s *Server) Carrier() kinds.Kind {
+	if plan := &s.world.plan; plan.OpenPorts == 0 || s.Index < plan.Relays-plan.OpenPorts {
+		return plan.Carrier
+	}
+	return kinds.TCP
 }
 
 // FirstPortal returns the portal at which a relay enrols.
@@ -177,7 +186,7 @@ func (w *World) runRelay(ctx context.Context, p Process) error {
 	return relay.Run(ctx, adjusted(w.plan.Relay, p, relay.Config{
 		Dir: p.Dir, Seed: p.Server.Seed, Host: p.Server.behindRouter(p.Host), Log: p.Log, Metrics: p.Metrics,
 		Link:     uplink.Link{Network: w.Network().ID(), Operator: operator.Signer().Key(), Enrollers: w.Portals.addrs()},
-		Enroller: w.FirstPortal(p.Server).Addr.String(), Carrier: w.plan.Carrier, Listen: p.Server.Addr.String(), Advertise: p.Server.Addr,
+		Enroller: w.FirstPortal(p.Server).Addr.String(), Carrier: p.Server.Carrier(), Listen: p.Server.Addr.String(), Advertise: p.Server.Addr,
 		Hooks: relay.Hooks{Status: func(s relay.Status) {
 			serving := s.State == relay.Serving || s.State == relay.Blocked && s.Homes > 0
 			p.serving.Store(serving)

@@ -39,7 +39,7 @@ type router struct {
 
 // behindRouter puts a relay's socket behind one, if the plan says so.
 func (s *Server) behindRouter(h *host.Host) *host.Host {
-	if s.world.plan.Carrier != kinds.Punched {
+	if s.Carrier() != kinds.Punched {
 		return h
 	}
 	inside := *h

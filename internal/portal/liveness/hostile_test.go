@@ -77,11 +77,13 @@ func TestHostileControlsCannotStopADecision(t *testing.T) {
 					if w.relays[0].gone == never {
 						t.Fatalf("answers after %v, seed %d: no decision in %v", answerAfter, seed, c.worst)
 					}
-					trip := (w.relays[0].rtt + step - 1).Truncate(step) // Its silence counts from when an answer was due.
-					if c.median == timing.Settle {                      // These may add nothing to the least that is safe, which includes the last call's answer.
-						trip += trip - step
+					// The rows at the floor may add nothing to the least that is safe: silence counts
+					// from when an answer was due, and ends with the last call's. The rest get no allowance.
+					var trips time.Duration
+					if c.median == timing.Settle {
+						trips = 2*(w.relays[0].rtt+step-1).Truncate(step) - step
 					}
-					took = append(took, w.relays[0].gone-faultAt-trip)
+					took = append(took, w.relays[0].gone-faultAt-trips)
 				}
 				slices.Sort(took)
 				median := took[len(took)/2]
