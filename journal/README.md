@@ -429,6 +429,7 @@ Read these first.
 - [493](493-the-promises-checked-a-last-time.md) The sixth outside check of every promise. It is later than 494.
 - [495](495-what-the-fixes-cost-in-a-wave.md) What the fixes cost in a wave.
 - [1961](1961-the-final-check.md) The final check of these fixes.
+- [3430](3430-the-final-check-of-revision-4.md) The final check of revision 4: faults in the very second of a wave.
 - [2440](2440-an-attack-on-the-rules-for-paying.md) An attack on the new rules for paying and on the plain way: five faults, and what held.
 
 ## Programs and documentation

@@ -167,7 +167,7 @@ func TestAWaveIsLeftOnlyIfItLasts(t *testing.T) {
 		w.Expect(testbed.Cost{})
 
 		w.Block(blocked...)
-		w.Await("all have paid", timing.Settle+10*time.Second, func() bool { return len(hit) > 0 && w.Cost().Payments == len(hit) })
+		w.Await("all have paid", timing.Settle+5*time.Second, func() bool { return len(hit) > 0 && w.Cost().Payments == len(hit) })
 	})
 }
 

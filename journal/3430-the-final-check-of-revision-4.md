@@ -1,0 +1,41 @@
+# 3430: the final check of revision 4
+
+It was made by a model that wrote none of the shipped code. The verdicts are in the [list of promises](../docs/promise-list.md).
+
+## The problem
+
+The last check ([1961](1961-the-final-check.md)) ran at several commits on a full machine, and its list had about 230 rows, most of them "not checked". Few trials put a fault into the second in which people move, and none then restarted the council to see whether it had kept their moves.
+
+| option | verdict |
+|---|---|
+| All trials and the whole audit | Over eight hours |
+| A new recorder and judge | Varnia's already imports no shipped code, and has broken builds to show that it can fail |
+| **Six trials aimed at a wave, and `wave` with faults** | Taken. The trials have real clients and every role, but only 300 people online. `wave` has 45,000, and only the council is real |
+
+The list now has a row for each promise that a user or operator would rest on, with its checks named. The old rows about single commands and flags are in its history.
+
+## Why people gave up after all members crashed
+
+[3100](bugs/3100-trying-to-break-the-councils-pipeline.md) left this open: 5 to 8% gave up, and few were served for 20 s. **It was the generator.** Members keep registrations only in memory, and portals do not send them again before the next renewal.
+So after a crash of all members, a mover is told a home but no registration. A real client then looks it up at the nodes. `wave` has no nodes, and its people asked the council again until they gave up.
+
+| 12,000 people in 30 s, all members killed at 21 s for 2 s | gave up | served in the 5 s from 30 s | the last |
+|---|---|---|---|
+| `wave` as it was | 2,661, of whom 2,659 had been told their home | 1,935 | never |
+| counting those who would look up as served | 0 | 4,460 | 16.4 s |
+
+Each is one run on four busy cores, and void, since the generator was 0.55 and 0.53 s late. The trial `midwave-council` has the real lookups.
+
+Nobody is served for about 10 s. Two are the fault, and five are the wait for a witness that is down: `wave` lists one gateway that never answers.
+The first guess, that busy cores were the cause, was wrong. Portals could send their registrations again to a council that has restarted, but that is a burst at its worst moment, to save one lookup.
+
+## Changed tests that were read
+
+| test | finding | done |
+|---|---|---|
+| `TestHostileControlsCannotStopADecision` | The two rows at the floor follow the new rule, which needs two round trips. But all seven had been given one, and five did not need it | Those five have their limits of bb53a529 again |
+| `TestABusyGatewayInTheFirstRoundAddsNothingToTheSecond` | Sound. Its extra second is only for as long as the gateway is still busy, and to forgo it is bug 3201 | |
+| `check.Unsettled` | Sound. It only decides whether a run is void, and a relay that has people is judged as before | |
+| `TestASilentConnectionIsNotUsedAgain` | The replacement follows the rule, and catches the same flaw. But it no longer showed that the next request succeeds | A test of that name does again. Both fail if the rule is taken out |
+| 1447's test | Looser: it awaited the decision, and not the payment | Its network now has open ports, and it demands one payment and a page |
+| 2443's marked test | It could not have passed after a fix | It is the same test with STUN down for all, so 1447's is its control |
