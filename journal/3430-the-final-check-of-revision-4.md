@@ -4,7 +4,7 @@ It was made by a model that wrote none of the shipped code. The verdicts are in 
 
 ## The problem
 
-The last check ([1961](1961-the-final-check.md)) ran at several commits on a full machine, and its list had about 230 rows, most of them "not checked". Few trials put a fault into the second in which people move, and none then restarted the council to see whether it had kept their moves.
+The last check ([1961](1961-the-final-check.md)) ran at several commits on a full machine, and its list had 250 rows, most of them "not checked". Few trials put a fault into the second in which people move, and none then restarted the council to see whether it had kept their moves.
 
 | option | verdict |
 |---|---|

@@ -50,3 +50,14 @@ That test of 1407 has since gone with its bug, and `stopAndCopy` still waits.
 | `with-the-portal`, `overload-slow-council` | Still excused, for bugs 463 and 31 |
 
 A first try at the test of many portals waited, while they were down, until the relays had gathered at the last two. With 16 that had not shown in their files after several real minutes, though it does within a minute of the restart. It was not traced.
+
+**The nine, at the [final check](../3430-the-final-check-of-revision-4.md).**
+
+| test | state |
+|---|---|
+| A lost portal is left; a council of one stops | Restored |
+| One identity's flood; hostile relays' claims | Replaced. They bound places and allowances, and not processor time |
+| Leaving a wave in 5 s | **Replaced by one as strict.** It allowed 5 s beyond the least that the rule then needed, which was none. It now allows 5 s beyond the 5 that a block must last, and not 10. Six runs took 7.7 to 7.8 s |
+| The small crowd | Restored, and marked. Only another rule for hints would pass it |
+| One snapshot with no sound holder in reach; 500 handshakes | **Not restored:** they demand what limits 146 and 49 concede. Another script holds a flood to one successor and no payment |
+| The phone's memory | **Not restored:** its 40 MiB still leave out the program's pages, and no commit has the first form |
