@@ -82,6 +82,9 @@ type Flight struct {
 	// secrecy, and others who hold the secret may be able to read them.
 	First []byte
 
+	// Sent, if not nil, is called after each datagram that is given to the socket. It must not wait.
+	Sent func()
+
 	// Answered, if not nil, is called when TCP connects, or at the first authentic datagram.
 	Answered func()
 

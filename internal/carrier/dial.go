@@ -44,7 +44,7 @@ type Dialer struct {
 	HeedICMPAfter time.Duration
 	Uncut         bool
 	Patience      time.Duration
-	Thinned       func()
+	Sent, Thinned func()
 	Advanced      func(bytes int)
 }
 
@@ -62,7 +62,7 @@ func (d Dialer) Dial(ctx context.Context, c Carrier, route Route, first []byte) 
 	}
 	flight := Flight{
 		Route: route, Timestamp: d.Timestamp(route.Seen), Shape: shape, First: first,
-		Answered: d.Answered, Advanced: d.Advanced, HeedICMPAfter: d.HeedICMPAfter, Uncut: d.Uncut, Patience: d.Patience, Thinned: d.Thinned,
+		Sent: d.Sent, Answered: d.Answered, Advanced: d.Advanced, HeedICMPAfter: d.HeedICMPAfter, Uncut: d.Uncut, Patience: d.Patience, Thinned: d.Thinned,
 	}
 	flight.redate = func() time.Time { return d.Timestamp(route.Seen) }
 	return c.Dial(ctx, d.Sockets, flight)

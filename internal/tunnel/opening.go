@@ -1,6 +1,7 @@
 package tunnel
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"net"
@@ -82,15 +83,13 @@ type sharedOpening struct {
 	*opening
 	made  time.Time
 	dials int
+	taken bool
 }
 
 // connect is the function of that name, for a relay. It calls open a second time if another dial was answered first.
 func (s *openings) connect(ctx context.Context, open func(first []byte) (net.Conn, error), relay carrier.PublicKey, operator record.Key, arrivals *line.Progress) (*Conn, error) {
 	key := [2]record.Key{record.Key(relay), operator}
 	shared := s.join(key)
-	if shared == nil {
-		return connect(ctx, open, operator, arrivals)
-	}
 	outer, err := open(shared.hello)
 	switch own := s.leave(key, shared, err == nil); {
 	case err != nil && own:
@@ -105,23 +104,23 @@ func (s *openings) connect(ctx context.Context, open func(first []byte) (net.Con
 	return connect(ctx, open, operator, arrivals)
 }
 
-// join returns nil if the dial should have an opening of its own.
+// join returns the opening that is pending, or else a new one. That is made without the lock: a goroutine that
+// waits for a processor in the middle of it would keep every other dial from leaving.
 func (s *openings) join(key [2]record.Key) *sharedOpening {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	shared := s.pending[key]
-	switch {
-	case shared == nil:
-		if s.pending == nil {
-			s.pending = map[[2]record.Key]*sharedOpening{}
-		}
-		shared = &sharedOpening{opening: newOpening(key[1]), made: time.Now()}
-		s.pending[key] = shared
-	case time.Since(shared.made) < shareAfter:
-		return nil
+	if shared := s.pending[key]; shared != nil && time.Since(shared.made) >= shareAfter {
+		shared.dials++
+		return shared
 	}
-	shared.dials++
-	return shared
+	s.mu.Unlock()
+	fresh := &sharedOpening{opening: newOpening(key[1]), made: time.Now(), dials: 1}
+	s.mu.Lock()
+	if s.pending == nil {
+		s.pending = map[[2]record.Key]*sharedOpening{}
+	}
+	s.pending[key] = cmp.Or(s.pending[key], fresh)
+	return fresh
 }
 
 // leave reports whether the opening is now the caller's, who is the first to be answered, or the last of those that never were.
@@ -129,8 +128,9 @@ func (s *openings) leave(key [2]record.Key, shared *sharedOpening, answered bool
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	shared.dials--
-	own = s.pending[key] == shared && (answered || shared.dials == 0)
-	if own {
+	own = !shared.taken && (answered || shared.dials == 0)
+	shared.taken = shared.taken || own
+	if own && s.pending[key] == shared {
 		delete(s.pending, key)
 	}
 	return own

@@ -664,3 +664,4 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [3084](3084-late-answers-behind-nat.md) Answers from behind NAT that are 4 s late cost a voucher. The relay's own datagram now measures the delay.
 - [3083](3083-a-relay-on-a-full-line.md) A relay on a line of 6 KB/s was now and then replaced: its portal's own handshakes filled the line.
 - [3084](3084-late-answers-behind-nat.md) Answers from behind NAT that are 4 s late can cost a voucher (open).
+- [3220](3220-dials-that-never-left.md) Starved phones paid to leave sound relays: their dials had never left.

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http/httptrace"
 	"runtime"
+	"sync"
 	"time"
 
 	"example.com/hopscotch/client/internal/discover"
@@ -236,6 +237,7 @@ func (c *Client) dial(ctx context.Context, a machine.Dial) {
 	guess := c.guessFreezing(a.Relay.Key)
 	c.mu.Unlock()
 	guess.thinned = func() { c.update(func() { c.step(machine.Thinned{Relay: a.Relay.Key}) }) }
+	guess.sent = sync.OnceFunc(func() { go c.update(func() { c.step(machine.Sent{ID: a.ID}) }) })
 	guess.heard = func() { c.update(func() { c.step(machine.HoleHeard{ID: a.ID}) }) }
 	guess.uncut, guess.plain = goesUncut(a.Attempt), a.Plain
 	if a.Short {
@@ -302,7 +304,13 @@ func (c *Client) dialRelay(ctx context.Context, relay wallet.Relay, attempt int,
 	if relay.Operator = c.operatorOf(relay); c.servers.Network().Removed(relay.Operator) {
 		return nil, errRemoved
 	}
-	dialer := carrier.Dialer{Sockets: c.cfg.Host.Sockets(), Now: c.clock.Now, Span: c.clock.Span, Attempt: attempt, Uncut: guess.uncut}
+	dialer := carrier.Dialer{Sockets: c.cfg.Host.Sockets(), Now: c.clock.Now, Span: c.clock.Span, Attempt: attempt, Uncut: guess.uncut, Sent: guess.sent}
+	if dial := dialer.Sockets.DialTCP; dial != nil && guess.sent != nil {
+		dialer.Sockets.DialTCP = func(ctx context.Context, addr string) (net.Conn, error) {
+			guess.sent()
+			return dial(ctx, addr)
+		}
+	}
 	if attempt%4 == 0 { // On a line that freezes, repeats for an answer that is only late would use up the connection.
 		dialer.Patience = braid.FirstPatience
 	}

@@ -20,6 +20,7 @@ type freezeGuess struct {
 	stalledAt int    // what the connection before had carried, if it stalled early
 	uncut     bool   // see carrier.Flight
 	thinned   func() // see carrier.Flight
+	sent      func() // the first packet is leaving; it must not wait
 	heard     func() // see punch.Caller
 	plain     bool   // see carrier.Route
 }

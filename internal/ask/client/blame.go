@@ -50,8 +50,8 @@ func (e Evidence) byTrials() Verdict {
 	switch {
 	case t.missing > 0, t.vouched.IsZero(), t.last.Before(t.passed):
 		return Verdict{Lacks: Trials, At: e.nextTrial(t), Dials: e.dialsFor(trialWeight), Need: e.factNeeded(t)}
-	case e.Now.Time.Before(t.last.Add(t.wait)):
-		return Verdict{Lacks: Failures, At: t.last.Add(t.wait), Need: e.factNeeded(t)}
+	case e.Now.Time.Before(t.tried.Add(t.wait)):
+		return Verdict{Lacks: Failures, At: t.tried.Add(t.wait), Need: e.factNeeded(t)}
 	case !e.covers(t.vouched.Add(e.roundTrip() / 2)):
 		return Verdict{Lacks: AFreshFact, Need: e.factNeeded(t)}
 	}

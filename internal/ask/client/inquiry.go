@@ -64,7 +64,7 @@ func (m *Machine) inquire() {
 	if relay.Connected {
 		q.replaceable = m.step.Time.Add(timing.Settle)
 	}
-	q.given = !relay.Dialled.IsZero() && relay.Dialled.Equal(m.controls.told)
+	q.given = !relay.Dialled.IsZero() && relay.Since.Equal(m.controls.told)
 	switch {
 	case q.given:
 		q.excused = relay.Dialled

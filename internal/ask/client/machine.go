@@ -150,6 +150,8 @@ func (m *Machine) take(event machine.Event) {
 		} else if e.Stage == tunnel.ReachedPortal {
 			m.controls.noteOther(m.step.Time)
 		}
+	case machine.Sent:
+		m.paths.Sent(e)
 	case machine.Introduced:
 		m.paths.Introduced(e)
 	case machine.HoleHeard:

@@ -73,3 +73,24 @@ func TestARelayThatSaysItDropsPacketsCostsNoVoucher(t *testing.T) {
 		t.Errorf("of %d, %d paid, and %d if the relay does not say so", seeds()/2, says, hides)
 	}
 }
+
+// Bug 2963. The client's own dials wait for a processor, while its controls get one.
+func TestDialsThatHaveNotLeftAreNoEvidence(t *testing.T) {
+	for seed := range uint64(seeds() / 2) {
+		w := newWorld(seed)
+		w.rtt = 50*time.Millisecond + w.upTo(300*time.Millisecond)
+		r := w.know(pick(w, kinds.TCP, kinds.TLS, kinds.UDP))
+		w.every(timing.AskEvery, func() { w.watch(r) })
+		w.run(2 * timing.AskEvery)
+		stuck := timing.Settle + w.upTo(40*time.Second)
+		r.deserted, r.further = w.random.IntN(2) == 0, w.upTo(200*time.Millisecond)
+		w.dialsWake = w.now.Add(stuck)
+		w.set(r, pick(w, works, works, blocked))
+		w.launch()
+		w.run(stuck)
+		early := w.offered || w.paid > 0
+		if back := w.within(time.Minute, w.online); early || !back || (w.paid > 0) != (r.state == blocked) {
+			t.Errorf("seed %d: its dials of a relay that is %q waited for %v. It paid %d, meanwhile: %v, and is back: %v", seed, r.state, stuck, w.paid, early, back)
+		}
+	}
+}

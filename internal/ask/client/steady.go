@@ -136,7 +136,7 @@ func (e Evidence) failures() (list []failure) {
 		}
 		switch {
 		case e.Line.Since.IsZero(), a.Began.Before(e.Line.Since), e.Now.Time.Sub(a.Began) > timing.EvidenceLife:
-		case !counts(a):
+		case !counts(a), a.Tried == machine.Never:
 		case a.How.Stalled() && a.Ended.Sub(a.Began) < e.blipStall():
 		case !e.inRun(a.Began, since):
 		default:
@@ -147,15 +147,16 @@ func (e Evidence) failures() (list []failure) {
 }
 
 func (e Evidence) weigh(a paths.Attempt) failure {
-	switch rtt := e.roundTrip(); {
+	rtt, tried := e.roundTrip(), machine.Latest(a.Began, a.Tried)
+	switch {
 	case a.How.Stalled():
 		return failure{a, a.Began.Add(rtt), a.Ended, 3}
 	case !a.Ended.IsZero():
 		return failure{a, a.Ended, a.Ended, 2}
 	case a.How == paths.Silent:
-		return failure{a, a.Began.Add(rtt / 2), a.Began.Add(rtt + rtt/16), 1}
+		return failure{a, a.Began.Add(rtt / 2), tried.Add(rtt + rtt/16), 1}
 	default:
-		return failure{a, a.Began.Add(2 * rtt), a.Began.Add(e.dialTime()), e.dialWeight()}
+		return failure{a, a.Began.Add(2 * rtt), tried.Add(e.dialTime()), e.dialWeight()}
 	}
 }
 

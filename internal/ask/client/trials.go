@@ -26,11 +26,23 @@ func (e Evidence) dialsLeaving(from, to time.Time) (weight int) {
 	return min(weight, trialWeight)
 }
 
+// triedAt returns when the first of a trial's dials was tried.
+func (e Evidence) triedAt(k Trial) (first time.Time) {
+	for _, a := range e.Relay.Attempts {
+		ofIt := !a.Began.Before(k.Sent) && !a.Began.After(k.Sent.Add(e.Line.RTT/2))
+		if tried := machine.Latest(k.Sent, a.Tried); ofIt && (first.IsZero() || tried.Before(first)) {
+			first = tried
+		}
+	}
+	return machine.Latest(k.Sent, first)
+}
+
 // A tally is how far the trials of the present fault have come.
 type tally struct {
 	missing   int           // how much weight they are short of
 	last      time.Time     // when the latest was sent
-	wait      time.Duration // for which that must go unanswered
+	tried     time.Time     // by when each had been tried: see paths.Attempt
+	wait      time.Duration // for which they must then go unanswered
 	passed    time.Time     // it must be no earlier than this
 	vouchable time.Time     // nor the one that the portal vouches for than this
 	vouched   time.Time     // when that was sent, if it has been
@@ -57,7 +69,7 @@ func (e Evidence) tally() tally {
 		if !e.inRun(k.Sent, e.Fact.Since()) {
 			continue
 		}
-		tried, t.last = tried+k.Weight, k.Sent
+		tried, t.last, t.tried = tried+k.Weight, k.Sent, machine.Latest(t.tried, e.triedAt(k))
 		if t.vouched.IsZero() && !k.Sent.Before(t.vouchable) {
 			t.vouched = k.Sent
 		}

@@ -157,6 +157,7 @@ func (r cappedRelay) run(t *testing.T) (paidAfter time.Duration, carried int64) 
 			for _, action := range actions {
 				switch a := action.(type) {
 				case machine.Dial:
+					events = append(events, machine.Sent{ID: a.ID})
 					if blocked() || r.crowded && len(dialled) > 0 {
 						continue
 					}

@@ -77,6 +77,7 @@ type world struct {
 	machine     *client.Machine
 	pausedUntil time.Time
 	lateness    time.Duration // of every timer
+	dialsWake   time.Time     // until then no dial of a relay gets a processor
 	launches    int
 	reading     line.Reading
 	clockDoubt  time.Duration // half the width of its span of the network's time; zero if it has none
@@ -280,7 +281,15 @@ func (w *world) do(action machine.Action) {
 		w.open[a.ID], w.dials = a, w.dials+1
 		w.say("dial %s", w.relay(a.Relay.Key).name)
 		r := w.relay(a.Relay.Key)
-		w.resolve(a.ID, func() { w.call(a.ID, r, func() { w.dial(a.ID, r) }) })
+		send := func() {
+			w.later(0, func() { w.step(machine.Sent{ID: a.ID}) })
+			w.resolve(a.ID, func() { w.call(a.ID, r, func() { w.dial(a.ID, r) }) })
+		}
+		if wait := w.dialsWake.Sub(w.now); wait > 0 {
+			w.later(wait, send)
+		} else {
+			send()
+		}
 	case machine.DialLifeline:
 		w.open[a.ID] = a
 		w.say("dial the lifeline")

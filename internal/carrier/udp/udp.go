@@ -62,6 +62,9 @@ func (Carrier) Dial(ctx context.Context, sockets carrier.Sockets, flight carrier
 			icmp.take(err)
 			socket.Write(datagram)
 		}
+		if flight.Sent != nil {
+			flight.Sent()
+		}
 	}
 	var reading sync.WaitGroup
 	reading.Go(func() { readAnswers(socket, f, flight, icmp) })

@@ -19,7 +19,7 @@ type ID int
 type Action any
 
 type (
-	// Dial dials a relay. Each stage is a [Reached], and an error is a [DialFailed].
+	// Dial dials a relay. It is first [Sent]. Each stage is a [Reached], and an error is a [DialFailed].
 	Dial struct {
 		ID      ID
 		Relay   saved.Relay
@@ -98,6 +98,8 @@ type (
 		Braided   bool              // the connection is a braid
 		Full      *tunnel.FullError // if the portal ended the session because it is full
 	}
+	// Sent says that a dial's first packet has left. On a machine that is short of processors that can take many seconds.
+	Sent struct{ ID ID }
 	// Reached says how far a dial has come.
 	Reached struct {
 		ID    ID

@@ -28,6 +28,7 @@ type tries struct {
 	pressed   int           // those that were made ahead of their turn
 	pressedAt time.Time     // when the last of them were
 	first     time.Time     // when the first round began
+	sent      time.Time     // when a packet of any first left
 	round     time.Time     // when the last did
 	reached   tunnel.Stage  // the furthest that any has got
 	gained    time.Time     // when one first got there
@@ -41,6 +42,7 @@ type tries struct {
 type dial struct {
 	id      machine.ID
 	began   time.Time
+	tried   time.Time // see Attempt
 	stage   tunnel.Stage
 	guessed bool // see Attempt
 	held    bool // see machine.Held
@@ -174,7 +176,7 @@ func (m *Machine) dial(r *relay, n, most int) {
 	r.holeless = r.punched()
 	for range n {
 		plain, short := r.nextWay(now)
-		d := dial{id: m.step.NewID(), began: now, guessed: !m.step.Clock.Known() || r.punched(), plain: plain}
+		d := dial{id: m.step.NewID(), began: now, tried: machine.Never, guessed: !m.step.Clock.Known() || r.punched(), plain: plain}
 		r.open, r.started = append(r.open, d), r.started+1
 		m.step.Do(machine.Dial{ID: d.id, Relay: r.Relay, Attempt: r.started, Plain: plain, Short: short})
 	}
@@ -212,10 +214,24 @@ func (m *Machine) findDial(id machine.ID) (r *relay, i int) {
 	return nil, 0
 }
 
+// Sent takes a dial's first packet. A machine that was slow to send that may be as slow to read the answer.
+func (m *Machine) Sent(e machine.Sent) {
+	r, i := m.findDial(e.ID)
+	if r == nil {
+		return
+	}
+	now := m.step.Time
+	r.open[i].tried = now.Add(now.Sub(r.open[i].began))
+	if r.sent.IsZero() && !r.punched() { // Behind NAT a dial counts from its receipt.
+		r.sent = now
+	}
+}
+
 // Introduced takes a relay's receipt for a dial. That shows the timestamp to be good and the way to be open, so the dial counts from now.
 func (m *Machine) Introduced(e machine.Introduced) {
 	if r, i := m.findDial(e.ID); r != nil {
 		r.open[i].began, r.open[i].guessed, r.holeless = m.step.Time, false, false
+		r.open[i].tried = m.step.Time // A blind one sends nothing more.
 	}
 }
 

@@ -33,6 +33,7 @@ func (h How) Explained() bool { return h == TurnedAway || h == Unusable || h == 
 // An Attempt is a dial or a connection that has not worked.
 type Attempt struct {
 	Began   time.Time // the wait for the answer that did not come
+	Tried   time.Time // an open dial's silence counts from this, if it is later; Never until the dial has been sent
 	Ended   time.Time // zero if the dial is still open, and may yet work
 	How     How
 	Guessed bool // its timestamp was a guess, or it had no hole, so the relay may be blameless
@@ -123,7 +124,10 @@ func (m *Machine) Record(key record.Key) (_ Record, known bool) {
 	}
 	rec.Lost = machine.Latest(rec.Since, r.lost)
 	if !r.suspect() || r.unmet {
-		rec.Dialled = r.first
+		rec.Dialled = machine.Latest(r.first, r.sent)
+	}
+	if !r.suspect() { // Until then the fault may have been this machine's.
+		rec.Lost = machine.Latest(rec.Lost, r.sent)
 	}
 	if r.reached == tunnel.ReachedNothing {
 		rec.Unanswered = r.first
@@ -132,7 +136,7 @@ func (m *Machine) Record(key record.Key) (_ Record, known bool) {
 		rec.Gained = r.gained
 	}
 	for _, d := range r.open {
-		rec.Attempts = append(rec.Attempts, Attempt{Began: d.began, How: r.howOf(d), Guessed: d.guessed})
+		rec.Attempts = append(rec.Attempts, Attempt{Began: d.began, Tried: d.tried, How: r.howOf(d), Guessed: d.guessed})
 	}
 	slices.SortStableFunc(rec.Attempts, func(a, b Attempt) int { return a.Began.Compare(b.Began) })
 	if n := len(rec.Attempts); n > 0 && rec.Attempts[n-1].How == Unusable && !r.unusable.IsZero() {
