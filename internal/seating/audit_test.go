@@ -31,7 +31,7 @@ func (s *State) auditRelays() error {
 	for st := range MaybeBlocked + 1 {
 		pooled, seen := s.pooled(st), map[*relay]bool{}
 		for _, r := range pooled {
-			if seen[r] || r.state != st || len(r.homes) > 0 {
+			if seen[r] || r.state != st || len(r.homes) > 0 && !r.prepared() {
 				return errors.New("a relay is misplaced in the reserve")
 			}
 			seen[r] = true
@@ -80,7 +80,10 @@ func (s *State) auditRungs() error {
 		}
 	}
 	for _, h := range s.homes.values {
-		if h.open != listed[h] || !h.open && h.identities == 0 && !h.restored {
+		if h.prepared != slices.Contains(s.prepared, h) || h.prepared && (h.open || h.joined > 0 || h.last().state != InReserve || h.last().exposed) {
+			return errors.New("a prepared home is in use, or its relay is not in the reserve")
+		}
+		if h.open != listed[h] || !h.open && h.identities == 0 && !h.restored && !h.prepared {
 			return errors.New("a home is neither open nor closed with members")
 		}
 	}
@@ -131,7 +134,7 @@ func (s *State) Home(id HomeID) (st homeStatus, ok bool) {
 	if h == nil {
 		return st, false
 	}
-	st = homeStatus{Rung: rungOfLane(h.lane), Open: h.open, Retired: h.retired(), Seated: s.Seated(id)}
+	st = homeStatus{Rung: rungOfLane(h.lane), Open: h.open || h.prepared, Retired: h.retired(), Seated: s.Seated(id)}
 	for _, r := range h.held {
 		st.Held = append(st.Held, r.status())
 	}

@@ -209,10 +209,10 @@ func (s *State) widened(lane int, w wish) choice {
 // relayInNeed finds a relay for a voucher that no open home has room for, if there
 // is one that would fit better than the best of those. It may return nil.
 func (s *State) relayInNeed(w wish, best fit) *relay {
-	if r := s.drawAny(1, nil, w.carriers, Exposed); r != nil || best < silentPortal {
+	if r := s.drawToOpen(w.carriers, Exposed); r != nil || best < silentPortal {
 		return r
 	}
-	if r := s.drawAny(1, nil, w.reach, Exposed); r != nil {
+	if r := s.drawToOpen(w.reach, Exposed); r != nil {
 		return r
 	}
 	// There is no reserve, so the new home shares the least busy of a sample of the relays.
@@ -226,7 +226,7 @@ func (s *State) relayInNeed(w wish, best fit) *relay {
 	if idlest != nil || best < impossible {
 		return idlest
 	}
-	return s.drawAny(1, nil, w.reach, MaybeBlocked)
+	return s.drawToOpen(w.reach, MaybeBlocked)
 }
 
 // lastResort finds a closed home for a voucher that would otherwise be turned away from a small
@@ -238,7 +238,7 @@ func (s *State) lastResort(lane int, w wish) *home {
 	if len(s.relays.values) > searchDepth {
 		return nil
 	}
-	homes := slices.Clone(s.homes.values)
+	homes := slices.DeleteFunc(slices.Clone(s.homes.values), func(h *home) bool { return h.prepared })
 	slices.SortFunc(homes, func(a, b *home) int {
 		return cmp.Or(cmp.Compare(s.age(a), s.age(b)), cmp.Compare(b.id.Serial(), a.id.Serial()))
 	})
@@ -285,7 +285,7 @@ func (s *State) openAhead(lane int, on carriers, n int) {
 				on &^= needed
 			}
 		}
-		r := s.drawAny(1, nil, on, Exposed)
+		r := s.drawToOpen(on, Exposed)
 		if r == nil {
 			return
 		}
@@ -300,7 +300,7 @@ func (s *State) openHome(lane int, r *relay) {
 		s.closeHome(g.open[0])
 	}
 	g.credit.take(s.overdraft(lane), s.now)
-	h := s.newHome(lane, r)
+	h := s.homeToOpen(lane, r)
 	h.open, g.open = true, append(g.open, h)
 	s.forgetFits()
 }

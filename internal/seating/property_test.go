@@ -108,6 +108,10 @@ func (w *witness) actions() map[string]func(*rapid.T) {
 			}
 		},
 		"redeem": w.redeem,
+		"prepare": func(t *rapid.T) {
+			homes := rapid.IntRange(1, 10).Draw(t, "homes")
+			w.both(func(s *State) { s.Prepare(homes) })
+		},
 		"refill": func(t *rapid.T) {
 			home := w.homeOf[rapid.SampledFrom(w.identities).Draw(t, "who")]
 			w.both(func(s *State) { s.Refill(home) })

@@ -50,12 +50,18 @@ func (s *State) rebuildLists() error {
 			h.open = true
 		}
 	}
+	for _, h := range s.prepared {
+		if h.prepared || h.open || h.joined > 0 || h.restored || len(h.held) != 1 || h.last().absence != present {
+			return errors.New("a prepared home is in use, or lacks its one live relay")
+		}
+		h.prepared = true
+	}
 	return nil
 }
 
 func (s *State) rebuildHomes() error {
 	for _, h := range s.homes.values {
-		misnamed, empty := h.id == 0 || h.id.Serial() > s.homesMade, h.identities == 0 && !h.restored && !h.open
+		misnamed, empty := h.id == 0 || h.id.Serial() > s.homesMade, h.identities == 0 && !h.restored && !h.open && !h.prepared
 		if misnamed || empty && !s.earlier() {
 			return errors.New("a home is misnamed, or closed and empty")
 		}
@@ -87,7 +93,7 @@ func (s *State) rebuildRelays(pooled *[MaybeBlocked + 1][]*relay) error {
 	}
 	for st, relays := range pooled {
 		for _, r := range relays {
-			if r.state != Gone || r.absence != present || len(r.homes) > 0 {
+			if r.state != Gone || r.absence != present || len(r.homes) > 0 && !r.prepared() {
 				return errors.New("a relay is misplaced in the reserve")
 			}
 			s.setState(r, RelayState(st))

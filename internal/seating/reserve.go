@@ -21,7 +21,7 @@ func (s *State) updateState(r *relay) {
 	switch {
 	case r.absence != present:
 		st = Gone
-	case len(r.homes) > 0:
+	case len(r.homes) > 0 && !r.prepared():
 		st = Serving
 	case r.maybeBlocked:
 		st = MaybeBlocked
@@ -133,11 +133,12 @@ func (s *State) AllSilent() bool {
 }
 
 // drawFrom draws a wide prefix, and then a relay in it, so that having many relays in one
-// gains nothing. Within near's operator it prefers near's portal. A strained one comes last. It may return nil.
+// gains nothing. Within near's operator it prefers near's portal. Strained ones come after the rest, and prepared ones last. It may return nil.
 func (s *State) drawFrom(p *pool, fits func(*relay) bool, near *relay) (found *relay) {
 	// Neighbours in a pool are often unfit together, so the search takes long strides.
 	// A prime above maxPerOperator visits each wide prefix once.
 	const stride = 1_000_003
+	var prepared *relay
 	start, first := s.draw(max(1, p.size())), s.draw(math.MaxInt32)
 	for i := range min(p.size(), searchDepth) {
 		list := p.widePrefixes.values[(start+i*stride)%p.size()]
@@ -145,6 +146,8 @@ func (s *State) drawFrom(p *pool, fits func(*relay) bool, near *relay) (found *r
 			switch r := list[(first%len(list)+j)%len(list)]; {
 			case !fits(r):
 				continue
+			case r.prepared():
+				prepared = r
 			case s.strained[r.Portal]:
 				found = cmp.Or(found, r)
 			case near == nil || r.operator != near.operator || r.Portal == near.Portal || s.strained[near.Portal]:
@@ -154,7 +157,7 @@ func (s *State) drawFrom(p *pool, fits func(*relay) bool, near *relay) (found *r
 			}
 		}
 	}
-	return found
+	return cmp.Or(found, prepared)
 }
 
 // usable counts the live relays, except those that are MaybeBlocked.

@@ -24,6 +24,7 @@ func (s *State) Restored(era uint32, reached uint64) {
 	}
 	for _, h := range slices.Clone(s.homes.values) {
 		h.restored = true
+		s.unprepare(h) // It may have been opened since.
 		for i, st := range h.seats {
 			if st.unused {
 				h.held, st.relay.homes = without(h.held, st.relay), without(st.relay.homes, h)

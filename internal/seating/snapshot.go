@@ -177,6 +177,7 @@ func (c coder) tail(pooled *[MaybeBlocked + 1][]*relay) {
 			c.U64(&g.from)
 			c.U64(&g.until)
 		})
+		wire.ListOf(codec, &s.prepared, preparedPerWidth*s.set.Width, c.homeRef)
 	}
 }
 

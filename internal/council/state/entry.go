@@ -31,10 +31,13 @@ const (
 	holdsReport
 	holdsArming
 	holdsBundle
+	holdsLaterReport
 )
 
 func (e *Entry) holds() uint8 {
 	switch {
+	case e.MemberReport != nil && e.MemberReport.hasLater():
+		return holdsLaterReport
 	case e.MemberReport != nil:
 		return holdsReport
 	case e.Arming != nil:
@@ -51,10 +54,17 @@ func (e *Entry) isNew() bool { return e.holds() > holdsReport }
 func (e *Entry) Code(c *wire.Codec) {
 	c.Version()
 	holds := e.holds()
-	wire.Enum(c, &holds, holdsBundle)
+	wire.Enum(c, &holds, holdsLaterReport)
 	switch holds {
 	case holdsReport:
 		codeField(c, &e.MemberReport)
+	case holdsLaterReport:
+		codeField(c, &e.MemberReport)
+		e.MemberReport.later(c)
+		if !e.MemberReport.hasLater() {
+			c.Fail("a report has none of the later fields")
+		}
+		return
 	case holdsArming:
 		codeField(c, &e.Arming)
 		return

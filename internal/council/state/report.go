@@ -38,7 +38,18 @@ type MemberReport struct {
 	Approve *record.Roster    // what its operator wants as the next roster
 	Ratify  *record.Signature // on the next roster, once that is approved
 
+	// These may be set only once the state is Upgraded.
+	CutOff *People // how many people have lately asked about a relay that serves, if that has changed: see crowd.go
+
 	Signature record.Signature
+}
+
+// hasLater reports whether the report has a field that released programs cannot read.
+func (report *MemberReport) hasLater() bool { return report.CutOff != nil }
+
+// later codes those fields.
+func (report *MemberReport) later(c *wire.Codec) {
+	wire.Option(c, &report.CutOff)
 }
 
 func (report *MemberReport) body(c *wire.Codec) {
@@ -67,7 +78,12 @@ func (report *MemberReport) Code(c *wire.Codec) {
 }
 
 func (report *MemberReport) statement(era record.Hash) []byte {
-	return record.Statement(era, "member report", wire.Func(report.body))
+	return record.Statement(era, "member report", wire.Func(func(c *wire.Codec) {
+		report.body(c)
+		if report.hasLater() {
+			report.later(c)
+		}
+	}))
 }
 
 // Sign signs the report as its member, for one era: see Network.EraID.
@@ -78,7 +94,7 @@ func (report *MemberReport) Sign(era record.Hash, signer record.Signer) {
 // Idle reports whether the report tells nothing but the time.
 func (report *MemberReport) Idle() bool {
 	listed := len(report.Admit) + len(report.Up) + len(report.Down) + len(report.Used) + len(report.BeaconParts) + len(report.Headers) + len(report.Wanted)
-	return listed == 0 && report.Silent == nil && report.Keys == [keyCount]*sharedkey.Packet{} && report.Approve == nil && report.Ratify == nil
+	return listed == 0 && !report.hasLater() && report.Silent == nil && report.Keys == [keyCount]*sharedkey.Packet{} && report.Approve == nil && report.Ratify == nil
 }
 
 // Duties returns a report with the signatures that the state lacks from a member.
@@ -142,6 +158,9 @@ func (s *State) applyMemberReport(report *MemberReport) bool {
 	}
 	if report.Silent != nil {
 		m.Silent = *report.Silent
+	}
+	if report.CutOff != nil {
+		m.CutOff = *report.CutOff
 	}
 	if report.Approve != nil {
 		s.approve(m, *report.Approve)

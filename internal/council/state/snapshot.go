@@ -129,6 +129,9 @@ func (s *State) code(c *wire.Codec, known *record.Network) {
 	codeMap(c, s.relays, compareBytes, codeKey)
 	if !c.Before(format) {
 		s.bundled.Code(c)
+		for _, id := range slices.Sorted(maps.Keys(s.members)) {
+			s.members[id].CutOff.Code(c)
+		}
 	}
 	if c.More() {
 		s.skipConsents(c)

@@ -56,7 +56,7 @@ type member struct {
 	Approves   record.Hash   // the next roster
 	Candidates []record.Hash // nodes that it has attested in this epoch, and that are not yet admitted
 	Silent     Portals       // that it does not hear
-
+	CutOff     People
 }
 
 // New returns the state in which a network begins.
@@ -141,6 +141,7 @@ func (s *State) Begin(block record.Hash, raw [][]byte) (*Effects, []byte) {
 	// Only one of each member's counts, which bounds the work that a liar can cause.
 	entries, reported := make([]Entry, len(raw)), map[uint16]bool{}
 	var wanted []seating.HomeID
+	cutOff := s.cutOff()
 	for i := range raw {
 		if wire.Unmarshal(raw[i], &entries[i]) != nil || entries[i].isNew() && !s.Upgraded() {
 			entries[i], effects.Outcomes[i].Refused = Entry{}, true
@@ -174,6 +175,7 @@ func (s *State) Begin(block record.Hash, raw [][]byte) (*Effects, []byte) {
 		}
 	}
 	s.applyWanted(wanted)
+	s.prepareHomes(cutOff)
 	if len(raw) > 0 { // An empty block has no digest to stop an earlier program by.
 		s.upgrade()
 	}
