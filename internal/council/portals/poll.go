@@ -13,6 +13,7 @@ import (
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
 )
 
 const (
@@ -89,7 +90,11 @@ func onlyAsks(c *control.Changes) bool {
 func (p *portalInfo) answer(changes *control.Changes) message.Reply {
 	p.urgent.Store(false)
 	changes.Asked, changes.Sought = p.asked.Take(maxAsked), p.sought.Take(maxSought)
-	return message.Answer(changes)
+	size := 1024 + len(changes.Checkpoint) + len(changes.Parcel.Sealed) + 256*len(changes.Relays) + 48*len(changes.Asked) // To grow would copy the parcel.
+	for _, grants := range changes.Grants {
+		size += 32*len(grants.Relays) + 400*len(grants.Endorsed)
+	}
+	return message.Reply{Body: wire.Append(make([]byte, 0, size), changes)}
 }
 
 // awaitChanges returns once there is news for a portal, or after control.MaxPollWait.

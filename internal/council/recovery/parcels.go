@@ -3,7 +3,9 @@ package recovery
 import (
 	"crypto/aes"
 	"crypto/cipher"
+	"encoding/binary"
 	"errors"
+	"slices"
 	"sync"
 
 	"example.com/hopscotch/internal/council/ledger"
@@ -29,9 +31,13 @@ type sealedBlocks struct {
 }
 
 func (s *sealedBlocks) Code(c *wire.Codec) {
-	c.Format(1)
-	c.Blobs(&s.keys, record.MaxMembers, maxWrapped)
+	codeKeys(c, &s.keys)
 	c.Bytes(&s.blocks, control.MaxParcel)
+}
+
+func codeKeys(c *wire.Codec, keys *[][]byte) {
+	c.Format(1)
+	c.Blobs(keys, record.MaxMembers, maxWrapped)
 }
 
 func logCipher(key []byte) (cipher.AEAD, error) {
@@ -84,12 +90,14 @@ func (s *sealer) seal(network record.Hash, roster *record.Roster, blocks ...[]by
 		size += len(block)
 	}
 	size = (size/parcelStep + 1) * parcelStep
-	padded := make([]byte, 0, size+aead.Overhead())
+	parcel := wire.Append(make([]byte, 0, len(keys)*maxWrapped+size+64), wire.Func(func(c *wire.Codec) { codeKeys(c, &keys) }))
+	parcel = binary.AppendUvarint(parcel, uint64(size+aead.Overhead())) // The blocks are sealed where they will lie.
+	at := len(parcel)
+	parcel = slices.Grow(parcel, size+aead.Overhead())
 	for _, block := range blocks {
-		padded = append(padded, block...)
+		parcel = append(parcel, block...)
 	}
-	sealed := aead.Seal(padded[:0], nil, padded[:size], network[:]) // Zeros are no block.
-	return wire.Marshal(&sealedBlocks{keys, sealed}), nil
+	return aead.Seal(parcel[:at], nil, parcel[at:at+size], network[:]), nil // Zeros are no block.
 }
 
 // seal returns the parcel of some blocks, if they are of a roster's era.

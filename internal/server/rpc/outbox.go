@@ -1,8 +1,8 @@
 package rpc
 
 import (
+	"math/bits"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,8 +44,26 @@ type memory interface {
 func (b *budget) Grow(n int64) bool { return b.take(int(n), 1) }
 func (b *budget) Shrink(n int64)    { b.give(int(n)) }
 
-// buffers are lent to outboxes, so that an idle connection holds none.
-var buffers = sync.Pool{New: func() any { return new([fairBacklog]byte) }}
+// buffers are lent to outboxes, so that an idle connection holds none. The first are of fairBacklog, and each next size is twice the last.
+var buffers [11]sync.Pool
+
+// bufferFor returns an empty buffer that holds so many bytes, and under twice as many unless it is of the least size.
+func bufferFor(size int) *[]byte {
+	class := bits.Len(uint(size-1) / fairBacklog)
+	if class < len(buffers) {
+		if b, ok := buffers[class].Get().(*[]byte); ok {
+			return b
+		}
+	}
+	return new(make([]byte, 0, fairBacklog<<class))
+}
+
+func giveBack(b *[]byte) {
+	if class := bits.Len(uint(cap(*b)-1) / fairBacklog); class < len(buffers) {
+		*b = (*b)[:0]
+		buffers[class].Put(b)
+	}
+}
 
 // An outbox writes frames without ever making the sender wait for a slow
 // peer. Frames that queue up during one write leave together in the next.
@@ -57,10 +75,10 @@ type outbox struct {
 	wrote time.Time // belongs to the writer
 
 	mu      sync.Mutex
-	queued  []byte
-	backlog int  // bytes queued or being written; a writer runs while it is not 0
-	charged int  // bytes of memory
-	busy    bool // as the last sender said
+	queued  *[]byte // nil if there is nothing
+	backlog int     // bytes queued or being written; a writer runs while it is not 0
+	charged int     // bytes of memory
+	busy    bool    // as the last sender said
 	closed  bool
 }
 
@@ -84,37 +102,37 @@ func (o *outbox) send(k kind, id uint64, body []byte, busy bool) bool {
 	}
 	o.backlog, o.busy = o.backlog+size, busy
 	if o.queued == nil {
-		o.queued = buffers.Get().(*[fairBacklog]byte)[:0]
+		o.queued = bufferFor(size)
 	}
-	if len(o.queued)+size > cap(o.queued) { // Append would grow a large one by only a quarter, and copy it again and again.
-		o.queued = slices.Grow(o.queued, len(o.queued)+size)
+	if small := o.queued; len(*small)+size > cap(*small) {
+		o.queued = bufferFor(len(*small) + size)
+		*o.queued = append(*o.queued, *small...)
+		giveBack(small)
 	}
-	o.queued = appendFrame(o.queued, k, id, body)
+	*o.queued = appendFrame(*o.queued, k, id, body)
 	return true
 }
 
 func (o *outbox) write() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for len(o.queued) > 0 {
-		if wait := writeGap - time.Since(o.wrote); wait > 0 && o.busy && len(o.queued) < fairBacklog {
+	for o.queued != nil {
+		if wait := writeGap - time.Since(o.wrote); wait > 0 && o.busy && len(*o.queued) < fairBacklog {
 			o.mu.Unlock()
 			time.Sleep(wait)
 			o.mu.Lock()
 		}
-		b := o.queued
+		b, size := o.queued, len(*o.queued)
 		o.queued = nil
 		o.mu.Unlock()
 		o.wrote = time.Now()
 		o.conn.SetWriteDeadline(o.wrote.Add(writeTimeout))
-		if _, err := o.conn.Write(b); err != nil {
+		if _, err := o.conn.Write(*b); err != nil {
 			o.conn.Close()
 		}
-		if cap(b) == fairBacklog {
-			buffers.Put((*[fairBacklog]byte)(b[:fairBacklog]))
-		}
+		giveBack(b)
 		o.mu.Lock()
-		o.backlog -= len(b)
+		o.backlog -= size
 		if o.charged > o.backlog {
 			o.memory.Shrink(int64(o.charged - o.backlog))
 			o.charged = o.backlog

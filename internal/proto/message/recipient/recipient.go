@@ -45,8 +45,12 @@ func (r *Replier) Seal(reply message.Reply) []byte {
 	own := len(reply.Body) - reply.Common
 	key, payload := message.SealPayload(r.seed, reply.Body[own:])
 	reply.Body = reply.Body[:own]
-	head := r.head.Seal(make([]byte, 4), nil, append(wire.Marshal(&reply), key.Digest[:]...), nil)
-	binary.BigEndian.PutUint32(head, uint32(len(head)-4))
+	// A body can take megabytes, so it is copied once, and sealed where it lies.
+	const length, otherFields = 4, 128
+	head := make([]byte, length, length+len(reply.Reason)+own+otherFields+len(payload))
+	head = append(wire.Append(head, &reply), key.Digest[:]...)
+	head = r.head.Seal(head[:length], nil, head[length:], nil)
+	binary.BigEndian.PutUint32(head, uint32(len(head)-length))
 	return append(head, payload...)
 }
 
