@@ -129,6 +129,7 @@ Read these first.
 - [1062](1062-the-followed-and-the-unlucky.md) People who only lost a relay are kept apart from those who are followed.
 - [1063](1063-spreading-a-crowd.md) How far a crowd can be spread for nothing.
 - [2680](2680-second-rounds.md) Someone who is sent to a blocked relay leaves it for one that the crowd has tried. A shorter round was built, and withdrawn.
+- [3250](3250-homes-prepared-for-a-crowd.md) A crowd's homes are prepared during its 5 s. Scouts were tried again, and lost again.
 - [2841](2841-what-a-round-costs.md) What a round costs, round trip by round trip, and why a busy gateway multiplied it.
 
 ## Puzzles
@@ -328,6 +329,7 @@ Read these first.
 - [971](971-finish-what-was-begun.md) An overloaded council serves follow-ups first, and spreads its hints.
 - [2591](2591-turns-and-held-questions.md) A member answers in turns, holds questions without goroutines, and shares its room among gateways.
 - [2900](2900-a-queue-for-a-whole-wave.md) A queue for a whole wave, and applying moves beside consensus.
+- [3251](3251-a-members-garbage.md) Most of a member's garbage in a wave was copies of blocks and answers.
 - [2901](2901-five-times-the-wave.md) Five times the wave through real gateways, portals and relays: a void run.
 
 ## Performance
