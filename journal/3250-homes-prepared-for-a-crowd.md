@@ -77,4 +77,20 @@ A prepared home has a relay in a seat, and nobody can join it. It takes the plac
 
 **What a censor can do.** With a short fault at the border, or thousands of identities, it can have up to 512 relays register in vain each minute. It is shown none of them.
 
-MEASURED
+## The model
+
+The model asks no questions, so as shipped it prepares nothing. For these runs it was patched to prepare all that it may at every crowd of 20 vouchers in a second, and at least each half hour.
+These are tenth-size copies of its scenarios. Each figure is the worst of the same six seeds, before and then after, though the draws differ from the first prepared home on.
+
+| censor | known, peak | known, mean | asks held |
+|---|---|---|---|
+| `blind-waves` | 51.9%; 51.9% | 33.0%; 33.0% | 99.46%; 99.46% |
+| `follow` | 37.77%; 37.65% | 29.1%; 28.5% | 92.50%; 92.48% |
+| `flood` | 16.57%; 16.43% | 14.4%; 14.4% | 99.71%; 99.71% |
+| `2-ride` | 7.45%; 7.38% | 1.67%; 1.71% | 99.93%; 99.92% |
+| `4-daily-grind` | 5.1%; 5.2% | 3.99%; 3.95% | 99.98%; 99.98% |
+| `hostile-relays` | | | 99.94%; 99.94% |
+| `fakes-many-networks` | | | 99.97%; 99.97% |
+
+Two of ten shares rose and five fell. The largest rise is four relays of 4,000, which is within the differences between seeds in 2680.
+
