@@ -55,6 +55,8 @@ type Config struct {
 	// DialsDirectly says that Dial uses no proxy, and finds names as LookupIP does. When a front fails at
 	// one address, the Client then looks up its others. Leave it unset if your line's resolver must not see fronts' names.
 	DialsDirectly bool
+	// DialsByProxy says that Dial uses one. Its success is then not taken to show that the line works.
+	DialsByProxy bool
 	// OnlyIPv4, if set, reports whether Dial now cannot reach IPv6. The Client then buys
 	// no relay that needs it. It must not block. Without Dial, the system's routes tell.
 	// With Dial and without this, it buys such a relay only if Dial has connected over IPv6, or after five minutes without another.
@@ -151,7 +153,7 @@ func (cfg Config) parse() (connect.Config, error) {
 	if cfg.Store == nil {
 		return connect.Config{}, errors.New("a client needs a Store: try client.Dir")
 	}
-	inner := connect.Config{Store: cfg.Store, PuzzleCap: cfg.PuzzleCap, OnStatus: cfg.OnStatus, Host: &host.Host{DialFunc: cfg.Dial, DialUDPFunc: cfg.DialUDP, ListenUDPFunc: cfg.ListenUDP, LookupFunc: cfg.LookupIP, OnlyIPv4Func: cfg.OnlyIPv4, NowFunc: cfg.Now}}
+	inner := connect.Config{Store: cfg.Store, PuzzleCap: cfg.PuzzleCap, OnStatus: cfg.OnStatus, Proxied: cfg.DialsByProxy, Host: &host.Host{DialFunc: cfg.Dial, DialUDPFunc: cfg.DialUDP, ListenUDPFunc: cfg.ListenUDP, LookupFunc: cfg.LookupIP, OnlyIPv4Func: cfg.OnlyIPv4, NowFunc: cfg.Now}}
 	if cfg.Dial == nil || cfg.DialsDirectly {
 		inner.LookupFront = inner.Host.LookupNetIP
 	}

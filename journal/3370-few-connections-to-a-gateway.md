@@ -33,6 +33,6 @@ If a CDN replaces the body of a busy server's 503 with a page, that is doubted t
 
 `TestAWaveBehindACDNWithEveryLimitHasTrafficWithin8Seconds` blocks every relay, and has 48 people load three pages on the lifeline. With parking its third page took 10 to 21 s.
 Before, the clogged gateway had slowed their moves. Now all had moved twice by then, and begun puzzles of 16 times the effort: about 100 threads wanted the three cores that the servers ran on too.
-Its puzzles are now the cheapest. Its people, limits and deadlines are the same, and it has a third CDN, which refuses with 429 and asks for 10 s. In one run the slowest page took 4.0 s behind Varnish, 2.2 s behind HAProxy and 3.5 s behind the third.
+Its puzzles are now the cheapest. Its people, limits and deadlines are the same, and it has a third CDN, which refuses with 429 and asks for 10 s. In one run the slowest page took 4.0 s behind Varnish, 2.2 s behind HAProxy and 3.5 s behind the third. The code from before took 24.6 s behind that one.
 
 **Tests.** `TestPortalsAndAWaveAreServedThroughFewConnections`, `TestAFrontWithNoLimitCostsFewClaims`, `TestMoreRequestsWaitAtAGatewayThanItsFrontHasConnections`, and `TestACrowdIsServedThroughFewConnections`, whose CDN now asks for 10 s.

@@ -103,7 +103,7 @@ func start(cfg *Config, listener Listener, h *host.Host, tun device.TUN) (*Clien
 	sockets := h.Sockets()
 	inner, err := client.New(client.Config{
 		Link: cfg.Link, Store: client.Dir(cfg.Dir), OverDNS: resolver, OnStatus: func(client.Status) { host.Wake(changed) },
-		Dial: sockets.DialTCP, DialUDP: sockets.DialUDP, ListenUDP: sockets.ListenUDP, LookupIP: h.LookupNetIP, DialsDirectly: h.Proxy == nil, OnlyIPv4: h.HasOnlyIPv4,
+		Dial: sockets.DialTCP, DialUDP: sockets.DialUDP, ListenUDP: sockets.ListenUDP, LookupIP: h.LookupNetIP, DialsDirectly: h.Proxy == nil, DialsByProxy: h.Proxy != nil, OnlyIPv4: h.HasOnlyIPv4,
 	})
 	if err != nil {
 		return nil, errors.Join(err, lock.Unlock())

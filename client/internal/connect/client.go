@@ -65,6 +65,7 @@ type Config struct {
 	OnHomeRequest func(q discover.HomeRequest, a discover.Answer, err error, took time.Duration)
 	// LookupFront, if not nil, asks the resolver that Host's dials use.
 	LookupFront gatewayhttp.Lookup
+	Proxied     bool // see machine.Now
 }
 
 // ErrClosed is returned by a Client that has been closed.

@@ -132,7 +132,7 @@ func openClient(dir string, cfg client.Config) (*client.Client, error) {
 func clientConfig(store client.Store, h *host.Host) client.Config {
 	sockets := socksudp.Sockets(h)
 	open := func(string) (net.PacketConn, error) { return h.OpenUDP() }
-	cfg := client.Config{Store: store, Dial: sockets.DialTCP, DialUDP: sockets.DialUDP, ListenUDP: open, LookupIP: h.LookupNetIP, DialsDirectly: h.Proxy == nil, Now: h.Now}
+	cfg := client.Config{Store: store, Dial: sockets.DialTCP, DialUDP: sockets.DialUDP, ListenUDP: open, LookupIP: h.LookupNetIP, DialsDirectly: h.Proxy == nil, DialsByProxy: h.Proxy != nil, Now: h.Now}
 	if h.KnowsItsRoutes() {
 		cfg.OnlyIPv4 = h.HasOnlyIPv4
 	}

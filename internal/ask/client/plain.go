@@ -20,12 +20,13 @@ func (m *Machine) plainAt() time.Time {
 	switch stopped := m.paths.OnlyAddressAnswers(); {
 	case m.blamesTheWay():
 		return m.step.Time
+	case q.verdict.Lacks == AWord && m.step.Proxied: // Nothing shows that the line works.
 	case answersAfter(q.excused) >= plainAfter && q.verdict.Lacks == AWord && (stopped || q.question.Offline()): // Otherwise it looks like an outage of the servers.
 		return m.step.Time
 	case !q.nearsBlame():
 	case answersAfter(machine.Latest(q.excused, m.step.Surely(q.fact.Since()), m.step.Surely(q.fact.Carrying()))) >= plainAfter:
 		return m.step.Time
-	case stopped && answersAfter(q.evidence.Relay.Dialled) >= max(paths.LongStall/2, flights*q.fact.Gap()):
+	case stopped && !m.step.Proxied && answersAfter(q.evidence.Relay.Dialled) >= max(paths.LongStall/2, flights*q.fact.Gap()):
 		return q.evidence.passedBy().Add(-paths.LongStall) // Then it will have failed by when the rest have.
 	}
 	return machine.Never

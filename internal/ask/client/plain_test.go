@@ -6,6 +6,7 @@ import (
 
 	"example.com/hopscotch/internal/ask/client/machine"
 	"example.com/hopscotch/internal/carrier/kinds"
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/portal/liveness"
 	"example.com/hopscotch/internal/proto/timing"
 )
@@ -47,6 +48,82 @@ func TestTroubleBeyondTheBorderBringsNoPlainDial(t *testing.T) {
 				w.launch()
 				if w.run(time.Minute); plain > 0 {
 					t.Errorf("seed %d, round trip %v: it made %d", seed, w.rtt, plain)
+				}
+			}
+		})
+	}
+}
+
+// onTLS returns a world whose client has been using such a relay, and where it notes the time of its first plain dial.
+func onTLS(seed uint64, prepare func(*world)) (w *world, plain *time.Time) {
+	w, plain = newWorld(seed), new(time.Time)
+	w.rtt = 50*time.Millisecond + w.upTo(time.Second)
+	w.know(kinds.TLS)
+	if seed%2 == 0 {
+		w.addLifeline(works)
+	}
+	w.onAction = func(a machine.Action) {
+		if dial, ok := a.(machine.Dial); ok && dial.Plain && plain.IsZero() {
+			*plain = w.now
+		}
+	}
+	prepare(w)
+	w.launch()
+	w.run(20 * time.Second)
+	return w, plain
+}
+
+func TestALineThatLosesPacketsBringsNoPlainDial(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(2 + seeds()/25) {
+		w, plain := onTLS(seed, func(w *world) { w.earlyProxy = seed%3 == 0 })
+		w.loss = 0.45 + 0.15*w.random.Float64()
+		if w.run(3 * time.Minute); !plain.IsZero() {
+			t.Errorf("seed %d, round trip %v, loss %.2f: it made one at %v", seed, w.rtt, w.loss, plain.Sub(epoch))
+		}
+	}
+}
+
+func outageBehindAProxy(t *testing.T, unknown bool) {
+	for seed := range uint64(5) {
+		w, plain := onTLS(seed, func(w *world) { w.earlyProxy, w.unknownProxy = true, unknown })
+		w.offline = true
+		w.run(time.Minute)
+		w.offline = false
+		if w.run(time.Minute); !plain.IsZero() {
+			t.Errorf("seed %d: the outage brought a plain dial", seed)
+		}
+	}
+}
+
+func TestAnOutageBehindAProxyThatAnswersEarlyBringsNoPlainDial(t *testing.T) {
+	outageBehindAProxy(t, false)
+}
+
+func TestAnOutageBehindAnUnknownProxyBringsNoPlainDial(t *testing.T) {
+	knownbug.Open(t, 2442, "the outage brought a plain dial")
+	outageBehindAProxy(t, true)
+}
+
+func TestABorderThatStopsTLSIsPassedOnAPoorLineAndBehindAProxy(t *testing.T) {
+	for name, c := range map[string]struct {
+		loss    float64
+		proxy   bool
+		council string
+		within  time.Duration
+	}{
+		"a poor line":                {0.05, false, honest, time.Minute},
+		"a poor line and no council": {0.05, false, down, 5 * time.Minute},
+		"a poor line and a proxy":    {0.05, true, honest, time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(2 + seeds()/25) {
+				w, _ := onTLS(seed, func(w *world) { w.earlyProxy = c.proxy })
+				w.loss, w.stopsTLS, w.council = c.loss, true, c.council
+				w.launch()
+				if !w.within(c.within, w.online) || w.paid > 0 {
+					t.Errorf("seed %d, round trip %v: it paid %d times, and is online: %v", seed, w.rtt, w.paid, w.online())
 				}
 			}
 		})

@@ -39,6 +39,8 @@ type world struct {
 	loss         float64 // of each packet
 	offline      bool
 	earlyProxy   bool          // a local proxy says "succeeded" before it dials, and its round trip is taken for the line's
+	unknownProxy bool          // the client has not been told of that
+	stopsTLS     bool          // to relays, once they have taken the connection
 	resets       bool          // while the line is down, what is sent fails at once
 	noRoute      bool          // the machine lacks the family of the first relay's address, so dials of that fail at once
 	resolver     string        // if set, each dial of a relay first asks one that works, is dead, or refuses
@@ -230,6 +232,7 @@ func (w *world) stepTunnel() {
 
 func (w *world) step(e machine.Event) {
 	now := machine.Now{Time: w.now, Date: w.now, Due: w.due, Line: w.reading, Voucher: w.vouchers > 0, Offered: w.offered, Private: w.private, Lifeline: w.lifeline != nil}
+	now.Proxied = w.earlyProxy && !w.unknownProxy
 	if w.clockDoubt > 0 {
 		now.Clock = timebound.Span{Earliest: w.now.Add(-w.clockDoubt), Latest: w.now.Add(w.clockDoubt)}
 	}
@@ -474,7 +477,7 @@ func (w *world) dial(id machine.ID, r *relay) {
 			})
 		}
 	}
-	overUDP := kinds.Kind(r.Contact.Carrier).OverUDP()
+	overUDP, overTLS := kinds.Kind(r.Contact.Carrier).OverUDP(), w.overTLS(id, r)
 	if w.earlyProxy {
 		w.later(proxyRTT/2, func() {
 			w.hear()
@@ -492,7 +495,8 @@ func (w *world) dial(id machine.ID, r *relay) {
 		switch {
 		case overUDP:
 			greeted()
-		case kinds.Kind(r.Contact.Carrier) == kinds.TLS: // Its disguise comes first, and then its key.
+		case overTLS && w.stopsTLS:
+		case overTLS: // Its disguise comes first, and then its key.
 			w.exchange(id, r, hello, func() { w.exchange(id, r, request, greeted) })
 		default:
 			w.exchange(id, r, hello, greeted)
@@ -500,9 +504,14 @@ func (w *world) dial(id machine.ID, r *relay) {
 	})
 }
 
+func (w *world) overTLS(id machine.ID, r *relay) bool {
+	dial, _ := w.open[id].(machine.Dial)
+	return kinds.Kind(r.Contact.Carrier) == kinds.TLS && !dial.Plain
+}
+
 // forward is a dial's handshake with the portal. On tls that is a flight of its own.
 func (w *world) forward(id machine.ID, r *relay, answered func()) {
-	if kinds.Kind(r.Contact.Carrier) == kinds.TLS {
+	if w.overTLS(id, r) {
 		w.exchange(id, r, request, answered)
 	} else {
 		answered()

@@ -283,7 +283,7 @@ func (m *Machine) Reached(e machine.Reached) (used bool) {
 	}
 	r.unmet = false
 	if e.Stage == tunnel.ReachedAddress {
-		r.noteAnswer(m.step.Time)
+		r.noteAnswer(r.open[i], m.step.Time)
 	}
 	if r.reached == tunnel.ReachedNothing {
 		r.Relay = r.Measured(m.step.Time.Sub(r.open[i].began), m.step.Line.RTT)
