@@ -69,6 +69,21 @@ func TestARelayThatGrowsSlowerIsKept(t *testing.T) {
 	}
 }
 
+// Bug 3311: a starved relay loses its uplink too, by a timeout at either end, and is slow to make another.
+func TestASlowRelayWhoseUplinkEndsInAStallIsKept(t *testing.T) {
+	b := newBench(t, 8, sibling)
+	r := b.relays[0]
+	b.stutter(r, s, 4*s, 4*s)
+	b.wait(5*s, r)
+	b.sibling = func(*host) liveness.Outcome { return liveness.Failed }
+	b.standStill(r, 12*s)
+	b.leave(r)()
+	b.wait(12*s, r)
+	b.attach(r)
+	b.wait(time.Minute, r)
+	b.noneLost()
+}
+
 func TestASlowRelayThatDiesIsFoundGone(t *testing.T) {
 	for name, c := range map[string]struct {
 		stalls       []time.Duration
