@@ -27,6 +27,8 @@ const (
 	// maxAlone is the longest that one attempt goes unhedged. The line's round trip would
 	// not do as a bound, since one slow handshake can be all that is known of it.
 	maxAlone = 5 * time.Second
+	// excusedFor is how long it is remembered that a gateway has used up its grace.
+	excusedFor = time.Minute
 	// retryEvery is how often what has failed is tried again, while something slow is waited for.
 	retryEvery = 2 * time.Second
 	// maxHeld is how long requests may be held up before more gateways are tried: twice as many

@@ -63,9 +63,10 @@ type Gateways struct {
 	// waited is for how long the latest requests have been held up in all, as of waitedAt.
 	waited   time.Duration
 	waitedAt time.Time
-	cutOffAt time.Time     // see CutOff
-	excused  time.Duration // how much of timing.DoorWait the first choice has used up: see [Race.grace]
-	unswept  bool          // a slow answer ended the last of them before every gateway had had a turn, so the next goes on with that
+	// excused is how much of timing.DoorWait the first choice has used up, as of the last crowded request: see [Race.grace].
+	excused   time.Duration
+	crowdedAt time.Time
+	unswept   bool // a slow answer ended the last of them before every gateway had had a turn, so the next goes on with that
 }
 
 // Add puts a gateway last.
@@ -82,20 +83,11 @@ func (g *Gateways) Remove(r *Route) {
 // Hiding reports whether requests are to go through the tunnel alone.
 func (g *Gateways) Hiding(v View) bool { return v.Tunnel && v.Now.Sub(g.tunnelFailed) > hideAgain }
 
-// distrustTunnel notes that the tunnel does not work, if it seems to be up.
-func (g *Gateways) distrustTunnel(v View) {
+// DistrustTunnel notes that the tunnel does not work, if it seems to be up.
+func (g *Gateways) DistrustTunnel(v View) {
 	if v.Tunnel {
 		g.tunnelFailed = v.Now
 	}
-}
-
-// CutOff notes that the person has no working relay. Very many others may have lost theirs in the same second.
-func (g *Gateways) CutOff(v View) {
-	if v.Now.Sub(g.cutOffAt) > hideAgain {
-		g.excused = 0
-	}
-	g.cutOffAt = v.Now
-	g.distrustTunnel(v)
 }
 
 // Order returns the gateways for hidden requests, or for the others. It must not be modified, or kept.

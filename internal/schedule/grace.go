@@ -11,12 +11,20 @@ import (
 // copy, which makes them later still. But a late gateway may be hostile, or alone in being slow. So the first choice is
 // excused timing.DoorWait in all, and not for each request. It has that again only once another has proved as slow.
 
+// noteCrowded forgets what was used up in an earlier outage.
+func (g *Gateways) noteCrowded(now time.Time) {
+	if now.Sub(g.crowdedAt) > excusedFor {
+		g.excused = 0
+	}
+	g.crowdedAt = now
+}
+
 // grace returns how much longer than usual an attempt goes unhedged. The first two share it, so silence holds a race for only DoorWait more.
 func (r *Race) grace(a *Attempt) time.Duration {
 	dial := a.target().dial
 	connected := !a.Sent.IsZero() || dial != nil && !dial.reached.IsZero()
 	switch {
-	case !r.crowded || a.Via != Direct || !connected || len(r.tried) > Guards:
+	case !r.Crowded || a.Via != Direct || !connected || len(r.tried) > Guards:
 		return 0
 	case a.Path == r.tried[0]:
 		return timing.DoorWait - r.g.excused
@@ -35,7 +43,7 @@ func (r *Race) excuse(a *Attempt, now time.Time) {
 		return max(now.Sub(a.dueAt), 0)
 	}
 	switch {
-	case !r.crowded || a.Via != Direct:
+	case !r.Crowded || a.Via != Direct:
 	case a.Path != r.tried[0], slices.ContainsFunc(r.open, func(other *Attempt) bool { return late(other) > 0 }):
 		r.g.excused = 0
 	default:

@@ -14,8 +14,7 @@ const usuallyLate = 350 * time.Millisecond
 // plead runs the race of someone who is cut off, among gateways that are connected. Each answers after its own time,
 // or else after a minute. It returns those that were tried, and how long that took.
 func plead(g *Gateways, v *View, takes map[string]time.Duration) (tried string, took time.Duration) {
-	g.CutOff(*v)
-	began, r := v.Now, g.Race(Request{Urgent: true, Usual: 200 * time.Millisecond, Most: 5 * time.Second}, *v)
+	began, r := v.Now, g.Race(Request{Urgent: true, Crowded: true, Usual: 200 * time.Millisecond, Most: 5 * time.Second}, *v)
 	defer func() { r.End(v.Now) }()
 	answerAt := func(a *Attempt) time.Time {
 		if d, ok := takes[a.URL]; ok {
@@ -72,8 +71,7 @@ func TestSilentGatewaysHoldARequestForTwoSecondsMore(t *testing.T) {
 	const without = usuallyLate + 550*time.Millisecond + 950*time.Millisecond
 	for _, excused := range []time.Duration{0, time.Second, timing.DoorWait} {
 		g, v := sixGateways()
-		g.CutOff(v)
-		g.excused = excused
+		g.crowdedAt, g.excused = v.Now, excused
 		if tried, took := plead(g, &v, map[string]time.Duration{"d": 0}); tried != "abcd" || took != without+timing.DoorWait {
 			t.Errorf("with %v used up, it tried %s in %v", excused, tried, took)
 		}
@@ -82,14 +80,11 @@ func TestSilentGatewaysHoldARequestForTwoSecondsMore(t *testing.T) {
 
 func TestOnlyAGatewayThatHasAcceptedIsExcused(t *testing.T) {
 	for _, c := range []struct {
-		cutOff, accepted bool
-		want             time.Duration
+		crowded, accepted bool
+		want              time.Duration
 	}{{true, true, 325*time.Millisecond + timing.DoorWait}, {true, false, 150 * time.Millisecond}, {false, true, 325 * time.Millisecond}} {
 		g, v := sixGateways()
-		if c.cutOff {
-			g.CutOff(v)
-		}
-		began, r := v.Now, g.Race(Request{Empty: true}, v)
+		began, r := v.Now, g.Race(Request{Empty: true, Crowded: c.crowded}, v)
 		first, _, _ := r.Step(v)
 		if c.accepted {
 			first.Direct.dial = &Dial{began: began, reached: began}

@@ -16,6 +16,7 @@ type Request struct {
 	Urgent      bool          // a person is waiting, so on a slow line several gateways are tried at once
 	Brief       bool          // it is a small step of a lookup, so there the guards are
 	Empty       bool          // it only connects
+	Crowded     bool          // a whole wave may be making it: see [Race.grace]. No step of a lookup is, since P1's 30 s have no time to spare
 }
 
 // A Race tries one path, and adds the next whenever all open attempts are late, until an answer is accepted.
@@ -31,7 +32,6 @@ type Race struct {
 	g                *Gateways
 	began, heldSince time.Time
 	resumes          bool // see [Gateways.unswept]
-	crowded          bool // a wave may be at the gateways' doors
 	heat
 }
 
@@ -58,7 +58,10 @@ type heat struct {
 
 // Race begins one. The driver calls Step until that gives up or an attempt is accepted, and at last calls End.
 func (g *Gateways) Race(q Request, v View) *Race {
-	r := &Race{Request: q, g: g, began: v.Now, heldSince: v.Now, crowded: v.Now.Sub(g.cutOffAt) < maxAlone}
+	r := &Race{Request: q, g: g, began: v.Now, heldSince: v.Now}
+	if q.Crowded {
+		g.noteCrowded(v.Now)
+	}
 	if v.Now.Sub(g.waitedAt) < maxAlone { // Delays add up, or gateways could hold each of a lookup's requests for nearly maxHeld.
 		r.heldSince, r.resumes = v.Now.Add(-g.waited), g.unswept
 	}
@@ -100,7 +103,7 @@ func (r *Race) Unhide(v View) bool {
 	if !r.hidden || r.answered && r.g.Hiding(v) {
 		return false
 	}
-	r.g.distrustTunnel(v)
+	r.g.DistrustTunnel(v)
 	r.goDirect(v)
 	return true
 }

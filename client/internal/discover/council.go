@@ -232,7 +232,7 @@ func (c *Client) Challenge(ctx context.Context) (*keyspace.Epoch, error) {
 		defer cancel()
 		await := func() {}
 		if !c.gateways.report.Load().time.IsZero() {
-			await = c.guessHeader(ctx, c.reportedEpoch())
+			await = c.guessHeader(ctx, c.reportedEpoch(), timing{})
 		}
 		c.askTime(ctx) // If this fails, a wrong clock wastes one puzzle, whose refusal then sets it.
 		await()

@@ -136,9 +136,9 @@ func (c *Client) Epoch() uint32 { return c.network.Params().EpochAt(c.clock.Now(
 // the caller can decide at the last moment what to ask. It is for a client whose relay has failed.
 func (c *Client) Connect(ctx context.Context) error {
 	if ctx.Err() == nil {
-		c.gateways.cutOff()
+		c.gateways.distrustTunnel()
 	}
-	return c.gateways.connect(ctx)
+	return c.gateways.hedge(ctx, nil, timing{crowded: true}, func(*attempt) error { return nil })
 }
 
 // Guards returns the URLs of the gateways that the next run should try first.
@@ -150,11 +150,15 @@ func (c *Client) Guards() []string {
 // Header returns an epoch's verified header. It also fetches any new rosters, since
 // their members may have signed it.
 func (c *Client) Header(ctx context.Context, number uint32) (*keyspace.Epoch, error) {
+	return c.header(ctx, number, timing{})
+}
+
+func (c *Client) header(ctx context.Context, number uint32, t timing) (*keyspace.Epoch, error) {
 	epoch := c.headers[number%2].Load()
 	if epoch != nil && epoch.Number() == number && !epoch.Header().Void(c.network) {
 		return epoch, nil
 	}
-	err := c.askUpdate(ctx, c.gateways, message.AskUpdate{Epoch: number, Epochs: 1}, func(update *message.Update) (err error) {
+	err := c.askUpdate(ctx, c.gateways, message.AskUpdate{Epoch: number, Epochs: 1}, t, func(update *message.Update) (err error) {
 		if len(update.Headers) == 0 || update.Headers[0].Epoch != number {
 			return errIncomplete
 		}
@@ -172,11 +176,11 @@ func (c *Client) Header(ctx context.Context, number uint32) (*keyspace.Epoch, er
 }
 
 // guessHeader begins to fetch a header. It returns a function that waits for that, unless the council's replies have since shown it to be another epoch.
-func (c *Client) guessHeader(ctx context.Context, number uint32) (await func()) {
+func (c *Client) guessHeader(ctx context.Context, number uint32, t timing) (await func()) {
 	fetched := make(chan struct{})
 	fetching := c.gateways.start(func() {
 		defer close(fetched)
-		c.Header(ctx, number)
+		c.header(ctx, number, t)
 	})
 	return func() {
 		if fetching && c.Epoch() == number {

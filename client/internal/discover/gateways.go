@@ -288,7 +288,7 @@ func (g *Gateways) hiding() (hiding bool) {
 	return hiding
 }
 
-func (g *Gateways) cutOff() { g.plan(g.ranking.CutOff) }
+func (g *Gateways) distrustTunnel() { g.plan(g.ranking.DistrustTunnel) }
 
 // pathsTo is [schedule.Gateways.Paths].
 func (g *Gateways) pathsTo(n int, hidden bool) (paths []path) {

@@ -17,6 +17,7 @@ import (
 type timing struct {
 	usual, most, held time.Duration
 	urgent, brief     bool
+	crowded           bool // an urgent one always is
 	// sequel, if not nil, makes more requests on a path that has answered. They are part of its attempt, so they are hedged too.
 	sequel func(context.Context, *attempt) error
 }
@@ -42,9 +43,9 @@ func (g *Gateways) connect(ctx context.Context) error {
 // slow line carries the request only once, even if connecting takes several dials.
 func (g *Gateways) send(ctx context.Context, request message.Request, t timing, accept func(*attempt) error) error {
 	if t.urgent && ctx.Err() == nil { // The person has no working relay.
-		g.cutOff()
+		g.distrustTunnel()
 	}
-	if err := g.hedge(ctx, nil, timing{brief: t.brief}, func(*attempt) error { return nil }); err != nil {
+	if err := g.hedge(ctx, nil, timing{brief: t.brief, crowded: t.crowded || t.urgent}, func(*attempt) error { return nil }); err != nil {
 		return err
 	}
 	return g.hedge(ctx, wire.Marshal(message.Encode(request)), t, accept)
@@ -56,7 +57,7 @@ func (g *Gateways) hedge(ctx context.Context, body []byte, t timing, accept func
 	var race *schedule.Race
 	g.refresh(g.hiding())
 	g.plan(func(v schedule.View) {
-		race = g.ranking.Race(schedule.Request{Usual: t.usual, Most: t.most, Held: t.held, Urgent: t.urgent, Brief: t.brief, Empty: body == nil}, v)
+		race = g.ranking.Race(schedule.Request{Usual: t.usual, Most: t.most, Held: t.held, Urgent: t.urgent, Brief: t.brief, Empty: body == nil, Crowded: t.crowded || t.urgent}, v)
 	})
 	defer g.plan(func(v schedule.View) { race.End(v.Now) })
 	for again := true; again; {

@@ -85,7 +85,7 @@ func (c *Client) RequestHome(ctx context.Context, req HomeRequest) (Answer, erro
 func (c *Client) verifier(ctx context.Context, expected bool) func(*wallet.Identity, [][]byte) Shown {
 	awaitHeader := func() {}
 	if expected {
-		awaitHeader = c.guessHeader(ctx, c.Epoch())
+		awaitHeader = c.guessHeader(ctx, c.Epoch(), timing{crowded: true})
 	}
 	return func(id *wallet.Identity, records [][]byte) Shown {
 		s := Shown{Records: records}

@@ -21,7 +21,7 @@ func Bootstrap(ctx context.Context, cfg Config, link record.Link) (*Client, erro
 	c.gateways.notePassed(link.Passed())
 	var update message.Update
 	ask, inParts := message.AskUpdate{Fronts: true}, c.gateways.mayFreeze()
-	err := c.gateways.sendForUpdate(ctx, ask, inParts, func(a *attempt) (err error) {
+	err := c.gateways.sendForUpdate(ctx, ask, inParts, timing{}, func(a *attempt) (err error) {
 		update = message.Update{}
 		if err = a.reply.Decode(&update); err == nil {
 			c.network, err = record.NamedNetwork(link.Network, update.Rosters)
@@ -32,7 +32,7 @@ func Bootstrap(ctx context.Context, cfg Config, link record.Link) (*Client, erro
 		c.updateRosters(ctx) // a long chain takes more than one request
 	}
 	if err == nil && inParts { // The fronts come once no roster is lacking.
-		err = c.askUpdate(ctx, c.gateways, ask, func(last *message.Update) error {
+		err = c.askUpdate(ctx, c.gateways, ask, timing{}, func(last *message.Update) error {
 			if len(last.Rosters) > 0 {
 				return errIncomplete
 			}
@@ -53,8 +53,7 @@ func Bootstrap(ctx context.Context, cfg Config, link record.Link) (*Client, erro
 func (g *Gateways) mayFreeze() bool { return g.experience.MayFreeze() }
 
 // sendForUpdate is send for an update. One that comes in parts is whole by the time that accept has it.
-func (g *Gateways) sendForUpdate(ctx context.Context, ask message.AskUpdate, inParts bool, accept func(*attempt) error) error {
-	var t timing
+func (g *Gateways) sendForUpdate(ctx context.Context, ask message.AskUpdate, inParts bool, t timing, accept func(*attempt) error) error {
 	if inParts {
 		ask.Part, t.sequel = 1, func(ctx context.Context, a *attempt) error { return a.gather(ctx, ask) }
 	}
@@ -83,10 +82,10 @@ func (a *attempt) gather(ctx context.Context, ask message.AskUpdate) error {
 
 // askUpdate asks one of g's gateways for new rosters, and for any headers that ask names.
 // It tries other gateways until accept takes an answer, which has fronts only if some were new.
-func (c *Client) askUpdate(ctx context.Context, g *Gateways, ask message.AskUpdate, accept func(*message.Update) error) error {
+func (c *Client) askUpdate(ctx context.Context, g *Gateways, ask message.AskUpdate, t timing, accept func(*message.Update) error) error {
 	request := message.AskHeaders(c.network, ask.Epoch, ask.Epochs)
 	request.Fronts = ask.Fronts || g.hiding() // Then nobody waits, and a portal cannot withhold them for long.
-	return g.sendForUpdate(ctx, *request, g.mayFreeze() && !g.hiding(), func(a *attempt) error {
+	return g.sendForUpdate(ctx, *request, g.mayFreeze() && !g.hiding(), t, func(a *attempt) error {
 		var update message.Update
 		if err := a.reply.Decode(&update); err != nil {
 			return err
@@ -104,7 +103,7 @@ func (c *Client) askUpdate(ctx context.Context, g *Gateways, ask message.AskUpda
 // fetchRosters asks g's gateways for new rosters or fronts, until one has any. It reports whether one had.
 func (c *Client) fetchRosters(ctx context.Context, g *Gateways) bool {
 	have := c.network.Roster()
-	err := c.askUpdate(ctx, g, message.AskUpdate{Fronts: true}, func(update *message.Update) error {
+	err := c.askUpdate(ctx, g, message.AskUpdate{Fronts: true}, timing{}, func(update *message.Update) error {
 		if c.network.Roster() == have && update.Fronts == nil {
 			return errIncomplete
 		}

@@ -72,6 +72,22 @@ func TestAClientThatFindsEveryGatewaySlowShakesHandsWithFewAtOnce(t *testing.T) 
 	})
 }
 
+func TestSomeoneWhoIsCutOffWaitsForABusyGatewayButTheirLookupDoesNot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCrawl(t)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		go (&Client{gateways: c.Gateways}).Connect(ctx)
+		time.Sleep(3 * time.Second / 2)
+		alone := c.begun.Load()
+		go c.send(ctx, &message.AskShard{}, timing{brief: true}, func(*attempt) error { return nil })
+		time.Sleep(time.Second / 4)
+		if alone != 1 || c.begun.Load() < 2 {
+			t.Errorf("it had dialled %d gateways, and with a lookup %d", alone, c.begun.Load())
+		}
+	})
+}
+
 func TestAClientThatIsShortOfProcessorsBeginsFewHandshakes(t *testing.T) {
 	for name, ask := range map[string]func(context.Context, *crawl){
 		"a request":   func(ctx context.Context, c *crawl) { c.connect(ctx) },
