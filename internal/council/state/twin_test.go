@@ -53,6 +53,7 @@ func TestAStateThatIsLoadedIsTheStateThatWasSaved(t *testing.T) {
 				block = append(block, Entry{PassRequest: &pass.Request{Identity: w.asked[i%len(w.asked)].Identity}})
 			}
 			if n >= firstArmed {
+				w.tellOfAWave(block, i)
 				block = append(block, w.armAndMove()...)
 			}
 			effects, digest := w.Apply(hash, encoded(block))
@@ -69,6 +70,9 @@ func TestAStateThatIsLoadedIsTheStateThatWasSaved(t *testing.T) {
 				tried.add(e)
 			}
 			tried["a short move that buys a home"] = tried["a short move that buys a home"] || slices.ContainsFunc(effects.Moves, func(o MoveOutcome) bool { return o.Home != 0 })
+			for r := range w.seating.Relays() {
+				tried["a prepared home"] = tried["a prepared home"] || r.State == seating.InReserve && r.Homes > 0
+			}
 			if uint64(w.Epoch()) < w.seating.Settings().Spent { // so nobody may have been forgotten
 				if err := w.checkHomes(block, effects, homes, bought); err != nil {
 					fail(err)
@@ -79,6 +83,18 @@ func TestAStateThatIsLoadedIsTheStateThatWasSaved(t *testing.T) {
 	for what, done := range tried {
 		if !done {
 			t.Errorf("no walk has tried %s", what)
+		}
+	}
+}
+
+// tellOfAWave has the members' reports in the ith block count a crowd that keeps growing anew, and now and then find a portal strained.
+func (w *walk) tellOfAWave(block []Entry, i int) {
+	for _, e := range block {
+		if r := e.MemberReport; r != nil && w.Upgraded() {
+			r.CutOff = new(People(i % 7 * 1000))
+			if i/10%2 == 0 {
+				*r.Silent = append(*r.Silent, StrainMark(keyOf("portal", i/20%3)))
+			}
 		}
 	}
 }
