@@ -107,50 +107,53 @@ func (r *resident) awaitPass() {
 func TestAWaveBehindACDNWithEveryLimitHasTrafficWithin8Seconds(t *testing.T) {
 	tier.Timed(t)
 	for name, proxy := range map[string]originProxy{"Varnish": varnish, "Varnish with a long wait": sternVarnish, "HAProxy over IPv6": haproxy} {
-		t.Run(name, func(t *testing.T) {
-			c, edge := newCountry(t), shopAddr
-			if strings.HasSuffix(name, "IPv6") {
-				edge = c.addIPv6()
-			}
-			c.puzzleKiB, c.effort = "8", "1" // Everyone keeps moving, and climbs the ladder. Their puzzles must not starve the one machine.
-			link := c.openBehindCDN(edge, proxy)
-			c.addRelays(3)
-			c.awaitHealth(9701, "ok")
-			c.awaitHealth(9702, "421 Misdirected Request")
-			c.awaitHealth(9703, "through its front")
-			people := make([]*resident, 48)
-			for i := range people {
-				people[i] = c.newcomer(link)
-			}
-			for _, r := range people {
-				r.awaitPass()
-			}
-			everyone := func(since time.Time) []time.Duration {
-				waits := make([]time.Duration, len(people))
-				var all sync.WaitGroup
-				for i, r := range people {
-					all.Go(func() {
-						for try := 0; try < 3 && r.fetch() != nil; try++ {
-							t.Errorf("%s lost a page", r.name)
-						}
-						waits[i] = time.Since(since).Round(100 * time.Millisecond)
-					})
-				}
-				all.Wait()
-				slices.Sort(waits)
-				return waits
-			}
-			everyone(time.Now())
-			c.censor("ip daddr 11.0.0.0/8 drop", "ip saddr 11.0.0.0/8 drop")
-			for _, page := range []string{"first", "next", "third"} {
-				waits := everyone(time.Now())
-				t.Logf("the %s page took %v", page, waits)
-				if slices.Max(waits) > 8*time.Second {
-					t.Errorf("the %s page took %v", page, slices.Max(waits))
-				}
-				time.Sleep(5 * time.Second)
-			}
-			c.awaitHealth(9701, "ok")
-		})
+		// One at a time: each case is over fifty processes, and two at once would time the machine and not the CDN.
+		t.Run(name, func(t *testing.T) { t.Run("alone", func(t *testing.T) { waveBehindCDN(t, proxy) }) })
 	}
+}
+
+func waveBehindCDN(t *testing.T, proxy originProxy) {
+	c, edge := newCountry(t), shopAddr
+	if strings.Contains(t.Name(), "IPv6") {
+		edge = c.addIPv6()
+	}
+	c.puzzleKiB, c.effort = "8", "1" // Everyone keeps moving, and climbs the ladder. Their puzzles must not starve the one machine.
+	link := c.openBehindCDN(edge, proxy)
+	c.addRelays(3)
+	c.awaitHealth(9701, "ok")
+	c.awaitHealth(9702, "421 Misdirected Request")
+	c.awaitHealth(9703, "through its front")
+	people := make([]*resident, 48)
+	for i := range people {
+		people[i] = c.newcomer(link)
+	}
+	for _, r := range people {
+		r.awaitPass()
+	}
+	everyone := func(since time.Time) []time.Duration {
+		waits := make([]time.Duration, len(people))
+		var all sync.WaitGroup
+		for i, r := range people {
+			all.Go(func() {
+				for try := 0; try < 3 && r.fetch() != nil; try++ {
+					t.Errorf("%s lost a page", r.name)
+				}
+				waits[i] = time.Since(since).Round(100 * time.Millisecond)
+			})
+		}
+		all.Wait()
+		slices.Sort(waits)
+		return waits
+	}
+	everyone(time.Now())
+	c.censor("ip daddr 11.0.0.0/8 drop", "ip saddr 11.0.0.0/8 drop")
+	for _, page := range []string{"first", "next", "third"} {
+		waits := everyone(time.Now())
+		t.Logf("the %s page took %v", page, waits)
+		if slices.Max(waits) > 8*time.Second {
+			t.Errorf("the %s page took %v", page, slices.Max(waits))
+		}
+		time.Sleep(5 * time.Second)
+	}
+	c.awaitHealth(9701, "ok")
 }

@@ -35,4 +35,6 @@ If a CDN replaces the body of a busy server's 503 with a page, that is doubted t
 Before, the clogged gateway had slowed their moves. Now all had moved twice by then, and begun puzzles of 16 times the effort: about 100 threads wanted the three cores that the servers ran on too.
 Its puzzles are now the cheapest. Its people, limits and deadlines are the same, and it has a third CDN, which refuses with 429 and asks for 10 s. In one run the slowest page took 4.0 s behind Varnish, 2.2 s behind HAProxy and 3.5 s behind the third. The code from before took 24.6 s behind that one.
 
+One case takes 2 to 2.8 cores, over half of that for its clients. So its cases now run one at a time: two at once on three cores took 11 s before, and 20 and 22 s after. **Its margin is still thin on a full machine.** On three cores of a host with over 200 runnable threads, four more cases took 3.3, 4.9, 6.1 and 8.1 s at most, and the last of those is a failure.
+
 **Tests.** `TestPortalsAndAWaveAreServedThroughFewConnections`, `TestAFrontWithNoLimitCostsFewClaims`, `TestMoreRequestsWaitAtAGatewayThanItsFrontHasConnections`, and `TestACrowdIsServedThroughFewConnections`, whose CDN now asks for 10 s.

@@ -12,7 +12,7 @@ A review of [3050](../3050-updates-through-the-network.md), [3080](../3080-spare
 | 3142 | A dormant client that was asked to update went directly to a gateway beside its relay, as did an awake one if one hidden way failed. `update LINK` showed a relay's address to gateways | A dormant client lists only its relay. Ways are listed again after each round, and a direct one never goes beside a hidden one. A relay refuses a link |
 | 3143 | Saying "busy" renewed a server's 40 s four times, so it could slow an update five times more than the threat model said: 20 minutes for six pieces | One deadline for all tries. The threat model also had left out frozen lines |
 | 3144 | An update that filled the disk left it full, where the wallet may be. A zip that was no release gave "no server could be reached", "no newer version" or `%!w(<nil>)` | The download is removed after a failed write. Such a file is called what it is |
-| **3145, open** | Eight addresses in eight networks, with 50 requests a second each, keep a portal from copying a release from a gateway: in 45 minutes on the fake clock it had at most 4 parts of 18. Mostly the head was refused too, and then `/healthz` has no warning. The threat model said that people with a relay are unaffected | Not mended. `publish` on each portal avoids it |
+| **3145, open** | Eight addresses in eight networks, with 50 requests a second each, keep a portal from copying a release from a gateway: in 45 minutes on the fake clock it had at most 4 parts of 18. Mostly the head was refused too, and then `/healthz` has no warning. The threat model said that people with a relay are unaffected | Not mended, but a server now warns when every gateway refuses it the head. `publish` on each portal avoids it |
 | 3146 | A tag such as `v2027.01.1` made a release whose programs could never update, and which no program could read | `deploy/release` refuses it. This has no test |
 | 3147 | Taking `monitors` out of the inventory and joining again left the old machine its access | `join` removes what it wrote |
 | 3148 | An inventory was accepted whose servers could not start or be scraped: two of one role at one address, a server on its own metrics' port, or an IPv6 server with only IPv4 monitors | It is refused, with the line |

@@ -131,3 +131,21 @@ func TestAPortalCopiesAReleaseFromAGatewayThatStrangersFlood(t *testing.T) {
 		t.Error("the portal has no release")
 	})
 }
+
+func TestAServerWarnsWhileEveryGatewayRefusesToNameItsRelease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := Open(Config{Keys: update.Keys{updatetest.NewKey().Fingerprint()}}, t.TempDir(), slog.New(slog.DiscardHandler), metrics.New())
+		answering := func(name string, err error) release.Way {
+			return release.Way{Name: name, Piece: release.MaxPiece, Get: func(context.Context, release.Ask) ([]byte, error) { return nil, err }}
+		}
+		down := errors.New("no route")
+		for _, c := range []struct{ one, other, want error }{
+			{release.ErrBusy, release.ErrBusy, errRefused}, {release.ErrBusy, down, errRefused}, {release.ErrBusy, nil, nil}, {down, down, nil},
+		} {
+			err := s.copyFrom(t.Context(), []release.Way{answering("one", c.one), answering("other", c.other)})
+			if err != c.want {
+				t.Errorf("gateways answer %v and %v, and it says %v", c.one, c.other, err)
+			}
+		}
+	})
+}

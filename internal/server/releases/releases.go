@@ -6,6 +6,7 @@ package releases
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -130,9 +131,26 @@ func (s *Store) copyNewer(ctx context.Context, gateways []record.Gateway, dial g
 		defer c.Close()
 		ways = append(ways, c.ReleaseWay(fmt.Sprint("gateway ", i+1), false))
 	}
+	return s.copyFrom(ctx, ways)
+}
+
+var errRefused = errors.New("it cannot tell whether there is a newer release, since the gateways are too busy to say: run \"hopscotchd publish\" here if there is")
+
+func (s *Store) copyFrom(ctx context.Context, ways []release.Way) error {
+	var refused atomic.Bool
+	for i, way := range ways {
+		ways[i].Get = func(ctx context.Context, a release.Ask) ([]byte, error) {
+			piece, err := way.Get(ctx, a)
+			refused.CompareAndSwap(false, errors.Is(err, release.ErrBusy))
+			return piece, err
+		}
+	}
 	f := &update.Fetcher{Keys: s.cfg.Keys, Ways: func() []release.Way { return ways }}
 	held := s.release()
-	r, _ := f.Newest(ctx, held.Version(), false) // Other checks say whether the gateways can be reached.
+	r, unanswered := f.Newest(ctx, held.Version(), false)
+	if unanswered != nil && refused.Load() { // Other checks say whether the gateways can be reached.
+		return errRefused
+	}
 	if !r.After(held.Version()) {
 		if held == nil || time.Since(s.stocked) < mendEvery {
 			return nil
