@@ -30,6 +30,8 @@ All figures are from the client's simulated worlds, with round trips from 50 to 
 
 Behind an early proxy every address seems to answer, so a move from a relay that is simply blocked comes 20 s later. Behind any proxy, someone who can reach neither a gateway nor their relay by TLS now has no way in.
 
+**A third cause** showed when `TestTroubleBeyondTheBorderBringsNoPlainDial` was given 500 worlds in place of 50. A relay that keeps stalling brought a plain dial in seven. It had become suspect, and then each dial that was between TCP and TLS looked as if no handshake had got through. Such a relay now gets no head start: none in 500. The test has 62 worlds, of which two had failed.
+
 ## Wrong guesses
 
 - **Putting the plain way off wasted vouchers.** It then began only at the verdict, and had one dial's time. At 10% loss 25 people of 400 paid, at 20% 77, and behind a proxy 44. Hence the 20 s.
@@ -40,7 +42,6 @@ Behind an early proxy every address seems to answer, so a move from a relay that
 
 - **A proxy that the client was not told of,** such as another VPN app or a satellite link's accelerator, and an outage of over 10 s. Until the line returns, that looks just like a border that stops TLS and every gateway, where only the plain way helps. `TestAnOutageBehindAnUnknownProxyBringsNoPlainDial` is marked.
 - A line that drops only large packets looks like such a border too, and one that loses many can still be lucky for 20 s.
-- `TestTroubleBeyondTheBorderBringsNoPlainDial` runs 50 worlds. With 500, a relay that keeps stalling brings a plain dial in seven, the same before and after. Those have not been traced.
 - One person in 400 pays at 3% loss, as before, when the plain way's one dial meets the first loss.
 
 **Tests.** `TestALineThatLosesPacketsBringsNoPlainDial`, `TestAnOutageBehindAProxyThatAnswersEarlyBringsNoPlainDial`, `TestABorderThatStopsTLSIsPassedOnAPoorLineAndBehindAProxy`.

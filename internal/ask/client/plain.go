@@ -26,7 +26,8 @@ func (m *Machine) plainAt() time.Time {
 	case !q.nearsBlame():
 	case answersAfter(machine.Latest(q.excused, m.step.Surely(q.fact.Since()), m.step.Surely(q.fact.Carrying()))) >= plainAfter:
 		return m.step.Time
-	case stopped && !m.step.Proxied && answersAfter(q.evidence.Relay.Dialled) >= max(paths.LongStall/2, flights*q.fact.Gap()):
+	case q.evidence.Relay.Dialled.IsZero(), m.step.Proxied: // A handshake has got through, or the answers may be false.
+	case stopped && answersAfter(q.evidence.Relay.Dialled) >= max(paths.LongStall/2, flights*q.fact.Gap()):
 		return q.evidence.passedBy().Add(-paths.LongStall) // Then it will have failed by when the rest have.
 	}
 	return machine.Never

@@ -31,7 +31,7 @@ func TestTroubleBeyondTheBorderBringsNoPlainDial(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for seed := range uint64(seeds() / 10) {
+			for seed := range uint64(seeds() / 8) {
 				w := newWorld(seed)
 				w.rtt = 50*time.Millisecond + w.upTo(400*time.Millisecond)
 				r, plain := w.know(kinds.TLS), 0
