@@ -356,6 +356,8 @@ Read these first.
 - [2870](2870-a-clients-processor-again.md) A client's processor time again: shared hellos, and why BLS stays as it is.
 - [2871](2871-a-starved-client.md) A starved client never backed off, because Go's timers jump the queue.
 - [2872](2872-a-wave-at-the-doors.md) A wave at the lifelines' and gateways' doors, and why our HTTP/2 server stays.
+- [3280](3280-late-gateways-were-asked-twice.md) Late gateways were asked twice: one allowance of 2 s, and why lookups have none.
+- [3281](3281-what-is-left-of-a-phones-cost.md) What is left of a phone's cost, and a gateway's and a lifeline's on quiet cores.
 - [2652](2652-a-gateways-cost.md) A gateway serves HTTP/2 itself, and lets a wave wait its turn.
 
 ## How the tests work
