@@ -20,4 +20,16 @@ Two other ways were rejected unbuilt. A longer time for the relay only moves the
 
 **On real processes** it has not been shown. Four portals with four relays had every packet delayed by 2 s for two minutes, and reported none gone, in one run before the fix and one after. In the second, one relay had not attached again 30 s after the delay ended. That was not traced.
 
-**Still open.** Nothing shows the failure to settle, nor is it proved that the first run's report had this cause.
+## Brought on again
+
+Varnia ran 60 relays, four members and 30 people online on three cores of a busy machine, once for each row. Its portals reach everything through one proxy process.
+
+| portals | cores used: portals; members; proxy and other parts | what followed |
+|---|---|---|
+| 40 | 1.2; 0.5; 0.3 | None lost the council, no relay was reported gone, and every promise held |
+| 100 | 2.0; 0.4; 0.4, which is all that there was | In three minutes they lost the council 154 times, and never settled |
+
+**So the failure to settle is a lack of processors.** An idle portal takes 3% of a core there, and by the first row a hundred need about five cores with their members and proxy. The kernel favours processes that do little, so the one portal whose trace was read had prompt timers. What starved was whatever all of them share. No deployment puts a hundred portals on one machine, and [2622](../2622-what-siblings-cost.md) has what they cost on their own.
+
+In that run every relay was told that its portal could not reach it, and 58 were reported gone. The reports began 70 s after the portals had started, which is the time that a founding relay has to attach for the first time. Such a relay has no address on record, and nobody has been given it. The run was ended by hand, so the checker did not judge it.
+It is not proved that the first run's one report had the cause above, which is fixed.

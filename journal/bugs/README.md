@@ -423,7 +423,7 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [1871](1871-a-wrong-clock-closed-every-port.md) a wrong clock closed every port.
 - [1872](1872-a-relay-without-udp-held-up-a-drain.md) a relay without UDP held up a drain.
 - [1873](1873-a-detour-held-up-a-drain.md) a detour held up a drain.
-- [1444](1444-a-hundred-portals.md) a hundred portals never settled.
+- [1444](1444-a-hundred-portals.md) a hundred portals never settled, on too few cores.
 - [54](54-a-lost-horizon.md) a lost horizon.
 - [1411](1411-prefixes-are-counted-by-portal.md) prefixes are counted by portal.
 - [450](450-a-portal-stayed-over-its-share.md) a portal stayed over its share.

@@ -49,18 +49,20 @@ func StrainMark(portal record.Key) record.Key {
 	return record.Key(record.Sum("a strained portal", portal[:]))
 }
 
-// strainedPortals returns those that a majority of members find strained. If over a third are, it returns none:
-// the rest could not bear their people, and whoever floods portals could steer everyone to its own relays.
+// strainedPortals returns those that a majority of members find strained or do not hear, unless none finds them strained. If over
+// a third are, it returns none: the rest could not bear their people, and whoever floods portals could steer everyone to its own relays.
 func (s *State) strainedPortals() map[seating.Key]bool {
 	roster, strained := s.network.Roster(), map[seating.Key]bool{}
-	listed := map[record.Key]int{}
-	for _, m := range roster.Members {
-		for _, key := range slices.Compact(slices.SortedFunc(slices.Values(s.SilentTo(m.ID)), compareBytes)) {
-			listed[key]++
-		}
-	}
 	for _, p := range roster.Portals {
-		if len(listed) > 0 && listed[StrainMark(p.Key)] >= roster.Majority() {
+		mark, marked, unheard := StrainMark(p.Key), 0, 0
+		for _, m := range roster.Members {
+			if listed := s.SilentTo(m.ID); slices.Contains(listed, mark) {
+				marked++
+			} else if slices.Contains(listed, p.Key) {
+				unheard++
+			}
+		}
+		if marked > 0 && marked+unheard >= roster.Majority() {
 			strained[p.Key] = true
 		}
 	}

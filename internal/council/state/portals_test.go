@@ -38,6 +38,9 @@ func TestStrainTakesAMajorityAndCountsOnlyAtAFewPortals(t *testing.T) {
 	if x.say(marks(mark), 3); !x.strainedPortals()[portal] || x.seating.Silent(portal) {
 		t.Error("a majority did not, or silenced it")
 	}
+	if x.say(marks(portal), 1, 2); !x.strainedPortals()[portal] {
+		t.Error("it seems well once some members no longer hear it")
+	}
 	if loaded := must(Load(x.network, x.saved())); !loaded.strainedPortals()[portal] {
 		t.Error("a snapshot forgot it")
 	}
