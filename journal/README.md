@@ -131,6 +131,7 @@ Read these first.
 - [2680](2680-second-rounds.md) Someone who is sent to a blocked relay leaves it for one that the crowd has tried. A shorter round was built, and withdrawn.
 - [3250](3250-homes-prepared-for-a-crowd.md) A crowd's homes are prepared during its 5 s. Scouts were tried again, and lost again.
 - [2841](2841-what-a-round-costs.md) What a round costs, round trip by round trip, and why a busy gateway multiplied it.
+- [3222](3222-two-rounds-on-real-processes.md) Two rounds on real processes: the client adds almost nothing to what its rule allows.
 
 ## Puzzles
 

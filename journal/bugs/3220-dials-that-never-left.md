@@ -45,4 +45,6 @@ The tests are the proof. `TestDialsThatHaveNotLeftAreNoEvidence` fails in 246 of
 
 **A host that loses all UDP for 4 to 20 s** can know that cheaply: the survey before a move asks STUN, and hears nothing. But a border that has begun to drop UDP looks just the same, and its people are promised a relay in the same 15 s. Only a longer wait tells them apart, so that is limit 324.
 
+Behind NAT a frugal flight leaves only after its receipt, so the receipt does not make it count. A blind dial has left once it has asked STUN.
+
 The five people of [2961](../2961-ten-thousand-nodes-on-failing-machines.md) left relays whose own machine was starved. This does not explain them, and they stay listed.

@@ -667,3 +667,4 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [3311](3311-relays-on-starved-machines.md) A relay that kept standing still was replaced as soon as its uplink ended.
 - [3084](3084-late-answers-behind-nat.md) Answers from behind NAT that are 4 s late can cost a voucher (open).
 - [3220](3220-dials-that-never-left.md) Starved phones paid to leave sound relays: their dials had never left.
+- [3221](3221-an-answer-just-before-a-block.md) On a lossy line, one answer just before a block kept people for two minutes.

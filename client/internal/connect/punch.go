@@ -79,6 +79,9 @@ func (c *Client) punching(dialer carrier.Dialer, relay wallet.Relay, guess freez
 			if ctx.Err() == nil {
 				c.hearsSTUN.Store(err == nil)
 			}
+			if errors.Is(err, punch.ErrSilence) && guess.sent != nil { // A blind dial sends no more than that.
+				guess.sent()
+			}
 			if !mapping.Steady && ctx.Err() == nil {
 				c.forgetPunching()
 			}

@@ -57,3 +57,22 @@ func TestARelayThatSeemedFrozenIsLeftWithinAMinuteOfItsBlock(t *testing.T) {
 		}
 	}
 }
+
+// Bug 3221. The block falls between a dial's connection and its handshake.
+func TestAnAnswerJustBeforeABlockHoldsNobodyOnALossyLine(t *testing.T) {
+	for seed := range uint64(seeds() / 5) {
+		w := newWorld(seed)
+		w.rtt = 250*time.Millisecond + w.upTo(500*time.Millisecond)
+		w.addLifeline(works)
+		r := w.know(kinds.TCP)
+		w.set(r, freezes)
+		w.launch()
+		w.within(time.Minute, func() bool { return r.cuts > 1 })
+		w.run(w.rtt + w.rtt/4)
+		w.loss = 0.1
+		w.set(r, blocked)
+		if !w.within(time.Minute, func() bool { return w.paid > 0 }) {
+			t.Errorf("seed %d stays: %s", seed, w.lastEvidence())
+		}
+	}
+}

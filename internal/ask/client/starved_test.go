@@ -79,7 +79,7 @@ func TestDialsThatHaveNotLeftAreNoEvidence(t *testing.T) {
 	for seed := range uint64(seeds() / 2) {
 		w := newWorld(seed)
 		w.rtt = 50*time.Millisecond + w.upTo(300*time.Millisecond)
-		r := w.know(pick(w, kinds.TCP, kinds.TLS, kinds.UDP))
+		r := w.know(pick(w, kinds.TCP, kinds.TLS, kinds.UDP, kinds.Punched))
 		w.every(timing.AskEvery, func() { w.watch(r) })
 		w.run(2 * timing.AskEvery)
 		stuck := timing.Settle + w.upTo(40*time.Second)

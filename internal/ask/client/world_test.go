@@ -284,15 +284,13 @@ func (w *world) do(action machine.Action) {
 		w.open[a.ID], w.dials = a, w.dials+1
 		w.say("dial %s", w.relay(a.Relay.Key).name)
 		r := w.relay(a.Relay.Key)
-		send := func() {
-			w.later(0, func() { w.step(machine.Sent{ID: a.ID}) })
-			w.resolve(a.ID, func() { w.call(a.ID, r, func() { w.dial(a.ID, r) }) })
-		}
 		if wait := w.dialsWake.Sub(w.now); wait > 0 {
-			w.later(wait, send)
-		} else {
-			send()
+			w.call(a.ID, r, func() {}) // Behind NAT it is the flight that waits.
+			w.later(wait, func() { w.step(machine.Sent{ID: a.ID}); w.dial(a.ID, r) })
+			break
 		}
+		w.later(0, func() { w.step(machine.Sent{ID: a.ID}) })
+		w.resolve(a.ID, func() { w.call(a.ID, r, func() { w.dial(a.ID, r) }) })
 	case machine.DialLifeline:
 		w.open[a.ID] = a
 		w.say("dial the lifeline")

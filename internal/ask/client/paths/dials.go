@@ -1,6 +1,7 @@
 package paths
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -23,20 +24,21 @@ type relay struct {
 
 // tries are a relay's dials since the search began, or since the relay last rested. They are made in rounds.
 type tries struct {
-	open      []dial        // the oldest first
-	started   int           // dials so far
-	pressed   int           // those that were made ahead of their turn
-	pressedAt time.Time     // when the last of them were
-	first     time.Time     // when the first round began
-	sent      time.Time     // when a packet of any first left
-	round     time.Time     // when the last did
-	reached   tunnel.Stage  // the furthest that any has got
-	gained    time.Time     // when one first got there
-	thinned   bool          // see Machine.Thinned
-	refused   bool          // one has ended in an error
-	unusable  time.Time     // when the first ended that this machine could not make
-	holeless  bool          // the relay is behind NAT, and has opened no hole since the last round
-	lag       time.Duration // see Record
+	open       []dial        // the oldest first
+	started    int           // dials so far
+	pressed    int           // those that were made ahead of their turn
+	pressedAt  time.Time     // when the last of them were
+	first      time.Time     // when the first round began
+	sent       time.Time     // when a packet of any first left
+	unanswered time.Time     // when the first began since any last had an answer
+	round      time.Time     // when the last did
+	reached    tunnel.Stage  // the furthest that any has got
+	gained     time.Time     // when one first got there
+	thinned    bool          // see Machine.Thinned
+	refused    bool          // one has ended in an error
+	unusable   time.Time     // when the first ended that this machine could not make
+	holeless   bool          // the relay is behind NAT, and has opened no hole since the last round
+	lag        time.Duration // see Record
 }
 
 type dial struct {
@@ -173,7 +175,7 @@ func (m *Machine) dial(r *relay, n, most int) {
 		}
 		return d.id == 0
 	})
-	r.holeless = r.punched()
+	r.holeless, r.unanswered = r.punched(), cmp.Or(r.unanswered, now)
 	for range n {
 		plain, short := r.nextWay(now)
 		d := dial{id: m.step.NewID(), began: now, tried: machine.Never, guessed: !m.step.Clock.Known() || r.punched(), plain: plain}
@@ -231,7 +233,9 @@ func (m *Machine) Sent(e machine.Sent) {
 func (m *Machine) Introduced(e machine.Introduced) {
 	if r, i := m.findDial(e.ID); r != nil {
 		r.open[i].began, r.open[i].guessed, r.holeless = m.step.Time, false, false
-		r.open[i].tried = m.step.Time // A blind one sends nothing more.
+		if r.open[i].tried != machine.Never { // Its flight goes again now. A frugal one has yet to be sent.
+			r.open[i].tried = m.step.Time
+		}
 	}
 }
 
@@ -256,6 +260,7 @@ func (m *Machine) Thinned(e machine.Thinned) {
 	}
 	if m.step.Time.Sub(since) < timing.Frozen {
 		r.reached, r.gained, r.thinned = max(r.reached, tunnel.ReachedAddress), m.step.Time, true
+		r.unanswered = time.Time{}
 	}
 }
 
@@ -281,7 +286,7 @@ func (m *Machine) Reached(e machine.Reached) (used bool) {
 		m.lifelineReached(e)
 		return false
 	}
-	r.unmet = false
+	r.unmet, r.unanswered = false, time.Time{}
 	if e.Stage == tunnel.ReachedAddress {
 		r.noteAnswer(r.open[i], m.step.Time)
 	}

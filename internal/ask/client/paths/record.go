@@ -131,8 +131,8 @@ func (m *Machine) Record(key record.Key) (_ Record, known bool) {
 	if !r.suspect() { // Until then the fault may have been this machine's.
 		rec.Lost = machine.Latest(rec.Lost, r.sent)
 	}
-	if r.reached == tunnel.ReachedNothing {
-		rec.Unanswered = r.first
+	if !r.unanswered.IsZero() {
+		rec.Unanswered = machine.Latest(r.unanswered, r.sent)
 	}
 	if r.reached > tunnel.ReachedNothing && (!r.suspect() || r.thinned) {
 		rec.Gained = r.gained
