@@ -1,7 +1,7 @@
 # 3250: Homes prepared for a crowd, and scouts once more
 
 **Result.** Second rounds are **not** rare: the aim was under 0.5% of those cut off, and they stay at 6 to 10% of `surge`. Scouts could remove most of the movers' share, but show more relays and slow everyone, so they were reverted.
-What was kept is smaller. A crowd's homes are now seated, and their relays registered, during the 5 s that it gives the fault. Nobody is placed differently.
+What was kept is smaller. A crowd's homes are now seated, and their relays registered, during the 5 s that it gives the fault. Nobody is placed differently. That gains up to a second in simulation, but **no gain has been shown on real processes.**
 
 **Problem.** `surge` blocks 8% of all relays blindly. So 4 to 7% of those cut off move to a blocked relay, and take 14.8 s at the median even when nothing is full ([2962](2962-all-of-surge.md)). The target is 99% in 15 s.
 
@@ -15,7 +15,7 @@ So 99% in 15 s needs two rounds to fit in 15 s. Their floor is 12 s ([2841](2841
 ## The simulation
 
 It is in "Try every home of a crowd on four people, and hold the rest for 2 s at most", which was reverted. It plays the whole of `surge`'s wave against the real seating, in steps of 100 ms.
-Unlike [2680](2680-second-rounds.md)'s, its ledger has a top speed, and a relay takes time to register. The three paces are guesses that roughly follow our runs, and "full" is still quicker than 2962. It has no Sybils, and its portals report truly.
+Unlike [2680](2680-second-rounds.md)'s, its ledger has a top speed, and a relay takes time to register. The three paces are guesses that roughly follow our runs, and "full" is still quicker than 2962. It has no Sybils, and its portals report truly. Its calm two rounds take 16 s, which is a second longer than real ones.
 
 | pace | people decide over | moves a second | a move; registering; the first byte |
 |---|---|---|---|
@@ -76,6 +76,21 @@ A prepared home has a relay in a seat, and nobody can join it. It takes the plac
 | Enough members to include an honest one | One alone could keep 512 relays registering for ever |
 
 **What a censor can do.** With a short fault at the border, or thousands of identities, it can have up to 512 relays register in vain each minute. It is shown none of them.
+
+## On real processes
+
+It works: in a fifteenth of `surge`, 20 relays first registered between 1 and 5 s after the wave, against none in three runs before. But those runs' hosts and code differed, and their moves took 0.9 to 2.2 s at the median, against 0.85 to 1.1 now.
+
+The builds took turns on 32 cores, with 800 relays, of which a tenth died and 15% were blocked blindly. About 2,100 people were cut off. No promise was broken, and nobody paid by mistake. The new build also has [3251](3251-a-members-garbage.md)'s changes.
+
+| seed | decided; moved, at p50: before | now | moved, at p90: before; now | a relay within 15 s | relays known |
+|---|---|---|---|---|---|
+| 3251 | 6.3; 7.5 | 6.3; 7.2 | 8.4; 7.7 | 93.8%; 96.6% | 11.9%; 12.2% |
+| 3252 | 6.5; 7.3 | 6.5; 7.4 | 7.7; 8.0 | 100%; 99.8% | 12.1%; 12.4% |
+| 3253 | 6.5; 7.3 | 6.5; 7.4 | 8.1; 8.0 | 99.7%; 99.95% | 12.8%; 12.6% |
+
+That is no difference: the hosts' own delays varied more, and 0.3 points are two relays. The scenario was badly chosen. Its five ready homes take between half and all of its movers, where the country's take a fifth.
+It does show that those whose successor was blocked mostly had a relay within 15 s. So second rounds alone need not miss the target, while nothing is full.
 
 ## The model
 

@@ -11,6 +11,7 @@ import (
 	"example.com/hopscotch/internal/proto/message/ticket"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/testbed/fakeclock"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // The old disk is from before anyone was armed. Everyone asks every member, the one that returns too, until it answers.
@@ -65,6 +66,7 @@ func TestAMemberThatReturnsAmidShortMovesGivesEveryoneTheSameHomeAsTheRest(t *te
 }
 
 func TestACrowdsHomesAreGrantedBeforeAnyoneHasMoved(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	fakeclock.Run(t, func(t *testing.T) {
 		const people = 70 // One home takes 64 of a crowd.
