@@ -252,6 +252,7 @@ Read these first.
 - [2321](2321-a-cdns-other-limits.md) Small bodies, refusals, `Retry-After`, idle connections, clients' addresses and `/healthz`.
 - [3370](3370-few-connections-to-a-gateway.md) A gateway parks requests to free a CDN's connections, and a front's `Retry-After` is tested (bugs 2429 and 2431).
 - [3371](3371-a-bad-line-is-no-reason-to-drop-tls.md) Loss, or a proxy's early "connected", no longer brings a dial without TLS (most of bug 2442).
+- [3372](3372-borders-and-cdns-checked-again.md) The cases of borders and CDNs, run again, and what is still not so.
 - [2322](2322-a-route-that-is-not-in-use.md) A change to a route that is not in use dropped a lifeline, and put off a move.
 
 ## Portals and relays
