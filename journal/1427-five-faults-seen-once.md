@@ -26,3 +26,13 @@ The test was run once with members that never report a registration. It failed, 
 **The product is unchanged.** To a restored council, a relay that registered just after the backup looks like one that died unseen and was replaced. To keep the second would show a home another relay while the one that it knows still works, against P5. It is now listed under [1407](1407-successors-after-a-restore.md), with the marked test `TestAHomeKeepsARelayThatRegisteredJustAfterTheBackup`.
 
 **The tests' copy** is now taken only once it has the seat as used. What they assert is the same.
+
+## Tried again, with revision 4
+
+None came back, so all three stay unexplained. These are few runs, against faults that came once in hundreds.
+
+| fault | try | result |
+|---|---|---|
+| the relay that was not listed | its test, with the whole network on one core, three times | passed, in 171 to 203 s |
+| the client that vanished | the two tests that stop a client during a puzzle or an upload, once | passed. The guess that Linux killed it when the thread that had started it ended was checked too, by reading: the tests already kept such threads alive then |
+| expired registrations | `smoke`, whose leases last 10 s, on one shared core | none in 235 checks of P2 |
