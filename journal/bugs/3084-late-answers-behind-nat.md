@@ -24,6 +24,6 @@ The datagram and the receipt leave the relay together, so nothing changes where 
 
 **Result.** Of 100 unseeded worlds none paid, and none decided to move. With only the last trial given longer none paid either, but 40 still decided to, minutes later, by the rule for a relay that answers a little. They were spared only because the council gave them no home.
 
-**Left.** A delay of only the outward direction does not show, and is limit 324.
+**Left.** A delay of only the outward direction does not show, and is limit 324. Varnia cannot delay one path alone, so the case was not run on real processes.
 
 **Tests.** The test lost its mark. `TestALateHoleIsWaitedForButHoldsNobody` holds both ends of the bound.

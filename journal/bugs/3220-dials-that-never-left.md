@@ -29,6 +29,8 @@ That explains why all 281 left `udp` relays, and why the run before that commit 
 | the first alone | 0 of 159 | 0.08; 3.3; 15 | 0.02; 4.0; 17 |
 | both | 0 of 147 | 0.17; 4.8; 12 | 0.12; 6.4; 16 |
 
+Three more runs on the final code had none in 725 moves. One of them ended with two sound relays that had had users and were in reserve. Its record was not kept, and the same seed did not repeat that.
+
 Against one in 182 these runs prove little, and they show no gain from the second change. They do show that dials of either kind can wait that long, which is why the first change covers both.
 The tests are the proof. `TestDialsThatHaveNotLeftAreNoEvidence` fails in 246 of 250 worlds without it. In `TestDialsThatWaitForAProcessorCostNoVoucher`, on real carriers, 15 s of waiting cost two vouchers.
 
