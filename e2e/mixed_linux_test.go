@@ -98,7 +98,7 @@ func (n *network) says(m *member, words string) {
 // for the relays whose carrier that knows, which it returns, and for a new n.client.
 func startFutureDemo(t *testing.T) (n *network, oldRelays []*member) {
 	n = newNetwork(t, "--epoch", "20s")
-	n.program = future(t)
+	n.program, n.env = future(t), []string{"HOPSCOTCH_PRIVATE_RELAYS=1"}
 	n.start()
 	n.healthy(n.all("relay")...)
 	oldRelays = slices.DeleteFunc(n.all("relay"), func(m *member) bool { return slices.Contains(m.Args, "next") })
@@ -176,12 +176,16 @@ func TestNewProgramsWorkInAnOlderNetwork(t *testing.T) {
 
 func TestAClientThatIsTooOldIsToldAndKeepsItsVoucher(t *testing.T) {
 	n, oldRelays := startFutureDemo(t)
-	spare := n.buyVoucher()
+	spare, private := n.buyVoucher(), n.newRelay()
+	private.Args = append(private.Args, "--private")
+	n.run(private)
+	n.says(private, "it is private")
 	n.passAmendment(n.all("council")[1:], func(r *record.Roster) { r.Params.MinRevision = record.Revision + 1 })
 
 	// Those that are running are told, and carry on as far as they can.
 	n.says(n.client, "too old for the network")
 	n.says(oldRelays[0], "too old for the network")
+	n.says(private, "too old for the network")
 	n.browse(n.client)
 
 	// One that has not heard offers its voucher, which the council does not spend.

@@ -345,12 +345,17 @@ func (in *instance) applyStatus(ctx context.Context, u *uplink.Uplink, status *u
 	if !in.answers() {
 		state, reason = Connecting, noTime
 	}
-	if network.TooOld() {
-		reason = "this version of Hopscotch is too old for the network, so please update it; " + reason
-	}
 	in.reporter.noteLeft(status.Left)
-	in.reporter.set(state, reason, homes)
+	in.reporter.set(state, withAge(network, reason), homes)
 	return nil
+}
+
+// withAge puts first in a status that the volunteer must update, if that is so.
+func withAge(network *record.Network, reason string) string {
+	if network.TooOld() {
+		return "this version of Hopscotch is too old for the network, so please update it; " + reason
+	}
+	return reason
 }
 
 // addRosters adds rosters to the network, whose first must be the one in the link.

@@ -147,7 +147,7 @@ func (in *instance) keepPrivateSeats(ctx context.Context) {
 			if in.lastStatus.Load().Failing {
 				state, reason = Unreachable, in.advice()
 			}
-			in.reporter.set(state, reason, 1)
+			in.reporter.set(state, withAge(network, reason), 1)
 		}
 		if host.Await(ctx, wait, told, nil); ctx.Err() != nil {
 			return
