@@ -9,8 +9,10 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // In these tests the two releases of revision 3 write every role's data, and this tree's programs open it in place.
@@ -33,20 +35,25 @@ func buildRelease(commit string) func() (string, error) {
 
 // underRevision3 runs a test on a demo of each release.
 func underRevision3(t *testing.T, test func(t *testing.T, n *network, old string)) {
-	need(t, "git")
-	for commit, build := range revision3 {
+	for commit := range revision3 {
 		t.Run(commit, func(t *testing.T) {
-			old, err := build()
-			check(t, err)
-			short, err := os.MkdirTemp("", "old") // The test's own name would make the path of the client's socket too long.
-			check(t, err)
-			t.Cleanup(func() { os.RemoveAll(short) })
-			n := newNetwork(t)
-			n.program, n.dir = old, short
-			n.start()
-			test(t, n, old)
+			n := startRevision3(t, commit)
+			test(t, n, n.program)
 		})
 	}
+}
+
+func startRevision3(t *testing.T, commit string) *network {
+	need(t, "git")
+	short, err := os.MkdirTemp("", "old") // The test's own name would make the path of the client's socket too long.
+	check(t, err)
+	t.Cleanup(func() { os.RemoveAll(short) })
+	n := newNetwork(t)
+	n.dir = short
+	n.program, err = revision3[commit]()
+	check(t, err)
+	n.start()
+	return n
 }
 
 func TestAProgramOfRevision3IsToldToUpdateAndSpendsNothing(t *testing.T) {
@@ -109,4 +116,45 @@ func TestAProgramOfRevision3IsToldToUpdateAndSpendsNothing(t *testing.T) {
 
 func TestABackupOfRevision3IsRestored(t *testing.T) {
 	underRevision3(t, func(_ *testing.T, n *network, _ string) { n.restoresWhatItWrote() })
+}
+
+// The members are upgraded on disks from before a home was given. Only what one kind of witness saved in revision 3 can show that.
+func TestCheckpointsOfRevision3StopACouncilThatHasGoneBack(t *testing.T) {
+	tier.Timed(t)
+	for witness, blank := range map[string]string{"portal": "gateway", "gateway": "portal"} {
+		t.Run(witness, func(t *testing.T) {
+			n := startRevision3(t, "bb53a529")
+			council := n.all("council")
+			n.kill(council...)
+			for _, m := range council {
+				m.program = n.program
+				shell(t, `cp -a "$1/data" "$1/earlier"`, m.Dir)
+			}
+			n.run(council...)
+			for range 3 {
+				newcomer := n.newMember("client", "socks")
+				newcomer.program, newcomer.Args = n.program, append(newcomer.Args, n.link(), "--socks", newcomer.Addrs["socks"])
+				n.run(newcomer)
+				n.browse(newcomer)
+			}
+			servers := n.all("council", "gateway", "portal")
+			n.kill(servers...)
+			for _, m := range council {
+				m.program = ""
+				shell(t, `rm -r "$1/data"; mv "$1/earlier" "$1/data"; : >"$1/council.log"`, m.Dir)
+			}
+			for _, m := range n.all(blank) {
+				check(t, os.RemoveAll(filepath.Join(m.Dir, "data")))
+			}
+			n.run(servers...)
+			for _, m := range council {
+				eventually(t, "a member says that the council has gone back", func() error {
+					return contains(read(t, m.Dir, "council.log"), "it has gone back")
+				})
+			}
+			if onlineWithin(5*time.Second, n.newcomer(n.link())) {
+				t.Error("a council that had gone back gave a home")
+			}
+		})
+	}
 }

@@ -51,6 +51,7 @@ Read these first.
 - [2590](2590-tickets.md) Tickets: symmetric keys got in calm, what they let a gateway link, and when a client does without.
 - [2760](2760-trying-to-break-short-moves.md) Trying to break short moves and tickets: bugs 2760 to 2765.
 - [3400](3400-tickets-from-the-document.md) The second client learns tickets from the document alone, and what that had wrong or left out.
+- [3402](3402-upgrading-with-people-online.md) A whole network of bb53a529 is upgraded with people online. Nothing is lost, but the changelog's steps were wrong.
 - [401](401-one-form-of-sealed-request.md) One form of sealed request.
 - [415](415-an-attack-on-the-cuts.md) An attack on the cuts and on mixed versions: six faults, and what a paused machine costs.
 
