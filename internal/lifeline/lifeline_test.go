@@ -31,7 +31,7 @@ import (
 	"example.com/hopscotch/internal/uplink/uplinkserver"
 )
 
-// A site is a running lifeline whose council is down. Portals 0 and 1 are siblings, and 2 is another operator's.
+// A site is a running lifeline whose council is down. Portals 0 and 1 are siblings, 2 is another operator's, and 3 to 5 are a third's.
 type site struct {
 	cfg lifeline.Config
 	*testing.T
@@ -45,7 +45,7 @@ type site struct {
 func portalSeed(i int) record.Seed { return recordtest.Seed("portal %d", i) }
 
 func portalNumber(i int) record.Portal {
-	return record.Portal{Key: portalSeed(i).Signer().Key(), Operator: record.Key{byte(1 + i/2)}}
+	return record.Portal{Key: portalSeed(i).Signer().Key(), Operator: record.Key{"aabcccdd"[i]}}
 }
 
 func listen(t *testing.T) net.Listener {
@@ -66,7 +66,9 @@ func start(t *testing.T, cfg lifeline.Config) *site {
 	}}
 	roster := recordtest.Roster(4, time.Now())
 	roster.Extension, roster.Lifelines = record.Rules, []record.Lifeline{s.listed}
-	roster.Portals = []record.Portal{portalNumber(0), portalNumber(1), portalNumber(2)}
+	for i := range 6 {
+		roster.Portals = append(roster.Portals, portalNumber(i))
+	}
 	s.Council = recordtest.New(roster)
 	alone := &host.Host{
 		ListenFunc: func(name string) (net.Listener, error) { return listeners[name], nil },
@@ -215,6 +217,24 @@ func TestCallsAvoidAPortalThatHasNoRoomUnlessNoSiblingHasAny(t *testing.T) {
 			if stillHeeded := time.Since(began) < uplink.NoRoomLife; got != want && stillHeeded {
 				t.Errorf("with %d portals full it reached %d (%v), want %d", full+1, got, err, want)
 			}
+		}
+	}
+}
+
+// A great wave strains most portals. The rest could not bear everyone's calls.
+func TestCallsStayWhereTheyAreIfMostSiblingsHaveNoRoom(t *testing.T) {
+	s := start(t, lifeline.Config{})
+	uplinks := s.attach(3, 4, 5)
+	for range 4 {
+		began := time.Now()
+		for _, u := range uplinks[:2] {
+			if err := u.Call(t.Context(), uplink.NoRoom, nil, nil); err != nil {
+				t.Fatal(err)
+			}
+		}
+		_, got, err := s.call(s.passOf(0), portalNumber(3))
+		if stillHeeded := time.Since(began) < uplink.NoRoomLife; got != 3 && stillHeeded {
+			t.Errorf("it reached %d (%v)", got, err)
 		}
 	}
 }

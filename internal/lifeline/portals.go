@@ -6,10 +6,12 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/server/listener"
 	"example.com/hopscotch/internal/uplink"
@@ -93,30 +95,30 @@ func (ps *portals) reach(ctx context.Context, want record.Portal) *uplink.Uplink
 }
 
 // choose returns the uplink of the portal that is wanted, or if that is quiet or has no room of a sibling, or nil.
-// If no sibling has room either, it is best to stay: a session that moves costs both portals a handshake.
+// If many have no room, it is best to stay: the rest could not bear everyone, and a session that moves costs both portals a handshake.
 func (ps *portals) choose(want record.Portal) *uplink.Uplink {
-	var roomy, full []*uplink.Uplink
+	var heard, roomy []*uplink.Uplink
 	var wanted *uplink.Uplink
 	for _, listed := range ps.network.Roster().Portals {
-		switch u, room := ps.uplink(listed.Key), ps.hasRoom(listed.Key); {
-		case listed.Operator != want.Operator || u.Silence() >= uplink.Quiet:
-		case listed.Key == want.Key && room:
-			return u
-		case listed.Key == want.Key:
+		u := ps.uplink(listed.Key)
+		if listed.Operator != want.Operator || u.Silence() >= uplink.Quiet {
+			continue
+		}
+		if heard = append(heard, u); listed.Key == want.Key {
 			wanted = u
-		case room:
+		}
+		if ps.hasRoom(listed.Key) {
 			roomy = append(roomy, u)
-		default:
-			full = append(full, u)
 		}
 	}
-	switch {
-	case len(roomy) > 0:
-		return roomy[rand.N(len(roomy))]
-	case wanted == nil && len(full) > 0:
-		return full[rand.N(len(full))]
+	choices := heard
+	if control.MayAvoid(len(heard)-len(roomy), len(heard)) {
+		choices = roomy
 	}
-	return wanted
+	if len(choices) == 0 || slices.Contains(choices, wanted) {
+		return wanted
+	}
+	return choices[rand.N(len(choices))]
 }
 
 func (ps *portals) attached() (n int) {

@@ -5,6 +5,7 @@ import (
 	"crypto/subtle"
 	"slices"
 
+	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/proto/wire"
@@ -49,10 +50,14 @@ func StrainMark(portal record.Key) record.Key {
 	return record.Key(record.Sum("a strained portal", portal[:]))
 }
 
-// strainedPortals returns those that a majority of members find strained or do not hear, unless none finds them strained. If over
-// a third are, it returns none: the rest could not bear their people, and whoever floods portals could steer everyone to its own relays.
+// strainedPortals returns those that a majority of members find strained or do not hear, unless none finds them strained.
+// Relays are drawn within an operator, so it is each operator's portals that must be few: see control.MayAvoid.
 func (s *State) strainedPortals() map[seating.Key]bool {
-	roster, strained := s.network.Roster(), map[seating.Key]bool{}
+	if !s.Upgraded() {
+		return nil
+	}
+	roster := s.network.Roster()
+	portals, strained := map[record.Key]int{}, map[record.Key][]record.Key{} // by operator
 	for _, p := range roster.Portals {
 		mark, marked, unheard := StrainMark(p.Key), 0, 0
 		for _, m := range roster.Members {
@@ -62,14 +67,19 @@ func (s *State) strainedPortals() map[seating.Key]bool {
 				unheard++
 			}
 		}
-		if marked > 0 && marked+unheard >= roster.Majority() {
-			strained[p.Key] = true
+		if portals[p.Operator]++; marked > 0 && marked+unheard >= roster.Majority() {
+			strained[p.Operator] = append(strained[p.Operator], p.Key)
 		}
 	}
-	if !s.Upgraded() || len(strained) > max(1, len(roster.Portals)/3) || len(roster.Portals) == 1 {
-		return nil
+	avoided := map[seating.Key]bool{}
+	for operator, keys := range strained {
+		if control.MayAvoid(len(keys), portals[operator]) {
+			for _, key := range keys {
+				avoided[key] = true
+			}
+		}
 	}
-	return strained
+	return avoided
 }
 
 // hearPortals tells seating which portals are up. One that stays silent loses its relays.

@@ -26,25 +26,66 @@ func TestSilenceTakesAMajority(t *testing.T) {
 	}
 }
 
-func TestStrainTakesAMajorityAndCountsOnlyAtAFewPortals(t *testing.T) {
-	x, portal := newTable(t), keyOf("portal", 0)
-	marks := func(list ...record.Key) func(*MemberReport) {
-		return func(t *MemberReport) { t.Silent = new(Portals(list)) }
+// tableOfOperators has a portal for each operator that is named.
+func tableOfOperators(t *testing.T, operators ...int) *table {
+	x := newTable(t)
+	next := *x.network.Roster()
+	next.Version, next.Portals = 1, nil
+	for i, operator := range operators {
+		next.Portals = append(next.Portals, record.Portal{Key: keyOf("portal", i), Operator: keyOf("operator", operator)})
 	}
+	x.say(func(t *MemberReport) { t.Approve = &next }, 1, 2, 3)
+	x.reach(x.time)
+	x.reach(x.time)
+	if x.network.Roster().Version != 1 {
+		t.Fatal("the roster was not adopted")
+	}
+	return x
+}
+
+func listing(list ...record.Key) func(*MemberReport) {
+	return func(t *MemberReport) { t.Silent = new(Portals(list)) }
+}
+
+// Relays are drawn within an operator, so a flood at all its portals but one would give that one's relays all of its homes.
+func TestStrainCountsOnlyAtAFewOfEachOperatorsPortals(t *testing.T) {
+	x := tableOfOperators(t, 0, 1, 1, 1, 2, 2, 2, 2, 2, 2)
+	for _, c := range []struct {
+		what     string
+		strained []int
+		count    int
+	}{
+		{"an operator's only portal", []int{0}, 0},
+		{"two of an operator's three", []int{1, 2}, 0},
+		{"a third of two operators'", []int{1, 4, 5}, 3},
+		{"one of three, while another operator claims it of all six", []int{1, 4, 5, 6, 7, 8, 9}, 1},
+	} {
+		var list []record.Key
+		for _, i := range c.strained {
+			list = append(list, StrainMark(keyOf("portal", i)))
+		}
+		if x.say(listing(list...), 1, 2, 3); len(x.strainedPortals()) != c.count {
+			t.Errorf("with %s, %d count as strained", c.what, len(x.strainedPortals()))
+		}
+	}
+}
+
+func TestStrainTakesAMajorityAndCountsOnlyAtAFewPortals(t *testing.T) {
+	x, portal := tableOfOperators(t, 0, 0), keyOf("portal", 0)
 	mark := StrainMark(portal)
-	if x.say(marks(mark, mark, mark), 1, 2); len(x.strainedPortals()) > 0 {
+	if x.say(listing(mark, mark, mark), 1, 2); len(x.strainedPortals()) > 0 {
 		t.Error("half of the members decided it")
 	}
-	if x.say(marks(mark), 3); !x.strainedPortals()[portal] || x.seating.Silent(portal) {
+	if x.say(listing(mark), 3); !x.strainedPortals()[portal] || x.seating.Silent(portal) {
 		t.Error("a majority did not, or silenced it")
 	}
-	if x.say(marks(portal), 1, 2); !x.strainedPortals()[portal] {
+	if x.say(listing(portal), 1, 2); !x.strainedPortals()[portal] {
 		t.Error("it seems well once some members no longer hear it")
 	}
 	if loaded := must(Load(x.network, x.saved())); !loaded.strainedPortals()[portal] {
 		t.Error("a snapshot forgot it")
 	}
-	if x.say(marks(mark, StrainMark(keyOf("portal", 1))), 1, 2, 3); len(x.strainedPortals()) > 0 {
+	if x.say(listing(mark, StrainMark(keyOf("portal", 1))), 1, 2, 3); len(x.strainedPortals()) > 0 {
 		t.Error("it counts though every portal is strained")
 	}
 }

@@ -212,6 +212,10 @@ type Report struct {
 	Strained bool
 }
 
+// MayAvoid reports whether people may be sent away from those of one operator's portals that are strained. If over a third are,
+// the rest could not bear them, and whoever floods portals could steer everyone to its own relays.
+func MayAvoid(strained, portals int) bool { return strained < portals && strained <= max(1, portals/3) }
+
 func (*Report) Kind() message.Kind { return message.KindReport }
 
 func (r *Report) Code(c *wire.Codec) {
