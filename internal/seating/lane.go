@@ -44,16 +44,18 @@ func (s *State) usableIn(lane int) int {
 type fit = byte
 
 const (
-	full         fit = 1 << iota // it has VouchersPerHome identities, and is not cold
-	cold                         // its relay may not have registered yet
-	overfull                     // it has all that it should take even in a crowd, or its portal is strained
-	avoided                      // the client would rather have another carrier
-	silentPortal                 // its portal is silent
-	maybeBlocked                 // someone has paid to leave its relay
-	impossible                   // the client is leaving that relay or cannot reach it, or the volunteer's cap is reached
+	full           fit = 1 << iota // it has VouchersPerHome identities, and is not cold
+	cold                           // its relay may not have registered yet
+	strainedPortal                 // its portal is short of processors
+	overfull                       // it has all that it should take even in a crowd
+	avoided                        // the client would rather have another carrier
+	silentPortal                   // its portal is silent
+	maybeBlocked                   // someone has paid to leave its relay
+	impossible                     // the client is leaving that relay or cannot reach it, or the volunteer's cap is reached
 )
 
-func lacksRoom(f fit) bool { return f&^cold != 0 }
+// mayClose reports whether a home lacks room for more than strain. Anyone can cause that, and could then have homes drawn again until they suit it.
+func mayClose(f fit) bool { return f&^(cold|strainedPortal) != 0 }
 
 // A wish is what one voucher asks of its home: a carrier, and not to get the relays that it is leaving.
 type wish struct {
@@ -97,7 +99,8 @@ func (t *fitter) fit(h *home, size int) (f fit) {
 	}
 	add(cold, r.seatedAt > t.warm)
 	add(full, f != cold && h.joined >= size)
-	add(overfull, h.joined >= size+min(size, t.fair) || t.strained[r.Portal])
+	add(strainedPortal, t.strained[r.Portal])
+	add(overfull, h.joined >= size+min(size, t.fair))
 	add(avoided, !t.carriers.has(r))
 	add(silentPortal, t.silent != nil && t.silent[r.Portal])
 	add(maybeBlocked, r.maybeBlocked)
@@ -318,7 +321,7 @@ func (s *State) maintainLane(lane int) {
 		// Homes on IPv6 cannot take the place of those on IPv4.
 		onIPv4 := func(h *home) bool { return onIPv4.has(h.last()) }
 		replaced := slices.ContainsFunc(options.homes(options.isBest), onIPv4)
-		for _, h := range options.homes(lacksRoom) {
+		for _, h := range options.homes(mayClose) {
 			if replaced || !onIPv4(h) {
 				s.closeHome(h)
 			}

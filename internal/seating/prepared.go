@@ -30,6 +30,8 @@ func (s *State) Prepare(homes int) {
 	if s.rules != PresentRules {
 		return
 	}
+	defer s.SetStrained(s.strained)
+	s.SetStrained(nil) // Strain counts as they are opened. If it counted now too, a flood that moved meanwhile would steer twice.
 	on := s.carriersOf(ladder.Movers)
 	for range min(homes, preparedPerWidth*s.width(ladder.Movers)-len(s.prepared)) {
 		if r := s.drawAny(1, nil, on, InReserve); r != nil && !r.prepared() {

@@ -179,7 +179,7 @@ func (s *State) Spend(key, portal Key) error {
 func (s *State) SetSilent(portals map[Key]bool) { s.silent = portals }
 
 // SetStrained says which portals are short of processors. Their relays are drawn only if the operator has no other
-// as good, and their open homes come after those that are merely full. The set is not part of a snapshot.
+// as good, and their open homes come after those that are merely full, but stay open. The set is not part of a snapshot.
 func (s *State) SetStrained(portals map[Key]bool) { s.strained = portals }
 
 // Heard records that a portal is alive, as any report from it does. A portal

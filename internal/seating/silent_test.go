@@ -170,3 +170,56 @@ func TestAStrainedPortalGetsNoMoverOrSuccessorWhileAnotherCan(t *testing.T) {
 		}
 	}
 }
+
+// spreadOver returns an old network whose relays are dealt out among so many portals.
+func spreadOver(t *testing.T, count int) (n *network, portals []Key) {
+	n = found(t, 8000, 20_000)
+	for i := range count {
+		portals = append(portals, key('q', i))
+	}
+	for i, r := range n.relays.values {
+		n.must(n.Attach(r.Key, portals[i%count], testOperator))
+	}
+	n.pass(time.Minute)
+	return n, portals
+}
+
+// percentAt moves a crowd, and returns the share of it that is sent to a portal.
+func (n *network) percentAt(portal Key, movers int) int {
+	sent := 0
+	for i := range movers {
+		_, home := n.redeem(key('i', i))
+		if r, _ := n.relayOf(home); r.Portal == portal {
+			sent++
+		}
+	}
+	n.must(n.audit())
+	return 100 * sent / movers
+}
+
+// A censor who keeps its relays at one portal floods the others in turn. Were their open homes drawn again, all would end at that one.
+func TestStrainingPortalsInTurnDoesNotGatherOpenHomesAtAnother(t *testing.T) {
+	n, portals := spreadOver(t, 6)
+	spared, others := portals[0], portals[1:]
+	for turn := range 60 {
+		n.SetStrained(map[Key]bool{others[turn%len(others)]: true, others[(turn+1)%len(others)]: true})
+		n.pass(n.set.Warmup)
+		n.pass(n.set.Warmup)
+	}
+	n.SetStrained(nil)
+	n.pass(n.set.Warmup)
+	if got := n.percentAt(spared, 1000); got > 30 {
+		t.Errorf("one portal of six got %d%% of a crowd", got)
+	}
+}
+
+func TestOneStrainAsHomesArePreparedAndAnotherAsTheyOpenDoNotMultiply(t *testing.T) {
+	n, portals := spreadOver(t, 3)
+	n.SetStrained(map[Key]bool{portals[1]: true})
+	n.Prepare(1 << 30)
+	n.SetStrained(map[Key]bool{portals[2]: true})
+	n.pass(time.Second)
+	if got := n.percentAt(portals[0], 8000); got > 60 {
+		t.Errorf("one portal of three got %d%% of a crowd", got)
+	}
+}

@@ -1,0 +1,1 @@
+# 3490: Breaking prepared homes and strain
