@@ -1,7 +1,7 @@
 # 3080: A spare in time for the next block
 
 **Result.** A client that has had two homes within about six hours, and has not climbed, begins its next spare after 1 to 6 minutes. All others rest as before.
-Where the same people are blocked every half hour, the moves that wait for a puzzle fall from 65% to 18%. A wider rule did better for people, but helped two censors, and was [narrowed](#the-rule-that-we-kept). One that follows people still gains a quarter of a point.
+Where the same people are blocked every half hour, the moves that wait for a puzzle fall from 65% to 18%. A wider rule did better for people, but helped two censors, and was [narrowed](#the-rule-that-we-kept). Under the narrow rule [no censor gains](#the-follower-again), though eight seeds had suggested that a follower does.
 
 **Problem.** With no spare, three blocks in a row cost a user 23, 98 and 301 s, and would cost a phone 8, 32 and 128 minutes. The cause was one line. Every move, and every voucher, put the next puzzle off by 30 to 210 minutes.
 So whoever was blocked more often than that never had a spare again, and an app that is open for ten minutes earned none in the visit in which it moved.
@@ -57,13 +57,35 @@ The follower's gain came from people who are blocked a day apart, and the users'
 
 The grinder gains when people who have climbed get cheap spares again, and spend them on the rungs that it holds. Under the last row `habits-siege` and `blind-waves` gained nothing: their means were 31.4% and 32.8%, against 31.6% and 33.2%.
 
-**A follower still gains a little.** Over eight more seeds of `followed`, the mean rose from 4.56 ± 0.07% to 4.80 ± 0.09%, and the peak from 7.0% to 7.5%. That is a fifth of the wide rule's gain, and the mean is under the published 6.1%. No rule that helped people gained it nothing.
+**A follower seemed still to gain a little.** Over eight more seeds of `followed`, the mean rose from 4.56 ± 0.07% to 4.80 ± 0.09%, and the peak from 7.0% to 7.5%. That is a fifth of the wide rule's gain, and the mean is under the published 6.1%. No rule that helped people gained it nothing.
 
 **A slip.** The rests were first drawn from the model's one random stream, which gave every seed another world, and failed `TestFirstStrike`. With a stream of their own, ten seeds of that test give just what they gave before. The figures here are from before that.
 
 **What it leaves.** Someone who is blocked daily, and opens the app for ten minutes, still has no spare for a quarter to a third of their moves. So the threat model's tables, which made spares at once, overstate asks held for such people: 92.6% in `habits-siege`, against 99.8%.
 
 **Timing.** The old rest hid which identity a voucher followed. A spare is now tied to its owner by [arming](2590-tickets.md) within minutes anyway. It still matters for one that is given away, and the threat model already allows that a member can tell who invited by timing.
+
+## The follower again
+
+A revealed relay is not ours to trade, so we looked for a rule under which the follower gains nothing, and reran the two ends beside it on fresh seeds. The model was patched to choose the rule, at fee3cec7.
+
+| hurry if the last home lasted | `blocked-often`, the worse of two seeds: no spare; asks held |
+|---|---|
+| never | 64.4%; 60.2% |
+| 10 minutes to 2 hours | 48.3%; 70.3% |
+| under 2 hours | 41.7%; 73.5% |
+| 10 to 210 minutes, where a shorter one changes nothing | 34.2%; 78.4% |
+| **under one or two epochs, as kept** | **16.7%; 88.2%** |
+
+| `followed`: the mean share known, and its standard error | never | as kept | 10 to 210 minutes |
+|---|---|---|---|
+| the eight seeds above | 4.56 ± 0.07% | 4.80 ± 0.09% | |
+| seeds 101 to 112 | 4.90 ± 0.09% | 4.75 ± 0.07% | 4.71 ± 0.06% |
+| seeds 201 to 224 | 4.73 ± 0.04% | 4.75 ± 0.04% | |
+| all 44 | 4.74% | 4.76% | |
+
+The second row had the opposite sign, so we fixed the third's size before running it. Over all 44 the difference is 0.02 points, with a standard error of about 0.05. The mean peak over the last 36 is 7.45% without the rule, and 7.36% with it.
+**So the quarter point was chance, or belonged to the model's older random stream.** We had taken two standard errors for a finding, after looking at many rules and censors. A gain of up to about a tenth of a point would not show even now. The rule stays as it is, and the narrower ones were never merged.
 
 ## What the person is told
 
